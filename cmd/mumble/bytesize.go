@@ -1,0 +1,20 @@
+package main
+
+import (
+	"github.com/dustin/go-humanize"
+	"github.com/urfave/cli/v3"
+)
+
+// newByteSizeFlag returns a flag that takes a size such as 512MiB, 2GB or a
+// number of bytes. Read it with getByteSize.
+func newByteSizeFlag(name, usage, defaultSize string) *cli.StringFlag {
+	return &cli.StringFlag{Name: name, Usage: usage, Value: defaultSize, Validator: func(text string) error {
+		_, err := humanize.ParseBytes(text)
+		return err
+	}}
+}
+
+func getByteSize(command *cli.Command, name string) int64 {
+	size, _ := humanize.ParseBytes(command.String(name)) // Validated during parsing.
+	return int64(min(size, 1<<62))
+}

@@ -1,0 +1,83 @@
+// Command mumble runs every role of the Mumble network, and the tools of its
+// users and operators. This package only parses flags and wires packages together.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/urfave/cli/v3"
+)
+
+// Exit statuses other than success.
+const (
+	exitFailure = 1
+	exitUsage   = 2
+)
+
+// Categories of commands in the help text.
+const (
+	categoryNetwork = "Run a network"
+	categoryAccount = "Use an account"
+	categoryOperate = "Inspect and administer"
+	categoryMeasure = "Measure and verify"
+)
+
+// commandConstructors lists the top-level commands. Each command's file adds
+// its own with registerCommand.
+var commandConstructors []func() *cli.Command
+
+func registerCommand(constructor func() *cli.Command) {
+	commandConstructors = append(commandConstructors, constructor)
+}
+
+func main() {
+	// Data directories hold keys, so every file is private to its owner.
+	syscall.Umask(0o077)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	os.Exit(run(ctx, newRootCommand(), os.Args))
+}
+
+func run(ctx context.Context, root *cli.Command, args []string) (exitStatus int) {
+	err := root.Run(ctx, args)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintf(root.ErrWriter, "mumble: %v\n", err)
+	if _, ok := errors.AsType[usageError](err); ok {
+		return exitUsage
+	}
+	return exitFailure
+}
+
+func newRootCommand() *cli.Command {
+	root := &cli.Command{
+		Name:           "mumble",
+		Usage:          "an open social data network that speaks AT Protocol",
+		Description:    "Start with `mumble up`. Every flag also has an environment variable: --data-dir is MUMBLE_DATA_DIR.",
+		Version:        readVersion(),
+		ErrWriter:      os.Stderr,
+		ExitErrHandler: func(context.Context, *cli.Command, error) {},
+	}
+	for _, constructor := range commandConstructors {
+		root.Commands = append(root.Commands, constructor())
+	}
+	slices.SortFunc(root.Commands, func(a, b *cli.Command) int { return strings.Compare(a.Name, b.Name) })
+	applyConventions(root)
+	return root
+}
+
+func readVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Version
+	}
+	return "unknown"
+}

@@ -1,0 +1,173 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"mumble.social/mumble/internal/netclient"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+const (
+	drainTimeout    = 3 * time.Second
+	shutdownTimeout = 5 * time.Second
+)
+
+// Run operates a service until ctx is canceled, which returns nil, or until
+// the service fails.
+func Run(ctx context.Context, config Config, open OpenFunc) (err error) {
+	listener := config.Listener
+	if listener == nil {
+		if listener, err = Listen(config.Listen); err != nil {
+			return err
+		}
+	}
+	defer listener.Close()
+
+	logWriter := startLogWriter(cmp.Or[io.Writer](config.LogOutput, os.Stderr))
+	defer logWriter.Close()
+	traffic := new(trafficCounters)
+	node, err := newNode(config, listener.Addr(), newLogger(logWriter, config.LogLevel), traffic)
+	if err != nil {
+		return err
+	}
+	defer node.Network.Close()
+	lock, err := OpenDataDirectory(node.FS, node.DataDir, config.Role)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if node.adminToken, err = loadAdminToken(node, config.AdminTokenFile); err != nil {
+		return err
+	}
+	stopping := make(chan struct{})
+	node.Stopping = stopping
+
+	service, err := open(node)
+	if err != nil {
+		return err
+	}
+	registerMetrics(node, traffic)
+	registerEndpoints(node, service)
+	node.Logger.Info("listening", "role", config.Role, "address", listener.Addr(), "url", node.PublicURL)
+	err = serve(ctx, node, service, &countingListener{listener, traffic}, stopping)
+	return errors.Join(err, service.Close())
+}
+
+// Listen opens a TCP listener. An address without a host listens on loopback.
+func Listen(address string) (net.Listener, error) {
+	if !strings.Contains(address, ":") {
+		address = ":" + address
+	}
+	if strings.HasPrefix(address, ":") {
+		address = "127.0.0.1" + address
+	}
+	return net.Listen("tcp", address)
+}
+
+func newNode(config Config, address net.Addr, logger *slog.Logger, traffic *trafficCounters) (*Node, error) {
+	_, port, _ := net.SplitHostPort(address.String())
+	publicURL, err := netclient.NormalizeURL(cmp.Or(config.PublicURL, "http://localhost:"+port))
+	if err != nil {
+		return nil, fmt.Errorf("--public-url: %w", err)
+	}
+	node := &Node{
+		Logger:    logger,
+		Metrics:   prometheus.NewRegistry(),
+		FS:        cmp.Or(config.FS, vfs.Default),
+		DataDir:   config.DataDir,
+		PublicURL: publicURL,
+		DID:       netclient.WebDID(publicURL),
+		Router:    xrpc.NewRouter(logger),
+		Now:       config.Now,
+	}
+	if node.Now == nil {
+		node.Now = time.Now
+	}
+	network := netclient.Config{AllowPrivateNetwork: config.AllowPrivateNetwork, Resolver: config.Resolver, Dial: traffic.wrapDial(config.Dial)}
+	if config.FS == nil {
+		network.MembersFile = filepath.Join(config.DataDir, "known-members.json")
+	}
+	node.Network = netclient.New(network)
+	return node, nil
+}
+
+// serve runs the service and its HTTP server. Shutdown proceeds in the order
+// that lets requests in progress complete: drain, stop accepting, then cancel
+// the service and the remaining handlers.
+func serve(ctx context.Context, node *Node, service Service, listener net.Listener, stopping chan<- struct{}) error {
+	serviceCtx, cancelService := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelService()
+	handler := &joinedHandler{next: node.Router}
+	server := &http.Server{
+		Handler:           handler,
+		BaseContext:       func(net.Listener) context.Context { return serviceCtx },
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       5 * time.Minute,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    64 << 10,
+		ErrorLog:          slog.NewLogLogger(node.Logger.Handler(), slog.LevelWarn),
+	}
+	var tasks sync.WaitGroup
+	failures := make(chan error, 2)
+	tasks.Go(func() { failures <- service.Run(serviceCtx) })
+	tasks.Go(func() { failures <- server.Serve(listener) })
+
+	var failure error
+	select {
+	case failure = <-failures:
+		close(stopping)
+	case <-ctx.Done():
+		if drainer, ok := service.(Drainer); ok {
+			drainCtx, cancel := context.WithTimeout(serviceCtx, drainTimeout)
+			drainer.Drain(drainCtx)
+			cancel()
+		}
+		close(stopping)
+		shutdownCtx, cancel := context.WithTimeout(serviceCtx, shutdownTimeout)
+		_ = server.Shutdown(shutdownCtx) // Requests that outlast the timeout are canceled below.
+		cancel()
+	}
+	cancelService()
+	_ = server.Close()
+	tasks.Wait()
+	handler.closeAndWait()
+	return failure
+}
+
+// joinedHandler lets shutdown wait for handlers, including those of hijacked
+// connections, which http.Server does not track.
+type joinedHandler struct {
+	next   http.Handler
+	mutex  sync.RWMutex // Held for reading by each running handler.
+	closed bool
+}
+
+func (h *joinedHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	if h.closed {
+		xrpc.AbortResponse()
+	}
+	h.next.ServeHTTP(w, r)
+}
+
+func (h *joinedHandler) closeAndWait() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.closed = true
+}

@@ -1,0 +1,170 @@
+// Package netclient makes a node's outgoing connections. It refuses private
+// and unencrypted addresses that the operator did not configure, and fails
+// over between the members of a replicated service.
+//
+// A Client is safe for concurrent use.
+package netclient
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	dialTimeout               = 5 * time.Second
+	maxIdleConnectionsPerHost = 256
+	// idleConnectionTimeout is below the idle timeout of our servers, so that
+	// a request is not sent on a connection that the server is closing.
+	idleConnectionTimeout = 60 * time.Second
+)
+
+// DialFunc opens a TCP connection.
+type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Resolver is the part of *net.Resolver that a node uses.
+type Resolver interface {
+	LookupNetIP(ctx context.Context, network, host string) ([]netip.Addr, error)
+	LookupTXT(ctx context.Context, name string) ([]string, error)
+}
+
+// Config configures a Client. The zero value dials only public addresses with TLS.
+type Config struct {
+	// AllowPrivateNetwork disables the guard.
+	AllowPrivateNetwork bool
+	// MembersFile, if set, stores the learned members of replicated services,
+	// so that a service stays reachable after a restart of this node while the
+	// member at its public URL is down.
+	MembersFile string
+	Resolver    Resolver // Defaults to net.DefaultResolver.
+	Dial        DialFunc // Defaults to a net.Dialer.
+}
+
+// Client holds a node's connection pools and what it knows about replicated services.
+type Client struct {
+	allowPrivateNetwork bool
+	resolver            Resolver
+	dial                DialFunc
+	trustedOrigins      sync.Map // Set of normalized URLs.
+	members             *memberTable
+
+	trustedTransport, guardedTransport *http.Transport
+	failoverClient, directClient       *http.Client
+}
+
+// New returns a client.
+func New(config Config) *Client {
+	c := &Client{
+		allowPrivateNetwork: config.AllowPrivateNetwork,
+		resolver:            config.Resolver,
+		dial:                config.Dial,
+		members:             loadMemberTable(config.MembersFile),
+	}
+	if c.resolver == nil {
+		c.resolver = net.DefaultResolver
+	}
+	if c.dial == nil {
+		c.dial = new(net.Dialer).DialContext
+	}
+	c.trustedTransport, c.guardedTransport = newTransport(c.dialAny), newTransport(c.dialPublic)
+	c.failoverClient = &http.Client{Transport: roundTripperFunc(c.sendWithFailover)}
+	c.directClient = &http.Client{Transport: roundTripperFunc(c.sendDirectly)}
+	return c
+}
+
+// NewUnguarded returns a client for commands and tools, whose user chooses the addresses.
+func NewUnguarded() *Client {
+	return New(Config{AllowPrivateNetwork: true})
+}
+
+func newTransport(dial DialFunc) *http.Transport {
+	return &http.Transport{
+		DialContext:            dial,
+		MaxIdleConnsPerHost:    maxIdleConnectionsPerHost,
+		IdleConnTimeout:        idleConnectionTimeout,
+		TLSHandshakeTimeout:    10 * time.Second,
+		MaxResponseHeaderBytes: 64 << 10,
+		DisableCompression:     true,
+		ReadBufferSize:         16 << 10,
+	}
+}
+
+// Trust exempts normalized URLs that the operator configured from the guard.
+func (c *Client) Trust(serviceURLs ...string) {
+	for _, serviceURL := range serviceURLs {
+		c.trustedOrigins.Store(serviceURL, struct{}{})
+	}
+}
+
+// HTTP returns the client for requests to a service. If the service is
+// replicated, a request goes to its leader or to any member that responds.
+func (c *Client) HTTP() *http.Client { return c.failoverClient }
+
+// DirectHTTP returns the client for requests that must reach exactly the
+// member in the URL.
+func (c *Client) DirectHTTP() *http.Client { return c.directClient }
+
+// Resolver returns the DNS resolver.
+func (c *Client) Resolver() Resolver { return c.resolver }
+
+// AllowsPrivateNetwork reports whether the guard is disabled.
+func (c *Client) AllowsPrivateNetwork() bool { return c.allowPrivateNetwork }
+
+// Close closes idle connections.
+func (c *Client) Close() {
+	c.trustedTransport.CloseIdleConnections()
+	c.guardedTransport.CloseIdleConnections()
+}
+
+// SelectDialer returns the function that opens TCP connections to a normalized
+// URL, for protocols that take over the connection.
+func (c *Client) SelectDialer(serviceURL string) (DialFunc, error) {
+	transport, err := c.selectTransport(serviceURL)
+	if err != nil {
+		return nil, err
+	}
+	return transport.DialContext, nil
+}
+
+func (c *Client) selectTransport(origin string) (*http.Transport, error) {
+	if c.allowPrivateNetwork {
+		return c.trustedTransport, nil
+	}
+	if _, trusted := c.trustedOrigins.Load(origin); trusted {
+		return c.trustedTransport, nil
+	}
+	if !strings.HasPrefix(origin, "https://") {
+		return nil, &dialError{fmt.Errorf("%s: %w", origin, ErrForbiddenAddress)}
+	}
+	return c.guardedTransport, nil
+}
+
+func (c *Client) sendDirectly(request *http.Request) (*http.Response, error) {
+	transport, err := c.selectTransport(formatOrigin(request.URL))
+	if err != nil {
+		if request.Body != nil {
+			_ = request.Body.Close()
+		}
+		return nil, err
+	}
+	return transport.RoundTrip(request)
+}
+
+func (c *Client) dialAny(ctx context.Context, network, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := c.dial(ctx, network, address)
+	if err != nil {
+		return nil, &dialError{err}
+	}
+	return conn, nil
+}
+
+type roundTripperFunc func(*http.Request) (*http.Response, error)
+
+func (f roundTripperFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }

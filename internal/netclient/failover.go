@@ -1,0 +1,73 @@
+package netclient
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+)
+
+// dialError marks a failure that occurred before any byte of the request was sent.
+type dialError struct{ cause error }
+
+func (e *dialError) Error() string { return e.cause.Error() }
+func (e *dialError) Unwrap() error { return e.cause }
+
+// IsDialError reports whether a request failed before it was sent, in which
+// case even a write is safe to send again.
+func IsDialError(err error) bool {
+	_, ok := errors.AsType[*dialError](err)
+	return ok
+}
+
+// sendWithFailover tries each member of the service at most once. It repeats
+// a request only if that cannot execute a write twice.
+func (c *Client) sendWithFailover(request *http.Request) (*http.Response, error) {
+	service := formatOrigin(request.URL)
+	for attempt := 1; ; attempt++ {
+		member, memberCount := c.SelectMember(service)
+		memberRequest, err := redirectToMember(request, service, member, attempt)
+		if err != nil {
+			return nil, err
+		}
+		response, err := c.sendDirectly(memberRequest)
+		if err == nil {
+			c.ObserveHeaders(service, response.Header)
+			if response.StatusCode != http.StatusServiceUnavailable {
+				return response, nil
+			}
+		}
+		if errors.Is(request.Context().Err(), context.Canceled) {
+			return response, err
+		}
+		c.ReportFailure(service, member)
+		if attempt >= memberCount || request.Context().Err() != nil || !isRepeatable(request, err) {
+			return response, err
+		}
+		if response != nil {
+			_ = response.Body.Close()
+		}
+	}
+}
+
+func isRepeatable(request *http.Request, err error) bool {
+	hasReusableBody := request.Body == nil || request.Body == http.NoBody || request.GetBody != nil
+	return hasReusableBody && (request.Method == http.MethodGet || IsDialError(err))
+}
+
+func redirectToMember(request *http.Request, service, member string, attempt int) (*http.Request, error) {
+	if member == service && attempt == 1 {
+		return request, nil
+	}
+	memberRequest, memberURL := *request, *request.URL
+	memberURL.Scheme, memberURL.Host, _ = strings.Cut(member, "://")
+	memberRequest.URL = &memberURL
+	if attempt > 1 && request.GetBody != nil {
+		body, err := request.GetBody()
+		if err != nil {
+			return nil, err
+		}
+		memberRequest.Body = body
+	}
+	return &memberRequest, nil
+}

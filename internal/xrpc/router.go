@@ -1,0 +1,127 @@
+package xrpc
+
+import (
+	"log/slog"
+	"net/http"
+	"strings"
+)
+
+// PathPrefix precedes the NSID in the path of every XRPC request.
+const PathPrefix = "/xrpc/"
+
+// HandlerFunc serves a request. It returns an error only before it has
+// written to w; to abandon a partly written response, it calls AbortResponse.
+type HandlerFunc func(w http.ResponseWriter, r *http.Request) error
+
+// AbortResponse closes the connection without completing the response, so
+// that the client cannot mistake a truncated body for a complete one.
+func AbortResponse() {
+	panic(http.ErrAbortHandler)
+}
+
+type route struct {
+	httpMethod string
+	handler    HandlerFunc
+}
+
+// Router dispatches XRPC requests by NSID, and other requests by
+// http.ServeMux pattern. It allows cross-origin requests from any site, which
+// is safe because no endpoint authenticates by cookie.
+type Router struct {
+	logger     *slog.Logger
+	routes     map[string]route
+	fallback   HandlerFunc
+	mux        *http.ServeMux
+	middleware []func(http.Header)
+}
+
+// NewRouter returns an empty router that logs internal errors to logger.
+func NewRouter(logger *slog.Logger) *Router {
+	return &Router{logger: logger, routes: make(map[string]route), mux: http.NewServeMux(), fallback: rejectUnknownMethod}
+}
+
+// Query registers the handler of GET /xrpc/<nsid>.
+func (router *Router) Query(nsid string, handler HandlerFunc) {
+	router.routes[nsid] = route{http.MethodGet, handler}
+}
+
+// Procedure registers the handler of POST /xrpc/<nsid>.
+func (router *Router) Procedure(nsid string, handler HandlerFunc) {
+	router.routes[nsid] = route{http.MethodPost, handler}
+}
+
+// Fallback sets the handler of NSIDs that are not registered.
+func (router *Router) Fallback(handler HandlerFunc) {
+	router.fallback = handler
+}
+
+// Handle registers a handler for an http.ServeMux pattern outside /xrpc/.
+func (router *Router) Handle(pattern string, handler http.Handler) {
+	router.mux.Handle(pattern, handler)
+}
+
+// HandleFunc is Handle for a handler that returns XRPC errors.
+func (router *Router) HandleFunc(pattern string, handler HandlerFunc) {
+	router.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { router.call(handler, w, r) })
+}
+
+// AddResponseHeaders registers a function that sets headers on every response.
+func (router *Router) AddResponseHeaders(setHeaders func(http.Header)) {
+	router.middleware = append(router.middleware, setHeaders)
+}
+
+var anyValue = []string{"*"}
+
+func (router *Router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	header := w.Header()
+	if r.Header["Origin"] != nil {
+		header["Access-Control-Allow-Origin"] = anyValue
+		header["Access-Control-Expose-Headers"] = anyValue
+	}
+	if r.Method == http.MethodOptions {
+		header.Set("Access-Control-Allow-Methods", "GET, POST")
+		header.Set("Access-Control-Allow-Headers", r.Header.Get("Access-Control-Request-Headers"))
+		header.Set("Access-Control-Max-Age", "86400")
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
+	for _, setHeaders := range router.middleware {
+		setHeaders(header)
+	}
+	nsid, isXRPC := strings.CutPrefix(r.URL.Path, PathPrefix)
+	if !isXRPC {
+		router.mux.ServeHTTP(w, r)
+		return
+	}
+	route, found := router.routes[nsid]
+	switch {
+	case !found:
+		router.call(router.fallback, w, r)
+	case r.Method == route.httpMethod:
+		router.call(route.handler, w, r)
+	default:
+		header.Set("Allow", route.httpMethod)
+		WriteError(w, NewError(http.StatusMethodNotAllowed, "InvalidRequest", "%s takes %s, not %s", nsid, route.httpMethod, r.Method))
+	}
+}
+
+func (router *Router) call(handler HandlerFunc, w http.ResponseWriter, r *http.Request) {
+	err := handler(w, r)
+	if err == nil {
+		return
+	}
+	response := ToError(err)
+	if response.Status == http.StatusInternalServerError {
+		router.logger.Error("request failed", "path", r.URL.Path, "error", err)
+	}
+	WriteError(w, response)
+}
+
+// NotImplemented returns the error for an NSID that a service does not serve.
+func NotImplemented(nsid string) *Error {
+	return NewError(http.StatusNotImplemented, "MethodNotImplemented", "this service does not implement %.320q", nsid)
+}
+
+func rejectUnknownMethod(_ http.ResponseWriter, r *http.Request) error {
+	return NotImplemented(strings.TrimPrefix(r.URL.Path, PathPrefix))
+}
