@@ -1,0 +1,115 @@
+// Package cid implements the content identifiers that AT Protocol allows: version 1, SHA-256, with the DAG-CBOR or
+// raw codec. A CID is an immutable, comparable, pointer-free value.
+package cid
+
+import (
+	"crypto/sha256"
+	"encoding/base32"
+	"fmt"
+)
+
+// Multicodec values.
+const (
+	CodecCBOR = 0x71
+	CodecRaw  = 0x55
+
+	version    = 0x01
+	hashSHA256 = 0x12
+)
+
+const (
+	// Size is the length of the binary form.
+	Size = 4 + sha256.Size
+	// TextLength is the length of the text form.
+	TextLength = 59
+)
+
+var encoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
+
+// CID identifies a block by its hash. The zero value is undefined: it identifies nothing.
+type CID struct {
+	digest [sha256.Size]byte
+	codec  byte
+}
+
+// SumCBOR returns the CID of a DAG-CBOR block.
+func SumCBOR(block []byte) CID { return FromCBORDigest(sha256.Sum256(block)) }
+
+// SumRaw returns the CID of a blob.
+func SumRaw(blob []byte) CID { return FromRawDigest(sha256.Sum256(blob)) }
+
+// FromCBORDigest returns the CID of the DAG-CBOR block that has the SHA-256 digest.
+func FromCBORDigest(digest [sha256.Size]byte) CID { return CID{digest: digest, codec: CodecCBOR} }
+
+// FromRawDigest returns the CID of the blob that has the SHA-256 digest.
+func FromRawDigest(digest [sha256.Size]byte) CID { return CID{digest: digest, codec: CodecRaw} }
+
+// FromBytes parses the binary form, which is exactly Size bytes.
+func FromBytes(data []byte) (CID, error) {
+	if len(data) != Size || data[0] != version || data[1] != CodecCBOR && data[1] != CodecRaw ||
+		data[2] != hashSHA256 || data[3] != sha256.Size {
+		return CID{}, fmt.Errorf("invalid binary CID %.8x of %d bytes: expected version 1, DAG-CBOR or raw, SHA-256", string(data), len(data))
+	}
+	return CID{digest: [sha256.Size]byte(data[4:]), codec: data[1]}, nil
+}
+
+// Parse parses the canonical text form: "b" and lowercase base32.
+func Parse(text string) (CID, error) {
+	if len(text) == TextLength {
+		var binary [Size]byte
+		var canonical [TextLength]byte
+		_, decodeErr := encoding.Decode(binary[:], []byte(text[1:]))
+		parsed, err := FromBytes(binary[:])
+		if decodeErr == nil && err == nil && string(parsed.AppendString(canonical[:0])) == text {
+			return parsed, nil
+		}
+	}
+	return CID{}, fmt.Errorf("invalid CID %.80q: expected base32, version 1, DAG-CBOR or raw, SHA-256", text)
+}
+
+// Defined reports whether c is not the zero value.
+func (c CID) Defined() bool { return c.codec != 0 }
+
+// IsZero reports whether c is undefined. It supports the omitzero option of encoding/json.
+func (c CID) IsZero() bool { return c.codec == 0 }
+
+// Codec returns CodecCBOR, CodecRaw, or 0 if c is undefined.
+func (c CID) Codec() byte { return c.codec }
+
+// Digest returns the SHA-256 digest.
+func (c CID) Digest() [sha256.Size]byte { return c.digest }
+
+// Matches reports whether block hashes to c.
+func (c CID) Matches(block []byte) bool { return c.Defined() && sha256.Sum256(block) == c.digest }
+
+// Append appends the binary form to dst. It always appends Size bytes; FromBytes rejects those of an undefined CID.
+func (c CID) Append(dst []byte) []byte {
+	return append(append(dst, version, c.codec, hashSHA256, sha256.Size), c.digest[:]...)
+}
+
+// Bytes returns the binary form.
+func (c CID) Bytes() []byte { return c.Append(make([]byte, 0, Size)) }
+
+// AppendString appends the text form to dst, or nothing if c is undefined.
+func (c CID) AppendString(dst []byte) []byte {
+	if !c.Defined() {
+		return dst
+	}
+	return encoding.AppendEncode(append(dst, 'b'), c.Bytes())
+}
+
+// String returns the text form, or "" if c is undefined.
+func (c CID) String() string { return string(c.AppendString(make([]byte, 0, TextLength))) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (c CID) MarshalText() ([]byte, error) { return c.AppendString(nil), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler. Empty text gives the undefined CID.
+func (c *CID) UnmarshalText(text []byte) (err error) {
+	if len(text) == 0 {
+		*c = CID{}
+		return nil
+	}
+	*c, err = Parse(string(text))
+	return err
+}
