@@ -112,3 +112,5 @@ require (
 	google.golang.org/protobuf v1.36.12 // indirect
 	lukechampine.com/blake3 v1.2.1 // indirect
 )
+
+tool mumble.social/mumble/cmd/mumble

@@ -17,6 +17,7 @@ func newDaemonFlags(defaultListen string, roleFlags ...cli.Flag) []cli.Flag {
 		&cli.StringFlag{Name: "data-dir", Required: true, Usage: "`DIRECTORY` that holds this node's state"},
 		newURLFlag("public-url", "`URL` at which others reach this service (default: http://localhost:PORT)", false),
 		&cli.BoolFlag{Name: "allow-private-network", Usage: "dial private and unencrypted addresses learned from the network"},
+		&cli.BoolFlag{Name: "loopback-only", Usage: "make no DNS query and no connection that leaves this machine"},
 		&cli.StringFlag{Name: "admin-token-file", Usage: "`FILE` with the administration token (default: generated in the data directory)"},
 		&cli.StringFlag{Name: "log-level", Value: "info", Usage: "debug, info, warn or error"},
 	}, roleFlags...)
@@ -31,7 +32,7 @@ func runDaemon(ctx context.Context, command *cli.Command, open daemon.OpenFunc) 
 	if err := logLevel.UnmarshalText([]byte(command.String("log-level"))); err != nil {
 		return newUsageError("--log-level: %w", err)
 	}
-	return daemon.Run(ctx, daemon.Config{
+	config := daemon.Config{
 		Role:                command.Name,
 		Listen:              command.String("listen"),
 		DataDir:             command.String("data-dir"),
@@ -39,7 +40,11 @@ func runDaemon(ctx context.Context, command *cli.Command, open daemon.OpenFunc) 
 		AllowPrivateNetwork: command.Bool("allow-private-network"),
 		AdminTokenFile:      command.String("admin-token-file"),
 		LogLevel:            logLevel,
-	}, open)
+	}
+	if command.Bool("loopback-only") {
+		config.Resolver, config.Dial = netclient.LoopbackNetwork{}, netclient.LoopbackNetwork{}.Dial
+	}
+	return daemon.Run(ctx, config, open)
 }
 
 // newURLFlag returns a flag that holds a service URL. Read it with getURL.

@@ -1,0 +1,107 @@
+package cluster
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"mumble.social/mumble/internal/ids"
+)
+
+const relaysPerView = 2
+
+func (p *Plan) buildArgs(node *NodeSpec) []string {
+	args := []string{
+		node.Role, "--data-dir", node.DataDir, "--public-url", p.selectGroup(node)[0].URL,
+		"--admin-token-file", p.AdminTokenFile, "--allow-private-network",
+	}
+	if node.Machine == LocalMachine {
+		args = append(args, "--listen", "127.0.0.1:"+strconv.Itoa(node.port), "--loopback-only")
+	} else {
+		args = append(args, "--listen", "0.0.0.0:"+strconv.Itoa(node.port))
+	}
+	return slices.Concat(args, p.buildRoleArgs(node), p.topology.Args[node.Role], p.topology.Services[node.Service].Args[node.Role])
+}
+
+func (p *Plan) buildRoleArgs(node *NodeSpec) []string {
+	directory := []string{"--directory", p.services[RoleDirectory][0].URL}
+	switch node.Role {
+	case RoleDirectory:
+		return p.buildMemberArgs(node)
+	case RoleHost:
+		return slices.Concat(directory, p.buildMemberArgs(node), p.buildHostArgs(node))
+	case RoleRelay:
+		return slices.Concat(directory, repeatFlag("--host", p.selectFirstNodes(RoleHost, p.topology.Hosts)))
+	case RoleMirror:
+		return slices.Concat(repeatFlag("--relay", p.selectNodes(node.Service, RoleRelay)), repeatFlag("--peer", p.selectNodes(node.Service, RoleMirror)))
+	case RoleIndexer:
+		return slices.Concat(directory, p.buildMemberArgs(node), repeatFlag("--relay", p.selectStreamSources(node)), p.buildIndexerArgs(node))
+	}
+	if indexers := p.selectNodes(node.Service, RoleIndexer); len(indexers) > 0 {
+		return append(repeatFlag("--indexer", indexers), "--group-secret-file", p.locateServiceSecret(node.Service))
+	}
+	return slices.Concat(directory, repeatFlag("--relay", p.selectStreamSources(node)))
+}
+
+func (p *Plan) buildMemberArgs(node *NodeSpec) []string {
+	members := p.selectGroup(node)
+	if len(members) == 1 && node.Role != RoleIndexer {
+		return nil
+	}
+	return append(repeatFlag("--member", members), "--member-url", node.URL, "--group-secret-file", p.locateServiceSecret(node.Service))
+}
+
+func (p *Plan) buildHostArgs(node *NodeSpec) []string {
+	args := append(repeatFlag("--relay", p.selectFirstNodes(RoleRelay, p.topology.Relays)), "--open-signup", "--no-rate-limits")
+	if p.topology.Views > 0 {
+		view := formatServiceName(RoleView, parseServiceIndex(node.Service)%p.topology.Views)
+		args = append(args, "--view", p.services[view][0].URL)
+	}
+	return args
+}
+
+func (p *Plan) buildIndexerArgs(node *NodeSpec) []string {
+	indexers := p.selectNodes(node.Service, RoleIndexer)
+	partition, partitionCount := *node.Partition, *indexers[len(indexers)-1].Partition+1
+	slots := ids.SlotRange{First: partition * ids.SlotCount / partitionCount, Last: (partition+1)*ids.SlotCount/partitionCount - 1}
+	return []string{"--slots", slots.String()}
+}
+
+// selectStreamSources returns the two relays that a view reads or, if they
+// have mirrors, one mirror of each. Views and partitions are spread evenly.
+func (p *Plan) selectStreamSources(node *NodeSpec) (sources []*NodeSpec) {
+	viewIndex := parseServiceIndex(node.Service)
+	for offset := range min(relaysPerView, p.topology.Relays) {
+		nodes := p.services[formatServiceName(RoleRelay, (viewIndex+offset)%p.topology.Relays)]
+		if mirrors := nodes[1:]; len(mirrors) > 0 {
+			mirrorIndex := viewIndex/p.topology.Relays*relaysPerView + offset
+			if node.Partition != nil {
+				mirrorIndex += *node.Partition
+			}
+			nodes = mirrors[mirrorIndex%len(mirrors):]
+		}
+		sources = append(sources, nodes[0])
+	}
+	return sources
+}
+
+// selectFirstNodes returns the node at the public URL of each service with the role.
+func (p *Plan) selectFirstNodes(role string, serviceCount int) (nodes []*NodeSpec) {
+	for index := range serviceCount {
+		nodes = append(nodes, p.services[formatServiceName(role, index)][0])
+	}
+	return nodes
+}
+
+func parseServiceIndex(service string) int {
+	_, digits, _ := strings.Cut(service, "-")
+	index, _ := strconv.Atoi(digits) // The name comes from formatServiceName.
+	return index
+}
+
+func repeatFlag(flag string, nodes []*NodeSpec) (args []string) {
+	for _, node := range nodes {
+		args = append(args, flag, node.URL)
+	}
+	return args
+}
