@@ -57,7 +57,7 @@ func checkFormat(filesystem vfs.FS, path, role string) error {
 		return fmt.Errorf("format version %d is unknown; this release reads version %d", actual.Version, expected.Version)
 	}
 	if actual.Role != expected.Role {
-		return fmt.Errorf("it holds the data of a %s, not of a %s", actual.Role, expected.Role)
+		return fmt.Errorf("it belongs to role %q, not %q", actual.Role, expected.Role)
 	}
 	return nil
 }
