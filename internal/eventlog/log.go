@@ -1,0 +1,228 @@
+// Package eventlog is an append-only log of numbered events, with checksums, group commit, retention and an
+// in-memory tail. Replay and live delivery are one code path: a reader is a Cursor, which costs the log no memory.
+//
+// An event is appended, then synced (durable) and published (visible to readers). Commit does both, so that a
+// reader never sees an event that a crash can lose. A caller that can reproduce its events may Publish without Sync.
+//
+// All methods of Log are safe for concurrent use, and Append proceeds while Sync waits for the disk. The log starts
+// no goroutines. After a write error every later write fails, because the file's content is then unknown.
+package eventlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"mumble.social/mumble/internal/store"
+)
+
+// MaxPayloadBytes is the size limit of one event.
+const MaxPayloadBytes = 128 << 20
+
+const (
+	defaultTailBytes = 4 << 20
+	minSegmentBytes  = 4 << 10
+	maxSegmentBytes  = 64 << 20
+	// segmentsPerRetention sets the granularity of retention, which removes whole segments.
+	segmentsPerRetention = 8
+)
+
+var (
+	// ErrTrimmed means that retention has removed an event that the reader asked for.
+	ErrTrimmed = errors.New("event is older than the log's retention")
+	// ErrNotFound means that no published event has the sequence number.
+	ErrNotFound = errors.New("event not found")
+	// ErrCorrupt means that data which had been synced fails its checksum or is missing.
+	ErrCorrupt = errors.New("log is corrupt")
+	// ErrClosed is returned after Close.
+	ErrClosed = errors.New("log is closed")
+)
+
+// Event is one entry of the log.
+type Event struct {
+	Seq     int64  // Positive and increasing. Numbers may be skipped.
+	Tag     uint16 // Lets a reader filter without decoding the payload.
+	Payload []byte // Shared between readers, which may retain it but must not modify it.
+}
+
+// Options configures a log. Only Dir is required.
+type Options struct {
+	FS  vfs.FS // Default: the operating system's.
+	Dir string
+	// RetentionBytes keeps at least this many of the newest bytes, and about an eighth more. Zero is unlimited.
+	RetentionBytes int64
+	// RetentionAge removes events older than this, whatever RetentionBytes is. Zero is unlimited.
+	RetentionAge time.Duration
+	// TailBytes bounds the newest events that are kept in memory, allocated on demand. Default: 4 MiB.
+	TailBytes int64
+	// SegmentBytes is the size at which a new file starts. Default: an eighth of RetentionBytes, at most 64 MiB.
+	SegmentBytes int64
+}
+
+// Log is an open event log. The lock order is trimMutex, syncMutex, writeMutex, mutex.
+type Log struct {
+	options Options
+
+	trimMutex sync.Mutex // Serializes the removal of files.
+	syncMutex sync.Mutex // Serializes fsync and the replacement of file.
+
+	writeMutex   sync.Mutex
+	file         vfs.File // The last segment's file.
+	active       *segment // The last segment.
+	activeSince  time.Time
+	writtenBytes int64 // Length of file.
+	syncedBytes  int64 // Length of the durable prefix of file.
+	writeErr     error
+
+	mutex        sync.Mutex
+	segments     []*segment // Oldest first, never empty.
+	tail         []chunk    // Oldest first. Holds at least every byte that is not yet written.
+	tailBytes    int64
+	publishedSeq int64
+	published    chan struct{} // Closed when publishedSeq changes or the log closes; nil without waiters.
+	isClosed     bool
+}
+
+// Open opens the log in options.Dir, and creates it if it is absent. It discards a tail that a crash tore, and
+// syncs and publishes every other event.
+func Open(options Options) (*Log, error) {
+	options.FS = cmp.Or(options.FS, vfs.Default)
+	options.TailBytes = cmp.Or(options.TailBytes, defaultTailBytes)
+	options.SegmentBytes = cmp.Or(options.SegmentBytes, options.RetentionBytes/segmentsPerRetention, maxSegmentBytes)
+	options.SegmentBytes = min(max(options.SegmentBytes, minSegmentBytes), maxSegmentBytes)
+	log := &Log{options: options}
+	if err := log.recoverSegments(); err != nil {
+		return nil, fmt.Errorf("open log %s: %w", options.Dir, err)
+	}
+	return log, nil
+}
+
+func (l *Log) recoverSegments() error {
+	if err := store.CreateDirectory(l.options.FS, l.options.Dir); err != nil {
+		return err
+	}
+	if err := l.listSegments(); err != nil {
+		return err
+	}
+	if len(l.segments) > 0 {
+		if err := l.recoverLastSegment(); err != nil {
+			return err
+		}
+		l.publishedSeq = l.segments[len(l.segments)-1].lastSeq
+	}
+	return l.startSegment(l.publishedSeq, 0)
+}
+
+func (l *Log) listSegments() error {
+	names, err := l.options.FS.List(l.options.Dir)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		digits, isSegment := strings.CutSuffix(name, segmentSuffix)
+		baseSeq, err := strconv.ParseInt(digits, 10, 64)
+		if !isSegment || err != nil {
+			continue
+		}
+		path := l.options.FS.PathJoin(l.options.Dir, name)
+		info, err := l.options.FS.Stat(path)
+		if err != nil {
+			return err
+		}
+		if len(l.segments) > 0 {
+			l.segments[len(l.segments)-1].lastSeq = baseSeq
+		}
+		l.segments = append(l.segments, &segment{path: path, baseSeq: baseSeq, size: info.Size(), modifiedAt: info.ModTime()})
+	}
+	return nil
+}
+
+func (l *Log) recoverLastSegment() error {
+	last := l.segments[len(l.segments)-1]
+	file, err := l.options.FS.OpenReadWrite(last.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	scan, err := last.scan(file)
+	if err != nil {
+		return err
+	}
+	if err := last.checkTornTail(file, scan); err != nil {
+		return err
+	}
+	last.salt, last.index, last.lastSeq, last.isLoaded = scan.salt, scan.index, scan.lastSeq, true
+	if scan.flags&flagDiscardsEarlier != 0 {
+		if err := l.TrimThrough(last.baseSeq); err != nil {
+			return err
+		}
+	}
+	// A killed process leaves events that are readable but not durable.
+	return file.SyncData()
+}
+
+// LastSeq returns the sequence number of the newest published event, even if retention has removed it.
+// It is zero for a new log.
+func (l *Log) LastSeq() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.publishedSeq
+}
+
+// AppendedSeq returns the sequence number of the newest appended event, published or not.
+func (l *Log) AppendedSeq() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.segments[len(l.segments)-1].lastSeq
+}
+
+// TrimmedSeq returns the highest sequence number that retention has removed, or zero.
+// A reader whose cursor is below it has missed events; NewCursor(TrimmedSeq()) starts at the oldest event.
+func (l *Log) TrimmedSeq() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.segments[0].baseSeq
+}
+
+// SizeBytes returns the total size of the retained segments.
+func (l *Log) SizeBytes() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.sumSegmentBytes()
+}
+
+func (l *Log) sumSegmentBytes() int64 {
+	var total int64
+	for _, retained := range l.segments {
+		total += retained.size
+	}
+	return total
+}
+
+// Close syncs the appended events and fails every blocked reader with ErrClosed. It seals the last segment, so
+// that later damage to it is reported as corruption instead of being taken for a torn tail.
+func (l *Log) Close() error {
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	if errors.Is(l.writeErr, ErrClosed) {
+		return nil
+	}
+	err := errors.Join(l.rotate(), l.file.Close())
+	l.writeErr = ErrClosed
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isClosed = true
+	l.wakeReaders()
+	return err
+}

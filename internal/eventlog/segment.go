@@ -1,0 +1,198 @@
+package eventlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math/rand/v2"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"mumble.social/mumble/internal/store"
+)
+
+// A segment file is a header followed by records. Header fields, little-endian:
+//
+//	0  magic
+//	4  salt
+//	8  base sequence number
+//	16 flags
+//	20 CRC-32C of bytes 0 to 19
+const (
+	segmentMagic       = "MEL1"
+	segmentHeaderBytes = 24
+	segmentSuffix      = ".segment"
+	temporaryName      = "segment.tmp"
+
+	// flagDiscardsEarlier marks a segment created by Reset: any earlier segment is a leftover.
+	flagDiscardsEarlier = 1
+
+	indexIntervalBytes = 16 << 10
+	scanBlockBytes     = 256 << 10
+)
+
+// segment is one file, which holds the events in (baseSeq, lastSeq]. Its name is baseSeq, so the name of the
+// next segment gives lastSeq. Bytes after the record of lastSeq are a torn tail and are never read.
+type segment struct {
+	path    string
+	baseSeq int64
+
+	// Protected by Log.mutex.
+	lastSeq    int64
+	size       int64
+	modifiedAt time.Time
+	index      []indexEntry // One entry per indexIntervalBytes, starting with the first record.
+
+	// A segment of an earlier process is scanned on its first use, which sets salt and index.
+	loadMutex sync.Mutex
+	isLoaded  bool
+	salt      uint32
+}
+
+type indexEntry struct {
+	seq    int64
+	offset int64
+}
+
+func extendIndex(index []indexEntry, seq, offset int64) []indexEntry {
+	if len(index) > 0 && offset-index[len(index)-1].offset < indexIntervalBytes {
+		return index
+	}
+	return append(index, indexEntry{seq, offset})
+}
+
+// findOffset returns the offset of a record at or before the first one whose sequence number exceeds afterSeq.
+func (s *segment) findOffset(afterSeq int64) int64 {
+	count := sort.Search(len(s.index), func(i int) bool { return s.index[i].seq > afterSeq+1 })
+	if count == 0 {
+		return segmentHeaderBytes
+	}
+	return s.index[count-1].offset
+}
+
+// createSegment durably creates an empty segment, replacing any with the same baseSeq, and returns its open file.
+func createSegment(fs vfs.FS, directory string, baseSeq int64, flags uint32) (*segment, vfs.File, error) {
+	created := &segment{
+		path:       fs.PathJoin(directory, fmt.Sprintf("%019d%s", baseSeq, segmentSuffix)),
+		baseSeq:    baseSeq,
+		lastSeq:    baseSeq,
+		size:       segmentHeaderBytes,
+		modifiedAt: time.Now(),
+		isLoaded:   true,
+		salt:       rand.Uint32(),
+	}
+	header := binary.LittleEndian.AppendUint32([]byte(segmentMagic), created.salt)
+	header = binary.LittleEndian.AppendUint64(header, uint64(baseSeq))
+	header = binary.LittleEndian.AppendUint32(header, flags)
+	header = binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, checksumTable))
+
+	temporaryPath := fs.PathJoin(directory, temporaryName)
+	file, err := store.CreateFile(fs, temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, nil, err
+	}
+	if _, err = file.Write(header); err == nil {
+		err = file.Sync()
+	}
+	if err == nil {
+		err = fs.Rename(temporaryPath, created.path)
+	}
+	if err == nil {
+		err = store.SyncDirectory(fs, directory)
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, file.Close())
+	}
+	return created, file, nil
+}
+
+// segmentScan describes the valid prefix of a segment file.
+type segmentScan struct {
+	salt       uint32
+	flags      uint32
+	index      []indexEntry
+	lastSeq    int64
+	validBytes int64
+}
+
+func (s *segment) scan(file vfs.File) (segmentScan, error) {
+	header, err := readAt(file, 0, segmentHeaderBytes)
+	if err != nil {
+		return segmentScan{}, err
+	}
+	if len(header) < segmentHeaderBytes || string(header[:4]) != segmentMagic ||
+		binary.LittleEndian.Uint32(header[20:]) != crc32.Checksum(header[:20], checksumTable) ||
+		int64(binary.LittleEndian.Uint64(header[8:])) != s.baseSeq {
+		return segmentScan{}, s.newCorruptionError(0)
+	}
+	result := segmentScan{
+		salt:       binary.LittleEndian.Uint32(header[4:]),
+		flags:      binary.LittleEndian.Uint32(header[16:]),
+		lastSeq:    s.baseSeq,
+		validBytes: segmentHeaderBytes,
+	}
+	for {
+		block, err := readRecords(file, result.salt, result.validBytes, scanBlockBytes)
+		if err != nil || len(block) == 0 {
+			return result, err
+		}
+		for len(block) > 0 {
+			next := record(block)
+			result.lastSeq = next.seq()
+			result.index = extendIndex(result.index, next.seq(), result.validBytes)
+			result.validBytes += int64(next.size())
+			block = block[next.size():]
+		}
+	}
+}
+
+// checkTornTail returns ErrCorrupt if a later record proves that the first invalid byte had been synced.
+// Valid records alone prove nothing, because a power loss can keep any subset of the unsynced blocks.
+func (s *segment) checkTornTail(file vfs.File, scan segmentScan) error {
+	for offset := scan.validBytes; ; offset += scanBlockBytes {
+		block, err := readAt(file, offset, scanBlockBytes+recordHeaderBytes)
+		if err != nil || len(block) < recordHeaderBytes {
+			return err
+		}
+		for start := 0; start+recordHeaderBytes <= len(block); start++ {
+			candidate := record(block[start:])
+			if candidate.syncedBytes() > scan.validBytes && candidate.hasValidHeader(scan.salt) {
+				return s.newCorruptionError(scan.validBytes)
+			}
+		}
+	}
+}
+
+func (s *segment) newCorruptionError(offset int64) error {
+	return fmt.Errorf("%w: %s has no valid data at offset %d", ErrCorrupt, s.path, offset)
+}
+
+// readRecords returns the valid records among the blockBytes at offset, or the first one if it is larger.
+// The result is empty if no valid record starts at offset.
+func readRecords(file vfs.File, salt uint32, offset int64, blockBytes int) ([]byte, error) {
+	block, err := readAt(file, offset, max(blockBytes, recordHeaderBytes))
+	if err != nil || len(block) < recordHeaderBytes || !record(block).hasValidHeader(salt) {
+		return nil, err
+	}
+	if size := record(block).size(); size > len(block) {
+		if block, err = readAt(file, offset, size); err != nil {
+			return nil, err
+		}
+	}
+	return block[:measureValidRecords(block, salt)], nil
+}
+
+// readAt returns fewer than length bytes at the end of the file.
+func readAt(file vfs.File, offset int64, length int) ([]byte, error) {
+	buffer := make([]byte, length)
+	count, err := file.ReadAt(buffer, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return buffer[:count], nil
+}

@@ -1,0 +1,77 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	directoryMode = 0o700
+	fileMode      = 0o600
+)
+
+// CreateDirectory creates an owner-only directory, with any missing parents, and makes its entry durable.
+func CreateDirectory(fs vfs.FS, path string) error {
+	parent := fs.PathDir(path)
+	if _, err := fs.Stat(parent); errors.Is(err, os.ErrNotExist) && parent != path {
+		if err := CreateDirectory(fs, parent); err != nil {
+			return err
+		}
+	}
+	if err := fs.MkdirAll(path, directoryMode); err != nil {
+		return fmt.Errorf("create directory %s: %w", path, err)
+	}
+	return SyncDirectory(fs, parent)
+}
+
+// SyncDirectory makes the creations, renames and removals in a directory durable.
+func SyncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
+	if err == nil {
+		err = errors.Join(directory.Sync(), directory.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("sync directory %s: %w", path, err)
+	}
+	return nil
+}
+
+// CreateFile creates or replaces a file that only its owner can read.
+func CreateFile(fs vfs.FS, path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.Create(path, category)
+	if err != nil {
+		return nil, err
+	}
+	if file.Fd() == vfs.InvalidFd {
+		return file, nil // An in-memory file has no permissions.
+	}
+	if err := os.Chmod(path, fileMode); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// flushCategory is the write category of the tables that Pebble creates from memtables.
+const flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
+
+// databaseFS makes Pebble's files owner-only and calls beforeFlush before a memtable is written.
+type databaseFS struct {
+	vfs.FS
+	beforeFlush func() error
+}
+
+func (fs databaseFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == flushCategory && fs.beforeFlush != nil {
+		if err := fs.beforeFlush(); err != nil {
+			return nil, err
+		}
+	}
+	return CreateFile(fs.FS, path, category)
+}
+
+func (fs databaseFS) Unwrap() vfs.FS {
+	return fs.FS
+}
