@@ -3,6 +3,8 @@
 package cid
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/base32"
 	"fmt"
@@ -78,6 +80,11 @@ func (c CID) Codec() byte { return c.codec }
 
 // Digest returns the SHA-256 digest.
 func (c CID) Digest() [sha256.Size]byte { return c.digest }
+
+// Compare orders CIDs by digest, then by codec.
+func (c CID) Compare(other CID) int {
+	return cmp.Or(bytes.Compare(c.digest[:], other.digest[:]), cmp.Compare(c.codec, other.codec))
+}
 
 // Matches reports whether block hashes to c.
 func (c CID) Matches(block []byte) bool { return c.Defined() && sha256.Sum256(block) == c.digest }

@@ -33,7 +33,7 @@ func NewReader(data []byte) Reader { return Reader{data: data} }
 // Validate checks that block is exactly one canonical value of at most MaxDepth levels.
 func Validate(block []byte) error {
 	reader := NewReader(block)
-	reader.skipValue(0)
+	reader.validateValue(0)
 	return reader.Finish()
 }
 
@@ -223,14 +223,14 @@ func (r *Reader) readAnyLink() []byte {
 // ReadValue validates the next value, whatever its type, and returns its encoding.
 func (r *Reader) ReadValue() Value {
 	start := r.offset
-	r.skipValue(0)
+	r.validateValue(0)
 	if r.err != nil {
 		return nil
 	}
 	return r.data[start:r.offset:r.offset]
 }
 
-func (r *Reader) skipValue(depth int) {
+func (r *Reader) validateValue(depth int) {
 	kind := Value(r.data[r.offset:]).Kind()
 	if depth == MaxDepth && (kind == KindArray || kind == KindMap) {
 		r.Fail(errTooDeep)
@@ -249,13 +249,13 @@ func (r *Reader) skipValue(depth int) {
 		r.readAnyLink()
 	case KindArray:
 		for count := r.ReadArrayHeader(); count > 0 && r.err == nil; count-- {
-			r.skipValue(depth + 1)
+			r.validateValue(depth + 1)
 		}
 	case KindMap:
 		var key []byte
 		for count := r.ReadMapHeader(); count > 0 && r.err == nil; count-- {
 			key = r.ReadKey(key)
-			r.skipValue(depth + 1)
+			r.validateValue(depth + 1)
 		}
 	default:
 		r.failType("a value other than a float or undefined")

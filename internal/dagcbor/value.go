@@ -67,7 +67,7 @@ func (v Value) Entries() iter.Seq2[[]byte, Value] {
 		reader := NewReader(v)
 		for range reader.ReadMapHeader() {
 			key := reader.readString(majorText)
-			if value := reader.sliceValue(); value == nil || !yield(key, value) {
+			if value := reader.SkipValue(); value == nil || !yield(key, value) {
 				return
 			}
 		}
@@ -82,7 +82,7 @@ func (v Value) Items() iter.Seq[Value] {
 		}
 		reader := NewReader(v)
 		for range reader.ReadArrayHeader() {
-			if value := reader.sliceValue(); value == nil || !yield(value) {
+			if value := reader.SkipValue(); value == nil || !yield(value) {
 				return
 			}
 		}
@@ -136,11 +136,12 @@ func (v Value) Link() cid.CID {
 	return reader.ReadLink()
 }
 
-// sliceValue returns the next value after reading only its headers, or nil if they are malformed.
-func (r *Reader) sliceValue() Value {
+// SkipValue returns the next value without validating more than its headers, or nil if they are malformed.
+func (r *Reader) SkipValue() Value {
 	start := r.offset
 	for pendingCount := 1; pendingCount > 0; pendingCount-- {
 		if r.offset == len(r.data) {
+			r.failType("a value")
 			return nil
 		}
 		switch major := r.data[r.offset] & majorMask; major {

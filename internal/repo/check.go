@@ -1,0 +1,150 @@
+package repo
+
+import (
+	"slices"
+	"strings"
+
+	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/firehose"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/mst"
+)
+
+// Checked is a commit whose contents are consistent. The caller must still verify Commit.Signature over Digest,
+// bound Commit.Rev by its clock, and compare Commit.Prev and PrevData with its stored head.
+// Its byte slices alias the event's Blocks.
+type Checked struct {
+	Head
+	Digest   [32]byte // Commit.SigningDigest().
+	PrevData cid.CID  // The MST root that inverting Ops gives; undefined after CheckSync.
+	Ops      []Op     // In ascending path order, one per path.
+}
+
+// CheckCommit verifies everything in a #commit event except the signature: block hashes, that the envelope equals the
+// signed fields, paths and records, that every node read is canonical, and that the operations are exactly the
+// difference between prevData and the signed root. A first commit (null since and prev) may omit prevData if it starts
+// from the empty tree.
+//
+// Every error is an *Error. With ErrIncomplete the result still has Head and Digest, so that the caller can verify the
+// signature before it schedules a repair.
+func CheckCommit(event *firehose.Commit) (Checked, error) {
+	if len(event.Blocks) > firehose.MaxBlocksSize || len(event.Ops) > firehose.MaxOps {
+		return Checked{}, newError(ReasonTooLarge, "%d bytes of blocks and %d operations, limits are %d and %d",
+			len(event.Blocks), len(event.Ops), firehose.MaxBlocksSize, firehose.MaxOps)
+	}
+	scratch := acquireWorkspace()
+	defer scratch.release()
+	checked, err := scratch.checkEnvelope(event.Blocks, event.DID, event.Rev)
+	if err != nil {
+		return Checked{}, err
+	}
+	if checked.CID != event.Commit || event.Since >= event.Rev {
+		return Checked{}, newError(ReasonEnvelopeMismatch, "the event names commit %s since %s, but the archive has commit %s at %s",
+			event.Commit, event.Since, checked.CID, event.Rev)
+	}
+	ops, err := scratch.collectOps(event.Ops)
+	if err != nil {
+		return checked, err
+	}
+	prevData, err := scratch.invertOps(checked.Commit.Data, ops)
+	if err != nil {
+		return checked, err
+	}
+	if !event.PrevData.Defined() && (event.Since != 0 || checked.Commit.Prev.Defined() || prevData != mst.EmptyRoot) {
+		return checked, newError(ReasonMissingPrevData, "the event has no prevData")
+	}
+	if event.PrevData.Defined() && prevData != event.PrevData {
+		return checked, newError(ReasonInversionMismatch, "inverting %d operations gives root %s, but prevData is %s",
+			len(ops), prevData, event.PrevData)
+	}
+	checked.PrevData, checked.Ops = prevData, ops
+	return checked, nil
+}
+
+// CheckSync verifies everything in a #sync event except the signature. Every error is an *Error.
+func CheckSync(event *firehose.Sync) (Checked, error) {
+	scratch := acquireWorkspace()
+	defer scratch.release()
+	return scratch.checkEnvelope(event.Blocks, event.DID, event.Rev)
+}
+
+func (w *workspace) checkEnvelope(archive []byte, did ids.DID, rev ids.TID) (Checked, error) {
+	head, err := w.parseArchive(archive)
+	if err != nil {
+		return Checked{}, err
+	}
+	if head.Commit.DID != did || head.Commit.Rev != rev {
+		return Checked{}, newError(ReasonEnvelopeMismatch, "the event names %s at %s, but the signed commit is of %s at %s",
+			did, rev, head.Commit.DID, head.Commit.Rev)
+	}
+	return Checked{Head: head, Digest: head.Commit.SigningDigest()}, nil
+}
+
+// collectOps checks each claimed operation by itself, attaches its record, and sorts the result.
+func (w *workspace) collectOps(claimed []firehose.Op) ([]Op, error) {
+	ops := make([]Op, len(claimed))
+	for index, claim := range claimed {
+		op := &ops[index]
+		*op = Op{Action: claim.Action, Path: claim.Path, CID: claim.CID, Prev: claim.Prev}
+		if err := w.completeOp(op); err != nil {
+			return nil, err
+		}
+	}
+	sortOps(ops)
+	for index := 1; index < len(ops); index++ {
+		if ops[index].Path == ops[index-1].Path {
+			return nil, newError(ReasonMalformedOp, "two operations have the path %s", ops[index].Path)
+		}
+	}
+	return ops, nil
+}
+
+func sortOps(ops []Op) {
+	slices.SortStableFunc(ops, func(a, b Op) int { return strings.Compare(a.Path, b.Path) })
+}
+
+func (w *workspace) completeOp(op *Op) (err error) {
+	if err := ids.ValidatePath(op.Path); err != nil {
+		return &Error{Reason: ReasonMalformedOp, Cause: err}
+	}
+	switch {
+	case op.Action < ActionCreate || op.Action > ActionDelete,
+		op.CID.Defined() == (op.Action == ActionDelete),
+		op.Prev.Defined() && op.Action == ActionCreate:
+		return newError(ReasonMalformedOp, "%s of %s has cid %q and prev %q", op.Action, op.Path, op.CID, op.Prev)
+	case !op.Prev.Defined() && op.Action != ActionCreate:
+		return newError(ReasonMissingOpPrev, "%s of %s has no prev", op.Action, op.Path)
+	case op.Action == ActionDelete:
+		return nil
+	}
+	if op.Record, err = w.GetBlock(op.CID); err != nil {
+		return newError(ReasonMissingBlock, "record %s: %w", op.Path, err)
+	}
+	return checkRecord(op.Path, op.Record)
+}
+
+// invertOps undoes ops on the tree at root and returns the resulting root.
+func (w *workspace) invertOps(root cid.CID, ops []Op) (cid.CID, error) {
+	w.tree.TrustSource = false
+	w.tree.Reset(w, root)
+	for index := range ops {
+		op := &ops[index]
+		current, err := w.setValue(op.Path, op.Prev)
+		if err != nil {
+			return cid.CID{}, classifyError(err)
+		}
+		if current != op.CID {
+			return cid.CID{}, newError(ReasonOpMismatch, "%s of %s has cid %q, but the signed tree has %q", op.Action, op.Path, op.CID, current)
+		}
+	}
+	previousRoot, err := w.tree.Root()
+	return previousRoot, classifyError(err)
+}
+
+// setValue puts value at path, or deletes path if value is undefined, and returns the previous value.
+func (w *workspace) setValue(path string, value cid.CID) (cid.CID, error) {
+	if value.Defined() {
+		return w.tree.Put(path, value)
+	}
+	return w.tree.Delete(path)
+}
