@@ -9,21 +9,9 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"strconv"
 
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/xrpc"
-)
-
-// HeadSeqHeader marks a linearizable /export response. Its value is the
-// sequence number of the directory's last operation at some instant between
-// the request and the response.
-const HeadSeqHeader = "Mumble-Directory-Seq"
-
-// Largest pages of /export: the standard one, and one that ExportRequest.Slots allows.
-const (
-	MaxExportCount     = 1000
-	MaxSlotExportCount = 10000
 )
 
 // maxResponseBytes admits a full page of the largest operations.
@@ -83,50 +71,6 @@ func (c Client) FetchHead(ctx context.Context, did ids.DID) (*Operation, error) 
 		return nil, err
 	}
 	return operations[len(operations)-1], nil
-}
-
-// ExportRequest selects a page of the directory's log.
-type ExportRequest struct {
-	After int64 // Exclusive.
-	Count int
-	// Slots, if set, allows the directory to omit entries of other slots,
-	// except the first and the last of the page.
-	Slots *ids.SlotRange
-}
-
-// ExportPage is a response of /export.
-type ExportPage struct {
-	Lines        [][]byte // One JSON Entry each.
-	Linearizable bool
-	HeadSeq      int64 // Set only if Linearizable.
-}
-
-// Export returns a page of operations in sequence order.
-func (c Client) Export(ctx context.Context, request ExportRequest) (ExportPage, error) {
-	path := fmt.Sprintf("/export?after=%d&count=%d", request.After, request.Count)
-	if request.Slots != nil {
-		path += "&slots=" + request.Slots.String()
-	}
-	body, header, err := c.send(ctx, http.MethodGet, path, nil)
-	if err != nil {
-		return ExportPage{}, err
-	}
-	var page ExportPage
-	for line := range bytes.Lines(body) {
-		if line = bytes.TrimSpace(line); len(line) > 0 {
-			page.Lines = append(page.Lines, line)
-		}
-		if len(page.Lines) > request.Count {
-			return ExportPage{}, fmt.Errorf("%s/export returned more than count=%d entries", c.BaseURL, request.Count)
-		}
-	}
-	if text := header.Get(HeadSeqHeader); text != "" {
-		page.Linearizable = true
-		if page.HeadSeq, err = strconv.ParseInt(text, 10, 64); err != nil {
-			return ExportPage{}, fmt.Errorf("header %s of %s: %w", HeadSeqHeader, c.BaseURL, err)
-		}
-	}
-	return page, nil
 }
 
 func (c Client) fetchResource(ctx context.Context, did ids.DID, suffix string) ([]byte, error) {

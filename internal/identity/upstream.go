@@ -1,0 +1,169 @@
+package identity
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"mumble.social/mumble/internal/netclient"
+	"mumble.social/mumble/internal/plc"
+)
+
+const (
+	minBarrierTimeout = 400 * time.Millisecond
+	maxBarrierTimeout = 5 * time.Second
+	minBacklogTimeout = 3 * time.Second
+	maxBacklogTimeout = 2 * time.Minute
+	// gatewayRetryDelay is how long barriers go straight to the directory after the gateway failed.
+	gatewayRetryDelay = 2 * time.Second
+)
+
+// ErrDiverged means that the directory no longer serves an entry that the
+// mirror has merged: it was restored from an old disk, or it lies.
+var ErrDiverged = errors.New("the directory contradicts its earlier responses")
+
+// logEntry is one line of an export.
+type logEntry struct {
+	plc.Entry
+	line []byte
+}
+
+func (e *logEntry) getAnchor() anchor {
+	return anchor{Seq: e.Seq, DID: e.DID, CID: e.CID, CreatedAt: e.CreatedAt}
+}
+
+// logPage is a part of the directory's log that starts with the anchor that it
+// was requested from, unless that is the zero anchor. Sequence numbers increase.
+type logPage struct {
+	entries        []logEntry
+	last           anchor
+	isFiltered     bool // Entries of other slots may be missing.
+	isLinearizable bool
+	headSeq        int64 // Set only if isLinearizable.
+	reachesHead    bool
+}
+
+// source is one way to read the log, with a timeout that follows its latency.
+// The timeout is short, because netclient tries another member only after one.
+type source struct {
+	name                   string
+	client                 plc.Client
+	metrics                *mirrorMetrics
+	minTimeout, maxTimeout time.Duration
+
+	mutex       sync.Mutex
+	timeout     time.Duration
+	lastFailure time.Time
+}
+
+// upstream chooses between the sources of a mirror.
+type upstream struct {
+	directory *source
+	backlog   *source // The directory too, with the longer timeouts of large pages.
+	gateway   *source // Optional.
+}
+
+func newUpstream(network *netclient.Client, config Config, metrics *mirrorMetrics) *upstream {
+	newSource := func(name, baseURL string, minTimeout, maxTimeout time.Duration) *source {
+		client := plc.Client{HTTP: network.HTTP(), BaseURL: baseURL}
+		return &source{name: name, client: client, metrics: metrics, minTimeout: minTimeout, maxTimeout: maxTimeout, timeout: 2 * minTimeout}
+	}
+	u := &upstream{
+		directory: newSource("directory", config.DirectoryURL, minBarrierTimeout, maxBarrierTimeout),
+		backlog:   newSource("backlog", config.DirectoryURL, minBacklogTimeout, maxBacklogTimeout),
+	}
+	if config.GatewayURL != "" {
+		network.Trust(config.GatewayURL)
+		u.gateway = newSource("gateway", config.GatewayURL+gatewayPathPrefix, minBarrierTimeout, maxBarrierTimeout)
+	}
+	return u
+}
+
+// readBarrierPage reads from the gateway if there is one that works, and otherwise from the directory.
+func (u *upstream) readBarrierPage(ctx context.Context, from anchor) (logPage, error) {
+	request := plc.ExportRequest{Count: plc.MaxExportCount}
+	if u.gateway != nil && !u.gateway.hasFailedRecently() {
+		if page, err := u.gateway.readPage(ctx, from, request); err == nil {
+			return page, nil
+		}
+	}
+	return u.directory.readPage(ctx, from, request)
+}
+
+func (s *source) hasFailedRecently() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Since(s.lastFailure) < gatewayRetryDelay
+}
+
+// readPage rereads the entry from, and returns it with the entries after it.
+func (s *source) readPage(ctx context.Context, from anchor, request plc.ExportRequest) (page logPage, err error) {
+	s.mutex.Lock()
+	timeout := s.timeout
+	s.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	start := time.Now()
+	request.After = max(0, from.Seq-1)
+	response, err := s.client.Export(ctx, request)
+	if err == nil {
+		page, err = parsePage(response, request, from)
+	}
+	s.recordResult(timeout, time.Since(start), err)
+	return page, err
+}
+
+func (s *source) recordResult(timeout, latency time.Duration, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err == nil {
+		s.timeout = min(s.minTimeout+3*latency, s.maxTimeout)
+		s.metrics.reads.WithLabelValues(s.name, "success").Inc()
+		return
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		s.timeout = min(max(s.timeout, 2*timeout), s.maxTimeout)
+	}
+	s.lastFailure = time.Now()
+	s.metrics.reads.WithLabelValues(s.name, "failure").Inc()
+}
+
+func parsePage(response plc.ExportPage, request plc.ExportRequest, from anchor) (logPage, error) {
+	page := logPage{
+		entries:        make([]logEntry, len(response.Lines)),
+		isFiltered:     request.Slots != nil,
+		isLinearizable: response.Linearizable,
+		headSeq:        response.HeadSeq,
+	}
+	previousSeq := request.After
+	for index, line := range response.Lines {
+		entry := &page.entries[index]
+		if err := json.Unmarshal(line, &entry.Entry); err != nil {
+			return logPage{}, fmt.Errorf("decode the export entry after seq %d: %w", previousSeq, err)
+		}
+		if entry.Seq <= previousSeq {
+			return logPage{}, fmt.Errorf("export entry has seq %d after seq %d; the directory must export by increasing sequence number", entry.Seq, previousSeq)
+		}
+		entry.line, previousSeq, page.last = line, entry.Seq, entry.getAnchor()
+	}
+	if from.Seq != 0 && (len(page.entries) == 0 || page.entries[0].getAnchor() != from) {
+		return logPage{}, newDivergenceError(from)
+	}
+	if page.isLinearizable {
+		page.reachesHead = page.last.Seq >= page.headSeq
+	} else {
+		page.reachesHead = len(page.entries) < min(request.Count, plc.MaxExportCount)
+	}
+	if !page.reachesHead && page.last == from {
+		return logPage{}, fmt.Errorf("export ends at seq %d, but the directory reports seq %d", from.Seq, page.headSeq)
+	}
+	return page, nil
+}
+
+func newDivergenceError(expected anchor) error {
+	return fmt.Errorf("%w: entry %d is no longer operation %s of %s; restore the directory's latest state",
+		ErrDiverged, expected.Seq, expected.CID, expected.DID)
+}
