@@ -8,6 +8,8 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"mumble.social/mumble/internal/store"
 )
 
 // FormatVersion is the version of everything stored in a data directory.
@@ -26,7 +28,7 @@ func OpenDataDirectory(filesystem vfs.FS, directory, role string) (lock io.Close
 	if directory == "" {
 		return nil, errors.New("--data-dir is required")
 	}
-	if err := createDirectory(filesystem, directory); err != nil {
+	if err := store.CreateDirectory(filesystem, directory); err != nil {
 		return nil, fmt.Errorf("creating data directory %s: %w", directory, err)
 	}
 	lock, err = filesystem.Lock(filesystem.PathJoin(directory, "LOCK"))
@@ -62,21 +64,6 @@ func checkFormat(filesystem vfs.FS, path, role string) error {
 	return nil
 }
 
-// createDirectory creates directory and its missing parents durably.
-func createDirectory(filesystem vfs.FS, directory string) error {
-	parent := filesystem.PathDir(directory)
-	if _, err := filesystem.Stat(directory); !errors.Is(err, fs.ErrNotExist) || parent == directory {
-		return nil
-	}
-	if err := createDirectory(filesystem, parent); err != nil {
-		return err
-	}
-	if err := filesystem.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	return syncDirectory(filesystem, parent)
-}
-
 func readFile(filesystem vfs.FS, path string) ([]byte, error) {
 	file, err := filesystem.Open(path)
 	if err != nil {
@@ -89,7 +76,7 @@ func readFile(filesystem vfs.FS, path string) ([]byte, error) {
 // writeFile replaces the file at path atomically and durably.
 func writeFile(filesystem vfs.FS, path string, content []byte) error {
 	temporaryPath := path + ".tmp"
-	file, err := filesystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	file, err := store.CreateFile(filesystem, temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -100,13 +87,5 @@ func writeFile(filesystem vfs.FS, path string, content []byte) error {
 	if err := filesystem.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	return syncDirectory(filesystem, filesystem.PathDir(path))
-}
-
-func syncDirectory(filesystem vfs.FS, directory string) error {
-	file, err := filesystem.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return store.SyncDirectory(filesystem, filesystem.PathDir(path))
 }
