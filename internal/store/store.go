@@ -71,6 +71,7 @@ func NewPebbleOptions(options Options) *pebble.Options {
 		FS:                          databaseFS{FS: cmp.Or(options.FS, vfs.Default), beforeFlush: options.BeforeFlush},
 		Logger:                      pebbleLogger{logger},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
+		Merger:                      counterMerger,
 		DisableWAL:                  options.DisableWAL,
 		CacheSize:                   cacheBytes,
 		MemTableSize:                uint64(memTableBytes),

@@ -1,0 +1,41 @@
+package replication
+
+import (
+	"context"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// appendMessages writes a batch of MsgStorageAppend messages with one fsync, and then releases the acknowledgements
+// and votes that depended on them.
+func (g *Group) appendMessages(ctx context.Context, messages []*raftpb.Message) error {
+	needsSync := false
+	for _, message := range messages {
+		if err := g.log.appendEntries(message.GetEntries()); err != nil {
+			return err
+		}
+		needsSync = needsSync || len(message.GetEntries()) > 0
+		if message.Term != nil {
+			previous := g.log.hardState
+			g.log.hardState = hardState{commit: message.GetCommit(), term: message.GetTerm(), vote: message.GetVote()}
+			// A new commit index alone can be relearned, so it waits for the next fsync.
+			needsSync = needsSync || previous.term != message.GetTerm() || previous.vote != message.GetVote()
+		}
+	}
+	if needsSync {
+		startedAt := time.Now()
+		if err := g.log.commit(); err != nil {
+			return err
+		}
+		g.metrics.syncDuration.Observe(time.Since(startedAt).Seconds())
+	}
+	g.updateRaft(func() {
+		for _, message := range messages {
+			for _, response := range message.GetResponses() {
+				g.dispatchMessage(response)
+			}
+		}
+	})
+	return nil
+}

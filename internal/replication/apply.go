@@ -1,0 +1,142 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	// maxBatchBytes ends a Transaction after the command that reaches it, which bounds the delay of the first command.
+	maxBatchBytes = 512 << 10
+	// followerCacheBytes is how much of the applied log stays in memory for followers that are slightly behind.
+	followerCacheBytes = 4 << 20
+)
+
+// applyTask is a MsgStorageApply message.
+type applyTask struct {
+	message *raftpb.Message
+}
+
+// appliedBatch is the outcome of one Transaction.
+type appliedBatch struct {
+	state       storedState
+	entryCount  int
+	confChanges []*raftpb.ConfChange
+}
+
+func (g *Group) applyTasks(ctx context.Context, tasks []applyTask) error {
+	var entries []*raftpb.Entry
+	var responses []*raftpb.Message
+	for _, task := range tasks {
+		entries = append(entries, task.message.GetEntries()...)
+		responses = append(responses, task.message.GetResponses()...)
+	}
+	if err := g.applyEntries(ctx, entries); err != nil {
+		return err
+	}
+	g.updateRaft(func() {
+		for _, response := range responses {
+			g.stepRaft(response)
+		}
+	})
+	return nil
+}
+
+func (g *Group) applyEntries(ctx context.Context, entries []*raftpb.Entry) error {
+	g.mutex.Lock()
+	proposals := g.proposals.claim(entries)
+	state := storedState{g.applied, g.membership}
+	g.mutex.Unlock()
+	defer func() {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.proposals.resolve(proposals, ErrOutcomeUnknown) // Any that remain when the member stops.
+	}()
+	for len(entries) > 0 && ctx.Err() == nil {
+		batch, err := g.applyBatch(state, entries, proposals)
+		if err != nil {
+			return err
+		}
+		g.publishBatch(batch, proposals[:batch.entryCount])
+		state, entries, proposals = batch.state, entries[batch.entryCount:], proposals[batch.entryCount:]
+	}
+	return nil
+}
+
+// applyBatch applies a prefix of entries in one Transaction. proposals[i] is nil unless this member proposed entries[i].
+func (g *Group) applyBatch(state storedState, entries []*raftpb.Entry, proposals []*Proposal) (appliedBatch, error) {
+	tx := &Transaction{batch: g.db.NewIndexedBatch(), events: g.events, position: state.Position, loggedSeq: g.events.AppendedSeq()}
+	defer tx.batch.Close()
+	result := appliedBatch{state: state}
+	for result.entryCount < len(entries) && tx.batch.Len() < maxBatchBytes {
+		entry := entries[result.entryCount]
+		var err error
+		if entry.GetType() == raftpb.EntryConfChange {
+			err = result.applyConfChange(tx, entry)
+		} else if len(entry.GetData()) > 0 { // A new leader appends an empty entry.
+			err = g.applyCommand(tx, entry.GetData(), proposals[result.entryCount])
+		}
+		if err != nil {
+			return appliedBatch{}, fmt.Errorf("apply log entry %d: %w", entry.GetIndex(), err)
+		}
+		tx.position.Index, tx.position.Term = entry.GetIndex(), entry.GetTerm()
+		result.entryCount++
+	}
+	result.state.Position = tx.position
+	if err := writePosition(tx.batch, tx.position); err != nil {
+		return appliedBatch{}, err
+	}
+	if err := tx.batch.Commit(pebble.NoSync); err != nil {
+		return appliedBatch{}, fmt.Errorf("commit log entries up to %d: %w", tx.position.Index, err)
+	}
+	for _, callback := range tx.afterCommit {
+		callback()
+	}
+	return result, nil
+}
+
+func (g *Group) applyCommand(tx *Transaction, command []byte, proposal *Proposal) (err error) {
+	if proposal == nil {
+		_, err = g.machine.Apply(tx, command, nil)
+	} else {
+		proposal.result, err = g.machine.Apply(tx, command, proposal.local)
+	}
+	return tx.recordError(err)
+}
+
+func (b *appliedBatch) applyConfChange(tx *Transaction, entry *raftpb.Entry) error {
+	change := new(raftpb.ConfChange)
+	if err := proto.Unmarshal(entry.GetData(), change); err != nil {
+		return err
+	}
+	b.confChanges = append(b.confChanges, change)
+	b.state.Membership = b.state.Membership.applyChange(change, entry.GetIndex())
+	return writeMembership(tx.batch, b.state.Membership)
+}
+
+// publishBatch makes a committed batch known to event readers, read barriers and proposers.
+func (g *Group) publishBatch(batch appliedBatch, proposals []*Proposal) {
+	g.events.Publish(batch.state.Position.EmittedSeq)
+	g.metrics.appliedEntries.Add(float64(batch.entryCount))
+	var cachedBytes int64
+	if len(batch.state.Membership.Members) > 1 {
+		cachedBytes = followerCacheBytes
+	}
+	g.log.evictCache(batch.state.Position.Index, cachedBytes)
+
+	g.updateRaft(func() {
+		g.applied, g.membership = batch.state.Position, batch.state.Membership
+		for _, change := range batch.confChanges {
+			g.raft.ApplyConfChange(change)
+		}
+		g.notifyWaiters()
+	})
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.proposals.resolve(proposals, nil)
+	g.notifyWaiters()
+}

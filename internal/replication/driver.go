@@ -1,0 +1,161 @@
+package replication
+
+import (
+	"context"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	ticksPerElection  = 10
+	ticksPerHeartbeat = 2
+
+	maxMessageBytes    = 1 << 20
+	maxApplyingBytes   = 16 << 20
+	maxInflightBytes   = 32 << 20
+	maxInflightAppends = 4096
+)
+
+// runDriver starts Raft, and then submits proposals and reads and advances Raft's logical clock.
+func (g *Group) runDriver(ctx context.Context) error {
+	if err := g.startRaft(); err != nil {
+		return err
+	}
+	tickInterval := g.config.ElectionTimeout / ticksPerElection
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		ticks := ticker.C
+		g.updateRaft(func() {
+			g.submitProposals()
+			g.submitReads()
+			if g.leadership != nil && g.countMembers() == 1 {
+				ticks = nil // Nothing can time out, so an idle member does not wake.
+			}
+		})
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-g.driverSignal:
+		case <-ticks:
+			// The ticker drops the ticks of a stalled process, so a stall does not look like a lost leader.
+			g.updateRaft(g.advanceClock)
+		}
+	}
+}
+
+func (g *Group) startRaft() error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        g.id,
+		ElectionTick:              ticksPerElection,
+		HeartbeatTick:             ticksPerHeartbeat,
+		Storage:                   raftStorage{g.log, g},
+		Applied:                   g.applied.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxMessageBytes,
+		MaxCommittedSizePerReady:  maxApplyingBytes,
+		MaxInflightMsgs:           maxInflightAppends,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    newRaftLogger(g.logger),
+	})
+	if err != nil || g.lifetime.Err() != nil {
+		return err
+	}
+	g.raft = node
+	if g.isSoleVoter() {
+		return node.Campaign()
+	}
+	return nil
+}
+
+func (g *Group) stopRaft() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.raft, g.status = nil, raft.BasicStatus{}
+	g.updateLeadership()
+	g.proposals.failSubmitted(ErrOutcomeUnknown)
+}
+
+// updateRaft runs change under mutex and dispatches the work that Raft produces as a result.
+// It does nothing unless Raft is running.
+func (g *Group) updateRaft(change func()) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.raft == nil {
+		return
+	}
+	defer g.recoverRaftFailure()
+	change()
+	for g.raft.HasReady() {
+		ready := g.raft.Ready()
+		g.reads.recordIndexes(ready.ReadStates)
+		for _, message := range ready.Messages {
+			g.dispatchMessage(message)
+		}
+	}
+	g.refreshStatus()
+}
+
+func (g *Group) recoverRaftFailure() {
+	switch value := recover().(type) {
+	case nil:
+	case raftFailure:
+		g.raft = nil
+		g.stop(value.err)
+	default:
+		panic(value)
+	}
+}
+
+// dispatchMessage requires mutex, as do the remaining functions of this file.
+func (g *Group) dispatchMessage(message *raftpb.Message) {
+	switch message.GetTo() {
+	case raft.LocalAppendThread:
+		if entries := message.GetEntries(); len(entries) > 0 {
+			g.lastID = getEntryID(entries[len(entries)-1])
+		}
+		g.appendQueue.push(message)
+	case raft.LocalApplyThread:
+		g.applyQueue.push(applyTask{message: message})
+	case g.id:
+		g.stepRaft(message)
+	}
+}
+
+// stepRaft passes a message to Raft, which refuses only messages that are safe to drop.
+func (g *Group) stepRaft(message *raftpb.Message) {
+	if err := g.raft.Step(message); err != nil {
+		g.logger.Debug("Raft message dropped", "type", message.GetType(), "error", err)
+	}
+}
+
+func (g *Group) refreshStatus() {
+	previous := g.status
+	g.status = g.raft.BasicStatus()
+	if g.status.SoftState != previous.SoftState {
+		g.statusAt = time.Now()
+		g.notifyWaiters()
+	}
+	if g.status.Lead != previous.Lead && g.status.Lead != raft.None {
+		g.metrics.leaderChanges.Inc()
+		g.reads.retryAll()
+	}
+	g.updateLeadership()
+	if g.reads.completeRounds(g.applied.Index) {
+		g.driverSignal.notify()
+	}
+}
+
+func (g *Group) advanceClock() {
+	g.raft.Tick()
+	g.expireProposals()
+	g.maintainReads()
+}

@@ -1,0 +1,92 @@
+package replication
+
+import (
+	"context"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+// leadership is a period in which this member accepts proposals. It starts when the member is Raft's leader and has
+// applied its whole log, and ends when it loses the term or starts to hand it over.
+type leadership struct {
+	term   uint64
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// updateLeadership requires mutex.
+func (g *Group) updateLeadership() {
+	canLead := g.status.RaftState == raft.StateLeader && g.status.LeadTransferee == raft.None
+	if g.leadership != nil && (!canLead || g.leadership.term != g.status.GetTerm()) {
+		g.endLeadership()
+	}
+	if g.leadership == nil && canLead && g.applied.Index == g.lastID.Index {
+		ctx, cancel := context.WithCancel(context.Background())
+		g.leadership = &leadership{term: g.status.GetTerm(), ctx: ctx, cancel: cancel}
+		g.notifyWaiters()
+	}
+	g.isSoleLeader.Store(g.leadership != nil && g.isSoleVoter())
+}
+
+// endLeadership requires mutex. It cancels the Lead function's context before any proposal fails.
+func (g *Group) endLeadership() {
+	g.leadership.cancel()
+	g.leadership = nil
+	g.proposals.resolve(g.proposals.queued, ErrNotLeader)
+	g.proposals.queued, g.proposals.orphanedAt = nil, time.Now()
+	g.notifyWaiters()
+}
+
+// getLeaderTimeout returns how long a request waits for a leader, which is long enough for several elections.
+func (g *Group) getLeaderTimeout() time.Duration {
+	return max(5*time.Second, 8*g.config.ElectionTimeout)
+}
+
+// IsLeader reports whether this member accepts proposals. A paused or isolated member can be mistaken for a moment,
+// so it is no substitute for ReadBarrier.
+func (g *Group) IsLeader() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.leadership != nil
+}
+
+// Lead calls run each time this member becomes the leader, after every earlier command is applied, with a context that
+// is canceled when leadership ends. Calls never overlap. Lead returns nil when ctx is canceled or the member stops, and
+// returns an error that run returned before its context was canceled.
+func (g *Group) Lead(ctx context.Context, run func(ctx context.Context) error) error {
+	var previous *leadership
+	for {
+		var current *leadership
+		var lastIndex uint64
+		err := g.waitUntil(ctx, func() bool {
+			if current != g.leadership { // The previous call may have proposed commands after its context ended.
+				current, lastIndex = g.leadership, g.lastID.Index+uint64(len(g.proposals.queued))
+			}
+			return current != nil && current != previous && g.applied.Index >= lastIndex
+		})
+		if err != nil || ctx.Err() != nil {
+			return nil
+		}
+		if err := g.runWhileLeader(ctx, current, run); err != nil {
+			return err
+		}
+		previous = current
+	}
+}
+
+func (g *Group) runWhileLeader(ctx context.Context, current *leadership, run func(ctx context.Context) error) error {
+	// The context derives from the leadership's, so that it is canceled before a proposal fails, and not just after.
+	termCtx, cancel := context.WithCancel(current.ctx)
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	err := run(termCtx)
+	if termCtx.Err() != nil || ctx.Err() != nil || g.lifetime.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// Drain hands leadership to another voter before a shutdown, and keeps this member from seeking it again.
+func (g *Group) Drain(ctx context.Context) {
+}

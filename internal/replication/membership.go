@@ -1,0 +1,84 @@
+package replication
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// standaloneID is the Raft ID of a member that has no peers, whose URL may change between starts.
+const standaloneID = 1
+
+// Member is one process of a group.
+type Member struct {
+	URL string `json:"url"`
+	// IsLearner is true until a new member has caught up. A learner does not vote.
+	IsLearner bool `json:"learner,omitempty"`
+}
+
+// deriveMemberID gives a URL the same Raft ID on every disk, so a member can be replaced in place.
+func deriveMemberID(url string) uint64 {
+	digest := sha256.Sum256([]byte(url))
+	return binary.BigEndian.Uint64(digest[:])>>2 | 1<<62 // Avoids standaloneID and the IDs that Raft reserves.
+}
+
+// membership is replicated state. It is empty for a standalone member and for one that has not joined yet.
+// Values are immutable.
+type membership struct {
+	GroupID string   `json:"groupId,omitempty"` // Random; tells unrelated histories apart.
+	Index   uint64   `json:"index,omitempty"`   // Log index of the last change.
+	Members []Member `json:"members,omitempty"`
+}
+
+func newMembership(urls []string) membership {
+	created := membership{GroupID: rand.Text()}
+	for _, url := range urls {
+		created.Members = append(created.Members, Member{URL: url})
+	}
+	return created
+}
+
+func (m membership) findMember(id uint64) (Member, bool) {
+	for _, member := range m.Members {
+		if deriveMemberID(member.URL) == id {
+			return member, true
+		}
+	}
+	return Member{}, false
+}
+
+func (m membership) listVoterURLs() []string {
+	var urls []string
+	for _, member := range m.Members {
+		if !member.IsLearner {
+			urls = append(urls, member.URL)
+		}
+	}
+	return urls
+}
+
+func (m membership) buildConfState() *raftpb.ConfState {
+	state := new(raftpb.ConfState)
+	for _, member := range m.Members {
+		if member.IsLearner {
+			state.Learners = append(state.Learners, deriveMemberID(member.URL))
+		} else {
+			state.Voters = append(state.Voters, deriveMemberID(member.URL))
+		}
+	}
+	return state
+}
+
+// applyChange returns the membership after a change, whose context is the member's URL.
+func (m membership) applyChange(change *raftpb.ConfChange, index uint64) membership {
+	url := string(change.GetContext())
+	m.Index = index
+	m.Members = slices.DeleteFunc(slices.Clone(m.Members), func(member Member) bool { return member.URL == url })
+	if change.GetType() != raftpb.ConfChangeRemoveNode {
+		m.Members = append(m.Members, Member{URL: url, IsLearner: change.GetType() == raftpb.ConfChangeAddLearnerNode})
+	}
+	return m
+}

@@ -1,0 +1,41 @@
+package replication
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	appliedEntries prometheus.Counter
+	leaderChanges  prometheus.Counter
+	syncDuration   prometheus.Histogram
+}
+
+func registerMetrics(g *Group) *metrics {
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix("mumble_replication_", g.node.Metrics))
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	addGauge := func(name, help string, read func() int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			g.mutex.Lock()
+			defer g.mutex.Unlock()
+			return float64(read())
+		})
+	}
+	addGauge("term", "Current Raft term.", func() int64 { return int64(g.status.GetTerm()) })
+	addGauge("unapplied_entries", "Entries in this member's log that it has not applied.", func() int64 {
+		return int64(g.lastID.Index - g.applied.Index)
+	})
+	addGauge("pending_proposal_bytes", "Size of the unresolved proposals.", func() int64 { return int64(g.proposals.pendingBytes) })
+	addGauge("raft_log_bytes", "Size of the Raft log's files.", g.log.files.SizeBytes)
+	addGauge("event_log_bytes", "Size of the event log's files.", g.events.SizeBytes)
+	return &metrics{
+		appliedEntries: newCounter("applied_entries_total", "Log entries applied."),
+		leaderChanges:  newCounter("leader_changes_total", "Leaders that this member has learned of."),
+		syncDuration: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "fsync_duration_seconds", Help: "Duration of each group commit of the Raft log.",
+			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
+		}),
+	}
+}

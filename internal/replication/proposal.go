@@ -1,0 +1,158 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// maxPendingBytes bounds the proposals that are not resolved yet, each counted with proposalOverheadBytes.
+	maxPendingBytes       = 64 << 20
+	proposalOverheadBytes = 512
+)
+
+// Proposal is a command on its way through the log.
+type Proposal struct {
+	entryType raftpb.EntryType
+	command   []byte
+	local     any
+	id        entryID // Set when the command enters the log.
+
+	done   chan struct{} // Closed after result and err are set.
+	result any
+	err    error
+}
+
+// Wait returns the result of StateMachine.Apply, once a majority has the command on disk and this member has applied
+// it. It returns ErrNotLeader if the command will never be applied. After any other error, that is unknown.
+func (p *Proposal) Wait(ctx context.Context) (any, error) {
+	select {
+	case <-p.done:
+		if p.err != nil {
+			return nil, p.err
+		}
+		return p.result, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// Done is closed when Wait would not block. That happens within seconds even if leadership is lost.
+func (p *Proposal) Done() <-chan struct{} {
+	return p.done
+}
+
+func (p *Proposal) finish(err error) {
+	p.err, p.command, p.local = err, nil, nil
+	close(p.done)
+}
+
+// Propose submits a command, which the caller must not modify afterwards, and returns without waiting for the disk.
+// local is passed to Apply on this member, to save decoding. Commands are applied in the order of the calls. Within one
+// run of a Lead function, every command after one that was not applied is not applied either; across runs a command
+// must carry its preconditions. Propose blocks while 64 MiB of proposals are pending, so the caller must hold no lock
+// that Apply or an AfterCommit callback needs.
+func (g *Group) Propose(command []byte, local any) *Proposal {
+	return g.enqueueProposal(&Proposal{entryType: raftpb.EntryNormal, command: command, local: local})
+}
+
+func (g *Group) enqueueProposal(proposal *Proposal) *Proposal {
+	proposal.done = make(chan struct{})
+	if size := len(proposal.command); size == 0 || size > MaxCommandBytes {
+		proposal.finish(fmt.Errorf("command of %d bytes is outside the limits of 1 to %d", size, MaxCommandBytes))
+		return proposal
+	}
+	isQueued := false
+	_ = g.waitUntil(context.Background(), func() bool { // Fails only when the member stops.
+		if g.leadership == nil {
+			return g.isDraining || !g.isSoleVoter() // A sole voter is about to lead.
+		}
+		isQueued = g.proposals.tryEnqueue(proposal)
+		return isQueued
+	})
+	if !isQueued {
+		proposal.finish(ErrNotLeader)
+		return proposal
+	}
+	g.driverSignal.notify()
+	return proposal
+}
+
+// submitProposals appends the queued proposals to the log, as one message. It requires mutex.
+func (g *Group) submitProposals() {
+	queued := g.proposals.queued
+	if len(queued) == 0 {
+		return
+	}
+	g.proposals.queued = nil
+	entries := make([]*raftpb.Entry, len(queued))
+	for index, proposal := range queued {
+		entries[index] = &raftpb.Entry{Type: proposal.entryType.Enum(), Data: proposal.command}
+		proposal.id = entryID{Term: g.status.GetTerm(), Index: g.lastID.Index + 1 + uint64(index)}
+	}
+	if err := g.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &g.id, Entries: entries}); err != nil {
+		g.endLeadership()
+		g.proposals.resolve(queued, ErrNotLeader)
+		return
+	}
+	g.proposals.submitted = append(g.proposals.submitted, queued...)
+}
+
+// expireProposals gives up on a former leader's proposals when no new leader has decided them. It requires mutex.
+func (g *Group) expireProposals() {
+	if g.status.RaftState != raft.StateLeader && time.Since(g.proposals.orphanedAt) > g.getLeaderTimeout() {
+		g.proposals.failSubmitted(ErrOutcomeUnknown)
+	}
+}
+
+// proposalQueue holds the unresolved proposals, in log order. Group.mutex protects it.
+type proposalQueue struct {
+	queued       []*Proposal // Not yet in the log. Empty unless this member accepts proposals.
+	submitted    []*Proposal // In the log, and not yet claimed by the applier.
+	pendingBytes int
+	orphanedAt   time.Time // When this member last stopped accepting proposals.
+}
+
+func (q *proposalQueue) tryEnqueue(proposal *Proposal) bool {
+	if q.pendingBytes >= maxPendingBytes {
+		return false
+	}
+	q.pendingBytes += len(proposal.command) + proposalOverheadBytes
+	q.queued = append(q.queued, proposal)
+	return true
+}
+
+// claim returns the proposal, or nil, of each committed entry. Terms never decrease along the log, so a proposal that
+// is still unmatched at an entry of a later term has been overwritten.
+func (q *proposalQueue) claim(entries []*raftpb.Entry) []*Proposal {
+	claimed := make([]*Proposal, len(entries))
+	for index, entry := range entries {
+		if len(q.submitted) > 0 && q.submitted[0].id.Term < entry.GetTerm() {
+			q.failSubmitted(ErrNotLeader) // All submitted proposals have the same term.
+		}
+		if len(q.submitted) > 0 && q.submitted[0].id == getEntryID(entry) {
+			claimed[index], q.submitted[0] = q.submitted[0], nil
+			q.submitted = q.submitted[1:]
+		}
+	}
+	return claimed
+}
+
+func (q *proposalQueue) failSubmitted(err error) {
+	q.resolve(q.submitted, err)
+	q.submitted = nil
+}
+
+// resolve finishes each proposal that is not nil.
+func (q *proposalQueue) resolve(proposals []*Proposal, err error) {
+	for _, proposal := range proposals {
+		if proposal != nil {
+			q.pendingBytes -= len(proposal.command) + proposalOverheadBytes
+			proposal.finish(err)
+		}
+	}
+}

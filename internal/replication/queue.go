@@ -1,0 +1,62 @@
+package replication
+
+import (
+	"context"
+	"sync"
+)
+
+// signal wakes one goroutine. Notifications are coalesced.
+type signal chan struct{}
+
+func newSignal() signal {
+	return make(signal, 1)
+}
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// workQueue passes items to one consumer, in batches. push never blocks; Raft's flow control bounds the length.
+type workQueue[T any] struct {
+	mutex    sync.Mutex
+	items    []T
+	nonEmpty signal
+}
+
+func newWorkQueue[T any]() *workQueue[T] {
+	return &workQueue[T]{nonEmpty: newSignal()}
+}
+
+func (q *workQueue[T]) push(item T) {
+	q.mutex.Lock()
+	q.items = append(q.items, item)
+	q.mutex.Unlock()
+	q.nonEmpty.notify()
+}
+
+func (q *workQueue[T]) takeAll() []T {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	items := q.items
+	q.items = nil
+	return items
+}
+
+// consume passes each batch to process, until process fails or ctx is canceled.
+func (q *workQueue[T]) consume(ctx context.Context, process func(context.Context, []T) error) error {
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-q.nonEmpty:
+			if items := q.takeAll(); len(items) > 0 {
+				if err := process(ctx, items); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
