@@ -116,6 +116,9 @@ func readFile(path string, visit func(Event) bool) error {
 
 // Merge writes the events of all inputPaths to one new file.
 func Merge(outputPath string, inputPaths ...string) error {
+	if _, err := os.Stat(outputPath); err == nil {
+		return fmt.Errorf("%s exists, and a merge does not overwrite a history", outputPath)
+	}
 	writer, err := Create(outputPath)
 	if err != nil {
 		return err

@@ -210,10 +210,10 @@ type Damage struct {
 	DIDs []string `json:"dids"`
 }
 
-// Counters holds one node's repair and rejection counters, keyed as in the Prometheus text format.
+// Counters holds the increase of one node's counters (repairs, rejections and others) from the start of the measured
+// window until convergence, across restarts. Keys are as in the Prometheus text format; a missing one did not change.
 type Counters struct {
 	Time   Time               `json:"time"`
-	Phase  string             `json:"phase"` // "start" (before the traffic) or "end" (after convergence).
 	Node   string             `json:"node"`
 	Values map[string]float64 `json:"values"`
 }
@@ -245,7 +245,7 @@ type FinalExport struct {
 type FinalListing struct {
 	Time    Time            `json:"time"`
 	DID     string          `json:"did"`
-	Node    string          `json:"node"`
+	Node    string          `json:"node"`   // The view service.
 	Status  json.RawMessage `json:"status"` // The social.mumble.view.getRepoStatus response.
 	Rev     string          `json:"rev"`    // The revision of every page of social.mumble.view.listRecords.
 	Records []ListedRecord  `json:"records"`

@@ -1,0 +1,174 @@
+// Package loader creates a population on the network under test through the hosts' public interfaces, or resumes
+// one that an earlier run created. It also lets the load generators of one run exchange data through that network.
+// Its functions run their requests in parallel and return when all have ended.
+package loader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"mumble.social/mumble/internal/history"
+	"mumble.social/mumble/internal/loadgen/population"
+	"mumble.social/mumble/internal/loadgen/session"
+	"mumble.social/mumble/internal/loadgen/transport"
+)
+
+// Loader loads one share of a population.
+type Loader struct {
+	*session.Session
+	RunID string
+	// StatePath, if set, is the file from which the population is resumed, or to which it is saved.
+	StatePath string
+	// RecoveryKey is the did:key that migrating accounts register as their own rotation key.
+	RecoveryKey string
+	Rendezvous  *Rendezvous
+
+	refreshTokens []string // By index within the share; kept only for the state file.
+}
+
+type credentials struct {
+	DID        string `json:"did"`
+	Handle     string `json:"handle"`
+	AccessJwt  string `json:"accessJwt"`
+	RefreshJwt string `json:"refreshJwt"`
+}
+
+// Load makes every account of the share exist with its bulk records, and sets its DID, session and head.
+func (l *Loader) Load(ctx context.Context) error {
+	if l.StatePath != "" {
+		l.refreshTokens = make([]string, l.Population.OwnedCount())
+	}
+	if l.Population.Reused {
+		return l.resume(ctx)
+	}
+	started := time.Now()
+	if err := l.createAccounts(ctx); err != nil {
+		return err
+	}
+	if err := l.exchangeDIDs(ctx); err != nil {
+		return err
+	}
+	if err := l.ForEachOwned(ctx, "loading repositories", l.loadRecords); err != nil {
+		return err
+	}
+	l.Recorder.Raise("load_ms", float64(time.Since(started).Milliseconds()))
+	return l.saveState()
+}
+
+// GetHandleDomain returns the suffix of the handles that a host offers, with its leading dot.
+func GetHandleDomain(ctx context.Context, host *transport.Service) (string, error) {
+	var description struct {
+		AvailableUserDomains []string `json:"availableUserDomains"`
+	}
+	if err := host.Call(ctx, transport.Query("com.atproto.server.describeServer"), &description); err != nil {
+		return "", err
+	}
+	if len(description.AvailableUserDomains) == 0 {
+		return "", fmt.Errorf("%s lists no domain for handles", host.Name)
+	}
+	return description.AvailableUserDomains[0], nil
+}
+
+func (l *Loader) createAccounts(ctx context.Context) error {
+	domains := make([]string, len(l.Network.Hosts))
+	err := l.ForEach(ctx, "", len(domains), func(ctx context.Context, index int) (err error) {
+		domains[index], err = GetHandleDomain(ctx, l.Network.Hosts[index])
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return l.ForEachOwned(ctx, "creating accounts", func(ctx context.Context, id population.ID) error {
+		return l.createAccount(ctx, id, population.HandleLabel(l.RunID, id)+domains[l.Population.Account(id).Host()])
+	})
+}
+
+func (l *Loader) createAccount(ctx context.Context, id population.ID, handle string) error {
+	fields := map[string]any{"handle": handle}
+	if l.Population.UsesP256(id) {
+		fields["keyType"] = "p256"
+	}
+	if l.Workload.IsMigrated(l.Population.Class(id).Name) {
+		fields["recoveryKey"] = l.RecoveryKey
+	}
+	exchange := transport.Procedure("com.atproto.server.createAccount").SetJSON(fields)
+	defer exchange.Release()
+	l.Host(id).DoPersistently(ctx, exchange)
+	var created credentials
+	if err := exchange.Decode(&created); err != nil {
+		return fmt.Errorf("create account %s: %w", handle, err)
+	}
+	if err := l.Population.SetDID(id, created.DID); err != nil {
+		return err
+	}
+	l.setCredentials(id, created)
+	if l.IsRecorded(id) {
+		l.History.Record(history.Event{DirectoryOperation: &history.DirectoryOperation{
+			Interval: exchange.Interval(time.Time{}), DID: created.DID, Purpose: "create", Outcome: history.Acknowledged,
+		}})
+	}
+	return nil
+}
+
+func (l *Loader) setCredentials(id population.ID, issued credentials) {
+	account := l.Population.Account(id)
+	account.SetSession(account.Host(), issued.AccessJwt)
+	if l.refreshTokens != nil {
+		l.refreshTokens[int(id)/l.Population.Share.Count] = issued.RefreshJwt
+	}
+	if l.IsRecorded(id) {
+		l.History.Record(history.Event{Account: &history.Account{DID: issued.DID, Handle: issued.Handle, Service: l.Host(id).Name}})
+	}
+}
+
+// exchangeDIDs publishes this share's DIDs and learns those of the others, which follows and likes refer to.
+func (l *Loader) exchangeDIDs(ctx context.Context) error {
+	shares, err := l.Rendezvous.Exchange(ctx, "dids", l.Population.EncodeDIDs(l.Population.Share))
+	if err != nil {
+		return err
+	}
+	return l.Population.DecodeDIDs(shares)
+}
+
+func (l *Loader) loadRecords(ctx context.Context, id population.ID) error {
+	account := l.Population.Account(id)
+	batch := make([]population.Operation, 0, min(account.BulkTotal()+1, session.MaxOperationsPerCommit))
+	remaining := account.BulkTotal() + 1
+	for key, subject := range l.Population.BulkRecords(id) {
+		batch = append(batch, population.Operation{Key: key, Subject: subject})
+		if remaining--; len(batch) < cap(batch) && remaining > 0 {
+			continue
+		}
+		if err := l.commitBatch(ctx, id, batch); err != nil {
+			return fmt.Errorf("load the records of %s: %w", l.Population.DID(id), err)
+		}
+		batch = batch[:0]
+	}
+	account.LoadedRev = account.Head()
+	return nil
+}
+
+func (l *Loader) commitBatch(ctx context.Context, id population.ID, batch []population.Operation) error {
+	account := l.Population.Account(id)
+	exchange := l.NewCommit(id, batch)
+	defer exchange.Release()
+	l.Host(id).DoPersistently(ctx, exchange)
+	outcome, rev := l.FinishCommit(exchange, id, batch, time.Time{}, account.Head())
+	if outcome == history.Acknowledged {
+		account.AdvanceHead(rev)
+		return ctx.Err()
+	}
+	// If an earlier attempt took effect, the repetition was refused because its records exist.
+	if outcome == history.Unknown && l.Host(id).Call(ctx, l.NewGetRecord(id, batch[0].Key), nil) == nil {
+		return l.readHead(ctx, id)
+	}
+	return errors.Join(errors.New("the commit was not acknowledged"), exchange.Failure())
+}
+
+func (l *Loader) readHead(ctx context.Context, id population.ID) error {
+	_, rev, err := l.GetLatestCommit(ctx, id)
+	l.Population.Account(id).AdvanceHead(rev)
+	return err
+}

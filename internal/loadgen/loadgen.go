@@ -1,0 +1,221 @@
+// Package loadgen runs a benchmark: it starts or joins a network, loads a population, sends open-loop traffic
+// through public interfaces only, injects faults, checks every answer and reports.
+//
+// This package orders the phases, which its subpackages implement. Run returns once every goroutine and process
+// that it started has ended.
+package loadgen
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"mumble.social/mumble/internal/cluster"
+	"mumble.social/mumble/internal/history"
+	"mumble.social/mumble/internal/loadgen/loader"
+	"mumble.social/mumble/internal/loadgen/population"
+	"mumble.social/mumble/internal/loadgen/report"
+	"mumble.social/mumble/internal/loadgen/resources"
+	"mumble.social/mumble/internal/loadgen/session"
+	"mumble.social/mumble/internal/loadgen/traffic"
+	"mumble.social/mumble/internal/loadgen/transport"
+	"mumble.social/mumble/internal/loadgen/verify"
+	"mumble.social/mumble/internal/loadgen/workload"
+)
+
+// Config describes one load generator's part in a run.
+type Config struct {
+	Workload *workload.Workload
+	// ClusterPath is the cluster.json of a running network. If it is empty, Run starts the workload's topology.
+	ClusterPath string
+	// Binary and DataDir apply to a started topology. Defaults: this program, and a temporary directory.
+	Binary, DataDir string
+	HistoryPath     string
+	// PopulationPath is a file to which the loaded population is saved, or from which it is resumed if it exists.
+	PopulationPath string
+	Share          population.Share // Default: everything.
+	// RunID is the same in all shares of a run, and new on the network. Default: random.
+	RunID    string
+	Progress io.Writer
+}
+
+var runIDPattern = regexp.MustCompile(`^[a-z][a-z0-9]{0,7}$`)
+
+// Validate rejects combinations of settings that cannot work.
+func (c Config) Validate() error {
+	switch {
+	case c.RunID != "" && !runIDPattern.MatchString(c.RunID):
+		return fmt.Errorf("--run-id is %q, expected a lower-case letter and up to 7 more letters or digits", c.RunID)
+	case c.Share.Count > 1 && (c.RunID == "" || c.ClusterPath == ""):
+		return errors.New("--share needs --cluster, and a --run-id that is the same in every share")
+	case c.ClusterPath != "" && (c.Binary != "" || c.DataDir != ""):
+		return errors.New("--binary and --data-dir apply to a network that the benchmark starts, not to --cluster")
+	case c.ClusterPath != "" && len(c.Workload.ListFaults()) > 0:
+		return errors.New("a workload with faults must start its own network; omit --cluster")
+	case c.PopulationPath != "" && c.ClusterPath == "" && c.DataDir == "":
+		return errors.New("--population needs --cluster or --data-dir, because a temporary network is deleted")
+	}
+	return nil
+}
+
+// run is the state of one call of Run.
+type run struct {
+	*session.Session
+	config      Config
+	manifest    cluster.Manifest
+	local       *localNetwork // Nil if the network was already running.
+	generator   *traffic.Generator
+	monitor     *resources.Monitor
+	warmupStart time.Time
+}
+
+// Run executes a workload and returns its evaluated report. An error means that the run could not be completed;
+// wrong answers and missed thresholds are in the report.
+func Run(ctx context.Context, config Config) (_ *report.Report, err error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	config.Share = cmp.Or(config.Share, population.WholeShare)
+	config.RunID = cmp.Or(config.RunID, "b"+strings.ToLower(rand.Text()[:6]))
+	result := report.New(config.Workload, config.Share.String(), resources.DescribeMachine())
+	r := &run{config: config, Session: &session.Session{Workload: config.Workload, Recorder: report.NewRecorder(result), Progress: config.Progress}}
+
+	defer func() { err = errors.Join(err, r.History.Close(), r.local.close()) }()
+	for _, phase := range []func(context.Context) error{r.connect, r.buildModel, r.prepare, r.sendTraffic, r.finish} {
+		if err := phase(ctx); err != nil {
+			r.local.printLogs(r.Session)
+			return nil, err
+		}
+	}
+	if result.Evaluate(); !result.Passed {
+		r.local.printLogs(r.Session)
+	}
+	return result, nil
+}
+
+func (r *run) connect(ctx context.Context) (err error) {
+	if r.config.ClusterPath != "" {
+		r.manifest, err = cluster.ReadManifest(r.config.ClusterPath)
+	} else {
+		r.local = &localNetwork{}
+		r.manifest, err = r.local.start(ctx, r.config, r.Session)
+	}
+	if err != nil {
+		return err
+	}
+	isTakedown := func(event workload.Event) bool {
+		return event.Purge != nil && event.Purge.Mode == workload.PurgeTakedown
+	}
+	if slices.ContainsFunc(r.Workload.Events, isTakedown) {
+		if r.AdminToken, err = r.manifest.ReadAdminToken(); err != nil {
+			return fmt.Errorf("takedowns need the adminTokenFile of the cluster file: %w", err)
+		}
+	}
+	r.Network, err = transport.NewNetwork(r.manifest.Nodes, r.Workload.RequestTimeout)
+	return err
+}
+
+func (r *run) buildModel(context.Context) (err error) {
+	if r.Population, err = population.New(r.Workload, r.config.Share, len(r.Network.Hosts)); err != nil {
+		return err
+	}
+	_, statErr := os.Stat(r.config.PopulationPath)
+	r.Population.Reused = statErr == nil
+	if r.config.HistoryPath == "" {
+		return nil
+	}
+	if r.History, err = history.Create(r.config.HistoryPath); err != nil {
+		return err
+	}
+	header := &history.Header{
+		Version: history.Version, Workload: r.Workload.Name, Seed: r.Workload.Seed, Share: r.config.Share.String(),
+		Started: history.Now(), AccountSample: r.Workload.History.AccountFraction, PopulationReused: r.Population.Reused,
+	}
+	for _, node := range r.manifest.Nodes {
+		header.Nodes = append(header.Nodes, history.Node{Name: node.Name, Service: node.Service, Role: node.Role, URL: node.URL})
+	}
+	r.History.Record(history.Event{Header: header})
+	return nil
+}
+
+// prepare loads the population and waits until every view has it.
+func (r *run) prepare(ctx context.Context) error {
+	rendezvous := loader.NewRendezvous(r.Session, r.config.RunID)
+	accountLoader := &loader.Loader{Session: r.Session, RunID: r.config.RunID, StatePath: r.config.PopulationPath, Rendezvous: rendezvous}
+	if err := accountLoader.Load(ctx); err != nil {
+		return err
+	}
+	owned, records := slices.Collect(r.Population.Owned()), 0
+	for _, id := range owned {
+		records += 1 + r.Population.Account(id).BulkTotal()
+	}
+	r.Recorder.Add("accounts", float64(len(owned)))
+	r.Recorder.Add("records_loaded", float64(records))
+
+	// The backlog grows with the population, and so does the time allowed for it.
+	const slowestRecordsPerSecond = 10_000
+	waitCtx, cancel := context.WithTimeout(ctx, r.Workload.Checks.ConvergenceTimeout+time.Duration(records*r.config.Share.Count/slowestRecordsPerSecond)*time.Second)
+	defer cancel()
+	err := r.WaitForHeads(waitCtx, "waiting for the views", owned)
+	if err != nil {
+		return fmt.Errorf("the views did not index the population: %w", err)
+	}
+	if r.generator, err = traffic.Prepare(ctx, r.Session); err != nil {
+		return err
+	}
+	r.warmupStart, err = rendezvous.AgreeOnStart(ctx)
+	return err
+}
+
+// sendTraffic runs the warm-up and the measured window. Only the first share observes the nodes.
+func (r *run) sendTraffic(ctx context.Context) error {
+	start := r.warmupStart.Add(r.Workload.Warmup)
+	end := start.Add(r.Workload.Duration)
+	r.Recorder.SetWindow(start, r.Workload.Duration)
+	r.Printf("warming up for %v, then measuring for %v from %s", r.Workload.Warmup, r.Workload.Duration, start.Format(time.RFC3339Nano))
+
+	var tasks sync.WaitGroup
+	tasks.Go(func() { r.generator.Run(ctx, start) })
+	tasks.Go(func() { r.printProgress(ctx, start, end) })
+	tasks.Go(func() {
+		usage := resources.MeasureOwnUsage(ctx, start, end)
+		r.Recorder.Update(func(result *report.Report) { result.Resources[report.GeneratorRole] = usage })
+	})
+	if r.config.Share.Index == 0 {
+		r.monitor = resources.NewMonitor(r.Network)
+		tasks.Go(func() { r.observeNodes(ctx, start, end) })
+		if relays := r.manifest.SelectRole(cluster.RoleRelay); len(relays) > 0 {
+			tasks.Go(func() {
+				r.Recorder.Raise("frame_mean_bytes", resources.MeasureFrameSize(ctx, relays[0].URL, start, end))
+			})
+		}
+	}
+	tasks.Wait()
+	return ctx.Err()
+}
+
+func (r *run) finish(ctx context.Context) error {
+	checkCtx, cancel := context.WithTimeout(ctx, r.Workload.Checks.ConvergenceTimeout)
+	defer cancel()
+	if err := verify.CheckConvergence(checkCtx, r.Session); ctx.Err() != nil {
+		return ctx.Err()
+	} else if err != nil {
+		r.Recorder.RecordProblem("no convergence within %v: %v", r.Workload.Checks.ConvergenceTimeout, err)
+	}
+	if r.monitor != nil {
+		r.recordFinalCounters()
+	}
+	r.recordHealthyWindows()
+	r.local.recordUnexpectedExits(r.Recorder)
+	r.History.Record(history.Event{End: &history.End{Time: history.Now()}})
+	return nil
+}

@@ -1,0 +1,87 @@
+package loadgen
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"mumble.social/mumble/internal/cluster"
+	"mumble.social/mumble/internal/loadgen/report"
+	"mumble.social/mumble/internal/loadgen/session"
+)
+
+const startTimeout = 10 * time.Minute
+
+// localNetwork is a network that the benchmark runs itself. Its methods do nothing on a nil receiver.
+type localNetwork struct {
+	temporaryDir string
+	plan         *cluster.Plan
+	supervisor   *cluster.Supervisor
+}
+
+// start launches the workload's topology. The caller calls close, also after an error.
+func (n *localNetwork) start(ctx context.Context, config Config, shared *session.Session) (_ cluster.Manifest, err error) {
+	dataDir := config.DataDir
+	if dataDir == "" {
+		if n.temporaryDir, err = os.MkdirTemp("", "mumble-bench-"); err != nil {
+			return cluster.Manifest{}, err
+		}
+		dataDir = n.temporaryDir
+	}
+	if n.plan, err = cluster.NewPlan(config.Workload.Topology, cluster.Options{DataDir: dataDir}); err != nil {
+		return cluster.Manifest{}, err
+	}
+	shared.Printf("starting %d nodes in %s", len(n.plan.Nodes), n.plan.DataDir)
+	logger := slog.New(slog.NewTextHandler(config.Progress, nil))
+	if n.supervisor, err = cluster.StartSupervisor(n.plan, cluster.SupervisorConfig{Binary: config.Binary, Logger: logger}); err != nil {
+		return cluster.Manifest{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	return n.supervisor.Manifest(), n.supervisor.WaitUntilReady(ctx)
+}
+
+func (n *localNetwork) close() error {
+	if n == nil {
+		return nil
+	}
+	if n.supervisor != nil {
+		n.supervisor.Close()
+	}
+	if n.plan != nil {
+		n.plan.Release()
+	}
+	return os.RemoveAll(n.temporaryDir)
+}
+
+// recordUnexpectedExits fails the run if a node crashed, even though its restart may have hidden that from clients.
+func (n *localNetwork) recordUnexpectedExits(recorder *report.Recorder) {
+	if n == nil {
+		return
+	}
+	for _, node := range n.plan.Nodes {
+		if count := n.supervisor.CountUnexpectedExits(node.Name); count > 0 {
+			recorder.RecordProblem("%s exited %d times without a fault that ends it", node.Name, count)
+		}
+	}
+}
+
+// printLogs prints each node's last warnings and errors, because the logs are deleted with a temporary directory.
+func (n *localNetwork) printLogs(shared *session.Session) {
+	const lineCount = 5
+	if n == nil || n.supervisor == nil {
+		return
+	}
+	for _, node := range n.plan.Nodes {
+		content, _ := os.ReadFile(n.supervisor.LocateLog(node.Name)) // A node that never started has no log.
+		lines := slices.DeleteFunc(strings.Split(string(content), "\n"), func(line string) bool {
+			return !slices.ContainsFunc([]string{"WARN", "ERROR", "panic", "fatal", "mumble: "}, func(mark string) bool { return strings.Contains(line, mark) })
+		})
+		for _, line := range lines[max(0, len(lines)-lineCount):] {
+			shared.Printf("%s: %.500s", node.Name, line)
+		}
+	}
+}

@@ -1,0 +1,93 @@
+// Package session holds what every phase of a benchmark run shares: the workload, the network, the model and the
+// recorders. It also sends the requests that several phases need. A Session is safe for concurrent use.
+package session
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/history"
+	"mumble.social/mumble/internal/loadgen/population"
+	"mumble.social/mumble/internal/loadgen/report"
+	"mumble.social/mumble/internal/loadgen/transport"
+	"mumble.social/mumble/internal/loadgen/workload"
+)
+
+// Parallelism is the number of concurrent requests outside the measured traffic.
+const Parallelism = 256
+
+const progressInterval = 5 * time.Second
+
+// Session is one load generator's state during one run.
+type Session struct {
+	Workload   *workload.Workload
+	Network    *transport.Network
+	Population *population.Population
+	Recorder   *report.Recorder
+	History    *history.Writer // Nil if no history is recorded.
+	Progress   io.Writer
+	AdminToken string // Empty if the cluster file names none that is readable here.
+}
+
+// Printf prints one line of progress.
+func (s *Session) Printf(format string, arguments ...any) {
+	fmt.Fprintf(s.Progress, "%s %s\n", time.Now().Format(time.TimeOnly), fmt.Sprintf(format, arguments...))
+}
+
+// maxRecordedRecords excludes the largest repositories from a history, whose size they would dominate.
+const maxRecordedRecords = 50_000
+
+// IsRecorded reports whether the history includes the account. Named accounts are always sampled.
+func (s *Session) IsRecorded(id population.ID) bool {
+	accounts := s.Population
+	if s.History == nil || !accounts.Share.Owns(id) || accounts.Account(id).BulkTotal() > maxRecordedRecords {
+		return false
+	}
+	return accounts.Class(id).Count == 1 || accounts.IsInSample(id, s.Workload.History.AccountFraction)
+}
+
+// Host returns the current host of an account.
+func (s *Session) Host(id population.ID) *transport.Service {
+	return s.Network.Hosts[s.Population.Account(id).Host()]
+}
+
+// ForEach calls task for each index below count, in parallel, and stops at the first error. It prints progress under
+// description, unless that is empty.
+func (s *Session) ForEach(ctx context.Context, description string, count int, task func(ctx context.Context, index int) error) error {
+	var next, completed, lastReport atomic.Int64
+	started := time.Now()
+	group, groupCtx := errgroup.WithContext(ctx)
+	for range min(count, Parallelism) {
+		group.Go(func() error {
+			for index := next.Add(1) - 1; index < int64(count) && groupCtx.Err() == nil; index = next.Add(1) - 1 {
+				if err := task(groupCtx, int(index)); err != nil {
+					return err
+				}
+				done, period := completed.Add(1), int64(time.Since(started)/progressInterval)
+				if last := lastReport.Load(); description != "" && period > last && lastReport.CompareAndSwap(last, period) {
+					s.Printf("%s: %d of %d (%.0f/s)", description, done, count, float64(done)/time.Since(started).Seconds())
+				}
+			}
+			return groupCtx.Err()
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if description != "" {
+		s.Printf("%s: %d in %.1f s", description, count, time.Since(started).Seconds())
+	}
+	return nil
+}
+
+// ForEachOwned is ForEach over the accounts of this share.
+func (s *Session) ForEachOwned(ctx context.Context, description string, task func(context.Context, population.ID) error) error {
+	return s.ForEach(ctx, description, s.Population.OwnedCount(), func(ctx context.Context, index int) error {
+		return task(ctx, s.Population.OwnedID(index))
+	})
+}

@@ -1,0 +1,46 @@
+package transport
+
+import (
+	"fmt"
+	"time"
+
+	"mumble.social/mumble/internal/cluster"
+)
+
+// Network is the network under test.
+type Network struct {
+	Nodes     []*Service // Each node as a service of its own.
+	Directory *Service
+	Hosts     []*Service
+	Views     []*Service // Their members are the nodes that answer reads.
+}
+
+// NewNetwork groups nodes into services, in their order. timeout bounds each request.
+func NewNetwork(nodes []cluster.Node, timeout time.Duration) (*Network, error) {
+	servicesByRole := map[string][]*Service{}
+	services := map[[2]string]*Service{}
+	var singles []*Service
+	for _, node := range nodes {
+		member, err := newMember(node, timeout)
+		if err != nil {
+			return nil, err
+		}
+		singles = append(singles, &Service{Name: node.Name, Members: []*Member{member}, timeout: timeout})
+		role := node.Role
+		key := [2]string{role, node.Service}
+		if services[key] == nil {
+			services[key] = &Service{Name: node.Service, timeout: timeout}
+			servicesByRole[role] = append(servicesByRole[role], services[key])
+		}
+		services[key].Members = append(services[key].Members, member)
+	}
+	for _, role := range []string{cluster.RoleDirectory, cluster.RoleHost} {
+		if len(servicesByRole[role]) == 0 {
+			return nil, fmt.Errorf("the cluster has no node with role %q", role)
+		}
+	}
+	return &Network{
+		Nodes: singles, Directory: servicesByRole[cluster.RoleDirectory][0],
+		Hosts: servicesByRole[cluster.RoleHost], Views: servicesByRole[cluster.RoleView],
+	}, nil
+}

@@ -1,0 +1,118 @@
+// Package transport is the load generator's HTTP client: cheap per request, spread over the members of a service,
+// and precise about whether a failed request may have taken effect.
+//
+// Network and Service are safe for concurrent use. An Exchange belongs to one goroutine.
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"mumble.social/mumble/internal/cluster"
+)
+
+const (
+	maxConnectionsPerMember = 1024
+	maxResponseBytes        = 1 << 30
+	dialTimeout             = 2 * time.Second
+	// suspensionPeriod is how long other members are preferred after one failed.
+	suspensionPeriod = time.Second
+	retryDelay       = 50 * time.Millisecond
+)
+
+// errNotSent marks a failure before any byte of the request was sent.
+var errNotSent = errors.New("not sent")
+
+// Member is one node of a service.
+type Member struct {
+	cluster.Node
+	host           string
+	scheme         string
+	client         *fasthttp.HostClient
+	suspendedUntil atomic.Int64 // Unix nanoseconds.
+}
+
+func newMember(node cluster.Node, timeout time.Duration) (*Member, error) {
+	parsed, err := url.Parse(node.URL)
+	if err != nil || parsed.Host == "" {
+		return nil, fmt.Errorf("node %s has the invalid url %q", node.Name, node.URL)
+	}
+	client := &fasthttp.HostClient{
+		Addr:                      parsed.Host,
+		IsTLS:                     parsed.Scheme == "https",
+		Name:                      "mumble-bench",
+		Dial:                      dial,
+		MaxConns:                  maxConnectionsPerMember,
+		MaxConnWaitTimeout:        timeout,
+		ReadTimeout:               timeout,
+		WriteTimeout:              timeout,
+		ReadBufferSize:            16 << 10,
+		MaxResponseBodySize:       maxResponseBytes,
+		MaxIdemponentCallAttempts: 1,
+		DisablePathNormalizing:    true,
+	}
+	return &Member{Node: node, host: parsed.Host, scheme: parsed.Scheme, client: client}, nil
+}
+
+func dial(address string) (net.Conn, error) {
+	connection, err := net.DialTimeout("tcp", address, dialTimeout)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errNotSent, err)
+	}
+	return connection, nil
+}
+
+// Service is a set of nodes of which any accepts any request.
+type Service struct {
+	Name    string
+	Members []*Member
+	timeout time.Duration
+	next    atomic.Uint64
+}
+
+// pickMember returns the next member in rotation that is not suspended, or a suspended one if all are.
+func (s *Service) pickMember(now time.Time) *Member {
+	var member *Member
+	for range s.Members {
+		member = s.Members[s.next.Add(1)%uint64(len(s.Members))]
+		if member.suspendedUntil.Load() <= now.UnixNano() {
+			return member
+		}
+	}
+	return s.Members[s.next.Add(1)%uint64(len(s.Members))]
+}
+
+// Do sends the request, which must be safe to repeat, and stores the result in exchange.
+//
+// After a transport error or a 5xx status it tries the other members. A write to a replicated service is retried
+// until the timeout, as an election takes time. A read is tried once per member, so that retries do not multiply an
+// overload. A connection that the server closed while it was idle is retried in either case.
+func (s *Service) Do(exchange *Exchange) {
+	exchange.Sent = time.Now()
+	persistent := len(s.Members) > 1 && exchange.request.Header.IsPost()
+	for attempts := 0; ; {
+		member := s.pickMember(exchange.Sent)
+		exchange.attempt(member)
+		if exchange.Err == nil && exchange.Status() < 500 || exchange.Received.Sub(exchange.Sent) >= s.timeout {
+			return
+		}
+		if exchange.Err != nil {
+			member.suspendedUntil.Store(exchange.Received.Add(suspensionPeriod).UnixNano())
+		}
+		if errors.Is(exchange.Err, fasthttp.ErrConnectionClosed) && attempts == 0 && !exchange.Retried {
+			member.client.CloseIdleConnections()
+		} else if attempts++; attempts >= len(s.Members) {
+			if !persistent {
+				return
+			}
+			time.Sleep(retryDelay)
+		}
+		exchange.Retried = exchange.Retried || exchange.wasSent()
+	}
+}

@@ -1,0 +1,168 @@
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Limits of a workload.
+const (
+	MaxAccounts = 100_000_000
+	MaxRate     = 10_000_000
+	// MaxDuration keeps a run within the lifetime of its service tokens.
+	MaxDuration = 45 * time.Minute
+)
+
+// validator collects every problem of a workload, each under its field's path.
+type validator struct {
+	problems []error
+}
+
+func (v *validator) check(field string, err error) {
+	if err != nil {
+		v.problems = append(v.problems, fmt.Errorf("%s: %w", field, err))
+	}
+}
+
+func checkRange[T int | float64 | time.Duration](value, lowest, highest T) error {
+	if value >= lowest && value <= highest {
+		return nil
+	}
+	return fmt.Errorf("%v is outside [%v, %v]", value, lowest, highest)
+}
+
+func checkFraction(value float64) error { return checkRange(value, 0, 1) }
+
+func checkRate(value float64) error { return checkRange(value, 0, MaxRate) }
+
+func checkChoice(value string, choices ...string) error {
+	if slices.Contains(choices, value) {
+		return nil
+	}
+	return fmt.Errorf("%q is not one of %s", value, strings.Join(choices, ", "))
+}
+
+func (m Mix) validate(names []string) error {
+	total := 0.0
+	for _, name := range slices.Sorted(maps.Keys(m)) {
+		if err := checkChoice(name, names...); err != nil {
+			return err
+		}
+		if !isNonNegative(m[name]) {
+			return fmt.Errorf("the weight of %s is %v, expected a non-negative number", name, m[name])
+		}
+		total += m[name]
+	}
+	return require(total > 0, "no operation has a positive weight")
+}
+
+func (w *Workload) validate() error {
+	var v validator
+	v.check("name", require(w.Name != "", "missing"))
+	v.check("topology", w.Topology.Validate())
+	v.check("warmup", checkRange(w.Warmup, 0, MaxDuration))
+	v.check("duration", checkRange(w.Duration, time.Second, MaxDuration-w.Warmup))
+	v.check("requestTimeout", checkRange(w.RequestTimeout, time.Second, 5*time.Minute))
+	v.checkPopulation(w.Population)
+	v.checkTraffic(w)
+	for index, event := range w.Events {
+		v.checkEvent(fmt.Sprintf("events[%d]", index), event, w)
+	}
+	v.checkFaults(w)
+	v.checkReporting(w)
+	return errors.Join(v.problems...)
+}
+
+func (v *validator) checkPopulation(p Population) {
+	v.check("population.hostSkew", checkRange(p.HostSkew, 0, 10))
+	v.check("population.p256Fraction", checkFraction(p.P256Fraction))
+	v.check("population.linkFraction", checkFraction(p.LinkFraction))
+	v.check("population.postLength", p.PostLength.validate())
+	v.check("population.classes (number of classes)", checkRange(len(p.Classes), 1, 256))
+	v.check("population.classes (number of accounts)", checkRange(p.AccountCount(), 2, MaxAccounts))
+	for index, class := range p.Classes {
+		field := fmt.Sprintf("population.classes[%d].", index)
+		v.check(field+"name", require(class.Name != "" && p.FindClass(class.Name) == index, "missing or repeated"))
+		v.check(field+"count", checkRange(class.Count, 1, MaxAccounts))
+		v.check(field+"followers", checkRange(class.Followers, 0, p.AccountCount()-1))
+		if class.Followers > 0 {
+			v.check(field+"count (with followers)", checkRange(class.Count, 1, 100))
+		}
+		if class.Host != nil {
+			v.check(field+"host", require(*class.Host >= 0, "negative"))
+		}
+		v.check(field+"follows", class.Follows.validate())
+		v.check(field+"popularity", class.Popularity.validate())
+		v.check(field+"posts", class.Posts.validate())
+		v.check(field+"replies", class.Replies.validate())
+		v.check(field+"likes", class.Likes.validate())
+		v.check(field+"reposts", class.Reposts.validate())
+		v.check(field+"writeActivity", class.WriteActivity.validate())
+		v.check(field+"readActivity", class.ReadActivity.validate())
+	}
+}
+
+func (v *validator) checkTraffic(w *Workload) {
+	v.check("writes.rate", w.Writes.Rate.validate())
+	v.check("writes.mix", w.Writes.Mix.validate(WriteNames))
+	v.check("writes.operationsPerCommit", w.Writes.OperationsPerCommit.validate())
+	v.check("writes.hostReadFraction", checkFraction(w.Writes.HostReadFraction))
+	v.check("reads.rate", w.Reads.Rate.validate())
+	v.check("reads.mix", w.Reads.Mix.validate(ReadNames))
+	v.check("reads.viewSkew", checkRange(w.Reads.ViewSkew, 0, 10))
+	v.check("reads.readers", checkRange(w.Reads.Readers, 1, MaxAccounts))
+	v.check("reads.authenticatedFraction", checkFraction(w.Reads.AuthenticatedFraction))
+	v.check("reads.pageSize", w.Reads.PageSize.validate())
+	v.check("reads.pageDepth", w.Reads.PageDepth.validate())
+	v.check("reads.minRevFraction", checkFraction(w.Reads.MinRevFraction))
+	v.check("reads.recentFraction", checkFraction(w.Reads.RecentFraction))
+	v.check("freshness.rate", checkRate(w.Freshness.Rate))
+	v.check("freshness.authors", checkRange(w.Freshness.Authors, 1, 100_000))
+	v.check("freshness.timeout", checkRange(w.Freshness.Timeout, time.Second, 9*time.Minute))
+}
+
+func checkClass(name string, p Population) error {
+	if p.FindClass(name) < 0 {
+		return fmt.Errorf("%q is not a class of the population", name)
+	}
+	return nil
+}
+
+func (v *validator) checkEvent(field string, event Event, w *Workload) {
+	v.check(field+".at", checkRange(event.At, 0, w.Duration))
+	v.check(field+".duration", checkRange(event.Duration, time.Millisecond, w.Duration-event.At))
+	v.check(field, require((event.HotPost != nil) != (event.Purge != nil), "expected exactly one of hotPost and purge"))
+	if hot := event.HotPost; hot != nil {
+		v.check(field+".hotPost.author", checkClass(hot.Author, w.Population))
+		v.check(field+".hotPost", errors.Join(checkRate(hot.Likes), checkRate(hot.Replies), checkRate(hot.Reads)))
+	}
+	if purge := event.Purge; purge != nil {
+		v.check(field+".purge.class", checkClass(purge.Class, w.Population))
+		v.check(field+".purge.mode", checkChoice(purge.Mode, PurgeContiguous, PurgeRandom, PurgeSingle, PurgeTakedown))
+		v.check(field+".purge.rate", checkRange(purge.Rate, 1, MaxRate))
+	}
+}
+
+func (v *validator) checkReporting(w *Workload) {
+	v.check("checks.deepFraction", checkFraction(w.Checks.DeepFraction))
+	v.check("checks.listingFraction", checkFraction(w.Checks.ListingFraction))
+	v.check("checks.convergenceTimeout", checkRange(w.Checks.ConvergenceTimeout, time.Second, 24*time.Hour))
+	v.check("history.accountFraction", checkFraction(w.History.AccountFraction))
+	v.check("history.readFraction", checkFraction(w.History.ReadFraction))
+	windows := map[string]bool{}
+	for index, window := range w.Windows {
+		field := fmt.Sprintf("windows[%d]", index)
+		v.check(field+".name", require(window.Name != "" && !windows[window.Name], "missing or repeated"))
+		v.check(field+".from", checkRange(window.From, 0, w.Duration))
+		v.check(field+".to", checkRange(window.To, window.From+time.Second, w.Duration))
+		v.check(field, require(window.From%time.Second == 0 && window.To%time.Second == 0, "from and to must be whole seconds"))
+		windows[window.Name] = true
+	}
+	for index, threshold := range w.Thresholds {
+		v.check(fmt.Sprintf("thresholds[%d]", index), threshold.validate(windows))
+	}
+}

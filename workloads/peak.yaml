@@ -1,0 +1,51 @@
+# Peak load on one 32-core machine: 8,000 commits/s beside 20,000 reads/s for five minutes.
+# Retention and cache sizes keep the 48 nodes within 40 GB of disk and 64 GB of memory.
+name: peak
+seed: 1
+topology:
+  hosts: 40
+  relays: 3
+  views: 4
+  args:
+    host: [--retention-bytes, 128MiB, --cache-bytes, 256MiB]
+    relay: [--retention-bytes, 2GiB]
+    view: [--cache-bytes, 4GiB]
+population:
+  hostSkew: 1
+  p256Fraction: 0.01
+  classes:
+    - {name: celebrity, followers: 27000, posts: 2000, popularity: 3000, writeActivity: 5}
+    - {name: archivist, count: 2, posts: 10000, likes: 40000, follows: 2000, popularity: 50, writeActivity: 20}
+    - name: person
+      count: 99997
+      follows: {type: lognormal, mean: 60, sigma: 1, max: 5000}
+      popularity: {type: pareto, min: 1, alpha: 1.1, max: 2000}
+      posts: {type: lognormal, mean: 6, sigma: 1, max: 2000}
+      replies: {type: exponential, mean: 2}
+      likes: {type: lognormal, mean: 15, sigma: 1.2, max: 10000}
+      reposts: {type: exponential, mean: 2}
+      writeActivity: {type: lognormal, mean: 1, sigma: 1.5, max: 200}
+      readActivity: {type: lognormal, mean: 1, sigma: 1}
+warmup: 15s
+duration: 5m
+writes: {rate: 8000}
+reads:
+  rate: 20000
+  readers: 20000
+  viewSkew: 1.2
+  pageDepth: {type: pareto, min: 1, alpha: 6, max: 10}
+freshness: {rate: 100}
+events:
+  - {at: 2m, duration: 30s, hotPost: {author: celebrity, likes: 1000, replies: 20, reads: 500}}
+checks: {convergenceTimeout: 5m}
+history: {accountFraction: 0.005, readFraction: 0.05}
+windows:
+  - {name: all, from: 0s, to: 5m, healthy: true}
+thresholds:
+  - {figure: freshness.p99, max: 2s}
+  - {figure: freshness.popular.p99, max: 2s}
+  - {figure: freshness.delete.p99, max: 2s}
+  - {figure: write.rate, min: 7900}
+  - {figure: read.rate, min: 19800}
+  - {figure: write.failure_ratio, max: 0.0001}
+  - {figure: read.failure_ratio, max: 0.0001}
