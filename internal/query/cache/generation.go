@@ -1,0 +1,142 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/viewstate"
+)
+
+// maxMutationsPerLock is the number of cell updates after which readers are admitted again, at the
+// next boundary between changes.
+const maxMutationsPerLock = 256
+
+// generation is the cache's state under one routing table and one set of feeds. An ended
+// generation no longer changes, so the readers that still use it see a consistent state.
+type generation struct {
+	cache  *Cache
+	table  *viewstate.Table
+	feeds  []*feed // Parallel to table.Partitions.
+	filler *filler
+
+	// ended is canceled when the generation stops, with the error for those that wait on it.
+	ended context.Context
+	end   context.CancelCauseFunc
+
+	// writeMu serializes applying changes, publishing fills and evicting. The feeds' positions
+	// advance only under it.
+	writeMu   sync.Mutex
+	store     *store
+	mutations []mutation
+}
+
+// mutation is an event together with the cached cell that it affects.
+type mutation struct {
+	at    location
+	event event
+}
+
+func newGeneration(cache *Cache) *generation {
+	g := &generation{cache: cache, table: cache.config.Routing.Table(), store: newStore(cache.config.CapacityBytes)}
+	g.ended, g.end = context.WithCancelCause(context.Background())
+	for _, partition := range g.table.Partitions() {
+		g.feeds = append(g.feeds, newFeed(g, partition))
+	}
+	g.filler = newFiller(g)
+	return g
+}
+
+// run returns the reason why the generation must end, after its goroutines have exited.
+func (g *generation) run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, feed := range g.feeds {
+		group.Go(func() error { return feed.follow(ctx) })
+	}
+	group.Go(func() error {
+		g.filler.run(ctx)
+		return nil
+	})
+	group.Go(func() error {
+		select {
+		case <-g.table.Replaced():
+			return errors.New("the routing table was replaced")
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+	return group.Wait()
+}
+
+func (g *generation) findFeed(did ids.DID) (*feed, error) {
+	if index := g.table.IndexOfSlot(did.Slot()); index >= 0 {
+		return g.feeds[index], nil
+	}
+	_, err := g.table.FindPartition(did)
+	return nil, err
+}
+
+// applyBatch advances the cache to the end of batch.
+func (g *generation) applyBatch(feed *feed, batch viewstate.ChangeBatch) {
+	receivedAt := time.Now()
+	g.writeMu.Lock()
+	collect := func(key Key, event event) {
+		if at, isCached := g.store.directory.findAsWriter(key); isCached {
+			g.mutations = append(g.mutations, mutation{at, event})
+		}
+	}
+	for index := range batch.Changes {
+		routeChange(&batch.Changes[index], g.cache.config.Indexes, collect)
+		if len(g.mutations) >= maxMutationsPerLock {
+			g.applyMutations()
+		}
+	}
+	g.applyMutations()
+	feed.advance(batch, receivedAt)
+	g.evictExcess()
+	g.writeMu.Unlock()
+
+	g.cache.metrics.changes.Add(float64(len(batch.Changes)))
+	g.cache.watchers.wakeChanged(batch.Changes)
+}
+
+func (g *generation) applyMutations() {
+	if len(g.mutations) == 0 {
+		return
+	}
+	g.store.excludeReaders()
+	for _, mutation := range g.mutations {
+		_, value := g.store.getCell(mutation.at)
+		value.applyEvent(mutation.event)
+	}
+	g.store.admitReaders()
+	for _, mutation := range g.mutations {
+		g.store.updateCharge(mutation.at)
+	}
+	clear(g.mutations)
+	g.mutations = g.mutations[:0]
+}
+
+func (g *generation) evictExcess() {
+	if evictedCount := g.store.evictExcess(); evictedCount > 0 {
+		g.cache.metrics.evictions.Add(float64(evictedCount))
+	}
+}
+
+func (g *generation) getIdentityAge() time.Duration {
+	var oldest time.Time
+	for _, feed := range g.feeds {
+		start := feed.state.Load().barrierStart
+		if !start.IsZero() && (oldest.IsZero() || start.Before(oldest)) {
+			oldest = start
+		}
+	}
+	if oldest.IsZero() {
+		return 0
+	}
+	return time.Since(oldest)
+}

@@ -1,0 +1,30 @@
+package cache
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	changes, fillBatches, filledCells, failedCells, evictions, resets, barriers prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer, cache *Cache) metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: "query_cache_" + name + "_total", Help: help})
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "query_cache_used_bytes", Help: "Memory occupied by cached cells."},
+		func() float64 { return float64(cache.UsedBytes()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "query_identity_age_seconds", Help: "Age of the oldest partition's last identity barrier."},
+		func() float64 { return cache.IdentityAge().Seconds() })
+	return metrics{
+		changes:     newCounter("changes", "Changes received from the feeds."),
+		fillBatches: newCounter("fill_batches", "Batches of misses sent to the indexers."),
+		filledCells: newCounter("filled_cells", "Cells loaded from the indexers."),
+		failedCells: newCounter("failed_cells", "Cells that could not be loaded."),
+		evictions:   newCounter("evictions", "Cells evicted."),
+		resets:      newCounter("resets", "Times that the whole cache was discarded."),
+		barriers:    newCounter("barriers", "Identity barriers requested by reads."),
+	}
+}

@@ -1,0 +1,146 @@
+package cache
+
+import (
+	"sync"
+	"sync/atomic"
+	"unsafe"
+)
+
+const (
+	chunkSlots = 256
+	// directoryEntryBytes estimates what a cell occupies in the directory, load factor included.
+	directoryEntryBytes = 40
+	directoryShards     = 256
+)
+
+// header identifies the cell in a slot.
+type header struct {
+	// tag is the low half of the key, or zero if the slot is free. It is stored last, so a reader
+	// that loads the expected tag sees a complete cell.
+	tag  atomic.Uint64
+	high uint64
+	// referenced is the second chance of the CLOCK eviction policy.
+	referenced atomic.Bool
+	charge     int32 // Bytes counted toward the capacity; guarded by generation.writeMu.
+}
+
+type slot[T any] struct {
+	header
+	value T
+}
+
+// slab stores the cells of one type in slots that never move. Readers use it concurrently with one
+// writer, which holds generation.writeMu.
+type slab[T any] struct {
+	chunks    atomic.Pointer[[]*[chunkSlots]slot[T]]
+	slotCount uint32
+	freeSlots []uint32
+}
+
+// anySlab is what the writer needs from a slab of any type.
+type anySlab interface {
+	insert(value cell) (index uint32, slotBytes int)
+	getCell(index uint32) (*header, cell)
+	release(index uint32)
+	countSlots() uint32
+}
+
+func (s *slab[T]) getSlot(index uint32) *slot[T] {
+	chunks := s.chunks.Load()
+	if chunks == nil || int(index/chunkSlots) >= len(*chunks) {
+		return nil
+	}
+	return &(*chunks)[index/chunkSlots][index%chunkSlots]
+}
+
+// match returns the cell in the slot if its key is key, and marks it as referenced.
+func (s *slab[T]) match(index uint32, key Key) *T {
+	slot := s.getSlot(index)
+	if slot == nil || slot.tag.Load() != key.low || slot.high != key.high {
+		return nil
+	}
+	if !slot.referenced.Load() {
+		slot.referenced.Store(true)
+	}
+	return &slot.value
+}
+
+// insert copies value, which must be a *T, to a free slot. The caller publishes its header.
+func (s *slab[T]) insert(value cell) (index uint32, slotBytes int) {
+	if last := len(s.freeSlots) - 1; last >= 0 {
+		index, s.freeSlots = s.freeSlots[last], s.freeSlots[:last]
+	} else {
+		index = s.slotCount
+		s.slotCount++
+	}
+	if s.getSlot(index) == nil {
+		var chunks []*[chunkSlots]slot[T]
+		if previous := s.chunks.Load(); previous != nil {
+			chunks = *previous
+		}
+		chunks = append(chunks, new([chunkSlots]slot[T]))
+		s.chunks.Store(&chunks)
+	}
+	slot := s.getSlot(index)
+	slot.value = *any(value).(*T)
+	return index, int(unsafe.Sizeof(*slot))
+}
+
+func (s *slab[T]) getCell(index uint32) (*header, cell) {
+	slot := s.getSlot(index)
+	return &slot.header, any(&slot.value).(cell)
+}
+
+// release makes a slot reusable. No reader may still hold its cell.
+func (s *slab[T]) release(index uint32) {
+	var zero T
+	s.getSlot(index).value = zero
+	s.freeSlots = append(s.freeSlots, index)
+}
+
+func (s *slab[T]) countSlots() uint32 { return s.slotCount }
+
+// location names a slot of one of a store's slabs.
+type location struct {
+	index     uint32
+	slotBytes uint16
+	kind      kind
+}
+
+// directory maps keys to locations. Only the holder of generation.writeMu modifies it.
+type directory [directoryShards]struct {
+	mu        sync.RWMutex
+	locations map[Key]location
+	_         [32]byte // Pads a shard to one cache line.
+}
+
+func (d *directory) find(key Key) (location, bool) {
+	shard := &d[key.high%directoryShards]
+	shard.mu.RLock()
+	found, ok := shard.locations[key]
+	shard.mu.RUnlock()
+	return found, ok
+}
+
+// findAsWriter is find without locking, for the holder of generation.writeMu.
+func (d *directory) findAsWriter(key Key) (location, bool) {
+	found, ok := d[key.high%directoryShards].locations[key]
+	return found, ok
+}
+
+func (d *directory) add(key Key, value location) {
+	shard := &d[key.high%directoryShards]
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	if shard.locations == nil {
+		shard.locations = make(map[Key]location)
+	}
+	shard.locations[key] = value
+}
+
+func (d *directory) remove(key Key) {
+	shard := &d[key.high%directoryShards]
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	delete(shard.locations, key)
+}

@@ -1,0 +1,143 @@
+package cache
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// kind selects a slab.
+type kind uint8
+
+const (
+	kindActor kind = iota
+	kindHandle
+	kindPost
+	kindRecord
+	kindList
+	kindCount
+	kindEdges
+	kindLookup
+	kindLimit
+)
+
+const (
+	// clockPhases is the number of steps in which the eviction hand sweeps every slab once.
+	clockPhases = 4096
+	// maxEvictionBytes bounds what one eviction frees below the capacity, and thus its duration.
+	maxEvictionBytes = 4 << 20
+)
+
+// store holds the cells. All methods but the read locks require generation.writeMu.
+type store struct {
+	// A reader holds one of the two read locks, and the writer takes both, longMu first. Short
+	// reads therefore continue while the writer waits for long ones.
+	longMu, shortMu sync.RWMutex
+
+	directory directory
+	actors    slab[Actor]
+	handles   slab[handleCell]
+	posts     slab[Post]
+	records   slab[Record]
+	lists     slab[List]
+	counts    slab[countCell]
+	edges     slab[edgeSet]
+	lookups   slab[lookupCell]
+	slabs     [kindLimit]anySlab
+
+	capacityBytes int64
+	usedBytes     atomic.Int64
+	clockPhase    uint64
+}
+
+func newStore(capacityBytes int64) *store {
+	s := &store{capacityBytes: capacityBytes}
+	s.slabs = [...]anySlab{&s.actors, &s.handles, &s.posts, &s.records, &s.lists, &s.counts, &s.edges, &s.lookups}
+	return s
+}
+
+func (s *store) excludeReaders() {
+	s.longMu.Lock()
+	s.shortMu.Lock()
+}
+
+func (s *store) admitReaders() {
+	s.shortMu.Unlock()
+	s.longMu.Unlock()
+}
+
+func (s *store) getCell(at location) (*header, cell) { return s.slabs[at.kind].getCell(at.index) }
+
+// insert publishes a cell that is up to date with every feed. Readers need not be excluded,
+// because the cell belongs to the state that they already see.
+func (s *store) insert(key Key, value cell) {
+	at, exists := s.directory.findAsWriter(key)
+	if list, isList := value.(*List); isList && !list.head.after.IsZero() {
+		if exists {
+			_, owner := s.getCell(at)
+			owner.(*List).addTail(&list.head)
+			s.updateCharge(at)
+		}
+		return
+	}
+	if exists {
+		return
+	}
+	index, slotBytes := s.slabs[value.kind()].insert(value)
+	at = location{index: index, slotBytes: uint16(slotBytes), kind: value.kind()}
+	header, _ := s.getCell(at)
+	header.high, header.charge = key.high, 0
+	s.updateCharge(at)
+	header.referenced.Store(true)
+	header.tag.Store(key.low)
+	s.directory.add(key, at)
+}
+
+// updateCharge accounts for the current size of a cell.
+func (s *store) updateCharge(at location) {
+	header, value := s.getCell(at)
+	charge := int32(int(at.slotBytes) + directoryEntryBytes + value.countBytes())
+	s.usedBytes.Add(int64(charge - header.charge))
+	header.charge = charge
+}
+
+// evictExcess brings the store below its capacity, and returns the number of cells evicted.
+func (s *store) evictExcess() int {
+	if s.usedBytes.Load() <= s.capacityBytes {
+		return 0
+	}
+	targetBytes := s.capacityBytes - min(s.capacityBytes/32, maxEvictionBytes)
+	var victims []location
+	// Readers can set the referenced flags as fast as the hand clears them, so the second
+	// revolution ignores the flags.
+	for step := 0; s.usedBytes.Load() > targetBytes; step++ {
+		victims = s.advanceClock(victims, step < clockPhases)
+	}
+	// A reader may still hold a victim. Wait for the current readers before reusing the slots.
+	s.excludeReaders()
+	s.admitReaders()
+	for _, victim := range victims {
+		s.slabs[victim.kind].release(victim.index)
+	}
+	return len(victims)
+}
+
+// advanceClock sweeps the same fraction of every slab, and unpublishes the cells that it evicts.
+func (s *store) advanceClock(victims []location, spareReferenced bool) []location {
+	phase := s.clockPhase
+	s.clockPhase = (phase + 1) % clockPhases
+	for slabKind, slab := range s.slabs {
+		slotCount := uint64(slab.countSlots())
+		for index := slotCount * phase / clockPhases; index < slotCount*(phase+1)/clockPhases; index++ {
+			header, _ := slab.getCell(uint32(index))
+			tag := header.tag.Load()
+			if tag == 0 || (header.referenced.Swap(false) && spareReferenced) {
+				continue
+			}
+			header.tag.Store(0)
+			s.directory.remove(Key{tag, header.high})
+			s.usedBytes.Add(-int64(header.charge))
+			victims = append(victims, location{index: uint32(index), kind: kind(slabKind)})
+		}
+	}
+	return victims
+}
