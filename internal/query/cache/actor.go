@@ -15,6 +15,7 @@ import (
 // The fields that every post view needs come first, to share a cache line with the slot's header.
 type Actor struct {
 	Profile render.Profile
+	Key     Key // HashDID of the account.
 	// RevText is Account.Rev as text, if HasRev.
 	RevText [ids.TIDLength]byte
 	// HasRev reports that the stored state is a verified revision of the current identity epoch.
@@ -47,7 +48,7 @@ func (r *Reader) resolveActor(ref *Ref, did ids.DID) *Actor {
 	key := ref.Key.derive(roleActor, 0)
 	actor := resolve(r, &r.store.actors, key, &ref.hint)
 	if actor == nil {
-		r.addMiss(key, &Actor{Account: viewstate.Account{DID: cloneDID(did)}})
+		r.addMiss(key, &Actor{Key: ref.Key, Account: viewstate.Account{DID: cloneDID(did)}})
 	}
 	return actor
 }

@@ -164,7 +164,9 @@ func (s *edgeSet) loadResult(_ *viewstate.Query, result *viewstate.Result) {
 	}
 	// Pages come from different snapshots, so a key can occur twice. The changes that are replayed
 	// from the first snapshot then set its record key.
-	slices.SortFunc(s.edges, func(a, b edge) int { return cmp.Or(cmp.Compare(a.key.high, b.key.high), cmp.Compare(a.key.low, b.key.low)) })
+	slices.SortFunc(s.edges, func(a, b edge) int {
+		return cmp.Or(cmp.Compare(a.key.high, b.key.high), cmp.Compare(a.key.low, b.key.low))
+	})
 	s.edges = slices.CompactFunc(s.edges, func(a, b edge) bool { return a.key == b.key })
 }
 

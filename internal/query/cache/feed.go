@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/viewstate"
 )
 
@@ -95,8 +96,20 @@ func (f *feed) publishState(state feedState) {
 	close(f.state.Swap(&state).replaced)
 }
 
+// PartitionError is the failure of one partition. It wraps viewstate.ErrUnavailable.
+type PartitionError struct {
+	Slots ids.SlotRange
+	Cause error
+}
+
+func (e *PartitionError) Error() string {
+	return fmt.Sprintf("partition of slots %s: %v", e.Slots, e.Cause)
+}
+
+func (e *PartitionError) Unwrap() []error { return []error{viewstate.ErrUnavailable, e.Cause} }
+
 func (f *feed) wrapError(err error) error {
-	return fmt.Errorf("%w: slots %s: %w", viewstate.ErrUnavailable, f.partition.Slots(), err)
+	return &PartitionError{Slots: f.partition.Slots(), Cause: err}
 }
 
 // checkHealth returns an error if waiting for the feed to advance is likely to be futile.

@@ -23,9 +23,6 @@ type Post struct {
 	URI   string
 }
 
-// AuthorKey returns the key of the author's DID.
-func (p *Post) AuthorKey() Key { return p.author.Key }
-
 // Links are the posts that a post refers to. An absent link has an empty URI.
 type Links struct{ Parent, Root, Quote Link }
 

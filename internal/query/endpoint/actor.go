@@ -1,0 +1,129 @@
+package endpoint
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+
+	"mumble.social/mumble/internal/bsky"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/query/cache"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+func getProfile(c *Call) error {
+	actor, err := c.requireActor()
+	if err != nil {
+		return err
+	}
+	c.AppendProfileDetailed(actor)
+	return nil
+}
+
+func getProfiles(c *Call) error {
+	texts, err := c.Params.getRequiredList("actors")
+	if err != nil {
+		return err
+	}
+	var dids []ids.DID
+	c.Append(`{"profiles":[`)
+	for _, text := range texts {
+		did, err := c.resolveIdentifier("actors", text)
+		if err != nil && !errors.Is(err, errMissed) {
+			return err
+		}
+		if did == "" || slices.Contains(dids, did) {
+			continue
+		}
+		dids = append(dids, did)
+		if actor := c.reportDID(did); actor != nil && actor.Visible {
+			c.AppendSeparator()
+			c.AppendProfileDetailed(actor)
+		}
+	}
+	c.Append("]}")
+	return nil
+}
+
+func resolveHandle(c *Call) error {
+	text, err := c.Params.getRequired("handle")
+	if err != nil {
+		return err
+	}
+	if strings.Contains(text, ":") {
+		return xrpc.InvalidRequest("parameter \"handle\" is %.256q, expected a handle", text)
+	}
+	did, err := c.resolveIdentifier("handle", text)
+	if err != nil {
+		return err
+	}
+	if did == "" {
+		return xrpc.NewError(http.StatusBadRequest, "HandleNotFound", "Unable to resolve handle %q", text)
+	}
+	c.reportDID(did)
+	c.AppendIdentifier(`{"did":`, string(did))
+	c.Append("}")
+	return nil
+}
+
+// listGraph serves a page of a list that belongs to the "actor" parameter, in the array that opening
+// starts. Blocks hide no account from such a list, so its length equals the profile's count.
+func (c *Call) listGraph(opening string, getList func(ids.DID) *cache.List, appendItem func(*cache.Item) bool) error {
+	merger, limit, err := c.startMerge()
+	if err != nil {
+		return err
+	}
+	subject, err := c.requireActor()
+	if err != nil {
+		return err
+	}
+	merger.AddList(getList(subject.Account.DID))
+	c.Append(`{"subject":`)
+	c.AppendProfile(subject)
+	c.Append(opening)
+	c.finishPage(merger, limit, appendItem)
+	return nil
+}
+
+func getFollows(c *Call) error {
+	getList := func(did ids.DID) *cache.List { return c.Reader.SourceList(bsky.IndexFollows, did) }
+	return c.listGraph(`,"follows":[`, getList, c.appendSubjectProfile)
+}
+
+func getFollowers(c *Call) error {
+	getList := func(did ids.DID) *cache.List { return c.Reader.List(bsky.IndexFollows, string(did)) }
+	return c.listGraph(`,"followers":[`, getList, c.appendSourceProfile)
+}
+
+func getBlocks(c *Call) error {
+	merger, limit, err := c.startMerge()
+	if err != nil {
+		return err
+	}
+	merger.AddList(c.Reader.SourceList(bsky.IndexBlocks, c.Viewer()))
+	c.Append(`{"blocks":[`)
+	c.finishPage(merger, limit, c.appendSubjectProfile)
+	return nil
+}
+
+// appendSourceProfile appends the profileView of the account that wrote item, if it is visible.
+func (c *Call) appendSourceProfile(item *cache.Item) bool {
+	actor := c.Reader.Actor(item.Source())
+	if actor == nil || !actor.Visible {
+		return actor == nil
+	}
+	c.AppendSeparator()
+	c.AppendProfile(actor)
+	return true
+}
+
+// appendSubjectProfile appends the profileView of the account that an item of a source list names.
+// That of an inactive or unknown account is a placeholder, so that the record can be found and deleted.
+func (c *Call) appendSubjectProfile(item *cache.Item) bool {
+	if actor := c.Reader.Actor(ids.DID(item.Value())); actor != nil {
+		c.AppendSeparator()
+		c.AppendProfile(actor)
+	}
+	return true
+}

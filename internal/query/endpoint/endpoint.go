@@ -1,0 +1,109 @@
+// Package endpoint implements the view's XRPC queries as functions from parameters and one
+// consistent cache state to a JSON body. They know nothing of HTTP, authentication or minimum
+// revisions. A handler may run several times for one request, so it has no side effects.
+package endpoint
+
+import (
+	"context"
+	"errors"
+
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/query/cache"
+	"mumble.social/mumble/internal/query/hydrate"
+)
+
+// errMissed ends a handler that cannot continue after a cache miss. It never reaches a client,
+// because the handler is run again.
+var errMissed = errors.New("cache miss")
+
+// ViewerUse says what an endpoint does with the caller's identity.
+type ViewerUse uint8
+
+// The values of ViewerUse.
+const (
+	ViewerOptional ViewerUse = iota
+	ViewerRequired
+	ViewerUnused
+)
+
+// Endpoint is one XRPC query.
+type Endpoint struct {
+	NSID   string
+	Viewer ViewerUse
+	Handle func(call *Call) error
+}
+
+// ListStandard returns the endpoints that every view serves.
+func ListStandard() []Endpoint {
+	return []Endpoint{
+		{"app.bsky.feed.getTimeline", ViewerRequired, getTimeline},
+		{"app.bsky.feed.getAuthorFeed", ViewerOptional, getAuthorFeed},
+		{"app.bsky.feed.getActorLikes", ViewerRequired, getActorLikes},
+		{"app.bsky.feed.getPostThread", ViewerOptional, getPostThread},
+		{"app.bsky.feed.getPosts", ViewerOptional, getPosts},
+		{"app.bsky.feed.getLikes", ViewerOptional, getLikes},
+		{"app.bsky.feed.getRepostedBy", ViewerOptional, getRepostedBy},
+		{"app.bsky.feed.getQuotes", ViewerOptional, getQuotes},
+		{"app.bsky.actor.getProfile", ViewerOptional, getProfile},
+		{"app.bsky.actor.getProfiles", ViewerOptional, getProfiles},
+		{"app.bsky.graph.getFollows", ViewerOptional, getFollows},
+		{"app.bsky.graph.getFollowers", ViewerOptional, getFollowers},
+		{"app.bsky.graph.getBlocks", ViewerRequired, getBlocks},
+		{"com.atproto.identity.resolveHandle", ViewerUnused, resolveHandle},
+		{"social.mumble.view.getRepoStatus", ViewerUnused, getRepoStatus},
+		{"social.mumble.view.listRecords", ViewerUnused, listRecords},
+	}
+}
+
+// RepoRev is the revision of one repository that a response reflects.
+type RepoRev struct {
+	DID ids.DID
+	Rev ids.TID // Zero if the view has no verified revision to show.
+}
+
+// Call is the state of one run of a handler. It can be reused after Reset.
+type Call struct {
+	hydrate.Builder
+	Params Params
+	// Revs lists the repositories that the request is about, also if the handler fails.
+	Revs []RepoRev
+	// Finish, if a handler sets it, completes the response with I/O, after the assembly.
+	Finish func(ctx context.Context, source *cache.Cache) error
+
+	merger cache.Merger
+}
+
+// Reset prepares the call for a run against reader.
+func (c *Call) Reset(reader *cache.Reader, params Params) {
+	c.Builder.Reset(reader)
+	clear(c.Revs)
+	c.Params, c.Revs, c.Finish = params, c.Revs[:0], nil
+}
+
+// ReportActor adds the revision of actor to Revs.
+func (c *Call) ReportActor(actor *cache.Actor) {
+	var rev ids.TID
+	if actor.HasRev {
+		rev = actor.Account.Rev
+	}
+	c.reportRev(actor.Account.DID, rev)
+}
+
+func (c *Call) reportRev(did ids.DID, rev ids.TID) {
+	for index := range c.Revs {
+		if c.Revs[index].DID == did {
+			c.Revs[index].Rev = rev
+			return
+		}
+	}
+	c.Revs = append(c.Revs, RepoRev{did, rev})
+}
+
+// reportDID returns the account of did, or nil on a miss, and adds its revision to Revs.
+func (c *Call) reportDID(did ids.DID) *cache.Actor {
+	actor := c.Reader.Actor(did)
+	if actor != nil {
+		c.ReportActor(actor)
+	}
+	return actor
+}

@@ -1,0 +1,178 @@
+package endpoint
+
+import (
+	"iter"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/bluesky-social/indigo/atproto/syntax"
+
+	"mumble.social/mumble/internal/bsky"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/query/cache"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// maxBatchKeys is the number of URIs or actors that one request can name.
+const maxBatchKeys = 25
+
+// Params is the encoded query string of a request. It is scanned on each access, which for a few
+// parameters is faster than building url.Values.
+type Params string
+
+func (p Params) listValues(name string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for pair := range strings.SplitSeq(string(p), "&") {
+			key, value, _ := strings.Cut(pair, "=")
+			if key != name {
+				continue
+			}
+			// A value with a malformed escape is passed on as it is, for its parser to reject.
+			if decoded, err := url.QueryUnescape(value); err == nil {
+				value = decoded
+			}
+			if !yield(value) {
+				return
+			}
+		}
+	}
+}
+
+// Get returns the first value of a parameter, or "".
+func (p Params) Get(name string) string {
+	for value := range p.listValues(name) {
+		return value
+	}
+	return ""
+}
+
+func (p Params) getRequired(name string) (string, error) {
+	if value := p.Get(name); value != "" {
+		return value, nil
+	}
+	return "", newMissingParameterError(name)
+}
+
+func newMissingParameterError(name string) error {
+	return xrpc.InvalidRequest("parameter %q is required", name)
+}
+
+// getList returns the values of a repeated parameter, of which there may be up to maxBatchKeys.
+func (p Params) getList(name string) ([]string, error) {
+	var values []string
+	for value := range p.listValues(name) {
+		if values = append(values, value); len(values) > maxBatchKeys {
+			return nil, xrpc.InvalidRequest("parameter %q has more than %d values", name, maxBatchKeys)
+		}
+	}
+	return values, nil
+}
+
+func (p Params) getRequiredList(name string) ([]string, error) {
+	values, err := p.getList(name)
+	if err == nil && len(values) == 0 {
+		err = newMissingParameterError(name)
+	}
+	return values, err
+}
+
+func (p Params) getInteger(name string, defaultValue, minimum, maximum int64) (int, error) {
+	value, err := xrpc.ParseInteger(name, p.Get(name), defaultValue, minimum, maximum)
+	return int(value), err
+}
+
+func (p Params) getBoolean(name string) (bool, error) {
+	switch text := p.Get(name); text {
+	case "true":
+		return true, nil
+	case "false", "":
+		return false, nil
+	default:
+		return false, xrpc.InvalidRequest("parameter %q is %.64q, expected true or false", name, text)
+	}
+}
+
+// resolveIdentifier converts a DID or a handle to a DID. It returns "" for an unknown handle.
+func (c *Call) resolveIdentifier(name, text string) (ids.DID, error) {
+	text = strings.TrimPrefix(strings.TrimSpace(text), "@")
+	if strings.HasPrefix(text, "did:") {
+		did, err := ids.ParseDID(text)
+		if err != nil {
+			return "", xrpc.InvalidRequest("parameter %q: %.300v", name, err)
+		}
+		return did, nil
+	}
+	handle, err := syntax.ParseHandle(text)
+	if err != nil {
+		return "", xrpc.InvalidRequest("parameter %q is %.256q, expected a DID or a handle", name, text)
+	}
+	did, isCached := c.Reader.ResolveHandle(handle.Normalize().String())
+	if !isCached {
+		return "", errMissed
+	}
+	return did, nil
+}
+
+// requireActor returns the visible account that the "actor" parameter names.
+func (c *Call) requireActor() (*cache.Actor, error) {
+	text, err := c.Params.getRequired("actor")
+	if err != nil {
+		return nil, err
+	}
+	did, err := c.resolveIdentifier("actor", text)
+	if err != nil {
+		return nil, err
+	}
+	if did == "" {
+		return nil, xrpc.InvalidRequest("Profile not found: no account has the handle %q", text)
+	}
+	switch actor := c.reportDID(did); {
+	case actor == nil:
+		return nil, errMissed
+	case actor.Visible:
+		return actor, nil
+	case actor.Account.Status == "takendown" || actor.Account.Status == "suspended":
+		return nil, xrpc.NewError(http.StatusBadRequest, "AccountTakedown", "account %s has been suspended by its host", did)
+	case actor.Account.Status == "deactivated":
+		return nil, xrpc.NewError(http.StatusBadRequest, "AccountDeactivated", "account %s is deactivated", did)
+	case actor.Account.Withheld:
+		return nil, xrpc.InvalidRequest("Profile not found: the repository of %s is being fetched from its host", did)
+	}
+	return nil, xrpc.InvalidRequest("Profile not found: %s", did)
+}
+
+// resolveURI converts the AT URI of a record to the form with a DID, and reports the revision of
+// its repository. It returns "" if the URI has an unknown handle.
+func (c *Call) resolveURI(name, text string) (string, error) {
+	authority, path := bsky.SplitURI(text)
+	if !strings.HasPrefix(text, "at://") || ids.ValidatePath(path) != nil {
+		return "", xrpc.InvalidRequest("parameter %q is %.256q, expected at://AUTHORITY/COLLECTION/RKEY", name, text)
+	}
+	did, err := c.resolveIdentifier(name, string(authority))
+	if did == "" {
+		return "", err
+	}
+	c.reportDID(did)
+	if did == authority {
+		return text, nil
+	}
+	return bsky.FormatURI(did, path), nil
+}
+
+// requireURI is resolveURI for the "uri" parameter, with NotFound for an unknown handle.
+func (c *Call) requireURI() (string, error) {
+	text, err := c.Params.getRequired("uri")
+	if err != nil {
+		return "", err
+	}
+	uri, err := c.resolveURI("uri", text)
+	if uri == "" && err == nil {
+		err = newPostNotFoundError(text)
+	}
+	return uri, err
+}
+
+func newPostNotFoundError(uri string) error {
+	return xrpc.NewError(http.StatusBadRequest, "NotFound", "Post not found: %s", uri)
+}

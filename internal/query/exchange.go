@@ -1,0 +1,208 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/query/cache"
+	"mumble.social/mumble/internal/query/endpoint"
+	"mumble.social/mumble/internal/viewstate"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// maxPooledBodyBytes is the size of the largest response buffer that is reused.
+const maxPooledBodyBytes = 1 << 20
+
+// errKeyChanged ends an assembly in whose state the token's key is no longer the issuer's.
+var errKeyChanged = errors.New("the signing key has changed")
+
+// request holds what a read takes from its HTTP request.
+type request struct {
+	params        endpoint.Params
+	authorization string
+	minRev        string
+	minRevTimeout string
+}
+
+// exchange is one request and its response. Exchanges are pooled, with their buffers.
+type exchange struct {
+	server   *Server
+	endpoint *endpoint.Endpoint
+	request  request
+
+	token            *verifiedToken // Nil for an anonymous request.
+	minRevs          []minRev
+	minRevTimeout    time.Duration
+	hasPassedBarrier bool
+	// isWaiting and isFilling record the server's semaphores that the exchange holds.
+	isWaiting, isFilling bool
+
+	reader cache.Reader
+	// call.Body, call.Revs, viewerRev and identityAge are the response. They come from one state.
+	call        endpoint.Call
+	viewerRev   ids.TID
+	identityAge time.Duration
+}
+
+var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
+
+func acquireExchange(server *Server, method *endpoint.Endpoint, request request) *exchange {
+	x := exchangePool.Get().(*exchange)
+	x.server, x.endpoint, x.request = server, method, request
+	x.token, x.minRevs, x.hasPassedBarrier, x.viewerRev, x.identityAge = nil, x.minRevs[:0], false, 0, -1
+	return x
+}
+
+// release returns the exchange to the pool, after its response has been written.
+func (x *exchange) release() {
+	x.call.Reset(nil, "")
+	x.server, x.request = nil, request{}
+	if cap(x.call.Body) <= maxPooledBodyBytes {
+		exchangePool.Put(x)
+	}
+}
+
+// respond produces the response. The revisions are set even if it returns an error.
+func (x *exchange) respond(ctx context.Context) error {
+	defer x.endWaiting()
+	err := x.parseAndRespond(ctx)
+	if x.identityAge < 0 {
+		x.identityAge = x.server.cache.IdentityAge()
+	}
+	if errors.Is(err, viewstate.ErrUnavailable) {
+		return x.server.describeUnavailability(err)
+	}
+	return err
+}
+
+func (x *exchange) parseAndRespond(ctx context.Context) (err error) {
+	if x.minRevs, err = parseMinRevs(x.minRevs, x.request.minRev); err != nil {
+		return err
+	}
+	if x.minRevTimeout, err = parseMinRevTimeout(x.request.minRevTimeout); err != nil {
+		return err
+	}
+	if x.request.authorization != "" {
+		if x.token, err = x.authenticate(ctx); err != nil {
+			return err
+		}
+	} else if x.endpoint.Viewer == endpoint.ViewerRequired {
+		return newAuthenticationError("%s requires a service token with the audience %s", x.endpoint.NSID, x.server.node.DID)
+	}
+	if err = x.attempt(ctx); errors.Is(err, errMustWait) {
+		err = x.waitAndRespond(ctx)
+	}
+	if errors.Is(err, errKeyChanged) {
+		x.server.tokens.Invalidate(cache.HashString(x.request.authorization))
+		return newSupersededKeyError(x.token.claims.Issuer)
+	}
+	return err
+}
+
+// attempt runs the endpoint against the current state, or returns errMustWait.
+func (x *exchange) attempt(ctx context.Context) error {
+	if err := x.read(ctx, x); err != nil || x.call.Finish == nil {
+		return err
+	}
+	if err := x.PrepareToWait(); err != nil {
+		return err
+	}
+	defer x.endFilling()
+	err := x.call.Finish(ctx, x.server.cache)
+	if recheckErr := x.recheckMinRevs(); recheckErr != nil {
+		return recheckErr
+	}
+	for _, reported := range x.call.Revs {
+		if x.token != nil && reported.DID == x.token.claims.Issuer {
+			x.viewerRev = reported.Rev
+		}
+	}
+	return err
+}
+
+func (x *exchange) read(ctx context.Context, assembler cache.Assembler) error {
+	defer x.endFilling()
+	return x.server.cache.Read(ctx, &x.reader, assembler)
+}
+
+// Assemble implements cache.Assembler.
+func (x *exchange) Assemble(reader *cache.Reader) error {
+	x.call.Reset(reader, x.request.params)
+	x.viewerRev, x.identityAge = 0, reader.IdentityAge()
+	isAllMet := x.checkMinRevs(reader)
+	if x.token != nil {
+		if err := x.applyViewer(reader); err != nil {
+			return err
+		}
+	}
+	if !isAllMet {
+		return errMustWait
+	}
+	return x.endpoint.Handle(&x.call)
+}
+
+// applyViewer checks the token's key against the reader's state, and gives the call its viewer.
+func (x *exchange) applyViewer(reader *cache.Reader) error {
+	did, isWithheld := x.token.claims.Issuer, false
+	if viewer := reader.Actor(did); viewer != nil {
+		if viewer.Account.SigningKey != x.token.key {
+			return errKeyChanged
+		}
+		if viewer.HasRev {
+			x.viewerRev = viewer.Account.Rev
+		}
+		isWithheld = viewer.Account.Withheld
+		if x.endpoint.Viewer == endpoint.ViewerRequired {
+			x.call.ReportActor(viewer)
+			if isWithheld {
+				return errMustWait
+			}
+		}
+	}
+	if x.endpoint.Viewer != endpoint.ViewerUnused {
+		x.call.SetViewer(did, isWithheld)
+	}
+	return nil
+}
+
+// PrepareToWait implements cache.Assembler.
+func (x *exchange) PrepareToWait() error {
+	if x.isFilling = x.isFilling || x.server.fillingRequests.TryAcquire(1); !x.isFilling {
+		return xrpc.Unavailable("%d reads are already waiting for the indexers", maxFillingRequests)
+	}
+	return nil
+}
+
+func (x *exchange) endFilling() {
+	if x.isFilling {
+		x.isFilling = false
+		x.server.fillingRequests.Release(1)
+	}
+}
+
+func (x *exchange) beginWaiting() error {
+	if x.isWaiting = x.isWaiting || x.server.waitingRequests.TryAcquire(1); !x.isWaiting {
+		return xrpc.Unavailable("%d reads are already waiting for a revision or an identity", maxWaitingRequests)
+	}
+	return nil
+}
+
+func (x *exchange) endWaiting() {
+	if x.isWaiting {
+		x.isWaiting = false
+		x.server.waitingRequests.Release(1)
+	}
+}
+
+// describeUnavailability converts a failure of the indexers to a response. The cause can name
+// internal addresses, so it is only logged.
+func (s *Server) describeUnavailability(err error) error {
+	s.node.Logger.Warn("read refused", "error", err)
+	if failure, isPartition := errors.AsType[*cache.PartitionError](err); isPartition {
+		return xrpc.Unavailable("this read needs the partition of slots %s, which is unavailable", failure.Slots)
+	}
+	return xrpc.Unavailable("%v", err)
+}

@@ -1,0 +1,100 @@
+// Package query is the tier of a view that answers reads. It holds no durable state: it serves from
+// a cache that the partitions' change feeds keep coherent.
+//
+// This package runs a request from start to finish: authentication, minimum revisions, assembly and
+// response headers. The subpackages hold the cache, the rendering of records (render), the assembly
+// of views (hydrate) and the XRPC methods (endpoint). Only http.go handles HTTP. A Server is
+// safe for concurrent use.
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/semaphore"
+
+	"mumble.social/mumble/internal/bsky"
+	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/query/cache"
+	"mumble.social/mumble/internal/query/endpoint"
+	"mumble.social/mumble/internal/viewstate"
+)
+
+const (
+	// DefaultCacheBytes is the default of Config.CacheBytes.
+	DefaultCacheBytes = 256 << 20
+	// MinCacheBytes is the smallest Config.CacheBytes.
+	MinCacheBytes = 64 << 10
+	// maxWaitingRequests bounds the requests that wait for a revision or an identity barrier.
+	maxWaitingRequests = 8192
+	// maxFillingRequests bounds the requests that wait for the indexers.
+	maxFillingRequests = 1024
+)
+
+// Config configures a Server.
+type Config struct {
+	// Routing names the partitions. It is required, and may change while the server runs.
+	Routing *viewstate.Routing
+	// Indexes is the schema of the partitions, which starts with bsky.Indexes. That is the default.
+	Indexes []viewstate.Index
+	// CacheBytes bounds the cached data. The default is DefaultCacheBytes.
+	CacheBytes int64
+}
+
+// Server is a query node. It implements daemon.Service.
+type Server struct {
+	node    *daemon.Node
+	cache   *cache.Cache
+	tokens  *tokenCache
+	metrics *metrics
+
+	waitingRequests, fillingRequests *semaphore.Weighted
+}
+
+// Open registers the view's read endpoints and its DID document on node.Router.
+func Open(node *daemon.Node, config Config) (*Server, error) {
+	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
+	if config.Indexes == nil {
+		config.Indexes = bsky.Indexes()
+	}
+	if config.Routing == nil {
+		return nil, errors.New("query.Config.Routing is required")
+	}
+	if config.CacheBytes < MinCacheBytes {
+		return nil, fmt.Errorf("the query cache has %d bytes, expected at least %d", config.CacheBytes, MinCacheBytes)
+	}
+	tokenCacheBytes := config.CacheBytes / tokenCacheDivisor
+	s := &Server{
+		node: node,
+		cache: cache.New(cache.Config{
+			Routing:       config.Routing,
+			Indexes:       config.Indexes,
+			CapacityBytes: config.CacheBytes - tokenCacheBytes,
+			Logger:        node.Logger,
+			Metrics:       node.Metrics,
+		}),
+		tokens:          newTokenCache(tokenCacheBytes),
+		metrics:         newMetrics(node.Metrics),
+		waitingRequests: semaphore.NewWeighted(maxWaitingRequests),
+		fillingRequests: semaphore.NewWeighted(maxFillingRequests),
+	}
+	for _, method := range endpoint.ListStandard() {
+		s.registerEndpoint(method)
+	}
+	node.Router.HandleFunc("GET /.well-known/did.json", s.serveDIDDocument)
+	return s, nil
+}
+
+// Run keeps the cache coherent until ctx is canceled.
+func (s *Server) Run(ctx context.Context) error {
+	s.cache.Run(ctx)
+	return nil
+}
+
+// Ready returns nil if the server follows the change feed of every slot.
+func (s *Server) Ready() error { return s.cache.Ready() }
+
+// Close does nothing, because the server has no storage.
+func (s *Server) Close() error { return nil }
