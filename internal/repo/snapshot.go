@@ -98,6 +98,9 @@ type blockStream struct {
 
 	retained      mst.BlockMap // Records already served, which a later path may refer to again.
 	retainedBytes int
+	// excessBytes is the length of the records served from retained, minus that of all blocks read. Bounding it keeps
+	// a small archive that refers to one large record many times from causing unbounded work.
+	excessBytes int
 }
 
 // GetBlock implements mst.BlockSource for blocks that are requested once.
@@ -109,6 +112,7 @@ func (s *blockStream) GetBlock(id cid.CID) ([]byte, error) {
 	}
 	for {
 		block, err := s.reader.Next()
+		s.excessBytes -= len(block.Data)
 		switch {
 		case err == io.EOF:
 			return nil, mst.NewMissingBlockError(id)
@@ -138,6 +142,9 @@ func (s *blockStream) addPending(block car.Block) error {
 
 func (s *blockStream) getRecord(id cid.CID) ([]byte, error) {
 	if record, found := s.retained[id]; found {
+		if s.excessBytes += len(record); s.excessBytes > s.maxBytes {
+			return nil, newError(ReasonTooLarge, "repeated records exceed the export's length by more than %d bytes", s.maxBytes)
+		}
 		return record, nil
 	}
 	record, err := s.GetBlock(id)
