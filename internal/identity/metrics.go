@@ -18,27 +18,27 @@ type mirrorMetrics struct {
 func newMirrorMetrics(registry prometheus.Registerer, mirror *Mirror) *mirrorMetrics {
 	factory := promauto.With(registry)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "identity_directory_seq", Help: "Sequence number of the last merged directory entry.",
+		Name: "mumble_identity_directory_seq", Help: "Sequence number of the last merged directory entry.",
 	}, func() float64 { return float64(mirror.Seq()) })
 	openedAt := time.Now()
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "identity_age_seconds", Help: "Time since the start of the last completed barrier, or since the mirror was opened.",
+		Name: "mumble_identity_age_seconds", Help: "Time since the start of the last completed barrier, or since the mirror was opened.",
 	}, func() float64 { return min(time.Since(openedAt), time.Since(mirror.LastBarrierStart())).Seconds() })
 	return &mirrorMetrics{
 		mergedOperations: factory.NewCounter(prometheus.CounterOpts{
-			Name: "identity_merged_operations_total", Help: "Valid directory operations in this mirror's slots.",
+			Name: "mumble_identity_merged_operations_total", Help: "Valid directory operations in this mirror's slots.",
 		}),
 		invalidOperations: factory.NewCounter(prometheus.CounterOpts{
-			Name: "identity_invalid_operations_total", Help: "Directory operations that failed validation and were skipped.",
+			Name: "mumble_identity_invalid_operations_total", Help: "Directory operations that failed validation and were skipped.",
 		}),
 		reads: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "identity_reads_total", Help: "Requests for the directory's log.",
+			Name: "mumble_identity_reads_total", Help: "Requests for the directory's log.",
 		}, []string{"source", "result"}),
 		divergentReads: factory.NewCounter(prometheus.CounterOpts{
-			Name: "identity_divergent_reads_total", Help: "Responses that contradicted an entry that was already merged.",
+			Name: "mumble_identity_divergent_reads_total", Help: "Responses that contradicted an entry that was already merged.",
 		}),
 		barrierDuration: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "identity_barrier_duration_seconds", Help: "Duration of successful barrier reads.",
+			Name: "mumble_identity_barrier_duration_seconds", Help: "Duration of successful barrier reads.",
 			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
 		}),
 	}

@@ -9,13 +9,18 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"time"
 
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/xrpc"
 )
 
-// maxResponseBytes admits a full page of the largest operations.
-const maxResponseBytes = 32 << 20
+const (
+	maxResponseBytes     = 32 << 20 // Admits a full page of the largest operations.
+	submitAttemptTimeout = 5 * time.Second
+	firstRetryDelay      = 50 * time.Millisecond
+	lastRetryDelay       = 800 * time.Millisecond
+)
 
 // ErrNotFound reports a DID that does not exist.
 var ErrNotFound = errors.New("DID not found")
@@ -27,15 +32,28 @@ type Client struct {
 	BaseURL string
 }
 
-// Submit publishes an operation. A Mumble directory also acknowledges an
-// operation that is already the identity's latest, so a retry is safe.
+// Submit publishes an operation. A Mumble directory also acknowledges one that
+// is already in force, so Submit repeats an attempt whose outcome is unknown,
+// for long enough to outlast the election of a leader.
 func (c Client) Submit(ctx context.Context, did ids.DID, operation *Operation) error {
 	body, err := operation.MarshalJSON()
 	if err != nil {
 		return err
 	}
-	_, _, err = c.send(ctx, http.MethodPost, "/"+url.PathEscape(string(did)), body)
-	return err
+	for retryDelay := firstRetryDelay; ; retryDelay *= 2 {
+		attemptCtx, cancel := context.WithTimeout(ctx, submitAttemptTimeout)
+		_, _, err := c.send(attemptCtx, http.MethodPost, "/"+url.PathEscape(string(did)), body)
+		cancel()
+		failure, isResponse := errors.AsType[*xrpc.Error](err)
+		if err == nil || isResponse && failure.Status < http.StatusInternalServerError || retryDelay > lastRetryDelay {
+			return err
+		}
+		select {
+		case <-time.After(retryDelay):
+		case <-ctx.Done():
+			return err
+		}
+	}
 }
 
 // FetchLastOperation returns the operation that the directory reports as the latest, unverified.

@@ -68,7 +68,6 @@ func (c Client) Export(ctx context.Context, request ExportRequest) (ExportPage, 
 	return page, nil
 }
 
-
 // ParseExportRequest parses the parameters of /export. A count above the limit is reduced to it.
 func ParseExportRequest(query url.Values) (request ExportRequest, err error) {
 	if request.After, err = xrpc.ParseInteger("after", query.Get("after"), 0, 0, math.MaxInt64-1); err != nil {

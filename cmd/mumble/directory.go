@@ -1,0 +1,32 @@
+package main
+
+import (
+	"context"
+
+	"github.com/urfave/cli/v3"
+
+	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/directory"
+)
+
+func init() { registerCommand(newDirectoryCommand) }
+
+func newDirectoryCommand() *cli.Command {
+	return &cli.Command{
+		Name:     "directory",
+		Category: categoryNetwork,
+		Usage:    "run a did:plc directory, which orders the changes of identities",
+		Flags: newDaemonFlags("127.0.0.1:4000", append(newReplicationFlags(),
+			newByteSizeFlag("cache-bytes", "`SIZE` of the memory for caches", "128MiB"))...),
+		Action: func(ctx context.Context, command *cli.Command) error {
+			config, err := getReplicationConfig(command)
+			if err != nil {
+				return err
+			}
+			config.CacheBytes = getByteSize(command, "cache-bytes")
+			return runDaemon(ctx, command, func(node *daemon.Node) (daemon.Service, error) {
+				return directory.Open(node, directory.Config{Replication: config})
+			})
+		},
+	}
+}

@@ -1,0 +1,149 @@
+package directory
+
+import (
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"math"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/plc"
+	"mumble.social/mumble/internal/store"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+func (d *Directory) serveExport(w http.ResponseWriter, r *http.Request) error {
+	query := r.URL.Query()
+	if after := query.Get("after"); after == "" || strings.Trim(after, "0123456789") != "" {
+		return d.serveExportByTime(w, r, query)
+	}
+	request, err := plc.ParseExportRequest(query)
+	if err != nil {
+		return err
+	}
+	page := plc.ExportPage{Linearizable: true}
+	err = d.readLatest(r.Context(), func(current state) error {
+		head, err := current.getHead()
+		if err != nil {
+			return err
+		}
+		page.HeadSeq = head.Seq
+		page.Lines, _, err = current.readPage(request, head)
+		return err
+	})
+	if err == nil {
+		page.Write(w)
+	}
+	return err
+}
+
+// serveExportByTime serves the legacy format, whose cursor is a timestamp.
+func (d *Directory) serveExportByTime(w http.ResponseWriter, r *http.Request, query url.Values) error {
+	var after time.Time
+	if text := query.Get("after"); text != "" {
+		var err error
+		if after, err = time.Parse(time.RFC3339, text); err != nil {
+			return xrpc.InvalidRequest("after is %.100q, expected a sequence number or a timestamp", text)
+		}
+	}
+	request, err := plc.ParseExportRequest(url.Values{"count": query["count"]})
+	if err != nil {
+		return err
+	}
+	var page plc.ExportPage
+	err = d.readLatest(r.Context(), func(current state) (err error) {
+		page.Lines, err = current.readPageByTime(after.UnixMilli(), request.Count)
+		return err
+	})
+	if err == nil {
+		page.Write(w)
+	}
+	return err
+}
+
+// readPageByTime avoids ending a page between two entries of one millisecond,
+// because the next page's cursor would skip the second.
+func (s state) readPageByTime(afterMs int64, count int) ([][]byte, error) {
+	head, err := s.getHead()
+	if err != nil {
+		return nil, err
+	}
+	firstSeq, err := s.findFirstEntryAfter(afterMs, head)
+	if err != nil {
+		return nil, err
+	}
+	var lines [][]byte
+	var millisecondStart int // Index of the first line with the current timestamp.
+	for seq, previousMs := firstSeq, afterMs; seq <= head.Seq; seq++ {
+		stored, err := s.getEntry(seq)
+		if err != nil {
+			return nil, err
+		}
+		if stored.CreatedAtMs != previousMs {
+			millisecondStart, previousMs = len(lines), stored.CreatedAtMs
+		}
+		if len(lines) == count {
+			return lines[:cmp.Or(millisecondStart, count)], nil
+		}
+		entry, err := s.getAuditEntry(stored)
+		if err != nil {
+			return nil, err
+		}
+		line, err := json.Marshal(entry)
+		if err != nil {
+			return nil, err
+		}
+		lines = append(lines, line)
+	}
+	return lines, nil
+}
+
+// findFirstEntryAfter returns head.Seq+1 if no entry is later than afterMs.
+func (s state) findFirstEntryAfter(afterMs int64, head logHead) (int64, error) {
+	low, high := int64(1), head.Seq+1
+	for low < high {
+		middle, err := s.getEntry(low + (high-low)/2)
+		if err != nil {
+			return 0, err
+		}
+		if middle.CreatedAtMs > afterMs {
+			high = middle.seq
+		} else {
+			low = middle.seq + 1
+		}
+	}
+	return low, nil
+}
+
+// serveUpdates serves a plc.UpdatePage. A cursor beyond the log is moved back to its end.
+func (d *Directory) serveUpdates(w http.ResponseWriter, r *http.Request) error {
+	afterSeq, err := xrpc.ParseInteger("after", r.URL.Query().Get("after"), 0, 0, math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	page := plc.UpdatePage{DIDs: []ids.DID{}}
+	err = d.readLatest(r.Context(), func(current state) error {
+		head, err := current.getHead()
+		if err != nil {
+			return err
+		}
+		page.Seq = head.Seq
+		return store.Scan(current.reader, makeBoundsAfter(prefixUpdate, afterSeq), func(key, value []byte) error {
+			var hash plc.DIDHash
+			copy(hash[:], value)
+			if page.DIDs = append(page.DIDs, hash.DID()); len(page.DIDs) == plc.MaxExportCount {
+				page.Seq = int64(binary.BigEndian.Uint64(key[1:]))
+				return store.ErrStopScan
+			}
+			return nil
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, page)
+}

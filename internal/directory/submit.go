@@ -1,0 +1,98 @@
+package directory
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/plc"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// maxSubmissionBytes leaves room for indentation and escapes around the largest operation.
+const maxSubmissionBytes = 64 << 10
+
+func (d *Directory) serveSubmission(w http.ResponseWriter, r *http.Request) error {
+	err := d.submit(r)
+	switch {
+	case err == nil:
+		d.submissions.WithLabelValues("accepted").Inc()
+		w.WriteHeader(http.StatusOK)
+	case xrpc.ToError(err).Status < http.StatusInternalServerError:
+		d.submissions.WithLabelValues("rejected").Inc()
+	default:
+		d.submissions.WithLabelValues("failed").Inc()
+	}
+	return err
+}
+
+func (d *Directory) submit(r *http.Request) error {
+	hash, err := parsePathDID(r)
+	if err != nil {
+		return err
+	}
+	body, err := xrpc.ReadBody(r, maxSubmissionBytes)
+	if err != nil {
+		return err
+	}
+	operation, err := plc.ParseOperation(body)
+	if err == nil {
+		err = operation.CheckLimits()
+	}
+	if err != nil {
+		return xrpc.InvalidRequest("%v", err)
+	}
+	chain, err := d.readChainFor(r.Context(), hash, operation)
+	if err != nil || containsOperation(chain, operation) {
+		return err
+	}
+	proposed := &submission{DID: hash.DID(), IfMatch: r.Header.Get("If-Match"), ReceivedAtMs: d.clock.readMilliseconds(), parsed: operation}
+	if proposed.Signer, err = findSigner(chain, proposed.DID, operation); err != nil {
+		return err
+	}
+	return d.propose(r.Context(), proposed)
+}
+
+// readChainFor returns the chain against which to verify operation. A genesis
+// names its own keys, so it is spared the read barrier.
+func (d *Directory) readChainFor(ctx context.Context, hash plc.DIDHash, operation *plc.Operation) (chain plc.Chain, err error) {
+	if !operation.Prev.Defined() && operation.DID() == hash.DID() {
+		return nil, nil
+	}
+	err = d.readLatest(ctx, func(current state) (err error) {
+		_, chain, err = current.getIdentity(hash)
+		return err
+	})
+	if err == nil && len(chain) == 0 && operation.Prev.Defined() {
+		err = newNotRegisteredError(hash)
+	}
+	return chain, err
+}
+
+func findSigner(chain plc.Chain, did ids.DID, operation *plc.Operation) (string, error) {
+	keys, err := chain.FindAuthorizedKeys(did, operation)
+	if err != nil {
+		return "", xrpc.InvalidRequest("%v", err)
+	}
+	signer := operation.FindSigner(keys)
+	if signer == "" {
+		return "", xrpc.InvalidRequest("the signature is not from one of the authorized rotation keys %v", keys)
+	}
+	return signer, nil
+}
+
+func (d *Directory) propose(ctx context.Context, proposed *submission) (err error) {
+	if proposed.Operation, err = proposed.parsed.MarshalJSON(); err != nil {
+		return err
+	}
+	command, err := json.Marshal(proposed)
+	if err != nil {
+		return err
+	}
+	result, err := d.Propose(command, proposed).Wait(ctx)
+	if rejection, ok := result.(error); ok {
+		return rejection
+	}
+	return err
+}
