@@ -191,7 +191,7 @@ func (r *run) sendTraffic(ctx context.Context) error {
 		r.Recorder.Update(func(result *report.Report) { result.Resources[report.GeneratorRole] = usage })
 	})
 	if r.config.Share.Index == 0 {
-		r.monitor = resources.NewMonitor(r.Network)
+		r.monitor = resources.NewMonitor(r.Network.Nodes)
 		tasks.Go(func() { r.observeNodes(ctx, start, end) })
 		if relays := r.manifest.SelectRole(cluster.RoleRelay); len(relays) > 0 {
 			tasks.Go(func() {
@@ -212,7 +212,7 @@ func (r *run) finish(ctx context.Context) error {
 		r.Recorder.RecordProblem("no convergence within %v: %v", r.Workload.Checks.ConvergenceTimeout, err)
 	}
 	if r.monitor != nil {
-		r.recordFinalCounters()
+		r.recordFinalCounters(ctx)
 	}
 	r.recordHealthyWindows()
 	r.local.recordUnexpectedExits(r.Recorder)

@@ -16,8 +16,8 @@ func (r *run) observeNodes(ctx context.Context, start, end time.Time) {
 }
 
 // recordFinalCounters records what each node counted from the start of the measured window until convergence.
-func (r *run) recordFinalCounters() {
-	for _, node := range r.monitor.Scrape() {
+func (r *run) recordFinalCounters(ctx context.Context) {
+	for _, node := range r.monitor.Scrape(ctx) {
 		maps.DeleteFunc(node.Counters, func(_ string, increase float64) bool { return increase == 0 })
 		r.History.Record(history.Event{Counters: &history.Counters{Time: history.Now(), Node: node.Name, Values: node.Counters}})
 		r.Recorder.Update(func(result *report.Report) {

@@ -3,20 +3,18 @@
 package resources
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"maps"
+	"net/http"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
-
 	"mumble.social/mumble/internal/cluster"
 	"mumble.social/mumble/internal/loadgen/report"
 	"mumble.social/mumble/internal/loadgen/transport"
+	"mumble.social/mumble/internal/scrape"
 )
 
 // scrapeInterval bounds the consumption that is not counted when a node is killed.
@@ -43,7 +41,6 @@ type NodeTotals struct {
 }
 
 type monitoredNode struct {
-	service  *transport.Service
 	mutex    sync.Mutex // Serializes scrapes, and protects the fields below.
 	totals   NodeTotals
 	previous Values
@@ -51,36 +48,35 @@ type monitoredNode struct {
 
 // Monitor accumulates the metrics of every node.
 type Monitor struct {
+	client *http.Client
 	nodes []*monitoredNode
 }
 
-// NewMonitor returns a Monitor of the network's nodes.
-func NewMonitor(network *transport.Network) *Monitor {
-	monitor := &Monitor{}
-	for _, service := range network.Nodes {
-		monitor.nodes = append(monitor.nodes, &monitoredNode{service: service, totals: NodeTotals{Node: service.Members[0].Node, Counters: Values{}}})
+// NewMonitor returns a Monitor of nodes.
+func NewMonitor(nodes []cluster.Node) *Monitor {
+	monitor := &Monitor{client: &http.Client{Transport: &http.Transport{IdleConnTimeout: 2 * scrapeInterval}, Timeout: scrapeInterval}}
+	for _, node := range nodes {
+		monitor.nodes = append(monitor.nodes, &monitoredNode{totals: NodeTotals{Node: node, Counters: Values{}}})
 	}
 	return monitor
 }
 
 // Scrape reads every node's metrics and returns the totals. A node that does not answer keeps its last totals.
-func (m *Monitor) Scrape() []NodeTotals {
+func (m *Monitor) Scrape(ctx context.Context) []NodeTotals {
 	totals := make([]NodeTotals, len(m.nodes))
 	var scrapes sync.WaitGroup
 	for index, node := range m.nodes {
-		scrapes.Go(func() { totals[index] = node.scrape() })
+		scrapes.Go(func() { totals[index] = node.scrape(ctx, m.client) })
 	}
 	scrapes.Wait()
 	return totals
 }
 
-func (n *monitoredNode) scrape() NodeTotals {
+func (n *monitoredNode) scrape(ctx context.Context, client *http.Client) NodeTotals {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	exchange := transport.Get("/metrics")
-	defer exchange.Release()
-	if n.service.Do(exchange); exchange.OK() {
-		n.accumulate(parseMetrics(exchange.Body()))
+	if metrics, err := scrape.Fetch(ctx, client, n.totals.URL); err == nil {
+		n.accumulate(splitMetrics(metrics))
 	}
 	totals := n.totals
 	totals.Counters = maps.Clone(totals.Counters)
@@ -88,9 +84,6 @@ func (n *monitoredNode) scrape() NodeTotals {
 }
 
 func (n *monitoredNode) accumulate(counters, gauges Values) {
-	if len(counters) == 0 {
-		return
-	}
 	if n.previous != nil {
 		restarted := gauges[startTimeMetric] != n.previous[startTimeMetric]
 		for name, value := range counters {
@@ -106,13 +99,7 @@ func (n *monitoredNode) accumulate(counters, gauges Values) {
 	n.totals.DiskBytes = gauges[diskMetric]
 }
 
-// parseMetrics returns nothing for text that is not in the Prometheus format.
-func parseMetrics(text []byte) (counters, gauges Values) {
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(bytes.NewReader(text))
-	if err != nil {
-		return nil, nil
-	}
+func splitMetrics(families scrape.Metrics) (counters, gauges Values) {
 	counters, gauges = Values{}, Values{}
 	for name, family := range families {
 		for _, metric := range family.Metric {
@@ -134,15 +121,15 @@ func parseMetrics(text []byte) (counters, gauges Values) {
 // MeasureUsage scrapes the nodes from start to end, and returns the usage of each role in that period.
 func (m *Monitor) MeasureUsage(ctx context.Context, start, end time.Time) map[string]report.Usage {
 	transport.Sleep(ctx, time.Until(start))
-	before := m.Scrape()
+	before := m.Scrape(ctx)
 	for time.Until(end) > 2*scrapeInterval && transport.Sleep(ctx, scrapeInterval) {
-		m.Scrape()
+		m.Scrape(ctx)
 	}
 	transport.Sleep(ctx, time.Until(end))
 
 	usages := map[string]report.Usage{}
 	services := map[[2]string]bool{}
-	for index, node := range m.Scrape() {
+	for index, node := range m.Scrape(ctx) {
 		getIncrease := func(name string) float64 { return node.Counters[name] - before[index].Counters[name] }
 		usage := report.Usage{
 			Nodes: 1, CPUSeconds: getIncrease(cpuMetric), MemoryBytes: node.PeakMemoryBytes, DiskBytes: node.DiskBytes,

@@ -9,7 +9,7 @@ import (
 
 // Network is the network under test.
 type Network struct {
-	Nodes     []*Service // Each node as a service of its own.
+	Nodes     []cluster.Node
 	Directory *Service
 	Hosts     []*Service
 	Views     []*Service // Their members are the nodes that answer reads.
@@ -19,13 +19,11 @@ type Network struct {
 func NewNetwork(nodes []cluster.Node, timeout time.Duration) (*Network, error) {
 	servicesByRole := map[string][]*Service{}
 	services := map[[2]string]*Service{}
-	var singles []*Service
 	for _, node := range nodes {
 		member, err := newMember(node, timeout)
 		if err != nil {
 			return nil, err
 		}
-		singles = append(singles, &Service{Name: node.Name, Members: []*Member{member}, timeout: timeout})
 		role := node.Role
 		key := [2]string{role, node.Service}
 		if services[key] == nil {
@@ -40,7 +38,7 @@ func NewNetwork(nodes []cluster.Node, timeout time.Duration) (*Network, error) {
 		}
 	}
 	return &Network{
-		Nodes: singles, Directory: servicesByRole[cluster.RoleDirectory][0],
+		Nodes: nodes, Directory: servicesByRole[cluster.RoleDirectory][0],
 		Hosts: servicesByRole[cluster.RoleHost], Views: servicesByRole[cluster.RoleView],
 	}, nil
 }

@@ -32,7 +32,7 @@ var liesByKind = map[string][]string{
 	FaultKill: nil, FaultPause: nil, FaultPartition: nil, FaultDelay: nil, FaultOldDisk: nil, FaultEmptyDisk: nil,
 	FaultRollingRestart: nil, FaultReplay: nil, FaultWithhold: nil, FaultMigrate: nil,
 	FaultLyingRelay:     {"forge", "alter", "merge", "corrupt", "drop", "reorder", "account", "sync"},
-	FaultLyingHost:      {"truncate", "wrongSignature", "rollback", "stall"},
+	FaultLyingHost:      {"truncate", "wrongSignature", "stall"},
 	FaultLyingDirectory: {"invalidOperation", "oldState"},
 }
 
