@@ -39,8 +39,11 @@ type provenCommit struct {
 	frame    []byte
 
 	fromHost   bool    // The account's current host delivered or confirmed it.
-	source     *source // Nil if it was fetched for a repair. The machine only passes it on.
 	generation uint64  // repairState.generation when the machine received it.
+
+	// The machine only passes these on.
+	source *source // Nil if the commit was fetched for a repair.
+	isBulk bool
 }
 
 // cause says why a transition happened.
@@ -109,9 +112,13 @@ func computeIdentityVersion(id *identity.Identity) uint64 {
 	return digest.Sum64()
 }
 
-// isServable reports whether the identity names a host and a key.
-func isServable(id *identity.Identity) bool {
-	return !id.Tombstoned && id.Host != "" && id.SigningKey.Defined()
+// getHostURL returns the host that answers for the account, or "" if it is tombstoned or lacks a
+// host or a key.
+func getHostURL(id *identity.Identity) string {
+	if id.Tombstoned || !id.SigningKey.Defined() {
+		return ""
+	}
+	return id.Host
 }
 
 // observeIdentity takes the account's current identity. A new epoch withholds the account and
@@ -280,7 +287,7 @@ func (m *repoMachine) advance(step transition, commit *signedCommit) {
 func (m *repoMachine) emit(step transition, next Head) {
 	version := computeIdentityVersion(&m.identity)
 	if next.Epoch != m.identity.Epoch || next.IdentityVersion != version {
-		next.Epoch, next.IdentityVersion, next.Host = m.identity.Epoch, version, NewHostID(m.identity.Host)
+		next.Epoch, next.IdentityVersion, next.Host = m.identity.Epoch, version, NewHostID(getHostURL(&m.identity))
 		step.Identity = new(m.identity)
 	}
 	if next == m.head && step.Snapshot == nil {

@@ -20,6 +20,9 @@ func (q *queue[T]) push(item T) {
 // front returns the oldest item of a queue that is not empty.
 func (q *queue[T]) front() T { return q.items[q.start] }
 
+// back returns the newest item of a queue that is not empty.
+func (q *queue[T]) back() T { return q.items[len(q.items)-1] }
+
 // pop removes the oldest item of a queue that is not empty.
 func (q *queue[T]) pop() T {
 	var zero T

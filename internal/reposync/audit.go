@@ -1,0 +1,319 @@
+package reposync
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/hostapi"
+	"mumble.social/mumble/internal/ids"
+)
+
+const (
+	// A standard host is swept completely. After the first sweep, pages are sweepPageInterval apart,
+	// and sweeps at least minSweepIntervals audit intervals.
+	sweepPageSize     = 1000
+	sweepPageInterval = time.Second
+	minSweepIntervals = 3
+	// A host that has never answered is probably an obsolete directory entry.
+	maxUnseenHostRetryDelay = time.Minute
+	maxAuditCursorBytes     = 1024
+	maxWebResolveTime       = 10 * time.Second
+)
+
+// auditState is the progress of one host's head audit.
+type auditState struct {
+	cursor cursorWindow
+	wake   signal
+	// isComplete is set once a listing has reached its end or failed, and isCaughtUp once the
+	// repairs that it found have been tried too.
+	isComplete bool
+	isCaughtUp bool
+	progressAt time.Time // When the host's data last changed the sink, or the audit was last deferred.
+	lastError  error
+}
+
+// auditor follows one host's heads. It finds the damage that no later commit reveals, backfills an
+// empty sink, and keeps the sink converging when no stream works.
+type auditor struct {
+	engine *Engine
+	host   *host
+	client hostapi.Client
+	cursor string
+	// isBackfill is set until the first listing of all repositories ends. The streams started at
+	// their live end, so nothing is gained by waiting for them.
+	isBackfill bool
+}
+
+// sinkError marks a failure of the sink, which stops the engine, among those of a host.
+type sinkError struct{ error }
+
+func (s sinkError) Unwrap() error { return s.error }
+
+func isSinkError(err error) bool {
+	_, found := errors.AsType[sinkError](err)
+	return found
+}
+
+func (e *Engine) runAudit(ctx context.Context, h *host) error {
+	cursor, err := e.loadValue(h.audit.cursor.key)
+	if err != nil {
+		return err
+	}
+	transport := &meteredTransport{byteCount: e.metrics.fetchedBytes.WithLabelValues("listing")}
+	a := &auditor{engine: e, host: h, client: e.newHostClient(h, transport), cursor: cursor, isBackfill: cursor == ""}
+	maxDelay, failureCount := maxUnseenHostRetryDelay, 0
+	for {
+		if err := a.waitUntilAllowed(ctx); err != nil {
+			return err
+		}
+		nextAt, err := a.auditHost(ctx)
+		switch {
+		case isSinkError(err) || ctx.Err() != nil:
+			return err
+		case err != nil:
+			if failureCount == 0 {
+				e.logger.Warn("head audit failed; retrying", "host", h.url, "error", err)
+			}
+			nextAt = time.Now().Add(max(computeRetryDelay(failureCount+2, maxDelay), getRetryAfter(err)))
+			failureCount++
+		default:
+			maxDelay, failureCount, a.isBackfill = maxHostRetryDelay, 0, false
+		}
+		e.withLock(func() { h.audit.isComplete, h.audit.lastError = true, err })
+		if err := sleep(ctx, time.Until(nextAt), h.audit.wake); err != nil {
+			return err
+		}
+	}
+}
+
+// waitUntilAllowed waits while the host is banned, and restarts the listing if accounts were
+// refused for which there now is room.
+func (a *auditor) waitUntilAllowed(ctx context.Context) error {
+	e, h := a.engine, a.host
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if err := e.waitUntil(ctx, func() bool { return !h.policy.Banned }); err != nil {
+		return err
+	}
+	if quota := e.quotas[h.id]; quota != nil && quota.isThrottled && e.hasAccountCapacity(h) && h.audit.cursor.spans.len() == 0 {
+		a.cursor, a.isBackfill = "", true
+		e.finish(receipt{span: h.audit.cursor.openSpan("")})
+		e.setThrottled(quota, false)
+	}
+	return nil
+}
+
+// auditHost compares the heads that changed since the cursor, and returns when to do so again.
+func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
+	e := a.engine
+	for {
+		listedAt := time.Now()
+		page, err := a.client.ListChangedRepos(ctx, a.cursor, hostapi.MaxListLimit, e.config.Slots)
+		isStandard := hostapi.IsUnsupported(err)
+		if err == nil || isStandard {
+			e.withLock(func() { a.host.isStandard = isStandard })
+		}
+		switch {
+		case isStandard:
+			a.cursor = ""
+			err := a.sweepHost(ctx)
+			return time.Now().Add(max(minSweepIntervals*e.config.AuditInterval, time.Since(listedAt))), err
+		case err != nil:
+			return time.Time{}, err
+		case len(page.Cursor) > maxAuditCursorBytes || page.More && page.Cursor == a.cursor:
+			return time.Time{}, errors.New("listChangedRepos returned a cursor that is too long or does not advance")
+		case page.Reset:
+			e.logger.Warn("host was restored or reinstalled; comparing all of its repositories", "host", a.host.url)
+			e.metrics.hostResets.Inc()
+		}
+		if len(page.Repos) > 0 || page.Cursor != a.cursor {
+			if err := a.comparePage(ctx, page.Repos, page.Cursor, page.More); err != nil {
+				return time.Time{}, err
+			}
+			a.cursor = page.Cursor
+		}
+		if !page.More {
+			return listedAt.Add(e.config.AuditInterval), nil
+		}
+	}
+}
+
+// sweepHost compares all heads of a standard host.
+func (a *auditor) sweepHost(ctx context.Context) error {
+	for cursor := ""; ; {
+		page, err := a.client.ListRepos(ctx, cursor, sweepPageSize)
+		if err != nil {
+			return err
+		}
+		heads := make([]hostapi.Head, len(page.Repos))
+		for i, listed := range page.Repos {
+			heads[i] = listed.ToHead()
+		}
+		isLast := page.Cursor == "" || page.Cursor == cursor || len(heads) == 0
+		if err := a.comparePage(ctx, heads, "", !isLast); err != nil || isLast {
+			return err
+		}
+		cursor = page.Cursor
+		if !a.isBackfill && len(heads) == sweepPageSize {
+			if err := sleep(ctx, sweepPageInterval, nil); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// comparePage starts a repair for each listed head that still differs after the grace period. The
+// cursor is stored once those repairs are in the checkpoint.
+func (a *auditor) comparePage(ctx context.Context, heads []hostapi.Head, cursor string, hasMore bool) error {
+	e, h := a.engine, a.host
+	listedAt := time.Now()
+	e.metrics.auditedHeads.Add(float64(len(heads)))
+	heads = slices.DeleteFunc(heads, func(head hostapi.Head) bool {
+		_, err := ids.ParseDID(string(head.DID))
+		return err != nil || !e.config.Slots.Contains(head.DID.Slot())
+	})
+	heads, err := a.selectDiffering(heads)
+	if err != nil {
+		return err
+	}
+	if len(heads) > 0 {
+		if err := a.waitForStreams(ctx, heads, listedAt, hasMore); err != nil {
+			return err
+		}
+	}
+	var span *cursorSpan
+	e.withLock(func() { span = h.audit.cursor.openSpan(cursor) })
+	for chunk := range slices.Chunk(heads, markerPageSize) {
+		if err := a.repairDiffering(ctx, chunk, span); err != nil {
+			return err // The engine is stopping, so the span need not be finished.
+		}
+	}
+	e.withLock(func() { e.finish(receipt{span: span}) })
+	return nil
+}
+
+// selectDiffering returns the heads that may differ from ours. It creates no entry, which makes the
+// common case cheap.
+func (a *auditor) selectDiffering(heads []hostapi.Head) ([]hostapi.Head, error) {
+	e := a.engine
+	differs := func(stored *Head, head *hostapi.Head) bool {
+		return differsFromListing(stored, ParseAccountStatus(head.Active, head.Status), head.Rev, head.Commit)
+	}
+	var differing, uncached []hostapi.Head
+	for chunk := range slices.Chunk(heads, 256) {
+		e.withLock(func() {
+			for i := range chunk {
+				head := &chunk[i]
+				entry := e.entries[head.DID]
+				if entry != nil && (entry.repair.isActive() || entry.queuedOutputs > 0) {
+					differing = append(differing, *head) // What is in memory may yet change or be lost.
+				} else if stored := e.peekHead(head.DID); stored == nil {
+					uncached = append(uncached, *head)
+				} else if differs(stored, head) {
+					differing = append(differing, *head)
+				}
+			}
+		})
+	}
+	for _, head := range uncached {
+		stored, err := e.loadHead(head.DID)
+		if err != nil {
+			return nil, sinkError{err}
+		}
+		if differs(&stored, &head) {
+			differing = append(differing, head)
+		}
+	}
+	return differing, nil
+}
+
+// waitForStreams gives the streams time to deliver the listed heads, so that no undamaged
+// repository is fetched: the grace period, and as long as they are catching up.
+func (a *auditor) waitForStreams(ctx context.Context, heads []hostapi.Head, listedAt time.Time, hasMore bool) error {
+	e := a.engine
+	deadline := listedAt.Add(e.config.AuditGrace)
+	if hasMore { // A long listing would be slow if each page waited.
+		var newest ids.TID
+		for _, head := range heads {
+			newest = max(newest, head.Rev)
+		}
+		deadline = deadline.Add(-max(0, e.wallClock().Sub(newest.Time())))
+	}
+	if a.isBackfill {
+		deadline = listedAt
+	}
+	for {
+		now := time.Now()
+		hasStream := false
+		e.withLock(func() {
+			hasStream = e.hasStream(a.host, now)
+			if e.isCatchingUp(a.host, now) {
+				deadline, a.host.audit.progressAt = now.Add(e.config.AuditGrace), now
+			}
+		})
+		if !hasStream || !now.Before(deadline) {
+			return nil
+		}
+		if err := sleep(ctx, min(tickInterval, deadline.Sub(now)), nil); err != nil {
+			return err
+		}
+	}
+}
+
+func (a *auditor) repairDiffering(ctx context.Context, heads []hostapi.Head, span *cursorSpan) error {
+	e, h := a.engine, a.host
+	dids := make([]ids.DID, len(heads))
+	for i, head := range heads {
+		dids[i] = head.DID
+	}
+	// The barrier makes sure that a host is not ignored for an account that has just moved to it.
+	if err := e.waitForBarrier(ctx, e.mirror.StartBarrier()); err != nil {
+		return err
+	}
+	e.resolveWebDIDs(ctx, dids)
+	// A host that fails keeps its repairs in memory. More are then left to the checkpoint.
+	if err := e.lockAndWaitUntil(ctx, func() bool { return e.hasRepairCapacity(h) || h.untriedCount == 0 }); err != nil {
+		return err
+	}
+	err := e.updateRepos(dids, func(i int, entry *repoEntry, now time.Time) {
+		if getHostURL(&entry.identity) != h.url || !e.admitAccount(h, entry) {
+			return
+		}
+		head := &heads[i]
+		entry.observeListing(ParseAccountStatus(head.Active, head.Status), head.Rev, head.Commit, now)
+		e.flushEffects(entry, now)
+		e.finishAfterOutput(entry, span.newReceipt())
+	})
+	if err != nil {
+		return sinkError{err}
+	}
+	return nil
+}
+
+// resolveWebDIDs fetches the documents of those dids that the mirror cannot know from the directory.
+// A failure leaves the mirror as it is.
+func (e *Engine) resolveWebDIDs(ctx context.Context, dids []ids.DID) {
+	var webDIDs []ids.DID
+	for _, did := range dids {
+		if !did.IsPLC() {
+			webDIDs = append(webDIDs, did)
+		}
+	}
+	if len(webDIDs) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxWebResolveTime)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(maxWebBarriers / 8)
+	for _, did := range webDIDs {
+		group.Go(func() error { return e.mirror.StartBarrier().Wait(ctx, did) })
+	}
+	if err := group.Wait(); err != nil {
+		e.logger.Warn("did:web resolution failed", "error", err)
+	}
+}

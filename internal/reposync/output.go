@@ -1,0 +1,281 @@
+package reposync
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// The weight of an output is roughly the number of records that the sink must write for it.
+const (
+	maxBatchWeight      = 4096
+	maxBatchBytes       = 8 << 20
+	maxBatchesInFlight  = 4
+	maxBulkBatchWeight  = 1024
+	maxBulkWeightInSink = 2048 // Bounds how much bulk work a live commit can find ahead of it.
+	// maxQueuedBulkWeight is where repair requests pause. Streams are bounded by their own budgets.
+	maxQueuedBulkWeight = 32 << 10
+	// cursorInterval is how often cursors are added to batches, and idleCursorInterval how often
+	// they are written by themselves.
+	cursorInterval     = 100 * time.Millisecond
+	idleCursorInterval = time.Second
+)
+
+// outputItem is one element of a repository's ordered output. Every part is optional.
+type outputItem struct {
+	entry      *repoEntry
+	order      uint64
+	weight     int
+	change     Change
+	checkpoint CheckpointEntry
+	receipt    receipt // Finished when the item is put in a batch.
+	onStored   func()  // Called, with Engine.mu held, when that batch is acknowledged.
+}
+
+// outputQueues holds the items that are not in a batch yet. Live items overtake bulk items, except
+// those of their own repository.
+type outputQueues struct {
+	live, bulk       queue[*outputItem]
+	nextOrder        uint64
+	queuedBulkWeight int
+	bulkWeightInSink int
+	batchesInFlight  int
+	dirtyCursors     []*cursorWindow
+	dirtyQuotas []*accountQuota
+	cursorsWrittenAt time.Time
+}
+
+// pendingBatch is a batch from when it is built until it is acknowledged.
+type pendingBatch struct {
+	batch        Batch
+	items        []*outputItem
+	bulkWeight   int
+	directorySeq int64 // Negative if the batch has no directory cursor.
+	wait         func(context.Context) error
+}
+
+func (e *Engine) queueOutput(item *outputItem, isBulk bool) {
+	out, entry := &e.output, item.entry
+	item.order = out.nextOrder
+	out.nextOrder++
+	entry.queuedOutputs++
+	entry.unackedOutputs++
+	if isBulk || entry.bulkOutputs > 0 {
+		entry.bulkOutputs++
+		out.queuedBulkWeight += item.weight
+		out.bulk.push(item)
+	} else {
+		out.live.push(item)
+	}
+	e.writerWake.notify()
+}
+
+func (e *Engine) queueCheckpoint(entry *repoEntry, checkpoint CheckpointEntry) {
+	e.queueOutput(&outputItem{entry: entry, checkpoint: checkpoint}, false)
+}
+
+// queueTransition queues a transition in the lane that its cost and origin call for.
+func (e *Engine) queueTransition(entry *repoEntry, step *transition, now time.Time) {
+	item := &outputItem{entry: entry, change: step.Change, weight: 1 + len(step.Ops)}
+	isBulk := false
+	switch step.cause {
+	case causeCommit:
+		isBulk = step.commit.source == nil || step.commit.isBulk || len(step.Ops) > maxLiveOps
+	case causeSnapshot, causePurge:
+		snapshot := step.Snapshot.(*preparedSnapshot)
+		item.change.Snapshot = snapshot.result
+		item.weight, isBulk = 1+min(snapshot.recordCount, maxBulkBatchWeight), true
+	case causeMetadata:
+		// A change of status touches all of an account's index entries.
+		if isBulk = step.Previous.Status != step.Head.Status; isBulk && e.recordSink != nil {
+			item.weight = statusChangeWeight
+		}
+	}
+	if e.recordSink == nil {
+		item.change.Frames = buildFrames(step, e.wallClock)
+		e.countAccounts(&item.change, func(quota *accountQuota, delta int64) { quota.count += delta })
+	}
+	if step.Identity != nil {
+		entry.unackedIdentities++
+	}
+	e.recordTransition(entry, step, now)
+	e.queueOutput(item, isBulk && step.Previous.State != AwaitingHost && !entry.isPrioritized)
+}
+
+const statusChangeWeight = 64
+
+// finishAfterOutput finishes r together with the entry's queued output.
+func (e *Engine) finishAfterOutput(entry *repoEntry, r receipt) {
+	if entry.queuedOutputs == 0 {
+		e.finish(r)
+		return
+	}
+	lane := &e.output.live
+	if entry.bulkOutputs > 0 {
+		lane = &e.output.bulk
+	}
+	if last := lane.back(); last.entry == entry && last.receipt == (receipt{}) {
+		last.receipt = r
+		return
+	}
+	e.queueOutput(&outputItem{entry: entry, receipt: r}, false)
+}
+
+// afterStored calls onStored, with e.mu held, once the sink has acknowledged the entry's output so far.
+func (e *Engine) afterStored(entry *repoEntry, onStored func()) {
+	if entry.unackedOutputs == 0 {
+		onStored()
+	} else {
+		e.queueOutput(&outputItem{entry: entry, onStored: onStored}, false)
+	}
+}
+
+// runWriter submits batches while earlier ones are in flight. A batch takes whatever has
+// accumulated, so its size follows the load.
+func (e *Engine) runWriter(ctx context.Context, group *errgroup.Group) error {
+	submitted := make(chan *pendingBatch, maxBatchesInFlight)
+	group.Go(func() error { return e.acknowledgeBatches(ctx, submitted) })
+	ticker := time.NewTicker(idleCursorInterval)
+	defer ticker.Stop()
+	for {
+		pending := e.buildBatch()
+		if pending == nil {
+			select {
+			case <-e.writerWake:
+			case <-ticker.C:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			continue
+		}
+		if len(pending.batch.Changes) > 0 || len(pending.batch.Checkpoint) > 0 {
+			var err error
+			if pending.wait, err = e.sink.Submit(ctx, &pending.batch); err != nil {
+				return fmt.Errorf("submit a batch of %d changes: %w", len(pending.batch.Changes), err)
+			}
+		}
+		submitted <- pending
+	}
+}
+
+// buildBatch returns the next batch, or nil if there is none or the sink has enough.
+func (e *Engine) buildBatch() *pendingBatch {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	out := &e.output
+	sinceCursors := time.Since(out.cursorsWrittenAt)
+	needsCursors := e.directory.cursor.isDirty || len(out.dirtyCursors) > 0 && sinceCursors >= idleCursorInterval
+	hasItems := out.live.len() > 0 || out.canTakeBulk(0)
+	if out.batchesInFlight == maxBatchesInFlight || !hasItems && !needsCursors {
+		return nil
+	}
+	pending := &pendingBatch{directorySeq: -1}
+	out.takeItems(pending)
+	pending.batch.Changes = make([]Change, 0, len(pending.items))
+	for _, item := range pending.items {
+		if item.change.DID != "" {
+			pending.batch.Changes = append(pending.batch.Changes, item.change)
+		}
+		if item.checkpoint.Key != "" {
+			pending.batch.Checkpoint = append(pending.batch.Checkpoint, item.checkpoint)
+		}
+		item.entry.queuedOutputs--
+		e.finish(item.receipt)
+	}
+	hasQuotas := len(out.dirtyQuotas) > 0 // A cleared throttle is stored with the audit cursor that it reset.
+	if e.recordSink == nil {
+		e.addQuotas(&pending.batch)
+	}
+	if e.directory.cursor.isDirty || sinceCursors >= cursorInterval || hasQuotas {
+		e.addCursors(pending)
+	}
+	out.batchesInFlight++
+	out.bulkWeightInSink += pending.bulkWeight
+	if pending.bulkWeight > 0 {
+		e.notifyProgress()
+	}
+	return pending
+}
+
+// takeItems moves the next items to pending.
+func (out *outputQueues) takeItems(pending *pendingBatch) {
+	weight, byteCount := 0, 0
+	for out.live.len() > 0 && weight < maxBatchWeight && byteCount < maxBatchBytes {
+		item := out.live.pop()
+		weight, byteCount = weight+item.weight, byteCount+item.receipt.byteCount
+		pending.items = append(pending.items, item)
+	}
+	for out.canTakeBulk(pending.bulkWeight) && byteCount < 2*maxBatchBytes {
+		item := out.bulk.pop()
+		item.entry.bulkOutputs--
+		out.queuedBulkWeight -= item.weight
+		pending.bulkWeight, byteCount = pending.bulkWeight+item.weight, byteCount+item.receipt.byteCount
+		pending.items = append(pending.items, item)
+	}
+}
+
+// canTakeBulk reports whether the next bulk item may join a batch that has batchWeight of bulk.
+// It never overtakes a live item, which might belong to the same repository.
+func (out *outputQueues) canTakeBulk(batchWeight int) bool {
+	return out.bulk.len() > 0 && batchWeight < maxBulkBatchWeight && out.bulkWeightInSink+batchWeight < maxBulkWeightInSink &&
+		(out.live.len() == 0 || out.bulk.front().order < out.live.front().order)
+}
+
+func (e *Engine) addCursors(pending *pendingBatch) {
+	out := &e.output
+	for _, window := range out.dirtyCursors {
+		window.isDirty = false
+		pending.batch.Checkpoint = append(pending.batch.Checkpoint, CheckpointEntry{window.key, []byte(window.value)})
+		if window == &e.directory.cursor {
+			pending.directorySeq, _ = strconv.ParseInt(window.value, 10, 64)
+		}
+	}
+	out.dirtyCursors, out.cursorsWrittenAt = out.dirtyCursors[:0], time.Now()
+}
+
+func (e *Engine) acknowledgeBatches(ctx context.Context, submitted <-chan *pendingBatch) error {
+	for {
+		select {
+		case pending := <-submitted:
+			if pending.wait != nil {
+				if err := pending.wait(ctx); err != nil {
+					return fmt.Errorf("store a batch of %d changes: %w", len(pending.batch.Changes), err)
+				}
+				e.metrics.batchChanges.Observe(float64(len(pending.batch.Changes)))
+			}
+			e.acknowledge(pending)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (e *Engine) acknowledge(pending *pendingBatch) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	out := &e.output
+	out.batchesInFlight--
+	out.bulkWeightInSink -= pending.bulkWeight
+	hasWaiters := pending.directorySeq >= 0
+	e.directory.storedSeq = max(e.directory.storedSeq, pending.directorySeq)
+	for _, item := range pending.items {
+		item.entry.unackedOutputs--
+		if item.change.Identity != nil {
+			item.entry.unackedIdentities--
+		}
+		if item.onStored != nil {
+			item.onStored()
+			hasWaiters = true
+		}
+		e.releaseIfIdle(item.entry)
+	}
+	if hasWaiters {
+		e.notifyProgress()
+	}
+	if out.live.len() > 0 || out.bulk.len() > 0 || e.directory.cursor.isDirty {
+		e.writerWake.notify()
+	}
+}

@@ -1,0 +1,136 @@
+package reposync
+
+import (
+	"fmt"
+	"math"
+)
+
+// HostPolicy is what a relay's operator allows a host. Lifting a restriction loses nothing: the
+// engine resumes the host's stream at its cursor, and lists the accounts that it refused.
+type HostPolicy struct {
+	Banned bool
+	// AccountLimit is the number of accounts beyond which new ones are refused. 0 means no limit.
+	AccountLimit int64
+}
+
+// accountQuota counts the accounts, other than deleted ones, that a relay stores for one host.
+type accountQuota struct {
+	hostID      HostID
+	count       int64 // Including changes that are not in a batch yet.
+	storedCount int64
+	isThrottled bool // An account was refused since the last complete listing began.
+	isDirty     bool
+}
+
+// SetHost makes a relay's engine follow a host, or changes its policy. It also ends any delay before
+// the next connection attempt. It may be called before Run. The caller stores hosts and policies.
+func (e *Engine) SetHost(hostURL string, policy HostPolicy) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	h := e.hosts[hostURL]
+	if h == nil {
+		h = e.addHost(hostURL)
+		h.source = e.addSource(hostURL, h)
+	}
+	h.policy = policy
+	if policy.Banned && h.source.disconnect != nil {
+		h.source.disconnect(errBanned)
+	}
+	h.source.wake.notify()
+	h.audit.wake.notify()
+	h.repairWake.notify()
+	e.notifyProgress()
+}
+
+func (e *Engine) findQuota(hostID HostID) *accountQuota {
+	quota := e.quotas[hostID]
+	if quota == nil {
+		quota = &accountQuota{hostID: hostID}
+		e.quotas[hostID] = quota
+	}
+	return quota
+}
+
+const (
+	quotaKeyFormat   = quotaPrefix + "%016x"
+	quotaValueFormat = "%d %t"
+)
+
+func (e *Engine) loadQuotas() error {
+	entries, err := e.sink.ScanCheckpoint(quotaPrefix, computePrefixEnd(quotaPrefix), math.MaxInt)
+	if err != nil {
+		return fmt.Errorf("load account counts: %w", err)
+	}
+	for _, entry := range entries {
+		quota := &accountQuota{}
+		_, err := fmt.Sscanf(entry.Key+" "+string(entry.Value), quotaKeyFormat+" "+quotaValueFormat, &quota.hostID, &quota.count, &quota.isThrottled)
+		if err != nil {
+			return fmt.Errorf("checkpoint key %q: %w", entry.Key, err)
+		}
+		quota.storedCount = quota.count
+		e.quotas[quota.hostID] = quota
+	}
+	return nil
+}
+
+// hasAccountCapacity reports whether h may add an account.
+func (e *Engine) hasAccountCapacity(h *host) bool {
+	return h.policy.AccountLimit == 0 || e.findQuota(h.id).count < h.policy.AccountLimit
+}
+
+// admitAccount reports whether inputs for the entry, whose current host is h, may be applied.
+func (e *Engine) admitAccount(h *host, entry *repoEntry) bool {
+	if entry.head.Exists() || e.hasAccountCapacity(h) {
+		return true
+	}
+	e.setThrottled(e.findQuota(h.id), true)
+	e.reject(entry.did, h.url, reasonAccountLimit, fmt.Sprintf("the host has reached its limit of %d accounts", h.policy.AccountLimit))
+	return false
+}
+
+func (e *Engine) setThrottled(quota *accountQuota, isThrottled bool) {
+	if quota.isThrottled != isThrottled {
+		quota.isThrottled = isThrottled
+		e.markQuotaDirty(quota)
+	}
+}
+
+func (e *Engine) markQuotaDirty(quota *accountQuota) {
+	if !quota.isDirty {
+		quota.isDirty = true
+		e.output.dirtyQuotas = append(e.output.dirtyQuotas, quota)
+	}
+}
+
+// countAccounts calls add for each host whose account count the change alters.
+func (e *Engine) countAccounts(change *Change, add func(quota *accountQuota, delta int64)) {
+	wasCounted := change.Previous.Exists() && change.Previous.Status != StatusDeleted
+	isCounted := change.Head.Status != StatusDeleted
+	if wasCounted == isCounted && change.Previous.Host == change.Head.Host {
+		return
+	}
+	if wasCounted {
+		add(e.findQuota(change.Previous.Host), -1)
+	}
+	if isCounted {
+		add(e.findQuota(change.Head.Host), +1)
+	}
+}
+
+// addQuotas adds the account counts that result from the batch to its checkpoint.
+func (e *Engine) addQuotas(batch *Batch) {
+	for i := range batch.Changes {
+		e.countAccounts(&batch.Changes[i], func(quota *accountQuota, delta int64) {
+			quota.storedCount += delta
+			e.markQuotaDirty(quota)
+		})
+	}
+	for _, quota := range e.output.dirtyQuotas {
+		quota.isDirty = false
+		batch.Checkpoint = append(batch.Checkpoint, CheckpointEntry{
+			Key:   fmt.Sprintf(quotaKeyFormat, uint64(quota.hostID)),
+			Value: fmt.Appendf(nil, quotaValueFormat, quota.storedCount, quota.isThrottled),
+		})
+	}
+	e.output.dirtyQuotas = e.output.dirtyQuotas[:0]
+}
