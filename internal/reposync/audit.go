@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"mumble.social/mumble/internal/hostapi"
 	"mumble.social/mumble/internal/ids"
 )
@@ -65,7 +63,11 @@ func (e *Engine) runAudit(ctx context.Context, h *host) error {
 	}
 	transport := &meteredTransport{byteCount: e.metrics.fetchedBytes.WithLabelValues("listing")}
 	a := &auditor{engine: e, host: h, client: e.newHostClient(h, transport), cursor: cursor, isBackfill: cursor == ""}
-	maxDelay, failureCount := maxUnseenHostRetryDelay, 0
+	e.withLock(func() { h.audit.progressAt = time.Now() })
+	maxDelay, failureCount := maxHostRetryDelay, 0
+	if cursor == "" {
+		maxDelay = maxUnseenHostRetryDelay
+	}
 	for {
 		if err := a.waitUntilAllowed(ctx); err != nil {
 			return err
@@ -250,7 +252,7 @@ func (a *auditor) waitForStreams(ctx context.Context, heads []hostapi.Head, list
 		now := time.Now()
 		hasStream := false
 		e.withLock(func() {
-			hasStream = e.hasStream(a.host, now)
+			hasStream = e.hasStream(a.host)
 			if e.isCatchingUp(a.host, now) {
 				deadline, a.host.audit.progressAt = now.Add(e.config.AuditGrace), now
 			}
@@ -271,7 +273,7 @@ func (a *auditor) repairDiffering(ctx context.Context, heads []hostapi.Head, spa
 		dids[i] = head.DID
 	}
 	// The barrier makes sure that a host is not ignored for an account that has just moved to it.
-	if err := e.waitForBarrier(ctx, e.mirror.StartBarrier()); err != nil {
+	if _, err := waitForBarrier(ctx, e.mirror.StartBarrier()); err != nil {
 		return err
 	}
 	e.resolveWebDIDs(ctx, dids)
@@ -308,12 +310,7 @@ func (e *Engine) resolveWebDIDs(ctx context.Context, dids []ids.DID) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxWebResolveTime)
 	defer cancel()
-	var group errgroup.Group
-	group.SetLimit(maxWebBarriers / 8)
-	for _, did := range webDIDs {
-		group.Go(func() error { return e.mirror.StartBarrier().Wait(ctx, did) })
-	}
-	if err := group.Wait(); err != nil {
+	if err := e.mirror.StartBarrier().Wait(ctx, webDIDs...); err != nil {
 		e.logger.Warn("did:web resolution failed", "error", err)
 	}
 }

@@ -2,6 +2,7 @@ package reposync
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -14,8 +15,7 @@ import (
 const (
 	identityPageSize = 1024
 	// tickInterval paces the barriers of an idle engine, host discovery and health checks.
-	tickInterval         = 250 * time.Millisecond
-	maxBarrierRetryDelay = time.Second
+	tickInterval = 250 * time.Millisecond
 )
 
 // directoryState says how far the sink reflects the directory.
@@ -24,47 +24,40 @@ type directoryState struct {
 	// Every identity change up to storedSeq is readable in the sink. It is -1 until that is known.
 	storedSeq    int64
 	identityTime time.Time
-	hasHosts bool // The directory's hosts have been added once.
+	hasHosts     bool // The directory's hosts have been added once.
 }
 
-// waitForBarrier waits for a barrier that covers did:plc identities, however long the directory is
-// unavailable. It fails only if ctx is canceled.
-func (e *Engine) waitForBarrier(ctx context.Context, ticket identity.Ticket, dids ...ids.DID) error {
-	for failureCount := 0; ; failureCount++ {
-		err := ticket.Wait(ctx, dids...)
-		if err == nil || ctx.Err() != nil {
-			return ctx.Err()
-		}
-		e.logger.Warn("identity barrier failed; no input is applied until it passes", "error", err)
-		if err := sleep(ctx, computeRetryDelay(failureCount, maxBarrierRetryDelay), nil); err != nil {
-			return err
-		}
-		ticket = e.mirror.StartBarrier()
+// waitForBarrier waits for the barrier of ticket, however long the directory is unavailable, and
+// returns those of dids for which it does not hold. It fails only if ctx is canceled.
+func waitForBarrier(ctx context.Context, ticket identity.Ticket, dids ...ids.DID) (unconfirmed map[ids.DID]error, err error) {
+	err = ticket.Wait(ctx, dids...)
+	if partial, ok := errors.AsType[*identity.UnconfirmedError](err); ok {
+		return partial.Causes, ctx.Err()
 	}
+	return nil, err
 }
 
-// followDirectory applies identity changes to repositories that have no other input, so that an
-// idle account is withheld when its epoch ends.
+// followDirectory applies the identity changes after seq, so that an idle account is withheld when
+// its epoch ends too.
 func (e *Engine) followDirectory(ctx context.Context, seq int64) error {
+	// An identity that changes twice moves to the end of the order, so the sink is consistent with
+	// the directory, and the cursor advances, only after a page that is not full.
+	consistentSeq := seq
 	for {
-		mirrorSeq := e.mirror.Seq()
-		if mirrorSeq <= seq {
+		changed, nextSeq, err := e.mirror.ChangesSince(seq, identityPageSize)
+		if err != nil {
+			return fmt.Errorf("read identity changes after seq=%d: %w", seq, err)
+		}
+		if nextSeq <= consistentSeq {
 			if err := sleep(ctx, tickInterval, e.directoryWake); err != nil {
 				return err
 			}
 			continue
 		}
-		changed, err := e.mirror.ChangesSince(seq, identityPageSize)
-		if err != nil {
-			return fmt.Errorf("read identity changes after seq=%d: %w", seq, err)
+		if seq = nextSeq; len(changed) < identityPageSize {
+			consistentSeq = seq
 		}
-		if len(changed) < identityPageSize {
-			seq = mirrorSeq
-		}
-		if len(changed) > 0 {
-			seq = max(seq, changed[len(changed)-1].Seq)
-		}
-		if err := e.applyIdentityChanges(ctx, changed, seq); err != nil {
+		if err := e.applyIdentityChanges(ctx, changed, consistentSeq); err != nil {
 			return err
 		}
 	}
@@ -153,12 +146,25 @@ func (e *Engine) runPeriodicBarriers(ctx context.Context) error {
 	}
 }
 
-// initializeDirectoryCursor runs before any input is read. A sink without the cursor has no heads,
-// so earlier identity changes concern nothing, and the first audit of each host finds every account.
-func (e *Engine) initializeDirectoryCursor() (int64, error) {
+// initializeDirectoryCursor runs before any input is read, and returns the directory cursor.
+func (e *Engine) initializeDirectoryCursor(ctx context.Context) (int64, error) {
 	stored, err := e.loadSeq(directoryCursorKey)
 	if err != nil {
 		return 0, err
+	}
+	// The sink may be ahead of the mirror, for example on a new leader. If it still is after a
+	// barrier, the directory has lost entries, and nothing may be applied.
+	for {
+		if _, err := waitForBarrier(ctx, e.mirror.StartBarrier()); err != nil {
+			return 0, err
+		}
+		if stored == nil || *stored <= e.mirror.Seq() {
+			break
+		}
+		e.logger.Error("the directory is behind the stored state; no input is applied", "directorySeq", e.mirror.Seq(), "storedSeq", *stored)
+		if err := sleep(ctx, time.Second, nil); err != nil {
+			return 0, err
+		}
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -167,6 +173,8 @@ func (e *Engine) initializeDirectoryCursor() (int64, error) {
 		e.notifyProgress()
 		return *stored, nil
 	}
+	// A sink without the cursor has no heads, so earlier identity changes concern nothing. The first
+	// audit of each host finds every account.
 	seq := e.mirror.Seq()
 	e.finish(receipt{span: e.directory.cursor.openSpan(strconv.FormatInt(seq, 10))})
 	return seq, nil

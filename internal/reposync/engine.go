@@ -143,12 +143,7 @@ func (e *Engine) Run(ctx context.Context) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return e.runWriter(groupCtx, group) })
 	group.Go(func() error {
-		// The sink may be ahead of the mirror, for example on a new leader. Nothing is compared with
-		// the mirror before it has passed one barrier.
-		if err := e.waitForBarrier(groupCtx, e.mirror.StartBarrier()); err != nil {
-			return err
-		}
-		directorySeq, err := e.initializeDirectoryCursor()
+		directorySeq, err := e.initializeDirectoryCursor(groupCtx)
 		if err != nil {
 			return err
 		}

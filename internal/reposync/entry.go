@@ -16,16 +16,15 @@ type repoEntry struct {
 	pinCount int  // Goroutines that use the entry while they do not hold Engine.mu.
 
 	inputs        queue[*input] // In order of arrival, which is the order of delivery.
-	bulkInputs    int           // Those of inputs that are in the bulk lane.
 	hasWebBarrier bool
 	// heldSpans keeps the cursors of held commits from advancing until they are applied or the
 	// repair is in the checkpoint.
 	heldSpans    []*cursorSpan
 	chargedBytes int // The part of Engine.heldBytes.
 
-	queuedOutputs  int // Not yet in a batch.
-	bulkOutputs    int // Those of queuedOutputs that are in the bulk lane.
-	unackedOutputs int
+	queuedOutputs     int // Not yet in a batch.
+	bulkOutputs       int // Those of queuedOutputs that are in the bulk lane.
+	unackedOutputs    int
 	unackedIdentities int // Those of unackedOutputs that change the identity.
 
 	// isMarked says that the checkpoint has, or will have, a repair marker under markedHost.

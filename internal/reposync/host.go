@@ -24,6 +24,9 @@ const (
 	// inputWaitDelay postpones a check while an input that may make it unnecessary is being verified.
 	inputWaitDelay    = 100 * time.Millisecond
 	maxHostRetryDelay = 5 * time.Second
+	// After maxBatchedAttempts failures a repository gets its own download, so that it cannot fail
+	// whole batches.
+	maxBatchedAttempts = 2
 )
 
 // lane is a kind of request to a host. Each has its own queue and limits, so that slow downloads do
@@ -131,7 +134,7 @@ func (e *Engine) findHost(hostURL string) *host {
 
 func (e *Engine) addHost(hostURL string) *host {
 	h := &host{url: hostURL, id: NewHostID(hostURL), repairWake: newSignal(), hasSuspended: true}
-	h.audit = auditState{cursor: cursorWindow{key: auditPrefix + hostURL}, wake: newSignal(), progressAt: time.Now()}
+	h.audit = auditState{cursor: cursorWindow{key: auditPrefix + hostURL}, wake: newSignal()}
 	e.hosts[hostURL] = h
 	e.spawn(func(ctx context.Context) error { return e.runRepairs(ctx, h) })
 	if hostURL == "" {
@@ -210,8 +213,6 @@ func unschedule(entry *repoEntry) {
 }
 
 func (h *host) selectLane(entry *repoEntry, step repairStep) lane {
-	// A repository that keeps failing gets its own request, so that it cannot fail a whole batch.
-	const maxBatchedAttempts = 2
 	switch {
 	case step == stepHead:
 		return laneHeads
@@ -335,9 +336,9 @@ func (e *Engine) resumeRepairs(ctx context.Context, h *host) error {
 		if err := e.updateRepos(dids, func(_ int, entry *repoEntry, now time.Time) { e.resumeRepair(entry, h, now) }); err != nil {
 			return err
 		}
-	}
-	if err := sleep(ctx, tickInterval, nil); err != nil { // Paces the scans while memory stays full.
-		return err
+		if err := sleep(ctx, minRetryDelay, nil); err != nil { // Paces the scans while memory stays full.
+			return err
+		}
 	}
 	e.withLock(func() { h.isResuming = false })
 	h.repairWake.notify()

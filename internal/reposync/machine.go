@@ -10,6 +10,7 @@ import (
 	"mumble.social/mumble/internal/cid"
 	"mumble.social/mumble/internal/identity"
 	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/mst"
 	"mumble.social/mumble/internal/repo"
 )
 
@@ -38,8 +39,8 @@ type provenCommit struct {
 	ops      []repo.Op
 	frame    []byte
 
-	fromHost   bool    // The account's current host delivered or confirmed it.
-	generation uint64  // repairState.generation when the machine received it.
+	fromHost   bool   // The account's current host delivered or confirmed it.
+	generation uint64 // repairState.generation when the machine received it.
 
 	// The machine only passes these on.
 	source *source // Nil if the commit was fetched for a repair.
@@ -78,7 +79,9 @@ type finding struct {
 	reason string
 	detail string
 	source *source // The source to blame, if any.
-	block  []byte  // The conflicting signed commit of an equivocation.
+	// block, if set, is a signed commit that conflicts with storedCommit.
+	block        []byte
+	storedCommit cid.CID
 }
 
 // repoMachine decides what happens to one repository. It is deterministic and does no I/O: the
@@ -247,7 +250,7 @@ func (m *repoMachine) canStartWith(commit *provenCommit) bool {
 	if !m.storesRecords {
 		return commit.fromHost
 	}
-	return commit.prevData == emptyRoot && (commit.fromHost || !m.identity.Rotated)
+	return commit.prevData == mst.EmptyRoot && (commit.fromHost || !m.identity.Rotated)
 }
 
 // hasWrongRoot reports whether commit follows the head by its signed chain, while its operations
@@ -357,7 +360,7 @@ func (m *repoMachine) reportWrongRoot(commit *provenCommit) {
 
 func (m *repoMachine) reportEquivocation(commit *signedCommit) {
 	m.findings = append(m.findings, finding{
-		reason: reasonEquivocation, block: commit.block,
+		reason: reasonEquivocation, block: commit.block, storedCommit: m.head.Commit,
 		detail: fmt.Sprintf("signed commit %s at rev=%s (prev=%s) conflicts with the stored commit %s at rev=%s",
 			commit.cid, commit.rev, commit.prev, m.head.Commit, m.head.Rev),
 	})

@@ -68,6 +68,7 @@ type repairTicket struct {
 	generation uint64
 	head       Head          // Our head when the step started.
 	target     *signedCommit // Nil for stepHead and stepPurge.
+	attempts   int
 }
 
 // hostHead is the current host's answer to stepHead.
@@ -205,7 +206,7 @@ func (m *repoMachine) startStep() repairTicket {
 		repair.required = true
 		m.setRepairing()
 	}
-	return repairTicket{step: step, generation: repair.generation, head: m.head, target: repair.target}
+	return repairTicket{step: step, generation: repair.generation, head: m.head, target: repair.target, attempts: repair.attempts}
 }
 
 func (m *repoMachine) setRepairing() {
@@ -233,6 +234,13 @@ func (m *repoMachine) failStep(ticket repairTicket, now time.Time) {
 		m.requestCheck(now, false)
 	}
 	m.settle(now)
+}
+
+// repeatStep makes the step of ticket due again, without counting a failure.
+func (m *repoMachine) repeatStep(ticket repairTicket) {
+	if m.isCurrent(ticket) {
+		m.repair.inFlight = stepNone
+	}
 }
 
 // computeRetryDelay returns the exponential backoff after failureCount earlier failures.
@@ -290,7 +298,7 @@ func (m *repoMachine) observeActiveHead(ticket repairTicket, target *signedCommi
 		}
 		if target.rev < ticket.head.Rev {
 			// Revisions never decrease within an epoch. The host's next commit ends the divergence.
-			m.findings = append(m.findings, finding{reason: reasonRollback, block: target.block,
+			m.findings = append(m.findings, finding{reason: reasonRollback, block: target.block, storedCommit: ticket.head.Commit,
 				detail: fmt.Sprintf("the host's head has rev=%s, below the stored rev=%s", target.rev, ticket.head.Rev)})
 		}
 		if isDuplicate(&m.head, target.rev, target.cid) {
@@ -368,7 +376,7 @@ func (m *repoMachine) unlockRecords(ticket repairTicket, now time.Time) {
 }
 
 // observeSnapshot takes a prepared snapshot at commit, which is nil for stepPurge. It returns false
-// if the snapshot must be discarded.
+// if the snapshot must be discarded, after which the caller calls unlockRecords.
 func (m *repoMachine) observeSnapshot(ticket repairTicket, commit *signedCommit, prepared any, now time.Time) bool {
 	isCurrent := m.isCurrent(ticket)
 	if isCurrent && commit != nil && commit.rev < ticket.target.rev {
@@ -377,7 +385,6 @@ func (m *repoMachine) observeSnapshot(ticket repairTicket, commit *signedCommit,
 			detail: fmt.Sprintf("the export has rev=%s, below the host's head rev=%s", commit.rev, ticket.target.rev)})
 	}
 	if !isCurrent {
-		m.unlockRecords(ticket, now)
 		return false
 	}
 	m.repair.recordsLocked = false

@@ -44,7 +44,7 @@ type outputQueues struct {
 	bulkWeightInSink int
 	batchesInFlight  int
 	dirtyCursors     []*cursorWindow
-	dirtyQuotas []*accountQuota
+	dirtyQuotas      []*accountQuota
 	cursorsWrittenAt time.Time
 }
 

@@ -17,6 +17,9 @@ func (q *queue[T]) push(item T) {
 	q.items = append(q.items, item)
 }
 
+// all returns the items, oldest first. The result is valid until the next change.
+func (q *queue[T]) all() []T { return q.items[q.start:] }
+
 // front returns the oldest item of a queue that is not empty.
 func (q *queue[T]) front() T { return q.items[q.start] }
 

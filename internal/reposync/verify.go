@@ -1,0 +1,143 @@
+package reposync
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"mumble.social/mumble/internal/firehose"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/repo"
+	"mumble.social/mumble/internal/signing"
+)
+
+// maxClockSkew is how far a revision may be in the future. A later one would make the account's
+// next commits look like replays.
+const maxClockSkew = 5 * time.Minute
+
+// Reasons for rejections, beside those of repo.Reason and of the machine's findings.
+const (
+	reasonMalformedFrame      = "malformed_frame"
+	reasonBadSignature        = "bad_signature"
+	reasonOldEpoch            = "old_epoch"
+	reasonFutureRev           = "future_rev"
+	reasonUnknownDID          = "unknown_did"
+	reasonUnconfirmedIdentity = "unconfirmed_identity"
+	reasonWrongHost           = "wrong_host"
+	reasonAccountLimit        = "account_limit"
+	reasonHostFailure         = "host_failure"
+)
+
+// rejection is why data was refused. reason is from a fixed set.
+type rejection struct{ reason, detail string }
+
+func (r *rejection) Error() string { return r.reason + ": " + r.detail }
+
+// toRejection classifies an error that a host's response or a frame caused.
+func toRejection(err error) *rejection {
+	if known, ok := errors.AsType[*rejection](err); ok {
+		return known
+	}
+	switch reason := repo.GetReason(err); {
+	case reason != "":
+		return &rejection{string(reason), err.Error()}
+	case errors.Is(err, firehose.ErrInvalidFrame):
+		return &rejection{reasonMalformedFrame, err.Error()}
+	default:
+		return &rejection{reasonHostFailure, err.Error()}
+	}
+}
+
+// verification is what is known about one frame. A decoded frame has exactly one of rejection, hint
+// and commit.
+type verification struct {
+	isDecoded bool
+	rejection *rejection
+	hint      firehose.Event // An unsigned event.
+	commit    *provenCommit
+	// proofError says that commit's operations are not proven, so only its signed fields are set.
+	proofError *rejection
+
+	digest    [32]byte
+	signature []byte
+	// key is the key that the signature was checked with, if it was.
+	key            signing.PublicKey
+	signatureError *rejection
+}
+
+// checkFrame verifies everything in a frame but its signature.
+func checkFrame(frame []byte, wallTime time.Time) verification {
+	event, err := firehose.Decode(frame)
+	if err != nil {
+		return verification{isDecoded: true, rejection: toRejection(err)}
+	}
+	commitEvent, isCommit := event.(*firehose.Commit)
+	if !isCommit {
+		return verification{isDecoded: true, hint: event}
+	}
+	result := verification{isDecoded: true}
+	checked, err := repo.CheckCommit(commitEvent)
+	if errors.Is(err, repo.ErrIncomplete) && checked.CID.Defined() {
+		result.proofError, err = toRejection(err), nil
+	}
+	if err == nil {
+		err = checkRev(checked.Commit.Rev, wallTime)
+	}
+	if err != nil {
+		return verification{isDecoded: true, rejection: toRejection(err)}
+	}
+	result.digest, result.signature = checked.Digest, checked.Commit.Signature
+	result.commit = &provenCommit{
+		signedCommit: toSignedCommit(&checked.Head),
+		prevData:     checked.PrevData, since: commitEvent.Since, ops: checked.Ops, frame: frame,
+	}
+	return result
+}
+
+func checkRev(rev ids.TID, wallTime time.Time) error {
+	if ahead := rev.Time().Sub(wallTime); ahead > maxClockSkew {
+		return &rejection{reasonFutureRev, fmt.Sprintf("rev=%s is %s in the future, more than the limit of %s", rev, ahead.Round(time.Second), maxClockSkew)}
+	}
+	return nil
+}
+
+// checkHead verifies everything in a head that a host served for did, but its signature.
+func checkHead(head *repo.Head, did ids.DID, wallTime time.Time) (verification, error) {
+	if head.Commit.DID != did {
+		return verification{}, &rejection{string(repo.ReasonEnvelopeMismatch), fmt.Sprintf("the commit belongs to %s, expected %s", head.Commit.DID, did)}
+	}
+	return verification{
+		isDecoded: true, commit: &provenCommit{signedCommit: toSignedCommit(head)},
+		digest: head.Commit.SigningDigest(), signature: head.Commit.Signature,
+	}, checkRev(head.Commit.Rev, wallTime)
+}
+
+func toSignedCommit(head *repo.Head) signedCommit {
+	return signedCommit{cid: head.CID, rev: head.Commit.Rev, data: head.Commit.Data, prev: head.Commit.Prev, block: head.Block}
+}
+
+// signatureBatch collects signature checks, because they are cheaper together.
+type signatureBatch struct {
+	items   []signing.BatchItem
+	results []*verification
+}
+
+func (b *signatureBatch) add(result *verification, key signing.PublicKey) {
+	b.items = append(b.items, signing.BatchItem{Key: key, Digest: result.digest, Signature: result.signature})
+	b.results = append(b.results, result)
+}
+
+// verify sets key and signatureError of everything added, and empties the batch.
+func (b *signatureBatch) verify() {
+	signing.VerifyBatch(b.items)
+	for i, result := range b.results {
+		result.key, result.signatureError = b.items[i].Key, nil
+		if !b.items[i].Valid {
+			result.signatureError = &rejection{reasonBadSignature,
+				fmt.Sprintf("commit %s at rev=%s is not signed by the current key %s", result.commit.cid, result.commit.rev, result.key)}
+		}
+	}
+	clear(b.items)
+	clear(b.results)
+	b.items, b.results = b.items[:0], b.results[:0]
+}
