@@ -9,7 +9,7 @@ import (
 	"mumble.social/mumble/internal/daemon"
 )
 
-const metricPrefix = "mumble_sync_"
+const metricPrefix = "sync_"
 
 // Metrics are the metrics of a process's successive Engines, of which one runs at a time.
 type Metrics struct {
