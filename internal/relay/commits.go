@@ -1,0 +1,131 @@
+package relay
+
+import (
+	"context"
+	"net/http"
+
+	"mumble.social/mumble/internal/eventlog"
+	"mumble.social/mumble/internal/firehose"
+	"mumble.social/mumble/internal/hostapi"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// maxCollectedCommits bounds the memory of one getCommits request.
+const maxCollectedCommits = 1_000_000
+
+// commitRun collects the retained commits of one repository, from a requested
+// revision to the relay's head.
+type commitRun struct {
+	header  hostapi.SectionHeader
+	lastRev ids.TID // The revision that seqs reaches.
+	seqs    []int64
+}
+
+// handleGetCommits lets a host that lost its disk recover its own commits.
+// That is rare, so the log has no index by repository, which would cost every
+// commit a write: one request at a time scans it.
+func (r *Relay) handleGetCommits(w http.ResponseWriter, request *http.Request) error {
+	var batch hostapi.CommitBatch
+	if err := xrpc.ReadJSON(request, hostapi.MaxBatchRequestBytes, &batch); err != nil {
+		return err
+	}
+	if len(batch.Repos) > hostapi.MaxBatchSize {
+		return xrpc.InvalidRequest("repos has %d elements; the limit is %d", len(batch.Repos), hostapi.MaxBatchSize)
+	}
+	runs, incomplete := make([]*commitRun, len(batch.Repos)), make(map[ids.DID]*commitRun)
+	for index, requested := range batch.Repos {
+		run, err := r.startRun(requested)
+		if err != nil {
+			return err
+		}
+		if runs[index] = run; !run.isComplete() {
+			incomplete[requested.DID] = run
+		}
+	}
+	if err := r.collectRuns(request.Context(), incomplete); err != nil {
+		return err
+	}
+	maxCommits := hostapi.MaxCommitsPerRepo
+	if batch.MaxCommits > 0 {
+		maxCommits = min(maxCommits, batch.MaxCommits)
+	}
+	w.Header().Set("Content-Type", hostapi.SectionsContentType)
+	if r.writeRuns(hostapi.NewSectionWriter(w), runs, maxCommits) != nil {
+		xrpc.AbortResponse()
+	}
+	return nil
+}
+
+func (r *Relay) startRun(requested hostapi.CommitRange) (*commitRun, error) {
+	head, err := r.storage.LoadHead(requested.DID)
+	run := &commitRun{lastRev: requested.Since}
+	run.header.Head = hostapi.Head{DID: requested.DID, Rev: head.Rev, Commit: head.Commit}
+	run.header.Active, run.header.Status = describeStatus(head)
+	if !head.Exists() {
+		run.header.Active, run.header.Status = false, hostapi.StatusNotFound
+	}
+	if !run.header.Active {
+		run.header.Error = hostapi.ErrorInactive
+	}
+	if !run.header.Active || requested.HeadOnly {
+		run.lastRev = head.Rev
+	}
+	return run, err
+}
+
+func (run *commitRun) isComplete() bool { return run.lastRev >= run.header.Rev }
+
+func (r *Relay) collectRuns(ctx context.Context, runs map[ids.DID]*commitRun) error {
+	if len(runs) == 0 {
+		return nil
+	}
+	select {
+	case r.scanSlot <- struct{}{}:
+		defer func() { <-r.scanSlot }()
+	default:
+		return xrpc.Unavailable("another getCommits request is reading the log")
+	}
+	collectedCount := 0
+	return r.storage.scanLog(ctx, r.storage.log.TrimmedSeq(), func(event eventlog.Event) error {
+		frame := extractFrame(event.Payload)
+		summary, err := firehose.Peek(frame)
+		run := runs[summary.DID]
+		if err != nil || run == nil || run.isComplete() || summary.Type != firehose.TypeCommit {
+			return err
+		}
+		decoded, err := firehose.Decode(frame)
+		commit, isCommit := decoded.(*firehose.Commit)
+		if !isCommit || commit.Since != run.lastRev {
+			return err
+		}
+		if collectedCount++; collectedCount > maxCollectedCommits {
+			return xrpc.InvalidRequest("the request selects more than %d commits; ask for fewer repositories", maxCollectedCommits)
+		}
+		run.lastRev, run.seqs = commit.Rev, append(run.seqs, event.Seq)
+		return nil
+	})
+}
+
+func (r *Relay) writeRuns(output *hostapi.SectionWriter, runs []*commitRun, maxCommits int) error {
+	for _, run := range runs {
+		switch {
+		case !run.isComplete():
+			run.header.Error, run.seqs = hostapi.ErrorNotRetained, nil
+		case len(run.seqs) > maxCommits:
+			run.header.Error, run.seqs = hostapi.ErrorTooLarge, nil
+		}
+		_ = output.BeginSection(run.header) // A SectionWriter repeats its first error.
+		for _, seq := range run.seqs {
+			event, err := r.storage.log.Read(seq)
+			if err != nil {
+				return err
+			}
+			_, _ = output.Write(extractFrame(event.Payload))
+		}
+		if err := output.EndSection(); err != nil {
+			return err
+		}
+	}
+	return output.Flush()
+}

@@ -1,0 +1,180 @@
+package relay
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"mumble.social/mumble/internal/hostapi"
+	"mumble.social/mumble/internal/netclient"
+	"mumble.social/mumble/internal/reposync"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// Administration methods.
+const (
+	MethodUpdateHost      = "social.mumble.relay.updateHost"
+	MethodListSubscribers = "social.mumble.relay.listSubscribers"
+)
+
+const (
+	maxInputBytes    = 4 << 10
+	hostCheckTimeout = 5 * time.Second
+)
+
+// HostStatus is an element of listHosts and the output of getHostStatus.
+// AccountLimit and Reason are extensions.
+type HostStatus struct {
+	Hostname     string `json:"hostname"`
+	Seq          int64  `json:"seq"`
+	AccountCount int64  `json:"accountCount"`
+	Status       string `json:"status"` // active, offline, throttled or banned.
+	AccountLimit int64  `json:"accountLimit,omitempty"`
+	Reason       string `json:"reason,omitempty"`
+}
+
+// HostList is one page of listHosts.
+type HostList struct {
+	Cursor string       `json:"cursor,omitempty"`
+	Hosts  []HostStatus `json:"hosts"`
+}
+
+// HostUpdate is the input of updateHost. An absent field is left unchanged.
+type HostUpdate struct {
+	Hostname     string `json:"hostname"`
+	Banned       *bool  `json:"banned,omitempty"`
+	AccountLimit *int64 `json:"accountLimit,omitempty"` // Zero is unlimited.
+}
+
+// resolveHostname returns the URL of the host that a request names. A known
+// host without TLS is also found by its bare name.
+func (r *Relay) resolveHostname(hostname string) (string, error) {
+	hostURL, err := netclient.NormalizeURL(hostname)
+	if err != nil {
+		return "", xrpc.InvalidRequest("hostname: %v", err)
+	}
+	plainURL := "http://" + netclient.Hostname(hostURL)
+	if _, isKnown := r.hosts.getPolicy(plainURL); isKnown {
+		return plainURL, nil
+	}
+	return hostURL, nil
+}
+
+func (r *Relay) handleRequestCrawl(w http.ResponseWriter, request *http.Request) error {
+	var input struct {
+		Hostname string `json:"hostname"`
+	}
+	if err := xrpc.ReadJSON(request, maxInputBytes, &input); err != nil {
+		return err
+	}
+	hostURL, err := r.resolveHostname(input.Hostname)
+	if err != nil {
+		return err
+	}
+	policy, isKnown := r.hosts.getPolicy(hostURL)
+	if policy.Banned {
+		return xrpc.NewError(http.StatusBadRequest, "HostBanned", "%s is banned from this relay", hostURL)
+	}
+	if !isKnown {
+		if err := r.checkNewHost(request.Context(), hostURL); err != nil {
+			return err
+		}
+	}
+	if err := r.hosts.updateHost(hostURL, func(*storedPolicy) {}); err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, struct{}{})
+}
+
+func (r *Relay) checkNewHost(ctx context.Context, hostURL string) error {
+	if !r.hosts.crawlLimiter.Allow() {
+		refusal := xrpc.NewError(http.StatusTooManyRequests, "RateLimitExceeded", "this relay accepts %d new hosts per second", crawlRequestsPerSecond)
+		refusal.RetryAfter = time.Second
+		return refusal
+	}
+	ctx, cancel := context.WithTimeout(ctx, hostCheckTimeout)
+	defer cancel()
+	if _, err := hostapi.NewClient(r.node.Network.HTTP(), hostURL).DescribeServer(ctx); err != nil {
+		return xrpc.InvalidRequest("%s does not answer describeServer as a host: %v", hostURL, err)
+	}
+	return nil
+}
+
+func (r *Relay) handleUpdateHost(w http.ResponseWriter, request *http.Request) error {
+	var input HostUpdate
+	if err := xrpc.ReadJSON(request, maxInputBytes, &input); err != nil {
+		return err
+	}
+	hostURL, err := r.resolveHostname(input.Hostname)
+	if err != nil {
+		return err
+	}
+	if input.AccountLimit != nil && *input.AccountLimit < 0 {
+		return xrpc.InvalidRequest("accountLimit=%d is negative", *input.AccountLimit)
+	}
+	err = r.hosts.updateHost(hostURL, func(policy *storedPolicy) {
+		if input.Banned != nil {
+			policy.Banned = *input.Banned
+		}
+		if input.AccountLimit != nil {
+			policy.AccountLimit = *input.AccountLimit
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, struct{}{})
+}
+
+func (r *Relay) handleListHosts(w http.ResponseWriter, request *http.Request) error {
+	limit, err := xrpc.ParseLimit(request.URL.Query(), 200, 1000)
+	if err != nil {
+		return err
+	}
+	cursor := request.URL.Query().Get("cursor")
+	sources := slices.DeleteFunc(r.engine.ListSources(), func(source reposync.SourceStatus) bool { return source.URL <= cursor })
+	page := HostList{Hosts: []HostStatus{}}
+	if len(sources) > limit {
+		sources, page.Cursor = sources[:limit], sources[limit-1].URL
+	}
+	for _, source := range sources {
+		page.Hosts = append(page.Hosts, r.describeHost(source))
+	}
+	return xrpc.WriteJSON(w, page)
+}
+
+func (r *Relay) handleGetHostStatus(w http.ResponseWriter, request *http.Request) error {
+	hostURL, err := r.resolveHostname(request.URL.Query().Get("hostname"))
+	if err != nil {
+		return err
+	}
+	source, isKnown := r.engine.GetSource(hostURL)
+	if !isKnown {
+		return xrpc.NewError(http.StatusNotFound, "HostNotFound", "this relay does not crawl %s", hostURL)
+	}
+	return xrpc.WriteJSON(w, r.describeHost(source))
+}
+
+func (r *Relay) describeHost(source reposync.SourceStatus) HostStatus {
+	policy, _ := r.hosts.getPolicy(source.URL)
+	status := HostStatus{
+		Hostname: netclient.Hostname(source.URL), Seq: source.Seq, AccountCount: source.AccountCount,
+		Status: "active", AccountLimit: policy.AccountLimit,
+	}
+	switch {
+	case policy.Banned:
+		status.Status = "banned"
+	case source.Throttled:
+		status.Status, status.Reason = "throttled", "the host has more accounts than accountLimit; the others wait until the limit is raised"
+	case source.Demoted:
+		status.Status, status.Reason = "throttled", source.Reason
+	case !source.Connected:
+		status.Status, status.Reason = "offline", source.LastError
+	}
+	return status
+}
+
+func (r *Relay) handleListSubscribers(w http.ResponseWriter, _ *http.Request) error {
+	return xrpc.WriteJSON(w, map[string]any{"subscribers": r.stream.ListSubscribers()})
+}

@@ -1,0 +1,94 @@
+package relay
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
+
+	"mumble.social/mumble/internal/reposync"
+	"mumble.social/mumble/internal/store"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// Limits on hosts that join by requestCrawl, which needs no authentication.
+const (
+	MaxHostCount           = 10_000
+	crawlRequestsPerSecond = 10
+	crawlRequestBurst      = 1000
+)
+
+// storedPolicy is the JSON value of a host's key.
+type storedPolicy struct {
+	Banned       bool  `json:"banned"`
+	AccountLimit int64 `json:"accountLimit"`
+}
+
+// hostTable is the durable set of crawled hosts, which it keeps equal to the engine's.
+type hostTable struct {
+	db            *pebble.DB
+	engine        *reposync.Engine
+	defaultPolicy storedPolicy
+	crawlLimiter  *rate.Limiter
+
+	mutex    sync.Mutex
+	policies map[string]storedPolicy // By normalized URL.
+}
+
+func loadHostTable(db *pebble.DB, engine *reposync.Engine, config Config) (*hostTable, error) {
+	table := &hostTable{
+		db: db, engine: engine, defaultPolicy: storedPolicy{AccountLimit: config.DefaultAccountLimit},
+		crawlLimiter: rate.NewLimiter(crawlRequestsPerSecond, crawlRequestBurst),
+		policies:     make(map[string]storedPolicy),
+	}
+	for _, hostURL := range config.HostURLs {
+		table.policies[hostURL] = storedPolicy{}
+	}
+	err := store.Scan(db, store.PrefixBounds([]byte(hostPrefix)), func(key, value []byte) error {
+		var policy storedPolicy
+		if err := json.Unmarshal(value, &policy); err != nil {
+			return fmt.Errorf("the stored policy of host %s: %w", key[len(hostPrefix):], err)
+		}
+		table.policies[string(key[len(hostPrefix):])] = policy
+		return nil
+	})
+	for hostURL, policy := range table.policies {
+		engine.SetHost(hostURL, reposync.HostPolicy(policy))
+	}
+	return table, err
+}
+
+func (t *hostTable) getPolicy(hostURL string) (policy storedPolicy, isKnown bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	policy, isKnown = t.policies[hostURL]
+	return policy, isKnown
+}
+
+// updateHost adds the host if it is new, applies edit to its policy durably,
+// and makes the engine connect to it now.
+func (t *hostTable) updateHost(hostURL string, edit func(*storedPolicy)) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	previous, isKnown := t.policies[hostURL]
+	if !isKnown && len(t.policies) >= MaxHostCount {
+		return xrpc.NewError(http.StatusForbidden, "HostLimitReached", "this relay already crawls %d hosts", MaxHostCount)
+	}
+	policy := previous
+	if !isKnown {
+		policy = t.defaultPolicy
+	}
+	edit(&policy)
+	if !isKnown || policy != previous {
+		value, _ := json.Marshal(policy)
+		if err := t.db.Set([]byte(hostPrefix+hostURL), value, pebble.Sync); err != nil {
+			return err
+		}
+		t.policies[hostURL] = policy
+	}
+	t.engine.SetHost(hostURL, reposync.HostPolicy(policy))
+	return nil
+}

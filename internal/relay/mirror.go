@@ -1,0 +1,158 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/eventlog"
+	"mumble.social/mumble/internal/firehose"
+	"mumble.social/mumble/internal/netclient"
+	"mumble.social/mumble/internal/stream"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+const (
+	mirrorRetryDelay     = 200 * time.Millisecond
+	mirrorBarrierTimeout = 2 * time.Second
+)
+
+// MirrorConfig configures a mirror. URLs are normalized.
+type MirrorConfig struct {
+	RelayURL  string
+	PeerURLs  []string // Other mirrors of the relay.
+	Retention Retention
+}
+
+// Mirror is a daemon.Service that copies its own operator's relay. It verifies
+// nothing, and publishes without waiting for its disk: the relay has verified
+// each event and holds it durably.
+type Mirror struct {
+	node     *daemon.Node
+	relayURL string
+	log      *eventlog.Log
+	// window is the relay's at the start of the current connection; nil without one.
+	window atomic.Pointer[stream.Window]
+}
+
+// OpenMirror opens the mirror's log and registers its endpoints.
+func OpenMirror(node *daemon.Node, config MirrorConfig) (*Mirror, error) {
+	node.Network.Trust(config.RelayURL)
+	log, err := openLog(node, config.Retention)
+	if err != nil {
+		return nil, err
+	}
+	m := &Mirror{node: node, relayURL: config.RelayURL, log: log}
+	members := []string{strings.Join(append(config.PeerURLs, config.RelayURL), ",")}
+	node.Router.AddResponseHeaders(func(header http.Header) { header[netclient.MembersHeader] = members })
+	node.Router.Query(stream.NSID, stream.NewServer(node, stream.Config{Log: log, Ready: m.Ready, Barrier: m.waitForRelay}).Serve)
+	node.Router.Fallback(func(w http.ResponseWriter, r *http.Request) error {
+		http.Redirect(w, r, config.RelayURL+r.URL.RequestURI(), http.StatusTemporaryRedirect)
+		return nil
+	})
+	return m, nil
+}
+
+// Run implements daemon.Service.
+func (m *Mirror) Run(ctx context.Context) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	// A failed write to the log also fails the next Sync in expireEvents, which ends Run.
+	tasks.Go(func() error { return expireEvents(ctx, m.log) })
+	tasks.Go(func() error {
+		for {
+			err := m.copyStream(ctx)
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-time.After(mirrorRetryDelay):
+				m.node.Logger.Warn("the relay's stream ended", "relay", m.relayURL, "error", err)
+			}
+		}
+	})
+	return tasks.Wait()
+}
+
+// Ready implements daemon.Service.
+func (m *Mirror) Ready() error {
+	window := m.window.Load()
+	if window == nil {
+		return fmt.Errorf("not connected to %s", m.relayURL)
+	}
+	if lastSeq := m.log.LastSeq(); lastSeq < window.LastSeq {
+		return fmt.Errorf("copied through seq=%d of %d", lastSeq, window.LastSeq)
+	}
+	return nil
+}
+
+// Close implements daemon.Service.
+func (m *Mirror) Close() error { return m.log.Close() }
+
+var errNotMumbleRelay = errors.New("the upstream does not report its stream window, so it is not a Mumble relay")
+
+func (m *Mirror) copyStream(ctx context.Context) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	defer m.window.Store(nil)
+	request := stream.Request{URL: m.relayURL, Cursor: new(m.log.AppendedSeq()), OnConnect: func(window *stream.Window) {
+		if err := m.adoptWindow(window); err != nil {
+			fail(err)
+		}
+	}}
+	return stream.Subscribe(ctx, m.node.Network, request, func(frames [][]byte) error {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		defer func() { m.log.Publish(m.log.AppendedSeq()) }()
+		for _, frame := range frames {
+			if err := m.appendFrame(frame); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// adoptWindow empties the log if the relay no longer has the events that
+// follow it, so that subscribers get OutdatedCursor instead of a silent gap.
+func (m *Mirror) adoptWindow(window *stream.Window) error {
+	if window == nil {
+		return errNotMumbleRelay
+	}
+	if window.TrimmedSeq > m.log.AppendedSeq() {
+		if err := m.log.Reset(window.TrimmedSeq); err != nil {
+			return err
+		}
+	}
+	m.window.Store(window)
+	return nil
+}
+
+func (m *Mirror) appendFrame(frame []byte) error {
+	summary, err := firehose.Peek(frame)
+	if err != nil || summary.Seq == 0 {
+		return err // An #info or error frame has no sequence number, and concerns this connection only.
+	}
+	return m.log.Append(eventlog.Event{Seq: summary.Seq, Tag: uint16(summary.DID.Slot()), Payload: frame})
+}
+
+// waitForRelay returns once the log has every event that the relay had
+// published at the call. It reads that position from a new handshake.
+func (m *Mirror) waitForRelay(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, mirrorBarrierTimeout)
+	defer cancel()
+	handshakeCtx, endHandshake := context.WithCancel(ctx)
+	defer endHandshake()
+	var relayWindow *stream.Window
+	request := stream.Request{URL: m.relayURL, OnConnect: func(window *stream.Window) { relayWindow = window; endHandshake() }}
+	if err := stream.Subscribe(handshakeCtx, m.node.Network, request, func([][]byte) error { return nil }); relayWindow == nil {
+		return xrpc.Unavailable("the relay did not report its position: %v", err)
+	}
+	return m.log.WaitForEvent(ctx, relayWindow.LastSeq-1)
+}

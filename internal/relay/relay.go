@@ -1,0 +1,110 @@
+// Package relay verifies the streams of many hosts and republishes them as one
+// durable sequence. It also holds the mirror, which copies that sequence to
+// add egress capacity.
+//
+// Verification, ordering and repair are those of package reposync. A Relay and
+// a Mirror are safe for concurrent use.
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/identity"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/reposync"
+	"mumble.social/mumble/internal/stream"
+)
+
+// Config configures a relay. URLs are normalized.
+type Config struct {
+	DirectoryURL string
+	HostURLs     []string // Crawled from the start, with no account limit.
+	Retention    Retention
+	CacheBytes   int64
+	// DefaultAccountLimit applies to a host that joins by requestCrawl. Zero is unlimited.
+	DefaultAccountLimit int64
+}
+
+// Relay is a daemon.Service.
+type Relay struct {
+	node       *daemon.Node
+	storage    *storage
+	identities *identity.Mirror
+	engine     *reposync.Engine
+	hosts      *hostTable
+	stream     *stream.Server
+	scanSlot   chan struct{} // Held by the one getCommits request that is scanning the log.
+}
+
+// Open opens the relay's storage and registers its endpoints.
+func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
+	node.Network.Trust(config.DirectoryURL)
+	node.Network.Trust(config.HostURLs...)
+	r := &Relay{node: node, scanSlot: make(chan struct{}, 1)}
+	if r.storage, err = openStorage(node, config); err != nil {
+		return nil, err
+	}
+	r.identities, err = identity.OpenMirror(node, identity.Config{DirectoryURL: config.DirectoryURL, Slots: ids.AllSlots, CacheBytes: config.CacheBytes / 4})
+	if err != nil {
+		return nil, errors.Join(err, r.storage.close())
+	}
+	r.engine, err = reposync.NewEngine(node, reposync.Config{
+		Mirror: r.identities, Metrics: reposync.NewMetrics(node), Slots: ids.AllSlots, CacheBytes: config.CacheBytes / 4,
+	}, r.storage)
+	if err == nil {
+		r.hosts, err = loadHostTable(r.storage.db, r.engine, config)
+	}
+	if err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	r.stream = stream.NewServer(node, stream.Config{Log: r.storage.log, ExtractFrame: extractFrame})
+	r.registerEndpoints()
+	return r, nil
+}
+
+// Run implements daemon.Service.
+func (r *Relay) Run(ctx context.Context) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return r.identities.Run(ctx) })
+	tasks.Go(func() error { return r.engine.Run(ctx) })
+	tasks.Go(func() error { return expireEvents(ctx, r.storage.log) })
+	tasks.Go(func() error {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-r.storage.failures:
+			return fmt.Errorf("the relay's store failed: %w", err)
+		}
+	})
+	return tasks.Wait()
+}
+
+// Ready implements daemon.Service.
+func (r *Relay) Ready() error { return r.engine.Ready() }
+
+// Close implements daemon.Service.
+func (r *Relay) Close() error {
+	return errors.Join(r.identities.Close(), r.storage.close())
+}
+
+func (r *Relay) registerEndpoints() {
+	router := r.node.Router
+	router.Query(stream.NSID, r.stream.Serve)
+	router.Procedure("com.atproto.sync.requestCrawl", r.handleRequestCrawl)
+	router.Query("com.atproto.sync.listHosts", r.handleListHosts)
+	router.Query("com.atproto.sync.getHostStatus", r.handleGetHostStatus)
+	router.Query("com.atproto.sync.listRepos", r.requireReady(r.handleListRepos))
+	router.Query("com.atproto.sync.getRepoStatus", r.requireReady(r.handleGetRepoStatus))
+	router.Query("com.atproto.sync.getLatestCommit", r.requireReady(r.handleGetLatestCommit))
+	router.Query("com.atproto.sync.getRepo", r.redirectToHost)
+	router.Procedure("social.mumble.sync.getCommits", r.handleGetCommits)
+	router.Query(MethodTraceRepo, r.handleTraceRepo)
+	router.Procedure(MethodRequestRepair, r.node.RequireAdmin(r.handleRequestRepair))
+	router.Procedure(MethodUpdateHost, r.node.RequireAdmin(r.handleUpdateHost))
+	router.Query(MethodListSubscribers, r.node.RequireAdmin(r.handleListSubscribers))
+}

@@ -1,0 +1,166 @@
+package relay
+
+import (
+	"net/http"
+	"net/url"
+
+	"mumble.social/mumble/internal/hostapi"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/reposync"
+	"mumble.social/mumble/internal/store"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// Methods that explain and repair one repository.
+const (
+	MethodTraceRepo     = "social.mumble.sync.traceRepo"
+	MethodRequestRepair = "social.mumble.sync.requestRepair"
+)
+
+// requireReady keeps a relay with an old disk from reporting old heads.
+func (r *Relay) requireReady(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+	return func(w http.ResponseWriter, request *http.Request) error {
+		if err := r.Ready(); err != nil {
+			return xrpc.Unavailable("the relay is catching up: %v", err)
+		}
+		return handler(w, request)
+	}
+}
+
+func parseDID(text string) (ids.DID, error) {
+	did, err := ids.ParseDID(text)
+	if err != nil {
+		return "", xrpc.InvalidRequest("did: %v", err)
+	}
+	return did, nil
+}
+
+func newRepoNotFoundError(did ids.DID) error {
+	return xrpc.NewError(http.StatusBadRequest, "RepoNotFound", "this relay has no repository for %s", did)
+}
+
+func (r *Relay) loadRequestedHead(request *http.Request) (ids.DID, reposync.Head, error) {
+	did, err := parseDID(request.URL.Query().Get("did"))
+	if err != nil {
+		return "", reposync.Head{}, err
+	}
+	head, err := r.storage.LoadHead(did)
+	if err == nil && !head.Exists() {
+		err = newRepoNotFoundError(did)
+	}
+	return did, head, err
+}
+
+// describeStatus reports a head from a former host as desynchronized.
+func describeStatus(head reposync.Head) (isActive bool, status string) {
+	if head.State == reposync.AwaitingHost {
+		return false, "desynchronized"
+	}
+	return head.Active(), head.Status.String()
+}
+
+func (r *Relay) handleGetRepoStatus(w http.ResponseWriter, request *http.Request) error {
+	did, head, err := r.loadRequestedHead(request)
+	if err != nil {
+		return err
+	}
+	output := hostapi.RepoStatus{DID: did}
+	if output.Active, output.Status = describeStatus(head); output.Active {
+		output.Rev = head.Rev
+	}
+	return xrpc.WriteJSON(w, output)
+}
+
+var inactiveErrorNames = map[string]string{"takendown": "RepoTakendown", "suspended": "RepoSuspended", "deactivated": "RepoDeactivated"}
+
+func (r *Relay) handleGetLatestCommit(w http.ResponseWriter, request *http.Request) error {
+	did, head, err := r.loadRequestedHead(request)
+	if err != nil {
+		return err
+	}
+	isActive, status := describeStatus(head)
+	if name := inactiveErrorNames[status]; name != "" {
+		return xrpc.NewError(http.StatusBadRequest, name, "the repository of %s is %s", did, status)
+	}
+	if !isActive || !head.Commit.Defined() {
+		return newRepoNotFoundError(did)
+	}
+	return xrpc.WriteJSON(w, hostapi.LatestCommit{CID: head.Commit, Rev: head.Rev})
+}
+
+func (r *Relay) handleListRepos(w http.ResponseWriter, request *http.Request) error {
+	limit, err := xrpc.ParseLimit(request.URL.Query(), 500, 1000)
+	if err != nil {
+		return err
+	}
+	bounds := store.PrefixBounds([]byte(headPrefix))
+	if cursor := request.URL.Query().Get("cursor"); cursor != "" {
+		if _, err := ids.ParseDID(cursor); err != nil {
+			return xrpc.InvalidRequest("cursor=%.100q is not from this method", cursor)
+		}
+		bounds.LowerBound = []byte(headPrefix + cursor + "\x00")
+	}
+	page := hostapi.RepoList{Repos: []hostapi.ListedRepo{}}
+	err = store.Scan(r.storage.db, bounds, func(key, value []byte) error {
+		head, _, err := reposync.DecodeHead(value)
+		if err != nil || !head.Commit.Defined() {
+			return err
+		}
+		if len(page.Repos) == limit {
+			page.Cursor = string(page.Repos[limit-1].DID)
+			return store.ErrStopScan
+		}
+		isActive, status := describeStatus(head)
+		page.Repos = append(page.Repos, hostapi.ListedRepo{
+			DID: ids.DID(key[len(headPrefix):]), Head: head.Commit, Rev: head.Rev, Active: &isActive, Status: status,
+		})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, page)
+}
+
+func (r *Relay) redirectToHost(w http.ResponseWriter, request *http.Request) error {
+	did, _, err := r.loadRequestedHead(request)
+	if err != nil {
+		return err
+	}
+	account, isKnown := r.identities.Lookup(did)
+	if !isKnown || account.Host == "" {
+		return newRepoNotFoundError(did)
+	}
+	target := url.URL{Path: request.URL.Path, RawQuery: request.URL.RawQuery}
+	http.Redirect(w, request, account.Host+target.String(), http.StatusFound)
+	return nil
+}
+
+func (r *Relay) handleTraceRepo(w http.ResponseWriter, request *http.Request) error {
+	did, err := parseDID(request.URL.Query().Get("did"))
+	if err != nil {
+		return err
+	}
+	status, err := r.engine.GetRepoStatus(did)
+	if err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, status)
+}
+
+func (r *Relay) handleRequestRepair(w http.ResponseWriter, request *http.Request) error {
+	var input struct {
+		DID string `json:"did"`
+	}
+	if err := xrpc.ReadJSON(request, maxInputBytes, &input); err != nil {
+		return err
+	}
+	did, err := parseDID(input.DID)
+	if err != nil {
+		return err
+	}
+	if err := r.engine.RequestRepair(request.Context(), did); err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, struct{}{})
+}

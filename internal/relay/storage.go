@@ -1,0 +1,199 @@
+package relay
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/eventlog"
+	"mumble.social/mumble/internal/firehose"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/reposync"
+	"mumble.social/mumble/internal/store"
+)
+
+// Keys of the relay's store.
+const (
+	appliedSeqKey    = "a" // The last event whose update the store includes.
+	checkpointPrefix = "c"
+	headPrefix       = "h" // Followed by the DID.
+	hostPrefix       = "s" // Followed by the host's URL.
+)
+
+const scanBatchBytes = 1 << 20
+
+// storage is the relay's reposync.Sink: an event log of frames, and a store of
+// heads and cursors that never gets ahead of the log.
+type storage struct {
+	log      *eventlog.Log
+	db       *pebble.DB
+	failures chan error // Receives the store's first background error.
+
+	// The remaining fields belong to the goroutine that calls Submit.
+	nextSeq int64
+	payload []byte
+}
+
+func openStorage(node *daemon.Node, config Config) (*storage, error) {
+	s := &storage{failures: make(chan error, 1)}
+	var err error
+	if s.log, err = openLog(node, config.Retention); err != nil {
+		return nil, err
+	}
+	s.db, err = store.Open(store.Options{
+		FS: node.FS, Dir: node.FS.PathJoin(node.DataDir, "store"), Logger: node.Logger, CacheBytes: config.CacheBytes / 2,
+		OnFailure: func(err error) {
+			select {
+			case s.failures <- err:
+			default:
+			}
+		},
+	})
+	if err != nil {
+		return nil, errors.Join(err, s.log.Close())
+	}
+	if err := s.recover(node.Now().UnixMicro()); err != nil {
+		return nil, errors.Join(err, s.close())
+	}
+	return s, nil
+}
+
+// recover selects the next sequence number and brings the store up to the log.
+// A relay publishes fewer than a million events per second, so the wall clock
+// in microseconds exceeds every number that it used, even with a lost disk.
+func (s *storage) recover(nowMicroseconds int64) error {
+	var appliedSeq int64
+	if _, err := store.View(s.db, []byte(appliedSeqKey), func(value []byte) error {
+		appliedSeq, _ = binary.Varint(value)
+		return nil
+	}); err != nil {
+		return err
+	}
+	s.nextSeq = max(s.log.LastSeq()+1, appliedSeq+1, nowMicroseconds)
+	if s.log.LastSeq() == 0 {
+		// A cursor from before the loss of a disk must get OutdatedCursor.
+		if err := s.log.Reset(s.nextSeq); err != nil {
+			return err
+		}
+		s.nextSeq++
+		return s.db.Set([]byte(appliedSeqKey), binary.AppendVarint(nil, s.log.LastSeq()), pebble.Sync)
+	}
+	if appliedSeq < s.log.TrimmedSeq() {
+		return nil // The store is consistent but old, and the engine catches it up from the hosts.
+	}
+	return s.scanLog(context.Background(), appliedSeq, func(event eventlog.Event) error {
+		update, _, err := splitPayload(event.Payload)
+		if err != nil || len(update) == 0 {
+			return err
+		}
+		batch := s.db.NewBatch()
+		defer batch.Close()
+		if err := batch.SetRepr(bytes.Clone(update)); err != nil {
+			return fmt.Errorf("the update in event %d: %w", event.Seq, err)
+		}
+		return batch.Commit(pebble.NoSync)
+	})
+}
+
+// scanLog visits the events after afterSeq that were published before the call.
+func (s *storage) scanLog(ctx context.Context, afterSeq int64, visit func(eventlog.Event) error) error {
+	for cursor, lastSeq := s.log.NewCursor(afterSeq), s.log.LastSeq(); cursor.Seq() < lastSeq; {
+		events, err := cursor.Poll(scanBatchBytes)
+		if err := errors.Join(err, ctx.Err()); err != nil || len(events) == 0 {
+			return err
+		}
+		for _, event := range events {
+			if err := visit(event); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *storage) close() error {
+	return errors.Join(s.log.Close(), s.db.Close())
+}
+
+// LoadHead implements reposync.Sink.
+func (s *storage) LoadHead(did ids.DID) (head reposync.Head, err error) {
+	_, err = store.View(s.db, []byte(headPrefix+did), func(value []byte) (err error) {
+		head, _, err = reposync.DecodeHead(value)
+		return err
+	})
+	return head, err
+}
+
+// ScanCheckpoint implements reposync.Sink.
+func (s *storage) ScanCheckpoint(start, end string, limit int) (reposync.Checkpoint, error) {
+	return reposync.ReadCheckpoint(s.db, []byte(checkpointPrefix), start, end, limit)
+}
+
+// Submit implements reposync.Sink. It does not compare Change.Previous,
+// because the lock on the data directory rules out a second writer.
+func (s *storage) Submit(_ context.Context, batch *reposync.Batch) (wait func(context.Context) error, err error) {
+	update, frameCount, err := s.buildUpdate(batch)
+	if err != nil {
+		return nil, err
+	}
+	if frameCount == 0 {
+		return func(context.Context) error { return errors.Join(update.Commit(pebble.Sync), update.Close()) }, nil
+	}
+	lastSeq := s.nextSeq + int64(frameCount) - 1
+	if err := update.Set([]byte(appliedSeqKey), binary.AppendVarint(nil, lastSeq), nil); err != nil {
+		return nil, err
+	}
+	if err := s.appendFrames(batch, lastSeq, update.Repr()); err != nil {
+		return nil, err
+	}
+	return func(context.Context) error {
+		defer update.Close()
+		// An earlier Commit may have covered this batch too.
+		if s.log.LastSeq() < lastSeq {
+			if err := s.log.Commit(); err != nil {
+				return err
+			}
+		}
+		return update.Commit(pebble.NoSync)
+	}, nil
+}
+
+func (s *storage) buildUpdate(batch *reposync.Batch) (update *pebble.Batch, frameCount int, err error) {
+	update = s.db.NewBatch()
+	var key, value []byte
+	for index := range batch.Changes {
+		change := &batch.Changes[index]
+		key, value = append(append(key[:0], headPrefix...), change.DID...), change.Head.Append(value[:0])
+		if err := update.Set(key, value, nil); err != nil {
+			return nil, 0, err
+		}
+		frameCount += len(change.Frames)
+	}
+	return update, frameCount, batch.Checkpoint.Store([]byte(checkpointPrefix),
+		func(key, value []byte) error { return update.Set(key, value, nil) },
+		func(key []byte) error { return update.Delete(key, nil) })
+}
+
+func (s *storage) appendFrames(batch *reposync.Batch, lastSeq int64, update []byte) (err error) {
+	for index := range batch.Changes {
+		change := &batch.Changes[index]
+		for _, frame := range change.Frames {
+			if s.payload = appendUpdate(s.payload[:0], nil); s.nextSeq == lastSeq {
+				s.payload = appendUpdate(s.payload[:0], update)
+			}
+			if s.payload, err = firehose.AppendWithSeq(s.payload, frame, s.nextSeq); err != nil {
+				return err
+			}
+			if err := s.log.Append(eventlog.Event{Seq: s.nextSeq, Tag: uint16(change.DID.Slot()), Payload: s.payload}); err != nil {
+				return err
+			}
+			s.nextSeq++
+		}
+	}
+	return nil
+}
