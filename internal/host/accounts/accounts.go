@@ -1,0 +1,167 @@
+// Package accounts serves signup, sessions, service tokens, preferences, deactivation, deletion and
+// the operator's administration of accounts. Handlers run concurrently, and those that write run on the leader.
+package accounts
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/bluesky-social/indigo/atproto/syntax"
+
+	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/blobs"
+	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/hostapi"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/servicetoken"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// Limits of service tokens and preferences.
+const (
+	MaxServiceTokenLifetime = time.Hour
+	MaxPreferencesBytes     = 256 << 10
+
+	defaultServiceTokenLifetime = time.Minute
+	maxAudienceBytes            = 2048
+)
+
+type service struct {
+	*backend.Backend
+	openSignup bool
+}
+
+// Register adds the package's routes. Unless openSignup is set, signup requires an invite code.
+func Register(b *backend.Backend, openSignup bool) {
+	s, read, update := service{b, openSignup}, b.Store.ServeRead, b.Store.ServeUpdate
+	b.Router.Query("com.atproto.server.describeServer", s.describeServer)
+	b.Router.Procedure("com.atproto.server.createAccount", update(s.createAccount))
+	b.Router.Procedure("com.atproto.server.createSession", update(s.createSession))
+	b.Router.Procedure("com.atproto.server.refreshSession", update(s.refreshSession))
+	b.Router.Procedure("com.atproto.server.deleteSession", update(s.deleteSession))
+	b.Router.Query("com.atproto.server.getSession", read(b.Authenticate(s.getSession)))
+	b.Router.Query("com.atproto.server.getServiceAuth", read(b.Authenticate(s.getServiceAuth)))
+	b.Router.Procedure("com.atproto.server.deactivateAccount", update(b.Authenticate(s.deactivateAccount)))
+	b.Router.Procedure("com.atproto.server.requestAccountDelete", read(b.Authenticate(backend.SkipConfirmationEmail)))
+	b.Router.Procedure("com.atproto.server.deleteAccount", update(s.deleteAccount))
+	b.Router.Query("app.bsky.actor.getPreferences", read(b.Authenticate(s.getPreferences)))
+	b.Router.Procedure("app.bsky.actor.putPreferences", update(b.Authenticate(s.putPreferences)))
+	s.registerAdministration()
+}
+
+func (s service) describeServer(w http.ResponseWriter, _ *http.Request) error {
+	return xrpc.WriteJSON(w, hostapi.ServerDescription{
+		DID: s.DID, AvailableUserDomains: []string{s.HandleDomain}, InviteCodeRequired: !s.openSignup, BlobUploadLimit: blobs.MaxBlobBytes,
+	})
+}
+
+func (s service) getServiceAuth(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
+	query, now := r.URL.Query(), s.Committer.Clock.Now()
+	claims := servicetoken.Claims{Issuer: account.DID, Audience: query.Get("aud"), Method: query.Get("lxm"), IssuedAt: now.Unix()}
+	audienceDID, _, _ := strings.Cut(claims.Audience, "#")
+	if _, err := ids.ParseDID(audienceDID); err != nil || len(claims.Audience) > maxAudienceBytes {
+		return xrpc.InvalidRequest("aud=%.200q is not a DID with an optional #service", claims.Audience)
+	}
+	if _, err := syntax.ParseNSID(claims.Method); err != nil && claims.Method != "" {
+		return xrpc.InvalidRequest("lxm=%.200q is not an NSID", claims.Method)
+	}
+	var err error
+	claims.ExpiresAt, err = xrpc.ParseInteger("exp", query.Get("exp"),
+		now.Add(defaultServiceTokenLifetime).Unix(), now.Unix(), now.Add(MaxServiceTokenLifetime).Unix())
+	if err != nil {
+		return xrpc.NewError(http.StatusBadRequest, "BadExpiration", "%s", xrpc.ToError(err).Message)
+	}
+	token, err := servicetoken.Sign(claims, account.SigningKey)
+	if err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, map[string]string{"token": token})
+}
+
+func (s service) deactivateAccount(_ http.ResponseWriter, _ *http.Request, account *state.Repo) error {
+	_, err := s.UpdateAccount(account.DID, func(change *commit.Change) error {
+		change.Account.Deactivated = true
+		return nil
+	})
+	return err
+}
+
+func (s service) deleteAccount(_ http.ResponseWriter, r *http.Request) error {
+	var input struct{ DID, Password, Token string }
+	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
+		return err
+	}
+	account, err := s.Store.FindRepo(input.DID)
+	if err != nil {
+		return err
+	}
+	if err := account.CheckNotTakendown(); err != nil {
+		return err
+	}
+	proof := input.Password
+	if len(account.PasswordHash) == 0 {
+		proof = input.Token
+	}
+	if err := s.ConfirmOwner(r, account, proof); err != nil {
+		return err
+	}
+	return s.eraseAccount(account.DID)
+}
+
+// eraseAccount keeps only the DID. The next garbage collection deletes the blobs.
+func (s service) eraseAccount(did ids.DID) error {
+	_, err := s.UpdateAccount(did, func(change *commit.Change) error {
+		change.Account = &state.Account{DID: change.Current.DID, Deleted: true, RevisionFloor: change.Current.Rev}
+		change.Head = &state.Head{}
+		change.DeletePrefix(change.Current.Storage.Prefix())
+		change.Delete(state.PreferencesKey(did))
+		return nil
+	})
+	return err
+}
+
+func (s service) getPreferences(w http.ResponseWriter, _ *http.Request, account *state.Repo) error {
+	stored, err := s.Store.ReadRow(state.PreferencesKey(account.DID))
+	if err != nil {
+		return err
+	}
+	if stored == nil {
+		stored = []byte(`{"preferences":[]}`)
+	}
+	xrpc.WriteEncodedJSON(w, stored)
+	return nil
+}
+
+func (s service) putPreferences(_ http.ResponseWriter, r *http.Request, account *state.Repo) error {
+	var input struct {
+		Preferences []map[string]json.RawMessage `json:"preferences"`
+	}
+	if err := xrpc.ReadJSON(r, MaxPreferencesBytes, &input); err != nil {
+		return err
+	}
+	if input.Preferences == nil {
+		return xrpc.InvalidRequest("preferences is required")
+	}
+	for index, preference := range input.Preferences {
+		if !bytes.HasPrefix(preference["$type"], []byte(`"`)) {
+			return xrpc.InvalidRequest("preferences[%d] has no $type", index)
+		}
+	}
+	encoded, err := json.Marshal(input)
+	if err != nil {
+		return err
+	}
+	if err := s.Limits.RecordWrites.Take(string(account.DID), 1); err != nil {
+		return err
+	}
+	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
+		change.Account = nil
+		change.Set(state.PreferencesKey(account.DID), encoded)
+		return nil
+	})
+	return err
+}

@@ -1,0 +1,209 @@
+package accounts
+
+import (
+	"context"
+	"net/http"
+	"net/mail"
+	"strconv"
+	"strings"
+
+	"mumble.social/mumble/internal/host/auth"
+	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/ratelimit"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/identity"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/plc"
+	"mumble.social/mumble/internal/servicetoken"
+	"mumble.social/mumble/internal/signing"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+const maxEmailBytes = 254
+
+type signupInput struct {
+	Handle, Email, InviteCode string
+	// Password may be absent, and the account can then be reached only through its first session.
+	Password *string
+	// DID is set by an account that moves here.
+	DID string
+	// RecoveryKey is the user's own rotation key, which ranks above the host's.
+	RecoveryKey signing.PublicKey
+	// KeyType selects the curve of the signing key: k256, the default, or p256.
+	KeyType string
+}
+
+func (s service) createAccount(w http.ResponseWriter, r *http.Request) error {
+	var input signupInput
+	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
+		return err
+	}
+	if err := s.Limits.SignupPerAddress.Take(ratelimit.GetClientKey(r), 1); err != nil {
+		return err
+	}
+	invite, releaseInvite, err := s.reserveInvite(r.Context(), strings.TrimSpace(input.InviteCode))
+	if err != nil {
+		return err
+	}
+	defer releaseInvite()
+	existing, err := s.authenticateExistingIdentity(r, input.DID)
+	if err != nil {
+		return err
+	}
+	handle, releaseHandle, err := s.ReserveHandle(r.Context(), input.Handle, existing)
+	if err != nil {
+		return err
+	}
+	defer releaseHandle()
+	account, err := s.prepareAccount(r.Context(), input, handle, existing)
+	if err != nil {
+		return err
+	}
+	session := s.Auth.AddSession(account)
+	created, err := s.Committer.Update(account.DID, func(change *commit.Change) error {
+		if change.Current.Version != 0 && !change.Current.Deleted {
+			return newAccountExists(account.DID)
+		}
+		account.RevisionFloor = change.Current.RevisionFloor
+		change.Account, change.SignHead = account, true
+		invite.consume(change.Command)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.writeSession(w, created, &session)
+}
+
+func newAccountExists(did ids.DID) error {
+	return xrpc.NewError(http.StatusBadRequest, "AccountExists", "this host already has an account for %s; sign in to it", did)
+}
+
+// authenticateExistingIdentity checks that the request is signed by the current key of didText.
+// It returns the zero Identity if didText is empty.
+func (s service) authenticateExistingIdentity(r *http.Request, didText string) (identity.Identity, error) {
+	var none identity.Identity
+	if didText == "" {
+		return none, nil
+	}
+	encoded, err := auth.GetBearerToken(r)
+	if err != nil {
+		return none, err
+	}
+	token, err := servicetoken.Parse(encoded)
+	if err != nil {
+		return none, err
+	}
+	if err := token.Check(s.Committer.Clock.Now(), "com.atproto.server.createAccount", s.DID, "#atproto_pds"); err != nil {
+		return none, err
+	}
+	if string(token.Issuer) != didText {
+		return none, xrpc.NewError(http.StatusUnauthorized, "BadJwtIss", "the service token is from %s, expected did=%.200q", token.Issuer, didText)
+	}
+	existing, err := s.ResolveIdentity(r.Context(), token.Issuer)
+	if err != nil {
+		return none, err
+	}
+	if err := token.VerifySignature(existing.SigningKey); err != nil {
+		return none, err
+	}
+	if current := s.Store.GetRepo(existing.DID); current != nil && !current.Deleted {
+		return none, newAccountExists(existing.DID)
+	}
+	return existing, nil
+}
+
+// prepareAccount generates the account's secrets. A new identity is published before the account
+// is stored, so that a consumer of its first event can resolve it.
+func (s service) prepareAccount(ctx context.Context, input signupInput, handle string, existing identity.Identity) (*state.Account, error) {
+	account := &state.Account{DID: existing.DID, Handle: handle}
+	switch input.KeyType {
+	case "", signing.K256.String():
+		account.SigningKey = signing.GenerateK256()
+	case signing.P256.String():
+		account.SigningKey = signing.GenerateP256()
+	default:
+		return nil, xrpc.InvalidRequest("keyType=%.40q is neither k256 nor p256", input.KeyType)
+	}
+	var err error
+	if account.Email, err = s.checkNewEmail(input.Email); err != nil {
+		return nil, err
+	}
+	if input.Password != nil {
+		if account.PasswordHash, err = s.Passwords.Hash(ctx, *input.Password); err != nil {
+			return nil, err
+		}
+	}
+	if existing.DID != "" {
+		account.Deactivated, account.Fenced = true, true
+		account.OtherHost, account.OtherKey = existing.Host, existing.SigningKey.DIDKey()
+		return account, nil
+	}
+	account.DID, err = s.publishIdentity(ctx, account, input.RecoveryKey)
+	return account, err
+}
+
+func (s service) publishIdentity(ctx context.Context, account *state.Account, recoveryKey signing.PublicKey) (ids.DID, error) {
+	secrets := s.Store.GetSecrets()
+	rotationKeys := []signing.PublicKey{secrets.PublicRotationKey}
+	if recoveryKey.Defined() {
+		rotationKeys = []signing.PublicKey{recoveryKey, secrets.PublicRotationKey}
+	}
+	genesis, err := plc.NewGenesis(plc.NewData(account.SigningKey.Public(), account.Handle, s.PublicURL, rotationKeys...), secrets.RotationKey)
+	if err != nil {
+		return "", xrpc.InvalidRequest("%v", err)
+	}
+	return genesis.DID(), s.SubmitOperation(ctx, genesis.DID(), genesis)
+}
+
+func normalizeEmail(text string) string { return strings.ToLower(strings.TrimSpace(text)) }
+
+func (s service) checkNewEmail(text string) (string, error) {
+	email := normalizeEmail(text)
+	if email == "" {
+		return "", nil
+	}
+	if parsed, err := mail.ParseAddress(email); err != nil || parsed.Address != email || len(email) > maxEmailBytes {
+		return "", xrpc.InvalidRequest("email=%.300q is not an email address", text)
+	}
+	holder, err := s.Store.ReadRow(state.EmailKey(email))
+	if holder != nil {
+		return "", xrpc.InvalidRequest("the email address %s is taken", email)
+	}
+	return email, err
+}
+
+// inviteRow holds the remaining uses of a code, in decimal. The zero value needs no use.
+type inviteRow state.Row
+
+func (s service) reserveInvite(ctx context.Context, code string) (row inviteRow, release func(), err error) {
+	if s.openSignup {
+		return row, func() {}, nil
+	}
+	if release, err = s.Locks.Acquire(ctx, "invite "+code); err != nil {
+		return row, nil, err
+	}
+	row.Key = state.InviteKey(code)
+	if row.Value, err = s.Store.ReadRow(row.Key); err == nil && row.Value == nil {
+		err = xrpc.NewError(http.StatusBadRequest, "InvalidInviteCode",
+			"this host requires an unused inviteCode; its operator creates one with `mumble admin invite`")
+	}
+	if err != nil {
+		release()
+		return row, nil, err
+	}
+	return row, release, nil
+}
+
+func (row inviteRow) consume(command *state.Command) {
+	if row.Key == nil {
+		return
+	}
+	command.Require(row.Key, row.Value)
+	if useCount, _ := strconv.Atoi(string(row.Value)); useCount > 1 {
+		command.Set(row.Key, []byte(strconv.Itoa(useCount-1)))
+	} else {
+		command.Delete(row.Key)
+	}
+}

@@ -1,0 +1,185 @@
+// Package backend holds the components that the host's endpoint packages share.
+// All of them are safe for concurrent use.
+package backend
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/host/auth"
+	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/password"
+	"mumble.social/mumble/internal/host/ratelimit"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/identity"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/plc"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+const (
+	// MaxInputBytes is the size limit of a JSON request that carries no records.
+	MaxInputBytes = 64 << 10
+	// DirectoryTimeout bounds one exchange with the directory, or with the server of a did:web.
+	DirectoryTimeout = 15 * time.Second
+)
+
+// Backend is one member of a host, without its endpoints.
+type Backend struct {
+	*daemon.Node
+	Store     *state.Store
+	Committer *commit.Committer
+	Auth      *auth.Authenticator
+	Passwords *password.Hasher
+	Limits    ratelimit.Limits
+	Resolver  *identity.Resolver
+	Directory plc.Client
+	// HandleDomain is the suffix of the handles that this host assigns. It starts with a dot.
+	HandleDomain string
+	// Locks serializes operations that involve the directory, by DID, handle or invite code.
+	// It avoids wasted work; the conditions of commands keep the state right without it.
+	Locks Locks
+}
+
+// AccountHandler serves a request of an authenticated account.
+type AccountHandler func(w http.ResponseWriter, r *http.Request, account *state.Repo) error
+
+// Authenticate wraps a handler so that it requires an access token.
+func (b *Backend) Authenticate(handler AccountHandler) xrpc.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		account, err := b.Auth.Authenticate(r)
+		if err != nil {
+			return err
+		}
+		return handler(w, r, account)
+	}
+}
+
+// UpdateAccount is Committer.Update for an account that must exist and not be deleted.
+func (b *Backend) UpdateAccount(did ids.DID, modify func(*commit.Change) error) (*state.Repo, error) {
+	return b.Committer.Update(did, func(change *commit.Change) error {
+		if change.Current.Version == 0 || change.Current.Deleted {
+			return state.NewRepoNotFound(string(did))
+		}
+		return modify(change)
+	})
+}
+
+// ViewReadableRepo calls view with a snapshot and the state in it of the repository that a DID or a
+// handle names, if the request may read it.
+func (b *Backend) ViewReadableRepo(r *http.Request, identifier string, view func(pebble.Reader, *state.Repo) error) error {
+	found, err := b.Store.FindRepo(identifier)
+	if err != nil {
+		return err
+	}
+	return b.Store.View(func(snapshot pebble.Reader) error {
+		repo, err := state.ReadRepo(snapshot, found.DID)
+		if err != nil {
+			return err
+		}
+		if err := b.CheckReadable(r, repo); err != nil {
+			return err
+		}
+		return view(snapshot, repo)
+	})
+}
+
+// CheckReadable returns nil if the repository is active, or is deactivated and the request is its owner's.
+func (b *Backend) CheckReadable(r *http.Request, repo *state.Repo) error {
+	err := repo.CheckReadable()
+	if err == nil || r.Header.Get("Authorization") == "" {
+		return err
+	}
+	owner, authError := b.Auth.Authenticate(r)
+	if xrpc.HasErrorName(authError, "ExpiredToken") && !repo.Deleted {
+		return authError
+	}
+	if authError == nil && owner.DID == repo.DID {
+		return nil
+	}
+	return err
+}
+
+// CheckPassword reports whether text is the password of account, within the limits on attempts.
+func (b *Backend) CheckPassword(r *http.Request, account *state.Repo, text string) (bool, error) {
+	if err := b.Limits.SignInPerAddress.Take(ratelimit.GetClientKey(r), 1); err != nil || account == nil {
+		return false, err
+	}
+	if err := b.Limits.SignInPerAccount.Take(string(account.DID), 1); err != nil {
+		return false, err
+	}
+	return b.Passwords.Verify(r.Context(), account.PasswordHash, text)
+}
+
+// ConfirmOwner guards irreversible operations against a leaked access token. Other hosts send a token
+// by email; this one sends no email, and takes the account's password or refresh token instead.
+func (b *Backend) ConfirmOwner(r *http.Request, account *state.Repo, token string) error {
+	if owner, _, err := b.Auth.CheckToken(token, auth.ScopeRefresh); err == nil && owner.DID == account.DID {
+		return nil
+	}
+	if matches, err := b.CheckPassword(r, account, token); matches || err != nil {
+		return err
+	}
+	return xrpc.NewError(http.StatusBadRequest, "InvalidToken",
+		"this host sends no email: confirm the operation with the password or the current refreshJwt of %s", account.DID)
+}
+
+// ResolveIdentity returns the validated identity of did.
+func (b *Backend) ResolveIdentity(ctx context.Context, did ids.DID) (identity.Identity, error) {
+	ctx, cancel := context.WithTimeout(ctx, DirectoryTimeout)
+	defer cancel()
+	resolved, err := b.Resolver.Resolve(ctx, did)
+	return resolved, ConvertDirectoryError(did, err)
+}
+
+// FetchDocument returns the DID document of did.
+func (b *Backend) FetchDocument(ctx context.Context, did ids.DID) (json.RawMessage, error) {
+	ctx, cancel := context.WithTimeout(ctx, DirectoryTimeout)
+	defer cancel()
+	document, err := b.Resolver.FetchDocument(ctx, did)
+	return document, ConvertDirectoryError(did, err)
+}
+
+// FetchLastOperation returns the validated operation in force of a did:plc.
+func (b *Backend) FetchLastOperation(ctx context.Context, did ids.DID) (*plc.Operation, error) {
+	if !did.IsPLC() {
+		return nil, xrpc.InvalidRequest("%s is not a did:plc; edit its DID document instead", did)
+	}
+	ctx, cancel := context.WithTimeout(ctx, DirectoryTimeout)
+	defer cancel()
+	operation, err := b.Directory.FetchHead(ctx, did)
+	if err == nil && operation.IsTombstone() {
+		return nil, xrpc.InvalidRequest("%s has been tombstoned", did)
+	}
+	return operation, ConvertDirectoryError(did, err)
+}
+
+// SubmitOperation publishes an operation. An error named InvalidRequest means that it had no effect.
+func (b *Backend) SubmitOperation(ctx context.Context, did ids.DID, operation *plc.Operation) error {
+	ctx, cancel := context.WithTimeout(ctx, DirectoryTimeout)
+	defer cancel()
+	return ConvertDirectoryError(did, b.Directory.Submit(ctx, did, operation))
+}
+
+// ConvertDirectoryError returns the response to a client whose request failed at the directory, or nil.
+func ConvertDirectoryError(did ids.DID, err error) error {
+	response, isResponse := errors.AsType[*xrpc.Error](err)
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, identity.ErrNotFound):
+		return xrpc.NewError(http.StatusBadRequest, "UnresolvableDid", "%s does not exist", did)
+	case isResponse && response.Status == http.StatusBadRequest:
+		return xrpc.InvalidRequest("the directory rejected the request for %s: %s", did, response.Message)
+	}
+	return xrpc.Unavailable("the identity of %s is unavailable: %v", did, err)
+}
+
+// SkipConfirmationEmail serves the methods by which a client asks for the token of ConfirmOwner.
+func SkipConfirmationEmail(http.ResponseWriter, *http.Request, *state.Repo) error { return nil }

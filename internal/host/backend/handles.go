@@ -1,0 +1,57 @@
+package backend
+
+import (
+	"context"
+	"net/http"
+	"strings"
+
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/identity"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// ReserveHandle normalizes a handle and checks that owner may have it. owner is the zero Identity
+// for an account that has no DID yet. The caller must call release after it has stored the handle.
+func (b *Backend) ReserveHandle(ctx context.Context, text string, owner identity.Identity) (handle string, release func(), err error) {
+	if handle, err = identity.NormalizeHandle(text); err != nil {
+		return "", nil, xrpc.NewError(http.StatusBadRequest, "InvalidHandle", "%v; this host's handles look like alice%s", err, b.HandleDomain)
+	}
+	if err := b.checkHandleDomain(ctx, handle, owner); err != nil {
+		return "", nil, err
+	}
+	if release, err = b.Locks.Acquire(ctx, "handle "+handle); err != nil {
+		return "", nil, err
+	}
+	holder, err := b.Store.ReadRow(state.HandleKey(handle))
+	if err == nil && holder != nil && ids.DID(holder) != owner.DID {
+		err = xrpc.NewError(http.StatusBadRequest, "HandleNotAvailable", "the handle %s is taken", handle)
+	}
+	if err != nil {
+		release()
+		return "", nil, err
+	}
+	return handle, release, nil
+}
+
+func (b *Backend) checkHandleDomain(ctx context.Context, handle string, owner identity.Identity) error {
+	if name, isOwn := strings.CutSuffix(handle, b.HandleDomain); isOwn {
+		if strings.Contains(name, ".") {
+			return xrpc.NewError(http.StatusBadRequest, "InvalidHandle", "the part of %s before %s must not contain a dot", handle, b.HandleDomain)
+		}
+		return nil
+	}
+	if identity.IsTestHandle(handle) {
+		if handle == owner.Handle { // An account keeps its .test handle when it moves.
+			return nil
+		}
+	} else if owner.DID != "" {
+		ctx, cancel := context.WithTimeout(ctx, DirectoryTimeout)
+		defer cancel()
+		if did, err := b.Resolver.ResolveHandle(ctx, handle, ""); err == nil && did == owner.DID {
+			return nil
+		}
+	}
+	return xrpc.NewError(http.StatusBadRequest, "UnsupportedDomain",
+		"the handle %s neither ends in %s nor resolves to the account's DID", handle, b.HandleDomain)
+}

@@ -1,0 +1,128 @@
+package blobs
+
+import (
+	"bytes"
+	"net/http"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/dagcbor"
+	"mumble.social/mumble/internal/host/contents"
+	"mumble.social/mumble/internal/host/schema"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/store"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// metadata is the row of an uploaded blob, whose chunks are under storage.
+type metadata struct {
+	storage    state.StorageID
+	size       int64
+	uploadedAt time.Time
+	mimeType   string
+}
+
+func (m metadata) encode() []byte {
+	row := dagcbor.AppendInt(dagcbor.AppendInt(nil, int64(m.storage)), m.size)
+	return dagcbor.AppendText(dagcbor.AppendInt(row, m.uploadedAt.Unix()), m.mimeType)
+}
+
+func decodeMetadata(row []byte) (metadata, error) {
+	reader := dagcbor.NewReader(row)
+	decoded := metadata{
+		storage: state.StorageID(reader.ReadInt()), size: reader.ReadInt(),
+		uploadedAt: time.Unix(reader.ReadInt(), 0), mimeType: string(reader.ReadText()),
+	}
+	return decoded, reader.Finish()
+}
+
+// readMetadata returns a blob's metadata and its row, or a BlobNotFound error.
+func readMetadata(reader store.Getter, did ids.DID, blob cid.CID) (metadata, state.Row, error) {
+	key := state.BlobKey(did, blob)
+	value, found, err := store.Get(reader, key)
+	if err != nil {
+		return metadata{}, state.Row{}, err
+	}
+	if !found {
+		return metadata{}, state.Row{}, newBlobNotFound(did, blob)
+	}
+	decoded, err := decodeMetadata(value)
+	return decoded, state.Row{Key: key, Value: value}, err
+}
+
+const errorBlobNotFound = "BlobNotFound"
+
+func newBlobNotFound(did ids.DID, blob cid.CID) error {
+	return xrpc.NewError(http.StatusBadRequest, errorBlobNotFound, "Could not find blob %s of %s", blob, did)
+}
+
+// CheckReference checks that a new record describes an uploaded blob correctly. It returns the
+// condition that keeps the record from being committed after the blob has been collected.
+func CheckReference(hostStore *state.Store, did ids.DID, reference schema.BlobReference) (state.Row, error) {
+	stored, row, err := readMetadata(hostStore.Group.Reader(), did, reference.CID)
+	if err == nil && (stored.size != reference.Size || stored.mimeType != reference.MimeType) {
+		err = xrpc.InvalidRequest("blob %s has size=%d and mimeType=%q, but the record says %d and %.200q",
+			reference.CID, stored.size, stored.mimeType, reference.Size, reference.MimeType)
+	}
+	return row, err
+}
+
+// scanReferences calls visit for each blob above after that a record refers to, in CID order, with
+// the path of one such record. It stops when visit returns false.
+func scanReferences(reader pebble.Reader, storage state.StorageID, after cid.CID, visit func(blob cid.CID, path string) (bool, error)) error {
+	bounds := store.PrefixBounds(storage.BlobReferencePrefix())
+	if after.Defined() {
+		bounds.LowerBound = store.PrefixEnd(storage.BlobReferenceKey(after, ""))
+	}
+	return scanReferenceRange(reader, storage, bounds, visit)
+}
+
+func scanReferenceRange(reader pebble.Reader, storage state.StorageID, bounds *pebble.IterOptions, visit func(cid.CID, string) (bool, error)) error {
+	prefixLength := len(storage.BlobReferencePrefix())
+	var visited cid.CID
+	return store.Scan(reader, bounds, func(key, recordCID []byte) error {
+		blob, err := cid.FromBytes(key[prefixLength : prefixLength+cid.Size])
+		if err != nil || blob == visited {
+			return err
+		}
+		path := string(key[prefixLength+cid.Size:])
+		record, err := contents.ReadRecord(reader, storage, path)
+		if err != nil || !bytes.Equal(record.CID.Bytes(), recordCID) {
+			return err
+		}
+		visited = blob
+		if proceed, err := visit(blob, path); err != nil || proceed {
+			return err
+		}
+		return store.ErrStopScan
+	})
+}
+
+// isReferenced reports whether a current record refers to blob.
+func isReferenced(reader pebble.Reader, storage state.StorageID, blob cid.CID) (referenced bool, err error) {
+	err = scanReferenceRange(reader, storage, store.PrefixBounds(storage.BlobReferenceKey(blob, "")), func(cid.CID, string) (bool, error) {
+		referenced = true
+		return false, nil
+	})
+	return referenced, err
+}
+
+func isUploaded(reader store.Getter, did ids.DID, blob cid.CID) (bool, error) {
+	_, found, err := store.Get(reader, state.BlobKey(did, blob))
+	return found, err
+}
+
+// CountBlobs returns how many blobs the repository's records refer to, and how many of those are stored.
+func CountBlobs(snapshot pebble.Reader, repo *state.Repo) (referencedCount, uploadedCount int, err error) {
+	err = scanReferences(snapshot, repo.Storage, cid.CID{}, func(blob cid.CID, _ string) (bool, error) {
+		uploaded, err := isUploaded(snapshot, repo.DID, blob)
+		if referencedCount++; uploaded {
+			uploadedCount++
+		}
+		return true, err
+	})
+	return referencedCount, uploadedCount, err
+}

@@ -1,0 +1,148 @@
+// Package commit turns changes of an account or its repository into commands, on the leader.
+// It signs commits, and serializes and pipelines the changes of each account.
+// A Committer is safe for concurrent use, and does its work on the caller's goroutine.
+package commit
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/host/contents"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/repo"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// maxAttempts bounds the retries of a command that was built on a state that did not become current.
+const maxAttempts = 3
+
+// Committer makes every change of an account.
+type Committer struct {
+	Clock *Clock
+
+	store       *state.Store
+	cache       pipelineCache
+	commitCount prometheus.Counter
+}
+
+// New returns a Committer that caches up to cacheBytes of MST nodes.
+func New(node *daemon.Node, store *state.Store, cacheBytes int64) *Committer {
+	return &Committer{
+		Clock: NewClock(node.Now),
+		store: store,
+		cache: pipelineCache{maxIdleBytes: cacheBytes, pipelines: make(map[ids.DID]*pipeline)},
+		commitCount: promauto.With(node.Metrics).NewCounter(prometheus.CounterOpts{
+			Name: "host_commits_total", Help: "Commits with record writes that this member has acknowledged.",
+		}),
+	}
+}
+
+// Request is a batch of writes to one repository.
+type Request struct {
+	Writes []repo.Write
+	// SwapCommit, if defined, must be the current head.
+	SwapCommit cid.CID
+	// Conditions are rows that must hold for the commit to take effect.
+	Conditions []state.Row
+	// SkipIfUnchanged makes no commit if the writes change nothing.
+	SkipIfUnchanged bool
+}
+
+// Commit applies request atomically to an account that exists, and returns the new head once it is
+// durable. The head is nil if the commit was skipped.
+func (c *Committer) Commit(did ids.DID, request Request) (head *state.Head, err error) {
+	p, err := c.cache.acquire(did)
+	if err != nil {
+		return nil, err
+	}
+	defer c.cache.release(p)
+	for range maxAttempts {
+		proposal, head, rejection := c.propose(p, request)
+		// The pipeline must stay referenced until the proposal is resolved, even if the client has left.
+		if err = proposal.Wait(context.Background()); err == nil {
+			if head != nil {
+				c.commitCount.Inc()
+			}
+			return head, rejection
+		}
+		p.mutex.Lock()
+		p.drain()
+		p.mutex.Unlock()
+		if !state.IsConflict(err) {
+			break
+		}
+	}
+	return nil, err
+}
+
+// propose proposes the commit. If there is none, it proposes only the preconditions, because a
+// rejection is right only if the state that caused it becomes current.
+func (c *Committer) propose(p *pipeline, request Request) (proposal state.Proposal, head *state.Head, rejection error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	base := p.prepare(c.store)
+	command := state.NewCommand(base)
+	built, err := c.build(p.tree, base, request)
+	if err != nil || len(built.Ops) == 0 && request.SkipIfUnchanged {
+		return c.store.Propose(command), nil, err
+	}
+	command.Conditions = request.Conditions
+	command.Rows = p.tree.Advance(built.Commit.Data, built.Ops, built.Nodes)
+	command.Head = newHead(base.Head, built.Head, built.Ops)
+	command.Events = []state.Event{c.encodeCommitEvent(built)}
+	p.proposed, p.latest = &state.Repo{Account: base.Account, Head: *command.Head}, c.store.Propose(command)
+	return p.latest, command.Head, nil
+}
+
+func (c *Committer) build(tree *contents.Tree, base *state.Repo, request Request) (*repo.Built, error) {
+	if err := base.CheckWritable(); err != nil {
+		return nil, err
+	}
+	if request.SwapCommit.Defined() && request.SwapCommit != base.Commit {
+		return nil, xrpc.NewError(http.StatusBadRequest, "InvalidSwap", "the head is %s, but swapCommit is %s", base.Commit, request.SwapCommit)
+	}
+	built, err := c.sign(tree, base, request.Writes)
+	switch {
+	case errors.Is(err, repo.ErrSwapMismatch):
+		return nil, xrpc.NewError(http.StatusBadRequest, "InvalidSwap", "%v", err)
+	case errors.Is(err, repo.ErrRecordExists), errors.Is(err, repo.ErrRecordNotFound), errors.Is(err, repo.ErrInvalid):
+		return nil, xrpc.InvalidRequest("%v", err)
+	}
+	return built, err
+}
+
+func (c *Committer) sign(tree *contents.Tree, base *state.Repo, writes []repo.Write) (*repo.Built, error) {
+	reader := contents.NewReader(c.store.Group.Reader())
+	defer reader.Close()
+	return repo.BuildCommit(repo.CommitRequest{
+		DID: base.DID, Rev: c.Clock.NewRevision(base.Rev), Key: base.SigningKey, Writes: writes,
+		Prev: base.Commit, Since: base.Rev, PrevData: base.Data, Nodes: tree.NewSource(reader),
+	})
+}
+
+func (c *Committer) encodeCommitEvent(built *repo.Built) state.Event {
+	const envelopeBytes, opBytes = 320, 192
+	buffer := make([]byte, 0, len(built.Blocks)+envelopeBytes+opBytes*len(built.Ops))
+	return state.Event{Frame: built.NewEvent(0, c.Clock.Now()).Append(buffer), IsCommit: true}
+}
+
+// newHead returns the head that signed, whose operations are ops, makes of previous.
+func newHead(previous state.Head, signed repo.Head, ops []repo.Op) *state.Head {
+	head := state.NewHead(signed, previous.Storage, previous.RecordCount)
+	for _, op := range ops {
+		switch op.Action {
+		case repo.ActionCreate:
+			head.RecordCount++
+		case repo.ActionDelete:
+			head.RecordCount--
+		}
+	}
+	return &head
+}

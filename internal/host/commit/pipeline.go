@@ -1,0 +1,112 @@
+package commit
+
+import (
+	"container/list"
+	"context"
+	"sync"
+
+	"mumble.social/mumble/internal/host/contents"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+const (
+	// MaxPendingWritesPerRepo is the number of simultaneous requests that change one account.
+	MaxPendingWritesPerRepo = 1024
+	// maxTreeBytes is the size at which the cached nodes of one repository are dropped.
+	maxTreeBytes = 8 << 20
+	// pipelineOverheadBytes estimates the memory of a pipeline without nodes.
+	pipelineOverheadBytes = 768
+)
+
+// pipeline serializes the changes of one account. The next commit is built on the latest proposed
+// head, without waiting for it to be durable. Its command names that head as a precondition, so a
+// failure of one command fails those built on it.
+type pipeline struct {
+	did ids.DID
+
+	mutex    sync.Mutex
+	tree     *contents.Tree
+	proposed *state.Repo    // The state after latest, or nil if nothing is in flight.
+	latest   state.Proposal // Valid if proposed is not nil.
+
+	// Guarded by pipelineCache.mutex. A request holds a reference until its proposal is resolved.
+	referenceCount int
+	idleElement    *list.Element
+	idleBytes      int64
+}
+
+// drain waits for the commits in flight. It requires p.mutex.
+func (p *pipeline) drain() {
+	if p.proposed != nil {
+		_ = p.latest.Wait(context.Background()) // Its own request reports a failure.
+		p.proposed = nil
+	}
+}
+
+// prepare returns the state to build the next commit on, and makes p.tree match it. It requires p.mutex.
+func (p *pipeline) prepare(store *state.Store) *state.Repo {
+	if p.tree != nil && p.tree.SizeBytes() > maxTreeBytes {
+		p.drain()
+		p.tree = nil
+	}
+	if p.proposed != nil {
+		return p.proposed
+	}
+	current := store.GetRepo(p.did)
+	if p.tree == nil || !p.tree.Matches(current.Head) {
+		p.tree = contents.NewTree(current.Head)
+	}
+	return current
+}
+
+// pipelineCache holds the pipelines in use, and the most recently used idle ones up to maxIdleBytes.
+type pipelineCache struct {
+	maxIdleBytes int64
+
+	mutex     sync.Mutex
+	pipelines map[ids.DID]*pipeline
+	idle      list.List // Of *pipeline, least recently used first.
+	idleBytes int64
+}
+
+func (c *pipelineCache) acquire(did ids.DID) (*pipeline, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	p := c.pipelines[did]
+	switch {
+	case p == nil:
+		p = &pipeline{did: did}
+		c.pipelines[did] = p
+	case p.referenceCount == 0:
+		c.removeIdle(p)
+	case p.referenceCount == MaxPendingWritesPerRepo:
+		return nil, xrpc.Unavailable("%s has %d writes in progress, which is the limit", did, MaxPendingWritesPerRepo)
+	}
+	p.referenceCount++
+	return p, nil
+}
+
+func (c *pipelineCache) release(p *pipeline) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if p.referenceCount--; p.referenceCount > 0 {
+		return
+	}
+	p.proposed, p.latest, p.idleBytes = nil, state.Proposal{}, pipelineOverheadBytes
+	if p.tree != nil {
+		p.idleBytes += p.tree.SizeBytes()
+	}
+	p.idleElement = c.idle.PushBack(p)
+	for c.idleBytes += p.idleBytes; c.idleBytes > c.maxIdleBytes; {
+		oldest := c.idle.Front().Value.(*pipeline)
+		c.removeIdle(oldest)
+		delete(c.pipelines, oldest.did)
+	}
+}
+
+func (c *pipelineCache) removeIdle(p *pipeline) {
+	c.idle.Remove(p.idleElement)
+	c.idleBytes -= p.idleBytes
+}

@@ -1,0 +1,60 @@
+package host
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"net/url"
+	"strings"
+	"time"
+
+	"mumble.social/mumble/internal/identity"
+	"mumble.social/mumble/internal/replication"
+)
+
+// Defaults of Config.
+const (
+	DefaultCacheBytes      = 512 << 20
+	DefaultRecoveryTimeout = 10 * time.Second
+)
+
+// Config configures one member of a host. URLs are normalized, and only DirectoryURL is required.
+type Config struct {
+	DirectoryURL string
+	// RelayURLs are asked to subscribe, and are the source of recovery from an old disk.
+	RelayURLs []string
+	// ViewURL receives the app.bsky requests that name no other service.
+	ViewURL string
+	// HandleDomain is the domain under which the host assigns handles. Default: the public URL's
+	// host name, or a name under .test if that URL has a port or an IP address.
+	HandleDomain string
+	// OpenSignup allows signup without an invite code.
+	OpenSignup bool
+	// DisableRateLimits suits a private network, whose load comes from few addresses.
+	DisableRateLimits bool
+	// CacheBytes is the memory for the store's caches and the MST nodes together.
+	CacheBytes int64
+	// RecoveryTimeout is how long a single member waits at its start for any relay to confirm that its disk is current.
+	RecoveryTimeout time.Duration
+	// Replication configures the group and the retention of the stream. Its CacheBytes is ignored.
+	Replication replication.Config
+}
+
+// selectHandleDomain returns the handle domain with a leading dot.
+func selectHandleDomain(configured, publicURL string) (string, error) {
+	parsed, err := url.Parse(publicURL)
+	if err != nil {
+		return "", err
+	}
+	domain := parsed.Hostname()
+	if _, err := netip.ParseAddr(domain); err == nil || parsed.Port() != "" || !strings.Contains(domain, ".") {
+		labels := strings.FieldsFunc(parsed.Host, func(character rune) bool { return strings.ContainsRune(".:[]_", character) })
+		domain = strings.Join(labels, "-") + ".test"
+	}
+	const sampleName = "alice"
+	sample, err := identity.NormalizeHandle(sampleName + "." + strings.Trim(cmp.Or(configured, domain), ". "))
+	if err != nil {
+		return "", fmt.Errorf("the handle domain %q is not usable; set --handle-domain: %w", cmp.Or(configured, domain), err)
+	}
+	return strings.TrimPrefix(sample, sampleName), nil
+}

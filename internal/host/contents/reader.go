@@ -1,0 +1,192 @@
+package contents
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/dagcbor"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/mst"
+	"mumble.social/mumble/internal/repo"
+	"mumble.social/mumble/internal/store"
+)
+
+// Reader reads the rows of repositories. It opens its iterators on first use and reuses them,
+// so it sees the store as of that time. It must be closed.
+type Reader struct {
+	source                 pebble.Reader
+	nodes, entries, values cursor
+}
+
+// NewReader returns a reader of the store or of a snapshot.
+func NewReader(source pebble.Reader) *Reader { return &Reader{source: source} }
+
+// Close releases the iterators. Their errors have been returned by the reads that met them.
+func (r *Reader) Close() {
+	for _, opened := range []cursor{r.nodes, r.entries, r.values} {
+		if opened.Iterator != nil {
+			_ = opened.Close()
+		}
+	}
+}
+
+// cursor is an iterator over the rows of one StorageID.
+type cursor struct {
+	*pebble.Iterator
+	storage state.StorageID
+}
+
+func (c *cursor) open(source pebble.Reader, storage state.StorageID) (err error) {
+	if c.Iterator != nil && c.storage == storage {
+		return nil
+	}
+	c.storage = storage
+	bounds := store.PrefixBounds(storage.Prefix())
+	if c.Iterator == nil {
+		c.Iterator, err = source.NewIter(bounds)
+	} else {
+		c.SetBounds(bounds.LowerBound, bounds.UpperBound)
+	}
+	return err
+}
+
+// seekRange moves to the first key of at within the table that starts with prefix, and returns the range's end.
+func (c *cursor) seekRange(prefix []byte, at position) (end []byte) {
+	prefix = prefix[:len(prefix):len(prefix)]
+	c.SeekGE(append(append(prefix, at.lower...), 0))
+	if at.upper == "" {
+		return store.PrefixEnd(prefix)
+	}
+	return append(prefix, at.upper...)
+}
+
+func (c *cursor) isBefore(end []byte) bool { return c.Valid() && bytes.Compare(c.Key(), end) < 0 }
+
+// loadNode caches the node at a position in tree, and returns its CID.
+func (r *Reader) loadNode(tree *Tree, at position) (cid.CID, error) {
+	block, err := r.findStoredNode(tree.storage, at)
+	if err != nil {
+		return cid.CID{}, err
+	}
+	var id cid.CID
+	if block != nil {
+		id = cid.SumCBOR(block)
+		tree.cacheNode(id, block)
+	} else if id, err = r.rebuildSubtree(tree, at); err != nil {
+		return cid.CID{}, err
+	}
+	// A layer on which the range has no key has a node without entries, which is not stored.
+	for _, height := locateNode(tree.nodes[id]); height < at.height; height++ {
+		block := dagcbor.AppendArrayHeader(dagcbor.AppendText(dagcbor.AppendMapHeader(nil, 2), "e"), 0)
+		block = dagcbor.AppendLink(dagcbor.AppendText(block, "l"), id)
+		id = cid.SumCBOR(block)
+		tree.cacheNode(id, block)
+	}
+	return id, nil
+}
+
+// findStoredNode returns the highest stored node within at, or nil. It is valid until the next read.
+func (r *Reader) findStoredNode(storage state.StorageID, at position) ([]byte, error) {
+	if at.height != rootHeight && at.height < minStoredHeight {
+		return nil, nil
+	}
+	if err := r.nodes.open(r.source, storage); err != nil {
+		return nil, err
+	}
+	if at.height == rootHeight {
+		const aboveEveryHeight = 255
+		if r.nodes.SeekLT(storage.NodeKey(aboveEveryHeight, "")) && bytes.Compare(r.nodes.Key(), storage.NodeKey(0, "")) > 0 {
+			return r.nodes.ValueAndErr()
+		}
+	}
+	for height := at.height; height >= minStoredHeight && r.nodes.Error() == nil; height-- {
+		if end := r.nodes.seekRange(storage.NodeKey(height, ""), at); r.nodes.isBefore(end) {
+			return r.nodes.ValueAndErr()
+		}
+	}
+	return nil, r.nodes.Error()
+}
+
+// rebuildSubtree caches every node of the tree of the records within at, and returns its root.
+func (r *Reader) rebuildSubtree(tree *Tree, at position) (cid.CID, error) {
+	if err := r.entries.open(r.source, tree.storage); err != nil {
+		return cid.CID{}, err
+	}
+	builder := mst.Builder{EmitNode: func(id cid.CID, block []byte) error {
+		tree.cacheNode(id, block)
+		return nil
+	}}
+	prefix := tree.storage.RecordKey("")
+	for end := r.entries.seekRange(prefix, at); r.entries.isBefore(end); r.entries.Next() {
+		record, err := DecodeRecord(r.entries.Value())
+		if err == nil {
+			err = builder.Add(string(r.entries.Key()[len(prefix):]), record.CID)
+		}
+		if err != nil {
+			return cid.CID{}, errors.Join(r.entries.Error(), err)
+		}
+	}
+	if err := r.entries.Error(); err != nil {
+		return cid.CID{}, err
+	}
+	return builder.Finish()
+}
+
+// newRecordSource returns a source that is fastest for paths in ascending order.
+func (r *Reader) newRecordSource(storage state.StorageID) repo.RecordSource {
+	key := storage.RecordKey("")
+	prefixLength := len(key)
+	return func(path string, id cid.CID) ([]byte, error) {
+		if err := r.values.open(r.source, storage); err != nil {
+			return nil, err
+		}
+		key = append(key[:prefixLength], path...)
+		isNext := r.values.Valid() && r.values.Next() && bytes.Equal(r.values.Key(), key)
+		if !isNext && !r.values.SeekGE(key) {
+			return nil, errors.Join(r.values.Error(), mst.NewMissingBlockError(id))
+		}
+		record, err := DecodeRecord(r.values.Value())
+		if err == nil && record.CID != id {
+			err = fmt.Errorf("the stored record has CID %s, expected %s", record.CID, id)
+		}
+		return record.Value, err
+	}
+}
+
+// newWalkSource returns a source for mst.Walk, which requests each node once, so that none stays cached.
+func (r *Reader) newWalkSource(head state.Head) mst.BlockSource {
+	tree := NewTree(head)
+	source := tree.NewSource(r)
+	return mst.SourceFunc(func(id cid.CID) ([]byte, error) {
+		defer tree.evictNode(id)
+		return source.GetBlock(id)
+	})
+}
+
+// Walk visits the MST of head, in memory independent of its size.
+func (r *Reader) Walk(head state.Head, visitor mst.Visitor) error {
+	return mst.Walk(r.newWalkSource(head), head.Data, visitor)
+}
+
+// WriteExport writes the repository at head as a CAR file in streamable order.
+func (r *Reader) WriteExport(output io.Writer, head state.Head) error {
+	signed, err := repo.DecodeHead(head.Block)
+	if err != nil {
+		return err
+	}
+	return repo.WriteExport(output, signed, r.newWalkSource(head), r.newRecordSource(head.Storage))
+}
+
+// BuildRecordProof returns the CAR file that proves the presence or absence of path at head.
+func (r *Reader) BuildRecordProof(head state.Head, path string) ([]byte, error) {
+	signed, err := repo.DecodeHead(head.Block)
+	if err != nil {
+		return nil, err
+	}
+	return repo.BuildRecordProof(signed, NewTree(head).NewSource(r), path, r.newRecordSource(head.Storage))
+}

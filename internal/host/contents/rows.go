@@ -1,0 +1,112 @@
+// Package contents stores the records and the MST of a repository as rows.
+//
+// A record is stored under its path. Only the MST nodes of height minStoredHeight and above are
+// stored, under their height and first key, so a commit overwrites a few rows and deletes almost
+// none. Lower subtrees are recomputed from the range of records that they cover, and every node is
+// checked against the CID that its parent holds. Nothing here is safe for concurrent use.
+package contents
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/dagcbor"
+	"mumble.social/mumble/internal/host/schema"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/mst"
+	"mumble.social/mumble/internal/repo"
+	"mumble.social/mumble/internal/store"
+)
+
+// minStoredHeight makes a recomputed subtree cover 16 records on average. It is part of the storage format.
+const minStoredHeight = 2
+
+// Record is a stored record.
+type Record struct {
+	CID   cid.CID
+	Value dagcbor.Value
+}
+
+// DecodeRecord returns the record in a row, whose memory it shares.
+func DecodeRecord(row []byte) (Record, error) {
+	if len(row) <= sha256.Size {
+		return Record{}, fmt.Errorf("a stored record has only %d bytes", len(row))
+	}
+	return Record{CID: cid.FromCBORDigest([sha256.Size]byte(row)), Value: row[sha256.Size:]}, nil
+}
+
+// ReadRecord returns the record at path. Its CID is undefined if there is none.
+func ReadRecord(reader store.Getter, storage state.StorageID, path string) (Record, error) {
+	row, found, err := store.Get(reader, storage.RecordKey(path))
+	if !found {
+		return Record{}, err
+	}
+	return DecodeRecord(row)
+}
+
+// AppendRecordRows appends the rows that store a record and its references to blobs. Those
+// references are never deleted with the record: one is live while its value is the record's CID.
+func AppendRecordRows(rows []state.Row, storage state.StorageID, path string, id cid.CID, record []byte) []state.Row {
+	digest := id.Digest()
+	rows = append(rows, state.Row{Key: storage.RecordKey(path), Value: slices.Concat(digest[:], record)})
+	for _, blob := range schema.FindBlobs(record) {
+		rows = append(rows, state.Row{Key: storage.BlobReferenceKey(blob.CID, path), Value: id.Bytes()})
+	}
+	return rows
+}
+
+// AppendNodeRow appends the row that stores an MST node, if it is one that is stored.
+func AppendNodeRow(rows []state.Row, storage state.StorageID, block []byte) []state.Row {
+	firstKey, height := locateNode(block)
+	if height < minStoredHeight {
+		return rows
+	}
+	return append(rows, state.Row{Key: storage.NodeKey(height, string(firstKey)), Value: block})
+}
+
+// locateNode returns the first key of a valid node and its height, which is -1 if it has no keys.
+func locateNode(block []byte) (firstKey []byte, height int) {
+	// The first value in a node is the array of entries, and the first in an entry is its key.
+	reader := dagcbor.NewReader(block)
+	reader.ReadMapHeader()
+	reader.ReadText()
+	if reader.ReadArrayHeader() == 0 {
+		return nil, -1
+	}
+	reader.ReadMapHeader()
+	reader.ReadText()
+	firstKey = reader.ReadBytes()
+	return firstKey, mst.KeyHeight(firstKey)
+}
+
+// Advance moves the tree to the root that a commit produces from it, and returns that commit's rows.
+func (t *Tree) Advance(root cid.CID, ops []repo.Op, changes mst.Changes) []state.Row {
+	rows := make([]state.Row, 0, len(ops)+len(changes.Added))
+	for _, node := range changes.Added {
+		rows = AppendNodeRow(rows, t.storage, t.cacheNode(node.CID, node.Data))
+	}
+	addedCount := len(rows)
+	for _, id := range changes.Removed {
+		firstKey, height := locateNode(t.nodes[id])
+		t.evictNode(id)
+		if height < minStoredHeight {
+			continue
+		}
+		key := t.storage.NodeKey(height, string(firstKey))
+		if !slices.ContainsFunc(rows[:addedCount], func(added state.Row) bool { return bytes.Equal(added.Key, key) }) {
+			rows = append(rows, state.Row{Key: key})
+		}
+	}
+	for _, op := range ops {
+		if op.Action == repo.ActionDelete {
+			rows = append(rows, state.Row{Key: t.storage.RecordKey(op.Path)})
+		} else {
+			rows = AppendRecordRows(rows, t.storage, op.Path, op.CID, op.Record)
+		}
+	}
+	t.root = root
+	return rows
+}

@@ -1,0 +1,136 @@
+package contents
+
+import (
+	"bytes"
+	"fmt"
+
+	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/dagcbor"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/mst"
+)
+
+// nodeOverheadBytes estimates the map entry and the allocation rounding of one cached node.
+const nodeOverheadBytes = 128
+
+// Tree caches the nodes of one repository's MST.
+//
+// Advance may run ahead of the store. That is sound because a commit loads every node that borders
+// a key it changes, so the rows under a node that is not cached are the same before and after it.
+// A Tree must therefore be kept whole until the rows of every Advance are stored.
+//
+// Invariant: the descendants of a cached node below minStoredHeight are cached.
+type Tree struct {
+	storage   state.StorageID
+	root      cid.CID
+	nodes     map[cid.CID][]byte
+	byteCount int64
+}
+
+// NewTree returns the tree of head, with nothing cached.
+func NewTree(head state.Head) *Tree {
+	return &Tree{storage: head.Storage, root: head.Data, nodes: make(map[cid.CID][]byte)}
+}
+
+// Matches reports whether the tree is that of head.
+func (t *Tree) Matches(head state.Head) bool { return t.storage == head.Storage && t.root == head.Data }
+
+// SizeBytes estimates the memory of the cached nodes.
+func (t *Tree) SizeBytes() int64 { return t.byteCount }
+
+// cacheNode stores and returns a copy of block.
+func (t *Tree) cacheNode(id cid.CID, block []byte) []byte {
+	t.evictNode(id)
+	block = bytes.Clone(block)
+	t.nodes[id] = block
+	t.byteCount += int64(len(block)) + nodeOverheadBytes
+	return block
+}
+
+func (t *Tree) evictNode(id cid.CID) {
+	if block, found := t.nodes[id]; found {
+		t.byteCount -= int64(len(block)) + nodeOverheadBytes
+		delete(t.nodes, id)
+	}
+}
+
+// position is where a node is in its tree, which determines the rows that it is loaded from.
+type position struct {
+	height       int    // rootHeight if it is not known.
+	lower, upper string // Exclusive bounds of the keys; empty is unbounded.
+}
+
+const rootHeight = -1
+
+// NodeSource is the mst.BlockSource of one traversal, which must request parents before their children.
+type NodeSource struct {
+	tree   *Tree
+	reader *Reader
+	// served holds the nodes whose children are not in positions yet. They are decoded only on a cache miss.
+	served    []servedNode
+	positions map[cid.CID]position
+}
+
+type servedNode struct {
+	id    cid.CID
+	block []byte
+}
+
+// NewSource returns a source for the tree as it is now, which loads missing nodes from reader.
+func (t *Tree) NewSource(reader *Reader) *NodeSource {
+	const typicalDepth = 12
+	return &NodeSource{tree: t, reader: reader, served: make([]servedNode, 0, typicalDepth)}
+}
+
+// GetBlock implements mst.BlockSource.
+func (s *NodeSource) GetBlock(id cid.CID) ([]byte, error) {
+	block, found := s.tree.nodes[id]
+	if !found {
+		s.locateChildren()
+		at, located := s.positions[id]
+		if !located {
+			return nil, mst.NewMissingBlockError(id)
+		}
+		loaded, err := s.reader.loadNode(s.tree, at)
+		if err != nil {
+			return nil, err
+		}
+		if loaded != id {
+			return nil, fmt.Errorf("the stored rows between %q and %q give the MST node %s, expected %s", at.lower, at.upper, loaded, id)
+		}
+		block = s.tree.nodes[id]
+	}
+	s.served = append(s.served, servedNode{id, block})
+	return block, nil
+}
+
+// locateChildren replaces the position of each served node by those of its children.
+func (s *NodeSource) locateChildren() {
+	if s.positions == nil {
+		s.positions = map[cid.CID]position{s.tree.root: {height: rootHeight}}
+	}
+	for _, node := range s.served {
+		at, located := s.positions[node.id]
+		if !located {
+			continue
+		}
+		delete(s.positions, node.id)
+		if at.height == rootHeight {
+			_, at.height = locateNode(node.block)
+		}
+		if at.height >= minStoredHeight {
+			s.addPositions(node.block, at)
+		}
+	}
+	s.served = s.served[:0]
+}
+
+func (s *NodeSource) addPositions(node dagcbor.Value, at position) {
+	child, lower := node.Get("l").Link(), at.lower
+	for entry := range node.Get("e").Items() {
+		key := lower[:entry.Get("p").Int()] + string(entry.Get("k").Bytes())
+		s.positions[child] = position{height: at.height - 1, lower: lower, upper: key}
+		child, lower = entry.Get("t").Link(), key
+	}
+	s.positions[child] = position{height: at.height - 1, lower: lower, upper: at.upper}
+}

@@ -1,0 +1,208 @@
+// Package host assembles an AT Protocol host (a PDS) from its subpackages, and runs its background tasks.
+//
+// All state is in one replicated state machine (package state). The leader signs commits (package
+// commit) and proposes them as conditional commands; any member serves reads and the event stream.
+// Run owns every goroutine other than those of HTTP handlers.
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/host/accounts"
+	"mumble.social/mumble/internal/host/auth"
+	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/blobs"
+	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/identities"
+	"mumble.social/mumble/internal/host/password"
+	"mumble.social/mumble/internal/host/proxy"
+	"mumble.social/mumble/internal/host/ratelimit"
+	"mumble.social/mumble/internal/host/records"
+	"mumble.social/mumble/internal/host/relays"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/host/syncapi"
+	"mumble.social/mumble/internal/host/transfer"
+	"mumble.social/mumble/internal/identity"
+	"mumble.social/mumble/internal/plc"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// Host is one member of a host. It implements daemon.Service, daemon.Replicated and daemon.Drainer.
+type Host struct {
+	backend    *backend.Backend
+	config     Config
+	identities *identities.Service
+	relays     *relays.Service
+}
+
+// Open opens the host's state and registers its routes.
+func Open(node *daemon.Node, config Config) (*Host, error) {
+	if config.DirectoryURL == "" {
+		return nil, errors.New("a host requires a directory URL")
+	}
+	handleDomain, err := selectHandleDomain(config.HandleDomain, node.PublicURL)
+	if err != nil {
+		return nil, err
+	}
+	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
+	config.RecoveryTimeout = cmp.Or(config.RecoveryTimeout, DefaultRecoveryTimeout)
+	config.Replication.CacheBytes = config.CacheBytes / 2
+	store, err := state.Open(node, config.Replication)
+	if err != nil {
+		return nil, err
+	}
+	node.Network.Trust(config.RelayURLs...)
+	if config.ViewURL != "" {
+		node.Network.Trust(config.ViewURL)
+	}
+	committer := commit.New(node, store, config.CacheBytes/2)
+	b := &backend.Backend{
+		Node: node, Store: store, Committer: committer, HandleDomain: handleDomain,
+		Auth:      auth.New(store, committer.Clock.Now),
+		Passwords: password.NewHasher(),
+		Resolver:  identity.NewResolver(node.Network, config.DirectoryURL),
+		Directory: plc.Client{HTTP: node.Network.HTTP(), BaseURL: config.DirectoryURL},
+	}
+	if !config.DisableRateLimits {
+		b.Limits = ratelimit.NewLimits()
+	}
+	accounts.Register(b, config.OpenSignup)
+	records.Register(b)
+	blobs.Register(b)
+	syncapi.Register(b)
+	transfer.Register(b)
+	proxy.Register(b, config.ViewURL)
+	promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "host_accounts", Help: "Accounts, deleted ones included."},
+		func() float64 { return float64(store.CountRepos()) })
+	return &Host{backend: b, config: config, identities: identities.Register(b, config.ViewURL), relays: relays.Register(b, config.RelayURLs)}, nil
+}
+
+// Ready implements daemon.Service.
+func (h *Host) Ready() error { return h.backend.Store.Ready() }
+
+// IsLeader implements daemon.Replicated.
+func (h *Host) IsLeader() bool { return h.backend.Store.Group.IsLeader() }
+
+// Drain implements daemon.Drainer.
+func (h *Host) Drain(ctx context.Context) { h.backend.Store.Group.Drain(ctx) }
+
+// Close implements daemon.Service.
+func (h *Host) Close() error { return h.backend.Store.Group.Close() }
+
+// Run implements daemon.Service.
+func (h *Host) Run(ctx context.Context) error {
+	store := h.backend.Store
+	if h.isReplicated() {
+		store.AllowReads() // The other members detect an old disk.
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return store.Group.Run(ctx) })
+	tasks.Go(func() error {
+		_ = h.checkClock(ctx) // The periodic check reports a failure.
+		tasks.Go(func() error { return h.repeat(ctx, "checking the clock", time.Minute, h.checkClock) })
+		return store.Group.Lead(ctx, h.lead)
+	})
+	return tasks.Wait()
+}
+
+func (h *Host) isReplicated() bool { return len(h.config.Replication.Members) > 1 }
+
+// lead starts a term, admits writes, and runs the leader's tasks until ctx is canceled.
+func (h *Host) lead(ctx context.Context) error {
+	store := h.backend.Store
+	err := h.startTerm(ctx)
+	for err != nil && xrpc.ToError(err).Status != http.StatusInternalServerError && ctx.Err() == nil {
+		time.Sleep(startRetryInterval) // A proposal can fail just before the loss of leadership cancels ctx.
+		err = h.startTerm(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	store.AllowWrites(true)
+	store.AllowReads()
+	defer store.AllowWrites(false)
+	var tasks errgroup.Group
+	for _, task := range []struct {
+		name     string
+		interval time.Duration
+		run      func(context.Context) error
+	}{
+		{"following the directory", 500 * time.Millisecond, h.identities.NewWatcher().Poll},
+		{"completing key rotations", time.Second, h.identities.CompleteRotations},
+		{"checking did:web documents", time.Minute, h.identities.CheckWebIdentities},
+		{"requesting a crawl", time.Second, h.relays.NewCrawlRequester()},
+		{"trimming commit links", 10 * time.Minute, store.TrimCommitLinks},
+		{"collecting blobs", time.Hour, h.collectBlobs},
+	} {
+		tasks.Go(func() error { return h.repeat(ctx, task.name, task.interval, task.run) })
+	}
+	return tasks.Wait()
+}
+
+const startRetryInterval = 20 * time.Millisecond
+
+func (h *Host) startTerm(ctx context.Context) error {
+	if !h.isReplicated() {
+		if err := h.relays.Recover(ctx, h.config.RecoveryTimeout); err != nil {
+			return err
+		}
+	}
+	return h.backend.Store.StartTerm(ctx, &state.Command{})
+}
+
+func (h *Host) collectBlobs(ctx context.Context) error {
+	return blobs.CollectGarbage(ctx, h.backend, h.backend.Committer.Clock.Now())
+}
+
+// repeat calls run at once and then every interval, until ctx is canceled. It logs at most one failure a minute.
+func (h *Host) repeat(ctx context.Context, name string, interval time.Duration, run func(context.Context) error) error {
+	ticker, logging := time.NewTicker(interval), rate.Sometimes{Interval: time.Minute}
+	defer ticker.Stop()
+	for {
+		if err := run(ctx); err != nil && ctx.Err() == nil {
+			logging.Do(func() { h.backend.Logger.Warn("a periodic task failed and will run again", "task", name, "error", err) })
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// checkClock takes the directory's Date header as the clock's reference, which covers a wall clock
+// that was already wrong when the process started.
+func (h *Host) checkClock(ctx context.Context) error {
+	const timeout = time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, h.config.DirectoryURL+"/healthz", nil)
+	if err != nil {
+		return err
+	}
+	response, err := h.backend.Network.HTTP().Do(request)
+	if err != nil {
+		return err
+	}
+	xrpc.DiscardBody(response)
+	directoryTime, err := http.ParseTime(response.Header.Get("Date"))
+	if err != nil {
+		return fmt.Errorf("the directory's Date header: %w", err)
+	}
+	h.backend.Committer.Clock.SetReference(directoryTime)
+	if lead := h.backend.Now().Sub(directoryTime); lead > commit.MaxClockLead {
+		return fmt.Errorf("the wall clock is %v ahead of the directory's, and is ignored", lead.Round(time.Second))
+	}
+	return nil
+}

@@ -1,0 +1,133 @@
+package identities
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/hostapi"
+	"mumble.social/mumble/internal/identity"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/plc"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+func newHandleNotFound(status int, handle string) error {
+	return xrpc.NewError(status, "HandleNotFound", "Unable to resolve handle %.300q", handle)
+}
+
+// findHandle returns the DID of the account with a handle, or "".
+func (s *Service) findHandle(text string) (ids.DID, error) {
+	handle, err := identity.NormalizeHandle(text)
+	if err != nil {
+		return "", nil // No account has an invalid handle.
+	}
+	did, err := s.Store.ReadRow(state.HandleKey(handle))
+	return ids.DID(did), err
+}
+
+func (s *Service) serveHandleDID(w http.ResponseWriter, r *http.Request) error {
+	handle := (&url.URL{Host: r.Host}).Hostname()
+	did, err := s.findHandle(handle)
+	if err != nil {
+		return err
+	}
+	if did == "" {
+		return newHandleNotFound(http.StatusNotFound, handle)
+	}
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	_, _ = io.WriteString(w, string(did)) // A failure means that the client has disconnected.
+	return nil
+}
+
+func (s *Service) resolveHandles(w http.ResponseWriter, r *http.Request) error {
+	var input identity.ResolveHandlesInput
+	if err := xrpc.ReadJSON(r, hostapi.MaxBatchRequestBytes, &input); err != nil {
+		return err
+	}
+	if len(input.Handles) > identity.MaxHandlesPerRequest {
+		return xrpc.InvalidRequest("handles has %d items; the limit is %d", len(input.Handles), identity.MaxHandlesPerRequest)
+	}
+	output := identity.ResolveHandlesOutput{DIDs: make([]ids.DID, len(input.Handles))}
+	for index, handle := range input.Handles {
+		var err error
+		if output.DIDs[index], err = s.findHandle(handle); err != nil {
+			return err
+		}
+	}
+	return xrpc.WriteJSON(w, output)
+}
+
+type resolvedHandle struct {
+	DID ids.DID `json:"did"`
+}
+
+func (s *Service) resolveHandle(w http.ResponseWriter, r *http.Request) error {
+	handle, err := identity.NormalizeHandle(r.URL.Query().Get("handle"))
+	if err != nil {
+		return xrpc.InvalidRequest("handle: %v", err)
+	}
+	did, err := s.findHandle(handle)
+	if err == nil && did == "" && !strings.HasSuffix(handle, s.HandleDomain) {
+		did, err = s.resolveOtherHandle(r.Context(), handle)
+	}
+	if err != nil {
+		return err
+	}
+	if did == "" {
+		return newHandleNotFound(http.StatusBadRequest, handle)
+	}
+	return xrpc.WriteJSON(w, resolvedHandle{did})
+}
+
+// resolveOtherHandle asks the view, which has verified the handles of the whole network, or else DNS and HTTPS.
+func (s *Service) resolveOtherHandle(ctx context.Context, handle string) (ids.DID, error) {
+	ctx, cancel := context.WithTimeout(ctx, backend.DirectoryTimeout)
+	defer cancel()
+	var resolved resolvedHandle
+	var err error
+	if s.viewURL != "" {
+		view := xrpc.Client{HTTP: s.Network.HTTP(), BaseURL: s.viewURL}
+		err = view.Query(ctx, "com.atproto.identity.resolveHandle", url.Values{"handle": {handle}}, &resolved)
+	} else if !identity.IsTestHandle(handle) {
+		resolved.DID, err = s.Resolver.ResolveHandle(ctx, handle, "")
+	}
+	if err != nil && !errors.Is(err, identity.ErrHandleNotFound) && !xrpc.HasErrorName(err, "HandleNotFound", "InvalidRequest") {
+		return "", xrpc.Unavailable("resolving the handle %s: %v", handle, err)
+	}
+	return resolved.DID, nil
+}
+
+// updateHandle changes the DID document first. If the host fails before it stores the handle, the request can be repeated.
+func (s *Service) updateHandle(_ http.ResponseWriter, r *http.Request, account *state.Repo) error {
+	var input struct{ Handle string }
+	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
+		return err
+	}
+	resolved, err := s.ResolveIdentity(r.Context(), account.DID)
+	if err != nil {
+		return err
+	}
+	handle, release, err := s.ReserveHandle(r.Context(), input.Handle, resolved)
+	if err != nil {
+		return err
+	}
+	defer release()
+	// The document of an account that is moving here gets its handle from the operation that moves it.
+	if resolved.Handle != handle && resolved.Host == s.PublicURL {
+		if err := s.updateDocument(r.Context(), account.DID, func(data plc.Data) plc.Data { return data.WithHandle(handle) }); err != nil {
+			return err
+		}
+	}
+	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
+		change.Account.Handle, change.AnnounceIdentity = handle, true
+		return nil
+	})
+	return err
+}

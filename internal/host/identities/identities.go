@@ -1,0 +1,54 @@
+// Package identities keeps a host's accounts in agreement with their DID documents: handles, key
+// rotation, and migration in both directions. Each operation on an account holds that account's
+// lock in backend.Locks. Handlers run concurrently, and a Watcher runs on the leader.
+package identities
+
+import (
+	"net/http"
+
+	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/hostapi"
+	"mumble.social/mumble/internal/identity"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// Service serves the identity methods and follows the directory.
+type Service struct {
+	*backend.Backend
+	viewURL string
+}
+
+// Register adds the package's routes. viewURL, if not empty, resolves the handles of other hosts.
+func Register(b *backend.Backend, viewURL string) *Service {
+	s, read := &Service{b, viewURL}, b.Store.ServeRead
+	b.Router.HandleFunc("GET /.well-known/atproto-did", read(s.serveHandleDID))
+	b.Router.Query("com.atproto.identity.resolveHandle", read(s.resolveHandle))
+	b.Router.Procedure(identity.ResolveHandlesNSID, read(s.resolveHandles))
+	b.Router.Procedure("com.atproto.identity.updateHandle", s.serveLocked(s.updateHandle))
+	b.Router.Procedure(hostapi.MethodRotateSigningKey, s.serveLocked(s.rotateSigningKey))
+	b.Router.Procedure("com.atproto.identity.refreshIdentity", b.Store.ServeUpdate(s.refreshIdentity))
+
+	b.Router.Query("com.atproto.identity.getRecommendedDidCredentials", s.serveLocked(s.getRecommendedDIDCredentials))
+	b.Router.Procedure("com.atproto.identity.requestPlcOperationSignature", read(b.Authenticate(backend.SkipConfirmationEmail)))
+	b.Router.Procedure("com.atproto.identity.signPlcOperation", s.serveLocked(s.signPLCOperation))
+	b.Router.Procedure("com.atproto.identity.submitPlcOperation", s.serveLocked(s.submitPLCOperation))
+	b.Router.Procedure("com.atproto.server.activateAccount", s.serveLocked(s.activateAccount))
+	b.Router.Query("com.atproto.server.checkAccountStatus", read(b.Authenticate(s.checkAccountStatus)))
+	return s
+}
+
+// serveLocked runs handler on the leader, with the account's lock held.
+func (s *Service) serveLocked(handler backend.AccountHandler) xrpc.HandlerFunc {
+	return s.Store.ServeUpdate(s.Authenticate(func(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
+		if err := s.Limits.IdentityChanges.Take(string(account.DID), 1); err != nil {
+			return err
+		}
+		release, err := s.Locks.Acquire(r.Context(), string(account.DID))
+		if err != nil {
+			return err
+		}
+		defer release()
+		return handler(w, r, s.Store.GetRepo(account.DID))
+	}))
+}

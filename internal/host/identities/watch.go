@@ -1,0 +1,160 @@
+package identities
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/ratelimit"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+var directoryCursorKey = state.MetadataKey("directory-cursor")
+
+// cursorSaveInterval bounds both the commands of an idle host and the updates that a new leader reads again.
+const cursorSaveInterval = 30 * time.Second
+
+// Watcher follows the directory's updates during one term. It is not safe for concurrent use.
+type Watcher struct {
+	service          *Service
+	cursor, savedSeq int64
+	isLoaded         bool
+	savedAt          time.Time
+}
+
+// NewWatcher returns a Watcher that resumes from the stored cursor.
+func (s *Service) NewWatcher() *Watcher { return &Watcher{service: s} }
+
+// Poll reconciles each account whose identity has been updated since the last call.
+func (w *Watcher) Poll(ctx context.Context) error {
+	if !w.isLoaded {
+		if err := w.loadCursor(ctx); err != nil {
+			return err
+		}
+	}
+	for {
+		previous := w.cursor
+		if err := w.readPage(ctx); err != nil {
+			return err
+		}
+		if w.cursor != w.savedSeq && time.Since(w.savedAt) > cursorSaveInterval {
+			var command state.Command
+			command.Set(directoryCursorKey, strconv.AppendInt(nil, w.cursor, 10))
+			if err := w.service.Store.Execute(ctx, &command); err != nil {
+				return err
+			}
+			w.savedSeq, w.savedAt = w.cursor, time.Now()
+		}
+		if w.cursor <= previous {
+			return nil
+		}
+	}
+}
+
+func (w *Watcher) loadCursor(ctx context.Context) error {
+	store := w.service.Store
+	stored, err := store.ReadRow(directoryCursorKey)
+	if err != nil {
+		return err
+	}
+	if stored != nil {
+		w.cursor, err = strconv.ParseInt(string(stored), 10, 64)
+		w.savedSeq, w.isLoaded = w.cursor, err == nil
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, backend.DirectoryTimeout)
+	defer cancel()
+	headSeq, err := w.service.Directory.FetchHeadSeq(ctx)
+	if w.isLoaded = err == nil; store.CountRepos() == 0 {
+		w.cursor = headSeq // No earlier update can concern this host.
+	}
+	return err
+}
+
+func (w *Watcher) readPage(ctx context.Context) error {
+	pageContext, cancel := context.WithTimeout(ctx, backend.DirectoryTimeout)
+	defer cancel()
+	page, err := w.service.Directory.ListUpdatedDIDs(pageContext, w.cursor)
+	if err != nil {
+		return err
+	}
+	for _, did := range page.DIDs {
+		// Only a failure that a retry can cure holds back the cursor.
+		if err := w.service.lockAndReconcile(ctx, did); err != nil && xrpc.ToError(err).Status >= http.StatusInternalServerError {
+			return err
+		}
+	}
+	w.cursor = page.Seq
+	return nil
+}
+
+// lockAndReconcile does nothing for a DID that the host does not have.
+func (s *Service) lockAndReconcile(ctx context.Context, did ids.DID) error {
+	if account := s.Store.GetRepo(did); account == nil || account.Deleted {
+		return nil
+	}
+	release, err := s.Locks.Acquire(ctx, string(did))
+	if err != nil {
+		return err
+	}
+	defer release()
+	_, err = s.reconcile(ctx, did)
+	return err
+}
+
+// CompleteRotations finishes the key rotations that a crash or a directory failure interrupted.
+func (s *Service) CompleteRotations(ctx context.Context) error {
+	dids, err := s.Store.ListRotations()
+	for _, did := range dids {
+		err = errors.Join(err, s.lockAndReconcile(ctx, did))
+	}
+	return err
+}
+
+// CheckWebIdentities reconciles every did:web account, since those have no feed of updates.
+func (s *Service) CheckWebIdentities(ctx context.Context) error {
+	const prefix = "did:web:"
+	var lastError error
+	for after := prefix; ctx.Err() == nil; {
+		next, err := s.Store.ListRepos(after, 1)
+		if err != nil || len(next) == 0 || !strings.HasPrefix(string(next[0].DID), prefix) {
+			return errors.Join(err, lastError)
+		}
+		after = string(next[0].DID)
+		lastError = cmp.Or(s.lockAndReconcile(ctx, next[0].DID), lastError)
+	}
+	return ctx.Err()
+}
+
+// refreshIdentity lets anyone tell the host that one of its accounts has a new DID document.
+func (s *Service) refreshIdentity(w http.ResponseWriter, r *http.Request) error {
+	var input struct{ Identifier string }
+	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
+		return err
+	}
+	if err := s.Limits.IdentityChanges.Take(ratelimit.GetClientKey(r), 1); err != nil {
+		return err
+	}
+	account, err := s.Store.FindRepo(input.Identifier)
+	if err != nil {
+		return err
+	}
+	if account.Deleted {
+		return account.CheckReadable()
+	}
+	if err := s.lockAndReconcile(r.Context(), account.DID); err != nil {
+		return err
+	}
+	document, err := s.FetchDocument(r.Context(), account.DID)
+	if err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, map[string]any{"did": account.DID, "handle": account.Handle, "didDoc": document})
+}

@@ -1,0 +1,197 @@
+// Package proxy forwards the methods that a host does not implement to a view or another service,
+// with a service token of the requesting account. It is safe for concurrent use.
+package proxy
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/bluesky-social/indigo/atproto/syntax"
+	"github.com/maypok86/otter/v2"
+
+	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/netclient"
+	"mumble.social/mumble/internal/servicetoken"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// Limits of proxied requests.
+const (
+	MaxRequestBytes       = 1 << 20
+	MaxResponseBytes      = 64 << 20
+	MaxConcurrentRequests = 8192
+	Timeout               = 30 * time.Second
+
+	// A token for a query is reused for half of its lifetime, which saves a signature here and a verification at the view.
+	tokenLifetime       = 10 * time.Minute
+	maxCachedTokens     = 100_000
+	serviceCacheTimeout = 5 * time.Minute
+	maxCachedServices   = 10_000
+)
+
+// Headers that are forwarded, besides those that start with Mumble-.
+var (
+	requestHeaders  = []string{"Accept", "Accept-Encoding", "Accept-Language", "Atproto-Accept-Labelers", "Content-Type", "Content-Encoding"}
+	responseHeaders = []string{"Atproto-Repo-Rev", "Atproto-Content-Labelers", "Content-Type", "Content-Encoding", "Content-Language", "Content-Length", "Retry-After", "Vary"}
+)
+
+// viewNamespaces are the methods that go to the default view without an Atproto-Proxy header.
+var viewNamespaces = []string{"app.bsky.", "social.mumble.view."}
+
+// target is a service that requests are forwarded to.
+type target struct{ did, url string }
+
+// tokenKey includes the account's version, so that no token outlives a change of its key.
+type tokenKey struct {
+	issuer           ids.DID
+	version          int64
+	audience, method string
+}
+
+type proxy struct {
+	*backend.Backend
+	view     target // Zero if there is no default view.
+	tokens   *otter.Cache[tokenKey, string]
+	services *otter.Cache[string, target]
+}
+
+// Register routes unknown methods to the proxy. viewURL, the default target, may be empty.
+func Register(b *backend.Backend, viewURL string) {
+	p := &proxy{
+		Backend: b,
+		tokens: otter.Must(&otter.Options[tokenKey, string]{
+			MaximumSize: maxCachedTokens, ExpiryCalculator: otter.ExpiryWriting[tokenKey, string](tokenLifetime / 2),
+		}),
+		services: otter.Must(&otter.Options[string, target]{
+			MaximumSize: maxCachedServices, ExpiryCalculator: otter.ExpiryWriting[string, target](serviceCacheTimeout),
+		}),
+	}
+	if viewURL != "" {
+		p.view = target{did: netclient.WebDID(viewURL), url: viewURL}
+	}
+	b.Router.Fallback(backend.LimitConcurrency("proxied requests", MaxConcurrentRequests)(p.serve))
+}
+
+// serve lets a request without a session reach only the default view, so the host is no open proxy.
+func (p *proxy) serve(w http.ResponseWriter, r *http.Request) error {
+	method, reference := strings.TrimPrefix(r.URL.Path, xrpc.PathPrefix), r.Header.Get("Atproto-Proxy")
+	isViewMethod := slices.ContainsFunc(viewNamespaces, func(prefix string) bool { return strings.HasPrefix(method, prefix) })
+	if _, err := syntax.ParseNSID(method); err != nil || reference == "" && (p.view.url == "" || !isViewMethod) {
+		return xrpc.NotImplemented(method)
+	}
+	if r.Method != http.MethodGet && r.Method != http.MethodPost {
+		return xrpc.NewError(http.StatusMethodNotAllowed, "InvalidRequest", "XRPC methods take GET or POST, not %.20s", r.Method)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), Timeout)
+	defer cancel()
+	isDefaultView := reference == "" || p.view.url != "" && reference == p.view.did+"#bsky_appview"
+	if isDefaultView && r.Header.Get("Authorization") == "" {
+		return p.forward(ctx, w, r, p.view, "")
+	}
+	if err := p.Store.WaitUntilCurrent(ctx); err != nil {
+		return err
+	}
+	account, err := p.Auth.Authenticate(r)
+	if err != nil {
+		return err
+	}
+	service := p.view
+	if !isDefaultView {
+		if service, err = p.services.Get(ctx, reference, otter.LoaderFunc[string, target](p.resolveService)); err != nil {
+			return err
+		}
+	}
+	token, err := p.issueToken(account, service.did, method, r.Method == http.MethodGet)
+	if err != nil {
+		return err
+	}
+	return p.forward(ctx, w, r, service, token)
+}
+
+func (p *proxy) resolveService(ctx context.Context, reference string) (target, error) {
+	didText, serviceID, _ := strings.Cut(reference, "#")
+	did, err := ids.ParseDID(didText)
+	if err != nil || serviceID == "" {
+		return target{}, xrpc.InvalidRequest("the Atproto-Proxy header %.200q is not of the form DID#service", reference)
+	}
+	encoded, err := p.FetchDocument(ctx, did)
+	if err != nil {
+		return target{}, err
+	}
+	var document struct {
+		Service []struct {
+			ID              string
+			ServiceEndpoint any
+		}
+	}
+	if err := json.Unmarshal(encoded, &document); err != nil {
+		return target{}, xrpc.InvalidRequest("the DID document of %s is malformed: %v", did, err)
+	}
+	for _, service := range document.Service {
+		endpoint, _ := service.ServiceEndpoint.(string)
+		if url, err := netclient.NormalizeURL(endpoint); err == nil && strings.TrimPrefix(service.ID, didText) == "#"+serviceID {
+			return target{did: didText, url: url}, nil
+		}
+	}
+	return target{}, xrpc.InvalidRequest("the DID document of %s has no service #%.100s with a URL", did, serviceID)
+}
+
+func (p *proxy) issueToken(account *state.Repo, audience, method string, reusable bool) (string, error) {
+	key := tokenKey{issuer: account.DID, version: account.Version, audience: audience, method: method}
+	if token, found := p.tokens.GetIfPresent(key); found && reusable {
+		return token, nil
+	}
+	now := p.Committer.Clock.Now()
+	token, err := servicetoken.Sign(servicetoken.Claims{
+		Issuer: account.DID, Audience: audience, Method: method, IssuedAt: now.Unix(), ExpiresAt: now.Add(tokenLifetime).Unix(),
+	}, account.SigningKey)
+	if err == nil && reusable {
+		p.tokens.Set(key, token)
+	}
+	return token, err
+}
+
+func (p *proxy) forward(ctx context.Context, w http.ResponseWriter, r *http.Request, service target, token string) error {
+	body, err := xrpc.ReadBody(r, MaxRequestBytes)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, r.Method, service.url+r.URL.RequestURI(), bytes.NewReader(body))
+	if err != nil {
+		return xrpc.InvalidRequest("the request cannot be forwarded: %v", err)
+	}
+	copyHeaders(request.Header, r.Header, requestHeaders)
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := p.Network.HTTP().Do(request)
+	if err != nil {
+		return xrpc.NewError(http.StatusBadGateway, "UpstreamFailure", "the service %s did not respond: %v", service.did, err)
+	}
+	defer response.Body.Close()
+	copyHeaders(w.Header(), response.Header, responseHeaders)
+	w.Header().Set("Content-Security-Policy", "default-src 'none'; sandbox")
+	return p.StreamResponse(w, response.Header.Get("Content-Type"), func(output io.Writer) error {
+		w.WriteHeader(response.StatusCode)
+		_, err := io.Copy(output, http.MaxBytesReader(nil, response.Body, MaxResponseBytes))
+		return err
+	})
+}
+
+// copyHeaders leaves out the headers that name a service's members, which a client would take for the host's.
+func copyHeaders(destination, source http.Header, allowed []string) {
+	for name, values := range source {
+		isExtension := strings.HasPrefix(name, "Mumble-") && name != netclient.MembersHeader && name != netclient.LeaderHeader
+		if isExtension || slices.Contains(allowed, name) {
+			destination[name] = values
+		}
+	}
+}

@@ -1,0 +1,181 @@
+package records
+
+import (
+	"errors"
+	"net/http"
+
+	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/host/blobs"
+	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/schema"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/hostapi"
+	"mumble.social/mumble/internal/repo"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// batch is the commit that one request asks for.
+type batch struct {
+	service
+	account  *state.Repo
+	input    *writeInput
+	request  commit.Request
+	statuses []string // The validationStatus of each write.
+}
+
+func (s service) readBatch(r *http.Request, account *state.Repo) (*batch, error) {
+	input, err := readWriteInput(r, account)
+	if err != nil {
+		return nil, err
+	}
+	return &batch{service: s, account: account, input: input, request: commit.Request{SwapCommit: input.SwapCommit}}, nil
+}
+
+func (b *batch) addWrite(action repo.Action, collection, recordKey string, document []byte, swap *cid.CID) error {
+	if recordKey == "" && action == repo.ActionCreate {
+		recordKey = b.Committer.Clock.NewRecordKey().String()
+	}
+	path, err := JoinPath(collection, recordKey)
+	if err != nil {
+		return err
+	}
+	write, status := repo.Write{Action: action, Path: path, Swap: swap}, ""
+	if action != repo.ActionDelete {
+		if write.Record, status, err = encodeRecord(collection, recordKey, document, b.input.Validate); err != nil {
+			return xrpc.InvalidRequest("Invalid %s record: %v", collection, err)
+		}
+	}
+	for _, reference := range schema.FindBlobs(write.Record) {
+		condition, err := blobs.CheckReference(b.Store, b.account.DID, reference)
+		if err != nil {
+			return err
+		}
+		b.request.Conditions = append(b.request.Conditions, condition)
+	}
+	b.request.Writes, b.statuses = append(b.request.Writes, write), append(b.statuses, status)
+	return nil
+}
+
+func (b *batch) commit(r *http.Request) (*state.Head, error) {
+	did := b.account.DID
+	if err := b.Limits.RecordWrites.Take(string(did), max(len(b.request.Writes), 1)); err != nil {
+		return nil, err
+	}
+	head, err := b.Committer.Commit(did, b.request)
+	if !errors.Is(err, state.ErrRotatingKey) {
+		return head, err
+	}
+	// A rotation holds the account's lock, so waiting for it hides the rotation from the client.
+	release, err := b.Locks.Acquire(r.Context(), string(did))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return b.Committer.Commit(did, b.request)
+}
+
+func (s service) createRecord(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
+	return s.writeRecord(w, r, account, repo.ActionCreate)
+}
+
+func (s service) putRecord(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
+	const createOrUpdate = 0
+	return s.writeRecord(w, r, account, createOrUpdate)
+}
+
+func (s service) deleteRecord(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
+	return s.writeRecord(w, r, account, repo.ActionDelete)
+}
+
+// responseBytes is the usual size of the response to one write.
+const responseBytes = 768
+
+func (s service) writeRecord(w http.ResponseWriter, r *http.Request, account *state.Repo, action repo.Action) error {
+	b, err := s.readBatch(r, account)
+	if err != nil {
+		return err
+	}
+	swap, err := b.input.parseSwapRecord()
+	if err != nil {
+		return err
+	}
+	if err := b.addWrite(action, b.input.Collection, b.input.RecordKey, b.input.Record, swap); err != nil {
+		return err
+	}
+	b.request.SkipIfUnchanged = true
+	head, err := b.commit(r)
+	if err != nil {
+		return err
+	}
+	body := append(make([]byte, 0, responseBytes), '{')
+	if action != repo.ActionDelete {
+		body = b.appendResultFields(body, 0)
+	}
+	if head != nil {
+		body = appendCommitField(body, head)
+	}
+	xrpc.WriteEncodedJSON(w, append(body, '}'))
+	return nil
+}
+
+func (s service) applyWrites(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
+	b, err := s.readBatch(r, account)
+	if err != nil {
+		return err
+	}
+	if b.input.Writes == nil {
+		return xrpc.InvalidRequest("writes is required")
+	}
+	for index, write := range b.input.Writes {
+		action, known := batchActions[write.Type]
+		if !known {
+			return xrpc.InvalidRequest("writes[%d].$type=%.100q is not com.atproto.repo.applyWrites#create, #update or #delete", index, write.Type)
+		}
+		if err := b.addWrite(action, write.Collection, write.RecordKey, write.Value, nil); err != nil {
+			return err
+		}
+	}
+	head, err := b.commit(r)
+	if err != nil {
+		return err
+	}
+	const resultBytes = 256
+	body := append(make([]byte, 0, responseBytes+resultBytes*len(b.input.Writes)), `{"results":[`...)
+	for index, write := range b.input.Writes {
+		body = append(appendSeparator(body), `{"$type":"`...)
+		body = append(append(body, write.Type...), `Result"`...)
+		if b.request.Writes[index].Action != repo.ActionDelete {
+			body = b.appendResultFields(body, index)
+		}
+		body = append(body, '}')
+	}
+	xrpc.WriteEncodedJSON(w, append(appendCommitField(append(body, ']'), head), '}'))
+	return nil
+}
+
+// The responses are built by appending. No DID, path, CID or TID has a character that JSON escapes.
+
+func appendSeparator(body []byte) []byte {
+	if last := body[len(body)-1]; last == '{' || last == '[' {
+		return body
+	}
+	return append(body, ',')
+}
+
+func (b *batch) appendResultFields(body []byte, index int) []byte {
+	write := b.request.Writes[index]
+	body = append(append(appendSeparator(body), `"uri":"at://`...), b.account.DID...)
+	body = append(append(body, '/'), write.Path...)
+	body = cid.SumCBOR(write.Record).AppendString(append(body, `","cid":"`...))
+	if status := b.statuses[index]; status != "" {
+		body = append(append(body, `","validationStatus":"`...), status...)
+	}
+	return append(body, '"')
+}
+
+func appendCommitField(body []byte, head *state.Head) []byte {
+	body = head.Commit.AppendString(append(appendSeparator(body), `"commit":{"cid":"`...))
+	body = head.Rev.Append(append(body, `","rev":"`...))
+	body = hostapi.Bytes(head.Block).AppendJSON(append(body, `","block":`...))
+	return append(body, '}')
+}

@@ -1,0 +1,149 @@
+package relays
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/host/transfer"
+	"mumble.social/mumble/internal/hostapi"
+	"mumble.social/mumble/internal/repo"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+const (
+	retryInterval = 100 * time.Millisecond
+	batchTimeout  = 5 * time.Minute
+)
+
+// recoveryKey is present from the detection of an old disk to the end of recovery, because
+// recovery itself moves the seq past the relays' cursors.
+var recoveryKey = state.MetadataKey("recovering")
+
+// Recover compares this member's log with what the relays have received from it. If a relay is ahead,
+// the disk is old: Recover then applies the missing commits, which it verifies with the accounts' own
+// keys. It must run before the host accepts writes or subscriptions. If no relay responds within
+// timeout, the disk is presumed current.
+func (s *Service) Recover(ctx context.Context, timeout time.Duration) error {
+	if len(s.relayURLs) == 0 || s.Store.CountRepos() == 0 {
+		return nil
+	}
+	marker, err := s.Store.ReadRow(recoveryKey)
+	if err != nil {
+		return err
+	}
+	statuses, lastSeq := s.waitForStatuses(ctx, timeout), s.Store.Group.Events().LastSeq()
+	if marker == nil && !slices.ContainsFunc(statuses, func(status RelayStatus) bool { return status.Seq > lastSeq }) {
+		return ctx.Err()
+	}
+	s.Logger.Warn("this disk is older than the relays' copy of the stream; recovering commits from them", "seq", lastSeq)
+	// No seq that any relay has seen may name a second event. Microseconds outrun every earlier seq.
+	begin := state.Command{MinSeq: s.Committer.Clock.Now().UnixMicro()}
+	begin.Set(recoveryKey, []byte{1})
+	if err := s.Store.StartTerm(ctx, &begin); err != nil {
+		return err
+	}
+	for err := s.recoverFromRelays(ctx); err != nil; err = s.recoverFromRelays(ctx) {
+		s.Logger.Warn("recovery is incomplete; retrying", "error", err)
+		if !sleep(ctx, time.Second) {
+			return ctx.Err()
+		}
+	}
+	var end state.Command
+	end.Delete(recoveryKey)
+	return s.Store.Execute(ctx, &end)
+}
+
+// waitForStatuses returns once any relay has responded.
+func (s *Service) waitForStatuses(ctx context.Context, timeout time.Duration) []RelayStatus {
+	for deadline := time.Now().Add(timeout); ; {
+		statuses := s.fetchStatuses(ctx)
+		if slices.ContainsFunc(statuses, func(status RelayStatus) bool { return status.Error == "" }) {
+			return statuses
+		}
+		if time.Now().After(deadline) || !sleep(ctx, retryInterval) {
+			s.Logger.Warn("no relay responded; presuming that this disk is current", "error", statuses[0].Error)
+			return nil
+		}
+	}
+}
+
+// sleep reports whether the duration passed before ctx was canceled.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// recoverFromRelays reads every relay that responds, since each may have commits that the others lack.
+func (s *Service) recoverFromRelays(ctx context.Context) error {
+	err := errors.New("no relay responded")
+	for _, status := range s.fetchStatuses(ctx) {
+		if status.Error != "" {
+			continue
+		}
+		err = s.recoverFromRelay(ctx, hostapi.NewClient(s.Network.HTTP(), status.URL))
+		if hostapi.IsUnsupported(err) {
+			s.Logger.Error("the relay cannot return commits, so those that only it has are lost", "relay", status.URL, "error", err)
+			err = nil
+		}
+		if err != nil {
+			return fmt.Errorf("relay %s: %w", status.URL, err)
+		}
+	}
+	return err
+}
+
+func (s *Service) recoverFromRelay(ctx context.Context, relay hostapi.Client) error {
+	for after := ""; ; {
+		repos, err := s.Store.ListRepos(after, hostapi.MaxBatchSize)
+		if err != nil || len(repos) == 0 {
+			return err
+		}
+		after = string(repos[len(repos)-1].DID)
+		var batch hostapi.CommitBatch
+		for _, account := range repos {
+			batch.Repos = append(batch.Repos, hostapi.CommitRange{DID: account.DID, Since: account.Rev})
+		}
+		batchContext, cancel := context.WithTimeout(ctx, batchTimeout)
+		err = relay.GetCommits(batchContext, batch, s.recoverRepo)
+		cancel()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+var errForeignCommit = errors.New("the commit is not signed with the account's key on this disk")
+
+// recoverRepo fails only if a retry may succeed. It logs the commits that cannot be recovered.
+func (s *Service) recoverRepo(header hostapi.SectionHeader, frames *hostapi.SectionReader) error {
+	var rejection error
+	err := transfer.ReplayFrames(frames, func(frame []byte) error {
+		if rejection == nil {
+			rejection = s.Committer.Replay(frame, true, acceptOwnCommit)
+		}
+		if _, isStoreError := errors.AsType[*xrpc.Error](rejection); isStoreError {
+			return rejection
+		}
+		return nil
+	})
+	if account := s.Store.GetRepo(header.DID); err == nil && header.Rev > account.Rev && !account.Fenced {
+		s.Logger.Error("a relay reports commits that it did not supply in a usable form", "did", header.DID,
+			"rev", account.Rev, "relayRev", header.Rev, "reason", header.Error, "error", rejection)
+	}
+	return err
+}
+
+func acceptOwnCommit(current *state.Repo, checked repo.Checked) error {
+	if !current.SigningKey.Defined() || checked.Commit.Verify(current.SigningKey.Public()) != nil {
+		return errForeignCommit
+	}
+	return nil
+}

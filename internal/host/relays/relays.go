@@ -1,0 +1,120 @@
+// Package relays is the host's side of its relationship with relays: the event stream, crawl
+// requests, the operator's report of subscribers, and recovery after a start from an old disk.
+// A Service is safe for concurrent use.
+package relays
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/netclient"
+	"mumble.social/mumble/internal/stream"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// MethodListSubscribers is the administration query that returns a Report.
+const MethodListSubscribers = "social.mumble.admin.listSubscribers"
+
+const (
+	requestTimeout = 2 * time.Second
+	// crawlRenewalInterval is how often a relay that has accepted a crawl request gets another, in case it lost its state.
+	crawlRenewalInterval = 5 * time.Minute
+)
+
+// Service serves the stream and talks to the configured relays.
+type Service struct {
+	*backend.Backend
+	relayURLs []string
+	server    *stream.Server
+}
+
+// Register adds the package's routes.
+func Register(b *backend.Backend, relayURLs []string) *Service {
+	s := &Service{Backend: b, relayURLs: relayURLs}
+	// Store.Ready fails until recovery has read the relays' cursors, which a subscription could reset.
+	s.server = stream.NewServer(b.Node, stream.Config{Log: b.Store.Group.Events(), Ready: b.Store.Ready, Barrier: b.Store.WaitUntilCurrent})
+	b.Router.Query(stream.NSID, s.server.Serve)
+	b.Router.Query(MethodListSubscribers, b.RequireAdmin(s.listSubscribers))
+	return s
+}
+
+// NewCrawlRequester returns a function that asks each relay to subscribe, unless it has recently agreed to.
+func (s *Service) NewCrawlRequester() func(context.Context) error {
+	acceptedAt := make([]time.Time, len(s.relayURLs))
+	return func(ctx context.Context) error {
+		return errors.Join(s.callRelays(ctx, func(ctx context.Context, index int, relay xrpc.Client) error {
+			if time.Since(acceptedAt[index]) < crawlRenewalInterval {
+				return nil
+			}
+			input := map[string]string{"hostname": netclient.Hostname(s.PublicURL)}
+			err := relay.Procedure(ctx, "com.atproto.sync.requestCrawl", input, nil)
+			if err == nil || xrpc.HasErrorName(err, "HostBanned") {
+				acceptedAt[index] = time.Now()
+			}
+			return err
+		})...)
+	}
+}
+
+// callRelays calls every relay at once, and returns each one's error.
+func (s *Service) callRelays(ctx context.Context, call func(ctx context.Context, index int, relay xrpc.Client) error) []error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	results := make([]error, len(s.relayURLs))
+	var calls sync.WaitGroup
+	for index, relayURL := range s.relayURLs {
+		calls.Go(func() {
+			if err := call(ctx, index, xrpc.Client{HTTP: s.Network.HTTP(), BaseURL: relayURL}); err != nil {
+				results[index] = fmt.Errorf("relay %s: %w", relayURL, err)
+			}
+		})
+	}
+	calls.Wait()
+	return results
+}
+
+// Report says who reads this member's stream, and how far the configured relays have processed it.
+type Report struct {
+	LastSeq     int64               `json:"lastSeq"`
+	Subscribers []stream.Subscriber `json:"subscribers"`
+	Relays      []RelayStatus       `json:"relays"`
+}
+
+// RelayStatus is a relay's answer to getHostStatus about this host, or the Error in its place.
+type RelayStatus struct {
+	URL    string `json:"url"`
+	Status string `json:"status,omitempty"`
+	Seq    int64  `json:"seq"`
+	Error  string `json:"error,omitempty"`
+}
+
+func (s *Service) fetchStatuses(ctx context.Context) []RelayStatus {
+	statuses := make([]RelayStatus, len(s.relayURLs))
+	results := s.callRelays(ctx, func(ctx context.Context, index int, relay xrpc.Client) error {
+		err := relay.Query(ctx, "com.atproto.sync.getHostStatus", url.Values{"hostname": {netclient.Hostname(s.PublicURL)}}, &statuses[index])
+		if xrpc.HasErrorName(err, "HostNotFound") {
+			statuses[index].Status = "unknown"
+			return nil
+		}
+		return err
+	})
+	for index, err := range results {
+		statuses[index].URL, statuses[index].Error = s.relayURLs[index], ""
+		if err != nil {
+			statuses[index].Error = err.Error()
+		}
+	}
+	return statuses
+}
+
+func (s *Service) listSubscribers(w http.ResponseWriter, r *http.Request) error {
+	report := Report{Relays: s.fetchStatuses(r.Context()), Subscribers: s.server.ListSubscribers()}
+	report.LastSeq = s.Store.Group.Events().LastSeq()
+	return xrpc.WriteJSON(w, report)
+}

@@ -1,0 +1,190 @@
+package schema
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/bluesky-social/indigo/atproto/syntax"
+	"github.com/rivo/uniseg"
+
+	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/dagcbor"
+	"mumble.social/mumble/internal/ids"
+)
+
+// rule checks one value. Its error names the path below that value.
+type rule func(value dagcbor.Value) error
+
+const unlimited = math.MaxInt
+
+type field struct {
+	name       string
+	isRequired bool
+	check      rule
+}
+
+func required(name string, check rule) field { return field{name, true, check} }
+func optional(name string, check rule) field { return field{name, false, check} }
+
+func checkObject(fields ...field) rule {
+	var requiredMask uint64
+	for index, field := range fields {
+		if field.isRequired {
+			requiredMask |= 1 << index
+		}
+	}
+	return func(value dagcbor.Value) error {
+		if value.Kind() != dagcbor.KindMap {
+			return errors.New("expected an object")
+		}
+		missingMask := requiredMask
+		for name, child := range value.Entries() {
+			index := slices.IndexFunc(fields, func(candidate field) bool { return candidate.name == string(name) })
+			if index < 0 {
+				continue
+			}
+			missingMask &^= 1 << index
+			if err := fields[index].check(child); err != nil {
+				return fmt.Errorf("%s: %w", fields[index].name, err)
+			}
+		}
+		for index, field := range fields {
+			if missingMask&(1<<index) != 0 {
+				return fmt.Errorf("required field %q is missing", field.name)
+			}
+		}
+		return nil
+	}
+}
+
+func checkArray(maxLength int, checkItem rule) rule {
+	return func(value dagcbor.Value) error {
+		if value.Kind() != dagcbor.KindArray {
+			return errors.New("expected an array")
+		}
+		if value.Len() > maxLength {
+			return fmt.Errorf("has %d items; the limit is %d", value.Len(), maxLength)
+		}
+		index := 0
+		for item := range value.Items() {
+			if err := checkItem(item); err != nil {
+				return fmt.Errorf("item %d: %w", index, err)
+			}
+			index++
+		}
+		return nil
+	}
+}
+
+// checkUnion checks an open union whose known members are those of all the maps.
+func checkUnion(memberSets ...map[string]rule) rule {
+	return func(value dagcbor.Value) error {
+		typeName := value.Get("$type").Text()
+		if typeName == "" {
+			return errors.New("expected an object with $type")
+		}
+		for _, members := range memberSets {
+			if check, known := members[strings.TrimSuffix(typeName, "#main")]; known {
+				return check(value)
+			}
+		}
+		return nil
+	}
+}
+
+func checkInteger(minimum int64) rule {
+	return func(value dagcbor.Value) error {
+		if value.Kind() != dagcbor.KindInt || value.Int() < minimum {
+			return fmt.Errorf("expected an integer of at least %d", minimum)
+		}
+		return nil
+	}
+}
+
+func checkBlob(maxBytes int64, mimePatterns ...string) rule {
+	return func(value dagcbor.Value) error {
+		reference, isBlob := parseBlob(value)
+		if !isBlob {
+			return errors.New("expected a blob")
+		}
+		if reference.Size > maxBytes {
+			return fmt.Errorf("blob has %d bytes; the limit is %d", reference.Size, maxBytes)
+		}
+		for _, pattern := range mimePatterns {
+			if matches, _ := path.Match(pattern, reference.MimeType); matches { // The patterns are well formed.
+				return nil
+			}
+		}
+		return fmt.Errorf("blob has type %.100q, expected one of %v", reference.MimeType, mimePatterns)
+	}
+}
+
+var errNotString = errors.New("expected a string")
+
+func checkText(maxBytes, maxGraphemes int) rule {
+	return func(value dagcbor.Value) error {
+		if value.Kind() != dagcbor.KindText {
+			return errNotString
+		}
+		byteCount := len(value.TextBytes())
+		if byteCount > maxBytes {
+			return fmt.Errorf("has %d bytes; the limit is %d", byteCount, maxBytes)
+		}
+		if byteCount <= maxGraphemes {
+			return nil
+		}
+		if graphemeCount := uniseg.GraphemeClusterCount(value.Text()); graphemeCount > maxGraphemes {
+			return fmt.Errorf("has %d graphemes; the limit is %d", graphemeCount, maxGraphemes)
+		}
+		return nil
+	}
+}
+
+func checkFormat[Parsed any](parse func(string) (Parsed, error)) rule {
+	return func(value dagcbor.Value) error {
+		if value.Kind() != dagcbor.KindText {
+			return errNotString
+		}
+		text := value.Text()
+		if _, err := parse(text); err != nil {
+			return fmt.Errorf("%.100q: %w", text, err)
+		}
+		return nil
+	}
+}
+
+var (
+	anyText       = checkText(unlimited, unlimited)
+	checkDID      = checkFormat(ids.ParseDID)
+	checkURI      = checkFormat(syntax.ParseURI)
+	checkLanguage = checkFormat(syntax.ParseLanguage)
+	checkCID      = checkFormat(cid.Parse)
+	checkATURI    = checkFormat(parseATURI)
+	checkDatetime = checkFormat(parseDatetime)
+)
+
+// parseATURI accepts the same strings as syntax.ParseATURI, and the usual form without regular expressions.
+func parseATURI(text string) (syntax.ATURI, error) {
+	rest, hasScheme := strings.CutPrefix(text, "at://")
+	authority, recordPath, _ := strings.Cut(rest, "/")
+	if hasScheme && ids.DID(authority).IsPLC() && ids.ValidatePath(recordPath) == nil {
+		return syntax.ATURI(text), nil
+	}
+	return syntax.ParseATURI(text)
+}
+
+// parseDatetime accepts the same strings as syntax.ParseDatetime, and the usual form without regular expressions.
+func parseDatetime(text string) (syntax.Datetime, error) {
+	const usualLayout = "2006-01-02T15:04:05.000Z"
+	if len(text) == len(usualLayout) && text[0] == '2' && text[19] == '.' && text[23] == 'Z' {
+		if _, err := time.Parse(time.RFC3339, text); err == nil {
+			return syntax.Datetime(text), nil
+		}
+	}
+	return syntax.ParseDatetime(text)
+}

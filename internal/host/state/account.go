@@ -1,0 +1,245 @@
+package state
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/dagcbor"
+	"mumble.social/mumble/internal/hostapi"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/repo"
+	"mumble.social/mumble/internal/signing"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// Repo is the state of one account and its repository at one point of the log. It is immutable.
+type Repo struct {
+	*Account
+	Head
+}
+
+// Account is the part of a Repo that commits do not change.
+type Account struct {
+	DID ids.DID
+	// Version counts the changes of this struct, from 1.
+	Version      int64
+	Handle       string
+	Email        string
+	PasswordHash []byte // Empty if the account has no password.
+	Sessions     []Session
+
+	SigningKey signing.PrivateKey
+	// PendingSigningKey is the next key: during a rotation, or for the return of an account that has
+	// left. It is durable before the directory learns of it, and no write is signed while it is defined.
+	PendingSigningKey signing.PrivateKey
+	// OtherHost and OtherKey (a did:key) are what the DID document names while that is not this
+	// host. An incoming account's remaining commits are fetched from there.
+	OtherHost, OtherKey string
+	// RevisionFloor is not zero from an import until the head is signed again. It is the highest
+	// revision that this host had issued, which the imported head's may be below.
+	RevisionFloor ids.TID
+
+	Deactivated bool
+	Takendown   bool
+	// Deleted accounts keep only their DID, so that audits learn of the deletion.
+	Deleted bool
+	// Fenced refuses writes, because the identity names another host or key, or may at any time. Reads continue.
+	Fenced bool
+}
+
+// Session is one sign-in. Its tokens are valid only while it is in Account.Sessions.
+type Session struct {
+	ID int64
+	// Generation counts refreshes, and RefreshedAt is the Unix time of the latest one.
+	Generation  int64
+	RefreshedAt int64
+}
+
+// Head is the latest commit of a repository. It is zero, except for ChangeSeq, if the account is deleted.
+type Head struct {
+	Block       []byte // The signed commit, from which Commit, Rev and Data derive.
+	Commit      cid.CID
+	Rev         ids.TID
+	Data        cid.CID
+	Storage     StorageID
+	RecordCount int64
+	// CommitSeq is the seq of this commit's event, or 0 if it has none. Apply assigns it.
+	CommitSeq int64
+	// ChangeSeq is the seq of the account's latest event of any kind. Apply assigns it.
+	ChangeSeq int64
+}
+
+// NewHead returns the head of a signed commit, whose block it retains.
+func NewHead(signed repo.Head, storage StorageID, recordCount int64) Head {
+	return Head{
+		Block: signed.Block, Commit: signed.CID, Rev: signed.Commit.Rev, Data: signed.Commit.Data,
+		Storage: storage, RecordCount: recordCount,
+	}
+}
+
+// Clone returns a copy that the caller may modify.
+func (a *Account) Clone() *Account {
+	clone := *a
+	clone.Sessions = slices.Clone(a.Sessions)
+	return &clone
+}
+
+// FindSession returns the index of a session, or -1.
+func (a *Account) FindSession(id int64) int {
+	return slices.IndexFunc(a.Sessions, func(session Session) bool { return session.ID == id })
+}
+
+// Status returns the hosting status, which is empty for an active account.
+func (a *Account) Status() string {
+	switch {
+	case a.Deleted:
+		return hostapi.StatusDeleted
+	case a.Takendown:
+		return hostapi.StatusTakendown
+	case a.Deactivated:
+		return hostapi.StatusDeactivated
+	}
+	return ""
+}
+
+// CheckReadable returns the error for a public read of an inactive repository.
+func (a *Account) CheckReadable() error {
+	switch {
+	case a.Deleted:
+		return NewRepoNotFound(string(a.DID))
+	case a.Takendown:
+		return xrpc.NewError(http.StatusBadRequest, "RepoTakendown", "repository %s has been taken down", a.DID)
+	case a.Deactivated:
+		return xrpc.NewError(http.StatusBadRequest, "RepoDeactivated", "repository %s is deactivated", a.DID)
+	}
+	return nil
+}
+
+// CheckNotTakendown returns the error for a request by an account that is taken down or deleted.
+func (a *Account) CheckNotTakendown() error {
+	if a.Takendown || a.Deleted {
+		return xrpc.NewError(http.StatusUnauthorized, "AccountTakedown", "account %s has status %s", a.DID, a.Status())
+	}
+	return nil
+}
+
+// CheckWritable returns the reason why the account cannot commit.
+func (a *Account) CheckWritable() error {
+	switch {
+	case a.Takendown || a.Deleted:
+		return a.CheckNotTakendown()
+	case a.Deactivated:
+		return xrpc.NewError(http.StatusUnauthorized, "AccountDeactivated", "account %s is deactivated; call activateAccount first", a.DID)
+	case a.Fenced:
+		return xrpc.NewError(http.StatusBadRequest, "AccountMigrated",
+			"account %s has moved or is moving; write to the host in its DID document, or cancel the move with activateAccount", a.DID)
+	case a.PendingSigningKey.Defined():
+		return ErrRotatingKey
+	}
+	return nil
+}
+
+// ErrRotatingKey refuses a write between the start and the end of a key rotation.
+var ErrRotatingKey = xrpc.Unavailable("the account's signing key is being rotated")
+
+// IsRotatingKey reports whether the host has begun a key rotation that it must complete.
+func (a *Account) IsRotatingKey() bool { return a.PendingSigningKey.Defined() && !a.Fenced }
+
+// NewRepoNotFound returns the error for a DID or handle that the host does not have.
+func NewRepoNotFound(identifier string) error {
+	return xrpc.NewError(http.StatusBadRequest, "RepoNotFound", "this host has no repository for %.300q", identifier)
+}
+
+// Summarize returns the head and status as the synchronization API reports them.
+func (r *Repo) Summarize() hostapi.Head {
+	status := r.Status()
+	return hostapi.Head{DID: r.DID, Rev: r.Rev, Commit: r.Commit, Active: status == "", Status: status}
+}
+
+// Rows and commands are sequences of DAG-CBOR values, without field names.
+
+func (a *Account) encode(dst []byte) []byte {
+	dst = dagcbor.AppendText(dst, a.DID)
+	dst = appendIntegers(dst, a.Version, int64(a.RevisionFloor))
+	for _, text := range []string{a.Handle, a.Email, a.OtherHost, a.OtherKey} {
+		dst = dagcbor.AppendText(dst, text)
+	}
+	dst = dagcbor.AppendBytes(dst, a.PasswordHash)
+	dst = appendPrivateKey(appendPrivateKey(dst, a.SigningKey), a.PendingSigningKey)
+	for _, flag := range []bool{a.Deactivated, a.Takendown, a.Deleted, a.Fenced} {
+		dst = dagcbor.AppendBool(dst, flag)
+	}
+	dst = dagcbor.AppendArrayHeader(dst, len(a.Sessions))
+	for _, session := range a.Sessions {
+		dst = appendIntegers(dst, session.ID, session.Generation, session.RefreshedAt)
+	}
+	return dst
+}
+
+func readAccount(reader *dagcbor.Reader) *Account {
+	account := &Account{
+		DID:     ids.DID(reader.ReadText()),
+		Version: reader.ReadInt(), RevisionFloor: ids.TID(reader.ReadInt()),
+		Handle: string(reader.ReadText()), Email: string(reader.ReadText()),
+		OtherHost: string(reader.ReadText()), OtherKey: string(reader.ReadText()),
+		PasswordHash: append([]byte(nil), reader.ReadBytes()...),
+		SigningKey:   readPrivateKey(reader), PendingSigningKey: readPrivateKey(reader),
+		Deactivated: reader.ReadBool(), Takendown: reader.ReadBool(), Deleted: reader.ReadBool(), Fenced: reader.ReadBool(),
+	}
+	for range reader.ReadArrayHeader() {
+		account.Sessions = append(account.Sessions, Session{ID: reader.ReadInt(), Generation: reader.ReadInt(), RefreshedAt: reader.ReadInt()})
+	}
+	return account
+}
+
+func (h *Head) encode(dst []byte) []byte {
+	return appendIntegers(dagcbor.AppendBytes(dst, h.Block), int64(h.Storage), h.RecordCount, h.CommitSeq, h.ChangeSeq)
+}
+
+func readHead(reader *dagcbor.Reader) Head {
+	var head Head
+	block, storage, recordCount := reader.ReadBytes(), StorageID(reader.ReadInt()), reader.ReadInt()
+	if len(block) > 0 {
+		signed, err := repo.DecodeHead(bytes.Clone(block))
+		reader.Fail(err)
+		head = NewHead(signed, storage, recordCount)
+	}
+	head.CommitSeq, head.ChangeSeq = reader.ReadInt(), reader.ReadInt()
+	return head
+}
+
+func decodeRepo(accountRow, headRow []byte) (*Repo, error) {
+	accountReader, headReader := dagcbor.NewReader(accountRow), dagcbor.NewReader(headRow)
+	decoded := &Repo{Account: readAccount(&accountReader), Head: readHead(&headReader)}
+	accountReader.Fail(headReader.Finish())
+	if err := accountReader.Finish(); err != nil {
+		return nil, fmt.Errorf("decoding the stored account %q: %w", decoded.DID, err)
+	}
+	return decoded, nil
+}
+
+func appendIntegers(dst []byte, values ...int64) []byte {
+	for _, value := range values {
+		dst = dagcbor.AppendInt(dst, value)
+	}
+	return dst
+}
+
+func appendPrivateKey(dst []byte, key signing.PrivateKey) []byte {
+	if !key.Defined() {
+		return dagcbor.AppendNull(dst)
+	}
+	return dagcbor.AppendBytes(dst, key.Bytes())
+}
+
+func readPrivateKey(reader *dagcbor.Reader) signing.PrivateKey {
+	if reader.ReadNull() {
+		return signing.PrivateKey{}
+	}
+	key, err := signing.ParsePrivateKey(reader.ReadBytes())
+	reader.Fail(err)
+	return key
+}

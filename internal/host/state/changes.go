@@ -1,0 +1,103 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+
+	"mumble.social/mumble/internal/hostapi"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// maxScannedChanges bounds the time for which one page of a filtered listing holds the lock.
+const maxScannedChanges = 100_000
+
+// changeList orders accounts by their latest event, so that the accounts changed after a seq are
+// a suffix of it. Its size is proportional to the number of accounts, and nothing in it expires.
+type changeList struct {
+	// changes is sorted by seq. A change whose account has changed again has a nil repo.
+	changes    []change
+	staleCount int
+}
+
+type change struct {
+	seq  int64
+	repo *repoEntry
+	slot int16
+}
+
+func compareChanges(a, b change) int { return cmp.Compare(a.seq, b.seq) }
+
+// findAfter returns the index of the first change above seq.
+func (l *changeList) findAfter(seq int64) int {
+	return sort.Search(len(l.changes), func(index int) bool { return l.changes[index].seq > seq })
+}
+
+// moveToEnd replaces the change at previousSeq, if that is not 0, by next.
+func (l *changeList) moveToEnd(previousSeq int64, next change) {
+	if previousSeq != 0 {
+		l.changes[l.findAfter(previousSeq)-1].repo = nil
+		l.staleCount++
+	}
+	l.changes = append(l.changes, next)
+	if l.staleCount > len(l.changes)/2 {
+		l.changes = slices.DeleteFunc(l.changes, func(candidate change) bool { return candidate.repo == nil })
+		l.staleCount = 0
+	}
+}
+
+func (l *changeList) getLastSeq() int64 {
+	if len(l.changes) == 0 {
+		return 0
+	}
+	return l.changes[len(l.changes)-1].seq
+}
+
+// term names the leader that assigned the event seqs from firstSeq up to the next term. IDs are
+// random, so a host that is restored from an old disk gives its new events another ID.
+type term struct {
+	firstSeq int64
+	id       int64
+}
+
+// findTermID returns the ID of the term that assigned seq, or 0 if there is none. It requires m.mutex.
+func (m *machine) findTermID(seq int64) int64 {
+	index := sort.Search(len(m.terms), func(index int) bool { return m.terms[index].firstSeq > seq })
+	if index == 0 || seq > m.changeList.getLastSeq() {
+		return 0
+	}
+	return m.terms[index-1].id
+}
+
+const cursorFormat = "%x-%d"
+
+// ListChanges returns the heads in slots that changed after cursor, or all heads if it is empty.
+func (s *Store) ListChanges(cursor string, limit int, slots ids.SlotRange) (hostapi.ChangedRepos, error) {
+	var termID, seq int64
+	if cursor != "" {
+		if _, err := fmt.Sscanf(cursor, cursorFormat, &termID, &seq); err != nil || fmt.Sprintf(cursorFormat, termID, seq) != cursor {
+			return hostapi.ChangedRepos{}, xrpc.InvalidRequest("cursor=%.80q is not a cursor of listChangedRepos", cursor)
+		}
+	}
+	m := s.machine
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	page := hostapi.ChangedRepos{Repos: []hostapi.Head{}}
+	if seq != 0 && (termID == 0 || m.findTermID(seq) != termID) {
+		page.Reset, seq = true, 0
+	}
+	remaining := m.changeList.changes[m.changeList.findAfter(seq):]
+	for index, next := range remaining {
+		if page.More = len(page.Repos) == limit || index == maxScannedChanges; page.More {
+			break
+		}
+		seq = next.seq
+		if next.repo != nil && slots.Contains(int(next.slot)) {
+			page.Repos = append(page.Repos, next.repo.committed.Summarize())
+		}
+	}
+	page.Cursor = fmt.Sprintf(cursorFormat, m.findTermID(seq), seq)
+	return page, nil
+}

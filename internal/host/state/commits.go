@@ -1,0 +1,83 @@
+package state
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"mumble.social/mumble/internal/dagcbor"
+	"mumble.social/mumble/internal/eventlog"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/store"
+)
+
+// Errors of FindCommits.
+var (
+	ErrNotRetained    = errors.New("the log does not hold the requested commits")
+	ErrTooManyCommits = errors.New("the range has too many commits")
+)
+
+// commitLink points from a #commit event to the repository's previous one. Links are keyed by seq,
+// so writing one appends to the store and retention removes them with one range deletion.
+type commitLink struct {
+	previousSeq int64 // 0 if the previous commit has no event here.
+	previousRev ids.TID
+}
+
+func (l commitLink) encode() []byte {
+	return appendIntegers(make([]byte, 0, 18), l.previousSeq, int64(l.previousRev))
+}
+
+// FindCommits returns the seqs of the #commit events after revision since up to head, oldest first.
+func (s *Store) FindCommits(head Head, since ids.TID, maxCount int) ([]int64, error) {
+	var seqs []int64
+	link := commitLink{previousSeq: head.CommitSeq, previousRev: head.Rev}
+	for link.previousRev > since {
+		if link.previousSeq <= s.Group.Events().TrimmedSeq() {
+			return nil, ErrNotRetained
+		}
+		if len(seqs) == maxCount {
+			return nil, ErrTooManyCommits
+		}
+		seqs = append(seqs, link.previousSeq)
+		found, err := store.View(s.Group.Reader(), buildIntegerKey(tableCommitLink, uint64(link.previousSeq), 0), func(value []byte) error {
+			reader := dagcbor.NewReader(value)
+			link = commitLink{previousSeq: reader.ReadInt(), previousRev: ids.TID(reader.ReadInt())}
+			return reader.Finish()
+		})
+		if err != nil {
+			return nil, err
+		}
+		if !found {
+			return nil, ErrNotRetained
+		}
+	}
+	if len(seqs) > 0 && link.previousRev != since {
+		return nil, ErrNotRetained
+	}
+	slices.Reverse(seqs)
+	return seqs, nil
+}
+
+// ReadEvent returns the event of a state that a reader has seen. The state can precede its publication.
+func (s *Store) ReadEvent(ctx context.Context, seq int64) (eventlog.Event, error) {
+	if err := s.Group.Events().WaitForEvent(ctx, seq-1); err != nil {
+		return eventlog.Event{}, err
+	}
+	return s.Group.Events().Read(seq)
+}
+
+// TrimCommitLinks deletes the links of events that retention has removed.
+func (s *Store) TrimCommitLinks(ctx context.Context) error {
+	bounds := store.PrefixBounds([]byte{tableCommitLink})
+	bounds.UpperBound = buildIntegerKey(tableCommitLink, uint64(s.Group.Events().TrimmedSeq())+1, 0)
+	var command Command
+	err := store.Scan(s.Group.Reader(), bounds, func(firstKey, _ []byte) error {
+		command.Rows = []Row{{Key: slices.Clone(firstKey), End: bounds.UpperBound}}
+		return store.ErrStopScan
+	})
+	if err != nil || command.Rows == nil {
+		return err
+	}
+	return s.Execute(ctx, &command)
+}

@@ -1,0 +1,98 @@
+package state
+
+import (
+	"context"
+	"encoding/binary"
+
+	"mumble.social/mumble/internal/store"
+)
+
+var present = []byte{1}
+
+// ClaimStorage requires that id is unused, and marks it as used.
+func (c *Command) ClaimStorage(id StorageID) {
+	c.Require(id.Prefix(), nil)
+	c.Set(id.Prefix(), present)
+}
+
+// Staging writes contents that are too large for one command under a new StorageID. Until a command
+// publishes them they are marked as garbage, so an interrupted transfer leaves nothing behind.
+// It is not safe for concurrent use.
+type Staging struct {
+	Storage StorageID
+
+	store     *Store
+	command   *Command
+	byteCount int
+	inFlight  []Proposal
+}
+
+const (
+	stagingCommandBytes = 256 << 10
+	// stagingWindow bounds the commands in flight, and so the delay that they add to other writes.
+	stagingWindow = 4
+)
+
+// BeginStaging allocates storage. The caller must call Discard unless a command with Publish succeeds.
+func (s *Store) BeginStaging() *Staging {
+	staging := &Staging{Storage: s.NewStorageID(), store: s, command: &Command{}}
+	staging.command.ClaimStorage(staging.Storage)
+	staging.command.Set(staging.Storage.GarbageKey(), present)
+	return staging
+}
+
+// Add stores rows below Storage. It retains their keys and values.
+func (s *Staging) Add(ctx context.Context, rows ...Row) error {
+	s.command.Rows = append(s.command.Rows, rows...)
+	for _, row := range rows {
+		s.byteCount += len(row.Key) + len(row.Value)
+	}
+	if s.byteCount < stagingCommandBytes {
+		return nil
+	}
+	return s.propose(ctx, stagingWindow)
+}
+
+// Flush waits until every row is stored.
+func (s *Staging) Flush(ctx context.Context) error { return s.propose(ctx, 0) }
+
+func (s *Staging) propose(ctx context.Context, maxInFlight int) error {
+	s.inFlight = append(s.inFlight, s.store.Propose(s.command))
+	s.command, s.byteCount = &Command{}, 0
+	s.command.Require(s.Storage.GarbageKey(), present)
+	for ; len(s.inFlight) > maxInFlight; s.inFlight = s.inFlight[1:] {
+		if err := s.inFlight[0].Wait(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Publish makes command keep the flushed contents. The command fails if they have been collected.
+func (s *Staging) Publish(command *Command) {
+	command.Require(s.Storage.GarbageKey(), present)
+	command.Delete(s.Storage.GarbageKey())
+}
+
+// Discard deletes the contents unless they have been published. It does not wait, because
+// the next leader's collectStagedStorage covers a failure.
+func (s *Staging) Discard() { s.store.Propose(newCollectCommand(s.Storage)) }
+
+func newCollectCommand(id StorageID) *Command {
+	command := &Command{}
+	command.Require(id.GarbageKey(), present)
+	command.Delete(id.GarbageKey())
+	command.DeletePrefix(id.Prefix())
+	return command
+}
+
+// collectStagedStorage deletes what transfers of earlier terms left behind.
+func (s *Store) collectStagedStorage(ctx context.Context) error {
+	return store.Scan(s.Group.Reader(), store.PrefixBounds([]byte{tableGarbage}), func(key, _ []byte) error {
+		err := s.Execute(ctx, newCollectCommand(StorageID(binary.BigEndian.Uint64(key[1:]))))
+		if IsConflict(err) {
+			return nil
+		}
+		return err
+	})
+}

@@ -1,0 +1,184 @@
+// Package state is the host's replicated state machine: its key layout, its one kind of command,
+// and an in-memory mirror of every account and head.
+//
+// Commands are applied by one goroutine of the replication group. Everything exported here is safe
+// for concurrent use. Reads see this member's state, which is current after WaitUntilCurrent.
+package state
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/identity"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/replication"
+	"mumble.social/mumble/internal/store"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// ErrConflict is the result of a command whose conditions did not hold. It changed nothing.
+var ErrConflict = xrpc.Unavailable("the request conflicted with another change and had no effect")
+
+// Store is one member's copy of the state.
+type Store struct {
+	Group *replication.Group
+
+	machine       *machine
+	secrets       atomic.Pointer[Secrets]
+	lastStorageID atomic.Uint64
+	// readable opens once the state is known not to be from an old disk.
+	readable gate
+	// writable is open while this member leads and has started its term.
+	writable gate
+}
+
+// Open opens the state in the node's data directory.
+func Open(node *daemon.Node, config replication.Config) (*Store, error) {
+	s := &Store{machine: &machine{}}
+	var err error
+	s.Group, err = replication.Open(node, config, s.machine)
+	return s, err
+}
+
+// GetRepo returns the state of an account, or nil if the host has never had it.
+func (s *Store) GetRepo(did ids.DID) *Repo {
+	s.machine.mutex.RLock()
+	defer s.machine.mutex.RUnlock()
+	if entry := s.machine.repos[did]; entry != nil {
+		return entry.committed
+	}
+	return nil
+}
+
+// CountRepos returns the number of accounts, deleted ones included.
+func (s *Store) CountRepos() int {
+	s.machine.mutex.RLock()
+	defer s.machine.mutex.RUnlock()
+	return len(s.machine.repos)
+}
+
+// FindRepo returns the account that a DID or a handle names, or a RepoNotFound error.
+func (s *Store) FindRepo(identifier string) (*Repo, error) {
+	if did, err := ids.ParseDID(strings.TrimSpace(identifier)); err == nil {
+		if found := s.GetRepo(did); found != nil {
+			return found, nil
+		}
+		return nil, NewRepoNotFound(identifier)
+	}
+	handle, err := identity.NormalizeHandle(identifier)
+	if err != nil {
+		return nil, xrpc.InvalidRequest("the repository identifier %.300q is neither a DID nor a handle", identifier)
+	}
+	found, err := s.FindRepoByKey(HandleKey(handle))
+	if found == nil && err == nil {
+		return nil, NewRepoNotFound(identifier)
+	}
+	return found, err
+}
+
+// FindRepoByKey returns the account that a HandleKey or an EmailKey maps to, or nil.
+func (s *Store) FindRepoByKey(key []byte) (*Repo, error) {
+	did, err := s.ReadRow(key)
+	return s.GetRepo(ids.DID(did)), err
+}
+
+// ReadRow returns a copy of a row's value, or nil if it is absent.
+func (s *Store) ReadRow(key []byte) ([]byte, error) {
+	value, _, err := store.Get(s.Group.Reader(), key)
+	return value, err
+}
+
+// ListRepos returns up to limit accounts that are not deleted and whose DID sorts above after.
+func (s *Store) ListRepos(after string, limit int) ([]*Repo, error) {
+	bounds := store.PrefixBounds([]byte{tableAccount})
+	bounds.LowerBound = append(buildTextKey(tableAccount, after), 0)
+	var repos []*Repo
+	err := store.Scan(s.Group.Reader(), bounds, func(key, _ []byte) error {
+		if found := s.GetRepo(ids.DID(key[1:])); found != nil && !found.Deleted {
+			repos = append(repos, found)
+		}
+		if len(repos) == limit {
+			return store.ErrStopScan
+		}
+		return nil
+	})
+	return repos, err
+}
+
+// ListRotations returns the accounts whose key rotation is incomplete.
+func (s *Store) ListRotations() (dids []ids.DID, err error) {
+	err = store.Scan(s.Group.Reader(), store.PrefixBounds([]byte{tableRotation}), func(key, _ []byte) error {
+		dids = append(dids, ids.DID(key[1:]))
+		return nil
+	})
+	return dids, err
+}
+
+// ReadRepo returns an account as of a snapshot, so that its head matches the contents in it.
+// It returns nil if the snapshot does not have the account.
+func ReadRepo(snapshot pebble.Reader, did ids.DID) (*Repo, error) {
+	accountRow, found, err := store.Get(snapshot, buildTextKey(tableAccount, did))
+	if !found {
+		return nil, err
+	}
+	headRow, _, err := store.Get(snapshot, buildTextKey(tableHead, did))
+	if err != nil {
+		return nil, err
+	}
+	return decodeRepo(accountRow, headRow)
+}
+
+// View calls view with a consistent snapshot of the store.
+func (s *Store) View(view func(snapshot pebble.Reader) error) error {
+	snapshot, err := s.Group.NewSnapshot()
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	return view(snapshot)
+}
+
+// Proposal is a command in flight.
+type Proposal struct{ proposal *replication.Proposal }
+
+// Propose appends a command to the log. Commands are applied in the order of the calls.
+func (s *Store) Propose(command *Command) Proposal {
+	return Proposal{s.Group.Propose(command.encode(), command)}
+}
+
+// Wait returns nil once the command is durable and applied. After an error other than
+// ErrConflict, the command may still take effect.
+func (p Proposal) Wait(ctx context.Context) error {
+	result, err := p.proposal.Wait(ctx)
+	conflict, _ := result.(error)
+	if err != nil {
+		return err
+	}
+	return conflict
+}
+
+// Execute proposes a command and waits for it.
+func (s *Store) Execute(ctx context.Context, command *Command) error {
+	return s.Propose(command).Wait(ctx)
+}
+
+// IsConflict reports whether err means that a command's conditions did not hold.
+func IsConflict(err error) bool { return errors.Is(err, ErrConflict) }
+
+// NewStorageID returns an ID above all that this process has returned. The command that first uses
+// it must call Command.ClaimStorage, because another leader's clock may have produced it too.
+func (s *Store) NewStorageID() StorageID {
+	for {
+		last := s.lastStorageID.Load()
+		next := max(last+1, uint64(time.Now().UnixNano()))
+		if s.lastStorageID.CompareAndSwap(last, next) {
+			return StorageID(next)
+		}
+	}
+}

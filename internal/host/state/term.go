@@ -1,0 +1,163 @@
+package state
+
+import (
+	"context"
+	"crypto/rand"
+	"math"
+	mathrand "math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mumble.social/mumble/internal/signing"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// gateTimeout is how long a request waits for this member to start serving.
+const gateTimeout = 5 * time.Second
+
+// Secrets are the keys of the whole host. The first leader generates them.
+type Secrets struct {
+	TokenKey []byte
+	// RotationKey signs directory operations for the host's accounts.
+	RotationKey       signing.PrivateKey
+	PublicRotationKey signing.PublicKey
+}
+
+var secretsKey = MetadataKey("secrets")
+
+// GetSecrets may be called once WaitUntilCurrent or StartTerm has succeeded.
+func (s *Store) GetSecrets() *Secrets { return s.secrets.Load() }
+
+func (s *Store) loadSecrets() error {
+	if s.secrets.Load() != nil {
+		return nil
+	}
+	row, err := s.ReadRow(secretsKey)
+	if err != nil {
+		return err
+	}
+	if len(row) < signing.PrivateKeySize {
+		return xrpc.Unavailable("the host is starting for the first time")
+	}
+	rotationKey, err := signing.ParsePrivateKey(row[:signing.PrivateKeySize])
+	if err != nil {
+		return err
+	}
+	s.secrets.Store(&Secrets{TokenKey: row[signing.PrivateKeySize:], RotationKey: rotationKey, PublicRotationKey: rotationKey.Public()})
+	return nil
+}
+
+// StartTerm executes command as the start of a term. A new leader must call it before it emits an event.
+func (s *Store) StartTerm(ctx context.Context, command *Command) error {
+	command.TermID = 1 + mathrand.Int64N(math.MaxInt64)
+	if s.loadSecrets() != nil {
+		command.Require(secretsKey, nil)
+		command.Set(secretsKey, append(signing.GenerateK256().Bytes(), rand.Text()+rand.Text()...))
+	}
+	if err := s.Execute(ctx, command); err != nil {
+		return err
+	}
+	if err := s.loadSecrets(); err != nil {
+		return err
+	}
+	return s.collectStagedStorage(ctx)
+}
+
+// AllowReads declares that the state is not from an old disk.
+func (s *Store) AllowReads() { s.readable.setOpen(true) }
+
+// AllowWrites admits or holds requests that ServeWrite wraps.
+func (s *Store) AllowWrites(allowed bool) { s.writable.setOpen(allowed) }
+
+// Ready returns nil if this member can serve requests, and otherwise the reason.
+func (s *Store) Ready() error {
+	if err := s.Group.Ready(); err != nil {
+		return err
+	}
+	if !s.readable.isOpen.Load() {
+		return errStarting
+	}
+	return s.loadSecrets()
+}
+
+// WaitUntilCurrent returns once this member's state includes every write acknowledged before the call.
+func (s *Store) WaitUntilCurrent(ctx context.Context) error {
+	if err := s.readable.wait(ctx); err != nil {
+		return err
+	}
+	if err := s.Group.ReadBarrier(ctx); err != nil {
+		return err
+	}
+	return s.loadSecrets()
+}
+
+// ServeRead runs handler on this member, once its state is current.
+func (s *Store) ServeRead(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if err := s.WaitUntilCurrent(r.Context()); err != nil {
+			return err
+		}
+		return handler(w, r)
+	}
+}
+
+// ServeWrite runs handler on the leader. The leader may have been deposed without knowing it, so
+// handler must base its response on the result of a command, or call WaitUntilCurrent.
+func (s *Store) ServeWrite(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+	return s.Group.ForwardToLeader(func(w http.ResponseWriter, r *http.Request) error {
+		if err := s.writable.wait(r.Context()); err != nil {
+			return err
+		}
+		return handler(w, r)
+	})
+}
+
+// ServeUpdate runs handler on the leader, once its state is current. It suits all but the most frequent writes.
+func (s *Store) ServeUpdate(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+	return s.ServeWrite(s.ServeRead(handler))
+}
+
+var errStarting = xrpc.Unavailable("the host is starting, or is recovering commits from its relays")
+
+// gate holds requests while it is closed. The zero value is closed.
+type gate struct {
+	isOpen atomic.Bool
+	mutex  sync.Mutex
+	opened chan struct{} // Guarded by mutex; nil unless a request is waiting.
+}
+
+func (g *gate) setOpen(open bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isOpen.Store(open)
+	if open && g.opened != nil {
+		close(g.opened)
+		g.opened = nil
+	}
+}
+
+func (g *gate) wait(ctx context.Context) error {
+	if g.isOpen.Load() {
+		return nil
+	}
+	g.mutex.Lock()
+	if g.isOpen.Load() {
+		g.mutex.Unlock()
+		return nil
+	}
+	if g.opened == nil {
+		g.opened = make(chan struct{})
+	}
+	opened := g.opened
+	g.mutex.Unlock()
+	select {
+	case <-opened:
+		return nil
+	case <-time.After(gateTimeout):
+		return errStarting
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

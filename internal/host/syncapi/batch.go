@@ -1,0 +1,170 @@
+package syncapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/host/contents"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/hostapi"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+func (s service) listChangedRepos(w http.ResponseWriter, r *http.Request) error {
+	query := r.URL.Query()
+	limit, err := xrpc.ParseLimit(query, hostapi.DefaultListLimit, hostapi.MaxListLimit)
+	if err != nil {
+		return err
+	}
+	slots, err := ids.ParseSlotRange(cmp.Or(query.Get("slots"), ids.AllSlots.String()))
+	if err != nil {
+		return xrpc.InvalidRequest("slots: %v", err)
+	}
+	page, err := s.Store.ListChanges(query.Get("cursor"), limit, slots)
+	if err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, page)
+}
+
+// checkBatch checks the size of a batch and the syntax of its DIDs.
+func checkBatch(dids ...ids.DID) error {
+	if len(dids) > hostapi.MaxBatchSize {
+		return xrpc.InvalidRequest("the request names %d repositories; the limit is %d", len(dids), hostapi.MaxBatchSize)
+	}
+	for _, did := range dids {
+		if _, err := ids.ParseDID(string(did)); err != nil {
+			return xrpc.InvalidRequest("%v", err)
+		}
+	}
+	return nil
+}
+
+// describeRepo returns the section header of a repository, which is nil if the host does not have it.
+func describeRepo(did ids.DID, repo *state.Repo) hostapi.SectionHeader {
+	var header hostapi.SectionHeader
+	if header.Head = (hostapi.Head{DID: did, Status: hostapi.StatusNotFound}); repo != nil {
+		header.Head = repo.Summarize()
+	}
+	if header.Active {
+		header.Block, header.RecordCount = repo.Block, repo.RecordCount
+	} else {
+		header.Error = hostapi.ErrorInactive
+	}
+	return header
+}
+
+func (s service) getHeads(w http.ResponseWriter, r *http.Request) error {
+	var input hostapi.DIDBatch
+	if err := xrpc.ReadJSON(r, hostapi.MaxBatchRequestBytes, &input); err != nil {
+		return err
+	}
+	if err := checkBatch(input.DIDs...); err != nil {
+		return err
+	}
+	output := hostapi.SignedHeads{Heads: make([]hostapi.SignedHead, len(input.DIDs))}
+	for index, did := range input.DIDs {
+		output.Heads[index] = describeRepo(did, s.Store.GetRepo(did)).SignedHead
+	}
+	return xrpc.WriteJSON(w, output)
+}
+
+// streamSections sends count sections. write begins each one and writes its data.
+func (s service) streamSections(w http.ResponseWriter, count int, write func(output *hostapi.SectionWriter, index int) error) error {
+	return s.StreamResponse(w, hostapi.SectionsContentType, func(response io.Writer) error {
+		output := hostapi.NewSectionWriter(response)
+		for index := range count {
+			if err := write(output, index); err != nil {
+				return err
+			}
+			if err := output.EndSection(); err != nil {
+				return err
+			}
+		}
+		return output.Flush()
+	})
+}
+
+func (s service) getCommits(w http.ResponseWriter, r *http.Request) error {
+	var input hostapi.CommitBatch
+	if err := xrpc.ReadJSON(r, hostapi.MaxBatchRequestBytes, &input); err != nil {
+		return err
+	}
+	dids := make([]ids.DID, len(input.Repos))
+	for index, commitRange := range input.Repos {
+		dids[index] = commitRange.DID
+	}
+	if err := checkBatch(dids...); err != nil {
+		return err
+	}
+	if input.MaxCommits < 0 || input.MaxCommits > hostapi.MaxCommitsPerRepo {
+		return xrpc.InvalidRequest("maxCommits=%d is not from 1 to %d", input.MaxCommits, hostapi.MaxCommitsPerRepo)
+	}
+	return s.streamSections(w, len(dids), func(output *hostapi.SectionWriter, index int) error {
+		return s.writeCommits(r.Context(), output, input.Repos[index], cmp.Or(input.MaxCommits, hostapi.MaxCommitsPerRepo))
+	})
+}
+
+func (s service) writeCommits(ctx context.Context, output *hostapi.SectionWriter, commitRange hostapi.CommitRange, maxCommits int) error {
+	repo := s.Store.GetRepo(commitRange.DID)
+	header := describeRepo(commitRange.DID, repo)
+	if !header.Active || commitRange.HeadOnly {
+		return output.BeginSection(header)
+	}
+	seqs, err := s.Store.FindCommits(repo.Head, commitRange.Since, maxCommits)
+	switch {
+	case errors.Is(err, state.ErrNotRetained):
+		header.Error = hostapi.ErrorNotRetained
+	case errors.Is(err, state.ErrTooManyCommits):
+		header.Error = hostapi.ErrorTooLarge
+	case err != nil:
+		return err
+	}
+	if err := output.BeginSection(header); err != nil {
+		return err
+	}
+	for _, seq := range seqs {
+		event, err := s.Store.ReadEvent(ctx, seq)
+		if err != nil {
+			return err
+		}
+		if _, err := output.Write(event.Payload); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s service) getRepos(w http.ResponseWriter, r *http.Request) error {
+	var input hostapi.RepoBatch
+	if err := xrpc.ReadJSON(r, hostapi.MaxBatchRequestBytes, &input); err != nil {
+		return err
+	}
+	if err := checkBatch(input.DIDs...); err != nil {
+		return err
+	}
+	return s.Store.View(func(snapshot pebble.Reader) error {
+		reader := contents.NewReader(snapshot)
+		defer reader.Close()
+		return s.streamSections(w, len(input.DIDs), func(output *hostapi.SectionWriter, index int) error {
+			repo, err := state.ReadRepo(snapshot, input.DIDs[index])
+			if err != nil {
+				return err
+			}
+			header := describeRepo(input.DIDs[index], repo)
+			if input.MaxRecords > 0 && header.RecordCount > input.MaxRecords {
+				header.Error = hostapi.ErrorTooLarge
+			}
+			if err := output.BeginSection(header); err != nil || header.Error != "" {
+				return err
+			}
+			return reader.WriteExport(output, repo.Head)
+		})
+	})
+}

@@ -1,0 +1,203 @@
+// Package syncapi serves the reads by which other services copy and check repositories: the
+// com.atproto.sync queries and the batch methods of package hostapi. Handlers run concurrently on
+// any member. Heads come from memory, and contents from a snapshot of the store.
+package syncapi
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/car"
+	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/contents"
+	"mumble.social/mumble/internal/host/records"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/hostapi"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/mst"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// Limits of the standard methods.
+const (
+	// MaxConcurrentExports counts getRepo, getBlocks, getRepos and getCommits requests together.
+	MaxConcurrentExports = 512
+	MaxListLimit         = 1000
+	MaxBlocksPerRequest  = 100
+
+	defaultListLimit = 500
+	carContentType   = "application/vnd.ipld.car"
+)
+
+type service struct{ *backend.Backend }
+
+// Register adds the package's routes.
+func Register(b *backend.Backend) {
+	s, read := service{b}, b.Store.ServeRead
+	limit := backend.LimitConcurrency("exports", MaxConcurrentExports)
+	b.Router.Query("com.atproto.sync.getLatestCommit", read(s.getLatestCommit))
+	b.Router.Query("com.atproto.sync.getRepoStatus", read(s.getRepoStatus))
+	b.Router.Query("com.atproto.sync.listRepos", read(s.listRepos))
+	b.Router.Query("com.atproto.sync.getRecord", read(s.getRecord))
+	b.Router.Query("com.atproto.sync.getRepo", read(limit(s.getRepo)))
+	b.Router.Query("com.atproto.sync.getBlocks", read(limit(s.getBlocks)))
+	b.Router.Query(hostapi.MethodListChangedRepos, read(s.listChangedRepos))
+	b.Router.Procedure(hostapi.MethodGetHeads, read(s.getHeads))
+	b.Router.Procedure(hostapi.MethodGetCommits, read(limit(s.getCommits)))
+	b.Router.Procedure(hostapi.MethodGetRepos, read(limit(s.getRepos)))
+}
+
+func (s service) getLatestCommit(w http.ResponseWriter, r *http.Request) error {
+	repo, err := s.Store.FindRepo(r.URL.Query().Get("did"))
+	if err != nil {
+		return err
+	}
+	if err := s.CheckReadable(r, repo); err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, hostapi.LatestCommit{CID: repo.Commit, Rev: repo.Rev})
+}
+
+func (s service) getRepoStatus(w http.ResponseWriter, r *http.Request) error {
+	repo, err := s.Store.FindRepo(r.URL.Query().Get("did"))
+	if err != nil {
+		return err
+	}
+	output := hostapi.RepoStatus{DID: repo.DID, Status: repo.Status()}
+	if output.Active = output.Status == ""; output.Active {
+		output.Rev = repo.Rev
+	}
+	return xrpc.WriteJSON(w, output)
+}
+
+func (s service) listRepos(w http.ResponseWriter, r *http.Request) error {
+	query := r.URL.Query()
+	limit, err := xrpc.ParseLimit(query, defaultListLimit, MaxListLimit)
+	if err != nil {
+		return err
+	}
+	cursor := query.Get("cursor")
+	if _, err := ids.ParseDID(cursor); err != nil && cursor != "" {
+		return xrpc.InvalidRequest("cursor=%.100q is not a cursor of listRepos", cursor)
+	}
+	repos, err := s.Store.ListRepos(cursor, limit)
+	if err != nil {
+		return err
+	}
+	page := hostapi.RepoList{Repos: make([]hostapi.ListedRepo, len(repos))}
+	for index, repo := range repos {
+		head := repo.Summarize()
+		page.Repos[index] = hostapi.ListedRepo{DID: head.DID, Head: head.Commit, Rev: head.Rev, Active: &head.Active, Status: head.Status}
+	}
+	if len(repos) == limit {
+		page.Cursor = string(repos[limit-1].DID)
+	}
+	return xrpc.WriteJSON(w, page)
+}
+
+// viewContents calls view with a reader of the repository that the did parameter names.
+func (s service) viewContents(r *http.Request, view func(pebble.Reader, *contents.Reader, state.Head) error) error {
+	return s.ViewReadableRepo(r, r.URL.Query().Get("did"), func(snapshot pebble.Reader, repo *state.Repo) error {
+		reader := contents.NewReader(snapshot)
+		defer reader.Close()
+		return view(snapshot, reader, repo.Head)
+	})
+}
+
+func (s service) writeArchive(w http.ResponseWriter, archive []byte) error {
+	return s.StreamResponse(w, carContentType, func(output io.Writer) error {
+		_, err := output.Write(archive)
+		return err
+	})
+}
+
+func (s service) getRecord(w http.ResponseWriter, r *http.Request) error {
+	query := r.URL.Query()
+	path, err := records.JoinPath(query.Get("collection"), query.Get("rkey"))
+	if err != nil {
+		return err
+	}
+	return s.viewContents(r, func(_ pebble.Reader, reader *contents.Reader, head state.Head) error {
+		proof, err := reader.BuildRecordProof(head, path)
+		if err != nil {
+			return err
+		}
+		return s.writeArchive(w, proof)
+	})
+}
+
+// getRepo ignores the since parameter: a whole export is a superset of every diff.
+func (s service) getRepo(w http.ResponseWriter, r *http.Request) error {
+	return s.viewContents(r, func(_ pebble.Reader, reader *contents.Reader, head state.Head) error {
+		return s.StreamResponse(w, carContentType, func(output io.Writer) error { return reader.WriteExport(output, head) })
+	})
+}
+
+func (s service) getBlocks(w http.ResponseWriter, r *http.Request) error {
+	texts := r.URL.Query()["cids"]
+	if len(texts) == 0 || len(texts) > MaxBlocksPerRequest {
+		return xrpc.InvalidRequest("cids has %d items, expected from 1 to %d", len(texts), MaxBlocksPerRequest)
+	}
+	missing := make(map[cid.CID]bool)
+	for _, text := range texts {
+		id, err := cid.Parse(text)
+		if err != nil {
+			return xrpc.InvalidRequest("cids: %v", err)
+		}
+		missing[id] = true
+	}
+	return s.viewContents(r, func(snapshot pebble.Reader, reader *contents.Reader, head state.Head) error {
+		archive, err := collectBlocks(snapshot, reader, head, missing)
+		if err != nil {
+			return err
+		}
+		return s.writeArchive(w, archive)
+	})
+}
+
+// maxBlocksResponseBytes bounds the memory of one getBlocks request.
+const maxBlocksResponseBytes = 8 << 20
+
+// collectBlocks walks the repository until it has found the missing blocks, because no index has their CIDs.
+func collectBlocks(snapshot pebble.Reader, reader *contents.Reader, head state.Head, missing map[cid.CID]bool) ([]byte, error) {
+	archive, errComplete := car.AppendHeader(nil, head.Commit), errors.New("every block has been found")
+	collect := func(id cid.CID, block []byte) error {
+		if missing[id] {
+			archive = car.AppendBlock(archive, id, block)
+			delete(missing, id)
+		}
+		if len(archive) > maxBlocksResponseBytes {
+			return xrpc.InvalidRequest("the requested blocks exceed %d bytes; request fewer", maxBlocksResponseBytes)
+		}
+		if len(missing) == 0 {
+			return errComplete
+		}
+		return nil
+	}
+	err := collect(head.Commit, head.Block)
+	if err == nil {
+		err = reader.Walk(head, mst.Visitor{Node: collect, Entry: func(path string, id cid.CID) error {
+			if !missing[id] {
+				return nil
+			}
+			record, err := contents.ReadRecord(snapshot, head.Storage, path)
+			if err != nil {
+				return err
+			}
+			return collect(id, record.Value)
+		}})
+	}
+	switch err {
+	case errComplete:
+		return archive, nil
+	case nil:
+		return nil, xrpc.NewError(http.StatusBadRequest, "BlockNotFound", "the repository has none of the blocks %v", slices.Collect(maps.Keys(missing)))
+	}
+	return nil, err
+}

@@ -1,0 +1,108 @@
+// Package transfer brings in repository contents that were signed elsewhere or earlier: a user's
+// import, the last commits of a previous host, and commits that an old disk lacks.
+// Its functions run on the leader and are safe for concurrent use.
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+
+	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/contents"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/repo"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// Limits of imports.
+const (
+	MaxImportBytes       = 4 << 30
+	MaxConcurrentImports = 8
+)
+
+// Register adds the package's route.
+func Register(b *backend.Backend) {
+	importRepo := func(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
+		if err := checkImportable(account); err != nil {
+			return err
+		}
+		if err := b.Limits.Imports.Take(string(account.DID), 1); err != nil {
+			return err
+		}
+		body, err := backend.OpenUpload(w, r, MaxImportBytes)
+		if err != nil {
+			return err
+		}
+		// The owner vouches for the contents, which may be from a backup under a former key. Activation signs them again.
+		return importArchive(r.Context(), b, account.DID, body, func(repo.Head) error { return nil })
+	}
+	limit := backend.LimitConcurrency("imports", MaxConcurrentImports)
+	b.Router.Procedure("com.atproto.repo.importRepo", b.Store.ServeUpdate(limit(b.Authenticate(importRepo))))
+}
+
+func checkImportable(account *state.Repo) error {
+	if !account.Deactivated {
+		return xrpc.InvalidRequest("an import replaces the whole repository of %s; call deactivateAccount first", account.DID)
+	}
+	return nil
+}
+
+// importArchive replaces the repository of a deactivated account, atomically, if accept allows its head.
+func importArchive(ctx context.Context, b *backend.Backend, did ids.DID, archive io.Reader, accept func(repo.Head) error) error {
+	snapshot, err := repo.ReadSnapshot(archive, repo.SnapshotOptions{})
+	if err != nil {
+		return convertArchiveError(err)
+	}
+	if snapshot.Commit.DID != did {
+		return xrpc.InvalidRequest("the archive is the repository of %s, expected %s", snapshot.Commit.DID, did)
+	}
+	if err := accept(snapshot.Head); err != nil {
+		return err
+	}
+	staging := b.Store.BeginStaging()
+	defer staging.Discard()
+	recordCount, err := stageSnapshot(ctx, staging, snapshot)
+	if err != nil {
+		return convertArchiveError(err)
+	}
+	_, err = b.UpdateAccount(did, func(change *commit.Change) error {
+		staging.Publish(change.Command)
+		change.DeletePrefix(change.Current.Storage.Prefix())
+		change.Head = new(state.NewHead(snapshot.Head, staging.Storage, recordCount))
+		change.Account.RevisionFloor = cmp.Or(change.Account.RevisionFloor, change.Current.Rev)
+		return checkImportable(change.Current)
+	})
+	return err
+}
+
+func stageSnapshot(ctx context.Context, staging *state.Staging, snapshot *repo.Snapshot) (recordCount int64, err error) {
+	var rows []state.Row
+	err = snapshot.Walk(repo.SnapshotVisitor{
+		Node: func(_ cid.CID, block []byte) error {
+			rows = contents.AppendNodeRow(rows[:0], staging.Storage, block)
+			return staging.Add(ctx, rows...)
+		},
+		Record: func(path string, id cid.CID, record []byte) error {
+			recordCount++
+			rows = contents.AppendRecordRows(rows[:0], staging.Storage, path, id, record)
+			return staging.Add(ctx, rows...)
+		},
+	})
+	if err != nil {
+		return 0, err
+	}
+	return recordCount, staging.Flush(ctx)
+}
+
+func convertArchiveError(err error) error {
+	if errors.Is(err, repo.ErrInvalid) || errors.Is(err, repo.ErrIncomplete) {
+		return xrpc.InvalidRequest("the archive was not imported: %v", err)
+	}
+	return err
+}
