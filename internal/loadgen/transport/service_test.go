@@ -1,0 +1,82 @@
+package transport
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/cluster"
+	"mumble.social/mumble/internal/freeport"
+	"mumble.social/mumble/internal/history"
+)
+
+const (
+	memberDown   = 0
+	memberAborts = 1
+)
+
+// startService returns a service with one member per behavior, which is an HTTP status or one of the constants above.
+// Its first request goes to the first member.
+func startService(t *testing.T, behaviors ...int) *Service {
+	t.Helper()
+	service := &Service{timeout: time.Minute}
+	for _, behavior := range behaviors {
+		var url string
+		if behavior == memberDown {
+			reservation, err := freeport.Reserve()
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(reservation.Release)
+			url = "http://127.0.0.1:" + reservation.String()
+		} else {
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				if behavior == memberAborts {
+					panic(http.ErrAbortHandler)
+				}
+				w.WriteHeader(behavior)
+			}))
+			t.Cleanup(server.Close)
+			url = server.URL
+		}
+		member, err := newMember(cluster.Node{URL: url}, service.timeout)
+		if err != nil {
+			t.Fatal(err)
+		}
+		service.Members = append(service.Members, member)
+	}
+	service.next.Store(uint64(len(behaviors) - 1))
+	return service
+}
+
+func TestOutcomeReflectsEveryAttempt(t *testing.T) {
+	for _, test := range []struct {
+		members []int
+		outcome history.Outcome
+		retried bool
+	}{
+		{[]int{200}, history.Acknowledged, false},
+		{[]int{400}, history.Failed, false},
+		{[]int{503}, history.Unknown, false},
+		{[]int{memberDown}, history.Failed, false},
+		{[]int{memberAborts}, history.Unknown, true},
+		{[]int{memberDown, 200}, history.Acknowledged, false},
+		{[]int{memberDown, 400}, history.Failed, false},
+		{[]int{memberAborts, 503, 200}, history.Acknowledged, true},
+		{[]int{503, 400}, history.Unknown, true},
+	} {
+		exchange := Procedure("a.b.c").SetJSON(map[string]any{})
+		startService(t, test.members...).Do(exchange)
+		if exchange.Outcome() != test.outcome || exchange.Retried != test.retried {
+			t.Errorf("members %v: outcome %s and retried=%t, expected %s and %t", test.members, exchange.Outcome(), exchange.Retried, test.outcome, test.retried)
+		}
+		exchange.Release()
+	}
+}
+
+func TestFindStringIgnoresFieldsInsideText(t *testing.T) {
+	if actual := FindString([]byte(`{"text":"\"rev\":\"x","commit":{"rev":"y"}}`), "rev"); string(actual) != "y" {
+		t.Errorf("FindString = %q, expected y", actual)
+	}
+}
