@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/cluster"
+	"mumble.social/mumble/internal/fault"
 	"mumble.social/mumble/internal/history"
 	"mumble.social/mumble/internal/loadgen/loader"
 	"mumble.social/mumble/internal/loadgen/population"
@@ -75,6 +76,7 @@ type run struct {
 	local       *localNetwork // Nil if the network was already running.
 	generator   *traffic.Generator
 	monitor     *resources.Monitor
+	injector    *fault.Injector
 	warmupStart time.Time
 }
 
@@ -120,7 +122,11 @@ func (r *run) connect(ctx context.Context) (err error) {
 			return fmt.Errorf("takedowns need the adminTokenFile of the cluster file: %w", err)
 		}
 	}
-	r.Network, err = transport.NewNetwork(r.manifest.Nodes, r.Workload.RequestTimeout)
+	nodes := r.manifest.Nodes
+	if r.local.hasFaults() {
+		nodes = r.local.tools.Bypass(nodes)
+	}
+	r.Network, err = transport.NewNetwork(nodes, r.Workload.RequestTimeout)
 	return err
 }
 
@@ -151,13 +157,13 @@ func (r *run) buildModel(context.Context) (err error) {
 func (r *run) prepare(ctx context.Context) error {
 	rendezvous := loader.NewRendezvous(r.Session, r.config.RunID)
 	accountLoader := &loader.Loader{Session: r.Session, RunID: r.config.RunID, StatePath: r.config.PopulationPath, Rendezvous: rendezvous}
+	if r.local.hasFaults() {
+		accountLoader.RecoveryKey = r.local.tools.RecoveryKey.Public().DIDKey()
+	}
 	if err := accountLoader.Load(ctx); err != nil {
 		return err
 	}
-	owned, records := slices.Collect(r.Population.Owned()), 0
-	for _, id := range owned {
-		records += 1 + r.Population.Account(id).BulkTotal()
-	}
+	owned, records := slices.Collect(r.Population.Owned()), r.Population.CountOwnedRecords()
 	r.Recorder.Add("accounts", float64(len(owned)))
 	r.Recorder.Add("records_loaded", float64(records))
 
@@ -192,8 +198,12 @@ func (r *run) sendTraffic(ctx context.Context) error {
 	})
 	if r.config.Share.Index == 0 {
 		r.monitor = resources.NewMonitor(r.Network.Nodes)
+		if r.local.hasFaults() {
+			r.injector = &fault.Injector{Session: r.Session, Installation: r.local.tools, Supervisor: r.local.supervisor, Generator: r.generator, Monitor: r.monitor}
+			tasks.Go(func() { r.injector.Run(ctx, start) })
+		}
 		tasks.Go(func() { r.observeNodes(ctx, start, end) })
-		if relays := r.manifest.SelectRole(cluster.RoleRelay); len(relays) > 0 {
+		if relays := (cluster.Manifest{Nodes: r.Network.Nodes}).SelectRole(cluster.RoleRelay); len(relays) > 0 {
 			tasks.Go(func() {
 				r.Recorder.Raise("frame_mean_bytes", resources.MeasureFrameSize(ctx, relays[0].URL, start, end))
 			})
@@ -213,6 +223,9 @@ func (r *run) finish(ctx context.Context) error {
 	}
 	if r.monitor != nil {
 		r.recordFinalCounters(ctx)
+	}
+	if r.injector != nil {
+		r.injector.RecordDamage()
 	}
 	r.recordHealthyWindows()
 	r.local.recordUnexpectedExits(r.Recorder)

@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/cluster"
+	"mumble.social/mumble/internal/fault"
 	"mumble.social/mumble/internal/loadgen/report"
 	"mumble.social/mumble/internal/loadgen/session"
 )
@@ -20,6 +22,7 @@ type localNetwork struct {
 	temporaryDir string
 	plan         *cluster.Plan
 	supervisor   *cluster.Supervisor
+	tools        *fault.Installation // Nil if the workload has no faults.
 }
 
 // start launches the workload's topology. The caller calls close, also after an error.
@@ -34,6 +37,11 @@ func (n *localNetwork) start(ctx context.Context, config Config, shared *session
 	if n.plan, err = cluster.NewPlan(config.Workload.Topology, cluster.Options{DataDir: dataDir}); err != nil {
 		return cluster.Manifest{}, err
 	}
+	if len(config.Workload.ListFaults()) > 0 {
+		if n.tools, err = fault.Install(config.Workload, n.plan); err != nil {
+			return cluster.Manifest{}, err
+		}
+	}
 	shared.Printf("starting %d nodes in %s", len(n.plan.Nodes), n.plan.DataDir)
 	logger := slog.New(slog.NewTextHandler(config.Progress, nil))
 	if n.supervisor, err = cluster.StartSupervisor(n.plan, cluster.SupervisorConfig{Binary: config.Binary, Logger: logger}); err != nil {
@@ -44,17 +52,22 @@ func (n *localNetwork) start(ctx context.Context, config Config, shared *session
 	return n.supervisor.Manifest(), n.supervisor.WaitUntilReady(ctx)
 }
 
-func (n *localNetwork) close() error {
+func (n *localNetwork) hasFaults() bool { return n != nil && n.tools != nil }
+
+func (n *localNetwork) close() (err error) {
 	if n == nil {
 		return nil
 	}
 	if n.supervisor != nil {
 		n.supervisor.Close()
 	}
+	if n.tools != nil {
+		err = n.tools.Close()
+	}
 	if n.plan != nil {
 		n.plan.Release()
 	}
-	return os.RemoveAll(n.temporaryDir)
+	return errors.Join(err, os.RemoveAll(n.temporaryDir))
 }
 
 // recordUnexpectedExits fails the run if a node crashed, even though its restart may have hidden that from clients.

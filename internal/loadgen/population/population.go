@@ -227,6 +227,15 @@ func (p *Population) Owned() iter.Seq[ID] {
 	}
 }
 
+// CountOwnedRecords returns the number of bulk-loaded records of this share, profiles included.
+func (p *Population) CountOwnedRecords() int {
+	count := 0
+	for id := range p.Owned() {
+		count += 1 + p.accounts[id].BulkTotal()
+	}
+	return count
+}
+
 // Account returns the state of an account.
 func (p *Population) Account(id ID) *Account { return &p.accounts[id] }
 

@@ -49,7 +49,7 @@ type monitoredNode struct {
 // Monitor accumulates the metrics of every node.
 type Monitor struct {
 	client *http.Client
-	nodes []*monitoredNode
+	nodes  []*monitoredNode
 }
 
 // NewMonitor returns a Monitor of nodes.

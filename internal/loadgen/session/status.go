@@ -48,11 +48,16 @@ func Poll(ctx context.Context, check func() error) error {
 // as inactive after a takedown. It does not use Mumble-Min-Rev, because a view repairs awaited repositories first,
 // and the wait would change what it measures.
 func (s *Session) WaitForHeads(ctx context.Context, description string, accounts []population.ID) error {
+	return s.WaitForHeadsIn(ctx, description, s.Network.Views, accounts)
+}
+
+// WaitForHeadsIn is WaitForHeads for some of the views.
+func (s *Session) WaitForHeadsIn(ctx context.Context, description string, views []*transport.Service, accounts []population.ID) error {
 	return s.ForEach(ctx, description, len(accounts), func(ctx context.Context, index int) error {
 		id := accounts[index]
 		account := s.Population.Account(id)
 		rev, active := account.Head(), !account.Inactive()
-		for _, view := range s.Network.Views {
+		for _, view := range views {
 			err := Poll(ctx, func() error {
 				status, err := s.GetRepoStatus(view, id)
 				if err == nil && (status.Rev < rev || status.Active != active) {

@@ -99,6 +99,7 @@ func (v *validator) checkFaults(w *Workload) {
 		v.checkFault(fmt.Sprintf("faults[%d]", index), fault, w)
 	}
 	if schedule := w.RandomFaults; schedule != nil {
+		v.check("randomFaults.from", checkRange(schedule.From, 0, w.Duration))
 		v.check("randomFaults.to", checkRange(schedule.To, schedule.From, w.Duration))
 		v.check("randomFaults.meanGap", checkRange(schedule.MeanGap, 100*time.Millisecond, MaxDuration))
 		v.check("randomFaults.choices", require(len(schedule.Choices) > 0, "missing"))

@@ -1,0 +1,132 @@
+package fault
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"mumble.social/mumble/internal/dagcbor"
+	"mumble.social/mumble/internal/fault/lyinghost"
+	"mumble.social/mumble/internal/fault/lyingrelay"
+	"mumble.social/mumble/internal/history"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/loadgen/session"
+)
+
+// inventedOperationCount is the number of accounts whose keys a lying directory claims to replace.
+const inventedOperationCount = 20
+
+// selectSubscribedRelays sets the targets, and waits until a consumer would hear them.
+func (e *execution) selectSubscribedRelays(ctx context.Context) error {
+	if err := e.selectTargets(ctx, e.listCandidates()); err != nil {
+		return err
+	}
+	return session.Poll(ctx, func() error {
+		if !slices.ContainsFunc(e.targets, func(target *node) bool { return target.relay.SubscriberCount() > 0 }) {
+			return fmt.Errorf("no view subscribes to %s", e.Target)
+		}
+		return nil
+	})
+}
+
+func (e *execution) replay(ctx context.Context) (string, error) {
+	if err := e.selectSubscribedRelays(ctx); err != nil {
+		return "", err
+	}
+	var replayed atomic.Int64
+	err := e.forEachTarget(func(target *node) error {
+		eventCount, err := target.relay.Replay(ctx, e.Age)
+		replayed.Add(int64(eventCount))
+		return err
+	})
+	if err != nil {
+		return "", err
+	}
+	e.Recorder.Add("events_replayed", float64(replayed.Load()))
+	return confirmCount(replayed.Load(), "events were published again, renumbered and shuffled")
+}
+
+func (e *execution) lieAsRelay(ctx context.Context) (string, error) {
+	if err := e.selectSubscribedRelays(ctx); err != nil {
+		return "", err
+	}
+	var mutex sync.Mutex
+	counts := map[string]int{}
+	for _, target := range e.targets {
+		target.relay.SetLiar(&lyingrelay.Liar{Names: e.Lies, Fraction: e.Fraction, OnLie: func(lie lyingrelay.Lie) {
+			e.recordLie(target, lie)
+			mutex.Lock()
+			defer mutex.Unlock()
+			counts[lie.Name]++
+		}})
+		defer target.relay.SetLiar(nil)
+	}
+	e.waitOut(ctx)
+	mutex.Lock()
+	defer mutex.Unlock()
+	if told := slices.Sorted(maps.Keys(counts)); len(told) < len(slices.Compact(slices.Sorted(slices.Values(e.Lies)))) {
+		return "", fmt.Errorf("too few commits passed to tell every lie; told %v", told)
+	}
+	return fmt.Sprintf("told %v", counts), nil
+}
+
+// issuedKinds maps the lies that publish invented data to the kind of their history.Issued event.
+var issuedKinds = map[string]string{"forge": "forgedCommit", "alter": "alteredCommit", "account": "account", "sync": "sync"}
+
+func (e *execution) recordLie(relay *node, lie lyingrelay.Lie) {
+	e.damage.markDamaged(lie.DID)
+	id, known := e.Population.FindDID(string(lie.DID))
+	if !known || !e.IsRecorded(id) || issuedKinds[lie.Name] == "" {
+		return
+	}
+	issued := &history.Issued{Time: history.TimeOf(lie.Time), Node: relay.Name, DID: string(lie.DID), Kind: issuedKinds[lie.Name]}
+	if head := lie.Forged; head != nil {
+		issued.Commit = &history.Receipt{CID: head.CID.String(), Rev: head.Commit.Rev.String(), Block: head.Block}
+	}
+	if record, err := dagcbor.AppendJSON(nil, lie.Record); err == nil {
+		issued.Operations = []history.Operation{{Action: "update", Path: lie.Path, Record: record}}
+	}
+	e.History.Record(history.Event{Issued: issued})
+}
+
+// lieAsHost has an effect only while something fetches from the host, so a workload overlaps it with damage.
+func (e *execution) lieAsHost(ctx context.Context) (string, error) {
+	e.targets = e.listCandidates()
+	ended := make(chan struct{})
+	defer close(ended)
+	lies := &lyinghost.Lies{Names: e.Lies, Ended: ended}
+	for _, target := range e.targets {
+		target.host.SetLies(lies)
+		defer target.host.SetLies(nil)
+	}
+	e.waitOut(ctx)
+	return confirmCount(lies.Told.Load(), fmt.Sprintf("requests for content were answered with %v in turn", e.Lies))
+}
+
+func (e *execution) lieAsDirectory(ctx context.Context) (string, error) {
+	e.targets = e.listCandidates()
+	if len(e.targets) > 1 {
+		return "", fmt.Errorf("a lying directory needs directoryReplicas 1, but %q has %d members", e.Target, len(e.targets))
+	}
+	directory := e.targets[0].directory
+	countBefore := directory.CountLies()
+	if slices.Contains(e.Lies, "invalidOperation") {
+		for range inventedOperationCount {
+			if err := directory.InventOperation(ctx, ids.DID(e.Population.DID(e.Population.PickWriter(e.random)))); err != nil {
+				return "", err
+			}
+		}
+	}
+	if slices.Contains(e.Lies, "oldState") {
+		restore, err := directory.RollBack(ctx)
+		if err != nil {
+			return "", err
+		}
+		defer restore()
+	}
+	e.waitOut(ctx)
+	return confirmCount(directory.CountLies()-countBefore, "export pages were false")
+}
