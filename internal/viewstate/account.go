@@ -1,6 +1,7 @@
 package viewstate
 
 import (
+	"encoding/json"
 	"time"
 
 	"mumble.social/mumble/internal/cid"
@@ -65,6 +66,8 @@ type RepoStatus struct {
 	Account Account
 	// Reason says why the repository is not synchronized, or why its last input was rejected.
 	Reason string
+	// Ingestion is a JSON object with the details: the repair in progress, and the last rejection.
+	Ingestion json.RawMessage
 	// IdentityAge is the time since the start of the last completed identity barrier.
 	IdentityAge time.Duration
 }

@@ -29,7 +29,8 @@ const HeartbeatInterval = 100 * time.Millisecond
 // FeedPosition names the state of a partition after every change up to and including Offset.
 // Offsets increase, may skip, and are the same on every member.
 type FeedPosition struct {
-	// FeedID is never zero. It changes when the partition is rebuilt, split, moved or reindexed.
+	// FeedID is never zero. It changes when the partition is rebuilt, split, moved or reindexed,
+	// which resets the feed, and when all of its members restart, which Follow continues through.
 	FeedID uint64
 	Offset int64
 }
@@ -56,8 +57,10 @@ type Change struct {
 	Account Account // After the change.
 	// PreviousHandle is set if the account lost that handle in this change.
 	PreviousHandle string
-	Records        []RecordChange
-	Entries        []EntryChange
+	// IsRevealed means that the account became Visible, and may have records from earlier changes.
+	IsRevealed bool
+	Records    []RecordChange
+	Entries    []EntryChange
 }
 
 // ChangeBatch is a run of consecutive changes. A heartbeat has none.
