@@ -1,0 +1,99 @@
+package repostore
+
+import (
+	"bytes"
+	"errors"
+	"iter"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/indexer/compact"
+	"mumble.social/mumble/internal/reposync"
+	"mumble.social/mumble/internal/store"
+	"mumble.social/mumble/internal/viewstate"
+)
+
+// IsDraining reports whether staged writes of did are still being applied. Its stored records
+// are those of its head only if they are not.
+func IsDraining(reader store.Getter, did ids.DID) (bool, error) {
+	account, _, err := loadAccount(reader, did)
+	return account.isDraining, err
+}
+
+// DiffRecords calls visit with each write that turns the stored records of did into records, which
+// are in path order, and with the cost of applying it, in units of one small record. It returns
+// the first error of records or of visit, so nothing is inferred from a truncated snapshot.
+func DiffRecords(reader store.Iterable, did ids.DID, records iter.Seq2[reposync.Record, error], visit func(write Write, cost int) error) (err error) {
+	prefix := newDIDKey(tableRecord, did)
+	iterator, err := reader.NewIter(store.PrefixBounds(prefix))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	iterator.First()
+	differ := recordDiffer{stored: iterator, prefixLength: len(prefix), visit: visit}
+	for record, err := range records {
+		if err != nil {
+			return err
+		}
+		if err := differ.putRecord(viewstate.Record{DID: did, Path: record.Path, CID: record.CID, Value: record.Value}); err != nil {
+			return err
+		}
+	}
+	return differ.deleteBelow(indexedFromEnd)
+}
+
+// recordDiffer merges the stored records of one repository with its new ones.
+type recordDiffer struct {
+	stored       *pebble.Iterator
+	prefixLength int
+	visit        func(write Write, cost int) error
+	encodedPath  []byte
+}
+
+func (d *recordDiffer) deleteBelow(encodedPath []byte) error {
+	for ; d.stored.Valid() && bytes.Compare(d.stored.Key()[d.prefixLength:], encodedPath) < 0; d.stored.Next() {
+		path, err := compact.DecodePath(d.stored.Key()[d.prefixLength:])
+		if err != nil {
+			return err
+		}
+		if err := d.visit(NewDelete(path), measureCost(len(d.stored.Value()))); err != nil {
+			return err
+		}
+	}
+	return d.stored.Error()
+}
+
+func (d *recordDiffer) putRecord(record viewstate.Record) error {
+	d.encodedPath = compact.AppendPath(d.encodedPath[:0], record.Path)
+	if err := d.deleteBelow(d.encodedPath); err != nil {
+		return err
+	}
+	write := packRecord(record)
+	size := len(write.row.packed)
+	write.isNew = !d.stored.Valid() || !bytes.Equal(d.stored.Key()[d.prefixLength:], d.encodedPath)
+	if !write.isNew {
+		row, err := decodeRecordRow(record.Path, d.stored.Value())
+		if err != nil {
+			return err
+		}
+		isUnchanged := row.hasRawCodec == write.row.hasRawCodec && bytes.Equal(row.packed, write.row.packed)
+		size += len(row.packed)
+		if d.stored.Next(); isUnchanged {
+			return nil
+		}
+	}
+	return d.visit(write, measureCost(size))
+}
+
+// PrepareWrites extracts the entries of writes from DiffRecords, which Machine.Apply would
+// otherwise do on its one goroutine.
+func (s *Schema) PrepareWrites(did ids.DID, writes []Write) error {
+	for index := range writes {
+		if err := s.prepareWrite(did, &writes[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,150 @@
+package repostore
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/indexer/compact"
+	"mumble.social/mumble/internal/store"
+	"mumble.social/mumble/internal/viewstate"
+)
+
+// maxSkippedRecords bounds the records without an entry that one QuerySourceEntries reads.
+const maxSkippedRecords = 10_000
+
+func (f *fill) readList(query *viewstate.Query, result *viewstate.Result) error {
+	index, after := f.schema.indexes[query.Index], query.After
+	listKey := slices.Clip(newListKey(index.id, hashListKey(query.Key)))
+	bounds := &pebble.IterOptions{LowerBound: append(listKey, 0), UpperBound: store.PrefixEnd(listKey)}
+	if after.SortTime < 0 {
+		return nil
+	}
+	if !after.IsZero() && after.SortTime <= compact.MaxTime {
+		alias, _, err := findAlias(f.snapshot, after.Source)
+		if err != nil {
+			return err
+		}
+		bounds.LowerBound = append(index.appendPosition(listKey, after, alias), 0)
+	}
+	decoder := positionDecoder{reader: f.snapshot, index: index, owners: f.owners}
+	return store.Scan(f.snapshot, bounds, func(key, value []byte) error {
+		if result.More = len(result.Entries) == query.Limit; result.More {
+			return store.ErrStopScan
+		}
+		position, err := decoder.decode(key[len(listKey):])
+		result.Entries = append(result.Entries, viewstate.Entry{Index: index.id, Key: query.Key, Position: position, Value: append([]byte(nil), value...)})
+		return err
+	})
+}
+
+func (f *fill) readCount(query *viewstate.Query, result *viewstate.Result) error {
+	_, err := store.View(f.snapshot, newListKey(query.Index, hashListKey(query.Key)), func(value []byte) (err error) {
+		result.Count, err = store.ParseCounter(value)
+		return err
+	})
+	return err
+}
+
+func (f *fill) readLookup(query *viewstate.Query, result *viewstate.Result) error {
+	list := hashListKey(query.Key)
+	holder, found, err := store.Get(f.snapshot, newDistinctKey(tableDistinct, query.DID, query.Index, list))
+	if !found || err != nil {
+		return err
+	}
+	record, entry, err := f.schema.loadMember(f.snapshot, query.DID, f.schema.indexes[query.Index], list, holder)
+	if err == nil && entry.key == query.Key {
+		result.Found, result.Entries = true, []viewstate.Entry{entry.toEntry(&record)}
+	}
+	return err
+}
+
+func (f *fill) readSourceCount(query *viewstate.Query, result *viewstate.Result) error {
+	account, _, err := loadAccount(f.snapshot, query.DID)
+	result.Count = account.getEntryCount(query.Index)
+	return err
+}
+
+// readSourceEntries extracts entries from the source's records again, which needs no stored rows.
+func (f *fill) readSourceEntries(query *viewstate.Query, result *viewstate.Result) error {
+	account, _, err := loadAccount(f.snapshot, query.DID)
+	if err != nil || account.getEntryCount(query.Index) == 0 {
+		return err
+	}
+	scan := sourceScan{fill: f, account: account, index: f.schema.indexes[query.Index], limit: query.Limit, result: result}
+	for _, pathPrefix := range slices.Backward(scan.index.pathPrefixes) {
+		start, end := []byte(pathPrefix), store.PrefixEnd([]byte(pathPrefix))
+		if bytes.Compare(account.indexedFrom, start) > 0 {
+			start = account.indexedFrom
+		}
+		if cursor := compact.AppendPath(nil, query.Path); len(cursor) > 0 && bytes.Compare(cursor, end) < 0 {
+			end = cursor
+		}
+		if bytes.Compare(start, end) >= 0 {
+			continue
+		}
+		if err := scan.scanRange(start, end); err != nil || result.More {
+			return err
+		}
+	}
+	result.Cursor = ""
+	return nil
+}
+
+// sourceScan builds one page of QuerySourceEntries.
+type sourceScan struct {
+	*fill
+	account      *account
+	index        *indexSchema
+	limit        int
+	result       *viewstate.Result
+	skippedCount int
+	pageBytes    int
+}
+
+// scanRange visits the records whose encoded path is in [start, end), in descending order.
+func (s *sourceScan) scanRange(start, end []byte) (err error) {
+	prefix := newDIDKey(tableRecord, s.account.did)
+	iterator, err := s.snapshot.NewIter(&pebble.IterOptions{LowerBound: slices.Concat(prefix, start), UpperBound: slices.Concat(prefix, end)})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	for valid := iterator.Last(); valid; valid = iterator.Prev() {
+		if len(s.result.Entries) >= s.limit || s.skippedCount >= maxSkippedRecords || s.pageBytes >= maxPageBytes {
+			s.result.More = true
+			return nil
+		}
+		record, err := decodeRecord(s.account.did, iterator.Key()[len(prefix):], iterator.Value())
+		if err != nil {
+			return err
+		}
+		if err := s.addEntries(&record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *sourceScan) addEntries(record *viewstate.Record) error {
+	previousCount := len(s.result.Entries)
+	for _, entry := range s.schema.extractFrom([]*indexSchema{s.index}, *record) {
+		if s.index.Distinct && s.account.duplicateCount > 0 {
+			key := s.index.appendLocator(newDistinctKey(tableDuplicate, record.DID, s.index.id, entry.list), record.Path)
+			if _, isDuplicate, err := store.Get(s.snapshot, key); err != nil {
+				return err
+			} else if isDuplicate {
+				continue
+			}
+		}
+		s.result.Entries = append(s.result.Entries, entry.toEntry(record))
+	}
+	if len(s.result.Entries) == previousCount {
+		s.skippedCount++
+	}
+	s.pageBytes += len(record.Value)
+	s.result.Cursor = record.Path
+	return nil
+}

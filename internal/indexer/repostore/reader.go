@@ -1,0 +1,189 @@
+package repostore
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/store"
+	"mumble.social/mumble/internal/viewstate"
+)
+
+const (
+	// MaxResponseBytes bounds the variable-size content of one fill's results.
+	MaxResponseBytes = 96 << 20
+	// A fill uses one more goroutine per queriesPerWorker queries, up to maxFillWorkers, so that
+	// the disk reads of a cold fill overlap.
+	queriesPerWorker = 32
+	maxFillWorkers   = 8
+)
+
+// Reader answers queries from snapshots of one store.
+type Reader struct {
+	schema   *Schema
+	owners   *ownerCache
+	metadata atomic.Pointer[cachedMetadata]
+}
+
+type cachedMetadata struct {
+	encoded []byte
+	decoded *Metadata
+}
+
+// NewReader returns a reader for a store that a Machine with the same schema maintains.
+func NewReader(schema *Schema) *Reader { return &Reader{schema: schema, owners: new(ownerCache)} }
+
+// LoadMetadata returns the stored metadata, which the caller must not modify.
+func (r *Reader) LoadMetadata(snapshot store.Getter) (*Metadata, error) {
+	encoded, _, err := store.Get(snapshot, metadataKey)
+	if err != nil {
+		return nil, err
+	}
+	if cached := r.metadata.Load(); cached != nil && bytes.Equal(cached.encoded, encoded) {
+		return cached.decoded, nil
+	}
+	decoded, err := decodeMetadata(encoded)
+	if err == nil {
+		r.metadata.Store(&cachedMetadata{encoded, decoded})
+	}
+	return decoded, err
+}
+
+// Fill answers queries from snapshot.
+func (r *Reader) Fill(ctx context.Context, snapshot pebble.Reader, queries []viewstate.Query) ([]viewstate.Result, error) {
+	if err := r.validateQueries(queries); err != nil {
+		return nil, fmt.Errorf("%w: %w", viewstate.ErrInvalidQuery, err)
+	}
+	fill := &fill{Reader: r, snapshot: snapshot, queries: queries, results: make([]viewstate.Result, len(queries))}
+	var workers errgroup.Group
+	for range min(len(queries)/queriesPerWorker, maxFillWorkers-1) {
+		workers.Go(func() error { return fill.answerQueries(ctx) })
+	}
+	err := fill.answerQueries(ctx)
+	if workerErr := workers.Wait(); err == nil {
+		err = workerErr
+	}
+	return fill.results, err
+}
+
+func (r *Reader) validateQueries(queries []viewstate.Query) error {
+	if len(queries) > viewstate.MaxFillQueries {
+		return fmt.Errorf("%d queries are more than %d", len(queries), viewstate.MaxFillQueries)
+	}
+	rowCount := 0
+	for index := range queries {
+		if err := r.validateQuery(&queries[index]); err != nil {
+			return fmt.Errorf("query %d: %w", index, err)
+		}
+		rowCount += queries[index].RowCount()
+	}
+	if rowCount > viewstate.MaxFillRows {
+		return fmt.Errorf("the queries ask for %d rows, more than %d", rowCount, viewstate.MaxFillRows)
+	}
+	return nil
+}
+
+func (r *Reader) validateQuery(query *viewstate.Query) error {
+	if query.Kind < viewstate.QueryAccount || query.Kind > viewstate.QueryAccounts {
+		return fmt.Errorf("kind=%d is unknown", query.Kind)
+	}
+	for _, text := range [...]string{string(query.DID), query.Path, string(query.After.Source), query.After.Path} {
+		if strings.IndexByte(text, 0) >= 0 {
+			return fmt.Errorf("%.100q contains NUL", text)
+		}
+	}
+	minLimit := 0
+	switch query.Kind {
+	case viewstate.QueryList, viewstate.QuerySourceEntries, viewstate.QueryPaths, viewstate.QueryAccounts:
+		minLimit = 1
+	}
+	if query.Limit < minLimit || query.Limit > viewstate.MaxQueryLimit {
+		return fmt.Errorf("limit=%d is outside [%d, %d]", query.Limit, minLimit, viewstate.MaxQueryLimit)
+	}
+	if query.Kind < viewstate.QueryList || query.Kind > viewstate.QuerySourceCount {
+		return nil
+	}
+	if int(query.Index) >= len(r.schema.indexes) {
+		return fmt.Errorf("index=%d is not one of the %d that are defined", query.Index, len(r.schema.indexes))
+	}
+	index := r.schema.indexes[query.Index]
+	if query.Kind == viewstate.QueryCount && index.Uncounted {
+		return fmt.Errorf("index %q has no counts", index.Name)
+	}
+	if query.Kind == viewstate.QueryLookup && !index.Distinct {
+		return fmt.Errorf("index %q is not distinct, so it has no lookup", index.Name)
+	}
+	return nil
+}
+
+// fill is the state that the workers of one Fill share.
+type fill struct {
+	*Reader
+	snapshot      pebble.Reader
+	queries       []viewstate.Query
+	results       []viewstate.Result
+	nextIndex     atomic.Int64
+	responseBytes atomic.Int64
+}
+
+func (f *fill) answerQueries(ctx context.Context) error {
+	for {
+		index := int(f.nextIndex.Add(1)) - 1
+		if index >= len(f.queries) {
+			return nil
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		result := &f.results[index]
+		if err := f.answerQuery(&f.queries[index], result); err != nil {
+			return err
+		}
+		if f.responseBytes.Add(int64(measureResult(result))) > MaxResponseBytes {
+			return viewstate.ErrResponseTooLarge
+		}
+	}
+}
+
+func (f *fill) answerQuery(query *viewstate.Query, result *viewstate.Result) error {
+	switch query.Kind {
+	case viewstate.QueryAccount:
+		return f.readAccount(query.DID, result)
+	case viewstate.QueryHandle:
+		return f.readHandle(query, result)
+	case viewstate.QueryRecord:
+		return f.readRecord(query, result)
+	case viewstate.QueryList:
+		return f.readList(query, result)
+	case viewstate.QueryCount:
+		return f.readCount(query, result)
+	case viewstate.QueryLookup:
+		return f.readLookup(query, result)
+	case viewstate.QuerySourceEntries:
+		return f.readSourceEntries(query, result)
+	case viewstate.QuerySourceCount:
+		return f.readSourceCount(query, result)
+	case viewstate.QueryPaths:
+		return f.readPaths(query, result)
+	default:
+		return f.readAccounts(query, result)
+	}
+}
+
+func measureResult(result *viewstate.Result) (sizeBytes int) {
+	if result.Record != nil {
+		sizeBytes += len(result.Record.Value)
+	}
+	for index := range result.Records {
+		sizeBytes += len(result.Records[index].Path) + len(result.Records[index].Value)
+	}
+	for index := range result.Entries {
+		sizeBytes += len(result.Entries[index].Path) + len(result.Entries[index].Value)
+	}
+	return sizeBytes
+}

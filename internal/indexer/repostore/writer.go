@@ -1,0 +1,226 @@
+package repostore
+
+import (
+	"fmt"
+	"slices"
+
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/indexer/compact"
+	"mumble.social/mumble/internal/indexer/wire"
+	"mumble.social/mumble/internal/store"
+	"mumble.social/mumble/internal/viewstate"
+)
+
+// repoWriter changes one repository at a time, between openAccount and closeAccount, and writes
+// the change to the feed. Its buffers are reused.
+type repoWriter struct {
+	// These fields hold for one command.
+	tx              Transaction
+	schema          *Schema
+	time            int64
+	generation      int64
+	isPublished     bool
+	hasValidEntries bool
+	budget          int // The cost of job work that the command may still do.
+	outcome         *Outcome
+
+	// These fields hold for one repository.
+	account   *account
+	hadJob    bool
+	wasHidden bool
+	change    viewstate.Change
+
+	buffer []byte
+}
+
+// openAccount starts a change. An account of an earlier generation has lost its entries.
+func (w *repoWriter) openAccount(did ids.DID) (found bool, err error) {
+	if w.account, found, err = loadAccount(w.tx, did); err != nil {
+		return false, err
+	}
+	account := w.account
+	public := account.toPublic()
+	w.hadJob, w.wasHidden = found && account.hasJob(), found && !public.Visible()
+	if account.generation != w.generation {
+		account.generation, account.indexedFrom = w.generation, indexedFromEnd
+		account.entryCounts, account.duplicateCount = nil, 0
+	}
+	w.change = viewstate.Change{Records: w.change.Records[:0], Entries: w.change.Entries[:0]}
+	return found, nil
+}
+
+// closeAccount stores the account, and emits the change unless it is invisible to readers.
+func (w *repoWriter) closeAccount(isVisibleChange bool) {
+	account := w.account
+	w.buffer = account.encode(w.buffer[:0])
+	w.tx.Set(newDIDKey(tableAccount, account.did), w.buffer)
+	if hasJob := account.hasJob(); hasJob && !w.hadJob {
+		w.tx.Set(newDIDKey(tableJob, account.did), nil)
+		w.outcome.HasJobs = true
+	} else if !hasJob && w.hadJob {
+		w.tx.Delete(newDIDKey(tableJob, account.did))
+	}
+	if w.isPublished && isVisibleChange {
+		w.change.Account = account.toPublic()
+		w.change.IsRevealed = w.wasHidden && w.change.Account.Visible()
+		w.buffer = wire.AppendChange(w.buffer[:0], &w.change)
+		w.tx.Emit(uint16(account.did.Slot()), w.buffer)
+	}
+}
+
+func (w *repoWriter) applyUpdate(update *Update) error {
+	if identity := update.Identity; identity != nil && identity.IsHandleVerified {
+		if err := w.releaseHandle(identity.ClaimedHandle, update.DID); err != nil {
+			return err
+		}
+	}
+	found, err := w.openAccount(update.DID)
+	if err != nil {
+		return err
+	}
+	account := w.account
+	if update.PreviousHash != 0 && update.PreviousHash != HashHead(account.head) {
+		return fmt.Errorf("%w: %s is at rev=%s, which is not the previous head of rev=%s", ErrRejected, update.DID, account.head.Rev, update.Head.Rev)
+	}
+	wasActive := account.head.Active()
+	account.head = update.Head
+	if !found {
+		if err := w.initializeAccount(); err != nil {
+			return err
+		}
+	}
+	if update.Identity != nil {
+		w.applyIdentity(update.Identity)
+	}
+	if !wasActive && account.head.Active() && !account.isHandleVerified {
+		w.restartHandleVerification()
+	}
+	if update.UsesStaged {
+		account.isDraining, account.drainFrom = true, nil
+	}
+	if err := w.applyWrites(update.Writes); err != nil {
+		return err
+	}
+	// A commit does not work on an older job of its account: Advance does.
+	if !w.hadJob {
+		if err := w.runJob(); err != nil {
+			return err
+		}
+	}
+	w.closeAccount(true)
+	return nil
+}
+
+func (w *repoWriter) initializeAccount() error {
+	account := w.account
+	alias, hasOwner, err := findAlias(w.tx, account.did)
+	if err != nil {
+		return err
+	}
+	if !hasOwner {
+		w.tx.Set(newPrefixOwnerKey(compact.GetDIDPrefix(account.did)), compact.AppendDID(nil, account.did))
+	}
+	account.alias, account.indexedFrom = alias, account.getIndexTarget()
+	return nil
+}
+
+func (w *repoWriter) applyWrites(writes []Write) error {
+	for index := range writes {
+		write := &writes[index]
+		isNew := write.isNew
+		if w.account.isDraining {
+			// The write supersedes a staged one, and the stored records are not yet the head's.
+			w.tx.Delete(newPathKey(tableStaged, w.account.did, write.path))
+			isNew = false
+		}
+		if err := w.applyWrite(write, isNew); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// applyWrite changes one record and its entries. isNew promises that the path is not stored.
+func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
+	did := w.account.did
+	if err := w.schema.prepareWrite(did, write); err != nil {
+		return err
+	}
+	key := newDIDKey(tableRecord, did)
+	pathStart := len(key)
+	key = compact.AppendPath(key, write.path)
+
+	var previous viewstate.Record
+	var exists bool
+	if !isNew {
+		var err error
+		if previous, exists, err = loadRecord(w.tx, did, write.path); err != nil {
+			return err
+		}
+	}
+	record := viewstate.Record{DID: did, Path: write.path}
+	switch {
+	case write.isDeleted && !exists:
+		return nil
+	case write.isDeleted:
+		w.tx.Delete(key)
+	default:
+		record, record.SortTime = write.record, write.assignSortTime(w.time)
+		if exists && !write.hasFinalTime {
+			record.SortTime = previous.SortTime
+		}
+		row := write.row
+		row.sortTime = record.SortTime
+		w.buffer = row.encode(w.buffer[:0], write.path)
+		w.tx.Set(key, w.buffer)
+	}
+	w.change.Records = append(w.change.Records, viewstate.RecordChange{Record: record, Deleted: write.isDeleted})
+	if !w.hasValidEntries || !w.account.isIndexed(key[pathStart:]) {
+		return nil
+	}
+	var previousEntries []extractedEntry
+	if exists {
+		previousEntries = w.schema.extractEntries(previous)
+	}
+	return w.replaceEntries(&previous, previousEntries, &record, write.entries)
+}
+
+// replaceEntries leaves alone the entries that an update does not change.
+func (w *repoWriter) replaceEntries(previous *viewstate.Record, removed []extractedEntry, record *viewstate.Record, added []extractedEntry) error {
+	hasSamePosition := previous.SortTime == record.SortTime
+	for index := range removed {
+		if entry := &removed[index]; !hasSamePosition || !slices.ContainsFunc(added, entry.equals) {
+			if err := w.removeEntry(previous, entry); err != nil {
+				return err
+			}
+		}
+	}
+	for index := range added {
+		if entry := &added[index]; !hasSamePosition || !slices.ContainsFunc(removed, entry.equals) {
+			if err := w.addEntry(record, entry); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// setListed inserts an entry into its list, or removes it, and adjusts both of its counts.
+func (w *repoWriter) setListed(record *viewstate.Record, extracted *extractedEntry, isListed bool) {
+	index, entry := extracted.index, extracted.toEntry(record)
+	listKey := newListKey(index.id, extracted.list)
+	entryKey := index.appendPosition(listKey, entry.Position, w.account.alias)
+	delta := int64(1)
+	if isListed {
+		w.tx.Set(entryKey, entry.Value)
+	} else {
+		w.tx.Delete(entryKey)
+		delta = -1
+	}
+	if !index.Uncounted {
+		w.buffer = store.AppendCounter(w.buffer[:0], delta)
+		w.tx.Merge(listKey, w.buffer)
+	}
+	w.account.addEntryCount(index.id, delta)
+	w.change.Entries = append(w.change.Entries, viewstate.EntryChange{Entry: entry, Removed: !isListed})
+}
