@@ -1,0 +1,65 @@
+package main
+
+import (
+	"context"
+
+	"github.com/urfave/cli/v3"
+
+	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/view"
+)
+
+func init() { registerCommand(newViewCommand) }
+
+func newViewCommand() *cli.Command {
+	return &cli.Command{
+		Name:     "view",
+		Category: categoryNetwork,
+		Usage:    "run a view: verify and index the network, and serve feeds",
+		Description: "With --directory, one process verifies, stores and serves everything.\n" +
+			"With --indexer, the process is a stateless query node over `mumble indexer` processes.",
+		Flags: newDaemonFlags("127.0.0.1:4300", append(newIngestionFlags(false),
+			newURLListFlag("indexer", "`URL` of any member of each partition; the others are discovered", false),
+			newViewSecretFlag(false),
+		)...),
+		Action: runView,
+	}
+}
+
+// newIngestionFlags returns the flags of a process that can run an indexer.
+func newIngestionFlags(requiresDirectory bool) []cli.Flag {
+	return []cli.Flag{
+		newURLFlag("directory", "`URL` of the identity directory", requiresDirectory),
+		newURLListFlag("relay", "`URL` of a relay to read; two hide the failure of one", false),
+		newByteSizeFlag("cache-bytes", "total `SIZE` of the memory caches", "1GiB"),
+		newByteSizeFlag("retention-bytes", "`SIZE` of the change feed that is kept for readers that fall behind", "512MiB"),
+	}
+}
+
+func newViewSecretFlag(required bool) cli.Flag {
+	return &cli.StringFlag{Name: "group-secret-file", Required: required, Usage: "`FILE` with the secret that the view's indexers have"}
+}
+
+func runView(ctx context.Context, command *cli.Command) error {
+	config := view.Config{
+		DirectoryURL:   getURL(command, "directory"),
+		Relays:         getURLs(command, "relay"),
+		IndexerURLs:    getURLs(command, "indexer"),
+		CacheBytes:     getByteSize(command, "cache-bytes"),
+		RetentionBytes: getByteSize(command, "retention-bytes"),
+	}
+	switch isQueryNode := len(config.IndexerURLs) > 0; {
+	case !isQueryNode && config.DirectoryURL == "":
+		return newUsageError("--directory or --indexer is required; see `%s --help`", command.FullName())
+	case isQueryNode && (config.DirectoryURL != "" || len(config.Relays) > 0):
+		return newUsageError("--indexer excludes --directory and --relay, which belong to the indexers")
+	case isQueryNode && command.String("group-secret-file") == "":
+		return newUsageError("--indexer requires --group-secret-file")
+	case isQueryNode:
+		var err error
+		if config.Secret, err = daemon.ReadSecretFile(command.String("group-secret-file")); err != nil {
+			return newUsageError("--group-secret-file: %w", err)
+		}
+	}
+	return runDaemon(ctx, command, func(node *daemon.Node) (daemon.Service, error) { return view.Open(node, config) })
+}

@@ -1,0 +1,221 @@
+package remote
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/indexer/wire"
+	"mumble.social/mumble/internal/viewstate"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+const (
+	// hedgeDelay is how long a call waits for one member before it also asks the next. It bounds
+	// the delay that a paused or destroyed member causes before its probe fails.
+	hedgeDelay = 60 * time.Millisecond
+	// hedgesPerSecond keeps hedging from multiplying the load of a partition that is merely slow.
+	hedgesPerSecond = 50
+	hedgeBurst      = 256
+)
+
+// health is what a Discovery knows about one member, shared with the Partition that uses it.
+type health struct {
+	// isSuspect is set by a failed call or probe, and cleared by a probe that finds the member ready.
+	isSuspect atomic.Bool
+	isLeader  atomic.Bool
+}
+
+type groupMember struct {
+	Member
+	*health
+}
+
+// Partition implements viewstate.Partition over the members of one group.
+type Partition struct {
+	slots   ids.SlotRange
+	members atomic.Pointer[[]groupMember]
+	hedges  *rate.Limiter
+}
+
+func newPartition(slots ids.SlotRange) *Partition {
+	partition := &Partition{slots: slots, hedges: rate.NewLimiter(hedgesPerSecond, hedgeBurst)}
+	partition.members.Store(new([]groupMember))
+	return partition
+}
+
+// NewPartition returns a client of a group whose members are known, without probing them.
+func (c Connector) NewPartition(slots ids.SlotRange, memberURLs []string) *Partition {
+	partition := newPartition(slots)
+	var members []groupMember
+	for _, memberURL := range memberURLs {
+		members = append(members, groupMember{c.Connect(memberURL).expectSlots(slots), new(health)})
+	}
+	partition.members.Store(&members)
+	return partition
+}
+
+// Slots implements viewstate.Partition.
+func (p *Partition) Slots() ids.SlotRange { return p.slots }
+
+// rankMembers returns the members in the order in which to try them: suspects last, and otherwise
+// at random, which spreads the load.
+func (p *Partition) rankMembers(prefersLeader bool) []groupMember {
+	members := *p.members.Load()
+	var leaders, followers, suspects []groupMember
+	for _, index := range rand.Perm(len(members)) {
+		switch member := members[index]; {
+		case member.isSuspect.Load():
+			suspects = append(suspects, member)
+		case prefersLeader && member.isLeader.Load():
+			leaders = append(leaders, member)
+		default:
+			followers = append(followers, member)
+		}
+	}
+	return slices.Concat(leaders, followers, suspects)
+}
+
+// isFinal reports whether every member would give the same answer as err.
+func isFinal(err error) bool {
+	return err == nil || errors.Is(err, viewstate.ErrFeedReset) || errors.Is(err, viewstate.ErrInvalidQuery) || errors.Is(err, viewstate.ErrResponseTooLarge)
+}
+
+func (p *Partition) newUnavailableError(cause error) error {
+	if errors.Is(cause, viewstate.ErrUnavailable) {
+		return cause
+	}
+	return fmt.Errorf("%w: no indexer of slots %s answered: %w", viewstate.ErrUnavailable, p.slots, cmp.Or(cause, errors.New("none is known")))
+}
+
+type attempt[T any] struct {
+	index  int
+	result T
+	err    error
+}
+
+// callMembers returns the first final answer of any member. It asks the next one when one fails
+// or is slow, so call must be safe to repeat.
+func callMembers[T any](ctx context.Context, p *Partition, prefersLeader bool, call func(context.Context, Member) (T, error)) (result T, err error) {
+	members := p.rankMembers(prefersLeader)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	attempts := make(chan attempt[T], len(members))
+	startedCount := 0
+	startNext := func() {
+		if index := startedCount; index < len(members) {
+			startedCount++
+			calls.Go(func() {
+				result, err := call(ctx, members[index].Member)
+				attempts <- attempt[T]{index, result, err}
+			})
+		}
+	}
+	ticker := time.NewTicker(hedgeDelay)
+	defer ticker.Stop()
+	startNext()
+	for failedCount := 0; failedCount < len(members); {
+		select {
+		case <-ticker.C:
+			if startedCount < len(members) && p.hedges.Allow() {
+				startNext()
+			}
+		case finished := <-attempts:
+			if isFinal(finished.err) {
+				for _, overtaken := range members[:finished.index] {
+					overtaken.isSuspect.Store(true)
+				}
+				members[finished.index].isSuspect.Store(false)
+				return finished.result, finished.err
+			}
+			if ctx.Err() != nil {
+				return result, ctx.Err()
+			}
+			members[finished.index].isSuspect.Store(true)
+			if failedCount++; !errors.Is(err, viewstate.ErrUnavailable) { // A member's own reason says more.
+				err = finished.err
+			}
+			startNext()
+		}
+	}
+	return result, p.newUnavailableError(err)
+}
+
+// Fill implements viewstate.Partition.
+func (p *Partition) Fill(ctx context.Context, minPosition viewstate.FeedPosition, queries []viewstate.Query) (viewstate.FillResponse, error) {
+	request := wire.AppendFillRequest(nil, minPosition, queries)
+	if len(request) > MaxFillRequestBytes {
+		return viewstate.FillResponse{}, fmt.Errorf("%w: the request has %d bytes, more than %d", viewstate.ErrResponseTooLarge, len(request), MaxFillRequestBytes)
+	}
+	return callMembers(ctx, p, false, func(ctx context.Context, member Member) (viewstate.FillResponse, error) {
+		return member.fill(ctx, request, queries)
+	})
+}
+
+// Follow implements viewstate.Partition. It resumes on another member at the same offset, and
+// returns once every member has failed without delivering a batch.
+func (p *Partition) Follow(ctx context.Context, after viewstate.FeedPosition, apply func(viewstate.ChangeBatch) error) error {
+	var lastErr error
+	for members := p.rankMembers(false); len(members) > 0; {
+		member := members[0]
+		var applyErr error
+		hasDelivered := false
+		err := member.follow(ctx, after, func(batch viewstate.ChangeBatch) error {
+			after, hasDelivered, applyErr = batch.Position, true, apply(batch)
+			return applyErr
+		})
+		if applyErr != nil || ctx.Err() != nil || isFinal(err) {
+			return err
+		}
+		member.isSuspect.Store(true)
+		if members = members[1:]; hasDelivered {
+			members = p.rankMembers(false)
+		}
+		if !errors.Is(lastErr, viewstate.ErrUnavailable) {
+			lastErr = err
+		}
+	}
+	return p.newUnavailableError(lastErr)
+}
+
+// Barrier implements viewstate.Partition.
+func (p *Partition) Barrier(ctx context.Context, awaited []ids.DID) (viewstate.FeedPosition, error) {
+	return callLeader[viewstate.FeedPosition](ctx, p, func(ctx context.Context, client xrpc.Client, output any) error {
+		return client.Procedure(ctx, BarrierNSID, BarrierInput{Awaited: awaited}, output)
+	})
+}
+
+// Status implements viewstate.Partition.
+func (p *Partition) Status(ctx context.Context, did ids.DID) (viewstate.RepoStatus, error) {
+	return callLeader[viewstate.RepoStatus](ctx, p, func(ctx context.Context, client xrpc.Client, output any) error {
+		return client.Query(ctx, GetStatusNSID, url.Values{"did": {string(did)}}, output)
+	})
+}
+
+// RequestRepair implements viewstate.Partition.
+func (p *Partition) RequestRepair(ctx context.Context, did ids.DID) error {
+	_, err := callLeader[struct{}](ctx, p, func(ctx context.Context, client xrpc.Client, output any) error {
+		return client.Procedure(ctx, RequestRepairNSID, RepairInput{DID: did}, output)
+	})
+	return err
+}
+
+// callLeader makes a JSON call that any member forwards to its leader.
+func callLeader[T any](ctx context.Context, p *Partition, call func(ctx context.Context, client xrpc.Client, output any) error) (T, error) {
+	return callMembers(ctx, p, true, func(ctx context.Context, member Member) (output T, err error) {
+		err = call(ctx, member.client, &output)
+		return output, decodeError(err)
+	})
+}

@@ -1,0 +1,168 @@
+package indexer
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/indexer/repostore"
+	"mumble.social/mumble/internal/repo"
+	"mumble.social/mumble/internal/reposync"
+	"mumble.social/mumble/internal/viewstate"
+)
+
+// Costs are in units of one small record, which takes about 10 µs to apply.
+const (
+	// maxInlineCost is the size of the largest snapshot diff that is applied in one command. A
+	// larger one is staged in chunks of this size.
+	maxInlineCost = 4000
+	// maxPendingCost bounds the diffs that are prepared and not yet applied, and so the time that a
+	// live commit can wait behind snapshots.
+	maxPendingCost = 4 * maxInlineCost
+	// drainPollInterval is how often a snapshot checks whether the previous one is fully applied.
+	drainPollInterval = 20 * time.Millisecond
+)
+
+// sink implements reposync.RecordSink for one session.
+type sink struct {
+	*session
+	pendingCost *semaphore.Weighted
+}
+
+func newSink(s *session) *sink {
+	return &sink{session: s, pendingCost: semaphore.NewWeighted(maxPendingCost)}
+}
+
+// preparedSnapshot is the diff between a snapshot and the stored records.
+type preparedSnapshot struct {
+	isStaged bool
+	writes   []repostore.Write // The whole diff, unless isStaged.
+	cost     int64             // Of writes. It is held in sink.pendingCost.
+}
+
+func (s *sink) LoadHead(did ids.DID) (reposync.Head, error) {
+	return repostore.LoadHead(s.indexer.group.Reader(), did)
+}
+
+func (s *sink) ScanCheckpoint(start, end string, limit int) (reposync.Checkpoint, error) {
+	return repostore.ScanCheckpoint(s.indexer.group.Reader(), start, end, limit)
+}
+
+func (s *sink) Submit(_ context.Context, batch *reposync.Batch) (func(context.Context) error, error) {
+	updates := make([]repostore.Update, len(batch.Changes))
+	var snapshotCost int64
+	var writeCount int
+	for index := range batch.Changes {
+		change := &batch.Changes[index]
+		updates[index] = s.convertChange(change)
+		if snapshot, ok := change.Snapshot.(*preparedSnapshot); ok {
+			updates[index].Writes, updates[index].UsesStaged = snapshot.writes, snapshot.isStaged
+			snapshotCost += snapshot.cost
+		}
+		writeCount += len(updates[index].Writes)
+	}
+	start := time.Now()
+	wait := s.proposeBatch(&repostore.Batch{Updates: updates, Checkpoint: batch.Checkpoint})
+	return func(ctx context.Context) error {
+		defer s.pendingCost.Release(snapshotCost)
+		if _, err := wait(ctx); err != nil {
+			return err
+		}
+		s.indexer.metrics.observeBatch(len(updates), writeCount, time.Since(start))
+		return nil
+	}, nil
+}
+
+func (s *sink) convertChange(change *reposync.Change) repostore.Update {
+	update := repostore.Update{DID: change.DID, PreviousHash: repostore.HashHead(change.Previous), Head: change.Head}
+	if identity := change.Identity; identity != nil {
+		update.Identity = &repostore.Identity{Host: identity.Host, SigningKey: identity.SigningKey, ClaimedHandle: identity.Handle}
+	}
+	update.Writes = make([]repostore.Write, len(change.Ops))
+	for index, op := range change.Ops {
+		if op.Action == repo.ActionDelete {
+			update.Writes[index] = repostore.NewDelete(op.Path)
+			continue
+		}
+		record := viewstate.Record{DID: change.DID, Path: op.Path, CID: op.CID, Value: op.Record}
+		update.Writes[index] = s.indexer.schema.NewPut(record, op.Action == repo.ActionCreate)
+	}
+	return update
+}
+
+func (s *sink) PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Seq2[reposync.Record, error]) (any, error) {
+	if err := s.waitUntilDrained(ctx, did); err != nil {
+		return nil, err
+	}
+	snapshot := new(preparedSnapshot)
+	err := repostore.DiffRecords(s.indexer.group.Reader(), did, records, func(write repostore.Write, cost int) error {
+		if snapshot.cost+int64(cost) > maxInlineCost {
+			if err := s.stageWrites(ctx, did, snapshot); err != nil {
+				return err
+			}
+		}
+		snapshot.writes, snapshot.cost = append(snapshot.writes, write), snapshot.cost+int64(cost)
+		return nil
+	})
+	if err == nil && snapshot.isStaged {
+		err = s.stageWrites(ctx, did, snapshot)
+	}
+	if err == nil {
+		err = s.indexer.schema.PrepareWrites(did, snapshot.writes)
+	}
+	if err == nil {
+		err = s.pendingCost.Acquire(ctx, snapshot.cost)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.discardStaged(ctx, did, snapshot))
+	}
+	return snapshot, nil
+}
+
+// waitUntilDrained waits until the stored records of did are those of its head.
+func (s *sink) waitUntilDrained(ctx context.Context, did ids.DID) error {
+	for {
+		isDraining, err := repostore.IsDraining(s.indexer.group.Reader(), did)
+		if !isDraining || err != nil {
+			return err
+		}
+		if err := sleep(ctx, drainPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// stageWrites moves the snapshot's writes from memory to the store.
+func (s *sink) stageWrites(ctx context.Context, did ids.DID, snapshot *preparedSnapshot) error {
+	if len(snapshot.writes) == 0 {
+		return nil
+	}
+	stage, cost := &repostore.Stage{DID: did, Writes: snapshot.writes}, min(snapshot.cost, maxInlineCost)
+	*snapshot = preparedSnapshot{isStaged: true}
+	if err := s.pendingCost.Acquire(ctx, cost); err != nil {
+		return err
+	}
+	defer s.pendingCost.Release(cost)
+	s.indexer.metrics.stagedRecords.Add(float64(len(stage.Writes)))
+	_, err := s.propose(&repostore.Command{Stage: stage})(ctx)
+	return err
+}
+
+func (s *sink) DiscardSnapshot(ctx context.Context, did ids.DID, prepared any) error {
+	snapshot := prepared.(*preparedSnapshot)
+	s.pendingCost.Release(snapshot.cost)
+	return s.discardStaged(ctx, did, snapshot)
+}
+
+// discardStaged takes effect before any later command of the session, even if ctx has ended.
+func (s *sink) discardStaged(ctx context.Context, did ids.DID, snapshot *preparedSnapshot) error {
+	if !snapshot.isStaged {
+		return nil
+	}
+	_, err := s.propose(&repostore.Command{Stage: &repostore.Stage{DID: did}})(context.WithoutCancel(ctx))
+	return err
+}

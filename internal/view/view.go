@@ -1,0 +1,137 @@
+// Package view assembles the processes of a view from its two tiers: a query node over an indexer
+// in the same process, or a stateless query node over remote indexers. It also holds the one list
+// of index definitions that both tiers must share. A View runs its parts in one errgroup.
+package view
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/bsky"
+	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/indexer"
+	"mumble.social/mumble/internal/indexer/remote"
+	"mumble.social/mumble/internal/indexer/repostore"
+	"mumble.social/mumble/internal/query"
+	"mumble.social/mumble/internal/viewstate"
+)
+
+// DefaultCacheBytes is the default of Config.CacheBytes.
+const DefaultCacheBytes = 1 << 30
+
+// Config configures a view node. It has either DirectoryURL or IndexerURLs.
+type Config struct {
+	// DirectoryURL and Relays make the node run its own indexer, for all slots.
+	DirectoryURL string
+	Relays       []string
+	// RetentionBytes is that of the node's own indexer.
+	RetentionBytes int64
+
+	// IndexerURLs names at least one member of each partition, and Secret is their secret.
+	IndexerURLs []string
+	Secret      string
+
+	// AppIndexes follow the standard indexes. Every node of a view must have the same.
+	AppIndexes []viewstate.Index
+	// CacheBytes is the memory for all caches.
+	CacheBytes int64
+}
+
+// ListIndexes returns the schema of a view with the given additional indexes.
+func ListIndexes(appIndexes []viewstate.Index) []viewstate.Index {
+	return append(bsky.Indexes(), appIndexes...)
+}
+
+// View is a node that answers reads. It implements daemon.Service.
+type View struct {
+	routing *viewstate.Routing
+	// services are in dependency order, so the first that is not ready names the cause.
+	services []daemon.Service
+}
+
+// Open opens the node's parts and registers their routes.
+func Open(node *daemon.Node, config Config) (*View, error) {
+	if (config.DirectoryURL == "") == (len(config.IndexerURLs) == 0) {
+		return nil, errors.New("a view needs either a directory URL or indexer URLs, and not both")
+	}
+	view := new(View)
+	queryConfig := query.Config{Indexes: ListIndexes(config.AppIndexes), CacheBytes: cmp.Or(config.CacheBytes, DefaultCacheBytes)}
+	var err error
+	if len(config.IndexerURLs) > 0 {
+		err = view.connectIndexers(node, config, queryConfig.Indexes)
+	} else {
+		indexerCacheBytes := queryConfig.CacheBytes / 5 * 3
+		queryConfig.CacheBytes -= indexerCacheBytes
+		err = view.openIndexer(node, indexer.Config{
+			DirectoryURL: config.DirectoryURL, Relays: config.Relays, Indexes: queryConfig.Indexes, Slots: ids.AllSlots,
+			CacheBytes: indexerCacheBytes, RetentionBytes: config.RetentionBytes,
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	queryConfig.Routing = view.routing
+	server, err := query.Open(node, queryConfig)
+	if err != nil {
+		return nil, errors.Join(err, view.Close())
+	}
+	view.services = append(view.services, server)
+	return view, nil
+}
+
+func (v *View) openIndexer(node *daemon.Node, config indexer.Config) error {
+	partition, err := indexer.Open(node, config)
+	if err != nil {
+		return err
+	}
+	v.services = append(v.services, partition)
+	v.routing, _ = viewstate.NewRouting(partition) // One partition cannot overlap another.
+	return nil
+}
+
+func (v *View) connectIndexers(node *daemon.Node, config Config, indexes []viewstate.Index) error {
+	if config.Secret == "" {
+		return errors.New("a view with indexer URLs needs the indexers' secret")
+	}
+	schema, err := repostore.NewSchema(indexes, node.Logger)
+	if err != nil {
+		return err
+	}
+	discovery := remote.NewDiscovery(remote.NewConnector(node.Network, config.Secret, schema.Fingerprint()), config.IndexerURLs, node.Logger)
+	v.services, v.routing = append(v.services, discovery), discovery.Routing()
+	return nil
+}
+
+// Routing returns the view's partitions.
+func (v *View) Routing() *viewstate.Routing { return v.routing }
+
+// Run implements daemon.Service.
+func (v *View) Run(ctx context.Context) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	for _, service := range v.services {
+		tasks.Go(func() error { return service.Run(ctx) })
+	}
+	return tasks.Wait()
+}
+
+// Ready implements daemon.Service.
+func (v *View) Ready() error {
+	for _, service := range v.services {
+		if err := service.Ready(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close implements daemon.Service.
+func (v *View) Close() (err error) {
+	for _, service := range v.services {
+		err = errors.Join(err, service.Close())
+	}
+	return err
+}
