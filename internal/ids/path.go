@@ -31,7 +31,7 @@ func ValidatePath(path string) error {
 		return fmt.Errorf("invalid record path %.100q: the collection is not an NSID", strings.Clone(path))
 	}
 	if !isRecordKey(recordKey) {
-		return fmt.Errorf("invalid record path %.100q: the record key must be 1 to %d characters of A-Z a-z 0-9 . - _ : ~, and not . or ..",
+		return fmt.Errorf("invalid record path %.100q: the record key must be 1 to %d characters of A-Z a-z 0-9 . - _ : ~, other than one or two periods",
 			strings.Clone(path), maxRecordKeyLength)
 	}
 	return nil
