@@ -153,6 +153,7 @@ func TestGeneratorTableMatchesLibrary(t *testing.T) {
 func BenchmarkGroupLaw(b *testing.B) {
 	requireSupport(b)
 	v := new(verifier)
+	v.multiplyKey() // Maps the tables' pages: a masked load from an unmapped page takes hundreds of nanoseconds.
 	for name, operation := range map[string]func(){
 		"multiply latency":    func() { multiply(&v.r, &v.r, &v.r) },
 		"multiply throughput": func() { multiply(&v.r, &v.key.x, &v.key.y) },

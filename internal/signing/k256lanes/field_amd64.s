@@ -129,6 +129,7 @@ GLOBL constants<>(SB), RODATA|NOPTR, $56
 // FOLD_COLUMNS reduces ten columns to T0 to T4 and an overflow A0 of weight 2^260.
 // After the carries, the low 52 bits of T5 to T8 are their exact digits and T9 < 2^46 + 10. Each digit times 16C < 2^37
 // adds less than 2^52 to one column and less than 2^37 to the next. So T0 to T4 < 11 * 2^52, and A0 < 2^31.
+// It preserves A2.
 #define FOLD_COLUMNS \
 	VPBROADCASTQ FOLD_260, A1;  \
 	VPXORQ A0, A0, A0;          \
@@ -157,7 +158,8 @@ GLOBL constants<>(SB), RODATA|NOPTR, $56
 	VPADDQ T9, T4, T4
 
 // ADD_BIAS adds 32p, whose limbs exceed 31 * 2^52 (limb 4: 15 * 2^49), so that no column stays negative after
-// ADD_MULTIPLE. Together they leave T0 to T4 < (11 + 15 + 32) * 2^52 < 2^58.
+// ADD_MULTIPLE. FOLD_COLUMNS only adds to T0 to T4, so the three can run in any order, and together they leave
+// T0 to T4 < (11 + 15 + 32) * 2^52 < 2^58.
 #define ADD_BIAS \
 	VPADDQ.BCST BIAS_LOW, T0, T0;    \
 	VPADDQ.BCST BIAS_MIDDLE, T1, T1; \

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	generatorWidth       = 11
-	generatorWindowCount = 24 // A multiple of LaneCount that covers 256 bits.
+	generatorWidth       = 8
+	generatorWindowCount = 32 // A multiple of LaneCount that covers 256 bits.
 	generatorEntryCount  = 1 << (generatorWidth - 1)
 )
 
