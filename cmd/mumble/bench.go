@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime/debug"
 
 	"github.com/urfave/cli/v3"
 
@@ -54,13 +53,11 @@ func runBench(ctx context.Context, command *cli.Command) error {
 	config := loadgen.Config{
 		Workload: definition, ClusterPath: command.String("cluster"), HistoryPath: command.String("history"),
 		Binary: command.String("binary"), DataDir: command.String("data-dir"), PopulationPath: command.String("population"),
-		Share: share, RunID: command.String("run-id"), Progress: command.Root().ErrWriter,
+		Share: share, RunID: command.String("run-id"), Progress: command.Root().ErrWriter, OwnsProcess: true,
 	}
 	if err := config.Validate(); err != nil {
 		return usageError{err}
 	}
-	// Garbage collection in the load generator delays requests, and would be reported as latency of the network.
-	debug.SetGCPercent(300)
 	result, err := loadgen.Run(ctx, config)
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/loadgen/population"
 	"mumble.social/mumble/internal/loadgen/session"
+	"mumble.social/mumble/internal/loadgen/workload"
 )
 
 // operationKey identifies an operation within its repository.
@@ -27,10 +28,17 @@ type damage struct {
 	damaged        map[ids.DID]history.Time
 	fetches        map[ids.DID]int
 	session        *session.Session // Nil until fetches are observed.
+	// isExact is false if a fault can cost any repository its commits, as an outage does. A fetch of a repository
+	// outside damaged then proves nothing, and fetches are left out of the history.
+	isExact bool
 }
 
-func newDamage() *damage {
+func newDamage(faults []workload.Fault) *damage {
+	hasUnknownVictims := func(fault workload.Fault) bool {
+		return !slices.Contains([]string{workload.FaultReplay, workload.FaultWithhold, workload.FaultMigrate}, fault.Kind)
+	}
 	return &damage{
+		isExact:  !slices.ContainsFunc(faults, hasUnknownVictims),
 		withheld: map[ids.DID]map[operationKey]bool{}, hiddenIdentity: map[ids.DID]int{},
 		damaged: map[ids.DID]history.Time{}, fetches: map[ids.DID]int{},
 	}
@@ -112,7 +120,9 @@ func (d *damage) recordFetch(method string, dids []ids.DID) {
 		d.fetches[did]++
 		fetch.DIDs = append(fetch.DIDs, string(did))
 	}
-	d.session.History.Record(history.Event{Fetch: fetch})
+	if d.isExact {
+		d.session.History.Record(history.Event{Fetch: fetch})
+	}
 }
 
 // RecordDamage compares the fetched repositories with the damaged ones. It is called once the views have converged.

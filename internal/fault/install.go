@@ -68,7 +68,7 @@ type Installation struct {
 func Install(definition *workload.Workload, plan *cluster.Plan) (*Installation, error) {
 	i := &Installation{
 		RecoveryKey: signing.GenerateK256(), faults: definition.ListFaults(),
-		links: &links{}, damage: newDamage(), network: netclient.NewUnguarded(), workDir: filepath.Join(plan.DataDir, "faults"),
+		links: &links{}, damage: newDamage(definition.ListFaults()), network: netclient.NewUnguarded(), workDir: filepath.Join(plan.DataDir, "faults"),
 	}
 	i.ctx, i.cancel = context.WithCancel(context.Background())
 	for _, spec := range plan.Nodes {

@@ -47,6 +47,8 @@ type Config struct {
 	// RunID is the same in all shares of a run, and new on the network. Default: random.
 	RunID    string
 	Progress io.Writer
+	// OwnsProcess lets Run set the garbage collector's target and GOMAXPROCS.
+	OwnsProcess bool
 }
 
 var runIDPattern = regexp.MustCompile(`^[a-z][a-z0-9]{0,7}$`)
@@ -189,6 +191,9 @@ func (r *run) sendTraffic(ctx context.Context) error {
 	r.Recorder.SetWindow(start, r.Workload.Duration)
 	r.Printf("warming up for %v, then measuring for %v from %s", r.Workload.Warmup, r.Workload.Duration, start.Format(time.RFC3339Nano))
 
+	if r.config.OwnsProcess {
+		defer tuneRuntime(r.Workload, r.config.Share)()
+	}
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.generator.Run(ctx, start) })
 	tasks.Go(func() { r.printProgress(ctx, start, end) })

@@ -159,8 +159,13 @@ func (p *Population) PickBulkPost(random *rand.Rand) PostRef {
 // PickBulkSubject draws a bulk-loaded post as the subject of a like, repost, quote or reply.
 func (p *Population) PickBulkSubject(random *rand.Rand) Subject {
 	post := p.PickBulkPost(random)
-	post = p.RefPost(post.Author, post.Key)
-	return Subject{Post: post, Root: post}
+	slot := &p.cachedRefs[hash(uint64(post.Author), uint64(post.Key))%uint64(len(p.cachedRefs))]
+	cached := slot.Load()
+	if cached == nil || cached.Author != post.Author || cached.Key != post.Key {
+		cached = new(p.RefPost(post.Author, post.Key))
+		slot.Store(cached)
+	}
+	return Subject{Post: *cached, Root: *cached}
 }
 
 // BulkRecords yields the key and subject of each bulk-loaded record of an account, oldest first within a kind.

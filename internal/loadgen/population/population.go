@@ -114,6 +114,8 @@ type Population struct {
 	// exactlyFollowed lists the accounts with a stated follower count.
 	exactlyFollowed []ID
 	corpus          string
+	// cachedRefs is a direct-mapped cache, which saves encoding and hashing a popular post for each like.
+	cachedRefs [1 << 19]atomic.Pointer[PostRef]
 
 	popular, authors, writers, readers Sampler
 }

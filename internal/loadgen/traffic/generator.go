@@ -1,6 +1,6 @@
 // Package traffic sends a workload's measured traffic: writes, reads, freshness probes and timed events.
 //
-// Each stream has one scheduling goroutine, which starts a goroutine per operation at its scheduled time. Every
+// Each stream has one scheduling goroutine, which hands each operation to a worker at its scheduled time. Every
 // latency counts from that time. Run returns when all of them have ended.
 package traffic
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"mumble.social/mumble/internal/loadgen/population"
@@ -16,7 +15,7 @@ const (
 	// maxInFlight bounds the unfinished operations of one stream. An operation beyond it counts as failed.
 	maxInFlight = 50_000
 	// minSleep batches the wake-ups of a fast stream.
-	minSleep = 200 * time.Microsecond
+	minSleep = 500 * time.Microsecond
 	// lagMetric is the delay between the scheduled and the actual start of a sample of operations. It is part of
 	// every reported latency, and shows whether the load generator kept up.
 	lagMetric         = "generator_lag"
@@ -50,9 +49,13 @@ func (g *Generator) run(ctx context.Context, s stream, streamIndex int) {
 	}
 	random := population.NewRandom(g.Workload.Seed, uint64(share.Index), uint64(streamIndex))
 	meanGap := float64(time.Second) * float64(share.Count) / peak
-	var inFlight atomic.Int64
-	var operations sync.WaitGroup
-	defer operations.Wait()
+	workers := workerPool{idle: make(chan arrival), execute: func(next arrival) {
+		if next.index%lagSampleInterval == 0 {
+			g.Recorder.Record(lagMetric, next.scheduled, time.Since(next.scheduled), 0)
+		}
+		s.execute(ctx, next)
+	}}
+	defer workers.close()
 	for index, offset := 0, float64(s.from); ctx.Err() == nil; {
 		if !s.regular {
 			offset += meanGap * random.ExpFloat64()
@@ -71,17 +74,43 @@ func (g *Generator) run(ctx context.Context, s stream, streamIndex int) {
 		if delay := time.Until(next.scheduled); delay > 0 && !transport.Sleep(ctx, max(delay, minSleep)) {
 			return
 		}
-		if inFlight.Load() >= maxInFlight {
+		if !workers.submit(next) {
 			g.Recorder.RecordFailure(s.metric, next.scheduled, "too many unfinished requests")
-			continue
 		}
-		inFlight.Add(1)
-		operations.Go(func() {
-			defer inFlight.Add(-1)
-			if next.index%lagSampleInterval == 0 {
-				g.Recorder.Record(lagMetric, next.scheduled, time.Since(next.scheduled), 0)
-			}
-			s.execute(ctx, next)
-		})
 	}
+}
+
+// workerPool runs each operation at once, on an idle goroutine or a new one. Reuse saves growing a stack for each.
+// One goroutine calls its methods.
+type workerPool struct {
+	execute func(arrival)
+	idle    chan arrival // Unbuffered; every idle worker receives from it.
+	count   int
+	workers sync.WaitGroup
+}
+
+// submit returns false if maxInFlight operations are unfinished.
+func (p *workerPool) submit(first arrival) bool {
+	select {
+	case p.idle <- first:
+		return true
+	default:
+	}
+	if p.count == maxInFlight {
+		return false
+	}
+	p.count++
+	p.workers.Go(func() {
+		p.execute(first)
+		for next := range p.idle {
+			p.execute(next)
+		}
+	})
+	return true
+}
+
+// close waits for every operation.
+func (p *workerPool) close() {
+	close(p.idle)
+	p.workers.Wait()
 }

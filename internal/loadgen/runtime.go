@@ -1,0 +1,32 @@
+package loadgen
+
+import (
+	"runtime"
+	"runtime/debug"
+
+	"mumble.social/mumble/internal/loadgen/population"
+	"mumble.social/mumble/internal/loadgen/workload"
+)
+
+const (
+	// requestsPerProcessor leaves a processor about half idle.
+	requestsPerProcessor = 6000
+	// extraProcessors serve timed events and the lying nodes.
+	extraProcessors = 4
+	gcPercent       = 300
+)
+
+// tuneRuntime makes the traffic cheaper and steadier. Idle processors spin for work, which takes CPU time from the
+// nodes on the same machine, and garbage collection delays requests, which would be reported as their latency.
+func tuneRuntime(definition *workload.Workload, share population.Share) (restore func()) {
+	processors := 2 + share.Divide(int(definition.Writes.Rate.Peak()+definition.Reads.Rate.Peak()))/requestsPerProcessor
+	if len(definition.Events)+len(definition.ListFaults()) > 0 {
+		processors += extraProcessors
+	}
+	previousProcessors := runtime.GOMAXPROCS(min(processors, runtime.GOMAXPROCS(0)))
+	previousPercent := debug.SetGCPercent(gcPercent)
+	return func() {
+		runtime.GOMAXPROCS(previousProcessors)
+		debug.SetGCPercent(previousPercent)
+	}
+}
