@@ -89,8 +89,6 @@ func (x *exchange) parseAndRespond(ctx context.Context) (err error) {
 		if x.token, err = x.authenticate(ctx); err != nil {
 			return err
 		}
-	} else if x.endpoint.Viewer == endpoint.ViewerRequired {
-		return newAuthenticationError("%s requires a service token with the audience %s", x.endpoint.NSID, x.server.node.DID)
 	}
 	if err = x.attempt(ctx); errors.Is(err, errMustWait) {
 		err = x.waitAndRespond(ctx)
@@ -141,6 +139,19 @@ func (x *exchange) Assemble(reader *cache.Reader) error {
 	if !isAllMet {
 		return errMustWait
 	}
+	x.call.HasMinRevs = len(x.minRevs) > 0
+	if err := x.runHandler(); !errors.Is(err, endpoint.ErrViewerWithheld) {
+		return err
+	}
+	return errMustWait
+}
+
+func (x *exchange) runHandler() error {
+	if x.endpoint.Viewer == endpoint.ViewerRequired {
+		if err := x.call.RequireViewer(); err != nil {
+			return err
+		}
+	}
 	return x.endpoint.Handle(&x.call)
 }
 
@@ -155,12 +166,6 @@ func (x *exchange) applyViewer(reader *cache.Reader) error {
 			x.viewerRev = viewer.Account.Rev
 		}
 		isWithheld = viewer.Account.Withheld
-		if x.endpoint.Viewer == endpoint.ViewerRequired {
-			x.call.ReportActor(viewer)
-			if isWithheld {
-				return errMustWait
-			}
-		}
 	}
 	if x.endpoint.Viewer != endpoint.ViewerUnused {
 		x.call.SetViewer(did, isWithheld)

@@ -77,3 +77,9 @@ func (s *Server) serveDIDDocument(w http.ResponseWriter, _ *http.Request) error 
 		},
 	})
 }
+
+// rejectUpdateSeen does not acknowledge what a query node could not keep.
+func rejectUpdateSeen(http.ResponseWriter, *http.Request) error {
+	return xrpc.NewError(http.StatusNotImplemented, "MethodNotImplemented",
+		"a view stores no private state: call updateSeen on a Mumble host, or pass seenAt to listNotifications and getUnreadCount")
+}

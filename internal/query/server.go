@@ -3,7 +3,8 @@
 //
 // This package runs a request from start to finish: authentication, minimum revisions, assembly and
 // response headers. The subpackages hold the cache, the rendering of records (render), the assembly
-// of views (hydrate) and the XRPC methods (endpoint). Only http.go handles HTTP. A Server is
+// of views (hydrate), the XRPC methods (endpoint) and those of apps (apphost).
+// Only http.go handles HTTP. A Server is
 // safe for concurrent use.
 package query
 
@@ -15,8 +16,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"mumble.social/mumble/internal/bsky"
 	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/query/apphost"
 	"mumble.social/mumble/internal/query/cache"
 	"mumble.social/mumble/internal/query/endpoint"
 	"mumble.social/mumble/internal/viewstate"
@@ -37,8 +38,8 @@ const (
 type Config struct {
 	// Routing names the partitions. It is required, and may change while the server runs.
 	Routing *viewstate.Routing
-	// Indexes is the schema of the partitions, which starts with bsky.Indexes. That is the default.
-	Indexes []viewstate.Index
+	// Apps are served besides the standard endpoints. The partitions' schema must be Apps.Indexes.
+	Apps *apphost.Set
 	// CacheBytes bounds the cached data. The default is DefaultCacheBytes.
 	CacheBytes int64
 }
@@ -56,9 +57,6 @@ type Server struct {
 // Open registers the view's read endpoints and its DID document on node.Router.
 func Open(node *daemon.Node, config Config) (*Server, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
-	if config.Indexes == nil {
-		config.Indexes = bsky.Indexes()
-	}
 	if config.Routing == nil {
 		return nil, errors.New("query.Config.Routing is required")
 	}
@@ -70,7 +68,7 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 		node: node,
 		cache: cache.New(cache.Config{
 			Routing:       config.Routing,
-			Indexes:       config.Indexes,
+			Indexes:       config.Apps.Indexes(),
 			CapacityBytes: config.CacheBytes - tokenCacheBytes,
 			Logger:        node.Logger,
 			Metrics:       node.Metrics,
@@ -80,9 +78,10 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 		waitingRequests: semaphore.NewWeighted(maxWaitingRequests),
 		fillingRequests: semaphore.NewWeighted(maxFillingRequests),
 	}
-	for _, method := range endpoint.ListStandard() {
+	for _, method := range append(endpoint.ListStandard(), config.Apps.ListEndpoints(node.DID, node.Now)...) {
 		s.registerEndpoint(method)
 	}
+	node.Router.Procedure("app.bsky.notification.updateSeen", rejectUpdateSeen)
 	node.Router.HandleFunc("GET /.well-known/did.json", s.serveDIDDocument)
 	return s, nil
 }

@@ -53,18 +53,18 @@ func (c *countCell) countBytes() int { return len(c.subject) }
 
 // lookupCell holds the result of a QueryLookup.
 type lookupCell struct {
-	recordKey string // Empty if the source has no entry for the key.
-	source    ids.DID
-	key       string
-	index     viewstate.IndexID
+	path   string // Empty if the source has no entry for the key.
+	source ids.DID
+	key    string
+	index  viewstate.IndexID
 }
 
-// Lookup returns the record key of the entry of source for key in a Distinct index. It returns ""
+// Lookup returns the path of the entry of source for key in a Distinct index. It returns ""
 // if there is none, and on a miss.
 func (r *Reader) Lookup(index viewstate.IndexID, key string, source ids.DID) string {
 	cellKey := HashDID(source).combine(HashString(key)).derive(roleLookup, index)
 	if cell := find(r, &r.store.lookups, cellKey); cell != nil {
-		return cell.recordKey
+		return cell.path
 	}
 	r.addMiss(cellKey, &lookupCell{source: cloneDID(source), key: strings.Clone(key), index: index})
 	return ""
@@ -78,17 +78,17 @@ func (c *lookupCell) planQueries(plan *planner) {
 
 func (c *lookupCell) loadResult(_ *viewstate.Query, result *viewstate.Result) {
 	if result.Found {
-		c.recordKey = strings.Clone(getRecordKey(result.Entries[0].Path))
+		c.path = strings.Clone(result.Entries[0].Path)
 	}
 }
 
 func (c *lookupCell) applyEvent(event event) {
-	switch recordKey := getRecordKey(event.entry.Path); {
+	switch path := event.entry.Path; {
 	case !event.entry.Removed:
-		c.recordKey = strings.Clone(recordKey)
-	case recordKey == c.recordKey:
-		c.recordKey = ""
+		c.path = strings.Clone(path)
+	case path == c.path:
+		c.path = ""
 	}
 }
 
-func (c *lookupCell) countBytes() int { return len(c.recordKey) + len(c.source) + len(c.key) }
+func (c *lookupCell) countBytes() int { return len(c.path) + len(c.source) + len(c.key) }

@@ -81,9 +81,9 @@ func (r *Reader) FindRecordKey(relation Relation, otherKey Key, other string) st
 	case relation.IsEmpty():
 		return ""
 	case set.overflowed && set.inbound:
-		return r.Lookup(set.index, string(set.owner), ids.DID(other))
+		return getRecordKey(r.Lookup(set.index, string(set.owner), ids.DID(other)))
 	case set.overflowed:
-		return r.Lookup(set.index, other, set.owner)
+		return getRecordKey(r.Lookup(set.index, other, set.owner))
 	}
 	if index, isFound := set.search(otherKey); isFound {
 		return set.getRecordKey(&set.edges[index])

@@ -22,7 +22,7 @@ func getProfile(c *Call) error {
 }
 
 func getProfiles(c *Call) error {
-	texts, err := c.Params.getRequiredList("actors")
+	texts, err := c.Params.GetRequiredList("actors")
 	if err != nil {
 		return err
 	}
@@ -37,7 +37,7 @@ func getProfiles(c *Call) error {
 			continue
 		}
 		dids = append(dids, did)
-		if actor := c.reportDID(did); actor != nil && actor.Visible {
+		if actor := c.ReportDID(did); actor != nil && actor.Visible {
 			c.AppendSeparator()
 			c.AppendProfileDetailed(actor)
 		}
@@ -47,7 +47,7 @@ func getProfiles(c *Call) error {
 }
 
 func resolveHandle(c *Call) error {
-	text, err := c.Params.getRequired("handle")
+	text, err := c.Params.GetRequired("handle")
 	if err != nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func resolveHandle(c *Call) error {
 	if did == "" {
 		return xrpc.NewError(http.StatusBadRequest, "HandleNotFound", "Unable to resolve handle %q", text)
 	}
-	c.reportDID(did)
+	c.ReportDID(did)
 	c.AppendIdentifier(`{"did":`, string(did))
 	c.Append("}")
 	return nil
@@ -70,7 +70,7 @@ func resolveHandle(c *Call) error {
 // listGraph serves a page of a list that belongs to the "actor" parameter, in the array that opening
 // starts. Blocks hide no account from such a list, so its length equals the profile's count.
 func (c *Call) listGraph(opening string, getList func(ids.DID) *cache.List, appendItem func(*cache.Item) bool) error {
-	merger, limit, err := c.startMerge()
+	merger, limit, err := c.StartMerge()
 	if err != nil {
 		return err
 	}
@@ -82,7 +82,7 @@ func (c *Call) listGraph(opening string, getList func(ids.DID) *cache.List, appe
 	c.Append(`{"subject":`)
 	c.AppendProfile(subject)
 	c.Append(opening)
-	c.finishPage(merger, limit, appendItem)
+	c.FinishPage(merger, limit, appendItem)
 	return nil
 }
 
@@ -97,13 +97,13 @@ func getFollowers(c *Call) error {
 }
 
 func getBlocks(c *Call) error {
-	merger, limit, err := c.startMerge()
+	merger, limit, err := c.StartMerge()
 	if err != nil {
 		return err
 	}
 	merger.AddList(c.Reader.SourceList(bsky.IndexBlocks, c.Viewer()))
 	c.Append(`{"blocks":[`)
-	c.finishPage(merger, limit, c.appendSubjectProfile)
+	c.FinishPage(merger, limit, c.appendSubjectProfile)
 	return nil
 }
 

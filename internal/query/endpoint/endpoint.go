@@ -6,15 +6,23 @@ package endpoint
 import (
 	"context"
 	"errors"
+	"net/http"
 
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/query/cache"
 	"mumble.social/mumble/internal/query/hydrate"
+	"mumble.social/mumble/internal/xrpc"
 )
 
 // errMissed ends a handler that cannot continue after a cache miss. It never reaches a client,
 // because the handler is run again.
 var errMissed = errors.New("cache miss")
+
+// ErrViewerWithheld ends a handler that needs the viewer's records while they are withheld.
+var ErrViewerWithheld = errors.New("the viewer's repository is withheld")
+
+// maxReportedRevs bounds Call.Revs: the minimum revisions, a batch of subjects and the viewer.
+const maxReportedRevs = 2*maxBatchKeys + 1
 
 // ViewerUse says what an endpoint does with the caller's identity.
 type ViewerUse uint8
@@ -49,6 +57,11 @@ func ListStandard() []Endpoint {
 		{"app.bsky.graph.getFollows", ViewerOptional, getFollows},
 		{"app.bsky.graph.getFollowers", ViewerOptional, getFollowers},
 		{"app.bsky.graph.getBlocks", ViewerRequired, getBlocks},
+		{"app.bsky.actor.getSuggestions", ViewerOptional, getSuggestions},
+		{"app.bsky.actor.searchActors", ViewerOptional, searchActors},
+		{"app.bsky.actor.searchActorsTypeahead", ViewerOptional, searchActorsTypeahead},
+		{"app.bsky.notification.listNotifications", ViewerRequired, listNotifications},
+		{"app.bsky.notification.getUnreadCount", ViewerRequired, getUnreadCount},
 		{"com.atproto.identity.resolveHandle", ViewerUnused, resolveHandle},
 		{"social.mumble.view.getRepoStatus", ViewerUnused, getRepoStatus},
 		{"social.mumble.view.listRecords", ViewerUnused, listRecords},
@@ -65,6 +78,8 @@ type RepoRev struct {
 type Call struct {
 	hydrate.Builder
 	Params Params
+	// HasMinRevs reports that the client has asked for minimum revisions, which are met.
+	HasMinRevs bool
 	// Revs lists the repositories that the request is about, also if the handler fails.
 	Revs []RepoRev
 	// Finish, if a handler sets it, completes the response with I/O, after the assembly.
@@ -78,6 +93,18 @@ func (c *Call) Reset(reader *cache.Reader, params Params) {
 	c.Builder.Reset(reader)
 	clear(c.Revs)
 	c.Params, c.Revs, c.Finish = params, c.Revs[:0], nil
+}
+
+// RequireViewer makes the request one about the viewer's repository. It fails if there is no viewer,
+// and with ErrViewerWithheld.
+func (c *Call) RequireViewer() error {
+	if c.Viewer() == "" {
+		return xrpc.NewError(http.StatusUnauthorized, "AuthenticationRequired", "this read requires a service token whose audience is this view")
+	}
+	if viewer := c.ReportDID(c.Viewer()); viewer != nil && viewer.Account.Withheld {
+		return ErrViewerWithheld
+	}
+	return nil
 }
 
 // ReportActor adds the revision of actor to Revs.
@@ -96,11 +123,13 @@ func (c *Call) reportRev(did ids.DID, rev ids.TID) {
 			return
 		}
 	}
-	c.Revs = append(c.Revs, RepoRev{did, rev})
+	if len(c.Revs) < maxReportedRevs {
+		c.Revs = append(c.Revs, RepoRev{did, rev})
+	}
 }
 
-// reportDID returns the account of did, or nil on a miss, and adds its revision to Revs.
-func (c *Call) reportDID(did ids.DID) *cache.Actor {
+// ReportDID returns the account of did, or nil on a miss, and adds its revision to Revs.
+func (c *Call) ReportDID(did ids.DID) *cache.Actor {
 	actor := c.Reader.Actor(did)
 	if actor != nil {
 		c.ReportActor(actor)

@@ -12,7 +12,7 @@ import (
 )
 
 func getTimeline(c *Call) error {
-	merger, limit, err := c.startMerge()
+	merger, limit, err := c.StartMerge()
 	if err != nil {
 		return err
 	}
@@ -20,7 +20,7 @@ func getTimeline(c *Call) error {
 		return err
 	}
 	c.Append(`{"feed":[`)
-	c.finishPage(merger, limit, c.AppendFeedItem)
+	c.FinishPage(merger, limit, c.AppendFeedItem)
 	return nil
 }
 
@@ -49,7 +49,7 @@ var feedFilters = map[string]feedFilter{
 }
 
 func getAuthorFeed(c *Call) error {
-	merger, limit, err := c.startMerge()
+	merger, limit, err := c.StartMerge()
 	if err != nil {
 		return err
 	}
@@ -71,7 +71,7 @@ func getAuthorFeed(c *Call) error {
 	if includePins && filter.index == bsky.IndexAuthorFeed {
 		pinnedURI = c.appendPinnedPost(actor)
 	}
-	c.finishPage(merger, limit, func(item *cache.Item) bool {
+	c.FinishPage(merger, limit, func(item *cache.Item) bool {
 		isSelected := item.Flags&filter.excluded == 0 && item.Flags&filter.required == filter.required
 		return isSelected && (pinnedURI == "" || item.URI() != pinnedURI) && c.AppendFeedItem(item)
 	})
@@ -109,7 +109,7 @@ func (c *Call) requireUnblockedActor() (*cache.Actor, error) {
 }
 
 func getActorLikes(c *Call) error {
-	merger, limit, err := c.startMerge()
+	merger, limit, err := c.StartMerge()
 	if err != nil {
 		return err
 	}
@@ -122,7 +122,7 @@ func getActorLikes(c *Call) error {
 	}
 	merger.AddList(c.Reader.SourceList(bsky.IndexLikes, actor.Account.DID))
 	c.Append(`{"feed":[`)
-	c.finishPage(merger, limit, func(item *cache.Item) bool { return c.AppendFeedPost(item.Value()) })
+	c.FinishPage(merger, limit, func(item *cache.Item) bool { return c.AppendFeedPost(item.Value()) })
 	return nil
 }
 

@@ -34,12 +34,17 @@ func (c *Call) parsePage(defaultLimit, maxLimit int64) (page, error) {
 	if err != nil {
 		return page{}, err
 	}
-	after, err := ParseCursor(c.Params.Get("cursor"))
+	after, err := parseCursor(c.Params.Get("cursor"))
 	return page{limit, after}, err
 }
 
-// ParseCursor is the inverse of AppendCursor. Empty text is the start of the list.
-func ParseCursor(text string) (viewstate.Position, error) {
+// ParseLimit returns the standard "limit" parameter.
+func (c *Call) ParseLimit() (int, error) {
+	return c.Params.getInteger("limit", defaultPageLength, 1, maxPageLength)
+}
+
+// parseCursor is the inverse of AppendCursor. Empty text is the start of the list.
+func parseCursor(text string) (viewstate.Position, error) {
 	if text == "" {
 		return viewstate.Position{}, nil
 	}
@@ -65,16 +70,16 @@ func AppendCursor(dst []byte, position viewstate.Position) []byte {
 	return append(append(append(dst, position.Source...), cursorSeparator...), position.Path...)
 }
 
-// startMerge parses the standard paging parameters, and returns an empty merger at the cursor.
-func (c *Call) startMerge() (merger *cache.Merger, limit int, err error) {
+// StartMerge parses the standard paging parameters, and returns an empty merger at the cursor.
+func (c *Call) StartMerge() (merger *cache.Merger, limit int, err error) {
 	page, err := c.parsePage(defaultPageLength, maxPageLength)
 	c.merger.Reset(c.Reader, page.after)
 	return &c.merger, page.limit, err
 }
 
-// appendItems passes items to appendItem until it has accepted limit of them. It returns the last
+// VisitItems passes items to appendItem until it has accepted limit of them. It returns the last
 // item examined if more follow, and otherwise nil.
-func (c *Call) appendItems(merger *cache.Merger, limit int, appendItem func(*cache.Item) bool) (last *cache.Item) {
+func (c *Call) VisitItems(merger *cache.Merger, limit int, appendItem func(*cache.Item) bool) (last *cache.Item) {
 	for acceptedCount, scannedCount := 0, 0; ; scannedCount++ {
 		item := merger.Next()
 		if item == nil || (scannedCount == longReadItems && !c.Reader.RequireLongRead()) {
@@ -90,10 +95,10 @@ func (c *Call) appendItems(merger *cache.Merger, limit int, appendItem func(*cac
 	}
 }
 
-// finishPage appends the items of the array that has just been opened, closes it, adds the cursor,
+// FinishPage appends the items of the array that has just been opened, closes it, adds the cursor,
 // and closes the response.
-func (c *Call) finishPage(merger *cache.Merger, limit int, appendItem func(*cache.Item) bool) {
-	last := c.appendItems(merger, limit, appendItem)
+func (c *Call) FinishPage(merger *cache.Merger, limit int, appendItem func(*cache.Item) bool) {
+	last := c.VisitItems(merger, limit, appendItem)
 	c.Append("]")
 	c.closeResponse(last)
 }

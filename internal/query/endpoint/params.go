@@ -47,7 +47,8 @@ func (p Params) Get(name string) string {
 	return ""
 }
 
-func (p Params) getRequired(name string) (string, error) {
+// GetRequired is Get for a parameter that must not be empty.
+func (p Params) GetRequired(name string) (string, error) {
 	if value := p.Get(name); value != "" {
 		return value, nil
 	}
@@ -69,7 +70,8 @@ func (p Params) getList(name string) ([]string, error) {
 	return values, nil
 }
 
-func (p Params) getRequiredList(name string) ([]string, error) {
+// GetRequiredList returns the 1 to 25 values of a repeated parameter.
+func (p Params) GetRequiredList(name string) ([]string, error) {
 	values, err := p.getList(name)
 	if err == nil && len(values) == 0 {
 		err = newMissingParameterError(name)
@@ -116,7 +118,7 @@ func (c *Call) resolveIdentifier(name, text string) (ids.DID, error) {
 
 // requireActor returns the visible account that the "actor" parameter names.
 func (c *Call) requireActor() (*cache.Actor, error) {
-	text, err := c.Params.getRequired("actor")
+	text, err := c.Params.GetRequired("actor")
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +129,7 @@ func (c *Call) requireActor() (*cache.Actor, error) {
 	if did == "" {
 		return nil, xrpc.InvalidRequest("Profile not found: no account has the handle %q", text)
 	}
-	switch actor := c.reportDID(did); {
+	switch actor := c.ReportDID(did); {
 	case actor == nil:
 		return nil, errMissed
 	case actor.Visible:
@@ -153,7 +155,7 @@ func (c *Call) resolveURI(name, text string) (string, error) {
 	if did == "" {
 		return "", err
 	}
-	c.reportDID(did)
+	c.ReportDID(did)
 	if did == authority {
 		return text, nil
 	}
@@ -162,7 +164,7 @@ func (c *Call) resolveURI(name, text string) (string, error) {
 
 // requireURI is resolveURI for the "uri" parameter, with NotFound for an unknown handle.
 func (c *Call) requireURI() (string, error) {
-	text, err := c.Params.getRequired("uri")
+	text, err := c.Params.GetRequired("uri")
 	if err != nil {
 		return "", err
 	}

@@ -16,7 +16,7 @@ import (
 )
 
 func getPosts(c *Call) error {
-	texts, err := c.Params.getRequiredList("uris")
+	texts, err := c.Params.GetRequiredList("uris")
 	if err != nil {
 		return err
 	}
@@ -49,7 +49,7 @@ func (c *Call) appendPostIfVisible(post hydrate.Post) bool {
 // listBacklinks serves a page of the records in index that refer to the "uri" parameter, in the
 // array that opening starts.
 func (c *Call) listBacklinks(index viewstate.IndexID, opening string, appendItem func(*cache.Item) bool) error {
-	merger, limit, err := c.startMerge()
+	merger, limit, err := c.StartMerge()
 	if err != nil {
 		return err
 	}
@@ -67,7 +67,7 @@ func (c *Call) listBacklinks(index viewstate.IndexID, opening string, appendItem
 	}
 	merger.AddList(c.Reader.List(index, uri))
 	c.Append(opening)
-	c.finishPage(merger, limit, func(item *cache.Item) bool {
+	c.FinishPage(merger, limit, func(item *cache.Item) bool {
 		return (version == "" || c.refersToVersion(item, version)) && appendItem(item)
 	})
 	return nil

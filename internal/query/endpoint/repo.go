@@ -17,7 +17,7 @@ const (
 
 // requireRepo returns the account that the "did" parameter names. A handle is accepted too.
 func (c *Call) requireRepo() (*cache.Actor, error) {
-	text, err := c.Params.getRequired("did")
+	text, err := c.Params.GetRequired("did")
 	if err != nil {
 		return nil, err
 	}
@@ -26,7 +26,7 @@ func (c *Call) requireRepo() (*cache.Actor, error) {
 		return nil, err
 	}
 	if did != "" {
-		actor := c.reportDID(did)
+		actor := c.ReportDID(did)
 		if actor == nil {
 			return nil, errMissed
 		}

@@ -116,7 +116,7 @@ func (t *threadWriter) appendReplies(post *hydrate.Post, replyPage page, depth i
 		t.nestedReplyCount += min(replyPage.limit, int(post.Content.Counts[bsky.IndexReplies]))
 	}
 	t.Append(`,"replies":[`)
-	last = t.appendItems(&merger, replyPage.limit, func(item *cache.Item) bool {
+	last = t.VisitItems(&merger, replyPage.limit, func(item *cache.Item) bool {
 		if t.mustStop() {
 			return true
 		}

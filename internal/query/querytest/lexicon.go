@@ -23,7 +23,7 @@ var loadCatalog = sync.OnceValues(func() (*lexicon.BaseCatalog, error) {
 	}
 	indigo, mumble, _ := strings.Cut(strings.TrimSpace(string(output)), "\n")
 	catalog := lexicon.NewBaseCatalog()
-	for _, directory := range []string{indigo + "/lexicons/app/bsky", indigo + "/lexicons/com/atproto", mumble + "/lexicons/social/mumble/view"} {
+	for _, directory := range []string{indigo + "/lexicons/app/bsky", indigo + "/lexicons/com/atproto", mumble + "/lexicons/social/mumble/view", mumble + "/lexicons/social/mumble/poll"} {
 		err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 			if err != nil || entry.IsDir() {
 				return err

@@ -39,8 +39,8 @@ func isURI(text string) bool {
 	return err == nil && !strings.ContainsAny(scheme, "+.-") && rest != "" && rest[0] != '/'
 }
 
-// truncateText returns the longest prefix of whole graphemes within both limits.
-func truncateText(text string, maxBytes, maxGraphemes int) string {
+// TruncateText returns the longest prefix of whole graphemes within both limits.
+func TruncateText(text string, maxBytes, maxGraphemes int) string {
 	if len(text) <= maxGraphemes {
 		return text
 	}

@@ -28,15 +28,15 @@ func NewProfile(account *viewstate.Account, record dagcbor.Value, sortTime int64
 	var buffer [1024]byte
 	fields := dagcbor.AppendJSONString(append(buffer[:0], `"did":`...), account.DID)
 	fields = appendTextMember(fields, "handle", handle)
-	fields = appendTextMember(fields, "displayName", truncateText(record.Get("displayName").Text(), 640, 64))
-	fields = appendTextMember(fields, "pronouns", truncateText(record.Get("pronouns").Text(), 200, 20))
+	fields = appendTextMember(fields, "displayName", TruncateText(record.Get("displayName").Text(), 640, 64))
+	fields = appendTextMember(fields, "pronouns", TruncateText(record.Get("pronouns").Text(), 200, 20))
 	fields = appendBlobMember(fields, "avatar", account, record)
 	if createdAt := record.Get("createdAt").Text(); createdAt != "" && IsDatetime(createdAt) {
 		fields = appendTextMember(fields, "createdAt", createdAt)
 	}
 	basicLength := len(fields)
 
-	fields = appendTextMember(fields, "description", truncateText(record.Get("description").Text(), 2560, 256))
+	fields = appendTextMember(fields, "description", TruncateText(record.Get("description").Text(), 2560, 256))
 	if record.Exists() {
 		fields = AppendDatetime(appendName(fields, "indexedAt"), sortTime)
 	}

@@ -1,0 +1,122 @@
+package apps
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+
+	"mumble.social/mumble/app"
+)
+
+const (
+	// matchesKey lists the posts that match the configured topic.
+	matchesKey = "matches"
+	// maxIndexedTags bounds the entries of one post.
+	maxIndexedTags = 16
+)
+
+// topic selects the posts that have one of tags or words, if there are any, and one of languages, if
+// there are any. With no criteria at all, it selects the posts that have a hashtag.
+type topic struct{ tags, words, languages []string }
+
+// newTopics lists the posts on a configured topic, or those with the hashtag in the "tag" parameter.
+func newTopics(name string, options app.Options) (app.App, error) {
+	selected := topic{normalizeTerms(options["tag"]), normalizeTerms(options["word"]), normalizeTerms(options["lang"])}
+	indexName := "posts:" + options.String()
+	feed := app.Feed{
+		Name:        name,
+		DisplayName: "Topics",
+		Description: selected.describe(),
+		Select: func(reader app.Reader) []app.List {
+			if tag := reader.Param("tag"); tag != "" {
+				return []app.List{{Index: indexName, Key: "#" + normalizeTerm(tag)}}
+			}
+			return []app.List{{Index: indexName, Key: matchesKey}}
+		},
+	}
+	index := app.Index{Name: indexName, Collections: []string{postCollection}, Extract: selected.extract}
+	return app.App{Name: name, Indexes: []app.Index{index}, Feeds: []app.Feed{feed}}, nil
+}
+
+func normalizeTerm(term string) string {
+	return strings.ToLower(strings.TrimPrefix(strings.TrimSpace(term), "#"))
+}
+
+func normalizeTerms(terms []string) []string {
+	var normalized []string
+	for _, term := range terms {
+		normalized = append(normalized, normalizeTerm(term))
+	}
+	return normalized
+}
+
+func (t topic) describe() string {
+	description := "Posts"
+	if terms := slices.Concat(t.tags, t.words); len(terms) > 0 {
+		description += " about " + strings.Join(terms, ", ")
+	} else if len(t.languages) == 0 {
+		description += " with a hashtag"
+	}
+	if len(t.languages) > 0 {
+		description += " in " + strings.Join(t.languages, ", ")
+	}
+	return description + ", newest first."
+}
+
+func (t topic) extract(post app.Record, emit func(key, value string)) {
+	if len(t.languages) > 0 && !containsAny(listLanguages(post.Value), t.languages) {
+		return
+	}
+	words := splitWords(post.Value.Get("text").Text())
+	tags := listTags(post.Value, words)
+	isMatch := containsAny(tags, t.tags) || containsAny(normalizeTerms(words), t.words)
+	if len(t.tags)+len(t.words) == 0 {
+		isMatch = len(t.languages) > 0 || len(tags) > 0
+	}
+	if isMatch {
+		emit(matchesKey, "")
+	}
+	for _, tag := range tags[:min(len(tags), maxIndexedTags)] {
+		emit("#"+tag, "")
+	}
+}
+
+func containsAny(terms, candidates []string) bool {
+	return slices.ContainsFunc(candidates, func(candidate string) bool { return slices.Contains(terms, candidate) })
+}
+
+func splitWords(text string) []string {
+	return strings.FieldsFunc(text, func(r rune) bool {
+		return r != '#' && r != '_' && !unicode.In(r, unicode.Letter, unicode.Mark, unicode.Digit)
+	})
+}
+
+// listTags returns the hashtags in a post's tags field, its facets and its text.
+func listTags(post app.Value, words []string) []string {
+	var tags []string
+	for tag := range post.Get("tags").Items() {
+		tags = append(tags, tag.Text())
+	}
+	for facet := range post.Get("facets").Items() {
+		for feature := range facet.Get("features").Items() {
+			tags = append(tags, feature.Get("tag").Text())
+		}
+	}
+	for _, word := range words {
+		if strings.HasPrefix(word, "#") {
+			tags = append(tags, word)
+		}
+	}
+	return slices.DeleteFunc(normalizeTerms(tags), func(tag string) bool { return tag == "" })
+}
+
+// listLanguages returns each language tag of a post, and its primary subtag: "pt-br" and "pt".
+func listLanguages(post app.Value) []string {
+	var languages []string
+	for language := range post.Get("langs").Items() {
+		tag := strings.ToLower(language.Text())
+		primary, _, _ := strings.Cut(tag, "-")
+		languages = append(languages, tag, primary)
+	}
+	return languages
+}
