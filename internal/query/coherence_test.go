@@ -286,3 +286,33 @@ func TestLargeRelations(t *testing.T) {
 		expectEqual(t, "follows", len(client.ListAll(getFollows, "follows", 100, "actor", viewer.Handle)), count)
 	}
 }
+
+// The first window of the list moves during every fill, and the read needs the windows after it.
+func TestDeepReadOfAListThatGrowsDuringEveryFill(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice := network.CreateAccount("alice")
+	createPosts := func(count int) {
+		var writes []querytest.Write
+		for range count {
+			writes = append(writes, alice.NewWrite(bsky.PostCollection, object{"text": "post"}))
+		}
+		alice.Commit(writes...)
+	}
+	createPosts(200)
+	var mu sync.Mutex
+	deepFillCount := 0
+	alice.Partition.SetHooks(querytest.Hooks{AfterFill: func(queries []viewstate.Query) {
+		if slices.ContainsFunc(queries, func(q viewstate.Query) bool { return !q.After.IsZero() }) {
+			mu.Lock()
+			defer mu.Unlock()
+			deepFillCount++
+			createPosts(20)
+			client.Synchronize()
+		}
+	}})
+	expectEqual(t, "page length", len(client.Get(getAuthorFeed, "actor", alice.Handle, "limit", "100").Items("feed")), 100)
+	mu.Lock()
+	defer mu.Unlock()
+	expectEqual(t, "fills of deep windows", deepFillCount, 1)
+}

@@ -61,6 +61,19 @@ func NewSet(apps ...app.App) (*Set, error) {
 	return set, nil
 }
 
+// CreateSet is NewSet for the given apps, and then those that --app specifications select.
+func CreateSet(specifications []string, factories []app.Factory, apps []app.App) (*Set, error) {
+	apps = slices.Clone(apps)
+	for _, specification := range specifications {
+		created, err := app.Create(specification, factories)
+		if err != nil {
+			return nil, err
+		}
+		apps = append(apps, created)
+	}
+	return NewSet(apps...)
+}
+
 // Indexes returns the view's schema: bsky.Indexes, and then those of the apps.
 func (s *Set) Indexes() []viewstate.Index {
 	if s == nil {

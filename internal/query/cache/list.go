@@ -119,7 +119,8 @@ type List struct {
 	// newestTime is at least the SortTime of the first item.
 	newestTime int64
 	head       window
-	// tails is replaced, never modified, so a fill can add a window without excluding readers.
+	// tails is replaced, never modified, so a fill can add a window without excluding readers. It
+	// holds nil until a read has needed more than the head.
 	tails    *atomic.Pointer[[]*window]
 	subject  string // The key, or the source's DID.
 	index    viewstate.IndexID
@@ -163,6 +164,7 @@ func (r *Reader) findWindow(list *List, cursor viewstate.Position) *window {
 			return tail
 		}
 	}
+	list.tails.CompareAndSwap(nil, new([]*window))
 	key := getListKey(list.index, list.subject, list.bySource)
 	tail := &List{subject: list.subject, index: list.index, bySource: list.bySource, head: window{after: clonePosition(cursor)}}
 	r.misses = append(r.misses, miss{key: key, after: tail.head.after, cell: tail})
@@ -290,8 +292,24 @@ func (l *List) applyToWindow(w *window, change *viewstate.EntryChange) {
 	case !change.Removed && !isFound:
 		w.items = slices.Insert(w.items, index, l.newItem(&change.Entry))
 		w.textBytes += len(w.items[index].text)
-		w.limitLength(l.getLoadLength(w) * 3 / 2)
+		if length := l.getLoadLength(w); len(w.items) > length*3/2 {
+			l.splitWindow(w, length)
+		}
 	}
+}
+
+// splitWindow shortens a window that has grown. If the list is read in depth, the rest becomes a
+// tail: otherwise a gap would open before the existing tails, and on a list that grows during every
+// fill, a deep read would never complete.
+func (l *List) splitWindow(w *window, length int) {
+	if l.tails == nil || l.tails.Load() == nil {
+		w.limitLength(length)
+		return
+	}
+	rest := &window{items: slices.Clone(w.items[length:]), end: w.end, textBytes: w.textBytes}
+	w.limitLength(length)
+	rest.after, rest.textBytes = w.end, rest.textBytes-w.textBytes
+	l.addTail(rest)
 }
 
 func (l *List) updateNewestTime() {
