@@ -8,7 +8,6 @@ import (
 	"mumble.social/mumble/internal/daemon"
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/indexer"
-	"mumble.social/mumble/internal/view"
 )
 
 func init() { registerCommand(newIndexerCommand) }
@@ -28,11 +27,15 @@ func newIndexerCommand() *cli.Command {
 	}
 }
 
-func runIndexer(ctx context.Context, command *cli.Command) (err error) {
+func runIndexer(ctx context.Context, command *cli.Command) error {
+	apps, err := getApps(command)
+	if err != nil {
+		return err
+	}
 	config := indexer.Config{
 		DirectoryURL:   getURL(command, "directory"),
 		Relays:         getURLs(command, "relay"),
-		Indexes:        view.ListIndexes(nil),
+		Indexes:        apps.Indexes(),
 		Standby:        command.Bool("standby"),
 		GatewayURL:     getURL(command, "barrier-gateway"),
 		CacheBytes:     getByteSize(command, "cache-bytes"),

@@ -33,6 +33,7 @@ func newIngestionFlags(requiresDirectory bool) []cli.Flag {
 		newURLListFlag("relay", "`URL` of a relay to read; two hide the failure of one", false),
 		newByteSizeFlag("cache-bytes", "total `SIZE` of the memory caches", "1GiB"),
 		newByteSizeFlag("retention-bytes", "`SIZE` of the change feed that is kept for readers that fall behind", "512MiB"),
+		newAppFlag(),
 	}
 }
 
@@ -41,7 +42,12 @@ func newViewSecretFlag(required bool) cli.Flag {
 }
 
 func runView(ctx context.Context, command *cli.Command) error {
+	apps, err := getApps(command)
+	if err != nil {
+		return err
+	}
 	config := view.Config{
+		Apps:           apps,
 		DirectoryURL:   getURL(command, "directory"),
 		Relays:         getURLs(command, "relay"),
 		IndexerURLs:    getURLs(command, "indexer"),
@@ -56,7 +62,6 @@ func runView(ctx context.Context, command *cli.Command) error {
 	case isQueryNode && command.String("group-secret-file") == "":
 		return newUsageError("--indexer requires --group-secret-file")
 	case isQueryNode:
-		var err error
 		if config.Secret, err = daemon.ReadSecretFile(command.String("group-secret-file")); err != nil {
 			return newUsageError("--group-secret-file: %w", err)
 		}

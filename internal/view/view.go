@@ -1,6 +1,6 @@
 // Package view assembles the processes of a view from its two tiers: a query node over an indexer
-// in the same process, or a stateless query node over remote indexers. It also holds the one list
-// of index definitions that both tiers must share. A View runs its parts in one errgroup.
+// in the same process, or a stateless query node over remote indexers. A View runs its parts in one
+// errgroup.
 package view
 
 import (
@@ -10,13 +10,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"mumble.social/mumble/internal/bsky"
 	"mumble.social/mumble/internal/daemon"
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/indexer"
 	"mumble.social/mumble/internal/indexer/remote"
 	"mumble.social/mumble/internal/indexer/repostore"
 	"mumble.social/mumble/internal/query"
+	"mumble.social/mumble/internal/query/apphost"
 	"mumble.social/mumble/internal/viewstate"
 )
 
@@ -35,15 +35,10 @@ type Config struct {
 	IndexerURLs []string
 	Secret      string
 
-	// AppIndexes follow the standard indexes. Every node of a view must have the same.
-	AppIndexes []viewstate.Index
+	// Apps is optional. Every node of a view must have the same.
+	Apps *apphost.Set
 	// CacheBytes is the memory for all caches.
 	CacheBytes int64
-}
-
-// ListIndexes returns the schema of a view with the given additional indexes.
-func ListIndexes(appIndexes []viewstate.Index) []viewstate.Index {
-	return append(bsky.Indexes(), appIndexes...)
 }
 
 // View is a node that answers reads. It implements daemon.Service.
@@ -59,15 +54,15 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 		return nil, errors.New("a view needs either a directory URL or indexer URLs, and not both")
 	}
 	view := new(View)
-	queryConfig := query.Config{Indexes: ListIndexes(config.AppIndexes), CacheBytes: cmp.Or(config.CacheBytes, DefaultCacheBytes)}
+	queryConfig := query.Config{Apps: config.Apps, CacheBytes: cmp.Or(config.CacheBytes, DefaultCacheBytes)}
 	var err error
 	if len(config.IndexerURLs) > 0 {
-		err = view.connectIndexers(node, config, queryConfig.Indexes)
+		err = view.connectIndexers(node, config, config.Apps.Indexes())
 	} else {
 		indexerCacheBytes := queryConfig.CacheBytes / 5 * 3
 		queryConfig.CacheBytes -= indexerCacheBytes
 		err = view.openIndexer(node, indexer.Config{
-			DirectoryURL: config.DirectoryURL, Relays: config.Relays, Indexes: queryConfig.Indexes, Slots: ids.AllSlots,
+			DirectoryURL: config.DirectoryURL, Relays: config.Relays, Indexes: config.Apps.Indexes(), Slots: ids.AllSlots,
 			CacheBytes: indexerCacheBytes, RetentionBytes: config.RetentionBytes,
 		})
 	}
