@@ -119,6 +119,7 @@ func (s service) eraseAccount(did ids.DID) error {
 		change.Head = &state.Head{}
 		change.DeletePrefix(change.Current.Storage.Prefix())
 		change.Delete(state.PreferencesKey(did))
+		change.Delete(state.SeenAtKey(did))
 		return nil
 	})
 	return err

@@ -62,7 +62,7 @@ func (s *Service) signPLCOperation(w http.ResponseWriter, r *http.Request, accou
 	}
 	if !s.namesThisHost(data) || data.SigningKey() != account.SigningKey.Public().DIDKey() {
 		_, err := s.UpdateAccount(account.DID, func(change *commit.Change) error {
-			change.Account.Fenced = true
+			change.Account.Fenced, change.Account.HasSignedMove = true, true
 			return nil
 		})
 		if err != nil {
@@ -118,7 +118,8 @@ func (s *Service) submitPLCOperation(_ http.ResponseWriter, r *http.Request, acc
 		return err
 	}
 	_, err := s.UpdateAccount(account.DID, func(change *commit.Change) error {
-		change.Account.OtherHost, change.Account.OtherKey, change.AnnounceIdentity = "", "", true
+		change.Account.OtherHost, change.Account.OtherKey = "", ""
+		change.Account.HasSignedMove, change.AnnounceIdentity = false, true
 		return nil
 	})
 	return err
@@ -184,6 +185,9 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 			"the DID document of %s names the host %q and the key %q; publish those of getRecommendedDidCredentials first",
 			account.DID, resolved.Host, resolved.SigningKey)
 	}
+	if err := s.revokeSignedOperations(r.Context(), account); err != nil {
+		return err
+	}
 	// A recovery operation that restores the old key also disowns what the other host has written.
 	isRecovery := account.PendingSigningKey.Defined() && key != account.PendingSigningKey
 	if !isRecovery {
@@ -196,10 +200,20 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 		change.AnnounceIdentity = updated.Fenced
 		change.SignHead = updated.Fenced || updated.RevisionFloor != 0
 		updated.SigningKey, updated.PendingSigningKey = key, signing.PrivateKey{}
-		updated.Deactivated, updated.Fenced, updated.OtherHost, updated.OtherKey = false, false, "", ""
+		updated.Deactivated, updated.Fenced, updated.HasSignedMove = false, false, false
+		updated.OtherHost, updated.OtherKey = "", ""
 		return nil
 	})
 	return err
+}
+
+// revokeSignedOperations cancels a move that signPLCOperation prepared and nobody has published. The
+// signed operation names the last one as its predecessor, so publishing another makes it invalid.
+func (s *Service) revokeSignedOperations(ctx context.Context, account *state.Repo) error {
+	if !account.HasSignedMove {
+		return nil
+	}
+	return s.updateDocument(ctx, account.DID, func(data plc.Data) plc.Data { return data })
 }
 
 func (s *Service) checkAccountStatus(w http.ResponseWriter, r *http.Request, account *state.Repo) error {

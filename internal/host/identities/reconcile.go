@@ -67,7 +67,7 @@ func (s *Service) fenceAccount(account *state.Repo, resolved identity.Identity) 
 		return account, nil
 	}
 	return s.UpdateAccount(account.DID, func(change *commit.Change) error {
-		change.Account.Fenced, change.AnnounceIdentity = true, true
+		change.Account.Fenced, change.Account.HasSignedMove, change.AnnounceIdentity = true, false, true
 		change.Account.OtherHost, change.Account.OtherKey = resolved.Host, otherKey
 		// The old key stays, because a recovery operation may restore it. A return uses a new one.
 		if account.OtherKey == "" && !account.PendingSigningKey.Defined() {

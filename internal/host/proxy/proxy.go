@@ -77,6 +77,7 @@ func Register(b *backend.Backend, viewURL string) {
 	if viewURL != "" {
 		p.view = target{did: netclient.WebDID(viewURL), url: viewURL}
 	}
+	b.Router.Procedure("app.bsky.notification.updateSeen", b.Store.ServeUpdate(b.Authenticate(p.updateSeen)))
 	b.Router.Fallback(backend.LimitConcurrency("proxied requests", MaxConcurrentRequests)(p.serve))
 }
 
@@ -108,6 +109,9 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request) error {
 		if service, err = p.services.Get(ctx, reference, otter.LoaderFunc[string, target](p.resolveService)); err != nil {
 			return err
 		}
+	}
+	if err := p.addSeenAt(r, account.DID, method); err != nil {
+		return err
 	}
 	token, err := p.issueToken(account, service.did, method, r.Method == http.MethodGet)
 	if err != nil {

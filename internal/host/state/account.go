@@ -48,6 +48,8 @@ type Account struct {
 	Deleted bool
 	// Fenced refuses writes, because the identity names another host or key, or may at any time. Reads continue.
 	Fenced bool
+	// HasSignedMove is set while an operation that this host signed can still move the account.
+	HasSignedMove bool
 }
 
 // Session is one sign-in. Its tokens are valid only while it is in Account.Sessions.
@@ -169,7 +171,7 @@ func (a *Account) encode(dst []byte) []byte {
 	}
 	dst = dagcbor.AppendBytes(dst, a.PasswordHash)
 	dst = appendPrivateKey(appendPrivateKey(dst, a.SigningKey), a.PendingSigningKey)
-	for _, flag := range []bool{a.Deactivated, a.Takendown, a.Deleted, a.Fenced} {
+	for _, flag := range []bool{a.Deactivated, a.Takendown, a.Deleted, a.Fenced, a.HasSignedMove} {
 		dst = dagcbor.AppendBool(dst, flag)
 	}
 	dst = dagcbor.AppendArrayHeader(dst, len(a.Sessions))
@@ -187,7 +189,8 @@ func readAccount(reader *dagcbor.Reader) *Account {
 		OtherHost: string(reader.ReadText()), OtherKey: string(reader.ReadText()),
 		PasswordHash: append([]byte(nil), reader.ReadBytes()...),
 		SigningKey:   readPrivateKey(reader), PendingSigningKey: readPrivateKey(reader),
-		Deactivated: reader.ReadBool(), Takendown: reader.ReadBool(), Deleted: reader.ReadBool(), Fenced: reader.ReadBool(),
+		Deactivated: reader.ReadBool(), Takendown: reader.ReadBool(), Deleted: reader.ReadBool(),
+		Fenced: reader.ReadBool(), HasSignedMove: reader.ReadBool(),
 	}
 	for range reader.ReadArrayHeader() {
 		account.Sessions = append(account.Sessions, Session{ID: reader.ReadInt(), Generation: reader.ReadInt(), RefreshedAt: reader.ReadInt()})

@@ -22,6 +22,7 @@ const (
 	tablePreferences = 'p' // DID -> JSON
 	tableRotation    = 'r' // DID -> nothing; marks a key rotation in progress
 	tableStorage     = 's' // StorageID, then one of the subtables below
+	tableSeenAt      = 'v' // DID -> the time up to which notifications have been read
 	tableTerm        = 't' // first event seq -> term ID
 )
 
@@ -103,6 +104,9 @@ func MetadataKey(name string) []byte { return buildTextKey(tableMetadata, name) 
 
 // PreferencesKey returns the key of an account's preferences.
 func PreferencesKey(did ids.DID) []byte { return buildTextKey(tablePreferences, did) }
+
+// SeenAtKey returns the key of the time up to which an account has read its notifications.
+func SeenAtKey(did ids.DID) []byte { return buildTextKey(tableSeenAt, did) }
 
 func buildTextKey[Text ~string](table byte, text Text) []byte {
 	return append(append(make([]byte, 0, 1+len(text)), table), text...)

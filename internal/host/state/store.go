@@ -32,10 +32,10 @@ type Store struct {
 	machine       *machine
 	secrets       atomic.Pointer[Secrets]
 	lastStorageID atomic.Uint64
-	// readable opens once the state is known not to be from an old disk.
-	readable gate
-	// writable is open while this member leads and has started its term.
-	writable gate
+	// readable is set once the state is known not to be from an old disk.
+	readable atomic.Bool
+	// writable is set while this member leads and has started its term.
+	writable atomic.Bool
 }
 
 // Open opens the state in the node's data directory.

@@ -6,16 +6,15 @@ import (
 	"math"
 	mathrand "math/rand/v2"
 	"net/http"
-	"sync"
-	"sync/atomic"
 	"time"
 
+	"mumble.social/mumble/internal/replication"
 	"mumble.social/mumble/internal/signing"
 	"mumble.social/mumble/internal/xrpc"
 )
 
-// gateTimeout is how long a request waits for this member to start serving.
-const gateTimeout = 5 * time.Second
+// startTimeout is how long a request waits for this member to start serving.
+const startTimeout = 5 * time.Second
 
 // Secrets are the keys of the whole host. The first leader generates them.
 type Secrets struct {
@@ -66,17 +65,17 @@ func (s *Store) StartTerm(ctx context.Context, command *Command) error {
 }
 
 // AllowReads declares that the state is not from an old disk.
-func (s *Store) AllowReads() { s.readable.setOpen(true) }
+func (s *Store) AllowReads() { s.readable.Store(true) }
 
 // AllowWrites admits or holds requests that ServeWrite wraps.
-func (s *Store) AllowWrites(allowed bool) { s.writable.setOpen(allowed) }
+func (s *Store) AllowWrites(allowed bool) { s.writable.Store(allowed) }
 
 // Ready returns nil if this member can serve requests, and otherwise the reason.
 func (s *Store) Ready() error {
 	if err := s.Group.Ready(); err != nil {
 		return err
 	}
-	if !s.readable.isOpen.Load() {
+	if !s.readable.Load() {
 		return errStarting
 	}
 	return s.loadSecrets()
@@ -84,7 +83,7 @@ func (s *Store) Ready() error {
 
 // WaitUntilCurrent returns once this member's state includes every write acknowledged before the call.
 func (s *Store) WaitUntilCurrent(ctx context.Context) error {
-	if err := s.readable.wait(ctx); err != nil {
+	if err := waitWhile(ctx, func() bool { return !s.readable.Load() }); err != nil {
 		return err
 	}
 	if err := s.Group.ReadBarrier(ctx); err != nil {
@@ -107,8 +106,11 @@ func (s *Store) ServeRead(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 // handler must base its response on the result of a command, or call WaitUntilCurrent.
 func (s *Store) ServeWrite(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 	return s.Group.ForwardToLeader(func(w http.ResponseWriter, r *http.Request) error {
-		if err := s.writable.wait(r.Context()); err != nil {
+		if err := waitWhile(r.Context(), func() bool { return !s.writable.Load() && s.Group.IsLeader() }); err != nil {
 			return err
+		}
+		if !s.writable.Load() {
+			return replication.ErrNotLeader
 		}
 		return handler(w, r)
 	})
@@ -121,43 +123,14 @@ func (s *Store) ServeUpdate(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 
 var errStarting = xrpc.Unavailable("the host is starting, or is recovering commits from its relays")
 
-// gate holds requests while it is closed. The zero value is closed.
-type gate struct {
-	isOpen atomic.Bool
-	mutex  sync.Mutex
-	opened chan struct{} // Guarded by mutex; nil unless a request is waiting.
-}
-
-func (g *gate) setOpen(open bool) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.isOpen.Store(open)
-	if open && g.opened != nil {
-		close(g.opened)
-		g.opened = nil
+// waitWhile polls isPending, which is true only briefly after a start or an election.
+func waitWhile(ctx context.Context, isPending func() bool) error {
+	const pollInterval = 2 * time.Millisecond
+	for waited := time.Duration(0); isPending(); waited += pollInterval {
+		if waited >= startTimeout || ctx.Err() != nil {
+			return errStarting
+		}
+		time.Sleep(pollInterval)
 	}
-}
-
-func (g *gate) wait(ctx context.Context) error {
-	if g.isOpen.Load() {
-		return nil
-	}
-	g.mutex.Lock()
-	if g.isOpen.Load() {
-		g.mutex.Unlock()
-		return nil
-	}
-	if g.opened == nil {
-		g.opened = make(chan struct{})
-	}
-	opened := g.opened
-	g.mutex.Unlock()
-	select {
-	case <-opened:
-		return nil
-	case <-time.After(gateTimeout):
-		return errStarting
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return nil
 }
