@@ -12,6 +12,7 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"mumble.social/mumble/internal/cluster"
+	"mumble.social/mumble/internal/monitor"
 	"mumble.social/mumble/internal/netclient"
 	"mumble.social/mumble/internal/seed"
 )
@@ -89,7 +90,12 @@ func runUp(ctx context.Context, command *cli.Command) error {
 	}
 	defer plan.Release()
 	output, logger := command.Root().Writer, slog.New(slog.NewTextHandler(command.Root().ErrWriter, nil))
-	supervisor, err := cluster.StartSupervisor(plan, cluster.SupervisorConfig{Machine: command.String("machine"), Logger: logger})
+	dashboard, err := monitor.StartServer(plan.SelectDashboardPort(), plan.ListNodes())
+	if err != nil {
+		return err
+	}
+	defer dashboard.Close()
+	supervisor, err := cluster.StartSupervisor(plan, cluster.SupervisorConfig{Machine: command.String("machine"), Logger: logger, Dashboard: dashboard.URL})
 	if err != nil {
 		return err
 	}
@@ -143,6 +149,7 @@ func printServices(output io.Writer, manifest cluster.Manifest) {
 			fmt.Fprintf(table, "  ...\t%d more in %s\n", len(services)-maxListedServices, cluster.ManifestFileName)
 		}
 	}
+	fmt.Fprintf(table, "  dashboard\t%s\n", manifest.Dashboard)
 	_ = table.Flush()
 }
 

@@ -18,6 +18,16 @@ const LocalMachine = "localhost"
 // portOffsets gives the first port of each role, relative to the base port.
 var portOffsets = map[string]int{RoleDirectory: 0, RoleHost: 100, RoleRelay: 200, RoleMirror: 250, RoleView: 300, RoleIndexer: 400}
 
+const dashboardPortOffset = 80
+
+// SelectDashboardPort returns the port of the launcher's own page, or 0 for any free port.
+func (p *Plan) SelectDashboardPort() int {
+	if p.topology.BasePort == 0 || len(p.options.Machines) > 0 {
+		return 0
+	}
+	return p.topology.BasePort + dashboardPortOffset
+}
+
 func (p *Plan) assignMachines() error {
 	machines, pools := p.options.Machines, p.topology.Placement
 	if len(machines) == 0 {

@@ -64,7 +64,10 @@ func (p *Plan) buildIndexerArgs(node *NodeSpec) []string {
 	indexers := p.selectNodes(node.Service, RoleIndexer)
 	partition, partitionCount := *node.Partition, *indexers[len(indexers)-1].Partition+1
 	slots := ids.SlotRange{First: partition * ids.SlotCount / partitionCount, Last: (partition+1)*ids.SlotCount/partitionCount - 1}
-	return []string{"--slots", slots.String()}
+	if partition == 0 {
+		return []string{"--slots", slots.String()}
+	}
+	return []string{"--slots", slots.String(), "--barrier-gateway", indexers[0].URL}
 }
 
 // selectStreamSources returns the two relays that a view reads or, if they

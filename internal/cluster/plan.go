@@ -77,6 +77,15 @@ func (p *Plan) Release() {
 	}
 }
 
+// ListNodes returns the manifest's entries, without process IDs.
+func (p *Plan) ListNodes() []Node {
+	nodes := make([]Node, len(p.Nodes))
+	for index, spec := range p.Nodes {
+		nodes[index] = spec.Node
+	}
+	return nodes
+}
+
 // FindNode returns the node with the name, or nil.
 func (p *Plan) FindNode(name string) *NodeSpec {
 	index := slices.IndexFunc(p.Nodes, func(node *NodeSpec) bool { return node.Name == name })

@@ -120,13 +120,11 @@ func (s *Supervisor) waitForNode(ctx context.Context, node *NodeSpec) error {
 
 // Manifest returns the nodes with their latest process IDs.
 func (s *Supervisor) Manifest() Manifest {
-	manifest := Manifest{Dashboard: s.config.Dashboard, AdminTokenFile: s.plan.AdminTokenFile}
-	for _, spec := range s.plan.Nodes {
-		node := spec.Node
+	manifest := Manifest{Nodes: s.plan.ListNodes(), Dashboard: s.config.Dashboard, AdminTokenFile: s.plan.AdminTokenFile}
+	for index, node := range manifest.Nodes {
 		if process := s.processes[node.Name]; process != nil {
-			node.PID = int(process.pid.Load())
+			manifest.Nodes[index].PID = int(process.pid.Load())
 		}
-		manifest.Nodes = append(manifest.Nodes, node)
 	}
 	return manifest
 }

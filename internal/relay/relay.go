@@ -18,6 +18,7 @@ import (
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/reposync"
 	"mumble.social/mumble/internal/stream"
+	"mumble.social/mumble/internal/trace"
 )
 
 // Config configures a relay. URLs are normalized.
@@ -103,8 +104,7 @@ func (r *Relay) registerEndpoints() {
 	router.Query("com.atproto.sync.getLatestCommit", r.requireReady(r.handleGetLatestCommit))
 	router.Query("com.atproto.sync.getRepo", r.redirectToHost)
 	router.Procedure("social.mumble.sync.getCommits", r.handleGetCommits)
-	router.Query(MethodTraceRepo, r.handleTraceRepo)
-	router.Procedure(MethodRequestRepair, r.node.RequireAdmin(r.handleRequestRepair))
+	trace.RegisterEndpoints(r.node, r)
 	router.Procedure(MethodUpdateHost, r.node.RequireAdmin(r.handleUpdateHost))
 	router.Query(MethodListSubscribers, r.node.RequireAdmin(r.handleListSubscribers))
 }

@@ -1,20 +1,18 @@
 package relay
 
 import (
+	"context"
+	"encoding/json"
 	"net/http"
 	"net/url"
+	"time"
 
 	"mumble.social/mumble/internal/hostapi"
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/reposync"
 	"mumble.social/mumble/internal/store"
+	"mumble.social/mumble/internal/trace"
 	"mumble.social/mumble/internal/xrpc"
-)
-
-// Methods that explain and repair one repository.
-const (
-	MethodTraceRepo     = "social.mumble.sync.traceRepo"
-	MethodRequestRepair = "social.mumble.sync.requestRepair"
 )
 
 // requireReady keeps a relay with an old disk from reporting old heads.
@@ -27,22 +25,14 @@ func (r *Relay) requireReady(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 	}
 }
 
-func parseDID(text string) (ids.DID, error) {
-	did, err := ids.ParseDID(text)
-	if err != nil {
-		return "", xrpc.InvalidRequest("did: %v", err)
-	}
-	return did, nil
-}
-
 func newRepoNotFoundError(did ids.DID) error {
 	return xrpc.NewError(http.StatusBadRequest, "RepoNotFound", "this relay has no repository for %s", did)
 }
 
 func (r *Relay) loadRequestedHead(request *http.Request) (ids.DID, reposync.Head, error) {
-	did, err := parseDID(request.URL.Query().Get("did"))
+	did, err := ids.ParseDID(request.URL.Query().Get("did"))
 	if err != nil {
-		return "", reposync.Head{}, err
+		return "", reposync.Head{}, xrpc.InvalidRequest("did: %v", err)
 	}
 	head, err := r.storage.LoadHead(did)
 	if err == nil && !head.Exists() {
@@ -136,31 +126,25 @@ func (r *Relay) redirectToHost(w http.ResponseWriter, request *http.Request) err
 	return nil
 }
 
-func (r *Relay) handleTraceRepo(w http.ResponseWriter, request *http.Request) error {
-	did, err := parseDID(request.URL.Query().Get("did"))
+// TraceRepo implements trace.Subject.
+func (r *Relay) TraceRepo(_ context.Context, did ids.DID) (trace.RepoState, error) {
+	head, err := r.storage.LoadHead(did)
 	if err != nil {
-		return err
+		return trace.RepoState{}, err
 	}
-	status, err := r.engine.GetRepoStatus(did)
+	ingestion, err := r.engine.GetRepoStatus(did)
 	if err != nil {
-		return err
+		return trace.RepoState{}, err
 	}
-	return xrpc.WriteJSON(w, status)
+	state := trace.RepoState{
+		Found: head.Exists(), Rev: head.Rev, Active: head.Active(), Status: head.Status.String(), SyncState: head.State.String(),
+		IdentityAgeMs: time.Since(r.engine.IdentityTime()).Milliseconds(),
+	}
+	state.Ingestion, err = json.Marshal(ingestion)
+	return state, err
 }
 
-func (r *Relay) handleRequestRepair(w http.ResponseWriter, request *http.Request) error {
-	var input struct {
-		DID string `json:"did"`
-	}
-	if err := xrpc.ReadJSON(request, maxInputBytes, &input); err != nil {
-		return err
-	}
-	did, err := parseDID(input.DID)
-	if err != nil {
-		return err
-	}
-	if err := r.engine.RequestRepair(request.Context(), did); err != nil {
-		return err
-	}
-	return xrpc.WriteJSON(w, struct{}{})
+// RequestRepair implements trace.Subject.
+func (r *Relay) RequestRepair(ctx context.Context, did ids.DID) error {
+	return r.engine.RequestRepair(ctx, did)
 }

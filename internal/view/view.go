@@ -17,6 +17,7 @@ import (
 	"mumble.social/mumble/internal/indexer/repostore"
 	"mumble.social/mumble/internal/query"
 	"mumble.social/mumble/internal/query/apphost"
+	"mumble.social/mumble/internal/trace"
 	"mumble.social/mumble/internal/viewstate"
 )
 
@@ -75,6 +76,7 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 		return nil, errors.Join(err, view.Close())
 	}
 	view.services = append(view.services, server)
+	trace.RegisterEndpoints(node, view)
 	return view, nil
 }
 

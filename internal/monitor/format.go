@@ -1,0 +1,66 @@
+package monitor
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+)
+
+// Columns names the values of NodeStatus.FormatCells.
+var Columns = []string{"Commits/s", "Reads/s", "Freshness p99", "Lag", "Repairs", "Rejections", "CPU", "Memory", "Disk"}
+
+// FormatState returns "ready", "leader" or the node's problem.
+func (s NodeStatus) FormatState() string {
+	switch {
+	case !s.Ready:
+		return s.Problem
+	case len(s.DemotedSources) > 0:
+		return "demoted " + strings.Join(slices.Sorted(maps.Keys(s.DemotedSources)), ", ")
+	case s.Leader:
+		return "leader"
+	}
+	return "ready"
+}
+
+// FormatCells returns the node's figures, with "-" for zero.
+func (s NodeStatus) FormatCells() []string {
+	repairs := formatNumber(sumValues(s.Repairs), "%.0f")
+	if s.PendingRepairs > 0 {
+		repairs += fmt.Sprintf(" (%.0f pending)", s.PendingRepairs)
+	}
+	return []string{
+		formatNumber(s.CommitsPerSecond, "%.1f"), formatNumber(s.ReadsPerSecond, "%.1f"),
+		formatNumber(s.FreshnessMs, "≤%.0f ms"), formatNumber(s.LagMs, "%.0f ms"),
+		repairs, formatNumber(sumValues(s.Rejections), "%.0f"),
+		formatNumber(100*s.CPUCores, "%.0f%%"), humanize.IBytes(s.MemoryBytes), humanize.IBytes(s.DiskBytes),
+	}
+}
+
+func formatNumber(value float64, format string) string {
+	if value == 0 {
+		return "-"
+	}
+	return fmt.Sprintf(format, value)
+}
+
+func sumValues(values map[string]float64) (sum float64) {
+	for _, value := range values {
+		sum += value
+	}
+	return sum
+}
+
+// WriteTable prints one line for each node.
+func WriteTable(output io.Writer, statuses []NodeStatus) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Node\tURL\t%s\tState\n", strings.Join(Columns, "\t"))
+	for _, status := range statuses {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", status.Name, status.URL, strings.Join(status.FormatCells(), "\t"), status.FormatState())
+	}
+	return table.Flush()
+}

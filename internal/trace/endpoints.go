@@ -1,0 +1,73 @@
+// Package trace answers "why is this post not visible?". It holds the
+// endpoints by which relays and views explain one repository, and the client
+// that compares them with the host. Its functions are safe for concurrent use.
+package trace
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+
+	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// Methods that relays and views serve.
+const (
+	MethodTraceRepo     = "social.mumble.sync.traceRepo"
+	MethodRequestRepair = "social.mumble.sync.requestRepair"
+)
+
+const maxInputBytes = 4 << 10
+
+// RepoState is the output of traceRepo.
+type RepoState struct {
+	Found     bool    `json:"found"`
+	Rev       ids.TID `json:"rev,omitzero"`
+	Active    bool    `json:"active"`
+	Status    string  `json:"status,omitempty"`
+	SyncState string  `json:"syncState,omitempty"`
+	// IdentityAgeMs is the time since the start of the last completed identity barrier.
+	IdentityAgeMs int64 `json:"identityAgeMs"`
+	// Ingestion is a reposync.RepoStatus.
+	Ingestion json.RawMessage `json:"ingestion,omitempty"`
+}
+
+// Subject is a relay or a view.
+type Subject interface {
+	TraceRepo(ctx context.Context, did ids.DID) (RepoState, error)
+	RequestRepair(ctx context.Context, did ids.DID) error
+}
+
+type repairRequest struct {
+	DID ids.DID `json:"did"`
+}
+
+// RegisterEndpoints serves traceRepo to everyone, and requestRepair to the operator.
+func RegisterEndpoints(node *daemon.Node, subject Subject) {
+	node.Router.Query(MethodTraceRepo, func(w http.ResponseWriter, r *http.Request) error {
+		did, err := ids.ParseDID(r.URL.Query().Get("did"))
+		if err != nil {
+			return xrpc.InvalidRequest("did: %v", err)
+		}
+		state, err := subject.TraceRepo(r.Context(), did)
+		if err != nil {
+			return err
+		}
+		return xrpc.WriteJSON(w, state)
+	})
+	node.Router.Procedure(MethodRequestRepair, node.RequireAdmin(func(w http.ResponseWriter, r *http.Request) error {
+		var input repairRequest
+		if err := xrpc.ReadJSON(r, maxInputBytes, &input); err != nil {
+			return err
+		}
+		if _, err := ids.ParseDID(string(input.DID)); err != nil {
+			return xrpc.InvalidRequest("did: %v", err)
+		}
+		if err := subject.RequestRepair(r.Context(), input.DID); err != nil {
+			return err
+		}
+		return xrpc.WriteJSON(w, struct{}{})
+	}))
+}
