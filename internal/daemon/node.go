@@ -41,6 +41,7 @@ type Config struct {
 
 // Node is the environment of one running role.
 type Node struct {
+	Role    string
 	Logger  *slog.Logger
 	Metrics *prometheus.Registry
 	FS      vfs.FS

@@ -86,6 +86,7 @@ func newNode(config Config, address net.Addr, logger *slog.Logger, traffic *traf
 		return nil, fmt.Errorf("--public-url: %w", err)
 	}
 	node := &Node{
+		Role:      config.Role,
 		Logger:    logger,
 		Metrics:   prometheus.NewRegistry(),
 		FS:        cmp.Or(config.FS, vfs.Default),

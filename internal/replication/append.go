@@ -9,9 +9,15 @@ import (
 
 // appendMessages writes a batch of MsgStorageAppend messages with one fsync, and then releases the acknowledgements
 // and votes that depended on them.
-func (g *Group) appendMessages(ctx context.Context, messages []*raftpb.Message) error {
+func (g *Group) appendMessages(_ context.Context, messages []*raftpb.Message) error {
 	needsSync := false
 	for _, message := range messages {
+		if metadata := message.GetSnapshot().GetMetadata(); metadata != nil {
+			if err := g.log.reset(entryID{Term: metadata.GetTerm(), Index: metadata.GetIndex()}); err != nil {
+				return err
+			}
+			needsSync = true
+		}
 		if err := g.log.appendEntries(message.GetEntries()); err != nil {
 			return err
 		}
@@ -31,6 +37,9 @@ func (g *Group) appendMessages(ctx context.Context, messages []*raftpb.Message) 
 		g.metrics.syncDuration.Observe(time.Since(startedAt).Seconds())
 	}
 	g.updateRaft(func() {
+		if !g.log.getDurableID().isBefore(g.voteFloor) {
+			g.voteFloor = entryID{}
+		}
 		for _, message := range messages {
 			for _, response := range message.GetResponses() {
 				g.dispatchMessage(response)

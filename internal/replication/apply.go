@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"fmt"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -16,26 +17,34 @@ const (
 	followerCacheBytes = 4 << 20
 )
 
-// applyTask is a MsgStorageApply message.
+// applyTask is a MsgStorageApply message, or a MsgSnap message from the member at snapshotURL.
 type applyTask struct {
-	message *raftpb.Message
+	message     *raftpb.Message
+	snapshotURL string
 }
 
 // appliedBatch is the outcome of one Transaction.
 type appliedBatch struct {
-	state       storedState
-	entryCount  int
-	confChanges []*raftpb.ConfChange
+	state      storedState
+	entryCount int
 }
 
+// applyTasks applies the committed entries of tasks, and then any snapshot, which is valid in either order.
 func (g *Group) applyTasks(ctx context.Context, tasks []applyTask) error {
 	var entries []*raftpb.Entry
 	var responses []*raftpb.Message
+	var snapshotTask applyTask
 	for _, task := range tasks {
+		if task.snapshotURL != "" {
+			snapshotTask = task
+		}
 		entries = append(entries, task.message.GetEntries()...)
 		responses = append(responses, task.message.GetResponses()...)
 	}
-	if err := g.applyEntries(ctx, entries); err != nil {
+	// A snapshot can put the store ahead of the entries. Only the applier changes g.applied.
+	skippedCount := sort.Search(len(entries), func(i int) bool { return entries[i].GetIndex() > g.applied.Index })
+	g.updateRaft(func() { g.reconfigureRaft(entries[:skippedCount]) })
+	if err := g.applyEntries(ctx, entries[skippedCount:]); err != nil || ctx.Err() != nil {
 		return err
 	}
 	g.updateRaft(func() {
@@ -43,7 +52,28 @@ func (g *Group) applyTasks(ctx context.Context, tasks []applyTask) error {
 			g.stepRaft(response)
 		}
 	})
+	if snapshotTask.message != nil {
+		return g.installSnapshot(ctx, snapshotTask.snapshotURL, snapshotTask.message)
+	}
 	return nil
+}
+
+// reconfigureRaft passes the changes of membership among applied entries to Raft. It requires mutex.
+func (g *Group) reconfigureRaft(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		if entry.GetType() == raftpb.EntryConfChange && entry.GetIndex() > g.restoredIndex {
+			change, err := decodeConfChange(entry)
+			if err != nil {
+				panic(raftFailure{err})
+			}
+			g.raft.ApplyConfChange(change)
+		}
+	}
+}
+
+func decodeConfChange(entry *raftpb.Entry) (*raftpb.ConfChange, error) {
+	change := new(raftpb.ConfChange)
+	return change, proto.Unmarshal(entry.GetData(), change)
 }
 
 func (g *Group) applyEntries(ctx context.Context, entries []*raftpb.Entry) error {
@@ -61,7 +91,7 @@ func (g *Group) applyEntries(ctx context.Context, entries []*raftpb.Entry) error
 		if err != nil {
 			return err
 		}
-		g.publishBatch(batch, proposals[:batch.entryCount])
+		g.publishBatch(batch, entries[:batch.entryCount], proposals[:batch.entryCount])
 		state, entries, proposals = batch.state, entries[batch.entryCount:], proposals[batch.entryCount:]
 	}
 	return nil
@@ -109,17 +139,16 @@ func (g *Group) applyCommand(tx *Transaction, command []byte, proposal *Proposal
 }
 
 func (b *appliedBatch) applyConfChange(tx *Transaction, entry *raftpb.Entry) error {
-	change := new(raftpb.ConfChange)
-	if err := proto.Unmarshal(entry.GetData(), change); err != nil {
+	change, err := decodeConfChange(entry)
+	if err != nil {
 		return err
 	}
-	b.confChanges = append(b.confChanges, change)
 	b.state.Membership = b.state.Membership.applyChange(change, entry.GetIndex())
 	return writeMembership(tx.batch, b.state.Membership)
 }
 
 // publishBatch makes a committed batch known to event readers, read barriers and proposers.
-func (g *Group) publishBatch(batch appliedBatch, proposals []*Proposal) {
+func (g *Group) publishBatch(batch appliedBatch, entries []*raftpb.Entry, proposals []*Proposal) {
 	g.events.Publish(batch.state.Position.EmittedSeq)
 	g.metrics.appliedEntries.Add(float64(batch.entryCount))
 	var cachedBytes int64
@@ -129,11 +158,8 @@ func (g *Group) publishBatch(batch appliedBatch, proposals []*Proposal) {
 	g.log.evictCache(batch.state.Position.Index, cachedBytes)
 
 	g.updateRaft(func() {
-		g.applied, g.membership = batch.state.Position, batch.state.Membership
-		for _, change := range batch.confChanges {
-			g.raft.ApplyConfChange(change)
-		}
-		g.notifyWaiters()
+		g.setAppliedState(batch.state)
+		g.reconfigureRaft(entries)
 	})
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

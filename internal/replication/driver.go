@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -20,6 +21,11 @@ const (
 
 // runDriver starts Raft, and then submits proposals and reads and advances Raft's logical clock.
 func (g *Group) runDriver(ctx context.Context) error {
+	if g.id != standaloneID {
+		if err := g.recoverFromPeers(ctx); err != nil {
+			return err
+		}
+	}
 	if err := g.startRaft(); err != nil {
 		return err
 	}
@@ -31,7 +37,7 @@ func (g *Group) runDriver(ctx context.Context) error {
 		g.updateRaft(func() {
 			g.submitProposals()
 			g.submitReads()
-			if g.leadership != nil && g.countMembers() == 1 {
+			if g.leadership != nil && g.countMembers() == 1 && len(g.peers) == 0 {
 				ticks = nil // Nothing can time out, so an idle member does not wake.
 			}
 		})
@@ -70,6 +76,7 @@ func (g *Group) startRaft() error {
 		return err
 	}
 	g.raft = node
+	g.connectMembers()
 	if g.isSoleVoter() {
 		return node.Campaign()
 	}
@@ -119,6 +126,9 @@ func (g *Group) recoverRaftFailure() {
 func (g *Group) dispatchMessage(message *raftpb.Message) {
 	switch message.GetTo() {
 	case raft.LocalAppendThread:
+		if metadata := message.GetSnapshot().GetMetadata(); metadata != nil {
+			g.lastID, g.restoredIndex = entryID{Term: metadata.GetTerm(), Index: metadata.GetIndex()}, metadata.GetIndex()
+		}
 		if entries := message.GetEntries(); len(entries) > 0 {
 			g.lastID = getEntryID(entries[len(entries)-1])
 		}
@@ -127,6 +137,8 @@ func (g *Group) dispatchMessage(message *raftpb.Message) {
 		g.applyQueue.push(applyTask{message: message})
 	case g.id:
 		g.stepRaft(message)
+	default:
+		g.sendMessage(message)
 	}
 }
 
@@ -144,9 +156,18 @@ func (g *Group) refreshStatus() {
 		g.statusAt = time.Now()
 		g.notifyWaiters()
 	}
-	if g.status.Lead != previous.Lead && g.status.Lead != raft.None {
-		g.metrics.leaderChanges.Inc()
-		g.reads.retryAll()
+	if g.status.GetTerm() != previous.GetTerm() {
+		g.termAt = time.Now()
+	}
+	if g.status.RaftState == raft.StateLeader && g.status.GetCommit() > previous.GetCommit() {
+		g.committedID = entryID{Term: g.status.GetTerm(), Index: g.status.GetCommit()}
+	}
+	if g.status.Lead != previous.Lead {
+		g.advertiseMembers()
+		if g.status.Lead != raft.None {
+			g.metrics.leaderChanges.Inc()
+			g.reads.retryAll()
+		}
 	}
 	g.updateLeadership()
 	if g.reads.completeRounds(g.applied.Index) {
@@ -154,8 +175,30 @@ func (g *Group) refreshStatus() {
 	}
 }
 
+func (g *Group) advertiseMembers() {
+	leader, _ := g.membership.findMember(g.status.Lead)
+	members := strings.Join(g.membership.listVoterURLs(), ",")
+	g.advertised.Store(&responseHeaders{members: []string{members}, leader: []string{leader.URL}})
+}
+
+// setAppliedState records the state that the store now reflects.
+func (g *Group) setAppliedState(state storedState) {
+	isChanged := g.membership.Index != state.Membership.Index || g.membership.GroupID == ""
+	g.applied, g.membership = state.Position, state.Membership
+	if isChanged && g.id != standaloneID {
+		g.connectMembers()
+		g.advertiseMembers()
+		g.driverSignal.notify() // The clock of a group of one is stopped.
+	}
+	g.notifyWaiters()
+}
+
 func (g *Group) advanceClock() {
+	g.campaignIfDue()
 	g.raft.Tick()
+	g.expireSnapshotOffers()
+	g.expireLeaderWatches()
+	g.removeFormerPeers()
 	g.expireProposals()
 	g.maintainReads()
 }

@@ -24,6 +24,7 @@ import (
 
 	"mumble.social/mumble/internal/daemon"
 	"mumble.social/mumble/internal/eventlog"
+	"mumble.social/mumble/internal/replication/tunnel"
 )
 
 // stallTimeout bounds the wait for goroutines after a failure. Pebble blocks writes for as long as flushes fail.
@@ -35,12 +36,15 @@ var errStopped = errors.New("the member has stopped")
 // daemon.Drainer. A node has at most one.
 type Group struct {
 	*replica
-	node    *daemon.Node
-	logger  *slog.Logger
-	config  Config
-	machine StateMachine
-	id      uint64
-	metrics *metrics
+	node      *daemon.Node
+	logger    *slog.Logger
+	config    Config
+	machine   StateMachine
+	id        uint64
+	metrics   *metrics
+	tunnels   *tunnel.Endpoint // Nil for a standalone member, as is forwarder.
+	forwarder *forwarder
+	groupID   string // Set before Raft starts.
 
 	// lifetime ends when the member stops. Its cause is errStopped or the failure.
 	lifetime context.Context
@@ -53,19 +57,40 @@ type Group struct {
 	applyQueue   *workQueue[applyTask]
 	// isSoleLeader is true while this member leads a group with no other voter, and so can read without a barrier.
 	isSoleLeader atomic.Bool
+	advertised   atomic.Pointer[responseHeaders]
 
-	mutex      sync.Mutex
-	changed    chan struct{} // Closed when a field below changes; nil without waiters.
-	raft       *raft.RawNode // Nil until the member has recovered, and after it stops.
-	status     raft.BasicStatus
-	statusAt   time.Time // When status.Lead or status.RaftState last changed.
-	lastID     entryID   // The last entry of the log, durable or not.
-	applied    position
-	membership membership
-	leadership *leadership // Nil unless this member accepts proposals.
-	isDraining bool
-	proposals  proposalQueue
-	reads      readQueue
+	membershipMutex sync.Mutex // Serializes this member's changes of membership.
+
+	mutex       sync.Mutex
+	changed     chan struct{} // Closed when the status, applied, leadership or proposals change; nil without waiters.
+	raft        *raft.RawNode // Nil until the member has recovered, and after it stops.
+	startupErr  error         // Why raft is still nil.
+	startTerm   uint64        // The term that Raft starts in.
+	status      raft.BasicStatus
+	statusAt    time.Time // When status.Lead or status.RaftState last changed.
+	termAt      time.Time // When the term last changed.
+	lastID      entryID   // The last entry of the log, durable or not.
+	committedID entryID   // The last entry that this member committed as leader.
+	// voteFloor is the last entry that this member may have acknowledged before it restarted.
+	// It is zero once the member's own log has reached it.
+	voteFloor     entryID
+	applied       position
+	membership    membership // As of applied.
+	restoredIndex uint64     // Raft's own configuration includes the changes up to this index, from a snapshot.
+
+	leadership         *leadership // Nil unless this member accepts proposals.
+	proposals          proposalQueue
+	reads              readQueue
+	peers              map[uint64]*peer
+	leaderWatches      map[uint64]*leaderWatch
+	isDraining         bool
+	isDownloading      bool // A snapshot offer is in applyQueue or in progress.
+	ticksUntilCampaign int  // Zero unless the leader's process seems to have ended.
+}
+
+// responseHeaders holds the values of Mumble-Members and Mumble-Leader, which responses share.
+type responseHeaders struct {
+	members, leader []string
 }
 
 // Open loads the member's state from node.DataDir, calls machine.Reload and registers the group's routes.
@@ -78,11 +103,12 @@ func Open(node *daemon.Node, config Config, machine StateMachine) (*Group, error
 	g := &Group{
 		node: node, logger: node.Logger, config: config, machine: machine, id: standaloneID,
 		driverSignal: newSignal(), appendQueue: newWorkQueue[*raftpb.Message](), applyQueue: newWorkQueue[applyTask](),
+		peers: make(map[uint64]*peer), leaderWatches: make(map[uint64]*leaderWatch), startupErr: errors.New("this member is starting"),
 		reads: readQueue{lastID: rand.Uint64() >> 1}, // No response to an earlier process matches a request of this one.
 	}
 	g.lifetime, g.stop = context.WithCancelCause(context.Background())
 	var err error
-	if g.replica, err = openReplica(node.FS, node.DataDir, config, node.Logger, g.stop); err != nil {
+	if g.replica, err = openReplica(node.FS, node.FS.PathJoin(node.DataDir, directoryName), config, node.Logger, g.stop); err != nil {
 		return nil, err
 	}
 	if err := g.initialize(); err != nil {
@@ -93,11 +119,66 @@ func Open(node *daemon.Node, config Config, machine StateMachine) (*Group, error
 
 func (g *Group) initialize() error {
 	g.applied, g.membership, g.lastID = g.initial.Position, g.initial.Membership, g.log.getLastID()
+	g.startTerm = g.log.hardState.term
 	g.metrics = registerMetrics(g)
+	var err error
+	switch {
+	case len(g.config.Members) > 0:
+		g.id = deriveMemberID(g.config.MemberURL)
+		err = g.registerPeerRoutes()
+	case g.membership.GroupID != "":
+		err = fmt.Errorf("%s belongs to the group of %v; pass --member, --member-url and --group-secret-file",
+			g.node.DataDir, g.membership.listVoterURLs())
+	case g.applied.Index == 0:
+		err = g.writeInitialState(membership{})
+	}
+	if err != nil {
+		return err
+	}
+	g.registerAdminRoutes()
 	if err := g.machine.Reload(g.db); err != nil {
 		return fmt.Errorf("load state: %w", err)
 	}
 	return nil
+}
+
+// writeInitialState durably stores a membership before Raft starts. A new history starts at index 1, so that a member
+// with an empty disk always gets a snapshot, which has the membership.
+func (g *Group) writeInitialState(initial membership) error {
+	state := storedState{Position: g.applied, Membership: initial}
+	isNew := state.Position.Index == 0
+	if isNew {
+		if g.events.AppendedSeq() > 0 {
+			return fmt.Errorf("%s holds part of a group's snapshot; empty it, or let it rejoin that group", g.node.DataDir)
+		}
+		state.Position.Index, state.Position.Term = 1, 1
+	}
+	batch := g.db.NewBatch()
+	defer batch.Close()
+	if err := errors.Join(writePosition(batch, state.Position), writeMembership(batch, initial)); err != nil {
+		return err
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	if err := g.flushStore(g.lifetime); err != nil {
+		return err
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	var err error
+	if isNew {
+		err = g.log.alignWithStore(entryID{Term: 1, Index: 1})
+	}
+	g.applied, g.membership, g.lastID = state.Position, initial, g.log.getLastID()
+	return err
+}
+
+// stopIfCorrupt stops the member if err reports damage to its own files, so that it neither leads nor hides the damage.
+func (g *Group) stopIfCorrupt(err error) {
+	if errors.Is(err, eventlog.ErrCorrupt) {
+		g.stop(err)
+	}
 }
 
 // Run takes part in the group until ctx is canceled, which returns nil, or until storage or the state machine fails.
@@ -107,6 +188,9 @@ func (g *Group) Run(ctx context.Context) error {
 	g.startTask(func(ctx context.Context) error { return g.appendQueue.consume(ctx, g.appendMessages) })
 	g.startTask(func(ctx context.Context) error { return g.applyQueue.consume(ctx, g.applyTasks) })
 	g.startTask(g.runMaintenance)
+	if g.forwarder != nil {
+		g.startTask(g.forwarder.run)
+	}
 	<-g.lifetime.Done()
 	g.stopRaft()
 

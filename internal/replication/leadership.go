@@ -86,7 +86,3 @@ func (g *Group) runWhileLeader(ctx context.Context, current *leadership, run fun
 	}
 	return err
 }
-
-// Drain hands leadership to another voter before a shutdown, and keeps this member from seeking it again.
-func (g *Group) Drain(ctx context.Context) {
-}

@@ -68,9 +68,9 @@ func (g *Group) findDispensableIndex() uint64 {
 			index = min(index, g.log.findTrimIndex(g.config.CatchUpBytes/catchUpFactor))
 			return
 		}
-		g.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
+		g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			keptBytes := g.config.CatchUpBytes
-			if progress.State != tracker.StateProbe {
+			if g.isResponsive(id) {
 				keptBytes *= catchUpFactor
 			}
 			index = min(index, max(progress.Match, g.log.findTrimIndex(keptBytes)))

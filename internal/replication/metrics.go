@@ -6,9 +6,11 @@ import (
 )
 
 type metrics struct {
-	appliedEntries prometheus.Counter
-	leaderChanges  prometheus.Counter
-	syncDuration   prometheus.Histogram
+	appliedEntries     prometheus.Counter
+	leaderChanges      prometheus.Counter
+	installedSnapshots prometheus.Counter
+	forwardedRequests  prometheus.Counter
+	syncDuration       prometheus.Histogram
 }
 
 func registerMetrics(g *Group) *metrics {
@@ -31,8 +33,10 @@ func registerMetrics(g *Group) *metrics {
 	addGauge("raft_log_bytes", "Size of the Raft log's files.", g.log.files.SizeBytes)
 	addGauge("event_log_bytes", "Size of the event log's files.", g.events.SizeBytes)
 	return &metrics{
-		appliedEntries: newCounter("applied_entries_total", "Log entries applied."),
-		leaderChanges:  newCounter("leader_changes_total", "Leaders that this member has learned of."),
+		appliedEntries:     newCounter("applied_entries_total", "Log entries applied."),
+		leaderChanges:      newCounter("leader_changes_total", "Leaders that this member has learned of."),
+		installedSnapshots: newCounter("installed_snapshots_total", "Snapshots installed from another member."),
+		forwardedRequests:  newCounter("forwarded_requests_total", "Attempts to forward a request to the leader."),
 		syncDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "fsync_duration_seconds", Help: "Duration of each group commit of the Raft log.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),

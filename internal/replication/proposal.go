@@ -69,7 +69,8 @@ func (g *Group) enqueueProposal(proposal *Proposal) *Proposal {
 	isQueued := false
 	_ = g.waitUntil(context.Background(), func() bool { // Fails only when the member stops.
 		if g.leadership == nil {
-			return g.isDraining || !g.isSoleVoter() // A sole voter is about to lead.
+			isForming := g.raft == nil && len(g.config.Members) == 1
+			return !g.isSoleVoter() && !isForming // A group of one is about to have this member as its leader.
 		}
 		isQueued = g.proposals.tryEnqueue(proposal)
 		return isQueued

@@ -60,3 +60,9 @@ func (q *workQueue[T]) consume(ctx context.Context, process func(context.Context
 	}
 	return nil
 }
+
+func (q *workQueue[T]) length() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.items)
+}

@@ -58,6 +58,7 @@ type raftLog struct {
 	mutex        sync.Mutex
 	base         entryID   // The entry that precedes slots.
 	slots        []logSlot // slots[i] has index base.Index+1+i.
+	durableID    entryID   // The last entry at the last commit.
 	baseOffset   int64
 	evictedIndex uint64 // No entry up to this index is cached.
 	hardStateSeq int64  // The newest durable hard state record, which trimming must keep.
@@ -114,6 +115,9 @@ func (l *raftLog) alignWithStore(applied entryID) error {
 		if err := l.reset(applied); err != nil {
 			return err
 		}
+		if err := l.files.Commit(); err != nil {
+			return err
+		}
 	case l.base.Term == 0 && l.base.Index > 0: // The term of the last trimmed entry is not stored.
 		l.discardThrough(l.base.Index + 1)
 	}
@@ -123,6 +127,7 @@ func (l *raftLog) alignWithStore(applied entryID) error {
 		l.hardState.term, l.hardState.vote = last.Term, raft.None
 	}
 	l.hardState.commit = min(max(l.hardState.commit, applied.Index), last.Index)
+	l.durableID = last
 	return nil
 }
 
@@ -184,10 +189,17 @@ func (l *raftLog) commit() error {
 	if err := l.files.Commit(); err != nil {
 		return err
 	}
+	last := l.getLastID()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.hardStateSeq = seq
+	l.hardStateSeq, l.durableID = seq, last
 	return nil
+}
+
+func (l *raftLog) getDurableID() entryID {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.durableID
 }
 
 // trimThrough discards the entries up to index, whose effects must be durable in the store.

@@ -99,11 +99,15 @@ func (g *Group) submitReads() {
 	}
 	if round := q.findUnsentRound(); round != nil {
 		round.sentAt = time.Now()
-		// Raft answers for a sole voter at once, even before it knows the commit index of its term.
-		if g.leadership != nil || !g.isSoleVoter() {
+		if g.canConfirmReads() {
 			g.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, round.id))
 		}
 	}
+}
+
+// canConfirmReads requires mutex. Raft answers for a sole voter at once, even before it has committed in its term.
+func (g *Group) canConfirmReads() bool {
+	return g.leadership != nil || !g.isSoleVoter()
 }
 
 // maintainReads resends a request that may have been lost, and starts the periodic probe. It requires mutex.
@@ -159,7 +163,9 @@ func (g *Group) Ready() error {
 	case g.lifetime.Err() != nil:
 		return context.Cause(g.lifetime)
 	case g.raft == nil:
-		return errors.New("this member is starting")
+		return g.startupErr
+	case g.voteFloor != entryID{}:
+		return fmt.Errorf("this member is catching up, and has log index %d of %d", g.lastID.Index, g.voteFloor.Index)
 	case g.status.Lead == raft.None && time.Since(g.statusAt) > g.config.ElectionTimeout/2:
 		return errors.New("the group has no leader that this member can reach")
 	case time.Since(g.reads.confirmedAt) > 2*probeInterval+3*g.config.ElectionTimeout:

@@ -30,8 +30,8 @@ type replica struct {
 	initial      storedState // The store's state when it was opened.
 }
 
-func openReplica(fs vfs.FS, dataDir string, config Config, logger *slog.Logger, onFailure func(error)) (*replica, error) {
-	r := &replica{fs: fs, directory: fs.PathJoin(dataDir, directoryName)}
+func openReplica(fs vfs.FS, directory string, config Config, logger *slog.Logger, onFailure func(error)) (*replica, error) {
+	r := &replica{fs: fs, directory: directory}
 	if err := r.openFiles(config, logger, onFailure); err != nil {
 		return nil, errors.Join(err, r.closeFiles())
 	}
@@ -39,6 +39,9 @@ func openReplica(fs vfs.FS, dataDir string, config Config, logger *slog.Logger, 
 }
 
 func (r *replica) openFiles(config Config, logger *slog.Logger, onFailure func(error)) (err error) {
+	if err := r.fs.RemoveAll(r.fs.PathJoin(r.directory, stagingDirectoryName)); err != nil {
+		return err
+	}
 	r.events, err = eventlog.Open(eventlog.Options{
 		FS: r.fs, Dir: r.fs.PathJoin(r.directory, "events"),
 		RetentionBytes: config.RetentionBytes, RetentionAge: config.RetentionAge, TailBytes: config.TailBytes,

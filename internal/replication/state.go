@@ -34,7 +34,12 @@ type storedState struct {
 	Membership membership `json:"membership"`
 }
 
-func writePosition(writer pebble.Writer, value position) error {
+// keyWriter is a batch, or the tables of a snapshot.
+type keyWriter interface {
+	Set(key, value []byte, options *pebble.WriteOptions) error
+}
+
+func writePosition(writer keyWriter, value position) error {
 	encoded, err := binary.Append(nil, binary.BigEndian, value)
 	if err != nil {
 		return err
@@ -42,7 +47,7 @@ func writePosition(writer pebble.Writer, value position) error {
 	return writer.Set(positionKey, encoded, pebble.NoSync)
 }
 
-func writeMembership(writer pebble.Writer, value membership) error {
+func writeMembership(writer keyWriter, value membership) error {
 	encoded, err := json.Marshal(value)
 	if err != nil {
 		return err

@@ -63,7 +63,7 @@ type databaseFS struct {
 	beforeFlush func() error
 }
 
-func (fs databaseFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fs *databaseFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category == flushCategory && fs.beforeFlush != nil {
 		if err := fs.beforeFlush(); err != nil {
 			return nil, err
@@ -72,6 +72,6 @@ func (fs databaseFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fi
 	return CreateFile(fs.FS, path, category)
 }
 
-func (fs databaseFS) Unwrap() vfs.FS {
+func (fs *databaseFS) Unwrap() vfs.FS {
 	return fs.FS
 }

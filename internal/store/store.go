@@ -68,7 +68,7 @@ func NewPebbleOptions(options Options) *pebble.Options {
 		options.OnFailure(fmt.Errorf("store %s: %w", options.Dir, err))
 	}
 	result := &pebble.Options{
-		FS:                          databaseFS{FS: cmp.Or(options.FS, vfs.Default), beforeFlush: options.BeforeFlush},
+		FS:                          &databaseFS{FS: cmp.Or(options.FS, vfs.Default), beforeFlush: options.BeforeFlush},
 		Logger:                      pebbleLogger{logger},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		Merger:                      counterMerger,

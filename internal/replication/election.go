@@ -1,0 +1,131 @@
+package replication
+
+import (
+	"context"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// handoverDelay lets the other members, and clients, learn of the new leader before the old one stops listening.
+const handoverDelay = 200 * time.Millisecond
+
+func isVoteRequest(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
+}
+
+// canCampaign requires mutex, as do the other unexported methods in this file.
+func (g *Group) canCampaign() bool {
+	return !g.isDraining && !g.lastID.isBefore(g.voteFloor)
+}
+
+// admitsMessage adds the rules of recovery and draining to those of Raft.
+func (g *Group) admitsMessage(message *raftpb.Message) bool {
+	switch message.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		return !entryID{Term: message.GetLogTerm(), Index: message.GetIndex()}.isBefore(g.voteFloor)
+	case raftpb.MsgVoteResp:
+		// A candidate that was paused may hold the vote of a member that has since restarted and forgotten it.
+		return time.Since(g.termAt) < g.getVoteLifetime()
+	case raftpb.MsgTimeoutNow:
+		return g.canCampaign()
+	case raftpb.MsgReadIndex:
+		return g.canConfirmReads()
+	}
+	return true
+}
+
+// getVoteLifetime returns how long after the start of a campaign its votes count, which is as long as it can last.
+func (g *Group) getVoteLifetime() time.Duration {
+	return 3 * g.config.ElectionTimeout
+}
+
+// suspectMember starts an election early if the stream that just closed was the leader's, which is how the end of its
+// process shows. Pre-vote makes a false alarm harmless. The voters campaign one tick apart, to avoid a split vote.
+func (g *Group) suspectMember(id uint64) {
+	if g.status.Lead != id {
+		return
+	}
+	_ = g.raft.ForgetLeader() // Fails only for message types that need a known sender.
+	g.ticksUntilCampaign = 1
+	for _, url := range g.membership.listVoterURLs() {
+		if url < g.config.MemberURL && deriveMemberID(url) != id {
+			g.ticksUntilCampaign += 2
+		}
+	}
+}
+
+func (g *Group) campaignIfDue() {
+	if g.ticksUntilCampaign == 0 {
+		return
+	}
+	g.ticksUntilCampaign--
+	isUncontested := g.status.Lead == raft.None && g.status.RaftState == raft.StateFollower && time.Since(g.termAt) > g.config.ElectionTimeout
+	if g.ticksUntilCampaign == 0 && isUncontested {
+		_ = g.raft.Campaign() // As for ForgetLeader.
+	}
+}
+
+// restartTerm makes the leader win a new term at once, which resets what it knows of its followers' logs.
+func (g *Group) restartTerm() {
+	g.stepRaft(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &g.id, To: &g.id, Term: new(g.status.GetTerm() + 1)})
+}
+
+// isResponsive reports whether the member with the given ID is this one or has sent a message recently.
+func (g *Group) isResponsive(id uint64) bool {
+	return id == g.id || g.peers[id] != nil && time.Since(g.peers[id].heardAt) < 2*g.config.ElectionTimeout
+}
+
+// transferLeadership starts a handover to the responsive voter with the longest log, and reports whether there is one.
+func (g *Group) transferLeadership() bool {
+	var successor, successorIndex uint64
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isEligible := id != g.id && !progress.IsLearner && progress.State == tracker.StateReplicate && g.isResponsive(id)
+		if isEligible && progress.Match > successorIndex {
+			successor, successorIndex = id, progress.Match
+		}
+	})
+	if successor != raft.None {
+		g.submitProposals()
+		g.raft.TransferLeader(successor)
+	}
+	return successor != raft.None
+}
+
+// Drain hands leadership to another voter before a shutdown, keeps this member from seeking it again, and waits for
+// the requests that other members forwarded to it. Requests to this member keep working.
+func (g *Group) Drain(ctx context.Context) {
+	wasLeader := false
+	for ctx.Err() == nil {
+		isHandingOver := false
+		g.updateRaft(func() {
+			g.isDraining = !g.isSoleVoter()
+			if g.status.RaftState == raft.StateLeader {
+				isHandingOver = g.status.LeadTransferee != raft.None || g.transferLeadership()
+			} else {
+				isHandingOver = wasLeader && g.status.Lead == raft.None || g.status.RaftState == raft.StateCandidate
+			}
+		})
+		if !isHandingOver {
+			break
+		}
+		wasLeader = true
+		sleep(ctx, g.config.ElectionTimeout/ticksPerElection)
+	}
+	if wasLeader {
+		sleep(ctx, max(handoverDelay, g.config.ElectionTimeout/2))
+	}
+	if g.forwarder != nil {
+		_ = g.forwarder.server.Shutdown(ctx) // Requests that outlast ctx are canceled when the member stops.
+	}
+}
+
+// sleep returns after delay, or earlier when ctx ends.
+func sleep(ctx context.Context, delay time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(delay):
+	}
+}

@@ -1,0 +1,225 @@
+package replication
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/http/httputil"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// clientAddressHeader carries the address of the client to the leader.
+	clientAddressHeader = "Mumble-Client-Address"
+	// notLeaderHeader marks the response to a forwarded request that had no effect.
+	notLeaderHeader = "Mumble-Not-Leader"
+	// formerLeaderTimeout is how long a forwarded request continues after its target stops being the leader.
+	formerLeaderTimeout    = 2 * time.Second
+	maxIdleForwardingConns = 1024
+)
+
+// forwarder carries HTTP requests between members, in tunnels, because they hold passwords and tokens.
+type forwarder struct {
+	group     *Group
+	transport *http.Transport
+	server    *http.Server
+	listener  tunnelListener
+	buffers   bufferPool
+}
+
+type forwardedKey struct{}
+
+func isForwarded(r *http.Request) bool {
+	return r.Context().Value(forwardedKey{}) != nil
+}
+
+func newForwarder(g *Group) *forwarder {
+	f := &forwarder{group: g, listener: tunnelListener{conns: make(chan net.Conn), closed: make(chan struct{})}}
+	f.transport = &http.Transport{
+		DialContext: f.dialTunnel, MaxIdleConnsPerHost: maxIdleForwardingConns, IdleConnTimeout: time.Minute, DisableCompression: true,
+	}
+	f.server = &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			r.RemoteAddr = r.Header.Get(clientAddressHeader)
+			g.node.Router.ServeHTTP(w, r)
+		}),
+		BaseContext: func(net.Listener) context.Context { return context.WithValue(g.lifetime, forwardedKey{}, true) },
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			if state == http.StateClosed || state == http.StateHijacked {
+				close(conn.(servedConn).released)
+			}
+		},
+		ErrorLog: slog.NewLogLogger(g.logger.Handler(), slog.LevelWarn),
+	}
+	return f
+}
+
+// run serves forwarded requests until ctx ends or Drain shuts the server down.
+func (f *forwarder) run(ctx context.Context) error {
+	context.AfterFunc(ctx, func() {
+		_ = f.server.Close() // The listener's Close cannot fail.
+		f.transport.CloseIdleConnections()
+	})
+	if err := f.server.Serve(&f.listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// serveTunnel returns when the server has finished with conn, so the daemon waits for forwarded requests too.
+func (f *forwarder) serveTunnel(ctx context.Context, conn net.Conn) error {
+	served := servedConn{Conn: conn, released: make(chan struct{})}
+	select {
+	case f.listener.conns <- served:
+		<-served.released
+	case <-f.listener.closed:
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+// dialTunnel dials the member whose URL is the host name of address, in hexadecimal.
+func (f *forwarder) dialTunnel(ctx context.Context, _, address string) (net.Conn, error) {
+	host, _, _ := net.SplitHostPort(address)
+	url, err := hex.DecodeString(host)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, f.group.getPeerTimeout())
+	defer cancel()
+	return f.group.tunnels.Dial(ctx, string(url), forwardPath)
+}
+
+// forward relays a request to the leader. It returns ErrNotLeader if the request may be repeated.
+func (f *forwarder) forward(w http.ResponseWriter, r *http.Request, leaderURL string) (result error) {
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	defer f.cancelWhenDeposed(leaderURL, cancel)()
+	var wasSent atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { wasSent.Store(true) }})
+	proxy := httputil.ReverseProxy{
+		Transport:  f.transport,
+		BufferPool: &f.buffers,
+		ErrorLog:   f.server.ErrorLog,
+		Rewrite:    func(request *httputil.ProxyRequest) { rewriteRequest(request, leaderURL) },
+		ModifyResponse: func(response *http.Response) error {
+			if response.Header.Get(notLeaderHeader) != "" {
+				return ErrNotLeader
+			}
+			for name := range response.Header {
+				w.Header().Del(name) // The leader's router has set the same headers.
+			}
+			return nil
+		},
+		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, err error) {
+			result = ErrOutcomeUnknown
+			if errors.Is(err, ErrNotLeader) || !wasSent.Load() || r.Method == http.MethodGet {
+				result = ErrNotLeader
+			}
+			f.group.logger.Debug("forwarding failed", "member", leaderURL, "error", err)
+		},
+	}
+	f.group.metrics.forwardedRequests.Inc()
+	proxy.ServeHTTP(w, r.WithContext(ctx))
+	return result
+}
+
+func rewriteRequest(request *httputil.ProxyRequest, leaderURL string) {
+	request.Out.URL.Scheme, request.Out.URL.Host = "http", hex.EncodeToString([]byte(leaderURL))
+	request.Out.URL.RawQuery = request.In.URL.RawQuery
+	header := request.Out.Header
+	header.Set(clientAddressHeader, request.In.RemoteAddr)
+	for _, name := range []string{"Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto"} {
+		header[name] = request.In.Header[name]
+	}
+	// The transport repeats a request that has an idempotency key, and this member has answered any expectation.
+	for _, name := range []string{"Idempotency-Key", "X-Idempotency-Key", "Expect"} {
+		header.Del(name)
+	}
+}
+
+// cancelWhenDeposed calls cancel once leaderURL has not been the leader for formerLeaderTimeout, so that a request does
+// not wait for a paused or unreachable member. The returned function ends the watch.
+func (f *forwarder) cancelWhenDeposed(leaderURL string, cancel context.CancelFunc) (stop func() bool) {
+	g := f.group
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	id := deriveMemberID(leaderURL)
+	watch, exists := g.leaderWatches[id]
+	if !exists {
+		watch = &leaderWatch{ledAt: time.Now()}
+		watch.ctx, watch.cancel = context.WithCancel(g.lifetime)
+		g.leaderWatches[id] = watch
+	}
+	return context.AfterFunc(watch.ctx, cancel)
+}
+
+// leaderWatch is the context of the requests forwarded to one member.
+type leaderWatch struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	ledAt  time.Time
+}
+
+// expireLeaderWatches requires mutex.
+func (g *Group) expireLeaderWatches() {
+	for id, watch := range g.leaderWatches {
+		if id == g.status.Lead {
+			watch.ledAt = time.Now()
+		} else if time.Since(watch.ledAt) > formerLeaderTimeout {
+			watch.cancel()
+			delete(g.leaderWatches, id)
+		}
+	}
+}
+
+type servedConn struct {
+	net.Conn
+	released chan struct{}
+}
+
+// tunnelListener passes accepted tunnels to an http.Server, which closes it once.
+type tunnelListener struct {
+	conns  chan net.Conn
+	closed chan struct{}
+}
+
+func (l *tunnelListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *tunnelListener) Close() error {
+	close(l.closed)
+	return nil
+}
+
+func (l *tunnelListener) Addr() net.Addr {
+	return &net.UnixAddr{Name: forwardPath}
+}
+
+// bufferPool implements httputil.BufferPool.
+type bufferPool struct {
+	pool sync.Pool
+}
+
+func (p *bufferPool) Get() []byte {
+	if buffer, ok := p.pool.Get().(*[streamBufferBytes]byte); ok {
+		return buffer[:]
+	}
+	return make([]byte, streamBufferBytes)
+}
+
+func (p *bufferPool) Put(buffer []byte) {
+	p.pool.Put((*[streamBufferBytes]byte)(buffer))
+}
