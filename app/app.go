@@ -38,6 +38,8 @@ type Index struct {
 	Collections []string
 	// Distinct keeps one entry per account and key, as for votes. It enables Reader.Lookup.
 	Distinct bool
+	// Uncounted disables Reader.Count, which saves one stored row per entry.
+	Uncounted bool
 	// Extract emits up to 64 entries of a record, with keys and values of up to 4 KiB each. Keys
 	// must depend on nothing but the record's URI and Value. If it panics, the record has no entry.
 	Extract func(record Record, emit func(key, value string))

@@ -31,7 +31,7 @@ func newMedia(name string, options app.Options) (app.App, error) {
 	}
 	return app.App{
 		Name:    name,
-		Indexes: []app.Index{{Name: "kinds", Collections: []string{postCollection}, Extract: extractMediaKind}},
+		Indexes: []app.Index{{Name: "kinds", Collections: []string{postCollection}, Uncounted: true, Extract: extractMediaKind}},
 		Feeds: []app.Feed{{
 			Name:        name,
 			DisplayName: "Media",

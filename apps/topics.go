@@ -34,7 +34,7 @@ func newTopics(name string, options app.Options) (app.App, error) {
 			return []app.List{{Index: indexName, Key: matchesKey}}
 		},
 	}
-	index := app.Index{Name: indexName, Collections: []string{postCollection}, Extract: selected.extract}
+	index := app.Index{Name: indexName, Collections: []string{postCollection}, Uncounted: true, Extract: selected.extract}
 	return app.App{Name: name, Indexes: []app.Index{index}, Feeds: []app.Feed{feed}}, nil
 }
 

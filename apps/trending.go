@@ -36,8 +36,10 @@ func newTrending(name string, options app.Options) (app.App, error) {
 		return app.App{}, fmt.Errorf("half-life is %q, expected a positive duration such as 30m", text)
 	}
 	return app.App{
-		Name:    name,
-		Indexes: []app.Index{{Name: "engagement", Collections: []string{"app.bsky.feed.like", repostCollection}, Extract: extractEngagement}},
+		Name: name,
+		Indexes: []app.Index{{
+			Name: "engagement", Collections: []string{"app.bsky.feed.like", repostCollection}, Uncounted: true, Extract: extractEngagement,
+		}},
 		Feeds: []app.Feed{{
 			Name:        name,
 			DisplayName: "Trending",
@@ -47,20 +49,26 @@ func newTrending(name string, options app.Options) (app.App, error) {
 	}, nil
 }
 
-// extractEngagement emits the weight as one byte, and then the post's URI. The level does not depend
-// on the record key, so that repeating a like gives no further chance of a sparse level.
+// engagement is a like or a repost, without its record key, so that repeating it changes nothing.
+type engagement struct{ source, collection, post string }
+
+func parseEngagement(record app.Record) engagement {
+	return engagement{record.DID, record.Collection, record.Value.Get("subject").Get("uri").Text()}
+}
+
+func (e engagement) getWeight() float64 {
+	if e.collection == repostCollection {
+		return repostWeight
+	}
+	return 1
+}
+
+// extractEngagement emits no value: few entries are ever sampled, and a ranking reads their records.
 func extractEngagement(record app.Record, emit func(key, value string)) {
-	post := record.Value.Get("subject").Get("uri").Text()
-	if post == "" {
-		return
-	}
-	value := "\x01" + post
-	if record.Collection == repostCollection {
-		value = string(rune(repostWeight)) + post
-	}
-	hash := sha256.Sum256([]byte(record.DID + value))
+	parsed := parseEngagement(record)
+	hash := sha256.Sum256([]byte(parsed.source + parsed.collection + parsed.post))
 	level := min(bits.TrailingZeros64(binary.BigEndian.Uint64(hash[:]))/2, levelCount-1)
-	emit(strconv.Itoa(level), value)
+	emit(strconv.Itoa(level), "")
 }
 
 func getLevelProbability(level int) float64 {
@@ -95,14 +103,15 @@ func rankPosts(reader app.Reader, asOf time.Time, halfLife time.Duration) []stri
 			newest = levels[level][0].Time
 		}
 	}
-	scores, isCounted := make(map[string]float64), make(map[[2]string]bool)
+	scores, isCounted := make(map[string]float64), make(map[engagement]bool)
 	for _, entries := range levels {
 		for _, entry := range entries {
-			if identity := [2]string{entry.DID, entry.Value}; !isCounted[identity] {
-				isCounted[identity] = true
+			record, isFound := reader.Record(entry.URI)
+			if parsed := parseEngagement(record); isFound && !isCounted[parsed] {
+				isCounted[parsed] = true
 				// Decaying from the newest entry gives the same order, and no underflow when idle.
 				decay := math.Exp2(-float64(newest.Sub(entry.Time)) / float64(halfLife))
-				scores[entry.Value[1:]] += float64(entry.Value[0]) * decay / levels.getInclusionProbability(entry.Time)
+				scores[parsed.post] += parsed.getWeight() * decay / levels.getInclusionProbability(entry.Time)
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"mumble.social/mumble/apps"
 	"mumble.social/mumble/internal/ids"
 )
 
@@ -20,7 +21,20 @@ func (p *Plan) buildArgs(node *NodeSpec) []string {
 	} else {
 		args = append(args, "--listen", "0.0.0.0:"+strconv.Itoa(node.port))
 	}
-	return slices.Concat(args, p.buildRoleArgs(node), p.topology.Args[node.Role], p.topology.Services[node.Service].Args[node.Role])
+	extraArgs := slices.Concat(p.topology.Args[node.Role], p.topology.Services[node.Service].Args[node.Role])
+	return slices.Concat(args, p.buildRoleArgs(node), buildAppArgs(node, extraArgs), extraArgs)
+}
+
+// buildAppArgs gives each view different apps, unless the topology selects them.
+func buildAppArgs(node *NodeSpec, extraArgs []string) (args []string) {
+	isAppFlag := func(arg string) bool { return arg == "--app" || strings.HasPrefix(arg, "--app=") }
+	if (node.Role != RoleView && node.Role != RoleIndexer) || slices.ContainsFunc(extraArgs, isAppFlag) {
+		return nil
+	}
+	for _, specification := range apps.SelectForView(parseServiceIndex(node.Service)) {
+		args = append(args, "--app", specification)
+	}
+	return args
 }
 
 func (p *Plan) buildRoleArgs(node *NodeSpec) []string {

@@ -73,8 +73,11 @@ func (r *reader) addLists(merger *cache.Merger, lists ...app.List) {
 
 // isShown reports whether the viewer may see the records of did. A miss counts as visible.
 func (r *reader) isShown(did ids.DID) bool {
+	if r.isRanking {
+		return true
+	}
 	actor := r.call.Reader.Actor(did)
-	return actor == nil || (actor.Visible && (r.isRanking || !r.call.HasBlock(actor)))
+	return actor == nil || (actor.Visible && !r.call.HasBlock(actor))
 }
 
 func convertItem(item *cache.Item) app.Entry {
@@ -121,7 +124,7 @@ func (r *reader) Scan(list app.List, asOf time.Time, limit int) []app.Entry {
 	r.addLists(&merger, list)
 	var entries []app.Entry
 	r.call.VisitItems(&merger, limit, func(item *cache.Item) bool {
-		isShown := r.isRanking || r.isShown(item.Source())
+		isShown := r.isShown(item.Source())
 		if isShown {
 			entries = append(entries, convertItem(item))
 		}
@@ -138,6 +141,10 @@ const (
 
 func (r *reader) Count(list app.List) int {
 	index, isValid := r.findIndex(list)
+	if isValid && r.app.schema[index].Uncounted {
+		r.failApp("calls Count on the index %q, which is Uncounted", list.Index)
+		return 0
+	}
 	if !isValid {
 		return 0
 	}

@@ -130,6 +130,7 @@ func (s *Set) addApp(declared app.App) error {
 			Version:     index.Version,
 			Collections: index.Collections,
 			Distinct:    index.Distinct,
+			Uncounted:   index.Uncounted,
 			Extract:     newExtractor(index, catalog),
 		})
 	}
