@@ -37,8 +37,7 @@ type exchange struct {
 	minRevs          []minRev
 	minRevTimeout    time.Duration
 	hasPassedBarrier bool
-	// isWaiting and isFilling record the server's semaphores that the exchange holds.
-	isWaiting, isFilling bool
+	permits
 
 	reader cache.Reader
 	// call.Body, call.Revs, viewerRev and identityAge are the response. They come from one state.
@@ -49,15 +48,21 @@ type exchange struct {
 
 var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
 
-func acquireExchange(server *Server, method *endpoint.Endpoint, request request) *exchange {
+// admitExchange waits for the request's turn. It takes a buffer only then, so queued requests hold none.
+func (s *Server) admitExchange(method *endpoint.Endpoint, request request) (*exchange, error) {
+	held := permits{limits: &s.limits}
+	if err := held.beginRunning(); err != nil {
+		return nil, err
+	}
 	x := exchangePool.Get().(*exchange)
-	x.server, x.endpoint, x.request = server, method, request
+	x.server, x.endpoint, x.request, x.permits = s, method, request, held
 	x.token, x.minRevs, x.hasPassedBarrier, x.viewerRev, x.identityAge = nil, x.minRevs[:0], false, 0, -1
-	return x
+	return x, nil
 }
 
 // release returns the exchange to the pool, after its response has been written.
 func (x *exchange) release() {
+	x.releaseAll()
 	x.call.Reset(nil, "")
 	x.server, x.request = nil, request{}
 	if cap(x.call.Body) <= maxPooledBodyBytes {
@@ -67,8 +72,10 @@ func (x *exchange) release() {
 
 // respond produces the response. The revisions are set even if it returns an error.
 func (x *exchange) respond(ctx context.Context) error {
-	defer x.endWaiting()
 	err := x.parseAndRespond(ctx)
+	if err == nil {
+		err = x.beginSending(cap(x.call.Body))
+	}
 	if x.identityAge < 0 {
 		x.identityAge = x.server.cache.IdentityAge()
 	}
@@ -108,7 +115,7 @@ func (x *exchange) attempt(ctx context.Context) error {
 	if err := x.PrepareToWait(); err != nil {
 		return err
 	}
-	defer x.endFilling()
+	defer x.filling.Release()
 	err := x.call.Finish(ctx, x.server.cache)
 	if recheckErr := x.recheckMinRevs(); recheckErr != nil {
 		return recheckErr
@@ -122,7 +129,7 @@ func (x *exchange) attempt(ctx context.Context) error {
 }
 
 func (x *exchange) read(ctx context.Context, assembler cache.Assembler) error {
-	defer x.endFilling()
+	defer x.filling.Release()
 	return x.server.cache.Read(ctx, &x.reader, assembler)
 }
 
@@ -171,35 +178,6 @@ func (x *exchange) applyViewer(reader *cache.Reader) error {
 		x.call.SetViewer(did, isWithheld)
 	}
 	return nil
-}
-
-// PrepareToWait implements cache.Assembler.
-func (x *exchange) PrepareToWait() error {
-	if x.isFilling = x.isFilling || x.server.fillingRequests.TryAcquire(1); !x.isFilling {
-		return xrpc.Unavailable("%d reads are already waiting for the indexers", maxFillingRequests)
-	}
-	return nil
-}
-
-func (x *exchange) endFilling() {
-	if x.isFilling {
-		x.isFilling = false
-		x.server.fillingRequests.Release(1)
-	}
-}
-
-func (x *exchange) beginWaiting() error {
-	if x.isWaiting = x.isWaiting || x.server.waitingRequests.TryAcquire(1); !x.isWaiting {
-		return xrpc.Unavailable("%d reads are already waiting for a revision or an identity", maxWaitingRequests)
-	}
-	return nil
-}
-
-func (x *exchange) endWaiting() {
-	if x.isWaiting {
-		x.isWaiting = false
-		x.server.waitingRequests.Release(1)
-	}
 }
 
 // describeUnavailability converts a failure of the indexers to a response. The cause can name

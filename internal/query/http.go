@@ -23,20 +23,24 @@ func (s *Server) registerEndpoint(method endpoint.Endpoint) {
 	durations := s.metrics.durations.WithLabelValues(method.NSID)
 	s.node.Router.Query(method.NSID, func(w http.ResponseWriter, r *http.Request) error {
 		start := time.Now()
-		x := acquireExchange(s, &method, request{
+		x, err := s.admitExchange(&method, request{
 			params:        endpoint.Params(r.URL.RawQuery),
 			authorization: r.Header.Get("Authorization"),
 			minRev:        strings.Join(r.Header[headerMinRev], ","),
 			minRevTimeout: r.Header.Get(headerMinRevTimeout),
 		})
-		defer x.release()
-		err := x.respond(r.Context())
+		if err == nil {
+			defer x.release()
+			err = x.respond(r.Context())
+			x.setHeaders(w.Header())
+		}
 		durations.Observe(time.Since(start).Seconds())
-		x.setHeaders(w.Header())
 		if err != nil {
 			s.metrics.countFailure(method.NSID, xrpc.ToError(err).Status)
 			return err
 		}
+		// The server clears the deadline after the response. Setting it fails only on a closed connection.
+		_ = http.NewResponseController(w).SetWriteDeadline(start.Add(sendTimeout))
 		xrpc.WriteEncodedJSON(w, x.call.Body)
 		return nil
 	})

@@ -14,8 +14,6 @@ import (
 	"errors"
 	"fmt"
 
-	"golang.org/x/sync/semaphore"
-
 	"mumble.social/mumble/internal/daemon"
 	"mumble.social/mumble/internal/query/apphost"
 	"mumble.social/mumble/internal/query/cache"
@@ -28,10 +26,6 @@ const (
 	DefaultCacheBytes = 256 << 20
 	// MinCacheBytes is the smallest Config.CacheBytes.
 	MinCacheBytes = 64 << 10
-	// maxWaitingRequests bounds the requests that wait for a revision or an identity barrier.
-	maxWaitingRequests = 8192
-	// maxFillingRequests bounds the requests that wait for the indexers.
-	maxFillingRequests = 1024
 )
 
 // Config configures a Server.
@@ -50,8 +44,7 @@ type Server struct {
 	cache   *cache.Cache
 	tokens  *tokenCache
 	metrics *metrics
-
-	waitingRequests, fillingRequests *semaphore.Weighted
+	limits  limits
 }
 
 // Open registers the view's read endpoints and its DID document on node.Router.
@@ -73,10 +66,9 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 			Logger:        node.Logger,
 			Metrics:       node.Metrics,
 		}),
-		tokens:          newTokenCache(tokenCacheBytes),
-		metrics:         newMetrics(node.Metrics),
-		waitingRequests: semaphore.NewWeighted(maxWaitingRequests),
-		fillingRequests: semaphore.NewWeighted(maxFillingRequests),
+		tokens:  newTokenCache(tokenCacheBytes),
+		metrics: newMetrics(node.Metrics),
+		limits:  newLimits(),
 	}
 	for _, method := range append(endpoint.ListStandard(), config.Apps.ListEndpoints(node.DID, node.Now)...) {
 		s.registerEndpoint(method)

@@ -1,0 +1,108 @@
+package query
+
+import (
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"mumble.social/mumble/internal/query/admission"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// See journal/read-overload.md for how these values were chosen.
+const (
+	// queueTimeout is how long a read waits for its turn before it is refused.
+	queueTimeout = 250 * time.Millisecond
+	// maxQueuedReads bounds the reads that wait for a processor, and those that wait to fill.
+	maxQueuedReads = 16384
+	// maxFillingReads bounds the reads that wait for the indexers.
+	maxFillingReads = 512
+	// maxWaitingReads bounds the reads that wait for a revision or an identity barrier.
+	maxWaitingReads = 8192
+	// maxSendingBytes bounds the responses that are being sent, which slow clients can hold for up to
+	// sendTimeout.
+	maxSendingBytes = 128 << 20
+	sendTimeout     = 30 * time.Second
+)
+
+// limits bounds the resources that reads use.
+type limits struct {
+	running, filling      *admission.Gate
+	waiting, sendingBytes *semaphore.Weighted
+}
+
+func newLimits() limits {
+	// The processors that reads leave free receive requests, follow the feeds and, in a view with
+	// its own indexer, ingest.
+	processorCount := runtime.GOMAXPROCS(0)
+	concurrency := max(processorCount-max(processorCount/4, 1), 1)
+	return limits{
+		running:      admission.NewGate(admission.Config{Concurrency: concurrency, MaxWaiters: maxQueuedReads, Timeout: queueTimeout, ForgetsSlowHolders: true}),
+		filling:      admission.NewGate(admission.Config{Concurrency: maxFillingReads, MaxWaiters: maxQueuedReads, Timeout: queueTimeout}),
+		waiting:      semaphore.NewWeighted(maxWaitingReads),
+		sendingBytes: semaphore.NewWeighted(maxSendingBytes),
+	}
+}
+
+var (
+	errOverloaded         = xrpc.Unavailable("this node is overloaded")
+	errTooManyFills       = xrpc.Unavailable("%d reads are already waiting for the indexers", maxFillingReads)
+	errTooManyWaits       = xrpc.Unavailable("%d reads are already waiting for a revision or an identity", maxWaitingReads)
+	errTooManySlowClients = xrpc.Unavailable("%d bytes of responses are already waiting to be received", maxSendingBytes)
+)
+
+// permits is what one exchange holds of the limits. A read takes one turn on a processor. If it has
+// to wait, it gives up the turn, and later finishes without one, because its work is mostly done.
+type permits struct {
+	limits           *limits
+	running, filling admission.Ticket
+	isWaiting        bool
+	sendingBytes     int64
+}
+
+func (p *permits) beginRunning() error {
+	if p.running = p.limits.running.Enter(); !p.running.IsHeld() {
+		return errOverloaded
+	}
+	return nil
+}
+
+// PrepareToWait implements cache.Assembler.
+func (p *permits) PrepareToWait() error {
+	p.running.Release()
+	if !p.filling.IsHeld() {
+		if p.filling = p.limits.filling.Enter(); !p.filling.IsHeld() {
+			return errTooManyFills
+		}
+	}
+	return nil
+}
+
+func (p *permits) beginWaiting() error {
+	p.running.Release()
+	if p.isWaiting = p.isWaiting || p.limits.waiting.TryAcquire(1); !p.isWaiting {
+		return errTooManyWaits
+	}
+	return nil
+}
+
+func (p *permits) beginSending(byteCount int) error {
+	if !p.limits.sendingBytes.TryAcquire(int64(byteCount)) {
+		return errTooManySlowClients
+	}
+	p.sendingBytes = int64(byteCount)
+	return nil
+}
+
+func (p *permits) releaseAll() {
+	p.running.Release()
+	p.filling.Release()
+	if p.isWaiting {
+		p.limits.waiting.Release(1)
+	}
+	if p.sendingBytes > 0 {
+		p.limits.sendingBytes.Release(p.sendingBytes)
+	}
+	*p = permits{}
+}
