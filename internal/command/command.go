@@ -1,6 +1,6 @@
-// Command mumble runs every role of the Mumble network, and the tools of its
-// users and operators. This package only parses flags and wires packages together.
-package main
+// Package command is the command line of the mumble program, and of programs that add apps to it.
+// It only parses flags and wires packages together.
+package command
 
 import (
 	"context"
@@ -14,6 +14,8 @@ import (
 	"syscall"
 
 	"github.com/urfave/cli/v3"
+
+	"mumble.social/mumble/app"
 )
 
 // Exit statuses other than success.
@@ -38,12 +40,15 @@ func registerCommand(constructor func() *cli.Command) {
 	commandConstructors = append(commandConstructors, constructor)
 }
 
-func main() {
+// Main runs the command in os.Args, and exits. Every view also serves extraApps.
+func Main(extraApps ...app.App) {
 	// Data directories hold keys, so every file is private to its owner.
 	syscall.Umask(0o077)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
-	os.Exit(run(ctx, newRootCommand(), os.Args))
+	root := newRootCommand()
+	root.Metadata = map[string]any{extraAppsKey: extraApps}
+	os.Exit(run(ctx, root, os.Args))
 }
 
 func run(ctx context.Context, root *cli.Command, args []string) (exitStatus int) {

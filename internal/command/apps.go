@@ -1,13 +1,17 @@
-package main
+package command
 
 import (
 	"strings"
 
 	"github.com/urfave/cli/v3"
 
+	"mumble.social/mumble/app"
 	"mumble.social/mumble/apps"
 	"mumble.social/mumble/internal/query/apphost"
 )
+
+// extraAppsKey names the argument of Main in the metadata of the root command.
+const extraAppsKey = "extraApps"
 
 func newAppFlag() cli.Flag {
 	var choices []string
@@ -22,7 +26,8 @@ func newAppFlag() cli.Flag {
 }
 
 func getApps(command *cli.Command) (*apphost.Set, error) {
-	set, err := apphost.CreateSet(command.StringSlice("app"), apps.ListFactories(), nil)
+	extraApps, _ := command.Root().Metadata[extraAppsKey].([]app.App)
+	set, err := apphost.CreateSet(command.StringSlice("app"), apps.ListFactories(), extraApps)
 	if err != nil {
 		return nil, newUsageError("--app: %w", err)
 	}
