@@ -30,20 +30,29 @@ func stopMembers(t *testing.T, members ...*listInstance) {
 	}
 }
 
-// requireSameEvents requires that every member has the same events, and returns them.
-func requireSameEvents(t *testing.T, members []*listInstance) []string {
-	t.Helper()
-	var expected []string
+// readSameEvents returns the members' events, or an error if they differ.
+func readSameEvents(ctx context.Context, members []*listInstance) (expected []string, err error) {
 	for index, member := range members {
-		daemontest.WaitUntil(t, "the member is current", func() error { return member.Service.ReadBarrier(t.Context()) })
+		if err := member.Service.ReadBarrier(ctx); err != nil {
+			return nil, err
+		}
 		events, err := member.Service.readEvents()
-		requireNoError(t, err)
-		if index > 0 && !slices.Equal(events, expected) {
-			t.Fatalf("member %d has %d events that differ from the %d events of member 0", index, len(events), len(expected))
+		if err != nil || index > 0 && !slices.Equal(events, expected) {
+			return nil, fmt.Errorf("member %d has %d events that differ from the %d of member 0; error %v", index, len(events), len(expected), err)
 		}
 		expected = events
 	}
-	return expected
+	return expected, nil
+}
+
+func requireSameEvents(t *testing.T, members []*listInstance) []string {
+	t.Helper()
+	for _, member := range members {
+		member.WaitUntilReady()
+	}
+	events, err := readSameEvents(t.Context(), members)
+	requireNoError(t, err)
+	return events
 }
 
 func waitForUnreadiness(t *testing.T, member *listInstance, reason string) {
@@ -71,7 +80,7 @@ func TestAnyMemberAcceptsAnyRequest(t *testing.T) {
 			cluster := replicationtest.Start(t, "test", memberCount, openListService)
 			expected := ""
 			for index, member := range cluster.Members {
-				value := strings.Repeat(fmt.Sprint(index), 3<<20>>(4*index))
+				value := strings.Repeat(fmt.Sprint(index), 1<<(5*index))
 				appendValue(t, member, "a="+value)
 				expected += value
 				for _, reader := range cluster.Members {
@@ -178,11 +187,11 @@ func TestTrustDiskRestoresServiceWithoutALostMember(t *testing.T) {
 func TestEmptyDiskIsRebuiltFromASnapshot(t *testing.T) {
 	t.Parallel()
 	cluster := replicationtest.Start(t, "test", 3, func(node *daemon.Node, config replication.Config) (*listService, error) {
-		config.RetentionBytes = 4 << 20
+		config.RetentionBytes, config.CacheBytes = 256<<10, 1<<20 // A small cache splits the snapshot into several tables.
 		return openListService(node, config)
 	})
-	value := strings.Repeat("v", 1<<20)
-	const keyCount = 40 // More than one staged table.
+	value := strings.Repeat("v", 64<<10)
+	const keyCount = 40
 	for index := range keyCount {
 		appendValue(t, cluster.Members[0], fmt.Sprintf("%d=%s", index, value))
 	}

@@ -18,17 +18,15 @@ import (
 	"mumble.social/mumble/internal/store"
 )
 
-const (
-	stagingDirectoryName = "staging"
-	stagedTableBytes     = 32 << 20
-)
+const stagingDirectoryName = "staging"
 
 // installArchive extends the event log and atomically replaces the store with the content of an archive. Both are
 // durable on return. A failure leaves the old store and perhaps more events, which is a valid state.
 func (r *replica) installArchive(ctx context.Context, archive *archiveReader) error {
+	options := store.NewPebbleOptions(r.storeOptions)
 	tables := &tableStager{
 		fs: r.fs, directory: r.fs.PathJoin(r.directory, stagingDirectoryName),
-		options: store.NewPebbleOptions(r.storeOptions).MakeWriterOptions(0, r.db.TableFormat()),
+		options: options.MakeWriterOptions(len(options.Levels)-1, r.db.TableFormat()), maxTableBytes: 2 * int(options.MemTableSize),
 	}
 	if err := store.CreateDirectory(r.fs, tables.directory); err != nil {
 		return err
@@ -80,9 +78,10 @@ func (r *replica) stageRecords(archive *archiveReader, tables *tableStager) erro
 // tableStager writes ascending keys to tables for ingestion. The tables' ranges are adjacent and cover all keys, and
 // each deletes what the store had in its range.
 type tableStager struct {
-	fs        vfs.FS
-	directory string
-	options   sstable.WriterOptions
+	fs            vfs.FS
+	directory     string
+	options       sstable.WriterOptions
+	maxTableBytes int
 
 	paths      []string
 	writer     *sstable.Writer // Nil between tables.
@@ -92,7 +91,7 @@ type tableStager struct {
 
 // Set has the signature of pebble.Writer.Set.
 func (s *tableStager) Set(key, value []byte, _ *pebble.WriteOptions) error {
-	if s.tableBytes >= stagedTableBytes {
+	if s.tableBytes >= s.maxTableBytes {
 		if err := s.finishTable(bytes.Clone(key)); err != nil {
 			return err
 		}

@@ -42,6 +42,13 @@ func openListService(node *daemon.Node, config replication.Config) (*listService
 		}
 		return xrpc.WriteJSON(w, list)
 	}))
+	node.Router.Query("test.read", func(w http.ResponseWriter, r *http.Request) error {
+		list, err := service.readList(r.Context(), r.URL.Query().Get("key"))
+		if err != nil {
+			return err
+		}
+		return xrpc.WriteJSON(w, list)
+	})
 	return service, nil
 }
 
