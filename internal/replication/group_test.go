@@ -74,6 +74,7 @@ func newAdminClient(t *testing.T, member *listInstance) xrpc.Client {
 }
 
 func TestAnyMemberAcceptsAnyRequest(t *testing.T) {
+	t.Parallel()
 	for _, memberCount := range []int{1, 3, 5} {
 		t.Run(fmt.Sprint(memberCount), func(t *testing.T) {
 			t.Parallel()

@@ -80,6 +80,7 @@ type faultRun struct {
 }
 
 func TestHistoriesAreLinearizableUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()

@@ -9,7 +9,7 @@ import (
 )
 
 // AppendCounter appends the encoding of a counter's value, or of a delta to pass to Merge. Merge adds the delta
-// without reading the key. A counter whose sum is zero is absent.
+// without reading the key. An absent key counts as zero, and a sum of zero stays stored until it is deleted.
 func AppendCounter(buffer []byte, count int64) []byte {
 	return binary.AppendVarint(buffer, count)
 }
@@ -31,7 +31,8 @@ var counterMerger = &pebble.Merger{
 	},
 }
 
-// counterSum implements pebble.DeletableValueMerger.
+// counterSum implements pebble.ValueMerger. It must not implement pebble.DeletableValueMerger to drop zeros: Pebble
+// v2.1.7 panics in a compaction that drops a merge over a tombstone or a value.
 type counterSum int64
 
 func (s *counterSum) MergeNewer(value []byte) error {
@@ -46,9 +47,4 @@ func (s *counterSum) MergeOlder(value []byte) error {
 
 func (s *counterSum) Finish(bool) ([]byte, io.Closer, error) {
 	return AppendCounter(nil, int64(*s)), nil, nil
-}
-
-func (s *counterSum) DeletableFinish(includesBase bool) ([]byte, bool, io.Closer, error) {
-	// A zero that replaced an older value is kept, because dropping it would expose that value again.
-	return AppendCounter(nil, int64(*s)), includesBase && *s == 0, nil, nil
 }
