@@ -125,40 +125,33 @@ func (s *Service) submitPLCOperation(_ http.ResponseWriter, r *http.Request, acc
 	return err
 }
 
+// catchUp fetches the previous host's last commits. It does not if the identity has changed twice
+// since it named that host, which is how an owner takes an account away from a host that is not trusted.
 func (s *Service) catchUp(ctx context.Context, account *state.Repo, options migrationOptions) error {
 	if options.SkipPreviousHost || account.OtherHost == "" {
 		return nil
 	}
-	movedAt, err := s.findMoveTime(ctx, account)
-	if err != nil {
-		return err
-	}
-	return transfer.FetchRemainingCommits(ctx, s.Backend, account, movedAt)
-}
-
-// findMoveTime returns when the identity stopped naming OtherKey. It is zero if the identity still
-// names it, or has no history.
-func (s *Service) findMoveTime(ctx context.Context, account *state.Repo) (movedAt time.Time, err error) {
 	if !account.DID.IsPLC() {
-		return movedAt, nil
+		return transfer.FetchRemainingCommits(ctx, s.Backend, account, time.Time{})
 	}
-	ctx, cancel := context.WithTimeout(ctx, backend.DirectoryTimeout)
+	logContext, cancel := context.WithTimeout(ctx, backend.DirectoryTimeout)
 	defer cancel()
-	entries, err := s.Directory.FetchAuditLog(ctx, account.DID)
+	entries, err := s.Directory.FetchAuditLog(logContext, account.DID)
 	if err != nil {
-		return movedAt, backend.ConvertDirectoryError(account.DID, err)
+		return backend.ConvertDirectoryError(account.DID, err)
 	}
-	for _, entry := range slices.Backward(entries) {
+	var movedAt time.Time
+	for _, entry := range slices.Backward(entries[max(len(entries)-2, 0):]) {
 		operation, createdAt, err := entry.Parse()
 		if err != nil {
-			return movedAt, backend.ConvertDirectoryError(account.DID, err)
+			return backend.ConvertDirectoryError(account.DID, err)
 		}
 		if operation.Data.SigningKey() == account.OtherKey {
-			break
+			return transfer.FetchRemainingCommits(ctx, s.Backend, account, movedAt)
 		}
 		movedAt = createdAt
 	}
-	return movedAt, nil
+	return nil
 }
 
 func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, account *state.Repo) error {

@@ -1,0 +1,225 @@
+package host_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/daemon/daemontest"
+	"mumble.social/mumble/internal/firehose"
+	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/hostapi"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/mst"
+	"mumble.social/mumble/internal/relay"
+	"mumble.social/mumble/internal/repo"
+	"mumble.social/mumble/internal/signing"
+	"mumble.social/mumble/internal/stream"
+)
+
+// useCrashableDisk keeps the host's files in a filesystem that can discard unsynced writes.
+func useCrashableDisk(h *hosttest.Host) { h.Config.FS = vfs.NewCrashableMem() }
+
+func (f *fixture) cloneDisk(config vfs.CrashCloneCfg) vfs.FS {
+	return f.host.Config.FS.(*vfs.MemFS).CrashClone(config)
+}
+
+// commitLog collects the commits that clients and subscribers have seen.
+type commitLog struct {
+	mutex   sync.Mutex
+	commits []cid.CID
+}
+
+func (l *commitLog) add(commit cid.CID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.commits = append(l.commits, commit)
+}
+
+func (l *commitLog) copyCommits() []cid.CID {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Clone(l.commits)
+}
+
+func (l *commitLog) waitForCount(t *testing.T, count int) {
+	daemontest.WaitUntil(t, "enough commits are acknowledged", func() error {
+		if actual := len(l.copyCommits()); actual < count {
+			return fmt.Errorf("%d of %d", actual, count)
+		}
+		return nil
+	})
+}
+
+// startWriters posts from several goroutines, and records each acknowledged commit, until stop is called.
+func startWriters(t *testing.T, seen *commitLog, writers ...*hosttest.Account) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	for _, writer := range writers {
+		group.Go(func() {
+			for ctx.Err() == nil {
+				if result, err := writer.Post(ctx, "hello"); err == nil {
+					seen.add(result.Commit.CID)
+				} else {
+					time.Sleep(time.Millisecond)
+				}
+			}
+		})
+	}
+	stop = func() {
+		cancel()
+		group.Wait()
+	}
+	t.Cleanup(stop)
+	return stop
+}
+
+// expectCommits checks that the stream is one chain that has every given commit and ends at the stored head.
+func (f *fixture) expectCommits(expected []cid.CID) {
+	f.Helper()
+	head, records := f.verifyExport(f.alice)
+	chain := f.verifyChain(f.readStream(f.host), f.alice.DID)
+	if chain[len(chain)-1] != head.CID || len(records) != len(chain)-1 {
+		f.Fatalf("the stream has %d commits up to %s, but the repository has %d posts at %s", len(chain), chain[len(chain)-1], len(records), head.CID)
+	}
+	for _, commit := range expected {
+		if !slices.Contains(chain, commit) {
+			f.Fatalf("commit %s was acknowledged or published, and is lost", commit)
+		}
+	}
+}
+
+func TestPowerLossKeepsAcknowledgedAndPublishedCommits(t *testing.T) {
+	f := newFixture(t, useCrashableDisk, func(h *hosttest.Host) { h.HostConfig.Replication.MaxReplayBytes = 256 << 10 })
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 8 {
+		var seen commitLog
+		var subscriber sync.WaitGroup
+		subscriber.Go(func() {
+			// The subscription ends when the host stops.
+			_ = stream.Subscribe(t.Context(), f.directory.Node.Network, stream.Request{URL: f.host.URL}, func(frames [][]byte) error {
+				summary, err := firehose.Peek(frames[len(frames)-1])
+				seen.add(summary.Commit)
+				return err
+			})
+		})
+		stopWriters := startWriters(t, &seen, slices.Repeat([]*hosttest.Account{f.alice}, 50)...)
+		seen.waitForCount(t, 1+random.IntN(400))
+		expected := seen.copyCommits()
+		disk := f.cloneDisk(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(3) * 40, RNG: random})
+		stopWriters()
+		f.check(f.host.Stop())
+		subscriber.Wait()
+		f.restartWith(func() { f.host.Config.FS = disk })
+		f.expectCommits(expected)
+	}
+}
+
+func (f *fixture) waitForRelay(relayClient hostapi.Client, did ids.DID, expected cid.CID) {
+	f.Helper()
+	daemontest.WaitUntil(f, "the relay has the head", func() error {
+		latest, err := relayClient.GetLatestCommit(f.Context(), did)
+		if err == nil && latest.CID != expected {
+			return fmt.Errorf("it has %s, expected %s", latest.CID, expected)
+		}
+		return err
+	})
+}
+
+func TestOldDiskRecoversCommitsFromRelay(t *testing.T) {
+	f := newFixture(t, useCrashableDisk)
+	relayInstance := daemontest.Start(t, "relay", func(node *daemon.Node) (*relay.Relay, error) {
+		return relay.Open(node, relay.Config{DirectoryURL: f.directory.URL})
+	})
+	relayClient := hostapi.Client{XRPC: relayInstance.Client()}
+	f.restartWith(func() { f.host.HostConfig.RelayURLs = []string{relayInstance.URL} })
+	f.waitForRelay(relayClient, f.alice.DID, f.post(f.alice).Commit.CID) // Only requestCrawl tells the relay of the host.
+	oldDisk := f.cloneDisk(vfs.CrashCloneCfg{})
+	var expected []cid.CID
+	for range 100 {
+		expected = append(expected, f.post(f.alice).Commit.CID)
+	}
+	f.waitForRelay(relayClient, f.alice.DID, expected[len(expected)-1])
+	cursor := f.listChanges("", 0, ids.AllSlots).Cursor
+
+	f.restartWith(func() { f.host.Config.FS = oldDisk })
+	next := f.post(f.alice).Commit.CID
+	f.expectCommits(append(expected, next))
+	f.waitForRelay(relayClient, f.alice.DID, next)
+	if page := f.listChanges(cursor, 0, ids.AllSlots); !page.Reset {
+		t.Errorf("a cursor from the lost history gave %+v, expected a reset", page)
+	}
+}
+
+// The restored host writes past the old cursor, so comparing sequence numbers would not reveal the restore.
+func TestOldDiskWithoutRelayResetsAuditCursors(t *testing.T) {
+	f := newFixture(t, useCrashableDisk, func(h *hosttest.Host) {
+		unreachable := hosttest.New(t, "")
+		h.HostConfig.RelayURLs, h.HostConfig.RecoveryTimeout = []string{unreachable.URL}, time.Millisecond
+	})
+	bob := f.host.CreateAccount("bob")
+	earlyCursor, oldDisk := f.listChanges("", 0, ids.AllSlots).Cursor, f.cloneDisk(vfs.CrashCloneCfg{})
+	f.post(f.alice)
+	lateCursor := f.listChanges("", 0, ids.AllSlots).Cursor
+	f.restartWith(func() { f.host.Config.FS = oldDisk })
+	for range 5 {
+		f.post(bob)
+	}
+	if page := f.listChanges(lateCursor, 0, ids.AllSlots); !page.Reset || len(page.Repos) != 2 {
+		t.Errorf("a cursor from the lost history gave %+v, expected a reset and both repositories", page)
+	}
+	if page := f.listChanges(earlyCursor, 0, ids.AllSlots); page.Reset || len(page.Repos) != 1 {
+		t.Errorf("a cursor from the kept history gave %+v, expected one repository", page)
+	}
+}
+
+func TestRevisionsSurviveClockSteps(t *testing.T) {
+	var offset atomic.Int64
+	f := newFixture(t, func(h *hosttest.Host) {
+		h.Config.Now = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
+	})
+	const year = 365 * 24 * time.Hour
+	var previous ids.TID
+	for _, step := range []time.Duration{0, -year, year, time.Hour, -time.Hour, 0} {
+		offset.Store(int64(step))
+		for _, restart := range []bool{false, true} {
+			if restart {
+				f.host.Restart()
+			}
+			rev := f.post(f.alice).Commit.Rev
+			if rev <= previous || time.Until(rev.Time()) > commit.MaxClockLead {
+				t.Errorf("offset %v, restart %v: revision %s (%v) after %s", step, restart, rev, rev.Time(), previous)
+			}
+			previous = rev
+		}
+	}
+}
+
+func TestImportedRevisionIsContinuedUnlessImplausible(t *testing.T) {
+	f := newFixture(t)
+	for _, lead := range []time.Duration{24 * time.Hour, -time.Hour, 2 * time.Minute} {
+		own := f.post(f.alice).Commit.Rev
+		imported, err := repo.SignHead(repo.Commit{DID: f.alice.DID, Rev: ids.NewTID(time.Now().Add(lead), 0), Data: mst.EmptyRoot}, signing.GenerateK256())
+		f.check(err)
+		var archive bytes.Buffer
+		f.check(repo.WriteExport(&archive, imported, mst.BlockMap{}, nil))
+		f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+		f.check(f.importArchive(f.alice, archive.Bytes()))
+		f.check(f.call(f.alice.Client, activateAccount, nil))
+		head, _ := f.verifyExport(f.alice)
+		if rev := head.Commit.Rev; rev <= own || (rev > imported.Commit.Rev) != (lead < time.Hour) {
+			t.Errorf("lead %v: revision %s after its own %s and the imported %s", lead, rev, own, imported.Commit.Rev)
+		}
+	}
+}
