@@ -12,6 +12,8 @@ import (
 
 	"github.com/bluesky-social/indigo/atproto/atcrypto"
 	"github.com/mr-tron/base58"
+	"gitlab.com/yawning/secp256k1-voi"
+	"gitlab.com/yawning/secp256k1-voi/secec"
 
 	"mumble.social/mumble/internal/vectortest"
 )
@@ -126,6 +128,21 @@ func TestVerifyBatchJudgesItemsIndependently(t *testing.T) {
 				t.Errorf("item %d of %d: Valid = %t, expected %t", index, size, item.Valid, expected[index])
 			}
 		}
+	}
+}
+
+// With r = 1, s = 1 and a recovered key, the signature is valid, but k256lanes leaves so small an r undecided.
+func TestVerifyBatchPassesUndecidedItemsToLibrary(t *testing.T) {
+	digest, one := sha256.Sum256(nil), secp256k1.NewScalarFromUint64(1)
+	recovered, err := secec.RecoverPublicKey(digest[:], one, one, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	key := PublicKey{curve: K256, coordinates: [64]byte(recovered.Bytes()[1:])}
+	signature := secec.BuildCompactSignature(one, one)
+	items := []BatchItem{{Key: key, Digest: digest, Signature: signature}, {Key: key, Signature: signature}}
+	if VerifyBatch(items); !items[0].Valid || items[1].Valid {
+		t.Errorf("Valid = %t, %t; expected true, false", items[0].Valid, items[1].Valid)
 	}
 }
 

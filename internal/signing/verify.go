@@ -1,6 +1,17 @@
 package signing
 
-import "errors"
+import (
+	"errors"
+
+	"mumble.social/mumble/internal/signing/k256lanes"
+)
+
+const (
+	// minLaneBatchSize is the smallest batch for which k256lanes is clearly faster than the library.
+	minLaneBatchSize = 2
+	// laneBufferSize bounds the stack space of VerifyBatch.
+	laneBufferSize = 8 * k256lanes.LaneCount
+)
 
 // ErrInvalidSignature reports a signature that is malformed, has a high S, or was not made by the key over the digest.
 var ErrInvalidSignature = errors.New("invalid signature")
@@ -25,10 +36,40 @@ type BatchItem struct {
 }
 
 // VerifyBatch sets Valid of each item, independently of the others, to whether Verify accepts it.
-// It runs on the calling goroutine.
+// It runs on the calling goroutine. With AVX-512 IFMA, eight K-256 signatures cost about as much as one.
 func VerifyBatch(items []BatchItem) {
+	if len(items) < minLaneBatchSize || !k256lanes.Supported() {
+		for index := range items {
+			items[index].verifyWithLibrary()
+		}
+		return
+	}
+	pending := make([]*BatchItem, 0, laneBufferSize)
 	for index := range items {
-		item := &items[index]
-		item.Valid = item.Key.Verify(item.Digest, item.Signature) == nil
+		if item := &items[index]; item.Key.curve == K256 && len(item.Signature) == SignatureSize {
+			pending = append(pending, item)
+		} else {
+			item.verifyWithLibrary()
+		}
+		if len(pending) == laneBufferSize || index == len(items)-1 {
+			verifyWithLanes(pending)
+			pending = pending[:0]
+		}
+	}
+}
+
+func (i *BatchItem) verifyWithLibrary() { i.Valid = i.Key.Verify(i.Digest, i.Signature) == nil }
+
+// verifyWithLanes verifies at most laneBufferSize K-256 items whose signatures have SignatureSize bytes.
+func verifyWithLanes(items []*BatchItem) {
+	lanes := make([]k256lanes.Item, 0, laneBufferSize)
+	for _, item := range items {
+		lanes = append(lanes, k256lanes.Item{PublicKey: item.Key.coordinates, Digest: item.Digest, Signature: [SignatureSize]byte(item.Signature)})
+	}
+	k256lanes.Verify(lanes)
+	for index, item := range items {
+		if item.Valid = lanes[index].Result == k256lanes.Valid; lanes[index].Result == k256lanes.Undecided {
+			item.verifyWithLibrary()
+		}
 	}
 }
