@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/base32"
+	"encoding/binary"
 	"fmt"
 )
 
@@ -48,20 +49,39 @@ func FromRawDigest(digest [sha256.Size]byte) CID { return CID{digest: digest, co
 
 // FromBytes parses the binary form, which is exactly Size bytes.
 func FromBytes(data []byte) (CID, error) {
-	if len(data) != Size || data[0] != version || data[1] != CodecCBOR && data[1] != CodecRaw ||
-		data[2] != hashSHA256 || data[3] != sha256.Size {
+	var parsed CID
+	if len(data) != Size || !parsed.SetBytes((*[Size]byte)(data)) {
 		return CID{}, fmt.Errorf("invalid binary CID %.8x of %d bytes: expected version 1, DAG-CBOR or raw, SHA-256", string(data), len(data))
 	}
-	return CID{digest: [sha256.Size]byte(data[4:]), codec: data[1]}, nil
+	return parsed, nil
+}
+
+// SetBytes is FromBytes in place. It returns false and leaves c unchanged if data is not a supported CID.
+//
+// Loops over many CIDs use SetBytes and PutBytes: copying the 33-byte value reads across recent stores, which stalls the CPU.
+func (c *CID) SetBytes(data *[Size]byte) bool {
+	const fixedBytes = version | hashSHA256<<16 | sha256.Size<<24
+	prefix := binary.LittleEndian.Uint32(data[:])
+	if prefix != fixedBytes|CodecCBOR<<8 && prefix != fixedBytes|CodecRaw<<8 {
+		return false
+	}
+	c.digest, c.codec = [sha256.Size]byte(data[4:]), data[1]
+	return true
+}
+
+// PutBytes writes the binary form to data.
+func (c *CID) PutBytes(data *[Size]byte) {
+	data[0], data[1], data[2], data[3] = version, c.codec, hashSHA256, sha256.Size
+	*(*[sha256.Size]byte)(data[4:]) = c.digest
 }
 
 // Parse parses the canonical text form: "b" and lowercase base32.
 func Parse(text string) (CID, error) {
 	if len(text) == TextLength {
-		var binary [Size]byte
+		var decoded [Size]byte
 		var canonical [TextLength]byte
-		_, decodeErr := encoding.Decode(binary[:], []byte(text[1:]))
-		parsed, err := FromBytes(binary[:])
+		_, decodeErr := encoding.Decode(decoded[:], []byte(text[1:]))
+		parsed, err := FromBytes(decoded[:])
 		if decodeErr == nil && err == nil && string(parsed.AppendString(canonical[:0])) == text {
 			return parsed, nil
 		}
@@ -83,7 +103,10 @@ func (c CID) Digest() [sha256.Size]byte { return c.digest }
 
 // Compare orders CIDs by digest, then by codec.
 func (c CID) Compare(other CID) int {
-	return cmp.Or(bytes.Compare(c.digest[:], other.digest[:]), cmp.Compare(c.codec, other.codec))
+	if order := bytes.Compare(c.digest[:], other.digest[:]); order != 0 {
+		return order
+	}
+	return cmp.Compare(c.codec, other.codec)
 }
 
 // Matches reports whether block hashes to c.
@@ -91,7 +114,9 @@ func (c CID) Matches(block []byte) bool { return c.Defined() && sha256.Sum256(bl
 
 // Append appends the binary form to dst. It always appends Size bytes; FromBytes rejects those of an undefined CID.
 func (c CID) Append(dst []byte) []byte {
-	return append(append(dst, version, c.codec, hashSHA256, sha256.Size), c.digest[:]...)
+	dst = append(dst, make([]byte, Size)...)
+	c.PutBytes((*[Size]byte)(dst[len(dst)-Size:]))
+	return dst
 }
 
 // Bytes returns the binary form.

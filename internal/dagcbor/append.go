@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
 	"strings"
 
 	"mumble.social/mumble/internal/cid"
@@ -96,11 +97,18 @@ func AppendBool(dst []byte, value bool) []byte {
 func AppendNull(dst []byte) []byte { return append(dst, encodedNull) }
 
 // AppendLink appends a link, or null if link is undefined.
-func AppendLink(dst []byte, link cid.CID) []byte {
+func AppendLink(dst []byte, link cid.CID) []byte { return AppendLinkFrom(dst, &link) }
+
+// AppendLinkFrom is AppendLink without a copy of the argument.
+func AppendLinkFrom(dst []byte, link *cid.CID) []byte {
 	if !link.Defined() {
 		return AppendNull(dst)
 	}
-	return link.Append(append(dst, linkPrefix...))
+	dst = slices.Grow(dst, LinkSize)[:len(dst)+LinkSize]
+	encoded := (*[LinkSize]byte)(dst[len(dst)-LinkSize:])
+	copy(encoded[:], linkPrefix)
+	link.PutBytes((*[cid.Size]byte)(encoded[len(linkPrefix):]))
+	return dst
 }
 
 // CompareKeys orders map keys canonically: shorter keys first, then bytewise.

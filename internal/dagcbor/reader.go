@@ -68,6 +68,20 @@ func (r *Reader) Consume(encoded string) bool {
 	return true
 }
 
+// Expect consumes the encoded bytes, such as a map key of a fixed schema, or fails.
+func (r *Reader) Expect(encoded string) {
+	rest := r.data[r.offset:]
+	matches := len(rest) >= len(encoded)
+	for index := 0; matches && index < len(encoded); index++ {
+		matches = rest[index] == encoded[index]
+	}
+	if matches {
+		r.offset += len(encoded)
+	} else if r.err == nil {
+		r.Fail(fmt.Errorf("expected %q, found %q", encoded, string(rest[:min(len(rest), len(encoded))])))
+	}
+}
+
 // readHeader consumes a header of the major type and returns its argument, which must be minimally encoded.
 func (r *Reader) readHeader(major byte) uint64 {
 	rest := r.data[r.offset:]
@@ -118,6 +132,11 @@ func (r *Reader) readLength(major byte) int {
 }
 
 func (r *Reader) readString(major byte) []byte {
+	if rest := r.data[r.offset:]; len(rest) > 24 && rest[0]-major < 24 { // A length in the first byte is the common case.
+		end := 1 + int(rest[0]-major)
+		r.offset += end
+		return rest[1:end:end]
+	}
 	length := r.readLength(major)
 	r.offset += length
 	return r.data[r.offset-length : r.offset : r.offset]
@@ -181,26 +200,36 @@ func (r *Reader) ReadBool() bool {
 }
 
 // ReadNull consumes the next item and returns true if it is null. Otherwise it consumes nothing.
-func (r *Reader) ReadNull() bool { return r.Consume("\xf6") }
+func (r *Reader) ReadNull() bool {
+	if r.offset == len(r.data) || r.data[r.offset] != encodedNull {
+		return false
+	}
+	r.offset++
+	return true
+}
 
 // ReadLink reads a link in one of the formats that package cid supports.
-func (r *Reader) ReadLink() cid.CID {
-	if len(r.data)-r.offset < LinkSize || !r.Consume(linkPrefix) {
-		r.failType("a SHA-256 CID link")
-		return cid.CID{}
-	}
-	link, err := cid.FromBytes(r.data[r.offset : r.offset+cid.Size])
-	r.offset += cid.Size
-	r.Fail(err)
+func (r *Reader) ReadLink() (link cid.CID) {
+	r.ReadLinkInto(&link)
 	return link
 }
 
-// ReadNullableLink reads a link, or null as the undefined CID.
-func (r *Reader) ReadNullableLink() cid.CID {
-	if r.ReadNull() {
-		return cid.CID{}
+// ReadLinkInto is ReadLink without a copy of the result. On error it leaves link unchanged.
+func (r *Reader) ReadLinkInto(link *cid.CID) {
+	rest := r.data[r.offset:]
+	if len(rest) < LinkSize || string(rest[:len(linkPrefix)]) != linkPrefix || !link.SetBytes((*[cid.Size]byte)(rest[len(linkPrefix):])) {
+		r.failType("a link with a SHA-256 DAG-CBOR or raw CID")
+		return
 	}
-	return r.ReadLink()
+	r.offset += LinkSize
+}
+
+// ReadNullableLink reads a link, or null as the undefined CID.
+func (r *Reader) ReadNullableLink() (link cid.CID) {
+	if !r.ReadNull() {
+		r.ReadLinkInto(&link)
+	}
+	return link
 }
 
 // readAnyLink reads a link with any codec and hash, as records of other implementations may contain, and returns the binary CID.

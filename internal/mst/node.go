@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math/bits"
 
@@ -123,19 +122,11 @@ func (n *node) appendEncoding(dst []byte) []byte {
 		prefixLength := getCommonPrefixLength(previous, entry.key)
 		dst = dagcbor.AppendBytes(append(dst, encodedEntryStart...), entry.key[prefixLength:])
 		dst = dagcbor.AppendInt(append(dst, encodedPrefixKey...), int64(prefixLength))
-		dst = dagcbor.AppendLink(append(dst, encodedRightKey...), entry.right.id)
-		dst = dagcbor.AppendLink(append(dst, encodedValueKey...), entry.value)
+		dst = dagcbor.AppendLinkFrom(append(dst, encodedRightKey...), &entry.right.id)
+		dst = dagcbor.AppendLinkFrom(append(dst, encodedValueKey...), &entry.value)
 		previous = entry.key
 	}
 	return dagcbor.AppendLink(append(dst, encodedLeftKey...), n.left.id)
-}
-
-var errNodeFields = errors.New("a node must have exactly the fields e and l, and an entry k, p, t and v")
-
-func expectField(reader *dagcbor.Reader, encoded string) {
-	if !reader.Consume(encoded) {
-		reader.Fail(errNodeFields)
-	}
 }
 
 // loadNode fetches, decodes and checks the node id, in memory from storage.
@@ -157,7 +148,7 @@ func loadNode(source BlockSource, id cid.CID, at position, storage *arena, check
 // decodeNode checks the encoding, the prefix compression and the order of keys.
 func decodeNode(block []byte, storage *arena) (*node, error) {
 	reader := dagcbor.NewReader(block)
-	expectField(&reader, encodedNodeStart)
+	reader.Expect(encodedNodeStart)
 	entryCount := reader.ReadArrayHeader()
 	if entryCount > MaxNodeEntries {
 		return nil, ErrTooWide
@@ -167,14 +158,16 @@ func decodeNode(block []byte, storage *arena) (*node, error) {
 	var previous []byte
 	for index := range n.entries {
 		entry := &n.entries[index]
-		expectField(&reader, encodedEntryStart)
+		reader.Expect(encodedEntryStart)
 		suffix := reader.ReadBytes()
-		expectField(&reader, encodedPrefixKey)
+		reader.Expect(encodedPrefixKey)
 		prefixLength := reader.ReadInt()
-		expectField(&reader, encodedRightKey)
-		entry.right = link{id: reader.ReadNullableLink()}
-		expectField(&reader, encodedValueKey)
-		entry.value = reader.ReadLink()
+		reader.Expect(encodedRightKey)
+		if entry.right = (link{}); !reader.ReadNull() {
+			reader.ReadLinkInto(&entry.right.id)
+		}
+		reader.Expect(encodedValueKey)
+		reader.ReadLinkInto(&entry.value)
 		if reader.Err() != nil {
 			break
 		}
@@ -190,7 +183,7 @@ func decodeNode(block []byte, storage *arena) (*node, error) {
 		copy(entry.key[copy(entry.key, previous[:prefixLength]):], suffix)
 		previous = entry.key
 	}
-	expectField(&reader, encodedLeftKey)
+	reader.Expect(encodedLeftKey)
 	n.left.id = reader.ReadNullableLink()
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)

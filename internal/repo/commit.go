@@ -76,29 +76,24 @@ var errCommitFields = errors.New("a commit must have exactly the fields did, rev
 // DecodeCommit parses a commit block. Signature aliases block, and is not verified.
 func DecodeCommit(block []byte) (Commit, error) {
 	reader := dagcbor.NewReader(block)
-	expectField := func(encoded string) {
-		if !reader.Consume(encoded) {
-			reader.Fail(errCommitFields)
-		}
-	}
 	if reader.ReadMapHeader() != signedFieldCount {
 		reader.Fail(errCommitFields)
 	}
 	var commit Commit
 	var err error
-	expectField(encodedDIDKey)
+	reader.Expect(encodedDIDKey)
 	commit.DID, err = ids.ParseDID(string(reader.ReadText()))
 	reader.Fail(err)
-	expectField(encodedRevKey)
+	reader.Expect(encodedRevKey)
 	commit.Rev, err = ids.ParseTID(reader.ReadText())
 	reader.Fail(err)
-	expectField(encodedSignatureKey)
+	reader.Expect(encodedSignatureKey)
 	commit.Signature = reader.ReadBytes()
-	expectField(encodedDataKey)
+	reader.Expect(encodedDataKey)
 	commit.Data = reader.ReadLink()
-	expectField(encodedPrevKey)
+	reader.Expect(encodedPrevKey)
 	commit.Prev = reader.ReadNullableLink()
-	expectField(encodedVersion)
+	reader.Expect(encodedVersion)
 	if commit.Rev == 0 || commit.Data.Codec() != cid.CodecCBOR || commit.Prev.Codec() == cid.CodecRaw {
 		reader.Fail(errors.New("rev is zero, or data or prev does not have the DAG-CBOR codec"))
 	}
