@@ -1,7 +1,6 @@
 package k256lanes
 
 import (
-	"slices"
 	"sync"
 
 	"gitlab.com/yawning/secp256k1-voi"
@@ -46,7 +45,8 @@ var verifiers = sync.Pool{New: func() any { return new(verifier) }}
 func verifyItems(items []Item) {
 	v := verifiers.Get().(*verifier)
 	defer verifiers.Put(v)
-	for chunk := range slices.Chunk(items, maxChunkSize) {
+	for offset := 0; offset < len(items); offset += maxChunkSize { // slices.Chunk would move items to the heap.
+		chunk := items[offset:min(offset+maxChunkSize, len(items))]
 		pending := make([]*Item, 0, maxChunkSize)
 		for index := range chunk {
 			if item := &chunk[index]; checkRanges(item) {
