@@ -17,7 +17,7 @@ type Checked struct {
 	Head
 	Digest   [32]byte // Commit.SigningDigest().
 	PrevData cid.CID  // The MST root that inverting Ops gives; undefined after CheckSync.
-	Ops      []Op     // In ascending path order, one per path.
+	Ops      []Op     // In ascending path order, one per changed path.
 }
 
 // CheckCommit verifies everything in a #commit event except the signature: block hashes, that the envelope equals the
@@ -57,7 +57,8 @@ func CheckCommit(event *firehose.Commit) (Checked, error) {
 		return checked, newError(ReasonInversionMismatch, "inverting %d operations gives root %s, but prevData is %s",
 			len(ops), prevData, event.PrevData)
 	}
-	checked.PrevData, checked.Ops = prevData, ops
+	// Anyone can add an update that changes nothing to an event, so it is not reported.
+	checked.PrevData, checked.Ops = prevData, slices.DeleteFunc(ops, func(op Op) bool { return op.CID == op.Prev })
 	return checked, nil
 }
 

@@ -180,6 +180,17 @@ func TestSignedContentsAreChecked(t *testing.T) {
 	}
 }
 
+func TestUpdateThatChangesNothingIsNotReported(t *testing.T) {
+	account := newPopulatedRepo(2)
+	event, unchanged := account.Apply(newLike(0, 1)), newLike(1, 0)
+	id := cid.SumCBOR(unchanged.Record)
+	event.Ops = append(event.Ops, firehose.Op{Action: repo.ActionUpdate, Path: unchanged.Path, CID: id, Prev: id})
+	event.Blocks = account.Export()
+	if checked, err := repo.CheckCommit(event); err != nil || len(checked.Ops) != 1 || checked.Ops[0].Path != getLikePath(0) {
+		t.Errorf("ops = %v, error = %v; expected only the real update", checked.Ops, err)
+	}
+}
+
 func TestCheckSync(t *testing.T) {
 	account := newPopulatedRepo(3)
 	event := account.Sync()
