@@ -18,6 +18,7 @@ import (
 	"mumble.social/mumble/internal/query"
 	"mumble.social/mumble/internal/query/apphost"
 	"mumble.social/mumble/internal/trace"
+	"mumble.social/mumble/internal/view/changestream"
 	"mumble.social/mumble/internal/viewstate"
 )
 
@@ -76,6 +77,7 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 		return nil, errors.Join(err, view.Close())
 	}
 	view.services = append(view.services, server)
+	changestream.Register(node, view.routing)
 	trace.RegisterEndpoints(node, view)
 	return view, nil
 }

@@ -8,6 +8,9 @@ import (
 	"mumble.social/mumble/internal/ids"
 )
 
+// HaveCommonSlot reports whether two slot ranges overlap.
+func HaveCommonSlot(a, b ids.SlotRange) bool { return a.First <= b.Last && b.First <= a.Last }
+
 // Table is an immutable assignment of slots to partitions. It is incomplete while the owner of
 // some slot is unknown.
 type Table struct {

@@ -1,0 +1,62 @@
+package changestream
+
+import (
+	"encoding/base64"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/indexer/scan"
+	"mumble.social/mumble/internal/indexer/wire"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// cursorSet is the progress of a subscription in each partition that it has read.
+type cursorSet map[ids.SlotRange]scan.Cursor
+
+func (c cursorSet) format(filter filter) string {
+	var encoder wire.Encoder
+	encoder.PutUint64(filter.computeHash())
+	encoder.PutLength(len(c))
+	for _, slots := range slices.SortedFunc(maps.Keys(c), func(a, b ids.SlotRange) int { return a.First - b.First }) {
+		cursor := c[slots]
+		encoder.PutString(slots.String())
+		encoder.PutFeedPosition(cursor.Position)
+		encoder.PutFlags(cursor.IsCopying)
+		encoder.PutDID(cursor.DID)
+		encoder.PutString(cursor.Path)
+	}
+	return base64.RawURLEncoding.EncodeToString(encoder.Buffer)
+}
+
+// parseCursor returns an empty set for empty text.
+func parseCursor(text string, filter filter) (cursorSet, error) {
+	cursors := make(cursorSet)
+	if text == "" {
+		return cursors, nil
+	}
+	data, err := base64.RawURLEncoding.DecodeString(text)
+	decoder := wire.NewDecoder(data)
+	decoder.Fail(err)
+	filterHash := decoder.ReadUint64()
+	for range decoder.ReadLength() {
+		slots, err := ids.ParseSlotRange(decoder.ReadString())
+		decoder.Fail(err)
+		cursor := scan.Cursor{Position: decoder.ReadFeedPosition()}
+		decoder.ReadFlags(&cursor.IsCopying)
+		cursor.DID, cursor.Path = decoder.ReadDID(), decoder.ReadString()
+		if cursor.Position.Offset < 0 || strings.Contains(cursor.Path, "\x00") {
+			decoder.Fail(errors.New("invalid position"))
+		}
+		cursors[slots] = cursor
+	}
+	if decoder.Finish() != nil {
+		return nil, xrpc.InvalidRequest("cursor=%.40q is not a cursor of %s", text, NSID)
+	}
+	if filterHash != filter.computeHash() {
+		return nil, xrpc.InvalidRequest("the cursor was issued for other collection or did parameters; subscribe without it to receive a backfill")
+	}
+	return cursors, nil
+}

@@ -1,0 +1,73 @@
+package changestream
+
+import (
+	"cmp"
+	"fmt"
+	"hash/fnv"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/bluesky-social/indigo/atproto/syntax"
+
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+// Limits on the parameters of one subscription.
+const (
+	MaxCollections = 100
+	MaxDIDs        = 1000
+)
+
+// filter holds the parameters that select a subscription's messages.
+type filter struct {
+	// pathPrefixes is nil for all collections. It is sorted, as is dids, which is nil for all accounts.
+	pathPrefixes []string
+	dids         []ids.DID
+	hasBackfill  bool
+}
+
+func parseFilter(params url.Values) (result filter, err error) {
+	collections, dids := params["collection"], params["did"]
+	if len(collections) > MaxCollections || len(dids) > MaxDIDs {
+		return result, xrpc.InvalidRequest("%d collections and %d DIDs exceed the limits of %d and %d", len(collections), len(dids), MaxCollections, MaxDIDs)
+	}
+	for _, collection := range collections {
+		prefix, example := collection+"/", collection
+		if strings.HasSuffix(collection, ".*") {
+			prefix = strings.TrimSuffix(collection, "*")
+			example = prefix + "any.name"
+		}
+		if _, err := syntax.ParseNSID(example); err != nil {
+			return result, xrpc.InvalidRequest("collection=%.100q is neither an NSID nor a prefix such as app.bsky.feed.*", collection)
+		}
+		result.pathPrefixes = append(result.pathPrefixes, prefix)
+	}
+	for _, text := range dids {
+		did, err := ids.ParseDID(text)
+		if err != nil {
+			return result, xrpc.InvalidRequest("did: %v", err)
+		}
+		result.dids = append(result.dids, did)
+	}
+	slices.Sort(result.pathPrefixes)
+	slices.Sort(result.dids)
+	result.pathPrefixes, result.dids = slices.Compact(result.pathPrefixes), slices.Compact(result.dids)
+	if result.hasBackfill, err = strconv.ParseBool(cmp.Or(params.Get("backfill"), "true")); err != nil {
+		return result, xrpc.InvalidRequest("backfill=%.20q is neither true nor false", params.Get("backfill"))
+	}
+	return result, nil
+}
+
+func (f filter) matchesPath(path string) bool {
+	return f.pathPrefixes == nil || slices.ContainsFunc(f.pathPrefixes, func(prefix string) bool { return strings.HasPrefix(path, prefix) })
+}
+
+// computeHash identifies the selection, because a cursor says nothing about what it excluded.
+func (f filter) computeHash() uint64 {
+	hash := fnv.New64a()
+	fmt.Fprintf(hash, "%q %q", f.pathPrefixes, f.dids)
+	return hash.Sum64()
+}

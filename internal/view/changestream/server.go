@@ -1,0 +1,104 @@
+// Package changestream serves social.mumble.view.subscribeChanges: the verified changes of a view
+// as JSON over WebSocket, with a backfill, filters and a cursor that spans partitions.
+//
+// A consumer that applies every message converges to the repositories. Each subscription has one
+// goroutine per partition (package scan), which write to the connection in turn, and one that
+// reads it. A slow consumer only delays its own goroutines, and costs no queue.
+package changestream
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/viewstate"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+const (
+	// NSID is the method that Register serves.
+	NSID = "social.mumble.view.subscribeChanges"
+	// MaxSubscribers is the number of simultaneous subscriptions to one node.
+	MaxSubscribers = 64
+	// snapshotRecordsPerSecond is shared by a node's subscribers, so that backfills use about one core.
+	snapshotRecordsPerSecond = 200_000
+	// maxIncomingBytes bounds what a subscriber may send, which is only pings.
+	maxIncomingBytes = 1 << 20
+)
+
+type server struct {
+	node        *daemon.Node
+	routing     *viewstate.Routing
+	subscribers chan struct{}
+	recordRate  *rate.Limiter
+}
+
+// Register serves the partitions of routing on node.Router.
+func Register(node *daemon.Node, routing *viewstate.Routing) {
+	s := &server{
+		node: node, routing: routing, subscribers: make(chan struct{}, MaxSubscribers),
+		recordRate: rate.NewLimiter(snapshotRecordsPerSecond, snapshotRecordsPerSecond),
+	}
+	promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "view_change_subscribers", Help: "Open subscriptions to " + NSID + "."},
+		func() float64 { return float64(len(s.subscribers)) })
+	node.Router.Query(NSID, s.serve)
+}
+
+func (s *server) serve(w http.ResponseWriter, r *http.Request) error {
+	filter, err := parseFilter(r.URL.Query())
+	if err != nil {
+		return err
+	}
+	cursors, err := parseCursor(r.URL.Query().Get("cursor"), filter)
+	if err != nil {
+		return err
+	}
+	if !strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
+		return xrpc.NewError(http.StatusUpgradeRequired, "UpgradeRequired", "%s is a WebSocket endpoint", NSID)
+	}
+	if err := s.routing.Table().CheckComplete(); err != nil {
+		return xrpc.Unavailable("%v", err)
+	}
+	select {
+	case s.subscribers <- struct{}{}:
+		defer func() { <-s.subscribers }()
+	default:
+		return xrpc.Unavailable("this node already has %d subscribers", MaxSubscribers)
+	}
+	conn, _, _, err := ws.UpgradeHTTP(r, w)
+	if conn != nil {
+		defer conn.Close()
+	}
+	if err == nil {
+		runConnection(r.Context(), conn, &subscription{server: s, filter: filter, conn: conn, cursors: cursors})
+	}
+	return nil // The upgrader has answered a malformed handshake itself.
+}
+
+// runConnection returns when the subscriber disconnects or stalls, or the node stops.
+func runConnection(ctx context.Context, conn net.Conn, subscription *subscription) {
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	reader.Go(func() {
+		defer cancel()
+		// This answers pings, and returns at a close frame, an error or any data frame.
+		_, _, _ = wsutil.ReadClientData(struct {
+			io.Reader
+			io.Writer
+		}{io.LimitReader(conn, maxIncomingBytes), conn})
+	})
+	subscription.run(ctx)
+}
