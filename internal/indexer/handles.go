@@ -115,8 +115,7 @@ func (v *handleVerifier) verifyHandles(ctx context.Context, tasks []repostore.Ha
 	defer cancel()
 	results := make([]repostore.HandleResult, len(tasks))
 	for index, result := range v.session.indexer.mirror.Resolver().VerifyHandles(timeoutCtx, identities) {
-		task := tasks[index]
-		results[index] = repostore.HandleResult{DID: task.Identity.DID, DueTime: task.DueTime, IsVerified: result.Verified, IsUnknown: result.Err != nil}
+		results[index] = tasks[index].NewResult(result)
 	}
 	if err := ctx.Err(); err != nil {
 		return err

@@ -5,11 +5,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
+	"mumble.social/mumble/internal/identity"
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/reposync"
 	"mumble.social/mumble/internal/viewstate"
+	"mumble.social/mumble/internal/xrpc"
 )
 
 // Slots implements viewstate.Partition.
@@ -79,7 +82,11 @@ func (x *Indexer) Barrier(ctx context.Context, awaited []ids.DID) (viewstate.Fee
 		return viewstate.FeedPosition{}, err
 	}
 	engine.Prioritize(awaited...)
-	if err := engine.Barrier(ctx, awaited...); err != nil {
+	err = engine.Barrier(ctx, awaited...)
+	if _, ok := errors.AsType[*identity.UnconfirmedError](err); ok {
+		err = xrpc.NewError(http.StatusServiceUnavailable, "IdentityUnconfirmed", "%v", err)
+	}
+	if err != nil {
 		return viewstate.FeedPosition{}, err
 	}
 	return x.loadServedPosition()
@@ -117,8 +124,22 @@ func (x *Indexer) Status(ctx context.Context, did ids.DID) (viewstate.RepoStatus
 	if status.Found {
 		status.Account = *response.Results[0].Account
 	}
+	status.Reason = describeIngestion(&ingestion)
 	status.Ingestion, err = json.Marshal(ingestion)
 	return status, err
+}
+
+// describeIngestion returns the most useful single reason for which a repository may be behind.
+func describeIngestion(status *reposync.RepoStatus) string {
+	switch rejection := status.LastRejection; {
+	case status.HostError != "":
+		return "the host does not answer: " + status.HostError
+	case rejection != nil:
+		return fmt.Sprintf("%s from %s: %s", rejection.Reason, rejection.Source, rejection.Detail)
+	case status.RepairStep != "":
+		return "repair step " + status.RepairStep + " is pending"
+	}
+	return ""
 }
 
 // RequestRepair implements viewstate.Partition on the leader.
@@ -127,5 +148,8 @@ func (x *Indexer) RequestRepair(ctx context.Context, did ids.DID) error {
 	if err != nil {
 		return err
 	}
-	return engine.RequestRepair(ctx, did)
+	if err = engine.RequestRepair(ctx, did); errors.Is(err, reposync.ErrUnknownDID) {
+		return xrpc.NewError(http.StatusBadRequest, "RepoNotFound", "%v", err)
+	}
+	return err
 }

@@ -177,9 +177,7 @@ func (d *Discovery) publishPartitions() {
 	selected := make(map[uint64]*Partition)
 	var partitions []viewstate.Partition
 	for _, group := range d.listCandidates() {
-		overlaps := func(other viewstate.Partition) bool {
-			return group.slots.First <= other.Slots().Last && other.Slots().First <= group.slots.Last
-		}
+		overlaps := func(other viewstate.Partition) bool { return viewstate.HaveCommonSlot(group.slots, other.Slots()) }
 		if slices.ContainsFunc(partitions, overlaps) {
 			continue
 		}

@@ -88,7 +88,7 @@ func (p *Partition) rankMembers(prefersLeader bool) []groupMember {
 
 // isFinal reports whether every member would give the same answer as err.
 func isFinal(err error) bool {
-	return err == nil || errors.Is(err, viewstate.ErrFeedReset) || errors.Is(err, viewstate.ErrInvalidQuery) || errors.Is(err, viewstate.ErrResponseTooLarge)
+	return err == nil || xrpc.HasErrorName(err, "RepoNotFound", "IdentityUnconfirmed") || errors.Is(err, viewstate.ErrFeedReset) || errors.Is(err, viewstate.ErrInvalidQuery) || errors.Is(err, viewstate.ErrResponseTooLarge)
 }
 
 func (p *Partition) newUnavailableError(cause error) error {

@@ -74,8 +74,10 @@ type HandleResults struct {
 
 // HandleResult is the outcome of one HandleTask.
 type HandleResult struct {
-	DID        ids.DID
-	DueTime    int64 // That of the task. The result is ignored if the task was replaced.
+	DID ids.DID
+	// Handle and DueTime are those of the task. The result is ignored if the task was replaced.
+	Handle     string
+	DueTime    int64
 	IsVerified bool
 	IsUnknown  bool // The handle could not be resolved now.
 }
@@ -204,11 +206,12 @@ func readUpdate(d *wire.Decoder, update *Update) {
 
 func putHandleResult(e *wire.Encoder, result *HandleResult) {
 	e.PutDID(result.DID)
+	e.PutString(result.Handle)
 	e.PutInt(result.DueTime)
 	e.PutFlags(result.IsVerified, result.IsUnknown)
 }
 
 func readHandleResult(d *wire.Decoder, result *HandleResult) {
-	result.DID, result.DueTime = d.ReadDID(), d.ReadInt()
+	result.DID, result.Handle, result.DueTime = d.ReadDID(), d.ReadString(), d.ReadInt()
 	d.ReadFlags(&result.IsVerified, &result.IsUnknown)
 }

@@ -84,9 +84,6 @@ func (w *repoWriter) scheduleHandle(dueTime int64) {
 	if account.handleDueTime != 0 {
 		w.tx.Delete(newHandleQueueKey(account.handleDueTime, account.did))
 	}
-	if dueTime != 0 && dueTime == account.handleDueTime {
-		dueTime++ // The due time identifies the task, whose result must now be ignored.
-	}
 	account.handleDueTime = dueTime
 	if dueTime == 0 {
 		return
@@ -117,7 +114,7 @@ func (w *repoWriter) applyHandleResults(results []HandleResult) error {
 			return err
 		}
 		account := w.account
-		if account.handleDueTime == 0 || account.handleDueTime != result.DueTime {
+		if account.handleDueTime == 0 || account.handleDueTime != result.DueTime || account.claimedHandle != result.Handle {
 			continue
 		}
 		wasVerified := account.isHandleVerified
@@ -155,6 +152,11 @@ func (w *repoWriter) applyHandleResult(result HandleResult) {
 type HandleTask struct {
 	DueTime  int64
 	Identity identity.Identity // With DID, Host and Handle.
+}
+
+// NewResult returns the report of the task's outcome.
+func (t HandleTask) NewResult(outcome identity.HandleResult) HandleResult {
+	return HandleResult{DID: t.Identity.DID, Handle: t.Identity.Handle, DueTime: t.DueTime, IsVerified: outcome.Verified, IsUnknown: outcome.Err != nil}
 }
 
 // ListHandleTasks returns the first limit tasks that follow (afterTime, afterDID), and are due by

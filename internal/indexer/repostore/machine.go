@@ -50,10 +50,11 @@ type Machine struct {
 	session     uint64
 	batchNumber int64
 	writer      repoWriter
+	budget      int // For each command.
 }
 
 // NewMachine returns a machine that maintains the indexes of schema. Call Reload before Apply.
-func NewMachine(schema *Schema) *Machine { return &Machine{schema: schema} }
+func NewMachine(schema *Schema) *Machine { return &Machine{schema: schema, budget: commandBudget} }
 
 // Reload reads the machine's memory state from the store.
 func (m *Machine) Reload(reader pebble.Reader) error {
@@ -115,7 +116,7 @@ func (m *Machine) dispatch(tx Transaction, command *Command, outcome *Outcome) e
 // ones keeps the records and offsets of its group, and marks its own entries as invalid.
 func (m *Machine) resetWriter(tx Transaction, commandTime int64, outcome *Outcome) error {
 	w := &m.writer
-	w.tx, w.schema, w.time, w.outcome, w.budget = tx, m.schema, commandTime, outcome, commandBudget
+	w.tx, w.schema, w.time, w.outcome, w.budget = tx, m.schema, commandTime, outcome, m.budget
 	w.generation, w.isPublished = m.metadata.Generation, m.metadata.IsPublished
 	w.hasValidEntries = m.metadata.Schema == m.schema.fingerprint
 	if w.hasValidEntries || m.metadata.Schema == invalidSchema {

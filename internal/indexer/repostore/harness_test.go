@@ -1,0 +1,204 @@
+package repostore
+
+import (
+	"iter"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/dagcbor"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/indexer/wire"
+	"mumble.social/mumble/internal/reposync"
+	"mumble.social/mumble/internal/store"
+	"mumble.social/mumble/internal/viewstate"
+)
+
+const (
+	alice ids.DID = "did:plc:aaaaaaaaaaaaaaaaaaaaaaaa"
+	bob   ids.DID = "did:plc:bbbbbbbbbbbbbbbbbbbbbbbb"
+)
+
+// harness drives a Machine over a store in memory, with one Pebble batch per command.
+type harness struct {
+	t       testing.TB
+	db      *pebble.DB
+	schema  *Schema
+	machine *Machine
+	reader  *Reader
+	now     time.Time
+
+	session     uint64
+	batchNumber int64
+	jobCursor   ids.DID
+	// isFollower passes each command through its encoding.
+	isFollower bool
+	lastSeq    int64
+	onChange   func(viewstate.Change)
+}
+
+func newHarness(t testing.TB, indexes []viewstate.Index) *harness {
+	db, err := store.Open(store.Options{FS: vfs.NewMem(), Dir: "store", DisableWAL: true, Tune: TuneOptions})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { db.Close() })
+	h := &harness{t: t, db: db, now: time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC), onChange: func(viewstate.Change) {}}
+	h.restart(indexes)
+	h.beginTerm(true)
+	h.execute(&Command{Control: &Control{Publish: true}})
+	return h
+}
+
+func (h *harness) check(err error) {
+	h.t.Helper()
+	if err != nil {
+		h.t.Fatal(err)
+	}
+}
+
+func (h *harness) restart(indexes []viewstate.Index) {
+	var err error
+	h.schema, err = NewSchema(indexes, slog.New(slog.DiscardHandler))
+	h.check(err)
+	h.machine, h.reader = NewMachine(h.schema), NewReader(h.schema)
+	h.check(h.machine.Reload(h.db))
+}
+
+func (h *harness) beginTerm(isRestart bool) {
+	h.session, h.batchNumber = h.session+1, 0
+	h.execute(&Command{Control: &Control{BeginTerm: &BeginTerm{Slots: ids.AllSlots, Phase: PhaseActive, Schema: h.schema.Fingerprint(), IsRestart: isRestart}}})
+}
+
+type testTransaction struct {
+	*pebble.Batch
+	harness *harness
+}
+
+func (tx testTransaction) Set(key, value []byte) error   { return tx.Batch.Set(key, value, nil) }
+func (tx testTransaction) Merge(key, value []byte) error { return tx.Batch.Merge(key, value, nil) }
+func (tx testTransaction) Delete(key []byte) error       { return tx.Batch.Delete(key, nil) }
+func (tx testTransaction) NextSeq() int64                { return tx.harness.lastSeq + 1 }
+
+func (tx testTransaction) DeleteRange(start, end []byte) error {
+	return tx.Batch.DeleteRange(start, end, nil)
+}
+
+func (tx testTransaction) Emit(_ uint16, payload []byte) int64 {
+	h := tx.harness
+	h.lastSeq++
+	change, err := wire.DecodeChange(h.lastSeq, payload)
+	h.check(err)
+	h.onChange(change)
+	return h.lastSeq
+}
+
+func (h *harness) apply(command *Command) Outcome {
+	h.t.Helper()
+	if command.Session == 0 {
+		command.Session = h.session
+	}
+	command.Time = h.now.UnixMicro()
+	if h.isFollower {
+		encoded, err := command.Encode()
+		h.check(err)
+		command, err = DecodeCommand(encoded)
+		h.check(err)
+	}
+	batch := h.db.NewIndexedBatch()
+	defer batch.Close()
+	outcome, err := h.machine.Apply(testTransaction{batch, h}, command)
+	h.check(err)
+	h.check(batch.Commit(pebble.NoSync))
+	return outcome
+}
+
+func (h *harness) execute(command *Command) Outcome {
+	h.t.Helper()
+	outcome := h.apply(command)
+	h.check(outcome.Rejection)
+	return outcome
+}
+
+// newUpdate returns an update to the next revision of did.
+func (h *harness) newUpdate(did ids.DID, writes ...Write) Update {
+	head, err := LoadHead(h.db, did)
+	h.check(err)
+	update := Update{DID: did, PreviousHash: HashHead(head), Head: head, Writes: writes}
+	update.Head.Rev, update.Head.Epoch = head.Rev+1, cid.SumCBOR(nil)
+	return update
+}
+
+func (h *harness) submit(updates ...Update) {
+	h.t.Helper()
+	h.batchNumber++
+	h.execute(&Command{Batch: &Batch{Number: h.batchNumber, Updates: updates}})
+}
+
+func (h *harness) newPut(did ids.DID, path string, fields map[string]any) Write {
+	value, err := dagcbor.Marshal(fields)
+	h.check(err)
+	return h.schema.NewPut(viewstate.Record{DID: did, Path: path, CID: cid.SumCBOR(value), Value: value}, false)
+}
+
+func (h *harness) advanceJobs() (hasJobs bool) {
+	outcome := h.execute(&Command{Advance: &Advance{After: h.jobCursor}})
+	h.jobCursor = outcome.JobCursor
+	return outcome.HasJobs
+}
+
+func (h *harness) finishJobs() {
+	for h.advanceJobs() {
+	}
+}
+
+func (h *harness) fill(query viewstate.Query) (viewstate.Result, error) {
+	results, err := h.reader.Fill(h.t.Context(), h.db, []viewstate.Query{query})
+	if err != nil {
+		return viewstate.Result{}, err
+	}
+	return results[0], nil
+}
+
+func (h *harness) query(query viewstate.Query) viewstate.Result {
+	h.t.Helper()
+	result, err := h.fill(query)
+	h.check(err)
+	return result
+}
+
+func (h *harness) loadMetadata() *Metadata {
+	metadata, err := h.reader.LoadMetadata(h.db)
+	h.check(err)
+	return metadata
+}
+
+func (h *harness) countRows(table byte) (rowCount int) {
+	h.check(store.Scan(h.db, store.PrefixBounds([]byte{table}), func(_, _ []byte) error {
+		rowCount++
+		return nil
+	}))
+	return rowCount
+}
+
+func yieldRecords(records []viewstate.Record) iter.Seq2[reposync.Record, error] {
+	return func(yield func(reposync.Record, error) bool) {
+		for _, record := range records {
+			if !yield(reposync.Record{Path: record.Path, CID: record.CID, Value: record.Value}, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (h *harness) diffRecords(did ids.DID, records []viewstate.Record) (writes []Write) {
+	h.check(DiffRecords(h.db, did, yieldRecords(records), func(write Write, _ int) error {
+		writes = append(writes, write)
+		return nil
+	}))
+	return writes
+}

@@ -1,0 +1,169 @@
+package repostore
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/indexer/indexertest"
+	"mumble.social/mumble/internal/reposync"
+	"mumble.social/mumble/internal/viewstate"
+)
+
+// modelDIDs has three accounts with one 32-bit prefix, and two that are not did:plc.
+var modelDIDs = []ids.DID{
+	"did:plc:mmmmmmmm2222222222222222", "did:plc:mmmmmmmmaaaaaaaaaaaaaaaa", "did:plc:mmmmmmmmzzzzzzzzzzzzzzzz",
+	"did:plc:222222222222222222222222", "did:plc:zzzzzzzzzzzzzzzzzzzzzzzz", "did:web:a.test", "did:web:a.test.example",
+}
+
+const modelKeyCount = 16
+
+// modelRun applies random commands to a harness and to the model. The budget is so small that most
+// snapshots and status changes are jobs, which the other commands interrupt.
+type modelRun struct {
+	*harness
+	random  *rand.Rand
+	model   *indexertest.Model
+	replica *indexertest.Replica
+}
+
+func newModelRun(t *testing.T, seed uint64) *modelRun {
+	model := indexertest.NewModel()
+	run := &modelRun{harness: newHarness(t, model.Indexes), random: rand.New(rand.NewPCG(seed, 0)), model: model, replica: indexertest.NewReplica()}
+	run.machine.budget, run.isFollower = 2+run.random.IntN(20), seed%2 == 0
+	run.onChange = func(change viewstate.Change) {
+		run.check(run.replica.Apply(change))
+		// No reader may see a part of a commit, of a snapshot or of a reactivation.
+		if change.Account.Visible() {
+			run.check(run.replica.CheckRepository(model, change.Account.DID))
+		}
+	}
+	return run
+}
+
+// mutate changes distinct paths of the model's repository, and returns the writes.
+func (r *modelRun) mutate(repository *indexertest.Repository, attemptCount int) (writes []Write) {
+	for range attemptCount {
+		path := indexertest.NewPath(r.random, modelKeyCount)
+		_, exists := repository.Records[path]
+		switch {
+		case slices.ContainsFunc(writes, func(write Write) bool { return write.path == path }):
+		case exists && r.random.IntN(2) == 0:
+			delete(repository.Records, path)
+			writes = append(writes, NewDelete(path))
+		default:
+			writes = append(writes, r.schema.NewPut(repository.Put(path, indexertest.NewRecord(r.random, path)), !exists))
+		}
+	}
+	return writes
+}
+
+func (r *modelRun) applySnapshot(repository *indexertest.Repository) {
+	for isDraining := true; isDraining; r.advanceJobs() {
+		var err error
+		isDraining, err = IsDraining(r.db, repository.DID)
+		r.check(err)
+	}
+	if r.random.IntN(8) == 0 {
+		clear(repository.Records)
+	}
+	r.mutate(repository, r.random.IntN(60))
+	update := r.newUpdate(repository.DID, r.diffRecords(repository.DID, repository.ListRecords())...)
+	if r.random.IntN(3) > 0 {
+		for chunk := range slices.Chunk(update.Writes, 10) {
+			r.execute(&Command{Stage: &Stage{DID: repository.DID, Writes: chunk}})
+		}
+		update.Writes, update.UsesStaged = nil, true
+	}
+	r.submit(update)
+}
+
+func (r *modelRun) applyRandomCommand() {
+	did := modelDIDs[r.random.IntN(len(modelDIDs))]
+	repository := r.model.Repositories[did]
+	if repository == nil {
+		repository = r.model.AddRepository(did)
+		r.submit(r.newUpdate(did))
+	}
+	switch choice := r.random.IntN(20); {
+	case choice < 9:
+		r.submit(r.newUpdate(did, r.mutate(repository, 1+r.random.IntN(8))...))
+	case choice < 11:
+		r.applySnapshot(repository)
+	case choice < 13:
+		update := r.newUpdate(did)
+		repository.IsActive = r.random.IntN(3) > 0
+		update.Head.Status = reposync.ParseAccountStatus(repository.IsActive, "takendown")
+		r.submit(update)
+	case choice < 14:
+		r.check(r.machine.Reload(r.db))
+		r.beginTerm(false)
+	default:
+		r.advanceJobs()
+	}
+}
+
+func TestRandomCommandsMatchTheModel(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			run := newModelRun(t, seed)
+			for range 6 {
+				for range 80 {
+					run.applyRandomCommand()
+				}
+				run.finishJobs()
+				run.check(run.model.Check(run.random, run.fill))
+				run.check(run.replica.Check(run.model))
+				run.check(run.db.Flush())
+			}
+			for did, repository := range run.model.Repositories {
+				clear(repository.Records)
+				run.submit(run.newUpdate(did, run.diffRecords(did, nil)...))
+			}
+			run.check(run.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+			run.check(run.model.Check(run.random, run.fill))
+			for _, table := range []byte{tableRecord, tableDistinct, tableDuplicate, tableStaged, tableJob} {
+				if rowCount := run.countRows(table); rowCount != 0 {
+					t.Errorf("table %q has %d rows after all records were deleted", table, rowCount)
+				}
+			}
+		})
+	}
+}
+
+func TestChangedSchemaReindexesStoredRecords(t *testing.T) {
+	run := newModelRun(t, 1)
+	for range 200 {
+		run.applyRandomCommand()
+	}
+	previous := run.loadMetadata()
+
+	// The restarted member first replays commands of the old schema.
+	run.onChange = func(viewstate.Change) {}
+	slices.Reverse(run.model.Indexes)
+	run.model.Indexes[1].Distinct = true
+	run.restart(run.model.Indexes)
+	run.machine.budget = 5
+	repository := run.model.Repositories[modelDIDs[0]]
+	run.submit(run.newUpdate(repository.DID, run.mutate(repository, 20)...))
+	if schema := run.loadMetadata().Schema; schema != invalidSchema {
+		t.Fatalf("stored schema = %q after a command without entries, expected %q", schema, invalidSchema)
+	}
+
+	run.beginTerm(false)
+	if metadata := run.loadMetadata(); metadata.IsPublished || metadata.ContainsPosition(viewstate.FeedPosition{FeedID: previous.FeedID}) {
+		t.Errorf("metadata = %+v during reindexing, expected an unpublished partition with a new feed", metadata)
+	}
+	if run.apply(&Command{Control: &Control{Publish: true}}).Rejection == nil {
+		t.Error("Publish succeeded during reindexing")
+	}
+	for range 50 {
+		run.applyRandomCommand()
+	}
+	run.finishJobs()
+	run.execute(&Command{Control: &Control{Publish: true}})
+	run.check(run.model.Check(run.random, run.fill))
+}
