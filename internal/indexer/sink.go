@@ -20,9 +20,9 @@ const (
 	// maxInlineCost is the size of the largest snapshot diff that is applied in one command. A
 	// larger one is staged in chunks of this size.
 	maxInlineCost = 4000
-	// maxPendingCost bounds the diffs that are prepared and not yet applied, and so the time that a
-	// live commit can wait behind snapshots.
-	maxPendingCost = 4 * maxInlineCost
+	// maxStagingChunks bounds the staged chunks that a live commit can wait behind. The engine
+	// bounds the other snapshots.
+	maxStagingChunks = 2
 	// drainPollInterval is how often a snapshot checks whether the previous one is fully applied.
 	drainPollInterval = 20 * time.Millisecond
 )
@@ -30,18 +30,18 @@ const (
 // sink implements reposync.RecordSink for one session.
 type sink struct {
 	*session
-	pendingCost *semaphore.Weighted
+	stagingChunks *semaphore.Weighted
 }
 
 func newSink(s *session) *sink {
-	return &sink{session: s, pendingCost: semaphore.NewWeighted(maxPendingCost)}
+	return &sink{session: s, stagingChunks: semaphore.NewWeighted(maxStagingChunks)}
 }
 
 // preparedSnapshot is the diff between a snapshot and the stored records.
 type preparedSnapshot struct {
 	isStaged bool
 	writes   []repostore.Write // The whole diff, unless isStaged.
-	cost     int64             // Of writes. It is held in sink.pendingCost.
+	cost     int               // Of writes.
 }
 
 func (s *sink) LoadHead(did ids.DID) (reposync.Head, error) {
@@ -54,21 +54,18 @@ func (s *sink) ScanCheckpoint(start, end string, limit int) (reposync.Checkpoint
 
 func (s *sink) Submit(_ context.Context, batch *reposync.Batch) (func(context.Context) error, error) {
 	updates := make([]repostore.Update, len(batch.Changes))
-	var snapshotCost int64
 	var writeCount int
 	for index := range batch.Changes {
 		change := &batch.Changes[index]
 		updates[index] = s.convertChange(change)
 		if snapshot, ok := change.Snapshot.(*preparedSnapshot); ok {
 			updates[index].Writes, updates[index].UsesStaged = snapshot.writes, snapshot.isStaged
-			snapshotCost += snapshot.cost
 		}
 		writeCount += len(updates[index].Writes)
 	}
 	start := time.Now()
 	wait := s.proposeBatch(&repostore.Batch{Updates: updates, Checkpoint: batch.Checkpoint})
 	return func(ctx context.Context) error {
-		defer s.pendingCost.Release(snapshotCost)
 		if _, err := wait(ctx); err != nil {
 			return err
 		}
@@ -100,12 +97,12 @@ func (s *sink) PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Se
 	}
 	snapshot := new(preparedSnapshot)
 	err := repostore.DiffRecords(s.indexer.group.Reader(), did, records, func(write repostore.Write, cost int) error {
-		if snapshot.cost+int64(cost) > maxInlineCost {
+		if snapshot.cost+cost > maxInlineCost {
 			if err := s.stageWrites(ctx, did, snapshot); err != nil {
 				return err
 			}
 		}
-		snapshot.writes, snapshot.cost = append(snapshot.writes, write), snapshot.cost+int64(cost)
+		snapshot.writes, snapshot.cost = append(snapshot.writes, write), snapshot.cost+cost
 		return nil
 	})
 	if err == nil && snapshot.isStaged {
@@ -113,9 +110,6 @@ func (s *sink) PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Se
 	}
 	if err == nil {
 		err = s.indexer.schema.PrepareWrites(did, snapshot.writes)
-	}
-	if err == nil {
-		err = s.pendingCost.Acquire(ctx, snapshot.cost)
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.discardStaged(ctx, did, snapshot))
@@ -141,21 +135,19 @@ func (s *sink) stageWrites(ctx context.Context, did ids.DID, snapshot *preparedS
 	if len(snapshot.writes) == 0 {
 		return nil
 	}
-	stage, cost := &repostore.Stage{DID: did, Writes: snapshot.writes}, min(snapshot.cost, maxInlineCost)
+	stage := &repostore.Stage{DID: did, Writes: snapshot.writes}
 	*snapshot = preparedSnapshot{isStaged: true}
-	if err := s.pendingCost.Acquire(ctx, cost); err != nil {
+	if err := s.stagingChunks.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer s.pendingCost.Release(cost)
+	defer s.stagingChunks.Release(1)
 	s.indexer.metrics.stagedRecords.Add(float64(len(stage.Writes)))
 	_, err := s.propose(&repostore.Command{Stage: stage})(ctx)
 	return err
 }
 
 func (s *sink) DiscardSnapshot(ctx context.Context, did ids.DID, prepared any) error {
-	snapshot := prepared.(*preparedSnapshot)
-	s.pendingCost.Release(snapshot.cost)
-	return s.discardStaged(ctx, did, snapshot)
+	return s.discardStaged(ctx, did, prepared.(*preparedSnapshot))
 }
 
 // discardStaged takes effect before any later command of the session, even if ctx has ended.
