@@ -42,21 +42,24 @@ type scalarDigits struct {
 
 var verifiers = sync.Pool{New: func() any { return new(verifier) }}
 
+// verifyItems uses neither slices.Chunk nor append, because each would move the caller's items to the heap.
 func verifyItems(items []Item) {
 	v := verifiers.Get().(*verifier)
 	defer verifiers.Put(v)
-	for offset := 0; offset < len(items); offset += maxChunkSize { // slices.Chunk would move items to the heap.
+	for offset := 0; offset < len(items); offset += maxChunkSize {
 		chunk := items[offset:min(offset+maxChunkSize, len(items))]
-		pending := make([]*Item, 0, maxChunkSize)
+		var pending [maxChunkSize]*Item
+		pendingCount := 0
 		for index := range chunk {
 			if item := &chunk[index]; checkRanges(item) {
-				v.sInverses[len(pending)].SetBytes((*[32]byte)(item.Signature[32:]))
-				pending = append(pending, item)
+				v.sInverses[pendingCount].SetBytes((*[32]byte)(item.Signature[32:]))
+				pending[pendingCount] = item
+				pendingCount++
 			}
 		}
-		invertScalars(v.sInverses[:len(pending)], v.prefixes[:])
-		for start := 0; start < len(pending); start += LaneCount {
-			v.verifyLanes(pending[start:min(start+LaneCount, len(pending))], v.sInverses[start:])
+		invertScalars(v.sInverses[:pendingCount], v.prefixes[:])
+		for start := 0; start < pendingCount; start += LaneCount {
+			v.verifyLanes(pending[start:min(start+LaneCount, pendingCount)], v.sInverses[start:])
 		}
 	}
 }

@@ -190,6 +190,22 @@ func TestOutOfRangeInputsAreInvalid(t *testing.T) {
 	}
 }
 
+// A key with y = 1 also has the encoding y + p. Its x is a cube root of -6, and a^((p+2)/9) is a cube root of a cube a.
+func TestUnreducedYIsInvalid(t *testing.T) {
+	requireSupport(t)
+	exponent := new(big.Int).Add(prime, big.NewInt(2))
+	x := new(big.Int).Exp(new(big.Int).Sub(prime, big.NewInt(6)), exponent.Div(exponent, big.NewInt(9)), prime)
+	key, err := secp256k1.NewPointFromCoords((*[32]byte)(x.FillBytes(make([]byte, 32))), &[32]byte{31: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	items := slices.Repeat([]Item{craftItem(key, big.NewInt(12345), new(big.Int).Rsh(lambda, 3))}, 2)
+	new(big.Int).Add(prime, big.NewInt(1)).FillBytes(items[1].PublicKey[32:])
+	if counts := compareWithLibrary(t, items); counts != [3]int{Valid: 1, Invalid: 1} {
+		t.Errorf("results = %v, expected 1 valid and 1 invalid", counts)
+	}
+}
+
 // itemGenerator produces valid signatures with distinct keys and nonces. Both advance by random steps, which costs a
 // point addition in place of a scalar multiplication.
 type itemGenerator struct {
