@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
 	"time"
 
-	"mumble.social/mumble/internal/car"
 	"mumble.social/mumble/internal/firehose"
 	"mumble.social/mumble/internal/hostapi"
 	"mumble.social/mumble/internal/repo"
@@ -106,24 +104,22 @@ func (r *repairRequest) readStandardHead(ctx context.Context, job *repairJob) (h
 	if err != nil || !status.Active {
 		return head, err
 	}
-	latest, err := r.client.GetLatestCommit(ctx, did)
-	head.Commit = latest.CID
-	if stored := &job.ticket.head; err != nil || latest.CID == stored.Commit && stored.State != AwaitingHost {
-		return head, err
+	// The proof for any path starts with the signed head. A host that proves no absence has to be
+	// asked for the export, of which only the start is read.
+	archive, err := r.client.GetRecordProof(ctx, did, "app.bsky.actor.profile", "self")
+	if xrpc.HasErrorName(err, "RecordNotFound") || hostapi.IsUnsupported(err) {
+		archive, err = r.client.GetRepo(ctx, did)
 	}
-	params := url.Values{"did": {string(did)}, "cids": {latest.CID.String()}}
-	response, err := r.client.XRPC.Send(ctx, xrpc.Request{NSID: "com.atproto.sync.getBlocks", Params: params})
 	if err != nil {
 		return head, err
 	}
-	defer xrpc.DiscardBody(response)
-	archive, err := car.NewReader(io.LimitReader(response.Body, firehose.MaxSyncBlocksSize))
+	defer archive.Close()
+	snapshot, err := repo.ReadSnapshot(io.LimitReader(archive, maxExportBytes), repo.SnapshotOptions{})
 	if err != nil {
 		return head, err
 	}
-	block, err := archive.Next()
-	head.Block = block.Data
-	return head, err
+	head.Commit, head.Block = snapshot.CID, snapshot.Block
+	return head, nil
 }
 
 // fetchCommits executes stepCommits. Whatever the host cannot supply is left to a snapshot.
