@@ -44,6 +44,8 @@ type auditor struct {
 	// isBackfill is set until the first listing of all repositories ends. The streams started at
 	// their live end, so nothing is gained by waiting for them.
 	isBackfill bool
+	// isAfterReset is set until the listing that follows a restore of the host ends.
+	isAfterReset bool
 }
 
 // sinkError marks a failure of the sink, which stops the engine, among those of a host.
@@ -83,7 +85,7 @@ func (e *Engine) runAudit(ctx context.Context, h *host) error {
 			nextAt = time.Now().Add(max(computeRetryDelay(failureCount+2, maxDelay), getRetryAfter(err)))
 			failureCount++
 		default:
-			maxDelay, failureCount, a.isBackfill = maxHostRetryDelay, 0, false
+			maxDelay, failureCount, a.isBackfill, a.isAfterReset = maxHostRetryDelay, 0, false, false
 		}
 		e.withLock(func() { h.audit.isComplete, h.audit.lastError = true, err })
 		if err := sleep(ctx, time.Until(nextAt), h.audit.wake); err != nil {
@@ -131,6 +133,7 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 		case page.Reset:
 			e.logger.Warn("host was restored or reinstalled; comparing all of its repositories", "host", a.host.url)
 			e.metrics.hostResets.Inc()
+			a.isAfterReset = true
 		}
 		if len(page.Repos) > 0 || page.Cursor != a.cursor {
 			if err := a.comparePage(ctx, page.Repos, page.Cursor, page.More); err != nil {
@@ -182,10 +185,8 @@ func (a *auditor) comparePage(ctx context.Context, heads []hostapi.Head, cursor 
 	if err != nil {
 		return err
 	}
-	if len(heads) > 0 {
-		if err := a.waitForStreams(ctx, heads, listedAt, hasMore); err != nil {
-			return err
-		}
+	if heads, err = a.waitForStreams(ctx, heads, listedAt, hasMore); err != nil {
+		return err
 	}
 	var span *cursorSpan
 	e.withLock(func() { span = h.audit.cursor.openSpan(cursor) })
@@ -198,44 +199,52 @@ func (a *auditor) comparePage(ctx context.Context, heads []hostapi.Head, cursor 
 	return nil
 }
 
-// selectDiffering returns the heads that may differ from ours. It creates no entry, which makes the
-// common case cheap.
-func (a *auditor) selectDiffering(heads []hostapi.Head) ([]hostapi.Head, error) {
+// differs reports whether a listed head shows that the stored one needs a check.
+func (a *auditor) differs(stored *Head, listed *hostapi.Head) bool {
+	mayHaveRolledBack := a.isAfterReset && listed.Active && listed.Rev < stored.Rev
+	return mayHaveRolledBack || differsFromListing(stored, ParseAccountStatus(listed.Active, listed.Status), listed.Rev, listed.Commit)
+}
+
+// compareInMemory returns the heads that may differ from ours, and those for which ours is not in
+// memory. It creates no entry, which makes the common case cheap.
+func (a *auditor) compareInMemory(heads []hostapi.Head) (differing, uncached []hostapi.Head) {
 	e := a.engine
-	differs := func(stored *Head, head *hostapi.Head) bool {
-		return differsFromListing(stored, ParseAccountStatus(head.Active, head.Status), head.Rev, head.Commit)
-	}
-	var differing, uncached []hostapi.Head
 	for chunk := range slices.Chunk(heads, 256) {
 		e.withLock(func() {
 			for i := range chunk {
-				head := &chunk[i]
-				entry := e.entries[head.DID]
+				listed := &chunk[i]
+				entry := e.entries[listed.DID]
 				if entry != nil && (entry.repair.isActive() || entry.queuedOutputs > 0) {
-					differing = append(differing, *head) // What is in memory may yet change or be lost.
-				} else if stored := e.peekHead(head.DID); stored == nil {
-					uncached = append(uncached, *head)
-				} else if differs(stored, head) {
-					differing = append(differing, *head)
+					differing = append(differing, *listed) // What is in memory may yet change or be lost.
+				} else if stored := e.peekHead(listed.DID); stored == nil {
+					uncached = append(uncached, *listed)
+				} else if a.differs(stored, listed) {
+					differing = append(differing, *listed)
 				}
 			}
 		})
 	}
-	for _, head := range uncached {
-		stored, err := e.loadHead(head.DID)
+	return differing, uncached
+}
+
+// selectDiffering returns the heads that may differ from ours.
+func (a *auditor) selectDiffering(heads []hostapi.Head) ([]hostapi.Head, error) {
+	differing, uncached := a.compareInMemory(heads)
+	for i := range uncached {
+		stored, err := a.engine.loadHead(uncached[i].DID)
 		if err != nil {
 			return nil, sinkError{err}
 		}
-		if differs(&stored, &head) {
-			differing = append(differing, head)
+		if a.differs(&stored, &uncached[i]) {
+			differing = append(differing, uncached[i])
 		}
 	}
 	return differing, nil
 }
 
-// waitForStreams gives the streams time to deliver the listed heads, so that no undamaged
-// repository is fetched: the grace period, and as long as they are catching up.
-func (a *auditor) waitForStreams(ctx context.Context, heads []hostapi.Head, listedAt time.Time, hasMore bool) error {
+// waitForStreams gives the streams time to deliver the listed heads, so that no undamaged repository
+// is fetched: the grace period, and as long as they are catching up. It returns those still missing.
+func (a *auditor) waitForStreams(ctx context.Context, heads []hostapi.Head, listedAt time.Time, hasMore bool) ([]hostapi.Head, error) {
 	e := a.engine
 	deadline := listedAt.Add(e.config.AuditGrace)
 	if hasMore { // A long listing would be slow if each page waited.
@@ -248,22 +257,24 @@ func (a *auditor) waitForStreams(ctx context.Context, heads []hostapi.Head, list
 	if a.isBackfill {
 		deadline = listedAt
 	}
-	for {
-		now := time.Now()
-		hasStream := false
+	for checkCount := 0; len(heads) > 0; checkCount++ {
+		now, mustWait := time.Now(), false
 		e.withLock(func() {
-			hasStream = e.hasStream(a.host)
 			if e.isCatchingUp(a.host, now) {
 				deadline, a.host.audit.progressAt = now.Add(e.config.AuditGrace), now
 			}
+			mustWait = e.hasStream(a.host) && now.Before(deadline) || e.isConnecting(a.host)
 		})
-		if !hasStream || !now.Before(deadline) {
-			return nil
+		if !mustWait {
+			break
 		}
-		if err := sleep(ctx, min(tickInterval, deadline.Sub(now)), nil); err != nil {
-			return err
+		if err := sleep(ctx, computeRetryDelay(checkCount, 2*tickInterval), nil); err != nil {
+			return nil, err
 		}
+		differing, uncached := a.compareInMemory(heads)
+		heads = append(differing, uncached...)
 	}
+	return heads, nil
 }
 
 func (a *auditor) repairDiffering(ctx context.Context, heads []hostapi.Head, span *cursorSpan) error {
@@ -287,6 +298,9 @@ func (a *auditor) repairDiffering(ctx context.Context, heads []hostapi.Head, spa
 		}
 		head := &heads[i]
 		entry.observeListing(ParseAccountStatus(head.Active, head.Status), head.Rev, head.Commit, now)
+		if a.isAfterReset && a.differs(&entry.head, head) {
+			entry.requestCheck(now, false) // It records a rollback.
+		}
 		e.flushEffects(entry, now)
 		e.finishAfterOutput(entry, span.newReceipt())
 	})

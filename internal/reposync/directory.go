@@ -140,6 +140,7 @@ func (e *Engine) runPeriodicBarriers(ctx context.Context) error {
 				e.directory.hasHosts = true
 			})
 		}
+		e.withLock(e.notifyProgress) // Repairs also end without a request, when their commits arrive.
 		if err := sleep(ctx, tickInterval, nil); err != nil {
 			return err
 		}

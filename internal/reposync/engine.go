@@ -1,6 +1,7 @@
 package reposync
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,10 +20,11 @@ import (
 )
 
 const (
-	defaultCacheBytes    = 32 << 20
-	defaultAuditInterval = 2 * time.Second
-	defaultAuditGrace    = 3 * time.Second
-	maxPrioritizedQueue  = 4096
+	defaultCacheBytes     = 32 << 20
+	defaultAuditInterval  = 2 * time.Second
+	defaultAuditGrace     = 3 * time.Second
+	defaultMaxHostRepairs = 32 << 10
+	maxPrioritizedQueue   = 4096
 )
 
 // ErrStopped is returned by calls that were waiting when Run returned.
@@ -42,6 +44,8 @@ type Config struct {
 	AuditInterval time.Duration
 	// AuditGrace is how long a listed head may take to arrive on a stream. Default: 3 s.
 	AuditGrace time.Duration
+	// MaxHostRepairs is how many repairs of one host are kept in memory. Default: 32,768.
+	MaxHostRepairs int
 }
 
 // Engine verifies and orders the repositories of one slot range, and writes them to a Sink.
@@ -102,15 +106,10 @@ func NewEngine(node *daemon.Node, config Config, sink Sink) (*Engine, error) {
 	case !storesRecords && len(config.Relays) > 0:
 		return nil, errors.New("reposync.Config.Relays needs a RecordSink; a plain Sink follows hosts")
 	}
-	if config.CacheBytes == 0 {
-		config.CacheBytes = defaultCacheBytes
-	}
-	if config.AuditInterval == 0 {
-		config.AuditInterval = defaultAuditInterval
-	}
-	if config.AuditGrace == 0 {
-		config.AuditGrace = defaultAuditGrace
-	}
+	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
+	config.AuditInterval = cmp.Or(config.AuditInterval, defaultAuditInterval)
+	config.AuditGrace = cmp.Or(config.AuditGrace, defaultAuditGrace)
+	config.MaxHostRepairs = cmp.Or(config.MaxHostRepairs, defaultMaxHostRepairs)
 	processorCount := runtime.GOMAXPROCS(0)
 	e := &Engine{
 		config: config, sink: sink, recordSink: recordSink, mirror: config.Mirror, metrics: config.Metrics,

@@ -17,10 +17,9 @@ const (
 	catchUpWindow = 4 * time.Second
 
 	demotionPeriod = 30 * time.Second
-	// Each invalid event pauses its source for invalidEventPenalty. A demoted relay also pauses for
-	// demotedBatchDelay after each batch while another relay is healthy, whose copies then come first.
+	// invalidEventPenalty is how long each invalid event pauses its source, which limits the rate of
+	// invalid events and leaves a source's valid ones fresh.
 	invalidEventPenalty = time.Millisecond
-	demotedBatchDelay   = 10 * time.Millisecond
 	// A relay is demoted if in one withholdingWindow it lacks maxWithheldCommits that had to be
 	// fetched from hosts, or delivers less than half of what another relay does.
 	withholdingWindow  = 10 * time.Second
@@ -34,14 +33,15 @@ const (
 
 // sourceHealth is what has been observed of a source. Engine.mu guards it.
 type sourceHealth struct {
-	isConnected  bool
-	hasAttempted bool // A connection has succeeded or failed.
-	lastError    error
-	connectedAt  time.Time
-	resumedAt    time.Time // When it first connected with a backlog.
-	receivedAt   time.Time // When the last commit arrived.
-	appliedAt    time.Time // When the last commit from it was applied.
-	blockedAt    time.Time // When it was last over its memory budget.
+	isConnected   bool
+	hasAttempted  bool // A connection has succeeded or failed.
+	lastError     error
+	connectedAt   time.Time
+	resumedAt     time.Time // When it first connected with a backlog.
+	backlogEndSeq int64     // Its last event when it connected, until that has arrived; otherwise 0.
+	receivedAt    time.Time // When the last commit arrived.
+	appliedAt     time.Time // When the last commit from it was applied.
+	blockedAt     time.Time // When it was last over its memory budget.
 
 	// lag is the lowest age of a commit that arrived since about lagWindow ago, and windowLag the
 	// lowest since windowStart. A minimum is immune to hosts with slow clocks.
@@ -79,6 +79,15 @@ func (s *sourceHealth) noteFrames(batch *receivedFrames, now, wallTime time.Time
 	s.windowLag, s.receivedAt = min(s.windowLag, age), now
 }
 
+// noteSeq ends the backlog at once if the source has said where it ends.
+func (s *sourceHealth) noteSeq(seq int64, now time.Time) {
+	if s.backlogEndSeq > 0 && seq >= s.backlogEndSeq {
+		s.backlogEndSeq, s.resumedAt = 0, time.Time{}
+		s.lag = min(s.lag, now.Sub(s.connectedAt))
+		s.windowLag = min(s.windowLag, s.lag)
+	}
+}
+
 func (src *source) isBehind(now time.Time) bool {
 	s := &src.health
 	isReceiving := src.isBlocked || now.Sub(s.receivedAt) < lagWindow
@@ -89,7 +98,7 @@ func (src *source) isCatchingUp(now time.Time) bool {
 	s := &src.health
 	isRecent := func(at time.Time) bool { return now.Sub(at) < catchUpWindow }
 	isGaining := isRecent(s.appliedAt) && (isRecent(s.gainedAt) || isRecent(s.blockedAt))
-	return !s.hasAttempted || src.isBehind(now) && (src.isBlocked || isRecent(s.resumedAt) || isGaining)
+	return src.isBehind(now) && (src.isBlocked || isRecent(s.resumedAt) || isGaining)
 }
 
 func (s *sourceHealth) isDemoted(now time.Time) bool { return now.Before(s.demotedUntil) }
@@ -110,18 +119,27 @@ func (e *Engine) isCatchingUp(h *host, now time.Time) bool {
 	return isAnyCatchingUp
 }
 
-// hasStream reports whether a source that carries the commits of h is connected, or is about to be.
-func (e *Engine) hasStream(h *host) bool {
-	isUsable := func(src *source) bool { return src.health.isConnected || !src.health.hasAttempted }
-	if h.source != nil {
-		return isUsable(h.source)
+// hasSource reports whether a source that carries the commits of h satisfies isMatch. h may be nil.
+func (e *Engine) hasSource(h *host, isMatch func(*sourceHealth) bool) bool {
+	if e.recordSink == nil {
+		return h != nil && h.source != nil && !h.policy.Banned && isMatch(&h.source.health)
 	}
 	for _, src := range e.sources {
-		if isUsable(src) {
+		if isMatch(&src.health) {
 			return true
 		}
 	}
 	return false
+}
+
+// hasStream reports whether a source that carries the commits of h is connected.
+func (e *Engine) hasStream(h *host) bool {
+	return e.hasSource(h, func(s *sourceHealth) bool { return s.isConnected })
+}
+
+// isConnecting reports whether no such source is connected, but one is still on its first attempt.
+func (e *Engine) isConnecting(h *host) bool {
+	return !e.hasStream(h) && e.hasSource(h, func(s *sourceHealth) bool { return !s.hasAttempted })
 }
 
 // blameSource demotes a source that delivered invalid data.
@@ -147,20 +165,6 @@ func (e *Engine) blameWithholding(madeAt, now time.Time) {
 			}
 		}
 	}
-}
-
-// takePenalty returns how long the source must pause after a batch.
-func (e *Engine) takePenalty(src *source, now time.Time) time.Duration {
-	delay := src.health.penalty
-	src.health.penalty = 0
-	if src.host == nil && src.health.isDemoted(now) {
-		for _, other := range e.sources {
-			if other.health.isConnected && !other.health.isDemoted(now) && !other.isBehind(now) {
-				return delay + demotedBatchDelay
-			}
-		}
-	}
-	return delay
 }
 
 // runHealthChecks compares the relays with each other.
@@ -206,7 +210,7 @@ func (e *Engine) Ready() error {
 	if e.directory.identityTime.IsZero() || e.recordSink != nil && !e.directory.hasHosts {
 		return errors.New("waiting for the directory")
 	}
-	if e.isCatchingUp(nil, now) {
+	if e.isCatchingUp(nil, now) || e.isConnecting(nil) {
 		return errors.New("reading the backlog of the relays")
 	}
 	var pending []*host

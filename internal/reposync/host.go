@@ -14,13 +14,10 @@ import (
 const (
 	// maxRepairRequests bounds the requests in progress to all hosts, apart from urgent ones.
 	maxRepairRequests = 512
-	// A host's repairs beyond maxHostRepairs, or any repairs beyond maxEntries, exist only as
-	// markers in the checkpoint. The audit and the markers add repairs while the host has fewer than
-	// refillThreshold, which leaves room for those that live commits reveal.
-	maxHostRepairs  = 32 << 10
-	maxEntries      = 256 << 10
-	refillThreshold = 4 << 10
-	markerPageSize  = 1024
+	// A host's repairs beyond Config.MaxHostRepairs, or any repairs beyond maxEntries, exist only as
+	// markers in the checkpoint.
+	maxEntries     = 256 << 10
+	markerPageSize = 1024
 	// inputWaitDelay postpones a check while an input that may make it unnecessary is being verified.
 	inputWaitDelay    = 100 * time.Millisecond
 	maxHostRetryDelay = 5 * time.Second
@@ -156,17 +153,13 @@ func (e *Engine) scheduleRepair(entry *repoEntry, now time.Time) (suspendedAt *h
 	}
 	previousDueAt := schedule.dueAt
 	unschedule(entry)
-	if previousHost != nil && previousHost.repairCount == refillThreshold-1 {
-		previousHost.repairWake.notify()
-		e.notifyProgress()
-	}
 	if !entry.repair.isActive() {
 		return nil, false
 	}
 	h := e.findHost(getHostURL(&entry.identity))
 	isUrgent := entry.isPrioritized || entry.head.State == AwaitingHost
 	step, dueAt := entry.getNextStep()
-	isFull := h != nil && previousHost == nil && !entry.isPrioritized && (h.repairCount >= maxHostRepairs || len(e.entries) >= maxEntries)
+	isFull := h != nil && previousHost == nil && !entry.isPrioritized && (h.repairCount >= e.config.MaxHostRepairs || len(e.entries) >= maxEntries)
 	if step != stepNone && (h == nil || isFull) {
 		return h, entry.suspendRepair()
 	}
@@ -308,9 +301,13 @@ func (entry *repoEntry) isWaitingForInput() bool {
 	return isConditional && entry.inputs.len() > 0 && entry.inputs.front().receivedAt.Before(dueAt)
 }
 
+// getRefillThreshold returns the number of a host's repairs below which the audit and the markers add
+// more. It leaves room for those that live commits reveal.
+func (e *Engine) getRefillThreshold() int { return max(1, e.config.MaxHostRepairs/8) }
+
 // hasRepairCapacity reports whether the audit or the markers may add repairs for h.
 func (e *Engine) hasRepairCapacity(h *host) bool {
-	return h.repairCount < refillThreshold && (h.repairCount == 0 || len(e.entries) < maxEntries/2)
+	return h.repairCount < e.getRefillThreshold() && (h.repairCount == 0 || len(e.entries) < maxEntries/2)
 }
 
 // resumeRepairs loads the host's markers from the checkpoint, as fast as they are worked off.

@@ -58,7 +58,7 @@ func (in *input) isDuplicate(head *Head) bool {
 }
 
 // admit adds an input to its repository, and reports whether it needs the source's barrier.
-func (e *Engine) admit(in *input, span *cursorSpan, now time.Time) bool {
+func (e *Engine) admit(in *input, span *cursorSpan) bool {
 	src, entry := in.source, e.acquireEntry(in.summary.DID)
 	isWeb := !entry.did.IsPLC()
 	if isWeb && (entry.inputs.len() >= maxWebInputs || !entry.hasWebBarrier && e.webBarriers >= maxWebBarriers) {
@@ -75,7 +75,7 @@ func (e *Engine) admit(in *input, span *cursorSpan, now time.Time) bool {
 
 	first := e.firstCopies[in.summary.Commit]
 	if first == nil || first.entry != entry {
-		if in.isCommit() && first == nil && !src.health.isDemoted(now) {
+		if in.isCommit() && first == nil {
 			e.firstCopies[in.summary.Commit] = in
 		}
 		e.queueVerification(in)

@@ -254,14 +254,50 @@ func TestRolledBackHostIsFollowedOnceItWritesAgain(t *testing.T) {
 	lost := account.commit(newPost())
 	n.publish(lost)
 	n.waitUntilSynchronized(account)
-	account.update(func() { account.Repo, account.log = backup, nil })
-	if err := n.engine().RequestRepair(t.Context(), account.DID); err != nil {
-		t.Fatal(err)
-	}
+	account.update(func() { account.Repo, account.log, account.host.logID = backup, nil, 1 })
 	n.waitForRejections(reasonRollback, 1)
 	if head, _ := n.sink.LoadHead(account.DID); head.Rev != lost.Rev {
 		t.Errorf("after the rollback rev=%s, expected %s to be kept", head.Rev, lost.Rev)
 	}
 	n.publish(account.commit(newPost()))
 	n.waitUntilSynchronized(account)
+}
+
+func TestRepairsBeyondTheMemoryLimitAreResumed(t *testing.T) {
+	const maxRepairs = 8
+	n := newNetwork(t, withoutAudit, func(n *testNetwork) { n.config.MaxHostRepairs = maxRepairs })
+	var accounts []*testAccount
+	for range 5 * maxRepairs {
+		accounts = append(accounts, n.createAccount(n.hosts[0]))
+	}
+	n.start()
+	n.waitUntilSynchronized(accounts...)
+	n.hosts[0].setDown(true)
+	for _, account := range accounts {
+		account.commit(newPost())
+		n.publish(account.commit(newPost()))
+	}
+	n.waitUntilConsumed()
+	n.engine().withLock(func() {
+		if count := n.engine().hosts[n.hosts[0].url].repairCount; count > maxRepairs {
+			t.Errorf("%d repairs are in memory, expected at most %d", count, maxRepairs)
+		}
+	})
+	n.hosts[0].setDown(false)
+	n.waitUntilSynchronized(accounts...)
+	n.waitUntilIdle()
+}
+
+func TestRestartDoesNotWaitForTheGracePeriod(t *testing.T) {
+	n, account := startWithAccount(t)
+	n.publish(account.commit(newPost()))
+	n.waitUntilConsumed()
+	n.stop()
+	n.config.AuditGrace = time.Hour
+	n.publish(account.commit(newPost()))
+	n.start()
+	if head, _ := n.sink.LoadHead(account.DID); head.Commit != account.Head.CID {
+		t.Errorf("when ready, head = %+v, expected rev=%s", head, account.Head.Commit.Rev)
+	}
+	n.expectFetches(account, 0, 0)
 }

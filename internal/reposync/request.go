@@ -106,6 +106,7 @@ func (r *repairRequest) noteResult(err error) {
 	h, now := r.host, time.Now()
 	r.queue.requestCount--
 	h.repairWake.notify()
+	r.engine.notifyProgress() // The audit may wait for repair capacity.
 	retryAfter := getRetryAfter(err)
 	switch {
 	case err == nil:

@@ -123,6 +123,9 @@ func (e *Engine) noteConnection(src *source, window *stream.Window) {
 		e.finish(receipt{span: src.cursor.openSpan(strconv.FormatInt(window.LastSeq, 10))})
 	}
 	src.health.noteConnection(hasBacklog, time.Now())
+	if src.health.backlogEndSeq = 0; hasBacklog && window != nil {
+		src.health.backlogEndSeq = window.LastSeq
+	}
 	if src.host != nil {
 		// A host that was away may have been restored, which its stream need not show.
 		src.host.audit.wake.notify()
@@ -247,6 +250,7 @@ func (e *Engine) admitFrames(src *source, batch *receivedFrames) (admitted []*in
 	}
 	if batch.lastSeq > 0 {
 		src.seq = new(batch.lastSeq)
+		src.health.noteSeq(batch.lastSeq, now)
 	}
 	cursor := ""
 	if src.seq != nil {
@@ -263,11 +267,12 @@ func (e *Engine) admitFrames(src *source, batch *receivedFrames) (admitted []*in
 		// A copy, so that one slow input does not keep the frames of its whole batch in memory.
 		in = new(*in)
 		in.source, in.receivedAt = src, now
-		if e.admit(in, span, now) {
+		if e.admit(in, span) {
 			admitted = append(admitted, in)
 		}
 	}
 	e.finish(receipt{span: span})
 	e.metrics.duplicates.Add(float64(duplicateCount))
-	return admitted, e.takePenalty(src, now)
+	delay, src.health.penalty = src.health.penalty, 0
+	return admitted, delay
 }
