@@ -1,0 +1,84 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"mumble.social/mumble/internal/xrpc"
+)
+
+const (
+	serviceTokenLifetime = 10 * time.Minute
+	minRevTimeoutMs      = "5000" // The longest that a view waits.
+)
+
+// ErrUnconfirmedRevision means that a response did not state that it reflects
+// the client's last write. Standard views do not, and standard hosts remove the
+// statement when they proxy.
+var ErrUnconfirmedRevision = errors.New("the response does not confirm the revision of the last write; read from a Mumble view directly, or allow stale reads")
+
+type serviceToken struct {
+	text      string
+	renewalAt time.Time
+}
+
+// QueryView calls a GET method of the view as this account. If the view lacks
+// the client's last write for five seconds, the error has the name "NotYet".
+func (c *Client) QueryView(ctx context.Context, nsid string, params url.Values, output any) error {
+	session := c.Session()
+	request := Request{NSID: nsid, Params: params}
+	needsRevision := session.Rev != "" && !c.options.AllowStaleReads
+	if needsRevision {
+		request.Header = http.Header{"Mumble-Min-Rev": {session.DID + "=" + session.Rev}, "Mumble-Min-Rev-Timeout-Ms": {minRevTimeoutMs}}
+	}
+	response, err := c.sendToView(ctx, request)
+	if err != nil {
+		return err
+	}
+	if needsRevision && !strings.Contains(response.Header.Get("Mumble-Repo-Rev"), session.DID+"=") {
+		xrpc.DiscardBody(response)
+		return fmt.Errorf("%s: %w", nsid, ErrUnconfirmedRevision)
+	}
+	return xrpc.DecodeResponse(response, output)
+}
+
+func (c *Client) sendToView(ctx context.Context, request Request) (*http.Response, error) {
+	if c.options.ViewURL == "" {
+		return c.Send(ctx, request)
+	}
+	c.mutex.Lock()
+	token := c.serviceTokens[request.NSID]
+	c.mutex.Unlock()
+	if time.Now().Before(token.renewalAt) {
+		response, err := c.sendTo(ctx, c.options.ViewURL, token.text, request)
+		// A key rotation invalidates a token before it expires.
+		if failure, ok := errors.AsType[*Error](err); !ok || failure.Status != http.StatusUnauthorized {
+			return response, err
+		}
+	}
+	text, err := c.GetServiceToken(ctx, c.options.ViewDID, request.NSID)
+	if err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	c.serviceTokens[request.NSID] = serviceToken{text: text, renewalAt: time.Now().Add(serviceTokenLifetime / 2)}
+	c.mutex.Unlock()
+	return c.sendTo(ctx, c.options.ViewURL, text, request)
+}
+
+// GetServiceToken returns a token with which the account can call the method
+// nsid of the service audienceDID, for ten minutes.
+func (c *Client) GetServiceToken(ctx context.Context, audienceDID, nsid string) (string, error) {
+	expiry := strconv.FormatInt(time.Now().Add(serviceTokenLifetime).Unix(), 10)
+	var output struct {
+		Token string `json:"token"`
+	}
+	err := c.Query(ctx, "com.atproto.server.getServiceAuth", url.Values{"aud": {audienceDID}, "lxm": {nsid}, "exp": {expiry}}, &output)
+	return output.Token, err
+}
