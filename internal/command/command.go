@@ -16,6 +16,7 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"mumble.social/mumble/app"
+	"mumble.social/mumble/internal/terminal"
 )
 
 // Exit statuses other than success.
@@ -56,7 +57,7 @@ func run(ctx context.Context, root *cli.Command, args []string) (exitStatus int)
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintf(root.ErrWriter, "mumble: %v\n", err)
+	fmt.Fprintf(root.ErrWriter, "mumble: %s\n", terminal.Escape(err.Error()))
 	if _, ok := errors.AsType[usageError](err); ok {
 		return exitUsage
 	}

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/urfave/cli/v3"
+
+	"mumble.social/mumble/internal/terminal"
 )
 
 // usageError is a mistake on the command line, which gives exit status 2.
@@ -53,7 +55,9 @@ func newJSONFlag() cli.Flag {
 
 // printJSON writes value to the command's standard output.
 func printJSON(command *cli.Command, value any) error {
-	encoder := json.NewEncoder(command.Root().Writer)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
+	encoded, err := json.MarshalIndent(value, "", "  ")
+	if err == nil {
+		_, err = fmt.Fprintln(command.Root().Writer, terminal.Escape(string(encoded)))
+	}
+	return err
 }
