@@ -94,7 +94,8 @@ type Engine struct {
 	quotas     map[HostID]*accountQuota
 	directory  directoryState
 	rejections rejectionLog
-	isReady    bool
+	// isCaughtUp is set once all inputs that readiness needs are applied, and isReady once they are stored.
+	isCaughtUp, isReady bool
 }
 
 // NewEngine returns an engine that writes to sink. It starts no goroutine.

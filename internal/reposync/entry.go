@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"mumble.social/mumble/internal/identity"
 	"mumble.social/mumble/internal/ids"
 )
 
@@ -179,8 +180,12 @@ func (e *Engine) flushEffects(entry *repoEntry, now time.Time) {
 		entry.isMarked = false
 		e.queueCheckpoint(entry, CheckpointEntry{Key: formatMarkerKey(entry.markedHost, entry.did)})
 	}
-	if suspendedAt != nil {
-		e.afterStored(entry, suspendedAt.noteSuspendedRepair)
+	if isSuspended {
+		// The marker now belongs to the checkpoint, and the entry is as if it had just been loaded.
+		entry.isMarked, entry.identity = entry.hasUnfinishedRepair(), identity.Identity{}
+		if suspendedAt != nil {
+			e.afterStored(entry, suspendedAt.noteSuspendedRepair)
+		}
 	}
 
 	e.heldBytes += entry.heldBytes - entry.chargedBytes

@@ -222,7 +222,13 @@ func (e *Engine) Ready() error {
 	if len(pending) > 0 {
 		return fmt.Errorf("catching up with %d of %d hosts, such as %s (%d repairs pending)", len(pending), len(e.hosts), pending[0].url, pending[0].repairCount)
 	}
-	e.isReady = true
+	if !e.isCaughtUp {
+		e.isCaughtUp = true
+		e.afterAllStored(func() { e.isReady = true })
+	}
+	if !e.isReady {
+		return errors.New("storing the last changes")
+	}
 	return nil
 }
 

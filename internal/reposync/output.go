@@ -133,6 +133,15 @@ func (e *Engine) afterStored(entry *repoEntry, onStored func()) {
 	}
 }
 
+// afterAllStored is afterStored for the output of all repositories.
+func (e *Engine) afterAllStored(onStored func()) {
+	if out := &e.output; out.live.len()+out.bulk.len()+out.batchesInFlight == 0 {
+		onStored()
+	} else {
+		e.queueOutput(&outputItem{entry: &repoEntry{}, onStored: onStored}, true) // Bulk overtakes nothing.
+	}
+}
+
 // runWriter submits batches while earlier ones are in flight. A batch takes whatever has
 // accumulated, so its size follows the load.
 func (e *Engine) runWriter(ctx context.Context, group *errgroup.Group) error {
