@@ -80,6 +80,7 @@ func startWriters(t *testing.T, seen *commitLog, writers ...*hosttest.Account) (
 	stop = func() {
 		cancel()
 		group.Wait()
+		writers[0].Client.HTTP.CloseIdleConnections() // Shutdown waits for a connection that has sent no request.
 	}
 	t.Cleanup(stop)
 	return stop

@@ -32,12 +32,17 @@ type Host struct {
 func New(t testing.TB, directoryURL string) *Host {
 	t.Helper()
 	const cacheBytes = 32 << 20
-	h := &Host{t: t, HostConfig: host.Config{DirectoryURL: directoryURL, OpenSignup: true, DisableRateLimits: true, CacheBytes: cacheBytes}}
-	h.Instance = daemontest.New(t, "host", func(node *daemon.Node) (*host.Host, error) { return host.Open(node, h.HostConfig) })
+	var h *Host
+	h = Wrap(t, daemontest.New(t, "host", func(node *daemon.Node) (*host.Host, error) { return host.Open(node, h.HostConfig) }))
+	h.HostConfig = host.Config{DirectoryURL: directoryURL, OpenSignup: true, DisableRateLimits: true, CacheBytes: cacheBytes}
+	return h
+}
+
+// Wrap returns the Host of an instance that the caller has configured, such as a member of a replicated host.
+func Wrap(t testing.TB, instance *daemontest.Instance[*host.Host]) *Host {
 	network := netclient.NewUnguarded()
 	t.Cleanup(network.Close)
-	h.API = hostapi.NewClient(network.DirectHTTP(), h.URL)
-	return h
+	return &Host{Instance: instance, API: hostapi.NewClient(network.DirectHTTP(), instance.URL), t: t}
 }
 
 // Start runs a host, after options have adjusted it, and waits until it is ready.

@@ -1,0 +1,94 @@
+package host_test
+
+import (
+	"bytes"
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+
+	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/host"
+	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/hostapi"
+	"mumble.social/mumble/internal/identity/identitytest"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/replication"
+	"mumble.social/mumble/internal/replication/replicationtest"
+)
+
+func startReplicatedHost(t *testing.T, directoryURL string) (*replicationtest.Cluster[*host.Host], []*hosttest.Host) {
+	cluster := replicationtest.Start(t, "host", 3, func(node *daemon.Node, config replication.Config) (*host.Host, error) {
+		return host.Open(node, host.Config{DirectoryURL: directoryURL, OpenSignup: true, DisableRateLimits: true, CacheBytes: 16 << 20, Replication: config})
+	})
+	var members []*hosttest.Host
+	for _, instance := range cluster.Members {
+		members = append(members, hosttest.Wrap(t, instance))
+	}
+	return cluster, members
+}
+
+// redirect returns the same session at another member.
+func redirect(account *hosttest.Account, member *hosttest.Host) *hosttest.Account {
+	redirected := *account
+	redirected.Client.BaseURL = member.URL
+	return &redirected
+}
+
+func TestEveryMemberServesEveryRequest(t *testing.T) {
+	t.Parallel()
+	f := &fixture{T: t, directory: identitytest.Start(t)}
+	_, members := startReplicatedHost(t, f.directory.URL)
+	for index, member := range members {
+		account, reader := member.CreateAccount(fmt.Sprint("user", index)), members[(index+1)%len(members)]
+		content := bytes.Repeat([]byte{byte(index)}, 3<<20)
+		params := f.referenceBlob(account, "key", "text/plain", content)
+		if body, err := f.download(reader.API.XRPC, "com.atproto.sync.getBlob", params); err != nil || !bytes.Equal(body, content) {
+			t.Errorf("another member served %d bytes of the blob, with error %v", len(body), err)
+		}
+		f.createItems(account, 0, 6000)
+		f.check(f.call(account.Client, deactivateAccount, object{}))
+		f.check(f.importArchive(account, f.export(account)))
+		f.check(f.call(account.Client, activateAccount, nil))
+		f.check(f.call(account.Client, hostapi.MethodRotateSigningKey, nil))
+		admin := f.newAdminClient(member)
+		f.check(f.call(admin, "com.atproto.server.createInviteCode", object{"useCount": 1}))
+		written := f.post(account)
+		if head, _ := f.verifyExport(redirect(account, reader)); head.CID != written.Commit.CID {
+			t.Errorf("another member has the head %s, expected %s", head.CID, written.Commit.CID)
+		}
+	}
+}
+
+func TestFailoverAndEmptyDiskLoseNothing(t *testing.T) {
+	t.Parallel()
+	f := &fixture{T: t, directory: identitytest.Start(t)}
+	cluster, members := startReplicatedHost(t, f.directory.URL)
+	f.host, f.alice = members[0], members[0].CreateAccount("alice")
+	cursor := f.listChanges("", 0, ids.AllSlots).Cursor
+	var writers []*hosttest.Account
+	for _, member := range slices.Repeat(members, 4) {
+		writers = append(writers, redirect(f.alice, member))
+	}
+	var seen commitLog
+	stopWriters := startWriters(t, &seen, writers...)
+	for range 3 {
+		leader, _ := cluster.WaitForLeader()
+		f.check(leader.Stop())
+		seen.waitForCount(t, len(seen.copyCommits())+100)
+		leader.Config.DataDir = t.TempDir()
+		leader.Start()
+		leader.WaitUntilReady()
+	}
+	stopWriters()
+	f.post(f.alice)
+	var pages []hostapi.ChangedRepos
+	for _, member := range members {
+		f.host, f.alice = member, redirect(f.alice, member)
+		f.expectCommits(seen.copyCommits())
+		pages = append(pages, f.listChanges(cursor, 0, ids.AllSlots))
+	}
+	if pages[0].Reset || !reflect.DeepEqual(pages[0], pages[1]) || !reflect.DeepEqual(pages[0], pages[2]) {
+		t.Errorf("the members list the changes %+v, expected the same page without a reset", pages)
+	}
+}
