@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -68,6 +69,10 @@ func startWriters(t *testing.T, seen *commitLog, writers ...*hosttest.Account) (
 	var group sync.WaitGroup
 	for _, writer := range writers {
 		group.Go(func() {
+			// A shared pool would leave unused connections, for which a shutdown waits.
+			writer := *writer
+			writer.Client.HTTP = &http.Client{Transport: &http.Transport{}}
+			defer writer.Client.HTTP.CloseIdleConnections()
 			for ctx.Err() == nil {
 				if result, err := writer.Post(ctx, "hello"); err == nil {
 					seen.add(result.Commit.CID)
@@ -80,7 +85,6 @@ func startWriters(t *testing.T, seen *commitLog, writers ...*hosttest.Account) (
 	stop = func() {
 		cancel()
 		group.Wait()
-		writers[0].Client.HTTP.CloseIdleConnections() // Shutdown waits for a connection that has sent no request.
 	}
 	t.Cleanup(stop)
 	return stop

@@ -41,14 +41,15 @@ type MemberReport struct {
 }
 
 func (g *Group) registerAdminRoutes() {
-	g.node.Router.Query(ListMembersNSID, g.newLeaderAdminHandler(g.serveMemberList))
-	g.node.Router.Procedure(AddMemberNSID, g.newLeaderAdminHandler(g.newMemberHandler(g.addMember)))
-	g.node.Router.Procedure(RemoveMemberNSID, g.newLeaderAdminHandler(g.newMemberHandler(g.removeMember)))
+	g.node.Router.Query(ListMembersNSID, g.ServeAdminOnLeader(g.serveMemberList))
+	g.node.Router.Procedure(AddMemberNSID, g.ServeAdminOnLeader(g.newMemberHandler(g.addMember)))
+	g.node.Router.Procedure(RemoveMemberNSID, g.ServeAdminOnLeader(g.newMemberHandler(g.removeMember)))
 	g.node.Router.Query(GetBackupNSID, g.node.RequireAdmin(g.serveBackup))
 }
 
-// newLeaderAdminHandler checks the token only at the member that the client chose, since each may have its own.
-func (g *Group) newLeaderAdminHandler(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+// ServeAdminOnLeader is ForwardToLeader for a handler that requires the administration token.
+// It checks the token only at the member that the client chose, since each may have its own.
+func (g *Group) ServeAdminOnLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 	onLeader := g.ForwardToLeader(handler)
 	return func(w http.ResponseWriter, r *http.Request) error {
 		if isForwarded(r) {

@@ -25,7 +25,7 @@ func (s service) registerAdministration() {
 		"com.atproto.admin.updateAccountPassword": s.updateAccountPassword,
 		"com.atproto.admin.deleteAccount":         s.deleteAccountAsAdministrator,
 	} {
-		s.Router.Procedure(nsid, s.RequireAdmin(s.Store.ServeUpdate(handler)))
+		s.Router.Procedure(nsid, s.Store.ServeAdminUpdate(handler))
 	}
 	s.Router.Query("com.atproto.admin.getSubjectStatus", s.RequireAdmin(s.Store.ServeRead(s.getSubjectStatus)))
 }

@@ -105,7 +105,11 @@ func (s *Store) ServeRead(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 // ServeWrite runs handler on the leader. The leader may have been deposed without knowing it, so
 // handler must base its response on the result of a command, or call WaitUntilCurrent.
 func (s *Store) ServeWrite(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
-	return s.Group.ForwardToLeader(func(w http.ResponseWriter, r *http.Request) error {
+	return s.Group.ForwardToLeader(s.requireTerm(handler))
+}
+
+func (s *Store) requireTerm(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
 		if err := waitWhile(r.Context(), func() bool { return !s.writable.Load() && s.Group.IsLeader() }); err != nil {
 			return err
 		}
@@ -113,12 +117,17 @@ func (s *Store) ServeWrite(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 			return replication.ErrNotLeader
 		}
 		return handler(w, r)
-	})
+	}
 }
 
 // ServeUpdate runs handler on the leader, once its state is current. It suits all but the most frequent writes.
 func (s *Store) ServeUpdate(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 	return s.ServeWrite(s.ServeRead(handler))
+}
+
+// ServeAdminUpdate is ServeUpdate for a handler that requires the administration token.
+func (s *Store) ServeAdminUpdate(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+	return s.Group.ServeAdminOnLeader(s.requireTerm(s.ServeRead(handler)))
 }
 
 var errStarting = xrpc.Unavailable("the host is starting, or is recovering commits from its relays")
