@@ -1,5 +1,5 @@
-# An account with a million followers moves away from a host that keeps signing for two minutes, and so does one with
-# a hundred followers. The views' work during the two moves must not differ with the follower count.
+# An account with a million followers moves away from a host that keeps signing for two minutes, under load.
+# Before the load starts, two more accounts move, so that migration_view_cpu_ms compares the views' work by follower count.
 name: migration
 seed: 8
 topology:
@@ -14,7 +14,8 @@ population:
   hostSkew: 1
   classes:
     - {name: celebrity, host: 8, followers: 1000000, posts: 2000, popularity: 3000}
-    - {name: unknown, host: 9, followers: 100, posts: 2000}
+    - {name: fewFollowers, host: 9, followers: 100, posts: 2000}
+    - {name: manyFollowers, host: 9, followers: 1000000, posts: 2000}
     - name: person
       count: 1000000
       follows: {type: lognormal, mean: 10, sigma: 1, max: 5000}
@@ -22,12 +23,12 @@ population:
       posts: {type: lognormal, mean: 2, sigma: 1, max: 2000}
       likes: {type: lognormal, mean: 3, sigma: 1.2, max: 10000}
       writeActivity: {type: lognormal, mean: 1, sigma: 1.5, max: 200}
-warmup: 10s
 duration: 150s
-writes: {rate: 4000}
-reads: {rate: 8000}
+writes: {rate: [{at: 10s, rate: 0}, {at: 15s, rate: 4000}]}
+reads: {rate: [{at: 10s, rate: 0}, {at: 15s, rate: 8000}]}
 faults:
-  - {kind: migrate, at: 10s, duration: 5s, class: unknown, toHost: 0, stale: true}
+  - {kind: migrate, at: 1s, duration: 2s, class: fewFollowers, toHost: 0, stale: true}
+  - {kind: migrate, at: 6s, duration: 2s, class: manyFollowers, toHost: 0, stale: true}
   - {kind: migrate, at: 25s, duration: 2m, class: celebrity, toHost: 0, stale: true}
 checks: {convergenceTimeout: 10m}
 history: {accountFraction: 0.002}

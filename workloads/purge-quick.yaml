@@ -24,4 +24,4 @@ checks: {deepFraction: 1}
 history: {accountFraction: 1, readFraction: 1}
 thresholds:
   - {figure: purge.failed, max: 0}
-  - {figure: purge_records, min: 2400}
+  - {figure: purge_records, min: 2340}

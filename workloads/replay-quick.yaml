@@ -17,5 +17,6 @@ faults:
 checks: {deepFraction: 1}
 history: {accountFraction: 1, readFraction: 1}
 thresholds:
-  - {figure: repositories_fetched, min: 40}
+  # A quarter of the 40 lose a create and its delete, which leaves the tree unchanged and needs no content.
+  - {figure: repositories_fetched, min: 30}
   - {figure: freshness.failed, max: 0}

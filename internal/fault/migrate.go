@@ -3,8 +3,146 @@ package fault
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mumble.social/mumble/client"
+	"mumble.social/mumble/internal/cluster"
+	"mumble.social/mumble/internal/history"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/loadgen/population"
+	"mumble.social/mumble/internal/loadgen/transport"
+	"mumble.social/mumble/internal/migration"
+	"mumble.social/mumble/internal/plc"
 )
 
-func (e *execution) migrate(context.Context) (string, error) {
-	return "", errors.New("this version cannot migrate accounts")
+const (
+	// oldHostWriteInterval is short, so that some writes fall right around the directory's acknowledgement.
+	oldHostWriteInterval = 10 * time.Millisecond
+	laterPostInterval    = 500 * time.Millisecond
+)
+
+// move is one account's migration.
+type move struct {
+	*execution
+	id      population.ID
+	did     ids.DID
+	oldHost *transport.Service
+	config  migration.Config
+	// epochEnded is set once the directory is known to have acknowledged the move.
+	epochEnded atomic.Bool
+}
+
+func (e *execution) migrate(ctx context.Context) (string, error) {
+	e.subject = e.Class
+	id := e.Population.FirstOfClass(e.Class)
+	m := &move{execution: e, id: id, did: ids.DID(e.Population.DID(id)), oldHost: e.Host(id)}
+	httpClient := &http.Client{Transport: m}
+	refreshToken, _ := e.MigratingRefreshTokens.Load(id)
+	source, err := client.Resume(client.Session{
+		DID: string(m.did), Host: e.findNode(m.oldHost).URL, AccessToken: e.Population.Account(id).Token(), RefreshToken: refreshToken.(string),
+	}, client.Options{HTTPClient: httpClient})
+	if err != nil {
+		return "", err
+	}
+	m.config = migration.Config{
+		DID: m.did, Directory: plc.Client{HTTP: httpClient, BaseURL: e.findNode(e.Network.Directory).backendURL}, HTTP: httpClient,
+		Source: source, BackupDirectory: filepath.Join(e.workDir, "backup-"+e.Class), RotationKey: e.RecoveryKey,
+	}
+	if e.Stale {
+		return m.moveFromStaleHost(ctx)
+	}
+	return m.moveCooperatively(ctx)
+}
+
+// findNode returns the first node of a service, whose URL is the service's public URL.
+func (i *Injector) findNode(service *transport.Service) *node {
+	return i.nodes[slices.IndexFunc(i.nodes, func(candidate *node) bool { return candidate.Service == service.Name })]
+}
+
+// RoundTrip sends the migration's requests, and records the one that publishes the move.
+func (m *move) RoundTrip(request *http.Request) (*http.Response, error) {
+	sent := history.Now()
+	response, err := m.network.HTTP().Transport.RoundTrip(request)
+	path := request.URL.Path
+	if request.Method != http.MethodPost || !strings.HasSuffix(path, ".submitPlcOperation") && !strings.HasPrefix(path, "/did:") {
+		return response, err
+	}
+	operation := &history.DirectoryOperation{
+		Interval: history.Interval{Sent: sent, Received: history.Now()}, DID: string(m.did), Purpose: "migrate", Outcome: history.Unknown,
+	}
+	if err == nil && response.StatusCode == http.StatusOK {
+		operation.Outcome = history.Acknowledged
+		m.epochEnded.Store(true)
+	}
+	m.History.Record(history.Event{DirectoryOperation: operation})
+	return response, err
+}
+
+// repeatUntil calls action at intervals on a new goroutine, until the returned function is first called.
+func repeatUntil(ctx context.Context, interval time.Duration, action func()) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var loop sync.WaitGroup
+	loop.Go(func() {
+		for transport.Sleep(ctx, interval) {
+			action()
+		}
+	})
+	return func() { cancel(); loop.Wait() }
+}
+
+// moveCooperatively keeps writing during the move. The old host refuses at some point, but must lose nothing that
+// it acknowledged, which the final comparison with the model checks.
+func (m *move) moveCooperatively(ctx context.Context) (string, error) {
+	account := m.Population.Account(m.id)
+	stopWriting := repeatUntil(ctx, oldHostWriteInterval, func() {
+		m.Commit("write_moving", time.Now(), m.id, account.BeginCreate(population.Post, population.Subject{}))
+	})
+	defer stopWriting()
+	if err := m.switchHost(ctx, stopWriting); err != nil {
+		return "", err
+	}
+	m.probeUntilEnd(ctx)
+	return "the directory acknowledged the move", nil
+}
+
+// switchHost runs the migration, calls beforeFirstPost, and measures the first post on the new host.
+func (m *move) switchHost(ctx context.Context, beforeFirstPost func()) error {
+	started, cpuBefore := time.Now(), m.sumViewCPUSeconds(ctx)
+	state, err := migration.Run(ctx, m.config, migration.NewState(m.findNode(m.Network.Hosts[m.ToHost]).URL))
+	if err != nil {
+		return fmt.Errorf("migrate %s: %w", m.did, err)
+	}
+	if !m.epochEnded.Load() {
+		return errors.New("the migration ended without an acknowledged directory operation")
+	}
+	moved := time.Now()
+	m.Recorder.Record("migration.move", started, moved.Sub(started), 0)
+	beforeFirstPost()
+	m.Population.Account(m.id).SetSession(m.ToHost, state.Destination.AccessToken)
+	m.Generator.ProbePost(ctx, "migration.first_post", moved, m.id)
+	m.Recorder.Raise("migration_view_cpu_ms."+m.Class, 1000*(m.sumViewCPUSeconds(ctx)-cpuBefore))
+	return nil
+}
+
+func (m *move) sumViewCPUSeconds(ctx context.Context) (sum float64) {
+	for _, node := range m.Monitor.Scrape(ctx) {
+		if node.Role == cluster.RoleView || node.Role == cluster.RoleIndexer {
+			sum += node.GetCPUSeconds()
+		}
+	}
+	return sum
+}
+
+// probeUntilEnd measures further posts on the new host for the rest of the fault.
+func (m *move) probeUntilEnd(ctx context.Context) {
+	for time.Since(m.started)+laterPostInterval < m.Duration && transport.Sleep(ctx, laterPostInterval) {
+		m.Generator.ProbePost(ctx, "migration.later_post", time.Now(), m.id)
+	}
 }

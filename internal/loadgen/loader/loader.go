@@ -115,6 +115,9 @@ func (l *Loader) createAccount(ctx context.Context, id population.ID, handle str
 func (l *Loader) setCredentials(id population.ID, issued credentials) {
 	account := l.Population.Account(id)
 	account.SetSession(account.Host(), issued.AccessJwt)
+	if l.Workload.IsMigrated(l.Population.Class(id).Name) {
+		l.MigratingRefreshTokens.Store(id, issued.RefreshJwt)
+	}
 	if l.refreshTokens != nil {
 		l.refreshTokens[int(id)/l.Population.Share.Count] = issued.RefreshJwt
 	}

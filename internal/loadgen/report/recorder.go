@@ -57,7 +57,8 @@ func (r *Recorder) Record(metric string, scheduled time.Time, latency time.Durat
 func (r *Recorder) RecordFailure(metric string, scheduled time.Time, reason string) {
 	r.Record(metric, scheduled, Never, 0)
 	if !scheduled.Before(r.start) {
-		r.Update(func(report *Report) { report.Failures[metric+": "+reason]++ })
+		parent, _, _ := strings.Cut(metric, ".")
+		r.Update(func(report *Report) { report.Failures[parent+": "+reason]++ })
 	}
 }
 

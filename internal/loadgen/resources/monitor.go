@@ -40,6 +40,9 @@ type NodeTotals struct {
 	DiskBytes       float64
 }
 
+// GetCPUSeconds returns the CPU time that the node has used.
+func (t NodeTotals) GetCPUSeconds() float64 { return t.Counters[cpuMetric] }
+
 type monitoredNode struct {
 	mutex    sync.Mutex // Serializes scrapes, and protects the fields below.
 	totals   NodeTotals

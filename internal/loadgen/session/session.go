@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,7 +32,9 @@ type Session struct {
 	Recorder   *report.Recorder
 	History    *history.Writer // Nil if no history is recorded.
 	Progress   io.Writer
-	AdminToken string // Empty if the cluster file names none that is readable here.
+	// MigratingRefreshTokens maps the population.ID of each account that a fault migrates to its refresh token.
+	MigratingRefreshTokens sync.Map
+	AdminToken             string // Set if the workload has takedowns.
 }
 
 // Printf prints one line of progress.
