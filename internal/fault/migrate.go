@@ -43,6 +43,7 @@ func (e *execution) migrate(ctx context.Context) (string, error) {
 	e.subject = e.Class
 	id := e.Population.FirstOfClass(e.Class)
 	m := &move{execution: e, id: id, did: ids.DID(e.Population.DID(id)), oldHost: e.Host(id)}
+	e.damage.markDamaged(m.did)
 	httpClient := &http.Client{Transport: m}
 	refreshToken, _ := e.MigratingRefreshTokens.Load(id)
 	source, err := client.Resume(client.Session{

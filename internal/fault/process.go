@@ -159,7 +159,7 @@ func (e *execution) restoreOldDisk(ctx context.Context) (string, error) {
 		return "", err
 	}
 	copied := time.Now()
-	transport.Sleep(ctx, time.Until(e.start.Add(e.At)))
+	transport.Sleep(ctx, e.Age)
 	defer e.lockServices(e.targets)()
 	evidence, err := e.restart(ctx, e.Supervisor.Kill, func(target *node) error {
 		return errors.Join(os.RemoveAll(target.DataDir), os.Rename(locateCopy(target), target.DataDir))

@@ -84,7 +84,6 @@ func (m *move) takeBackup(ctx context.Context) error {
 // forwardOldHost makes every relay forward the old host's events about the account, and drop its #identity events.
 // The returned function ends the forwarding and counts the events.
 func (m *move) forwardOldHost(ctx context.Context) (stop func() int64) {
-	m.damage.markDamaged(m.did)
 	m.damage.locked(func() { m.damage.hiddenIdentity[m.did] = 0 })
 	ctx, cancel := context.WithCancel(ctx)
 	var forwarders sync.WaitGroup

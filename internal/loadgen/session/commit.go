@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"encoding/base64"
+	"fmt"
 	"time"
 
 	"mumble.social/mumble/internal/history"
@@ -83,7 +84,7 @@ func (s *Session) FinishCommit(
 		if outcome == history.Acknowledged {
 			write.Receipt = ParseReceipt(exchange.Body())
 		} else {
-			write.Error = exchange.Reason()
+			write.Error = fmt.Sprint(exchange.Failure())
 		}
 		s.History.Record(history.Event{Write: write})
 	}
