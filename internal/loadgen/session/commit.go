@@ -3,7 +3,6 @@ package session
 import (
 	"bytes"
 	"encoding/base64"
-	"fmt"
 	"time"
 
 	"mumble.social/mumble/internal/history"
@@ -83,8 +82,8 @@ func (s *Session) FinishCommit(
 		}
 		if outcome == history.Acknowledged {
 			write.Receipt = ParseReceipt(exchange.Body())
-		} else {
-			write.Error = fmt.Sprint(exchange.Failure())
+		} else if err := exchange.Failure(); err != nil {
+			write.Error = err.Error()
 		}
 		s.History.Record(history.Event{Write: write})
 	}
@@ -122,7 +121,11 @@ func (s *Session) Commit(metric string, scheduled time.Time, id population.ID, o
 	s.Host(id).Do(exchange)
 	outcome, rev := s.FinishCommit(exchange, id, operations, scheduled, previousHead)
 	account.Finish(operations, outcome, rev, exchange.Retried)
-	if outcome == history.Acknowledged || exchange.OK() {
+	if exchange.Retried {
+		s.Recorder.Add("writes_retried", 1)
+	}
+	// A repetition that finds its record proves that an earlier attempt succeeded, though not at which revision.
+	if exchange.OK() || exchange.Retried && exchange.Err == nil && bytes.Contains(exchange.Body(), []byte("already exists")) {
 		s.Recorder.Record(metric, scheduled, exchange.Received.Sub(scheduled), len(exchange.Payload))
 	} else {
 		s.Recorder.RecordFailure(metric, scheduled, exchange.Reason())
