@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,7 +42,7 @@ func (e *execution) migrate(ctx context.Context) (string, error) {
 	id := e.Population.FirstOfClass(e.Class)
 	m := &move{execution: e, id: id, did: ids.DID(e.Population.DID(id)), oldHost: e.Host(id)}
 	e.damage.markDamaged(m.did)
-	httpClient := &http.Client{Transport: m}
+	httpClient := e.network.HTTP()
 	refreshToken, _ := e.MigratingRefreshTokens.Load(id)
 	source, err := client.Resume(client.Session{
 		DID: string(m.did), Host: e.findNode(m.oldHost).URL, AccessToken: e.Population.Account(id).Token(), RefreshToken: refreshToken.(string),
@@ -55,6 +53,7 @@ func (e *execution) migrate(ctx context.Context) (string, error) {
 	m.config = migration.Config{
 		DID: m.did, Directory: plc.Client{HTTP: httpClient, BaseURL: e.findNode(e.Network.Directory).backendURL}, HTTP: httpClient,
 		Source: source, BackupDirectory: filepath.Join(e.workDir, "backup-"+e.Class), RotationKey: e.RecoveryKey,
+		OnPublished: m.recordOperation,
 	}
 	if e.Stale {
 		return m.moveFromStaleHost(ctx)
@@ -67,23 +66,14 @@ func (i *Injector) findNode(service *transport.Service) *node {
 	return i.nodes[slices.IndexFunc(i.nodes, func(candidate *node) bool { return candidate.Service == service.Name })]
 }
 
-// RoundTrip sends the migration's requests, and records the one that publishes the move.
-func (m *move) RoundTrip(request *http.Request) (*http.Response, error) {
-	sent := history.Now()
-	response, err := m.network.HTTP().Transport.RoundTrip(request)
-	path := request.URL.Path
-	if request.Method != http.MethodPost || !strings.HasSuffix(path, ".submitPlcOperation") && !strings.HasPrefix(path, "/did:") {
-		return response, err
-	}
-	operation := &history.DirectoryOperation{
-		Interval: history.Interval{Sent: sent, Received: history.Now()}, DID: string(m.did), Purpose: "migrate", Outcome: history.Unknown,
-	}
-	if err == nil && response.StatusCode == http.StatusOK {
-		operation.Outcome = history.Acknowledged
-		m.epochEnded.Store(true)
-	}
-	m.History.Record(history.Event{DirectoryOperation: operation})
-	return response, err
+// recordOperation is called after each acknowledgement by the directory. The first ends the old host's epoch.
+func (m *move) recordOperation(operation *plc.Operation, sent time.Time) {
+	interval := history.Interval{Sent: history.TimeOf(sent), Received: history.Now()}
+	m.epochEnded.Store(true)
+	encoded, _ := operation.MarshalJSON() // It has just been sent in this form.
+	m.History.Record(history.Event{DirectoryOperation: &history.DirectoryOperation{
+		Interval: interval, DID: string(m.did), Purpose: "migrate", Outcome: history.Acknowledged, Operation: encoded,
+	}})
 }
 
 // repeatUntil calls action at intervals on a new goroutine, until the returned function is first called.
