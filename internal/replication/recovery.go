@@ -242,7 +242,7 @@ func (g *Group) serveStatus(_ context.Context, conn net.Conn) error {
 	return sendJSON(writer, status)
 }
 
-// fenceMember discards what the previous process of a restarted member sent, and has yet to be delivered. If that
+// fenceMember discards the undelivered messages from and to the previous process of a restarted member. If that
 // process acknowledged entries which the member no longer has, the leader starts a new term, because Raft cannot take
 // back an acknowledgement within one. It requires mutex.
 func (g *Group) fenceMember(request statusRequest) {
@@ -251,6 +251,7 @@ func (g *Group) fenceMember(request statusRequest) {
 		return
 	}
 	g.peers[restartedID].streamCount++
+	g.peers[restartedID].outbound.takeAll() // A queued heartbeat can commit entries that the member no longer has.
 	g.suspectMember(restartedID)
 	if g.status.RaftState != raft.StateLeader {
 		return
