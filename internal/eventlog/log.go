@@ -77,7 +77,8 @@ type Log struct {
 	file         vfs.File // The last segment's file.
 	active       *segment // The last segment.
 	activeSince  time.Time
-	writtenBytes int64 // Length of file.
+	writtenBytes int64 // Length of file, without padding.
+	paddedBytes  int64 // End of the last padding.
 	syncedBytes  int64 // Length of the durable prefix of file.
 	writeErr     error
 

@@ -10,7 +10,13 @@ import (
 const (
 	minChunkBytes = 4 << 10
 	maxChunkBytes = 256 << 10
+	// minCommitsPerPadding keeps large commits from writing every byte twice.
+	minCommitsPerPadding = 8
+	minPaddingBytes      = 128 << 10
 )
+
+// padding is never modified.
+var padding [1 << 20]byte
 
 // chunk holds consecutive records of one segment. It is both the write buffer and the memory that readers at the
 // tail share: its bytes never change, and it grows only into its spare capacity.
@@ -164,6 +170,9 @@ func (l *Log) syncFile() error {
 		return err
 	}
 	if length := l.writtenBytes; length > l.syncedBytes {
+		if err := l.padFile(); err != nil {
+			return err
+		}
 		l.writeMutex.Unlock()
 		err := l.file.SyncData()
 		l.writeMutex.Lock()
@@ -177,6 +186,18 @@ func (l *Log) syncFile() error {
 		return l.rotate()
 	}
 	return nil
+}
+
+// padFile writes zeros past the end of the log when commits are small. The next commits then overwrite allocated
+// blocks, and their fsync need not wait for the file system's journal. It requires writeMutex.
+func (l *Log) padFile() error {
+	length := min(max(l.writtenBytes, minPaddingBytes), int64(len(padding)), l.options.SegmentBytes-l.writtenBytes)
+	if l.writtenBytes <= l.paddedBytes || (l.writtenBytes-l.syncedBytes)*minCommitsPerPadding > length {
+		return nil
+	}
+	l.paddedBytes = l.writtenBytes + length
+	_, err := l.file.WriteAt(padding[:length], l.writtenBytes)
+	return l.recordFailure(err)
 }
 
 // UnsyncedBytes returns the size of the events that are appended but not durable.
@@ -209,7 +230,7 @@ func (l *Log) startSegment(baseSeq int64, flags uint32) error {
 		err = l.file.Close()
 	}
 	l.file, l.activeSince = file, time.Now()
-	l.writtenBytes, l.syncedBytes = segmentHeaderBytes, segmentHeaderBytes
+	l.writtenBytes, l.syncedBytes, l.paddedBytes = segmentHeaderBytes, segmentHeaderBytes, 0
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
