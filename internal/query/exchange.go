@@ -44,6 +44,7 @@ type exchange struct {
 	call        endpoint.Call
 	viewerRev   ids.TID
 	identityAge time.Duration
+	headerValue [128]byte // Scratch space.
 }
 
 var exchangePool = sync.Pool{New: func() any { return new(exchange) }}

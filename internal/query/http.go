@@ -1,12 +1,13 @@
 package query
 
 import (
+	"context"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"mumble.social/mumble/internal/query/endpoint"
+	"mumble.social/mumble/internal/query/fastconn"
 	"mumble.social/mumble/internal/xrpc"
 )
 
@@ -19,41 +20,67 @@ const (
 	headerIdentityAge   = "Mumble-Identity-Age-Ms"
 )
 
+// The indexes of fastconn.Request.HeaderValues.
+const (
+	authorizationIndex = iota
+	minRevIndex
+	minRevTimeoutIndex
+)
+
+var requestHeaderNames = []string{authorizationIndex: "Authorization", minRevIndex: headerMinRev, minRevTimeoutIndex: headerMinRevTimeout}
+
 func (s *Server) registerEndpoint(method endpoint.Endpoint) {
-	durations := s.metrics.durations.WithLabelValues(method.NSID)
+	route := s.connections.AddRoute(xrpc.PathPrefix+method.NSID, s.newHandler(method))
 	s.node.Router.Query(method.NSID, func(w http.ResponseWriter, r *http.Request) error {
-		start := time.Now()
-		x, err := s.admitExchange(&method, request{
-			params:        endpoint.Params(r.URL.RawQuery),
-			authorization: r.Header.Get("Authorization"),
-			minRev:        strings.Join(r.Header[headerMinRev], ","),
-			minRevTimeout: r.Header.Get(headerMinRevTimeout),
-		})
-		if err == nil {
-			defer x.release()
-			err = x.respond(r.Context())
-			x.setHeaders(w.Header())
-		}
-		durations.Observe(time.Since(start).Seconds())
-		if err != nil {
-			s.metrics.countFailure(method.NSID, xrpc.ToError(err).Status)
-			return err
-		}
-		// The server clears the deadline after the response. Setting it fails only on a closed connection.
-		_ = http.NewResponseController(w).SetWriteDeadline(start.Add(sendTimeout))
-		xrpc.WriteEncodedJSON(w, x.call.Body)
+		route.ServeHTTP(w, r)
 		return nil
 	})
 }
 
-func (x *exchange) setHeaders(header http.Header) {
-	header[headerIdentityAge] = []string{strconv.FormatInt(x.identityAge.Milliseconds(), 10)}
-	if x.viewerRev != 0 {
-		header[headerViewerRev] = []string{x.viewerRev.String()}
+func (s *Server) newHandler(method endpoint.Endpoint) fastconn.Handler {
+	durations := s.metrics.durations.WithLabelValues(method.NSID)
+	return func(ctx context.Context, r *fastconn.Request, w fastconn.ResponseWriter) {
+		start := time.Now()
+		x, err := s.admitExchange(&method, request{
+			params:        endpoint.Params(r.RawQuery),
+			authorization: r.HeaderValues[authorizationIndex],
+			minRev:        r.HeaderValues[minRevIndex],
+			minRevTimeout: r.HeaderValues[minRevTimeoutIndex],
+		})
+		if err == nil {
+			defer x.release()
+			err = x.respond(ctx)
+			x.setHeaders(w)
+		}
+		durations.Observe(time.Since(start).Seconds())
+		if err != nil {
+			s.sendError(w, method.NSID, err)
+			return
+		}
+		w.Send(http.StatusOK, x.call.Body)
 	}
-	var buffer [128]byte
-	if value := appendRepoRevs(buffer[:0], x.call.Revs); len(value) > 0 {
-		header[headerRepoRev] = []string{string(value)}
+}
+
+func (s *Server) sendError(w fastconn.ResponseWriter, nsid string, err error) {
+	response := xrpc.ToError(err)
+	s.metrics.countFailure(nsid, response.Status)
+	if response.Status == http.StatusInternalServerError {
+		s.node.Logger.Error("read failed", "method", nsid, "error", err)
+	}
+	if retryAfter := response.RetryAfterHeader(); retryAfter != "" {
+		w.SetHeader("Retry-After", []byte(retryAfter))
+	}
+	body, _ := response.MarshalJSON() // Its fields are strings and revisions.
+	w.Send(response.Status, body)
+}
+
+func (x *exchange) setHeaders(w fastconn.ResponseWriter) {
+	w.SetHeader(headerIdentityAge, strconv.AppendInt(x.headerValue[:0], x.identityAge.Milliseconds(), 10))
+	if x.viewerRev != 0 {
+		w.SetHeader(headerViewerRev, x.viewerRev.Append(x.headerValue[:0]))
+	}
+	if value := appendRepoRevs(x.headerValue[:0], x.call.Revs); len(value) > 0 {
+		w.SetHeader(headerRepoRev, value)
 	}
 }
 

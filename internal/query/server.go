@@ -18,6 +18,7 @@ import (
 	"mumble.social/mumble/internal/query/apphost"
 	"mumble.social/mumble/internal/query/cache"
 	"mumble.social/mumble/internal/query/endpoint"
+	"mumble.social/mumble/internal/query/fastconn"
 	"mumble.social/mumble/internal/viewstate"
 )
 
@@ -40,11 +41,12 @@ type Config struct {
 
 // Server is a query node. It implements daemon.Service.
 type Server struct {
-	node    *daemon.Node
-	cache   *cache.Cache
-	tokens  *tokenCache
-	metrics *metrics
-	limits  limits
+	node        *daemon.Node
+	cache       *cache.Cache
+	tokens      *tokenCache
+	metrics     *metrics
+	limits      limits
+	connections *fastconn.Server
 }
 
 // Open registers the view's read endpoints and its DID document on node.Router.
@@ -66,9 +68,10 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 			Logger:        node.Logger,
 			Metrics:       node.Metrics,
 		}),
-		tokens:  newTokenCache(tokenCacheBytes),
-		metrics: newMetrics(node.Metrics),
-		limits:  newLimits(),
+		tokens:      newTokenCache(tokenCacheBytes),
+		metrics:     newMetrics(node.Metrics),
+		limits:      newLimits(),
+		connections: fastconn.NewServer(fastconn.Config{HeaderNames: requestHeaderNames, SendTimeout: sendTimeout}),
 	}
 	for _, method := range append(endpoint.ListStandard(), config.Apps.ListEndpoints(node.DID, node.Now)...) {
 		s.registerEndpoint(method)
@@ -86,6 +89,10 @@ func (s *Server) Run(ctx context.Context) error {
 
 // Ready returns nil if the server follows the change feed of every slot.
 func (s *Server) Ready() error { return s.cache.Ready() }
+
+// Drain implements daemon.Drainer. It completes the reads on the connections that net/http no longer
+// tracks.
+func (s *Server) Drain(ctx context.Context) { s.connections.Drain(ctx) }
 
 // Close does nothing, because the server has no storage.
 func (s *Server) Close() error { return nil }

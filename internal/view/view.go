@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -125,6 +126,15 @@ func (v *View) Ready() error {
 		}
 	}
 	return nil
+}
+
+// Drain implements daemon.Drainer. Readers drain before what they read.
+func (v *View) Drain(ctx context.Context) {
+	for _, service := range slices.Backward(v.services) {
+		if drainer, canDrain := service.(daemon.Drainer); canDrain {
+			drainer.Drain(ctx)
+		}
+	}
 }
 
 // Close implements daemon.Service.

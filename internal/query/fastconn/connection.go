@@ -1,0 +1,198 @@
+package fastconn
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+const (
+	// maxHeadBytes is the size of the largest request head that is served here.
+	maxHeadBytes = 4096
+	// maxCopiedBodyBytes is the size of the largest body that is sent in one write with its head.
+	maxCopiedBodyBytes = 256 << 10
+	// deadlineSlack is how much a deadline may fall short, which spares most requests a timer update.
+	deadlineSlack = time.Second
+)
+
+// codec holds the buffers that a connection needs only while it parses or writes.
+type codec struct {
+	head     bytes.Reader
+	buffered *bufio.Reader
+	request  fasthttp.RequestHeader
+	output   []byte
+}
+
+var codecPool = sync.Pool{New: func() any { return &codec{buffered: bufio.NewReaderSize(nil, maxHeadBytes)} }}
+
+// connection is an adopted connection. It implements ResponseWriter.
+type connection struct {
+	server *Server
+	owner  *http.Server
+	socket net.Conn
+	// unread holds the received bytes of the next requests.
+	unread      []byte
+	request     Request
+	response    fasthttp.ResponseHeader
+	deadlinesAt time.Time // When the deadlines were last set.
+	mustClose   atomic.Bool
+}
+
+func newConnection(server *Server, owner *http.Server, socket net.Conn, buffered *bufio.Reader) *connection {
+	received, _ := buffered.Peek(buffered.Buffered()) // It cannot fail for buffered bytes.
+	c := &connection{server: server, owner: owner, socket: socket, unread: append(make([]byte, 0, maxHeadBytes), received...)}
+	if returned, isReturned := socket.(*returnedSocket); isReturned {
+		c.socket, c.unread = returned.Conn, append(c.unread, returned.unread...)
+	}
+	return c
+}
+
+// requestClose makes the connection close after the current response. Any goroutine may call it.
+func (c *connection) requestClose() {
+	c.mustClose.Store(true)
+	_ = c.socket.SetReadDeadline(time.Now()) // It fails only if the socket is closed.
+}
+
+// serve answers the first request, which net/http has read, and then the following ones.
+func (c *connection) serve(ctx context.Context, handler Handler, first Request) {
+	isReturned := false
+	closeSocket := func() { _ = c.socket.Close() }
+	cancelClose := context.AfterFunc(ctx, closeSocket)
+	defer func() {
+		if cancelClose(); !isReturned {
+			closeSocket()
+		}
+	}()
+	for c.request = first; handler != nil; handler = c.parseRequest() {
+		handler(ctx, &c.request, c)
+		if c.mustClose.Load() || !c.receiveBytes() {
+			return
+		}
+	}
+	_ = c.socket.SetDeadline(time.Time{})
+	isReturned = returnSocket(c.owner, &returnedSocket{Conn: c.socket, unread: c.unread})
+}
+
+// receiveBytes returns false if the connection ends before any byte of another request.
+func (c *connection) receiveBytes() bool {
+	if len(c.unread) > 0 {
+		return true
+	}
+	byteCount, err := c.socket.Read(c.unread[:maxHeadBytes])
+	c.unread = c.unread[:byteCount]
+	return err == nil
+}
+
+// parseRequest consumes the next request and returns its handler, or nil to leave it to net/http. A
+// head that has not arrived whole is left too, so that net/http's limits on size and time apply.
+func (c *connection) parseRequest() Handler {
+	const terminator = "\r\n\r\n"
+	headLength := bytes.Index(c.unread, []byte(terminator)) + len(terminator)
+	if headLength < len(terminator) || headLength > maxHeadBytes || !isPlainHead(c.unread[:headLength]) {
+		return nil
+	}
+	codec := codecPool.Get().(*codec)
+	defer codecPool.Put(codec)
+	codec.head.Reset(c.unread[:headLength])
+	codec.buffered.Reset(&codec.head)
+	header := &codec.request
+	if header.Read(codec.buffered) != nil || !header.IsGet() || !header.IsHTTP11() || header.ConnectionClose() || len(header.Host()) == 0 {
+		return nil
+	}
+	path, query, _ := bytes.Cut(header.RequestURI(), []byte("?"))
+	handler := c.server.routes[string(path)]
+	if handler == nil || bytes.ContainsAny(query, " \t#") || !c.copyHeaders(header) {
+		return nil
+	}
+	c.request.RawQuery = string(query)
+	c.unread = c.unread[:copy(c.unread, c.unread[headLength:])]
+	return handler
+}
+
+// isPlainHead reports whether a head is printable ASCII in lines that end with CRLF, and whether
+// each line after the first starts with a name of letters, digits and hyphens, and a colon. Parsers
+// disagree about anything else, and such disagreement is how requests are smuggled past a proxy.
+func isPlainHead(head []byte) bool {
+	isInName := false
+	for index := 0; index < len(head)-len("\r\n\r\n"); index++ {
+		switch character := head[index]; {
+		case isInName:
+			isLetter := (character|0x20)-'a' < 26
+			if isInName = character != ':'; isInName && !isLetter && character-'0' >= 10 && character != '-' {
+				return false
+			}
+		case character == '\r' && head[index+1] == '\n' && head[index+2] != ':':
+			isInName = true
+			index++
+		case character < ' ' || character > '~':
+			return false
+		}
+	}
+	return !isInName
+}
+
+// copyHeaders sets the request's header values. It returns false for a header that needs net/http.
+func (c *connection) copyHeaders(header *fasthttp.RequestHeader) bool {
+	isSupported, hostCount := true, 0
+	c.request.HeaderValues = [MaxHeaderNames]string{}
+	header.VisitAllInOrder(func(name, value []byte) {
+		switch string(name) {
+		case "Content-Length", "Transfer-Encoding", "Expect", "Upgrade", "Origin":
+			isSupported = false
+		case "Connection":
+			isSupported = isSupported && bytes.EqualFold(value, []byte("keep-alive"))
+		case "Host":
+			hostCount++
+		}
+		if index := slices.Index(c.server.config.HeaderNames, string(name)); index >= 0 {
+			isSupported = isSupported && c.request.HeaderValues[index] == ""
+			c.request.HeaderValues[index] = string(value)
+		}
+	})
+	return isSupported && hostCount == 1
+}
+
+func (c *connection) SetHeader(name string, value []byte) { c.response.SetBytesV(name, value) }
+
+func (c *connection) Send(status int, body []byte) {
+	c.extendDeadlines()
+	c.response.SetStatusCode(status)
+	c.response.SetContentType(jsonContentType)
+	c.response.SetContentLength(len(body))
+	if c.mustClose.Load() {
+		c.response.SetConnectionClose()
+	}
+	codec := codecPool.Get().(*codec)
+	defer codecPool.Put(codec)
+	copiedLength := min(len(body), maxCopiedBodyBytes)
+	codec.output = append(c.response.AppendBytes(codec.output[:0]), body[:copiedLength]...)
+	c.response.Reset()
+	_, err := c.socket.Write(codec.output)
+	if err == nil && copiedLength < len(body) {
+		_, err = c.socket.Write(body[copiedLength:])
+	}
+	if err != nil {
+		c.mustClose.Store(true)
+	}
+}
+
+// extendDeadlines can overwrite the deadline of requestClose, but serve checks mustClose afterwards.
+func (c *connection) extendDeadlines() {
+	if time.Since(c.deadlinesAt) < deadlineSlack {
+		return
+	}
+	c.deadlinesAt = time.Now()
+	// These fail only if the socket is closed, and then so does the write.
+	_ = c.socket.SetWriteDeadline(c.deadlinesAt.Add(c.server.config.SendTimeout))
+	if c.owner.IdleTimeout > 0 {
+		_ = c.socket.SetReadDeadline(c.deadlinesAt.Add(c.owner.IdleTimeout))
+	}
+}
