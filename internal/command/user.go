@@ -30,7 +30,7 @@ func newUserCommand(command *cli.Command, argumentCount int, action userAction) 
 		if command.Args().Len() != argumentCount {
 			return newUsageError("got %d arguments, expected %d: `%s %s`", command.Args().Len(), argumentCount, command.FullName(), command.ArgsUsage)
 		}
-		manager, err := newAccountManager(command)
+		manager, err := newAccountManager(ctx, command)
 		if err != nil {
 			return err
 		}
@@ -48,7 +48,7 @@ func withRequestTimeout(action userAction) userAction {
 	}
 }
 
-func newAccountManager(command *cli.Command) (*useraccount.Manager, error) {
+func newAccountManager(ctx context.Context, command *cli.Command) (*useraccount.Manager, error) {
 	directory := command.String("config-dir")
 	if directory == "" {
 		parent, err := os.UserConfigDir()
@@ -64,16 +64,16 @@ func newAccountManager(command *cli.Command) (*useraccount.Manager, error) {
 		DirectoryURL:    getURL(command, "directory"),
 		ViewURL:         getURL(command, "view"),
 		AllowStaleReads: command.Bool("allow-stale"),
-		ReadPassword:    func(prompt string) (string, error) { return readPassword(command, prompt) },
+		ReadPassword:    func(prompt string) (string, error) { return readPassword(ctx, command, prompt) },
 		ReportProgress:  (&terminal.Progress{Output: command.Root().ErrWriter}).Report,
 	}, nil
 }
 
-func readPassword(command *cli.Command, prompt string) (string, error) {
+func readPassword(ctx context.Context, command *cli.Command, prompt string) (string, error) {
 	if password := command.String("password"); password != "" {
 		return password, nil
 	}
-	password, err := terminal.ReadPassword(command.Root().Reader, command.Root().ErrWriter, terminal.EscapeLine(prompt))
+	password, err := terminal.ReadPassword(ctx, command.Root().Reader, command.Root().ErrWriter, terminal.EscapeLine(prompt))
 	if err == nil && password == "" {
 		err = newUsageError("a password is required: type it at the prompt, pipe it in, or set MUMBLE_PASSWORD")
 	}

@@ -1,18 +1,21 @@
 package identity_test
 
 import (
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"mumble.social/mumble/internal/identity"
 	"mumble.social/mumble/internal/identity/identitytest"
+	"mumble.social/mumble/internal/ids"
 )
 
 func BenchmarkMirror(b *testing.B) {
@@ -21,19 +24,26 @@ func BenchmarkMirror(b *testing.B) {
 	start := time.Now()
 	dids := createPopulation(b, directory.URL, accountCount)
 	b.Logf("directory: %.0f submissions/s", accountCount/time.Since(start).Seconds())
+	// A caller has just decoded its DID, so reading the DID must not be a CPU cache miss of the benchmark.
+	rand.New(rand.NewPCG(1, 1)).Shuffle(len(dids), func(i, j int) { dids[i], dids[j] = dids[j], dids[i] })
+	for index, did := range dids {
+		dids[index] = ids.DID(strings.Clone(string(did)))
+	}
 	for name, cacheBytes := range map[string]int64{"cached": 64 << 20, "uncached": 1} {
 		start := time.Now()
 		instance := identitytest.StartMirror(b, identity.Config{DirectoryURL: directory.URL, CacheBytes: cacheBytes})
 		b.Logf("%s: caught up at %.0f operations/s, with %d bytes of tables per account",
 			name, accountCount/time.Since(start).Seconds(), sumTableBytes(b, instance.Config.DataDir)/accountCount)
-		b.Run("Lookup/"+name, func(b *testing.B) {
-			b.ReportAllocs()
-			for b.Loop() {
-				if _, found := instance.Service.Lookup(dids[rand.IntN(accountCount)]); !found {
-					b.Fatal("account not found")
+		for _, activeCount := range []int{1000, accountCount} {
+			b.Run(fmt.Sprintf("Lookup/%s/%d", name, activeCount), func(b *testing.B) {
+				b.ReportAllocs()
+				for index := 0; b.Loop(); index++ {
+					if _, found := instance.Service.Lookup(dids[index%activeCount]); !found {
+						b.Fatal("account not found")
+					}
 				}
-			}
-		})
+			})
+		}
 	}
 }
 

@@ -50,14 +50,12 @@ func (m *migration) createAccount(ctx context.Context) error {
 		return err
 	}
 	if m.destination == nil {
-		m.destination, err = m.signUp(ctx, history, server)
-	} else if m.Source == nil {
-		err = m.revokeOldHost(ctx, history)
+		if m.destination, err = m.signUp(ctx, history, server); err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		m.state.Destination = m.destination.Session()
-	}
-	return err
+	m.state.Destination = m.destination.Session()
+	return nil
 }
 
 // checkPreconditions runs before anything changes.
@@ -72,6 +70,10 @@ func (m *migration) checkPreconditions(history history) error {
 		}
 		return nil
 	}
+	return m.checkRecovery(history)
+}
+
+func (m *migration) checkRecovery(history history) error {
 	if didKey := m.RotationKey.Public().DIDKey(); history.findLatestWithKey(didKey) == nil {
 		return fmt.Errorf("%s is not a rotation key of %s, so only the old host can move it", didKey, m.DID)
 	}

@@ -48,7 +48,8 @@ const (
 type State struct {
 	Step        Step           `json:"step"`
 	Destination client.Session `json:"destination"` // Only Host is set before StepCreate completes.
-	// ImportedCommit is the head that the new host is known to have.
+	// ImportedCommit and ImportedRev are the head that the new host is known to have.
+	ImportedRev    ids.TID `json:"importedRev,omitzero"`
 	ImportedCommit cid.CID `json:"importedCommit,omitzero"`
 	// Operation is the change that the old host signed, kept because its token is valid only once.
 	Operation *plc.Operation `json:"operation,omitempty"`
@@ -208,11 +209,12 @@ func (m *migration) uploadData(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if head.CID != m.state.ImportedCommit {
+	// If the old host is lost midway, the user's backup may be older than what was already copied.
+	if head.CID != m.state.ImportedCommit && head.Commit.Rev >= m.state.ImportedRev {
 		if err := data.ImportRepository(ctx, m.destination); err != nil {
 			return err
 		}
-		m.state.ImportedCommit = head.CID
+		m.state.ImportedCommit, m.state.ImportedRev = head.CID, head.Commit.Rev
 	}
 	missingBlobs, err := data.RestoreAttachments(ctx, m.destination)
 	if err == nil {

@@ -164,3 +164,28 @@ func TestAbortLetsOldHostAcceptWrites(t *testing.T) {
 	}
 	u.checkMoved(state)
 }
+
+func TestOlderBackupDoesNotReplaceCopiedWrites(t *testing.T) {
+	n := startNetwork(t)
+	u := n.createUser(t, "alice", true)
+	u.updateBackup()
+	requireNoError(t, u.writeRecordWithBlob(t.Context()))
+	interrupted := u.config
+	interrupted.BackupDirectory = t.TempDir()
+	interrupted.SaveState = func(state migration.State) error {
+		if state.Step == migration.StepSwitch {
+			return errKilled
+		}
+		return nil
+	}
+	state, err := migration.Run(t.Context(), interrupted, migration.NewState(n.newHost.URL))
+	if !errors.Is(err, errKilled) {
+		t.Fatalf("Run error = %v, expected %v", err, errKilled)
+	}
+	requireNoError(t, n.oldHost.Stop())
+
+	u.config.Source = nil
+	state, err = migration.Run(t.Context(), u.config, state)
+	requireNoError(t, err)
+	u.checkMoved(state)
+}

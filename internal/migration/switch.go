@@ -32,11 +32,17 @@ func (m *migration) switchHost(ctx context.Context) error {
 	if !isHost(recommended, m.state.Destination.Host) || recommended.SigningKey() == "" {
 		return fmt.Errorf("%s calls itself %q or offers no signing key; migrate to its public URL", m.state.Destination.Host, recommended.Host())
 	}
-	head, err := m.Directory.FetchHead(ctx, m.DID)
+	history, err := fetchHistory(ctx, m.Directory, m.DID)
 	if err != nil {
 		return err
 	}
-	if !isHost(head.Data, m.state.Destination.Host) || head.Data.SigningKey() != recommended.SigningKey() {
+	if head := history.getHead(); !isHost(head.Data, m.state.Destination.Host) || head.Data.SigningKey() != recommended.SigningKey() {
+		if m.Source == nil { // The run that created the account may have had a Source, or found the account.
+			if err := m.checkRecovery(history); err != nil {
+				return err
+			}
+			head = history.findLatestWithKey(m.RotationKey.Public().DIDKey())
+		}
 		if err := m.publishMove(ctx, head, m.buildData(head.Data, recommended)); err != nil {
 			return err
 		}
@@ -115,9 +121,6 @@ func (m *migration) recordRemovedKeys(before, after plc.Data) error {
 func (m *migration) signMove(ctx context.Context, head *plc.Operation, data plc.Data) (*plc.Operation, error) {
 	if slices.Contains(head.Data.RotationKeys, m.RotationKey.Public().DIDKey()) {
 		return plc.NewUpdate(head.CID, data, m.RotationKey)
-	}
-	if m.Source == nil {
-		return nil, fmt.Errorf("%s is no longer a rotation key of %s", m.RotationKey.Public(), m.DID)
 	}
 	if saved := m.state.Operation; saved != nil && saved.Prev == head.CID && reflect.DeepEqual(saved.Data, data) {
 		return saved, nil

@@ -4,6 +4,7 @@ package terminal
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -55,16 +56,37 @@ func (p *Progress) Report(status string) {
 }
 
 // ReadPassword prompts without echo if input is a terminal, and otherwise reads its first line.
-func ReadPassword(input io.Reader, promptOutput io.Writer, prompt string) (string, error) {
+func ReadPassword(ctx context.Context, input io.Reader, promptOutput io.Writer, prompt string) (string, error) {
 	if file, ok := input.(*os.File); ok && term.IsTerminal(int(file.Fd())) {
 		fmt.Fprint(promptOutput, prompt)
 		defer fmt.Fprintln(promptOutput)
-		password, err := term.ReadPassword(int(file.Fd()))
-		return string(password), err
+		return readWithoutEcho(ctx, int(file.Fd()))
 	}
 	line, _, err := bufio.NewReader(input).ReadLine()
 	if errors.Is(err, io.EOF) {
 		return "", nil
 	}
 	return string(textfile.Decode(line)), err
+}
+
+// readWithoutEcho restores the terminal if ctx is canceled. The read cannot be
+// interrupted, so its goroutine then lasts until the process exits.
+func readWithoutEcho(ctx context.Context, descriptor int) (string, error) {
+	state, err := term.GetState(descriptor)
+	if err != nil {
+		return "", err
+	}
+	var password []byte
+	finished := make(chan error, 1)
+	go func() {
+		var err error
+		password, err = term.ReadPassword(descriptor)
+		finished <- err
+	}()
+	select {
+	case err := <-finished:
+		return string(password), err
+	case <-ctx.Done():
+		return "", errors.Join(ctx.Err(), term.Restore(descriptor, state))
+	}
 }

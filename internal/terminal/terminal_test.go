@@ -16,7 +16,7 @@ func TestEscapeKeepsTextAndNeutralizesControls(t *testing.T) {
 }
 
 func TestReadPasswordFromFile(t *testing.T) {
-	if password, err := ReadPassword(strings.NewReader("\ufeff two words\r\nrest"), nil, ""); err != nil || password != " two words" {
+	if password, err := ReadPassword(t.Context(), strings.NewReader("\ufeff two words\r\nrest"), nil, ""); err != nil || password != " two words" {
 		t.Errorf("ReadPassword = %q, %v", password, err)
 	}
 }

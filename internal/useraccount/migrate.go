@@ -52,8 +52,10 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 	if err != nil {
 		return MigrationResult{}, err
 	}
-	if account.Migration == nil && account.Host == request.DestinationURL && source != nil {
-		return m.confirmAlreadyMoved(ctx, account)
+	if account.Migration == nil && account.Host == request.DestinationURL {
+		if result, err := m.confirmAlreadyMoved(ctx, account); err == nil || source != nil {
+			return result, err
+		}
 	}
 	config, err := m.configureMigration(ctx, account, source, request, state)
 	if err != nil {
@@ -196,10 +198,10 @@ func addMigrationAdvice(err error, state migration.State, hasSource bool) error 
 		return fmt.Errorf("%w; sign in with `mumble account login`", err)
 	case errors.Is(err, migration.ErrHandleTaken):
 		return fmt.Errorf("%w; choose another with --handle", err)
-	case state.Step == migration.StepCreate && hasSource:
-		return fmt.Errorf("%w\nthe account has not moved; if its host is gone, use --from-backup", err)
+	case (state.Step == migration.StepCreate || state.Step == migration.StepCopy) && hasSource:
+		return fmt.Errorf("%w\nthe account has not moved; run the same command to continue, or add --from-backup if its host is gone", err)
 	case state.Step == migration.StepSwitch && hasSource:
-		return fmt.Errorf("%w\nwrites may be stopped; run the same command to continue, or `mumble account migrate --abort` to stay", err)
+		return fmt.Errorf("%w\nwrites may be stopped; run the same command to continue, add --abort to stay, or add --from-backup if the old host is gone", err)
 	}
 	return fmt.Errorf("%w\nrun the same command again to continue", err)
 }
