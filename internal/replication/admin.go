@@ -66,7 +66,6 @@ func (g *Group) serveBackup(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Content-Type", "application/octet-stream")
 	if err := g.Backup(r.Context(), w, BackupOptions{}); err != nil {
 		g.logger.Warn("backup failed", "error", err)
-		g.stopIfCorrupt(err)
 		xrpc.AbortResponse()
 	}
 	return nil

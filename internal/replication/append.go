@@ -2,14 +2,20 @@ package replication
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
 
+// maxCachedBytes bounds the entries in memory on a follower that applies them more slowly than it receives them.
+const maxCachedBytes = maxPendingBytes
+
 // appendMessages writes a batch of MsgStorageAppend messages with one fsync, and then releases the acknowledgements
 // and votes that depended on them.
 func (g *Group) appendMessages(_ context.Context, messages []*raftpb.Message) error {
+	g.appendStartedAt.Store(new(time.Now()))
+	defer g.appendStartedAt.Store(nil)
 	needsSync := false
 	for _, message := range messages {
 		if metadata := message.GetSnapshot().GetMetadata(); metadata != nil {
@@ -35,6 +41,7 @@ func (g *Group) appendMessages(_ context.Context, messages []*raftpb.Message) er
 			return err
 		}
 		g.metrics.syncDuration.Observe(time.Since(startedAt).Seconds())
+		g.log.evictCache(math.MaxUint64, maxCachedBytes)
 	}
 	g.updateRaft(func() {
 		if !g.log.getDurableID().isBefore(g.voteFloor) {

@@ -228,3 +228,20 @@ func TestMissingOrDamagedLogIsReportedAtStart(t *testing.T) {
 		})
 	}
 }
+
+func TestLostRaftLogNeverRenumbersEvents(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	instance := newStandalone(t, replication.Config{})
+	instance.Config.FS, instance.Config.DataDir = disk, "/data"
+	instance.Start()
+	appendValue(t, instance, formatCommand(0))
+	requireNoError(t, instance.Service.Events().Sync())
+	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+	requireNoError(t, errors.Join(instance.Stop(), crashed.RemoveAll("/data/replica/raft")))
+	instance.Config.FS = crashed
+	instance.Start()
+	<-instance.Exited()
+	if err := instance.Stop(); !errors.Is(err, eventlog.ErrCorrupt) {
+		t.Fatalf("the member stopped with %v, expected ErrCorrupt", err)
+	}
+}

@@ -15,7 +15,7 @@ const (
 
 	maxMessageBytes    = 1 << 20
 	maxApplyingBytes   = 16 << 20
-	maxInflightBytes   = 32 << 20
+	maxInflightBytes   = 16 << 20
 	maxInflightAppends = 4096
 )
 
@@ -195,6 +195,7 @@ func (g *Group) setAppliedState(state storedState) {
 
 func (g *Group) advanceClock() {
 	g.campaignIfDue()
+	g.resignIfDiskStalled()
 	g.raft.Tick()
 	g.expireSnapshotOffers()
 	g.expireLeaderWatches()

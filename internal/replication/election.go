@@ -9,8 +9,12 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// handoverDelay lets the other members, and clients, learn of the new leader before the old one stops listening.
-const handoverDelay = 200 * time.Millisecond
+const (
+	// handoverDelay lets the other members, and clients, learn of the new leader before the old one stops listening.
+	handoverDelay = 200 * time.Millisecond
+	// stalledDiskTimeout, plus an election timeout, is how long one write may block a leader.
+	stalledDiskTimeout = time.Second
+)
 
 func isVoteRequest(message *raftpb.Message) bool {
 	return message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
@@ -65,6 +69,16 @@ func (g *Group) campaignIfDue() {
 	isUncontested := g.status.Lead == raft.None && g.status.RaftState == raft.StateFollower && time.Since(g.termAt) > g.config.ElectionTimeout
 	if g.ticksUntilCampaign == 0 && isUncontested {
 		_ = g.raft.Campaign() // As for ForgetLeader.
+	}
+}
+
+// resignIfDiskStalled hands over leadership if the followers have committed what this member has long failed to sync.
+// Its heartbeats would otherwise keep it the leader, while it can apply nothing.
+func (g *Group) resignIfDiskStalled() {
+	startedAt := g.appendStartedAt.Load()
+	isStalled := startedAt != nil && time.Since(*startedAt) > stalledDiskTimeout+g.config.ElectionTimeout
+	if isStalled && g.leadership != nil && g.status.GetCommit() > g.log.getDurableID().Index && g.transferLeadership() {
+		g.logger.Warn("handing over leadership, because the disk is stalled", "duration", time.Since(*startedAt))
 	}
 }
 

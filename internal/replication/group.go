@@ -56,8 +56,9 @@ type Group struct {
 	appendQueue  *workQueue[*raftpb.Message]
 	applyQueue   *workQueue[applyTask]
 	// isSoleLeader is true while this member leads a group with no other voter, and so can read without a barrier.
-	isSoleLeader atomic.Bool
-	advertised   atomic.Pointer[responseHeaders]
+	isSoleLeader    atomic.Bool
+	appendStartedAt atomic.Pointer[time.Time] // Nil while the appender is idle.
+	advertised      atomic.Pointer[responseHeaders]
 
 	membershipMutex sync.Mutex // Serializes this member's changes of membership.
 
@@ -172,13 +173,6 @@ func (g *Group) writeInitialState(initial membership) error {
 	}
 	g.applied, g.membership, g.lastID = state.Position, initial, g.log.getLastID()
 	return err
-}
-
-// stopIfCorrupt stops the member if err reports damage to its own files, so that it neither leads nor hides the damage.
-func (g *Group) stopIfCorrupt(err error) {
-	if errors.Is(err, eventlog.ErrCorrupt) {
-		g.stop(err)
-	}
 }
 
 // Run takes part in the group until ctx is canceled, which returns nil, or until storage or the state machine fails.

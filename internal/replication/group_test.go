@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -300,4 +301,83 @@ func TestBackupFormsANewGroup(t *testing.T) {
 	if events, expected := requireSameEvents(t, cluster.Members), []string{"1:a=1", "2:b=2", "3:a=3"}; !slices.Equal(events, expected) {
 		t.Fatalf("events = %v, expected %v", events, expected)
 	}
+}
+
+func TestOneSurvivingDiskRestoresTheOthers(t *testing.T) {
+	t.Parallel()
+	cluster := replicationtest.Start(t, "test", 3, openListService)
+	appendValue(t, cluster.Members[2], "a=1")
+	requireSameEvents(t, cluster.Members)
+	stopMembers(t, cluster.Members...)
+	for _, member := range cluster.Members[:2] {
+		requireNoError(t, os.RemoveAll(member.Config.DataDir))
+	}
+	cluster.Start()
+	requireList(t, cluster.Members[0], "a", "1")
+}
+
+func TestDataOfAnotherGroupIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster, other := replicationtest.Start(t, "test", 3, openListService), newStandalone(t, replication.Config{})
+	other.Start()
+	appendValue(t, other, "a=1")
+	member := cluster.Members[0]
+	stopMembers(t, member, other)
+	member.Config.DataDir, other.Config.DataDir = other.Config.DataDir, member.Config.DataDir
+	if err := other.TryStart(); err == nil || !strings.Contains(err.Error(), "--member") {
+		t.Fatalf("a standalone start on a member's data: error = %v", err)
+	}
+	member.Start()
+	<-member.Exited()
+	if err := member.Stop(); err == nil || !strings.Contains(err.Error(), "unrelated histories") {
+		t.Fatalf("a member's start on standalone data: error = %v", err)
+	}
+}
+
+func TestLeadEndsOnAnIsolatedLeaderAndItsProposalIsRefused(t *testing.T) {
+	t.Parallel()
+	run := startFaultRun(t, 1, time.Second)
+	leader := run.waitForLeader()
+	leadStarted, leadResult := make(chan struct{}), make(chan error)
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		leadResult <- leader.Service.Lead(ctx, func(termCtx context.Context) error {
+			close(leadStarted)
+			<-termCtx.Done()
+			cancel()
+			return termCtx.Err()
+		})
+	}()
+	select {
+	case <-leadStarted:
+	case <-time.After(daemontest.Timeout):
+		t.Fatal("Lead did not call its function")
+	}
+	var proposal *replication.Proposal
+	run.partition([]*faultMember{leader}, true, true, func() {
+		proposal = leader.Service.Propose([]byte("a=lost"), nil)
+		requireNoError(t, <-leadResult)
+		waitForUnreadiness(t, leader.listInstance, "no leader")
+		appendValue(t, run.waitForLeader().listInstance, "a=kept")
+	})
+	if _, err := proposal.Wait(t.Context()); !errors.Is(err, replication.ErrNotLeader) && !errors.Is(err, replication.ErrOutcomeUnknown) {
+		t.Fatalf("the isolated leader's proposal: error = %v", err)
+	}
+	requireList(t, leader.listInstance, "a", "kept")
+}
+
+func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
+	t.Parallel()
+	run := startFaultRun(t, 1, time.Second)
+	stalled := run.waitForLeader()
+	stalled.diskMutex.Lock()
+	defer stalled.diskMutex.Unlock()
+	stalled.Service.Propose([]byte("a=1"), nil)
+	daemontest.WaitUntil(t, "another member leads", func() error {
+		if run.waitForLeader() == stalled {
+			return errors.New("the stalled member leads")
+		}
+		return nil
+	})
+	appendValue(t, stalled.listInstance, "b=2")
 }

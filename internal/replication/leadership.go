@@ -2,9 +2,12 @@ package replication
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"mumble.social/mumble/internal/eventlog"
 )
 
 // leadership is a period in which this member accepts proposals. It starts when the member is Raft's leader and has
@@ -22,6 +25,11 @@ func (g *Group) updateLeadership() {
 		g.endLeadership()
 	}
 	if g.leadership == nil && canLead && g.applied.Index == g.lastID.Index {
+		if loggedSeq := g.events.AppendedSeq(); loggedSeq > g.applied.EmittedSeq { // New events would reuse numbers.
+			g.stop(fmt.Errorf("%w: the Raft log in %s reproduces the events up to seq=%d, but seq=%d was committed",
+				eventlog.ErrCorrupt, g.directory, g.applied.EmittedSeq, loggedSeq))
+			return
+		}
 		ctx, cancel := context.WithCancel(context.Background())
 		g.leadership = &leadership{term: g.status.GetTerm(), ctx: ctx, cancel: cancel}
 		g.notifyWaiters()

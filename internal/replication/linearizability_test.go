@@ -70,6 +70,7 @@ type faultRun struct {
 	t         *testing.T
 	random    *rand.Rand
 	network   *faultyNetwork
+	cluster   *replicationtest.Cluster[*listService]
 	members   []*faultMember
 	startedAt time.Time
 
@@ -84,7 +85,7 @@ func TestHistoriesAreLinearizableUnderRandomFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			run := startFaultRun(t, seed)
+			run := startFaultRun(t, seed, faultElectionTimeout)
 			ctx, cancel := context.WithCancel(t.Context())
 			var clients sync.WaitGroup
 			defer clients.Wait()
@@ -100,14 +101,14 @@ func TestHistoriesAreLinearizableUnderRandomFaults(t *testing.T) {
 	}
 }
 
-func startFaultRun(t *testing.T, seed uint64) *faultRun {
+func startFaultRun(t *testing.T, seed uint64, electionTimeout time.Duration) *faultRun {
 	run := &faultRun{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), network: newFaultyNetwork(), startedAt: time.Now(),
 		operations: map[string][]porcupine.Operation{}, seenEvents: map[string]bool{},
 	}
 	cluster := replicationtest.New(t, "test", 5-2*int(seed%2), func(node *daemon.Node, config replication.Config) (*listService, error) {
 		// Small limits cause frequent flushes, trimming and snapshots.
-		config.ElectionTimeout, config.MaxReplayBytes, config.CatchUpBytes = faultElectionTimeout, 16<<10, 2<<10
+		config.ElectionTimeout, config.MaxReplayBytes, config.CatchUpBytes = electionTimeout, 16<<10, 2<<10
 		return openListService(node, config)
 	})
 	for _, instance := range cluster.Members {
@@ -116,8 +117,14 @@ func startFaultRun(t *testing.T, seed uint64) *faultRun {
 		member.mountDisk(vfs.NewCrashableMem())
 		run.members = append(run.members, member)
 	}
+	run.cluster = cluster
 	cluster.Start()
 	return run
+}
+
+func (r *faultRun) waitForLeader() *faultMember {
+	leader, _ := r.cluster.WaitForLeader()
+	return r.members[slices.Index(r.cluster.Members, leader)]
 }
 
 func (r *faultRun) runClient(ctx context.Context, random *rand.Rand, clientID int) {
@@ -273,14 +280,10 @@ func (r *faultRun) stallDisk() {
 }
 
 func (r *faultRun) checkHistory() {
-	var instances []*listInstance
-	for _, member := range r.members {
-		instances = append(instances, member.listInstance)
-	}
 	// The clients' last requests may still be in progress, so compare the members once they are over.
 	var events []string
 	daemontest.WaitUntil(r.t, "the members have the same events", func() (err error) {
-		events, err = readSameEvents(r.t.Context(), instances)
+		events, err = readSameEvents(r.t.Context(), r.cluster.Members)
 		return err
 	})
 	finalLists := map[string]string{}

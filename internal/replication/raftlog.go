@@ -222,11 +222,11 @@ func (l *raftLog) discardThrough(index uint64) {
 	l.base, l.baseOffset = entryID{Term: last.term, Index: index}, last.endOffset
 }
 
-// evictCache releases the memory of applied entries, except those within the newest keptBytes.
-func (l *raftLog) evictCache(appliedIndex uint64, keptBytes int64) {
+// evictCache releases the memory of the entries up to maxIndex, except those within the newest keptBytes.
+func (l *raftLog) evictCache(maxIndex uint64, keptBytes int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	limit := min(appliedIndex, l.findIndexKeeping(keptBytes))
+	limit := min(maxIndex, l.findIndexKeeping(keptBytes))
 	for index := max(l.evictedIndex, l.base.Index) + 1; index <= limit; index++ {
 		l.getSlot(index).cached = nil
 		l.evictedIndex = index

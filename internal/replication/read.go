@@ -14,6 +14,8 @@ import (
 const (
 	// maxUnconfirmedRounds pipelines read barriers, so that a new reader rarely waits for another's round trip.
 	maxUnconfirmedRounds = 4
+	// maxRounds bounds the confirmed rounds of a member that is behind.
+	maxRounds = 256
 	// probeInterval is how often a member with peers confirms that it is current, even without readers.
 	probeInterval = 500 * time.Millisecond
 )
@@ -75,7 +77,7 @@ func (q *readQueue) completeRounds(appliedIndex uint64) bool {
 
 func (q *readQueue) canStartRound() bool {
 	oldest := len(q.rounds) - maxUnconfirmedRounds
-	return q.next != nil && (oldest < 0 || q.rounds[oldest].index != 0)
+	return q.next != nil && len(q.rounds) < maxRounds && (oldest < 0 || q.rounds[oldest].index != 0)
 }
 
 // findUnsentRound considers only the newest round, because its confirmation covers the others.

@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"mumble.social/mumble/internal/eventlog"
 )
 
 // A MsgSnap message is only an offer. The applier of the member that receives it downloads the sender's current state
@@ -101,7 +103,9 @@ func (g *Group) serveSnapshot(ctx context.Context, conn net.Conn) error {
 	}
 	defer g.updateRaft(func() { requester.downloadCount-- })
 	err := g.Backup(ctx, idleTimeoutConn{conn}, BackupOptions{AfterSeq: request.AfterSeq})
-	g.stopIfCorrupt(err)
+	if errors.Is(err, eventlog.ErrCorrupt) {
+		g.stop(err) // The requester can then get its snapshot from another leader.
+	}
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"mumble.social/mumble/internal/replication"
@@ -55,5 +56,34 @@ func TestLeadReturnsTheErrorOfItsFunction(t *testing.T) {
 	})
 	if err == nil {
 		t.Fatal("Lead returned nil, expected the rejection of the empty command")
+	}
+}
+
+func TestCommandSizeLimit(t *testing.T) {
+	instance := newStandalone(t, replication.Config{})
+	instance.Start()
+	command := make([]byte, replication.MaxCommandBytes+1)
+	copy(command, "skip=")
+	if _, err := instance.Service.Propose(command, nil).Wait(t.Context()); err == nil {
+		t.Fatalf("a command of %d bytes was accepted", len(command))
+	}
+	_, err := instance.Service.Propose(command[:replication.MaxCommandBytes], nil).Wait(t.Context())
+	requireNoError(t, err)
+}
+
+func TestInvalidConfigurationNamesTheFlag(t *testing.T) {
+	var urls []string
+	for index := range replication.MaxMembers + 1 {
+		urls = append(urls, fmt.Sprintf("https://member%d.test", index))
+	}
+	for expected, config := range map[string]replication.Config{
+		"--group-secret-file": {Members: urls[:replication.MaxMembers], MemberURL: urls[0]},
+		"the limit is 7":      {Members: urls, MemberURL: urls[0], Secret: "secret"},
+		"--member-url":        {Members: urls[:3], Secret: "secret"},
+		"--election-timeout":  {ElectionTimeout: replication.MinElectionTimeout - 1},
+	} {
+		if err := newStandalone(t, config).TryStart(); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error = %v, expected it to mention %q", err, expected)
+		}
 	}
 }
