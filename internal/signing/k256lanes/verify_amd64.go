@@ -19,7 +19,7 @@ const (
 // primeMinusOrder is p - n. An r below it also matches the x coordinate r + n.
 var primeMinusOrder, _ = fieldPrime.subtract(groupOrder)
 
-// Supported reports whether the CPU has AVX-512 IFMA. GODEBUG=cpu.avx512ifma=off makes it false.
+// Supported reports whether the CPU has AVX-512 IFMA. GODEBUG=cpu.avx512f=off makes it false.
 func Supported() bool { return cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA }
 
 // verifier is the scratch memory of one call. It has no pointers and its elements come first, so the allocator

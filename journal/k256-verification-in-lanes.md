@@ -1,0 +1,109 @@
+# K-256 verification in eight AVX-512 lanes
+
+## Problem
+
+Every relay and view verifies every commit. One libsecp256k1 verification (V) took 51 to 55 µs, and everything else in
+checking a commit took 13 to 21 µs. No other change could bring a relay near 1 V per commit.
+
+All timings are from shared AMD EPYC (Zen 5, about 2.9 GHz) guests. The same binary varies by up to 60% between runs,
+probably because of other guests on the same core, so ranges are given.
+
+## Roofline
+
+ECDSA signatures carry only the x coordinate of R, so the random linear combination used for Schnorr batches does not
+apply directly. Each signature needs its own double multiplication, and the only parallelism is across signatures.
+
+| Part | Field multiplications and squarings |
+|---|---|
+| 125 doublings (3M + 4S) | 875 |
+| 51 additions for the two halves of u2 (8M + 3S) | 561 |
+| 32 additions for u1 | 352 |
+| 16 odd multiples of the key, on a common Z, and their images under the endomorphism | about 260 |
+
+A multiplication is 62 IFMA instructions and a squaring 42, so eight signatures need about 111,000. A loop of independent
+IFMA instructions measured 0.173 ns each at best (two per cycle) and 0.257 ns at worst. The roofline is therefore
+**2.4 to 3.6 µs per signature**, before any carry, table lookup or scalar arithmetic.
+
+## Design
+
+Each choice below was reasoned about, not measured against its alternative.
+
+- **Odd digits instead of wNAF or Booth digits.** Lanes must stay in lockstep, and a zero digit would need masked
+  additions and a representation of infinity. Odd digits need odd scalars. The GLV basis spans all four parities, so
+  rounding each of the two quotients to a chosen parity gives two odd halves with no correction step, at the cost of one bit.
+- **No per-step test for exceptional cases.** Adding points with equal x makes Z zero, and every later step multiplies Z.
+  One test at the end finds them all, and the library decides that signature. It also decides an r below p - n, the only
+  case in which r + n could match. An attacker can force this path, and then pays us 1 V, as before.
+- **Seven assembly routines, and the group law in Go.** A generator that fuses and schedules whole formulas would be
+  faster but much harder to check. Every routine returns fully carried limbs, so there is a single bound for all values.
+- **Scalars modulo n stay in a library** (secp256k1-voi), with one `math/big` inversion per 64 signatures.
+
+## Results
+
+Microseconds per signature: minimum, median and maximum of 15 alternating runs of `BenchmarkVerify`, on two machines.
+
+| Variant | Machine 1 | Machine 2 |
+|---|---|---|
+| libsecp256k1 | 53.7, 54.6, 57.9 | 35.6, 45.1, 59.3 |
+| 11-bit windows for G (2 MB table), batch of 8 | 8.5, 10.1, 11.2 | 6.0, 7.7, 10.1 |
+| The same, batch of 64 | 7.8, 9.2, 10.2 | 5.6, 6.2, 9.6 |
+| 8-bit windows (328 KB table), batch of 8 | 7.2, 8.9, 9.9 | 5.7, 7.6, 9.6 |
+| The same, batch of 64 | 5.8, 8.3, 9.4 | 5.3, 7.3, 8.8 |
+
+That is 6 to 7 times the library's speed, or about 0.15 V. The target of 8 µs holds in quiet periods (the development
+machine mostly gave 6.6 to 7.9), and is missed by up to 2 µs in busy ones. A group of eight lanes costs the same when
+partly filled: 2 signatures cost 29 µs each, and one costs what the library does, so a batch of one goes to the library.
+
+**Wrong guess: a larger table for G is better.** The first version ("Add eight-lane K-256 verification with AVX-512 IFMA",
+1f0b2e4) used 11-bit windows to save 8 additions, 4% of the arithmetic. Its profile had 10% in the loads from that table.
+The 8-bit table was faster in 3 of 4 local pairs and 3 of the 4 medians above. The difference is near the noise, but the
+smaller table also leaves the cache to the rest of the process. The 11-bit table took 2.6 ms to compute.
+
+**No gain: replacing `VPMULLQ` for small constants.** It shares the multiplier ports, so a timing-only variant used
+additions in its place. Six alternating runs gave 6.2 to 7.1 µs against 6.6 to 9.1, with the two best runs 6% apart.
+That did not justify more routines.
+
+**A misleading microbenchmark.** The table lookup first measured 21 µs. The benchmark had never written the table, and
+the profile of a real verification gave the lookup under 5%. Masked loads from untouched pages are the likely cause.
+
+**Two causes of one allocation.** `VerifyBatch` allocated 11 KB per call. Removing `append` alone, or `slices.Chunk`
+alone (9a713e5, whose message claims the fix), changed nothing. Removing both left 0.6 KB, all in `math/big`.
+
+## Distance to the roofline
+
+An addition takes about 208 ns and a doubling 130 ns. Their multiplier instructions alone take about 170 and 100 ns at
+0.257 ns each, so the group law is within 30% of what a busy core allows. It is about 70% of the time. The rest is
+per-signature scalar work (Montgomery conversions, the split, recoding and the inversion: 13%), and table reads (10%).
+Fusing formulas and moving the scalar work into lanes might save 2 µs, about 3% of a relay's budget per commit. It was not built.
+
+## Evidence that it agrees with the library
+
+- **100,003,059 generated signatures**, 49,999,350 of them valid, each with its own key, in batches of 1 to 150: no
+  disagreement with libsecp256k1, and none undecided. This ran on commit 5afcaba with seeds 101 to 104, for 6 minutes on 32 cores:
+  `go test ./internal/signing/k256lanes -run Generated -timeout 0 -v -signatures 25000000 -seed 101`.
+- The Wycheproof secp256k1 SHA-256 vectors that have a 64-byte form, each with its own s and with the low s.
+- Field routines against `math/big` with limbs at their bounds; digits against their scalars; every table entry against
+  secp256k1-voi; a doubling and a cancellation crafted at each window of u1; scalars next to 0, n/2, powers of two and multiples of lambda.
+- Twelve deliberate faults (dropped carries, a smaller bias, each range check, the zero test of Z, the curve test) each
+  fail a test. The fault in the check of y had no test until this exercise.
+
+The limb bounds are derived next to each macro in `field_amd64.s`, and the scalar bounds in `scalar_amd64.go`. The
+derivations and these tests have the same author as the code; they are not an independent check.
+
+## Libraries for signing and single verification
+
+Three runs each, in microseconds.
+
+| Operation | Time |
+|---|---|
+| K-256 sign, libsecp256k1 (chosen) | 35, 35, 39 |
+| K-256 sign, secp256k1-voi with a prepared key | 49, 49, 59 |
+| K-256 sign without cgo, as built: the key is prepared on each call | 115 (one run) |
+| K-256 verify, libsecp256k1, uncompressed key / compressed key | 43, 52, 55 / 42, 60, 62 |
+| K-256 verify without cgo | 136 (one run) |
+| A cgo call that fails at once | 0.07 to 0.10 |
+| P-256 sign, as built / with a prepared key | 43, 42, 58 / 26, 28, 32 |
+
+A private key is a 33-byte value without pointers, so hosts can hold millions. Signing with P-256 or without cgo pays
+for that by deriving the public key each time. Hosts generate K-256 keys, so it was left. Compiling libsecp256k1 with an
+empty build cache took about 50 CPU-seconds on a loaded machine, including the standard library packages that it needs.
