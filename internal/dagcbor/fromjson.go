@@ -2,158 +2,170 @@ package dagcbor
 
 import (
 	"bytes"
-	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"strings"
 	"unicode/utf8"
-
-	"mumble.social/mumble/internal/cid"
 )
 
-// maxSafeInteger bounds the integers that a float64 represents exactly.
-const maxSafeInteger = 1<<53 - 1
+// FromJSON converts a JSON object to canonical DAG-CBOR. It enforces the data model: no fractions, no duplicate keys,
+// and well-formed $link, $bytes, $type and blob objects.
+func FromJSON(document []byte) ([]byte, error) { return FromNestedJSON(document, 0) }
 
-// FromJSON converts a JSON object to canonical DAG-CBOR. It enforces the data model: no fractions, and well-formed
-// $link, $bytes, $type and blob objects.
-func FromJSON(document []byte) ([]byte, error) {
+// FromNestedJSON is FromJSON for an envelope that holds values at up to envelopeDepth levels, each of which may
+// itself have MaxDepth levels.
+func FromNestedJSON(document []byte, envelopeDepth int) ([]byte, error) {
 	if !utf8.Valid(document) {
 		return nil, errors.New("invalid JSON: not valid UTF-8")
 	}
-	decoder := json.NewDecoder(bytes.NewReader(document))
-	decoder.UseNumber()
-	var value any
-	if err := decoder.Decode(&value); err != nil {
-		return nil, fmt.Errorf("invalid JSON: %w", err)
+	if !json.Valid(document) {
+		return nil, fmt.Errorf("invalid JSON: %w", json.Unmarshal(document, new(any)))
 	}
-	if rest := bytes.TrimLeft(document[decoder.InputOffset():], " \t\r\n"); len(rest) > 0 {
-		return nil, fmt.Errorf("invalid JSON: %d trailing bytes", len(rest))
+	const typicalEntryCount = 12
+	t := transcoder{input: document, output: make([]byte, 0, 2*len(document)), entries: make([]mapEntry, 0, typicalEntryCount)}
+	if err := t.convertValue(-envelopeDepth); err != nil {
+		return nil, err
 	}
-	block, err := appendAny(make([]byte, 0, len(document)), value, 0)
-	if err == nil && Value(block).Kind() != KindMap {
+	if Value(t.output).Kind() != KindMap {
 		return nil, errors.New("the top-level value must be an object")
 	}
-	return block, err
+	return t.output, nil
 }
 
-// Marshal encodes nil, bool, int, int64, json.Number, string, []byte, cid.CID, Value, []string, []any and
-// map[string]any. Maps follow the rules of FromJSON.
-func Marshal(value any) ([]byte, error) { return appendAny(nil, value, 0) }
+// transcoder converts JSON that is known to be valid, in one pass and without an intermediate tree.
+type transcoder struct {
+	input   []byte // The unread part.
+	output  []byte
+	entries []mapEntry // A stack of the entries of the open objects.
+}
 
-func appendAny(dst []byte, value any, depth int) ([]byte, error) {
-	switch value := value.(type) {
-	case nil:
-		return AppendNull(dst), nil
-	case bool:
-		return AppendBool(dst, value), nil
-	case int:
-		return AppendInt(dst, int64(value)), nil
-	case int64:
-		return AppendInt(dst, value), nil
-	case json.Number:
-		return appendNumber(dst, value)
-	case string:
-		if !utf8.ValidString(value) {
-			return nil, fmt.Errorf("text %.40q is not valid UTF-8", value)
-		}
-		return AppendText(dst, value), nil
-	case []byte:
-		return AppendBytes(dst, value), nil
-	case cid.CID:
-		return AppendLink(dst, value), nil
-	case Value:
-		return append(dst, value...), Validate(value)
-	case []string:
-		return appendArray(dst, value, depth)
-	case []any:
-		return appendArray(dst, value, depth)
-	case map[string]any:
-		return appendObject(dst, value, depth)
+// mapEntry locates an encoded key and its value in transcoder.output.
+type mapEntry struct{ start, valueStart, end int }
+
+// peekToken skips white space and separators, and returns the first byte of the next token.
+func (t *transcoder) peekToken() byte {
+	for t.input[0] <= ' ' || t.input[0] == ',' || t.input[0] == ':' {
+		t.input = t.input[1:]
+	}
+	return t.input[0]
+}
+
+func (t *transcoder) consume(length int) (token []byte) {
+	token, t.input = t.input[:length], t.input[length:]
+	return token
+}
+
+func (t *transcoder) convertValue(depth int) (err error) {
+	switch t.peekToken() {
+	case '"':
+		return t.convertString()
+	case '{':
+		return t.convertObject(depth)
+	case '[':
+		return t.convertArray(depth)
+	}
+	length := bytes.IndexAny(t.input, ",]} \t\r\n")
+	if length < 0 {
+		length = len(t.input)
+	}
+	switch token := t.consume(length); token[0] {
+	case 'n':
+		t.output = AppendNull(t.output)
+	case 't', 'f':
+		t.output = AppendBool(t.output, token[0] == 't')
 	default:
-		return nil, fmt.Errorf("type %T is not in the data model", value)
+		t.output, err = appendNumber(t.output, json.Number(token))
 	}
+	return err
 }
 
-func appendNumber(dst []byte, number json.Number) ([]byte, error) {
-	if integer, err := number.Int64(); err == nil {
-		return AppendInt(dst, integer), nil
-	}
-	value, err := number.Float64()
-	if err != nil || value != math.Trunc(value) || math.Abs(value) > maxSafeInteger {
-		return nil, fmt.Errorf("number %.40s is not a 64-bit integer", number)
-	}
-	return AppendInt(dst, int64(value)), nil
-}
-
-func appendArray[T any](dst []byte, items []T, depth int) (_ []byte, err error) {
-	if depth == MaxDepth {
-		return nil, errTooDeep
-	}
-	dst = AppendArrayHeader(dst, len(items))
-	for _, item := range items {
-		if dst, err = appendAny(dst, item, depth+1); err != nil {
-			return nil, err
-		}
-	}
-	return dst, nil
-}
-
-func appendObject(dst []byte, object map[string]any, depth int) (_ []byte, err error) {
-	keys := make([]string, 0, 8)
-	for key := range object {
-		if key == "$link" || key == "$bytes" {
-			return appendWrappedString(dst, object, key)
-		}
-		keys = append(keys, key)
-	}
-	if depth == MaxDepth {
-		return nil, errTooDeep
-	}
-	slices.SortFunc(keys, CompareKeys)
-	start := len(dst)
-	dst = AppendMapHeader(dst, len(keys))
-	for _, key := range keys {
-		if dst, err = appendAny(AppendText(dst, key), object[key], depth+1); err != nil {
-			return nil, fmt.Errorf("%.40q: %w", key, err)
-		}
-	}
-	if typeValue, found := object["$type"]; found {
-		return dst, checkTypedObject(dst[start:], typeValue)
-	}
-	return dst, nil
-}
-
-// appendWrappedString converts {"$link": text} or {"$bytes": text}.
-func appendWrappedString(dst []byte, object map[string]any, key string) ([]byte, error) {
-	text, isText := object[key].(string)
-	if !isText || len(object) != 1 {
-		return nil, fmt.Errorf("%s must be a string and the only field of its object", key)
-	}
-	if key == "$link" {
-		link, err := cid.Parse(text)
-		return AppendLink(dst, link), err
-	}
-	data, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(text, "="))
-	if err != nil {
-		return nil, fmt.Errorf("$bytes: %w", err)
-	}
-	return AppendBytes(dst, data), nil
-}
-
-func checkTypedObject(object Value, typeValue any) error {
-	typeName, _ := typeValue.(string)
-	if typeName == "" {
-		return errors.New("$type must be a non-empty string")
-	}
-	if typeName != "blob" {
+func (t *transcoder) convertString() error {
+	end := 1 + bytes.IndexByte(t.input[1:], '"')
+	if bytes.IndexByte(t.input[:end], '\\') < 0 {
+		t.output = AppendText(t.output, t.consume(end + 1)[1:end])
 		return nil
 	}
-	size := object.Get("size")
-	if !object.Get("ref").Link().Defined() || len(object.Get("mimeType").TextBytes()) == 0 || size.Kind() != KindInt || size.Int() < 0 {
-		return errors.New("a blob requires a ref link, a non-empty mimeType and a non-negative integer size")
+	for end = 1; t.input[end] != '"'; end++ {
+		if t.input[end] == '\\' {
+			end++
+		}
 	}
+	var text string
+	err := json.Unmarshal(t.consume(end+1), &text)
+	t.output = AppendText(t.output, text)
+	return err
+}
+
+func (t *transcoder) convertArray(depth int) error {
+	if depth >= MaxDepth {
+		return errTooDeep
+	}
+	start, itemCount := len(t.output), 0
+	for t.consume(1); t.peekToken() != ']'; itemCount++ {
+		if err := t.convertValue(depth + 1); err != nil {
+			return err
+		}
+	}
+	t.consume(1)
+	var header [9]byte
+	t.output = slices.Insert(t.output, start, AppendArrayHeader(header[:0], itemCount)...)
 	return nil
+}
+
+// convertObject enters one level beyond MaxDepth, because a link or bytes there is no map.
+func (t *transcoder) convertObject(depth int) (err error) {
+	if depth > MaxDepth {
+		return errTooDeep
+	}
+	start, firstEntry := len(t.output), len(t.entries)
+	for t.consume(1); t.peekToken() != '}'; {
+		entry := mapEntry{start: len(t.output)}
+		if err := t.convertString(); err != nil {
+			return err
+		}
+		entry.valueStart = len(t.output)
+		key := Value(t.output[entry.start:]).TextBytes()
+		if err := t.convertValue(depth + 1); err != nil {
+			return fmt.Errorf("%.40q: %w", key, err)
+		}
+		entry.end = len(t.output)
+		t.entries = append(t.entries, entry)
+	}
+	t.consume(1)
+	entries := t.entries[firstEntry:]
+	t.entries = t.entries[:firstEntry]
+	for _, entry := range entries {
+		if key := Value(t.output[entry.start:]).TextBytes(); string(key) == "$link" || string(key) == "$bytes" {
+			text := Value(t.output[entry.valueStart:entry.end])
+			if len(entries) != 1 || text.Kind() != KindText {
+				return newWrapperError(string(key))
+			}
+			t.output, err = appendWrappedText(t.output[:start], string(key), text.Text())
+			return err
+		}
+	}
+	if depth == MaxDepth {
+		return errTooDeep
+	}
+	return t.finishMap(start, entries)
+}
+
+// finishMap replaces the entries, which fill the output from start, by a canonical map.
+func (t *transcoder) finishMap(start int, entries []mapEntry) error {
+	// The encodings of keys begin with their lengths, so their byte order is the canonical order.
+	compareKeys := func(a, b mapEntry) int {
+		return bytes.Compare(t.output[a.start:a.valueStart], t.output[b.start:b.valueStart])
+	}
+	slices.SortFunc(entries, compareKeys)
+	end := len(t.output)
+	t.output = AppendMapHeader(t.output, len(entries))
+	for index, entry := range entries {
+		if index > 0 && compareKeys(entries[index-1], entry) == 0 {
+			return fmt.Errorf("the key %.40q occurs twice", Value(t.output[entry.start:]).TextBytes())
+		}
+		t.output = append(t.output, t.output[entry.start:entry.end]...)
+	}
+	t.output = append(t.output[:start], t.output[end:]...)
+	return checkTypedObject(t.output[start:])
 }

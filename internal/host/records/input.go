@@ -1,13 +1,12 @@
 package records
 
 import (
-	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 
 	"mumble.social/mumble/internal/cid"
 	"mumble.social/mumble/internal/dagcbor"
-	"mumble.social/mumble/internal/firehose"
 	"mumble.social/mumble/internal/host/schema"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/identity"
@@ -18,25 +17,67 @@ import (
 // MaxWriteRequestBytes is the size limit of the JSON body of a write.
 const MaxWriteRequestBytes = 4 << 20
 
-// writeInput is the union of the inputs of the four write methods.
+// writeInput is the input of a write method, or one item of applyWrites. The whole request is
+// converted to DAG-CBOR once, so its records need no further decoding.
 type writeInput struct {
-	Repo       string  `json:"repo"`
-	Validate   *bool   `json:"validate"`
-	SwapCommit cid.CID `json:"swapCommit"`
+	repo, typeName, collection, recordKey string
 
-	Collection string          `json:"collection"`
-	RecordKey  string          `json:"rkey"`
-	Record     json.RawMessage `json:"record"`
-	SwapRecord json.RawMessage `json:"swapRecord"`
-
-	Writes []batchWrite `json:"writes"`
+	validate   *bool
+	swapCommit cid.CID
+	swapRecord *cid.CID // nil if it is absent, and the undefined CID if it is null.
+	record     dagcbor.Value
+	writes     dagcbor.Value
 }
 
-type batchWrite struct {
-	Type       string          `json:"$type"`
-	Collection string          `json:"collection"`
-	RecordKey  string          `json:"rkey"`
-	Value      json.RawMessage `json:"value"`
+func parseWriteInput(object dagcbor.Value) (input writeInput, err error) {
+	for name, value := range object.Entries() {
+		switch string(name) {
+		case "repo":
+			input.repo, err = parseText(value)
+		case "$type":
+			input.typeName = value.Text()
+		case "collection":
+			input.collection, err = parseText(value)
+		case "rkey":
+			input.recordKey, err = parseText(value)
+		case "swapCommit":
+			input.swapCommit, err = parseCID(value)
+		case "swapRecord":
+			input.swapRecord = new(cid.CID)
+			*input.swapRecord, err = parseCID(value)
+		case "validate":
+			if value.Kind() == dagcbor.KindBool {
+				input.validate = new(value.Bool())
+			} else if value.Kind() != dagcbor.KindNull {
+				err = errors.New("expected true or false")
+			}
+		case "record", "value":
+			input.record = value
+		case "writes":
+			input.writes = value
+		}
+		if err != nil {
+			return input, xrpc.InvalidRequest("%s: %v", name, err)
+		}
+	}
+	return input, nil
+}
+
+// parseText returns "" for null.
+func parseText(value dagcbor.Value) (string, error) {
+	if kind := value.Kind(); kind != dagcbor.KindText && kind != dagcbor.KindNull {
+		return "", errors.New("expected a string")
+	}
+	return value.Text(), nil
+}
+
+// parseCID returns the undefined CID for null.
+func parseCID(value dagcbor.Value) (cid.CID, error) {
+	text, err := parseText(value)
+	if err != nil || value.Kind() == dagcbor.KindNull {
+		return cid.CID{}, err
+	}
+	return cid.Parse(text)
 }
 
 var batchActions = map[string]repo.Action{
@@ -45,36 +86,26 @@ var batchActions = map[string]repo.Action{
 	"com.atproto.repo.applyWrites#delete": repo.ActionDelete,
 }
 
-func readWriteInput(r *http.Request, account *state.Repo) (*writeInput, error) {
-	var input writeInput
-	if err := xrpc.ReadJSON(r, MaxWriteRequestBytes, &input); err != nil {
-		return nil, err
+func readWriteInput(r *http.Request, account *state.Repo) (input writeInput, err error) {
+	body, err := xrpc.ReadBody(r, MaxWriteRequestBytes)
+	if err != nil {
+		return input, err
 	}
-	if len(input.Writes) > firehose.MaxOps {
-		return nil, xrpc.InvalidRequest("writes has %d items; the limit is %d", len(input.Writes), firehose.MaxOps)
+	const envelopeDepth = 3 // The input, its writes, and one write.
+	object, err := dagcbor.FromNestedJSON(body, envelopeDepth)
+	if err != nil {
+		return input, xrpc.InvalidRequest("the request body is not in the AT Protocol data model: %v", err)
 	}
-	if input.Repo == string(account.DID) {
-		return &input, nil
+	if input, err = parseWriteInput(object); err != nil || input.repo == string(account.DID) {
+		return input, err
 	}
-	if input.Repo == "" {
-		return nil, xrpc.InvalidRequest("repo is required")
+	if input.repo == "" {
+		return input, xrpc.InvalidRequest("repo is required")
 	}
-	if handle, err := identity.NormalizeHandle(input.Repo); err != nil || handle != account.Handle {
-		return nil, xrpc.NewError(http.StatusForbidden, "Forbidden", "the session of %s cannot write to repo=%.300q", account.DID, input.Repo)
+	if handle, err := identity.NormalizeHandle(input.repo); err != nil || handle != account.Handle {
+		return input, xrpc.NewError(http.StatusForbidden, "Forbidden", "the session of %s cannot write to repo=%.300q", account.DID, input.repo)
 	}
-	return &input, nil
-}
-
-// parseSwapRecord returns nil for an absent swapRecord, and the undefined CID for null.
-func (input *writeInput) parseSwapRecord() (*cid.CID, error) {
-	if input.SwapRecord == nil {
-		return nil, nil
-	}
-	var expected cid.CID
-	if err := json.Unmarshal(input.SwapRecord, &expected); err != nil {
-		return nil, xrpc.InvalidRequest("swapRecord: %v", err)
-	}
-	return &expected, nil
+	return input, nil
 }
 
 // Values of validationStatus. It is omitted if the client disabled validation.
@@ -83,13 +114,13 @@ const (
 	statusUnknown = "unknown"
 )
 
-// encodeRecord converts a record to DAG-CBOR, and checks it against its schema as validate asks:
+// prepareRecord gives a record its $type, and checks it against its schema as validate asks:
 // always, never, or by default if there is a schema.
-func encodeRecord(collection, recordKey string, document []byte, validate *bool) (record []byte, status string, err error) {
-	if record, err = dagcbor.FromJSON(document); err != nil {
-		return nil, "", err
+func prepareRecord(collection, recordKey string, record dagcbor.Value, validate *bool) (_ []byte, status string, err error) {
+	if record.Kind() != dagcbor.KindMap {
+		return nil, "", errors.New("expected an object")
 	}
-	if typeName := dagcbor.Value(record).Get("$type"); !typeName.Exists() {
+	if typeName := record.Get("$type"); !typeName.Exists() {
 		if record, err = addType(record, collection); err != nil {
 			return nil, "", err
 		}

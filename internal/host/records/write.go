@@ -5,6 +5,8 @@ import (
 	"net/http"
 
 	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/dagcbor"
+	"mumble.social/mumble/internal/firehose"
 	"mumble.social/mumble/internal/host/blobs"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/schema"
@@ -18,7 +20,7 @@ import (
 type batch struct {
 	service
 	account  *state.Repo
-	input    *writeInput
+	input    writeInput
 	request  commit.Request
 	statuses []string // The validationStatus of each write.
 }
@@ -28,10 +30,11 @@ func (s service) readBatch(r *http.Request, account *state.Repo) (*batch, error)
 	if err != nil {
 		return nil, err
 	}
-	return &batch{service: s, account: account, input: input, request: commit.Request{SwapCommit: input.SwapCommit}}, nil
+	return &batch{service: s, account: account, input: input, request: commit.Request{SwapCommit: input.swapCommit}}, nil
 }
 
-func (b *batch) addWrite(action repo.Action, collection, recordKey string, document []byte, swap *cid.CID) error {
+func (b *batch) addWrite(action repo.Action, input writeInput) error {
+	collection, recordKey := input.collection, input.recordKey
 	if recordKey == "" && action == repo.ActionCreate {
 		recordKey = b.Committer.Clock.NewRecordKey().String()
 	}
@@ -39,9 +42,9 @@ func (b *batch) addWrite(action repo.Action, collection, recordKey string, docum
 	if err != nil {
 		return err
 	}
-	write, status := repo.Write{Action: action, Path: path, Swap: swap}, ""
+	write, status := repo.Write{Action: action, Path: path, Swap: input.swapRecord}, ""
 	if action != repo.ActionDelete {
-		if write.Record, status, err = encodeRecord(collection, recordKey, document, b.input.Validate); err != nil {
+		if write.Record, status, err = prepareRecord(collection, recordKey, input.record, b.input.validate); err != nil {
 			return xrpc.InvalidRequest("Invalid %s record: %v", collection, err)
 		}
 	}
@@ -53,6 +56,28 @@ func (b *batch) addWrite(action repo.Action, collection, recordKey string, docum
 		b.request.Conditions = append(b.request.Conditions, condition)
 	}
 	b.request.Writes, b.statuses = append(b.request.Writes, write), append(b.statuses, status)
+	return nil
+}
+
+func (b *batch) addWrites(writes dagcbor.Value) error {
+	if writes.Kind() != dagcbor.KindArray || writes.Len() > firehose.MaxOps {
+		return xrpc.InvalidRequest("writes must be an array of at most %d items, and has %d", firehose.MaxOps, writes.Len())
+	}
+	b.request.Writes = make([]repo.Write, 0, writes.Len())
+	for item := range writes.Items() {
+		input, err := parseWriteInput(item)
+		if err != nil {
+			return err
+		}
+		action, known := batchActions[input.typeName]
+		if !known {
+			return xrpc.InvalidRequest("writes[%d].$type=%.100q is not com.atproto.repo.applyWrites#create, #update or #delete",
+				len(b.request.Writes), input.typeName)
+		}
+		if err := b.addWrite(action, input); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -95,11 +120,7 @@ func (s service) writeRecord(w http.ResponseWriter, r *http.Request, account *st
 	if err != nil {
 		return err
 	}
-	swap, err := b.input.parseSwapRecord()
-	if err != nil {
-		return err
-	}
-	if err := b.addWrite(action, b.input.Collection, b.input.RecordKey, b.input.Record, swap); err != nil {
+	if err := b.addWrite(action, b.input); err != nil {
 		return err
 	}
 	b.request.SkipIfUnchanged = true
@@ -123,28 +144,19 @@ func (s service) applyWrites(w http.ResponseWriter, r *http.Request, account *st
 	if err != nil {
 		return err
 	}
-	if b.input.Writes == nil {
-		return xrpc.InvalidRequest("writes is required")
-	}
-	for index, write := range b.input.Writes {
-		action, known := batchActions[write.Type]
-		if !known {
-			return xrpc.InvalidRequest("writes[%d].$type=%.100q is not com.atproto.repo.applyWrites#create, #update or #delete", index, write.Type)
-		}
-		if err := b.addWrite(action, write.Collection, write.RecordKey, write.Value, nil); err != nil {
-			return err
-		}
+	if err := b.addWrites(b.input.writes); err != nil {
+		return err
 	}
 	head, err := b.commit(r)
 	if err != nil {
 		return err
 	}
 	const resultBytes = 256
-	body := append(make([]byte, 0, responseBytes+resultBytes*len(b.input.Writes)), `{"results":[`...)
-	for index, write := range b.input.Writes {
-		body = append(appendSeparator(body), `{"$type":"`...)
-		body = append(append(body, write.Type...), `Result"`...)
-		if b.request.Writes[index].Action != repo.ActionDelete {
+	body := append(make([]byte, 0, responseBytes+resultBytes*len(b.request.Writes)), `{"results":[`...)
+	for index, write := range b.request.Writes {
+		body = append(appendSeparator(body), `{"$type":"com.atproto.repo.applyWrites#`...)
+		body = append(append(body, write.Action.String()...), `Result"`...)
+		if write.Action != repo.ActionDelete {
 			body = b.appendResultFields(body, index)
 		}
 		body = append(body, '}')
