@@ -11,8 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/golang-jwt/jwt/v5"
-
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/xrpc"
@@ -40,14 +38,6 @@ const (
 	ScopeRefresh Scope = "com.atproto.refresh"
 )
 
-// Claims are the contents of a token.
-type Claims struct {
-	jwt.RegisteredClaims
-	Scope      Scope `json:"scope"`
-	SessionID  int64 `json:"sid"`
-	Generation int64 `json:"gen,omitempty"`
-}
-
 // Tokens is the pair of tokens in a session response.
 type Tokens struct {
 	Access  string `json:"accessJwt,omitempty"`
@@ -56,15 +46,13 @@ type Tokens struct {
 
 // Authenticator issues and checks the tokens of one host.
 type Authenticator struct {
-	store  *state.Store
-	now    func() time.Time
-	parser *jwt.Parser
+	store *state.Store
+	now   func() time.Time
 }
 
 // New returns an Authenticator of the accounts in store.
 func New(store *state.Store, now func() time.Time) *Authenticator {
-	parser := jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Name}), jwt.WithTimeFunc(now), jwt.WithExpirationRequired())
-	return &Authenticator{store: store, now: now, parser: parser}
+	return &Authenticator{store: store, now: now}
 }
 
 // AddSession adds a new session to account, which must not be shared, and returns it.
@@ -98,8 +86,8 @@ func (a *Authenticator) IssueTokens(did ids.DID, session state.Session) (Tokens,
 }
 
 func (a *Authenticator) signToken(did ids.DID, claims Claims, lifetime time.Duration) (string, error) {
-	claims.Subject, claims.ExpiresAt = string(did), jwt.NewNumericDate(a.now().Add(lifetime))
-	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(a.store.GetSecrets().TokenKey)
+	claims.Subject, claims.ExpiresAt = did, a.now().Add(lifetime).Unix()
+	return encodeToken(claims, a.store.GetSecrets().TokenKey)
 }
 
 // GetBearerToken returns the token in the Authorization header.
@@ -136,14 +124,17 @@ func (a *Authenticator) AuthenticateScope(r *http.Request, scope Scope) (*state.
 
 // CheckToken checks a token against this member's state.
 func (a *Authenticator) CheckToken(token string, scope Scope) (*state.Repo, *Claims, error) {
-	claims, err := a.parseToken(token)
+	claims, err := decodeToken(token, a.store.GetSecrets().TokenKey)
 	if err != nil {
 		return nil, nil, err
+	}
+	if a.now().Unix() >= claims.ExpiresAt {
+		return nil, nil, newTokenError("ExpiredToken", "the token has expired")
 	}
 	if claims.Scope != scope {
 		return nil, nil, newTokenError("InvalidToken", "the token has scope %s, expected %s", claims.Scope, scope)
 	}
-	account := a.store.GetRepo(ids.DID(claims.Subject))
+	account := a.store.GetRepo(claims.Subject)
 	if account == nil {
 		return nil, nil, newTokenError("InvalidToken", "account %s is not on this host", claims.Subject)
 	}
@@ -154,21 +145,6 @@ func (a *Authenticator) CheckToken(token string, scope Scope) (*state.Repo, *Cla
 		return nil, nil, err
 	}
 	return account, claims, nil
-}
-
-func (a *Authenticator) parseToken(token string) (*Claims, error) {
-	if len(token) > maxTokenBytes {
-		return nil, newTokenError("InvalidToken", "the token has %d bytes; the limit is %d", len(token), maxTokenBytes)
-	}
-	var claims Claims
-	_, err := a.parser.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return a.store.GetSecrets().TokenKey, nil })
-	switch {
-	case errors.Is(err, jwt.ErrTokenExpired):
-		return nil, newTokenError("ExpiredToken", "the token has expired")
-	case err != nil:
-		return nil, newTokenError("InvalidToken", "the token is malformed or was not issued by this host")
-	}
-	return &claims, nil
 }
 
 func (a *Authenticator) findSession(account *state.Account, claims *Claims) (int, error) {
