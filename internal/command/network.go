@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/urfave/cli/v3"
 
@@ -14,6 +15,8 @@ import (
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/netclient"
 )
+
+const resolutionTimeout = 15 * time.Second
 
 // newNetworkFlags returns the flags that tell an inspection command which
 // nodes to ask, followed by commandFlags. Read them with loadNetwork.
@@ -60,6 +63,8 @@ func resolveAccount(ctx context.Context, network *netclient.Client, manifest clu
 	if len(directories) == 0 {
 		return identity.Identity{}, newUsageError("the network has no directory; name one with --directory")
 	}
+	ctx, cancel := context.WithTimeout(ctx, resolutionTimeout)
+	defer cancel()
 	resolver := identity.NewResolver(network, directories[0].URL)
 	if strings.HasPrefix(actor, "did:") {
 		did, err := ids.ParseDID(actor)

@@ -14,6 +14,7 @@ import (
 	"mumble.social/mumble/internal/cluster"
 	"mumble.social/mumble/internal/daemon"
 	"mumble.social/mumble/internal/netclient"
+	"mumble.social/mumble/internal/terminal"
 	"mumble.social/mumble/internal/trace"
 	"mumble.social/mumble/internal/xrpc"
 )
@@ -66,16 +67,16 @@ func runTrace(ctx context.Context, command *cli.Command) error {
 }
 
 func printTrace(output io.Writer, report trace.Report) error {
-	fmt.Fprintf(output, "%s %s\n\n", report.DID, report.Path)
+	fmt.Fprintf(output, "%s %s\n\n", report.DID, terminal.EscapeLine(report.Path))
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	for _, hop := range report.Hops {
 		revision := "-"
 		if hop.Rev != 0 {
 			revision = hop.Rev.String()
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", hop.Name, hop.URL, revision, cmp.Or(hop.Problem, "up to date"))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", hop.Name, hop.URL, revision, terminal.EscapeLine(cmp.Or(hop.Problem, "up to date")))
 		if hop.Note != "" {
-			fmt.Fprintf(table, "\t\t\t%s\n", hop.Note)
+			fmt.Fprintf(table, "\t\t\t%s\n", terminal.EscapeLine(hop.Note))
 		}
 	}
 	return table.Flush()

@@ -6,10 +6,13 @@ package trace
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
+	"time"
 
 	"mumble.social/mumble/internal/daemon"
 	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/reposync"
 	"mumble.social/mumble/internal/xrpc"
 )
 
@@ -19,7 +22,10 @@ const (
 	MethodRequestRepair = "social.mumble.sync.requestRepair"
 )
 
-const maxInputBytes = 4 << 10
+const (
+	maxInputBytes        = 4 << 10
+	repairRequestTimeout = 3 * time.Second
+)
 
 // RepoState is the output of traceRepo.
 type RepoState struct {
@@ -65,7 +71,14 @@ func RegisterEndpoints(node *daemon.Node, subject Subject) {
 		if _, err := ids.ParseDID(string(input.DID)); err != nil {
 			return xrpc.InvalidRequest("did: %v", err)
 		}
-		if err := subject.RequestRepair(r.Context(), input.DID); err != nil {
+		ctx, cancel := context.WithTimeout(r.Context(), repairRequestTimeout)
+		defer cancel()
+		switch err := subject.RequestRepair(ctx, input.DID); {
+		case errors.Is(err, reposync.ErrUnknownDID):
+			return xrpc.NewError(http.StatusBadRequest, "RepoNotFound", "%v", err)
+		case errors.Is(err, context.DeadlineExceeded):
+			return xrpc.Unavailable("a repair needs the directory, which did not answer within %v", repairRequestTimeout)
+		case err != nil:
 			return err
 		}
 		return xrpc.WriteJSON(w, struct{}{})

@@ -68,6 +68,8 @@ func Run(ctx context.Context, client *http.Client, account identity.Identity, pa
 
 // RequestRepair asks a relay or view to compare the repository with its host now.
 func RequestRepair(ctx context.Context, node xrpc.Client, did ids.DID) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
 	return node.Procedure(ctx, MethodRequestRepair, repairRequest{did}, nil)
 }
 
