@@ -8,11 +8,9 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,11 +18,6 @@ import (
 
 	"mumble.social/mumble/internal/netclient"
 	"mumble.social/mumble/internal/xrpc"
-)
-
-const (
-	drainTimeout    = 3 * time.Second
-	shutdownTimeout = 5 * time.Second
 )
 
 // Run operates a service until ctx is canceled, which returns nil, or until
@@ -105,70 +98,4 @@ func newNode(config Config, address net.Addr, logger *slog.Logger, traffic *traf
 	}
 	node.Network = netclient.New(network)
 	return node, nil
-}
-
-// serve runs the service and its HTTP server. Shutdown proceeds in the order
-// that lets requests in progress complete: drain, stop accepting, then cancel
-// the service and the remaining handlers.
-func serve(ctx context.Context, node *Node, service Service, listener net.Listener, stopping chan<- struct{}) error {
-	serviceCtx, cancelService := context.WithCancel(context.WithoutCancel(ctx))
-	defer cancelService()
-	handler := &joinedHandler{next: node.Router}
-	server := &http.Server{
-		Handler:           handler,
-		BaseContext:       func(net.Listener) context.Context { return serviceCtx },
-		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       5 * time.Minute,
-		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    64 << 10,
-		ErrorLog:          slog.NewLogLogger(node.Logger.Handler(), slog.LevelWarn),
-	}
-	var tasks sync.WaitGroup
-	failures := make(chan error, 2)
-	tasks.Go(func() { failures <- service.Run(serviceCtx) })
-	tasks.Go(func() { failures <- server.Serve(listener) })
-
-	var failure error
-	select {
-	case failure = <-failures:
-		close(stopping)
-	case <-ctx.Done():
-		if drainer, ok := service.(Drainer); ok {
-			drainCtx, cancel := context.WithTimeout(serviceCtx, drainTimeout)
-			drainer.Drain(drainCtx)
-			cancel()
-		}
-		close(stopping)
-		shutdownCtx, cancel := context.WithTimeout(serviceCtx, shutdownTimeout)
-		_ = server.Shutdown(shutdownCtx) // Requests that outlast the timeout are canceled below.
-		cancel()
-	}
-	cancelService()
-	_ = server.Close()
-	tasks.Wait()
-	handler.closeAndWait()
-	return failure
-}
-
-// joinedHandler lets shutdown wait for handlers, including those of hijacked
-// connections, which http.Server does not track.
-type joinedHandler struct {
-	next   http.Handler
-	mutex  sync.RWMutex // Held for reading by each running handler.
-	closed bool
-}
-
-func (h *joinedHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	if h.closed {
-		xrpc.AbortResponse()
-	}
-	h.next.ServeHTTP(w, r)
-}
-
-func (h *joinedHandler) closeAndWait() {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.closed = true
 }

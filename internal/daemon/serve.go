@@ -1,0 +1,108 @@
+package daemon
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"mumble.social/mumble/internal/xrpc"
+)
+
+const (
+	drainTimeout    = 3 * time.Second
+	shutdownTimeout = 5 * time.Second
+	// firstRequestTimeout is how long shutdown waits for a new connection's first request.
+	firstRequestTimeout = 500 * time.Millisecond
+)
+
+// serve runs the service and its HTTP server. Shutdown proceeds in the order
+// that lets requests in progress complete: drain, stop accepting, then cancel
+// the service and the remaining handlers.
+func serve(ctx context.Context, node *Node, service Service, listener net.Listener, stopping chan<- struct{}) error {
+	serviceCtx, cancelService := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelService()
+	handler := &joinedHandler{next: node.Router}
+	unused := new(unusedConnections)
+	server := &http.Server{
+		Handler:           handler,
+		ConnState:         unused.track,
+		BaseContext:       func(net.Listener) context.Context { return serviceCtx },
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       5 * time.Minute,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    64 << 10,
+		ErrorLog:          slog.NewLogLogger(node.Logger.Handler(), slog.LevelWarn),
+	}
+	var tasks sync.WaitGroup
+	failures := make(chan error, 2)
+	tasks.Go(func() { failures <- service.Run(serviceCtx) })
+	tasks.Go(func() { failures <- server.Serve(listener) })
+
+	var failure error
+	select {
+	case failure = <-failures:
+		close(stopping)
+	case <-ctx.Done():
+		if drainer, ok := service.(Drainer); ok {
+			drainCtx, cancel := context.WithTimeout(serviceCtx, drainTimeout)
+			drainer.Drain(drainCtx)
+			cancel()
+		}
+		close(stopping)
+		shutdownCtx, cancel := context.WithTimeout(serviceCtx, shutdownTimeout)
+		closer := time.AfterFunc(firstRequestTimeout, unused.closeAll)
+		_ = server.Shutdown(shutdownCtx) // Requests that outlast the timeout are canceled below.
+		closer.Stop()
+		cancel()
+	}
+	cancelService()
+	_ = server.Close()
+	tasks.Wait()
+	handler.closeAndWait()
+	return failure
+}
+
+// joinedHandler lets shutdown wait for handlers, including those of hijacked
+// connections, which http.Server does not track.
+type joinedHandler struct {
+	next   http.Handler
+	mutex  sync.RWMutex // Held for reading by each running handler.
+	closed bool
+}
+
+func (h *joinedHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	if h.closed {
+		xrpc.AbortResponse()
+	}
+	h.next.ServeHTTP(w, r)
+}
+
+func (h *joinedHandler) closeAndWait() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.closed = true
+}
+
+// unusedConnections holds the connections that have not sent a request yet.
+// Connection pools leave some, and http.Server.Shutdown waits 5 seconds for them.
+type unusedConnections struct{ set sync.Map }
+
+func (u *unusedConnections) track(conn net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateNew:
+		u.set.Store(conn, nil)
+	case http.StateActive, http.StateClosed:
+		u.set.Delete(conn)
+	}
+}
+
+func (u *unusedConnections) closeAll() {
+	for conn := range u.set.Range {
+		_ = conn.(net.Conn).Close()
+	}
+}
