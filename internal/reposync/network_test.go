@@ -43,14 +43,15 @@ func (s *engineService) Close() error { return s.mirror.Close() }
 
 // testNetwork is a real directory, two mock hosts and two mock relays around one engine.
 type testNetwork struct {
-	t         *testing.T
-	directory *identitytest.Directory
-	hosts     [2]*mockHost
-	relays    [2]*mockRelay
-	sink      *memorySink
-	config    Config
-	policy    HostPolicy // Of hosts[0], for a relay's engine.
-	node      *daemontest.Instance[*engineService]
+	t          testing.TB
+	recordSink RecordSink // A view's engine uses it in place of sink.
+	directory  *identitytest.Directory
+	hosts      [2]*mockHost
+	relays     [2]*mockRelay
+	sink       *memorySink
+	config     Config
+	policy     HostPolicy // Of hosts[0], for a relay's engine.
+	node       *daemontest.Instance[*engineService]
 }
 
 type networkOption func(*testNetwork)
@@ -70,12 +71,17 @@ func asRelay(n *testNetwork) { n.sink.storesRecords = false }
 // newNetwork returns a network whose engine is not started.
 func newNetwork(t *testing.T, options ...networkOption) *testNetwork {
 	t.Parallel()
+	return newSerialNetwork(t, options...)
+}
+
+func newSerialNetwork(t testing.TB, options ...networkOption) *testNetwork {
 	n := &testNetwork{
 		t: t, directory: identitytest.Start(t), sink: newMemorySink(true),
 		hosts:  [2]*mockHost{startMockHost(t, false), startMockHost(t, false)},
 		relays: [2]*mockRelay{startMockRelay(t), startMockRelay(t)},
 		config: Config{Slots: ids.AllSlots, CacheBytes: 1 << 16, AuditInterval: 50 * time.Millisecond, AuditGrace: 200 * time.Millisecond},
 	}
+	n.recordSink = memoryRecordSink{n.sink}
 	for _, option := range options {
 		option(n)
 	}
@@ -97,7 +103,7 @@ func (n *testNetwork) open(node *daemon.Node) (*engineService, error) {
 	config.Mirror, config.Metrics = mirror, NewMetrics(node)
 	var sink Sink = n.sink
 	if n.sink.storesRecords {
-		sink, config.Relays = memoryRecordSink{n.sink}, []string{n.relays[0].url, n.relays[1].url}
+		sink, config.Relays = n.recordSink, []string{n.relays[0].url, n.relays[1].url}
 	}
 	engine, err := NewEngine(node, config, sink)
 	if err == nil && !n.sink.storesRecords {
