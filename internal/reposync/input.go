@@ -29,15 +29,21 @@ const (
 	// inputStandby is a copy of a commit that is already in the pipeline. It is verified only if the
 	// repository still needs it after the first copy has been delivered.
 	inputStandby inputState = iota
-	inputQueued             // A verifier owns verification.
+	inputQueued
+	inputVerifying // A verifier owns verification.
 	inputVerified
 )
+
+// peekedEvent is a frame of which only the envelope has been read.
+type peekedEvent struct {
+	summary firehose.Summary // Unverified.
+	frame   []byte
+}
 
 // input is one stream event on its way to a repository's machine. It is delivered once it is the
 // repository's oldest input, is verified, and has passed its barrier.
 type input struct {
-	summary    firehose.Summary // Unverified.
-	frame      []byte
+	peekedEvent
 	source     *source
 	receivedAt time.Time
 	entry      *repoEntry
@@ -50,11 +56,11 @@ type input struct {
 	verification     verification
 }
 
-func (in *input) isCommit() bool { return in.summary.Type == firehose.TypeCommit }
+func (p *peekedEvent) isCommit() bool { return p.summary.Type == firehose.TypeCommit }
 
-// isDuplicate reports whether the envelope shows that the input cannot change head.
-func (in *input) isDuplicate(head *Head) bool {
-	return in.isCommit() && isDuplicate(head, in.summary.Rev, in.summary.Commit)
+// isDuplicate reports whether the envelope shows that the event cannot change head.
+func (p *peekedEvent) isDuplicate(head *Head) bool {
+	return p.isCommit() && isDuplicate(head, p.summary.Rev, p.summary.Commit)
 }
 
 // admit adds an input to its repository, and reports whether it needs the source's barrier.
@@ -144,9 +150,15 @@ func (e *Engine) passBarrier(ctx context.Context, pending pendingBarrier, dids [
 	now := time.Now()
 	for _, in := range pending.inputs {
 		in.hasPassedBarrier, in.barrierError = true, unconfirmed[in.summary.DID]
+		if in.state == inputQueued && !in.isBulk {
+			e.verifyQueues.overdueCount++
+		}
 		if in.entry != nil {
 			e.deliverInputs(in.entry, now)
 		}
+	}
+	if e.verifyQueues.overdueCount > 0 {
+		e.verifierWake.notify()
 	}
 	return nil
 }
@@ -156,7 +168,7 @@ func (e *Engine) deliverInputs(entry *repoEntry, now time.Time) {
 	for entry.inputs.len() > 0 {
 		in := entry.inputs.front()
 		switch {
-		case in.state == inputQueued:
+		case in.state == inputQueued || in.state == inputVerifying:
 			return
 		case entry.isLoaded && in.isDuplicate(&entry.head):
 			e.metrics.duplicates.Inc()

@@ -164,7 +164,7 @@ func (e *Engine) noteLostEvents(src *source, name string) {
 
 // receivedFrames is a batch of frames of which only the envelopes have been read.
 type receivedFrames struct {
-	inputs      []input
+	events      []peekedEvent
 	lastSeq     int64
 	newestRev   ids.TID
 	commitCount int
@@ -174,7 +174,7 @@ type receivedFrames struct {
 }
 
 func (e *Engine) peekFrames(frames [][]byte) receivedFrames {
-	batch := receivedFrames{inputs: make([]input, 0, len(frames))}
+	batch := receivedFrames{events: make([]peekedEvent, 0, len(frames))}
 	for _, frame := range frames {
 		summary, err := firehose.Peek(frame)
 		if summary.Seq > 0 {
@@ -191,7 +191,7 @@ func (e *Engine) peekFrames(frames [][]byte) receivedFrames {
 				batch.streamError = fmt.Errorf("the source ended the stream: %w", event)
 			}
 		case summary.DID != "" && e.config.Slots.Contains(summary.DID.Slot()):
-			batch.inputs = append(batch.inputs, input{summary: summary, frame: frame})
+			batch.events = append(batch.events, peekedEvent{summary, frame})
 			if summary.Type == firehose.TypeCommit {
 				batch.commitCount++
 				batch.newestRev = max(batch.newestRev, summary.Rev)
@@ -258,15 +258,13 @@ func (e *Engine) admitFrames(src *source, batch *receivedFrames) (admitted []*in
 	}
 	span := src.cursor.openSpan(cursor)
 	duplicateCount := 0
-	for i := range batch.inputs {
-		in := &batch.inputs[i]
-		if head := e.peekHead(in.summary.DID); head != nil && in.isDuplicate(head) {
+	for i := range batch.events {
+		event := &batch.events[i]
+		if head := e.peekHead(event.summary.DID); head != nil && event.isDuplicate(head) {
 			duplicateCount++
 			continue
 		}
-		// A copy, so that one slow input does not keep the frames of its whole batch in memory.
-		in = new(*in)
-		in.source, in.receivedAt = src, now
+		in := &input{peekedEvent: *event, source: src, receivedAt: now}
 		if e.admit(in, span) {
 			admitted = append(admitted, in)
 		}

@@ -26,22 +26,39 @@ const (
 
 // verifyQueues serves the sources in turn, so that none can starve another.
 type verifyQueues struct {
-	sources   [2]queue[*source] // By lane, those with waiting inputs.
-	turnCount int
-	bulkCount int // Verifiers that work on bulk inputs.
+	sources      [2]queue[*source] // By lane, those with waiting inputs.
+	liveCount    int               // Inputs in the live lane.
+	overdueCount int               // Those of them that have passed their barrier.
+	turnCount    int
+	bulkCount    int // Verifiers that work on bulk inputs.
 }
 
 func (e *Engine) queueVerification(in *input) {
-	lane := liveLane
+	queues, lane := &e.verifyQueues, liveLane
 	if in.isBulk {
 		lane = bulkLane
 	}
 	in.state = inputQueued
 	if in.source.lanes[lane].len() == 0 {
-		e.verifyQueues.sources[lane].push(in.source)
+		queues.sources[lane].push(in.source)
 	}
 	in.source.lanes[lane].push(in)
-	e.verifierWake.notify()
+	if lane == liveLane {
+		queues.liveCount++
+		if in.hasPassedBarrier {
+			queues.overdueCount++
+		}
+	}
+	if lane == bulkLane || queues.isLiveDue() {
+		e.verifierWake.notify()
+	}
+}
+
+// isLiveDue reports whether live inputs should be verified now. They wait until they fill a batch or
+// one has passed its barrier: none can be delivered before that anyway, and a signature in a full
+// batch costs a fraction of a single one.
+func (q *verifyQueues) isLiveDue() bool {
+	return q.overdueCount > 0 || q.liveCount >= maxVerifyBatchSize
 }
 
 // verifyTask is an input with a copy of its repository's head, which is used without Engine.mu.
@@ -97,12 +114,21 @@ func (v *verifier) exchangeTasks() bool {
 	}
 	queues.turnCount++
 	v.lane = liveLane
-	if canTakeBulk() && (queues.sources[liveLane].len() == 0 || queues.turnCount%bulkTurnInterval == 0) {
+	switch {
+	case canTakeBulk() && (!queues.isLiveDue() || queues.turnCount%bulkTurnInterval == 0):
 		v.lane = bulkLane
 		queues.bulkCount++
+		v.takeTasks(&queues.sources[bulkLane])
+	case queues.isLiveDue():
+		v.takeTasks(&queues.sources[liveLane])
+		queues.liveCount -= len(v.tasks)
+		for i := range v.tasks {
+			if v.tasks[i].input.hasPassedBarrier {
+				queues.overdueCount--
+			}
+		}
 	}
-	v.takeTasks(&queues.sources[v.lane])
-	if queues.sources[liveLane].len() > 0 || canTakeBulk() {
+	if queues.isLiveDue() || canTakeBulk() {
 		e.verifierWake.notify()
 	}
 	return len(v.tasks) > 0
@@ -115,7 +141,7 @@ func (v *verifier) takeTasks(sources *queue[*source]) {
 		if src.lanes[v.lane].len() > 0 {
 			sources.push(src)
 		}
-		byteCount += len(in.frame)
+		in.state, byteCount = inputVerifying, byteCount+len(in.frame)
 		v.tasks = append(v.tasks, verifyTask{input: in, isLoaded: in.entry.isLoaded, head: in.entry.head})
 	}
 }
