@@ -23,6 +23,7 @@ const (
 	defaultCacheBytes     = 32 << 20
 	defaultAuditInterval  = 2 * time.Second
 	defaultAuditGrace     = 3 * time.Second
+	defaultRelayProbation = 10 * time.Second
 	defaultMaxHostRepairs = 32 << 10
 	maxPrioritizedQueue   = 4096
 )
@@ -44,6 +45,10 @@ type Config struct {
 	AuditInterval time.Duration
 	// AuditGrace is how long a listed head may take to arrive on a stream. Default: 3 s.
 	AuditGrace time.Duration
+	// RelayProbation is how long relays must be healthy before all but the fastest are read as heads
+	// only. Default: 10 s. A negative value always reads all in full, which avoids a delay of about
+	// 0.15 s when the full relay stalls, for twice the traffic (journal/relay-heads-only.md).
+	RelayProbation time.Duration
 	// MaxHostRepairs is how many repairs of one host are kept in memory. Default: 32,768.
 	MaxHostRepairs int
 }
@@ -110,6 +115,7 @@ func NewEngine(node *daemon.Node, config Config, sink Sink) (*Engine, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
 	config.AuditInterval = cmp.Or(config.AuditInterval, defaultAuditInterval)
 	config.AuditGrace = cmp.Or(config.AuditGrace, defaultAuditGrace)
+	config.RelayProbation = cmp.Or(config.RelayProbation, defaultRelayProbation)
 	config.MaxHostRepairs = cmp.Or(config.MaxHostRepairs, defaultMaxHostRepairs)
 	processorCount := runtime.GOMAXPROCS(0)
 	e := &Engine{
@@ -173,6 +179,9 @@ func (e *Engine) startTasks(ctx context.Context, group *errgroup.Group, director
 	e.spawn(e.runPeriodicBarriers)
 	e.spawn(e.runHealthChecks)
 	e.spawn(e.runPrioritizer)
+	if len(e.config.Relays) > 1 && e.config.RelayProbation > 0 {
+		e.spawn(e.runFailover)
+	}
 	for _, task := range e.deferredTasks {
 		e.spawn(task)
 	}

@@ -35,6 +35,7 @@ const (
 type sourceHealth struct {
 	isConnected   bool
 	hasAttempted  bool // A connection has succeeded or failed.
+	hasExtensions bool
 	lastError     error
 	connectedAt   time.Time
 	resumedAt     time.Time // When it first connected with a backlog.

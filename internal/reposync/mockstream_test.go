@@ -13,18 +13,20 @@ import (
 	"github.com/gobwas/ws"
 
 	"mumble.social/mumble/internal/firehose"
+	"mumble.social/mumble/internal/stream"
 )
 
-// mockStream serves subscribeRepos as a standard peer does, from frames in memory.
+// mockStream serves subscribeRepos from frames in memory, as a standard peer unless hasExtensions is set.
 type mockStream struct {
-	mu         sync.Mutex
-	frames     [][]byte // frames[i] has the sequence number i+1.
-	trimmedSeq int64
-	isDown     bool
-	generation int // Changing it closes all connections.
-	changed    chan struct{}
-	cursors    []string // Of every subscription so far.
-	openCount  int
+	mu            sync.Mutex
+	frames        [][]byte // frames[i] has the sequence number i+1.
+	trimmedSeq    int64
+	hasExtensions bool
+	isDown        bool
+	generation    int // Changing it closes all connections.
+	changed       chan struct{}
+	cursors       []string // Of every subscription so far.
+	openCount     int
 }
 
 // update calls change with the lock held, and wakes the subscribers.
@@ -76,9 +78,13 @@ func (s *mockStream) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var notice firehose.Event
 	var generation int
 	var isDown bool
+	header := http.Header{}
 	cursor, err := strconv.ParseInt(r.FormValue("cursor"), 10, 64)
 	s.update(func() {
 		isDown, generation, s.cursors = s.isDown, s.generation, append(s.cursors, r.FormValue("cursor"))
+		if s.hasExtensions {
+			header.Set("Mumble-Stream-Window", stream.Window{TrimmedSeq: s.trimmedSeq, LastSeq: int64(len(s.frames))}.String())
+		}
 		switch {
 		case err != nil:
 			cursor = int64(len(s.frames))
@@ -92,7 +98,7 @@ func (s *mockStream) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "down", http.StatusServiceUnavailable)
 		return
 	}
-	conn, _, _, err := ws.UpgradeHTTP(r, w)
+	conn, _, _, err := ws.HTTPUpgrader{Header: header}.Upgrade(r, w)
 	if err != nil {
 		return
 	}
@@ -110,10 +116,10 @@ func (s *mockStream) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}()
 	s.update(func() { s.openCount++ })
 	defer s.update(func() { s.openCount-- })
-	s.sendFrames(bufio.NewWriterSize(conn, 256<<10), cursor, generation, closed)
+	s.sendFrames(bufio.NewWriterSize(conn, 256<<10), cursor, generation, r.FormValue("headsOnly") == "true", closed)
 }
 
-func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, generation int, closed <-chan struct{}) {
+func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, generation int, isHeadsOnly bool, closed <-chan struct{}) {
 	for {
 		s.mu.Lock()
 		if s.generation != generation {
@@ -126,6 +132,11 @@ func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, generation i
 		frames, changed := s.frames[cursor:], s.changed
 		s.mu.Unlock()
 		for _, frame := range frames {
+			if isHeadsOnly {
+				if summary, _ := firehose.Peek(frame); summary.Type == firehose.TypeCommit {
+					frame = stream.AppendHead(nil, summary)
+				}
+			}
 			_ = ws.WriteFrame(output, ws.NewBinaryFrame(frame))
 		}
 		if cursor += int64(len(frames)); output.Flush() != nil {

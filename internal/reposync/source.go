@@ -46,6 +46,7 @@ type source struct {
 	disconnect context.CancelCauseFunc // Ends the current connection attempt.
 	lanes      [2]queue[*input]        // Inputs that wait for a verifier: live, then bulk.
 	health     sourceHealth
+	mode       relayMode
 }
 
 // pendingBarrier is the barrier that started after inputs were received.
@@ -82,6 +83,11 @@ func (e *Engine) runSource(ctx context.Context, src *source) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
+		if errors.Is(err, errModeChange) {
+			e.withLock(src.rewindToAnnouncements)
+			failureCount = -1
+			continue
+		}
 		if e.noteDisconnection(src, err) && time.Since(startedAt) > maxReconnectDelay {
 			failureCount = 0
 		}
@@ -105,7 +111,8 @@ func (e *Engine) subscribe(ctx context.Context, src *source) error {
 	request := stream.Request{URL: src.url, Slots: &e.config.Slots}
 	e.mu.Lock()
 	err := e.waitUntil(ctx, func() bool { return src.host == nil || !src.host.policy.Banned })
-	src.disconnect, request.Cursor = disconnect, src.seq
+	src.disconnect, request.Cursor, request.HeadsOnly = disconnect, src.seq, src.mode.isHeadsOnly
+	src.mode.acceptsHeads = request.HeadsOnly
 	e.mu.Unlock()
 	if err != nil {
 		return err
@@ -122,6 +129,7 @@ func (e *Engine) noteConnection(src *source, window *stream.Window) {
 		src.seq = new(window.LastSeq)
 		e.finish(receipt{span: src.cursor.openSpan(strconv.FormatInt(window.LastSeq, 10))})
 	}
+	src.health.hasExtensions = window != nil
 	src.health.noteConnection(hasBacklog, time.Now())
 	if src.health.backlogEndSeq = 0; hasBacklog && window != nil {
 		src.health.backlogEndSeq = window.LastSeq
@@ -138,7 +146,8 @@ func (e *Engine) noteConnection(src *source, window *stream.Window) {
 func (e *Engine) noteDisconnection(src *source, err error) (wasConnected bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	wasConnected = src.health.isConnected
+	wasConnected, src.mode.isHeadsOnly = src.health.isConnected, false
+	src.rewindToAnnouncements()
 	src.health.isConnected, src.health.hasAttempted, src.health.lastError = false, true, err
 	if frameError, ok := errors.AsType[*firehose.Error](err); ok && frameError.Name == "FutureCursor" {
 		// The source's sequence was reset. A host's new log is short and is what a relay republishes.
@@ -176,7 +185,11 @@ type receivedFrames struct {
 func (e *Engine) peekFrames(frames [][]byte) receivedFrames {
 	batch := receivedFrames{events: make([]peekedEvent, 0, len(frames))}
 	for _, frame := range frames {
-		summary, err := firehose.Peek(frame)
+		peek := firehose.Peek
+		if stream.IsHead(frame) {
+			peek = stream.DecodeHead
+		}
+		summary, err := peek(frame)
 		if summary.Seq > 0 {
 			batch.lastSeq = summary.Seq
 		}
@@ -220,14 +233,11 @@ func (e *Engine) receiveFrames(ctx context.Context, src *source, frames [][]byte
 			return err
 		}
 	}
-	if len(admitted) == 0 {
-		return nil
-	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	defer func() { src.isBlocked = false }()
 	return e.waitUntil(ctx, func() bool {
-		src.isBlocked = src.inputBytes > maxSourceBytes || e.inputBytes > maxInputBytes && src.inputBytes > guaranteedSourceBytes
+		src.isBlocked = src.mode.announcements.len() >= maxAnnouncements || src.inputBytes > maxSourceBytes || e.inputBytes > maxInputBytes && src.inputBytes > guaranteedSourceBytes
 		if src.isBlocked {
 			src.health.blockedAt = time.Now()
 		}
@@ -262,6 +272,12 @@ func (e *Engine) admitFrames(src *source, batch *receivedFrames) (admitted []*in
 		event := &batch.events[i]
 		if head := e.peekHead(event.summary.DID); head != nil && event.isDuplicate(head) {
 			duplicateCount++
+			continue
+		}
+		if stream.IsHead(event.frame) {
+			if src.mode.acceptsHeads {
+				src.mode.announcements.push(announcement{event.summary, now})
+			}
 			continue
 		}
 		in := &input{peekedEvent: *event, source: src, receivedAt: now}

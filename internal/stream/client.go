@@ -42,6 +42,8 @@ type Request struct {
 	Cursor *int64
 	// Slots, if set, asks for these slots only. A standard peer ignores it.
 	Slots *ids.SlotRange
+	// HeadsOnly asks for #head frames in place of #commit frames. A standard peer ignores it.
+	HeadsOnly bool
 	// Params holds further query parameters.
 	Params url.Values
 	// OnConnect, if set, is called after the handshake. window is nil for a standard peer.
@@ -127,6 +129,9 @@ func formatStreamURL(member string, request Request) string {
 	}
 	if request.Slots != nil && *request.Slots != ids.AllSlots {
 		params.Set("slots", request.Slots.String())
+	}
+	if request.HeadsOnly {
+		params.Set(headsOnlyParameter, "true")
 	}
 	return "ws" + member[len("http"):] + xrpc.PathPrefix + NSID + "?" + params.Encode()
 }

@@ -37,9 +37,11 @@ type session struct {
 	slots              ids.SlotRange
 	requestedSeq       int64
 	hasPeers           bool
+	isHeadsOnly        bool
 
 	conn       net.Conn
 	buffer     bytes.Buffer
+	head       []byte // Scratch space for one #head frame.
 	sentSeq    atomic.Int64
 	hasWritten atomic.Bool // Since the last keepalive tick.
 }
@@ -79,8 +81,12 @@ func (s *session) sendEvents(ctx context.Context, window Window) (errorFrame []b
 			Message: fmt.Sprintf("cursor=%d is older than retention; events through %d are no longer available", afterSeq, trimmedSeq)}).Append(nil))
 	}
 	cursor := s.server.config.Log.NewCursor(max(afterSeq, trimmedSeq))
-	for s.flush() == nil {
+	for batchEndSeq := lastSeq; s.flush() == nil; {
 		s.sentSeq.Store(cursor.Seq())
+		if s.isHeadsOnly && cursor.Seq() >= batchEndSeq {
+			time.Sleep(headsInterval)
+			batchEndSeq = s.server.config.Log.LastSeq()
+		}
 		events, err := cursor.Next(ctx, maxWriteBytes)
 		switch {
 		case errors.Is(err, eventlog.ErrTrimmed):
@@ -105,12 +111,25 @@ func (s *session) appendEvents(events []eventlog.Event) {
 	for _, event := range events {
 		if s.slots.Contains(int(event.Tag)) {
 			frame := s.server.config.ExtractFrame(event.Payload)
+			if s.isHeadsOnly {
+				frame = s.reduceToHead(frame)
+			}
 			s.appendFrame(frame)
 			frameCount, byteCount = frameCount+1, byteCount+len(frame)
 		}
 	}
 	s.server.sentFrames.Add(float64(frameCount))
 	s.server.sentBytes.Add(float64(byteCount))
+}
+
+// reduceToHead returns the #head of a #commit, which is valid until the next call, or any other frame itself.
+func (s *session) reduceToHead(frame []byte) []byte {
+	summary, err := firehose.Peek(frame)
+	if err != nil || summary.Type != firehose.TypeCommit {
+		return frame
+	}
+	s.head = AppendHead(s.head[:0], summary)
+	return s.head
 }
 
 func (s *session) appendFrame(frame []byte) {
