@@ -8,6 +8,7 @@ import (
 
 	"mumble.social/mumble/internal/hostapi"
 	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/reposync/auditgateway"
 )
 
 const (
@@ -39,7 +40,7 @@ type auditState struct {
 type auditor struct {
 	engine *Engine
 	host   *host
-	client hostapi.Client
+	lister auditgateway.Lister
 	cursor string
 	// isBackfill is set until the first listing of all repositories ends. The streams started at
 	// their live end, so nothing is gained by waiting for them.
@@ -64,7 +65,8 @@ func (e *Engine) runAudit(ctx context.Context, h *host) error {
 		return err
 	}
 	transport := &meteredTransport{byteCount: e.metrics.fetchedBytes.WithLabelValues("listing")}
-	a := &auditor{engine: e, host: h, client: e.newHostClient(h, transport), cursor: cursor, isBackfill: cursor == ""}
+	a := &auditor{engine: e, host: h, cursor: cursor, isBackfill: cursor == ""}
+	a.lister = auditgateway.Lister{Gateway: e.auditGateway, Host: e.newHostClient(h, transport), Slots: e.config.Slots}
 	e.withLock(func() { h.audit.progressAt = time.Now() })
 	maxDelay, failureCount := maxHostRetryDelay, 0
 	if cursor == "" {
@@ -116,7 +118,7 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 	e := a.engine
 	for {
 		listedAt := time.Now()
-		page, err := a.client.ListChangedRepos(ctx, a.cursor, hostapi.MaxListLimit, e.config.Slots)
+		page, err := a.lister.List(ctx, a.cursor)
 		isStandard := hostapi.IsUnsupported(err)
 		if err == nil || isStandard {
 			e.withLock(func() { a.host.isStandard = isStandard })
@@ -150,7 +152,7 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 // sweepHost compares all heads of a standard host.
 func (a *auditor) sweepHost(ctx context.Context) error {
 	for cursor := ""; ; {
-		page, err := a.client.ListRepos(ctx, cursor, sweepPageSize)
+		page, err := a.lister.Host.ListRepos(ctx, cursor, sweepPageSize)
 		if err != nil {
 			return err
 		}

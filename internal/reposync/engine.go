@@ -17,16 +17,20 @@ import (
 	"mumble.social/mumble/internal/identity"
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/netclient"
+	"mumble.social/mumble/internal/reposync/auditgateway"
+	"mumble.social/mumble/internal/xrpc"
 )
 
 const (
 	defaultCacheBytes     = 32 << 20
-	defaultAuditInterval  = 2 * time.Second
 	defaultAuditGrace     = 3 * time.Second
 	defaultRelayProbation = 10 * time.Second
 	defaultMaxHostRepairs = 32 << 10
 	maxPrioritizedQueue   = 4096
 )
+
+// DefaultAuditInterval is the default of Config.AuditInterval.
+const DefaultAuditInterval = 2 * time.Second
 
 // ErrStopped is returned by calls that were waiting when Run returned.
 var ErrStopped = errors.New("repository sync has stopped")
@@ -45,6 +49,8 @@ type Config struct {
 	AuditInterval time.Duration
 	// AuditGrace is how long a listed head may take to arrive on a stream. Default: 3 s.
 	AuditGrace time.Duration
+	// AuditGateway, if its BaseURL is set, is the auditgateway.Gateway of another partition.
+	AuditGateway xrpc.Client
 	// RelayProbation is how long relays must be healthy before all but the fastest are read as heads
 	// only. Default: 10 s. A negative value always reads all in full, which avoids a delay of about
 	// 0.15 s when the full relay stalls, for twice the traffic (journal/relay-heads-only.md).
@@ -56,14 +62,15 @@ type Config struct {
 // Engine verifies and orders the repositories of one slot range, and writes them to a Sink.
 // Its methods are safe for concurrent use. Run may be called once.
 type Engine struct {
-	config     Config
-	sink       Sink
-	recordSink RecordSink // Nil for a plain Sink.
-	mirror     *identity.Mirror
-	metrics    *Metrics
-	network    *netclient.Client
-	logger     *slog.Logger
-	wallClock  func() time.Time // Only for comparisons with revisions. Timeouts use the monotonic clock.
+	config       Config
+	sink         Sink
+	recordSink   RecordSink // Nil for a plain Sink.
+	mirror       *identity.Mirror
+	metrics      *Metrics
+	network      *netclient.Client
+	auditGateway *auditgateway.Client // May be nil.
+	logger       *slog.Logger
+	wallClock    func() time.Time // Only for comparisons with revisions. Timeouts use the monotonic clock.
 
 	verifierCount int
 	verifierWake  signal
@@ -113,7 +120,7 @@ func NewEngine(node *daemon.Node, config Config, sink Sink) (*Engine, error) {
 		return nil, errors.New("reposync.Config.Relays needs a RecordSink; a plain Sink follows hosts")
 	}
 	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
-	config.AuditInterval = cmp.Or(config.AuditInterval, defaultAuditInterval)
+	config.AuditInterval = cmp.Or(config.AuditInterval, DefaultAuditInterval)
 	config.AuditGrace = cmp.Or(config.AuditGrace, defaultAuditGrace)
 	config.RelayProbation = cmp.Or(config.RelayProbation, defaultRelayProbation)
 	config.MaxHostRepairs = cmp.Or(config.MaxHostRepairs, defaultMaxHostRepairs)
@@ -132,6 +139,10 @@ func NewEngine(node *daemon.Node, config Config, sink Sink) (*Engine, error) {
 		firstCopies: make(map[cid.CID]*input),
 		sources:     make(map[string]*source), hosts: make(map[string]*host), quotas: make(map[HostID]*accountQuota),
 		directory: directoryState{cursor: cursorWindow{key: directoryCursorKey}, storedSeq: -1},
+	}
+	if config.AuditGateway.BaseURL != "" {
+		e.auditGateway = auditgateway.NewClient(config.AuditGateway, config.Slots, config.AuditInterval)
+		e.spawn(e.auditGateway.Run)
 	}
 	if err := e.loadQuotas(); err != nil {
 		return nil, err
