@@ -16,7 +16,7 @@ func newIndexerCommand() *cli.Command {
 	flags := append(newIngestionFlags(true),
 		&cli.StringFlag{Name: "slots", Value: ids.AllSlots.String(), Usage: "slot `RANGE` of this partition"},
 		&cli.BoolFlag{Name: "standby", Usage: "start a new partition empty, as the target of a split or a move"},
-		newURLFlag("barrier-gateway", "`URL` of an indexer of another partition whose reads of the directory this one shares", false),
+		newURLFlag("barrier-gateway", "`URL` of an indexer of another partition whose reads of the directory and of hosts' heads this one shares", false),
 	)
 	return &cli.Command{
 		Name:     "indexer",

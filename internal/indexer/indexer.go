@@ -25,6 +25,7 @@ import (
 	"mumble.social/mumble/internal/indexer/repostore"
 	"mumble.social/mumble/internal/replication"
 	"mumble.social/mumble/internal/reposync"
+	"mumble.social/mumble/internal/reposync/auditgateway"
 	"mumble.social/mumble/internal/viewstate"
 )
 
@@ -43,7 +44,7 @@ type Config struct {
 	Slots ids.SlotRange
 	// Standby makes a new partition wait for a split or a move instead of fetching from hosts.
 	Standby bool
-	// GatewayURL, if set, is another indexer of the view whose identity barriers this one shares.
+	// GatewayURL, if set, is another indexer of the view whose identity barriers and head audit this one shares.
 	GatewayURL string
 	// CacheBytes is the memory for all caches.
 	CacheBytes int64
@@ -64,6 +65,7 @@ type Indexer struct {
 	mirror        *identity.Mirror
 	metrics       *metrics
 	engineMetrics *reposync.Metrics
+	auditGateway  *auditgateway.Gateway
 
 	// session is nil unless this member leads.
 	session atomic.Pointer[session]
@@ -85,6 +87,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	indexer := &Indexer{
 		node: node, config: config, schema: schema, reader: repostore.NewReader(schema),
 		metrics: newMetrics(node), engineMetrics: reposync.NewMetrics(node),
+		auditGateway: auditgateway.NewGateway(node.Network.HTTP(), reposync.DefaultAuditInterval),
 	}
 	groupConfig := config.Replication
 	groupConfig.CacheBytes = config.CacheBytes / 10 * 7
@@ -120,6 +123,7 @@ func (x *Indexer) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return x.group.Run(ctx) })
 	tasks.Go(func() error { return x.mirror.Run(ctx) })
+	tasks.Go(func() error { return x.auditGateway.Run(ctx) })
 	tasks.Go(func() error { return x.group.Lead(ctx, x.leadTerm) })
 	if len(x.config.Replication.Members) > 0 {
 		tasks.Go(func() error { return x.pollLeaderProgress(ctx) })

@@ -13,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/indexer/remote"
 	"mumble.social/mumble/internal/indexer/repostore"
 	"mumble.social/mumble/internal/indexer/wire"
+	"mumble.social/mumble/internal/reposync/auditgateway"
 	"mumble.social/mumble/internal/viewstate"
 	"mumble.social/mumble/internal/xrpc"
 )
@@ -69,6 +70,7 @@ func (x *Indexer) registerRoutes() {
 	router.Procedure(remote.RetireNSID, onLeader(s.serveRetire))
 	if x.config.GatewayURL == "" {
 		x.mirror.ServeGateway(router)
+		router.Procedure(auditgateway.NSID, s.authenticate(x.auditGateway.Serve))
 	}
 }
 

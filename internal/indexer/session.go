@@ -14,6 +14,7 @@ import (
 	"mumble.social/mumble/internal/indexer/repostore"
 	"mumble.social/mumble/internal/replication"
 	"mumble.social/mumble/internal/reposync"
+	"mumble.social/mumble/internal/xrpc"
 )
 
 const (
@@ -99,6 +100,7 @@ func (x *Indexer) runSession(ctx context.Context) error {
 func (s *session) runActive(ctx context.Context) error {
 	x := s.indexer
 	config := reposync.Config{Mirror: x.mirror, Metrics: x.engineMetrics, Slots: x.config.Slots, Relays: x.config.Relays, CacheBytes: x.config.CacheBytes / 10}
+	config.AuditGateway = xrpc.Client{HTTP: x.node.Network.HTTP(), BaseURL: x.config.GatewayURL, Token: remote.DeriveToken(x.config.Replication.Secret)}
 	engine, err := reposync.NewEngine(x.node, config, newSink(s))
 	if err != nil {
 		return err
