@@ -1,0 +1,301 @@
+package indexer
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/base32"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/bsky"
+	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/daemon/daemontest"
+	"mumble.social/mumble/internal/dagcbor"
+	"mumble.social/mumble/internal/identity"
+	"mumble.social/mumble/internal/identity/identitytest"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/indexer/repostore"
+	"mumble.social/mumble/internal/repo"
+	"mumble.social/mumble/internal/reposync"
+	"mumble.social/mumble/internal/signing"
+	"mumble.social/mumble/internal/viewstate"
+)
+
+// These benchmarks take the place of the sync engine: they give verified changes to the sink of a
+// real group on disk. b.N is the number of accounts, so run them with -benchtime 100000x.
+
+const (
+	recordsPerAccount = 100
+	// The engine's batches have about these sizes under load.
+	snapshotsPerBatch = 10
+	commitsPerBatch   = 64
+	batchesInFlight   = 4
+)
+
+var (
+	historyStart = time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC)
+	benchmarkKey = signing.DerivePrivateKey(signing.K256, nil).Public()
+)
+
+// population generates records from account and record numbers.
+type population struct {
+	accountCount int
+	collection   string
+}
+
+func hashNumbers(a, b int) [32]byte {
+	return sha256.Sum256(binary.AppendVarint(binary.AppendVarint(nil, int64(a)), int64(b)))
+}
+
+func formatDID(account int) ids.DID {
+	digest := hashNumbers(account, -1)
+	return ids.DID("did:plc:" + strings.ToLower(base32.StdEncoding.EncodeToString(digest[:15])))
+}
+
+// newRecordTime spreads an account's records over a year, in the order of their numbers.
+func newRecordTime(account, number int) ids.TID {
+	random := rand.New(rand.NewPCG(uint64(account), uint64(number)))
+	const interval = 3 * 24 * time.Hour
+	return ids.NewTID(historyStart.Add(time.Duration(number)*interval+time.Duration(random.Int64N(int64(interval)))), random.UintN(32))
+}
+
+func formatPostURI(account, number int) string {
+	return "at://" + string(formatDID(account)) + "/" + bsky.PostCollection + "/" + newRecordTime(account, number).String()
+}
+
+// newRecord likes or follows an account of a power law in which the first 1% get a fifth of all.
+func (p population) newRecord(account, number int) reposync.Record {
+	random := rand.New(rand.NewPCG(uint64(number), uint64(account)+1<<32))
+	tid, target := newRecordTime(account, number), int(float64(p.accountCount)*math.Pow(random.Float64(), 3))
+	value := dagcbor.AppendText(dagcbor.AppendText(dagcbor.AppendMapHeader(make([]byte, 0, 256), 3), "$type"), p.collection)
+	value = dagcbor.AppendText(value, "subject")
+	if p.collection == bsky.FollowCollection {
+		value = dagcbor.AppendText(value, formatDID(target))
+	} else {
+		post := random.IntN(recordsPerAccount / 6) // Real traffic has about six likes per post.
+		value = dagcbor.AppendText(dagcbor.AppendText(dagcbor.AppendMapHeader(value, 2), "cid"), cid.FromCBORDigest(hashNumbers(target, post)).String())
+		value = dagcbor.AppendText(dagcbor.AppendText(value, "uri"), formatPostURI(target, post))
+	}
+	createdAt := tid.Time().Add(-time.Duration(random.IntN(500)) * time.Millisecond)
+	value = dagcbor.AppendText(dagcbor.AppendText(value, "createdAt"), createdAt.Format("2006-01-02T15:04:05.000Z"))
+	return reposync.Record{Path: p.collection + "/" + tid.String(), CID: cid.SumCBOR(value), Value: value}
+}
+
+func newHead(account, revision int) reposync.Head {
+	return reposync.Head{
+		Rev: ids.TID(revision), Commit: cid.FromCBORDigest(hashNumbers(account, -2*revision)), Data: cid.FromCBORDigest(hashNumbers(account, -2*revision-1)),
+		Epoch: cid.FromCBORDigest(hashNumbers(account, math.MinInt)), Host: 1, IdentityVersion: uint64(account) * 0x9e3779b97f4a7c15,
+	}
+}
+
+type benchmarkPartition struct {
+	population
+	b         *testing.B
+	member    *testMember
+	sink      *sink
+	revisions []int
+}
+
+// startBenchmarkPartition returns an active partition without an engine.
+func startBenchmarkPartition(b *testing.B, collection string) *benchmarkPartition {
+	config := Config{DirectoryURL: identitytest.Start(b).URL, Indexes: bsky.Indexes(), Slots: ids.AllSlots, Standby: true}
+	member := daemontest.New(b, "indexer", func(node *daemon.Node) (*Indexer, error) { return Open(node, config) })
+	member.Start()
+	p := &benchmarkPartition{population: population{b.N, collection}, b: b, member: member, revisions: make([]int, b.N)}
+	daemontest.WaitUntil(b, "the partition has a session", func() error {
+		if member.Service.session.Load() == nil {
+			return errors.New("it has none")
+		}
+		return nil
+	})
+	p.sink = newSink(member.Service.session.Load())
+	p.check(p.sink.executeControl(b.Context(), repostore.Control{ImportFrom: []string{""}}))
+	p.check(p.sink.executeControl(b.Context(), repostore.Control{Activate: true}))
+	member.Service.isCurrent.Store(true)
+	return p
+}
+
+func (p *benchmarkPartition) check(err error) {
+	if err != nil {
+		p.b.Fatal(err)
+	}
+}
+
+func measureCPU() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It cannot fail for these arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// measure reports the rate and the CPU time of run, which does operationCount operations.
+func (p *benchmarkPartition) measure(unit string, operationCount int, run func()) {
+	start, startCPU := time.Now(), measureCPU()
+	run()
+	p.b.ReportMetric(float64(operationCount)/time.Since(start).Seconds(), unit+"/s")
+	p.b.ReportMetric(float64((measureCPU()-startCPU).Microseconds())/float64(operationCount), "cpu-µs/"+unit)
+}
+
+// submitAll submits the changes that produce sends, in batches of up to batchSize.
+func (p *benchmarkPartition) submitAll(batchSize int, produce func(ctx context.Context, changes chan<- reposync.Change) error) {
+	tasks, ctx := errgroup.WithContext(p.b.Context())
+	changes, waits := make(chan reposync.Change, 4*batchSize), make(chan func(context.Context) error, batchesInFlight-1)
+	tasks.Go(func() error {
+		defer close(changes)
+		return produce(ctx, changes)
+	})
+	tasks.Go(func() error {
+		for wait := range waits {
+			if err := wait(ctx); err != nil {
+				p.b.Error(err)
+			}
+		}
+		return nil
+	})
+	for isOpen := true; isOpen; {
+		batch := new(reposync.Batch)
+		for isOpen && len(batch.Changes) < batchSize {
+			var change reposync.Change
+			if change, isOpen = <-changes; isOpen {
+				batch.Changes = append(batch.Changes, change)
+			}
+		}
+		wait, err := p.sink.Submit(ctx, batch)
+		p.check(err)
+		waits <- wait
+	}
+	close(waits)
+	p.check(tasks.Wait())
+}
+
+// backfill includes the CPU time of generating the records, about 2 µs each.
+func (p *benchmarkPartition) backfill() {
+	p.submitAll(snapshotsPerBatch, func(ctx context.Context, changes chan<- reposync.Change) error {
+		var workers errgroup.Group
+		var nextAccount atomic.Int64
+		for range 12 {
+			workers.Go(func() error {
+				for account := int(nextAccount.Add(1)) - 1; account < p.accountCount; account = int(nextAccount.Add(1)) - 1 {
+					did := formatDID(account)
+					snapshot, err := p.sink.PrepareSnapshot(ctx, did, func(yield func(reposync.Record, error) bool) {
+						for number := 0; number < recordsPerAccount && yield(p.newRecord(account, number), nil); number++ {
+						}
+					})
+					if err != nil {
+						return err
+					}
+					p.revisions[account] = 1
+					id := &identity.Identity{Host: "https://host.example.com", SigningKey: benchmarkKey}
+					changes <- reposync.Change{DID: did, Head: newHead(account, 1), Identity: id, Snapshot: snapshot}
+				}
+				return nil
+			})
+		}
+		return workers.Wait()
+	})
+	p.check(p.sink.executeControl(p.b.Context(), repostore.Control{Publish: true}))
+}
+
+func (p *benchmarkPartition) newCommit(account int, ops ...repo.Op) reposync.Change {
+	p.revisions[account]++
+	revision := p.revisions[account]
+	return reposync.Change{DID: formatDID(account), Previous: newHead(account, revision-1), Head: newHead(account, revision), Ops: ops}
+}
+
+// submitGenerated measures changes that are generated beforehand.
+func (p *benchmarkPartition) submitGenerated(unit string, operationCount, batchSize int, generated []reposync.Change) {
+	p.measure(unit, operationCount, func() {
+		p.submitAll(batchSize, func(_ context.Context, changes chan<- reposync.Change) error {
+			for _, change := range generated {
+				changes <- change
+			}
+			return nil
+		})
+	})
+}
+
+func (p *benchmarkPartition) getStore() *pebble.DB {
+	return p.member.Service.group.Reader().(*pebble.DB)
+}
+
+func (p *benchmarkPartition) waitForCompactions() {
+	p.check(p.getStore().Flush())
+	for p.getStore().Metrics().Compact.NumInProgress > 0 {
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+func BenchmarkBackfill(b *testing.B) {
+	for _, collection := range []string{bsky.LikeCollection, bsky.FollowCollection} {
+		b.Run(collection, func(b *testing.B) {
+			p, recordCount := startBenchmarkPartition(b, collection), b.N*recordsPerAccount
+			p.measure("record", recordCount, p.backfill)
+			p.measure("settled", recordCount, p.waitForCompactions)
+			b.ReportMetric(float64(p.getStore().Metrics().Total().TablesSize)/float64(recordCount), "disk-B/record")
+		})
+	}
+}
+
+// BenchmarkLive applies likes to random accounts, then reads, then purges accounts.
+func BenchmarkLive(b *testing.B) {
+	p, random := startBenchmarkPartition(b, bsky.LikeCollection), rand.New(rand.NewPCG(1, 2))
+	p.backfill()
+	p.waitForCompactions()
+	var commits []reposync.Change
+	for range min(4*b.N, 400_000) {
+		account := random.IntN(b.N)
+		record := p.newRecord(account, recordsPerAccount+p.revisions[account])
+		commits = append(commits, p.newCommit(account, repo.Op{Action: repo.ActionCreate, Path: record.Path, CID: record.CID, Record: record.Value}))
+	}
+	p.submitGenerated("commit", len(commits), commitsPerBatch, commits)
+	p.measureFills("fill", random)
+
+	commits = nil
+	for account := range min(b.N/2+1, 5000) {
+		var ops []repo.Op
+		for number := range recordsPerAccount {
+			record := p.newRecord(account, number)
+			ops = append(ops, repo.Op{Action: repo.ActionDelete, Path: record.Path, Prev: record.CID})
+		}
+		commits = append(commits, p.newCommit(account, ops...))
+	}
+	p.submitGenerated("delete", len(commits)*recordsPerAccount, snapshotsPerBatch, commits)
+}
+
+// measureFills reads, for 30 random posts, what a page of a cold query node needs.
+func (p *benchmarkPartition) measureFills(unit string, random *rand.Rand) {
+	fills := make([][]viewstate.Query, 1000)
+	for index := range fills {
+		viewer := formatDID(random.IntN(p.accountCount))
+		for range 30 {
+			account := random.IntN(p.accountCount)
+			did, uri := formatDID(account), formatPostURI(account, 0)
+			fills[index] = append(fills[index],
+				viewstate.Query{Kind: viewstate.QueryAccount, DID: did},
+				viewstate.Query{Kind: viewstate.QueryRecord, DID: did, Path: fmt.Sprint(p.collection, "/", newRecordTime(account, 7))},
+				viewstate.Query{Kind: viewstate.QueryLookup, Index: bsky.IndexLikes, DID: viewer, Key: uri},
+				viewstate.Query{Kind: viewstate.QueryLookup, Index: bsky.IndexReposts, DID: viewer, Key: uri},
+				viewstate.Query{Kind: viewstate.QueryList, Index: bsky.IndexLikes, Key: uri, Limit: 10})
+			for id := range viewstate.IndexID(bsky.EngagementIndexCount) {
+				fills[index] = append(fills[index], viewstate.Query{Kind: viewstate.QueryCount, Index: id, Key: uri})
+			}
+		}
+	}
+	p.measure(unit, len(fills), func() {
+		for _, queries := range fills {
+			_, err := p.member.Service.Fill(p.b.Context(), viewstate.FeedPosition{}, queries)
+			p.check(err)
+		}
+	})
+}

@@ -1,0 +1,123 @@
+package indexer
+
+import (
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/daemon/daemontest"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/viewstate"
+)
+
+// startOnDisk stops member, and starts it on disk.
+func startOnDisk(t *testing.T, member *testMember, disk vfs.FS) {
+	t.Helper()
+	if err := member.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	member.Config.FS = disk
+	member.Start()
+}
+
+// checkFirstAnswer fails unless the first state that partition serves matches the model.
+func (v *testView) checkFirstAnswer(partition viewstate.Partition) {
+	v.t.Helper()
+	daemontest.WaitUntil(v.t, "the partition answers", func() error {
+		err := v.CheckPartition(partition)
+		if err != nil && !errors.Is(err, viewstate.ErrUnavailable) {
+			v.t.Fatalf("the partition answered before it had caught up: %v", err)
+		}
+		return err
+	})
+}
+
+func TestPowerLossRepeatsAndLosesNoChange(t *testing.T) {
+	view := newTestView(t)
+	member, disk := view.newStandalone(), vfs.NewCrashableMem()
+	startOnDisk(t, member, disk)
+	feed := newFeedChecker(t, member.Service)
+	view.CreateAccounts(4)
+	for round := range 6 {
+		view.WriteCommits(10)
+		// Whatever a reader has seen must survive, and later commits may be in any stage.
+		feed.followUntilMatching(member.Service, view.Model)
+		view.WriteCommits(1 + view.Random.IntN(10))
+		disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * (round % 2), RNG: rand.New(rand.NewPCG(uint64(round), 0))})
+		view.WriteCommits(3)
+		startOnDisk(t, member, disk)
+		view.checkFirstAnswer(member.Service)
+	}
+	feed.followUntilMatching(member.Service, view.Model)
+}
+
+func TestOldDiskCatchesUpBeforeItAnswers(t *testing.T) {
+	view := newTestView(t)
+	member, disk := view.newStandalone(), vfs.NewCrashableMem()
+	startOnDisk(t, member, disk)
+	feed := newFeedChecker(t, member.Service)
+	view.CreateAccounts(4)
+	feed.followUntilMatching(member.Service, view.Model)
+	oldDisk := disk.CrashClone(vfs.CrashCloneCfg{})
+	view.WriteCommits(20)
+	feed.followUntilMatching(member.Service, view.Model)
+	view.WriteCommits(40)
+
+	startOnDisk(t, member, oldDisk)
+	view.checkFirstAnswer(member.Service)
+	// The offsets that the reader has seen now name other changes.
+	if err := member.Service.Follow(t.Context(), feed.position, func(viewstate.ChangeBatch) error { return errConditionHolds }); !errors.Is(err, viewstate.ErrFeedReset) {
+		t.Errorf("Follow from a lost position: error = %v, expected ErrFeedReset", err)
+	}
+}
+
+func TestBackfillStagesLargeRepositories(t *testing.T) {
+	view := newTestView(t)
+	view.CreateAccounts(3)
+	view.WriteCommits(10)
+	view.WriteRecords(view.Accounts[0], maxInlineCost*3/2, 100_000)
+	member := view.newStandalone()
+	member.Start()
+	view.checkFirstAnswer(member.Service)
+	if stagedCount := sumCounter(t, member.Node, "indexer_staged_records_total"); stagedCount < maxInlineCost {
+		t.Errorf("%v records were staged, expected at least %d", stagedCount, maxInlineCost)
+	}
+	for _, isActive := range []bool{false, true} {
+		view.SetActive(view.Accounts[0], isActive)
+		view.waitUntilMatching(member.Service)
+	}
+}
+
+func TestChangedSchemaReindexesWithoutHosts(t *testing.T) {
+	view := newTestView(t)
+	member := view.newStandalone()
+	member.Start()
+	view.CreateAccounts(4)
+	view.WriteCommits(40)
+	view.waitUntilMatching(member.Service)
+	if err := errors.Join(member.Stop(), view.Host.Stop()); err != nil {
+		t.Fatal(err)
+	}
+	view.Indexes = view.Indexes[1:]
+	view.Indexes[0].Distinct = true
+	member.Start()
+	view.checkFirstAnswer(member.Service)
+}
+
+func TestOtherSlotsAreRefusedAtStart(t *testing.T) {
+	view := newTestView(t)
+	member := view.newStandalone()
+	member.Start()
+	member.WaitUntilReady()
+	if err := member.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	member.Open = func(node *daemon.Node) (*Indexer, error) { return Open(node, view.newConfig(lowSlots)) }
+	if err := member.TryStart(); err == nil || !strings.Contains(err.Error(), ids.AllSlots.String()) {
+		t.Errorf("error = %v, expected one that names the stored slots", err)
+	}
+}
