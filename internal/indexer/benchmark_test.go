@@ -204,7 +204,7 @@ func (p *benchmarkPartition) backfill() {
 		}
 		return workers.Wait()
 	})
-	p.check(p.sink.executeControl(p.b.Context(), repostore.Control{Publish: true}))
+	p.check(p.sink.publish(p.b.Context()))
 }
 
 func (p *benchmarkPartition) newCommit(account int, ops ...repo.Op) reposync.Change {

@@ -113,6 +113,11 @@ func (i *importer) applySteps(ctx context.Context, steps []scan.Step) error {
 			updates, cost, i.cursor = nil, 0, step.Cursor
 		}
 	}
+	if !i.cursor.IsCopying && !i.status.IsCopied {
+		if err := i.buildLists(ctx); err != nil {
+			return err
+		}
+	}
 	i.status.IsCopied, i.status.SourceOffset, i.status.LastError = !i.cursor.IsCopying, i.cursor.Position.Offset, ""
 	i.importStatus.Store(new(i.status))
 	return nil

@@ -122,9 +122,9 @@ func (s *session) publishWhenCaughtUp(ctx context.Context, engine *reposync.Engi
 		if err != nil {
 			return err
 		}
-		if x.isCurrent.Load() || engine.Ready() == nil {
+		if !metadata.IsReindexing && (x.isCurrent.Load() || engine.Ready() == nil) {
 			if !metadata.IsPublished {
-				err = s.executeControl(ctx, repostore.Control{Publish: true})
+				err = s.publish(ctx)
 			}
 			if !errors.Is(err, repostore.ErrRejected) { // A rejection means that jobs are unfinished.
 				x.isCurrent.CompareAndSwap(false, err == nil)
@@ -132,6 +132,34 @@ func (s *session) publishWhenCaughtUp(ctx context.Context, engine *reposync.Engi
 			}
 		}
 		if err := sleep(ctx, publishPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) publish(ctx context.Context) error {
+	if err := s.buildLists(ctx); err != nil {
+		return err
+	}
+	return s.executeControl(ctx, repostore.Control{Publish: true})
+}
+
+// buildLists waits for the jobs of a bulk load, and applies the changes to lists that it deferred.
+func (s *session) buildLists(ctx context.Context) error {
+	reader := s.indexer.group.Reader()
+	for hasJobs := true; ; {
+		metadata, err := s.indexer.loadMetadata(reader)
+		if err != nil || metadata.DeferredBuckets == 0 {
+			return err
+		}
+		if hasJobs {
+			if hasJobs, err = repostore.HasJobs(reader); hasJobs {
+				err = sleep(ctx, publishPollInterval)
+			}
+		} else {
+			err = s.executeControl(ctx, repostore.Control{BuildLists: true})
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -96,20 +96,20 @@ func (s *sink) PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Se
 		return nil, err
 	}
 	snapshot := new(preparedSnapshot)
-	err := repostore.DiffRecords(s.indexer.group.Reader(), did, records, func(write repostore.Write, cost int) error {
+	err := repostore.DiffRecords(s.indexer.group.Reader(), did, records, func(write *repostore.Write, cost int) error {
 		if snapshot.cost+cost > maxInlineCost {
 			if err := s.stageWrites(ctx, did, snapshot); err != nil {
 				return err
 			}
 		}
-		snapshot.writes, snapshot.cost = append(snapshot.writes, write), snapshot.cost+cost
+		if !snapshot.isStaged {
+			s.indexer.schema.PrepareWrite(write)
+		}
+		snapshot.writes, snapshot.cost = append(snapshot.writes, *write), snapshot.cost+cost
 		return nil
 	})
 	if err == nil && snapshot.isStaged {
 		err = s.stageWrites(ctx, did, snapshot)
-	}
-	if err == nil {
-		err = s.indexer.schema.PrepareWrites(did, snapshot.writes)
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.discardStaged(ctx, did, snapshot))

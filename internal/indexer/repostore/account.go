@@ -67,11 +67,15 @@ func (a *account) getEntryCount(index viewstate.IndexID) int64 {
 	return 0
 }
 
-func (a *account) addEntryCount(index viewstate.IndexID, delta int64) {
+func (a *account) adjustEntryCount(index viewstate.IndexID, isAdded bool) {
 	for len(a.entryCounts) <= int(index) {
 		a.entryCounts = append(a.entryCounts, 0)
 	}
-	a.entryCounts[index] += delta
+	if isAdded {
+		a.entryCounts[index]++
+	} else {
+		a.entryCounts[index]--
+	}
 }
 
 func (a *account) getVerifiedHandle() string {

@@ -85,7 +85,9 @@ type HandleResult struct {
 // Control changes the Metadata. Exactly one field is set.
 type Control struct {
 	BeginTerm *BeginTerm `json:",omitempty"`
-	// Publish sets Metadata.IsPublished. It is rejected while a job is unfinished.
+	// BuildLists applies a bounded part of the deferred changes to lists.
+	BuildLists bool `json:",omitempty"`
+	// Publish sets Metadata.IsPublished. It is rejected while a job or BuildLists is unfinished.
 	Publish bool `json:",omitempty"`
 	// ImportFrom moves a partition from PhaseStandby to PhaseImporting.
 	ImportFrom []string `json:",omitempty"`

@@ -22,9 +22,9 @@ func IsDraining(reader store.Getter, did ids.DID) (bool, error) {
 }
 
 // DiffRecords calls visit with each write that turns the stored records of did into records, which
-// are in path order, and with the cost of applying it, in units of one small record. It returns
-// the first error of records or of visit, so nothing is inferred from a truncated snapshot.
-func DiffRecords(reader store.Iterable, did ids.DID, records iter.Seq2[reposync.Record, error], visit func(write Write, cost int) error) (err error) {
+// are in path order, and with the cost of applying it, in units of one small record. visit may
+// copy the write. It returns the first error of records or of visit, so nothing is inferred from a truncated snapshot.
+func DiffRecords(reader store.Iterable, did ids.DID, records iter.Seq2[reposync.Record, error], visit func(write *Write, cost int) error) (err error) {
 	prefix := newDIDKey(tableRecord, did)
 	iterator, err := reader.NewIter(store.PrefixBounds(prefix))
 	if err != nil {
@@ -48,7 +48,8 @@ func DiffRecords(reader store.Iterable, did ids.DID, records iter.Seq2[reposync.
 type recordDiffer struct {
 	stored       *pebble.Iterator
 	prefixLength int
-	visit        func(write Write, cost int) error
+	visit        func(write *Write, cost int) error
+	write        Write
 	encodedPath  []byte
 }
 
@@ -58,7 +59,7 @@ func (d *recordDiffer) deleteBelow(encodedPath []byte) error {
 		if err != nil {
 			return err
 		}
-		if err := d.visit(NewDelete(path), measureCost(len(d.stored.Value()))); err != nil {
+		if err := d.visit(new(NewDelete(path)), measureCost(len(d.stored.Value()))); err != nil {
 			return err
 		}
 	}
@@ -70,7 +71,9 @@ func (d *recordDiffer) putRecord(record viewstate.Record) error {
 	if err := d.deleteBelow(d.encodedPath); err != nil {
 		return err
 	}
-	write := packRecord(record)
+	write := &d.write
+	*write = packRecord(record)
+	write.record = record
 	size := len(write.row.packed)
 	write.isNew = !d.stored.Valid() || !bytes.Equal(d.stored.Key()[d.prefixLength:], d.encodedPath)
 	if !write.isNew {
@@ -87,13 +90,11 @@ func (d *recordDiffer) putRecord(record viewstate.Record) error {
 	return d.visit(write, measureCost(size))
 }
 
-// PrepareWrites extracts the entries of writes from DiffRecords, which Machine.Apply would
-// otherwise do on its one goroutine.
-func (s *Schema) PrepareWrites(did ids.DID, writes []Write) error {
-	for index := range writes {
-		if err := s.prepareWrite(did, &writes[index]); err != nil {
-			return err
-		}
+// PrepareWrite extracts the entries of a write from DiffRecords, during the call of visit. It is
+// optional, and saves Machine.Apply from unpacking the record again.
+func (s *Schema) PrepareWrite(write *Write) {
+	if !write.isDeleted {
+		write.record.Value = bytes.Clone(write.record.Value)
+		s.attachRecord(write, write.record)
 	}
-	return nil
 }

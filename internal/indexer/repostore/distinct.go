@@ -22,25 +22,26 @@ func (w *repoWriter) addEntry(record *viewstate.Record, entry *extractedEntry) e
 		w.setListed(record, entry, true)
 		return nil
 	}
-	holderKey := newDistinctKey(tableDistinct, record.DID, index.id, entry.list)
-	holder, hasHolder, err := store.Get(w.tx, holderKey)
+	group := entry.getGroup(record.DID)
+	w.keyBuffer = index.appendLocator(w.keyBuffer[:0], record.Path)
+	locator := w.keyBuffer
+	holder, hasHolder, err := w.holders.insertIfAbsent(group, locator)
 	if err != nil {
 		return err
 	}
-	locator := index.appendLocator(nil, record.Path)
 	if hasHolder {
 		w.account.duplicateCount++
-		duplicatePrefix := newDistinctKey(tableDuplicate, record.DID, index.id, entry.list)
+		duplicatePrefix := newGroupKey(tableDuplicate, record.DID, group)
 		if bytes.Compare(locator, holder) > 0 {
 			w.tx.Set(append(duplicatePrefix, locator...), nil)
 			return nil
 		}
 		w.tx.Set(append(duplicatePrefix, holder...), nil)
-		if err := w.setMemberListed(entry, holder, false); err != nil {
+		w.holders.replace(group, locator)
+		if err := w.setMemberListed(group, holder, false); err != nil {
 			return err
 		}
 	}
-	w.tx.Set(holderKey, locator)
 	w.setListed(record, entry, true)
 	return nil
 }
@@ -51,13 +52,13 @@ func (w *repoWriter) removeEntry(record *viewstate.Record, entry *extractedEntry
 		w.setListed(record, entry, false)
 		return nil
 	}
-	holderKey := newDistinctKey(tableDistinct, record.DID, index.id, entry.list)
+	group := entry.getGroup(record.DID)
 	if w.account.duplicateCount == 0 { // The usual case needs no read.
-		w.tx.Delete(holderKey)
+		w.holders.replace(group, nil)
 		w.setListed(record, entry, false)
 		return nil
 	}
-	duplicatePrefix := newDistinctKey(tableDuplicate, record.DID, index.id, entry.list)
+	duplicatePrefix := newGroupKey(tableDuplicate, record.DID, group)
 	ownKey := index.appendLocator(slices.Clip(duplicatePrefix), record.Path)
 	firstKey, found, err := findFirstKey(w.tx, ownKey, store.PrefixEnd(duplicatePrefix))
 	if err != nil {
@@ -72,25 +73,26 @@ func (w *repoWriter) removeEntry(record *viewstate.Record, entry *extractedEntry
 	}
 	w.setListed(record, entry, false)
 	if !found {
-		w.tx.Delete(holderKey)
+		w.holders.replace(group, nil)
 		return nil
 	}
 	successor := firstKey[len(duplicatePrefix):]
-	w.tx.Set(holderKey, successor)
-	return w.setMemberListed(entry, successor, true)
+	w.holders.replace(group, successor)
+	return w.setMemberListed(group, successor, true)
 }
 
-// setMemberListed is setListed for the record at locator, which is in the same group as sibling.
-func (w *repoWriter) setMemberListed(sibling *extractedEntry, locator []byte, isListed bool) error {
-	record, entry, err := w.schema.loadMember(w.tx, w.account.did, sibling.index, sibling.list, locator)
+// setMemberListed is setListed for the record of group at locator.
+func (w *repoWriter) setMemberListed(group groupID, locator []byte, isListed bool) error {
+	record, entry, err := w.schema.loadMember(w.tx, w.account.did, group, locator)
 	if err == nil {
 		w.setListed(&record, &entry, isListed)
 	}
 	return err
 }
 
-// loadMember returns the record at locator, and its entry in the group of list.
-func (s *Schema) loadMember(reader store.Getter, source ids.DID, index *indexSchema, list listHash, locator []byte) (viewstate.Record, extractedEntry, error) {
+// loadMember returns the record at locator, and its entry in group.
+func (s *Schema) loadMember(reader store.Getter, source ids.DID, group groupID, locator []byte) (viewstate.Record, extractedEntry, error) {
+	index := s.indexes[group.index]
 	path, err := index.decodeLocator(locator)
 	if err != nil {
 		return viewstate.Record{}, extractedEntry{}, err
@@ -101,7 +103,7 @@ func (s *Schema) loadMember(reader store.Getter, source ids.DID, index *indexSch
 	}
 	if found {
 		for _, entry := range s.extractFrom([]*indexSchema{index}, record) {
-			if fingerprintList(source, entry.list) == fingerprintList(source, list) {
+			if entry.getGroup(source) == group {
 				return record, entry, nil
 			}
 		}

@@ -110,21 +110,20 @@ func (w *repoWriter) releaseHandle(handle string, newOwner ids.DID) error {
 
 func (w *repoWriter) applyHandleResults(results []HandleResult) error {
 	for _, result := range results {
-		if _, err := w.openAccount(result.DID); err != nil {
+		account, _, err := loadAccount(w.tx, result.DID)
+		if err != nil {
 			return err
 		}
-		account := w.account
 		if account.handleDueTime == 0 || account.handleDueTime != result.DueTime || account.claimedHandle != result.Handle {
 			continue
 		}
 		wasVerified := account.isHandleVerified
 		if result.IsVerified && !wasVerified {
-			suspended := *w
 			if err := w.releaseHandle(account.claimedHandle, account.did); err != nil {
 				return err
 			}
-			*w = suspended
 		}
+		w.openLoadedAccount(account, true)
 		w.applyHandleResult(result)
 		w.closeAccount(account.isHandleVerified != wasVerified)
 	}

@@ -50,7 +50,7 @@ func newHarness(t testing.TB, indexes []viewstate.Index) *harness {
 	h := &harness{t: t, db: db, now: time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC), onChange: func(viewstate.Change) {}}
 	h.restart(indexes)
 	h.beginTerm(true)
-	h.execute(&Command{Control: &Control{Publish: true}})
+	h.publish()
 	return h
 }
 
@@ -156,6 +156,13 @@ func (h *harness) finishJobs() {
 	}
 }
 
+func (h *harness) publish() {
+	for h.finishJobs(); h.loadMetadata().DeferredBuckets > 0; {
+		h.execute(&Command{Control: &Control{BuildLists: true}})
+	}
+	h.execute(&Command{Control: &Control{Publish: true}})
+}
+
 func (h *harness) fill(query viewstate.Query) (viewstate.Result, error) {
 	results, err := h.reader.Fill(h.t.Context(), h.db, []viewstate.Query{query})
 	if err != nil {
@@ -196,8 +203,8 @@ func yieldRecords(records []viewstate.Record) iter.Seq2[reposync.Record, error] 
 }
 
 func (h *harness) diffRecords(did ids.DID, records []viewstate.Record) (writes []Write) {
-	h.check(DiffRecords(h.db, did, yieldRecords(records), func(write Write, _ int) error {
-		writes = append(writes, write)
+	h.check(DiffRecords(h.db, did, yieldRecords(records), func(write *Write, _ int) error {
+		writes = append(writes, *write)
 		return nil
 	}))
 	return writes

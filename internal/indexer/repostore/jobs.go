@@ -21,6 +21,9 @@ import (
 // commandBudget bounds the job work of one command, in units of measureCost. It takes about 15 ms.
 const commandBudget = 1000
 
+// unpublishedBudgetFactor raises the budget while no reader waits for live commits.
+const unpublishedBudgetFactor = 8
+
 func applyStage(tx Transaction, stage *Stage) {
 	if len(stage.Writes) == 0 {
 		deletePrefix(tx, newDIDKey(tableStaged, stage.DID))
@@ -59,6 +62,12 @@ func findNextDID(reader store.Iterable, table byte, after ids.DID) (did ids.DID,
 		did, _, err = compact.DecodeDID(key[1:])
 	}
 	return did, found, err
+}
+
+// HasJobs reports whether some account has an unfinished job.
+func HasJobs(reader store.Iterable) (bool, error) {
+	_, found, err := findNextDID(reader, tableJob, "")
+	return found, err
 }
 
 // advanceJobs visits jobs in DID order, so that a very large one does not delay the others.
@@ -152,15 +161,21 @@ func (w *repoWriter) drainStaged() error {
 	if err != nil {
 		return err
 	}
-	for _, row := range rows {
-		var write Write
+	writes := make([]Write, len(rows))
+	for index, row := range rows {
+		write := &writes[index]
 		decoder := wire.NewDecoder(row.value)
-		readWriteContent(decoder, &write)
+		readWriteContent(decoder, write)
 		write.path, err = compact.DecodePath(row.encodedPath)
 		if err := errors.Join(err, decoder.Finish()); err != nil {
 			return err
 		}
-		if err := w.applyWrite(&write, write.isNew); err != nil {
+	}
+	if err := w.schema.prepareWrites(appendPendingWrites(nil, account.did, writes)); err != nil {
+		return err
+	}
+	for index := range writes {
+		if err := w.applyWrite(&writes[index], writes[index].isNew); err != nil {
 			return err
 		}
 	}
@@ -192,19 +207,18 @@ func (w *repoWriter) sweepEntries() error {
 	if !w.hasValidEntries {
 		return nil
 	}
-	for _, row := range rows {
-		record, err := decodeRecord(account.did, row.encodedPath, row.value)
-		if err != nil {
-			return err
-		}
-		if entries := w.schema.extractEntries(record); isAdding {
-			err = w.replaceEntries(&viewstate.Record{}, nil, &record, entries)
+	records, entries := make([]viewstate.Record, len(rows)), make([][]extractedEntry, len(rows))
+	err = runInParallel(len(rows), writesPerWorker, func(index int) (err error) {
+		records[index], err = decodeRecord(account.did, rows[index].encodedPath, rows[index].value)
+		entries[index] = w.schema.extractEntries(records[index])
+		return err
+	})
+	for index := 0; index < len(rows) && err == nil; index++ {
+		if isAdding {
+			err = w.replaceEntries(&viewstate.Record{}, nil, &records[index], entries[index])
 		} else {
-			err = w.replaceEntries(&record, entries, &viewstate.Record{}, nil)
-		}
-		if err != nil {
-			return err
+			err = w.replaceEntries(&records[index], entries[index], &viewstate.Record{}, nil)
 		}
 	}
-	return nil
+	return err
 }

@@ -13,6 +13,7 @@
 //	e list-hash index position         -> entry value
 //	h handle                           -> DID
 //	j DID                              -> empty: the account has an unfinished job
+//	l bucket command-number            -> deferred changes of lists
 //	m name                             -> metadata, session and import progress
 //	p DID-prefix                       -> the first DID stored with that 32-bit prefix
 //	r DID path                         -> sort time and packed record
@@ -40,6 +41,7 @@ const (
 	tableEntry       = 'e'
 	tableHandle      = 'h'
 	tableJob         = 'j'
+	tableDeferred    = 'l'
 	tableMetadata    = 'm'
 	tablePrefixOwner = 'p'
 	tableRecord      = 'r'
@@ -88,10 +90,10 @@ func hashListKey(key string) listHash {
 	return listHash(digest[:])
 }
 
-// newListKey returns the key of a list's length, which is also the prefix of its entries. The hash
+// appendListKey appends the key of a list's length, which is also the prefix of its entries. The hash
 // comes first, so that all indexes' rows for one key share a block.
-func newListKey(index viewstate.IndexID, list listHash) []byte {
-	return append(append(newKey(tableEntry), list[:]...), byte(index))
+func appendListKey(dst []byte, index viewstate.IndexID, list listHash) []byte {
+	return append(append(append(dst, tableEntry), list[:]...), byte(index))
 }
 
 // fingerprintList stands for an index key among those of one source. It depends on the source, so
@@ -101,7 +103,17 @@ func fingerprintList(source ids.DID, list listHash) uint64 {
 	return xxhash.Sum64(append(append(buffer[:0], list[:]...), source...))
 }
 
-// newDistinctKey returns a key of tableDistinct, or a prefix of tableDuplicate.
-func newDistinctKey(table byte, source ids.DID, index viewstate.IndexID, list listHash) []byte {
-	return binary.BigEndian.AppendUint64(append(newDIDKey(table, source), byte(index)), fingerprintList(source, list))
+// groupID names the records of one source that have the same key in one Distinct index.
+type groupID struct {
+	index       viewstate.IndexID
+	fingerprint uint64
+}
+
+func (g groupID) append(prefix []byte) []byte {
+	return binary.BigEndian.AppendUint64(append(prefix, byte(g.index)), g.fingerprint)
+}
+
+// newGroupKey returns a key of tableDistinct, or a prefix of tableDuplicate.
+func newGroupKey(table byte, source ids.DID, group groupID) []byte {
+	return group.append(newDIDKey(table, source))
 }

@@ -42,15 +42,17 @@ type Outcome struct {
 	HandleDueTime int64
 }
 
-// Machine applies commands. Its memory state is a copy of two stored rows.
+// Machine applies commands. Its memory state is a copy of two stored rows, and caches.
 type Machine struct {
 	schema   *Schema
 	metadata Metadata
 	// session and batchNumber are those of the last accepted command. Session 0 accepts none.
 	session     uint64
 	batchNumber int64
-	writer      repoWriter
-	budget      int // For each command.
+	// commandNumber counts the commands that could defer changes to lists.
+	commandNumber int64
+	writer        repoWriter
+	budget        int // For each command.
 }
 
 // NewMachine returns a machine that maintains the indexes of schema. Call Reload before Apply.
@@ -66,10 +68,10 @@ func (m *Machine) Reload(reader pebble.Reader) error {
 	if err != nil {
 		return err
 	}
-	m.metadata, m.session, m.batchNumber = *metadata, 0, 0
+	*m = Machine{schema: m.schema, budget: m.budget, metadata: *metadata}
 	_, err = store.View(reader, sessionKey, func(value []byte) error {
 		decoder := wire.NewDecoder(value)
-		m.session, m.batchNumber = decoder.ReadUint64(), decoder.ReadInt()
+		m.session, m.batchNumber, m.commandNumber = decoder.ReadUint64(), decoder.ReadInt(), decoder.ReadInt()
 		return decoder.Finish()
 	})
 	return err
@@ -94,6 +96,8 @@ func (m *Machine) dispatch(tx Transaction, command *Command, outcome *Outcome) e
 		return fmt.Errorf("%w: session=%d has ended", ErrRejected, command.Session)
 	case m.metadata.Phase == PhaseRetired:
 		return fmt.Errorf("%w: the partition is retired", ErrRejected)
+	case command.Control != nil && command.Control.BuildLists:
+		return m.buildLists(tx)
 	case command.Control != nil:
 		return m.applyControl(tx, command.Control)
 	case command.Stage != nil:
@@ -103,6 +107,7 @@ func (m *Machine) dispatch(tx Transaction, command *Command, outcome *Outcome) e
 	if err := m.resetWriter(tx, command.Time, outcome); err != nil {
 		return err
 	}
+	defer m.flushDeferred(tx) // The first updates of a rejected batch stay applied.
 	switch {
 	case command.Batch != nil:
 		return m.applyBatch(tx, command.Batch)
@@ -112,12 +117,23 @@ func (m *Machine) dispatch(tx Transaction, command *Command, outcome *Outcome) e
 	return m.writer.applyHandleResults(command.Handles.Results)
 }
 
+func (m *Machine) flushDeferred(tx Transaction) {
+	if m.metadata.DeferredBuckets > 0 {
+		m.commandNumber++
+		m.writer.deferred.flush(tx, m.commandNumber)
+		m.saveSession(tx)
+	}
+}
+
 // resetWriter prepares m.writer for one command. A member whose definitions are not the stored
 // ones keeps the records and offsets of its group, and marks its own entries as invalid.
 func (m *Machine) resetWriter(tx Transaction, commandTime int64, outcome *Outcome) error {
 	w := &m.writer
 	w.tx, w.schema, w.time, w.outcome, w.budget = tx, m.schema, commandTime, outcome, m.budget
-	w.generation, w.isPublished = m.metadata.Generation, m.metadata.IsPublished
+	w.generation, w.isPublished, w.deferredBuckets = m.metadata.Generation, m.metadata.IsPublished, m.metadata.DeferredBuckets
+	if !w.isPublished {
+		w.budget *= unpublishedBudgetFactor
+	}
 	w.hasValidEntries = m.metadata.Schema == m.schema.fingerprint
 	if w.hasValidEntries || m.metadata.Schema == invalidSchema {
 		return nil
@@ -129,6 +145,10 @@ func (m *Machine) resetWriter(tx Transaction, commandTime int64, outcome *Outcom
 func (m *Machine) applyBatch(tx Transaction, batch *Batch) error {
 	if batch.Number != m.batchNumber+1 {
 		return fmt.Errorf("%w: batch number=%d does not follow %d", ErrRejected, batch.Number, m.batchNumber)
+	}
+	var err error
+	if m.writer.tx, err = m.schema.prefetchBatch(tx, batch); err != nil {
+		return err
 	}
 	for index := range batch.Updates {
 		if err := m.writer.applyUpdate(&batch.Updates[index]); err != nil {
@@ -147,6 +167,7 @@ func (m *Machine) saveSession(tx Transaction) {
 	var encoder wire.Encoder
 	encoder.PutUint64(m.session)
 	encoder.PutInt(m.batchNumber)
+	encoder.PutInt(m.commandNumber)
 	tx.Set(sessionKey, encoder.Buffer)
 }
 
@@ -165,14 +186,14 @@ func (m *Machine) beginTerm(tx Transaction, session uint64, term *BeginTerm) err
 	metadata := &m.metadata
 	switch {
 	case metadata.ID == 0:
-		*metadata = Metadata{ID: session, Slots: term.Slots, Phase: term.Phase, FeedID: session, Schema: term.Schema}
+		*metadata = Metadata{ID: session, Slots: term.Slots, Phase: term.Phase, FeedID: session, Schema: term.Schema, DeferredBuckets: deferredBucketCount}
 	case metadata.Phase == PhaseRetired:
 		return nil
 	case metadata.Schema != term.Schema:
 		metadata.Schema, metadata.Generation = term.Schema, metadata.Generation+1
-		metadata.IsReindexing, metadata.ReindexCursor = true, ""
+		metadata.IsReindexing, metadata.ReindexCursor, metadata.DeferredBuckets = true, "", deferredBucketCount
 		metadata.IsPublished, metadata.FeedID, metadata.Ancestors = false, session, nil
-		for _, table := range []byte{tableEntry, tableDistinct, tableDuplicate} {
+		for _, table := range []byte{tableEntry, tableDeferred, tableDistinct, tableDuplicate} {
 			deletePrefix(tx, []byte{table})
 		}
 	case term.IsRestart:
@@ -194,9 +215,9 @@ func (m *Machine) applyControl(tx Transaction, control *Control) error {
 		return fmt.Errorf("%w: the partition is %s, not %s", ErrRejected, metadata.Phase, requiredPhase)
 	}
 	if requiredPhase == PhaseActive {
-		if _, hasJob, err := findNextDID(tx, tableJob, ""); err != nil {
+		if hasJob, err := HasJobs(tx); err != nil {
 			return err
-		} else if hasJob || metadata.IsReindexing {
+		} else if hasJob || metadata.IsReindexing || metadata.DeferredBuckets > 0 {
 			return fmt.Errorf("%w: large changes are still being applied", ErrRejected)
 		}
 	}

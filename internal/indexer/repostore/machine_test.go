@@ -75,7 +75,7 @@ func TestTruncatedSnapshotInfersNoDeletion(t *testing.T) {
 	h.submit(h.newUpdate(alice, h.newPut(alice, notePath, map[string]any{})))
 	errTruncated := errors.New("truncated")
 	records := func(yield func(reposync.Record, error) bool) { yield(reposync.Record{}, errTruncated) }
-	err := DiffRecords(h.db, alice, records, func(write Write, _ int) error { return fmt.Errorf("unexpected write %+v", write) })
+	err := DiffRecords(h.db, alice, records, func(write *Write, _ int) error { return fmt.Errorf("unexpected write %+v", write) })
 	if !errors.Is(err, errTruncated) {
 		t.Errorf("DiffRecords error = %v, expected %v", err, errTruncated)
 	}

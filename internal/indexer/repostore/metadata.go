@@ -65,6 +65,10 @@ type Metadata struct {
 	IsReindexing  bool    `json:"reindexing,omitempty"`
 	ReindexCursor ids.DID `json:"reindexCursor,omitempty"`
 
+	// DeferredBuckets is the number of leading buckets whose changes to lists are deferred. It is
+	// zero in a published partition.
+	DeferredBuckets int `json:"deferredBuckets,omitempty"`
+
 	Source      []string    `json:"source,omitempty"`      // Member URLs, in PhaseImporting.
 	Successors  []Successor `json:"successors,omitempty"`  // In PhaseRetired.
 	FinalOffset int64       `json:"finalOffset,omitempty"` // The end of the feed, in PhaseRetired.

@@ -134,6 +134,28 @@ func TestRandomCommandsMatchTheModel(t *testing.T) {
 	}
 }
 
+func TestLargeBatchesMatchTheModel(t *testing.T) {
+	run := newModelRun(t, 2)
+	run.onChange = func(change viewstate.Change) { run.check(run.replica.Apply(change)) }
+	for range 200 {
+		run.applyRandomCommand()
+	}
+	// The reads of such a batch are prefetched, and later updates overwrite the prefetched rows.
+	for range 20 {
+		var updates []Update
+		for range 30 {
+			repository := run.model.Repositories[modelDIDs[run.random.IntN(len(modelDIDs))]]
+			update := run.newUpdate(repository.DID, run.mutate(repository, 8)...)
+			update.PreviousHash = 0
+			updates = append(updates, update)
+		}
+		run.submit(updates...)
+	}
+	run.finishJobs()
+	run.check(run.model.Check(run.random, run.fill))
+	run.check(run.replica.Check(run.model))
+}
+
 func TestChangedSchemaReindexesStoredRecords(t *testing.T) {
 	run := newModelRun(t, 1)
 	for range 200 {
@@ -160,10 +182,14 @@ func TestChangedSchemaReindexesStoredRecords(t *testing.T) {
 	if run.apply(&Command{Control: &Control{Publish: true}}).Rejection == nil {
 		t.Error("Publish succeeded during reindexing")
 	}
-	for range 50 {
-		run.applyRandomCommand()
+	// Commands run before, between and after the steps that apply the deferred changes to lists.
+	run.machine.budget = 1
+	for _, commandCount := range []int{2000, 20, 20, 20, 20, 20} {
+		for range commandCount {
+			run.applyRandomCommand()
+		}
+		run.execute(&Command{Control: &Control{BuildLists: true}})
 	}
-	run.finishJobs()
-	run.execute(&Command{Control: &Control{Publish: true}})
+	run.publish()
 	run.check(run.model.Check(run.random, run.fill))
 }

@@ -17,7 +17,7 @@ const maxSkippedRecords = 10_000
 
 func (f *fill) readList(query *viewstate.Query, result *viewstate.Result) error {
 	index, after := f.schema.indexes[query.Index], query.After
-	listKey := slices.Clip(newListKey(index.id, hashListKey(query.Key)))
+	listKey := slices.Clip(appendListKey(make([]byte, 0, listKeyBytes), index.id, hashListKey(query.Key)))
 	bounds := &pebble.IterOptions{LowerBound: append(listKey, 0), UpperBound: store.PrefixEnd(listKey)}
 	if after.SortTime < 0 {
 		return nil
@@ -41,7 +41,7 @@ func (f *fill) readList(query *viewstate.Query, result *viewstate.Result) error 
 }
 
 func (f *fill) readCount(query *viewstate.Query, result *viewstate.Result) error {
-	_, err := store.View(f.snapshot, newListKey(query.Index, hashListKey(query.Key)), func(value []byte) (err error) {
+	_, err := store.View(f.snapshot, appendListKey(make([]byte, 0, listKeyBytes), query.Index, hashListKey(query.Key)), func(value []byte) (err error) {
 		result.Count, err = store.ParseCounter(value)
 		return err
 	})
@@ -49,12 +49,12 @@ func (f *fill) readCount(query *viewstate.Query, result *viewstate.Result) error
 }
 
 func (f *fill) readLookup(query *viewstate.Query, result *viewstate.Result) error {
-	list := hashListKey(query.Key)
-	holder, found, err := store.Get(f.snapshot, newDistinctKey(tableDistinct, query.DID, query.Index, list))
+	group := groupID{query.Index, fingerprintList(query.DID, hashListKey(query.Key))}
+	holder, found, err := store.Get(f.snapshot, newGroupKey(tableDistinct, query.DID, group))
 	if !found || err != nil {
 		return err
 	}
-	record, entry, err := f.schema.loadMember(f.snapshot, query.DID, f.schema.indexes[query.Index], list, holder)
+	record, entry, err := f.schema.loadMember(f.snapshot, query.DID, group, holder)
 	if err == nil && entry.key == query.Key {
 		result.Found, result.Entries = true, []viewstate.Entry{entry.toEntry(&record)}
 	}
@@ -132,7 +132,7 @@ func (s *sourceScan) addEntries(record *viewstate.Record) error {
 	previousCount := len(s.result.Entries)
 	for _, entry := range s.schema.extractFrom([]*indexSchema{s.index}, *record) {
 		if s.index.Distinct && s.account.duplicateCount > 0 {
-			key := s.index.appendLocator(newDistinctKey(tableDuplicate, record.DID, s.index.id, entry.list), record.Path)
+			key := s.index.appendLocator(newGroupKey(tableDuplicate, record.DID, entry.getGroup(record.DID)), record.Path)
 			if _, isDuplicate, err := store.Get(s.snapshot, key); err != nil {
 				return err
 			} else if isDuplicate {

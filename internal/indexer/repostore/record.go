@@ -138,9 +138,6 @@ func (s *Schema) attachRecord(write *Write, record viewstate.Record) {
 
 // prepareWrite computes the derived fields of a put that was decoded or packed.
 func (s *Schema) prepareWrite(did ids.DID, write *Write) error {
-	if write.isDeleted || write.isPrepared {
-		return nil
-	}
 	record, err := write.row.unpack(did, write.path)
 	if err == nil {
 		s.attachRecord(write, record)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
 
+	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/viewstate"
 )
 
@@ -105,6 +106,10 @@ type extractedEntry struct {
 
 func (e *extractedEntry) equals(other extractedEntry) bool {
 	return e.index == other.index && e.list == other.list && bytes.Equal(e.value, other.value)
+}
+
+func (e *extractedEntry) getGroup(source ids.DID) groupID {
+	return groupID{e.index.id, fingerprintList(source, e.list)}
 }
 
 func (e *extractedEntry) toEntry(record *viewstate.Record) viewstate.Entry {

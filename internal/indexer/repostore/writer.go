@@ -21,6 +21,8 @@ type repoWriter struct {
 	generation      int64
 	isPublished     bool
 	hasValidEntries bool
+	deferredBuckets int
+	deferred        deferredWriter
 	budget          int // The cost of job work that the command may still do.
 	outcome         *Outcome
 
@@ -30,28 +32,38 @@ type repoWriter struct {
 	wasHidden bool
 	change    viewstate.Change
 
-	buffer []byte
+	holders      holderTable
+	recordPrefix []byte // The account's key in tableRecord, with spare capacity for a path.
+
+	buffer, keyBuffer []byte
 }
 
-// openAccount starts a change. An account of an earlier generation has lost its entries.
 func (w *repoWriter) openAccount(did ids.DID) (found bool, err error) {
-	if w.account, found, err = loadAccount(w.tx, did); err != nil {
-		return false, err
+	account, found, err := loadAccount(w.tx, did)
+	if err == nil {
+		w.openLoadedAccount(account, found)
 	}
-	account := w.account
+	return found, err
+}
+
+// openLoadedAccount starts a change. An account of an earlier generation has lost its entries.
+func (w *repoWriter) openLoadedAccount(account *account, found bool) {
+	w.account = account
 	public := account.toPublic()
 	w.hadJob, w.wasHidden = found && account.hasJob(), found && !public.Visible()
 	if account.generation != w.generation {
 		account.generation, account.indexedFrom = w.generation, indexedFromEnd
 		account.entryCounts, account.duplicateCount = nil, 0
 	}
+	w.holders.open(w.tx, account)
+	w.recordPrefix = compact.AppendDID(append(w.recordPrefix[:0], tableRecord), account.did)
 	w.change = viewstate.Change{Records: w.change.Records[:0], Entries: w.change.Entries[:0]}
-	return found, nil
 }
 
 // closeAccount stores the account, and emits the change unless it is invisible to readers.
 func (w *repoWriter) closeAccount(isVisibleChange bool) {
 	account := w.account
+	w.holders.close(account.hasJob())
 	w.buffer = account.encode(w.buffer[:0])
 	w.tx.Set(newDIDKey(tableAccount, account.did), w.buffer)
 	if hasJob := account.hasJob(); hasJob && !w.hadJob {
@@ -140,15 +152,12 @@ func (w *repoWriter) applyWrites(writes []Write) error {
 	return nil
 }
 
-// applyWrite changes one record and its entries. isNew promises that the path is not stored.
+// applyWrite changes one record and its entries. write must be prepared. isNew promises that the path is not stored.
 func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
 	did := w.account.did
-	if err := w.schema.prepareWrite(did, write); err != nil {
-		return err
-	}
-	key := newDIDKey(tableRecord, did)
-	pathStart := len(key)
-	key = compact.AppendPath(key, write.path)
+	pathStart := len(w.recordPrefix)
+	key := compact.AppendPath(w.recordPrefix, write.path)
+	w.recordPrefix = key[:pathStart]
 
 	var previous viewstate.Record
 	var exists bool
@@ -174,7 +183,9 @@ func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
 		w.buffer = row.encode(w.buffer[:0], write.path)
 		w.tx.Set(key, w.buffer)
 	}
-	w.change.Records = append(w.change.Records, viewstate.RecordChange{Record: record, Deleted: write.isDeleted})
+	if w.isPublished {
+		w.change.Records = append(w.change.Records, viewstate.RecordChange{Record: record, Deleted: write.isDeleted})
+	}
 	if !w.hasValidEntries || !w.account.isIndexed(key[pathStart:]) {
 		return nil
 	}
@@ -208,19 +219,19 @@ func (w *repoWriter) replaceEntries(previous *viewstate.Record, removed []extrac
 // setListed inserts an entry into its list, or removes it, and adjusts both of its counts.
 func (w *repoWriter) setListed(record *viewstate.Record, extracted *extractedEntry, isListed bool) {
 	index, entry := extracted.index, extracted.toEntry(record)
-	listKey := newListKey(index.id, extracted.list)
-	entryKey := index.appendPosition(listKey, entry.Position, w.account.alias)
-	delta := int64(1)
-	if isListed {
-		w.tx.Set(entryKey, entry.Value)
+	w.keyBuffer = index.appendPosition(appendListKey(w.keyBuffer[:0], index.id, extracted.list), entry.Position, w.account.alias)
+	change := listChange{key: w.keyBuffer, value: entry.Value, isListed: isListed, isCounted: !index.Uncounted}
+	if findBucket(change.key) < w.deferredBuckets {
+		w.deferred.add(change)
 	} else {
-		w.tx.Delete(entryKey)
-		delta = -1
+		if change.isCounted {
+			w.buffer = store.AppendCounter(w.buffer[:0], change.getCountDelta())
+			w.tx.Merge(change.key[:listKeyBytes], w.buffer)
+		}
+		change.writeEntry(w.tx)
 	}
-	if !index.Uncounted {
-		w.buffer = store.AppendCounter(w.buffer[:0], delta)
-		w.tx.Merge(listKey, w.buffer)
+	w.account.adjustEntryCount(index.id, isListed)
+	if w.isPublished {
+		w.change.Entries = append(w.change.Entries, viewstate.EntryChange{Entry: entry, Removed: !isListed})
 	}
-	w.account.addEntryCount(index.id, delta)
-	w.change.Entries = append(w.change.Entries, viewstate.EntryChange{Entry: entry, Removed: !isListed})
 }

@@ -100,6 +100,9 @@ func (d *Decoder) Fail(cause error) {
 // Err returns the first error.
 func (d *Decoder) Err() error { return d.err }
 
+// IsAtEnd reports whether no input remains, which is also true after an error.
+func (d *Decoder) IsAtEnd() bool { return len(d.data) == 0 }
+
 // Finish returns the first error, or an error if input remains.
 func (d *Decoder) Finish() error {
 	if len(d.data) > 0 {
