@@ -96,6 +96,7 @@ func listLocalPorts(pids []int) (map[int]bool, error) {
 			descriptors[target] = true
 		}
 	}
+	//lint:ignore SA1019 It is deprecated for being slower than netlink, and runs only when a fault meets a new connection.
 	sockets, err := system.NetTCP()
 	ports := map[int]bool{}
 	for _, socket := range sockets {

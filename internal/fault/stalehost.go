@@ -64,7 +64,8 @@ func (m *move) moveFromStaleHost(ctx context.Context) (string, error) {
 	}
 	var droppedCount int
 	m.damage.locked(func() { droppedCount = m.damage.hiddenIdentity[m.did] })
-	return fmt.Sprintf("the old host signed %d commits before the move and %d after it; relays forwarded %d of its events and dropped %d #identity events",
+	return fmt.Sprintf("the old host signed %d commits before the move and %d after it; "+
+		"relays forwarded %d of its events and dropped %d #identity events",
 		len(stale.orphans), stale.staleCount, forwardedCount, droppedCount), nil
 }
 
@@ -77,7 +78,8 @@ func (m *move) takeBackup(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, err = backup.Backup{Directory: m.config.BackupDirectory, Keys: []signing.PublicKey{key}, ReportProgress: func(string) {}}.Update(ctx, m.config.Source)
+	destination := backup.Backup{Directory: m.config.BackupDirectory, Keys: []signing.PublicKey{key}, ReportProgress: func(string) {}}
+	_, err = destination.Update(ctx, m.config.Source)
 	return err
 }
 

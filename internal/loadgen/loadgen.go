@@ -171,7 +171,8 @@ func (r *run) prepare(ctx context.Context) error {
 
 	// The backlog grows with the population, and so does the time allowed for it.
 	const slowestRecordsPerSecond = 10_000
-	waitCtx, cancel := context.WithTimeout(ctx, r.Workload.Checks.ConvergenceTimeout+time.Duration(records*r.config.Share.Count/slowestRecordsPerSecond)*time.Second)
+	backlogTime := time.Duration(records*r.config.Share.Count/slowestRecordsPerSecond) * time.Second
+	waitCtx, cancel := context.WithTimeout(ctx, r.Workload.Checks.ConvergenceTimeout+backlogTime)
 	defer cancel()
 	err := r.WaitForHeads(waitCtx, "waiting for the views", owned)
 	if err != nil {
@@ -204,7 +205,9 @@ func (r *run) sendTraffic(ctx context.Context) error {
 	if r.config.Share.Index == 0 {
 		r.monitor = resources.NewMonitor(r.Network.Nodes)
 		if r.local.hasFaults() {
-			r.injector = &fault.Injector{Session: r.Session, Installation: r.local.tools, Supervisor: r.local.supervisor, Generator: r.generator, Monitor: r.monitor}
+			r.injector = &fault.Injector{
+				Session: r.Session, Installation: r.local.tools, Supervisor: r.local.supervisor, Generator: r.generator, Monitor: r.monitor,
+			}
 			tasks.Go(func() { r.injector.Run(ctx, start) })
 		}
 		tasks.Go(func() { r.observeNodes(ctx, start, end) })

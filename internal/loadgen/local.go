@@ -5,8 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
-	"slices"
-	"strings"
+	"regexp"
 	"time"
 
 	"mumble.social/mumble/internal/cluster"
@@ -16,6 +15,8 @@ import (
 )
 
 const startTimeout = 10 * time.Minute
+
+var problemLinePattern = regexp.MustCompile(`(?m)^(time=\S+ level=(WARN|ERROR)|panic|fatal|mumble: ).*`)
 
 // localNetwork is a network that the benchmark runs itself. Its methods do nothing on a nil receiver.
 type localNetwork struct {
@@ -90,9 +91,7 @@ func (n *localNetwork) printLogs(shared *session.Session) {
 	}
 	for _, node := range n.plan.Nodes {
 		content, _ := os.ReadFile(n.supervisor.LocateLog(node.Name)) // A node that never started has no log.
-		lines := slices.DeleteFunc(strings.Split(string(content), "\n"), func(line string) bool {
-			return !slices.ContainsFunc([]string{"WARN", "ERROR", "panic", "fatal", "mumble: "}, func(mark string) bool { return strings.Contains(line, mark) })
-		})
+		lines := problemLinePattern.FindAllString(string(content), -1)
 		for _, line := range lines[max(0, len(lines)-lineCount):] {
 			shared.Printf("%s: %.500s", node.Name, line)
 		}

@@ -42,7 +42,8 @@ func (r *run) recordHealthyWindows() {
 	start := r.warmupStart.Add(r.Workload.Warmup)
 	for _, window := range r.Workload.Windows {
 		if window.Healthy {
-			r.History.Record(history.Event{HealthyWindow: &history.Window{Start: history.TimeOf(start.Add(window.From)), End: history.TimeOf(start.Add(window.To))}})
+			healthy := history.Window{Start: history.TimeOf(start.Add(window.From)), End: history.TimeOf(start.Add(window.To))}
+			r.History.Record(history.Event{HealthyWindow: &healthy})
 		}
 	}
 }

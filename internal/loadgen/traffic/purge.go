@@ -61,7 +61,8 @@ func (g *Generator) runPurge(ctx context.Context, event workload.Event, streamIn
 		execute: p.send,
 	}, streamIndex)
 	if p.exhausted.Load() {
-		g.Recorder.RecordProblem("purge: class %s has too few accounts or posts for %v deletes/s during %v", event.Purge.Class, event.Purge.Rate, event.Duration)
+		g.Recorder.RecordProblem("purge: class %s has too few accounts or posts for %v deletes/s during %v",
+			event.Purge.Class, event.Purge.Rate, event.Duration)
 	}
 	g.Recorder.Add("purge_records", float64(p.removed.Load()))
 	g.Recorder.Add("purge_records_per_second", float64(p.removed.Load())/max(event.Duration, time.Since(g.start.Add(event.At))).Seconds())

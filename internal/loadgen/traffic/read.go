@@ -88,7 +88,9 @@ func (g *Generator) readPages(next arrival, request *read) {
 	}
 	var deep *verify.Request
 	if random.Float64() < g.Workload.Checks.DeepFraction {
-		deep = &verify.Request{NSID: request.endpoint.nsid, Subject: request.subject, Post: request.post.Key, Limit: request.limit, Public: request.getToken() == ""}
+		deep = &verify.Request{
+			NSID: request.endpoint.nsid, Subject: request.subject, Post: request.post.Key, Limit: request.limit, Public: request.getToken() == "",
+		}
 	}
 	for page := 1; g.readPage(next, request, deep, page < depth); page++ {
 		next.scheduled = time.Now()

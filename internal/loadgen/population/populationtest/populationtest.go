@@ -9,12 +9,15 @@ import (
 	"mumble.social/mumble/internal/loadgen/workload"
 )
 
-// The accounts of the model.
+// The size of the model.
 const (
-	AccountCount = 50
+	AccountCount       = 50
+	CelebrityFollowers = 30
+)
+
+const (
 	// Celebrity has CelebrityFollowers followers, which are the accounts after it.
-	Celebrity          population.ID = 0
-	CelebrityFollowers               = 30
+	Celebrity population.ID = 0
 	// Person is an account with 5 posts, which follows Celebrity and 8 others.
 	Person population.ID = 2
 )
