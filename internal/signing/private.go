@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math/big"
 
 	"gitlab.com/yawning/secp256k1-voi"
 )
@@ -55,8 +56,8 @@ func NewPrivateKey(curve Curve, scalar []byte) (PrivateKey, error) {
 		parsed, err := secp256k1.NewScalarFromCanonicalBytes((*[32]byte)(scalar))
 		valid = err == nil && parsed.IsZero() == 0
 	case curve == P256:
-		_, err := parseP256PrivateKey(scalar)
-		valid = err == nil
+		value := new(big.Int).SetBytes(scalar) // Parsing the key would also compute its public point.
+		valid = value.Sign() > 0 && value.Cmp(p256Order) < 0
 	}
 	if !valid {
 		return PrivateKey{}, errors.New("invalid private key: expected a 32-byte K-256 or P-256 scalar between 1 and the curve order")

@@ -120,7 +120,7 @@ func (c *Committer) signHead(change *Change) error {
 		return nil
 	}
 	if built.Since == change.Current.Rev {
-		change.Events = append(change.Events, c.encodeCommitEvent(built))
+		change.Events = append(change.Events, c.encodeCommitEvent(nil, built))
 	}
 	if !isFirst {
 		change.emit(built.NewSyncEvent(0, c.Clock.Now()))
@@ -185,6 +185,5 @@ func (c *Committer) applyChecked(change *Change, checked repo.Checked) error {
 	}
 	change.Rows = cached.Advance(root, checked.Ops, tree.Changes())
 	change.Head = newHead(head, checked.Head, checked.Ops)
-	change.Head.Block = append([]byte(nil), checked.Block...)
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -27,17 +28,19 @@ const maxAttempts = 3
 type Committer struct {
 	Clock *Clock
 
-	store       *state.Store
-	cache       pipelineCache
-	commitCount prometheus.Counter
+	store        *state.Store
+	cache        pipelineCache
+	frameBuffers sync.Pool // Of *[]byte.
+	commitCount  prometheus.Counter
 }
 
 // New returns a Committer that caches up to cacheBytes of MST nodes.
 func New(node *daemon.Node, store *state.Store, cacheBytes int64) *Committer {
 	return &Committer{
-		Clock: NewClock(node.Now),
-		store: store,
-		cache: pipelineCache{maxIdleBytes: cacheBytes, pipelines: make(map[ids.DID]*pipeline)},
+		Clock:        NewClock(node.Now),
+		store:        store,
+		cache:        pipelineCache{maxIdleBytes: cacheBytes, pipelines: make(map[ids.DID]*pipeline)},
+		frameBuffers: sync.Pool{New: func() any { return new([]byte) }},
 		commitCount: promauto.With(node.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "host_commits_total", Help: "Commits with record writes that this member has acknowledged.",
 		}),
@@ -96,7 +99,10 @@ func (c *Committer) propose(p *pipeline, request Request) (proposal state.Propos
 	command.Conditions = request.Conditions
 	command.Rows = p.tree.Advance(built.Commit.Data, built.Ops, built.Nodes)
 	command.Head = newHead(base.Head, built.Head, built.Ops)
-	command.Events = []state.Event{c.encodeCommitEvent(built)}
+	buffer := c.frameBuffers.Get().(*[]byte)
+	defer c.frameBuffers.Put(buffer)
+	command.Events = []state.Event{c.encodeCommitEvent((*buffer)[:0], built)}
+	*buffer = command.Events[0].Frame
 	p.proposed, p.latest = &state.Repo{Account: base.Account, Head: *command.Head}, c.store.Propose(command)
 	return p.latest, command.Head, nil
 }
@@ -127,9 +133,7 @@ func (c *Committer) sign(tree *contents.Tree, base *state.Repo, writes []repo.Wr
 	})
 }
 
-func (c *Committer) encodeCommitEvent(built *repo.Built) state.Event {
-	const envelopeBytes, opBytes = 320, 192
-	buffer := make([]byte, 0, len(built.Blocks)+envelopeBytes+opBytes*len(built.Ops))
+func (c *Committer) encodeCommitEvent(buffer []byte, built *repo.Built) state.Event {
 	return state.Event{Frame: built.NewEvent(0, c.Clock.Now()).Append(buffer), IsCommit: true}
 }
 

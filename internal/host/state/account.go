@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"fmt"
 	"net/http"
 	"slices"
@@ -187,7 +186,7 @@ func readAccount(reader *dagcbor.Reader) *Account {
 		Version: reader.ReadInt(), RevisionFloor: ids.TID(reader.ReadInt()),
 		Handle: string(reader.ReadText()), Email: string(reader.ReadText()),
 		OtherHost: string(reader.ReadText()), OtherKey: string(reader.ReadText()),
-		PasswordHash: append([]byte(nil), reader.ReadBytes()...),
+		PasswordHash: reader.ReadBytes(),
 		SigningKey:   readPrivateKey(reader), PendingSigningKey: readPrivateKey(reader),
 		Deactivated: reader.ReadBool(), Takendown: reader.ReadBool(), Deleted: reader.ReadBool(),
 		Fenced: reader.ReadBool(), HasSignedMove: reader.ReadBool(),
@@ -206,7 +205,7 @@ func readHead(reader *dagcbor.Reader) Head {
 	var head Head
 	block, storage, recordCount := reader.ReadBytes(), StorageID(reader.ReadInt()), reader.ReadInt()
 	if len(block) > 0 {
-		signed, err := repo.DecodeHead(bytes.Clone(block))
+		signed, err := repo.DecodeHead(block)
 		reader.Fail(err)
 		head = NewHead(signed, storage, recordCount)
 	}
@@ -214,6 +213,7 @@ func readHead(reader *dagcbor.Reader) Head {
 	return head
 }
 
+// decodeRepo returns a Repo that shares memory with the rows.
 func decodeRepo(accountRow, headRow []byte) (*Repo, error) {
 	accountReader, headReader := dagcbor.NewReader(accountRow), dagcbor.NewReader(headRow)
 	decoded := &Repo{Account: readAccount(&accountReader), Head: readHead(&headReader)}

@@ -17,16 +17,18 @@ const maxScannedChanges = 100_000
 // changeList orders accounts by their latest event, so that the accounts changed after a seq are
 // a suffix of it. Its size is proportional to the number of accounts, and nothing in it expires.
 type changeList struct {
-	// changes is sorted by seq. A change whose account has changed again has a nil repo.
+	// changes is sorted by seq. A change whose account has changed again has the repoIndex staleIndex.
 	changes    []change
 	staleCount int
 }
 
 type change struct {
-	seq  int64
-	repo *repoEntry
-	slot int16
+	seq       int64
+	repoIndex int32
+	slot      int16
 }
+
+const staleIndex = -1
 
 func compareChanges(a, b change) int { return cmp.Compare(a.seq, b.seq) }
 
@@ -38,12 +40,12 @@ func (l *changeList) findAfter(seq int64) int {
 // moveToEnd replaces the change at previousSeq, if that is not 0, by next.
 func (l *changeList) moveToEnd(previousSeq int64, next change) {
 	if previousSeq != 0 {
-		l.changes[l.findAfter(previousSeq)-1].repo = nil
+		l.changes[l.findAfter(previousSeq)-1].repoIndex = staleIndex
 		l.staleCount++
 	}
 	l.changes = append(l.changes, next)
 	if l.staleCount > len(l.changes)/2 {
-		l.changes = slices.DeleteFunc(l.changes, func(candidate change) bool { return candidate.repo == nil })
+		l.changes = slices.DeleteFunc(l.changes, func(candidate change) bool { return candidate.repoIndex == staleIndex })
 		l.staleCount = 0
 	}
 }
@@ -62,8 +64,8 @@ type term struct {
 	id       int64
 }
 
-// findTermID returns the ID of the term that assigned seq, or 0 if there is none. It requires m.mutex.
-func (m *machine) findTermID(seq int64) int64 {
+// findTermID returns the ID of the term that assigned seq, or 0 if there is none.
+func (m *mirror) findTermID(seq int64) int64 {
 	index := sort.Search(len(m.terms), func(index int) bool { return m.terms[index].firstSeq > seq })
 	if index == 0 || seq > m.changeList.getLastSeq() {
 		return 0
@@ -81,23 +83,30 @@ func (s *Store) ListChanges(cursor string, limit int, slots ids.SlotRange) (host
 			return hostapi.ChangedRepos{}, xrpc.InvalidRequest("cursor=%.80q is not a cursor of listChangedRepos", cursor)
 		}
 	}
-	m := s.machine
+	page, selected := s.machine.selectChanges(termID, seq, limit, slots)
+	page.Repos = make([]hostapi.Head, len(selected))
+	for index, rows := range selected {
+		page.Repos[index] = rows.decode().Summarize()
+	}
+	return page, nil
+}
+
+// selectChanges returns a page without its heads, and their rows. It takes the mutex.
+func (m *mirror) selectChanges(termID, seq int64, limit int, slots ids.SlotRange) (page hostapi.ChangedRepos, selected []encodedRepo) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	page := hostapi.ChangedRepos{Repos: []hostapi.Head{}}
 	if seq != 0 && (termID == 0 || m.findTermID(seq) != termID) {
 		page.Reset, seq = true, 0
 	}
-	remaining := m.changeList.changes[m.changeList.findAfter(seq):]
-	for index, next := range remaining {
-		if page.More = len(page.Repos) == limit || index == maxScannedChanges; page.More {
+	for index, next := range m.changeList.changes[m.changeList.findAfter(seq):] {
+		if page.More = len(selected) == limit || index == maxScannedChanges; page.More {
 			break
 		}
 		seq = next.seq
-		if next.repo != nil && slots.Contains(int(next.slot)) {
-			page.Repos = append(page.Repos, next.repo.committed.Summarize())
+		if next.repoIndex != staleIndex && slots.Contains(int(next.slot)) {
+			selected = append(selected, m.repos[next.repoIndex])
 		}
 	}
 	page.Cursor = fmt.Sprintf(cursorFormat, m.findTermID(seq), seq)
-	return page, nil
+	return page, selected
 }

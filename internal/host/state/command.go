@@ -8,7 +8,7 @@ import (
 )
 
 // Command is a conditional, atomic change of the host's state. The leader computes it, including
-// every signature, so applying it is deterministic. It must not be modified after it is proposed.
+// every signature, so applying it is deterministic.
 type Command struct {
 	// Conditions are rows that must hold the given values; an empty value means absent.
 	Conditions []Row

@@ -29,7 +29,6 @@ func newTestCommand(t testing.TB) *Command {
 	}
 }
 
-// The leader applies a command as it was built, and the other members as it was decoded.
 func TestCommandRoundTrips(t *testing.T) {
 	expected := newTestCommand(t)
 	if actual, err := decodeCommand(expected.encode()); err != nil || !reflect.DeepEqual(actual, expected) {

@@ -3,11 +3,8 @@ package state
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"slices"
-	"sync"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/firehose"
 	"mumble.social/mumble/internal/ids"
@@ -15,33 +12,32 @@ import (
 	"mumble.social/mumble/internal/store"
 )
 
-// machine applies commands, and mirrors every account and head in memory.
+// machine applies commands. Its own fields belong to the goroutine that calls Apply.
 type machine struct {
-	// mutex guards the fields below and repoEntry.committed. Only the goroutine that
-	// applies commands writes them, so that goroutine reads them without it.
-	mutex      sync.RWMutex
-	repos      map[ids.DID]*repoEntry
-	changeList changeList
-	terms      []term
-}
-
-type repoEntry struct {
-	// committed is what readers see. It is nil until the account's first command is in the store.
-	committed *Repo
-	// applied also reflects commands whose batch is still open.
-	applied *Repo
+	mirror
+	// uncommitted holds the accounts that the open batch has changed, which readers must not see yet.
+	uncommitted map[ids.DID]encodedRepo
+	buffer      []byte
 }
 
 // Apply implements replication.StateMachine. Its result is nil or ErrConflict.
-func (m *machine) Apply(tx *replication.Transaction, encoded []byte, local any) (any, error) {
-	command, isLocal := local.(*Command)
-	if !isLocal {
-		var err error
-		if command, err = decodeCommand(encoded); err != nil {
-			return nil, fmt.Errorf("decoding a host command: %w", err)
-		}
+func (m *machine) Apply(tx *replication.Transaction, encoded []byte, _ any) (any, error) {
+	command, err := decodeCommand(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("decoding a host command: %w", err)
 	}
-	if satisfied, err := m.checkConditions(tx, command); err != nil || !satisfied {
+	rows, isUncommitted := m.uncommitted[command.DID]
+	if !isUncommitted {
+		rows = m.findRepo(command.DID)
+	}
+	previous := rows.decode()
+	if previous == nil {
+		previous = &Repo{Account: &Account{}}
+	}
+	if previous.Version != command.ExpectedVersion || previous.Commit != command.ExpectedCommit {
+		return ErrConflict, nil
+	}
+	if satisfied, err := checkConditions(tx, command); err != nil || !satisfied {
 		return ErrConflict, err
 	}
 	for _, row := range command.Rows {
@@ -57,20 +53,13 @@ func (m *machine) Apply(tx *replication.Transaction, encoded []byte, local any) 
 	if command.MinSeq != 0 {
 		tx.AdvanceSeq(command.MinSeq)
 	}
-	if command.DID == "" {
+	if command.Account == nil && command.Head == nil && len(command.Events) == 0 {
 		return nil, nil
 	}
-	return nil, m.updateRepo(tx, command)
+	return nil, m.updateRepo(tx, command, previous, rows)
 }
 
-func (m *machine) checkConditions(tx *replication.Transaction, command *Command) (bool, error) {
-	if entry := m.repos[command.DID]; entry != nil {
-		if entry.applied.Version != command.ExpectedVersion || entry.applied.Commit != command.ExpectedCommit {
-			return false, nil
-		}
-	} else if command.ExpectedVersion != 0 {
-		return false, nil
-	}
+func checkConditions(tx *replication.Transaction, command *Command) (bool, error) {
 	for _, condition := range command.Conditions {
 		value, _, err := store.Get(tx, condition.Key)
 		if err != nil || !bytes.Equal(value, condition.Value) {
@@ -101,43 +90,36 @@ func (m *machine) startTerm(tx *replication.Transaction, id int64) error {
 	return tx.Set(buildIntegerKey(tableTerm, uint64(started.firstSeq), 0), binary.BigEndian.AppendUint64(nil, uint64(id)))
 }
 
-func (m *machine) updateRepo(tx *replication.Transaction, command *Command) error {
-	if command.Account == nil && command.Head == nil && len(command.Events) == 0 {
-		return nil
-	}
-	entry := m.repos[command.DID]
-	if entry == nil {
-		entry = &repoEntry{applied: &Repo{Account: &Account{}}}
-		m.mutex.Lock()
-		m.repos[command.Account.DID] = entry
-		m.mutex.Unlock()
-	}
-	previous, next := entry.applied, new(*entry.applied)
+// updateRepo applies the part of command that changes an account, whose state is previous, encoded as rows.
+func (m *machine) updateRepo(tx *replication.Transaction, command *Command, previous *Repo, rows encodedRepo) error {
+	did, head := command.DID, previous.Head
 	if command.Account != nil {
-		next.Account = new(*command.Account)
-		next.Version = command.ExpectedVersion + 1
-		if err := tx.Set(buildTextKey(tableAccount, command.DID), next.Account.encode(nil)); err != nil {
-			return err
-		}
-		if err := markRotation(tx, previous.Account, next.Account); err != nil {
+		command.Account.Version = command.ExpectedVersion + 1
+		rows.account = bytes.Clone(command.Account.encode(m.buffer[:0]))
+		if err := errors.Join(tx.Set(buildTextKey(tableAccount, did), rows.account), markRotation(tx, previous.Account, command.Account)); err != nil {
 			return err
 		}
 	}
 	if command.Head != nil {
-		next.Head = *command.Head
-		next.CommitSeq, next.ChangeSeq = 0, previous.ChangeSeq
+		head = *command.Head
+		head.CommitSeq, head.ChangeSeq = 0, previous.ChangeSeq
 	}
-	slot := command.DID.Slot()
-	if err := emitEvents(tx, command.Events, slot, previous, next); err != nil {
+	if err := m.emitEvents(tx, command, previous.Head, &head); err != nil {
 		return err
 	}
-	entry.applied = next
-	tx.AfterCommit(func() { m.publishRepo(entry, slot, previous.ChangeSeq, next) })
-	if command.Head == nil && len(command.Events) == 0 {
-		return nil
+	if command.Head != nil || len(command.Events) > 0 {
+		rows.head = bytes.Clone(head.encode(m.buffer[:0]))
+		if err := tx.Set(buildTextKey(tableHead, did), rows.head); err != nil {
+			return err
+		}
 	}
-	const headRowBytes = 320
-	return tx.Set(buildTextKey(tableHead, command.DID), next.Head.encode(make([]byte, 0, headRowBytes)))
+	m.uncommitted[did] = rows
+	previousChangeSeq, changeSeq := previous.ChangeSeq, head.ChangeSeq
+	tx.AfterCommit(func() {
+		delete(m.uncommitted, did)
+		m.publishRepo(did, rows, previousChangeSeq, changeSeq)
+	})
+	return nil
 }
 
 func markRotation(tx *replication.Transaction, previous, next *Account) error {
@@ -151,14 +133,13 @@ func markRotation(tx *replication.Transaction, previous, next *Account) error {
 }
 
 // emitEvents numbers and emits events, and records their seqs in next.
-func emitEvents(tx *replication.Transaction, events []Event, slot int, previous, next *Repo) error {
-	for _, event := range events {
+func (m *machine) emitEvents(tx *replication.Transaction, command *Command, previous Head, next *Head) (err error) {
+	for _, event := range command.Events {
 		seq := tx.NextSeq()
-		frame, err := firehose.AppendWithSeq(nil, event.Frame, seq)
-		if err != nil {
-			return fmt.Errorf("numbering an event of %s: %w", next.DID, err)
+		if m.buffer, err = firehose.AppendWithSeq(m.buffer[:0], event.Frame, seq); err != nil {
+			return fmt.Errorf("numbering an event of %s: %w", command.DID, err)
 		}
-		tx.Emit(uint16(slot), frame)
+		tx.Emit(uint16(command.DID.Slot()), m.buffer)
 		next.ChangeSeq = seq
 		if event.IsCommit {
 			next.CommitSeq = seq
@@ -169,59 +150,4 @@ func emitEvents(tx *replication.Transaction, events []Event, slot int, previous,
 		}
 	}
 	return nil
-}
-
-func (m *machine) publishRepo(entry *repoEntry, slot int, previousChangeSeq int64, next *Repo) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	entry.committed = next
-	if next.ChangeSeq != previousChangeSeq {
-		m.changeList.moveToEnd(previousChangeSeq, change{seq: next.ChangeSeq, repo: entry, slot: int16(slot)})
-	}
-}
-
-// Reload implements replication.StateMachine.
-func (m *machine) Reload(reader pebble.Reader) error {
-	repos := make(map[ids.DID]*repoEntry)
-	var changes []change
-	err := scanRepos(reader, func(loaded *Repo) {
-		entry := &repoEntry{committed: loaded, applied: loaded}
-		repos[loaded.DID] = entry
-		changes = append(changes, change{seq: loaded.ChangeSeq, repo: entry, slot: int16(loaded.DID.Slot())})
-	})
-	if err != nil {
-		return err
-	}
-	slices.SortFunc(changes, compareChanges)
-	var terms []term
-	err = store.Scan(reader, store.PrefixBounds([]byte{tableTerm}), func(key, value []byte) error {
-		terms = append(terms, term{firstSeq: int64(binary.BigEndian.Uint64(key[1:])), id: int64(binary.BigEndian.Uint64(value))})
-		return nil
-	})
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.repos, m.changeList, m.terms = repos, changeList{changes: changes}, terms
-	return err
-}
-
-// scanRepos joins the account and head tables, which have the same DIDs.
-func scanRepos(reader pebble.Reader, visit func(*Repo)) error {
-	heads, err := reader.NewIter(store.PrefixBounds([]byte{tableHead}))
-	if err != nil {
-		return err
-	}
-	defer heads.Close()
-	heads.First()
-	return store.Scan(reader, store.PrefixBounds([]byte{tableAccount}), func(key, accountRow []byte) error {
-		if !heads.Valid() || !bytes.Equal(heads.Key()[1:], key[1:]) {
-			return fmt.Errorf("account %s has no head row (iterator error: %v)", key[1:], heads.Error())
-		}
-		loaded, err := decodeRepo(accountRow, heads.Value())
-		if err != nil {
-			return err
-		}
-		visit(loaded)
-		heads.Next()
-		return nil
-	})
 }

@@ -40,7 +40,7 @@ type Store struct {
 
 // Open opens the state in the node's data directory.
 func Open(node *daemon.Node, config replication.Config) (*Store, error) {
-	s := &Store{machine: &machine{}}
+	s := &Store{machine: &machine{uncommitted: make(map[ids.DID]encodedRepo)}}
 	var err error
 	s.Group, err = replication.Open(node, config, s.machine)
 	return s, err
@@ -49,11 +49,9 @@ func Open(node *daemon.Node, config replication.Config) (*Store, error) {
 // GetRepo returns the state of an account, or nil if the host has never had it.
 func (s *Store) GetRepo(did ids.DID) *Repo {
 	s.machine.mutex.RLock()
-	defer s.machine.mutex.RUnlock()
-	if entry := s.machine.repos[did]; entry != nil {
-		return entry.committed
-	}
-	return nil
+	rows := s.machine.findRepo(did)
+	s.machine.mutex.RUnlock()
+	return rows.decode()
 }
 
 // CountRepos returns the number of accounts, deleted ones included.
@@ -148,8 +146,9 @@ func (s *Store) View(view func(snapshot pebble.Reader) error) error {
 type Proposal struct{ proposal *replication.Proposal }
 
 // Propose appends a command to the log. Commands are applied in the order of the calls.
+// It retains no part of command.
 func (s *Store) Propose(command *Command) Proposal {
-	return Proposal{s.Group.Propose(command.encode(), command)}
+	return Proposal{s.Group.Propose(command.encode(), nil)}
 }
 
 // Wait returns nil once the command is durable and applied. After an error other than

@@ -1,0 +1,122 @@
+package state
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/store"
+)
+
+// mirror holds the account and head rows of every account in memory. It keeps them encoded, under a
+// key without pointers, so that the garbage collector's work per account is two objects and no scan.
+// Its methods require mutex, except on the goroutine that applies commands, which alone writes it.
+type mirror struct {
+	mutex      sync.RWMutex
+	indexes    map[didHash]int32 // Into repos.
+	repos      []encodedRepo
+	changeList changeList
+	terms      []term
+}
+
+// didHash is long enough that nobody can find a DID with the hash of another's.
+type didHash [16]byte
+
+func hashDID(did ids.DID) didHash {
+	var buffer [64]byte
+	digest := sha256.Sum256(append(buffer[:0], did...))
+	return didHash(digest[:])
+}
+
+// encodedRepo holds two rows, which are never modified.
+type encodedRepo struct{ account, head []byte }
+
+// decode returns nil for the zero value. The rows were encoded by this process or checked by Reload.
+func (e encodedRepo) decode() *Repo {
+	if e.account == nil {
+		return nil
+	}
+	decoded, err := decodeRepo(e.account, e.head)
+	if err != nil {
+		panic(err)
+	}
+	return decoded
+}
+
+func (m *mirror) findRepo(did ids.DID) encodedRepo {
+	if index, found := m.indexes[hashDID(did)]; found {
+		return m.repos[index]
+	}
+	return encodedRepo{}
+}
+
+// publishRepo replaces the rows of an account. It takes the mutex.
+func (m *mirror) publishRepo(did ids.DID, rows encodedRepo, previousChangeSeq, changeSeq int64) {
+	key := hashDID(did)
+	index, found := m.indexes[key]
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if found {
+		m.repos[index] = rows
+	} else {
+		index = int32(len(m.repos))
+		m.indexes[key], m.repos = index, append(m.repos, rows)
+	}
+	if changeSeq != previousChangeSeq {
+		m.changeList.moveToEnd(previousChangeSeq, change{seq: changeSeq, repoIndex: index, slot: int16(did.Slot())})
+	}
+}
+
+// Reload implements replication.StateMachine.
+func (m *mirror) Reload(reader pebble.Reader) error {
+	var repos []encodedRepo
+	var changes []change
+	indexes := make(map[didHash]int32)
+	err := scanRepos(reader, func(rows encodedRepo) error {
+		loaded, err := decodeRepo(rows.account, rows.head)
+		if err != nil {
+			return err
+		}
+		index := int32(len(repos))
+		indexes[hashDID(loaded.DID)], repos = index, append(repos, rows)
+		changes = append(changes, change{seq: loaded.ChangeSeq, repoIndex: index, slot: int16(loaded.DID.Slot())})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(changes, compareChanges)
+	var terms []term
+	err = store.Scan(reader, store.PrefixBounds([]byte{tableTerm}), func(key, value []byte) error {
+		terms = append(terms, term{firstSeq: int64(binary.BigEndian.Uint64(key[1:])), id: int64(binary.BigEndian.Uint64(value))})
+		return nil
+	})
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.indexes, m.repos, m.changeList, m.terms = indexes, repos, changeList{changes: changes}, terms
+	return err
+}
+
+// scanRepos joins the account and head tables, which have the same DIDs.
+func scanRepos(reader pebble.Reader, visit func(encodedRepo) error) error {
+	heads, err := reader.NewIter(store.PrefixBounds([]byte{tableHead}))
+	if err != nil {
+		return err
+	}
+	defer heads.Close()
+	heads.First()
+	return store.Scan(reader, store.PrefixBounds([]byte{tableAccount}), func(key, accountRow []byte) error {
+		if !heads.Valid() || !bytes.Equal(heads.Key()[1:], key[1:]) {
+			return fmt.Errorf("account %s has no head row (iterator error: %v)", key[1:], heads.Error())
+		}
+		rows := encodedRepo{account: bytes.Clone(accountRow), head: bytes.Clone(heads.Value())}
+		heads.Next()
+		return visit(rows)
+	})
+}
