@@ -76,16 +76,16 @@ func (r *Reader) loadNode(tree *Tree, at position) (cid.CID, error) {
 	var id cid.CID
 	if block != nil {
 		id = cid.SumCBOR(block)
-		tree.cacheNode(id, block)
+		tree.nodes.put(id, block)
 	} else if id, err = r.rebuildSubtree(tree, at); err != nil {
 		return cid.CID{}, err
 	}
 	// A layer on which the range has no key has a node without entries, which is not stored.
-	for _, height := locateNode(tree.nodes[id]); height < at.height; height++ {
+	for _, height := locateNode(tree.nodes.get(id)); height < at.height; height++ {
 		block := dagcbor.AppendArrayHeader(dagcbor.AppendText(dagcbor.AppendMapHeader(nil, 2), "e"), 0)
 		block = dagcbor.AppendLink(dagcbor.AppendText(block, "l"), id)
 		id = cid.SumCBOR(block)
-		tree.cacheNode(id, block)
+		tree.nodes.put(id, block)
 	}
 	return id, nil
 }
@@ -118,7 +118,7 @@ func (r *Reader) rebuildSubtree(tree *Tree, at position) (cid.CID, error) {
 		return cid.CID{}, err
 	}
 	builder := mst.Builder{EmitNode: func(id cid.CID, block []byte) error {
-		tree.cacheNode(id, block)
+		tree.nodes.put(id, block)
 		return nil
 	}}
 	prefix := tree.storage.RecordKey("")
@@ -163,7 +163,7 @@ func (r *Reader) newWalkSource(head state.Head) mst.BlockSource {
 	tree := NewTree(head)
 	source := tree.NewSource(r)
 	return mst.SourceFunc(func(id cid.CID) ([]byte, error) {
-		defer tree.evictNode(id)
+		defer tree.nodes.remove(id)
 		return source.GetBlock(id)
 	})
 }

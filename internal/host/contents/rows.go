@@ -86,12 +86,12 @@ func locateNode(block []byte) (firstKey []byte, height int) {
 func (t *Tree) Advance(root cid.CID, ops []repo.Op, changes mst.Changes) []state.Row {
 	rows := make([]state.Row, 0, len(ops)+len(changes.Added))
 	for _, node := range changes.Added {
-		rows = AppendNodeRow(rows, t.storage, t.cacheNode(node.CID, node.Data))
+		rows = AppendNodeRow(rows, t.storage, node.Data)
 	}
 	addedCount := len(rows)
 	for _, id := range changes.Removed {
-		firstKey, height := locateNode(t.nodes[id])
-		t.evictNode(id)
+		firstKey, height := locateNode(t.nodes.get(id))
+		t.nodes.remove(id)
 		if height < minStoredHeight {
 			continue
 		}
@@ -99,6 +99,9 @@ func (t *Tree) Advance(root cid.CID, ops []repo.Op, changes mst.Changes) []state
 		if !slices.ContainsFunc(rows[:addedCount], func(added state.Row) bool { return bytes.Equal(added.Key, key) }) {
 			rows = append(rows, state.Row{Key: key})
 		}
+	}
+	for _, node := range changes.Added {
+		t.nodes.put(node.CID, node.Data)
 	}
 	for _, op := range ops {
 		if op.Action == repo.ActionDelete {

@@ -1,7 +1,6 @@
 package contents
 
 import (
-	"bytes"
 	"fmt"
 
 	"mumble.social/mumble/internal/cid"
@@ -9,9 +8,6 @@ import (
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/mst"
 )
-
-// nodeOverheadBytes estimates the map entry and the allocation rounding of one cached node.
-const nodeOverheadBytes = 128
 
 // Tree caches the nodes of one repository's MST.
 //
@@ -21,38 +17,19 @@ const nodeOverheadBytes = 128
 //
 // Invariant: the descendants of a cached node below minStoredHeight are cached.
 type Tree struct {
-	storage   state.StorageID
-	root      cid.CID
-	nodes     map[cid.CID][]byte
-	byteCount int64
+	storage state.StorageID
+	root    cid.CID
+	nodes   nodeCache
 }
 
 // NewTree returns the tree of head, with nothing cached.
-func NewTree(head state.Head) *Tree {
-	return &Tree{storage: head.Storage, root: head.Data, nodes: make(map[cid.CID][]byte)}
-}
+func NewTree(head state.Head) *Tree { return &Tree{storage: head.Storage, root: head.Data} }
 
 // Matches reports whether the tree is that of head.
 func (t *Tree) Matches(head state.Head) bool { return t.storage == head.Storage && t.root == head.Data }
 
 // SizeBytes estimates the memory of the cached nodes.
-func (t *Tree) SizeBytes() int64 { return t.byteCount }
-
-// cacheNode stores and returns a copy of block.
-func (t *Tree) cacheNode(id cid.CID, block []byte) []byte {
-	t.evictNode(id)
-	block = bytes.Clone(block)
-	t.nodes[id] = block
-	t.byteCount += int64(len(block)) + nodeOverheadBytes
-	return block
-}
-
-func (t *Tree) evictNode(id cid.CID) {
-	if block, found := t.nodes[id]; found {
-		t.byteCount -= int64(len(block)) + nodeOverheadBytes
-		delete(t.nodes, id)
-	}
-}
+func (t *Tree) SizeBytes() int64 { return t.nodes.estimateSize() }
 
 // position is where a node is in its tree, which determines the rows that it is loaded from.
 type position struct {
@@ -84,8 +61,8 @@ func (t *Tree) NewSource(reader *Reader) *NodeSource {
 
 // GetBlock implements mst.BlockSource.
 func (s *NodeSource) GetBlock(id cid.CID) ([]byte, error) {
-	block, found := s.tree.nodes[id]
-	if !found {
+	block := s.tree.nodes.get(id)
+	if block == nil {
 		s.locateChildren()
 		at, located := s.positions[id]
 		if !located {
@@ -98,7 +75,7 @@ func (s *NodeSource) GetBlock(id cid.CID) ([]byte, error) {
 		if loaded != id {
 			return nil, fmt.Errorf("the stored rows between %q and %q give the MST node %s, expected %s", at.lower, at.upper, loaded, id)
 		}
-		block = s.tree.nodes[id]
+		block = s.tree.nodes.get(id)
 	}
 	s.served = append(s.served, servedNode{id, block})
 	return block, nil
