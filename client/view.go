@@ -20,8 +20,8 @@ const (
 
 // ErrUnconfirmedRevision means that a response did not state that it reflects
 // the client's last write. Standard views do not, and standard hosts remove the
-// statement when they proxy.
-var ErrUnconfirmedRevision = errors.New("the response does not confirm the revision of the last write; read from a Mumble view directly, or allow stale reads")
+// statement when they proxy. Set Options.ViewURL or Options.AllowStaleReads.
+var ErrUnconfirmedRevision = errors.New("the response does not confirm the revision of the last write")
 
 type serviceToken struct {
 	text      string

@@ -241,7 +241,7 @@ func TestStreamReplaysThenFollows(t *testing.T) {
 			t.Fatalf("message = %s, error %v, expected seq %d", message, err, expected.seq)
 		}
 	}
-	if frame, err := ws.ReadFrame(future); err != nil || frame.Header.OpCode != ws.OpClose || string(frame.Payload[2:]) != "FutureCursor" {
-		t.Fatalf("frame for a future cursor = %+v, %v", frame, err)
+	if messages, err := wsutil.ReadServerMessage(future, nil); err != nil || messages[0].OpCode != ws.OpClose || string(messages[0].Payload[2:]) != "FutureCursor" {
+		t.Fatalf("messages for a future cursor = %+v, %v", messages, err)
 	}
 }

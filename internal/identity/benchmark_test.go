@@ -32,8 +32,13 @@ func BenchmarkMirror(b *testing.B) {
 	for name, cacheBytes := range map[string]int64{"cached": 64 << 20, "uncached": 1} {
 		start := time.Now()
 		instance := identitytest.StartMirror(b, identity.Config{DirectoryURL: directory.URL, CacheBytes: cacheBytes})
-		b.Logf("%s: caught up at %.0f operations/s, with %d bytes of tables per account",
-			name, accountCount/time.Since(start).Seconds(), sumTableBytes(b, instance.Config.DataDir)/accountCount)
+		b.Logf("%s: caught up at %.0f operations/s", name, accountCount/time.Since(start).Seconds())
+		start = time.Now()
+		instance.Restart() // Also writes the memtable to a table.
+		b.Logf("%s: restarted in %v, with %d bytes of tables per account", name, time.Since(start), sumTableBytes(b, instance.Config.DataDir)/accountCount)
+		for _, did := range dids {
+			instance.Service.Lookup(did) // Fills the cache.
+		}
 		for _, activeCount := range []int{1000, accountCount} {
 			b.Run(fmt.Sprintf("Lookup/%s/%d", name, activeCount), func(b *testing.B) {
 				b.ReportAllocs()

@@ -94,6 +94,10 @@ func (m *Mirror) Run(ctx context.Context) error {
 		m.scheduleReads(ctx)
 		return nil
 	})
+	group.Go(func() error {
+		m.upstream.probeGateway(ctx, m.database.getAnchor)
+		return nil
+	})
 	group.Go(func() error { return m.syncPeriodically(ctx) })
 	return group.Wait()
 }

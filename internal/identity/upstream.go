@@ -13,12 +13,11 @@ import (
 )
 
 const (
-	minBarrierTimeout = 400 * time.Millisecond
-	maxBarrierTimeout = 5 * time.Second
-	minBacklogTimeout = 3 * time.Second
-	maxBacklogTimeout = 2 * time.Minute
-	// gatewayRetryDelay is how long barriers go straight to the directory after the gateway failed.
-	gatewayRetryDelay = 2 * time.Second
+	minBarrierTimeout    = 400 * time.Millisecond
+	maxBarrierTimeout    = 5 * time.Second
+	minBacklogTimeout    = 3 * time.Second
+	maxBacklogTimeout    = 2 * time.Minute
+	gatewayProbeInterval = time.Second
 )
 
 // ErrDiverged means that the directory no longer serves an entry that the
@@ -54,9 +53,9 @@ type source struct {
 	metrics                *mirrorMetrics
 	minTimeout, maxTimeout time.Duration
 
-	mutex       sync.Mutex
-	timeout     time.Duration
-	lastFailure time.Time
+	mutex     sync.Mutex
+	timeout   time.Duration
+	isFailing bool // The last read that ended was a failure.
 }
 
 // upstream chooses between the sources of a mirror.
@@ -85,7 +84,7 @@ func newUpstream(network *netclient.Client, config Config, metrics *mirrorMetric
 // readBarrierPage reads from the gateway if there is one that works, and otherwise from the directory.
 func (u *upstream) readBarrierPage(ctx context.Context, from anchor) (logPage, error) {
 	request := plc.ExportRequest{Count: plc.MaxExportCount}
-	if u.gateway != nil && !u.gateway.hasFailedRecently() {
+	if u.gateway != nil && !u.gateway.hasFailed() {
 		if page, err := u.gateway.readPage(ctx, from, request); err == nil {
 			return page, nil
 		}
@@ -93,10 +92,20 @@ func (u *upstream) readBarrierPage(ctx context.Context, from anchor) (logPage, e
 	return u.directory.readPage(ctx, from, request)
 }
 
-func (s *source) hasFailedRecently() bool {
+// probeGateway puts a failed gateway back in use once it answers. No barrier
+// waits for a probe, so a gateway that hangs delays barriers only once.
+func (u *upstream) probeGateway(ctx context.Context, getAnchor func() anchor) {
+	for u.gateway != nil && sleep(ctx, gatewayProbeInterval) {
+		if u.gateway.hasFailed() {
+			_, _ = u.gateway.readPage(ctx, getAnchor(), plc.ExportRequest{Count: plc.MaxExportCount}) // readPage records the result.
+		}
+	}
+}
+
+func (s *source) hasFailed() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return time.Since(s.lastFailure) < gatewayRetryDelay
+	return s.isFailing
 }
 
 // readPage rereads the entry from, and returns it with the entries after it.
@@ -119,6 +128,7 @@ func (s *source) readPage(ctx context.Context, from anchor, request plc.ExportRe
 func (s *source) recordResult(timeout, latency time.Duration, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.isFailing = err != nil
 	if err == nil {
 		s.timeout = min(s.minTimeout+3*latency, s.maxTimeout)
 		s.metrics.reads.WithLabelValues(s.name, "success").Inc()
@@ -127,7 +137,6 @@ func (s *source) recordResult(timeout, latency time.Duration, err error) {
 	if errors.Is(err, context.DeadlineExceeded) {
 		s.timeout = min(max(s.timeout, 2*timeout), s.maxTimeout)
 	}
-	s.lastFailure = time.Now()
 	s.metrics.reads.WithLabelValues(s.name, "failure").Inc()
 }
 

@@ -38,7 +38,7 @@ type network struct {
 	http             *http.Client
 }
 
-func startNetwork(t *testing.T) *network {
+func startNetwork(t testing.TB) *network {
 	directory, connections := identitytest.Start(t), netclient.NewUnguarded()
 	n := &network{directory, hosttest.Start(t, directory.URL), hosttest.Start(t, directory.URL), connections.HTTP()}
 	t.Cleanup(connections.Close)
@@ -47,7 +47,7 @@ func startNetwork(t *testing.T) *network {
 
 // user is an account on the old host, with a record of every acknowledged write.
 type user struct {
-	t       *testing.T
+	t       testing.TB
 	session *client.Client
 	config  migration.Config
 
@@ -56,14 +56,14 @@ type user struct {
 	postCounter atomic.Int64
 }
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func (n *network) createUser(t *testing.T, name string, hasRotationKey bool) *user {
+func (n *network) createUser(t testing.TB, name string, hasRotationKey bool) *user {
 	t.Helper()
 	rotationKey := signing.DerivePrivateKey(signing.K256, []byte(name))
 	input := client.SignUpInput{Handle: n.oldHost.FormatHandle(name)}
@@ -121,12 +121,18 @@ func (u *user) startWriter() (stop func()) {
 	}
 }
 
+func (u *user) resumeOnNewHost(state migration.State) *client.Client {
+	moved, err := client.Resume(state.Destination, client.Options{HTTPClient: u.config.HTTP})
+	requireNoError(u.t, err)
+	u.session, u.config.Source = moved, moved
+	return moved
+}
+
 // checkMoved checks the identity, and that the new host has every acknowledged write and accepts more.
 func (u *user) checkMoved(state migration.State) {
 	t, ctx := u.t, u.t.Context()
 	t.Helper()
-	moved, err := client.Resume(state.Destination, client.Options{HTTPClient: u.config.HTTP})
-	requireNoError(t, err)
+	moved := u.resumeOnNewHost(state)
 	var recommended plc.Data
 	requireNoError(t, moved.Query(ctx, "com.atproto.identity.getRecommendedDidCredentials", nil, &recommended))
 	head, err := u.config.Directory.FetchHead(ctx, u.config.DID)
@@ -153,7 +159,6 @@ func (u *user) checkMoved(state migration.State) {
 	if err := moved.Query(ctx, "app.bsky.actor.getPreferences", nil, &stored); err != nil || !strings.Contains(string(stored), "adultContentPref") {
 		t.Fatalf("preferences = %s, error %v, expected %s", stored, err, preferences)
 	}
-	u.session, u.config.Source = moved, moved
 	requireNoError(t, u.writeRecordWithBlob(ctx))
 }
 

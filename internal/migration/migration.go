@@ -223,8 +223,20 @@ func (m *migration) uploadData(ctx context.Context) error {
 	return err
 }
 
+// activateAccount also records the new head, so that the user's next read waits for the move.
 func (m *migration) activateAccount(ctx context.Context) error {
 	m.ReportProgress("Activating the account on " + m.state.Destination.Host)
+	if err := m.requestActivation(ctx); err != nil {
+		return err
+	}
+	latest, err := hostapi.NewClient(m.HTTP, m.state.Destination.Host).GetLatestCommit(ctx, m.DID)
+	if err == nil {
+		m.state.Destination.Rev = latest.Rev.String()
+	}
+	return err
+}
+
+func (m *migration) requestActivation(ctx context.Context) error {
 	isMumble, err := isMumbleHost(ctx, m.HTTP, m.state.Destination)
 	if err != nil {
 		return err
