@@ -16,13 +16,18 @@ import (
 // next boundary between changes.
 const maxMutationsPerLock = 256
 
+// lookupBatchLength is the number of keys whose directory entries are prefetched together.
+const lookupBatchLength = 32
+
 // generation is the cache's state under one routing table and one set of feeds. An ended
 // generation no longer changes, so the readers that still use it see a consistent state.
 type generation struct {
-	cache  *Cache
-	table  *viewstate.Table
-	feeds  []*feed // Parallel to table.Partitions.
-	filler *filler
+	cache *Cache
+	table *viewstate.Table
+	// tableErr is the result of table.CheckComplete.
+	tableErr error
+	feeds    []*feed // Parallel to table.Partitions.
+	filler   *filler
 
 	// ended is canceled when the generation stops, with the error for those that wait on it.
 	ended context.Context
@@ -30,19 +35,21 @@ type generation struct {
 
 	// writeMu serializes applying changes, publishing fills and evicting. The feeds' positions
 	// advance only under it.
-	writeMu   sync.Mutex
-	store     *store
-	mutations []mutation
+	writeMu               sync.Mutex
+	store                 *store
+	candidates, mutations []mutation
 }
 
-// mutation is an event together with the cached cell that it affects.
+// mutation is an event together with the cell that it affects.
 type mutation struct {
+	key   Key
 	at    location
 	event event
 }
 
 func newGeneration(cache *Cache) *generation {
 	g := &generation{cache: cache, table: cache.config.Routing.Table(), store: newStore(cache.config.CapacityBytes)}
+	g.tableErr = g.table.CheckComplete()
 	g.ended, g.end = context.WithCancelCause(context.Background())
 	for _, partition := range g.table.Partitions() {
 		g.feeds = append(g.feeds, newFeed(g, partition))
@@ -85,8 +92,9 @@ func (g *generation) applyBatch(feed *feed, batch viewstate.ChangeBatch) {
 	receivedAt := time.Now()
 	g.writeMu.Lock()
 	collect := func(key Key, event event) {
-		if at, isCached := g.store.directory.findAsWriter(key); isCached {
-			g.mutations = append(g.mutations, mutation{at, event})
+		g.store.directory.prefetchEntry(key)
+		if g.candidates = append(g.candidates, mutation{key: key, event: event}); len(g.candidates) == lookupBatchLength {
+			g.selectCachedCandidates()
 		}
 	}
 	for index := range batch.Changes {
@@ -104,7 +112,21 @@ func (g *generation) applyBatch(feed *feed, batch viewstate.ChangeBatch) {
 	g.cache.watchers.wakeChanged(batch.Changes)
 }
 
+// selectCachedCandidates moves the candidates whose cells are cached to the mutations.
+func (g *generation) selectCachedCandidates() {
+	for _, candidate := range g.candidates {
+		if at, isCached := g.store.locate(candidate.key); isCached {
+			candidate.at = at
+			g.mutations = append(g.mutations, candidate)
+		}
+	}
+	clear(g.candidates)
+	g.candidates = g.candidates[:0]
+}
+
+// applyMutations must be called between changes only.
 func (g *generation) applyMutations() {
+	g.selectCachedCandidates()
 	if len(g.mutations) == 0 {
 		return
 	}

@@ -55,7 +55,7 @@ func (p *planner) queryOwner(did ids.DID, query viewstate.Query) {
 
 // queryAll sends query to every partition.
 func (p *planner) queryAll(query viewstate.Query) {
-	if err := p.generation.table.CheckComplete(); err != nil {
+	if err := p.generation.tableErr; err != nil {
 		p.current.err = err
 		return
 	}

@@ -58,11 +58,17 @@ func (r *Reader) addMiss(key Key, value cell) {
 
 // find returns the cell at key, or nil.
 func find[T any](r *Reader, cells *slab[T], key Key) *T {
-	at, isFound := r.store.directory.find(key)
-	if !isFound {
-		return nil
-	}
-	return cells.match(at.index, key)
+	value, _ := locate(r, cells, key)
+	return value
+}
+
+func locate[T any](r *Reader, cells *slab[T], key Key) (value *T, index uint32) {
+	r.store.directory.find(key, func(candidate location) bool {
+		index = candidate.index()
+		value = cells.match(index, key)
+		return value != nil
+	})
+	return value, index
 }
 
 // resolve is find without the directory lookup, as long as the cell stays in the slot at hint.
@@ -70,12 +76,11 @@ func resolve[T any](r *Reader, cells *slab[T], key Key, hint *uint32) *T {
 	if value := cells.match(atomic.LoadUint32(hint), key); value != nil {
 		return value
 	}
-	at, isFound := r.store.directory.find(key)
-	if !isFound {
-		return nil
+	value, index := locate(r, cells, key)
+	if value != nil {
+		atomic.StoreUint32(hint, index)
 	}
-	atomic.StoreUint32(hint, at.index)
-	return cells.match(at.index, key)
+	return value
 }
 
 // Assembler builds a response from a Reader, without I/O or side effects.

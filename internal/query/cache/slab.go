@@ -1,17 +1,11 @@
 package cache
 
 import (
-	"sync"
 	"sync/atomic"
 	"unsafe"
 )
 
-const (
-	chunkSlots = 256
-	// directoryEntryBytes estimates what a cell occupies in the directory, load factor included.
-	directoryEntryBytes = 40
-	directoryShards     = 256
-)
+const chunkSlots = 256
 
 // header identifies the cell in a slot.
 type header struct {
@@ -39,10 +33,11 @@ type slab[T any] struct {
 
 // anySlab is what the writer needs from a slab of any type.
 type anySlab interface {
-	insert(value cell) (index uint32, slotBytes int)
+	insert(value cell) (index uint32)
 	getCell(index uint32) (*header, cell)
 	release(index uint32)
 	countSlots() uint32
+	getSlotBytes() int
 }
 
 func (s *slab[T]) getSlot(index uint32) *slot[T] {
@@ -66,7 +61,7 @@ func (s *slab[T]) match(index uint32, key Key) *T {
 }
 
 // insert copies value, which must be a *T, to a free slot. The caller publishes its header.
-func (s *slab[T]) insert(value cell) (index uint32, slotBytes int) {
+func (s *slab[T]) insert(value cell) (index uint32) {
 	if last := len(s.freeSlots) - 1; last >= 0 {
 		index, s.freeSlots = s.freeSlots[last], s.freeSlots[:last]
 	} else {
@@ -81,10 +76,11 @@ func (s *slab[T]) insert(value cell) (index uint32, slotBytes int) {
 		chunks = append(chunks, new([chunkSlots]slot[T]))
 		s.chunks.Store(&chunks)
 	}
-	slot := s.getSlot(index)
-	slot.value = *any(value).(*T)
-	return index, int(unsafe.Sizeof(*slot))
+	s.getSlot(index).value = *any(value).(*T)
+	return index
 }
+
+func (s *slab[T]) getSlotBytes() int { return int(unsafe.Sizeof(slot[T]{})) }
 
 func (s *slab[T]) getCell(index uint32) (*header, cell) {
 	slot := s.getSlot(index)
@@ -99,48 +95,3 @@ func (s *slab[T]) release(index uint32) {
 }
 
 func (s *slab[T]) countSlots() uint32 { return s.slotCount }
-
-// location names a slot of one of a store's slabs.
-type location struct {
-	index     uint32
-	slotBytes uint16
-	kind      kind
-}
-
-// directory maps keys to locations. Only the holder of generation.writeMu modifies it.
-type directory [directoryShards]struct {
-	mu        sync.RWMutex
-	locations map[Key]location
-	_         [32]byte // Pads a shard to one cache line.
-}
-
-func (d *directory) find(key Key) (location, bool) {
-	shard := &d[key.high%directoryShards]
-	shard.mu.RLock()
-	found, ok := shard.locations[key]
-	shard.mu.RUnlock()
-	return found, ok
-}
-
-// findAsWriter is find without locking, for the holder of generation.writeMu.
-func (d *directory) findAsWriter(key Key) (location, bool) {
-	found, ok := d[key.high%directoryShards].locations[key]
-	return found, ok
-}
-
-func (d *directory) add(key Key, value location) {
-	shard := &d[key.high%directoryShards]
-	shard.mu.Lock()
-	defer shard.mu.Unlock()
-	if shard.locations == nil {
-		shard.locations = make(map[Key]location)
-	}
-	shard.locations[key] = value
-}
-
-func (d *directory) remove(key Key) {
-	shard := &d[key.high%directoryShards]
-	shard.mu.Lock()
-	defer shard.mu.Unlock()
-	delete(shard.locations, key)
-}

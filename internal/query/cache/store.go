@@ -65,12 +65,21 @@ func (s *store) admitReaders() {
 	s.longMu.Unlock()
 }
 
-func (s *store) getCell(at location) (*header, cell) { return s.slabs[at.kind].getCell(at.index) }
+func (s *store) getCell(at location) (*header, cell) { return s.slabs[at.kind()].getCell(at.index()) }
+
+func (s *store) locate(key Key) (at location, isFound bool) {
+	isFound = s.directory.find(key, func(candidate location) bool {
+		at = candidate
+		header, _ := s.getCell(candidate)
+		return header.tag.Load() == key.low && header.high == key.high
+	})
+	return at, isFound
+}
 
 // insert publishes a cell that is up to date with every feed. Readers need not be excluded,
 // because the cell belongs to the state that they already see.
 func (s *store) insert(key Key, value cell) {
-	at, exists := s.directory.findAsWriter(key)
+	at, exists := s.locate(key)
 	if list, isList := value.(*List); isList && !list.head.after.IsZero() {
 		if exists {
 			_, owner := s.getCell(at)
@@ -82,8 +91,7 @@ func (s *store) insert(key Key, value cell) {
 	if exists {
 		return
 	}
-	index, slotBytes := s.slabs[value.kind()].insert(value)
-	at = location{index: index, slotBytes: uint16(slotBytes), kind: value.kind()}
+	at = newLocation(value.kind(), s.slabs[value.kind()].insert(value))
 	header, _ := s.getCell(at)
 	header.high, header.charge = key.high, 0
 	s.updateCharge(at)
@@ -95,7 +103,7 @@ func (s *store) insert(key Key, value cell) {
 // updateCharge accounts for the current size of a cell.
 func (s *store) updateCharge(at location) {
 	header, value := s.getCell(at)
-	charge := int32(int(at.slotBytes) + directoryEntryBytes + value.countBytes())
+	charge := int32(s.slabs[at.kind()].getSlotBytes() + directoryEntryBytes + value.countBytes())
 	s.usedBytes.Add(int64(charge - header.charge))
 	header.charge = charge
 }
@@ -116,7 +124,7 @@ func (s *store) evictExcess() int {
 	s.excludeReaders()
 	s.admitReaders()
 	for _, victim := range victims {
-		s.slabs[victim.kind].release(victim.index)
+		s.slabs[victim.kind()].release(victim.index())
 	}
 	return len(victims)
 }
@@ -134,9 +142,10 @@ func (s *store) advanceClock(victims []location, spareReferenced bool) []locatio
 				continue
 			}
 			header.tag.Store(0)
-			s.directory.remove(Key{tag, header.high})
+			at := newLocation(kind(slabKind), uint32(index))
+			s.directory.remove(Key{tag, header.high}, at)
 			s.usedBytes.Add(-int64(header.charge))
-			victims = append(victims, location{index: uint32(index), kind: kind(slabKind)})
+			victims = append(victims, at)
 		}
 	}
 	return victims

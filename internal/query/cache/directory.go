@@ -1,0 +1,117 @@
+package cache
+
+import (
+	"sync/atomic"
+	"unsafe"
+)
+
+const (
+	// directoryShards divides the table, so that growing it takes a short time.
+	directoryShards    = 256
+	minDirectoryLength = 16
+	// directoryEntryBytes is what a cell occupies in the directory at its mean load factor.
+	directoryEntryBytes = 22
+
+	kindBits  = 3
+	indexBits = 32 - kindBits
+)
+
+// location names a slot of one of a store's slabs: a kind, and then an index.
+type location uint32
+
+func newLocation(kind kind, index uint32) location { return location(uint32(kind)<<indexBits | index) }
+
+func (l location) kind() kind { return kind(l >> indexBits) }
+
+func (l location) index() uint32 { return uint32(l) & (1<<indexBits - 1) }
+
+// directory maps keys to locations. It is a hash table with linear probing, in which an entry is one
+// word: 32 bits of the key, and the location. A lookup therefore waits for memory once, and can be
+// prefetched, where a Go map waits three or four times.
+//
+// Only the holder of generation.writeMu modifies it. Readers take no lock: one that races with a
+// removal can overlook an entry, which is only a cache miss.
+type directory [directoryShards]struct {
+	entries    atomic.Pointer[[]atomic.Uint64] // The length is a power of two. Zero is a free entry.
+	entryCount int
+}
+
+func getShardIndex(key Key) uint64 { return key.low >> 56 }
+
+// getFingerprint is never zero. Its low bits are the entry's preferred index.
+func getFingerprint(key Key) uint32 { return uint32(key.low>>24) | 1<<31 }
+
+func encodeEntry(key Key, at location) uint64 { return uint64(getFingerprint(key))<<32 | uint64(at) }
+
+func getPreferredIndex(entry uint64, length int) int { return int(entry>>32) & (length - 1) }
+
+func (d *directory) getEntries(key Key) []atomic.Uint64 {
+	if entries := d[getShardIndex(key)].entries.Load(); entries != nil {
+		return *entries
+	}
+	return nil
+}
+
+func (d *directory) prefetchEntry(key Key) {
+	if entries := d.getEntries(key); entries != nil {
+		prefetch(unsafe.Pointer(&entries[getPreferredIndex(encodeEntry(key, 0), len(entries))]), 1)
+	}
+}
+
+// find calls isMatch with each location whose fingerprint is that of key, until it returns true.
+func (d *directory) find(key Key, isMatch func(location) bool) bool {
+	entries, fingerprint := d.getEntries(key), getFingerprint(key)
+	for step := range entries {
+		entry := entries[(int(fingerprint)+step)&(len(entries)-1)].Load()
+		if entry == 0 {
+			break
+		}
+		if uint32(entry>>32) == fingerprint && isMatch(location(entry)) {
+			return true
+		}
+	}
+	return false
+}
+
+// add requires that key is absent.
+func (d *directory) add(key Key, at location) {
+	shard, entries := &d[getShardIndex(key)], d.getEntries(key)
+	if shard.entryCount++; shard.entryCount > len(entries)/2 {
+		grown := make([]atomic.Uint64, max(2*len(entries), minDirectoryLength))
+		for index := range entries {
+			if entry := entries[index].Load(); entry != 0 {
+				insertEntry(grown, entry)
+			}
+		}
+		shard.entries.Store(&grown)
+		entries = grown
+	}
+	insertEntry(entries, encodeEntry(key, at))
+}
+
+func insertEntry(entries []atomic.Uint64, entry uint64) {
+	index := getPreferredIndex(entry, len(entries))
+	for entries[index].Load() != 0 {
+		index = (index + 1) & (len(entries) - 1)
+	}
+	entries[index].Store(entry)
+}
+
+// remove requires that key is at the given location. It moves later entries back over the gap, so
+// that no probe sequence is interrupted.
+func (d *directory) remove(key Key, at location) {
+	d[getShardIndex(key)].entryCount--
+	entries, removed := d.getEntries(key), encodeEntry(key, at)
+	mask, gap := len(entries)-1, getPreferredIndex(removed, len(entries))
+	for entries[gap].Load() != removed {
+		gap = (gap + 1) & mask
+	}
+	for index := (gap + 1) & mask; entries[index].Load() != 0; index = (index + 1) & mask {
+		entry := entries[index].Load()
+		if (index-getPreferredIndex(entry, len(entries)))&mask >= (index-gap)&mask {
+			entries[gap].Store(entry)
+			gap = index
+		}
+	}
+	entries[gap].Store(0)
+}

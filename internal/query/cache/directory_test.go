@@ -1,0 +1,31 @@
+package cache
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+// The keys share one shard and few fingerprints, so that probe sequences collide and wrap around.
+func TestDirectoryMatchesMap(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	keys := make([]Key, 200)
+	for index := range keys {
+		keys[index] = Key{low: uint64(490+random.IntN(40))<<24 | 1, high: uint64(index)}
+	}
+	var table directory
+	isPresent := make(map[int]bool)
+	for range 2000 {
+		toggled := random.IntN(len(keys))
+		if isPresent[toggled] {
+			table.remove(keys[toggled], location(toggled))
+		} else {
+			table.add(keys[toggled], location(toggled))
+		}
+		isPresent[toggled] = !isPresent[toggled]
+		for index, key := range keys {
+			if isFound := table.find(key, func(at location) bool { return at == location(index) }); isFound != isPresent[index] {
+				t.Fatalf("key %d found = %t, expected %t", index, isFound, isPresent[index])
+			}
+		}
+	}
+}
