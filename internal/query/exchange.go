@@ -14,7 +14,7 @@ import (
 )
 
 // maxPooledBodyBytes is the size of the largest response buffer that is reused.
-const maxPooledBodyBytes = 1 << 20
+const maxPooledBodyBytes = 4 << 20
 
 // errKeyChanged ends an assembly in whose state the token's key is no longer the issuer's.
 var errKeyChanged = errors.New("the signing key has changed")
@@ -166,6 +166,7 @@ func (x *exchange) runHandler() error {
 // applyViewer checks the token's key against the reader's state, and gives the call its viewer.
 func (x *exchange) applyViewer(reader *cache.Reader) error {
 	did, isWithheld := x.token.claims.Issuer, false
+	x.call.PrefetchViewer(did)
 	if viewer := reader.Actor(did); viewer != nil {
 		if viewer.Account.SigningKey != x.token.key {
 			return errKeyChanged

@@ -32,7 +32,14 @@ type Actor struct {
 
 // Actor returns the account of did, or nil on a miss.
 func (r *Reader) Actor(did ids.DID) *Actor {
-	return r.resolveActor(&Ref{Key: HashDID(did)}, did)
+	key := HashDID(did)
+	return r.orMissActor(find(r, &r.store.actors, key.derive(roleActor, 0)), key, did)
+}
+
+// Source returns the account that wrote the record of item, or nil on a miss.
+func (r *Reader) Source(item *Item) *Actor {
+	key := HashDID(item.Source())
+	return r.orMissActor(resolve(r, &r.store.actors, key.derive(roleActor, 0), &item.post.actorHint), key, item.Source())
 }
 
 // Author returns the account that wrote post, or nil on a miss. The post must be Found.
@@ -41,14 +48,13 @@ func (r *Reader) Author(post *Post) *Actor {
 		return actor
 	}
 	did, _ := bsky.SplitURI(post.URI)
-	return r.resolveActor(&post.author, did)
+	return r.orMissActor(nil, post.author.Key, did)
 }
 
-func (r *Reader) resolveActor(ref *Ref, did ids.DID) *Actor {
-	key := ref.Key.derive(roleActor, 0)
-	actor := resolve(r, &r.store.actors, key, &ref.hint)
+// orMissActor returns actor, and records a miss if it is nil.
+func (r *Reader) orMissActor(actor *Actor, didKey Key, did ids.DID) *Actor {
 	if actor == nil {
-		r.addMiss(key, &Actor{Key: ref.Key, Account: viewstate.Account{DID: cloneDID(did)}})
+		r.addMiss(didKey.derive(roleActor, 0), &Actor{Key: didKey, Account: viewstate.Account{DID: cloneDID(did)}})
 	}
 	return actor
 }
@@ -131,10 +137,12 @@ func (a *Actor) setProfileRecord(record *viewstate.Record) {
 
 func (a *Actor) renderProfile() {
 	a.Profile = render.NewProfile(&a.Account, a.profileRecord, a.profileTime)
+	// A view of the account then reads one allocation instead of two.
+	a.Account.DID = a.Profile.SliceDID(len(a.Account.DID))
 }
 
 func (a *Actor) countBytes() int {
-	return len(a.Profile.Fields) + len(a.profileRecord) + len(a.Account.DID) + len(a.Account.Handle) + len(a.Account.Host)
+	return len(a.Profile.Fields) + len(a.profileRecord) + len(a.Account.Handle) + len(a.Account.Host)
 }
 
 // handleCell holds the accounts that have verified a handle. There can be several for a moment,

@@ -64,6 +64,11 @@ func (r *Reader) getRelation(key Key, index viewstate.IndexID, did ids.DID, inbo
 	set := find(r, &r.store.edges, key)
 	if set == nil {
 		r.addMiss(key, &edgeSet{index: index, owner: cloneDID(did), inbound: inbound})
+		return Relation{}
+	}
+	prefetchSlice(set.edges)
+	if len(set.text) <= maxPrefetchBytes {
+		prefetchSlice(set.text)
 	}
 	return Relation{set}
 }

@@ -68,4 +68,6 @@ type Ref struct {
 	// hint is the slot in which the cell was last found. It is validated against the slot's key on
 	// every use. Concurrent readers update it atomically.
 	hint uint32
+	// actorHint, in the reference of an Item, is the same for the item's source. It fills padding.
+	actorHint uint32
 }

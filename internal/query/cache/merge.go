@@ -2,13 +2,18 @@ package cache
 
 import (
 	"errors"
+	"slices"
 
 	"mumble.social/mumble/internal/bsky"
 	"mumble.social/mumble/internal/viewstate"
 )
 
-// longMergeLists is the number of lists above which a merge is a long read.
-const longMergeLists = 2000
+const (
+	// longMergeLists is the number of lists above which a merge is a long read.
+	longMergeLists = 2000
+	// followBatchLength is the number of followed feeds that are prefetched together.
+	followBatchLength = 64
+)
 
 // ErrTooManyFollows means that an account follows more than MaxFollows others.
 var ErrTooManyFollows = errors.New("too many follows")
@@ -28,6 +33,16 @@ func (s *mergeSource) getItem() *Item {
 		return nil
 	}
 	return &s.window.items[s.index]
+}
+
+// updateTime sets time after the source has moved, and returns false at the end of its list.
+func (s *mergeSource) updateTime() bool {
+	if next := s.getItem(); next != nil {
+		s.time = next.SortTime
+		return true
+	}
+	s.time = s.window.end.SortTime
+	return !s.window.end.IsZero()
 }
 
 // precedes orders sources by their next items. At equal times a source whose item is not located
@@ -63,9 +78,19 @@ func (m *Merger) Reset(reader *Reader, after viewstate.Position) {
 
 // AddList adds a list, unless it is nil. It must not be called after Next.
 func (m *Merger) AddList(list *List) {
-	if list != nil && list.newestTime != emptyListTime {
-		m.heap = append(m.heap, mergeSource{time: list.newestTime, list: list})
+	if list == nil || list.newestTime == emptyListTime {
+		return
 	}
+	source := mergeSource{time: list.newestTime, list: list}
+	// Such a list must be searched in any case, which is cheaper before it is in the heap.
+	if m.startsBeforeCursor(list) && !(m.seek(&source) && source.updateTime()) {
+		return
+	}
+	m.heap = append(m.heap, source)
+}
+
+func (m *Merger) startsBeforeCursor(list *List) bool {
+	return m.after.Source != "" && list.newestTime >= m.after.SortTime
 }
 
 // AddFollowedFeeds adds the author feed of each account in an outbound relation of follows, except
@@ -81,21 +106,40 @@ func (m *Merger) AddFollowedFeeds(follows Relation) error {
 		return nil
 	}
 	follower := HashDID(set.owner)
-	for index := range set.edges {
-		edge := &set.edges[index]
-		if edge.key == follower {
-			continue
+	var buffer [followBatchLength]*List
+	for edges := range slices.Chunk(set.edges, followBatchLength) {
+		if len(reader.misses) >= maxMissesPerRound {
+			break
 		}
-		list := resolve(reader, &reader.store.lists, edge.key.derive(roleList, bsky.IndexAuthorFeed), &edge.feedHint)
-		if list == nil {
-			if len(reader.misses) >= maxMissesPerRound {
-				break
+		for index := range edges {
+			reader.store.lists.prefetchSlot(&edges[index].feedHint, listPrefetchBytes)
+		}
+		lists := buffer[:0]
+		for index := range edges {
+			if edge := &edges[index]; edge.key != follower {
+				lists = append(lists, m.resolveFeed(set, edge))
 			}
-			list = reader.List(bsky.IndexAuthorFeed, set.getDID(edge))
 		}
-		m.AddList(list)
+		for _, list := range lists {
+			m.AddList(list)
+		}
 	}
 	return nil
+}
+
+func (m *Merger) resolveFeed(follows *edgeSet, edge *edge) *List {
+	reader := m.reader
+	list := resolve(reader, &reader.store.lists, edge.key.derive(roleList, bsky.IndexAuthorFeed), &edge.feedHint)
+	switch {
+	case list == nil:
+		return reader.List(bsky.IndexAuthorFeed, follows.getDID(edge))
+	case m.startsBeforeCursor(list):
+		prefetchSlice(list.head.items)
+	case len(follows.edges) <= followBatchLength*4:
+		// Among few lists, each is likely to contribute its first items.
+		prefetchSlice(list.head.items[:min(len(list.head.items), 2)])
+	}
+	return list
 }
 
 // Next returns the next item, or nil at the end.
@@ -115,21 +159,26 @@ func (m *Merger) Next() *Item {
 			m.removeFirst()
 			continue
 		}
-		switch next := source.getItem(); {
-		case next != nil:
-			source.time = next.SortTime
+		if source.updateTime() {
 			m.siftDown(0)
-		case source.window.end.IsZero():
+		} else {
 			m.removeFirst()
-		default:
-			source.time = source.window.end.SortTime
-			m.siftDown(0)
 		}
 		if item != nil {
 			return item
 		}
 	}
 	return nil
+}
+
+// Take fills buffer with the next items, and returns the part that it filled.
+func (m *Merger) Take(buffer []*Item) []*Item {
+	for index := range buffer {
+		if buffer[index] = m.Next(); buffer[index] == nil {
+			return buffer[:index]
+		}
+	}
+	return buffer
 }
 
 // seek moves source to the window that holds its next item, and returns false on a miss.

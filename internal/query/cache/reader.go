@@ -29,11 +29,12 @@ type miss struct {
 //
 // The zero value is ready for Cache.Read, and can be reused. It is not safe for concurrent use.
 type Reader struct {
-	generation *generation
-	store      *store
-	misses     []miss
-	isLong     bool
-	needsLong  bool
+	generation  *generation
+	store       *store
+	misses      []miss
+	isLong      bool
+	needsLong   bool
+	prefetching prefetchState
 }
 
 // HasMissed reports whether the assembly will be repeated, which makes its output irrelevant.

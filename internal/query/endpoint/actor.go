@@ -109,7 +109,7 @@ func getBlocks(c *Call) error {
 
 // appendSourceProfile appends the profileView of the account that wrote item, if it is visible.
 func (c *Call) appendSourceProfile(item *cache.Item) bool {
-	actor := c.Reader.Actor(item.Source())
+	actor := c.Reader.Source(item)
 	if actor == nil || !actor.Visible {
 		return actor == nil
 	}

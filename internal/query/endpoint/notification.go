@@ -101,7 +101,7 @@ func listNotifications(c *Call) error {
 }
 
 func (c *Call) appendNotification(item *cache.Item, reason string, isRead bool) bool {
-	author, record := c.Reader.Actor(item.Source()), c.Reader.Record(item.URI())
+	author, record := c.Reader.Source(item), c.Reader.Record(item.URI())
 	if isNotifying := c.isNotifying(author); !isNotifying || author == nil || record == nil {
 		return isNotifying
 	}
@@ -152,7 +152,7 @@ func getUnreadCount(c *Call) error {
 		if item == nil || item.SortTime <= seenAt || (scannedCount == longReadItems && !c.Reader.RequireLongRead()) {
 			break
 		}
-		if c.isNotifying(c.Reader.Actor(item.Source())) {
+		if c.isNotifying(c.Reader.Source(item)) {
 			unreadCount++
 		}
 	}

@@ -19,6 +19,8 @@ const (
 	maxPageBytes    = 4 << 20
 	// longReadItems is the number of items above which an assembly is a long read.
 	longReadItems = 300
+	// itemBatchLength is the number of items whose cells are prefetched together.
+	itemBatchLength = 32
 	// cursorSeparator cannot occur in a number or a DID.
 	cursorSeparator = "~"
 )
@@ -80,18 +82,27 @@ func (c *Call) StartMerge() (merger *cache.Merger, limit int, err error) {
 // VisitItems passes items to appendItem until it has accepted limit of them. It returns the last
 // item examined if more follow, and otherwise nil.
 func (c *Call) VisitItems(merger *cache.Merger, limit int, appendItem func(*cache.Item) bool) (last *cache.Item) {
-	for acceptedCount, scannedCount := 0, 0; ; scannedCount++ {
-		item := merger.Next()
-		if item == nil || (scannedCount == longReadItems && !c.Reader.RequireLongRead()) {
+	var buffer [itemBatchLength]*cache.Item
+	for acceptedCount, scannedCount := 0, 0; ; {
+		// One item beyond the page tells whether more follow.
+		items := merger.Take(buffer[:min(limit-acceptedCount+1, len(buffer))])
+		if len(items) == 0 {
 			return nil
 		}
-		if acceptedCount == limit || scannedCount == maxScannedItems || (last != nil && len(c.Body) > maxPageBytes) {
-			return last
+		c.Reader.PrefetchItems(items[:min(len(items), limit-acceptedCount)])
+		for _, item := range items {
+			if scannedCount == longReadItems && !c.Reader.RequireLongRead() {
+				return nil
+			}
+			if acceptedCount == limit || scannedCount == maxScannedItems || (last != nil && len(c.Body) > maxPageBytes) {
+				return last
+			}
+			if appendItem(item) {
+				acceptedCount++
+			}
+			last = item
+			scannedCount++
 		}
-		if appendItem(item) {
-			acceptedCount++
-		}
-		last = item
 	}
 }
 

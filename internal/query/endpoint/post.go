@@ -88,7 +88,7 @@ func (c *Call) refersToVersion(item *cache.Item, version string) bool {
 
 func getLikes(c *Call) error {
 	return c.listBacklinks(bsky.IndexLikes, `,"likes":[`, func(item *cache.Item) bool {
-		actor, like := c.Reader.Actor(item.Source()), c.Reader.Record(item.URI())
+		actor, like := c.Reader.Source(item), c.Reader.Record(item.URI())
 		if actor == nil || like == nil {
 			return true
 		}

@@ -26,7 +26,7 @@ func (c *Call) listRecentAuthors() []*cache.Actor {
 	merger.AddList(c.Reader.List(bsky.IndexLatest, bsky.LatestKey))
 	var authors []*cache.Actor
 	c.VisitItems(&merger, recentPostCount, func(item *cache.Item) bool {
-		if author := c.Reader.Actor(item.Source()); author != nil && author.Visible && !slices.Contains(authors, author) {
+		if author := c.Reader.Source(item); author != nil && author.Visible && !slices.Contains(authors, author) {
 			authors = append(authors, author)
 		}
 		return true
@@ -93,7 +93,7 @@ func (c *Call) serveSearch(defaultLimit int64, appendProfile func(*cache.Actor))
 		c.merger.AddList(c.Reader.List(bsky.IndexNames, bsky.GetNameKey(longest)))
 	}
 	c.FinishPage(&c.merger, page.limit, func(item *cache.Item) bool {
-		actor := c.Reader.Actor(item.Source())
+		actor := c.Reader.Source(item)
 		isMatch := actor != nil && actor.Visible && !slices.Contains(byHandle, actor) && hasNameWith(actor, words)
 		if isMatch {
 			appendActor(actor)

@@ -10,6 +10,7 @@ import (
 	"mumble.social/mumble/internal/dagcbor"
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/query/cache"
+	"mumble.social/mumble/internal/viewstate"
 )
 
 // Builder appends JSON to Body.
@@ -29,6 +30,17 @@ type viewer struct {
 
 // Reset starts an anonymous response, and keeps the buffer.
 func (b *Builder) Reset(reader *cache.Reader) { *b = Builder{Reader: reader, Body: b.Body[:0]} }
+
+// The indexes of the viewer's relations.
+var (
+	outboundIndexes = []viewstate.IndexID{bsky.IndexFollows, bsky.IndexLikes, bsky.IndexReposts, bsky.IndexBlocks}
+	inboundIndexes  = []viewstate.IndexID{bsky.IndexFollows, bsky.IndexBlocks}
+)
+
+// PrefetchViewer starts loading what SetViewer reads.
+func (b *Builder) PrefetchViewer(did ids.DID) {
+	b.Reader.PrefetchRelations(cache.HashDID(did), outboundIndexes, inboundIndexes)
+}
 
 // SetViewer makes the views include the viewer's state, and honor the viewer's blocks. If
 // isWithheld, the viewer's own records are not used.

@@ -178,7 +178,7 @@ func (b *Builder) AppendFeedItem(item *cache.Item) bool {
 	post := b.ResolvePost(item.Post())
 	var reposter *cache.Actor
 	if item.Flags&bsky.FeedRepost != 0 {
-		if reposter = b.Reader.Actor(item.Source()); reposter == nil {
+		if reposter = b.Reader.Source(item); reposter == nil {
 			return true
 		}
 		if !reposter.Visible || b.HasBlock(reposter) {

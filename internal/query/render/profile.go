@@ -8,6 +8,7 @@ import (
 	"mumble.social/mumble/internal/bsky"
 	"mumble.social/mumble/internal/cid"
 	"mumble.social/mumble/internal/dagcbor"
+	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/viewstate"
 )
 
@@ -52,6 +53,9 @@ func NewProfile(account *viewstate.Account, record dagcbor.Value, sortTime int64
 	}
 	return Profile{Fields: string(fields), basicLength: int32(basicLength), viewLength: int32(viewLength)}
 }
+
+// SliceDID returns the account's DID, whose length is given, as a substring of Fields.
+func (p *Profile) SliceDID(length int) ids.DID { return ids.DID(p.Fields[len(`"did":"`):][:length]) }
 
 // BasicFields returns the members of profileViewBasic.
 func (p *Profile) BasicFields() string { return p.Fields[:p.basicLength] }
