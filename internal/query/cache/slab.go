@@ -5,7 +5,7 @@ import (
 	"unsafe"
 )
 
-const chunkSlots = 256
+const chunkSlots = 1024
 
 // header identifies the cell in a slot.
 type header struct {
@@ -26,7 +26,9 @@ type slot[T any] struct {
 // slab stores the cells of one type in slots that never move. Readers use it concurrently with one
 // writer, which holds generation.writeMu.
 type slab[T any] struct {
-	chunks    atomic.Pointer[[]*[chunkSlots]slot[T]]
+	// A chunk is a slice because indexing a pointer to an array reads its first byte, as a nil
+	// check, which would be a second cache miss.
+	chunks    atomic.Pointer[[][]slot[T]]
 	slotCount uint32
 	freeSlots []uint32
 }
@@ -69,11 +71,11 @@ func (s *slab[T]) insert(value cell) (index uint32) {
 		s.slotCount++
 	}
 	if s.getSlot(index) == nil {
-		var chunks []*[chunkSlots]slot[T]
+		var chunks [][]slot[T]
 		if previous := s.chunks.Load(); previous != nil {
 			chunks = *previous
 		}
-		chunks = append(chunks, new([chunkSlots]slot[T]))
+		chunks = append(chunks, make([]slot[T], chunkSlots))
 		s.chunks.Store(&chunks)
 	}
 	s.getSlot(index).value = *any(value).(*T)
