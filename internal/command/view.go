@@ -2,10 +2,13 @@ package command
 
 import (
 	"context"
+	"math"
+	"runtime/debug"
 
 	"github.com/urfave/cli/v3"
 
 	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/hugepage"
 	"mumble.social/mumble/internal/view"
 )
 
@@ -66,5 +69,18 @@ func runView(ctx context.Context, command *cli.Command) error {
 			return newUsageError("--group-secret-file: %w", err)
 		}
 	}
+	prepareViewHeap(config)
 	return runDaemon(ctx, command, func(node *daemon.Node) (daemon.Service, error) { return view.Open(node, config) })
+}
+
+// prepareViewHeap sets the process-wide memory options of a view. The heap of a query node is its
+// cache and its bounded queues, so it also gets a limit, unless GOMEMLIMIT has set one; the garbage
+// collector would otherwise let it grow to twice that size.
+func prepareViewHeap(config view.Config) {
+	const queueBytes = 512 << 20
+	heapBytes := config.CacheBytes/2*3 + queueBytes
+	hugepage.ReserveHeap(heapBytes)
+	if len(config.IndexerURLs) > 0 && debug.SetMemoryLimit(-1) == math.MaxInt64 {
+		debug.SetMemoryLimit(heapBytes)
+	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"mumble.social/mumble/internal/daemon"
 	"mumble.social/mumble/internal/daemon/daemontest"
+	"mumble.social/mumble/internal/hugepage"
 	"mumble.social/mumble/internal/query/endpoint"
 	"mumble.social/mumble/internal/query/fastconn"
 	"mumble.social/mumble/internal/servicetoken"
@@ -26,10 +27,12 @@ type benchmarkNode struct {
 }
 
 func startBenchmarkNode(b *testing.B) *benchmarkNode {
+	const cacheBytes = 6 << 30
+	hugepage.ReserveHeap(2 * cacheBytes)
 	node := &benchmarkNode{partition: &syntheticPartition{}}
 	routing, _ := viewstate.NewRouting(node.partition) // One partition cannot overlap another.
 	daemontest.Start(b, "view", func(environment *daemon.Node) (_ *Server, err error) {
-		node.Server, err = Open(environment, Config{Routing: routing, CacheBytes: 6 << 30})
+		node.Server, err = Open(environment, Config{Routing: routing, CacheBytes: cacheBytes})
 		return node.Server, err
 	})
 	return node

@@ -28,7 +28,10 @@ const (
 	postInterval   = int64(3_600_000_000)
 )
 
-var syntheticKey = signing.DerivePrivateKey(signing.K256, []byte("synthetic"))
+var (
+	syntheticKey       = signing.DerivePrivateKey(signing.K256, []byte("synthetic"))
+	syntheticPublicKey = syntheticKey.Public()
+)
 
 // syntheticPartition computes a million repositories from their numbers, so that a benchmark measures
 // the query tier alone. Its fills ignore its feed, so its answers are plausible but not exact.
@@ -87,7 +90,7 @@ func (p *syntheticPartition) getPosition() viewstate.FeedPosition {
 func newSyntheticAccount(account int) viewstate.Account {
 	return viewstate.Account{
 		DID: formatAccount(account), Handle: "user" + strconv.Itoa(account) + ".host.test", Host: "https://host.test",
-		SigningKey: syntheticKey.Public(), Rev: ids.TID(syntheticEpoch) << 10, Active: true,
+		SigningKey: syntheticPublicKey, Rev: ids.TID(syntheticEpoch) << 10, Active: true,
 	}
 }
 

@@ -26,6 +26,12 @@ func AppendDatetime(dst []byte, unixMicroseconds int64) []byte {
 
 // IsDatetime reports whether text is valid as a lexicon datetime.
 func IsDatetime(text string) bool {
+	// The usual form is recognized without the general parser's regular expression.
+	const usualLayout = "2006-01-02T15:04:05.000Z"
+	if len(text) == len(usualLayout) && text[0] == '2' && text[len("2006-01-02T15:04:05")] == '.' && text[len(text)-1] == 'Z' {
+		_, err := time.Parse(time.RFC3339, text)
+		return err == nil
+	}
 	_, err := syntax.ParseDatetimeTime(text)
 	return err == nil
 }
