@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sort"
 
+	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 )
@@ -119,7 +120,7 @@ func (g *Group) applyBatch(state storedState, entries []*raftpb.Entry, proposals
 	if err := writePosition(tx.batch, tx.position); err != nil {
 		return appliedBatch{}, err
 	}
-	if err := g.committer.Commit(g.db, tx.batch); err != nil {
+	if err := tx.batch.Commit(pebble.NoSync); err != nil {
 		return appliedBatch{}, fmt.Errorf("commit log entries up to %d: %w", tx.position.Index, err)
 	}
 	for _, callback := range tx.afterCommit {

@@ -25,7 +25,6 @@ import (
 	"mumble.social/mumble/internal/daemon"
 	"mumble.social/mumble/internal/eventlog"
 	"mumble.social/mumble/internal/replication/tunnel"
-	"mumble.social/mumble/internal/store"
 )
 
 // stallTimeout bounds the wait for goroutines after a failure. Pebble blocks writes for as long as flushes fail.
@@ -53,7 +52,6 @@ type Group struct {
 	tasks    sync.WaitGroup
 	isStuck  bool // Run returned while a goroutine was blocked in the store.
 
-	committer    store.SortedCommitter // Used by the applier.
 	driverSignal signal
 	appendQueue  *workQueue[*raftpb.Message]
 	applyQueue   *workQueue[applyTask]
