@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sort"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 )
@@ -99,10 +98,10 @@ func (g *Group) applyEntries(ctx context.Context, entries []*raftpb.Entry) error
 
 // applyBatch applies a prefix of entries in one Transaction. proposals[i] is nil unless this member proposed entries[i].
 func (g *Group) applyBatch(state storedState, entries []*raftpb.Entry, proposals []*Proposal) (appliedBatch, error) {
-	tx := &Transaction{batch: g.db.NewIndexedBatch(), events: g.events, position: state.Position, loggedSeq: g.events.AppendedSeq()}
-	defer tx.batch.Close()
+	tx := newTransaction(g.db, g.events, state.Position)
+	defer tx.close()
 	result := appliedBatch{state: state}
-	for result.entryCount < len(entries) && tx.batch.Len() < maxBatchBytes {
+	for result.entryCount < len(entries) && tx.getSizeBytes() < maxBatchBytes {
 		entry := entries[result.entryCount]
 		var err error
 		if entry.GetType() == raftpb.EntryConfChange {
@@ -117,14 +116,8 @@ func (g *Group) applyBatch(state storedState, entries []*raftpb.Entry, proposals
 		result.entryCount++
 	}
 	result.state.Position = tx.position
-	if err := writePosition(tx.batch, tx.position); err != nil {
-		return appliedBatch{}, err
-	}
-	if err := tx.batch.Commit(pebble.NoSync); err != nil {
+	if err := tx.commit(g.db); err != nil {
 		return appliedBatch{}, fmt.Errorf("commit log entries up to %d: %w", tx.position.Index, err)
-	}
-	for _, callback := range tx.afterCommit {
-		callback()
 	}
 	return result, nil
 }
@@ -144,7 +137,7 @@ func (b *appliedBatch) applyConfChange(tx *Transaction, entry *raftpb.Entry) err
 		return err
 	}
 	b.state.Membership = b.state.Membership.applyChange(change, entry.GetIndex())
-	return writeMembership(tx.batch, b.state.Membership)
+	return writeMembership(tx.unread, b.state.Membership)
 }
 
 // publishBatch makes a committed batch known to event readers, read barriers and proposers.

@@ -21,6 +21,7 @@ import (
 type syntheticService struct {
 	*replication.Group
 	readCount, writeCount int
+	isSequential          bool
 }
 
 func (s *syntheticService) Apply(tx *replication.Transaction, command []byte, _ any) (any, error) {
@@ -28,6 +29,10 @@ func (s *syntheticService) Apply(tx *replication.Transaction, command []byte, _ 
 	key := make([]byte, 32)
 	for index := range s.readCount + s.writeCount {
 		binary.BigEndian.PutUint64(key, random.Uint64()>>1)
+		if s.isSequential {
+			copy(key, command[:8])
+			binary.BigEndian.PutUint64(key[8:], uint64(index))
+		}
 		var err error
 		if index < s.readCount {
 			_, _, err = store.Get(tx, key)
@@ -62,11 +67,12 @@ func BenchmarkPropose(b *testing.B) {
 		{"log", 3, 5000, 0, 0},
 		{"commit", 1, 200, 2, 6},
 		{"bulk", 1, 200, 1, 200},
+		{"sequential", 1, 200, 1, 10_000},
 	} {
 		b.Run(fmt.Sprintf("%s/members=%d", shape.name, shape.memberCount), func(b *testing.B) {
 			cluster := replicationtest.Start(b, "test", shape.memberCount, func(node *daemon.Node, config replication.Config) (service *syntheticService, err error) {
 				config.CacheBytes, config.RetentionBytes = 512<<20, 128<<20
-				service = &syntheticService{readCount: shape.readCount, writeCount: shape.writeCount}
+				service = &syntheticService{readCount: shape.readCount, writeCount: shape.writeCount, isSequential: shape.name == "sequential"}
 				service.Group, err = replication.Open(node, config, service)
 				return service, err
 			})
@@ -82,7 +88,8 @@ func BenchmarkPropose(b *testing.B) {
 			}()
 			startCPU := measureCPU(b)
 			b.ReportAllocs()
-			for number := uint64(0); b.Loop(); number++ {
+			b.ResetTimer()
+			for number := range uint64(b.N) {
 				command := make([]byte, shape.commandBytes)
 				binary.BigEndian.PutUint64(command, number)
 				proposals <- leader.Service.Propose(command, nil)

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 
@@ -24,41 +25,94 @@ type StateMachine interface {
 // Transaction is one atomic batch, shared by consecutive commands. Reads see all earlier writes.
 // It is valid only during Apply. Keys and values are copied.
 type Transaction struct {
-	batch       *pebble.Batch
-	events      *eventlog.Log
-	position    position
-	loggedSeq   int64 // Events up to this number are already in the log, from before a restart or from a snapshot.
-	afterCommit []func()
-	err         error // The first failure of a write, which stops the member even if Apply ignores it.
+	// Writes go to unread, and move to indexed when a read needs them, so those that nobody reads are never indexed.
+	indexed, unread *pebble.Batch
+	events          *eventlog.Log
+	position        position
+	loggedSeq       int64 // Events up to this number are already in the log, from before a restart or from a snapshot.
+	afterCommit     []func()
+	err             error // The first failure of a write, which stops the member even if Apply ignores it.
+}
+
+func newTransaction(db *pebble.DB, events *eventlog.Log, applied position) *Transaction {
+	return &Transaction{indexed: db.NewIndexedBatch(), unread: db.NewBatch(), events: events, position: applied, loggedSeq: events.AppendedSeq()}
+}
+
+func (tx *Transaction) getSizeBytes() int {
+	return tx.indexed.Len() + tx.unread.Len()
+}
+
+func (tx *Transaction) indexWrites() error {
+	if tx.unread.Empty() {
+		return nil
+	}
+	defer tx.unread.Reset()
+	return tx.recordError(tx.indexed.Apply(tx.unread, nil))
+}
+
+// commit makes the writes and the position visible in db, atomically, and runs the callbacks.
+func (tx *Transaction) commit(db *pebble.DB) error {
+	if err := writePosition(tx.unread, tx.position); err != nil {
+		return err
+	}
+	batch := tx.unread
+	if tx.unread.Len() < tx.indexed.Len()/8 { // Indexing a few writes is cheaper than copying the others.
+		batch = tx.indexed
+		tx.recordError(tx.indexWrites())
+	} else if !tx.indexed.Empty() {
+		batch = db.NewBatchWithSize(tx.getSizeBytes())
+		defer batch.Close()
+		tx.recordError(errors.Join(batch.Apply(tx.indexed, nil), batch.Apply(tx.unread, nil)))
+	}
+	if tx.err != nil {
+		return tx.err
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	for _, callback := range tx.afterCommit {
+		callback()
+	}
+	return nil
+}
+
+func (tx *Transaction) close() error {
+	return errors.Join(tx.indexed.Close(), tx.unread.Close())
 }
 
 // Get is pebble.Reader.Get. See also store.Get and store.View.
 func (tx *Transaction) Get(key []byte) ([]byte, io.Closer, error) {
-	return tx.batch.Get(key)
+	if err := tx.indexWrites(); err != nil {
+		return nil, nil, err
+	}
+	return tx.indexed.Get(key)
 }
 
 // NewIter returns an iterator over the state at the time of the call. Close it before Apply returns.
 func (tx *Transaction) NewIter(options *pebble.IterOptions) (*pebble.Iterator, error) {
-	return tx.batch.NewIter(options)
+	if err := tx.indexWrites(); err != nil {
+		return nil, err
+	}
+	return tx.indexed.NewIter(options)
 }
 
 // Set writes a key. The errors of Set, Merge, Delete and DeleteRange are also reported when Apply returns, so a
 // caller may ignore them.
 func (tx *Transaction) Set(key, value []byte) error {
 	tx.checkKey(key)
-	return tx.recordError(tx.batch.Set(key, value, nil))
+	return tx.recordError(tx.unread.Set(key, value, nil))
 }
 
 // Merge adds a delta, encoded by store.AppendCounter, to a counter.
 func (tx *Transaction) Merge(key, operand []byte) error {
 	tx.checkKey(key)
-	return tx.recordError(tx.batch.Merge(key, operand, nil))
+	return tx.recordError(tx.unread.Merge(key, operand, nil))
 }
 
 // Delete removes a key.
 func (tx *Transaction) Delete(key []byte) error {
 	tx.checkKey(key)
-	return tx.recordError(tx.batch.Delete(key, nil))
+	return tx.recordError(tx.unread.Delete(key, nil))
 }
 
 // DeleteRange removes the keys in [start, end).
@@ -67,7 +121,7 @@ func (tx *Transaction) DeleteRange(start, end []byte) error {
 	if !bytes.Equal(end, []byte{ReservedPrefix}) {
 		tx.checkKey(end)
 	}
-	return tx.recordError(tx.batch.DeleteRange(start, end, nil))
+	return tx.recordError(tx.unread.DeleteRange(start, end, nil))
 }
 
 func (tx *Transaction) checkKey(key []byte) {
