@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -15,9 +16,10 @@ import (
 
 const (
 	// maxReplayedBodyBytes bounds the part of a request body that is kept so that the request can be repeated.
-	maxReplayedBodyBytes = 8 << 20
-	minForwardDelay      = time.Millisecond
-	maxForwardDelay      = 50 * time.Millisecond
+	maxReplayedBodyBytes  = 8 << 20
+	maxPreloadedBodyBytes = 4 << 10 // The transport's write buffer.
+	minForwardDelay       = time.Millisecond
+	maxForwardDelay       = 50 * time.Millisecond
 )
 
 // ForwardToLeader returns a handler that runs handler on the leader, whichever member received the request. It waits
@@ -142,6 +144,17 @@ func (r *bodyReader) Read(buffer []byte) (count int, err error) {
 	}
 	r.offset += count
 	return count, err
+}
+
+// preload returns a short body as a type that the HTTP transport sends in the same write as the headers.
+func (r *bodyReader) preload(contentLength int64) io.ReadCloser {
+	if contentLength <= maxPreloadedBodyBytes {
+		content := make([]byte, contentLength)
+		if _, err := io.ReadFull(r, content); err == nil {
+			return io.NopCloser(bytes.NewReader(content))
+		}
+	}
+	return &bodyReader{body: r.body}
 }
 
 // Close does nothing, because the server closes the source.

@@ -133,6 +133,9 @@ func (f *forwarder) forward(w http.ResponseWriter, r *http.Request, leaderURL st
 func rewriteRequest(request *httputil.ProxyRequest, leaderURL string) {
 	request.Out.URL.Scheme, request.Out.URL.Host = "http", hex.EncodeToString([]byte(leaderURL))
 	request.Out.URL.RawQuery = request.In.URL.RawQuery
+	if body, isRecorded := request.In.Body.(*bodyReader); isRecorded && request.In.ContentLength > 0 {
+		request.Out.Body = body.preload(request.In.ContentLength)
+	}
 	header := request.Out.Header
 	header.Set(clientAddressHeader, request.In.RemoteAddr)
 	for _, name := range []string{"Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto"} {

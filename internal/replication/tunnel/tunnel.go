@@ -116,8 +116,7 @@ func (e *Endpoint) upgrade(conn net.Conn, request *http.Request) (net.Conn, erro
 	if response.StatusCode != http.StatusSwitchingProtocols {
 		return nil, xrpc.ReadError(response)
 	}
-	secured := tls.Client(conn, e.tlsConfig)
-	return securedConn{secured, conn}, secured.Handshake()
+	return e.handshake(conn, tls.Client)
 }
 
 // NewHandler returns a handler that accepts a tunnel and passes it to serve. The tunnel is closed when serve returns
@@ -148,19 +147,12 @@ func (e *Endpoint) accept(conn net.Conn) (net.Conn, error) {
 	if _, err := io.WriteString(conn, response); err != nil {
 		return nil, err
 	}
-	secured := tls.Server(conn, e.tlsConfig)
-	if err := secured.Handshake(); err != nil {
-		return nil, err
-	}
-	return securedConn{secured, conn}, conn.SetDeadline(time.Time{})
+	secured, err := e.handshake(conn, tls.Server)
+	return secured, errors.Join(err, conn.SetDeadline(time.Time{}))
 }
 
-// securedConn closes without TLS's closing alert, whose write would block for seconds on a stalled peer.
-type securedConn struct {
-	net.Conn
-	transport net.Conn
-}
-
-func (c securedConn) Close() error {
-	return c.transport.Close()
+func (e *Endpoint) handshake(conn net.Conn, startTLS func(net.Conn, *tls.Config) *tls.Conn) (net.Conn, error) {
+	transport := &coalescingConn{Conn: conn}
+	secured := startTLS(transport, e.tlsConfig)
+	return &securedConn{Conn: secured, transport: transport}, secured.Handshake()
 }

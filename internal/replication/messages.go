@@ -1,0 +1,207 @@
+package replication
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+)
+
+// runSender keeps a stream of messages open to target, until ctx ends. Messages are dropped while there is none.
+func (g *Group) runSender(ctx context.Context, target *peer) {
+	var delay time.Duration
+	for ctx.Err() == nil {
+		startedAt := time.Now()
+		err := g.streamMessages(ctx, target)
+		g.logger.Debug("connection to a member ended", "member", target.url, "error", err)
+		target.outbound.takeAll()
+		g.updateRaft(func() { g.raft.ReportUnreachable(deriveMemberID(target.url)) })
+		if time.Since(startedAt) > maxRedialDelay {
+			delay = 0
+		}
+		delay = min(2*delay+10*time.Millisecond, maxRedialDelay)
+		select {
+		case <-ctx.Done():
+		case <-target.redial:
+		case <-time.After(delay):
+		}
+	}
+}
+
+func (g *Group) streamMessages(ctx context.Context, target *peer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks, ctx := errgroup.WithContext(ctx)
+	conn, err := g.dialPeer(ctx, target.url, messagesPath)
+	if err != nil {
+		return err
+	}
+	if err := sendJSON(bufio.NewWriter(conn), streamHello{URL: g.config.MemberURL, GroupID: g.groupID}); err != nil {
+		return err
+	}
+	// The first keepalive confirms that the receiver has registered the stream, and so can fence it.
+	if err := g.awaitKeepalive(conn); err != nil {
+		return err
+	}
+	tasks.Go(func() (err error) {
+		for err == nil {
+			err = g.awaitKeepalive(conn)
+		}
+		return err
+	})
+	tasks.Go(func() error {
+		return target.outbound.consume(ctx, func(_ context.Context, messages []*raftpb.Message) error {
+			return writeMessages(conn, messages)
+		})
+	})
+	return tasks.Wait()
+}
+
+func (g *Group) awaitKeepalive(conn net.Conn) error {
+	if err := conn.SetReadDeadline(time.Now().Add(g.getPeerTimeout())); err != nil {
+		return err
+	}
+	_, err := conn.Read(make([]byte, 1))
+	return err
+}
+
+var messageBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// writeMessages writes one frame per message, in writes of about maxMessageBytes.
+func writeMessages(conn net.Conn, messages []*raftpb.Message) (err error) {
+	pooled := messageBufferPool.Get().(*[]byte)
+	defer messageBufferPool.Put(pooled)
+	buffer := (*pooled)[:0]
+	for index, message := range messages {
+		buffer = binary.AppendUvarint(buffer, uint64(proto.Size(message)))
+		if buffer, err = (proto.MarshalOptions{}).MarshalAppend(buffer, message); err != nil {
+			return err
+		}
+		if len(buffer) >= maxMessageBytes || index == len(messages)-1 {
+			if _, err := conn.Write(buffer); err != nil {
+				return err
+			}
+			buffer = buffer[:0]
+		}
+	}
+	if cap(buffer) <= 4*maxMessageBytes {
+		*pooled = buffer
+	}
+	return nil
+}
+
+// receiveMessages delivers one peer's messages to Raft, until the stream fails or a newer one replaces it.
+func (g *Group) receiveMessages(ctx context.Context, conn net.Conn) error {
+	reader := bufio.NewReaderSize(conn, streamBufferBytes)
+	var hello streamHello
+	if err := receiveJSON(reader, &hello); err != nil {
+		return err
+	}
+	var sender *peer
+	var streamNumber uint64
+	g.updateRaft(func() {
+		if hello.GroupID == g.groupID {
+			sender = g.addPeer(hello.URL)
+			sender.streamCount++
+			streamNumber, sender.heardAt = sender.streamCount, time.Now()
+			sender.redial.notify()
+		}
+	})
+	if sender == nil {
+		return fmt.Errorf("%s is in another group, or this member is not running", hello.URL)
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error {
+		defer conn.Close()
+		return sendKeepalives(ctx, conn)
+	})
+	tasks.Go(func() error { return g.deliverMessages(reader, sender, streamNumber) })
+	err := tasks.Wait()
+	g.updateRaft(func() {
+		if sender.streamCount == streamNumber {
+			g.suspectMember(deriveMemberID(sender.url))
+		}
+	})
+	return err
+}
+
+func sendKeepalives(ctx context.Context, conn net.Conn) error {
+	ticker := time.NewTicker(keepaliveInterval)
+	defer ticker.Stop()
+	for {
+		if _, err := conn.Write([]byte{0}); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+	}
+}
+
+func (g *Group) deliverMessages(reader *bufio.Reader, sender *peer, streamNumber uint64) error {
+	var frame []byte
+	var messages []*raftpb.Message
+	for {
+		var err error
+		if frame, err = readFrame(reader, frame); err != nil {
+			return err
+		}
+		message := new(raftpb.Message)
+		if err := proto.Unmarshal(frame, message); err != nil {
+			return err
+		}
+		if messages = append(messages, message); hasBufferedFrame(reader) {
+			continue
+		}
+		if !g.stepPeerMessages(sender, streamNumber, messages) {
+			return errors.New("the stream was replaced, or this member has stopped")
+		}
+		clear(messages)
+		messages = messages[:0]
+		if cap(frame) > 2*maxMessageBytes {
+			frame = nil
+		}
+	}
+}
+
+func (g *Group) stepPeerMessages(sender *peer, streamNumber uint64, messages []*raftpb.Message) (isCurrent bool) {
+	g.updateRaft(func() {
+		if isCurrent = sender.streamCount == streamNumber; !isCurrent {
+			return
+		}
+		sender.heardAt = time.Now()
+		for _, message := range messages {
+			switch {
+			case message.GetTo() != g.id || raft.IsLocalMsg(message.GetType()) || !g.admitsMessage(message):
+			case message.GetType() == raftpb.MsgSnap:
+				g.requestSnapshot(sender.url, message)
+			default:
+				g.stepRaft(message)
+			}
+		}
+	})
+	return isCurrent
+}
+
+// sendMessage requires mutex.
+func (g *Group) sendMessage(message *raftpb.Message) {
+	target := g.peers[message.GetTo()]
+	if target == nil || isVoteRequest(message) && !g.canCampaign() || target.outbound.length() >= maxQueuedMessages {
+		return
+	}
+	if message.GetType() == raftpb.MsgSnap {
+		target.snapshotAt = time.Now()
+	}
+	target.outbound.push(message)
+}
