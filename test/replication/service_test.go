@@ -20,14 +20,14 @@ import (
 	"mumble.social/mumble/internal/xrpc"
 )
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func newNetworkClient(t *testing.T) *netclient.Client {
+func newNetworkClient(t testing.TB) *netclient.Client {
 	client := netclient.NewUnguarded()
 	t.Cleanup(client.Close)
 	return client
@@ -36,13 +36,13 @@ func newNetworkClient(t *testing.T) *netclient.Client {
 // service is the members of one role in a running network.
 type service struct {
 	*clustertest.Network
-	t       *testing.T
+	t       testing.TB
 	members []cluster.Node
 	client  *netclient.Client
 }
 
 // startService runs the smallest network, in which the directory or the host has memberCount members.
-func startService(t *testing.T, role string, memberCount int) *service {
+func startService(t testing.TB, role string, memberCount int) *service {
 	topology := cluster.DefaultTopology()
 	topology.Hosts, topology.Relays, topology.Views = 1, 1, 1
 	if role == cluster.RoleHost {
@@ -85,7 +85,7 @@ func runCommand(t *testing.T, arguments ...string) string {
 }
 
 // createAccount signs up at a host. The account's client follows the host's leader.
-func createAccount(t *testing.T, hostURL, name string) *hosttest.Account {
+func createAccount(t testing.TB, hostURL, name string) *hosttest.Account {
 	t.Helper()
 	account := &hosttest.Account{Client: xrpc.Client{HTTP: newNetworkClient(t).HTTP(), BaseURL: hostURL}}
 	var server struct{ AvailableUserDomains []string }
