@@ -47,13 +47,13 @@ func (g *Group) getVoteLifetime() time.Duration {
 }
 
 // suspectMember starts an election early if the stream that just closed was the leader's, which is how the end of its
-// process shows. Pre-vote makes a false alarm harmless. The voters campaign one tick apart, to avoid a split vote.
+// process shows. Pre-vote makes a false alarm harmless. The voters campaign two ticks apart, to avoid a split vote.
 func (g *Group) suspectMember(id uint64) {
 	if g.status.Lead != id {
 		return
 	}
 	_ = g.raft.ForgetLeader() // Fails only for message types that need a known sender.
-	g.ticksUntilCampaign = 1
+	g.suspectedTerm, g.ticksUntilCampaign = g.status.GetTerm(), 1
 	for _, url := range g.membership.listVoterURLs() {
 		if url < g.config.MemberURL && deriveMemberID(url) != id {
 			g.ticksUntilCampaign += 2
@@ -66,7 +66,7 @@ func (g *Group) campaignIfDue() {
 		return
 	}
 	g.ticksUntilCampaign--
-	isUncontested := g.status.Lead == raft.None && g.status.RaftState == raft.StateFollower && time.Since(g.termAt) > g.config.ElectionTimeout
+	isUncontested := g.status.Lead == raft.None && g.status.RaftState == raft.StateFollower && g.status.GetTerm() == g.suspectedTerm
 	if g.ticksUntilCampaign == 0 && isUncontested {
 		_ = g.raft.Campaign() // As for ForgetLeader.
 	}

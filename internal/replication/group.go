@@ -85,8 +85,9 @@ type Group struct {
 	peers              map[uint64]*peer
 	leaderWatches      map[uint64]*leaderWatch
 	isDraining         bool
-	isDownloading      bool // A snapshot offer is in applyQueue or in progress.
-	ticksUntilCampaign int  // Zero unless the leader's process seems to have ended.
+	isDownloading      bool   // A snapshot offer is in applyQueue or in progress.
+	ticksUntilCampaign int    // Zero unless the leader's process seems to have ended.
+	suspectedTerm      uint64 // The term of that leader.
 }
 
 // responseHeaders holds the values of Mumble-Members and Mumble-Leader, which responses share.
