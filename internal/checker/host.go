@@ -19,6 +19,9 @@ import (
 // checkWrites checks that the receipts form one signed chain in real-time
 // order, and that each signs exactly the records written so far.
 func (c *checker) checkWrites(a *account) {
+	if len(a.signingKeys) == 0 {
+		return // The history is incomplete, which loadExport has reported.
+	}
 	c.report.Checked.Writes += len(a.writes)
 	tree, isTreeExact := mst.NewEmptyTree(), !c.populationReused && !slices.ContainsFunc(a.writes, isUncertain)
 	successors := make(map[string]*history.Write) // By the signed prev.

@@ -5,6 +5,7 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -35,7 +36,7 @@ type Member struct {
 	host           string
 	scheme         string
 	client         *fasthttp.HostClient
-	suspendedUntil atomic.Int64 // Unix nanoseconds.
+	suspendedUntil atomic.Int64 // Unix nanoseconds; zero while the member responds.
 }
 
 func newMember(node cluster.Node, timeout time.Duration) (*Member, error) {
@@ -76,34 +77,52 @@ type Service struct {
 	next    atomic.Uint64
 }
 
-// pickMember returns the next member in rotation that is not suspended, or a suspended one if all are.
+// pickMember balances as a proxy does: of the next two members in rotation that are not suspended, it returns the one
+// with fewer requests in flight, so that a silent member gets few. A member whose suspension has expired gets one
+// trial request per period. If all are suspended, it returns any.
 func (s *Service) pickMember(now time.Time) *Member {
-	var member *Member
-	for range s.Members {
-		member = s.Members[s.next.Add(1)%uint64(len(s.Members))]
-		if member.suspendedUntil.Load() <= now.UnixNano() {
+	var first *Member
+	start := s.next.Add(1)
+	for offset := range uint64(len(s.Members)) {
+		member := s.Members[(start+offset)%uint64(len(s.Members))]
+		switch until := member.suspendedUntil.Load(); {
+		case until != 0:
+			if until <= now.UnixNano() && member.suspendedUntil.CompareAndSwap(until, now.Add(suspensionPeriod).UnixNano()) {
+				return member
+			}
+		case first == nil:
+			first = member
+		case member.client.PendingRequests() < first.client.PendingRequests():
 			return member
+		default:
+			return first
 		}
 	}
-	return s.Members[s.next.Add(1)%uint64(len(s.Members))]
+	return cmp.Or(first, s.Members[start%uint64(len(s.Members))])
 }
 
 // Do sends the request, which must be safe to repeat, and stores the result in exchange.
 //
 // After a transport error or a 5xx status it tries the other members. A write to a replicated service is retried
-// until the timeout, as an election takes time. A read is tried once per member, so that retries do not multiply an
-// overload. A connection that the server closed while it was idle is retried in either case.
+// until the timeout, as an election takes time. A read is tried at most once per member, and a refusal ends it
+// unless it was the first attempt, so that retries do not multiply an overload. A connection that the server closed
+// while it was idle is retried in either case.
 func (s *Service) Do(exchange *Exchange) {
 	exchange.Sent = time.Now()
 	persistent := len(s.Members) > 1 && exchange.request.Header.IsPost()
 	for attempts := 0; ; {
 		member := s.pickMember(exchange.Sent)
 		exchange.attempt(member)
+		if exchange.Err != nil {
+			member.suspendedUntil.Store(exchange.Received.Add(suspensionPeriod).UnixNano())
+		} else if member.suspendedUntil.Load() != 0 {
+			member.suspendedUntil.Store(0)
+		}
 		if exchange.Err == nil && exchange.Status() < 500 || exchange.Received.Sub(exchange.Sent) >= s.timeout {
 			return
 		}
-		if exchange.Err != nil {
-			member.suspendedUntil.Store(exchange.Received.Add(suspensionPeriod).UnixNano())
+		if exchange.Err == nil && !persistent && attempts > 0 {
+			return
 		}
 		if errors.Is(exchange.Err, fasthttp.ErrConnectionClosed) && attempts == 0 && !exchange.Retried {
 			member.client.CloseIdleConnections()
