@@ -31,7 +31,7 @@ const testCollection = "test.mumble.item"
 
 // fixture is a directory, a host and one account.
 type fixture struct {
-	*testing.T
+	testing.TB
 	directory *identitytest.Directory
 	host      *hosttest.Host
 	alice     *hosttest.Account
@@ -40,7 +40,7 @@ type fixture struct {
 func newFixture(t *testing.T, options ...func(*hosttest.Host)) *fixture {
 	t.Helper()
 	t.Parallel()
-	f := &fixture{T: t, directory: identitytest.Start(t)}
+	f := &fixture{TB: t, directory: identitytest.Start(t)}
 	f.host = hosttest.Start(t, f.directory.URL, options...)
 	f.alice = f.host.CreateAccount("alice")
 	return f

@@ -133,6 +133,7 @@ func TestUnusualRecordsRoundTrip(t *testing.T) {
 		f.check(f.host.API.XRPC.Query(t.Context(), "com.atproto.repo.getRecord", params, &output))
 		record, err := dagcbor.FromJSON(output.Value)
 		f.check(err)
+		f.verifyExport(f.alice)
 		proof, err := f.download(f.host.API.XRPC, "com.atproto.sync.getRecord", params)
 		f.check(err)
 		_, proven, err := repo.CheckRecordProof(proof, collection+"/"+recordKey)

@@ -37,7 +37,7 @@ func redirect(account *hosttest.Account, member *hosttest.Host) *hosttest.Accoun
 
 func TestEveryMemberServesEveryRequest(t *testing.T) {
 	t.Parallel()
-	f := &fixture{T: t, directory: identitytest.Start(t)}
+	f := &fixture{TB: t, directory: identitytest.Start(t)}
 	_, members := startReplicatedHost(t, f.directory.URL)
 	for index, member := range members {
 		account, reader := member.CreateAccount(fmt.Sprint("user", index)), members[(index+1)%len(members)]
@@ -62,7 +62,7 @@ func TestEveryMemberServesEveryRequest(t *testing.T) {
 
 func TestFailoverAndEmptyDiskLoseNothing(t *testing.T) {
 	t.Parallel()
-	f := &fixture{T: t, directory: identitytest.Start(t)}
+	f := &fixture{TB: t, directory: identitytest.Start(t)}
 	cluster, members := startReplicatedHost(t, f.directory.URL)
 	f.host, f.alice = members[0], members[0].CreateAccount("alice")
 	cursor := f.listChanges("", 0, ids.AllSlots).Cursor

@@ -56,6 +56,12 @@ func (c *nodeCache) compact() {
 	}
 }
 
+// reset empties the cache and reuses its memory, which invalidates the blocks that get has returned.
+func (c *nodeCache) reset() {
+	c.buffer, c.liveBytes = c.buffer[:0], 0
+	clear(c.spans)
+}
+
 func (c *nodeCache) estimateSize() int64 {
 	const mapEntryBytes = 80
 	return int64(cap(c.buffer) + len(c.spans)*mapEntryBytes)

@@ -3,8 +3,6 @@ package contents
 import (
 	"bytes"
 	"errors"
-	"fmt"
-	"io"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -12,7 +10,6 @@ import (
 	"mumble.social/mumble/internal/dagcbor"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/mst"
-	"mumble.social/mumble/internal/repo"
 	"mumble.social/mumble/internal/store"
 )
 
@@ -21,6 +18,7 @@ import (
 type Reader struct {
 	source                 pebble.Reader
 	nodes, entries, values cursor
+	small                  smallExport
 }
 
 // NewReader returns a reader of the store or of a snapshot.
@@ -69,6 +67,9 @@ func (c *cursor) isBefore(end []byte) bool { return c.Valid() && bytes.Compare(c
 
 // loadNode caches the node at a position in tree, and returns its CID.
 func (r *Reader) loadNode(tree *Tree, at position) (cid.CID, error) {
+	if at.height == rootHeight && tree.isSmall {
+		return r.rebuildSubtree(tree, at, nil)
+	}
 	block, err := r.findStoredNode(tree.storage, at)
 	if err != nil {
 		return cid.CID{}, err
@@ -77,7 +78,7 @@ func (r *Reader) loadNode(tree *Tree, at position) (cid.CID, error) {
 	if block != nil {
 		id = cid.SumCBOR(block)
 		tree.nodes.put(id, block)
-	} else if id, err = r.rebuildSubtree(tree, at); err != nil {
+	} else if id, err = r.rebuildSubtree(tree, at, nil); err != nil {
 		return cid.CID{}, err
 	}
 	// A layer on which the range has no key has a node without entries, which is not stored.
@@ -113,7 +114,8 @@ func (r *Reader) findStoredNode(storage state.StorageID, at position) ([]byte, e
 }
 
 // rebuildSubtree caches every node of the tree of the records within at, and returns its root.
-func (r *Reader) rebuildSubtree(tree *Tree, at position) (cid.CID, error) {
+// visit, if set, receives each record, which is valid during the call.
+func (r *Reader) rebuildSubtree(tree *Tree, at position, visit func(Record)) (cid.CID, error) {
 	if err := r.entries.open(r.source, tree.storage); err != nil {
 		return cid.CID{}, err
 	}
@@ -130,63 +132,12 @@ func (r *Reader) rebuildSubtree(tree *Tree, at position) (cid.CID, error) {
 		if err != nil {
 			return cid.CID{}, errors.Join(r.entries.Error(), err)
 		}
+		if visit != nil {
+			visit(record)
+		}
 	}
 	if err := r.entries.Error(); err != nil {
 		return cid.CID{}, err
 	}
 	return builder.Finish()
-}
-
-// newRecordSource returns a source that is fastest for paths in ascending order.
-func (r *Reader) newRecordSource(storage state.StorageID) repo.RecordSource {
-	key := storage.RecordKey("")
-	prefixLength := len(key)
-	return func(path string, id cid.CID) ([]byte, error) {
-		if err := r.values.open(r.source, storage); err != nil {
-			return nil, err
-		}
-		key = append(key[:prefixLength], path...)
-		isNext := r.values.Valid() && r.values.Next() && bytes.Equal(r.values.Key(), key)
-		if !isNext && !r.values.SeekGE(key) {
-			return nil, errors.Join(r.values.Error(), mst.NewMissingBlockError(id))
-		}
-		record, err := DecodeRecord(r.values.Value())
-		if err == nil && record.CID != id {
-			err = fmt.Errorf("the stored record has CID %s, expected %s", record.CID, id)
-		}
-		return record.Value, err
-	}
-}
-
-// newWalkSource returns a source for mst.Walk, which requests each node once, so that none stays cached.
-func (r *Reader) newWalkSource(head state.Head) mst.BlockSource {
-	tree := NewTree(head)
-	source := tree.NewSource(r)
-	return mst.SourceFunc(func(id cid.CID) ([]byte, error) {
-		defer tree.nodes.remove(id)
-		return source.GetBlock(id)
-	})
-}
-
-// Walk visits the MST of head, in memory independent of its size.
-func (r *Reader) Walk(head state.Head, visitor mst.Visitor) error {
-	return mst.Walk(r.newWalkSource(head), head.Data, visitor)
-}
-
-// WriteExport writes the repository at head as a CAR file in streamable order.
-func (r *Reader) WriteExport(output io.Writer, head state.Head) error {
-	signed, err := repo.DecodeHead(head.Block)
-	if err != nil {
-		return err
-	}
-	return repo.WriteExport(output, signed, r.newWalkSource(head), r.newRecordSource(head.Storage))
-}
-
-// BuildRecordProof returns the CAR file that proves the presence or absence of path at head.
-func (r *Reader) BuildRecordProof(head state.Head, path string) ([]byte, error) {
-	signed, err := repo.DecodeHead(head.Block)
-	if err != nil {
-		return nil, err
-	}
-	return repo.BuildRecordProof(signed, NewTree(head).NewSource(r), path, r.newRecordSource(head.Storage))
 }

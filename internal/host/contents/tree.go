@@ -9,6 +9,9 @@ import (
 	"mumble.social/mumble/internal/mst"
 )
 
+// maxRebuiltRecords is the size up to which one scan of a repository costs less than a seek for each layer.
+const maxRebuiltRecords = 64
+
 // Tree caches the nodes of one repository's MST.
 //
 // Advance may run ahead of the store. That is sound because a commit loads every node that borders
@@ -20,10 +23,14 @@ type Tree struct {
 	storage state.StorageID
 	root    cid.CID
 	nodes   nodeCache
+	// isSmall is true if the tree had few enough records, when it was created, to be rebuilt whole.
+	isSmall bool
 }
 
 // NewTree returns the tree of head, with nothing cached.
-func NewTree(head state.Head) *Tree { return &Tree{storage: head.Storage, root: head.Data} }
+func NewTree(head state.Head) *Tree {
+	return &Tree{storage: head.Storage, root: head.Data, isSmall: head.RecordCount <= maxRebuiltRecords}
+}
 
 // Matches reports whether the tree is that of head.
 func (t *Tree) Matches(head state.Head) bool { return t.storage == head.Storage && t.root == head.Data }

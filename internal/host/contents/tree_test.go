@@ -100,7 +100,8 @@ func (m *model) commit(writes []repo.Write) {
 	})
 	m.check(err)
 	m.pending = append(m.pending, m.tree.Advance(built.Commit.Data, built.Ops, built.Nodes))
-	m.head = state.NewHead(built.Head, m.head.Storage, 0)
+	// An overstated record count selects the algorithms for large repositories.
+	m.head = state.NewHead(built.Head, m.head.Storage, int64(len(m.records)+m.random.IntN(2)*maxScannedExportRecords))
 }
 
 func (m *model) storeCommits(count int) {
