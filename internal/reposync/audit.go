@@ -96,13 +96,13 @@ func (e *Engine) runAudit(ctx context.Context, h *host) error {
 	}
 }
 
-// waitUntilAllowed waits while the host is banned, and restarts the listing if accounts were
+// waitUntilAllowed waits while the host is banned or unused, and restarts the listing if accounts were
 // refused for which there now is room.
 func (a *auditor) waitUntilAllowed(ctx context.Context) error {
 	e, h := a.engine, a.host
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if err := e.waitUntil(ctx, func() bool { return !h.policy.Banned }); err != nil {
+	if err := e.waitUntil(ctx, func() bool { return !h.policy.Banned && !h.isUnused }); err != nil {
 		return err
 	}
 	if quota := e.quotas[h.id]; quota != nil && quota.isThrottled && e.hasAccountCapacity(h) && h.audit.cursor.spans.len() == 0 {

@@ -137,6 +137,10 @@ func (e *Engine) runPeriodicBarriers(ctx context.Context) error {
 				for _, hostURL := range hostURLs {
 					e.findHost(hostURL)
 				}
+				for _, h := range e.hosts {
+					_, isNamed := slices.BinarySearch(hostURLs, h.url)
+					h.isUnused = !isNamed
+				}
 				e.directory.hasHosts = true
 			})
 		}

@@ -166,7 +166,7 @@ func (r *repairRequest) readCommits(data *hostapi.SectionReader, maxCommits int)
 		}
 		byteCount += len(frame)
 		result := checkFrame(frame, wallTime)
-		if summary, _ := firehose.Peek(frame); result.rejection == nil && (result.commit == nil || summary.DID != job.entry.did) {
+		if summary, _ := firehose.Peek(frame); result.rejection == nil && (summary.Type != firehose.TypeCommit || summary.DID != job.entry.did) {
 			result.rejection = &rejection{reasonMalformedFrame, fmt.Sprintf("getCommits returned a %s event of %s", summary.Type, summary.DID)}
 		}
 		results = append(results, &result)

@@ -238,6 +238,6 @@ func (h *host) checkCaughtUp(now time.Time) bool {
 	isRepaired := audit.isComplete && h.untriedCount == 0 && !h.hasSuspended && !h.isResuming
 	isStalled := !audit.progressAt.IsZero() && now.Sub(audit.progressAt) > maxReadinessStall
 	isSubscribed := h.source == nil || h.source.health.hasAttempted
-	audit.isCaughtUp = audit.isCaughtUp || isRepaired && isSubscribed || isStalled || audit.lastError != nil || h.policy.Banned
+	audit.isCaughtUp = audit.isCaughtUp || isRepaired && isSubscribed || isStalled || audit.lastError != nil || h.policy.Banned || h.isUnused
 	return audit.isCaughtUp
 }

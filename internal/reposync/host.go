@@ -59,6 +59,7 @@ type host struct {
 	policy HostPolicy
 	source *source // Nil in a view.
 
+	isUnused   bool // No identity names it any longer, so it is not audited.
 	isStandard bool // It does not serve the extensions.
 	// queues[1] is for urgent repairs: accounts that are withheld, or that a reader waits for.
 	queues       [2][laneCount]repairQueue

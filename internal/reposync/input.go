@@ -234,8 +234,6 @@ func (e *Engine) deliver(in *input, now time.Time) bool {
 	switch event := result.hint.(type) {
 	case nil:
 		return e.deliverCommit(in, now)
-	case *firehose.Sync:
-		entry.observeRevHint(event.Rev, now)
 	case *firehose.Account:
 		entry.observeStatusHint(ParseAccountStatus(event.Active, event.Status), now)
 	case *firehose.Identity:
@@ -256,6 +254,8 @@ func (e *Engine) deliverCommit(in *input, now time.Time) bool {
 		return false
 	case result.signatureError != nil:
 		e.rejectInput(in, result.signatureError, now)
+	case !in.isCommit(): // A #sync proves only that the host has signed this head.
+		entry.observeUnproven(&result.commit.signedCommit, now)
 	case result.proofError != nil:
 		e.reject(entry.did, in.source.url, result.proofError.reason, result.proofError.detail)
 		entry.observeUnproven(&result.commit.signedCommit, now)
@@ -272,7 +272,7 @@ func (e *Engine) rejectInput(in *input, cause *rejection, now time.Time) {
 	if cause.reason != reasonOldEpoch && cause.reason != reasonFutureRev {
 		e.blameSource(in.source, cause.reason, now)
 	}
-	if in.source.host != nil && in.isCommit() {
+	if in.source.host != nil && in.summary.Rev != 0 {
 		// No other source has this commit. The host's repository may be valid though its event is not.
 		in.entry.observeRevHint(in.summary.Rev, now)
 	}

@@ -118,18 +118,22 @@ func TestInvalidEventsChangeNoState(t *testing.T) {
 	raisedRev.Rev += 1 << 30
 	raisedSync := account.clone().Sync()
 	raisedSync.Rev = ids.NewTID(time.Now().Add(time.Minute), 0)
+	forgedSync := forger.Clone()
+	forgedSync.Apply()
 	valid := account.clone().Apply(newPost())
 	malformedRev := bytes.Replace(valid.Append(nil), []byte(valid.Rev.String()), []byte("!!!!!!!!!!!!!"), 1)
 
-	n.relays[0].publish(forger.Apply(newPost()), future.Apply(newPost()), omittedDelete, raisedRev, raisedSync)
+	n.relays[0].publish(forger.Apply(newPost()), future.Apply(newPost()), omittedDelete, raisedRev, raisedSync, forgedSync.Sync())
 	n.relays[0].publish(repotest.NewNamed("unregistered").Apply(newPost()))
 	n.relays[0].publish(&firehose.Account{Seq: 1, DID: account.DID, Time: time.Now(), Status: "takendown"})
 	n.relays[0].publishFrame(malformedRev)
 	n.relays[0].publishFrame([]byte("not a frame"))
-	for _, reason := range []string{reasonBadSignature, reasonFutureRev, reasonUnknownDID, string(repo.ReasonInversionMismatch), string(repo.ReasonEnvelopeMismatch)} {
+	for _, reason := range []string{reasonFutureRev, reasonUnknownDID, string(repo.ReasonInversionMismatch)} {
 		n.waitForRejections(reason, 1)
 	}
-	n.waitForRejections(reasonMalformedFrame, 2)
+	for _, reason := range []string{reasonBadSignature, reasonMalformedFrame, string(repo.ReasonEnvelopeMismatch)} {
+		n.waitForRejections(reason, 2)
+	}
 	n.waitUntilIdle()
 	if after := n.sink.getRepo(account.DID); len(after.changes) != len(before.changes) {
 		t.Fatalf("invalid events caused the changes %+v", after.changes[len(before.changes):])
@@ -335,4 +339,13 @@ func (n *testNetwork) pauseSink() (resume func()) {
 		}
 	})
 	return func() { close(resumed) }
+}
+
+func TestSyncEventStartsARepair(t *testing.T) {
+	n, account := startWithAccount(t, withoutAudit)
+	account.commit(newPost())
+	account.update(func() { account.log = nil }) // As after an import.
+	n.publish(account.clone().Sync())
+	n.waitUntilSynchronized(account)
+	n.expectFetches(account, 1, 1)
 }

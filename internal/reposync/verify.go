@@ -54,7 +54,7 @@ type verification struct {
 	isDecoded bool
 	rejection *rejection
 	hint      firehose.Event // An unsigned event.
-	commit    *provenCommit
+	commit    *provenCommit  // Of a #sync, only the signed fields are set.
 	// proofError says that commit's operations are not proven, so only its signed fields are set.
 	proofError *rejection
 
@@ -71,14 +71,19 @@ func checkFrame(frame []byte, wallTime time.Time) verification {
 	if err != nil {
 		return verification{isDecoded: true, rejection: toRejection(err)}
 	}
-	commitEvent, isCommit := event.(*firehose.Commit)
-	if !isCommit {
+	var checked repo.Checked
+	result := verification{isDecoded: true, commit: &provenCommit{frame: frame}}
+	switch event := event.(type) {
+	case *firehose.Commit:
+		checked, err = repo.CheckCommit(event)
+		if errors.Is(err, repo.ErrIncomplete) && checked.CID.Defined() {
+			result.proofError, err = toRejection(err), nil
+		}
+		result.commit.prevData, result.commit.since, result.commit.ops = checked.PrevData, event.Since, checked.Ops
+	case *firehose.Sync:
+		checked, err = repo.CheckSync(event)
+	default:
 		return verification{isDecoded: true, hint: event}
-	}
-	result := verification{isDecoded: true}
-	checked, err := repo.CheckCommit(commitEvent)
-	if errors.Is(err, repo.ErrIncomplete) && checked.CID.Defined() {
-		result.proofError, err = toRejection(err), nil
 	}
 	if err == nil {
 		err = checkRev(checked.Commit.Rev, wallTime)
@@ -86,11 +91,8 @@ func checkFrame(frame []byte, wallTime time.Time) verification {
 	if err != nil {
 		return verification{isDecoded: true, rejection: toRejection(err)}
 	}
+	result.commit.signedCommit = toSignedCommit(&checked.Head)
 	result.digest, result.signature = checked.Digest, checked.Commit.Signature
-	result.commit = &provenCommit{
-		signedCommit: toSignedCommit(&checked.Head),
-		prevData:     checked.PrevData, since: commitEvent.Since, ops: checked.Ops, frame: frame,
-	}
 	return result
 }
 
