@@ -37,6 +37,7 @@ func newIngestionFlags(requiresDirectory bool) []cli.Flag {
 		newByteSizeFlag("cache-bytes", "total `SIZE` of the memory caches", "1GiB"),
 		newByteSizeFlag("retention-bytes", "`SIZE` of the change feed that is kept for readers that fall behind", "512MiB"),
 		newAppFlag(),
+		&cli.BoolFlag{Name: "heads-only-relays", Usage: "read only the fastest relay in full while it is healthy: half the traffic, but its stalls delay commits until a failover"},
 	}
 }
 
@@ -50,12 +51,13 @@ func runView(ctx context.Context, command *cli.Command) error {
 		return err
 	}
 	config := view.Config{
-		Apps:           apps,
-		DirectoryURL:   getURL(command, "directory"),
-		Relays:         getURLs(command, "relay"),
-		IndexerURLs:    getURLs(command, "indexer"),
-		CacheBytes:     getByteSize(command, "cache-bytes"),
-		RetentionBytes: getByteSize(command, "retention-bytes"),
+		Apps:            apps,
+		DirectoryURL:    getURL(command, "directory"),
+		Relays:          getURLs(command, "relay"),
+		HeadsOnlyRelays: command.Bool("heads-only-relays"),
+		IndexerURLs:     getURLs(command, "indexer"),
+		CacheBytes:      getByteSize(command, "cache-bytes"),
+		RetentionBytes:  getByteSize(command, "retention-bytes"),
 	}
 	switch isQueryNode := len(config.IndexerURLs) > 0; {
 	case !isQueryNode && config.DirectoryURL == "":

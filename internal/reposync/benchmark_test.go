@@ -35,18 +35,25 @@ func readCPUTime() time.Duration {
 // with skewed accounts. The CPU time includes the mock relays and the directory. Run it with
 // -benchtime 40000x.
 func BenchmarkPipeline(b *testing.B) {
-	for name, commitsPerSecond := range map[string]int{"peak": 8000, "backlog": 0} {
-		b.Run(name, func(b *testing.B) {
+	for _, variant := range []struct {
+		name             string
+		commitsPerSecond int
+		headsOnlyAfter   time.Duration
+	}{{"peak", 8000, 0}, {"headsOnly", 8000, 50 * time.Millisecond}, {"backlog", 0, 0}} {
+		b.Run(variant.name, func(b *testing.B) {
 			if b.N > 1 {
-				runPipelineBenchmark(b, commitsPerSecond)
+				runPipelineBenchmark(b, variant.commitsPerSecond, variant.headsOnlyAfter)
 			}
 		})
 	}
 }
 
-func runPipelineBenchmark(b *testing.B, commitsPerSecond int) {
+func runPipelineBenchmark(b *testing.B, commitsPerSecond int, headsOnlyAfter time.Duration) {
 	const accountCount, recordCount, framesPerWrite = 256, 1000, 4
-	n := newSerialNetwork(b, withoutAudit, func(n *testNetwork) { n.config.CacheBytes = 0 })
+	n := newSerialNetwork(b, withoutAudit, func(n *testNetwork) {
+		n.config.CacheBytes, n.config.HeadsOnlyAfter = 0, headsOnlyAfter
+		n.relays[0].hasExtensions, n.relays[1].hasExtensions = true, true
+	})
 	n.recordSink = discardingSink{memoryRecordSink{n.sink}}
 	accounts := make([]*testAccount, accountCount)
 	for i := range accounts {
@@ -86,6 +93,7 @@ func runPipelineBenchmark(b *testing.B, commitsPerSecond int) {
 	})
 	b.StopTimer()
 	b.ReportMetric(float64((readCPUTime()-startCPU).Nanoseconds())/1000/float64(b.N), "cpu-µs/commit")
+	b.ReportMetric(float64(n.relays[0].sentBytes.Load()+n.relays[1].sentBytes.Load())/float64(b.N), "received-B/commit")
 	b.ReportMetric(float64(byteCount)/float64(b.N), "B/frame")
 }
 

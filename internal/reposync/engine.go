@@ -24,7 +24,6 @@ import (
 const (
 	defaultCacheBytes     = 32 << 20
 	defaultAuditGrace     = 3 * time.Second
-	defaultRelayProbation = 10 * time.Second
 	defaultMaxHostRepairs = 32 << 10
 	maxPrioritizedQueue   = 4096
 )
@@ -51,10 +50,11 @@ type Config struct {
 	AuditGrace time.Duration
 	// AuditGateway, if its BaseURL is set, is the auditgateway.Gateway of another partition.
 	AuditGateway xrpc.Client
-	// RelayProbation is how long relays must be healthy before all but the fastest are read as heads
-	// only. Default: 10 s. A negative value always reads all in full, which avoids a delay of about
-	// 0.15 s when the full relay stalls, for twice the traffic (journal/relay-heads-only.md).
-	RelayProbation time.Duration
+	// HeadsOnlyAfter, if positive, reads all relays but the fastest as heads only once they have been
+	// healthy for that long. That halves the traffic from two relays. It is off by default because a
+	// stall of the full relay then reaches readers, for the time of a failover. Turn it on where the
+	// network or the relays' egress is the limit. See journal/relay-heads-only.md.
+	HeadsOnlyAfter time.Duration
 	// MaxHostRepairs is how many repairs of one host are kept in memory. Default: 32,768.
 	MaxHostRepairs int
 }
@@ -122,7 +122,6 @@ func NewEngine(node *daemon.Node, config Config, sink Sink) (*Engine, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
 	config.AuditInterval = cmp.Or(config.AuditInterval, DefaultAuditInterval)
 	config.AuditGrace = cmp.Or(config.AuditGrace, defaultAuditGrace)
-	config.RelayProbation = cmp.Or(config.RelayProbation, defaultRelayProbation)
 	config.MaxHostRepairs = cmp.Or(config.MaxHostRepairs, defaultMaxHostRepairs)
 	processorCount := runtime.GOMAXPROCS(0)
 	e := &Engine{
@@ -190,7 +189,7 @@ func (e *Engine) startTasks(ctx context.Context, group *errgroup.Group, director
 	e.spawn(e.runPeriodicBarriers)
 	e.spawn(e.runHealthChecks)
 	e.spawn(e.runPrioritizer)
-	if len(e.config.Relays) > 1 && e.config.RelayProbation > 0 {
+	if len(e.config.Relays) > 1 && e.config.HeadsOnlyAfter > 0 {
 		e.spawn(e.runFailover)
 	}
 	for _, task := range e.deferredTasks {

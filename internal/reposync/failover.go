@@ -10,8 +10,8 @@ import (
 	"mumble.social/mumble/internal/firehose"
 )
 
-// While its relays are healthy, a view reads one in full and the others as heads only, which halves
-// its traffic. An announced commit that the full stream does not deliver in time makes the relay that
+// With Config.HeadsOnlyAfter, a view reads one relay in full and the others as heads only while they
+// are healthy. An announced commit that the full stream does not deliver in time makes the relay that
 // announced it resend everything from that commit on.
 const (
 	announcementTimeout   = 100 * time.Millisecond
@@ -19,6 +19,9 @@ const (
 	// maxAnnouncements is where a heads-only stream stops being read.
 	maxAnnouncements = 64 << 10
 )
+
+// RecommendedHeadsOnlyAfter is a value of Config.HeadsOnlyAfter at which reconnections cost little.
+const RecommendedHeadsOnlyAfter = 10 * time.Second
 
 // errModeChange ends a subscription in order to open it in the other mode.
 var errModeChange = errors.New("switching between full frames and heads")
@@ -56,7 +59,7 @@ func (e *Engine) runFailover(ctx context.Context) error {
 					src.setHeadsOnly(false)
 				}
 			}
-			if now.Sub(periodStart) >= e.config.RelayProbation {
+			if now.Sub(periodStart) >= e.config.HeadsOnlyAfter {
 				e.selectFullRelay(periodStart, now)
 				periodStart = now
 			}

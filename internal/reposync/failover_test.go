@@ -40,7 +40,7 @@ func TestHeadsOnlyRelayTakesOverWithoutAGap(t *testing.T) {
 	for name, injectFault := range faults {
 		t.Run("the full relay "+name, func(t *testing.T) {
 			n, account := startWithAccount(t, withoutAudit, func(n *testNetwork) {
-				n.config.RelayProbation = 100 * time.Millisecond
+				n.config.HeadsOnlyAfter = 100 * time.Millisecond
 				n.relays[0].hasExtensions, n.relays[1].hasExtensions = true, true
 			})
 			account.host.setDown(true) // Only a relay can supply the commits.

@@ -288,7 +288,7 @@ func (e *Engine) takeJobs(queue *repairQueue, limit int, now time.Time) []*repai
 			limit = 1
 		}
 		entry.pinCount++
-		jobs = append(jobs, &repairJob{entry: entry, ticket: entry.startStep(), key: entry.identity.SigningKey})
+		jobs = append(jobs, &repairJob{entry: entry, ticket: entry.startStep(now), key: entry.identity.SigningKey})
 		e.flush(entry, now)
 	}
 	return jobs

@@ -173,9 +173,10 @@ func (m *repoMachine) observeCommit(commit *provenCommit, mayHold bool, now time
 	switch {
 	case m.canApply(commit):
 		m.applyCommit(commit)
+		m.repair.extendGap(now)
 	case m.hasWrongRoot(commit):
 		m.reportWrongRoot(commit)
-		m.repair.expectRev(commit.rev, now.Add(reorderTimeout))
+		m.repair.openGap(commit.rev, now.Add(reorderTimeout))
 	default:
 		if mayHold {
 			m.hold(commit)
@@ -190,16 +191,15 @@ func (m *repoMachine) observeCommit(commit *provenCommit, mayHold bool, now time
 
 // observeGap schedules the repair that a commit which cannot be applied calls for.
 func (m *repoMachine) observeGap(commit *provenCommit, now time.Time) {
-	m.repair.gapDetected = true
 	needsHost := m.identity.KeyReused && !commit.fromHost || !m.head.Exists() && m.identity.Rotated
 	switch {
 	case m.head.State == AwaitingHost && m.repair.target == nil:
 		m.repair.retryAt = time.Time{} // The commit shows that the new host has become active.
 		m.requestCheck(now, true)
 	case needsHost:
-		m.repair.expectRev(commit.rev, now)
+		m.repair.openGap(commit.rev, now)
 	default:
-		m.repair.expectRev(commit.rev, now.Add(reorderTimeout))
+		m.repair.openGap(commit.rev, now.Add(reorderTimeout))
 	}
 }
 
@@ -209,8 +209,7 @@ func (m *repoMachine) observeUnproven(commit *signedCommit, now time.Time) {
 	case m.head.State == AwaitingHost:
 		m.requestCheck(now, true)
 	case commit.rev > m.head.Rev:
-		m.repair.gapDetected = true
-		m.repair.expectRev(commit.rev, now.Add(reorderTimeout))
+		m.repair.openGap(commit.rev, now.Add(reorderTimeout))
 	case commit.rev == m.head.Rev && commit.cid != m.head.Commit && m.head.Commit.Defined():
 		m.reportEquivocation(commit)
 		m.requestCheck(now, false)

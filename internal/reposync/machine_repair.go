@@ -44,7 +44,9 @@ type repairState struct {
 	checkRequested bool      // Unconditionally.
 	expectedRev    ids.TID   // Unless the head reaches this revision first.
 	checkAt        time.Time // When the earliest of those reasons is due.
-	gapDetected    bool      // A signed commit, not only a hint, set expectedRev.
+	// gapDeadline is set if a signed commit, not only a hint, set expectedRev. A gap that is still open
+	// then is damage, not reordering.
+	gapDeadline time.Time
 
 	// required is set once damage is certain. Such a repair is stored in the checkpoint, and is
 	// retried until it succeeds.
@@ -91,6 +93,24 @@ func (r *repairState) expectRev(rev ids.TID, dueAt time.Time) {
 	r.expectedRev = max(r.expectedRev, rev)
 }
 
+func (r *repairState) hasGap() bool { return !r.gapDeadline.IsZero() }
+
+// openGap notes that the host has signed rev, which the streams have until deadline to reach.
+func (r *repairState) openGap(rev ids.TID, deadline time.Time) {
+	if !r.hasGap() || deadline.Before(r.gapDeadline) {
+		r.gapDeadline = deadline
+	}
+	r.expectRev(rev, deadline)
+}
+
+// extendGap restarts the reorder timeout, because the streams are closing the gap.
+func (r *repairState) extendGap(now time.Time) {
+	if r.hasGap() && !r.required && !r.checkRequested {
+		r.gapDeadline = now.Add(reorderTimeout)
+		r.checkAt = r.gapDeadline
+	}
+}
+
 // abandonStep makes the answer to the step in flight obsolete.
 func (r *repairState) abandonStep() {
 	r.inFlight = stepNone
@@ -107,7 +127,7 @@ func (r *repairState) restart(now time.Time) {
 	if r.isActive() {
 		r.checkRequested, r.checkAt = true, now
 	}
-	r.expectedRev, r.gapDetected = 0, false
+	r.expectedRev, r.gapDeadline = 0, time.Time{}
 	r.finishTarget()
 }
 
@@ -160,13 +180,12 @@ func differsFromListing(head *Head, status AccountStatus, rev ids.TID, commitCID
 // observeListing takes a head that the current host listed at least a grace period ago.
 func (m *repoMachine) observeListing(status AccountStatus, rev ids.TID, commitCID cid.CID, now time.Time) {
 	switch {
-	case m.repair.inFlight == stepHead && status != m.head.Status:
-		m.requestCheck(now, true)
 	case !differsFromListing(&m.head, status, rev, commitCID):
 		if m.repair.inFlight == stepHead {
-			m.requestCheck(now, true) // The answer in flight may be older than the listing.
+			m.repair.abandonStep() // Its answer may be older than the listing, which will not be repeated.
+			m.requestCheck(now, false)
 		}
-	case status == StatusActive && m.head.Active() && m.head.State != AwaitingHost && rev > m.head.Rev:
+	case status == StatusActive && m.head.Active() && m.head.State != AwaitingHost && rev > m.head.Rev && m.repair.inFlight != stepHead:
 		m.repair.expectRev(rev, now)
 		m.repair.required = true
 	default:
@@ -192,15 +211,15 @@ func (m *repoMachine) getNextStep() (repairStep, time.Time) {
 }
 
 // startStep marks the step of getNextStep as in flight.
-func (m *repoMachine) startStep() repairTicket {
+func (m *repoMachine) startStep(now time.Time) repairTicket {
 	repair := &m.repair
 	step, _ := m.getNextStep()
 	repair.generation++
 	repair.inFlight = step
 	isDamaged := step == stepCommits || step == stepSnapshot
 	if step == stepHead {
-		isDamaged = repair.gapDetected
-		repair.checkRequested, repair.expectedRev, repair.gapDetected = false, 0, false
+		isDamaged = repair.hasGap() && !now.Before(repair.gapDeadline)
+		repair.checkRequested, repair.expectedRev, repair.gapDeadline = false, 0, time.Time{}
 	}
 	if isDamaged {
 		repair.required = true
@@ -320,7 +339,10 @@ func (m *repoMachine) observeActiveHead(ticket repairTicket, target *signedCommi
 		m.advance(transition{cause: causeAdoption, block: target.block}, target)
 	case target.rev <= m.head.Rev || m.storesRecords && !m.head.Commit.Defined():
 		m.escalate()
-	case !repair.required && m.head.Commit.Defined():
+	case repair.required || !m.head.Commit.Defined():
+	case len(m.held) > 0:
+		repair.retryAt = now.Add(reorderTimeout)
+	default:
 		repair.retryAt = now.Add(streamTimeout)
 	}
 }
@@ -408,7 +430,7 @@ func (m *repoMachine) settle(now time.Time) {
 		m.drainHeld()
 	}
 	if repair.expectedRev <= m.head.Rev && m.head.State != AwaitingHost {
-		repair.expectedRev, repair.gapDetected = 0, false
+		repair.expectedRev, repair.gapDeadline = 0, time.Time{}
 	}
 	if repair.isActive() || repair.recordsLocked {
 		return
@@ -428,8 +450,8 @@ func (m *repoMachine) settle(now time.Time) {
 // suspendRepair forgets a repair that has no step in flight, to free its memory. It reports
 // whether the repair must be resumed later, with requestCheck.
 func (m *repoMachine) suspendRepair() (required bool) {
-	required = m.repair.required || m.repair.gapDetected
-	if m.repair.gapDetected {
+	required = m.repair.required || m.repair.hasGap()
+	if m.repair.hasGap() {
 		m.setRepairing()
 	}
 	m.dropHeld(func(*provenCommit) bool { return true })

@@ -8,7 +8,9 @@ import (
 	"net/http/httptest"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/gobwas/ws"
 
@@ -27,6 +29,7 @@ type mockStream struct {
 	changed       chan struct{}
 	cursors       []string // Of every subscription so far.
 	openCount     int
+	sentBytes     atomic.Int64
 }
 
 // update calls change with the lock held, and wakes the subscribers.
@@ -137,6 +140,7 @@ func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, generation i
 					frame = stream.AppendHead(nil, summary)
 				}
 			}
+			s.sentBytes.Add(int64(len(frame)))
 			_ = ws.WriteFrame(output, ws.NewBinaryFrame(frame))
 		}
 		if cursor += int64(len(frames)); output.Flush() != nil {
@@ -144,6 +148,9 @@ func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, generation i
 		}
 		select {
 		case <-changed:
+			if isHeadsOnly {
+				time.Sleep(10 * time.Millisecond) // As the real server batches them.
+			}
 		case <-closed:
 			return
 		}

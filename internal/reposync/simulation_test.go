@@ -195,7 +195,7 @@ func (s *simulation) startRepairStep() {
 		return
 	}
 	h := s.hosts[m.identity.Seq-1]
-	ticket := m.startStep()
+	ticket := m.startStep(s.now)
 	s.logf("step: %s", ticket.step)
 	if ticket.step != stepHead && ticket.head.Exists() {
 		s.fetchCount++
@@ -206,7 +206,11 @@ func (s *simulation) startRepairStep() {
 			return
 		}
 		observe := s.answerStep(ticket, h)
-		s.schedule(time.Second, func() {
+		delay := []time.Duration{10 * time.Millisecond, time.Second}[s.random.IntN(2)]
+		if s.injects("answer delayed", 1) {
+			delay = 10 * time.Second
+		}
+		s.schedule(delay, func() {
 			if m == s.machine {
 				s.logf("answer: %s", ticket.step)
 				s.deliver(observe)
@@ -293,6 +297,8 @@ func (s *simulation) changeWorld() {
 		if s.isMarked {
 			s.deliver(func(m *repoMachine) { m.requestCheck(s.now, true) })
 		}
+	case s.stored.head.Exists() && s.random.IntN(8) == 0: // A reader waits for a revision, which is no fault.
+		s.deliver(func(m *repoMachine) { m.observeRevHint(m.head.Rev+1, s.now) })
 	case h.status != StatusActive:
 		if s.random.IntN(2) == 0 {
 			s.changeStatus(StatusActive)
@@ -385,7 +391,7 @@ func TestSimulatedFaultSchedules(t *testing.T) {
 			failureCount++
 		}
 	}
-	const expectedKinds = 18
+	const expectedKinds = 19
 	if !t.Failed() && len(faultCounts) != expectedKinds {
 		t.Errorf("injected %d kinds of fault, expected %d: %v", len(faultCounts), expectedKinds, faultCounts)
 	}

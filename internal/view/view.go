@@ -31,8 +31,9 @@ type Config struct {
 	// DirectoryURL and Relays make the node run its own indexer, for all slots.
 	DirectoryURL string
 	Relays       []string
-	// RetentionBytes is that of the node's own indexer.
-	RetentionBytes int64
+	// RetentionBytes and HeadsOnlyRelays are those of the node's own indexer.
+	RetentionBytes  int64
+	HeadsOnlyRelays bool
 
 	// IndexerURLs names at least one member of each partition, and Secret is their secret.
 	IndexerURLs []string
@@ -66,7 +67,7 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 		queryConfig.CacheBytes -= indexerCacheBytes
 		err = view.openIndexer(node, indexer.Config{
 			DirectoryURL: config.DirectoryURL, Relays: config.Relays, Indexes: config.Apps.Indexes(), Slots: ids.AllSlots,
-			CacheBytes: indexerCacheBytes, RetentionBytes: config.RetentionBytes,
+			CacheBytes: indexerCacheBytes, RetentionBytes: config.RetentionBytes, HeadsOnlyRelays: config.HeadsOnlyRelays,
 		})
 	}
 	if err != nil {
