@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sort"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -86,10 +87,14 @@ func (g *Group) applyEntries(ctx context.Context, entries []*raftpb.Entry) error
 		g.proposals.resolve(proposals, ErrOutcomeUnknown) // Any that remain when the member stops.
 	}()
 	for len(entries) > 0 && ctx.Err() == nil {
+		startedAt := time.Now()
 		batch, err := g.applyBatch(state, entries, proposals)
 		if err != nil {
 			return err
 		}
+		duration := time.Since(startedAt)
+		g.unflushedApplyTime.Add(int64(duration))
+		g.metrics.applySeconds.Add(duration.Seconds())
 		g.publishBatch(batch, entries[:batch.entryCount], proposals[:batch.entryCount])
 		state, entries, proposals = batch.state, entries[batch.entryCount:], proposals[batch.entryCount:]
 	}

@@ -22,7 +22,8 @@ const (
 	// MinElectionTimeout is the lowest accepted Config.ElectionTimeout.
 	MinElectionTimeout = 20 * time.Millisecond
 
-	defaultCatchUpBytes = 1 << 30
+	defaultCatchUpBytes  = 1 << 30
+	defaultMaxReplayTime = 2 * time.Second
 )
 
 // Config configures one member. The zero value is a standalone member with unlimited event retention.
@@ -56,6 +57,9 @@ type Config struct {
 	// MaxReplayBytes bounds the Raft log that a restart applies again, by flushing the store.
 	// Default: half of CacheBytes, from 64 to 256 MiB.
 	MaxReplayBytes int64
+	// MaxReplayTime bounds the same by the time that those commands took to apply, which their size does not predict.
+	// Default: 2 s.
+	MaxReplayTime time.Duration
 }
 
 func (c Config) applyDefaults(publicURL string) Config {
@@ -65,6 +69,7 @@ func (c Config) applyDefaults(publicURL string) Config {
 	c.CacheBytes = cmp.Or(c.CacheBytes, store.DefaultCacheBytes)
 	c.CatchUpBytes = cmp.Or(c.CatchUpBytes, defaultCatchUpBytes)
 	c.MaxReplayBytes = cmp.Or(c.MaxReplayBytes, min(max(c.CacheBytes/2, 64<<20), 256<<20))
+	c.MaxReplayTime = cmp.Or(c.MaxReplayTime, defaultMaxReplayTime)
 	return c
 }
 

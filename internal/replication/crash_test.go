@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,6 +22,7 @@ import (
 	"mumble.social/mumble/internal/eventlog"
 	"mumble.social/mumble/internal/replication"
 	"mumble.social/mumble/internal/replication/replicationtest"
+	"mumble.social/mumble/internal/store"
 )
 
 // smallConfig makes a few dozen commands rotate both logs, flush the store and trim the Raft log.
@@ -244,4 +246,21 @@ func TestLostRaftLogNeverRenumbersEvents(t *testing.T) {
 	if err := instance.Stop(); !errors.Is(err, eventlog.ErrCorrupt) {
 		t.Fatalf("the member stopped with %v, expected ErrCorrupt", err)
 	}
+}
+
+func TestMaxReplayTimeFlushesTheStore(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	instance := newStandalone(t, replication.Config{MaxReplayTime: time.Nanosecond})
+	instance.Config.FS, instance.Config.DataDir = disk, "/data"
+	instance.Start()
+	appendValue(t, instance, "a=1")
+	daemontest.WaitUntil(t, "the write survives a power loss without the Raft log", func() error {
+		db, err := store.Open(store.Options{FS: disk.CrashClone(vfs.CrashCloneCfg{}), Dir: "/data/replica/store"})
+		requireNoError(t, err)
+		defer db.Close()
+		if _, found, err := store.Get(db, []byte("a")); !found {
+			return fmt.Errorf("the key is absent; error %v", err)
+		}
+		return nil
+	})
 }

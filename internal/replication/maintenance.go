@@ -18,7 +18,7 @@ const (
 	catchUpFactor = 8
 )
 
-// runMaintenance bounds the Raft log and the unsynced part of the event log.
+// runMaintenance bounds the Raft log, the work of a restart, and the unsynced part of the event log.
 func (g *Group) runMaintenance(ctx context.Context) error {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
@@ -35,6 +35,12 @@ func (g *Group) runMaintenance(ctx context.Context) error {
 				return err
 			}
 			syncedAt, checked = time.Now(), entryID{}
+		}
+		if time.Duration(g.unflushedApplyTime.Load()) > g.config.MaxReplayTime {
+			if err := g.flushStore(ctx); err != nil {
+				return err
+			}
+			checked = entryID{}
 		}
 		if last := g.log.getLastID(); last != checked {
 			if err := g.trimRaftLog(ctx); err != nil {

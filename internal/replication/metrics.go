@@ -10,6 +10,7 @@ type metrics struct {
 	leaderChanges      prometheus.Counter
 	installedSnapshots prometheus.Counter
 	forwardedRequests  prometheus.Counter
+	applySeconds       prometheus.Counter
 	syncDuration       prometheus.Histogram
 }
 
@@ -37,6 +38,7 @@ func registerMetrics(g *Group) *metrics {
 		leaderChanges:      newCounter("leader_changes_total", "Leaders that this member has learned of."),
 		installedSnapshots: newCounter("installed_snapshots_total", "Snapshots installed from another member."),
 		forwardedRequests:  newCounter("forwarded_requests_total", "Attempts to forward a request to the leader."),
+		applySeconds:       newCounter("apply_seconds_total", "Time spent applying commands, which one goroutine does."),
 		syncDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "fsync_duration_seconds", Help: "Duration of each group commit of the Raft log.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),

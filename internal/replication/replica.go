@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,6 +29,8 @@ type replica struct {
 	events       *eventlog.Log
 	log          *raftLog
 	initial      storedState // The store's state when it was opened.
+	// unflushedApplyTime is the time.Duration spent applying commands since the last flush began.
+	unflushedApplyTime atomic.Int64
 }
 
 func openReplica(fs vfs.FS, directory string, config Config, logger *slog.Logger, onFailure func(error)) (*replica, error) {
@@ -51,7 +54,7 @@ func (r *replica) openFiles(config Config, logger *slog.Logger, onFailure func(e
 	}
 	r.storeOptions = store.Options{
 		FS: r.fs, Dir: r.fs.PathJoin(r.directory, "store"), Logger: logger, CacheBytes: config.CacheBytes,
-		DisableWAL: true, BeforeFlush: r.events.Sync, OnFailure: onFailure, Tune: config.TuneStore,
+		DisableWAL: true, BeforeFlush: r.prepareFlush, OnFailure: onFailure, Tune: config.TuneStore,
 	}
 	if r.db, err = store.Open(r.storeOptions); err != nil {
 		return err
@@ -70,6 +73,11 @@ func (r *replica) openFiles(config Config, logger *slog.Logger, onFailure func(e
 		TailBytes:    1, // raftLog caches decoded entries itself.
 	}, entryID{Term: applied.Term, Index: applied.Index})
 	return err
+}
+
+func (r *replica) prepareFlush() error {
+	r.unflushedApplyTime.Store(0)
+	return r.events.Sync()
 }
 
 // flushStore makes every applied command durable in the store. Pebble retries a failed flush until ctx ends.
