@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"regexp"
+	"slices"
 	"time"
 
 	"mumble.social/mumble/internal/cluster"
@@ -38,6 +39,7 @@ func (n *localNetwork) start(ctx context.Context, config Config, shared *session
 	if n.plan, err = cluster.NewPlan(config.Workload.Topology, cluster.Options{DataDir: dataDir}); err != nil {
 		return cluster.Manifest{}, err
 	}
+	useDefaultApps(n.plan, config.Workload.Topology)
 	if len(config.Workload.ListFaults()) > 0 {
 		if n.tools, err = fault.Install(config.Workload, n.plan); err != nil {
 			return cluster.Manifest{}, err
@@ -51,6 +53,20 @@ func (n *localNetwork) start(ctx context.Context, config Config, shared *session
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	return n.supervisor.Manifest(), n.supervisor.WaitUntilReady(ctx)
+}
+
+// useDefaultApps removes the selection of apps that a plan makes for demonstrations, and keeps any that the topology
+// states. All views then do the same work, and a binary that has no apps can be measured too.
+func useDefaultApps(plan *cluster.Plan, topology cluster.Topology) {
+	const appFlag = "--app"
+	for _, node := range plan.Nodes {
+		if slices.Contains(slices.Concat(topology.Args[node.Role], topology.Services[node.Service].Args[node.Role]), appFlag) {
+			continue
+		}
+		for index := slices.Index(node.Args, appFlag); index >= 0; index = slices.Index(node.Args, appFlag) {
+			node.Args = slices.Delete(node.Args, index, index+2)
+		}
+	}
 }
 
 func (n *localNetwork) hasFaults() bool { return n != nil && n.tools != nil }

@@ -3,7 +3,7 @@ package report
 import "slices"
 
 const (
-	// A second is disrupted if its p99 exceeds both disruptionFactor times the run's median p99 and
+	// A second is disrupted if its p99 exceeds both disruptionFactor times the lower quartile of all seconds' p99 and
 	// disruptionFloor milliseconds. Failures count as the highest latency.
 	disruptionFactor = 3
 	disruptionFloor  = 100
@@ -46,7 +46,7 @@ func findDisruptions(metric string, series []Point) []Disruption {
 	limit := float64(disruptionFloor)
 	if len(percentiles) > 0 {
 		slices.Sort(percentiles)
-		limit = max(limit, disruptionFactor*percentiles[len(percentiles)/2])
+		limit = max(limit, disruptionFactor*percentiles[len(percentiles)/4])
 	}
 
 	var disruptions []Disruption
