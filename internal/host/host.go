@@ -58,6 +58,7 @@ func Open(node *daemon.Node, config Config) (*Host, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.RecoveryTimeout = cmp.Or(config.RecoveryTimeout, DefaultRecoveryTimeout)
 	config.Replication.CacheBytes = config.CacheBytes / 2
+	config.Replication.TuneStore = state.TuneStore
 	store, err := state.Open(node, config.Replication)
 	if err != nil {
 		return nil, err

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mumble.social/mumble/internal/car"
 	"mumble.social/mumble/internal/daemon/daemontest"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/hostapi"
@@ -86,6 +87,10 @@ func TestMigrationThereAndBackLosesNoWrite(t *testing.T) {
 		head, actual := f.verifyExport(destination)
 		if !maps.Equal(actual, expected) || head.Commit.Prev != last.Commit.CID || head.Commit.Rev <= last.Commit.Rev {
 			t.Fatalf("the new head %+v has %d records, expected %d after %+v", head.Commit, len(actual), len(expected), last.Commit.LatestCommit)
+		}
+		_, blocks, err := car.Parse(nil, f.export(destination))
+		if status := f.query(destination.Client, "com.atproto.server.checkAccountStatus", nil); err != nil || status["repoBlocks"] != float64(len(blocks)) {
+			t.Errorf("status = %v, expected %d blocks (error %v)", status, len(blocks), err)
 		}
 		key := f.resolve(source.DID).SigningKey
 		if slices.Contains(usedKeys, key) {

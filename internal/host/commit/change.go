@@ -115,7 +115,7 @@ func (c *Committer) signHead(change *Change) error {
 	if err != nil {
 		return err
 	}
-	change.Head = newHead(base.Head, built.Head, nil)
+	change.Head = newHead(base.Head, built.Head, nil, built.Nodes)
 	if change.Account.Status() != "" {
 		return nil
 	}
@@ -183,7 +183,8 @@ func (c *Committer) applyChecked(change *Change, checked repo.Checked) error {
 	if root != checked.Commit.Data {
 		return fmt.Errorf("the operations of commit %s give the root %s, expected %s", checked.CID, root, checked.Commit.Data)
 	}
-	change.Rows = cached.Advance(root, checked.Ops, tree.Changes())
-	change.Head = newHead(head, checked.Head, checked.Ops)
+	nodes := tree.Changes()
+	change.Rows = cached.Advance(root, checked.Ops, nodes)
+	change.Head = newHead(head, checked.Head, checked.Ops, nodes)
 	return nil
 }

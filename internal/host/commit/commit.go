@@ -17,6 +17,7 @@ import (
 	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/mst"
 	"mumble.social/mumble/internal/repo"
 	"mumble.social/mumble/internal/xrpc"
 )
@@ -98,7 +99,7 @@ func (c *Committer) propose(p *pipeline, request Request) (proposal state.Propos
 	}
 	command.Conditions = request.Conditions
 	command.Rows = p.tree.Advance(built.Commit.Data, built.Ops, built.Nodes)
-	command.Head = newHead(base.Head, built.Head, built.Ops)
+	command.Head = newHead(base.Head, built.Head, built.Ops, built.Nodes)
 	buffer := c.frameBuffers.Get().(*[]byte)
 	defer c.frameBuffers.Put(buffer)
 	command.Events = []state.Event{c.encodeCommitEvent((*buffer)[:0], built)}
@@ -137,9 +138,9 @@ func (c *Committer) encodeCommitEvent(buffer []byte, built *repo.Built) state.Ev
 	return state.Event{Frame: built.NewEvent(0, c.Clock.Now()).Append(buffer), IsCommit: true}
 }
 
-// newHead returns the head that signed, whose operations are ops, makes of previous.
-func newHead(previous state.Head, signed repo.Head, ops []repo.Op) *state.Head {
-	head := state.NewHead(signed, previous.Storage, previous.RecordCount)
+// newHead returns the head that signed makes of previous, by changing ops and nodes.
+func newHead(previous state.Head, signed repo.Head, ops []repo.Op, nodes mst.Changes) *state.Head {
+	head := state.NewHead(signed, previous.Storage, previous.RecordCount, previous.NodeCount+int64(len(nodes.Added)-len(nodes.Removed)))
 	for _, op := range ops {
 		switch op.Action {
 		case repo.ActionCreate:

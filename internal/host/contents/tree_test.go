@@ -101,7 +101,7 @@ func (m *model) commit(writes []repo.Write) {
 	m.check(err)
 	m.pending = append(m.pending, m.tree.Advance(built.Commit.Data, built.Ops, built.Nodes))
 	// An overstated record count selects the algorithms for large repositories.
-	m.head = state.NewHead(built.Head, m.head.Storage, int64(len(m.records)+m.random.IntN(2)*maxScannedExportRecords))
+	m.head = state.NewHead(built.Head, m.head.Storage, int64(len(m.records)+m.random.IntN(2)*maxScannedExportRecords), 0)
 }
 
 func (m *model) storeCommits(count int) {

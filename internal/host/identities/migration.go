@@ -9,14 +9,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"mumble.social/mumble/internal/cid"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/blobs"
 	"mumble.social/mumble/internal/host/commit"
-	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/host/transfer"
-	"mumble.social/mumble/internal/mst"
 	"mumble.social/mumble/internal/plc"
 	"mumble.social/mumble/internal/signing"
 	"mumble.social/mumble/internal/xrpc"
@@ -217,19 +214,9 @@ func (s *Service) checkAccountStatus(w http.ResponseWriter, r *http.Request, acc
 		if err != nil {
 			return err
 		}
-		reader := contents.NewReader(snapshot)
-		defer reader.Close()
-		blockCount := 1 + repo.RecordCount
-		err = reader.Walk(repo.Head, mst.Visitor{Node: func(cid.CID, []byte) error {
-			blockCount++
-			return r.Context().Err()
-		}})
-		if err != nil {
-			return err
-		}
 		return xrpc.WriteJSON(w, map[string]any{
 			"activated": !repo.Deactivated, "validDid": isValid, "repoCommit": repo.Commit, "repoRev": repo.Rev,
-			"repoBlocks": blockCount, "indexedRecords": repo.RecordCount, "privateStateValues": 0,
+			"repoBlocks": 1 + repo.NodeCount + repo.RecordCount, "indexedRecords": repo.RecordCount, "privateStateValues": 0,
 			"expectedBlobs": referencedCount, "importedBlobs": uploadedCount,
 		})
 	})

@@ -14,9 +14,6 @@ import (
 	"mumble.social/mumble/internal/xrpc"
 )
 
-// MaxWriteRequestBytes is the size limit of the JSON body of a write.
-const MaxWriteRequestBytes = 4 << 20
-
 // writeInput is the input of a write method, or one item of applyWrites. The whole request is
 // converted to DAG-CBOR once, so its records need no further decoding.
 type writeInput struct {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/semaphore"
 
 	"mumble.social/mumble/internal/cid"
 	"mumble.social/mumble/internal/dagcbor"
@@ -36,10 +37,15 @@ type service struct{ *backend.Backend }
 // Register adds the package's routes.
 func Register(b *backend.Backend) {
 	s := service{b}
-	b.Router.Procedure("com.atproto.repo.createRecord", b.Store.ServeWrite(b.Authenticate(s.createRecord)))
-	b.Router.Procedure("com.atproto.repo.putRecord", b.Store.ServeWrite(b.Authenticate(s.putRecord)))
-	b.Router.Procedure("com.atproto.repo.deleteRecord", b.Store.ServeWrite(b.Authenticate(s.deleteRecord)))
-	b.Router.Procedure("com.atproto.repo.applyWrites", b.Store.ServeWrite(b.Authenticate(s.applyWrites)))
+	limit, largeBodies := backend.LimitConcurrency("writes", MaxConcurrentWrites), semaphore.NewWeighted(MaxLargeBodyBytesInFlight)
+	for nsid, handler := range map[string]backend.AccountHandler{
+		"com.atproto.repo.createRecord": s.createRecord,
+		"com.atproto.repo.putRecord":    s.putRecord,
+		"com.atproto.repo.deleteRecord": s.deleteRecord,
+		"com.atproto.repo.applyWrites":  s.applyWrites,
+	} {
+		b.Router.Procedure(nsid, b.Store.ServeWrite(limit(b.Authenticate(reserveMemory(largeBodies, handler)))))
+	}
 	b.Router.Query("com.atproto.repo.getRecord", b.Store.ServeRead(s.getRecord))
 	b.Router.Query("com.atproto.repo.listRecords", b.Store.ServeRead(s.listRecords))
 	b.Router.Query("com.atproto.repo.describeRepo", b.Store.ServeRead(s.describeRepo))

@@ -67,6 +67,7 @@ type Head struct {
 	Data        cid.CID
 	Storage     StorageID
 	RecordCount int64
+	NodeCount   int64
 	// CommitSeq is the seq of this commit's event, or 0 if it has none. Apply assigns it.
 	CommitSeq int64
 	// ChangeSeq is the seq of the account's latest event of any kind. Apply assigns it.
@@ -74,10 +75,10 @@ type Head struct {
 }
 
 // NewHead returns the head of a signed commit, whose block it retains.
-func NewHead(signed repo.Head, storage StorageID, recordCount int64) Head {
+func NewHead(signed repo.Head, storage StorageID, recordCount, nodeCount int64) Head {
 	return Head{
 		Block: signed.Block, Commit: signed.CID, Rev: signed.Commit.Rev, Data: signed.Commit.Data,
-		Storage: storage, RecordCount: recordCount,
+		Storage: storage, RecordCount: recordCount, NodeCount: nodeCount,
 	}
 }
 
@@ -198,16 +199,16 @@ func readAccount(reader *dagcbor.Reader) *Account {
 }
 
 func (h *Head) encode(dst []byte) []byte {
-	return appendIntegers(dagcbor.AppendBytes(dst, h.Block), int64(h.Storage), h.RecordCount, h.CommitSeq, h.ChangeSeq)
+	return appendIntegers(dagcbor.AppendBytes(dst, h.Block), int64(h.Storage), h.RecordCount, h.NodeCount, h.CommitSeq, h.ChangeSeq)
 }
 
 func readHead(reader *dagcbor.Reader) Head {
 	var head Head
-	block, storage, recordCount := reader.ReadBytes(), StorageID(reader.ReadInt()), reader.ReadInt()
+	block, storage, recordCount, nodeCount := reader.ReadBytes(), StorageID(reader.ReadInt()), reader.ReadInt(), reader.ReadInt()
 	if len(block) > 0 {
 		signed, err := repo.DecodeHead(block)
 		reader.Fail(err)
-		head = NewHead(signed, storage, recordCount)
+		head = NewHead(signed, storage, recordCount, nodeCount)
 	}
 	head.CommitSeq, head.ChangeSeq = reader.ReadInt(), reader.ReadInt()
 	return head

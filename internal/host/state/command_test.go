@@ -24,7 +24,7 @@ func newTestCommand(t testing.TB) *Command {
 			Sessions: []Session{{5, 6, 7}}, SigningKey: key, PendingSigningKey: signing.DerivePrivateKey(signing.P256, nil),
 			OtherHost: "host", OtherKey: "key", RevisionFloor: 8, Deactivated: true, Deleted: true, HasSignedMove: true,
 		},
-		Head:   new(NewHead(signed, 9, 10)),
+		Head:   new(NewHead(signed, 9, 10, 11)),
 		Events: []Event{{Frame: []byte("frame"), IsCommit: true}},
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"mumble.social/mumble/internal/daemon"
 	"mumble.social/mumble/internal/identity"
@@ -44,6 +45,16 @@ func Open(node *daemon.Node, config replication.Config) (*Store, error) {
 	var err error
 	s.Group, err = replication.Open(node, config, s.machine)
 	return s, err
+}
+
+// TuneStore suits Pebble to this state: repositories are read in runs, and most bytes in level 0 are
+// hashes and signatures that a later commit overwrites.
+func TuneStore(options *pebble.Options) {
+	for index := range options.Levels {
+		options.Levels[index].BlockSize, options.Levels[index].IndexBlockSize = 16<<10, 16<<10
+		options.Levels[index].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
+	}
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 }
 
 // GetRepo returns the state of an account, or nil if the host has never had it.

@@ -75,9 +75,9 @@ func (s service) getHeads(w http.ResponseWriter, r *http.Request) error {
 	return xrpc.WriteJSON(w, output)
 }
 
-// streamSections sends count sections. write begins each one and writes its data.
-func (s service) streamSections(w http.ResponseWriter, count int, write func(output *hostapi.SectionWriter, index int) error) error {
-	return s.StreamResponse(w, hostapi.SectionsContentType, func(response io.Writer) error {
+// writeSections returns the function that writes count sections. write begins each one and writes its data.
+func writeSections(count int, write func(output *hostapi.SectionWriter, index int) error) func(io.Writer) error {
+	return func(response io.Writer) error {
 		output := hostapi.NewSectionWriter(response)
 		for index := range count {
 			if err := write(output, index); err != nil {
@@ -88,7 +88,7 @@ func (s service) streamSections(w http.ResponseWriter, count int, write func(out
 			}
 		}
 		return output.Flush()
-	})
+	}
 }
 
 func (s service) getCommits(w http.ResponseWriter, r *http.Request) error {
@@ -106,9 +106,9 @@ func (s service) getCommits(w http.ResponseWriter, r *http.Request) error {
 	if input.MaxCommits < 0 || input.MaxCommits > hostapi.MaxCommitsPerRepo {
 		return xrpc.InvalidRequest("maxCommits=%d is not from 1 to %d", input.MaxCommits, hostapi.MaxCommitsPerRepo)
 	}
-	return s.streamSections(w, len(dids), func(output *hostapi.SectionWriter, index int) error {
+	return s.StreamResponse(w, hostapi.SectionsContentType, writeSections(len(dids), func(output *hostapi.SectionWriter, index int) error {
 		return s.writeCommits(r.Context(), output, input.Repos[index], cmp.Or(input.MaxCommits, hostapi.MaxCommitsPerRepo))
-	})
+	}))
 }
 
 func (s service) writeCommits(ctx context.Context, output *hostapi.SectionWriter, commitRange hostapi.CommitRange, maxCommits int) error {
@@ -152,7 +152,7 @@ func (s service) getRepos(w http.ResponseWriter, r *http.Request) error {
 	return s.Store.View(func(snapshot pebble.Reader) error {
 		reader := contents.NewReader(snapshot)
 		defer reader.Close()
-		return s.streamSections(w, len(input.DIDs), func(output *hostapi.SectionWriter, index int) error {
+		write := writeSections(len(input.DIDs), func(output *hostapi.SectionWriter, index int) error {
 			repo, err := state.ReadRepo(snapshot, input.DIDs[index])
 			if err != nil {
 				return err
@@ -166,5 +166,6 @@ func (s service) getRepos(w http.ResponseWriter, r *http.Request) error {
 			}
 			return reader.WriteExport(output, repo.Head)
 		})
+		return s.StreamResponse(w, hostapi.SectionsContentType, s.workers.schedule(write))
 	})
 }

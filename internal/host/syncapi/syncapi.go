@@ -4,6 +4,7 @@
 package syncapi
 
 import (
+	"context"
 	"errors"
 	"io"
 	"maps"
@@ -26,27 +27,32 @@ import (
 
 // Limits of the standard methods.
 const (
-	// MaxConcurrentExports counts getRepo, getBlocks, getRepos and getCommits requests together.
+	// MaxConcurrentExports counts getRepo, getRepos and getCommits requests together.
 	MaxConcurrentExports = 512
-	MaxListLimit         = 1000
-	MaxBlocksPerRequest  = 100
+	// MaxConcurrentBlockSearches is low because getBlocks may read a whole repository for a small response.
+	MaxConcurrentBlockSearches = 16
+	MaxListLimit               = 1000
+	MaxBlocksPerRequest        = 100
 
 	defaultListLimit = 500
 	carContentType   = "application/vnd.ipld.car"
 )
 
-type service struct{ *backend.Backend }
+type service struct {
+	*backend.Backend
+	workers exportWorkers
+}
 
 // Register adds the package's routes.
 func Register(b *backend.Backend) {
-	s, read := service{b}, b.Store.ServeRead
+	s, read := service{b, newExportWorkers()}, b.Store.ServeRead
 	limit := backend.LimitConcurrency("exports", MaxConcurrentExports)
 	b.Router.Query("com.atproto.sync.getLatestCommit", read(s.getLatestCommit))
 	b.Router.Query("com.atproto.sync.getRepoStatus", read(s.getRepoStatus))
 	b.Router.Query("com.atproto.sync.listRepos", read(s.listRepos))
 	b.Router.Query("com.atproto.sync.getRecord", read(s.getRecord))
 	b.Router.Query("com.atproto.sync.getRepo", read(limit(s.getRepo)))
-	b.Router.Query("com.atproto.sync.getBlocks", read(limit(s.getBlocks)))
+	b.Router.Query("com.atproto.sync.getBlocks", read(backend.LimitConcurrency("block searches", MaxConcurrentBlockSearches)(s.getBlocks)))
 	b.Router.Query(hostapi.MethodListChangedRepos, read(s.listChangedRepos))
 	b.Router.Procedure(hostapi.MethodGetHeads, read(s.getHeads))
 	b.Router.Procedure(hostapi.MethodGetCommits, read(limit(s.getCommits)))
@@ -135,7 +141,7 @@ func (s service) getRecord(w http.ResponseWriter, r *http.Request) error {
 // getRepo ignores the since parameter: a whole export is a superset of every diff.
 func (s service) getRepo(w http.ResponseWriter, r *http.Request) error {
 	return s.viewContents(r, func(_ pebble.Reader, reader *contents.Reader, head state.Head) error {
-		return s.StreamResponse(w, carContentType, func(output io.Writer) error { return reader.WriteExport(output, head) })
+		return s.StreamResponse(w, carContentType, s.workers.schedule(func(output io.Writer) error { return reader.WriteExport(output, head) }))
 	})
 }
 
@@ -153,7 +159,7 @@ func (s service) getBlocks(w http.ResponseWriter, r *http.Request) error {
 		missing[id] = true
 	}
 	return s.viewContents(r, func(snapshot pebble.Reader, reader *contents.Reader, head state.Head) error {
-		archive, err := collectBlocks(snapshot, reader, head, missing)
+		archive, err := collectBlocks(r.Context(), snapshot, reader, head, missing)
 		if err != nil {
 			return err
 		}
@@ -165,7 +171,7 @@ func (s service) getBlocks(w http.ResponseWriter, r *http.Request) error {
 const maxBlocksResponseBytes = 8 << 20
 
 // collectBlocks walks the repository until it has found the missing blocks, because no index has their CIDs.
-func collectBlocks(snapshot pebble.Reader, reader *contents.Reader, head state.Head, missing map[cid.CID]bool) ([]byte, error) {
+func collectBlocks(ctx context.Context, snapshot pebble.Reader, reader *contents.Reader, head state.Head, missing map[cid.CID]bool) ([]byte, error) {
 	archive, errComplete := car.AppendHeader(nil, head.Commit), errors.New("every block has been found")
 	collect := func(id cid.CID, block []byte) error {
 		if missing[id] {
@@ -178,7 +184,7 @@ func collectBlocks(snapshot pebble.Reader, reader *contents.Reader, head state.H
 		if len(missing) == 0 {
 			return errComplete
 		}
-		return nil
+		return ctx.Err()
 	}
 	err := collect(head.Commit, head.Block)
 	if err == nil {

@@ -67,37 +67,39 @@ func importArchive(ctx context.Context, b *backend.Backend, did ids.DID, archive
 	}
 	staging := b.Store.BeginStaging()
 	defer staging.Discard()
-	recordCount, err := stageSnapshot(ctx, staging, snapshot)
+	head, err := stageSnapshot(ctx, staging, snapshot)
 	if err != nil {
 		return convertArchiveError(err)
 	}
 	_, err = b.UpdateAccount(did, func(change *commit.Change) error {
 		staging.Publish(change.Command)
 		change.DeletePrefix(change.Current.Storage.Prefix())
-		change.Head = new(state.NewHead(snapshot.Head, staging.Storage, recordCount))
+		change.Head = &head
 		change.Account.RevisionFloor = cmp.Or(change.Account.RevisionFloor, change.Current.Rev)
 		return checkImportable(change.Current)
 	})
 	return err
 }
 
-func stageSnapshot(ctx context.Context, staging *state.Staging, snapshot *repo.Snapshot) (recordCount int64, err error) {
+func stageSnapshot(ctx context.Context, staging *state.Staging, snapshot *repo.Snapshot) (state.Head, error) {
+	head := state.NewHead(snapshot.Head, staging.Storage, 0, 0)
 	var rows []state.Row
-	err = snapshot.Walk(repo.SnapshotVisitor{
+	err := snapshot.Walk(repo.SnapshotVisitor{
 		Node: func(_ cid.CID, block []byte) error {
+			head.NodeCount++
 			rows = contents.AppendNodeRow(rows[:0], staging.Storage, block)
 			return staging.Add(ctx, rows...)
 		},
 		Record: func(path string, id cid.CID, record []byte) error {
-			recordCount++
+			head.RecordCount++
 			rows = contents.AppendRecordRows(rows[:0], staging.Storage, path, id, record)
 			return staging.Add(ctx, rows...)
 		},
 	})
 	if err != nil {
-		return 0, err
+		return head, err
 	}
-	return recordCount, staging.Flush(ctx)
+	return head, staging.Flush(ctx)
 }
 
 func convertArchiveError(err error) error {
