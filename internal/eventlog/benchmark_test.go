@@ -35,3 +35,23 @@ func BenchmarkCommit(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkReplay opens a log of 100 MB and reads all of it, as a restart does with the Raft log.
+func BenchmarkReplay(b *testing.B) {
+	options := Options{Dir: b.TempDir(), SegmentBytes: 16 << 20}
+	log, payload := openLog(b, options), make([]byte, 5000)
+	const eventCount = 20_000
+	for seq := range int64(eventCount) {
+		requireNoError(b, log.Append(Event{Seq: seq + 1, Payload: payload}))
+	}
+	requireNoError(b, log.Close())
+	b.SetBytes(eventCount * int64(len(payload)))
+	for b.Loop() {
+		log := openLog(b, options)
+		for cursor := log.NewCursor(0); cursor.Seq() < eventCount; {
+			_, err := cursor.Poll(1 << 20)
+			requireNoError(b, err)
+		}
+		requireNoError(b, log.Close())
+	}
+}

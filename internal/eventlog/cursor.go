@@ -152,21 +152,11 @@ func (l *Log) findSegment(afterSeq int64) (*segment, error) {
 	return l.segments[sort.Search(len(l.segments)-1, func(i int) bool { return l.segments[i].lastSeq > afterSeq })], nil
 }
 
-// findOffset is segment.findOffset, after scanning the segment if this is its first use.
+// findOffset is segment.findOffset for a segment that may not be loaded. Sequential readers never need its index.
 func (l *Log) findOffset(target *segment, afterSeq int64) (int64, error) {
-	target.loadMutex.Lock()
-	defer target.loadMutex.Unlock()
-	if !target.isLoaded {
-		file, err := l.options.FS.Open(target.path)
-		if err != nil {
-			return 0, err
-		}
-		defer file.Close()
-		scan, err := target.scan(file)
-		if err != nil {
-			return 0, err
-		}
-		target.salt, target.index, target.isLoaded = scan.salt, scan.index, true
+	needsIndex := afterSeq > target.baseSeq
+	if err := target.load(l.options.FS, needsIndex); err != nil || !needsIndex {
+		return segmentHeaderBytes, err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -160,7 +160,8 @@ func (l *Log) recoverLastSegment() error {
 	if err := last.checkTornTail(file, scan); err != nil {
 		return err
 	}
-	last.salt, last.index, last.lastSeq, last.isLoaded = scan.salt, scan.index, scan.lastSeq, true
+	last.salt, last.index, last.lastSeq = scan.salt, scan.index, scan.lastSeq
+	last.hasSalt, last.hasIndex = true, true
 	if scan.flags&flagDiscardsEarlier != 0 {
 		if err := l.TrimThrough(last.baseSeq); err != nil {
 			return err

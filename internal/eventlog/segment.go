@@ -48,9 +48,10 @@ type segment struct {
 	modifiedAt time.Time
 	index      []indexEntry // One entry per indexIntervalBytes, starting with the first record.
 
-	// A segment of an earlier process is scanned on its first use, which sets salt and index.
+	// A segment of an earlier process gets its salt on its first use, and its index on the first seek into it.
 	loadMutex sync.Mutex
-	isLoaded  bool
+	hasSalt   bool
+	hasIndex  bool
 	salt      uint32
 }
 
@@ -83,7 +84,8 @@ func createSegment(fs vfs.FS, directory string, baseSeq int64, flags uint32) (*s
 		lastSeq:    baseSeq,
 		size:       segmentHeaderBytes,
 		modifiedAt: time.Now(),
-		isLoaded:   true,
+		hasSalt:    true,
+		hasIndex:   true,
 		salt:       rand.Uint32(),
 	}
 	header := binary.LittleEndian.AppendUint32([]byte(segmentMagic), created.salt)
@@ -120,7 +122,8 @@ type segmentScan struct {
 	validBytes int64
 }
 
-func (s *segment) scan(file vfs.File) (segmentScan, error) {
+// readHeader returns a scan that has read no record yet.
+func (s *segment) readHeader(file vfs.File) (segmentScan, error) {
 	header, err := readAt(file, 0, segmentHeaderBytes)
 	if err != nil {
 		return segmentScan{}, err
@@ -130,11 +133,18 @@ func (s *segment) scan(file vfs.File) (segmentScan, error) {
 		int64(binary.LittleEndian.Uint64(header[8:])) != s.baseSeq {
 		return segmentScan{}, s.newCorruptionError(0)
 	}
-	result := segmentScan{
+	return segmentScan{
 		salt:       binary.LittleEndian.Uint32(header[4:]),
 		flags:      binary.LittleEndian.Uint32(header[16:]),
 		lastSeq:    s.baseSeq,
 		validBytes: segmentHeaderBytes,
+	}, nil
+}
+
+func (s *segment) scan(file vfs.File) (segmentScan, error) {
+	result, err := s.readHeader(file)
+	if err != nil {
+		return segmentScan{}, err
 	}
 	for {
 		block, err := readRecords(file, result.salt, result.validBytes, scanBlockBytes)
@@ -149,6 +159,33 @@ func (s *segment) scan(file vfs.File) (segmentScan, error) {
 			block = block[next.size():]
 		}
 	}
+}
+
+// load reads the salt, and builds the index if needsIndex is true, unless that has been done.
+func (s *segment) load(fs vfs.FS, needsIndex bool) error {
+	s.loadMutex.Lock()
+	defer s.loadMutex.Unlock()
+	if s.hasIndex || s.hasSalt && !needsIndex {
+		return nil
+	}
+	file, err := fs.Open(s.path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	read := s.readHeader
+	if needsIndex {
+		read = s.scan
+	}
+	scan, err := read(file)
+	if err != nil {
+		return err
+	}
+	if !s.hasSalt { // Cursors read it without a lock.
+		s.salt, s.hasSalt = scan.salt, true
+	}
+	s.index, s.hasIndex = scan.index, needsIndex
+	return nil
 }
 
 // checkTornTail returns ErrCorrupt if a later record proves that the first invalid byte had been synced.
