@@ -5,7 +5,7 @@ import (
 	"unsafe"
 )
 
-const chunkSlots = 1024
+const chunkSlots = 128
 
 // header identifies the cell in a slot.
 type header struct {
