@@ -95,9 +95,6 @@ type Assembler interface {
 // and returns the result of that last call. Any other error wraps viewstate.ErrUnavailable or comes
 // from PrepareToWait or ctx.
 func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) error {
-	if isScatterGather {
-		return c.readScattered(ctx, reader, assembler)
-	}
 	reader.isLong = false
 	defer reader.release()
 	hasTimeout := false

@@ -5,7 +5,7 @@ import (
 	"unsafe"
 )
 
-const chunkSlots = 128
+const chunkSlots = 1024
 
 // header identifies the cell in a slot.
 type header struct {
