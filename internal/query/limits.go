@@ -32,13 +32,13 @@ type limits struct {
 	waiting, sendingBytes *semaphore.Weighted
 }
 
-func newLimits() limits {
-	// The processors that reads leave free receive requests, follow the feeds and, in a view with
-	// its own indexer, ingest.
-	processorCount := runtime.GOMAXPROCS(0)
-	concurrency := max(processorCount-max(processorCount/4, 1), 1)
+func newLimits(backlog *admission.BacklogProbe) limits {
 	return limits{
-		running:      admission.NewGate(admission.Config{Concurrency: concurrency, MaxWaiters: maxQueuedReads, Timeout: queueTimeout, ForgetsSlowHolders: true}),
+		running: admission.NewGate(admission.Config{
+			// A read keeps its turn while it writes the response, and then another can use its processor.
+			Concurrency: 2 * runtime.GOMAXPROCS(0),
+			MaxWaiters:  maxQueuedReads, Timeout: queueTimeout, ForgetsSlowHolders: true, IsPaused: backlog.IsBacklogged,
+		}),
 		filling:      admission.NewGate(admission.Config{Concurrency: maxFillingReads, MaxWaiters: maxQueuedReads, Timeout: queueTimeout}),
 		waiting:      semaphore.NewWeighted(maxWaitingReads),
 		sendingBytes: semaphore.NewWeighted(maxSendingBytes),

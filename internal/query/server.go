@@ -14,7 +14,10 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/query/admission"
 	"mumble.social/mumble/internal/query/apphost"
 	"mumble.social/mumble/internal/query/cache"
 	"mumble.social/mumble/internal/query/endpoint"
@@ -46,6 +49,7 @@ type Server struct {
 	tokens      *tokenCache
 	metrics     *metrics
 	limits      limits
+	backlog     *admission.BacklogProbe
 	connections *fastconn.Server
 }
 
@@ -57,6 +61,10 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 	}
 	if config.CacheBytes < MinCacheBytes {
 		return nil, fmt.Errorf("the query cache has %d bytes, expected at least %d", config.CacheBytes, MinCacheBytes)
+	}
+	backlog, err := admission.NewBacklogProbe()
+	if err != nil {
+		return nil, fmt.Errorf("opening the backlog probe: %w", err)
 	}
 	tokenCacheBytes := config.CacheBytes / tokenCacheDivisor
 	s := &Server{
@@ -70,7 +78,8 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 		}),
 		tokens:      newTokenCache(tokenCacheBytes),
 		metrics:     newMetrics(node.Metrics),
-		limits:      newLimits(),
+		limits:      newLimits(backlog),
+		backlog:     backlog,
 		connections: fastconn.NewServer(fastconn.Config{HeaderNames: requestHeaderNames, SendTimeout: sendTimeout}),
 	}
 	for _, method := range append(endpoint.ListStandard(), config.Apps.ListEndpoints(node.DID, node.Now)...) {
@@ -83,8 +92,10 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 
 // Run keeps the cache coherent until ctx is canceled.
 func (s *Server) Run(ctx context.Context) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return s.backlog.Run(ctx, s.limits.running) })
 	s.cache.Run(ctx)
-	return nil
+	return tasks.Wait()
 }
 
 // Ready returns nil if the server follows the change feed of every slot.
@@ -94,5 +105,5 @@ func (s *Server) Ready() error { return s.cache.Ready() }
 // tracks.
 func (s *Server) Drain(ctx context.Context) { s.connections.Drain(ctx) }
 
-// Close does nothing, because the server has no storage.
-func (s *Server) Close() error { return nil }
+// Close implements daemon.Service.
+func (s *Server) Close() error { return s.backlog.Close() }

@@ -27,6 +27,8 @@ type Config struct {
 	// ForgetsSlowHolders stops counting a request that has run for a whole tick while others wait.
 	// It suits a limit on CPU: such a request is probably blocked, for example by a slow client.
 	ForgetsSlowHolders bool
+	// IsPaused, if set, stops admissions while it returns true. Call Resume when that ends.
+	IsPaused func() bool
 }
 
 // Gate admits waiters oldest first during a burst. Under sustained overload it admits the newest
@@ -96,14 +98,22 @@ func (t *Ticket) Release() {
 	}
 }
 
-func (g *Gate) hasCapacity() bool { return g.holderCounts[0]+g.holderCounts[1] < g.config.Concurrency }
+// Resume admits the requests that waited only because of Config.IsPaused.
+func (g *Gate) Resume() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.admitWaiters()
+}
+
+func (g *Gate) hasCapacity() bool {
+	return g.holderCounts[0]+g.holderCounts[1] < g.config.Concurrency && (g.config.IsPaused == nil || !g.config.IsPaused())
+}
 
 func (g *Gate) issueTicket() Ticket {
 	g.holderCounts[g.epoch%2]++
 	return Ticket{gate: g, epoch: g.epoch}
 }
 
-// admitWaiters restores the invariant that a gate with capacity has no waiters.
 func (g *Gate) admitWaiters() {
 	for g.waiters.Len() > 0 && g.hasCapacity() {
 		next := g.waiters.Front()

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -60,4 +61,29 @@ func TestForgottenHolderDoesNotFreeASecondTurn(t *testing.T) {
 			t.Error("the gate has no capacity after every ticket was released")
 		}
 	})
+}
+
+func TestGateIsPausedUntilALateProbeIsRead(t *testing.T) {
+	probe, err := NewBacklogProbe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer probe.Close()
+	for !probe.IsBacklogged() {
+		time.Sleep(time.Millisecond)
+	}
+	if ticket := NewGate(Config{Concurrency: 1, MaxWaiters: 1, IsPaused: probe.IsBacklogged}).Enter(); ticket.IsHeld() {
+		t.Fatal("a paused gate admitted a request")
+	}
+	gate := NewGate(Config{Concurrency: 1, MaxWaiters: 1, Timeout: time.Minute, IsPaused: probe.IsBacklogged})
+	ctx, cancel := context.WithCancel(t.Context())
+	exited := make(chan error)
+	go func() { exited <- probe.Run(ctx, gate) }()
+	if ticket := gate.Enter(); !ticket.IsHeld() {
+		t.Error("the gate refused a request after the probe was read")
+	}
+	cancel()
+	if err := <-exited; err != nil {
+		t.Error(err)
+	}
 }
