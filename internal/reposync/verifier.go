@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"mumble.social/mumble/internal/cid"
 	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/signing"
 )
 
 const (
@@ -67,7 +65,6 @@ func (q *verifyQueues) isLiveDue() bool {
 type verifyTask struct {
 	input    *input
 	isLoaded bool
-	key      signing.PublicKey
 	head     Head
 }
 
@@ -174,27 +171,11 @@ func (v *verifier) verifyTasks() error {
 			*result = checkFrame(in.frame, wallTime)
 		}
 		if result.commit != nil && found && result.key != id.SigningKey {
-			task.key = id.SigningKey
-		}
-	}
-	// A commit that a later one in the batch names as its signed prev needs no check of its own.
-	successors := make(map[cid.CID]*verification, len(v.tasks))
-	var linked [][2]*verification
-	for i := len(v.tasks) - 1; i >= 0; i-- {
-		if task, result := &v.tasks[i], &v.tasks[i].input.verification; task.key.Defined() {
-			if successor := successors[result.commit.cid]; successor != nil {
-				linked = append(linked, [2]*verification{result, successor})
-			} else {
-				v.signatures.add(result, task.key)
-			}
-			successors[result.commit.prev] = result
+			v.signatures.add(result, id.SigningKey)
 		}
 	}
 	e.metrics.signatureBatchSizes.Observe(float64(len(v.signatures.items)))
 	v.signatures.verify()
-	for _, pair := range linked {
-		pair[0].key, pair[0].signatureError = pair[1].key, pair[1].signatureError
-	}
 	for i := range v.tasks {
 		if in := v.tasks[i].input; in.verification.signatureError != nil {
 			e.detectOldEpoch(in.summary.DID, &in.verification)
