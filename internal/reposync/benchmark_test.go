@@ -67,7 +67,9 @@ func runPipelineBenchmark(b *testing.B, commitsPerSecond int, headsOnlyAfter tim
 	random := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 10, accountCount-1)
 	frames, byteCount := make([][]byte, b.N), 0
 	for i := range frames {
-		event := accounts[random.Uint64()].Apply(newPost())
+		account := accounts[random.Uint64()]
+		account.Now = func() time.Time { return time.Now().Add(time.Minute) } // The relays must not seem to lag.
+		event := account.Apply(newPost())
 		event.Seq = int64(i + 1)
 		frames[i] = event.Append(nil)
 		byteCount += len(frames[i])
