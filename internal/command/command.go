@@ -81,9 +81,12 @@ func newRootCommand() *cli.Command {
 	return root
 }
 
+// version is set by the linker in a release build.
+var version string
+
 func readVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok {
+	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
 		return info.Main.Version
 	}
-	return "unknown"
+	return version
 }
