@@ -21,6 +21,6 @@ The specification allows 7,500 bytes and 5 rotation keys; the server's source al
 specification. Mirrors apply only the size limit, because published histories contain empty and duplicate key lists. The 20 audit logs
 in the reference repository's `interop_tests` gave the expected verdicts in a one-time run; they are not copied here.
 
-The reference server allows 10 operations per DID and hour, recoveries included, so a hostile host could use up the allowance. Ours
-allows 1,000 per 72 hours and never refuses a recovery for it. It also acknowledges a repeated submission, which makes a retry after
+The reference server allows 10 operations per DID and hour. Ours allows 1,000 per 72 hours, which still bounds the stored chain.
+Neither applies its limit to a recovery. Ours also acknowledges a repeated submission, which makes a retry after
 a failover safe.

@@ -13,7 +13,7 @@ is one decoder. Keys are stored decompressed, hosts as 4-byte IDs, and cache ent
 part of the operation chain that can still be extended or nullified. Writes are synced once a second, off the barrier's path, since
 lost entries are read again.
 
-`BenchmarkMirror`: 100,000 accounts, 8 cores of a shared 32-core machine with a load average between 5 and 120, five runs.
+`BenchmarkMirror`: 100,000 accounts, 8 cores of a shared 32-core machine with a load average between 5 and 120, up to four runs.
 
 | | Measured |
 |---|---|
