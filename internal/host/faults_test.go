@@ -3,9 +3,12 @@ package host_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,6 +23,7 @@ import (
 	"mumble.social/mumble/internal/firehose"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/host/relays"
 	"mumble.social/mumble/internal/hostapi"
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/mst"
@@ -27,6 +31,7 @@ import (
 	"mumble.social/mumble/internal/repo"
 	"mumble.social/mumble/internal/signing"
 	"mumble.social/mumble/internal/stream"
+	"mumble.social/mumble/internal/xrpc"
 )
 
 // useCrashableDisk keeps the host's files in a filesystem that can discard unsynced writes.
@@ -142,14 +147,19 @@ func (f *fixture) waitForRelay(relayClient hostapi.Client, did ids.DID, expected
 	})
 }
 
-func TestOldDiskRecoversCommitsFromRelay(t *testing.T) {
-	f := newFixture(t, useCrashableDisk)
-	relayInstance := daemontest.Start(t, "relay", func(node *daemon.Node) (*relay.Relay, error) {
+// attachRelay starts a relay, which learns of the host only through requestCrawl.
+func (f *fixture) attachRelay() hostapi.Client {
+	instance := daemontest.Start(f, "relay", func(node *daemon.Node) (*relay.Relay, error) {
 		return relay.Open(node, relay.Config{DirectoryURL: f.directory.URL})
 	})
-	relayClient := hostapi.Client{XRPC: relayInstance.Client()}
-	f.restartWith(func() { f.host.HostConfig.RelayURLs = []string{relayInstance.URL} })
-	f.waitForRelay(relayClient, f.alice.DID, f.post(f.alice).Commit.CID) // Only requestCrawl tells the relay of the host.
+	f.restartWith(func() { f.host.HostConfig.RelayURLs = []string{instance.URL} })
+	return hostapi.Client{XRPC: instance.Client()}
+}
+
+func TestOldDiskRecoversCommitsFromRelay(t *testing.T) {
+	f := newFixture(t, useCrashableDisk)
+	relayClient := f.attachRelay()
+	f.waitForRelay(relayClient, f.alice.DID, f.post(f.alice).Commit.CID)
 	oldDisk := f.cloneDisk(vfs.CrashCloneCfg{})
 	var expected []cid.CID
 	for range 100 {
@@ -165,6 +175,49 @@ func TestOldDiskRecoversCommitsFromRelay(t *testing.T) {
 	if page := f.listChanges(cursor, 0, ids.AllSlots); !page.Reset {
 		t.Errorf("a cursor from the lost history gave %+v, expected a reset", page)
 	}
+}
+
+func TestOldDiskRefusesToForkWhenCommitsAreLost(t *testing.T) {
+	f := newFixture(t, useCrashableDisk)
+	bob, oldDisk := f.host.CreateAccount("bob"), f.cloneDisk(vfs.CrashCloneCfg{})
+	lost, archive := f.post(f.alice), f.export(f.alice)
+	router := xrpc.NewRouter(slog.New(slog.DiscardHandler))
+	router.Query("com.atproto.sync.getHostStatus", func(w http.ResponseWriter, _ *http.Request) error { return xrpc.WriteJSON(w, object{"seq": 1000}) })
+	router.Procedure(hostapi.MethodGetCommits, func(w http.ResponseWriter, _ *http.Request) error {
+		output := hostapi.NewSectionWriter(w)
+		for _, did := range slices.Sorted(slices.Values([]ids.DID{f.alice.DID, bob.DID})) {
+			header := hostapi.SectionHeader{Error: hostapi.ErrorNotRetained}
+			if header.DID = did; did == f.alice.DID {
+				header.Rev = lost.Commit.Rev
+			}
+			_, _ = output.BeginSection(header), output.EndSection() // Flush returns any error.
+		}
+		return output.Flush()
+	})
+	expiredRelay := httptest.NewServer(router)
+	defer expiredRelay.Close()
+	f.restartWith(func() { f.host.Config.FS, f.host.HostConfig.RelayURLs = oldDisk, []string{expiredRelay.URL} })
+	f.post(bob)
+	f.expectError(f.tryPost(f.alice), "AccountMigrated")
+	f.check(errors.Join(f.call(f.alice.Client, deactivateAccount, object{}), f.importArchive(f.alice, archive), f.call(f.alice.Client, activateAccount, nil)))
+	if head, _ := f.verifyExport(f.alice); head.Commit.Prev != lost.Commit.CID {
+		t.Errorf("the head follows %s, expected the imported %s", head.Commit.Prev, lost.Commit.CID)
+	}
+}
+
+func TestOperatorSeesSubscribedRelays(t *testing.T) {
+	f := newFixture(t)
+	relayClient := f.attachRelay()
+	f.waitForRelay(relayClient, f.alice.DID, f.post(f.alice).Commit.CID)
+	f.expectError(f.alice.Client.Query(t.Context(), relays.MethodListSubscribers, nil, nil), "AuthenticationRequired")
+	daemontest.WaitUntil(t, "the report shows a relay without lag", func() error {
+		var report relays.Report
+		f.check(f.newAdminClient(f.host).Query(t.Context(), relays.MethodListSubscribers, nil, &report))
+		if len(report.Subscribers) != 1 || report.Subscribers[0].Lag != 0 || report.Relays[0].Seq != report.LastSeq {
+			return fmt.Errorf("report = %+v", report)
+		}
+		return nil
+	})
 }
 
 // The restored host writes past the old cursor, so comparing sequence numbers would not reveal the restore.

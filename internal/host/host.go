@@ -117,7 +117,10 @@ func (h *Host) Run(ctx context.Context) error {
 	return tasks.Wait()
 }
 
-func (h *Host) isReplicated() bool { return len(h.config.Replication.Members) > 1 }
+// isReplicated also counts members that were added after the flags were written.
+func (h *Host) isReplicated() bool {
+	return len(h.config.Replication.Members) > 1 || h.backend.Store.Group.CountMembers() > 1
+}
 
 // lead starts a term, admits writes, and runs the leader's tasks until ctx is canceled.
 func (h *Host) lead(ctx context.Context) error {
@@ -130,6 +133,13 @@ func (h *Host) lead(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	watcher := h.identities.NewWatcher()
+	if !h.isReplicated() {
+		// Accounts may have moved while the host was down. The periodic task reports and retries a failure.
+		pollContext, cancel := context.WithTimeout(ctx, time.Second)
+		_ = watcher.Poll(pollContext)
+		cancel()
+	}
 	store.AllowWrites(true)
 	store.AllowReads()
 	defer store.AllowWrites(false)
@@ -139,7 +149,7 @@ func (h *Host) lead(ctx context.Context) error {
 		interval time.Duration
 		run      func(context.Context) error
 	}{
-		{"following the directory", 500 * time.Millisecond, h.identities.NewWatcher().Poll},
+		{"following the directory", 500 * time.Millisecond, watcher.Poll},
 		{"completing key rotations", time.Second, h.identities.CompleteRotations},
 		{"checking did:web documents", time.Minute, h.identities.CheckWebIdentities},
 		{"requesting a crawl", time.Second, h.relays.NewCrawlRequester()},

@@ -176,12 +176,30 @@ func TestCommitsIssuedAfterTheMoveAreNotFetched(t *testing.T) {
 	}
 
 	f.restartWith(func() { f.host.HostConfig.DirectoryURL = f.directory.URL })
+	f.expectError(f.tryPost(bob), "AccountMigrated")
+}
+
+// Nobody tells the first host that the account has left, and nobody imports when it returns.
+func TestUnannouncedMoveAndReturn(t *testing.T) {
+	f := newFixture(t)
+	rotationKey := signing.GenerateK256()
+	bob, err := f.signUp(object{"handle": f.host.FormatHandle("bob"), "recoveryKey": rotationKey.Public()})
+	f.check(err)
+	away := f.createIncomingAccount(bob, hosttest.Start(t, f.directory.URL))
+	f.moveWithOwnKey(away, rotationKey)
 	daemontest.WaitUntil(t, "the old host refuses writes", func() error {
-		if err := f.tryPost(bob); !xrpc.HasErrorName(err, "AccountMigrated") {
+		if _, err := bob.Write(t.Context(), "deleteRecord", object{"collection": testCollection, "rkey": "absent"}); !xrpc.HasErrorName(err, "AccountMigrated") {
 			return fmt.Errorf("a write gave %v", err)
 		}
 		return nil
 	})
+	f.check(f.call(away.Client, activateAccount, nil))
+	written := f.post(away)
+	f.check(f.submitMove(bob, f.signMove(away, bob)))
+	f.check(f.call(bob.Client, activateAccount, nil))
+	if head, _ := f.verifyExport(bob); head.Commit.Prev != written.Commit.CID {
+		t.Errorf("the head follows %s, expected the other host's last commit %s", head.Commit.Prev, written.Commit.CID)
+	}
 }
 
 func TestImportIsAtomic(t *testing.T) {

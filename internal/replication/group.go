@@ -279,7 +279,7 @@ func (g *Group) notifyWaiters() {
 	}
 }
 
-// buildConfState requires mutex, as do countMembers and isSoleVoter.
+// buildConfState requires mutex, as do CountMembers and isSoleVoter.
 func (g *Group) buildConfState() *raftpb.ConfState {
 	if g.id == standaloneID {
 		return &raftpb.ConfState{Voters: []uint64{standaloneID}}
@@ -287,7 +287,8 @@ func (g *Group) buildConfState() *raftpb.ConfState {
 	return g.membership.buildConfState()
 }
 
-func (g *Group) countMembers() int {
+// CountMembers returns the size of the group as this member knows it.
+func (g *Group) CountMembers() int {
 	return max(len(g.membership.Members), 1)
 }
 

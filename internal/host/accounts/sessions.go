@@ -84,6 +84,9 @@ func (s service) refreshSession(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if err := s.Limits.Refreshes.Take(string(account.DID), 1); err != nil {
+		return err
+	}
 	var session state.Session
 	updated, err := s.UpdateAccount(account.DID, func(change *commit.Change) (err error) {
 		session, err = s.Auth.RefreshSession(change.Account, claims)

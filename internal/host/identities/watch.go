@@ -27,10 +27,14 @@ type Watcher struct {
 	cursor, savedSeq int64
 	isLoaded         bool
 	savedAt          time.Time
+	// pending holds the accounts whose update the cursor has passed and that are not reconciled yet.
+	pending map[ids.DID]struct{}
 }
 
 // NewWatcher returns a Watcher that resumes from the stored cursor.
-func (s *Service) NewWatcher() *Watcher { return &Watcher{service: s} }
+func (s *Service) NewWatcher() *Watcher {
+	return &Watcher{service: s, pending: make(map[ids.DID]struct{})}
+}
 
 // Poll reconciles each account whose identity has been updated since the last call.
 func (w *Watcher) Poll(ctx context.Context) error {
@@ -44,7 +48,8 @@ func (w *Watcher) Poll(ctx context.Context) error {
 		if err := w.readPage(ctx); err != nil {
 			return err
 		}
-		if w.cursor != w.savedSeq && time.Since(w.savedAt) > cursorSaveInterval {
+		err := w.reconcilePending(ctx)
+		if err == nil && w.cursor != w.savedSeq && time.Since(w.savedAt) > cursorSaveInterval {
 			var command state.Command
 			command.Set(directoryCursorKey, strconv.AppendInt(nil, w.cursor, 10))
 			if err := w.service.Store.Execute(ctx, &command); err != nil {
@@ -53,7 +58,7 @@ func (w *Watcher) Poll(ctx context.Context) error {
 			w.savedSeq, w.savedAt = w.cursor, time.Now()
 		}
 		if w.cursor <= previous {
-			return nil
+			return err
 		}
 	}
 }
@@ -86,21 +91,35 @@ func (w *Watcher) readPage(ctx context.Context) error {
 		return err
 	}
 	for _, did := range page.DIDs {
-		// Only a failure that a retry can cure holds back the cursor.
-		if err := w.service.lockAndReconcile(ctx, did); err != nil && xrpc.ToError(err).Status >= http.StatusInternalServerError {
-			return err
-		}
+		w.pending[did] = struct{}{}
 	}
 	w.cursor = page.Seq
 	return nil
 }
+
+// reconcilePending keeps the accounts whose failure a retry may cure, and returns one such failure.
+func (w *Watcher) reconcilePending(ctx context.Context) (lastError error) {
+	for did := range w.pending {
+		if err := w.service.lockAndReconcile(ctx, did); err != nil && xrpc.ToError(err).Status >= http.StatusInternalServerError {
+			lastError = err
+		} else {
+			delete(w.pending, did)
+		}
+	}
+	return lastError
+}
+
+// lockTimeout keeps one account's long migration from delaying the reconciliation of the others.
+const lockTimeout = 250 * time.Millisecond
 
 // lockAndReconcile does nothing for a DID that the host does not have.
 func (s *Service) lockAndReconcile(ctx context.Context, did ids.DID) error {
 	if account := s.Store.GetRepo(did); account == nil || account.Deleted {
 		return nil
 	}
-	release, err := s.Locks.Acquire(ctx, string(did))
+	lockContext, cancel := context.WithTimeout(ctx, lockTimeout)
+	defer cancel()
+	release, err := s.Locks.Acquire(lockContext, string(did))
 	if err != nil {
 		return err
 	}

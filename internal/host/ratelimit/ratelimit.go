@@ -39,7 +39,7 @@ func New(policy Policy) *Limiter {
 type Limits struct {
 	SignupPerAddress, SignInPerAddress, SignInPerAccount *Limiter
 	// The remaining limits are per account.
-	RecordWrites, IdentityChanges, Imports, BlobKiB *Limiter
+	RecordWrites, Refreshes, IdentityChanges, Imports, BlobKiB *Limiter
 }
 
 // NewLimits returns the limits of a host that is open to the internet.
@@ -49,6 +49,7 @@ func NewLimits() Limits {
 		SignInPerAddress: New(Policy{"password attempts from one address", 50, 5 * time.Minute}),
 		SignInPerAccount: New(Policy{"password attempts for one account", 300, time.Hour}),
 		RecordWrites:     New(Policy{"record writes by one account", 10_000, time.Hour}),
+		Refreshes:        New(Policy{"session refreshes by one account", 1000, time.Hour}),
 		IdentityChanges:  New(Policy{"identity requests for one account", 60, time.Hour}),
 		Imports:          New(Policy{"imports by one account", 20, time.Hour}),
 		BlobKiB:          New(Policy{"KiB of blobs from one account", 2 << 20, time.Hour}),

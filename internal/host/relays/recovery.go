@@ -7,9 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/host/transfer"
 	"mumble.social/mumble/internal/hostapi"
+	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/repo"
 	"mumble.social/mumble/internal/xrpc"
 )
@@ -83,12 +85,13 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 
 // recoverFromRelays reads every relay that responds, since each may have commits that the others lack.
 func (s *Service) recoverFromRelays(ctx context.Context) error {
+	r := recovery{Service: s, missingRevs: make(map[ids.DID]ids.TID)}
 	err := errors.New("no relay responded")
 	for _, status := range s.fetchStatuses(ctx) {
 		if status.Error != "" {
 			continue
 		}
-		err = s.recoverFromRelay(ctx, hostapi.NewClient(s.Network.HTTP(), status.URL))
+		err = r.readRelay(ctx, hostapi.NewClient(s.Network.HTTP(), status.URL))
 		if hostapi.IsUnsupported(err) {
 			s.Logger.Error("the relay cannot return commits, so those that only it has are lost", "relay", status.URL, "error", err)
 			err = nil
@@ -97,12 +100,22 @@ func (s *Service) recoverFromRelays(ctx context.Context) error {
 			return fmt.Errorf("relay %s: %w", status.URL, err)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return r.fenceIncompleteRepos()
 }
 
-func (s *Service) recoverFromRelay(ctx context.Context, relay hostapi.Client) error {
+// recovery is one pass over the relays.
+type recovery struct {
+	*Service
+	// missingRevs holds the highest revision that a relay reported and did not supply.
+	missingRevs map[ids.DID]ids.TID
+}
+
+func (r recovery) readRelay(ctx context.Context, relay hostapi.Client) error {
 	for after := ""; ; {
-		repos, err := s.Store.ListRepos(after, hostapi.MaxBatchSize)
+		repos, err := r.Store.ListRepos(after, hostapi.MaxBatchSize)
 		if err != nil || len(repos) == 0 {
 			return err
 		}
@@ -112,7 +125,7 @@ func (s *Service) recoverFromRelay(ctx context.Context, relay hostapi.Client) er
 			batch.Repos = append(batch.Repos, hostapi.CommitRange{DID: account.DID, Since: account.Rev})
 		}
 		batchContext, cancel := context.WithTimeout(ctx, batchTimeout)
-		err = relay.GetCommits(batchContext, batch, s.recoverRepo)
+		err = relay.GetCommits(batchContext, batch, r.replaySection)
 		cancel()
 		if err != nil {
 			return err
@@ -120,26 +133,46 @@ func (s *Service) recoverFromRelay(ctx context.Context, relay hostapi.Client) er
 	}
 }
 
-var errForeignCommit = errors.New("the commit is not signed with the account's key on this disk")
-
-// recoverRepo fails only if a retry may succeed. It logs the commits that cannot be recovered.
-func (s *Service) recoverRepo(header hostapi.SectionHeader, frames *hostapi.SectionReader) error {
+// replaySection fails only if a retry may succeed.
+func (r recovery) replaySection(header hostapi.SectionHeader, frames *hostapi.SectionReader) error {
 	var rejection error
 	err := transfer.ReplayFrames(frames, func(frame []byte) error {
 		if rejection == nil {
-			rejection = s.Committer.Replay(frame, true, acceptOwnCommit)
+			rejection = r.Committer.Replay(frame, true, acceptOwnCommit)
 		}
 		if _, isStoreError := errors.AsType[*xrpc.Error](rejection); isStoreError {
 			return rejection
 		}
 		return nil
 	})
-	if account := s.Store.GetRepo(header.DID); err == nil && header.Rev > account.Rev && !account.Fenced {
-		s.Logger.Error("a relay reports commits that it did not supply in a usable form", "did", header.DID,
-			"rev", account.Rev, "relayRev", header.Rev, "reason", header.Error, "error", rejection)
+	if header.Rev > r.Store.GetRepo(header.DID).Rev {
+		r.missingRevs[header.DID] = max(header.Rev, r.missingRevs[header.DID])
 	}
 	return err
 }
+
+// fenceIncompleteRepos keeps a repository whose later commits are lost from forking. Its owner can
+// import an export that has them, or give them up, and then activate the account.
+func (r recovery) fenceIncompleteRepos() error {
+	for did, rev := range r.missingRevs {
+		account := r.Store.GetRepo(did)
+		if account.Rev >= rev || account.Fenced {
+			continue
+		}
+		r.Logger.Error("no relay supplied the account's last commits; its writes are refused until it is activated",
+			"did", did, "rev", account.Rev, "relayRev", rev)
+		_, err := r.UpdateAccount(did, func(change *commit.Change) error {
+			change.Account.Fenced = true
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var errForeignCommit = errors.New("the commit is not signed with the account's key on this disk")
 
 func acceptOwnCommit(current *state.Repo, checked repo.Checked) error {
 	if !current.SigningKey.Defined() || checked.Commit.Verify(current.SigningKey.Public()) != nil {

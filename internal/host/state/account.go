@@ -45,7 +45,8 @@ type Account struct {
 	Takendown   bool
 	// Deleted accounts keep only their DID, so that audits learn of the deletion.
 	Deleted bool
-	// Fenced refuses writes, because the identity names another host or key, or may at any time. Reads continue.
+	// Fenced refuses writes, because the identity names another host or key or may at any time, or because
+	// the head is known not to be the latest. Reads continue.
 	Fenced bool
 	// HasSignedMove is set while an operation that this host signed can still move the account.
 	HasSignedMove bool
@@ -137,7 +138,7 @@ func (a *Account) CheckWritable() error {
 		return xrpc.NewError(http.StatusUnauthorized, "AccountDeactivated", "account %s is deactivated; call activateAccount first", a.DID)
 	case a.Fenced:
 		return xrpc.NewError(http.StatusBadRequest, "AccountMigrated",
-			"account %s has moved or is moving; write to the host in its DID document, or cancel the move with activateAccount", a.DID)
+			"account %s has moved, is moving, or lost commits in a restore; write to the host in its DID document, or call activateAccount to resume here", a.DID)
 	case a.PendingSigningKey.Defined():
 		return ErrRotatingKey
 	}

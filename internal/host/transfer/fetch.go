@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/hostapi"
 	"mumble.social/mumble/internal/ids"
@@ -51,13 +52,21 @@ type fetcher struct {
 	movedAt time.Time
 }
 
-// FetchRemainingCommits brings a deactivated account up to the head that its previous host had at
+// FetchRemainingCommits brings an incoming account up to the head that its previous host had at
 // movedAt, or has now if movedAt is zero. A previous host that does not respond is skipped. One that
 // reports a later head and does not supply it is an error, because acknowledged writes would be lost.
 func FetchRemainingCommits(ctx context.Context, b *backend.Backend, account *state.Repo, movedAt time.Time) error {
 	key, err := signing.ParseDIDKey(account.OtherKey)
-	if err != nil || account.OtherHost == "" || account.OtherHost == b.PublicURL || !account.Deactivated {
+	if err != nil || account.OtherHost == "" || account.OtherHost == b.PublicURL {
 		return nil // There is no previous host whose commits could be verified.
+	}
+	// An account that returns may never have been deactivated here.
+	account, err = b.UpdateAccount(account.DID, func(change *commit.Change) error {
+		change.Account.Deactivated = true
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
