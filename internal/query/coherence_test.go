@@ -16,6 +16,7 @@ import (
 
 	"mumble.social/mumble/internal/bsky"
 	"mumble.social/mumble/internal/daemon/daemontest"
+	"mumble.social/mumble/internal/query"
 	"mumble.social/mumble/internal/query/querytest"
 	"mumble.social/mumble/internal/viewstate"
 )
@@ -315,4 +316,33 @@ func TestDeepReadOfAListThatGrowsDuringEveryFill(t *testing.T) {
 	mu.Lock()
 	defer mu.Unlock()
 	expectEqual(t, "fills of deep windows", deepFillCount, 1)
+}
+
+func TestCursorOfAnotherListDoesNotAffectOtherReaders(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice := network.CreateAccount("alice")
+	var writes []querytest.Write
+	for index := range 300 {
+		writes = append(writes, alice.NewWrite(bsky.FollowCollection, object{"subject": string(querytest.FormatDID(strconv.Itoa(index)))}))
+	}
+	alice.Commit(writes...)
+	for _, prefix := range []string{"0~did:plc:a~", "5~" + string(alice.DID) + "~", "0~did:web:z.test~"} {
+		client.Get(getFollows, "actor", alice.Handle, "cursor", prefix+writes[10].Path)
+	}
+	expectEqual(t, "follows", len(client.ListAll(getFollows, "follows", 100, "actor", alice.Handle)), len(writes))
+}
+
+func TestReadThatExceedsTheCacheIsRefused(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, query.MinCacheBytes)
+	viewer := network.CreateAccount("viewer")
+	var writes []querytest.Write
+	for index := range 500 {
+		writes = append(writes, viewer.NewWrite(bsky.FollowCollection, object{"subject": string(querytest.FormatDID(strconv.Itoa(index)))}))
+	}
+	viewer.Commit(writes...)
+	refusal := client.As(viewer).ExpectError(http.StatusServiceUnavailable, "ServiceUnavailable", getTimeline)
+	expectEqual(t, "the message names the cause", strings.Contains(refusal.Text("message"), "cache can hold"), true)
+	client.Get(getProfile, "actor", viewer.Handle)
 }

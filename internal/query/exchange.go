@@ -37,6 +37,7 @@ type exchange struct {
 	minRevs          []minRev
 	minRevTimeout    time.Duration
 	hasPassedBarrier bool
+	hasTimedOut      bool
 	permits
 
 	reader cache.Reader
@@ -58,6 +59,7 @@ func (s *Server) admitExchange(method *endpoint.Endpoint, request request) (*exc
 	x := exchangePool.Get().(*exchange)
 	x.server, x.endpoint, x.request, x.permits = s, method, request, held
 	x.token, x.minRevs, x.hasPassedBarrier, x.viewerRev, x.identityAge = nil, x.minRevs[:0], false, 0, -1
+	x.hasTimedOut = false
 	return x, nil
 }
 
@@ -148,10 +150,11 @@ func (x *exchange) Assemble(reader *cache.Reader) error {
 		return errMustWait
 	}
 	x.call.HasMinRevs = len(x.minRevs) > 0
-	if err := x.runHandler(); !errors.Is(err, endpoint.ErrViewerWithheld) {
-		return err
+	err := x.runHandler()
+	if errors.Is(err, endpoint.ErrViewerWithheld) || x.awaitsHandle() {
+		return errMustWait
 	}
-	return errMustWait
+	return err
 }
 
 func (x *exchange) runHandler() error {

@@ -16,8 +16,11 @@ const (
 	queueTimeout = 250 * time.Millisecond
 	// maxQueuedReads bounds the reads that wait for a processor, and those that wait to fill.
 	maxQueuedReads = 16384
-	// maxFillingReads bounds the reads that wait for the indexers.
-	maxFillingReads = 512
+	// The reads that wait for the indexers must fit in the cache together, or they evict each
+	// other's cells and none completes. A timeline needs about a tenth of cacheBytesPerFillingRead.
+	cacheBytesPerFillingRead = 2 << 20
+	minFillingReads          = 8
+	maxFillingReads          = 512
 	// maxWaitingReads bounds the reads that wait for a revision or an identity barrier.
 	maxWaitingReads = 8192
 	// maxSendingBytes bounds the responses that are being sent, which slow clients can hold for up to
@@ -32,14 +35,15 @@ type limits struct {
 	waiting, sendingBytes *semaphore.Weighted
 }
 
-func newLimits(backlog *admission.BacklogProbe) limits {
+func newLimits(backlog *admission.BacklogProbe, cacheBytes int64) limits {
+	fillingReads := int(min(max(cacheBytes/cacheBytesPerFillingRead, minFillingReads), maxFillingReads))
 	return limits{
 		running: admission.NewGate(admission.Config{
 			// A read keeps its turn while it writes the response, and then another can use its processor.
 			Concurrency: 2 * runtime.GOMAXPROCS(0),
 			MaxWaiters:  maxQueuedReads, Timeout: queueTimeout, ForgetsSlowHolders: true, IsPaused: backlog.IsBacklogged,
 		}),
-		filling:      admission.NewGate(admission.Config{Concurrency: maxFillingReads, MaxWaiters: maxQueuedReads, Timeout: queueTimeout}),
+		filling:      admission.NewGate(admission.Config{Concurrency: fillingReads, MaxWaiters: maxQueuedReads, Timeout: queueTimeout}),
 		waiting:      semaphore.NewWeighted(maxWaitingReads),
 		sendingBytes: semaphore.NewWeighted(maxSendingBytes),
 	}
@@ -47,7 +51,7 @@ func newLimits(backlog *admission.BacklogProbe) limits {
 
 var (
 	errOverloaded         = xrpc.Unavailable("this node is overloaded")
-	errTooManyFills       = xrpc.Unavailable("%d reads are already waiting for the indexers", maxFillingReads)
+	errTooManyFills       = xrpc.Unavailable("too many reads are waiting for the indexers")
 	errTooManyWaits       = xrpc.Unavailable("%d reads are already waiting for a revision or an identity", maxWaitingReads)
 	errTooManySlowClients = xrpc.Unavailable("%d bytes of responses are already waiting to be received", maxSendingBytes)
 )

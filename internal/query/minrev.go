@@ -35,6 +35,7 @@ type minRev struct {
 	// currentRev is the repository's revision in the last assembly, or zero if it has none.
 	currentRev ids.TID
 	isMet      bool
+	hasHandle  bool
 }
 
 // parseMinRevs appends the elements of a Mumble-Min-Rev header to requirements. Of several
@@ -80,12 +81,19 @@ func (x *exchange) checkMinRevs(reader *cache.Reader) bool {
 		requirement.currentRev, requirement.isMet = 0, false
 		if actor := reader.Actor(requirement.did); actor != nil && actor.HasRev {
 			x.call.ReportActor(actor)
-			requirement.currentRev = actor.Account.Rev
+			requirement.currentRev, requirement.hasHandle = actor.Account.Rev, actor.Account.Handle != ""
 			requirement.isMet = actor.IsInChain(requirement.rev) || (x.hasPassedBarrier && actor.Account.Rev >= requirement.rev)
 		}
 		isAllMet = isAllMet && requirement.isMet
 	}
 	return isAllMet
+}
+
+// awaitsHandle reports whether a handle that the request names may be about to be verified. That
+// happens shortly after an account's first commits, so a client could otherwise fail to read its own
+// first write by handle.
+func (x *exchange) awaitsHandle() bool {
+	return x.call.HasUnknownHandle && !x.hasTimedOut && slices.ContainsFunc(x.minRevs, func(r minRev) bool { return !r.hasHandle })
 }
 
 // recheckMinRevs returns errMustWait if a response that was completed outside the cache reports a
@@ -124,6 +132,10 @@ func (x *exchange) waitAndRespond(ctx context.Context) error {
 		if !hasTriedBarrier && (x.needsOnlyBarrier() || (remaining > 0 && elapsed >= repairRequestDelay)) {
 			hasTriedBarrier = true
 			x.passBarrier(ctx, dids, remaining)
+			continue
+		}
+		if remaining <= 0 && x.awaitsHandle() {
+			x.hasTimedOut = true
 			continue
 		}
 		if remaining <= 0 {

@@ -191,3 +191,17 @@ func TestListRecordsAndRepoStatus(t *testing.T) {
 	client.ExpectError(400, "RepoTakendown", listRecords, "did", did)
 	client.ExpectError(400, "AccountTakedown", getProfile, "actor", did)
 }
+
+func TestMinRevWaitsForTheHandleOfANewAccount(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice := network.CreateAccount("alice")
+	verified := alice.Account
+	alice.Handle = ""
+	alice.Publish()
+	client.Synchronize()
+	client = client.WithHeader(headerMinRev, formatRev(alice))
+	client.WithHeader(headerTimeout, "10").ExpectError(400, "InvalidRequest", getProfile, "actor", verified.Handle)
+	time.AfterFunc(50*time.Millisecond, func() { alice.Partition.Apply(verified) })
+	client.WithHeader(headerTimeout, "5000").Get(getProfile, "actor", verified.Handle)
+}

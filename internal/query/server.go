@@ -78,7 +78,7 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 		}),
 		tokens:      newTokenCache(tokenCacheBytes),
 		metrics:     newMetrics(node.Metrics),
-		limits:      newLimits(backlog),
+		limits:      newLimits(backlog, config.CacheBytes),
 		backlog:     backlog,
 		connections: fastconn.NewServer(fastconn.Config{HeaderNames: requestHeaderNames, SendTimeout: sendTimeout}),
 	}

@@ -28,8 +28,9 @@ import (
 
 var (
 	// errSuperseded means that the generation ended; the operation is repeated on the next one.
-	errSuperseded  = errors.New("the cache was reset")
-	errReadTimeout = fmt.Errorf("%w: the indexers did not supply the data within %s", viewstate.ErrUnavailable, ReadTimeout)
+	errSuperseded    = errors.New("the cache was reset")
+	errCacheTooSmall = fmt.Errorf("%w: this read needs more data than the node's cache can hold", viewstate.ErrUnavailable)
+	errReadTimeout   = fmt.Errorf("%w: the indexers did not supply the data within %s", viewstate.ErrUnavailable, ReadTimeout)
 )
 
 // Config holds the dependencies of a Cache. All fields are required.

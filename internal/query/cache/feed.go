@@ -13,6 +13,8 @@ import (
 
 const (
 	reconnectDelay = 50 * time.Millisecond
+	// reconnectTimeout is how long fills wait for a feed that has failed, as one does in a failover.
+	reconnectTimeout = time.Second
 	// silenceTimeout is the time without a batch or heartbeat after which a partition is down.
 	silenceTimeout = 50 * viewstate.HeartbeatInterval
 )
@@ -114,10 +116,11 @@ func (f *feed) wrapError(err error) error {
 
 // checkHealth returns an error if waiting for the feed to advance is likely to be futile.
 func (f *feed) checkHealth(state *feedState) error {
-	if state.err != nil {
+	silence := time.Since(state.updatedAt)
+	if state.err != nil && silence > reconnectTimeout {
 		return f.wrapError(state.err)
 	}
-	if time.Since(state.updatedAt) > silenceTimeout {
+	if silence > silenceTimeout {
 		return f.wrapError(fmt.Errorf("its change feed has been silent for more than %s", silenceTimeout))
 	}
 	return nil

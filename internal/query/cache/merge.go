@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"mumble.social/mumble/internal/bsky"
+	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/viewstate"
 )
 
@@ -186,6 +187,10 @@ func (m *Merger) seek(source *mergeSource) bool {
 	cursor := m.after
 	if source.window != nil {
 		cursor = source.window.end
+	} else if source.list.bySource && !cursor.IsZero() {
+		// Only the path of a source list's cursor selects a page. A window that started at any other
+		// time or source would claim items that were never loaded.
+		cursor = viewstate.Position{Source: ids.DID(source.list.subject), Path: cursor.Path}
 	}
 	if len(m.reader.misses) >= maxMissesPerRound {
 		return false

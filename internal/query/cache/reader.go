@@ -12,6 +12,10 @@ import (
 const (
 	// maxMissesPerRound bounds the cells that one request has in flight.
 	maxMissesPerRound = 8192
+	// A read fails once it has missed more cells than the cache could hold, because it is then
+	// evicting its own. minCellBytes is below the mean size of a cell.
+	minCellBytes  = 512
+	minMissBudget = 4096
 	// ReadTimeout bounds the total time for which one read waits for fills.
 	ReadTimeout = 10 * time.Second
 )
@@ -97,7 +101,7 @@ type Assembler interface {
 func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) error {
 	reader.isLong = false
 	defer reader.release()
-	hasTimeout := false
+	hasTimeout, missCount := false, int64(0)
 	for {
 		err := reader.assemble(c.current.Load(), assembler)
 		if reader.needsLong {
@@ -106,6 +110,9 @@ func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) e
 		}
 		if len(reader.misses) == 0 {
 			return err
+		}
+		if missCount += int64(len(reader.misses)); missCount > max(c.config.CapacityBytes/minCellBytes, minMissBudget) {
+			return errCacheTooSmall
 		}
 		if err := assembler.PrepareToWait(); err != nil {
 			return err

@@ -82,6 +82,8 @@ type Call struct {
 	HasMinRevs bool
 	// Revs lists the repositories that the request is about, also if the handler fails.
 	Revs []RepoRev
+	// HasUnknownHandle reports that a handle in the parameters belongs to no account.
+	HasUnknownHandle bool
 	// Finish, if a handler sets it, completes the response with I/O, after the assembly.
 	Finish func(ctx context.Context, source *cache.Cache) error
 
@@ -92,7 +94,7 @@ type Call struct {
 func (c *Call) Reset(reader *cache.Reader, params Params) {
 	c.Builder.Reset(reader)
 	clear(c.Revs)
-	c.Params, c.Revs, c.Finish = params, c.Revs[:0], nil
+	c.Params, c.Revs, c.HasUnknownHandle, c.Finish = params, c.Revs[:0], false, nil
 }
 
 // RequireViewer makes the request one about the viewer's repository. It fails if there is no viewer,

@@ -113,6 +113,7 @@ func (c *Call) resolveIdentifier(name, text string) (ids.DID, error) {
 	if !isCached {
 		return "", errMissed
 	}
+	c.HasUnknownHandle = c.HasUnknownHandle || did == ""
 	return did, nil
 }
 
