@@ -37,7 +37,7 @@ func (g *Group) runDriver(ctx context.Context) error {
 		g.updateRaft(func() {
 			g.submitProposals()
 			g.submitReads()
-			if g.leadership != nil && g.CountMembers() == 1 && len(g.peers) == 0 {
+			if g.leadership != nil && g.countMembers() == 1 && len(g.peers) == 0 {
 				ticks = nil // Nothing can time out, so an idle member does not wake.
 			}
 		})

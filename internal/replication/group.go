@@ -289,6 +289,12 @@ func (g *Group) buildConfState() *raftpb.ConfState {
 
 // CountMembers returns the size of the group as this member knows it.
 func (g *Group) CountMembers() int {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.countMembers()
+}
+
+func (g *Group) countMembers() int {
 	return max(len(g.membership.Members), 1)
 }
 

@@ -118,7 +118,7 @@ func (g *Group) maintainReads() {
 	if count := len(q.rounds); count > 0 && time.Since(q.rounds[count-1].sentAt) > g.config.ElectionTimeout/2 {
 		q.retryAll()
 	}
-	if g.CountMembers() > 1 && time.Since(q.startedAt) > probeInterval {
+	if g.countMembers() > 1 && time.Since(q.startedAt) > probeInterval {
 		q.joinNextRound()
 	}
 }
