@@ -8,7 +8,6 @@ package directory
 import (
 	"context"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -20,9 +19,6 @@ import (
 // Config configures a Directory. The zero value is a group of one member.
 type Config struct {
 	Replication replication.Config
-	// Lease delays each acknowledgement by this long after the operation is in
-	// /export, which lets mirrors skip barriers. All members must have the same.
-	Lease time.Duration
 }
 
 // Directory is one member of a directory service.
@@ -31,14 +27,13 @@ type Directory struct {
 	node        *daemon.Node
 	machine     *machine
 	clock       *clock
-	lease       time.Duration
 	submissions *prometheus.CounterVec
 	subscribers atomic.Int64
 }
 
 // Open opens the member's storage and registers its routes.
 func Open(node *daemon.Node, config Config) (*Directory, error) {
-	d := &Directory{node: node, lease: config.Lease, machine: newMachine(), clock: newClock(node.Now)}
+	d := &Directory{node: node, machine: newMachine(), clock: newClock(node.Now)}
 	var err error
 	if d.Group, err = replication.Open(node, config.Replication, d.machine); err != nil {
 		return nil, err

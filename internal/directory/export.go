@@ -25,7 +25,7 @@ func (d *Directory) serveExport(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	page := plc.ExportPage{Linearizable: true, Lease: d.lease}
+	page := plc.ExportPage{Linearizable: true}
 	err = d.readLatest(r.Context(), func(current state) error {
 		head, err := current.getHead()
 		if err != nil {

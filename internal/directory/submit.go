@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
-	"time"
 
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/plc"
@@ -18,12 +17,6 @@ func (d *Directory) serveSubmission(w http.ResponseWriter, r *http.Request) erro
 	err := d.submit(r)
 	switch {
 	case err == nil:
-		// Every lease from a read that missed the operation ends in this time. A repeated submission waits too.
-		select {
-		case <-time.After(d.lease):
-		case <-r.Context().Done():
-			return r.Context().Err()
-		}
 		d.submissions.WithLabelValues("accepted").Inc()
 		w.WriteHeader(http.StatusOK)
 	case xrpc.ToError(err).Status < http.StatusInternalServerError:

@@ -1,7 +1,6 @@
 package identity
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +31,6 @@ type barrierState struct {
 type barrierStatus struct {
 	completed      uint64 // Highest number of a read that has been merged.
 	completedStart time.Time
-	lease          time.Duration // From completedStart, less a margin for the clocks' rates.
 	isLinearizable bool          // Whether that read was.
 	lastError      error         // Of a read that started after it, if one has failed.
 	advanced       chan struct{} // Closed when completed increases.
@@ -71,12 +69,12 @@ func (b *barrierState) beginRead() uint64 {
 	return b.started
 }
 
-func (b *barrierState) completeRead(number uint64, start time.Time, page logPage) {
+func (b *barrierState) completeRead(number uint64, start time.Time, isLinearizable bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if number > b.status.completed {
 		close(b.status.advanced)
-		b.status = barrierStatus{completed: number, completedStart: start, isLinearizable: page.isLinearizable, lease: page.lease / 100 * 99, advanced: make(chan struct{})}
+		b.status = barrierStatus{completed: number, completedStart: start, isLinearizable: isLinearizable, advanced: make(chan struct{})}
 	}
 }
 
@@ -113,7 +111,7 @@ func (m *Mirror) scheduleReads(ctx context.Context) {
 		}
 		select {
 		case <-m.barrier.requested:
-		case <-time.After(cmp.Or(m.barrier.getStatus().lease/4, idleReadInterval)):
+		case <-time.After(idleReadInterval):
 		case <-ctx.Done():
 			return
 		}
@@ -121,9 +119,9 @@ func (m *Mirror) scheduleReads(ctx context.Context) {
 }
 
 func (m *Mirror) runRead(ctx context.Context, number uint64, start time.Time) {
-	page, err := m.readToHead(ctx)
+	isLinearizable, err := m.readToHead(ctx)
 	if err == nil {
-		m.barrier.completeRead(number, start, page)
+		m.barrier.completeRead(number, start, isLinearizable)
 		m.metrics.barrierDuration.Observe(time.Since(start).Seconds())
 		return
 	}
@@ -167,9 +165,6 @@ type Ticket struct {
 // Call it once an input has been received in full. It does not block, and
 // concurrent calls share a read.
 func (m *Mirror) StartBarrier() Ticket {
-	if status := m.barrier.getStatus(); time.Since(status.completedStart) < status.lease {
-		return Ticket{mirror: m, issuedAt: time.Now(), readNumber: status.completed}
-	}
 	return Ticket{mirror: m, issuedAt: time.Now(), readNumber: m.barrier.requestRead()}
 }
 

@@ -10,15 +10,15 @@ import (
 )
 
 // readToHead merges every entry that the directory's export had when the call began.
-func (m *Mirror) readToHead(ctx context.Context) (firstPage logPage, err error) {
+func (m *Mirror) readToHead(ctx context.Context) (isLinearizable bool, err error) {
 	page, err := m.upstream.readBarrierPage(ctx, m.database.getAnchor())
 	if err != nil {
-		return page, err
+		return false, err
 	}
 	if err := m.mergePage(page); err != nil || page.reachesHead {
-		return page, err
+		return page.isLinearizable, err
 	}
-	return page, m.catchUp(ctx, page)
+	return page.isLinearizable, m.catchUp(ctx, page)
 }
 
 // waitForCatchUp keeps new barrier reads from fetching a backlog that catchUp is already fetching.

@@ -87,7 +87,6 @@ func startProxy(t testing.TB, targetURL string) *directoryProxy {
 		forwarder.ServeHTTP(response, r)
 		intercept(r, response)
 		w.Header()[plc.HeadSeqHeader] = response.Header()[plc.HeadSeqHeader]
-		w.Header()[plc.LeaseHeader] = response.Header()[plc.LeaseHeader]
 		w.WriteHeader(response.Code)
 		_, _ = response.Body.WriteTo(w)
 	}))

@@ -43,7 +43,6 @@ type logPage struct {
 	isLinearizable bool
 	headSeq        int64 // Set only if isLinearizable.
 	reachesHead    bool
-	lease          time.Duration
 }
 
 // source is one way to read the log, with a timeout that follows its latency.
@@ -147,7 +146,6 @@ func parsePage(response plc.ExportPage, request plc.ExportRequest, from anchor) 
 		isFiltered:     request.Slots != nil,
 		isLinearizable: response.Linearizable,
 		headSeq:        response.HeadSeq,
-		lease:          response.Lease,
 	}
 	previousSeq := request.After
 	for index, line := range response.Lines {

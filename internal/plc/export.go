@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"time"
 
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/xrpc"
@@ -18,10 +17,6 @@ import (
 // sequence number of the directory's last operation at some instant between
 // the request and the response.
 const HeadSeqHeader = "Mumble-Directory-Seq"
-
-// LeaseHeader promises that an operation which a linearizable response lacks is
-// not acknowledged until this long after the request began. It is a Go duration.
-const LeaseHeader = "Mumble-Directory-Lease"
 
 // Largest pages of /export: the standard one, and one that ExportRequest.Slots allows.
 const (
@@ -42,8 +37,7 @@ type ExportRequest struct {
 type ExportPage struct {
 	Lines        [][]byte // One JSON Entry each.
 	Linearizable bool
-	HeadSeq      int64         // Set only if Linearizable.
-	Lease        time.Duration // See LeaseHeader; zero if there is none.
+	HeadSeq      int64 // Set only if Linearizable.
 }
 
 // Export returns a page of operations in sequence order.
@@ -67,7 +61,6 @@ func (c Client) Export(ctx context.Context, request ExportRequest) (ExportPage, 
 	}
 	if text := header.Get(HeadSeqHeader); text != "" {
 		page.Linearizable = true
-		page.Lease, _ = time.ParseDuration(header.Get(LeaseHeader)) // A missing lease is zero.
 		if page.HeadSeq, err = strconv.ParseInt(text, 10, 64); err != nil {
 			return ExportPage{}, fmt.Errorf("header %s of %s: %w", HeadSeqHeader, c.BaseURL, err)
 		}
@@ -104,9 +97,6 @@ func (p ExportPage) Write(w http.ResponseWriter) {
 	w.Header().Set("Cache-Control", "no-store")
 	if p.Linearizable {
 		w.Header().Set(HeadSeqHeader, strconv.FormatInt(p.HeadSeq, 10))
-	}
-	if p.Lease > 0 {
-		w.Header().Set(LeaseHeader, p.Lease.String())
 	}
 	_, _ = w.Write(body) // A failure means that the client has gone.
 }
