@@ -9,7 +9,11 @@ import (
 	"mumble.social/mumble/internal/ids"
 )
 
-const relaysPerView = 2
+const (
+	relaysPerView = 2
+	// maxWebHosts bounds the hosts that a view's web client offers at sign-up.
+	maxWebHosts = 8
+)
 
 func (p *Plan) buildArgs(node *NodeSpec) []string {
 	args := []string{
@@ -51,10 +55,12 @@ func (p *Plan) buildRoleArgs(node *NodeSpec) []string {
 	case RoleIndexer:
 		return slices.Concat(directory, p.buildMemberArgs(node), repeatFlag("--relay", p.selectStreamSources(node)), p.buildIndexerArgs(node))
 	}
+	webHosts := repeatFlag("--web-host", p.selectFirstNodes(RoleHost, min(p.topology.Hosts, maxWebHosts)))
 	if indexers := p.selectNodes(node.Service, RoleIndexer); len(indexers) > 0 {
-		return append(repeatFlag("--indexer", indexers), "--group-secret-file", p.locateServiceSecret(node.Service))
+		return slices.Concat(repeatFlag("--indexer", indexers), webHosts,
+			[]string{"--group-secret-file", p.locateServiceSecret(node.Service), "--web-directory", p.services[RoleDirectory][0].URL})
 	}
-	return slices.Concat(directory, repeatFlag("--relay", p.selectStreamSources(node)))
+	return slices.Concat(directory, repeatFlag("--relay", p.selectStreamSources(node)), webHosts)
 }
 
 func (p *Plan) buildMemberArgs(node *NodeSpec) []string {

@@ -10,6 +10,7 @@ import (
 	"mumble.social/mumble/internal/daemon"
 	"mumble.social/mumble/internal/hugepage"
 	"mumble.social/mumble/internal/view"
+	"mumble.social/mumble/internal/web"
 )
 
 func init() { registerCommand(newViewCommand) }
@@ -24,6 +25,8 @@ func newViewCommand() *cli.Command {
 		Flags: newDaemonFlags("127.0.0.1:4300", append(newIngestionFlags(false),
 			newURLListFlag("indexer", "`URL` of any member of each partition; the others are discovered", false),
 			newViewSecretFlag(false),
+			newURLFlag("web-directory", "`URL` of the directory as browsers reach it, for the web client (default: --directory)", false),
+			newURLListFlag("web-host", "`URL` of a host that the web client offers at sign-up (default: those of recently active accounts)", false),
 		)...),
 		Action: runView,
 	}
@@ -51,6 +54,7 @@ func runView(ctx context.Context, command *cli.Command) error {
 		return err
 	}
 	config := view.Config{
+		Web:             web.Config{DirectoryURL: getURL(command, "web-directory"), HostURLs: getURLs(command, "web-host")},
 		Apps:            apps,
 		DirectoryURL:    getURL(command, "directory"),
 		Relays:          getURLs(command, "relay"),

@@ -21,6 +21,7 @@ import (
 	"mumble.social/mumble/internal/trace"
 	"mumble.social/mumble/internal/view/changestream"
 	"mumble.social/mumble/internal/viewstate"
+	"mumble.social/mumble/internal/web"
 )
 
 // DefaultCacheBytes is the default of Config.CacheBytes.
@@ -39,6 +40,9 @@ type Config struct {
 	IndexerURLs []string
 	Secret      string
 
+	// Web configures the browser client. Its DirectoryURL defaults to the node's.
+	Web web.Config
+
 	// Apps is optional. Every node of a view must have the same.
 	Apps *apphost.Set
 	// CacheBytes is the memory for all caches.
@@ -56,6 +60,10 @@ type View struct {
 func Open(node *daemon.Node, config Config) (*View, error) {
 	if (config.DirectoryURL == "") == (len(config.IndexerURLs) == 0) {
 		return nil, errors.New("a view needs either a directory URL or indexer URLs, and not both")
+	}
+	config.Web.DirectoryURL = cmp.Or(config.Web.DirectoryURL, config.DirectoryURL)
+	if err := web.Register(node.Router, node.DID, config.Web); err != nil {
+		return nil, err
 	}
 	view := new(View)
 	queryConfig := query.Config{Apps: config.Apps, CacheBytes: cmp.Or(config.CacheBytes, DefaultCacheBytes)}

@@ -1,0 +1,4 @@
+// The configuration that the view writes into the page.
+
+/** @type {{viewDid: string, directoryUrl: string, hostUrls?: string[]}} */
+export const config = JSON.parse(document.body.dataset.config ?? '');

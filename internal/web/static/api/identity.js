@@ -1,0 +1,48 @@
+// Identity resolution. DID documents come from the directory or the DID's own domain, never from the view.
+
+import { config } from './config.js';
+import { normalizeServerUrl } from './syntax.js';
+import { callXrpc, sendRequest } from './xrpc.js';
+
+/** @param {string} did */
+function locateDocument(did) {
+  if (/^did:web:[\w.-]+(%3A\d+)?$/.test(did)) {
+    return `${normalizeServerUrl(decodeURIComponent(did.slice('did:web:'.length)))}/.well-known/did.json`;
+  }
+  if (!/^did:plc:[a-z2-7]{24}$/.test(did)) throw new Error(`"${did}" is not a did:plc or did:web identifier.`);
+  if (!config.directoryUrl) throw new Error('This view names no directory. Its operator can set --web-directory.');
+  return `${config.directoryUrl}/${did}`;
+}
+
+/** @param {string} did @returns {Promise<Identity>} */
+export async function resolveDid(did) {
+  const documentUrl = locateDocument(did);
+  const didDocument = await (await sendRequest(documentUrl)).json();
+  if (didDocument.id !== did) throw new Error(`${documentUrl} describes ${didDocument.id}, expected ${did}.`);
+  /** @param {Record<string, string>[] | undefined} entries @param {string} fragment */
+  const findEntry = (entries, fragment) => entries?.find(({ id }) => id === fragment || id === did + fragment);
+  const endpoint = findEntry(didDocument.service, '#atproto_pds')?.serviceEndpoint;
+  const signingKey = findEntry(didDocument.verificationMethod, '#atproto')?.publicKeyMultibase;
+  if (!endpoint || !signingKey) throw new Error(`${documentUrl} lacks a host or a signing key.`);
+  /** @type {string[]} */
+  const aliases = didDocument.alsoKnownAs ?? [];
+  const handles = aliases.filter((alias) => alias.startsWith('at://')).map((alias) => alias.slice('at://'.length).toLowerCase());
+  return { did, documentUrl, hostUrl: normalizeServerUrl(endpoint), signingKey, handles };
+}
+
+/** Returns the DID that the view reports for handle. @param {string} handle @returns {Promise<string>} */
+export async function resolveHandle(handle) {
+  return (await callXrpc(location.origin, 'com.atproto.identity.resolveHandle', { parameters: { handle } })).did;
+}
+
+/**
+ * Returns the host of a handle or DID. A view can still name another account that claims the same
+ * handle, so the user must see the result before a password is sent to it.
+ * @param {string} identifier
+ */
+export async function resolveHost(identifier) {
+  if (identifier.startsWith('did:')) return (await resolveDid(identifier)).hostUrl;
+  const identity = await resolveDid(await resolveHandle(identifier));
+  if (!identity.handles.includes(identifier)) throw new Error(`The view named ${identity.did}, which does not claim ${identifier}.`);
+  return identity.hostUrl;
+}

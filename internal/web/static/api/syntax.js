@@ -1,0 +1,46 @@
+// Parsing of identifiers and URLs.
+
+export const POST_COLLECTION = 'app.bsky.feed.post';
+
+/** @param {string} uri */
+export function parseAtUri(uri) {
+  const match = /^at:\/\/([^/]+)\/([^/]+)\/([^/]+)$/.exec(uri);
+  if (!match) throw new Error(`"${uri}" is not the URI of a record.`);
+  return { did: match[1], collection: match[2], rkey: match[3] };
+}
+
+/** Returns undefined unless text is an absolute http or https URL. @param {string | undefined} text */
+export function parseWebUrl(text = '') {
+  const url = URL.canParse(text) ? new URL(text) : undefined;
+  return url && ['http:', 'https:'].includes(url.protocol) ? url : undefined;
+}
+
+/** @param {string} hostname */
+export function isLoopback(hostname) {
+  return ['localhost', '127.0.0.1', '[::1]'].includes(hostname);
+}
+
+/** Returns the origin of a server. The default scheme is https, except on loopback. @param {string} text */
+export function normalizeServerUrl(text) {
+  const address = text.trim();
+  const scheme = isLoopback(parseWebUrl(`http://${address}`)?.hostname ?? '') ? 'http' : 'https';
+  const url = parseWebUrl(address.includes('://') ? address : `${scheme}://${address}`);
+  if (!url) throw new Error(`"${address}" is not a server address, such as https://host.example.`);
+  return url.origin;
+}
+
+/** Accepts a handle or DID as people type it, such as " @Alice.Test". @param {string} text */
+export function normalizeIdentifier(text) {
+  const identifier = text.trim().replace(/^@/, '');
+  return identifier.startsWith('did:') ? identifier : identifier.toLowerCase();
+}
+
+/** @param {string} hostUrl @param {string} did @param {BlobRef} blob */
+export function formatBlobUrl(hostUrl, did, blob) {
+  return `${hostUrl}/xrpc/com.atproto.sync.getBlob?${new URLSearchParams({ did, cid: blob.ref?.$link ?? blob.cid ?? '' })}`;
+}
+
+/** Returns the origin that the view names for the images of post, if it has any. @param {Post} post */
+export function getImageOrigin({ embed }) {
+  return parseWebUrl((embed?.media ?? embed)?.images?.[0]?.fullsize)?.origin;
+}

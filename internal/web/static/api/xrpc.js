@@ -1,0 +1,68 @@
+// HTTP and XRPC requests, with timeouts and errors that name the server.
+
+const REQUEST_TIMEOUT_MS = 30_000;
+
+/**
+ * @typedef {object} RequestOptions
+ * @property {QueryParameters} [parameters]
+ * @property {object} [input] The JSON value or Blob of a procedure.
+ * @property {'GET' | 'POST'} [method] The default is POST if there is an input.
+ * @property {string} [token]
+ * @property {Record<string, string>} [headers]
+ * @property {number} [timeoutMs] It includes reading the response body.
+ */
+
+export class XrpcError extends Error {
+  /** @param {number} status @param {string} code @param {string} message */
+  constructor(status, code, message) {
+    super(message);
+    this.status = status;
+    this.code = code;
+  }
+}
+
+/** @param {unknown} error @param {string[]} codes */
+export function hasErrorCode(error, ...codes) {
+  return error instanceof XrpcError && codes.includes(error.code);
+}
+
+/** Returns a successful response, or throws. @param {string} url @param {RequestOptions} [options] */
+export async function sendRequest(url, { input, method, token, headers, timeoutMs = REQUEST_TIMEOUT_MS } = {}) {
+  const body = input instanceof Blob ? input : input && new Blob([JSON.stringify(input)], { type: 'application/json' });
+  const { origin } = new URL(url);
+  const response = await fetch(url, {
+    method: method ?? (body ? 'POST' : 'GET'),
+    body,
+    headers: { ...headers, ...(token && { Authorization: `Bearer ${token}` }) },
+    credentials: 'omit',
+    // A redirect could take a password to a server that the user has not seen.
+    redirect: 'error',
+    signal: AbortSignal.timeout(timeoutMs),
+  }).catch((cause) => {
+    throw new Error(`${origin} did not respond. Check the address and your connection.`, { cause });
+  });
+  if (!response.ok) {
+    const details = await response.json().catch(() => ({}));
+    throw new XrpcError(response.status, details.error, details.message ?? `${origin} returned status ${response.status}.`);
+  }
+  return response;
+}
+
+/** @param {string} serviceUrl @param {string} nsid @param {RequestOptions} [options] */
+export function sendXrpc(serviceUrl, nsid, options = {}) {
+  const url = new URL(`/xrpc/${nsid}`, serviceUrl);
+  for (const [name, values] of Object.entries(options.parameters ?? {})) {
+    for (const value of [values ?? []].flat()) url.searchParams.append(name, String(value));
+  }
+  return sendRequest(url.href, options);
+}
+
+/** Returns the JSON body, or an empty object if there is none. @param {Response} response */
+export async function readJson(response) {
+  return JSON.parse((await response.text()) || '{}');
+}
+
+/** @param {string} serviceUrl @param {string} nsid @param {RequestOptions} [options] */
+export async function callXrpc(serviceUrl, nsid, options) {
+  return readJson(await sendXrpc(serviceUrl, nsid, options));
+}

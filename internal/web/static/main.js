@@ -1,0 +1,36 @@
+// The entry point: connects the pages, the router and the shell.
+
+import { watchAccount } from './api/session.js';
+import { loadAccountPage } from './pages/account.js';
+import { loadEditProfilePage } from './pages/edit-profile.js';
+import { loadFeedPage } from './pages/feed.js';
+import { loadNotificationsPage } from './pages/notifications.js';
+import { loadGraphPage, loadProfilePage } from './pages/profile.js';
+import { loadSearchPage } from './pages/search.js';
+import { loadSignInPage } from './pages/sign-in.js';
+import { loadSignUpPage } from './pages/sign-up.js';
+import { loadReactionsPage, loadThreadPage } from './pages/thread.js';
+import { showToast } from './ui/feedback.js';
+import { reloadPage, startRouter } from './ui/router.js';
+import { createShell } from './ui/shell.js';
+
+const shell = createShell();
+watchAccount(() => {
+  shell.renderAccount();
+  reloadPage();
+});
+addEventListener('staleread', () => showToast('Your last change is saved at your host, but this view does not show it yet.'));
+startRouter(shell.main, new Map(Object.entries({
+  '': loadFeedPage,
+  'feed': loadFeedPage,
+  'post': loadThreadPage,
+  'reactions': loadReactionsPage,
+  'profile': loadProfilePage,
+  'graph': loadGraphPage,
+  'edit-profile': loadEditProfilePage,
+  'notifications': loadNotificationsPage,
+  'search': loadSearchPage,
+  'sign-in': loadSignInPage,
+  'sign-up': loadSignUpPage,
+  'account': loadAccountPage,
+})));

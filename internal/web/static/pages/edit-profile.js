@@ -1,0 +1,30 @@
+// Edits the user's name, description and avatar.
+
+import { prepareImage } from '../api/images.js';
+import { getProfileRecord, updateProfile } from '../api/records.js';
+import { requireSession } from '../api/session.js';
+import { createElement } from '../ui/dom.js';
+import { renderField, renderForm, renderSubmitButton } from '../ui/forms.js';
+import { formatRoute, navigateTo } from '../ui/router.js';
+
+const MAX_AVATAR_SIDE_PIXELS = 400;
+
+/** @type {PageLoader} */
+export async function loadEditProfilePage() {
+  const previous = await getProfileRecord();
+  const nameInput = createElement('input', { value: previous.value.displayName, dir: 'auto' });
+  const descriptionInput = createElement('textarea', { rows: 4, dir: 'auto' }, previous.value.description);
+  const avatarInput = createElement('input', { type: 'file', accept: 'image/*' });
+  const saveProfile = async () => {
+    const file = avatarInput.files?.[0];
+    const avatar = file && (await prepareImage(file, MAX_AVATAR_SIDE_PIXELS)).blob;
+    await updateProfile(previous, { displayName: nameInput.value.trim(), description: descriptionInput.value.trim(), avatar });
+    await navigateTo(formatRoute('profile', requireSession().did));
+  };
+  const form = renderForm(saveProfile,
+    renderField('Display name', nameInput, 'Up to 64 characters.'),
+    renderField('Description', descriptionInput, 'Up to 256 characters.'),
+    renderField('Avatar', avatarInput),
+    renderSubmitButton('Save'));
+  return { title: 'Edit profile', content: [form], focusTarget: nameInput };
+}

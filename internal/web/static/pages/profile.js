@@ -1,0 +1,57 @@
+// An account's profile, followers and follows.
+
+import { getSession } from '../api/session.js';
+import { parseWebUrl } from '../api/syntax.js';
+import { queryView } from '../api/view.js';
+import { applyAccountHue, getDisplayName, renderActorRow, renderAvatar, renderFollowButton } from '../ui/actor.js';
+import { createElement } from '../ui/dom.js';
+import { renderError } from '../ui/feedback.js';
+import { renderStatistic } from '../ui/format.js';
+import { loadViewList, renderTabs } from '../ui/list.js';
+import { formatRoute } from '../ui/router.js';
+import { loadFeedList } from './feed.js';
+
+const TABS = [
+  { name: 'posts', label: 'Posts', nsid: 'app.bsky.feed.getAuthorFeed', filter: 'posts_no_replies' },
+  { name: 'replies', label: 'With replies', nsid: 'app.bsky.feed.getAuthorFeed', filter: 'posts_with_replies' },
+  { name: 'media', label: 'Media', nsid: 'app.bsky.feed.getAuthorFeed', filter: 'posts_with_media' },
+  { name: 'likes', label: 'Likes', nsid: 'app.bsky.feed.getActorLikes', isOwnerOnly: true },
+];
+
+/** @param {Profile} profile */
+function renderHeader(profile) {
+  const bannerUrl = parseWebUrl(profile.banner);
+  return createElement('header', { class: 'profile' },
+    applyAccountHue(createElement('div', { class: 'banner' }, bannerUrl && createElement('img', { src: bannerUrl.href, alt: '' })), profile.did),
+    createElement('div', { class: 'profile-top' },
+      renderAvatar(profile),
+      renderFollowButton(profile) || createElement('a', { class: 'button small', href: '#/edit-profile' }, 'Edit profile')),
+    createElement('h2', { dir: 'auto' }, getDisplayName(profile)),
+    createElement('p', { class: 'muted' }, `@${profile.handle}`, profile.viewer?.followedBy && ' · Follows you'),
+    profile.description && createElement('p', { class: 'text', dir: 'auto' }, profile.description),
+    createElement('p', { class: 'statistics' },
+      renderStatistic(formatRoute('graph', profile.did, 'followers'), profile.followersCount, 'follower'),
+      renderStatistic(formatRoute('graph', profile.did, 'follows'), profile.followsCount, 'following', 'following'),
+      renderStatistic(formatRoute('profile', profile.did, 'replies'), profile.postsCount, 'post')));
+}
+
+/** @type {PageLoader} */
+export async function loadProfilePage([actor, tabName]) {
+  const selected = TABS.find(({ name }) => name === tabName) ?? TABS[0];
+  const [profile, list] = await Promise.all([
+    queryView('app.bsky.actor.getProfile', { actor }),
+    // A block hides the posts, but not the profile.
+    loadFeedList(selected.nsid, { actor, filter: selected.filter }, 'No posts yet.').catch(renderError),
+  ]);
+  const tabs = TABS.filter(({ isOwnerOnly }) => !isOwnerOnly || profile.did === getSession()?.did)
+    .map((tab) => ({ label: tab.label, href: formatRoute('profile', profile.did, tab.name), isCurrent: tab === selected }));
+  return { title: 'Profile', content: [renderHeader(profile), renderTabs('Posts', tabs), list] };
+}
+
+/** @type {PageLoader} */
+export async function loadGraphPage([actor, relation]) {
+  const query = relation === 'follows'
+    ? { title: 'Following', nsid: 'app.bsky.graph.getFollows', outputField: 'follows' }
+    : { title: 'Followers', nsid: 'app.bsky.graph.getFollowers', outputField: 'followers' };
+  return { title: query.title, content: [await loadViewList({ ...query, parameters: { actor }, renderItem: renderActorRow, emptyText: 'No accounts yet.' })] };
+}

@@ -1,0 +1,71 @@
+// A post with its ancestors and replies, and the accounts that reacted to it.
+
+import { POST_COLLECTION } from '../api/syntax.js';
+import { queryView } from '../api/view.js';
+import { renderActorRow } from '../ui/actor.js';
+import { createElement } from '../ui/dom.js';
+import { renderStatistic } from '../ui/format.js';
+import { PAGE_LENGTH, loadList, loadViewList, renderItems, renderPlaceholder } from '../ui/list.js';
+import { renderPost } from '../ui/post.js';
+import { formatPostRoute } from '../ui/router.js';
+
+const REPLY_DEPTH = 3;
+const REACTION_QUERIES = {
+  like: { title: 'Likes', nsid: 'app.bsky.feed.getLikes', outputField: 'likes', renderItem: (/** @type {{actor: Profile}} */ like) => renderActorRow(like.actor) },
+  repost: { title: 'Reposts', nsid: 'app.bsky.feed.getRepostedBy', outputField: 'repostedBy', renderItem: renderActorRow },
+  quote: { title: 'Quotes', nsid: 'app.bsky.feed.getQuotes', outputField: 'posts', renderItem: renderPost },
+};
+const REACTION_KINDS = /** @type {const} */ (['like', 'repost', 'quote']);
+
+/** @param {Thread} thread @param {string} [className] */
+function renderThreadPost({ post }, className) {
+  return post ? renderPost(post, { className }) : renderPlaceholder('This post is deleted or not available.');
+}
+
+/** @param {Thread} thread @returns {HTMLElement} */
+function renderReply(thread) {
+  const { post, replies = [] } = thread;
+  const hasMore = post && (post.replyCount ?? 0) > replies.length;
+  return createElement('div', {}, renderThreadPost(thread),
+    createElement('div', { class: 'replies' }, ...renderItems(replies, renderReply),
+      hasMore && createElement('a', { class: 'caption', href: formatPostRoute(post.uri) }, 'Show more replies')));
+}
+
+/** Returns the oldest first. @param {Thread} thread @returns {Thread[]} */
+function listAncestors({ parent }) {
+  return parent ? [...listAncestors(parent), parent] : [];
+}
+
+/** @param {Post} post */
+function renderReactionLinks(post) {
+  return createElement('p', { class: 'caption statistics' },
+    ...REACTION_KINDS.map((kind) => renderStatistic(formatPostRoute(post.uri, 'reactions', kind), post[`${kind}Count`], kind)));
+}
+
+/** @type {PageLoader} */
+export async function loadThreadPage([actor, rkey]) {
+  /** @param {string} [cursor] @returns {Promise<{thread: Thread, cursor?: string}>} */
+  const fetchThread = (cursor) =>
+    queryView('app.bsky.feed.getPostThread', { uri: `at://${actor}/${POST_COLLECTION}/${rkey}`, depth: REPLY_DEPTH, limit: PAGE_LENGTH, cursor });
+  const firstPage = await fetchThread();
+  const replyList = await loadList(async (cursor) => {
+    const page = cursor ? await fetchThread(cursor) : firstPage;
+    return { elements: renderItems(page.thread.replies ?? [], renderReply), cursor: page.cursor };
+  }, 'No replies yet.');
+  const { thread } = firstPage;
+  const ancestors = renderItems(listAncestors(thread), (ancestor) => renderThreadPost(ancestor, 'ancestor'));
+  const anchor = renderThreadPost(thread, 'anchor');
+  anchor.tabIndex = -1;
+  return {
+    title: 'Thread',
+    content: [...ancestors, anchor, thread.post && renderReactionLinks(thread.post), replyList],
+    focusTarget: ancestors.length > 0 ? anchor : undefined,
+  };
+}
+
+/** @type {PageLoader} */
+export async function loadReactionsPage([actor, rkey, kindName]) {
+  const query = REACTION_QUERIES[REACTION_KINDS.find((kind) => kind === kindName) ?? 'like'];
+  const parameters = { uri: `at://${actor}/${POST_COLLECTION}/${rkey}` };
+  return { title: query.title, content: [await loadViewList({ ...query, parameters, emptyText: 'None yet.' })] };
+}

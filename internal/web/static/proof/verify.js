@@ -1,0 +1,49 @@
+// Verifies a displayed post against a record proof. It does no I/O.
+
+import { getImageOrigin, parseAtUri } from '../api/syntax.js';
+import { readCar } from './car.js';
+import { Link, decodeCbor, matchesJson, removeMapEntry } from './cbor.js';
+import { findRecord } from './mst.js';
+import { parsePublicKey, verifySignature } from './signature.js';
+
+/** @param {Bytes} block @param {Identity} identity */
+async function verifyCommit(block, { did, signingKey }) {
+  const commit = decodeCbor(block);
+  if (commit?.version !== 3 || typeof commit.rev !== 'string' || !(commit.data instanceof Link) || !(commit.sig instanceof Uint8Array)) {
+    throw new Error('The root of the proof is not a version 3 commit.');
+  }
+  if (commit.did !== did) throw new Error(`The commit belongs to ${commit.did}, expected ${did}.`);
+  const key = parsePublicKey(signingKey);
+  if (!(await verifySignature(key, removeMapEntry(block, 'sig'), commit.sig))) {
+    throw new Error('The commit is not signed by the key in the DID document.');
+  }
+  return { rev: commit.rev, data: commit.data, curveName: key.curve.name };
+}
+
+/** Checks what the view supplies in addition to the record. @param {Post} post @param {Identity} identity */
+function verifyAttribution(post, { did, handles, hostUrl }) {
+  const { author } = post;
+  if (author.did !== did || parseAtUri(post.uri).did !== did) throw new Error(`The view attributes ${post.uri} to ${author.did}.`);
+  if (author.handle !== 'handle.invalid' && !handles.includes(author.handle)) {
+    throw new Error(`The view shows the handle ${author.handle}, which the DID document does not claim.`);
+  }
+  const imageOrigin = getImageOrigin(post) ?? hostUrl;
+  if (imageOrigin !== hostUrl) throw new Error(`The view loads the images from ${imageOrigin}, expected ${hostUrl}.`);
+}
+
+/**
+ * Throws unless carBytes proves that identity's key signed exactly post.record at post.uri.
+ * @param {Post} post @param {Identity} identity @param {Bytes} carBytes
+ */
+export async function verifyPost(post, identity, carBytes) {
+  verifyAttribution(post, identity);
+  const proof = await readCar(carBytes);
+  const { rev, data, curveName } = await verifyCommit(proof.getBlock(proof.rootCid), identity);
+  const { collection, rkey } = parseAtUri(post.uri);
+  const { cid, nodeCount } = findRecord(proof, data, `${collection}/${rkey}`);
+  if (!cid) throw new Error(`The signed repository has no such post at revision ${rev}. It may have been deleted.`);
+  if (cid !== post.cid || !matchesJson(decodeCbor(proof.getBlock(cid)), post.record)) {
+    throw new Error(`The post that this view shows differs from the record signed at revision ${rev}.`);
+  }
+  return { rev, curveName, nodeCount, blockCount: proof.blocks.size, commitCid: proof.rootCid };
+}

@@ -1,0 +1,66 @@
+// Status messages, errors and modal dialogs.
+
+import { createElement } from './dom.js';
+
+const TOAST_DURATION_MS = 6000;
+
+export const toastRegion = createElement('div', { class: 'toasts', role: 'status' });
+
+/** @param {unknown} error */
+export function describeError(error) {
+  return error instanceof Error ? error.message : String(error);
+}
+
+/** Replaces the previous toast. @param {Child[]} content */
+export function showToast(...content) {
+  const toast = createElement('p', { class: 'toast' }, ...content);
+  toastRegion.replaceChildren(toast);
+  setTimeout(() => toast.remove(), TOAST_DURATION_MS);
+}
+
+/** @param {unknown} error */
+export function renderError(error) {
+  return createElement('p', { class: 'notice failure', role: 'alert' }, describeError(error));
+}
+
+/**
+ * Runs action unless control's previous action is still running. The control is not disabled,
+ * because that would remove the keyboard focus from it.
+ * @param {HTMLElement} control @param {() => unknown} action @param {(error: unknown) => void} [reportError]
+ */
+export async function runAction(control, action, reportError = (error) => showToast(describeError(error))) {
+  if (control.hasAttribute('aria-busy')) return;
+  control.setAttribute('aria-busy', 'true');
+  try {
+    await action();
+  } catch (error) {
+    reportError(error);
+  } finally {
+    control.removeAttribute('aria-busy');
+  }
+}
+
+/** @param {string} label @param {() => unknown} action @param {string} [className] */
+export function renderButton(label, action, className = '') {
+  /** @type {HTMLButtonElement} */
+  const button = createElement('button', { type: 'button', class: `button ${className}`, click: () => runAction(button, action) }, label);
+  return button;
+}
+
+/** The browser keeps the focus in the dialog, and restores it on close. @param {string} title @param {Child[]} content */
+export function openDialog(title, ...content) {
+  const dialog = createElement('dialog', { 'aria-label': title }, createElement('h2', {}, title), ...content);
+  dialog.addEventListener('close', () => dialog.remove());
+  document.body.append(dialog);
+  dialog.showModal();
+  return dialog;
+}
+
+/** @param {string} title @param {string} explanation @param {string} confirmLabel @returns {Promise<boolean>} */
+export function requestConfirmation(title, explanation, confirmLabel) {
+  /** @type {HTMLDialogElement} */
+  const dialog = openDialog(title, createElement('p', {}, explanation), createElement('div', { class: 'button-row' },
+    renderButton('Cancel', () => dialog.close()),
+    renderButton(confirmLabel, () => dialog.close('confirmed'), 'danger')));
+  return new Promise((resolve) => dialog.addEventListener('close', () => resolve(dialog.returnValue === 'confirmed')));
+}

@@ -1,0 +1,37 @@
+// Formats times, counts and named values.
+
+import { createElement } from './dom.js';
+
+const countFormat = new Intl.NumberFormat(undefined, { notation: 'compact' });
+const dateFormat = new Intl.DateTimeFormat(undefined, { dateStyle: 'medium' });
+const dateTimeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: 'medium', timeStyle: 'short' });
+
+/** @param {number | undefined} count */
+export function formatCount(count) {
+  return countFormat.format(count ?? 0);
+}
+
+/** @param {Date} date */
+function formatAge(date) {
+  const minuteCount = Math.trunc((Date.now() - date.getTime()) / 60_000);
+  if (minuteCount < 0 || minuteCount >= 24 * 60) return dateFormat.format(date);
+  if (minuteCount >= 60) return `${Math.floor(minuteCount / 60)}h`;
+  return minuteCount === 0 ? 'now' : `${minuteCount}m`;
+}
+
+/** @param {string} datetime */
+export function renderTime(datetime) {
+  const date = new Date(datetime);
+  if (Number.isNaN(date.getTime())) return 'undated';
+  return createElement('time', { datetime, title: dateTimeFormat.format(date) }, formatAge(date));
+}
+
+/** @param {Record<string, string>} facts */
+export function renderFacts(facts) {
+  return createElement('dl', {}, ...Object.entries(facts).flatMap(([name, value]) => [createElement('dt', {}, name), createElement('dd', {}, value)]));
+}
+
+/** @param {string} href @param {number | undefined} count @param {string} singular @param {string} [plural] */
+export function renderStatistic(href, count, singular, plural = `${singular}s`) {
+  return createElement('a', { href }, createElement('strong', {}, formatCount(count)), ` ${count === 1 ? singular : plural}`);
+}

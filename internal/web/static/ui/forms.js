@@ -1,0 +1,49 @@
+// Labeled fields, and forms that report their errors.
+
+import { isLoopback, normalizeServerUrl } from '../api/syntax.js';
+import { createElement, setChildren } from './dom.js';
+import { renderError, runAction } from './feedback.js';
+
+/** Attributes of an input whose value is not prose. */
+export const IDENTIFIER_ATTRIBUTES = { required: true, autocapitalize: 'none', spellcheck: 'false' };
+
+let fieldCount = 0;
+
+/** @param {string} label @param {HTMLElement} control @param {Child} [hint] */
+export function renderField(label, control, hint) {
+  control.id = `field-${++fieldCount}`;
+  if (hint) control.setAttribute('aria-describedby', `${control.id}-hint`);
+  return createElement('div', { class: 'field' },
+    createElement('label', { for: control.id }, label),
+    control,
+    hint && createElement('small', { id: `${control.id}-hint` }, hint));
+}
+
+/** @param {string} label */
+export function renderSubmitButton(label) {
+  return createElement('button', { class: 'button primary' }, label);
+}
+
+/** A failed submission keeps the input. @param {() => unknown} submit @param {Child[]} children */
+export function renderForm(submit, ...children) {
+  const errorRegion = createElement('div');
+  const form = createElement('form', { class: 'stack' }, ...children, errorRegion);
+  form.addEventListener('submit', (event) => {
+    event.preventDefault();
+    errorRegion.replaceChildren();
+    runAction(form, submit, (error) => errorRegion.replaceChildren(renderError(error)));
+  });
+  return form;
+}
+
+/** Fills notice with the origin that will receive a password. @param {HTMLElement} notice @param {string} address */
+export function showPasswordDestination(notice, address) {
+  try {
+    const { origin, protocol, hostname } = new URL(normalizeServerUrl(address));
+    setChildren(notice, 'Your password is sent only to ', createElement('strong', {}, origin), '. Continue only if that is your host.',
+      protocol === 'http:' && !isLoopback(hostname) && ' This connection is not encrypted.');
+  } catch {
+    setChildren(notice, 'Enter the address of your host.');
+  }
+  return notice;
+}

@@ -1,0 +1,81 @@
+// Fetches the proof of a post, and reports exactly what was verified.
+
+import { resolveDid } from '../api/identity.js';
+import { parseAtUri } from '../api/syntax.js';
+import { sendXrpc } from '../api/xrpc.js';
+import { verifyPost } from '../proof/verify.js';
+import { createElement, setChildren } from './dom.js';
+import { describeError } from './feedback.js';
+import { renderFacts } from './format.js';
+import { createIcon } from './icons.js';
+
+/** A record has at most 1 MB, and its path a few kilobytes. */
+const MAX_PROOF_BYTES = 4 << 20;
+
+/** @param {Response} response */
+async function readProof(response) {
+  let byteCount = 0;
+  const limiter = new TransformStream({
+    transform(chunk, controller) {
+      byteCount += chunk.length;
+      if (byteCount > MAX_PROOF_BYTES) controller.terminate();
+      else controller.enqueue(chunk);
+    },
+  });
+  const buffer = await new Response(response.body?.pipeThrough(limiter)).arrayBuffer();
+  if (byteCount > MAX_PROOF_BYTES) throw new Error(`The host's proof has more than ${MAX_PROOF_BYTES} bytes.`);
+  return new Uint8Array(buffer);
+}
+
+/** @param {Post} post */
+async function fetchEvidence(post) {
+  if (!isSecureContext) throw new Error('Browsers provide WebCrypto only to pages served over HTTPS or from localhost.');
+  const parameters = parseAtUri(post.uri);
+  const identity = await resolveDid(parameters.did);
+  return { identity, carBytes: await readProof(await sendXrpc(identity.hostUrl, 'com.atproto.sync.getRecord', { parameters })) };
+}
+
+/** @param {Post} post @param {Identity} identity @param {Awaited<ReturnType<typeof verifyPost>>} result */
+function renderDetails(post, identity, result) {
+  const checks = [
+    `The key, host and claimed handle came directly from the DID document at ${new URL(identity.documentUrl).origin}, not from this view.`,
+    `All ${result.blockCount} blocks of the host's proof match their SHA-256 hashes.`,
+    `The commit has a valid ${result.curveName} signature by that key.`,
+    `A Merkle path of length ${result.nodeCount} leads from the commit to this record.`,
+    'The record shown here is identical to the signed one.',
+  ];
+  const facts = {
+    Account: identity.did, Host: identity.hostUrl, Key: `did:key:${identity.signingKey}`,
+    Revision: result.rev, Commit: result.commitCid, Record: post.cid,
+  };
+  return [
+    createElement('ul', {}, ...checks.map((check) => createElement('li', {}, createIcon('check'), check))),
+    renderFacts(facts),
+    createElement('small', {}, 'Not verified: counts, display name, avatar, quoted posts, the bytes of images, and the directory’s operation log. '
+      + 'This view supplied the code that ran these checks, and the address of the directory.'),
+  ];
+}
+
+/** @param {Post} post @returns {Promise<{outcome: string, heading: string, details: Child[]}>} */
+async function checkProvenance(post) {
+  let evidence;
+  try {
+    evidence = await fetchEvidence(post);
+    const result = await verifyPost(post, evidence.identity, evidence.carBytes);
+    return { outcome: 'success', heading: 'Verified in your browser', details: renderDetails(post, evidence.identity, result) };
+  } catch (error) {
+    // A server that does not respond is no evidence of forgery.
+    const verdict = evidence ? { outcome: 'failure', heading: 'Verification failed' } : { outcome: '', heading: 'Could not be verified' };
+    return { ...verdict, details: [createElement('p', {}, describeError(error))] };
+  }
+}
+
+/** @param {Post} post */
+export function renderProvenance(post) {
+  const panel = createElement('section', { class: 'notice provenance', 'aria-label': 'Provenance', 'aria-live': 'polite' }, 'Fetching the proof…');
+  checkProvenance(post).then(({ outcome, heading, details }) => {
+    panel.className += ` ${outcome}`;
+    setChildren(panel, createElement('h2', {}, createIcon('shield'), heading), ...details);
+  });
+  return panel;
+}

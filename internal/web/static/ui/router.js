@@ -1,0 +1,98 @@
+// Shows the page that the URL's fragment names, such as #/profile/alice.test.
+
+import { getSession } from '../api/session.js';
+import { parseAtUri } from '../api/syntax.js';
+import { createElement, setChildren } from './dom.js';
+import { renderButton, renderError } from './feedback.js';
+
+const MAX_CACHED_PAGES = 10;
+
+/** @typedef {{page: Page, scrollY: number, sessionState: string}} CachedPage */
+
+/** @type {Map<number, CachedPage>} By history entry, so that Back restores a paged list and its scroll position. */
+const cachedPages = new Map();
+/** @type {CachedPage | undefined} */
+let current;
+/** @type {HTMLElement} */
+let outlet;
+/** @type {Map<string, PageLoader>} */
+let loaders;
+let navigationCount = 0;
+
+/** @param {string[]} segments */
+export function formatRoute(...segments) {
+  return `#/${segments.map((segment) => encodeURIComponent(segment).replaceAll('%3A', ':')).join('/')}`;
+}
+
+/** @param {string} uri @param {string} [pageName] @param {string[]} suffix */
+export function formatPostRoute(uri, pageName = 'post', ...suffix) {
+  const { did, rkey } = parseAtUri(uri);
+  return formatRoute(pageName, did, rkey, ...suffix);
+}
+
+/** A cached page is valid only while this value is unchanged. */
+function getSessionState() {
+  const session = getSession();
+  return `${session?.did} ${session?.lastWrite?.rev}`;
+}
+
+/** @returns {Promise<Page>} */
+async function loadPage() {
+  const [path, query] = location.hash.replace(/^#\/?/, '').split('?');
+  try {
+    const [name, ...segments] = path.split('/').map(decodeURIComponent);
+    const loader = loaders.get(name);
+    if (!loader) throw new Error(`There is no page named "${name}".`);
+    return await loader(segments, new URLSearchParams(query));
+  } catch (error) {
+    return { title: 'Not available', content: [createElement('div', { class: 'stack' }, renderError(error), renderButton('Try again', reloadPage))] };
+  }
+}
+
+async function showPage() {
+  const navigationIndex = ++navigationCount;
+  if (typeof history.state !== 'number') history.replaceState(Math.random(), '');
+  const [entryKey, sessionState] = [history.state, getSessionState()];
+  // The page that is being left already shows the writes that were made on it.
+  if (current) Object.assign(current, { scrollY, sessionState });
+  outlet.setAttribute('aria-busy', 'true');
+  const cached = cachedPages.get(entryKey);
+  const next = cached?.sessionState === sessionState ? cached : { page: await loadPage(), scrollY: 0, sessionState };
+  if (navigationIndex !== navigationCount) return;
+  cachedPages.set(entryKey, next);
+  if (cachedPages.size > MAX_CACHED_PAGES) cachedPages.delete([...cachedPages.keys()][0]);
+
+  const { title, content, focusTarget } = next.page;
+  const heading = createElement('h1', { tabindex: -1 }, title);
+  document.title = `${title} · Mumble`;
+  setChildren(outlet, heading, ...content);
+  outlet.removeAttribute('aria-busy');
+  scrollTo(0, next.scrollY);
+  // The first page leaves the focus at the start of the document, as any page load does.
+  (focusTarget ?? (current && heading))?.focus({ preventScroll: next === cached });
+  current = next;
+  dispatchEvent(new Event('routechange'));
+}
+
+export function reloadPage() {
+  cachedPages.clear();
+  return showPage();
+}
+
+/** @param {string} route */
+export function navigateTo(route) {
+  if (route !== location.hash) history.pushState(null, '', route);
+  return reloadPage();
+}
+
+/** @param {HTMLElement} element @param {Map<string, PageLoader>} pageLoaders By the first segment of the path. */
+export function startRouter(element, pageLoaders) {
+  [outlet, loaders] = [element, pageLoaders];
+  history.scrollRestoration = 'manual';
+  addEventListener('hashchange', showPage);
+  // A link to the current page causes no hashchange, and users expect it to refresh.
+  addEventListener('click', ({ target }) => {
+    if (target instanceof Element && target.closest('a')?.getAttribute('href') === (location.hash || '#/')) reloadPage();
+  });
+  showPage();
+}

@@ -1,0 +1,81 @@
+// The navigation and sidebar around every page.
+
+import { getSession } from '../api/session.js';
+import { callNotifications, listSuggestions } from '../api/view.js';
+import { renderActorRow } from './actor.js';
+import { openComposer } from './composer.js';
+import { createElement, setChildren } from './dom.js';
+import { renderButton, toastRegion } from './feedback.js';
+import { createIcon } from './icons.js';
+import { formatRoute } from './router.js';
+
+const UNREAD_POLL_INTERVAL_MS = 30_000;
+
+const unreadBadge = createElement('span', { class: 'badge' });
+
+export async function updateUnreadBadge() {
+  if (!getSession() || document.hidden) return;
+  // After a failure, the next poll corrects the badge.
+  const { count } = await callNotifications('getUnreadCount').catch(() => ({ count: 0 }));
+  setChildren(unreadBadge, ...(count > 0 ? [count > 99 ? '99+' : String(count), createElement('span', { class: 'visually-hidden' }, ' unread')] : []));
+}
+
+/** @param {string} href @param {import('./icons.js').IconName} icon @param {string} label @param {Child} [badge] */
+function renderNavigationLink(href, icon, label, badge) {
+  return createElement('a', { href, class: 'navigation-link' }, createIcon(icon), createElement('span', { class: 'label' }, label), badge);
+}
+
+function renderAccountLinks() {
+  const session = getSession();
+  if (!session) {
+    return [renderNavigationLink('#/sign-in', 'person', 'Sign in'), createElement('a', { href: '#/sign-up', class: 'button primary' }, 'Sign up')];
+  }
+  return [
+    renderNavigationLink('#/notifications', 'bell', 'Notifications', unreadBadge),
+    renderNavigationLink(formatRoute('profile', session.did), 'person', 'Profile'),
+    renderNavigationLink('#/account', 'settings', 'Account'),
+    createElement('button', { class: 'button primary compose', click: () => openComposer() },
+      createIcon('compose'), createElement('span', { class: 'label' }, 'New post')),
+  ];
+}
+
+/** @param {HTMLElement} navigation */
+function markCurrentLink(navigation) {
+  const route = location.hash.replace(/^(#\/feed\/.*)?$/, '#/').split('?')[0];
+  for (const link of navigation.querySelectorAll('.navigation-link')) {
+    link.ariaCurrent = link.getAttribute('href') === route ? 'page' : null;
+  }
+}
+
+/** @param {HTMLElement} sidebar */
+async function renderSidebar(sidebar) {
+  // The main page reports a view that fails.
+  const actors = await listSuggestions(5).catch(() => []);
+  setChildren(sidebar,
+    actors.length > 0 && createElement('section', { class: 'card' },
+      createElement('h2', {}, 'Who to follow'),
+      ...actors.map((actor) => renderActorRow({ ...actor, description: undefined }))),
+    createElement('p', { class: 'muted' },
+      `You are reading the view at ${location.host}. Select `, createIcon('shield'), ' on a post to verify its signature in your browser.'));
+}
+
+export function createShell() {
+  const navigation = createElement('nav', { class: 'navigation', 'aria-label': 'Main' });
+  const main = createElement('main', { tabindex: -1 });
+  const sidebar = createElement('aside', { class: 'sidebar', 'aria-label': 'Suggestions' });
+  const renderAccount = () => {
+    unreadBadge.replaceChildren();
+    setChildren(navigation,
+      createElement('a', { href: '#/', class: 'brand' }, createElement('img', { src: new URL('../icon.svg', import.meta.url).href, alt: '' }), 'Mumble'),
+      renderNavigationLink('#/', 'home', 'Home'),
+      renderNavigationLink('#/search', 'search', 'Search'),
+      ...renderAccountLinks());
+    renderSidebar(sidebar);
+    updateUnreadBadge();
+  };
+  document.body.append(renderButton('Skip to content', () => main.focus(), 'skip-link'), navigation, main, sidebar, toastRegion);
+  addEventListener('routechange', () => markCurrentLink(navigation));
+  setInterval(updateUnreadBadge, UNREAD_POLL_INTERVAL_MS);
+  renderAccount();
+  return { main, renderAccount };
+}

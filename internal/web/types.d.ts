@@ -1,0 +1,86 @@
+// The parts of the app.bsky lexicons that the client uses, and types that its modules share.
+
+type Bytes = Uint8Array<ArrayBuffer>;
+type Child = Node | string | false | null | undefined;
+type QueryParameters = Record<string, string | number | string[] | undefined>;
+
+interface StrongRef { uri: string; cid: string }
+interface BlobRef { ref?: { $link: string }; cid?: string }
+interface AspectRatio { width: number; height: number }
+
+interface Profile {
+  did: string;
+  handle: string;
+  displayName?: string;
+  description?: string;
+  avatar?: string;
+  banner?: string;
+  followersCount?: number;
+  followsCount?: number;
+  postsCount?: number;
+  viewer?: { following?: string; followedBy?: string };
+}
+
+interface FacetFeature { $type: string; uri?: string; did?: string; tag?: string }
+interface Facet { index: { byteStart: number; byteEnd: number }; features: FacetFeature[] }
+
+interface RecordImage { image: BlobRef; alt: string; aspectRatio?: AspectRatio }
+interface RecordEmbed {
+  $type: string;
+  images?: RecordImage[];
+  external?: { uri: string; title: string; description: string };
+  media?: RecordEmbed;
+  record?: Partial<StrongRef> & { record?: StrongRef };
+}
+
+interface PostRecord {
+  text: string;
+  createdAt: string;
+  facets?: Facet[];
+  embed?: RecordEmbed;
+  reply?: { root: StrongRef; parent: StrongRef };
+}
+
+interface QuoteView { uri?: string; author?: Profile; value?: PostRecord; record?: QuoteView }
+interface EmbedView { images?: { fullsize: string }[]; media?: EmbedView; record?: QuoteView }
+
+interface Post extends StrongRef {
+  author: Profile;
+  record: PostRecord;
+  embed?: EmbedView;
+  replyCount?: number;
+  repostCount?: number;
+  likeCount?: number;
+  quoteCount?: number;
+  viewer?: { like?: string; repost?: string };
+}
+
+interface FeedItem { post: Post; reason?: { by?: Profile }; reply?: { parent: Partial<Post> } }
+interface Thread { post?: Post; parent?: Thread; replies?: Thread[] }
+interface Feed { uri: string; displayName: string; description?: string; requiresViewer?: boolean }
+
+interface AccountNotification {
+  uri: string;
+  author: Profile;
+  reason: string;
+  reasonSubject?: string;
+  isRead: boolean;
+  indexedAt: string;
+}
+
+interface Session {
+  hostUrl: string;
+  did: string;
+  handle: string;
+  accessJwt: string;
+  refreshJwt: string;
+  lastWrite?: { rev: string; timeMs: number };
+}
+
+interface Identity { did: string; documentUrl: string; hostUrl: string; signingKey: string; handles: string[] }
+interface PreparedImage { blob: Blob; aspectRatio: AspectRatio }
+interface Draft { text: string; images: (PreparedImage & { alt: string })[]; parent?: Post; quoted?: Post }
+
+interface Page { title: string; content: Child[]; focusTarget?: HTMLElement }
+/** segments is the decoded path after the page's name. */
+type PageLoader = (segments: string[], query: URLSearchParams) => Page | Promise<Page>;

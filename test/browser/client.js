@@ -1,0 +1,68 @@
+// Opens the web client. Every test that does so also checks that the page had no uncaught error or
+// policy violation, contacted only the network's nodes, and sent credentials only to the user's host.
+import assert from 'node:assert/strict'
+import { after } from 'node:test'
+import { launchChromium } from './chromium.js'
+import { directoryUrl, hostUrls, viewUrl } from './network.js'
+
+const browser = await launchChromium()
+after(() => browser.close())
+
+function checkRequest(request, ownHostUrl) {
+  const { origin, pathname } = new URL(request.url())
+  if (origin === ownHostUrl) return
+  assert.ok([viewUrl, directoryUrl, ...hostUrls].includes(origin), `request to ${origin}`)
+  assert.equal(request.method(), 'GET', `${request.method()} ${request.url()}`)
+  const { authorization = '', ...otherHeaders } = request.headers()
+  assert.doesNotMatch(request.url() + JSON.stringify(otherHeaders), /secret-password|eyJ/)
+  if (!authorization) return
+  assert.equal(origin, viewUrl, `token sent to ${request.url()}`)
+  const { aud, lxm, scope } = JSON.parse(Buffer.from(authorization.split('.')[1], 'base64url'))
+  const expected = { aud: `did:web:${encodeURIComponent(new URL(viewUrl).host)}`, lxm: pathname.replace('/xrpc/', ''), scope: undefined }
+  assert.deepEqual({ aud, lxm, scope }, expected)
+}
+
+// With account, the page starts signed in. Other options are those of a browser context.
+export async function openClient(t, { account, hostUrl = account?.hostUrl, route = '', ...options } = {}) {
+  const { did, handle, accessJwt, refreshJwt } = account ?? {}
+  const localStorage = account ? [{ name: 'mumble.session', value: JSON.stringify({ hostUrl, did, handle, accessJwt, refreshJwt }) }] : []
+  const context = await browser.newContext({ storageState: { cookies: [], origins: [{ origin: viewUrl, localStorage }] }, locale: 'en-US', ...options })
+  const [requests, errors] = [[], []]
+  context.on('request', (request) => requests.push(request))
+  context.on('weberror', (event) => errors.push(event.error().stack))
+  context.on('console', (message) => /Content Security Policy|Trusted/.test(message.text()) && errors.push(message.text()))
+  t.after(async () => {
+    await context.close()
+    assert.deepEqual(errors, [])
+    for (const request of requests) checkRequest(request, hostUrl)
+  })
+  const page = await context.newPage()
+  await page.goto(`${viewUrl}/${route}`)
+  return page
+}
+
+export const formatThreadRoute = ({ uri }) => uri.replace('at://', '#/post/').replace('app.bsky.feed.post/', '')
+
+// Returns the post whose own text, not that of a quote, contains text.
+export const findPost = (page, text) => page.locator('article', { has: page.locator('.row-body > .text', { hasText: text }) })
+
+export const findButton = (scope, name) => scope.getByRole('button', { name, exact: true })
+
+export const findLink = (scope, name) => scope.getByRole('link', { name, exact: true })
+
+export const waitForText = (scope, text) => scope.getByText(text).first().waitFor()
+
+export async function submitDraft(page, text) {
+  await page.getByLabel('Text', { exact: true }).fill(text)
+  await findButton(page, 'Post').click()
+  await page.getByRole('dialog').waitFor({ state: 'detached' })
+}
+
+// Changes the JSON responses of one method of the view, as a lying view would.
+export function alterResponses(page, nsid, alter) {
+  return page.route(`${viewUrl}/xrpc/${nsid}?*`, async (route) => {
+    const json = await (await route.fetch()).json()
+    alter(json)
+    await route.fulfill({ json })
+  })
+}

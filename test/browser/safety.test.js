@@ -1,0 +1,88 @@
+import assert from 'node:assert/strict'
+import { test } from 'node:test'
+import { alterResponses, findButton, findPost, formatThreadRoute, openClient, waitForText } from './client.js'
+import { createAccount, createPost, createRecords, directoryUrl, hostUrls } from './network.js'
+
+async function verifyAnchor(page) {
+  await findButton(page.locator('.anchor'), 'Verify provenance').click()
+  const panel = page.getByRole('region', { name: 'Provenance' })
+  await panel.getByRole('heading').waitFor()
+  return panel.textContent()
+}
+
+for (const [keyType, curveName] of [['k256', 'K-256'], ['p256', 'P-256']]) {
+  test(`verifies a post signed with ${curveName}`, async (t) => {
+    const account = await createAccount(`signer-${keyType}`, { keyType })
+    const post = await createPost(account, 'Signed', { extra: { count: -7, bytes: { $bytes: 'AQI' }, list: [null, true] } })
+    const report = await verifyAnchor(await openClient(t, { route: formatThreadRoute(post) }))
+    const { verificationMethods } = await (await fetch(`${directoryUrl}/${account.did}/data`)).json()
+    for (const expected of ['Verified in your browser', `valid ${curveName}`, directoryUrl, account.hostUrl, verificationMethods.atproto, post.cid]) {
+      assert.ok(report.includes(expected), `"${report}" lacks "${expected}"`)
+    }
+  })
+}
+
+test('provenance fails when the view alters a post', async (t) => {
+  const [author, other] = await Promise.all([createAccount('author'), createAccount('bystander')])
+  const [signed, sibling] = [await createPost(author, 'I agree'), await createPost(author, 'Another signed post')]
+  const page = await openClient(t, { route: formatThreadRoute(signed) })
+  const alterations = [
+    ['text', (post) => (post.record.text = 'I disagree'), /differs from the record signed/],
+    ['added field', (post) => (post.record.facets = []), /differs from the record signed/],
+    ['CID', (post) => (post.cid = sibling.cid), /differs from the record signed/],
+    ['invented post', (post) => (post.uri = post.uri.replace(/\w+$/, '3aaaaaaaaaaaa')), /has no such post/],
+    ['author', (post) => Object.assign(post.author, { did: other.did, handle: other.handle }), /The view attributes/],
+    ['handle', (post) => (post.author.handle = other.handle), /does not claim/],
+    ['image origin', (post) => (post.embed = { images: [{ fullsize: `${hostUrls[1]}/image` }] }), /loads the images from/],
+  ]
+  for (const [name, alter, expected] of alterations) {
+    await t.test(name, async () => {
+      await alterResponses(page, 'app.bsky.feed.getPostThread', ({ thread }) => alter(thread.post))
+      await page.reload()
+      const report = await verifyAnchor(page)
+      assert.match(report, /^Verification failed/)
+      assert.match(report, expected)
+    })
+  }
+})
+
+test('an unreachable host or an oversized proof is not reported as a forgery', async (t) => {
+  const post = await createPost(await createAccount('unreachable'), 'No proof')
+  const page = await openClient(t, { route: formatThreadRoute(post) })
+  const respondWithBytes = (byteCount) => (route) => route.fulfill({ body: Buffer.alloc(byteCount) })
+  for (const [respond, expected] of [
+    [(route) => route.abort(), /^Could not be verified.*did not respond/],
+    [respondWithBytes((4 << 20) + 1), /^Could not be verified.*more than 4194304 bytes/],
+    [respondWithBytes(4 << 20), /^Verification failed/],
+  ]) {
+    await page.route('**/com.atproto.sync.getRecord?*', respond)
+    await page.reload()
+    assert.match(await verifyAnchor(page), expected)
+  }
+})
+
+test('markup and script URLs stay text', async (t) => {
+  const markup = '<img src=x onerror=alert(1)><script>alert(2)</script>'
+  const account = await createAccount('hostile')
+  const createLink = (byteStart, byteEnd, uri) => ({ index: { byteStart, byteEnd }, features: [{ $type: 'app.bsky.richtext.facet#link', uri }] })
+  const text = `bank.test é ${markup}`
+  await createRecords(account, 'app.bsky.actor.profile', [{ displayName: markup, description: markup }], 'self')
+  await createPost(account, text, {
+    facets: [
+      createLink(0, 9, 'https://other.test/'), createLink(2, 5, 'https://overlap.test/'), createLink(11, 12, 'https://split.test/'),
+      createLink(13, 17, 'javascript:alert(3)'), createLink(18, 21, 'data:text/html,x'), createLink(30, 9000, 'https://beyond.test/'),
+    ],
+    embed: { $type: 'app.bsky.embed.external', external: { uri: 'javascript:alert(4)', title: markup, description: markup } },
+  })
+  const page = await openClient(t, { route: `#/profile/${account.did}` })
+  const post = findPost(page, 'bank.test')
+  assert.equal(await post.locator('.text').textContent(), `bank.test (other.test) é ${markup}`)
+  assert.equal(await page.locator('.profile h2').textContent(), markup)
+  assert.equal(await page.locator('main img, main script').count(), 0)
+  assert.deepEqual(await page.locator('a:not([href^="#/"])').evaluateAll((links) => links.map(({ href }) => href)), ['https://other.test/'])
+
+  await alterResponses(page, 'app.bsky.feed.getAuthorFeed', ({ feed }) => feed.push({ post: { ...feed[0].post, record: { facets: 7 } } }))
+  await page.reload()
+  await waitForText(page, 'This item is malformed.')
+  await post.waitFor()
+})
