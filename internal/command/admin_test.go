@@ -1,0 +1,45 @@
+package command
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/identity/identitytest"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+func TestAdminCommandsManageAccounts(t *testing.T) {
+	host := hosttest.Start(t, identitytest.Start(t).URL, func(h *hosttest.Host) { h.HostConfig.OpenSignup = false })
+	shell, handle := userShell{t, t.TempDir()}, host.FormatHandle("alice")
+	shell.expect(2, "--admin-token-file FILE", "admin", "invite", "--url", host.URL)
+	t.Setenv("MUMBLE_URL", host.URL+"/")
+	t.Setenv("MUMBLE_ADMIN_TOKEN_FILE", filepath.Join(host.Config.DataDir, daemon.AdminTokenFileName))
+	expectError := func(err error, name string) {
+		t.Helper()
+		if (err == nil) != (name == "") || err != nil && !xrpc.HasErrorName(err, name) {
+			t.Fatalf("error = %v, expected %q", err, name)
+		}
+	}
+	openSession := func(method string, input map[string]string) error {
+		_, err := host.OpenSession(t.Context(), "com.atproto.server."+method, "", input)
+		return err
+	}
+
+	code := strings.TrimSpace(shell.expect(0, "", "admin", "invite", "--uses", "2"))
+	expectError(openSession("createAccount", map[string]string{"handle": handle, "inviteCode": code}), "")
+	shell.expect(0, "", "admin", "revoke-invite", code)
+	expectError(openSession("createAccount", map[string]string{"handle": host.FormatHandle("bob"), "inviteCode": code}), "InvalidInviteCode")
+
+	credentials := decodeOutput[map[string]string](t, shell.expect(0, "", "admin", "reset-password", "--json", "@"+handle))
+	credentials["identifier"] = handle
+	shell.expect(0, "taken down = true", "admin", "takedown", handle)
+	expectError(openSession("createSession", credentials), "AccountTakedown")
+	shell.expect(0, "taken down = false", "admin", "reinstate", handle)
+	expectError(openSession("createSession", credentials), "")
+	shell.expect(0, "", "admin", "delete-account", handle)
+	shell.expect(1, "RepoNotFound", "admin", "takedown", handle)
+	shell.expect(0, "The stream is at seq 6", "admin", "subscribers")
+}

@@ -1,0 +1,49 @@
+# When a host stops signing, and what it fetches before it starts
+
+These decisions were reasoned about and then tested; none involved a measurement.
+
+## Fetching the previous host's last commits
+
+Standard tools export first and deactivate last, so writes in between exist only on the old host. The obvious place to
+fetch them is activation. That is after the directory has moved the identity, and the new host then signs over whatever
+it fetched: a stale host that keeps signing would get commits from after its epoch into every view, under the new key.
+
+So the fetch happens in `submitPlcOperation`, before the operation is published, when the old host still has authority
+and `signPlcOperation` has already fenced it. Activation fetches only if the owner published the operation directly.
+It then takes only commits whose revision precedes the operation's timestamp, and none if two operations have followed
+the old key. A hostile host can backdate a revision, so an owner who distrusts it sends `skipPreviousHost`.
+
+A host that reports a later head and does not supply it fails the request. One that does not respond is skipped,
+because an account must be able to leave a dead host.
+
+A host that sees an account leave fences it and does not deactivate it. Deactivation would hide the commits that the
+new host is about to fetch.
+
+## Mistakes found by review and tests
+
+- Activation lifted the fence of a prepared move, but the signed operation stayed valid and could be published later,
+  while the host accepted writes. Activation now first publishes an operation that changes nothing, which invalidates it.
+- An account that returned to a host where it had never been deactivated skipped the fetch and lost the other host's writes.
+- The reader of directory updates waited for each account's lock, so one slow migration delayed every other fence.
+- A replicated host checked the administration token again on the leader, whose token can differ.
+
+## A single member on an old disk
+
+A disk cannot tell that it is old. Before it serves anything, the host asks its relays for their cursor on its stream
+(the standard `getHostStatus`), which is one request however many accounts it has. It refuses subscriptions until then,
+because a relay that got `FutureCursor` would reset that cursor. If a relay is ahead, the host fetches the commits after
+each of its heads, checks them with its own keys and republishes them at seqs that start from the time in microseconds.
+An account whose commits no relay can supply is fenced; the first version only logged it, and would have forked it.
+
+If no relay responds within `--recovery-timeout`, the host presumes that its disk is current. Waiting forever would
+make every restart depend on a relay. Accounts, keys, sessions, blobs and statuses from after the backup are not in any
+commit, and are lost.
+
+## Clock steps
+
+Revisions never decrease, so one revision from next year blocks a repository for a year. Refusing to sign after a forward
+step is safe, but turns a wrong clock into an outage. The host instead keeps signing with a reference time that advances
+with the monotonic clock, whenever the wall clock is more than a minute ahead of it. The reference is the directory's
+`Date` header, which also covers a clock that was wrong at the start. A reference that is behind only makes revisions
+older than they need be. An imported revision more than four minutes ahead is not continued from, since a migration
+starts a new epoch in which a lower revision is valid.
