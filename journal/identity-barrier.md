@@ -68,4 +68,4 @@ export, not with the reference server.
 
 A `did:web` has no history, so a new mirror cannot know whether its key was ever on another host. It is always treated as reused.
 
-A directory lease, the other way to avoid the round trip, was not built.
+A lease, which avoids the round trip, is compared in `barrier-or-lease.md`.

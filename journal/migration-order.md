@@ -39,6 +39,6 @@ itself, together with the new host's URL, and signs the token with that. Derivin
 under concurrent writes. It passed at once. The command test found what it had missed: a move that starts with the old host, loses
 it, and continues from a backup would have imported the backup over a newer copy. An import now never lowers the revision.
 
-With `@atproto/pds` 0.7.3 on loopback, by hand and once: Mumble to the reference and back, a return to its deactivated account, a
-move with an emailed code, and SIGKILL in `switch`. After activation it keeps the old key's signature; an empty `applyWrites` makes it
+`test/peers` moves an account away from `@atproto/pds` 0.7.3 with an emailed code, back to its deactivated account, and away again.
+After activation the reference keeps the old key's signature; an empty `applyWrites` makes it
 sign, and is safe to repeat.
