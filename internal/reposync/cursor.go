@@ -80,6 +80,7 @@ type receipt struct {
 	span      *cursorSpan
 	source    *source
 	byteCount int
+	isBulk    bool
 }
 
 // newReceipt adds an unfinished input to the span.
@@ -93,6 +94,9 @@ func (e *Engine) finish(r receipt) {
 	if r.source != nil {
 		r.source.inputBytes -= r.byteCount
 		e.inputBytes -= r.byteCount
+		if r.isBulk {
+			r.source.shedding.bulkBytes -= r.byteCount
+		}
 		if r.source.isBlocked {
 			e.notifyProgress()
 		}

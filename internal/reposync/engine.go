@@ -96,9 +96,10 @@ type Engine struct {
 	// firstCopies maps the claimed CID of each commit in the pipeline to its first copy.
 	firstCopies  map[cid.CID]*input
 	verifyQueues verifyQueues
-	inputBytes   int // Charged to all sources.
-	heldBytes    int // In all reorder buffers.
-	webBarriers  int // did:web barriers in progress.
+	inputBytes   int       // Charged to all sources.
+	heldBytes    int       // In all reorder buffers.
+	webBarriers  int       // did:web barriers in progress.
+	shedAt       time.Time // When a bulk commit was last dropped for lack of memory.
 	output       outputQueues
 
 	sources    map[string]*source

@@ -18,6 +18,7 @@ type repoEntry struct {
 
 	inputs        queue[*input] // In order of arrival, which is the order of delivery.
 	hasWebBarrier bool
+	shedRev       ids.TID // The highest revision claimed by a dropped commit, while its hint is in inputs.
 	// heldSpans keeps the cursors of held commits from advancing until they are applied or the
 	// repair is in the checkpoint.
 	heldSpans    []*cursorSpan

@@ -41,6 +41,7 @@ type sourceHealth struct {
 	resumedAt     time.Time // When it first connected with a backlog.
 	backlogEndSeq int64     // Its last event when it connected, until that has arrived; otherwise 0.
 	receivedAt    time.Time // When the last commit arrived.
+	currentAt     time.Time // When a commit last arrived within maxCurrentLag.
 	appliedAt     time.Time // When the last commit from it was applied.
 	blockedAt     time.Time // When it was last over its memory budget.
 
@@ -76,6 +77,9 @@ func (s *sourceHealth) noteFrames(batch *receivedFrames, now, wallTime time.Time
 	}
 	if age < s.lag-lagWindow/4 {
 		s.lag, s.gainedAt = age, now
+	}
+	if age <= maxCurrentLag {
+		s.currentAt = now
 	}
 	s.windowLag, s.receivedAt = min(s.windowLag, age), now
 }
@@ -159,6 +163,9 @@ func (e *Engine) demote(src *source, reason string, now time.Time) {
 
 // blameWithholding notes that a commit made at madeAt had to be fetched from its host.
 func (e *Engine) blameWithholding(madeAt, now time.Time) {
+	if now.Sub(e.shedAt) < time.Minute {
+		return // We may have dropped it ourselves.
+	}
 	for _, src := range e.sources {
 		if s := &src.health; s.isConnected && s.connectedAt.Before(madeAt) && !src.isBehind(now) {
 			if s.withheldCount++; s.withheldCount >= maxWithheldCommits {

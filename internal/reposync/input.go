@@ -49,6 +49,7 @@ type input struct {
 	entry      *repoEntry
 	receipt    receipt
 	isBulk     bool
+	isShed     bool // It stands for commits that were dropped unread; see repoEntry.shedRev.
 
 	state            inputState
 	hasPassedBarrier bool
@@ -72,11 +73,17 @@ func (e *Engine) admit(in *input, span *cursorSpan) bool {
 		e.releaseIfIdle(entry)
 		return false
 	}
+	in.isBulk = len(in.frame) > maxLiveFrameBytes || entry.inputs.len() >= maxLiveInputs
+	if in.isBulk && in.isCommit() && e.shouldShed(src, entry, in.receivedAt) && !e.shed(in, entry) {
+		return false
+	}
 	in.entry, in.receipt = entry, span.newReceipt()
 	in.receipt.source, in.receipt.byteCount = src, len(in.frame)+inputOverheadBytes
 	src.inputBytes += in.receipt.byteCount
 	e.inputBytes += in.receipt.byteCount
-	in.isBulk = len(in.frame) > maxLiveFrameBytes || entry.inputs.len() >= maxLiveInputs
+	if in.receipt.isBulk = in.isBulk; in.isBulk {
+		src.shedding.bulkBytes += in.receipt.byteCount
+	}
 	entry.inputs.push(in)
 
 	first := e.firstCopies[in.summary.Commit]
@@ -183,6 +190,9 @@ func (e *Engine) deliverInputs(entry *repoEntry, now time.Time) {
 			return
 		}
 		entry.inputs.pop()
+		if in.isShed {
+			entry.shedRev = 0
+		}
 		if e.firstCopies[in.summary.Commit] == in {
 			delete(e.firstCopies, in.summary.Commit)
 		}
@@ -233,7 +243,10 @@ func (e *Engine) deliver(in *input, now time.Time) bool {
 	}
 	switch event := result.hint.(type) {
 	case nil:
-		return e.deliverCommit(in, now)
+		if !in.isShed {
+			return e.deliverCommit(in, now)
+		}
+		entry.observeRevHint(entry.shedRev, now)
 	case *firehose.Account:
 		entry.observeStatusHint(ParseAccountStatus(event.Active, event.Status), now)
 	case *firehose.Identity:

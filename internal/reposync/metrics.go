@@ -13,11 +13,11 @@ const metricPrefix = "sync_"
 
 // Metrics are the metrics of a process's successive Engines, of which one runs at a time.
 type Metrics struct {
-	appliedCommits, duplicates, epochChanges     prometheus.Counter
-	auditedHeads, hostResets, fetchedRecords     prometheus.Counter
-	rejections, repairs, demotions, cursorLosses *prometheus.CounterVec
-	fetchedRepos, fetchedBytes, failovers        *prometheus.CounterVec
-	commitAge, batchChanges, signatureBatchSizes prometheus.Histogram
+	appliedCommits, duplicates, shedCommits, epochChanges prometheus.Counter
+	auditedHeads, hostResets, fetchedRecords              prometheus.Counter
+	rejections, repairs, demotions, cursorLosses          *prometheus.CounterVec
+	fetchedRepos, fetchedBytes, failovers                 *prometheus.CounterVec
+	commitAge, batchChanges, signatureBatchSizes          prometheus.Histogram
 
 	gauges *gaugeCollector
 }
@@ -37,6 +37,7 @@ func NewMetrics(node *daemon.Node) *Metrics {
 	metrics := &Metrics{
 		appliedCommits: newCounter("commits_total", "Commits applied from streams."),
 		duplicates:     newCounter("duplicates_total", "Commits dropped as copies of applied ones."),
+		shedCommits:    newCounter("shed_commits_total", "Bulk commits dropped unread under overload, to be fetched from their hosts."),
 		epochChanges:   newCounter("epoch_changes_total", "Stored accounts whose key or host changed."),
 		auditedHeads:   newCounter("audited_heads_total", "Heads that hosts listed."),
 		hostResets:     newCounter("host_resets_total", "Hosts that no longer knew our audit cursor."),

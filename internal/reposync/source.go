@@ -1,6 +1,7 @@
 package reposync
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,6 +48,7 @@ type source struct {
 	lanes      [2]queue[*input]        // Inputs that wait for a verifier: live, then bulk.
 	health     sourceHealth
 	mode       relayMode
+	shedding   sheddingState
 }
 
 // pendingBarrier is the barrier that started after inputs were received.
@@ -233,16 +235,26 @@ func (e *Engine) receiveFrames(ctx context.Context, src *source, frames [][]byte
 			return err
 		}
 	}
+	return e.waitForBudget(ctx, src)
+}
+
+// waitForBudget blocks while the source has more in memory than it may.
+func (e *Engine) waitForBudget(ctx context.Context, src *source) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	defer func() { src.isBlocked = false }()
-	return e.waitUntil(ctx, func() bool {
+	var blockedAt time.Time
+	err := e.waitUntil(ctx, func() bool {
 		src.isBlocked = src.mode.announcements.len() >= maxAnnouncements || src.inputBytes > maxSourceBytes || e.inputBytes > maxInputBytes && src.inputBytes > guaranteedSourceBytes
 		if src.isBlocked {
 			src.health.blockedAt = time.Now()
+			blockedAt = cmp.Or(blockedAt, src.health.blockedAt)
 		}
 		return !src.isBlocked
 	})
+	if src.isBlocked = false; !blockedAt.IsZero() {
+		e.noteBlocked(src, blockedAt, time.Now())
+	}
+	return err
 }
 
 // admitFrames returns the inputs that need a barrier, and how long the source must pause.
