@@ -5,16 +5,24 @@
 //
 // An input is a stream event, a head that a host lists, or a host's answer to a repair request.
 // Every input is verified, then waits for an identity barrier that started after it was received,
-// and is then given to the repository's state machine (repoMachine), which is deterministic and
-// does no I/O. The machine emits Changes, which the Engine sends to the Sink in batches together
-// with the cursors of the inputs that they complete.
+// and is then given to the repository's state machine, which is deterministic and does no I/O. The
+// machine emits Changes, which the Engine sends to the Sink in batches together with the cursors of
+// the inputs that they complete.
 //
 // Only signed commits are taken from a stream. Unsigned events and listed heads merely make the
 // Engine ask the account's current host.
 //
+//	machine, machine_repair, repairstate    the state machine
+//	source, input, verifier, verify         from a socket to the machine
+//	host, request, fetch, snapshot          the machine's requests to hosts
+//	audit, directory                        inputs that no stream delivers
+//	entry, output, cursor                   from the machine to the sink
+//	health, failover, shedding, quota       policies for sources
+//
 // # Concurrency
 //
 // One mutex, Engine.mu, guards all state machines and queues, and is taken once per batch of
-// inputs. No I/O and no cryptography happens under it. Run owns every goroutine: one per source,
-// one per audited host, the verifiers, the repair requests, and the sink's writer.
+// inputs. No network I/O, no access to the Sink and no signature check happens under it. Run owns
+// every goroutine: two per source, two per host, the verifiers, the repair requests, and two that
+// write to the Sink.
 package reposync
