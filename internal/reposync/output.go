@@ -18,6 +18,8 @@ const (
 	maxBulkWeightInSink = 2048 // Bounds how much bulk work a live commit can find ahead of it.
 	// maxQueuedBulkWeight is where repair requests pause. Streams are bounded by their own budgets.
 	maxQueuedBulkWeight = 32 << 10
+	statusChangeWeight  = 64
+	maxUrgentWeight     = 128
 	// cursorInterval is how often cursors are added to batches, and idleCursorInterval how often
 	// they are written by themselves.
 	cursorInterval     = 100 * time.Millisecond
@@ -102,10 +104,10 @@ func (e *Engine) queueTransition(entry *repoEntry, step *transition, now time.Ti
 		entry.unackedIdentities++
 	}
 	e.recordTransition(entry, step, now)
-	e.queueOutput(item, isBulk && step.Previous.State != AwaitingHost && !entry.isPrioritized)
+	// Urgency promotes only light changes. Otherwise any reader could move a purge to the live lane.
+	isUrgent := step.Previous.State == AwaitingHost || entry.isPrioritized
+	e.queueOutput(item, isBulk && !(isUrgent && item.weight <= maxUrgentWeight))
 }
-
-const statusChangeWeight = 64
 
 // finishAfterOutput finishes r together with the entry's queued output.
 func (e *Engine) finishAfterOutput(entry *repoEntry, r receipt) {

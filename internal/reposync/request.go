@@ -59,17 +59,19 @@ func (r *repairRequest) run(ctx context.Context) error {
 	r.runCtx = ctx
 	r.transport = &meteredTransport{byteCount: e.metrics.fetchedBytes.WithLabelValues(r.jobs[0].ticket.step.String())}
 	r.client = e.newHostClient(r.host, r.transport)
-	if !r.isUrgent {
-		for _, slots := range []chan struct{}{e.repairRequests, e.repairCPU} {
-			select {
-			case slots <- struct{}{}:
-				defer func() { <-slots }()
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-		r.transport.cpuSlots = e.repairCPU
+	semaphores := []chan struct{}{e.repairRequests, e.repairCPU}
+	if r.isUrgent {
+		semaphores = semaphores[1:] // Stalled hosts can hold every request slot.
 	}
+	for _, slots := range semaphores {
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	r.transport.cpuSlots = e.repairCPU
 	fetchCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r.cancel = cancel
@@ -153,6 +155,7 @@ func listDIDs(jobs []*repairJob) []ids.DID {
 // their machines.
 func (r *repairRequest) deliverAnswers() (err error) {
 	e, jobs := r.engine, r.jobs[r.deliveredCount:r.answeredCount]
+	isLight := r.undeliveredWeight <= maxUrgentWeight
 	r.deliveredCount, r.undeliveredWeight = r.answeredCount, 0
 	if len(jobs) == 0 {
 		return nil
@@ -171,7 +174,7 @@ func (r *repairRequest) deliverAnswers() (err error) {
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		err = e.waitUntil(r.runCtx, func() bool {
-			return r.isUrgent || r.lane == laneHeads || e.output.queuedBulkWeight < maxQueuedBulkWeight
+			return r.isUrgent && isLight || r.lane == laneHeads || e.output.queuedBulkWeight < maxQueuedBulkWeight
 		})
 		if err == nil {
 			now := time.Now()

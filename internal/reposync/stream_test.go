@@ -310,6 +310,7 @@ func TestLiveCommitOvertakesAPurge(t *testing.T) {
 	}
 
 	resume := n.pauseSink()
+	n.engine().Prioritize(spammer.DID) // A waiting reader must not promote the purge.
 	n.publish(append(purge, user.commit(newPost()))...)
 	n.waitUntil("all commits are verified", func() error {
 		if count := readCounter(n.engine().metrics.appliedCommits); count < batchCount+2 {
