@@ -1,0 +1,48 @@
+# The web client: no build step, and where credentials go
+
+## Plain ES modules
+
+`go run` must produce the whole product, and no generated or fetched code is committed, which excludes a
+bundler and a framework. The client is 41 modules typed with JSDoc and checked by `tsc --strict`. One
+function builds elements, and it turns every string into a text node. The Content-Security-Policy enforces
+Trusted Types with no policy, so an assignment to `innerHTML` throws.
+
+The cost is 46 requests on a first visit (56 KB with gzip, 124 KB without). Time from navigation to the
+rendered public feed, in Chromium with 50 ms of emulated latency over HTTP/1.1, alternated three times on a
+shared machine:
+
+| | First visit (ms) | Later visit (ms) |
+|---|---|---|
+| Modules found import by import | 818, 890, 873 | 243, 249, 240 |
+| Every module in a `modulepreload` link (chosen) | 745, 746, 780 | 238, 224, 258 |
+
+Preloading gains only about 100 ms. The likely reason is the browser's six connections, which make 46 files
+eight round trips in either case; HTTP/2 at a TLS proxy was not measured. Later visits are fast because the
+URLs contain a hash of all files and are cached as immutable.
+
+## Credentials
+
+- The view resolves a handle, so it can name any DID. Requiring the DID document to claim the handle is not
+  sufficient, because anyone can register a DID that claims it. Sign-in therefore has two steps, and the
+  password field exists only beside the origin that will receive it.
+- `fetch` repeats a POST body after status 307, so redirects are errors.
+- Reads go to the view directly with a service token for one method, cached for 30 minutes. The host's proxy
+  would add a hop, and the reference host's proxy strips `Mumble-Min-Rev`. Notifications are the exception,
+  because the host stores their read state.
+- "Unlike" deletes the record that the view names in `viewer.like`. Unchecked, a view could name one of the
+  user's posts there. The client requires the user's DID and the expected collection.
+
+Every browser test ends by checking all of its requests: only the user's host may receive a POST or a session
+token, and a token sent to the view must name the view and the method.
+
+## Reading one's own writes
+
+Reads carry the last written revision for five minutes. After `NotYet` the client says that the view is
+behind and reads without it. Failing the page instead would make a lagging view unreadable for exactly the
+users who post.
+
+## What the tests missed
+
+A grid placement error put the body of every reply and repost in a feed into the avatar's column. The desktop
+tests passed, because all text was present. The phone test saw only a page of 453 pixels instead of 360; the
+cause was obvious in the first screenshot.
