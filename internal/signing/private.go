@@ -53,7 +53,8 @@ func NewPrivateKey(curve Curve, scalar []byte) (PrivateKey, error) {
 	switch {
 	case len(scalar) != 32:
 	case curve == K256:
-		parsed, err := secp256k1.NewScalarFromCanonicalBytes((*[32]byte)(scalar))
+		var parsed secp256k1.Scalar
+		_, err := parsed.SetCanonicalBytes((*[32]byte)(scalar))
 		valid = err == nil && parsed.IsZero() == 0
 	case curve == P256:
 		value := new(big.Int).SetBytes(scalar) // Parsing the key would also compute its public point.

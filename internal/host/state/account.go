@@ -203,22 +203,29 @@ func (h *Head) encode(dst []byte) []byte {
 	return appendIntegers(dagcbor.AppendBytes(dst, h.Block), int64(h.Storage), h.RecordCount, h.NodeCount, h.CommitSeq, h.ChangeSeq)
 }
 
+// readHead leaves Commit, Rev and Data unset. Applying a command does not need them, and is serial.
 func readHead(reader *dagcbor.Reader) Head {
-	var head Head
-	block, storage, recordCount, nodeCount := reader.ReadBytes(), StorageID(reader.ReadInt()), reader.ReadInt(), reader.ReadInt()
-	if len(block) > 0 {
-		signed, err := repo.DecodeHead(block)
-		reader.Fail(err)
-		head = NewHead(signed, storage, recordCount, nodeCount)
+	return Head{
+		Block: reader.ReadBytes(), Storage: StorageID(reader.ReadInt()), RecordCount: reader.ReadInt(), NodeCount: reader.ReadInt(),
+		CommitSeq: reader.ReadInt(), ChangeSeq: reader.ReadInt(),
 	}
-	head.CommitSeq, head.ChangeSeq = reader.ReadInt(), reader.ReadInt()
-	return head
+}
+
+// readAccountVersion reads only the start of an account.
+func readAccountVersion(reader *dagcbor.Reader) int64 {
+	reader.SkipValue()
+	return reader.ReadInt()
 }
 
 // decodeRepo returns a Repo that shares memory with the rows.
 func decodeRepo(accountRow, headRow []byte) (*Repo, error) {
 	accountReader, headReader := dagcbor.NewReader(accountRow), dagcbor.NewReader(headRow)
 	decoded := &Repo{Account: readAccount(&accountReader), Head: readHead(&headReader)}
+	if len(decoded.Block) > 0 {
+		signed, err := repo.DecodeHead(decoded.Block)
+		headReader.Fail(err)
+		decoded.Commit, decoded.Rev, decoded.Data = signed.CID, signed.Commit.Rev, signed.Commit.Data
+	}
 	accountReader.Fail(headReader.Finish())
 	if err := accountReader.Finish(); err != nil {
 		return nil, fmt.Errorf("decoding the stored account %q: %w", decoded.DID, err)

@@ -19,6 +19,7 @@ type Command struct {
 	// ExpectedVersion and ExpectedCommit must equal the account's; both are zero for a new account.
 	ExpectedVersion int64
 	ExpectedCommit  cid.CID
+	expectedRev     ids.TID  // The revision of ExpectedCommit.
 	Account         *Account // The new account, or nil to keep it.
 	Head            *Head    // The new head, or nil to keep it.
 	Events          []Event
@@ -43,7 +44,7 @@ type Event struct {
 
 // NewCommand returns a command that requires the account and head of current to be unchanged.
 func NewCommand(current *Repo) *Command {
-	return &Command{DID: current.DID, ExpectedVersion: current.Version, ExpectedCommit: current.Commit}
+	return &Command{DID: current.DID, ExpectedVersion: current.Version, ExpectedCommit: current.Commit, expectedRev: current.Rev}
 }
 
 // Require adds the condition that key holds value, or is absent if value is empty.
@@ -67,7 +68,7 @@ func (c *Command) encode() []byte {
 	dst = appendRows(appendRows(dst, c.Conditions), c.Rows)
 	dst = dagcbor.AppendText(dst, c.DID)
 	dst = dagcbor.AppendLink(dst, c.ExpectedCommit)
-	dst = appendIntegers(dst, c.ExpectedVersion, c.TermID, c.MinSeq)
+	dst = appendIntegers(dst, c.ExpectedVersion, int64(c.expectedRev), c.TermID, c.MinSeq)
 	if dst = dagcbor.AppendBool(dst, c.Account != nil); c.Account != nil {
 		dst = c.Account.encode(dst)
 	}
@@ -99,7 +100,7 @@ func decodeCommand(encoded []byte) (*Command, error) {
 	command := &Command{
 		Conditions: readRows(&reader), Rows: readRows(&reader),
 		DID: ids.DID(reader.ReadText()), ExpectedCommit: reader.ReadNullableLink(),
-		ExpectedVersion: reader.ReadInt(), TermID: reader.ReadInt(), MinSeq: reader.ReadInt(),
+		ExpectedVersion: reader.ReadInt(), expectedRev: ids.TID(reader.ReadInt()), TermID: reader.ReadInt(), MinSeq: reader.ReadInt(),
 	}
 	if reader.ReadBool() {
 		command.Account = readAccount(&reader)

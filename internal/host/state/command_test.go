@@ -18,13 +18,13 @@ func newTestCommand(t testing.TB) *Command {
 	row := Row{Key: []byte("key"), Value: []byte("value"), End: []byte("end")}
 	return &Command{
 		Conditions: []Row{row}, Rows: []Row{row, row},
-		DID: signed.Commit.DID, ExpectedVersion: 1, ExpectedCommit: signed.CID, TermID: 2, MinSeq: 3,
+		DID: signed.Commit.DID, ExpectedVersion: 1, ExpectedCommit: signed.CID, TermID: 2, MinSeq: 3, expectedRev: 12,
 		Account: &Account{
 			DID: signed.Commit.DID, Version: 4, Handle: "handle", Email: "email", PasswordHash: []byte("hash"),
 			Sessions: []Session{{5, 6, 7}}, SigningKey: key, PendingSigningKey: signing.DerivePrivateKey(signing.P256, nil),
 			OtherHost: "host", OtherKey: "key", RevisionFloor: 8, Deactivated: true, Deleted: true, HasSignedMove: true,
 		},
-		Head:   new(NewHead(signed, 9, 10, 11)),
+		Head:   &Head{Block: signed.Block, Storage: 9, RecordCount: 10, NodeCount: 11},
 		Events: []Event{{Frame: []byte("frame"), IsCommit: true}},
 	}
 }

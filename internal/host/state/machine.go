@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/dagcbor"
 	"mumble.social/mumble/internal/firehose"
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/replication"
@@ -17,7 +19,9 @@ type machine struct {
 	mirror
 	// uncommitted holds the accounts that the open batch has changed, which readers must not see yet.
 	uncommitted map[ids.DID]encodedRepo
-	buffer      []byte
+	// updates holds the same changes in order, to be published when the batch is committed.
+	updates []repoUpdate
+	buffer  []byte
 }
 
 // Apply implements replication.StateMachine. Its result is nil or ErrConflict.
@@ -26,15 +30,8 @@ func (m *machine) Apply(tx *replication.Transaction, encoded []byte, _ any) (any
 	if err != nil {
 		return nil, fmt.Errorf("decoding a host command: %w", err)
 	}
-	rows, isUncommitted := m.uncommitted[command.DID]
-	if !isUncommitted {
-		rows = m.findRepo(command.DID)
-	}
-	previous := rows.decode()
-	if previous == nil {
-		previous = &Repo{Account: &Account{}}
-	}
-	if previous.Version != command.ExpectedVersion || previous.Commit != command.ExpectedCommit {
+	previous := m.loadAppliedRepo(command.DID)
+	if previous.version != command.ExpectedVersion || previous.commit != command.ExpectedCommit {
 		return ErrConflict, nil
 	}
 	if satisfied, err := checkConditions(tx, command); err != nil || !satisfied {
@@ -56,7 +53,31 @@ func (m *machine) Apply(tx *replication.Transaction, encoded []byte, _ any) (any
 	if command.Account == nil && command.Head == nil && len(command.Events) == 0 {
 		return nil, nil
 	}
-	return nil, m.updateRepo(tx, command, previous, rows)
+	return nil, m.updateRepo(tx, command, previous)
+}
+
+// appliedRepo is the part of an account's state that Apply needs. It is zero for a new account.
+type appliedRepo struct {
+	rows    encodedRepo
+	version int64
+	commit  cid.CID
+	head    Head
+}
+
+func (m *machine) loadAppliedRepo(did ids.DID) appliedRepo {
+	rows, isUncommitted := m.uncommitted[did]
+	if !isUncommitted {
+		rows = m.findRepo(did)
+	}
+	if rows.account == nil {
+		return appliedRepo{}
+	}
+	accountReader, headReader := dagcbor.NewReader(rows.account), dagcbor.NewReader(rows.head)
+	applied := appliedRepo{rows: rows, version: readAccountVersion(&accountReader), head: readHead(&headReader)}
+	if len(applied.head.Block) > 0 {
+		applied.commit = cid.SumCBOR(applied.head.Block)
+	}
+	return applied
 }
 
 func checkConditions(tx *replication.Transaction, command *Command) (bool, error) {
@@ -90,21 +111,21 @@ func (m *machine) startTerm(tx *replication.Transaction, id int64) error {
 	return tx.Set(buildIntegerKey(tableTerm, uint64(started.firstSeq), 0), binary.BigEndian.AppendUint64(nil, uint64(id)))
 }
 
-// updateRepo applies the part of command that changes an account, whose state is previous, encoded as rows.
-func (m *machine) updateRepo(tx *replication.Transaction, command *Command, previous *Repo, rows encodedRepo) error {
-	did, head := command.DID, previous.Head
+// updateRepo applies the part of command that changes an account.
+func (m *machine) updateRepo(tx *replication.Transaction, command *Command, previous appliedRepo) error {
+	did, head, rows := command.DID, previous.head, previous.rows
 	if command.Account != nil {
 		command.Account.Version = command.ExpectedVersion + 1
 		rows.account = bytes.Clone(command.Account.encode(m.buffer[:0]))
-		if err := errors.Join(tx.Set(buildTextKey(tableAccount, did), rows.account), markRotation(tx, previous.Account, command.Account)); err != nil {
+		if err := errors.Join(tx.Set(buildTextKey(tableAccount, did), rows.account), markRotation(tx, previous.rows.decode(), command.Account)); err != nil {
 			return err
 		}
 	}
 	if command.Head != nil {
 		head = *command.Head
-		head.CommitSeq, head.ChangeSeq = 0, previous.ChangeSeq
+		head.CommitSeq, head.ChangeSeq = 0, previous.head.ChangeSeq
 	}
-	if err := m.emitEvents(tx, command, previous.Head, &head); err != nil {
+	if err := m.emitEvents(tx, command, previous.head, &head); err != nil {
 		return err
 	}
 	if command.Head != nil || len(command.Events) > 0 {
@@ -114,19 +135,25 @@ func (m *machine) updateRepo(tx *replication.Transaction, command *Command, prev
 		}
 	}
 	m.uncommitted[did] = rows
-	previousChangeSeq, changeSeq := previous.ChangeSeq, head.ChangeSeq
-	tx.AfterCommit(func() {
-		delete(m.uncommitted, did)
-		m.publishRepo(did, rows, previousChangeSeq, changeSeq)
-	})
+	if len(m.updates) == 0 {
+		tx.AfterCommit(m.publishBatch)
+	}
+	m.updates = append(m.updates, repoUpdate{did: did, rows: rows, previousChangeSeq: previous.head.ChangeSeq, changeSeq: head.ChangeSeq})
 	return nil
 }
 
-func markRotation(tx *replication.Transaction, previous, next *Account) error {
+func (m *machine) publishBatch() {
+	m.publishUpdates(m.updates)
+	clear(m.uncommitted)
+	clear(m.updates)
+	m.updates = m.updates[:0]
+}
+
+func markRotation(tx *replication.Transaction, previous *Repo, next *Account) error {
 	switch {
 	case next.IsRotatingKey():
 		return tx.Set(buildTextKey(tableRotation, next.DID), present)
-	case previous.IsRotatingKey():
+	case previous != nil && previous.IsRotatingKey():
 		return tx.Delete(buildTextKey(tableRotation, next.DID))
 	}
 	return nil
@@ -143,7 +170,7 @@ func (m *machine) emitEvents(tx *replication.Transaction, command *Command, prev
 		next.ChangeSeq = seq
 		if event.IsCommit {
 			next.CommitSeq = seq
-			link := commitLink{previousSeq: previous.CommitSeq, previousRev: previous.Rev}
+			link := commitLink{previousSeq: previous.CommitSeq, previousRev: command.expectedRev}
 			if err := tx.Set(buildIntegerKey(tableCommitLink, uint64(seq), 0), link.encode()); err != nil {
 				return err
 			}

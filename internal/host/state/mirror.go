@@ -56,20 +56,29 @@ func (m *mirror) findRepo(did ids.DID) encodedRepo {
 	return encodedRepo{}
 }
 
-// publishRepo replaces the rows of an account. It takes the mutex.
-func (m *mirror) publishRepo(did ids.DID, rows encodedRepo, previousChangeSeq, changeSeq int64) {
-	key := hashDID(did)
-	index, found := m.indexes[key]
+// repoUpdate replaces the rows of an account, and moves its latest event to changeSeq.
+type repoUpdate struct {
+	did                          ids.DID
+	rows                         encodedRepo
+	previousChangeSeq, changeSeq int64
+}
+
+// publishUpdates takes the mutex once for all updates, because each acquisition waits for the readers.
+func (m *mirror) publishUpdates(updates []repoUpdate) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if found {
-		m.repos[index] = rows
-	} else {
-		index = int32(len(m.repos))
-		m.indexes[key], m.repos = index, append(m.repos, rows)
-	}
-	if changeSeq != previousChangeSeq {
-		m.changeList.moveToEnd(previousChangeSeq, change{seq: changeSeq, repoIndex: index, slot: int16(did.Slot())})
+	for _, update := range updates {
+		key := hashDID(update.did)
+		index, found := m.indexes[key]
+		if found {
+			m.repos[index] = update.rows
+		} else {
+			index = int32(len(m.repos))
+			m.indexes[key], m.repos = index, append(m.repos, update.rows)
+		}
+		if update.changeSeq != update.previousChangeSeq {
+			m.changeList.moveToEnd(update.previousChangeSeq, change{seq: update.changeSeq, repoIndex: index, slot: int16(update.did.Slot())})
+		}
 	}
 }
 
