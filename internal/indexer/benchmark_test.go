@@ -299,3 +299,41 @@ func (p *benchmarkPartition) measureFills(unit string, random *rand.Rand) {
 		}
 	})
 }
+
+// BenchmarkLongList has b.N accounts follow one, and then the newest nine tenths unfollow it.
+func BenchmarkLongList(b *testing.B) {
+	p := startBenchmarkPartition(b, bsky.FollowCollection)
+	p.check(p.sink.publish(b.Context()))
+	subject := formatDID(-1)
+	value, _ := dagcbor.Marshal(map[string]any{"$type": bsky.FollowCollection, "subject": string(subject)})
+	op := repo.Op{Action: repo.ActionCreate, Path: bsky.FollowCollection + "/" + newRecordTime(0, 0).String(), CID: cid.SumCBOR(value), Record: value}
+	applyToAccounts := func(firstAccount int) {
+		p.submitAll(1024, func(_ context.Context, changes chan<- reposync.Change) error {
+			for account := firstAccount; account < b.N; account++ {
+				change := p.newCommit(account, op)
+				if op.Action == repo.ActionCreate {
+					change.Previous = reposync.Head{}
+				}
+				changes <- change
+			}
+			return nil
+		})
+	}
+	measureRead := func(unit string, kind viewstate.QueryKind) {
+		start := time.Now()
+		_, err := p.member.Service.Fill(b.Context(), viewstate.FeedPosition{}, []viewstate.Query{{Kind: kind, Index: bsky.IndexFollows, Key: string(subject), Limit: 50}})
+		p.check(err)
+		b.ReportMetric(float64(time.Since(start).Microseconds()), unit)
+	}
+	p.measure("follow", b.N, func() { applyToAccounts(0) })
+	measureRead("µs/count", viewstate.QueryCount)
+	measureRead("µs/page", viewstate.QueryList)
+	op.Action, op.Record = repo.ActionDelete, nil
+	p.measure("unfollow", b.N-b.N/10, func() { applyToAccounts(b.N / 10) })
+	measureRead("µs/page-after-purge", viewstate.QueryList)
+	for range 10 { // Reads are what makes the store look for tombstones.
+		time.Sleep(time.Second)
+		measureRead("µs/page-10s-later", viewstate.QueryList)
+	}
+	measureRead("µs/count-10s-later", viewstate.QueryCount)
+}
