@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
 	"mumble.social/mumble/internal/bsky"
@@ -80,10 +79,14 @@ func (p population) newRecord(account, number int) reposync.Record {
 	random := rand.New(rand.NewPCG(uint64(number), uint64(account)+1<<32))
 	tid, target := newRecordTime(account, number), int(float64(p.accountCount)*math.Pow(random.Float64(), 3))
 	value := dagcbor.AppendText(dagcbor.AppendText(dagcbor.AppendMapHeader(make([]byte, 0, 256), 3), "$type"), p.collection)
-	value = dagcbor.AppendText(value, "subject")
-	if p.collection == bsky.FollowCollection {
-		value = dagcbor.AppendText(value, formatDID(target))
-	} else {
+	switch p.collection {
+	case bsky.PostCollection:
+		value = dagcbor.AppendText(dagcbor.AppendText(dagcbor.AppendMapHeader(nil, 3), "text"), fmt.Sprintf("%x", hashNumbers(account, number)))
+		value = dagcbor.AppendText(dagcbor.AppendText(value, "$type"), p.collection)
+	case bsky.FollowCollection:
+		value = dagcbor.AppendText(dagcbor.AppendText(value, "subject"), formatDID(target))
+	default:
+		value = dagcbor.AppendText(value, "subject")
 		post := random.IntN(recordsPerAccount / 6) // Real traffic has about six likes per post.
 		value = dagcbor.AppendText(dagcbor.AppendText(dagcbor.AppendMapHeader(value, 2), "cid"), cid.FromCBORDigest(hashNumbers(target, post)).String())
 		value = dagcbor.AppendText(dagcbor.AppendText(value, "uri"), formatPostURI(target, post))
@@ -225,14 +228,10 @@ func (p *benchmarkPartition) submitGenerated(unit string, operationCount, batchS
 	})
 }
 
-func (p *benchmarkPartition) getStore() *pebble.DB {
-	return p.member.Service.group.Reader().(*pebble.DB)
-}
-
 func (p *benchmarkPartition) waitForCompactions() {
-	p.check(p.getStore().Flush())
-	for p.getStore().Metrics().Compact.NumInProgress > 0 {
-		time.Sleep(50 * time.Millisecond)
+	p.check(p.member.Service.getStore().Flush())
+	for isBusy := true; isBusy; isBusy = p.member.Service.getStore().Metrics().Compact.NumInProgress > 0 {
+		time.Sleep(300 * time.Millisecond)
 	}
 }
 
@@ -242,12 +241,15 @@ func BenchmarkBackfill(b *testing.B) {
 			p, recordCount := startBenchmarkPartition(b, collection), b.N*recordsPerAccount
 			p.measure("record", recordCount, p.backfill)
 			p.measure("settled", recordCount, p.waitForCompactions)
-			b.ReportMetric(float64(p.getStore().Metrics().Total().TablesSize)/float64(recordCount), "disk-B/record")
+			db := p.member.Service.getStore()
+			b.ReportMetric(float64(db.Metrics().Total().TablesSize)/float64(recordCount), "disk-B/record")
+			p.check(db.Compact(b.Context(), []byte{0}, []byte{0xff}, true))
+			b.ReportMetric(float64(db.Metrics().Total().TablesSize)/float64(recordCount), "compacted-B/record")
 		})
 	}
 }
 
-// BenchmarkLive applies likes to random accounts, then reads, then purges accounts.
+// BenchmarkLive applies likes to random accounts, then reads.
 func BenchmarkLive(b *testing.B) {
 	p, random := startBenchmarkPartition(b, bsky.LikeCollection), rand.New(rand.NewPCG(1, 2))
 	p.backfill()
@@ -260,9 +262,15 @@ func BenchmarkLive(b *testing.B) {
 	}
 	p.submitGenerated("commit", len(commits), commitsPerBatch, commits)
 	p.measureFills("fill", random)
+}
 
-	commits = nil
-	for account := range min(b.N/2+1, 5000) {
+// BenchmarkPurge deletes the posts of half of the accounts, one commit per account.
+func BenchmarkPurge(b *testing.B) {
+	p := startBenchmarkPartition(b, bsky.PostCollection)
+	p.backfill()
+	p.waitForCompactions()
+	var commits []reposync.Change
+	for account := range b.N/2 + 1 {
 		var ops []repo.Op
 		for number := range recordsPerAccount {
 			record := p.newRecord(account, number)

@@ -126,12 +126,16 @@ func (x *Indexer) Run(ctx context.Context) error {
 	tasks.Go(func() error { return x.group.Run(ctx) })
 	tasks.Go(func() error { return x.mirror.Run(ctx) })
 	tasks.Go(func() error { return x.auditGateway.Run(ctx) })
+	tasks.Go(func() error { return x.reader.CompactDeletedRanges(ctx, x.getStore()) })
 	tasks.Go(func() error { return x.group.Lead(ctx, x.leadTerm) })
 	if len(x.config.Replication.Members) > 0 {
 		tasks.Go(func() error { return x.pollLeaderProgress(ctx) })
 	}
 	return tasks.Wait()
 }
+
+// getStore returns the group's store, for maintenance that changes no content.
+func (x *Indexer) getStore() *pebble.DB { return x.group.Reader().(*pebble.DB) }
 
 // Ready returns nil if the member answers reads, and otherwise the reason.
 func (x *Indexer) Ready() error {

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/indexer/compact"
 	"mumble.social/mumble/internal/indexer/wire"
@@ -135,10 +133,9 @@ type accountRow struct {
 func (w *repoWriter) takeRows(table byte, bound []byte, isDescending bool) (rows []accountRow, isComplete bool, err error) {
 	prefix := newDIDKey(table, w.account.did)
 	bounds := store.PrefixBounds(prefix)
-	first, next := (*pebble.Iterator).First, (*pebble.Iterator).Next
+	first, next := selectDirection(isDescending)
 	if isDescending {
 		bounds.UpperBound = slices.Concat(prefix, bound)
-		first, next = (*pebble.Iterator).Last, (*pebble.Iterator).Prev
 	} else {
 		bounds.LowerBound = slices.Concat(prefix, bound)
 	}

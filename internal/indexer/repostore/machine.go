@@ -1,6 +1,7 @@
 package repostore
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -49,7 +50,7 @@ type Machine struct {
 	// session and batchNumber are those of the last accepted command. Session 0 accepts none.
 	session     uint64
 	batchNumber int64
-	// commandNumber counts the commands that could defer changes to lists.
+	// commandNumber counts the commands that could change lists.
 	commandNumber int64
 	writer        repoWriter
 	budget        int // For each command.
@@ -107,22 +108,19 @@ func (m *Machine) dispatch(tx Transaction, command *Command, outcome *Outcome) e
 	if err := m.resetWriter(tx, command.Time, outcome); err != nil {
 		return err
 	}
-	defer m.flushDeferred(tx) // The first updates of a rejected batch stay applied.
+	var err error
 	switch {
 	case command.Batch != nil:
-		return m.applyBatch(tx, command.Batch)
+		err = m.applyBatch(tx, command.Batch)
 	case command.Advance != nil:
-		return m.advanceJobs(tx, command.Advance.After)
+		err = m.advanceJobs(tx, command.Advance.After)
+	default:
+		err = m.writer.applyHandleResults(command.Handles.Results)
 	}
-	return m.writer.applyHandleResults(command.Handles.Results)
-}
-
-func (m *Machine) flushDeferred(tx Transaction) {
-	if m.metadata.DeferredBuckets > 0 {
-		m.commandNumber++
-		m.writer.deferred.flush(tx, m.commandNumber)
-		m.saveSession(tx)
-	}
+	// The first updates of a rejected batch stay applied, so this does not depend on err.
+	m.commandNumber++
+	m.saveSession(tx)
+	return cmp.Or(m.writer.lists.flush(tx, m.commandNumber), err)
 }
 
 // resetWriter prepares m.writer for one command. A member whose definitions are not the stored
@@ -130,7 +128,7 @@ func (m *Machine) flushDeferred(tx Transaction) {
 func (m *Machine) resetWriter(tx Transaction, commandTime int64, outcome *Outcome) error {
 	w := &m.writer
 	w.tx, w.schema, w.time, w.outcome, w.budget = tx, m.schema, commandTime, outcome, m.budget
-	w.generation, w.isPublished, w.deferredBuckets = m.metadata.Generation, m.metadata.IsPublished, m.metadata.DeferredBuckets
+	w.generation, w.isPublished, w.lists.deferredBuckets = m.metadata.Generation, m.metadata.IsPublished, m.metadata.DeferredBuckets
 	if !w.isPublished {
 		w.budget *= unpublishedBudgetFactor
 	}
@@ -156,7 +154,6 @@ func (m *Machine) applyBatch(tx Transaction, batch *Batch) error {
 		}
 	}
 	m.batchNumber = batch.Number
-	m.saveSession(tx)
 	if len(batch.ImportProgress) > 0 {
 		tx.Set(importProgressKey, batch.ImportProgress)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/indexer/compact"
+	"mumble.social/mumble/internal/viewstate"
 )
 
 const (
@@ -23,9 +24,22 @@ const (
 // that misses the block cache would stall it for a disk read.
 type prefetchingTransaction struct {
 	Transaction
-	// rows has a nil value for an absent key. Writing a key removes it. No prefetched key is in a
-	// table that is merged or deleted by range during a batch.
-	rows map[string][]byte
+	// Writing a key removes it from rows. No prefetched key is in a table that is merged or deleted
+	// by range during a batch.
+	rows map[string]*prefetchedRow
+}
+
+type prefetchedRow struct {
+	key   []byte
+	value []byte // Nil for an absent key.
+	// For a key of tableRecord, DID and Path are set beforehand, and the rest if the row exists.
+	storedRecord
+}
+
+// storedRecord is a record that a write replaces.
+type storedRecord struct {
+	viewstate.Record
+	entries []extractedEntry
 }
 
 // prefetchBatch prepares the writes of batch, and reads the rows that applying it will need.
@@ -37,20 +51,19 @@ func (s *Schema) prefetchBatch(tx Transaction, batch *Batch) (Transaction, error
 	if err := s.prepareWrites(pending); err != nil {
 		return nil, err
 	}
-	var keys [][]byte
+	var rows []*prefetchedRow
 	for index := range batch.Updates {
-		keys = appendReadKeys(keys, &batch.Updates[index])
+		rows = appendPredictedReads(rows, &batch.Updates[index])
 	}
-	if countWorkers(len(keys), readsPerWorker) == 1 {
+	if countWorkers(len(rows), readsPerWorker) == 1 {
 		return tx, nil
 	}
-	slices.SortFunc(keys, bytes.Compare)
-	values, err := readKeys(tx, keys)
-	rows := make(map[string][]byte, len(keys))
-	for index, key := range keys {
-		rows[string(key)] = values[index]
+	slices.SortFunc(rows, func(a, b *prefetchedRow) int { return bytes.Compare(a.key, b.key) })
+	prefetching := &prefetchingTransaction{tx, make(map[string]*prefetchedRow, len(rows))}
+	for _, row := range rows {
+		prefetching.rows[string(row.key)] = row
 	}
-	return &prefetchingTransaction{tx, rows}, err
+	return prefetching, s.readRows(tx, rows)
 }
 
 type pendingWrite struct {
@@ -75,49 +88,45 @@ func (s *Schema) prepareWrites(pending []pendingWrite) error {
 
 var unknownHeadHash = HashHead(account{}.head)
 
-// appendReadKeys predicts the reads of an update. A wrong prediction costs only time.
-func appendReadKeys(keys [][]byte, update *Update) [][]byte {
-	keys = append(keys, newDIDKey(tableAccount, update.DID))
+// maxCommitWrites is the protocol's limit. A larger update is a snapshot, which is usually the
+// first of its account and then reads nothing but the account.
+const maxCommitWrites = 200
+
+// appendPredictedReads appends the rows that an update probably reads. A wrong guess costs only time.
+func appendPredictedReads(rows []*prefetchedRow, update *Update) []*prefetchedRow {
+	did := update.DID
+	rows = append(rows, &prefetchedRow{key: newDIDKey(tableAccount, did)})
 	if update.PreviousHash == unknownHeadHash {
-		return append(keys, newPrefixOwnerKey(compact.GetDIDPrefix(update.DID)))
-	}
-	if len(update.Writes) > maxCommitWrites {
-		return keys // Probably the first snapshot of its account, which reads nothing more.
+		return append(rows, &prefetchedRow{key: newPrefixOwnerKey(compact.GetDIDPrefix(did))})
 	}
 	for index := range update.Writes {
 		write := &update.Writes[index]
-		if !write.isNew {
-			keys = append(keys, newPathKey(tableRecord, update.DID, write.path))
+		if !write.isNew && !write.hasFinalTime {
+			row := &prefetchedRow{key: newPathKey(tableRecord, did, write.path)}
+			row.DID, row.Path = did, write.path
+			rows = append(rows, row)
 		}
 		for _, entry := range write.entries {
-			if entry.index.Distinct {
-				keys = append(keys, newGroupKey(tableDistinct, update.DID, entry.getGroup(update.DID)))
+			if entry.index.Distinct && len(update.Writes) <= maxCommitWrites {
+				rows = append(rows, &prefetchedRow{key: newGroupKey(tableDistinct, did, entry.getGroup(did))})
 			}
 		}
 	}
-	return keys
+	return rows
 }
 
-const maxCommitWrites = 200
-
-// readKeys returns a copy of each key's value, or nil. Only iterators are used concurrently, and
-// nothing writes to tx meanwhile.
-func readKeys(tx Transaction, keys [][]byte) (values [][]byte, err error) {
-	values = make([][]byte, len(keys))
-	iterators := make([]*pebble.Iterator, countWorkers(len(keys), readsPerWorker))
+// readRows uses only iterators concurrently, and nothing writes to tx meanwhile.
+func (s *Schema) readRows(tx Transaction, rows []*prefetchedRow) (err error) {
+	iterators := make([]*pebble.Iterator, countWorkers(len(rows), readsPerWorker))
 	for worker := range iterators {
 		if iterators[worker], err = tx.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
-			return values, err
+			return err
 		}
 		defer func() { err = errors.Join(err, iterators[worker].Close()) }()
 	}
-	return values, runInParallel(len(iterators), 1, func(worker int) error {
-		iterator := iterators[worker]
-		for index := len(keys) * worker / len(iterators); index < len(keys)*(worker+1)/len(iterators); index++ {
-			if iterator.SeekPrefixGE(keys[index]) {
-				values[index] = append([]byte{}, iterator.Value()...)
-			}
-			if err := iterator.Error(); err != nil {
+	return runInParallel(len(iterators), 1, func(worker int) error {
+		for _, row := range rows[len(rows)*worker/len(iterators) : len(rows)*(worker+1)/len(iterators)] {
+			if err := s.readRow(iterators[worker], row); err != nil {
 				return err
 			}
 		}
@@ -125,19 +134,44 @@ func readKeys(tx Transaction, keys [][]byte) (values [][]byte, err error) {
 	})
 }
 
+func (s *Schema) readRow(iterator *pebble.Iterator, row *prefetchedRow) (err error) {
+	if !iterator.SeekPrefixGE(row.key) {
+		return iterator.Error()
+	}
+	if row.value = append([]byte{}, iterator.Value()...); row.Path != "" {
+		if row.Record, err = decodeRecordValue(row.DID, row.Path, row.value); err == nil {
+			row.entries = s.extractEntries(row.Record)
+		}
+	}
+	return err
+}
+
+// loadStoredRecord returns the record that has key, with its entries.
+func (s *Schema) loadStoredRecord(tx Transaction, key []byte, did ids.DID, path string) (stored storedRecord, found bool, err error) {
+	if prefetching, ok := tx.(*prefetchingTransaction); ok {
+		if row := prefetching.rows[string(key)]; row != nil {
+			return row.storedRecord, row.value != nil, nil
+		}
+	}
+	if stored.Record, found, err = loadRecord(tx, did, path); found && err == nil {
+		stored.entries = s.extractEntries(stored.Record)
+	}
+	return stored, found, err
+}
+
 type noopCloser struct{}
 
 func (noopCloser) Close() error { return nil }
 
 func (tx *prefetchingTransaction) Get(key []byte) ([]byte, io.Closer, error) {
-	value, isPrefetched := tx.rows[string(key)]
+	row := tx.rows[string(key)]
 	switch {
-	case !isPrefetched:
+	case row == nil:
 		return tx.Transaction.Get(key)
-	case value == nil:
+	case row.value == nil:
 		return nil, nil, pebble.ErrNotFound
 	}
-	return value, noopCloser{}, nil
+	return row.value, noopCloser{}, nil
 }
 
 func (tx *prefetchingTransaction) Set(key, value []byte) error {

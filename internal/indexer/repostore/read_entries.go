@@ -2,7 +2,6 @@ package repostore
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -30,13 +29,13 @@ func (f *fill) readList(query *viewstate.Query, result *viewstate.Result) error 
 		bounds.LowerBound = append(index.appendPosition(listKey, after, alias), 0)
 	}
 	decoder := positionDecoder{reader: f.snapshot, index: index, owners: f.owners}
-	return store.Scan(f.snapshot, bounds, func(key, value []byte) error {
+	return f.scanPage(bounds, false, func(key, value []byte) (bool, error) {
 		if result.More = len(result.Entries) == query.Limit; result.More {
-			return store.ErrStopScan
+			return false, nil
 		}
 		position, err := decoder.decode(key[len(listKey):])
 		result.Entries = append(result.Entries, viewstate.Entry{Index: index.id, Key: query.Key, Position: position, Value: append([]byte(nil), value...)})
-		return err
+		return true, err
 	})
 }
 
@@ -105,27 +104,20 @@ type sourceScan struct {
 }
 
 // scanRange visits the records whose encoded path is in [start, end), in descending order.
-func (s *sourceScan) scanRange(start, end []byte) (err error) {
+func (s *sourceScan) scanRange(start, end []byte) error {
 	prefix := newDIDKey(tableRecord, s.account.did)
-	iterator, err := s.snapshot.NewIter(&pebble.IterOptions{LowerBound: slices.Concat(prefix, start), UpperBound: slices.Concat(prefix, end)})
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
-	for valid := iterator.Last(); valid; valid = iterator.Prev() {
+	bounds := &pebble.IterOptions{LowerBound: slices.Concat(prefix, start), UpperBound: slices.Concat(prefix, end)}
+	return s.scanPage(bounds, true, func(key, value []byte) (bool, error) {
 		if len(s.result.Entries) >= s.limit || s.skippedCount >= maxSkippedRecords || s.pageBytes >= maxPageBytes {
 			s.result.More = true
-			return nil
+			return false, nil
 		}
-		record, err := decodeRecord(s.account.did, iterator.Key()[len(prefix):], iterator.Value())
+		record, err := decodeRecord(s.account.did, key[len(prefix):], value)
 		if err != nil {
-			return err
+			return false, err
 		}
-		if err := s.addEntries(&record); err != nil {
-			return err
-		}
-	}
-	return nil
+		return true, s.addEntries(&record)
+	})
 }
 
 func (s *sourceScan) addEntries(record *viewstate.Record) error {

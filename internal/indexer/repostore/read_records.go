@@ -56,10 +56,10 @@ func (f *fill) readPaths(query *viewstate.Query, result *viewstate.Result) error
 	bounds := store.PrefixBounds(prefix)
 	bounds.LowerBound = newSuccessorKey(newPathKey(tableRecord, query.DID, query.Path))
 	pageBytes := 0
-	return store.Scan(f.snapshot, bounds, func(key, value []byte) error {
+	return f.scanPage(bounds, false, func(key, value []byte) (bool, error) {
 		if count := len(result.Records); count == query.Limit || pageBytes >= maxPageBytes {
 			result.More, result.Cursor = true, result.Records[count-1].Path
-			return store.ErrStopScan
+			return false, nil
 		}
 		record, err := decodeRecord(query.DID, key[len(prefix):], value)
 		pageBytes += len(record.Value)
@@ -67,6 +67,6 @@ func (f *fill) readPaths(query *viewstate.Query, result *viewstate.Result) error
 			record.Value = nil
 		}
 		result.Records = append(result.Records, record)
-		return err
+		return true, err
 	})
 }

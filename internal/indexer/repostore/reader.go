@@ -28,6 +28,8 @@ type Reader struct {
 	schema   *Schema
 	owners   *ownerCache
 	metadata atomic.Pointer[cachedMetadata]
+	// deletedRanges is unbuffered, so that a range is not compacted for an outdated report.
+	deletedRanges chan keyRange
 }
 
 type cachedMetadata struct {
@@ -36,7 +38,9 @@ type cachedMetadata struct {
 }
 
 // NewReader returns a reader for a store that a Machine with the same schema maintains.
-func NewReader(schema *Schema) *Reader { return &Reader{schema: schema, owners: new(ownerCache)} }
+func NewReader(schema *Schema) *Reader {
+	return &Reader{schema: schema, owners: new(ownerCache), deletedRanges: make(chan keyRange)}
+}
 
 // LoadMetadata returns the stored metadata, which the caller must not modify.
 func (r *Reader) LoadMetadata(snapshot store.Getter) (*Metadata, error) {

@@ -7,7 +7,6 @@ import (
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/indexer/compact"
 	"mumble.social/mumble/internal/indexer/wire"
-	"mumble.social/mumble/internal/store"
 	"mumble.social/mumble/internal/viewstate"
 )
 
@@ -21,8 +20,7 @@ type repoWriter struct {
 	generation      int64
 	isPublished     bool
 	hasValidEntries bool
-	deferredBuckets int
-	deferred        deferredWriter
+	lists           listWriter
 	budget          int // The cost of job work that the command may still do.
 	outcome         *Outcome
 
@@ -159,11 +157,11 @@ func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
 	key := compact.AppendPath(w.recordPrefix, write.path)
 	w.recordPrefix = key[:pathStart]
 
-	var previous viewstate.Record
+	var previous storedRecord
 	var exists bool
 	if !isNew {
 		var err error
-		if previous, exists, err = loadRecord(w.tx, did, write.path); err != nil {
+		if previous, exists, err = w.schema.loadStoredRecord(w.tx, key, did, write.path); err != nil {
 			return err
 		}
 	}
@@ -189,11 +187,7 @@ func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
 	if !w.hasValidEntries || !w.account.isIndexed(key[pathStart:]) {
 		return nil
 	}
-	var previousEntries []extractedEntry
-	if exists {
-		previousEntries = w.schema.extractEntries(previous)
-	}
-	return w.replaceEntries(&previous, previousEntries, &record, write.entries)
+	return w.replaceEntries(&previous.Record, previous.entries, &record, write.entries)
 }
 
 // replaceEntries leaves alone the entries that an update does not change.
@@ -220,16 +214,7 @@ func (w *repoWriter) replaceEntries(previous *viewstate.Record, removed []extrac
 func (w *repoWriter) setListed(record *viewstate.Record, extracted *extractedEntry, isListed bool) {
 	index, entry := extracted.index, extracted.toEntry(record)
 	w.keyBuffer = index.appendPosition(appendListKey(w.keyBuffer[:0], index.id, extracted.list), entry.Position, w.account.alias)
-	change := listChange{key: w.keyBuffer, value: entry.Value, isListed: isListed, isCounted: !index.Uncounted}
-	if findBucket(change.key) < w.deferredBuckets {
-		w.deferred.add(change)
-	} else {
-		if change.isCounted {
-			w.buffer = store.AppendCounter(w.buffer[:0], change.getCountDelta())
-			w.tx.Merge(change.key[:listKeyBytes], w.buffer)
-		}
-		change.writeEntry(w.tx)
-	}
+	w.lists.add(listChange{key: w.keyBuffer, value: entry.Value, isListed: isListed, isCounted: !index.Uncounted})
 	w.account.adjustEntryCount(index.id, isListed)
 	if w.isPublished {
 		w.change.Entries = append(w.change.Entries, viewstate.EntryChange{Entry: entry, Removed: !isListed})
