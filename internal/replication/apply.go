@@ -43,7 +43,9 @@ func (g *Group) applyTasks(ctx context.Context, tasks []applyTask) error {
 	}
 	// A snapshot can put the store ahead of the entries. Only the applier changes g.applied.
 	skippedCount := sort.Search(len(entries), func(i int) bool { return entries[i].GetIndex() > g.applied.Index })
-	g.updateRaft(func() { g.reconfigureRaft(entries[:skippedCount]) })
+	if skippedCount > 0 {
+		g.updateRaft(func() { g.reconfigureRaft(entries[:skippedCount]) })
+	}
 	if err := g.applyEntries(ctx, entries[skippedCount:]); err != nil || ctx.Err() != nil {
 		return err
 	}
@@ -51,6 +53,7 @@ func (g *Group) applyTasks(ctx context.Context, tasks []applyTask) error {
 		for _, response := range responses {
 			g.stepRaft(response)
 		}
+		g.notifyWaiters() // Proposers may be waiting for the bytes that were released.
 	})
 	if snapshotTask.message != nil {
 		return g.installSnapshot(ctx, snapshotTask.snapshotURL, snapshotTask.message)
@@ -81,11 +84,7 @@ func (g *Group) applyEntries(ctx context.Context, entries []*raftpb.Entry) error
 	proposals := g.proposals.claim(entries)
 	state := storedState{g.applied, g.membership}
 	g.mutex.Unlock()
-	defer func() {
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		g.proposals.resolve(proposals, ErrOutcomeUnknown) // Any that remain when the member stops.
-	}()
+	defer func() { g.proposals.resolve(proposals, ErrOutcomeUnknown) }() // Any that remain when the member stops.
 	for len(entries) > 0 && ctx.Err() == nil {
 		startedAt := time.Now()
 		batch, err := g.applyBatch(state, entries, proposals)
@@ -159,8 +158,5 @@ func (g *Group) publishBatch(batch appliedBatch, entries []*raftpb.Entry, propos
 		g.setAppliedState(batch.state)
 		g.reconfigureRaft(entries)
 	})
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
 	g.proposals.resolve(proposals, nil)
-	g.notifyWaiters()
 }

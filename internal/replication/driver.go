@@ -164,6 +164,7 @@ func (g *Group) refreshStatus() {
 	}
 	if g.status.Lead != previous.Lead {
 		g.advertiseMembers()
+		g.updateRoute()
 		if g.status.Lead != raft.None {
 			g.metrics.leaderChanges.Inc()
 			g.reads.retryAll()
@@ -198,7 +199,6 @@ func (g *Group) advanceClock() {
 	g.resignIfDiskStalled()
 	g.raft.Tick()
 	g.expireSnapshotOffers()
-	g.expireLeaderWatches()
 	g.removeFormerPeers()
 	g.expireProposals()
 	g.maintainReads()

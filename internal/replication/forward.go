@@ -56,34 +56,29 @@ func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 
 // runOnLeader makes one attempt. It returns ErrNotLeader if the request may be repeated.
 func (g *Group) runOnLeader(handler xrpc.HandlerFunc, w http.ResponseWriter, r *http.Request) error {
-	if g.isSoleLeader.Load() {
-		return handler(w, r)
+	var route *leaderRoute
+	isRoutable := func() bool {
+		route = g.route.Load()
+		return route != nil || g.IsLeader()
 	}
-	var leaderURL string
-	err := g.waitForLeader(r.Context(), func() bool {
-		if leader := g.peers[g.status.Lead]; leader != nil {
-			leaderURL = leader.url
+	if !isRoutable() {
+		if err := g.waitForLeader(r.Context(), isRoutable); err != nil {
+			return err
 		}
-		return g.leadership != nil || leaderURL != ""
-	})
-	switch {
-	case err != nil:
-		return err
-	case leaderURL == "":
+	}
+	if route == nil {
 		return handler(w, r)
 	}
-	return g.forwarder.forward(w, r, leaderURL)
+	return g.forwarder.forward(w, r, route)
 }
 
 // serveForwarded never forwards again, so requests cannot loop. The member that received the request retries it.
 func (g *Group) serveForwarded(handler xrpc.HandlerFunc, w http.ResponseWriter, r *http.Request) error {
 	err := ErrNotLeader
-	isLeader := false
-	_ = g.waitForLeader(r.Context(), func() bool { // A failure leaves isLeader false.
-		isLeader = g.leadership != nil
-		return isLeader || g.status.RaftState != raft.StateLeader
-	})
-	if isLeader {
+	if !g.IsLeader() { // A newly elected leader first applies its log. A failure to wait leaves IsLeader false.
+		_ = g.waitForLeader(r.Context(), func() bool { return g.IsLeader() || g.status.RaftState != raft.StateLeader })
+	}
+	if g.IsLeader() {
 		err = handler(w, r)
 	}
 	if errors.Is(err, ErrNotLeader) {
@@ -94,14 +89,8 @@ func (g *Group) serveForwarded(handler xrpc.HandlerFunc, w http.ResponseWriter, 
 	return err
 }
 
-// waitForLeader is waitUntil with the leader timeout, which costs nothing if condition is already true.
+// waitForLeader is waitUntil with the leader timeout.
 func (g *Group) waitForLeader(ctx context.Context, condition func() bool) error {
-	g.mutex.Lock()
-	isSatisfied := condition()
-	g.mutex.Unlock()
-	if isSatisfied {
-		return nil
-	}
 	ctx, cancel := context.WithTimeoutCause(ctx, g.getLeaderTimeout(), ErrNoLeader)
 	defer cancel()
 	return g.waitUntil(ctx, condition)

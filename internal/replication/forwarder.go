@@ -97,17 +97,17 @@ func (f *forwarder) dialTunnel(ctx context.Context, _, address string) (net.Conn
 }
 
 // forward relays a request to the leader. It returns ErrNotLeader if the request may be repeated.
-func (f *forwarder) forward(w http.ResponseWriter, r *http.Request, leaderURL string) (result error) {
+func (f *forwarder) forward(w http.ResponseWriter, r *http.Request, route *leaderRoute) (result error) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	defer f.cancelWhenDeposed(leaderURL, cancel)()
+	defer context.AfterFunc(route.ctx, cancel)()
 	var wasSent atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { wasSent.Store(true) }})
 	proxy := httputil.ReverseProxy{
 		Transport:  f.transport,
 		BufferPool: &f.buffers,
 		ErrorLog:   f.server.ErrorLog,
-		Rewrite:    func(request *httputil.ProxyRequest) { rewriteRequest(request, leaderURL) },
+		Rewrite:    func(request *httputil.ProxyRequest) { rewriteRequest(request, route.url) },
 		ModifyResponse: func(response *http.Response) error {
 			if response.Header.Get(notLeaderHeader) != "" {
 				return ErrNotLeader
@@ -122,7 +122,7 @@ func (f *forwarder) forward(w http.ResponseWriter, r *http.Request, leaderURL st
 			if errors.Is(err, ErrNotLeader) || !wasSent.Load() || r.Method == http.MethodGet {
 				result = ErrNotLeader
 			}
-			f.group.logger.Debug("forwarding failed", "member", leaderURL, "error", err)
+			f.group.logger.Debug("forwarding failed", "member", route.url, "error", err)
 		},
 	}
 	f.group.metrics.forwardedRequests.Inc()
@@ -147,39 +147,29 @@ func rewriteRequest(request *httputil.ProxyRequest, leaderURL string) {
 	}
 }
 
-// cancelWhenDeposed calls cancel once leaderURL has not been the leader for formerLeaderTimeout, so that a request does
-// not wait for a paused or unreachable member. The returned function ends the watch.
-func (f *forwarder) cancelWhenDeposed(leaderURL string, cancel context.CancelFunc) (stop func() bool) {
-	g := f.group
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	id := deriveMemberID(leaderURL)
-	watch, exists := g.leaderWatches[id]
-	if !exists {
-		watch = &leaderWatch{ledAt: time.Now()}
-		watch.ctx, watch.cancel = context.WithCancel(g.lifetime)
-		g.leaderWatches[id] = watch
-	}
-	return context.AfterFunc(watch.ctx, cancel)
-}
-
-// leaderWatch is the context of the requests forwarded to one member.
-type leaderWatch struct {
+// leaderRoute is the way to one leader. Its context ends once that member has not led for formerLeaderTimeout, so that
+// forwarded requests do not wait for a paused or unreachable member.
+type leaderRoute struct {
+	url    string
 	ctx    context.Context
-	cancel context.CancelFunc
-	ledAt  time.Time
+	expiry *time.Timer // Cancels ctx. It runs while the route is not current.
 }
 
-// expireLeaderWatches requires mutex.
-func (g *Group) expireLeaderWatches() {
-	for id, watch := range g.leaderWatches {
-		if id == g.status.Lead {
-			watch.ledAt = time.Now()
-		} else if time.Since(watch.ledAt) > formerLeaderTimeout {
-			watch.cancel()
-			delete(g.leaderWatches, id)
-		}
+// updateRoute follows a change of leader. It requires mutex.
+func (g *Group) updateRoute() {
+	if former := g.route.Swap(nil); former != nil {
+		former.expiry.Reset(formerLeaderTimeout)
 	}
+	leader := g.peers[g.status.Lead]
+	if leader == nil {
+		return
+	}
+	if g.lastRoute == nil || g.lastRoute.url != leader.url || !g.lastRoute.expiry.Stop() {
+		ctx, cancel := context.WithCancel(g.lifetime)
+		g.lastRoute = &leaderRoute{url: leader.url, ctx: ctx, expiry: time.AfterFunc(formerLeaderTimeout, cancel)}
+		g.lastRoute.expiry.Stop()
+	}
+	g.route.Store(g.lastRoute)
 }
 
 type servedConn struct {

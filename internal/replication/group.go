@@ -55,6 +55,8 @@ type Group struct {
 	driverSignal signal
 	appendQueue  *workQueue[*raftpb.Message]
 	applyQueue   *workQueue[applyTask]
+	isLeading    atomic.Bool                 // Whether leadership is set.
+	route        atomic.Pointer[leaderRoute] // Nil unless another member is known to lead.
 	// isSoleLeader is true while this member leads a group with no other voter, and so can read without a barrier.
 	isSoleLeader    atomic.Bool
 	appendStartedAt atomic.Pointer[time.Time] // Nil while the appender is idle.
@@ -83,7 +85,7 @@ type Group struct {
 	proposals          proposalQueue
 	reads              readQueue
 	peers              map[uint64]*peer
-	leaderWatches      map[uint64]*leaderWatch
+	lastRoute          *leaderRoute
 	isDraining         bool
 	isDownloading      bool   // A snapshot offer is in applyQueue or in progress.
 	ticksUntilCampaign int    // Zero unless the leader's process seems to have ended.
@@ -105,7 +107,7 @@ func Open(node *daemon.Node, config Config, machine StateMachine) (*Group, error
 	g := &Group{
 		node: node, logger: node.Logger, config: config, machine: machine, id: standaloneID,
 		driverSignal: newSignal(), appendQueue: newWorkQueue[*raftpb.Message](), applyQueue: newWorkQueue[applyTask](),
-		peers: make(map[uint64]*peer), leaderWatches: make(map[uint64]*leaderWatch), startupErr: errors.New("this member is starting"),
+		peers: make(map[uint64]*peer), startupErr: errors.New("this member is starting"),
 		reads: readQueue{lastID: rand.Uint64() >> 1}, // No response to an earlier process matches a request of this one.
 	}
 	g.lifetime, g.stop = context.WithCancelCause(context.Background())

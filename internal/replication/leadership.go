@@ -32,6 +32,8 @@ func (g *Group) updateLeadership() {
 		}
 		ctx, cancel := context.WithCancel(context.Background())
 		g.leadership = &leadership{term: g.status.GetTerm(), ctx: ctx, cancel: cancel}
+		g.proposals.setOpen(true)
+		g.isLeading.Store(true)
 		g.notifyWaiters()
 	}
 	g.isSoleLeader.Store(g.leadership != nil && g.isSoleVoter())
@@ -41,8 +43,10 @@ func (g *Group) updateLeadership() {
 func (g *Group) endLeadership() {
 	g.leadership.cancel()
 	g.leadership = nil
-	g.proposals.resolve(g.proposals.queued, ErrNotLeader)
-	g.proposals.queued, g.proposals.orphanedAt = nil, time.Now()
+	g.isLeading.Store(false)
+	g.proposals.setOpen(false)
+	g.proposals.resolve(g.proposals.takeQueued(), ErrNotLeader)
+	g.proposals.orphanedAt = time.Now()
 	g.notifyWaiters()
 }
 
@@ -54,9 +58,7 @@ func (g *Group) getLeaderTimeout() time.Duration {
 // IsLeader reports whether this member accepts proposals. A paused or isolated member can be mistaken for a moment,
 // so it is no substitute for ReadBarrier.
 func (g *Group) IsLeader() bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.leadership != nil
+	return g.isLeading.Load()
 }
 
 // Lead calls run each time this member becomes the leader, after every earlier command is applied, with a context that
@@ -69,7 +71,7 @@ func (g *Group) Lead(ctx context.Context, run func(ctx context.Context) error) e
 		var lastIndex uint64
 		err := g.waitUntil(ctx, func() bool {
 			if current != g.leadership { // The previous call may have proposed commands after its context ended.
-				current, lastIndex = g.leadership, g.lastID.Index+uint64(len(g.proposals.queued))
+				current, lastIndex = g.leadership, g.lastID.Index+uint64(g.proposals.countQueued())
 			}
 			return current != nil && current != previous && g.applied.Index >= lastIndex
 		})

@@ -30,7 +30,7 @@ func registerMetrics(g *Group) *metrics {
 	addGauge("unapplied_entries", "Entries in this member's log that it has not applied.", func() int64 {
 		return int64(g.lastID.Index - g.applied.Index)
 	})
-	addGauge("pending_proposal_bytes", "Size of the unresolved proposals.", func() int64 { return int64(g.proposals.pendingBytes) })
+	addGauge("pending_proposal_bytes", "Size of the unresolved proposals.", g.proposals.pendingBytes.Load)
 	addGauge("raft_log_bytes", "Size of the Raft log's files.", g.log.files.SizeBytes)
 	addGauge("event_log_bytes", "Size of the event log's files.", g.events.SizeBytes)
 	return &metrics{

@@ -3,6 +3,8 @@ package replication
 import (
 	"context"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -66,30 +68,31 @@ func (g *Group) enqueueProposal(proposal *Proposal) *Proposal {
 		proposal.finish(fmt.Errorf("command of %d bytes is outside the limits of 1 to %d", size, MaxCommandBytes))
 		return proposal
 	}
-	isQueued := false
-	_ = g.waitUntil(context.Background(), func() bool { // Fails only when the member stops.
-		if g.leadership == nil {
-			isForming := g.raft == nil && len(g.config.Members) == 1
-			return !g.isSoleVoter() && !isForming // A group of one is about to have this member as its leader.
-		}
-		isQueued = g.proposals.tryEnqueue(proposal)
-		return isQueued
-	})
+	isQueued := g.proposals.tryEnqueue(proposal)
 	if !isQueued {
-		proposal.finish(ErrNotLeader)
-		return proposal
+		_ = g.waitUntil(context.Background(), func() bool { // Fails only when the member stops.
+			if g.leadership == nil {
+				isForming := g.raft == nil && len(g.config.Members) == 1
+				return !g.isSoleVoter() && !isForming // A group of one is about to have this member as its leader.
+			}
+			isQueued = g.proposals.tryEnqueue(proposal)
+			return isQueued
+		})
 	}
-	g.driverSignal.notify()
+	if isQueued {
+		g.driverSignal.notify()
+	} else {
+		proposal.finish(ErrNotLeader)
+	}
 	return proposal
 }
 
 // submitProposals appends the queued proposals to the log, as one message. It requires mutex.
 func (g *Group) submitProposals() {
-	queued := g.proposals.queued
+	queued := g.proposals.takeQueued()
 	if len(queued) == 0 {
 		return
 	}
-	g.proposals.queued = nil
 	entries := make([]*raftpb.Entry, len(queued))
 	for index, proposal := range queued {
 		entries[index] = &raftpb.Entry{Type: proposal.entryType.Enum(), Data: proposal.command}
@@ -110,21 +113,48 @@ func (g *Group) expireProposals() {
 	}
 }
 
-// proposalQueue holds the unresolved proposals, in log order. Group.mutex protects it.
+// proposalQueue holds the unresolved proposals, in log order.
 type proposalQueue struct {
-	queued       []*Proposal // Not yet in the log. Empty unless this member accepts proposals.
-	submitted    []*Proposal // In the log, and not yet claimed by the applier.
-	pendingBytes int
-	orphanedAt   time.Time // When this member last stopped accepting proposals.
+	// Proposers take only this mutex, so that thousands of them do not delay the pipeline's use of Group.mutex.
+	mutex        sync.Mutex
+	isOpen       bool        // This member accepts proposals.
+	queued       []*Proposal // Not yet in the log. Empty unless isOpen.
+	pendingBytes atomic.Int64
+
+	// Protected by Group.mutex.
+	submitted  []*Proposal // In the log, and not yet claimed by the applier.
+	orphanedAt time.Time   // When this member last stopped accepting proposals.
 }
 
 func (q *proposalQueue) tryEnqueue(proposal *Proposal) bool {
-	if q.pendingBytes >= maxPendingBytes {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.isOpen || q.pendingBytes.Load() >= maxPendingBytes {
 		return false
 	}
-	q.pendingBytes += len(proposal.command) + proposalOverheadBytes
+	q.pendingBytes.Add(int64(len(proposal.command) + proposalOverheadBytes))
 	q.queued = append(q.queued, proposal)
 	return true
+}
+
+func (q *proposalQueue) setOpen(isOpen bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isOpen = isOpen
+}
+
+func (q *proposalQueue) countQueued() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.queued)
+}
+
+func (q *proposalQueue) takeQueued() []*Proposal {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	queued := q.queued
+	q.queued = nil
+	return queued
 }
 
 // claim returns the proposal, or nil, of each committed entry. Terms never decrease along the log, so a proposal that
@@ -148,11 +178,11 @@ func (q *proposalQueue) failSubmitted(err error) {
 	q.submitted = nil
 }
 
-// resolve finishes each proposal that is not nil.
+// resolve finishes each proposal that is not nil. It requires no mutex.
 func (q *proposalQueue) resolve(proposals []*Proposal, err error) {
 	for _, proposal := range proposals {
 		if proposal != nil {
-			q.pendingBytes -= len(proposal.command) + proposalOverheadBytes
+			q.pendingBytes.Add(-int64(len(proposal.command) + proposalOverheadBytes))
 			proposal.finish(err)
 		}
 	}
