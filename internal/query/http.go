@@ -25,9 +25,15 @@ const (
 	authorizationIndex = iota
 	minRevIndex
 	minRevTimeoutIndex
+	acceptEncodingIndex
 )
 
-var requestHeaderNames = []string{authorizationIndex: "Authorization", minRevIndex: headerMinRev, minRevTimeoutIndex: headerMinRevTimeout}
+var requestHeaderNames = []string{
+	authorizationIndex:  "Authorization",
+	minRevIndex:         headerMinRev,
+	minRevTimeoutIndex:  headerMinRevTimeout,
+	acceptEncodingIndex: "Accept-Encoding",
+}
 
 func (s *Server) registerEndpoint(method endpoint.Endpoint) {
 	route := s.connections.AddRoute(xrpc.PathPrefix+method.NSID, s.newHandler(method))
@@ -56,6 +62,11 @@ func (s *Server) newHandler(method endpoint.Endpoint) fastconn.Handler {
 		if err != nil {
 			s.sendError(w, method.NSID, err)
 			return
+		}
+		if s.compressResponses && len(x.call.Body) >= minCompressedBytes && acceptsGzip(r.HeaderValues[acceptEncodingIndex]) {
+			x.call.Body = compressInPlace(x.call.Body)
+			w.SetHeader("Content-Encoding", []byte("gzip"))
+			w.SetHeader("Vary", []byte("Accept-Encoding"))
 		}
 		w.Send(http.StatusOK, x.call.Body)
 	}

@@ -40,6 +40,10 @@ type Config struct {
 	Apps *apphost.Set
 	// CacheBytes bounds the cached data. The default is DefaultCacheBytes.
 	CacheBytes int64
+	// CompressResponses sends large responses with gzip to clients that accept it, which makes a
+	// timeline 3.8 times smaller. It is off because it about doubles a timeline's CPU time. Turn it on
+	// where the network is the limit and no proxy compresses. See journal/read-http-path.md.
+	CompressResponses bool
 }
 
 // Server is a query node. It implements daemon.Service.
@@ -51,6 +55,8 @@ type Server struct {
 	limits      limits
 	backlog     *admission.BacklogProbe
 	connections *fastconn.Server
+
+	compressResponses bool
 }
 
 // Open registers the view's read endpoints and its DID document on node.Router.
@@ -68,7 +74,8 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 	}
 	tokenCacheBytes := config.CacheBytes / tokenCacheDivisor
 	s := &Server{
-		node: node,
+		node:              node,
+		compressResponses: config.CompressResponses,
 		cache: cache.New(cache.Config{
 			Routing:       config.Routing,
 			Indexes:       config.Apps.Indexes(),

@@ -33,12 +33,17 @@ type object = querytest.Object
 // startNode starts a query node over new partitions. A cacheBytes of zero selects the default.
 func startNode(t testing.TB, partitionCount int, cacheBytes int64) (*querytest.Network, querytest.Client) {
 	network := querytest.NewNetwork(t, partitionCount, bsky.Indexes())
+	return network, startNodeWith(t, network, query.Config{CacheBytes: cacheBytes})
+}
+
+func startNodeWith(t testing.TB, network *querytest.Network, config query.Config) querytest.Client {
+	config.Routing = network.Routing
 	client := querytest.Client{T: t, Network: network}
 	daemontest.Start(t, "view", func(node *daemon.Node) (*query.Server, error) {
 		client.URL, client.DID = node.PublicURL, node.DID
-		return query.Open(node, query.Config{Routing: network.Routing, CacheBytes: cacheBytes})
+		return query.Open(node, config)
 	})
-	return network, client
+	return client
 }
 
 func expectEqual[T any](t testing.TB, description string, actual, expected T) {

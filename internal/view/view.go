@@ -47,6 +47,8 @@ type Config struct {
 	Apps *apphost.Set
 	// CacheBytes is the memory for all caches.
 	CacheBytes int64
+	// CompressResponses is that of query.Config.
+	CompressResponses bool
 }
 
 // View is a node that answers reads. It implements daemon.Service.
@@ -66,7 +68,7 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 		return nil, err
 	}
 	view := new(View)
-	queryConfig := query.Config{Apps: config.Apps, CacheBytes: cmp.Or(config.CacheBytes, DefaultCacheBytes)}
+	queryConfig := query.Config{Apps: config.Apps, CompressResponses: config.CompressResponses, CacheBytes: cmp.Or(config.CacheBytes, DefaultCacheBytes)}
 	var err error
 	if len(config.IndexerURLs) > 0 {
 		err = view.connectIndexers(node, config, config.Apps.Indexes())
