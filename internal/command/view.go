@@ -9,6 +9,7 @@ import (
 
 	"mumble.social/mumble/internal/daemon"
 	"mumble.social/mumble/internal/hugepage"
+	"mumble.social/mumble/internal/query"
 	"mumble.social/mumble/internal/view"
 	"mumble.social/mumble/internal/web"
 )
@@ -25,6 +26,7 @@ func newViewCommand() *cli.Command {
 		Flags: newDaemonFlags("127.0.0.1:4300", append(newIngestionFlags(false),
 			newURLListFlag("indexer", "`URL` of any member of each partition; the others are discovered", false),
 			newViewSecretFlag(false),
+			&cli.StringFlag{Name: "compress", Value: "remote", Usage: "`CLIENTS` whose large responses are gzipped if they accept it: remote (not on loopback), all or none"},
 			newURLFlag("web-directory", "`URL` of the directory as browsers reach it, for the web client (default: --directory)", false),
 			newURLListFlag("web-host", "`URL` of a host that the web client offers at sign-up (default: those of recently active accounts)", false),
 		)...),
@@ -62,6 +64,9 @@ func runView(ctx context.Context, command *cli.Command) error {
 		IndexerURLs:     getURLs(command, "indexer"),
 		CacheBytes:      getByteSize(command, "cache-bytes"),
 		RetentionBytes:  getByteSize(command, "retention-bytes"),
+	}
+	if config.Compression, err = query.ParseCompression(command.String("compress")); err != nil {
+		return newUsageError("--compress: %w", err)
 	}
 	switch isQueryNode := len(config.IndexerURLs) > 0; {
 	case !isQueryNode && config.DirectoryURL == "":

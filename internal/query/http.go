@@ -63,7 +63,7 @@ func (s *Server) newHandler(method endpoint.Endpoint) fastconn.Handler {
 			s.sendError(w, method.NSID, err)
 			return
 		}
-		if s.compressResponses && len(x.call.Body) >= minCompressedBytes && acceptsGzip(r.HeaderValues[acceptEncodingIndex]) {
+		if s.compression.appliesTo(r) && len(x.call.Body) >= minCompressedBytes && acceptsGzip(r.HeaderValues[acceptEncodingIndex]) {
 			x.call.Body = compressInPlace(x.call.Body)
 			w.SetHeader("Content-Encoding", []byte("gzip"))
 			w.SetHeader("Vary", []byte("Accept-Encoding"))

@@ -39,11 +39,8 @@ type Config struct {
 	// Apps are served besides the standard endpoints. The partitions' schema must be Apps.Indexes.
 	Apps *apphost.Set
 	// CacheBytes bounds the cached data. The default is DefaultCacheBytes.
-	CacheBytes int64
-	// CompressResponses sends large responses with gzip to clients that accept it, which makes a
-	// timeline 3.8 times smaller. It is off because it about doubles a timeline's CPU time. Turn it on
-	// where the network is the limit and no proxy compresses. See journal/read-http-path.md.
-	CompressResponses bool
+	CacheBytes  int64
+	Compression Compression
 }
 
 // Server is a query node. It implements daemon.Service.
@@ -56,7 +53,7 @@ type Server struct {
 	backlog     *admission.BacklogProbe
 	connections *fastconn.Server
 
-	compressResponses bool
+	compression Compression
 }
 
 // Open registers the view's read endpoints and its DID document on node.Router.
@@ -74,8 +71,8 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 	}
 	tokenCacheBytes := config.CacheBytes / tokenCacheDivisor
 	s := &Server{
-		node:              node,
-		compressResponses: config.CompressResponses,
+		node:        node,
+		compression: config.Compression,
 		cache: cache.New(cache.Config{
 			Routing:       config.Routing,
 			Indexes:       config.Apps.Indexes(),

@@ -46,9 +46,8 @@ type Config struct {
 	// Apps is optional. Every node of a view must have the same.
 	Apps *apphost.Set
 	// CacheBytes is the memory for all caches.
-	CacheBytes int64
-	// CompressResponses is that of query.Config.
-	CompressResponses bool
+	CacheBytes  int64
+	Compression query.Compression
 }
 
 // View is a node that answers reads. It implements daemon.Service.
@@ -68,7 +67,7 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 		return nil, err
 	}
 	view := new(View)
-	queryConfig := query.Config{Apps: config.Apps, CompressResponses: config.CompressResponses, CacheBytes: cmp.Or(config.CacheBytes, DefaultCacheBytes)}
+	queryConfig := query.Config{Apps: config.Apps, Compression: config.Compression, CacheBytes: cmp.Or(config.CacheBytes, DefaultCacheBytes)}
 	var err error
 	if len(config.IndexerURLs) > 0 {
 		err = view.connectIndexers(node, config, config.Apps.Indexes())

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 
+	"golang.org/x/time/rate"
+
 	"mumble.social/mumble/internal/viewstate"
 )
 
@@ -12,6 +14,12 @@ const (
 	// fillWorkers is the number of batches in flight. Misses that arrive while all workers are
 	// busy form the next batch, so batches grow with the load.
 	fillWorkers = 8
+	// A call to a partition costs as much as many cells, on both sides. Beyond a burst, batches are
+	// therefore paced to maxCallsPerSecond over all partitions, within the two bounds, unless they
+	// are full.
+	maxCallsPerSecond                        = 2000
+	minBatchesPerSecond, maxBatchesPerSecond = 250, 1000
+	batchBurst                               = 100
 	// largeFillWorkers load the cells that need several pages, so that those delay no batch.
 	largeFillWorkers = 2
 	// maxBatchCells keeps a batch within viewstate.MaxFillQueries, at five queries for a post.
@@ -51,6 +59,7 @@ type filler struct {
 	// queued has a value whenever queue is not empty and no worker is about to take from it.
 	queued     chan struct{}
 	largeQueue chan *flight
+	pacer      *rate.Limiter
 
 	mu      sync.Mutex
 	flights map[flightKey]*flight
@@ -58,7 +67,9 @@ type filler struct {
 }
 
 func newFiller(generation *generation) *filler {
+	batchesPerSecond := min(max(maxCallsPerSecond/max(len(generation.feeds), 1), minBatchesPerSecond), maxBatchesPerSecond)
 	return &filler{
+		pacer:      rate.NewLimiter(rate.Limit(batchesPerSecond), batchBurst),
 		generation: generation,
 		queued:     make(chan struct{}, 1),
 		largeQueue: make(chan *flight, maxLargeFlights),
@@ -130,6 +141,9 @@ func (f *filler) runBatchWorker(ctx context.Context) {
 	for {
 		select {
 		case <-f.queued:
+			if !f.hasFullBatch() && f.pacer.Wait(ctx) != nil {
+				return
+			}
 			if flights := f.takeFlights(); len(flights) > 0 {
 				loader.loadBatch(ctx, flights)
 				f.completeFlights(ctx, flights)
@@ -151,6 +165,12 @@ func (f *filler) runLargeWorker(ctx context.Context) {
 			return
 		}
 	}
+}
+
+func (f *filler) hasFullBatch() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.queue) >= maxBatchCells
 }
 
 func (f *filler) takeFlights() []*flight {

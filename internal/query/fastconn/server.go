@@ -25,6 +25,8 @@ type ResponseWriter interface {
 // Request is a GET request without a body.
 type Request struct {
 	RawQuery string
+	// IsLoopback reports that the client is on this machine.
+	IsLoopback bool
 	// HeaderValues is parallel to Config.HeaderNames. Repeated headers are joined with commas.
 	HeaderValues [MaxHeaderNames]string
 }

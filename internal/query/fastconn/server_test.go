@@ -122,7 +122,7 @@ func FuzzParseRequest(f *testing.F) {
 		rest, _ := io.ReadAll(reader)
 		expected := convertRequest(standard, testConfig.HeaderNames)
 		if standard.ContentLength != 0 || standard.URL.Path != "/read" || c.request != expected || !slices.Equal(rest, c.unread) {
-			t.Fatalf("request = %q and %q, expected %q and %q", c.request, c.unread, expected, rest)
+			t.Fatalf("request = %+v and %q, expected %+v and %q", c.request, c.unread, expected, rest)
 		}
 	})
 }

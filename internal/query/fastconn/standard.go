@@ -3,6 +3,7 @@ package fastconn
 import (
 	"net"
 	"net/http"
+	"net/netip"
 	"strconv"
 	"strings"
 	"time"
@@ -11,7 +12,8 @@ import (
 const jsonContentType = "application/json; charset=utf-8"
 
 func convertRequest(r *http.Request, headerNames []string) Request {
-	request := Request{RawQuery: r.URL.RawQuery}
+	client, err := netip.ParseAddrPort(r.RemoteAddr)
+	request := Request{RawQuery: r.URL.RawQuery, IsLoopback: err == nil && client.Addr().IsLoopback()}
 	for index, name := range headerNames {
 		request.HeaderValues[index] = strings.Join(r.Header[name], ",")
 	}
