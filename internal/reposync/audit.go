@@ -19,8 +19,10 @@ const (
 	minSweepIntervals = 3
 	// A host that has never answered is probably an obsolete directory entry.
 	maxUnseenHostRetryDelay = time.Minute
-	maxAuditCursorBytes     = 1024
-	maxWebResolveTime       = 10 * time.Second
+	// maxStreamWait bounds the wait for a stream that lags without catching up, as a liar's can.
+	maxStreamWait       = 30 * time.Second
+	maxAuditCursorBytes = 1024
+	maxWebResolveTime   = 10 * time.Second
 )
 
 // auditState is the progress of one host's head audit.
@@ -33,6 +35,9 @@ type auditState struct {
 	isCaughtUp bool
 	progressAt time.Time // When the host's data last changed the sink, or the audit was last deferred.
 	lastError  error
+	// streamRev is the revision of the host's commit that a stream last delivered, at streamAt.
+	streamRev ids.TID
+	streamAt  time.Time
 }
 
 // auditor follows one host's heads. It finds the damage that no later commit reveals, backfills an
@@ -245,27 +250,26 @@ func (a *auditor) selectDiffering(heads []hostapi.Head) ([]hostapi.Head, error) 
 }
 
 // waitForStreams gives the streams time to deliver the listed heads, so that no undamaged repository
-// is fetched: the grace period, and as long as they are catching up. It returns those still missing.
+// is fetched: the grace period, and while they are still behind the listing. It returns those still missing.
 func (a *auditor) waitForStreams(ctx context.Context, heads []hostapi.Head, listedAt time.Time, hasMore bool) ([]hostapi.Head, error) {
 	e := a.engine
 	deadline := listedAt.Add(e.config.AuditGrace)
 	if hasMore { // A long listing would be slow if each page waited.
-		var newest ids.TID
-		for _, head := range heads {
-			newest = max(newest, head.Rev)
-		}
-		deadline = deadline.Add(-max(0, e.wallClock().Sub(newest.Time())))
+		deadline = deadline.Add(-max(0, e.wallClock().Sub(findNewestRev(heads).Time())))
 	}
 	if a.isBackfill {
 		deadline = listedAt
 	}
 	for checkCount := 0; len(heads) > 0; checkCount++ {
-		now, mustWait := time.Now(), false
+		now, newestRev, mustWait := time.Now(), findNewestRev(heads), false
 		e.withLock(func() {
 			if e.isCatchingUp(a.host, now) {
 				deadline, a.host.audit.progressAt = now.Add(e.config.AuditGrace), now
 			}
-			mustWait = e.hasStream(a.host) && now.Before(deadline) || e.isConnecting(a.host)
+			// A relay can lag for one host only. Its revisions all come from that host's clock.
+			audit := &a.host.audit
+			isApproaching := audit.streamRev < newestRev && now.Sub(audit.streamAt) < e.config.AuditGrace && now.Sub(listedAt) < maxStreamWait
+			mustWait = e.hasStream(a.host) && (now.Before(deadline) || isApproaching) || e.isConnecting(a.host)
 		})
 		if !mustWait {
 			break
@@ -277,6 +281,13 @@ func (a *auditor) waitForStreams(ctx context.Context, heads []hostapi.Head, list
 		heads = append(differing, uncached...)
 	}
 	return heads, nil
+}
+
+func findNewestRev(heads []hostapi.Head) (newest ids.TID) {
+	for i := range heads {
+		newest = max(newest, heads[i].Rev)
+	}
+	return newest
 }
 
 func (a *auditor) repairDiffering(ctx context.Context, heads []hostapi.Head, span *cursorSpan) error {

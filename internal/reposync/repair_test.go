@@ -301,3 +301,19 @@ func TestRestartDoesNotWaitForTheGracePeriod(t *testing.T) {
 	}
 	n.expectFetches(account, 0, 0)
 }
+
+func TestAuditWaitsForAStreamThatLagsForOneHost(t *testing.T) {
+	n := newNetwork(t, func(n *testNetwork) { n.config.AuditGrace = 2 * time.Second })
+	lagging, other := n.createAccount(n.hosts[0]), n.createAccount(n.hosts[1])
+	n.start()
+	var delayed []*firehose.Commit
+	for range 100 {
+		delayed = append(delayed, lagging.commit(newPost()))
+	}
+	for _, event := range delayed { // Over twice the grace period, beside current commits.
+		n.publish(event, other.commit(newPost()))
+		n.waitForHead(lagging.DID, "the commit is applied", func(head Head) bool { return head.Rev >= event.Rev })
+		time.Sleep(40 * time.Millisecond)
+	}
+	n.expectFetches(lagging, 0, 1)
+}

@@ -80,7 +80,11 @@ func (r *repairRequest) run(ctx context.Context) error {
 		return errors.Join(err, ctx.Err())
 	}
 	for _, job := range r.jobs[r.answeredCount:] {
-		job.failure = err
+		if r.isRefused(err) {
+			job.observe = func(time.Time) { job.entry.repeatStep(job.ticket) }
+		} else {
+			job.failure = err
+		}
 	}
 	r.answeredCount = len(r.jobs)
 	if err := r.deliverAnswers(); err != nil {
@@ -113,12 +117,19 @@ func (r *repairRequest) noteResult(err error) {
 	switch {
 	case err == nil:
 		h.failureCount = 0
-	case r.lane == laneHeads || retryAfter > 0:
+	case r.lane == laneHeads || retryAfter > 0 || r.isRefused(err):
 		if !h.retryAt.After(now) { // Concurrent failures count once.
 			h.retryAt = now.Add(max(retryAfter, computeRetryDelay(h.failureCount, maxHostRetryDelay)))
 			h.failureCount++
 		}
 	}
+}
+
+// isRefused reports whether err says that the host has no capacity for content now. That is no fault
+// of the repositories, so they keep their queue position and only the host backs off.
+func (r *repairRequest) isRefused(err error) bool {
+	response, ok := errors.AsType[*xrpc.Error](err)
+	return ok && !r.isUrgent && r.lane != laneHeads && (response.Status == http.StatusServiceUnavailable || response.Status == http.StatusTooManyRequests)
 }
 
 // getRetryAfter returns the pause that a rate-limited response asks for, or 0.

@@ -110,6 +110,9 @@ func (e *Engine) recordTransition(entry *repoEntry, step *transition, now time.T
 	case step.cause == causeMetadata:
 	case step.cause == causeCommit && step.commit.source != nil:
 		step.commit.source.health.appliedAt = now
+		if h := e.hosts[entry.identity.Host]; h != nil {
+			h.audit.streamRev, h.audit.streamAt = step.Head.Rev, now
+		}
 		e.metrics.appliedCommits.Inc()
 		e.metrics.commitAge.Observe(e.wallClock().Sub(step.Head.Rev.Time()).Seconds())
 	case !previous.Exists():
