@@ -46,3 +46,6 @@ users who post.
 A grid placement error put the body of every reply and repost in a feed into the avatar's column. The desktop
 tests passed, because all text was present. The phone test saw only a page of 453 pixels instead of 360; the
 cause was obvious in the first screenshot.
+
+To check the tests themselves, three faults were introduced together: following redirects, omitting the
+comparison with the signed record, and sending the session token to the directory. Each made its own tests fail.
