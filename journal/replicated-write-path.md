@@ -56,3 +56,35 @@ to the first write acknowledged through a follower:
 | SIGKILL, early campaign unless the term has changed since | 12 | 53 ms | 113 ms |
 
 An idle member of three used 22 to 28 ms of CPU per second and 12 MB, as a whole host process with a relay and a view attached. A standalone member stops its Raft clock.
+
+`workloads/failover.yaml`, scaled down to one host, 5,000 accounts and 4,000 commits/s, ran once (load average about 55). No write failed, though the load
+generator repeats a write after an error and did so 1,030 times over all four faults:
+
+| Window | Write p50 | Write p99 |
+|---|---|---|
+| Before any fault | 14.9 ms | 149 ms |
+| A follower is down | 4.0 ms | 70 ms |
+| The leader is killed, and restarts 5 s later | 23.2 ms | 927 ms |
+| Rolling restart | 7.9 ms | 1,188 ms |
+
+The first two differ mostly by the machine's other load. In the leader's window the worst second came with its restart, not its failure. The load
+generator sends to every member, and the restarted one accepted connections for about 600 ms before it had opened its files. Opening read the Raft log twice, once
+to index it; sequential readers now skip the index (f21ccd5), which took `BenchmarkReplay` of 100 MB from 91, 95, 92 ms to 47, 42, 45 ms. The workload was not repeated after that.
+
+## A three-member host at saturation
+
+In `workloads/replicated-host.yaml` two thirds of the writes arrive at followers and are forwarded. At 10,000 commits/s, with 2,000 of them to one
+repository, write p50 was 4.1 ms and p99 59 ms, and none failed (one run, load average about 40). The goal of 20,000 was not reached in any run on the shared machine: throughput followed
+the CPU share that the members got, from 10,200/s on 6.3 cores to 18,600/s on 11.
+
+The applier is the one serial stage. It used about 32 µs of CPU per commit, which bounds a host near 30,000 commits/s; Pebble's memtable was 40% of that. An execution
+trace showed it also waiting 260 ms of 4 s for the group's mutex, behind handlers that looked up the leader or queued a proposal. Those now use atomics and a mutex of their
+own (8e1f92e). Alternating runs, all three members together:
+
+| | Commits/s | µs of CPU per commit |
+|---|---|---|
+| Before | 17,757, 16,968, 16,128 | 623, 628, 606 |
+| After | 13,380, 18,614, 18,076 | 617, 591, 570 |
+
+The gain of about 4% in CPU is small beside the noise in throughput. Overlapping a batch's memtable insertion with the next batch's commands would shorten the serial stage
+further, but state machines rely on their commit callbacks running before the next command (not built).
