@@ -130,7 +130,11 @@ func (g *Generator) newReadExchange(request *read, random *rand.Rand) *transport
 func (g *Generator) readPage(next arrival, request *read, deep *verify.Request, continues bool) bool {
 	exchange := g.newReadExchange(request, next.random)
 	defer exchange.Release()
+	if exchange.Affinity = 1 + uint64(request.reader.id); g.Workload.Reads.Compression {
+		exchange.SetHeader("Accept-Encoding", "gzip")
+	}
 	request.reader.view.Do(exchange)
+	bodySize := exchange.BodySize()
 	if g.IsRecorded(request.subject) && next.random.Float64() < g.Workload.History.ReadFraction {
 		g.recordViewRead(exchange, next.scheduled, request.getViewer())
 	}
@@ -138,7 +142,7 @@ func (g *Generator) readPage(next arrival, request *read, deep *verify.Request, 
 		g.Recorder.RecordFailure(request.metric, next.scheduled, exchange.Reason())
 		return false
 	}
-	g.Recorder.Record(request.metric, next.scheduled, exchange.Received.Sub(next.scheduled), len(exchange.Body()))
+	g.Recorder.Record(request.metric, next.scheduled, exchange.Received.Sub(next.scheduled), bodySize)
 
 	rev, err := g.checkEnvelope(exchange, request)
 	if err == nil && deep != nil && exchange.OK() {
@@ -171,12 +175,14 @@ func (g *Generator) getReportedRev(exchange *transport.Exchange, id population.I
 	return rev
 }
 
-// checkEnvelope is the check of every response, which does not decode the body. It returns the reported revision of
-// the subject, or 0 if the endpoint reports none.
+// checkEnvelope is the check of every response, which neither decodes nor decompresses the body. It returns the
+// reported revision of the subject, or 0 if the endpoint reports none.
 func (g *Generator) checkEnvelope(exchange *transport.Exchange, request *read) (ids.TID, error) {
-	body := bytes.TrimSpace(exchange.Body())
-	if exchange.OK() && !(bytes.HasPrefix(body, []byte("{")) && bytes.HasSuffix(body, []byte("}")) && bytes.Contains(body, request.endpoint.field)) {
-		return 0, fmt.Errorf("the body is not an object with %s: %.200q", request.endpoint.field, body)
+	if exchange.OK() && !exchange.IsCompressed() {
+		body := bytes.TrimSpace(exchange.Body())
+		if !bytes.HasPrefix(body, []byte("{")) || !bytes.HasSuffix(body, []byte("}")) || !bytes.Contains(body, request.endpoint.field) {
+			return 0, fmt.Errorf("the body is not an object with %s: %.200q", request.endpoint.field, body)
+		}
 	}
 	if g.Population.IsVolatile(request.subject) {
 		return g.getReportedRev(exchange, request.subject), nil

@@ -27,6 +27,8 @@ type Exchange struct {
 	// URI is the path and query, and Payload the JSON body of a POST. Callers append to them.
 	URI     []byte
 	Payload []byte
+	// Affinity, if not zero, selects the preferred member, as a proxy with sticky sessions does.
+	Affinity uint64
 
 	request  fasthttp.Request
 	response fasthttp.Response
@@ -61,6 +63,7 @@ func (e *Exchange) Release() {
 	e.request.Reset()
 	e.response.Reset()
 	e.URI, e.Payload, e.Member, e.Err, e.Retried = e.URI[:0], e.Payload[:0], nil, nil, false
+	e.Affinity = 0
 	exchangePool.Put(e)
 }
 
@@ -128,8 +131,21 @@ func (e *Exchange) Status() int {
 // OK reports whether the status is 200.
 func (e *Exchange) OK() bool { return e.Status() == http.StatusOK }
 
-// Body returns the response body.
-func (e *Exchange) Body() []byte { return e.response.Body() }
+// IsCompressed reports whether the body is gzip data that Body has not decompressed yet.
+func (e *Exchange) IsCompressed() bool { return string(e.response.Header.ContentEncoding()) == "gzip" }
+
+// BodySize returns the size of the body without decompressing it.
+func (e *Exchange) BodySize() int { return len(e.response.Body()) }
+
+// Body returns the response body, decompressed. Corrupt gzip data gives an empty body.
+func (e *Exchange) Body() []byte {
+	if e.IsCompressed() {
+		body, _ := e.response.BodyGunzip()
+		e.response.SetBody(body)
+		e.response.Header.SetContentEncoding("")
+	}
+	return e.response.Body()
+}
 
 // Header returns a response header.
 func (e *Exchange) Header(name string) []byte { return e.response.Header.Peek(name) }

@@ -24,7 +24,9 @@ const (
 	dialTimeout             = 2 * time.Second
 	// suspensionPeriod is how long other members are preferred after one failed.
 	suspensionPeriod = time.Second
-	retryDelay       = 50 * time.Millisecond
+	// affinityMargin is how many more requests in flight than its neighbor a preferred member may have.
+	affinityMargin = 16
+	retryDelay     = 50 * time.Millisecond
 )
 
 // errNotSent marks a failure before any byte of the request was sent.
@@ -79,10 +81,14 @@ type Service struct {
 
 // pickMember balances as a proxy does: of the next two members in rotation that are not suspended, it returns the one
 // with fewer requests in flight, so that a silent member gets few. A member whose suspension has expired gets one
-// trial request per period. If all are suspended, it returns any.
-func (s *Service) pickMember(now time.Time) *Member {
+// trial request per period. If all are suspended, it returns any. A nonzero affinity replaces the rotation, and its
+// member is left only for one with far fewer requests.
+func (s *Service) pickMember(now time.Time, affinity uint64) *Member {
 	var first *Member
-	start := s.next.Add(1)
+	start, margin := affinity, affinityMargin
+	if affinity == 0 {
+		start, margin = s.next.Add(1), 0
+	}
 	for offset := range uint64(len(s.Members)) {
 		member := s.Members[(start+offset)%uint64(len(s.Members))]
 		switch until := member.suspendedUntil.Load(); {
@@ -92,7 +98,7 @@ func (s *Service) pickMember(now time.Time) *Member {
 			}
 		case first == nil:
 			first = member
-		case member.client.PendingRequests() < first.client.PendingRequests():
+		case member.client.PendingRequests()+margin < first.client.PendingRequests():
 			return member
 		default:
 			return first
@@ -111,7 +117,8 @@ func (s *Service) Do(exchange *Exchange) {
 	exchange.Sent = time.Now()
 	persistent := len(s.Members) > 1 && exchange.request.Header.IsPost()
 	for attempts := 0; ; {
-		member := s.pickMember(exchange.Sent)
+		member := s.pickMember(exchange.Sent, exchange.Affinity)
+		exchange.Affinity = 0 // A retry goes elsewhere.
 		exchange.attempt(member)
 		if exchange.Err != nil {
 			member.suspendedUntil.Store(exchange.Received.Add(suspensionPeriod).UnixNano())

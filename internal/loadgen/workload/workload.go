@@ -121,6 +121,8 @@ type Reads struct {
 	MinRevFraction float64 `yaml:"minRevFraction"`
 	// RecentFraction is the fraction of reads, likes, reposts and replies that concern a post of this run.
 	RecentFraction float64 `yaml:"recentFraction"`
+	// Compression makes readers accept gzip. Only the responses that are decoded or paged are decompressed.
+	Compression bool `yaml:"compression"`
 }
 
 // Freshness describes the probes, which are writes in addition to Writes.Rate.
