@@ -130,7 +130,9 @@ func (i *importer) convertStep(step scan.Step) repostore.Update {
 		for _, record := range page.Records {
 			writes = append(writes, schema.NewCopy(record))
 		}
-		return i.newUpdate(&page.Account, writes)
+		update := i.newUpdate(&page.Account, writes)
+		update.WasEmpty = page.IsFirst
+		return update
 	}
 	for _, change := range step.Change.Records {
 		if change.Deleted {

@@ -75,7 +75,7 @@ func (s *sink) Submit(_ context.Context, batch *reposync.Batch) (func(context.Co
 }
 
 func (s *sink) convertChange(change *reposync.Change) repostore.Update {
-	update := repostore.Update{DID: change.DID, PreviousHash: repostore.HashHead(change.Previous), Head: change.Head}
+	update := repostore.Update{DID: change.DID, PreviousHash: repostore.HashHead(change.Previous), Head: change.Head, WasEmpty: !change.Previous.Data.Defined()}
 	if identity := change.Identity; identity != nil {
 		update.Identity = &repostore.Identity{Host: identity.Host, SigningKey: identity.SigningKey, ClaimedHandle: identity.Handle}
 	}
@@ -92,11 +92,8 @@ func (s *sink) convertChange(change *reposync.Change) repostore.Update {
 }
 
 func (s *sink) PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Seq2[reposync.Record, error]) (any, error) {
-	if err := s.waitUntilDrained(ctx, did); err != nil {
-		return nil, err
-	}
 	snapshot := new(preparedSnapshot)
-	err := repostore.DiffRecords(s.indexer.group.Reader(), did, records, func(write *repostore.Write, cost int) error {
+	addWrite := func(write *repostore.Write, cost int) error {
 		if snapshot.cost+cost > maxInlineCost {
 			if err := s.stageWrites(ctx, did, snapshot); err != nil {
 				return err
@@ -107,7 +104,11 @@ func (s *sink) PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Se
 		}
 		snapshot.writes, snapshot.cost = append(snapshot.writes, *write), snapshot.cost+cost
 		return nil
-	})
+	}
+	err := repostore.DiffRecords(s.indexer.group.Reader(), did, records, addWrite)
+	for errors.Is(err, repostore.ErrDraining) && sleep(ctx, drainPollInterval) == nil {
+		err = repostore.DiffRecords(s.indexer.group.Reader(), did, records, addWrite)
+	}
 	if err == nil && snapshot.isStaged {
 		err = s.stageWrites(ctx, did, snapshot)
 	}
@@ -115,19 +116,6 @@ func (s *sink) PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Se
 		return nil, errors.Join(err, s.discardStaged(ctx, did, snapshot))
 	}
 	return snapshot, nil
-}
-
-// waitUntilDrained waits until the stored records of did are those of its head.
-func (s *sink) waitUntilDrained(ctx context.Context, did ids.DID) error {
-	for {
-		isDraining, err := repostore.IsDraining(s.indexer.group.Reader(), did)
-		if !isDraining || err != nil {
-			return err
-		}
-		if err := sleep(ctx, drainPollInterval); err != nil {
-			return err
-		}
-	}
 }
 
 // stageWrites moves the snapshot's writes from memory to the store.

@@ -42,7 +42,7 @@ func FuzzDIDOrderAndRoundTrip(f *testing.F) {
 }
 
 func FuzzRecordKeyOrderAndRoundTrip(f *testing.F) {
-	keys := []string{exampleTID, exampleTID + "a", exampleTID[:12], "3kq2zq7ugxs2d", "3kq2zq7ugxs28", "2222222222222", "2222222222223", "5zzzzzzzzzzzz", "6222222222222", "jzzzzzzzzzzzz", "-", "self", "~"}
+	keys := []string{exampleTID, exampleTID + "a", exampleTID[:12], "3kq2zq7ugxs2d", "3kq2zq7ugxs28", "2222222222222", "2222222222223", "5zzzzzzzzzzzz", "6222222222222", "jzzzzzzzzzzzz", "-", "3k~", "5~", "self", "~"}
 	for _, a := range keys {
 		for _, b := range keys {
 			f.Add(a, b, GetPathTime("/"+a))

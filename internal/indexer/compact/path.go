@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
-	"sort"
+	"slices"
 	"strings"
 
 	"mumble.social/mumble/internal/ids"
@@ -27,11 +27,22 @@ func findFloorTID(recordKey string) (floor ids.TID, isExact bool) {
 			return tid, true
 		}
 	}
-	firstAbove := sort.Search(tidLimit, func(candidate int) bool {
-		var text [ids.TIDLength]byte
-		return string(ids.TID(candidate).Append(text[:0])) > recordKey
-	})
-	return ids.TID(max(firstAbove-1, 0)), false
+	if recordKey >= "6" { // The text of tidLimit starts with this digit.
+		return tidLimit - 1, false
+	}
+	// Take the digits up to the first character that is not one. The floor is just below the TID that
+	// has the next higher digit there, and zeros after it.
+	var value int64
+	for index := range ids.TIDLength {
+		digit, isDigit := 0, false
+		if index < len(recordKey) {
+			digit, isDigit = slices.BinarySearch([]byte(sortedBase32), recordKey[index])
+		}
+		if value = value<<5 + int64(digit); !isDigit {
+			return ids.TID(max(value<<(5*(ids.TIDLength-1-index))-1, 0)), false
+		}
+	}
+	return ids.TID(value), false
 }
 
 // GetPathTime returns the Unix microseconds of the TID that ends path, or zero if there is none.

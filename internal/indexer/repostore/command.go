@@ -46,6 +46,8 @@ type Update struct {
 	// UsesStaged makes the staged writes of DID part of this update. The account is withheld until
 	// a job has applied them all.
 	UsesStaged bool
+	// WasEmpty is a hint that the repository had no records, so that none of its rows are prefetched.
+	WasEmpty bool
 }
 
 // Identity is the part of an account's identity that a view serves.
@@ -185,7 +187,7 @@ func putUpdate(e *wire.Encoder, update *Update) {
 	e.PutUint64(update.PreviousHash)
 	e.Buffer = update.Head.Append(e.Buffer)
 	identity := update.Identity
-	e.PutFlags(update.UsesStaged, identity != nil)
+	e.PutFlags(update.UsesStaged, update.WasEmpty, identity != nil)
 	if identity != nil {
 		e.PutString(identity.Host)
 		e.PutKey(identity.SigningKey)
@@ -198,7 +200,7 @@ func putUpdate(e *wire.Encoder, update *Update) {
 func readUpdate(d *wire.Decoder, update *Update) {
 	update.DID, update.PreviousHash, update.Head = d.ReadDID(), d.ReadUint64(), wire.ReadWith(d, reposync.DecodeHead)
 	var hasIdentity bool
-	d.ReadFlags(&update.UsesStaged, &hasIdentity)
+	d.ReadFlags(&update.UsesStaged, &update.WasEmpty, &hasIdentity)
 	if hasIdentity {
 		update.Identity = &Identity{Host: d.ReadString(), SigningKey: d.ReadKey(), ClaimedHandle: d.ReadString()}
 		d.ReadFlags(&update.Identity.IsHandleVerified)

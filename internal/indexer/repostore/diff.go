@@ -14,24 +14,31 @@ import (
 	"mumble.social/mumble/internal/viewstate"
 )
 
-// IsDraining reports whether staged writes of did are still being applied. Its stored records
-// are those of its head only if they are not.
-func IsDraining(reader store.Getter, did ids.DID) (bool, error) {
-	account, _, err := loadAccount(reader, did)
-	return account.isDraining, err
-}
+// ErrDraining means that staged writes of a repository are still being applied, so that its stored
+// records are not yet those of its head.
+var ErrDraining = errors.New("an earlier snapshot is still being applied")
 
 // DiffRecords calls visit with each write that turns the stored records of did into records, which
 // are in path order, and with the cost of applying it, in units of one small record. visit may
 // copy the write. It returns the first error of records or of visit, so nothing is inferred from a truncated snapshot.
-func DiffRecords(reader store.Iterable, did ids.DID, records iter.Seq2[reposync.Record, error], visit func(write *Write, cost int) error) (err error) {
+// It returns ErrDraining before it reads any record.
+func DiffRecords(reader pebble.Reader, did ids.DID, records iter.Seq2[reposync.Record, error], visit func(write *Write, cost int) error) (err error) {
+	account, _, err := loadAccount(reader, did)
+	if err != nil {
+		return err
+	}
+	if account.isDraining {
+		return ErrDraining
+	}
 	prefix := newDIDKey(tableRecord, did)
 	iterator, err := reader.NewIter(store.PrefixBounds(prefix))
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
-	iterator.First()
+	if account.head.Data.Defined() { // Otherwise there are no records, and a seek would read every level.
+		iterator.First()
+	}
 	differ := recordDiffer{stored: iterator, prefixLength: len(prefix), visit: visit}
 	for record, err := range records {
 		if err != nil {

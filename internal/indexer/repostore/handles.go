@@ -108,7 +108,10 @@ func (w *repoWriter) releaseHandle(handle string, newOwner ids.DID) error {
 	return nil
 }
 
-func (w *repoWriter) applyHandleResults(results []HandleResult) error {
+func (w *repoWriter) applyHandleResults(results []HandleResult) (err error) {
+	if w.tx, err = w.schema.prefetchHandles(w.tx, results); err != nil {
+		return err
+	}
 	for _, result := range results {
 		account, _, err := loadAccount(w.tx, result.DID)
 		if err != nil {

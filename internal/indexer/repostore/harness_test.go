@@ -129,7 +129,7 @@ func (h *harness) newUpdate(did ids.DID, writes ...Write) Update {
 	head, err := LoadHead(h.db, did)
 	h.check(err)
 	update := Update{DID: did, PreviousHash: HashHead(head), Head: head, Writes: writes}
-	update.Head.Rev, update.Head.Epoch = head.Rev+1, cid.SumCBOR(nil)
+	update.Head.Rev, update.Head.Epoch, update.Head.Data = head.Rev+1, cid.SumCBOR(nil), cid.SumCBOR(nil)
 	return update
 }
 

@@ -1,6 +1,7 @@
 package repostore
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -61,10 +62,8 @@ func (r *modelRun) mutate(repository *indexertest.Repository, attemptCount int) 
 }
 
 func (r *modelRun) applySnapshot(repository *indexertest.Repository) {
-	for isDraining := true; isDraining; r.advanceJobs() {
-		var err error
-		isDraining, err = IsDraining(r.db, repository.DID)
-		r.check(err)
+	for errors.Is(DiffRecords(r.db, repository.DID, yieldRecords(nil), func(*Write, int) error { return nil }), ErrDraining) {
+		r.advanceJobs()
 	}
 	if r.random.IntN(8) == 0 {
 		clear(repository.Records)

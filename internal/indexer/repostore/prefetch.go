@@ -15,17 +15,17 @@ import (
 
 const (
 	// Below these sizes, waking another goroutine costs more than it saves.
-	readsPerWorker  = 24
+	readsPerWorker  = 12
 	writesPerWorker = 64
 )
 
 // prefetchingTransaction answers point reads from rows that were read concurrently at the start
-// of a batch. Point reads are otherwise half of the state machine's serial time, and each one
+// of a command. Point reads are otherwise half of the state machine's serial time, and each one
 // that misses the block cache would stall it for a disk read.
 type prefetchingTransaction struct {
 	Transaction
 	// Writing a key removes it from rows. No prefetched key is in a table that is merged or deleted
-	// by range during a batch.
+	// by range during such a command.
 	rows map[string]*prefetchedRow
 }
 
@@ -55,6 +55,19 @@ func (s *Schema) prefetchBatch(tx Transaction, batch *Batch) (Transaction, error
 	for index := range batch.Updates {
 		rows = appendPredictedReads(rows, &batch.Updates[index])
 	}
+	return s.prefetchRows(tx, rows)
+}
+
+// prefetchHandles reads the rows that applying results will need.
+func (s *Schema) prefetchHandles(tx Transaction, results []HandleResult) (Transaction, error) {
+	var rows []*prefetchedRow
+	for _, result := range results {
+		rows = append(rows, &prefetchedRow{key: newDIDKey(tableAccount, result.DID)}, &prefetchedRow{key: newHandleKey(result.Handle)})
+	}
+	return s.prefetchRows(tx, rows)
+}
+
+func (s *Schema) prefetchRows(tx Transaction, rows []*prefetchedRow) (Transaction, error) {
 	if countWorkers(len(rows), readsPerWorker) == 1 {
 		return tx, nil
 	}
@@ -88,26 +101,25 @@ func (s *Schema) prepareWrites(pending []pendingWrite) error {
 
 var unknownHeadHash = HashHead(account{}.head)
 
-// maxCommitWrites is the protocol's limit. A larger update is a snapshot, which is usually the
-// first of its account and then reads nothing but the account.
-const maxCommitWrites = 200
-
 // appendPredictedReads appends the rows that an update probably reads. A wrong guess costs only time.
 func appendPredictedReads(rows []*prefetchedRow, update *Update) []*prefetchedRow {
 	did := update.DID
 	rows = append(rows, &prefetchedRow{key: newDIDKey(tableAccount, did)})
 	if update.PreviousHash == unknownHeadHash {
-		return append(rows, &prefetchedRow{key: newPrefixOwnerKey(compact.GetDIDPrefix(did))})
+		rows = append(rows, &prefetchedRow{key: newPrefixOwnerKey(compact.GetDIDPrefix(did))})
+	}
+	if update.WasEmpty {
+		return rows
 	}
 	for index := range update.Writes {
 		write := &update.Writes[index]
-		if !write.isNew && !write.hasFinalTime {
+		if !write.isNew {
 			row := &prefetchedRow{key: newPathKey(tableRecord, did, write.path)}
 			row.DID, row.Path = did, write.path
 			rows = append(rows, row)
 		}
 		for _, entry := range write.entries {
-			if entry.index.Distinct && len(update.Writes) <= maxCommitWrites {
+			if entry.index.Distinct {
 				rows = append(rows, &prefetchedRow{key: newGroupKey(tableDistinct, did, entry.getGroup(did))})
 			}
 		}
