@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"mumble.social/mumble/internal/dagcbor"
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/store"
 )
@@ -37,7 +38,7 @@ func hashDID(did ids.DID) didHash {
 // encodedRepo holds two rows, which are never modified.
 type encodedRepo struct{ account, head []byte }
 
-// decode returns nil for the zero value. The rows were encoded by this process or checked by Reload.
+// decode returns nil for the zero value. The rows are as Apply encoded them, so a failure is a bug.
 func (e encodedRepo) decode() *Repo {
 	if e.account == nil {
 		return nil
@@ -87,15 +88,16 @@ func (m *mirror) Reload(reader pebble.Reader) error {
 	var repos []encodedRepo
 	var changes []change
 	indexes := make(map[didHash]int32)
-	err := scanRepos(reader, func(rows encodedRepo) error {
-		loaded, err := decodeRepo(rows.account, rows.head)
-		if err != nil {
-			return err
+	err := scanRepos(reader, func(did ids.DID, rows encodedRepo) error {
+		index, headReader := int32(len(repos)), dagcbor.NewReader(rows.head)
+		indexes[hashDID(did)], repos = index, append(repos, rows)
+		changes = append(changes, change{seq: readHead(&headReader).ChangeSeq, repoIndex: index, slot: int16(did.Slot())})
+		if index > 0 {
+			return headReader.Finish()
 		}
-		index := int32(len(repos))
-		indexes[hashDID(loaded.DID)], repos = index, append(repos, rows)
-		changes = append(changes, change{seq: loaded.ChangeSeq, repoIndex: index, slot: int16(loaded.DID.Slot())})
-		return nil
+		// The store's checksums cover damage, so decoding one account is enough to detect another format.
+		_, err := decodeRepo(rows.account, rows.head)
+		return err
 	})
 	if err != nil {
 		return err
@@ -113,7 +115,7 @@ func (m *mirror) Reload(reader pebble.Reader) error {
 }
 
 // scanRepos joins the account and head tables, which have the same DIDs.
-func scanRepos(reader pebble.Reader, visit func(encodedRepo) error) error {
+func scanRepos(reader pebble.Reader, visit func(ids.DID, encodedRepo) error) error {
 	heads, err := reader.NewIter(store.PrefixBounds([]byte{tableHead}))
 	if err != nil {
 		return err
@@ -126,6 +128,6 @@ func scanRepos(reader pebble.Reader, visit func(encodedRepo) error) error {
 		}
 		rows := encodedRepo{account: bytes.Clone(accountRow), head: bytes.Clone(heads.Value())}
 		heads.Next()
-		return visit(rows)
+		return visit(ids.DID(key[1:]), rows)
 	})
 }
