@@ -34,7 +34,7 @@ type repoEntry struct {
 	markedHost HostID
 
 	isPrioritized bool
-	isLarge       bool // The host refused to export it in a batch.
+	isLarge       bool // The host refused to export it in a batch, or its commits were shed.
 	schedule      scheduleEntry
 	// cancelSnapshot ends the request that has locked the records.
 	cancelSnapshot func()

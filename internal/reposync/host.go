@@ -43,7 +43,7 @@ const (
 // requests in progress.
 var laneLimits = [laneCount]struct{ batchSize, requestCount int }{
 	laneHeads:     {512, 4},
-	laneCommits:   {128, 4},
+	laneCommits:   {128, 8},
 	laneHistory:   {128, 2},
 	laneSnapshots: {64, 12},
 	laneDownload:  {1, 4},
@@ -271,7 +271,7 @@ func (e *Engine) dispatchRepairs(h *host, now time.Time) time.Time {
 }
 
 // takeJobs starts the steps of up to limit due entries. A did:web is taken alone, because its
-// barrier can fail.
+// barrier can fail, and so are large commits, because a request verifies on one processor.
 func (e *Engine) takeJobs(queue *repairQueue, limit int, now time.Time) []*repairJob {
 	var jobs []*repairJob
 	for len(jobs) < limit && queue.Len() > 0 && !queue.entries[0].schedule.dueAt.After(now) {
@@ -281,7 +281,7 @@ func (e *Engine) takeJobs(queue *repairQueue, limit int, now time.Time) []*repai
 			heap.Fix(queue, 0)
 			continue
 		}
-		if !entry.did.IsPLC() {
+		if step, _ := entry.getNextStep(); !entry.did.IsPLC() || entry.isLarge && step == stepCommits {
 			if len(jobs) > 0 {
 				break
 			}

@@ -246,7 +246,9 @@ func (e *Engine) deliver(in *input, now time.Time) bool {
 		if !in.isShed {
 			return e.deliverCommit(in, now)
 		}
+		entry.isLarge = true
 		entry.observeRevHint(entry.shedRev, now)
+		entry.repair.required = true // No stream will deliver the commits again.
 	case *firehose.Account:
 		entry.observeStatusHint(ParseAccountStatus(event.Active, event.Status), now)
 	case *firehose.Identity:
