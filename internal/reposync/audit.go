@@ -36,8 +36,9 @@ type auditState struct {
 	progressAt time.Time // When the host's data last changed the sink, or the audit was last deferred.
 	lastError  error
 	// streamRev is the revision of the host's commit that a stream last delivered, at streamAt.
-	streamRev ids.TID
-	streamAt  time.Time
+	streamRev    ids.TID
+	streamAt     time.Time
+	eventsLostAt time.Time // When a stream last could not resume at its cursor.
 }
 
 // auditor follows one host's heads. It finds the damage that no later commit reveals, backfills an
@@ -253,23 +254,23 @@ func (a *auditor) selectDiffering(heads []hostapi.Head) ([]hostapi.Head, error) 
 // is fetched: the grace period, and while they are still behind the listing. It returns those still missing.
 func (a *auditor) waitForStreams(ctx context.Context, heads []hostapi.Head, listedAt time.Time, hasMore bool) ([]hostapi.Head, error) {
 	e := a.engine
-	deadline := listedAt.Add(e.config.AuditGrace)
-	if hasMore { // A long listing would be slow if each page waited.
-		deadline = deadline.Add(-max(0, e.wallClock().Sub(findNewestRev(heads).Time())))
-	}
-	if a.isBackfill {
-		deadline = listedAt
-	}
+	var caughtUpAt time.Time
 	for checkCount := 0; len(heads) > 0; checkCount++ {
 		now, newestRev, mustWait := time.Now(), findNewestRev(heads), false
+		graceStart := listedAt
 		e.withLock(func() {
-			if e.isCatchingUp(a.host, now) {
-				deadline, a.host.audit.progressAt = now.Add(e.config.AuditGrace), now
-			}
-			// A relay can lag for one host only. Its revisions all come from that host's clock.
 			audit := &a.host.audit
+			// Trusting the host's clock saves the grace period where many old heads are expected to differ.
+			if hasMore || !audit.isComplete || now.Sub(audit.eventsLostAt) < maxStreamWait {
+				graceStart = now.Add(-max(e.wallClock().Sub(newestRev.Time()), now.Sub(listedAt)))
+			}
+			if e.isCatchingUp(a.host, now) {
+				caughtUpAt, audit.progressAt = now, now
+			}
+			isInGrace := !a.isBackfill && now.Sub(graceStart) < e.config.AuditGrace || now.Sub(caughtUpAt) < lagWindow
+			// A relay can lag for one host only. Its revisions all come from that host's clock.
 			isApproaching := audit.streamRev < newestRev && now.Sub(audit.streamAt) < e.config.AuditGrace && now.Sub(listedAt) < maxStreamWait
-			mustWait = e.hasStream(a.host) && (now.Before(deadline) || isApproaching) || e.isConnecting(a.host)
+			mustWait = e.hasStream(a.host) && (isInGrace || isApproaching) || e.isConnecting(a.host)
 		})
 		if !mustWait {
 			break

@@ -168,6 +168,7 @@ func (e *Engine) noteLostEvents(src *source, name string) {
 	e.metrics.cursorLosses.WithLabelValues(name).Inc()
 	for _, h := range e.hosts {
 		if src.host == nil || src.host == h {
+			h.audit.eventsLostAt = time.Now()
 			h.audit.wake.notify()
 		}
 	}
