@@ -86,16 +86,14 @@ func (d *Discovery) addMembers(ctx context.Context, memberURLs []string) {
 }
 
 func (d *Discovery) probeRepeatedly(ctx context.Context, member *probedMember) {
-	for lastFailure := ""; ; {
+	for wasReachable := true; ; {
 		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
 		description, err := member.Describe(probeCtx)
 		cancel()
-		if err == nil {
-			lastFailure = ""
-		} else if ctx.Err() == nil && err.Error() != lastFailure {
-			lastFailure = err.Error()
+		if err != nil && wasReachable && ctx.Err() == nil {
 			d.logger.Warn("indexer does not answer", "url", member.URL(), "error", err)
 		}
+		wasReachable = err == nil
 		member.isSuspect.Store(err != nil || description.NotReady != "")
 		member.isLeader.Store(description.IsLeader)
 		select {

@@ -181,7 +181,7 @@ func (p *Partition) Follow(ctx context.Context, after viewstate.FeedPosition, ap
 		}
 		member.isSuspect.Store(true)
 		if members = members[1:]; hasDelivered {
-			members = p.rankMembers(false)
+			members, lastErr = p.rankMembers(false), nil
 		}
 		if !errors.Is(lastErr, viewstate.ErrUnavailable) {
 			lastErr = err

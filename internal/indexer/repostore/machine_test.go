@@ -176,6 +176,8 @@ func TestFillLimits(t *testing.T) {
 		"most rows":           {allRows, nil},
 		"too many rows":       {slices.Concat(allRows, account), viewstate.ErrInvalidQuery},
 		"limit above maximum": {[]viewstate.Query{{Kind: viewstate.QueryList, Limit: viewstate.MaxQueryLimit + 1}}, viewstate.ErrInvalidQuery},
+		"longest key":         {[]viewstate.Query{{Kind: viewstate.QueryCount, Key: strings.Repeat("k", maxQueryKeyBytes)}}, nil},
+		"key too long":        {[]viewstate.Query{{Kind: viewstate.QueryCount, Key: strings.Repeat("k", maxQueryKeyBytes+1)}}, viewstate.ErrInvalidQuery},
 		"no limit":            {[]viewstate.Query{{Kind: viewstate.QueryPaths}}, viewstate.ErrInvalidQuery},
 		"unknown kind":        {[]viewstate.Query{{}}, viewstate.ErrInvalidQuery},
 		"unknown index":       {[]viewstate.Query{{Kind: viewstate.QueryCount, Index: 3}}, viewstate.ErrInvalidQuery},

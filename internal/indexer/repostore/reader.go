@@ -17,6 +17,9 @@ import (
 const (
 	// MaxResponseBytes bounds the variable-size content of one fill's results.
 	MaxResponseBytes = 96 << 20
+	// maxQueryKeyBytes is above any key that a request to a query node can contain. A key above
+	// viewstate.MaxKeyBytes is valid, and has no entries.
+	maxQueryKeyBytes = 64 << 10
 	// A fill uses one more goroutine per queriesPerWorker queries, up to maxFillWorkers, so that
 	// the disk reads of a cold fill overlap.
 	queriesPerWorker = 32
@@ -100,6 +103,9 @@ func (r *Reader) validateQuery(query *viewstate.Query) error {
 		if strings.IndexByte(text, 0) >= 0 {
 			return fmt.Errorf("%.100q contains NUL", text)
 		}
+	}
+	if len(query.Key) > maxQueryKeyBytes {
+		return fmt.Errorf("the key has %d bytes, more than %d", len(query.Key), maxQueryKeyBytes)
 	}
 	minLimit := 0
 	switch query.Kind {

@@ -21,14 +21,19 @@ func (d *Decoder) ReadFeedPosition() viewstate.FeedPosition {
 func AppendFillRequest(dst []byte, minPosition viewstate.FeedPosition, queries []viewstate.Query) []byte {
 	encoder := Encoder{Buffer: dst}
 	encoder.PutFeedPosition(minPosition)
+	previousKey := ""
 	PutList(&encoder, queries, func(e *Encoder, query *viewstate.Query) {
 		e.PutByte(byte(query.Kind))
 		e.PutByte(byte(query.Index))
-		e.PutFlags(query.WithValues, !query.After.IsZero())
+		hasNewKey := query.Key != previousKey // The counts of one post are consecutive queries.
+		e.PutFlags(query.WithValues, !query.After.IsZero(), hasNewKey)
 		e.PutInt(int64(query.Limit))
 		e.PutDID(query.DID)
 		e.PutString(query.Path)
-		e.PutString(query.Key)
+		if hasNewKey {
+			e.PutString(query.Key)
+			previousKey = query.Key
+		}
 		if !query.After.IsZero() {
 			putPosition(e, &query.After)
 		}
@@ -45,13 +50,18 @@ func DecodeFillRequest(data []byte) (minPosition viewstate.FeedPosition, queries
 		return minPosition, nil, fmt.Errorf("fill has %d queries, more than %d", queryCount, viewstate.MaxFillQueries)
 	}
 	queries = make([]viewstate.Query, queryCount)
+	key := ""
 	for index := range queries {
 		query := &queries[index]
 		query.Kind, query.Index = viewstate.QueryKind(decoder.ReadUint8()), viewstate.IndexID(decoder.ReadUint8())
-		var hasCursor bool
-		decoder.ReadFlags(&query.WithValues, &hasCursor)
+		var hasCursor, hasNewKey bool
+		decoder.ReadFlags(&query.WithValues, &hasCursor, &hasNewKey)
 		query.Limit = int(decoder.ReadInt())
-		query.DID, query.Path, query.Key = decoder.ReadDID(), decoder.ReadString(), decoder.ReadString()
+		query.DID, query.Path = decoder.ReadDID(), decoder.ReadString()
+		if hasNewKey {
+			key = decoder.ReadString()
+		}
+		query.Key = key
 		if hasCursor {
 			readPosition(decoder, &query.After)
 		}

@@ -21,6 +21,8 @@ var (
 	exampleQueries  = []viewstate.Query{
 		{Kind: viewstate.QueryList, Index: 3, Key: "key", Limit: 5, After: examplePosition, DID: exampleAccount.DID, Path: "p", WithValues: true},
 		{Kind: viewstate.QuerySourceEntries, Index: 3},
+		{Kind: viewstate.QueryCount, Key: "repeated"},
+		{Kind: viewstate.QueryCount, Key: "repeated"},
 	}
 	exampleFeedPosition = viewstate.FeedPosition{FeedID: 1 << 63, Offset: 4}
 )
@@ -74,6 +76,8 @@ func FuzzFillResponse(f *testing.F) {
 			Entries: []viewstate.Entry{exampleEntry}, Records: []viewstate.Record{exampleRecord}, Accounts: []viewstate.Account{exampleAccount},
 		},
 		{Entries: []viewstate.Entry{exampleEntry}},
+		{Count: 1},
+		{},
 	}}
 	fuzzCodec(f, response,
 		func(response viewstate.FillResponse) []byte {
