@@ -27,8 +27,14 @@ type sheddingState struct {
 	until       time.Time
 }
 
+func (s *sheddingState) extend(now time.Time) {
+	if until := now.Add(sheddingPeriod); until.After(s.until) {
+		s.until = until
+	}
+}
+
 // noteBlocked records that the source waited for memory from start until now.
-func (e *Engine) noteBlocked(src *source, start, now time.Time) {
+func (src *source) noteBlocked(start, now time.Time) {
 	state := &src.shedding
 	if start.Sub(state.unblockedAt) > maxBlockedTime {
 		state.blockedTime = 0
@@ -36,7 +42,7 @@ func (e *Engine) noteBlocked(src *source, start, now time.Time) {
 	// One long wait shows that the sink or the directory stalled, which shedding would not cure.
 	state.blockedTime, state.unblockedAt = state.blockedTime+min(now.Sub(start), maxBlockedTime/4), now
 	if state.blockedTime >= maxBlockedTime && now.Sub(src.health.currentAt) < maxSheddingLag {
-		state.until = now.Add(sheddingPeriod)
+		state.extend(now)
 	}
 }
 
@@ -48,7 +54,8 @@ func (e *Engine) shouldShed(src *source, entry *repoEntry, now time.Time) bool {
 		return false
 	}
 	if state.bulkBytes > maxSourceBytes/2 || e.inputBytes > maxInputBytes*3/4 && state.bulkBytes > guaranteedSourceBytes/2 {
-		state.until, e.shedAt = now.Add(sheddingPeriod), now
+		state.extend(now)
+		e.shedAt = now
 		return true
 	}
 	return entry.shedRev != 0 || entry.repair.isActive()

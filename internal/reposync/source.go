@@ -253,7 +253,7 @@ func (e *Engine) waitForBudget(ctx context.Context, src *source) error {
 		return !src.isBlocked
 	})
 	if src.isBlocked = false; !blockedAt.IsZero() {
-		e.noteBlocked(src, blockedAt, time.Now())
+		src.noteBlocked(blockedAt, time.Now())
 	}
 	return err
 }

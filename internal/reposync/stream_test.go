@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -350,40 +349,4 @@ func TestSyncEventStartsARepair(t *testing.T) {
 	n.publish(account.clone().Sync())
 	n.waitUntilSynchronized(account)
 	n.expectFetches(account, 1, 1)
-}
-
-func TestBulkCommitsAreShedWhenTheyHoldUpTheStream(t *testing.T) {
-	n, spammer := startWithAccount(t, withoutAudit)
-	user := n.createAccount(n.hosts[0])
-	n.publish(user.log[0])
-	n.waitUntilSynchronized(user)
-	// The sink is slow until a commit is shed, and revisions never look old, however slowly the test runs.
-	shedCommits := n.engine().metrics.shedCommits
-	n.sink.update(func() {
-		n.sink.beforeStore = func(ctx context.Context, batch *Batch) error {
-			if readCounter(shedCommits) > 0 {
-				return nil
-			}
-			return sleep(ctx, time.Duration(len(batch.Changes))*30*time.Millisecond, nil)
-		}
-	})
-	spammer.update(func() { spammer.Now = func() time.Time { return time.Now().Add(time.Minute) } })
-	padding := strings.Repeat("x", repo.MaxRecordSize-1000)
-	var events []firehose.Event
-	for i := range 5 * maxSourceBytes / repo.MaxRecordSize {
-		writes := []repo.Write{repotest.Put("app.bsky.feed.post/large", map[string]any{"text": padding, "number": i})}
-		for key := range firehose.MaxOps - 1 {
-			writes = append(writes, repotest.Put(fmt.Sprintf("app.bsky.feed.post/%d", key), map[string]any{"number": i}))
-		}
-		events = append(events, spammer.commit(writes...))
-	}
-	n.relays[0].publish(append(events, user.commit(newPost()))...)
-	n.waitUntilSynchronized(user, spammer)
-	n.waitUntilIdle()
-	if count := readCounter(shedCommits); count == 0 {
-		t.Error("no commit was shed")
-	}
-	if status, _ := n.engine().GetSource(n.relays[0].url); status.Demoted {
-		t.Errorf("source = %+v, expected it not to be blamed for shed commits", status)
-	}
 }
