@@ -12,7 +12,7 @@ Each host is listed every 2 s. The rule for a head that differs grew in four ste
 | Rule | What went wrong |
 |---|---|
 | Wait 3 s, and for as long as no relay is current while one gains on real time or is slowed by us | Every restart took 3.1-3.3 s to become ready, with nothing to repair |
-| Also stop as soon as the heads have arrived | On an overloaded machine 975 undamaged repositories were fetched. A relay's lag is the age of its *newest* commit, so one that lags for some hosts only, or that neither gains nor blocks, does not count as catching up |
+| Also stop as soon as the heads have arrived | On an overloaded machine 975 undamaged repositories were fetched. The probable cause: a relay's lag is the age of its *newest* commit, so one that lags for some hosts only, or that neither gains nor blocks, does not count as catching up |
 | Also wait, up to 30 s, while a stream delivers that host's commits but has not reached the listed revision. Both revisions come from the host's clock, so skew does not matter | After an expired cursor, 20,000 repairs waited 3 s for a stream that had said it would never deliver them |
 | Count the 3 s from the revision's own time after a restart, after lost events and in a long listing | |
 

@@ -61,7 +61,7 @@ turned a gap that was younger than the reorder timeout into damage.
 
 | Bug | Found by |
 |---|---|
-| A standard host's `getBlocks` archive has no root, so its heads were never read. They now come from a record proof. | A mock that answers as the reference PDS is believed to |
+| A standard host's `getBlocks` archive has no root, so its heads were never read. They now come from a record proof. | A mock that answers as the reference PDS's source does |
 | A repair that was dropped from memory lost its marker in the next flush | A test with room for 8 repairs |
 | `Ready` passed while the last changes were not stored | A backfill test, under the race detector |
 | Requests held one sink resource while they waited for another, and deadlocked with 40 hosts. The sink now never makes a snapshot wait for earlier ones. | The peak workload |
