@@ -143,7 +143,7 @@ func isPlainHead(head []byte) bool {
 func (c *connection) copyHeaders(header *fasthttp.RequestHeader) bool {
 	isSupported, hostCount := true, 0
 	c.request.HeaderValues = [MaxHeaderNames]string{}
-	header.VisitAllInOrder(func(name, value []byte) {
+	for name, value := range header.AllInOrder() {
 		switch string(name) {
 		case "Content-Length", "Transfer-Encoding", "Expect", "Upgrade", "Origin":
 			isSupported = false
@@ -156,7 +156,7 @@ func (c *connection) copyHeaders(header *fasthttp.RequestHeader) bool {
 			isSupported = isSupported && c.request.HeaderValues[index] == ""
 			c.request.HeaderValues[index] = string(value)
 		}
-	})
+	}
 	return isSupported && hostCount == 1
 }
 
