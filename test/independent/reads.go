@@ -1,0 +1,156 @@
+package independent
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"mumble.social/mumble/internal/cluster"
+)
+
+const (
+	methodLatestCommit = "com.atproto.sync.getLatestCommit"
+	methodGetRepo      = "com.atproto.sync.getRepo"
+	methodHostRecords  = "com.atproto.repo.listRecords"
+
+	methodRepoStatus = "social.mumble.view.getRepoStatus"
+	methodRecords    = "social.mumble.view.listRecords"
+	methodAuthorFeed = "app.bsky.feed.getAuthorFeed"
+	methodTimeline   = "app.bsky.feed.getTimeline"
+	methodPosts      = "app.bsky.feed.getPosts"
+	methodThread     = "app.bsky.feed.getPostThread"
+	methodLikes      = "app.bsky.feed.getLikes"
+	methodProfile    = "app.bsky.actor.getProfile"
+	methodFollows    = "app.bsky.graph.getFollows"
+	methodFollowers  = "app.bsky.graph.getFollowers"
+)
+
+var viewMethods = []string{
+	methodRepoStatus, methodRecords, methodAuthorFeed, methodTimeline, methodPosts,
+	methodThread, methodLikes, methodProfile, methodFollows, methodFollowers,
+}
+
+func buildHostRead(method, did string) *Entry {
+	query := url.Values{"did": {did}}
+	if method == methodHostRecords {
+		query = url.Values{"repo": {did}, "collection": {postCollection}}
+	}
+	return &Entry{Kind: kindHostRead, Method: method, DID: did, Query: query.Encode()}
+}
+
+func (r *Recorder) sendHostRead(random *rand.Rand) {
+	account := r.chooseAccount(random)
+	member := choose(random, r.selectMembers(cluster.RoleHost, account.getState().host.Service))
+	method := choose(random, []string{methodLatestCommit, methodLatestCommit, methodHostRecords, methodHostRecords, methodGetRepo})
+	r.callMethod(member, buildHostRead(method, account.did), "", nil)
+}
+
+func buildViewRead(method, did string) *Entry {
+	query := url.Values{}
+	switch method {
+	case methodRepoStatus, methodRecords:
+		query.Set("did", did)
+	case methodPosts:
+		for keyIndex := range singleKeyCount + batchKeyCount {
+			query.Add("uris", formatPostURI(did, keyIndex))
+		}
+	case methodThread, methodLikes:
+		query.Set("uri", formatPostURI(did, 0))
+	case methodTimeline:
+	default:
+		query.Set("actor", did)
+	}
+	if method != methodRepoStatus && method != methodPosts && method != methodThread && method != methodProfile {
+		query.Set("limit", "100")
+	}
+	return &Entry{Kind: kindViewRead, Method: method, DID: did, Query: query.Encode()}
+}
+
+func (r *Recorder) sendViewRead(random *rand.Rand) {
+	subject := r.chooseAccount(random)
+	entry := buildViewRead(choose(random, viewMethods), subject.did)
+	if random.IntN(2) == 0 {
+		entry.MinRevs = map[string]string{}
+		for _, required := range []*account{subject, r.chooseAccount(random)} {
+			if rev := required.getState().rev; rev != "" {
+				entry.MinRevs[required.did] = rev
+			}
+		}
+	}
+	r.readFromView(choose(random, r.config.Manifest.SelectRole(cluster.RoleView)), subject, entry)
+}
+
+func (r *Recorder) readFromView(view cluster.Node, viewer *account, entry *Entry) *Entry {
+	if entry.Method != methodTimeline {
+		return r.callMethod(view, entry, "", nil)
+	}
+	return r.callMethod(view, entry, r.getServiceToken(viewer, view), nil)
+}
+
+// getServiceToken returns a recent token, so that timelines are also read while the viewer's host is down.
+func (r *Recorder) getServiceToken(viewer *account, view cluster.Node) string {
+	viewer.mutex.Lock()
+	state, cached := viewer.state, viewer.serviceTokens[view.DID]
+	viewer.mutex.Unlock()
+	if time.Now().Before(cached.refreshTime) {
+		return cached.token
+	}
+	query := url.Values{"aud": {view.DID}, "lxm": {methodTimeline}}.Encode()
+	for _, member := range r.selectMembers(cluster.RoleHost, state.host.Service) {
+		entry := r.callMethod(member, &Entry{Kind: kindSession, Method: "com.atproto.server.getServiceAuth", Query: query}, state.token, nil)
+		if entry.Status == http.StatusOK {
+			cached = serviceToken{decodeObject(entry.Body).getText("token"), time.Now().Add(2 * time.Second)}
+			viewer.mutex.Lock()
+			viewer.serviceTokens[view.DID] = cached
+			viewer.mutex.Unlock()
+			break
+		}
+	}
+	return cached.token
+}
+
+// readFinalState waits until every query node reports each host's head, without
+// requesting it, and then reads everything once more from every node.
+func (r *Recorder) readFinalState() {
+	deadline := r.getDeadline()
+	views := r.config.Manifest.SelectRole(cluster.RoleView)
+	for _, account := range r.accounts {
+		for _, view := range views {
+			retryUntil(deadline, func() bool {
+				head := decodeObject(r.callMethod(account.getState().host, buildHostRead(methodLatestCommit, account.did), "", nil).Body)
+				status := decodeObject(r.callMethod(view, buildViewRead(methodRepoStatus, account.did), "", nil).Body)
+				return head.getText("cid") != "" && status.getText("commit") == head.getText("cid") && status["active"] == true
+			})
+		}
+	}
+	r.waitForStreams(deadline)
+	r.isFinal.Store(true)
+	readUntilAnswered := func(read func() *Entry) {
+		retryUntil(deadline, func() bool {
+			entry := read()
+			return entry.Status == http.StatusOK || strings.Contains(string(entry.Body), `"NotFound"`)
+		})
+	}
+	for _, account := range r.accounts {
+		for _, member := range r.selectMembers(cluster.RoleHost, account.getState().host.Service) {
+			readUntilAnswered(func() *Entry { return r.callMethod(member, buildHostRead(methodGetRepo, account.did), "", nil) })
+		}
+		for _, view := range views {
+			for _, method := range viewMethods {
+				readUntilAnswered(func() *Entry { return r.readFromView(view, account, buildViewRead(method, account.did)) })
+			}
+		}
+	}
+	for _, member := range r.config.Manifest.SelectRole(cluster.RoleDirectory) {
+		for after, lineCount := int64(0), exportPageSize; lineCount == exportPageSize; {
+			var entry *Entry
+			readUntilAnswered(func() *Entry { entry = r.readExport(member, after); return entry })
+			lines := decodeLines(entry.Body)
+			if lineCount = len(lines); lineCount > 0 {
+				after = lines[lineCount-1].getNumber("seq")
+			}
+		}
+	}
+}
