@@ -8,9 +8,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"mumble.social/mumble/internal/cid"
 	"mumble.social/mumble/internal/daemon"
 	"mumble.social/mumble/internal/daemon/daemontest"
+	"mumble.social/mumble/internal/dagcbor"
 	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/replication"
+	"mumble.social/mumble/internal/repo"
+	"mumble.social/mumble/internal/reposync"
 	"mumble.social/mumble/internal/viewstate"
 )
 
@@ -89,6 +94,30 @@ func TestBackfillStagesLargeRepositories(t *testing.T) {
 	for _, isActive := range []bool{false, true} {
 		view.SetActive(view.Accounts[0], isActive)
 		view.waitUntilMatching(member.Service)
+	}
+}
+
+func TestBatchAboveTheCommandLimitIsStored(t *testing.T) {
+	view := newTestView(t)
+	member := view.startGroup(ids.AllSlots, 1, true).Members[0].Service
+	sink := newSink(member.session.Load())
+	value, _ := dagcbor.Marshal(map[string]any{"text": strings.Repeat("x", 990_000)})
+	op := repo.Op{Action: repo.ActionCreate, Path: "test.mumble.other/large", CID: cid.SumCBOR(value), Record: value}
+	batch := &reposync.Batch{Checkpoint: reposync.Checkpoint{{Key: "cursor", Value: []byte("1")}}}
+	for account := range replication.MaxCommandBytes/len(value) + 1 {
+		batch.Changes = append(batch.Changes, reposync.Change{DID: formatDID(account), Head: newHead(account, 1), Ops: []repo.Op{op}})
+	}
+	wait, err := sink.Submit(t.Context(), batch)
+	if err != nil || wait(t.Context()) != nil {
+		t.Fatalf("storing %d large records failed; Submit error = %v", len(batch.Changes), err)
+	}
+	for _, change := range batch.Changes {
+		if head, err := sink.LoadHead(change.DID); head != change.Head {
+			t.Errorf("head of %s = %+v, %v; expected %+v", change.DID, head, err, change.Head)
+		}
+	}
+	if checkpoint, err := sink.ScanCheckpoint("", "z", 2); len(checkpoint) != 1 {
+		t.Errorf("checkpoint = %v, %v; expected the cursor", checkpoint, err)
 	}
 }
 

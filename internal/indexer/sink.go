@@ -10,6 +10,7 @@ import (
 
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/indexer/repostore"
+	"mumble.social/mumble/internal/replication"
 	"mumble.social/mumble/internal/repo"
 	"mumble.social/mumble/internal/reposync"
 	"mumble.social/mumble/internal/viewstate"
@@ -20,6 +21,8 @@ const (
 	// maxInlineCost is the size of the largest snapshot diff that is applied in one command. A
 	// larger one is staged in chunks of this size.
 	maxInlineCost = 4000
+	// maxCommandCost keeps a command at about a quarter of replication.MaxCommandBytes.
+	maxCommandCost = replication.MaxCommandBytes / 4 / 512
 	// maxStagingChunks bounds the staged chunks that a live commit can wait behind. The engine
 	// bounds the other snapshots.
 	maxStagingChunks = 2
@@ -64,14 +67,30 @@ func (s *sink) Submit(_ context.Context, batch *reposync.Batch) (func(context.Co
 		writeCount += len(updates[index].Writes)
 	}
 	start := time.Now()
-	wait := s.proposeBatch(&repostore.Batch{Updates: updates, Checkpoint: batch.Checkpoint})
+	waits := s.proposeUpdates(updates, batch.Checkpoint)
 	return func(ctx context.Context) error {
-		if _, err := wait(ctx); err != nil {
-			return err
+		for _, wait := range waits {
+			if _, err := wait(ctx); err != nil {
+				return err
+			}
 		}
 		s.indexer.metrics.observeBatch(len(updates), writeCount, time.Since(start))
 		return nil
 	}, nil
+}
+
+// proposeUpdates uses one command, unless the updates have so many large records that it would be
+// refused. The checkpoint is then in the last, so a crash between them only repeats inputs.
+func (s *sink) proposeUpdates(updates []repostore.Update, checkpoint reposync.Checkpoint) (waits []waitFunc) {
+	start, cost := 0, 0
+	for index := range updates {
+		if cost >= maxCommandCost {
+			waits = append(waits, s.proposeBatch(&repostore.Batch{Updates: updates[start:index]}))
+			start, cost = index, 0
+		}
+		cost += repostore.MeasureWrites(updates[index].Writes)
+	}
+	return append(waits, s.proposeBatch(&repostore.Batch{Updates: updates[start:], Checkpoint: checkpoint}))
 }
 
 func (s *sink) convertChange(change *reposync.Change) repostore.Update {

@@ -181,7 +181,7 @@ func readWriteContent(d *wire.Decoder, write *Write) {
 // MeasureWrites returns the cost of applying writes, in units of one small record.
 func MeasureWrites(writes []Write) (cost int) {
 	for index := range writes {
-		cost += measureCost(len(writes[index].row.packed))
+		cost += measureCost(len(writes[index].path) + len(writes[index].row.packed))
 	}
 	return cost
 }
