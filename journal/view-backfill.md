@@ -43,9 +43,14 @@ per account: 53 in memtable inserts, 24 in handle results, 24 waiting for prefet
 something that we had dismissed as rare. A record key that is not a TID was placed among the TIDs by a 62-step binary
 search, and every profile (`self`) has about ten index entries. It is now computed directly (5a0e4fb).
 
+That commit, which also prefetches handle results, cut the state machine's CPU time from 148 to 114 µs per account,
+and did not raise the rate: a second run took 35 s (77,000 records/s), with the state machine 67% busy. Our unconfirmed
+explanation is that it now waits for input, because the engine keeps only two bulk batches in flight, which protects
+live commits that nobody reads yet. Sorting and writing the deferred lists took about a fifth of both runs.
+
 ## Remaining distance
 
-The limit is the one goroutine: about eight random memtable inserts per account at 3 to 5 µs each on this machine,
+With 4 cores and 100 records per account, the sink alone now takes 200,000 likes/s. The limit is the one goroutine: about eight random memtable inserts per account at 3 to 5 µs each on this machine,
 and 1.5 µs per record. 300,000 records/s was not reached with one partition here, and 1,000,000 cannot be. Two things
 would raise it: committing one batch while the next is applied (the commit is 36% of the serial time in a backfill and
 58% in a purge), and more partitions, which share nothing.

@@ -37,7 +37,7 @@ Table bytes per record after a full compaction, 1 million records, account rows 
 | Zstandard on every level | 128 | 79 | 24.9 µs |
 
 Zstandard made a cold fill of 270 queries 5.8 ms of CPU instead of 4.8 ms (one run each). It is used on the last level
-only, which holds most of the data and is rewritten least. The goal of 80 B is out of reach for likes: the subject's
+only, which holds most of the data and is rewritten least: 128 B per like and 80 B per follow at 2 million records. The goal of 80 B is out of reach for likes: the subject's
 URI and CID and the like's own TID are 64 B of entropy before any index. Apps add their own entries to these figures.
 
 ## Lists after a mass deletion
