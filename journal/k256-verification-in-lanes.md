@@ -88,7 +88,47 @@ Fusing formulas and moving the scalar work into lanes might save 2 µs, about 3%
   fail a test. The fault in the check of y had no test until this exercise.
 
 The limb bounds are derived next to each macro in `field_amd64.s`, and the scalar bounds in `scalar_amd64.go`. The
-derivations and these tests have the same author as the code; they are not an independent check.
+derivations and these tests have the same author as the code; the next section is the independent check.
+
+## Independent check of the arithmetic
+
+A separate review derived the properties below from the code, without relying on its comments. **It found no defect**,
+and changed no code outside the tests. Its tests are in `symbolic_amd64_test.go` and `adversarial_amd64_test.go`, and take about 2 s.
+
+**Field routines, for all inputs.** Random inputs can miss a rare carry, so a test executes the assembler's listing
+symbolically. Each register is an integer polynomial with an interval, each quotient by a power of two is a new
+variable, and IFMA operands are truncated to 52 bits. For the six arithmetic routines and every permitted factor
+(547 calls), it shows that no shifted, masked or stored value leaves [0, 2^64), that the result is congruent to the
+specified polynomial modulo p, that all loads precede the stores (so aliasing is safe), and that the result's bounds are
+within an operand's. The last property covers every sequence of calls. By reading, the factors in use are at most 8 and
+sum to at most 5 in `combine`, against a limit of 15. The test needs no AVX-512, so it runs on any amd64 machine.
+
+| Property | Method |
+|---|---|
+| Zero test | Limb 4 is at most 2^48 + 2^8, so only 0 and p occur. Each single-bit change of both is tested. |
+| GLV split | The determinant is n and both vectors are in the lattice. The halves are odd and within a1 + a2 and a1 + b1, which is 129 of the 130 bits available. Tested on 50,000 scalars at which a quotient's floor changes. |
+| Recoding | Derived by hand; exhaustive for two 5-bit windows; both signs just below every power of two at the real sizes. |
+| Doubling, addition, common-Z table | Compared by hand with the Jacobian formulas, including each reuse of a temporary. |
+| Exceptional cases | A model on discrete logarithms predicts the exact result, Undecided included, for related keys and scalars, u1 = 0 and sums equal to the identity. Forged signatures reach a doubling and a cancellation at each of the 32 windows of u1. A doubling makes x and Z zero, which would match every r without the test of Z. |
+| r, r + n and s | Recovered keys put the sum's x next to 0, p - n, n and p, with r = x, x - n, x + 1 and x + p - n, s = 1, both sides of n/2, n - 1 and n + 1, and digests above n. |
+| Lane independence, shared inversion, partial batches | Every batch size from 0 to 129, drawn from 1,525 adversarial items, which include s = 0, s = n and keys off the curve. Four goroutines run them during forced garbage collections, also under the race detector. |
+| Instruction set and ABI | By reading: the instructions need only AVX-512 F, DQ and IFMA, and `x/sys/cpu` checks that the operating system saves the registers. The routines are leaf functions without a frame, and write only AX, BX, CX, DI, K1 and Z16 to Z31. Go does not preempt assembly asynchronously. `go vet` checks the argument offsets. |
+| Fallback | The tests pass with `GODEBUG=cpu.avx512f=off` and with `CGO_ENABLED=0`, and the packages pass `go vet` for arm64. Another 500,172 generated signatures (seed 7001) agreed with libsecp256k1 while the CPU profiler sent signals. |
+
+**Wrong guess: a crafted u2 can reach an exceptional case while the key is multiplied.** The halves are as long as
+lattice vectors, so it looked possible in the last window, which the earlier tests did not target. It would need
+u2 = i + j·lambda with |i| and |j| at most 62. The model finds none among those 15,624 nonzero values, so only the
+additions for u1 can be exceptional.
+
+**The check was itself tested with mutations.** Deleting each of 163 source lines of the six routines in turn failed the
+symbolic test 161 times. The other two load the mask into K1, which it does not model. Of 14 handwritten mutations, the
+new tests detect 13 and the earlier tests 12. The difference is moving the threshold p - n by 2. The undetected one
+changes only bits above 255 in `recodeScalar`, which no caller reads.
+
+**Not checked.** The symbolic test trusts its own model of each instruction and the assembler's encoding. It models one
+lane, so `selectLanes`, mask loading and broadcasts are covered only by reading and by execution. The Go code has no
+machine-checked proof. libsecp256k1, secp256k1-voi and `math/big` are trusted. Only one CPU model ran the tests, and the
+run of 100 million signatures was not repeated.
 
 ## Libraries for signing and single verification
 
