@@ -45,7 +45,7 @@ func (p *Plan) buildRoleArgs(node *NodeSpec) []string {
 	directory := []string{"--directory", p.services[RoleDirectory][0].URL}
 	switch node.Role {
 	case RoleDirectory:
-		return p.buildMemberArgs(node)
+		return append(p.buildMemberArgs(node), "--no-rate-limits")
 	case RoleHost:
 		return slices.Concat(directory, p.buildMemberArgs(node), p.buildHostArgs(node))
 	case RoleRelay:

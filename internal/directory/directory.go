@@ -13,12 +13,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/ratelimit"
 	"mumble.social/mumble/internal/replication"
 )
 
 // Config configures a Directory. The zero value is a group of one member.
 type Config struct {
 	Replication replication.Config
+	// DisableRateLimits suits a private network, whose load comes from few addresses.
+	DisableRateLimits bool
 }
 
 // Directory is one member of a directory service.
@@ -29,11 +32,16 @@ type Directory struct {
 	clock       *clock
 	submissions *prometheus.CounterVec
 	subscribers atomic.Int64
+	// submissionLimiter is nil if rate limits are disabled.
+	submissionLimiter *ratelimit.Limiter
 }
 
 // Open opens the member's storage and registers its routes.
 func Open(node *daemon.Node, config Config) (*Directory, error) {
 	d := &Directory{node: node, machine: newMachine(), clock: newClock(node.Now)}
+	if !config.DisableRateLimits {
+		d.submissionLimiter = ratelimit.New(submissionPolicy)
+	}
 	var err error
 	if d.Group, err = replication.Open(node, config.Replication, d.machine); err != nil {
 		return nil, err

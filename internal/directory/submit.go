@@ -4,14 +4,21 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"time"
 
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/plc"
+	"mumble.social/mumble/internal/ratelimit"
 	"mumble.social/mumble/internal/xrpc"
 )
 
 // maxSubmissionBytes leaves room for indentation and escapes around the largest operation.
 const maxSubmissionBytes = 64 << 10
+
+// submissionPolicy bounds what one address adds to a log that is kept forever. A host submits the
+// operations of all its accounts from one address, so the count is far above what one user needs.
+// Invalid operations count too, because each can cost a signature verification.
+var submissionPolicy = ratelimit.Policy{Name: "operations from one address", Count: 10_000, Interval: time.Hour}
 
 func (d *Directory) serveSubmission(w http.ResponseWriter, r *http.Request) error {
 	err := d.submit(r)
@@ -28,6 +35,9 @@ func (d *Directory) serveSubmission(w http.ResponseWriter, r *http.Request) erro
 }
 
 func (d *Directory) submit(r *http.Request) error {
+	if err := d.submissionLimiter.Take(ratelimit.GetClientKey(r), 1); err != nil {
+		return err
+	}
 	hash, err := parsePathDID(r)
 	if err != nil {
 		return err

@@ -27,7 +27,6 @@ import (
 	"mumble.social/mumble/internal/host/identities"
 	"mumble.social/mumble/internal/host/password"
 	"mumble.social/mumble/internal/host/proxy"
-	"mumble.social/mumble/internal/host/ratelimit"
 	"mumble.social/mumble/internal/host/records"
 	"mumble.social/mumble/internal/host/relays"
 	"mumble.social/mumble/internal/host/state"
@@ -76,7 +75,7 @@ func Open(node *daemon.Node, config Config) (*Host, error) {
 		Directory: plc.Client{HTTP: node.Network.HTTP(), BaseURL: config.DirectoryURL},
 	}
 	if !config.DisableRateLimits {
-		b.Limits = ratelimit.NewLimits()
+		b.Limits = backend.NewLimits()
 	}
 	accounts.Register(b, config.OpenSignup)
 	records.Register(b)

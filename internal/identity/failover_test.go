@@ -24,7 +24,7 @@ import (
 // A writer rotates a key and expects each rotation behind the next barrier, while every leader in turn is stopped.
 func TestBarrierHoldsThroughDirectoryFailover(t *testing.T) {
 	cluster := replicationtest.Start(t, "directory", 3, func(node *daemon.Node, config replication.Config) (*directory.Directory, error) {
-		return directory.Open(node, directory.Config{Replication: config})
+		return directory.Open(node, directory.Config{Replication: config, DisableRateLimits: true})
 	})
 	mirror := identitytest.StartMirror(t, identity.Config{DirectoryURL: cluster.URL}).Service
 	network := netclient.NewUnguarded()

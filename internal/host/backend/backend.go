@@ -15,11 +15,11 @@ import (
 	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/password"
-	"mumble.social/mumble/internal/host/ratelimit"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/identity"
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/plc"
+	"mumble.social/mumble/internal/ratelimit"
 	"mumble.social/mumble/internal/xrpc"
 )
 
@@ -37,7 +37,7 @@ type Backend struct {
 	Committer *commit.Committer
 	Auth      *auth.Authenticator
 	Passwords *password.Hasher
-	Limits    ratelimit.Limits
+	Limits    Limits
 	Resolver  *identity.Resolver
 	Directory plc.Client
 	// HandleDomain is the suffix of the handles that this host assigns. It starts with a dot.

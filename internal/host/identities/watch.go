@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/host/backend"
-	"mumble.social/mumble/internal/host/ratelimit"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/ratelimit"
 	"mumble.social/mumble/internal/xrpc"
 )
 

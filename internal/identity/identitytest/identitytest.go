@@ -43,7 +43,7 @@ type Account struct {
 func Start(t testing.TB, options ...func(*daemon.Config)) *Directory {
 	t.Helper()
 	instance := daemontest.Start(t, "directory", func(node *daemon.Node) (*directory.Directory, error) {
-		return directory.Open(node, directory.Config{})
+		return directory.Open(node, directory.Config{DisableRateLimits: true})
 	}, options...)
 	transport := &http.Transport{DisableKeepAlives: true} // No connection goes stale in a restart.
 	return &Directory{Instance: instance, PLC: plc.Client{HTTP: &http.Client{Transport: transport}, BaseURL: instance.URL}, t: t}

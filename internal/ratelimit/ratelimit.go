@@ -35,27 +35,6 @@ func New(policy Policy) *Limiter {
 	return &Limiter{policy: policy, buckets: otter.Must(&otter.Options[string, *rate.Limiter]{MaximumSize: maxBucketCount})}
 }
 
-// Limits holds the limiters of a host. The zero value allows everything.
-type Limits struct {
-	SignupPerAddress, SignInPerAddress, SignInPerAccount *Limiter
-	// The remaining limits are per account.
-	RecordWrites, Refreshes, IdentityChanges, Imports, BlobKiB *Limiter
-}
-
-// NewLimits returns the limits of a host that is open to the internet.
-func NewLimits() Limits {
-	return Limits{
-		SignupPerAddress: New(Policy{"signups from one address", 30, time.Hour}),
-		SignInPerAddress: New(Policy{"password attempts from one address", 50, 5 * time.Minute}),
-		SignInPerAccount: New(Policy{"password attempts for one account", 300, time.Hour}),
-		RecordWrites:     New(Policy{"record writes by one account", 10_000, time.Hour}),
-		Refreshes:        New(Policy{"session refreshes by one account", 1000, time.Hour}),
-		IdentityChanges:  New(Policy{"identity requests for one account", 60, time.Hour}),
-		Imports:          New(Policy{"imports by one account", 20, time.Hour}),
-		BlobKiB:          New(Policy{"KiB of blobs from one account", 2 << 20, time.Hour}),
-	}
-}
-
 // Take consumes count units of key, or consumes none and returns a 429 error with Retry-After.
 func (l *Limiter) Take(key string, count int) error {
 	if l == nil {

@@ -1,0 +1,32 @@
+package backend
+
+import (
+	"time"
+
+	"mumble.social/mumble/internal/ratelimit"
+)
+
+// Limits holds the limiters of a host. The zero value allows everything.
+type Limits struct {
+	SignupPerAddress, SignInPerAddress, SignInPerAccount *ratelimit.Limiter
+	// The remaining limits are per account.
+	RecordWrites, Refreshes, IdentityChanges, Imports, BlobKiB *ratelimit.Limiter
+}
+
+// NewLimits returns the limits of a host that is open to the internet.
+func NewLimits() Limits {
+	return Limits{
+		SignupPerAddress: newLimiter("signups from one address", 30, time.Hour),
+		SignInPerAddress: newLimiter("password attempts from one address", 50, 5*time.Minute),
+		SignInPerAccount: newLimiter("password attempts for one account", 300, time.Hour),
+		RecordWrites:     newLimiter("record writes by one account", 10_000, time.Hour),
+		Refreshes:        newLimiter("session refreshes by one account", 1000, time.Hour),
+		IdentityChanges:  newLimiter("identity requests for one account", 60, time.Hour),
+		Imports:          newLimiter("imports by one account", 20, time.Hour),
+		BlobKiB:          newLimiter("KiB of blobs from one account", 2<<20, time.Hour),
+	}
+}
+
+func newLimiter(name string, count int, interval time.Duration) *ratelimit.Limiter {
+	return ratelimit.New(ratelimit.Policy{Name: name, Count: count, Interval: interval})
+}
