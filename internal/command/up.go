@@ -154,14 +154,18 @@ func printServices(output io.Writer, manifest cluster.Manifest) {
 }
 
 func printNextSteps(output io.Writer, manifest cluster.Manifest, manifestPath, handle string) {
+	if views := manifest.SelectRole(cluster.RoleView); len(views) > 0 {
+		fmt.Fprintf(output, "\nOpen %s in a browser. Sign up, or sign in as %s with password %s.\n", views[0].URL, handle, seed.Password)
+	}
+	findURL := func(role string) string { return manifest.SelectRole(role)[0].URL }
 	fmt.Fprintf(output, `
-Try, in another terminal:
+Or, in another terminal (in a checkout, mumble is "go run ./cmd/mumble"):
 
-  mumble account login %s --host %s --password %s
+  mumble account login %s --password %s --host %s --directory %s
   mumble post "Hello, network"
   mumble timeline
   mumble firehose --relay %s
   mumble status --cluster %s
 
-`, handle, manifest.SelectRole(cluster.RoleHost)[0].URL, seed.Password, manifest.SelectRole(cluster.RoleRelay)[0].URL, manifestPath)
+`, handle, seed.Password, findURL(cluster.RoleHost), findURL(cluster.RoleDirectory), findURL(cluster.RoleRelay), manifestPath)
 }
