@@ -27,16 +27,22 @@ type degradation struct {
 	pids      []int
 	affected  atomic.Int64 // Distinct connections.
 
-	mutex   sync.Mutex // Protects the fields below.
-	scanned time.Time
-	ports   map[int]bool // The local ports of the sockets that the nodes had when they were scanned.
-	crosses map[tcpproxy.Connection]bool
+	crosses   sync.Map // Whether each tcpproxy.Connection seen so far is affected.
+	scan      atomic.Pointer[portScan]
+	scanMutex sync.Mutex // Serializes scans.
+}
+
+// portScan holds the local ports of the sockets that some processes had.
+type portScan struct {
+	started time.Time
+	ports   map[int]bool
 }
 
 func (l *links) getCondition(destination string, connection tcpproxy.Connection) (condition tcpproxy.Condition) {
 	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	for _, degradation := range l.degradations {
+	degradations := slices.Clone(l.degradations)
+	l.mutex.RUnlock()
+	for _, degradation := range degradations {
 		if degradation.isCrossedBy(destination, connection) {
 			condition.Suspended = condition.Suspended || degradation.condition.Suspended
 			condition.Delay += degradation.condition.Delay
@@ -59,21 +65,34 @@ func (l *links) add(added *degradation) (remove func()) {
 // isCrossedBy reports whether exactly one end of a connection is in the set. All nodes connect from one address, so
 // the source is identified by the process that owns its port.
 func (d *degradation) isCrossedBy(destination string, connection tcpproxy.Connection) bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	crosses, known := d.crosses[connection]
-	if known {
-		return crosses
+	if crosses, known := d.crosses.Load(connection); known {
+		return crosses.(bool)
 	}
-	if d.scanned.Before(connection.Accepted) {
-		d.scanned = time.Now()
-		d.ports, _ = listLocalPorts(d.pids) // The first scan has shown that /proc is readable.
-	}
-	crosses = d.ports[connection.ClientPort] != slices.Contains(d.names, destination)
-	if d.crosses[connection] = crosses; crosses {
+	crosses := d.findPorts(connection.Accepted)[connection.ClientPort] != slices.Contains(d.names, destination)
+	if _, known := d.crosses.LoadOrStore(connection, crosses); crosses && !known {
 		d.affected.Add(1)
 	}
 	return crosses
+}
+
+// findPorts returns the nodes' local ports from a scan that began after since. Only connections that are newer than
+// the last scan wait for the next one.
+func (d *degradation) findPorts(since time.Time) map[int]bool {
+	if d.scan.Load().started.Before(since) {
+		d.scanMutex.Lock()
+		defer d.scanMutex.Unlock()
+		if d.scan.Load().started.Before(since) {
+			_ = d.scanPorts() // The first scan has shown that /proc is readable.
+		}
+	}
+	return d.scan.Load().ports
+}
+
+func (d *degradation) scanPorts() (err error) {
+	scan := &portScan{started: time.Now()}
+	scan.ports, err = listLocalPorts(d.pids)
+	d.scan.Store(scan)
+	return err
 }
 
 // listLocalPorts returns the local ports of the processes' IPv4 TCP sockets.
@@ -108,15 +127,14 @@ func listLocalPorts(pids []int) (map[int]bool, error) {
 }
 
 func (e *execution) degradeLinks(ctx context.Context) (string, error) {
-	return e.withTargets(ctx, func() (_ string, err error) {
+	return e.withTargets(ctx, func() (string, error) {
 		added := &degradation{
 			condition: tcpproxy.Condition{Suspended: e.Kind == workload.FaultPartition, Delay: e.Delay},
-			crosses:   map[tcpproxy.Connection]bool{}, scanned: time.Now(),
 		}
 		for _, target := range e.targets {
 			added.names, added.pids = append(added.names, target.Name), append(added.pids, e.getPID(target))
 		}
-		if added.ports, err = listLocalPorts(added.pids); err != nil {
+		if err := added.scanPorts(); err != nil {
 			return "", err
 		}
 		defer e.links.add(added)()
