@@ -47,6 +47,8 @@ type Config struct {
 	// RunID is the same in all shares of a run, and new on the network. Default: random.
 	RunID    string
 	Progress io.Writer
+	// OnConnected, if set, receives the nodes before the population is loaded.
+	OnConnected func([]cluster.Node) error
 	// OwnsProcess lets Run set the garbage collector's target and GOMAXPROCS.
 	OwnsProcess bool
 }
@@ -128,6 +130,11 @@ func (r *run) connect(ctx context.Context) (err error) {
 	if r.local.hasFaults() {
 		nodes = r.local.tools.Bypass(nodes)
 	}
+	if r.config.OnConnected != nil {
+		if err := r.config.OnConnected(nodes); err != nil {
+			return err
+		}
+	}
 	r.Network, err = transport.NewNetwork(nodes, r.Workload.RequestTimeout)
 	return err
 }
@@ -198,6 +205,13 @@ func (r *run) sendTraffic(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.generator.Run(ctx, start) })
 	tasks.Go(func() { r.printProgress(ctx, start, end) })
+	for _, note := range r.Workload.Notes {
+		tasks.Go(func() {
+			if transport.Sleep(ctx, time.Until(start.Add(note.At))) {
+				r.Printf("%s", note.Text)
+			}
+		})
+	}
 	tasks.Go(func() {
 		usage := resources.MeasureOwnUsage(ctx, start, end)
 		r.Recorder.Update(func(result *report.Report) { result.Resources[report.GeneratorRole] = usage })

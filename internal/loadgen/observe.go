@@ -3,6 +3,7 @@ package loadgen
 import (
 	"context"
 	"maps"
+	"sync"
 	"time"
 
 	"mumble.social/mumble/internal/history"
@@ -11,6 +12,14 @@ import (
 )
 
 func (r *run) observeNodes(ctx context.Context, start, end time.Time) {
+	var windows sync.WaitGroup
+	defer windows.Wait()
+	for _, window := range r.Workload.Windows {
+		windows.Go(func() {
+			usages := r.monitor.MeasureUsage(ctx, start.Add(window.From), start.Add(window.To))
+			r.Recorder.Update(func(result *report.Report) { result.WindowResources[window.Name] = usages })
+		})
+	}
 	usages := r.monitor.MeasureUsage(ctx, start, end)
 	r.Recorder.Update(func(result *report.Report) { maps.Copy(result.Resources, usages) })
 }

@@ -37,7 +37,10 @@ func (r *Report) Evaluate() {
 			r.WindowFigures[window.Name].addTally(name, metric.sum(window), (window.To - window.From).Seconds())
 		}
 	}
-	r.addResourceFigures()
+	r.addResourceFigures(r.Figures, r.Resources, r.Seconds)
+	for _, window := range r.Windows {
+		r.addResourceFigures(r.WindowFigures[window.Name], r.WindowResources[window.Name], (window.To - window.From).Seconds())
+	}
 	r.findDisruptions()
 	r.Problems = r.findProblems()
 	r.Passed = len(r.Problems) == 0
@@ -70,28 +73,28 @@ func (f Figures) addTally(name string, tally Tally, seconds float64) {
 
 // addResourceFigures divides each role's whole CPU time by the commits and by the reads. Each relay and each view
 // processes every commit, so their time per commit is that of one service.
-func (r *Report) addResourceFigures() {
-	commits, reads := 0.0, r.Figures[Read+".rate"]*r.Seconds
+func (r *Report) addResourceFigures(figures Figures, usages map[string]Usage, seconds float64) {
+	commits, reads := 0.0, figures[Read+".rate"]*seconds
 	for name := range r.Metrics {
 		if name == Write || strings.HasPrefix(name, Write+"_") && !strings.Contains(name, ".") {
-			commits += r.Figures[name+".rate"] * r.Seconds
+			commits += figures[name+".rate"] * seconds
 		}
 	}
-	for role, usage := range r.Resources {
+	for role, usage := range usages {
 		microseconds := usage.CPUSeconds * 1e6
-		r.Figures[role+".cores"] = usage.CPUSeconds / r.Seconds
-		r.Figures[role+".memory_bytes"] = usage.MemoryBytes
-		r.Figures[role+".disk_bytes"] = usage.DiskBytes
+		figures[role+".cores"] = usage.CPUSeconds / seconds
+		figures[role+".memory_bytes"] = usage.MemoryBytes
+		figures[role+".disk_bytes"] = usage.DiskBytes
 		switch {
 		case role == GeneratorRole && commits+reads > 0:
-			r.Figures[role+".cpu_us_per_request"] = microseconds / (commits + reads)
+			figures[role+".cpu_us_per_request"] = microseconds / (commits + reads)
 		case role == "host" && commits > 0:
-			r.Figures[role+".cpu_us_per_commit"] = microseconds / commits
+			figures[role+".cpu_us_per_commit"] = microseconds / commits
 		case role != "directory" && commits > 0:
-			r.Figures[role+".cpu_us_per_commit"] = microseconds / commits / float64(usage.Services)
+			figures[role+".cpu_us_per_commit"] = microseconds / commits / float64(usage.Services)
 		}
 		if (role == "view" || role == "indexer") && reads > 0 {
-			r.Figures[role+".cpu_us_per_read"] = microseconds / reads
+			figures[role+".cpu_us_per_read"] = microseconds / reads
 		}
 	}
 }

@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -67,6 +68,7 @@ func (r *Report) merge(other *Report) error {
 	for role, usage := range other.Resources {
 		r.Resources[role] = r.Resources[role].Plus(usage)
 	}
+	maps.Copy(r.WindowResources, other.WindowResources) // Only the first share has them.
 	for name, metric := range other.Metrics {
 		merged := r.getMetric(name)
 		merged.Total.merge(metric.Total)

@@ -39,17 +39,18 @@ type Report struct {
 	Series        map[string][]Point `json:"series"`
 	Disruptions   []Disruption       `json:"disruptions,omitempty"`
 
-	WrongAnswers []string             `json:"wrongAnswers"` // The first few.
-	Errors       []string             `json:"errors,omitempty"`
-	Failures     map[string]int64     `json:"failures"` // By metric and reason.
-	Faults       []history.Fault      `json:"faults,omitempty"`
-	Resources    map[string]Usage     `json:"resources"` // By role.
-	Counts       Figures              `json:"counts"`
-	Maxima       Figures              `json:"maxima"`
-	Counters     Figures              `json:"counters"` // The increase of the nodes' counters, by role and name.
-	Windows      []workload.Window    `json:"windows,omitempty"`
-	Thresholds   []workload.Threshold `json:"thresholds,omitempty"`
-	Metrics      map[string]*Metric   `json:"metrics"`
+	WrongAnswers    []string                    `json:"wrongAnswers"` // The first few.
+	Errors          []string                    `json:"errors,omitempty"`
+	Failures        map[string]int64            `json:"failures"` // By metric and reason.
+	Faults          []history.Fault             `json:"faults,omitempty"`
+	Resources       map[string]Usage            `json:"resources"`                 // By role.
+	WindowResources map[string]map[string]Usage `json:"windowResources,omitempty"` // By window and role.
+	Counts          Figures                     `json:"counts"`
+	Maxima          Figures                     `json:"maxima"`
+	Counters        Figures                     `json:"counters"` // The increase of the nodes' counters, by role and name.
+	Windows         []workload.Window           `json:"windows,omitempty"`
+	Thresholds      []workload.Threshold        `json:"thresholds,omitempty"`
+	Metrics         map[string]*Metric          `json:"metrics"`
 }
 
 // Figures maps names such as "freshness.p99" to values.
@@ -81,6 +82,7 @@ func New(definition *workload.Workload, share, machine string) *Report {
 		Workload: definition.Name, Seed: definition.Seed, Shares: []string{share}, Machine: machine,
 		Windows: definition.Windows, Thresholds: definition.Thresholds,
 		Failures: map[string]int64{}, Resources: map[string]Usage{}, Metrics: map[string]*Metric{},
+		WrongAnswers: []string{}, WindowResources: map[string]map[string]Usage{},
 		Counts: Figures{WrongAnswers: 0}, Maxima: Figures{}, Counters: Figures{},
 	}
 }

@@ -18,10 +18,11 @@ func (r *Report) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "%s: seed %d, %.0f s, share %s, %s\n", r.Workload, r.Seed, r.Seconds, strings.Join(r.Shares, " "), r.Machine)
 	r.writeLatencies(table, "metric", r.Figures)
+	writeResources(table, r.Figures, r.Resources, r.Seconds)
 	for _, window := range r.Windows {
 		r.writeLatencies(table, fmt.Sprintf("%s (%v to %v)", window.Name, window.From, window.To), r.WindowFigures[window.Name])
+		writeResources(table, r.WindowFigures[window.Name], r.WindowResources[window.Name], (window.To - window.From).Seconds())
 	}
-	r.writeResources(table)
 
 	fmt.Fprintln(table)
 	for _, figures := range []Figures{r.Counts, r.Maxima} {
@@ -54,13 +55,13 @@ func (r *Report) writeLatencies(table io.Writer, title string, figures Figures) 
 	}
 }
 
-func (r *Report) writeResources(table io.Writer) {
+func writeResources(table io.Writer, figures Figures, usages map[string]Usage, seconds float64) {
 	fmt.Fprintf(table, "\nrole\tnodes\tcores\tµs/commit\tµs/read\tµs/request\tmemory MB\tdisk MB\tin MB/s\tout MB/s\n")
-	for _, role := range slices.Sorted(maps.Keys(r.Resources)) {
-		usage := r.Resources[role]
-		fmt.Fprintf(table, "%s\t%d\t%.2f\t%s\t%s\t%s\t%.0f\t%.0f\t%.1f\t%.1f\n", role, usage.Nodes, r.Figures[role+".cores"],
-			r.Figures.format(role+".cpu_us_per_commit"), r.Figures.format(role+".cpu_us_per_read"), r.Figures.format(role+".cpu_us_per_request"),
-			usage.MemoryBytes/1e6, usage.DiskBytes/1e6, usage.ReceivedBytes/1e6/r.Seconds, usage.SentBytes/1e6/r.Seconds)
+	for _, role := range slices.Sorted(maps.Keys(usages)) {
+		usage := usages[role]
+		fmt.Fprintf(table, "%s\t%d\t%.2f\t%s\t%s\t%s\t%.0f\t%.0f\t%.1f\t%.1f\n", role, usage.Nodes, figures[role+".cores"],
+			figures.format(role+".cpu_us_per_commit"), figures.format(role+".cpu_us_per_read"), figures.format(role+".cpu_us_per_request"),
+			usage.MemoryBytes/1e6, usage.DiskBytes/1e6, usage.ReceivedBytes/1e6/seconds, usage.SentBytes/1e6/seconds)
 	}
 }
 

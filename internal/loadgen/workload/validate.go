@@ -153,6 +153,9 @@ func (v *validator) checkReporting(w *Workload) {
 	v.check("checks.convergenceTimeout", checkRange(w.Checks.ConvergenceTimeout, time.Second, 24*time.Hour))
 	v.check("history.accountFraction", checkFraction(w.History.AccountFraction))
 	v.check("history.readFraction", checkFraction(w.History.ReadFraction))
+	for index, note := range w.Notes {
+		v.check(fmt.Sprintf("notes[%d].at", index), checkRange(note.At, 0, w.Duration))
+	}
 	windows := map[string]bool{}
 	for index, window := range w.Windows {
 		field := fmt.Sprintf("windows[%d]", index)

@@ -33,6 +33,7 @@ type Workload struct {
 	Events         []Event          `yaml:"events"`
 	Faults         []Fault          `yaml:"faults"`
 	RandomFaults   *RandomFaults    `yaml:"randomFaults"`
+	Notes          []Note           `yaml:"notes"`
 	Checks         Checks           `yaml:"checks"`
 	History        History          `yaml:"history"`
 	Windows        []Window         `yaml:"windows"`
@@ -161,6 +162,12 @@ type Purge struct {
 	Class string  `yaml:"class"`
 	Mode  string  `yaml:"mode"`
 	Rate  float64 `yaml:"rate"` // Records per second.
+}
+
+// Note is a line of progress that explains what happens at a time.
+type Note struct {
+	At   time.Duration `yaml:"at"`
+	Text string        `yaml:"text"`
 }
 
 // Checks says how much is compared with the model.
