@@ -62,7 +62,10 @@ func (c *checker) collectRevisions(response viewResponse) {
 	if rev := response.Headers["Atproto-Repo-Rev"]; rev != "" {
 		c.addRevision(response, response.DID, rev)
 	}
-	if response.Headers["Mumble-Identity-Age-Ms"] == "" || (response.Status == http.StatusOK && response.Method != methodPosts && reported[response.DID] == "") {
+	// Between an epoch change and its first verified head, a repository has no revision.
+	isAwaitingHead := response.body["syncState"] == "awaitingHost" && response.body["rev"] == nil && !response.Final && c.mayBeWithheld(response.DID)
+	needsRevision := response.Status == http.StatusOK && response.Method != methodPosts && !isAwaitingHead
+	if response.Headers["Mumble-Identity-Age-Ms"] == "" || (needsRevision && reported[response.DID] == "") {
 		c.reportViolation(ruleHeaders, "a header is missing", response.Entry)
 	}
 	for did, minimum := range response.MinRevs {
@@ -171,11 +174,7 @@ func (c *checker) checkContent(response viewResponse) {
 	case methodRepoStatus:
 		c.expectEqual(response, ruleExact, "head", []any{body["rev"], body["commit"], body["data"]}, []any{link.Rev, link.cid, link.Data})
 	case methodRecords:
-		records := map[string]string{}
-		for _, record := range body.getList("records") {
-			records[record.getText("path")] = record.getText("cid")
-		}
-		c.expectEqual(response, ruleExact, "revision and MST root", []any{body["rev"], computeRoot(records)}, []any{link.Rev, link.Data})
+		c.expectEqual(response, ruleExact, "revision and MST root", []any{body["rev"], computeListedRoot(body)}, []any{link.Rev, link.Data})
 	case methodProfile:
 		c.expectEqual(response, ruleExact, "postsCount", body["postsCount"], len(selectCollection(link.records, postCollection)))
 		c.expectEqual(response, ruleExact, "followsCount", body["followsCount"], len(c.listSubjects(link, followCollection)))
@@ -192,6 +191,15 @@ func (c *checker) checkContent(response viewResponse) {
 		authors[response.DID] = true
 		c.checkFeed(response, authors)
 	}
+}
+
+// computeListedRoot returns the MST root of a view's record listing.
+func computeListedRoot(listing object) string {
+	records := map[string]string{}
+	for _, record := range listing.getList("records") {
+		records[record.getText("path")] = record.getText("cid")
+	}
+	return computeRoot(records)
 }
 
 func (c *checker) collectActors(response viewResponse, field string) map[string]bool {

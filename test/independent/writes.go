@@ -105,7 +105,16 @@ func (r *Recorder) buildSingleWrite(random *rand.Rand) (*Entry, object) {
 }
 
 func (r *Recorder) sendWrite(random *rand.Rand) {
-	account := r.chooseAccount(random)
+	entry, rev := r.writeToAccount(random, r.chooseAccount(random))
+	if rev != "" && random.IntN(probeOneIn) == 0 {
+		for _, view := range r.config.Manifest.SelectRole(cluster.RoleView) {
+			r.probes.Go(func() { r.probeFreshness(view, entry, rev) })
+		}
+	}
+}
+
+// writeToAccount returns the exchange, and the revision if the write made a commit.
+func (r *Recorder) writeToAccount(random *rand.Rand, account *account) (*Entry, string) {
 	state := account.getState()
 	entry, input := choose(random, []func(*rand.Rand) (*Entry, object){r.buildSingleWrite, r.buildSingleWrite, r.buildBatch})(random)
 	entry.Kind, entry.DID, input["repo"] = kindWrite, account.did, account.did
@@ -115,19 +124,12 @@ func (r *Recorder) sendWrite(random *rand.Rand) {
 	r.callMethod(choose(random, r.selectMembers(cluster.RoleHost, state.host.Service)), entry, state.token, input)
 	commit := decodeObject(entry.Body).getObject("commit")
 	rev := commit.getText("rev")
-	if entry.Status != http.StatusOK || rev == "" {
-		return
-	}
 	account.mutex.Lock()
+	defer account.mutex.Unlock()
 	if rev > account.state.rev {
 		account.state.rev, account.state.commit = rev, commit.getText("cid")
 	}
-	account.mutex.Unlock()
-	if random.IntN(probeOneIn) == 0 {
-		for _, view := range r.config.Manifest.SelectRole(cluster.RoleView) {
-			r.probes.Go(func() { r.probeFreshness(view, entry, rev) })
-		}
-	}
+	return entry, rev
 }
 
 func (r *Recorder) probeFreshness(view cluster.Node, write *Entry, rev string) {
