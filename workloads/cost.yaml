@@ -19,6 +19,7 @@ population:
 duration: 55s
 writes:
   hostReadFraction: 0
+  mix: {like: 73, repost: 10, post: 6, reply: 4, follow: 4, quote: 1} # No deletes, which crash the baseline's views.
   rate: [{at: 25s, rate: 10000}, {at: 25s, rate: 0}]
 reads:
   mix: {getTimeline: 1}
