@@ -131,7 +131,8 @@ func TestValidateRejectsNonCanonicalInput(t *testing.T) {
 
 func TestFromJSONRejectsMalformedInput(t *testing.T) {
 	for _, document := range []string{``, `[]`, `{"a":1} x`, `{"a":1,}`, `{"a":01}`, `{"a":9223372036854775808}`, `{"a":1e400}`, "{\"a\":\"\xff\"}",
-		"{\"a\":\"\n\"}", `{"a":"\x"}`, `{"a":{"$bytes":"!"}}`, `{"$bytes":""}`} {
+		"{\"a\":\"\n\"}", `{"a":"\x"}`, `{"a":{"$bytes":"!"}}`, `{"$bytes":""}`,
+		`{"a":1.0000000000000000001}`, `{"a":1e-400}`, `{"a":"\ud800"}`, `{"a":"\ude00"}`, `{"a":"\ud83dx\ude00"}`} {
 		if _, err := FromJSON([]byte(document)); err == nil {
 			t.Errorf("FromJSON(%q) succeeded", document)
 		}

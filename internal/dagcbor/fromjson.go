@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"unicode/utf8"
 )
 
@@ -91,10 +92,36 @@ func (t *transcoder) convertString() error {
 			end++
 		}
 	}
+	quoted := t.consume(end + 1)
+	if hasUnpairedSurrogate(quoted) {
+		return errUnpairedSurrogate
+	}
 	var text string
-	err := json.Unmarshal(t.consume(end+1), &text)
+	err := json.Unmarshal(quoted, &text)
 	t.output = AppendText(t.output, text)
 	return err
+}
+
+var errUnpairedSurrogate = errors.New("a string has an escape of an unpaired UTF-16 surrogate")
+
+// hasUnpairedSurrogate finds the escapes in a valid JSON string that encoding/json would replace with U+FFFD.
+func hasUnpairedSurrogate(quoted []byte) bool {
+	expectsLow := false
+	for index := 0; index < len(quoted); index++ {
+		var unit uint64
+		if quoted[index] == '\\' {
+			if index++; quoted[index] == 'u' {
+				unit, _ = strconv.ParseUint(string(quoted[index+1:index+5]), 16, 16) // The JSON is valid.
+				index += 4
+			}
+		}
+		const mask, high, low = 0xfc00, 0xd800, 0xdc00
+		if (unit&mask == low) != expectsLow {
+			return true
+		}
+		expectsLow = unit&mask == high
+	}
+	return false
 }
 
 func (t *transcoder) convertArray(depth int) error {

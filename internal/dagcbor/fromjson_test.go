@@ -3,6 +3,7 @@ package dagcbor
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -10,7 +11,7 @@ import (
 
 func FuzzFromJSONAgreesWithMarshal(f *testing.F) {
 	for _, document := range []string{
-		` {"b" : [1, -2e1, true, false, null, {}, []], "aa":{"$bytes":"AA=="}, "\u0061":"\"\\\ud83d\ude00"} `,
+		` {"b" : [1, -2e1, 1.50E2, -0.0, true, false, null, {}, []], "aa":{"$bytes":"AA=="}, "\u0061":"\"\\\ud83d\ude00"} `,
 		`{"$type":"blob","size":1,"mimeType":"a","ref":{"$link":"bafkreiccldh766hwcnuxnf2wh6jgzepf2nlu2lvcllt63eww5p6chi4ity"}}`,
 		`{"` + strings.Repeat("k", 24) + `":[` + strings.Repeat("0,", 24) + `0],"z":""}`,
 		strings.Repeat(`{"a":`, MaxDepth) + `{"$bytes":""}` + strings.Repeat("}", MaxDepth),
@@ -28,9 +29,9 @@ func FuzzFromJSONAgreesWithMarshal(f *testing.F) {
 		if !isObject || expectedError != nil || Value(expected).Kind() != KindMap {
 			expected = nil
 		}
-		// encoding/json keeps the last of several equal keys, which FromJSON rejects.
+		// encoding/json keeps the last of several equal keys, and replaces unpaired surrogates. FromJSON rejects both.
 		hasDuplicateKey := err != nil && countObjectKeys(object) < countDocumentKeys(document)
-		if !bytes.Equal(actual, expected) && !hasDuplicateKey {
+		if !bytes.Equal(actual, expected) && !hasDuplicateKey && !errors.Is(err, errUnpairedSurrogate) {
 			t.Errorf("FromJSON(%q) = %x, %v, expected %x", document, actual, err, expected)
 		}
 	})

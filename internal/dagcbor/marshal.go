@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -59,10 +60,17 @@ func appendNumber(dst []byte, number json.Number) ([]byte, error) {
 		return AppendInt(dst, integer), nil
 	}
 	value, err := number.Float64()
-	if err != nil || value != math.Trunc(value) || math.Abs(value) > maxSafeInteger {
+	if err != nil || value != math.Trunc(value) || math.Abs(value) > maxSafeInteger ||
+		getSignificantDigits(string(number)) != getSignificantDigits(strconv.FormatInt(int64(value), 10)) {
 		return nil, fmt.Errorf("number %.40s is not a 64-bit integer", number)
 	}
 	return AppendInt(dst, int64(value)), nil
+}
+
+// getSignificantDigits reveals whether the conversion of a JSON number to float64 has rounded it.
+func getSignificantDigits(number string) string {
+	mantissa, _, _ := strings.Cut(strings.ToLower(number), "e")
+	return strings.Trim(strings.Replace(mantissa, ".", "", 1), "-0")
 }
 
 func appendArray[T any](dst []byte, items []T, depth int) (_ []byte, err error) {
