@@ -87,7 +87,7 @@ func (w *workspace) collectOps(claimed []firehose.Op) ([]Op, error) {
 	for index, claim := range claimed {
 		op := &ops[index]
 		*op = Op{Action: claim.Action, Path: claim.Path, CID: claim.CID, Prev: claim.Prev}
-		if err := w.completeOp(op); err != nil {
+		if err := w.completeOp(op, ops[:index]); err != nil {
 			return nil, err
 		}
 	}
@@ -104,7 +104,8 @@ func sortOps(ops []Op) {
 	slices.SortStableFunc(ops, func(a, b Op) int { return strings.Compare(a.Path, b.Path) })
 }
 
-func (w *workspace) completeOp(op *Op) (err error) {
+// completeOp validates a record only if no earlier operation has it, so that the work is bounded by the event's size.
+func (w *workspace) completeOp(op *Op, earlier []Op) (err error) {
 	if err := ids.ValidatePath(op.Path); err != nil {
 		return &Error{Reason: ReasonMalformedOp, Cause: err}
 	}
@@ -120,6 +121,11 @@ func (w *workspace) completeOp(op *Op) (err error) {
 	}
 	if op.Record, err = w.GetBlock(op.CID); err != nil {
 		return newError(ReasonMissingBlock, "record %s: %w", op.Path, err)
+	}
+	for index := range earlier {
+		if earlier[index].CID == op.CID {
+			return nil
+		}
 	}
 	return checkRecord(op.Path, op.Record)
 }

@@ -269,3 +269,13 @@ func FuzzDecodeCommit(f *testing.F) {
 		}
 	})
 }
+
+func TestCheckCommitAttachesSharedRecordToEveryOp(t *testing.T) {
+	first, second := newLike(0, 0), newLike(0, 0)
+	second.Path = getLikePath(1)
+	checked, err := repo.CheckCommit(newPopulatedRepo(0).Apply(first, second))
+	requireNoError(t, err)
+	if len(checked.Ops) != 2 || !bytes.Equal(checked.Ops[0].Record, first.Record) || !bytes.Equal(checked.Ops[1].Record, first.Record) {
+		t.Errorf("ops = %+v, expected two with the same record", checked.Ops)
+	}
+}
