@@ -161,3 +161,21 @@ func TestListReposAndGetBlocks(t *testing.T) {
 	_, err = f.download(f.host.API.XRPC, "com.atproto.sync.getBlocks", params)
 	f.expectError(err, "BlockNotFound")
 }
+
+func TestGetRepoSince(t *testing.T) {
+	f := newFixture(t)
+	earlier, latest := f.post(f.alice).Commit, f.post(f.alice).Commit
+	download := func(since string) ([]byte, error) {
+		return f.download(f.alice.Client, "com.atproto.sync.getRepo", url.Values{"did": {string(f.alice.DID)}, "since": {since}})
+	}
+	_, err := download("yesterday")
+	f.expectError(err, "InvalidRequest")
+	if archive, err := download(earlier.Rev.String()); err != nil || !bytes.Equal(archive, f.export(f.alice)) {
+		t.Errorf("since an earlier revision: %d bytes and error %v, expected the whole export", len(archive), err)
+	}
+	archive, err := download(latest.Rev.String())
+	f.check(err)
+	if root, blocks, err := car.Parse(nil, archive); err != nil || root != latest.CID || len(blocks) != 1 {
+		t.Errorf("since the head: root %s, %d blocks and error %v, expected only the commit %s", root, len(blocks), err, latest.CID)
+	}
+}

@@ -138,9 +138,21 @@ func (s service) getRecord(w http.ResponseWriter, r *http.Request) error {
 	})
 }
 
-// getRepo ignores the since parameter: a whole export is a superset of every diff.
+// getRepo returns only the commit if since is its revision. For any other since it returns the whole
+// export, because the repository specification requires a reader of a diff to ignore additional blocks.
 func (s service) getRepo(w http.ResponseWriter, r *http.Request) error {
+	text := r.URL.Query().Get("since")
+	since, err := ids.ParseTID(text)
+	if text != "" && err != nil {
+		return xrpc.InvalidRequest("since: %v", err)
+	}
 	return s.viewContents(r, func(_ pebble.Reader, reader *contents.Reader, head state.Head) error {
+		if text != "" && since == head.Rev {
+			return s.StreamResponse(w, carContentType, func(output io.Writer) error {
+				_, err := output.Write(car.Encode(head.Commit, car.Block{CID: head.Commit, Data: head.Block}))
+				return err
+			})
+		}
 		return s.StreamResponse(w, carContentType, s.workers.schedule(func(output io.Writer) error { return reader.WriteExport(output, head) }))
 	})
 }
