@@ -170,7 +170,12 @@ func TestCommitsIssuedAfterTheMoveAreNotFetched(t *testing.T) {
 	f.moveWithOwnKey(destination, rotationKey)
 	clockLead.Store(int64(30 * time.Second))
 	f.post(bob)
-	f.check(f.call(destination.Client, activateAccount, nil))
+	// The new host cannot tell beforeMove from a backdated commit, so the owner must decide.
+	f.expectError(f.call(destination.Client, activateAccount, nil), "RepoBehind")
+	if status := f.query(destination.Client, "com.atproto.server.checkAccountStatus", nil); status["indexedRecords"] != 0.0 {
+		t.Errorf("the refused activation left the status %v, expected no records", status)
+	}
+	f.check(f.call(destination.Client, activateAccount, object{"trustPreviousHost": true}))
 	if head, records := f.verifyExport(destination); len(records) != 1 || head.Commit.Prev != beforeMove.Commit.CID {
 		t.Errorf("the new head follows %s with %d records, expected %s with 1", head.Commit.Prev, len(records), beforeMove.Commit.CID)
 	}
@@ -193,7 +198,8 @@ func TestUnannouncedMoveAndReturn(t *testing.T) {
 		}
 		return nil
 	})
-	f.check(f.call(away.Client, activateAccount, nil))
+	f.expectError(f.call(away.Client, activateAccount, nil), "RepoBehind")
+	f.check(f.call(away.Client, activateAccount, object{"trustPreviousHost": true}))
 	written := f.post(away)
 	f.check(f.submitMove(bob, f.signMove(away, bob)))
 	f.check(f.call(bob.Client, activateAccount, nil))

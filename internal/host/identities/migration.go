@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -90,6 +89,8 @@ func mergeData(current, changes plc.Data) plc.Data {
 type migrationOptions struct {
 	// SkipPreviousHost keeps the imported repository, whatever the previous host has.
 	SkipPreviousHost bool `json:"skipPreviousHost"`
+	// TrustPreviousHost sets transfer.Move.TrustRevisions.
+	TrustPreviousHost bool `json:"trustPreviousHost"`
 }
 
 // submitPLCOperation fetches the previous host's last commits before it publishes the move. All that
@@ -129,7 +130,7 @@ func (s *Service) catchUp(ctx context.Context, account *state.Repo, options migr
 		return nil
 	}
 	if !account.DID.IsPLC() {
-		return transfer.FetchRemainingCommits(ctx, s.Backend, account, time.Time{})
+		return transfer.FetchRemainingCommits(ctx, s.Backend, account, transfer.Move{})
 	}
 	logContext, cancel := context.WithTimeout(ctx, backend.DirectoryTimeout)
 	defer cancel()
@@ -137,16 +138,16 @@ func (s *Service) catchUp(ctx context.Context, account *state.Repo, options migr
 	if err != nil {
 		return backend.ConvertDirectoryError(account.DID, err)
 	}
-	var movedAt time.Time
+	move := transfer.Move{TrustRevisions: options.TrustPreviousHost}
 	for _, entry := range slices.Backward(entries[max(len(entries)-2, 0):]) {
 		operation, createdAt, err := entry.Parse()
 		if err != nil {
 			return backend.ConvertDirectoryError(account.DID, err)
 		}
 		if operation.Data.SigningKey() == account.OtherKey {
-			return transfer.FetchRemainingCommits(ctx, s.Backend, account, movedAt)
+			return transfer.FetchRemainingCommits(ctx, s.Backend, account, move)
 		}
-		movedAt = createdAt
+		move.Time = createdAt
 	}
 	return nil
 }

@@ -25,7 +25,19 @@ const (
 	fetchTimeout = 10 * time.Minute
 )
 
-var errAfterMove = errors.New("the commit was issued after the identity moved")
+var (
+	errAfterMove    = errors.New("the commit was issued after the identity moved")
+	errUnprovenTime = errors.New("the identity has already moved, and only that host's word dates the commit before the move; " +
+		"trustPreviousHost=true accepts it")
+)
+
+// Move is a published operation that ended the previous host's authority. It is zero if there is none yet.
+type Move struct {
+	Time time.Time
+	// TrustRevisions accepts commits whose revision precedes Time. The previous host chooses
+	// revisions, so it could have signed such a commit later.
+	TrustRevisions bool
+}
 
 // ReplayFrames calls replay with each frame of a getCommits section.
 func ReplayFrames(frames *hostapi.SectionReader, replay func(frame []byte) error) error {
@@ -46,16 +58,16 @@ func ReplayFrames(frames *hostapi.SectionReader, replay func(frame []byte) error
 // fetcher copies what an incoming account's previous host has beyond the imported head.
 type fetcher struct {
 	*backend.Backend
-	did     ids.DID
-	client  hostapi.Client
-	key     signing.PublicKey
-	movedAt time.Time
+	did    ids.DID
+	client hostapi.Client
+	key    signing.PublicKey
+	move   Move
 }
 
 // FetchRemainingCommits brings an incoming account up to the head that its previous host had at
-// movedAt, or has now if movedAt is zero. A previous host that does not respond is skipped. One that
+// move, or has now if move is zero. A previous host that does not respond is skipped. One that
 // reports a later head and does not supply it is an error, because acknowledged writes would be lost.
-func FetchRemainingCommits(ctx context.Context, b *backend.Backend, account *state.Repo, movedAt time.Time) error {
+func FetchRemainingCommits(ctx context.Context, b *backend.Backend, account *state.Repo, move Move) error {
 	key, err := signing.ParseDIDKey(account.OtherKey)
 	if err != nil || account.OtherHost == "" || account.OtherHost == b.PublicURL {
 		return nil // There is no previous host whose commits could be verified.
@@ -70,7 +82,7 @@ func FetchRemainingCommits(ctx context.Context, b *backend.Backend, account *sta
 	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	f := fetcher{Backend: b, did: account.DID, client: hostapi.NewClient(b.Network.HTTP(), account.OtherHost), key: key, movedAt: movedAt}
+	f := fetcher{Backend: b, did: account.DID, client: hostapi.NewClient(b.Network.HTTP(), account.OtherHost), key: key, move: move}
 	latest, err := f.probeRevision(ctx)
 	if err != nil {
 		b.Logger.Warn("the previous host did not report a head; continuing with the imported repository",
@@ -84,10 +96,10 @@ func FetchRemainingCommits(ctx context.Context, b *backend.Backend, account *sta
 	if isImported {
 		err = f.replayCommits(ctx, account.Rev)
 	}
-	if !isImported || err != nil && !errors.Is(err, errAfterMove) {
+	if !isImported || err != nil && !errors.Is(err, errAfterMove) && !errors.Is(err, errUnprovenTime) {
 		err = f.importExport(ctx)
 	}
-	if err == nil || errors.Is(err, errAfterMove) {
+	if err == nil || isImported && errors.Is(err, errAfterMove) {
 		return nil
 	}
 	return xrpc.NewError(http.StatusBadRequest, "RepoBehind",
@@ -114,8 +126,12 @@ func (f fetcher) probeRevision(ctx context.Context) (ids.TID, error) {
 }
 
 func (f fetcher) acceptHead(head repo.Head) error {
-	if !f.movedAt.IsZero() && head.Commit.Rev.Time().After(f.movedAt) {
+	switch {
+	case f.move.Time.IsZero():
+	case head.Commit.Rev.Time().After(f.move.Time):
 		return errAfterMove
+	case !f.move.TrustRevisions:
+		return errUnprovenTime
 	}
 	if head.Commit.DID != f.did {
 		return fmt.Errorf("the commit belongs to %s", head.Commit.DID)
