@@ -10,8 +10,11 @@ it fetched: a stale host that keeps signing would get commits from after its epo
 
 So the fetch happens in `submitPlcOperation`, before the operation is published, when the old host still has authority
 and `signPlcOperation` has already fenced it. Activation fetches only if the owner published the operation directly.
-It then takes only commits whose revision precedes the operation's timestamp, and none if two operations have followed
-the old key. A hostile host can backdate a revision, so an owner who distrusts it sends `skipPreviousHost`.
+It then considers only commits whose revision precedes the operation's timestamp, and none if two operations have
+followed the old key. A hostile host can backdate a revision, and nothing that the new host can read tells such a commit
+from an honest one. Taking it risks P2 and dropping it risks P1. The first version took it unless the owner sent
+`skipPreviousHost`, which made the default unsafe. Now activation is refused until the owner imports a new export, or
+sends `trustPreviousHost` or `skipPreviousHost`. A `did:web` has no time of the move, so its commits are still fetched.
 
 A host that reports a later head and does not supply it fails the request. One that does not respond is skipped,
 because an account must be able to leave a dead host.
@@ -35,8 +38,16 @@ because a relay that got `FutureCursor` would reset that cursor. If a relay is a
 each of its heads, checks them with its own keys and republishes them at seqs that start from the time in microseconds.
 An account whose commits no relay can supply is fenced; the first version only logged it, and would have forked it.
 
-If no relay responds within `--recovery-timeout`, the host presumes that its disk is current. Waiting forever would
-make every restart depend on a relay. Accounts, keys, sessions, blobs and statuses from after the backup are not in any
+If no relay responds within `--recovery-timeout`, the host starts anyway. Waiting forever would make every restart
+depend on a relay. The first version then presumed that its disk was current, and also when one relay agreed and another
+was down: it reused seqs, and never looked again. Now any silent relay makes the host skip to seqs from the time in
+microseconds, and leaves a durable row. When that relay responds, its heads are compared while the host serves: an
+account that has not been written is recovered or fenced as above, and one that has is counted as a fork. The relay's
+cursor cannot spare this pass, because the relay usually resumes the stream first. So each restart during a relay's
+outage costs one listing of all accounts. If the relay has also repaired the forked account by then, the only evidence
+is its subscription's cursor, which lies in the skipped range and is logged.
+
+Accounts, keys, sessions, blobs and statuses from after the backup are not in any
 commit, and are lost.
 
 ## Clock steps

@@ -9,7 +9,10 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -280,4 +283,80 @@ func TestImportedRevisionIsContinuedUnlessImplausible(t *testing.T) {
 			t.Errorf("lead %v: revision %s after its own %s and the imported %s", lead, rev, own, imported.Commit.Rev)
 		}
 	}
+}
+
+func (f *fixture) readLastSeq() int64 {
+	f.Helper()
+	events := f.readStream(f.host)
+	summary, err := firehose.Peek(events[len(events)-1].Append(nil))
+	f.check(err)
+	return summary.Seq
+}
+
+// The relay is unreachable while the host starts from an old disk, restarts, and accepts a write of bob.
+func TestOldDiskIsComparedWithRelayThatRespondsLater(t *testing.T) {
+	f := newFixture(t, useCrashableDisk)
+	bob, relayClient := f.host.CreateAccount("bob"), f.attachRelay()
+	oldDisk := f.cloneDisk(vfs.CrashCloneCfg{})
+	lostCommit := f.post(f.alice).Commit.CID
+	f.waitForRelay(relayClient, f.alice.DID, lostCommit)
+	f.waitForRelay(relayClient, bob.DID, f.post(bob).Commit.CID)
+	lostSeq := f.readLastSeq()
+
+	var isReachable atomic.Bool
+	relayURL, err := url.Parse(relayClient.XRPC.BaseURL)
+	f.check(err)
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !isReachable.Load() {
+			xrpc.AbortResponse()
+		}
+		httputil.NewSingleHostReverseProxy(relayURL).ServeHTTP(w, r)
+	}))
+	defer gateway.Close()
+	f.restartWith(func() {
+		f.host.Config.FS, f.host.HostConfig.RelayURLs, f.host.HostConfig.RecoveryTimeout = oldDisk, []string{gateway.URL}, time.Millisecond
+	})
+	f.host.Restart()
+	f.post(bob)
+	if seq := f.readLastSeq(); seq <= lostSeq {
+		t.Errorf("the first event on the old disk has seq %d, expected one above %d", seq, lostSeq)
+	}
+	isReachable.Store(true)
+	f.waitForRelay(f.host.API, f.alice.DID, lostCommit)
+	next := f.post(f.alice).Commit.CID
+	f.expectCommits([]cid.CID{lostCommit, next})
+	f.waitForRelay(relayClient, f.alice.DID, next)
+}
+
+func TestForkOnOldDiskIsReported(t *testing.T) {
+	f := newFixture(t, useCrashableDisk)
+	oldDisk, lost := f.cloneDisk(vfs.CrashCloneCfg{}), f.post(f.alice)
+	var isReachable atomic.Bool
+	router := xrpc.NewRouter(slog.New(slog.DiscardHandler))
+	router.Query("com.atproto.sync.getHostStatus", func(w http.ResponseWriter, _ *http.Request) error {
+		if !isReachable.Load() {
+			return xrpc.Unavailable("the relay is starting")
+		}
+		return xrpc.WriteJSON(w, object{"seq": 1000})
+	})
+	router.Procedure(hostapi.MethodGetCommits, func(w http.ResponseWriter, _ *http.Request) error {
+		output, header := hostapi.NewSectionWriter(w), hostapi.SectionHeader{}
+		header.Head = hostapi.Head{DID: f.alice.DID, Rev: lost.Commit.Rev, Commit: lost.Commit.CID, Active: true}
+		return errors.Join(output.BeginSection(header), output.EndSection(), output.Flush())
+	})
+	lateRelay := httptest.NewServer(router)
+	defer lateRelay.Close()
+	f.restartWith(func() {
+		f.host.Config.FS, f.host.HostConfig.RelayURLs, f.host.HostConfig.RecoveryTimeout = oldDisk, []string{lateRelay.URL}, time.Millisecond
+	})
+	f.post(f.alice)
+	isReachable.Store(true)
+	daemontest.WaitUntil(t, "the fork is counted", func() error {
+		response := httptest.NewRecorder()
+		f.host.Node.Router.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+		if !strings.Contains(response.Body.String(), "host_forks_total 1\n") {
+			return errors.New("host_forks_total is not 1")
+		}
+		return nil
+	})
 }

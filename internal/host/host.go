@@ -152,6 +152,7 @@ func (h *Host) lead(ctx context.Context) error {
 		{"completing key rotations", time.Second, h.identities.CompleteRotations},
 		{"checking did:web documents", time.Minute, h.identities.CheckWebIdentities},
 		{"requesting a crawl", time.Second, h.relays.NewCrawlRequester()},
+		{"comparing this disk with a relay", time.Second, h.relays.CheckUnconfirmedRelays},
 		{"trimming commit links", 10 * time.Minute, store.TrimCommitLinks},
 		{"collecting blobs", time.Hour, h.collectBlobs},
 	} {

@@ -27,8 +27,8 @@ var recoveryKey = state.MetadataKey("recovering")
 
 // Recover compares this member's log with what the relays have received from it. If a relay is ahead,
 // the disk is old: Recover then applies the missing commits, which it verifies with the accounts' own
-// keys. It must run before the host accepts writes or subscriptions. If no relay responds within
-// timeout, the disk is presumed current.
+// keys. It must run before the host accepts writes or subscriptions. It waits up to timeout for one
+// relay, and leaves those that have not responded to CheckUnconfirmedRelays.
 func (s *Service) Recover(ctx context.Context, timeout time.Duration) error {
 	if len(s.relayURLs) == 0 || s.Store.CountRepos() == 0 {
 		return nil
@@ -38,12 +38,20 @@ func (s *Service) Recover(ctx context.Context, timeout time.Duration) error {
 		return err
 	}
 	statuses, lastSeq := s.waitForStatuses(ctx, timeout), s.Store.Group.Events().LastSeq()
-	if marker == nil && !slices.ContainsFunc(statuses, func(status RelayStatus) bool { return status.Seq > lastSeq }) {
+	isOld := marker != nil || slices.ContainsFunc(statuses, func(status RelayStatus) bool { return status.Seq > lastSeq })
+	if ctx.Err() != nil || !isOld && !slices.ContainsFunc(statuses, func(status RelayStatus) bool { return status.Error != "" }) {
 		return ctx.Err()
 	}
-	s.Logger.Warn("this disk is older than the relays' copy of the stream; recovering commits from them", "seq", lastSeq)
 	// No seq that any relay has seen may name a second event. Microseconds outrun every earlier seq.
 	begin := state.Command{MinSeq: s.Committer.Clock.Now().UnixMicro()}
+	if err := s.markUnconfirmedRelays(&begin, statuses, lastSeq); err != nil {
+		return err
+	}
+	if !isOld {
+		s.skippedSeqs.Store(&seqRange{after: lastSeq, before: begin.MinSeq})
+		return s.Store.StartTerm(ctx, &begin)
+	}
+	s.Logger.Warn("this disk is older than the relays' copy of the stream; recovering commits from them", "seq", lastSeq)
 	begin.Set(recoveryKey, []byte{1})
 	if err := s.Store.StartTerm(ctx, &begin); err != nil {
 		return err
@@ -59,7 +67,7 @@ func (s *Service) Recover(ctx context.Context, timeout time.Duration) error {
 	return s.Store.Execute(ctx, &end)
 }
 
-// waitForStatuses returns once any relay has responded.
+// waitForStatuses returns once any relay has responded, or after timeout.
 func (s *Service) waitForStatuses(ctx context.Context, timeout time.Duration) []RelayStatus {
 	for deadline := time.Now().Add(timeout); ; {
 		statuses := s.fetchStatuses(ctx)
@@ -67,8 +75,7 @@ func (s *Service) waitForStatuses(ctx context.Context, timeout time.Duration) []
 			return statuses
 		}
 		if time.Now().After(deadline) || !sleep(ctx, retryInterval) {
-			s.Logger.Warn("no relay responded; presuming that this disk is current", "error", statuses[0].Error)
-			return nil
+			return statuses
 		}
 	}
 }
@@ -85,19 +92,15 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 
 // recoverFromRelays reads every relay that responds, since each may have commits that the others lack.
 func (s *Service) recoverFromRelays(ctx context.Context) error {
-	r := recovery{Service: s, missingRevs: make(map[ids.DID]ids.TID)}
+	r := s.newRecovery()
+	r.isDiskOld = true
 	err := errors.New("no relay responded")
 	for _, status := range s.fetchStatuses(ctx) {
 		if status.Error != "" {
 			continue
 		}
-		err = r.readRelay(ctx, hostapi.NewClient(s.Network.HTTP(), status.URL))
-		if hostapi.IsUnsupported(err) {
-			s.Logger.Error("the relay cannot return commits, so those that only it has are lost", "relay", status.URL, "error", err)
-			err = nil
-		}
-		if err != nil {
-			return fmt.Errorf("relay %s: %w", status.URL, err)
+		if err = r.readRelay(ctx, status.URL); err != nil {
+			return err
 		}
 	}
 	if err != nil {
@@ -109,11 +112,18 @@ func (s *Service) recoverFromRelays(ctx context.Context) error {
 // recovery is one pass over the relays.
 type recovery struct {
 	*Service
+	// isDiskOld is false if that is not known.
+	isDiskOld bool
 	// missingRevs holds the highest revision that a relay reported and did not supply.
 	missingRevs map[ids.DID]ids.TID
 }
 
-func (r recovery) readRelay(ctx context.Context, relay hostapi.Client) error {
+func (s *Service) newRecovery() recovery {
+	return recovery{Service: s, missingRevs: make(map[ids.DID]ids.TID)}
+}
+
+func (r recovery) readRelay(ctx context.Context, relayURL string) error {
+	relay := hostapi.NewClient(r.Network.HTTP(), relayURL)
 	for after := ""; ; {
 		repos, err := r.Store.ListRepos(after, hostapi.MaxBatchSize)
 		if err != nil || len(repos) == 0 {
@@ -127,8 +137,12 @@ func (r recovery) readRelay(ctx context.Context, relay hostapi.Client) error {
 		batchContext, cancel := context.WithTimeout(ctx, batchTimeout)
 		err = relay.GetCommits(batchContext, batch, r.replaySection)
 		cancel()
+		if hostapi.IsUnsupported(err) {
+			r.Logger.Error("the relay cannot return commits, so any that only it has are lost", "relay", relayURL, "error", err)
+			return nil
+		}
 		if err != nil {
-			return err
+			return fmt.Errorf("relay %s: %w", relayURL, err)
 		}
 	}
 }
@@ -138,15 +152,19 @@ func (r recovery) replaySection(header hostapi.SectionHeader, frames *hostapi.Se
 	var rejection error
 	err := transfer.ReplayFrames(frames, func(frame []byte) error {
 		if rejection == nil {
-			rejection = r.Committer.Replay(frame, true, acceptOwnCommit)
+			rejection = r.Committer.Replay(frame, true, r.acceptOwnCommit)
 		}
 		if _, isStoreError := errors.AsType[*xrpc.Error](rejection); isStoreError {
 			return rejection
 		}
 		return nil
 	})
-	if header.Rev > r.Store.GetRepo(header.DID).Rev {
+	switch account := r.Store.GetRepo(header.DID); {
+	case !r.isRecoverable(account):
+	case header.Rev > account.Rev:
 		r.missingRevs[header.DID] = max(header.Rev, r.missingRevs[header.DID])
+	default:
+		r.reportFork(account, header.Head)
 	}
 	return err
 }
@@ -172,10 +190,15 @@ func (r recovery) fenceIncompleteRepos() error {
 	return nil
 }
 
+// isRecoverable excludes a repository that its owner may have replaced with an older export on purpose.
+func (r recovery) isRecoverable(account *state.Repo) bool {
+	return account != nil && !account.Deleted && (r.isDiskOld || account.RevisionFloor == 0)
+}
+
 var errForeignCommit = errors.New("the commit is not signed with the account's key on this disk")
 
-func acceptOwnCommit(current *state.Repo, checked repo.Checked) error {
-	if !current.SigningKey.Defined() || checked.Commit.Verify(current.SigningKey.Public()) != nil {
+func (r recovery) acceptOwnCommit(current *state.Repo, checked repo.Checked) error {
+	if !r.isRecoverable(current) || !current.SigningKey.Defined() || checked.Commit.Verify(current.SigningKey.Public()) != nil {
 		return errForeignCommit
 	}
 	return nil

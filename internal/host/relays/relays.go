@@ -10,7 +10,12 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/netclient"
@@ -32,14 +37,21 @@ type Service struct {
 	*backend.Backend
 	relayURLs []string
 	server    *stream.Server
+	forkCount prometheus.Counter
+	// skippedSeqs is set if this start skipped seqs because a relay did not respond.
+	skippedSeqs   atomic.Pointer[seqRange]
+	cursorLogging rate.Sometimes
 }
 
 // Register adds the package's routes.
 func Register(b *backend.Backend, relayURLs []string) *Service {
-	s := &Service{Backend: b, relayURLs: relayURLs}
+	s := &Service{Backend: b, relayURLs: relayURLs, cursorLogging: rate.Sometimes{Interval: time.Minute}}
+	s.forkCount = promauto.With(b.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "host_forks_total", Help: "Repositories found to have been written on an old disk that lacked a relay's commits.",
+	})
 	// Store.Ready fails until recovery has read the relays' cursors, which a subscription could reset.
 	s.server = stream.NewServer(b.Node, stream.Config{Log: b.Store.Group.Events(), Ready: b.Store.Ready, Barrier: b.Store.WaitUntilCurrent})
-	b.Router.Query(stream.NSID, s.server.Serve)
+	b.Router.Query(stream.NSID, s.serveStream)
 	b.Router.Query(MethodListSubscribers, b.RequireAdmin(s.listSubscribers))
 	return s
 }

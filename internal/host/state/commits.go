@@ -3,6 +3,7 @@ package state
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"mumble.social/mumble/internal/dagcbor"
@@ -13,7 +14,9 @@ import (
 
 // Errors of FindCommits.
 var (
-	ErrNotRetained    = errors.New("the log does not hold the requested commits")
+	ErrNotRetained = errors.New("the log does not hold the requested commits")
+	// ErrNotInHistory means that the retained commits skip the requested revision.
+	ErrNotInHistory   = fmt.Errorf("%w: no commit has that revision", ErrNotRetained)
 	ErrTooManyCommits = errors.New("the range has too many commits")
 )
 
@@ -53,7 +56,7 @@ func (s *Store) FindCommits(head Head, since ids.TID, maxCount int) ([]int64, er
 		}
 	}
 	if len(seqs) > 0 && link.previousRev != since {
-		return nil, ErrNotRetained
+		return nil, ErrNotInHistory
 	}
 	slices.Reverse(seqs)
 	return seqs, nil
