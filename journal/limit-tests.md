@@ -1,0 +1,37 @@
+# Testing limits at their boundaries
+
+## Problem
+
+Listing every limit for docs/limits.md showed that many had a test on one side only, or only with a smaller value, and that
+none ran under a memory cap. The list also showed a missing limit: a standalone directory accepted any number of
+identities from one address, into a log that is kept forever.
+
+## The directory's rate limit
+
+10,000 operations an hour per address, invalid ones included. The value was reasoned about, not measured: a host submits for all
+its accounts from one address, so the host's own signup limit (30 an hour) would be far too low, and at 7,500 bytes each
+10,000 bounds one address to 75 MB an hour. Exempting private addresses was rejected, because behind a proxy that omits
+`X-Forwarded-For` it would silently turn the limit off.
+
+## Holding requests open without sleeping
+
+A concurrency limit needs N requests that are certainly inside the handler. Sending them and waiting would be a race. Go's server
+answers `Expect: 100-continue` when the handler first reads the body, which is after admission, so status 100 proves that a request
+holds its permit and status 503 that it was refused. That reaches the real values: 8,192 proxied requests peaked at 252 MiB in
+the host, and 4,096 writes at 143 MiB (peak resident memory, one run).
+
+The tests take their values from the documentation and not from the constants, so a change of either one fails.
+
+## What they found
+
+Every size, batch and concurrency boundary was exact at the first run, including a record nested 64 deep inside a batch request.
+
+Filling a relay with 10,000 banned hosts did not finish in 128 s on two cores of a heavily loaded machine. By the code, each banned
+or unused host waits on the engine's general progress channel, so every policy change and every stored batch wakes all of them under the
+engine's mutex. With each waiting on its own signal instead, the same test took 26 s (three cores, the same loaded machine, one run), and the relay
+peaked at 450 MiB.
+
+## Not tested at full value
+
+Limits that need gigabytes or minutes do not fit a test run. A view's 8,192 waiting reads must all arrive within their
+5 s timeout, which would make the test a speed assertion. docs/limits.md lists these.
