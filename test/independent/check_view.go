@@ -63,7 +63,9 @@ func (c *checker) collectRevisions(response viewResponse) {
 		c.addRevision(response, response.DID, rev)
 	}
 	// Between an epoch change and its first verified head, a repository has no revision.
-	isAwaitingHead := response.body["syncState"] == "awaitingHost" && response.body["rev"] == nil && !response.Final && c.mayBeWithheld(response.DID)
+	// Only its status, and other accounts' likes of its posts, can be read then.
+	hasNoContent := response.Method == methodLikes || (response.body["syncState"] == "awaitingHost" && response.body["rev"] == nil)
+	isAwaitingHead := hasNoContent && !response.Final && c.mayBeWithheld(response.DID)
 	needsRevision := response.Status == http.StatusOK && response.Method != methodPosts && !isAwaitingHead
 	if response.Headers["Mumble-Identity-Age-Ms"] == "" || (needsRevision && reported[response.DID] == "") {
 		c.reportViolation(ruleHeaders, "a header is missing", response.Entry)

@@ -8,15 +8,24 @@ import (
 	"time"
 )
 
+const outageWindow = 4 * time.Second
+
 // DescribeTiming reports freshness and, for each recorded fault, how long service was interrupted.
 func DescribeTiming(history []*Entry) string {
 	var text strings.Builder
 	var latencies []time.Duration
+	var lastOutageEnd int64
+	hasRecordedFaults := slices.ContainsFunc(history, func(entry *Entry) bool { return entry.Kind == kindFault })
 	for _, entry := range history {
 		if entry.Kind == kindProbe {
 			latencies = append(latencies, time.Duration(entry.End-entry.Start).Round(time.Millisecond))
 		} else if entry.Kind == kindFault {
 			text.WriteString(describeFault(entry, history))
+		} else if !hasRecordedFaults && entry.Kind == kindHealth && entry.Method != "up" && entry.Start > lastOutageEnd {
+			outage := *entry // A fault from outside, as the health monitor saw it.
+			outage.Start, outage.End = entry.Start-int64(2*retryInterval), entry.Start+int64(outageWindow)
+			lastOutageEnd = outage.End
+			text.WriteString(describeFault(&outage, history))
 		}
 	}
 	if slices.Sort(latencies); len(latencies) > 0 {
@@ -27,17 +36,21 @@ func DescribeTiming(history []*Entry) string {
 }
 
 // describeFault gives the longest time in which one service acknowledged no write, the slowest
-// probe, and the requests that failed although a node accepted their connection.
+// probe of each query node, and the requests that failed although a node accepted their connection.
 func describeFault(fault *Entry, history []*Entry) string {
-	var writeGap, freshness int64
+	var writeGap int64
+	freshness := map[string]int64{}
 	lastWrites, failureCount := map[string]int64{}, 0
 	for _, entry := range history {
 		if entry.End < fault.Start || entry.Start > fault.End {
 			continue
 		}
+		if entry.Kind == kindProbe && entry.Start < fault.Start-int64(retryInterval) {
+			continue // An earlier fault delayed it.
+		}
 		switch isWrite := entry.Kind == kindWrite || entry.Method == methodSubmit; {
 		case entry.Kind == kindProbe:
-			freshness = max(freshness, entry.End-entry.Start)
+			freshness[entry.Node] = max(freshness[entry.Node], (entry.End-entry.Start)/1e6)
 		case isWrite && entry.Status == http.StatusOK:
 			writeGap = max(writeGap, entry.End-max(fault.Start, lastWrites[entry.Service]))
 			lastWrites[entry.Service] = entry.End
@@ -46,6 +59,6 @@ func describeFault(fault *Entry, history []*Entry) string {
 			failureCount++
 		}
 	}
-	return fmt.Sprintf("%s %-26s %-20s write gap %5d ms, slowest probe %5d ms, %d failed requests\n",
-		formatTime(fault.Start), fault.Method, fault.Node, writeGap/1e6, freshness/1e6, failureCount)
+	return fmt.Sprintf("%s %-26s %-20s write gap %5d ms, %3d failed requests, slowest probe in ms %v\n",
+		formatTime(fault.Start), fault.Method, fault.Node, writeGap/1e6, failureCount, freshness)
 }
