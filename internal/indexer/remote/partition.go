@@ -21,10 +21,14 @@ import (
 )
 
 const (
-	// hedgeDelay is how long a call waits for one member before it also asks the next. It bounds
-	// the delay that a paused or destroyed member causes before its probe fails.
-	hedgeDelay = 60 * time.Millisecond
-	// hedgesPerSecond keeps hedging from multiplying the load of a partition that is merely slow.
+	// A call that has waited hedgeLatencyFactor times the recent mean, and at least minHedgeDelay,
+	// also asks the next member. That bounds the delay that a paused or destroyed member causes
+	// before its probe fails. A fixed delay would send every call to every member of a partition
+	// that is slow because it is overloaded. See journal/scale-out.md.
+	minHedgeDelay      = 30 * time.Millisecond
+	hedgeLatencyFactor = 4
+	// latencySampleCount is the number of calls over which the mean decays.
+	latencySampleCount = 16
 	hedgesPerSecond = 50
 	hedgeBurst      = 256
 )
@@ -46,6 +50,16 @@ type Partition struct {
 	slots   ids.SlotRange
 	members atomic.Pointer[[]groupMember]
 	hedges  *rate.Limiter
+	// meanLatency is the moving mean, in nanoseconds, of the attempts that answered.
+	meanLatency atomic.Int64
+}
+
+func (p *Partition) observeLatency(latency time.Duration) {
+	p.meanLatency.Add((int64(latency) - p.meanLatency.Load()) / latencySampleCount)
+}
+
+func (p *Partition) computeHedgeDelay() time.Duration {
+	return max(minHedgeDelay, hedgeLatencyFactor*time.Duration(p.meanLatency.Load()))
 }
 
 func newPartition(slots ids.SlotRange) *Partition {
@@ -118,12 +132,16 @@ func callMembers[T any](ctx context.Context, p *Partition, prefersLeader bool, c
 		if index := startedCount; index < len(members) {
 			startedCount++
 			calls.Go(func() {
+				start := time.Now()
 				result, err := call(ctx, members[index].Member)
+				if err == nil && !prefersLeader { // The leader's calls wait for the directory.
+					p.observeLatency(time.Since(start))
+				}
 				attempts <- attempt[T]{index, result, err}
 			})
 		}
 	}
-	ticker := time.NewTicker(hedgeDelay)
+	ticker := time.NewTicker(p.computeHedgeDelay())
 	defer ticker.Stop()
 	startNext()
 	for failedCount := 0; failedCount < len(members); {
