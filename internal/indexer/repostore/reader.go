@@ -3,12 +3,12 @@ package repostore
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/sync/errgroup"
 
 	"mumble.social/mumble/internal/store"
 	"mumble.social/mumble/internal/viewstate"
@@ -20,10 +20,8 @@ const (
 	// maxQueryKeyBytes is above any key that a request to a query node can contain. A key above
 	// viewstate.MaxKeyBytes is valid, and has no entries.
 	maxQueryKeyBytes = 64 << 10
-	// A fill uses one more goroutine per queriesPerWorker queries, up to maxFillWorkers, so that
-	// the disk reads of a cold fill overlap.
-	queriesPerWorker = 32
-	maxFillWorkers   = 8
+	// A fill uses one goroutine per queriesPerWorker queries, so that the disk reads of a cold fill overlap.
+	queriesPerWorker = 256
 )
 
 // Reader answers queries from snapshots of one store.
@@ -66,16 +64,14 @@ func (r *Reader) Fill(ctx context.Context, snapshot pebble.Reader, queries []vie
 	if err := r.validateQueries(queries); err != nil {
 		return nil, fmt.Errorf("%w: %w", viewstate.ErrInvalidQuery, err)
 	}
-	fill := &fill{Reader: r, snapshot: snapshot, queries: queries, results: make([]viewstate.Result, len(queries))}
-	var workers errgroup.Group
-	for range min(len(queries)/queriesPerWorker, maxFillWorkers-1) {
-		workers.Go(func() error { return fill.answerQueries(ctx) })
-	}
-	err := fill.answerQueries(ctx)
-	if workerErr := workers.Wait(); err == nil {
-		err = workerErr
-	}
-	return fill.results, err
+	order, results := orderQueries(queries), make([]viewstate.Result, len(queries))
+	var responseBytes atomic.Int64
+	workerCount := countWorkers(len(queries), queriesPerWorker)
+	return results, runInParallel(workerCount, 1, func(worker int) error {
+		fill := &fill{Reader: r, snapshot: &iteratorReader{Reader: snapshot}, queries: queries, results: results, responseBytes: &responseBytes}
+		err := fill.answerQueries(ctx, order[len(order)*worker/workerCount:len(order)*(worker+1)/workerCount])
+		return errors.Join(err, fill.snapshot.Close())
+	})
 }
 
 func (r *Reader) validateQueries(queries []viewstate.Query) error {
@@ -131,22 +127,17 @@ func (r *Reader) validateQuery(query *viewstate.Query) error {
 	return nil
 }
 
-// fill is the state that the workers of one Fill share.
+// fill is one worker of a Fill. All of them share queries, results and responseBytes.
 type fill struct {
 	*Reader
-	snapshot      pebble.Reader
+	snapshot      *iteratorReader
 	queries       []viewstate.Query
 	results       []viewstate.Result
-	nextIndex     atomic.Int64
-	responseBytes atomic.Int64
+	responseBytes *atomic.Int64
 }
 
-func (f *fill) answerQueries(ctx context.Context) error {
-	for {
-		index := int(f.nextIndex.Add(1)) - 1
-		if index >= len(f.queries) {
-			return nil
-		}
+func (f *fill) answerQueries(ctx context.Context, indexes []int) error {
+	for _, index := range indexes {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -158,6 +149,7 @@ func (f *fill) answerQueries(ctx context.Context) error {
 			return viewstate.ErrResponseTooLarge
 		}
 	}
+	return nil
 }
 
 func (f *fill) answerQuery(query *viewstate.Query, result *viewstate.Result) error {

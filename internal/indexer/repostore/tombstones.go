@@ -22,7 +22,7 @@ type keyRange struct{ start, end []byte }
 // scanPage calls visit for each row within bounds until it returns false, and reports the part of
 // bounds that it crossed if that part is mostly deleted rows.
 func (f *fill) scanPage(bounds *pebble.IterOptions, isDescending bool, visit func(key, value []byte) (bool, error)) error {
-	iterator, err := f.snapshot.NewIter(bounds)
+	iterator, err := f.snapshot.getRangeIterator(bounds)
 	if err != nil {
 		return err
 	}
@@ -46,7 +46,7 @@ func (f *fill) scanPage(bounds *pebble.IterOptions, isDescending bool, visit fun
 		default: // The next slow read reports its range again.
 		}
 	}
-	return errors.Join(err, iterator.Close())
+	return errors.Join(err, iterator.Error())
 }
 
 func selectDirection(isDescending bool) (first, next func(*pebble.Iterator) bool) {
