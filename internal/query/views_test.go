@@ -185,6 +185,7 @@ func TestHandleChangeAndInactivePlaceholder(t *testing.T) {
 	alice.Publish()
 	client.Synchronize()
 	expectFields(t, client.Get(getFollows, "actor", bob.Handle).At("follows.0"), map[string]string{"did": string(alice.DID), "handle": "handle.invalid", "displayName": ""})
+	client.As(alice).ExpectError(400, "AccountDeactivated", getTimeline)
 }
 
 func TestParameterLimits(t *testing.T) {

@@ -98,13 +98,17 @@ func (c *Call) Reset(reader *cache.Reader, params Params) {
 }
 
 // RequireViewer makes the request one about the viewer's repository. It fails if there is no viewer,
-// and with ErrViewerWithheld.
+// with ErrViewerWithheld, and for an inactive viewer, whose follows and blocks are in no index.
 func (c *Call) RequireViewer() error {
 	if c.Viewer() == "" {
 		return xrpc.NewError(http.StatusUnauthorized, "AuthenticationRequired", "this read requires a service token whose audience is this view")
 	}
-	if viewer := c.ReportDID(c.Viewer()); viewer != nil && viewer.Account.Withheld {
+	switch viewer := c.ReportDID(c.Viewer()); {
+	case viewer == nil:
+	case viewer.Account.Withheld:
 		return ErrViewerWithheld
+	case !viewer.Visible && viewer.Account.Status != "":
+		return newHiddenAccountError(&viewer.Account)
 	}
 	return nil
 }

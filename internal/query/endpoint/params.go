@@ -11,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/bsky"
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/query/cache"
+	"mumble.social/mumble/internal/viewstate"
 	"mumble.social/mumble/internal/xrpc"
 )
 
@@ -135,14 +136,22 @@ func (c *Call) requireActor() (*cache.Actor, error) {
 		return nil, errMissed
 	case actor.Visible:
 		return actor, nil
-	case actor.Account.Status == "takendown" || actor.Account.Status == "suspended":
-		return nil, xrpc.NewError(http.StatusBadRequest, "AccountTakedown", "account %s has been suspended by its host", did)
-	case actor.Account.Status == "deactivated":
-		return nil, xrpc.NewError(http.StatusBadRequest, "AccountDeactivated", "account %s is deactivated", did)
-	case actor.Account.Withheld:
-		return nil, xrpc.InvalidRequest("Profile not found: the repository of %s is being fetched from its host", did)
+	default:
+		return nil, newHiddenAccountError(&actor.Account)
 	}
-	return nil, xrpc.InvalidRequest("Profile not found: %s", did)
+}
+
+// newHiddenAccountError says why an account is not visible.
+func newHiddenAccountError(account *viewstate.Account) error {
+	switch {
+	case account.Status == "takendown" || account.Status == "suspended":
+		return xrpc.NewError(http.StatusBadRequest, "AccountTakedown", "account %s has been suspended by its host", account.DID)
+	case account.Status == "deactivated":
+		return xrpc.NewError(http.StatusBadRequest, "AccountDeactivated", "account %s is deactivated", account.DID)
+	case account.Withheld:
+		return xrpc.InvalidRequest("Profile not found: the repository of %s is being fetched from its host", account.DID)
+	}
+	return xrpc.InvalidRequest("Profile not found: %s", account.DID)
 }
 
 // resolveURI converts the AT URI of a record to the form with a DID, and reports the revision of
