@@ -3,12 +3,16 @@ package command
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/urfave/cli/v3"
 
 	"mumble.social/mumble/internal/daemon"
 	"mumble.social/mumble/internal/netclient"
 )
+
+// shutdownDelay lets a client with a few idle connections use each of them once more.
+const shutdownDelay = 600 * time.Millisecond
 
 // newDaemonFlags returns the flags that every role takes, followed by roleFlags.
 func newDaemonFlags(defaultListen string, roleFlags ...cli.Flag) []cli.Flag {
@@ -40,6 +44,7 @@ func runDaemon(ctx context.Context, command *cli.Command, open daemon.OpenFunc) 
 		AllowPrivateNetwork: command.Bool("allow-private-network"),
 		AdminTokenFile:      command.String("admin-token-file"),
 		LogLevel:            logLevel,
+		ShutdownDelay:       shutdownDelay,
 	}
 	if command.Bool("loopback-only") {
 		config.Resolver, config.Dial = netclient.LoopbackNetwork{}, netclient.LoopbackNetwork{}.Dial

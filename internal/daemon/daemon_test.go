@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/daemon"
 	"mumble.social/mumble/internal/daemon/daemontest"
@@ -120,6 +121,25 @@ func TestShutdownCompletesRequestsInProgress(t *testing.T) {
 	}()
 	<-instance.Service.entered
 	if err := errors.Join(instance.Stop(), <-result); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestShutdownEndsKeepAlivesFirst(t *testing.T) {
+	instance := daemontest.Start(t, "test", openTestService, func(config *daemon.Config) { config.ShutdownDelay = 4 * time.Second })
+	instance.WaitUntilReady()
+	stopped := make(chan error)
+	go func() { stopped <- instance.Stop() }()
+	for isClosing := false; !isClosing; {
+		response, err := http.Get(instance.URL + "/healthz")
+		if err != nil {
+			t.Fatalf("a request failed before any response had Connection: close: %v", err)
+		}
+		_, _ = io.Copy(io.Discard, response.Body)
+		_ = response.Body.Close()
+		isClosing = response.Close
+	}
+	if err := <-stopped; err != nil {
 		t.Fatal(err)
 	}
 }

@@ -19,6 +19,9 @@ import (
 
 // Config holds the settings that all roles share.
 type Config struct {
+	// ShutdownDelay is how long responses carry "Connection: close" before the server shuts down.
+	ShutdownDelay time.Duration
+
 	Role    string // Recorded in the data directory, so that another role cannot open it.
 	Listen  string // TCP address; a missing host means loopback.
 	DataDir string

@@ -57,7 +57,7 @@ func Run(ctx context.Context, config Config, open OpenFunc) (err error) {
 	registerMetrics(node, traffic)
 	registerEndpoints(node, service)
 	node.Logger.Info("listening", "role", config.Role, "address", listener.Addr(), "url", node.PublicURL)
-	err = serve(ctx, node, service, &countingListener{listener, traffic}, stopping)
+	err = serve(ctx, node, service, &countingListener{listener, traffic}, stopping, config.ShutdownDelay)
 	return errors.Join(err, service.Close())
 }
 

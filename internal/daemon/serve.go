@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mumble.social/mumble/internal/xrpc"
@@ -21,7 +22,7 @@ const (
 // serve runs the service and its HTTP server. Shutdown proceeds in the order
 // that lets requests in progress complete: drain, stop accepting, then cancel
 // the service and the remaining handlers.
-func serve(ctx context.Context, node *Node, service Service, listener net.Listener, stopping chan<- struct{}) error {
+func serve(ctx context.Context, node *Node, service Service, listener net.Listener, stopping chan<- struct{}, shutdownDelay time.Duration) error {
 	serviceCtx, cancelService := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelService()
 	handler := &joinedHandler{next: node.Router}
@@ -51,6 +52,9 @@ func serve(ctx context.Context, node *Node, service Service, listener net.Listen
 			drainer.Drain(drainCtx)
 			cancel()
 		}
+		if shutdownDelay > 0 {
+			endKeepAlives(handler, listener, shutdownDelay)
+		}
 		close(stopping)
 		shutdownCtx, cancel := context.WithTimeout(serviceCtx, shutdownTimeout)
 		closer := time.AfterFunc(firstRequestTimeout, unused.closeAll)
@@ -65,12 +69,25 @@ func serve(ctx context.Context, node *Node, service Service, listener net.Listen
 	return failure
 }
 
+// endKeepAlives makes active clients close their connections before
+// http.Server.Shutdown does. Shutdown drops a request that arrives on an open
+// connection, and its client cannot know whether it took effect. A refused
+// connection is safe to retry on another member.
+func endKeepAlives(handler *joinedHandler, listener net.Listener, delay time.Duration) {
+	handler.closesConnections.Store(true)
+	time.Sleep(delay * 3 / 4)
+	_ = listener.Close()
+	time.Sleep(delay / 4) // For the requests of the connections that were accepted last.
+}
+
 // joinedHandler lets shutdown wait for handlers, including those of hijacked
 // connections, which http.Server does not track.
 type joinedHandler struct {
 	next   http.Handler
 	mutex  sync.RWMutex // Held for reading by each running handler.
 	closed bool
+
+	closesConnections atomic.Bool
 }
 
 func (h *joinedHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -78,6 +95,9 @@ func (h *joinedHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer h.mutex.RUnlock()
 	if h.closed {
 		xrpc.AbortResponse()
+	}
+	if h.closesConnections.Load() {
+		w.Header().Set("Connection", "close")
 	}
 	h.next.ServeHTTP(w, r)
 }
