@@ -29,6 +29,8 @@ type process struct {
 	config  SupervisorConfig
 	logPath string
 	onStart func()
+	// processorLimit is the default of GOMAXPROCS.
+	processorLimit int
 
 	pid           atomic.Int64 // Of the latest start.
 	current       atomic.Pointer[os.Process]
@@ -115,7 +117,8 @@ func (p *process) runOnce(ctx context.Context, onStart func()) error {
 	command := exec.CommandContext(ctx, p.config.Binary, p.spec.Args...)
 	// The launcher's own MUMBLE_* variables would set the node's flags of the same name.
 	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "MUMBLE_") })
-	command.Env = append(inherited, p.spec.Env...)
+	// The last value of a variable applies.
+	command.Env = slices.Concat([]string{fmt.Sprintf("GOMAXPROCS=%d", p.processorLimit)}, inherited, p.spec.Env)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = newProcessAttributes()
 	command.WaitDelay = stopTimeout

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -63,6 +64,7 @@ func StartSupervisor(plan *Plan, config SupervisorConfig) (*Supervisor, error) {
 		}
 	}
 	for _, process := range s.processes {
+		process.processorLimit = computeProcessorLimit(process.spec.Role, len(s.processes), runtime.GOMAXPROCS(0))
 		process.start()
 	}
 	return s, nil
