@@ -14,8 +14,8 @@ const (
 	maxBatchWeight      = 4096
 	maxBatchBytes       = 8 << 20
 	maxBatchesInFlight  = 4
-	maxBulkBatchWeight  = 1024
-	maxBulkWeightInSink = 2048 // Bounds how much bulk work a live commit can find ahead of it.
+	maxBulkBatchWeight  = 2048
+	maxBulkWeightInSink = 8192 // Bounds how much bulk work a live commit can find ahead of it.
 	// maxQueuedBulkWeight is where repair requests pause. Streams are bounded by their own budgets.
 	maxQueuedBulkWeight = 32 << 10
 	statusChangeWeight  = 64

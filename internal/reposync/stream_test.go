@@ -290,7 +290,7 @@ func TestLiveCommitOvertakesAPurge(t *testing.T) {
 	n, spammer := startWithAccount(t, withoutAudit)
 	user := n.createAccount(n.hosts[0])
 	n.publish(user.log[0])
-	const batchCount = 40
+	const batchCount = 80
 	var purge []firehose.Event
 	posts := newPosts(batchCount * firehose.MaxOps)
 	for batch := range slices.Chunk(posts, firehose.MaxOps) {
