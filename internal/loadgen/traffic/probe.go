@@ -116,7 +116,7 @@ func (g *Generator) recordVisibility(change observation, visibleAt []time.Time) 
 
 // readAtRevision sends a read that waits in the view for the change's revision, and returns whether it succeeded.
 func (g *Generator) readAtRevision(exchange *transport.Exchange, change observation, viewIndex int, viewer *population.ID) bool {
-	exchange.SetHeader(minRevHeader, g.Population.DID(change.author)+"="+change.rev.String())
+	exchange.SetHeader(transport.MinRevHeader, g.Population.DID(change.author)+"="+change.rev.String())
 	exchange.SetHeader("Mumble-Min-Rev-Timeout-Ms", fmt.Sprint(min(5*time.Second, g.Workload.RequestTimeout/2).Milliseconds()))
 	g.Network.Views[viewIndex].Do(exchange)
 	if g.IsRecorded(change.author) && exchange.Err == nil && exchange.Status() != http.StatusServiceUnavailable {

@@ -23,7 +23,6 @@ const (
 	maxPageDepth = 1000
 	// batchReadSize is the number of subjects of getPosts and getProfiles.
 	batchReadSize = 10
-	minRevHeader  = "Mumble-Min-Rev"
 )
 
 // read is a sequence of pages of one list, or a single request.
@@ -120,7 +119,7 @@ func (g *Generator) newReadExchange(request *read, random *rand.Rand) *transport
 		exchange.Param("cursor", request.cursor)
 	}
 	if request.minRev != 0 {
-		exchange.SetHeader(minRevHeader, g.Population.DID(request.subject)+"="+request.minRev.String())
+		exchange.SetHeader(transport.MinRevHeader, g.Population.DID(request.subject)+"="+request.minRev.String())
 	}
 	return exchange
 }

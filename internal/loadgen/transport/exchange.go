@@ -112,7 +112,11 @@ func (e *Exchange) attempt(member *Member) {
 		e.request.Header.SetContentType("application/json")
 		e.request.SetBodyRaw(e.Payload)
 	}
-	e.Err = member.client.Do(&e.request, &e.response)
+	client := member.client
+	if len(e.request.Header.Peek(MinRevHeader)) > 0 {
+		client = member.waitingClient
+	}
+	e.Err = client.Do(&e.request, &e.response)
 	e.Received = time.Now()
 }
 

@@ -29,15 +29,21 @@ const (
 	retryDelay     = 50 * time.Millisecond
 )
 
+// MinRevHeader makes a view wait for revisions.
+const MinRevHeader = "Mumble-Min-Rev"
+
 // errNotSent marks a failure before any byte of the request was sent.
 var errNotSent = errors.New("not sent")
 
 // Member is one node of a service.
 type Member struct {
 	cluster.Node
-	host           string
-	scheme         string
-	client         *fasthttp.HostClient
+	host   string
+	scheme string
+	client *fasthttp.HostClient
+	// waitingClient sends the reads with a minimum revision. While a view lags they hold their connections for
+	// seconds, and would otherwise leave none for the reads that it can answer.
+	waitingClient  *fasthttp.HostClient
 	suspendedUntil atomic.Int64 // Unix nanoseconds; zero while the member responds.
 }
 
@@ -46,7 +52,13 @@ func newMember(node cluster.Node, timeout time.Duration) (*Member, error) {
 	if err != nil || parsed.Host == "" {
 		return nil, fmt.Errorf("node %s has the invalid url %q", node.Name, node.URL)
 	}
-	client := &fasthttp.HostClient{
+	return &Member{
+		Node: node, host: parsed.Host, scheme: parsed.Scheme, client: newHostClient(parsed, timeout), waitingClient: newHostClient(parsed, timeout),
+	}, nil
+}
+
+func newHostClient(parsed *url.URL, timeout time.Duration) *fasthttp.HostClient {
+	return &fasthttp.HostClient{
 		Addr:                      parsed.Host,
 		IsTLS:                     parsed.Scheme == "https",
 		Name:                      "mumble-bench",
@@ -60,7 +72,10 @@ func newMember(node cluster.Node, timeout time.Duration) (*Member, error) {
 		MaxIdemponentCallAttempts: 1,
 		DisablePathNormalizing:    true,
 	}
-	return &Member{Node: node, host: parsed.Host, scheme: parsed.Scheme, client: client}, nil
+}
+
+func (m *Member) countPendingRequests() int {
+	return m.client.PendingRequests() + m.waitingClient.PendingRequests()
 }
 
 func dial(address string) (net.Conn, error) {
@@ -98,7 +113,7 @@ func (s *Service) pickMember(now time.Time, affinity uint64) *Member {
 			}
 		case first == nil:
 			first = member
-		case member.client.PendingRequests()+margin < first.client.PendingRequests():
+		case member.countPendingRequests()+margin < first.countPendingRequests():
 			return member
 		default:
 			return first
@@ -133,6 +148,7 @@ func (s *Service) Do(exchange *Exchange) {
 		}
 		if errors.Is(exchange.Err, fasthttp.ErrConnectionClosed) && attempts == 0 && !exchange.Retried {
 			member.client.CloseIdleConnections()
+			member.waitingClient.CloseIdleConnections()
 		} else if attempts++; attempts >= len(s.Members) {
 			if !persistent {
 				return
