@@ -139,6 +139,9 @@ func (e *Engine) runPeriodicBarriers(ctx context.Context) error {
 				}
 				for _, h := range e.hosts {
 					_, isNamed := slices.BinarySearch(hostURLs, h.url)
+					if h.isUnused && isNamed {
+						h.audit.wake.notify()
+					}
 					h.isUnused = !isNamed
 				}
 				e.directory.hasHosts = true

@@ -234,6 +234,20 @@ func (e *Engine) waitUntil(ctx context.Context, isSatisfied func() bool) error {
 	return nil
 }
 
+// waitForPolicy is waitUntil for a condition whose changes notify wake. A banned or unused host waits
+// here, because waitUntil would wake each of them, and take e.mu, for every stored batch.
+func (e *Engine) waitForPolicy(ctx context.Context, wake signal, isSatisfied func() bool) error {
+	for !isSatisfied() && ctx.Err() == nil {
+		e.mu.Unlock()
+		select {
+		case <-wake:
+		case <-ctx.Done():
+		}
+		e.mu.Lock()
+	}
+	return context.Cause(ctx)
+}
+
 // lockAndWaitUntil is waitUntil for a caller that does not hold e.mu.
 func (e *Engine) lockAndWaitUntil(ctx context.Context, isSatisfied func() bool) error {
 	e.mu.Lock()

@@ -112,7 +112,7 @@ func (e *Engine) subscribe(ctx context.Context, src *source) error {
 	defer disconnect(nil)
 	request := stream.Request{URL: src.url, Slots: &e.config.Slots}
 	e.mu.Lock()
-	err := e.waitUntil(ctx, func() bool { return src.host == nil || !src.host.policy.Banned })
+	err := e.waitForPolicy(ctx, src.wake, func() bool { return src.host == nil || !src.host.policy.Banned })
 	src.disconnect, request.Cursor, request.HeadsOnly = disconnect, src.seq, src.mode.isHeadsOnly
 	src.mode.acceptsHeads = request.HeadsOnly
 	e.mu.Unlock()
