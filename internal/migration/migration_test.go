@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -185,6 +188,32 @@ func TestOlderBackupDoesNotReplaceCopiedWrites(t *testing.T) {
 	requireNoError(t, n.oldHost.Stop())
 
 	u.config.Source = nil
+	state, err = migration.Run(t.Context(), u.config, state)
+	requireNoError(t, err)
+	u.checkMoved(state)
+}
+
+func TestTemporaryFailureOfTheFenceLeavesTheAccountVisible(t *testing.T) {
+	n := startNetwork(t)
+	u := n.createUser(t, "alice", true)
+	failingHTTP := &http.Client{Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
+		if strings.HasSuffix(request.URL.Path, "signPlcOperation") {
+			body := io.NopCloser(strings.NewReader(`{"error": "ServiceUnavailable", "message": "the directory is down"}`))
+			return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: body, Request: request}, nil
+		}
+		return n.http.Transport.RoundTrip(request)
+	})}
+	config := u.config
+	var err error
+	config.Source, err = client.Resume(u.session.Session(), client.Options{HTTPClient: failingHTTP})
+	requireNoError(t, err)
+	state, err := migration.Run(t.Context(), config, migration.NewState(n.newHost.URL))
+	if !client.HasErrorName(err, "ServiceUnavailable") {
+		t.Fatalf("Run error = %v, expected ServiceUnavailable", err)
+	}
+	if status, err := n.oldHost.API.GetRepoStatus(t.Context(), config.DID); err != nil || !status.Active {
+		t.Fatalf("status on the old host = %+v, error %v, expected an active account", status, err)
+	}
 	state, err = migration.Run(t.Context(), u.config, state)
 	requireNoError(t, err)
 	u.checkMoved(state)

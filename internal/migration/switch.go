@@ -133,7 +133,8 @@ func (m *migration) signMove(ctx context.Context, head *plc.Operation, data plc.
 }
 
 // fenceSource durably stops writes on the old host. A Mumble host does so when
-// it signs a move, and the account stays visible. Another must deactivate it.
+// it signs a move, and the account stays visible. Another host, or one that refuses
+// to sign, must deactivate it.
 func (m *migration) fenceSource(ctx context.Context, data plc.Data) error {
 	m.ReportProgress("Stopping writes on " + m.Source.Session().Host)
 	isMumble, err := isMumbleHost(ctx, m.HTTP, m.Source.Session())
@@ -141,8 +142,11 @@ func (m *migration) fenceSource(ctx context.Context, data plc.Data) error {
 		return err
 	}
 	if isMumble {
-		if _, err := RequestSignature(ctx, m.Source, m.HTTP, data, ""); err == nil {
-			return nil
+		_, err := RequestSignature(ctx, m.Source, m.HTTP, data, "")
+		// A failure that another run may cure is no reason to hide the account.
+		response, isResponse := errors.AsType[*client.Error](err)
+		if !isResponse || response.Status >= http.StatusInternalServerError || response.Status == http.StatusTooManyRequests {
+			return err
 		}
 	}
 	return deactivateAccount(ctx, m.Source)
