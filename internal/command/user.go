@@ -7,10 +7,12 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/urfave/cli/v3"
 
 	"mumble.social/mumble/internal/credentials"
 	"mumble.social/mumble/internal/netclient"
+	"mumble.social/mumble/internal/store"
 	"mumble.social/mumble/internal/terminal"
 	"mumble.social/mumble/internal/useraccount"
 )
@@ -57,9 +59,14 @@ func newAccountManager(ctx context.Context, command *cli.Command) (*useraccount.
 		}
 		directory = filepath.Join(parent, "mumble")
 	}
+	if err := store.CreateDirectory(vfs.Default, directory); err != nil {
+		return nil, fmt.Errorf("--config-dir: %w", err)
+	}
+	// A later command needs the members of a replicated service while the one at its public URL is down.
+	network := netclient.New(netclient.Config{AllowPrivateNetwork: true, MembersFile: filepath.Join(directory, "members.json")})
 	return &useraccount.Manager{
 		Store:           credentials.Store{Directory: directory},
-		Network:         netclient.NewUnguarded(),
+		Network:         network,
 		AccountName:     command.String("account"),
 		DirectoryURL:    getURL(command, "directory"),
 		ViewURL:         getURL(command, "view"),
