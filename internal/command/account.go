@@ -12,8 +12,6 @@ import (
 	"mumble.social/mumble/internal/useraccount"
 )
 
-func init() { registerCommand(newAccountCommand) }
-
 func newAccountCommand() *cli.Command {
 	return &cli.Command{Name: "account", Category: categoryAccount, Usage: "create, sign in to, back up or move an account", Commands: []*cli.Command{
 		newUserCommand(&cli.Command{

@@ -17,16 +17,10 @@ import (
 	"mumble.social/mumble/internal/xrpc"
 )
 
-// adminSubcommands lets other files add subcommands from an init function.
-var adminSubcommands []func() *cli.Command
-
-func init() { registerCommand(newAdminCommand) }
-
 func newAdminCommand() *cli.Command {
 	const accountArgument = "DID|HANDLE"
-	command := &cli.Command{
-		Name:  "admin",
-		Usage: "administer a running node",
+	return &cli.Command{
+		Name: "admin", Category: categoryOperate, Usage: "manage a host's invites and accounts, or a relay's bans and quotas",
 		Flags: []cli.Flag{
 			newURLFlag("url", "`URL` of the node", false),
 			&cli.StringFlag{Name: "admin-token-file", Usage: "`FILE` with the node's administration token (admin-token in its data directory)"},
@@ -43,12 +37,12 @@ func newAdminCommand() *cli.Command {
 			{Name: "reset-password", Usage: "set and print a random password, and end the account's sessions", ArgsUsage: accountArgument, Action: withAdminClient(1, resetPassword)},
 			{Name: "delete-account", Usage: "delete an account and its repository permanently", ArgsUsage: accountArgument, Action: withAdminClient(1, deleteAccountAsAdmin)},
 			{Name: "subscribers", Usage: "show which relays read a host, and their lag", Action: withAdminClient(0, showSubscribers)},
+			{Name: "hosts", Usage: "list the hosts that a relay crawls", Action: withAdminClient(0, listRelayHosts)},
+			{Name: "ban-host", Usage: "stop a relay from reading a host", ArgsUsage: "HOST", Action: withAdminClient(1, setHostBan(true))},
+			{Name: "unban-host", Usage: "lift a ban; the relay catches up", ArgsUsage: "HOST", Action: withAdminClient(1, setHostBan(false))},
+			{Name: "limit-host", Usage: "set how many accounts a relay accepts from a host; 0 is unlimited", ArgsUsage: "HOST COUNT", Action: withAdminClient(2, setHostLimit)},
 		},
 	}
-	for _, newSubcommand := range adminSubcommands {
-		command.Commands = append(command.Commands, newSubcommand())
-	}
-	return command
 }
 
 // adminAction is a subcommand of `mumble admin`. client sends the administration token.

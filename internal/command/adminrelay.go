@@ -14,26 +14,6 @@ import (
 	"mumble.social/mumble/internal/xrpc"
 )
 
-func init() {
-	adminSubcommands = append(adminSubcommands,
-		func() *cli.Command {
-			return &cli.Command{Name: "hosts", Usage: "list the hosts that a relay crawls", Action: withAdminClient(0, listRelayHosts)}
-		},
-		func() *cli.Command {
-			return &cli.Command{Name: "ban-host", Usage: "stop a relay from reading a host", ArgsUsage: "HOST", Action: withAdminClient(1, setHostBan(true))}
-		},
-		func() *cli.Command {
-			return &cli.Command{Name: "unban-host", Usage: "lift a ban; the relay catches up", ArgsUsage: "HOST", Action: withAdminClient(1, setHostBan(false))}
-		},
-		func() *cli.Command {
-			return &cli.Command{
-				Name: "limit-host", Usage: "set how many accounts a relay accepts from a host; 0 is unlimited",
-				ArgsUsage: "HOST COUNT", Action: withAdminClient(2, setHostLimit),
-			}
-		},
-	)
-}
-
 func setHostBan(isBanned bool) adminAction {
 	return func(ctx context.Context, command *cli.Command, client xrpc.Client) error {
 		return client.Procedure(ctx, relay.MethodUpdateHost, relay.HostUpdate{Hostname: command.Args().First(), Banned: &isBanned}, nil)

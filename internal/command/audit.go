@@ -13,8 +13,6 @@ import (
 	"mumble.social/mumble/internal/netclient"
 )
 
-func init() { registerCommand(newAuditCommand) }
-
 func newAuditCommand() *cli.Command {
 	return &cli.Command{
 		Name: "audit", Category: categoryMeasure, Usage: "compare what views serve with an account's signed repository",

@@ -15,11 +15,6 @@ import (
 	"mumble.social/mumble/internal/xrpc"
 )
 
-func init() {
-	registerCommand(newBackupCommand)
-	registerCommand(newRestoreCommand)
-}
-
 func newBackupCommand() *cli.Command {
 	return &cli.Command{
 		Name:        "backup",

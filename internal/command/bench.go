@@ -14,8 +14,6 @@ import (
 	"mumble.social/mumble/internal/loadgen/workload"
 )
 
-func init() { registerCommand(newBenchCommand) }
-
 func newBenchCommand() *cli.Command {
 	return &cli.Command{
 		Name:        "bench",

@@ -10,8 +10,6 @@ import (
 	"mumble.social/mumble/internal/checker"
 )
 
-func init() { registerCommand(newCheckCommand) }
-
 func newCheckCommand() *cli.Command {
 	return &cli.Command{
 		Name: "check", Category: categoryMeasure, Usage: "check histories of `mumble bench` against the promises", ArgsUsage: "HISTORY...",

@@ -9,8 +9,6 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
-	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/urfave/cli/v3"
@@ -33,12 +31,19 @@ const (
 	categoryMeasure = "Measure and verify"
 )
 
-// commandConstructors lists the top-level commands. Each command's file adds
-// its own with registerCommand.
-var commandConstructors []func() *cli.Command
+// newCommands returns the top-level commands, by category.
+func newCommands() []*cli.Command {
+	return []*cli.Command{
+		newUpCommand(), newDemoCommand(), newDirectoryCommand(), newHostCommand(),
+		newRelayCommand(), newMirrorCommand(), newViewCommand(), newIndexerCommand(),
 
-func registerCommand(constructor func() *cli.Command) {
-	commandConstructors = append(commandConstructors, constructor)
+		newAccountCommand(), newPostCommand(), newTimelineCommand(), newFollowCommand(), newDeleteCommand(), newFirehoseCommand(),
+
+		newStatusCommand(), newTraceCommand(), newAdminCommand(), newMemberCommand(),
+		newPartitionCommand(), newBackupCommand(), newRestoreCommand(),
+
+		newAuditCommand(), newBenchCommand(), newCheckCommand(),
+	}
 }
 
 // Main runs the command in os.Args, and exits. Every view also serves extraApps.
@@ -72,11 +77,8 @@ func newRootCommand() *cli.Command {
 		Version:        readVersion(),
 		ErrWriter:      os.Stderr,
 		ExitErrHandler: func(context.Context, *cli.Command, error) {},
+		Commands:       newCommands(),
 	}
-	for _, constructor := range commandConstructors {
-		root.Commands = append(root.Commands, constructor())
-	}
-	slices.SortFunc(root.Commands, func(a, b *cli.Command) int { return strings.Compare(a.Name, b.Name) })
 	applyConventions(root)
 	return root
 }

@@ -8,8 +8,6 @@ import (
 	"mumble.social/mumble/internal/demo"
 )
 
-func init() { registerCommand(newDemoCommand) }
-
 func newDemoCommand() *cli.Command {
 	parent := &cli.Command{Name: "demo", Category: categoryNetwork, Usage: "show a failure and its recovery on a temporary network"}
 	for _, scenario := range demo.Scenarios {

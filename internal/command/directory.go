@@ -9,8 +9,6 @@ import (
 	"mumble.social/mumble/internal/directory"
 )
 
-func init() { registerCommand(newDirectoryCommand) }
-
 func newDirectoryCommand() *cli.Command {
 	return &cli.Command{
 		Name:     "directory",

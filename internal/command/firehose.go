@@ -12,8 +12,6 @@ import (
 	"mumble.social/mumble/internal/useraccount"
 )
 
-func init() { registerCommand(newFirehoseCommand) }
-
 func newFirehoseCommand() *cli.Command {
 	return &cli.Command{
 		Name:     "firehose",

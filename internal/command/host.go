@@ -10,8 +10,6 @@ import (
 	"mumble.social/mumble/internal/host"
 )
 
-func init() { registerCommand(newHostCommand) }
-
 func newHostCommand() *cli.Command {
 	flags := newDaemonFlags("127.0.0.1:4100",
 		newURLFlag("directory", "`URL` of the did:plc directory", true),

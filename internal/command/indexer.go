@@ -10,8 +10,6 @@ import (
 	"mumble.social/mumble/internal/indexer"
 )
 
-func init() { registerCommand(newIndexerCommand) }
-
 func newIndexerCommand() *cli.Command {
 	flags := append(newIngestionFlags(true),
 		&cli.StringFlag{Name: "slots", Value: ids.AllSlots.String(), Usage: "slot `RANGE` of this partition"},

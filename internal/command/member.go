@@ -13,10 +13,6 @@ import (
 	"mumble.social/mumble/internal/xrpc"
 )
 
-func init() {
-	registerCommand(newMemberCommand)
-}
-
 func newMemberCommand() *cli.Command {
 	return &cli.Command{
 		Name:     "member",

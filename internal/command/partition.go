@@ -13,8 +13,6 @@ import (
 	"mumble.social/mumble/internal/netclient"
 )
 
-func init() { registerCommand(newPartitionCommand) }
-
 func newPartitionCommand() *cli.Command {
 	return &cli.Command{
 		Name:     "partition",

@@ -10,11 +10,6 @@ import (
 	"mumble.social/mumble/internal/relay"
 )
 
-func init() {
-	registerCommand(newRelayCommand)
-	registerCommand(newMirrorCommand)
-}
-
 func newRetentionFlags() []cli.Flag {
 	return []cli.Flag{
 		newByteSizeFlag("retention-bytes", "`SIZE` of the stream that subscribers can replay", "16GiB"),

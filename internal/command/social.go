@@ -12,32 +12,33 @@ import (
 
 const maxTimelineLimit = 100
 
-func init() {
-	registerCommand(func() *cli.Command {
-		return newSocialCommand(&cli.Command{
-			Name: "post", ArgsUsage: `"TEXT"`, Usage: "publish a post",
-			Flags: []cli.Flag{&cli.StringFlag{Name: "reply-to", Usage: "`AT-URI` of the post to reply to"}},
-		}, 1, publishPost)
-	})
-	registerCommand(func() *cli.Command {
-		return newSocialCommand(&cli.Command{
-			Name: "follow", ArgsUsage: "HANDLE", Usage: "follow an account",
-			Flags: []cli.Flag{&cli.BoolFlag{Name: "undo", Usage: "stop following it"}},
-		}, 1, followAccount)
-	})
-	registerCommand(func() *cli.Command {
-		return newSocialCommand(&cli.Command{Name: "delete", ArgsUsage: "AT-URI", Usage: "delete a post or another record"}, 1, deleteRecord)
-	})
-	registerCommand(func() *cli.Command {
-		return newSocialCommand(&cli.Command{
-			Name: "timeline", Usage: "read your posts and those of the accounts that you follow",
-			Flags: []cli.Flag{
-				&cli.IntFlag{Name: "limit", Value: 20, Usage: "`COUNT` of posts, from 1 to 100"},
-				&cli.StringFlag{Name: "cursor", Usage: "`CURSOR` that the previous page printed"},
-				&cli.StringFlag{Name: "author", Usage: "read the posts of this `HANDLE` instead"},
-			},
-		}, 0, printTimeline)
-	})
+func newPostCommand() *cli.Command {
+	return newSocialCommand(&cli.Command{
+		Name: "post", ArgsUsage: `"TEXT"`, Usage: "publish a post",
+		Flags: []cli.Flag{&cli.StringFlag{Name: "reply-to", Usage: "`AT-URI` of the post to reply to"}},
+	}, 1, publishPost)
+}
+
+func newFollowCommand() *cli.Command {
+	return newSocialCommand(&cli.Command{
+		Name: "follow", ArgsUsage: "HANDLE", Usage: "follow an account",
+		Flags: []cli.Flag{&cli.BoolFlag{Name: "undo", Usage: "stop following it"}},
+	}, 1, followAccount)
+}
+
+func newDeleteCommand() *cli.Command {
+	return newSocialCommand(&cli.Command{Name: "delete", ArgsUsage: "AT-URI", Usage: "delete a post or another record"}, 1, deleteRecord)
+}
+
+func newTimelineCommand() *cli.Command {
+	return newSocialCommand(&cli.Command{
+		Name: "timeline", Usage: "read your posts and those of the accounts that you follow",
+		Flags: []cli.Flag{
+			&cli.IntFlag{Name: "limit", Value: 20, Usage: "`COUNT` of posts, from 1 to 100"},
+			&cli.StringFlag{Name: "cursor", Usage: "`CURSOR` that the previous page printed"},
+			&cli.StringFlag{Name: "author", Usage: "read the posts of this `HANDLE` instead"},
+		},
+	}, 0, printTimeline)
 }
 
 func newSocialCommand(command *cli.Command, argumentCount int, action func(context.Context, *cli.Command, *client.Client) error) *cli.Command {

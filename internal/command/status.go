@@ -12,8 +12,6 @@ import (
 	"mumble.social/mumble/internal/netclient"
 )
 
-func init() { registerCommand(newStatusCommand) }
-
 // statusSampleInterval is the time over which `mumble status` measures rates.
 const statusSampleInterval = time.Second
 

@@ -19,8 +19,6 @@ import (
 	"mumble.social/mumble/internal/xrpc"
 )
 
-func init() { registerCommand(newTraceCommand) }
-
 func newTraceCommand() *cli.Command {
 	return &cli.Command{
 		Name: "trace", Category: categoryOperate, Usage: "show where a post or account is, and why a relay or view is behind",

@@ -17,8 +17,6 @@ import (
 	"mumble.social/mumble/internal/seed"
 )
 
-func init() { registerCommand(newUpCommand) }
-
 const defaultNetworkDirectory = "mumble-data"
 
 // topologyFlags lists the flags that each set one field of a topology.

@@ -14,8 +14,6 @@ import (
 	"mumble.social/mumble/internal/web"
 )
 
-func init() { registerCommand(newViewCommand) }
-
 func newViewCommand() *cli.Command {
 	return &cli.Command{
 		Name:     "view",
