@@ -67,6 +67,7 @@ type Indexer struct {
 	mirror        *identity.Mirror
 	metrics       *metrics
 	engineMetrics *reposync.Metrics
+	fillThrottle  *fillThrottle
 	auditGateway  *auditgateway.Gateway
 
 	// session is nil unless this member leads.
@@ -87,7 +88,8 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	node.Network.Trust(config.Relays...)
 	indexer := &Indexer{
-		node: node, config: config, schema: schema, reader: repostore.NewReader(schema),
+		fillThrottle: newFillThrottle(),
+		node:         node, config: config, schema: schema, reader: repostore.NewReader(schema),
 		metrics: newMetrics(node), engineMetrics: reposync.NewMetrics(node),
 		auditGateway: auditgateway.NewGateway(node.Network.HTTP(), reposync.DefaultAuditInterval),
 	}

@@ -41,6 +41,11 @@ func (x *Indexer) catchUpWithLeader(ctx context.Context) error {
 }
 
 func (x *Indexer) fillFromSnapshot(ctx context.Context, minPosition viewstate.FeedPosition, queries []viewstate.Query) (viewstate.FillResponse, error) {
+	release, err := x.fillThrottle.acquireTurn(ctx)
+	if err != nil {
+		return viewstate.FillResponse{}, err
+	}
+	defer release()
 	start := time.Now()
 	snapshot, err := x.group.NewSnapshot()
 	if err != nil {

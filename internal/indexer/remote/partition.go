@@ -29,8 +29,8 @@ const (
 	hedgeLatencyFactor = 4
 	// latencySampleCount is the number of calls over which the mean decays.
 	latencySampleCount = 16
-	hedgesPerSecond = 50
-	hedgeBurst      = 256
+	hedgesPerSecond    = 50
+	hedgeBurst         = 256
 )
 
 // health is what a Discovery knows about one member, shared with the Partition that uses it.
