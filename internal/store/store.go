@@ -19,7 +19,7 @@ const (
 	DefaultCacheBytes = 64 << 20
 
 	minMemTableBytes = 1 << 20
-	maxMemTableBytes = 128 << 20
+	maxMemTableBytes = 256 << 20
 	bloomBitsPerKey  = 10
 )
 
@@ -78,7 +78,7 @@ func NewPebbleOptions(options Options) *pebble.Options {
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       64,
-		LBaseMaxBytes:               max(64<<20, 4*memTableBytes),
+		LBaseMaxBytes:               max(64<<20, min(4*memTableBytes, 512<<20)),
 		CompactionConcurrencyRange: func() (int, int) {
 			return 1, max(1, runtime.GOMAXPROCS(0)/3)
 		},
