@@ -4,17 +4,15 @@ package cluster
 // processors spin for work and their collectors preempt each other; see journal/full-size-runs.md.
 const (
 	// processorOversubscription lets a busy node use several times its equal share of the machine.
-	processorOversubscription = 4
-	// viewProcessorWeight is the share of a view or an indexer, relative to that of another node.
-	viewProcessorWeight = 4
-	minNodeProcessors   = 4
+	processorOversubscription = 3
+	minNodeProcessors         = 2
 )
+
+// processorWeights are the shares of the roles that process every commit, relative to that of a host.
+var processorWeights = map[string]int{RoleRelay: 2, RoleView: 6, RoleIndexer: 6}
 
 // computeProcessorLimit returns GOMAXPROCS for a node of role, one of nodeCount on a machine with processorCount.
 func computeProcessorLimit(role string, nodeCount, processorCount int) int {
 	limit := max(minNodeProcessors, processorOversubscription*processorCount/nodeCount)
-	if role == RoleView || role == RoleIndexer {
-		limit *= viewProcessorWeight
-	}
-	return min(limit, processorCount)
+	return min(limit*max(1, processorWeights[role]), processorCount)
 }

@@ -8,9 +8,9 @@ func TestComputeProcessorLimit(t *testing.T) {
 		nodeCount, processorCount, expected int
 	}{
 		{RoleHost, 1, 32, 32},
-		{RoleHost, 16, 32, 8},
-		{RoleHost, 48, 32, 4},
-		{RoleView, 48, 32, 16},
+		{RoleHost, 16, 32, 6},
+		{RoleHost, 48, 32, 2},
+		{RoleView, 48, 32, 12},
 		{RoleView, 48, 2, 2},
 	} {
 		if actual := computeProcessorLimit(test.role, test.nodeCount, test.processorCount); actual != test.expected {
