@@ -20,9 +20,11 @@ population:
       posts: {type: lognormal, mean: 6, sigma: 1, max: 2000}
       likes: {type: lognormal, mean: 15, sigma: 1.2, max: 10000}
       writeActivity: {type: lognormal, mean: 1, sigma: 1.5, max: 200}
-warmup: 10s
+# The warm-up fills the query caches before the load reaches its peak.
+warmup: 25s
 duration: 90s
-writes: {rate: 8000}
+writes:
+  rate: [{at: -15s, rate: 1000}, {at: -5s, rate: 8000}]
 reads: {rate: 20000, readers: 20000}
 freshness: {timeout: 2m}
 events:
