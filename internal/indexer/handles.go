@@ -57,8 +57,7 @@ func (v *handleVerifier) run(ctx context.Context) error {
 			if earliest := v.takeEarliestScheduled(); earliest <= cursorTime {
 				cursorTime, cursorDID = earliest, ""
 			}
-			x := v.session.indexer
-			tasks, err := repostore.ListHandleTasks(x.group.Reader(), cursorTime, cursorDID, x.node.Now().UnixMicro(), handleBatchSize)
+			tasks, err := v.listDueTasks(cursorTime, cursorDID)
 			if err != nil {
 				return err
 			}
@@ -81,6 +80,16 @@ func (v *handleVerifier) run(ctx context.Context) error {
 		}
 	})
 	return requests.Wait()
+}
+
+func (v *handleVerifier) listDueTasks(afterTime int64, afterDID ids.DID) ([]repostore.HandleTask, error) {
+	x := v.session.indexer
+	snapshot, err := x.group.NewSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	return repostore.ListHandleTasks(snapshot, afterTime, afterDID, x.node.Now().UnixMicro(), handleBatchSize)
 }
 
 func (v *handleVerifier) takeEarliestScheduled() int64 {

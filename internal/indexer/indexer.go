@@ -97,7 +97,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	groupConfig.CacheBytes = config.CacheBytes / 10 * 7
 	groupConfig.RetentionBytes = cmp.Or(config.RetentionBytes, DefaultRetentionBytes)
 	groupConfig.TailBytes = min(config.CacheBytes/32, 32<<20)
-	groupConfig.TuneStore = repostore.TuneOptions
+	groupConfig.TuneStore, groupConfig.ParallelCommit = repostore.TuneOptions, true
 	if indexer.group, err = replication.Open(node, groupConfig, stateMachine{repostore.NewMachine(schema)}); err != nil {
 		return nil, err
 	}

@@ -125,9 +125,9 @@ func (s *sink) PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Se
 		snapshot.writes, snapshot.cost = append(snapshot.writes, *write), snapshot.cost+cost
 		return nil
 	}
-	err := repostore.DiffRecords(s.indexer.group.Reader(), did, records, addWrite)
+	err := s.diffRecords(did, records, addWrite)
 	for errors.Is(err, repostore.ErrDraining) && sleep(ctx, drainPollInterval) == nil {
-		err = repostore.DiffRecords(s.indexer.group.Reader(), did, records, addWrite)
+		err = s.diffRecords(did, records, addWrite)
 	}
 	if err == nil && snapshot.isStaged {
 		err = s.stageWrites(ctx, did, snapshot)
@@ -136,6 +136,24 @@ func (s *sink) PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Se
 		return nil, errors.Join(err, s.discardStaged(ctx, did, snapshot))
 	}
 	return snapshot, nil
+}
+
+// diffRecords reads stored records from a snapshot, because a job may be finishing their last writes. A repository
+// without records, which is the usual case in a backfill, does not wait for one.
+func (s *sink) diffRecords(did ids.DID, records iter.Seq2[reposync.Record, error], visit func(*repostore.Write, int) error) error {
+	head, err := s.LoadHead(did)
+	if err != nil {
+		return err
+	}
+	if !head.Data.Defined() {
+		return repostore.DiffRecords(s.indexer.group.Reader(), did, records, visit)
+	}
+	snapshot, err := s.indexer.group.NewSnapshot()
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	return repostore.DiffRecords(snapshot, did, records, visit)
 }
 
 // stageWrites moves the snapshot's writes from memory to the store.

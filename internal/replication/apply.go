@@ -120,7 +120,7 @@ func (g *Group) applyBatch(state storedState, entries []*raftpb.Entry, proposals
 		result.entryCount++
 	}
 	result.state.Position = tx.position
-	if err := tx.commit(g.db); err != nil {
+	if err := tx.commit(g.committer); err != nil {
 		return appliedBatch{}, fmt.Errorf("commit log entries up to %d: %w", tx.position.Index, err)
 	}
 	return result, nil

@@ -45,7 +45,7 @@ type BackupOptions struct {
 // Backup writes a consistent copy of this member's store and retained events to output, in bounded memory, while the
 // member keeps serving. Call ReadBarrier first to include every acknowledged command. Restore reads the copy.
 func (g *Group) Backup(ctx context.Context, output io.Writer, options BackupOptions) error {
-	snapshot := g.db.NewSnapshot()
+	snapshot := g.committer.newSnapshot()
 	defer snapshot.Close()
 	state, err := readStoredState(snapshot)
 	if err != nil {

@@ -26,6 +26,7 @@ type replica struct {
 	directory    string
 	storeOptions store.Options
 	db           *pebble.DB
+	committer    *committer
 	events       *eventlog.Log
 	log          *raftLog
 	initial      storedState // The store's state when it was opened.
@@ -57,6 +58,10 @@ func (r *replica) openFiles(config Config, logger *slog.Logger, onFailure func(e
 		DisableWAL: true, BeforeFlush: r.prepareFlush, OnFailure: onFailure, Tune: config.TuneStore,
 	}
 	if r.db, err = store.Open(r.storeOptions); err != nil {
+		return err
+	}
+	r.committer = newCommitter(r.db, config.ParallelCommit)
+	if err := redoShards(r.db); err != nil {
 		return err
 	}
 	if r.initial, err = readStoredState(r.db); err != nil {

@@ -95,7 +95,7 @@ type Snapshot struct {
 
 // NewSnapshot returns the current state of this member's store. Call ReadBarrier first for a linearizable read.
 func (g *Group) NewSnapshot() (Snapshot, error) {
-	snapshot := g.db.NewSnapshot()
+	snapshot := g.committer.newSnapshot()
 	applied, err := readPosition(snapshot)
 	if err != nil {
 		return Snapshot{}, errors.Join(err, snapshot.Close())

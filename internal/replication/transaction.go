@@ -50,24 +50,15 @@ func (tx *Transaction) indexWrites() error {
 	return tx.recordError(tx.indexed.Apply(tx.unread, nil))
 }
 
-// commit makes the writes and the position visible in db, atomically, and runs the callbacks.
-func (tx *Transaction) commit(db *pebble.DB) error {
+// commit makes the writes and the position visible in the store, atomically, and runs the callbacks.
+func (tx *Transaction) commit(committer *committer) error {
 	if err := writePosition(tx.unread, tx.position); err != nil {
 		return err
-	}
-	batch := tx.unread
-	if tx.unread.Len() < tx.indexed.Len()/8 { // Indexing a few writes is cheaper than copying the others.
-		batch = tx.indexed
-		tx.recordError(tx.indexWrites())
-	} else if !tx.indexed.Empty() {
-		batch = db.NewBatchWithSize(tx.getSizeBytes())
-		defer batch.Close()
-		tx.recordError(errors.Join(batch.Apply(tx.indexed, nil), batch.Apply(tx.unread, nil)))
 	}
 	if tx.err != nil {
 		return tx.err
 	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
+	if err := committer.commitWrites(tx.indexed, tx.unread); err != nil {
 		return err
 	}
 	for _, callback := range tx.afterCommit {
