@@ -13,6 +13,9 @@ import (
 const (
 	// maxBatchBytes ends a Transaction after the command that reaches it, which bounds the delay of the first command.
 	maxBatchBytes = 512 << 10
+	// maxParallelBatchBytes replaces it with Config.ParallelCommit: committing that many writes takes the applier less
+	// time than indexing them for the next command's reads.
+	maxParallelBatchBytes = 16 << 10
 	// followerCacheBytes is how much of the applied log stays in memory for followers that are slightly behind.
 	followerCacheBytes = 4 << 20
 )
@@ -105,7 +108,11 @@ func (g *Group) applyBatch(state storedState, entries []*raftpb.Entry, proposals
 	tx := newTransaction(g.db, g.events, state.Position)
 	defer tx.close()
 	result := appliedBatch{state: state}
-	for result.entryCount < len(entries) && tx.getSizeBytes() < maxBatchBytes {
+	maxBytes := maxBatchBytes
+	if g.config.ParallelCommit {
+		maxBytes = maxParallelBatchBytes
+	}
+	for result.entryCount < len(entries) && tx.getSizeBytes() < maxBytes {
 		entry := entries[result.entryCount]
 		var err error
 		if entry.GetType() == raftpb.EntryConfChange {

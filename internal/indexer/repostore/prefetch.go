@@ -17,6 +17,8 @@ const (
 	// Below these sizes, waking another goroutine costs more than it saves.
 	readsPerWorker  = 12
 	writesPerWorker = 64
+	// minPrefetchedRows is where one iterator becomes cheaper than separate reads.
+	minPrefetchedRows = 4
 )
 
 // prefetchingTransaction answers point reads from rows that were read concurrently at the start
@@ -24,8 +26,8 @@ const (
 // that misses the block cache would stall it for a disk read.
 type prefetchingTransaction struct {
 	Transaction
-	// Writing a key removes it from rows. No prefetched key is in a table that is merged or deleted
-	// by range during such a command.
+	// Writes update rows too, because a read that reaches Transaction makes it index every write so
+	// far. No prefetched key is in a table that is merged or deleted by range during such a command.
 	rows map[string]*prefetchedRow
 }
 
@@ -68,11 +70,12 @@ func (s *Schema) prefetchHandles(tx Transaction, results []HandleResult) (Transa
 }
 
 func (s *Schema) prefetchRows(tx Transaction, rows []*prefetchedRow) (Transaction, error) {
-	if countWorkers(len(rows), readsPerWorker) == 1 {
+	if len(rows) < minPrefetchedRows {
 		return tx, nil
 	}
 	slices.SortFunc(rows, func(a, b *prefetchedRow) int { return bytes.Compare(a.key, b.key) })
 	prefetching := &prefetchingTransaction{tx, make(map[string]*prefetchedRow, len(rows))}
+	rows = slices.CompactFunc(rows, func(a, b *prefetchedRow) bool { return bytes.Equal(a.key, b.key) })
 	for _, row := range rows {
 		prefetching.rows[string(row.key)] = row
 	}
@@ -187,11 +190,19 @@ func (tx *prefetchingTransaction) Get(key []byte) ([]byte, io.Closer, error) {
 }
 
 func (tx *prefetchingTransaction) Set(key, value []byte) error {
-	delete(tx.rows, string(key))
+	switch row := tx.rows[string(key)]; {
+	case row == nil:
+	case row.Path != "": // Its storedRecord would have to be decoded again.
+		delete(tx.rows, string(key))
+	default:
+		row.value = append([]byte{}, value...)
+	}
 	return tx.Transaction.Set(key, value)
 }
 
 func (tx *prefetchingTransaction) Delete(key []byte) error {
-	delete(tx.rows, string(key))
+	if row := tx.rows[string(key)]; row != nil {
+		row.value, row.storedRecord = nil, storedRecord{Record: viewstate.Record{DID: row.DID, Path: row.Path}}
+	}
 	return tx.Transaction.Delete(key)
 }
