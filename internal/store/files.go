@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -57,6 +58,8 @@ func CreateFile(fs vfs.FS, path string, category vfs.DiskWriteCategory) (vfs.Fil
 // flushCategory is the write category of the tables that Pebble creates from memtables.
 const flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
 
+const manifestMarkerPrefix = "marker.manifest."
+
 // databaseFS makes Pebble's files owner-only and calls beforeFlush before a memtable is written.
 type databaseFS struct {
 	vfs.FS
@@ -66,6 +69,13 @@ type databaseFS struct {
 func (fs *databaseFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category == flushCategory && fs.beforeFlush != nil {
 		if err := fs.beforeFlush(); err != nil {
+			return nil, err
+		}
+	}
+	// Pebble does not sync the directory between creating a manifest and the marker that names it. A power loss could
+	// then keep only the marker, and the store would not open.
+	if strings.HasPrefix(fs.PathBase(path), manifestMarkerPrefix) {
+		if err := SyncDirectory(fs.FS, fs.PathDir(path)); err != nil {
 			return nil, err
 		}
 	}
