@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -172,5 +173,21 @@ func TestSecretFileAsWindowsSavesIt(t *testing.T) {
 		if secret, err := daemon.ReadSecretFile(path); secret != expected {
 			t.Errorf("ReadSecretFile(%q) = %q, %v; expected %q", content, secret, err, expected)
 		}
+	}
+}
+
+func TestRestartRefusesConnectionsUntilTheServiceIsOpen(t *testing.T) {
+	var acceptsDuringOpen atomic.Bool
+	instance := daemontest.Start(t, "test", func(node *daemon.Node) (*testService, error) {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(node.PublicURL, "http://"))
+		if acceptsDuringOpen.Store(err == nil); err == nil {
+			_ = connection.Close()
+		}
+		return openTestService(node)
+	})
+	instance.Restart()
+	instance.WaitUntilReady()
+	if acceptsDuringOpen.Load() {
+		t.Error("a connection was accepted while the service was opening")
 	}
 }

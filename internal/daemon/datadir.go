@@ -41,6 +41,12 @@ func OpenDataDirectory(filesystem vfs.FS, directory, role string) (lock io.Close
 	return lock, nil
 }
 
+// hasFormatFile reports whether an earlier process has used directory.
+func hasFormatFile(filesystem vfs.FS, directory string) bool {
+	_, err := filesystem.Stat(filesystem.PathJoin(directory, formatFileName))
+	return err == nil
+}
+
 func checkFormat(filesystem vfs.FS, path, role string) error {
 	expected := directoryFormat{Role: role, Version: FormatVersion}
 	content, err := readFile(filesystem, path)

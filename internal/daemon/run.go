@@ -30,11 +30,20 @@ func Run(ctx context.Context, config Config, open OpenFunc) (err error) {
 		}
 	}
 	defer listener.Close()
+	address := listener.Addr()
+	// A restart can take seconds to open its files. A refused connection sends a client to another
+	// member at once, while an accepted one would wait. A first start keeps its port reserved.
+	listensAfterOpen := config.Listener == nil && hasFormatFile(cmp.Or(config.FS, vfs.Default), config.DataDir)
+	if listensAfterOpen {
+		if err := listener.Close(); err != nil {
+			return err
+		}
+	}
 
 	logWriter := startLogWriter(cmp.Or[io.Writer](config.LogOutput, os.Stderr))
 	defer logWriter.Close()
 	traffic := new(trafficCounters)
-	node, err := newNode(config, listener.Addr(), newLogger(logWriter, config.LogLevel), traffic)
+	node, err := newNode(config, address, newLogger(logWriter, config.LogLevel), traffic)
 	if err != nil {
 		return err
 	}
@@ -54,9 +63,15 @@ func Run(ctx context.Context, config Config, open OpenFunc) (err error) {
 	if err != nil {
 		return err
 	}
+	if listensAfterOpen {
+		if listener, err = Listen(address.String()); err != nil {
+			return errors.Join(err, service.Close())
+		}
+		defer listener.Close()
+	}
 	registerMetrics(node, traffic)
 	registerEndpoints(node, service)
-	node.Logger.Info("listening", "role", config.Role, "address", listener.Addr(), "url", node.PublicURL)
+	node.Logger.Info("listening", "role", config.Role, "address", address, "url", node.PublicURL)
 	err = serve(ctx, node, service, &countingListener{listener, traffic}, stopping, config.ShutdownDelay)
 	return errors.Join(err, service.Close())
 }
