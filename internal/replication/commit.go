@@ -10,8 +10,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/sync/errgroup"
 
+	"mumble.social/mumble/internal/parallel"
 	"mumble.social/mumble/internal/store"
 )
 
@@ -96,11 +96,7 @@ func (c *committer) commitShards(sharded *shardedBatch) error {
 	if err := sharded.head.Commit(pebble.NoSync); err != nil {
 		return err
 	}
-	var workers errgroup.Group
-	for _, shard := range sharded.shards[1:] {
-		workers.Go(func() error { return shard.Commit(pebble.NoSync) })
-	}
-	return errors.Join(sharded.shards[0].Commit(pebble.NoSync), workers.Wait())
+	return parallel.Run(len(sharded.shards), func(index int) error { return sharded.shards[index].Commit(pebble.NoSync) })
 }
 
 // errOrderDependent means that a range deletion may cover an earlier write of its transaction.
