@@ -51,8 +51,11 @@ type adminAction func(ctx context.Context, command *cli.Command, client xrpc.Cli
 // withAdminClient returns an action that takes exactly argumentCount arguments.
 func withAdminClient(argumentCount int, action adminAction) cli.ActionFunc {
 	return func(ctx context.Context, command *cli.Command) error {
-		if command.Args().Len() != argumentCount || command.String("url") == "" || command.String("admin-token-file") == "" {
-			return newUsageError("usage: %s --url URL --admin-token-file FILE %s", command.FullName(), command.ArgsUsage)
+		if err := checkArgumentCount(command, argumentCount); err != nil {
+			return err
+		}
+		if command.String("url") == "" || command.String("admin-token-file") == "" {
+			return newUsageError("`%s` needs --url URL and --admin-token-file FILE (admin-token in the data directory of the node or of `mumble up`)", command.FullName())
 		}
 		token, err := daemon.ReadSecretFile(command.String("admin-token-file"))
 		if err != nil {
@@ -64,25 +67,20 @@ func withAdminClient(argumentCount int, action adminAction) cli.ActionFunc {
 	}
 }
 
-// printAdminResult prints value with --json, and otherwise text.
-func printAdminResult(command *cli.Command, value any, text string) error {
-	if command.Bool("json") {
-		return printJSON(command, value)
-	}
-	_, err := fmt.Fprintln(command.Root().Writer, text)
-	return err
-}
-
 func createInvite(ctx context.Context, command *cli.Command, client xrpc.Client) error {
 	var output map[string]string
 	if err := client.Procedure(ctx, "com.atproto.server.createInviteCode", map[string]int{"useCount": command.Int("uses")}, &output); err != nil {
 		return err
 	}
-	return printAdminResult(command, output, output["code"])
+	return printResult(command, output, "%s", output["code"])
 }
 
 func revokeInvite(ctx context.Context, command *cli.Command, client xrpc.Client) error {
-	return client.Procedure(ctx, "com.atproto.admin.disableInviteCodes", map[string][]string{"codes": command.Args().Slice()}, nil)
+	input := map[string][]string{"codes": command.Args().Slice()}
+	if err := client.Procedure(ctx, "com.atproto.admin.disableInviteCodes", input, nil); err != nil {
+		return err
+	}
+	return printResult(command, input, "The host accepts no signup with the code %s.", command.Args().First())
 }
 
 func setTakedown(applied bool) adminAction {
@@ -94,7 +92,7 @@ func setTakedown(applied bool) adminAction {
 		if err := client.Procedure(ctx, "com.atproto.admin.updateSubjectStatus", status, &status); err != nil {
 			return err
 		}
-		return printAdminResult(command, status, fmt.Sprintf("%s: taken down = %t", status.Subject.DID, applied))
+		return printResult(command, status, "%s: taken down = %t", status.Subject.DID, applied)
 	}
 }
 
@@ -104,11 +102,15 @@ func resetPassword(ctx context.Context, command *cli.Command, client xrpc.Client
 	if err := client.Procedure(ctx, "com.atproto.admin.updateAccountPassword", input, nil); err != nil {
 		return err
 	}
-	return printAdminResult(command, map[string]string{"password": password}, password)
+	return printResult(command, map[string]string{"password": password}, "%s", password)
 }
 
 func deleteAccountAsAdmin(ctx context.Context, command *cli.Command, client xrpc.Client) error {
-	return client.Procedure(ctx, "com.atproto.admin.deleteAccount", map[string]string{"did": command.Args().First()}, nil)
+	account := command.Args().First()
+	if err := client.Procedure(ctx, "com.atproto.admin.deleteAccount", map[string]string{"did": account}, nil); err != nil {
+		return err
+	}
+	return printResult(command, map[string]string{"deleted": account}, "Deleted %s.", account)
 }
 
 func showSubscribers(ctx context.Context, command *cli.Command, client xrpc.Client) error {
@@ -129,5 +131,5 @@ func showSubscribers(ctx context.Context, command *cli.Command, client xrpc.Clie
 	if err := table.Flush(); err != nil {
 		return err
 	}
-	return printAdminResult(command, report, strings.TrimSpace(text.String()))
+	return printResult(command, report, "%s", strings.TrimSpace(text.String()))
 }

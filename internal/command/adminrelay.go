@@ -16,7 +16,7 @@ import (
 
 func setHostBan(isBanned bool) adminAction {
 	return func(ctx context.Context, command *cli.Command, client xrpc.Client) error {
-		return client.Procedure(ctx, relay.MethodUpdateHost, relay.HostUpdate{Hostname: command.Args().First(), Banned: &isBanned}, nil)
+		return updateRelayHost(ctx, command, client, relay.HostUpdate{Hostname: command.Args().First(), Banned: &isBanned})
 	}
 }
 
@@ -25,7 +25,7 @@ func setHostLimit(ctx context.Context, command *cli.Command, client xrpc.Client)
 	if err != nil {
 		return newUsageError("COUNT is %q; expected a number of accounts", command.Args().Get(1))
 	}
-	return client.Procedure(ctx, relay.MethodUpdateHost, relay.HostUpdate{Hostname: command.Args().First(), AccountLimit: &limit}, nil)
+	return updateRelayHost(ctx, command, client, relay.HostUpdate{Hostname: command.Args().First(), AccountLimit: &limit})
 }
 
 func listRelayHosts(ctx context.Context, command *cli.Command, client xrpc.Client) error {
@@ -39,12 +39,28 @@ func listRelayHosts(ctx context.Context, command *cli.Command, client xrpc.Clien
 			break
 		}
 	}
+	return printResult(command, all, "%s", formatRelayHosts(all.Hosts...))
+}
+
+// updateRelayHost prints the resulting status, in which a mistyped hostname has no accounts.
+func updateRelayHost(ctx context.Context, command *cli.Command, client xrpc.Client, update relay.HostUpdate) error {
+	if err := client.Procedure(ctx, relay.MethodUpdateHost, update, nil); err != nil {
+		return err
+	}
+	var status relay.HostStatus
+	if err := client.Query(ctx, "com.atproto.sync.getHostStatus", url.Values{"hostname": {update.Hostname}}, &status); err != nil {
+		return fmt.Errorf("the update is applied, but reading the host's status failed: %w", err)
+	}
+	return printResult(command, status, "%s", formatRelayHosts(status))
+}
+
+func formatRelayHosts(hosts ...relay.HostStatus) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprint(table, "HOST\tSTATUS\tACCOUNTS\tLIMIT\tSEQ\tREASON")
-	for _, host := range all.Hosts {
+	for _, host := range hosts {
 		fmt.Fprintf(table, "\n%s\t%s\t%d\t%d\t%d\t%q", host.Hostname, host.Status, host.AccountCount, host.AccountLimit, host.Seq, host.Reason)
 	}
 	_ = table.Flush()
-	return printAdminResult(command, all, text.String())
+	return text.String()
 }

@@ -16,7 +16,7 @@ import (
 func newAuditCommand() *cli.Command {
 	return &cli.Command{
 		Name: "audit", Category: categoryMeasure, Usage: "compare what views serve with an account's signed repository",
-		ArgsUsage: "DID|HANDLE", Flags: newNetworkFlags(), Action: runAudit,
+		ArgsUsage: "DID|HANDLE", Flags: newNetworkFlags(newConfigDirectoryFlag()), Action: runAudit,
 	}
 }
 
@@ -32,8 +32,12 @@ func runAudit(ctx context.Context, command *cli.Command) error {
 	if len(views) == 0 {
 		return newUsageError("name the view to audit with --view")
 	}
+	actor, err := expandAccountName(command, command.Args().First())
+	if err != nil {
+		return err
+	}
 	network := netclient.NewUnguarded()
-	account, err := resolveAccount(ctx, network, manifest, command.Args().First())
+	account, err := resolveAccount(ctx, network, manifest, actor)
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 
 	"mumble.social/mumble/app"
 	"mumble.social/mumble/internal/terminal"
+	"mumble.social/mumble/internal/useraccount"
 )
 
 // Exit statuses other than success.
@@ -62,8 +63,10 @@ func run(ctx context.Context, root *cli.Command, args []string) (exitStatus int)
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintf(root.ErrWriter, "mumble: %s\n", terminal.Escape(err.Error()))
-	if _, ok := errors.AsType[usageError](err); ok {
+	fmt.Fprintf(root.ErrWriter, "mumble: %s\n", terminal.Escape(useraccount.AddAdvice(err).Error()))
+	_, isUsageError := errors.AsType[usageError](err)
+	_, isUnknownHelpTopic := err.(cli.ExitCoder) // Not errors.As, which would match the exec.ExitError of a child process.
+	if isUsageError || isUnknownHelpTopic {
 		return exitUsage
 	}
 	return exitFailure

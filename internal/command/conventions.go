@@ -40,12 +40,20 @@ func applyConventions(command *cli.Command) {
 
 func rejectUnknownSubcommand(_ context.Context, command *cli.Command) error {
 	if command.Args().Present() {
-		return newUsageError("unknown command %q; see `%s --help`", command.Args().First(), command.FullName())
+		name := command.Args().First()
+		return newUsageError("unknown command %q; the most similar is %q; see `%s --help`", name, cli.SuggestCommand(command.Commands, name), command.FullName())
 	}
 	if err := cli.ShowSubcommandHelp(command); err != nil {
 		return err
 	}
 	return newUsageError("`%s` needs one of the commands above", command.FullName())
+}
+
+func checkArgumentCount(command *cli.Command, expectedCount int) error {
+	if command.NArg() != expectedCount {
+		return newUsageError("got %d arguments, expected %d: `%s`", command.NArg(), expectedCount, strings.TrimSpace(command.FullName()+" "+command.ArgsUsage))
+	}
+	return nil
 }
 
 // newJSONFlag returns the flag of every command that prints data.

@@ -53,5 +53,5 @@ func printFirehose(ctx context.Context, command *cli.Command) error {
 	}
 	network := netclient.NewUnguarded()
 	defer network.Close()
-	return useraccount.AddAdvice(firehose.Run(ctx, network))
+	return firehose.Run(ctx, network)
 }

@@ -27,10 +27,11 @@ func newHostCommand() *cli.Command {
 		},
 	)
 	return &cli.Command{
-		Name:   "host",
-		Usage:  "run a host, which stores accounts and signs their repositories",
-		Flags:  append(flags, newReplicationFlags()...),
-		Action: runHost,
+		Name:     "host",
+		Category: categoryNetwork,
+		Usage:    "run a host, which stores accounts and signs their repositories",
+		Flags:    append(flags, newReplicationFlags()...),
+		Action:   runHost,
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"strings"
 	"time"
@@ -39,6 +40,9 @@ func loadNetwork(command *cli.Command) (manifest cluster.Manifest, err error) {
 		listed, err = cluster.ReadManifest(path)
 	} else if !command.IsSet("directory") {
 		listed, err = cluster.ReadManifest(filepath.Join(command.String("data-dir"), cluster.ManifestFileName))
+		if errors.Is(err, fs.ErrNotExist) {
+			err = fmt.Errorf("%w\nfor standalone nodes, pass --directory together with --host, --relay and --view", err)
+		}
 	}
 	manifest.AdminTokenFile = listed.AdminTokenFile
 	for _, role := range cluster.Roles {
@@ -82,12 +86,19 @@ func resolveAccount(ctx context.Context, network *netclient.Client, manifest clu
 	if identity.IsTestHandle(handle) {
 		hostURLs = listURLs(manifest.SelectServices(cluster.RoleHost))
 	}
-	err = errors.New("name its host with --host")
+	if len(hostURLs) == 0 {
+		return identity.Identity{}, newUsageError("only its host can resolve the handle %q; name the host with --host, or pass the DID", handle)
+	}
+	var failure error
 	for _, hostURL := range hostURLs {
-		var did ids.DID
-		if did, err = resolver.ResolveHandle(ctx, handle, hostURL); err == nil {
+		did, err := resolver.ResolveHandle(ctx, handle, hostURL)
+		if err == nil {
 			return resolver.Resolve(ctx, did)
 		}
+		// A host that did not answer may have the handle, so its error is the one to report.
+		if failure == nil || errors.Is(failure, identity.ErrHandleNotFound) {
+			failure = err
+		}
 	}
-	return identity.Identity{}, fmt.Errorf("cannot resolve handle %q: %w", handle, err)
+	return identity.Identity{}, fmt.Errorf("cannot resolve handle %q: %w", handle, failure)
 }

@@ -2,6 +2,7 @@ package command
 
 import (
 	"context"
+	"strings"
 
 	"github.com/urfave/cli/v3"
 
@@ -52,6 +53,9 @@ func newSocialCommand(command *cli.Command, argumentCount int, action func(conte
 }
 
 func publishPost(ctx context.Context, command *cli.Command, session *client.Client) (err error) {
+	if strings.TrimSpace(command.Args().First()) == "" {
+		return newUsageError("TEXT is empty, expected the text of the post")
+	}
 	var result client.WriteResult
 	if uri := command.String("reply-to"); uri == "" {
 		result, err = session.Post(ctx, command.Args().First())
@@ -73,7 +77,11 @@ func followAccount(ctx context.Context, command *cli.Command, session *client.Cl
 	if command.Bool("undo") {
 		change, format = session.Unfollow, "Not following %s."
 	}
-	result, err := change(ctx, actor)
+	subject, err := expandAccountName(command, actor)
+	if err != nil {
+		return err
+	}
+	result, err := change(ctx, subject)
 	if err != nil {
 		return err
 	}
@@ -95,6 +103,9 @@ func printTimeline(ctx context.Context, command *cli.Command, session *client.Cl
 	}
 	var feed client.Feed
 	if author := command.String("author"); author != "" {
+		if author, err = expandAccountName(command, author); err != nil {
+			return err
+		}
 		feed, err = session.GetAuthorFeed(ctx, author, page)
 	} else {
 		feed, err = session.GetTimeline(ctx, page)

@@ -24,6 +24,7 @@ func newTraceCommand() *cli.Command {
 		Name: "trace", Category: categoryOperate, Usage: "show where a post or account is, and why a relay or view is behind",
 		ArgsUsage: "AT-URI|DID|HANDLE",
 		Flags: newNetworkFlags(
+			newConfigDirectoryFlag(),
 			&cli.BoolFlag{Name: "repair", Usage: "ask each relay and view that is behind to fetch the repository's head now"},
 			&cli.StringFlag{Name: "admin-token-file", Usage: "`FILE` with the administration token, for --repair (default: that of `mumble up`)"},
 		),
@@ -40,6 +41,9 @@ func runTrace(ctx context.Context, command *cli.Command) error {
 		return err
 	}
 	actor, path, _ := strings.Cut(strings.TrimPrefix(strings.TrimSpace(command.Args().First()), "at://"), "/")
+	if actor, err = expandAccountName(command, actor); err != nil {
+		return err
+	}
 	network := netclient.NewUnguarded()
 	account, err := resolveAccount(ctx, network, manifest, actor)
 	if err != nil {
@@ -65,7 +69,7 @@ func runTrace(ctx context.Context, command *cli.Command) error {
 }
 
 func printTrace(output io.Writer, report trace.Report) error {
-	fmt.Fprintf(output, "%s %s\n\n", report.DID, terminal.EscapeLine(report.Path))
+	fmt.Fprintf(output, "%s\n\n", terminal.EscapeLine(strings.TrimSpace(string(report.DID)+" "+report.Path)))
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	for _, hop := range report.Hops {
 		revision := "-"

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,24 +21,28 @@ import (
 // requestTimeout bounds a user command that transfers no bulk data and prompts for nothing.
 const requestTimeout = time.Minute
 
+// membersFileName, beside the credentials file, caches the members of replicated
+// services, so that a command succeeds while the member at the public URL is down.
+const membersFileName = "members.json"
+
 type userAction func(ctx context.Context, command *cli.Command, manager *useraccount.Manager) error
 
 // newUserCommand completes a command that uses the credentials file and takes argumentCount arguments.
 func newUserCommand(command *cli.Command, argumentCount int, action userAction) *cli.Command {
 	command.Flags = append(command.Flags,
 		&cli.StringFlag{Name: "account", Usage: "`HANDLE` or DID of the stored account to use (default: the last one signed in to)"},
-		&cli.StringFlag{Name: "config-dir", Usage: "`DIRECTORY` of the credentials file (default: mumble in the user's configuration directory)"},
+		newConfigDirectoryFlag(),
 		newJSONFlag())
 	command.Action = func(ctx context.Context, command *cli.Command) error {
-		if command.Args().Len() != argumentCount {
-			return newUsageError("got %d arguments, expected %d: `%s %s`", command.Args().Len(), argumentCount, command.FullName(), command.ArgsUsage)
+		if err := checkArgumentCount(command, argumentCount); err != nil {
+			return err
 		}
 		manager, err := newAccountManager(ctx, command)
 		if err != nil {
 			return err
 		}
 		defer manager.Network.Close()
-		return useraccount.AddAdvice(action(ctx, command, manager))
+		return action(ctx, command, manager)
 	}
 	return command
 }
@@ -50,23 +55,54 @@ func withRequestTimeout(action userAction) userAction {
 	}
 }
 
-func newAccountManager(ctx context.Context, command *cli.Command) (*useraccount.Manager, error) {
-	directory := command.String("config-dir")
-	if directory == "" {
-		parent, err := os.UserConfigDir()
-		if err != nil {
-			return nil, newUsageError("%w; pass --config-dir", err)
-		}
-		directory = filepath.Join(parent, "mumble")
+// newConfigDirectoryFlag returns the flag that locates the credentials file. Read it with getCredentialsStore.
+func newConfigDirectoryFlag() cli.Flag {
+	return &cli.StringFlag{Name: "config-dir", Usage: "`DIRECTORY` of the credentials file (default: mumble in the user's configuration directory)"}
+}
+
+func getCredentialsStore(command *cli.Command) (credentials.Store, error) {
+	if directory := command.String("config-dir"); directory != "" {
+		return credentials.Store{Directory: directory}, nil
 	}
-	if err := store.CreateDirectory(vfs.Default, directory); err != nil {
+	parent, err := os.UserConfigDir()
+	if err != nil {
+		return credentials.Store{}, newUsageError("%w; pass --config-dir", err)
+	}
+	return credentials.Store{Directory: filepath.Join(parent, "mumble")}, nil
+}
+
+// expandAccountName replaces the first label of a stored account's handle, such
+// as "alice", with its DID. It returns a DID or a whole handle unchanged.
+func expandAccountName(command *cli.Command, name string) (string, error) {
+	if strings.ContainsAny(name, ".:") {
+		return name, nil
+	}
+	credentialsStore, err := getCredentialsStore(command)
+	if err != nil {
+		return "", err
+	}
+	file, err := credentialsStore.Read()
+	if err != nil {
+		return "", err
+	}
+	account := file.FindAccount(useraccount.NormalizeName(name))
+	if account == nil {
+		return "", newUsageError("%.300q is not a DID, a handle such as alice.example.com, or the name of exactly one account in `mumble account list`", name)
+	}
+	return account.DID, nil
+}
+
+func newAccountManager(ctx context.Context, command *cli.Command) (*useraccount.Manager, error) {
+	credentialsStore, err := getCredentialsStore(command)
+	if err != nil {
+		return nil, err
+	}
+	if err := store.CreateDirectory(vfs.Default, credentialsStore.Directory); err != nil {
 		return nil, fmt.Errorf("--config-dir: %w", err)
 	}
-	// A later command needs the members of a replicated service while the one at its public URL is down.
-	network := netclient.New(netclient.Config{AllowPrivateNetwork: true, MembersFile: filepath.Join(directory, "members.json")})
 	return &useraccount.Manager{
-		Store:           credentials.Store{Directory: directory},
-		Network:         network,
+		Store:           credentialsStore,
+		Network:         netclient.New(netclient.Config{AllowPrivateNetwork: true, MembersFile: filepath.Join(credentialsStore.Directory, membersFileName)}),
 		AccountName:     command.String("account"),
 		DirectoryURL:    getURL(command, "directory"),
 		ViewURL:         getURL(command, "view"),

@@ -3,6 +3,7 @@ package command
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -42,6 +43,17 @@ func (s userShell) expect(expectedStatus int, expectedText string, args ...strin
 	return stdout
 }
 
+// waitForOutput repeats a command until its standard output contains expectedText.
+func (s userShell) waitForOutput(expectedText string, args ...string) {
+	s.t.Helper()
+	daemontest.WaitUntil(s.t, fmt.Sprintf("mumble %q to print %q", args, expectedText), func() error {
+		if _, stdout, stderr := s.runCommand(args...); !strings.Contains(stdout, expectedText) {
+			return errors.New(stdout + stderr)
+		}
+		return nil
+	})
+}
+
 func decodeOutput[T any](t *testing.T, output string) (value T) {
 	t.Helper()
 	if err := json.Unmarshal([]byte(output), &value); err != nil {
@@ -74,12 +86,14 @@ func TestUserPostsFollowsAndReads(t *testing.T) {
 
 	uri := strings.TrimSpace(shell.expect(0, "at://", "post", "--account", "bob", "red \x1b[31m\u009b2J\n@forged"))
 	shell.expect(0, `red \u001b[31m\u009b2J`+"\n  | @forged", "timeline", "--account", "bob")
-	daemontest.WaitUntil(t, "the view to verify the handle", func() error {
-		if status, _, stderr := shell.runCommand("follow", "@"+strings.ToUpper(bob.Handle)); status != 0 {
-			return errors.New(stderr)
-		}
-		return nil
-	})
+	shell.waitForOutput("Following", "follow", "@"+strings.ToUpper(bob.Handle))
+	shell.expect(0, "Following @Bob", "follow", "@Bob")
+	shell.expect(0, "@forged", "timeline", "--author", "bob")
+	shell.expect(exitUsage, "mumble account list", "follow", "carol")
+	shell.expect(exitUsage, "TEXT is empty", "post", " ")
+	shell.expect(0, "matches "+bob.DID, "audit", "bob")
+	shell.expect(exitUsage, "--host", "audit", bob.Handle)
+	shell.expect(exitFailure, "right role", "account", "create", "carol", "--host", os.Getenv("MUMBLE_VIEW"))
 	shell.expect(0, "at://", "post", "--reply-to", uri, "answer")
 	feed := decodeOutput[client.Feed](t, shell.expect(0, "", "timeline", "--json"))
 	if len(feed.Items) != 2 || feed.Items[0].Post.Record.Reply.Root.URI != uri || feed.Items[1].Post.Author.DID != bob.DID {

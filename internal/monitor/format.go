@@ -37,7 +37,7 @@ func (s NodeStatus) FormatCells() []string {
 		formatNumber(s.CommitsPerSecond, "%.1f"), formatNumber(s.ReadsPerSecond, "%.1f"),
 		formatNumber(s.FreshnessMs, "≤%.0f ms"), formatNumber(s.LagMs, "%.0f ms"),
 		repairs, formatNumber(sumValues(s.Rejections), "%.0f"),
-		formatNumber(100*s.CPUCores, "%.0f%%"), humanize.IBytes(s.MemoryBytes), humanize.IBytes(s.DiskBytes),
+		formatNumber(100*s.CPUCores, "%.0f%%"), formatBytes(s.MemoryBytes), formatBytes(s.DiskBytes),
 	}
 }
 
@@ -46,6 +46,13 @@ func formatNumber(value float64, format string) string {
 		return "-"
 	}
 	return fmt.Sprintf(format, value)
+}
+
+func formatBytes(byteCount uint64) string {
+	if byteCount == 0 {
+		return "-"
+	}
+	return humanize.IBytes(byteCount)
 }
 
 func sumValues(values map[string]float64) (sum float64) {

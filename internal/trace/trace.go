@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"mumble.social/mumble/internal/hostapi"
 	"mumble.social/mumble/internal/identity"
 	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/netclient"
 	"mumble.social/mumble/internal/reposync"
 	"mumble.social/mumble/internal/xrpc"
 )
@@ -60,7 +62,7 @@ func Run(ctx context.Context, client *http.Client, account identity.Identity, pa
 	report := Report{DID: account.DID, Path: path, Hops: append([]Hop{host}, make([]Hop, len(consumers))...)}
 	var requests sync.WaitGroup
 	for index, node := range consumers {
-		requests.Go(func() { report.Hops[1+index] = inspectConsumer(ctx, client, node, hostStatus) })
+		requests.Go(func() { report.Hops[1+index] = inspectConsumer(ctx, client, node, account.Host, hostStatus) })
 	}
 	requests.Wait()
 	return report
@@ -96,7 +98,7 @@ func inspectHost(ctx context.Context, client *http.Client, account identity.Iden
 	return hop, status
 }
 
-func inspectConsumer(ctx context.Context, client *http.Client, node cluster.Node, host hostapi.RepoStatus) Hop {
+func inspectConsumer(ctx context.Context, client *http.Client, node cluster.Node, hostURL string, host hostapi.RepoStatus) Hop {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	hop, consumer := Hop{Name: node.Service, Role: node.Role, URL: node.URL}, hostapi.NewClient(client, node.URL)
@@ -115,9 +117,29 @@ func inspectConsumer(ctx context.Context, client *http.Client, node cluster.Node
 	_ = json.Unmarshal(state.Ingestion, &ingestion) // A standard relay sends none.
 	hop.Rev, hop.Note = state.Rev, describeFindings(ingestion)
 	if symptom := describeSymptom(state, host); symptom != "" {
-		hop.Problem = symptom + ": " + describeCause(state, ingestion)
+		cause := describeCause(state, ingestion)
+		if node.Role == cluster.RoleRelay {
+			cause = cmp.Or(fetchHostRestriction(ctx, consumer.XRPC, hostURL, state.Found), cause)
+		}
+		hop.Problem = symptom + ": " + cause
 	}
 	return hop
+}
+
+// fetchHostRestriction describes the relay's ban or quota that excludes the repository.
+// It returns "" if there is none, or if the relay does not report the host.
+func fetchHostRestriction(ctx context.Context, relay xrpc.Client, hostURL string, hasRepository bool) string {
+	var host struct {
+		Status string `json:"status"`
+	}
+	err := relay.Query(ctx, "com.atproto.sync.getHostStatus", url.Values{"hostname": {netclient.Hostname(hostURL)}}, &host)
+	switch {
+	case err == nil && host.Status == "banned":
+		return "it has banned the host; `mumble admin unban-host` lifts the ban"
+	case err == nil && host.Status == "throttled" && !hasRepository:
+		return "the host exceeds its quota of accounts; `mumble admin limit-host` raises it"
+	}
+	return ""
 }
 
 func describeSymptom(state RepoState, host hostapi.RepoStatus) string {

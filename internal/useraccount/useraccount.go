@@ -19,6 +19,7 @@ import (
 	"mumble.social/mumble/internal/netclient"
 	"mumble.social/mumble/internal/plc"
 	"mumble.social/mumble/internal/signing"
+	"mumble.social/mumble/internal/xrpc"
 )
 
 // The first node of each role in `mumble up` with its default ports.
@@ -86,7 +87,7 @@ func (m *Manager) Login(ctx context.Context, hostURL, name string) (Description,
 	if err != nil {
 		return Description{}, err
 	}
-	name = normalizeName(name)
+	name = NormalizeName(name)
 	stored := cmp.Or(file.FindAccount(name), &credentials.Account{})
 	name = cmp.Or(stored.DID, name)
 	if hostURL == "" {
@@ -200,7 +201,7 @@ func (m *Manager) findAccount() (*credentials.Account, error) {
 	if err != nil {
 		return nil, err
 	}
-	name := cmp.Or(normalizeName(m.AccountName), file.CurrentDID)
+	name := cmp.Or(NormalizeName(m.AccountName), file.CurrentDID)
 	if name == "" {
 		return nil, errors.New("no account yet; run `mumble account create NAME` or `mumble account login HANDLE`")
 	}
@@ -253,7 +254,8 @@ func describeAccount(file *credentials.File, account *credentials.Account) Descr
 	return description
 }
 
-func normalizeName(text string) string {
+// NormalizeName converts a DID, a handle or its first label, as typed, to the stored form.
+func NormalizeName(text string) string {
 	if text = strings.TrimSpace(text); strings.HasPrefix(text, "did:") {
 		return text
 	}
@@ -266,6 +268,8 @@ func AddAdvice(err error) error {
 	switch {
 	case netclient.IsDialError(err):
 		advice = "check that the service is running (`mumble up` starts a local network), and its URL"
+	case xrpc.HasErrorName(err, "MethodNotImplemented"):
+		advice = "check that the URL names a node of the right role; `mumble up` has hosts from port 4100, relays from 4200 and views from 4300"
 	case errors.Is(err, client.ErrSessionEnded), client.HasErrorName(err, "InvalidToken"):
 		advice = "if the session has ended, sign in again with `mumble account login HANDLE`"
 	case errors.Is(err, plc.ErrNotFound):
