@@ -1,5 +1,5 @@
 # 250,000 reads/s from one view beside 8,000 commits/s, on the network of topology.yaml, from 16 load generators.
-# The first 100 seconds raise the rate while the caches fill. Stop machines after 160 s to measure recovery.
+# The caches fill during the first three minutes. Stop machines after the fourth to measure recovery.
 name: scale-out
 seed: 1
 population:
@@ -18,7 +18,7 @@ population:
       reposts: {type: exponential, mean: 2}
       writeActivity: {type: lognormal, mean: 1, sigma: 1.5, max: 200}
       readActivity: {type: lognormal, mean: 1, sigma: 1}
-duration: 4m
+duration: 5m
 writes: {rate: 8000}
 reads:
   rate: [{at: 0s, rate: 20000}, {at: 90s, rate: 250000}]
@@ -29,9 +29,9 @@ freshness: {rate: 100}
 checks: {convergenceTimeout: 2m, listingFraction: 0.02, deepFraction: 0.002}
 history: {accountFraction: 0.002, readFraction: 0.02}
 windows:
-  - {name: ramp, from: 0s, to: 100s}
-  - {name: steady, from: 100s, to: 160s, healthy: true}
-  - {name: faults, from: 160s, to: 4m}
+  - {name: ramp, from: 0s, to: 3m}
+  - {name: steady, from: 3m, to: 4m, healthy: true}
+  - {name: faults, from: 4m, to: 5m}
 thresholds:
   - {figure: read.rate, window: steady, min: 250000}
   - {figure: read.p99, window: steady, max: 50ms}
