@@ -23,6 +23,8 @@ const (
 	// repairRequestDelay is how long a revision may be late before its repository gets priority in
 	// repair. Most revisions arrive sooner, and then cost no barrier.
 	repairRequestDelay = 150 * time.Millisecond
+	// repairRequestTimeout bounds the wait for that request, during which the revision may arrive.
+	repairRequestTimeout = 250 * time.Millisecond
 )
 
 // errMustWait ends an assembly whose state does not meet the request's requirements.
@@ -123,15 +125,20 @@ func (x *exchange) waitAndRespond(ctx context.Context) error {
 	timer := time.NewTimer(x.minRevTimeout)
 	defer timer.Stop()
 	// The first attempt is repeated, because a change may have preceded the watch.
-	for hasTriedBarrier := false; ; {
+	for hasTriedBarrier, hasRequestedRepair := false, false; ; {
 		if err := x.attempt(ctx); !errors.Is(err, errMustWait) {
 			return err
 		}
 		elapsed := time.Since(start)
 		remaining := x.minRevTimeout - elapsed
-		if !hasTriedBarrier && (x.needsOnlyBarrier() || (remaining > 0 && elapsed >= repairRequestDelay)) {
+		if !hasTriedBarrier && x.needsOnlyBarrier() {
 			hasTriedBarrier = true
-			x.passBarrier(ctx, dids, remaining)
+			x.passBarrier(ctx, dids, max(remaining, minBarrierTimeout))
+			continue
+		}
+		if !hasRequestedRepair && remaining > 0 && elapsed >= repairRequestDelay {
+			hasRequestedRepair = true
+			x.passBarrier(ctx, dids, min(remaining, repairRequestTimeout))
 			continue
 		}
 		if remaining <= 0 && x.awaitsHandle() {
@@ -141,7 +148,7 @@ func (x *exchange) waitAndRespond(ctx context.Context) error {
 		if remaining <= 0 {
 			return x.newTimeoutError()
 		}
-		if !hasTriedBarrier {
+		if !hasRequestedRepair {
 			remaining = min(remaining, repairRequestDelay-elapsed)
 		}
 		x.call.Body = nil // Thousands of reads can wait, and their buffers can be large.
@@ -178,12 +185,9 @@ func (x *exchange) needsOnlyBarrier() bool {
 // passBarrier leaves hasPassedBarrier false if the barrier fails; the request then ends as NotYet,
 // unless its exact revisions arrive.
 func (x *exchange) passBarrier(ctx context.Context, dids []ids.DID, timeout time.Duration) {
-	if x.needsOnlyBarrier() {
-		timeout = max(timeout, minBarrierTimeout)
-	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	x.hasPassedBarrier = x.server.cache.Barrier(ctx, dids...) == nil
+	x.hasPassedBarrier = x.hasPassedBarrier || x.server.cache.Barrier(ctx, dids...) == nil
 }
 
 // findUnmetMinRev returns a requirement that is not met, preferring one that is behind, or nil.

@@ -31,6 +31,8 @@ const (
 	latencySampleCount = 16
 	hedgesPerSecond    = 50
 	hedgeBurst         = 256
+	// firstLeaderCallTimeout is a little more than an election takes.
+	firstLeaderCallTimeout = 750 * time.Millisecond
 )
 
 // health is what a Discovery knows about one member, shared with the Partition that uses it.
@@ -230,10 +232,20 @@ func (p *Partition) RequestRepair(ctx context.Context, did ids.DID) error {
 	return err
 }
 
-// callLeader makes a JSON call that any member forwards to its leader.
+// callLeader makes an idempotent JSON call that any member forwards to its leader. When the leader
+// falls silent, every attempt in progress waits for it, so the call starts again after a timeout,
+// which doubles in case the leader is only slow.
 func callLeader[T any](ctx context.Context, p *Partition, call func(ctx context.Context, client xrpc.Client, output any) error) (T, error) {
-	return callMembers(ctx, p, true, func(ctx context.Context, member Member) (output T, err error) {
-		err = call(ctx, member.client, &output)
-		return output, decodeError(err)
-	})
+	for timeout := firstLeaderCallTimeout; ; timeout *= 2 {
+		roundCtx, cancel := context.WithTimeout(ctx, timeout)
+		output, err := callMembers(roundCtx, p, true, func(ctx context.Context, member Member) (output T, err error) {
+			err = call(ctx, member.client, &output)
+			return output, decodeError(err)
+		})
+		hasTimedOut := roundCtx.Err() != nil && ctx.Err() == nil
+		cancel()
+		if isFinal(err) || !hasTimedOut {
+			return output, err
+		}
+	}
 }

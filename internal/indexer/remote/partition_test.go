@@ -2,12 +2,15 @@ package remote
 
 import (
 	"bytes"
+	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/eventlog"
 	"mumble.social/mumble/internal/ids"
@@ -49,6 +52,22 @@ func TestFillOvertakesAPausedMember(t *testing.T) {
 	}
 	if next := partition.rankMembers(false)[0].URL(); next == "http://"+*pausedHost.Load() {
 		t.Errorf("the next call would start with the paused member %s", next)
+	}
+}
+
+func TestBarrierStartsAgainWhenEveryMemberWaitsForASilentLeader(t *testing.T) {
+	var requestCount atomic.Int64
+	partition := startMembers(t, func(w http.ResponseWriter, r *http.Request) {
+		if requestCount.Add(1) <= 3 {
+			stall(r)
+			return
+		}
+		_ = json.NewEncoder(w).Encode(viewstate.FeedPosition{FeedID: 7})
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if position, err := partition.Barrier(ctx, nil); err != nil || position.FeedID != 7 {
+		t.Fatalf("Barrier = %+v, %v; expected the answer of the new leader", position, err)
 	}
 }
 

@@ -129,7 +129,9 @@ func (g *Generator) newReadExchange(request *read, random *rand.Rand) *transport
 func (g *Generator) readPage(next arrival, request *read, deep *verify.Request, continues bool) bool {
 	exchange := g.newReadExchange(request, next.random)
 	defer exchange.Release()
-	if exchange.Affinity = 1 + uint64(request.reader.id); g.Workload.Reads.Compression {
+	// A share's IDs are congruent modulo the share count, and would otherwise select only some of the members.
+	exchange.Affinity = 1 + uint64(request.reader.id)/uint64(g.Population.Share.Count)
+	if g.Workload.Reads.Compression {
 		exchange.SetHeader("Accept-Encoding", "gzip")
 	}
 	request.reader.view.Do(exchange)

@@ -1,0 +1,100 @@
+# One view on many machines
+
+All machines are VMs with AMD EPYC processors whose speed varies by up to a factor of two. Their network is a tunnel in
+user space that runs on their own cores, at about 15 µs per KB on each side. The population is that of `peak.yaml`
+(100,000 accounts, 8.5 million records), 8,000 commits/s flow throughout, and frames are about 3 KB. Each configuration
+ran once.
+
+## Reads: the network, then the fills
+
+**First run (e692131).** Two query nodes of 4 cores, four partitions of three 2-core members. Each node reached 6,000 to
+7,000 reads/s of 21 KB, with half of its cores in the tunnel. 250,000 reads/s would have needed about 600 cores. gzip costs
+92 µs per timeline and makes the mean response 5.4 KB, so it became the default for remote clients.
+
+**Second run (b021e2a).** 24 query nodes and 2 partitions of 3 members, 8 cores each, with 16 load generators. We expected
+the query nodes to be the limit. Instead the indexers were: after 140 s the view answered 78,000 reads/s, and each node
+filled only 1,400 cells/s.
+
+| Suspect | Test | Result |
+|---|---|---|
+| Pebble's `Get` opens every level for each key | One reused iterator per fill, in a Go benchmark | 9% less CPU per fill. Not the cause; sorted fills (46ed7e0) replaced it. |
+| Hedging | Completed fills were as many as calls, yet each cost three times its CPU in the benchmark | A fill that took over 60 ms was also sent to the other two members, so an overloaded partition did all work three times. |
+
+The hedge delay is now four times the partition's recent mean latency (dd03164). With that and the reused iterator, a
+node filled about 12,000 cells/s, and the view reached the full rate 140 s after a cold start.
+
+A cold start is still slow. Each query node fills the same 1.7 million cells separately, 120 million queries in all, and
+refuses reads meanwhile. Nodes should be added one at a time. Copying a neighbor's cache, or a cache of results in the
+indexers, would help; neither was built.
+
+**Third run, warm.**
+
+| Window | Reads/s | Read p50, p99 | Freshness p99 | Failed |
+|---|---|---|---|---|
+| 60 s, healthy | 261,000 | 5 ms, 52.8 ms | 346 ms | 14 |
+| 60 s with three machines destroyed | 261,000 | 6 ms, 60 ms | 5.1 s | 1,424 |
+
+There was no wrong answer, and reads were disturbed for a second at most. Freshness missed twice:
+
+- **Indexer leader destroyed: 7 s.** A read whose revision was 150 ms late asked for a barrier and waited for it, although
+  the revision arrived. The call had been hedged to both followers, which forwarded it to the same dead leader. Leader
+  calls now start again after 750 ms, and a read waits at most 250 ms for a barrier that it only might need.
+- **Query node destroyed: single probes took 2 s for the rest of the run.** That was the load generator. Its readers' IDs are
+  congruent modulo 16, so each generator used 3 of the 24 nodes, and most noticed the dead one only through their probes.
+
+RERUN
+
+## Scaling of reads
+
+Steps of 11 s on the warm network of the third run. The figure is answers per second.
+
+| Query nodes | Offered: answered | Highest |
+|---|---|---|
+| 1 | 12,000: 12,200; 16,000: 15,700; 20,000: 18,800; 24,000: 19,800; 28,000: 16,100; 40,000: 19,300 | 19,800 |
+| 16 | 192,000: 200,000; 256,000: 267,000; 320,000: 316,000; 384,000: 345,000; 448,000: 337,000 | 345,000 |
+
+Later pages add 4% to the offered rate. Sixteen nodes give 109% of linear, which shows that the one machine was slower than the
+mean, or that a single node waits more for fills: it refused 3% of reads even at 12,000/s.
+
+At twice its capacity the single node kept 97% of its goodput, and peaked at 8.3 GB with a 12 GiB cache. One step on the way fell to
+81%. Those answers took seconds, though, because the excess queued in the load generators and the tunnel, where the node
+cannot refuse it. A last step of 52,000/s is left out, since its count includes a backlog answered after the load ended.
+
+## Scaling of ingestion
+
+Indexers with one member on one core were paused for 70 s under 8,000 commits/s. The rate is that of the first 10 s
+after they resumed, and all were saturated. Accounts had about 20 records.
+
+| Run | 1 partition | 2 | 4 | 8 |
+|---|---|---|---|---|
+| c291ac9 | 6,700/s | 8,100/s | 17,000/s | 37,700/s |
+| 424bba1, with three separate views of one partition | 5,100, 3,800 and 2,000/s | | | 41,300/s |
+
+The first run gave 70% of linear against its one machine, and 116% against two partitions. We repeated it with three
+machines for the single partition: eight partitions are 102% of linear against the best of them, and 117% against the
+mean of all four. A single core's rate varies more between machines than scaling loses.
+
+| Partitions (first run) | Store per indexer | Identities | Change feed | Peak memory, with a 1 GiB cache |
+|---|---|---|---|---|
+| 1 | 920 MB | 84 MB | 524 MB (at its retention) | 1,217 MB |
+| 2 | 315-342 MB | 79 MB | 527-544 MB (at its retention) | 849-893 MB |
+| 4 | 116-120 MB | 75 MB | 355-370 MB | 706-769 MB |
+| 8 | 57-68 MB | 59 MB | 172-199 MB | 549-653 MB |
+
+Stored data falls at least in proportion; the larger stores had compactions pending. Memory does not at this size: it is
+what the configured caches and queues reach, about 500 MB of which does not depend on the data.
+
+## Full-size fault workloads on one 8-core machine
+
+| Workload | Load | Result |
+|---|---|---|
+| `replay` (597d6dc), with 5 hosts and less retention to fit the disk | 1,000 writes/s, 4,000 reads/s | Passed; figures in `docs/performance.md` |
+| `migration` (498bea8) | 4,000 and 8,000 | First post after 0.9 s, but the machine was saturated: freshness p99 3.2 s broke P4 |
+| `migration` (ab5f539) | 4,000 and 8,000 | Worse: ingestion fell behind, reads starved in the load generator, and the audit fetched 7 undamaged repositories. No wrong answer. |
+MIGRATIONROW
+| `combined` (498bea8) | 2,000 and 3,000, purge 15,000/s | Converged with no violation, but saturated: a killed view was not ready for 94 s, and 975 undamaged repositories were fetched |
+
+Both migration failures, and the fetches, come from a view that lags: the audit cannot tell a commit that is queued from one
+that is lost. ebe2f02 makes it wait for a lagging stream, and the second run shows that this is not complete.
+
+A bulk load outruns a view, which then leaves the relays' retention and recovers by repair at 1,500 to 2,700 repositories/s.
