@@ -147,3 +147,15 @@ func TestUserMigratesAndRecovers(t *testing.T) {
 	otherMachine.expect(0, "at://", "post", "recovered")
 	otherMachine.expect(0, "on the second host", "timeline")
 }
+
+func TestUnreachableHostIsReportedBeforeUnknownHandle(t *testing.T) {
+	directory := identitytest.Start(t)
+	running, stopped := hosttest.Start(t, directory.URL), hosttest.Start(t, directory.URL)
+	if err := stopped.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	shell := userShell{t, t.TempDir()}
+	for _, hostURLs := range []string{stopped.URL + "," + running.URL, running.URL + "," + stopped.URL} {
+		shell.expect(exitFailure, stopped.URL, "trace", "alice.example.test", "--directory", directory.URL, "--host", hostURLs)
+	}
+}
