@@ -37,25 +37,17 @@ func (r *Reader) Close() {
 type cursor struct {
 	*pebble.Iterator
 	storage state.StorageID
-	// isFiltered is true while the iterator skips the tables that lack storage.
-	isFiltered bool
 }
 
-// open filters tables for its first StorageID only, because changing a filter rebuilds the iterator.
 func (c *cursor) open(source pebble.Reader, storage state.StorageID) (err error) {
 	if c.Iterator != nil && c.storage == storage {
 		return nil
 	}
 	c.storage = storage
 	bounds := store.PrefixBounds(storage.Prefix())
-	switch {
-	case c.Iterator == nil:
-		bounds.PointKeyFilters, c.isFiltered = storage.NewTableFilters(), true
+	if c.Iterator == nil {
 		c.Iterator, err = source.NewIter(bounds)
-	case c.isFiltered:
-		c.SetOptions(bounds)
-		c.isFiltered = false
-	default:
+	} else {
 		c.SetBounds(bounds.LowerBound, bounds.UpperBound)
 	}
 	return err

@@ -55,7 +55,6 @@ func TuneStore(options *pebble.Options) {
 		options.Levels[index].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
 	}
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
-	options.BlockPropertyCollectors = append(options.BlockPropertyCollectors, newStorageCollector)
 }
 
 // GetRepo returns the state of an account, or nil if the host has never had it.
