@@ -59,7 +59,7 @@ with the population, and decoding does not; that is reasoning, since the old lay
 ## What did not help
 
 - **Transparent huge pages** for the Go heap and for malloc: 363, 366, 424 µs against 347, 374, 371. I had guessed that
-  TLB misses explained the flat profile.
+  TLB misses explained the flat profile. That guess was partly right and this measurement too noisy; see below.
 - **Profile-guided optimization**: 443, 396, 406 µs against 388, 408, 388.
 
 ## What remains
@@ -67,5 +67,37 @@ with the population, and decoding does not; that is reasoning, since the old lay
 The steady-state profile is flat: compaction 13%, net/http and its system calls 12%, loading uncached nodes 12%, the
 signature 9%, applying 8%, tree editing 6%, the Raft log 5%, authentication 4%, and allocation 8% across all of them.
 Every step other than the signature costs two to three times its isolated figure, which suggests cache and memory
-contention; I had no hardware counters to confirm it. The next things to try are bloom filters by repository, so that a
-cold load skips the levels that lack it, and writing the upper nodes only when a tree leaves the cache.
+contention; I had no hardware counters to confirm it.
+
+## Comparing side by side
+
+Consecutive runs on the shared machine cannot resolve 5%. For the rows below, both versions ran at the same time on the
+same four cores, each with its own copy of the store and its own client, so that they met the same contention. The load
+average was 70 to 145. The stores had 100,000 or 140,000 accounts, frames averaged 2.7 to 3.1 KB, and each host took
+2,400 to 5,000 commits/s for 80,000 to 200,000 commits. These runs are short and small, so they rank changes and do not
+show that the target is met.
+
+| Change | µs per commit, without / with | Kept |
+|---|---|---|
+| The Go heap on huge pages | 383 / 354, 353 / 331 | Yes. An idle host grows by 1 MiB and starts with 0.06 s more CPU |
+| The same, and Pebble's memory too (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) | 327 / 307 | No gain over the heap alone was visible |
+| A bloom filter of repositories in each table ("Skip the tables that lack a repository when loading its tree") | 312 / 317 | No |
+
+The filter cut loading nodes from 6.7% to 5.8% of the profile, and from 7.0% to 5.6% in a second pair. I had expected
+twice that. These stores have few levels; it may be worth another trial with a million accounts in steady state.
+
+Reasoned about from the profile, and not built:
+
+- **Writes without net/http.** The server's work outside the handler is 16% of a commit, and half of that is the two
+  system calls that any server makes. The view's fast path gives a connection back to net/http at any other request, and
+  a host's connections mix writes with proxied reads, so only a pure writer such as a benchmark would gain the other half.
+- **Fewer allocations.** A commit allocates about 30 KB and allocation takes 11%, but no call site in the host has more
+  than 0.7%. The frame is copied four times: into the command, by Raft, and into each of the two logs.
+- **A larger `GOGC`.** Marking and sweeping take about 5%, so doubling it could save half of that for half as much heap again.
+
+## Distance to the roofline
+
+With huge pages a commit costs 307 to 354 µs, or 5.7 to 6.6 V, on these small stores. That is about twice the 170 µs sum
+of the parts. **The target of 5.6 V is not met, and a million accounts remain unmeasured**; the 500,000-account runs above
+suggest 6 to 8 V. V was measured on a quieter machine: the signature took about 40 µs in these runs instead of 31.
+No remaining item exceeds 14%, so the target needs several of the changes above together, and the goal a different design.
