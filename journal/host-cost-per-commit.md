@@ -101,3 +101,13 @@ With huge pages a commit costs 307 to 354 µs, or 5.7 to 6.6 V, on these small s
 of the parts. **The target of 5.6 V is not met, and a million accounts remain unmeasured**; the 500,000-account runs above
 suggest 6 to 8 V. V was measured on a quieter machine: the signature took about 40 µs in these runs instead of 31.
 No remaining item exceeds 14%, so the target needs several of the changes above together, and the goal a different design.
+
+Below saturation it is worse. `workloads/cost.yaml`, with 400,000 accounts, 32 threads per node and 10,000 commits/s,
+measured a median of 656 µs before huge pages.
+
+## Open: periodic stalls
+
+On separate machines at 4,000 commits/s, a host stalls writes for 200 to 400 ms about every 6 s. The cause has not been
+measured. By the code, three things have that period: the flush that 128 MiB of Raft log forces, followed by the removal
+of four segments; the rotation of the event log, whose fsyncs run in the applier; and garbage collection. Group commits
+above 0.1 s in the Raft log's fsync histogram would point to the first.
