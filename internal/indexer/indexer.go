@@ -94,11 +94,12 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 		auditGateway: auditgateway.NewGateway(node.Network.HTTP(), reposync.DefaultAuditInterval),
 	}
 	groupConfig := config.Replication
-	groupConfig.CacheBytes = config.CacheBytes / 10 * 7
+	accountCacheBytes := config.CacheBytes / 32
+	groupConfig.CacheBytes = config.CacheBytes/10*7 - accountCacheBytes
 	groupConfig.RetentionBytes = cmp.Or(config.RetentionBytes, DefaultRetentionBytes)
 	groupConfig.TailBytes = min(config.CacheBytes/32, 32<<20)
 	groupConfig.TuneStore, groupConfig.ParallelCommit = repostore.TuneOptions, true
-	if indexer.group, err = replication.Open(node, groupConfig, stateMachine{repostore.NewMachine(schema)}); err != nil {
+	if indexer.group, err = replication.Open(node, groupConfig, stateMachine{repostore.NewMachine(schema, accountCacheBytes)}); err != nil {
 		return nil, err
 	}
 	if _, err = indexer.loadMetadata(indexer.group.Reader()); err == nil {

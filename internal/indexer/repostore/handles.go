@@ -108,8 +108,8 @@ func (w *repoWriter) releaseHandle(handle string, newOwner ids.DID) error {
 	return nil
 }
 
-func (w *repoWriter) applyHandleResults(results []HandleResult) (err error) {
-	if w.tx, err = w.schema.prefetchHandles(w.tx, results); err != nil {
+func (w *repoWriter) applyHandleResults(cached accountCache, results []HandleResult) (err error) {
+	if w.tx, err = w.schema.prefetchHandles(w.tx, cached, results); err != nil {
 		return err
 	}
 	for _, result := range results {

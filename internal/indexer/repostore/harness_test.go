@@ -65,7 +65,7 @@ func (h *harness) restart(indexes []viewstate.Index) {
 	var err error
 	h.schema, err = NewSchema(indexes, slog.New(slog.DiscardHandler))
 	h.check(err)
-	h.machine, h.reader = NewMachine(h.schema), NewReader(h.schema)
+	h.machine, h.reader = NewMachine(h.schema, 4*accountSlotBytes), NewReader(h.schema) // Accounts share slots.
 	h.check(h.machine.Reload(h.db))
 }
 

@@ -53,11 +53,16 @@ type Machine struct {
 	// commandNumber counts the commands that could change lists.
 	commandNumber int64
 	writer        repoWriter
+	accounts      accountCache
 	budget        int // For each command.
+	cacheBytes    int64
 }
 
-// NewMachine returns a machine that maintains the indexes of schema. Call Reload before Apply.
-func NewMachine(schema *Schema) *Machine { return &Machine{schema: schema, budget: commandBudget} }
+// NewMachine returns a machine that maintains the indexes of schema, and caches cacheBytes of
+// accounts. Call Reload before Apply.
+func NewMachine(schema *Schema, cacheBytes int64) *Machine {
+	return &Machine{schema: schema, budget: commandBudget, cacheBytes: cacheBytes}
+}
 
 // Reload reads the machine's memory state from the store.
 func (m *Machine) Reload(reader pebble.Reader) error {
@@ -69,7 +74,7 @@ func (m *Machine) Reload(reader pebble.Reader) error {
 	if err != nil {
 		return err
 	}
-	*m = Machine{schema: m.schema, budget: m.budget, metadata: *metadata}
+	*m = Machine{schema: m.schema, budget: m.budget, cacheBytes: m.cacheBytes, metadata: *metadata, accounts: newAccountCache(m.cacheBytes)}
 	_, err = store.View(reader, sessionKey, func(value []byte) error {
 		decoder := wire.NewDecoder(value)
 		m.session, m.batchNumber, m.commandNumber = decoder.ReadUint64(), decoder.ReadInt(), decoder.ReadInt()
@@ -81,7 +86,7 @@ func (m *Machine) Reload(reader pebble.Reader) error {
 // Apply executes command. An error means that storage failed or is corrupt.
 func (m *Machine) Apply(tx Transaction, command *Command) (Outcome, error) {
 	var outcome Outcome
-	err := m.dispatch(tx, command, &outcome)
+	err := m.dispatch(&cachingTransaction{tx, m.accounts}, command, &outcome)
 	if errors.Is(err, ErrRejected) {
 		return Outcome{Rejection: err}, nil
 	}
@@ -115,7 +120,7 @@ func (m *Machine) dispatch(tx Transaction, command *Command, outcome *Outcome) e
 	case command.Advance != nil:
 		err = m.advanceJobs(tx, command.Advance.After)
 	default:
-		err = m.writer.applyHandleResults(command.Handles.Results)
+		err = m.writer.applyHandleResults(m.accounts, command.Handles.Results)
 	}
 	// The first updates of a rejected batch stay applied, so this does not depend on err.
 	m.commandNumber++
@@ -145,7 +150,7 @@ func (m *Machine) applyBatch(tx Transaction, batch *Batch) error {
 		return fmt.Errorf("%w: batch number=%d does not follow %d", ErrRejected, batch.Number, m.batchNumber)
 	}
 	var err error
-	if m.writer.tx, err = m.schema.prefetchBatch(tx, batch); err != nil {
+	if m.writer.tx, err = m.schema.prefetchBatch(tx, m.accounts, batch); err != nil {
 		return err
 	}
 	for index := range batch.Updates {

@@ -45,7 +45,7 @@ type storedRecord struct {
 }
 
 // prefetchBatch prepares the writes of batch, and reads the rows that applying it will need.
-func (s *Schema) prefetchBatch(tx Transaction, batch *Batch) (Transaction, error) {
+func (s *Schema) prefetchBatch(tx Transaction, cached accountCache, batch *Batch) (Transaction, error) {
 	var pending []pendingWrite
 	for index := range batch.Updates {
 		pending = appendPendingWrites(pending, batch.Updates[index].DID, batch.Updates[index].Writes)
@@ -57,19 +57,23 @@ func (s *Schema) prefetchBatch(tx Transaction, batch *Batch) (Transaction, error
 	for index := range batch.Updates {
 		rows = appendPredictedReads(rows, &batch.Updates[index])
 	}
-	return s.prefetchRows(tx, rows)
+	return s.prefetchRows(tx, cached, rows)
 }
 
 // prefetchHandles reads the rows that applying results will need.
-func (s *Schema) prefetchHandles(tx Transaction, results []HandleResult) (Transaction, error) {
+func (s *Schema) prefetchHandles(tx Transaction, cached accountCache, results []HandleResult) (Transaction, error) {
 	var rows []*prefetchedRow
 	for _, result := range results {
 		rows = append(rows, &prefetchedRow{key: newDIDKey(tableAccount, result.DID)}, &prefetchedRow{key: newHandleKey(result.Handle)})
 	}
-	return s.prefetchRows(tx, rows)
+	return s.prefetchRows(tx, cached, rows)
 }
 
-func (s *Schema) prefetchRows(tx Transaction, rows []*prefetchedRow) (Transaction, error) {
+func (s *Schema) prefetchRows(tx Transaction, cached accountCache, rows []*prefetchedRow) (Transaction, error) {
+	rows = slices.DeleteFunc(rows, func(row *prefetchedRow) bool {
+		_, isCached := cached.findRow(row.key)
+		return isCached
+	})
 	if len(rows) < minPrefetchedRows {
 		return tx, nil
 	}
