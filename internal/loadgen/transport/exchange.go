@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"net/http"
 	"strings"
 	"sync"
@@ -263,27 +264,27 @@ func (e *Exchange) Interval(scheduled time.Time) history.Interval {
 func (e *Exchange) HistoryRead(scheduled time.Time, viewer string) *history.Read {
 	read := &history.Read{
 		Interval: e.Interval(scheduled), Node: e.Member.Name, Viewer: viewer, URI: string(e.URI), Status: e.Status(),
-		RequestHeaders: selectHeaders(e.request.Header.VisitAll),
+		RequestHeaders: selectHeaders(e.request.Header.All()),
 	}
 	switch {
 	case e.Err != nil:
 		read.Error = e.Err.Error()
 	case json.Valid(e.Body()):
-		read.ResponseHeaders, read.Body = selectHeaders(e.response.Header.VisitAll), e.Body()
+		read.ResponseHeaders, read.Body = selectHeaders(e.response.Header.All()), e.Body()
 	default:
 		read.Error = fmt.Sprintf("the body is not JSON: %.200q", e.Body())
 	}
 	return read
 }
 
-func selectHeaders(visitAll func(func(name, value []byte))) map[string]string {
+func selectHeaders(all iter.Seq2[[]byte, []byte]) map[string]string {
 	headers := map[string]string{}
-	visitAll(func(nameBytes, value []byte) {
+	for nameBytes, value := range all {
 		name := string(nameBytes)
 		if strings.HasPrefix(name, "Mumble-") || strings.HasPrefix(name, "Atproto-") || name == "Retry-After" {
 			headers[name] = string(value)
 		}
-	})
+	}
 	return headers
 }
 
