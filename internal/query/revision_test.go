@@ -154,6 +154,8 @@ func TestServiceTokens(t *testing.T) {
 		expectEqual(t, description, sendToken(token), http.StatusUnauthorized)
 	}
 	client.ExpectError(401, "AuthenticationRequired", getTimeline)
+	expectEqual(t, "no method", sendToken(alice.SignToken(client.DID, "")), http.StatusOK)
+	expectEqual(t, "no method, other audience", sendToken(alice.SignToken("did:web:other.test", "")), http.StatusUnauthorized)
 	expectEqual(t, "service fragment", sendToken(alice.SignToken(client.DID+"#bsky_appview", getTimeline)), http.StatusOK)
 
 	oldToken := alice.SignToken(client.DID, getTimeline)

@@ -82,8 +82,13 @@ func (x *exchange) authenticate(ctx context.Context) (*verifiedToken, error) {
 	return token, nil
 }
 
+// checkClaims lets a token that names no method authorize every method of this view, all of which only read.
 func (x *exchange) checkClaims(claims *servicetoken.Claims) error {
-	return claims.Check(x.server.node.Now(), x.endpoint.NSID, x.server.node.DID, serviceIDs...)
+	method := x.endpoint.NSID
+	if claims.Method == "" {
+		method = ""
+	}
+	return claims.Check(x.server.node.Now(), method, x.server.node.DID, serviceIDs...)
 }
 
 func isUnauthorized(err error) bool {
