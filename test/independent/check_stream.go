@@ -113,8 +113,8 @@ func (c *checker) checkStreams() {
 }
 
 func (c *checker) checkChain(did string, repository *repository) {
-	repository.chain = slices.SortedFunc(maps.Values(repository.byRev), func(a, b *commit) int { return cmp.Compare(a.Rev, b.Rev) })
-	previous := &commit{records: map[string]string{}}
+	repository.chain = orderCommits(repository.byRev)
+	previous := &commit{Commit: &repo.Commit{}, records: map[string]string{}}
 	for index, current := range repository.chain {
 		current.index, current.records = int64(index), maps.Clone(previous.records)
 		for _, operation := range current.operations {
@@ -132,12 +132,34 @@ func (c *checker) checkChain(did string, repository *repository) {
 			c.reportViolation(ruleChain, current.Rev+" is signed by neither the previous commit's key nor a later one", current.frame)
 			current.keyIndex = previous.keyIndex
 		}
+		if current.Rev <= previous.Rev && current.keyIndex == previous.keyIndex {
+			c.reportViolation(ruleChain, fmt.Sprintf("%s follows %s within an epoch", current.Rev, previous.Rev), previous.frame, current.frame)
+		} else if current.Rev <= previous.Rev {
+			c.Counts["epochs that start at a lower revision"]++
+		}
 		previous = current
 	}
 	if log := c.identities[did]; len(log) == 0 || log[previous.keyIndex].signingKey != log[len(log)-1].signingKey {
 		c.reportViolation(ruleChain, "the head is not signed by the current key", previous.frame)
 	}
 	c.Counts["commits verified"] += len(repository.chain)
+}
+
+// orderCommits follows the signed prev links. Where they break or fork, it continues with the lowest remaining revision.
+func orderCommits(byRev map[string]*commit) (chain []*commit) {
+	successors, isOrdered := map[string]*commit{}, map[*commit]bool{}
+	sorted := slices.SortedFunc(maps.Values(byRev), func(a, b *commit) int { return cmp.Compare(a.Rev, b.Rev) })
+	for _, link := range sorted {
+		if link.Prev != nil {
+			successors[link.Prev.String()] = link
+		}
+	}
+	for _, link := range sorted {
+		for ; link != nil && !isOrdered[link]; link = successors[link.cid] {
+			chain, isOrdered[link] = append(chain, link), true
+		}
+	}
+	return chain
 }
 
 func findSigningKey(signed *commit, log []directoryOperation, firstIndex int) int {

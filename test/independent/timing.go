@@ -51,7 +51,7 @@ func describeFault(fault *Entry, history []*Entry) string {
 		switch isWrite := entry.Kind == kindWrite || entry.Method == methodSubmit; {
 		case entry.Kind == kindProbe:
 			freshness[entry.Node] = max(freshness[entry.Node], (entry.End-entry.Start)/1e6)
-		case isWrite && entry.Status == http.StatusOK:
+		case isWrite && entry.Status == http.StatusOK && entry.End <= fault.End:
 			writeGap = max(writeGap, entry.End-max(fault.Start, lastWrites[entry.Service]))
 			lastWrites[entry.Service] = entry.End
 		case entry.Kind == kindCommand || entry.Kind == kindFrame:
