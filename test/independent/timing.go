@@ -48,16 +48,23 @@ func describeFault(fault *Entry, history []*Entry) string {
 		if entry.Kind == kindProbe && entry.Start < fault.Start-int64(retryInterval) {
 			continue // An earlier fault delayed it.
 		}
-		switch isWrite := entry.Kind == kindWrite || entry.Method == methodSubmit; {
+		isWrite := entry.Kind == kindWrite || entry.Method == methodSubmit
+		if isWrite && lastWrites[entry.Service] == 0 {
+			lastWrites[entry.Service] = fault.Start
+		}
+		switch {
 		case entry.Kind == kindProbe:
 			freshness[entry.Node] = max(freshness[entry.Node], (entry.End-entry.Start)/1e6)
 		case isWrite && entry.Status == http.StatusOK && entry.End <= fault.End:
-			writeGap = max(writeGap, entry.End-max(fault.Start, lastWrites[entry.Service]))
+			writeGap = max(writeGap, entry.End-lastWrites[entry.Service])
 			lastWrites[entry.Service] = entry.End
 		case entry.Kind == kindCommand || entry.Kind == kindFrame:
 		case entry.Status >= http.StatusInternalServerError || (entry.Error != "" && !hasNoEffect(entry)):
 			failureCount++
 		}
+	}
+	for _, lastWrite := range lastWrites {
+		writeGap = max(writeGap, fault.End-lastWrite)
 	}
 	return fmt.Sprintf("%s %-26s %-20s write gap %5d ms, %3d failed requests, slowest probe in ms %v\n",
 		formatTime(fault.Start), fault.Method, fault.Node, writeGap/1e6, failureCount, freshness)
