@@ -37,7 +37,7 @@ command, inserting into the 128 MiB memtable was 56% of all CPU time, about 3.5 
 
 Sorting was reverted (02006a5): it helps only large random batches, and the indexer's backfill sorts its own writes over a much larger window.
 Ascending keys cost about 0.32 µs each in the applier, so one applier takes about 3 million a second. Committing parts of a batch in
-parallel would hide the cache misses, but readers would see part of a command (not built).
+parallel would hide the cache misses, but readers would see part of a command (built later for views: `parallel-commit.md`).
 
 Pebble v2.1.7 panics in a compaction (`skip=true, but iterator is at iterPosNext`) when a deletable merger drops a key that was
 merged over a value. A seeded model test of counters found it, so a counter that reaches zero stays stored.

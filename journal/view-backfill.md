@@ -15,7 +15,7 @@ average of 25 to 90 on 32 cores, so single runs vary by a quarter and all rates 
 | Option | Verdict |
 |---|---|
 | Build sstables and ingest them | Reasoned only. An ingestion is durable before the commands that precede it, since the store has no WAL, so replay would meet rows from its future. It also bypasses the replicated transaction. |
-| Commit parts of a batch concurrently | Reasoned only. A snapshot or a flush could then hold half a command. |
+| Commit parts of a batch concurrently | Reasoned only. A snapshot or a flush could then hold half a command. Built later, with redo records: see `parallel-commit.md`. |
 | Defer list rows, then write them sorted | Built (16ef578). Until a partition is first published, nothing reads its lists. Their changes are appended to 64 buckets, one row per bucket and command, and each bucket is later sorted and written in key order. It is ordinary replicated state, so it survives crashes and failovers, and reindexing and splits use it too. |
 
 More buckets would bound the sort better, but a command of 1,000 records would then write about one row per entry again.
@@ -53,7 +53,7 @@ live commits that nobody reads yet. Sorting and writing the deferred lists took 
 With 4 cores and 100 records per account, the sink alone now takes 200,000 likes/s. The limit is the one goroutine: about eight random memtable inserts per account at 3 to 5 µs each on this machine,
 and 1.5 µs per record. 300,000 records/s was not reached with one partition here, and 1,000,000 cannot be. Two things
 would raise it: committing one batch while the next is applied (the commit is 36% of the serial time in a backfill and
-58% in a purge), and more partitions, which share nothing.
+58% in a purge), and more partitions, which share nothing. `parallel-commit.md` continues from here.
 
 ## What failed
 
