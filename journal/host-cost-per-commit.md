@@ -59,7 +59,7 @@ with the population, and decoding does not; that is reasoning, since the old lay
 ## What did not help
 
 - **Transparent huge pages** for the Go heap and for malloc: 363, 366, 424 µs against 347, 374, 371. I had guessed that
-  TLB misses explained the flat profile. That guess was partly right and this measurement too noisy; see below.
+  TLB misses explained the flat profile. A second trial is below.
 - **Profile-guided optimization**: 443, 396, 406 µs against 388, 408, 388.
 
 ## What remains
@@ -83,6 +83,11 @@ show that the target is met.
 | The same, and Pebble's memory too (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) | 327 / 307 | No gain over the heap alone was visible |
 | A bloom filter of repositories in each table ("Skip the tables that lack a repository when loading its tree") | 312 / 317 | No |
 
+**Alternating runs did not confirm the gain of huge pages**: 288, 323, 299 µs without and 295, 317, 296 µs with them
+(one host at a time, 140,000 accounts, 50,000 commits each, load average 65 to 76). Either the gain needs processes that
+share cores, or these runs were too short or noisy. The 6 to 8% in the commit's message holds only side by side. The
+change stays because it cost nothing measurable.
+
 The filter cut loading nodes from 6.7% to 5.8% of the profile, and from 7.0% to 5.6% in a second pair. I had expected
 twice that. These stores have few levels; it may be worth another trial with a million accounts in steady state.
 
@@ -97,7 +102,7 @@ Reasoned about from the profile, and not built:
 
 ## Distance to the roofline
 
-With huge pages a commit costs 307 to 354 µs, or 5.7 to 6.6 V, on these small stores. That is about twice the 170 µs sum
+With huge pages a commit costs 295 to 354 µs, or 5.5 to 6.6 V, on these small stores. That is about twice the 170 µs sum
 of the parts. **The target of 5.6 V is not met, and a million accounts remain unmeasured**; the 500,000-account runs above
 suggest 6 to 8 V. V was measured on a quieter machine: the signature took about 40 µs in these runs instead of 31.
 No remaining item exceeds 14%, so the target needs several of the changes above together, and the goal a different design.
