@@ -57,27 +57,32 @@ At 200 s hosts and relays were given nice 4 as an experiment, which changed noth
 So run 3 does not show that a cold start at full load works; runs 1 and 2 are the evidence on that, and it did not. A view that
 restarts at peak on a machine this full should be expected to refuse reads for a minute or more.
 
-## Batched purges: both targets missed
+## Batched purges
 
 3 million deletes at 50,000/s beside 8,000 commits/s and 20,000 reads/s; 10 hosts, 2 relays, 2 views. The targets are a p99 of 2 s for
-deletes, and a read p99 under twice that before the purge. Neither run had a wrong answer, and the check found no violation.
+deletes, and a read p99 under twice that before the purge. No run had a wrong answer, and the check found no violation.
+Only the last run meets the first target, and **none meets the second**.
 
 | Workload | Commit | Deletes p50 / p99 | Drain | Read p99 before / during | Other accounts' freshness p99 | Failed reads |
 |---|---|---|---|---|---|---|
 | `purge-contiguous` | 4838f45 | 6,554 / 36,864 | 14.2 s | 11 / 209 | 717 | 687 |
 | `purge-random` | c1036f4 | 39,485 / 83,231 | 37.3 s | 15 / 535 | 3,973 | 3,677 |
+| `purge-contiguous` | bc107d4 | 107 / 260 | 0.17 s | 11 / 48 | 237 | 0 |
 
-(An earlier start of `purge-contiguous` was ended while loading, to free the machine for the third peak run.)
+(Two other starts of `purge-contiguous` were ended while loading, to use a newer binary.)
 
-The machine was 95% busy, 2 cores of it with other work. In 4 s samples a view applied about 35,000 contiguous or 20,000 random deletes/s
+In the first two runs the machine was 95% busy, 2 cores of it with other work. In 4 s samples a view applied about 35,000 contiguous or 20,000 random deletes/s
 beside the live commits, and its state machine was occupied all of the time, though mostly not on a processor.
 
 - Contiguous: compaction was 43% of a view (3 cores, three quarters of it into the last level), and `CompactDeletedRanges` was active.
 - Random: shedding made each view fetch about 70 MB/s of commits again from the hosts and verify them. On a shared machine that takes
   processors from the state machine whose slowness caused the shedding.
 
-Not tried: a lower limit on concurrent compactions, no Zstandard while the last level is rewritten often, pacing the repair of shed commits by
-the sink's progress, and two partitions per view. One partition beside this load on this machine does not reach 50,000 deletes/s.
+Between the two contiguous runs came the parallel commit, the cache of account rows and a base level of 128 MiB (see
+[parallel-commit.md](parallel-commit.md)), and there was less other work on the machine. They were not measured apart. The random run had only
+the first of them, and was not repeated; neither was `peak.yaml`, which has none.
+
+Not tried: a lower limit on concurrent compactions, pacing the repair of shed commits by the sink's progress, and two partitions per view.
 
 ## failover.yaml
 
@@ -97,3 +102,31 @@ The benchmark's client repeats writes, which hid a fault that a plain HTTP clien
 `http.Server.Shutdown` closes a connection on which a request is arriving. A node now sends `Connection: close` for 450 ms, closes its listener,
 and shuts down 150 ms later (2c3109e). That was not measured again with the plain client.
 
+
+## combined.yaml
+
+One run, at 3bf0c7f: a replay, a migration with a stale host, a purge of 49,447 deletes/s and 12 kills, at 4,000 commits/s and 8,000 reads/s.
+It had no wrong answer, all 50,032 repositories converged, and the check found no violation. The workload has no speed threshold.
+
+| Figure | Value |
+|---|---|
+| Repositories damaged; fetched; fetched though undamaged | 999; 815; 0 |
+| From the last damage until all was repaired | 23.8 s |
+| Until every view had a withheld final commit, worst | 28.2 s |
+| The migrated account's first post | 111 |
+| Freshness p50 / p99 | 75 / 29,327 |
+| Deletes p50; drain | 860; 12.2 s |
+| Failed reads; failed writes | 129,693 (16%); 2,108, with unreplicated hosts down |
+
+The tails follow two kills of the single-process view, which was ready again only after 20.8 s (during the purge) and 8.7 s. The larger
+memtable probably lengthens that replay; it was not measured with the smaller one.
+
+## Not run on this machine
+
+`purge-single`, `purge-takedown`, `relays-down`, `crash` and `lying`. The unbatched purge's rate and drain time are therefore not known here.
+
+## Open
+
+- Loading a population makes views shed commits and later demote honest relays for withholding them.
+- On three real machines, a partitioned view applied nothing while the machine with one of its relays and the other's mirror was paused for
+  12 s, although its head audit should have supplied the commits. The cause is unknown.
