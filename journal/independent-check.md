@@ -1,0 +1,124 @@
+# Independent check of the promises
+
+`mumble check` and the fault tests were written together with the daemons, so one misunderstanding could hide in both.
+`test/independent` was written apart from them, from the promises alone. It uses public HTTP interfaces, the command line
+and indigo, and takes only the launcher from the product. The daemons' source was read only to explain a finding.
+
+**Result:** in 611 faults under load, 124 of them on separate machines, no acknowledged write was lost, no host or directory
+read was stale, no chain forked and no sequence number was reused. One wrong answer was found and fixed. Two defects of
+availability are open (findings 6 and 7).
+
+## Promises and rules
+
+| Promise | What the checker requires |
+|---|---|
+| P1, durability | Each acknowledged commit is in the chain with the requested operations. Every member exports the head at the end. |
+| P1, linearizability | No read from any member is older than a write, read or published frame that ended before it started. `swapCommit` holds. |
+| Refusals | Commits match requests one to one. A 4xx or "had no effect" response has no commit. |
+| Signed chain | Each `prev` is the preceding commit, each root equals the one recomputed from the operations, inversion passes, keys follow the directory's log, and revisions increase within an epoch. |
+| Directory | Submissions, `/log/last` and `/export` are linearizable, and no log forks under competing writers. |
+| Streams | A number names one frame, across a host's members and across a relay and its mirror. No host skips a commit. Relays carry only commits of the chain. |
+| P2 | Every reported revision is a signed commit of the chain. No write is signed with a key that the directory had replaced. |
+| P2, former host | A real host is disconnected from the directory and keeps signing after a move from a backup, while the views read its stream directly. None of its later revisions is shown, and the views end at the new host's root. |
+| P3 | Every post and profile, at any depth, equals the repository at its `repoRev`. A response has one revision per repository, and its lists are complete at that revision. A query node's revision never decreases, across restarts and lost disks too. |
+| P4 | `Mumble-Min-Rev` gets that revision or later, or `NotYet` with `Retry-After`. The revision and identity age headers are present. |
+| P5, convergence | Without being asked for it, every query node reaches every head. Listings recompute to the signed root, and counts equal lists. |
+
+## Method
+
+The network is `test/independent/topology.yaml`: a directory and two hosts of three members each, two relays with a mirror
+each, a single-process view, and a view with two partitions of three members and two query nodes. That is 22 processes.
+
+Open-loop clients send 120 to 200 writes/s and 4.5 times as many reads, to random members and query nodes. There are 24 or 60
+accounts; two get a quarter of the writes, and up to eight rotate their key or migrate every few seconds. Every record is unique
+and every list fits one page, so each response can be compared in full. A subscriber follows every host member, relay and mirror.
+
+Porcupine is not used. The signed chain fixes the order of writes, so linearizability reduces to a comparison with real-time
+order, which needs no search and gives a counterexample of two entries. The test plants twelve errors in a real history, and
+requires the matching rule to report each.
+
+```sh
+go run ./test/independent/verify -binary ./mumble -topology test/independent/topology.yaml -duration 5m
+```
+
+## Runs
+
+Runs A to H have all nodes on one machine (8 cores, for A a shared one with 32). Runs I to M have three virtual machines of 4
+cores, each with one member of every group, and the clients on a fourth. Read counts are of successful responses.
+
+| Run | Commit | Faults | Acknowledged commits | Host reads | View reads | Notes |
+|---|---|---|---|---|---|---|
+| A | c47fd7b | 36 | 9,616 | 13,661 | 42,255 | Findings 2, 4, 5 |
+| B, C | c47fd7b | 111 | 39,335 | 57,045 | 169,239 | Both at once, which saturated the machine. Findings 1, 3 |
+| D | c0b5ca5 | 115 | 40,811 | 57,989 | 174,562 | |
+| E | 94c535e | 83 | 33,855 | 47,212 | 145,433 | Caches of 64 to 300 KiB, retention set to 1 MiB or less |
+| F | 66b59b2 | 32 | 14,247 | 19,839 | 62,235 | After the fixes |
+| G | 67e0d3a | 86 | 28,271 | 39,221 | 119,069 | |
+| H | 67e0d3a | 24 | 14,587 | 20,596 | 63,725 | Only rolling restarts |
+| I | c47fd7b | 43 | 39,671 | 56,320 | 163,589 | |
+| J | 94c535e | 43 | 53,850 | 73,721 | 224,702 | Finding 8 |
+| K | 94c535e | 8 | 36,816 | 50,718 | 150,067 | Long outages. Finding 7 |
+| L | 66b59b2 | 20 | 29,499 | 41,258 | 117,784 | After the fixes |
+| M | 67e0d3a | 10 | 20,244 | 26,736 | 86,009 | Finding 6. Not counted: two disk faults that were skipped, and two power losses after the load had ended. |
+
+| On one machine | Count | On separate machines | Count |
+|---|---|---|---|
+| SIGKILL of any node | 51 | Power loss of one machine; of all three | 12; 10 |
+| SIGKILL of a leader | 77 | SIGKILL of a machine's processes | 7 |
+| SIGKILL of a whole group | 51 | Pause | 12 |
+| Pause of any node; of a leader | 49; 57 | Partition, two-way; one-way | 14; 13 |
+| Old disk | 49 | Slow disk (20 operations/s); full disk | 8; 5 |
+| Empty disk | 48 | Old disk; empty disk | 6; 12 |
+| Rolling restart of a group | 105 | Clock step back (to 24 h); forward (to 20 min), each undone later | 7; 16 |
+| | | Machine destroyed and replaced | 2 |
+
+On one machine, the injector confirms that the node stops answering and becomes ready again. On separate machines, the evidence
+was the recorder's health monitor (no answer, or a shifted `Date`), probes between the machines, the duration of an fsync, and
+"no space" in the logs. One-way partitions were confirmed as unreachability, not by direction.
+
+## Recovery
+
+Measured at this light load, not at peak. The write gap is the longest time in which one service acknowledged nothing; it is
+120 to 490 ms without any failover, because the directory gets only about 20 operations/s. Freshness is sampled from 5% of writes.
+
+| Fault | Longest write gap | Slowest freshness probe on a surviving query node |
+|---|---|---|
+| SIGKILL of a leader (37 in runs A, F, G) | 514 ms | 95 ms |
+| Pause of a leader (19 in F, G) | 692 ms | 572 ms for a directory or indexer. For a host 3.1 s, which includes writes that waited in the paused process. |
+| Power loss of a machine (3 in K) | 657 ms | 2.6 s |
+| Machine destroyed (2 in K) | 729 ms | 3.1 s |
+| Pause of a machine for 12 s (3 in K) | 663 ms | 12 s (finding 7); 0.6 s for the other two |
+
+## Findings
+
+| | Finding | Resolution |
+|---|---|---|
+| 1 | **Wrong answer.** For a deactivated viewer, `getTimeline` returned 200 and an empty feed, while its headers reported revisions at which the viewer followed an account with five posts. | Fixed in a6e045f. `TestTimelineOfAnInactiveViewerIsRefusedInsteadOfEmpty` covers it. |
+| 2 | 10 rolling restarts of a host failed 5 writes with EOF, because shutdown closed keep-alive connections in use. | Fixed in 2c3109e. In 50 later rolling restarts (19 of hosts) no write failed; one host read was reset while connecting. A refused connection to the stopped member is not counted, since a client sends it to another. |
+| 3 | With the directory down, a migration deactivated the account on a Mumble host instead of retrying the fence, and views hid it. | Fixed in 46f9da4. |
+| 4 | Around the death of an indexer leader, 5 reads got `NotYet` although the node had a later revision. P4 allows it. | Addressed in 66b59b2; none in run F. |
+| 5 | `account migrate` failed while the member at the public URL was down. | Addressed in e044a66; not tested separately. Repeating the command completed every migration. |
+| 6 | After a pause of 4 s, one host follower received no entries for about 50 s. It forwarded writes, answered reads with 503, was not ready and logged nothing, until a later partition forced an election. The group had no redundancy meanwhile. | **Open**, cause unknown. Repeating the pause, a host follower was not ready for about 6 s after the seventh. |
+| 7 | With the machine of one relay and of the other relay's mirror paused, the partitioned view applied nothing for all 12 s, although the second relay and the hosts were up. The single-process view recovered in 2 s that time, and stalled too in other pauses. P4 allows the lag. | **Open.** Both views stalled again in run L. |
+| 8 | A new host whose clock is far behind signs a lower revision than the imported one. No write was lost. | Deliberate, and now in `docs/promises.md`. |
+
+## Mistakes of the checker
+
+Each was corrected in the checker, after reading the history. Runs I and J were checked again from their saved histories. Runs A
+to C were not, so their reports of a missing header are explained only by the examples that were printed.
+
+- A batch that deletes absent records makes an empty commit, which it took for a lost write.
+- The first commit after an account's return skips the other host's commits on this host's stream.
+- Between an epoch change and its first verified head, `getRepoStatus` and `getLikes` report no revision. That is accepted now
+  for those two methods, only for accounts that changed epoch, and never in the final reads.
+- It ordered commits by revision, so finding 8 first looked like a fork with lost writes, in five rules. It follows `prev` now.
+
+## Not checked
+
+- Peak load, large repositories, paging, blobs, reposts, blocks, takedowns, notifications, search and app feeds.
+- Lying relays and directories, `did:web`, nullified operations, and standard peers.
+- That repair fetches only damaged repositories (P5), and the 2 s bound at scale (P4).
+- That a view skips no intermediate revision: only the revisions that were read are compared.
+- Gaps in a relay's stream are counted but not judged. They appeared in runs in which relays lost their disks.
+- An account that changes epoch may be absent from a feed as a whole before convergence, without being reported.
+- Groups of one or five, membership changes, backup and restore, partition splits, and corrupt files.
