@@ -42,7 +42,19 @@ There was no wrong answer, and reads were disturbed for a second at most. Freshn
 - **Query node destroyed: single probes took 2 s for the rest of the run.** That was the load generator. Its readers' IDs are
   congruent modulo 16, so each generator used 3 of the 24 nodes, and most noticed the dead one only through their probes.
 
-RERUN
+**Fourth run (66b59b2), with both fixes and 28 query nodes on fresh machines.** It was worse. One load generator lost its
+connections at 150 s (`dial failed`, cause unknown), so the merged report fails, and its history breaks P4. These are the other 15:
+
+| Window | Reads/s | Read p50, p99 | Freshness p99 | Failed |
+|---|---|---|---|---|
+| 60 s, healthy | 244,000 | 13 ms, 106 ms | 415 ms | 48 |
+| 60 s with three machines destroyed | 241,000 | 14 ms, over 1% failed | 5.0 s | 160,287 |
+
+There was no wrong answer. The query nodes lost up to 13% of their processors to the hypervisor, and the indexers were 86 to 93% busy.
+After the leader was destroyed, freshness was disturbed for 13 s and reads for 8 s. We had expected 66b59b2 to bring that under 5 s.
+The likely cause is that the two remaining members had no capacity for the third's fills; a third partition was not tried.
+
+So 250,000 reads/s was reached once, with a p99 3 ms above the target of 50, and recovery within 5 s was not shown.
 
 ## Scaling of reads
 
@@ -91,10 +103,29 @@ what the configured caches and queues reach, about 500 MB of which does not depe
 | `replay` (597d6dc), with 5 hosts and less retention to fit the disk | 1,000 writes/s, 4,000 reads/s | Passed; figures in `docs/performance.md` |
 | `migration` (498bea8) | 4,000 and 8,000 | First post after 0.9 s, but the machine was saturated: freshness p99 3.2 s broke P4 |
 | `migration` (ab5f539) | 4,000 and 8,000 | Worse: ingestion fell behind, reads starved in the load generator, and the audit fetched 7 undamaged repositories. No wrong answer. |
-MIGRATIONROW
+| `migration` (810fb6c) | 1,000 and 2,000 | Passed; figures in `docs/performance.md` |
 | `combined` (498bea8) | 2,000 and 3,000, purge 15,000/s | Converged with no violation, but saturated: a killed view was not ready for 94 s, and 975 undamaged repositories were fetched |
 
 Both migration failures, and the fetches, come from a view that lags: the audit cannot tell a commit that is queued from one
 that is lost. ebe2f02 makes it wait for a lagging stream, and the second run shows that this is not complete.
 
 A bulk load outruns a view, which then leaves the relays' retention and recovers by repair at 1,500 to 2,700 repositories/s.
+
+## Purges on many machines
+
+**Batched (67e0d3a), `workloads/many-machines/purge.yaml`.** 4 hosts, 2 relays, 4 partitions of 3 members and 4 query nodes, on 8 cores each.
+The figures are in `docs/performance.md`. Contiguous deletes and takedowns met both targets. Random deletes missed both: their p99 was 5.3 s,
+and the read p99 rose from 20.2 to 41.3 ms.
+
+Ten seconds into the random purge, every partition's leader demoted both relays for withheld commits. A view does that only if it has shed nothing
+itself, so the commits were late or shed before or in the relays, and arrived by the head audit. That matches the freshness p99 of other
+accounts, which stayed at 2.6 s. The largest host has about half of the accounts, and random deletes make frames of about 250 KB, so its tunnel is the suspect. That was not confirmed.
+
+**One delete per commit (66b59b2).** 3 hosts and 3 relays of 4 cores, 3 views of 8 cores, and one load generator, beside 8,000 commits/s and 3,000 reads/s.
+Of 50,000 deletes/s offered, 10,336/s were acknowledged, and the views had them all 18.1 s after the end. Other writes fell to about 3,800/s, with timeouts.
+There was no wrong answer, and all 53,010 repositories converged.
+
+## Three sites
+
+`workloads/many-machines/three-sites.yaml` (810fb6c), with round trips of 70, 100 and 150 ms, 30,000 accounts and 8,146 commits/s: freshness
+was 407 ms at the median and 1,050 ms at p99, against a target of 1 s. The history had no violation.
