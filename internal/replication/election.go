@@ -25,7 +25,7 @@ func (g *Group) canCampaign() bool {
 	return !g.isDraining && !g.lastID.isBefore(g.voteFloor)
 }
 
-// admitsMessage adds the rules of recovery and draining to those of Raft.
+// admitsMessage adds the rules of recovery, draining and flow control to those of Raft.
 func (g *Group) admitsMessage(message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
@@ -37,7 +37,28 @@ func (g *Group) admitsMessage(message *raftpb.Message) bool {
 		return g.canCampaign()
 	case raftpb.MsgReadIndex:
 		return g.canConfirmReads()
+	case raftpb.MsgHeartbeatResp:
+		return g.admitsHeartbeatResponse(message.GetFrom())
 	}
+	return true
+}
+
+// admitsHeartbeatResponse admits one response per tick from a follower in StateProbe, because Raft answers each with
+// the same append of up to maxMessageBytes. Every read barrier sends a heartbeat, so a follower that reconnects answers
+// a backlog of hundreds, and the duplicate appends would delay all later messages to it.
+func (g *Group) admitsHeartbeatResponse(followerID uint64) bool {
+	isProbing := false
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isProbing = isProbing || id == followerID && progress.State == tracker.StateProbe
+	})
+	follower := g.peers[followerID]
+	if !isProbing || follower == nil {
+		return true
+	}
+	if time.Since(follower.probedAt) < g.config.ElectionTimeout/ticksPerElection {
+		return false
+	}
+	follower.probedAt = time.Now()
 	return true
 }
 

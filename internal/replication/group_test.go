@@ -381,3 +381,33 @@ func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
 	})
 	appendValue(t, stalled.listInstance, "b=2")
 }
+
+// Each read barrier queues a heartbeat for the follower, which answers all of them when it reconnects.
+func TestHeartbeatBacklogDoesNotMultiplyCatchUpTraffic(t *testing.T) {
+	t.Parallel()
+	const missedBytes, barrierCount, maxCopyCount = 512 << 10, 500, 50
+	network := newFaultyNetwork()
+	cluster := replicationtest.New(t, "test", 3, openListService)
+	for _, member := range cluster.Members {
+		member.Config.Dial = network.newDialer(member.Config.Listen)
+	}
+	cluster.Start()
+	leader, followers := cluster.WaitForLeader()
+	follower := followers[0]
+	toFollower := link{leader.Config.Listen, follower.Config.Listen}
+	network.setDisconnected(toFollower.to, true)
+	value := strings.Repeat("x", missedBytes)
+	appendValue(t, leader, "a="+value)
+	network.setStalled(toFollower, true)
+	network.setDisconnected(toFollower.to, false)
+	for range barrierCount {
+		requireNoError(t, leader.Service.ReadBarrier(t.Context()))
+	}
+
+	network.writtenBytes.Store(0)
+	network.setStalled(toFollower, false)
+	requireList(t, follower, "a", value)
+	if copyCount := network.writtenBytes.Load() / missedBytes; copyCount > maxCopyCount {
+		t.Fatalf("the missed entry was sent %d times, expected at most %d", copyCount, maxCopyCount)
+	}
+}

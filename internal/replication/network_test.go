@@ -22,6 +22,7 @@ type faultyNetwork struct {
 	stalled      map[link]bool
 	disconnected map[string]bool
 	conns        map[*faultyConn]bool
+	writtenBytes atomic.Int64 // Total of the dialing ends.
 }
 
 func newFaultyNetwork() *faultyNetwork {
@@ -96,6 +97,7 @@ func (c *faultyConn) Read(buffer []byte) (int, error) {
 
 func (c *faultyConn) Write(buffer []byte) (int, error) {
 	c.waitForLink(c.link)
+	c.network.writtenBytes.Add(int64(len(buffer)))
 	return c.Conn.Write(buffer)
 }
 

@@ -39,6 +39,7 @@ type peer struct {
 	heardAt       time.Time // When its last message arrived.
 	downloadCount int       // Snapshot downloads in progress.
 	snapshotAt    time.Time // When it was last offered a snapshot or was downloading one.
+	probedAt      time.Time // When a heartbeat response from it was last admitted in StateProbe.
 }
 
 // streamHello starts a stream of Raft messages.
