@@ -44,6 +44,7 @@ type session struct {
 	head       []byte // Scratch space for one #head frame.
 	sentSeq    atomic.Int64
 	hasWritten atomic.Bool // Since the last keepalive tick.
+	isFlushing atomic.Bool
 }
 
 func (s *session) run(ctx context.Context, conn net.Conn, window Window) {
@@ -141,7 +142,9 @@ func (s *session) flush() error {
 		return nil
 	}
 	s.hasWritten.Store(true)
+	s.isFlushing.Store(true)
 	err := s.write(s.buffer.Bytes())
+	s.isFlushing.Store(false)
 	s.buffer.Reset()
 	if s.buffer.Cap() > 4*maxWriteBytes {
 		s.buffer = bytes.Buffer{} // One large frame must not pin its size for the life of the connection.
@@ -187,7 +190,8 @@ func (s *session) superviseConnection(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		if !s.hasWritten.Swap(false) && s.write(ws.CompiledPong) != nil {
+		// A keepalive during a blocked flush would extend its write deadline.
+		if !s.hasWritten.Swap(false) && !s.isFlushing.Load() && s.write(ws.CompiledPong) != nil {
 			return
 		}
 	}
