@@ -1,0 +1,33 @@
+package changestream
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mumble.social/mumble/internal/ids"
+)
+
+func TestSendStallTimeout(t *testing.T) {
+	for _, pause := range []time.Duration{time.Minute - time.Millisecond, time.Minute + time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			client, server := net.Pipe()
+			result := make(chan error)
+			go func() {
+				err := (&subscription{conn: server}).send(bytes.NewBufferString("x"), ids.AllSlots, nil)
+				_ = server.Close()
+				result <- err
+			}()
+			time.Sleep(pause)
+			_, _ = client.Read(make([]byte, 1))
+			err := <-result
+			_, endsSubscription := errors.AsType[connectionError](err)
+			if expected := pause > time.Minute; endsSubscription != expected || (err != nil) != expected {
+				t.Errorf("pause=%s: error = %v, expected connectionError=%t", pause, err, expected)
+			}
+		})
+	}
+}
