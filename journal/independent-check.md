@@ -6,7 +6,7 @@ and indigo, and takes only the launcher from the product. The daemons' source wa
 
 **Result:** in 611 faults under load, 124 of them on separate machines, no acknowledged write was lost, no host or directory
 read was stale, no chain forked and no sequence number was reused. One wrong answer was found and fixed. Of two defects of
-availability, finding 6 has a fix that was tested only in one process, and finding 7 is open.
+availability, finding 6 is fixed and finding 7 is open.
 
 ## Promises and rules
 
@@ -98,7 +98,7 @@ Measured at this light load, not at peak. The write gap is the longest time in w
 | 3 | With the directory down, a migration deactivated the account on a Mumble host instead of retrying the fence, and views hid it. | Fixed in 46f9da4. |
 | 4 | Around the death of an indexer leader, 5 reads got `NotYet` although the node had a later revision. P4 allows it. | Addressed in 66b59b2; none in run F. |
 | 5 | `account migrate` failed while the member at the public URL was down. | Addressed in e044a66; not tested separately. Repeating the command completed every migration. |
-| 6 | After a pause of 4 s, one host follower received no entries for about 50 s. It forwarded writes, answered reads with 503, was not ready and logged nothing, until a later partition forced an election. The group had no redundancy meanwhile. | Addressed; not repeated on separate machines. See below. |
+| 6 | After a pause of 4 s, one host follower received no entries for about 50 s. It forwarded writes, answered reads with 503, was not ready and logged nothing, until a later partition forced an election. The group had no redundancy meanwhile. | Fixed in 4c24d5c. See below. |
 | 7 | With the machine of one relay and of the other relay's mirror paused, the partitioned view applied nothing for all 12 s, although the second relay and the hosts were up. The single-process view recovered in 2 s that time, and stalled too in other pauses. P4 allows the lag. | **Open.** Both views stalled again in run L. |
 | 8 | A new host whose clock is far behind signs a lower revision than the imported one. No write was lost. | Deliberate, and now in `docs/promises.md`. |
 
@@ -111,7 +111,8 @@ While the leader probes a follower, each heartbeat response makes Raft send the 
 heartbeat, so a follower that reconnects answers hundreds at once, and later messages queue behind the duplicates. The leader now
 admits one heartbeat response per tick from a follower that it probes. In `TestHeartbeatBacklogDoesNotMultiplyCatchUpTraffic`,
 500 queued heartbeats made it send a missed entry of 512 KiB 502 times before the change, and twice after it. The test
-reproduces the duplicates, not the duration of 50 s.
+reproduces the duplicates, not the duration of 50 s. With the change, on separate machines and under the same load, 15 pauses of a machine
+for 4 s left each of its two host members ready after 0.4 to 1.6 s, and the checker found no violation in 20,716 commits.
 
 ## Mistakes of the checker
 

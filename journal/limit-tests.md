@@ -31,7 +31,9 @@ or unused host waits on the engine's general progress channel, so every policy c
 engine's mutex. With each waiting on its own signal instead, the same test took 26 s (three cores, the same loaded machine, one run), and the relay
 peaked at 450 MiB.
 
-## Not tested at full value
+## Limits of minutes or gigabytes
 
-Limits that need gigabytes or minutes do not fit a test run. A view's 8,192 waiting reads must all arrive within their
-5 s timeout, which would make the test a speed assertion. docs/limits.md lists these.
+We first left these untested, because they did not fit a test run: a view's 8,192 waiting reads, for example, must all arrive within their
+5 s timeout. In one process with `testing/synctest` they run at their real values in seconds. That found two things. Keepalives extended a stalled
+subscription's timeout by up to 20 s (fixed in 4f21613). A timeline of 1,000,000 follows does not fit the default cache, which is now documented;
+whether it meets the 10 s fill timeout in real time was not measured.

@@ -36,9 +36,9 @@ func TestScenariosNarrateAndRecover(t *testing.T) {
 		"purge":     {"The purge starts", "40000 posts were deleted"},
 	}
 	binary := clustertest.BuildBinary(t)
+	// The scenarios run in sequence, because two networks at once saturate a machine with 2 cores.
 	for _, scenario := range Scenarios {
 		t.Run(scenario.Name, func(t *testing.T) {
-			t.Parallel()
 			var output viewer
 			err := scenario.Run(t.Context(), Config{Output: &output, Binary: binary})
 			terminal, expected := output.terminal.String(), expectations[scenario.Name]
