@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,7 @@ import (
 	"mumble.social/mumble/internal/daemon"
 	"mumble.social/mumble/internal/identity"
 	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/indexer/fillcache"
 	"mumble.social/mumble/internal/indexer/repostore"
 	"mumble.social/mumble/internal/replication"
 	"mumble.social/mumble/internal/reposync"
@@ -68,6 +70,7 @@ type Indexer struct {
 	metrics       *metrics
 	engineMetrics *reposync.Metrics
 	fillThrottle  *fillThrottle
+	fillCache     *fillcache.Cache
 	auditGateway  *auditgateway.Gateway
 
 	// session is nil unless this member leads.
@@ -88,7 +91,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	node.Network.Trust(config.Relays...)
 	indexer := &Indexer{
-		fillThrottle: newFillThrottle(),
+		fillThrottle: newFillThrottle(runtime.GOMAXPROCS(0)),
 		node:         node, config: config, schema: schema, reader: repostore.NewReader(schema),
 		metrics: newMetrics(node), engineMetrics: reposync.NewMetrics(node),
 		auditGateway: auditgateway.NewGateway(node.Network.HTTP(), reposync.DefaultAuditInterval),
@@ -96,6 +99,11 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	groupConfig := config.Replication
 	accountCacheBytes := config.CacheBytes / 32
 	groupConfig.CacheBytes = config.CacheBytes/10*7 - accountCacheBytes
+	var fillCacheBytes int64
+	if groupConfig.Secret != "" { // Only then are there remote query nodes.
+		fillCacheBytes = config.CacheBytes / 8
+		groupConfig.CacheBytes -= fillCacheBytes
+	}
 	groupConfig.RetentionBytes = cmp.Or(config.RetentionBytes, DefaultRetentionBytes)
 	groupConfig.TailBytes = min(config.CacheBytes/32, 32<<20)
 	groupConfig.TuneStore, groupConfig.ParallelCommit = repostore.TuneOptions, true
@@ -110,6 +118,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	if err != nil {
 		return nil, errors.Join(err, indexer.group.Close())
 	}
+	indexer.fillCache = fillcache.New(indexer.group.Events(), fillCacheBytes)
 	indexer.registerRoutes()
 	return indexer, nil
 }
@@ -206,7 +215,10 @@ func (x *Indexer) IsLeader() bool { return x.group.IsLeader() }
 func (x *Indexer) Drain(ctx context.Context) { x.group.Drain(ctx) }
 
 // Close implements daemon.Service.
-func (x *Indexer) Close() error { return errors.Join(x.mirror.Close(), x.group.Close()) }
+func (x *Indexer) Close() error {
+	x.fillCache.Close()
+	return errors.Join(x.mirror.Close(), x.group.Close())
+}
 
 // stateMachine adapts repostore.Machine to replication.StateMachine.
 type stateMachine struct {

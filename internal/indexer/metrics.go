@@ -16,6 +16,7 @@ type metrics struct {
 	jobSteps      prometheus.Counter
 	batchDuration prometheus.Histogram
 	fillQueries   prometheus.Counter
+	storeQueries  prometheus.Counter
 	fillDuration  prometheus.Histogram
 	feedReaders   prometheus.Gauge
 	refusals      *prometheus.CounterVec
@@ -36,6 +37,7 @@ func newMetrics(node *daemon.Node) *metrics {
 		jobSteps:      newCounter("indexer_job_steps_total", "Commands that worked on large snapshots, status changes or reindexing."),
 		batchDuration: newDuration("indexer_batch_duration_seconds", "Time from proposing a batch until it is applied."),
 		fillQueries:   newCounter("indexer_fill_queries_total", "Queries answered."),
+		storeQueries:  newCounter("indexer_fill_store_queries_total", "Queries answered from the store, not from cached results."),
 		fillDuration:  newDuration("indexer_fill_duration_seconds", "Time to answer one batch of queries."),
 		feedReaders:   factory.NewGauge(prometheus.GaugeOpts{Name: "indexer_feed_readers", Help: "Readers that follow the change feed."}),
 		refusals: factory.NewCounterVec(prometheus.CounterOpts{
@@ -48,4 +50,9 @@ func (m *metrics) observeBatch(updateCount, recordCount int, duration time.Durat
 	m.updates.Add(float64(updateCount))
 	m.records.Add(float64(recordCount))
 	m.batchDuration.Observe(duration.Seconds())
+}
+
+func (m *metrics) observeFill(queryCount int, start time.Time) {
+	m.fillQueries.Add(float64(queryCount))
+	m.fillDuration.Observe(time.Since(start).Seconds())
 }

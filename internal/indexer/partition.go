@@ -18,56 +18,6 @@ import (
 // Slots implements viewstate.Partition.
 func (x *Indexer) Slots() ids.SlotRange { return x.config.Slots }
 
-// Fill implements viewstate.Partition.
-func (x *Indexer) Fill(ctx context.Context, minPosition viewstate.FeedPosition, queries []viewstate.Query) (viewstate.FillResponse, error) {
-	if !minPosition.IsZero() {
-		// Usually this member has reached minPosition, and needs no round trip to its leader.
-		if response, err := x.fillFromSnapshot(ctx, minPosition, queries); !errors.Is(err, viewstate.ErrFeedReset) {
-			return response, err
-		}
-	}
-	if err := x.catchUpWithLeader(ctx); err != nil {
-		return viewstate.FillResponse{}, err
-	}
-	return x.fillFromSnapshot(ctx, minPosition, queries)
-}
-
-func (x *Indexer) catchUpWithLeader(ctx context.Context) error {
-	err := x.group.ReadBarrier(ctx)
-	if err != nil && ctx.Err() == nil {
-		return x.newUnavailableError("has no leader: " + err.Error())
-	}
-	return err
-}
-
-func (x *Indexer) fillFromSnapshot(ctx context.Context, minPosition viewstate.FeedPosition, queries []viewstate.Query) (viewstate.FillResponse, error) {
-	release, err := x.fillThrottle.acquireTurn(ctx)
-	if err != nil {
-		return viewstate.FillResponse{}, err
-	}
-	defer release()
-	start := time.Now()
-	snapshot, err := x.group.NewSnapshot()
-	if err != nil {
-		return viewstate.FillResponse{}, err
-	}
-	defer snapshot.Close()
-	metadata, err := x.loadServedMetadata(snapshot)
-	if err != nil {
-		return viewstate.FillResponse{}, err
-	}
-	if !minPosition.IsZero() && (!metadata.ContainsPosition(minPosition) || snapshot.LastSeq < minPosition.Offset) {
-		return viewstate.FillResponse{}, viewstate.ErrFeedReset
-	}
-	results, err := x.reader.Fill(ctx, snapshot, queries)
-	if err != nil {
-		return viewstate.FillResponse{}, err
-	}
-	x.metrics.fillQueries.Add(float64(len(queries)))
-	x.metrics.fillDuration.Observe(time.Since(start).Seconds())
-	return viewstate.FillResponse{Position: viewstate.FeedPosition{FeedID: metadata.FeedID, Offset: snapshot.LastSeq}, Results: results}, nil
-}
-
 // requireEngine returns the engine, which only the leader of an active partition has.
 func (x *Indexer) requireEngine() (*reposync.Engine, error) {
 	engine := x.getEngine()
@@ -99,16 +49,11 @@ func (x *Indexer) Barrier(ctx context.Context, awaited []ids.DID) (viewstate.Fee
 
 // loadServedPosition returns the position of this member's state, if it may be served.
 func (x *Indexer) loadServedPosition() (viewstate.FeedPosition, error) {
-	snapshot, err := x.group.NewSnapshot()
+	snapshot, err := x.openServedSnapshot(viewstate.FeedPosition{})
 	if err != nil {
 		return viewstate.FeedPosition{}, err
 	}
-	defer snapshot.Close()
-	metadata, err := x.loadServedMetadata(snapshot)
-	if err != nil {
-		return viewstate.FeedPosition{}, err
-	}
-	return viewstate.FeedPosition{FeedID: metadata.FeedID, Offset: snapshot.LastSeq}, nil
+	return snapshot.position, snapshot.Close()
 }
 
 // Status implements viewstate.Partition on the leader.

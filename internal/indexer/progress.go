@@ -79,7 +79,10 @@ func (x *Indexer) refreshLeaderProgress(ctx context.Context, self remote.Member)
 	if err != nil {
 		return err
 	}
-	x.leaderProgress.Store(&progress{offset: report.Position.Offset, identityTime: requestTime.Add(-report.IdentityAge), requestTime: requestTime})
+	latest := &progress{offset: report.Position.Offset, identityTime: requestTime.Add(-report.IdentityAge), requestTime: requestTime}
+	if previous := x.leaderProgress.Swap(latest); previous != nil && x.group.Events().LastSeq() < previous.offset {
+		x.fillThrottle.reportLag() // This member is at least one polling interval behind.
+	}
 	if !x.isCurrent.Load() {
 		if err := x.group.ReadBarrier(ctx); err != nil {
 			return err

@@ -1,11 +1,9 @@
 package indexer
 
 import (
-	"context"
 	"crypto/subtle"
 	"fmt"
 	"net/http"
-	"runtime"
 	"strings"
 	"time"
 
@@ -19,11 +17,9 @@ import (
 )
 
 const (
-	// fillsPerCore bounds the fills that run at once, which leaves CPU time for ingestion.
-	fillsPerCore = 4
-	// maxWaitingFills bounds the fills that wait for their turn. More are refused.
-	maxWaitingFills = 256
-	maxFeedStreams  = 1024
+	// maxFills bounds the fills that run or wait for the fillThrottle. More are refused.
+	maxFills       = 512
+	maxFeedStreams = 1024
 	// feedWriteTimeout disconnects a reader that has stopped reading. It resumes at its position.
 	feedWriteTimeout = 30 * time.Second
 	maxJSONBodyBytes = 4 << 20
@@ -34,7 +30,6 @@ type server struct {
 	*Indexer
 	authorization []byte
 	admittedFills chan struct{}
-	runningFills  chan struct{}
 	feedStreams   chan struct{}
 }
 
@@ -46,12 +41,10 @@ func (x *Indexer) registerRoutes() {
 	if x.config.Replication.Secret == "" {
 		return
 	}
-	runningFills := fillsPerCore * runtime.GOMAXPROCS(0)
 	s := &server{
 		Indexer:       x,
 		authorization: []byte("Bearer " + remote.DeriveToken(x.config.Replication.Secret)),
-		admittedFills: make(chan struct{}, runningFills+maxWaitingFills),
-		runningFills:  make(chan struct{}, runningFills),
+		admittedFills: make(chan struct{}, maxFills),
 		feedStreams:   make(chan struct{}, maxFeedStreams),
 	}
 	router := x.node.Router
@@ -149,22 +142,12 @@ func (s *server) serveFill(w http.ResponseWriter, r *http.Request) error {
 		s.metrics.refusals.WithLabelValues("invalid").Inc()
 		return fmt.Errorf("%w: %w", viewstate.ErrInvalidQuery, err)
 	}
-	response, err := s.fillInTurn(r.Context(), minPosition, queries)
+	response, err := s.fillEncoded(r.Context(), minPosition, queries)
 	if err != nil {
 		return err
 	}
-	remote.WriteBinary(w, wire.AppendFillResponse(nil, queries, &response))
+	remote.WriteBinary(w, response)
 	return nil
-}
-
-func (s *server) fillInTurn(ctx context.Context, minPosition viewstate.FeedPosition, queries []viewstate.Query) (viewstate.FillResponse, error) {
-	select {
-	case s.runningFills <- struct{}{}:
-		defer func() { <-s.runningFills }()
-		return s.Fill(ctx, minPosition, queries)
-	case <-ctx.Done():
-		return viewstate.FillResponse{}, ctx.Err()
-	}
 }
 
 func (s *server) serveFeed(w http.ResponseWriter, r *http.Request) error {

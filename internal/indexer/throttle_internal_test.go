@@ -2,32 +2,35 @@ package indexer
 
 import (
 	"context"
-	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
-func TestFillsRunSeriallyAfterSlowBatch(t *testing.T) {
-	canceled, cancel := context.WithCancel(t.Context())
-	cancel()
-	throttle := newFillThrottle()
-	throttle.observeBatch(slowBatchDuration - 1)
-	if throttle.until.Load() != nil {
-		t.Fatal("a batch below slowBatchDuration throttled the fills")
-	}
-	if throttle.observeBatch(slowBatchDuration); throttle.until.Load() == nil {
-		t.Fatal("a batch of slowBatchDuration did not throttle the fills")
-	}
-	throttle.until.Store(new(time.Now().Add(time.Hour)))
-	release, err := throttle.acquireTurn(t.Context())
-	if err != nil {
-		t.Fatal(err)
-	}
-	if _, err := throttle.acquireTurn(canceled); !errors.Is(err, context.Canceled) {
-		t.Fatalf("a second fill got %v, expected to wait until its cancellation", err)
-	}
-	release()
-	if _, err := throttle.acquireTurn(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+func TestFillWorkersAreLimitedAfterSlowBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		throttle := newFillThrottle(8)
+		expectWorkerCount := func(description string, expected int) {
+			t.Helper()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			defer cancel()
+			count := 0
+			for ; ; count++ {
+				release, err := throttle.acquireWorker(ctx)
+				if err != nil {
+					break
+				}
+				defer release()
+			}
+			if count != expected {
+				t.Errorf("%s: %d workers were admitted, expected %d", description, count, expected)
+			}
+		}
+		throttle.observeBatch(slowBatchDuration - 1)
+		expectWorkerCount("after a batch below slowBatchDuration", 6)
+		throttle.observeBatch(slowBatchDuration)
+		expectWorkerCount("after a batch of slowBatchDuration", 2)
+		time.Sleep(throttlePeriod)
+		expectWorkerCount("after throttlePeriod", 6)
+	})
 }

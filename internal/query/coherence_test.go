@@ -346,3 +346,25 @@ func TestReadThatExceedsTheCacheIsRefused(t *testing.T) {
 	expectEqual(t, "the message names the cause", strings.Contains(refusal.Text("message"), "cache can hold"), true)
 	client.Get(getProfile, "actor", viewer.Handle)
 }
+
+// The like precedes its post, so the post's counts cannot be derived from the feed.
+func TestNewPostIsLoadedWithTheNextBatch(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 2, 0)
+	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
+	oldURI := createPost(alice, "old")
+	client.Synchronize()
+	client.Get(getProfile, "actor", string(alice.DID))
+	post := alice.NewWrite(bsky.PostCollection, object{"text": "new"})
+	post.SortTime = time.Now().Add(time.Hour).UnixMicro()
+	uri := alice.FormatURI(post.Path)
+	bob.Create(bsky.LikeCollection, newSubject(uri))
+	client.Synchronize()
+	alice.Commit(post)
+	client.Synchronize()
+	client.Get(getPosts, "uris", oldURI)
+	for _, partition := range network.Partitions {
+		partition.SetFailure(errors.New("no further fill is expected"))
+	}
+	expectFields(t, client.Get(getPosts, "uris", uri).JSON, map[string]string{"posts.0.record.text": "new", "posts.0.likeCount": "1"})
+}

@@ -105,6 +105,10 @@ func (p *syntheticPartition) Fill(_ context.Context, _ viewstate.FeedPosition, q
 			result.Found, result.Record = true, newSyntheticRecord(query.DID, query.Path)
 		case viewstate.QueryCount:
 			result.Count = int64(countList(query))
+		case viewstate.QueryCounts:
+			for id := range query.Index + 1 {
+				result.Counts = append(result.Counts, int64(countList(viewstate.Query{Index: id, Key: query.Key})))
+			}
 		case viewstate.QueryList:
 			*result = listByKey(query)
 		case viewstate.QuerySourceEntries:

@@ -79,8 +79,8 @@ type Partition interface {
 	// Slots is constant. A split or a move replaces the Partition in the routing table.
 	Slots() ids.SlotRange
 
-	// Fill answers queries from one snapshot, at or after minPosition. With a zero minPosition, the
-	// snapshot includes every change that any reader could have seen before the call.
+	// Fill answers queries from one state, at or after minPosition. With a zero minPosition, the
+	// state includes every change that any reader could have seen before the call.
 	Fill(ctx context.Context, minPosition FeedPosition, queries []Query) (FillResponse, error)
 
 	// Follow calls apply, from one goroutine, with every change after the given position, until

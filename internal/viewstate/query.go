@@ -28,6 +28,9 @@ const (
 	QueryList
 	// QueryCount: Index, Key. Count: the length of this partition's part of the list.
 	QueryCount
+	// QueryCounts: Index, Key. Counts: the results of QueryCount for the indexes from zero through
+	// Index, all of which must be counted. Trailing zeros may be absent.
+	QueryCounts
 	// QueryLookup: Index (Distinct), Key, DID (the source). Found, Entries (one, if found).
 	QueryLookup
 	// QuerySourceEntries: DID, Index, Path (exclusive cursor), Limit. Entries in descending path
@@ -67,6 +70,7 @@ type Result struct {
 	// Cursor is the Query.Path of the next page, if More is set.
 	Cursor   string
 	Count    int64
+	Counts   []int64
 	Account  *Account
 	Record   *Record
 	Entries  []Entry
@@ -74,7 +78,7 @@ type Result struct {
 	Accounts []Account
 }
 
-// FillResponse holds one result per query, all read from the state at Position.
+// FillResponse holds one result per query, all of which hold in the state at Position.
 type FillResponse struct {
 	Position FeedPosition
 	Results  []Result

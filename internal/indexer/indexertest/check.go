@@ -121,6 +121,7 @@ func (c *checker) checkLists(id viewstate.IndexID) {
 		if query := (viewstate.Query{Kind: viewstate.QueryCount, Index: id, Key: key}); !c.Indexes[id].Uncounted {
 			c.expectEqual(query, c.fill(query).Count, int64(len(expected)))
 		}
+		c.checkCounts(id, key)
 		query := viewstate.Query{Kind: viewstate.QueryList, Index: id, Key: key, Limit: c.choosePageSize(len(expected))}
 		c.expectEqual(query, c.readList(query), expected)
 		if len(all) == 0 {
@@ -134,6 +135,21 @@ func (c *checker) checkLists(id viewstate.IndexID) {
 		}
 		c.expectEqual(query, c.readList(query), selectEntries(expected, func(entry viewstate.Entry) bool { return query.After.Compare(entry.Position) < 0 }))
 	}
+}
+
+// checkCounts compares QueryCounts with QueryCount, if every index up to last is counted.
+func (c *checker) checkCounts(last viewstate.IndexID, key string) {
+	var expected []int64
+	for id := range last + 1 {
+		if c.Indexes[id].Uncounted {
+			return
+		}
+		expected = append(expected, c.fill(viewstate.Query{Kind: viewstate.QueryCount, Index: id, Key: key}).Count)
+	}
+	query := viewstate.Query{Kind: viewstate.QueryCounts, Index: last, Key: key}
+	actual := make([]int64, len(expected))
+	copy(actual, c.fill(query).Counts)
+	c.expectEqual(query, actual, expected)
 }
 
 func (c *checker) readList(query viewstate.Query) (entries []viewstate.Entry) {

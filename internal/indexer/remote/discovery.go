@@ -94,8 +94,7 @@ func (d *Discovery) probeRepeatedly(ctx context.Context, member *probedMember) {
 			d.logger.Warn("indexer does not answer", "url", member.URL(), "error", err)
 		}
 		wasReachable = err == nil
-		member.isSuspect.Store(err != nil || description.NotReady != "")
-		member.isLeader.Store(description.IsLeader)
+		member.recordDescription(description, err)
 		select {
 		case <-ctx.Done():
 			return

@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/url"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,41 +25,23 @@ const (
 	// that is slow because it is overloaded. See journal/scale-out.md.
 	minHedgeDelay      = 30 * time.Millisecond
 	hedgeLatencyFactor = 4
-	// latencySampleCount is the number of calls over which the mean decays.
-	latencySampleCount = 16
 	hedgesPerSecond    = 50
 	hedgeBurst         = 256
 	// firstLeaderCallTimeout is a little more than an election takes.
 	firstLeaderCallTimeout = 750 * time.Millisecond
 )
 
-// health is what a Discovery knows about one member, shared with the Partition that uses it.
-type health struct {
-	// isSuspect is set by a failed call or probe, and cleared by a probe that finds the member ready.
-	isSuspect atomic.Bool
-	isLeader  atomic.Bool
-}
-
-type groupMember struct {
-	Member
-	*health
-}
-
 // Partition implements viewstate.Partition over the members of one group.
 type Partition struct {
 	slots   ids.SlotRange
 	members atomic.Pointer[[]groupMember]
 	hedges  *rate.Limiter
-	// meanLatency is the moving mean, in nanoseconds, of the attempts that answered.
-	meanLatency atomic.Int64
-}
-
-func (p *Partition) observeLatency(latency time.Duration) {
-	p.meanLatency.Add((int64(latency) - p.meanLatency.Load()) / latencySampleCount)
+	// latency is that of the attempts that answered.
+	latency movingMean
 }
 
 func (p *Partition) computeHedgeDelay() time.Duration {
-	return max(minHedgeDelay, hedgeLatencyFactor*time.Duration(p.meanLatency.Load()))
+	return max(minHedgeDelay, hedgeLatencyFactor*p.latency.get())
 }
 
 func newPartition(slots ids.SlotRange) *Partition {
@@ -83,24 +63,6 @@ func (c Connector) NewPartition(slots ids.SlotRange, memberURLs []string) *Parti
 
 // Slots implements viewstate.Partition.
 func (p *Partition) Slots() ids.SlotRange { return p.slots }
-
-// rankMembers returns the members in the order in which to try them: suspects last, and otherwise
-// at random, which spreads the load.
-func (p *Partition) rankMembers(prefersLeader bool) []groupMember {
-	members := *p.members.Load()
-	var leaders, followers, suspects []groupMember
-	for _, index := range rand.Perm(len(members)) {
-		switch member := members[index]; {
-		case member.isSuspect.Load():
-			suspects = append(suspects, member)
-		case prefersLeader && member.isLeader.Load():
-			leaders = append(leaders, member)
-		default:
-			followers = append(followers, member)
-		}
-	}
-	return slices.Concat(leaders, followers, suspects)
-}
 
 // isFinal reports whether every member would give the same answer as err.
 func isFinal(err error) bool {
@@ -136,8 +98,8 @@ func callMembers[T any](ctx context.Context, p *Partition, prefersLeader bool, c
 			calls.Go(func() {
 				start := time.Now()
 				result, err := call(ctx, members[index].Member)
-				if err == nil && !prefersLeader { // The leader's calls wait for the directory.
-					p.observeLatency(time.Since(start))
+				if !prefersLeader { // The leader's calls wait for the directory.
+					p.observeAttempt(members[index], time.Since(start), err)
 				}
 				attempts <- attempt[T]{index, result, err}
 			})
@@ -155,15 +117,15 @@ func callMembers[T any](ctx context.Context, p *Partition, prefersLeader bool, c
 		case finished := <-attempts:
 			if isFinal(finished.err) {
 				for _, overtaken := range members[:finished.index] {
-					overtaken.isSuspect.Store(true)
+					overtaken.raiseCondition(conditionSlow)
 				}
-				members[finished.index].isSuspect.Store(false)
+				members[finished.index].setCondition(conditionReady)
 				return finished.result, finished.err
 			}
 			if ctx.Err() != nil {
 				return result, ctx.Err()
 			}
-			members[finished.index].isSuspect.Store(true)
+			members[finished.index].recordFailure(finished.err)
 			if failedCount++; !errors.Is(err, viewstate.ErrUnavailable) { // A member's own reason says more.
 				err = finished.err
 			}
@@ -199,7 +161,7 @@ func (p *Partition) Follow(ctx context.Context, after viewstate.FeedPosition, ap
 		if applyErr != nil || ctx.Err() != nil || isFinal(err) {
 			return err
 		}
-		member.isSuspect.Store(true)
+		member.recordFailure(err)
 		if members = members[1:]; hasDelivered {
 			members, lastErr = p.rankMembers(false), nil
 		}

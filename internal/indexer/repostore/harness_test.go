@@ -1,6 +1,7 @@
 package repostore
 
 import (
+	"context"
 	"iter"
 	"log/slog"
 	"testing"
@@ -164,7 +165,7 @@ func (h *harness) publish() {
 }
 
 func (h *harness) fill(query viewstate.Query) (viewstate.Result, error) {
-	results, err := h.reader.Fill(h.t.Context(), h.db, []viewstate.Query{query})
+	results, err := h.reader.Fill(h.t.Context(), h.db, []viewstate.Query{query}, admitWorker)
 	if err != nil {
 		return viewstate.Result{}, err
 	}
@@ -209,3 +210,5 @@ func (h *harness) diffRecords(did ids.DID, records []viewstate.Record) (writes [
 	}))
 	return writes
 }
+
+func admitWorker(context.Context) (release func(), err error) { return func() {}, nil }

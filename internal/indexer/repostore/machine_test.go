@@ -181,17 +181,18 @@ func TestFillLimits(t *testing.T) {
 		"no limit":            {[]viewstate.Query{{Kind: viewstate.QueryPaths}}, viewstate.ErrInvalidQuery},
 		"unknown kind":        {[]viewstate.Query{{}}, viewstate.ErrInvalidQuery},
 		"unknown index":       {[]viewstate.Query{{Kind: viewstate.QueryCount, Index: 3}}, viewstate.ErrInvalidQuery},
+		"uncounted range":     {[]viewstate.Query{{Kind: viewstate.QueryCounts, Index: 2}}, viewstate.ErrInvalidQuery},
 		"uncounted index":     {[]viewstate.Query{{Kind: viewstate.QueryCount, Index: 2}}, viewstate.ErrInvalidQuery},
 		"indistinct lookup":   {[]viewstate.Query{{Kind: viewstate.QueryLookup, Index: 1}}, viewstate.ErrInvalidQuery},
 	} {
-		if _, err := h.reader.Fill(t.Context(), h.db, testCase.queries); !errors.Is(err, testCase.expected) {
+		if _, err := h.reader.Fill(t.Context(), h.db, testCase.queries, admitWorker); !errors.Is(err, testCase.expected) {
 			t.Errorf("%s: error = %v, expected %v", name, err, testCase.expected)
 		}
 	}
 	h.submit(h.newUpdate(alice, h.newPut(alice, notePath, map[string]any{"text": strings.Repeat("x", 900_000)})))
 	large := []viewstate.Query{{Kind: viewstate.QueryRecord, DID: alice, Path: notePath}}
 	for queryCount, expected := range map[int]error{MaxResponseBytes / 900_100: nil, MaxResponseBytes/900_000 + 1: viewstate.ErrResponseTooLarge} {
-		if _, err := h.reader.Fill(t.Context(), h.db, slices.Repeat(large, queryCount)); !errors.Is(err, expected) {
+		if _, err := h.reader.Fill(t.Context(), h.db, slices.Repeat(large, queryCount), admitWorker); !errors.Is(err, expected) {
 			t.Errorf("%d large records: error = %v, expected %v", queryCount, err, expected)
 		}
 	}

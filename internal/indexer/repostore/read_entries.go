@@ -47,6 +47,29 @@ func (f *fill) readCount(query *viewstate.Query, result *viewstate.Result) error
 	return err
 }
 
+// readCounts takes one seek for each index that has a list of the key, and one if none has.
+func (f *fill) readCounts(query *viewstate.Query, result *viewstate.Result) error {
+	hash := hashListKey(query.Key)
+	seekKey := appendListKey(make([]byte, 0, listKeyBytes), 0, hash)
+	iterator, err := f.snapshot.getRangeIterator(&pebble.IterOptions{LowerBound: seekKey, UpperBound: appendListKey(nil, query.Index+1, hash)})
+	if err != nil {
+		return err
+	}
+	for valid := iterator.First(); valid; valid = iterator.SeekGE(seekKey) {
+		index := iterator.Key()[listKeyBytes-1]
+		// A list with entries has a count, which precedes them.
+		count, err := store.ParseCounter(iterator.Value())
+		if err != nil {
+			return err
+		}
+		if count != 0 {
+			result.Counts = append(append(result.Counts, make([]int64, int(index)-len(result.Counts))...), count)
+		}
+		seekKey[listKeyBytes-1] = index + 1
+	}
+	return iterator.Error()
+}
+
 func (f *fill) readLookup(query *viewstate.Query, result *viewstate.Result) error {
 	group := groupID{query.Index, fingerprintList(query.DID, hashListKey(query.Key))}
 	holder, found, err := store.Get(f.snapshot, newGroupKey(tableDistinct, query.DID, group))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -59,22 +60,38 @@ func (r *Reader) LoadMetadata(snapshot store.Getter) (*Metadata, error) {
 	return decoded, err
 }
 
-// Fill answers queries from snapshot.
-func (r *Reader) Fill(ctx context.Context, snapshot pebble.Reader, queries []viewstate.Query) ([]viewstate.Result, error) {
-	if err := r.validateQueries(queries); err != nil {
-		return nil, fmt.Errorf("%w: %w", viewstate.ErrInvalidQuery, err)
+// AcquireFunc blocks until one more goroutine may read the store. Its caller calls release unless err is set.
+type AcquireFunc func(ctx context.Context) (release func(), err error)
+
+// Fill answers queries from snapshot. Each of its goroutines runs under acquireWorker.
+func (r *Reader) Fill(ctx context.Context, snapshot pebble.Reader, queries []viewstate.Query, acquireWorker AcquireFunc) ([]viewstate.Result, error) {
+	if err := r.ValidateQueries(queries); err != nil {
+		return nil, err
 	}
 	order, results := orderQueries(queries), make([]viewstate.Result, len(queries))
 	var responseBytes atomic.Int64
 	workerCount := countWorkers(len(queries), queriesPerWorker)
 	return results, runInParallel(workerCount, 1, func(worker int) error {
+		release, err := acquireWorker(ctx)
+		if err != nil {
+			return err
+		}
+		defer release()
 		fill := &fill{Reader: r, snapshot: &iteratorReader{Reader: snapshot}, queries: queries, results: results, responseBytes: &responseBytes}
-		err := fill.answerQueries(ctx, order[len(order)*worker/workerCount:len(order)*(worker+1)/workerCount])
+		err = fill.answerQueries(ctx, order[len(order)*worker/workerCount:len(order)*(worker+1)/workerCount])
 		return errors.Join(err, fill.snapshot.Close())
 	})
 }
 
-func (r *Reader) validateQueries(queries []viewstate.Query) error {
+// ValidateQueries returns an error that wraps viewstate.ErrInvalidQuery if Fill refuses queries.
+func (r *Reader) ValidateQueries(queries []viewstate.Query) error {
+	if err := r.checkQueries(queries); err != nil {
+		return fmt.Errorf("%w: %w", viewstate.ErrInvalidQuery, err)
+	}
+	return nil
+}
+
+func (r *Reader) checkQueries(queries []viewstate.Query) error {
 	if len(queries) > viewstate.MaxFillQueries {
 		return fmt.Errorf("%d queries are more than %d", len(queries), viewstate.MaxFillQueries)
 	}
@@ -121,6 +138,9 @@ func (r *Reader) validateQuery(query *viewstate.Query) error {
 	if query.Kind == viewstate.QueryCount && index.Uncounted {
 		return fmt.Errorf("index %q has no counts", index.Name)
 	}
+	if query.Kind == viewstate.QueryCounts && slices.ContainsFunc(r.schema.indexes[:query.Index+1], func(other *indexSchema) bool { return other.Uncounted }) {
+		return fmt.Errorf("an index up to %q has no counts", index.Name)
+	}
 	if query.Kind == viewstate.QueryLookup && !index.Distinct {
 		return fmt.Errorf("index %q is not distinct, so it has no lookup", index.Name)
 	}
@@ -164,6 +184,8 @@ func (f *fill) answerQuery(query *viewstate.Query, result *viewstate.Result) err
 		return f.readList(query, result)
 	case viewstate.QueryCount:
 		return f.readCount(query, result)
+	case viewstate.QueryCounts:
+		return f.readCounts(query, result)
 	case viewstate.QueryLookup:
 		return f.readLookup(query, result)
 	case viewstate.QuerySourceEntries:

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"math"
 
 	"mumble.social/mumble/internal/viewstate"
 )
@@ -21,24 +22,24 @@ func (d *Decoder) ReadFeedPosition() viewstate.FeedPosition {
 func AppendFillRequest(dst []byte, minPosition viewstate.FeedPosition, queries []viewstate.Query) []byte {
 	encoder := Encoder{Buffer: dst}
 	encoder.PutFeedPosition(minPosition)
-	previousKey := ""
-	PutList(&encoder, queries, func(e *Encoder, query *viewstate.Query) {
-		e.PutByte(byte(query.Kind))
-		e.PutByte(byte(query.Index))
-		hasNewKey := query.Key != previousKey // The counts of one post are consecutive queries.
-		e.PutFlags(query.WithValues, !query.After.IsZero(), hasNewKey)
-		e.PutInt(int64(query.Limit))
-		e.PutDID(query.DID)
-		e.PutString(query.Path)
-		if hasNewKey {
-			e.PutString(query.Key)
-			previousKey = query.Key
-		}
-		if !query.After.IsZero() {
-			putPosition(e, &query.After)
-		}
-	})
+	PutList(&encoder, queries, func(e *Encoder, query *viewstate.Query) { e.Buffer = AppendQuery(e.Buffer, query) })
 	return encoder.Buffer
+}
+
+// AppendQuery appends one query. Different queries have different encodings.
+func AppendQuery(dst []byte, query *viewstate.Query) []byte {
+	e := Encoder{Buffer: dst}
+	e.PutByte(byte(query.Kind))
+	e.PutByte(byte(query.Index))
+	e.PutFlags(query.WithValues, !query.After.IsZero())
+	e.PutInt(int64(query.Limit))
+	e.PutDID(query.DID)
+	e.PutString(query.Path)
+	e.PutString(query.Key)
+	if !query.After.IsZero() {
+		putPosition(&e, &query.After)
+	}
+	return e.Buffer
 }
 
 // DecodeFillRequest reverses AppendFillRequest. It refuses more than viewstate.MaxFillQueries.
@@ -50,18 +51,13 @@ func DecodeFillRequest(data []byte) (minPosition viewstate.FeedPosition, queries
 		return minPosition, nil, fmt.Errorf("fill has %d queries, more than %d", queryCount, viewstate.MaxFillQueries)
 	}
 	queries = make([]viewstate.Query, queryCount)
-	key := ""
 	for index := range queries {
 		query := &queries[index]
 		query.Kind, query.Index = viewstate.QueryKind(decoder.ReadUint8()), viewstate.IndexID(decoder.ReadUint8())
-		var hasCursor, hasNewKey bool
-		decoder.ReadFlags(&query.WithValues, &hasCursor, &hasNewKey)
+		var hasCursor bool
+		decoder.ReadFlags(&query.WithValues, &hasCursor)
 		query.Limit = int(decoder.ReadInt())
-		query.DID, query.Path = decoder.ReadDID(), decoder.ReadString()
-		if hasNewKey {
-			key = decoder.ReadString()
-		}
-		query.Key = key
+		query.DID, query.Path, query.Key = decoder.ReadDID(), decoder.ReadString(), decoder.ReadString()
 		if hasCursor {
 			readPosition(decoder, &query.After)
 		}
@@ -74,7 +70,7 @@ func AppendFillResponse(dst []byte, queries []viewstate.Query, response *viewsta
 	encoder := Encoder{Buffer: dst}
 	encoder.PutFeedPosition(response.Position)
 	for index := range response.Results {
-		putResult(&encoder, &queries[index], &response.Results[index])
+		encoder.Buffer = AppendResult(encoder.Buffer, &queries[index], &response.Results[index])
 	}
 	return encoder.Buffer
 }
@@ -89,31 +85,37 @@ func DecodeFillResponse(data []byte, queries []viewstate.Query) (viewstate.FillR
 	return response, decoder.Finish()
 }
 
-func putResult(e *Encoder, query *viewstate.Query, result *viewstate.Result) {
-	e.PutFlags(result.Found, result.More, result.Account != nil, result.Record != nil)
-	e.PutString(result.Cursor)
-	e.PutInt(result.Count)
+// AppendResult appends one result. A response is a feed position followed by its results. An empty
+// result, which is what most partitions have for a key, takes one byte.
+func AppendResult(dst []byte, query *viewstate.Query, result *viewstate.Result) []byte {
+	e := &Encoder{Buffer: dst}
+	hasCounts := result.Count != 0 || len(result.Counts) > 0
+	hasScan := result.Cursor != "" || len(result.Records) > 0 || len(result.Accounts) > 0
+	e.PutFlags(result.Found, result.More, result.Account != nil, result.Record != nil, hasCounts, len(result.Entries) > 0, hasScan)
 	if result.Account != nil {
 		putAccount(e, result.Account)
 	}
 	if result.Record != nil {
 		putRecordContent(e, result.Record)
 	}
-	PutList(e, result.Entries, func(e *Encoder, entry *viewstate.Entry) {
-		putPosition(e, &entry.Position)
-		e.PutBytes(entry.Value)
-		if query.Kind == viewstate.QuerySourceEntries {
-			e.PutString(entry.Key)
-		}
-	})
-	PutList(e, result.Records, putRecordContent)
-	PutList(e, result.Accounts, putAccount)
+	if hasCounts {
+		e.PutInt(result.Count)
+		PutList(e, result.Counts, func(e *Encoder, count *int64) { e.PutInt(*count) })
+	}
+	if len(result.Entries) > 0 {
+		putEntries(e, query, result.Entries)
+	}
+	if hasScan {
+		e.PutString(result.Cursor)
+		PutList(e, result.Records, putRecordContent)
+		PutList(e, result.Accounts, putAccount)
+	}
+	return e.Buffer
 }
 
 func readResult(d *Decoder, query *viewstate.Query, result *viewstate.Result) {
-	var hasAccount, hasRecord bool
-	d.ReadFlags(&result.Found, &result.More, &hasAccount, &hasRecord)
-	result.Cursor, result.Count = d.ReadString(), d.ReadInt()
+	var hasAccount, hasRecord, hasCounts, hasEntries, hasScan bool
+	d.ReadFlags(&result.Found, &result.More, &hasAccount, &hasRecord, &hasCounts, &hasEntries, &hasScan)
 	readRecord := func(d *Decoder, record *viewstate.Record) {
 		record.DID = query.DID
 		readRecordContent(d, record)
@@ -126,15 +128,62 @@ func readResult(d *Decoder, query *viewstate.Query, result *viewstate.Result) {
 		result.Record = new(viewstate.Record)
 		readRecord(d, result.Record)
 	}
-	result.Entries = ReadList(d, func(d *Decoder, entry *viewstate.Entry) {
-		readPosition(d, &entry.Position)
-		entry.Index, entry.Key, entry.Value = query.Index, query.Key, d.ReadBytes()
+	if hasCounts {
+		result.Count = d.ReadInt()
+		result.Counts = ReadList(d, func(d *Decoder, count *int64) { *count = d.ReadInt() })
+	}
+	if hasEntries {
+		result.Entries = readEntries(d, query)
+	}
+	if hasScan {
+		result.Cursor = d.ReadString()
+		result.Records = ReadList(d, readRecord)
+		result.Accounts = ReadList(d, readAccount)
+	}
+}
+
+// putEntries omits the source, and the start of the path, that an entry shares with the previous one.
+func putEntries(e *Encoder, query *viewstate.Query, entries []viewstate.Entry) {
+	var previous viewstate.Position
+	PutList(e, entries, func(e *Encoder, entry *viewstate.Entry) {
+		sharedLength := 0
+		for sharedLength < min(len(entry.Path), len(previous.Path), math.MaxUint8) && entry.Path[sharedLength] == previous.Path[sharedLength] {
+			sharedLength++
+		}
+		e.PutFlags(entry.Source != previous.Source)
+		if entry.Source != previous.Source {
+			e.PutDID(entry.Source)
+		}
+		e.PutInt(entry.SortTime - previous.SortTime)
+		e.PutByte(byte(sharedLength))
+		e.PutString(entry.Path[sharedLength:])
+		e.PutBytes(entry.Value)
+		if query.Kind == viewstate.QuerySourceEntries {
+			e.PutString(entry.Key)
+		}
+		previous = entry.Position
+	})
+}
+
+func readEntries(d *Decoder, query *viewstate.Query) []viewstate.Entry {
+	var position viewstate.Position
+	return ReadList(d, func(d *Decoder, entry *viewstate.Entry) {
+		var hasNewSource bool
+		if d.ReadFlags(&hasNewSource); hasNewSource {
+			position.Source = d.ReadDID()
+		}
+		position.SortTime += d.ReadInt()
+		sharedLength := int(d.ReadUint8())
+		if sharedLength > len(position.Path) {
+			d.Fail(fmt.Errorf("an entry shares %d bytes with a path of %d", sharedLength, len(position.Path)))
+			return
+		}
+		position.Path = position.Path[:sharedLength] + string(d.ViewBytes())
+		*entry = viewstate.Entry{Index: query.Index, Key: query.Key, Position: position, Value: d.ReadBytes()}
 		if query.Kind == viewstate.QuerySourceEntries {
 			entry.Key = d.ReadString()
 		}
 	})
-	result.Records = ReadList(d, readRecord)
-	result.Accounts = ReadList(d, readAccount)
 }
 
 func putPosition(e *Encoder, position *viewstate.Position) {

@@ -21,8 +21,8 @@ var (
 	exampleQueries  = []viewstate.Query{
 		{Kind: viewstate.QueryList, Index: 3, Key: "key", Limit: 5, After: examplePosition, DID: exampleAccount.DID, Path: "p", WithValues: true},
 		{Kind: viewstate.QuerySourceEntries, Index: 3},
-		{Kind: viewstate.QueryCount, Key: "repeated"},
-		{Kind: viewstate.QueryCount, Key: "repeated"},
+		{Kind: viewstate.QueryCounts, Key: "key"},
+		{Kind: viewstate.QueryCount, Key: "key"},
 	}
 	exampleFeedPosition = viewstate.FeedPosition{FeedID: 1 << 63, Offset: 4}
 )
@@ -75,8 +75,8 @@ func FuzzFillResponse(f *testing.F) {
 			Found: true, More: true, Cursor: "c", Count: 2, Account: &exampleAccount, Record: &exampleRecord,
 			Entries: []viewstate.Entry{exampleEntry}, Records: []viewstate.Record{exampleRecord}, Accounts: []viewstate.Account{exampleAccount},
 		},
-		{Entries: []viewstate.Entry{exampleEntry}},
-		{Count: 1},
+		{Entries: []viewstate.Entry{exampleEntry, exampleEntry, {Position: viewstate.Position{Source: "did:web:b.test", Path: "a.b.d/k"}, Index: 3}}},
+		{Counts: []int64{0, 1}},
 		{},
 	}}
 	fuzzCodec(f, response,

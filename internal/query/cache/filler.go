@@ -3,6 +3,7 @@ package cache
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync"
 
 	"golang.org/x/time/rate"
@@ -14,16 +15,15 @@ const (
 	// fillWorkers is the number of batches in flight. Misses that arrive while all workers are
 	// busy form the next batch, so batches grow with the load.
 	fillWorkers = 8
-	// A call to a partition costs as much as many cells, on both sides. Beyond a burst, batches are
-	// therefore paced to maxCallsPerSecond over all partitions, within the two bounds, unless they
-	// are full.
-	maxCallsPerSecond                        = 2000
-	minBatchesPerSecond, maxBatchesPerSecond = 250, 1000
-	batchBurst                               = 100
+	// A call to a partition costs as much as many cells, on both sides, and most batches call every
+	// partition. Beyond a burst, batches that are not full are therefore paced: maxBatchesPerSecond
+	// is divided by the square root of the partition count. See journal/fill-cost.md.
+	minBatchesPerSecond, maxBatchesPerSecond = 150, 600
+	batchBurst                               = 16
 	// largeFillWorkers load the cells that need several pages, so that those delay no batch.
 	largeFillWorkers = 2
-	// maxBatchCells keeps a batch within viewstate.MaxFillQueries, at five queries for a post.
-	maxBatchCells = 512
+	// maxBatchCells bounds the duration of a batch. A cell is at most two queries for one partition.
+	maxBatchCells = 1024
 	// maxFlights bounds the cells that are queued or being loaded.
 	maxFlights = 65536
 	// maxLargeFlights bounds the queue of the large fill workers.
@@ -44,6 +44,8 @@ type flight struct {
 	err     error     // Owned by the worker that has the flight.
 	// isLarge moves the flight to the large fill workers instead of completing it.
 	isLarge bool
+	// isPreload means that no read had missed the cell when the flight began.
+	isPreload bool
 }
 
 // waiter is one round of one read. Its fields are guarded by filler.mu until done is closed.
@@ -64,10 +66,12 @@ type filler struct {
 	mu      sync.Mutex
 	flights map[flightKey]*flight
 	queue   []*flight
+	// preloads wait for a batch that reads cause.
+	preloads []miss
 }
 
 func newFiller(generation *generation) *filler {
-	batchesPerSecond := min(max(maxCallsPerSecond/max(len(generation.feeds), 1), minBatchesPerSecond), maxBatchesPerSecond)
+	batchesPerSecond := max(maxBatchesPerSecond/math.Sqrt(float64(max(len(generation.feeds), 1))), minBatchesPerSecond)
 	return &filler{
 		pacer:      rate.NewLimiter(rate.Limit(batchesPerSecond), batchBurst),
 		generation: generation,
@@ -182,7 +186,7 @@ func (f *filler) takeFlights() []*flight {
 		f.queue = nil
 	}
 	f.signalQueue()
-	return flights
+	return f.appendPreloads(flights)
 }
 
 func (f *filler) completeFlights(ctx context.Context, flights []*flight) {

@@ -104,6 +104,7 @@ func (g *generation) applyBatch(feed *feed, batch viewstate.ChangeBatch) {
 		}
 	}
 	g.applyMutations()
+	g.schedulePreloads(batch.Changes)
 	feed.advance(batch, receivedAt)
 	g.evictExcess()
 	g.writeMu.Unlock()

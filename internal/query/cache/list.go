@@ -142,9 +142,13 @@ func (r *Reader) getList(index viewstate.IndexID, subject string, bySource bool)
 	key := getListKey(index, subject, bySource)
 	list := find(r, &r.store.lists, key)
 	if list == nil {
-		r.addMiss(key, &List{subject: strings.Clone(subject), index: index, bySource: bySource, tails: new(atomic.Pointer[[]*window])})
+		r.addMiss(key, newList(index, subject, bySource))
 	}
 	return list
+}
+
+func newList(index viewstate.IndexID, subject string, bySource bool) *List {
+	return &List{subject: strings.Clone(subject), index: index, bySource: bySource, tails: new(atomic.Pointer[[]*window])}
 }
 
 func getListKey(index viewstate.IndexID, subject string, bySource bool) Key {
@@ -268,7 +272,7 @@ func (l *List) loadResult(query *viewstate.Query, result *viewstate.Result) {
 	if isMerge {
 		slices.SortFunc(w.items, func(a, b Item) int { return a.Position().Compare(b.Position()) })
 	}
-	w.limitLength(query.Limit)
+	w.limitLength(l.getLoadLength(w))
 	l.updateNewestTime()
 }
 

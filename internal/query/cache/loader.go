@@ -17,6 +17,8 @@ const (
 	fillTimeout = 5 * time.Second
 	// largeFillTimeout is the same for a cell of many pages.
 	largeFillTimeout = 30 * time.Second
+	// rowMargin is added to a partition's share of a list.
+	rowMargin = 10
 )
 
 // partitionFill is one partition's share of a batch.
@@ -53,12 +55,14 @@ func (p *planner) queryOwner(did ids.DID, query viewstate.Query) {
 	_, p.current.err = table.FindPartition(did)
 }
 
-// queryAll sends query to every partition.
+// queryAll sends query to every partition. Its Limit is for all of them together: each is asked for
+// twice its share and a margin, so a list that is concentrated in one partition is loaded in part.
 func (p *planner) queryAll(query viewstate.Query) {
 	if err := p.generation.tableErr; err != nil {
 		p.current.err = err
 		return
 	}
+	query.Limit = min(query.Limit, 2*query.Limit/len(p.fills)+rowMargin)
 	for index := range p.fills {
 		p.addQuery(index, query)
 	}
@@ -235,7 +239,7 @@ func (l *loader) publishFlights(flights []*flight) {
 	}
 	for _, loaded := range flights {
 		if isPublished(loaded) {
-			g.store.insert(loaded.key, loaded.cell)
+			g.store.insert(loaded.key, loaded.cell, !loaded.isPreload)
 		}
 	}
 	g.evictExcess()

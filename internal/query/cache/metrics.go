@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	changes, fillBatches, filledCells, failedCells, evictions, resets, barriers prometheus.Counter
+	changes, waits, fillBatches, filledCells, failedCells, evictions, resets, barriers prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, cache *Cache) metrics {
@@ -20,6 +20,7 @@ func newMetrics(registerer prometheus.Registerer, cache *Cache) metrics {
 		func() float64 { return cache.IdentityAge().Seconds() })
 	return metrics{
 		changes:     newCounter("changes", "Changes received from the feeds."),
+		waits:       newCounter("waits", "Times that a read waited for its misses."),
 		fillBatches: newCounter("fill_batches", "Batches of misses sent to the indexers."),
 		filledCells: newCounter("filled_cells", "Cells loaded from the indexers."),
 		failedCells: newCounter("failed_cells", "Cells that could not be loaded."),

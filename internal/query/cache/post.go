@@ -50,15 +50,14 @@ func (p *Post) kind() kind { return kindPost }
 func (p *Post) planQueries(plan *planner) {
 	did, path := bsky.SplitURI(p.URI)
 	plan.queryOwner(did, viewstate.Query{Kind: viewstate.QueryRecord, DID: did, Path: path})
-	for index := range viewstate.IndexID(bsky.EngagementIndexCount) {
-		plan.queryAll(viewstate.Query{Kind: viewstate.QueryCount, Index: index, Key: p.URI})
-	}
+	plan.queryAll(viewstate.Query{Kind: viewstate.QueryCounts, Index: viewstate.IndexID(bsky.EngagementIndexCount - 1), Key: p.URI})
 }
 
-func (p *Post) loadResult(query *viewstate.Query, result *viewstate.Result) {
-	if query.Kind == viewstate.QueryCount {
-		p.Counts[query.Index] += int32(result.Count)
-	} else if result.Found {
+func (p *Post) loadResult(_ *viewstate.Query, result *viewstate.Result) {
+	for index := range min(len(result.Counts), len(p.Counts)) {
+		p.Counts[index] += int32(result.Counts[index])
+	}
+	if result.Found {
 		p.setRecord(result.Record)
 	}
 }

@@ -123,6 +123,7 @@ func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) e
 			defer cancel()
 			hasTimeout = true
 		}
+		c.metrics.waits.Inc()
 		if err := reader.generation.filler.fillMisses(ctx, reader.misses); err != nil && !errors.Is(err, errSuperseded) {
 			return err
 		}

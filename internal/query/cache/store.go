@@ -78,7 +78,7 @@ func (s *store) locate(key Key) (at location, isFound bool) {
 
 // insert publishes a cell that is up to date with every feed. Readers need not be excluded,
 // because the cell belongs to the state that they already see.
-func (s *store) insert(key Key, value cell) {
+func (s *store) insert(key Key, value cell, isReferenced bool) {
 	at, exists := s.locate(key)
 	if list, isList := value.(*List); isList && !list.head.after.IsZero() {
 		if exists {
@@ -95,7 +95,7 @@ func (s *store) insert(key Key, value cell) {
 	header, _ := s.getCell(at)
 	header.high, header.charge = key.high, 0
 	s.updateCharge(at)
-	header.referenced.Store(true)
+	header.referenced.Store(isReferenced)
 	header.tag.Store(key.low)
 	s.directory.add(key, at)
 }

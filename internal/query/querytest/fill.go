@@ -63,6 +63,12 @@ func (p *Partition) answerQuery(query viewstate.Query) viewstate.Result {
 		}
 	case viewstate.QueryList, viewstate.QueryCount:
 		return p.answerKeyQuery(query)
+	case viewstate.QueryCounts:
+		var result viewstate.Result
+		for index := range query.Index + 1 {
+			result.Counts = append(result.Counts, p.answerKeyQuery(viewstate.Query{Kind: viewstate.QueryCount, Index: index, Key: query.Key}).Count)
+		}
+		return result
 	default:
 		if stored := p.repositories[query.DID]; stored != nil {
 			return stored.answerQuery(query)
