@@ -23,7 +23,8 @@ const (
 	// repairRequestDelay is how long a revision may be late before its repository gets priority in
 	// repair. Most revisions arrive sooner, and then cost no barrier.
 	repairRequestDelay = 150 * time.Millisecond
-	// repairRequestTimeout bounds the wait for that request, during which the revision may arrive.
+	// repairRequestTimeout bounds the wait for such a request that cannot be shared, during which the
+	// revision may arrive.
 	repairRequestTimeout = 250 * time.Millisecond
 )
 
@@ -138,7 +139,9 @@ func (x *exchange) waitAndRespond(ctx context.Context) error {
 		}
 		if !hasRequestedRepair && remaining > 0 && elapsed >= repairRequestDelay {
 			hasRequestedRepair = true
-			x.passBarrier(ctx, dids, min(remaining, repairRequestTimeout))
+			if !x.server.cache.StartBarrier(dids...) {
+				x.passBarrier(ctx, dids, min(remaining, repairRequestTimeout))
+			}
 			continue
 		}
 		if remaining <= 0 && x.awaitsHandle() {

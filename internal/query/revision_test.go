@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -206,4 +208,36 @@ func TestMinRevWaitsForTheHandleOfANewAccount(t *testing.T) {
 	client.WithHeader(headerTimeout, "10").ExpectError(400, "InvalidRequest", getProfile, "actor", verified.Handle)
 	time.AfterFunc(50*time.Millisecond, func() { alice.Partition.Apply(verified) })
 	client.WithHeader(headerTimeout, "5000").Get(getProfile, "actor", verified.Handle)
+}
+
+func TestLateReadsShareBarriersAndDoNotWaitForThem(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice := network.CreateAccount("alice")
+	var barrierCount atomic.Int64
+	alice.Partition.SetHooks(querytest.Hooks{BeforeBarrier: func() error {
+		barrierCount.Add(1)
+		<-t.Context().Done()
+		return t.Context().Err()
+	}})
+	client.Get(getProfile, "actor", string(alice.DID))
+	alice.Partition.SetFeedPaused(true)
+	createPost(alice, "post")
+	read := func(timeoutMs string, expectedStatus int) {
+		response, err := client.WithHeader("Mumble-Min-Rev", formatRev(alice)).WithHeader("Mumble-Min-Rev-Timeout-Ms", timeoutMs).
+			TrySend(getProfile, querytest.NewParams("actor", string(alice.DID)))
+		if err != nil || response.Status != expectedStatus {
+			t.Errorf("status = %d, error = %v; expected %d", response.Status, err, expectedStatus)
+		}
+	}
+	var readers sync.WaitGroup
+	for range 20 {
+		readers.Go(func() { read("1000", http.StatusPreconditionFailed) })
+	}
+	readers.Wait()
+	if count := barrierCount.Load(); count < 1 || count > 3 {
+		t.Errorf("%d barriers are in flight for 20 reads, expected 1 to 3", count)
+	}
+	alice.Partition.SetFeedPaused(false)
+	read("5000", http.StatusOK)
 }

@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
 
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/viewstate"
@@ -100,32 +99,6 @@ func (c *Cache) UsedBytes() int64 { return c.current.Load().store.usedBytes.Load
 
 // IdentityAge is Reader.IdentityAge for a response that is not assembled from the cache.
 func (c *Cache) IdentityAge() time.Duration { return c.current.Load().getIdentityAge() }
-
-// Barrier returns once the cache reflects every change to the identities of dids that the directory
-// acknowledged before the call. Those repositories that need repair are repaired before others.
-func (c *Cache) Barrier(ctx context.Context, dids ...ids.DID) error {
-	c.metrics.barriers.Inc()
-	return c.retryIfSuperseded(func(current *generation) error {
-		awaited := make(map[*feed][]ids.DID)
-		for _, did := range dids {
-			owner, err := current.findFeed(did)
-			if err != nil {
-				return err
-			}
-			awaited[owner] = append(awaited[owner], did)
-		}
-		group, ctx := errgroup.WithContext(ctx)
-		for owner, dids := range awaited {
-			group.Go(func() error {
-				_, err := owner.callPartition(ctx, func(partition viewstate.Partition, _ viewstate.FeedPosition) (viewstate.FeedPosition, error) {
-					return partition.Barrier(ctx, dids)
-				})
-				return err
-			})
-		}
-		return group.Wait()
-	})
-}
 
 // ReadUncached answers queries about did from one snapshot of its partition. The snapshot is at
 // least as recent as the cache was before the call, and the cache has caught up with it on return,

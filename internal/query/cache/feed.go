@@ -23,6 +23,7 @@ const (
 type feed struct {
 	generation *generation
 	partition  viewstate.Partition
+	barriers   barrierQueue
 	// state is replaced by the goroutine that follows the feed, under generation.writeMu.
 	state atomic.Pointer[feedState]
 }
@@ -47,7 +48,7 @@ type logNode struct {
 }
 
 func newFeed(generation *generation, partition viewstate.Partition) *feed {
-	f := &feed{generation: generation, partition: partition}
+	f := &feed{generation: generation, partition: partition, barriers: barrierQueue{queued: make(chan struct{}, 1)}}
 	f.state.Store(&feedState{updatedAt: time.Now(), log: &logNode{}, replaced: make(chan struct{})})
 	return f
 }

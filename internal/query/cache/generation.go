@@ -63,6 +63,9 @@ func (g *generation) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, feed := range g.feeds {
 		group.Go(func() error { return feed.follow(ctx) })
+		for range barrierWorkers {
+			group.Go(func() error { return feed.runBarrierWorker(ctx) })
+		}
 	}
 	group.Go(func() error {
 		g.filler.run(ctx)

@@ -26,6 +26,6 @@ func newMetrics(registerer prometheus.Registerer, cache *Cache) metrics {
 		failedCells: newCounter("failed_cells", "Cells that could not be loaded."),
 		evictions:   newCounter("evictions", "Cells evicted."),
 		resets:      newCounter("resets", "Times that the whole cache was discarded."),
-		barriers:    newCounter("barriers", "Identity barriers requested by reads."),
+		barriers:    newCounter("barriers", "Identity barriers requested from the indexers."),
 	}
 }
