@@ -21,8 +21,25 @@ All were reasoned about; the last was built.
 finds the others. Learned URLs pass the private-address guard like any other. A read moves to the next member after any
 error. A write moves only if it was never sent. Mirrors use the same header to name each other.
 
-A member that has peers writes a keepalive to each idle stream every 250 ms, and a subscriber leaves it after a second of
-silence. A standard peer gets 30 s.
+A stream server writes a keepalive to each idle stream every 250 ms. A subscriber leaves a member that has peers after a second of
+silence, and any other Mumble node after 3 s. A standard peer gets 30 s.
+
+## A paused machine
+
+On real machines, a view applied nothing for the 12 s in which one machine was paused. It held a relay, the other relay's mirror, one
+member of each host, and partition leaders. `workloads/machine-pause.yaml` reproduces that on one machine. Reading the code gave three causes,
+which were fixed together:
+
+| Cause | Fix |
+|---|---|
+| A partition's new leader had never contacted the relays or hosts, so it knew only their URLs, which were on the paused machine | Every member of a partition asks each relay and host for its members, at the start and every 10 minutes |
+| The mirror of the paused relay stayed ready and sent keepalives for 30 s, so the audit took it for a working stream | Relays send keepalives too, so the mirror gives up after 3 s |
+| A request to a paused host member hung for 10 s. It then ended as canceled, which is not reported as a failure, so the next one went to the same member | A read that has waited 500 ms checks the member's `/healthz`, and moves to another member if that takes a second |
+
+A short timeout on the read itself would have been simpler, but would repeat the requests of a host that is merely overloaded.
+
+Freshness from 6 to 9 s into the pause, one run each on a shared machine: the median fell from 4,936 ms (that is, until the pause ended) to
+22 ms, and the disruption from 13 s to 3 s.
 
 ## What it does not cover
 

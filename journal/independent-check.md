@@ -6,7 +6,7 @@ and indigo, and takes only the launcher from the product. The daemons' source wa
 
 **Result:** in 611 faults under load, 124 of them on separate machines, no acknowledged write was lost, no host or directory
 read was stale, no chain forked and no sequence number was reused. One wrong answer was found and fixed. Of two defects of
-availability, finding 6 is fixed and finding 7 is open.
+availability, both are fixed, and the fix of finding 7 was tested on one machine only.
 
 ## Promises and rules
 
@@ -99,7 +99,7 @@ Measured at this light load, not at peak. The write gap is the longest time in w
 | 4 | Around the death of an indexer leader, 5 reads got `NotYet` although the node had a later revision. P4 allows it. | Addressed in 66b59b2; none in run F. |
 | 5 | `account migrate` failed while the member at the public URL was down. | Addressed in e044a66; not tested separately. Repeating the command completed every migration. |
 | 6 | After a pause of 4 s, one host follower received no entries for about 50 s. It forwarded writes, answered reads with 503, was not ready and logged nothing, until a later partition forced an election. The group had no redundancy meanwhile. | Fixed in 4c24d5c. See below. |
-| 7 | With the machine of one relay and of the other relay's mirror paused, the partitioned view applied nothing for all 12 s, although the second relay and the hosts were up. The single-process view recovered in 2 s that time, and stalled too in other pauses. P4 allows the lag. | **Open.** Both views stalled again in run L. |
+| 7 | With the machine of one relay and of the other relay's mirror paused, the partitioned view applied nothing for all 12 s, although the second relay and the hosts were up. The single-process view recovered in 2 s that time, and stalled too in other pauses. P4 allows the lag. | Both views stalled again in run L. Since reproduced and fixed on one machine; see [finding-members.md](finding-members.md). |
 | 8 | A new host whose clock is far behind signs a lower revision than the imported one. No write was lost. | Deliberate, and now in `docs/promises.md`. |
 
 At 67e0d3a, finding 6 is reproducible on separate machines, at 200 writes/s. Of about 22 pauses of a host follower for 4 s, 16 left it

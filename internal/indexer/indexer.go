@@ -142,6 +142,7 @@ func (x *Indexer) Run(ctx context.Context) error {
 	tasks.Go(func() error { return x.group.Lead(ctx, x.leadTerm) })
 	if len(x.config.Replication.Members) > 0 {
 		tasks.Go(func() error { return x.pollLeaderProgress(ctx) })
+		tasks.Go(func() error { return reposync.LearnSourceMembers(ctx, x.node.Network, x.mirror, x.config.Relays) })
 	}
 	return tasks.Wait()
 }

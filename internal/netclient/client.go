@@ -14,6 +14,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 )
 
 const (
@@ -52,6 +54,7 @@ type Client struct {
 	dial                DialFunc
 	trustedOrigins      sync.Map // Set of normalized URLs.
 	members             *memberTable
+	probes              singleflight.Group // Health checks in progress, by member.
 
 	trustedTransport, guardedTransport *http.Transport
 	failoverClient, directClient       *http.Client

@@ -7,6 +7,8 @@ import (
 	"strings"
 )
 
+const idempotencyHeader = "Idempotency-Key"
+
 // dialError marks a failure that occurred before any byte of the request was sent.
 type dialError struct{ cause error }
 
@@ -30,7 +32,12 @@ func (c *Client) sendWithFailover(request *http.Request) (*http.Response, error)
 		if err != nil {
 			return nil, err
 		}
-		response, err := c.sendDirectly(memberRequest)
+		var response *http.Response
+		if attempt < memberCount && isRepeatable(request, nil) {
+			response, err = c.sendWithProbes(memberRequest, member)
+		} else {
+			response, err = c.sendDirectly(memberRequest)
+		}
 		if err == nil {
 			c.ObserveHeaders(service, response.Header)
 			if response.StatusCode != http.StatusServiceUnavailable {
@@ -52,7 +59,9 @@ func (c *Client) sendWithFailover(request *http.Request) (*http.Response, error)
 
 func isRepeatable(request *http.Request, err error) bool {
 	hasReusableBody := request.Body == nil || request.Body == http.NoBody || request.GetBody != nil
-	return hasReusableBody && (request.Method == http.MethodGet || IsDialError(err))
+	// A key with a value comes from a client whose request is proxied, and promises nothing.
+	keys, isMarked := request.Header[idempotencyHeader]
+	return hasReusableBody && (request.Method == http.MethodGet || isMarked && len(keys) == 0 || IsDialError(err))
 }
 
 func redirectToMember(request *http.Request, service, member string, attempt int) (*http.Request, error) {

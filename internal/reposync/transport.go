@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"mumble.social/mumble/internal/netclient"
 )
 
 const (
@@ -43,7 +45,9 @@ func (t *meteredTransport) RoundTrip(request *http.Request) (response *http.Resp
 	body := &meteredBody{transport: t, cancel: cancel, allowance: stallTimeout}
 	body.timer = time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
 	t.withoutSlot(func() {
-		response, err = t.base.RoundTrip(request.WithContext(ctx))
+		request = request.Clone(ctx)
+		netclient.MarkRepeatable(request) // The engine only reads from hosts.
+		response, err = t.base.RoundTrip(request)
 		body.timer.Stop()
 	})
 	if err != nil {

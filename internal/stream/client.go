@@ -27,11 +27,13 @@ const (
 	readBufferBytes = 128 << 10
 	maxBatchFrames  = 256
 	// A standard peer may be silent while it has no events, so it is pinged
-	// once per standardIdleTimeout/3. A member of a replicated service sends
-	// keepalives itself, and is abandoned quickly for another.
-	standardIdleTimeout   = 30 * time.Second
-	replicatedIdleTimeout = 4 * keepaliveInterval
-	handshakeAllowance    = time.Second
+	// once per standardIdleTimeout/3. A Server sends keepalives itself, and a
+	// member of a replicated service is abandoned quickly for another.
+	standardIdleTimeout        = 30 * time.Second
+	keepaliveIdleTimeout       = 12 * keepaliveInterval
+	replicatedIdleTimeout      = 4 * keepaliveInterval
+	handshakeTimeout           = 5 * time.Second
+	replicatedHandshakeTimeout = 2 * time.Second
 )
 
 // Request describes a subscription.
@@ -77,11 +79,15 @@ type subscription struct {
 	failed    bool // The connection, not the handler, ended the subscription.
 }
 
-func selectIdleTimeout(network *netclient.Client, service string) time.Duration {
-	if _, memberCount := network.SelectMember(service); memberCount > 1 {
-		return replicatedIdleTimeout
+func selectTimeouts(network *netclient.Client, service string, sendsKeepalives bool) (handshake, idle time.Duration) {
+	switch _, memberCount := network.SelectMember(service); {
+	case memberCount > 1:
+		return replicatedHandshakeTimeout, replicatedIdleTimeout
+	case sendsKeepalives:
+		return handshakeTimeout, keepaliveIdleTimeout
+	default:
+		return handshakeTimeout, standardIdleTimeout
 	}
-	return standardIdleTimeout
 }
 
 func connect(ctx context.Context, network *netclient.Client, request Request, member string) (*subscription, error) {
@@ -91,9 +97,10 @@ func connect(ctx context.Context, network *netclient.Client, request Request, me
 	}
 	header := make(http.Header)
 	var refusal error
+	timeout, _ := selectTimeouts(network, request.URL, false)
 	dialer := ws.Dialer{
 		NetDial: dial,
-		Timeout: selectIdleTimeout(network, request.URL) + handshakeAllowance,
+		Timeout: timeout,
 		OnHeader: func(key, value []byte) error {
 			header.Set(string(key), string(value))
 			return nil
@@ -115,10 +122,12 @@ func connect(ctx context.Context, network *netclient.Client, request Request, me
 		return nil, fmt.Errorf("subscribing to %s: %w", member, err)
 	}
 	limited.lift()
+	window := parseWindow(header.Get(windowHeader))
 	if request.OnConnect != nil {
-		request.OnConnect(parseWindow(header.Get(windowHeader)))
+		request.OnConnect(window)
 	}
-	return newSubscription(conn, early, selectIdleTimeout(network, request.URL)), nil
+	_, idleTimeout := selectTimeouts(network, request.URL, window != nil)
+	return newSubscription(conn, early, idleTimeout), nil
 }
 
 func formatStreamURL(member string, request Request) string {

@@ -22,7 +22,6 @@ import (
 	"mumble.social/mumble/internal/eventlog"
 	"mumble.social/mumble/internal/firehose"
 	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/netclient"
 	"mumble.social/mumble/internal/xrpc"
 )
 
@@ -125,7 +124,6 @@ func (s *Server) Serve(w http.ResponseWriter, r *http.Request) error {
 	// a cursor receives every event published after it has connected.
 	window := Window{TrimmedSeq: s.config.Log.TrimmedSeq(), LastSeq: s.config.Log.LastSeq()}
 	w.Header().Set(windowHeader, window.String())
-	session.hasPeers = w.Header().Get(netclient.MembersHeader) != ""
 	conn, _, _, err := ws.HTTPUpgrader{Header: w.Header()}.Upgrade(r, w)
 	if err == nil {
 		session.run(r.Context(), conn, window)

@@ -24,7 +24,7 @@ const (
 	maxWriteBytes = 256 << 10
 	// stalledWriteTimeout is how long a subscriber may stop reading.
 	stalledWriteTimeout = 5 * time.Minute
-	// keepaliveInterval is the longest silence of a member that has peers.
+	// keepaliveInterval is how often an idle subscription gets a keepalive.
 	keepaliveInterval = 250 * time.Millisecond
 	closeTimeout      = 2 * time.Second
 )
@@ -36,7 +36,6 @@ type session struct {
 	address, userAgent string
 	slots              ids.SlotRange
 	requestedSeq       int64
-	hasPeers           bool
 	isHeadsOnly        bool
 
 	conn       net.Conn
@@ -178,11 +177,7 @@ func (s *session) discardIncomingFrames() {
 
 // superviseConnection sends keepalives, and returns when the node is no longer ready.
 func (s *session) superviseConnection(ctx context.Context) {
-	interval := standardIdleTimeout / 3
-	if s.hasPeers {
-		interval = keepaliveInterval
-	}
-	ticker := time.NewTicker(interval)
+	ticker := time.NewTicker(keepaliveInterval)
 	defer ticker.Stop()
 	for s.server.config.Ready() == nil {
 		select {

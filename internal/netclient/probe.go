@@ -1,0 +1,100 @@
+package netclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+)
+
+// A paused or disconnected member neither answers nor closes its connections. A request that waits
+// for probeDelay therefore checks the member's health, which tells it from one that is merely slow.
+const (
+	probeDelay   = 500 * time.Millisecond
+	probeTimeout = time.Second
+	healthPath   = "/healthz"
+)
+
+var errUnresponsive = fmt.Errorf("the member did not answer GET %s within %s", healthPath, probeTimeout)
+
+// MarkRepeatable lets a request that changes nothing move to another member after it was sent, as a GET does.
+func MarkRepeatable(request *http.Request) {
+	request.Header[idempotencyHeader] = nil // By the convention of net/http, this header is not sent.
+}
+
+// LearnMembers asks a service for its members, so that a later request can fail over even if the
+// member at the service's URL is down by then. Any response is a success.
+func (c *Client) LearnMembers(ctx context.Context, service string) error {
+	return requestHealth(ctx, c.failoverClient, service)
+}
+
+func requestHealth(ctx context.Context, client *http.Client, baseURL string) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+healthPath, nil)
+	if err != nil {
+		return err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return err
+	}
+	_, _ = io.CopyN(io.Discard, response.Body, 1<<10) // Lets the connection be reused.
+	return response.Body.Close()
+}
+
+// sendWithProbes is sendDirectly, but fails once member stops answering health checks.
+func (c *Client) sendWithProbes(request *http.Request, member string) (*http.Response, error) {
+	ctx, cancel := context.WithCancelCause(request.Context())
+	answered := make(chan struct{})
+	timer := time.AfterFunc(probeDelay, func() {
+		if !c.probeUntilAnswered(member, answered) {
+			cancel(errUnresponsive)
+		}
+	})
+	response, err := c.sendDirectly(request.WithContext(ctx))
+	timer.Stop()
+	close(answered)
+	if err != nil {
+		if cancel(nil); errors.Is(context.Cause(ctx), errUnresponsive) {
+			err = fmt.Errorf("%s: %w", member, errUnresponsive)
+		}
+		return nil, err
+	}
+	response.Body = cancelingBody{response.Body, cancel}
+	return response, nil
+}
+
+// probeUntilAnswered returns true once answered is closed, and false if a health check fails before
+// that. Concurrent requests share one check.
+func (c *Client) probeUntilAnswered(member string, answered <-chan struct{}) bool {
+	for {
+		probe := c.probes.DoChan(member, func() (any, error) { return nil, requestHealth(context.Background(), c.directClient, member) })
+		select {
+		case <-answered:
+			return true
+		case result := <-probe:
+			if result.Err != nil {
+				return false
+			}
+		}
+		select {
+		case <-answered:
+			return true
+		case <-time.After(probeDelay):
+		}
+	}
+}
+
+// cancelingBody releases a request's context when its response is closed.
+type cancelingBody struct {
+	io.ReadCloser
+	cancel context.CancelCauseFunc
+}
+
+func (b cancelingBody) Close() error {
+	defer b.cancel(nil)
+	return b.ReadCloser.Close()
+}
