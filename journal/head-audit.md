@@ -5,7 +5,7 @@
 The audit has to find a withheld final commit within 15 s, and must not fetch a commit that is merely on its way. It cannot tell the
 two apart except by waiting. Its requests must also not multiply with a view's partitions.
 
-## How long to wait
+## How long to wait: timers
 
 Each host is listed every 2 s. The rule for a head that differs grew in four steps, each after a failure:
 
@@ -24,6 +24,44 @@ undamaged repository (measured before the last step). With no relay connected th
 
 A head that still differs is not trusted either: it schedules a `getHeads` request, whose answer passes an identity barrier. The audit
 cursor advances once that repair has a marker in the checkpoint, so a host that is down keeps neither the cursor nor memory.
+
+## How long to wait: positions
+
+The timers above still failed on saturated machines: 7 undamaged repositories were fetched in one run and 975 in another, honest relays
+were demoted, and freshness p99 was 2.9 s after relays had returned from an outage. Reading the code gave five causes:
+
+1. The wait for a lagging stream ended after 30 s, or after 3 s without a commit from that host, also when the view itself was the cause.
+2. A view that was behind counted as catching up only while no relay had one current commit.
+3. A reader that waited for a revision had it fetched 2.3 s later, without any of the audit's rules.
+4. Every fetched commit counted against every relay, including commits that the relay delivered a moment later, that it had replaced by a
+   `#sync`, or that the view had shed more than a minute before.
+5. A relay that returned with a backlog made the audit wait, although the audit had already fetched that backlog.
+
+Now one function, `classifyDelivery`, decides for the audit and for readers alike, from evidence that a relay cannot use to its advantage:
+
+| Evidence | Conclusion | What a liar gains |
+|---|---|---|
+| The commit is in the pipeline | In transit | Nothing: a false copy demotes it |
+| The stream's last commit from that host is 3 s later, by that host's clock | Skipped | An earlier fetch, once the other relay has passed the commit too |
+| Inputs pile up in this node, it was not scheduled, or it has just reconnected, and the median applied commit is old | In transit, while that lasts or the stream gains on real time | Nothing: the evidence is local, rejected inputs do not count, and a lag cannot fall for ever |
+| None of these | In transit until the commit is 10 s old, then overdue | 10 s |
+| The stream has not reached the last overdue commit | It counts as down | Nothing |
+
+Each head has its own deadline, counted from its revision but no earlier than the previous listing. With one deadline for a page, a commit
+just after the page's listing would wait twice.
+
+Options rejected by reasoning:
+
+- **Progress frames from the relay** ("I have published everything up to time T"). A claim of slow progress has to be capped just the
+  same, so it adds a protocol extension and no information that the commits' own revisions lack.
+- **Waiting for as long as a relay delivers older commits.** A relay that delays everything by a minute looks exactly like one that is
+  a minute behind. No rule can both wait for the second and repair within 15 s with the first, so a relay more than 10 s behind counts as down.
+- **Only the 10 s deadline.** Simpler, but every lost final commit would take 10 s, and a view that stays overloaded would never find one.
+
+The cost is that a lost final commit on a host with no later commit takes 10 s instead of 5.
+
+A relay is blamed only for a commit that it passed, that no stream announced, and that it still has not delivered one period later.
+Relays no longer shed commits: that was the one way in which an honest relay reordered a host's commits by many seconds.
 
 ## Who asks
 

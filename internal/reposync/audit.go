@@ -3,7 +3,6 @@ package reposync
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"mumble.social/mumble/internal/hostapi"
@@ -19,10 +18,8 @@ const (
 	minSweepIntervals = 3
 	// A host that has never answered is probably an obsolete directory entry.
 	maxUnseenHostRetryDelay = time.Minute
-	// maxStreamWait bounds the wait for a stream that lags without catching up, as a liar's can.
-	maxStreamWait       = 30 * time.Second
-	maxAuditCursorBytes = 1024
-	maxWebResolveTime   = 10 * time.Second
+	maxAuditCursorBytes     = 1024
+	maxWebResolveTime       = 10 * time.Second
 )
 
 // auditState is the progress of one host's head audit.
@@ -35,10 +32,9 @@ type auditState struct {
 	isCaughtUp bool
 	progressAt time.Time // When the host's data last changed the sink, or the audit was last deferred.
 	lastError  error
-	// streamRev is the revision of the host's commit that a stream last delivered, at streamAt.
-	streamRev    ids.TID
-	streamAt     time.Time
-	eventsLostAt time.Time // When a stream last could not resume at its cursor.
+	// overdueRev is the latest head that no stream delivered in time, as of overdueAt.
+	overdueRev ids.TID
+	overdueAt  time.Time
 }
 
 // auditor follows one host's heads. It finds the damage that no later commit reveals, backfills an
@@ -53,6 +49,9 @@ type auditor struct {
 	isBackfill bool
 	// isAfterReset is set until the listing that follows a restore of the host ends.
 	isAfterReset bool
+	// completedAt is the start of the last request that reached the end of the listing. Heads that are
+	// listed later have changed since about then.
+	completedAt time.Time
 }
 
 // sinkError marks a failure of the sink, which stops the engine, among those of a host.
@@ -133,6 +132,9 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 		case isStandard:
 			a.cursor = ""
 			err := a.sweepHost(ctx)
+			if err == nil {
+				a.completedAt = listedAt
+			}
 			return time.Now().Add(max(minSweepIntervals*e.config.AuditInterval, time.Since(listedAt))), err
 		case err != nil:
 			return time.Time{}, err
@@ -150,6 +152,7 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 			a.cursor = page.Cursor
 		}
 		if !page.More {
+			a.completedAt = listedAt
 			return listedAt.Add(e.config.AuditInterval), nil
 		}
 	}
@@ -177,151 +180,6 @@ func (a *auditor) sweepHost(ctx context.Context) error {
 			}
 		}
 	}
-}
-
-// comparePage starts a repair for each listed head that still differs after the grace period. The
-// cursor is stored once those repairs are in the checkpoint.
-func (a *auditor) comparePage(ctx context.Context, heads []hostapi.Head, cursor string, hasMore bool) error {
-	e, h := a.engine, a.host
-	listedAt := time.Now()
-	e.metrics.auditedHeads.Add(float64(len(heads)))
-	heads = slices.DeleteFunc(heads, func(head hostapi.Head) bool {
-		_, err := ids.ParseDID(string(head.DID))
-		return err != nil || !e.config.Slots.Contains(head.DID.Slot())
-	})
-	heads, err := a.selectDiffering(heads)
-	if err != nil {
-		return err
-	}
-	if heads, err = a.waitForStreams(ctx, heads, listedAt, hasMore); err != nil {
-		return err
-	}
-	var span *cursorSpan
-	e.withLock(func() { span = h.audit.cursor.openSpan(cursor) })
-	for chunk := range slices.Chunk(heads, markerPageSize) {
-		if err := a.repairDiffering(ctx, chunk, span); err != nil {
-			return err // The engine is stopping, so the span need not be finished.
-		}
-	}
-	e.withLock(func() { e.finish(receipt{span: span}) })
-	return nil
-}
-
-// differs reports whether a listed head shows that the stored one needs a check.
-func (a *auditor) differs(stored *Head, listed *hostapi.Head) bool {
-	mayHaveRolledBack := a.isAfterReset && listed.Active && listed.Rev < stored.Rev
-	return mayHaveRolledBack || differsFromListing(stored, ParseAccountStatus(listed.Active, listed.Status), listed.Rev, listed.Commit)
-}
-
-// compareInMemory returns the heads that may differ from ours, and those for which ours is not in
-// memory. It creates no entry, which makes the common case cheap.
-func (a *auditor) compareInMemory(heads []hostapi.Head) (differing, uncached []hostapi.Head) {
-	e := a.engine
-	for chunk := range slices.Chunk(heads, 256) {
-		e.withLock(func() {
-			for i := range chunk {
-				listed := &chunk[i]
-				entry := e.entries[listed.DID]
-				if entry != nil && (entry.repair.isActive() || entry.queuedOutputs > 0) {
-					differing = append(differing, *listed) // What is in memory may yet change or be lost.
-				} else if stored := e.peekHead(listed.DID); stored == nil {
-					uncached = append(uncached, *listed)
-				} else if a.differs(stored, listed) {
-					differing = append(differing, *listed)
-				}
-			}
-		})
-	}
-	return differing, uncached
-}
-
-// selectDiffering returns the heads that may differ from ours.
-func (a *auditor) selectDiffering(heads []hostapi.Head) ([]hostapi.Head, error) {
-	differing, uncached := a.compareInMemory(heads)
-	for i := range uncached {
-		stored, err := a.engine.loadHead(uncached[i].DID)
-		if err != nil {
-			return nil, sinkError{err}
-		}
-		if a.differs(&stored, &uncached[i]) {
-			differing = append(differing, uncached[i])
-		}
-	}
-	return differing, nil
-}
-
-// waitForStreams gives the streams time to deliver the listed heads, so that no undamaged repository
-// is fetched: the grace period, and while they are still behind the listing. It returns those still missing.
-func (a *auditor) waitForStreams(ctx context.Context, heads []hostapi.Head, listedAt time.Time, hasMore bool) ([]hostapi.Head, error) {
-	e := a.engine
-	var caughtUpAt time.Time
-	for checkCount := 0; len(heads) > 0; checkCount++ {
-		now, newestRev, mustWait := time.Now(), findNewestRev(heads), false
-		graceStart := listedAt
-		e.withLock(func() {
-			audit := &a.host.audit
-			// Trusting the host's clock saves the grace period where many old heads are expected to differ.
-			if hasMore || !audit.isComplete || now.Sub(audit.eventsLostAt) < maxStreamWait {
-				graceStart = now.Add(-max(e.wallClock().Sub(newestRev.Time()), now.Sub(listedAt)))
-			}
-			if e.isCatchingUp(a.host, now) {
-				caughtUpAt, audit.progressAt = now, now
-			}
-			isInGrace := !a.isBackfill && now.Sub(graceStart) < e.config.AuditGrace || now.Sub(caughtUpAt) < lagWindow
-			// A relay can lag for one host only. Its revisions all come from that host's clock.
-			isApproaching := audit.streamRev < newestRev && now.Sub(audit.streamAt) < e.config.AuditGrace && now.Sub(listedAt) < maxStreamWait
-			mustWait = e.hasStream(a.host) && (isInGrace || isApproaching) || e.isConnecting(a.host)
-		})
-		if !mustWait {
-			break
-		}
-		if err := sleep(ctx, computeRetryDelay(checkCount, 2*tickInterval), nil); err != nil {
-			return nil, err
-		}
-		differing, uncached := a.compareInMemory(heads)
-		heads = append(differing, uncached...)
-	}
-	return heads, nil
-}
-
-func findNewestRev(heads []hostapi.Head) (newest ids.TID) {
-	for i := range heads {
-		newest = max(newest, heads[i].Rev)
-	}
-	return newest
-}
-
-func (a *auditor) repairDiffering(ctx context.Context, heads []hostapi.Head, span *cursorSpan) error {
-	e, h := a.engine, a.host
-	dids := make([]ids.DID, len(heads))
-	for i, head := range heads {
-		dids[i] = head.DID
-	}
-	// The barrier makes sure that a host is not ignored for an account that has just moved to it.
-	if _, err := waitForBarrier(ctx, e.mirror.StartBarrier()); err != nil {
-		return err
-	}
-	e.resolveWebDIDs(ctx, dids)
-	// A host that fails keeps its repairs in memory. More are then left to the checkpoint.
-	if err := e.lockAndWaitUntil(ctx, func() bool { return e.hasRepairCapacity(h) || h.untriedCount == 0 }); err != nil {
-		return err
-	}
-	err := e.updateRepos(dids, func(i int, entry *repoEntry, now time.Time) {
-		if getHostURL(&entry.identity) != h.url || !e.admitAccount(h, entry) {
-			return
-		}
-		head := &heads[i]
-		entry.observeListing(ParseAccountStatus(head.Active, head.Status), head.Rev, head.Commit, now)
-		if a.isAfterReset && a.differs(&entry.head, head) {
-			entry.requestCheck(now, false) // It records a rollback.
-		}
-		e.flushEffects(entry, now)
-		e.finishAfterOutput(entry, span.newReceipt())
-	})
-	if err != nil {
-		return sinkError{err}
-	}
-	return nil
 }
 
 // resolveWebDIDs fetches the documents of those dids that the mirror cannot know from the directory.

@@ -15,9 +15,10 @@
 //	machine, machine_repair, repairstate    the state machine
 //	source, input, verifier, verify         from a socket to the machine
 //	host, request, fetch, snapshot          the machine's requests to hosts
-//	audit, directory                        inputs that no stream delivers
+//	audit, compare, directory               inputs that no stream delivers
+//	missing, backlog                        whether a commit is in transit or lost
 //	entry, output, cursor                   from the machine to the sink
-//	health, failover, shedding, quota       policies for sources
+//	health, withholding, failover, shedding, quota   policies for sources
 //
 // # Concurrency
 //

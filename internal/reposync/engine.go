@@ -24,6 +24,7 @@ import (
 const (
 	defaultCacheBytes     = 32 << 20
 	defaultAuditGrace     = 3 * time.Second
+	defaultMaxStreamLag   = 10 * time.Second
 	defaultMaxHostRepairs = 32 << 10
 	maxPrioritizedQueue   = 4096
 )
@@ -46,8 +47,12 @@ type Config struct {
 	CacheBytes int64
 	// AuditInterval is how often each host is asked for its changed heads. Default: 2 s.
 	AuditInterval time.Duration
-	// AuditGrace is how long a listed head may take to arrive on a stream. Default: 3 s.
+	// AuditGrace is how far a stream may reorder one host's commits. A stream that has delivered
+	// commits that much later than a listed head has skipped it. Default: 3 s.
 	AuditGrace time.Duration
+	// MaxStreamLag is how long a stream that has not skipped a commit may take to deliver it, unless
+	// this node is the cause of the delay. A later stream counts as down. Default: 10 s.
+	MaxStreamLag time.Duration
 	// AuditGateway, if its BaseURL is set, is the auditgateway.Gateway of another partition.
 	AuditGateway xrpc.Client
 	// HeadsOnlyAfter, if positive, reads all relays but the fastest as heads only once they have been
@@ -99,7 +104,7 @@ type Engine struct {
 	inputBytes   int       // Charged to all sources.
 	heldBytes    int       // In all reorder buffers.
 	webBarriers  int       // did:web barriers in progress.
-	shedAt       time.Time // When a bulk commit was last dropped for lack of memory.
+	sampledAt    time.Time // When the backlogs were last sampled.
 	output       outputQueues
 
 	sources    map[string]*source
@@ -123,6 +128,7 @@ func NewEngine(node *daemon.Node, config Config, sink Sink) (*Engine, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
 	config.AuditInterval = cmp.Or(config.AuditInterval, DefaultAuditInterval)
 	config.AuditGrace = cmp.Or(config.AuditGrace, defaultAuditGrace)
+	config.MaxStreamLag = cmp.Or(config.MaxStreamLag, defaultMaxStreamLag)
 	config.MaxHostRepairs = cmp.Or(config.MaxHostRepairs, defaultMaxHostRepairs)
 	processorCount := runtime.GOMAXPROCS(0)
 	e := &Engine{
@@ -188,7 +194,8 @@ func (e *Engine) startTasks(ctx context.Context, group *errgroup.Group, director
 	}
 	e.spawn(func(ctx context.Context) error { return e.followDirectory(ctx, directorySeq) })
 	e.spawn(e.runPeriodicBarriers)
-	e.spawn(e.runHealthChecks)
+	e.spawn(e.runBacklogSampling)
+	e.spawn(e.runWithholdingChecks)
 	e.spawn(e.runPrioritizer)
 	if len(e.config.Relays) > 1 && e.config.HeadsOnlyAfter > 0 {
 		e.spawn(e.runFailover)
@@ -305,7 +312,7 @@ func (e *Engine) runPrioritizer(ctx context.Context) error {
 			dids = append(dids, <-e.prioritized)
 		}
 		err := e.updateRepos(dids, func(_ int, entry *repoEntry, now time.Time) {
-			if !entry.repair.isActive() && !e.isCatchingUp(nil, now) {
+			if !entry.repair.isActive() && !e.isCatchingUp(now) {
 				entry.observeRevHint(entry.head.Rev+1, now)
 			}
 			entry.isPrioritized = true

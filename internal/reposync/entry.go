@@ -173,7 +173,7 @@ func (e *Engine) flushEffects(entry *repoEntry, now time.Time) {
 		e.setMarker(entry, NewHostID(getHostURL(&entry.identity)))
 	}
 	for i := range entry.transitions {
-		e.queueTransition(entry, &entry.transitions[i], now)
+		e.queueTransition(entry, &entry.transitions[i])
 	}
 	clear(entry.transitions)
 	entry.transitions = entry.transitions[:0]

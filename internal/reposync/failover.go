@@ -85,7 +85,10 @@ func (e *Engine) checkAnnouncements(src *source, now time.Time) (reason string) 
 		defer e.notifyProgress()
 	}
 	for pending.len() > 0 && e.hasCommit(pending.front().summary) {
-		pending.pop()
+		summary := pending.pop().summary
+		if head := e.peekHead(summary.DID); head != nil {
+			src.notePosition(head.Host, summary.Rev)
+		}
 	}
 	reason = "disconnected"
 	for _, full := range e.sources {

@@ -1,31 +1,20 @@
 package reposync
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"time"
 )
 
 const (
-	// A source is behind if even its newest commits are older than maxCurrentLag. It is judged over
-	// lagWindow, and presumed behind for that long after it resumes from a cursor.
+	// A source is behind if even its newest commits are older than maxCurrentLag, over lagWindow.
 	maxCurrentLag = 1500 * time.Millisecond
 	lagWindow     = time.Second
-	// A source that is behind delays the head audit only if, within catchUpWindow, it has delivered
-	// a new commit and has either gained on real time or been slowed down by us.
-	catchUpWindow = 4 * time.Second
 
 	demotionPeriod = 30 * time.Second
 	// invalidEventPenalty is how long each invalid event pauses its source, which limits the rate of
 	// invalid events and leaves a source's valid ones fresh.
 	invalidEventPenalty = time.Millisecond
-	// A relay is demoted if in one withholdingWindow it lacks maxWithheldCommits that had to be
-	// fetched from hosts, or delivers less than half of what another relay does.
-	withholdingWindow  = 10 * time.Second
-	maxWithheldCommits = 3
-	minComparedCommits = 20
-	reasonWithheld     = "withheld_commits"
 
 	// maxReadinessStall is how long a host that makes no progress can keep the engine from being ready.
 	maxReadinessStall = 30 * time.Second
@@ -33,118 +22,77 @@ const (
 
 // sourceHealth is what has been observed of a source. Engine.mu guards it.
 type sourceHealth struct {
-	isConnected   bool
-	hasAttempted  bool // A connection has succeeded or failed.
-	hasExtensions bool
-	lastError     error
-	connectedAt   time.Time
-	resumedAt     time.Time // When it first connected with a backlog.
-	backlogEndSeq int64     // Its last event when it connected, until that has arrived; otherwise 0.
-	receivedAt    time.Time // When the last commit arrived.
-	currentAt     time.Time // When a commit last arrived within maxCurrentLag.
-	appliedAt     time.Time // When the last commit from it was applied.
-	blockedAt     time.Time // When it was last over its memory budget.
+	isConnected    bool
+	hasAttempted   bool // A connection has succeeded or failed.
+	hasExtensions  bool
+	lastError      error
+	connectedAt    time.Time
+	disconnectedAt time.Time // When its last connection ended.
+	eventsLostAt   time.Time // When it last could not resume at our cursor.
+	backlogEndSeq  int64     // Its last event when it connected, until that has arrived; otherwise 0.
+	receivedAt     time.Time // When the last commit arrived.
+	currentAt      time.Time // When a commit last arrived within maxCurrentLag.
+	blockedAt      time.Time // When it was last over its memory budget.
 
 	// lag is the lowest age of a commit that arrived since about lagWindow ago, and windowLag the
 	// lowest since windowStart. A minimum is immune to hosts with slow clocks.
 	lag, windowLag time.Duration
 	windowStart    time.Time
-	gainedAt       time.Time // When lag last fell from one window to the next.
 
-	commitCount, withheldCount int // In the current withholdingWindow.
-	demotedUntil               time.Time
-	demotionReason             string
-	penalty                    time.Duration
+	demotedUntil   time.Time
+	demotionReason string
+	penalty        time.Duration
 }
 
-func (s *sourceHealth) noteConnection(hasBacklog bool, now time.Time) {
-	if hasBacklog && s.connectedAt.IsZero() {
-		s.resumedAt = now
-	}
-	s.isConnected, s.hasAttempted, s.lastError, s.connectedAt = true, true, nil, now
-}
-
-func (s *sourceHealth) noteFrames(batch *receivedFrames, now, wallTime time.Time) {
+func (src *source) noteFrames(batch *receivedFrames, now, wallTime time.Time) {
 	if batch.commitCount == 0 {
 		return
 	}
-	s.commitCount += batch.commitCount
+	s := &src.health
 	age := max(0, wallTime.Sub(batch.newestRev.Time()))
-	if now.Sub(s.receivedAt) > lagWindow && now.Sub(s.blockedAt) > catchUpWindow {
-		s.windowLag, s.windowStart, s.lag, s.gainedAt = age, now, age, now
+	if now.Sub(s.receivedAt) > lagWindow {
+		s.lag, s.windowLag, s.windowStart = age, age, now
 	} else if now.Sub(s.windowStart) > lagWindow {
 		s.lag, s.windowLag, s.windowStart = s.windowLag, age, now
 	}
-	if age < s.lag-lagWindow/4 {
-		s.lag, s.gainedAt = age, now
-	}
 	if age <= maxCurrentLag {
 		s.currentAt = now
+		src.withholding.currentCount += batch.commitCount
+	} else {
+		src.withholding.lateCount += batch.commitCount
 	}
-	s.windowLag, s.receivedAt = min(s.windowLag, age), now
+	s.lag, s.windowLag, s.receivedAt = min(s.lag, age), min(s.windowLag, age), now
 }
 
-// noteSeq ends the backlog at once if the source has said where it ends.
-func (s *sourceHealth) noteSeq(seq int64, now time.Time) {
-	if s.backlogEndSeq > 0 && seq >= s.backlogEndSeq {
-		s.backlogEndSeq, s.resumedAt = 0, time.Time{}
+// noteSeq ends a short backlog at once if the source has said where it ends.
+func (src *source) noteSeq(seq int64, now time.Time) {
+	if s := &src.health; s.backlogEndSeq > 0 && seq >= s.backlogEndSeq {
+		s.backlogEndSeq = 0
 		s.lag = min(s.lag, now.Sub(s.connectedAt))
 		s.windowLag = min(s.windowLag, s.lag)
+		if now.Sub(s.connectedAt) < maxCurrentLag {
+			src.backlog.end()
+		}
 	}
 }
 
 func (src *source) isBehind(now time.Time) bool {
 	s := &src.health
-	isReceiving := src.isBlocked || now.Sub(s.receivedAt) < lagWindow
-	return s.isConnected && (isReceiving && s.lag > maxCurrentLag || s.receivedAt.IsZero() && now.Sub(s.resumedAt) < lagWindow)
-}
-
-func (src *source) isCatchingUp(now time.Time) bool {
-	s := &src.health
-	isRecent := func(at time.Time) bool { return now.Sub(at) < catchUpWindow }
-	isGaining := isRecent(s.appliedAt) && (isRecent(s.gainedAt) || isRecent(s.blockedAt))
-	return src.isBehind(now) && (src.isBlocked || isRecent(s.resumedAt) || isGaining)
+	return s.isConnected && (src.isBlocked || now.Sub(s.receivedAt) < lagWindow) && s.lag > maxCurrentLag
 }
 
 func (s *sourceHealth) isDemoted(now time.Time) bool { return now.Before(s.demotedUntil) }
 
-// isCatchingUp reports whether the commits of h that are missing now will probably still arrive on a
-// stream, because no source is current and one is working off a backlog. h may be nil.
-func (e *Engine) isCatchingUp(h *host, now time.Time) bool {
-	if e.recordSink == nil {
-		return h != nil && h.source != nil && !h.policy.Banned && h.source.isCatchingUp(now)
-	}
-	isAnyCatchingUp := false
-	for _, src := range e.sources {
-		if src.health.isConnected && !src.isBehind(now) && now.Sub(src.health.receivedAt) < lagWindow {
+// isConnecting reports whether no relay is connected, but one is still on its first attempt.
+func (e *Engine) isConnecting() bool {
+	isAttempting := false
+	for src := range e.listStreams(nil) {
+		if src.health.isConnected {
 			return false
 		}
-		isAnyCatchingUp = isAnyCatchingUp || src.isCatchingUp(now)
+		isAttempting = isAttempting || !src.health.hasAttempted
 	}
-	return isAnyCatchingUp
-}
-
-// hasSource reports whether a source that carries the commits of h satisfies isMatch. h may be nil.
-func (e *Engine) hasSource(h *host, isMatch func(*sourceHealth) bool) bool {
-	if e.recordSink == nil {
-		return h != nil && h.source != nil && !h.policy.Banned && isMatch(&h.source.health)
-	}
-	for _, src := range e.sources {
-		if isMatch(&src.health) {
-			return true
-		}
-	}
-	return false
-}
-
-// hasStream reports whether a source that carries the commits of h is connected.
-func (e *Engine) hasStream(h *host) bool {
-	return e.hasSource(h, func(s *sourceHealth) bool { return s.isConnected })
-}
-
-// isConnecting reports whether no such source is connected, but one is still on its first attempt.
-func (e *Engine) isConnecting(h *host) bool {
-	return !e.hasStream(h) && e.hasSource(h, func(s *sourceHealth) bool { return !s.hasAttempted })
+	return isAttempting
 }
 
 // blameSource demotes a source that delivered invalid data.
@@ -161,50 +109,6 @@ func (e *Engine) demote(src *source, reason string, now time.Time) {
 	src.health.demotedUntil, src.health.demotionReason = now.Add(demotionPeriod), reason
 }
 
-// blameWithholding notes that a commit made at madeAt had to be fetched from its host.
-func (e *Engine) blameWithholding(madeAt, now time.Time) {
-	if now.Sub(e.shedAt) < time.Minute {
-		return // We may have dropped it ourselves.
-	}
-	for _, src := range e.sources {
-		if s := &src.health; s.isConnected && s.connectedAt.Before(madeAt) && !src.isBehind(now) {
-			if s.withheldCount++; s.withheldCount >= maxWithheldCommits {
-				e.demote(src, reasonWithheld, now)
-			}
-		}
-	}
-}
-
-// runHealthChecks compares the relays with each other.
-func (e *Engine) runHealthChecks(ctx context.Context) error {
-	for {
-		windowStart := time.Now()
-		if err := sleep(ctx, withholdingWindow, nil); err != nil {
-			return err
-		}
-		e.withLock(func() { e.compareSources(windowStart, time.Now()) })
-	}
-}
-
-func (e *Engine) compareSources(windowStart, now time.Time) {
-	isComparable := func(src *source) bool {
-		s := &src.health
-		return src.host == nil && s.isConnected && s.connectedAt.Before(windowStart) && s.gainedAt.Before(windowStart) && !src.isBehind(now)
-	}
-	highestCount := 0
-	for _, src := range e.sources {
-		if isComparable(src) {
-			highestCount = max(highestCount, src.health.commitCount)
-		}
-	}
-	for _, src := range e.sources {
-		if isComparable(src) && highestCount >= minComparedCommits && src.health.commitCount < highestCount/2 {
-			e.demote(src, reasonWithheld, now)
-		}
-		src.health.commitCount, src.health.withheldCount = 0, 0
-	}
-}
-
 // Ready returns nil once the sink has caught up since Run started: the directory is applied, the
 // streams are current or unreachable, and every host has been audited and its repairs tried, has
 // failed, or has made no progress for 30 s. After that it never fails again.
@@ -218,7 +122,7 @@ func (e *Engine) Ready() error {
 	if e.directory.identityTime.IsZero() || e.recordSink != nil && !e.directory.hasHosts {
 		return errors.New("waiting for the directory")
 	}
-	if e.isCatchingUp(nil, now) || e.isConnecting(nil) {
+	if e.isCatchingUp(now) || e.isConnecting() {
 		return errors.New("reading the backlog of the relays")
 	}
 	var pending []*host

@@ -276,7 +276,7 @@ func (e *Engine) takeJobs(queue *repairQueue, limit int, now time.Time) []*repai
 	var jobs []*repairJob
 	for len(jobs) < limit && queue.Len() > 0 && !queue.entries[0].schedule.dueAt.After(now) {
 		entry := queue.entries[0]
-		if entry.isWaitingForInput() {
+		if entry.isWaitingForInput() || e.isWaitingForStream(entry, now) {
 			entry.schedule.dueAt = now.Add(inputWaitDelay)
 			heap.Fix(queue, 0)
 			continue

@@ -190,6 +190,9 @@ func (e *Engine) deliverInputs(entry *repoEntry, now time.Time) {
 			return
 		}
 		entry.inputs.pop()
+		if in.isCommit() && entry.head.Exists() {
+			in.source.notePosition(entry.head.Host, in.summary.Rev)
+		}
 		if in.isShed {
 			entry.shedRev = 0
 		}

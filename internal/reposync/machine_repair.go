@@ -9,9 +9,6 @@ import (
 )
 
 const (
-	// streamTimeout is how long a commit that only the host's head revealed may take to arrive on a
-	// stream before it is fetched.
-	streamTimeout = 2 * time.Second
 	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = 10 * time.Second
 	// maxHintAttempts is how often a check is tried when nothing proves that it is needed. The head
@@ -227,10 +224,8 @@ func (m *repoMachine) observeActiveHead(ticket repairTicket, target *signedCommi
 	case target.rev <= m.head.Rev || m.storesRecords && !m.head.Commit.Defined():
 		m.escalate()
 	case repair.required || !m.head.Commit.Defined():
-	case len(m.held) > 0:
+	default: // Only a hint revealed the commits. The caller waits further while they are in transit.
 		repair.retryAt = now.Add(reorderTimeout)
-	default:
-		repair.retryAt = now.Add(streamTimeout)
 	}
 }
 

@@ -79,7 +79,7 @@ func newSerialNetwork(t testing.TB, options ...networkOption) *testNetwork {
 		t: t, directory: identitytest.Start(t), sink: newMemorySink(true),
 		hosts:  [2]*mockHost{startMockHost(t, false), startMockHost(t, false)},
 		relays: [2]*mockRelay{startMockRelay(t), startMockRelay(t)},
-		config: Config{Slots: ids.AllSlots, CacheBytes: 1 << 16, AuditInterval: 50 * time.Millisecond, AuditGrace: 200 * time.Millisecond},
+		config: Config{Slots: ids.AllSlots, CacheBytes: 1 << 16, AuditInterval: 50 * time.Millisecond, AuditGrace: 200 * time.Millisecond, MaxStreamLag: 600 * time.Millisecond},
 	}
 	n.recordSink = memoryRecordSink{n.sink}
 	for _, option := range options {

@@ -80,7 +80,7 @@ func (e *Engine) queueCheckpoint(entry *repoEntry, checkpoint CheckpointEntry) {
 }
 
 // queueTransition queues a transition in the lane that its cost and origin call for.
-func (e *Engine) queueTransition(entry *repoEntry, step *transition, now time.Time) {
+func (e *Engine) queueTransition(entry *repoEntry, step *transition) {
 	item := &outputItem{entry: entry, change: step.Change, weight: 1 + len(step.Ops)}
 	isBulk := false
 	switch step.cause {
@@ -103,7 +103,7 @@ func (e *Engine) queueTransition(entry *repoEntry, step *transition, now time.Ti
 	if step.Identity != nil {
 		entry.unackedIdentities++
 	}
-	e.recordTransition(entry, step, now)
+	e.recordTransition(step)
 	// Urgency promotes only light changes. Otherwise any reader could move a purge to the live lane.
 	isUrgent := step.Previous.State == AwaitingHost || entry.isPrioritized
 	e.queueOutput(item, isBulk && !(isUrgent && item.weight <= maxUrgentWeight))

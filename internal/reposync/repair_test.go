@@ -84,17 +84,6 @@ func TestWithheldFinalCommitIsFound(t *testing.T) {
 	})
 }
 
-func TestWithholdingRelaysAreDemoted(t *testing.T) {
-	n, account := startWithAccount(t)
-	for range maxWithheldCommits {
-		account.commit(newPost())
-	}
-	n.waitUntilSynchronized(account)
-	if status, _ := n.engine().GetSource(n.relays[0].url); !status.Demoted || status.Reason != reasonWithheld {
-		t.Errorf("source = %+v, expected it to be demoted for %s", status, reasonWithheld)
-	}
-}
-
 func TestViewConvergesAndRestartsWithEveryRelayDown(t *testing.T) {
 	n, account := startWithAccount(t)
 	n.stop()
@@ -293,27 +282,11 @@ func TestRestartDoesNotWaitForTheGracePeriod(t *testing.T) {
 	n.publish(account.commit(newPost()))
 	n.waitUntilConsumed()
 	n.stop()
-	n.config.AuditGrace = time.Hour
+	n.config.AuditGrace, n.config.MaxStreamLag = time.Hour, time.Hour
 	n.publish(account.commit(newPost()))
 	n.start()
 	if head, _ := n.sink.LoadHead(account.DID); head.Commit != account.Head.CID {
 		t.Errorf("when ready, head = %+v, expected rev=%s", head, account.Head.Commit.Rev)
 	}
 	n.expectFetches(account, 0, 0)
-}
-
-func TestAuditWaitsForAStreamThatLagsForOneHost(t *testing.T) {
-	n := newNetwork(t, func(n *testNetwork) { n.config.AuditGrace = 2 * time.Second })
-	lagging, other := n.createAccount(n.hosts[0]), n.createAccount(n.hosts[1])
-	n.start()
-	var delayed []*firehose.Commit
-	for range 100 {
-		delayed = append(delayed, lagging.commit(newPost()))
-	}
-	for _, event := range delayed { // Over twice the grace period, beside current commits.
-		n.publish(event, other.commit(newPost()))
-		n.waitForHead(lagging.DID, "the commit is applied", func(head Head) bool { return head.Rev >= event.Rev })
-		time.Sleep(40 * time.Millisecond)
-	}
-	n.expectFetches(lagging, 0, 1)
 }

@@ -50,15 +50,15 @@ func (src *source) noteBlocked(start, now time.Time) {
 // could only be held, so they are dropped too while the repair lasts.
 func (e *Engine) shouldShed(src *source, entry *repoEntry, now time.Time) bool {
 	state := &src.shedding
-	if !now.Before(state.until) {
+	// A relay's cost is per byte, so fetching a commit again would only add to its overload.
+	if e.recordSink == nil || !now.Before(state.until) {
 		return false
 	}
 	if state.bulkBytes > maxSourceBytes/2 || e.inputBytes > maxInputBytes*3/4 && state.bulkBytes > guaranteedSourceBytes/2 {
 		state.extend(now)
-		e.shedAt = now
 		return true
 	}
-	return entry.shedRev != 0 || entry.repair.isActive()
+	return entry.shedRev != 0 || entry.isLarge && entry.repair.required
 }
 
 // shed turns in into a hint that its repository has advanced. It returns false if the entry has such

@@ -40,15 +40,18 @@ type source struct {
 	wake     signal
 	barriers chan pendingBarrier
 
-	cursor     cursorWindow
-	seq        *int64 // The last event received, or nil to subscribe at the live end.
-	inputBytes int
-	isBlocked  bool
-	disconnect context.CancelCauseFunc // Ends the current connection attempt.
-	lanes      [2]queue[*input]        // Inputs that wait for a verifier: live, then bulk.
-	health     sourceHealth
-	mode       relayMode
-	shedding   sheddingState
+	cursor      cursorWindow
+	seq         *int64 // The last event received, or nil to subscribe at the live end.
+	inputBytes  int
+	isBlocked   bool
+	disconnect  context.CancelCauseFunc // Ends the current connection attempt.
+	lanes       [2]queue[*input]        // Inputs that wait for a verifier: live, then bulk.
+	health      sourceHealth
+	mode        relayMode
+	shedding    sheddingState
+	backlog     backlogState
+	withholding withholdingState
+	positions   map[HostID]ids.TID // The revision of the last commit from each host that it delivered.
 }
 
 // pendingBarrier is the barrier that started after inputs were received.
@@ -63,7 +66,7 @@ func (e *Engine) addSource(sourceURL string, h *host) *source {
 	}
 	src := &source{
 		url: sourceURL, host: h, wake: newSignal(), barriers: make(chan pendingBarrier, maxPendingBarriers),
-		cursor: cursorWindow{key: sourcePrefix + sourceURL},
+		cursor: cursorWindow{key: sourcePrefix + sourceURL}, positions: make(map[HostID]ids.TID),
 	}
 	e.sources[sourceURL] = src
 	e.spawn(func(ctx context.Context) error { return e.runSource(ctx, src) })
@@ -131,10 +134,15 @@ func (e *Engine) noteConnection(src *source, window *stream.Window) {
 		src.seq = new(window.LastSeq)
 		e.finish(receipt{span: src.cursor.openSpan(strconv.FormatInt(window.LastSeq, 10))})
 	}
-	src.health.hasExtensions = window != nil
-	src.health.noteConnection(hasBacklog, time.Now())
-	if src.health.backlogEndSeq = 0; hasBacklog && window != nil {
-		src.health.backlogEndSeq = window.LastSeq
+	health, now := &src.health, time.Now()
+	// A source that reconnects at once gets no new backlog, or it could postpone the audit for ever.
+	if hasBacklog && now.Sub(health.disconnectedAt) > e.config.MaxStreamLag {
+		src.backlog.begin(now)
+	}
+	health.isConnected, health.hasAttempted, health.hasExtensions = true, true, window != nil
+	health.lastError, health.connectedAt, health.backlogEndSeq = nil, now, 0
+	if hasBacklog && window != nil {
+		health.backlogEndSeq = window.LastSeq
 	}
 	if src.host != nil {
 		// A host that was away may have been restored, which its stream need not show.
@@ -150,6 +158,9 @@ func (e *Engine) noteDisconnection(src *source, err error) (wasConnected bool) {
 	defer e.mu.Unlock()
 	wasConnected, src.mode.isHeadsOnly = src.health.isConnected, false
 	src.rewindToAnnouncements()
+	if wasConnected {
+		src.health.disconnectedAt = time.Now()
+	}
 	src.health.isConnected, src.health.hasAttempted, src.health.lastError = false, true, err
 	if frameError, ok := errors.AsType[*firehose.Error](err); ok && frameError.Name == "FutureCursor" {
 		// The source's sequence was reset. A host's new log is short and is what a relay republishes.
@@ -166,9 +177,9 @@ func (e *Engine) noteDisconnection(src *source, err error) (wasConnected bool) {
 func (e *Engine) noteLostEvents(src *source, name string) {
 	e.logger.Warn("source cannot resume at our cursor; the head audit repairs the difference", "source", src.url, "reason", name)
 	e.metrics.cursorLosses.WithLabelValues(name).Inc()
+	src.health.eventsLostAt = time.Now()
 	for _, h := range e.hosts {
 		if src.host == nil || src.host == h {
-			h.audit.eventsLostAt = time.Now()
 			h.audit.wake.notify()
 		}
 	}
@@ -247,7 +258,7 @@ func (e *Engine) waitForBudget(ctx context.Context, src *source) error {
 	err := e.waitUntil(ctx, func() bool {
 		src.isBlocked = src.mode.announcements.len() >= maxAnnouncements || src.inputBytes > maxSourceBytes || e.inputBytes > maxInputBytes && src.inputBytes > guaranteedSourceBytes
 		if src.isBlocked {
-			src.health.blockedAt = time.Now()
+			src.health.blockedAt, src.backlog.isUnderLoad = time.Now(), true
 			blockedAt = cmp.Or(blockedAt, src.health.blockedAt)
 		}
 		return !src.isBlocked
@@ -263,7 +274,7 @@ func (e *Engine) admitFrames(src *source, batch *receivedFrames) (admitted []*in
 	now, wallTime := time.Now(), e.wallClock()
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	src.health.noteFrames(batch, now, wallTime)
+	src.noteFrames(batch, now, wallTime)
 	for _, err := range batch.malformed {
 		e.reject("", src.url, reasonMalformedFrame, err.Error())
 		e.blameSource(src, reasonMalformedFrame, now)
@@ -273,7 +284,7 @@ func (e *Engine) admitFrames(src *source, batch *receivedFrames) (admitted []*in
 	}
 	if batch.lastSeq > 0 {
 		src.seq = new(batch.lastSeq)
-		src.health.noteSeq(batch.lastSeq, now)
+		src.noteSeq(batch.lastSeq, now)
 	}
 	cursor := ""
 	if src.seq != nil {
@@ -283,7 +294,9 @@ func (e *Engine) admitFrames(src *source, batch *receivedFrames) (admitted []*in
 	duplicateCount := 0
 	for i := range batch.events {
 		event := &batch.events[i]
+		src.withholding.noteEvent(&event.summary)
 		if head := e.peekHead(event.summary.DID); head != nil && event.isDuplicate(head) {
+			src.notePosition(head.Host, event.summary.Rev)
 			duplicateCount++
 			continue
 		}

@@ -79,6 +79,9 @@ func (e *Engine) reject(did ids.DID, sourceURL, reason, detail string) *Rejectio
 	}
 	rejection := &Rejection{Time: e.wallClock(), Source: sourceURL, Reason: reason, Detail: detail}
 	e.rejections.add(did, rejection)
+	if src := e.sources[sourceURL]; src != nil {
+		src.backlog.rejectedCount++
+	}
 	e.metrics.rejections.WithLabelValues(reason).Inc()
 	e.logger.Debug("input rejected", "did", did, "source", sourceURL, "reason", reason, "detail", detail)
 	return rejection
@@ -101,7 +104,7 @@ func (e *Engine) recordFinding(entry *repoEntry, found finding, now time.Time) {
 }
 
 // recordTransition updates the metrics and the sources' health.
-func (e *Engine) recordTransition(entry *repoEntry, step *transition, now time.Time) {
+func (e *Engine) recordTransition(step *transition) {
 	previous := &step.Previous
 	if previous.Exists() && previous.Epoch != step.Head.Epoch {
 		e.metrics.epochChanges.Inc()
@@ -109,19 +112,14 @@ func (e *Engine) recordTransition(entry *repoEntry, step *transition, now time.T
 	switch {
 	case step.cause == causeMetadata:
 	case step.cause == causeCommit && step.commit.source != nil:
-		step.commit.source.health.appliedAt = now
-		if h := e.hosts[entry.identity.Host]; h != nil {
-			h.audit.streamRev, h.audit.streamAt = step.Head.Rev, now
-		}
+		age := e.wallClock().Sub(step.Head.Rev.Time())
+		step.commit.source.backlog.noteApplied(age)
 		e.metrics.appliedCommits.Inc()
-		e.metrics.commitAge.Observe(e.wallClock().Sub(step.Head.Rev.Time()).Seconds())
+		e.metrics.commitAge.Observe(age.Seconds())
 	case !previous.Exists():
 		e.metrics.repairs.WithLabelValues("backfill").Inc()
 	default:
 		e.metrics.repairs.WithLabelValues([...]string{causeCommit: "commit", causeAdoption: "head", causeSnapshot: "snapshot", causePurge: "purge"}[step.cause]).Inc()
-		if step.cause == causeCommit && e.recordSink != nil && previous.State != AwaitingHost && !entry.identity.KeyReused {
-			e.blameWithholding(step.Head.Rev.Time(), now)
-		}
 	}
 }
 
