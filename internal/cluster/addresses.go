@@ -16,7 +16,9 @@ import (
 const LocalMachine = "localhost"
 
 // portOffsets gives the first port of each role, relative to the base port.
-var portOffsets = map[string]int{RoleDirectory: 0, RoleHost: 100, RoleRelay: 200, RoleMirror: 250, RoleView: 300, RoleIndexer: 400}
+var portOffsets = map[string]int{
+	RoleDirectory: 0, RoleLyingDirectory: 50, RoleHost: 100, RoleRelay: 200, RoleMirror: 250, RoleLyingRelay: 270, RoleView: 300, RoleIndexer: 400,
+}
 
 const dashboardPortOffset = 80
 
@@ -44,7 +46,7 @@ func (p *Plan) assignMachines() error {
 		assignedCount := 0
 		for _, node := range p.Nodes {
 			if node.Machine == "" && matchesAnyPattern(node.Name, pool.Nodes) {
-				node.Machine = machines[assignedCount%pool.Machines]
+				node.Machine, node.Site = machines[assignedCount%pool.Machines], pool.Site
 				assignedCount++
 			}
 		}

@@ -20,6 +20,9 @@ func (p *Plan) buildArgs(node *NodeSpec) []string {
 		node.Role, "--data-dir", node.DataDir, "--public-url", p.selectGroup(node)[0].URL,
 		"--admin-token-file", p.AdminTokenFile, "--allow-private-network",
 	}
+	if slices.Contains(testToolRoles, node.Role) {
+		args = slices.Insert(args, 0, "bench")
+	}
 	if node.Machine == LocalMachine {
 		args = append(args, "--listen", "127.0.0.1:"+strconv.Itoa(node.port), "--loopback-only")
 	} else {
@@ -46,12 +49,19 @@ func (p *Plan) buildRoleArgs(node *NodeSpec) []string {
 	switch node.Role {
 	case RoleDirectory:
 		return append(p.buildMemberArgs(node), "--no-rate-limits")
+	case RoleLyingDirectory:
+		return directory
+	case RoleLyingRelay:
+		return repeatFlag("--relay", p.selectNodes(node.Service, RoleRelay))
 	case RoleHost:
+		if liars := p.selectNodes(node.Service, RoleLyingDirectory); len(liars) > 0 {
+			directory = repeatFlag("--directory", liars)
+		}
 		return slices.Concat(directory, p.buildMemberArgs(node), p.buildHostArgs(node))
 	case RoleRelay:
 		return slices.Concat(directory, repeatFlag("--host", p.selectFirstNodes(RoleHost, p.topology.Hosts)))
 	case RoleMirror:
-		return slices.Concat(repeatFlag("--relay", p.selectNodes(node.Service, RoleRelay)), repeatFlag("--peer", p.selectNodes(node.Service, RoleMirror)))
+		return append([]string{"--relay", p.selectStreamOrigin(node.Service).URL}, repeatFlag("--peer", p.selectNodes(node.Service, RoleMirror))...)
 	case RoleIndexer:
 		return slices.Concat(directory, p.buildMemberArgs(node), repeatFlag("--relay", p.selectStreamSources(node)), p.buildIndexerArgs(node))
 	}
@@ -90,20 +100,33 @@ func (p *Plan) buildIndexerArgs(node *NodeSpec) []string {
 	return []string{"--slots", slots.String(), "--barrier-gateway", indexers[0].URL}
 }
 
-// selectStreamSources returns the two relays that a view reads or, if they
-// have mirrors, one mirror of each. Views and partitions are spread evenly.
+// selectStreamOrigin returns the node whose sequence numbers the subscribers of a relay get.
+func (p *Plan) selectStreamOrigin(relayService string) *NodeSpec {
+	if liars := p.selectNodes(relayService, RoleLyingRelay); len(liars) > 0 {
+		return liars[0]
+	}
+	return p.services[relayService][0]
+}
+
+// selectStreamSources returns the two relays that a view reads or, if they have mirrors, one mirror of each, in the
+// node's site if there is one. Views and partitions are spread evenly.
 func (p *Plan) selectStreamSources(node *NodeSpec) (sources []*NodeSpec) {
 	viewIndex := parseServiceIndex(node.Service)
 	for offset := range min(relaysPerView, p.topology.Relays) {
-		nodes := p.services[formatServiceName(RoleRelay, (viewIndex+offset)%p.topology.Relays)]
-		if mirrors := nodes[1:]; len(mirrors) > 0 {
-			mirrorIndex := viewIndex/p.topology.Relays*relaysPerView + offset
-			if node.Partition != nil {
-				mirrorIndex += *node.Partition
-			}
-			nodes = mirrors[mirrorIndex%len(mirrors):]
+		service := formatServiceName(RoleRelay, (viewIndex+offset)%p.topology.Relays)
+		mirrors := p.selectNodes(service, RoleMirror)
+		if len(mirrors) == 0 {
+			sources = append(sources, p.selectStreamOrigin(service))
+			continue
 		}
-		sources = append(sources, nodes[0])
+		if nearby := slices.DeleteFunc(slices.Clone(mirrors), func(mirror *NodeSpec) bool { return mirror.Site != node.Site }); len(nearby) > 0 {
+			mirrors = nearby
+		}
+		mirrorIndex := viewIndex/p.topology.Relays*relaysPerView + offset
+		if node.Partition != nil {
+			mirrorIndex += *node.Partition
+		}
+		sources = append(sources, mirrors[mirrorIndex%len(mirrors)])
 	}
 	return sources
 }

@@ -28,6 +28,7 @@ type Node struct {
 	PID       int    `json:"pid"` // Zero for a node on another machine.
 	DataDir   string `json:"dataDir"`
 	Partition *int   `json:"partition,omitempty"` // Only for indexers.
+	Site      string `json:"site,omitempty"`      // Of its pool of machines.
 }
 
 // Manifest lists the nodes of a running network.

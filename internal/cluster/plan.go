@@ -117,6 +117,20 @@ func (p *Plan) addNodes() {
 	for index := range t.Views {
 		p.addView(formatServiceName(RoleView, index))
 	}
+	p.addTestTools()
+}
+
+func (p *Plan) addTestTools() {
+	for index := range p.topology.Relays {
+		if p.topology.LyingRelays {
+			p.addNode(formatServiceName(RoleLyingRelay, index), formatServiceName(RoleRelay, index), RoleLyingRelay)
+		}
+	}
+	for index := range p.topology.Hosts {
+		if service := formatServiceName(RoleHost, index); p.topology.Services[service].LyingDirectory {
+			p.addNode(formatServiceName(RoleLyingDirectory, index), service, RoleLyingDirectory)
+		}
+	}
 }
 
 func (p *Plan) addView(service string) {

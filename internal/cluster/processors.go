@@ -9,7 +9,7 @@ const (
 )
 
 // processorWeights are the shares of the roles that process every commit, relative to that of a host.
-var processorWeights = map[string]int{RoleRelay: 2, RoleView: 6, RoleIndexer: 6}
+var processorWeights = map[string]int{RoleRelay: 2, RoleLyingRelay: 2, RoleView: 6, RoleIndexer: 6}
 
 // computeProcessorLimit returns GOMAXPROCS for a node of role, one of nodeCount on a machine with processorCount.
 func computeProcessorLimit(role string, nodeCount, processorCount int) int {

@@ -81,7 +81,7 @@ func (s savedNetwork) checkGroups(plan *Plan) error {
 func listStatefulNodes(nodes []*NodeSpec) (names []string) {
 	for _, node := range nodes {
 		isQueryNode := node.Role == RoleView && node.Name != node.Service
-		if node.Role != RoleMirror && !isQueryNode {
+		if node.Role != RoleMirror && !isQueryNode && !slices.Contains(testToolRoles, node.Role) {
 			names = append(names, node.Name)
 		}
 	}

@@ -15,11 +15,16 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"mumble.social/mumble/internal/netclient"
 )
 
 // maxStartFailures is how often a node may exit while WaitUntilReady waits for it.
 const maxStartFailures = 4
+
+// maxConcurrentProbes keeps the round trips to a thousand machines from adding up.
+const maxConcurrentProbes = 64
 
 // SupervisorConfig configures a Supervisor. The zero value runs every node of
 // a single-machine plan with this process's own binary.
@@ -82,18 +87,21 @@ func (s *Supervisor) LocalNodeCount() int { return len(s.processes) }
 // nodes on this machine or, if it has none, for the whole network, and then
 // writes the manifest.
 func (s *Supervisor) WaitUntilReady(ctx context.Context, names ...string) error {
+	waits, ctx := errgroup.WithContext(ctx)
+	waits.SetLimit(maxConcurrentProbes)
 	for _, node := range s.plan.Nodes {
-		isAwaited := slices.Contains(names, node.Name) || len(names) == 0 && (s.processes[node.Name] != nil || len(s.processes) == 0)
-		if !isAwaited {
-			continue
-		}
-		if err := s.waitForNode(ctx, node); err != nil {
-			return err
+		if slices.Contains(names, node.Name) || len(names) == 0 && (s.processes[node.Name] != nil || len(s.processes) == 0) {
+			waits.Go(func() error { return s.waitForNode(ctx, node) })
 		}
 	}
-	if len(names) > 0 {
-		return nil
+	if err := waits.Wait(); err != nil || len(names) > 0 {
+		return err
 	}
+	return s.PublishManifest()
+}
+
+// PublishManifest writes the manifest, and keeps it current from then on.
+func (s *Supervisor) PublishManifest() error {
 	s.manifestMutex.Lock()
 	defer s.manifestMutex.Unlock()
 	s.isPublished = true

@@ -29,6 +29,14 @@ const (
 	RoleView      = "view"
 )
 
+// Roles of the test tools that a workload's faults need. They are subcommands of `mumble bench`.
+const (
+	RoleLyingRelay     = "lying-relay"
+	RoleLyingDirectory = "lying-directory"
+)
+
+var testToolRoles = []string{RoleLyingRelay, RoleLyingDirectory}
+
 // Roles lists the roles in the order in which data flows through them.
 var Roles = []string{RoleDirectory, RoleHost, RoleRelay, RoleMirror, RoleIndexer, RoleView}
 
@@ -47,6 +55,8 @@ type Topology struct {
 	// ViewQueryNodes of 0 runs both tiers in one process if the view has one
 	// partition with one member, and otherwise means one query node.
 	ViewQueryNodes int `yaml:"viewQueryNodes"`
+	// LyingRelays puts a test tool between each relay and its mirrors and views.
+	LyingRelays bool `yaml:"lyingRelays,omitempty"`
 	// BasePort is the directory's port. Hosts, relays and views start 100, 200
 	// and 300 above it. Zero selects free ports.
 	BasePort int `yaml:"basePort"`
@@ -65,6 +75,8 @@ type ServiceOverride struct {
 	Partitions int                 `yaml:"partitions,omitempty"`
 	QueryNodes int                 `yaml:"queryNodes,omitempty"`
 	Args       map[string][]string `yaml:"args,omitempty"` // By role; appended to the topology's.
+	// LyingDirectory makes a host read the directory through a test tool, which can conceal an account's move.
+	LyingDirectory bool `yaml:"lyingDirectory,omitempty"`
 }
 
 // MachinePool takes the next Machines addresses of the list, and assigns to
@@ -72,6 +84,8 @@ type ServiceOverride struct {
 type MachinePool struct {
 	Nodes    []string `yaml:"nodes"` // Patterns of path.Match, such as "host-*".
 	Machines int      `yaml:"machines"`
+	// Site names the location of the machines. A view reads the mirrors of its own site.
+	Site string `yaml:"site,omitempty"`
 }
 
 // DefaultTopology returns the network that `mumble up` starts without flags.
@@ -139,7 +153,7 @@ func checkRange(name string, value, minimum, maximum int) error {
 
 func checkRoles(name string, argsByRole map[string][]string) error {
 	for role := range argsByRole {
-		if !slices.Contains(Roles, role) {
+		if !slices.Contains(Roles, role) && !slices.Contains(testToolRoles, role) {
 			return fmt.Errorf("%s names role %q; expected one of %v", name, role, Roles)
 		}
 	}

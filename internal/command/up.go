@@ -2,12 +2,14 @@ package command
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"path/filepath"
 	"slices"
 	"text/tabwriter"
+	"time"
 
 	"github.com/urfave/cli/v3"
 
@@ -52,6 +54,7 @@ func newUpCommand() *cli.Command {
 			&cli.StringFlag{Name: "topology", Usage: "YAML `FILE` that describes the network"},
 			&cli.StringSliceFlag{Name: "machines", Usage: "comma-separated `ADDRESSES` of all machines, in the same order on each"},
 			&cli.StringFlag{Name: "machine", Usage: "this machine's `ADDRESS` in --machines; without it, only wait for the network and write cluster.json"},
+			&cli.DurationFlag{Name: "ready-timeout", Usage: "write cluster.json after this time even if a node is not ready (default: wait for all)"},
 			&cli.StringFlag{Name: "secret-file", Usage: "`FILE` with random text that is the same on all machines"},
 		),
 		Action: runUp,
@@ -99,7 +102,7 @@ func runUp(ctx context.Context, command *cli.Command) error {
 	}
 	defer supervisor.Close()
 	fmt.Fprintf(output, "Starting %d nodes in %s\n", supervisor.LocalNodeCount(), plan.DataDir)
-	if err := supervisor.WaitUntilReady(ctx); err != nil || supervisor.LocalNodeCount() == 0 {
+	if err := waitForNetwork(ctx, supervisor, command.Duration("ready-timeout"), logger); err != nil || supervisor.LocalNodeCount() == 0 {
 		return ignoreInterruption(ctx, err)
 	}
 	manifest := supervisor.Manifest()
@@ -117,6 +120,21 @@ func runUp(ctx context.Context, command *cli.Command) error {
 	<-ctx.Done()
 	fmt.Fprintln(output, "Stopping all nodes")
 	return nil
+}
+
+// waitForNetwork lets a network of many machines go on without those that are lost, if timeout is not zero.
+func waitForNetwork(ctx context.Context, supervisor *cluster.Supervisor, timeout time.Duration, logger *slog.Logger) error {
+	if timeout == 0 {
+		return supervisor.WaitUntilReady(ctx)
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err := supervisor.WaitUntilReady(waitCtx)
+	if ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	logger.Warn("continuing after --ready-timeout", "error", err)
+	return supervisor.PublishManifest()
 }
 
 // ignoreInterruption returns nil if the user ended the command with a signal.

@@ -1,9 +1,10 @@
-// Package fault executes a workload's fault schedule on a network that the benchmark runs, and confirms that each
-// fault happened.
+// Package fault executes a workload's fault schedule, and confirms that each fault happened.
 //
-// Misbehavior is never a switch in a daemon. Install puts test tools at the public addresses of the nodes that the
-// schedule needs, and moves those nodes to other ports. Run gives each fault a goroutine. Faults that stop or cut
-// off a node take turns within its service, so that a schedule cannot destroy a majority of a group by accident.
+// Misbehavior is never a switch in a daemon. Lying relays, and the lying directory of a stale host, are nodes of the
+// topology, so their faults also work on a network that spans machines. For the others the benchmark runs the network
+// itself: Install puts proxies at the public addresses of the nodes that the schedule needs, and moves those nodes to
+// other ports. Run gives each fault a goroutine. Faults that stop or cut off a node take turns within its service, so
+// that a schedule cannot destroy a majority of a group by accident.
 package fault
 
 import (
@@ -21,20 +22,18 @@ import (
 	"mumble.social/mumble/internal/history"
 	"mumble.social/mumble/internal/loadgen/population"
 	"mumble.social/mumble/internal/loadgen/report"
-	"mumble.social/mumble/internal/loadgen/resources"
 	"mumble.social/mumble/internal/loadgen/session"
 	"mumble.social/mumble/internal/loadgen/traffic"
 	"mumble.social/mumble/internal/loadgen/transport"
 	"mumble.social/mumble/internal/loadgen/workload"
 )
 
-// Injector runs the faults of one benchmark run.
+// Injector runs one share's part of the faults of a benchmark run.
 type Injector struct {
 	*session.Session
 	*Installation
-	Supervisor *cluster.Supervisor
+	Supervisor *cluster.Supervisor // Nil if the network was already running.
 	Generator  *traffic.Generator
-	Monitor    *resources.Monitor
 
 	serviceLocks map[string]*sync.Mutex
 	start        time.Time
@@ -82,9 +81,22 @@ func (i *Injector) Run(ctx context.Context, start time.Time) {
 	})
 	for index, fault := range i.Workload.ListFaults() {
 		e := &execution{Injector: i, Fault: fault, random: population.NewRandom(i.Workload.Seed, uint64(index), uint64(fault.At))}
-		faults.Go(func() { e.run(ctx) })
+		if e.belongsToShare() {
+			faults.Go(func() { e.run(ctx) })
+		}
 	}
 	faults.Wait()
+}
+
+// belongsToShare reports whether this load generator executes the fault. Each one writes only to its own accounts.
+func (e *execution) belongsToShare() bool {
+	switch e.Kind {
+	case workload.FaultWithhold:
+		return true
+	case workload.FaultMigrate:
+		return e.Population.Share.Owns(e.Population.FirstOfClass(e.Class))
+	}
+	return e.Population.Share.Index == 0
 }
 
 func (e *execution) run(ctx context.Context) {

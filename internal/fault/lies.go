@@ -5,15 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
+	"time"
 
 	"mumble.social/mumble/internal/dagcbor"
 	"mumble.social/mumble/internal/fault/lyinghost"
 	"mumble.social/mumble/internal/fault/lyingrelay"
 	"mumble.social/mumble/internal/history"
 	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/loadgen/session"
 )
 
 // inventedOperationCount is the number of accounts whose keys a lying directory claims to replace.
@@ -24,8 +22,8 @@ func (e *execution) selectSubscribedRelays(ctx context.Context) error {
 	if err := e.selectTargets(ctx, e.listCandidates()); err != nil {
 		return err
 	}
-	return session.Poll(ctx, func() error {
-		if !slices.ContainsFunc(e.targets, func(target *node) bool { return target.relay.SubscriberCount() > 0 }) {
+	return e.pollLyingRelays(ctx, e.targets, func(statuses []lyingrelay.Status) error {
+		if !slices.ContainsFunc(statuses, func(status lyingrelay.Status) bool { return status.Subscribers > 0 }) {
 			return fmt.Errorf("no view subscribes to %s", e.Target)
 		}
 		return nil
@@ -36,37 +34,35 @@ func (e *execution) replay(ctx context.Context) (string, error) {
 	if err := e.selectSubscribedRelays(ctx); err != nil {
 		return "", err
 	}
-	var replayed atomic.Int64
-	err := e.forEachTarget(func(target *node) error {
-		eventCount, err := target.relay.Replay(ctx, e.Age)
-		replayed.Add(int64(eventCount))
-		return err
-	})
+	results, err := callLyingRelays[lyingrelay.ReplayResult](ctx, e.Injector, e.targets, lyingrelay.MethodReplay, lyingrelay.ReplayRequest{Age: e.Age})
 	if err != nil {
 		return "", err
 	}
-	e.Recorder.Add("events_replayed", float64(replayed.Load()))
-	return confirmCount(replayed.Load(), "events were published again, renumbered and shuffled")
+	var total lyingrelay.ReplayResult
+	for _, result := range results {
+		total = lyingrelay.ReplayResult{Events: total.Events + result.Events, Bytes: total.Bytes + result.Bytes, Age: max(total.Age, result.Age)}
+	}
+	e.Recorder.Add("events_replayed", float64(total.Events))
+	e.Recorder.Add("bytes_replayed", float64(total.Bytes))
+	return confirmCount(total.Events, fmt.Sprintf("events of the last %v were published again, renumbered and shuffled", total.Age.Round(time.Second)))
 }
 
 func (e *execution) lieAsRelay(ctx context.Context) (string, error) {
 	if err := e.selectSubscribedRelays(ctx); err != nil {
 		return "", err
 	}
-	var mutex sync.Mutex
-	counts := map[string]int{}
-	for _, target := range e.targets {
-		target.relay.SetLiar(&lyingrelay.Liar{Names: e.Lies, Fraction: e.Fraction, OnLie: func(lie lyingrelay.Lie) {
-			e.recordLie(target, lie)
-			mutex.Lock()
-			defer mutex.Unlock()
-			counts[lie.Name]++
-		}})
-		defer target.relay.SetLiar(nil)
+	request := lyingrelay.LiesRequest{Names: e.Lies, Fraction: e.Fraction, Duration: e.Duration}
+	liesByRelay, err := callLyingRelays[[]lyingrelay.Lie](ctx, e.Injector, e.targets, lyingrelay.MethodTellLies, request)
+	if err != nil {
+		return "", err
 	}
-	e.waitOut(ctx)
-	mutex.Lock()
-	defer mutex.Unlock()
+	counts := map[string]int{}
+	for index, lies := range liesByRelay {
+		for _, lie := range lies {
+			e.recordLie(e.targets[index], lie)
+			counts[lie.Name]++
+		}
+	}
 	if told := slices.Sorted(maps.Keys(counts)); len(told) < len(slices.Compact(slices.Sorted(slices.Values(e.Lies)))) {
 		return "", fmt.Errorf("too few commits passed to tell every lie; told %v", told)
 	}
@@ -77,15 +73,15 @@ func (e *execution) lieAsRelay(ctx context.Context) (string, error) {
 var issuedKinds = map[string]string{"forge": "forgedCommit", "alter": "alteredCommit", "account": "account", "sync": "sync"}
 
 func (e *execution) recordLie(relay *node, lie lyingrelay.Lie) {
-	e.damage.markDamaged(lie.DID)
 	id, known := e.Population.FindDID(string(lie.DID))
-	if !known || !e.IsRecorded(id) || issuedKinds[lie.Name] == "" {
+	if !known {
 		return
 	}
-	issued := &history.Issued{Time: history.TimeOf(lie.Time), Node: relay.Name, DID: string(lie.DID), Kind: issuedKinds[lie.Name]}
-	if head := lie.Forged; head != nil {
-		issued.Commit = &history.Receipt{CID: head.CID.String(), Rev: head.Commit.Rev.String(), Block: head.Block}
+	e.Population.Account(id).SetDamaged()
+	if !e.IsRecorded(id) || issuedKinds[lie.Name] == "" {
+		return
 	}
+	issued := &history.Issued{Time: history.TimeOf(lie.Time), Node: relay.Name, DID: string(lie.DID), Kind: issuedKinds[lie.Name], Commit: lie.Forged}
 	if record, err := dagcbor.AppendJSON(nil, lie.Record); err == nil {
 		issued.Operations = []history.Operation{{Action: "update", Path: lie.Path, Record: record}}
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"mumble.social/mumble/internal/history"
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/loadgen/population"
+	"mumble.social/mumble/internal/loadgen/session"
 	"mumble.social/mumble/internal/loadgen/transport"
 	"mumble.social/mumble/internal/migration"
 	"mumble.social/mumble/internal/plc"
@@ -41,17 +41,17 @@ func (e *execution) migrate(ctx context.Context) (string, error) {
 	e.subject = e.Class
 	id := e.Population.FirstOfClass(e.Class)
 	m := &move{execution: e, id: id, did: ids.DID(e.Population.DID(id)), oldHost: e.Host(id)}
-	e.damage.markDamaged(m.did)
+	e.Population.Account(id).SetDamaged()
 	httpClient := e.network.HTTP()
 	refreshToken, _ := e.MigratingRefreshTokens.Load(id)
 	source, err := client.Resume(client.Session{
-		DID: string(m.did), Host: e.findNode(m.oldHost).URL, AccessToken: e.Population.Account(id).Token(), RefreshToken: refreshToken.(string),
+		DID: string(m.did), Host: e.findNode(m.oldHost.Name, cluster.RoleHost).URL, AccessToken: e.Population.Account(id).Token(), RefreshToken: refreshToken.(string),
 	}, client.Options{HTTPClient: httpClient})
 	if err != nil {
 		return "", err
 	}
 	m.config = migration.Config{
-		DID: m.did, Directory: plc.Client{HTTP: httpClient, BaseURL: e.findNode(e.Network.Directory).backendURL}, HTTP: httpClient,
+		DID: m.did, Directory: plc.Client{HTTP: httpClient, BaseURL: e.Network.Directory.Members[0].URL}, HTTP: httpClient,
 		Source: source, BackupDirectory: filepath.Join(e.workDir, "backup-"+e.Class), RotationKey: e.RecoveryKey,
 		OnPublished: m.recordOperation,
 	}
@@ -59,11 +59,6 @@ func (e *execution) migrate(ctx context.Context) (string, error) {
 		return m.moveFromStaleHost(ctx)
 	}
 	return m.moveCooperatively(ctx)
-}
-
-// findNode returns the first node of a service, whose URL is the service's public URL.
-func (i *Injector) findNode(service *transport.Service) *node {
-	return i.nodes[slices.IndexFunc(i.nodes, func(candidate *node) bool { return candidate.Service == service.Name })]
 }
 
 // recordOperation is called after each acknowledgement by the directory. The first ends the old host's epoch.
@@ -105,8 +100,16 @@ func (m *move) moveCooperatively(ctx context.Context) (string, error) {
 
 // switchHost runs the migration, calls beforeFirstPost, and measures the first post on the new host.
 func (m *move) switchHost(ctx context.Context, beforeFirstPost func()) error {
-	started, cpuBefore := time.Now(), m.sumViewCPUSeconds(ctx)
-	state, err := migration.Run(ctx, m.config, migration.NewState(m.findNode(m.Network.Hosts[m.ToHost]).URL))
+	monitor := m.startViewMonitor(ctx)
+	started := time.Now()
+	state := migration.NewState(m.findNode(m.Network.Hosts[m.ToHost].Name, cluster.RoleHost).URL)
+	// A user resumes a migration that another fault has interrupted.
+	err := session.Poll(ctx, func() (err error) {
+		if state, err = migration.Run(ctx, m.config, state); err != nil {
+			m.Recorder.Add("migrations_interrupted", 1)
+		}
+		return err
+	})
 	if err != nil {
 		return fmt.Errorf("migrate %s: %w", m.did, err)
 	}
@@ -118,17 +121,12 @@ func (m *move) switchHost(ctx context.Context, beforeFirstPost func()) error {
 	beforeFirstPost()
 	m.Population.Account(m.id).SetSession(m.ToHost, state.Destination.AccessToken)
 	m.Generator.ProbePost(ctx, "migration.first_post", moved, m.id)
-	m.Recorder.Raise("migration_view_cpu_ms."+m.Class, 1000*(m.sumViewCPUSeconds(ctx)-cpuBefore))
-	return nil
-}
-
-func (m *move) sumViewCPUSeconds(ctx context.Context) (sum float64) {
-	for _, node := range m.Monitor.Scrape(ctx) {
-		if node.Role == cluster.RoleView || node.Role == cluster.RoleIndexer {
-			sum += node.GetCPUSeconds()
-		}
+	cpuSeconds := 0.0
+	for _, node := range monitor.Scrape(ctx) {
+		cpuSeconds += node.GetCPUSeconds()
 	}
-	return sum
+	m.Recorder.Raise("migration_view_cpu_ms."+m.Class, 1000*cpuSeconds)
+	return nil
 }
 
 // probeUntilEnd measures further posts on the new host for the rest of the fault.

@@ -79,7 +79,11 @@ func (e *execution) awaitViewsWithoutRelays(ctx context.Context) {
 // measureCatchUp measures how long a restarted view takes to be ready and to have a sample of the current heads.
 func (e *execution) measureCatchUp(ctx context.Context, restarted time.Time) error {
 	view := e.Network.Views[slices.IndexFunc(e.Network.Views, func(view *transport.Service) bool { return view.Name == e.targets[0].Service })]
-	if err := e.WaitForHeadsIn(ctx, "", []*transport.Service{view}, e.sampleAccounts()); err != nil {
+	accounts := e.sampleAccounts()
+	err := e.ForEach(ctx, "", len(accounts), func(ctx context.Context, index int) error {
+		return e.WaitForHead(ctx, []*transport.Service{view}, accounts[index])
+	})
+	if err != nil {
 		return err
 	}
 	elapsed := time.Since(restarted)

@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"mumble.social/mumble/internal/backup"
+	"mumble.social/mumble/internal/cluster"
+	"mumble.social/mumble/internal/fault/lyingdirectory"
+	"mumble.social/mumble/internal/fault/lyingrelay"
 	"mumble.social/mumble/internal/history"
 	"mumble.social/mumble/internal/loadgen/population"
 	"mumble.social/mumble/internal/loadgen/session"
@@ -32,11 +33,9 @@ func (m *move) moveFromStaleHost(ctx context.Context) (string, error) {
 		return "", err
 	}
 	m.config.Source = nil
-	for _, member := range matchNodes(m.nodes, m.oldHost.Name+"-*") {
-		member.ownDirectory.Conceal(ctx, m.did)
+	if err := m.concealMove(ctx); err != nil {
+		return "", err
 	}
-	stopForwarding := m.forwardOldHost(ctx)
-	defer stopForwarding()
 
 	account := m.Population.Account(m.id)
 	stale := &staleHost{move: m, token: account.Token()}
@@ -58,15 +57,25 @@ func (m *move) moveFromStaleHost(ctx context.Context) (string, error) {
 	// Every view has shown a post of the new host, so from here on the model requires the rollback.
 	account.Finish(stale.orphans, history.Failed, 0, false)
 
-	forwardedCount := stopForwarding()
-	if stale.staleCount == 0 || forwardedCount == 0 {
-		return "", fmt.Errorf("the old host signed %d commits after the move, and the relays forwarded %d events", stale.staleCount, forwardedCount)
-	}
-	var droppedCount int
-	m.damage.locked(func() { droppedCount = m.damage.hiddenIdentity[m.did] })
-	return fmt.Sprintf("the old host signed %d commits before the move and %d after it; "+
+	return stale.confirmForwarding(ctx)
+}
+
+func (s *staleHost) confirmForwarding(ctx context.Context) (string, error) {
+	var total lyingrelay.ForwardCounts
+	err := s.pollLyingRelays(ctx, s.selectRole(cluster.RoleRelay), func(statuses []lyingrelay.Status) error {
+		for _, status := range statuses {
+			total.Events += status.Forwarded[s.did].Events
+			total.DroppedIdentities += status.Forwarded[s.did].DroppedIdentities
+		}
+		return nil
+	})
+	evidence := fmt.Sprintf("the old host signed %d commits before the move and %d after it; "+
 		"relays forwarded %d of its events and dropped %d #identity events",
-		len(stale.orphans), stale.staleCount, forwardedCount, droppedCount), nil
+		len(s.orphans), s.staleCount, total.Events, total.DroppedIdentities)
+	if s.staleCount == 0 || total.Events == 0 {
+		err = errors.Join(err, errors.New(evidence))
+	}
+	return evidence, err
 }
 
 func (m *move) takeBackup(ctx context.Context) error {
@@ -83,23 +92,16 @@ func (m *move) takeBackup(ctx context.Context) error {
 	return err
 }
 
-// forwardOldHost makes every relay forward the old host's events about the account, and drop its #identity events.
-// The returned function ends the forwarding and counts the events.
-func (m *move) forwardOldHost(ctx context.Context) (stop func() int64) {
-	m.damage.locked(func() { m.damage.hiddenIdentity[m.did] = 0 })
-	ctx, cancel := context.WithCancel(ctx)
-	var forwarders sync.WaitGroup
-	var eventCount atomic.Int64
-	for _, candidate := range m.nodes {
-		if candidate.relay != nil {
-			forwarders.Go(func() { eventCount.Add(int64(candidate.relay.Forward(ctx, m.findNode(m.oldHost).backendURL, m.did))) })
-		}
+// concealMove keeps the old host from learning of the move. It makes every relay forward that host's events about the
+// account, and drop its #identity events.
+func (m *move) concealMove(ctx context.Context) error {
+	directory := m.findNode(m.oldHost.Name, cluster.RoleLyingDirectory)
+	if err := m.callLyingNode(ctx, directory, lyingdirectory.MethodConceal, lyingdirectory.ConcealRequest{DID: m.did}, nil); err != nil {
+		return err
 	}
-	return func() int64 {
-		cancel()
-		forwarders.Wait()
-		return eventCount.Load()
-	}
+	request := lyingrelay.ForwardRequest{DID: m.did, HostURL: m.oldHost.Members[0].URL}
+	_, err := callLyingRelays[struct{}](ctx, m.Injector, m.selectRole(cluster.RoleRelay), lyingrelay.MethodForward, request)
+	return err
 }
 
 // showOrphans creates a post and deletes one that the backup has, and waits until every view shows both changes.

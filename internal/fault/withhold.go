@@ -6,48 +6,54 @@ import (
 	"sync"
 	"time"
 
+	"mumble.social/mumble/internal/cluster"
+	"mumble.social/mumble/internal/fault/lyingrelay"
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/loadgen/population"
 	"mumble.social/mumble/internal/loadgen/report"
+	"mumble.social/mumble/internal/loadgen/resources"
 	"mumble.social/mumble/internal/loadgen/transport"
 )
 
 // timedRepairCount is the number of repairs that are timed one by one. Polling for more would be load of its own.
 const timedRepairCount = 400
 
-// step is one commit of a damage pattern. A deletion removes the post of the preceding step.
-type step struct {
-	isDelete, isWithheld bool
+// fetchCounters count the repositories whose content a view requested from hosts.
+var fetchCounters = []string{`sync_fetched_repos_total{kind="commits"}`, `sync_fetched_repos_total{kind="snapshot"}`}
+
+// damagePattern is a way in which a repository loses commits: a post is created, perhaps deleted, and perhaps followed
+// by an ordinary one.
+type damagePattern struct {
+	metric       string // Of the time until every view has repaired it.
+	withholding  population.Withholding
+	hasSuccessor bool // Without one, only the head audit can find the loss.
 }
 
-// damagePatterns lists the ways in which a repository loses commits, by the metric of the time until every view
-// has repaired it. No later commit reveals the last two, so only the head audit can find them.
-var damagePatterns = []struct {
-	metric string
-	steps  []step
-}{
-	{"repair.interior_gap", []step{{isWithheld: true}, {}}},
-	{"repair.missed_delete", []step{{}, {isDelete: true, isWithheld: true}, {}}},
-	{"repair.create_and_delete", []step{{isWithheld: true}, {isDelete: true, isWithheld: true}}},
-	{"repair.final_commit", []step{{isWithheld: true}}},
+var damagePatterns = []damagePattern{
+	{"repair.interior_gap", population.WithholdCreation, true},
+	{"repair.missed_delete", population.WithholdDeletion, true},
+	{"repair.create_and_delete", population.WithholdCreation | population.WithholdDeletion, false},
+	{"repair.final_commit", population.WithholdCreation, false},
 }
 
-// withhold damages a fraction of the accounts, evenly over the fault's duration, and waits until all are repaired.
-// Probed accounts are spared, so that freshness describes undamaged repositories.
+// withhold damages a fraction of this share's accounts, evenly over the fault's duration, and waits until all are
+// repaired. Probed accounts are spared, so that freshness describes undamaged repositories.
 func (e *execution) withhold(ctx context.Context) (string, error) {
 	var accounts []population.ID
-	var dids []ids.DID
 	for _, index := range e.random.Perm(e.Population.OwnedCount()) {
 		id := e.Population.OwnedID(index)
 		if float64(len(accounts)) < e.Fraction*float64(e.Population.OwnedCount()) && !e.Generator.IsProbed(id) && !e.Population.IsVolatile(id) {
-			accounts, dids = append(accounts, id), append(dids, ids.DID(e.Population.DID(id)))
+			accounts = append(accounts, id)
 		}
 	}
 	e.subject = fmt.Sprintf("%d repositories", len(accounts))
+	if e.Population.Share.Index == 0 {
+		defer e.recordFetchesPerView(ctx, e.startViewMonitor(ctx))
+	}
 
 	var writes, repairs sync.WaitGroup
 	defer repairs.Wait()
-	timingInterval := len(accounts)/timedRepairCount + 1
+	timingInterval := len(accounts)/e.Population.Share.Divide(timedRepairCount) + 1
 	for index, id := range accounts {
 		scheduled := e.started.Add(e.Duration * time.Duration(index) / time.Duration(len(accounts)))
 		if !transport.Sleep(ctx, time.Until(scheduled)) {
@@ -55,7 +61,7 @@ func (e *execution) withhold(ctx context.Context) (string, error) {
 		}
 		pattern := damagePatterns[index/timingInterval%len(damagePatterns)]
 		writes.Go(func() {
-			if e.writeSteps(id, pattern.steps) && index%timingInterval == 0 {
+			if e.writePattern(id, pattern) && index%timingInterval == 0 {
 				repairs.Go(func() { e.timeRepair(ctx, pattern.metric, scheduled, id) })
 			}
 		})
@@ -66,28 +72,48 @@ func (e *execution) withhold(ctx context.Context) (string, error) {
 		e.Recorder.RecordProblem("withheld commits were not repaired: %v", err)
 	}
 	e.Recorder.Raise("repair_all_ms", report.Milliseconds(time.Since(ended)))
-	return confirmCount(e.damage.countDropped(dids), "repositories lost commits on every relay")
+	return e.confirmDamage(ctx, accounts)
 }
 
-// writeSteps returns whether every commit was acknowledged.
-func (e *execution) writeSteps(id population.ID, steps []step) bool {
-	account := e.Population.Account(id)
-	var operation population.Operation
-	for _, step := range steps {
-		if step.isDelete {
-			operation = account.BeginDelete(operation.Key)
-		} else {
-			operation = account.BeginCreate(population.Post, population.Subject{})
-			operation.Retained = true
-		}
-		if step.isWithheld {
-			e.damage.withholdOperation(ids.DID(e.Population.DID(id)), operation)
-		}
-		if e.Commit("write_damage", time.Now(), id, operation) == 0 {
-			return false
-		}
+func (e *execution) recordFetchesPerView(ctx context.Context, monitor *resources.Monitor) {
+	for _, count := range sumViewCounters(ctx, monitor, fetchCounters...) {
+		e.Recorder.Raise("repair_fetches_per_view", count)
 	}
-	return true
+}
+
+// confirmDamage counts the accounts of which every lying relay has dropped a commit.
+func (e *execution) confirmDamage(ctx context.Context, accounts []population.ID) (evidence string, err error) {
+	err = e.pollLyingRelays(ctx, e.selectRole(cluster.RoleRelay), func(statuses []lyingrelay.Status) (err error) {
+		relayCounts := map[ids.DID]int{}
+		for _, status := range statuses {
+			for _, did := range status.Damaged {
+				relayCounts[did]++
+			}
+		}
+		damagedCount := 0
+		for _, id := range accounts {
+			if relayCounts[ids.DID(e.Population.DID(id))] == len(statuses) {
+				damagedCount++
+			}
+		}
+		evidence, err = confirmCount(damagedCount, "repositories lost commits on every relay")
+		return err
+	})
+	return evidence, err
+}
+
+// writePattern returns whether every commit was acknowledged.
+func (e *execution) writePattern(id population.ID, pattern damagePattern) bool {
+	account := e.Population.Account(id)
+	account.SetDamaged()
+	commit := func(operation population.Operation) bool {
+		return e.Commit("write_damage", time.Now(), id, operation) != 0
+	}
+	post := account.BeginWithheldPost(pattern.withholding)
+	if !commit(post) || post.Key.IsWithheld(true) && !commit(account.BeginDelete(post.Key)) {
+		return false
+	}
+	return !pattern.hasSuccessor || commit(account.BeginWithheldPost(0))
 }
 
 func (e *execution) timeRepair(ctx context.Context, metric string, scheduled time.Time, id population.ID) {

@@ -64,8 +64,6 @@ func (c Config) Validate() error {
 		return errors.New("--share needs --cluster, and a --run-id that is the same in every share")
 	case c.ClusterPath != "" && (c.Binary != "" || c.DataDir != ""):
 		return errors.New("--binary and --data-dir apply to a network that the benchmark starts, not to --cluster")
-	case c.ClusterPath != "" && len(c.Workload.ListFaults()) > 0:
-		return errors.New("a workload with faults must start its own network; omit --cluster")
 	case c.PopulationPath != "" && c.ClusterPath == "" && c.DataDir == "":
 		return errors.New("--population needs --cluster or --data-dir, because a temporary network is deleted")
 	}
@@ -80,7 +78,7 @@ type run struct {
 	local       *localNetwork // Nil if the network was already running.
 	generator   *traffic.Generator
 	monitor     *resources.Monitor
-	injector    *fault.Injector
+	injector    *fault.Injector // Nil if the workload has no faults.
 	warmupStart time.Time
 }
 
@@ -95,7 +93,7 @@ func Run(ctx context.Context, config Config) (_ *report.Report, err error) {
 	result := report.New(config.Workload, config.Share.String(), resources.DescribeMachine())
 	r := &run{config: config, Session: &session.Session{Workload: config.Workload, Recorder: report.NewRecorder(result), Progress: config.Progress}}
 
-	defer func() { err = errors.Join(err, r.History.Close(), r.local.close()) }()
+	defer func() { err = errors.Join(err, r.History.Close(), r.closeNetwork()) }()
 	for _, phase := range []func(context.Context) error{r.connect, r.buildModel, r.prepare, r.sendTraffic, r.finish} {
 		if err := phase(ctx); err != nil {
 			r.local.printLogs(r.Session)
@@ -110,10 +108,9 @@ func Run(ctx context.Context, config Config) (_ *report.Report, err error) {
 
 func (r *run) connect(ctx context.Context) (err error) {
 	if r.config.ClusterPath != "" {
-		r.manifest, err = cluster.ReadManifest(r.config.ClusterPath)
+		err = r.joinNetwork()
 	} else {
-		r.local = &localNetwork{}
-		r.manifest, err = r.local.start(ctx, r.config, r.Session)
+		err = r.startNetwork(ctx)
 	}
 	if err != nil {
 		return err
@@ -121,14 +118,14 @@ func (r *run) connect(ctx context.Context) (err error) {
 	isTakedown := func(event workload.Event) bool {
 		return event.Purge != nil && event.Purge.Mode == workload.PurgeTakedown
 	}
-	if slices.ContainsFunc(r.Workload.Events, isTakedown) {
+	if r.injector != nil || slices.ContainsFunc(r.Workload.Events, isTakedown) {
 		if r.AdminToken, err = r.manifest.ReadAdminToken(); err != nil {
-			return fmt.Errorf("takedowns need the adminTokenFile of the cluster file: %w", err)
+			return fmt.Errorf("faults and takedowns need the adminTokenFile of the cluster file: %w", err)
 		}
 	}
 	nodes := r.manifest.Nodes
-	if r.local.hasFaults() {
-		nodes = r.local.tools.Bypass(nodes)
+	if r.injector != nil {
+		nodes = r.injector.Bypass(nodes)
 	}
 	if r.config.OnConnected != nil {
 		if err := r.config.OnConnected(nodes); err != nil {
@@ -137,6 +134,32 @@ func (r *run) connect(ctx context.Context) (err error) {
 	}
 	r.Network, err = transport.NewNetwork(nodes, r.Workload.RequestTimeout)
 	return err
+}
+
+func (r *run) joinNetwork() (err error) {
+	if r.manifest, err = cluster.ReadManifest(r.config.ClusterPath); err != nil || len(r.Workload.ListFaults()) == 0 {
+		return err
+	}
+	tools, err := fault.Attach(r.Workload, r.manifest.Nodes)
+	if err == nil {
+		r.injector = &fault.Injector{Session: r.Session, Installation: tools}
+	}
+	return err
+}
+
+func (r *run) startNetwork(ctx context.Context) (err error) {
+	r.local = &localNetwork{}
+	if r.manifest, err = r.local.start(ctx, r.config, r.Session); err == nil && r.local.tools != nil {
+		r.injector = &fault.Injector{Session: r.Session, Installation: r.local.tools, Supervisor: r.local.supervisor}
+	}
+	return err
+}
+
+func (r *run) closeNetwork() error {
+	if r.local == nil && r.injector != nil {
+		return r.injector.Close()
+	}
+	return r.local.close()
 }
 
 func (r *run) buildModel(context.Context) (err error) {
@@ -163,11 +186,12 @@ func (r *run) buildModel(context.Context) (err error) {
 }
 
 // prepare loads the population and waits until every view has it.
-func (r *run) prepare(ctx context.Context) error {
+func (r *run) prepare(ctx context.Context) (err error) {
+	started := time.Now()
 	rendezvous := loader.NewRendezvous(r.Session, r.config.RunID)
 	accountLoader := &loader.Loader{Session: r.Session, RunID: r.config.RunID, StatePath: r.config.PopulationPath, Rendezvous: rendezvous}
-	if r.local.hasFaults() {
-		accountLoader.RecoveryKey = r.local.tools.RecoveryKey.Public().DIDKey()
+	if r.injector != nil {
+		accountLoader.RecoveryKey = r.injector.RecoveryKey.Public().DIDKey()
 	}
 	if err := accountLoader.Load(ctx); err != nil {
 		return err
@@ -176,18 +200,19 @@ func (r *run) prepare(ctx context.Context) error {
 	r.Recorder.Add("accounts", float64(len(owned)))
 	r.Recorder.Add("records_loaded", float64(records))
 
+	if r.generator, err = traffic.Prepare(ctx, r.Session); err != nil {
+		return err
+	}
+
 	// The backlog grows with the population, and so does the time allowed for it.
 	const slowestRecordsPerSecond = 10_000
 	backlogTime := time.Duration(records*r.config.Share.Count/slowestRecordsPerSecond) * time.Second
 	waitCtx, cancel := context.WithTimeout(ctx, r.Workload.Checks.ConvergenceTimeout+backlogTime)
 	defer cancel()
-	err := r.WaitForHeads(waitCtx, "waiting for the views", owned)
-	if err != nil {
+	if err := r.WaitForHeads(waitCtx, "waiting for the views", owned); err != nil {
 		return fmt.Errorf("the views did not index the population: %w", err)
 	}
-	if r.generator, err = traffic.Prepare(ctx, r.Session); err != nil {
-		return err
-	}
+	r.Recorder.Raise("prepare_ms", report.Milliseconds(time.Since(started)))
 	r.warmupStart, err = rendezvous.AgreeOnStart(ctx)
 	return err
 }
@@ -197,7 +222,8 @@ func (r *run) sendTraffic(ctx context.Context) error {
 	start := r.warmupStart.Add(r.Workload.Warmup)
 	end := start.Add(r.Workload.Duration)
 	r.Recorder.SetWindow(start, r.Workload.Duration)
-	r.Printf("warming up for %v, then measuring for %v from %s", r.Workload.Warmup, r.Workload.Duration, start.Format(time.RFC3339Nano))
+	r.Printf("warming up for %v, then measuring for %v from %s (Unix time %.3f)",
+		r.Workload.Warmup, r.Workload.Duration, start.Format(time.RFC3339Nano), float64(start.UnixMilli())/1000)
 
 	if r.config.OwnsProcess {
 		defer tuneRuntime(r.Workload, r.config.Share)()
@@ -216,14 +242,12 @@ func (r *run) sendTraffic(ctx context.Context) error {
 		usage := resources.MeasureOwnUsage(ctx, start, end)
 		r.Recorder.Update(func(result *report.Report) { result.Resources[report.GeneratorRole] = usage })
 	})
+	if r.injector != nil {
+		r.injector.Generator = r.generator
+		tasks.Go(func() { r.injector.Run(ctx, start) })
+	}
 	if r.config.Share.Index == 0 {
 		r.monitor = resources.NewMonitor(r.Network.Nodes)
-		if r.local.hasFaults() {
-			r.injector = &fault.Injector{
-				Session: r.Session, Installation: r.local.tools, Supervisor: r.local.supervisor, Generator: r.generator, Monitor: r.monitor,
-			}
-			tasks.Go(func() { r.injector.Run(ctx, start) })
-		}
 		tasks.Go(func() { r.observeNodes(ctx, start, end) })
 		if relays := (cluster.Manifest{Nodes: r.Network.Nodes}).SelectRole(cluster.RoleRelay); len(relays) > 0 {
 			tasks.Go(func() {

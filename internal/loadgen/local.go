@@ -36,7 +36,7 @@ func (n *localNetwork) start(ctx context.Context, config Config, shared *session
 		}
 		dataDir = n.temporaryDir
 	}
-	if n.plan, err = cluster.NewPlan(config.Workload.Topology, cluster.Options{DataDir: dataDir}); err != nil {
+	if n.plan, err = cluster.NewPlan(fault.AddLyingNodes(config.Workload), cluster.Options{DataDir: dataDir}); err != nil {
 		return cluster.Manifest{}, err
 	}
 	useDefaultApps(n.plan, config.Workload.Topology)
@@ -68,8 +68,6 @@ func useDefaultApps(plan *cluster.Plan, topology cluster.Topology) {
 		}
 	}
 }
-
-func (n *localNetwork) hasFaults() bool { return n != nil && n.tools != nil }
 
 func (n *localNetwork) close() (err error) {
 	if n == nil {

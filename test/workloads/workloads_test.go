@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mumble.social/mumble/internal/checker"
+	"mumble.social/mumble/internal/cluster"
 	"mumble.social/mumble/internal/cluster/clustertest"
 	"mumble.social/mumble/internal/loadgen"
 	"mumble.social/mumble/internal/loadgen/population"
@@ -74,46 +76,73 @@ func TestQuickWorkloads(t *testing.T) {
 	}
 }
 
+// runShares runs shareCount load generators on a network, checks their histories, and returns the merged report.
+func runShares(t *testing.T, definition *workload.Workload, network *clustertest.Network, directory, runID string, shareCount int) *report.Report {
+	t.Helper()
+	shares, ctx := errgroup.WithContext(t.Context())
+	var reportPaths, historyPaths []string
+	for index := range shareCount {
+		prefix := filepath.Join(directory, fmt.Sprint(index))
+		reportPaths, historyPaths = append(reportPaths, prefix+".json"), append(historyPaths, prefix+".zst")
+		shares.Go(func() error {
+			result, err := loadgen.Run(ctx, loadgen.Config{
+				Workload: definition, ClusterPath: network.ManifestPath, PopulationPath: prefix + ".accounts", HistoryPath: prefix + ".zst",
+				Share: population.Share{Index: index, Count: shareCount}, RunID: runID, Progress: t.Output(),
+			})
+			if err != nil {
+				return err
+			}
+			content, err := json.Marshal(result)
+			if err != nil {
+				return err
+			}
+			return os.WriteFile(prefix+".json", content, 0o600)
+		})
+	}
+	if err := shares.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	merged, err := report.MergeFiles(reportPaths)
+	if err != nil {
+		t.Fatal(err)
+	}
+	requirePassed(t, merged)
+	requireNoViolation(t, historyPaths...)
+	if converged, expected := int(merged.Figures["repositories_converged"]), definition.Population.AccountCount(); converged != expected {
+		t.Errorf("run %s: %d repositories converged, expected %d", runID, converged, expected)
+	}
+	return merged
+}
+
 // TestSharesMergeAndResume runs two load generators twice on one network. The second run resumes the population.
 func TestSharesMergeAndResume(t *testing.T) {
 	t.Parallel()
-	const shareCount = 2
 	definition := readWorkload(t, filepath.Join(workloadDirectory, "quick.yaml"))
 	network := clustertest.Start(t, definition.Topology)
 	directory := t.TempDir()
 	for runIndex := range 2 {
-		shares, ctx := errgroup.WithContext(t.Context())
-		var reportPaths, historyPaths []string
-		for index := range shareCount {
-			prefix := filepath.Join(directory, fmt.Sprint(index))
-			reportPaths, historyPaths = append(reportPaths, prefix+".json"), append(historyPaths, prefix+".zst")
-			shares.Go(func() error {
-				result, err := loadgen.Run(ctx, loadgen.Config{
-					Workload: definition, ClusterPath: network.ManifestPath, PopulationPath: prefix + ".accounts", HistoryPath: prefix + ".zst",
-					Share: population.Share{Index: index, Count: shareCount}, RunID: fmt.Sprint("run", runIndex), Progress: t.Output(),
-				})
-				if err != nil {
-					return err
-				}
-				content, err := json.Marshal(result)
-				if err != nil {
-					return err
-				}
-				return os.WriteFile(prefix+".json", content, 0o600)
-			})
+		merged := runShares(t, definition, network, directory, fmt.Sprint("run", runIndex), 2)
+		if _, wasLoaded := merged.Figures["load_ms"]; wasLoaded != (runIndex == 0) {
+			t.Errorf("run %d: loaded=%t, expected loading in the first run only", runIndex, wasLoaded)
 		}
-		if err := shares.Wait(); err != nil {
-			t.Fatal(err)
-		}
-		merged, err := report.MergeFiles(reportPaths)
-		if err != nil {
-			t.Fatal(err)
-		}
-		requirePassed(t, merged)
-		requireNoViolation(t, historyPaths...)
-		_, wasLoaded := merged.Figures["load_ms"]
-		if converged := int(merged.Figures["repositories_converged"]); converged != definition.Population.AccountCount() || wasLoaded != (runIndex == 0) {
-			t.Errorf("run %d: %d repositories converged and loaded=%t, expected all of them and loading in the first run only", runIndex, converged, wasLoaded)
-		}
+	}
+}
+
+// TestSharesInjectFaults runs the three failures from three load generators, on a network that none of them started.
+func TestSharesInjectFaults(t *testing.T) {
+	t.Parallel()
+	const shareCount = 3
+	definition := readWorkload(t, filepath.Join(workloadDirectory, "many-machines/failures-quick.yaml"))
+	topology, err := cluster.ReadTopology(filepath.Join(workloadDirectory, "many-machines/failures-quick-topology.yaml"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	merged := runShares(t, definition, clustertest.Start(t, topology), t.TempDir(), "faults", shareCount)
+	counts := map[string]int{}
+	for _, fault := range merged.Faults {
+		counts[fault.Kind]++
+	}
+	if expected := map[string]int{workload.FaultMigrate: 1, workload.FaultReplay: 1, workload.FaultWithhold: shareCount}; !maps.Equal(counts, expected) {
+		t.Errorf("the merged report has the faults %v, expected %v", counts, expected)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"mumble.social/mumble/internal/cid"
 	"mumble.social/mumble/internal/dagcbor"
 	"mumble.social/mumble/internal/firehose"
+	"mumble.social/mumble/internal/history"
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/mst"
 	"mumble.social/mumble/internal/repo"
@@ -22,7 +23,7 @@ type Lie struct {
 	Time time.Time // Before anything was published.
 	DID  ids.DID
 	// Forged is the commit of a "forge" or a "sync", which no key of the account signed.
-	Forged *repo.Head
+	Forged *history.Receipt
 	// Path and Record are the invented record of a "forge" or an "alter".
 	Path   string
 	Record []byte
@@ -108,10 +109,14 @@ func (l *Liar) rewrite(commit *firehose.Commit, lie *Lie, random *rand.Rand) ([]
 		return []firehose.Event{commit, &firehose.Account{Seq: 1, DID: commit.DID, Time: lie.Time, Status: "takendown"}}, nil
 	case "sync":
 		head, err := repo.SignHead(repo.Commit{DID: commit.DID, Rev: commit.Rev + 1, Data: mst.EmptyRoot}, forgingKey)
-		lie.Forged = &head
+		lie.Forged = newReceipt(head)
 		return []firehose.Event{commit, head.NewSyncEvent(1, lie.Time)}, err
 	}
 	return nil, nil
+}
+
+func newReceipt(head repo.Head) *history.Receipt {
+	return &history.Receipt{CID: head.CID.String(), Rev: head.Commit.Rev.String(), Block: head.Block}
 }
 
 // parseBlocks returns the blocks of a commit that the real relay has verified.
@@ -147,7 +152,7 @@ func forgeSuccessor(commit *firehose.Commit, lie *Lie) (*firehose.Commit, error)
 	if err != nil {
 		return nil, err
 	}
-	lie.Forged = &built.Head
+	lie.Forged = newReceipt(built.Head)
 	return built.NewEvent(1, lie.Time), nil
 }
 

@@ -7,6 +7,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"strings"
 	"time"
 
 	"mumble.social/mumble/internal/history"
@@ -14,6 +16,8 @@ import (
 	"mumble.social/mumble/internal/loadgen/session"
 	"mumble.social/mumble/internal/loadgen/transport"
 )
+
+const maxSignUpAttempts = 5
 
 // Loader loads one share of a population.
 type Loader struct {
@@ -47,6 +51,7 @@ func (l *Loader) Load(ctx context.Context) error {
 	if err := l.createAccounts(ctx); err != nil {
 		return err
 	}
+	l.Recorder.Raise("sign_up_ms", float64(time.Since(started).Milliseconds()))
 	if err := l.exchangeDIDs(ctx); err != nil {
 		return err
 	}
@@ -81,24 +86,41 @@ func (l *Loader) createAccounts(ctx context.Context) error {
 		return err
 	}
 	return l.ForEachOwned(ctx, "creating accounts", func(ctx context.Context, id population.ID) error {
-		return l.createAccount(ctx, id, population.HandleLabel(l.RunID, id)+domains[l.Population.Account(id).Host()])
+		return l.createAccount(ctx, id, domains[l.Population.Account(id).Host()])
 	})
 }
 
-func (l *Loader) createAccount(ctx context.Context, id population.ID, handle string) error {
-	fields := map[string]any{"handle": handle}
+// signUp creates an account whose handle is label and domain. If the response to an attempt was lost, that attempt
+// may hold the handle, and its account is abandoned for one with another label.
+func signUp(ctx context.Context, host *transport.Service, label, domain string, fields map[string]any) (credentials, history.Interval, error) {
+	for attempt := 1; ; attempt++ {
+		fields["handle"] = label + strings.Repeat("x", attempt-1) + domain
+		exchange := transport.Procedure("com.atproto.server.createAccount").SetJSON(fields)
+		host.DoPersistently(ctx, exchange)
+		var created credentials
+		err, interval := exchange.Decode(&created), exchange.Interval(time.Time{})
+		mayHoldHandle := exchange.Retried && exchange.Status() == http.StatusBadRequest
+		exchange.Release()
+		if err == nil {
+			return created, interval, nil
+		}
+		if !mayHoldHandle || attempt == maxSignUpAttempts {
+			return created, interval, fmt.Errorf("create account %s: %w", fields["handle"], err)
+		}
+	}
+}
+
+func (l *Loader) createAccount(ctx context.Context, id population.ID, domain string) error {
+	fields := map[string]any{}
 	if l.Population.UsesP256(id) {
 		fields["keyType"] = "p256"
 	}
 	if l.Workload.IsMigrated(l.Population.Class(id).Name) {
 		fields["recoveryKey"] = l.RecoveryKey
 	}
-	exchange := transport.Procedure("com.atproto.server.createAccount").SetJSON(fields)
-	defer exchange.Release()
-	l.Host(id).DoPersistently(ctx, exchange)
-	var created credentials
-	if err := exchange.Decode(&created); err != nil {
-		return fmt.Errorf("create account %s: %w", handle, err)
+	created, interval, err := signUp(ctx, l.Host(id), population.HandleLabel(l.RunID, id), domain, fields)
+	if err != nil {
+		return err
 	}
 	if err := l.Population.SetDID(id, created.DID); err != nil {
 		return err
@@ -106,7 +128,7 @@ func (l *Loader) createAccount(ctx context.Context, id population.ID, handle str
 	l.setCredentials(id, created)
 	if l.IsRecorded(id) {
 		l.History.Record(history.Event{DirectoryOperation: &history.DirectoryOperation{
-			Interval: exchange.Interval(time.Time{}), DID: created.DID, Purpose: "create", Outcome: history.Acknowledged,
+			Interval: interval, DID: created.DID, Purpose: "create", Outcome: history.Acknowledged,
 		}})
 	}
 	return nil

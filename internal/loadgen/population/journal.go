@@ -97,9 +97,20 @@ type Operation struct {
 
 // BeginCreate allocates a key and marks its creation as in flight. Finish must follow.
 func (a *Account) BeginCreate(kind Kind, subject Subject) Operation {
+	return a.beginCreate(kind, subject, 0)
+}
+
+// BeginWithheldPost is BeginCreate for a retained post of which lying relays drop the stated commits.
+func (a *Account) BeginWithheldPost(withholding Withholding) Operation {
+	operation := a.beginCreate(Post, Subject{}, withholding)
+	operation.Retained = true
+	return operation
+}
+
+func (a *Account) beginCreate(kind Kind, subject Subject, withholding Withholding) Operation {
 	journal := a.lockJournal()
 	defer journal.mutex.Unlock()
-	key := max(newKey(time.Now(), kind), newKey(journal.lastKey.Time().Add(time.Microsecond), kind))
+	key := max(newKey(time.Now(), kind), newKey(journal.lastKey.Time().Add(time.Microsecond), kind)) | Key(withholding)
 	journal.lastKey = key
 	journal.entries[key] = entry{creation: change{state: undecided}, subject: subject.Account}
 	return Operation{Key: key, Subject: subject}

@@ -37,7 +37,7 @@ func (k Kind) Collection() string { return collections[k] }
 func (k Kind) IsPost() bool { return collections[k] == postCollection }
 
 // Key identifies a record in its repository. It is the record key, a TID whose time is the record's createdAt and
-// whose clock identifier is its Kind. The zero Key is the profile.
+// whose clock identifier is its Kind and its Withholding. The zero Key is the profile.
 type Key ids.TID
 
 // ProfileKey is the key of an account's profile record.
@@ -54,6 +54,23 @@ func newKey(createdAt time.Time, kind Kind) Key { return Key(ids.NewTID(createdA
 
 // Kind returns the record's kind. It is not meaningful for ProfileKey.
 func (k Key) Kind() Kind { return Kind(k & 0xff) }
+
+// Withholding holds the bits of a Key that make every lying relay drop a commit which starts with that record.
+type Withholding uint16
+
+// The bits of a Withholding.
+const (
+	WithholdCreation Withholding = 1 << 8
+	WithholdDeletion Withholding = 1 << 9
+)
+
+// IsWithheld reports whether lying relays drop the creation or, with isDelete, the deletion of the record.
+func (k Key) IsWithheld(isDelete bool) bool {
+	if isDelete {
+		return k&Key(WithholdDeletion) != 0
+	}
+	return k&Key(WithholdCreation) != 0
+}
 
 // Time returns the record's createdAt.
 func (k Key) Time() time.Time { return ids.TID(k).Time() }

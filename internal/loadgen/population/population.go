@@ -44,6 +44,7 @@ type Account struct {
 
 	host     atomic.Uint32
 	inactive atomic.Bool
+	damaged  atomic.Bool
 	head     atomic.Uint64
 	token    atomic.Pointer[string]
 	journal  atomic.Pointer[journal]
@@ -81,6 +82,12 @@ func (a *Account) Inactive() bool { return a.inactive.Load() }
 
 // SetInactive records an acknowledged takedown.
 func (a *Account) SetInactive() { a.inactive.Store(true) }
+
+// Damaged reports whether a fault has withheld or falsified a commit of the account, or moved it.
+func (a *Account) Damaged() bool { return a.damaged.Load() }
+
+// SetDamaged records such a fault.
+func (a *Account) SetDamaged() { a.damaged.Store(true) }
 
 // BulkCount returns the number of bulk-loaded records of a kind.
 func (a *Account) BulkCount(kind Kind) int {

@@ -19,9 +19,6 @@ import (
 	"mumble.social/mumble/internal/loadgen/workload"
 )
 
-// Parallelism is the number of concurrent requests outside the measured traffic.
-const Parallelism = 256
-
 const progressInterval = 5 * time.Second
 
 // Session is one load generator's state during one run.
@@ -34,7 +31,7 @@ type Session struct {
 	Progress   io.Writer
 	// MigratingRefreshTokens maps the population.ID of each account that a fault migrates to its refresh token.
 	MigratingRefreshTokens sync.Map
-	AdminToken             string // Set if the workload has takedowns.
+	AdminToken             string // Set if the workload has faults or takedowns.
 }
 
 // Printf prints one line of progress.
@@ -65,7 +62,7 @@ func (s *Session) ForEach(ctx context.Context, description string, count int, ta
 	var next, completed, lastReport atomic.Int64
 	started := time.Now()
 	group, groupCtx := errgroup.WithContext(ctx)
-	for range min(count, Parallelism) {
+	for range min(count, s.Workload.Concurrency) {
 		group.Go(func() error {
 			for index := next.Add(1) - 1; index < int64(count) && groupCtx.Err() == nil; index = next.Add(1) - 1 {
 				if err := task(groupCtx, int(index)); err != nil {

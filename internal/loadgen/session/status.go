@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"mumble.social/mumble/internal/history"
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/loadgen/population"
@@ -44,33 +46,54 @@ func Poll(ctx context.Context, check func() error) error {
 	}
 }
 
-// WaitForHeads polls every view until it has each account at the head that is acknowledged when its turn comes, or
-// as inactive after a takedown. It does not use Mumble-Min-Rev, because a view repairs awaited repositories first,
-// and the wait would change what it measures.
-func (s *Session) WaitForHeads(ctx context.Context, description string, accounts []population.ID) error {
-	return s.WaitForHeadsIn(ctx, description, s.Network.Views, accounts)
+// SelectCheckedViews returns the views in which an account's head is checked.
+func (s *Session) SelectCheckedViews(id population.ID) []*transport.Service {
+	views, count := s.Network.Views, s.Workload.Checks.ViewsPerAccount
+	isNotable := s.IsRecorded(id) || s.Population.IsVolatile(id) || s.Population.Account(id).Damaged() || s.Population.Class(id).Count == 1
+	if count == 0 || count >= len(views) || isNotable {
+		return views
+	}
+	selected := make([]*transport.Service, count)
+	for offset := range selected {
+		selected[offset] = views[(int(id)/s.Population.Share.Count*count+offset)%len(views)]
+	}
+	return selected
 }
 
-// WaitForHeadsIn is WaitForHeads for some of the views.
-func (s *Session) WaitForHeadsIn(ctx context.Context, description string, views []*transport.Service, accounts []population.ID) error {
+// WaitForHeads polls the checked views until they have each account at the head that is acknowledged when its turn
+// comes, or as inactive after a takedown. It does not use Mumble-Min-Rev, because a view repairs awaited repositories
+// first, and the wait would change what it measures.
+func (s *Session) WaitForHeads(ctx context.Context, description string, accounts []population.ID) error {
 	return s.ForEach(ctx, description, len(accounts), func(ctx context.Context, index int) error {
-		id := accounts[index]
-		account := s.Population.Account(id)
-		rev, active := account.Head(), !account.Inactive()
-		for _, view := range views {
-			err := Poll(ctx, func() error {
-				status, err := s.GetRepoStatus(view, id)
-				if err == nil && (status.Rev < rev || status.Active != active) {
-					return fmt.Errorf("%s has %s at %+v, expected revision %v and active=%t", view.Name, s.Population.DID(id), status, rev, active)
-				}
-				return err
-			})
-			if err != nil {
-				return err
-			}
-		}
-		return nil
+		return s.WaitForHead(ctx, s.SelectCheckedViews(accounts[index]), accounts[index])
 	})
+}
+
+// WaitForHead is WaitForHeads for one account in the given views.
+func (s *Session) WaitForHead(ctx context.Context, views []*transport.Service, id population.ID) error {
+	account := s.Population.Account(id)
+	rev, active := account.Head(), !account.Inactive()
+	return ForEachView(views, func(view *transport.Service) error {
+		return Poll(ctx, func() error {
+			status, err := s.GetRepoStatus(view, id)
+			if err == nil && (status.Rev < rev || status.Active != active) {
+				return fmt.Errorf("%s has %s at %+v, expected revision %v and active=%t", view.Name, s.Population.DID(id), status, rev, active)
+			}
+			return err
+		})
+	})
+}
+
+// ForEachView calls visit for all views at once, so that their round trips do not add up, and returns the first error.
+func ForEachView(views []*transport.Service, visit func(*transport.Service) error) error {
+	if len(views) == 1 {
+		return visit(views[0])
+	}
+	var visits errgroup.Group
+	for _, view := range views {
+		visits.Go(func() error { return visit(view) })
+	}
+	return visits.Wait()
 }
 
 // GetLatestCommit asks an account's host for its head.

@@ -7,21 +7,14 @@ package transport
 import (
 	"cmp"
 	"errors"
-	"fmt"
-	"net"
-	"net/url"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
-
-	"mumble.social/mumble/internal/cluster"
 )
 
 const (
-	maxConnectionsPerMember = 1024
-	maxResponseBytes        = 1 << 30
-	dialTimeout             = 2 * time.Second
 	// suspensionPeriod is how long other members are preferred after one failed.
 	suspensionPeriod = time.Second
 	// affinityMargin is how many more requests in flight than its neighbor a preferred member may have.
@@ -31,60 +24,6 @@ const (
 
 // MinRevHeader makes a view wait for revisions.
 const MinRevHeader = "Mumble-Min-Rev"
-
-// errNotSent marks a failure before any byte of the request was sent.
-var errNotSent = errors.New("not sent")
-
-// Member is one node of a service.
-type Member struct {
-	cluster.Node
-	host   string
-	scheme string
-	client *fasthttp.HostClient
-	// waitingClient sends the reads with a minimum revision. While a view lags they hold their connections for
-	// seconds, and would otherwise leave none for the reads that it can answer.
-	waitingClient  *fasthttp.HostClient
-	suspendedUntil atomic.Int64 // Unix nanoseconds; zero while the member responds.
-}
-
-func newMember(node cluster.Node, timeout time.Duration) (*Member, error) {
-	parsed, err := url.Parse(node.URL)
-	if err != nil || parsed.Host == "" {
-		return nil, fmt.Errorf("node %s has the invalid url %q", node.Name, node.URL)
-	}
-	return &Member{
-		Node: node, host: parsed.Host, scheme: parsed.Scheme, client: newHostClient(parsed, timeout), waitingClient: newHostClient(parsed, timeout),
-	}, nil
-}
-
-func newHostClient(parsed *url.URL, timeout time.Duration) *fasthttp.HostClient {
-	return &fasthttp.HostClient{
-		Addr:                      parsed.Host,
-		IsTLS:                     parsed.Scheme == "https",
-		Name:                      "mumble-bench",
-		Dial:                      dial,
-		MaxConns:                  maxConnectionsPerMember,
-		MaxConnWaitTimeout:        timeout,
-		ReadTimeout:               timeout,
-		WriteTimeout:              timeout,
-		ReadBufferSize:            16 << 10,
-		MaxResponseBodySize:       maxResponseBytes,
-		MaxIdemponentCallAttempts: 1,
-		DisablePathNormalizing:    true,
-	}
-}
-
-func (m *Member) countPendingRequests() int {
-	return m.client.PendingRequests() + m.waitingClient.PendingRequests()
-}
-
-func dial(address string) (net.Conn, error) {
-	connection, err := net.DialTimeout("tcp", address, dialTimeout)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errNotSent, err)
-	}
-	return connection, nil
-}
 
 // Service is a set of nodes of which any accepts any request.
 type Service struct {
@@ -134,12 +73,7 @@ func (s *Service) Do(exchange *Exchange) {
 	for attempts := 0; ; {
 		member := s.pickMember(exchange.Sent, exchange.Affinity)
 		exchange.Affinity = 0 // A retry goes elsewhere.
-		exchange.attempt(member)
-		if exchange.Err != nil {
-			member.suspendedUntil.Store(exchange.Received.Add(suspensionPeriod).UnixNano())
-		} else if member.suspendedUntil.Load() != 0 {
-			member.suspendedUntil.Store(0)
-		}
+		s.attempt(exchange, member)
 		if exchange.Err == nil && exchange.Status() < 500 || exchange.Received.Sub(exchange.Sent) >= s.timeout {
 			return
 		}
@@ -147,8 +81,7 @@ func (s *Service) Do(exchange *Exchange) {
 			return
 		}
 		if errors.Is(exchange.Err, fasthttp.ErrConnectionClosed) && attempts == 0 && !exchange.Retried {
-			member.client.CloseIdleConnections()
-			member.waitingClient.CloseIdleConnections()
+			member.closeIdleConnections()
 		} else if attempts++; attempts >= len(s.Members) {
 			if !persistent {
 				return
@@ -157,4 +90,20 @@ func (s *Service) Do(exchange *Exchange) {
 		}
 		exchange.Retried = exchange.Retried || exchange.wasSent()
 	}
+}
+
+// attempt sends the request to one member. While another member could answer it, it watches for silence.
+func (s *Service) attempt(exchange *Exchange, member *Member) {
+	if len(s.Members) > 1 {
+		var isFinished atomic.Bool
+		watchdog := time.AfterFunc(silencePeriod, func() {
+			isAlternative := func(other *Member) bool { return other != member && other.suspendedUntil.Load() == 0 }
+			for ; !isFinished.Load() && slices.ContainsFunc(s.Members, isAlternative); time.Sleep(silencePeriod) {
+				member.abortIfSilent()
+			}
+		})
+		defer func() { watchdog.Stop(); isFinished.Store(true) }()
+	}
+	exchange.attempt(member)
+	member.recordAttempt(exchange.Received, exchange.Err)
 }

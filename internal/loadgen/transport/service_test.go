@@ -14,6 +14,8 @@ import (
 const (
 	memberDown   = 0
 	memberAborts = 1
+	memberSilent = 2 // Answers nothing.
+	memberSlow   = 3 // Answers /healthz at once, and other requests after twice the time that a silent member is given.
 )
 
 // startService returns a service with one member per behavior, which is an HTTP status or one of the constants above.
@@ -31,11 +33,17 @@ func startService(t *testing.T, behaviors ...int) *Service {
 			t.Cleanup(reservation.Release)
 			url = "http://127.0.0.1:" + reservation.String()
 		} else {
-			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-				if behavior == memberAborts {
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				switch {
+				case behavior == memberAborts:
 					panic(http.ErrAbortHandler)
+				case behavior == memberSilent:
+					<-t.Context().Done()
+				case behavior == memberSlow && r.URL.Path != "/healthz":
+					time.Sleep(2 * (silencePeriod + healthTimeout))
+				case behavior != memberSlow:
+					w.WriteHeader(behavior)
 				}
-				w.WriteHeader(behavior)
 			}))
 			t.Cleanup(server.Close)
 			url = server.URL
@@ -65,6 +73,8 @@ func TestOutcomeReflectsEveryAttempt(t *testing.T) {
 		{[]int{memberDown, 400}, history.Failed, false},
 		{[]int{memberAborts, 503, 200}, history.Acknowledged, true},
 		{[]int{503, 400}, history.Unknown, true},
+		{[]int{memberSilent, 200}, history.Acknowledged, true},
+		{[]int{memberSlow, 400}, history.Acknowledged, false},
 	} {
 		exchange := Procedure("a.b.c").SetJSON(map[string]any{})
 		startService(t, test.members...).Do(exchange)

@@ -1,10 +1,12 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"slices"
+	"sync"
 
 	"mumble.social/mumble/internal/history"
 	"mumble.social/mumble/internal/ids"
@@ -13,23 +15,61 @@ import (
 	"mumble.social/mumble/internal/loadgen/transport"
 )
 
+// maxReportedDivergences bounds the repositories that a report names as not converged. All are counted.
+const maxReportedDivergences = 5
+
 // CheckConvergence checks, once the traffic has ended, that each host still has every acknowledged head and that
-// every view reaches exactly the host's head. It compares a sample of listings with the model, and records the final
-// state of the sampled accounts. Contradictions are recorded as wrong answers; an error means that ctx ended first.
+// the checked views reach exactly the host's head. It compares a sample of listings with the model, and records the
+// final state of the sampled accounts. Contradictions are recorded as wrong answers; an error means that ctx ended first.
+//
+// A first pass asks once for each account, so that one node that lags or is lost does not keep the others from being checked.
 func CheckConvergence(ctx context.Context, shared *session.Session) error {
-	return shared.ForEachOwned(ctx, "checking repositories", func(ctx context.Context, id population.ID) error {
-		repository := repository{Session: shared, id: id, did: shared.Population.DID(id)}
-		err := session.Poll(ctx, func() error { return repository.compareHeads(ctx) })
-		if shared.IsRecorded(id) {
-			// The state is most useful to a checker when it did not converge.
-			repository.recordFinalState(context.WithoutCancel(ctx))
+	var mutex sync.Mutex // Protects the two slices.
+	var unconverged []*repository
+	var divergences []error
+	err := shared.ForEachOwned(ctx, "checking repositories", func(ctx context.Context, id population.ID) error {
+		checked := &repository{Session: shared, id: id, did: shared.Population.DID(id)}
+		attemptCtx, cancel := context.WithTimeout(ctx, shared.Workload.RequestTimeout)
+		defer cancel()
+		if checked.compareHeads(attemptCtx) == nil {
+			return checked.checkContent(ctx)
 		}
-		if err != nil {
-			return err
-		}
-		shared.Recorder.Add("repositories_converged", 1)
-		return repository.checkListing(ctx)
+		mutex.Lock()
+		defer mutex.Unlock()
+		unconverged = append(unconverged, checked)
+		return nil
 	})
+	_ = shared.ForEach(context.WithoutCancel(ctx), "", len(unconverged), func(_ context.Context, index int) error {
+		err := unconverged[index].waitForConvergence(ctx)
+		if err != nil {
+			shared.Recorder.Add("repositories_not_converged", 1)
+			mutex.Lock()
+			defer mutex.Unlock()
+			divergences = append(divergences, err)
+		}
+		return nil
+	})
+	return errors.Join(append(divergences[:min(len(divergences), maxReportedDivergences)], err)...)
+}
+
+func (r *repository) waitForConvergence(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return fmt.Errorf("%s differed or could not be read, and no time was left to ask again", r.did)
+	}
+	err := session.Poll(ctx, func() error { return r.compareHeads(ctx) })
+	if err == nil {
+		return r.checkContent(ctx)
+	}
+	r.recordFinalState(ctx) // The state is most useful to a checker when it did not converge.
+	return err
+}
+
+// checkContent follows a successful compareHeads.
+func (r *repository) checkContent(ctx context.Context) error {
+	r.Recorder.Add("repositories_converged", 1)
+	r.Recorder.Add("heads_compared", float64(len(r.SelectCheckedViews(r.id))))
+	r.recordFinalState(ctx)
+	return r.checkListing(ctx)
 }
 
 type repository struct {
@@ -52,7 +92,7 @@ func (r *repository) compareHeads(ctx context.Context) (err error) {
 			return nil
 		}
 	}
-	for _, view := range r.Network.Views {
+	return session.ForEachView(r.SelectCheckedViews(r.id), func(view *transport.Service) error {
 		status, err := r.GetRepoStatus(view, r.id)
 		if err != nil {
 			return err
@@ -61,18 +101,19 @@ func (r *repository) compareHeads(ctx context.Context) (err error) {
 			return fmt.Errorf("%s has %s at %+v, but its host has revision %s, commit %s and active=%t",
 				view.Name, r.did, status, r.head.Rev, r.head.CID, !account.Inactive())
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
-// checkListing compares the records in one view, a different one for each account, with the model. All views have
-// the same signed head by now.
+// checkListing compares the records in one view, a different one for each account, with the model. The checked
+// views have the same signed head by now.
 func (r *repository) checkListing(ctx context.Context) error {
 	account := r.Population.Account(r.id)
 	if len(r.Network.Views) == 0 || !account.WasWritten() || account.Inactive() || !r.Population.IsInSample(r.id, r.Workload.Checks.ListingFraction) {
 		return nil
 	}
-	view := r.Network.Views[int(r.id)/r.Population.Share.Count%len(r.Network.Views)]
+	views := r.SelectCheckedViews(r.id)
+	view := views[int(r.id)/r.Population.Share.Count%len(views)]
 	rev, records, err := r.listRecords(ctx, view)
 	if err != nil {
 		return err
@@ -133,14 +174,15 @@ func (r *repository) listRecords(ctx context.Context, view *transport.Service) (
 }
 
 func (r *repository) recordFinalState(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, 3*r.Workload.RequestTimeout)
-	defer cancel()
-	errs := []error{r.recordIdentity(ctx), r.recordExport(ctx)}
-	for _, view := range r.Network.Views {
-		errs = append(errs, r.recordListing(ctx, view))
+	if !r.IsRecorded(r.id) {
+		return
 	}
-	if index := slices.IndexFunc(errs, func(err error) bool { return err != nil }); index >= 0 {
-		r.Recorder.RecordProblem("the history lacks the final state of %s: %v", r.did, errs[index])
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*r.Workload.RequestTimeout)
+	defer cancel()
+	err := cmp.Or(r.recordIdentity(ctx), r.recordExport(ctx),
+		session.ForEachView(r.Network.Views, func(view *transport.Service) error { return r.recordListing(ctx, view) }))
+	if err != nil {
+		r.Recorder.RecordProblem("the history lacks the final state of %s: %v", r.did, err)
 	}
 }
 

@@ -116,7 +116,11 @@ func (v *validator) checkFault(field string, fault Fault, w *Workload) {
 	v.check(field+".kind", checkChoice(fault.Kind, slices.Sorted(maps.Keys(liesByKind))...))
 	v.check(field+".at", checkRange(fault.At, 0, w.Duration))
 	v.check(field+".duration", checkRange(fault.Duration, 0, w.Duration-fault.At))
-	v.check(field+".age", checkRange(fault.Age, 0, w.Warmup+fault.At))
+	if fault.Kind == FaultReplay { // It may reach back into the loading of the population.
+		v.check(field+".age", checkRange(fault.Age, 0, MaxDuration))
+	} else {
+		v.check(field+".age", checkRange(fault.Age, 0, w.Warmup+fault.At))
+	}
 	v.check(field+".fraction", checkFraction(fault.Fraction))
 	if fault.Member != "" {
 		v.check(field+".member", checkChoice(fault.Member, "leader", "follower"))
@@ -134,7 +138,7 @@ func (v *validator) checkFault(field string, fault Fault, w *Workload) {
 		index := w.Population.FindClass(fault.Class)
 		isPinned := index >= 0 && w.Population.Classes[index].Count == 1 && w.Population.Classes[index].Host != nil
 		v.check(field+".class", require(isPinned, "expected a class with count 1 and a host"))
-		v.check(field+".toHost", checkRange(fault.ToHost, 0, w.Topology.Hosts-1))
+		v.check(field+".toHost", require(fault.ToHost >= 0, "negative"))
 		v.check(field+".toHost", require(!isPinned || fault.ToHost != *w.Population.Classes[index].Host, "the account is on that host already"))
 		return
 	case FaultWithhold:

@@ -67,6 +67,7 @@ func (w *Workload) validate() error {
 	v.check("warmup", checkRange(w.Warmup, 0, MaxDuration))
 	v.check("duration", checkRange(w.Duration, time.Second, MaxDuration-w.Warmup))
 	v.check("requestTimeout", checkRange(w.RequestTimeout, time.Second, 5*time.Minute))
+	v.check("concurrency", checkRange(w.Concurrency, 1, 16_384))
 	v.checkPopulation(w.Population)
 	v.checkTraffic(w)
 	for index, event := range w.Events {
@@ -151,6 +152,7 @@ func (v *validator) checkReporting(w *Workload) {
 	v.check("checks.deepFraction", checkFraction(w.Checks.DeepFraction))
 	v.check("checks.listingFraction", checkFraction(w.Checks.ListingFraction))
 	v.check("checks.convergenceTimeout", checkRange(w.Checks.ConvergenceTimeout, time.Second, 24*time.Hour))
+	v.check("checks.viewsPerAccount", require(w.Checks.ViewsPerAccount >= 0, "negative"))
 	v.check("history.accountFraction", checkFraction(w.History.AccountFraction))
 	v.check("history.readFraction", checkFraction(w.History.ReadFraction))
 	for index, note := range w.Notes {

@@ -27,17 +27,19 @@ type Workload struct {
 	Warmup         time.Duration    `yaml:"warmup"`
 	Duration       time.Duration    `yaml:"duration"`
 	RequestTimeout time.Duration    `yaml:"requestTimeout"`
-	Writes         Writes           `yaml:"writes"`
-	Reads          Reads            `yaml:"reads"`
-	Freshness      Freshness        `yaml:"freshness"`
-	Events         []Event          `yaml:"events"`
-	Faults         []Fault          `yaml:"faults"`
-	RandomFaults   *RandomFaults    `yaml:"randomFaults"`
-	Notes          []Note           `yaml:"notes"`
-	Checks         Checks           `yaml:"checks"`
-	History        History          `yaml:"history"`
-	Windows        []Window         `yaml:"windows"`
-	Thresholds     []Threshold      `yaml:"thresholds"`
+	// Concurrency is the number of requests that each share has in flight while it loads and while it checks.
+	Concurrency  int           `yaml:"concurrency"`
+	Writes       Writes        `yaml:"writes"`
+	Reads        Reads         `yaml:"reads"`
+	Freshness    Freshness     `yaml:"freshness"`
+	Events       []Event       `yaml:"events"`
+	Faults       []Fault       `yaml:"faults"`
+	RandomFaults *RandomFaults `yaml:"randomFaults"`
+	Notes        []Note        `yaml:"notes"`
+	Checks       Checks        `yaml:"checks"`
+	History      History       `yaml:"history"`
+	Windows      []Window      `yaml:"windows"`
+	Thresholds   []Threshold   `yaml:"thresholds"`
 }
 
 // Population describes the accounts and the records that they hold before the traffic starts.
@@ -176,6 +178,9 @@ type Checks struct {
 	// ListingFraction is the fraction of the accounts written to whose final listing is compared with the model.
 	ListingFraction    float64       `yaml:"listingFraction"`
 	ConvergenceTimeout time.Duration `yaml:"convergenceTimeout"`
+	// ViewsPerAccount is the number of views, different ones for each account, in which its head is awaited after
+	// loading and compared at the end; 0 is all. Damaged, purged, named and recorded accounts are checked in all.
+	ViewsPerAccount int `yaml:"viewsPerAccount"`
 }
 
 // History says what --history records.
@@ -199,6 +204,7 @@ func defaults() Workload {
 	return Workload{
 		Topology:       topology,
 		RequestTimeout: 10 * time.Second,
+		Concurrency:    256,
 		Population: Population{
 			PostLength:   Distribution{Type: "lognormal", Mean: 120, Sigma: 0.7, Min: 1, Max: 300},
 			LinkFraction: 0.2,
