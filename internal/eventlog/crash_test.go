@@ -27,7 +27,7 @@ func TestPowerLossAtEveryWriteKeepsCommittedEvents(t *testing.T) {
 		}
 		return nil
 	})))
-	options.RetentionBytes = 60 << 10
+	options.RetentionBytes = 30 << 10 // Files are recycled before the Reset.
 	log := openLog(t, options)
 	for round := range 16 {
 		requireNoError(t, commitEvents(log, 1+round))

@@ -90,12 +90,12 @@ func (c *Cursor) readBlock(sizeHint int) ([]byte, error) {
 	blockBytes := min(int(diskBytes), min(sizeHint, maxReadBytes)+indexIntervalBytes)
 	block, err = readRecords(file, current.salt, c.offset, blockBytes)
 	if err == nil && len(block) == 0 {
-		err = current.newCorruptionError(c.offset)
+		err = c.explainReadError(current.newCorruptionError(c.offset))
 	}
 	return block, err
 }
 
-// explainReadError returns ErrTrimmed instead of err if retention removed the file during the read.
+// explainReadError returns ErrTrimmed instead of err if retention removed or recycled the file during the read.
 func (c *Cursor) explainReadError(err error) error {
 	if _, findErr := c.log.findSegment(c.afterSeq); findErr != nil {
 		return findErr
@@ -170,7 +170,7 @@ func (l *Log) findInTail(target *segment, offset int64) (block []byte, diskBytes
 	defer l.mutex.Unlock()
 	end := target.size
 	for index := len(l.tail) - 1; index >= 0; index-- {
-		candidate := &l.tail[index]
+		candidate := l.tail[index]
 		if candidate.segment != target {
 			continue
 		}

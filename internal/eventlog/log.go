@@ -4,8 +4,9 @@
 // An event is appended, then synced (durable) and published (visible to readers). Commit does both, so that a
 // reader never sees an event that a crash can lose. A caller that can reproduce its events may Publish without Sync.
 //
-// All methods of Log are safe for concurrent use, and Append proceeds while Sync waits for the disk. The log starts
-// no goroutines. After a write error every later write fails, because the file's content is then unknown.
+// All methods of Log are safe for concurrent use. Append only copies to memory, and proceeds while Sync writes, creates
+// and removes files. The log starts no goroutines.
+// After a write error every later write fails, because the file's content is then unknown.
 package eventlog
 
 import (
@@ -16,6 +17,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,9 +29,10 @@ import (
 const MaxPayloadBytes = 128 << 20
 
 const (
-	defaultTailBytes = 4 << 20
-	minSegmentBytes  = 4 << 10
-	maxSegmentBytes  = 64 << 20
+	defaultTailBytes     = 4 << 20
+	defaultSpareSegments = 2
+	minSegmentBytes      = 4 << 10
+	maxSegmentBytes      = 64 << 20
 	// segmentsPerRetention sets the granularity of retention, which removes whole segments.
 	segmentsPerRetention = 8
 )
@@ -64,31 +67,36 @@ type Options struct {
 	TailBytes int64
 	// SegmentBytes is the size at which a new file starts. Default: an eighth of RetentionBytes, at most 64 MiB.
 	SegmentBytes int64
+	// SpareSegments is how many trimmed files are kept to be overwritten, which costs the file system less than
+	// freeing and allocating their blocks. It should cover the files that are trimmed at once. Default: 2.
+	SpareSegments int
 }
 
-// Log is an open event log. The lock order is trimMutex, syncMutex, writeMutex, mutex.
+// Log is an open event log. The lock order is trimMutex, syncMutex, appendMutex, mutex.
 type Log struct {
-	options Options
+	options       Options
+	failure       atomic.Pointer[error] // The first write error, or ErrClosed.
+	unsyncedBytes atomic.Int64
 
 	trimMutex sync.Mutex // Serializes the removal of files.
-	syncMutex sync.Mutex // Serializes fsync and the replacement of file.
 
-	writeMutex   sync.Mutex
-	file         vfs.File // The last segment's file.
-	active       *segment // The last segment.
-	activeSince  time.Time
-	writtenBytes int64 // Length of file, without padding.
-	paddedBytes  int64 // End of the last padding.
-	syncedBytes  int64 // Length of the durable prefix of file.
-	writeErr     error
+	syncMutex sync.Mutex
+	writer    segmentWriter
 
-	mutex        sync.Mutex
-	segments     []*segment // Oldest first, never empty.
-	tail         []chunk    // Oldest first. Holds at least every byte that is not yet written.
-	tailBytes    int64
-	publishedSeq int64
-	published    chan struct{} // Closed when publishedSeq changes or the log closes; nil without waiters.
-	isClosed     bool
+	appendMutex sync.Mutex
+	active      *segment // The last segment. Changing it also requires mutex.
+	activeChunk *chunk   // The last chunk of active, or nil.
+
+	mutex             sync.Mutex
+	segments          []*segment // Oldest first, never empty.
+	sealedSeq         int64      // The baseSeq of the newest segment that has a file.
+	sparePaths        []string
+	tail              []*chunk // Oldest first. Holds at least every byte that is not yet written.
+	tailBytes         int64
+	writtenChunkCount int // Length of the prefix of tail that is complete and written.
+	publishedSeq      int64
+	published         chan struct{} // Closed when publishedSeq changes or the log closes; nil without waiters.
+	isClosed          bool
 }
 
 // Open opens the log in options.Dir, and creates it if it is absent. It discards a tail that a crash tore, and
@@ -98,6 +106,7 @@ func Open(options Options) (*Log, error) {
 	options.TailBytes = cmp.Or(options.TailBytes, defaultTailBytes)
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, options.RetentionBytes/segmentsPerRetention, maxSegmentBytes)
 	options.SegmentBytes = min(max(options.SegmentBytes, minSegmentBytes), maxSegmentBytes)
+	options.SpareSegments = cmp.Or(options.SpareSegments, defaultSpareSegments)
 	log := &Log{options: options}
 	if err := log.recoverSegments(); err != nil {
 		return nil, fmt.Errorf("open log %s: %w", options.Dir, err)
@@ -118,7 +127,9 @@ func (l *Log) recoverSegments() error {
 		}
 		l.publishedSeq = l.segments[len(l.segments)-1].lastSeq
 	}
-	return l.startSegment(l.publishedSeq, 0)
+	l.active = l.newSegment(l.publishedSeq)
+	l.segments = append(slices.DeleteFunc(l.segments, func(s *segment) bool { return s.baseSeq == l.publishedSeq }), l.active)
+	return l.openFile(l.active, 0, "")
 }
 
 func (l *Log) listSegments() error {
@@ -128,12 +139,15 @@ func (l *Log) listSegments() error {
 	}
 	slices.Sort(names)
 	for _, name := range names {
+		path := l.options.FS.PathJoin(l.options.Dir, name)
+		if strings.HasSuffix(name, spareSuffix) {
+			l.sparePaths = append(l.sparePaths, path)
+		}
 		digits, isSegment := strings.CutSuffix(name, segmentSuffix)
 		baseSeq, err := strconv.ParseInt(digits, 10, 64)
 		if !isSegment || err != nil {
 			continue
 		}
-		path := l.options.FS.PathJoin(l.options.Dir, name)
 		info, err := l.options.FS.Stat(path)
 		if err != nil {
 			return err
@@ -163,9 +177,14 @@ func (l *Log) recoverLastSegment() error {
 	last.salt, last.index, last.lastSeq = scan.salt, scan.index, scan.lastSeq
 	last.hasSalt, last.hasIndex = true, true
 	if scan.flags&flagDiscardsEarlier != 0 {
+		l.sealedSeq = last.baseSeq
 		if err := l.TrimThrough(last.baseSeq); err != nil {
 			return err
 		}
+	}
+	last.size = scan.validBytes
+	if err := store.TruncateFile(file, last.path, last.size); err != nil {
+		return err
 	}
 	// A killed process leaves events that are readable but not durable.
 	return file.SyncData()
@@ -214,13 +233,14 @@ func (l *Log) sumSegmentBytes() int64 {
 func (l *Log) Close() error {
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
-	if errors.Is(l.writeErr, ErrClosed) {
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	if errors.Is(l.getFailure(), ErrClosed) {
 		return nil
 	}
-	err := errors.Join(l.rotate(), l.file.Close())
-	l.writeErr = ErrClosed
+	l.startSegment()
+	err := errors.Join(l.syncAppended(), l.writer.file.Close())
+	l.failure.Store(new(ErrClosed))
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

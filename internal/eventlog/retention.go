@@ -1,8 +1,10 @@
 package eventlog
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"mumble.social/mumble/internal/store"
@@ -14,7 +16,7 @@ func (l *Log) TrimThrough(seq int64) error {
 	defer l.trimMutex.Unlock()
 	l.mutex.Lock()
 	count := 0
-	for count < len(l.segments)-1 && l.segments[count].lastSeq <= seq {
+	for count < len(l.segments)-1 && l.segments[count].lastSeq <= min(seq, l.sealedSeq) {
 		count++
 	}
 	obsolete := slices.Clone(l.segments[:count])
@@ -42,8 +44,7 @@ func (l *Log) findExpiredSeq() int64 {
 	for _, sealed := range l.segments[:len(l.segments)-1] {
 		newerBytes -= sealed.size
 		exceedsBytes := l.options.RetentionBytes > 0 && newerBytes >= l.options.RetentionBytes
-		exceedsAge := l.options.RetentionAge > 0 && time.Since(sealed.modifiedAt) > l.options.RetentionAge
-		if sealed.lastSeq > l.publishedSeq || !exceedsBytes && !exceedsAge {
+		if sealed.lastSeq > min(l.publishedSeq, l.sealedSeq) || !exceedsBytes && !l.exceedsAge(sealed) {
 			break
 		}
 		expiredSeq = sealed.lastSeq
@@ -54,12 +55,53 @@ func (l *Log) findExpiredSeq() int64 {
 // removeFiles syncs each removal, oldest first, so that a crash cannot leave a gap between segments.
 func (l *Log) removeFiles(segments []*segment) error {
 	for _, obsolete := range segments {
-		if err := l.options.FS.Remove(obsolete.path); err != nil {
+		if err := l.removeFile(obsolete); err != nil {
 			return fmt.Errorf("trim log: %w", err)
-		}
-		if err := store.SyncDirectory(l.options.FS, l.options.Dir); err != nil {
-			return err
 		}
 	}
 	return nil
+}
+
+// removeFile keeps a full file as a spare, unless there are enough or its events must not outlive RetentionAge.
+// It requires trimMutex.
+func (l *Log) removeFile(obsolete *segment) error {
+	fs := l.options.FS
+	l.mutex.Lock()
+	isExpired := l.exceedsAge(obsolete)
+	isKept := len(l.sparePaths) < l.options.SpareSegments && obsolete.size >= l.options.SegmentBytes && !isExpired
+	l.mutex.Unlock()
+	if !isKept {
+		err := fs.Remove(obsolete.path)
+		if isExpired { // The spares are older still.
+			for path := l.takeSpare(); path != ""; path = l.takeSpare() {
+				err = errors.Join(err, fs.Remove(path))
+			}
+		}
+		return errors.Join(err, store.SyncDirectory(fs, l.options.Dir))
+	}
+	sparePath := strings.TrimSuffix(obsolete.path, segmentSuffix) + spareSuffix
+	if err := errors.Join(fs.Rename(obsolete.path, sparePath), store.SyncDirectory(fs, l.options.Dir)); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.sparePaths = append(l.sparePaths, sparePath)
+	return nil
+}
+
+// takeSpare returns the path of the oldest spare file, or "".
+func (l *Log) takeSpare() string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.sparePaths) == 0 {
+		return ""
+	}
+	path := l.sparePaths[0]
+	l.sparePaths = l.sparePaths[1:]
+	return path
+}
+
+// exceedsAge requires mutex.
+func (l *Log) exceedsAge(sealed *segment) bool {
+	return l.options.RetentionAge > 0 && time.Since(sealed.modifiedAt) > l.options.RetentionAge
 }

@@ -1,6 +1,7 @@
 package eventlog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"math/rand/v2"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,6 +29,7 @@ const (
 	segmentMagic       = "MEL1"
 	segmentHeaderBytes = 24
 	segmentSuffix      = ".segment"
+	spareSuffix        = ".spare"
 	temporaryName      = "segment.tmp"
 
 	// flagDiscardsEarlier marks a segment created by Reset: any earlier segment is a leftover.
@@ -37,10 +40,12 @@ const (
 )
 
 // segment is one file, which holds the events in (baseSeq, lastSeq]. Its name is baseSeq, so the name of the
-// next segment gives lastSeq. Bytes after the record of lastSeq are a torn tail and are never read.
+// next segment gives lastSeq. Bytes after the record of lastSeq are never read: they are padding, a torn tail, or
+// the records of a recycled file, which have another salt.
 type segment struct {
-	path    string
-	baseSeq int64
+	path        string
+	baseSeq     int64
+	syncedBytes atomic.Int64 // Length of the durable prefix of a segment that this process writes.
 
 	// Protected by Log.mutex.
 	lastSeq    int64
@@ -76,10 +81,10 @@ func (s *segment) findOffset(afterSeq int64) int64 {
 	return s.index[count-1].offset
 }
 
-// createSegment durably creates an empty segment, replacing any with the same baseSeq, and returns its open file.
-func createSegment(fs vfs.FS, directory string, baseSeq int64, flags uint32) (*segment, vfs.File, error) {
+// newSegment returns an empty segment that has no file yet.
+func (l *Log) newSegment(baseSeq int64) *segment {
 	created := &segment{
-		path:       fs.PathJoin(directory, fmt.Sprintf("%019d%s", baseSeq, segmentSuffix)),
+		path:       l.options.FS.PathJoin(l.options.Dir, fmt.Sprintf("%019d%s", baseSeq, segmentSuffix)),
 		baseSeq:    baseSeq,
 		lastSeq:    baseSeq,
 		size:       segmentHeaderBytes,
@@ -88,29 +93,41 @@ func createSegment(fs vfs.FS, directory string, baseSeq int64, flags uint32) (*s
 		hasIndex:   true,
 		salt:       rand.Uint32(),
 	}
-	header := binary.LittleEndian.AppendUint32([]byte(segmentMagic), created.salt)
-	header = binary.LittleEndian.AppendUint64(header, uint64(baseSeq))
+	created.syncedBytes.Store(segmentHeaderBytes)
+	return created
+}
+
+// createFile durably creates the segment's file, replacing any with the same name, and returns it open.
+// It overwrites the file at sparePath, unless that is empty.
+func (s *segment) createFile(fs vfs.FS, flags uint32, sparePath string) (file vfs.File, err error) {
+	header := binary.LittleEndian.AppendUint32([]byte(segmentMagic), s.salt)
+	header = binary.LittleEndian.AppendUint64(header, uint64(s.baseSeq))
 	header = binary.LittleEndian.AppendUint32(header, flags)
 	header = binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, checksumTable))
 
-	temporaryPath := fs.PathJoin(directory, temporaryName)
-	file, err := store.CreateFile(fs, temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, nil, err
+	directory, sourcePath := fs.PathDir(s.path), sparePath
+	if sparePath != "" {
+		file, err = fs.OpenReadWrite(sparePath, vfs.WriteCategoryUnspecified)
+	} else {
+		sourcePath = fs.PathJoin(directory, temporaryName)
+		file, err = store.CreateFile(fs, sourcePath, vfs.WriteCategoryUnspecified)
 	}
-	if _, err = file.Write(header); err == nil {
-		err = file.Sync()
+	if err != nil {
+		return nil, err
+	}
+	if _, err = file.WriteAt(header, 0); err == nil {
+		err = file.SyncData()
 	}
 	if err == nil {
-		err = fs.Rename(temporaryPath, created.path)
+		err = fs.Rename(sourcePath, s.path)
 	}
 	if err == nil {
 		err = store.SyncDirectory(fs, directory)
 	}
 	if err != nil {
-		return nil, nil, errors.Join(err, file.Close())
+		return nil, errors.Join(err, file.Close())
 	}
-	return created, file, nil
+	return file, nil
 }
 
 // segmentScan describes the valid prefix of a segment file.
@@ -198,8 +215,13 @@ func (s *segment) checkTornTail(file vfs.File, scan segmentScan) error {
 		}
 		for start := 0; start+recordHeaderBytes <= len(block); start++ {
 			candidate := record(block[start:])
-			if candidate.syncedBytes() > scan.validBytes && candidate.hasValidHeader(scan.salt) {
-				return s.newCorruptionError(scan.validBytes)
+			recordOffset := offset + int64(start)
+			if synced := candidate.syncedBytes(); synced <= scan.validBytes || synced > recordOffset || !candidate.hasValidHeader(scan.salt) {
+				continue
+			}
+			// One checksum is too weak for the millions of offsets in the rest of a recycled file.
+			if valid, err := readRecords(file, scan.salt, recordOffset, 0); err != nil || len(valid) > 0 {
+				return cmp.Or(err, s.newCorruptionError(scan.validBytes))
 			}
 		}
 	}

@@ -4,142 +4,29 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"mumble.social/mumble/internal/store"
 )
 
 const (
-	minChunkBytes = 4 << 10
-	maxChunkBytes = 256 << 10
 	// minCommitsPerPadding keeps large commits from writing every byte twice.
 	minCommitsPerPadding = 8
 	minPaddingBytes      = 128 << 10
+	pageBytes            = 4 << 10
 )
 
 // padding is never modified.
 var padding [1 << 20]byte
 
-// chunk holds consecutive records of one segment. It is both the write buffer and the memory that readers at the
-// tail share: its bytes never change, and it grows only into its spare capacity.
-type chunk struct {
-	segment *segment
-	offset  int64
-	data    []byte
-}
-
-// Append copies events to the end of the log. They are neither durable nor visible on return.
-// If an event is invalid, none is appended.
-func (l *Log) Append(events ...Event) error {
-	for {
-		remaining, err := l.appendToSegment(events)
-		if err != nil || len(remaining) == 0 {
-			return err
-		}
-		if err := l.Sync(); err != nil { // Starts a new segment.
-			return err
-		}
-		events = remaining
-	}
-}
-
-// appendToSegment returns the events that remain when the active segment is full.
-func (l *Log) appendToSegment(events []Event) ([]Event, error) {
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
-	if l.writeErr != nil {
-		return nil, l.writeErr
-	}
-	if err := validateEvents(events, l.active.lastSeq); err != nil {
-		return nil, err
-	}
-	for index, event := range events {
-		if l.active.size >= l.options.SegmentBytes {
-			return events[index:], nil
-		}
-		if err := l.appendEvent(event); err != nil {
-			return nil, err
-		}
-	}
-	return nil, nil
-}
-
-func validateEvents(events []Event, previousSeq int64) error {
-	for _, event := range events {
-		if event.Seq <= previousSeq {
-			return fmt.Errorf("append event: seq=%d does not exceed the previous seq=%d", event.Seq, previousSeq)
-		}
-		if len(event.Payload) > MaxPayloadBytes {
-			return fmt.Errorf("append event: payload of %d bytes exceeds the limit of %d", len(event.Payload), MaxPayloadBytes)
-		}
-		previousSeq = event.Seq
-	}
-	return nil
-}
-
-func (l *Log) appendEvent(event Event) error {
-	size := recordHeaderBytes + len(event.Payload)
-	last := l.getActiveChunk()
-	if last == nil || cap(last.data)-len(last.data) < size {
-		if err := l.writeBuffered(); err != nil {
-			return err
-		}
-		last = l.addChunk(size)
-	}
-	data := appendRecord(last.data, event, l.active.salt, l.syncedBytes)
-
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	last.data = data
-	l.active.index = extendIndex(l.active.index, event.Seq, l.active.size)
-	l.active.lastSeq = event.Seq
-	l.active.size += int64(size)
-	return nil
-}
-
-// getActiveChunk returns the only chunk that can hold unwritten bytes, or nil. It requires writeMutex.
-func (l *Log) getActiveChunk() *chunk {
-	if len(l.tail) == 0 || l.tail[len(l.tail)-1].segment != l.active {
-		return nil
-	}
-	return &l.tail[len(l.tail)-1]
-}
-
-// addChunk requires that every earlier chunk is written. Capacities double, so a small log uses little memory.
-func (l *Log) addChunk(recordBytes int) *chunk {
-	capacity := min(max(l.tailBytes, minChunkBytes), maxChunkBytes, l.options.SegmentBytes)
-	data := make([]byte, 0, max(int(capacity), recordBytes))
-
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.tailBytes += int64(cap(data))
-	evictedCount := 0
-	for evictedCount < len(l.tail) && l.tailBytes > l.options.TailBytes {
-		l.tailBytes -= int64(cap(l.tail[evictedCount].data))
-		evictedCount++
-	}
-	l.tail = append(slices.Delete(l.tail, 0, evictedCount), chunk{segment: l.active, offset: l.active.size, data: data})
-	return &l.tail[len(l.tail)-1]
-}
-
-// writeBuffered writes the appended bytes to the file. It requires writeMutex.
-func (l *Log) writeBuffered() error {
-	if l.writeErr != nil || l.writtenBytes == l.active.size {
-		return l.writeErr
-	}
-	last := l.getActiveChunk()
-	// WriteAt leaves its argument intact, whereas vfs.File.Write may modify it.
-	if _, err := l.file.WriteAt(last.data[l.writtenBytes-last.offset:], l.writtenBytes); err != nil {
-		return l.recordFailure(err)
-	}
-	l.writtenBytes = l.active.size
-	return nil
-}
-
-// recordFailure makes a non-nil err permanent. It requires writeMutex.
-func (l *Log) recordFailure(err error) error {
-	if err != nil && l.writeErr == nil {
-		l.writeErr = fmt.Errorf("write log %s: %w", l.options.Dir, err)
-	}
-	return l.writeErr
+// segmentWriter is the newest file. Every earlier segment is durable, and later ones exist only in memory.
+type segmentWriter struct {
+	file         vfs.File
+	segment      *segment
+	writtenBytes int64 // Length of file, without padding.
+	paddedBytes  int64 // End of the last padding.
+	isRecycled   bool  // The file's blocks are allocated, and hold the records of a trimmed segment.
 }
 
 // Commit makes every event appended before the call durable, with one fsync, and then publishes it.
@@ -155,113 +42,136 @@ func (l *Log) Commit() error {
 // Sync makes every event appended before the call durable, and applies retention.
 // Calling it periodically applies RetentionAge to an idle log, which costs no I/O otherwise.
 func (l *Log) Sync() error {
-	if err := l.syncFile(); err != nil {
+	l.syncMutex.Lock()
+	l.startSegmentIfDue()
+	err := l.syncAppended()
+	l.syncMutex.Unlock()
+	if err != nil {
 		return err
 	}
 	return l.applyRetention()
 }
 
-func (l *Log) syncFile() error {
-	l.syncMutex.Lock()
-	defer l.syncMutex.Unlock()
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
-	if err := l.writeBuffered(); err != nil {
+// syncAppended requires syncMutex, as do the functions up to openFile.
+func (l *Log) syncAppended() error {
+	if err := l.getFailure(); err != nil {
 		return err
 	}
-	if length := l.writtenBytes; length > l.syncedBytes {
-		if err := l.padFile(); err != nil {
+	chunks, last := l.listUnwrittenChunks()
+	for _, next := range chunks {
+		if err := l.writeChunk(next); err != nil {
+			return l.recordFailure(err)
+		}
+	}
+	l.releaseChunks(max(len(chunks)-1, 0)) // The last one may still grow.
+	if l.writer.segment != last {
+		return l.recordFailure(l.switchFile(last))
+	}
+	if err := l.writer.pad(l.options.SegmentBytes); err != nil {
+		return l.recordFailure(err)
+	}
+	return l.recordFailure(l.syncFile())
+}
+
+func (l *Log) writeChunk(next chunk) error {
+	if next.segment.baseSeq < l.writer.segment.baseSeq {
+		return nil
+	}
+	if next.segment != l.writer.segment {
+		if err := l.switchFile(next.segment); err != nil {
 			return err
 		}
-		l.writeMutex.Unlock()
-		err := l.file.SyncData()
-		l.writeMutex.Lock()
-		if err := l.recordFailure(err); err != nil {
-			return err
-		}
-		l.syncedBytes = length
 	}
-	maxAge := l.options.RetentionAge / segmentsPerRetention
-	if l.active.size >= l.options.SegmentBytes || maxAge > 0 && time.Since(l.activeSince) > maxAge {
-		return l.rotate()
+	return l.writer.write(next.data[l.writer.writtenBytes-next.offset:])
+}
+
+func (l *Log) syncFile() error {
+	current := &l.writer
+	byteCount := current.writtenBytes - current.segment.syncedBytes.Load()
+	if byteCount == 0 {
+		return nil
 	}
+	if err := current.file.SyncData(); err != nil {
+		return err
+	}
+	current.segment.syncedBytes.Store(current.writtenBytes)
+	l.unsyncedBytes.Add(-byteCount)
 	return nil
 }
 
-// padFile writes zeros past the end of the log when commits are small. The next commits then overwrite allocated
-// blocks, and their fsync need not wait for the file system's journal. It requires writeMutex.
-func (l *Log) padFile() error {
-	length := min(max(l.writtenBytes, minPaddingBytes), int64(len(padding)), l.options.SegmentBytes-l.writtenBytes)
-	if l.writtenBytes <= l.paddedBytes || (l.writtenBytes-l.syncedBytes)*minCommitsPerPadding > length {
-		return nil
-	}
-	l.paddedBytes = l.writtenBytes + length
-	_, err := l.file.WriteAt(padding[:length], l.writtenBytes)
-	return l.recordFailure(err)
-}
-
-// UnsyncedBytes returns the size of the events that are appended but not durable.
-func (l *Log) UnsyncedBytes() int64 {
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
-	return l.active.size - l.syncedBytes
-}
-
-// rotate seals a non-empty active segment and starts the next. It requires syncMutex and writeMutex.
-func (l *Log) rotate() error {
-	if err := l.writeBuffered(); err != nil || l.active.lastSeq == l.active.baseSeq {
+// switchFile seals the current file, and creates that of next. Only a log that fills its segments recycles files.
+func (l *Log) switchFile(next *segment) error {
+	if err := l.syncFile(); err != nil {
 		return err
 	}
-	if l.writtenBytes > l.syncedBytes {
-		if err := l.recordFailure(l.file.SyncData()); err != nil {
-			return err
-		}
+	if l.writer.writtenBytes >= l.options.SegmentBytes {
+		return l.openFile(next, 0, l.takeSpare())
 	}
-	return l.recordFailure(l.startSegment(l.active.lastSeq, 0))
+	if err := store.TruncateFile(l.writer.file, l.writer.segment.path, l.writer.writtenBytes); err != nil {
+		return err
+	}
+	return l.openFile(next, 0, "")
 }
 
-// startSegment makes a new segment the active one. It requires syncMutex and writeMutex.
-func (l *Log) startSegment(baseSeq int64, flags uint32) error {
-	created, file, err := createSegment(l.options.FS, l.options.Dir, baseSeq, flags)
+// openFile durably creates the file of next, from the file at sparePath unless that is empty.
+func (l *Log) openFile(next *segment, flags uint32, sparePath string) error {
+	file, err := next.createFile(l.options.FS, flags, sparePath)
 	if err != nil {
 		return err
 	}
-	if l.file != nil {
-		err = l.file.Close()
+	if l.writer.file != nil {
+		err = l.writer.file.Close()
 	}
-	l.file, l.activeSince = file, time.Now()
-	l.writtenBytes, l.syncedBytes, l.paddedBytes = segmentHeaderBytes, segmentHeaderBytes, 0
-
+	l.writer = segmentWriter{file: file, segment: next, writtenBytes: segmentHeaderBytes, isRecycled: sparePath != ""}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.active != nil {
-		l.active.modifiedAt = l.activeSince
-	}
-	l.active = created
-	l.segments = append(slices.DeleteFunc(l.segments, func(s *segment) bool { return s.baseSeq == baseSeq }), created)
-	if flags&flagDiscardsEarlier != 0 {
-		l.segments, l.tail, l.tailBytes, l.publishedSeq = []*segment{created}, nil, 0, baseSeq
-		l.wakeReaders()
-	}
+	l.sealedSeq = next.baseSeq
 	return err
 }
 
-// Publish makes the appended events up to and including seq visible to readers, durable or not.
-func (l *Log) Publish(seq int64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if seq = min(seq, l.active.lastSeq); seq > l.publishedSeq {
-		l.publishedSeq = seq
-		l.wakeReaders()
+// write uses WriteAt, which leaves its argument intact, whereas vfs.File.Write may modify it.
+func (w *segmentWriter) write(data []byte) error {
+	if len(data) == 0 {
+		return nil
 	}
+	end := w.writtenBytes + int64(len(data))
+	// The kernel would read an allocated page that is written in part, unless it is cached.
+	if lastPageOffset := end &^ (pageBytes - 1); w.isRecycled && lastPageOffset >= w.writtenBytes {
+		if _, err := w.file.WriteAt(padding[:pageBytes], lastPageOffset); err != nil {
+			return err
+		}
+	}
+	_, err := w.file.WriteAt(data, w.writtenBytes)
+	w.writtenBytes = end
+	return err
 }
 
-// wakeReaders requires mutex.
-func (l *Log) wakeReaders() {
-	if l.published != nil {
-		close(l.published)
-		l.published = nil
+// pad writes zeros past the end of the log when commits are small. The next commits then overwrite allocated
+// blocks, and their fsync need not wait for the file system's journal.
+func (w *segmentWriter) pad(segmentBytes int64) error {
+	length := min(max(w.writtenBytes, minPaddingBytes), int64(len(padding)), segmentBytes-w.writtenBytes)
+	commitBytes := w.writtenBytes - w.segment.syncedBytes.Load()
+	if w.isRecycled || commitBytes == 0 || w.writtenBytes <= w.paddedBytes || commitBytes*minCommitsPerPadding > length {
+		return nil
 	}
+	w.paddedBytes = w.writtenBytes + length
+	_, err := w.file.WriteAt(padding[:length], w.writtenBytes)
+	return err
+}
+
+// recordFailure makes a non-nil err permanent. It requires syncMutex.
+func (l *Log) recordFailure(err error) error {
+	if err != nil {
+		l.failure.CompareAndSwap(nil, new(fmt.Errorf("write log %s: %w", l.options.Dir, err)))
+	}
+	return l.getFailure()
+}
+
+func (l *Log) getFailure() error {
+	if failure := l.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
 }
 
 // Reset atomically and durably removes every event, and continues as if retention had removed those up to and
@@ -271,14 +181,21 @@ func (l *Log) Reset(seq int64) error {
 	defer l.trimMutex.Unlock()
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
-	if err := errors.Join(l.writeErr, validateEvents([]Event{{Seq: seq}}, l.active.lastSeq)); err != nil {
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	if err := errors.Join(l.getFailure(), validateEvents([]Event{{Seq: seq}}, l.active.lastSeq)); err != nil {
 		return err
 	}
-	obsolete := slices.Clone(l.segments)
-	if err := l.recordFailure(l.startSegment(seq, flagDiscardsEarlier)); err != nil {
+	obsolete := l.segments[:slices.Index(l.segments, l.writer.segment)+1]
+	next := l.newSegment(seq)
+	if err := l.recordFailure(l.openFile(next, flagDiscardsEarlier, "")); err != nil {
 		return err
 	}
+	l.mutex.Lock()
+	l.segments, l.active, l.activeChunk, l.publishedSeq = []*segment{next}, next, nil, seq
+	l.tail, l.tailBytes, l.writtenChunkCount = nil, 0, 0
+	l.unsyncedBytes.Store(0)
+	l.wakeReaders()
+	l.mutex.Unlock()
 	return l.recordFailure(l.removeFiles(obsolete))
 }

@@ -154,6 +154,9 @@ func (b *appliedBatch) applyConfChange(tx *Transaction, entry *raftpb.Entry) err
 // publishBatch makes a committed batch known to event readers, read barriers and proposers.
 func (g *Group) publishBatch(batch appliedBatch, entries []*raftpb.Entry, proposals []*Proposal) {
 	g.events.Publish(batch.state.Position.EmittedSeq)
+	if g.events.UnsyncedBytes() >= eventSyncBytes {
+		g.eventSignal.notify()
+	}
 	g.metrics.appliedEntries.Add(float64(batch.entryCount))
 	var cachedBytes int64
 	if len(batch.state.Membership.Members) > 1 {

@@ -53,6 +53,7 @@ type Group struct {
 	isStuck  bool // Run returned while a goroutine was blocked in the store.
 
 	driverSignal signal
+	eventSignal  signal
 	appendQueue  *workQueue[*raftpb.Message]
 	applyQueue   *workQueue[applyTask]
 	isLeading    atomic.Bool                 // Whether leadership is set.
@@ -106,7 +107,8 @@ func Open(node *daemon.Node, config Config, machine StateMachine) (*Group, error
 	}
 	g := &Group{
 		node: node, logger: node.Logger, config: config, machine: machine, id: standaloneID,
-		driverSignal: newSignal(), appendQueue: newWorkQueue[*raftpb.Message](), applyQueue: newWorkQueue[applyTask](),
+		driverSignal: newSignal(), eventSignal: newSignal(),
+		appendQueue: newWorkQueue[*raftpb.Message](), applyQueue: newWorkQueue[applyTask](),
 		peers: make(map[uint64]*peer), startupErr: errors.New("this member is starting"),
 		reads: readQueue{lastID: rand.Uint64() >> 1}, // No response to an earlier process matches a request of this one.
 	}
@@ -185,6 +187,7 @@ func (g *Group) Run(ctx context.Context) error {
 	g.startTask(func(ctx context.Context) error { return g.appendQueue.consume(ctx, g.appendMessages) })
 	g.startTask(func(ctx context.Context) error { return g.applyQueue.consume(ctx, g.applyTasks) })
 	g.startTask(g.runMaintenance)
+	g.startTask(g.runEventWriter)
 	if g.forwarder != nil {
 		g.startTask(g.forwarder.run)
 	}

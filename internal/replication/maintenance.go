@@ -10,19 +10,42 @@ import (
 
 const (
 	maintenanceInterval = 500 * time.Millisecond
-	// eventSyncBytes and eventSyncInterval keep the fsync before a flush short, and apply retention to an idle log.
-	eventSyncBytes    = 4 << 20
+	// idleTrimInterval covers flushes and followers that finish after the last append.
+	idleTrimInterval = 30 * time.Second
+	// eventSyncBytes keeps each write of the event log short, because the Raft log's fsync can queue behind it.
+	eventSyncBytes = 512 << 10
+	// eventSyncInterval applies retention to an idle log.
 	eventSyncInterval = 30 * time.Second
 	// catchUpFactor relates Config.CatchUpBytes to the log kept for a member that is catching up (this much more), and
 	// to the log that a follower keeps in case it becomes the leader (this much less).
 	catchUpFactor = 8
 )
 
-// runMaintenance bounds the Raft log, the work of a restart, and the unsynced part of the event log.
+// runEventWriter writes the event log's files, so that the applier does not wait for them.
+func (g *Group) runEventWriter(ctx context.Context) error {
+	ticker := time.NewTicker(eventSyncInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		case <-g.eventSignal:
+			if g.events.UnsyncedBytes() < eventSyncBytes { // The signal was sent during the previous Sync.
+				continue
+			}
+		}
+		if err := g.events.Sync(); err != nil {
+			return err
+		}
+	}
+}
+
+// runMaintenance bounds the Raft log and the work of a restart.
 func (g *Group) runMaintenance(ctx context.Context) error {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
-	syncedAt := time.Now()
+	checkedAt := time.Now()
 	var checked entryID
 	for {
 		select {
@@ -30,23 +53,17 @@ func (g *Group) runMaintenance(ctx context.Context) error {
 			return nil
 		case <-ticker.C:
 		}
-		if g.events.UnsyncedBytes() >= eventSyncBytes || time.Since(syncedAt) >= eventSyncInterval {
-			if err := g.events.Sync(); err != nil {
-				return err
-			}
-			syncedAt, checked = time.Now(), entryID{}
-		}
 		if time.Duration(g.unflushedApplyTime.Load()) > g.config.MaxReplayTime {
 			if err := g.flushStore(ctx); err != nil {
 				return err
 			}
 			checked = entryID{}
 		}
-		if last := g.log.getLastID(); last != checked {
+		if last := g.log.getLastID(); last != checked || time.Since(checkedAt) >= idleTrimInterval {
 			if err := g.trimRaftLog(ctx); err != nil {
 				return err
 			}
-			checked = last
+			checked, checkedAt = last, time.Now()
 		}
 	}
 }

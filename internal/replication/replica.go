@@ -17,6 +17,9 @@ import (
 // directoryName is the part of a data directory that holds a member's replica.
 const directoryName = "replica"
 
+// segmentsPerReplay divides Config.MaxReplayBytes into files.
+const segmentsPerReplay = 4
+
 // replica is the files of one member.
 //
 // Invariants, at any crash: the event log has every event that the store reflects, because it is synced before each
@@ -74,8 +77,9 @@ func (r *replica) openFiles(config Config, logger *slog.Logger, onFailure func(e
 	}
 	r.log, err = openRaftLog(eventlog.Options{
 		FS: r.fs, Dir: r.fs.PathJoin(r.directory, "raft"),
-		SegmentBytes: config.MaxReplayBytes / 4,
-		TailBytes:    1, // raftLog caches decoded entries itself.
+		SegmentBytes:  config.MaxReplayBytes / segmentsPerReplay,
+		SpareSegments: 2 * segmentsPerReplay, // The log keeps growing during the flush that lets it be trimmed.
+		TailBytes:     1,                     // raftLog caches decoded entries itself.
 	}, entryID{Term: applied.Term, Index: applied.Index})
 	return err
 }

@@ -55,8 +55,18 @@ func CreateFile(fs vfs.FS, path string, category vfs.DiskWriteCategory) (vfs.Fil
 	return file, nil
 }
 
+// TruncateFile shortens the open file at path to size bytes. It leaves an in-memory file as it is.
+func TruncateFile(file vfs.File, path string, size int64) error {
+	if file.Fd() == vfs.InvalidFd {
+		return nil
+	}
+	return os.Truncate(path, size)
+}
+
 // flushCategory is the write category of the tables that Pebble creates from memtables.
 const flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
+
+const compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 
 const manifestMarkerPrefix = "marker.manifest."
 
@@ -79,9 +89,34 @@ func (fs *databaseFS) Create(path string, category vfs.DiskWriteCategory) (vfs.F
 			return nil, err
 		}
 	}
-	return CreateFile(fs.FS, path, category)
+	file, err := CreateFile(fs.FS, path, category)
+	if err == nil && (category == flushCategory || category == compactionCategory) {
+		file = &pacedFile{File: file}
+	}
+	return file, err
 }
 
 func (fs *databaseFS) Unwrap() vfs.FS {
 	return fs.FS
+}
+
+// pacedSyncBytes bounds how much of one table a log's fsync can find ahead of it in the disk's write cache.
+const pacedSyncBytes = 2 << 20
+
+// pacedFile is a table that is written no faster than the disk makes it durable. Pebble only starts the writeback of
+// its tables, which a write cache or a hypervisor absorbs at any rate, and the next fsync of any file waits for all of it.
+type pacedFile struct {
+	vfs.File
+	unsyncedBytes int
+}
+
+func (f *pacedFile) Write(data []byte) (int, error) {
+	if f.unsyncedBytes >= pacedSyncBytes {
+		if err := f.SyncData(); err != nil {
+			return 0, err
+		}
+		f.unsyncedBytes = 0
+	}
+	f.unsyncedBytes += len(data)
+	return f.File.Write(data)
 }

@@ -21,6 +21,8 @@ const (
 	minMemTableBytes = 1 << 20
 	maxMemTableBytes = 256 << 20
 	bloomBitsPerKey  = 10
+	// deletionBytesPerSecond spreads the freeing of blocks, which delays fsyncs. Pebble raises it if files accumulate.
+	deletionBytesPerSecond = 128 << 20
 )
 
 // Options configures a database. Only Dir is required.
@@ -78,6 +80,7 @@ func NewPebbleOptions(options Options) *pebble.Options {
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       64,
+		TargetByteDeletionRate:      deletionBytesPerSecond,
 		LBaseMaxBytes:               max(64<<20, min(4*memTableBytes, 512<<20)),
 		CompactionConcurrencyRange: func() (int, int) {
 			return 1, max(1, runtime.GOMAXPROCS(0)/3)
