@@ -1,0 +1,191 @@
+package hostcost
+
+import (
+	"context"
+	"crypto/sha256"
+	"flag"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"mumble.social/mumble/internal/firehose"
+	"mumble.social/mumble/internal/signing"
+)
+
+const connectionCount = 256
+
+var writeRate = flag.Int("rate", 4000, "createRecord calls per second in the open-loop benchmarks")
+
+// BenchmarkSaturation reports the cost of createRecord from closed-loop connections.
+func BenchmarkSaturation(b *testing.B) {
+	n := startNetwork(b)
+	accounts := n.loadPopulation()
+	n.subscribe()
+	n.runClosedLoop(connectionCount, func(random *rand.Rand) error { return n.createRecord(selectAccount(accounts, random), random) })
+	n.measureCost()
+}
+
+// BenchmarkLatency reports the cost and the latency of createRecord at -rate.
+func BenchmarkLatency(b *testing.B) {
+	n := startNetwork(b)
+	accounts := n.loadPopulation()
+	n.subscribe()
+	reportLatencies := n.runOpenLoop(accounts)
+	n.measureCost()
+	reportLatencies()
+}
+
+// BenchmarkPurge reports the latency of other accounts' writes at -rate, while a few accounts delete random records.
+func BenchmarkPurge(b *testing.B) {
+	b.Run("batched", func(b *testing.B) { runPurge(b, firehose.MaxOps, 12, 12) })
+	b.Run("single", func(b *testing.B) { runPurge(b, 1, 8, 4096) })
+}
+
+// runPurge deletes up to 50,000 records per second, until -duration ends or no record is left.
+func runPurge(b *testing.B, batchSize, ownerCount, maxInFlight int) {
+	const recordCount, deletesPerSecond = 48_000, 50_000
+	n := startNetwork(b)
+	accounts, owners := n.loadPopulation(), n.createAccounts(ownerCount)
+	n.createRecords(owners, recordCount)
+	n.subscribe()
+	order := rand.New(rand.NewPCG(1, 1)).Perm(recordCount)
+	reportLatencies := n.runOpenLoop(accounts)
+	time.Sleep(*warmup)
+	startedAt, startCPU := time.Now(), n.readCPUMicroseconds()
+	var nextIndex, deletedCount, refusedCount atomic.Int64
+	var workers sync.WaitGroup
+	for range maxInFlight {
+		workers.Go(func() {
+			for index := int(nextIndex.Add(1)) - 1; index < ownerCount*recordCount/batchSize && time.Since(startedAt) < *duration; index = int(nextIndex.Add(1)) - 1 {
+				time.Sleep(time.Until(startedAt.Add(time.Duration(index*batchSize) * time.Second / deletesPerSecond)))
+				owner, writes := owners[index%ownerCount], []byte(nil)
+				for _, recordIndex := range order[index/ownerCount*batchSize:][:batchSize] {
+					writes = append(appendBatchWrite(writes, "delete", owner, recordIndex), "},"...)
+				}
+				if n.applyWrites(owner, writes) != nil {
+					refusedCount.Add(1)
+					continue
+				}
+				deletedCount.Add(int64(batchSize))
+			}
+		})
+	}
+	workers.Wait()
+	seconds := time.Since(startedAt).Seconds()
+	b.ReportMetric((n.readCPUMicroseconds()-startCPU)/1e6/seconds, "cores")
+	b.ReportMetric(float64(deletedCount.Load())/seconds, "deletes/s")
+	b.ReportMetric(float64(refusedCount.Load()), "refused-deletes")
+	reportLatencies()
+}
+
+// BenchmarkRestart reports the time until a member is ready after SIGKILL under load.
+func BenchmarkRestart(b *testing.B) {
+	n := startNetwork(b)
+	accounts, member := n.loadPopulation(), n.members[0].Name
+	stop := n.runClosedLoop(connectionCount, func(random *rand.Rand) error { return n.createRecord(selectAccount(accounts, random), random) })
+	time.Sleep(*warmup)
+	stop()
+	n.check(n.supervisor.Kill(member))
+	startedAt := time.Now()
+	n.check(n.supervisor.Start(member))
+	n.check(n.supervisor.WaitUntilReady(b.Context(), member))
+	b.ReportMetric(time.Since(startedAt).Seconds(), "s/restart")
+}
+
+// runClosedLoop calls write from each worker until stop is called or the benchmark ends.
+func (n *network) runClosedLoop(workerCount int, write func(*rand.Rand) error) (stop func()) {
+	ctx, cancel := context.WithCancel(n.Context())
+	var workers sync.WaitGroup
+	for range workerCount {
+		workers.Go(func() {
+			for random := rand.New(rand.NewPCG(rand.Uint64(), 0)); ctx.Err() == nil; {
+				if err := write(random); err != nil {
+					n.Error(err)
+					cancel()
+				}
+			}
+		})
+	}
+	stop = func() {
+		cancel()
+		workers.Wait()
+	}
+	n.Cleanup(stop)
+	return stop
+}
+
+// runOpenLoop writes at -rate until report is called. Latency counts from the scheduled time, after the warm-up.
+func (n *network) runOpenLoop(accounts []account) (report func()) {
+	const maxInFlight = 1024
+	var mutex sync.Mutex
+	var latencies []time.Duration
+	var nextIndex, failedCount atomic.Int64
+	startedAt := time.Now()
+	stop := n.runClosedLoop(maxInFlight, func(random *rand.Rand) error {
+		offset := time.Duration(nextIndex.Add(1)) * time.Second / time.Duration(*writeRate)
+		time.Sleep(time.Until(startedAt.Add(offset)))
+		if n.createRecord(selectAccount(accounts, random), random) != nil {
+			failedCount.Add(1)
+		}
+		if offset > *warmup {
+			mutex.Lock()
+			defer mutex.Unlock()
+			latencies = append(latencies, time.Since(startedAt)-offset)
+		}
+		return nil
+	})
+	return func() {
+		stop()
+		slices.Sort(latencies)
+		for unit, quantile := range map[string]float64{"p50-ms": 0.5, "p99-ms": 0.99, "max-ms": 1} {
+			n.ReportMetric(latencies[int(quantile*float64(len(latencies)-1))].Seconds()*1000, unit)
+		}
+		n.ReportMetric(float64(failedCount.Load()), "failed-writes")
+	}
+}
+
+// measureCost counts the commits that the subscriber receives, and measures V at the same time.
+func (n *network) measureCost() {
+	time.Sleep(*warmup)
+	startedAt, startCPU := time.Now(), n.readCPUMicroseconds()
+	startCount, startBytes := n.frameCount.Load(), n.frameBytes.Load()
+	var samples []float64
+	for time.Since(startedAt) < *duration {
+		samples = append(samples, n.measureVerification())
+		time.Sleep(time.Second)
+	}
+	commitCount, seconds := float64(n.frameCount.Load()-startCount), time.Since(startedAt).Seconds()
+	frameBytes := float64(n.frameBytes.Load() - startBytes)
+	cost := (n.readCPUMicroseconds() - startCPU) / commitCount
+	slices.Sort(samples)
+	n.ReportMetric(cost, "cpu-µs/commit")
+	n.ReportMetric(samples[len(samples)/2], "µs/V")
+	n.ReportMetric(cost/samples[len(samples)/2], "V/commit")
+	n.ReportMetric(commitCount/seconds, "commits/s")
+	n.ReportMetric(frameBytes/commitCount, "B/frame")
+	n.ReportMetric(n.sumMetric(n.Context(), "process_resident_memory_bytes")/(1<<20), "resident-MiB")
+}
+
+// measureVerification returns the CPU microseconds of one libsecp256k1 verification, with warm caches.
+func (n *network) measureVerification() float64 {
+	const verificationCount = 300
+	key, digest := signing.GenerateK256(), sha256.Sum256(nil)
+	signature, err := key.Sign(digest)
+	n.check(err)
+	public := key.Public()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var start, end unix.Timespec
+	n.check(unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &start))
+	for range verificationCount {
+		n.check(public.Verify(digest, signature))
+	}
+	n.check(unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &end))
+	return float64(end.Nano()-start.Nano()) / 1000 / verificationCount
+}
