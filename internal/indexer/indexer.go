@@ -64,6 +64,7 @@ type Indexer struct {
 	node          *daemon.Node
 	config        Config
 	schema        *repostore.Schema
+	machine       *repostore.Machine
 	reader        *repostore.Reader
 	group         *replication.Group
 	mirror        *identity.Mirror
@@ -97,8 +98,9 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 		auditGateway: auditgateway.NewGateway(node.Network.HTTP(), reposync.DefaultAuditInterval),
 	}
 	groupConfig := config.Replication
-	accountCacheBytes := config.CacheBytes / 32
-	groupConfig.CacheBytes = config.CacheBytes/10*7 - accountCacheBytes
+	machineCacheBytes := config.CacheBytes / 10
+	indexer.machine = repostore.NewMachine(schema, machineCacheBytes)
+	groupConfig.CacheBytes = config.CacheBytes/10*7 - machineCacheBytes
 	var fillCacheBytes int64
 	if groupConfig.Secret != "" { // Only then are there remote query nodes.
 		fillCacheBytes = config.CacheBytes / 8
@@ -106,8 +108,8 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	}
 	groupConfig.RetentionBytes = cmp.Or(config.RetentionBytes, DefaultRetentionBytes)
 	groupConfig.TailBytes = min(config.CacheBytes/32, 32<<20)
-	groupConfig.TuneStore, groupConfig.ParallelCommit = repostore.TuneOptions, true
-	if indexer.group, err = replication.Open(node, groupConfig, stateMachine{repostore.NewMachine(schema, accountCacheBytes)}); err != nil {
+	groupConfig.TuneStore, groupConfig.UsesBranches = repostore.TuneOptions, true
+	if indexer.group, err = replication.Open(node, groupConfig, stateMachine{indexer.machine}); err != nil {
 		return nil, err
 	}
 	if _, err = indexer.loadMetadata(indexer.group.Reader()); err == nil {
@@ -139,6 +141,7 @@ func (x *Indexer) Run(ctx context.Context) error {
 	tasks.Go(func() error { return x.mirror.Run(ctx) })
 	tasks.Go(func() error { return x.auditGateway.Run(ctx) })
 	tasks.Go(func() error { return x.reader.CompactDeletedRanges(ctx, x.getStore()) })
+	tasks.Go(func() error { return x.machine.LoadFilter(ctx, x.group.Reader()) })
 	tasks.Go(func() error { return x.group.Lead(ctx, x.leadTerm) })
 	if len(x.config.Replication.Members) > 0 {
 		tasks.Go(func() error { return x.pollLeaderProgress(ctx) })

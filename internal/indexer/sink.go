@@ -48,6 +48,9 @@ type preparedSnapshot struct {
 }
 
 func (s *sink) LoadHead(did ids.DID) (reposync.Head, error) {
+	if !s.indexer.machine.MayHaveAccount(did) {
+		return reposync.Head{}, nil
+	}
 	return repostore.LoadHead(s.indexer.group.Reader(), did)
 }
 
@@ -138,15 +141,10 @@ func (s *sink) PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Se
 	return snapshot, nil
 }
 
-// diffRecords reads stored records from a snapshot, because a job may be finishing their last writes. A repository
-// without records, which is the usual case in a backfill, does not wait for one.
+// diffRecords reads stored records from a snapshot, because a job may be finishing their last writes.
 func (s *sink) diffRecords(did ids.DID, records iter.Seq2[reposync.Record, error], visit func(*repostore.Write, int) error) error {
-	head, err := s.LoadHead(did)
-	if err != nil {
-		return err
-	}
-	if !head.Data.Defined() {
-		return repostore.DiffRecords(s.indexer.group.Reader(), did, records, visit)
+	if !s.indexer.machine.MayHaveAccount(did) {
+		return repostore.DiffNewRecords(did, records, visit)
 	}
 	snapshot, err := s.indexer.group.NewSnapshot()
 	if err != nil {

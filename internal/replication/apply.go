@@ -13,9 +13,6 @@ import (
 const (
 	// maxBatchBytes ends a Transaction after the command that reaches it, which bounds the delay of the first command.
 	maxBatchBytes = 512 << 10
-	// maxParallelBatchBytes replaces it with Config.ParallelCommit: committing that many writes takes the applier less
-	// time than indexing them for the next command's reads.
-	maxParallelBatchBytes = 16 << 10
 	// followerCacheBytes is how much of the applied log stays in memory for followers that are slightly behind.
 	followerCacheBytes = 4 << 20
 )
@@ -105,14 +102,13 @@ func (g *Group) applyEntries(ctx context.Context, entries []*raftpb.Entry) error
 
 // applyBatch applies a prefix of entries in one Transaction. proposals[i] is nil unless this member proposed entries[i].
 func (g *Group) applyBatch(state storedState, entries []*raftpb.Entry, proposals []*Proposal) (appliedBatch, error) {
-	tx := newTransaction(g.db, g.events, state.Position)
+	tx := newTransaction(g.replica, state.Position)
 	defer tx.close()
 	result := appliedBatch{state: state}
-	maxBytes := maxBatchBytes
-	if g.config.ParallelCommit {
-		maxBytes = maxParallelBatchBytes
+	if g.config.UsesBranches {
+		entries = entries[:1]
 	}
-	for result.entryCount < len(entries) && tx.getSizeBytes() < maxBytes {
+	for result.entryCount < len(entries) && tx.getSizeBytes() < maxBatchBytes {
 		entry := entries[result.entryCount]
 		var err error
 		if entry.GetType() == raftpb.EntryConfChange {
@@ -127,7 +123,7 @@ func (g *Group) applyBatch(state storedState, entries []*raftpb.Entry, proposals
 		result.entryCount++
 	}
 	result.state.Position = tx.position
-	if err := tx.commit(g.committer); err != nil {
+	if err := tx.commit(); err != nil {
 		return appliedBatch{}, fmt.Errorf("commit log entries up to %d: %w", tx.position.Index, err)
 	}
 	return result, nil

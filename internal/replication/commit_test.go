@@ -1,9 +1,13 @@
 package replication
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 
@@ -13,7 +17,7 @@ import (
 	"mumble.social/mumble/internal/store"
 )
 
-const testShardCount = 4
+const testBranchCount = 4
 
 func checkError(t *testing.T, err error) {
 	t.Helper()
@@ -29,22 +33,47 @@ func openTestStore(t *testing.T, fs vfs.FS) *pebble.DB {
 	return db
 }
 
-// newRandomBatch writes few enough keys that most are written several times. Table 'c' has the counters.
-func newRandomBatch(t *testing.T, db *pebble.DB, seed uint64) *pebble.Batch {
-	random, batch := rand.New(rand.NewPCG(seed, 0)), db.NewBatch()
-	checkError(t, batch.DeleteRange([]byte("r10"), []byte("r30"), nil))
-	for index := range 600 {
+// writeRandomRows writes keys that start with owner, most of them several times, and counters that all owners share.
+// It returns the results of the reads between those writes.
+func writeRandomRows(t *testing.T, writer store.ReadWriter, owner int, seed uint64) (reads []string) {
+	random := rand.New(rand.NewPCG(seed, uint64(owner)))
+	newKey := func(number int) []byte { return fmt.Appendf(nil, "%d/%03d", owner, number) }
+	for index := range 20 + 200*int(seed%2) { // Odd seeds exceed minParallelWrites.
 		number := random.IntN(100)
-		switch random.IntN(4) {
-		case 0:
-			checkError(t, batch.Merge(fmt.Appendf(nil, "c%02d", number), store.AppendCounter(nil, 1), nil))
-		case 1:
-			checkError(t, batch.Delete(fmt.Appendf(nil, "r%02d", number), nil))
+		switch choice := random.IntN(400); {
+		case choice == 0:
+			checkError(t, writer.DeleteRange(newKey(number), newKey(number+20)))
+		case choice < 100:
+			checkError(t, writer.Merge(fmt.Appendf(nil, "c%02d", number), store.AppendCounter(nil, 1)))
+		case choice < 200:
+			checkError(t, writer.Delete(newKey(number)))
 		default:
-			checkError(t, batch.Set(fmt.Appendf(nil, "r%02d", number), fmt.Append(nil, seed, index), nil))
+			checkError(t, writer.Set(newKey(number), fmt.Append(nil, seed, index)))
 		}
+		value, found, err := store.Get(writer, newKey(random.IntN(100)))
+		checkError(t, err)
+		reads = append(reads, fmt.Sprint(value, found))
 	}
-	return batch
+	return reads
+}
+
+// writeBranches returns a transaction with one branch per owner, and the results of their reads.
+func writeBranches(t *testing.T, db *pebble.DB, seed uint64) (tx *Transaction, reads []string) {
+	tx = &Transaction{writeBuffer: newWriteBuffer(db), replica: &replica{db: db, committer: &committer{db: db}}}
+	for owner := range testBranchCount {
+		reads = append(reads, writeRandomRows(t, tx.NewBranch(), owner, seed)...)
+	}
+	return tx, reads
+}
+
+// commitSerially has the effect and the reads of writeBranches, without branches.
+func commitSerially(t *testing.T, db *pebble.DB, seed uint64) (reads []string) {
+	tx := &Transaction{writeBuffer: newWriteBuffer(db), replica: &replica{committer: &committer{db: db}}}
+	for owner := range testBranchCount {
+		reads = append(reads, writeRandomRows(t, tx, owner, seed)...)
+	}
+	checkError(t, errors.Join(tx.commit(), tx.close()))
+	return reads
 }
 
 func requireSameRows(t *testing.T, actual, expected *pebble.DB) {
@@ -55,6 +84,7 @@ func requireSameRows(t *testing.T, actual, expected *pebble.DB) {
 			rows[string(key)] = string(value)
 			return nil
 		}))
+		delete(rows, string(positionKey))
 		return rows
 	}
 	if actualRows, expectedRows := readRows(actual), readRows(expected); !maps.Equal(actualRows, expectedRows) {
@@ -62,44 +92,46 @@ func requireSameRows(t *testing.T, actual, expected *pebble.DB) {
 	}
 }
 
-func TestParallelCommitMatchesSerialCommit(t *testing.T) {
+func TestBranchesMatchOneTransaction(t *testing.T) {
 	t.Parallel()
-	parallel := &committer{db: openTestStore(t, vfs.NewMem()), shardLimit: testShardCount}
-	serial := newCommitter(openTestStore(t, vfs.NewMem()), false)
+	actual, expected := openTestStore(t, vfs.NewMem()), openTestStore(t, vfs.NewMem())
 	for seed := range uint64(40) {
-		for _, c := range []*committer{parallel, serial} {
-			first := c.db.NewBatch()
-			if seed%2 == 1 { // The range deletion of the second batch then covers earlier writes.
-				first = newRandomBatch(t, c.db, seed+1000)
-			}
-			checkError(t, c.commitWrites(first, newRandomBatch(t, c.db, seed)))
+		tx, reads := writeBranches(t, actual, seed)
+		checkError(t, errors.Join(tx.commit(), tx.close()))
+		if !slices.Equal(reads, commitSerially(t, expected, seed)) {
+			t.Fatalf("seed=%d: branches read other values than one transaction", seed)
 		}
-		requireSameRows(t, parallel.db, serial.db)
+		requireSameRows(t, actual, expected)
 	}
 }
 
-func TestPowerLossBetweenShardsKeepsTheWholeTransaction(t *testing.T) {
+func TestPowerLossBetweenBranchesKeepsTheWholeTransaction(t *testing.T) {
 	t.Parallel()
 	expected := openTestStore(t, vfs.NewMem())
-	checkError(t, newRandomBatch(t, expected, 1).Commit(pebble.NoSync))
-	checkError(t, newRandomBatch(t, expected, 2).Commit(pebble.NoSync))
-	for flushedShards := range 1 << testShardCount {
+	commitSerially(t, expected, 1)
+	commitSerially(t, expected, 3)
+	for flushedBranches := range 1 << testBranchCount {
 		disk := vfs.NewCrashableMem()
 		db := openTestStore(t, disk)
-		checkError(t, (&committer{db: db, shardLimit: testShardCount}).commitWrites(db.NewBatch(), newRandomBatch(t, db, 1)))
-		sharded := newShardedBatch(db, testShardCount, 0)
-		checkError(t, sharded.addWrites(newRandomBatch(t, db, 2)))
-		checkError(t, sharded.addRedoRecords())
-		checkError(t, sharded.head.Commit(pebble.NoSync))
-		for index, shard := range sharded.shards {
-			if flushedShards&(1<<index) != 0 {
-				checkError(t, shard.Commit(pebble.NoSync))
+		commitSerially(t, db, 1)
+		tx, _ := writeBranches(t, db, 3)
+		var batches []*pebble.Batch
+		for _, branch := range tx.branches {
+			batch, err := branch.joinWrites()
+			checkError(t, err)
+			batches = append(batches, batch)
+		}
+		first, err := tx.replica.committer.addRedoRecords(tx.unread, batches)
+		checkError(t, errors.Join(err, first.Commit(pebble.NoSync)))
+		for index, batch := range batches {
+			if flushedBranches&(1<<index) != 0 {
+				checkError(t, batch.Commit(pebble.NoSync))
 			}
 		}
-		checkError(t, db.Flush())
+		checkError(t, errors.Join(tx.close(), db.Flush()))
 		recovered := openTestStore(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 		for range 2 { // A second recovery must not add to the counters again.
-			checkError(t, redoShards(recovered))
+			checkError(t, redoBranches(recovered))
 			requireSameRows(t, recovered, expected)
 		}
 	}
@@ -107,17 +139,20 @@ func TestPowerLossBetweenShardsKeepsTheWholeTransaction(t *testing.T) {
 
 func TestSnapshotsHaveWholeTransactions(t *testing.T) {
 	t.Parallel()
-	const transactionCount, keyCount = 200, 400
-	c := &committer{db: openTestStore(t, vfs.NewMem()), shardLimit: testShardCount}
+	const transactionCount, keyCount = 200, 2 * minParallelWrites
+	c := &committer{db: openTestStore(t, vfs.NewMem())}
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	writer.Go(func() {
 		for number := range transactionCount {
-			batch := c.db.NewBatch()
-			for key := range keyCount {
-				_ = batch.Set(fmt.Appendf(nil, "%03d", key), []byte{byte(number)}, nil) // It cannot fail without an index.
+			var buffers []*writeBuffer
+			for range testBranchCount {
+				buffers = append(buffers, new(newWriteBuffer(c.db)))
 			}
-			if err := c.commitWrites(c.db.NewBatch(), batch); err != nil {
+			for key := range keyCount {
+				_ = buffers[key%testBranchCount].Set(fmt.Appendf(nil, "%04d", key), []byte{byte(number)}) // The commit reports a failure.
+			}
+			if err := c.commitBuffers(buffers); err != nil {
 				t.Error(err)
 			}
 		}
@@ -135,5 +170,23 @@ func TestSnapshotsHaveWholeTransactions(t *testing.T) {
 				t.Fatalf("a snapshot has %d keys of transaction %d, expected %d", count, number, keyCount)
 			}
 		}
+	}
+}
+
+func TestRepeatedIngestionHasTheSameResult(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewCrashableMem()
+	for range 2 { // The second member applies the command again, after a power loss before its commit.
+		r, err := openReplica(disk, "/replica", Config{}.applyDefaults(""), slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+		checkError(t, err)
+		tx := newTransaction(r, r.initial.Position)
+		increment := func(table store.Writer) error { return table.Merge([]byte("count"), store.AppendCounter(nil, 1)) }
+		checkError(t, tx.IngestTable(&pebble.KeyRange{Start: []byte("c"), End: []byte("d")}, increment))
+		checkError(t, tx.IngestTable(nil, increment))
+		if value, _, err := store.Get(r.db, []byte("count")); err != nil || !bytes.Equal(value, store.AppendCounter(nil, 2)) {
+			t.Errorf("count = %x, error = %v; expected the encoding of 2", value, err)
+		}
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
+		checkError(t, errors.Join(tx.close(), r.closeFiles()))
 	}
 }

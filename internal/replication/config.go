@@ -47,10 +47,11 @@ type Config struct {
 	CacheBytes int64
 	// TuneStore adjusts Pebble's options.
 	TuneStore func(*pebble.Options)
-	// ParallelCommit inserts a large transaction into the store on several goroutines, which shortens the serial stage.
-	// It is off because Group.Reader can then show a part of a transaction. Turn it on for a state machine that writes
-	// many random keys, and whose reads of related keys use Group.NewSnapshot. See journal/parallel-commit.md.
-	ParallelCommit bool
+	// UsesBranches gives each command its own Transaction, which Transaction.NewBranch and Transaction.IngestTable
+	// require. It is off because that costs a commit per command, and because Group.Reader can then show a part of a
+	// transaction. Turn it on for a state machine with large commands, whose reads of related keys use
+	// Group.NewSnapshot. See journal/parallel-apply.md.
+	UsesBranches bool
 	// RetentionBytes, RetentionAge and TailBytes are those of eventlog.Options, for the emitted events.
 	RetentionBytes int64
 	RetentionAge   time.Duration

@@ -238,7 +238,7 @@ func (g *Group) Close() error {
 }
 
 // Reader returns this member's store, which must not be closed. Call ReadBarrier first for a linearizable read.
-// With Config.ParallelCommit, it can show a part of a transaction whose proposals have not returned yet.
+// With Config.UsesBranches, it can show a part of a transaction whose proposals have not returned yet.
 func (g *Group) Reader() pebble.Reader {
 	return g.db
 }

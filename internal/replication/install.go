@@ -10,7 +10,6 @@ import (
 	"os"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,14 +22,7 @@ const stagingDirectoryName = "staging"
 // installArchive extends the event log and atomically replaces the store with the content of an archive. Both are
 // durable on return. A failure leaves the old store and perhaps more events, which is a valid state.
 func (r *replica) installArchive(ctx context.Context, archive *archiveReader) error {
-	options := store.NewPebbleOptions(r.storeOptions)
-	tables := &tableStager{
-		fs: r.fs, directory: r.fs.PathJoin(r.directory, stagingDirectoryName),
-		options: options.MakeWriterOptions(len(options.Levels)-1, r.db.TableFormat()), maxTableBytes: 2 * int(options.MemTableSize),
-	}
-	if err := store.CreateDirectory(r.fs, tables.directory); err != nil {
-		return err
-	}
+	tables := &tableStager{replica: r, directory: r.fs.PathJoin(r.directory, stagingDirectoryName), maxTableBytes: 2 * int(store.NewPebbleOptions(r.storeOptions).MemTableSize)}
 	defer tables.discard()
 	if err := r.stageRecords(archive, tables); err != nil {
 		return err
@@ -78,9 +70,8 @@ func (r *replica) stageRecords(archive *archiveReader, tables *tableStager) erro
 // tableStager writes ascending keys to tables for ingestion. The tables' ranges are adjacent and cover all keys, and
 // each deletes what the store had in its range.
 type tableStager struct {
-	fs            vfs.FS
+	replica       *replica
 	directory     string
-	options       sstable.WriterOptions
 	maxTableBytes int
 
 	paths      []string
@@ -97,12 +88,11 @@ func (s *tableStager) Set(key, value []byte, _ *pebble.WriteOptions) error {
 		}
 	}
 	if s.writer == nil {
-		path := s.fs.PathJoin(s.directory, fmt.Sprintf("%06d.sst", len(s.paths)))
-		file, err := store.CreateFile(s.fs, path, vfs.WriteCategoryUnspecified)
+		path, writer, err := s.replica.createStagedTable()
 		if err != nil {
 			return err
 		}
-		s.paths, s.writer = append(s.paths, path), sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options)
+		s.paths, s.writer = append(s.paths, path), writer
 	}
 	s.tableBytes += len(key) + len(value)
 	return s.writer.Set(key, value)
@@ -122,7 +112,7 @@ func (s *tableStager) discard() {
 	if s.writer != nil {
 		_ = s.writer.Close()
 	}
-	_ = s.fs.RemoveAll(s.directory)
+	_ = s.replica.fs.RemoveAll(s.directory)
 }
 
 // Restore creates a member's state in dataDir from the output of Group.Backup, atomically, and returns the role that

@@ -35,6 +35,7 @@ type replica struct {
 	initial      storedState // The store's state when it was opened.
 	// unflushedApplyTime is the time.Duration spent applying commands since the last flush began.
 	unflushedApplyTime atomic.Int64
+	stagedTableCount   atomic.Int64
 }
 
 func openReplica(fs vfs.FS, directory string, config Config, logger *slog.Logger, onFailure func(error)) (*replica, error) {
@@ -63,8 +64,8 @@ func (r *replica) openFiles(config Config, logger *slog.Logger, onFailure func(e
 	if r.db, err = store.Open(r.storeOptions); err != nil {
 		return err
 	}
-	r.committer = newCommitter(r.db, config.ParallelCommit)
-	if err := redoShards(r.db); err != nil {
+	r.committer = &committer{db: r.db}
+	if err := redoBranches(r.db); err != nil {
 		return err
 	}
 	if r.initial, err = readStoredState(r.db); err != nil {

@@ -2,102 +2,101 @@ package repostore
 
 import (
 	"encoding/binary"
+	"sync/atomic"
 
-	"mumble.social/mumble/internal/indexer/wire"
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/parallel"
 	"mumble.social/mumble/internal/store"
 )
 
 // Until a partition is first published, nothing reads its lists. Their rows have random keys,
 // which are the most expensive to insert and to compact, so changes to them are deferred: they are
-// appended to one of a few buckets, by the first bits of the list's hash. Each bucket is later
-// sorted and written in key order. See journal/view-backfill.md.
+// appended to their bucket in tableDeferred. Each bucket is later sorted and ingested as a table.
+// Invariant: tableEntry has no rows of a deferred bucket, except those of a build that a crash
+// interrupted, which the next build replaces. See journal/view-backfill.md.
 
 const (
-	deferredBucketCount = 64
-	// bucketsPerRound are sorted concurrently. Each contributes at most about maxBucketBytes to one
-	// round, which bounds its memory; a larger bucket takes several rounds.
-	bucketsPerRound = 4
-	maxBucketBytes  = 16 << 20
-	// minBuildBytes is the work after which a command starts no further round.
-	minBuildBytes = 1 << 20
+	// bucketsPerCommand are built concurrently.
+	bucketsPerCommand = 16
+	// maxRunBytes bounds the changes that one goroutine sorts, and its memory is about twice that. A
+	// larger bucket becomes several overlapping tables.
+	maxRunBytes = 64 << 20
+	// minIngestedBytes is the size below which a bucket is not worth a file and its fsyncs.
+	minIngestedBytes = 256 << 10
 )
 
-// listWriter collects the changes to lists of one command.
-type listWriter struct {
-	deferredBuckets int // Metadata.DeferredBuckets.
-	deferred        [deferredBucketCount]wire.Encoder
-	immediate       wire.Encoder
-	sorter          listSorter
-}
-
-func (w *listWriter) add(change listChange) {
-	if bucket := int(change.key[1]) * deferredBucketCount / 256; bucket < w.deferredBuckets {
-		putListChange(&w.deferred[bucket], change)
-	} else {
-		putListChange(&w.immediate, change)
+// deferChanges appends encoded changes to a bucket. commandNumber orders those of different commands.
+func deferChanges(writer store.Writer, bucket int, commandNumber int64, encoded []byte) {
+	if len(encoded) > 0 {
+		writer.Set(binary.BigEndian.AppendUint64([]byte{tableDeferred, byte(bucket)}, uint64(commandNumber)), encoded)
 	}
 }
 
-// flush writes the collected changes. commandNumber orders the deferred ones of different commands.
-func (w *listWriter) flush(tx Transaction, commandNumber int64) error {
-	for bucket := range w.deferredBuckets {
-		if encoder := &w.deferred[bucket]; len(encoder.Buffer) > 0 {
-			tx.Set(binary.BigEndian.AppendUint64([]byte{tableDeferred, byte(bucket)}, uint64(commandNumber)), encoder.Buffer)
-			encoder.Buffer = encoder.Buffer[:0]
-		}
-	}
-	if err := w.sorter.sortChanges(w.immediate.Buffer); err != nil {
-		return err
-	}
-	w.sorter.writeChanges(tx)
-	w.immediate.Buffer = w.immediate.Buffer[:0]
-	return nil
-}
-
-// bucketRun is the oldest part of one bucket.
-type bucketRun struct {
-	listSorter
-	encoded    []byte
-	endKey     []byte // Above the keys of its rows, or nil if it has none.
-	isComplete bool   // It is the whole bucket.
-}
-
-// buildLists applies deferred changes, and stops deferring for each bucket that becomes empty.
+// buildLists applies the changes of the last deferred buckets, and stops deferring for them.
 func (m *Machine) buildLists(tx Transaction) error {
-	for builtBytes := 0; m.metadata.DeferredBuckets > 0 && builtBytes < m.budget*minBuildBytes/commandBudget; {
-		firstBucket := m.metadata.DeferredBuckets - bucketsPerRound
-		var runs [bucketsPerRound]bucketRun
-		for index := range runs {
-			if err := runs[index].read(tx, firstBucket+index, m.budget*maxBucketBytes/commandBudget); err != nil {
+	endBucket := m.metadata.DeferredBuckets
+	firstBucket := max(0, endBucket-bucketsPerCommand)
+	builders := make([]bucketBuilder, m.countWorkers(endBucket-firstBucket, 1))
+	for index := range builders {
+		builders[index] = bucketBuilder{tx: tx, branch: tx.NewBranch(), limits: m.limits}
+	}
+	var startedCount atomic.Int64
+	err := parallel.Run(len(builders), func(worker int) error {
+		for {
+			bucket := firstBucket + int(startedCount.Add(1)) - 1
+			if bucket >= endBucket {
+				return nil
+			}
+			if err := builders[worker].buildBucket(bucket); err != nil {
 				return err
 			}
 		}
-		if err := runInParallel(len(runs), 1, func(index int) error { return runs[index].sortChanges(runs[index].encoded) }); err != nil {
-			return err
-		}
-		isComplete := true
-		for index := range runs {
-			run := &runs[index]
-			if run.writeChanges(tx); run.endKey != nil {
-				tx.DeleteRange([]byte{tableDeferred, byte(firstBucket + index)}, run.endKey)
-			}
-			builtBytes, isComplete = builtBytes+len(run.encoded), isComplete && run.isComplete
-		}
-		if isComplete {
-			m.metadata.DeferredBuckets = firstBucket
-		}
+	})
+	if err != nil || firstBucket == endBucket {
+		return err
 	}
+	tx.DeleteRange([]byte{tableDeferred, byte(firstBucket)}, []byte{tableDeferred, byte(endBucket)})
+	m.metadata.DeferredBuckets = firstBucket
 	return m.saveMetadata(tx)
 }
 
-func (r *bucketRun) read(reader store.Iterable, bucket, maxBytes int) error {
-	r.isComplete = true
-	return store.Scan(reader, store.PrefixBounds([]byte{tableDeferred, byte(bucket)}), func(key, value []byte) error {
-		if len(r.encoded) >= maxBytes {
-			r.isComplete = false
-			return store.ErrStopScan
+// bucketBuilder belongs to one goroutine.
+type bucketBuilder struct {
+	tx     Transaction
+	branch store.ReadWriter
+	limits limits
+	sorter listSorter
+}
+
+func (b *bucketBuilder) buildBucket(bucket int) error {
+	sorter, unreplaced := &b.sorter, getBucketRange(bucket)
+	ingestRun := func() error {
+		err := b.tx.IngestTable(unreplaced, sorter.writeChanges)
+		sorter.encoded, unreplaced = sorter.encoded[:0], nil
+		return err
+	}
+	sorter.encoded = sorter.encoded[:0]
+	err := store.Scan(b.branch, store.PrefixBounds([]byte{tableDeferred, byte(bucket)}), func(_, value []byte) error {
+		if len(sorter.encoded) >= b.limits.maxRunBytes {
+			if err := ingestRun(); err != nil {
+				return err
+			}
 		}
-		r.encoded, r.endKey = append(r.encoded, value...), append(append(r.endKey[:0], key...), 0)
+		sorter.encoded = append(sorter.encoded, value...)
 		return nil
 	})
+	switch {
+	case err != nil:
+		return err
+	case unreplaced != nil && len(sorter.encoded) < b.limits.minIngestedBytes:
+		return sorter.writeChanges(b.branch)
+	}
+	return ingestRun()
+}
+
+// getBucketRange returns the keys of tableEntry that belong to a bucket.
+func getBucketRange(bucket int) *pebble.KeyRange {
+	const width = 256 / bucketCount
+	return &pebble.KeyRange{Start: []byte{tableEntry, byte(bucket * width)}, End: store.PrefixEnd([]byte{tableEntry, byte(bucket*width + width - 1)})}
 }

@@ -40,20 +40,30 @@ func DiffRecords(reader pebble.Reader, did ids.DID, records iter.Seq2[reposync.R
 		iterator.First()
 	}
 	differ := recordDiffer{stored: iterator, prefixLength: len(prefix), visit: visit}
+	return differ.mergeRecords(did, records)
+}
+
+// DiffNewRecords is DiffRecords for an account that is not stored.
+func DiffNewRecords(did ids.DID, records iter.Seq2[reposync.Record, error], visit func(write *Write, cost int) error) error {
+	differ := recordDiffer{visit: visit}
+	return differ.mergeRecords(did, records)
+}
+
+func (d *recordDiffer) mergeRecords(did ids.DID, records iter.Seq2[reposync.Record, error]) error {
 	for record, err := range records {
 		if err != nil {
 			return err
 		}
-		if err := differ.putRecord(viewstate.Record{DID: did, Path: record.Path, CID: record.CID, Value: record.Value}); err != nil {
+		if err := d.putRecord(viewstate.Record{DID: did, Path: record.Path, CID: record.CID, Value: record.Value}); err != nil {
 			return err
 		}
 	}
-	return differ.deleteBelow(indexedFromEnd)
+	return d.deleteBelow(indexedFromEnd)
 }
 
 // recordDiffer merges the stored records of one repository with its new ones.
 type recordDiffer struct {
-	stored       *pebble.Iterator
+	stored       *pebble.Iterator // Nil if the account is not stored.
 	prefixLength int
 	visit        func(write *Write, cost int) error
 	write        Write
@@ -61,6 +71,9 @@ type recordDiffer struct {
 }
 
 func (d *recordDiffer) deleteBelow(encodedPath []byte) error {
+	if d.stored == nil {
+		return nil
+	}
 	for ; d.stored.Valid() && bytes.Compare(d.stored.Key()[d.prefixLength:], encodedPath) < 0; d.stored.Next() {
 		path, err := compact.DecodePath(d.stored.Key()[d.prefixLength:])
 		if err != nil {
@@ -82,7 +95,7 @@ func (d *recordDiffer) putRecord(record viewstate.Record) error {
 	*write = packRecord(record)
 	write.record = record
 	size := len(write.row.packed)
-	write.isNew = !d.stored.Valid() || !bytes.Equal(d.stored.Key()[d.prefixLength:], d.encodedPath)
+	write.isNew = d.stored == nil || !d.stored.Valid() || !bytes.Equal(d.stored.Key()[d.prefixLength:], d.encodedPath)
 	if !write.isNew {
 		row, err := decodeRecordRow(record.Path, d.stored.Value())
 		if err != nil {

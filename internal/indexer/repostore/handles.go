@@ -89,9 +89,7 @@ func (w *repoWriter) scheduleHandle(dueTime int64) {
 		return
 	}
 	w.tx.Set(newHandleQueueKey(dueTime, account.did), nil)
-	if w.outcome.HandleDueTime == 0 || dueTime < w.outcome.HandleDueTime {
-		w.outcome.HandleDueTime = dueTime
-	}
+	w.outcome.add(Outcome{HandleDueTime: dueTime})
 }
 
 // releaseHandle takes handle away from the account that has it, unless that is newOwner.
@@ -108,10 +106,7 @@ func (w *repoWriter) releaseHandle(handle string, newOwner ids.DID) error {
 	return nil
 }
 
-func (w *repoWriter) applyHandleResults(cached accountCache, results []HandleResult) (err error) {
-	if w.tx, err = w.schema.prefetchHandles(w.tx, cached, results); err != nil {
-		return err
-	}
+func (w *repoWriter) applyHandleResults(results []HandleResult) error {
 	for _, result := range results {
 		account, _, err := loadAccount(w.tx, result.DID)
 		if err != nil {

@@ -1,9 +1,13 @@
 package repostore
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"iter"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -66,8 +70,13 @@ func (h *harness) restart(indexes []viewstate.Index) {
 	var err error
 	h.schema, err = NewSchema(indexes, slog.New(slog.DiscardHandler))
 	h.check(err)
-	h.machine, h.reader = NewMachine(h.schema, 4*accountSlotBytes), NewReader(h.schema) // Accounts share slots.
+	h.machine, h.reader = NewMachine(h.schema, 6*accountSlotBytes), NewReader(h.schema) // Accounts share slots.
 	h.check(h.machine.Reload(h.db))
+	h.loadFilter()
+}
+
+func (h *harness) loadFilter() {
+	h.check(h.machine.filter.loadKeys(h.t.Context(), h.db))
 }
 
 func (h *harness) beginTerm(isRestart bool) {
@@ -75,21 +84,52 @@ func (h *harness) beginTerm(isRestart bool) {
 	h.execute(&Command{Control: &Control{BeginTerm: &BeginTerm{Slots: ids.AllSlots, Phase: PhaseActive, Schema: h.schema.Fingerprint(), IsRestart: isRestart}}})
 }
 
+// testBatch is a store.ReadWriter.
+type testBatch struct{ *pebble.Batch }
+
+func (b testBatch) Set(key, value []byte) error         { return b.Batch.Set(key, value, nil) }
+func (b testBatch) Merge(key, value []byte) error       { return b.Batch.Merge(key, value, nil) }
+func (b testBatch) Delete(key []byte) error             { return b.Batch.Delete(key, nil) }
+func (b testBatch) DeleteRange(start, end []byte) error { return b.Batch.DeleteRange(start, end, nil) }
+
 type testTransaction struct {
-	*pebble.Batch
-	harness *harness
+	testBatch
+	harness  *harness
+	branches []testBatch
 }
 
-func (tx testTransaction) Set(key, value []byte) error   { return tx.Batch.Set(key, value, nil) }
-func (tx testTransaction) Merge(key, value []byte) error { return tx.Batch.Merge(key, value, nil) }
-func (tx testTransaction) Delete(key []byte) error       { return tx.Batch.Delete(key, nil) }
-func (tx testTransaction) NextSeq() int64                { return tx.harness.lastSeq + 1 }
+func (tx *testTransaction) NextSeq() int64 { return tx.harness.lastSeq + 1 }
 
-func (tx testTransaction) DeleteRange(start, end []byte) error {
-	return tx.Batch.DeleteRange(start, end, nil)
+func (tx *testTransaction) NewBranch() store.ReadWriter {
+	tx.branches = append(tx.branches, testBatch{tx.harness.db.NewIndexedBatch()})
+	return tx.branches[len(tx.branches)-1]
 }
 
-func (tx testTransaction) Emit(_ uint16, payload []byte) int64 {
+// IngestTable commits a batch, after checking that a table could hold it.
+func (tx *testTransaction) IngestTable(replaced *pebble.KeyRange, write func(store.Writer) error) error {
+	db := tx.harness.db
+	table := testBatch{db.NewBatch()}
+	defer table.Close()
+	if err := write(table); err != nil {
+		return err
+	}
+	var previousKey []byte
+	for reader := table.Reader(); len(reader) > 0; {
+		_, key, _, _, err := reader.Next()
+		if err != nil || bytes.Compare(key, previousKey) <= 0 || replaced != nil && !replaced.Contains(bytes.Compare, pebble.InternalKey{UserKey: key}) {
+			return fmt.Errorf("key %x follows %x in a table of range %x, error = %v", key, previousKey, replaced, err)
+		}
+		previousKey = key
+	}
+	if replaced != nil {
+		if err := db.DeleteRange(replaced.Start, replaced.End, pebble.NoSync); err != nil {
+			return err
+		}
+	}
+	return table.Commit(pebble.NoSync)
+}
+
+func (tx *testTransaction) Emit(_ uint16, payload []byte) int64 {
 	h := tx.harness
 	h.lastSeq++
 	change, err := wire.DecodeChange(h.lastSeq, payload)
@@ -110,11 +150,13 @@ func (h *harness) apply(command *Command) Outcome {
 		command, err = DecodeCommand(encoded)
 		h.check(err)
 	}
-	batch := h.db.NewIndexedBatch()
-	defer batch.Close()
-	outcome, err := h.machine.Apply(testTransaction{batch, h}, command)
+	tx := &testTransaction{testBatch: testBatch{h.db.NewIndexedBatch()}, harness: h}
+	outcome, err := h.machine.Apply(tx, command)
 	h.check(err)
-	h.check(batch.Commit(pebble.NoSync))
+	slices.Reverse(tx.branches) // Their order must not matter.
+	for _, batch := range append([]testBatch{tx.testBatch}, tx.branches...) {
+		h.check(errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
+	}
 	return outcome
 }
 

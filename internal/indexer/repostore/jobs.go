@@ -69,8 +69,7 @@ func HasJobs(reader store.Iterable) (bool, error) {
 }
 
 // advanceJobs visits jobs in DID order, so that a very large one does not delay the others.
-func (m *Machine) advanceJobs(tx Transaction, after ids.DID) error {
-	w := &m.writer
+func (m *Machine) advanceJobs(tx Transaction, w *repoWriter, after ids.DID) error {
 	cursor, isAtEnd, err := w.runJobs(tableJob, after)
 	if err != nil {
 		return err
@@ -168,7 +167,7 @@ func (w *repoWriter) drainStaged() error {
 			return err
 		}
 	}
-	if err := w.schema.prepareWrites(appendPendingWrites(nil, account.did, writes)); err != nil {
+	if err := w.schema.prepareWrites(account.did, writes); err != nil {
 		return err
 	}
 	for index := range writes {

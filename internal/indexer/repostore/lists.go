@@ -7,81 +7,23 @@ import (
 	"slices"
 
 	"mumble.social/mumble/internal/indexer/wire"
+	"mumble.social/mumble/internal/parallel"
 	"mumble.social/mumble/internal/store"
 )
 
-const listKeyBytes = 1 + len(listHash{}) + 1
+const (
+	listKeyBytes = 1 + len(listHash{}) + 1
+	// bucketCount is the number of ranges into which the first bits of their hash divide the lists.
+	bucketCount = 64
+	// changesPerWorker is the number of changes that justifies another branch.
+	changesPerWorker = 128
+)
 
 // listChange inserts or removes the entry with a key of tableEntry. No command reads that table, so
 // changes to it are collected, and written in key order with one operand per count.
 type listChange struct {
 	key, value          []byte
 	isListed, isCounted bool
-}
-
-func putListChange(e *wire.Encoder, change listChange) {
-	e.PutFlags(change.isListed, change.isCounted)
-	e.PutBytes(change.key)
-	e.PutBytes(change.value)
-}
-
-// listSorter orders changes by key, and those of one key by time. Its buffers are reused.
-type listSorter struct {
-	changes []listChange
-	order   []sortItem
-	operand []byte
-}
-
-// sortItem is small and pointer-free, and its prefix decides most comparisons.
-type sortItem struct {
-	prefix uint64
-	index  int
-}
-
-// sortChanges replaces the sorter's changes with those that putListChange wrote to encoded.
-func (s *listSorter) sortChanges(encoded []byte) error {
-	const usualChangeBytes = 36
-	s.changes, s.order = slices.Grow(s.changes[:0], len(encoded)/usualChangeBytes), slices.Grow(s.order[:0], len(encoded)/usualChangeBytes)
-	for decoder := wire.NewDecoder(encoded); !decoder.IsAtEnd(); {
-		var change listChange
-		decoder.ReadFlags(&change.isListed, &change.isCounted)
-		change.key, change.value = decoder.ViewBytes(), decoder.ViewBytes()
-		if err := decoder.Err(); err != nil {
-			return err
-		}
-		s.order = append(s.order, sortItem{binary.BigEndian.Uint64(change.key[1:]), len(s.changes)})
-		s.changes = append(s.changes, change)
-	}
-	slices.SortFunc(s.order, func(a, b sortItem) int {
-		if a.prefix != b.prefix {
-			return cmp.Compare(a.prefix, b.prefix)
-		}
-		return cmp.Or(bytes.Compare(s.changes[a.index].key, s.changes[b.index].key), a.index-b.index)
-	})
-	return nil
-}
-
-// writeChanges adds to each list's count once, and then applies the list's changes.
-func (s *listSorter) writeChanges(tx Transaction) {
-	for order := s.order; len(order) > 0; {
-		listKey := s.changes[order[0].index].key[:listKeyBytes]
-		length, delta := 0, int64(0)
-		for ; length < len(order) && bytes.HasPrefix(s.changes[order[length].index].key, listKey); length++ {
-			delta += s.changes[order[length].index].getCountDelta()
-		}
-		if delta != 0 {
-			s.operand = store.AppendCounter(s.operand[:0], delta)
-			tx.Merge(listKey, s.operand)
-		}
-		for _, item := range order[:length] {
-			if change := &s.changes[item.index]; change.isListed {
-				tx.Set(change.key, change.value)
-			} else {
-				tx.Delete(change.key)
-			}
-		}
-		order = order[length:]
-	}
 }
 
 func (c *listChange) getCountDelta() int64 {
@@ -92,4 +34,146 @@ func (c *listChange) getCountDelta() int64 {
 		return 1
 	}
 	return -1
+}
+
+func readListChange(d *wire.Decoder) (change listChange) {
+	d.ReadFlags(&change.isListed, &change.isCounted)
+	change.key, change.value = d.ViewBytes(), d.ViewBytes()
+	return change
+}
+
+// listBuffer collects one writer's changes to lists during one command.
+type listBuffer struct {
+	buckets     [bucketCount]wire.Encoder
+	changeCount int
+}
+
+func (b *listBuffer) add(change listChange) {
+	encoder := &b.buckets[int(change.key[1])*bucketCount/256]
+	encoder.PutFlags(change.isListed, change.isCounted)
+	encoder.PutBytes(change.key)
+	encoder.PutBytes(change.value)
+	b.changeCount++
+}
+
+// writeLists writes or defers the changes that the command's writers collected, and empties their buffers.
+func (m *Machine) writeLists(tx Transaction) error {
+	changeCount := 0
+	for _, w := range m.writers {
+		changeCount, w.lists.changeCount = changeCount+w.lists.changeCount, 0
+	}
+	if changeCount == 0 {
+		return nil
+	}
+	branches := make([]store.Writer, m.countWorkers(changeCount, changesPerWorker))
+	for index := range branches {
+		branches[index] = tx.NewBranch()
+	}
+	return parallel.Run(len(branches), func(worker int) error {
+		sorter := &m.sorters[worker]
+		for bucket := bucketCount * worker / len(branches); bucket < bucketCount*(worker+1)/len(branches); bucket++ {
+			sorter.encoded = sorter.encoded[:0]
+			for _, w := range m.writers {
+				encoder := &w.lists.buckets[bucket]
+				sorter.encoded, encoder.Buffer = append(sorter.encoded, encoder.Buffer...), encoder.Buffer[:0]
+			}
+			if bucket < m.metadata.DeferredBuckets {
+				deferChanges(branches[worker], bucket, m.commandNumber, sorter.encoded)
+			} else if err := sorter.writeChanges(branches[worker]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// listSorter orders changes by key, and those of one key by time. Its buffers are reused.
+type listSorter struct {
+	encoded []byte // The changes, oldest first.
+	order   []sortItem
+	operand []byte
+}
+
+// sortItem is pointer-free, and its words decide nearly every comparison.
+type sortItem struct {
+	hashHigh, hashLow uint64
+	indexAndTime      uint64 // The index in the high byte, then the start of the position.
+	offset            int    // In listSorter.encoded.
+}
+
+func (a *sortItem) hasSameList(b *sortItem) bool {
+	return a.hashHigh == b.hashHigh && a.hashLow == b.hashLow && a.indexAndTime>>56 == b.indexAndTime>>56
+}
+
+func (s *listSorter) getChange(item *sortItem) listChange {
+	return readListChange(wire.NewDecoder(s.encoded[item.offset:]))
+}
+
+func (s *listSorter) compareItems(a, b sortItem) int {
+	switch {
+	case a.hashHigh != b.hashHigh:
+		return cmp.Compare(a.hashHigh, b.hashHigh)
+	case a.hashLow != b.hashLow:
+		return cmp.Compare(a.hashLow, b.hashLow)
+	case a.indexAndTime != b.indexAndTime:
+		return cmp.Compare(a.indexAndTime, b.indexAndTime)
+	}
+	return cmp.Or(bytes.Compare(s.getChange(&a).key, s.getChange(&b).key), a.offset-b.offset)
+}
+
+func (s *listSorter) sortChanges() error {
+	const usualChangeBytes = 36
+	s.order = slices.Grow(s.order[:0], len(s.encoded)/usualChangeBytes)
+	for decoder := wire.NewDecoder(s.encoded); !decoder.IsAtEnd(); {
+		offset := len(s.encoded) - decoder.Len()
+		key := readListChange(decoder).key
+		if len(key) < listKeyBytes+sortTimeBytes {
+			return cmp.Or(decoder.Err(), wire.ErrMalformed)
+		}
+		s.order = append(s.order, sortItem{binary.BigEndian.Uint64(key[1:]), binary.BigEndian.Uint64(key[9:]), binary.BigEndian.Uint64(key[17:]), offset})
+	}
+	slices.SortFunc(s.order, s.compareItems)
+	return nil
+}
+
+// writeChanges writes each changed count and the last change of each entry, in strictly ascending key order.
+func (s *listSorter) writeChanges(writer store.Writer) error {
+	if err := s.sortChanges(); err != nil {
+		return err
+	}
+	for order := s.order; len(order) > 0; {
+		length := 1
+		for length < len(order) && order[length].hasSameList(&order[0]) {
+			length++
+		}
+		if err := s.writeList(writer, order[:length]); err != nil {
+			return err
+		}
+		order = order[length:]
+	}
+	return nil
+}
+
+func (s *listSorter) writeList(writer store.Writer, items []sortItem) (err error) {
+	var change listChange
+	var delta int64
+	for index := range items {
+		change = s.getChange(&items[index])
+		delta += change.getCountDelta()
+	}
+	if delta != 0 {
+		s.operand = store.AppendCounter(s.operand[:0], delta)
+		err = writer.Merge(change.key[:listKeyBytes], s.operand)
+	}
+	for index := 0; index < len(items) && err == nil; index++ {
+		change = s.getChange(&items[index])
+		switch next := index + 1; {
+		case next < len(items) && items[next].indexAndTime == items[index].indexAndTime && bytes.Equal(s.getChange(&items[next]).key, change.key):
+		case change.isListed:
+			err = writer.Set(change.key, change.value)
+		default:
+			err = writer.Delete(change.key)
+		}
+	}
+	return err
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -17,12 +18,9 @@ import (
 // Transaction is the part of replication.Transaction that a Machine uses. The errors of its writes
 // are reported when the command ends, so this package does not check them.
 type Transaction interface {
-	store.Getter
-	store.Iterable
-	Set(key, value []byte) error
-	Merge(key, operand []byte) error
-	Delete(key []byte) error
-	DeleteRange(start, end []byte) error
+	store.ReadWriter
+	NewBranch() store.ReadWriter
+	IngestTable(replaced *pebble.KeyRange, write func(table store.Writer) error) error
 	NextSeq() int64
 	Emit(tag uint16, payload []byte) int64
 }
@@ -32,7 +30,7 @@ var ErrRejected = errors.New("indexer command was rejected")
 
 // Outcome is the result of one command.
 type Outcome struct {
-	// Rejection is set if the command was refused. Of a Batch, the updates before the failed one
+	// Rejection is set if the command was refused. Of a Batch, the updates whose condition held
 	// stay applied and the checkpoint does not, which is the state before a redelivery.
 	Rejection error
 	// HasJobs reports that an account has an unfinished job.
@@ -41,6 +39,14 @@ type Outcome struct {
 	JobCursor ids.DID
 	// HandleDueTime is the earliest handle verification that the command scheduled, or zero.
 	HandleDueTime int64
+}
+
+// add merges the outcome of one writer into o.
+func (o *Outcome) add(other Outcome) {
+	o.HasJobs, o.JobCursor = o.HasJobs || other.HasJobs, cmp.Or(o.JobCursor, other.JobCursor)
+	if other.HandleDueTime != 0 && (o.HandleDueTime == 0 || other.HandleDueTime < o.HandleDueTime) {
+		o.HandleDueTime = other.HandleDueTime
+	}
 }
 
 // Machine applies commands. Its memory state is a copy of two stored rows, and caches.
@@ -52,16 +58,35 @@ type Machine struct {
 	batchNumber int64
 	// commandNumber counts the commands that could change lists.
 	commandNumber int64
-	writer        repoWriter
-	accounts      accountCache
-	budget        int // For each command.
-	cacheBytes    int64
+
+	limits     limits
+	cacheBytes int64
+	accounts   accountCache
+	filter     *keyFilter
+	// writers are those of the current command. Those beyond its length keep their buffers for reuse.
+	writers []*repoWriter
+	sorters [maxWorkers]listSorter
 }
 
-// NewMachine returns a machine that maintains the indexes of schema, and caches cacheBytes of
-// accounts. Call Reload before Apply.
+// limits divides the work of commands. Tests reduce them.
+type limits struct {
+	budget           int // Of job work, for each command.
+	maxRunBytes      int
+	minIngestedBytes int
+	workerCount      int // If it is not zero, it replaces the number that the work and the processors justify.
+}
+
+// NewMachine returns a machine that maintains the indexes of schema, with caches of cacheBytes in
+// all. Call Reload before Apply, and run LoadFilter beside it.
 func NewMachine(schema *Schema, cacheBytes int64) *Machine {
-	return &Machine{schema: schema, budget: commandBudget, cacheBytes: cacheBytes}
+	return &Machine{
+		schema: schema, cacheBytes: cacheBytes, filter: newKeyFilter(cacheBytes / 3),
+		limits: limits{budget: commandBudget, maxRunBytes: maxRunBytes, minIngestedBytes: minIngestedBytes},
+	}
+}
+
+func (m *Machine) countWorkers(itemCount, minItemsPerWorker int) int {
+	return cmp.Or(m.limits.workerCount, countWorkers(itemCount, minItemsPerWorker))
 }
 
 // Reload reads the machine's memory state from the store.
@@ -74,7 +99,9 @@ func (m *Machine) Reload(reader pebble.Reader) error {
 	if err != nil {
 		return err
 	}
-	*m = Machine{schema: m.schema, budget: m.budget, cacheBytes: m.cacheBytes, metadata: *metadata, accounts: newAccountCache(m.cacheBytes)}
+	m.metadata, m.session, m.batchNumber, m.commandNumber = *metadata, 0, 0, 0
+	m.accounts = newAccountCache(m.cacheBytes / 3 * 2)
+	m.filter.invalidate()
 	_, err = store.View(reader, sessionKey, func(value []byte) error {
 		decoder := wire.NewDecoder(value)
 		m.session, m.batchNumber, m.commandNumber = decoder.ReadUint64(), decoder.ReadInt(), decoder.ReadInt()
@@ -86,7 +113,7 @@ func (m *Machine) Reload(reader pebble.Reader) error {
 // Apply executes command. An error means that storage failed or is corrupt.
 func (m *Machine) Apply(tx Transaction, command *Command) (Outcome, error) {
 	var outcome Outcome
-	err := m.dispatch(&cachingTransaction{tx, m.accounts}, command, &outcome)
+	err := m.dispatch(tx, command, &outcome)
 	if errors.Is(err, ErrRejected) {
 		return Outcome{Rejection: err}, nil
 	}
@@ -110,59 +137,54 @@ func (m *Machine) dispatch(tx Transaction, command *Command, outcome *Outcome) e
 		applyStage(tx, command.Stage)
 		return nil
 	}
-	if err := m.resetWriter(tx, command.Time, outcome); err != nil {
-		return err
-	}
-	var err error
-	switch {
-	case command.Batch != nil:
-		err = m.applyBatch(tx, command.Batch)
-	case command.Advance != nil:
-		err = m.advanceJobs(tx, command.Advance.After)
-	default:
-		err = m.writer.applyHandleResults(m.accounts, command.Handles.Results)
-	}
-	// The first updates of a rejected batch stay applied, so this does not depend on err.
-	m.commandNumber++
-	m.saveSession(tx)
-	return cmp.Or(m.writer.lists.flush(tx, m.commandNumber), err)
+	return m.changeAccounts(tx, command, outcome)
 }
 
-// resetWriter prepares m.writer for one command. A member whose definitions are not the stored
-// ones keeps the records and offsets of its group, and marks its own entries as invalid.
-func (m *Machine) resetWriter(tx Transaction, commandTime int64, outcome *Outcome) error {
-	w := &m.writer
-	w.tx, w.schema, w.time, w.outcome, w.budget = tx, m.schema, commandTime, outcome, m.budget
-	w.generation, w.isPublished, w.lists.deferredBuckets = m.metadata.Generation, m.metadata.IsPublished, m.metadata.DeferredBuckets
-	if !w.isPublished {
-		w.budget *= unpublishedBudgetFactor
-	}
-	w.hasValidEntries = m.metadata.Schema == m.schema.fingerprint
-	if w.hasValidEntries || m.metadata.Schema == invalidSchema {
-		return nil
-	}
-	m.metadata.Schema = invalidSchema
-	return m.saveMetadata(tx)
-}
-
-func (m *Machine) applyBatch(tx Transaction, batch *Batch) error {
-	if batch.Number != m.batchNumber+1 {
-		return fmt.Errorf("%w: batch number=%d does not follow %d", ErrRejected, batch.Number, m.batchNumber)
-	}
-	var err error
-	if m.writer.tx, err = m.schema.prefetchBatch(tx, m.accounts, batch); err != nil {
-		return err
-	}
-	for index := range batch.Updates {
-		if err := m.writer.applyUpdate(&batch.Updates[index]); err != nil {
+// changeAccounts executes a command that needs writers.
+func (m *Machine) changeAccounts(tx Transaction, command *Command, outcome *Outcome) (err error) {
+	// A member whose definitions are not the stored ones keeps the records and offsets of its group,
+	// and marks its own entries as invalid.
+	if m.metadata.Schema != m.schema.fingerprint && m.metadata.Schema != invalidSchema {
+		m.metadata.Schema = invalidSchema
+		if err := m.saveMetadata(tx); err != nil {
 			return err
 		}
 	}
-	m.batchNumber = batch.Number
-	if len(batch.ImportProgress) > 0 {
-		tx.Set(importProgressKey, batch.ImportProgress)
+	m.writers = m.writers[:0]
+	switch {
+	case command.Batch != nil:
+		err = m.applyBatch(tx, command.Batch, command.Time)
+	case command.Advance != nil:
+		err = m.advanceJobs(tx, m.addWriter(tx, command.Time), command.Advance.After)
+	default:
+		err = m.addWriter(tx, command.Time).applyHandleResults(command.Handles.Results)
 	}
-	return batch.Checkpoint.Store(checkpointPrefix, tx.Set, tx.Delete)
+	// The other updates of a rejected batch stay applied, so the rest does not depend on err.
+	for _, w := range m.writers {
+		outcome.add(w.outcome)
+	}
+	emitEvents(tx, m.writers)
+	m.commandNumber++
+	m.saveSession(tx)
+	return cmp.Or(m.writeLists(tx), err)
+}
+
+// addWriter appends a writer with a new branch of tx to m.writers.
+func (m *Machine) addWriter(tx Transaction, commandTime int64) *repoWriter {
+	m.writers = slices.Grow(m.writers, 1)[:len(m.writers)+1]
+	w := m.writers[len(m.writers)-1]
+	if w == nil {
+		w = &repoWriter{schema: m.schema, tx: &cachingBranch{filter: m.filter}}
+		m.writers[len(m.writers)-1] = w
+	}
+	w.tx.ReadWriter, w.tx.accounts = tx.NewBranch(), m.accounts
+	w.time, w.outcome, w.budget = commandTime, Outcome{}, m.limits.budget
+	w.generation, w.isPublished, w.hasValidEntries = m.metadata.Generation, m.metadata.IsPublished, m.metadata.Schema == m.schema.fingerprint
+	w.events = eventBuffer{events: w.events.events[:0], payloads: w.events.payloads[:0]}
+	if !w.isPublished {
+		w.budget *= unpublishedBudgetFactor
+	}
+	return w
 }
 
 func (m *Machine) saveSession(tx Transaction) {
@@ -188,12 +210,12 @@ func (m *Machine) beginTerm(tx Transaction, session uint64, term *BeginTerm) err
 	metadata := &m.metadata
 	switch {
 	case metadata.ID == 0:
-		*metadata = Metadata{ID: session, Slots: term.Slots, Phase: term.Phase, FeedID: session, Schema: term.Schema, DeferredBuckets: deferredBucketCount}
+		*metadata = Metadata{ID: session, Slots: term.Slots, Phase: term.Phase, FeedID: session, Schema: term.Schema, DeferredBuckets: bucketCount}
 	case metadata.Phase == PhaseRetired:
 		return nil
 	case metadata.Schema != term.Schema:
 		metadata.Schema, metadata.Generation = term.Schema, metadata.Generation+1
-		metadata.IsReindexing, metadata.ReindexCursor, metadata.DeferredBuckets = true, "", deferredBucketCount
+		metadata.IsReindexing, metadata.ReindexCursor, metadata.DeferredBuckets = true, "", bucketCount
 		metadata.IsPublished, metadata.FeedID, metadata.Ancestors = false, session, nil
 		for _, table := range []byte{tableEntry, tableDeferred, tableDistinct, tableDuplicate} {
 			deletePrefix(tx, []byte{table})
@@ -236,4 +258,6 @@ func (m *Machine) applyControl(tx Transaction, control *Control) error {
 	return m.saveMetadata(tx)
 }
 
-func deletePrefix(tx Transaction, prefix []byte) { tx.DeleteRange(prefix, store.PrefixEnd(prefix)) }
+func deletePrefix(tx store.ReadWriter, prefix []byte) {
+	tx.DeleteRange(prefix, store.PrefixEnd(prefix))
+}

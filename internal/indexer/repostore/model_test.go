@@ -33,7 +33,8 @@ type modelRun struct {
 func newModelRun(t *testing.T, seed uint64) *modelRun {
 	model := indexertest.NewModel()
 	run := &modelRun{harness: newHarness(t, model.Indexes), random: rand.New(rand.NewPCG(seed, 0)), model: model, replica: indexertest.NewReplica()}
-	run.machine.budget, run.isFollower = 2+run.random.IntN(20), seed%2 == 0
+	run.machine.limits.budget, run.isFollower = 2+run.random.IntN(20), seed%2 == 0
+	run.machine.limits.workerCount = 1 + int(seed%4)
 	run.onChange = func(change viewstate.Change) {
 		run.check(run.replica.Apply(change))
 		// No reader may see a part of a commit, of a snapshot or of a reactivation.
@@ -99,6 +100,8 @@ func (r *modelRun) applyRandomCommand() {
 	case choice < 14:
 		r.check(r.machine.Reload(r.db))
 		r.beginTerm(false)
+	case choice < 16:
+		r.loadFilter()
 	default:
 		r.advanceJobs()
 	}
@@ -139,7 +142,7 @@ func TestLargeBatchesMatchTheModel(t *testing.T) {
 	for range 200 {
 		run.applyRandomCommand()
 	}
-	// The reads of such a batch are prefetched, and later updates overwrite the prefetched rows.
+	// Such a batch has several writers, and its later updates read what earlier ones wrote.
 	for range 20 {
 		var updates []Update
 		for range 30 {
@@ -167,7 +170,7 @@ func TestChangedSchemaReindexesStoredRecords(t *testing.T) {
 	slices.Reverse(run.model.Indexes)
 	run.model.Indexes[1].Distinct = true
 	run.restart(run.model.Indexes)
-	run.machine.budget = 5
+	run.machine.limits.budget = 5
 	repository := run.model.Repositories[modelDIDs[0]]
 	run.submit(run.newUpdate(repository.DID, run.mutate(repository, 20)...))
 	if schema := run.loadMetadata().Schema; schema != invalidSchema {
@@ -182,8 +185,8 @@ func TestChangedSchemaReindexesStoredRecords(t *testing.T) {
 		t.Error("Publish succeeded during reindexing")
 	}
 	// Commands run before, between and after the steps that apply the deferred changes to lists.
-	run.machine.budget = 1
-	for _, commandCount := range []int{2000, 20, 20, 20, 20, 20} {
+	run.machine.limits = limits{budget: 1, maxRunBytes: 512, minIngestedBytes: 256, workerCount: 3}
+	for _, commandCount := range []int{2000, 50, 50, 50, 20} {
 		for range commandCount {
 			run.applyRandomCommand()
 		}

@@ -6,8 +6,12 @@ import (
 	"mumble.social/mumble/internal/parallel"
 )
 
-// maxWorkers bounds the goroutines of one command.
-const maxWorkers = 8
+const (
+	// maxWorkers bounds the goroutines of one command.
+	maxWorkers = 16
+	// writesPerWorker is the number of records to decode below which waking a goroutine costs more than it saves.
+	writesPerWorker = 64
+)
 
 // countWorkers returns how many goroutines itemCount items are worth.
 func countWorkers(itemCount, minItemsPerWorker int) int {

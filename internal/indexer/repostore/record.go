@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"mumble.social/mumble/internal/cid"
@@ -136,13 +137,23 @@ func (s *Schema) attachRecord(write *Write, record viewstate.Record) {
 	write.record, write.entries, write.isPrepared = record, s.extractEntries(record), true
 }
 
-// prepareWrite computes the derived fields of a put that was decoded or packed.
-func (s *Schema) prepareWrite(did ids.DID, write *Write) error {
-	record, err := write.row.unpack(did, write.path)
-	if err == nil {
-		s.attachRecord(write, record)
+// prepareWrites computes the derived fields of the puts that were only decoded or packed.
+func (s *Schema) prepareWrites(did ids.DID, writes []Write) error {
+	isUnprepared := func(write Write) bool { return !write.isDeleted && !write.isPrepared }
+	if !slices.ContainsFunc(writes, isUnprepared) {
+		return nil
 	}
-	return err
+	return runInParallel(len(writes), writesPerWorker, func(index int) error {
+		write := &writes[index]
+		if !isUnprepared(*write) {
+			return nil
+		}
+		record, err := write.row.unpack(did, write.path)
+		if err == nil {
+			s.attachRecord(write, record)
+		}
+		return err
+	})
 }
 
 // assignSortTime returns the sort time of a path that is first indexed at commandTime.

@@ -6,23 +6,23 @@ import (
 
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/indexer/compact"
-	"mumble.social/mumble/internal/indexer/wire"
 	"mumble.social/mumble/internal/viewstate"
 )
 
-// repoWriter changes one repository at a time, between openAccount and closeAccount, and writes
-// the change to the feed. Its buffers are reused.
+// repoWriter changes one repository at a time, between openAccount and closeAccount, and buffers
+// the change for the feed. It belongs to one goroutine at a time. Its buffers are reused.
 type repoWriter struct {
 	// These fields hold for one command.
-	tx              Transaction
+	tx              *cachingBranch
 	schema          *Schema
 	time            int64
 	generation      int64
 	isPublished     bool
 	hasValidEntries bool
-	lists           listWriter
+	lists           listBuffer
+	events          eventBuffer
 	budget          int // The cost of job work that the command may still do.
-	outcome         *Outcome
+	outcome         Outcome
 
 	// These fields hold for one repository.
 	account   *account
@@ -61,7 +61,7 @@ func (w *repoWriter) openLoadedAccount(account *account, found bool) {
 // closeAccount stores the account, and emits the change unless it is invisible to readers.
 func (w *repoWriter) closeAccount(isVisibleChange bool) {
 	account := w.account
-	w.holders.close(account.hasJob())
+	w.holders.flush()
 	w.buffer = account.encode(w.buffer[:0])
 	w.tx.Set(newDIDKey(tableAccount, account.did), w.buffer)
 	if hasJob := account.hasJob(); hasJob && !w.hadJob {
@@ -73,8 +73,7 @@ func (w *repoWriter) closeAccount(isVisibleChange bool) {
 	if w.isPublished && isVisibleChange {
 		w.change.Account = account.toPublic()
 		w.change.IsRevealed = w.wasHidden && w.change.Account.Visible()
-		w.buffer = wire.AppendChange(w.buffer[:0], &w.change)
-		w.tx.Emit(uint16(account.did.Slot()), w.buffer)
+		w.events.add(&w.change)
 	}
 }
 
@@ -135,6 +134,9 @@ func (w *repoWriter) initializeAccount() error {
 }
 
 func (w *repoWriter) applyWrites(writes []Write) error {
+	if err := w.schema.prepareWrites(w.account.did, writes); err != nil {
+		return err
+	}
 	for index := range writes {
 		write := &writes[index]
 		isNew := write.isNew
@@ -157,11 +159,11 @@ func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
 	key := compact.AppendPath(w.recordPrefix, write.path)
 	w.recordPrefix = key[:pathStart]
 
-	var previous storedRecord
+	var previous viewstate.Record
 	var exists bool
 	if !isNew {
 		var err error
-		if previous, exists, err = w.schema.loadStoredRecord(w.tx, key, did, write.path); err != nil {
+		if previous, exists, err = loadRecord(w.tx, did, write.path); err != nil {
 			return err
 		}
 	}
@@ -187,7 +189,11 @@ func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
 	if !w.hasValidEntries || !w.account.isIndexed(key[pathStart:]) {
 		return nil
 	}
-	return w.replaceEntries(&previous.Record, previous.entries, &record, write.entries)
+	var removed []extractedEntry
+	if exists {
+		removed = w.schema.extractEntries(previous)
+	}
+	return w.replaceEntries(&previous, removed, &record, write.entries)
 }
 
 // replaceEntries leaves alone the entries that an update does not change.

@@ -100,6 +100,9 @@ func (d *Decoder) Fail(cause error) {
 // Err returns the first error.
 func (d *Decoder) Err() error { return d.err }
 
+// Len returns the number of bytes that remain.
+func (d *Decoder) Len() int { return len(d.data) }
+
 // IsAtEnd reports whether no input remains, which is also true after an error.
 func (d *Decoder) IsAtEnd() bool { return len(d.data) == 0 }
 
