@@ -4,6 +4,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -86,8 +87,12 @@ func NewPebbleOptions(options Options) *pebble.Options {
 			return 1, max(1, runtime.GOMAXPROCS(0)/3)
 		},
 		EventListener: &pebble.EventListener{
-			BackgroundError: reportFailure,
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { reportFailure(info.Details) },
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) { // An ingestion replaced its input, and Pebble retries it.
+					reportFailure(err)
+				}
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { reportFailure(info.Details) },
 		},
 	}
 	result.TargetFileSizes[0] = 8 << 20
