@@ -168,21 +168,7 @@ func (r *run) buildModel(context.Context) (err error) {
 	}
 	_, statErr := os.Stat(r.config.PopulationPath)
 	r.Population.Reused = statErr == nil
-	if r.config.HistoryPath == "" {
-		return nil
-	}
-	if r.History, err = history.Create(r.config.HistoryPath); err != nil {
-		return err
-	}
-	header := &history.Header{
-		Version: history.Version, Workload: r.Workload.Name, Seed: r.Workload.Seed, Share: r.config.Share.String(),
-		Started: history.Now(), AccountSample: r.Workload.History.AccountFraction, PopulationReused: r.Population.Reused,
-	}
-	for _, node := range r.manifest.Nodes {
-		header.Nodes = append(header.Nodes, history.Node{Name: node.Name, Service: node.Service, Role: node.Role, URL: node.URL})
-	}
-	r.History.Record(history.Event{Header: header})
-	return nil
+	return r.CreateHistory(r.config.HistoryPath, r.config.Share, r.manifest.Nodes, r.Population.Reused)
 }
 
 // prepare loads the population and waits until every view has it.
@@ -230,7 +216,7 @@ func (r *run) sendTraffic(ctx context.Context) error {
 	}
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.generator.Run(ctx, start) })
-	tasks.Go(func() { r.printProgress(ctx, start, end) })
+	tasks.Go(func() { r.PrintProgress(ctx, start, end) })
 	for _, note := range r.Workload.Notes {
 		tasks.Go(func() {
 			if transport.Sleep(ctx, time.Until(start.Add(note.At))) {
@@ -238,17 +224,14 @@ func (r *run) sendTraffic(ctx context.Context) error {
 			}
 		})
 	}
-	tasks.Go(func() {
-		usage := resources.MeasureOwnUsage(ctx, start, end)
-		r.Recorder.Update(func(result *report.Report) { result.Resources[report.GeneratorRole] = usage })
-	})
+	tasks.Go(func() { resources.RecordOwnUsage(ctx, r.Session, start, end) })
 	if r.injector != nil {
 		r.injector.Generator = r.generator
 		tasks.Go(func() { r.injector.Run(ctx, start) })
 	}
 	if r.config.Share.Index == 0 {
 		r.monitor = resources.NewMonitor(r.Network.Nodes)
-		tasks.Go(func() { r.observeNodes(ctx, start, end) })
+		tasks.Go(func() { r.monitor.RecordUsage(ctx, r.Session, start, end) })
 		if relays := (cluster.Manifest{Nodes: r.Network.Nodes}).SelectRole(cluster.RoleRelay); len(relays) > 0 {
 			tasks.Go(func() {
 				r.Recorder.Raise("frame_mean_bytes", resources.MeasureFrameSize(ctx, relays[0].URL, start, end))
@@ -268,12 +251,12 @@ func (r *run) finish(ctx context.Context) error {
 		r.Recorder.RecordProblem("no convergence within %v: %v", r.Workload.Checks.ConvergenceTimeout, err)
 	}
 	if r.monitor != nil {
-		r.recordFinalCounters(ctx)
+		r.monitor.RecordCounters(ctx, r.Session)
 	}
 	if r.injector != nil {
 		r.injector.RecordDamage()
 	}
-	r.recordHealthyWindows()
+	r.RecordHealthyWindows(r.warmupStart.Add(r.Workload.Warmup))
 	r.local.recordUnexpectedExits(r.Recorder)
 	r.History.Record(history.Event{End: &history.End{Time: history.Now()}})
 	return nil

@@ -19,8 +19,8 @@ const (
 	createdAtLayout = "2006-01-02T15:04:05.000000Z"
 )
 
-// generateCorpus returns pronounceable words with Zipf frequencies. It needs no escaping in JSON.
-func generateCorpus(seed uint64) string {
+// GenerateCorpus returns pronounceable words with Zipf frequencies. It needs no escaping in JSON.
+func GenerateCorpus(seed uint64) string {
 	const consonants, vowels = "bcdfghklmnprstvw", "aeiou"
 	random := NewRandom(seed, saltContent)
 	words := make([]string, vocabularySize)

@@ -132,7 +132,7 @@ func New(definition *workload.Workload, share Share, hostCount int) (*Population
 	p := &Population{
 		Share: share, definition: definition, created: time.Now(),
 		accounts: make([]Account, definition.Population.AccountCount()),
-		corpus:   generateCorpus(definition.Seed),
+		corpus:   GenerateCorpus(definition.Seed),
 	}
 	if share.Count > len(p.accounts) {
 		return nil, fmt.Errorf("%d shares are more than the %d accounts", share.Count, len(p.accounts))

@@ -12,6 +12,7 @@ import (
 
 	"mumble.social/mumble/internal/loadgen/population"
 	"mumble.social/mumble/internal/loadgen/report"
+	"mumble.social/mumble/internal/loadgen/schedule"
 	"mumble.social/mumble/internal/loadgen/session"
 	"mumble.social/mumble/internal/loadgen/verify"
 	"mumble.social/mumble/internal/loadgen/workload"
@@ -28,7 +29,7 @@ type Generator struct {
 	probesByAuthor    map[population.ID]*probe
 	recent            recentPosts
 
-	start time.Time // Of the measured window.
+	scheduler schedule.Scheduler // Its Start is that of the measured window.
 }
 
 // Prepare selects the readers and the probed accounts of a loaded population, and fetches their service tokens.
@@ -57,13 +58,13 @@ func newMixSampler(mix workload.Mix, names []string) population.Sampler {
 
 // Run sends the warm-up before start and the measured traffic after it.
 func (g *Generator) Run(ctx context.Context, start time.Time) {
-	g.start = start
+	g.scheduler = schedule.Scheduler{Seed: g.Workload.Seed, Share: g.Population.Share, Start: start, Recorder: g.Recorder}
 	definition := g.Workload
 	from, to := -definition.Warmup, definition.Duration
-	streams := []stream{
-		{metric: report.Write, rate: definition.Writes.Rate, from: from, to: to, execute: g.sendWrite},
-		{metric: report.Read, rate: definition.Reads.Rate, from: from, to: to, execute: g.sendRead},
-		{metric: report.Freshness, rate: workload.ConstantRate(definition.Freshness.Rate), from: from, to: to, execute: g.sendProbe},
+	streams := []schedule.Stream{
+		{Metric: report.Write, Rate: definition.Writes.Rate, From: from, To: to, Execute: g.sendWrite},
+		{Metric: report.Read, Rate: definition.Reads.Rate, From: from, To: to, Execute: g.sendRead},
+		{Metric: report.Freshness, Rate: workload.ConstantRate(definition.Freshness.Rate), From: from, To: to, Execute: g.sendProbe},
 	}
 	var schedulers sync.WaitGroup
 	for index, event := range definition.Events {
@@ -74,7 +75,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time) {
 		}
 	}
 	for index, stream := range streams {
-		schedulers.Go(func() { g.run(ctx, stream, index) })
+		schedulers.Go(func() { g.scheduler.Run(ctx, stream, index) })
 	}
 	schedulers.Wait()
 }

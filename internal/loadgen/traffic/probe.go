@@ -14,6 +14,7 @@ import (
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/loadgen/population"
 	"mumble.social/mumble/internal/loadgen/report"
+	"mumble.social/mumble/internal/loadgen/schedule"
 	"mumble.social/mumble/internal/loadgen/transport"
 	"mumble.social/mumble/internal/loadgen/verify"
 )
@@ -40,11 +41,11 @@ type observation struct {
 	observe func(viewIndex int) time.Time
 }
 
-func (g *Generator) sendProbe(ctx context.Context, next arrival) {
-	category := categorySequence[next.index%len(categorySequence)]
-	author := g.probes[category][next.random.IntN(len(g.probes[category]))].author
-	key, visible := g.ProbePost(ctx, probeMetrics[category], next.scheduled, author)
-	if !visible || next.index%deleteProbeInterval != 0 {
+func (g *Generator) sendProbe(ctx context.Context, next schedule.Arrival) {
+	category := categorySequence[next.Index%len(categorySequence)]
+	author := g.probes[category][next.Random.IntN(len(g.probes[category]))].author
+	key, visible := g.ProbePost(ctx, probeMetrics[category], next.Scheduled, author)
+	if !visible || next.Index%deleteProbeInterval != 0 {
 		return
 	}
 	scheduled := time.Now()
@@ -96,7 +97,7 @@ func (g *Generator) await(ctx context.Context, change observation) bool {
 }
 
 func (g *Generator) recordVisibility(change observation, visibleAt []time.Time) {
-	if g.History == nil || change.scheduled.Before(g.start) {
+	if g.History == nil || change.scheduled.Before(g.scheduler.Start) {
 		return
 	}
 	visibility := &history.Visibility{

@@ -11,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/history"
 	"mumble.social/mumble/internal/loadgen/population"
 	"mumble.social/mumble/internal/loadgen/report"
+	"mumble.social/mumble/internal/loadgen/schedule"
 	"mumble.social/mumble/internal/loadgen/session"
 	"mumble.social/mumble/internal/loadgen/transport"
 	"mumble.social/mumble/internal/loadgen/workload"
@@ -56,17 +57,17 @@ func (g *Generator) runPurge(ctx context.Context, event workload.Event, streamIn
 	requestRate := event.Purge.Rate / float64(p.batchSize)
 	p.probeInterval = int(math.Ceil(requestRate / purgeProbeRate))
 	end := event.At + event.Duration
-	g.run(ctx, stream{
-		metric: purgeWriteMetric, rate: workload.ConstantRate(requestRate), from: event.At, to: end, regular: true,
-		execute: p.send,
+	g.scheduler.Run(ctx, schedule.Stream{
+		Metric: purgeWriteMetric, Rate: workload.ConstantRate(requestRate), From: event.At, To: end, IsRegular: true,
+		Execute: p.send,
 	}, streamIndex)
 	if p.exhausted.Load() {
 		g.Recorder.RecordProblem("purge: class %s has too few accounts or posts for %v deletes/s during %v",
 			event.Purge.Class, event.Purge.Rate, event.Duration)
 	}
 	g.Recorder.Add("purge_records", float64(p.removed.Load()))
-	g.Recorder.Add("purge_records_per_second", float64(p.removed.Load())/max(event.Duration, time.Since(g.start.Add(event.At))).Seconds())
-	p.measureDrain(ctx, g.start.Add(end))
+	g.Recorder.Add("purge_records_per_second", float64(p.removed.Load())/max(event.Duration, time.Since(g.scheduler.Start.Add(event.At))).Seconds())
+	p.measureDrain(ctx, g.scheduler.Start.Add(end))
 	p.probing.Wait()
 }
 
@@ -96,14 +97,14 @@ func findScatteringStride(count int) int {
 	return int(stride)
 }
 
-func (p *purge) send(ctx context.Context, next arrival) {
-	id := p.accounts[next.index%len(p.accounts)]
-	keys := p.selectKeys(id, next.index/len(p.accounts))
+func (p *purge) send(ctx context.Context, next schedule.Arrival) {
+	id := p.accounts[next.Index%len(p.accounts)]
+	keys := p.selectKeys(id, next.Index/len(p.accounts))
 	if keys == nil {
 		p.exhausted.Store(true)
 		return
 	}
-	change := observation{metric: purgeMetric, scheduled: next.scheduled, author: id}
+	change := observation{metric: purgeMetric, scheduled: next.Scheduled, author: id}
 	if p.mode == workload.PurgeTakedown {
 		p.takeDown(&change, keys)
 	} else {
@@ -111,13 +112,13 @@ func (p *purge) send(ctx context.Context, next arrival) {
 		for index, key := range keys {
 			operations[index] = p.Population.Account(id).BeginDelete(key)
 		}
-		change.rev = p.Commit(purgeWriteMetric, next.scheduled, id, operations...)
+		change.rev = p.Commit(purgeWriteMetric, next.Scheduled, id, operations...)
 		change.observe = p.newRemovalObserver(change, keys)
 	}
 	if change.rev != 0 {
 		p.removed.Add(int64(len(keys)))
 	}
-	if next.index%p.probeInterval == 0 {
+	if next.Index%p.probeInterval == 0 {
 		p.probing.Go(func() { p.await(ctx, change) })
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/history"
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/loadgen/population"
+	"mumble.social/mumble/internal/loadgen/schedule"
 	"mumble.social/mumble/internal/loadgen/transport"
 	"mumble.social/mumble/internal/loadgen/verify"
 	"mumble.social/mumble/internal/loadgen/workload"
@@ -56,18 +57,18 @@ func (g *Generator) pickPost(random *rand.Rand) population.PostRef {
 	return g.Population.PickBulkPost(random)
 }
 
-func (g *Generator) sendRead(_ context.Context, next arrival) {
-	endpoint := endpoints[workload.ReadNames[g.readMix.Pick(next.random)]]
+func (g *Generator) sendRead(_ context.Context, next schedule.Arrival) {
+	endpoint := endpoints[workload.ReadNames[g.readMix.Pick(next.Random)]]
 	request := read{endpoint: endpoint, metric: endpoint.metric}
 	if request.takesPosts() {
-		request.post = g.pickPost(next.random)
+		request.post = g.pickPost(next.Random)
 	}
 	g.readPages(next, &request)
 }
 
 // readPages completes request and sends it. Each page after the first is scheduled when the previous one arrives.
-func (g *Generator) readPages(next arrival, request *read) {
-	random, reads := next.random, &g.Workload.Reads
+func (g *Generator) readPages(next schedule.Arrival, request *read) {
+	random, reads := next.Random, &g.Workload.Reads
 	request.reader = &g.readers[random.IntN(len(g.readers))]
 	switch {
 	case request.takesPosts():
@@ -92,7 +93,7 @@ func (g *Generator) readPages(next arrival, request *read) {
 		}
 	}
 	for page := 1; g.readPage(next, request, deep, page < depth); page++ {
-		next.scheduled = time.Now()
+		next.Scheduled = time.Now()
 	}
 }
 
@@ -126,8 +127,8 @@ func (g *Generator) newReadExchange(request *read, random *rand.Rand) *transport
 
 // readPage sends one request and checks its response, fully if deep is set. If continues is true, it returns
 // whether there is a next page, and sets its cursor in request.
-func (g *Generator) readPage(next arrival, request *read, deep *verify.Request, continues bool) bool {
-	exchange := g.newReadExchange(request, next.random)
+func (g *Generator) readPage(next schedule.Arrival, request *read, deep *verify.Request, continues bool) bool {
+	exchange := g.newReadExchange(request, next.Random)
 	defer exchange.Release()
 	// A share's IDs are congruent modulo the share count, and would otherwise select only some of the members.
 	exchange.Affinity = 1 + uint64(request.reader.id)/uint64(g.Population.Share.Count)
@@ -136,14 +137,14 @@ func (g *Generator) readPage(next arrival, request *read, deep *verify.Request, 
 	}
 	request.reader.view.Do(exchange)
 	bodySize := exchange.BodySize()
-	if g.IsRecorded(request.subject) && next.random.Float64() < g.Workload.History.ReadFraction {
-		g.recordViewRead(exchange, next.scheduled, request.getViewer())
+	if g.IsRecorded(request.subject) && next.Random.Float64() < g.Workload.History.ReadFraction {
+		g.recordViewRead(exchange, next.Scheduled, request.getViewer())
 	}
 	if status := exchange.Status(); status != http.StatusOK && status != http.StatusBadRequest && status != http.StatusNotFound {
-		g.Recorder.RecordFailure(request.metric, next.scheduled, exchange.Reason())
+		g.Recorder.RecordFailure(request.metric, next.Scheduled, exchange.Reason())
 		return false
 	}
-	g.Recorder.Record(request.metric, next.scheduled, exchange.Received.Sub(next.scheduled), bodySize)
+	g.Recorder.Record(request.metric, next.Scheduled, exchange.Received.Sub(next.Scheduled), bodySize)
 
 	rev, err := g.checkEnvelope(exchange, request)
 	if err == nil && deep != nil && exchange.OK() {

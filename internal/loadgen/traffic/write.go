@@ -10,6 +10,7 @@ import (
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/loadgen/population"
 	"mumble.social/mumble/internal/loadgen/report"
+	"mumble.social/mumble/internal/loadgen/schedule"
 	"mumble.social/mumble/internal/loadgen/session"
 	"mumble.social/mumble/internal/loadgen/workload"
 )
@@ -79,13 +80,13 @@ func (g *Generator) beginOperation(id population.ID, random *rand.Rand) populati
 	return account.BeginCreate(kind, g.pickSubject(random))
 }
 
-func (g *Generator) sendWrite(_ context.Context, next arrival) {
-	id := g.Population.PickWriter(next.random)
-	operations := make([]population.Operation, max(1, g.Workload.Writes.OperationsPerCommit.SampleInt(next.random, session.MaxOperationsPerCommit)))
+func (g *Generator) sendWrite(_ context.Context, next schedule.Arrival) {
+	id := g.Population.PickWriter(next.Random)
+	operations := make([]population.Operation, max(1, g.Workload.Writes.OperationsPerCommit.SampleInt(next.Random, session.MaxOperationsPerCommit)))
 	for index := range operations {
-		operations[index] = g.beginOperation(id, next.random)
+		operations[index] = g.beginOperation(id, next.Random)
 	}
-	rev := g.Commit(report.Write, next.scheduled, id, operations...)
+	rev := g.Commit(report.Write, next.Scheduled, id, operations...)
 	if rev == 0 {
 		return
 	}
@@ -93,7 +94,7 @@ func (g *Generator) sendWrite(_ context.Context, next arrival) {
 	if !first.Delete && first.Key.Kind().IsPost() {
 		g.addRecentPost(id, first)
 	}
-	if next.random.Float64() < g.Workload.Writes.HostReadFraction {
+	if next.Random.Float64() < g.Workload.Writes.HostReadFraction {
 		g.readBack(id, first.Key, rev)
 	}
 }
@@ -130,27 +131,27 @@ func (g *Generator) readBack(id population.ID, key population.Key, rev ids.TID) 
 	}
 }
 
-func (g *Generator) newHotPostStreams(event workload.Event) []stream {
+func (g *Generator) newHotPostStreams(event workload.Event) []schedule.Stream {
 	author := g.Population.FirstOfClass(event.HotPost.Author)
 	if g.Population.Account(author).BulkCount(population.Post) == 0 {
 		g.Recorder.RecordProblem("hotPost: the first account of class %s has no post", event.HotPost.Author)
 		return nil
 	}
 	post := g.Population.RefPost(author, g.Population.BulkKey(author, population.Post, 0))
-	newWriter := func(kind population.Kind) func(context.Context, arrival) {
-		return func(_ context.Context, next arrival) {
-			id := g.Population.PickWriter(next.random)
-			g.Commit("write_hot", next.scheduled, id, g.Population.Account(id).BeginCreate(kind, population.Subject{Post: post, Root: post}))
+	newWriter := func(kind population.Kind) func(context.Context, schedule.Arrival) {
+		return func(_ context.Context, next schedule.Arrival) {
+			id := g.Population.PickWriter(next.Random)
+			g.Commit("write_hot", next.Scheduled, id, g.Population.Account(id).BeginCreate(kind, population.Subject{Post: post, Root: post}))
 		}
 	}
-	sendRead := func(_ context.Context, next arrival) {
-		endpoint := []*endpoint{endpoints["getPostThread"], endpoints["getLikes"], endpoints["getPosts"]}[next.index%3]
+	sendRead := func(_ context.Context, next schedule.Arrival) {
+		endpoint := []*endpoint{endpoints["getPostThread"], endpoints["getLikes"], endpoints["getPosts"]}[next.Index%3]
 		g.readPages(next, &read{endpoint: endpoint, metric: "read.hot_post", post: post})
 	}
 	from, to := event.At, event.At+event.Duration
-	return []stream{
-		{metric: "write_hot", rate: workload.ConstantRate(event.HotPost.Likes), from: from, to: to, execute: newWriter(population.Like)},
-		{metric: "write_hot", rate: workload.ConstantRate(event.HotPost.Replies), from: from, to: to, execute: newWriter(population.Reply)},
-		{metric: "read.hot_post", rate: workload.ConstantRate(event.HotPost.Reads), from: from, to: to, execute: sendRead},
+	return []schedule.Stream{
+		{Metric: "write_hot", Rate: workload.ConstantRate(event.HotPost.Likes), From: from, To: to, Execute: newWriter(population.Like)},
+		{Metric: "write_hot", Rate: workload.ConstantRate(event.HotPost.Replies), From: from, To: to, Execute: newWriter(population.Reply)},
+		{Metric: "read.hot_post", Rate: workload.ConstantRate(event.HotPost.Reads), From: from, To: to, Execute: sendRead},
 	}
 }

@@ -114,7 +114,7 @@ func (r *repository) checkListing(ctx context.Context) error {
 	}
 	views := r.SelectCheckedViews(r.id)
 	view := views[int(r.id)/r.Population.Share.Count%len(views)]
-	rev, records, err := r.listRecords(ctx, view)
+	rev, records, err := ListRecords(ctx, view, r.did)
 	if err != nil {
 		return err
 	}
@@ -147,10 +147,10 @@ func CompareListing(model *population.Population, id population.ID, rev ids.TID,
 	return nil
 }
 
-// listRecords starts again if the revision changes between pages.
-func (r *repository) listRecords(ctx context.Context, view *transport.Service) (rev ids.TID, records []history.ListedRecord, err error) {
+// ListRecords returns all records of a repository in a view. It starts again if the revision changes between pages.
+func ListRecords(ctx context.Context, view *transport.Service, did string) (rev ids.TID, records []history.ListedRecord, err error) {
 	for cursor := ""; ; {
-		exchange := transport.Query("social.mumble.view.listRecords").Param("did", r.did).Param("limit", "1000")
+		exchange := transport.Query("social.mumble.view.listRecords").Param("did", did).Param("limit", "1000")
 		if cursor != "" {
 			exchange.Param("cursor", cursor)
 		}
@@ -215,7 +215,7 @@ func (r *repository) recordListing(ctx context.Context, view *transport.Service)
 		return err
 	}
 	if !r.Population.Account(r.id).Inactive() {
-		rev, records, err := r.listRecords(ctx, view)
+		rev, records, err := ListRecords(ctx, view, r.did)
 		if err != nil {
 			return err
 		}
