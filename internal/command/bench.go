@@ -32,7 +32,7 @@ func newBenchCommand() *cli.Command {
 			&cli.BoolFlag{Name: "json", Usage: "print JSON", Local: true},
 		},
 		Action:   runBench,
-		Commands: []*cli.Command{newBenchMergeCommand(), newBenchPlotCommand(), newLyingRelayCommand(), newLyingDirectoryCommand()},
+		Commands: []*cli.Command{newBenchMergeCommand(), newBenchPlotCommand(), newBenchSyntheticCommand(), newLyingRelayCommand(), newLyingDirectoryCommand()},
 	}
 }
 

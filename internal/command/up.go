@@ -77,11 +77,20 @@ func planNetwork(command *cli.Command) (*cluster.Plan, error) {
 	if err := topology.Validate(); err != nil {
 		return nil, usageError{err}
 	}
+	options, err := getClusterOptions(command)
+	if err != nil {
+		return nil, err
+	}
+	return cluster.NewPlan(topology, options)
+}
+
+// getClusterOptions reads --data-dir, --secret-file and --machines, and checks --machine against the last.
+func getClusterOptions(command *cli.Command) (cluster.Options, error) {
 	machines := command.StringSlice("machines")
 	if machine := command.String("machine"); machine != "" && !slices.Contains(machines, machine) {
-		return nil, newUsageError("--machine %q is not in --machines", machine)
+		return cluster.Options{}, newUsageError("--machine %q is not in --machines", machine)
 	}
-	return cluster.NewPlan(topology, cluster.Options{DataDir: command.String("data-dir"), Machines: machines, SecretFile: command.String("secret-file")})
+	return cluster.Options{DataDir: command.String("data-dir"), Machines: machines, SecretFile: command.String("secret-file")}, nil
 }
 
 func runUp(ctx context.Context, command *cli.Command) error {

@@ -1,0 +1,110 @@
+package server
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+	"sync"
+
+	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/plc"
+	"mumble.social/mumble/internal/synthetic/dataset"
+	"mumble.social/mumble/internal/xrpc"
+)
+
+const maxSubmissionBytes = 16 << 10
+
+// Directory serves the genesis operation of every account, followed by the operations that were submitted to it.
+type Directory struct {
+	passive
+	node *daemon.Node
+	data *dataset.Dataset
+
+	mutex   sync.Mutex
+	updates []plc.Entry // Only appended to.
+}
+
+// OpenDirectory registers the routes of the directory. The DID table of data must be complete.
+func OpenDirectory(node *daemon.Node, data *dataset.Dataset) *Directory {
+	directory := &Directory{node: node, data: data}
+	node.Router.HandleFunc("GET /export", directory.serveExport)
+	node.Router.HandleFunc("POST /{did}", directory.serveSubmission)
+	return directory
+}
+
+// serveExport redirects the pages of a catch-up to the hosts, because signing all operations again is too slow for
+// one machine. Those pages hold only genesis operations, which never change, so barriers stay linearizable.
+func (d *Directory) serveExport(w http.ResponseWriter, r *http.Request) error {
+	request, err := plc.ParseExportRequest(r.URL.Query())
+	if err != nil {
+		return err
+	}
+	if request.Slots != nil && request.After < int64(d.data.Accounts-request.Count) {
+		hostURL := d.data.HostURLs[(int(request.After)/request.Count+request.Slots.First)%len(d.data.HostURLs)]
+		http.Redirect(w, r, hostURL+r.URL.RequestURI(), http.StatusTemporaryRedirect)
+		return nil
+	}
+	d.mutex.Lock()
+	updates := d.updates
+	d.mutex.Unlock()
+	return writeExportPage(w, d.data, updates, request)
+}
+
+// writeExportPage writes a page of the log that consists of the genesis operations and then updates.
+func writeExportPage(w http.ResponseWriter, data *dataset.Dataset, updates []plc.Entry, request plc.ExportRequest) error {
+	headSeq := data.Accounts + len(updates)
+	first := int(min(request.After, int64(headSeq)))
+	end := min(first+request.Count, headSeq)
+	var indexes []int
+	for index := first; index < end; index++ {
+		isOptional := request.Slots != nil && index != first && index != end-1 && index < data.Accounts
+		if !isOptional || request.Slots.Contains(data.GetSlot(dataset.Account(index))) {
+			indexes = append(indexes, index)
+		}
+	}
+	page := plc.ExportPage{Linearizable: true, HeadSeq: int64(headSeq), Lines: make([][]byte, len(indexes))}
+	err := dataset.ForEachIndex(len(indexes), func(line int) (err error) {
+		var entry plc.Entry
+		if index := indexes[line]; index >= data.Accounts {
+			entry = updates[index-data.Accounts]
+		} else if entry, err = data.BuildGenesisEntry(dataset.Account(index)); err != nil {
+			return err
+		}
+		page.Lines[line], err = json.Marshal(entry)
+		return err
+	})
+	if err == nil {
+		page.Write(w)
+	}
+	return err
+}
+
+// serveSubmission appends an operation that validly extends an account's history. It finds the account by the handle.
+func (d *Directory) serveSubmission(w http.ResponseWriter, r *http.Request) error {
+	var operation plc.Operation
+	if err := xrpc.ReadJSON(r, maxSubmissionBytes, &operation); err != nil {
+		return err
+	}
+	did := ids.DID(r.PathValue("did"))
+	account, found := d.data.ParseHandle(operation.Data.Handle())
+	if !found || d.data.GetDID(account) != did {
+		return xrpc.InvalidRequest("handle %.100q is not that of %.100q in the dataset", operation.Data.Handle(), did)
+	}
+	genesis, err := d.data.BuildGenesisEntry(account)
+	if err != nil {
+		return err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	entry, err := dataset.NewEntry(int64(d.data.Accounts+len(d.updates)+1), did, &operation, d.node.Now())
+	if err != nil {
+		return err
+	}
+	earlier := slices.DeleteFunc(slices.Clone(d.updates), func(update plc.Entry) bool { return update.DID != did })
+	if _, err := plc.ValidateLog(did, slices.Concat([]plc.Entry{genesis}, earlier, []plc.Entry{entry})); err != nil {
+		return xrpc.InvalidRequest("%v", err)
+	}
+	d.updates = append(d.updates, entry)
+	return nil
+}

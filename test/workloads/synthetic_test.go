@@ -1,0 +1,27 @@
+package workloads_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"mumble.social/mumble/internal/cluster"
+	"mumble.social/mumble/internal/cluster/clustertest"
+	"mumble.social/mumble/internal/synthetic"
+)
+
+func TestSyntheticWorkload(t *testing.T) {
+	t.Parallel()
+	definition, err := synthetic.ReadWorkload(filepath.Join(workloadDirectory, "synthetic", "quick.yaml"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	historyPath := filepath.Join(t.TempDir(), "history.zst")
+	result, err := synthetic.Run(t.Context(), synthetic.Config{
+		Workload: definition, Cluster: cluster.Options{DataDir: t.TempDir()}, Binary: clustertest.BuildBinary(t), HistoryPath: historyPath, Progress: t.Output(),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	requirePassed(t, result)
+	requireNoViolation(t, historyPath)
+}
