@@ -165,7 +165,7 @@ func (r *repairRequest) readCommits(data *hostapi.SectionReader, maxCommits int)
 			return err
 		}
 		byteCount += len(frame)
-		result := checkFrame(frame, wallTime)
+		result := e.checkFrame(frame, wallTime)
 		if summary, _ := firehose.Peek(frame); result.rejection == nil && (summary.Type != firehose.TypeCommit || summary.DID != job.entry.did) {
 			result.rejection = &rejection{reasonMalformedFrame, fmt.Sprintf("getCommits returned a %s event of %s", summary.Type, summary.DID)}
 		}

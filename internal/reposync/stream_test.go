@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -349,4 +350,26 @@ func TestSyncEventStartsARepair(t *testing.T) {
 	n.publish(account.clone().Sync())
 	n.waitUntilSynchronized(account)
 	n.expectFetches(account, 1, 1)
+}
+
+func TestCommitThatRepeatsALargeRecordIsAppliedAsASnapshot(t *testing.T) {
+	const limit, opCount = 2_000_000, 20
+	for recordBytes, expectedExports := range map[int]int{limit / opCount: 0, limit/opCount + 1: 1} {
+		t.Run(fmt.Sprint(recordBytes), func(t *testing.T) {
+			n, account := startWithAccount(t, withoutAudit)
+			encodeRecord := func(textLength int) []byte {
+				return repotest.EncodeRecord("app.bsky.feed.post/a", map[string]any{"text": strings.Repeat("x", textLength)})
+			}
+			record, writes := encodeRecord(2*recordBytes-len(encodeRecord(recordBytes))), newPosts(opCount)
+			for i := range writes {
+				writes[i].Record = record
+			}
+			n.publish(account.commit(writes...))
+			n.waitUntilSynchronized(account)
+			n.expectFetches(account, expectedExports, expectedExports)
+			if status, _ := n.engine().GetSource(n.relays[0].url); status.Demoted {
+				t.Errorf("source = %+v, expected it not to be blamed for a valid commit", status)
+			}
+		})
+	}
 }

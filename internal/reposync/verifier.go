@@ -168,7 +168,7 @@ func (v *verifier) verifyTasks() error {
 			continue
 		}
 		if !result.isDecoded {
-			*result = checkFrame(in.frame, wallTime)
+			*result = e.checkFrame(in.frame, wallTime)
 		}
 		if result.commit != nil && found && result.key != id.SigningKey {
 			v.signatures.add(result, id.SigningKey)

@@ -15,6 +15,9 @@ import (
 // next commits look like replays.
 const maxClockSkew = 5 * time.Minute
 
+// maxCommitRecordBytes is reached only by a commit whose operations share blocks.
+const maxCommitRecordBytes = firehose.MaxBlocksSize
+
 // Reasons for rejections, beside those of repo.Reason and of the machine's findings.
 const (
 	reasonMalformedFrame      = "malformed_frame"
@@ -25,6 +28,7 @@ const (
 	reasonUnconfirmedIdentity = "unconfirmed_identity"
 	reasonWrongHost           = "wrong_host"
 	reasonAccountLimit        = "account_limit"
+	reasonRepeatedRecords     = "repeated_records"
 	reasonHostFailure         = "host_failure"
 )
 
@@ -55,7 +59,7 @@ type verification struct {
 	rejection *rejection
 	hint      firehose.Event // An unsigned event.
 	commit    *provenCommit  // Of a #sync, only the signed fields are set.
-	// proofError says that commit's operations are not proven, so only its signed fields are set.
+	// proofError says that commit's operations cannot be used, so only its signed fields count.
 	proofError *rejection
 
 	digest    [32]byte
@@ -66,7 +70,7 @@ type verification struct {
 }
 
 // checkFrame verifies everything in a frame but its signature.
-func checkFrame(frame []byte, wallTime time.Time) verification {
+func (e *Engine) checkFrame(frame []byte, wallTime time.Time) verification {
 	event, err := firehose.Decode(frame)
 	if err != nil {
 		return verification{isDecoded: true, rejection: toRejection(err)}
@@ -78,6 +82,9 @@ func checkFrame(frame []byte, wallTime time.Time) verification {
 		checked, err = repo.CheckCommit(event)
 		if errors.Is(err, repo.ErrIncomplete) && checked.CID.Defined() {
 			result.proofError, err = toRejection(err), nil
+		}
+		if e.recordSink != nil && result.proofError == nil {
+			result.proofError = checkRecordBytes(checked.Ops)
 		}
 		result.commit.prevData, result.commit.since, result.commit.ops = checked.PrevData, event.Since, checked.Ops
 	case *firehose.Sync:
@@ -94,6 +101,19 @@ func checkFrame(frame []byte, wallTime time.Time) verification {
 	result.commit.signedCommit = toSignedCommit(&checked.Head)
 	result.digest, result.signature = checked.Digest, checked.Commit.Signature
 	return result
+}
+
+// checkRecordBytes refuses operations that are too large to store in one step, because many of them
+// name the same block. The repository is then repaired from a snapshot, which the sink can stage.
+func checkRecordBytes(ops []repo.Op) *rejection {
+	byteCount := 0
+	for i := range ops {
+		byteCount += len(ops[i].Record)
+	}
+	if byteCount > maxCommitRecordBytes {
+		return &rejection{reasonRepeatedRecords, fmt.Sprintf("%d operations write %d bytes of records, more than the limit of %d", len(ops), byteCount, maxCommitRecordBytes)}
+	}
+	return nil
 }
 
 func checkRev(rev ids.TID, wallTime time.Time) error {
