@@ -37,7 +37,32 @@ Shedding alone fixed the median but not the tail. The metrics showed about one b
 repository that a reader waited for had all of its changes put in the live lane, and the benchmark waits for the purging accounts. Any
 anonymous reader could have done that. Priority now orders requests, but promotes only changes of up to 128 records.
 
-## Cost
+## Cost of shedding
 
 Under overload the purge's own tail doubles, because repairs finish one repository at a time, and the shed commits cross the network
 again (82 to 127 MB/s into the view). The drain time is the same. A view that keeps up with the purge sheds nothing.
+
+## Bytes: random keys on real machines
+
+On 23 machines the random purge had a p99 of 5.3 s, and other accounts of 4.6 s. A relay then moves 86 MB/s in and 86 MB/s out, and those
+machines' network carries 235 MB/s in all, or half of that on a slow one. The two figures are the audit's own delays (2 s to list and 3 s of
+grace), which suggests the sequence: a stream fell 3 s behind, every partition fetched the same commits again from the hosts, and that
+kept the stream behind. On faster machines the same code passed with 0.9 s. The second fetch is gone for lags of up to 10 s (see
+[head-audit.md](head-audit.md)), and a relay, whose cost is per byte, no longer sheds. What remains is the margin.
+
+The proofs cannot shrink: nearly every node in them is one that the commit changed. But about a third of a frame is structure and CIDs that
+occur twice. Measured on 640 commits of 200 random deletes from 16 repositories of 36,000 records (364 KB each), on a shared machine:
+
+| Compression | Size | Compress, µs per KB |
+|---|---|---|
+| S2, each frame alone (chosen) | 69% | 1.1 |
+| S2 "better" | 68% | 3.2 |
+| zstd fastest, each frame alone | 64% | 7.2 |
+| zstd fastest or default, one stream with a window of 8 or 32 MB | 63-64% | 4.6-13 |
+
+I had expected a window that holds the repository's previous commit to save much more. It saved nothing, since the hashes on every changed
+path are new and these encoders find few short matches at that distance. At 15 µs per KB on each side of that network, S2 saves 4.6 µs
+twice for 1.1, and a relay's traffic falls from 172 to 134 MB/s by calculation.
+
+Only frames of 20 KiB or more are compressed, so ordinary traffic pays nothing, and not on loopback. Each subscription compresses
+for itself: 25 views would cost a relay 1.7 cores during such a purge.

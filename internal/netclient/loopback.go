@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"net/url"
 )
 
 // LoopbackNetwork is a Resolver and a dialer that send nothing off the machine.
@@ -20,6 +21,12 @@ func (LoopbackNetwork) Dial(ctx context.Context, network, address string) (net.C
 		return nil, fmt.Errorf("%s is not dialed, because --loopback-only is set", address)
 	}
 	return new(net.Dialer).DialContext(ctx, network, address)
+}
+
+// IsLoopbackURL reports whether a normalized URL names this machine by a loopback name or address.
+func IsLoopbackURL(serviceURL string) bool {
+	parsed, err := url.Parse(serviceURL)
+	return err == nil && isLoopbackName(parsed.Hostname())
 }
 
 // LookupNetIP reports every name as not found.

@@ -105,6 +105,7 @@ func (m *Mirror) copyStream(ctx context.Context) error {
 			fail(err)
 		}
 	}}
+	request.AcceptsCompression = !netclient.IsLoopbackURL(m.relayURL)
 	return stream.Subscribe(ctx, m.node.Network, request, func(frames [][]byte) error {
 		if ctx.Err() != nil {
 			return ctx.Err()

@@ -11,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/firehose"
 	"mumble.social/mumble/internal/identity"
 	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/netclient"
 	"mumble.social/mumble/internal/stream"
 )
 
@@ -113,7 +114,7 @@ func (e *Engine) runSource(ctx context.Context, src *source) error {
 func (e *Engine) subscribe(ctx context.Context, src *source) error {
 	ctx, disconnect := context.WithCancelCause(ctx)
 	defer disconnect(nil)
-	request := stream.Request{URL: src.url, Slots: &e.config.Slots}
+	request := stream.Request{URL: src.url, Slots: &e.config.Slots, AcceptsCompression: !netclient.IsLoopbackURL(src.url)}
 	e.mu.Lock()
 	err := e.waitForPolicy(ctx, src.wake, func() bool { return src.host == nil || !src.host.policy.Banned })
 	src.disconnect, request.Cursor, request.HeadsOnly = disconnect, src.seq, src.mode.isHeadsOnly

@@ -46,6 +46,8 @@ type Request struct {
 	Slots *ids.SlotRange
 	// HeadsOnly asks for #head frames in place of #commit frames. A standard peer ignores it.
 	HeadsOnly bool
+	// AcceptsCompression lets the server compress large frames in transit. A standard peer ignores it.
+	AcceptsCompression bool
 	// Params holds further query parameters.
 	Params url.Values
 	// OnConnect, if set, is called after the handshake. window is nil for a standard peer.
@@ -72,11 +74,12 @@ func Subscribe(ctx context.Context, network *netclient.Client, request Request, 
 }
 
 type subscription struct {
-	conn      net.Conn
-	buffered  *bufio.Reader
-	messages  *wsutil.Reader
-	lookahead bytes.Reader
-	failed    bool // The connection, not the handler, ended the subscription.
+	conn               net.Conn
+	buffered           *bufio.Reader
+	messages           *wsutil.Reader
+	lookahead          bytes.Reader
+	acceptsCompression bool
+	failed             bool // The connection, not the handler, ended the subscription.
 }
 
 func selectTimeouts(network *netclient.Client, service string, sendsKeepalives bool) (handshake, idle time.Duration) {
@@ -127,7 +130,9 @@ func connect(ctx context.Context, network *netclient.Client, request Request, me
 		request.OnConnect(window)
 	}
 	_, idleTimeout := selectTimeouts(network, request.URL, window != nil)
-	return newSubscription(conn, early, idleTimeout), nil
+	s := newSubscription(conn, early, idleTimeout)
+	s.acceptsCompression = request.AcceptsCompression && window != nil
+	return s, nil
 }
 
 func formatStreamURL(member string, request Request) string {
@@ -138,6 +143,9 @@ func formatStreamURL(member string, request Request) string {
 	}
 	if request.Slots != nil && *request.Slots != ids.AllSlots {
 		params.Set("slots", request.Slots.String())
+	}
+	if request.AcceptsCompression {
+		params.Set(compressionParameter, compressionS2)
 	}
 	if request.HeadsOnly {
 		params.Set(headsOnlyParameter, "true")
@@ -221,6 +229,9 @@ func (s *subscription) readFrame() ([]byte, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if s.acceptsCompression {
+		return decompress(frame)
 	}
 	return frame, nil
 }

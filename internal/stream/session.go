@@ -37,10 +37,12 @@ type session struct {
 	slots              ids.SlotRange
 	requestedSeq       int64
 	isHeadsOnly        bool
+	isCompressed       bool
 
 	conn       net.Conn
 	buffer     bytes.Buffer
 	head       []byte // Scratch space for one #head frame.
+	compressed []byte // Scratch space for one compressed frame.
 	sentSeq    atomic.Int64
 	hasWritten atomic.Bool // Since the last keepalive tick.
 	isFlushing atomic.Bool
@@ -113,6 +115,9 @@ func (s *session) appendEvents(events []eventlog.Event) {
 			frame := s.server.config.ExtractFrame(event.Payload)
 			if s.isHeadsOnly {
 				frame = s.reduceToHead(frame)
+			}
+			if s.isCompressed {
+				frame = s.compress(frame)
 			}
 			s.appendFrame(frame)
 			frameCount, byteCount = frameCount+1, byteCount+len(frame)

@@ -1,6 +1,7 @@
 package stream_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -229,5 +230,20 @@ func TestBadRequestsGetHTTPErrors(t *testing.T) {
 		if s := subscribe(t, stream.Request{URL: p.url, Params: params}); !xrpc.HasErrorName(s.err, "InvalidRequest") {
 			t.Errorf("%v: error = %v, expected InvalidRequest", params, s.err)
 		}
+	}
+}
+
+func TestCompressedSubscriptionDeliversTheSameFrames(t *testing.T) {
+	p := startPublisher(t, 0)
+	s := subscribe(t, stream.Request{URL: p.url, AcceptsCompression: true})
+	var payload []byte
+	for number := range uint64(10_000) {
+		payload = binary.BigEndian.AppendUint64(payload, number)
+	}
+	if err := errors.Join(p.Append(eventlog.Event{Seq: 1, Payload: payload}), p.Commit()); err != nil {
+		t.Fatal(err)
+	}
+	if frame := <-s.frames; !bytes.Equal(frame, payload) {
+		t.Errorf("received %d bytes that differ from the %d published", len(frame), len(payload))
 	}
 }
