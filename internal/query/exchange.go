@@ -13,8 +13,14 @@ import (
 	"mumble.social/mumble/internal/xrpc"
 )
 
-// maxPooledBodyBytes is the size of the largest response buffer that is reused.
-const maxPooledBodyBytes = 4 << 20
+const (
+	// maxKeptBodyBytes is the size of the largest response buffer that stays with its exchange. A
+	// response counts toward maxSendingBytes with its whole buffer, so a few large responses must not
+	// enlarge the buffers of all.
+	maxKeptBodyBytes = 192 << 10
+	// maxPooledBodyBytes is the size of the largest one that is reused, by long reads.
+	maxPooledBodyBytes = 4 << 20
+)
 
 // errKeyChanged ends an assembly in whose state the token's key is no longer the issuer's.
 var errKeyChanged = errors.New("the signing key has changed")
@@ -48,7 +54,10 @@ type exchange struct {
 	headerValue [128]byte // Scratch space.
 }
 
-var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
+var (
+	exchangePool  = sync.Pool{New: func() any { return new(exchange) }}
+	largeBodyPool sync.Pool // Of *[]byte.
+)
 
 // admitExchange waits for the request's turn. It takes a buffer only then, so queued requests hold none.
 func (s *Server) admitExchange(method *endpoint.Endpoint, request request) (*exchange, error) {
@@ -68,9 +77,12 @@ func (x *exchange) release() {
 	x.releaseAll()
 	x.call.Reset(nil, "")
 	x.server, x.request = nil, request{}
-	if cap(x.call.Body) <= maxPooledBodyBytes {
-		exchangePool.Put(x)
+	if body := x.call.Body; cap(body) > maxKeptBodyBytes {
+		if x.call.Body = nil; cap(body) <= maxPooledBodyBytes {
+			largeBodyPool.Put(new(body))
+		}
 	}
+	exchangePool.Put(x)
 }
 
 // respond produces the response. The revisions are set even if it returns an error.
@@ -138,6 +150,11 @@ func (x *exchange) read(ctx context.Context, assembler cache.Assembler) error {
 
 // Assemble implements cache.Assembler.
 func (x *exchange) Assemble(reader *cache.Reader) error {
+	if reader.IsLong() && cap(x.call.Body) <= maxKeptBodyBytes {
+		if body, isPooled := largeBodyPool.Get().(*[]byte); isPooled {
+			x.call.Body = *body
+		}
+	}
 	x.call.Reset(reader, x.request.params)
 	x.viewerRev, x.identityAge = 0, reader.IdentityAge()
 	isAllMet := x.checkMinRevs(reader)

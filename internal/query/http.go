@@ -74,7 +74,7 @@ func (s *Server) newHandler(method endpoint.Endpoint) fastconn.Handler {
 
 func (s *Server) sendError(w fastconn.ResponseWriter, nsid string, err error) {
 	response := xrpc.ToError(err)
-	s.metrics.countFailure(nsid, response.Status)
+	s.metrics.countFailure(nsid, response)
 	if response.Status == http.StatusInternalServerError {
 		s.node.Logger.Error("read failed", "method", nsid, "error", err)
 	}

@@ -12,7 +12,7 @@ import (
 
 // See journal/read-overload.md for how these values were chosen.
 const (
-	// queueTimeout is how long a read waits for its turn before it is refused.
+	// queueTimeout is how long a read waits for its turn before an overloaded node refuses it.
 	queueTimeout = 250 * time.Millisecond
 	// maxQueuedReads bounds the reads that wait for a processor, and those that wait to fill.
 	maxQueuedReads = 16384
@@ -55,6 +55,9 @@ var (
 	errTooManyWaits       = xrpc.Unavailable("%d reads are already waiting for a revision or an identity", maxWaitingReads)
 	errTooManySlowClients = xrpc.Unavailable("%d bytes of responses are already waiting to be received", maxSendingBytes)
 )
+
+// refusalCauses are the values of the label of query_refusals_total.
+var refusalCauses = map[*xrpc.Error]string{errOverloaded: "processors", errTooManyFills: "fills", errTooManyWaits: "waits", errTooManySlowClients: "sending"}
 
 // permits is what one exchange holds of the limits. A read takes one turn on a processor. If it has
 // to wait, it gives up the turn, and later finishes without one, because its work is mostly done.

@@ -180,7 +180,7 @@ func TestUnsentResponseLimit(t *testing.T) {
 
 func TestProcessorWaitLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const limit = 250 * time.Millisecond
+		const limit = time.Second
 		network := querytest.NewNetwork(t, 1, bsky.Indexes())
 		alice := network.CreateAccount("alice")
 		server := startBubbleServer(t, Config{Routing: network.Routing})

@@ -6,11 +6,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"mumble.social/mumble/internal/xrpc"
 )
 
 type metrics struct {
 	durations *prometheus.HistogramVec
 	failures  *prometheus.CounterVec
+	refusals  *prometheus.CounterVec
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -25,9 +28,16 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "query_request_failures_total",
 			Help: "Reads that were answered with an error.",
 		}, []string{"method", "status"}),
+		refusals: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "query_refusals_total",
+			Help: "Reads that were refused at one of the node's limits.",
+		}, []string{"limit"}),
 	}
 }
 
-func (m *metrics) countFailure(nsid string, status int) {
-	m.failures.WithLabelValues(nsid, strconv.Itoa(status)).Inc()
+func (m *metrics) countFailure(nsid string, response *xrpc.Error) {
+	m.failures.WithLabelValues(nsid, strconv.Itoa(response.Status)).Inc()
+	if limit, isRefusal := refusalCauses[response]; isRefusal {
+		m.refusals.WithLabelValues(limit).Inc()
+	}
 }

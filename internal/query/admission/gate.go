@@ -5,6 +5,7 @@ package admission
 
 import (
 	"container/list"
+	"math"
 	"sync"
 	"time"
 )
@@ -12,8 +13,10 @@ import (
 const (
 	// tickInterval is the period at which a gate with waiters checks their deadlines.
 	tickInterval = 5 * time.Millisecond
-	// burstDuration is how long a queue can exist before the gate is overloaded.
-	burstDuration = 50 * time.Millisecond
+	// trendInterval is the period over which a queue must shrink to count as a burst.
+	trendInterval = 500 * time.Millisecond
+	// burstTimeoutFactor extends Config.Timeout during a burst.
+	burstTimeoutFactor = 4
 )
 
 // Config configures a Gate.
@@ -22,7 +25,7 @@ type Config struct {
 	Concurrency int
 	// MaxWaiters bounds the queue. A request that finds it full is refused at once.
 	MaxWaiters int
-	// Timeout is how long a request waits before it is refused.
+	// Timeout is how long a request waits before an overloaded gate refuses it.
 	Timeout time.Duration
 	// ForgetsSlowHolders stops counting a request that has run for a whole tick while others wait.
 	// It suits a limit on CPU: such a request is probably blocked, for example by a slow client.
@@ -31,7 +34,9 @@ type Config struct {
 	IsPaused func() bool
 }
 
-// Gate admits waiters oldest first during a burst. Under sustained overload it admits the newest
+// Gate admits waiters oldest first during a burst, such as the backlog after a stall, and lets them
+// wait for burstTimeoutFactor times the timeout. It is overloaded from when its queue is full, or
+// is older than the timeout and not shrinking, until the queue is empty. It then admits the newest
 // first, so the requests that succeed stay fast, and the oldest time out.
 type Gate struct {
 	config Config
@@ -42,6 +47,10 @@ type Gate struct {
 	epoch        uint64
 	waiters      list.List // Of *waiter, oldest first.
 	isTicking    bool
+	isOverloaded bool
+	// trendLength was the length of the queue at trendStart.
+	trendLength int
+	trendStart  time.Time
 }
 
 type waiter struct {
@@ -58,8 +67,7 @@ type Ticket struct {
 // NewGate returns an idle gate.
 func NewGate(config Config) *Gate { return &Gate{config: config} }
 
-// Enter waits for a turn, for at most about Config.Timeout. If the ticket IsHeld, the caller must
-// call Release.
+// Enter waits for a turn, or for a timeout. If the ticket IsHeld, the caller must call Release.
 func (g *Gate) Enter() Ticket {
 	g.mu.Lock()
 	if g.hasCapacity() {
@@ -67,10 +75,14 @@ func (g *Gate) Enter() Ticket {
 		return g.issueTicket()
 	}
 	if g.waiters.Len() >= g.config.MaxWaiters {
+		g.isOverloaded = true
 		g.mu.Unlock()
 		return Ticket{}
 	}
 	queued := &waiter{arrival: time.Now(), result: make(chan Ticket, 1)}
+	if g.waiters.Len() == 0 {
+		g.isOverloaded, g.trendLength, g.trendStart = false, math.MaxInt, queued.arrival
+	}
 	g.waiters.PushBack(queued)
 	if !g.isTicking {
 		g.isTicking = true
@@ -117,7 +129,7 @@ func (g *Gate) issueTicket() Ticket {
 func (g *Gate) admitWaiters() {
 	for g.waiters.Len() > 0 && g.hasCapacity() {
 		next := g.waiters.Front()
-		if time.Since(next.Value.(*waiter).arrival) > burstDuration {
+		if g.isOverloaded {
 			next = g.waiters.Back()
 		}
 		g.waiters.Remove(next).(*waiter).result <- g.issueTicket()
@@ -133,10 +145,33 @@ func (g *Gate) tick() {
 		g.holderCounts[g.epoch%2] = 0
 		g.admitWaiters()
 	}
-	for oldest := g.waiters.Front(); oldest != nil && time.Since(oldest.Value.(*waiter).arrival) >= g.config.Timeout; oldest = g.waiters.Front() {
-		g.waiters.Remove(oldest).(*waiter).result <- Ticket{}
+	g.observeTrend()
+	timeout := g.config.Timeout
+	if !g.isOverloaded {
+		timeout *= burstTimeoutFactor
+	}
+	for g.waiters.Len() > 0 && g.measureOldestAge() >= timeout {
+		g.waiters.Remove(g.waiters.Front()).(*waiter).result <- Ticket{}
+		g.isOverloaded = true
 	}
 	if g.isTicking = g.waiters.Len() > 0; g.isTicking {
 		time.AfterFunc(tickInterval, g.tick)
 	}
+}
+
+// observeTrend compares the queue with its length one trendInterval earlier. The first interval, in
+// which any burst grows, is not judged.
+func (g *Gate) observeTrend() {
+	if g.waiters.Len() == 0 || time.Since(g.trendStart) < trendInterval {
+		return
+	}
+	if g.waiters.Len() >= g.trendLength && g.measureOldestAge() >= g.config.Timeout {
+		g.isOverloaded = true
+	}
+	g.trendLength, g.trendStart = g.waiters.Len(), time.Now()
+}
+
+// measureOldestAge requires a waiter.
+func (g *Gate) measureOldestAge() time.Duration {
+	return time.Since(g.waiters.Front().Value.(*waiter).arrival)
 }

@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,21 +27,68 @@ func startWaiters(gate *Gate, count int) <-chan int {
 }
 
 func TestOrderOfAdmission(t *testing.T) {
-	for holdDuration, expected := range map[time.Duration][]int{
-		burstDuration:                    {-1, 0, 1, 2},
-		burstDuration + time.Millisecond: {-1, 2, 1, 0},
-		time.Second + tickInterval:       {-1, -1, -1, -1},
+	const timeout = 300 * time.Millisecond
+	for name, scenario := range map[string]struct {
+		maxWaiters   int
+		holdDuration time.Duration
+		expected     []int
+	}{
+		"burst":                  {4, 2*trendInterval - time.Millisecond, []int{0, 1, 2, 3}},
+		"queue does not shrink":  {4, 2*trendInterval + time.Millisecond, []int{-1, -1, -1, -1}},
+		"full queue":             {3, timeout - time.Millisecond, []int{-1, 2, 1, 0}},
+		"full queue and timeout": {3, timeout + time.Millisecond, []int{-1, -1, -1, -1}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			gate := NewGate(Config{Concurrency: 1, MaxWaiters: 3, Timeout: time.Second})
+			gate := NewGate(Config{Concurrency: 1, MaxWaiters: scenario.maxWaiters, Timeout: timeout})
 			holder := gate.Enter()
 			results := startWaiters(gate, 4)
-			time.Sleep(holdDuration)
+			time.Sleep(scenario.holdDuration)
 			holder.Release()
-			if actual := []int{<-results, <-results, <-results, <-results}; !slices.Equal(actual, expected) {
-				t.Errorf("results after holding for %s = %v, expected %v", holdDuration, actual, expected)
+			if actual := []int{<-results, <-results, <-results, <-results}; !slices.Equal(actual, scenario.expected) {
+				t.Errorf("%s: results = %v, expected %v", name, actual, scenario.expected)
 			}
 		})
+	}
+}
+
+// simulateLoad offers requests for 10 s to a gate that can serve 1,000 per second, and that stalls
+// once. It returns the refusals, and the longest time that a request of the last 5 s waited.
+func simulateLoad(t *testing.T, requestsPerSecond int, stall time.Duration) (refusalCount int, maxWait time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(Config{Concurrency: 1, MaxWaiters: 16384, Timeout: 250 * time.Millisecond})
+		var mutex sync.Mutex
+		var requests sync.WaitGroup
+		for index := range 10 * requestsPerSecond {
+			requests.Go(func() {
+				start := time.Now()
+				ticket := gate.Enter()
+				defer ticket.Release()
+				mutex.Lock()
+				if !ticket.IsHeld() {
+					refusalCount++
+				}
+				if index >= 5*requestsPerSecond {
+					maxWait = max(maxWait, time.Since(start))
+				}
+				mutex.Unlock()
+				if time.Sleep(time.Millisecond); index == 0 {
+					time.Sleep(stall)
+				}
+			})
+			time.Sleep(time.Second / time.Duration(requestsPerSecond))
+		}
+		requests.Wait()
+	})
+	return refusalCount, maxWait
+}
+
+func TestBacklogOfAStallIsServedButOverloadIsRefused(t *testing.T) {
+	if refusalCount, _ := simulateLoad(t, 900, 450*time.Millisecond); refusalCount > 0 {
+		t.Errorf("%d requests were refused at 90%% of the capacity, expected none", refusalCount)
+	}
+	refusalCount, maxWait := simulateLoad(t, 2000, 0)
+	if servedCount := 20_000 - refusalCount; servedCount < 10_000 || maxWait > 250*time.Millisecond+tickInterval {
+		t.Errorf("at twice the capacity, %d requests were served and one waited for %s; expected 10,000 and the timeout", servedCount, maxWait)
 	}
 }
 

@@ -51,6 +51,9 @@ func (r *Reader) RequireLongRead() bool {
 	return r.isLong
 }
 
+// IsLong reports whether the assembly is being repeated after RequireLongRead.
+func (r *Reader) IsLong() bool { return r.isLong }
+
 // IdentityAge returns the time since the start of the last identity barrier that the state of
 // every connected partition reflects.
 func (r *Reader) IdentityAge() time.Duration { return r.generation.getIdentityAge() }
