@@ -143,6 +143,9 @@ func (x *Indexer) Run(ctx context.Context) error {
 	tasks.Go(func() error { return x.reader.CompactDeletedRanges(ctx, x.getStore()) })
 	tasks.Go(func() error { return x.machine.LoadFilter(ctx, x.group.Reader()) })
 	tasks.Go(func() error { return x.group.Lead(ctx, x.leadTerm) })
+	if x.config.Replication.Secret != "" {
+		tasks.Go(func() error { return x.fillCache.Run(ctx, x.group.Reader(), x.loadServedPosition) })
+	}
 	if len(x.config.Replication.Members) > 0 {
 		tasks.Go(func() error { return x.pollLeaderProgress(ctx) })
 		tasks.Go(func() error { return reposync.LearnSourceMembers(ctx, x.node.Network, x.mirror, x.config.Relays) })

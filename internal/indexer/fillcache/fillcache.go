@@ -4,7 +4,8 @@
 // A table of versions, derived from the member's change feed, bounds the offset at which each
 // query's result last changed. It validates cached results without ever removing one, and it finds
 // the earliest position at which a response is exact, so that the caller rarely has to wait for
-// its own feed. A Cache is safe for concurrent use and starts no goroutine.
+// its own feed. A filter answers the queries for lists that the partition does not have. A Cache is
+// safe for concurrent use and starts no goroutine.
 package fillcache
 
 import (
@@ -16,6 +17,7 @@ import (
 	"github.com/VictoriaMetrics/fastcache"
 
 	"mumble.social/mumble/internal/eventlog"
+	"mumble.social/mumble/internal/indexer/repostore"
 	"mumble.social/mumble/internal/indexer/wire"
 	"mumble.social/mumble/internal/viewstate"
 )
@@ -30,6 +32,8 @@ const (
 	maxResponseBytes = 16 << 20
 )
 
+var emptyResult = wire.AppendResult(nil, new(viewstate.Query), new(viewstate.Result))
+
 // Cache holds the results of one member.
 type Cache struct {
 	versions versionTable
@@ -38,11 +42,14 @@ type Cache struct {
 }
 
 // New returns an empty cache over a member's change feed. Its memory is paged in on demand, up to
-// about capacityBytes, or 32 MiB if that is more. The caller must call Close.
+// about capacityBytes, or 32 MiB if that is more. The caller must call Run and Close.
 func New(events *eventlog.Log, capacityBytes int64) *Cache {
 	return &Cache{
-		versions: versionTable{events: events, seed: maphash.MakeSeed(), offsets: make([]atomic.Int64, max(1, capacityBytes/bytesPerVersion))},
-		results:  fastcache.New(max(1, int(capacityBytes/3*2))), // Its index takes the rest.
+		versions: versionTable{
+			events: events, seed: maphash.MakeSeed(), offsets: make([]atomic.Int64, max(1, capacityBytes/bytesPerVersion)),
+			keys: repostore.NewListFilter(capacityBytes / 4),
+		},
+		results: fastcache.New(max(1, int(capacityBytes/2))), // Its index takes the rest.
 	}
 }
 
@@ -108,6 +115,10 @@ func (f *fill) findResult(index int) bool {
 	}
 	version := max(f.versions.selectSlot(subject).Load(), f.covered.first)
 	f.changedOffset = max(f.changedOffset, version)
+	if f.covered.hasAllKeys && f.covered.keysFirst <= f.Position.Offset && f.versions.keys.IsEmpty(query) {
+		f.addResult(index, emptyResult)
+		return true
+	}
 	if version > f.Position.Offset || len(f.buffer) > maxResponseBytes {
 		return false
 	}

@@ -7,6 +7,7 @@ import (
 
 	"mumble.social/mumble/internal/eventlog"
 	"mumble.social/mumble/internal/indexer/wire"
+	"mumble.social/mumble/internal/store"
 	"mumble.social/mumble/internal/viewstate"
 )
 
@@ -122,8 +123,27 @@ func TestUnchangedResultIsReusedAtTheCallersPosition(t *testing.T) {
 	expect("after a change of the key", s.fill(1, 5, "a"), 4, 2)
 	s.feedID++
 	expect("in another feed", s.fill(1, 5, "a"), 5, 3)
-	s.addEntries(make([]string, maxBacklogChanges)...)
-	expect("after the longest backlog", s.fill(5, 5+maxBacklogChanges, "a"), 5, 3)
-	s.addEntries(make([]string, maxBacklogChanges+1)...)
-	expect("after a longer backlog", s.fill(5, int64(len(s.keys)), "a"), int64(len(s.keys)), 4)
+}
+
+func TestFilterAnswersOnlyForListsWithoutEntries(t *testing.T) {
+	s := newCountStore(t, 1<<20)
+	db, err := store.Open(store.Options{Dir: t.TempDir()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	getPosition := func() (viewstate.FeedPosition, error) {
+		return viewstate.FeedPosition{FeedID: s.feedID, Offset: int64(len(s.keys))}, nil
+	}
+	if err := s.cache.buildFilter(t.Context(), db, getPosition); err != nil {
+		t.Fatal(err)
+	}
+	s.addEntries("a")
+	if s.fill(0, 1, "a", "b"); s.readCount != 1 {
+		t.Errorf("%d queries were read from the store, expected only that of the list with an entry", s.readCount)
+	}
+	// The first change of the new feed never reaches the filter.
+	s.feedID++
+	s.addEntries("b")
+	s.fill(0, 2, "b")
 }

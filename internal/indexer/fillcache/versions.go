@@ -9,16 +9,12 @@ import (
 
 	"mumble.social/mumble/internal/eventlog"
 	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/indexer/repostore"
 	"mumble.social/mumble/internal/indexer/wire"
 	"mumble.social/mumble/internal/viewstate"
 )
 
-const (
-	// maxBacklogChanges bounds the changes that one fill reads. After a longer interval without
-	// fills, the table starts again at the current offset.
-	maxBacklogChanges = 16384
-	readBatchBytes    = 256 << 10
-)
+const readBatchBytes = 256 << 10
 
 // subject names the part of the state that a query reads. Subjects that share a slot of the table
 // only invalidate each other.
@@ -50,14 +46,20 @@ func getSubject(query *viewstate.Query) (_ subject, isTracked bool) {
 type coverage struct {
 	feedID      uint64
 	first, last int64
+	// restartCount identifies the uninterrupted part of the feed.
+	restartCount int
+	// If hasAllKeys, the filter has every list that has an entry at some offset in [keysFirst, last].
+	hasAllKeys bool
+	keysFirst  int64
 }
 
-// versionTable holds an upper bound of the offset at which each subject last changed. It has no
-// goroutine: fills advance it, so a member that serves none reads no change.
+// versionTable holds an upper bound of the offset at which each subject last changed, and a filter
+// of the lists that have entries.
 type versionTable struct {
 	events  *eventlog.Log
 	seed    maphash.Seed
-	offsets []atomic.Int64 // They never decrease, and are written under mutex.
+	offsets []atomic.Int64       // They never decrease, and are written under mutex.
+	keys    repostore.ListFilter // It is never cleared.
 
 	mutex   sync.Mutex
 	covered coverage
@@ -72,7 +74,7 @@ func (t *versionTable) selectSlot(s subject) *atomic.Int64 {
 func (t *versionTable) advance(ctx context.Context, position viewstate.FeedPosition) (coverage, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.covered.feedID != position.FeedID || position.Offset-t.covered.last > maxBacklogChanges {
+	if t.covered.feedID != position.FeedID {
 		t.restartAt(position)
 	}
 	for t.covered.last < position.Offset {
@@ -94,8 +96,17 @@ func (t *versionTable) advance(ctx context.Context, position viewstate.FeedPosit
 }
 
 func (t *versionTable) restartAt(position viewstate.FeedPosition) {
-	t.covered = coverage{feedID: position.FeedID, first: position.Offset, last: position.Offset}
+	t.covered = coverage{feedID: position.FeedID, first: position.Offset, last: position.Offset, restartCount: t.covered.restartCount + 1}
 	t.cursor = t.events.NewCursor(position.Offset)
+}
+
+// markKeysComplete does nothing if the feed was interrupted after restartCount was read.
+func (t *versionTable) markKeysComplete(restartCount int, offset int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.covered.restartCount == restartCount {
+		t.covered.hasAllKeys, t.covered.keysFirst = true, offset
+	}
 }
 
 func (t *versionTable) recordEvents(events []eventlog.Event) error {
@@ -128,5 +139,8 @@ func (t *versionTable) recordChange(change *viewstate.Change) {
 		entry := &change.Entries[index]
 		raiseVersion(viewstate.Query{Kind: viewstate.QueryList, Key: entry.Key})
 		raiseVersion(viewstate.Query{Kind: viewstate.QuerySourceEntries, DID: did, Index: entry.Index})
+		if !entry.Removed {
+			t.keys.Add(entry.Index, entry.Key)
+		}
 	}
 }

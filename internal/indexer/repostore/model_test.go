@@ -195,3 +195,24 @@ func TestChangedSchemaReindexesStoredRecords(t *testing.T) {
 	run.publish()
 	run.check(run.model.Check(run.random, run.fill))
 }
+
+func TestListFilterHasEveryStoredList(t *testing.T) {
+	run := newModelRun(t, 3)
+	for range 200 {
+		run.applyRandomCommand()
+	}
+	run.finishJobs()
+	filter := NewListFilter(1 << 16)
+	for bucket := range ListFilterBuckets {
+		run.check(filter.AddStored(run.db, bucket))
+	}
+	if !filter.IsEmpty(&viewstate.Query{Kind: viewstate.QueryCounts, Index: 1, Key: "absent"}) {
+		t.Error("the filter has a key that no record has")
+	}
+	run.check(run.model.Check(run.random, func(query viewstate.Query) (viewstate.Result, error) {
+		if filter.IsEmpty(&query) {
+			return viewstate.Result{}, nil
+		}
+		return run.fill(query)
+	}))
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 
+	"mumble.social/mumble/internal/indexer/compact"
 	"mumble.social/mumble/internal/viewstate"
 )
 
@@ -35,7 +36,7 @@ func AppendQuery(dst []byte, query *viewstate.Query) []byte {
 	e.PutInt(int64(query.Limit))
 	e.PutDID(query.DID)
 	e.PutString(query.Path)
-	e.PutString(query.Key)
+	e.Buffer = compact.AppendKey(e.Buffer, query.Key)
 	if !query.After.IsZero() {
 		putPosition(&e, &query.After)
 	}
@@ -57,7 +58,7 @@ func DecodeFillRequest(data []byte) (minPosition viewstate.FeedPosition, queries
 		var hasCursor bool
 		decoder.ReadFlags(&query.WithValues, &hasCursor)
 		query.Limit = int(decoder.ReadInt())
-		query.DID, query.Path, query.Key = decoder.ReadDID(), decoder.ReadString(), decoder.ReadString()
+		query.DID, query.Path, query.Key = decoder.ReadDID(), decoder.ReadString(), ReadWith(decoder, compact.DecodeKey)
 		if hasCursor {
 			readPosition(decoder, &query.After)
 		}
@@ -159,7 +160,7 @@ func putEntries(e *Encoder, query *viewstate.Query, entries []viewstate.Entry) {
 		e.PutString(entry.Path[sharedLength:])
 		e.PutBytes(entry.Value)
 		if query.Kind == viewstate.QuerySourceEntries {
-			e.PutString(entry.Key)
+			e.Buffer = compact.AppendKey(e.Buffer, entry.Key)
 		}
 		previous = entry.Position
 	})
@@ -181,7 +182,7 @@ func readEntries(d *Decoder, query *viewstate.Query) []viewstate.Entry {
 		position.Path = position.Path[:sharedLength] + string(d.ViewBytes())
 		*entry = viewstate.Entry{Index: query.Index, Key: query.Key, Position: position, Value: d.ReadBytes()}
 		if query.Kind == viewstate.QuerySourceEntries {
-			entry.Key = d.ReadString()
+			entry.Key = ReadWith(d, compact.DecodeKey)
 		}
 	})
 }

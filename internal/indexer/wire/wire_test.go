@@ -21,8 +21,8 @@ var (
 	exampleQueries  = []viewstate.Query{
 		{Kind: viewstate.QueryList, Index: 3, Key: "key", Limit: 5, After: examplePosition, DID: exampleAccount.DID, Path: "p", WithValues: true},
 		{Kind: viewstate.QuerySourceEntries, Index: 3},
-		{Kind: viewstate.QueryCounts, Key: "key"},
-		{Kind: viewstate.QueryCount, Key: "key"},
+		{Kind: viewstate.QueryCounts, Key: "at://did:plc:abcdefghijklmnopqrstuvwx/app.bsky.feed.post/3kabcdefghij2"},
+		{Kind: viewstate.QueryCount, Key: "did:plc:abcdefghijklmnopqrstuvwx"},
 	}
 	exampleFeedPosition = viewstate.FeedPosition{FeedID: 1 << 63, Offset: 4}
 )
