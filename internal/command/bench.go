@@ -29,6 +29,7 @@ func newBenchCommand() *cli.Command {
 			&cli.StringFlag{Name: "population", Usage: "save the loaded accounts to `FILE`, or resume them if it exists", Local: true},
 			&cli.StringFlag{Name: "share", Value: "1/1", Usage: "send part `N/COUNT` of the workload, beside other load generators", Local: true},
 			&cli.StringFlag{Name: "run-id", Usage: "`NAME` by which the shares of one run find each other; new for each run", Local: true},
+			&cli.StringFlag{Name: "site", Usage: "send the readers' requests only to query nodes in the topology's site `NAME`", Local: true},
 			&cli.BoolFlag{Name: "json", Usage: "print JSON", Local: true},
 		},
 		Action:   runBench,
@@ -51,7 +52,7 @@ func runBench(ctx context.Context, command *cli.Command) error {
 	config := loadgen.Config{
 		Workload: definition, ClusterPath: command.String("cluster"), HistoryPath: command.String("history"),
 		Binary: command.String("binary"), DataDir: command.String("data-dir"), PopulationPath: command.String("population"),
-		Share: share, RunID: command.String("run-id"), Progress: command.Root().ErrWriter, OwnsProcess: true,
+		Share: share, Site: command.String("site"), RunID: command.String("run-id"), Progress: command.Root().ErrWriter, OwnsProcess: true,
 	}
 	if err := config.Validate(); err != nil {
 		return usageError{err}

@@ -44,6 +44,8 @@ type Config struct {
 	// PopulationPath is a file to which the loaded population is saved, or from which it is resumed if it exists.
 	PopulationPath string
 	Share          population.Share // Default: everything.
+	// Site, if set, makes readers use only the query nodes in that site of the topology.
+	Site string
 	// RunID is the same in all shares of a run, and new on the network. Default: random.
 	RunID    string
 	Progress io.Writer
@@ -132,8 +134,10 @@ func (r *run) connect(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	r.Network, err = transport.NewNetwork(nodes, r.Workload.RequestTimeout)
-	return err
+	if r.Network, err = transport.NewNetwork(nodes, r.Workload.RequestTimeout); err != nil || r.config.Site == "" {
+		return err
+	}
+	return r.Network.SetSite(r.config.Site)
 }
 
 func (r *run) joinNetwork() (err error) {

@@ -55,7 +55,7 @@ func (l *Loader) Load(ctx context.Context) error {
 	if err := l.exchangeDIDs(ctx); err != nil {
 		return err
 	}
-	if err := l.ForEachOwned(ctx, "loading repositories", l.loadRecords); err != nil {
+	if err := l.forEachPaced(ctx, "loading repositories", l.loadRecords); err != nil {
 		return err
 	}
 	l.Recorder.Raise("load_ms", float64(time.Since(started).Milliseconds()))
@@ -85,7 +85,7 @@ func (l *Loader) createAccounts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return l.ForEachOwned(ctx, "creating accounts", func(ctx context.Context, id population.ID) error {
+	return l.forEachPaced(ctx, "creating accounts", func(ctx context.Context, id population.ID) error {
 		return l.createAccount(ctx, id, domains[l.Population.Account(id).Host()])
 	})
 }

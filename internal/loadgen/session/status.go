@@ -74,14 +74,17 @@ func (s *Session) WaitForHead(ctx context.Context, views []*transport.Service, i
 	account := s.Population.Account(id)
 	rev, active := account.Head(), !account.Inactive()
 	return ForEachView(views, func(view *transport.Service) error {
-		return Poll(ctx, func() error {
-			status, err := s.GetRepoStatus(view, id)
-			if err == nil && (status.Rev < rev || status.Active != active) {
-				return fmt.Errorf("%s has %s at %+v, expected revision %v and active=%t", view.Name, s.Population.DID(id), status, rev, active)
-			}
-			return err
-		})
+		return Poll(ctx, func() error { return s.CompareHead(view, id, rev, active) })
 	})
+}
+
+// CompareHead asks a view once, and returns an error unless it has an account at rev or later, in the given state.
+func (s *Session) CompareHead(view *transport.Service, id population.ID, rev ids.TID, active bool) error {
+	status, err := s.GetRepoStatus(view, id)
+	if err == nil && (status.Rev < rev || status.Active != active) {
+		return fmt.Errorf("%s has %s at %+v, expected revision %v and active=%t", view.Name, s.Population.DID(id), status, rev, active)
+	}
+	return err
 }
 
 // ForEachView calls visit for all views at once, so that their round trips do not add up, and returns the first error.

@@ -57,7 +57,7 @@ type reader struct {
 
 func (g *Generator) prepareReaders(ctx context.Context) error {
 	reads := g.Workload.Reads
-	views := population.NewZipfSampler(len(g.Network.Views), reads.ViewSkew)
+	views := population.NewZipfSampler(len(g.Network.NearbyViews), reads.ViewSkew)
 	count := min(g.Population.Share.Divide(reads.Readers), g.Population.OwnedCount())
 	if reads.Rate.Peak() == 0 {
 		count = min(count, len(g.Network.Views))
@@ -66,7 +66,7 @@ func (g *Generator) prepareReaders(ctx context.Context) error {
 	return g.ForEach(ctx, "signing in readers", count, func(ctx context.Context, index int) (err error) {
 		random := population.NewRandom(g.Workload.Seed, uint64(g.Population.OwnedID(index)))
 		reader := &g.readers[index]
-		reader.id, reader.view = g.Population.PickReader(random), g.Network.Views[views.Pick(random)]
+		reader.id, reader.view = g.Population.PickReader(random), g.Network.NearbyViews[views.Pick(random)]
 		reader.tokens = make([]string, len(endpoints))
 		authenticated := random.Float64() < reads.AuthenticatedFraction
 		for name, endpoint := range endpoints {

@@ -13,6 +13,8 @@ type Network struct {
 	Directory *Service
 	Hosts     []*Service
 	Views     []*Service // Their members are the nodes that answer reads.
+	// NearbyViews are those that this load generator's readers use. Probes and checks use all.
+	NearbyViews []*Service
 }
 
 // NewNetwork groups nodes into services, in their order. timeout bounds each request.
@@ -39,6 +41,20 @@ func NewNetwork(nodes []cluster.Node, timeout time.Duration) (*Network, error) {
 	}
 	return &Network{
 		Nodes: nodes, Directory: servicesByRole[cluster.RoleDirectory][0],
-		Hosts: servicesByRole[cluster.RoleHost], Views: servicesByRole[cluster.RoleView],
+		Hosts: servicesByRole[cluster.RoleHost], Views: servicesByRole[cluster.RoleView], NearbyViews: servicesByRole[cluster.RoleView],
 	}, nil
+}
+
+// SetSite restricts NearbyViews to the query nodes in site.
+func (n *Network) SetSite(site string) error {
+	n.NearbyViews = nil
+	for _, view := range n.Views {
+		if nearby := view.SelectSite(site); nearby != nil {
+			n.NearbyViews = append(n.NearbyViews, nearby)
+		}
+	}
+	if len(n.NearbyViews) == 0 {
+		return fmt.Errorf("no view of the cluster file has a node in site %q", site)
+	}
+	return nil
 }

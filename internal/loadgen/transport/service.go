@@ -33,6 +33,21 @@ type Service struct {
 	next    atomic.Uint64
 }
 
+// IsSuspended reports whether every member has just failed to answer.
+func (s *Service) IsSuspended() bool {
+	now := time.Now().UnixNano()
+	return !slices.ContainsFunc(s.Members, func(member *Member) bool { return member.suspendedUntil.Load() <= now })
+}
+
+// SelectSite returns the service with only its members in site, or nil if it has none there.
+func (s *Service) SelectSite(site string) *Service {
+	members := slices.DeleteFunc(slices.Clone(s.Members), func(member *Member) bool { return member.Site != site })
+	if len(members) == 0 {
+		return nil
+	}
+	return &Service{Name: s.Name, Members: members, timeout: s.timeout}
+}
+
 // pickMember balances as a proxy does: of the next two members in rotation that are not suspended, it returns the one
 // with fewer requests in flight, so that a silent member gets few. A member whose suspension has expired gets one
 // trial request per period. If all are suspended, it returns any. A nonzero affinity replaces the rotation, and its
