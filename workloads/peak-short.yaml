@@ -26,11 +26,13 @@ population:
       reposts: {type: exponential, mean: 2}
       writeActivity: {type: lognormal, mean: 1, sigma: 1.5, max: 200}
       readActivity: {type: lognormal, mean: 1, sigma: 1}
-warmup: 15s
+# The warm-up fills the query caches before the load reaches its peak.
+warmup: 60s
 duration: 60s
-writes: {rate: 8000}
+writes:
+  rate: [{at: -30s, rate: 1000}, {at: -10s, rate: 8000}]
 reads:
-  rate: 20000
+  rate: [{at: -60s, rate: 5000}, {at: -40s, rate: 20000}]
   readers: 20000
   viewSkew: 1.2
   pageDepth: {type: pareto, min: 1, alpha: 6, max: 10}

@@ -102,6 +102,8 @@ func (c *checker) collectEvent(event history.Event) {
 				c.viewServices[node.Service] = true
 			}
 		}
+	case event.LostView != nil:
+		delete(c.viewServices, event.LostView.Service)
 	case event.End != nil:
 		c.endCount++
 	case event.Account != nil:

@@ -89,8 +89,10 @@ func (r Report) WriteText(output io.Writer) {
 	checked := r.Checked
 	fmt.Fprintf(output, "Checked %d repositories: %d writes, %d signed roots, %d host reads, %d view reads with %d records,\n",
 		checked.Repositories, checked.Writes, checked.SignedRoots, checked.HostReads, checked.ViewReads, checked.Records)
-	fmt.Fprintf(output, "%d final listings, %d freshness probes, %d fetches and %d faults.\n",
-		checked.FinalListings, checked.Probes, checked.Fetches, checked.Faults)
+	fmt.Fprintf(output, "%d final listings, %d fetches and %d faults.\n", checked.FinalListings, checked.Fetches, checked.Faults)
+	if checked.Probes > 0 {
+		fmt.Fprintf(output, "Checked the time of %d freshness probes in healthy windows.\n", checked.Probes)
+	}
 	if len(r.Violations) == 0 {
 		fmt.Fprintln(output, "No violation of P1 to P5.")
 	}

@@ -2,9 +2,12 @@ package cluster
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"mumble.social/mumble/internal/freeport"
 )
@@ -43,6 +46,7 @@ type Plan struct {
 	options      Options
 	services     map[string][]*NodeSpec
 	reservations []freeport.Reservation
+	lock         *os.File // Of the data directory.
 }
 
 // NewPlan resolves topology. It records the result in the data directory, so
@@ -58,7 +62,7 @@ func NewPlan(topology Topology, options Options) (*Plan, error) {
 	}
 	plan := &Plan{DataDir: dataDir, topology: topology, options: options, services: make(map[string][]*NodeSpec)}
 	plan.addNodes()
-	for _, step := range []func() error{plan.checkOverrides, plan.assignMachines, plan.assignAddresses, plan.writeSecrets} {
+	for _, step := range []func() error{plan.checkOverrides, plan.assignMachines, plan.lockDataDirectory, plan.assignAddresses, plan.writeSecrets} {
 		if err := step(); err != nil {
 			plan.Release()
 			return nil, err
@@ -70,8 +74,24 @@ func NewPlan(topology Topology, options Options) (*Plan, error) {
 	return plan, nil
 }
 
-// Release frees the ports that the plan reserved.
+// lockDataDirectory keeps a second launcher from changing the files of a network that is running.
+func (p *Plan) lockDataDirectory() (err error) {
+	if err := os.MkdirAll(p.DataDir, 0o700); err != nil {
+		return err
+	}
+	if p.lock, err = os.Open(p.DataDir); err != nil {
+		return err
+	}
+	err = syscall.Flock(int(p.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return fmt.Errorf("a network is already running in %s; stop it first, or use another --data-dir", p.DataDir)
+	}
+	return err
+}
+
+// Release frees the data directory and the ports that the plan reserved.
 func (p *Plan) Release() {
+	_ = p.lock.Close() // It may be nil or closed already.
 	for _, reservation := range p.reservations {
 		reservation.Release()
 	}

@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -98,6 +99,23 @@ func TestPlanKeepsAddressesAcrossStarts(t *testing.T) {
 	}
 }
 
+func TestDataDirectoryHoldsOneRunningNetwork(t *testing.T) {
+	options := cluster.Options{DataDir: t.TempDir()}
+	topology := cluster.DefaultTopology()
+	topology.BasePort = 0
+	running, err := cluster.NewPlan(topology, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := planText(t, "basePort: 0", options); err == nil || !strings.Contains(err.Error(), "already running") {
+		t.Errorf("while the first plan is held: error = %v, expected a refusal", err)
+	}
+	running.Release()
+	if _, err := planText(t, "basePort: 0", options); err != nil {
+		t.Errorf("after the release of the first plan: %v", err)
+	}
+}
+
 func TestBadTopologyNamesTheCause(t *testing.T) {
 	for text, expected := range map[string]string{
 		"hostz: 3":                            "hostz not found",
@@ -112,6 +130,42 @@ func TestBadTopologyNamesTheCause(t *testing.T) {
 		_, err := planText(t, text, cluster.Options{DataDir: t.TempDir(), Machines: []string{"a", "b"}, SecretFile: writeFile(t, "0123456789abcdef")})
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("topology %q: error = %v, expected %q", text, err, expected)
+		}
+	}
+}
+
+// TestThousandMachines checks the properties of the largest committed topology that its workload relies on.
+func TestThousandMachines(t *testing.T) {
+	topology, err := cluster.ReadTopology("../../workloads/many-machines/network-topology.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	options := cluster.Options{DataDir: t.TempDir(), SecretFile: writeFile(t, "0123456789abcdef")}
+	for index := range 984 {
+		options.Machines = append(options.Machines, fmt.Sprint("m", index))
+	}
+	plan, err := cluster.NewPlan(topology, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer plan.Release()
+	sitesByURL, usedMachines, hostMachines := map[string]string{}, map[string]bool{}, map[[2]string]bool{}
+	for _, node := range plan.Nodes {
+		sitesByURL[node.URL], usedMachines[node.Machine] = node.Site, true
+		key := [2]string{node.Service, node.Machine}
+		if node.Role == cluster.RoleHost && hostMachines[key] {
+			t.Errorf("%s shares %s with another member", node.Name, node.Machine)
+		}
+		hostMachines[key] = true
+	}
+	if len(usedMachines) != len(options.Machines) {
+		t.Errorf("%d of %d machines have a node", len(usedMachines), len(options.Machines))
+	}
+	for _, node := range plan.Nodes {
+		for _, relayURL := range listFlagValues(node, "--relay") {
+			if (node.Role == cluster.RoleView || node.Role == cluster.RoleIndexer) && sitesByURL[relayURL] != node.Site {
+				t.Errorf("%s in site %s reads %s in site %s", node.Name, node.Site, relayURL, sitesByURL[relayURL])
+			}
 		}
 	}
 }

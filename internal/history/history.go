@@ -44,6 +44,7 @@ type Event struct {
 	Visibility         *Visibility         `json:"visibility,omitempty"`
 	Fault              *Fault              `json:"fault,omitempty"`
 	HealthyWindow      *Window             `json:"healthyWindow,omitempty"`
+	LostView           *LostView           `json:"lostView,omitempty"`
 	Damage             *Damage             `json:"damage,omitempty"`
 	Counters           *Counters           `json:"counters,omitempty"`
 	Fetch              *Fetch              `json:"fetch,omitempty"`
@@ -201,6 +202,11 @@ type Fault struct {
 	Target    string `json:"target"`
 	Confirmed bool   `json:"confirmed"` // The fault was observed to have happened.
 	Evidence  string `json:"evidence"`  // The observation, or why there is none.
+}
+
+// LostView is a view that was unreachable before the traffic began. The history has nothing else about it.
+type LostView struct {
+	Service string `json:"service"`
 }
 
 // Damage lists every repository, sampled or not, whose commits a fault withheld from all relays of some view, or

@@ -190,6 +190,9 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	r.Recorder.Add("accounts", float64(len(owned)))
 	r.Recorder.Add("records_loaded", float64(records))
 
+	if err := accountLoader.ExcludeLostViews(ctx); err != nil {
+		return err
+	}
 	if r.generator, err = traffic.Prepare(ctx, r.Session); err != nil {
 		return err
 	}
@@ -207,7 +210,7 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	return err
 }
 
-// sendTraffic runs the warm-up and the measured window. Only the first share observes the nodes.
+// sendTraffic runs the warm-up and the measured window.
 func (r *run) sendTraffic(ctx context.Context) error {
 	start := r.warmupStart.Add(r.Workload.Warmup)
 	end := start.Add(r.Workload.Duration)
@@ -233,17 +236,29 @@ func (r *run) sendTraffic(ctx context.Context) error {
 		r.injector.Generator = r.generator
 		tasks.Go(func() { r.injector.Run(ctx, start) })
 	}
-	if r.config.Share.Index == 0 {
-		r.monitor = resources.NewMonitor(r.Network.Nodes)
-		tasks.Go(func() { r.monitor.RecordUsage(ctx, r.Session, start, end) })
-		if relays := (cluster.Manifest{Nodes: r.Network.Nodes}).SelectRole(cluster.RoleRelay); len(relays) > 0 {
-			tasks.Go(func() {
-				r.Recorder.Raise("frame_mean_bytes", resources.MeasureFrameSize(ctx, relays[0].URL, start, end))
-			})
-		}
+	r.monitor = resources.NewMonitor(selectMonitoredNodes(r.Network.Nodes, r.config.Share))
+	tasks.Go(func() { r.monitor.RecordUsage(ctx, r.Session, start, end) })
+	if relays := (cluster.Manifest{Nodes: r.Network.Nodes}).SelectRole(cluster.RoleRelay); len(relays) > 0 && r.config.Share.Index == 0 {
+		tasks.Go(func() {
+			r.Recorder.Raise("frame_mean_bytes", resources.MeasureFrameSize(ctx, relays[0].URL, start, end))
+		})
 	}
 	tasks.Wait()
 	return ctx.Err()
+}
+
+// selectMonitoredNodes divides the services among the shares, so that none reads the metrics of a thousand nodes.
+func selectMonitoredNodes(nodes []cluster.Node, share population.Share) (selected []cluster.Node) {
+	serviceIndexes := map[string]int{}
+	for _, node := range nodes {
+		if _, isKnown := serviceIndexes[node.Service]; !isKnown {
+			serviceIndexes[node.Service] = len(serviceIndexes)
+		}
+		if serviceIndexes[node.Service]%share.Count == share.Index {
+			selected = append(selected, node)
+		}
+	}
+	return selected
 }
 
 func (r *run) finish(ctx context.Context) error {
@@ -254,9 +269,7 @@ func (r *run) finish(ctx context.Context) error {
 	} else if err != nil {
 		r.Recorder.RecordProblem("no convergence within %v: %v", r.Workload.Checks.ConvergenceTimeout, err)
 	}
-	if r.monitor != nil {
-		r.monitor.RecordCounters(ctx, r.Session)
-	}
+	r.monitor.RecordCounters(ctx, r.Session)
 	if r.injector != nil {
 		r.injector.RecordDamage()
 	}

@@ -5,7 +5,8 @@ population:
   classes:
     - {name: spammer, count: 4, posts: 800, followers: 20}
     - {name: celebrity, host: 2, followers: 190, posts: 50, popularity: 100}
-    - {name: person, count: 200, follows: 10, posts: 3, likes: 2, popularity: {type: pareto, min: 1, alpha: 1.2, max: 100}}
+    - {name: person, count: 100, follows: 10, posts: 3, likes: 2, popularity: {type: pareto, min: 1, alpha: 1.2, max: 100}}
+    - {name: lurker, count: 100, follows: 3, likes: 1, popularity: 0}
 warmup: 2s
 duration: 10s
 requestTimeout: 20s

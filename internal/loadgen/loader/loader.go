@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -48,14 +49,7 @@ func (l *Loader) Load(ctx context.Context) error {
 		return l.resume(ctx)
 	}
 	started := time.Now()
-	if err := l.createAccounts(ctx); err != nil {
-		return err
-	}
-	l.Recorder.Raise("sign_up_ms", float64(time.Since(started).Milliseconds()))
-	if err := l.exchangeDIDs(ctx); err != nil {
-		return err
-	}
-	if err := l.forEachPaced(ctx, "loading repositories", l.loadRecords); err != nil {
+	if err := l.loadAccounts(ctx); err != nil {
 		return err
 	}
 	l.Recorder.Raise("load_ms", float64(time.Since(started).Milliseconds()))
@@ -76,7 +70,9 @@ func GetHandleDomain(ctx context.Context, host *transport.Service) (string, erro
 	return description.AvailableUserDomains[0], nil
 }
 
-func (l *Loader) createAccounts(ctx context.Context) error {
+// loadAccounts first creates the accounts that records refer to. Each of the others is created just before its records
+// are written, so that the directory and the views work at the same time.
+func (l *Loader) loadAccounts(ctx context.Context) error {
 	domains := make([]string, len(l.Network.Hosts))
 	err := l.ForEach(ctx, "", len(domains), func(ctx context.Context, index int) (err error) {
 		domains[index], err = GetHandleDomain(ctx, l.Network.Hosts[index])
@@ -85,9 +81,41 @@ func (l *Loader) createAccounts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return l.forEachPaced(ctx, "creating accounts", func(ctx context.Context, id population.ID) error {
+	createAccount := func(ctx context.Context, id population.ID) error {
 		return l.createAccount(ctx, id, domains[l.Population.Account(id).Host()])
+	}
+	owned, referencedCount := slices.Collect(l.Population.Owned()), l.Population.ReferencedCount()
+	firstUnreferenced, _ := slices.BinarySearch(owned, population.ID(referencedCount))
+	referenced, unreferenced := owned[:firstUnreferenced], owned[firstUnreferenced:]
+	if err := l.forEachPaced(ctx, "creating accounts", referenced, createAccount); err != nil {
+		return err
+	}
+	if err := l.exchangeDIDs(ctx, referencedCount); err != nil {
+		return err
+	}
+	err = l.forEachPaced(ctx, "loading repositories", interleave(referenced, unreferenced), func(ctx context.Context, id population.ID) error {
+		if int(id) >= referencedCount {
+			if err := createAccount(ctx, id); err != nil {
+				return err
+			}
+		}
+		return l.loadRecords(ctx, id)
 	})
+	if err != nil || referencedCount == l.Population.Len() {
+		return err
+	}
+	return l.exchangeDIDs(ctx, l.Population.Len())
+}
+
+// interleave returns the elements of both lists, each in its order and spread evenly.
+func interleave(first, second []population.ID) []population.ID {
+	merged := make([]population.ID, 0, len(first)+len(second))
+	taken := 0
+	for index, id := range first {
+		end := (index + 1) * len(second) / len(first)
+		merged, taken = append(append(merged, id), second[taken:end]...), end
+	}
+	return append(merged, second[taken:]...)
 }
 
 // signUp creates an account whose handle is label and domain. If the response to an attempt was lost, that attempt
@@ -148,13 +176,13 @@ func (l *Loader) setCredentials(id population.ID, issued credentials) {
 	}
 }
 
-// exchangeDIDs publishes this share's DIDs and learns those of the others, which follows and likes refer to.
-func (l *Loader) exchangeDIDs(ctx context.Context) error {
-	shares, err := l.Rendezvous.Exchange(ctx, "dids", l.Population.EncodeDIDs(l.Population.Share))
+// exchangeDIDs publishes this share's DIDs among the first count accounts, and learns those of the other shares.
+func (l *Loader) exchangeDIDs(ctx context.Context, count int) error {
+	shares, err := l.Rendezvous.Exchange(ctx, fmt.Sprint("dids", count), l.Population.EncodeDIDs(l.Population.Share, count))
 	if err != nil {
 		return err
 	}
-	return l.Population.DecodeDIDs(shares)
+	return l.Population.DecodeDIDs(shares, count)
 }
 
 func (l *Loader) loadRecords(ctx context.Context, id population.ID) error {

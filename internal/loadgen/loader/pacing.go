@@ -15,16 +15,16 @@ const (
 	minBlockSize = 256
 )
 
-// forEachPaced is ForEachOwned at the pace of the slowest view. A view that a bulk load outruns drops commits and
+// forEachPaced calls task for each of accounts, in parallel, at the pace of the slowest view. A view that a bulk load outruns drops commits and
 // fetches them from the hosts later, which takes longer than waiting for it; see journal/loading-a-population.md.
-func (l *Loader) forEachPaced(ctx context.Context, description string, task func(context.Context, population.ID) error) error {
+func (l *Loader) forEachPaced(ctx context.Context, description string, accounts []population.ID, task func(context.Context, population.ID) error) error {
 	blockSize := max(minBlockSize, l.Workload.Concurrency)
-	indexed := make([]chan struct{}, l.Population.OwnedCount()/blockSize) // Each is closed once the views have the block's last account.
+	indexed := make([]chan struct{}, len(accounts)/blockSize) // Each is closed once the views have the block's last account.
 	for block := range indexed {
 		indexed[block] = make(chan struct{})
 	}
-	return l.ForEach(ctx, description, l.Population.OwnedCount(), func(ctx context.Context, index int) error {
-		block, id := index/blockSize, l.Population.OwnedID(index)
+	return l.ForEach(ctx, description, len(accounts), func(ctx context.Context, index int) error {
+		block, id := index/blockSize, accounts[index]
 		if block >= blocksAhead {
 			select {
 			case <-indexed[block-blocksAhead]:

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"mumble.social/mumble/internal/loadgen/population"
 	"mumble.social/mumble/internal/loadgen/session"
 	"mumble.social/mumble/internal/loadgen/transport"
@@ -14,6 +16,7 @@ import (
 const (
 	rendezvousCollection = "social.mumble.bench.rendezvous"
 	rendezvousChunkBytes = 48_000
+	concurrentChunks     = 8
 	// rendezvousTimeout bounds the wait for a share that is slower or has failed.
 	rendezvousTimeout = time.Hour
 )
@@ -36,14 +39,15 @@ func NewRendezvous(shared *session.Session, runID string) *Rendezvous {
 type chunk struct {
 	Type string `json:"$type"`
 	Data []byte `json:"data"`
-	Last bool   `json:"last"`
+	// Count is the number of chunks. The first is published last, so that its presence announces them all.
+	Count int `json:"count"`
 }
 
 func (r *Rendezvous) getHandle(shareIndex int) string {
 	return fmt.Sprintf("%s-s%d%s", r.runID, shareIndex+1, r.domain)
 }
 
-// Exchange publishes data, which is not empty, under a name that is new in this run. It waits until every share has
+// Exchange publishes data under a name that is new in this run. It waits until every share has
 // done so, and returns their data in share order.
 func (r *Rendezvous) Exchange(ctx context.Context, name string, data []byte) ([][]byte, error) {
 	share := r.session.Population.Share
@@ -74,35 +78,52 @@ func (r *Rendezvous) publish(ctx context.Context, name string, data []byte) (err
 			return err
 		}
 	}
-	chunks := slices.Collect(slices.Chunk(data, rendezvousChunkBytes))
-	for index, part := range chunks {
-		exchange := transport.Procedure("com.atproto.repo.putRecord").Authorize(r.account.AccessJwt).SetJSON(map[string]any{
+	count := len(data)/rendezvousChunkBytes + 1
+	publishChunk := func(ctx context.Context, index int) error {
+		part := data[index*rendezvousChunkBytes : min(len(data), (index+1)*rendezvousChunkBytes)]
+		return host.Call(ctx, transport.Procedure("com.atproto.repo.putRecord").Authorize(r.account.AccessJwt).SetJSON(map[string]any{
 			"repo": r.account.DID, "collection": rendezvousCollection, "rkey": fmt.Sprintf("%s-%d", name, index),
-			"record": chunk{Type: rendezvousCollection, Data: part, Last: index == len(chunks)-1},
-		})
-		if err := host.Call(ctx, exchange, nil); err != nil {
-			return err
-		}
+			"record": chunk{Type: rendezvousCollection, Data: part, Count: count},
+		}), nil)
 	}
-	return nil
+	if err := forEachLaterChunk(ctx, count, publishChunk); err != nil {
+		return err
+	}
+	return publishChunk(ctx, 0)
+}
+
+// forEachLaterChunk calls visit for the chunks after the first, several at once.
+func forEachLaterChunk(ctx context.Context, count int, visit func(ctx context.Context, index int) error) error {
+	visits, ctx := errgroup.WithContext(ctx)
+	visits.SetLimit(concurrentChunks)
+	for index := 1; index < count; index++ {
+		visits.Go(func() error { return visit(ctx, index) })
+	}
+	return visits.Wait()
 }
 
 func (r *Rendezvous) collect(ctx context.Context, name string, shareIndex int) ([]byte, error) {
-	var data []byte
-	for index := 0; ; index++ {
+	readChunk := func(ctx context.Context, index int) (chunk, error) {
 		var response struct{ Value chunk }
 		err := session.Poll(ctx, func() error {
 			exchange := transport.Query("com.atproto.repo.getRecord").Param("repo", r.getHandle(shareIndex)).
 				Param("collection", rendezvousCollection).Param("rkey", fmt.Sprintf("%s-%d", name, index))
 			return r.session.Network.Hosts[0].Call(ctx, exchange, &response)
 		})
-		if err != nil {
-			return nil, fmt.Errorf("share %d did not publish %q: %w", shareIndex+1, name, err)
-		}
-		if data = append(data, response.Value.Data...); response.Value.Last {
-			return data, nil
-		}
+		return response.Value, err
 	}
+	first, err := readChunk(ctx, 0)
+	if err != nil {
+		return nil, fmt.Errorf("share %d did not publish %q: %w", shareIndex+1, name, err)
+	}
+	parts := make([][]byte, max(first.Count, 1))
+	parts[0] = first.Data
+	err = forEachLaterChunk(ctx, first.Count, func(ctx context.Context, index int) error {
+		later, err := readChunk(ctx, index)
+		parts[index] = later.Data
+		return err
+	})
+	return slices.Concat(parts...), err
 }
 
 // AgreeOnStart returns a time that is the same in all shares, and shortly after the last of them called it.

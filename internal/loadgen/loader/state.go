@@ -37,7 +37,7 @@ func (l *Loader) saveState() error {
 		return err
 	}
 	var content bytes.Buffer
-	saved := state{Definition: definition, DIDs: l.Population.EncodeDIDs(population.WholeShare), RefreshTokens: l.refreshTokens}
+	saved := state{Definition: definition, DIDs: l.Population.EncodeDIDs(population.WholeShare, l.Population.Len()), RefreshTokens: l.refreshTokens}
 	if err := gob.NewEncoder(&content).Encode(saved); err != nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func (l *Loader) readState() error {
 		return errors.New("it was saved with another seed, population, share or number of hosts; delete it to load again")
 	}
 	l.refreshTokens = saved.RefreshTokens
-	return l.Population.DecodeDIDs([][]byte{saved.DIDs})
+	return l.Population.DecodeDIDs([][]byte{saved.DIDs}, l.Population.Len())
 }
 
 // resume renews every session and reads every head. Refreshing revokes the old tokens, so the state is saved even

@@ -27,20 +27,20 @@ func (p *Population) SetDID(id ID, did string) error {
 	return nil
 }
 
-// EncodeDIDs returns the DIDs of one share's accounts in the form that DecodeDIDs takes.
-func (p *Population) EncodeDIDs(share Share) []byte {
+// EncodeDIDs returns the DIDs that one share has among the first count accounts, in the form that DecodeDIDs takes.
+func (p *Population) EncodeDIDs(share Share, count int) []byte {
 	var encoded []byte
-	for index := share.Index; index < len(p.accounts); index += share.Count {
+	for index := share.Index; index < count; index += share.Count {
 		encoded = append(encoded, p.accounts[index].did[:]...)
 	}
 	return encoded
 }
 
-// DecodeDIDs sets the DID of every account from the EncodeDIDs of each share, and enables FindDID.
-func (p *Population) DecodeDIDs(shares [][]byte) error {
+// DecodeDIDs sets the DIDs of the first count accounts from the EncodeDIDs of each share, and enables FindDID.
+func (p *Population) DecodeDIDs(shares [][]byte, count int) error {
 	const suffixLength = len(didSuffix{})
-	p.idsByDID = make(map[didSuffix]ID, len(p.accounts))
-	for index := range p.accounts {
+	p.idsByDID = make(map[didSuffix]ID, count)
+	for index := range count {
 		encoded, offset := shares[index%len(shares)], index/len(shares)*suffixLength
 		if len(encoded) < offset+suffixLength {
 			return fmt.Errorf("share %d has no DID for account %d: its workload differs", index%len(shares)+1, index)

@@ -24,7 +24,7 @@ func (p *Population) listExactFollows(id ID) []ID {
 
 // CanFollow reports whether a randomly drawn follow of subject by id is allowed.
 func (p *Population) CanFollow(id, subject ID) bool {
-	return subject != id && p.Class(subject).Followers == 0
+	return subject != id && int(subject) < p.referencedCount && p.Class(subject).Followers == 0
 }
 
 // ListFollows returns the distinct accounts that id follows in its bulk-loaded records, by record index.
@@ -33,13 +33,13 @@ func (p *Population) ListFollows(id ID) []ID {
 	follows := slices.Grow(p.listExactFollows(id), count)
 	chosen := make(map[ID]bool, count)
 	random := p.newRandom(saltFollows, id, 0)
-	sequential := ID(random.IntN(len(p.accounts)))
+	sequential := ID(random.IntN(p.referencedCount))
 	for rejections := 0; len(follows) < count; {
 		var subject ID
 		if rejections < maxRejections {
 			subject = p.PickPopular(random)
 		} else {
-			sequential = (sequential + 1) % ID(len(p.accounts))
+			sequential = (sequential + 1) % ID(p.referencedCount)
 			subject = sequential
 		}
 		if chosen[subject] || !p.CanFollow(id, subject) {

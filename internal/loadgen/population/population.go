@@ -118,6 +118,8 @@ type Population struct {
 	idsByDID   map[didSuffix]ID
 	classStart []ID // The first account of each class, and then the account count.
 	volatile   []bool
+	// referencedCount is the number of accounts before the trailing classes that nobody follows, likes or reads.
+	referencedCount int
 	// exactlyFollowed lists the accounts with a stated follower count.
 	exactlyFollowed []ID
 	corpus          string
@@ -165,6 +167,9 @@ func (p *Population) assignClasses(hostCount int) error {
 			}
 			next++
 		}
+		if class.Followers > 0 || class.Popularity != workload.Constant(0) {
+			p.referencedCount = int(next)
+		}
 	}
 	p.classStart = append(p.classStart, next)
 	return nil
@@ -185,7 +190,7 @@ func (p *Population) drawAttributes(hostCount int) {
 			Reply:  uint32(class.Replies.SampleInt(random, maxRecordsPerKind)),
 			Like:   uint32(class.Likes.SampleInt(random, maxRecordsPerKind)),
 			Repost: uint32(class.Reposts.SampleInt(random, maxRecordsPerKind)),
-			Follow: uint32(len(p.listExactFollows(id)) + class.Follows.SampleInt(random, max(0, count-1-len(p.exactlyFollowed)))),
+			Follow: uint32(len(p.listExactFollows(id)) + class.Follows.SampleInt(random, max(0, p.referencedCount-1-len(p.exactlyFollowed)))),
 		}
 		popularity[id] = float32(class.Popularity.Sample(random))
 		if p.Share.Owns(id) && !p.IsVolatile(id) {
@@ -221,6 +226,9 @@ func (p *Population) UsesP256(id ID) bool {
 
 // Len returns the number of accounts in all shares.
 func (p *Population) Len() int { return len(p.accounts) }
+
+// ReferencedCount returns the number of accounts, from the first, whose DIDs can be in bulk-loaded records.
+func (p *Population) ReferencedCount() int { return p.referencedCount }
 
 // OwnedCount returns the number of accounts in this share.
 func (p *Population) OwnedCount() int { return p.Share.Divide(len(p.accounts) - p.Share.Index) }

@@ -2,7 +2,6 @@ package report
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -65,10 +64,13 @@ func (r *Report) merge(other *Report) error {
 	for name, value := range other.Maxima {
 		r.Maxima[name] = max(r.Maxima[name], value)
 	}
-	for role, usage := range other.Resources {
-		r.Resources[role] = r.Resources[role].Plus(usage)
+	addUsages(r.Resources, other.Resources)
+	for window, usages := range other.WindowResources {
+		if r.WindowResources[window] == nil {
+			r.WindowResources[window] = map[string]Usage{}
+		}
+		addUsages(r.WindowResources[window], usages)
 	}
-	maps.Copy(r.WindowResources, other.WindowResources) // Only the first share has them.
 	for name, metric := range other.Metrics {
 		merged := r.getMetric(name)
 		merged.Total.merge(metric.Total)
@@ -77,6 +79,12 @@ func (r *Report) merge(other *Report) error {
 		}
 	}
 	return nil
+}
+
+func addUsages(sums, usages map[string]Usage) {
+	for role, usage := range usages {
+		sums[role] = sums[role].Plus(usage)
+	}
 }
 
 // Plus returns the combined usage of two disjoint sets of nodes.

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"html"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"strings"
 
 	"mumble.social/mumble/internal/history"
+	"mumble.social/mumble/internal/loadgen/workload"
 )
 
 // The geometry of a plot, in pixels. Its vertical axis is logarithmic, from 1 ms to 100 s.
@@ -88,7 +90,12 @@ func (p *plot) writeTo(output io.Writer) error {
 // PlotOverTime writes an SVG image of an evaluated report's latencies in each second, with its faults shaded.
 func (r *Report) PlotOverTime(output io.Writer) error {
 	p := newPlot(r.Workload+": latency over time (failures count as the maximum)", "seconds", r.Seconds)
-	for index, fault := range r.Faults {
+	// Every share reports its own part of a withholding, at the same time.
+	faults := slices.SortedStableFunc(slices.Values(r.Faults), func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) })
+	faults = slices.CompactFunc(faults, func(a, b history.Fault) bool {
+		return a.Kind == workload.FaultWithhold && a.Kind == b.Kind && max(a.Start, b.Start) < min(a.End, b.End)
+	})
+	for index, fault := range faults {
 		left := p.scaleX(float64(fault.Start-history.TimeOf(r.Started)) / 1e6)
 		right := p.scaleX(float64(fault.End-history.TimeOf(r.Started)) / 1e6)
 		fmt.Fprintf(p, `<path d="M%.1f %vH%.1fV%vH%.1fZ" fill="#888" opacity="0.15"/>`+"\n", left, plotTop, max(right, left+2), plotBottom, left)

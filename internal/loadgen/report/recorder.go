@@ -36,7 +36,7 @@ func (r *Recorder) Update(change func(*Report)) {
 }
 
 // Record adds a successful operation to the second in which it was scheduled. An operation of a metric
-// "parent.child" also counts for "parent". Only metrics without a parent keep a time series.
+// "parent.child" also counts for "parent". Only metrics without a parent keep a time series, and the parts of freshness.
 func (r *Recorder) Record(metric string, scheduled time.Time, latency time.Duration, bytes int) {
 	offset := scheduled.Sub(r.start)
 	if offset < 0 || offset >= r.duration {
@@ -47,6 +47,9 @@ func (r *Recorder) Record(metric string, scheduled time.Time, latency time.Durat
 	defer r.mutex.Unlock()
 	if isChild {
 		r.report.getMetric(metric).Total.record(latency, bytes)
+	}
+	if isChild && parent == Freshness {
+		r.report.getMetric(metric).getSecond(int(offset/time.Second)).record(latency, bytes)
 	}
 	series := r.report.getMetric(parent)
 	series.Total.record(latency, bytes)

@@ -59,10 +59,20 @@ func (s *Session) Host(id population.ID) *transport.Service {
 // ForEach calls task for each index below count, in parallel, and stops at the first error. It prints progress under
 // description, unless that is empty.
 func (s *Session) ForEach(ctx context.Context, description string, count int, task func(ctx context.Context, index int) error) error {
+	return s.runTasks(ctx, description, count, s.Workload.Concurrency, task)
+}
+
+// ForEachCheck is ForEach for tasks that only read, of which more run at once.
+func (s *Session) ForEachCheck(ctx context.Context, description string, count int, task func(ctx context.Context, index int) error) error {
+	const concurrencyFactor = 4
+	return s.runTasks(ctx, description, count, concurrencyFactor*s.Workload.Concurrency, task)
+}
+
+func (s *Session) runTasks(ctx context.Context, description string, count, concurrency int, task func(context.Context, int) error) error {
 	var next, completed, lastReport atomic.Int64
 	started := time.Now()
 	group, groupCtx := errgroup.WithContext(ctx)
-	for range min(count, s.Workload.Concurrency) {
+	for range min(count, concurrency) {
 		group.Go(func() error {
 			for index := next.Add(1) - 1; index < int64(count) && groupCtx.Err() == nil; index = next.Add(1) - 1 {
 				if err := task(groupCtx, int(index)); err != nil {
@@ -83,11 +93,4 @@ func (s *Session) ForEach(ctx context.Context, description string, count int, ta
 		s.Printf("%s: %d in %.1f s", description, count, time.Since(started).Seconds())
 	}
 	return nil
-}
-
-// ForEachOwned is ForEach over the accounts of this share.
-func (s *Session) ForEachOwned(ctx context.Context, description string, task func(context.Context, population.ID) error) error {
-	return s.ForEach(ctx, description, s.Population.OwnedCount(), func(ctx context.Context, index int) error {
-		return task(ctx, s.Population.OwnedID(index))
-	})
 }

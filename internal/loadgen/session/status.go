@@ -64,7 +64,7 @@ func (s *Session) SelectCheckedViews(id population.ID) []*transport.Service {
 // comes, or as inactive after a takedown. It does not use Mumble-Min-Rev, because a view repairs awaited repositories
 // first, and the wait would change what it measures.
 func (s *Session) WaitForHeads(ctx context.Context, description string, accounts []population.ID) error {
-	return s.ForEach(ctx, description, len(accounts), func(ctx context.Context, index int) error {
+	return s.ForEachCheck(ctx, description, len(accounts), func(ctx context.Context, index int) error {
 		return s.WaitForHead(ctx, s.SelectCheckedViews(accounts[index]), accounts[index])
 	})
 }

@@ -63,7 +63,7 @@ func (g *Generator) prepareReaders(ctx context.Context) error {
 		count = min(count, len(g.Network.Views))
 	}
 	g.readers = make([]reader, count)
-	return g.ForEach(ctx, "signing in readers", count, func(ctx context.Context, index int) (err error) {
+	return g.ForEachCheck(ctx, "signing in readers", count, func(ctx context.Context, index int) (err error) {
 		random := population.NewRandom(g.Workload.Seed, uint64(g.Population.OwnedID(index)))
 		reader := &g.readers[index]
 		reader.id, reader.view = g.Population.PickReader(random), g.Network.NearbyViews[views.Pick(random)]

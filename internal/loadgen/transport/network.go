@@ -2,6 +2,7 @@ package transport
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"mumble.social/mumble/internal/cluster"
@@ -55,6 +56,16 @@ func (n *Network) SetSite(site string) error {
 	}
 	if len(n.NearbyViews) == 0 {
 		return fmt.Errorf("no view of the cluster file has a node in site %q", site)
+	}
+	return nil
+}
+
+// RemoveView removes a view service. It fails if readers would have none left.
+func (n *Network) RemoveView(name string) error {
+	isRemoved := func(view *Service) bool { return view.Name == name }
+	n.Views, n.NearbyViews = slices.DeleteFunc(slices.Clone(n.Views), isRemoved), slices.DeleteFunc(slices.Clone(n.NearbyViews), isRemoved)
+	if len(n.NearbyViews) == 0 {
+		return fmt.Errorf("%s, the last view that readers can use, is unreachable", name)
 	}
 	return nil
 }

@@ -27,7 +27,8 @@ func CheckConvergence(ctx context.Context, shared *session.Session) error {
 	var mutex sync.Mutex // Protects the two slices.
 	var unconverged []*repository
 	var divergences []error
-	err := shared.ForEachOwned(ctx, "checking repositories", func(ctx context.Context, id population.ID) error {
+	err := shared.ForEachCheck(ctx, "checking repositories", shared.Population.OwnedCount(), func(ctx context.Context, index int) error {
+		id := shared.Population.OwnedID(index)
 		checked := &repository{Session: shared, id: id, did: shared.Population.DID(id)}
 		attemptCtx, cancel := context.WithTimeout(ctx, shared.Workload.RequestTimeout)
 		defer cancel()

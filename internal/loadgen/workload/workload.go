@@ -27,7 +27,7 @@ type Workload struct {
 	Warmup         time.Duration    `yaml:"warmup"`
 	Duration       time.Duration    `yaml:"duration"`
 	RequestTimeout time.Duration    `yaml:"requestTimeout"`
-	// Concurrency is the number of requests that each share has in flight while it loads and while it checks.
+	// Concurrency is the number of requests that each share has in flight while it loads. Checks use four times as many.
 	Concurrency  int           `yaml:"concurrency"`
 	Writes       Writes        `yaml:"writes"`
 	Reads        Reads         `yaml:"reads"`

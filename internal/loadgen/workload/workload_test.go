@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,8 @@ func TestCommittedWorkloadsAreValid(t *testing.T) {
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("found %d workloads: %v", len(paths), err)
 	}
+	manyMachines, _ := filepath.Glob("../../../workloads/many-machines/*.yaml")
+	paths = append(paths, slices.DeleteFunc(manyMachines, func(path string) bool { return strings.HasSuffix(path, "topology.yaml") })...)
 	for _, path := range paths {
 		if workload, err := ReadFile(path); err != nil {
 			t.Error(err)

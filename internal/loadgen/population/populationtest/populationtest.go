@@ -47,7 +47,7 @@ func New(t testing.TB, share population.Share) *population.Population {
 	for index := range AccountCount {
 		dids = fmt.Appendf(dids, "aaaaaaaaaaaaaaaaaaaaaa%c%c", 'a'+index/26, 'a'+index%26)
 	}
-	if err := model.DecodeDIDs([][]byte{dids}); err != nil {
+	if err := model.DecodeDIDs([][]byte{dids}, model.Len()); err != nil {
 		t.Fatal(err)
 	}
 	return model

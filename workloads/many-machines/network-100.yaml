@@ -1,0 +1,67 @@
+# A quarter of the accounts of network.yaml, at lower rates, on the network of network-100-topology.yaml.
+# Give each load generator its --site. Faults of machines and of a site are injected from outside, in their windows.
+name: network-100
+seed: 13
+concurrency: 1024
+population:
+  hostSkew: 1
+  p256Fraction: 0.01
+  classes:
+    - {name: spammer, count: 80, posts: 19000, follows: 20, popularity: 20}
+    - {name: celebrity, host: 9, followers: 250000, posts: 2000, popularity: 3000}
+    - name: active
+      count: 49919
+      follows: {type: lognormal, mean: 45, sigma: 1, max: 5000}
+      popularity: {type: pareto, min: 1, alpha: 1.1, max: 2000}
+      posts: {type: lognormal, mean: 5, sigma: 1, max: 2000}
+      replies: {type: exponential, mean: 1}
+      likes: {type: lognormal, mean: 8, sigma: 1.2, max: 10000}
+      reposts: {type: exponential, mean: 1}
+      writeActivity: {type: lognormal, mean: 1, sigma: 1.5, max: 200}
+      readActivity: {type: lognormal, mean: 1, sigma: 1}
+    - name: lurker
+      count: 450000
+      follows: {type: lognormal, mean: 4, sigma: 1, max: 5000}
+      popularity: 0
+      likes: {type: exponential, mean: 0.5}
+      writeActivity: 0.02
+      readActivity: 0.02
+warmup: 2m
+duration: 340s
+writes:
+  rate: [{at: -100s, rate: 1000}, {at: -60s, rate: 4000}]
+reads:
+  rate: [{at: -120s, rate: 6000}, {at: -30s, rate: 60000}]
+  readers: 20000
+  compression: true
+  pageDepth: {type: pareto, min: 1, alpha: 6, max: 10}
+freshness: {rate: 60, authors: 800, timeout: 50s}
+events:
+  - {at: 160s, duration: 60s, purge: {class: spammer, mode: contiguous, rate: 25000}}
+faults:
+  - {kind: withhold, at: 60s, duration: 30s, fraction: 0.02}
+  - {kind: replay, at: 65s, age: 3m, target: relay-0}
+  - {kind: migrate, at: 115s, duration: 45s, class: celebrity, toHost: 1, stale: true}
+checks: {convergenceTimeout: 90s, viewsPerAccount: 2, listingFraction: 0.02, deepFraction: 0.001}
+history: {accountFraction: 0.002, readFraction: 0.005}
+windows:
+  - {name: healthy, from: 0s, to: 60s, healthy: true}
+  - {name: replay, from: 60s, to: 115s}
+  - {name: migration, from: 115s, to: 160s}
+  - {name: purge, from: 160s, to: 225s}
+  - {name: machines, from: 225s, to: 280s}
+  - {name: site, from: 280s, to: 325s}
+  - {name: after, from: 325s, to: 340s}
+thresholds:
+  - {figure: write.rate, window: healthy, min: 3920}
+  - {figure: read.rate, window: healthy, min: 60000}
+  - {figure: freshness.p99, window: healthy, max: 2s}
+  - {figure: freshness.popular.p99, window: healthy, max: 2s}
+  - {figure: freshness.delete.p99, window: healthy, max: 2s}
+  - {figure: read.p99, window: healthy, max: 100ms}
+  - {figure: read.failure_ratio, window: healthy, max: 0.0001}
+  - {figure: write.failure_ratio, window: healthy, max: 0.0001}
+  - {figure: repair_all_ms, max: 60s}
+  - {figure: repair.final_commit.max, max: 15s}
+  - {figure: migration.first_post.max, max: 2s}
+  - {figure: purge.p99, max: 2s}
