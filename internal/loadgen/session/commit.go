@@ -118,6 +118,7 @@ func (s *Session) Commit(metric string, scheduled time.Time, id population.ID, o
 	previousHead := account.Head()
 	exchange := s.NewCommit(id, operations)
 	defer exchange.Release()
+	exchange.IsBulk = s.Workload.IsPurged(s.Population.Class(id).Name)
 	s.Host(id).Do(exchange)
 	outcome, rev := s.FinishCommit(exchange, id, operations, scheduled, previousHead)
 	account.Finish(operations, outcome, rev, exchange.Retried)

@@ -30,6 +30,8 @@ type Exchange struct {
 	Payload []byte
 	// Affinity, if not zero, selects the preferred member, as a proxy with sticky sessions does.
 	Affinity uint64
+	// IsBulk keeps the request from the connections of ordinary users, as a spammer has its own.
+	IsBulk bool
 
 	request  fasthttp.Request
 	response fasthttp.Response
@@ -64,7 +66,7 @@ func (e *Exchange) Release() {
 	e.request.Reset()
 	e.response.Reset()
 	e.URI, e.Payload, e.Member, e.Err, e.Retried = e.URI[:0], e.Payload[:0], nil, nil, false
-	e.Affinity = 0
+	e.Affinity, e.IsBulk = 0, false
 	exchangePool.Put(e)
 }
 
@@ -114,7 +116,7 @@ func (e *Exchange) attempt(member *Member) {
 		e.request.SetBodyRaw(e.Payload)
 	}
 	client := member.client
-	if len(e.request.Header.Peek(MinRevHeader)) > 0 {
+	if e.IsBulk || len(e.request.Header.Peek(MinRevHeader)) > 0 {
 		client = member.waitingClient
 	}
 	e.Err = client.Do(&e.request, &e.response)

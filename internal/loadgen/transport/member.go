@@ -37,8 +37,8 @@ type Member struct {
 	host   string
 	scheme string
 	client *fasthttp.HostClient
-	// waitingClient sends the reads with a minimum revision. While a view lags they hold their connections for
-	// seconds, and would otherwise leave none for the reads that it can answer.
+	// waitingClient sends the reads with a minimum revision, and bulk requests. While a node is saturated they hold
+	// their connections for seconds, and would otherwise leave none for the requests that it can answer.
 	waitingClient *fasthttp.HostClient
 	healthClient  *fasthttp.HostClient
 
