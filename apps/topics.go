@@ -67,9 +67,12 @@ func (t topic) extract(post app.Record, emit func(key, value string)) {
 	if len(t.languages) > 0 && !containsAny(listLanguages(post.Value), t.languages) {
 		return
 	}
-	words := splitWords(post.Value.Get("text").Text())
+	var words []string
+	if text := post.Value.Get("text").Text(); len(t.words) > 0 || strings.Contains(text, "#") {
+		words = splitWords(text)
+	}
 	tags := listTags(post.Value, words)
-	isMatch := containsAny(tags, t.tags) || containsAny(normalizeTerms(words), t.words)
+	isMatch := containsAny(tags, t.tags) || len(t.words) > 0 && containsAny(normalizeTerms(words), t.words)
 	if len(t.tags)+len(t.words) == 0 {
 		isMatch = len(t.languages) > 0 || len(tags) > 0
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -38,9 +39,12 @@ import (
 const (
 	recordsPerAccount = 100
 	// The engine's batches have about these sizes under load.
-	snapshotsPerBatch = 10
+	snapshotsPerBatch = 160
+	purgesPerBatch    = 20
 	commitsPerBatch   = 64
 	batchesInFlight   = 4
+	// commitsPerFlush is about what 8,000 commits/s leave in a memtable.
+	commitsPerFlush = 64_000
 )
 
 var (
@@ -113,7 +117,7 @@ type benchmarkPartition struct {
 
 // startBenchmarkPartition returns an active partition without an engine.
 func startBenchmarkPartition(b *testing.B, collection string) *benchmarkPartition {
-	config := Config{DirectoryURL: identitytest.Start(b).URL, Indexes: bsky.Indexes(), Slots: ids.AllSlots, Standby: true}
+	config := Config{DirectoryURL: identitytest.Start(b).URL, Indexes: bsky.Indexes(), Slots: ids.AllSlots, Standby: true, CacheBytes: 2 << 30}
 	member := daemontest.New(b, "indexer", func(node *daemon.Node) (*Indexer, error) { return Open(node, config) })
 	member.Start()
 	p := &benchmarkPartition{population: population{b.N, collection}, b: b, member: member, revisions: make([]int, b.N)}
@@ -216,16 +220,26 @@ func (p *benchmarkPartition) newCommit(account int, ops ...repo.Op) reposync.Cha
 	return reposync.Change{DID: formatDID(account), Previous: newHead(account, revision-1), Head: newHead(account, revision), Ops: ops}
 }
 
-// submitGenerated measures changes that are generated beforehand.
-func (p *benchmarkPartition) submitGenerated(unit string, operationCount, batchSize int, generated []reposync.Change) {
+// submitGenerated measures changes that are generated beforehand. It waits for compactions after each
+// changesPerFlush, as a load below saturation would let them finish, so its rate is not a capacity.
+func (p *benchmarkPartition) submitGenerated(unit string, operationCount, batchSize, changesPerFlush int, generated []reposync.Change) {
+	countWrittenBytes := func() uint64 {
+		return p.member.Service.getStore().Metrics().Total().TableBytesCompacted
+	}
+	startBytes := countWrittenBytes()
 	p.measure(unit, operationCount, func() {
-		p.submitAll(batchSize, func(_ context.Context, changes chan<- reposync.Change) error {
-			for _, change := range generated {
-				changes <- change
-			}
-			return nil
-		})
+		for chunk := range slices.Chunk(generated, changesPerFlush) {
+			p.submitAll(batchSize, func(_ context.Context, changes chan<- reposync.Change) error {
+				for _, change := range chunk {
+					changes <- change
+				}
+				return nil
+			})
+			p.waitForCompactions()
+		}
 	})
+	p.b.ReportMetric(float64(countWrittenBytes()-startBytes)/float64(operationCount), "compacted-B/"+unit)
+	p.b.ReportMetric(float64(p.member.Service.getStore().Metrics().Total().TablesSize)/(1<<20), "store-MiB")
 }
 
 func (p *benchmarkPartition) waitForCompactions() {
@@ -255,12 +269,12 @@ func BenchmarkLive(b *testing.B) {
 	p.backfill()
 	p.waitForCompactions()
 	var commits []reposync.Change
-	for range min(4*b.N, 400_000) {
+	for range 10 * b.N {
 		account := random.IntN(b.N)
 		record := p.newRecord(account, recordsPerAccount+p.revisions[account])
 		commits = append(commits, p.newCommit(account, repo.Op{Action: repo.ActionCreate, Path: record.Path, CID: record.CID, Record: record.Value}))
 	}
-	p.submitGenerated("commit", len(commits), commitsPerBatch, commits)
+	p.submitGenerated("commit", len(commits), commitsPerBatch, commitsPerFlush, commits)
 	p.measureFills("fill", random)
 }
 
@@ -278,7 +292,7 @@ func BenchmarkPurge(b *testing.B) {
 		}
 		commits = append(commits, p.newCommit(account, ops...))
 	}
-	p.submitGenerated("delete", len(commits)*recordsPerAccount, snapshotsPerBatch, commits)
+	p.submitGenerated("delete", len(commits)*recordsPerAccount, purgesPerBatch, commitsPerFlush*2/recordsPerAccount, commits)
 }
 
 // measureFills reads, for 30 random posts, what a page of a cold query node needs.

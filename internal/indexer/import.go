@@ -130,9 +130,7 @@ func (i *importer) convertStep(step scan.Step) repostore.Update {
 		for _, record := range page.Records {
 			writes = append(writes, schema.NewCopy(record))
 		}
-		update := i.newUpdate(&page.Account, writes)
-		update.WasEmpty = page.IsFirst
-		return update
+		return i.newUpdate(&page.Account, writes)
 	}
 	for _, change := range step.Change.Records {
 		if change.Deleted {

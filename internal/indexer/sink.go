@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/indexer/repostore"
+	"mumble.social/mumble/internal/parallel"
 	"mumble.social/mumble/internal/replication"
 	"mumble.social/mumble/internal/repo"
 	"mumble.social/mumble/internal/reposync"
@@ -26,6 +28,8 @@ const (
 	// maxStagingChunks bounds the staged chunks that a live commit can wait behind. The engine
 	// bounds the other snapshots.
 	maxStagingChunks = 2
+	// changesPerWorker is the number of commits to convert that justifies waking another goroutine.
+	changesPerWorker = 128
 	// drainPollInterval is how often a snapshot checks whether the previous one is fully applied.
 	drainPollInterval = 20 * time.Millisecond
 )
@@ -59,14 +63,9 @@ func (s *sink) ScanCheckpoint(start, end string, limit int) (reposync.Checkpoint
 }
 
 func (s *sink) Submit(_ context.Context, batch *reposync.Batch) (func(context.Context) error, error) {
-	updates := make([]repostore.Update, len(batch.Changes))
+	updates := s.convertChanges(batch.Changes)
 	var writeCount int
-	for index := range batch.Changes {
-		change := &batch.Changes[index]
-		updates[index] = s.convertChange(change)
-		if snapshot, ok := change.Snapshot.(*preparedSnapshot); ok {
-			updates[index].Writes, updates[index].UsesStaged = snapshot.writes, snapshot.isStaged
-		}
+	for index := range updates {
 		writeCount += len(updates[index].Writes)
 	}
 	start := time.Now()
@@ -97,10 +96,27 @@ func (s *sink) proposeUpdates(updates []repostore.Update, checkpoint reposync.Ch
 	return append(waits, s.proposeBatch(&repostore.Batch{Updates: updates[start:], Checkpoint: checkpoint}))
 }
 
+// convertChanges is concurrent, because the engine submits all batches on one goroutine.
+func (s *sink) convertChanges(changes []reposync.Change) []repostore.Update {
+	updates := make([]repostore.Update, len(changes))
+	workerCount := max(1, min(len(changes)/changesPerWorker, runtime.GOMAXPROCS(0)))
+	_ = parallel.Run(workerCount, func(worker int) error { // The work returns no error.
+		for index := len(changes) * worker / workerCount; index < len(changes)*(worker+1)/workerCount; index++ {
+			updates[index] = s.convertChange(&changes[index])
+		}
+		return nil
+	})
+	return updates
+}
+
 func (s *sink) convertChange(change *reposync.Change) repostore.Update {
-	update := repostore.Update{DID: change.DID, PreviousHash: repostore.HashHead(change.Previous), Head: change.Head, WasEmpty: !change.Previous.Data.Defined()}
+	update := repostore.Update{DID: change.DID, PreviousHash: repostore.HashHead(change.Previous), Head: change.Head}
 	if identity := change.Identity; identity != nil {
 		update.Identity = &repostore.Identity{Host: identity.Host, SigningKey: identity.SigningKey, ClaimedHandle: identity.Handle}
+	}
+	if snapshot, ok := change.Snapshot.(*preparedSnapshot); ok {
+		update.Writes, update.UsesStaged = snapshot.writes, snapshot.isStaged
+		return update
 	}
 	update.Writes = make([]repostore.Write, len(change.Ops))
 	for index, op := range change.Ops {

@@ -55,6 +55,9 @@ type Config struct {
 	MaxStreamLag time.Duration
 	// AuditGateway, if its BaseURL is set, is the auditgateway.Gateway of another partition.
 	AuditGateway xrpc.Client
+	// IsSinkUnread, if set, reports that nobody reads the sink yet, so that throughput matters more than
+	// the delay of live commits. It must not block.
+	IsSinkUnread func() bool
 	// HeadsOnlyAfter, if positive, reads all relays but the fastest as heads only once they have been
 	// healthy for that long. That halves the traffic from two relays. It is off by default because a
 	// stall of the full relay then reaches readers, for the time of a failover. Turn it on where the

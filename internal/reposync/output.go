@@ -16,6 +16,8 @@ const (
 	maxBatchesInFlight  = 4
 	maxBulkBatchWeight  = 2048
 	maxBulkWeightInSink = 8192 // Bounds how much bulk work a live commit can find ahead of it.
+	// unreadBulkFactor raises those two limits while Config.IsSinkUnread. See journal/parallel-apply.md.
+	unreadBulkFactor = 8
 	// maxQueuedBulkWeight is where repair requests pause. Streams are bounded by their own budgets.
 	maxQueuedBulkWeight = 32 << 10
 	statusChangeWeight  = 64
@@ -44,6 +46,7 @@ type outputQueues struct {
 	nextOrder        uint64
 	queuedBulkWeight int
 	bulkWeightInSink int
+	bulkFactor       int // Multiplies the limits on bulk work.
 	batchesInFlight  int
 	dirtyCursors     []*cursorWindow
 	dirtyQuotas      []*accountQuota
@@ -177,6 +180,9 @@ func (e *Engine) buildBatch() *pendingBatch {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	out := &e.output
+	if out.bulkFactor = 1; e.config.IsSinkUnread != nil && e.config.IsSinkUnread() {
+		out.bulkFactor = unreadBulkFactor
+	}
 	sinceCursors := time.Since(out.cursorsWrittenAt)
 	needsCursors := e.directory.cursor.isDirty || len(out.dirtyCursors) > 0 && sinceCursors >= idleCursorInterval
 	hasItems := out.live.len() > 0 || out.canTakeBulk(0)
@@ -231,7 +237,7 @@ func (out *outputQueues) takeItems(pending *pendingBatch) {
 // canTakeBulk reports whether the next bulk item may join a batch that has batchWeight of bulk.
 // It never overtakes a live item, which might belong to the same repository.
 func (out *outputQueues) canTakeBulk(batchWeight int) bool {
-	return out.bulk.len() > 0 && batchWeight < maxBulkBatchWeight && out.bulkWeightInSink+batchWeight < maxBulkWeightInSink &&
+	return out.bulk.len() > 0 && batchWeight < maxBulkBatchWeight*out.bulkFactor && out.bulkWeightInSink+batchWeight < maxBulkWeightInSink*out.bulkFactor &&
 		(out.live.len() == 0 || out.bulk.front().order < out.live.front().order)
 }
 

@@ -2,6 +2,7 @@ package compact
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"mumble.social/mumble/internal/dagcbor"
 )
@@ -66,9 +67,10 @@ func AppendRecord(dst, record []byte, baseTime int64) []byte {
 	}
 	for index := 1; index < len(commonSkeletons); index++ {
 		if commonSkeletons[index] == string(skeleton) {
-			return append(append(dst, byte(index)), fields...)
+			return append(append(slices.Grow(dst, 1+len(fields)), byte(index)), fields...)
 		}
 	}
+	dst = slices.Grow(dst, 1+binary.MaxVarintLen32+len(skeleton)+len(fields))
 	dst = binary.AppendUvarint(append(dst, inlineSkeleton), uint64(len(skeleton)))
 	return append(append(dst, skeleton...), fields...)
 }

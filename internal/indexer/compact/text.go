@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"strconv"
 	"time"
 
 	"mumble.social/mumble/internal/cid"
@@ -32,15 +33,34 @@ var commonCollections = []string{
 	"app.bsky.feed.post", "app.bsky.feed.repost", "app.bsky.feed.like", "app.bsky.feed.generator", "app.bsky.graph.list",
 }
 
-// timestampLayouts is part of the storage format. Each layout has a different length.
-var timestampLayouts = [...]struct {
-	layout           string
+// timestampLayout is a form of RFC 3339 in UTC.
+type timestampLayout struct {
+	fractionDigits   int
 	unitMicroseconds int64
-}{
-	{"2006-01-02T15:04:05.000Z", 1000},
-	{"2006-01-02T15:04:05Z", 1_000_000},
-	{"2006-01-02T15:04:05.000000Z", 1},
-	{"2006-01-02T15:04:05.000000+00:00", 1},
+	zone             string
+}
+
+// timestampLayouts is part of the storage format. Each layout has a different length.
+var timestampLayouts = [...]timestampLayout{{3, 1000, "Z"}, {0, 1_000_000, "Z"}, {6, 1, "Z"}, {6, 1, "+00:00"}}
+
+// timestampPattern has a zero for each digit of the longest layout, without its zone.
+const (
+	timestampPattern   = "0000-00-00T00:00:00.000000"
+	wholeSecondsLength = len("0000-00-00T00:00:00")
+)
+
+// matches reports whether text has the layout's length, separators and zone, and digits elsewhere.
+func (l *timestampLayout) matches(text []byte) bool {
+	length := wholeSecondsLength + l.fractionDigits + min(l.fractionDigits, 1)
+	if len(text) != length+len(l.zone) || string(text[length:]) != l.zone {
+		return false
+	}
+	for index, character := range text[:length] {
+		if expected := timestampPattern[index]; character != expected && (expected != '0' || character-'0' > 9) {
+			return false
+		}
+	}
+	return true
 }
 
 // packText appends the binary form of text to fields, and returns its marker. If text has no form
@@ -87,28 +107,29 @@ func packCID(fields, text []byte) ([]byte, byte) {
 }
 
 func packTimestamp(fields, text []byte, baseTime int64) ([]byte, byte) {
-	for index, format := range timestampLayouts {
-		if len(format.layout) != len(text) {
-			continue
-		}
-		parsed, err := time.Parse(time.RFC3339, string(text))
-		if err != nil {
-			break
-		}
-		distance := parsed.UnixMicro()/format.unitMicroseconds - baseTime/format.unitMicroseconds
-		code := distance<<2 | int64(index)
-		var formatted [40]byte
-		if bytes.Equal(appendTimestampText(formatted[:0], code, baseTime), text) {
-			return binary.AppendVarint(fields, code), markerTimestamp
+	for index := range timestampLayouts {
+		layout := &timestampLayouts[index]
+		var parsed time.Time
+		if layout.matches(text) && parsed.UnmarshalText(text) == nil {
+			distance := parsed.UnixMicro()/layout.unitMicroseconds - baseTime/layout.unitMicroseconds
+			return binary.AppendVarint(fields, distance<<2|int64(index)), markerTimestamp
 		}
 	}
 	return fields, 0
 }
 
+// appendTimestampText adds the fraction itself, because time formats only RFC3339 quickly.
 func appendTimestampText(dst []byte, code, baseTime int64) []byte {
-	format := timestampLayouts[code&3]
-	microseconds := (code>>2 + baseTime/format.unitMicroseconds) * format.unitMicroseconds
-	return time.UnixMicro(microseconds).UTC().AppendFormat(dst, format.layout)
+	layout := &timestampLayouts[code&3]
+	instant := time.UnixMicro((code>>2 + baseTime/layout.unitMicroseconds) * layout.unitMicroseconds).UTC()
+	dst = instant.AppendFormat(dst, time.RFC3339)
+	dst = dst[:len(dst)-len("Z")]
+	if layout.fractionDigits > 0 {
+		start := len(dst)
+		dst = strconv.AppendInt(dst, int64(1_000_000+instant.Nanosecond()/1000), 10)[:start+1+layout.fractionDigits]
+		dst[start] = '.' // It replaces the leading 1, which keeps the fraction's zeros.
+	}
+	return append(dst, layout.zone...)
 }
 
 // unpackText appends the CBOR text string of the first field, and returns the remaining fields.

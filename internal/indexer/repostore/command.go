@@ -3,6 +3,7 @@ package repostore
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -46,8 +47,6 @@ type Update struct {
 	// UsesStaged makes the staged writes of DID part of this update. The account is withheld until
 	// a job has applied them all.
 	UsesStaged bool
-	// WasEmpty is a hint that the repository had no records, so that none of its rows are prefetched.
-	WasEmpty bool
 }
 
 // Identity is the part of an account's identity that a view serves.
@@ -122,6 +121,21 @@ const (
 	kindControl
 )
 
+// estimateBytes is usually a little above the size of the encoding.
+func (b *Batch) estimateBytes() (sizeBytes int) {
+	const updateBytes, identityBytes, writeBytes = 32 + reposync.MaxHeadBytes, 128, 16
+	for index := range b.Updates {
+		update := &b.Updates[index]
+		if sizeBytes += updateBytes; update.Identity != nil {
+			sizeBytes += identityBytes
+		}
+		for index := range update.Writes {
+			sizeBytes += writeBytes + len(update.Writes[index].path) + len(update.Writes[index].row.packed)
+		}
+	}
+	return sizeBytes
+}
+
 // Encode returns the command's form in the log.
 func (c *Command) Encode() ([]byte, error) {
 	e := &wire.Encoder{}
@@ -130,6 +144,7 @@ func (c *Command) Encode() ([]byte, error) {
 	switch {
 	case c.Batch != nil:
 		e.PutByte(kindBatch)
+		e.Buffer = slices.Grow(e.Buffer, c.Batch.estimateBytes())
 		e.PutInt(c.Batch.Number)
 		wire.PutList(e, c.Batch.Updates, putUpdate)
 		e.Buffer = c.Batch.Checkpoint.Append(e.Buffer)
@@ -187,7 +202,7 @@ func putUpdate(e *wire.Encoder, update *Update) {
 	e.PutUint64(update.PreviousHash)
 	e.Buffer = update.Head.Append(e.Buffer)
 	identity := update.Identity
-	e.PutFlags(update.UsesStaged, update.WasEmpty, identity != nil)
+	e.PutFlags(update.UsesStaged, identity != nil)
 	if identity != nil {
 		e.PutString(identity.Host)
 		e.PutKey(identity.SigningKey)
@@ -200,7 +215,7 @@ func putUpdate(e *wire.Encoder, update *Update) {
 func readUpdate(d *wire.Decoder, update *Update) {
 	update.DID, update.PreviousHash, update.Head = d.ReadDID(), d.ReadUint64(), wire.ReadWith(d, reposync.DecodeHead)
 	var hasIdentity bool
-	d.ReadFlags(&update.UsesStaged, &update.WasEmpty, &hasIdentity)
+	d.ReadFlags(&update.UsesStaged, &hasIdentity)
 	if hasIdentity {
 		update.Identity = &Identity{Host: d.ReadString(), SigningKey: d.ReadKey(), ClaimedHandle: d.ReadString()}
 		d.ReadFlags(&update.Identity.IsHandleVerified)

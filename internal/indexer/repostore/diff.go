@@ -111,10 +111,10 @@ func (d *recordDiffer) putRecord(record viewstate.Record) error {
 }
 
 // PrepareWrite extracts the entries of a write from DiffRecords, during the call of visit. It is
-// optional, and saves Machine.Apply from unpacking the record again.
+// optional, and takes that work from Machine.Apply.
 func (s *Schema) PrepareWrite(write *Write) {
 	if !write.isDeleted {
-		write.record.Value = bytes.Clone(write.record.Value)
 		s.attachRecord(write, write.record)
+		write.record.Value = nil // Only the feed needs it, which a backfill does not write.
 	}
 }

@@ -40,11 +40,19 @@ func decodeRecordRow(path string, value []byte) (recordRow, error) {
 	return recordRow{sortTime: header>>1 + compact.GetPathTime(path), hasRawCodec: header&1 == 1, packed: value[size:]}, nil
 }
 
-func (row recordRow) unpack(did ids.DID, path string) (viewstate.Record, error) {
+func (row recordRow) unpackValue(did ids.DID, path string) ([]byte, error) {
 	const usualGrowthBytes = 192
 	value, err := compact.UnpackRecord(make([]byte, 0, len(row.packed)+usualGrowthBytes), row.packed, compact.GetPathTime(path))
 	if err != nil {
-		return viewstate.Record{}, fmt.Errorf("stored record %s/%s: %w", did, path, err)
+		return nil, fmt.Errorf("stored record %s/%s: %w", did, path, err)
+	}
+	return value, nil
+}
+
+func (row recordRow) unpack(did ids.DID, path string) (viewstate.Record, error) {
+	value, err := row.unpackValue(did, path)
+	if err != nil {
+		return viewstate.Record{}, err
 	}
 	record := viewstate.Record{DID: did, Path: path, Value: value, SortTime: row.sortTime}
 	if row.hasRawCodec {
@@ -92,7 +100,7 @@ type Write struct {
 
 	// The remaining fields are derived from those above, and are not encoded.
 	isPrepared bool
-	record     viewstate.Record
+	record     viewstate.Record // Its Value may be nil.
 	entries    []extractedEntry
 }
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
 
@@ -128,26 +129,34 @@ func (s *Schema) extractFrom(indexes []*indexSchema, record viewstate.Record) []
 	if len(indexes) == 0 {
 		return nil
 	}
-	collector := &entryCollector{}
+	collector := collectorPool.Get().(*entryCollector)
+	collector.entries = collector.entries[:0]
 	defer func() {
+		defer collectorPool.Put(collector)
 		if cause := recover(); cause != nil {
 			s.logger.Error("index function panicked", "index", collector.index.Name, "did", record.DID, "path", record.Path, "error", cause)
 		}
 	}()
 	record.SortTime = 0
-	emit := collector.add
 	for _, index := range indexes {
 		collector.index, collector.start = index, len(collector.entries)
-		index.Extract(record, emit)
+		index.Extract(record, collector.emit)
 	}
-	return collector.entries
+	return append([]extractedEntry(nil), collector.entries...)
 }
 
 type entryCollector struct {
 	entries []extractedEntry
 	index   *indexSchema
-	start   int // entries[start:] belong to index.
+	start   int                            // entries[start:] belong to index.
+	emit    func(key string, value []byte) // The method add, which would otherwise be allocated for each record.
 }
+
+var collectorPool = sync.Pool{New: func() any {
+	collector := new(entryCollector)
+	collector.emit = collector.add
+	return collector
+}}
 
 func (c *entryCollector) add(key string, value []byte) {
 	own := c.entries[c.start:]

@@ -184,6 +184,12 @@ func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
 		w.tx.Set(key, w.buffer)
 	}
 	if w.isPublished {
+		if !write.isDeleted && record.Value == nil {
+			var err error
+			if record.Value, err = write.row.unpackValue(did, write.path); err != nil {
+				return err
+			}
+		}
 		w.change.Records = append(w.change.Records, viewstate.RecordChange{Record: record, Deleted: write.isDeleted})
 	}
 	if !w.hasValidEntries || !w.account.isIndexed(key[pathStart:]) {
