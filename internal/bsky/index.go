@@ -1,6 +1,7 @@
 package bsky
 
 import (
+	"slices"
 	"strings"
 	"unicode"
 
@@ -44,14 +45,14 @@ func Indexes() []viewstate.Index {
 	return []viewstate.Index{
 		IndexLikes:      {Name: "likes", Collections: []string{LikeCollection}, Distinct: true, Extract: extractSubjectURI},
 		IndexReposts:    {Name: "reposts", Collections: []string{RepostCollection}, Distinct: true, Extract: extractSubjectURI},
-		IndexReplies:    {Name: "replies", Collections: posts, Extract: forPosts(extractParent)},
-		IndexQuotes:     {Name: "quotes", Collections: posts, Extract: forPosts(extractQuote)},
+		IndexReplies:    {Name: "replies", Collections: posts, Extract: forPosts(extractParent, "reply")},
+		IndexQuotes:     {Name: "quotes", Collections: posts, Extract: forPosts(extractQuote, "embed")},
 		IndexFollows:    {Name: "follows", Collections: []string{FollowCollection}, Distinct: true, Extract: extractSubjectDID},
 		IndexBlocks:     {Name: "blocks", Collections: []string{BlockCollection}, Distinct: true, Extract: extractSubjectDID},
 		IndexAuthorFeed: {Name: "authorFeed", Collections: []string{PostCollection, RepostCollection}, Local: true, Uncounted: true, Extract: extractFeedItem},
-		IndexMediaFeed:  {Name: "mediaFeed", Collections: posts, Local: true, Uncounted: true, Extract: forPosts(extractMediaItem)},
+		IndexMediaFeed:  {Name: "mediaFeed", Collections: posts, Local: true, Uncounted: true, Extract: forPosts(extractMediaItem, "embed")},
 		IndexPosts:      {Name: "posts", Collections: posts, Local: true, Uncounted: true, Extract: forPosts(extractAuthor)},
-		IndexMentions:   {Name: "mentions", Collections: posts, Uncounted: true, Extract: forPosts(extractMentions)},
+		IndexMentions:   {Name: "mentions", Collections: posts, Uncounted: true, Extract: forPosts(extractMentions, "reply", "embed", "facets")},
 		IndexLatest:     {Name: "latest", Collections: posts, Uncounted: true, Extract: forPosts(extractLatest)},
 		IndexNames:      {Name: "names", Collections: []string{ProfileCollection}, Uncounted: true, Extract: extractNamePrefixes},
 	}
@@ -59,9 +60,13 @@ func Indexes() []viewstate.Index {
 
 type emitFunc = func(key string, value []byte)
 
-// forPosts returns an extractor that calls extract for valid posts only.
-func forPosts(extract func(viewstate.Record, Post, emitFunc)) func(viewstate.Record, emitFunc) {
+// forPosts returns an extractor that calls extract for valid posts only. If extract emits nothing
+// for a post that has none of some fields, naming them as sourceFields saves parsing such a post.
+func forPosts(extract func(viewstate.Record, Post, emitFunc), sourceFields ...string) func(viewstate.Record, emitFunc) {
 	return func(record viewstate.Record, emit emitFunc) {
+		if len(sourceFields) > 0 && !slices.ContainsFunc(sourceFields, func(field string) bool { return dagcbor.Value(record.Value).Get(field).Exists() }) {
+			return
+		}
 		if post, isValid := ParsePost(record); isValid {
 			extract(record, post, emit)
 		}

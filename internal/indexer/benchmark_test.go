@@ -38,9 +38,10 @@ import (
 
 const (
 	recordsPerAccount = 100
+	// spammerCount is the number of leading accounts that BenchmarkPurge gives posts.
+	spammerCount = 20
 	// The engine's batches have about these sizes under load.
 	snapshotsPerBatch = 160
-	purgesPerBatch    = 20
 	commitsPerBatch   = 64
 	batchesInFlight   = 4
 	// commitsPerFlush is about what 8,000 commits/s leave in a memtable.
@@ -82,22 +83,23 @@ func formatPostURI(account, number int) string {
 func (p population) newRecord(account, number int) reposync.Record {
 	random := rand.New(rand.NewPCG(uint64(number), uint64(account)+1<<32))
 	tid, target := newRecordTime(account, number), int(float64(p.accountCount)*math.Pow(random.Float64(), 3))
-	value := dagcbor.AppendText(dagcbor.AppendText(dagcbor.AppendMapHeader(make([]byte, 0, 256), 3), "$type"), p.collection)
-	switch p.collection {
-	case bsky.PostCollection:
-		value = dagcbor.AppendText(dagcbor.AppendText(dagcbor.AppendMapHeader(nil, 3), "text"), fmt.Sprintf("%x", hashNumbers(account, number)))
-		value = dagcbor.AppendText(dagcbor.AppendText(value, "$type"), p.collection)
-	case bsky.FollowCollection:
-		value = dagcbor.AppendText(dagcbor.AppendText(value, "subject"), formatDID(target))
-	default:
-		value = dagcbor.AppendText(value, "subject")
+	return newRecord(p.collection, tid, func(value []byte) []byte {
+		value = dagcbor.AppendText(dagcbor.AppendText(dagcbor.AppendText(value, "$type"), p.collection), "subject")
+		if p.collection == bsky.FollowCollection {
+			return dagcbor.AppendText(value, formatDID(target))
+		}
 		post := random.IntN(recordsPerAccount / 6) // Real traffic has about six likes per post.
 		value = dagcbor.AppendText(dagcbor.AppendText(dagcbor.AppendMapHeader(value, 2), "cid"), cid.FromCBORDigest(hashNumbers(target, post)).String())
-		value = dagcbor.AppendText(dagcbor.AppendText(value, "uri"), formatPostURI(target, post))
-	}
-	createdAt := tid.Time().Add(-time.Duration(random.IntN(500)) * time.Millisecond)
-	value = dagcbor.AppendText(dagcbor.AppendText(value, "createdAt"), createdAt.Format("2006-01-02T15:04:05.000Z"))
-	return reposync.Record{Path: p.collection + "/" + tid.String(), CID: cid.SumCBOR(value), Value: value}
+		return dagcbor.AppendText(dagcbor.AppendText(value, "uri"), formatPostURI(target, post))
+	})
+}
+
+// newRecord returns a record with the two fields of appendFields, and a creation time shortly before tid.
+func newRecord(collection string, tid ids.TID, appendFields func(value []byte) []byte) reposync.Record {
+	createdAt := tid.Time().Add(-time.Duration(tid>>10%500) * time.Millisecond)
+	value := dagcbor.AppendText(appendFields(dagcbor.AppendMapHeader(make([]byte, 0, 256), 3)), "createdAt")
+	value = dagcbor.AppendText(value, createdAt.Format("2006-01-02T15:04:05.000Z"))
+	return reposync.Record{Path: collection + "/" + tid.String(), CID: cid.SumCBOR(value), Value: value}
 }
 
 func newHead(account, revision int) reposync.Head {
@@ -120,7 +122,7 @@ func startBenchmarkPartition(b *testing.B, collection string) *benchmarkPartitio
 	config := Config{DirectoryURL: identitytest.Start(b).URL, Indexes: bsky.Indexes(), Slots: ids.AllSlots, Standby: true, CacheBytes: 2 << 30}
 	member := daemontest.New(b, "indexer", func(node *daemon.Node) (*Indexer, error) { return Open(node, config) })
 	member.Start()
-	p := &benchmarkPartition{population: population{b.N, collection}, b: b, member: member, revisions: make([]int, b.N)}
+	p := &benchmarkPartition{population: population{max(b.N, spammerCount+1), collection}, b: b, member: member, revisions: make([]int, b.N+spammerCount+1)}
 	daemontest.WaitUntil(b, "the partition has a session", func() error {
 		if member.Service.session.Load() == nil {
 			return errors.New("it has none")
@@ -220,6 +222,21 @@ func (p *benchmarkPartition) newCommit(account int, ops ...repo.Op) reposync.Cha
 	return reposync.Change{DID: formatDID(account), Previous: newHead(account, revision-1), Head: newHead(account, revision), Ops: ops}
 }
 
+func (p *benchmarkPartition) newLike(random *rand.Rand) reposync.Change {
+	account := spammerCount + random.IntN(p.accountCount-spammerCount)
+	record := p.newRecord(account, recordsPerAccount+p.revisions[account])
+	return p.newCommit(account, repo.Op{Action: repo.ActionCreate, Path: record.Path, CID: record.CID, Record: record.Value})
+}
+
+func (p *benchmarkPartition) submitChanges(batchSize int, generated []reposync.Change) {
+	p.submitAll(batchSize, func(_ context.Context, changes chan<- reposync.Change) error {
+		for _, change := range generated {
+			changes <- change
+		}
+		return nil
+	})
+}
+
 // submitGenerated measures changes that are generated beforehand. It waits for compactions after each
 // changesPerFlush, as a load below saturation would let them finish, so its rate is not a capacity.
 func (p *benchmarkPartition) submitGenerated(unit string, operationCount, batchSize, changesPerFlush int, generated []reposync.Change) {
@@ -229,12 +246,7 @@ func (p *benchmarkPartition) submitGenerated(unit string, operationCount, batchS
 	startBytes := countWrittenBytes()
 	p.measure(unit, operationCount, func() {
 		for chunk := range slices.Chunk(generated, changesPerFlush) {
-			p.submitAll(batchSize, func(_ context.Context, changes chan<- reposync.Change) error {
-				for _, change := range chunk {
-					changes <- change
-				}
-				return nil
-			})
+			p.submitChanges(batchSize, chunk)
 			p.waitForCompactions()
 		}
 	})
@@ -270,29 +282,54 @@ func BenchmarkLive(b *testing.B) {
 	p.waitForCompactions()
 	var commits []reposync.Change
 	for range 10 * b.N {
-		account := random.IntN(b.N)
-		record := p.newRecord(account, recordsPerAccount+p.revisions[account])
-		commits = append(commits, p.newCommit(account, repo.Op{Action: repo.ActionCreate, Path: record.Path, CID: record.CID, Record: record.Value}))
+		commits = append(commits, p.newLike(random))
 	}
 	p.submitGenerated("commit", len(commits), commitsPerBatch, commitsPerFlush, commits)
 	p.measureFills("fill", random)
 }
 
-// BenchmarkPurge deletes the posts of half of the accounts, one commit per account.
-func BenchmarkPurge(b *testing.B) {
-	p := startBenchmarkPartition(b, bsky.PostCollection)
-	p.backfill()
-	p.waitForCompactions()
-	var commits []reposync.Change
-	for account := range b.N/2 + 1 {
-		var ops []repo.Op
-		for number := range recordsPerAccount {
-			record := p.newRecord(account, number)
-			ops = append(ops, repo.Op{Action: repo.ActionDelete, Path: record.Path, Prev: record.CID})
-		}
-		commits = append(commits, p.newCommit(account, ops...))
+// newSpamOperations returns the creations of an account's posts, one per second, and their deletions in random order.
+func newSpamOperations(account, postCount int, random *rand.Rand) (creations, deletions []repo.Op) {
+	for number := range postCount {
+		tid := ids.NewTID(historyStart.Add(time.Duration(number)*time.Second), uint(account%1024))
+		record := newRecord(bsky.PostCollection, tid, func(value []byte) []byte {
+			value = dagcbor.AppendText(dagcbor.AppendText(value, "text"), fmt.Sprintf("%x", hashNumbers(account, number)))
+			return dagcbor.AppendText(dagcbor.AppendText(value, "$type"), bsky.PostCollection)
+		})
+		creations = append(creations, repo.Op{Action: repo.ActionCreate, Path: record.Path, CID: record.CID, Record: record.Value})
+		deletions = append(deletions, repo.Op{Action: repo.ActionDelete, Path: record.Path, Prev: record.CID})
 	}
-	p.submitGenerated("delete", len(commits)*recordsPerAccount, purgesPerBatch, commitsPerFlush*2/recordsPerAccount, commits)
+	random.Shuffle(postCount, func(a, b int) { deletions[a], deletions[b] = deletions[b], deletions[a] })
+	return creations, deletions
+}
+
+// BenchmarkPurge deletes 50 scattered posts per account from 20 of them, with 8 likes for each 50 deletes.
+func BenchmarkPurge(b *testing.B) {
+	const deletesPerCommit, likesPerPurgeCommit = 200, 32
+	p, random := startBenchmarkPartition(b, bsky.LikeCollection), rand.New(rand.NewPCG(1, 2))
+	p.backfill()
+	postCount := 50 * b.N / spammerCount
+	var commits []reposync.Change
+	var deletions [spammerCount][]repo.Op
+	for account := range spammerCount {
+		var creations []repo.Op
+		creations, deletions[account] = newSpamOperations(account, postCount, random)
+		for ops := range slices.Chunk(creations, deletesPerCommit) {
+			commits = append(commits, p.newCommit(account, ops...))
+		}
+	}
+	p.submitChanges(10, commits)
+	p.check(p.member.Service.getStore().Compact(b.Context(), []byte{0}, []byte{0xff}, true))
+	commits = nil
+	for start := 0; start < postCount; start += deletesPerCommit {
+		for account := range spammerCount {
+			commits = append(commits, p.newCommit(account, deletions[account][start:min(start+deletesPerCommit, postCount)]...))
+			for range likesPerPurgeCommit {
+				commits = append(commits, p.newLike(random))
+			}
+		}
+	}
+	p.submitGenerated("delete", spammerCount*postCount, 4*likesPerPurgeCommit, commitsPerFlush/3, commits)
 }
 
 // measureFills reads, for 30 random posts, what a page of a cold query node needs.

@@ -1,18 +1,38 @@
 package repostore
 
 import (
+	"math"
+	"runtime"
+
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
-// maxBaseLevelBytes bounds what each compaction of level 0 rewrites: the keys are random, so a flush
-// of a few megabytes overlaps the whole base level. See journal/parallel-commit.md.
-const maxBaseLevelBytes = 128 << 20
+// See journal/view-compaction.md for the measurements behind these values.
+const (
+	// maxBaseLevelBytes bounds what each compaction of level 0 rewrites: the keys are random, so a flush
+	// of a few megabytes overlaps the whole base level.
+	maxBaseLevelBytes = 128 << 20
+	// levelZeroFlushes share one rewrite of the base level. Each of them adds a seek to every read.
+	levelZeroFlushes = 3
+	// blockBytes halves the system calls and wakeups of a compaction, against Pebble's default.
+	blockBytes = 8 << 10
+	// minReductionPercent is low, because a block of hashes shrinks by only a tenth.
+	minReductionPercent = 3
+)
 
-// TuneOptions adjusts Pebble's options to the tables of this package. The last level holds about
-// nine tenths of the data and is rewritten least often, so it alone is worth Zstandard, which
-// saves 8% per like and 12% per follow. See journal/view-storage-layout.md.
+// TuneOptions adjusts Pebble's options to the tables of this package.
 func TuneOptions(options *pebble.Options) {
+	compression := *sstable.MinLZCompression
+	compression.MinReductionPercent, compression.OtherBlocks = minReductionPercent, sstable.NoCompression.OtherBlocks
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return &compression } // Lower levels inherit both.
+	options.Levels[0].BlockSize = blockBytes
 	options.LBaseMaxBytes = min(options.LBaseMaxBytes, maxBaseLevelBytes)
-	options.Levels[len(options.Levels)-1].Compression = func() *sstable.CompressionProfile { return sstable.ZstdCompression }
+	options.L0CompactionThreshold = 2 * levelZeroFlushes // Pebble counts each sublevel twice.
+	// Pebble runs more than one compaction only while it is behind, as in a backfill.
+	options.CompactionConcurrencyRange = func() (int, int) { return 1, max(2, runtime.GOMAXPROCS(0)/2) }
+	// By default each flush of a purge is pushed through all levels at once, on all of those goroutines.
+	// Reader.CompactDeletedRanges does that only where tombstones slow down reads.
+	options.Experimental.TombstoneDenseCompactionThreshold = math.Inf(1)
+	options.Experimental.CompactionGarbageFractionForMaxConcurrency = func() float64 { return 0 }
 }

@@ -57,8 +57,7 @@ func selectDirection(isDescending bool) (first, next func(*pebble.Iterator) bool
 }
 
 // CompactDeletedRanges compacts the ranges in which reads step over many deleted rows, until ctx
-// is canceled. Pebble finds such ranges by itself only after they have left the memtable, and only
-// if they are a tenth of their file.
+// is canceled. Other tombstones stay until ordinary compactions reach them.
 func (r *Reader) CompactDeletedRanges(ctx context.Context, db *pebble.DB) error {
 	for {
 		select {
