@@ -1,7 +1,6 @@
 package repostore
 
 import (
-	"math"
 	"runtime"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -33,6 +32,6 @@ func TuneOptions(options *pebble.Options) {
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, max(2, runtime.GOMAXPROCS(0)/2) }
 	// By default each flush of a purge is pushed through all levels at once, on all of those goroutines.
 	// Reader.CompactDeletedRanges does that only where tombstones slow down reads.
-	options.Experimental.TombstoneDenseCompactionThreshold = math.Inf(1)
+	options.Experimental.TombstoneDenseCompactionThreshold = 2 // Of a ratio that is at most 1.
 	options.Experimental.CompactionGarbageFractionForMaxConcurrency = func() float64 { return 0 }
 }
