@@ -18,3 +18,11 @@ func verifyK256(point, digest, signature []byte) bool {
 	key, err := secec.NewPublicKey(point)
 	return err == nil && key.Verify(digest, signature, k256Options)
 }
+
+func decompressK256(coordinates *[64]byte, compressed []byte) bool {
+	key, err := secec.NewPublicKey(compressed)
+	if err == nil {
+		copy(coordinates[:], key.Bytes()[1:])
+	}
+	return err == nil
+}

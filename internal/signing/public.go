@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/mr-tron/base58"
-	"gitlab.com/yawning/secp256k1-voi/secec"
 )
 
 // Curve selects an elliptic curve. Its values are part of the binary forms of keys.
@@ -102,11 +101,9 @@ func ParseCompressed(curve Curve, compressed []byte) (PublicKey, error) {
 	}
 	key := PublicKey{curve: curve}
 	if curve == K256 {
-		parsed, err := secec.NewPublicKey(compressed)
-		if err != nil {
+		if !decompressK256(&key.coordinates, compressed) {
 			return PublicKey{}, errors.New("the point is not on K-256")
 		}
-		copy(key.coordinates[:], parsed.Bytes()[1:])
 		return key, nil
 	}
 	x, y := elliptic.UnmarshalCompressed(elliptic.P256(), compressed)
