@@ -1,6 +1,6 @@
 // Package directory is a did:plc server on a replicated state machine.
 //
-// Request handlers verify signatures concurrently, and the state machine
+// Signatures of concurrent requests are verified in batches, and the state machine
 // applies the ordering rules one operation at a time. Every read is
 // linearizable, which the identity barrier of relays and views depends on.
 package directory
@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
 
 	"mumble.social/mumble/internal/daemon"
 	"mumble.social/mumble/internal/ratelimit"
@@ -30,6 +31,7 @@ type Directory struct {
 	node        *daemon.Node
 	machine     *machine
 	clock       *clock
+	signers     signerFinder
 	submissions *prometheus.CounterVec
 	subscribers atomic.Int64
 	// submissionLimiter is nil if rate limits are disabled.
@@ -38,7 +40,7 @@ type Directory struct {
 
 // Open opens the member's storage and registers its routes.
 func Open(node *daemon.Node, config Config) (*Directory, error) {
-	d := &Directory{node: node, machine: newMachine(), clock: newClock(node.Now)}
+	d := &Directory{node: node, machine: newMachine(), clock: newClock(node.Now), signers: signerFinder{make(chan signerRequest)}}
 	if !config.DisableRateLimits {
 		d.submissionLimiter = ratelimit.New(submissionPolicy)
 	}
@@ -61,6 +63,18 @@ func Open(node *daemon.Node, config Config) (*Directory, error) {
 	router.HandleFunc("GET /export/updates", d.serveUpdates)
 	router.HandleFunc("GET /export/stream", d.serveStream)
 	return d, nil
+}
+
+// Run implements daemon.Service.
+func (d *Directory) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks errgroup.Group
+	tasks.Go(func() error { return d.signers.run(ctx) })
+	tasks.Go(func() error {
+		defer cancel()
+		return d.Group.Run(ctx)
+	})
+	return tasks.Wait()
 }
 
 // readLatest calls read with a state that includes every operation acknowledged before the call.

@@ -58,7 +58,7 @@ func (d *Directory) submit(r *http.Request) error {
 		return err
 	}
 	proposed := &submission{DID: hash.DID(), IfMatch: r.Header.Get("If-Match"), ReceivedAtMs: d.clock.readMilliseconds(), parsed: operation}
-	if proposed.Signer, err = findSigner(chain, proposed.DID, operation); err != nil {
+	if proposed.Signer, err = d.findSigner(r.Context(), chain, proposed.DID, operation); err != nil {
 		return err
 	}
 	return d.propose(r.Context(), proposed)
@@ -80,16 +80,16 @@ func (d *Directory) readChainFor(ctx context.Context, hash plc.DIDHash, operatio
 	return chain, err
 }
 
-func findSigner(chain plc.Chain, did ids.DID, operation *plc.Operation) (string, error) {
+func (d *Directory) findSigner(ctx context.Context, chain plc.Chain, did ids.DID, operation *plc.Operation) (string, error) {
 	keys, err := chain.FindAuthorizedKeys(did, operation)
 	if err != nil {
 		return "", xrpc.InvalidRequest("%v", err)
 	}
-	signer := operation.FindSigner(keys)
-	if signer == "" {
+	signer, err := d.signers.findSigner(ctx, operation, keys)
+	if err == nil && signer == "" {
 		return "", xrpc.InvalidRequest("the signature is not from one of the authorized rotation keys %v", keys)
 	}
-	return signer, nil
+	return signer, err
 }
 
 func (d *Directory) propose(ctx context.Context, proposed *submission) (err error) {
