@@ -50,12 +50,13 @@ func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
 	if r.storage, err = openStorage(node, config); err != nil {
 		return nil, err
 	}
-	r.identities, err = identity.OpenMirror(node, identity.Config{DirectoryURL: config.DirectoryURL, Slots: ids.AllSlots, CacheBytes: config.CacheBytes / 4})
+	// Most of the memory caches rows, which are ten times cheaper to read than the stores' blocks.
+	r.identities, err = identity.OpenMirror(node, identity.Config{DirectoryURL: config.DirectoryURL, Slots: ids.AllSlots, CacheBytes: config.CacheBytes / 2})
 	if err != nil {
 		return nil, errors.Join(err, r.storage.close())
 	}
 	r.engine, err = reposync.NewEngine(node, reposync.Config{
-		Mirror: r.identities, Metrics: reposync.NewMetrics(node), Slots: ids.AllSlots, CacheBytes: config.CacheBytes / 4,
+		Mirror: r.identities, Metrics: reposync.NewMetrics(node), Slots: ids.AllSlots, CacheBytes: config.CacheBytes / 8 * 3,
 	}, r.storage)
 	if err == nil {
 		r.hosts, err = loadHostTable(r.storage.db, r.engine, config)

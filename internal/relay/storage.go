@@ -46,7 +46,7 @@ func openStorage(node *daemon.Node, config Config) (*storage, error) {
 		return nil, err
 	}
 	s.db, err = store.Open(store.Options{
-		FS: node.FS, Dir: node.FS.PathJoin(node.DataDir, "store"), Logger: node.Logger, CacheBytes: config.CacheBytes / 2,
+		FS: node.FS, Dir: node.FS.PathJoin(node.DataDir, "store"), Logger: node.Logger, CacheBytes: config.CacheBytes / 8,
 		OnFailure: func(err error) {
 			select {
 			case s.failures <- err:
