@@ -36,7 +36,7 @@ func (d *Directory) serveExport(w http.ResponseWriter, r *http.Request) error {
 		return err
 	})
 	if err == nil {
-		page.Write(w)
+		page.Write(w, r)
 	}
 	return err
 }
@@ -60,7 +60,7 @@ func (d *Directory) serveExportByTime(w http.ResponseWriter, r *http.Request, qu
 		return err
 	})
 	if err == nil {
-		page.Write(w)
+		page.Write(w, r)
 	}
 	return err
 }

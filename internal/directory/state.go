@@ -57,6 +57,8 @@ type entryHeader struct {
 	CreatedAtMs int64
 }
 
+var entryHeaderBytes = binary.Size(entryHeader{})
+
 // storedEntry is an entry of the log, which never changes.
 type storedEntry struct {
 	entryHeader
@@ -131,25 +133,29 @@ func (s state) getAuditEntry(stored storedEntry) (entry plc.Entry, err error) {
 	return entry, err
 }
 
-// maxPageBytes ends a page of unusually large operations early.
-const maxPageBytes = 16 << 20
+const (
+	// maxPageBytes ends a page of unusually large operations early.
+	maxPageBytes = 16 << 20
+	// maxScannedBytes bounds the time that a page of few slots takes.
+	maxScannedBytes = 64 << 20
+)
 
 // readPage returns the lines of up to request.Count entries, and the sequence
 // number of the last. The slot filter spares the first and the last entry,
 // because a mirror anchors consecutive pages on them.
 func (s state) readPage(request plc.ExportRequest, head logHead) (lines [][]byte, lastSeq int64, err error) {
 	lastSeq = request.After
-	var scannedBytes int
+	var scannedBytes, pageBytes int
 	err = store.Scan(s.reader, makeBoundsAfter(prefixEntry, request.After), func(_, value []byte) error {
 		lastSeq++
-		entry, err := decodeEntry(lastSeq, value)
-		if err != nil {
-			return err
+		if len(value) < entryHeaderBytes {
+			return fmt.Errorf("%w: entry %d has %d bytes", errCorruptValue, lastSeq, len(value))
 		}
 		scannedBytes += len(value)
-		isLast := lastSeq == head.Seq || lastSeq-request.After >= int64(request.Count) || scannedBytes >= maxPageBytes
-		if request.Slots == nil || request.Slots.Contains(int(entry.Slot)) || len(lines) == 0 || isLast {
-			lines = append(lines, bytes.Clone(entry.line))
+		isLast := lastSeq == head.Seq || len(lines)+1 >= request.Count || pageBytes >= maxPageBytes || scannedBytes >= maxScannedBytes
+		slot := int(binary.BigEndian.Uint16(value)) // Decoding the whole header would dominate a filtered scan.
+		if request.Slots == nil || request.Slots.Contains(slot) || len(lines) == 0 || isLast {
+			lines, pageBytes = append(lines, bytes.Clone(value[entryHeaderBytes:])), pageBytes+len(value)
 		}
 		if isLast {
 			return store.ErrStopScan

@@ -2,6 +2,7 @@ package identity
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -9,11 +10,41 @@ import (
 	"mumble.social/mumble/internal/plc"
 )
 
+const (
+	// maxOverlappedEntries is the size of a page above which reads of the directory do not overlap for busyPeriod.
+	maxOverlappedEntries = 16
+	busyPeriod           = 2 * idleReadInterval
+	// busyPageCount is small enough for the timeout of a barrier.
+	busyPageCount = 4096
+)
+
+// isBusy reports whether the directory has recently had many new entries.
+func (m *Mirror) isBusy() bool {
+	busyAt := m.busyAt.Load()
+	return busyAt != nil && time.Since(*busyAt) < busyPeriod
+}
+
+// selectSlots returns the slots to read in a large page. A gateway needs those of its callers too.
+func (m *Mirror) selectSlots() *ids.SlotRange {
+	if m.tail.hasReaders() {
+		return new(ids.AllSlots)
+	}
+	return &m.slots
+}
+
 // readToHead merges every entry that the directory's export had when the call began.
 func (m *Mirror) readToHead(ctx context.Context) (isLinearizable bool, err error) {
-	page, err := m.upstream.readBarrierPage(ctx, m.database.getAnchor())
+	from, request := m.database.getAnchor(), plc.ExportRequest{Count: plc.MaxExportCount}
+	// Overlapping reads must not be filtered, because each is compared with what the others merged.
+	if m.isBusy() && m.barrier.getStatus().isLinearizable {
+		request = plc.ExportRequest{Count: busyPageCount, Slots: m.selectSlots()}
+	}
+	page, err := m.upstream.readBarrierPage(ctx, from, request)
 	if err != nil {
 		return false, err
+	}
+	if page.last.Seq-from.Seq > maxOverlappedEntries {
+		m.busyAt.Store(new(time.Now()))
 	}
 	if err := m.mergePage(page); err != nil || page.reachesHead {
 		return page.isLinearizable, err
@@ -33,7 +64,7 @@ func (m *Mirror) catchUp(ctx context.Context, firstPage logPage) error {
 	defer m.catchUpMutex.Unlock()
 	request := plc.ExportRequest{Count: plc.MaxExportCount}
 	if firstPage.isLinearizable {
-		request = plc.ExportRequest{Count: plc.MaxSlotExportCount, Slots: &m.slots}
+		request = plc.ExportRequest{Count: plc.MaxSlotExportCount, Slots: m.selectSlots()}
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	pages := make(chan logPage)
@@ -45,7 +76,6 @@ func (m *Mirror) catchUp(ctx context.Context, firstPage logPage) error {
 			if err != nil {
 				return err
 			}
-			page.isFiltered = page.isFiltered && m.slots != ids.AllSlots
 			select {
 			case pages <- page:
 			case <-ctx.Done():

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"mumble.social/mumble/internal/plc"
 	"mumble.social/mumble/internal/xrpc"
@@ -14,7 +15,11 @@ import (
 
 const (
 	gatewayPathPrefix = "/identity-gateway"
-	maxTailEntries    = 4096
+	// A tail keeps maxTailEntries, three seconds of a burst of sign-ups, for readerTimeout after its
+	// last read, and otherwise minTailEntries.
+	minTailEntries = 256
+	maxTailEntries = 32 << 10
+	readerTimeout  = 10 * time.Second
 )
 
 // logTail holds the newest entries of all slots, as the directory sent them.
@@ -22,10 +27,12 @@ type logTail struct {
 	mutex    sync.Mutex
 	afterSeq int64 // entries holds every merged entry whose sequence number is higher.
 	entries  []tailEntry
+	readAt   time.Time
 }
 
 type tailEntry struct {
 	seq  int64
+	slot int
 	line []byte
 }
 
@@ -36,7 +43,11 @@ func (t *logTail) extend(page logPage) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	usable := page.entries[max(0, len(page.entries)-maxTailEntries):]
+	capacity := minTailEntries
+	if time.Since(t.readAt) < readerTimeout {
+		capacity = maxTailEntries
+	}
+	usable := page.entries[max(0, len(page.entries)-capacity):]
 	if page.isFiltered {
 		usable = usable[len(usable)-1:]
 	}
@@ -45,26 +56,36 @@ func (t *logTail) extend(page logPage) {
 	}
 	for _, entry := range usable {
 		if len(t.entries) == 0 || entry.Seq > t.entries[len(t.entries)-1].seq {
-			t.entries = append(t.entries, tailEntry{entry.Seq, bytes.Clone(entry.line)})
+			t.entries = append(t.entries, tailEntry{entry.Seq, entry.DID.Slot(), bytes.Clone(entry.line)})
 		}
 	}
-	if excess := len(t.entries) - maxTailEntries; excess > 0 {
+	if excess := len(t.entries) - capacity; excess > 0 {
 		t.entries, t.afterSeq = t.entries[excess:], t.entries[excess-1].seq
 	}
+}
+
+// hasReaders reports whether another mirror has used this one as its gateway recently.
+func (t *logTail) hasReaders() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return time.Since(t.readAt) < readerTimeout
 }
 
 // read returns a page, or false if the tail does not reach back to request.After.
 func (t *logTail) read(request plc.ExportRequest) (page plc.ExportPage, ok bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if request.After < t.afterSeq {
+	if t.readAt = time.Now(); request.After < t.afterSeq {
 		return page, false
 	}
 	start, _ := slices.BinarySearchFunc(t.entries, request.After+1, func(entry tailEntry, seq int64) int {
 		return cmp.Compare(entry.seq, seq)
 	})
-	for _, entry := range t.entries[start:min(len(t.entries), start+request.Count)] {
-		page.Lines = append(page.Lines, entry.line)
+	for index := start; index < len(t.entries) && len(page.Lines) < request.Count; index++ {
+		isEdge := index == start || index == len(t.entries)-1 || len(page.Lines) == request.Count-1
+		if entry := t.entries[index]; isEdge || request.Slots == nil || request.Slots.Contains(entry.slot) {
+			page.Lines = append(page.Lines, entry.line)
+		}
 	}
 	if len(t.entries) > 0 {
 		page.HeadSeq = t.entries[len(t.entries)-1].seq
@@ -99,6 +120,6 @@ func (m *Mirror) serveGatewayExport(w http.ResponseWriter, r *http.Request) erro
 		return xrpc.NewError(http.StatusGone, "OutdatedCursor", "after=%d precedes the gateway's entries; read the directory", request.After)
 	}
 	page.Linearizable = isLinearizable
-	page.Write(w)
+	page.Write(w, r)
 	return nil
 }

@@ -79,7 +79,10 @@ func startProxy(t testing.TB, targetURL string) *directoryProxy {
 	proxy.setTarget(t, targetURL)
 	proxy.setInterceptor(func(*http.Request, *httptest.ResponseRecorder) {})
 	forwarder := &httputil.ReverseProxy{
-		Rewrite:      func(request *httputil.ProxyRequest) { request.SetURL(proxy.target.Load()) },
+		Rewrite: func(request *httputil.ProxyRequest) {
+			request.SetURL(proxy.target.Load())
+			request.Out.Header.Del("Accept-Encoding") // Interceptors read the body.
+		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) },
 	}
 	proxy.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,7 +35,7 @@ type Config struct {
 	// that called ServeGateway. Barriers go through it while it responds.
 	GatewayURL string
 	// CacheBytes bounds the memory of all caches. An identity takes about 230
-	// bytes of three quarters of it. Default: 64 MiB.
+	// bytes of seven eighths of it. Default: 64 MiB.
 	CacheBytes int64
 }
 
@@ -48,6 +49,8 @@ type Mirror struct {
 	barrier  *barrierState
 	upstream *upstream
 	tail     *logTail
+
+	busyAt atomic.Pointer[time.Time] // When a read last had more than maxOverlappedEntries.
 
 	mergeMutex   sync.Mutex // Serializes writers of database and tail.
 	catchUpMutex sync.Mutex // Held while one goroutine pages through a backlog.
@@ -75,9 +78,9 @@ func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
 		FS:         node.FS,
 		Dir:        node.FS.PathJoin(node.DataDir, "identities"),
 		Logger:     node.Logger,
-		CacheBytes: cacheBytes / 4,
+		CacheBytes: cacheBytes / 8,
 		OnFailure:  m.reportStorageError,
-	}, m.slots, cacheBytes/4*3)
+	}, m.slots, cacheBytes/8*7)
 	if err != nil {
 		return nil, err
 	}

@@ -5,10 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync"
 	"time"
 
+	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/netclient"
+	"mumble.social/mumble/internal/parallel"
 	"mumble.social/mumble/internal/plc"
 )
 
@@ -61,33 +64,37 @@ type source struct {
 // upstream chooses between the sources of a mirror.
 type upstream struct {
 	directory *source
-	backlog   *source // The directory too, with the longer timeouts of large pages.
+	anyMember *source // The directory too, for larger pages, which need not come from its leader.
+	backlog   *source // The same, with the longer timeouts of the largest pages.
 	gateway   *source // Optional.
 }
 
 func newUpstream(network *netclient.Client, config Config, metrics *mirrorMetrics) *upstream {
-	newSource := func(name, baseURL string, minTimeout, maxTimeout time.Duration) *source {
-		client := plc.Client{HTTP: network.HTTP(), BaseURL: baseURL}
+	newSource := func(name string, httpClient *http.Client, baseURL string, minTimeout, maxTimeout time.Duration) *source {
+		client := plc.Client{HTTP: httpClient, BaseURL: baseURL}
 		return &source{name: name, client: client, metrics: metrics, minTimeout: minTimeout, maxTimeout: maxTimeout, timeout: 2 * minTimeout}
 	}
 	u := &upstream{
-		directory: newSource("directory", config.DirectoryURL, minBarrierTimeout, maxBarrierTimeout),
-		backlog:   newSource("backlog", config.DirectoryURL, minBacklogTimeout, maxBacklogTimeout),
+		directory: newSource("directory", network.HTTP(), config.DirectoryURL, minBarrierTimeout, maxBarrierTimeout),
+		anyMember: newSource("directory", network.SpreadHTTP(), config.DirectoryURL, minBarrierTimeout, maxBarrierTimeout),
+		backlog:   newSource("backlog", network.SpreadHTTP(), config.DirectoryURL, minBacklogTimeout, maxBacklogTimeout),
 	}
 	if config.GatewayURL != "" {
 		network.Trust(config.GatewayURL)
-		u.gateway = newSource("gateway", config.GatewayURL+gatewayPathPrefix, minBarrierTimeout, maxBarrierTimeout)
+		u.gateway = newSource("gateway", network.HTTP(), config.GatewayURL+gatewayPathPrefix, minBarrierTimeout, maxBarrierTimeout)
 	}
 	return u
 }
 
 // readBarrierPage reads from the gateway if there is one that works, and otherwise from the directory.
-func (u *upstream) readBarrierPage(ctx context.Context, from anchor) (logPage, error) {
-	request := plc.ExportRequest{Count: plc.MaxExportCount}
+func (u *upstream) readBarrierPage(ctx context.Context, from anchor, request plc.ExportRequest) (logPage, error) {
 	if u.gateway != nil && !u.gateway.hasFailed() {
 		if page, err := u.gateway.readPage(ctx, from, request); err == nil {
 			return page, nil
 		}
+	}
+	if request.Slots != nil {
+		return u.anyMember.readPage(ctx, from, request)
 	}
 	return u.directory.readPage(ctx, from, request)
 }
@@ -143,16 +150,16 @@ func (s *source) recordResult(timeout, latency time.Duration, err error) {
 func parsePage(response plc.ExportPage, request plc.ExportRequest, from anchor) (logPage, error) {
 	page := logPage{
 		entries:        make([]logEntry, len(response.Lines)),
-		isFiltered:     request.Slots != nil,
+		isFiltered:     request.Slots != nil && *request.Slots != ids.AllSlots,
 		isLinearizable: response.Linearizable,
 		headSeq:        response.HeadSeq,
+	}
+	if err := decodeLines(page.entries, response.Lines); err != nil {
+		return logPage{}, fmt.Errorf("decode the export after seq %d: %w", request.After, err)
 	}
 	previousSeq := request.After
 	for index, line := range response.Lines {
 		entry := &page.entries[index]
-		if err := json.Unmarshal(line, &entry.Entry); err != nil {
-			return logPage{}, fmt.Errorf("decode the export entry after seq %d: %w", previousSeq, err)
-		}
 		if entry.Seq <= previousSeq {
 			return logPage{}, fmt.Errorf("export entry has seq %d after seq %d; the directory must export by increasing sequence number", entry.Seq, previousSeq)
 		}
@@ -170,6 +177,19 @@ func parsePage(response plc.ExportPage, request plc.ExportRequest, from anchor) 
 		return logPage{}, fmt.Errorf("export ends at seq %d, but the directory reports seq %d", from.Seq, page.headSeq)
 	}
 	return page, nil
+}
+
+// decodeLines decodes each line into the entry at the same index.
+func decodeLines(entries []logEntry, lines [][]byte) error {
+	const chunkSize = 512
+	return parallel.Run(len(lines)/chunkSize+1, func(chunk int) error {
+		for index := chunk * chunkSize; index < min(len(lines), (chunk+1)*chunkSize); index++ {
+			if err := json.Unmarshal(lines[index], &entries[index].Entry); err != nil {
+				return fmt.Errorf("line %d: %w", index+1, err)
+			}
+		}
+		return nil
+	})
 }
 
 func newDivergenceError(expected anchor) error {

@@ -56,8 +56,8 @@ type Client struct {
 	members             *memberTable
 	probes              singleflight.Group // Health checks in progress, by member.
 
-	trustedTransport, guardedTransport *http.Transport
-	failoverClient, directClient       *http.Client
+	trustedTransport, guardedTransport         *http.Transport
+	failoverClient, spreadClient, directClient *http.Client
 }
 
 // New returns a client.
@@ -75,7 +75,7 @@ func New(config Config) *Client {
 		c.dial = new(net.Dialer).DialContext
 	}
 	c.trustedTransport, c.guardedTransport = newTransport(c.dialAny), newTransport(c.dialPublic)
-	c.failoverClient = &http.Client{Transport: roundTripperFunc(c.sendWithFailover)}
+	c.failoverClient, c.spreadClient = c.newFailoverClient(c.SelectMember), c.newFailoverClient(c.selectAnyMember)
 	c.directClient = &http.Client{Transport: roundTripperFunc(c.sendDirectly)}
 	return c
 }
@@ -107,6 +107,10 @@ func (c *Client) Trust(serviceURLs ...string) {
 // HTTP returns the client for requests to a service. If the service is
 // replicated, a request goes to its leader or to any member that responds.
 func (c *Client) HTTP() *http.Client { return c.failoverClient }
+
+// SpreadHTTP is HTTP for large reads that any member can answer. Each Client prefers a random
+// member, so that many of them do not all load the leader.
+func (c *Client) SpreadHTTP() *http.Client { return c.spreadClient }
 
 // DirectHTTP returns the client for requests that must reach exactly the
 // member in the URL.

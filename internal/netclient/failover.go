@@ -22,12 +22,21 @@ func IsDialError(err error) bool {
 	return ok
 }
 
+// memberSelector has the signature of Client.SelectMember.
+type memberSelector func(service string) (member string, memberCount int)
+
+func (c *Client) newFailoverClient(selectMember memberSelector) *http.Client {
+	return &http.Client{Transport: roundTripperFunc(func(request *http.Request) (*http.Response, error) {
+		return c.sendWithFailover(request, selectMember)
+	})}
+}
+
 // sendWithFailover tries each member of the service at most once. It repeats
 // a request only if that cannot execute a write twice.
-func (c *Client) sendWithFailover(request *http.Request) (*http.Response, error) {
+func (c *Client) sendWithFailover(request *http.Request, selectMember memberSelector) (*http.Response, error) {
 	service := formatOrigin(request.URL)
 	for attempt := 1; ; attempt++ {
-		member, memberCount := c.SelectMember(service)
+		member, memberCount := selectMember(service)
 		memberRequest, err := redirectToMember(request, service, member, attempt)
 		if err != nil {
 			return nil, err

@@ -2,6 +2,7 @@ package netclient
 
 import (
 	"encoding/json"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"slices"
@@ -23,6 +24,8 @@ const (
 	maxMemberCount  = 9
 	// failureBackoff is how long a leader hint for a member that failed is ignored.
 	failureBackoff = 3 * time.Second
+	// spreadBackoff is how long a member that failed gets no requests merely to spread load.
+	spreadBackoff = time.Minute
 )
 
 // replicatedService is what the responses of one service said about its members.
@@ -30,6 +33,7 @@ type replicatedService struct {
 	membersHeader string
 	members       []string // Always includes the service's own URL.
 	preferred     string
+	spreadMember  string // Drawn at random.
 	failedAt      map[string]time.Time
 }
 
@@ -72,6 +76,7 @@ func (t *memberTable) setMembers(service, header string) *replicatedService {
 			state.members = append(state.members, member)
 		}
 	}
+	state.spreadMember = state.members[rand.IntN(len(state.members))]
 	t.services[service] = state
 	return state
 }
@@ -85,6 +90,17 @@ func (c *Client) SelectMember(service string) (member string, memberCount int) {
 		return state.preferred, len(state.members)
 	}
 	return service, 1
+}
+
+// selectAnyMember is SelectMember without regard to the leader.
+func (c *Client) selectAnyMember(service string) (member string, memberCount int) {
+	member, memberCount = c.SelectMember(service)
+	c.members.mutex.Lock()
+	defer c.members.mutex.Unlock()
+	if state := c.members.services[service]; state != nil && time.Since(state.failedAt[state.spreadMember]) > spreadBackoff {
+		member = state.spreadMember
+	}
+	return member, memberCount
 }
 
 // ReportFailure moves the service's later requests away from member, to the

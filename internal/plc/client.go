@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"mumble.social/mumble/internal/ids"
@@ -107,6 +108,9 @@ func (c Client) send(ctx context.Context, method, path string, body []byte) ([]b
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
+	if strings.HasPrefix(path, "/export?") {
+		request.Header.Set("Accept-Encoding", contentEncoding)
+	}
 	response, err := c.HTTP.Do(request)
 	if err != nil {
 		return nil, nil, err
@@ -116,6 +120,9 @@ func (c Client) send(ctx context.Context, method, path string, body []byte) ([]b
 	}
 	defer response.Body.Close()
 	content, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxResponseBytes))
+	if err == nil {
+		content, err = decodeBody(response.Header, content)
+	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("read %s%s: %w", c.BaseURL, path, err)
 	}

@@ -29,7 +29,7 @@ type ExportRequest struct {
 	After int64 // Exclusive.
 	Count int
 	// Slots, if set, allows the directory to omit entries of other slots,
-	// except the first and the last of the page.
+	// except the first and the last of the page. Omitted entries do not count.
 	Slots *ids.SlotRange
 }
 
@@ -89,9 +89,9 @@ func ParseExportRequest(query url.Values) (request ExportRequest, err error) {
 	return request, nil
 }
 
-// Write sends the page as a response.
-func (p ExportPage) Write(w http.ResponseWriter) {
-	body := bytes.Join(p.Lines, []byte("\n"))
+// Write sends the page as the response to r.
+func (p ExportPage) Write(w http.ResponseWriter, r *http.Request) {
+	body := encodeBody(w.Header(), r, bytes.Join(p.Lines, []byte("\n")))
 	w.Header().Set("Content-Type", "application/jsonlines")
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	w.Header().Set("Cache-Control", "no-store")

@@ -174,7 +174,7 @@ func (d *Directory) serveExport(w http.ResponseWriter, r *http.Request) error {
 		}
 		page.Lines = append(page.Lines, line)
 	}
-	page.Write(w)
+	page.Write(w, r)
 	return nil
 }
 

@@ -48,11 +48,11 @@ func (d *Directory) serveExport(w http.ResponseWriter, r *http.Request) error {
 	d.mutex.Lock()
 	updates := d.updates
 	d.mutex.Unlock()
-	return writeExportPage(w, d.data, updates, request)
+	return writeExportPage(w, r, d.data, updates, request)
 }
 
 // writeExportPage writes a page of the log that consists of the genesis operations and then updates.
-func writeExportPage(w http.ResponseWriter, data *dataset.Dataset, updates []plc.Entry, request plc.ExportRequest) error {
+func writeExportPage(w http.ResponseWriter, r *http.Request, data *dataset.Dataset, updates []plc.Entry, request plc.ExportRequest) error {
 	headSeq := data.Accounts + len(updates)
 	first := int(min(request.After, int64(headSeq)))
 	end := min(first+request.Count, headSeq)
@@ -75,7 +75,7 @@ func writeExportPage(w http.ResponseWriter, data *dataset.Dataset, updates []plc
 		return err
 	})
 	if err == nil {
-		page.Write(w)
+		page.Write(w, r)
 	}
 	return err
 }

@@ -42,7 +42,7 @@ func (h *Host) serveGenesisPage(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeExportPage(w, h.data, nil, request)
+	return writeExportPage(w, r, h.data, nil, request)
 }
 
 func (h *Host) listChangedRepos(w http.ResponseWriter, r *http.Request) error {
