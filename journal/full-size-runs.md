@@ -121,9 +121,15 @@ It had no wrong answer, all 50,032 repositories converged, and the check found n
 The tails follow two kills of the single-process view, which was ready again only after 20.8 s (during the purge) and 8.7 s. The larger
 memtable probably lengthens that replay; it was not measured with the smaller one.
 
-## Not run on this machine
+## crash, relays-down and lying
 
-`purge-single`, `purge-takedown`, `relays-down`, `crash` and `lying`. The unbatched purge's rate and drain time are therefore not known here.
+One run each, at 2008577, at the same time on 30 cores. None had a wrong answer, and the check found no violation.
+
+| Workload | Result |
+|---|---|
+| `crash` | Passed: 15 faults, 50,000 repositories converged, and the slowest restart took 4.3 s. |
+| `lying` | Passed, with 6 faults. |
+| `relays-down` | Views converged without relays, with a median freshness of 2.4 s. **It failed its threshold** after the relays returned: freshness p99 was 2,867, and the views demoted both. |
 
 ## Open
 

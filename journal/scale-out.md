@@ -121,11 +121,27 @@ Ten seconds into the random purge, every partition's leader demoted both relays 
 itself, so the commits were late or shed before or in the relays, and arrived by the head audit. That matches the freshness p99 of other
 accounts, which stayed at 2.6 s. The largest host has about half of the accounts, and random deletes make frames of about 250 KB, so its tunnel is the suspect. That was not confirmed.
 
+**The random purge alone (c6242db)**, on 4 partitions of one member and 2 query nodes, with 20,000 accounts and 10,000 reads/s. It passed
+the first target: deletes took 0.9 s at p99, and other accounts' commits 0.87 s. The read p99 went from 30 to 82 ms, although only 2,500 cells/s were filled.
+The largest host sent 120 MB/s and used 4 cores, and each relay sent 135 MB/s. A test with plain TCP gave the tunnel's limit: it is
+one thread, and carries 135 MB/s in one connection and 235 MB/s in all. So this purge is close to the limit of these machines,
+and fetching any commit a second time exceeds it.
+
 **One delete per commit (66b59b2).** 3 hosts and 3 relays of 4 cores, 3 views of 8 cores, and one load generator, beside 8,000 commits/s and 3,000 reads/s.
 Of 50,000 deletes/s offered, 10,336/s were acknowledged, and the views had them all 18.1 s after the end. Other writes fell to about 3,800/s, with timeouts.
 There was no wrong answer, and all 53,010 repositories converged.
 
 ## Three sites
 
-`workloads/many-machines/three-sites.yaml` (810fb6c), with round trips of 70, 100 and 150 ms, 30,000 accounts and 8,146 commits/s: freshness
-was 407 ms at the median and 1,050 ms at p99, against a target of 1 s. The history had no violation.
+`workloads/many-machines/three-sites.yaml`, with round trips of 70, 100 and 150 ms, 30,000 accounts and 8,100 commits/s. No run had a wrong answer.
+
+| Commit | Machines | Freshness p50 | p99 |
+|---|---|---|---|
+| 810fb6c | Four load generators | 407 ms | 1,050 ms |
+| c6242db | Hosts of 4 to 8 cores, relays of 4, views of 6; one load generator in the directory's site | 307 ms | 456 ms |
+| c6242db | The same machines, with CUBIC instead of BBR, no slow start after idle, and send buffers of 32 MiB instead of 4 | 311 ms | 420 ms |
+
+The first two rows differ in code, machines and the clients' position, so the gain has no single cause. We had guessed that BBR's
+periodic probe and the send buffer set the tail. They account for 36 ms at most, in one pair of runs. The rest is round trips: in the last two rows a
+commit from the far site needs 50 ms to reach its host, 50 ms to reach a relay, 50 ms to reach the far view, 100 ms for that
+view's barrier and 50 ms for the response, which is the median.
