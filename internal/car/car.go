@@ -56,15 +56,17 @@ func appendBlockPrefix(dst []byte, id cid.CID, length int) []byte {
 }
 
 // Encode returns an archive of blocks.
-func Encode(root cid.CID, blocks ...Block) []byte { return EncodeAndAlias(root, slices.Clone(blocks)) }
+func Encode(root cid.CID, blocks ...Block) []byte {
+	return EncodeAndAlias(nil, root, slices.Clone(blocks))
+}
 
-// EncodeAndAlias returns an archive of blocks, in one allocation, and points each block's Data into the archive.
-func EncodeAndAlias(root cid.CID, blocks []Block) []byte {
+// EncodeAndAlias returns an archive of blocks, in buffer if it fits, and points each block's Data into the archive.
+func EncodeAndAlias(buffer []byte, root cid.CID, blocks []Block) []byte {
 	capacity := 1 + headerLength
 	for _, block := range blocks {
 		capacity += maxLengthPrefix + cid.Size + len(block.Data)
 	}
-	archive := AppendHeader(make([]byte, 0, capacity), root)
+	archive := AppendHeader(slices.Grow(buffer[:0], capacity), root)
 	for index, block := range blocks {
 		archive = AppendBlock(archive, block.CID, block.Data)
 		blocks[index].Data = slices.Clip(archive[len(archive)-len(block.Data):])

@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	minChunkBytes = 4 << 10
-	maxChunkBytes = 256 << 10
+	minChunkBytes  = 4 << 10
+	maxChunkBytes  = 256 << 10
+	maxFreeBuffers = 8
 	// maxUnsyncedBytes bounds the memory of a log whose disk is slower than its appends.
 	maxUnsyncedBytes = 32 << 20
 )
@@ -59,7 +60,7 @@ func validateEvents(events []Event, previousSeq int64) error {
 	return nil
 }
 
-// appendEvent requires appendMutex, as do the next two functions.
+// appendEvent requires appendMutex, as do the functions up to startSegment.
 func (l *Log) appendEvent(event Event) {
 	size := recordHeaderBytes + len(event.Payload)
 	if l.activeChunk == nil || cap(l.activeChunk.data)-len(l.activeChunk.data) < size {
@@ -83,12 +84,24 @@ func (l *Log) addChunk(recordBytes int) {
 		capacity = 2 * cap(l.activeChunk.data)
 	}
 	capacity = max(min(capacity, maxChunkBytes, int(l.options.SegmentBytes)), recordBytes)
-	l.activeChunk = &chunk{segment: l.active, offset: l.active.size, data: make([]byte, 0, capacity)}
+	l.activeChunk = &chunk{segment: l.active, offset: l.active.size, data: l.allocateBuffer(capacity)}
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.tail = append(l.tail, l.activeChunk)
-	l.tailBytes += int64(capacity)
+	l.tailBytes += int64(cap(l.activeChunk.data))
+}
+
+func (l *Log) allocateBuffer(capacity int) (buffer []byte) {
+	l.mutex.Lock()
+	if last := len(l.freeBuffers) - 1; last >= 0 && capacity <= maxChunkBytes {
+		buffer, l.freeBuffers = l.freeBuffers[last], l.freeBuffers[:last]
+	}
+	l.mutex.Unlock()
+	if buffer == nil {
+		return make([]byte, 0, capacity)
+	}
+	return buffer
 }
 
 // startSegment ends the active segment, unless it is empty. The next Sync creates the new segment's file.
@@ -131,8 +144,12 @@ func (l *Log) releaseChunks(count int) {
 	defer l.mutex.Unlock()
 	l.writtenChunkCount += count
 	evictedCount := 0
-	for ; evictedCount < l.writtenChunkCount && l.tailBytes > l.options.TailBytes; evictedCount++ {
-		l.tailBytes -= int64(cap(l.tail[evictedCount].data))
+	for ; evictedCount < l.writtenChunkCount && (l.tailBytes > l.options.TailBytes || l.options.DisableTail); evictedCount++ {
+		buffer := l.tail[evictedCount].data
+		l.tailBytes -= int64(cap(buffer))
+		if l.options.DisableTail && cap(buffer) == maxChunkBytes && len(l.freeBuffers) < maxFreeBuffers {
+			l.freeBuffers = append(l.freeBuffers, buffer[:0])
+		}
 	}
 	l.tail = slices.Delete(l.tail, 0, evictedCount)
 	l.writtenChunkCount -= evictedCount

@@ -169,7 +169,7 @@ func (l *Log) findInTail(target *segment, offset int64) (block []byte, diskBytes
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	end := target.size
-	for index := len(l.tail) - 1; index >= 0; index-- {
+	for index := len(l.tail) - 1; index >= 0 && !l.options.DisableTail; index-- {
 		candidate := l.tail[index]
 		if candidate.segment != target {
 			continue

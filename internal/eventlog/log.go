@@ -65,6 +65,9 @@ type Options struct {
 	RetentionAge time.Duration
 	// TailBytes bounds the newest events that are kept in memory, allocated on demand. Default: 4 MiB.
 	TailBytes int64
+	// DisableTail makes readers use the files, so that the write buffers can be reused. It suits a log that is rarely
+	// read, and whose events are published only by Commit.
+	DisableTail bool
 	// SegmentBytes is the size at which a new file starts. Default: an eighth of RetentionBytes, at most 64 MiB.
 	SegmentBytes int64
 	// SpareSegments is how many trimmed files are kept to be overwritten, which costs the file system less than
@@ -93,7 +96,8 @@ type Log struct {
 	sparePaths        []string
 	tail              []*chunk // Oldest first. Holds at least every byte that is not yet written.
 	tailBytes         int64
-	writtenChunkCount int // Length of the prefix of tail that is complete and written.
+	freeBuffers       [][]byte // Of evicted chunks, with DisableTail.
+	writtenChunkCount int      // Length of the prefix of tail that is complete and written.
 	publishedSeq      int64
 	published         chan struct{} // Closed when publishedSeq changes or the log closes; nil without waiters.
 	isClosed          bool

@@ -20,7 +20,8 @@ const (
 // Proposal is a command on its way through the log.
 type Proposal struct {
 	entryType raftpb.EntryType
-	command   []byte
+	command   []byte  // Only its length is used once it is in the log.
+	buffer    *[]byte // Holds command, if it is from commandBuffers.
 	local     any
 	id        entryID // Set when the command enters the log.
 
@@ -60,6 +61,16 @@ func (p *Proposal) finish(err error) {
 // that Apply or an AfterCommit callback needs.
 func (g *Group) Propose(command []byte, local any) *Proposal {
 	return g.enqueueProposal(&Proposal{entryType: raftpb.EntryNormal, command: command, local: local})
+}
+
+// commandBuffers holds *[]byte. Raft copies a command as it appends it, so the buffer is free from then on.
+var commandBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// ProposeEncoded is Propose for the command that appendCommand appends to a reused buffer, which it must not retain.
+func (g *Group) ProposeEncoded(appendCommand func(buffer []byte) []byte) *Proposal {
+	buffer := commandBuffers.Get().(*[]byte)
+	*buffer = appendCommand((*buffer)[:0])
+	return g.enqueueProposal(&Proposal{entryType: raftpb.EntryNormal, command: *buffer, buffer: buffer})
 }
 
 func (g *Group) enqueueProposal(proposal *Proposal) *Proposal {
@@ -102,6 +113,12 @@ func (g *Group) submitProposals() {
 		g.endLeadership()
 		g.proposals.resolve(queued, ErrNotLeader)
 		return
+	}
+	for _, proposal := range queued {
+		if proposal.buffer != nil && cap(*proposal.buffer) <= maxMessageBytes {
+			commandBuffers.Put(proposal.buffer)
+		}
+		proposal.buffer = nil
 	}
 	g.proposals.submitted = append(g.proposals.submitted, queued...)
 }

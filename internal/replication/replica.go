@@ -80,7 +80,7 @@ func (r *replica) openFiles(config Config, logger *slog.Logger, onFailure func(e
 		FS: r.fs, Dir: r.fs.PathJoin(r.directory, "raft"),
 		SegmentBytes:  config.MaxReplayBytes / segmentsPerReplay,
 		SpareSegments: 2 * segmentsPerReplay, // The log keeps growing during the flush that lets it be trimmed.
-		TailBytes:     1,                     // raftLog caches decoded entries itself.
+		DisableTail:   true,                  // raftLog caches decoded entries itself.
 	}, entryID{Term: applied.Term, Index: applied.Index})
 	return err
 }

@@ -45,6 +45,8 @@ type CommitRequest struct {
 
 	// Nodes serves the nodes of the tree at PrevData. They are trusted, and not modified.
 	Nodes mst.BlockSource
+	// Buffer is optional memory for Built.Blocks.
+	Buffer []byte
 }
 
 // Built is a signed commit with everything that a host stores and publishes.
@@ -81,7 +83,7 @@ func BuildCommit(request CommitRequest) (*Built, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	built := &Built{Since: request.Since, PrevData: request.PrevData, Ops: ops}
+	built := &Built{Since: request.Since, PrevData: request.PrevData, Ops: ops, Blocks: request.Buffer}
 	if !built.PrevData.Defined() {
 		built.PrevData = mst.EmptyRoot
 	}
@@ -181,7 +183,7 @@ func (w *workspace) attachBlocks(built *Built) (err error) {
 			w.blocks = append(w.blocks, car.Block{CID: op.CID, Data: op.Record})
 		}
 	}
-	built.Blocks = car.EncodeAndAlias(built.CID, w.blocks)
+	built.Blocks = car.EncodeAndAlias(built.Blocks, built.CID, w.blocks)
 	if len(built.Blocks) > firehose.MaxBlocksSize {
 		return newError(ReasonTooLarge, "the commit has %d bytes of blocks, more than %d", len(built.Blocks), firehose.MaxBlocksSize)
 	}

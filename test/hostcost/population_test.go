@@ -29,8 +29,8 @@ type accountClass struct {
 	writeShare  float64
 }
 
-// With a million accounts, 300 take 60% of the writes, and a fifth of the writes find nothing cached.
-var accountClasses = []accountClass{{0.0003, 25_000, 0.6}, {0.02, 200, 0.2}, {1, 3, 0.2}}
+// With a million accounts, 100 take 65% of the writes, and 15% go to accounts that are almost never cached.
+var accountClasses = []accountClass{{0.0001, 100_000, 0.65}, {0.02, 200, 0.2}, {1, 3, 0.15}}
 
 func (c accountClass) getEndIndex(accountCount int) int {
 	return max(1, int(c.endFraction*float64(accountCount)))

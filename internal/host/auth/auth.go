@@ -46,13 +46,14 @@ type Tokens struct {
 
 // Authenticator issues and checks the tokens of one host.
 type Authenticator struct {
-	store *state.Store
-	now   func() time.Time
+	store  *state.Store
+	now    func() time.Time
+	tokens *tokenCodec
 }
 
 // New returns an Authenticator of the accounts in store.
 func New(store *state.Store, now func() time.Time) *Authenticator {
-	return &Authenticator{store: store, now: now}
+	return &Authenticator{store: store, now: now, tokens: newTokenCodec(func() []byte { return store.GetSecrets().TokenKey })}
 }
 
 // AddSession adds a new session to account, which must not be shared, and returns it.
@@ -87,7 +88,7 @@ func (a *Authenticator) IssueTokens(did ids.DID, session state.Session) (Tokens,
 
 func (a *Authenticator) signToken(did ids.DID, claims Claims, lifetime time.Duration) (string, error) {
 	claims.Subject, claims.ExpiresAt = did, a.now().Add(lifetime).Unix()
-	return encodeToken(claims, a.store.GetSecrets().TokenKey)
+	return a.tokens.encode(claims)
 }
 
 // GetBearerToken returns the token in the Authorization header.
@@ -124,7 +125,7 @@ func (a *Authenticator) AuthenticateScope(r *http.Request, scope Scope) (*state.
 
 // CheckToken checks a token against this member's state.
 func (a *Authenticator) CheckToken(token string, scope Scope) (*state.Repo, *Claims, error) {
-	claims, err := decodeToken(token, a.store.GetSecrets().TokenKey)
+	claims, err := a.tokens.decode(token)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -5,9 +5,11 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"hash"
+	"strconv"
 	"strings"
+	"sync"
 
-	"mumble.social/mumble/internal/dagcbor"
 	"mumble.social/mumble/internal/ids"
 )
 
@@ -23,40 +25,74 @@ type Claims struct {
 	Generation int64   `json:"gen,omitempty"`
 }
 
-func appendSignature(dst, signedPart, key []byte) []byte {
-	mac := hmac.New(sha256.New, key)
-	mac.Write(signedPart)
-	return base64.RawURLEncoding.AppendEncode(dst, mac.Sum(nil))
+// tokenCodec signs and checks tokens under one key. It is safe for concurrent use.
+type tokenCodec struct {
+	states sync.Pool // Of *tokenState.
 }
 
-func encodeToken(claims Claims, key []byte) (string, error) {
+type tokenState struct {
+	mac    hash.Hash
+	buffer []byte
+}
+
+// newTokenCodec calls getKey when it first needs the key, which must never change.
+func newTokenCodec(getKey func() []byte) *tokenCodec {
+	return &tokenCodec{states: sync.Pool{New: func() any { return &tokenState{mac: hmac.New(sha256.New, getKey())} }}}
+}
+
+// computeSignature returns the text of the signature, which is valid until the state's next use.
+func (s *tokenState) computeSignature(signedPart string) []byte {
+	s.buffer = append(s.buffer[:0], signedPart...)
+	s.mac.Reset()
+	s.mac.Write(s.buffer)
+	digest := s.mac.Sum(s.buffer[:0])
+	s.buffer = base64.RawURLEncoding.AppendEncode(digest, digest)
+	return s.buffer[len(digest):]
+}
+
+func (c *tokenCodec) encode(claims Claims) (string, error) {
+	state := c.states.Get().(*tokenState)
+	defer c.states.Put(state)
 	payload, err := json.Marshal(claims)
-	signedPart := base64.RawURLEncoding.AppendEncode([]byte(tokenHeader), payload)
-	return string(appendSignature(append(signedPart, '.'), signedPart, key)), err
+	signedPart := tokenHeader + base64.RawURLEncoding.EncodeToString(payload)
+	return signedPart + "." + string(state.computeSignature(signedPart)), err
 }
 
 var errInvalidToken = newTokenError("InvalidToken", "the token is malformed or was not issued by this host")
 
-// decodeToken checks the signature before it parses anything.
-func decodeToken(text string, key []byte) (*Claims, error) {
+// decode checks the signature before it parses anything.
+func (c *tokenCodec) decode(text string) (_ *Claims, err error) {
 	end := strings.LastIndexByte(text, '.')
 	if end < len(tokenHeader) || len(text) > maxTokenBytes || !strings.HasPrefix(text, tokenHeader) {
 		return nil, errInvalidToken
 	}
-	token := []byte(text)
-	if !hmac.Equal(token[end+1:], appendSignature(nil, token[:end], key)) {
+	state := c.states.Get().(*tokenState)
+	defer c.states.Put(state)
+	if !hmac.Equal([]byte(text[end+1:]), state.computeSignature(text[:end])) {
 		return nil, errInvalidToken
 	}
-	payload, err := base64.RawURLEncoding.AppendDecode(nil, token[len(tokenHeader):end])
-	if err != nil {
+	if state.buffer, err = base64.RawURLEncoding.AppendDecode(state.buffer[:0], []byte(text[len(tokenHeader):end])); err != nil {
 		return nil, errInvalidToken
 	}
-	var fields dagcbor.Value
-	if fields, err = dagcbor.FromJSON(payload); err != nil {
-		return nil, errInvalidToken
+	return parseClaims(string(state.buffer)), nil
+}
+
+// parseClaims reads only what encode wrote, in which no value has a comma or an escape.
+func parseClaims(payload string) *Claims {
+	claims := new(Claims)
+	for field := range strings.SplitSeq(strings.Trim(payload, "{}"), ",") {
+		switch name, value, _ := strings.Cut(field, ":"); name {
+		case `"sub"`:
+			claims.Subject = ids.DID(strings.Trim(value, `"`))
+		case `"scope"`:
+			claims.Scope = Scope(strings.Trim(value, `"`))
+		case `"exp"`:
+			claims.ExpiresAt, _ = strconv.ParseInt(value, 10, 64)
+		case `"sid"`:
+			claims.SessionID, _ = strconv.ParseInt(value, 10, 64)
+		case `"gen"`:
+			claims.Generation, _ = strconv.ParseInt(value, 10, 64)
+		}
 	}
-	return &Claims{
-		Subject: ids.DID(fields.Get("sub").Text()), ExpiresAt: fields.Get("exp").Int(), Scope: Scope(fields.Get("scope").Text()),
-		SessionID: fields.Get("sid").Int(), Generation: fields.Get("gen").Int(),
-	}, nil
+	return claims
 }

@@ -111,7 +111,7 @@ func (c *Committer) signHead(change *Change) error {
 		}
 		change.Account.RevisionFloor = 0
 	}
-	built, err := c.sign(contents.NewTree(base.Head), base, nil)
+	built, err := c.sign(contents.NewTree(base.Head), base, nil, nil)
 	if err != nil {
 		return err
 	}
@@ -184,7 +184,7 @@ func (c *Committer) applyChecked(change *Change, checked repo.Checked) error {
 		return fmt.Errorf("the operations of commit %s give the root %s, expected %s", checked.CID, root, checked.Commit.Data)
 	}
 	nodes := tree.Changes()
-	change.Rows = cached.Advance(root, checked.Ops, nodes)
+	change.Rows = cached.Advance(nil, root, checked.Ops, nodes)
 	change.Head = newHead(head, checked.Head, checked.Ops, nodes)
 	return nil
 }

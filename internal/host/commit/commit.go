@@ -29,19 +29,25 @@ const maxAttempts = 3
 type Committer struct {
 	Clock *Clock
 
-	store        *state.Store
-	cache        pipelineCache
-	frameBuffers sync.Pool // Of *[]byte.
-	commitCount  prometheus.Counter
+	store       *state.Store
+	cache       pipelineCache
+	buffers     sync.Pool // Of *commitBuffers.
+	commitCount prometheus.Counter
+}
+
+// commitBuffers is the memory that a commit needs only until it is proposed.
+type commitBuffers struct {
+	blocks, frame []byte
+	rows          []state.Row
 }
 
 // New returns a Committer that caches up to cacheBytes of MST nodes.
 func New(node *daemon.Node, store *state.Store, cacheBytes int64) *Committer {
 	return &Committer{
-		Clock:        NewClock(node.Now),
-		store:        store,
-		cache:        pipelineCache{maxIdleBytes: cacheBytes, pipelines: make(map[ids.DID]*pipeline)},
-		frameBuffers: sync.Pool{New: func() any { return new([]byte) }},
+		Clock:   NewClock(node.Now),
+		store:   store,
+		cache:   pipelineCache{maxIdleBytes: cacheBytes, pipelines: make(map[ids.DID]*pipeline)},
+		buffers: sync.Pool{New: func() any { return new(commitBuffers) }},
 		commitCount: promauto.With(node.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "host_commits_total", Help: "Commits with record writes that this member has acknowledged.",
 		}),
@@ -93,29 +99,29 @@ func (c *Committer) propose(p *pipeline, request Request) (proposal state.Propos
 	defer p.mutex.Unlock()
 	base := p.prepare(c.store)
 	command := state.NewCommand(base)
-	built, err := c.build(p.tree, base, request)
+	buffers := c.buffers.Get().(*commitBuffers)
+	defer c.buffers.Put(buffers)
+	built, err := c.build(p.tree, base, request, buffers.blocks)
 	if err != nil || len(built.Ops) == 0 && request.SkipIfUnchanged {
 		return c.store.Propose(command), nil, err
 	}
 	command.Conditions = request.Conditions
-	command.Rows = p.tree.Advance(built.Commit.Data, built.Ops, built.Nodes)
+	command.Rows = p.tree.Advance(buffers.rows[:0], built.Commit.Data, built.Ops, built.Nodes)
 	command.Head = newHead(base.Head, built.Head, built.Ops, built.Nodes)
-	buffer := c.frameBuffers.Get().(*[]byte)
-	defer c.frameBuffers.Put(buffer)
-	command.Events = []state.Event{c.encodeCommitEvent((*buffer)[:0], built)}
-	*buffer = command.Events[0].Frame
+	command.Events = []state.Event{c.encodeCommitEvent(buffers.frame[:0], built)}
+	*buffers = commitBuffers{blocks: built.Blocks, frame: command.Events[0].Frame, rows: command.Rows}
 	p.proposed, p.latest = &state.Repo{Account: base.Account, Head: *command.Head}, c.store.Propose(command)
 	return p.latest, command.Head, nil
 }
 
-func (c *Committer) build(tree *contents.Tree, base *state.Repo, request Request) (*repo.Built, error) {
+func (c *Committer) build(tree *contents.Tree, base *state.Repo, request Request, buffer []byte) (*repo.Built, error) {
 	if err := base.CheckWritable(); err != nil {
 		return nil, err
 	}
 	if request.SwapCommit.Defined() && request.SwapCommit != base.Commit {
 		return nil, xrpc.NewError(http.StatusBadRequest, "InvalidSwap", "the head is %s, but swapCommit is %s", base.Commit, request.SwapCommit)
 	}
-	built, err := c.sign(tree, base, request.Writes)
+	built, err := c.sign(tree, base, request.Writes, buffer)
 	switch {
 	case errors.Is(err, repo.ErrSwapMismatch):
 		return nil, xrpc.NewError(http.StatusBadRequest, "InvalidSwap", "%v", err)
@@ -125,12 +131,12 @@ func (c *Committer) build(tree *contents.Tree, base *state.Repo, request Request
 	return built, err
 }
 
-func (c *Committer) sign(tree *contents.Tree, base *state.Repo, writes []repo.Write) (*repo.Built, error) {
+func (c *Committer) sign(tree *contents.Tree, base *state.Repo, writes []repo.Write, buffer []byte) (*repo.Built, error) {
 	reader := contents.NewReader(c.store.Group.Reader())
 	defer reader.Close()
 	return repo.BuildCommit(repo.CommitRequest{
 		DID: base.DID, Rev: c.Clock.NewRevision(base.Rev), Key: base.SigningKey, Writes: writes,
-		Prev: base.Commit, Since: base.Rev, PrevData: base.Data, Nodes: tree.NewSource(reader),
+		Prev: base.Commit, Since: base.Rev, PrevData: base.Data, Nodes: tree.NewSource(reader), Buffer: buffer,
 	})
 }
 

@@ -1,19 +1,26 @@
 package contents
 
 import (
+	"cmp"
+	"slices"
+
 	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/mst"
 )
 
 // nodeCache maps CIDs to blocks. The blocks share one buffer and the map has no pointers, so the
 // garbage collector's work does not grow with the number of nodes. The zero value is empty.
 type nodeCache struct {
-	// buffer is only appended to or replaced, so a block that get has returned stays valid.
+	// A block that get has returned stays valid until replace or reset.
 	buffer    []byte
 	spans     map[cid.CID]span
 	liveBytes int
 }
 
-type span struct{ start, end int32 }
+// span locates a block, which could grow up to limit.
+type span struct{ start, end, limit int32 }
+
+func (s span) getCapacity() int { return int(s.limit - s.start) }
 
 // get returns nil if the block is not cached.
 func (c *nodeCache) get(id cid.CID) []byte {
@@ -36,7 +43,36 @@ func (c *nodeCache) put(id cid.CID, block []byte) {
 
 func (c *nodeCache) appendBlock(block []byte) span {
 	c.buffer = append(c.buffer, block...)
-	return span{start: int32(len(c.buffer) - len(block)), end: int32(len(c.buffer))}
+	return span{start: int32(len(c.buffer) - len(block)), end: int32(len(c.buffer)), limit: int32(len(c.buffer))}
+}
+
+// replace applies the changes of a commit. Most added nodes are no larger than a removed one, whose memory they take.
+func (c *nodeCache) replace(changes mst.Changes) {
+	free := make([]span, 0, typicalDepth)
+	for _, id := range changes.Removed {
+		if at, found := c.spans[id]; found {
+			free = append(free, at)
+			c.remove(id)
+		}
+	}
+	slices.SortFunc(free, func(a, b span) int { return cmp.Compare(a.getCapacity(), b.getCapacity()) })
+	appended := make([]int, 0, typicalDepth) // Appending can move every block, so it comes last.
+	for nodeIndex, node := range changes.Added {
+		index, _ := slices.BinarySearchFunc(free, len(node.Data), func(at span, length int) int { return cmp.Compare(at.getCapacity(), length) })
+		if index == len(free) {
+			appended = append(appended, nodeIndex)
+			continue
+		}
+		at := free[index]
+		free = slices.Delete(free, index, index+1)
+		at.end = at.start + int32(copy(c.buffer[at.start:], node.Data))
+		c.remove(node.CID)
+		c.spans[node.CID] = at
+		c.liveBytes += len(node.Data)
+	}
+	for _, nodeIndex := range appended {
+		c.put(changes.Added[nodeIndex].CID, changes.Added[nodeIndex].Data)
+	}
 }
 
 func (c *nodeCache) remove(id cid.CID) {
@@ -48,7 +84,7 @@ func (c *nodeCache) remove(id cid.CID) {
 
 // compact moves the live blocks to a new buffer, with room for about as many bytes again.
 func (c *nodeCache) compact() {
-	const minBufferBytes = 4 << 10
+	const minBufferBytes = 1 << 10
 	previous := c.buffer
 	c.buffer = make([]byte, 0, max(2*c.liveBytes, minBufferBytes))
 	for id, at := range c.spans {

@@ -37,17 +37,25 @@ func (r *Reader) Close() {
 type cursor struct {
 	*pebble.Iterator
 	storage state.StorageID
+	// isFiltered is true while the iterator skips the tables that lack storage.
+	isFiltered bool
 }
 
+// open filters tables for its first StorageID only, because changing a filter rebuilds the iterator.
 func (c *cursor) open(source pebble.Reader, storage state.StorageID) (err error) {
 	if c.Iterator != nil && c.storage == storage {
 		return nil
 	}
 	c.storage = storage
 	bounds := store.PrefixBounds(storage.Prefix())
-	if c.Iterator == nil {
+	switch {
+	case c.Iterator == nil:
+		bounds.PointKeyFilters, c.isFiltered = storage.NewTableFilters(), true
 		c.Iterator, err = source.NewIter(bounds)
-	} else {
+	case c.isFiltered:
+		c.SetOptions(bounds)
+		c.isFiltered = false
+	default:
 		c.SetBounds(bounds.LowerBound, bounds.UpperBound)
 	}
 	return err

@@ -82,27 +82,27 @@ func locateNode(block []byte) (firstKey []byte, height int) {
 	return firstKey, mst.KeyHeight(firstKey)
 }
 
-// Advance moves the tree to the root that a commit produces from it, and returns that commit's rows.
-func (t *Tree) Advance(root cid.CID, ops []repo.Op, changes mst.Changes) []state.Row {
-	rows := make([]state.Row, 0, len(ops)+len(changes.Added))
+// Advance moves the tree to the root that a commit produces from it, and appends that commit's rows.
+// It invalidates the blocks that the tree's sources have returned.
+func (t *Tree) Advance(rows []state.Row, root cid.CID, ops []repo.Op, changes mst.Changes) []state.Row {
+	firstIndex := len(rows)
 	for _, node := range changes.Added {
 		rows = AppendNodeRow(rows, t.storage, node.Data)
 	}
-	addedCount := len(rows)
+	addedKeys := make([][]byte, 0, typicalDepth)
+	for _, row := range rows[firstIndex:] {
+		addedKeys = append(addedKeys, row.Key)
+	}
+	slices.SortFunc(addedKeys, bytes.Compare)
 	for _, id := range changes.Removed {
-		firstKey, height := locateNode(t.nodes.get(id))
-		t.nodes.remove(id)
-		if height < minStoredHeight {
-			continue
-		}
-		key := t.storage.NodeKey(height, string(firstKey))
-		if !slices.ContainsFunc(rows[:addedCount], func(added state.Row) bool { return bytes.Equal(added.Key, key) }) {
-			rows = append(rows, state.Row{Key: key})
+		if firstKey, height := locateNode(t.nodes.get(id)); height >= minStoredHeight {
+			key := t.storage.NodeKey(height, string(firstKey))
+			if _, isOverwritten := slices.BinarySearchFunc(addedKeys, key, bytes.Compare); !isOverwritten {
+				rows = append(rows, state.Row{Key: key})
+			}
 		}
 	}
-	for _, node := range changes.Added {
-		t.nodes.put(node.CID, node.Data)
-	}
+	t.nodes.replace(changes)
 	for _, op := range ops {
 		if op.Action == repo.ActionDelete {
 			rows = append(rows, state.Row{Key: t.storage.RecordKey(op.Path)})

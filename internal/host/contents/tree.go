@@ -12,6 +12,9 @@ import (
 // maxRebuiltRecords is the size up to which one scan of a repository costs less than a seek for each layer.
 const maxRebuiltRecords = 64
 
+// typicalDepth covers the nodes that one write to a large repository reads.
+const typicalDepth = 12
+
 // Tree caches the nodes of one repository's MST.
 //
 // Advance may run ahead of the store. That is sound because a commit loads every node that borders
@@ -62,7 +65,6 @@ type servedNode struct {
 
 // NewSource returns a source for the tree as it is now, which loads missing nodes from reader.
 func (t *Tree) NewSource(reader *Reader) *NodeSource {
-	const typicalDepth = 12
 	return &NodeSource{tree: t, reader: reader, served: make([]servedNode, 0, typicalDepth)}
 }
 

@@ -99,7 +99,7 @@ func (m *model) commit(writes []repo.Write) {
 		Prev: m.head.Commit, Since: m.head.Rev, PrevData: m.head.Data, Nodes: m.tree.NewSource(reader),
 	})
 	m.check(err)
-	m.pending = append(m.pending, m.tree.Advance(built.Commit.Data, built.Ops, built.Nodes))
+	m.pending = append(m.pending, m.tree.Advance(nil, built.Commit.Data, built.Ops, built.Nodes))
 	// An overstated record count selects the algorithms for large repositories.
 	m.head = state.NewHead(built.Head, m.head.Storage, int64(len(m.records)+m.random.IntN(2)*maxScannedExportRecords), 0)
 }

@@ -1,6 +1,9 @@
 package state
 
 import (
+	"bytes"
+	"fmt"
+
 	"mumble.social/mumble/internal/cid"
 	"mumble.social/mumble/internal/dagcbor"
 	"mumble.social/mumble/internal/ids"
@@ -63,9 +66,13 @@ func (c *Command) DeletePrefix(prefix []byte) {
 	c.Rows = append(c.Rows, Row{Key: prefix, End: store.PrefixEnd(prefix)})
 }
 
-func (c *Command) encode() []byte {
-	dst := make([]byte, 0, c.estimateSize())
-	dst = appendRows(appendRows(dst, c.Conditions), c.Rows)
+// encode puts the events first, so that the rows can refer to the first frame.
+func (c *Command) encode(dst []byte) []byte {
+	dst = dagcbor.AppendArrayHeader(dst, len(c.Events))
+	for _, event := range c.Events {
+		dst = dagcbor.AppendBool(dagcbor.AppendBytes(dst, event.Frame), event.IsCommit)
+	}
+	dst = appendRows(appendRows(dst, c.Conditions, nil), c.Rows, c.getFirstFrame())
 	dst = dagcbor.AppendText(dst, c.DID)
 	dst = dagcbor.AppendLink(dst, c.ExpectedCommit)
 	dst = appendIntegers(dst, c.ExpectedVersion, int64(c.expectedRev), c.TermID, c.MinSeq)
@@ -75,57 +82,71 @@ func (c *Command) encode() []byte {
 	if dst = dagcbor.AppendBool(dst, c.Head != nil); c.Head != nil {
 		dst = c.Head.encode(dst)
 	}
-	dst = dagcbor.AppendArrayHeader(dst, len(c.Events))
-	for _, event := range c.Events {
-		dst = dagcbor.AppendBool(dagcbor.AppendBytes(dst, event.Frame), event.IsCommit)
-	}
 	return dst
 }
 
-func (c *Command) estimateSize() int {
-	const fixedBytes, itemOverheadBytes = 400, 8
-	size := fixedBytes
-	for _, row := range c.Rows {
-		size += len(row.Key) + len(row.Value) + itemOverheadBytes
+func (c *Command) getFirstFrame() []byte {
+	if len(c.Events) == 0 {
+		return nil
 	}
-	for _, event := range c.Events {
-		size += len(event.Frame) + itemOverheadBytes
-	}
-	return size
+	return c.Events[0].Frame
 }
 
-// decodeCommand returns a command whose rows and frames alias encoded.
-func decodeCommand(encoded []byte) (*Command, error) {
+// decode replaces c by a command whose rows and frames alias encoded. It reuses the slices of c.
+func (c *Command) decode(encoded []byte) error {
 	reader := dagcbor.NewReader(encoded)
-	command := &Command{
-		Conditions: readRows(&reader), Rows: readRows(&reader),
-		DID: ids.DID(reader.ReadText()), ExpectedCommit: reader.ReadNullableLink(),
-		ExpectedVersion: reader.ReadInt(), expectedRev: ids.TID(reader.ReadInt()), TermID: reader.ReadInt(), MinSeq: reader.ReadInt(),
-	}
-	if reader.ReadBool() {
-		command.Account = readAccount(&reader)
-	}
-	if reader.ReadBool() {
-		command.Head = new(readHead(&reader))
-	}
+	*c = Command{Conditions: c.Conditions[:0], Rows: c.Rows[:0], Events: c.Events[:0]}
 	for range reader.ReadArrayHeader() {
-		command.Events = append(command.Events, Event{Frame: reader.ReadBytes(), IsCommit: reader.ReadBool()})
+		c.Events = append(c.Events, Event{Frame: reader.ReadBytes(), IsCommit: reader.ReadBool()})
 	}
-	return command, reader.Finish()
+	c.Conditions, c.Rows = readRows(c.Conditions, &reader, nil), readRows(c.Rows, &reader, c.getFirstFrame())
+	c.DID, c.ExpectedCommit = ids.DID(reader.ReadText()), reader.ReadNullableLink()
+	c.ExpectedVersion, c.expectedRev, c.TermID, c.MinSeq = reader.ReadInt(), ids.TID(reader.ReadInt()), reader.ReadInt(), reader.ReadInt()
+	if reader.ReadBool() {
+		c.Account = readAccount(&reader)
+	}
+	if reader.ReadBool() {
+		c.Head = new(readHead(&reader))
+	}
+	return reader.Finish()
 }
 
-func appendRows(dst []byte, rows []Row) []byte {
+// minReferencedBytes is the length of the shortest value that is searched for in a frame.
+const minReferencedBytes = 48
+
+// appendRows encodes a value that occurs in frame as its offset and length. A commit's nodes and records do, in the
+// order of its rows, so the search only moves forward, and ends at the first value that it does not find.
+func appendRows(dst []byte, rows []Row, frame []byte) []byte {
 	dst = dagcbor.AppendArrayHeader(dst, len(rows))
+	offset := 0
 	for _, row := range rows {
-		dst = dagcbor.AppendBytes(dagcbor.AppendBytes(dagcbor.AppendBytes(dst, row.Key), row.Value), row.End)
+		index := -1
+		if len(row.Value) >= minReferencedBytes {
+			if index = bytes.Index(frame[offset:], row.Value); index < 0 {
+				offset = len(frame)
+			}
+		}
+		if dst = dagcbor.AppendBool(dagcbor.AppendBytes(dst, row.Key), index >= 0); index >= 0 {
+			dst = appendIntegers(dst, int64(offset+index), int64(len(row.Value)))
+			offset += index + len(row.Value)
+		} else {
+			dst = dagcbor.AppendBytes(dagcbor.AppendBytes(dst, row.Value), row.End)
+		}
 	}
 	return dst
 }
 
-func readRows(reader *dagcbor.Reader) []Row {
-	rows := make([]Row, reader.ReadArrayHeader())
-	for index := range rows {
-		rows[index] = Row{Key: reader.ReadBytes(), Value: reader.ReadBytes(), End: reader.ReadBytes()}
+func readRows(rows []Row, reader *dagcbor.Reader, frame []byte) []Row {
+	for range reader.ReadArrayHeader() {
+		row := Row{Key: reader.ReadBytes()}
+		if !reader.ReadBool() {
+			row.Value, row.End = reader.ReadBytes(), reader.ReadBytes()
+		} else if offset, length := reader.ReadInt(), reader.ReadInt(); offset >= 0 && length >= 0 && length <= int64(len(frame))-offset {
+			row.Value = frame[offset : offset+length]
+		} else {
+			reader.Fail(fmt.Errorf("a row refers to %d bytes at offset %d of a frame of %d bytes", length, offset, len(frame)))
+		}
+		rows = append(rows, row)
 	}
 	return rows
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"reflect"
 	"testing"
 
@@ -17,7 +18,7 @@ func newTestCommand(t testing.TB) *Command {
 	}
 	row := Row{Key: []byte("key"), Value: []byte("value"), End: []byte("end")}
 	return &Command{
-		Conditions: []Row{row}, Rows: []Row{row, row},
+		Conditions: []Row{row}, Rows: []Row{row, {Key: row.Key, Value: signed.Block}, {Key: row.Key, Value: append([]byte("absent"), signed.Block...), End: []byte{}}},
 		DID: signed.Commit.DID, ExpectedVersion: 1, ExpectedCommit: signed.CID, TermID: 2, MinSeq: 3, expectedRev: 12,
 		Account: &Account{
 			DID: signed.Commit.DID, Version: 4, Handle: "handle", Email: "email", PasswordHash: []byte("hash"),
@@ -25,25 +26,38 @@ func newTestCommand(t testing.TB) *Command {
 			OtherHost: "host", OtherKey: "key", RevisionFloor: 8, Deactivated: true, Deleted: true, HasSignedMove: true,
 		},
 		Head:   &Head{Block: signed.Block, Storage: 9, RecordCount: 10, NodeCount: 11},
-		Events: []Event{{Frame: []byte("frame"), IsCommit: true}},
+		Events: []Event{{Frame: append([]byte("frame"), signed.Block...), IsCommit: true}},
+	}
+}
+
+func decodeCommand(encoded []byte) (*Command, error) {
+	command := new(Command)
+	return command, command.decode(encoded)
+}
+
+func TestCommandStoresValueOfFrameOnce(t *testing.T) {
+	value := bytes.Repeat([]byte("node"), 100)
+	command := Command{Rows: []Row{{Key: []byte("key"), Value: value}}, Events: []Event{{Frame: append([]byte("frame"), value...)}}}
+	if count := bytes.Count(command.encode(nil), value); count != 1 {
+		t.Errorf("the encoding has the value %d times, expected 1", count)
 	}
 }
 
 func TestCommandRoundTrips(t *testing.T) {
 	expected := newTestCommand(t)
-	if actual, err := decodeCommand(expected.encode()); err != nil || !reflect.DeepEqual(actual, expected) {
+	if actual, err := decodeCommand(expected.encode(nil)); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("decoded %+v with error %v, expected %+v", actual, err, expected)
 	}
 }
 
 func FuzzDecodeCommand(f *testing.F) {
-	f.Add(newTestCommand(f).encode())
+	f.Add(newTestCommand(f).encode(nil))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		command, err := decodeCommand(encoded)
 		if err != nil {
 			return
 		}
-		if again, err := decodeCommand(command.encode()); err != nil || !reflect.DeepEqual(again, command) {
+		if again, err := decodeCommand(command.encode(nil)); err != nil || !bytes.Equal(again.encode(nil), command.encode(nil)) {
 			t.Errorf("decoded %+v with error %v, expected %+v", again, err, command)
 		}
 	})

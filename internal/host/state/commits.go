@@ -27,8 +27,8 @@ type commitLink struct {
 	previousRev ids.TID
 }
 
-func (l commitLink) encode() []byte {
-	return appendIntegers(make([]byte, 0, 18), l.previousSeq, int64(l.previousRev))
+func (l commitLink) encode(dst []byte) []byte {
+	return appendIntegers(dst, l.previousSeq, int64(l.previousRev))
 }
 
 // FindCommits returns the seqs of the #commit events after revision since up to head, oldest first.

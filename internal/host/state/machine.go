@@ -21,13 +21,15 @@ type machine struct {
 	uncommitted map[ids.DID]encodedRepo
 	// updates holds the same changes in order, to be published when the batch is committed.
 	updates []repoUpdate
-	buffer  []byte
+	// Scratch space.
+	command     Command
+	buffer, key []byte
 }
 
 // Apply implements replication.StateMachine. Its result is nil or ErrConflict.
 func (m *machine) Apply(tx *replication.Transaction, encoded []byte, _ any) (any, error) {
-	command, err := decodeCommand(encoded)
-	if err != nil {
+	command := &m.command
+	if err := command.decode(encoded); err != nil {
 		return nil, fmt.Errorf("decoding a host command: %w", err)
 	}
 	previous := m.loadAppliedRepo(command.DID)
@@ -130,7 +132,8 @@ func (m *machine) updateRepo(tx *replication.Transaction, command *Command, prev
 	}
 	if command.Head != nil || len(command.Events) > 0 {
 		rows.head = bytes.Clone(head.encode(m.buffer[:0]))
-		if err := tx.Set(buildTextKey(tableHead, did), rows.head); err != nil {
+		m.key = append(append(m.key[:0], tableHead), did...)
+		if err := tx.Set(m.key, rows.head); err != nil {
 			return err
 		}
 	}
@@ -171,7 +174,8 @@ func (m *machine) emitEvents(tx *replication.Transaction, command *Command, prev
 		if event.IsCommit {
 			next.CommitSeq = seq
 			link := commitLink{previousSeq: previous.CommitSeq, previousRev: command.expectedRev}
-			if err := tx.Set(buildIntegerKey(tableCommitLink, uint64(seq), 0), link.encode()); err != nil {
+			m.key = binary.BigEndian.AppendUint64(append(m.key[:0], tableCommitLink), uint64(seq))
+			if err := tx.Set(m.key, link.encode(m.buffer[:0])); err != nil {
 				return err
 			}
 		}

@@ -52,9 +52,12 @@ func Open(node *daemon.Node, config replication.Config) (*Store, error) {
 func TuneStore(options *pebble.Options) {
 	for index := range options.Levels {
 		options.Levels[index].BlockSize, options.Levels[index].IndexBlockSize = 16<<10, 16<<10
-		options.Levels[index].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
+		options.Levels[index].Compression = func() *sstable.CompressionProfile { return sstable.MinLZCompression }
 	}
+	// A flush touches the whole key space, so each compaction of level 0 rewrites the whole next level.
+	options.L0CompactionThreshold, options.LBaseMaxBytes = 16, 512<<20
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	options.BlockPropertyCollectors = append(options.BlockPropertyCollectors, newStorageCollector)
 }
 
 // GetRepo returns the state of an account, or nil if the host has never had it.
@@ -159,7 +162,7 @@ type Proposal struct{ proposal *replication.Proposal }
 // Propose appends a command to the log. Commands are applied in the order of the calls.
 // It retains no part of command.
 func (s *Store) Propose(command *Command) Proposal {
-	return Proposal{s.Group.Propose(command.encode(), nil)}
+	return Proposal{s.Group.ProposeEncoded(command.encode)}
 }
 
 // Wait returns nil once the command is durable and applied. After an error other than
