@@ -3,6 +3,7 @@ package replication_test
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -85,5 +86,21 @@ func TestInvalidConfigurationNamesTheFlag(t *testing.T) {
 		if err := newStandalone(t, config).TryStart(); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected it to mention %q", err, expected)
 		}
+	}
+}
+
+// The buffers are reused as soon as Raft has the commands, while earlier ones are still waiting for the disk.
+func TestReusedCommandBuffersDoNotChangePendingCommands(t *testing.T) {
+	instance := newStandalone(t, replication.Config{})
+	instance.Start()
+	var last *replication.Proposal
+	expected := ""
+	for index := range 3000 {
+		last = instance.Service.ProposeEncoded(func(buffer []byte) []byte { return fmt.Appendf(buffer, "a=%d,", index) })
+		expected += fmt.Sprintf("%d,", index)
+		runtime.Gosched()
+	}
+	if result, err := last.Wait(t.Context()); err != nil || result != expected {
+		t.Fatalf("the last proposal returned %.40q, error %v, expected %.40q", result, err, expected)
 	}
 }
