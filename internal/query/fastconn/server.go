@@ -12,6 +12,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"mumble.social/mumble/internal/rawhttp"
 )
 
 // ResponseWriter sends one JSON response.
@@ -90,11 +92,11 @@ func (s *Server) adopt(w http.ResponseWriter, r *http.Request) *connection {
 	if isDraining {
 		return nil
 	}
-	socket, buffers, err := http.NewResponseController(w).Hijack()
+	socket, unread, err := rawhttp.TakeSocket(w, maxHeadBytes)
 	if err != nil {
 		return nil
 	}
-	adopted := newConnection(s, r.Context().Value(http.ServerContextKey).(*http.Server), socket, buffers.Reader)
+	adopted := &connection{server: s, owner: r.Context().Value(http.ServerContextKey).(*http.Server), socket: socket, unread: unread}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.isDraining {
