@@ -7,7 +7,9 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"runtime"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -31,6 +33,7 @@ type Committer struct {
 
 	store       *state.Store
 	cache       pipelineCache
+	scheduler   *scheduler
 	buffers     sync.Pool // Of *commitBuffers.
 	commitCount prometheus.Counter
 }
@@ -44,10 +47,11 @@ type commitBuffers struct {
 // New returns a Committer that caches up to cacheBytes of MST nodes.
 func New(node *daemon.Node, store *state.Store, cacheBytes int64) *Committer {
 	return &Committer{
-		Clock:   NewClock(node.Now),
-		store:   store,
-		cache:   pipelineCache{maxIdleBytes: cacheBytes, pipelines: make(map[ids.DID]*pipeline)},
-		buffers: sync.Pool{New: func() any { return new(commitBuffers) }},
+		Clock:     NewClock(node.Now),
+		store:     store,
+		cache:     pipelineCache{maxIdleBytes: cacheBytes, pipelines: make(map[ids.DID]*pipeline)},
+		scheduler: newScheduler(runtime.GOMAXPROCS(0)),
+		buffers:   sync.Pool{New: func() any { return new(commitBuffers) }},
 		commitCount: promauto.With(node.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "host_commits_total", Help: "Commits with record writes that this member has acknowledged.",
 		}),
@@ -73,8 +77,14 @@ func (c *Committer) Commit(did ids.DID, request Request) (head *state.Head, err 
 		return nil, err
 	}
 	defer c.cache.release(p)
+	load := p.load.add(len(request.Writes), time.Now())
 	for range maxAttempts {
+		var slotCount int
+		if slotCount, err = c.scheduler.acquireSlots(load, len(request.Writes)); err != nil {
+			break
+		}
 		proposal, head, rejection := c.propose(p, request)
+		c.scheduler.releaseSlots(slotCount)
 		// The pipeline must stay referenced until the proposal is resolved, even if the client has left.
 		if err = proposal.Wait(context.Background()); err == nil {
 			if head != nil {

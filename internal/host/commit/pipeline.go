@@ -24,7 +24,8 @@ const (
 // head, without waiting for it to be durable. Its command names that head as a precondition, so a
 // failure of one command fails those built on it.
 type pipeline struct {
-	did ids.DID
+	did  ids.DID
+	load writeLoad
 
 	mutex    sync.Mutex
 	tree     *contents.Tree
