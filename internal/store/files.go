@@ -91,32 +91,11 @@ func (fs *databaseFS) Create(path string, category vfs.DiskWriteCategory) (vfs.F
 	}
 	file, err := CreateFile(fs.FS, path, category)
 	if err == nil && (category == flushCategory || category == compactionCategory) {
-		file = &pacedFile{File: file}
+		file = newTableFile(file)
 	}
 	return file, err
 }
 
 func (fs *databaseFS) Unwrap() vfs.FS {
 	return fs.FS
-}
-
-// pacedSyncBytes bounds how much of one table a log's fsync can find ahead of it in the disk's write cache.
-const pacedSyncBytes = 2 << 20
-
-// pacedFile is a table that is written no faster than the disk makes it durable. Pebble only starts the writeback of
-// its tables, which a write cache or a hypervisor absorbs at any rate, and the next fsync of any file waits for all of it.
-type pacedFile struct {
-	vfs.File
-	unsyncedBytes int
-}
-
-func (f *pacedFile) Write(data []byte) (int, error) {
-	if f.unsyncedBytes >= pacedSyncBytes {
-		if err := f.SyncData(); err != nil {
-			return 0, err
-		}
-		f.unsyncedBytes = 0
-	}
-	f.unsyncedBytes += len(data)
-	return f.File.Write(data)
 }
