@@ -11,6 +11,11 @@ import (
 // failed. The caller runs every task that no other goroutine has started, so on a busy machine it never waits for the
 // scheduler to start one. Such a goroutine exits when it is scheduled, without calling work.
 func Run(taskCount int, work func(index int) error) error {
+	return RunLimited(taskCount, taskCount, work)
+}
+
+// RunLimited is Run on at most workerLimit goroutines, including the caller's.
+func RunLimited(taskCount, workerLimit int, work func(index int) error) error {
 	if taskCount == 1 {
 		return work(0)
 	}
@@ -24,7 +29,7 @@ func Run(taskCount int, work func(index int) error) error {
 			unfinished.Done()
 		}
 	}
-	for range taskCount - 1 {
+	for range min(taskCount, workerLimit) - 1 {
 		go runTasks()
 	}
 	runTasks()

@@ -25,6 +25,10 @@ import (
 // minParallelWrites is the size of the smallest transaction that is worth the redo records and the wakeups.
 const minParallelWrites = 512
 
+// maxCommitWorkers is low because all of them allocate adjacent nodes of one memtable, so each waits for the others'
+// cache lines and page faults.
+const maxCommitWorkers = 4
+
 var redoPrefix = []byte{ReservedPrefix, 'r'}
 
 // committer writes transactions to the store. Only the applier calls commitBuffers.
@@ -73,7 +77,7 @@ func (c *committer) commitConcurrently(head *pebble.Batch, branches []*pebble.Ba
 	if err := first.Commit(pebble.NoSync); err != nil {
 		return err
 	}
-	return parallel.Run(len(branches), func(index int) error { return branches[index].Commit(pebble.NoSync) })
+	return parallel.RunLimited(len(branches), maxCommitWorkers, func(index int) error { return branches[index].Commit(pebble.NoSync) })
 }
 
 // addRedoRecords makes each branch delete its redo record, and returns a new batch with head and those records.
