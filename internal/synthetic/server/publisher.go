@@ -7,16 +7,19 @@ package server
 import (
 	"context"
 	"sync"
+	"time"
 
 	"mumble.social/mumble/internal/daemon"
 	"mumble.social/mumble/internal/eventlog"
 	"mumble.social/mumble/internal/firehose"
+	"mumble.social/mumble/internal/loadgen/transport"
 	"mumble.social/mumble/internal/stream"
 )
 
 const (
 	retentionBytes = 4 << 30
 	tailBytes      = 64 << 20
+	syncInterval   = 50 * time.Millisecond
 )
 
 // passive is the daemon.Service of a node that only answers requests.
@@ -26,7 +29,7 @@ func (passive) Run(ctx context.Context) error { <-ctx.Done(); return nil }
 func (passive) Ready() error                  { return nil }
 func (passive) Close() error                  { return nil }
 
-// publisher serves subscribeRepos. It does not sync its log, because a synthetic node is never restarted.
+// publisher serves subscribeRepos. It publishes events before they are durable, because a synthetic node is never restarted.
 type publisher struct {
 	passive
 	log          *eventlog.Log
@@ -64,6 +67,16 @@ func (p *publisher) publish(frames ...[]byte) error {
 		return err
 	}
 	p.log.Publish(seq)
+	return nil
+}
+
+// Run implements daemon.Service. It syncs the log, so that publish never has to.
+func (p *publisher) Run(ctx context.Context) error {
+	for transport.Sleep(ctx, syncInterval) {
+		if err := p.log.Sync(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

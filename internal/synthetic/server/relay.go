@@ -30,11 +30,13 @@ func OpenRelay(node *daemon.Node, hostURLs []string) (*Relay, error) {
 // Run implements daemon.Service.
 func (r *Relay) Run(ctx context.Context) error {
 	var subscriptions sync.WaitGroup
+	defer subscriptions.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	for _, hostURL := range r.hostURLs {
 		subscriptions.Go(func() { r.followHost(ctx, hostURL) })
 	}
-	subscriptions.Wait()
-	return nil
+	return r.publisher.Run(ctx)
 }
 
 func (r *Relay) followHost(ctx context.Context, hostURL string) {
