@@ -106,16 +106,19 @@ func isSynthetic(node *cluster.NodeSpec) bool {
 	return node.Role != cluster.RoleIndexer && node.Role != cluster.RoleView
 }
 
+// listGeneratorMachines returns the machines of the synthetic nodes, starting with that of the directory.
 func listGeneratorMachines(plan *cluster.Plan) (machines []string, err error) {
 	for _, node := range plan.Nodes {
-		if node.Role == cluster.RoleHost && !slices.Contains(machines, node.Machine) {
-			machines = append(machines, node.Machine)
+		if !isSynthetic(node) || slices.Contains(machines, node.Machine) {
+			continue
 		}
-	}
-	for _, node := range plan.Nodes {
-		if isSynthetic(node) && !slices.Contains(machines, node.Machine) {
+		isHostOnMachine := func(other *cluster.NodeSpec) bool {
+			return other.Role == cluster.RoleHost && other.Machine == node.Machine
+		}
+		if !slices.ContainsFunc(plan.Nodes, isHostOnMachine) {
 			return nil, fmt.Errorf("placement puts %s on %s, which has no host", node.Name, node.Machine)
 		}
+		machines = append(machines, node.Machine)
 	}
 	return machines, nil
 }

@@ -13,7 +13,12 @@ import (
 	"mumble.social/mumble/internal/xrpc"
 )
 
-const maxSubmissionBytes = 16 << 10
+const (
+	maxSubmissionBytes = 16 << 10
+	// maxUnfilteredEntries keeps a barrier cheap. A mirror that is behind repeats it until one succeeds, and signing
+	// full pages for many mirrors would take longer than their timeouts.
+	maxUnfilteredEntries = 4
+)
 
 // Directory serves the genesis operation of every account, followed by the operations that were submitted to it.
 type Directory struct {
@@ -40,7 +45,9 @@ func (d *Directory) serveExport(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if request.Slots != nil && request.After < int64(d.data.Accounts-request.Count) {
+	if request.Slots == nil {
+		request.Count = min(request.Count, maxUnfilteredEntries)
+	} else if request.After < int64(d.data.Accounts-request.Count) {
 		hostURL := d.data.HostURLs[(int(request.After)/request.Count+request.Slots.First)%len(d.data.HostURLs)]
 		http.Redirect(w, r, hostURL+r.URL.RequestURI(), http.StatusTemporaryRedirect)
 		return nil
@@ -65,6 +72,9 @@ func writeExportPage(w http.ResponseWriter, r *http.Request, data *dataset.Datas
 	}
 	page := plc.ExportPage{Linearizable: true, HeadSeq: int64(headSeq), Lines: make([][]byte, len(indexes))}
 	err := dataset.ForEachIndex(len(indexes), func(line int) (err error) {
+		if r.Context().Err() != nil {
+			return r.Context().Err()
+		}
 		var entry plc.Entry
 		if index := indexes[line]; index >= data.Accounts {
 			entry = updates[index-data.Accounts]
