@@ -68,12 +68,9 @@ func (g *generator) fetchRepoStatus(account dataset.Account) (status session.Rep
 }
 
 func (g *generator) checkRepository(ctx context.Context, account dataset.Account, isListed bool) error {
-	repository, err := g.getHost(account).GetRepository(account)
-	if err != nil {
-		return err
-	}
+	repository := g.getHost(account).GetRepository(account)
 	head := &repository.Head
-	err = session.Poll(ctx, func() error {
+	err := session.Poll(ctx, func() error {
 		status, err := g.fetchRepoStatus(account)
 		if err == nil && (!status.Active || status.Commit != head.CID.String() || status.SyncState != "synchronized") {
 			return fmt.Errorf("the view has %s at %+v, but its host has revision %v and commit %s", head.Commit.DID, status, head.Commit.Rev, head.CID)

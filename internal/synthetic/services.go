@@ -54,6 +54,7 @@ func (g *generator) startServices(ctx context.Context, services *serviceGroup) e
 	g.startNodes(ctx, services, cluster.RoleRelay, func(node *daemon.Node, _ int) (daemon.Service, error) {
 		return server.OpenRelay(node, hostURLs)
 	})
+	g.Printf("the hosts have signed their first commits")
 	g.peers.announce(eventServing, nil)
 	for index := range g.share.Count {
 		if _, err := g.peers.waitFor(waitCtx, index, eventServing); err != nil {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"runtime"
 	"sync"
 	"time"
 
@@ -29,7 +30,7 @@ type Repository struct {
 // GetLastChange returns the write of the head commit, which must not be the first.
 func (r *Repository) GetLastChange() repo.Write { return r.Changes[len(r.Changes)-1] }
 
-// initialHead is what a repository's first commit needs beyond its DID. The zero value is not computed yet.
+// initialHead is what a repository's first commit needs beyond its DID.
 type initialHead struct {
 	root      [32]byte
 	signature [signing.SignatureSize]byte
@@ -44,9 +45,10 @@ type Host struct {
 	data *dataset.Dataset
 	// onFetch is called for each repository whose content is requested.
 	onFetch func(method string, account dataset.Account)
-	// accountLocks serialize the commits of an account, and protect its element of initialHeads.
-	accountLocks [accountLockCount]sync.Mutex
-	initialHeads []initialHead
+	// exportSlots bounds the exports that compute at a time, so that hundreds of them do not delay other requests.
+	exportSlots  chan struct{}
+	accountLocks [accountLockCount]sync.Mutex // Serialize the commits of an account.
+	initialHeads []initialHead                // Immutable after OpenHost.
 
 	mutex     sync.RWMutex // Protects the fields below.
 	accounts  map[plc.DIDHash]dataset.Account
@@ -54,16 +56,27 @@ type Host struct {
 	changeLog []dataset.Account // One element per commit; only appended to.
 }
 
-// OpenHost registers the routes of a host. The DID table of data must be complete.
+// OpenHost signs the first commit of each account, and registers the routes. The DID table of data must be complete.
 func OpenHost(node *daemon.Node, data *dataset.Dataset, index int, onFetch func(method string, account dataset.Account)) (*Host, error) {
 	accountCount := (data.Accounts - index + len(data.HostURLs) - 1) / len(data.HostURLs)
 	h := &Host{
 		Index: index, data: data, onFetch: onFetch, initialHeads: make([]initialHead, accountCount),
 		accounts: make(map[plc.DIDHash]dataset.Account, accountCount), changed: make(map[dataset.Account]*Repository),
+		exportSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	for position := range accountCount {
 		account := h.getInitialAccount(position)
 		h.accounts[data.GetDIDHash(account)] = account
+	}
+	err := dataset.ForEachIndex(accountCount, func(position int) error {
+		head, err := SignInitialHead(data, h.getInitialAccount(position))
+		if err == nil {
+			h.initialHeads[position] = initialHead{head.Commit.Data.Digest(), [signing.SignatureSize]byte(head.Commit.Signature)}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
 	h.registerRoutes(node.Router)
 	return h, h.openStream(node)
@@ -81,36 +94,18 @@ func (h *Host) findAccount(did ids.DID) (dataset.Account, bool) {
 	return account, isPLC && found
 }
 
-func (h *Host) lockAccount(account dataset.Account) *sync.Mutex {
-	lock := &h.accountLocks[int(account)/len(h.data.HostURLs)%accountLockCount]
-	lock.Lock()
-	return lock
-}
-
 // GetRepository returns the current state of one of the host's accounts.
-func (h *Host) GetRepository(account dataset.Account) (*Repository, error) {
-	defer h.lockAccount(account).Unlock()
-	return h.getRepositoryLocked(account)
-}
-
-func (h *Host) getRepositoryLocked(account dataset.Account) (*Repository, error) {
+func (h *Host) GetRepository(account dataset.Account) *Repository {
 	h.mutex.RLock()
 	changed := h.changed[account]
 	h.mutex.RUnlock()
 	if changed != nil {
-		return changed, nil
+		return changed
 	}
-	cached := &h.initialHeads[int(account)/len(h.data.HostURLs)]
-	if *cached == (initialHead{}) {
-		head, err := SignInitialHead(h.data, account)
-		if err != nil {
-			return nil, err
-		}
-		*cached = initialHead{head.Commit.Data.Digest(), [signing.SignatureSize]byte(head.Commit.Signature)}
-	}
-	commit := repo.Commit{DID: h.data.GetDID(account), Rev: dataset.InitialRev, Data: cid.FromCBORDigest(cached.root), Signature: cached.signature[:]}
+	initial := &h.initialHeads[int(account)/len(h.data.HostURLs)]
+	commit := repo.Commit{DID: h.data.GetDID(account), Rev: dataset.InitialRev, Data: cid.FromCBORDigest(initial.root), Signature: initial.signature[:]}
 	block := commit.Encode()
-	return &Repository{Account: account, Head: repo.Head{Commit: commit, CID: cid.SumCBOR(block), Block: block}}, nil
+	return &Repository{Account: account, Head: repo.Head{Commit: commit, CID: cid.SumCBOR(block), Block: block}}
 }
 
 // SignInitialHead returns the first commit of an account, which has all of its initial records.
@@ -128,11 +123,10 @@ type WriteFunc func(current *Repository, commitTime time.Time) repo.Write
 
 // Commit makes one commit and returns the new state. A withheld commit is missing from the stream only.
 func (h *Host) Commit(account dataset.Account, isWithheld bool, buildWrite WriteFunc) (*Repository, error) {
-	defer h.lockAccount(account).Unlock()
-	current, err := h.getRepositoryLocked(account)
-	if err != nil {
-		return nil, err
-	}
+	lock := &h.accountLocks[int(account)/len(h.data.HostURLs)%accountLockCount]
+	lock.Lock()
+	defer lock.Unlock()
+	current := h.GetRepository(account)
 	root, nodes, err := dataset.BuildTree(h.data.ListRecords(account, current.Changes))
 	if err != nil {
 		return nil, err

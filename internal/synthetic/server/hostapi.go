@@ -2,6 +2,7 @@ package server
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"io"
 	"net/http"
@@ -20,8 +21,6 @@ import (
 
 const (
 	methodGetRepo = "com.atproto.sync.getRepo"
-	// maxListedHeads is below hostapi.MaxListLimit because a repository's first listing generates and signs it.
-	maxListedHeads = 2000
 	// exportBufferBytes is at least the buffer of a car.Writer, which then allocates none per repository.
 	exportBufferBytes = 64 << 10
 )
@@ -59,14 +58,10 @@ func (h *Host) listChangedRepos(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return xrpc.InvalidRequest("slots: %v", err)
 	}
-	accounts, nextPosition, hasMore := h.selectChanged(int(position), min(limit, maxListedHeads), slots)
+	accounts, nextPosition, hasMore := h.selectChanged(int(position), limit, slots)
 	page := hostapi.ChangedRepos{Repos: make([]hostapi.Head, len(accounts)), Cursor: strconv.Itoa(nextPosition), More: hasMore}
 	for index, account := range accounts {
-		repository, err := h.GetRepository(account)
-		if err != nil {
-			return err
-		}
-		page.Repos[index] = repository.describe().Head
+		page.Repos[index] = h.GetRepository(account).describe().Head
 	}
 	return xrpc.WriteJSON(w, page)
 }
@@ -98,28 +93,23 @@ func (r *Repository) describe() hostapi.SignedHead {
 }
 
 // findRepository returns the state and the head of did. The state is nil if the host does not have it.
-func (h *Host) findRepository(did ids.DID) (*Repository, hostapi.SignedHead, error) {
+func (h *Host) findRepository(did ids.DID) (*Repository, hostapi.SignedHead) {
 	account, found := h.findAccount(did)
 	if !found {
-		return nil, hostapi.SignedHead{Head: hostapi.Head{DID: did, Status: hostapi.StatusNotFound}}, nil
+		return nil, hostapi.SignedHead{Head: hostapi.Head{DID: did, Status: hostapi.StatusNotFound}}
 	}
-	repository, err := h.GetRepository(account)
-	if err != nil {
-		return nil, hostapi.SignedHead{}, err
-	}
-	return repository, repository.describe(), nil
+	repository := h.GetRepository(account)
+	return repository, repository.describe()
 }
 
-func (h *Host) getHeads(w http.ResponseWriter, r *http.Request) (err error) {
+func (h *Host) getHeads(w http.ResponseWriter, r *http.Request) error {
 	var input hostapi.DIDBatch
 	if err := xrpc.ReadJSON(r, hostapi.MaxBatchRequestBytes, &input); err != nil {
 		return err
 	}
 	output := hostapi.SignedHeads{Heads: make([]hostapi.SignedHead, len(input.DIDs))}
 	for index, did := range input.DIDs {
-		if _, output.Heads[index], err = h.findRepository(did); err != nil {
-			return err
-		}
+		_, output.Heads[index] = h.findRepository(did)
 	}
 	return xrpc.WriteJSON(w, output)
 }
@@ -129,17 +119,15 @@ func (h *Host) writeSections(w http.ResponseWriter, dids []ids.DID, writeContent
 	w.Header().Set("Content-Type", hostapi.SectionsContentType)
 	output := hostapi.NewSectionWriter(w)
 	for index, did := range dids {
-		repository, head, err := h.findRepository(did)
-		if err != nil {
-			return err
-		}
+		var err error
+		repository, head := h.findRepository(did)
 		if repository == nil {
 			err = output.BeginSection(hostapi.SectionHeader{SignedHead: head, Error: hostapi.ErrorInactive})
 		} else if err = output.BeginSection(hostapi.SectionHeader{SignedHead: head}); err == nil {
 			err = writeContent(output, index, repository)
 		}
-		if err = cmp.Or(err, output.EndSection()); err != nil {
-			return err
+		if err != nil || output.EndSection() != nil {
+			xrpc.AbortResponse() // The status has been sent.
 		}
 	}
 	return output.Flush()
@@ -174,20 +162,23 @@ func (h *Host) getRepos(w http.ResponseWriter, r *http.Request) error {
 	if err := xrpc.ReadJSON(r, hostapi.MaxBatchRequestBytes, &input); err != nil {
 		return err
 	}
-	buffer := bufio.NewWriterSize(nil, exportBufferBytes)
+	var archive bytes.Buffer
+	buffered := bufio.NewWriterSize(&archive, exportBufferBytes)
 	return h.writeSections(w, input.DIDs, func(output io.Writer, _ int, repository *Repository) error {
 		h.onFetch(hostapi.MethodGetRepos, repository.Account)
-		buffer.Reset(output)
-		return h.WriteExport(buffer, repository)
+		h.exportSlots <- struct{}{}
+		err := h.WriteExport(buffered, repository)
+		<-h.exportSlots
+		if err == nil {
+			_, err = archive.WriteTo(output)
+		}
+		return err
 	})
 }
 
 func (h *Host) getRepo(w http.ResponseWriter, r *http.Request) error {
 	did := r.URL.Query().Get("did")
-	repository, _, err := h.findRepository(ids.DID(did))
-	if err != nil {
-		return err
-	}
+	repository, _ := h.findRepository(ids.DID(did))
 	if repository == nil {
 		return xrpc.NewError(http.StatusBadRequest, "RepoNotFound", "this host does not have did=%.100q", did)
 	}
