@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"mumble.social/mumble/internal/daemon"
 	"mumble.social/mumble/internal/ids"
@@ -18,13 +19,15 @@ const (
 	// maxUnfilteredEntries keeps a barrier cheap. A mirror that is behind repeats it until one succeeds, and signing
 	// full pages for many mirrors would take longer than their timeouts.
 	maxUnfilteredEntries = 4
+	maxFilteredEntries   = 2000
 )
 
 // Directory serves the genesis operation of every account, followed by the operations that were submitted to it.
 type Directory struct {
 	passive
-	node *daemon.Node
-	data *dataset.Dataset
+	node          *daemon.Node
+	data          *dataset.Dataset
+	redirectCount atomic.Int64
 
 	mutex   sync.Mutex
 	updates []plc.Entry // Only appended to.
@@ -39,38 +42,43 @@ func OpenDirectory(node *daemon.Node, data *dataset.Dataset) *Directory {
 }
 
 // serveExport redirects the pages of a catch-up to the hosts, because signing all operations again is too slow for
-// one machine. Those pages hold only genesis operations, which never change, so barriers stay linearizable.
+// one machine. Those pages end before the last genesis operation, so no barrier ends with one.
 func (d *Directory) serveExport(w http.ResponseWriter, r *http.Request) error {
 	request, err := plc.ParseExportRequest(r.URL.Query())
 	if err != nil {
 		return err
 	}
-	if request.Slots == nil {
-		request.Count = min(request.Count, maxUnfilteredEntries)
-	} else if request.After < int64(d.data.Accounts-request.Count) {
-		hostURL := d.data.HostURLs[(int(request.After)/request.Count+request.Slots.First)%len(d.data.HostURLs)]
-		http.Redirect(w, r, hostURL+r.URL.RequestURI(), http.StatusTemporaryRedirect)
-		return nil
-	}
 	d.mutex.Lock()
 	updates := d.updates
 	d.mutex.Unlock()
-	return writeExportPage(w, r, d.data, updates, request)
+	indexes := selectEntries(d.data, d.data.Accounts+len(updates), request)
+	if len(indexes) > maxUnfilteredEntries && indexes[len(indexes)-1] < d.data.Accounts-1 {
+		hostURL := d.data.HostURLs[d.redirectCount.Add(1)%int64(len(d.data.HostURLs))]
+		http.Redirect(w, r, hostURL+r.URL.RequestURI(), http.StatusTemporaryRedirect)
+		return nil
+	}
+	return writeExportPage(w, r, d.data, updates, indexes)
 }
 
-// writeExportPage writes a page of the log that consists of the genesis operations and then updates.
-func writeExportPage(w http.ResponseWriter, r *http.Request, data *dataset.Dataset, updates []plc.Entry, request plc.ExportRequest) error {
-	headSeq := data.Accounts + len(updates)
-	first := int(min(request.After, int64(headSeq)))
-	end := min(first+request.Count, headSeq)
-	var indexes []int
-	for index := first; index < end; index++ {
-		isOptional := request.Slots != nil && index != first && index != end-1 && index < data.Accounts
+// selectEntries returns the indexes of a page's entries in a log of headSeq entries. The slot filter spares the first
+// and the last, and every update.
+func selectEntries(data *dataset.Dataset, headSeq int, request plc.ExportRequest) (indexes []int) {
+	count := min(request.Count, maxFilteredEntries)
+	if request.Slots == nil {
+		count = min(count, maxUnfilteredEntries)
+	}
+	for index := int(min(request.After, int64(headSeq))); index < headSeq && len(indexes) < count; index++ {
+		isOptional := request.Slots != nil && len(indexes) > 0 && index < data.Accounts && index < headSeq-1
 		if !isOptional || request.Slots.Contains(data.GetSlot(dataset.Account(index))) {
 			indexes = append(indexes, index)
 		}
 	}
-	page := plc.ExportPage{Linearizable: true, HeadSeq: int64(headSeq), Lines: make([][]byte, len(indexes))}
+	return indexes
+}
+
+// writeExportPage writes entries of the log that consists of the genesis operations and then updates.
+func writeExportPage(w http.ResponseWriter, r *http.Request, data *dataset.Dataset, updates []plc.Entry, indexes []int) error {
+	page := plc.ExportPage{Linearizable: true, HeadSeq: int64(data.Accounts + len(updates)), Lines: make([][]byte, len(indexes))}
 	err := dataset.ForEachIndex(len(indexes), func(line int) (err error) {
 		if r.Context().Err() != nil {
 			return r.Context().Err()

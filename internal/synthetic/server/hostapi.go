@@ -41,7 +41,7 @@ func (h *Host) serveGenesisPage(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeExportPage(w, r, h.data, nil, request)
+	return writeExportPage(w, r, h.data, nil, selectEntries(h.data, h.data.Accounts, request))
 }
 
 func (h *Host) listChangedRepos(w http.ResponseWriter, r *http.Request) error {
