@@ -3,7 +3,6 @@ package synthetic
 import (
 	"context"
 	"fmt"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,11 +51,10 @@ type damageState struct {
 	window      history.Window
 }
 
-// selectDamaged multiplies by a prime above dataset.MaxAccounts, which permutes the accounts after MostFollowed.
 func (g *generator) selectDamaged() {
 	g.damage.damaged, g.damage.fetched = map[dataset.Account]chan struct{}{}, map[dataset.Account]bool{}
 	for index := range g.definition.Damage.Repositories {
-		if account := dataset.Account(1 + index*math.MaxInt32%(g.data.Accounts-1)); g.getHost(account) != nil {
+		if account := g.data.Permute(index); g.getHost(account) != nil {
 			g.damage.targets = append(g.damage.targets, damageTarget{account, index})
 		}
 	}

@@ -128,10 +128,15 @@ func (d *Dataset) PickUniform(random *rand.Rand) Account {
 	return Account(1 + random.IntN(d.Accounts-1))
 }
 
-// IsFollower reports whether account follows MostFollowed. The followers are evenly spaced.
+// Permute maps the indexes below Accounts-1 one-to-one to the accounts after MostFollowed, in a scattered order.
+func (d *Dataset) Permute(index int) Account {
+	const prime = math.MaxInt32 // Above MaxAccounts, and therefore coprime to the modulus.
+	return Account(1 + index*prime%(d.Accounts-1))
+}
+
+// IsFollower reports whether account follows MostFollowed.
 func (d *Dataset) IsFollower(account Account) bool {
-	countFollowersThrough := func(last Account) int { return int(last) * d.Followers / (d.Accounts - 1) }
-	return account != MostFollowed && countFollowersThrough(account) > countFollowersThrough(account-1)
+	return account != MostFollowed && int(d.Permute(int(account)-1)) <= d.Followers
 }
 
 // ListFollows returns the distinct accounts that an account follows, at least one of them.
