@@ -31,7 +31,10 @@ require (
 	golang.org/x/time v0.14.0
 )
 
-require github.com/molecule-man/go-brrr v1.3.1 // indirect
+require (
+	github.com/go-json-experiment/json v1.27.2
+	github.com/molecule-man/go-brrr v1.3.1 // indirect
+)
 
 require (
 	github.com/DataDog/zstd v1.5.7 // indirect

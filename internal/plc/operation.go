@@ -1,7 +1,6 @@
 package plc
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/base32"
 	"encoding/base64"
@@ -9,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	jsonv2 "github.com/go-json-experiment/json"
 
 	"mumble.social/mumble/internal/cid"
 	"mumble.social/mumble/internal/ids"
@@ -107,14 +108,10 @@ func signOperation(wire wireOperation, prev cid.CID, key signing.PrivateKey) (*O
 
 // ParseOperation parses the JSON form of a signed operation.
 func ParseOperation(text []byte) (*Operation, error) {
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
 	var wire wireOperation
-	if err := decoder.Decode(&wire); err != nil {
+	// Version 2 is faster, and refuses repeated names, names in another case and invalid UTF-8.
+	if err := jsonv2.Unmarshal(text, &wire, jsonv2.RejectUnknownMembers(true)); err != nil {
 		return nil, newInvalidError("malformed JSON: %.200s", err)
-	}
-	if len(bytes.TrimSpace(text[decoder.InputOffset():])) > 0 {
-		return nil, newInvalidError("data follows the JSON object at offset %d", decoder.InputOffset())
 	}
 	return newOperation(wire)
 }
