@@ -90,7 +90,7 @@ func (b *barrierState) failRead(number uint64, err error) bool {
 
 // scheduleReads starts a read whenever a ticket needs one, without waiting for
 // earlier reads, so that a ticket waits for one round trip and not for two.
-// While the directory is busy they do wait, because each would download the same entries.
+// During the first catch-up and while the directory is busy they do wait, because each would download the same entries.
 func (m *Mirror) scheduleReads(ctx context.Context) {
 	var reads sync.WaitGroup
 	defer reads.Wait()
@@ -110,7 +110,7 @@ func (m *Mirror) scheduleReads(ctx context.Context) {
 		if !sleep(ctx, minReadInterval) {
 			return
 		}
-		if m.isBusy() {
+		if m.isBusy() || m.barrier.getStatus().completed == 0 {
 			reads.Wait()
 		}
 		select {

@@ -11,14 +11,15 @@ import (
 )
 
 const (
-	// maxOverlappedEntries is the size of a page above which reads of the directory do not overlap for busyPeriod.
+	// After a read with more entries or a longer latency than these, reads do not overlap for busyPeriod.
+	maxOverlappedLatency = 1500 * time.Millisecond
 	maxOverlappedEntries = 16
 	busyPeriod           = 2 * idleReadInterval
 	// busyPageCount is small enough for the timeout of a barrier.
 	busyPageCount = 4096
 )
 
-// isBusy reports whether the directory has recently had many new entries.
+// isBusy reports whether the directory has recently had many new entries, or has been overloaded.
 func (m *Mirror) isBusy() bool {
 	busyAt := m.busyAt.Load()
 	return busyAt != nil && time.Since(*busyAt) < busyPeriod
@@ -39,12 +40,13 @@ func (m *Mirror) readToHead(ctx context.Context) (isLinearizable bool, err error
 	if m.isBusy() && m.barrier.getStatus().isLinearizable {
 		request = plc.ExportRequest{Count: busyPageCount, Slots: m.selectSlots()}
 	}
+	start := time.Now()
 	page, err := m.upstream.readBarrierPage(ctx, from, request)
+	if err == nil && page.last.Seq-from.Seq > maxOverlappedEntries || time.Since(start) > maxOverlappedLatency {
+		m.busyAt.Store(new(time.Now()))
+	}
 	if err != nil {
 		return false, err
-	}
-	if page.last.Seq-from.Seq > maxOverlappedEntries {
-		m.busyAt.Store(new(time.Now()))
 	}
 	if err := m.mergePage(page); err != nil || page.reachesHead {
 		return page.isLinearizable, err

@@ -50,7 +50,7 @@ type Mirror struct {
 	upstream *upstream
 	tail     *logTail
 
-	busyAt atomic.Pointer[time.Time] // When a read last had more than maxOverlappedEntries.
+	busyAt atomic.Pointer[time.Time] // When a read last was too large or too slow to overlap with others.
 
 	mergeMutex   sync.Mutex // Serializes writers of database and tail.
 	catchUpMutex sync.Mutex // Held while one goroutine pages through a backlog.
@@ -79,6 +79,7 @@ func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
 		Dir:        node.FS.PathJoin(node.DataDir, "identities"),
 		Logger:     node.Logger,
 		CacheBytes: cacheBytes / 8,
+		Tune:       store.DisableCompression,
 		OnFailure:  m.reportStorageError,
 	}, m.slots, cacheBytes/8*7)
 	if err != nil {

@@ -47,6 +47,7 @@ func openStorage(node *daemon.Node, config Config) (*storage, error) {
 	}
 	s.db, err = store.Open(store.Options{
 		FS: node.FS, Dir: node.FS.PathJoin(node.DataDir, "store"), Logger: node.Logger, CacheBytes: config.CacheBytes / 8,
+		Tune: store.DisableCompression,
 		OnFailure: func(err error) {
 			select {
 			case s.failures <- err:

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -104,6 +105,11 @@ func NewPebbleOptions(options Options) *pebble.Options {
 	}
 	result.EnsureDefaults()
 	return result
+}
+
+// DisableCompression is an Options.Tune for values that consist mostly of hashes and keys.
+func DisableCompression(options *pebble.Options) {
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression } // Lower levels inherit it.
 }
 
 // pebbleLogger adapts slog to pebble.Logger.
