@@ -9,7 +9,8 @@ import (
 	"mumble.social/mumble/internal/cid"
 )
 
-const streamBufferSize = 32 << 10
+// StreamBufferSize is the size of the buffer of a Reader or Writer. A *bufio.Reader of that size is used as it is.
+const StreamBufferSize = 32 << 10
 
 // Reader reads an archive block by block.
 type Reader struct {
@@ -19,7 +20,7 @@ type Reader struct {
 
 // NewReader reads the header.
 func NewReader(input io.Reader) (*Reader, error) {
-	reader := &Reader{input: bufio.NewReaderSize(input, streamBufferSize)}
+	reader := &Reader{input: bufio.NewReaderSize(input, StreamBufferSize)}
 	section, err := reader.readSection()
 	if err == io.EOF {
 		return nil, fmt.Errorf("%w: the input is empty", ErrTruncated)
@@ -70,7 +71,7 @@ type Writer struct {
 
 // NewWriter buffers the header of an archive with one root. The caller must call Flush.
 func NewWriter(output io.Writer, root cid.CID) *Writer {
-	buffered := bufio.NewWriterSize(output, streamBufferSize)
+	buffered := bufio.NewWriterSize(output, StreamBufferSize)
 	buffered.Write(AppendHeader(buffered.AvailableBuffer(), root)) // An error is returned by the next call.
 	return &Writer{output: buffered}
 }

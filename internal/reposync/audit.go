@@ -7,6 +7,7 @@ import (
 
 	"mumble.social/mumble/internal/hostapi"
 	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/netclient"
 	"mumble.social/mumble/internal/reposync/auditgateway"
 )
 
@@ -26,12 +27,13 @@ const (
 type auditState struct {
 	cursor cursorWindow
 	wake   signal
-	// isComplete is set once a listing has reached its end or failed, and isCaughtUp once the
-	// repairs that it found have been tried too.
-	isComplete bool
-	isCaughtUp bool
-	progressAt time.Time // When the host's data last changed the sink, or the audit was last deferred.
-	lastError  error
+	// isComplete is set once a listing has reached its end, or has failed in a way that readiness does not
+	// wait for. isCaughtUp is set once the repairs that it found have been tried too.
+	isComplete    bool
+	isCaughtUp    bool
+	isBackfilling bool      // The engine started without a cursor for the host, and the host has answered.
+	progressAt    time.Time // When the host's data last changed the sink, or the audit was last deferred.
+	lastError     error
 	// overdueRev is the latest head that no stream delivered in time, as of overdueAt.
 	overdueRev ids.TID
 	overdueAt  time.Time
@@ -49,6 +51,7 @@ type auditor struct {
 	isBackfill bool
 	// isAfterReset is set until the listing that follows a restore of the host ends.
 	isAfterReset bool
+	hasMore      bool // The last page was not the end of its listing.
 	// completedAt is the start of the last request that reached the end of the listing. Heads that are
 	// listed later have changed since about then.
 	completedAt time.Time
@@ -94,7 +97,9 @@ func (e *Engine) runAudit(ctx context.Context, h *host) error {
 		default:
 			maxDelay, failureCount, a.isBackfill, a.isAfterReset = maxHostRetryDelay, 0, false, false
 		}
-		e.withLock(func() { h.audit.isComplete, h.audit.lastError = true, err })
+		// An overloaded host may fail a request of a long listing. Its accounts would be missing from every count.
+		isExcused := !a.isBackfill && !a.hasMore || netclient.IsDialError(err) && !errors.Is(err, context.DeadlineExceeded)
+		e.withLock(func() { h.audit.isComplete, h.audit.lastError = h.audit.isComplete || err == nil || isExcused, err })
 		if err := sleep(ctx, time.Until(nextAt), h.audit.wake); err != nil {
 			return err
 		}
@@ -126,7 +131,9 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 		page, err := a.lister.List(ctx, a.cursor)
 		isStandard := hostapi.IsUnsupported(err)
 		if err == nil || isStandard {
-			e.withLock(func() { a.host.isStandard = isStandard })
+			e.withLock(func() {
+				a.host.isStandard, a.host.audit.isBackfilling = isStandard, a.host.audit.isBackfilling || a.isBackfill
+			})
 		}
 		switch {
 		case isStandard:
@@ -151,7 +158,7 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 			}
 			a.cursor = page.Cursor
 		}
-		if !page.More {
+		if a.hasMore = page.More; !page.More {
 			a.completedAt = listedAt
 			return listedAt.Add(e.config.AuditInterval), nil
 		}

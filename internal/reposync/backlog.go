@@ -91,7 +91,8 @@ func (e *Engine) isCatchingUp(now time.Time) bool {
 		if src.health.isConnected && !src.isBehind(now) && now.Sub(src.health.receivedAt) < lagWindow {
 			return false
 		}
-		hasBacklog = hasBacklog || src.health.isConnected && src.backlog.isActive(now)
+		isDrained := src.inputBytes == 0 && now.Sub(src.health.receivedAt) > tickInterval && now.Sub(src.health.connectedAt) > tickInterval
+		hasBacklog = hasBacklog || src.health.isConnected && src.backlog.isActive(now) && !isDrained
 	}
 	return hasBacklog
 }

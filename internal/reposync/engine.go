@@ -107,6 +107,7 @@ type Engine struct {
 	inputBytes   int       // Charged to all sources.
 	heldBytes    int       // In all reorder buffers.
 	webBarriers  int       // did:web barriers in progress.
+	backfilledAt time.Time // When a repository was last fetched for the first time.
 	sampledAt    time.Time // When the backlogs were last sampled.
 	output       outputQueues
 

@@ -111,7 +111,7 @@ func (e *Engine) demote(src *source, reason string, now time.Time) {
 
 // Ready returns nil once the sink has caught up since Run started: the directory is applied, the
 // streams are current or unreachable, and every host has been audited and its repairs tried, has
-// failed, or has made no progress for 30 s. After that it never fails again.
+// failed outside a backfill, refuses connections, or has made no progress for 30 s. After that it never fails again.
 func (e *Engine) Ready() error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -127,7 +127,7 @@ func (e *Engine) Ready() error {
 	}
 	var pending []*host
 	for _, h := range e.hosts {
-		if !h.checkCaughtUp(now) {
+		if !e.checkCaughtUp(h, now) {
 			pending = append(pending, h)
 		}
 	}
@@ -144,11 +144,14 @@ func (e *Engine) Ready() error {
 	return nil
 }
 
-func (h *host) checkCaughtUp(now time.Time) bool {
+func (e *Engine) checkCaughtUp(h *host, now time.Time) bool {
 	audit := &h.audit
-	isRepaired := audit.isComplete && h.untriedCount == 0 && !h.hasSuspended && !h.isResuming
-	isStalled := !audit.progressAt.IsZero() && now.Sub(audit.progressAt) > maxReadinessStall
+	isRepaired := h.untriedCount == 0 && !h.hasSuspended && !h.isResuming
 	isSubscribed := h.source == nil || h.source.health.hasAttempted
-	audit.isCaughtUp = audit.isCaughtUp || isRepaired && isSubscribed || isStalled || audit.lastError != nil || h.policy.Banned || h.isUnused
+	// A host that answers may only be waiting for its turn at the sink.
+	isQueued := audit.lastError == nil && h.failureCount == 0 && now.Sub(e.backfilledAt) < maxReadinessStall
+	isStalled := !audit.progressAt.IsZero() && now.Sub(audit.progressAt) > maxReadinessStall && !isQueued
+	isFinished := audit.isComplete && (isRepaired && isSubscribed || audit.lastError != nil && !audit.isBackfilling)
+	audit.isCaughtUp = audit.isCaughtUp || isFinished || isStalled || h.policy.Banned || h.isUnused
 	return audit.isCaughtUp
 }

@@ -24,6 +24,8 @@ const (
 	// After maxBatchedAttempts failures a repository gets its own download, so that it cannot fail
 	// whole batches.
 	maxBatchedAttempts = 2
+	// Readiness waits for a repair until it has failed once, or this often if the repository is not stored yet.
+	minBackfillAttempts = 5
 )
 
 // lane is a kind of request to a host. Each has its own queue and limits, so that slow downloads do
@@ -64,7 +66,7 @@ type host struct {
 	// queues[1] is for urgent repairs: accounts that are withheld, or that a reader waits for.
 	queues       [2][laneCount]repairQueue
 	repairCount  int // Entries whose schedule names this host.
-	untriedCount int // Those of them that are required and have not failed.
+	untriedCount int // Those of them that are required and that readiness waits for.
 	failureCount int
 	retryAt      time.Time // Only urgent requests start before it.
 	repairWake   signal
@@ -167,7 +169,8 @@ func (e *Engine) scheduleRepair(entry *repoEntry, now time.Time) (suspendedAt *h
 	if h == nil {
 		return nil, false
 	}
-	schedule.host, schedule.isUntried = h, entry.repair.required && entry.repair.attempts == 0
+	isUntried := entry.repair.attempts == 0 || !entry.head.Exists() && entry.repair.attempts < minBackfillAttempts
+	schedule.host, schedule.isUntried = h, entry.repair.required && isUntried
 	h.repairCount++
 	if schedule.isUntried {
 		h.untriedCount++

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,6 +53,27 @@ func TestBackfillIsCompleteWhenReady(t *testing.T) {
 	})
 }
 
+func TestBackfillIsCompleteWhenReadyDespiteFailedRequests(t *testing.T) {
+	for _, method := range []string{hostapi.MethodListChangedRepos, hostapi.MethodGetHeads, hostapi.MethodGetRepos} {
+		t.Run(method, func(t *testing.T) {
+			n := newNetwork(t)
+			account := n.createAccount(n.hosts[0])
+			var requestCount atomic.Int64
+			account.host.update(func() {
+				account.host.beforeRequest = func(r *http.Request) {
+					if strings.HasSuffix(r.URL.Path, method) && requestCount.Add(1) <= 3 {
+						panic(http.ErrAbortHandler)
+					}
+				}
+			})
+			n.start()
+			if head, _ := n.sink.LoadHead(account.DID); head.Commit != account.Head.CID {
+				t.Errorf("when ready, head = %+v, expected rev=%s", head, account.Head.Commit.Rev)
+			}
+		})
+	}
+}
+
 func TestOnlyDamagedRepositoriesAreFetched(t *testing.T) {
 	n := newNetwork(t, withoutAudit)
 	interior, trimmed, undamaged := n.createAccount(n.hosts[0]), n.createAccount(n.hosts[0]), n.createAccount(n.hosts[0])
@@ -85,7 +107,16 @@ func TestWithheldFinalCommitIsFound(t *testing.T) {
 }
 
 func TestViewConvergesAndRestartsWithEveryRelayDown(t *testing.T) {
-	n, account := startWithAccount(t)
+	n := newNetwork(t)
+	account := n.createAccount(n.hosts[0])
+	n.createAccount(n.hosts[1])
+	n.start()
+	n.waitUntil("the second host's audit cursor is stored", func() error {
+		if cursor, err := n.engine().loadValue(auditPrefix + n.hosts[1].url); cursor == "" {
+			return errors.Join(errors.New("no cursor"), err)
+		}
+		return nil
+	})
 	n.stop()
 	for _, relay := range n.relays {
 		relay.setDown(true)

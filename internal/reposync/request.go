@@ -1,6 +1,7 @@
 package reposync
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -47,10 +48,11 @@ type repairRequest struct {
 	deliveredCount, answeredCount int
 	undeliveredWeight             int
 
-	client    hostapi.Client
-	transport *meteredTransport
-	cancel    context.CancelFunc // Ends the exchange with the host, not the delivery of its answers.
-	runCtx    context.Context
+	client       hostapi.Client
+	transport    *meteredTransport
+	cancel       context.CancelFunc // Ends the exchange with the host, not the delivery of its answers.
+	runCtx       context.Context
+	exportBuffer *bufio.Reader // Shared by the exports of the request.
 }
 
 // run executes the request and gives every job an outcome.
@@ -228,6 +230,9 @@ func (r *repairRequest) deliverAnswer(job *repairJob, now time.Time) {
 	}
 	if len(entry.transitions) > 0 {
 		r.host.audit.progressAt = now
+		if !job.ticket.head.Exists() {
+			e.backfilledAt = now
+		}
 	}
 	if job.snapshot == nil {
 		entry.pinCount--

@@ -1,12 +1,14 @@
 package reposync
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"time"
 
+	"mumble.social/mumble/internal/car"
 	"mumble.social/mumble/internal/cid"
 	"mumble.social/mumble/internal/hostapi"
 	"mumble.social/mumble/internal/repo"
@@ -66,7 +68,11 @@ func (r *repairRequest) download(ctx context.Context) error {
 // readSnapshot verifies an export while the sink compares it with the stored records.
 func (r *repairRequest) readSnapshot(ctx context.Context, job *repairJob, export io.Reader) error {
 	r.engine.metrics.fetchedRepos.WithLabelValues(stepSnapshot.String()).Inc()
-	snapshot, err := repo.ReadSnapshot(io.LimitReader(export, maxExportBytes), repo.SnapshotOptions{})
+	if r.exportBuffer == nil {
+		r.exportBuffer = bufio.NewReaderSize(nil, car.StreamBufferSize)
+	}
+	r.exportBuffer.Reset(io.LimitReader(export, maxExportBytes))
+	snapshot, err := repo.ReadSnapshot(r.exportBuffer, repo.SnapshotOptions{})
 	if err == nil && snapshot.CID != job.ticket.target.cid {
 		err = r.verifyExportHead(job, &snapshot.Head)
 	}
