@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -18,7 +19,7 @@ import (
 //
 //   - A flush can fall between branches. So a first batch stores each branch as a redo record, which that branch
 //     deletes, and Open commits the branches whose records remain.
-//   - Snapshots wait until the last branch is committed.
+//   - Until the last branch is committed, readers share a snapshot from before the first batch.
 //
 // See journal/parallel-commit.md.
 
@@ -33,16 +34,47 @@ var redoPrefix = []byte{ReservedPrefix, 'r'}
 
 // committer writes transactions to the store. Only the applier calls commitBuffers.
 type committer struct {
-	db *pebble.DB
-	// snapshotMutex is held for writing while the store has only a part of a transaction.
+	db            *pebble.DB
 	snapshotMutex sync.RWMutex
+	// previous is set while the store may have only a part of a transaction.
+	previous *sharedSnapshot
 }
 
-// newSnapshot returns the state between two transactions.
-func (c *committer) newSnapshot() *pebble.Snapshot {
+// sharedSnapshot is closed by the last of its holders.
+type sharedSnapshot struct {
+	*pebble.Snapshot
+	holderCount atomic.Int64
+}
+
+func newSharedSnapshot(db *pebble.DB) *sharedSnapshot {
+	shared := &sharedSnapshot{Snapshot: db.NewSnapshot()}
+	shared.holderCount.Store(1)
+	return shared
+}
+
+// Close releases the caller's reference.
+func (s *sharedSnapshot) Close() error {
+	if s.holderCount.Add(-1) > 0 {
+		return nil
+	}
+	return s.Snapshot.Close()
+}
+
+// newSnapshot returns the state after the last transaction that is committed in full. It does not wait for one.
+func (c *committer) newSnapshot() *sharedSnapshot {
 	c.snapshotMutex.RLock()
 	defer c.snapshotMutex.RUnlock()
-	return c.db.NewSnapshot()
+	if c.previous == nil {
+		return newSharedSnapshot(c.db)
+	}
+	c.previous.holderCount.Add(1)
+	return c.previous
+}
+
+func (c *committer) setPrevious(previous *sharedSnapshot) {
+	c.snapshotMutex.Lock()
+	defer c.snapshotMutex.Unlock()
+	c.previous = previous
 }
 
 // commitBuffers atomically commits the writes of buffers[0], followed by those of the others in any order.
@@ -72,8 +104,10 @@ func (c *committer) commitConcurrently(head *pebble.Batch, branches []*pebble.Ba
 	if err != nil {
 		return err
 	}
-	c.snapshotMutex.Lock()
-	defer c.snapshotMutex.Unlock()
+	previous := newSharedSnapshot(c.db)
+	defer previous.Close()
+	c.setPrevious(previous)
+	defer c.setPrevious(nil)
 	if err := first.Commit(pebble.NoSync); err != nil {
 		return err
 	}

@@ -88,7 +88,7 @@ func readFlushedIndex(db *pebble.DB) (uint64, error) {
 
 // Snapshot is a consistent view of the store between two commands. The caller closes it.
 type Snapshot struct {
-	*pebble.Snapshot
+	pebble.Reader
 	// LastSeq is the number of the last event whose effects the snapshot includes, or zero.
 	LastSeq int64
 }
@@ -100,5 +100,5 @@ func (g *Group) NewSnapshot() (Snapshot, error) {
 	if err != nil {
 		return Snapshot{}, errors.Join(err, snapshot.Close())
 	}
-	return Snapshot{Snapshot: snapshot, LastSeq: applied.EmittedSeq}, nil
+	return Snapshot{Reader: snapshot, LastSeq: applied.EmittedSeq}, nil
 }
