@@ -59,11 +59,18 @@ func (f *filler) addPreloads(preloads []miss) {
 	f.preloads = append(f.preloads, preloads...)
 }
 
-// appendPreloads adds the waiting preloads to a batch that has room for them and loads a post. Any
-// other batch may not need every partition, and must not wait for one that has failed. The caller
-// holds mu.
+// needsEveryPartition recognizes the usual cells that do.
+func (f *filler) needsEveryPartition(queued *flight) bool {
+	if list, isList := queued.cell.(*List); isList && !list.bySource && !f.generation.cache.config.Indexes[list.index].Local {
+		return true
+	}
+	return queued.cell.kind() == kindPost || len(f.generation.feeds) == 1
+}
+
+// appendPreloads adds the waiting preloads to a batch that has room for them and needs every
+// partition. Any other batch must not wait for a partition that has failed. The caller holds mu.
 func (f *filler) appendPreloads(flights []*flight) []*flight {
-	if len(flights)+len(f.preloads) > maxBatchCells || !slices.ContainsFunc(flights, func(other *flight) bool { return other.cell.kind() == kindPost }) {
+	if len(flights)+len(f.preloads) > maxBatchCells || !slices.ContainsFunc(flights, f.needsEveryPartition) {
 		return flights
 	}
 	for _, preload := range f.preloads {
