@@ -1,20 +1,22 @@
 package query
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
 
+	"github.com/klauspost/compress/gzip"
+
 	"mumble.social/mumble/internal/query/fastconn"
-	"mumble.social/mumble/internal/query/fastgzip"
 )
 
 // minCompressedBytes is the size below which a response fits in a few packets either way.
 const minCompressedBytes = 4096
 
 // Compression selects the clients whose large responses are compressed, if they accept gzip. That
-// makes a timeline 3.8 times smaller, for about half again its CPU time. See journal/read-http-path.md.
+// makes a timeline 3.8 times smaller, and about doubles its CPU time. See journal/read-http-path.md.
 type Compression uint8
 
 // The values of Compression.
@@ -40,18 +42,25 @@ func (c Compression) appliesTo(request *fastconn.Request) bool {
 }
 
 type compressor struct {
-	encoder fastgzip.Encoder
-	output  []byte
+	writer *gzip.Writer
+	output bytes.Buffer
 }
 
-var compressorPool = sync.Pool{New: func() any { return new(compressor) }}
+var compressorPool = sync.Pool{New: func() any {
+	writer, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // It fails only for an invalid level.
+	return &compressor{writer: writer}
+}}
 
 // compressInPlace replaces the contents of body with their gzip encoding.
 func compressInPlace(body []byte) []byte {
 	c := compressorPool.Get().(*compressor)
 	defer compressorPool.Put(c)
-	c.output = c.encoder.Append(c.output[:0], body)
-	return append(body[:0], c.output...)
+	c.output.Reset()
+	c.writer.Reset(&c.output)
+	// Writing to a bytes.Buffer cannot fail.
+	_, _ = c.writer.Write(body)
+	_ = c.writer.Close()
+	return append(body[:0], c.output.Bytes()...)
 }
 
 // acceptsGzip reports whether an Accept-Encoding header lists gzip without a weight of zero.
