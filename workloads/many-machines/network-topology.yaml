@@ -9,8 +9,8 @@ relayMirrors: 3
 lyingRelays: true
 views: 25
 args:
-  directory: [--cache-bytes, 2GiB]
-  host: [--retention-bytes, 512MiB, --cache-bytes, 512MiB]
+  directory: [--cache-bytes, 2GiB, --election-timeout, 1s] # Its members are up to 150 ms apart.
+  host: [--election-timeout, 1s, --retention-bytes, 512MiB, --cache-bytes, 512MiB]
   relay: [--retention-bytes, 3GiB, --cache-bytes, 2GiB]
   lying-relay: [--retention-bytes, 6GiB]
   mirror: [--retention-bytes, 6GiB]
@@ -24,15 +24,15 @@ placement:
   - {nodes: ["directory-a"], machines: 1, site: west} # 8 cores
   - {nodes: ["directory-b"], machines: 1, site: east} # 8 cores
   - {nodes: ["directory-c"], machines: 1, site: europe} # 8 cores
-  - {nodes: ["relay-0"], machines: 1, site: west} # 4 cores
-  - {nodes: ["relay-1"], machines: 1, site: east} # 4 cores
-  - {nodes: ["relay-2"], machines: 1, site: europe} # 4 cores
-  - {nodes: ["lying-relay-0", "lying-directory-*"], machines: 1, site: west} # 4 cores
-  - {nodes: ["lying-relay-1"], machines: 1, site: east} # 4 cores
-  - {nodes: ["lying-relay-2"], machines: 1, site: europe} # 4 cores
+  - {nodes: ["relay-0"], machines: 1, site: west} # 8 cores
+  - {nodes: ["relay-1"], machines: 1, site: east} # 8 cores
+  - {nodes: ["relay-2"], machines: 1, site: europe} # 8 cores
+  - {nodes: ["lying-relay-0", "lying-directory-*"], machines: 1, site: west} # 6 cores
+  - {nodes: ["lying-relay-1"], machines: 1, site: east} # 6 cores
+  - {nodes: ["lying-relay-2"], machines: 1, site: europe} # 6 cores
   - {nodes: ["relay-*-mirror-0"], machines: 3, site: west} # 2 cores
-  - {nodes: ["relay-*-mirror-1"], machines: 3, site: east} # 6 cores
-  - {nodes: ["relay-*-mirror-2"], machines: 3, site: europe} # 6 cores
+  - {nodes: ["relay-*-mirror-1"], machines: 3, site: east} # 8 cores
+  - {nodes: ["relay-*-mirror-2"], machines: 3, site: europe} # 8 cores
   - {nodes: ["view-0-indexer-*"], machines: 9, site: west} # 8 cores
   - {nodes: ["view-0-query-*"], machines: 21, site: west} # 8 cores
   - {nodes: ["view-?", "view-1[0-2]"], machines: 12, site: east} # 8 cores
