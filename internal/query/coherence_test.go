@@ -368,3 +368,26 @@ func TestNewPostIsLoadedWithTheNextBatch(t *testing.T) {
 	}
 	expectFields(t, client.Get(getPosts, "uris", uri).JSON, map[string]string{"posts.0.record.text": "new", "posts.0.likeCount": "1"})
 }
+
+func TestListThatIsPurgedFromItsStartStaysComplete(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice := network.CreateAccount("alice")
+	var writes []querytest.Write
+	for range 400 {
+		writes = append(writes, alice.NewWrite(bsky.PostCollection, object{"text": "post"}))
+	}
+	alice.Commit(writes...)
+	for len(writes) > 0 {
+		client.Synchronize()
+		items := client.ListAll(getAuthorFeed, "feed", 100, "actor", alice.Handle)
+		expectEqual(t, "items", len(items), len(writes))
+		expectEqual(t, "first item", items[0].Text("post.uri"), alice.FormatURI(writes[len(writes)-1].Path))
+		var deletes []querytest.Write
+		for _, write := range slices.Backward(writes[max(0, len(writes)-130):]) {
+			deletes = append(deletes, querytest.Write{Path: write.Path})
+		}
+		alice.Commit(deletes...)
+		writes = writes[:len(writes)-len(deletes)]
+	}
+}

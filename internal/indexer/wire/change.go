@@ -1,7 +1,12 @@
 package wire
 
 import (
+	"fmt"
+	"math"
+	"slices"
+
 	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/indexer/compact"
 	"mumble.social/mumble/internal/viewstate"
 )
 
@@ -12,28 +17,80 @@ func AppendChange(dst []byte, change *viewstate.Change) []byte {
 	putAccount(&encoder, &change.Account)
 	encoder.PutString(change.PreviousHandle)
 	encoder.PutFlags(change.IsRevealed)
-	encoder.PutLength(len(change.Records))
-	for index := range change.Records {
-		record := &change.Records[index]
-		encoder.PutFlags(record.Deleted)
-		putRecordContent(&encoder, &record.Record)
-	}
-	encoder.PutLength(len(change.Entries))
-	var previous viewstate.Entry
-	for index := range change.Entries {
-		entry := &change.Entries[index]
-		hasSameRecord := entry.Path == previous.Path && entry.SortTime == previous.SortTime
-		encoder.PutFlags(entry.Removed, hasSameRecord)
-		encoder.PutByte(byte(entry.Index))
-		encoder.PutString(entry.Key)
-		encoder.PutBytes(entry.Value)
-		if !hasSameRecord {
-			encoder.PutString(entry.Path)
-			encoder.PutInt(entry.SortTime)
+	previousPath := ""
+	PutList(&encoder, change.Records, func(e *Encoder, record *viewstate.RecordChange) {
+		e.PutFlags(record.Deleted)
+		e.putPath(record.Path, previousPath)
+		if previousPath = record.Path; !record.Deleted {
+			putRecordValue(e, &record.Record)
 		}
-		previous = entry.Entry
-	}
+	})
+	putEntryChanges(&encoder, change)
 	return encoder.Buffer
+}
+
+// maxSkippedRecords bounds the search for the record of an entry.
+const maxSkippedRecords = 4
+
+// putEntryChanges omits what the change already has. Entries usually follow the order of their
+// records, so a path is usually that of the previous entry or of one of the next records.
+func putEntryChanges(encoder *Encoder, change *viewstate.Change) {
+	var previous viewstate.Position
+	records := change.Records
+	PutList(encoder, change.Entries, func(e *Encoder, entry *viewstate.EntryChange) {
+		hasNewPosition := entry.Path != previous.Path || entry.SortTime != previous.SortTime
+		recordIndex := -1
+		if hasNewPosition {
+			recordIndex = slices.IndexFunc(records[:min(len(records), maxSkippedRecords+1)], func(record viewstate.RecordChange) bool { return record.Path == entry.Path })
+		}
+		isKeySource := entry.Key == string(change.Account.DID)
+		e.PutFlags(entry.Removed, isKeySource, len(entry.Value) > 0, hasNewPosition, recordIndex >= 0)
+		e.PutByte(byte(entry.Index))
+		if !isKeySource {
+			e.Buffer = compact.AppendKey(e.Buffer, entry.Key)
+		}
+		if len(entry.Value) > 0 {
+			e.PutBytes(entry.Value)
+		}
+		if recordIndex >= 0 {
+			e.PutByte(byte(recordIndex))
+			records = records[recordIndex+1:]
+		} else if hasNewPosition {
+			e.putPath(entry.Path, previous.Path)
+		}
+		if hasNewPosition {
+			e.PutInt(entry.SortTime - previous.SortTime)
+		}
+		previous = entry.Position
+	})
+}
+
+func readEntryChanges(decoder *Decoder, change *viewstate.Change) []viewstate.EntryChange {
+	position, records := viewstate.Position{Source: change.Account.DID}, change.Records
+	return ReadList(decoder, func(d *Decoder, entry *viewstate.EntryChange) {
+		var isKeySource, hasValue, hasNewPosition, hasRecord bool
+		d.ReadFlags(&entry.Removed, &isKeySource, &hasValue, &hasNewPosition, &hasRecord)
+		if entry.Index, entry.Key = viewstate.IndexID(d.ReadUint8()), string(position.Source); !isKeySource {
+			entry.Key = ReadWith(d, compact.DecodeKey)
+		}
+		if hasValue {
+			entry.Value = d.ReadBytes()
+		}
+		if hasRecord {
+			recordIndex := int(d.ReadUint8())
+			if recordIndex >= len(records) {
+				d.Fail(fmt.Errorf("an entry skips %d of %d remaining records", recordIndex, len(records)))
+				return
+			}
+			position.Path, records = records[recordIndex].Path, records[recordIndex+1:]
+		} else if hasNewPosition {
+			position.Path = d.readPath(position.Path)
+		}
+		if hasNewPosition {
+			position.SortTime += d.ReadInt()
+		}
+		entry.Position = position
+	})
 }
 
 // DecodeChange reverses AppendChange. The result does not alias payload.
@@ -43,22 +100,15 @@ func DecodeChange(offset int64, payload []byte) (viewstate.Change, error) {
 	readAccount(decoder, &change.Account)
 	change.PreviousHandle = decoder.ReadString()
 	decoder.ReadFlags(&change.IsRevealed)
-	did := change.Account.DID
+	path := ""
 	change.Records = ReadList(decoder, func(d *Decoder, record *viewstate.RecordChange) {
-		record.DID = did
 		d.ReadFlags(&record.Deleted)
-		readRecordContent(d, &record.Record)
-	})
-	position := viewstate.Position{Source: did}
-	change.Entries = ReadList(decoder, func(d *Decoder, entry *viewstate.EntryChange) {
-		var hasSameRecord bool
-		d.ReadFlags(&entry.Removed, &hasSameRecord)
-		entry.Index, entry.Key, entry.Value = viewstate.IndexID(d.ReadUint8()), d.ReadString(), d.ReadBytes()
-		if !hasSameRecord {
-			position.Path, position.SortTime = d.ReadString(), d.ReadInt()
+		path = d.readPath(path)
+		if record.DID, record.Path = change.Account.DID, path; !record.Deleted {
+			readRecordValue(d, &record.Record)
 		}
-		entry.Position = position
 	})
+	change.Entries = readEntryChanges(decoder, &change)
 	return change, decoder.Finish()
 }
 
@@ -93,6 +143,10 @@ func readAccount(d *Decoder, account *viewstate.Account) {
 // putRecordContent omits the DID, which the enclosing change or the query has.
 func putRecordContent(e *Encoder, record *viewstate.Record) {
 	e.PutString(record.Path)
+	putRecordValue(e, record)
+}
+
+func putRecordValue(e *Encoder, record *viewstate.Record) {
 	e.PutCID(record.CID)
 	e.PutBytes(record.Value)
 	e.PutInt(record.SortTime)
@@ -100,7 +154,30 @@ func putRecordContent(e *Encoder, record *viewstate.Record) {
 
 func readRecordContent(d *Decoder, record *viewstate.Record) {
 	record.Path = d.ReadString()
+	readRecordValue(d, record)
+}
+
+func readRecordValue(d *Decoder, record *viewstate.Record) {
 	record.CID = d.ReadCID()
 	record.Value = d.ReadBytes()
 	record.SortTime = d.ReadInt()
+}
+
+// putPath omits the start that path shares with previous.
+func (e *Encoder) putPath(path, previous string) {
+	sharedLength := 0
+	for sharedLength < min(len(path), len(previous), math.MaxUint8) && path[sharedLength] == previous[sharedLength] {
+		sharedLength++
+	}
+	e.PutByte(byte(sharedLength))
+	e.PutString(path[sharedLength:])
+}
+
+func (d *Decoder) readPath(previous string) string {
+	sharedLength := int(d.ReadUint8())
+	if sharedLength > len(previous) {
+		d.Fail(fmt.Errorf("a path shares %d bytes with one of %d", sharedLength, len(previous)))
+		return ""
+	}
+	return previous[:sharedLength] + string(d.ViewBytes())
 }

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"fmt"
-	"math"
 
 	"mumble.social/mumble/internal/indexer/compact"
 	"mumble.social/mumble/internal/viewstate"
@@ -147,17 +146,12 @@ func readResult(d *Decoder, query *viewstate.Query, result *viewstate.Result) {
 func putEntries(e *Encoder, query *viewstate.Query, entries []viewstate.Entry) {
 	var previous viewstate.Position
 	PutList(e, entries, func(e *Encoder, entry *viewstate.Entry) {
-		sharedLength := 0
-		for sharedLength < min(len(entry.Path), len(previous.Path), math.MaxUint8) && entry.Path[sharedLength] == previous.Path[sharedLength] {
-			sharedLength++
-		}
 		e.PutFlags(entry.Source != previous.Source)
 		if entry.Source != previous.Source {
 			e.PutDID(entry.Source)
 		}
 		e.PutInt(entry.SortTime - previous.SortTime)
-		e.PutByte(byte(sharedLength))
-		e.PutString(entry.Path[sharedLength:])
+		e.putPath(entry.Path, previous.Path)
 		e.PutBytes(entry.Value)
 		if query.Kind == viewstate.QuerySourceEntries {
 			e.Buffer = compact.AppendKey(e.Buffer, entry.Key)
@@ -174,12 +168,7 @@ func readEntries(d *Decoder, query *viewstate.Query) []viewstate.Entry {
 			position.Source = d.ReadDID()
 		}
 		position.SortTime += d.ReadInt()
-		sharedLength := int(d.ReadUint8())
-		if sharedLength > len(position.Path) {
-			d.Fail(fmt.Errorf("an entry shares %d bytes with a path of %d", sharedLength, len(position.Path)))
-			return
-		}
-		position.Path = position.Path[:sharedLength] + string(d.ViewBytes())
+		position.Path = d.readPath(position.Path)
 		*entry = viewstate.Entry{Index: query.Index, Key: query.Key, Position: position, Value: d.ReadBytes()}
 		if query.Kind == viewstate.QuerySourceEntries {
 			entry.Key = ReadWith(d, compact.DecodeKey)

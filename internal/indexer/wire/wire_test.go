@@ -53,7 +53,11 @@ func FuzzChange(f *testing.F) {
 	change := viewstate.Change{
 		Offset: 4, Account: exampleAccount, PreviousHandle: "b.test", IsRevealed: true,
 		Records: []viewstate.RecordChange{{Record: exampleRecord}, {Record: viewstate.Record{DID: exampleAccount.DID, Path: "a.b.c/x"}, Deleted: true}},
-		Entries: []viewstate.EntryChange{{Entry: exampleEntry, Removed: true}, {Entry: exampleEntry}},
+		Entries: []viewstate.EntryChange{
+			{Entry: exampleEntry, Removed: true}, {Entry: exampleEntry},
+			{Entry: viewstate.Entry{Key: string(exampleAccount.DID), Position: viewstate.Position{Source: exampleAccount.DID, Path: "a.b.c/other", SortTime: 3}}},
+			{Entry: viewstate.Entry{Position: viewstate.Position{Source: exampleAccount.DID, Path: "a.b.c/x"}}},
+		},
 	}
 	fuzzCodec(f, change,
 		func(change viewstate.Change) []byte { return AppendChange(nil, &change) },

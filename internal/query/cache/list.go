@@ -281,7 +281,24 @@ func (l *List) applyEvent(event event) {
 	for _, tail := range l.getTails() {
 		l.applyToWindow(tail, event.entry)
 	}
+	for len(l.head.items) == 0 && l.promoteTail() {
+	}
 	l.updateNewestTime()
+}
+
+// promoteTail replaces an empty head with the tail that continues it, and returns false if there is
+// none. While a list is purged from its start, every read and every change would otherwise step
+// through a growing chain of empty windows.
+func (l *List) promoteTail() bool {
+	tails := l.getTails()
+	index := slices.IndexFunc(tails, func(tail *window) bool { return !l.head.end.IsZero() && tail.continuesAt(l.head.end) })
+	if index < 0 {
+		return false
+	}
+	l.head = *tails[index]
+	l.head.after = viewstate.Position{}
+	l.tails.Store(new(slices.Delete(slices.Clone(tails), index, index+1)))
+	return true
 }
 
 func (l *List) applyToWindow(w *window, change *viewstate.EntryChange) {

@@ -187,15 +187,19 @@ func (l *loader) executeFills(ctx context.Context) (fits bool) {
 }
 
 func (l *loader) executeFill(ctx context.Context, partitionIndex int) {
-	fill := &l.fills[partitionIndex]
+	fill, metrics := &l.fills[partitionIndex], &l.generation.cache.metrics
+	start := time.Now()
 	call := func(partition viewstate.Partition, applied viewstate.FeedPosition) (_ viewstate.FeedPosition, err error) {
 		fill.response, err = partition.Fill(ctx, applied, fill.queries)
+		metrics.callDuration.Observe(time.Since(start).Seconds())
+		start = time.Now()
 		if err == nil && len(fill.response.Results) != len(fill.queries) {
 			err = fmt.Errorf("fill returned %d results for %d queries", len(fill.response.Results), len(fill.queries))
 		}
 		return fill.response.Position, err
 	}
 	fill.log, fill.err = l.generation.feeds[partitionIndex].callPartition(ctx, call)
+	metrics.feedWaitDuration.Observe(time.Since(start).Seconds())
 }
 
 func (l *loader) loadResults() {

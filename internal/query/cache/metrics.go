@@ -7,6 +7,7 @@ import (
 
 type metrics struct {
 	changes, waits, fillBatches, filledCells, failedCells, evictions, resets, barriers prometheus.Counter
+	callDuration, feedWaitDuration                                                     prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer, cache *Cache) metrics {
@@ -14,18 +15,23 @@ func newMetrics(registerer prometheus.Registerer, cache *Cache) metrics {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: "query_cache_" + name + "_total", Help: help})
 	}
+	newDuration := func(name, help string) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: "query_cache_" + name + "_seconds", Help: help, Buckets: prometheus.ExponentialBuckets(500e-6, 2, 12)})
+	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "query_cache_used_bytes", Help: "Memory occupied by cached cells."},
 		func() float64 { return float64(cache.UsedBytes()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "query_identity_age_seconds", Help: "Age of the oldest partition's last identity barrier."},
 		func() float64 { return cache.IdentityAge().Seconds() })
 	return metrics{
-		changes:     newCounter("changes", "Changes received from the feeds."),
-		waits:       newCounter("waits", "Times that a read waited for its misses."),
-		fillBatches: newCounter("fill_batches", "Batches of misses sent to the indexers."),
-		filledCells: newCounter("filled_cells", "Cells loaded from the indexers."),
-		failedCells: newCounter("failed_cells", "Cells that could not be loaded."),
-		evictions:   newCounter("evictions", "Cells evicted."),
-		resets:      newCounter("resets", "Times that the whole cache was discarded."),
-		barriers:    newCounter("barriers", "Identity barriers requested from the indexers."),
+		callDuration:     newDuration("fill_call", "Time until a partition answered a fill."),
+		feedWaitDuration: newDuration("fill_feed_wait", "Further time until the feed reached the position of that answer."),
+		changes:          newCounter("changes", "Changes received from the feeds."),
+		waits:            newCounter("waits", "Times that a read waited for its misses."),
+		fillBatches:      newCounter("fill_batches", "Batches of misses sent to the indexers."),
+		filledCells:      newCounter("filled_cells", "Cells loaded from the indexers."),
+		failedCells:      newCounter("failed_cells", "Cells that could not be loaded."),
+		evictions:        newCounter("evictions", "Cells evicted."),
+		resets:           newCounter("resets", "Times that the whole cache was discarded."),
+		barriers:         newCounter("barriers", "Identity barriers requested from the indexers."),
 	}
 }
