@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/base32"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -123,13 +122,7 @@ func startBenchmarkPartition(b *testing.B, collection string) *benchmarkPartitio
 	member := daemontest.New(b, "indexer", func(node *daemon.Node) (*Indexer, error) { return Open(node, config) })
 	member.Start()
 	p := &benchmarkPartition{population: population{max(b.N, spammerCount+1), collection}, b: b, member: member, revisions: make([]int, b.N+spammerCount+1)}
-	daemontest.WaitUntil(b, "the partition has a session", func() error {
-		if member.Service.session.Load() == nil {
-			return errors.New("it has none")
-		}
-		return nil
-	})
-	p.sink = newSink(member.Service.session.Load())
+	p.sink = newSink(waitForSession(b, member))
 	p.check(p.sink.executeControl(b.Context(), repostore.Control{ImportFrom: []string{""}}))
 	p.check(p.sink.executeControl(b.Context(), repostore.Control{Activate: true}))
 	member.Service.isCurrent.Store(true)
@@ -359,13 +352,17 @@ func (p *benchmarkPartition) measureFills(unit string, random *rand.Rand) {
 	})
 }
 
+func newFollowOperation(subject ids.DID) repo.Op {
+	value, _ := dagcbor.Marshal(map[string]any{"$type": bsky.FollowCollection, "subject": string(subject)})
+	return repo.Op{Action: repo.ActionCreate, Path: bsky.FollowCollection + "/" + newRecordTime(0, 0).String(), CID: cid.SumCBOR(value), Record: value}
+}
+
 // BenchmarkLongList has b.N accounts follow one, and then the newest nine tenths unfollow it.
 func BenchmarkLongList(b *testing.B) {
 	p := startBenchmarkPartition(b, bsky.FollowCollection)
 	p.check(p.sink.publish(b.Context()))
 	subject := formatDID(-1)
-	value, _ := dagcbor.Marshal(map[string]any{"$type": bsky.FollowCollection, "subject": string(subject)})
-	op := repo.Op{Action: repo.ActionCreate, Path: bsky.FollowCollection + "/" + newRecordTime(0, 0).String(), CID: cid.SumCBOR(value), Record: value}
+	op := newFollowOperation(subject)
 	applyToAccounts := func(firstAccount int) {
 		p.submitAll(1024, func(_ context.Context, changes chan<- reposync.Change) error {
 			for account := firstAccount; account < b.N; account++ {

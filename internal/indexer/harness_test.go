@@ -62,13 +62,18 @@ func (v *testView) startGroup(slots ids.SlotRange, memberCount int, isStandby bo
 		member.Start()
 	}
 	leader, _ := group.WaitForLeader()
-	daemontest.WaitUntil(v.t, "the standby partition has a session", func() error {
-		if leader.Service.session.Load() == nil {
+	waitForSession(v.t, leader)
+	return group
+}
+
+func waitForSession(t testing.TB, member *testMember) (current *session) {
+	daemontest.WaitUntil(t, "the partition has a session", func() error {
+		if current = member.Service.session.Load(); current == nil {
 			return errors.New("it has none")
 		}
 		return nil
 	})
-	return group
+	return current
 }
 
 // runUntilCleanup runs a function whose context ends with the test.

@@ -98,7 +98,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 		auditGateway: auditgateway.NewGateway(node.Network.HTTP(), reposync.DefaultAuditInterval),
 	}
 	groupConfig := config.Replication
-	machineCacheBytes := config.CacheBytes / 10
+	machineCacheBytes := config.CacheBytes / 8
 	indexer.machine = repostore.NewMachine(schema, machineCacheBytes)
 	groupConfig.CacheBytes = config.CacheBytes/10*7 - machineCacheBytes
 	var fillCacheBytes int64

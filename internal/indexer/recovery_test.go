@@ -1,6 +1,7 @@
 package indexer
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"mumble.social/mumble/internal/bsky"
 	"mumble.social/mumble/internal/cid"
 	"mumble.social/mumble/internal/daemon"
 	"mumble.social/mumble/internal/daemon/daemontest"
@@ -118,6 +120,35 @@ func TestBatchAboveTheCommandLimitIsStored(t *testing.T) {
 	}
 	if checkpoint, err := sink.ScanCheckpoint("", "z", 2); len(checkpoint) != 1 {
 		t.Errorf("checkpoint = %v, %v; expected the cursor", checkpoint, err)
+	}
+}
+
+// The tables of a list build are durable before the commands that precede it.
+func TestPowerLossAfterIngestingListsCountsEachEntryOnce(t *testing.T) {
+	const followerCount = 10_000 // Their bucket is large enough to be ingested.
+	view, disk := newTestView(t), vfs.NewCrashableMem()
+	member := daemontest.New(t, "indexer", func(node *daemon.Node) (*Indexer, error) {
+		return Open(node, Config{DirectoryURL: view.Directory.URL, Indexes: bsky.Indexes(), Slots: ids.AllSlots, Standby: true})
+	})
+	startOnDisk(t, member, disk)
+	sink, batch, subject := newSink(waitForSession(t, member)), new(reposync.Batch), formatDID(-1)
+	for account := range followerCount {
+		batch.Changes = append(batch.Changes, reposync.Change{DID: formatDID(account), Head: newHead(account, 1), Ops: []repo.Op{newFollowOperation(subject)}})
+	}
+	wait, err := sink.Submit(t.Context(), batch)
+	if err != nil || wait(t.Context()) != nil || sink.buildLists(t.Context()) != nil {
+		t.Fatalf("building the lists failed; Submit error = %v", err)
+	}
+	if metrics := member.Service.getStore().Metrics(); metrics.Ingest.Count == 0 || metrics.Flush.Count > 0 {
+		t.Fatalf("the store has %d ingestions and %d flushes, expected only ingestions", metrics.Ingest.Count, metrics.Flush.Count)
+	}
+	startOnDisk(t, member, disk.CrashClone(vfs.CrashCloneCfg{}))
+	waitForSession(t, member)
+	query := viewstate.Query{Kind: viewstate.QueryCount, Index: bsky.IndexFollows, Key: string(subject)}
+	admitWorker := func(context.Context) (func(), error) { return func() {}, nil }
+	results, err := member.Service.reader.Fill(t.Context(), member.Service.group.Reader(), []viewstate.Query{query}, admitWorker)
+	if err != nil || results[0].Count != followerCount {
+		t.Errorf("results = %+v, error = %v; expected a count of %d", results, err, followerCount)
 	}
 }
 

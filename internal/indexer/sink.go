@@ -52,10 +52,7 @@ type preparedSnapshot struct {
 }
 
 func (s *sink) LoadHead(did ids.DID) (reposync.Head, error) {
-	if !s.indexer.machine.MayHaveAccount(did) {
-		return reposync.Head{}, nil
-	}
-	return repostore.LoadHead(s.indexer.group.Reader(), did)
+	return s.indexer.machine.LoadHead(s.indexer.group.Reader(), did)
 }
 
 func (s *sink) ScanCheckpoint(start, end string, limit int) (reposync.Checkpoint, error) {

@@ -141,11 +141,18 @@ func loadAccount(reader store.Getter, did ids.DID) (result *account, found bool,
 	return result, found, err
 }
 
-// LoadHead returns the stored head of did, or the zero Head.
-func LoadHead(reader store.Getter, did ids.DID) (head reposync.Head, err error) {
-	_, err = store.View(reader, newDIDKey(tableAccount, did), func(value []byte) (err error) {
-		head, _, err = reposync.DecodeHead(value)
-		return err
-	})
+// LoadHead returns the head of did in db, which is the machine's store, or the zero Head. It is safe
+// for concurrent use, and may show a command that is being applied. A commit of did usually
+// follows, and then finds the row in the cache.
+func (m *Machine) LoadHead(db store.Getter, did ids.DID) (reposync.Head, error) {
+	key := newDIDKey(tableAccount, did)
+	if !m.filter.mayContain(key) {
+		return reposync.Head{}, nil
+	}
+	value, err := m.accounts.Load().readThrough(db, key)
+	if value == nil || err != nil {
+		return reposync.Head{}, err
+	}
+	head, _, err := reposync.DecodeHead(value)
 	return head, err
 }

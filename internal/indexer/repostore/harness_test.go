@@ -169,7 +169,7 @@ func (h *harness) execute(command *Command) Outcome {
 
 // newUpdate returns an update to the next revision of did.
 func (h *harness) newUpdate(did ids.DID, writes ...Write) Update {
-	head, err := LoadHead(h.db, did)
+	head, err := h.machine.LoadHead(h.db, did)
 	h.check(err)
 	update := Update{DID: did, PreviousHash: HashHead(head), Head: head, Writes: writes}
 	update.Head.Rev, update.Head.Epoch, update.Head.Data = head.Rev+1, cid.SumCBOR(nil), cid.SumCBOR(nil)

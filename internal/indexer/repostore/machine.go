@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -61,7 +62,7 @@ type Machine struct {
 
 	limits     limits
 	cacheBytes int64
-	accounts   accountCache
+	accounts   atomic.Pointer[accountCache] // Replaced by Reload.
 	filter     *keyFilter
 	// writers are those of the current command. Those beyond its length keep their buffers for reuse.
 	writers []*repoWriter
@@ -80,7 +81,7 @@ type limits struct {
 // all. Call Reload before Apply, and run LoadFilter beside it.
 func NewMachine(schema *Schema, cacheBytes int64) *Machine {
 	return &Machine{
-		schema: schema, cacheBytes: cacheBytes, filter: newKeyFilter(cacheBytes / 3),
+		schema: schema, cacheBytes: cacheBytes, filter: newKeyFilter(cacheBytes / 4),
 		limits: limits{budget: commandBudget, maxRunBytes: maxRunBytes, minIngestedBytes: minIngestedBytes},
 	}
 }
@@ -100,7 +101,7 @@ func (m *Machine) Reload(reader pebble.Reader) error {
 		return err
 	}
 	m.metadata, m.session, m.batchNumber, m.commandNumber = *metadata, 0, 0, 0
-	m.accounts = newAccountCache(m.cacheBytes / 3 * 2)
+	m.accounts.Store(newAccountCache(m.cacheBytes / 4 * 3))
 	m.filter.invalidate()
 	_, err = store.View(reader, sessionKey, func(value []byte) error {
 		decoder := wire.NewDecoder(value)
@@ -110,8 +111,10 @@ func (m *Machine) Reload(reader pebble.Reader) error {
 	return err
 }
 
-// Apply executes command. An error means that storage failed or is corrupt.
+// Apply executes command, after the transaction of the previous one was committed.
+// An error means that storage failed or is corrupt.
 func (m *Machine) Apply(tx Transaction, command *Command) (Outcome, error) {
+	m.accounts.Load().commandCount.Add(1)
 	var outcome Outcome
 	err := m.dispatch(tx, command, &outcome)
 	if errors.Is(err, ErrRejected) {
@@ -177,7 +180,7 @@ func (m *Machine) addWriter(tx Transaction, commandTime int64) *repoWriter {
 		w = &repoWriter{schema: m.schema, tx: &cachingBranch{filter: m.filter}}
 		m.writers[len(m.writers)-1] = w
 	}
-	w.tx.ReadWriter, w.tx.accounts = tx.NewBranch(), m.accounts
+	w.tx.ReadWriter, w.tx.accounts = tx.NewBranch(), m.accounts.Load()
 	w.time, w.outcome, w.budget = commandTime, Outcome{}, m.limits.budget
 	w.generation, w.isPublished, w.hasValidEntries = m.metadata.Generation, m.metadata.IsPublished, m.metadata.Schema == m.schema.fingerprint
 	w.events = eventBuffer{events: w.events.events[:0], payloads: w.events.payloads[:0]}
