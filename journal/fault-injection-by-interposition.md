@@ -33,3 +33,24 @@ fetched, so those runs report the count and leave fetches out of the history.
   audit's grace period.
 - A mistake of the schedule itself: a fault that waited for its service's turn restored a disk that was 0 s old. The
   evidence line showed it. The age now counts from the copy.
+
+## On many machines
+
+The proxies lived in the one benchmark process, so a network that spans machines could have none of the three failures. Since
+8906e90 the lying relay and the stale host's lying directory are nodes of the topology, on one machine too.
+
+| Need | Chosen | Rejected (reasoned only) |
+|---|---|---|
+| Which commits to drop | Two spare bits of the record key's clock identifier: drop the creation, drop the deletion. The relay needs no state, and a restarted one drops the same commits. | A seeded function of the DID needs the relay to know the population and the start time, and cannot say which of an account's commits. Registering each path costs a round trip to three sites before each of 40,000 writes. |
+| When to replay, forward and conceal | Procedures of the lying node, which change only its own output | A node that follows the schedule by its clock would also need the DID, and would conceal the move at a fixed time instead of after the backup. |
+| Which repositories were fetched | The views' own counters, as one count per view | A proxy in front of 1,200 host members doubles their traffic. On one machine the proxies remain, and name the DIDs. |
+
+The counters cannot show that no undamaged repository was fetched, only that a view fetched no more than were damaged: 157 for 200
+in the rehearsal, of which 50 need no fetch. The lying directory now hides the directory's members, so a stale migration works with a
+replicated one. A run with `--binary` needs a version that has the two tools.
+
+A replay of 20 minutes at 8,000 commits/s would be 9.6 million events and about 20 GB for each subscriber, more than the machines'
+network carries in the time of the run. The large workload replays about 1.4 million, as many as the 20 minutes of `replay.yaml`.
+
+Once, on a saturated machine, the migration of `combined-quick` took 11 s, met the scheduled kill of the directory and ended there.
+The injector now resumes it, as a user would, and counts `migrations_interrupted`.

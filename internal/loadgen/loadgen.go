@@ -268,6 +268,8 @@ func (r *run) finish(ctx context.Context) error {
 		return ctx.Err()
 	} else if err != nil {
 		r.Recorder.RecordProblem("no convergence within %v: %v", r.Workload.Checks.ConvergenceTimeout, err)
+	} else if err := verify.CheckRemainingViews(ctx, r.Session); err != nil {
+		r.Recorder.RecordProblem("no convergence in the remaining views: %v", err)
 	}
 	r.monitor.RecordCounters(ctx, r.Session)
 	if r.injector != nil {

@@ -19,7 +19,7 @@ faults:
   - {kind: migrate, at: 1s, duration: 6s, class: celebrity, toHost: 1, stale: true}
   - {kind: withhold, at: 2s, duration: 4s, fraction: 0.1}
   - {kind: replay, at: 4s, age: 6s, target: relay-0}
-checks: {deepFraction: 1, viewsPerAccount: 1}
+checks: {deepFraction: 1, viewsPerAccount: 1, allViewsTime: 2m}
 history: {accountFraction: 0.5, readFraction: 1}
 thresholds:
   - {figure: migration.failed, max: 0}
@@ -27,4 +27,5 @@ thresholds:
   - {figure: purge.failed, max: 0}
   - {figure: repositories_damaged, min: 21}
   - {figure: repair_fetches_per_view, min: 1}
+  - {figure: heads_compared, min: 410, max: 410}
   - {figure: events_replayed, min: 1}

@@ -42,7 +42,7 @@ faults:
   - {kind: withhold, at: 60s, duration: 30s, fraction: 0.02}
   - {kind: replay, at: 65s, age: 3m, target: relay-0}
   - {kind: migrate, at: 115s, duration: 45s, class: celebrity, toHost: 1, stale: true}
-checks: {convergenceTimeout: 90s, viewsPerAccount: 2, listingFraction: 0.02, deepFraction: 0.001}
+checks: {convergenceTimeout: 90s, viewsPerAccount: 2, allViewsTime: 30s, listingFraction: 0.02, deepFraction: 0.001}
 history: {accountFraction: 0.002, readFraction: 0.005}
 windows:
   - {name: healthy, from: 0s, to: 60s, healthy: true}

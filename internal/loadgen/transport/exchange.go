@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -174,6 +175,9 @@ func (e *Exchange) Reason() string {
 	case e.Err == nil:
 		return fmt.Sprintf("%d %s", e.Status(), e.ErrorName())
 	case errors.Is(e.Err, errNotSent):
+		if errno, isSystemError := errors.AsType[syscall.Errno](e.Err); isSystemError {
+			return "dial failed: " + errno.Error()
+		}
 		return "dial failed"
 	case errors.Is(e.Err, fasthttp.ErrTimeout), errors.Is(e.Err, fasthttp.ErrNoFreeConns):
 		return "timeout"

@@ -15,9 +15,8 @@ import (
 )
 
 const (
-	maxConnectionsPerMember = 1024
-	maxResponseBytes        = 1 << 30
-	dialTimeout             = 5 * time.Second
+	maxResponseBytes = 1 << 30
+	dialTimeout      = 5 * time.Second
 	// maxIdleTime is just under that of a node, so that a small host's rare requests need no new connection.
 	maxIdleTime = 100 * time.Second
 	// A member that has answered no request for silencePeriod is asked for its health. If that takes longer than
@@ -34,9 +33,10 @@ var errNotSent = errors.New("not sent")
 // Member is one node of a service.
 type Member struct {
 	cluster.Node
-	host   string
-	scheme string
-	client *fasthttp.HostClient
+	host           string
+	scheme         string
+	maxConnections int // Of each client.
+	client         *fasthttp.HostClient
 	// waitingClient sends the reads with a minimum revision, and bulk requests. While a node is saturated they hold
 	// their connections for seconds, and would otherwise leave none for the requests that it can answer.
 	waitingClient *fasthttp.HostClient
@@ -69,12 +69,12 @@ func (c groupedConnection) Close() error {
 	return c.Conn.Close()
 }
 
-func newMember(node cluster.Node, timeout time.Duration) (*Member, error) {
+func newMember(node cluster.Node, timeout time.Duration, maxConnections int) (*Member, error) {
 	parsed, err := url.Parse(node.URL)
 	if err != nil || parsed.Host == "" {
 		return nil, fmt.Errorf("node %s has the invalid url %q", node.Name, node.URL)
 	}
-	m := &Member{Node: node, host: parsed.Host, scheme: parsed.Scheme}
+	m := &Member{Node: node, host: parsed.Host, scheme: parsed.Scheme, maxConnections: maxConnections}
 	m.client, m.waitingClient, m.healthClient = m.newHostClient(timeout), m.newHostClient(timeout), m.newHostClient(healthTimeout)
 	m.connections.Store(newConnectionGroup())
 	return m, nil
@@ -86,7 +86,7 @@ func (m *Member) newHostClient(timeout time.Duration) *fasthttp.HostClient {
 		IsTLS:                     m.scheme == "https",
 		Name:                      "mumble-bench",
 		Dial:                      func(address string) (net.Conn, error) { return m.dial(address, min(timeout, dialTimeout)) },
-		MaxConns:                  maxConnectionsPerMember,
+		MaxConns:                  m.maxConnections,
 		MaxConnWaitTimeout:        timeout,
 		MaxIdleConnDuration:       maxIdleTime,
 		ReadTimeout:               timeout,

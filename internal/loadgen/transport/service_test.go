@@ -48,7 +48,7 @@ func startService(t *testing.T, behaviors ...int) *Service {
 			t.Cleanup(server.Close)
 			url = server.URL
 		}
-		member, err := newMember(cluster.Node{URL: url}, service.timeout)
+		member, err := newMember(cluster.Node{URL: url}, service.timeout, maxConnectionsPerMember)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -82,6 +82,14 @@ func TestOutcomeReflectsEveryAttempt(t *testing.T) {
 			t.Errorf("members %v: outcome %s and retried=%t, expected %s and %t", test.members, exchange.Outcome(), exchange.Retried, test.outcome, test.retried)
 		}
 		exchange.Release()
+	}
+}
+
+func TestConnectionPoolsFitTheFileLimit(t *testing.T) {
+	for queryNodeCount, expected := range map[int]int{0: 1024, 4: 1024, 45: 222, 1000: 64} {
+		if actual := computeConnectionLimit(20_000, queryNodeCount); actual != expected {
+			t.Errorf("%d query nodes get %d connections each, expected %d", queryNodeCount, actual, expected)
+		}
 	}
 }
 

@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"time"
 
 	"mumble.social/mumble/internal/history"
 	"mumble.social/mumble/internal/ids"
@@ -29,7 +31,7 @@ func CheckConvergence(ctx context.Context, shared *session.Session) error {
 	var divergences []error
 	err := shared.ForEachCheck(ctx, "checking repositories", shared.Population.OwnedCount(), func(ctx context.Context, index int) error {
 		id := shared.Population.OwnedID(index)
-		checked := &repository{Session: shared, id: id, did: shared.Population.DID(id)}
+		checked := &repository{Session: shared, id: id, did: shared.Population.DID(id), views: shared.SelectCheckedViews(id)}
 		attemptCtx, cancel := context.WithTimeout(ctx, shared.Workload.RequestTimeout)
 		defer cancel()
 		if checked.compareHeads(attemptCtx) == nil {
@@ -53,6 +55,31 @@ func CheckConvergence(ctx context.Context, shared *session.Session) error {
 	return errors.Join(append(divergences[:min(len(divergences), maxReportedDivergences)], err)...)
 }
 
+// CheckRemainingViews follows a successful CheckConvergence. Until the workload's time for it has passed, it compares
+// further accounts in the views that CheckConvergence left out.
+func CheckRemainingViews(ctx context.Context, shared *session.Session) error {
+	deadline := time.Now().Add(shared.Workload.Checks.AllViewsTime)
+	return shared.ForEach(ctx, "", shared.Population.OwnedCount(), func(ctx context.Context, index int) error {
+		if !time.Now().Before(deadline) {
+			return nil
+		}
+		id := shared.Population.OwnedID(index)
+		checkedViews := shared.SelectCheckedViews(id)
+		views := slices.DeleteFunc(slices.Clone(shared.Network.Views), func(view *transport.Service) bool { return slices.Contains(checkedViews, view) })
+		if len(views) == 0 {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, shared.Workload.RequestTimeout)
+		defer cancel()
+		checked := repository{Session: shared, id: id, did: shared.Population.DID(id), views: views}
+		if err := session.Poll(ctx, func() error { return checked.compareHeads(ctx) }); err != nil {
+			return err
+		}
+		shared.Recorder.Add("heads_compared", float64(len(views)))
+		return nil
+	})
+}
+
 func (r *repository) waitForConvergence(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return fmt.Errorf("%s differed or could not be read, and no time was left to ask again", r.did)
@@ -68,16 +95,17 @@ func (r *repository) waitForConvergence(ctx context.Context) error {
 // checkContent follows a successful compareHeads.
 func (r *repository) checkContent(ctx context.Context) error {
 	r.Recorder.Add("repositories_converged", 1)
-	r.Recorder.Add("heads_compared", float64(len(r.SelectCheckedViews(r.id))))
+	r.Recorder.Add("heads_compared", float64(len(r.views)))
 	r.recordFinalState(ctx)
 	return r.checkListing(ctx)
 }
 
 type repository struct {
 	*session.Session
-	id   population.ID
-	did  string
-	head history.Receipt // On the host.
+	id    population.ID
+	did   string
+	views []*transport.Service // In which the head is compared.
+	head  history.Receipt      // On the host.
 }
 
 // compareHeads reads the host each time, because a write of unknown outcome may take effect late.
@@ -93,7 +121,7 @@ func (r *repository) compareHeads(ctx context.Context) (err error) {
 			return nil
 		}
 	}
-	return session.ForEachView(r.SelectCheckedViews(r.id), func(view *transport.Service) error {
+	return session.ForEachView(r.views, func(view *transport.Service) error {
 		status, err := r.GetRepoStatus(view, r.id)
 		if err != nil {
 			return err
@@ -113,8 +141,7 @@ func (r *repository) checkListing(ctx context.Context) error {
 	if len(r.Network.Views) == 0 || !account.WasWritten() || account.Inactive() || !r.Population.IsInSample(r.id, r.Workload.Checks.ListingFraction) {
 		return nil
 	}
-	views := r.SelectCheckedViews(r.id)
-	view := views[int(r.id)/r.Population.Share.Count%len(views)]
+	view := r.views[int(r.id)/r.Population.Share.Count%len(r.views)]
 	rev, records, err := ListRecords(ctx, view, r.did)
 	if err != nil {
 		return err

@@ -153,6 +153,7 @@ func (v *validator) checkReporting(w *Workload) {
 	v.check("checks.listingFraction", checkFraction(w.Checks.ListingFraction))
 	v.check("checks.convergenceTimeout", checkRange(w.Checks.ConvergenceTimeout, time.Second, 24*time.Hour))
 	v.check("checks.viewsPerAccount", require(w.Checks.ViewsPerAccount >= 0, "negative"))
+	v.check("checks.allViewsTime", checkRange(w.Checks.AllViewsTime, 0, 24*time.Hour))
 	v.check("history.accountFraction", checkFraction(w.History.AccountFraction))
 	v.check("history.readFraction", checkFraction(w.History.ReadFraction))
 	for index, note := range w.Notes {

@@ -181,6 +181,8 @@ type Checks struct {
 	// ViewsPerAccount is the number of views, different ones for each account, in which its head is awaited after
 	// loading and compared at the end; 0 is all. Damaged, purged, named and recorded accounts are checked in all.
 	ViewsPerAccount int `yaml:"viewsPerAccount"`
+	// AllViewsTime is the time in which, after that, as many accounts as possible are compared in the other views too.
+	AllViewsTime time.Duration `yaml:"allViewsTime"`
 }
 
 // History says what --history records.
