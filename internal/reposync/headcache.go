@@ -3,12 +3,17 @@ package reposync
 import (
 	"crypto/sha256"
 	"hash/maphash"
+	"slices"
 	"unsafe"
 
 	"mumble.social/mumble/internal/ids"
 )
 
-const cacheWays = 4
+const (
+	cacheWays = 4
+	// maxCacheShards keeps each step of a cache's growth short.
+	maxCacheShards = 1024
+)
 
 // cacheKey is the identifier of a did:plc, or a truncated hash of any other DID with a first byte
 // that base32 does not use. It is never zero.
@@ -20,21 +25,33 @@ type cacheSet struct {
 	victim uint8 // The way to replace next.
 }
 
-// headCache is a set-associative cache of stored heads. It has a fixed size and no pointers, so
-// the garbage collector does not scan it. It is not safe for concurrent use.
+// headCache is a set-associative cache of stored heads. Its sets have no pointers, so the garbage
+// collector does not scan them. Each shard doubles as it fills: allocating a large cache at once
+// would delay a new leader by seconds. It is not safe for concurrent use.
 type headCache struct {
-	seed maphash.Seed
+	seed         maphash.Seed
+	shards       []cacheShard
+	maxShardSets int
+}
+
+type cacheShard struct {
 	sets []cacheSet
+	// insertCount is the number of keys added, including those that were replaced since.
+	insertCount int
 }
 
 func newHeadCache(maxBytes int64) *headCache {
-	setCount := max(1, maxBytes/int64(unsafe.Sizeof(cacheSet{})))
-	return &headCache{seed: maphash.MakeSeed(), sets: make([]cacheSet, setCount)}
+	setCount := int(max(1, maxBytes/int64(unsafe.Sizeof(cacheSet{}))))
+	c := &headCache{seed: maphash.MakeSeed(), shards: make([]cacheShard, min(setCount, maxCacheShards))}
+	c.maxShardSets = setCount / len(c.shards)
+	for index := range c.shards {
+		c.shards[index].sets = make([]cacheSet, 1)
+	}
+	return c
 }
 
-func (c *headCache) findSet(did ids.DID) (*cacheSet, cacheKey) {
+func newCacheKey(did ids.DID) (key cacheKey) {
 	const plcPrefix = "did:plc:"
-	var key cacheKey
 	if len(did) == len(plcPrefix)+len(key) && did[:len(plcPrefix)] == plcPrefix {
 		copy(key[:], did[len(plcPrefix):])
 	} else {
@@ -42,28 +59,53 @@ func (c *headCache) findSet(did ids.DID) (*cacheSet, cacheKey) {
 		key[0] = 0xff
 		copy(key[1:], digest[:])
 	}
-	return &c.sets[maphash.Bytes(c.seed, key[:])%uint64(len(c.sets))], key
+	return key
+}
+
+func (c *headCache) findSet(key cacheKey) (*cacheShard, *cacheSet) {
+	hash := maphash.Bytes(c.seed, key[:])
+	shard := &c.shards[uint32(hash>>32)%uint32(len(c.shards))]
+	return shard, &shard.sets[uint32(hash)%uint32(len(shard.sets))]
 }
 
 // get returns the cached head, or nil. The result is valid until the next put.
 func (c *headCache) get(did ids.DID) *Head {
-	set, key := c.findSet(did)
-	for way := range set.keys {
-		if set.keys[way] == key {
-			return &set.heads[way]
-		}
+	key := newCacheKey(did)
+	_, set := c.findSet(key)
+	if way := slices.Index(set.keys[:], key); way >= 0 {
+		return &set.heads[way]
 	}
 	return nil
 }
 
 func (c *headCache) put(did ids.DID, head Head) {
-	set, key := c.findSet(did)
-	for way := range set.keys {
-		if set.keys[way] == key {
-			set.heads[way] = head
-			return
+	key := newCacheKey(did)
+	shard, set := c.findSet(key)
+	if way := slices.Index(set.keys[:], key); way >= 0 {
+		set.heads[way] = head
+		return
+	}
+	set.insert(key, head)
+	// At one key per set, a set is rarely full.
+	if shard.insertCount++; shard.insertCount > len(shard.sets) && len(shard.sets) < c.maxShardSets {
+		c.growShard(shard)
+	}
+}
+
+func (s *cacheSet) insert(key cacheKey, head Head) {
+	s.keys[s.victim], s.heads[s.victim] = key, head
+	s.victim = (s.victim + 1) % cacheWays
+}
+
+func (c *headCache) growShard(shard *cacheShard) {
+	previous := shard.sets
+	shard.sets = make([]cacheSet, min(2*len(previous), c.maxShardSets))
+	for index := range previous {
+		for way, key := range previous[index].keys {
+			if key != (cacheKey{}) {
+				_, set := c.findSet(key)
+				set.insert(key, previous[index].heads[way])
+			}
 		}
 	}
-	set.keys[set.victim], set.heads[set.victim] = key, head
-	set.victim = (set.victim + 1) % cacheWays
 }

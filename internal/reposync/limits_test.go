@@ -42,7 +42,7 @@ func TestHeadCacheNeverConfusesAccounts(t *testing.T) {
 			}
 		}
 	}
-	if expected := len(cache.sets) * cacheWays; hitCount != expected {
+	if expected := len(cache.shards) * cache.maxShardSets * cacheWays; hitCount != expected {
 		t.Errorf("%d hits, expected the capacity of %d", hitCount, expected)
 	}
 }

@@ -17,7 +17,7 @@ const (
 	// minRankedLatency keeps the differences between members that are all fast from concentrating the load.
 	minRankedLatency = 2 * time.Millisecond
 	// leaderLatencyFactor moves fills and feeds away from the leader, which also verifies commits.
-	leaderLatencyFactor = 4
+	leaderLatencyFactor = 2
 )
 
 // movingMean is an exponentially weighted mean of durations.
