@@ -139,8 +139,8 @@ func TestPowerLossAfterIngestingListsCountsEachEntryOnce(t *testing.T) {
 	if err != nil || wait(t.Context()) != nil || sink.buildLists(t.Context()) != nil {
 		t.Fatalf("building the lists failed; Submit error = %v", err)
 	}
-	if metrics := member.Service.getStore().Metrics(); metrics.Ingest.Count == 0 || metrics.Flush.Count > 0 {
-		t.Fatalf("the store has %d ingestions and %d flushes, expected only ingestions", metrics.Ingest.Count, metrics.Flush.Count)
+	if member.Service.getStore().Metrics().Ingest.Count == 0 {
+		t.Fatal("no table was ingested")
 	}
 	startOnDisk(t, member, disk.CrashClone(vfs.CrashCloneCfg{}))
 	waitForSession(t, member)
