@@ -3,6 +3,7 @@ package indexer
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,6 +17,9 @@ import (
 const (
 	// handleBatchSize keeps one command of results within about 10 ms of the state machine's time.
 	handleBatchSize = 256
+	// handlePageSize is the number of tasks that one scan divides among hosts. It is large because each
+	// command of results can wait behind the batches of a backfill.
+	handlePageSize = 4096
 	// maxHandleRequests bounds the verifications in progress. A stalled server holds one until handleTimeout.
 	maxHandleRequests = 32
 	handleTimeout     = 5 * time.Second
@@ -62,13 +66,15 @@ func (v *handleVerifier) run(ctx context.Context) error {
 				return err
 			}
 			for _, tasksOfHost := range v.claimTasks(tasks) {
-				requests.Go(func() error { return v.verifyHandles(requestCtx, tasksOfHost) })
+				for batch := range slices.Chunk(tasksOfHost, handleBatchSize) {
+					requests.Go(func() error { return v.verifyHandles(requestCtx, batch) })
+				}
 			}
 			if len(tasks) > 0 {
 				last := tasks[len(tasks)-1]
 				cursorTime, cursorDID = last.DueTime, last.Identity.DID
 			}
-			if len(tasks) == handleBatchSize {
+			if len(tasks) == handlePageSize {
 				signal(v.wakeup)
 			}
 			select {
@@ -89,7 +95,7 @@ func (v *handleVerifier) listDueTasks(afterTime int64, afterDID ids.DID) ([]repo
 		return nil, err
 	}
 	defer snapshot.Close()
-	return repostore.ListHandleTasks(snapshot, afterTime, afterDID, x.node.Now().UnixMicro(), handleBatchSize)
+	return repostore.ListHandleTasks(snapshot, afterTime, afterDID, x.node.Now().UnixMicro(), handlePageSize)
 }
 
 func (v *handleVerifier) takeEarliestScheduled() int64 {

@@ -9,6 +9,7 @@ import (
 	"mumble.social/mumble/internal/identity"
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/indexer/compact"
+	"mumble.social/mumble/internal/indexer/wire"
 	"mumble.social/mumble/internal/store"
 )
 
@@ -88,7 +89,11 @@ func (w *repoWriter) scheduleHandle(dueTime int64) {
 	if dueTime == 0 {
 		return
 	}
-	w.tx.Set(newHandleQueueKey(dueTime, account.did), nil)
+	encoder := wire.Encoder{Buffer: w.buffer[:0]}
+	encoder.PutString(account.host)
+	encoder.PutString(account.claimedHandle)
+	w.buffer = encoder.Buffer
+	w.tx.Set(newHandleQueueKey(dueTime, account.did), w.buffer)
 	w.outcome.add(Outcome{HandleDueTime: dueTime})
 }
 
@@ -166,7 +171,7 @@ func ListHandleTasks(reader pebble.Reader, afterTime int64, afterDID ids.DID, un
 		LowerBound: newSuccessorKey(newHandleQueueKey(afterTime, afterDID)),
 		UpperBound: newHandleQueueKey(untilTime+1, ""),
 	}
-	err = store.Scan(reader, bounds, func(key, _ []byte) error {
+	err = store.Scan(reader, bounds, func(key, value []byte) error {
 		if len(tasks) == limit {
 			return store.ErrStopScan
 		}
@@ -174,12 +179,12 @@ func ListHandleTasks(reader pebble.Reader, afterTime int64, afterDID ids.DID, un
 		if err != nil {
 			return err
 		}
-		account, _, err := loadAccount(reader, did)
+		decoder := wire.NewDecoder(value)
 		tasks = append(tasks, HandleTask{
 			DueTime:  int64(binary.BigEndian.Uint64(key[1:])),
-			Identity: identity.Identity{DID: did, Host: account.host, Handle: account.claimedHandle},
+			Identity: identity.Identity{DID: did, Host: decoder.ReadString(), Handle: decoder.ReadString()},
 		})
-		return err
+		return decoder.Finish()
 	})
 	return tasks, err
 }

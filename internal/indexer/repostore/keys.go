@@ -19,7 +19,7 @@
 //	r DID path                         -> sort time and packed record
 //	s DID path                         -> staged write of a large snapshot
 //	u DID index fingerprint            -> locator of the record that holds a distinct entry
-//	v due-time DID                     -> empty: a scheduled handle verification
+//	v due-time DID                     -> host and handle of a scheduled verification
 package repostore
 
 import (
