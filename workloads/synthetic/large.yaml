@@ -1,5 +1,6 @@
 # One view of 30 million accounts, for `mumble bench synthetic` on 52 machines: 16 generators, 32 partitions and
-# 4 query nodes. The query nodes have 8 cores and 32 GiB, and the others 4 cores, 16 GiB and 20 GB of disk.
+# 4 query nodes. The first three generators, which also run the directory and the relays, and the query nodes have
+# 8 cores and 32 GiB. The others have 4 cores, 16 GiB and 15 GB of disk.
 name: synthetic-large
 seed: 1
 topology:
@@ -9,7 +10,7 @@ topology:
   viewQueryNodes: 4
   basePort: 4000
   args:
-    indexer: [--cache-bytes, 8GiB, --app, following]
+    indexer: [--cache-bytes, 5GiB, --app, following]
     view: [--cache-bytes, 12GiB, --app, following]
   placement:
     - {nodes: ["directory-*", "host-*", "relay-*"], machines: 16}
