@@ -82,6 +82,10 @@ A request to a destroyed machine waited for its whole timeout of 10 s. A shorter
 `TCP_USER_TIMEOUT` misses a paused process, whose kernel still acknowledges (both reasoned only). Instead, a member that has answered nothing for 250 ms is asked for
 `/healthz`, and if that takes 600 ms more, all its connections are closed and the requests go to other members.
 
+That made `replicated-quick` report deleted records that came back. The history showed the cause in the client: a create was abandoned at a paused
+member, acknowledged by another and deleted, and the paused member executed the first attempt when it resumed. The host was right, since a request of
+unknown outcome may take effect at any later time. The generator no longer deletes a record whose creation it repeated; no check was relaxed.
+
 ## File descriptors
 
 The machines allow 20,000 open files. A load generator could open 1,024 connections to each of 28 query nodes, which probably explains the one that lost

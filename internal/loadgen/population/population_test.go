@@ -80,6 +80,18 @@ func TestPresenceFollowsOutcomes(t *testing.T) {
 	}
 }
 
+func TestRecordWithARepeatedCreationIsNeverDeleted(t *testing.T) {
+	for _, retried := range []bool{false, true} {
+		account := populationtest.New(t, population.WholeShare).Account(0)
+		creation := account.BeginCreate(population.Post, population.Subject{})
+		account.Finish([]population.Operation{creation}, history.Acknowledged, 1, retried)
+		isDeletable := account.IsDeletable(creation.Key)
+		if _, isDrawn := account.BeginRandomDelete(population.NewRandom(1)); isDeletable == retried || isDrawn == retried {
+			t.Errorf("retried=%t: deletable=%t and drawn=%t, expected %t", retried, isDeletable, isDrawn, !retried)
+		}
+	}
+}
+
 func TestParseShare(t *testing.T) {
 	for text, valid := range map[string]bool{"3/16": true, " 1000/1000 ": true, "1/1001": false, "0/2": false, "3/2": false, "3": false} {
 		if _, err := population.ParseShare(text); (err == nil) != valid {

@@ -45,7 +45,7 @@ func (g *Generator) sendProbe(ctx context.Context, next schedule.Arrival) {
 	category := categorySequence[next.Index%len(categorySequence)]
 	author := g.probes[category][next.Random.IntN(len(g.probes[category]))].author
 	key, visible := g.ProbePost(ctx, probeMetrics[category], next.Scheduled, author)
-	if !visible || next.Index%deleteProbeInterval != 0 {
+	if !visible || next.Index%deleteProbeInterval != 0 || !g.Population.Account(author).IsDeletable(key) {
 		return
 	}
 	scheduled := time.Now()
