@@ -161,6 +161,7 @@ func (s *server) serveFeed(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	controller := http.NewResponseController(w)
+	isBrief := r.URL.Query().Get(remote.BriefParam) == "true"
 	var buffer []byte
 	err = s.followEncoded(r.Context(), after, func(batch remote.FeedBatch) error {
 		select {
@@ -168,6 +169,7 @@ func (s *server) serveFeed(w http.ResponseWriter, r *http.Request) error {
 			return xrpc.Unavailable("the indexer is stopping")
 		default:
 		}
+		batch.IsBrief = isBrief
 		buffer = batch.AppendFrame(buffer[:0])
 		deadline := time.Now().Add(feedWriteTimeout)
 		// A read deadline that passes would cancel the request, although nothing more is read.

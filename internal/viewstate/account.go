@@ -60,6 +60,12 @@ type Account struct {
 // Visible reports whether the account's records and entries may be shown, at revision Rev.
 func (a *Account) Visible() bool { return a.Active && !a.Withheld }
 
+// WithIdentityOf returns the account with the Handle, Host, SigningKey and Epoch of other.
+func (a Account) WithIdentityOf(other *Account) Account {
+	a.Handle, a.Host, a.SigningKey, a.Epoch = other.Handle, other.Host, other.SigningKey, other.Epoch
+	return a
+}
+
 // RepoStatus is an account together with what the ingestion knows about it, for tracing.
 type RepoStatus struct {
 	Found   bool

@@ -55,6 +55,8 @@ type EntryChange struct {
 type Change struct {
 	Offset  int64
 	Account Account // After the change.
+	// HasSameIdentity means that the account had the same Handle, Host, SigningKey and Epoch before.
+	HasSameIdentity bool
 	// PreviousHandle is set if the account lost that handle in this change.
 	PreviousHandle string
 	// IsRevealed means that the account became Visible, and may have records from earlier changes.
@@ -99,6 +101,12 @@ type Partition interface {
 
 	// RequestRepair schedules a comparison of the repository with its host.
 	RequestRepair(ctx context.Context, did ids.DID) error
+}
+
+// BriefFollower is a Partition whose feed costs less without the identities that did not change.
+type BriefFollower interface {
+	// FollowBriefly is Follow, except that a change that HasSameIdentity may leave those fields zero.
+	FollowBriefly(ctx context.Context, after FeedPosition, apply func(ChangeBatch) error) error
 }
 
 // MaxAwaited is the largest number of repositories in one call of Partition.Barrier.

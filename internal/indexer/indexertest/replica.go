@@ -42,6 +42,9 @@ func (r *Replica) Apply(change viewstate.Change) error {
 	if isRevealed := isKnown && !previous.Visible() && change.Account.Visible(); change.IsRevealed != isRevealed {
 		return fmt.Errorf("offset %d has IsRevealed=%t, expected %t", change.Offset, change.IsRevealed, isRevealed)
 	}
+	if hasSameIdentity := isKnown && change.Account.WithIdentityOf(&previous) == change.Account; change.HasSameIdentity != hasSameIdentity {
+		return fmt.Errorf("offset %d has HasSameIdentity=%t, expected %t", change.Offset, change.HasSameIdentity, hasSameIdentity)
+	}
 	r.offset, r.Accounts[did] = change.Offset, change.Account
 	if !isKnown {
 		r.records[did] = make(map[string]viewstate.Record)

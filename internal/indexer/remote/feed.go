@@ -26,6 +26,8 @@ type FeedBatch struct {
 	Position    viewstate.FeedPosition
 	IdentityAge time.Duration
 	Events      []eventlog.Event
+	// IsBrief makes AppendFrame omit what viewstate.BriefFollower allows.
+	IsBrief bool
 }
 
 // Decode returns the changes. The result does not alias the events.
@@ -46,7 +48,11 @@ func (b FeedBatch) AppendFrame(dst []byte) []byte {
 	encoder.PutInt(int64(b.IdentityAge))
 	wire.PutList(&encoder, b.Events, func(e *wire.Encoder, event *eventlog.Event) {
 		e.PutInt(b.Position.Offset - event.Seq)
-		e.PutBytes(event.Payload)
+		if b.IsBrief {
+			e.PutBriefChange(event.Payload)
+		} else {
+			e.PutBytes(event.Payload)
+		}
 	})
 	frame := encoder.Buffer[len(dst):]
 	binary.BigEndian.PutUint32(frame, uint32(len(frame)-frameHeaderBytes))
@@ -75,8 +81,13 @@ func readFrame(reader io.Reader, buffer *bytes.Buffer) (FeedBatch, error) {
 	return batch, decoder.Finish()
 }
 
-func formatFollowParams(after viewstate.FeedPosition) url.Values {
-	return url.Values{"feed": {strconv.FormatUint(after.FeedID, 10)}, "offset": {strconv.FormatInt(after.Offset, 10)}}
+// BriefParam is the parameter of FollowNSID that is "true" for viewstate.BriefFollower.
+const BriefParam = "brief"
+
+func formatFollowParams(after viewstate.FeedPosition, isBrief bool) url.Values {
+	return url.Values{
+		"feed": {strconv.FormatUint(after.FeedID, 10)}, "offset": {strconv.FormatInt(after.Offset, 10)}, BriefParam: {strconv.FormatBool(isBrief)},
+	}
 }
 
 // ParseFollowParams returns the position in a request of FollowNSID.

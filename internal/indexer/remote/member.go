@@ -139,12 +139,12 @@ func (m Member) fill(ctx context.Context, request []byte, queries []viewstate.Qu
 }
 
 // follow reads the feed over one connection. The time spent in apply does not count as idle.
-func (m Member) follow(ctx context.Context, after viewstate.FeedPosition, apply func(viewstate.ChangeBatch) error) error {
+func (m Member) follow(ctx context.Context, after viewstate.FeedPosition, isBrief bool, apply func(viewstate.ChangeBatch) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(feedOpenTimeout, func() { cancel(errFeedIdle) })
 	defer timer.Stop()
-	response, err := m.client.Send(ctx, xrpc.Request{NSID: FollowNSID, Params: formatFollowParams(after)})
+	response, err := m.client.Send(ctx, xrpc.Request{NSID: FollowNSID, Params: formatFollowParams(after, isBrief)})
 	if err != nil {
 		return replaceCancellation(ctx, decodeError(err))
 	}

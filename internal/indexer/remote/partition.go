@@ -149,12 +149,21 @@ func (p *Partition) Fill(ctx context.Context, minPosition viewstate.FeedPosition
 // Follow implements viewstate.Partition. It resumes on another member at the same offset, and
 // returns once every member has failed without delivering a batch.
 func (p *Partition) Follow(ctx context.Context, after viewstate.FeedPosition, apply func(viewstate.ChangeBatch) error) error {
+	return p.followMembers(ctx, after, false, apply)
+}
+
+// FollowBriefly implements viewstate.BriefFollower.
+func (p *Partition) FollowBriefly(ctx context.Context, after viewstate.FeedPosition, apply func(viewstate.ChangeBatch) error) error {
+	return p.followMembers(ctx, after, true, apply)
+}
+
+func (p *Partition) followMembers(ctx context.Context, after viewstate.FeedPosition, isBrief bool, apply func(viewstate.ChangeBatch) error) error {
 	var lastErr error
 	for members := p.rankMembers(false); len(members) > 0; {
 		member := members[0]
 		var applyErr error
 		hasDelivered := false
-		err := member.follow(ctx, after, func(batch viewstate.ChangeBatch) error {
+		err := member.follow(ctx, after, isBrief, func(batch viewstate.ChangeBatch) error {
 			after, hasDelivered, applyErr = batch.Position, true, apply(batch)
 			return applyErr
 		})

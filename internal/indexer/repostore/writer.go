@@ -28,6 +28,7 @@ type repoWriter struct {
 	account   *account
 	hadJob    bool
 	wasHidden bool
+	previous  viewstate.Account // Zero if the account is new.
 	change    viewstate.Change
 
 	holders      holderTable
@@ -47,8 +48,10 @@ func (w *repoWriter) openAccount(did ids.DID) (found bool, err error) {
 // openLoadedAccount starts a change. An account of an earlier generation has lost its entries.
 func (w *repoWriter) openLoadedAccount(account *account, found bool) {
 	w.account = account
-	public := account.toPublic()
-	w.hadJob, w.wasHidden = found && account.hasJob(), found && !public.Visible()
+	if w.previous = (viewstate.Account{}); found {
+		w.previous = account.toPublic()
+	}
+	w.hadJob, w.wasHidden = found && account.hasJob(), found && !w.previous.Visible()
 	if account.generation != w.generation {
 		account.generation, account.indexedFrom = w.generation, indexedFromEnd
 		account.entryCounts, account.duplicateCount = nil, 0
@@ -73,6 +76,7 @@ func (w *repoWriter) closeAccount(isVisibleChange bool) {
 	if w.isPublished && isVisibleChange {
 		w.change.Account = account.toPublic()
 		w.change.IsRevealed = w.wasHidden && w.change.Account.Visible()
+		w.change.HasSameIdentity = w.previous.DID != "" && w.change.Account.WithIdentityOf(&w.previous) == w.change.Account
 		w.events.add(&w.change)
 	}
 }

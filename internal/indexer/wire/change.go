@@ -14,7 +14,9 @@ import (
 // sequence number, and is not part of the payload.
 func AppendChange(dst []byte, change *viewstate.Change) []byte {
 	encoder := Encoder{Buffer: dst}
-	putAccount(&encoder, &change.Account)
+	encoder.PutFlags(change.HasSameIdentity, true)
+	putIdentity(&encoder, &change.Account)
+	putHead(&encoder, &change.Account)
 	encoder.PutString(change.PreviousHandle)
 	encoder.PutFlags(change.IsRevealed)
 	previousPath := ""
@@ -27,6 +29,23 @@ func AppendChange(dst []byte, change *viewstate.Change) []byte {
 	})
 	putEntryChanges(&encoder, change)
 	return encoder.Buffer
+}
+
+// PutBriefChange is PutBytes for the payload of AppendChange, without an identity that did not change.
+// That is a third of a like.
+func (e *Encoder) PutBriefChange(payload []byte) {
+	decoder := Decoder{data: payload}
+	var hasSameIdentity bool
+	decoder.ReadFlags(&hasSameIdentity)
+	// These reads skip the fields of putIdentity.
+	_, _, _, _ = decoder.ViewBytes(), decoder.ViewBytes(), decoder.ReadKey(), decoder.ReadCID()
+	if !hasSameIdentity || decoder.err != nil {
+		e.PutBytes(payload)
+		return
+	}
+	e.PutLength(1 + len(decoder.data))
+	e.PutFlags(hasSameIdentity, false)
+	e.Buffer = append(e.Buffer, decoder.data...)
 }
 
 // maxSkippedRecords bounds the search for the record of an entry.
@@ -97,7 +116,11 @@ func readEntryChanges(decoder *Decoder, change *viewstate.Change) []viewstate.En
 func DecodeChange(offset int64, payload []byte) (viewstate.Change, error) {
 	decoder := NewDecoder(payload)
 	change := viewstate.Change{Offset: offset}
-	readAccount(decoder, &change.Account)
+	var includesIdentity bool
+	if decoder.ReadFlags(&change.HasSameIdentity, &includesIdentity); includesIdentity {
+		readIdentity(decoder, &change.Account)
+	}
+	readHead(decoder, &change.Account)
 	change.PreviousHandle = decoder.ReadString()
 	decoder.ReadFlags(&change.IsRevealed)
 	path := ""
@@ -113,11 +136,19 @@ func DecodeChange(offset int64, payload []byte) (viewstate.Change, error) {
 }
 
 func putAccount(e *Encoder, account *viewstate.Account) {
-	e.PutDID(account.DID)
+	putIdentity(e, account)
+	putHead(e, account)
+}
+
+func putIdentity(e *Encoder, account *viewstate.Account) {
 	e.PutString(account.Handle)
 	e.PutString(account.Host)
 	e.PutKey(account.SigningKey)
 	e.PutCID(account.Epoch)
+}
+
+func putHead(e *Encoder, account *viewstate.Account) {
+	e.PutDID(account.DID)
 	e.PutUint64(uint64(account.Rev))
 	e.PutCID(account.Commit)
 	e.PutCID(account.Data)
@@ -127,11 +158,19 @@ func putAccount(e *Encoder, account *viewstate.Account) {
 }
 
 func readAccount(d *Decoder, account *viewstate.Account) {
-	account.DID = d.ReadDID()
+	readIdentity(d, account)
+	readHead(d, account)
+}
+
+func readIdentity(d *Decoder, account *viewstate.Account) {
 	account.Handle = d.ReadString()
 	account.Host = d.ReadString()
 	account.SigningKey = d.ReadKey()
 	account.Epoch = d.ReadCID()
+}
+
+func readHead(d *Decoder, account *viewstate.Account) {
+	account.DID = d.ReadDID()
 	account.Rev = ids.TID(d.ReadUint64())
 	account.Commit = d.ReadCID()
 	account.Data = d.ReadCID()
@@ -148,8 +187,12 @@ func putRecordContent(e *Encoder, record *viewstate.Record) {
 
 func putRecordValue(e *Encoder, record *viewstate.Record) {
 	e.PutCID(record.CID)
-	e.PutBytes(record.Value)
 	e.PutInt(record.SortTime)
+	var packed []byte
+	if len(record.Value) > 0 {
+		packed = compact.AppendRecord(make([]byte, 0, 512), record.Value, record.SortTime)
+	}
+	e.PutBytes(packed)
 }
 
 func readRecordContent(d *Decoder, record *viewstate.Record) {
@@ -159,8 +202,13 @@ func readRecordContent(d *Decoder, record *viewstate.Record) {
 
 func readRecordValue(d *Decoder, record *viewstate.Record) {
 	record.CID = d.ReadCID()
-	record.Value = d.ReadBytes()
 	record.SortTime = d.ReadInt()
+	if packed := d.ViewBytes(); packed != nil {
+		const usualGrowthBytes = 192
+		var err error
+		record.Value, err = compact.UnpackRecord(make([]byte, 0, len(packed)+usualGrowthBytes), packed, record.SortTime)
+		d.Fail(err)
+	}
 }
 
 // putPath omits the start that path shares with previous.

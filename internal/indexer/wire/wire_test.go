@@ -98,3 +98,17 @@ func TestFillRequestQueryLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestBriefChangeOmitsOnlyAnUnchangedIdentity(t *testing.T) {
+	for _, hasSameIdentity := range []bool{false, true} {
+		change := viewstate.Change{Account: exampleAccount, HasSameIdentity: hasSameIdentity, Records: []viewstate.RecordChange{{Record: exampleRecord}}}
+		var encoder Encoder
+		encoder.PutBriefChange(AppendChange(nil, &change))
+		if hasSameIdentity {
+			change.Account = change.Account.WithIdentityOf(new(viewstate.Account))
+		}
+		if decoded, err := DecodeChange(0, NewDecoder(encoder.Buffer).ViewBytes()); err != nil || !reflect.DeepEqual(decoded, change) {
+			t.Errorf("decoded %+v, error %v; expected %+v", decoded, err, change)
+		}
+	}
+}

@@ -88,6 +88,9 @@ func (a *Actor) loadResult(query *viewstate.Query, result *viewstate.Result) {
 
 func (a *Actor) applyEvent(event event) {
 	account := &event.change.Account
+	if event.change.HasSameIdentity {
+		account = new(account.WithIdentityOf(&a.Account))
+	}
 	isStale := account.Handle != a.Account.Handle || account.Host != a.Account.Host || account.Visible() != a.Visible
 	a.setAccount(account)
 	for index := range event.change.Records {

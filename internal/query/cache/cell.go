@@ -44,7 +44,7 @@ func routeChange(change *viewstate.Change, indexes []viewstate.Index, visit func
 	source := HashDID(account.DID)
 	visit(source.derive(roleActor, 0), event{change: change})
 	for _, handle := range [...]string{account.Handle, change.PreviousHandle} {
-		if handle != "" {
+		if handle != "" && !change.HasSameIdentity {
 			visit(HashString(handle).derive(roleHandle, 0), event{change: change})
 		}
 	}

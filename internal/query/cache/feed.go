@@ -55,9 +55,13 @@ func newFeed(generation *generation, partition viewstate.Partition) *feed {
 
 // follow applies the feed, resuming after errors, until ctx is canceled or the feed is reset.
 func (f *feed) follow(ctx context.Context) error {
+	followPartition := f.partition.Follow
+	if follower, isBrief := f.partition.(viewstate.BriefFollower); isBrief {
+		followPartition = follower.FollowBriefly
+	}
 	for {
 		previous := f.state.Load()
-		err := f.partition.Follow(ctx, previous.position, func(batch viewstate.ChangeBatch) error {
+		err := followPartition(ctx, previous.position, func(batch viewstate.ChangeBatch) error {
 			if applied := f.state.Load().position; !applied.IsZero() && applied.FeedID != batch.Position.FeedID {
 				return viewstate.ErrFeedReset
 			}

@@ -13,7 +13,7 @@ import (
 )
 
 func getProfile(c *Call) error {
-	actor, err := c.requireActor()
+	actor, err := c.requireActor(func(did ids.DID) { c.GetProfileCounts(did) })
 	if err != nil {
 		return err
 	}
@@ -37,7 +37,9 @@ func getProfiles(c *Call) error {
 			continue
 		}
 		dids = append(dids, did)
-		if actor := c.ReportDID(did); actor != nil && actor.Visible {
+		if actor := c.ReportDID(did); actor == nil {
+			c.GetProfileCounts(did) // The same fill loads them.
+		} else if actor.Visible {
 			c.AppendSeparator()
 			c.AppendProfileDetailed(actor)
 		}
@@ -74,7 +76,7 @@ func (c *Call) listGraph(opening string, getList func(ids.DID) *cache.List, appe
 	if err != nil {
 		return err
 	}
-	subject, err := c.requireActor()
+	subject, err := c.requireActor(func(did ids.DID) { getList(did) })
 	if err != nil {
 		return err
 	}

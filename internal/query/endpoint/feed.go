@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"mumble.social/mumble/internal/bsky"
+	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/query/cache"
 	"mumble.social/mumble/internal/query/hydrate"
 	"mumble.social/mumble/internal/query/render"
@@ -61,7 +62,7 @@ func getAuthorFeed(c *Call) error {
 	if err != nil {
 		return err
 	}
-	actor, err := c.requireUnblockedActor()
+	actor, err := c.requireUnblockedActor(func(did ids.DID) { c.Reader.List(filter.index, string(did)) })
 	if err != nil {
 		return err
 	}
@@ -95,8 +96,8 @@ func (c *Call) appendPinnedPost(actor *cache.Actor) string {
 	return uri
 }
 
-func (c *Call) requireUnblockedActor() (*cache.Actor, error) {
-	actor, err := c.requireActor()
+func (c *Call) requireUnblockedActor(requestCells func(ids.DID)) (*cache.Actor, error) {
+	actor, err := c.requireActor(requestCells)
 	switch {
 	case err != nil:
 		return nil, err
@@ -113,7 +114,7 @@ func getActorLikes(c *Call) error {
 	if err != nil {
 		return err
 	}
-	actor, err := c.requireActor()
+	actor, err := c.requireActor(func(ids.DID) {})
 	if err != nil {
 		return err
 	}

@@ -119,7 +119,8 @@ func (c *Call) resolveIdentifier(name, text string) (ids.DID, error) {
 }
 
 // requireActor returns the visible account that the "actor" parameter names.
-func (c *Call) requireActor() (*cache.Actor, error) {
+// If that account is missed, requestCells reads what the caller needs next, so that one fill loads both.
+func (c *Call) requireActor(requestCells func(ids.DID)) (*cache.Actor, error) {
 	text, err := c.Params.GetRequired("actor")
 	if err != nil {
 		return nil, err
@@ -133,6 +134,7 @@ func (c *Call) requireActor() (*cache.Actor, error) {
 	}
 	switch actor := c.ReportDID(did); {
 	case actor == nil:
+		requestCells(did)
 		return nil, errMissed
 	case actor.Visible:
 		return actor, nil

@@ -49,6 +49,9 @@ func getPostThread(c *Call) error {
 	var last *cache.Item
 	switch anchor := c.ResolveURI(uri); anchor.State {
 	case hydrate.PostMissed:
+		if depth > 0 {
+			c.Reader.List(bsky.IndexReplies, uri) // The same fill loads them.
+		}
 		return errMissed
 	case hydrate.PostNotFound:
 		return newPostNotFoundError(uri)
@@ -84,6 +87,9 @@ func (t *threadWriter) appendAncestors(post hydrate.Post, height int) {
 		post = t.ResolveLink(post.ParentLink())
 		if slices.Contains(visited, post.Content) {
 			break
+		}
+		if post.State == hydrate.PostMissed {
+			t.ResolveLink(&t.anchor.Links.Root) // The same fill loads the last ancestor.
 		}
 		t.Append(`,"parent":`)
 		if post.State != hydrate.PostVisible {

@@ -2,6 +2,7 @@ package hydrate
 
 import (
 	"mumble.social/mumble/internal/bsky"
+	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/query/cache"
 )
 
@@ -55,12 +56,17 @@ func (b *Builder) AppendProfile(actor *cache.Actor) {
 
 // AppendProfileDetailed appends a profileViewDetailed.
 func (b *Builder) AppendProfileDetailed(actor *cache.Actor) {
-	did := actor.Account.DID
+	followerCount, followCount, postCount := b.GetProfileCounts(actor.Account.DID)
 	b.openProfile(actor, actor.Profile.Fields)
-	b.AppendInt(`,"followersCount":`, b.Reader.Count(bsky.IndexFollows, string(did)))
-	b.AppendInt(`,"followsCount":`, b.Reader.SourceCount(bsky.IndexFollows, did))
-	b.AppendInt(`,"postsCount":`, b.Reader.SourceCount(bsky.IndexPosts, did))
+	b.AppendInt(`,"followersCount":`, followerCount)
+	b.AppendInt(`,"followsCount":`, followCount)
+	b.AppendInt(`,"postsCount":`, postCount)
 	b.Append("}")
+}
+
+// GetProfileCounts returns the counts of a profileViewDetailed.
+func (b *Builder) GetProfileCounts(did ids.DID) (followerCount, followCount, postCount int64) {
+	return b.Reader.Count(bsky.IndexFollows, string(did)), b.Reader.SourceCount(bsky.IndexFollows, did), b.Reader.SourceCount(bsky.IndexPosts, did)
 }
 
 func (b *Builder) openProfile(actor *cache.Actor, fields string) {

@@ -94,6 +94,7 @@ func (p *Partition) Apply(account viewstate.Account, writes ...Write) {
 		if stored.account.Handle != account.Handle {
 			change.PreviousHandle = stored.account.Handle
 		}
+		change.HasSameIdentity = stored.account.DID != "" && account.WithIdentityOf(&stored.account) == account
 		stored.account = account
 		for _, write := range writes {
 			change.Records = append(change.Records, stored.applyWrite(write))
@@ -183,6 +184,19 @@ func (p *Partition) Follow(ctx context.Context, after viewstate.FeedPosition, ap
 			return ctx.Err()
 		}
 	}
+}
+
+// FollowBriefly implements viewstate.BriefFollower.
+func (p *Partition) FollowBriefly(ctx context.Context, after viewstate.FeedPosition, apply func(viewstate.ChangeBatch) error) error {
+	return p.Follow(ctx, after, func(batch viewstate.ChangeBatch) error {
+		batch.Changes = slices.Clone(batch.Changes)
+		for index := range batch.Changes {
+			if change := &batch.Changes[index]; change.HasSameIdentity {
+				change.Account = change.Account.WithIdentityOf(new(viewstate.Account))
+			}
+		}
+		return apply(batch)
+	})
 }
 
 func (p *Partition) readBatch(after viewstate.FeedPosition) (viewstate.ChangeBatch, <-chan struct{}, error) {
