@@ -6,7 +6,6 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"mumble.social/mumble/internal/daemon"
-	"mumble.social/mumble/internal/hugepage"
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/indexer"
 )
@@ -50,6 +49,5 @@ func runIndexer(ctx context.Context, command *cli.Command) error {
 	if config.Replication.Secret == "" {
 		return newUsageError("--group-secret-file is required: query nodes authenticate with it")
 	}
-	hugepage.ReserveHeap(config.CacheBytes)
 	return runDaemon(ctx, command, func(node *daemon.Node) (daemon.Service, error) { return indexer.Open(node, config) })
 }

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -97,5 +99,23 @@ func (fs *databaseFS) Create(path string, category vfs.DiskWriteCategory) (vfs.F
 }
 
 func (fs *databaseFS) Unwrap() vfs.FS {
+	return fs.FS
+}
+
+// openingFS cancels each compaction until isOpen is set. Pebble starts one early in Open and then waits for it, which
+// takes many seconds for a store that was behind when it stopped.
+type openingFS struct {
+	vfs.FS
+	isOpen atomic.Bool
+}
+
+func (fs *openingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == compactionCategory && !fs.isOpen.Load() {
+		return nil, pebble.ErrCancelledCompaction
+	}
+	return fs.FS.Create(path, category)
+}
+
+func (fs *openingFS) Unwrap() vfs.FS {
 	return fs.FS
 }

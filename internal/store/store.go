@@ -52,7 +52,10 @@ func Open(options Options) (*pebble.DB, error) {
 	if err := CreateDirectory(pebbleOptions.FS, options.Dir); err != nil {
 		return nil, err
 	}
+	fs := &openingFS{FS: pebbleOptions.FS}
+	pebbleOptions.FS = fs
 	db, err := pebble.Open(options.Dir, pebbleOptions)
+	fs.isOpen.Store(true)
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", options.Dir, err)
 	}
@@ -89,7 +92,7 @@ func NewPebbleOptions(options Options) *pebble.Options {
 		},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
-				if !errors.Is(err, pebble.ErrCancelledCompaction) { // An ingestion replaced its input, and Pebble retries it.
+				if !errors.Is(err, pebble.ErrCancelledCompaction) { // By an ingestion or by openingFS. Pebble retries it.
 					reportFailure(err)
 				}
 			},
