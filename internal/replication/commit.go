@@ -28,7 +28,7 @@ const minParallelWrites = 512
 
 // maxCommitWorkers is low because all of them allocate adjacent nodes of one memtable, so each waits for the others'
 // cache lines and page faults.
-const maxCommitWorkers = 4
+const maxCommitWorkers = 6
 
 var redoPrefix = []byte{ReservedPrefix, 'r'}
 
@@ -86,7 +86,7 @@ func (c *committer) commitBuffers(buffers []*writeBuffer) (err error) {
 		}
 		writeCount += int(batches[index].Count())
 	}
-	head, branches := batches[0], batches[1:]
+	head, branches := batches[0], slices.DeleteFunc(batches[1:], (*pebble.Batch).Empty)
 	if len(branches) > 1 && writeCount >= minParallelWrites && runtime.GOMAXPROCS(0) > 1 {
 		return c.commitConcurrently(head, branches)
 	}

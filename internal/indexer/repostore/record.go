@@ -102,6 +102,7 @@ type Write struct {
 	isPrepared bool
 	record     viewstate.Record // Its Value may be nil.
 	entries    []extractedEntry
+	replaced   *replacedRecord // Nil unless it was prefetched.
 }
 
 // NewDelete returns the write that deletes path.

@@ -163,24 +163,25 @@ func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
 	key := compact.AppendPath(w.recordPrefix, write.path)
 	w.recordPrefix = key[:pathStart]
 
-	var previous viewstate.Record
-	var exists bool
-	if !isNew {
+	var replaced replacedRecord
+	if write.replaced != nil {
+		replaced = *write.replaced
+	} else if !isNew {
 		var err error
-		if previous, exists, err = loadRecord(w.tx, did, write.path); err != nil {
+		if replaced, err = w.schema.loadReplacedRecord(w.tx, did, write.path); err != nil {
 			return err
 		}
 	}
 	record := viewstate.Record{DID: did, Path: write.path}
 	switch {
-	case write.isDeleted && !exists:
+	case write.isDeleted && !replaced.exists:
 		return nil
 	case write.isDeleted:
 		w.tx.Delete(key)
 	default:
 		record, record.SortTime = write.record, write.assignSortTime(w.time)
-		if exists && !write.hasFinalTime {
-			record.SortTime = previous.SortTime
+		if replaced.exists && !write.hasFinalTime {
+			record.SortTime = replaced.sortTime
 		}
 		row := write.row
 		row.sortTime = record.SortTime
@@ -199,11 +200,7 @@ func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
 	if !w.hasValidEntries || !w.account.isIndexed(key[pathStart:]) {
 		return nil
 	}
-	var removed []extractedEntry
-	if exists {
-		removed = w.schema.extractEntries(previous)
-	}
-	return w.replaceEntries(&previous, removed, &record, write.entries)
+	return w.replaceEntries(&viewstate.Record{DID: did, Path: write.path, SortTime: replaced.sortTime}, replaced.entries, &record, write.entries)
 }
 
 // replaceEntries leaves alone the entries that an update does not change.
