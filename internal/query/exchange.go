@@ -13,15 +13,6 @@ import (
 	"mumble.social/mumble/internal/xrpc"
 )
 
-const (
-	// maxKeptBodyBytes is the size of the largest response buffer that stays with its exchange. A
-	// response counts toward maxSendingBytes with its whole buffer, so a few large responses must not
-	// enlarge the buffers of all.
-	maxKeptBodyBytes = 192 << 10
-	// maxPooledBodyBytes is the size of the largest one that is reused, by long reads.
-	maxPooledBodyBytes = 4 << 20
-)
-
 // errKeyChanged ends an assembly in whose state the token's key is no longer the issuer's.
 var errKeyChanged = errors.New("the signing key has changed")
 
@@ -33,7 +24,7 @@ type request struct {
 	minRevTimeout string
 }
 
-// exchange is one request and its response. Exchanges are pooled, with their buffers.
+// exchange is one request and its response. Exchanges are pooled.
 type exchange struct {
 	server   *Server
 	endpoint *endpoint.Endpoint
@@ -51,15 +42,13 @@ type exchange struct {
 	call        endpoint.Call
 	viewerRev   ids.TID
 	identityAge time.Duration
+	pooledBody  *[]byte   // The pool's reference to the buffer of call.Body.
 	headerValue [128]byte // Scratch space.
 }
 
-var (
-	exchangePool  = sync.Pool{New: func() any { return new(exchange) }}
-	largeBodyPool sync.Pool // Of *[]byte.
-)
+var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
 
-// admitExchange waits for the request's turn. It takes a buffer only then, so queued requests hold none.
+// admitExchange waits for the request's turn.
 func (s *Server) admitExchange(method *endpoint.Endpoint, request request) (*exchange, error) {
 	held := permits{limits: &s.limits}
 	if err := held.beginRunning(); err != nil {
@@ -75,13 +64,9 @@ func (s *Server) admitExchange(method *endpoint.Endpoint, request request) (*exc
 // release returns the exchange to the pool, after its response has been written.
 func (x *exchange) release() {
 	x.releaseAll()
+	x.releaseBody()
 	x.call.Reset(nil, "")
 	x.server, x.request = nil, request{}
-	if body := x.call.Body; cap(body) > maxKeptBodyBytes {
-		if x.call.Body = nil; cap(body) <= maxPooledBodyBytes {
-			largeBodyPool.Put(new(body))
-		}
-	}
 	exchangePool.Put(x)
 }
 
@@ -127,7 +112,7 @@ func (x *exchange) attempt(ctx context.Context) error {
 	if err := x.read(ctx, x); err != nil || x.call.Finish == nil {
 		return err
 	}
-	if err := x.PrepareToWait(); err != nil {
+	if err := x.beginFilling(); err != nil {
 		return err
 	}
 	defer x.filling.Release()
@@ -148,13 +133,15 @@ func (x *exchange) read(ctx context.Context, assembler cache.Assembler) error {
 	return x.server.cache.Read(ctx, &x.reader, assembler)
 }
 
+// PrepareToWait implements cache.Assembler.
+func (x *exchange) PrepareToWait() error {
+	x.releaseBody()
+	return x.beginFilling()
+}
+
 // Assemble implements cache.Assembler.
 func (x *exchange) Assemble(reader *cache.Reader) error {
-	if reader.IsLong() && cap(x.call.Body) <= maxKeptBodyBytes {
-		if body, isPooled := largeBodyPool.Get().(*[]byte); isPooled {
-			x.call.Body = *body
-		}
-	}
+	x.acquireBody(reader.IsLong())
 	x.call.Reset(reader, x.request.params)
 	x.viewerRev, x.identityAge = 0, reader.IdentityAge()
 	isAllMet := x.checkMinRevs(reader)

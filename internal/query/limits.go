@@ -75,8 +75,7 @@ func (p *permits) beginRunning() error {
 	return nil
 }
 
-// PrepareToWait implements cache.Assembler.
-func (p *permits) PrepareToWait() error {
+func (p *permits) beginFilling() error {
 	p.running.Release()
 	if !p.filling.IsHeld() {
 		if p.filling = p.limits.filling.Enter(); !p.filling.IsHeld() {

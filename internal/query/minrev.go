@@ -154,7 +154,7 @@ func (x *exchange) waitAndRespond(ctx context.Context) error {
 		if !hasRequestedRepair {
 			remaining = min(remaining, repairRequestDelay-elapsed)
 		}
-		x.call.Body = nil // Thousands of reads can wait, and their buffers can be large.
+		x.releaseBody() // Thousands of reads can wait, and their buffers can be large.
 		timer.Reset(remaining)
 		select {
 		case <-watch.Changed:

@@ -1,0 +1,42 @@
+package query
+
+import "sync"
+
+// A read holds a response buffer only while it assembles and sends, so a few buffers serve all reads
+// and stay in the processor's cache. A response counts toward maxSendingBytes with its whole buffer,
+// so the buffers that large responses have grown are kept apart, for long reads.
+const (
+	initialBodyBytes  = 96 << 10
+	maxSmallBodyBytes = 256 << 10
+	// maxPooledBodyBytes is the size of the largest buffer that is reused.
+	maxPooledBodyBytes = 4 << 20
+)
+
+var smallBodyPool, largeBodyPool sync.Pool // Of *[]byte.
+
+// acquireBody replaces the exchange's buffer with an empty one.
+func (x *exchange) acquireBody(isLarge bool) {
+	x.releaseBody()
+	pool := &smallBodyPool
+	if isLarge {
+		pool = &largeBodyPool
+	}
+	if x.pooledBody, _ = pool.Get().(*[]byte); x.pooledBody == nil {
+		x.pooledBody = new(make([]byte, 0, initialBodyBytes))
+	}
+	x.call.Body = (*x.pooledBody)[:0]
+}
+
+// releaseBody discards the response. It does nothing if the exchange has no buffer.
+func (x *exchange) releaseBody() {
+	pooled, body := x.pooledBody, x.call.Body
+	x.pooledBody, x.call.Body = nil, nil
+	if pooled == nil || cap(body) < initialBodyBytes || cap(body) > maxPooledBodyBytes {
+		return
+	}
+	if *pooled = body; cap(body) > maxSmallBodyBytes {
+		largeBodyPool.Put(pooled)
+	} else {
+		smallBodyPool.Put(pooled)
+	}
+}
