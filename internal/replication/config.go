@@ -60,7 +60,7 @@ type Config struct {
 	// Default: 1 GiB.
 	CatchUpBytes int64
 	// MaxReplayBytes bounds the Raft log that a restart applies again, by flushing the store.
-	// Default: half of CacheBytes, from 64 to 256 MiB.
+	// Default: CacheBytes, from 64 to 256 MiB.
 	MaxReplayBytes int64
 	// MaxReplayTime bounds the same by the time that those commands took to apply, which their size does not predict.
 	// Default: 2 s.
@@ -73,7 +73,7 @@ func (c Config) applyDefaults(publicURL string) Config {
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, DefaultElectionTimeout)
 	c.CacheBytes = cmp.Or(c.CacheBytes, store.DefaultCacheBytes)
 	c.CatchUpBytes = cmp.Or(c.CatchUpBytes, defaultCatchUpBytes)
-	c.MaxReplayBytes = cmp.Or(c.MaxReplayBytes, min(max(c.CacheBytes/2, 64<<20), 256<<20))
+	c.MaxReplayBytes = cmp.Or(c.MaxReplayBytes, min(max(c.CacheBytes, 64<<20), 256<<20))
 	c.MaxReplayTime = cmp.Or(c.MaxReplayTime, defaultMaxReplayTime)
 	return c
 }

@@ -184,7 +184,7 @@ func (c *Committer) applyChecked(change *Change, checked repo.Checked) error {
 		return fmt.Errorf("the operations of commit %s give the root %s, expected %s", checked.CID, root, checked.Commit.Data)
 	}
 	nodes := tree.Changes()
-	change.Rows = cached.Advance(nil, root, checked.Ops, nodes)
 	change.Head = newHead(head, checked.Head, checked.Ops, nodes)
+	change.Rows = cached.Advance(nil, change.Head, checked.Ops, nodes, false)
 	return nil
 }

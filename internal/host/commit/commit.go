@@ -83,7 +83,7 @@ func (c *Committer) Commit(did ids.DID, request Request) (head *state.Head, err 
 		if slotCount, err = c.scheduler.acquireSlots(load, len(request.Writes)); err != nil {
 			break
 		}
-		proposal, head, rejection := c.propose(p, request)
+		proposal, head, rejection := c.propose(p, request, load > maxQuietLoad)
 		c.scheduler.releaseSlots(slotCount)
 		// The pipeline must stay referenced until the proposal is resolved, even if the client has left.
 		if err = proposal.Wait(context.Background()); err == nil {
@@ -104,7 +104,7 @@ func (c *Committer) Commit(did ids.DID, request Request) (head *state.Head, err 
 
 // propose proposes the commit. If there is none, it proposes only the preconditions, because a
 // rejection is right only if the state that caused it becomes current.
-func (c *Committer) propose(p *pipeline, request Request) (proposal state.Proposal, head *state.Head, rejection error) {
+func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (proposal state.Proposal, head *state.Head, rejection error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	base := p.prepare(c.store)
@@ -116,8 +116,8 @@ func (c *Committer) propose(p *pipeline, request Request) (proposal state.Propos
 		return c.store.Propose(command), nil, err
 	}
 	command.Conditions = request.Conditions
-	command.Rows = p.tree.Advance(buffers.rows[:0], built.Commit.Data, built.Ops, built.Nodes)
 	command.Head = newHead(base.Head, built.Head, built.Ops, built.Nodes)
+	command.Rows = p.tree.Advance(buffers.rows[:0], command.Head, built.Ops, built.Nodes, isBusy)
 	command.Events = []state.Event{c.encodeCommitEvent(buffers.frame[:0], built)}
 	*buffers = commitBuffers{blocks: built.Blocks, frame: command.Events[0].Frame, rows: command.Rows}
 	p.proposed, p.latest = &state.Repo{Account: base.Account, Head: *command.Head}, c.store.Propose(command)
@@ -157,6 +157,7 @@ func (c *Committer) encodeCommitEvent(buffer []byte, built *repo.Built) state.Ev
 // newHead returns the head that signed makes of previous, by changing ops and nodes.
 func newHead(previous state.Head, signed repo.Head, ops []repo.Op, nodes mst.Changes) *state.Head {
 	head := state.NewHead(signed, previous.Storage, previous.RecordCount, previous.NodeCount+int64(len(nodes.Added)-len(nodes.Removed)))
+	head.DeferredPaths = previous.DeferredPaths
 	for _, op := range ops {
 		switch op.Action {
 		case repo.ActionCreate:

@@ -22,8 +22,8 @@ const (
 
 	// loadTimeConstant makes an account's load about the number of records that it wrote in this time.
 	loadTimeConstant = 10 * time.Second
-	// maxUnscheduledLoad is the load up to which an account never waits.
-	maxUnscheduledLoad = 16
+	// maxQuietLoad is the load up to which an account never waits, and its commits defer no node.
+	maxQuietLoad = 16
 	// A waiting write is overtaken by those of less busy accounts that arrive within delayPerLoad times the difference.
 	delayPerLoad = 2 * time.Millisecond
 	maxDelay     = 2 * time.Second
@@ -71,7 +71,7 @@ func newScheduler(processorCount int) *scheduler {
 
 // acquireSlots waits until an account with the given load may build a commit, and returns the argument of releaseSlots.
 func (s *scheduler) acquireSlots(load float64, recordCount int) (int, error) {
-	if load <= maxUnscheduledLoad {
+	if load <= maxQuietLoad {
 		return 0, nil
 	}
 	slotCount := min(max(recordCount, 1), slotsPerProcessor)

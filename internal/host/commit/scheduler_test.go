@@ -18,7 +18,7 @@ func newFullScheduler(t *testing.T) *scheduler {
 }
 
 func TestQuietAccountNeverWaits(t *testing.T) {
-	if slotCount, err := newFullScheduler(t).acquireSlots(maxUnscheduledLoad, 1); slotCount != 0 || err != nil {
+	if slotCount, err := newFullScheduler(t).acquireSlots(maxQuietLoad, 1); slotCount != 0 || err != nil {
 		t.Errorf("acquireSlots = %d, %v, expected no slot and no error", slotCount, err)
 	}
 }
@@ -26,9 +26,9 @@ func TestQuietAccountNeverWaits(t *testing.T) {
 func TestLessBusyAccountOvertakesOnlyWithinMaxDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newFullScheduler(t)
-		busiest, early := s.takeSlotsOrEnqueue(1e9, 1), s.takeSlotsOrEnqueue(maxUnscheduledLoad+1, 1)
+		busiest, early := s.takeSlotsOrEnqueue(1e9, 1), s.takeSlotsOrEnqueue(maxQuietLoad+1, 1)
 		time.Sleep(maxDelay)
-		for index, expected := range []*waiter{early, busiest, s.takeSlotsOrEnqueue(maxUnscheduledLoad+1, 1)} {
+		for index, expected := range []*waiter{early, busiest, s.takeSlotsOrEnqueue(maxQuietLoad+1, 1)} {
 			if s.releaseSlots(1); len(expected.result) != 1 {
 				t.Fatalf("release %d admitted another waiter than the expected one", index)
 			}

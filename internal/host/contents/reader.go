@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/dagcbor"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/mst"
 	"mumble.social/mumble/internal/store"
@@ -83,16 +82,21 @@ func (r *Reader) loadNode(tree *Tree, at position) (cid.CID, error) {
 		return cid.CID{}, err
 	}
 	var id cid.CID
-	if block != nil {
+	switch {
+	case block == nil:
+		id, err = r.rebuildSubtree(tree, at, nil)
+	case tree.hasDeferredPath(at):
+		id, err = r.loadStaleNode(tree, bytes.Clone(block), at)
+	default:
 		id = cid.SumCBOR(block)
 		tree.nodes.put(id, block)
-	} else if id, err = r.rebuildSubtree(tree, at, nil); err != nil {
-		return cid.CID{}, err
+	}
+	if err != nil || id == mst.EmptyRoot {
+		return id, err
 	}
 	// A layer on which the range has no key has a node without entries, which is not stored.
 	for _, height := locateNode(tree.nodes.get(id)); height < at.height; height++ {
-		block := dagcbor.AppendArrayHeader(dagcbor.AppendText(dagcbor.AppendMapHeader(nil, 2), "e"), 0)
-		block = dagcbor.AppendLink(dagcbor.AppendText(block, "l"), id)
+		block := replaceLinks(nil, []cid.CID{id})
 		id = cid.SumCBOR(block)
 		tree.nodes.put(id, block)
 	}

@@ -3,7 +3,8 @@
 // A record is stored under its path. Only the MST nodes of height minStoredHeight and above are
 // stored, under their height and first key, so a commit overwrites a few rows and deletes almost
 // none. Lower subtrees are recomputed from the range of records that they cover, and every node is
-// checked against the CID that its parent holds. Nothing here is safe for concurrent use.
+// checked against the CID that its parent holds. A busy repository's nodes are rewritten only by some of its commits.
+// Nothing here is safe for concurrent use.
 package contents
 
 import (
@@ -82,9 +83,23 @@ func locateNode(block []byte) (firstKey []byte, height int) {
 	return firstKey, mst.KeyHeight(firstKey)
 }
 
-// Advance moves the tree to the root that a commit produces from it, and appends that commit's rows.
+// Advance moves the tree to the root of head, which a commit produces from it. It appends that commit's rows, and sets
+// head.DeferredPaths. mayDefer suits a repository that will soon be written again.
 // It invalidates the blocks that the tree's sources have returned.
-func (t *Tree) Advance(rows []state.Row, root cid.CID, ops []repo.Op, changes mst.Changes) []state.Row {
+func (t *Tree) Advance(rows []state.Row, head *state.Head, ops []repo.Op, changes mst.Changes, mayDefer bool) []state.Row {
+	t.staleNodes = slices.DeleteFunc(t.staleNodes, func(id cid.CID) bool { return slices.Contains(changes.Removed, id) })
+	if len(ops) == 0 || mayDefer && t.canDefer(ops) {
+		t.deferNodes(ops, changes.Added)
+		rows = t.appendOpRows(rows, ops)
+	} else {
+		rows = t.appendStaleNodeRows(t.appendOpRows(t.appendChangedNodeRows(rows, changes), ops))
+	}
+	t.nodes.replace(changes)
+	t.root, head.DeferredPaths = head.Data, t.deferredPaths
+	return rows
+}
+
+func (t *Tree) appendChangedNodeRows(rows []state.Row, changes mst.Changes) []state.Row {
 	firstIndex := len(rows)
 	for _, node := range changes.Added {
 		rows = AppendNodeRow(rows, t.storage, node.Data)
@@ -102,7 +117,10 @@ func (t *Tree) Advance(rows []state.Row, root cid.CID, ops []repo.Op, changes ms
 			}
 		}
 	}
-	t.nodes.replace(changes)
+	return rows
+}
+
+func (t *Tree) appendOpRows(rows []state.Row, ops []repo.Op) []state.Row {
 	for _, op := range ops {
 		if op.Action == repo.ActionDelete {
 			rows = append(rows, state.Row{Key: t.storage.RecordKey(op.Path)})
@@ -110,6 +128,5 @@ func (t *Tree) Advance(rows []state.Row, root cid.CID, ops []repo.Op, changes ms
 			rows = AppendRecordRows(rows, t.storage, op.Path, op.CID, op.Record)
 		}
 	}
-	t.root = root
 	return rows
 }

@@ -1,7 +1,9 @@
 package contents
 
 import (
+	"bytes"
 	"fmt"
+	"iter"
 
 	"mumble.social/mumble/internal/cid"
 	"mumble.social/mumble/internal/dagcbor"
@@ -28,15 +30,21 @@ type Tree struct {
 	nodes   nodeCache
 	// isSmall is true if the tree had few enough records, when it was created, to be rebuilt whole.
 	isSmall bool
+	// deferredPaths is that of the head. staleNodes holds the nodes above those paths, all cached, once the root is.
+	deferredPaths []byte
+	staleNodes    []cid.CID
 }
 
 // NewTree returns the tree of head, with nothing cached.
 func NewTree(head state.Head) *Tree {
-	return &Tree{storage: head.Storage, root: head.Data, isSmall: head.RecordCount <= maxRebuiltRecords}
+	isSmall := head.RecordCount <= maxRebuiltRecords && len(head.DeferredPaths) == 0
+	return &Tree{storage: head.Storage, root: head.Data, isSmall: isSmall, deferredPaths: head.DeferredPaths}
 }
 
 // Matches reports whether the tree is that of head.
-func (t *Tree) Matches(head state.Head) bool { return t.storage == head.Storage && t.root == head.Data }
+func (t *Tree) Matches(head state.Head) bool {
+	return t.storage == head.Storage && t.root == head.Data && bytes.Equal(t.deferredPaths, head.DeferredPaths)
+}
 
 // SizeBytes estimates the memory of the cached nodes.
 func (t *Tree) SizeBytes() int64 { return t.nodes.estimateSize() }
@@ -105,18 +113,25 @@ func (s *NodeSource) locateChildren() {
 			_, at.height = locateNode(node.block)
 		}
 		if at.height >= minStoredHeight {
-			s.addPositions(node.block, at)
+			for link, childAt := range listChildren(node.block, at) {
+				s.positions[link.Link()] = childAt
+			}
 		}
 	}
 	s.served = s.served[:0]
 }
 
-func (s *NodeSource) addPositions(node dagcbor.Value, at position) {
-	child, lower := node.Get("l").Link(), at.lower
-	for entry := range node.Get("e").Items() {
-		key := lower[:entry.Get("p").Int()] + string(entry.Get("k").Bytes())
-		s.positions[child] = position{height: at.height - 1, lower: lower, upper: key}
-		child, lower = entry.Get("t").Link(), key
+// listChildren yields each link of the node at a position, in key order, with its own position. A link may be null.
+func listChildren(node dagcbor.Value, at position) iter.Seq2[dagcbor.Value, position] {
+	return func(yield func(dagcbor.Value, position) bool) {
+		link, lower := node.Get("l"), at.lower
+		for entry := range node.Get("e").Items() {
+			key := lower[:entry.Get("p").Int()] + string(entry.Get("k").Bytes())
+			if !yield(link, position{height: at.height - 1, lower: lower, upper: key}) {
+				return
+			}
+			link, lower = entry.Get("t"), key
+		}
+		yield(link, position{height: at.height - 1, lower: lower, upper: at.upper})
 	}
-	s.positions[child] = position{height: at.height - 1, lower: lower, upper: at.upper}
 }

@@ -22,8 +22,8 @@ import (
 
 // The store lags the tree by a random number of commits, as it does when writes are pipelined.
 func TestTreeMatchesRecordsWhileStoreLags(t *testing.T) {
-	for seed := range uint64(12) {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprintf("seed=%02d", seed), func(t *testing.T) {
 			t.Parallel()
 			m := newModel(t, seed)
 			keyCount := []int{8, 60, 1500}[seed%3]
@@ -79,7 +79,7 @@ func (m *model) generateWrites(keyCount int, isGrowing bool) []repo.Write {
 	first := m.random.IntN(keyCount)
 	for index := range writes {
 		write := &writes[index]
-		write.Path = fmt.Sprintf("test.mumble.item/%s%04d", m.Name()[len(m.Name())-1:], (first+index)%keyCount)
+		write.Path = fmt.Sprintf("test.mumble.item/%s%04d", m.Name()[len(m.Name())-2:], (first+index)%keyCount)
 		write.Record = dagcbor.AppendInt(dagcbor.AppendText(dagcbor.AppendMapHeader(nil, 1), "value"), m.random.Int64N(3))
 		if isGrowing == (m.random.IntN(20) == 0) {
 			write.Action = repo.ActionDelete
@@ -99,9 +99,9 @@ func (m *model) commit(writes []repo.Write) {
 		Prev: m.head.Commit, Since: m.head.Rev, PrevData: m.head.Data, Nodes: m.tree.NewSource(reader),
 	})
 	m.check(err)
-	m.pending = append(m.pending, m.tree.Advance(nil, built.Commit.Data, built.Ops, built.Nodes))
 	// An overstated record count selects the algorithms for large repositories.
 	m.head = state.NewHead(built.Head, m.head.Storage, int64(len(m.records)+m.random.IntN(2)*maxScannedExportRecords), 0)
+	m.pending = append(m.pending, m.tree.Advance(nil, &m.head, built.Ops, built.Nodes, m.random.IntN(10) > 0))
 }
 
 func (m *model) storeCommits(count int) {
@@ -135,6 +135,13 @@ func (m *model) checkStore() {
 			return nil
 		},
 	}))
+	if len(m.head.DeferredPaths) == 0 {
+		for _, row := range expectedRows {
+			if value, _, err := store.Get(m.db, row.Key); err != nil || !bytes.Equal(value, row.Value) {
+				m.Fatalf("row %q is stale although no path is deferred (error %v)", row.Key, err)
+			}
+		}
+	}
 	rowCount := 0
 	m.check(store.Scan(m.db, nil, func(_, _ []byte) error {
 		rowCount++

@@ -113,7 +113,7 @@ func (s service) deleteRecord(w http.ResponseWriter, r *http.Request, account *s
 }
 
 // responseBytes is the usual size of the response to one write.
-const responseBytes = 768
+const responseBytes = 1024
 
 func (s service) writeRecord(w http.ResponseWriter, r *http.Request, account *state.Repo, action repo.Action) error {
 	b, err := s.readBatch(r, account)

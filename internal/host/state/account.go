@@ -69,6 +69,8 @@ type Head struct {
 	Storage     StorageID
 	RecordCount int64
 	NodeCount   int64
+	// DeferredPaths lists, each followed by a space, the records whose changes the stored MST nodes do not reflect.
+	DeferredPaths []byte
 	// CommitSeq is the seq of this commit's event, or 0 if it has none. Apply assigns it.
 	CommitSeq int64
 	// ChangeSeq is the seq of the account's latest event of any kind. Apply assigns it.
@@ -200,13 +202,21 @@ func readAccount(reader *dagcbor.Reader) *Account {
 }
 
 func (h *Head) encode(dst []byte) []byte {
+	if len(h.DeferredPaths) > 0 { // Few heads have any.
+		dst = dagcbor.AppendBytes(dagcbor.AppendNull(dst), h.DeferredPaths)
+	}
 	return appendIntegers(dagcbor.AppendBytes(dst, h.Block), int64(h.Storage), h.RecordCount, h.NodeCount, h.CommitSeq, h.ChangeSeq)
 }
 
 // readHead leaves Commit, Rev and Data unset. Applying a command does not need them, and is serial.
 func readHead(reader *dagcbor.Reader) Head {
+	var deferredPaths []byte
+	if reader.ReadNull() {
+		deferredPaths = reader.ReadBytes()
+	}
 	return Head{
-		Block: reader.ReadBytes(), Storage: StorageID(reader.ReadInt()), RecordCount: reader.ReadInt(), NodeCount: reader.ReadInt(),
+		DeferredPaths: deferredPaths,
+		Block:         reader.ReadBytes(), Storage: StorageID(reader.ReadInt()), RecordCount: reader.ReadInt(), NodeCount: reader.ReadInt(),
 		CommitSeq: reader.ReadInt(), ChangeSeq: reader.ReadInt(),
 	}
 }

@@ -25,7 +25,7 @@ func newTestCommand(t testing.TB) *Command {
 			Sessions: []Session{{5, 6, 7}}, SigningKey: key, PendingSigningKey: signing.DerivePrivateKey(signing.P256, nil),
 			OtherHost: "host", OtherKey: "key", RevisionFloor: 8, Deactivated: true, Deleted: true, HasSignedMove: true,
 		},
-		Head:   &Head{Block: signed.Block, Storage: 9, RecordCount: 10, NodeCount: 11},
+		Head:   &Head{Block: signed.Block, Storage: 9, RecordCount: 10, NodeCount: 11, DeferredPaths: []byte("a/b ")},
 		Events: []Event{{Frame: append([]byte("frame"), signed.Block...), IsCommit: true}},
 	}
 }
