@@ -66,7 +66,10 @@ func Open(node *daemon.Node, config Config) (*Host, error) {
 	if config.ViewURL != "" {
 		node.Network.Trust(config.ViewURL)
 	}
-	committer := commit.New(node, store, config.CacheBytes/2)
+	committer, err := commit.New(node, store, config.CacheBytes/2)
+	if err != nil {
+		return nil, errors.Join(err, store.Group.Close())
+	}
 	b := &backend.Backend{
 		Node: node, Store: store, Committer: committer, HandleDomain: handleDomain,
 		Auth:      auth.New(store, committer.Clock.Now),
@@ -98,7 +101,9 @@ func (h *Host) IsLeader() bool { return h.backend.Store.Group.IsLeader() }
 func (h *Host) Drain(ctx context.Context) { h.backend.Store.Group.Drain(ctx) }
 
 // Close implements daemon.Service.
-func (h *Host) Close() error { return h.backend.Store.Group.Close() }
+func (h *Host) Close() error {
+	return errors.Join(h.backend.Committer.Close(), h.backend.Store.Group.Close())
+}
 
 // Run implements daemon.Service.
 func (h *Host) Run(ctx context.Context) error {

@@ -36,15 +36,15 @@ func BenchmarkLatency(b *testing.B) {
 	n := startNetwork(b)
 	accounts := n.loadPopulation()
 	n.subscribe()
-	reportLatencies := n.runOpenLoop(accounts)
+	reportLatencies := n.runOpenLoop(func(random *rand.Rand) account { return selectAccount(accounts, random) })
 	n.measureCost()
 	reportLatencies()
 }
 
-// BenchmarkPurge reports the latency of other accounts' writes at -rate, while a few accounts delete random records.
+// BenchmarkPurge reports the latency of uniformly chosen accounts' writes at -rate, while a few accounts delete random records.
 func BenchmarkPurge(b *testing.B) {
 	b.Run("batched", func(b *testing.B) { runPurge(b, firehose.MaxOps, 12, 12) })
-	b.Run("single", func(b *testing.B) { runPurge(b, 1, 8, 4096) })
+	b.Run("single", func(b *testing.B) { runPurge(b, 1, 8, 2048) })
 }
 
 // runPurge deletes up to 50,000 records per second, until -duration ends or no record is left.
@@ -55,7 +55,7 @@ func runPurge(b *testing.B, batchSize, ownerCount, maxInFlight int) {
 	n.createRecords(owners, recordCount)
 	n.subscribe()
 	order := rand.New(rand.NewPCG(1, 1)).Perm(recordCount)
-	reportLatencies := n.runOpenLoop(accounts)
+	reportLatencies := n.runOpenLoop(func(random *rand.Rand) account { return accounts[random.IntN(len(accounts))] })
 	time.Sleep(*warmup)
 	startedAt, startCPU := time.Now(), n.readCPUMicroseconds()
 	var nextIndex, deletedCount, refusedCount atomic.Int64
@@ -121,7 +121,7 @@ func (n *network) runClosedLoop(workerCount int, write func(*rand.Rand) error) (
 }
 
 // runOpenLoop writes at -rate until report is called. Latency counts from the scheduled time, after the warm-up.
-func (n *network) runOpenLoop(accounts []account) (report func()) {
+func (n *network) runOpenLoop(selectWriter func(*rand.Rand) account) (report func()) {
 	const maxInFlight = 1024
 	var mutex sync.Mutex
 	var latencies []time.Duration
@@ -130,7 +130,7 @@ func (n *network) runOpenLoop(accounts []account) (report func()) {
 	stop := n.runClosedLoop(maxInFlight, func(random *rand.Rand) error {
 		offset := time.Duration(nextIndex.Add(1)) * time.Second / time.Duration(*writeRate)
 		time.Sleep(time.Until(startedAt.Add(offset)))
-		if n.createRecord(selectAccount(accounts, random), random) != nil {
+		if n.createRecord(selectWriter(random), random) != nil {
 			failedCount.Add(1)
 		}
 		if offset > *warmup {

@@ -33,6 +33,7 @@ type Committer struct {
 
 	store       *state.Store
 	cache       pipelineCache
+	poller      *pollWaiter
 	scheduler   *scheduler
 	buffers     sync.Pool // Of *commitBuffers.
 	commitCount prometheus.Counter
@@ -45,18 +46,26 @@ type commitBuffers struct {
 }
 
 // New returns a Committer that caches up to cacheBytes of MST nodes.
-func New(node *daemon.Node, store *state.Store, cacheBytes int64) *Committer {
+func New(node *daemon.Node, store *state.Store, cacheBytes int64) (*Committer, error) {
+	poller, err := newPollWaiter()
+	if err != nil {
+		return nil, err
+	}
 	return &Committer{
+		poller:    poller,
 		Clock:     NewClock(node.Now),
 		store:     store,
 		cache:     pipelineCache{maxIdleBytes: cacheBytes, pipelines: make(map[ids.DID]*pipeline)},
-		scheduler: newScheduler(runtime.GOMAXPROCS(0)),
+		scheduler: &scheduler{tokensPerRound: tokensPerProcessor * runtime.GOMAXPROCS(0), waitForRound: poller.waitForPoll},
 		buffers:   sync.Pool{New: func() any { return new(commitBuffers) }},
 		commitCount: promauto.With(node.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "host_commits_total", Help: "Commits with record writes that this member has acknowledged.",
 		}),
-	}
+	}, nil
 }
+
+// Close must follow the last Commit.
+func (c *Committer) Close() error { return c.poller.close() }
 
 // Request is a batch of writes to one repository.
 type Request struct {
@@ -78,13 +87,11 @@ func (c *Committer) Commit(did ids.DID, request Request) (head *state.Head, err 
 	}
 	defer c.cache.release(p)
 	load := p.load.add(len(request.Writes), time.Now())
+	if err := c.scheduler.waitForTurn(load, len(request.Writes)); err != nil {
+		return nil, err
+	}
 	for range maxAttempts {
-		var slotCount int
-		if slotCount, err = c.scheduler.acquireSlots(load, len(request.Writes)); err != nil {
-			break
-		}
 		proposal, head, rejection := c.propose(p, request, load > maxQuietLoad)
-		c.scheduler.releaseSlots(slotCount)
 		// The pipeline must stay referenced until the proposal is resolved, even if the client has left.
 		if err = proposal.Wait(context.Background()); err == nil {
 			if head != nil {

@@ -14,8 +14,8 @@ import (
 const (
 	// MaxPendingWritesPerRepo is the number of simultaneous requests that change one account.
 	MaxPendingWritesPerRepo = 1024
-	// maxTreeBytes is the size at which the cached nodes of one repository are dropped.
-	maxTreeBytes = 8 << 20
+	// maxTreeBytes is the size at which the cached nodes of one repository are dropped. It holds 100,000 records.
+	maxTreeBytes = 24 << 20
 	// pipelineOverheadBytes estimates the memory of a pipeline without nodes.
 	pipelineOverheadBytes = 768
 )

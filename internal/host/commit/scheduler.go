@@ -2,7 +2,6 @@ package commit
 
 import (
 	"math"
-	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -12,7 +11,8 @@ import (
 )
 
 // The Go scheduler runs requests in the order of their arrival, so a saturated host would delay every account alike.
-// The commits of accounts that have recently written much therefore wait here, and run after all other runnable work.
+// The commits of accounts that have recently written much therefore wait here, and are admitted in rounds, each after
+// the requests that have arrived on all connections.
 // See journal/host-fairness.md.
 
 const (
@@ -24,11 +24,10 @@ const (
 	loadTimeConstant = 10 * time.Second
 	// maxQuietLoad is the load up to which an account never waits, and its commits defer no node.
 	maxQuietLoad = 16
-	// A waiting write is overtaken by those of less busy accounts that arrive within delayPerLoad times the difference.
-	delayPerLoad = 2 * time.Millisecond
-	maxDelay     = 2 * time.Second
-	// slotsPerProcessor is how many single writes, or parts of one large batch, each processor is given at once.
-	slotsPerProcessor = 8
+	// delayPerDoubling is for how long a waiting write is overtaken by those of an account with half the load.
+	delayPerDoubling = 200 * time.Millisecond
+	// tokensPerProcessor is how many single writes a round admits for each processor. A large batch takes them all.
+	tokensPerProcessor = 8
 )
 
 // writeLoad is an exponentially decaying count of records. It is safe for concurrent use.
@@ -50,75 +49,74 @@ func (l *writeLoad) add(recordCount int, now time.Time) float64 {
 	return l.value
 }
 
-// scheduler is a semaphore that admits the earliest deadline first.
+// scheduler is a token bucket that is refilled once per round, and admits the earliest deadline first.
 type scheduler struct {
-	mutex         sync.Mutex
-	freeSlotCount int
-	waiters       []*waiter // Latest deadline first.
+	tokensPerRound int
+	waitForRound   func() // Never called concurrently.
+
+	mutex       sync.Mutex
+	tokenCount  int
+	waiters     []*waiter // Latest deadline first.
+	isRefilling bool      // A goroutine runs refillTokens, which ends when no waiter is left.
 }
 
 type waiter struct {
-	deadline  time.Time
-	slotCount int
-	result    chan error
+	deadline   time.Time
+	tokenCount int
+	result     chan error
 }
 
 var errQueueFull = xrpc.Unavailable("the host is overloaded, and this account is among those that write most")
 
-func newScheduler(processorCount int) *scheduler {
-	return &scheduler{freeSlotCount: processorCount * slotsPerProcessor}
-}
-
-// acquireSlots waits until an account with the given load may build a commit, and returns the argument of releaseSlots.
-func (s *scheduler) acquireSlots(load float64, recordCount int) (int, error) {
+// waitForTurn returns nil when an account with the given load may build a commit.
+func (s *scheduler) waitForTurn(load float64, recordCount int) error {
 	if load <= maxQuietLoad {
-		return 0, nil
-	}
-	slotCount := min(max(recordCount, 1), slotsPerProcessor)
-	if queued := s.takeSlotsOrEnqueue(load, slotCount); queued != nil {
-		if err := <-queued.result; err != nil {
-			return 0, err
-		}
-	}
-	// While the processors are busy, this keeps the slots taken, and so moves the backlog from the run queue to waiters.
-	runtime.Gosched()
-	return slotCount, nil
-}
-
-// takeSlotsOrEnqueue returns nil if it took the slots. A full queue refuses its latest deadline.
-func (s *scheduler) takeSlotsOrEnqueue(load float64, slotCount int) *waiter {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.waiters) == 0 && s.freeSlotCount >= slotCount {
-		s.freeSlotCount -= slotCount
 		return nil
 	}
-	delay := time.Duration(min(load*float64(delayPerLoad), float64(maxDelay)))
-	added := &waiter{deadline: time.Now().Add(delay), slotCount: slotCount, result: make(chan error, 1)}
+	if queued := s.takeTokensOrEnqueue(load, min(max(recordCount, 1), tokensPerProcessor)); queued != nil {
+		return <-queued.result
+	}
+	return nil
+}
+
+// takeTokensOrEnqueue returns nil if it took the tokens. A full queue refuses its latest deadline.
+func (s *scheduler) takeTokensOrEnqueue(load float64, tokenCount int) *waiter {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isRefilling && s.tokenCount >= tokenCount {
+		s.tokenCount -= tokenCount
+		return nil
+	}
+	delay := time.Duration(math.Log2(load) * float64(delayPerDoubling))
+	added := &waiter{deadline: time.Now().Add(delay), tokenCount: tokenCount, result: make(chan error, 1)}
 	index := sort.Search(len(s.waiters), func(index int) bool { return !s.waiters[index].deadline.After(added.deadline) })
 	if s.waiters = slices.Insert(s.waiters, index, added); len(s.waiters) > MaxQueuedWrites {
 		s.waiters[0].result <- errQueueFull
 		s.waiters = s.waiters[1:]
 	}
-	s.admitWaiters()
+	if !s.isRefilling {
+		s.isRefilling = true
+		go s.refillTokens()
+	}
 	return added
 }
 
-func (s *scheduler) releaseSlots(slotCount int) {
-	if slotCount == 0 {
-		return
+func (s *scheduler) refillTokens() {
+	for hasWaiters := true; hasWaiters; hasWaiters = s.admitRound() {
+		s.waitForRound()
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.freeSlotCount += slotCount
-	s.admitWaiters()
 }
 
-// admitWaiters requires mutex.
-func (s *scheduler) admitWaiters() {
-	for last := len(s.waiters) - 1; last >= 0 && s.waiters[last].slotCount <= s.freeSlotCount; last-- {
-		s.freeSlotCount -= s.waiters[last].slotCount
+// admitRound reports whether waiters remain.
+func (s *scheduler) admitRound() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.tokenCount = s.tokensPerRound
+	for last := len(s.waiters) - 1; last >= 0 && s.waiters[last].tokenCount <= s.tokenCount; last-- {
+		s.tokenCount -= s.waiters[last].tokenCount
 		s.waiters[last].result <- nil
 		s.waiters = s.waiters[:last]
 	}
+	s.isRefilling = len(s.waiters) > 0
+	return s.isRefilling
 }

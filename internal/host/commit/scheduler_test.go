@@ -8,29 +8,31 @@ import (
 	"time"
 )
 
-// newFullScheduler returns a scheduler whose slots a batch holds.
-func newFullScheduler(t *testing.T) *scheduler {
-	s := newScheduler(1)
-	if slotCount, err := s.acquireSlots(1000, 200); err != nil || slotCount != slotsPerProcessor {
-		t.Fatalf("acquireSlots = %d, %v, expected all %d slots", slotCount, err, slotsPerProcessor)
-	}
-	return s
+// newManualScheduler returns a scheduler that admits one write at each send to rounds.
+func newManualScheduler(t *testing.T) (s *scheduler, rounds chan struct{}) {
+	rounds = make(chan struct{})
+	t.Cleanup(func() { close(rounds) })
+	return &scheduler{tokensPerRound: 1, waitForRound: func() { <-rounds }}, rounds
 }
 
 func TestQuietAccountNeverWaits(t *testing.T) {
-	if slotCount, err := newFullScheduler(t).acquireSlots(maxQuietLoad, 1); slotCount != 0 || err != nil {
-		t.Errorf("acquireSlots = %d, %v, expected no slot and no error", slotCount, err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := newManualScheduler(t)
+		if err := s.waitForTurn(maxQuietLoad, 1); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
-func TestLessBusyAccountOvertakesOnlyWithinMaxDelay(t *testing.T) {
+func TestLessBusyAccountOvertakesForBoundedTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newFullScheduler(t)
-		busiest, early := s.takeSlotsOrEnqueue(1e9, 1), s.takeSlotsOrEnqueue(maxQuietLoad+1, 1)
-		time.Sleep(maxDelay)
-		for index, expected := range []*waiter{early, busiest, s.takeSlotsOrEnqueue(maxQuietLoad+1, 1)} {
-			if s.releaseSlots(1); len(expected.result) != 1 {
-				t.Fatalf("release %d admitted another waiter than the expected one", index)
+		s, rounds := newManualScheduler(t)
+		busiest, early := s.takeTokensOrEnqueue(8*maxQuietLoad, 1), s.takeTokensOrEnqueue(maxQuietLoad+1, 1)
+		time.Sleep(3 * delayPerDoubling)
+		for index, expected := range []*waiter{early, busiest, s.takeTokensOrEnqueue(maxQuietLoad+1, 1)} {
+			rounds <- struct{}{}
+			if synctest.Wait(); len(expected.result) != 1 {
+				t.Fatalf("round %d admitted another waiter than the expected one", index)
 			}
 		}
 	})
@@ -38,18 +40,33 @@ func TestLessBusyAccountOvertakesOnlyWithinMaxDelay(t *testing.T) {
 
 func TestFullQueueRefusesBusiestAccount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newFullScheduler(t)
-		busiest := s.takeSlotsOrEnqueue(500, 1)
+		s, _ := newManualScheduler(t)
+		busiest := s.takeTokensOrEnqueue(500, 1)
 		for range MaxQueuedWrites - 1 {
-			s.takeSlotsOrEnqueue(100, 1)
+			s.takeTokensOrEnqueue(100, 1)
 		}
 		if len(busiest.result) != 0 {
 			t.Fatal("a write was refused at MaxQueuedWrites")
 		}
-		if added := s.takeSlotsOrEnqueue(100, 1); len(added.result) != 0 || !errors.Is(<-busiest.result, errQueueFull) {
+		if added := s.takeTokensOrEnqueue(100, 1); len(added.result) != 0 || !errors.Is(<-busiest.result, errQueueFull) {
 			t.Error("above MaxQueuedWrites, expected the refusal of the busiest account alone")
 		}
 	})
+}
+
+// The count exceeds a pipe's capacity, so a byte that was left in it would show.
+func TestWaitForPollReturnsEveryTime(t *testing.T) {
+	poller, err := newPollWaiter()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range 70_000 {
+		poller.waitForPoll()
+	}
+	if err := poller.close(); err != nil {
+		t.Fatal(err)
+	}
+	poller.waitForPoll()
 }
 
 func TestWriteLoadDecays(t *testing.T) {

@@ -82,11 +82,11 @@ func (c *nodeCache) remove(id cid.CID) {
 	}
 }
 
-// compact moves the live blocks to a new buffer, with room for about as many bytes again.
+// compact moves the live blocks to a new buffer, with room for half as many bytes again.
 func (c *nodeCache) compact() {
 	const minBufferBytes = 1 << 10
 	previous := c.buffer
-	c.buffer = make([]byte, 0, max(2*c.liveBytes, minBufferBytes))
+	c.buffer = make([]byte, 0, max(c.liveBytes*3/2, minBufferBytes))
 	for id, at := range c.spans {
 		c.spans[id] = c.appendBlock(previous[at.start:at.end])
 	}
