@@ -8,7 +8,6 @@ import (
 
 	"mumble.social/mumble/internal/daemon"
 	"mumble.social/mumble/internal/host"
-	"mumble.social/mumble/internal/hugepage"
 )
 
 func newHostCommand() *cli.Command {
@@ -54,8 +53,5 @@ func runHost(ctx context.Context, command *cli.Command) error {
 		RecoveryTimeout:   command.Duration("recovery-timeout"),
 		Replication:       replicationConfig,
 	}
-	// The heap holds half of the caches and every account, and doubles between collections.
-	const maxAccountHeapBytes = 4 << 30
-	hugepage.ReserveHeap(config.CacheBytes + min(3*config.CacheBytes, maxAccountHeapBytes))
 	return runDaemon(ctx, command, func(node *daemon.Node) (daemon.Service, error) { return host.Open(node, config) })
 }
