@@ -150,6 +150,7 @@ func (b *appliedBatch) applyConfChange(tx *Transaction, entry *raftpb.Entry) err
 // publishBatch makes a committed batch known to event readers, read barriers and proposers.
 func (g *Group) publishBatch(batch appliedBatch, entries []*raftpb.Entry, proposals []*Proposal) {
 	g.events.Publish(batch.state.Position.EmittedSeq)
+	g.maintenanceSignal.notify()
 	if g.events.UnsyncedBytes() >= eventSyncBytes {
 		g.eventSignal.notify()
 	}

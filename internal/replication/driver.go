@@ -29,16 +29,18 @@ func (g *Group) runDriver(ctx context.Context) error {
 	if err := g.startRaft(); err != nil {
 		return err
 	}
-	tickInterval := g.config.ElectionTimeout / ticksPerElection
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
+	clock := newRaftClock(g.config.ElectionTimeout / ticksPerElection)
+	defer clock.ticker.Stop()
 	for {
-		ticks := ticker.C
+		ticks := clock.ticker.C
 		g.updateRaft(func() {
 			g.submitProposals()
 			g.submitReads()
 			if g.leadership != nil && g.countMembers() == 1 && len(g.peers) == 0 {
 				ticks = nil // Nothing can time out, so an idle member does not wake.
+			} else if g.status.Lead != clock.leaderID {
+				clock.leaderID = g.status.Lead
+				clock.setStride(1)
 			}
 		})
 		select {
@@ -46,8 +48,7 @@ func (g *Group) runDriver(ctx context.Context) error {
 			return nil
 		case <-g.driverSignal:
 		case <-ticks:
-			// The ticker drops the ticks of a stalled process, so a stall does not look like a lost leader.
-			g.updateRaft(g.advanceClock)
+			g.updateRaft(func() { g.advanceClock(clock) })
 		}
 	}
 }
@@ -165,6 +166,7 @@ func (g *Group) refreshStatus() {
 	if g.status.Lead != previous.Lead {
 		g.advertiseMembers()
 		g.updateRoute()
+		g.driverSignal.notify() // An election needs every tick.
 		if g.status.Lead != raft.None {
 			g.metrics.leaderChanges.Inc()
 			g.reads.retryAll()
@@ -192,14 +194,4 @@ func (g *Group) setAppliedState(state storedState) {
 		g.driverSignal.notify() // The clock of a group of one is stopped.
 	}
 	g.notifyWaiters()
-}
-
-func (g *Group) advanceClock() {
-	g.campaignIfDue()
-	g.resignIfDiskStalled()
-	g.raft.Tick()
-	g.expireSnapshotOffers()
-	g.removeFormerPeers()
-	g.expireProposals()
-	g.maintainReads()
 }

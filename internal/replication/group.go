@@ -52,12 +52,13 @@ type Group struct {
 	tasks    sync.WaitGroup
 	isStuck  bool // Run returned while a goroutine was blocked in the store.
 
-	driverSignal signal
-	eventSignal  signal
-	appendQueue  *workQueue[*raftpb.Message]
-	applyQueue   *workQueue[applyTask]
-	isLeading    atomic.Bool                 // Whether leadership is set.
-	route        atomic.Pointer[leaderRoute] // Nil unless another member is known to lead.
+	driverSignal      signal
+	maintenanceSignal signal
+	eventSignal       signal
+	appendQueue       *workQueue[*raftpb.Message]
+	applyQueue        *workQueue[applyTask]
+	isLeading         atomic.Bool                 // Whether leadership is set.
+	route             atomic.Pointer[leaderRoute] // Nil unless another member is known to lead.
 	// isSoleLeader is true while this member leads a group with no other voter, and so can read without a barrier.
 	isSoleLeader    atomic.Bool
 	appendStartedAt atomic.Pointer[time.Time] // Nil while the appender is idle.
@@ -107,7 +108,7 @@ func Open(node *daemon.Node, config Config, machine StateMachine) (*Group, error
 	}
 	g := &Group{
 		node: node, logger: node.Logger, config: config, machine: machine, id: standaloneID,
-		driverSignal: newSignal(), eventSignal: newSignal(),
+		driverSignal: newSignal(), eventSignal: newSignal(), maintenanceSignal: newSignal(),
 		appendQueue: newWorkQueue[*raftpb.Message](), applyQueue: newWorkQueue[applyTask](),
 		peers: make(map[uint64]*peer), startupErr: errors.New("this member is starting"),
 		reads: readQueue{lastID: rand.Uint64() >> 1}, // No response to an earlier process matches a request of this one.

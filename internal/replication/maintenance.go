@@ -43,27 +43,25 @@ func (g *Group) runEventWriter(ctx context.Context) error {
 
 // runMaintenance bounds the Raft log and the work of a restart.
 func (g *Group) runMaintenance(ctx context.Context) error {
-	ticker := time.NewTicker(maintenanceInterval)
+	ticker := time.NewTicker(idleTrimInterval)
 	defer ticker.Stop()
-	checkedAt := time.Now()
-	var checked entryID
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
+		case <-g.maintenanceSignal:
+		}
+		if sleep(ctx, maintenanceInterval); ctx.Err() != nil {
+			return nil
 		}
 		if time.Duration(g.unflushedApplyTime.Load()) > g.config.MaxReplayTime {
 			if err := g.flushStore(ctx); err != nil {
 				return err
 			}
-			checked = entryID{}
 		}
-		if last := g.log.getLastID(); last != checked || time.Since(checkedAt) >= idleTrimInterval {
-			if err := g.trimRaftLog(ctx); err != nil {
-				return err
-			}
-			checked, checkedAt = last, time.Now()
+		if err := g.trimRaftLog(ctx); err != nil {
+			return err
 		}
 	}
 }

@@ -122,7 +122,7 @@ func (g *Group) receiveMessages(ctx context.Context, conn net.Conn) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
 		defer conn.Close()
-		return sendKeepalives(ctx, conn)
+		return g.sendKeepalives(ctx, conn)
 	})
 	tasks.Go(func() error { return g.deliverMessages(reader, sender, streamNumber) })
 	err := tasks.Wait()
@@ -134,8 +134,8 @@ func (g *Group) receiveMessages(ctx context.Context, conn net.Conn) error {
 	return err
 }
 
-func sendKeepalives(ctx context.Context, conn net.Conn) error {
-	ticker := time.NewTicker(keepaliveInterval)
+func (g *Group) sendKeepalives(ctx context.Context, conn net.Conn) error {
+	ticker := time.NewTicker(g.getProbeInterval())
 	defer ticker.Stop()
 	for {
 		if _, err := conn.Write([]byte{0}); err != nil {

@@ -23,8 +23,6 @@ const (
 const (
 	// maxQueuedMessages bounds a peer's queue; Raft's flow control bounds the entries in it. Overflow is dropped.
 	maxQueuedMessages = 4 * maxInflightAppends
-	// keepaliveInterval is how often the receiver of a message stream proves that the connection works.
-	keepaliveInterval = 500 * time.Millisecond
 	maxRedialDelay    = time.Second
 )
 
@@ -77,7 +75,7 @@ func (g *Group) setResponseHeaders(header http.Header) {
 
 // getPeerTimeout returns how long a working connection may be silent, or take to open.
 func (g *Group) getPeerTimeout() time.Duration {
-	return 2*keepaliveInterval + 3*g.config.ElectionTimeout
+	return 2*g.getProbeInterval() + 3*g.config.ElectionTimeout
 }
 
 // dialPeer returns a tunnel that is closed when ctx ends. The caller must end ctx.

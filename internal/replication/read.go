@@ -16,8 +16,6 @@ const (
 	maxUnconfirmedRounds = 4
 	// maxRounds bounds the confirmed rounds of a member that is behind.
 	maxRounds = 256
-	// probeInterval is how often a member with peers confirms that it is current, even without readers.
-	probeInterval = 500 * time.Millisecond
 )
 
 // readRound is one ReadIndex request, shared by all barriers that began before it was first sent.
@@ -118,7 +116,7 @@ func (g *Group) maintainReads() {
 	if count := len(q.rounds); count > 0 && time.Since(q.rounds[count-1].sentAt) > g.config.ElectionTimeout/2 {
 		q.retryAll()
 	}
-	if g.countMembers() > 1 && time.Since(q.startedAt) > probeInterval {
+	if g.countMembers() > 1 && time.Since(q.startedAt) > g.getProbeInterval() {
 		q.joinNextRound()
 	}
 }
@@ -170,7 +168,7 @@ func (g *Group) Ready() error {
 		return fmt.Errorf("this member is catching up, and has log index %d of %d", g.lastID.Index, g.voteFloor.Index)
 	case g.status.Lead == raft.None && time.Since(g.statusAt) > g.config.ElectionTimeout/2:
 		return errors.New("the group has no leader that this member can reach")
-	case time.Since(g.reads.confirmedAt) > 2*probeInterval+3*g.config.ElectionTimeout:
+	case time.Since(g.reads.confirmedAt) > 2*g.getProbeInterval()+3*g.config.ElectionTimeout:
 		return fmt.Errorf("this member is catching up, and has applied log index %d", g.applied.Index)
 	}
 	return nil

@@ -1,0 +1,74 @@
+package replication
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+// A follower that has heard from its leader within maxQuietTicks sleeps for followerStride ticks. Their sum is below
+// ticksPerElection, so it is back at single ticks before its timeout can expire.
+const (
+	maxQuietTicks  = ticksPerHeartbeat + 1
+	followerStride = ticksPerElection - maxQuietTicks - 1
+)
+
+// raftClock wakes the driver once per stride ticks, because waking is most of the cost of an idle member.
+type raftClock struct {
+	ticker   *time.Ticker
+	interval time.Duration // Of one tick.
+	stride   int
+	leaderID uint64 // The leader for which stride was chosen.
+	wokenAt  time.Time
+}
+
+func newRaftClock(interval time.Duration) *raftClock {
+	return &raftClock{ticker: time.NewTicker(interval), interval: interval, stride: 1, wokenAt: time.Now()}
+}
+
+func (c *raftClock) setStride(stride int) {
+	if stride != c.stride {
+		c.stride, c.wokenAt = stride, time.Now()
+		c.ticker.Reset(time.Duration(stride) * c.interval)
+	}
+}
+
+// takeTicks returns the ticks of one wakeup. It drops those of a stalled process, so that a stall does not look like a
+// lost leader.
+func (c *raftClock) takeTicks() int {
+	previous := c.wokenAt
+	if c.wokenAt = time.Now(); c.wokenAt.Sub(previous) > time.Duration(c.stride+1)*c.interval {
+		return 1
+	}
+	return c.stride
+}
+
+// advanceClock requires mutex.
+func (g *Group) advanceClock(clock *raftClock) {
+	tickCount, stride := clock.takeTicks(), 1
+	if g.status.RaftState == raft.StateLeader {
+		tickCount, stride = clock.stride, ticksPerHeartbeat // Late or not, the heartbeat is due.
+	} else if leader := g.peers[g.status.Lead]; leader != nil {
+		// Raft has restarted its timeout at the last message, so earlier ticks must not count.
+		quietTicks := int(time.Since(leader.heardAt) / clock.interval)
+		if tickCount = min(tickCount, quietTicks+1); quietTicks < maxQuietTicks {
+			stride = followerStride
+		}
+	}
+	g.campaignIfDue()
+	g.resignIfDiskStalled()
+	for range tickCount {
+		g.raft.Tick()
+	}
+	g.expireSnapshotOffers()
+	g.removeFormerPeers()
+	g.expireProposals()
+	g.maintainReads()
+	clock.setStride(stride)
+}
+
+// getProbeInterval returns how often a member with peers confirms that it is current, even without readers, and how
+// often the receiver of a message stream proves that the connection works.
+func (g *Group) getProbeInterval() time.Duration {
+	return max(500*time.Millisecond, g.config.ElectionTimeout*5/4)
+}
