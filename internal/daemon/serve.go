@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"mumble.social/mumble/internal/rawhttp"
 	"mumble.social/mumble/internal/xrpc"
 )
 
@@ -28,10 +27,8 @@ func serve(ctx context.Context, node *Node, service Service, listener net.Listen
 	defer cancelService()
 	handler := &joinedHandler{next: node.Router}
 	unused := new(unusedConnections)
-	posts := rawhttp.NewPostServer(handler, node.Router.IsFrequentPath)
 	server := &http.Server{
-		Handler:           posts,
-		ConnContext:       rawhttp.AddRequestCounter,
+		Handler:           handler,
 		ConnState:         unused.track,
 		BaseContext:       func(net.Listener) context.Context { return serviceCtx },
 		ReadHeaderTimeout: 10 * time.Second,
@@ -60,7 +57,6 @@ func serve(ctx context.Context, node *Node, service Service, listener net.Listen
 		}
 		close(stopping)
 		shutdownCtx, cancel := context.WithTimeout(serviceCtx, shutdownTimeout)
-		posts.Drain(shutdownCtx)
 		closer := time.AfterFunc(firstRequestTimeout, unused.closeAll)
 		_ = server.Shutdown(shutdownCtx) // Requests that outlast the timeout are canceled below.
 		closer.Stop()

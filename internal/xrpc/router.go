@@ -22,7 +22,6 @@ func AbortResponse() {
 type route struct {
 	httpMethod string
 	handler    HandlerFunc
-	isFrequent bool
 }
 
 // Router dispatches XRPC requests by NSID, and other requests by
@@ -43,24 +42,12 @@ func NewRouter(logger *slog.Logger) *Router {
 
 // Query registers the handler of GET /xrpc/<nsid>.
 func (router *Router) Query(nsid string, handler HandlerFunc) {
-	router.routes[nsid] = route{httpMethod: http.MethodGet, handler: handler}
+	router.routes[nsid] = route{http.MethodGet, handler}
 }
 
 // Procedure registers the handler of POST /xrpc/<nsid>.
 func (router *Router) Procedure(nsid string, handler HandlerFunc) {
-	router.routes[nsid] = route{httpMethod: http.MethodPost, handler: handler}
-}
-
-// FrequentProcedure is Procedure for a method that the server may run outside net/http. Its handler must have a small
-// response, need nothing of w but its three methods, and not rely on noticing that the client has gone.
-func (router *Router) FrequentProcedure(nsid string, handler HandlerFunc) {
-	router.routes[nsid] = route{httpMethod: http.MethodPost, handler: handler, isFrequent: true}
-}
-
-// IsFrequentPath reports whether path is that of a FrequentProcedure.
-func (router *Router) IsFrequentPath(path string) bool {
-	nsid, isXRPC := strings.CutPrefix(path, PathPrefix)
-	return isXRPC && router.routes[nsid].isFrequent
+	router.routes[nsid] = route{http.MethodPost, handler}
 }
 
 // Fallback sets the handler of NSIDs that are not registered.

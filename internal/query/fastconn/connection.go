@@ -12,8 +12,6 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
-
-	"mumble.social/mumble/internal/rawhttp"
 )
 
 const (
@@ -48,6 +46,15 @@ type connection struct {
 	mustClose   atomic.Bool
 }
 
+func newConnection(server *Server, owner *http.Server, socket net.Conn, buffered *bufio.Reader) *connection {
+	received, _ := buffered.Peek(buffered.Buffered()) // It cannot fail for buffered bytes.
+	c := &connection{server: server, owner: owner, socket: socket, unread: append(make([]byte, 0, maxHeadBytes), received...)}
+	if returned, isReturned := socket.(*returnedSocket); isReturned {
+		c.socket, c.unread = returned.Conn, append(c.unread, returned.unread...)
+	}
+	return c
+}
+
 // requestClose makes the connection close after the current response. Any goroutine may call it.
 func (c *connection) requestClose() {
 	c.mustClose.Store(true)
@@ -70,7 +77,8 @@ func (c *connection) serve(ctx context.Context, handler Handler, first Request) 
 			return
 		}
 	}
-	isReturned = rawhttp.ReturnSocket(c.owner, c.socket, c.unread)
+	_ = c.socket.SetDeadline(time.Time{})
+	isReturned = returnSocket(c.owner, &returnedSocket{Conn: c.socket, unread: c.unread})
 }
 
 // receiveBytes returns false if the connection ends before any byte of another request.
@@ -88,7 +96,7 @@ func (c *connection) receiveBytes() bool {
 func (c *connection) parseRequest() Handler {
 	const terminator = "\r\n\r\n"
 	headLength := bytes.Index(c.unread, []byte(terminator)) + len(terminator)
-	if headLength < len(terminator) || headLength > maxHeadBytes || !rawhttp.IsPlainHead(c.unread[:headLength]) {
+	if headLength < len(terminator) || headLength > maxHeadBytes || !isPlainHead(c.unread[:headLength]) {
 		return nil
 	}
 	codec := codecPool.Get().(*codec)
@@ -107,6 +115,28 @@ func (c *connection) parseRequest() Handler {
 	c.request.RawQuery = string(query)
 	c.unread = c.unread[:copy(c.unread, c.unread[headLength:])]
 	return handler
+}
+
+// isPlainHead reports whether a head is printable ASCII in lines that end with CRLF, and whether
+// each line after the first starts with a name of letters, digits and hyphens, and a colon. Parsers
+// disagree about anything else, and such disagreement is how requests are smuggled past a proxy.
+func isPlainHead(head []byte) bool {
+	isInName := false
+	for index := 0; index < len(head)-len("\r\n\r\n"); index++ {
+		switch character := head[index]; {
+		case isInName:
+			isLetter := (character|0x20)-'a' < 26
+			if isInName = character != ':'; isInName && !isLetter && character-'0' >= 10 && character != '-' {
+				return false
+			}
+		case character == '\r' && head[index+1] == '\n' && head[index+2] != ':':
+			isInName = true
+			index++
+		case character < ' ' || character > '~':
+			return false
+		}
+	}
+	return !isInName
 }
 
 // copyHeaders sets the request's header values. It returns false for a header that needs net/http.

@@ -12,8 +12,6 @@ import (
 	"net/http"
 	"sync"
 	"time"
-
-	"mumble.social/mumble/internal/rawhttp"
 )
 
 // ResponseWriter sends one JSON response.
@@ -92,11 +90,11 @@ func (s *Server) adopt(w http.ResponseWriter, r *http.Request) *connection {
 	if isDraining {
 		return nil
 	}
-	socket, unread, err := rawhttp.TakeSocket(w, maxHeadBytes)
+	socket, buffers, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		return nil
 	}
-	adopted := &connection{server: s, owner: r.Context().Value(http.ServerContextKey).(*http.Server), socket: socket, unread: unread}
+	adopted := newConnection(s, r.Context().Value(http.ServerContextKey).(*http.Server), socket, buffers.Reader)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.isDraining {
