@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"mumble.social/mumble/internal/daemon"
@@ -72,10 +73,11 @@ func Open(node *daemon.Node, config Config) (*Host, error) {
 	}
 	b := &backend.Backend{
 		Node: node, Store: store, Committer: committer, HandleDomain: handleDomain,
-		Auth:      auth.New(store, committer.Clock.Now),
-		Passwords: password.NewHasher(),
-		Resolver:  identity.NewResolver(node.Network, config.DirectoryURL),
-		Directory: plc.Client{HTTP: node.Network.HTTP(), BaseURL: config.DirectoryURL},
+		Auth:        auth.New(store, committer.Clock.Now),
+		Submissions: semaphore.NewWeighted(backend.MaxConcurrentSubmissions),
+		Passwords:   password.NewHasher(),
+		Resolver:    identity.NewResolver(node.Network, config.DirectoryURL),
+		Directory:   plc.Client{HTTP: node.Network.HTTP(), BaseURL: config.DirectoryURL},
 	}
 	if !config.DisableRateLimits {
 		b.Limits = backend.NewLimits()

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -16,10 +15,9 @@ import (
 
 const (
 	// maxReplayedBodyBytes bounds the part of a request body that is kept so that the request can be repeated.
-	maxReplayedBodyBytes  = 8 << 20
-	maxPreloadedBodyBytes = 4 << 10 // The transport's write buffer.
-	minForwardDelay       = time.Millisecond
-	maxForwardDelay       = 50 * time.Millisecond
+	maxReplayedBodyBytes = 8 << 20
+	minForwardDelay      = time.Millisecond
+	maxForwardDelay      = 50 * time.Millisecond
 )
 
 // ForwardToLeader returns a handler that runs handler on the leader, whichever member received the request. It waits
@@ -83,8 +81,6 @@ func (g *Group) serveForwarded(handler xrpc.HandlerFunc, w http.ResponseWriter, 
 	}
 	if errors.Is(err, ErrNotLeader) {
 		w.Header().Set(notLeaderHeader, "true")
-		// Closing the connection on an unread body could reset it before the sender has read this response.
-		_, _ = io.CopyN(io.Discard, r.Body, maxReplayedBodyBytes)
 	}
 	return err
 }
@@ -133,17 +129,6 @@ func (r *bodyReader) Read(buffer []byte) (count int, err error) {
 	}
 	r.offset += count
 	return count, err
-}
-
-// preload returns a short body as a type that the HTTP transport sends in the same write as the headers.
-func (r *bodyReader) preload(contentLength int64) io.ReadCloser {
-	if contentLength <= maxPreloadedBodyBytes {
-		content := make([]byte, contentLength)
-		if _, err := io.ReadFull(r, content); err == nil {
-			return io.NopCloser(bytes.NewReader(content))
-		}
-	}
-	return &bodyReader{body: r.body}
 }
 
 // Close does nothing, because the server closes the source.

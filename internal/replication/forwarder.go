@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"mumble.social/mumble/internal/xrpc"
 )
 
 const (
@@ -20,17 +22,23 @@ const (
 	// notLeaderHeader marks the response to a forwarded request that had no effect.
 	notLeaderHeader = "Mumble-Not-Leader"
 	// formerLeaderTimeout is how long a forwarded request continues after its target stops being the leader.
-	formerLeaderTimeout    = 2 * time.Second
-	maxIdleForwardingConns = 1024
+	formerLeaderTimeout = 2 * time.Second
+	// maxForwardedStreams exceeds the requests that a service admits at once, so that they queue only on the leader.
+	maxForwardedStreams = 16 << 10
+	// The windows let a dozen uploads that the leader reads slowly leave room for other requests.
+	streamWindowBytes     = 256 << 10
+	connectionWindowBytes = 15 * streamWindowBytes
 )
 
-// forwarder carries HTTP requests between members, in tunnels, because they hold passwords and tokens.
+// forwarder carries HTTP requests between members, in a tunnel, because they hold passwords and tokens.
+// They share one HTTP/2 connection: a handshake per concurrent request would starve a busy member.
 type forwarder struct {
 	group     *Group
 	transport *http.Transport
 	server    *http.Server
 	listener  tunnelListener
 	buffers   bufferPool
+	handlers  sync.RWMutex // Held for reading by each handler, which can outlive its connection.
 }
 
 type forwardedKey struct{}
@@ -41,17 +49,21 @@ func isForwarded(r *http.Request) bool {
 
 func newForwarder(g *Group) *forwarder {
 	f := &forwarder{group: g, listener: tunnelListener{conns: make(chan net.Conn), closed: make(chan struct{})}}
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
 	f.transport = &http.Transport{
-		DialContext: f.dialTunnel, MaxIdleConnsPerHost: maxIdleForwardingConns, IdleConnTimeout: time.Minute, DisableCompression: true,
+		DialContext: f.dialTunnel, Protocols: protocols, MaxConnsPerHost: 1, IdleConnTimeout: time.Minute, DisableCompression: true,
+		HTTP2: &http.HTTP2Config{SendPingTimeout: g.getPeerTimeout(), PingTimeout: 2 * g.getPeerTimeout()},
 	}
 	f.server = &http.Server{
-		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			r.RemoteAddr = r.Header.Get(clientAddressHeader)
-			g.node.Router.ServeHTTP(w, r)
-		}),
+		Handler:   http.HandlerFunc(f.serveRequest),
+		Protocols: protocols,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxForwardedStreams, MaxReceiveBufferPerStream: streamWindowBytes, MaxReceiveBufferPerConnection: connectionWindowBytes,
+		},
 		BaseContext: func(net.Listener) context.Context { return context.WithValue(g.lifetime, forwardedKey{}, true) },
 		ConnState: func(conn net.Conn, state http.ConnState) {
-			if state == http.StateClosed || state == http.StateHijacked {
+			if state == http.StateClosed {
 				close(conn.(servedConn).released)
 			}
 		},
@@ -60,7 +72,17 @@ func newForwarder(g *Group) *forwarder {
 	return f
 }
 
-// run serves forwarded requests until ctx ends or Drain shuts the server down.
+func (f *forwarder) serveRequest(w http.ResponseWriter, r *http.Request) {
+	f.handlers.RLock()
+	defer f.handlers.RUnlock()
+	if f.group.lifetime.Err() != nil {
+		xrpc.AbortResponse()
+	}
+	r.RemoteAddr = r.Header.Get(clientAddressHeader)
+	f.group.node.Router.ServeHTTP(w, r)
+}
+
+// run serves forwarded requests until ctx ends or Drain shuts the server down, and returns after their handlers.
 func (f *forwarder) run(ctx context.Context) error {
 	context.AfterFunc(ctx, func() {
 		_ = f.server.Close() // The listener's Close cannot fail.
@@ -69,10 +91,13 @@ func (f *forwarder) run(ctx context.Context) error {
 	if err := f.server.Serve(&f.listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
+	<-ctx.Done()
+	f.handlers.Lock()
+	defer f.handlers.Unlock()
 	return nil
 }
 
-// serveTunnel returns when the server has finished with conn, so the daemon waits for forwarded requests too.
+// serveTunnel returns when the server has finished with conn.
 func (f *forwarder) serveTunnel(ctx context.Context, conn net.Conn) error {
 	served := servedConn{Conn: conn, released: make(chan struct{})}
 	select {
@@ -133,9 +158,6 @@ func (f *forwarder) forward(w http.ResponseWriter, r *http.Request, route *leade
 func rewriteRequest(request *httputil.ProxyRequest, leaderURL string) {
 	request.Out.URL.Scheme, request.Out.URL.Host = "http", hex.EncodeToString([]byte(leaderURL))
 	request.Out.URL.RawQuery = request.In.URL.RawQuery
-	if body, isRecorded := request.In.Body.(*bodyReader); isRecorded && request.In.ContentLength > 0 {
-		request.Out.Body = body.preload(request.In.ContentLength)
-	}
 	header := request.Out.Header
 	header.Set(clientAddressHeader, request.In.RemoteAddr)
 	for _, name := range []string{"Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto"} {

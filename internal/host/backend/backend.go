@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/semaphore"
 
 	"mumble.social/mumble/internal/daemon"
 	"mumble.social/mumble/internal/host/auth"
@@ -28,6 +29,8 @@ const (
 	MaxInputBytes = 64 << 10
 	// DirectoryTimeout bounds one exchange with the directory, or with the server of a did:web.
 	DirectoryTimeout = 15 * time.Second
+	// MaxConcurrentSubmissions keeps a burst of signups within the connections that the client keeps open.
+	MaxConcurrentSubmissions = 128
 )
 
 // Backend is one member of a host, without its endpoints.
@@ -40,6 +43,8 @@ type Backend struct {
 	Limits    Limits
 	Resolver  *identity.Resolver
 	Directory plc.Client
+	// Submissions has MaxConcurrentSubmissions units.
+	Submissions *semaphore.Weighted
 	// HandleDomain is the suffix of the handles that this host assigns. It starts with a dot.
 	HandleDomain string
 	// Locks serializes operations that involve the directory, by DID, handle or invite code.
@@ -164,6 +169,10 @@ func (b *Backend) FetchLastOperation(ctx context.Context, did ids.DID) (*plc.Ope
 func (b *Backend) SubmitOperation(ctx context.Context, did ids.DID, operation *plc.Operation) error {
 	ctx, cancel := context.WithTimeout(ctx, DirectoryTimeout)
 	defer cancel()
+	if err := b.Submissions.Acquire(ctx, 1); err != nil {
+		return ConvertDirectoryError(did, err)
+	}
+	defer b.Submissions.Release(1)
 	return ConvertDirectoryError(did, b.Directory.Submit(ctx, did, operation))
 }
 
