@@ -76,6 +76,12 @@ Reading the code for this size found three more faults before any run did:
 - A sign-up whose response was lost was repeated, refused because its handle was taken, and ended the whole load.
 - One share read the metrics of all nodes twice every 5 s.
 
+## Rehearsal on 104 machines
+
+Sign-up fell from 528 to under 100 accounts/s per share, and ended with a timeout. Requests rotated over each host's members, and the followers of the largest host
+opened a TLS tunnel for each one that they forwarded. The loader made it worse: its workers were shared, so all of them ended up waiting for that host, which then had
+up to 4,096 requests in flight. Now each host has its own part of the workers, and `preferLeaders` avoids the forwarding. Neither was timed by itself.
+
 ## A silent member
 
 A request to a destroyed machine waited for its whole timeout of 10 s. A shorter timeout would repeat every slow read of an overloaded node, and

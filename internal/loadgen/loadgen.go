@@ -134,8 +134,14 @@ func (r *run) connect(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if r.Network, err = transport.NewNetwork(nodes, r.Workload.RequestTimeout); err != nil || r.config.Site == "" {
+	if r.Network, err = transport.NewNetwork(nodes, r.Workload.RequestTimeout); err != nil {
 		return err
+	}
+	if r.Workload.PreferLeaders {
+		r.Network.PreferLeaders()
+	}
+	if r.config.Site == "" {
+		return nil
 	}
 	return r.Network.SetSite(r.config.Site)
 }

@@ -1,6 +1,7 @@
 # The three failures from several load generators, on the network of failures-quick-topology.yaml, at a size for CI.
 name: failures-quick
 seed: 12
+preferLeaders: true
 population:
   classes:
     - {name: spammer, count: 4, posts: 800, followers: 20}

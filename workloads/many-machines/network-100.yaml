@@ -1,16 +1,17 @@
-# A quarter of the accounts of network.yaml, at lower rates, on the network of network-100-topology.yaml.
+# A tenth of the accounts of network.yaml, at lower rates, on the network of network-100-topology.yaml.
 # Give each load generator its --site. Faults of machines and of a site are injected from outside, in their windows.
 name: network-100
 seed: 13
-concurrency: 1024
+concurrency: 512
+preferLeaders: true
 population:
   hostSkew: 1
   p256Fraction: 0.01
   classes:
     - {name: spammer, count: 80, posts: 19000, follows: 20, popularity: 20}
-    - {name: celebrity, host: 9, followers: 250000, posts: 2000, popularity: 3000}
+    - {name: celebrity, host: 9, followers: 100000, posts: 2000, popularity: 3000}
     - name: active
-      count: 49919
+      count: 19919
       follows: {type: lognormal, mean: 45, sigma: 1, max: 5000}
       popularity: {type: pareto, min: 1, alpha: 1.1, max: 2000}
       posts: {type: lognormal, mean: 5, sigma: 1, max: 2000}
@@ -20,18 +21,18 @@ population:
       writeActivity: {type: lognormal, mean: 1, sigma: 1.5, max: 200}
       readActivity: {type: lognormal, mean: 1, sigma: 1}
     - name: lurker
-      count: 450000
+      count: 180000
       follows: {type: lognormal, mean: 4, sigma: 1, max: 5000}
       popularity: 0
       likes: {type: exponential, mean: 0.5}
       writeActivity: 0.02
       readActivity: 0.02
-warmup: 2m
+warmup: 48s
 duration: 340s
 writes:
-  rate: [{at: -100s, rate: 1000}, {at: -60s, rate: 4000}]
+  rate: [{at: -40s, rate: 1000}, {at: -24s, rate: 4000}]
 reads:
-  rate: [{at: -120s, rate: 6000}, {at: -30s, rate: 60000}]
+  rate: [{at: -48s, rate: 6000}, {at: -12s, rate: 60000}]
   readers: 20000
   compression: true
   pageDepth: {type: pareto, min: 1, alpha: 6, max: 10}
@@ -42,8 +43,8 @@ faults:
   - {kind: withhold, at: 60s, duration: 30s, fraction: 0.02}
   - {kind: replay, at: 65s, age: 3m, target: relay-0}
   - {kind: migrate, at: 115s, duration: 45s, class: celebrity, toHost: 1, stale: true}
-checks: {convergenceTimeout: 90s, viewsPerAccount: 2, allViewsTime: 30s, listingFraction: 0.02, deepFraction: 0.001}
-history: {accountFraction: 0.002, readFraction: 0.005}
+checks: {convergenceTimeout: 90s, viewsPerAccount: 2, allViewsTime: 10s, listingFraction: 0.02, deepFraction: 0.001}
+history: {accountFraction: 0.005, readFraction: 0.005}
 windows:
   - {name: healthy, from: 0s, to: 60s, healthy: true}
   - {name: replay, from: 60s, to: 115s}

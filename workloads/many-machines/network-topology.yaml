@@ -21,6 +21,12 @@ services:
   host-9: {lyingDirectory: true}
   view-0: {partitions: 3, replicas: 3, queryNodes: 21}
 placement:
+  - {nodes: ["host-[69]-?", "host-?[0369]-?"], machines: 114, site: west} # 1 core
+  - {nodes: ["host-7-?", "host-?[147]-?"], machines: 84, site: east} # 1 core
+  - {nodes: ["host-8-?", "host-?[258]-?"], machines: 84, site: europe} # 1 core
+  - {nodes: ["host-??[0369]-?"], machines: 245, site: west} # 1 core
+  - {nodes: ["host-??[147]-?"], machines: 184, site: east} # 1 core
+  - {nodes: ["host-??[258]-?"], machines: 183, site: europe} # 1 core
   - {nodes: ["directory-a"], machines: 1, site: west} # 8 cores
   - {nodes: ["directory-b"], machines: 1, site: east} # 8 cores
   - {nodes: ["directory-c"], machines: 1, site: europe} # 8 cores
@@ -41,9 +47,3 @@ placement:
   - {nodes: ["host-3-?"], machines: 3, site: west} # 2 cores
   - {nodes: ["host-[14]-?"], machines: 6, site: east} # 2 cores
   - {nodes: ["host-[25]-?"], machines: 6, site: europe} # 2 cores
-  - {nodes: ["host-[0369]-?", "host-?[0369]-?"], machines: 114, site: west} # 1 core
-  - {nodes: ["host-[147]-?", "host-?[147]-?"], machines: 84, site: east} # 1 core
-  - {nodes: ["host-[258]-?", "host-?[258]-?"], machines: 84, site: europe} # 1 core
-  - {nodes: ["host-??[0369]-?"], machines: 245, site: west} # 1 core
-  - {nodes: ["host-??[147]-?"], machines: 184, site: east} # 1 core
-  - {nodes: ["host-??[258]-?"], machines: 183, site: europe} # 1 core

@@ -3,6 +3,7 @@
 name: network
 seed: 13
 concurrency: 384
+preferLeaders: true
 population:
   hostSkew: 1
   p256Fraction: 0.01
@@ -26,7 +27,7 @@ population:
       likes: {type: exponential, mean: 0.5}
       writeActivity: 0.02
       readActivity: 0.02
-warmup: 2m
+warmup: 120s
 duration: 340s
 writes:
   rate: [{at: -100s, rate: 2000}, {at: -60s, rate: 8000}]

@@ -19,8 +19,6 @@ import (
 	"mumble.social/mumble/internal/loadgen/workload"
 )
 
-const progressInterval = 5 * time.Second
-
 // Session is one load generator's state during one run.
 type Session struct {
 	Workload   *workload.Workload
@@ -69,8 +67,8 @@ func (s *Session) ForEachCheck(ctx context.Context, description string, count in
 }
 
 func (s *Session) runTasks(ctx context.Context, description string, count, concurrency int, task func(context.Context, int) error) error {
-	var next, completed, lastReport atomic.Int64
-	started := time.Now()
+	var next atomic.Int64
+	progress := s.StartProgress(description, count)
 	group, groupCtx := errgroup.WithContext(ctx)
 	for range min(count, concurrency) {
 		group.Go(func() error {
@@ -78,10 +76,7 @@ func (s *Session) runTasks(ctx context.Context, description string, count, concu
 				if err := task(groupCtx, int(index)); err != nil {
 					return err
 				}
-				done, period := completed.Add(1), int64(time.Since(started)/progressInterval)
-				if last := lastReport.Load(); description != "" && period > last && lastReport.CompareAndSwap(last, period) {
-					s.Printf("%s: %d of %d (%.0f/s)", description, done, count, float64(done)/time.Since(started).Seconds())
-				}
+				progress.CountTask()
 			}
 			return groupCtx.Err()
 		})
@@ -89,8 +84,6 @@ func (s *Session) runTasks(ctx context.Context, description string, count, concu
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if description != "" {
-		s.Printf("%s: %d in %.1f s", description, count, time.Since(started).Seconds())
-	}
+	progress.PrintTotal()
 	return nil
 }

@@ -114,6 +114,7 @@ func (g *Generator) readBack(id population.ID, key population.Key, rev ids.TID) 
 	const anyLaterRev = ^ids.TID(0)
 	exchange := g.NewGetRecord(id, key)
 	defer exchange.Release()
+	exchange.Affinity = uint64(rev.Time().UnixMicro()) // Any member must have the commit, not only the leader.
 	g.Host(id).Do(exchange)
 	if g.IsRecorded(id) {
 		g.History.Record(history.Event{HostRead: exchange.HistoryRead(time.Time{}, "")})

@@ -83,3 +83,10 @@ func (n *Network) RemoveView(name string) error {
 	}
 	return nil
 }
+
+// PreferLeaders sends the requests to each host to its leader, which saves the other members from forwarding them.
+func (n *Network) PreferLeaders() {
+	for _, host := range n.Hosts {
+		host.prefersLeader = true
+	}
+}

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"mumble.social/mumble/internal/netclient"
 )
 
 const (
@@ -31,6 +33,9 @@ type Service struct {
 	Members []*Member
 	timeout time.Duration
 	next    atomic.Uint64
+
+	prefersLeader bool
+	leader        atomic.Pointer[Member] // As the latest response named it, if prefersLeader is set.
 }
 
 // IsSuspended reports whether every member has just failed to answer.
@@ -51,8 +56,11 @@ func (s *Service) SelectSite(site string) *Service {
 // pickMember balances as a proxy does: of the next two members in rotation that are not suspended, it returns the one
 // with fewer requests in flight, so that a silent member gets few. A member whose suspension has expired gets one
 // trial request per period. If all are suspended, it returns any. A nonzero affinity replaces the rotation, and its
-// member is left only for one with far fewer requests.
+// member is left only for one with far fewer requests. Without an affinity, a known leader that responds comes first.
 func (s *Service) pickMember(now time.Time, affinity uint64) *Member {
+	if leader := s.leader.Load(); leader != nil && affinity == 0 && leader.suspendedUntil.Load() == 0 {
+		return leader
+	}
 	var first *Member
 	start, margin := affinity, affinityMargin
 	if affinity == 0 {
@@ -121,4 +129,22 @@ func (s *Service) attempt(exchange *Exchange, member *Member) {
 	}
 	exchange.attempt(member)
 	member.recordAttempt(exchange.Received, exchange.Err)
+	if s.prefersLeader {
+		s.leader.Store(s.findLeader(exchange))
+	}
+}
+
+// findLeader returns the member that a response names as the leader. After a failure it returns nil, so that the
+// next attempt goes elsewhere.
+func (s *Service) findLeader(exchange *Exchange) *Member {
+	if exchange.Err != nil || exchange.Status() >= 500 {
+		return nil
+	}
+	leaderURL := exchange.Header(netclient.LeaderHeader)
+	for _, member := range s.Members {
+		if member.URL == string(leaderURL) {
+			return member
+		}
+	}
+	return nil
 }

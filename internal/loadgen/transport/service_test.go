@@ -3,12 +3,14 @@ package transport
 import (
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"mumble.social/mumble/internal/cluster"
 	"mumble.social/mumble/internal/freeport"
 	"mumble.social/mumble/internal/history"
+	"mumble.social/mumble/internal/netclient"
 )
 
 const (
@@ -82,6 +84,35 @@ func TestOutcomeReflectsEveryAttempt(t *testing.T) {
 			t.Errorf("members %v: outcome %s and retried=%t, expected %s and %t", test.members, exchange.Outcome(), exchange.Retried, test.outcome, test.retried)
 		}
 		exchange.Release()
+	}
+}
+
+func TestRequestsFollowTheLeaderUntilItFails(t *testing.T) {
+	var leaderURL atomic.Value
+	var nodes []cluster.Node
+	var servers []*httptest.Server
+	for _, name := range []string{"a", "b", "c"} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(netclient.LeaderHeader, leaderURL.Load().(string))
+		}))
+		t.Cleanup(server.Close)
+		servers, nodes = append(servers, server), append(nodes, cluster.Node{Name: name, Role: cluster.RoleHost, URL: server.URL})
+	}
+	network, err := NewNetwork(append(nodes, cluster.Node{Role: cluster.RoleDirectory, URL: nodes[0].URL}), time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	network.PreferLeaders()
+	for _, leaderIndex := range []int{2, 0} {
+		leaderURL.Store(nodes[leaderIndex].URL)
+		for requestIndex := range 4 {
+			exchange := Procedure("a.b.c").SetJSON(map[string]any{})
+			if network.Hosts[0].Do(exchange); !exchange.OK() || requestIndex > 0 && exchange.Member.Name != nodes[leaderIndex].Name {
+				t.Errorf("request %d went to %s with status %d, expected %s and 200", requestIndex, exchange.Member.Name, exchange.Status(), nodes[leaderIndex].Name)
+			}
+			exchange.Release()
+		}
+		servers[leaderIndex].Close()
 	}
 }
 

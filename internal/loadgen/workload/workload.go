@@ -28,18 +28,20 @@ type Workload struct {
 	Duration       time.Duration    `yaml:"duration"`
 	RequestTimeout time.Duration    `yaml:"requestTimeout"`
 	// Concurrency is the number of requests that each share has in flight while it loads. Checks use four times as many.
-	Concurrency  int           `yaml:"concurrency"`
-	Writes       Writes        `yaml:"writes"`
-	Reads        Reads         `yaml:"reads"`
-	Freshness    Freshness     `yaml:"freshness"`
-	Events       []Event       `yaml:"events"`
-	Faults       []Fault       `yaml:"faults"`
-	RandomFaults *RandomFaults `yaml:"randomFaults"`
-	Notes        []Note        `yaml:"notes"`
-	Checks       Checks        `yaml:"checks"`
-	History      History       `yaml:"history"`
-	Windows      []Window      `yaml:"windows"`
-	Thresholds   []Threshold   `yaml:"thresholds"`
+	Concurrency int `yaml:"concurrency"`
+	// PreferLeaders sends requests to the leader of a replicated host. Otherwise they rotate, which also tests forwarding.
+	PreferLeaders bool          `yaml:"preferLeaders"`
+	Writes        Writes        `yaml:"writes"`
+	Reads         Reads         `yaml:"reads"`
+	Freshness     Freshness     `yaml:"freshness"`
+	Events        []Event       `yaml:"events"`
+	Faults        []Fault       `yaml:"faults"`
+	RandomFaults  *RandomFaults `yaml:"randomFaults"`
+	Notes         []Note        `yaml:"notes"`
+	Checks        Checks        `yaml:"checks"`
+	History       History       `yaml:"history"`
+	Windows       []Window      `yaml:"windows"`
+	Thresholds    []Threshold   `yaml:"thresholds"`
 }
 
 // Population describes the accounts and the records that they hold before the traffic starts.
