@@ -28,7 +28,7 @@ average and at most about 700, and no likes before the run.
 | DIDs for follow records | A DID is the hash of a signed operation, about 100 µs each (a third for the public key, a third for the signature). Deriving 60 per repository would cost 40 times the repository itself. | One table of 450 MB, computed in ranges and copied between generators. |
 | Exporting 30 million operations | One machine would sign for 50 core-minutes. A directory on each generator would not be linearizable for the migration. Storing keys and signatures needs 3 GB and a second encoder. (All reasoned.) | One directory, which redirects pages that end before the last genesis operation to the hosts. |
 | Coordination | A process that drives the others, or blocking GET requests between equals | The latter. A generator announces four events, and everything else is scheduled from the agreed start. |
-| Timing 600,000 repairs | Polling all of them is 40,000 requests/s beside the repair (calculated). A minimum revision would make the view prioritize them. | The hosts time every first fetch. About 12,000 are polled after their fetch, and all are compared at the end. |
+| Timing 600,000 repairs | Polling all of them is 40,000 requests/s beside the repair (calculated). A minimum revision would make the view prioritize them. | The hosts time every first fetch. About 3,000 are polled after their fetch, and all are compared at the end. |
 | Compressing exports | The tunnel costs about 15 µs per KB on each side, 220 µs for a repository of 14.5 KB (calculated). | None: real hosts do not, and the view is unmodified. |
 
 ## What failed

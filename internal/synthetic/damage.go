@@ -2,7 +2,6 @@ package synthetic
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,14 +10,16 @@ import (
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/loadgen/population"
 	"mumble.social/mumble/internal/loadgen/report"
-	"mumble.social/mumble/internal/loadgen/session"
 	"mumble.social/mumble/internal/loadgen/transport"
 	"mumble.social/mumble/internal/synthetic/dataset"
 )
 
-// timedRepairCount is about how many repairs all generators time by polling the view. Polling for every repair would
-// cost the view more than the repairs.
-const timedRepairCount = 12_000
+const (
+	// timedRepairCount is about how many repairs all generators time by polling the view. A poll competes with reads
+	// that miss the cache, so polling more repairs, or more often, would change what the run measures.
+	timedRepairCount   = 3000
+	repairPollInterval = 250 * time.Millisecond
+)
 
 // damagePattern is a withheld commit, and perhaps a later one that the stream delivers.
 type damagePattern struct {
@@ -138,16 +139,13 @@ func (g *generator) timeRepair(ctx context.Context, metric string, damagedAt tim
 	case <-firstFetch:
 	case <-ctx.Done():
 	}
-	err := session.Poll(ctx, func() error {
-		status, err := g.fetchRepoStatus(account)
-		if err == nil && status.Rev < rev {
-			return fmt.Errorf("account %d is at revision %v, expected %v", account, status.Rev, rev)
+	for isRepaired := false; !isRepaired; {
+		if !transport.Sleep(ctx, repairPollInterval) {
+			g.Recorder.RecordFailure(metric, damagedAt, "not repaired")
+			return
 		}
-		return err
-	})
-	if err != nil {
-		g.Recorder.RecordFailure(metric, damagedAt, "not repaired")
-		return
+		status, err := g.fetchRepoStatus(account)
+		isRepaired = err == nil && status.Rev >= rev
 	}
 	g.Recorder.Record(metric, damagedAt, time.Since(damagedAt), 0)
 	g.Recorder.Raise("repair_all_ms", report.Milliseconds(time.Since(g.start.Add(g.definition.Damage.At))))
