@@ -64,3 +64,20 @@ order. It did not: it was 26% of the CPU time with flushes, and the rate fell on
 
 With 32 partitions, 4 generators and a query node on those same 4 cores (80,000 accounts), every check passed. That tested the
 protocol between machines, not its speed.
+
+## Rehearsal of 32 partitions
+
+300,000 accounts, 4,000 commits/s and 1,000 reads/s on one query node, on 24 shared cores. 100,000 repositories were damaged in 10 s.
+
+| Run | Healthy: read p99, freshness p99 | Repaired after | Reads refused during the repair |
+|---|---|---|---|
+| 12,000 repairs polled, from every 10 ms | 52 ms, 81 ms | 14.6 s | 6,438, and 61,276 status requests |
+| 3,000 polled every 250 ms | 82 ms, 103 ms | 15.1 s | 5,545 |
+| The same with 150,000 accounts | 46 ms, 69 ms | 13.9 s | 1,118 |
+
+No run fetched an undamaged repository or gave a wrong answer. We first blamed the polls for the refusals, since they share the query node's
+limit on fills. Fewer polls changed little. In the third run the view's threads waited 282 s for a processor while they ran for 27 s, so
+the machine was saturated. A read that misses the cache waits for the slowest of 32 partitions, which magnifies that.
+
+The fan-out has a cost in health too: the 32 indexers used 9 cores, and the query node 1.5 ms per read (commits included), against
+0.7 ms with one partition.
