@@ -99,6 +99,20 @@ func TestBackfillStagesLargeRepositories(t *testing.T) {
 	}
 }
 
+func TestSnapshotOfABundledAccountIsDiffed(t *testing.T) {
+	view := newTestView(t)
+	sink := newSink(view.startGroup(ids.AllSlots, 1, true).Members[0].Service.session.Load())
+	did, op := formatDID(0), newFollowOperation(formatDID(1))
+	wait, err := sink.Submit(t.Context(), &reposync.Batch{Changes: []reposync.Change{{DID: did, Head: newHead(0, 1), Ops: []repo.Op{op}}}})
+	if err != nil || wait(t.Context()) != nil {
+		t.Fatalf("storing the account failed; Submit error = %v", err)
+	}
+	snapshot, err := sink.PrepareSnapshot(t.Context(), did, func(func(reposync.Record, error) bool) {})
+	if err != nil || len(snapshot.(*preparedSnapshot).writes) != 1 {
+		t.Errorf("snapshot = %+v, error = %v; expected the deletion of the one record", snapshot, err)
+	}
+}
+
 func TestBatchAboveTheCommandLimitIsStored(t *testing.T) {
 	view := newTestView(t)
 	member := view.startGroup(ids.AllSlots, 1, true).Members[0].Service

@@ -142,6 +142,11 @@ func (s *sink) PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Se
 		return nil
 	}
 	err := s.diffRecords(did, records, addWrite)
+	if errors.Is(err, repostore.ErrBundled) {
+		if _, err = s.propose(&repostore.Command{Stage: &repostore.Stage{DID: did}})(ctx); err == nil {
+			err = s.diffRecords(did, records, addWrite)
+		}
+	}
 	for errors.Is(err, repostore.ErrDraining) && sleep(ctx, drainPollInterval) == nil {
 		err = s.diffRecords(did, records, addWrite)
 	}

@@ -25,6 +25,12 @@ const (
 	tagAbovePLC = 2
 )
 
+// The form of a did:plc is PLCTag and 15 bytes that are uniformly distributed.
+const (
+	PLCTag      = tagPLC
+	PLCKeyBytes = 1 + plcBytes
+)
+
 // AppendDID appends a self-delimiting form of did: 16 bytes for a did:plc. did must not contain NUL.
 func AppendDID(dst []byte, did ids.DID) []byte {
 	switch {

@@ -58,6 +58,7 @@ type Identity struct {
 }
 
 // Stage stores writes without a visible effect. With none, it discards those staged for DID.
+// It also expands the bundle of DID.
 type Stage struct {
 	DID    ids.DID
 	Writes []Write

@@ -2,10 +2,13 @@ package repostore
 
 import (
 	"encoding/binary"
+	"errors"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"mumble.social/mumble/internal/indexer/compact"
 	"mumble.social/mumble/internal/parallel"
 	"mumble.social/mumble/internal/store"
 )
@@ -18,7 +21,7 @@ import (
 
 const (
 	// bucketsPerCommand are built concurrently.
-	bucketsPerCommand = 16
+	bucketsPerCommand = 32
 	// maxRunBytes bounds the changes that one goroutine sorts, and its memory is about twice that. A
 	// larger bucket becomes several overlapping tables.
 	maxRunBytes = 64 << 20
@@ -33,13 +36,13 @@ func deferChanges(writer store.Writer, bucket int, commandNumber int64, encoded 
 	}
 }
 
-// buildLists applies the changes of the last deferred buckets, and stops deferring for them.
+// buildLists writes the lists and bundles of the last deferred buckets, and stops deferring for them.
 func (m *Machine) buildLists(tx Transaction) error {
 	endBucket := m.metadata.DeferredBuckets
 	firstBucket := max(0, endBucket-bucketsPerCommand)
 	builders := make([]bucketBuilder, m.countWorkers(endBucket-firstBucket, 1))
 	for index := range builders {
-		builders[index] = bucketBuilder{tx: tx, branch: tx.NewBranch(), limits: m.limits}
+		builders[index] = bucketBuilder{tx: tx, branch: tx.NewBranch(), limits: m.limits, expander: m.newExpander()}
 	}
 	var startedCount atomic.Int64
 	err := parallel.Run(len(builders), func(worker int) error {
@@ -48,7 +51,7 @@ func (m *Machine) buildLists(tx Transaction) error {
 			if bucket >= endBucket {
 				return nil
 			}
-			if err := builders[worker].buildBucket(bucket); err != nil {
+			if err := errors.Join(builders[worker].buildEntries(bucket), builders[worker].buildBundles(bucket)); err != nil {
 				return err
 			}
 		}
@@ -57,20 +60,23 @@ func (m *Machine) buildLists(tx Transaction) error {
 		return err
 	}
 	tx.DeleteRange([]byte{tableDeferred, byte(firstBucket)}, []byte{tableDeferred, byte(endBucket)})
+	bundlePrefix := []byte{tableBundle, compact.PLCTag}
+	tx.DeleteRange(getBucketRange(bundlePrefix, firstBucket).Start, getBucketRange(bundlePrefix, endBucket-1).End)
 	m.metadata.DeferredBuckets = firstBucket
 	return m.saveMetadata(tx)
 }
 
 // bucketBuilder belongs to one goroutine.
 type bucketBuilder struct {
-	tx     Transaction
-	branch store.ReadWriter
-	limits limits
-	sorter listSorter
+	tx       Transaction
+	branch   store.ReadWriter
+	limits   limits
+	expander bundleExpander
+	sorter   listSorter
 }
 
-func (b *bucketBuilder) buildBucket(bucket int) error {
-	sorter, unreplaced := &b.sorter, getBucketRange(bucket)
+func (b *bucketBuilder) buildEntries(bucket int) error {
+	sorter, unreplaced := &b.sorter, getBucketRange([]byte{tableEntry}, bucket)
 	ingestRun := func() error {
 		err := b.tx.IngestTable(unreplaced, sorter.writeChanges)
 		sorter.encoded, unreplaced = sorter.encoded[:0], nil
@@ -95,8 +101,9 @@ func (b *bucketBuilder) buildBucket(bucket int) error {
 	return ingestRun()
 }
 
-// getBucketRange returns the keys of tableEntry that belong to a bucket.
-func getBucketRange(bucket int) *pebble.KeyRange {
+// getBucketRange returns the keys that start with prefix, and whose next byte belongs to a bucket.
+func getBucketRange(prefix []byte, bucket int) *pebble.KeyRange {
 	const width = 256 / bucketCount
-	return &pebble.KeyRange{Start: []byte{tableEntry, byte(bucket * width)}, End: store.PrefixEnd([]byte{tableEntry, byte(bucket*width + width - 1)})}
+	prefix = slices.Clip(prefix)
+	return &pebble.KeyRange{Start: append(prefix, byte(bucket*width)), End: store.PrefixEnd(append(prefix, byte(bucket*width+width-1)))}
 }

@@ -21,7 +21,7 @@ var ErrDraining = errors.New("an earlier snapshot is still being applied")
 // DiffRecords calls visit with each write that turns the stored records of did into records, which
 // are in path order, and with the cost of applying it, in units of one small record. visit may
 // copy the write. It returns the first error of records or of visit, so nothing is inferred from a truncated snapshot.
-// It returns ErrDraining before it reads any record.
+// It returns ErrDraining or ErrBundled before it reads any record.
 func DiffRecords(reader pebble.Reader, did ids.DID, records iter.Seq2[reposync.Record, error], visit func(write *Write, cost int) error) (err error) {
 	account, _, err := loadAccount(reader, did)
 	if err != nil {
@@ -29,6 +29,11 @@ func DiffRecords(reader pebble.Reader, did ids.DID, records iter.Seq2[reposync.R
 	}
 	if account.isDraining {
 		return ErrDraining
+	}
+	if _, isBundled, err := store.Get(reader, newDIDKey(tableBundle, did)); err != nil {
+		return err
+	} else if isBundled {
+		return ErrBundled
 	}
 	prefix := newDIDKey(tableRecord, did)
 	iterator, err := reader.NewIter(store.PrefixBounds(prefix))

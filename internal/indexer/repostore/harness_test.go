@@ -47,6 +47,12 @@ type harness struct {
 }
 
 func newHarness(t testing.TB, indexes []viewstate.Index) *harness {
+	h := newUnpublishedHarness(t, indexes)
+	h.publish()
+	return h
+}
+
+func newUnpublishedHarness(t testing.TB, indexes []viewstate.Index) *harness {
 	db, err := store.Open(store.Options{FS: vfs.NewMem(), Dir: "store", DisableWAL: true, Tune: TuneOptions})
 	if err != nil {
 		t.Fatal(err)
@@ -55,7 +61,6 @@ func newHarness(t testing.TB, indexes []viewstate.Index) *harness {
 	h := &harness{t: t, db: db, now: time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC), onChange: func(viewstate.Change) {}}
 	h.restart(indexes)
 	h.beginTerm(true)
-	h.publish()
 	return h
 }
 
@@ -246,6 +251,9 @@ func yieldRecords(records []viewstate.Record) iter.Seq2[reposync.Record, error] 
 }
 
 func (h *harness) diffRecords(did ids.DID, records []viewstate.Record) (writes []Write) {
+	if errors.Is(DiffRecords(h.db, did, yieldRecords(nil), func(*Write, int) error { return nil }), ErrBundled) {
+		h.execute(&Command{Stage: &Stage{DID: did}})
+	}
 	h.check(DiffRecords(h.db, did, yieldRecords(records), func(write *Write, _ int) error {
 		writes = append(writes, *write)
 		return nil

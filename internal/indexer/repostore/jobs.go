@@ -99,6 +99,9 @@ func (w *repoWriter) runJobs(table byte, after ids.DID) (cursor ids.DID, isAtEnd
 		if _, err := w.openAccount(did); err != nil {
 			return cursor, false, err
 		}
+		if err := w.expandOwnBundle(); err != nil {
+			return cursor, false, err
+		}
 		if err := w.runJob(); err != nil {
 			return cursor, false, err
 		}

@@ -13,7 +13,7 @@ import (
 
 // filteredTables are those whose point reads usually find nothing: the check for a duplicate of
 // each like or follow, and the reads for a new account.
-var filteredTables = [...]byte{tableAccount, tableHandle, tablePrefixOwner, tableDistinct}
+var filteredTables = [...]byte{tableAccount, tableBundle, tableHandle, tablePrefixOwner, tableDistinct}
 
 // rowsPerFilterScan bounds how long one iterator keeps obsolete tables and memtables alive.
 const rowsPerFilterScan = 1 << 18

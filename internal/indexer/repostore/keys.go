@@ -7,6 +7,7 @@
 // of package compact.
 //
 //	a DID                              -> account: head, identity, entry counts, job progress
+//	b DID                              -> the rows of a backfilled account in tables r and u
 //	c key                              -> checkpoint entry of the sync engine
 //	d DID index fingerprint locator    -> empty: a record whose entry is a suppressed duplicate
 //	e list-hash index                  -> length of the list, as merge operands
@@ -36,6 +37,7 @@ import (
 
 const (
 	tableAccount     = 'a'
+	tableBundle      = 'b'
 	tableCheckpoint  = 'c'
 	tableDuplicate   = 'd'
 	tableEntry       = 'e'

@@ -138,7 +138,10 @@ func (m *Machine) dispatch(tx Transaction, command *Command, outcome *Outcome) e
 		return m.applyControl(tx, command.Control)
 	case command.Stage != nil:
 		applyStage(tx, command.Stage)
-		return nil
+		if !isBucketDeferred(command.Stage.DID, m.metadata.DeferredBuckets) {
+			return nil
+		}
+		return m.newExpander().expandBundle(tx, command.Stage.DID)
 	}
 	return m.changeAccounts(tx, command, outcome)
 }
@@ -183,11 +186,16 @@ func (m *Machine) addWriter(tx Transaction, commandTime int64) *repoWriter {
 	w.tx.ReadWriter, w.tx.accounts = tx.NewBranch(), m.accounts.Load()
 	w.time, w.outcome, w.budget = commandTime, Outcome{}, m.limits.budget
 	w.generation, w.isPublished, w.hasValidEntries = m.metadata.Generation, m.metadata.IsPublished, m.metadata.Schema == m.schema.fingerprint
+	w.deferredBuckets = m.metadata.DeferredBuckets
 	w.events = eventBuffer{events: w.events.events[:0], payloads: w.events.payloads[:0]}
 	if !w.isPublished {
 		w.budget *= unpublishedBudgetFactor
 	}
 	return w
+}
+
+func (m *Machine) newExpander() bundleExpander {
+	return bundleExpander{m.filter, m.metadata.Generation}
 }
 
 func (m *Machine) saveSession(tx Transaction) {

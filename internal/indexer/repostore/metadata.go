@@ -65,8 +65,8 @@ type Metadata struct {
 	IsReindexing  bool    `json:"reindexing,omitempty"`
 	ReindexCursor ids.DID `json:"reindexCursor,omitempty"`
 
-	// DeferredBuckets is the number of leading buckets whose changes to lists are deferred. It is
-	// zero in a published partition.
+	// DeferredBuckets is the number of leading buckets whose changes to lists are deferred and
+	// whose accounts may have bundles. It is zero in a published partition.
 	DeferredBuckets int `json:"deferredBuckets,omitempty"`
 
 	Source      []string    `json:"source,omitempty"`      // Member URLs, in PhaseImporting.

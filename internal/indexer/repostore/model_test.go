@@ -186,7 +186,7 @@ func TestChangedSchemaReindexesStoredRecords(t *testing.T) {
 	}
 	// Commands run before, between and after the steps that apply the deferred changes to lists.
 	run.machine.limits = limits{budget: 1, maxRunBytes: 512, minIngestedBytes: 256, workerCount: 3}
-	for _, commandCount := range []int{2000, 50, 50, 50, 20} {
+	for _, commandCount := range []int{2000, 100, 50} {
 		for range commandCount {
 			run.applyRandomCommand()
 		}

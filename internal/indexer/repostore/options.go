@@ -28,6 +28,8 @@ func TuneOptions(options *pebble.Options) {
 	options.Levels[0].BlockSize = blockBytes
 	options.LBaseMaxBytes = min(options.LBaseMaxBytes, maxBaseLevelBytes)
 	options.L0CompactionThreshold = 2 * levelZeroFlushes // Pebble counts each sublevel twice.
+	// An ingested table can then go to the last level even where a file spans its range.
+	options.Experimental.IngestSplit = func() bool { return true }
 	// Pebble runs more than one compaction only while it is behind, as in a backfill.
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, max(2, runtime.GOMAXPROCS(0)/2) }
 	// By default each flush of a purge is pushed through all levels at once, on all of those goroutines.

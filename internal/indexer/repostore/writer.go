@@ -19,6 +19,7 @@ type repoWriter struct {
 	generation      int64
 	isPublished     bool
 	hasValidEntries bool
+	deferredBuckets int
 	lists           listBuffer
 	events          eventBuffer
 	budget          int // The cost of job work that the command may still do.
@@ -32,6 +33,7 @@ type repoWriter struct {
 	change    viewstate.Change
 
 	holders      holderTable
+	bundle       bundleWriter
 	recordPrefix []byte // The account's key in tableRecord, with spare capacity for a path.
 
 	buffer, keyBuffer []byte
@@ -111,7 +113,12 @@ func (w *repoWriter) applyUpdate(update *Update) error {
 	if update.UsesStaged {
 		account.isDraining, account.drainFrom = true, nil
 	}
-	if err := w.applyWrites(update.Writes); err != nil {
+	if !found && isBucketDeferred(update.DID, w.deferredBuckets) && canBundle(update) {
+		err = w.bundleWrites(update.Writes)
+	} else if err = w.expandOwnBundle(); err == nil {
+		err = w.applyWrites(update.Writes)
+	}
+	if err != nil {
 		return err
 	}
 	// A commit does not work on an older job of its account: Advance does.
