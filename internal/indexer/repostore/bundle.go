@@ -146,7 +146,7 @@ func (b *bucketBuilder) buildBundles(bucket int) error {
 	bounds := getBucketRange([]byte{tableBundle, compact.PLCTag}, bucket)
 	err := store.Scan(b.branch, &pebble.IterOptions{LowerBound: bounds.Start, UpperBound: bounds.End}, func(key, value []byte) error {
 		keys, bundles = append(keys, bytes.Clone(key)), append(bundles, bytes.Clone(value))
-		if sizeBytes += len(value); sizeBytes < b.limits.maxRunBytes {
+		if sizeBytes += len(value); sizeBytes < b.limits.maxRunBytes/2 { // These runs do not overlap, so they need not be large.
 			return nil
 		}
 		return writeRun()
