@@ -60,7 +60,7 @@ func (m *Mirror) waitForCatchUp() {
 	defer m.catchUpMutex.Unlock()
 }
 
-// catchUp merges the backlog behind firstPage. It fetches each page while the one before is verified.
+// catchUp merges the backlog behind firstPage. Successive pages are fetched, prepared and merged at the same time.
 func (m *Mirror) catchUp(ctx context.Context, firstPage logPage) error {
 	m.catchUpMutex.Lock()
 	defer m.catchUpMutex.Unlock()
@@ -69,7 +69,7 @@ func (m *Mirror) catchUp(ctx context.Context, firstPage logPage) error {
 		request = plc.ExportRequest{Count: plc.MaxSlotExportCount, Slots: m.selectSlots()}
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	pages := make(chan logPage)
+	pages, preparedPages := make(chan logPage), make(chan logPage)
 	group.Go(func() error {
 		defer close(pages)
 		// Stopping at the first page's head bounds the wait while the directory keeps growing.
@@ -90,7 +90,19 @@ func (m *Mirror) catchUp(ctx context.Context, firstPage logPage) error {
 		return nil
 	})
 	group.Go(func() error {
+		defer close(preparedPages)
 		for page := range pages {
+			m.prepareEntries(page.entries)
+			select {
+			case preparedPages <- page:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+	group.Go(func() error {
+		for page := range preparedPages {
 			if err := m.mergePage(page); err != nil {
 				return err
 			}

@@ -62,26 +62,49 @@ func (m *Mirror) mergePage(page logPage) error {
 	return nil
 }
 
-// applyEntries fails only if storage does. It skips and counts invalid operations.
-func (m *Mirror) applyEntries(entries []logEntry, last anchor) error {
-	var candidates []candidate
-	for index := range entries {
-		if m.slots.Contains(entries[index].DID.Slot()) {
-			candidates = append(candidates, candidate{entry: &entries[index]})
-		}
-	}
+// forEachChunk calls visit concurrently for parts of candidates.
+func forEachChunk(candidates []*candidate, visit func([]*candidate) error) error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for chunk := range slices.Chunk(candidates, verificationChunkSize) {
-		group.Go(func() error { return m.verifyCandidates(chunk) })
+		group.Go(func() error { return visit(chunk) })
 	}
-	if err := group.Wait(); err != nil {
+	return group.Wait()
+}
+
+// prepareEntries does the work that needs no stored state, unless it has been done, and returns the
+// candidates of the mirror's slots. It can run while an earlier page is merged.
+func (m *Mirror) prepareEntries(entries []logEntry) (candidates []*candidate) {
+	var unprepared []*candidate
+	for index := range entries {
+		entry := &entries[index]
+		if entry.candidate == nil && m.slots.Contains(entry.DID.Slot()) {
+			entry.candidate = &candidate{entry: entry}
+			unprepared = append(unprepared, entry.candidate)
+		}
+		if entry.candidate != nil {
+			candidates = append(candidates, entry.candidate)
+		}
+	}
+	_ = forEachChunk(unprepared, func(chunk []*candidate) error {
+		for _, next := range chunk {
+			next.parse()
+		}
+		findSigners(chunk) // Without a stored chain, that is those of genesis operations.
+		return nil
+	})
+	return candidates
+}
+
+// applyEntries fails only if storage does. It skips and counts invalid operations.
+func (m *Mirror) applyEntries(entries []logEntry, last anchor) error {
+	candidates := m.prepareEntries(entries)
+	if err := forEachChunk(candidates, m.verifyCandidates); err != nil {
 		return err
 	}
 	var updates []*update
 	updateByDID := make(map[ids.DID]*update, len(candidates))
-	for index := range candidates {
-		next := &candidates[index]
+	for _, next := range candidates {
 		target, isListed := updateByDID[next.entry.DID]
 		if !isListed {
 			target = &update{record: next.stored, previous: next.stored.Identity}
@@ -99,30 +122,40 @@ func (m *Mirror) applyEntries(entries []logEntry, last anchor) error {
 	return m.database.write(updates, last)
 }
 
-// verifyCandidates parses operations and finds their signers according to the stored chains.
-func (m *Mirror) verifyCandidates(candidates []candidate) (err error) {
+func (c *candidate) parse() {
+	if !c.entry.DID.IsPLC() {
+		c.rejection = fmt.Errorf("%.100q is not a did:plc", c.entry.DID)
+	} else if c.operation, c.createdAt, c.rejection = c.entry.Parse(); c.rejection == nil {
+		c.state = extractState(c.operation)
+	}
+}
+
+// verifyCandidates loads the stored chains, and finds the remaining signers according to them.
+func (m *Mirror) verifyCandidates(candidates []*candidate) (err error) {
+	for _, next := range candidates {
+		if next.rejection == nil {
+			if next.stored, err = m.database.getRecord(next.entry.DID); err != nil {
+				return err
+			}
+		}
+	}
+	findSigners(candidates)
+	return nil
+}
+
+// findSigners sets each unknown signer that a candidate's stored chain authorizes.
+func findSigners(candidates []*candidate) {
 	queries := make([]plc.SignerQuery, len(candidates))
-	for index := range candidates {
-		next := &candidates[index]
-		if !next.entry.DID.IsPLC() {
-			next.rejection = fmt.Errorf("%.100q is not a did:plc", next.entry.DID)
-			continue
+	for index, next := range candidates {
+		if queries[index].Signer = next.signer; next.signer == "" && next.rejection == nil {
+			keys, _ := next.stored.chain.FindAuthorizedKeys(next.entry.DID, next.operation) // applyTo repeats this.
+			queries[index] = plc.SignerQuery{Operation: next.operation, Keys: keys}
 		}
-		if next.operation, next.createdAt, next.rejection = next.entry.Parse(); next.rejection != nil {
-			continue
-		}
-		if next.stored, err = m.database.getRecord(next.entry.DID); err != nil {
-			return err
-		}
-		next.state = extractState(next.operation)
-		keys, _ := next.stored.chain.FindAuthorizedKeys(next.entry.DID, next.operation) // applyTo repeats this.
-		queries[index] = plc.SignerQuery{Operation: next.operation, Keys: keys}
 	}
 	plc.FindSigners(queries)
-	for index := range candidates {
-		candidates[index].signer = queries[index].Signer
+	for index, next := range candidates {
+		next.signer = queries[index].Signer
 	}
-	return nil
 }
 
 // applyTo advances target, or leaves it unchanged if the operation is invalid.

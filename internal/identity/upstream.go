@@ -32,7 +32,8 @@ var ErrDiverged = errors.New("the directory contradicts its earlier responses")
 // logEntry is one line of an export.
 type logEntry struct {
 	plc.Entry
-	line []byte
+	line      []byte
+	candidate *candidate // Set by prepareEntries if the entry is in the mirror's slots.
 }
 
 func (e *logEntry) getAnchor() anchor {
