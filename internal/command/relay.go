@@ -7,7 +7,6 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"mumble.social/mumble/internal/daemon"
-	"mumble.social/mumble/internal/hugepage"
 	"mumble.social/mumble/internal/relay"
 )
 
@@ -32,9 +31,6 @@ func newRelayCommand() *cli.Command {
 			&cli.Uint32Flag{Name: "default-account-limit", Value: 100_000, Usage: "accounts accepted from a host that joins by requestCrawl; 0 is unlimited"},
 		)...),
 		Action: func(ctx context.Context, command *cli.Command) error {
-			// The heap holds the row caches and the inputs in progress, and doubles between collections.
-			const queueBytes = 256 << 20
-			hugepage.ReserveHeap(2 * (getByteSize(command, "cache-bytes") + queueBytes))
 			return runDaemon(ctx, command, func(node *daemon.Node) (daemon.Service, error) {
 				return relay.Open(node, relay.Config{
 					DirectoryURL:        getURL(command, "directory"),
