@@ -45,6 +45,7 @@ Now one function, `classifyDelivery`, decides for the audit and for readers alik
 | The stream's last commit from that host is 3 s later, by that host's clock | Skipped | An earlier fetch, once the other relay has passed the commit too |
 | Inputs pile up in this node, it was not scheduled, or it has just reconnected, and the median applied commit is old | In transit, while that lasts or the stream gains on real time | Nothing: the evidence is local, rejected inputs do not count, and a lag cannot fall for ever |
 | None of these | In transit until the commit is 10 s old, then overdue | 10 s |
+| The stream is disconnected, and the host too was unreachable until less than 5 s ago | In transit: this node was cut off | Nothing |
 | The stream has not reached the last overdue commit | It counts as down | Nothing |
 
 Each head has its own deadline, counted from its revision but no earlier than the previous listing. With one deadline for a page, a commit
@@ -62,6 +63,19 @@ The cost is that a lost final commit on a host with no later commit takes 10 s i
 
 A relay is blamed only for a commit that it passed, that no stream announced, and that it still has not delivered one period later.
 Relays no longer shed commits: that was the one way in which an honest relay reordered a host's commits by many seconds.
+
+Measured with 10,000 accounts, 3 hosts, 2 relays and one view on 6 cores of a shared machine, data on tmpfs, one run each:
+
+| Case | Timers | Positions |
+|---|---|---|
+| 2,500 commits/s; the view is stopped for 97% of each 450 ms, for 45 s: undamaged repositories fetched | 264 | 0 |
+| The same run, before that: 200 repositories damaged, all repaired after | 3.3 s | 3.1 s |
+| 4,000 commits/s; both relays down for 25 s: freshness p99 while they are down | 3.3 s | 1.0 s |
+| The same: honest relays demoted | 2 | 0 |
+| The same: freshness p99 in the 10 s after they return, when their catch-up saturates the cores | 6.6 s | 2.4 s |
+
+The timers' run of the second workload also had slower writes (p99 0.7 s against 0.15 s), so some of that difference may be the machine's.
+The last row had a further cause, fixed afterwards: the relays' backlog counted as the view's own, so waiting readers were ignored.
 
 ## Who asks
 

@@ -33,6 +33,7 @@ type auditState struct {
 	isCaughtUp    bool
 	isBackfilling bool      // The engine started without a cursor for the host, and the host has answered.
 	progressAt    time.Time // When the host's data last changed the sink, or the audit was last deferred.
+	resumedAt     time.Time // When the host last answered after a failure or a long wait.
 	lastError     error
 	// overdueRev is the latest head that no stream delivered in time, as of overdueAt.
 	overdueRev ids.TID
@@ -131,9 +132,7 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 		page, err := a.lister.List(ctx, a.cursor)
 		isStandard := hostapi.IsUnsupported(err)
 		if err == nil || isStandard {
-			e.withLock(func() {
-				a.host.isStandard, a.host.audit.isBackfilling = isStandard, a.host.audit.isBackfilling || a.isBackfill
-			})
+			e.withLock(func() { a.noteAnswer(isStandard, listedAt) })
 		}
 		switch {
 		case isStandard:
@@ -162,6 +161,15 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 			a.completedAt = listedAt
 			return listedAt.Add(e.config.AuditInterval), nil
 		}
+	}
+}
+
+// noteAnswer records that the host has answered a request from requestedAt. Engine.mu is held.
+func (a *auditor) noteAnswer(isStandard bool, requestedAt time.Time) {
+	audit, now := &a.host.audit, time.Now()
+	a.host.isStandard, audit.isBackfilling = isStandard, audit.isBackfilling || a.isBackfill
+	if audit.lastError != nil || now.Sub(requestedAt) > a.engine.config.MaxStreamLag/3 {
+		audit.resumedAt, audit.lastError = now, nil
 	}
 }
 

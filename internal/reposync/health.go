@@ -39,6 +39,7 @@ type sourceHealth struct {
 	lag, windowLag time.Duration
 	windowStart    time.Time
 
+	invalidAt      time.Time // When it last delivered invalid data.
 	demotedUntil   time.Time
 	demotionReason string
 	penalty        time.Duration
@@ -83,6 +84,10 @@ func (src *source) isBehind(now time.Time) bool {
 
 func (s *sourceHealth) isDemoted(now time.Time) bool { return now.Before(s.demotedUntil) }
 
+func (s *sourceHealth) hasSentInvalidData(now time.Time) bool {
+	return now.Sub(s.invalidAt) < demotionPeriod
+}
+
 // isConnecting reports whether no relay is connected, but one is still on its first attempt.
 func (e *Engine) isConnecting() bool {
 	isAttempting := false
@@ -97,7 +102,7 @@ func (e *Engine) isConnecting() bool {
 
 // blameSource demotes a source that delivered invalid data.
 func (e *Engine) blameSource(src *source, reason string, now time.Time) {
-	src.health.penalty += invalidEventPenalty
+	src.health.penalty, src.health.invalidAt = src.health.penalty+invalidEventPenalty, now
 	e.demote(src, reason, now)
 }
 

@@ -86,6 +86,8 @@ func (e *Engine) classifyDelivery(h *host, missing *missingCommit, now time.Time
 	state := deliveryOverdue
 	for src := range e.listStreams(h) {
 		switch {
+		case !src.health.isConnected && now.Sub(h.audit.resumedAt) < e.config.MaxStreamLag/2:
+			return deliveryInTransit // It was probably this node that was cut off, and the stream is about to resume.
 		case !e.isAvailable(src, now):
 		case e.hasPassed(src, h, missing):
 			state = deliverySkipped
@@ -100,7 +102,7 @@ func (e *Engine) classifyDelivery(h *host, missing *missingCommit, now time.Time
 func (e *Engine) isInPipeline(missing *missingCommit, now time.Time) bool {
 	if entry := e.entries[missing.did]; entry != nil {
 		for _, in := range entry.inputs.all() {
-			if in.summary.Commit == missing.commit && in.summary.Rev == missing.rev && !in.source.health.isDemoted(now) {
+			if in.summary.Commit == missing.commit && in.summary.Rev == missing.rev && !in.source.health.hasSentInvalidData(now) {
 				return true
 			}
 		}
@@ -125,6 +127,16 @@ func (e *Engine) mayDeliver(src *source, h *host, missing *missingCommit, now ti
 	default:
 		return age < e.config.MaxStreamLag
 	}
+}
+
+// isFetchingOverdue reports whether the audit has recently supplied commits in place of the streams.
+func (e *Engine) isFetchingOverdue(now time.Time) bool {
+	for _, h := range e.hosts {
+		if now.Sub(h.audit.overdueAt) < e.config.MaxStreamLag {
+			return true
+		}
+	}
+	return false
 }
 
 // isWaitingForStream reports whether the entry's next step would fetch commits that only a hint

@@ -128,6 +128,30 @@ func TestRelayThatReturnsWithABacklogDoesNotDelayTheAudit(t *testing.T) {
 	n.expectNoDemotion()
 }
 
+func TestViewThatWasCutOffWaitsForItsRelaysToReconnect(t *testing.T) {
+	n, accounts := startWithAccounts(t, 1, withMaxStreamLag(time.Hour))
+	account := accounts[0]
+	n.publish(account.commit(newPost()))
+	n.waitUntilConsumed()
+	account.host.setDown(true)
+	for _, relay := range n.relays {
+		relay.setDown(true)
+	}
+	n.waitUntil("the audit has failed", func() error {
+		if status, _ := n.engine().GetRepoStatus(account.DID); status.HostError == "" {
+			return errors.New("no error")
+		}
+		return nil
+	})
+	listedCount := readCounter(n.engine().metrics.auditedHeads)
+	n.publish(account.commit(newPost()))
+	account.host.setDown(false)
+	n.waitUntilListed(listedCount, 5*n.config.AuditGrace)
+	n.relays[0].setDown(false)
+	n.waitUntilSynchronized(account)
+	n.expectFetches(account, 0, 1)
+}
+
 func TestOnlyARelayThatNeverDeliversSkippedCommitsIsDemoted(t *testing.T) {
 	n, accounts := startWithAccounts(t, 1+2*maxWithheldCommits, withMaxStreamLag(3*time.Second))
 	late, withholding := n.relays[0], n.relays[1]

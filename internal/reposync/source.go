@@ -137,7 +137,9 @@ func (e *Engine) noteConnection(src *source, window *stream.Window) {
 	}
 	health, now := &src.health, time.Now()
 	// A source that reconnects at once gets no new backlog, or it could postpone the audit for ever.
-	if hasBacklog && now.Sub(health.disconnectedAt) > e.config.MaxStreamLag {
+	// Nor does a relay whose backlog the audit has already fetched.
+	isSuperseded := src.host == nil && e.isFetchingOverdue(now)
+	if hasBacklog && now.Sub(health.disconnectedAt) > e.config.MaxStreamLag/2 && !isSuperseded {
 		src.backlog.begin(now)
 	}
 	health.isConnected, health.hasAttempted, health.hasExtensions = true, true, window != nil
