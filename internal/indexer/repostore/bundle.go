@@ -66,12 +66,12 @@ func (w *repoWriter) bundleWrites(writes []Write) error {
 		writes[index].isNew = true
 	}
 	bundle := &w.bundle
-	bundle.ReadWriter, bundle.encoder.Buffer = w.tx.ReadWriter, bundle.encoder.Buffer[:0]
+	bundle.ReadWriter, bundle.encoder.Buffer = w.tx, bundle.encoder.Buffer[:0]
 	bundle.encoder.PutInt(w.generation)
-	w.tx.ReadWriter = bundle
+	w.tx, w.holders.tx = bundle, bundle
 	err := w.applyWrites(writes)
 	w.holders.flush()
-	w.tx.ReadWriter = bundle.ReadWriter
+	w.tx, w.holders.tx = bundle.ReadWriter, bundle.ReadWriter
 	w.tx.Set(newDIDKey(tableBundle, w.account.did), bundle.encoder.Buffer)
 	return err
 }
@@ -92,7 +92,7 @@ func (e bundleExpander) writeRows(writer store.Writer, table byte, bundleKey, bu
 	for !decoder.IsAtEnd() && err == nil {
 		if rowTable, suffix, value := decoder.ReadUint8(), decoder.ViewBytes(), decoder.ViewBytes(); rowTable == table {
 			if key = append(key[:didKeyBytes], suffix...); isFiltered(key) {
-				e.filter.addKey(key) // After a restart the filter lacks it.
+				e.filter.addKey(key)
 			}
 			err = writer.Set(key, value)
 		}
@@ -118,7 +118,7 @@ func (w *repoWriter) expandOwnBundle() error {
 	if !isBucketDeferred(w.account.did, w.deferredBuckets) {
 		return nil
 	}
-	return bundleExpander{w.tx.filter, w.generation}.expandBundle(w.tx, w.account.did)
+	return bundleExpander{w.branch.filter, w.generation}.expandBundle(w.tx, w.account.did)
 }
 
 // buildBundles writes the rows of the bundles in a bucket. An ingested row can be durable before

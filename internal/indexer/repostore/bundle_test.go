@@ -6,8 +6,10 @@ import (
 	"slices"
 	"testing"
 
+	"mumble.social/mumble/internal/dagcbor"
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/indexer/indexertest"
+	"mumble.social/mumble/internal/viewstate"
 )
 
 // backfillAccount gives a new account its first snapshot.
@@ -58,5 +60,21 @@ func TestBackfillWithBundlesMatchesTheModel(t *testing.T) {
 				t.Errorf("%d bundles remain, expected none", bundleCount)
 			}
 		})
+	}
+}
+
+func TestDuplicatesAreFoundAmongManyNewEntries(t *testing.T) {
+	const keyCount = 2 * maxScannedHolders
+	h := newUnpublishedHarness(t, []viewstate.Index{{Name: "keys", Collections: indexertest.Collections, Distinct: true, Extract: func(record viewstate.Record, emit func(string, []byte)) {
+		emit(dagcbor.Value(record.Value).Get("key").Text(), nil)
+	}}})
+	var writes []Write
+	for number := range 2 * keyCount {
+		writes = append(writes, h.newPut(alice, fmt.Sprintf("test.mumble.note/%04d", number), map[string]any{"key": fmt.Sprint(number % keyCount)}))
+	}
+	h.submit(h.newUpdate(alice, writes...))
+	h.publish()
+	if count := h.query(viewstate.Query{Kind: viewstate.QuerySourceCount, DID: alice}).Count; count != keyCount {
+		t.Errorf("the account has %d entries, expected %d", count, keyCount)
 	}
 }

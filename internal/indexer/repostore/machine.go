@@ -180,10 +180,10 @@ func (m *Machine) addWriter(tx Transaction, commandTime int64) *repoWriter {
 	m.writers = slices.Grow(m.writers, 1)[:len(m.writers)+1]
 	w := m.writers[len(m.writers)-1]
 	if w == nil {
-		w = &repoWriter{schema: m.schema, tx: &cachingBranch{filter: m.filter}}
+		w = &repoWriter{schema: m.schema, branch: cachingBranch{filter: m.filter}}
 		m.writers[len(m.writers)-1] = w
 	}
-	w.tx.ReadWriter, w.tx.accounts = tx.NewBranch(), m.accounts.Load()
+	w.tx, w.branch.ReadWriter, w.branch.accounts = &w.branch, tx.NewBranch(), m.accounts.Load()
 	w.time, w.outcome, w.budget = commandTime, Outcome{}, m.limits.budget
 	w.generation, w.isPublished, w.hasValidEntries = m.metadata.Generation, m.metadata.IsPublished, m.metadata.Schema == m.schema.fingerprint
 	w.deferredBuckets = m.metadata.DeferredBuckets

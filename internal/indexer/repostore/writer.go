@@ -6,6 +6,7 @@ import (
 
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/indexer/compact"
+	"mumble.social/mumble/internal/store"
 	"mumble.social/mumble/internal/viewstate"
 )
 
@@ -13,7 +14,8 @@ import (
 // the change for the feed. It belongs to one goroutine at a time. Its buffers are reused.
 type repoWriter struct {
 	// These fields hold for one command.
-	tx              *cachingBranch
+	branch          cachingBranch
+	tx              store.ReadWriter // branch, or a bundleWriter over it.
 	schema          *Schema
 	time            int64
 	generation      int64
