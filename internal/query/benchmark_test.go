@@ -148,14 +148,46 @@ func BenchmarkEndpoints(b *testing.B) {
 			{"Posts", "feed.getPosts", "uris=" + uri}, {"Likes", "feed.getLikes", "uri=" + uri}, {"Profile", "actor.getProfile", actor},
 			{"Follows", "graph.getFollows", actor}, {"Followers", "graph.getFollowers", actor},
 			{"DeepFollowers", "graph.getFollowers", actor + "&cursor=" + deepCursor}, {"Notifications", "notification.listNotifications", ""},
+			{"UnreadCount", "notification.getUnreadCount", ""}, {"ActorLikes", "feed.getActorLikes", actor}, {"Quotes", "feed.getQuotes", "uri=" + uri},
+			{"RepostedBy", "feed.getRepostedBy", "uri=" + uri}, {"Blocks", "graph.getBlocks", ""},
+			{"Suggestions", "actor.getSuggestions", ""}, {"Search", "actor.searchActors", "q=synthetic"},
 		} {
 			read, start := node.newRead(b, account.number, "app.bsky."+method[1], method[2]), time.Now()
+			startCalls, startRows := node.partition.fillCallCount.Load(), node.partition.fillRowCount.Load()
 			read.handler(b.Context(), &read.request, &responseCounter{})
 			firstDuration := time.Since(start)
+			firstCalls, firstRows := node.partition.fillCallCount.Load()-startCalls, node.partition.fillRowCount.Load()-startRows
 			b.Run(account.name+method[0], func(b *testing.B) {
 				node.measureReads(b, 1, func(*rand.Rand) *benchmarkRead { return &read })
 				b.ReportMetric(float64(firstDuration.Microseconds()), "first-µs")
+				b.ReportMetric(float64(firstCalls), "first-fills")
+				b.ReportMetric(float64(firstRows), "first-rows")
 			})
 		}
 	}
+}
+
+// BenchmarkMissBesideLongReads reads profiles that are not cached, while commits flow and another
+// client repeats the slowest read.
+func BenchmarkMissBesideLongReads(b *testing.B) {
+	node := startBenchmarkNode(b)
+	long := node.newRead(b, heavyAccount, "app.bsky.feed.getTimeline", "limit=30")
+	long.handler(b.Context(), &long.request, &responseCounter{})
+	node.partition.commitsPerSecond.Store(8000)
+	var longReads sync.WaitGroup
+	b.Cleanup(longReads.Wait)
+	longReads.Go(func() {
+		for b.Context().Err() == nil {
+			long.handler(b.Context(), &long.request, &responseCounter{})
+		}
+	})
+	read, account := node.newRead(b, 10, "app.bsky.actor.getProfile", ""), syntheticAccountCount/2
+	b.Run("Profile", func(b *testing.B) {
+		node.measureReads(b, 1, func(*rand.Rand) *benchmarkRead {
+			time.Sleep(3 * time.Millisecond) // Otherwise the pacing of batches is measured.
+			account++
+			read.request.RawQuery = "actor=" + string(formatAccount(account))
+			return &read
+		})
+	})
 }

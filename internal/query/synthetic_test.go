@@ -39,8 +39,8 @@ type syntheticPartition struct {
 	viewstate.Partition
 	offset atomic.Int64
 	// commitsPerSecond and deletesPerSecond set the rates of the feed. Deletes come 200 per commit.
-	commitsPerSecond, deletesPerSecond atomic.Int64
-	fillQueryCount                     atomic.Int64
+	commitsPerSecond, deletesPerSecond          atomic.Int64
+	fillCallCount, fillRowCount, fillQueryCount atomic.Int64
 }
 
 func formatAccount(account int) ids.DID {
@@ -95,6 +95,7 @@ func newSyntheticAccount(account int) viewstate.Account {
 }
 
 func (p *syntheticPartition) Fill(_ context.Context, _ viewstate.FeedPosition, queries []viewstate.Query) (viewstate.FillResponse, error) {
+	p.fillCallCount.Add(1)
 	p.fillQueryCount.Add(int64(len(queries)))
 	response := viewstate.FillResponse{Position: p.getPosition(), Results: make([]viewstate.Result, len(queries))}
 	for index, query := range queries {
@@ -114,6 +115,7 @@ func (p *syntheticPartition) Fill(_ context.Context, _ viewstate.FeedPosition, q
 		case viewstate.QuerySourceEntries:
 			*result = listBySource(query)
 		}
+		p.fillRowCount.Add(int64(max(1, len(response.Results[index].Entries))))
 	}
 	return response, nil
 }
@@ -161,6 +163,9 @@ func countList(query viewstate.Query) int {
 
 // listByKey spaces a list's entries evenly in time. A tenth of an author feed is reposts.
 func listByKey(query viewstate.Query) (result viewstate.Result) {
+	if query.Index == bsky.IndexLatest || query.Index == bsky.IndexNames { // Their keys name no account.
+		query.Index, query.Key = bsky.IndexFollows, string(formatAccount(heavyAccount))
+	}
 	did, _ := bsky.SplitURI(query.Key)
 	account, length := parseAccount(string(did)), countList(query)
 	interval := 24 * postInterval / int64(length+1)
