@@ -94,10 +94,11 @@ func newSyntheticAccount(account int) viewstate.Account {
 	}
 }
 
-func (p *syntheticPartition) Fill(_ context.Context, _ viewstate.FeedPosition, queries []viewstate.Query) (viewstate.FillResponse, error) {
+// Fill answers at the caller's position, as an indexer does for results that have not changed.
+func (p *syntheticPartition) Fill(_ context.Context, minPosition viewstate.FeedPosition, queries []viewstate.Query) (viewstate.FillResponse, error) {
 	p.fillCallCount.Add(1)
 	p.fillQueryCount.Add(int64(len(queries)))
-	response := viewstate.FillResponse{Position: p.getPosition(), Results: make([]viewstate.Result, len(queries))}
+	response := viewstate.FillResponse{Position: minPosition, Results: make([]viewstate.Result, len(queries))}
 	for index, query := range queries {
 		switch result := &response.Results[index]; query.Kind {
 		case viewstate.QueryAccount:

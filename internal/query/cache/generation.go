@@ -93,6 +93,10 @@ func (g *generation) findFeed(did ids.DID) (*feed, error) {
 // applyBatch advances the cache to the end of batch.
 func (g *generation) applyBatch(feed *feed, batch viewstate.ChangeBatch) {
 	receivedAt := time.Now()
+	defer g.evictExcess()
+	if len(batch.Changes) > 0 {
+		defer g.store.longLock.excludeReaders().admitReaders()
+	}
 	g.writeMu.Lock()
 	collect := func(key Key, event event) {
 		g.store.directory.prefetchEntry(key)
@@ -109,7 +113,6 @@ func (g *generation) applyBatch(feed *feed, batch viewstate.ChangeBatch) {
 	g.applyMutations()
 	g.schedulePreloads(batch.Changes)
 	feed.advance(batch, receivedAt)
-	g.evictExcess()
 	g.writeMu.Unlock()
 
 	g.cache.metrics.changes.Add(float64(len(batch.Changes)))
@@ -147,10 +150,15 @@ func (g *generation) applyMutations() {
 	g.mutations = g.mutations[:0]
 }
 
+// evictExcess must be called without any lock.
 func (g *generation) evictExcess() {
-	if evictedCount := g.store.evictExcess(); evictedCount > 0 {
-		g.cache.metrics.evictions.Add(float64(evictedCount))
+	if !g.store.isAboveCapacity() {
+		return
 	}
+	defer g.store.longLock.excludeReaders().admitReaders()
+	g.writeMu.Lock()
+	defer g.writeMu.Unlock()
+	g.cache.metrics.evictions.Add(float64(g.store.evictExcess()))
 }
 
 func (g *generation) getIdentityAge() time.Duration {

@@ -234,6 +234,7 @@ func (l *loader) publishFlights(flights []*flight) {
 		}
 	}
 
+	defer g.evictExcess()
 	g.writeMu.Lock()
 	defer g.writeMu.Unlock()
 	for index := range l.fills {
@@ -246,7 +247,6 @@ func (l *loader) publishFlights(flights []*flight) {
 			g.store.insert(loaded.key, loaded.cell, !loaded.isPreload)
 		}
 	}
-	g.evictExcess()
 }
 
 // replayChanges routes the changes that the cache has applied after the fill's snapshot.

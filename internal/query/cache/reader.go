@@ -138,7 +138,7 @@ func (r *Reader) assemble(generation *generation, assembler Assembler) error {
 	r.generation, r.store = generation, generation.store
 	lock := &r.store.shortMu
 	if r.isLong {
-		lock = &r.store.longMu
+		lock = &r.store.longLock.readers
 	}
 	lock.RLock()
 	defer lock.RUnlock()

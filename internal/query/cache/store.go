@@ -27,11 +27,12 @@ const (
 	maxEvictionBytes = 4 << 20
 )
 
-// store holds the cells. All methods but the read locks require generation.writeMu.
+// store holds the cells. All methods but the read locks and isAboveCapacity require generation.writeMu.
 type store struct {
-	// A reader holds one of the two read locks, and the writer takes both, longMu first. Short
-	// reads therefore continue while the writer waits for long ones.
-	longMu, shortMu sync.RWMutex
+	// A reader holds one of the two read locks. A writer that modifies or frees cells excludes long
+	// reads first, so short reads continue while it waits.
+	longLock longReadLock
+	shortMu  sync.RWMutex
 
 	directory directory
 	actors    slab[Actor]
@@ -55,15 +56,10 @@ func newStore(capacityBytes int64) *store {
 	return s
 }
 
-func (s *store) excludeReaders() {
-	s.longMu.Lock()
-	s.shortMu.Lock()
-}
+// excludeReaders requires that the long reads are already excluded.
+func (s *store) excludeReaders() { s.shortMu.Lock() }
 
-func (s *store) admitReaders() {
-	s.shortMu.Unlock()
-	s.longMu.Unlock()
-}
+func (s *store) admitReaders() { s.shortMu.Unlock() }
 
 func (s *store) getCell(at location) (*header, cell) { return s.slabs[at.kind()].getCell(at.index()) }
 
@@ -108,9 +104,12 @@ func (s *store) updateCharge(at location) {
 	header.charge = charge
 }
 
-// evictExcess brings the store below its capacity, and returns the number of cells evicted.
+func (s *store) isAboveCapacity() bool { return s.usedBytes.Load() > s.capacityBytes }
+
+// evictExcess brings the store below its capacity, and returns the number of cells evicted. Long
+// reads must be excluded.
 func (s *store) evictExcess() int {
-	if s.usedBytes.Load() <= s.capacityBytes {
+	if !s.isAboveCapacity() {
 		return 0
 	}
 	targetBytes := s.capacityBytes - min(s.capacityBytes/32, maxEvictionBytes)
