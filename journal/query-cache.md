@@ -63,4 +63,5 @@ is a hundred times a hit, so a node's capacity is decided by its hit rate: plan 
   on a read that misses. The indexer's CPU did not fall. The gain should be larger where a call crosses a real
   network to several partitions; that was not measured.
 - Inserting new posts straight from the feed would save each node a fill per post. It is wrong: likes from another
-  partition can precede the post, and its counts would stay too low.
+  partition can precede the post, and its counts would stay too low. They are loaded with the next batch instead
+  ([fill-cost](fill-cost.md)).

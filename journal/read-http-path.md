@@ -47,3 +47,25 @@ smaller than items: most of the redundancy is between posts, and it gets half th
 gzip doubles the CPU time of a timeline, and is a loss on loopback, where the kernel needs under 1 µs per KB. On small
 machines whose network cost about 15 µs per KB, it should save about 400 µs of that page for its 92 (computed, not
 measured). So the default compresses for clients that are not on loopback; `--compress` overrides it.
+
+### An encoder of our own
+
+The library's other levels do not help: on 40 author feeds of 36 KB, levels 1, 2 and 4 took 121, 124 and 188 µs for 6,759, 6,696 and 6,604 bytes.
+Commit 46f331a, "Compress responses in one pass, with codes from earlier responses", writes each token at once, with Huffman codes built from a
+sample of earlier responses. On a shared machine:
+
+| Version | Time | Library at level 1, in the same run | Size |
+|---|---|---|---|
+| First, with the output slice in the bit writer, which Go then keeps in memory | 223-252 µs | 113-129 µs | 6,750 |
+| The bit writer in registers | 85-118 µs | 107-131 µs | 6,750 |
+| The hash table cleared for each input, which removes an unpredictable branch | 52-74 µs | 91-125 µs | 6,705 |
+| Skipping ahead after 8 bytes without a match | 41-44 µs | 99-104 µs | 13,640 |
+
+The third saved about 45 µs per timeline. It was removed again (4df8754): a DEFLATE encoder is not particular to this product, and its codes carry statistics
+from one reader's response to another's.
+
+## Response buffers
+
+Half of what a query node allocated was response buffers that grew again from nothing, because a read that waited for a revision dropped its own. A
+read now takes a buffer from a pool for each assembly (10a1536). At 2,000 reads/s and 1,500 commits/s the node allocated 7 MB/s instead of 32, one run each.
+That matters for the tail: it sets how often a heap of gigabytes is marked.

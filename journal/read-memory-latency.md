@@ -61,3 +61,25 @@ the whole process is below that sum. Reaching it needs smaller responses.
 
 The worst remaining gap is the timeline of the heavy account: it reads one word of every followed feed. It delays
 the change feed by as long, but no cached read. A merged list maintained for such readers would remove it.
+
+## Cold reads
+
+The first read of each kind in `BenchmarkEndpoints`, in this order on one cache, from a partition in memory. The time is the query node's
+own; on separate machines each sequential fill adds about 6 ms. One run.
+
+| Read | Typical: fills, rows, time | Heavy: fills, rows, time | Heavy, warm |
+|---|---|---|---|
+| Timeline | 5, 468, 2.9 ms | 114 (8 at a time), 1,044,623, 1.0 s | 6.4 ms |
+| Timeline, 12 hours deep | 4, 247, 1.3 ms | 31, 644,358, 0.65 s | 31 ms |
+| Author feed | 3, 50, 0.6 ms | 5, 293, 1.9 ms | 27 µs |
+| Thread | 1, 3, 0.2 ms | 15, 8,173, 41 ms | 2.8 ms |
+| Likes of a post | 2, 8, 0.6 ms | 2, 151, 1.0 ms | 52 µs |
+| Profile | 1, 3, 0.2 ms | 1, 3, 0.2 ms | 1 µs |
+| Follows; followers | 1, 15, 0.3 ms; 2, 182, 1.0 ms | 3, 251, 1.0 ms; 1, 101, 0.6 ms | 19 µs |
+| Notifications | 3, 132, 2.2 ms | 3, 345, 3.9 ms | 192 µs |
+| Unread count, after those | 0 | 8, 1,212, 3.1 ms | 313 µs |
+| An account's likes | 3, 11, 0.5 ms | 5, 438, 3.5 ms | 45 µs |
+| Suggestions; search | 4, 614, 2.7 ms; 1, 102, 0.7 ms | The same cells | 67-155 µs |
+
+Quotes, reposts and blocks were empty lists, at one fill each. The heavy timeline is still the slowest read. Its worst effect was on others: "no cached
+read" was true, but every miss waited behind it. That is fixed ([fill-cost](fill-cost.md)); the read itself is not faster.
