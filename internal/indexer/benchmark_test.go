@@ -249,8 +249,10 @@ func (p *benchmarkPartition) submitGenerated(unit string, operationCount, batchS
 
 func (p *benchmarkPartition) waitForCompactions() {
 	p.check(p.member.Service.getStore().Flush())
-	for isBusy := true; isBusy; isBusy = p.member.Service.getStore().Metrics().Compact.NumInProgress > 0 {
-		time.Sleep(300 * time.Millisecond)
+	for idleCount := 0; idleCount < 3; idleCount++ { // One compaction can follow another after a moment.
+		if time.Sleep(100 * time.Millisecond); p.member.Service.getStore().Metrics().Compact.NumInProgress > 0 {
+			idleCount = -1
+		}
 	}
 }
 

@@ -142,6 +142,7 @@ func (x *Indexer) Run(ctx context.Context) error {
 	tasks.Go(func() error { return x.auditGateway.Run(ctx) })
 	tasks.Go(func() error { return x.reader.CompactDeletedRanges(ctx, x.getStore()) })
 	tasks.Go(func() error { return x.machine.LoadFilter(ctx, x.group.Reader()) })
+	tasks.Go(func() error { return x.machine.ReclaimDeferred(ctx, x.getStore()) })
 	tasks.Go(func() error { return x.group.Lead(ctx, x.leadTerm) })
 	if x.config.Replication.Secret != "" {
 		tasks.Go(func() error { return x.fillCache.Run(ctx, x.group.Reader(), x.loadServedPosition) })

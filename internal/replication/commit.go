@@ -100,10 +100,10 @@ func (c *committer) commitBuffers(buffers []*writeBuffer) (err error) {
 
 func (c *committer) commitConcurrently(head *pebble.Batch, branches []*pebble.Batch) error {
 	first, err := c.addRedoRecords(head, branches)
-	defer first.Close()
 	if err != nil {
 		return err
 	}
+	defer first.Close()
 	previous := newSharedSnapshot(c.db)
 	defer previous.Close()
 	c.setPrevious(previous)
@@ -125,10 +125,10 @@ func (c *committer) addRedoRecords(head *pebble.Batch, branches []*pebble.Batch)
 	for index, branch := range branches {
 		key := append(slices.Clip(redoPrefix), byte(index))
 		if err := branch.Delete(key, nil); err != nil {
-			return first, err
+			return nil, err
 		}
 		if err := first.Set(key, branch.Repr(), nil); err != nil {
-			return first, err
+			return nil, err
 		}
 	}
 	return first, first.Apply(head, nil)

@@ -1,6 +1,7 @@
 package repostore
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -64,6 +65,24 @@ func (m *Machine) buildLists(tx Transaction) error {
 	tx.DeleteRange(getBucketRange(bundlePrefix, firstBucket).Start, getBucketRange(bundlePrefix, endBucket-1).End)
 	m.metadata.DeferredBuckets = firstBucket
 	return m.saveMetadata(tx)
+}
+
+// ReclaimDeferred compacts the deleted bundles and deferred changes after each publication, until
+// ctx is canceled. They are as large as the rows that they became, and Pebble would keep up to
+// half of them until later writes cause compactions there.
+func (m *Machine) ReclaimDeferred(ctx context.Context, db *pebble.DB) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-m.publishSignal:
+		}
+		for _, table := range []byte{tableBundle, tableDeferred} {
+			if err := db.Compact(ctx, []byte{table}, []byte{table, 0xff}, false); err != nil && ctx.Err() == nil {
+				return err
+			}
+		}
+	}
 }
 
 // bucketBuilder belongs to one goroutine.

@@ -67,10 +67,7 @@ func (f *keyFilter) mayContain(key []byte) bool {
 // invalidate notes that the store has keys that were not added.
 func (f *keyFilter) invalidate() {
 	f.storeVersion.Add(1)
-	select {
-	case f.loadSignal <- struct{}{}:
-	default:
-	}
+	signal(f.loadSignal)
 }
 
 // loadKeys adds the stored keys. Keys that are written meanwhile are added by their writer.

@@ -60,10 +60,11 @@ type Machine struct {
 	// commandNumber counts the commands that could change lists.
 	commandNumber int64
 
-	limits     limits
-	cacheBytes int64
-	accounts   atomic.Pointer[accountCache] // Replaced by Reload.
-	filter     *keyFilter
+	limits        limits
+	cacheBytes    int64
+	accounts      atomic.Pointer[accountCache] // Replaced by Reload.
+	filter        *keyFilter
+	publishSignal chan struct{}
 	// writers are those of the current command. Those beyond its length keep their buffers for reuse.
 	writers []*repoWriter
 	sorters [maxWorkers]listSorter
@@ -78,10 +79,10 @@ type limits struct {
 }
 
 // NewMachine returns a machine that maintains the indexes of schema, with caches of cacheBytes in
-// all. Call Reload before Apply, and run LoadFilter beside it.
+// all. Call Reload before Apply, and run LoadFilter and ReclaimDeferred beside it.
 func NewMachine(schema *Schema, cacheBytes int64) *Machine {
 	return &Machine{
-		schema: schema, cacheBytes: cacheBytes, filter: newKeyFilter(cacheBytes / 4),
+		schema: schema, cacheBytes: cacheBytes, filter: newKeyFilter(cacheBytes / 4), publishSignal: make(chan struct{}, 1),
 		limits: limits{budget: commandBudget, maxRunBytes: maxRunBytes, minIngestedBytes: minIngestedBytes},
 	}
 }
@@ -259,6 +260,7 @@ func (m *Machine) applyControl(tx Transaction, control *Control) error {
 	switch {
 	case control.Publish:
 		metadata.IsPublished = true
+		signal(m.publishSignal)
 	case control.ImportFrom != nil:
 		metadata.Phase, metadata.Source = PhaseImporting, control.ImportFrom
 	case control.Activate:
@@ -267,6 +269,14 @@ func (m *Machine) applyControl(tx Transaction, control *Control) error {
 		metadata.Phase, metadata.Successors, metadata.FinalOffset = PhaseRetired, control.Retire, tx.NextSeq()-1
 	}
 	return m.saveMetadata(tx)
+}
+
+// signal wakes the receiver of a channel with capacity 1, without blocking.
+func signal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
 }
 
 func deletePrefix(tx store.ReadWriter, prefix []byte) {
