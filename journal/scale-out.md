@@ -54,7 +54,17 @@ There was no wrong answer. The query nodes lost up to 13% of their processors to
 After the leader was destroyed, freshness was disturbed for 13 s and reads for 8 s. We had expected 66b59b2 to bring that under 5 s.
 The likely cause is that the two remaining members had no capacity for the third's fills; a third partition was not tried.
 
-So 250,000 reads/s was reached once, with a p99 3 ms above the target of 50, and recovery within 5 s was not shown.
+**Fifth run (dc1be29)**, with cheaper fills ([query-cache](query-cache.md)), three partitions and 24 query nodes. The cold start refused no read.
+
+| Window | Reads/s | Read p50, p99 | Freshness p99 | Failed |
+|---|---|---|---|---|
+| 60 s, healthy | 260,500 | 10 ms, 50.2 ms | 138 ms | 0 |
+| 60 s with three machines destroyed | 260,600 | 10 ms, 80 ms | 2.5 s | 465 |
+
+Both targets were missed narrowly. Query nodes used 2.7 of their 8 cores, but their tunnel thread was 63% busy, so more and smaller machines
+suit this network. After the leader was destroyed, commits were visible again after 5.5 s, and reads were slow for 6 s. We guessed that the new leader
+had to update its identity mirror. It was zeroing an 858 MB head cache, on a machine where the first touch of a page is slow; the cache now grows on demand (58d87f1).
+The hosts' remaining stalls of 240 to 620 ms had a related cause: see [host-cost-per-commit](host-cost-per-commit.md).
 
 ## Scaling of reads
 
@@ -113,8 +123,8 @@ A bulk load outruns a view, which then leaves the relays' retention and recovers
 
 ## Purges on many machines
 
-**Batched (67e0d3a), `workloads/many-machines/purge.yaml`.** 4 hosts, 2 relays, 4 partitions of 3 members and 4 query nodes, on 8 cores each.
-The figures are in `docs/performance.md`. Contiguous deletes and takedowns met both targets. Random deletes missed both: their p99 was 5.3 s,
+**Batched (67e0d3a), the purges of `workloads/many-machines/failures.yaml`.** 4 hosts, 2 relays, 4 partitions of 3 members and 4 query nodes, on 8 cores each.
+Contiguous deletes and takedowns met both targets, with a p99 of 93 and 154 ms, and a read p99 of 28 and 38 ms. Random deletes missed both: their p99 was 5.3 s,
 and the read p99 rose from 20.2 to 41.3 ms.
 
 Ten seconds into the random purge, every partition's leader demoted both relays for withheld commits. A view does that only if it has shed nothing
@@ -126,6 +136,23 @@ the first target: deletes took 0.9 s at p99, and other accounts' commits 0.87 s.
 The largest host sent 120 MB/s and used 4 cores, and each relay sent 135 MB/s. A test with plain TCP gave the tunnel's limit: it is
 one thread, and carries 135 MB/s in one connection and 235 MB/s in all. So this purge is close to the limit of these machines,
 and fetching any commit a second time exceeds it.
+
+**With the replay and the migration (9b86ebd)**, after relays stopped shedding, large frames were compressed, and the audit learned to tell queued
+commits from lost ones ([head-audit](head-audit.md)). There was no wrong answer and no violation, and all 53,141 repositories converged.
+
+| Window | Deletes p50, p99 | Read p99: all; without one load generator | Freshness p99 |
+|---|---|---|---|
+| Before | | 150; 24-25 ms | 202 ms |
+| Contiguous | 67 ms, 154 ms | 76; 24-25 ms | 133 ms |
+| Random | 106 ms, 1.3 s | 32; 25-28 ms | 1.3 s |
+| Takedowns | 95 ms, 150 ms | 27; 21-23 ms | 93 ms |
+| Replay of 986,000 events, 1,065 repositories damaged | | 25; 19-21 ms | **5.9 s** |
+| Migration, first post after 138 ms | | 129; 23-63 ms | 266 ms |
+
+One load generator was up to 69 ms late at p99, so the other three are the better measure of reads. The purges met both targets.
+**The replay failed its threshold.** The one connection from the second relay to its lying proxy carried only 40 MB/s, against 135 for the first, so
+that stream fell 100 s behind in the random purge and stayed there. During the replay no relay had current commits, and the view fetched them from the hosts:
+90,000 requests, and a constant freshness of 815 ms once it had switched. The connection used BBR; why it was slow is unknown.
 
 **One delete per commit (66b59b2).** 3 hosts and 3 relays of 4 cores, 3 views of 8 cores, and one load generator, beside 8,000 commits/s and 3,000 reads/s.
 Of 50,000 deletes/s offered, 10,336/s were acknowledged, and the views had them all 18.1 s after the end. Other writes fell to about 3,800/s, with timeouts.
@@ -145,3 +172,10 @@ The first two rows differ in code, machines and the clients' position, so the ga
 periodic probe and the send buffer set the tail. They account for 36 ms at most, in one pair of runs. The rest is round trips: in the last two rows a
 commit from the far site needs 50 ms to reach its host, 50 ms to reach a relay, 50 ms to reach the far view, 100 ms for that
 view's barrier and 50 ms for the response, which is the median.
+
+## The whole network on 100 machines
+
+**First rehearsal (b1ca347)**, `workloads/many-machines/network-100.yaml` on 104 machines in three sites. It was ended after 140 s, because sign-ups
+fell from 2,000/s to about 30/s. A follower of the largest host had 806 requests waiting for a connection to its leader. It opened one TLS tunnel per concurrent
+request, the handshakes timed out on its busy machine, and each was repeated. Forwarding now uses one HTTP/2 connection (4bedc05). The run also showed that
+25 idle members use half of a 2-core machine, at about 320 TCP segments/s each.
