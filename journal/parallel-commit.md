@@ -67,5 +67,7 @@ accounts are too small to divide), 0.35 in dividing the batch, and 0.6 in commit
 bounds a partition at about 350,000 records/s with 100 records per account, and lower with small repositories. Only the last item shrinks with more cores, so
 1,000,000 records/s needs several partitions, or accounts applied in parallel. The whole process, at 17 µs per record here, would need 16 cores for that.
 
+`parallel-apply.md` continues from here, and replaces the shards and the prefetch.
+
 Each like or follow still costs one read that almost always finds nothing, the check for a duplicate, which probes a bloom filter in every level.
 A filter per account beside the cached row could skip it, but is valid only after all of the account's rows were seen (not built).

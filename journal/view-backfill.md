@@ -60,3 +60,29 @@ would raise it: committing one batch while the next is applied (the commit is 36
 A semaphore in the sink bounded the snapshots that were prepared and not yet applied. The sync engine delivers a
 request's snapshots in groups, so each request held budget while it waited for more, and 24 of them deadlocked under
 a real workload. The engine's own bound is enough (ed96f96).
+
+## Ingesting after all
+
+The first table rejects ingestion because a table is durable before the commands that precede it. That is harmless if no earlier command reads its keys and
+the ingestion can be repeated. No command reads lists, and a deferred bucket has no rows. So one command now builds whole buckets, and the first table of each
+replaces the bucket's key range, which makes a replay idempotent although counts are merge operands (8a2c18e). A bucket above 64 MiB becomes several tables, which bounds
+memory. Building the lists of 8.2 million records fell from 20 s to 7 s on 6 cores. A power-loss test counts every follower twice without the replacement.
+
+With accounts applied in parallel (`parallel-apply.md`), the limit became Pebble's one flushing goroutine. It was busy for 19 s of a 23 s backfill, with two rows per record.
+Those rows cannot simply be deferred like lists, because a later commit of the account reads them. So a new account is stored as one row, a bundle, which the first command that
+needs its records expands. The bundles that remain are already in key order, and become tables of the last level (cc4df1f).
+
+| 8.9 million records, 16 cores, one run each | Rows | Bundles |
+|---|---|---|
+| Flushing, s | 19.1 | 8.2 |
+| Committing transactions, s | 10.6 | 4.4 |
+| Building tables, s | 4.9 | 7.1 |
+| Level 0 at readiness | 496 MB in 11 sublevels | 56 MB in 2 |
+| CPU, s | 187 | 164 |
+
+Unlike lists, these tables must not replace their range: it also has the rows of expanded accounts, and Pebble removes those from open snapshots too. Their rows are plain
+values, so a second ingestion changes nothing. Where live commits have expanded accounts all over a bucket, its tables overlap older ones and need one or two compactions;
+that was not measured.
+
+Two things failed at first. Pebble reports a compaction that an ingestion cancels as a background error, which stopped the view (d3cba5e). And the deleted bundles stayed on disk in
+an idle store, at 189 to 247 bytes per like instead of 129, so they are now compacted at publication (5db658d).

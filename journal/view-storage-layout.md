@@ -40,6 +40,8 @@ Zstandard made a cold fill of 270 queries 5.8 ms of CPU instead of 4.8 ms (one r
 only, which holds most of the data and is rewritten least: 128 B per like and 80 B per follow at 2 million records. The goal of 80 B is out of reach for likes: the subject's
 URI and CID and the like's own TID are 64 B of entropy before any index. Apps add their own entries to these figures.
 
+`view-compaction.md` later replaced Zstandard, at the same size.
+
 ## Lists after a mass deletion
 
 We expected Pebble's tombstone-density compactions to keep lists fast. They did not: after 450,000 of 500,000
