@@ -44,6 +44,7 @@ Now one function, `classifyDelivery`, decides for the audit and for readers alik
 | The commit is in the pipeline | In transit | Nothing: a false copy demotes it |
 | The stream's last commit from that host is 3 s later, by that host's clock | Skipped | An earlier fetch, once the other relay has passed the commit too |
 | Inputs pile up in this node, it was not scheduled, or it has just reconnected, and the median applied commit is old | In transit, while that lasts or the stream gains on real time | Nothing: the evidence is local, rejected inputs do not count, and a lag cannot fall for ever |
+| The stream is delivering commits that are over 10 s old, and older than the head by as much | Overdue at once | An earlier fetch |
 | None of these | In transit until the commit is 10 s old, then overdue | 10 s |
 | The stream is disconnected, and the host too was unreachable until less than 5 s ago | In transit: this node was cut off | Nothing |
 | The stream has not reached the last overdue commit | It counts as down | Nothing |

@@ -122,6 +122,8 @@ func (e *Engine) mayDeliver(src *source, h *host, missing *missingCommit, now ti
 		return true
 	case src.host != nil && now.Sub(src.health.receivedAt) < e.config.AuditGrace:
 		return true // A host's own stream has no reason to withhold what the host lists.
+	case src.isBehind(now) && src.health.lag > e.config.MaxStreamLag && missing.revTime.Sub(src.positions[h.id].Time()) > e.config.MaxStreamLag:
+		return false // It is delivering commits that are already later than the limit, by both clocks.
 	case missing.createdAt.Before(src.health.eventsLostAt):
 		return age < e.config.AuditGrace
 	default:

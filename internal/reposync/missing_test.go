@@ -128,6 +128,24 @@ func TestRelayThatReturnsWithABacklogDoesNotDelayTheAudit(t *testing.T) {
 	n.expectNoDemotion()
 }
 
+func TestRelayThatIsVisiblyBeyondTheLagLimitIsNotWaitedFor(t *testing.T) {
+	n := newNetwork(t, withMaxStreamLag(time.Hour))
+	id := n.directory.CreateAccount("old.test", n.hosts[0].url)
+	account := &testAccount{n.hosts[0].addRepo(repotest.New(id.DID, id.SigningKey)), id}
+	account.update(func() { account.Now = func() time.Time { return time.Now().Add(-2 * time.Hour) } })
+	replayed := account.commit(newPost())
+	n.start()
+	account.update(func() { account.Now = time.Now })
+	latest := account.commit(newPost())
+	n.waitUntil("the commit is fetched during the replay", func() error {
+		n.publish(replayed)
+		if head, _ := n.sink.LoadHead(account.DID); head.Rev != latest.Rev {
+			return fmt.Errorf("head = %+v", head)
+		}
+		return nil
+	})
+}
+
 func TestViewThatWasCutOffWaitsForItsRelaysToReconnect(t *testing.T) {
 	n, accounts := startWithAccounts(t, 1, withMaxStreamLag(time.Hour))
 	account := accounts[0]
