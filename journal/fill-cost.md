@@ -50,8 +50,9 @@ only a miss. Removing results when they change would have needed an index from e
 
 The table had a second use that we had not planned. A fill was read at the indexer's newest offset, and then waited until the caller's feed
 got there. During a purge on separate machines the indexer answered in 1.2 ms on average, yet read p99 rose from 30 to 82 ms, which points to that
-wait. Now a response carries the earliest offset at which all of its results hold, which is usually the caller's own. A view in one process does
-not have the table, and still waits.
+wait. Now a response carries the earliest offset at which all of its results hold, which is usually the caller's own. In a later purge on separate
+machines, the mean wait for the feed was at most 0.02 ms, and a call took 4 to 7 ms during it and 4 to 5 ms after it.
+A view in one process does not have the table, and still waits.
 
 ## Waits that were not work
 
