@@ -44,20 +44,26 @@ func (a *account) getState() accountState {
 
 func (r *Recorder) getDeadline() time.Time { return time.Now().Add(r.config.ConvergenceTimeout) }
 
-func (r *Recorder) createAccounts() error {
+func (r *Recorder) createAccounts() (err error) {
+	r.accounts, err = r.signUp(0, r.config.AccountCount)
+	return err
+}
+
+// signUp creates accountCount accounts, on the hosts in turn.
+func (r *Recorder) signUp(firstIndex, accountCount int) (accounts []*account, _ error) {
 	hosts := r.config.Manifest.SelectServices(cluster.RoleHost)
 	directory := r.config.Manifest.SelectRole(cluster.RoleDirectory)[0]
-	for index := range r.config.AccountCount {
+	for index := firstIndex; index < firstIndex+accountCount; index++ {
 		created, host := &account{index: index, serviceTokens: map[string]serviceToken{}}, hosts[index%len(hosts)]
 		name := fmt.Sprintf("s%da%d", r.config.Seed, index)
 		entry := r.runCommand(created, "create", name, "--host", host.URL, "--directory", directory.URL)
 		created.did = decodeObject(entry.Body).getText("did")
 		if created.did == "" || !r.signIn(created, host) {
-			return fmt.Errorf("cannot create account %s on %s: %s", name, host.URL, entry.Error)
+			return nil, fmt.Errorf("cannot create account %s on %s: %s", name, host.URL, entry.Error)
 		}
-		r.accounts = append(r.accounts, created)
+		accounts = append(accounts, created)
 	}
-	return nil
+	return accounts, nil
 }
 
 func (r *Recorder) signIn(account *account, host cluster.Node) bool {

@@ -58,6 +58,7 @@ func Check(history []*Entry) Report {
 	c.checkWrites()
 	c.checkHostReads()
 	c.checkViewReads()
+	c.checkTraversals()
 	for _, entry := range c.entries[kindCommand] {
 		if entry.Method == methodAbandonedMigration {
 			c.reportViolation("migration resumes", "repeating the command never completed it", entry)

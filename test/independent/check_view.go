@@ -2,7 +2,6 @@ package independent
 
 import (
 	"fmt"
-	"maps"
 	"net/http"
 	"strings"
 )
@@ -63,8 +62,8 @@ func (c *checker) collectRevisions(response viewResponse) {
 		c.addRevision(response, response.DID, rev)
 	}
 	// Between an epoch change and its first verified head, a repository has no revision.
-	// Only its status, and other accounts' likes of its posts, can be read then.
-	hasNoContent := response.Method == methodLikes || (response.body["syncState"] == "awaitingHost" && response.body["rev"] == nil)
+	// Only its status, and other accounts' likes and reposts of its posts, can be read then.
+	hasNoContent := response.Method == methodLikes || response.Method == methodRepostedBy || (response.body["syncState"] == "awaitingHost" && response.body["rev"] == nil)
 	isAwaitingHead := hasNoContent && !response.Final && c.mayBeWithheld(response.DID)
 	needsRevision := response.Status == http.StatusOK && response.Method != methodPosts && !isAwaitingHead
 	if response.Headers["Mumble-Identity-Age-Ms"] == "" || (needsRevision && reported[response.DID] == "") {
@@ -138,7 +137,7 @@ func (c *checker) checkProfile(response viewResponse, profile object) {
 	}
 }
 
-// listSubjects returns what a repository follows or likes at a commit.
+// listSubjects returns what a repository follows, blocks, likes or reposts at a commit.
 func (c *checker) listSubjects(link *commit, collection string) map[string]bool {
 	subjects := map[string]bool{}
 	for _, recordCID := range selectCollection(link.records, collection) {
@@ -186,6 +185,10 @@ func (c *checker) checkContent(response viewResponse) {
 		c.checkBacklinks(response, "followers", followCollection, response.DID)
 	case methodLikes:
 		c.checkBacklinks(response, "likes", likeCollection, formatPostURI(response.DID, 0))
+	case methodRepostedBy:
+		c.checkBacklinks(response, "repostedBy", repostCollection, formatPostURI(response.DID, 0))
+	case methodBlocks:
+		c.expectEqual(response, ruleExact, "blocks", c.collectActors(response, "blocks"), c.listSubjects(link, blockCollection))
 	case methodAuthorFeed, methodPosts:
 		c.checkFeed(response, map[string]bool{response.DID: true})
 	case methodTimeline:
@@ -216,45 +219,15 @@ func (c *checker) collectActors(response viewResponse, field string) map[string]
 	return actors
 }
 
-// checkBacklinks compares a list of followers or likes with each repository whose revision is reported.
+// checkBacklinks compares a list of followers, likes or reposts with each repository whose revision is reported.
 func (c *checker) checkBacklinks(response viewResponse, field, collection, subject string) {
 	actors := c.collectActors(response, field)
-	if collection == likeCollection && response.commits[response.DID].records[formatPath(postCollection, 0)] == "" && len(actors) == 0 {
-		return // The likes of a deleted post need not be listed.
+	if collection != followCollection && response.commits[response.DID].records[formatPath(postCollection, 0)] == "" && len(actors) == 0 {
+		return // The likes and reposts of a deleted post need not be listed.
 	}
 	for did, link := range response.commits {
 		if actors[did] || response.Final || !(c.mayBeWithheld(did) || c.mayBeWithheld(response.DID)) {
 			c.expectEqual(response, ruleExact, "presence in "+field+" of "+did, actors[did], c.listSubjects(link, collection)[subject])
-		}
-	}
-}
-
-// checkFeed requires exactly the posts of the authors. A withheld author is absent as a whole.
-func (c *checker) checkFeed(response viewResponse, authors map[string]bool) {
-	posts, shown := response.body.getList("posts"), map[string]map[string]string{}
-	for _, item := range response.body.getList("feed") {
-		posts = append(posts, item.getObject("post"))
-	}
-	for _, post := range posts {
-		did, path := splitURI(post.getText("uri"))
-		if shown[did] == nil {
-			shown[did] = map[string]string{}
-		}
-		if !authors[did] || shown[did][path] != "" {
-			c.reportViolation(ruleExact, post.getText("uri")+" is repeated or does not belong in the feed", response.Entry)
-		}
-		shown[did][path] = post.getText("cid")
-	}
-	for did := range authors {
-		link := response.commits[did]
-		if repository := c.repositories[did]; link == nil && response.Final && repository != nil {
-			link = repository.chain[len(repository.chain)-1]
-		}
-		if link == nil || (shown[did] == nil && !response.Final && c.mayBeWithheld(did)) {
-			continue
-		}
-		if expected := selectCollection(link.records, postCollection); !maps.Equal(shown[did], expected) {
-			c.reportViolation(ruleExact, fmt.Sprintf("the posts of %s at %s are %v; expected %v", did, link.Rev, shown[did], expected), response.Entry)
 		}
 	}
 }
@@ -265,7 +238,7 @@ func (c *checker) checkConvergedResponse(response viewResponse) {
 		c.expectEqual(response, ruleConvergence, "error", response.body["error"], "NotFound")
 		return
 	}
-	followers, likes, replyCount := map[string]bool{}, map[string]bool{}, 0
+	followers, likes, reposts, replyCount := map[string]bool{}, map[string]bool{}, map[string]bool{}, 0
 	postURI := formatPostURI(response.DID, 0)
 	for did, repository := range c.repositories {
 		head := repository.chain[len(repository.chain)-1]
@@ -277,6 +250,9 @@ func (c *checker) checkConvergedResponse(response viewResponse) {
 		}
 		if c.listSubjects(head, likeCollection)[postURI] {
 			likes[did] = true
+		}
+		if c.listSubjects(head, repostCollection)[postURI] {
+			reposts[did] = true
 		}
 		for _, recordCID := range head.records {
 			if c.records[recordCID].getObject("reply").getObject("parent").getText("uri") == postURI {
@@ -290,13 +266,17 @@ func (c *checker) checkConvergedResponse(response viewResponse) {
 		c.expectEqual(response, ruleCounts, "followersCount", response.body["followersCount"], len(followers))
 	case methodFollowers:
 		c.expectEqual(response, ruleCounts, "followers", c.collectActors(response, "followers"), followers)
-	case methodLikes:
+	case methodLikes, methodRepostedBy:
+		field, expected := "likes", likes
+		if response.Method == methodRepostedBy {
+			field, expected = "repostedBy", reposts
+		}
 		if link := response.commits[response.DID]; link != nil && link.records[formatPath(postCollection, 0)] != "" {
-			c.expectEqual(response, ruleCounts, "likes", c.collectActors(response, "likes"), likes)
+			c.expectEqual(response, ruleCounts, field, c.collectActors(response, field), expected)
 		}
 	case methodThread:
 		post := thread.getObject("post")
-		c.expectEqual(response, ruleCounts, "likeCount, replyCount and replies",
-			[]any{post["likeCount"], post["replyCount"], len(thread.getList("replies"))}, []any{len(likes), replyCount, replyCount})
+		c.expectEqual(response, ruleCounts, "likeCount, repostCount, replyCount and replies",
+			[]any{post["likeCount"], post["repostCount"], post["replyCount"], len(thread.getList("replies"))}, []any{len(likes), len(reposts), replyCount, replyCount})
 	}
 }

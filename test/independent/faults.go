@@ -23,6 +23,8 @@ const (
 	FaultOldDisk        = "oldDisk"
 	FaultEmptyDisk      = "emptyDisk"
 	FaultRollingRestart = "rollingRestart"
+	// FaultRebuild empties every disk of one partition of a view, and kills it again during the backfill.
+	FaultRebuild = "rebuild"
 )
 
 // Injector injects faults, one at a time, into a network on this machine.
@@ -47,6 +49,8 @@ func (i *Injector) Inject(kind string) error {
 		err = errors.Join(i.Supervisor.Pause(node.Name), i.wait(), confirmUnresponsive(node), i.Supervisor.Resume(node.Name))
 	case FaultEmptyDisk:
 		err = i.restart(i.Supervisor.Kill, func() error { return errors.Join(os.RemoveAll(node.DataDir), i.wait()) }, node)
+	case FaultRebuild:
+		err = i.rebuildPartition(group)
 	case FaultOldDisk:
 		err = i.restoreOldDisk(node)
 	case FaultRollingRestart:
@@ -71,6 +75,11 @@ func (i *Injector) chooseTarget(kind string) (target cluster.Node, group []clust
 		group = slices.DeleteFunc(i.Recorder.selectMembers(target.Role, target.Service), func(member cluster.Node) bool {
 			return member.Partition != nil && *member.Partition != *target.Partition
 		})
+		hasPartition := target.Role == cluster.RoleIndexer ||
+			target.Role == cluster.RoleView && len(i.Recorder.selectMembers(cluster.RoleIndexer, target.Service)) == 0
+		if kind == FaultRebuild && !hasPartition {
+			continue
+		}
 		if !needsLeader {
 			return target, group
 		}
@@ -112,6 +121,20 @@ func (i *Injector) restoreOldDisk(node cluster.Node) error {
 	}
 	restore := func() error { return errors.Join(os.RemoveAll(node.DataDir), os.Rename(copyPath, node.DataDir)) }
 	return errors.Join(i.restart(i.Supervisor.Kill, save, node), i.wait(), i.restart(i.Supervisor.Kill, restore, node))
+}
+
+func (i *Injector) rebuildPartition(members []cluster.Node) error {
+	const maxBackfillDuration = 1500 * time.Millisecond
+	return i.restart(i.Supervisor.Kill, func() (err error) {
+		for _, member := range members {
+			err = errors.Join(err, os.RemoveAll(member.DataDir), i.Supervisor.Start(member.Name))
+		}
+		time.Sleep(time.Duration(i.Random.Int64N(int64(maxBackfillDuration))))
+		for _, member := range members {
+			err = errors.Join(err, i.Supervisor.Kill(member.Name))
+		}
+		return err
+	}, members...)
 }
 
 func (i *Injector) waitUntilReady(nodes ...cluster.Node) (err error) {

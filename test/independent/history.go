@@ -24,6 +24,7 @@ const (
 	kindWrite     = "write"     // A repository write.
 	kindHostRead  = "hostRead"  // A read from a member of a host.
 	kindViewRead  = "viewRead"  // A read from a query node.
+	kindPage      = "page"      // One page of a long list, from a query node.
 	kindDirectory = "directory" // A directory operation or read.
 	kindFrame     = "frame"     // A frame of subscribeRepos.
 	kindProbe     = "probe"     // From the start of a write until a query node reports it.
@@ -43,6 +44,7 @@ type Entry struct {
 	Final         bool              `json:",omitempty"` // Sent after the load and the faults ended.
 	Query         string            `json:",omitempty"`
 	MinRevs       map[string]string `json:",omitempty"`
+	Traversal     int64             `json:",omitempty"` // Shared by the pages of one list.
 	Operations    []Operation       `json:",omitempty"`
 	SwapCommit    string            `json:",omitempty"`
 	CID           string            `json:",omitempty"` // Of a directory operation, or of a frame's bytes.

@@ -24,7 +24,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	})
 	injector := Injector{Recorder: recorder, Supervisor: network.Supervisor, Random: rand.New(rand.NewPCG(1, 0)), Duration: time.Second}
 	history, err := recorder.Run(func() {
-		for _, kind := range []string{FaultPauseLeader, FaultKillLeader, FaultOldDisk, FaultEmptyDisk, FaultKillService, FaultPause, FaultRollingRestart} {
+		for _, kind := range []string{FaultPauseLeader, FaultKillLeader, FaultOldDisk, FaultEmptyDisk, FaultKillService, FaultPause, FaultRollingRestart, FaultRebuild} {
 			if err := injector.Inject(kind); err != nil {
 				t.Error(err)
 			}
@@ -33,7 +33,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if report := Check(history); len(report.Violations) > 0 || report.Counts["acknowledged commits"] == 0 || report.Counts["final view responses"] == 0 {
+	report := Check(history)
+	requiredCounts := []string{"acknowledged commits", "final view responses", "reposts compared", "complete traversals of several pages"}
+	if len(report.Violations) > 0 || slices.ContainsFunc(requiredCounts, func(name string) bool { return report.Counts[name] == 0 }) {
 		t.Fatal(DescribeTiming(history), report)
 	}
 	for _, planted := range plantedErrors {
@@ -71,13 +73,17 @@ var plantedErrors = []struct {
 	{"a view that does not converge", ruleConvergence, matchSuccess(methodRecords, true), func(entry *Entry) {
 		entry.Status = http.StatusServiceUnavailable
 	}},
+	{"a repeated page", rulePaging, func(entry *Entry) bool {
+		return entry.Kind == kindPage && entry.Final && bytes.Contains(entry.Body, []byte(`"records":[{`))
+	}, func(*Entry) {}},
+	{"a wrong repost count", ruleCounts, matchSuccess(methodThread, true), replaceText(`"repostCount":`, `"repostCount":-1,"other":`)},
 	{"a reused sequence number", ruleSequence, matchCommitFrame, func(entry *Entry) { entry.CID = computeCID(nil) }},
 	{"an altered operation", ruleChain, matchCommitFrame, replaceText("faction", "factiox")},
 }
 
 func matchSuccess(method string, isFinal bool) func(*Entry) bool {
 	return func(entry *Entry) bool {
-		return entry.Method == method && entry.Status == http.StatusOK && entry.Final == isFinal
+		return entry.Kind != kindPage && entry.Method == method && entry.Status == http.StatusOK && entry.Final == isFinal
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	methodPosts      = "app.bsky.feed.getPosts"
 	methodThread     = "app.bsky.feed.getPostThread"
 	methodLikes      = "app.bsky.feed.getLikes"
+	methodRepostedBy = "app.bsky.feed.getRepostedBy"
+	methodBlocks     = "app.bsky.graph.getBlocks"
 	methodProfile    = "app.bsky.actor.getProfile"
 	methodFollows    = "app.bsky.graph.getFollows"
 	methodFollowers  = "app.bsky.graph.getFollowers"
@@ -29,7 +32,7 @@ const (
 
 var viewMethods = []string{
 	methodRepoStatus, methodRecords, methodAuthorFeed, methodTimeline, methodPosts,
-	methodThread, methodLikes, methodProfile, methodFollows, methodFollowers,
+	methodThread, methodLikes, methodProfile, methodFollows, methodFollowers, methodRepostedBy, methodBlocks,
 }
 
 func buildHostRead(method, did string) *Entry {
@@ -56,9 +59,9 @@ func buildViewRead(method, did string) *Entry {
 		for keyIndex := range singleKeyCount + batchKeyCount {
 			query.Add("uris", formatPostURI(did, keyIndex))
 		}
-	case methodThread, methodLikes:
+	case methodThread, methodLikes, methodRepostedBy:
 		query.Set("uri", formatPostURI(did, 0))
-	case methodTimeline:
+	case methodTimeline, methodBlocks:
 	default:
 		query.Set("actor", did)
 	}
@@ -83,7 +86,7 @@ func (r *Recorder) sendViewRead(random *rand.Rand) {
 }
 
 func (r *Recorder) readFromView(view cluster.Node, viewer *account, entry *Entry) *Entry {
-	if entry.Method != methodTimeline {
+	if entry.Method != methodTimeline && entry.Method != methodBlocks {
 		return r.callMethod(view, entry, "", nil)
 	}
 	return r.callMethod(view, entry, r.getServiceToken(viewer, view), nil)
@@ -97,7 +100,7 @@ func (r *Recorder) getServiceToken(viewer *account, view cluster.Node) string {
 	if time.Now().Before(cached.refreshTime) {
 		return cached.token
 	}
-	query := url.Values{"aud": {view.DID}, "lxm": {methodTimeline}}.Encode()
+	query := url.Values{"aud": {view.DID}}.Encode()
 	for _, member := range r.selectMembers(cluster.RoleHost, state.host.Service) {
 		entry := r.callMethod(member, &Entry{Kind: kindSession, Method: "com.atproto.server.getServiceAuth", Query: query}, state.token, nil)
 		if entry.Status == http.StatusOK {
@@ -111,20 +114,26 @@ func (r *Recorder) getServiceToken(viewer *account, view cluster.Node) string {
 	return cached.token
 }
 
-// readFinalState waits until every query node reports each host's head, without
-// requesting it, and then reads everything once more from every node.
-func (r *Recorder) readFinalState() {
-	deadline := r.getDeadline()
-	views := r.config.Manifest.SelectRole(cluster.RoleView)
-	for _, account := range r.accounts {
-		for _, view := range views {
-			retryUntil(deadline, func() bool {
+// waitForViews reports whether every query node reached each host's head, without a request for it, before the deadline.
+func (r *Recorder) waitForViews(deadline time.Time) bool {
+	isConverged := true
+	for _, account := range slices.Concat(r.accounts, r.largeAccounts) {
+		for _, view := range r.config.Manifest.SelectRole(cluster.RoleView) {
+			isConverged = retryUntil(deadline, func() bool {
 				head := decodeObject(r.callMethod(account.getState().host, buildHostRead(methodLatestCommit, account.did), "", nil).Body)
 				status := decodeObject(r.callMethod(view, buildViewRead(methodRepoStatus, account.did), "", nil).Body)
 				return head.getText("cid") != "" && status.getText("commit") == head.getText("cid") && status["active"] == true
-			})
+			}) && isConverged
 		}
 	}
+	return isConverged
+}
+
+// readFinalState waits for the views and the streams, and then reads everything once more from every node.
+func (r *Recorder) readFinalState() {
+	deadline := r.getDeadline()
+	views := r.config.Manifest.SelectRole(cluster.RoleView)
+	r.waitForViews(deadline) // The reads below record any difference.
 	r.waitForStreams(deadline)
 	r.isFinal.Store(true)
 	readUntilAnswered := func(read func() *Entry) {
@@ -133,12 +142,19 @@ func (r *Recorder) readFinalState() {
 			return entry.Status == http.StatusOK || strings.Contains(string(entry.Body), `"NotFound"`)
 		})
 	}
-	for _, account := range r.accounts {
+	for _, account := range slices.Concat(r.accounts, r.largeAccounts) {
 		for _, member := range r.selectMembers(cluster.RoleHost, account.getState().host.Service) {
 			readUntilAnswered(func() *Entry { return r.callMethod(member, buildHostRead(methodGetRepo, account.did), "", nil) })
 		}
 		for _, view := range views {
-			for _, method := range viewMethods {
+			methods := viewMethods
+			if slices.Contains(r.largeAccounts, account) {
+				methods = []string{methodRepoStatus, methodProfile}
+				for _, method := range pagedMethods {
+					readUntilAnswered(func() *Entry { return r.readAllPages(view, method, account, maxPageLength) })
+				}
+			}
+			for _, method := range methods {
 				readUntilAnswered(func() *Entry { return r.readFromView(view, account, buildViewRead(method, account.did)) })
 			}
 		}

@@ -39,14 +39,15 @@ type Config struct {
 
 // Recorder runs clients against a network and collects their exchanges.
 type Recorder struct {
-	config    Config
-	client    *http.Client
-	origin    time.Time
-	accounts  []*account
-	isFinal   atomic.Bool
-	markers   atomic.Int64
-	exportSeq atomic.Int64
-	probes    sync.WaitGroup
+	config        Config
+	client        *http.Client
+	origin        time.Time
+	accounts      []*account
+	largeAccounts []*account
+	isFinal       atomic.Bool
+	markers       atomic.Int64
+	exportSeq     atomic.Int64
+	probes        sync.WaitGroup
 
 	mutex      sync.Mutex
 	entries    []*Entry
@@ -77,6 +78,9 @@ func (r *Recorder) Run(injectFaults func()) ([]*Entry, error) {
 	if err := r.createAccounts(); err != nil {
 		return nil, err
 	}
+	if err := r.createLargeAccounts(); err != nil {
+		return nil, err
+	}
 	loading, stopLoading := context.WithCancel(context.Background())
 	rate := r.config.WriteRate
 	clients.Go(func() { r.sendAtRate(loading, 1, rate, r.sendWrite) })
@@ -84,6 +88,8 @@ func (r *Recorder) Run(injectFaults func()) ([]*Entry, error) {
 	clients.Go(func() { r.sendAtRate(loading, 3, 3*rate, r.sendViewRead) })
 	clients.Go(func() { r.sendAtRate(loading, 4, rate/10+1, r.sendDirectoryOperation) })
 	clients.Go(func() { r.sendAtRate(loading, 5, rate/2+1, r.sendDirectoryRead) })
+	clients.Go(func() { r.sendAtRate(loading, 6, rate/10+1, r.sendLargeWrite) })
+	clients.Go(func() { r.sendAtRate(loading, 7, rate/100+1, r.sendTraversal) })
 	for _, account := range r.accounts[len(r.accounts)-r.config.MovingAccountCount:] {
 		clients.Go(func() { r.changeEpochs(loading, account) })
 	}

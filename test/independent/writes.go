@@ -2,6 +2,7 @@ package independent
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"strings"
@@ -14,6 +15,8 @@ import (
 const (
 	postCollection    = "app.bsky.feed.post"
 	likeCollection    = "app.bsky.feed.like"
+	repostCollection  = "app.bsky.feed.repost"
+	blockCollection   = "app.bsky.graph.block"
 	followCollection  = "app.bsky.graph.follow"
 	profileCollection = "app.bsky.actor.profile"
 	profilePath       = profileCollection + "/self"
@@ -39,29 +42,36 @@ func (r *Recorder) chooseAccount(random *rand.Rand) *account {
 	return choose(random, r.accounts)
 }
 
-// buildOperation returns a record that no other request has.
-func (r *Recorder) buildOperation(random *rand.Rand, path string) Operation {
+// newOperation returns a record that no other request has, with the given further fields.
+func (r *Recorder) newOperation(path string, fields object) Operation {
 	collection, _, _ := strings.Cut(path, "/")
-	marker := fmt.Sprint("marker ", r.markers.Add(1))
-	record := map[string]any{"$type": collection, "createdAt": time.Now().UTC().Format(time.RFC3339), "marker": marker}
-	other := r.chooseAccount(random).did
-	reference := map[string]any{"uri": formatPostURI(other, 0), "cid": computeCID(nil)}
-	switch collection {
-	case postCollection:
-		record["text"] = marker
-		if variant := random.IntN(4); variant == 0 && path != formatPath(postCollection, 0) {
-			record["reply"] = map[string]any{"root": reference, "parent": reference}
-		} else if variant == 1 {
-			record["embed"] = map[string]any{"$type": "app.bsky.embed.record", "record": reference}
-		}
-	case likeCollection:
-		record["subject"] = reference
-	case followCollection:
-		record["subject"] = other
-	case profileCollection:
-		record["displayName"] = marker
-	}
+	record := map[string]any{"$type": collection, "createdAt": time.Now().UTC().Format(time.RFC3339), "marker": r.newMarker()}
+	maps.Copy(record, fields)
 	return Operation{Path: path, CID: computeValueCID(record), Record: record}
+}
+
+func (r *Recorder) newMarker() string { return fmt.Sprint("marker ", r.markers.Add(1)) }
+
+// buildOperation returns a record that refers to a random account.
+func (r *Recorder) buildOperation(random *rand.Rand, path string) Operation {
+	other, fields := r.chooseAccount(random).did, object{}
+	reference := map[string]any{"uri": formatPostURI(other, 0), "cid": computeCID(nil)}
+	switch collection, _, _ := strings.Cut(path, "/"); collection {
+	case postCollection:
+		fields["text"] = r.newMarker()
+		if variant := random.IntN(4); variant == 0 && path != formatPath(postCollection, 0) {
+			fields["reply"] = map[string]any{"root": reference, "parent": reference}
+		} else if variant == 1 {
+			fields["embed"] = map[string]any{"$type": "app.bsky.embed.record", "record": reference}
+		}
+	case likeCollection, repostCollection:
+		fields["subject"] = reference
+	case followCollection, blockCollection:
+		fields["subject"] = other
+	case profileCollection:
+		fields["displayName"] = r.newMarker()
+	}
+	return r.newOperation(path, fields)
 }
 
 func describeOperation(operation Operation, recordField string) object {
@@ -73,35 +83,49 @@ func describeOperation(operation Operation, recordField string) object {
 	return description
 }
 
+// describeBatch returns the entry and the input of an applyWrites in which all operations have one action.
+func describeBatch(action string, operations []Operation) (*Entry, object) {
+	entry := &Entry{Method: "com.atproto.repo.applyWrites", Operations: operations}
+	var writes []object
+	for _, operation := range operations {
+		write := describeOperation(operation, "value")
+		write["$type"] = entry.Method + "#" + action
+		writes = append(writes, write)
+	}
+	return entry, object{"writes": writes}
+}
+
+func describeSingleWrite(method string, operation Operation) (*Entry, object) {
+	return &Entry{Method: "com.atproto.repo." + method, Operations: []Operation{operation}}, describeOperation(operation, "record")
+}
+
 // buildBatch creates, updates or deletes all batch keys in one commit.
 func (r *Recorder) buildBatch(random *rand.Rand) (*Entry, object) {
-	entry, action := &Entry{Method: "com.atproto.repo.applyWrites"}, choose(random, []string{"create", "create", "update", "delete"})
-	var writes []object
+	action := choose(random, []string{"create", "create", "update", "delete"})
+	var operations []Operation
 	for _, collection := range []string{postCollection, likeCollection, followCollection} {
 		for keyIndex := range batchKeyCount {
 			operation := Operation{Path: formatPath(collection, singleKeyCount+keyIndex)}
 			if action != "delete" {
 				operation = r.buildOperation(random, operation.Path)
 			}
-			write := describeOperation(operation, "value")
-			write["$type"] = entry.Method + "#" + action
-			entry.Operations, writes = append(entry.Operations, operation), append(writes, write)
+			operations = append(operations, operation)
 		}
 	}
-	return entry, object{"writes": writes}
+	return describeBatch(action, operations)
 }
 
 func (r *Recorder) buildSingleWrite(random *rand.Rand) (*Entry, object) {
-	collection := choose(random, []string{postCollection, postCollection, likeCollection, followCollection})
+	collection := choose(random, []string{postCollection, postCollection, likeCollection, followCollection, repostCollection})
 	operation := Operation{Path: formatPath(collection, random.IntN(singleKeyCount))}
-	if random.IntN(12) == 0 {
-		operation.Path = profilePath
+	if random.IntN(6) == 0 {
+		operation.Path = choose(random, []string{profilePath, formatPath(blockCollection, 0)})
 	}
 	method := choose(random, []string{"createRecord", "putRecord", "putRecord", "putRecord", "deleteRecord"})
 	if method != "deleteRecord" {
 		operation = r.buildOperation(random, operation.Path)
 	}
-	return &Entry{Method: "com.atproto.repo." + method, Operations: []Operation{operation}}, describeOperation(operation, "record")
+	return describeSingleWrite(method, operation)
 }
 
 func (r *Recorder) sendWrite(random *rand.Rand) {
@@ -117,11 +141,16 @@ func (r *Recorder) sendWrite(random *rand.Rand) {
 func (r *Recorder) writeToAccount(random *rand.Rand, account *account) (*Entry, string) {
 	state := account.getState()
 	entry, input := choose(random, []func(*rand.Rand) (*Entry, object){r.buildSingleWrite, r.buildSingleWrite, r.buildBatch})(random)
-	entry.Kind, entry.DID, input["repo"] = kindWrite, account.did, account.did
 	if random.IntN(8) == 0 && state.commit != "" {
 		entry.SwapCommit, input["swapCommit"] = state.commit, state.commit
 	}
-	r.callMethod(choose(random, r.selectMembers(cluster.RoleHost, state.host.Service)), entry, state.token, input)
+	return entry, r.submitWrite(choose(random, r.selectMembers(cluster.RoleHost, state.host.Service)), account, entry, input)
+}
+
+// submitWrite returns the revision if the write made a commit.
+func (r *Recorder) submitWrite(member cluster.Node, account *account, entry *Entry, input object) string {
+	entry.Kind, entry.DID, input["repo"] = kindWrite, account.did, account.did
+	r.callMethod(member, entry, account.getState().token, input)
 	commit := decodeObject(entry.Body).getObject("commit")
 	rev := commit.getText("rev")
 	account.mutex.Lock()
@@ -129,7 +158,7 @@ func (r *Recorder) writeToAccount(random *rand.Rand, account *account) (*Entry, 
 	if rev > account.state.rev {
 		account.state.rev, account.state.commit = rev, commit.getText("cid")
 	}
-	return entry, rev
+	return rev
 }
 
 func (r *Recorder) probeFreshness(view cluster.Node, write *Entry, rev string) {

@@ -26,7 +26,7 @@ var (
 	topologyPath  = flag.String("topology", "", "topology of a network to start, with replicated hosts and directory")
 	historyPath   = flag.String("history", "history.zst", "file of the history")
 	duration      = flag.Duration("duration", time.Minute, "duration of the load")
-	faultKinds    = flag.String("faults", "kill,killLeader,killService,pause,pauseLeader,oldDisk,emptyDisk,rollingRestart", "faults to repeat, with -topology")
+	faultKinds    = flag.String("faults", "kill,killLeader,killService,pause,pauseLeader,oldDisk,emptyDisk,rollingRestart,rebuild", "faults to repeat, with -topology")
 	faultDuration = flag.Duration("fault-duration", 3*time.Second, "longest duration of a fault")
 )
 
