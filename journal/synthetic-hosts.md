@@ -62,6 +62,9 @@ average and at most about 700, and no likes before the run.
 We expected compaction to bound the backfill, because a store has one compaction thread on 4 cores and accounts arrive in random
 order. It did not: it was 26% of the CPU time with flushes, and the rate fell only from 185,000 to 160,000 records/s.
 
+The same run at d0c544e, which ingests a new account's records in key order, with a 5 GiB cache and on a less busy machine: ready
+after 251 s (identities 33, repositories 179, lists and records 40), 14.8 µs per record, at most 8.1 GB resident, and repaired after 18.7 s.
+
 With 32 partitions, 4 generators and a query node on those same 4 cores (80,000 accounts), every check passed. That tested the
 protocol between machines, not its speed.
 
