@@ -45,3 +45,13 @@ The lease wins on speed by two round trips and about 15 ms. It does not hold the
 No wrong answer ranks above freshness, and the barrier's 326 ms leaves room within the 2 s promise. The price is real: with the relay and the view
 both 150 ms from the directory, freshness is those 326 ms plus the propagation of two streams, so it cannot be held under 400 ms. A relay in the
 site of the directory's leader removes one of the two round trips.
+
+## Three sites
+
+On real machines with round trips of 70, 100 and 150 ms, freshness p99 is 456 ms. By counting, the worst path is a host, relay and view in the
+site that is 150 ms from the directory: two barriers in sequence, 300 ms. Through the relay beside the directory it is the same, with two
+crossings in place of the first barrier. A client in the farthest site adds half a round trip for its write and half for its read, which makes
+450 ms. So no avoidable round trip is left at that percentile.
+
+Only the relay's barrier could go without weakening what views promise, since they verify for themselves. The relay would then republish a
+former key's commits for a round trip after a rotation, to consumers that may trust it. That was not built.

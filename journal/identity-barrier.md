@@ -27,6 +27,28 @@ Pipelining is kept. It has three consequences:
 
 The 10 ms spacing adds 5 ms on average under load and nothing to a lone commit. It was chosen for about 100 reads/s, and not tuned.
 
+## Bursts of sign-ups
+
+Pipelined reads each start at the mirror's last entry, so they download the same entries. In a network of 31 mirrors that was 10 KB per new
+account and mirror, for entries of under 1 KB, all from the directory's leader. Slow pages timed out and were requested again, until
+sign-ups fell to 60/s.
+
+After a page of more than 16 entries or a read of over 1.5 s, reads are now serial for 2 s, and also until the first has succeeded. A serial
+read cannot be overtaken, so it can be filtered by slot, which a gateway now does too. It goes to a member that each node draws at random,
+and pages above 4 KiB are compressed.
+
+| | Measured |
+|---|---|
+| Entries sent per operation, at a round trip of 100 ms, the start of the burst included | 1.3 to 1.4; ten reads would overlap |
+| A page of 1,000 sign-ups whose accounts share a rotation key | 635 KB, and 169 KB with zstd |
+
+The price is the serial row of the first table, 1.5 round trips instead of one, while the directory takes more than about 100 operations/s
+at 150 ms, or 1,600/s nearby. The first version decided from the last page alone. A single small page then restarted the overlap, and a
+partition received six times its share in one of six test runs.
+
+Reads that fetch only the head's number while one read downloads were rejected by reasoning: during a burst each finds a newer head, and
+waits for the download just as long.
+
 ## A restored or lying directory
 
 Each read starts one entry early, and that entry must have the same sequence number, DID, CID and timestamp as the mirror's last.

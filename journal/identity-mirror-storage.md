@@ -28,6 +28,33 @@ lost entries are read again.
 Extrapolated to 30 million accounts: 5.5 GB of disk and 8 to 17 minutes for the first catch-up, divided among partitions. That size
 was not run.
 
+## A million operations
+
+`test/relaycost` also times an empty relay's catch-up with a directory of 1 million sign-ups, with `GOMAXPROCS=4` on a shared machine.
+
+| Version | µs of CPU per operation | Operations/s |
+|---|---|---|
+| Start | 112, 117, 117 | 26,000-29,000 |
+| Keys decompressed by libsecp256k1 (21% of the profile became 8%), pages decoded in parallel | 119 | 28,000 |
+| JSON v2 (about 28% became under 20%), no compression in the store | 97 | 27,000 |
+| The next page is parsed and verified while one is merged | 76, 78 | 34,000-40,000 |
+
+The middle rows ran once, at a higher load of the machine, and the second also has a block cache of half the size, so its gain does not show.
+By extrapolation 30 million operations take 13 to 15 minutes on 4 cores, and under 2 minutes for each of eight such partitions. A
+fifth of the time is the read that proves a new DID absent, which will grow with the store. That size was not run here.
+
+The directory checks the signatures of concurrent sign-ups in batches. With the faster keys that cut its CPU time per sign-up from 271, 301 and
+314 µs to 208, 227 and 236 µs in alternating runs. It took 9,900 to 11,700 sign-ups/s with one member, on six cores that also ran the signing clients.
+
+## Partitions
+
+Each indexer's `identities` directory had seemed to hold nearly the whole mirror: 59 MB with eight partitions, and 84 MB with one. It holds
+only its slots. The size was Pebble's preallocated write-ahead log: in a small network each of four partitions allocated 6 MB for 101 to 192 KB
+of content, against 374 KB in the relay.
+
+A filtered page now counts only the entries that it returns, so a small partition needs no more requests than its share. The directory still
+scans the whole log for each partition's first catch-up.
+
 ## Wrong guesses
 
 - The first measurement of a cached lookup was 1.1 µs. The profile put about a quarter of that on first reading the DID: the

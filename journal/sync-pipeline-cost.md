@@ -46,6 +46,10 @@ whose time I could not separate from the noise.
 My first version counted how many inputs were due. With sources served in turn, a verifier could take others instead and leave an
 overdue input until the next frame arrived. It now counts the overdue inputs themselves.
 
+A trace of a view's catch-up on 16 cores showed its readers waiting for the mutex twice per read, for 0.48 and 0.37 s of 2 s. The second
+acquisition, which only checked the memory budget, is gone. On 6 cores `backlog` shows no difference beyond the noise (50 to 57 µs before, 48
+to 51 after), and 16 cores were not measured again.
+
 ## One signature for a run of commits
 
 A commit's signed `prev` covers its predecessor, so the last signature of a run could vouch for all of it. I built that within a
@@ -53,6 +57,43 @@ verifier's batch (4562d74, "Try one signature check for a run of commits linked 
 longest, it gave 47.8, 50.0 and 51.8 µs against 48.5, 50.8 and 53.6: within the noise, and it can never save more than the 7 µs of
 a signature. It also lets a host get a commit with an invalid signature applied, and republished by an honest relay, which views would
 then demote. Removed.
+
+## A whole relay at saturation
+
+The figures above leave out storage, and 256 accounts fit every cache. `test/relaycost` measures a relay's process with default settings and
+`GOMAXPROCS=4`: 1 million K-256 accounts on six hosts, 500,000 commits with lognormal activity, frames of 4,783 bytes, the head audit, fsync
+and one subscriber. The hosts replay logs that were signed beforehand. V is sampled on the same six cores during the run. The machine was
+shared, with a load average of 30 to 90 on 32 cores, which inflates cache misses more than V.
+
+| Version | µs per commit | V, µs | In V | Commits/s |
+|---|---|---|---|---|
+| Start (cf3a757) | 94, 99, 105 | 46, 49, 47 | 2.05, 2.01, 2.25 | 27,000-38,000 |
+| Row caches get 13/16 of the memory instead of 7/16 | 97 | 53 | 1.82 | 34,000 |
+| Also no compression in its stores, and huge pages | 90 | 52 | 1.73 | 38,000 |
+| The same without huge pages (3ca779f) | 85, 79 | 46, 45 | 1.83, 1.76 | 35,000-38,000 |
+
+Only the last two runs of the first row alternated with the last row. In the profiles, the caches cut identity lookups from 15% to 5%, and
+compaction, which their smaller memtable had raised to 7%, fell to 4% without compression. Huge pages were dropped: their gain is within the
+noise, and their first touch stalled hosts on the same machines.
+
+So the relay is under 2.1 V, and far from 1.0 V. The profile of the third row:
+
+| Stage | Share | In V |
+|---|---|---|
+| Decode, hash the blocks, check key heights, invert and hash again | 30% | 0.52 |
+| Signature | 14% | 0.24 |
+| Read from the socket, append, fsync, send to the subscriber | 16% | 0.28 |
+| Heads: cache misses, memtable, compaction | 13% | 0.22 |
+| Envelopes, admission, ordering and batching | 13% | 0.22 |
+| Identity lookups; head audit | 4%; 4% | 0.14 |
+| Garbage collection, scheduler and the rest | 6% | 0.11 |
+
+The first three rows are already 1.04 V, and none is bookkeeping. Reaching the goal would take all of the following, none of which was built:
+
+- SHA-256 in 16 lanes for the three kinds of hashing, which are about 15% together. It means more cryptographic assembly of our own.
+- Skipping the heights of keys that a commit does not touch (6%). The previous root vouches for them in a view, but not in a relay, which
+  never sees a whole tree.
+- Heads in memory with a periodic snapshot, in place of Pebble. That is 5 GB for 30 million accounts.
 
 ## Repair and backfill
 

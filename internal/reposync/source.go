@@ -235,7 +235,7 @@ func (e *Engine) peekFrames(frames [][]byte) receivedFrames {
 // while the source is over its memory budget or is being slowed down.
 func (e *Engine) receiveFrames(ctx context.Context, src *source, frames [][]byte) error {
 	batch := e.peekFrames(frames)
-	admitted, delay := e.admitFrames(src, &batch)
+	admitted, delay, isOverBudget := e.admitFrames(src, &batch)
 	if len(admitted) > 0 {
 		select {
 		case src.barriers <- pendingBarrier{e.mirror.StartBarrier(), admitted}:
@@ -250,7 +250,14 @@ func (e *Engine) receiveFrames(ctx context.Context, src *source, frames [][]byte
 			return err
 		}
 	}
+	if !isOverBudget {
+		return nil // Taking e.mu again would double the reader's waits for it.
+	}
 	return e.waitForBudget(ctx, src)
+}
+
+func (e *Engine) isOverBudget(src *source) bool {
+	return src.mode.announcements.len() >= maxAnnouncements || src.inputBytes > maxSourceBytes || e.inputBytes > maxInputBytes && src.inputBytes > guaranteedSourceBytes
 }
 
 // waitForBudget blocks while the source has more in memory than it may.
@@ -259,7 +266,7 @@ func (e *Engine) waitForBudget(ctx context.Context, src *source) error {
 	defer e.mu.Unlock()
 	var blockedAt time.Time
 	err := e.waitUntil(ctx, func() bool {
-		src.isBlocked = src.mode.announcements.len() >= maxAnnouncements || src.inputBytes > maxSourceBytes || e.inputBytes > maxInputBytes && src.inputBytes > guaranteedSourceBytes
+		src.isBlocked = e.isOverBudget(src)
 		if src.isBlocked {
 			src.health.blockedAt, src.backlog.isUnderLoad = time.Now(), true
 			blockedAt = cmp.Or(blockedAt, src.health.blockedAt)
@@ -272,8 +279,8 @@ func (e *Engine) waitForBudget(ctx context.Context, src *source) error {
 	return err
 }
 
-// admitFrames returns the inputs that need a barrier, and how long the source must pause.
-func (e *Engine) admitFrames(src *source, batch *receivedFrames) (admitted []*input, delay time.Duration) {
+// admitFrames returns the inputs that need a barrier, how long the source must pause, and whether it must then wait for memory.
+func (e *Engine) admitFrames(src *source, batch *receivedFrames) (admitted []*input, delay time.Duration, isOverBudget bool) {
 	now, wallTime := time.Now(), e.wallClock()
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -317,5 +324,5 @@ func (e *Engine) admitFrames(src *source, batch *receivedFrames) (admitted []*in
 	e.finish(receipt{span: span})
 	e.metrics.duplicates.Add(float64(duplicateCount))
 	delay, src.health.penalty = src.health.penalty, 0
-	return admitted, delay
+	return admitted, delay, e.isOverBudget(src)
 }
