@@ -17,6 +17,11 @@ const (
 	bucketCount = 64
 	// changesPerWorker is the number of changes that justifies another branch.
 	changesPerWorker = 128
+	usualChangeBytes = 36
+	// A purge changes only a few lists, so one worker has most changes. It divides them among up to
+	// maxBranchesPerWorker branches, writesPerBranch at a time, which are committed concurrently.
+	writesPerBranch      = 512
+	maxBranchesPerWorker = 6
 )
 
 // listChange inserts or removes the entry with a key of tableEntry. No command reads that table, so
@@ -65,27 +70,60 @@ func (m *Machine) writeLists(tx Transaction) error {
 	if changeCount == 0 {
 		return nil
 	}
-	branches := make([]store.Writer, m.countWorkers(changeCount, changesPerWorker))
-	for index := range branches {
-		branches[index] = tx.NewBranch()
+	writers := make([]rotatingWriter, m.countWorkers(changeCount, changesPerWorker))
+	getBuckets := func(worker int) (first, end int) {
+		return bucketCount * worker / len(writers), bucketCount * (worker + 1) / len(writers)
 	}
-	return parallel.Run(len(branches), func(worker int) error {
+	for worker := range writers {
+		first, end := getBuckets(worker)
+		for range 1 + min(m.measureChanges(max(first, m.metadata.DeferredBuckets), end)/usualChangeBytes/writesPerBranch, maxBranchesPerWorker-1) {
+			writers[worker].branches = append(writers[worker].branches, tx.NewBranch())
+		}
+	}
+	return parallel.Run(len(writers), func(worker int) error {
 		sorter := &m.sorters[worker]
-		for bucket := bucketCount * worker / len(branches); bucket < bucketCount*(worker+1)/len(branches); bucket++ {
+		for bucket, end := getBuckets(worker); bucket < end; bucket++ {
 			sorter.encoded = sorter.encoded[:0]
 			for _, w := range m.writers {
 				encoder := &w.lists.buckets[bucket]
 				sorter.encoded, encoder.Buffer = append(sorter.encoded, encoder.Buffer...), encoder.Buffer[:0]
 			}
 			if bucket < m.metadata.DeferredBuckets {
-				deferChanges(branches[worker], bucket, m.commandNumber, sorter.encoded)
-			} else if err := sorter.writeChanges(branches[worker]); err != nil {
+				deferChanges(&writers[worker], bucket, m.commandNumber, sorter.encoded)
+			} else if err := sorter.writeChanges(&writers[worker]); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
 }
+
+// measureChanges returns the size of the collected changes in the buckets [first, end).
+func (m *Machine) measureChanges(first, end int) (sizeBytes int) {
+	for bucket := first; bucket < end; bucket++ {
+		for _, w := range m.writers {
+			sizeBytes += len(w.lists.buckets[bucket].Buffer)
+		}
+	}
+	return sizeBytes
+}
+
+// rotatingWriter divides writes of distinct keys among branches.
+type rotatingWriter struct {
+	branches   []store.Writer
+	writeCount int
+}
+
+func (r *rotatingWriter) selectBranch() store.Writer {
+	r.writeCount++
+	return r.branches[r.writeCount/writesPerBranch%len(r.branches)]
+}
+
+func (r *rotatingWriter) Set(key, value []byte) error { return r.selectBranch().Set(key, value) }
+func (r *rotatingWriter) Merge(key, operand []byte) error {
+	return r.selectBranch().Merge(key, operand)
+}
+func (r *rotatingWriter) Delete(key []byte) error { return r.selectBranch().Delete(key) }
 
 // listSorter orders changes by key, and those of one key by time. Its buffers are reused.
 type listSorter struct {
@@ -122,7 +160,6 @@ func (s *listSorter) compareItems(a, b sortItem) int {
 }
 
 func (s *listSorter) sortChanges() error {
-	const usualChangeBytes = 36
 	s.order = slices.Grow(s.order[:0], len(s.encoded)/usualChangeBytes)
 	for decoder := wire.NewDecoder(s.encoded); !decoder.IsAtEnd(); {
 		offset := len(s.encoded) - decoder.Len()
