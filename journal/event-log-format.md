@@ -29,7 +29,7 @@ fixed 1 MiB of padding:
 | 40 | padded | 1,411, 1,654, 1,734 | 8,113, 4,930, 6,492 | 163-191 |
 
 It writes each byte twice, so commits above an eighth of the padding skip it, and padding starts at 128 KiB to keep small logs small.
-Recycling files would avoid the second write, but helps only once a log has been trimmed, which the many quiet hosts rarely reach (not built).
+A log that has reached its retention overwrites trimmed files instead, and needs no padding ([write-stalls.md](write-stalls.md)).
 
 ## Memory
 

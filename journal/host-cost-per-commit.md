@@ -16,6 +16,9 @@ The target is 5.6 V of whole-process CPU per durable commit, and the goal 2.8 V.
 
 So the goal is below the sum of the parts of this design, and the target is not.
 
+The sections up to "Distance to the roofline" describe the first series of changes. The current figures are under
+"A million accounts".
+
 ## Method
 
 One host process with `GOMAXPROCS=4`, 512 MiB of cache and one subscriber; 256 closed-loop connections calling
@@ -86,7 +89,7 @@ show that the target is met.
 **Alternating runs did not confirm the gain of huge pages**: 288, 323, 299 µs without and 295, 317, 296 µs with them
 (one host at a time, 140,000 accounts, 50,000 commits each, load average 65 to 76). Either the gain needs processes that
 share cores, or these runs were too short or noisy. The 6 to 8% in the commit's message holds only side by side. The
-change stays because it cost nothing measurable.
+change was later removed, because it stalled writes ([write-stalls.md](write-stalls.md)).
 
 The filter cut loading nodes from 6.7% to 5.8% of the profile, and from 7.0% to 5.6% in a second pair. I had expected
 twice that. These stores have few levels; it may be worth another trial with a million accounts in steady state.
@@ -110,9 +113,87 @@ No remaining item exceeds 14%, so the target needs several of the changes above 
 Below saturation it is worse. `workloads/cost.yaml`, with 400,000 accounts, 32 threads per node and 10,000 commits/s,
 measured a median of 656 µs before huge pages.
 
-## Open: periodic stalls
+## A million accounts
 
-On separate machines at 4,000 commits/s, a host stalls writes for 200 to 400 ms about every 6 s. The cause has not been
-measured. By the code, three things have that period: the flush that 128 MiB of Raft log forces, followed by the removal
-of four segments; the rotation of the event log, whose fsyncs run in the applier; and garbage collection. Group commits
-above 0.1 s in the Raft log's fsync histogram would point to the first.
+```sh
+go build -o mumble ./cmd/mumble
+go test ./test/hostcost -bench Saturation -benchtime 1x -timeout 0 -binary $PWD/mumble -data-dir DIR -warmup 20s -duration 45s
+```
+
+One member with `GOMAXPROCS=4`, 512 MiB of cache, one subscriber and 256 closed-loop connections, on ext4. The store has
+17 million records in 3 GB. 100 accounts of 100,000 records take 65% of the writes, 20,000 of 200 records take 20%, and the
+rest go to accounts that are almost never cached. Frames average 5.0 KB. V is measured during each run, with warm caches,
+on the same six cores. The load average was 40 to 85 on 32 cores. The versions alternated, each on its copy of the store.
+
+| Version | µs per commit | V, µs | V per commit | Commits/s |
+|---|---|---|---|---|
+| Before b2672bf | 457, 418, 380 | 54, 49, 43 | 8.4, 8.6, 8.8 | 8,000, 8,400, 9,700 |
+| 4bedc05 | 319, 316, 310 | 49, 47, 48 | 6.5, 6.7, 6.4 | 11,000, 11,200, 10,700 |
+
+**The target of 5.6 V is missed by about 17%.** Two more runs gave 7.3 V, with 2 GiB of cache that was still being
+touched for the first time, and 7.5 V, partly under `perf`. One run of 25 s reached 5.5 V, with the heap on huge pages and
+the hand-written HTTP loop, which were both removed. A minute is short for an LSM tree: compaction was 3.5 to 6% of these
+profiles, and may be more in the long run.
+
+| Change | Effect, as shares of the profile unless stated |
+|---|---|
+| Rows refer to the nodes and records in the command's frame; the archive, command and Raft write buffers are reused; a new node takes the memory of the one that it replaces (bdb6e41) | Allocation falls from 48 to about 25 KB per commit (estimated from two allocation profiles) |
+| Level 0 collects eight flushes instead of two; MinLZ instead of Snappy; the table filter is back (bdb6e41) | Compaction 16% to 7%, part of it a backlog of the load. Loading nodes stays at 7% despite the deeper level 0 |
+| A pooled HMAC, and claims read without a JSON parser (bdb6e41) | Decoding the token 2.1% to 1.0% |
+| Those three together, 200,000 accounts, one run each | 7.6 to 5.4 V |
+| Tables are written in pieces of 256 KiB (dc1be29) | Their writes 5% to under 1%, in different windows |
+| Deferred node rows (0a7c9a1, [host-repository-storage.md](host-repository-storage.md)) | Memtable insertion 9.4% to 4.7%, the applier 14% to 9%; 6.0 to 5.5 V in one run each |
+| Runs of small writes served outside net/http (b80f5f1, reverted in c0f5793) | Side by side, 20,000 accounts, data in memory: 205 and 224 µs with it, 230 and 240 without, which is twice the estimate in the revert's message. It parsed HTTP itself, and helps only connections that carry nothing else |
+| The heap on small pages | The same method: 209 and 208 µs with huge pages, 217 and 199 without, so no difference at that size |
+
+Sorting rows, and keeping the frame in only one log, were not built. The second log's copy, write and fsync are about 2.5%.
+
+### The measured roofline
+
+The profile of the last run, scaled to its 310 µs. A signature takes 41 µs here, 0.85 V, against 0.57 V by itself: under
+load every step is about half as slow again as in isolation.
+
+| Step | µs | Avoidable |
+|---|---|---|
+| Signature | 41 | No. About 6 µs is the library's own SHA-256 for the nonce |
+| Socket reads and writes for the request | 22 | No |
+| The rest of net/http | 22 | Most, as the reverted loop showed |
+| Token, account, JSON and schema | 27 | A third, by decoding the account once |
+| Decoding, editing, hashing and proving the tree | 31 | No |
+| The node cache, and rows | 19 | Half, by evicting closed nodes from busy trees |
+| Loading uncached nodes | 28 | Only with the trees of all accounts in memory |
+| Raft, its log and fsync | 25 | The library's copy of each command, 4 µs |
+| Applying | 27 | Little: 4.6 rows for a busy account |
+| Flushes and compaction | 11 | No |
+| Event log and subscriber | 7 | The second write |
+| Garbage collection, scheduler, response and the rest | 50 | Perhaps a third |
+
+The steps that any host of this protocol has (signature, sockets, validation, tree, one durable log) add up to about
+135 µs, which is the goal of 2.8 V, before anything is stored or loaded. So the goal is out of reach on this machine. The
+target, 270 µs, is not: the last column adds up to about 60 µs, in pieces of 1 to 7%. The largest is a write path on
+fasthttp's parser, shared with the view's.
+
+Below saturation, at 4,000 commits/s, a commit costs 400 to 500 µs, because batches are small and threads sleep and wake.
+
+## Other endpoints
+
+`go test ./internal/host -run '^$' -bench Endpoints -benchtime 200ms`, one run, load average 45, in ms:
+
+| Method | 100 records | 1,000,000 records |
+|---|---|---|
+| `repo.getRecord` | 0.14 | 0.12 |
+| `repo.listRecords` from a random cursor | 0.41 | 0.37 |
+| `sync.getRecord` (a proof) | 0.31 | 0.71 |
+| `repo.createRecord` | 1.2 | 0.9 |
+| `repo.applyWrites`, 200 random keys | 4.7 | 35 |
+| `sync.getRepo` | 0.87 | 1,853 |
+| `repo.importRepo` | 5.4 | 1,860 |
+| `sync.getBlocks` of an absent block | 0.56 | 1,282 |
+| `server.createAccount`, without and with a password | 2.8, 52 | 3.2, 59 |
+
+A million signups from 256 connections cost the host 463 µs each: 28% is two signatures and a public key, and most of the
+rest two HTTP exchanges. A loaded record cost 40 µs before these changes and 32 µs after (20,000 accounts, two runs each).
+
+The worst gap was the restart, during which a single member serves nothing. After SIGKILL under load with a million
+accounts (`BenchmarkRestart`), loading the accounts in eight concurrent ranges, into presized tables, took it from 3.6, 4.0
+and 4.5 s to 2.6, 1.9 and 2.4 s.

@@ -29,6 +29,19 @@ With the record, the head and the commit link, a commit writes about five rows. 
 so a rebuild does not hash record values. References to blobs are written but never deleted with the record; a reader
 compares them with the record's CID. A delete therefore reads nothing but the tree.
 
+## Deferred node rows
+
+With frames of 5 KB, a commit to a large repository rewrote seven nodes, 3.5 KB, and inserting them was the largest cost
+of the serial applier. But a key below height 2 leaves every stored node with the same entries, and changes only the
+links towards it. A busy account's commit therefore appends its path to a list in the head, and writes no node. The
+first commit with a higher key, or that would take the list above 512 bytes, writes all stale nodes. That is about one in
+ten. A load of the root recomputes the links above the listed paths, and the result is still checked against the signed root.
+
+Quiet accounts do not defer, because each listed path can cost their next cold load a scan of 16 records. Two other designs
+were only reasoned about: never storing the nodes at the end of a collection makes every cold load rebuild all of those
+paths, and a write-back cache in the applier would have to be part of every snapshot. The gain is in
+[host-cost-per-commit.md](host-cost-per-commit.md).
+
 ## Pipelining over a store that lags
 
 Later commits are built before earlier ones are stored, so a miss may read rows that are several commits old. This is

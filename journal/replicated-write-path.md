@@ -88,3 +88,32 @@ own (8e1f92e). Alternating runs, all three members together:
 
 The gain of about 4% in CPU is small beside the noise in throughput. Overlapping a batch's memtable insertion with the next batch's commands would shorten the serial stage
 further, but state machines rely on their commit callbacks running before the next command (not built).
+
+After the changes in [host-cost-per-commit.md](host-cost-per-commit.md), the leader's applier takes about 21 µs per commit of 5 KB, the whole leader 290 µs and a
+follower 126 µs (profiles of `BenchmarkSaturation -members 3`, at 7,800 commits/s on six shared cores). By those figures 20,000 commits/s needs 6 cores for the leader
+and 2.5 for each follower. That rate was not measured.
+
+## Forwarding over one connection
+
+A follower opened one tunnel, with a TLS handshake, per concurrent request. Under a burst of signups on a one-core machine, 806 requests waited for dials that timed
+out and were repeated, and throughput fell to 10 accounts/s. Requests now share one HTTP/2 connection (4bedc05). With all three members on one core, 2,000 concurrent
+requests complete in 3 to 4 s, start-up included. A bounded pool of HTTP/1 tunnels was rejected without building it: a purge would fill it, and other accounts' writes
+would wait on the follower, where they have no priority.
+
+It costs CPU. At a load average of 120, the three members together took 519 and 480 µs per commit before, and 614, 728 and 570 µs after; the earlier version also had
+the HTTP loop that was removed. Clients that follow `Mumble-Leader` are not forwarded.
+
+## An idle member
+
+Four idle hosts of three members with `GOMAXPROCS=1`, three relays and one view, for 15 s, one run each. Nearly all of the time is the cost of waking. A follower that hears
+from its leader now sleeps for six ticks and a leader for two; probes and keepalives scale with the election timeout; and maintenance runs only after commands (245126c).
+
+| Election timeout | ms of CPU per second, before | After | Bytes sent per second, after |
+|---|---|---|---|
+| 400 ms | 22.9 | 10.5 | 2,500 |
+| 1 s | 15.7, 10.4 | 6.6 | 1,700 |
+| 2 s | 12.0 | not run | |
+
+Only the 10.4 ran at the same time as the new version, so the gain is about a third, not a half. A member has 8.6 MiB of anonymous memory (11 with huge pages) and 172 KiB on
+disk. Failover is as before: a median of 60 ms after SIGKILL and 513 ms after SIGSTOP, and at worst 73 and 645 ms, in 8 runs each. Every audit of a replicated host still costs a
+round of heartbeats, because that read is linearizable.

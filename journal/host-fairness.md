@@ -1,0 +1,45 @@
+# A purge beside other accounts' writes
+
+## Problem
+
+With one delete per commit offered at 50,000/s, other accounts' writes fell from 8,000 to 3,800/s, with timeouts
+([scale-out.md](scale-out.md)). One part was the load generator, where both kinds of write waited for the same 1,024
+connections; purges now have their own. The other is that a saturated host served every request in order of arrival.
+
+A rate limit does not solve it: operators turn limits off for migrations and cleanups, and idle capacity should be used.
+
+## Options
+
+`BenchmarkPurge` in `test/hostcost`: one member with `GOMAXPROCS=4`, 20,000 accounts, and 2,000 writes/s from uniformly
+chosen accounts, whose latency is shown. `single` has 8 accounts of 48,000 records deleting from 2,048 connections.
+`batched` has 12 such accounts and 250 commits/s of 200 random deletes. Each row ran once for 8 s, on a shared machine
+with a load average of 35 to 85, and the client shared the host's six cores.
+
+| Version | Single: deletes/s | Others' p50, p99, ms | Batched: deletes/s | Others' p50, p99, ms |
+|---|---|---|---|---|
+| Before (no priority, and the costs before bdb6e41) | 6,400 | 282, 805 | 38,000 | 50, 128 |
+| A semaphore and `runtime.Gosched` (a33df27, with later tuning) | 10,800 | 103, 292 | 50,000 | 10, 67 |
+| **A round per poll of the network** (093d3cd) | 9,800 | 28, 166 | 50,000 | 11, 89 |
+| The same, with its data in memory | 13,800 | 17, 164 | 50,000 | 2.3, 56 |
+
+Both designs keep a decaying count of each account's records. An account above 16 in about 10 s waits in a queue, by a
+deadline that is 200 ms later for each doubling of that count. So less busy accounts overtake it, and it cannot starve.
+Other accounts never enter the queue.
+
+Priority only works if the backlog is in that queue. I expected yielding to put it there. But while any goroutine is
+runnable, the runtime polls the network only every 10 ms, for 128 connections, and the total was 12,800 requests/s: the
+backlog was in the kernel's list of ready connections. The queue now admits 8 commits per processor, and then waits for a
+pipe of its own to come through that same list.
+
+The batched purge gained mostly from cheaper commits, not from priority. The host used 3.2 to 3.6 cores, which is 10 to
+12 ms per commit of 200 deletes after subtracting the other writes, including the compaction of the load before it.
+Before, 3.3 cores gave about 13 ms. Its profile is flat: building 35%, compaction 16%, the node cache and rows 10%, applying 9%.
+
+## What remains
+
+- A single delete is a whole commit, so 50,000/s needs about 16 cores of hosts. Merging requests into one commit would
+  change what the client asked for, and was not tried.
+- The p99 of other accounts is still above 150 ms in the single purge. The window includes 2,048 new connections and
+  cold trees; I did not separate them.
+- The queue orders CPU time only. If the disk or the network between members is the limit, all accounts still wait
+  together in the Raft log's 64 MiB.
