@@ -2,20 +2,16 @@ package hostcost
 
 import (
 	"context"
-	"crypto/sha256"
 	"flag"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"mumble.social/mumble/internal/firehose"
-	"mumble.social/mumble/internal/signing"
+	"mumble.social/mumble/internal/signing/signingtest"
 )
 
 const connectionCount = 256
@@ -157,7 +153,9 @@ func (n *network) measureCost() {
 	startCount, startBytes := n.frameCount.Load(), n.frameBytes.Load()
 	var samples []float64
 	for time.Since(startedAt) < *duration {
-		samples = append(samples, n.measureVerification())
+		sample, err := signingtest.MeasureVerification()
+		n.check(err)
+		samples = append(samples, sample)
 		time.Sleep(time.Second)
 	}
 	commitCount, seconds := float64(n.frameCount.Load()-startCount), time.Since(startedAt).Seconds()
@@ -170,22 +168,4 @@ func (n *network) measureCost() {
 	n.ReportMetric(commitCount/seconds, "commits/s")
 	n.ReportMetric(frameBytes/commitCount, "B/frame")
 	n.ReportMetric(n.sumMetric(n.Context(), "process_resident_memory_bytes")/(1<<20), "resident-MiB")
-}
-
-// measureVerification returns the CPU microseconds of one libsecp256k1 verification, with warm caches.
-func (n *network) measureVerification() float64 {
-	const verificationCount = 300
-	key, digest := signing.GenerateK256(), sha256.Sum256(nil)
-	signature, err := key.Sign(digest)
-	n.check(err)
-	public := key.Public()
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	var start, end unix.Timespec
-	n.check(unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &start))
-	for range verificationCount {
-		n.check(public.Verify(digest, signature))
-	}
-	n.check(unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &end))
-	return float64(end.Nano()-start.Nano()) / 1000 / verificationCount
 }
