@@ -60,6 +60,21 @@ Each row below is one run, so differences under a tenth mean nothing.
 | At most four committing goroutines (03bdd1e; six since 187f5ad), with raised priority from here on | 23.9 s, 23.5 s | 180, 187 |
 | Bundles (cc4df1f; see `view-backfill.md`) | 21.4 s; 17.4 s with the store in memory | 164; 151 |
 
+## The workloads
+
+One run each, with the data in memory and no wrong answer.
+
+| Workload | Version | Conditions | Result |
+|---|---|---|---|
+| `backfill.yaml` | 2ec83f5 | 32 idle cores for all nodes | 996,000 records/s |
+| `backfill.yaml` | 2ec83f5 | 16 idle cores for all nodes, the 10 hosts included | 806,000 records/s |
+| `catch-up-short.yaml` | 2ec83f5 | 32 cores, a quarter of them busy at the start | Ready 14.5 s after 90 s offline at 8,000 commits/s: 7.2 times real time, restart included |
+| `view-cost.yaml` | a0ecfaf | 6 cores for all nodes; a million accounts, frames of 3.9 KB, one relay | 172 µs per commit, which is 2.6 to 3.5 V with V measured at 66, 49 and 51 µs just afterwards |
+
+So the contention of the shared machine cost the alternating runs above more than a third, or their disk and their four hosts did. The 20 minutes of `catch-up.yaml` were not run, so compaction over a backlog of
+10 million commits is not measured. Frames of 5 KB would add about 10 µs, by extrapolation from the engine's share. The goal of 1.8 V is missed: in a profile of the catch-up with a million accounts, no part
+dominates. Reading and verifying frames took 17%, cold reads of heads and identities 19%, compaction 12%, the writers 9% and the memtable 8%.
+
 ## What failed
 
 - **16 goroutines inserting into one memtable** spent 17% of the process's time in allocating nodes. They take adjacent nodes from one arena, so we suppose

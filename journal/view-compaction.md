@@ -49,6 +49,18 @@ two to four saves only a sixth of the write amplification of a 1 GB store, so we
 The view now keeps up, and compaction took 0.75 cores in the first of these runs. **The read p99 still missed its target.** By intervals of 10 s it was 92, 27, 13 and
 11 ms, so the miss comes from the start of the purge, when the hosts' write p99 also rose from 6 to 104 ms and the whole machine was 94% busy. We did not separate the view's share of that.
 
+The full workload (two views, 20,000 reads/s, 60 s), with its data in memory:
+
+| Version | Other work on the machine | Deletes p50 / p99, ms | Drain | Read p99 before / during | Write p99 before / during |
+|---|---|---|---|---|---|
+| 900ba06 | About 10 cores | 18,350 / 53,412 | 17.1 s | 10.8 / 303 | 6.9 / 204 |
+| 2ec83f5, which commits the changes of long lists on several goroutines; a purge of 40 s | Unknown; the machine was 92% busy | 195 / 3,236 | 0.03 s | 7.9 / 102 | not recorded |
+| 2ec83f5 | About 4 cores at the start | 101 / 261 | 0.08 s | 4.7 / 23.4 | 2.6 / 17.9 |
+
+The other work differed, so these do not isolate that change. In the last run the deletes meet their goal of 500 ms, and the read p99 misses its limit of 20 ms by 3.4.
+The purge adds 2.8 cores to each view, or 55 µs per delete. By a profile of the second run, a delete costs 21 µs to read and decode its record, and at most 15 to verify, 15 in compactions and 10 in
+the memtable; those three include the likes beside it. The hosts' write p99 rises with the views' read p99, which suggests that threads wait for the shared machine. Fewer workers for the reads were not tried.
+
 ## Restarts
 
 We had blamed log replay. Replay took about 2 s, as it is meant to. The rest had two other causes:
