@@ -190,3 +190,16 @@ func TestRepeatedIngestionHasTheSameResult(t *testing.T) {
 		checkError(t, errors.Join(tx.close(), r.closeFiles()))
 	}
 }
+
+func TestIngestedDeletionHidesTheKeyOfAnEarlierTable(t *testing.T) {
+	t.Parallel()
+	r, err := openReplica(vfs.NewMem(), "/replica", Config{}.applyDefaults(""), slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	checkError(t, err)
+	tx, key := newTransaction(r, r.initial.Position), []byte("key")
+	checkError(t, tx.IngestTable(nil, func(table store.Writer) error { return table.Set(key, []byte("value")) }))
+	checkError(t, tx.IngestTable(nil, func(table store.Writer) error { return table.Delete(key) }))
+	checkError(t, store.Scan(r.db, store.PrefixBounds(key), func(_, value []byte) error {
+		return fmt.Errorf("the deleted key has the value %q", value)
+	}))
+	checkError(t, errors.Join(tx.close(), r.closeFiles()))
+}

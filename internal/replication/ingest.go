@@ -47,5 +47,8 @@ func (r *replica) createStagedTable() (path string, _ *sstable.Writer, _ error) 
 		return "", nil, err
 	}
 	options := store.NewPebbleOptions(r.storeOptions)
-	return path, sstable.NewWriter(objstorageprovider.NewFileWritable(file), options.MakeWriterOptions(len(options.Levels)-1, r.db.TableFormat())), nil
+	writerOptions := options.MakeWriterOptions(len(options.Levels)-1, r.db.TableFormat())
+	// The table can land above older rows. Readers would skip the deletions of a table that is marked as the lowest.
+	writerOptions.WritingToLowestLevel = false
+	return path, sstable.NewWriter(objstorageprovider.NewFileWritable(file), writerOptions), nil
 }
