@@ -86,3 +86,7 @@ that was not measured.
 
 Two things failed at first. Pebble reports a compaction that an ingestion cancels as a background error, which stopped the view (d3cba5e). And the deleted bundles stayed on disk in
 an idle store, at 189 to 247 bytes per like instead of 129, so they are now compacted at publication (5db658d).
+
+A third failure gave wrong answers, and an independent check with very small tables found it. Pebble's writer options for the last level mark every deletion as obsolete, so
+readers skipped the deletions in a bucket's second table, and a list kept entries that were removed during the backfill. It needed a bucket above 64 MiB, and a057a6d fixed it. Our model test had missed it
+because it imitates ingestion with batches. A test now ingests overlapping tables with deletions into a real store.

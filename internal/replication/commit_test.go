@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"mumble.social/mumble/internal/parallel"
 	"mumble.social/mumble/internal/store"
 )
 
@@ -201,5 +202,34 @@ func TestIngestedDeletionHidesTheKeyOfAnEarlierTable(t *testing.T) {
 	checkError(t, store.Scan(r.db, store.PrefixBounds(key), func(_, value []byte) error {
 		return fmt.Errorf("the deleted key has the value %q", value)
 	}))
+	checkError(t, errors.Join(tx.close(), r.closeFiles()))
+}
+
+func TestConcurrentIngestionsSetAndDeleteKeys(t *testing.T) {
+	t.Parallel()
+	const rangeCount, tablesPerRange, keysPerTable = 8, 8, 12
+	config := Config{TuneStore: func(options *pebble.Options) { options.Experimental.IngestSplit = func() bool { return true } }}
+	r, err := openReplica(vfs.NewMem(), "/replica", config.applyDefaults(""), slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	checkError(t, err)
+	tx, expected := newTransaction(r, r.initial.Position), openTestStore(t, vfs.NewMem())
+	checkError(t, parallel.Run(rangeCount, func(index int) (err error) {
+		random, replaced := rand.New(rand.NewPCG(1, uint64(index))), &pebble.KeyRange{Start: []byte{'e', byte(index)}, End: []byte{'e', byte(index + 1)}}
+		for range tablesPerRange {
+			firstKey := random.IntN(2 * keysPerTable)
+			err = errors.Join(err, tx.IngestTable(replaced, func(table store.Writer) (err error) {
+				for number := range keysPerTable {
+					if key := []byte{'e', byte(index), byte(firstKey + number)}; random.IntN(2) == 0 {
+						err = errors.Join(err, table.Set(key, nil), expected.Set(key, nil, pebble.NoSync))
+					} else {
+						err = errors.Join(err, table.Delete(key), expected.Delete(key, pebble.NoSync))
+					}
+				}
+				return err
+			}))
+			replaced = nil
+		}
+		return err
+	}))
+	requireSameRows(t, r.db, expected)
 	checkError(t, errors.Join(tx.close(), r.closeFiles()))
 }
