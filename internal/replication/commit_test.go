@@ -198,7 +198,9 @@ func TestIngestedDeletionHidesTheKeyOfAnEarlierTable(t *testing.T) {
 	checkError(t, err)
 	tx, key := newTransaction(r, r.initial.Position), []byte("key")
 	checkError(t, tx.IngestTable(nil, func(table store.Writer) error { return table.Set(key, []byte("value")) }))
-	checkError(t, tx.IngestTable(nil, func(table store.Writer) error { return table.Delete(key) }))
+	checkError(t, tx.IngestTable(nil, func(table store.Writer) error {
+		return errors.Join(table.Set([]byte("first"), nil), table.Delete(key)) // Pebble never marks a table's first key as obsolete.
+	}))
 	checkError(t, store.Scan(r.db, store.PrefixBounds(key), func(_, value []byte) error {
 		return fmt.Errorf("the deleted key has the value %q", value)
 	}))
