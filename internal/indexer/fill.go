@@ -71,6 +71,12 @@ func (x *Indexer) openFillSnapshot(ctx context.Context, minPosition viewstate.Fe
 	return x.openServedSnapshot(minPosition)
 }
 
+// openServedState implements fillcache.OpenFunc.
+func (x *Indexer) openServedState() (fillcache.Snapshot, viewstate.FeedPosition, error) {
+	snapshot, err := x.openServedSnapshot(viewstate.FeedPosition{})
+	return snapshot, snapshot.position, err
+}
+
 // waitForOffset returns when this member has applied offset, or after localCatchUpTimeout.
 func (x *Indexer) waitForOffset(ctx context.Context, offset int64) {
 	events := x.group.Events()

@@ -145,7 +145,7 @@ func (x *Indexer) Run(ctx context.Context) error {
 	tasks.Go(func() error { return x.machine.ReclaimDeferred(ctx, x.getStore()) })
 	tasks.Go(func() error { return x.group.Lead(ctx, x.leadTerm) })
 	if x.config.Replication.Secret != "" {
-		tasks.Go(func() error { return x.fillCache.Run(ctx, x.group.Reader(), x.loadServedPosition) })
+		tasks.Go(func() error { return x.fillCache.Run(ctx, x.openServedState) })
 	}
 	if len(x.config.Replication.Members) > 0 {
 		tasks.Go(func() error { return x.pollLeaderProgress(ctx) })

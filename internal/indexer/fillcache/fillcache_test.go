@@ -132,10 +132,14 @@ func TestFilterAnswersOnlyForListsWithoutEntries(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer db.Close()
-	getPosition := func() (viewstate.FeedPosition, error) {
-		return viewstate.FeedPosition{FeedID: s.feedID, Offset: int64(len(s.keys))}, nil
+	open := func() (Snapshot, viewstate.FeedPosition, error) {
+		return db.NewSnapshot(), viewstate.FeedPosition{FeedID: s.feedID, Offset: int64(len(s.keys))}, nil
 	}
-	if err := s.cache.buildFilter(t.Context(), db, getPosition); err != nil {
+	start, err := s.cache.scanBuckets(t.Context(), open, 0, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := s.cache.buildFilter(t.Context(), open, start); err != nil {
 		t.Fatal(err)
 	}
 	s.addEntries("a")
