@@ -1,4 +1,4 @@
-# 250,000 reads/s from one view beside 8,000 commits/s, on the network of topology.yaml, from 20 load generators.
+# 250,000 reads/s from one view beside 8,000 commits/s, on the network of topology.yaml, from 32 load generators.
 # The caches fill during the first three minutes. Stop machines after the fourth to measure recovery.
 name: scale-out
 seed: 1
