@@ -3,6 +3,7 @@ package command
 import (
 	"context"
 	"math"
+	"os"
 	"runtime/debug"
 
 	"github.com/urfave/cli/v3"
@@ -78,18 +79,22 @@ func runView(ctx context.Context, command *cli.Command) error {
 			return newUsageError("--group-secret-file: %w", err)
 		}
 	}
-	prepareViewHeap(config)
+	prepareViewHeap(ctx, config)
 	return runDaemon(ctx, command, func(node *daemon.Node) (daemon.Service, error) { return view.Open(node, config) })
 }
 
 // prepareViewHeap sets the process-wide memory options of a view. The heap of a query node is its
 // cache and its bounded queues, so it also gets a limit, unless GOMEMLIMIT has set one; the garbage
-// collector would otherwise let it grow to twice that size.
-func prepareViewHeap(config view.Config) {
-	const queueBytes = 512 << 20
+// collector would otherwise let it grow to twice that size. Below that limit it collects rarely, unless GOGC
+// is set, because reads are slow while the cache is marked. See journal/scale-out.md.
+func prepareViewHeap(ctx context.Context, config view.Config) {
+	const queueBytes, queryNodeGCPercent = 512 << 20, 800
 	heapBytes := config.CacheBytes/2*3 + queueBytes
-	hugepage.ReserveHeap(heapBytes)
+	go hugepage.ReserveHeap(heapBytes).Prefault(ctx)
 	if len(config.IndexerURLs) > 0 && debug.SetMemoryLimit(-1) == math.MaxInt64 {
 		debug.SetMemoryLimit(heapBytes)
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(queryNodeGCPercent)
+		}
 	}
 }

@@ -4,3 +4,8 @@ import "golang.org/x/sys/unix"
 
 // advise ignores errors: a kernel without transparent huge pages just keeps small ones.
 func advise(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
+
+// populate changes no content. It ignores errors: before Linux 5.14, pages fault at their first use instead.
+func populate(address, byteCount uintptr) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, byteCount, unix.MADV_POPULATE_WRITE)
+}

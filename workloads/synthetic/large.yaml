@@ -1,10 +1,10 @@
-# One view of 30 million accounts, for `mumble bench synthetic` on 52 machines: 16 generators, 32 partitions and
+# One view of 30 million accounts, for `mumble bench synthetic` on 52 machines: 12 generators, 32 partitions and
 # 4 query nodes. The first three generators, which also run the directory and the relays, and the query nodes have
 # 8 cores and 32 GiB. The others have 4 cores, 16 GiB and 15 GB of disk.
 name: synthetic-large
 seed: 1
 topology:
-  hosts: 16
+  hosts: 12
   relays: 2
   viewPartitions: 32
   viewQueryNodes: 4
@@ -13,7 +13,7 @@ topology:
     indexer: [--cache-bytes, 5GiB, --app, following]
     view: [--cache-bytes, 12GiB, --app, following]
   placement:
-    - {nodes: ["directory-*", "host-*", "relay-*"], machines: 16}
+    - {nodes: ["directory-*", "host-*", "relay-*"], machines: 12}
     - {nodes: ["view-0-indexer-*"], machines: 32}
     - {nodes: ["view-0-query-*"], machines: 4}
 dataset: {accounts: 30000000, meanFollows: 60, followers: 8000000}
