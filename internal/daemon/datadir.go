@@ -13,7 +13,7 @@ import (
 )
 
 // FormatVersion is the version of everything stored in a data directory.
-const FormatVersion = 1
+const FormatVersion = 2
 
 const formatFileName = "format.json"
 
