@@ -18,7 +18,7 @@ Local figures are from one run each, on 4 cores of a 32-core machine whose load 
 | Relays | Generated. They merge the hosts' streams without verification. A real relay has no partitions, and would need 30 million identities and heads on one machine: at the 100 µs per identity that an indexer took here, 50 core-minutes before the heads (calculated). |
 | Writes | Calls inside the hosts. Freshness therefore lacks a real host's and relay's fsync and verification. |
 
-The hosts are 16 and equally large, so the run says nothing about 400 hosts or their skew. Repositories have 63.5 records on
+The hosts are few and equally large, so the run says nothing about 400 hosts or their skew. Repositories have 63.5 records on
 average and at most about 700, and no likes before the run.
 
 ## Choices
