@@ -64,7 +64,25 @@ The likely cause is that the two remaining members had no capacity for the third
 Both targets were missed narrowly. Query nodes used 2.7 of their 8 cores, but their tunnel thread was 63% busy, so more and smaller machines
 suit this network. After the leader was destroyed, commits were visible again after 5.5 s, and reads were slow for 6 s. We guessed that the new leader
 had to update its identity mirror. It was zeroing an 858 MB head cache, on a machine where the first touch of a page is slow; the cache now grows on demand (58d87f1).
-The hosts' remaining stalls of 240 to 620 ms had a related cause: see [host-cost-per-commit](host-cost-per-commit.md).
+The hosts' remaining stalls of 240 to 620 ms had a related cause: see [write-stalls](write-stalls.md).
+
+**Later runs.** None had a wrong answer or a failed read in a measured window, and none met the target of 50 ms.
+
+| Commit | Query nodes | Load generators | Read p50, p99 at 260,000 reads/s | Slowest second after the leader's loss: freshness; reads |
+|---|---|---|---|---|
+| d0c544e | 32 of 5 cores, with CUBIC | 20 | p99 of 250 to 400 ms; ended early | |
+| d0c544e | 46 of 5 cores, 31 of them warm | 20 | 12 ms, 61 ms | 701 ms; 111 ms |
+| 1c3c731 | 28 of 8 cores | 32 | p99 of 47 to 68 ms per 10 s, on one generator; ended early | |
+| 1c3c731 with the heap changes of 1cba03f | The same, restarted; measured after 130 s instead of 180 | 31 of 32 reports | 8 ms, 52 ms | 901 ms; 85 ms |
+| The same, directly afterwards | 27, warm; 15 s of warm-up at the full rate | 31 of 32 reports | 7 ms, 74 ms | |
+
+- **Smaller machines were a wrong guess.** The tunnel and its kernel work take about 1.5 cores beside the process, so 5 cores were 78% busy and reads queued. One machine also lost 58% of its time to the hypervisor.
+- **Recovery now meets its target.** The loss of a query node or a mirror was no larger than the noise between seconds.
+- **Garbage collection set part of the tail.** On one query node the mean latency was 4 to 6 ms in ten consecutive seconds, and 27 ms in the one with a collection; the heap grew in the two before it.
+  A query node now collects at nine times its live heap or at its memory limit, and a goroutine faults pages in ahead of the heap. The two were not measured apart, and the
+  runs before and after differ in the warm-up, so the gain of about 7 ms is an indication only.
+- **The rest is misses.** 16% of reads still waited for a fill in the fourth minute, and a fill takes 3 to 10 ms through the busy tunnel. The p99 falls as the caches fill: it was 37 to 45 ms in
+  the last 15 s of the fourth run. The fifth was meant to measure that state, but new sessions and connections at the full rate made its first 20 s slow.
 
 ## Scaling of reads
 
@@ -105,6 +123,15 @@ mean of all four. A single core's rate varies more between machines than scaling
 
 Stored data falls at least in proportion; the larger stores had compactions pending. Memory does not at this size: it is
 what the configured caches and queues reach, about 500 MB of which does not depend on the data.
+
+With `mumble bench synthetic` (d0c544e), 600,000 accounts, 38 million records and 8,000 commits/s, on machines of 4 cores, and with 4 GiB of cache divided among the partitions:
+
+| Partitions | Peak memory per indexer | Disk per indexer, at the end | Backfill |
+|---|---|---|---|
+| 1 | 6.7 GB | 4.2 GB | 188,000 records/s |
+| 8 | 1.0-1.1 GB | 0.63 GB (mean) | 754,000 records/s, from two generators |
+
+Memory falls 6.4 times and disk 6.7 times for eight times the partitions.
 
 ## Full-size fault workloads on one 8-core machine
 
@@ -153,6 +180,20 @@ One load generator was up to 69 ms late at p99, so the other three are the bette
 **The replay failed its threshold.** The one connection from the second relay to its lying proxy carried only 40 MB/s, against 135 for the first, so
 that stream fell 100 s behind in the random purge and stayed there. During the replay no relay had current commits, and the view fetched them from the hosts:
 90,000 requests, and a constant freshness of 815 ms once it had switched. The connection used BBR; why it was slow is unknown.
+
+**Again (d0c544e), with CUBIC and smaller machines:** 6 cores instead of 8 for relays, indexers and query nodes, and 4 instead of 6 for the proxies. There was no wrong answer or violation.
+
+| Window | Deletes p50, p99 | Read p99 | Freshness p99 |
+|---|---|---|---|
+| Before | | 25 ms | 83 ms |
+| Contiguous | 64 ms, 113 ms | 29 ms | 103 ms |
+| Random | **3.4 s, 8.4 s** | 38 ms | **8.4 s** |
+| Takedowns | 97 ms, 149 ms | 26 ms | 104 ms |
+| Replay of 1,043,000 events; 932 fetches for 1,065 damaged repositories, all repaired 10 s after the fault | | 20 ms | 100 ms |
+| Migration, first post after 139 ms | | 21 ms | 92 ms |
+
+The replay passed and **the random purge failed**, so no single run has passed everything. Each relay and proxy moved 190 MB/s, close to the tunnel's limit, and other accounts waited as long as the
+deletes, which points to the stream and not to the indexers. We did not keep the nodes' metrics, so that is not confirmed. A stream is one ordered connection: when its link is full, nothing can overtake a purge.
 
 **One delete per commit (66b59b2).** 3 hosts and 3 relays of 4 cores, 3 views of 8 cores, and one load generator, beside 8,000 commits/s and 3,000 reads/s.
 Of 50,000 deletes/s offered, 10,336/s were acknowledged, and the views had them all 18.1 s after the end. Other writes fell to about 3,800/s, with timeouts.
