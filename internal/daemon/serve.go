@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mumble.social/mumble/internal/fastconn"
 	"mumble.social/mumble/internal/xrpc"
 )
 
@@ -17,6 +18,8 @@ const (
 	shutdownTimeout = 5 * time.Second
 	// firstRequestTimeout is how long shutdown waits for a new connection's first request.
 	firstRequestTimeout = 500 * time.Millisecond
+	// sendTimeout is how long a client that does not read can delay the response to a frequent procedure.
+	sendTimeout = time.Minute
 )
 
 // serve runs the service and its HTTP server. Shutdown proceeds in the order
@@ -27,8 +30,10 @@ func serve(ctx context.Context, node *Node, service Service, listener net.Listen
 	defer cancelService()
 	handler := &joinedHandler{next: node.Router}
 	unused := new(unusedConnections)
+	posts := fastconn.NewServer(fastconn.Config{SendTimeout: sendTimeout})
 	server := &http.Server{
-		Handler:           handler,
+		Handler:           posts.AdoptPosts(handler, node.Router.ListFrequentPaths()),
+		ConnContext:       fastconn.AddPostCounter,
 		ConnState:         unused.track,
 		BaseContext:       func(net.Listener) context.Context { return serviceCtx },
 		ReadHeaderTimeout: 10 * time.Second,
@@ -58,6 +63,7 @@ func serve(ctx context.Context, node *Node, service Service, listener net.Listen
 		close(stopping)
 		shutdownCtx, cancel := context.WithTimeout(serviceCtx, shutdownTimeout)
 		closer := time.AfterFunc(firstRequestTimeout, unused.closeAll)
+		posts.Drain(shutdownCtx)
 		_ = server.Shutdown(shutdownCtx) // Requests that outlast the timeout are canceled below.
 		closer.Stop()
 		cancel()

@@ -13,9 +13,9 @@ import (
 
 	"mumble.social/mumble/internal/daemon"
 	"mumble.social/mumble/internal/daemon/daemontest"
+	"mumble.social/mumble/internal/fastconn"
 	"mumble.social/mumble/internal/hugepage"
 	"mumble.social/mumble/internal/query/endpoint"
-	"mumble.social/mumble/internal/query/fastconn"
 	"mumble.social/mumble/internal/servicetoken"
 	"mumble.social/mumble/internal/viewstate"
 )

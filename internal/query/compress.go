@@ -9,7 +9,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
-	"mumble.social/mumble/internal/query/fastconn"
+	"mumble.social/mumble/internal/fastconn"
 )
 
 // minCompressedBytes is the size below which a response fits in a few packets either way.

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 
 	"mumble.social/mumble/internal/bsky"
-	"mumble.social/mumble/internal/query/fastconn"
+	"mumble.social/mumble/internal/fastconn"
 	"mumble.social/mumble/internal/query/querytest"
 	"mumble.social/mumble/internal/viewstate"
 )

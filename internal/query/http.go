@@ -6,8 +6,8 @@ import (
 	"strconv"
 	"time"
 
+	"mumble.social/mumble/internal/fastconn"
 	"mumble.social/mumble/internal/query/endpoint"
-	"mumble.social/mumble/internal/query/fastconn"
 	"mumble.social/mumble/internal/xrpc"
 )
 

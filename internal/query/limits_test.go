@@ -14,8 +14,8 @@ import (
 
 	"mumble.social/mumble/internal/bsky"
 	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/fastconn"
 	"mumble.social/mumble/internal/query/endpoint"
-	"mumble.social/mumble/internal/query/fastconn"
 	"mumble.social/mumble/internal/query/querytest"
 	"mumble.social/mumble/internal/xrpc"
 )

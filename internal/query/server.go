@@ -17,11 +17,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/fastconn"
 	"mumble.social/mumble/internal/query/admission"
 	"mumble.social/mumble/internal/query/apphost"
 	"mumble.social/mumble/internal/query/cache"
 	"mumble.social/mumble/internal/query/endpoint"
-	"mumble.social/mumble/internal/query/fastconn"
 	"mumble.social/mumble/internal/viewstate"
 )
 

@@ -33,6 +33,8 @@ type Router struct {
 	fallback   HandlerFunc
 	mux        *http.ServeMux
 	middleware []func(http.Header)
+
+	frequentPaths []string
 }
 
 // NewRouter returns an empty router that logs internal errors to logger.
@@ -49,6 +51,16 @@ func (router *Router) Query(nsid string, handler HandlerFunc) {
 func (router *Router) Procedure(nsid string, handler HandlerFunc) {
 	router.routes[nsid] = route{http.MethodPost, handler}
 }
+
+// FrequentProcedure is Procedure for a handler that the server may call outside net/http, which costs less. Its
+// response is then buffered whole, and the request's context does not end when the client disconnects.
+func (router *Router) FrequentProcedure(nsid string, handler HandlerFunc) {
+	router.Procedure(nsid, handler)
+	router.frequentPaths = append(router.frequentPaths, PathPrefix+nsid)
+}
+
+// ListFrequentPaths returns the paths that FrequentProcedure has registered.
+func (router *Router) ListFrequentPaths() []string { return router.frequentPaths }
 
 // Fallback sets the handler of NSIDs that are not registered.
 func (router *Router) Fallback(handler HandlerFunc) {

@@ -44,7 +44,7 @@ func Register(b *backend.Backend) {
 		"com.atproto.repo.deleteRecord": s.deleteRecord,
 		"com.atproto.repo.applyWrites":  s.applyWrites,
 	} {
-		b.Router.Procedure(nsid, b.Store.ServeWrite(limit(b.Authenticate(reserveMemory(largeBodies, handler)))))
+		b.Router.FrequentProcedure(nsid, b.Store.ServeWrite(limit(b.Authenticate(reserveMemory(largeBodies, handler)))))
 	}
 	b.Router.Query("com.atproto.repo.getRecord", b.Store.ServeRead(s.getRecord))
 	b.Router.Query("com.atproto.repo.listRecords", b.Store.ServeRead(s.listRecords))

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// maxHeadBytes is the size of the largest request head that is served here.
+	// maxHeadBytes is the size of the largest request head that is served here. For a POST it includes the body.
 	maxHeadBytes = 4096
 	// maxCopiedBodyBytes is the size of the largest body that is sent in one write with its head.
 	maxCopiedBodyBytes = 256 << 10
@@ -44,6 +44,7 @@ type connection struct {
 	response    fasthttp.ResponseHeader
 	deadlinesAt time.Time // When the deadlines were last set.
 	mustClose   atomic.Bool
+	post        *postExchange // Nil if the connection was adopted at a read.
 }
 
 func newConnection(server *Server, owner *http.Server, socket net.Conn, buffered *bufio.Reader) *connection {
@@ -104,17 +105,29 @@ func (c *connection) parseRequest() Handler {
 	codec.head.Reset(c.unread[:headLength])
 	codec.buffered.Reset(&codec.head)
 	header := &codec.request
-	if header.Read(codec.buffered) != nil || !header.IsGet() || !header.IsHTTP11() || header.ConnectionClose() || len(header.Host()) == 0 {
+	if header.Read(codec.buffered) != nil || !header.IsHTTP11() || header.ConnectionClose() || len(header.Host()) == 0 {
 		return nil
 	}
+	if c.post != nil {
+		return c.parsePost(header, headLength)
+	}
+	return c.parseRead(header, headLength)
+}
+
+// parseRead is the part of parseRequest that is specific to a GET request.
+func (c *connection) parseRead(header *fasthttp.RequestHeader, headLength int) Handler {
 	path, query, _ := bytes.Cut(header.RequestURI(), []byte("?"))
 	handler := c.server.routes[string(path)]
-	if handler == nil || bytes.ContainsAny(query, " \t#") || !c.copyHeaders(header) {
+	if handler == nil || !header.IsGet() || bytes.ContainsAny(query, " \t#") || !c.copyHeaders(header) {
 		return nil
 	}
 	c.request.RawQuery = string(query)
-	c.unread = c.unread[:copy(c.unread, c.unread[headLength:])]
+	c.discardBytes(headLength)
 	return handler
+}
+
+func (c *connection) discardBytes(byteCount int) {
+	c.unread = c.unread[:copy(c.unread, c.unread[byteCount:])]
 }
 
 // isPlainHead reports whether a head is printable ASCII in lines that end with CRLF, and whether
@@ -145,12 +158,12 @@ func (c *connection) copyHeaders(header *fasthttp.RequestHeader) bool {
 	c.request.HeaderValues = [MaxHeaderNames]string{}
 	for name, value := range header.AllInOrder() {
 		switch string(name) {
-		case "Content-Length", "Transfer-Encoding", "Expect", "Upgrade", "Origin":
+		case "Content-Length", "Origin":
 			isSupported = false
-		case "Connection":
-			isSupported = isSupported && bytes.EqualFold(value, []byte("keep-alive"))
 		case "Host":
 			hostCount++
+		default:
+			isSupported = isSupported && !changesProtocol(name, value)
 		}
 		if index := slices.Index(c.server.config.HeaderNames, string(name)); index >= 0 {
 			isSupported = isSupported && c.request.HeaderValues[index] == ""
@@ -160,12 +173,28 @@ func (c *connection) copyHeaders(header *fasthttp.RequestHeader) bool {
 	return isSupported && hostCount == 1
 }
 
+// changesProtocol reports whether a header changes the framing of the request, or the state of the connection.
+func changesProtocol(name, value []byte) bool {
+	switch string(name) {
+	case "Transfer-Encoding", "Trailer", "Expect", "Upgrade":
+		return true
+	case "Connection":
+		return !bytes.EqualFold(value, []byte("keep-alive"))
+	}
+	return false
+}
+
 func (c *connection) SetHeader(name string, value []byte) { c.response.SetBytesV(name, value) }
 
 func (c *connection) Send(status int, body []byte) {
+	c.response.SetContentType(jsonContentType)
+	c.writeResponse(status, body)
+}
+
+// writeResponse sends the headers in c.response, and resets them.
+func (c *connection) writeResponse(status int, body []byte) {
 	c.extendDeadlines()
 	c.response.SetStatusCode(status)
-	c.response.SetContentType(jsonContentType)
 	c.response.SetContentLength(len(body))
 	if c.mustClose.Load() {
 		c.response.SetConnectionClose()

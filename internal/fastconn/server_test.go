@@ -30,14 +30,21 @@ func startServer(t *testing.T) (*Server, net.Conn) {
 		response.Send(http.StatusOK, []byte(strings.TrimSpace(body)))
 	}))
 	mux.HandleFunc("/echo", func(w http.ResponseWriter, r *http.Request) { _, _ = io.Copy(w, r.Body) })
-	listener := httptest.NewServer(mux)
+	return server, dialHandler(t, mux)
+}
+
+// dialHandler starts a server of handler, and returns a connection to it.
+func dialHandler(t *testing.T, handler http.Handler) net.Conn {
+	listener := httptest.NewUnstartedServer(handler)
+	listener.Config.ConnContext = AddPostCounter
+	listener.Start()
 	t.Cleanup(listener.Close)
 	socket, err := net.Dial("tcp", listener.Listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { socket.Close() })
-	return server, socket
+	return socket
 }
 
 func readBody(t *testing.T, responses *bufio.Reader) string {

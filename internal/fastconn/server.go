@@ -1,10 +1,11 @@
-// Package fastconn serves the reads on a persistent connection with fasthttp's header codec and one
-// write per response, instead of net/http's goroutine handoffs, allocations and two writes. See
-// journal/read-http-path.md for the gain.
+// Package fastconn serves the reads or the small POST requests on a persistent connection with fasthttp's
+// header codec and one write per response, instead of net/http's goroutine handoffs, allocations and two
+// writes. See journal/read-http-path.md and journal/host-cost-per-commit.md for the gain.
 //
-// A connection starts in net/http, and is adopted at its first plain read. At the first request of
-// any other kind, or one that is malformed, it is given back with its unread bytes. So net/http
-// still handles every request body, upgrade and protocol error. Each connection has one goroutine.
+// A connection starts in net/http, and is adopted at its first plain read, or after a run of small POST
+// requests. At the first request of any other kind, or one that is malformed or incomplete, it is given
+// back with its unread bytes. So net/http still handles every large or chunked body, upgrade and protocol
+// error. Each connection has one goroutine.
 package fastconn
 
 import (
@@ -68,7 +69,12 @@ func (s *Server) AddRoute(path string, handler Handler) http.Handler {
 	s.routes[path] = handler
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		request := convertRequest(r, s.config.HeaderNames)
-		adopted := s.adopt(w, r)
+		var adopted *connection
+		// A browser stays in net/http, because the router adds its CORS headers, and because it
+		// alternates between reads and other requests.
+		if r.ContentLength == 0 && r.Header["Origin"] == nil {
+			adopted = s.adopt(w, r)
+		}
 		if adopted == nil {
 			handler(r.Context(), &request, standardWriter{w, s.config.SendTimeout})
 			return
@@ -78,10 +84,9 @@ func (s *Server) AddRoute(path string, handler Handler) http.Handler {
 	})
 }
 
-// adopt returns nil if the connection must stay in net/http. That of a browser does, because the
-// router adds its CORS headers, and because it alternates between reads and other requests.
+// adopt returns nil if the connection must stay in net/http. The body of r must have been read.
 func (s *Server) adopt(w http.ResponseWriter, r *http.Request) *connection {
-	if r.Proto != "HTTP/1.1" || r.Close || r.ContentLength != 0 || r.Header["Origin"] != nil {
+	if r.Proto != "HTTP/1.1" || r.Close {
 		return nil
 	}
 	s.mu.Lock()
