@@ -73,11 +73,11 @@ func (x *exchange) release() {
 // respond produces the response. The revisions are set even if it returns an error.
 func (x *exchange) respond(ctx context.Context) error {
 	err := x.parseAndRespond(ctx)
-	if err == nil {
-		err = x.beginSending(cap(x.call.Body))
-	}
 	if x.identityAge < 0 {
 		x.identityAge = x.server.cache.IdentityAge()
+	}
+	if err == nil {
+		err = x.beginSending(cap(x.call.Body))
 	}
 	if errors.Is(err, viewstate.ErrUnavailable) {
 		return x.server.describeUnavailability(err)

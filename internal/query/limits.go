@@ -2,6 +2,7 @@ package query
 
 import (
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -31,8 +32,10 @@ const (
 
 // limits bounds the resources that reads use.
 type limits struct {
-	running, filling      *admission.Gate
-	waiting, sendingBytes *semaphore.Weighted
+	running, filling *admission.Gate
+	waiting          *semaphore.Weighted
+	// sendingBytes has no mutex, because responses that queued for one to release their bytes would fill the limit.
+	sendingBytes *atomic.Int64
 }
 
 func newLimits(backlog *admission.BacklogProbe, cacheBytes int64) limits {
@@ -45,7 +48,7 @@ func newLimits(backlog *admission.BacklogProbe, cacheBytes int64) limits {
 		}),
 		filling:      admission.NewGate(admission.Config{Concurrency: fillingReads, MaxWaiters: maxQueuedReads, Timeout: queueTimeout}),
 		waiting:      semaphore.NewWeighted(maxWaitingReads),
-		sendingBytes: semaphore.NewWeighted(maxSendingBytes),
+		sendingBytes: new(atomic.Int64),
 	}
 }
 
@@ -94,7 +97,8 @@ func (p *permits) beginWaiting() error {
 }
 
 func (p *permits) beginSending(byteCount int) error {
-	if !p.limits.sendingBytes.TryAcquire(int64(byteCount)) {
+	if p.limits.sendingBytes.Add(int64(byteCount)) > maxSendingBytes {
+		p.limits.sendingBytes.Add(-int64(byteCount))
 		return errTooManySlowClients
 	}
 	p.sendingBytes = int64(byteCount)
@@ -102,13 +106,11 @@ func (p *permits) beginSending(byteCount int) error {
 }
 
 func (p *permits) releaseAll() {
+	p.limits.sendingBytes.Add(-p.sendingBytes) // The other releases can block.
 	p.running.Release()
 	p.filling.Release()
 	if p.isWaiting {
 		p.limits.waiting.Release(1)
-	}
-	if p.sendingBytes > 0 {
-		p.limits.sendingBytes.Release(p.sendingBytes)
 	}
 	*p = permits{}
 }
