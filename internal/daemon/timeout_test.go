@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mumble.social/mumble/internal/pipetest"
 	"mumble.social/mumble/internal/xrpc"
 )
 
@@ -25,13 +26,13 @@ func TestRequestBodyTimeout(t *testing.T) {
 	for _, duration := range []time.Duration{timeout - time.Millisecond, timeout + time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			logger := slog.New(slog.DiscardHandler)
-			node, listener := &Node{Logger: logger, Router: xrpc.NewRouter(logger)}, newPipeListener()
+			node, listener := &Node{Logger: logger, Router: xrpc.NewRouter(logger)}, pipetest.NewListener()
 			node.Router.Procedure("test.example.write", func(_ http.ResponseWriter, r *http.Request) error {
 				_, err := xrpc.ReadBody(r, 1024)
 				return err
 			})
 			go func() { _ = serve(t.Context(), node, idleService{}, listener, make(chan struct{}), 0) }()
-			conn := listener.dial()
+			conn := listener.Dial()
 			defer conn.Close()
 			sent := make(chan struct{})
 			defer func() { <-sent }()

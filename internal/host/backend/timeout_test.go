@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mumble.social/mumble/internal/pipetest"
 	"mumble.social/mumble/internal/xrpc"
 )
 
@@ -21,12 +22,12 @@ var transferPauses = []time.Duration{time.Minute - time.Millisecond, time.Minute
 
 // connectToHandler serves handler at /transfer and returns a client connection.
 func connectToHandler(t *testing.T, handler xrpc.HandlerFunc) net.Conn {
-	router, listener := xrpc.NewRouter(slog.New(slog.DiscardHandler)), newPipeListener()
+	router, listener := xrpc.NewRouter(slog.New(slog.DiscardHandler)), pipetest.NewListener()
 	router.HandleFunc("/transfer", handler)
 	server := &http.Server{Handler: router, ReadTimeout: 5 * time.Minute}
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { _ = server.Close() })
-	return listener.dial()
+	return listener.Dial()
 }
 
 func TestUploadStallTimeout(t *testing.T) {
