@@ -14,13 +14,15 @@ Times are in milliseconds. "Check" is `mumble check` on the run's history.
 | 1, ended after 100 s | 13bc2d6 | 8,100 | 2,076, falling to 109 | no probe completed | 100 to 1,570 | never | 86 to 99% | no result |
 | 2 | about 77c2bea (uncommitted then) | 8,139 | 17,727 | 4,321 / 22,118 | 614 | never | 14.6% | P4 violated |
 | 3, nothing else running, longer warm-up | 4838f45 | 8,136 | 20,812 | 80 / 707 | 113 | 225 | 0.275% | no violation |
+| 4, with priority over other work | 1cba03f | 8,136 | 20,872 | 35 / 143 | 36 | 23 | 0 | no violation |
 
-No run had a wrong answer or a failed write. Run 3 meets the freshness target (the maximum was 2,212), and **still fails the workload's
+No run had a wrong answer or a failed write. Run 4 passes every threshold, on 23 cores; [read-overload.md](read-overload.md), [fill-cost.md](fill-cost.md), [write-stalls.md](write-stalls.md) and
+[view-compaction.md](view-compaction.md) have the changes before it. Run 3 met the freshness target (the maximum was 2,212), and **still failed the workload's
 limit of 0.01% failed reads**: 17,221 reads got 503, nearly all from the busiest view when sampled at 190 s, and half of all during the hot post. The likely cause, not
 confirmed, is that the admission queue serves the newest first in a burst, and refuses after 250 ms. It used 14.8 cores for views, 7.4 for hosts,
 2.9 for relays and 2.5 for the generator, and 36 GB of memory.
 
-![Latency over time in run 3](../docs/images/peak.svg)
+![Latency over time in run 4](../docs/images/peak.svg)
 
 ### Run 1: a cold query cache stopped ingestion
 
@@ -84,6 +86,26 @@ the first of them, and was not repeated; neither was `peak.yaml`, which has none
 
 Not tried: a lower limit on concurrent compactions, pacing the repair of shed commits by the sink's progress, and two partitions per view.
 
+Later runs, none with a failed read, a wrong answer or a violation:
+
+| Workload | Commit | Conditions | Deletes p50 / p99 | Read p99 before / during | Other accounts' freshness p99 |
+|---|---|---|---|---|---|
+| `purge-random` | 1cba03f | 10 cores of other work, at a lower priority | 645 / 5,222 | 7 / 114 | 937 |
+| `purge-contiguous` | 1cba03f | The same | 63 / 288 | 9 / 24 | 248 |
+
+## load-steps.yaml
+
+One run at 1cba03f, beside the same other work. `docs/images/load-steps.svg` is its plot.
+
+| Commits/s, reads/s | Freshness p99 | Read p99 | Write p99 |
+|---|---|---|---|
+| 4,000, 10,000 | 29 | 5 | 4 |
+| 8,000, 20,000 | 62 | 9 | 10 |
+| 12,000, 30,000 | 99 | 18 | 12 |
+| 16,000, 40,000 | 173 | 71 | 27 |
+| 20,000, 50,000 | 376 | 261 | 119 |
+| 24,000, 60,000 | 763 | The generator dropped 36% for too many unfinished requests | 209 |
+
 ## failover.yaml
 
 Two hosts and a directory of three members each, at 8,000 commits/s and 4,000 reads/s. Cells are write p99 / freshness p99.
@@ -92,6 +114,7 @@ Two hosts and a directory of three members each, at 8,000 commits/s and 4,000 re
 |---|---|---|---|---|---|---|---|---|
 | 1, failed | about 5c9ae5f (uncommitted then), with `Get` in fills | 1,173 / 2,038 | 130 / 381 | 691 / 712 | 42 / 120 | 1,495 / 1,751 | 14 s | P4 violated before the first fault |
 | 2, passed | 3bf0c7f | 33 / 83 | 32 / 67 | 435 / 438 | 34 / 83 | 696 / 707 | 3 s | no violation |
+| 3, passed | 1cba03f | 8 / 37 | 9 / 74 | 284 / 173 | 13 / 79 | 73 / 104 | 1 s | no violation |
 
 Run 1's long disruptions coincided with our own builds and tests, before the scheduling group had priority, and with a cold cache. Run 2 has
 that priority and the changes above, so the gain is not the code's alone. In it the death of the host's leader disrupted one second, and the
@@ -131,8 +154,4 @@ One run each, at 2008577, at the same time on 30 cores. None had a wrong answer,
 | `lying` | Passed, with 6 faults. |
 | `relays-down` | Views converged without relays, with a median freshness of 2.4 s. **It failed its threshold** after the relays returned: freshness p99 was 2,867, and the views demoted both. |
 
-## Open
-
-- Loading a population makes views shed commits and later demote honest relays for withholding them.
-- On three real machines, a partitioned view applied nothing while the machine with one of its relays and the other's mirror was paused for
-  12 s, although its head audit should have supplied the commits. The cause is unknown.
+At 1cba03f, after the changes in [head-audit.md](head-audit.md), `relays-down` passed: freshness p99 was 968 without relays, and 29 after they returned.

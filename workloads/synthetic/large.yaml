@@ -1,4 +1,4 @@
-# One view of 30 million accounts, for `mumble bench synthetic` on 52 machines: 12 generators, 32 partitions and
+# One view of 30 million accounts, for `mumble bench synthetic` on 48 machines: 12 generators, 32 partitions and
 # 4 query nodes. The first three generators, which also run the directory and the relays, and the query nodes have
 # 8 cores and 32 GiB. The others have 4 cores, 16 GiB and 15 GB of disk.
 name: synthetic-large
