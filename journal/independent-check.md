@@ -6,7 +6,8 @@ and indigo, and takes only the launcher from the product. The daemons' source wa
 
 **Result:** in 611 faults under load, 124 of them on separate machines, no acknowledged write was lost, no host or directory
 read was stale, no chain forked and no sequence number was reused. One wrong answer was found and fixed. Of two defects of
-availability, both are fixed, and the fix of finding 7 was tested on one machine only.
+availability, both are fixed, and the fix of finding 7 was tested on one machine only. After the later optimizations, 414 further faults
+on one machine and a reading of the changes found two more wrong answers (findings 9 and 10). The 217 of those faults that followed the fixes showed no violation.
 
 ## Promises and rules
 
@@ -21,8 +22,11 @@ availability, both are fixed, and the fix of finding 7 was tested on one machine
 | P2 | Every reported revision is a signed commit of the chain. No write is signed with a key that the directory had replaced. |
 | P2, former host | A real host is disconnected from the directory and keeps signing after a move from a backup, while the views read its stream directly. None of its later revisions is shown, and the views end at the new host's root. |
 | P3 | Every post and profile, at any depth, equals the repository at its `repoRev`. A response has one revision per repository, and its lists are complete at that revision. A query node's revision never decreases, across restarts and lost disks too. |
+| P3, reposts and blocks | A feed has exactly the reposts whose post exists, and no author who blocks the viewer or is blocked. `getRepostedBy` and `getBlocks` are exact. |
+| P3, paging | An item that exists at every revision from a list's first page to its last occurs exactly once. Checked for author feeds, timelines, replies and record listings. |
 | P4 | `Mumble-Min-Rev` gets that revision or later, or `NotYet` with `Retry-After`. The revision and identity age headers are present. |
 | P5, convergence | Without being asked for it, every query node reaches every head. Listings recompute to the signed root, and counts equal lists. |
+| P5, minimal repair | With the relay down, 3 of 12 accounts write. Each view's own counters show 3 fetches of commits and no export. |
 
 ## Method
 
@@ -31,10 +35,11 @@ each, a single-process view, and a view with two partitions of three members and
 
 Open-loop clients send 120 to 200 writes/s and 4.5 times as many reads, to random members and query nodes. There are 24 or 60
 accounts; two get a quarter of the writes, and up to eight rotate their key or migrate every few seconds. Every record is unique
-and every list fits one page, so each response can be compared in full. A subscriber follows every host member, relay and mirror.
+and every list fits one page, so each response can be compared in full. Since run O, four further accounts have about 160 replies each in one
+thread, which are created and deleted 40 at a time while clients page through them. A subscriber follows every host member, relay and mirror.
 
 Porcupine is not used. The signed chain fixes the order of writes, so linearizability reduces to a comparison with real-time
-order, which needs no search and gives a counterexample of two entries. The test plants twelve errors in a real history, and
+order, which needs no search and gives a counterexample of two entries. The test plants fourteen errors in a real history, and
 requires the matching rule to report each.
 
 ```sh
@@ -76,6 +81,44 @@ On one machine, the injector confirms that the node stops answering and becomes 
 was the recorder's health monitor (no answer, or a shifted `Date`), probes between the machines, the duration of an fsync, and
 "no space" in the logs. One-way partitions were confirmed as unreachability, not by direction.
 
+## Runs after the optimizations
+
+Concurrent apply, table ingestion, cached fills, recycled segments, HTTP/2 forwarding and a new audit rule followed c6242db. These runs
+had five cores (four from run R on) of a shared machine, at 120 writes/s. The new fault `rebuild` empties all disks of one partition, and kills it again
+within 1.5 s, so the view is backfilled under load.
+
+A few accounts never reach the sizes at which the new code runs. So some runs used a build with **lowered thresholds** (`go build -overlay`):
+every list bucket is ingested, in tables of 2 KiB; two writes are enough for a concurrent commit and several writers; Raft segments are 128 KiB and the store is
+flushed after 100 ms of work; hosts defer nodes after two writes; directory pages are filtered and have 8 entries. They also had caches of
+300 KiB (views: 2 MiB after run O) and a retention of 256 KiB to 8 MiB.
+
+| Run | Commit | Thresholds | Faults (rebuilds) | Acknowledged commits | Host reads | View reads | Pages | Result |
+|---|---|---|---|---|---|---|---|---|
+| N | 3ca779f | Default | 70 (0) | 20,227 | 28,287 | 88,462 | | No violation |
+| O | 6d3c859 | Lowered | 79 (15) | 27,660 | 39,066 | 96,197 | 4,042 | Finding 9, twice |
+| P | 6d3c859 | Lowered | 48 (48) | 14,423 | 20,269 | 37,075 | 1,765 | Finding 9, 14 times |
+| Q | 80fc812 | Lowered | 90 (90) | 28,723 | 40,351 | 71,099 | 3,414 | No violation |
+| R | e2376a0 | Default | 61 (6) | 21,925 | 31,449 | 84,021 | 3,753 | No violation |
+| S | 07a9993 | Lowered | 66 (7) | 22,532 | 31,599 | 82,469 | 4,399 | No violation |
+
+**The optimized code has no verdict on separate machines, and so none for real power loss or partitions.** One run of e2376a0 on four machines was
+ended 40 s after its load, before it had printed a report, and its faults are not counted. That time is no sign of a failed recovery: in runs Q to S,
+convergence and the final reads took 3 to 12 s, and saving and checking the history another 38 to 46 s. It does not exclude one either.
+
+In run R, with a load average of about 75 on 32 cores, one host acknowledged no write for 11 s around a SIGKILL of all its members that lasted at most 3 s. The
+same fault cost 2.2 to 3.5 s in run N. The cause was not investigated.
+
+Run O also reported six lists as not converged. The cause was its configuration: a cache of 300 KiB refuses a page of 100 posts, as documented.
+
+The changes were also read, for a schedule that breaks a promise. That gave findings 10 and 11. No schedule was found for recycled segments
+(each has its own salt), shared barriers (a round starts after its last reader has joined), cached fills across a failover or a snapshot
+installation, or the replay of an ingestion. That is reasoning, and no proof.
+
+No fault test that existed at c6242db has become less strict, apart from what follows from changed limits: a queued read is refused after 1 s
+instead of 250 ms, and a relay is demoted only if it does not deliver skipped commits late. The two removed tests of the audit have
+replacements for the new rule. Two benchmarks are easier than a reader may assume: `peak-short.yaml` warms up for 60 s instead of 15, and the workloads
+`network*.yaml` await each ordinary account's head in two views, and in the others only while time allows.
+
 ## Recovery
 
 Measured at this light load, not at peak. The write gap is the longest time in which one service acknowledged nothing; it is
@@ -101,6 +144,15 @@ Measured at this light load, not at peak. The write gap is the longest time in w
 | 6 | After a pause of 4 s, one host follower received no entries for about 50 s. It forwarded writes, answered reads with 503, was not ready and logged nothing, until a later partition forced an election. The group had no redundancy meanwhile. | Fixed in 4c24d5c. See below. |
 | 7 | With the machine of one relay and of the other relay's mirror paused, the partitioned view applied nothing for all 12 s, although the second relay and the hosts were up. The single-process view recovered in 2 s that time, and stalled too in other pauses. P4 allows the lag. | Both views stalled again in run L. Since reproduced and fixed on one machine; see [finding-members.md](finding-members.md). |
 | 8 | A new host whose clock is far behind signs a lower revision than the imported one. No write was lost. | Deliberate, and now in `docs/promises.md`. |
+| 9 | **Wrong answer.** Just after a rebuild, one query node listed posts twice, and a deleted repost, in an author feed. See below. | Fixed in a057a6d. `TestIngestedDeletionHidesTheKeyOfAnEarlierTable` covers it. |
+| 10 | **Wrong answer.** The filter of absent lists was built from the store, which shows parts of a concurrent commit before its position is served. An author feed whose last item that commit deleted was empty at the preceding revision. A test that forced the timing failed in 2 of 40 runs; no history showed it. | Fixed in 80fc812. `TestListFilterHasEveryListOfTheServedState` covers it. |
+| 11 | The encodings of commands had changed, but the format version had not. After SIGKILL of c6242db, the new host stopped with "malformed DAG-CBOR" and the view with "log is corrupt". | The version is now 2, so such a directory is refused. There is no conversion. |
+
+Finding 9 was transient, and first looked like a stale cache, then like a diverged leader, and then like a fault of Pebble's ingest-time splitting.
+A test on Pebble alone, which ingested overlapping tables, failed with and without that option. The tables were written with the options of the last
+level. In that level Pebble marks deletions as obsolete, and iterators skip them, so a deletion did not hide the entry in an earlier table until a compaction
+merged the two. With default thresholds it needs a bucket above 64 MiB, and a deletion during the backfill. The first regression test passed without the fix, because
+a table's first key is never marked.
 
 At 67e0d3a, finding 6 is reproducible on separate machines, at 200 writes/s. Of about 22 pauses of a host follower for 4 s, 16 left it
 not ready 1.5 s after it resumed, for up to 10 s. Directory and indexer members always recovered. The follower receives one batch of
@@ -127,9 +179,10 @@ to C were not, so their reports of a missing header are explained only by the ex
 
 ## Not checked
 
-- Peak load, large repositories, paging, blobs, reposts, blocks, takedowns, notifications, search and app feeds.
+- Peak load, repositories above 250 records, blobs, takedowns, notifications, search and app feeds.
+- Paging of likes, follows and followers, and the order of items. Blocks outside timelines and `getBlocks`.
 - Lying relays and directories, `did:web`, nullified operations, and standard peers.
-- That repair fetches only damaged repositories (P5), and the 2 s bound at scale (P4).
+- The 2 s bound at scale (P4). Minimal repair (P5) is checked in one scenario only, by the views' own counters.
 - That a view skips no intermediate revision: only the revisions that were read are compared.
 - Gaps in a relay's stream are counted but not judged. They appeared in runs in which relays lost their disks.
 - An account that changes epoch may be absent from a feed as a whole before convergence, without being reported.

@@ -41,6 +41,7 @@ func main() {
 	flag.DurationVar(&config.ConvergenceTimeout, "timeout", time.Minute, "time allowed for recovery and convergence")
 	flag.Parse()
 	history, err := obtainHistory(config)
+	log.Printf("checking %d entries", len(history))
 	report := independent.Check(history)
 	fmt.Print(independent.DescribeTiming(history), report)
 	if err != nil {
