@@ -81,8 +81,9 @@ func startWriters(t *testing.T, seen *commitLog, writers ...*hosttest.Account) (
 			writer := *writer
 			writer.Client.HTTP = &http.Client{Transport: &http.Transport{}}
 			defer writer.Client.HTTP.CloseIdleConnections()
+			// Stopping lets a request finish, because a canceled one could still commit later.
 			for ctx.Err() == nil {
-				if result, err := writer.Post(ctx, "hello"); err == nil {
+				if result, err := writer.Post(t.Context(), "hello"); err == nil {
 					seen.add(result.Commit.CID)
 				} else {
 					time.Sleep(time.Millisecond)

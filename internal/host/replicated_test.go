@@ -81,7 +81,7 @@ func TestFailoverAndEmptyDiskLoseNothing(t *testing.T) {
 		leader.WaitUntilReady()
 	}
 	stopWriters()
-	f.post(f.alice)
+	seen.add(f.post(f.alice).Commit.CID)
 	var pages []hostapi.ChangedRepos
 	for _, member := range members {
 		f.host, f.alice = member, redirect(f.alice, member)
