@@ -3,10 +3,13 @@
 package limits
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"net/url"
 	"testing"
 
+	"mumble.social/mumble/internal/cid"
 	"mumble.social/mumble/internal/daemon/daemontest"
 	"mumble.social/mumble/internal/xrpc"
 )
@@ -60,6 +63,24 @@ func TestConcurrentRequestLimits(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each response exceeds the socket buffers and is not read, so its handler keeps running after status 200.
+func TestConcurrentDownloadLimits(t *testing.T) {
+	t.Parallel()
+	const blobBytes = 8 << 20
+	n := startNetwork(t, 0)
+	alice := n.createAccount("alice")
+	n.check(n.createRecord(alice, testCollection, "", object{"file": n.uploadImage(alice, blobBytes)}))
+	blobCID := cid.FromRawDigest(sha256.Sum256(make([]byte, blobBytes)))
+	checkDownloads := func(nsid string, limit int, params url.Values) {
+		params.Set("did", alice.DID)
+		checkConcurrency(t, nsid, limit, http.StatusOK, func(t *testing.T) *http.Response {
+			return sendHead(t, n.host, http.MethodGet, xrpc.PathPrefix+nsid+"?"+params.Encode(), "")
+		})
+	}
+	checkDownloads("com.atproto.sync.getBlob", 1024, url.Values{"cid": {blobCID.String()}})
+	checkDownloads("com.atproto.sync.getBlocks", 16, url.Values{"cids": n.createLargeRecords(alice, 5)})
 }
 
 func TestSubscriberLimits(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -130,12 +132,25 @@ func (n *network) postPadded(client xrpc.Client, path string, input any, byteCou
 	return n.send(client, http.MethodPost, path, string(body)+strings.Repeat(" ", byteCount-len(body)))
 }
 
+// limitSocketBuffers makes the server block on an unread response after far less than 1 MB. Linux
+// derives the size of the server's send buffer from the segment size.
+func limitSocketBuffers(_, _ string, conn syscall.RawConn) error {
+	var optionErr error
+	err := conn.Control(func(descriptor uintptr) {
+		optionErr = errors.Join(
+			unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF, 4096),
+			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, 1024))
+	})
+	return errors.Join(err, optionErr)
+}
+
 // dial returns a connection that stays open until t ends, after it has sent text on it.
 func dial(t *testing.T, client xrpc.Client, text string) net.Conn {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), requestTimeout)
 	defer cancel()
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp4", strings.TrimPrefix(client.BaseURL, "http://"))
+	dialer := net.Dialer{Control: limitSocketBuffers}
+	conn, err := dialer.DialContext(ctx, "tcp4", strings.TrimPrefix(client.BaseURL, "http://"))
 	if err != nil {
 		t.Fatal(err)
 	}

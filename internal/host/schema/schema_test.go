@@ -18,7 +18,7 @@ const (
 )
 
 func formatImages(mimeType string, size int) string {
-	blob := fmt.Sprintf(`{"$type":"blob","ref":{"$link":%q},"mimeType":%q,"size":%d}`, testBlobCID, mimeType, size)
+	blob := formatBlob(mimeType, size)
 	return `"text":"","embed":{"$type":"app.bsky.embed.images","images":[{"alt":"","image":` + blob + `}]}`
 }
 
