@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -108,8 +109,14 @@ func (n *network) query(client xrpc.Client, nsid string, params url.Values) erro
 
 // send returns an *xrpc.Error unless the status is 200.
 func (n *network) send(client xrpc.Client, method, path, body string) error {
-	request, err := http.NewRequestWithContext(n.t.Context(), method, client.BaseURL+path, strings.NewReader(body))
+	return n.sendStream(client, method, path, http.Header{}, strings.NewReader(body))
+}
+
+// sendStream is send with additional headers, and a body of any length.
+func (n *network) sendStream(client xrpc.Client, method, path string, header http.Header, body io.Reader) error {
+	request, err := http.NewRequestWithContext(n.t.Context(), method, client.BaseURL+path, body)
 	n.check(err)
+	request.Header = header
 	request.Header.Set("Content-Type", "application/json")
 	if client.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+client.Token)

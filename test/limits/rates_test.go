@@ -9,12 +9,10 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"slices"
+	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"mumble.social/mumble/internal/host/backend"
-	"mumble.social/mumble/internal/ratelimit"
 	"mumble.social/mumble/internal/xrpc"
 )
 
@@ -74,17 +72,28 @@ func TestDirectoryRateLimit(t *testing.T) {
 	n.check(n.send(n.directory, http.MethodGet, "/export?after=0", ""))
 }
 
-// These two would take 300 password hashes and 2 GiB of uploads to reach through a host.
-func TestCostlyRateLimits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		limits := backend.NewLimits()
-		take := func(limiter *ratelimit.Limiter) func(int) error {
-			return func(count int) error { return limiter.Take("account", count) }
-		}
-		checkBoundaries(t, []boundary{
-			{"password attempts for one account", 300, rateLimited, take(limits.SignInPerAccount)},
-			{"KiB of blobs", 2 << 20, rateLimited, take(limits.BlobKiB)},
-		})
+// Each attempt names another address in X-Forwarded-For, as a proxy would, so that only the account's limit applies.
+func TestPasswordRateLimitOfAnAccount(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, 0, "--no-rate-limits")
+	alice, err := n.signUp("alice", object{"password": "correct"})
+	n.check(err)
+	checkRate(t, "password attempts for one account", 300, time.Hour/300, func(index int) error {
+		body := fmt.Sprintf(`{"identifier":%q,"password":"wrong"}`, alice.DID)
+		header := http.Header{"X-Forwarded-For": {fmt.Sprintf("2001:db8:%x::1", index)}}
+		err := n.sendStream(n.host, http.MethodPost, "/xrpc/com.atproto.server.createSession", header, strings.NewReader(body))
+		return ignoreError(err, "AuthenticationRequired")
+	})
+}
+
+// A host charges 129 KiB for each 128 KiB of a blob, so 2 GiB allow 2,032 blobs of 1 MiB.
+func TestBlobRateLimit(t *testing.T) {
+	t.Parallel()
+	const budgetKiB, uploadCostKiB = 2 << 20, 8 * 129
+	n := startNetwork(t, 0, "--no-rate-limits")
+	alice, blob := n.createAccount("alice"), fill(1<<20)
+	checkRate(t, "blobs of 1 MiB", budgetKiB/uploadCostKiB, time.Hour*uploadCostKiB/budgetKiB, func(int) error {
+		return n.send(alice.client, http.MethodPost, "/xrpc/com.atproto.repo.uploadBlob", blob)
 	})
 }
 
