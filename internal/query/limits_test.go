@@ -198,6 +198,17 @@ func TestProcessorWaitLimit(t *testing.T) {
 			t.Fatalf("the read was refused after %v, expected %v", elapsed, limit)
 		}
 
+		// The queue has not shrunk when oldest is refused, so the shorter limit applies to the read behind it.
+		const overloadedLimit = 250 * time.Millisecond
+		oldest := startRead(t, handler, request, nil)
+		time.Sleep(limit - 100*time.Millisecond)
+		start = time.Now()
+		startRead(t, handler, request, nil).expectResult(t, http.StatusServiceUnavailable, "this node is overloaded")
+		if elapsed := time.Since(start); elapsed != overloadedLimit {
+			t.Fatalf("a read behind another was refused after %v, expected %v", elapsed, overloadedLimit)
+		}
+		oldest.expectResult(t, http.StatusServiceUnavailable, "this node is overloaded")
+
 		admitted := startRead(t, handler, request, nil)
 		time.Sleep(limit - time.Nanosecond)
 		synctest.Wait()

@@ -109,6 +109,37 @@ func TestSnapshotBoundsRepeatedRecords(t *testing.T) {
 	}
 }
 
+func TestRepeatedRecordLimit(t *testing.T) {
+	const limit, recordBytes, repeatCount = 256 << 20, 1_000_000, 270
+	account, repeated := repotest.NewNamed("alice"), encodeRecordOfSize(recordBytes)
+	for index := range 1 + repeatCount {
+		account.Apply(repo.Write{Path: getLikePath(index), Record: repeated})
+	}
+	// encodeArchive stores each block once. Each byte of padding lowers excessBytes by one.
+	encodeArchive := func(paddingBytes int) (archive []byte, excessBytes int) {
+		padding := encodeRecordOfSize(paddingBytes)
+		account.Apply(repo.Write{Path: "a.b.c/padding", Record: padding})
+		blocks := []car.Block{{CID: account.Head.CID, Data: account.Head.Block}, {CID: cid.SumCBOR(padding), Data: padding}, {CID: cid.SumCBOR(repeated), Data: repeated}}
+		for id, node := range account.Nodes {
+			blocks = append(blocks, car.Block{CID: id, Data: node})
+		}
+		excessBytes = repeatCount * recordBytes
+		for _, block := range blocks {
+			excessBytes -= len(block.Data)
+		}
+		return car.Encode(account.Head.CID, blocks...), excessBytes
+	}
+	const initialPaddingBytes = 100_000
+	_, initialExcessBytes := encodeArchive(initialPaddingBytes)
+	for targetBytes, expected := range map[int]repo.Reason{limit: "", limit + 1: repo.ReasonTooLarge} {
+		archive, excessBytes := encodeArchive(initialPaddingBytes + initialExcessBytes - targetBytes)
+		_, err := readRecords(archive, 0)
+		if excessBytes != targetBytes || repo.GetReason(err) != expected || (err == nil) != (expected == "") {
+			t.Errorf("an excess of %d bytes: error = %v, expected %d bytes and reason %q", excessBytes, err, targetBytes, expected)
+		}
+	}
+}
+
 func TestRecordProofs(t *testing.T) {
 	for _, account := range []*repotest.Repo{newPopulatedRepo(0), newPopulatedRepo(100)} {
 		for index := range 110 {

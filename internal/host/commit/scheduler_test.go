@@ -15,10 +15,19 @@ func newManualScheduler(t *testing.T) (s *scheduler, rounds chan struct{}) {
 	return &scheduler{tokensPerRound: 1, waitForRound: func() { <-rounds }}, rounds
 }
 
-func TestQuietAccountNeverWaits(t *testing.T) {
+func TestOnlyBusyAccountWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, _ := newManualScheduler(t)
-		if err := s.waitForTurn(maxQuietLoad, 1); err != nil {
+		s, rounds := newManualScheduler(t)
+		if err := s.waitForTurn(16, 1); err != nil {
+			t.Error(err)
+		}
+		admitted := make(chan error, 1)
+		go func() { admitted <- s.waitForTurn(17, 1) }()
+		if synctest.Wait(); len(admitted) != 0 {
+			t.Fatal("a write with a load of 17 did not wait for a round")
+		}
+		rounds <- struct{}{}
+		if err := <-admitted; err != nil {
 			t.Error(err)
 		}
 	})
@@ -42,7 +51,7 @@ func TestFullQueueRefusesBusiestAccount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, _ := newManualScheduler(t)
 		busiest := s.takeTokensOrEnqueue(500, 1)
-		for range MaxQueuedWrites - 1 {
+		for range 3072 - 1 {
 			s.takeTokensOrEnqueue(100, 1)
 		}
 		if len(busiest.result) != 0 {
