@@ -37,3 +37,13 @@ We first left these untested, because they did not fit a test run: a view's 8,19
 5 s timeout. In one process with `testing/synctest` they run at their real values in seconds. That found two things. Keepalives extended a stalled
 subscription's timeout by up to 20 s (fixed in 4f21613). A timeline of 1,000,000 follows does not fit the default cache, which is now documented;
 whether it meets the 10 s fill timeout in real time was not measured.
+
+## Downloads, the import and the quota
+
+A download has no request body, so `Expect: 100-continue` cannot hold it. An unread response can, but 1,024 of them could fill
+gigabytes of socket buffers (reasoned, not measured). The test's sockets therefore have a small receive buffer and segment size; the host peaked at 239 MiB.
+
+The import is a valid repository of exactly 4 GiB, and of one byte more, generated while it is sent without `Content-Length`. Its records
+are mostly zeros, so the test does not show the cost of storing incompressible data. It took 98 s and the host peaked at 567 MiB. The quota test gives a real relay
+a synthetic host with 100,001 accounts: 20 s on six cores and 25 s on two, with a peak of 274 MiB. The machine was shared and heavily loaded. Both tests,
+and the 19 s of uploads that reach the blob rate, are too slow for every run. None of these boundaries was wrong.

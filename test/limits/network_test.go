@@ -44,6 +44,13 @@ const (
 
 type object = map[string]any
 
+// skipUnlessLargeTestsEnabled uses the same variable as the test of the largest export in package reposync.
+func skipUnlessLargeTestsEnabled(t *testing.T, reason string) {
+	if os.Getenv("TEST_LARGE_EXPORT") == "" {
+		t.Skipf("%s; set TEST_LARGE_EXPORT=1 to run it", reason)
+	}
+}
+
 // network has one process of each role. Its clients send no token.
 type network struct {
 	*clustertest.Network
@@ -53,11 +60,18 @@ type network struct {
 
 // startNetwork starts the nodes of `mumble up`, without the flags in omittedFlags.
 func startNetwork(t *testing.T, viewCount int, omittedFlags ...string) *network {
+	return startEditedNetwork(t, viewCount, func(node *cluster.NodeSpec) {
+		node.Args = slices.DeleteFunc(node.Args, func(arg string) bool { return slices.Contains(omittedFlags, arg) })
+	})
+}
+
+// startEditedNetwork starts the nodes of `mumble up`, after editNode has changed the arguments of each.
+func startEditedNetwork(t *testing.T, viewCount int, editNode func(*cluster.NodeSpec)) *network {
 	topology := cluster.DefaultTopology()
 	topology.Hosts, topology.Relays, topology.Views = 1, 1, viewCount
 	n := &network{t: t, Network: clustertest.Start(t, topology, func(plan *cluster.Plan) {
 		for _, node := range plan.Nodes {
-			node.Args = slices.DeleteFunc(node.Args, func(arg string) bool { return slices.Contains(omittedFlags, arg) })
+			editNode(node)
 			node.Args = append(node.Args, "--cache-bytes", "64MiB", "--log-level", "debug")
 		}
 	})}

@@ -11,8 +11,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/xrpc"
 )
 
@@ -76,8 +78,7 @@ func TestDirectoryRateLimit(t *testing.T) {
 func TestPasswordRateLimitOfAnAccount(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, 0, "--no-rate-limits")
-	alice, err := n.signUp("alice", object{"password": "correct"})
-	n.check(err)
+	alice := n.createAccount("alice") // It has no password, so an attempt computes no hash.
 	checkRate(t, "password attempts for one account", 300, time.Hour/300, func(index int) error {
 		body := fmt.Sprintf(`{"identifier":%q,"password":"wrong"}`, alice.DID)
 		header := http.Header{"X-Forwarded-For": {fmt.Sprintf("2001:db8:%x::1", index)}}
@@ -86,8 +87,16 @@ func TestPasswordRateLimitOfAnAccount(t *testing.T) {
 	})
 }
 
+func TestBlobLimiterCapacity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := backend.NewLimits().BlobKiB
+		checkBoundaries(t, []boundary{{"KiB of blobs", 2 << 20, rateLimited, func(count int) error { return limiter.Take("account", count) }}})
+	})
+}
+
 // A host charges 129 KiB for each 128 KiB of a blob, so 2 GiB allow 2,032 blobs of 1 MiB.
 func TestBlobRateLimit(t *testing.T) {
+	skipUnlessLargeTestsEnabled(t, "uploads 2 GiB")
 	t.Parallel()
 	const budgetKiB, uploadCostKiB = 2 << 20, 8 * 129
 	n := startNetwork(t, 0, "--no-rate-limits")
