@@ -64,3 +64,88 @@ the others. Two of three runs hold the rates with freshness p99 under 2 s; none 
 of 0.01%, because views refuse reads with 503.
 
 The figures marked "not recorded" for `f4ba4a1` were lost to a mistake in the `jq` filter that summarized the reports.
+
+## Peak load: `c6242db` against `3ca779f`
+
+`workloads/peak-short.yaml` of `3ca779f`, which has the warm-up of 60 s. Frames were 2.7 KB and responses 22 KB.
+
+```sh
+mumble bench --binary /path/to/either/mumble --workload workloads/peak-short.yaml
+```
+
+| Figure | `c6242db` | `3ca779f` |
+|---|---|---|
+| Freshness p50, ms | 389, 56, 51 | 37, 34, 34 |
+| Freshness p99, ms | 4,485, 371, 351 | 112, 86, 95 |
+| Read p99, ms | failed, 86, 78 | 25, 19, 20 |
+| Failed reads, of 1.25 million | 154,500, 483, 462 | 0, 0, 0 |
+| Write p99, ms | 3,564, 59, 48 | 29, 21, 23 |
+| Cores: hosts | 6.98, 7.31, 7.34 | 7.68, 7.65, 7.64 |
+| Cores: relays | 3.81, 3.83, 3.82 | 4.02, 4.02, 4.01 |
+| Cores: views | 12.25, 12.85, 12.67 | 11.12, 10.94, 10.86 |
+| Cores: load generator | 2.59, 2.29, 2.29 | 2.48, 2.52, 2.53 |
+| Until the views have the population, s | 141, 103, 109 | 87, 83, 80 |
+| Thresholds of the workload | missed in all three | met in all three |
+
+In the first run of `c6242db` the guest's processors waited 475 s for the physical host, against at most 8 s in the others.
+Freshness p99 meets the target of 250 ms, and misses the goal of 50 ms. **Hosts and relays got 4 to 5% more expensive at this load**;
+smaller batches at the lower latency would explain that, but it was not investigated.
+
+## Saturation: `baseline` against `7d85f15`
+
+```sh
+export BASELINE=/path/to/old/mumble
+scripts/compare-versions prepare data       # 11 minutes, 36 GB
+for round in 1 2 3; do scripts/compare-versions baseline data; scripts/compare-versions current data; done
+```
+
+Three sequences of measurements ran side by side on disjoint cores, so they shared caches, memory and one disk. The directory, hosts and
+relay that feed a view are those of `7d85f15` for both versions. Keys are K-256. V is one libsecp256k1 verification, sampled during the
+host's and the relay's measurement on their own cores. In the first run of `7d85f15` the processors waited 52 s for the physical host, and at most 6 s in the others.
+
+| Measurement | Input |
+|---|---|
+| Host | `test/hostcost`: 1 million accounts, frames of 4.9 KB, `GOMAXPROCS=4`, 35 s after a warm-up of 20 s. Each version keeps its store between runs. |
+| Relay | `test/relaycost`: 1 million accounts, 500,000 commits of 4.8 KB, `GOMAXPROCS=4` |
+| View, catch-up | 1 million accounts and five apps. A copy of a stopped view reads a backlog of 500,559 skewed commits of **3.9 KB**, without deletes or new writes, on 4 or 16 cores. |
+| Timeline | **100,000 accounts**, 5,000 readers, 30 posts in 28 KB, the whole view on one core. Steps of 8 s, of which the last 6 count. |
+| Backfill | 100,000 accounts with 8.16 million records, five apps, 16 cores, from an empty directory until ready |
+
+| Figure | `baseline` | `7d85f15` | Target |
+|---|---|---|---|
+| Host, µs per commit | 544, 547, 484 | 288, 310, 295 | |
+| V beside it, µs | 50.3, 50.6, 51.4 | 50.8, 52.6, 50.3 | |
+| Host, V per commit | 10.8, 10.8, 9.4 | 5.67, 5.90, 5.86 | 5.6: **missed** |
+| Host, commits/s | 7,020, 7,013, 7,622 | 12,299, 11,777, 12,339 | |
+| Relay, µs per commit | 125, 137, 133 | 101, 119, 113 | |
+| V beside it, µs | 43.3, 51.1, 48.4 | 40.3, 45.9, 49.3 | |
+| Relay, V per commit | 2.90, 2.68, 2.75 | 2.50, 2.59, 2.28 | 2.1: **missed** |
+| Relay, commits/s | 30,619, 28,368, 28,933 | 38,197, 32,410, 34,353 | |
+| View on 4 cores, µs per commit after the first tenth | invalid | 159, 162, 159 | |
+| The same from the start of the process | invalid | 168, 171, 169 | |
+| View, V per commit, by the host's V | invalid | 3.1, 3.1, 3.2 | 3.8: met, with smaller frames |
+| Timeline, µs at 3,000/s | 159, 210, 214 | 133, 112, 116 | |
+| At 6,000/s | 144, 153, 159 | 86, 94, 85 | |
+| At 10,000/s | overloaded | 84, 94, 77 | |
+| At 14,000/s, with 0.91 to 1.00 cores busy | overloaded | 70, 71, 65 | 100: met, with fewer accounts |
+| Per successful timeline with 24,000/s offered | 121, 120, 121 | 65, 70, 59 | |
+| Backfill, s | failed | 18.7, 18.3, 17.9 | |
+| Backfill, records/s | failed | 436,000, 446,000, 456,000 | 300,000: met |
+| Catch-up on 16 cores, s, with the start of the process | invalid | 9.4, 7.4, 7.2 | |
+| The same in multiples of 8,000 commits/s | invalid | 6.6, 8.5, 8.7 | 5: met, for 63 s of backlog instead of 20 minutes |
+
+No goal is met.
+
+- **The relay's figure is worse than the 1.8 V of `sync-pipeline-cost.md`**, from the same benchmark on a shared machine. It took more time per commit here
+  (101 to 119 µs against 79 to 85) at a similar V. The cause was not investigated.
+- The subscriber of the baseline's relay received no frames, so the baseline's figure probably lacks the cost of sending them.
+- **The baseline's view and catch-up figures are invalid.** After 530 s of preparation its view did not have the population, and the script stopped it. It therefore
+  resumed in the bulk load, at 606 bytes of stream per record, instead of at the single-record commits. For those records it took 111, 108 and 113 µs each on 4 cores,
+  and 26.8, 28.8 and 27.3 s on 16. Whether it had stalled or was only slower is not known.
+- **The baseline cannot backfill this population.** In each run it reported ready after 32 s with no record indexed. In a rehearsal with 500 accounts its
+  repairs were stalled, which resembles the deadlock in `view-backfill.md`.
+- The view's V was sampled on other cores, in an overlapping period. With the relay's V, sampled later, the view costs 3.9, 3.5 and 3.2 V.
+  On 16 cores it costs 206, 190 and 189 µs per commit.
+- A step with a growing queue understates the cost, because responses count by their scheduled time and CPU time by the clock. That is the case for the baseline at 10,000/s
+  (100 µs in each run, p99 1.5 to 2.8 s) and for `7d85f15` at 18,000/s (55 µs in each run, p99 1.5 to 3.3 s). At 14,000/s, p99 was 180, 420 and 11 ms.
+  The baseline failed reads from 14,000/s (78, 98, 104 µs per success; at 18,000/s 117, 126, 117), and `7d85f15` at 24,000/s.
