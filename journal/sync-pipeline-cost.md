@@ -76,7 +76,7 @@ Only the last two runs of the first row alternated with the last row. In the pro
 compaction, which their smaller memtable had raised to 7%, fell to 4% without compression. Huge pages were dropped: their gain is within the
 noise, and their first touch stalled hosts on the same machines.
 
-So the relay is under 2.1 V, and far from 1.0 V. The profile of the third row:
+So the relay was under 2.1 V here, and far from 1.0 V. **On an idle machine the same benchmark gave 2.3 to 2.6 V** ([baseline.md](baseline.md)); the cause of the difference is unknown. The profile of the third row:
 
 | Stage | Share | In V |
 |---|---|---|
