@@ -93,6 +93,8 @@ smaller batches at the lower latency would explain that, but it was not investig
 
 ## Saturation: `baseline` against `7d85f15`
 
+The script that ran these is in 2f1b759. It was removed afterwards, since it served this one comparison.
+
 ```sh
 export BASELINE=/path/to/old/mumble
 scripts/compare-versions prepare data       # 11 minutes, 36 GB
