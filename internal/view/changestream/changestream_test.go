@@ -147,7 +147,11 @@ func (c *consumer) applyNextMessage() error {
 		return fmt.Errorf("message %.300s follows rev=%s, or has records of a hidden account", payload, c.revisions[message.DID])
 	}
 	c.revisions[message.DID] = message.Rev
-	if message.First || !message.Visible || c.repositories[message.DID] == nil {
+	if !message.Visible {
+		delete(c.repositories, message.DID)
+		return nil
+	}
+	if message.First || c.repositories[message.DID] == nil {
 		c.repositories[message.DID] = make(map[string]cid.CID)
 	}
 	for _, op := range message.Ops {
@@ -160,12 +164,17 @@ func (c *consumer) applyNextMessage() error {
 	return nil
 }
 
+// findDifference compares the copy with the model. An empty repository differs from an absent one.
 func (c *consumer) findDifference() error {
 	filter, _ := parseFilter(c.params)
 	for did, repository := range c.Repositories {
+		isExpected := repository.IsActive && (filter.dids == nil || slices.Contains(filter.dids, did))
+		if _, isPresent := c.repositories[did]; isPresent != isExpected {
+			return fmt.Errorf("the copy of %s has isPresent=%t, expected %t", did, isPresent, isExpected)
+		}
 		expected := make(map[string]cid.CID)
 		for path, record := range repository.Records {
-			if repository.IsActive && filter.matchesPath(path) && (filter.dids == nil || slices.Contains(filter.dids, did)) {
+			if isExpected && filter.matchesPath(path) {
 				expected[path] = record.CID
 			}
 		}
@@ -176,7 +185,18 @@ func (c *consumer) findDifference() error {
 	return nil
 }
 
-// readUntilConverged stops at a cursor, so that resuming repeats nothing.
+// isBackfilling reports whether resuming from the last cursor would continue a partition's backfill.
+func (c *consumer) isBackfilling() bool {
+	c.t.Helper()
+	filter, _ := parseFilter(c.params)
+	cursors, err := parseCursor(c.params.Get("cursor"), filter)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Values(cursors)), func(cursor scan.Cursor) bool { return cursor.IsCopying })
+}
+
+// readUntilConverged stops at a cursor that follows the backfill, so that resuming gives only changes.
 func (c *consumer) readUntilConverged() {
 	c.t.Helper()
 	for {
@@ -184,7 +204,7 @@ func (c *consumer) readUntilConverged() {
 		if err := c.applyNextMessage(); err != nil {
 			c.t.Fatalf("%v; last difference: %v", err, c.findDifference())
 		}
-		if c.typeCounts[TypeCursor] > cursorCount && c.findDifference() == nil {
+		if c.typeCounts[TypeCursor] > cursorCount && !c.isBackfilling() && c.findDifference() == nil {
 			return
 		}
 	}
@@ -218,8 +238,8 @@ func TestCopyConvergesThroughDisconnectionsDuringTheBackfill(t *testing.T) {
 	f.WriteCommits(20)
 	c.reconnect()
 	c.readUntilConverged()
-	if c.typeCounts[TypeReset] != 0 || c.typeCounts[TypeChange] < 20 {
-		t.Errorf("resuming gave messages %v, expected the 20 changes and no reset", c.typeCounts)
+	if c.typeCounts[TypeReset] != 0 || c.typeCounts[TypeSnapshot] != 0 || c.typeCounts[TypeChange] < 20 {
+		t.Errorf("resuming gave messages %v, expected the 20 changes, and no reset or snapshot", c.typeCounts)
 	}
 }
 

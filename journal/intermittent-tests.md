@@ -1,0 +1,24 @@
+# Intermittent test failures
+
+Each failure below was reproduced before anything was changed. The machine was shared.
+
+## A snapshot replaced a change after resuming
+
+`TestCopyConvergesThroughDisconnectionsDuringTheBackfill` failed in CI with 19 changes and one snapshot, where it expected 20 changes.
+The first guess was a repair that raced with the stream. But a repair of this size is sent as a change.
+
+Four of the test's 23 repositories are empty when it first compares its copy, and the comparison did not tell an empty repository from an
+absent one. So it could accept a cursor from the middle of the backfill. A later commit to a repository that the backfill has not reached is
+part of that repository's snapshot, as `scan` documents. DIDs are random, so only some runs have an empty repository last.
+
+A probe decoded the accepted cursor in 300 runs, 12 processes on 6 cores:
+
+| The accepted cursor | Runs | With a snapshot after resuming | With fewer than 20 changes |
+|---|---|---|---|
+| After the backfill | 258 | 0 | 0 |
+| In the backfill, every repository sent | 27 | 0 | 0 |
+| In the backfill, an empty repository not yet sent | 15 | 15 | 9 |
+
+In each of the nine, the missing changes equaled the unsent repositories that were written to, and the copy converged. The product was
+right. The comparison now requires exactly the visible repositories, empty ones too, and a cursor after the backfill. The test also forbids
+any snapshot after resuming. It then passed 300 runs under the same contention.
