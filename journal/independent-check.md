@@ -166,6 +166,25 @@ admits one heartbeat response per tick from a follower that it probes. In `TestH
 reproduces the duplicates, not the duration of 50 s. With the change, on separate machines and under the same load, 15 pauses of a machine
 for 4 s left each of its two host members ready after 0.4 to 1.6 s, and the checker found no violation in 20,716 commits.
 
+## A stream that was one commit ahead of the export
+
+`TestFailoverAndEmptyDiskLoseNothing` failed once in CI with 5,986 commits in the stream and 5,984 posts in the export, one too few. Commit 5590411
+changed the test, assuming that a canceled write had committed between the two reads. A stale export gives the same message, so a probe repeated the
+test's ending: twelve writers on three members stop, one more post is acknowledged, and a member exports. The leader lost its disk every 30 rounds,
+and six probes shared six cores.
+
+| The writers' last requests | Rounds | A commit followed the final post | It also followed the export | The export lacked the final post |
+|---|---|---|---|---|
+| Are canceled, as before | 1,800 | 339 | 73 | 0 |
+| Finish, as now | 1,800 | 0 | 0 | 0 |
+
+So the assumption holds: the old test had this race, and no export was stale. The CI run itself cannot be classified from its output. A canceled
+write has an unknown outcome, so its late commit breaks no promise.
+
+The changed test is at least as strict. Its comparison is the same, and it also requires the final post and the writers' last commits to be in
+the chain. With `getRepo`'s read barrier removed and each batch delayed by 30 ms on followers, the old test failed 8 of 10 runs and the changed one 5 of 9, all on
+that comparison. With the delay alone the changed test passed 9 of 9. Neither can fail every time, because the first member that is read may be the leader.
+
 ## Mistakes of the checker
 
 Each was corrected in the checker, after reading the history. Runs I and J were checked again from their saved histories. Runs A
