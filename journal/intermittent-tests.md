@@ -22,3 +22,12 @@ A probe decoded the accepted cursor in 300 runs, 12 processes on 6 cores:
 In each of the nine, the missing changes equaled the unsent repositories that were written to, and the copy converged. The product was
 right. The comparison now requires exactly the visible repositories, empty ones too, and a cursor after the backfill. The test also forbids
 any snapshot after resuming. It then passed 300 runs under the same contention.
+
+## Small responses filled the limit of unsent bytes
+
+`TestWaitingReadLimit` releases 8,192 waiting reads with one commit. In one of three runs on four contended cores, one of them was refused because 128 MiB
+of responses were unsent. **The product was wrong.** A profile of a few hundred bytes held a buffer of 96 KiB, so 1,366 goroutines that were descheduled
+between assembling and sending reached the limit. Commit 1afeeca had removed one cause of such a wait, a mutex, but any other has the same effect.
+
+Once 32 MiB are unsent, a response that fills less than half of its buffer is now copied out of it. Below that, a read costs one more atomic load
+(not measured). The test now keeps all 8,192 responses unsent at once, so it fails without the change whatever the schedule.

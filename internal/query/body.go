@@ -1,6 +1,9 @@
 package query
 
-import "sync"
+import (
+	"bytes"
+	"sync"
+)
 
 // A read holds a response buffer only while it assembles and sends, so a few buffers serve all reads
 // and stay in the processor's cache. A response counts toward maxSendingBytes with its whole buffer,
@@ -25,6 +28,15 @@ func (x *exchange) acquireBody(isLarge bool) {
 		x.pooledBody = new(make([]byte, 0, initialBodyBytes))
 	}
 	x.call.Body = (*x.pooledBody)[:0]
+}
+
+// shrinkBody moves a response that fills less than half of a reusable buffer to one of its own size.
+func (x *exchange) shrinkBody() {
+	if body := x.call.Body; len(body) < cap(body)/2 && cap(body) <= maxPooledBodyBytes {
+		body = bytes.Clone(body)
+		x.releaseBody()
+		x.call.Body = body
+	}
 }
 
 // releaseBody discards the response. It does nothing if the exchange has no buffer.

@@ -77,6 +77,9 @@ func (x *exchange) respond(ctx context.Context) error {
 		x.identityAge = x.server.cache.IdentityAge()
 	}
 	if err == nil {
+		if x.limits.sendingBytes.Load() > shrinkThresholdBytes {
+			x.shrinkBody()
+		}
 		err = x.beginSending(cap(x.call.Body))
 	}
 	if errors.Is(err, viewstate.ErrUnavailable) {

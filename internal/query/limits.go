@@ -28,6 +28,9 @@ const (
 	// sendTimeout.
 	maxSendingBytes = 128 << 20
 	sendTimeout     = 30 * time.Second
+	// Above shrinkThresholdBytes of unsent responses, a small one is copied out of its buffer. Otherwise
+	// the buffers of the maxWaitingReads that one commit can release would exceed maxSendingBytes.
+	shrinkThresholdBytes = maxSendingBytes / 4
 )
 
 // limits bounds the resources that reads use.

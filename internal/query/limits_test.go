@@ -117,9 +117,10 @@ func TestWaitingReadLimit(t *testing.T) {
 			alice.Commit()
 			waiting := immediate
 			waiting.HeaderValues[minRevIndex] = string(alice.DID) + "=" + alice.Rev.String()
+			received, receiveAll := context.WithCancel(t.Context())
 			var responses []*recordedResponse
 			for range limit {
-				responses = append(responses, startRead(t, handler, waiting, nil))
+				responses = append(responses, startRead(t, handler, waiting, received.Done()))
 			}
 			synctest.Wait()
 			for index, response := range responses {
@@ -130,7 +131,10 @@ func TestWaitingReadLimit(t *testing.T) {
 			startRead(t, handler, waiting, nil).expectResult(t, http.StatusServiceUnavailable, "8192 reads are already waiting")
 			startRead(t, handler, immediate, nil).expectResult(t, http.StatusOK, alice.Handle)
 
+			// Every response is unsent at once, which must not reach the limit of unsent bytes.
 			alice.Partition.SetFeedPaused(false)
+			time.Sleep(time.Second)
+			receiveAll()
 			for _, response := range responses {
 				response.expectResult(t, http.StatusOK, alice.Rev.String())
 			}
