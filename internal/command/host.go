@@ -8,6 +8,7 @@ import (
 
 	"mumble.social/mumble/internal/daemon"
 	"mumble.social/mumble/internal/host"
+	"mumble.social/mumble/internal/hugepage"
 )
 
 func newHostCommand() *cli.Command {
@@ -53,5 +54,8 @@ func runHost(ctx context.Context, command *cli.Command) error {
 		RecoveryTimeout:   command.Duration("recovery-timeout"),
 		Replication:       replicationConfig,
 	}
+	// The heap holds half of the caches and every account, and doubles between collections.
+	const maxAccountHeapBytes = 4 << 30
+	go hugepage.ReserveHeap(config.CacheBytes + min(3*config.CacheBytes, maxAccountHeapBytes)).Prefault(ctx)
 	return runDaemon(ctx, command, func(node *daemon.Node) (daemon.Service, error) { return host.Open(node, config) })
 }
