@@ -91,7 +91,7 @@ func (l *Log) syncFile() error {
 	if byteCount == 0 {
 		return nil
 	}
-	if err := current.file.SyncData(); err != nil {
+	if err := store.SyncData(current.file); err != nil {
 		return err
 	}
 	current.segment.syncedBytes.Store(current.writtenBytes)

@@ -28,7 +28,7 @@ func newTableFile(file vfs.File) *tableFile {
 
 func (f *tableFile) Write(data []byte) (int, error) {
 	if f.unsyncedBytes >= tableSyncBytes {
-		if err := f.File.SyncData(); err != nil { // The buffer stays, so that writes remain aligned.
+		if err := SyncData(f.File); err != nil { // The buffer stays, so that writes remain aligned.
 			return 0, err
 		}
 		f.unsyncedBytes = 0
