@@ -8,12 +8,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"mumble.social/mumble/internal/clockcache"
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/plc"
 	"mumble.social/mumble/internal/store"
 )
 
 var errClosed = errors.New("identity mirror is closed")
+
+// cachedSummary fits a handle of 64 bytes. An identity with a longer one is read from the database.
+type cachedSummary [offsetHandle + 64]byte
 
 // anchor identifies one entry of the directory's log. The zero value precedes the first entry.
 type anchor struct {
@@ -28,7 +32,7 @@ type anchor struct {
 type database struct {
 	pebble *pebble.DB
 	hosts  *hostTable
-	cache  *summaryCache
+	cache  *clockcache.Cache[plc.DIDHash, cachedSummary]
 
 	// mutex is held exclusively while a batch is written to pebble and to the
 	// cache, and shared by readers of pebble. A cache fill therefore cannot
@@ -50,7 +54,7 @@ func openDatabase(options store.Options, slots ids.SlotRange, summaryCacheBytes 
 	if err != nil {
 		return nil, err
 	}
-	d := &database{pebble: pebbleDB, cache: newSummaryCache(summaryCacheBytes), changed: make(chan struct{})}
+	d := &database{pebble: pebbleDB, cache: clockcache.New[plc.DIDHash, cachedSummary](summaryCacheBytes), changed: make(chan struct{})}
 	if err := d.load(slots); err != nil {
 		return nil, errors.Join(fmt.Errorf("load identity mirror %s: %w", options.Dir, err), pebbleDB.Close())
 	}
@@ -105,9 +109,9 @@ func (d *database) getChangedChannel() <-chan struct{} {
 }
 
 func (d *database) getIdentity(did ids.DID) (identity Identity, found bool, err error) {
-	var summary [maxCachedSummaryBytes]byte
+	var summary cachedSummary
 	hash, isPLC := plc.ParseDIDHash(did)
-	if isPLC && d.cache.get(hash, &summary) {
+	if isPLC && d.cache.Get(hash, &summary) {
 		identity, err = decodeSummary(did, summary[:], d.hosts)
 		return identity, err == nil, err
 	}
@@ -115,11 +119,21 @@ func (d *database) getIdentity(did ids.DID) (identity Identity, found bool, err 
 	defer d.mutex.RUnlock()
 	found, err = d.viewRecordLocked(did, func(value []byte) (err error) {
 		if identity, err = decodeSummary(did, value, d.hosts); err == nil && isPLC {
-			d.cache.put(hash, cutSummary(value))
+			d.cacheRecord(hash, value)
 		}
 		return err
 	})
 	return identity, found && err == nil, err
+}
+
+// cacheRecord replaces the cached summary of hash with that of an encoded record.
+func (d *database) cacheRecord(hash plc.DIDHash, encoded []byte) {
+	var cached cachedSummary
+	if summary := cutSummary(encoded); copy(cached[:], summary) == len(summary) {
+		d.cache.Put(hash, &cached)
+	} else {
+		d.cache.Delete(hash)
+	}
 }
 
 // getRecord returns the record of did, in which only the DID is set if it is unknown.
@@ -172,8 +186,8 @@ func (d *database) listChanges(afterSeq int64, limit int, slots ids.SlotRange) (
 func (d *database) readChangeLocked(value []byte) (identity Identity, err error) {
 	var hash plc.DIDHash
 	copy(hash[:], value)
-	var summary [maxCachedSummaryBytes]byte
-	if d.cache.get(hash, &summary) {
+	var summary cachedSummary
+	if d.cache.Get(hash, &summary) {
 		return decodeSummary(hash.DID(), summary[:], d.hosts)
 	}
 	found, err := d.viewRecordLocked(hash.DID(), func(value []byte) (err error) {
@@ -202,7 +216,7 @@ func (d *database) write(updates []*update, last anchor) error {
 	}
 	for index, update := range updates {
 		if hash, isPLC := plc.ParseDIDHash(update.DID); isPLC {
-			d.cache.put(hash, cutSummary(encodedRecords[index]))
+			d.cacheRecord(hash, encodedRecords[index])
 		}
 	}
 	d.anchor = last

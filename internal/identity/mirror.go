@@ -34,7 +34,7 @@ type Config struct {
 	// GatewayURL, if set, is the normalized URL of a node of the same operator
 	// that called ServeGateway. Barriers go through it while it responds.
 	GatewayURL string
-	// CacheBytes bounds the memory of all caches. An identity takes about 230
+	// CacheBytes bounds the memory of all caches. An identity takes about 210
 	// bytes of seven eighths of it. Default: 64 MiB.
 	CacheBytes int64
 }

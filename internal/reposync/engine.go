@@ -43,7 +43,7 @@ type Config struct {
 	// Relays are the normalized URLs that a RecordSink's engine subscribes to. It discovers the
 	// hosts to audit in the directory. A plain Sink's engine follows the hosts given to SetHost.
 	Relays []string
-	// CacheBytes is the size of the cache of heads. Default: 32 MiB, about 200,000 heads.
+	// CacheBytes is the size of the cache of heads. Default: 32 MiB, about 180,000 heads.
 	CacheBytes int64
 	// AuditInterval is how often each host is asked for its changed heads. Default: 2 s.
 	AuditInterval time.Duration

@@ -42,7 +42,7 @@ func TestHeadCacheNeverConfusesAccounts(t *testing.T) {
 			}
 		}
 	}
-	if expected := len(cache.shards) * cache.maxShardSets * cacheWays; hitCount != expected {
+	if expected := cache.rows.Capacity(); hitCount != expected {
 		t.Errorf("%d hits, expected the capacity of %d", hitCount, expected)
 	}
 }
