@@ -11,6 +11,8 @@ import (
 	"net/url"
 	"strconv"
 
+	jsonv2 "github.com/go-json-experiment/json"
+
 	"mumble.social/mumble/internal/ids"
 	"mumble.social/mumble/internal/xrpc"
 )
@@ -46,7 +48,17 @@ func (c Client) ListChangedRepos(ctx context.Context, cursor string, limit int, 
 	if slots != ids.AllSlots {
 		params.Set("slots", slots.String())
 	}
-	return query[ChangedRepos](ctx, c, MethodListChangedRepos, params)
+	response, err := c.XRPC.Send(ctx, xrpc.Request{NSID: MethodListChangedRepos, Params: params})
+	if err != nil {
+		return ChangedRepos{}, err
+	}
+	defer xrpc.DiscardBody(response)
+	// Every relay and view decodes one head for each commit, and encoding/json takes twice as long.
+	var page ChangedRepos
+	if err := jsonv2.UnmarshalRead(http.MaxBytesReader(nil, response.Body, xrpc.MaxResponseBodyBytes), &page); err != nil {
+		return ChangedRepos{}, fmt.Errorf("decoding the response of %s: %w", MethodListChangedRepos, err)
+	}
+	return page, nil
 }
 
 // GetHeads returns the signed head and the status of each DID, in order.

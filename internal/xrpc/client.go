@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	maxErrorBodyBytes    = 16 << 10
-	maxResponseBodyBytes = 64 << 20
+	maxErrorBodyBytes = 16 << 10
+	// MaxResponseBodyBytes bounds a JSON response.
+	MaxResponseBodyBytes = 64 << 20
 )
 
 // Client calls the XRPC methods of one service. Timeouts come from the
@@ -97,7 +98,7 @@ func DecodeResponse(response *http.Response, output any) error {
 	if output == nil {
 		return nil
 	}
-	if err := json.NewDecoder(http.MaxBytesReader(nil, response.Body, maxResponseBodyBytes)).Decode(output); err != nil {
+	if err := json.NewDecoder(http.MaxBytesReader(nil, response.Body, MaxResponseBodyBytes)).Decode(output); err != nil {
 		return fmt.Errorf("decoding the response of %s: %w", response.Request.URL.Path, err)
 	}
 	return nil
