@@ -26,7 +26,7 @@ type backlogState struct {
 	ages          [ageSampleSize]time.Duration // Of the latest commits applied from the source.
 	appliedCount  int
 	rejectedCount int
-	isUnderLoad   bool // Inputs accumulated in memory.
+	isUnderLoad   bool // Inputs accumulated in memory, or the reader waited for the verifiers.
 }
 
 func (b *backlogState) isActive(now time.Time) bool { return now.Before(b.until) }
@@ -66,7 +66,8 @@ func (e *Engine) runBacklogSampling(ctx context.Context) error {
 			isStarved := e.isStarved(now)
 			for _, src := range e.sources {
 				backlog := &src.backlog
-				backlog.isUnderLoad = backlog.isUnderLoad || src.isBlocked || src.inputBytes > maxSourceBytes/4
+				isPaced := src.pacing.sample(now) >= minPacedTimeUnderLoad
+				backlog.isUnderLoad = backlog.isUnderLoad || isPaced || src.isBlocked || src.inputBytes > maxSourceBytes/4
 				if backlog.sample(now); isStarved {
 					backlog.begin(now) // The sampled commits may precede the pause.
 				}

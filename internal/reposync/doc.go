@@ -18,7 +18,7 @@
 //	audit, compare, directory               inputs that no stream delivers
 //	missing, backlog                        whether a commit is in transit or lost
 //	entry, output, cursor                   from the machine to the sink
-//	health, withholding, failover, shedding, quota   policies for sources
+//	health, withholding, failover, shedding, pacing, quota   policies for sources
 //
 // # Concurrency
 //

@@ -99,7 +99,7 @@ func (e *Engine) checkAnnouncements(src *source, now time.Time) (reason string) 
 		case pending.len() == 0 || e.firstCopies[pending.front().summary.Commit] != nil:
 			return ""
 		// A full stream that we slow down ourselves is not at fault.
-		case now.Sub(pending.front().receivedAt) < announcementTimeout || full.isBlocked || now.Sub(full.health.blockedAt) < announcementTimeout:
+		case now.Sub(pending.front().receivedAt) < announcementTimeout || full.isHeldBack() || now.Sub(full.health.blockedAt) < announcementTimeout:
 			return ""
 		default:
 			reason = "late"

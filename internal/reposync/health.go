@@ -32,7 +32,7 @@ type sourceHealth struct {
 	backlogEndSeq  int64     // Its last event when it connected, until that has arrived; otherwise 0.
 	receivedAt     time.Time // When the last commit arrived.
 	currentAt      time.Time // When a commit last arrived within maxCurrentLag.
-	blockedAt      time.Time // When it was last over its memory budget.
+	blockedAt      time.Time // When it was last over its memory budget, or ahead of the verifiers.
 
 	// lag is the lowest age of a commit that arrived since about lagWindow ago, and windowLag the
 	// lowest since windowStart. A minimum is immune to hosts with slow clocks.
@@ -79,7 +79,7 @@ func (src *source) noteSeq(seq int64, now time.Time) {
 
 func (src *source) isBehind(now time.Time) bool {
 	s := &src.health
-	return s.isConnected && (src.isBlocked || now.Sub(s.receivedAt) < lagWindow) && s.lag > maxCurrentLag
+	return s.isConnected && (src.isHeldBack() || now.Sub(s.receivedAt) < lagWindow) && s.lag > maxCurrentLag
 }
 
 func (s *sourceHealth) isDemoted(now time.Time) bool { return now.Before(s.demotedUntil) }

@@ -51,6 +51,7 @@ type source struct {
 	mode        relayMode
 	shedding    sheddingState
 	backlog     backlogState
+	pacing      pacingState
 	withholding withholdingState
 	positions   map[HostID]ids.TID // The revision of the last commit from each host that it delivered.
 }
@@ -68,6 +69,7 @@ func (e *Engine) addSource(sourceURL string, h *host) *source {
 	src := &source{
 		url: sourceURL, host: h, wake: newSignal(), barriers: make(chan pendingBarrier, maxPendingBarriers),
 		cursor: cursorWindow{key: sourcePrefix + sourceURL}, positions: make(map[HostID]ids.TID),
+		pacing: pacingState{wake: newSignal()},
 	}
 	e.sources[sourceURL] = src
 	e.spawn(func(ctx context.Context) error { return e.runSource(ctx, src) })
@@ -232,10 +234,10 @@ func (e *Engine) peekFrames(frames [][]byte) receivedFrames {
 }
 
 // receiveFrames puts a batch of frames into the pipeline. It blocks, and with it the connection,
-// while the source is over its memory budget or is being slowed down.
+// while the source is ahead of the verifiers, is being slowed down, or is over its memory budget.
 func (e *Engine) receiveFrames(ctx context.Context, src *source, frames [][]byte) error {
 	batch := e.peekFrames(frames)
-	admitted, delay, isOverBudget := e.admitFrames(src, &batch)
+	admitted, pause := e.admitFrames(src, &batch)
 	if len(admitted) > 0 {
 		select {
 		case src.barriers <- pendingBarrier{e.mirror.StartBarrier(), admitted}:
@@ -245,12 +247,17 @@ func (e *Engine) receiveFrames(ctx context.Context, src *source, frames [][]byte
 	if batch.streamError != nil {
 		return batch.streamError
 	}
-	if delay > 0 {
-		if err := sleep(ctx, delay, nil); err != nil {
+	if pause.isAhead {
+		if err := src.waitForVerifiers(ctx); err != nil {
 			return err
 		}
 	}
-	if !isOverBudget {
+	if pause.penalty > 0 {
+		if err := sleep(ctx, pause.penalty, nil); err != nil {
+			return err
+		}
+	}
+	if !pause.isOverBudget {
 		return nil // Taking e.mu again would double the reader's waits for it.
 	}
 	return e.waitForBudget(ctx, src)
@@ -279,8 +286,15 @@ func (e *Engine) waitForBudget(ctx context.Context, src *source) error {
 	return err
 }
 
-// admitFrames returns the inputs that need a barrier, how long the source must pause, and whether it must then wait for memory.
-func (e *Engine) admitFrames(src *source, batch *receivedFrames) (admitted []*input, delay time.Duration, isOverBudget bool) {
+// readerPause is what a source's reader must wait for before it reads more frames.
+type readerPause struct {
+	isAhead      bool // Of the verifiers.
+	penalty      time.Duration
+	isOverBudget bool
+}
+
+// admitFrames returns the inputs that need a barrier.
+func (e *Engine) admitFrames(src *source, batch *receivedFrames) (admitted []*input, pause readerPause) {
 	now, wallTime := time.Now(), e.wallClock()
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -323,6 +337,7 @@ func (e *Engine) admitFrames(src *source, batch *receivedFrames) (admitted []*in
 	}
 	e.finish(receipt{span: span})
 	e.metrics.duplicates.Add(float64(duplicateCount))
-	delay, src.health.penalty = src.health.penalty, 0
-	return admitted, delay, e.isOverBudget(src)
+	pause = readerPause{isAhead: e.pauseIfAhead(src), penalty: src.health.penalty, isOverBudget: e.isOverBudget(src)}
+	src.health.penalty = 0
+	return admitted, pause
 }

@@ -181,7 +181,7 @@ func (e *Engine) describeSource(src *source) SourceStatus {
 	if src.seq != nil {
 		status.Seq = *src.seq
 	}
-	if src.isBlocked || now.Sub(health.receivedAt) < lagWindow {
+	if src.isHeldBack() || now.Sub(health.receivedAt) < lagWindow {
 		status.LagMs = health.lag.Milliseconds()
 	}
 	if status.Demoted {

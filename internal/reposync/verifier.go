@@ -123,9 +123,11 @@ func (v *verifier) exchangeTasks() bool {
 		v.takeTasks(&queues.sources[liveLane])
 		queues.liveCount -= len(v.tasks)
 		for i := range v.tasks {
-			if v.tasks[i].input.hasPassedBarrier {
+			in := v.tasks[i].input
+			if in.hasPassedBarrier {
 				queues.overdueCount--
 			}
+			e.resumeIfDrained(in.source, now)
 		}
 	}
 	if queues.isLiveDue() || canTakeBulk() {
