@@ -7,6 +7,7 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/hugepage"
 	"mumble.social/mumble/internal/relay"
 )
 
@@ -31,6 +32,7 @@ func newRelayCommand() *cli.Command {
 			&cli.Uint32Flag{Name: "default-account-limit", Value: 100_000, Usage: "accounts accepted from a host that joins by requestCrawl; 0 is unlimited"},
 		)...),
 		Action: func(ctx context.Context, command *cli.Command) error {
+			prepareRelayHeap(ctx, getByteSize(command, "cache-bytes"))
 			return runDaemon(ctx, command, func(node *daemon.Node) (daemon.Service, error) {
 				return relay.Open(node, relay.Config{
 					DirectoryURL:        getURL(command, "directory"),
@@ -42,6 +44,13 @@ func newRelayCommand() *cli.Command {
 			})
 		},
 	}
+}
+
+// prepareRelayHeap puts a relay's heap on huge pages. It holds the caches and the queues, and grows to twice
+// their size between collections. See journal/sync-pipeline-cost.md.
+func prepareRelayHeap(ctx context.Context, cacheBytes int64) {
+	const queueBytes = 256 << 20
+	go hugepage.ReserveHeap(2 * (cacheBytes + queueBytes)).Prefault(ctx)
 }
 
 func newMirrorCommand() *cli.Command {
