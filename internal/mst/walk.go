@@ -1,6 +1,8 @@
 package mst
 
 import (
+	"fmt"
+
 	"mumble.social/mumble/internal/cid"
 )
 
@@ -122,9 +124,12 @@ func (c *cursor) expand() ([]byte, error) {
 	c.skip()
 	storage := &c.storage[item.getRank()-1]
 	storage.reset()
-	n, err := loadNode(c.source, item.id, item.at, storage, true)
+	n, err := loadNode(c.source, item.id, item.at, storage)
 	if err != nil {
 		return nil, err
+	}
+	if err := checkHeights(n); err != nil {
+		return nil, fmt.Errorf("node %s: %w", item.id, err)
 	}
 	for index := len(n.entries); index >= 0; index-- {
 		if child := n.getChild(index); !child.isAbsent() {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"mumble.social/mumble/internal/car"
 	"mumble.social/mumble/internal/cid"
 	"mumble.social/mumble/internal/firehose"
 	"mumble.social/mumble/internal/ids"
@@ -28,13 +29,26 @@ type Checked struct {
 // Every error is an *Error. With ErrIncomplete the result still has Head and Digest, so that the caller can verify the
 // signature before it schedules a repair.
 func CheckCommit(event *firehose.Commit) (Checked, error) {
+	checks := [1]CommitCheck{{Event: event}}
+	CheckCommits(checks[:])
+	return checks[0].Checked, checks[0].Err
+}
+
+func checkEventSize(event *firehose.Commit) error {
 	if len(event.Blocks) > firehose.MaxBlocksSize || len(event.Ops) > firehose.MaxOps {
-		return Checked{}, newError(ReasonTooLarge, "%d bytes of blocks and %d operations, limits are %d and %d",
+		return newError(ReasonTooLarge, "%d bytes of blocks and %d operations, limits are %d and %d",
 			len(event.Blocks), len(event.Ops), firehose.MaxBlocksSize, firehose.MaxOps)
 	}
-	scratch := acquireWorkspace()
-	defer scratch.release()
-	checked, err := scratch.checkEnvelope(event.Blocks, event.DID, event.Rev)
+	return nil
+}
+
+// beginCheck checks an event with its parsed archive, up to leaving w.tree with the operations undone.
+func (w *workspace) beginCheck(event *firehose.Commit, archive *car.Archive) (Checked, error) {
+	head, err := w.openArchive(archive)
+	if err != nil {
+		return Checked{}, err
+	}
+	checked, err := checkEnvelope(head, event.DID, event.Rev)
 	if err != nil {
 		return Checked{}, err
 	}
@@ -42,38 +56,48 @@ func CheckCommit(event *firehose.Commit) (Checked, error) {
 		return Checked{}, newError(ReasonEnvelopeMismatch, "the event names commit %s since %s, but the archive has commit %s at %s",
 			event.Commit, event.Since, checked.CID, event.Rev)
 	}
-	ops, err := scratch.collectOps(event.Ops)
-	if err != nil {
-		return checked, err
+	ops, err := w.collectOps(event.Ops)
+	if err == nil {
+		err = w.invertOps(checked.Commit.Data, ops)
 	}
-	prevData, err := scratch.invertOps(checked.Commit.Data, ops)
+	if err == nil {
+		checked.Ops = ops
+	}
+	return checked, err
+}
+
+// finishCheck compares the root of w.tree with the event's prevData, and completes the result of beginCheck.
+func (w *workspace) finishCheck(event *firehose.Commit, checked *Checked) error {
+	ops := checked.Ops
+	checked.Ops = nil
+	prevData, err := w.tree.Root()
 	if err != nil {
-		return checked, err
+		return classifyError(err)
 	}
 	if !event.PrevData.Defined() && (event.Since != 0 || checked.Commit.Prev.Defined() || prevData != mst.EmptyRoot) {
-		return checked, newError(ReasonMissingPrevData, "the event has no prevData")
+		return newError(ReasonMissingPrevData, "the event has no prevData")
 	}
 	if event.PrevData.Defined() && prevData != event.PrevData {
-		return checked, newError(ReasonInversionMismatch, "inverting %d operations gives root %s, but prevData is %s",
+		return newError(ReasonInversionMismatch, "inverting %d operations gives root %s, but prevData is %s",
 			len(ops), prevData, event.PrevData)
 	}
 	// Anyone can add an update that changes nothing to an event, so it is not reported.
 	checked.PrevData, checked.Ops = prevData, slices.DeleteFunc(ops, func(op Op) bool { return op.CID == op.Prev })
-	return checked, nil
+	return nil
 }
 
 // CheckSync verifies everything in a #sync event except the signature. Every error is an *Error.
 func CheckSync(event *firehose.Sync) (Checked, error) {
 	scratch := acquireWorkspace()
 	defer scratch.release()
-	return scratch.checkEnvelope(event.Blocks, event.DID, event.Rev)
-}
-
-func (w *workspace) checkEnvelope(archive []byte, did ids.DID, rev ids.TID) (Checked, error) {
-	head, err := w.parseArchive(archive)
+	head, err := scratch.parseArchive(event.Blocks)
 	if err != nil {
 		return Checked{}, err
 	}
+	return checkEnvelope(head, event.DID, event.Rev)
+}
+
+func checkEnvelope(head Head, did ids.DID, rev ids.TID) (Checked, error) {
 	if head.Commit.DID != did || head.Commit.Rev != rev {
 		return Checked{}, newError(ReasonEnvelopeMismatch, "the event names %s at %s, but the signed commit is of %s at %s",
 			did, rev, head.Commit.DID, head.Commit.Rev)
@@ -130,22 +154,21 @@ func (w *workspace) completeOp(op *Op, earlier []Op) (err error) {
 	return checkRecord(op.Path, op.Record)
 }
 
-// invertOps undoes ops on the tree at root and returns the resulting root.
-func (w *workspace) invertOps(root cid.CID, ops []Op) (cid.CID, error) {
+// invertOps undoes ops on the tree at root, and leaves the result in w.tree.
+func (w *workspace) invertOps(root cid.CID, ops []Op) error {
 	w.tree.TrustSource = false
 	w.tree.Reset(w, root)
 	for index := range ops {
 		op := &ops[index]
 		current, err := w.setValue(op.Path, op.Prev)
 		if err != nil {
-			return cid.CID{}, classifyError(err)
+			return classifyError(err)
 		}
 		if current != op.CID {
-			return cid.CID{}, newError(ReasonOpMismatch, "%s of %s has cid %q, but the signed tree has %q", op.Action, op.Path, op.CID, current)
+			return newError(ReasonOpMismatch, "%s of %s has cid %q, but the signed tree has %q", op.Action, op.Path, op.CID, current)
 		}
 	}
-	previousRoot, err := w.tree.Root()
-	return previousRoot, classifyError(err)
+	return nil
 }
 
 // setValue puts value at path, or deletes path if value is undefined, and returns the previous value.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/signing"
 )
 
 const (
@@ -66,6 +67,8 @@ type verifyTask struct {
 	input    *input
 	isLoaded bool
 	head     Head
+	key      signing.PublicKey // To check the signature with, if hasKey is set.
+	hasKey   bool
 }
 
 // verifier decodes and verifies inputs. It changes only their verification.
@@ -73,11 +76,12 @@ type verifier struct {
 	engine     *Engine
 	tasks      []verifyTask
 	lane       int
+	frames     frameBatch
 	signatures signatureBatch
 }
 
 func (e *Engine) runVerifier(ctx context.Context) error {
-	v := &verifier{engine: e}
+	v := &verifier{engine: e, frames: frameBatch{engine: e}}
 	for ctx.Err() == nil {
 		if !v.exchangeTasks() {
 			select {
@@ -152,7 +156,7 @@ func (v *verifier) takeTasks(sources *queue[*source]) {
 // in progress. Engine.deliver sends an input back if its key turns out to be another.
 func (v *verifier) verifyTasks() error {
 	e := v.engine
-	wallTime := e.wallClock()
+	v.frames.wallTime = e.wallClock()
 	for i := range v.tasks {
 		task := &v.tasks[i]
 		in, result := task.input, &task.input.verification
@@ -170,10 +174,15 @@ func (v *verifier) verifyTasks() error {
 			continue
 		}
 		if !result.isDecoded {
-			*result = e.checkFrame(in.frame, wallTime)
+			v.frames.add(in.frame, result)
 		}
-		if result.commit != nil && found && result.key != id.SigningKey {
-			v.signatures.add(result, id.SigningKey)
+		task.key, task.hasKey = id.SigningKey, found
+	}
+	v.frames.check()
+	for i := range v.tasks {
+		task := &v.tasks[i]
+		if result := &task.input.verification; result.commit != nil && task.hasKey && result.key != task.key {
+			v.signatures.add(result, task.key)
 		}
 	}
 	e.metrics.signatureBatchSizes.Observe(float64(len(v.signatures.items)))

@@ -69,37 +69,72 @@ type verification struct {
 	signatureError *rejection
 }
 
-// checkFrame verifies everything in a frame but its signature.
-func (e *Engine) checkFrame(frame []byte, wallTime time.Time) verification {
+// frameBatch collects frames, in which it verifies everything but the signatures. Commits are cheaper together.
+type frameBatch struct {
+	engine   *Engine
+	wallTime time.Time
+	checks   []repo.CommitCheck
+	results  []*verification // Of checks.
+}
+
+// add decodes a frame. result is complete after the next call of check.
+func (b *frameBatch) add(frame []byte, result *verification) {
+	*result = verification{isDecoded: true}
 	event, err := firehose.Decode(frame)
 	if err != nil {
-		return verification{isDecoded: true, rejection: toRejection(err)}
+		result.rejection = toRejection(err)
+		return
 	}
-	var checked repo.Checked
-	result := verification{isDecoded: true, commit: &provenCommit{frame: frame}}
 	switch event := event.(type) {
 	case *firehose.Commit:
-		checked, err = repo.CheckCommit(event)
+		result.commit = &provenCommit{frame: frame, since: event.Since}
+		b.checks, b.results = append(b.checks, repo.CommitCheck{Event: event}), append(b.results, result)
+	case *firehose.Sync:
+		checked, err := repo.CheckSync(event)
+		result.commit = &provenCommit{frame: frame}
+		b.setSignedFields(result, &checked, err)
+	default:
+		result.hint = event
+	}
+}
+
+// check completes the results of everything added, and empties the batch.
+func (b *frameBatch) check() {
+	repo.CheckCommits(b.checks)
+	for i, result := range b.results {
+		checked, err := &b.checks[i].Checked, b.checks[i].Err
 		if errors.Is(err, repo.ErrIncomplete) && checked.CID.Defined() {
 			result.proofError, err = toRejection(err), nil
 		}
-		if e.recordSink != nil && result.proofError == nil {
+		if b.engine.recordSink != nil && result.proofError == nil {
 			result.proofError = checkRecordBytes(checked.Ops)
 		}
-		result.commit.prevData, result.commit.since, result.commit.ops = checked.PrevData, event.Since, checked.Ops
-	case *firehose.Sync:
-		checked, err = repo.CheckSync(event)
-	default:
-		return verification{isDecoded: true, hint: event}
+		result.commit.prevData, result.commit.ops = checked.PrevData, checked.Ops
+		b.setSignedFields(result, checked, err)
 	}
+	clear(b.checks)
+	clear(b.results)
+	b.checks, b.results = b.checks[:0], b.results[:0]
+}
+
+// setSignedFields completes result with checked, or makes it a rejection if err is set or the revision is in the future.
+func (b *frameBatch) setSignedFields(result *verification, checked *repo.Checked, err error) {
 	if err == nil {
-		err = checkRev(checked.Commit.Rev, wallTime)
+		err = checkRev(checked.Commit.Rev, b.wallTime)
 	}
 	if err != nil {
-		return verification{isDecoded: true, rejection: toRejection(err)}
+		*result = verification{isDecoded: true, rejection: toRejection(err)}
+		return
 	}
 	result.commit.signedCommit = toSignedCommit(&checked.Head)
 	result.digest, result.signature = checked.Digest, checked.Commit.Signature
+}
+
+// checkFrame verifies everything in one frame but its signature.
+func (e *Engine) checkFrame(frame []byte, wallTime time.Time) (result verification) {
+	batch := frameBatch{engine: e, wallTime: wallTime}
+	batch.add(frame, &result)
+	batch.check()
 	return result
 }
 
