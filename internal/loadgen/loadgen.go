@@ -68,6 +68,8 @@ func (c Config) Validate() error {
 		return errors.New("--binary and --data-dir apply to a network that the benchmark starts, not to --cluster")
 	case c.PopulationPath != "" && c.ClusterPath == "" && c.DataDir == "":
 		return errors.New("--population needs --cluster or --data-dir, because a temporary network is deleted")
+	case c.PopulationPath != "" && c.Workload.Population.LoadTimeLimit > 0:
+		return errors.New("--population cannot save a population with a loadTimeLimit, whose size varies")
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -85,10 +86,14 @@ func runShares(t *testing.T, definition *workload.Workload, network *clustertest
 		prefix := filepath.Join(directory, fmt.Sprint(index))
 		reportPaths, historyPaths = append(reportPaths, prefix+".json"), append(historyPaths, prefix+".zst")
 		shares.Go(func() error {
-			result, err := loadgen.Run(ctx, loadgen.Config{
-				Workload: definition, ClusterPath: network.ManifestPath, PopulationPath: prefix + ".accounts", HistoryPath: prefix + ".zst",
+			config := loadgen.Config{
+				Workload: definition, ClusterPath: network.ManifestPath, HistoryPath: prefix + ".zst",
 				Share: population.Share{Index: index, Count: shareCount}, RunID: runID, Progress: t.Output(),
-			})
+			}
+			if definition.Population.LoadTimeLimit == 0 {
+				config.PopulationPath = prefix + ".accounts"
+			}
+			result, err := loadgen.Run(ctx, config)
 			if err != nil {
 				return err
 			}
@@ -108,10 +113,28 @@ func runShares(t *testing.T, definition *workload.Workload, network *clustertest
 	}
 	requirePassed(t, merged)
 	requireNoViolation(t, historyPaths...)
-	if converged, expected := int(merged.Figures["repositories_converged"]), definition.Population.AccountCount(); converged != expected {
-		t.Errorf("run %s: %d repositories converged, expected %d", runID, converged, expected)
-	}
 	return merged
+}
+
+func requireConverged(t *testing.T, result *report.Report, expected int) {
+	t.Helper()
+	if converged := int(result.Figures["repositories_converged"]); converged != expected {
+		t.Errorf("%d repositories converged, expected %d", converged, expected)
+	}
+}
+
+// TestLoadTimeLimitOmitsLaterRounds gives two load generators a limit that passes during the first of 16 rounds.
+func TestLoadTimeLimitOmitsLaterRounds(t *testing.T) {
+	t.Parallel()
+	definition := readWorkload(t, filepath.Join(workloadDirectory, "quick.yaml"))
+	referencedCount := definition.Population.AccountCount()
+	lurkers := definition.Population.Classes[len(definition.Population.Classes)-1]
+	lurkers.Name, lurkers.Count, lurkers.Popularity = "lurker", 799, workload.Constant(0)
+	definition.Population.Classes = append(definition.Population.Classes, lurkers)
+	definition.Population.Classes[0].Followers = 900
+	definition.Population.LoadTimeLimit = time.Nanosecond
+	merged := runShares(t, definition, clustertest.Start(t, definition.Topology), t.TempDir(), "limit", 2)
+	requireConverged(t, merged, referencedCount+50)
 }
 
 // TestSharesMergeAndResume runs two load generators twice on one network. The second run resumes the population.
@@ -122,6 +145,7 @@ func TestSharesMergeAndResume(t *testing.T) {
 	directory := t.TempDir()
 	for runIndex := range 2 {
 		merged := runShares(t, definition, network, directory, fmt.Sprint("run", runIndex), 2)
+		requireConverged(t, merged, definition.Population.AccountCount())
 		if _, wasLoaded := merged.Figures["load_ms"]; wasLoaded != (runIndex == 0) {
 			t.Errorf("run %d: loaded=%t, expected loading in the first run only", runIndex, wasLoaded)
 		}
@@ -138,6 +162,7 @@ func TestSharesInjectFaults(t *testing.T) {
 		t.Fatal(err)
 	}
 	merged := runShares(t, definition, clustertest.Start(t, topology), t.TempDir(), "faults", shareCount)
+	requireConverged(t, merged, definition.Population.AccountCount())
 	counts := map[string]int{}
 	for _, fault := range merged.Faults {
 		counts[fault.Kind]++

@@ -2,16 +2,17 @@
 # Give each load generator its --site. Faults of machines and of a site are injected from outside, in their windows.
 name: network
 seed: 13
-concurrency: 384
+concurrency: 160
 preferLeaders: true
 population:
   hostSkew: 1
   p256Fraction: 0.01
+  loadTimeLimit: 10m
   classes:
     - {name: spammer, count: 160, posts: 19000, follows: 20, popularity: 20}
     - {name: celebrity, host: 9, followers: 1000000, posts: 2000, popularity: 3000}
     - name: active
-      count: 199839
+      count: 99839
       follows: {type: lognormal, mean: 45, sigma: 1, max: 5000}
       popularity: {type: pareto, min: 1, alpha: 1.1, max: 2000}
       posts: {type: lognormal, mean: 5, sigma: 1, max: 2000}
@@ -21,38 +22,38 @@ population:
       writeActivity: {type: lognormal, mean: 1, sigma: 1.5, max: 200}
       readActivity: {type: lognormal, mean: 1, sigma: 1}
     - name: lurker
-      count: 1800000
+      count: 1900000
       follows: {type: lognormal, mean: 4, sigma: 1, max: 5000}
       popularity: 0
       likes: {type: exponential, mean: 0.5}
       writeActivity: 0.02
       readActivity: 0.02
-warmup: 120s
-duration: 340s
+warmup: 70s
+duration: 295s
 writes:
-  rate: [{at: -100s, rate: 2000}, {at: -60s, rate: 8000}]
+  rate: [{at: -60s, rate: 2000}, {at: -30s, rate: 8000}]
 reads:
-  rate: [{at: -120s, rate: 40000}, {at: -30s, rate: 400000}]
+  rate: [{at: -70s, rate: 40000}, {at: -10s, rate: 400000}]
   readers: 100000
   compression: true
   pageDepth: {type: pareto, min: 1, alpha: 6, max: 10}
-freshness: {rate: 60, authors: 800, timeout: 50s}
+freshness: {rate: 60, authors: 800, timeout: 40s}
 events:
-  - {at: 160s, duration: 60s, purge: {class: spammer, mode: contiguous, rate: 50000}}
+  - {at: 135s, duration: 60s, purge: {class: spammer, mode: contiguous, rate: 50000}}
+# The migration comes before the healthy window, so that the query caches fill for longer.
 faults:
-  - {kind: withhold, at: 60s, duration: 30s, fraction: 0.02}
-  - {kind: replay, at: 65s, age: 3m, target: relay-0}
-  - {kind: migrate, at: 115s, duration: 45s, class: celebrity, toHost: 1, stale: true}
-checks: {convergenceTimeout: 90s, viewsPerAccount: 2, allViewsTime: 30s, listingFraction: 0.02, deepFraction: 0.001}
+  - {kind: migrate, at: 0s, duration: 30s, class: celebrity, toHost: 1, stale: true}
+  - {kind: withhold, at: 95s, duration: 20s, fraction: 0.02}
+  - {kind: replay, at: 98s, age: 150s, target: relay-0}
+checks: {convergenceTimeout: 70s, viewsPerAccount: 2, allViewsTime: 10s, listingFraction: 0.02, deepFraction: 0.001}
 history: {accountFraction: 0.0005, readFraction: 0.005}
 windows:
-  - {name: healthy, from: 0s, to: 60s, healthy: true}
-  - {name: replay, from: 60s, to: 115s}
-  - {name: migration, from: 115s, to: 160s}
-  - {name: purge, from: 160s, to: 225s}
-  - {name: machines, from: 225s, to: 280s}
-  - {name: site, from: 280s, to: 325s}
-  - {name: after, from: 325s, to: 340s}
+  - {name: migration, from: 0s, to: 35s}
+  - {name: healthy, from: 35s, to: 95s, healthy: true}
+  - {name: replay, from: 95s, to: 135s}
+  - {name: purge, from: 135s, to: 200s}
+  - {name: machines, from: 200s, to: 240s}
+  - {name: site, from: 240s, to: 295s}
 thresholds:
   - {figure: write.rate, window: healthy, min: 7840}
   - {figure: read.rate, window: healthy, min: 400000}

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -49,7 +48,7 @@ func (l *Loader) Load(ctx context.Context) error {
 		return l.resume(ctx)
 	}
 	started := time.Now()
-	if err := l.loadAccounts(ctx); err != nil {
+	if err := l.loadAccounts(ctx, started); err != nil {
 		return err
 	}
 	l.Recorder.Raise("load_ms", float64(time.Since(started).Milliseconds()))
@@ -72,7 +71,7 @@ func GetHandleDomain(ctx context.Context, host *transport.Service) (string, erro
 
 // loadAccounts first creates the accounts that records refer to. Each of the others is created just before its records
 // are written, so that the directory and the views work at the same time.
-func (l *Loader) loadAccounts(ctx context.Context) error {
+func (l *Loader) loadAccounts(ctx context.Context, started time.Time) error {
 	domains := make([]string, len(l.Network.Hosts))
 	err := l.ForEach(ctx, "", len(domains), func(ctx context.Context, index int) (err error) {
 		domains[index], err = GetHandleDomain(ctx, l.Network.Hosts[index])
@@ -84,16 +83,15 @@ func (l *Loader) loadAccounts(ctx context.Context) error {
 	createAccount := func(ctx context.Context, id population.ID) error {
 		return l.createAccount(ctx, id, domains[l.Population.Account(id).Host()])
 	}
-	owned, referencedCount := slices.Collect(l.Population.Owned()), l.Population.ReferencedCount()
-	firstUnreferenced, _ := slices.BinarySearch(owned, population.ID(referencedCount))
-	referenced, unreferenced := owned[:firstUnreferenced], owned[firstUnreferenced:]
+	referencedCount := l.Population.ReferencedCount()
+	referenced := l.listOwned(0, referencedCount)
 	if err := l.forEachPaced(ctx, "creating accounts", referenced, createAccount); err != nil {
 		return err
 	}
 	if err := l.exchangeDIDs(ctx, referencedCount); err != nil {
 		return err
 	}
-	err = l.forEachPaced(ctx, "loading repositories", interleave(referenced, unreferenced), func(ctx context.Context, id population.ID) error {
+	err = l.loadInRounds(ctx, started, referenced, func(ctx context.Context, id population.ID) error {
 		if int(id) >= referencedCount {
 			if err := createAccount(ctx, id); err != nil {
 				return err
@@ -105,17 +103,6 @@ func (l *Loader) loadAccounts(ctx context.Context) error {
 		return err
 	}
 	return l.exchangeDIDs(ctx, l.Population.Len())
-}
-
-// interleave returns the elements of both lists, each in its order and spread evenly.
-func interleave(first, second []population.ID) []population.ID {
-	merged := make([]population.ID, 0, len(first)+len(second))
-	taken := 0
-	for index, id := range first {
-		end := (index + 1) * len(second) / len(first)
-		merged, taken = append(append(merged, id), second[taken:end]...), end
-	}
-	return append(merged, second[taken:]...)
 }
 
 // signUp creates an account whose handle is label and domain. If the response to an attempt was lost, that attempt

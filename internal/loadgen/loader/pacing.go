@@ -14,7 +14,7 @@ import (
 const (
 	// blocksAhead is the number of blocks of accounts that the loader may begin before the views have the first.
 	blocksAhead = 4
-	// minBlockSize keeps the requests for pacing rare.
+	// minBlockSize, which the shares divide, keeps the requests for pacing rare.
 	minBlockSize = 256
 	// extraHostWorkers lets a small host go on while it loads one large repository.
 	extraHostWorkers = 2
@@ -31,7 +31,7 @@ type block struct {
 // journal/loading-a-population.md. Each host has its own part of the workers, so a slow one neither holds up the
 // others nor receives their requests in flight.
 func (l *Loader) forEachPaced(ctx context.Context, description string, accounts []population.ID, task func(context.Context, population.ID) error) error {
-	blockSize := max(minBlockSize, l.Workload.Concurrency)
+	blockSize := max(l.Population.Share.Divide(minBlockSize), l.Workload.Concurrency)
 	blocks := make([]block, len(accounts)/blockSize+1)
 	for index := range blocks {
 		blocks[index].indexed = make(chan struct{})

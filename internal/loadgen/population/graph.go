@@ -14,7 +14,7 @@ const maxRejections = 16
 func (p *Population) listExactFollows(id ID) []ID {
 	var follows []ID
 	for _, subject := range p.exactlyFollowed {
-		distance := (int(id) - int(subject) + len(p.accounts)) % len(p.accounts)
+		distance := (int(id) - int(subject) + p.definedCount) % p.definedCount
 		if distance > 0 && distance <= p.Class(subject).Followers {
 			follows = append(follows, subject)
 		}

@@ -118,6 +118,8 @@ type Population struct {
 	idsByDID   map[didSuffix]ID
 	classStart []ID // The first account of each class, and then the account count.
 	volatile   []bool
+	// definedCount is the number of accounts in the workload, which Truncate does not change.
+	definedCount int
 	// referencedCount is the number of accounts before the trailing classes that nobody follows, likes or reads.
 	referencedCount int
 	// exactlyFollowed lists the accounts with a stated follower count.
@@ -136,6 +138,7 @@ func New(definition *workload.Workload, share Share, hostCount int) (*Population
 		accounts: make([]Account, definition.Population.AccountCount()),
 		corpus:   GenerateCorpus(definition.Seed),
 	}
+	p.definedCount = len(p.accounts)
 	if share.Count > len(p.accounts) {
 		return nil, fmt.Errorf("%d shares are more than the %d accounts", share.Count, len(p.accounts))
 	}
@@ -143,11 +146,11 @@ func New(definition *workload.Workload, share Share, hostCount int) (*Population
 		return nil, err
 	}
 	p.drawAttributes(hostCount)
-	switch {
-	case p.authors.Empty():
+	if p.authors.Empty() {
 		return nil, errors.New("no account has both posts and popularity, so nothing can be liked or read")
-	case p.writers.Empty() || p.readers.Empty():
-		return nil, fmt.Errorf("share %s has no account with writeActivity, or none with readActivity", share)
+	}
+	if err := p.checkActivity(); err != nil {
+		return nil, err
 	}
 	return p, nil
 }
@@ -226,6 +229,24 @@ func (p *Population) UsesP256(id ID) bool {
 
 // Len returns the number of accounts in all shares.
 func (p *Population) Len() int { return len(p.accounts) }
+
+// Truncate keeps only the first count accounts, which must include the referenced ones. Their records do not change.
+// No other call may be concurrent.
+func (p *Population) Truncate(count int) error {
+	p.accounts = p.accounts[:count]
+	for index, start := range p.classStart {
+		p.classStart[index] = min(start, ID(count))
+	}
+	p.writers, p.readers = p.writers.Truncate(p.OwnedCount()), p.readers.Truncate(p.OwnedCount())
+	return p.checkActivity()
+}
+
+func (p *Population) checkActivity() error {
+	if p.writers.Empty() || p.readers.Empty() {
+		return fmt.Errorf("share %s has no account with writeActivity, or none with readActivity", p.Share)
+	}
+	return nil
+}
 
 // ReferencedCount returns the number of accounts, from the first, whose DIDs can be in bulk-loaded records.
 func (p *Population) ReferencedCount() int { return p.referencedCount }

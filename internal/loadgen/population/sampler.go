@@ -26,6 +26,9 @@ func NewZipfSampler(count int, exponent float64) Sampler {
 	return NewSampler(count, func(index int) float64 { return math.Pow(float64(index+1), -exponent) })
 }
 
+// Truncate returns the Sampler of the indexes below count.
+func (s Sampler) Truncate(count int) Sampler { return Sampler{s.cumulative[:count]} }
+
 // Empty reports whether no index has a positive weight.
 func (s Sampler) Empty() bool { return len(s.cumulative) == 0 || s.total() == 0 }
 

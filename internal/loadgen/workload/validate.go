@@ -82,6 +82,7 @@ func (v *validator) checkPopulation(p Population) {
 	v.check("population.hostSkew", checkRange(p.HostSkew, 0, 10))
 	v.check("population.p256Fraction", checkFraction(p.P256Fraction))
 	v.check("population.linkFraction", checkFraction(p.LinkFraction))
+	v.check("population.loadTimeLimit", checkRange(p.LoadTimeLimit, 0, 24*time.Hour))
 	v.check("population.postLength", p.PostLength.validate())
 	v.check("population.classes (number of classes)", checkRange(len(p.Classes), 1, 256))
 	v.check("population.classes (number of accounts)", checkRange(p.AccountCount(), 2, MaxAccounts))

@@ -52,6 +52,8 @@ type Population struct {
 	// LinkFraction is the fraction of posts with an external link card, which adds about 400 bytes.
 	LinkFraction float64 `yaml:"linkFraction"`
 	Classes      []Class `yaml:"classes"`
+	// LoadTimeLimit, if set, omits the trailing accounts without popularity that are not loaded by then.
+	LoadTimeLimit time.Duration `yaml:"loadTimeLimit"`
 }
 
 // Class is a group of accounts with the same distributions. A class of one is a named account.
