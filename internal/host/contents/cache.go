@@ -8,37 +8,29 @@ import (
 	"mumble.social/mumble/internal/mst"
 )
 
-// nodeCache maps CIDs to blocks. The blocks share one buffer and the map has no pointers, so the
+// nodeCache maps CIDs to blocks. The blocks share one buffer and the index has no pointers, so the
 // garbage collector's work does not grow with the number of nodes. The zero value is empty.
 type nodeCache struct {
 	// A block that get has returned stays valid until replace or reset.
 	buffer    []byte
-	spans     map[cid.CID]span
+	spans     spanIndex
 	liveBytes int
 }
 
-// span locates a block, which could grow up to limit.
-type span struct{ start, end, limit int32 }
-
-func (s span) getCapacity() int { return int(s.limit - s.start) }
-
 // get returns nil if the block is not cached.
 func (c *nodeCache) get(id cid.CID) []byte {
-	if at, found := c.spans[id]; found {
+	if at, found := c.spans.get(id); found {
 		return c.buffer[at.start:at.end:at.end]
 	}
 	return nil
 }
 
 func (c *nodeCache) put(id cid.CID, block []byte) {
-	if c.spans == nil {
-		c.spans = make(map[cid.CID]span)
-	}
 	c.remove(id)
 	if c.liveBytes += len(block); len(c.buffer)+len(block) > cap(c.buffer) {
 		c.compact()
 	}
-	c.spans[id] = c.appendBlock(block)
+	c.spans.add(id, c.appendBlock(block))
 }
 
 func (c *nodeCache) appendBlock(block []byte) span {
@@ -46,13 +38,13 @@ func (c *nodeCache) appendBlock(block []byte) span {
 	return span{start: int32(len(c.buffer) - len(block)), end: int32(len(c.buffer)), limit: int32(len(c.buffer))}
 }
 
-// replace applies the changes of a commit. Most added nodes are no larger than a removed one, whose memory they take.
+// replace applies the changes of a commit, whose added nodes were not in the tree and so are not cached. Most of them
+// are no larger than a removed one, whose memory they take.
 func (c *nodeCache) replace(changes mst.Changes) {
 	free := make([]span, 0, typicalDepth)
 	for _, id := range changes.Removed {
-		if at, found := c.spans[id]; found {
+		if at, found := c.remove(id); found {
 			free = append(free, at)
-			c.remove(id)
 		}
 	}
 	slices.SortFunc(free, func(a, b span) int { return cmp.Compare(a.getCapacity(), b.getCapacity()) })
@@ -66,8 +58,7 @@ func (c *nodeCache) replace(changes mst.Changes) {
 		at := free[index]
 		free = slices.Delete(free, index, index+1)
 		at.end = at.start + int32(copy(c.buffer[at.start:], node.Data))
-		c.remove(node.CID)
-		c.spans[node.CID] = at
+		c.spans.add(node.CID, at)
 		c.liveBytes += len(node.Data)
 	}
 	for _, nodeIndex := range appended {
@@ -75,11 +66,11 @@ func (c *nodeCache) replace(changes mst.Changes) {
 	}
 }
 
-func (c *nodeCache) remove(id cid.CID) {
-	if at, found := c.spans[id]; found {
-		c.liveBytes -= int(at.end - at.start)
-		delete(c.spans, id)
-	}
+// remove returns the span that the block had.
+func (c *nodeCache) remove(id cid.CID) (at span, found bool) {
+	at, found = c.spans.remove(id)
+	c.liveBytes -= int(at.end - at.start)
+	return at, found
 }
 
 // compact moves the live blocks to a new buffer, with room for half as many bytes again.
@@ -87,18 +78,13 @@ func (c *nodeCache) compact() {
 	const minBufferBytes = 1 << 10
 	previous := c.buffer
 	c.buffer = make([]byte, 0, max(c.liveBytes*3/2, minBufferBytes))
-	for id, at := range c.spans {
-		c.spans[id] = c.appendBlock(previous[at.start:at.end])
-	}
+	c.spans.updateAll(func(at span) span { return c.appendBlock(previous[at.start:at.end]) })
 }
 
 // reset empties the cache and reuses its memory, which invalidates the blocks that get has returned.
 func (c *nodeCache) reset() {
 	c.buffer, c.liveBytes = c.buffer[:0], 0
-	clear(c.spans)
+	c.spans.reset()
 }
 
-func (c *nodeCache) estimateSize() int64 {
-	const mapEntryBytes = 80
-	return int64(cap(c.buffer) + len(c.spans)*mapEntryBytes)
-}
+func (c *nodeCache) estimateSize() int64 { return int64(cap(c.buffer) + c.spans.estimateSize()) }
