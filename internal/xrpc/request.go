@@ -21,14 +21,25 @@ func ReadBody(r *http.Request, maxBytes int64) ([]byte, error) {
 	if r.ContentLength > maxBytes {
 		return nil, ToError(&http.MaxBytesError{Limit: maxBytes})
 	}
-	body := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), maxPreallocatedBodyBytes)+bytes.MinRead))
-	if _, err := body.ReadFrom(http.MaxBytesReader(nil, r.Body, maxBytes)); err != nil {
-		if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-			return nil, ToError(err)
-		}
-		return nil, InvalidRequest("reading the request body: %v", err)
+	body, err := readWholeBody(r, maxBytes)
+	if err == nil {
+		return body, nil
 	}
-	return body.Bytes(), nil
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return nil, ToError(err)
+	}
+	return nil, InvalidRequest("reading the request body: %v", err)
+}
+
+func readWholeBody(r *http.Request, maxBytes int64) ([]byte, error) {
+	if r.ContentLength > 0 && r.ContentLength <= maxPreallocatedBodyBytes {
+		body := make([]byte, r.ContentLength)
+		_, err := io.ReadFull(r.Body, body)
+		return body, err
+	}
+	body := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), maxPreallocatedBodyBytes)+bytes.MinRead))
+	_, err := body.ReadFrom(http.MaxBytesReader(nil, r.Body, maxBytes))
+	return body.Bytes(), err
 }
 
 // ReadJSON decodes a request body of at most maxBytes into value.

@@ -111,7 +111,7 @@ func (c *Committer) signHead(change *Change) error {
 		}
 		change.Account.RevisionFloor = 0
 	}
-	built, err := c.sign(contents.NewTree(base.Head), base, nil, nil)
+	built, err := c.sign(contents.NewTree(base.Head), base, nil, new(commitBuffers))
 	if err != nil {
 		return err
 	}

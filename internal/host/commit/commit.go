@@ -43,6 +43,7 @@ type Committer struct {
 type commitBuffers struct {
 	blocks, frame []byte
 	rows          []state.Row
+	nodes         contents.NodeSource
 }
 
 // New returns a Committer that caches up to cacheBytes of MST nodes.
@@ -118,7 +119,7 @@ func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (proposal
 	command := state.NewCommand(base)
 	buffers := c.buffers.Get().(*commitBuffers)
 	defer c.buffers.Put(buffers)
-	built, err := c.build(p.tree, base, request, buffers.blocks)
+	built, err := c.build(p.tree, base, request, buffers)
 	if err != nil || len(built.Ops) == 0 && request.SkipIfUnchanged {
 		return c.store.Propose(command), nil, err
 	}
@@ -126,19 +127,19 @@ func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (proposal
 	command.Head = newHead(base.Head, built.Head, built.Ops, built.Nodes)
 	command.Rows = p.tree.Advance(buffers.rows[:0], command.Head, built.Ops, built.Nodes, isBusy)
 	command.Events = []state.Event{c.encodeCommitEvent(buffers.frame[:0], built)}
-	*buffers = commitBuffers{blocks: built.Blocks, frame: command.Events[0].Frame, rows: command.Rows}
+	buffers.blocks, buffers.frame, buffers.rows = built.Blocks, command.Events[0].Frame, command.Rows
 	p.proposed, p.latest = &state.Repo{Account: base.Account, Head: *command.Head}, c.store.Propose(command)
 	return p.latest, command.Head, nil
 }
 
-func (c *Committer) build(tree *contents.Tree, base *state.Repo, request Request, buffer []byte) (*repo.Built, error) {
+func (c *Committer) build(tree *contents.Tree, base *state.Repo, request Request, buffers *commitBuffers) (*repo.Built, error) {
 	if err := base.CheckWritable(); err != nil {
 		return nil, err
 	}
 	if request.SwapCommit.Defined() && request.SwapCommit != base.Commit {
 		return nil, xrpc.NewError(http.StatusBadRequest, "InvalidSwap", "the head is %s, but swapCommit is %s", base.Commit, request.SwapCommit)
 	}
-	built, err := c.sign(tree, base, request.Writes, buffer)
+	built, err := c.sign(tree, base, request.Writes, buffers)
 	switch {
 	case errors.Is(err, repo.ErrSwapMismatch):
 		return nil, xrpc.NewError(http.StatusBadRequest, "InvalidSwap", "%v", err)
@@ -148,12 +149,13 @@ func (c *Committer) build(tree *contents.Tree, base *state.Repo, request Request
 	return built, err
 }
 
-func (c *Committer) sign(tree *contents.Tree, base *state.Repo, writes []repo.Write, buffer []byte) (*repo.Built, error) {
+func (c *Committer) sign(tree *contents.Tree, base *state.Repo, writes []repo.Write, buffers *commitBuffers) (*repo.Built, error) {
 	reader := contents.NewReader(c.store.Group.Reader())
 	defer reader.Close()
+	buffers.nodes.Reset(tree, reader)
 	return repo.BuildCommit(repo.CommitRequest{
 		DID: base.DID, Rev: c.Clock.NewRevision(base.Rev), Key: base.SigningKey, Writes: writes,
-		Prev: base.Commit, Since: base.Rev, PrevData: base.Data, Nodes: tree.NewSource(reader), Buffer: buffer,
+		Prev: base.Commit, Since: base.Rev, PrevData: base.Data, Nodes: &buffers.nodes, Buffer: buffers.blocks,
 	})
 }
 

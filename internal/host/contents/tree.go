@@ -76,6 +76,12 @@ func (t *Tree) NewSource(reader *Reader) *NodeSource {
 	return &NodeSource{tree: t, reader: reader, served: make([]servedNode, 0, typicalDepth)}
 }
 
+// Reset is Tree.NewSource with reused memory. The zero value may be reset.
+func (s *NodeSource) Reset(tree *Tree, reader *Reader) {
+	clear(s.served)
+	*s = NodeSource{tree: tree, reader: reader, served: s.served[:0]}
+}
+
 // GetBlock implements mst.BlockSource.
 func (s *NodeSource) GetBlock(id cid.CID) ([]byte, error) {
 	block := s.tree.nodes.get(id)

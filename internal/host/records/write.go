@@ -3,6 +3,7 @@ package records
 import (
 	"errors"
 	"net/http"
+	"sync"
 
 	"mumble.social/mumble/internal/cid"
 	"mumble.social/mumble/internal/dagcbor"
@@ -115,6 +116,8 @@ func (s service) deleteRecord(w http.ResponseWriter, r *http.Request, account *s
 // responseBytes is the usual size of the response to one write.
 const responseBytes = 1024
 
+var responseBuffers = sync.Pool{New: func() any { return new([responseBytes]byte) }}
+
 func (s service) writeRecord(w http.ResponseWriter, r *http.Request, account *state.Repo, action repo.Action) error {
 	b, err := s.readBatch(r, account)
 	if err != nil {
@@ -128,7 +131,9 @@ func (s service) writeRecord(w http.ResponseWriter, r *http.Request, account *st
 	if err != nil {
 		return err
 	}
-	body := append(make([]byte, 0, responseBytes), '{')
+	buffer := responseBuffers.Get().(*[responseBytes]byte)
+	defer responseBuffers.Put(buffer)
+	body := append(buffer[:0], '{')
 	if action != repo.ActionDelete {
 		body = b.appendResultFields(body, 0)
 	}

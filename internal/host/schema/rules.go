@@ -38,28 +38,31 @@ func checkObject(fields ...field) rule {
 			requiredMask |= 1 << index
 		}
 	}
-	return func(value dagcbor.Value) error {
-		if value.Kind() != dagcbor.KindMap {
-			return errors.New("expected an object")
-		}
-		missingMask := requiredMask
-		for name, child := range value.Entries() {
-			index := slices.IndexFunc(fields, func(candidate field) bool { return candidate.name == string(name) })
-			if index < 0 {
-				continue
-			}
-			missingMask &^= 1 << index
-			if err := fields[index].check(child); err != nil {
-				return fmt.Errorf("%s: %w", fields[index].name, err)
-			}
-		}
-		for index, field := range fields {
-			if missingMask&(1<<index) != 0 {
-				return fmt.Errorf("required field %q is missing", field.name)
-			}
-		}
-		return nil
+	return func(value dagcbor.Value) error { return checkFields(value, fields, requiredMask) }
+}
+
+// checkFields is not part of the closure, because the iterator would not be inlined there, and would allocate.
+func checkFields(value dagcbor.Value, fields []field, requiredMask uint64) error {
+	if value.Kind() != dagcbor.KindMap {
+		return errors.New("expected an object")
 	}
+	missingMask := requiredMask
+	for name, child := range value.Entries() {
+		index := slices.IndexFunc(fields, func(candidate field) bool { return candidate.name == string(name) })
+		if index < 0 {
+			continue
+		}
+		missingMask &^= 1 << index
+		if err := fields[index].check(child); err != nil {
+			return fmt.Errorf("%s: %w", fields[index].name, err)
+		}
+	}
+	for index, field := range fields {
+		if missingMask&(1<<index) != 0 {
+			return fmt.Errorf("required field %q is missing", field.name)
+		}
+	}
+	return nil
 }
 
 func checkArray(maxLength int, checkItem rule) rule {
