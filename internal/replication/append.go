@@ -16,6 +16,8 @@ const maxCachedBytes = maxPendingBytes
 func (g *Group) appendMessages(_ context.Context, messages []*raftpb.Message) error {
 	g.appendStartedAt.Store(new(time.Now()))
 	defer g.appendStartedAt.Store(nil)
+	// A sole voter can do nothing with a proposal before this fsync ends, and Raft's cost is mostly per message.
+	g.submitsAfterAppend.Store(g.isSoleLeader.Load())
 	needsSync := false
 	for _, message := range messages {
 		if metadata := message.GetSnapshot().GetMetadata(); metadata != nil {
@@ -51,6 +53,9 @@ func (g *Group) appendMessages(_ context.Context, messages []*raftpb.Message) er
 			for _, response := range message.GetResponses() {
 				g.dispatchMessage(response)
 			}
+		}
+		if g.submitsAfterAppend.Swap(false) {
+			g.submitProposals()
 		}
 	})
 	return nil

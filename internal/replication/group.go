@@ -62,7 +62,9 @@ type Group struct {
 	// isSoleLeader is true while this member leads a group with no other voter, and so can read without a barrier.
 	isSoleLeader    atomic.Bool
 	appendStartedAt atomic.Pointer[time.Time] // Nil while the appender is idle.
-	advertised      atomic.Pointer[responseHeaders]
+	// submitsAfterAppend is set while the appender is certain to submit the queued proposals after its batch.
+	submitsAfterAppend atomic.Bool
+	advertised         atomic.Pointer[responseHeaders]
 
 	membershipMutex sync.Mutex // Serializes this member's changes of membership.
 

@@ -90,10 +90,10 @@ func (g *Group) enqueueProposal(proposal *Proposal) *Proposal {
 			return isQueued
 		})
 	}
-	if isQueued {
-		g.driverSignal.notify()
-	} else {
+	if !isQueued {
 		proposal.finish(ErrNotLeader)
+	} else if !g.submitsAfterAppend.Load() {
+		g.driverSignal.notify()
 	}
 	return proposal
 }
