@@ -2,6 +2,7 @@ package indexer
 
 import (
 	"context"
+	"errors"
 	"crypto/sha256"
 	"encoding/base32"
 	"encoding/binary"
@@ -123,6 +124,13 @@ func startBenchmarkPartition(b *testing.B, collection string) *benchmarkPartitio
 	member.Start()
 	p := &benchmarkPartition{population: population{max(b.N, spammerCount+1), collection}, b: b, member: member, revisions: make([]int, b.N+spammerCount+1)}
 	p.sink = newSink(waitForSession(b, member))
+	var workers errgroup.Group
+	workers.Go(func() error { return p.sink.runPrefetchWorkers(b.Context()) })
+	b.Cleanup(func() {
+		if err := workers.Wait(); !errors.Is(err, context.Canceled) {
+			b.Error(err)
+		}
+	})
 	p.check(p.sink.executeControl(b.Context(), repostore.Control{ImportFrom: []string{""}}))
 	p.check(p.sink.executeControl(b.Context(), repostore.Control{Activate: true}))
 	member.Service.isCurrent.Store(true)
@@ -231,18 +239,22 @@ func (p *benchmarkPartition) submitChanges(batchSize int, generated []reposync.C
 }
 
 // submitGenerated measures changes that are generated beforehand. It waits for compactions after each
-// changesPerFlush, as a load below saturation would let them finish, so its rate is not a capacity.
+// changesPerFlush, as a load below saturation would let them finish, so only "applied/s", which leaves out those
+// waits, is a capacity.
 func (p *benchmarkPartition) submitGenerated(unit string, operationCount, batchSize, changesPerFlush int, generated []reposync.Change) {
 	countWrittenBytes := func() uint64 {
 		return p.member.Service.getStore().Metrics().Total().TableBytesCompacted
 	}
-	startBytes := countWrittenBytes()
+	startBytes, submitTime := countWrittenBytes(), time.Duration(0)
 	p.measure(unit, operationCount, func() {
 		for chunk := range slices.Chunk(generated, changesPerFlush) {
+			start := time.Now()
 			p.submitChanges(batchSize, chunk)
+			submitTime += time.Since(start)
 			p.waitForCompactions()
 		}
 	})
+	p.b.ReportMetric(float64(operationCount)/submitTime.Seconds(), "applied/s")
 	p.b.ReportMetric(float64(countWrittenBytes()-startBytes)/float64(operationCount), "compacted-B/"+unit)
 	p.b.ReportMetric(float64(p.member.Service.getStore().Metrics().Total().TablesSize)/(1<<20), "store-MiB")
 }

@@ -105,13 +105,15 @@ func (s *session) runActive(ctx context.Context) error {
 	if x.config.HeadsOnlyRelays {
 		config.HeadsOnlyAfter = reposync.RecommendedHeadsOnlyAfter
 	}
-	engine, err := reposync.NewEngine(x.node, config, newSink(s))
+	sink := newSink(s)
+	engine, err := reposync.NewEngine(x.node, config, sink)
 	if err != nil {
 		return err
 	}
 	s.engine.Store(engine)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return engine.Run(ctx) })
+	tasks.Go(func() error { return sink.runPrefetchWorkers(ctx) })
 	tasks.Go(func() error { return s.runJobs(ctx) })
 	tasks.Go(func() error { return s.handles.run(ctx) })
 	tasks.Go(func() error { return s.publishWhenCaughtUp(ctx, engine) })

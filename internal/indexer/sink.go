@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"mumble.social/mumble/internal/ids"
@@ -32,16 +33,41 @@ const (
 	changesPerWorker = 128
 	// drainPollInterval is how often a snapshot checks whether the previous one is fully applied.
 	drainPollInterval = 20 * time.Millisecond
+	// A sink has one prefetch worker for prefetchWorkerDivisor processors.
+	prefetchWorkerDivisor = 4
+	// maxQueuedPrefetchTasks covers the batches that the engine keeps in flight while the partition has readers.
+	maxQueuedPrefetchTasks = 256
 )
 
 // sink implements reposync.RecordSink for one session.
 type sink struct {
 	*session
 	stagingChunks *semaphore.Weighted
+	// prefetches has one element for each task that a prefetch worker should run.
+	prefetches chan *repostore.Prefetch
 }
 
 func newSink(s *session) *sink {
-	return &sink{session: s, stagingChunks: semaphore.NewWeighted(maxStagingChunks)}
+	return &sink{session: s, stagingChunks: semaphore.NewWeighted(maxStagingChunks), prefetches: make(chan *repostore.Prefetch, maxQueuedPrefetchTasks)}
+}
+
+// runPrefetchWorkers reads the records that proposed batches replace, while earlier ones are applied.
+func (s *sink) runPrefetchWorkers(ctx context.Context) error {
+	workers, ctx := errgroup.WithContext(ctx)
+	for range max(1, runtime.GOMAXPROCS(0)/prefetchWorkerDivisor) {
+		workers.Go(func() (err error) {
+			for err == nil {
+				select {
+				case <-ctx.Done():
+					err = ctx.Err()
+				case prefetch := <-s.prefetches:
+					err = prefetch.RunTask(s.indexer.group.Reader())
+				}
+			}
+			return err
+		})
+	}
+	return workers.Wait()
 }
 
 // preparedSnapshot is the diff between a snapshot and the stored records.
@@ -85,12 +111,21 @@ func (s *sink) proposeUpdates(updates []repostore.Update, checkpoint reposync.Ch
 	start, cost := 0, 0
 	for index := range updates {
 		if cost >= maxCommandCost {
-			waits = append(waits, s.proposeBatch(&repostore.Batch{Updates: updates[start:index]}))
+			waits = append(waits, s.prefetchAndPropose(&repostore.Batch{Updates: updates[start:index]}))
 			start, cost = index, 0
 		}
 		cost += repostore.MeasureWrites(updates[index].Writes)
 	}
-	return append(waits, s.proposeBatch(&repostore.Batch{Updates: updates[start:], Checkpoint: checkpoint}))
+	return append(waits, s.prefetchAndPropose(&repostore.Batch{Updates: updates[start:], Checkpoint: checkpoint}))
+}
+
+// prefetchAndPropose does not block. Apply runs the tasks for which the workers' queue has no capacity.
+func (s *sink) prefetchAndPropose(batch *repostore.Batch) waitFunc {
+	prefetch := s.indexer.machine.NewPrefetch(batch)
+	for range min(prefetch.CountTasks(), cap(s.prefetches)-len(s.prefetches)) {
+		s.prefetches <- prefetch
+	}
+	return s.proposeBatch(batch)
 }
 
 // convertChanges is concurrent, because the engine submits all batches on one goroutine.

@@ -34,6 +34,8 @@ type Batch struct {
 	Updates        []Update
 	Checkpoint     reposync.Checkpoint
 	ImportProgress []byte // Stored unless it is empty.
+
+	prefetch *Prefetch // Optional, and not encoded.
 }
 
 // Update moves one repository to Head.

@@ -62,7 +62,8 @@ type Machine struct {
 
 	limits        limits
 	cacheBytes    int64
-	accounts      atomic.Pointer[accountCache] // Replaced by Reload.
+	accounts      atomic.Pointer[accountCache]   // Replaced by Reload.
+	versions      atomic.Pointer[recordVersions] // Replaced by Reload.
 	filter        *keyFilter
 	publishSignal chan struct{}
 	// writers are those of the current command. Those beyond its length keep their buffers for reuse.
@@ -102,7 +103,9 @@ func (m *Machine) Reload(reader pebble.Reader) error {
 		return err
 	}
 	m.metadata, m.session, m.batchNumber, m.commandNumber = *metadata, 0, 0, 0
-	m.accounts.Store(newAccountCache(m.cacheBytes / 4 * 3))
+	versionBytes := m.cacheBytes / 64
+	m.accounts.Store(newAccountCache(m.cacheBytes/4*3 - versionBytes))
+	m.versions.Store(newRecordVersions(versionBytes))
 	m.filter.invalidate()
 	_, err = store.View(reader, sessionKey, func(value []byte) error {
 		decoder := wire.NewDecoder(value)
@@ -116,6 +119,7 @@ func (m *Machine) Reload(reader pebble.Reader) error {
 // An error means that storage failed or is corrupt.
 func (m *Machine) Apply(tx Transaction, command *Command) (Outcome, error) {
 	m.accounts.Load().commandCount.Add(1)
+	m.versions.Load().commandCount.Add(1)
 	var outcome Outcome
 	err := m.dispatch(tx, command, &outcome)
 	if errors.Is(err, ErrRejected) {
@@ -187,7 +191,7 @@ func (m *Machine) addWriter(tx Transaction, commandTime int64) *repoWriter {
 	w.tx, w.branch.ReadWriter, w.branch.accounts = &w.branch, tx.NewBranch(), m.accounts.Load()
 	w.time, w.outcome, w.budget = commandTime, Outcome{}, m.limits.budget
 	w.generation, w.isPublished, w.hasValidEntries = m.metadata.Generation, m.metadata.IsPublished, m.metadata.Schema == m.schema.fingerprint
-	w.deferredBuckets = m.metadata.DeferredBuckets
+	w.deferredBuckets, w.versions = m.metadata.DeferredBuckets, m.versions.Load()
 	w.events = eventBuffer{events: w.events.events[:0], payloads: w.events.payloads[:0]}
 	if !w.isPublished {
 		w.budget *= unpublishedBudgetFactor

@@ -102,7 +102,7 @@ type Write struct {
 	isPrepared bool
 	record     viewstate.Record // Its Value may be nil.
 	entries    []extractedEntry
-	replaced   *replacedRecord // Nil unless it was prefetched.
+	prefetched *prefetchedRecord // Optional, and possibly obsolete.
 }
 
 // NewDelete returns the write that deletes path.

@@ -17,6 +17,7 @@ type repoWriter struct {
 	branch          cachingBranch
 	tx              store.ReadWriter // branch, or a bundleWriter over it.
 	schema          *Schema
+	versions        *recordVersions
 	time            int64
 	generation      int64
 	isPublished     bool
@@ -173,13 +174,16 @@ func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
 	w.recordPrefix = key[:pathStart]
 
 	var replaced replacedRecord
-	if write.replaced != nil {
-		replaced = *write.replaced
+	if w.versions.isCurrent(key, write.prefetched) {
+		replaced = write.prefetched.replacedRecord
 	} else if !isNew {
 		var err error
 		if replaced, err = w.schema.loadReplacedRecord(w.tx, did, write.path); err != nil {
 			return err
 		}
+	}
+	if replaced.exists {
+		w.versions.noteChange(key)
 	}
 	record := viewstate.Record{DID: did, Path: write.path}
 	switch {
