@@ -89,17 +89,24 @@ func (s *cursorSpan) newReceipt() receipt {
 	return receipt{span: s}
 }
 
+// reduceClaim lowers a receipt's claim on its source's memory budget to at most byteCount.
+func (e *Engine) reduceClaim(r *receipt, byteCount int) {
+	releasedBytes := max(0, r.byteCount-byteCount)
+	r.byteCount -= releasedBytes
+	r.source.inputBytes -= releasedBytes
+	e.inputBytes -= releasedBytes
+	if r.isBulk {
+		r.source.shedding.bulkBytes -= releasedBytes
+	}
+	if r.source.isBlocked {
+		e.notifyProgress()
+	}
+}
+
 // finish releases what a receipt claims.
 func (e *Engine) finish(r receipt) {
 	if r.source != nil {
-		r.source.inputBytes -= r.byteCount
-		e.inputBytes -= r.byteCount
-		if r.isBulk {
-			r.source.shedding.bulkBytes -= r.byteCount
-		}
-		if r.source.isBlocked {
-			e.notifyProgress()
-		}
+		e.reduceClaim(&r, 0)
 	}
 	if r.span == nil {
 		return

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"time"
+	"unsafe"
 
 	"mumble.social/mumble/internal/firehose"
 	"mumble.social/mumble/internal/ids"
@@ -62,6 +63,21 @@ func (p *peekedEvent) isCommit() bool { return p.summary.Type == firehose.TypeCo
 // isDuplicate reports whether the envelope shows that the event cannot change head.
 func (p *peekedEvent) isDuplicate(head *Head) bool {
 	return p.isCommit() && isDuplicate(head, p.summary.Rev, p.summary.Commit)
+}
+
+// measureOutput returns the memory that a delivered input retains until a RecordSink has it. Only
+// records refer to the frame, so the proof of a commit of deletes, which is most of it, is freed.
+func (in *input) measureOutput() int {
+	byteCount := inputOverheadBytes
+	if commit := in.verification.commit; commit != nil {
+		for i := range commit.ops {
+			if commit.ops[i].Record != nil {
+				return in.receipt.byteCount
+			}
+			byteCount += int(unsafe.Sizeof(commit.ops[i])) + len(commit.ops[i].Path)
+		}
+	}
+	return byteCount
 }
 
 // admit adds an input to its repository, and reports whether it needs the source's barrier.
@@ -202,6 +218,9 @@ func (e *Engine) deliverInputs(entry *repoEntry, now time.Time) {
 		e.flushEffects(entry, now)
 		if len(entry.held) > 0 && !entry.isMarked {
 			entry.holdSpan(&in.receipt)
+		}
+		if e.recordSink != nil && len(in.frame) > maxLiveFrameBytes {
+			e.reduceClaim(&in.receipt, in.measureOutput())
 		}
 		e.finishAfterOutput(entry, in.receipt)
 		in.entry, in.frame, in.verification = nil, nil, verification{}

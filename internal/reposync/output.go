@@ -18,10 +18,10 @@ const (
 	maxBulkWeightInSink = 8192 // Bounds how much bulk work a live commit can find ahead of it.
 	// unreadBulkFactor raises those two limits while Config.IsSinkUnread. See journal/parallel-apply.md.
 	unreadBulkFactor = 8
-	// maxQueuedBulkWeight is where repair requests pause. Streams are bounded by their own budgets.
-	maxQueuedBulkWeight = 32 << 10
-	statusChangeWeight  = 64
-	maxUrgentWeight     = 128
+	// maxQueuedRepairWeight is where repair requests pause. Streams are bounded by their own budgets.
+	maxQueuedRepairWeight = 32 << 10
+	statusChangeWeight    = 64
+	maxUrgentWeight       = 128
 	// cursorInterval is how often cursors are added to batches, and idleCursorInterval how often
 	// they are written by themselves.
 	cursorInterval     = 100 * time.Millisecond
@@ -33,24 +33,32 @@ type outputItem struct {
 	entry      *repoEntry
 	order      uint64
 	weight     int
+	isStreamed bool // It is a commit from a stream.
 	change     Change
 	checkpoint CheckpointEntry
 	receipt    receipt // Finished when the item is put in a batch.
 	onStored   func()  // Called, with Engine.mu held, when that batch is acknowledged.
 }
 
+func (item *outputItem) getRepairWeight() int {
+	if item.isStreamed {
+		return 0
+	}
+	return item.weight
+}
+
 // outputQueues holds the items that are not in a batch yet. Live items overtake bulk items, except
 // those of their own repository.
 type outputQueues struct {
-	live, bulk       queue[*outputItem]
-	nextOrder        uint64
-	queuedBulkWeight int
-	bulkWeightInSink int
-	bulkFactor       int // Multiplies the limits on bulk work.
-	batchesInFlight  int
-	dirtyCursors     []*cursorWindow
-	dirtyQuotas      []*accountQuota
-	cursorsWrittenAt time.Time
+	live, bulk         queue[*outputItem]
+	nextOrder          uint64
+	queuedRepairWeight int // Of the bulk items that are not commits from a stream.
+	bulkWeightInSink   int
+	bulkFactor         int // Multiplies the limits on bulk work.
+	batchesInFlight    int
+	dirtyCursors       []*cursorWindow
+	dirtyQuotas        []*accountQuota
+	cursorsWrittenAt   time.Time
 }
 
 // pendingBatch is a batch from when it is built until it is acknowledged.
@@ -70,7 +78,7 @@ func (e *Engine) queueOutput(item *outputItem, isBulk bool) {
 	entry.unackedOutputs++
 	if isBulk || entry.bulkOutputs > 0 {
 		entry.bulkOutputs++
-		out.queuedBulkWeight += item.weight
+		out.queuedRepairWeight += item.getRepairWeight()
 		out.bulk.push(item)
 	} else {
 		out.live.push(item)
@@ -88,7 +96,8 @@ func (e *Engine) queueTransition(entry *repoEntry, step *transition) {
 	isBulk := false
 	switch step.cause {
 	case causeCommit:
-		isBulk = step.commit.source == nil || step.commit.isBulk || len(step.Ops) > maxLiveOps
+		item.isStreamed = step.commit.source != nil
+		isBulk = !item.isStreamed || step.commit.isBulk || len(step.Ops) > maxLiveOps
 	case causeSnapshot, causePurge:
 		snapshot := step.Snapshot.(*preparedSnapshot)
 		item.change.Snapshot = snapshot.result
@@ -228,7 +237,7 @@ func (out *outputQueues) takeItems(pending *pendingBatch) {
 	for out.canTakeBulk(pending.bulkWeight) && byteCount < 2*maxBatchBytes {
 		item := out.bulk.pop()
 		item.entry.bulkOutputs--
-		out.queuedBulkWeight -= item.weight
+		out.queuedRepairWeight -= item.getRepairWeight()
 		pending.bulkWeight, byteCount = pending.bulkWeight+item.weight, byteCount+item.receipt.byteCount
 		pending.items = append(pending.items, item)
 	}

@@ -187,7 +187,7 @@ func (r *repairRequest) deliverAnswers() (err error) {
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		err = e.waitUntil(r.runCtx, func() bool {
-			return r.isUrgent && isLight || r.lane == laneHeads || e.output.queuedBulkWeight < maxQueuedBulkWeight
+			return r.isUrgent && isLight || r.lane == laneHeads || e.output.queuedRepairWeight < maxQueuedRepairWeight
 		})
 		if err == nil {
 			now := time.Now()

@@ -2,10 +2,12 @@ package reposync
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"mumble.social/mumble/internal/firehose"
 	"mumble.social/mumble/internal/repo"
 	"mumble.social/mumble/internal/repo/repotest"
 )
@@ -47,14 +49,7 @@ func TestShedCommitsLetLiveOnesPassAndAreRepaired(t *testing.T) {
 		relay.publish(spammer.commit(repotest.Put("app.bsky.feed.post/large", map[string]any{"text": padding, "number": i})))
 	}
 	relay.publish(user.log[0])
-	n.waitUntil("the live commit is verified while the sink takes nothing", func() (err error) {
-		e.withLock(func() {
-			if head := e.peekHead(user.DID); head == nil || !head.Exists() {
-				err = fmt.Errorf("head = %+v with inputBytes = %d", head, e.inputBytes)
-			}
-		})
-		return err
-	})
+	n.waitUntilDelivered(user)
 	resume()
 	n.waitUntilSynchronized(user, spammer)
 	n.waitUntilIdle()
@@ -65,4 +60,54 @@ func TestShedCommitsLetLiveOnesPassAndAreRepaired(t *testing.T) {
 	if status, _ := e.GetSource(relay.url); status.Demoted {
 		t.Errorf("source = %+v, expected it not to be blamed for shed commits", status)
 	}
+}
+
+func TestVerifiedDeletesReleaseTheirFramesFromTheBudget(t *testing.T) {
+	const commitCount, deletesPerCommit, stride = 8, 100, 10
+	n, spammer := startWithAccount(t, withoutAudit)
+	posts := newPosts(deletesPerCommit * stride)
+	for writes := range slices.Chunk(posts, firehose.MaxOps) {
+		n.publish(spammer.commit(writes...))
+	}
+	n.waitUntilSynchronized(spammer)
+	n.waitUntilIdle()
+	resume := n.pauseSink()
+	for range maxBatchesInFlight { // These take the capacity of the sink, so the deletes stay in the output queue.
+		n.publish(spammer.commit(newPost()))
+		n.waitUntilDelivered(spammer)
+	}
+	frameBytes := 0
+	for offset := range commitCount {
+		var deletes []repo.Write
+		for index := offset; index < len(posts); index += stride {
+			deletes = append(deletes, repotest.Delete(posts[index].Path))
+		}
+		event := spammer.commit(deletes...)
+		frameBytes += len(event.Blocks)
+		n.publish(event)
+	}
+	n.waitUntilDelivered(spammer)
+	n.engine().withLock(func() {
+		if claimedBytes := n.engine().inputBytes; claimedBytes == 0 || claimedBytes > frameBytes/2 {
+			t.Errorf("inputBytes = %d for queued commits with %d bytes of blocks, expected between 1 and half of that", claimedBytes, frameBytes)
+		}
+	})
+	resume()
+	n.waitUntilSynchronized(spammer)
+	n.waitUntilIdle()
+	n.expectAppliedInOrder(spammer.log[1:]...)
+	n.expectFetches(spammer, 0, 0)
+}
+
+// waitUntilDelivered waits until the engine has verified the account's last commit, whether or not the sink has it.
+func (n *testNetwork) waitUntilDelivered(account *testAccount) {
+	e, rev := n.engine(), account.log[len(account.log)-1].Rev
+	n.waitUntil("the last commit is delivered", func() (err error) {
+		e.withLock(func() {
+			if head := e.peekHead(account.DID); head == nil || head.Rev != rev {
+				err = fmt.Errorf("head = %+v with inputBytes = %d, expected rev=%s", head, e.inputBytes, rev)
+			}
+		})
+		return err
+	})
 }
