@@ -31,3 +31,15 @@ between assembling and sending reached the limit. Commit 1afeeca had removed one
 
 Once 32 MiB are unsent, a response that fills less than half of its buffer is now copied out of it. Below that, a read costs one more atomic load
 (not measured). The test now keeps all 8,192 responses unsent at once, so it fails without the change whatever the schedule.
+
+## A burst of forwarded requests deposed the leader
+
+`TestConcurrentForwardedRequestsShareTunnels` started 2,000 requests at once, in the process that also runs the three members. With four copies on two cores,
+2 of 28 runs got `OutcomeUnknown`. With the race detector and debug logs it was 5 of 17, and in each of the five the leader had stepped down for lack of a
+quorum's responses. `OutcomeUnknown` is the documented response then, so the test asserted the machine's speed.
+
+A longer election timeout would only have moved the threshold. The test now starts and finishes the requests in batches of 100, and holds them in the leader's
+handler in between, so all 2,000 are certainly concurrent. It still allows no failed request, and passed 100 runs under the same contention.
+
+Smaller batches detect less: without `MaxConnsPerHost`, the old test saw 2,349 to 12,750 connections and the new one 14 to 100, in ten runs each. The correct code opens
+one, so the limit fell from 50 to 5.

@@ -31,17 +31,7 @@ func openListService(node *daemon.Node, config replication.Config) (*listService
 	if service.Group, err = replication.Open(node, config, service); err != nil {
 		return nil, err
 	}
-	node.Router.Procedure("test.append", service.ForwardToLeader(func(w http.ResponseWriter, r *http.Request) error {
-		var command string
-		if err := xrpc.ReadJSON(r, 32<<20, &command); err != nil {
-			return err
-		}
-		list, err := service.Propose([]byte(command), nil).Wait(r.Context())
-		if err != nil {
-			return err
-		}
-		return xrpc.WriteJSON(w, list)
-	}))
+	node.Router.Procedure("test.append", service.ForwardToLeader(service.serveAppend))
 	node.Router.Query("test.read", func(w http.ResponseWriter, r *http.Request) error {
 		list, err := service.readList(r.Context(), r.URL.Query().Get("key"))
 		if err != nil {
@@ -50,6 +40,18 @@ func openListService(node *daemon.Node, config replication.Config) (*listService
 		return xrpc.WriteJSON(w, list)
 	})
 	return service, nil
+}
+
+func (s *listService) serveAppend(w http.ResponseWriter, r *http.Request) error {
+	var command string
+	if err := xrpc.ReadJSON(r, 32<<20, &command); err != nil {
+		return err
+	}
+	list, err := s.Propose([]byte(command), nil).Wait(r.Context())
+	if err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, list)
 }
 
 func (s *listService) Apply(tx *replication.Transaction, command []byte, _ any) (any, error) {
