@@ -43,3 +43,16 @@ handler in between, so all 2,000 are certainly concurrent. It still allows no fa
 
 Smaller batches detect less: without `MaxConnsPerHost`, the old test saw 2,349 to 12,750 connections and the new one 14 to 100, in ten runs each. The correct code opens
 one, so the limit fell from 50 to 5.
+
+## A restarted indexer served one stale snapshot
+
+`TestPowerLossRepeatsAndLosesNoChange` and `TestOldDiskCatchesUpBeforeItAnswers` failed in about one run of 100 under load: the first answer after a restart had an
+older revision than the second. **The product was wrong**, and broke the promise that a node catches up before it answers.
+
+I first searched the engine's readiness rules for a repair that they do not wait for, and found none. A trace of a failing run showed that every repair was stored before the engine
+became ready. The fill had taken its snapshot before that, and had read `isCurrent` after it. Opening a change feed had the same order. Both now read the flag first.
+
+| With a delay of 50 ms after the snapshot of a member that is not current | Failures in 10 runs of each test |
+|---|---|
+| Flag read after the snapshot | 10 and 2 |
+| Flag read before it | 0 and 0 |

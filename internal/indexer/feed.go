@@ -64,12 +64,13 @@ func (x *Indexer) openFeed(ctx context.Context, after viewstate.FeedPosition) (*
 	if err := x.catchUpWithLeader(ctx); err != nil {
 		return nil, err
 	}
+	isCurrent := x.isCurrent.Load()
 	snapshot, err := x.group.NewSnapshot()
 	if err != nil {
 		return nil, err
 	}
 	defer snapshot.Close()
-	metadata, err := x.loadFeedMetadata(snapshot)
+	metadata, err := x.loadFeedMetadata(snapshot, isCurrent)
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +118,7 @@ func (r *feedReader) checkIdleFeed() error {
 // buildBatch reads the metadata after the events, so that the feed ID is one that covers them.
 func (r *feedReader) buildBatch(events []eventlog.Event) (remote.FeedBatch, error) {
 	x := r.indexer
-	metadata, err := x.loadFeedMetadata(x.group.Reader())
+	metadata, err := x.loadFeedMetadata(x.group.Reader(), x.isCurrent.Load())
 	if err != nil {
 		return remote.FeedBatch{}, err
 	}

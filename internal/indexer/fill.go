@@ -99,11 +99,12 @@ func (x *Indexer) catchUpWithLeader(ctx context.Context) error {
 // openServedSnapshot returns this member's state, or ErrFeedReset if that does not include
 // minPosition, which may be zero. The caller closes it.
 func (x *Indexer) openServedSnapshot(minPosition viewstate.FeedPosition) (fillSnapshot, error) {
+	isCurrent := x.isCurrent.Load()
 	snapshot, err := x.group.NewSnapshot()
 	if err != nil {
 		return fillSnapshot{}, err
 	}
-	metadata, err := x.loadServedMetadata(snapshot)
+	metadata, err := x.loadServedMetadata(snapshot, isCurrent)
 	if err == nil && !minPosition.IsZero() && (!metadata.ContainsPosition(minPosition) || snapshot.LastSeq < minPosition.Offset) {
 		err = viewstate.ErrFeedReset
 	}

@@ -162,13 +162,14 @@ func (x *Indexer) Ready() error {
 	if err := x.group.Ready(); err != nil {
 		return err
 	}
-	_, err := x.loadServedMetadata(x.group.Reader())
+	_, err := x.loadServedMetadata(x.group.Reader(), x.isCurrent.Load())
 	return err
 }
 
 // loadServedMetadata returns the metadata of a state that may be served. If it may not, the error
-// wraps viewstate.ErrUnavailable and the metadata is still returned.
-func (x *Indexer) loadServedMetadata(reader pebble.Reader) (*repostore.Metadata, error) {
+// wraps viewstate.ErrUnavailable and the metadata is still returned. isCurrent must have been loaded
+// before reader's state was fixed: a snapshot from before the catch-up stays stale after it.
+func (x *Indexer) loadServedMetadata(reader pebble.Reader, isCurrent bool) (*repostore.Metadata, error) {
 	metadata, err := x.loadMetadata(reader)
 	if err != nil {
 		return nil, err
@@ -185,7 +186,7 @@ func (x *Indexer) loadServedMetadata(reader pebble.Reader) (*repostore.Metadata,
 		reason = "is rebuilding its indexes"
 	case !metadata.IsPublished:
 		reason = "is being built" + x.describeCatchUp()
-	case !x.isCurrent.Load():
+	case !isCurrent:
 		reason = "is catching up" + x.describeCatchUp()
 	default:
 		return metadata, nil
@@ -195,8 +196,8 @@ func (x *Indexer) loadServedMetadata(reader pebble.Reader) (*repostore.Metadata,
 
 // loadFeedMetadata is loadServedMetadata, except that the feed of a retired partition stays
 // readable, because its successors need the end of it.
-func (x *Indexer) loadFeedMetadata(reader pebble.Reader) (*repostore.Metadata, error) {
-	metadata, err := x.loadServedMetadata(reader)
+func (x *Indexer) loadFeedMetadata(reader pebble.Reader, isCurrent bool) (*repostore.Metadata, error) {
+	metadata, err := x.loadServedMetadata(reader, isCurrent)
 	if metadata != nil && metadata.Phase == repostore.PhaseRetired {
 		return metadata, nil
 	}
