@@ -14,6 +14,7 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"mumble.social/mumble/app"
+	_ "mumble.social/mumble/internal/glibcmalloc" // Configures the C allocator.
 	"mumble.social/mumble/internal/terminal"
 	"mumble.social/mumble/internal/useraccount"
 )
