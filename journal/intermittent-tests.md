@@ -56,3 +56,9 @@ became ready. The fill had taken its snapshot before that, and had read `isCurre
 |---|---|
 | Flag read after the snapshot | 10 and 2 |
 | Flag read before it | 0 and 0 |
+
+## A relay with 10,000 hosts exceeded the tests' memory bound
+
+On two cores `TestRelayHostCountLimit` failed three of four runs, with peaks such as 778 and 836 MiB against a bound of 768. Each source had a channel of 1,024 pending
+barriers of 64 bytes, idle or not: 625 MiB in all, of which the resident part varies. The channel now holds pointers, and three runs peaked at 453 to 501 MiB.
+It costs one allocation per received batch of frames (not measured).

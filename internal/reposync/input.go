@@ -129,7 +129,7 @@ func (e *Engine) passBarriers(ctx context.Context, src *source) error {
 			for _, in := range pending.inputs {
 				dids = append(dids, in.summary.DID)
 			}
-			if err := e.passBarrier(ctx, pending, dids); err != nil {
+			if err := e.passBarrier(ctx, *pending, dids); err != nil {
 				return err
 			}
 		case <-ctx.Done():

@@ -39,7 +39,7 @@ type source struct {
 	url      string
 	host     *host // Nil for a relay.
 	wake     signal
-	barriers chan pendingBarrier
+	barriers chan *pendingBarrier // Of pointers, because even an idle source has the whole buffer.
 
 	cursor      cursorWindow
 	seq         *int64 // The last event received, or nil to subscribe at the live end.
@@ -67,7 +67,7 @@ func (e *Engine) addSource(sourceURL string, h *host) *source {
 		return src
 	}
 	src := &source{
-		url: sourceURL, host: h, wake: newSignal(), barriers: make(chan pendingBarrier, maxPendingBarriers),
+		url: sourceURL, host: h, wake: newSignal(), barriers: make(chan *pendingBarrier, maxPendingBarriers),
 		cursor: cursorWindow{key: sourcePrefix + sourceURL}, positions: make(map[HostID]ids.TID),
 		pacing: pacingState{wake: newSignal()},
 	}
@@ -240,7 +240,7 @@ func (e *Engine) receiveFrames(ctx context.Context, src *source, frames [][]byte
 	admitted, pause := e.admitFrames(src, &batch)
 	if len(admitted) > 0 {
 		select {
-		case src.barriers <- pendingBarrier{e.mirror.StartBarrier(), admitted}:
+		case src.barriers <- &pendingBarrier{e.mirror.StartBarrier(), admitted}:
 		case <-e.ctx.Done(): // Not ctx: inputs without a barrier would block their repositories.
 		}
 	}
