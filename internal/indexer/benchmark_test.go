@@ -2,10 +2,10 @@ package indexer
 
 import (
 	"context"
-	"errors"
 	"crypto/sha256"
 	"encoding/base32"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
