@@ -9,9 +9,6 @@ const (
 	maxCollectionLength = 317
 	maxSegmentLength    = 63
 	maxRecordKeyLength  = 512
-
-	// MaxPathLength is the length of the longest valid repository path.
-	MaxPathLength = maxCollectionLength + 1 + maxRecordKeyLength
 )
 
 // A character's class is its index in pathAlphabet: letters, then digits, then the hyphen, then other punctuation.

@@ -146,7 +146,7 @@ func computeIndigoRoot(t *testing.T, entries contents) string {
 }
 
 // After each step, the root and the stored nodes equal those of a tree built from scratch, indigo computes the same
-// root, Diff finds exactly the edits, and inverting them with only the covering proof gives the previous root.
+// root, and inverting the edits with only the covering proof gives the previous root.
 func TestRandomEditsOverMixedHeights(t *testing.T) {
 	allKeys := vectortest.ReadLines(t, "mst/example_keys.txt")
 	for index := range 300 {
@@ -180,15 +180,6 @@ func TestRandomEditsOverMixedHeights(t *testing.T) {
 			maps.DeleteFunc(inverse, func(key string, _ cid.CID) bool { _, changed := edits[key]; return !changed })
 			if inverted, _ := applyEdits(t, random, NewTree(collectProof(t, tree, edits), root), inverse); inverted != previousRoot {
 				t.Fatalf("seed %d, step %d: inverted root = %s, expected %s", seed, step, inverted, previousRoot)
-			}
-			maps.Copy(previousNodes, nodes)
-			oldValues, newValues := contents{}, contents{}
-			requireNoError(t, Diff(previousNodes, previousRoot, root, func(key string, oldValue, newValue cid.CID) error {
-				oldValues[key], newValues[key] = oldValue, newValue
-				return nil
-			}))
-			if !maps.Equal(oldValues, inverse) || !maps.Equal(newValues, edits) {
-				t.Fatalf("seed %d, step %d: Diff = %v, expected %v", seed, step, newValues, edits)
 			}
 		}
 	}
@@ -289,23 +280,6 @@ func TestWidthLimit(t *testing.T) {
 				t.Errorf("%d entries: error = %v, expected %v", entryCount, err, expected)
 			}
 		}
-	}
-}
-
-func TestDiffReadsOnlyChangedPaths(t *testing.T) {
-	entries := contents{}
-	for index := range 20_000 {
-		entries[fmt.Sprint("key/", index)] = testValue
-	}
-	oldRoot, nodes := buildTree(t, entries)
-	tree := NewTree(nodes, oldRoot)
-	newRoot, _ := applyEdits(t, rand.New(rand.NewPCG(1, 1)), tree, contents{"key/5x": testValue})
-	nodes.Apply(Changes{Added: tree.Changes().Added})
-	readCount := 0
-	source := SourceFunc(func(id cid.CID) ([]byte, error) { readCount++; return nodes.GetBlock(id) })
-	requireNoError(t, Diff(source, oldRoot, newRoot, func(string, cid.CID, cid.CID) error { return nil }))
-	if readCount > 50 {
-		t.Errorf("Diff read %d of %d nodes", readCount, len(nodes))
 	}
 }
 

@@ -119,9 +119,6 @@ func (c *Client) DirectHTTP() *http.Client { return c.directClient }
 // Resolver returns the DNS resolver.
 func (c *Client) Resolver() Resolver { return c.resolver }
 
-// AllowsPrivateNetwork reports whether the guard is disabled.
-func (c *Client) AllowsPrivateNetwork() bool { return c.allowPrivateNetwork }
-
 // Close closes idle connections.
 func (c *Client) Close() {
 	c.trustedTransport.CloseIdleConnections()

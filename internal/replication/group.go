@@ -252,11 +252,6 @@ func (g *Group) Events() *eventlog.Log {
 	return g.events
 }
 
-// WaitForSeq blocks until this member's store includes the effects of the event with the given sequence number.
-func (g *Group) WaitForSeq(ctx context.Context, seq int64) error {
-	return g.waitUntil(ctx, func() bool { return g.applied.EmittedSeq >= seq })
-}
-
 // waitUntil blocks until condition, which runs under mutex, is true. It returns ErrNoLeader if the member stops.
 func (g *Group) waitUntil(ctx context.Context, condition func() bool) error {
 	for g.lifetime.Err() == nil {
