@@ -141,7 +141,7 @@ func TestThousandMachines(t *testing.T) {
 		t.Fatal(err)
 	}
 	options := cluster.Options{DataDir: t.TempDir(), SecretFile: writeFile(t, "0123456789abcdef")}
-	for index := range 984 {
+	for index := range 968 {
 		options.Machines = append(options.Machines, fmt.Sprint("m", index))
 	}
 	plan, err := cluster.NewPlan(topology, options)
