@@ -62,3 +62,9 @@ became ready. The fill had taken its snapshot before that, and had read `isCurre
 On two cores `TestRelayHostCountLimit` failed three of four runs, with peaks such as 778 and 836 MiB against a bound of 768. Each source had a channel of 1,024 pending
 barriers of 64 bytes, idle or not: 625 MiB in all, of which the resident part varies. The channel now holds pointers, and three runs peaked at 453 to 501 MiB.
 It costs one allocation per received batch of frames (not measured).
+
+## Not explained
+
+`TestBackfillStagesLargeRepositories` timed out once, with the race detector on four oversubscribed cores: 60 s after a deactivation, an entry was still listed. That
+step takes 7 s with the race detector on free cores, so the probable cause is the load. I found no lost wakeup by reading the job loop, and 67 further runs passed,
+10 of them with the race detector. The test is unchanged.
