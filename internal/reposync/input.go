@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 	"time"
-	"unsafe"
 
 	"mumble.social/mumble/internal/firehose"
 	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/stream"
 )
 
 const (
@@ -65,19 +65,18 @@ func (p *peekedEvent) isDuplicate(head *Head) bool {
 	return p.isCommit() && isDuplicate(head, p.summary.Rev, p.summary.Commit)
 }
 
-// measureOutput returns the memory that a delivered input retains until a RecordSink has it. Only
-// records refer to the frame, so the proof of a commit of deletes, which is most of it, is freed.
-func (in *input) measureOutput() int {
-	byteCount := inputOverheadBytes
-	if commit := in.verification.commit; commit != nil {
-		for i := range commit.ops {
-			if commit.ops[i].Record != nil {
-				return in.receipt.byteCount
-			}
-			byteCount += int(unsafe.Sizeof(commit.ops[i])) + len(commit.ops[i].Path)
-		}
+// releaseFrame frees the frame of a delivered input unless the output refers to it. The input then
+// claims only the memory that its operations take until the sink has them.
+func (e *Engine) releaseFrame(in *input) {
+	switch commit := in.verification.commit; {
+	case !in.verification.isDecoded:
+		e.reduceClaim(&in.receipt, inputOverheadBytes)
+	case commit != nil && commit.frame == nil:
+		e.reduceClaim(&in.receipt, inputOverheadBytes+commit.sizeBytes)
+	default:
+		return
 	}
-	return byteCount
+	stream.RecycleFrame(in.frame)
 }
 
 // admit adds an input to its repository, and reports whether it needs the source's barrier.
@@ -219,9 +218,7 @@ func (e *Engine) deliverInputs(entry *repoEntry, now time.Time) {
 		if len(entry.held) > 0 && !entry.isMarked {
 			entry.holdSpan(&in.receipt)
 		}
-		if e.recordSink != nil && len(in.frame) > maxLiveFrameBytes {
-			e.reduceClaim(&in.receipt, in.measureOutput())
-		}
+		e.releaseFrame(in)
 		e.finishAfterOutput(entry, in.receipt)
 		in.entry, in.frame, in.verification = nil, nil, verification{}
 	}
@@ -299,7 +296,7 @@ func (e *Engine) deliverCommit(in *input, now time.Time) bool {
 	default:
 		commit := result.commit
 		commit.source, commit.isBulk, commit.fromHost = in.source, in.isBulk, in.source.host != nil
-		entry.observeCommit(commit, e.heldBytes+len(commit.frame) <= maxHeldBytes, now)
+		entry.observeCommit(commit, e.heldBytes+commit.sizeBytes <= maxHeldBytes, now)
 	}
 	return true
 }

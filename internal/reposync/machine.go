@@ -34,10 +34,11 @@ type signedCommit struct {
 // and ops are unsigned, so they are trusted only once prevData equals the stored root.
 type provenCommit struct {
 	signedCommit
-	prevData cid.CID
-	since    ids.TID
-	ops      []repo.Op
-	frame    []byte
+	prevData  cid.CID
+	since     ids.TID
+	ops       []repo.Op
+	frame     []byte // Nil if no field refers to it.
+	sizeBytes int    // The memory that it retains.
 
 	fromHost   bool   // The account's current host delivered or confirmed it.
 	generation uint64 // repairState.generation when the machine received it.
@@ -315,7 +316,7 @@ func (m *repoMachine) hold(commit *provenCommit) {
 	}
 	if len(m.held) < maxHeldCommits {
 		m.held = slices.Insert(m.held, index, commit)
-		m.heldBytes += len(commit.frame)
+		m.heldBytes += commit.sizeBytes
 	}
 }
 
@@ -341,7 +342,7 @@ func (m *repoMachine) dropHeld(shouldDrop func(*provenCommit) bool) {
 	kept := m.held[:0]
 	for _, commit := range m.held {
 		if shouldDrop(commit) {
-			m.heldBytes -= len(commit.frame)
+			m.heldBytes -= commit.sizeBytes
 		} else {
 			kept = append(kept, commit)
 		}

@@ -2,6 +2,7 @@ package reposync
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -110,4 +111,23 @@ func (n *testNetwork) waitUntilDelivered(account *testAccount) {
 		})
 		return err
 	})
+}
+
+func TestDetachedCommitDoesNotReferToItsFrame(t *testing.T) {
+	n, account := startWithAccount(t, withoutAudit)
+	posts := newPosts(firehose.MaxOps)
+	var deletes []repo.Write
+	for _, post := range posts[1:] {
+		deletes = append(deletes, repotest.Delete(post.Path))
+	}
+	creation, deletion := account.commit(posts...), account.commit(deletes...)
+	if result := n.engine().checkFrame(creation.Append(nil), time.Now()); result.commit.frame == nil {
+		t.Error("a commit with records is detached from the frame that holds them")
+	}
+	frame, copied := deletion.Append(nil), deletion.Append(nil)
+	actual, expected := n.engine().checkFrame(frame, time.Now()), n.engine().checkFrame(copied, time.Now())
+	clear(frame)
+	if actual.commit.frame != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("verification = %+v after its frame of %d bytes was overwritten, expected %+v", actual, len(frame), expected)
+	}
 }

@@ -134,7 +134,7 @@ func prove(commit, base *worldCommit) *provenCommit {
 	if base == nil {
 		base = &worldCommit{signedCommit: signedCommit{data: recordSet{}.computeRoot()}}
 	}
-	proven := &provenCommit{signedCommit: commit.signedCommit, prevData: base.data, since: base.rev, frame: commit.block}
+	proven := &provenCommit{signedCommit: commit.signedCommit, prevData: base.data, since: base.rev, frame: commit.block, sizeBytes: len(commit.block)}
 	paths := maps.Clone(commit.records)
 	maps.Copy(paths, base.records)
 	for _, path := range slices.Sorted(maps.Keys(paths)) {

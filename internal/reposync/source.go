@@ -322,6 +322,7 @@ func (e *Engine) admitFrames(src *source, batch *receivedFrames) (admitted []*in
 		if head := e.peekHead(event.summary.DID); head != nil && event.isDuplicate(head) {
 			src.notePosition(head.Host, event.summary.Rev)
 			duplicateCount++
+			stream.RecycleFrame(event.frame)
 			continue
 		}
 		if stream.IsHead(event.frame) {

@@ -1,9 +1,11 @@
 package reposync
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"time"
+	"unsafe"
 
 	"mumble.social/mumble/internal/firehose"
 	"mumble.social/mumble/internal/ids"
@@ -87,11 +89,11 @@ func (b *frameBatch) add(frame []byte, result *verification) {
 	}
 	switch event := event.(type) {
 	case *firehose.Commit:
-		result.commit = &provenCommit{frame: frame, since: event.Since}
+		result.commit = &provenCommit{frame: frame, sizeBytes: len(frame), since: event.Since}
 		b.checks, b.results = append(b.checks, repo.CommitCheck{Event: event}), append(b.results, result)
 	case *firehose.Sync:
 		checked, err := repo.CheckSync(event)
-		result.commit = &provenCommit{frame: frame}
+		result.commit = &provenCommit{frame: frame, sizeBytes: len(frame)}
 		b.setSignedFields(result, &checked, err)
 	default:
 		result.hint = event
@@ -111,6 +113,9 @@ func (b *frameBatch) check() {
 		}
 		result.commit.prevData, result.commit.ops = checked.PrevData, checked.Ops
 		b.setSignedFields(result, checked, err)
+		if b.engine.recordSink != nil && result.commit != nil && len(result.commit.frame) > maxLiveFrameBytes {
+			result.detachDeletes()
+		}
 	}
 	clear(b.checks)
 	clear(b.results)
@@ -128,6 +133,21 @@ func (b *frameBatch) setSignedFields(result *verification, checked *repo.Checked
 	}
 	result.commit.signedCommit = toSignedCommit(&checked.Head)
 	result.digest, result.signature = checked.Digest, checked.Commit.Signature
+}
+
+// detachDeletes removes every reference to the frame of a commit that writes no record. Most of such a
+// frame is its proof, which has been checked.
+func (v *verification) detachDeletes() {
+	commit := v.commit
+	sizeBytes := len(commit.block)
+	for i := range commit.ops {
+		if commit.ops[i].Record != nil {
+			return
+		}
+		sizeBytes += int(unsafe.Sizeof(commit.ops[i])) + len(commit.ops[i].Path)
+	}
+	commit.frame, commit.sizeBytes = nil, sizeBytes
+	commit.block, v.signature = bytes.Clone(commit.block), bytes.Clone(v.signature)
 }
 
 // checkFrame verifies everything in one frame but its signature.

@@ -222,7 +222,7 @@ func (s *subscription) readFrame() ([]byte, error) {
 	}
 	var frame []byte
 	if header.Fin {
-		frame = make([]byte, header.Length)
+		frame = allocateFrame(int(header.Length))
 		_, err = io.ReadFull(s.messages, frame)
 	} else {
 		frame, err = io.ReadAll(s.messages)

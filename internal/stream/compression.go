@@ -42,6 +42,7 @@ func (s *session) compress(frame []byte) []byte {
 }
 
 // decompress returns the frame that message stands for, which is message itself unless it is compressed.
+// The caller must not use message afterwards.
 func decompress(message []byte) ([]byte, error) {
 	block, isCompressed := bytes.CutPrefix(message, []byte(compressedPrefix))
 	if !isCompressed {
@@ -51,11 +52,13 @@ func decompress(message []byte) ([]byte, error) {
 	if err == nil && length > min(firehose.MaxFrameSize, maxExpansion*len(block)) {
 		err = fmt.Errorf("%d bytes would expand to %d; the limits are %d bytes and a factor of %d", len(block), length, firehose.MaxFrameSize, maxExpansion)
 	}
+	var frame []byte
 	if err == nil {
-		message, err = s2.Decode(nil, block)
+		frame, err = s2.Decode(allocateFrame(length), block)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decompressing a frame: %w", err)
 	}
-	return message, nil
+	RecycleFrame(message)
+	return frame, nil
 }

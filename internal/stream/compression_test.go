@@ -34,7 +34,7 @@ func TestOnlyLargeFramesAreCompressed(t *testing.T) {
 		if actual := len(message) < len(test.frame); actual != test.expected {
 			t.Errorf("%s: sent %d bytes of %d, expected compression = %t", name, len(message), len(test.frame), test.expected)
 		}
-		if frame, err := decompress(message); err != nil || !bytes.Equal(frame, test.frame) {
+		if frame, err := decompress(bytes.Clone(message)); err != nil || !bytes.Equal(frame, test.frame) {
 			t.Errorf("%s: decompress() = %d bytes, %v, expected the frame", name, len(frame), err)
 		}
 	}
