@@ -114,7 +114,7 @@ func (v *verifier) exchangeTasks() bool {
 	v.tasks = v.tasks[:0]
 
 	canTakeBulk := func() bool {
-		return queues.sources[bulkLane].len() > 0 && queues.bulkCount < max(1, e.verifierCount*3/4)
+		return queues.sources[bulkLane].len() > 0 && queues.bulkCount < e.getBulkVerifierLimit()
 	}
 	queues.turnCount++
 	v.lane = liveLane
@@ -138,6 +138,15 @@ func (v *verifier) exchangeTasks() bool {
 		e.verifierWake.notify()
 	}
 	return len(v.tasks) > 0
+}
+
+// getBulkVerifierLimit leaves processors to live inputs. While a view's bulk output waits for its sink,
+// verifying more of it gains little, so it leaves most of them to the sink and to reads.
+func (e *Engine) getBulkVerifierLimit() int {
+	if out := &e.output; e.recordSink != nil && out.bulkFactor == 1 && out.bulk.len() > 0 && out.bulkWeightInSink >= maxBulkWeightInSink/2 {
+		return max(1, e.verifierCount/4)
+	}
+	return max(1, e.verifierCount*3/4)
 }
 
 func (v *verifier) takeTasks(sources *queue[*source]) {
