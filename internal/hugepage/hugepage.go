@@ -47,26 +47,56 @@ func markBlocks(blockCount int64) Reservation {
 	return reservation
 }
 
-// Prefault makes pages resident shortly before the heap grows into them, until ctx ends or all are. In a virtual
-// machine the first touch of a huge page can take tens of milliseconds, which would otherwise stall a request.
+// Prefault makes pages resident shortly before the heap grows into them, until ctx ends. In a virtual machine
+// the first touch of a huge page can take tens of milliseconds, which would otherwise stall a request.
 func (r Reservation) Prefault(ctx context.Context) {
 	ticker := time.NewTicker(prefaultInterval)
 	defer ticker.Stop()
-	for offset := uint64(0); offset < uint64(len(r))*blockBytes; offset += pageBytes {
-		for heapBytes := measureHeap(); offset >= heapBytes+min(heapBytes/4, maxLeadBytes); heapBytes = measureHeap() {
-			select {
-			case <-ticker.C:
-			case <-ctx.Done():
-				return
-			}
+	for cursor := (prefaultCursor{reservation: r}); ctx.Err() == nil; {
+		if cursor.populateNext(measureHeap()) {
+			continue
 		}
-		populate(r[offset/blockBytes]+uintptr(offset%blockBytes), pageBytes)
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
 	}
 }
 
-// measureHeap returns the bytes of the heap's spans that are in use.
-func measureHeap() uint64 {
-	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}}
+// heapSize describes the heap. The runtime uses the lowest free addresses and releases the highest, so
+// both sizes are also approximate offsets in a Reservation.
+type heapSize struct {
+	usedBytes     uint64 // In spans that are in use.
+	retainedBytes uint64 // The same, and the free pages that the runtime has not released.
+}
+
+type prefaultCursor struct {
+	reservation   Reservation
+	offset        uint64 // Of the first page that may not be resident.
+	retainedBytes uint64 // At the previous call.
+}
+
+// populateNext makes one page resident, and returns false instead if the cursor is far enough ahead of heap.
+// The runtime releases pages after most collections and needs them before the next, so the cursor moves back.
+func (c *prefaultCursor) populateNext(heap heapSize) bool {
+	if heap.retainedBytes < c.retainedBytes {
+		c.offset = min(c.offset, (max(heap.retainedBytes, blockBytes)-blockBytes)/pageBytes*pageBytes)
+	}
+	c.retainedBytes = heap.retainedBytes
+	if c.offset >= min(heap.usedBytes+min(heap.usedBytes/4, maxLeadBytes), uint64(len(c.reservation))*blockBytes) {
+		return false
+	}
+	populate(c.reservation[c.offset/blockBytes]+uintptr(c.offset%blockBytes), pageBytes)
+	c.offset += pageBytes
+	return true
+}
+
+func measureHeap() heapSize {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
+	}
 	metrics.Read(samples)
-	return samples[0].Value.Uint64() + samples[1].Value.Uint64()
+	usedBytes := samples[0].Value.Uint64() + samples[1].Value.Uint64() + samples[3].Value.Uint64()
+	return heapSize{usedBytes: usedBytes, retainedBytes: usedBytes + samples[2].Value.Uint64()}
 }

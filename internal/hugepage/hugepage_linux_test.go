@@ -2,7 +2,6 @@ package hugepage
 
 import (
 	"bytes"
-	"runtime"
 	"testing"
 	"unsafe"
 
@@ -21,17 +20,28 @@ func TestPrefaultMakesPagesResidentAndKeepsTheirContent(t *testing.T) {
 	copy(memory, "content")
 	address := uintptr(unsafe.Pointer(&memory[0]))
 
-	heap := make([]byte, blockBytes) // Prefault returns once the heap is as large as the reservation.
-	Reservation{address}.Prefault(t.Context())
-	runtime.KeepAlive(heap)
+	cursor := prefaultCursor{reservation: Reservation{address}}
+	expectResidentBytes := func(heap heapSize, expectedBytes int) {
+		t.Helper()
+		for cursor.populateNext(heap) {
+		}
+		isResident := make([]byte, blockBytes/unix.Getpagesize())
+		if _, _, errno := unix.Syscall(unix.SYS_MINCORE, address, blockBytes, uintptr(unsafe.Pointer(&isResident[0]))); errno != 0 {
+			t.Fatal(errno)
+		}
+		if index := bytes.IndexByte(isResident, 0); index >= 0 && index*unix.Getpagesize() < expectedBytes {
+			t.Errorf("heap = %+v: page %d is not resident, expected the first %d bytes to be", heap, index, expectedBytes)
+		}
+	}
+	expectResidentBytes(heapSize{usedBytes: blockBytes / 2, retainedBytes: blockBytes / 2}, blockBytes/8*5)
+	expectResidentBytes(heapSize{usedBytes: blockBytes, retainedBytes: blockBytes}, blockBytes)
 
-	isResident := make([]byte, blockBytes/unix.Getpagesize())
-	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, address, blockBytes, uintptr(unsafe.Pointer(&isResident[0]))); errno != 0 {
-		t.Fatal(errno)
+	// The runtime releases pages, and the heap grows again.
+	if err := unix.Madvise(memory[blockBytes/2:], unix.MADV_DONTNEED); err != nil {
+		t.Fatal(err)
 	}
-	if index := bytes.IndexByte(isResident, 0); index >= 0 {
-		t.Errorf("page %d of %d is not resident", index, len(isResident))
-	}
+	expectResidentBytes(heapSize{usedBytes: blockBytes / 4, retainedBytes: blockBytes / 2}, blockBytes/2)
+	expectResidentBytes(heapSize{usedBytes: blockBytes / 2, retainedBytes: blockBytes / 2}, blockBytes/8*5)
 	if !bytes.HasPrefix(memory, []byte("content")) {
 		t.Errorf("the memory starts with %q, expected %q", memory[:7], "content")
 	}
