@@ -122,8 +122,11 @@ func (s *sink) proposeUpdates(updates []repostore.Update, checkpoint reposync.Ch
 // prefetchAndPropose does not block. Apply runs the tasks for which the workers' queue has no capacity.
 func (s *sink) prefetchAndPropose(batch *repostore.Batch) waitFunc {
 	prefetch := s.indexer.machine.NewPrefetch(batch)
-	for range min(prefetch.CountTasks(), cap(s.prefetches)-len(s.prefetches)) {
-		s.prefetches <- prefetch
+	for range prefetch.CountTasks() {
+		select {
+		case s.prefetches <- prefetch:
+		default:
+		}
 	}
 	return s.proposeBatch(batch)
 }
