@@ -48,3 +48,13 @@ The guess was that JSON and HTTP parsing would dominate. The profile with 4 proc
 scheduler at 20%, computing the CID of a liked post at 8% and stack growth at 7%. Idle processors that spin cost more
 than any of the code, so the generator now uses two plus one per 6,000 requests/s. The last three changes were not
 measured separately. The target of 50 µs is not met at this rate; two system calls alone take about 27 µs here.
+
+## Garbage collection in the generator
+
+In two purges on an idle machine, every isolated second with a read p99 of 100 to 400 ms also had a `generator_lag` of 30 to 330 ms. We had blamed the machine, but a
+process that slept 2 ms at a time beside the second run never woke more than 15 ms late. `GODEBUG=gctrace=1`, on a busy machine, showed a collection about every
+10 s that took 70 to 230 ms, most of it as assists in the goroutines that send requests. That is 1 to 2% of the time, so it set the reported p99.
+
+The generator now collects only at 16 GiB or half of the machine's memory (14321c4). That moves the problem instead of removing it: in
+[the run on 1,000 machines](whole-network-run.md), generators reached their 10 GB after 75 s, and each collection then delayed their requests for seconds. We had
+expected about 1.5 KB of garbage per request, as with uncompressed responses, and so one collection per run at most.

@@ -219,4 +219,11 @@ view's barrier and 50 ms for the response, which is the median.
 **First rehearsal (b1ca347)**, `workloads/many-machines/network-100.yaml` on 104 machines in three sites. It was ended after 140 s, because sign-ups
 fell from 2,000/s to about 30/s. A follower of the largest host had 806 requests waiting for a connection to its leader. It opened one TLS tunnel per concurrent
 request, the handshakes timed out on its busy machine, and each was repeated. Forwarding now uses one HTTP/2 connection (4bedc05). The run also showed that
-25 idle members use half of a 2-core machine, at about 320 TCP segments/s each.
+25 idle members use half of a 2-core machine, at about 320 TCP segments/s each. There was no machine time for a second rehearsal; the run on
+1,000 machines is in [whole-network-run](whole-network-run.md).
+
+## The load generator's share of the read tail
+
+All runs above had a load generator whose garbage collections delayed its own requests ([load-generator-model](load-generator-model.md)). Without those,
+`view-0` of the whole network served 260,200 reads/s from 24 query nodes at a p50 of 9 ms and a p99 of **55 ms**, with no failed read. Its caches had filled for 105 to 165 s, it had
+337,502 accounts, and the generators were themselves 10 ms late at p99. That is the fifth result between 50 and 74 ms, so the target of 50 ms is not met.
