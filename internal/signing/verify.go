@@ -6,12 +6,8 @@ import (
 	"mumble.social/mumble/internal/signing/k256lanes"
 )
 
-const (
-	// minLaneBatchSize is the smallest batch for which k256lanes is clearly faster than the library.
-	minLaneBatchSize = 2
-	// laneBufferSize bounds the stack space of VerifyBatch.
-	laneBufferSize = 8 * k256lanes.LaneCount
-)
+// laneBufferSize bounds the stack space of VerifyBatch.
+const laneBufferSize = 8 * k256lanes.LaneCount
 
 // ErrInvalidSignature reports a signature that is malformed, has a high S, or was not made by the key over the digest.
 var ErrInvalidSignature = errors.New("invalid signature")
@@ -36,9 +32,10 @@ type BatchItem struct {
 }
 
 // VerifyBatch sets Valid of each item, independently of the others, to whether Verify accepts it.
-// It runs on the calling goroutine. With AVX-512 IFMA, eight K-256 signatures cost about as much as one.
+// It runs on the calling goroutine. With AVX-512 IFMA, eight K-256 signatures cost about as much as one, and with
+// AVX2 as much as four.
 func VerifyBatch(items []BatchItem) {
-	if len(items) < minLaneBatchSize || !k256lanes.Supported() {
+	if len(items) < k256lanes.MinGroupSize() || !k256lanes.Supported() {
 		for index := range items {
 			items[index].verifyWithLibrary()
 		}
@@ -66,7 +63,11 @@ func verifyWithLanes(items []*BatchItem) {
 	for _, item := range items {
 		lanes = append(lanes, k256lanes.Item{PublicKey: item.Key.coordinates, Digest: item.Digest, Signature: [SignatureSize]byte(item.Signature)})
 	}
-	k256lanes.Verify(lanes)
+	if remainder := len(lanes) % k256lanes.LaneCount; remainder < k256lanes.MinGroupSize() {
+		k256lanes.Verify(lanes[:len(lanes)-remainder]) // The others stay Undecided.
+	} else {
+		k256lanes.Verify(lanes)
+	}
 	for index, item := range items {
 		if item.Valid = lanes[index].Result == k256lanes.Valid; lanes[index].Result == k256lanes.Undecided {
 			item.verifyWithLibrary()

@@ -3,6 +3,8 @@ package k256lanes
 import (
 	"math/big"
 	"math/rand/v2"
+	"os"
+	"os/exec"
 	"testing"
 
 	"gitlab.com/yawning/secp256k1-voi"
@@ -16,7 +18,19 @@ var (
 
 func requireSupport(t testing.TB) {
 	if !Supported() {
-		t.Skip("the CPU lacks AVX-512 IFMA")
+		t.Skip("the CPU lacks AVX2")
+	}
+}
+
+// A processor with IFMA would otherwise never execute the AVX2 routines.
+func TestEverythingAgainWithAVX2(t *testing.T) {
+	if !usesIFMA {
+		t.Skip("the other tests do not use IFMA")
+	}
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.skip=ForAllInputs|AgainWithAVX2")
+	command.Env = append(os.Environ(), "GODEBUG=cpu.avx512f=off")
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
 	}
 }
 

@@ -40,38 +40,3 @@ func newConstant(value uint256) (constant element) {
 	}
 	return constant
 }
-
-// multiply sets result = a*b.
-//
-//go:noescape
-func multiply(result, a, b *element)
-
-// square sets result = a*a.
-//
-//go:noescape
-func square(result, a *element)
-
-// multiplyAdd sets result = a*b + k*c, for |k| <= 15.
-//
-//go:noescape
-func multiplyAdd(result, a, b *element, k int64, c *element)
-
-// squareAdd sets result = a*a + k*c, for |k| <= 15.
-//
-//go:noescape
-func squareAdd(result, a *element, k int64, c *element)
-
-// combine sets result = j*a + k*b, for |j| + |k| <= 15.
-//
-//go:noescape
-func combine(result *element, j int64, a *element, k int64, b *element)
-
-// negateLanes negates each lane of e whose bit in laneMask is set.
-//
-//go:noescape
-func negateLanes(e *element, laneMask uint8)
-
-// selectLanes sets each lane of result to the same lane of table[indexes[lane]]. Every index must be below entryCount.
-//
-//go:noescape
-func selectLanes(result, table *element, entryCount int, indexes *[LaneCount]uint16)

@@ -3,6 +3,7 @@ package k256lanes
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/big"
 	"os"
 	"os/exec"
@@ -13,10 +14,11 @@ import (
 	"testing"
 )
 
-// This file verifies field_amd64.s for all inputs, by symbolic execution of one lane. It needs no AVX-512.
+// This file verifies both assembly files for all inputs, by symbolic execution of one lane. It needs no AVX-512. Of an
+// AVX2 routine it executes one pass, which starts with no vector register or scratch memory initialized.
 //
 // A register holds an integer polynomial in the input limbs, and an interval that contains its value. The hardware
-// register equals that value modulo 2^64, so only shifts, masks, IFMA operands and stores require the interval to be
+// register equals that value modulo 2^64, so only shifts, masks, multiplied operands and stores require the interval to be
 // within [0, 2^64). Each quotient floor(x / 2^n) is a new variable q, and x modulo 2^n is x - q*2^n. A carry that is
 // dropped or truncated therefore leaves a term in q, and the result differs from the expected polynomial modulo p.
 
@@ -86,17 +88,22 @@ func sumLimbs(e [limbCount]symbolicValue) symbolicValue {
 	return sum
 }
 
-// assemblyListing is field_amd64.s after macro expansion.
+// assemblyListing is an assembly file after macro expansion.
 type assemblyListing struct {
 	functions map[string][][]string // Each instruction is its mnemonic followed by its operands.
 	constants map[string]int64      // By operand, such as "constants<>+8(SB)".
 }
 
-func readAssemblyListing(t *testing.T) assemblyListing {
+// controlInstruction matches the stack frame, the alignment of the scratch memory at SI, and the loop over R8.
+var controlInstruction = regexp.MustCompile(`^(FUNCDATA|PCDATA|RET|NOP|VZEROUPPER|JLS|JMP|JNE|CALL runtime.morestack|PUSHQ BP|POPQ BP|` +
+	`MOVQ \(TLS\), R14|LEAQ -\d+\(SP\), R12|CMPQ R12, 16\(R14\)|MOVQ SP, BP|(ADDQ|SUBQ) \$512, SP|` +
+	`LEAQ 31\(SP\), SI|ANDQ \$-32, SI|XORQ R8, R8|ADDQ \$32, R8|CMPQ R8, \$64)`)
+
+func readAssemblyListing(t *testing.T, path string) assemblyListing {
 	root, rootErr := exec.Command("go", "env", "GOROOT").Output()
 	output, listErr := exec.Command("go", "tool", "asm", "-S", "-p", "k256lanes", "-o", filepath.Join(t.TempDir(), "field.o"),
-		"-I", filepath.Join(strings.TrimSpace(string(root)), "pkg", "include"), "field_amd64.s").Output()
-	source, readErr := os.ReadFile("field_amd64.s")
+		"-I", filepath.Join(strings.TrimSpace(string(root)), "pkg", "include"), path).Output()
+	source, readErr := os.ReadFile(path)
 	if rootErr != nil || listErr != nil || readErr != nil {
 		t.Fatalf("go env: %v; go tool asm: %v; read source: %v", rootErr, listErr, readErr)
 	}
@@ -104,11 +111,13 @@ func readAssemblyListing(t *testing.T) assemblyListing {
 	for _, match := range regexp.MustCompile(`\.s:\d+\)\t(\S+)\t?(.*)`).FindAllStringSubmatch(string(output), -1) {
 		if match[1] == "TEXT" {
 			function, _, _ = strings.Cut(strings.TrimPrefix(match[2], "k256lanes."), "(")
-		} else if match[1] != "FUNCDATA" && match[1] != "RET" {
+		} else if !controlInstruction.MatchString(match[1] + " " + match[2]) {
 			listing.functions[function] = append(listing.functions[function], append(match[1:2:2], strings.Split(match[2], ", ")...))
 		}
 	}
-	for _, match := range regexp.MustCompile(`DATA (\S+)/8, \$(\w+)`).FindAllStringSubmatch(string(source), -1) {
+	// Each CONSTANT has the same value in its four lanes.
+	source = regexp.MustCompile(`(?m)^CONSTANT\((\d+), (\w+)\)`).ReplaceAll(source, []byte(`DATA vectors<>+$1(SB)/8, $$$2`))
+	for _, match := range regexp.MustCompile(`DATA (\S+)/8, \$(0x\w+)`).FindAllStringSubmatch(string(source), -1) {
 		value, err := strconv.ParseInt(match[2], 0, 64)
 		if err != nil {
 			t.Fatal(err)
@@ -129,11 +138,13 @@ type symbolicMachine struct {
 	quotients map[string]string // Variable names by dividend and shift.
 	result    [limbCount]symbolicValue
 	hasStored bool
+	hasPasses bool
 }
 
 var (
-	memoryOperand    = regexp.MustCompile(`^(\d*)\((AX|BX|CX|DI)\)$`)
-	permittedVectors = regexp.MustCompile(`^Z(1[6-9]|2\d|3[01])$`) // Go reserves X15.
+	memoryOperand = regexp.MustCompile(`^(\d*)\((AX|BX|CX|DI)\)(\(R8\*1\))?$`)
+	// The IFMA routines leave the SSE registers alone. The AVX2 routines also have 15 vectors of scratch memory.
+	permittedVectors = regexp.MustCompile(`^(Z(1[6-9]|2\d|3[01])|Y\d+|(|32|64|96|128|160|192|224|256|288|320|352|384|416|448)\(SI\))$`)
 )
 
 func getParameterName(operand string) string { return operand[:strings.Index(operand, "+")] }
@@ -141,8 +152,8 @@ func getParameterName(operand string) string { return operand[:strings.Index(ope
 func (m *symbolicMachine) resolveAddress(operand string) (parameter string, limb int) {
 	match := memoryOperand.FindStringSubmatch(operand)
 	offset, _ := strconv.Atoi("0" + match[1])
-	if offset%64 != 0 {
-		m.t.Fatalf("operand %s is not at a limb boundary", operand)
+	if offset%64 != 0 || (match[3] != "") != m.hasPasses {
+		m.t.Fatalf("operand %s is not at a limb boundary, or not in the lanes of the pass", operand)
 	}
 	return m.pointers[match[2]], offset / 64
 }
@@ -157,7 +168,9 @@ func (m *symbolicMachine) readOperand(operand string) symbolicValue {
 	value := m.registers[operand]
 	if memoryOperand.MatchString(operand) && !m.hasStored {
 		parameter, limb := m.resolveAddress(operand)
-		value = m.elements[parameter][limb]
+		if value = m.elements[parameter][limb]; parameter == "factors" && limb == 0 {
+			value = newSymbolicConstant(m.integers[parameter])
+		}
 	}
 	if value.terms == nil {
 		m.t.Fatalf("operand %s is uninitialized, or is loaded after a store that may alias it", operand)
@@ -171,7 +184,7 @@ func (m *symbolicMachine) writeOperand(operand string, value symbolicValue) {
 		return
 	}
 	if !memoryOperand.MatchString(operand) {
-		m.t.Fatalf("destination %s is not Z16 to Z31 or memory", operand)
+		m.t.Fatalf("destination %s is not a permitted register or memory", operand)
 	}
 	parameter, limb := m.resolveAddress(operand)
 	if parameter != "result" && parameter != "e" {
@@ -203,11 +216,20 @@ func (m *symbolicMachine) multiplyLow52(operands []string) (high, low symbolicVa
 	return m.splitBits(first.multiply(second), 52, 104)
 }
 
+// readWithin returns an operand that must be in [minimum, maximum], because the instruction reads only 32 bits of it.
+func (m *symbolicMachine) readWithin(operand string, minimum, maximum int64) symbolicValue {
+	value := m.readOperand(operand)
+	if value.minimum.Cmp(big.NewInt(minimum)) < 0 || value.maximum.Cmp(big.NewInt(maximum)) > 0 {
+		m.t.Fatalf("operand %s is in [%#x, %#x], expected [%#x, %#x]", operand, value.minimum, value.maximum, minimum, maximum)
+	}
+	return value
+}
+
 // evaluateInstruction returns the new value of the last operand.
 func (m *symbolicMachine) evaluateInstruction(mnemonic string, operands []string) symbolicValue {
 	shift, _ := strconv.ParseUint(strings.TrimPrefix(operands[0], "$"), 10, 6)
 	switch strings.TrimSuffix(mnemonic, ".BCST") {
-	case "VMOVDQU64", "VPBROADCASTQ":
+	case "VMOVDQU64", "VMOVDQU", "VMOVDQA", "VPBROADCASTQ":
 		return m.readOperand(operands[0])
 	case "VPADDQ":
 		return m.readOperand(operands[1]).add(m.readOperand(operands[0]))
@@ -218,6 +240,10 @@ func (m *symbolicMachine) evaluateInstruction(mnemonic string, operands []string
 		return m.readOperand(operands[1]).add(m.readOperand(operands[0]).scale(-1))
 	case "VPMULLQ":
 		return m.readOperand(operands[1]).multiply(m.readOperand(operands[0]))
+	case "VPMULUDQ":
+		return m.readWithin(operands[1], 0, math.MaxUint32).multiply(m.readWithin(operands[0], 0, math.MaxUint32))
+	case "VPMULDQ":
+		return m.readWithin(operands[1], math.MinInt32, math.MaxInt32).multiply(m.readWithin(operands[0], math.MinInt32, math.MaxInt32))
 	case "VPSLLQ":
 		return m.readOperand(operands[1]).scale(1 << shift)
 	case "VPSRLQ":
@@ -229,12 +255,12 @@ func (m *symbolicMachine) evaluateInstruction(mnemonic string, operands []string
 	case "VPMADD52HUQ":
 		high, _ := m.multiplyLow52(operands)
 		return m.readOperand(operands[2]).add(high)
-	case "VPANDQ":
+	case "VPANDQ", "VPAND":
 		if mask := m.readOperand(operands[0]); mask.minimum.Cmp(mask.maximum) == 0 && mask.maximum.Int64() == 1<<mask.maximum.BitLen()-1 {
 			_, remainder := m.splitBits(m.readOperand(operands[1]), uint(mask.maximum.BitLen()), 64)
 			return remainder
 		}
-	case "VPXORQ":
+	case "VPXORQ", "VPXOR":
 		if operands[0] == operands[1] {
 			return newSymbolicConstant(0)
 		}
@@ -270,21 +296,32 @@ func (m *symbolicMachine) verifyFunction(function string, integers map[string]in
 
 // The bounds of a result are within those of an operand, so the check extends to every sequence of calls.
 func TestFieldAssemblyIsCorrectForAllInputs(t *testing.T) {
-	machine := symbolicMachine{t: t, listing: readAssemblyListing(t), elements: map[string][limbCount]symbolicValue{}}
+	t.Run("IFMA", func(t *testing.T) { verifyAssembly(t, "IFMA") })
+	t.Run("AVX2", func(t *testing.T) { verifyAssembly(t, "AVX2") })
+}
+
+func verifyAssembly(t *testing.T, variant string) {
+	listing := readAssemblyListing(t, "field_"+strings.ToLower(variant)+"_amd64.s")
+	machine := symbolicMachine{t: t, listing: listing, elements: map[string][limbCount]symbolicValue{}, hasPasses: variant == "AVX2"}
 	declareParameter := func(name string) symbolicValue {
 		machine.elements[name] = newSymbolicElement(name)
 		return sumLimbs(machine.elements[name])
 	}
 	a, b, c, e := declareParameter("a"), declareParameter("b"), declareParameter("c"), declareParameter("e")
-	machine.verifyFunction("multiply", nil, a.multiply(b))
-	machine.verifyFunction("square", nil, a.multiply(a))
-	machine.verifyFunction("negateLanes", map[string]int64{"laneMask": 0}, e)
-	machine.verifyFunction("negateLanes", map[string]int64{"laneMask": 1}, e.scale(-1))
+	machine.verifyFunction("multiply"+variant, nil, a.multiply(b))
+	machine.verifyFunction("square"+variant, nil, a.multiply(a))
+	if variant == "IFMA" {
+		machine.verifyFunction("negateLanesIFMA", map[string]int64{"laneMask": 0}, e)
+		machine.verifyFunction("negateLanesIFMA", map[string]int64{"laneMask": 1}, e.scale(-1))
+	}
 	for k := int64(-15); k <= 15; k++ {
-		machine.verifyFunction("multiplyAdd", map[string]int64{"k": k}, a.multiply(b).add(c.scale(k)))
-		machine.verifyFunction("squareAdd", map[string]int64{"k": k}, a.multiply(a).add(c.scale(k)))
+		if variant == "AVX2" {
+			machine.verifyFunction("scaleLanesAVX2", map[string]int64{"factors": k}, e.scale(k))
+		}
+		machine.verifyFunction("multiplyAdd"+variant, map[string]int64{"k": k}, a.multiply(b).add(c.scale(k)))
+		machine.verifyFunction("squareAdd"+variant, map[string]int64{"k": k}, a.multiply(a).add(c.scale(k)))
 		for j := max(k, -k) - 15; j <= 15-max(k, -k); j++ {
-			machine.verifyFunction("combine", map[string]int64{"j": j, "k": k}, a.scale(j).add(b.scale(k)))
+			machine.verifyFunction("combine"+variant, map[string]int64{"j": j, "k": k}, a.scale(j).add(b.scale(k)))
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"gitlab.com/yawning/secp256k1-voi"
-	"golang.org/x/sys/cpu"
 )
 
 const (
@@ -18,9 +17,6 @@ const (
 
 // primeMinusOrder is p - n. An r below it also matches the x coordinate r + n.
 var primeMinusOrder, _ = fieldPrime.subtract(groupOrder)
-
-// Supported reports whether the CPU has AVX-512 IFMA. GODEBUG=cpu.avx512f=off makes it false.
-func Supported() bool { return cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA }
 
 // verifier is the scratch memory of one call. It has no pointers and its elements come first, so the allocator
 // aligns them to cache lines; that matters only for speed.
@@ -175,7 +171,7 @@ func (v *verifier) multiplyKey() {
 }
 
 func (v *verifier) selectAddend(xTable *[keyEntryCount]element, digit *digitColumn) {
-	selectLanes(&v.addend.y, &v.keyY[0], keyEntryCount, &digit.indexes)
-	selectLanes(&v.addend.x, &xTable[0], keyEntryCount, &digit.indexes)
+	selectLanes(&v.addend.y, &v.keyY, &digit.indexes)
+	selectLanes(&v.addend.x, xTable, &digit.indexes)
 	negateLanes(&v.addend.y, digit.negativeLanes)
 }

@@ -201,8 +201,8 @@ GLOBL constants<>(SB), RODATA|NOPTR, $56
 	VPMADD52LUQ.BCST FOLD_256, A1, T0; \
 	PROPAGATE
 
-// func multiply(result, a, b *element)
-TEXT ·multiply(SB), NOSPLIT, $0-24
+// func multiplyIFMA(result, a, b *element)
+TEXT ·multiplyIFMA(SB), NOSPLIT, $0-24
 	MOVQ result+0(FP), DI
 	MOVQ a+8(FP), AX
 	MOVQ b+16(FP), BX
@@ -212,8 +212,8 @@ TEXT ·multiply(SB), NOSPLIT, $0-24
 	STORE(DI)
 	RET
 
-// func square(result, a *element)
-TEXT ·square(SB), NOSPLIT, $0-16
+// func squareIFMA(result, a *element)
+TEXT ·squareIFMA(SB), NOSPLIT, $0-16
 	MOVQ result+0(FP), DI
 	MOVQ a+8(FP), AX
 	SQUARE(AX)
@@ -222,8 +222,8 @@ TEXT ·square(SB), NOSPLIT, $0-16
 	STORE(DI)
 	RET
 
-// func multiplyAdd(result, a, b *element, k int64, c *element)
-TEXT ·multiplyAdd(SB), NOSPLIT, $0-40
+// func multiplyAddIFMA(result, a, b *element, k int64, c *element)
+TEXT ·multiplyAddIFMA(SB), NOSPLIT, $0-40
 	MOVQ result+0(FP), DI
 	MOVQ a+8(FP), AX
 	MOVQ b+16(FP), BX
@@ -237,8 +237,8 @@ TEXT ·multiplyAdd(SB), NOSPLIT, $0-40
 	STORE(DI)
 	RET
 
-// func squareAdd(result, a *element, k int64, c *element)
-TEXT ·squareAdd(SB), NOSPLIT, $0-32
+// func squareAddIFMA(result, a *element, k int64, c *element)
+TEXT ·squareAddIFMA(SB), NOSPLIT, $0-32
 	MOVQ result+0(FP), DI
 	MOVQ a+8(FP), AX
 	MOVQ c+24(FP), CX
@@ -251,8 +251,8 @@ TEXT ·squareAdd(SB), NOSPLIT, $0-32
 	STORE(DI)
 	RET
 
-// func combine(result *element, j int64, a *element, k int64, b *element)
-TEXT ·combine(SB), NOSPLIT, $0-40
+// func combineIFMA(result *element, j int64, a *element, k int64, b *element)
+TEXT ·combineIFMA(SB), NOSPLIT, $0-40
 	MOVQ result+0(FP), DI
 	MOVQ a+16(FP), AX
 	MOVQ b+32(FP), BX
@@ -266,8 +266,8 @@ TEXT ·combine(SB), NOSPLIT, $0-40
 	STORE(DI)
 	RET
 
-// func negateLanes(e *element, laneMask uint8)
-TEXT ·negateLanes(SB), NOSPLIT, $0-9
+// func negateLanesIFMA(e *element, laneMask uint8)
+TEXT ·negateLanesIFMA(SB), NOSPLIT, $0-9
 	MOVQ    e+0(FP), DI
 	MOVBLZX laneMask+8(FP), AX
 	KMOVW   AX, K1
@@ -283,8 +283,8 @@ TEXT ·negateLanes(SB), NOSPLIT, $0-9
 	STORE(DI)
 	RET
 
-// func selectLanes(result, table *element, entryCount int, indexes *[8]uint16)
-TEXT ·selectLanes(SB), NOSPLIT, $0-32
+// func selectLanesIFMA(result, table *element, entryCount int, indexes *[8]uint16)
+TEXT ·selectLanesIFMA(SB), NOSPLIT, $0-32
 	MOVQ       result+0(FP), DI
 	MOVQ       table+8(FP), AX
 	MOVQ       entryCount+16(FP), CX
