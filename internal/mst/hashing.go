@@ -45,7 +45,7 @@ var encodingSchedules = sync.Pool{New: func() any { return new(encodingSchedule)
 const neverEncoded = math.MaxInt
 
 // EncodeTogether does the hashing that Root would do for each of trees. A node's digest depends on those of its
-// children, so only separate trees have enough independent nodes to fill the lanes of sha256lanes. The caller still
+// children, so only separate trees have independent nodes for the lanes of sha256lanes. The caller still
 // calls Root, which reports any error.
 func EncodeTogether(trees []*Tree) {
 	schedule, batch := encodingSchedules.Get().(*encodingSchedule), sha256lanes.AcquireBatch()

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	maxGroupSize = 32
+	maxGroupSize = 8
 	// A commit with more bytes of blocks than maxGroupedBytes starts a group, so only the first workspace of a
 	// groupChecker ever grows large.
 	maxGroupedBytes = 16 << 10

@@ -56,7 +56,7 @@ func TestCommitsInOneBatchDoNotAffectEachOther(t *testing.T) {
 		return &event
 	}
 	version := 0
-	for _, size := range []int{0, 1, 2, 31, 32, 33, 100, 300} {
+	for _, size := range []int{0, 1, 2, 7, 8, 9, 100, 300} {
 		checks, reasons := make([]repo.CommitCheck, size), make([]repo.Reason, size)
 		for index := range checks {
 			version++

@@ -5,30 +5,32 @@ import (
 	"encoding/binary"
 	"math"
 	"math/big"
-	"math/bits"
 
-	"golang.org/x/sys/cpu"
+	"github.com/klauspost/cpuid/v2"
 )
 
-// isSupported is false with GODEBUG=cpu.avx512f=off.
-var isSupported = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+var isSupported = cpuid.CPU.Supports(cpuid.SHA, cpuid.SSSE3)
+
+// minPaddingBytes is the marker byte and the length that follow a message.
+const minPaddingBytes = 1 + 8
 
 type block = [sha256.BlockSize]byte
 
-// laneMask has bit i for lane i.
-type laneMask = uint16
+// state is a hash value in the order of the SHA extensions: its word i is at index statePositions[i].
+type state [8]uint32
 
-// constants is what compress reads beside its input. compress_amd64.s gets the offsets from go_asm.h.
+var statePositions = [8]int{3, 2, 7, 6, 1, 0, 5, 4}
+
+// constants are those of the hash function. compress_amd64.s gets their offsets from go_asm.h.
 type constants struct {
-	byteSwap        [64]byte // VPSHUFB indexes that reverse each word.
-	zipLow, zipHigh [laneCount]uint32
-	initialState    [8]uint32
-	rounds          [64]uint32
+	byteSwap     [16]byte // PSHUFB indexes that reverse each word.
+	initialState state
+	rounds       [64]uint32
 }
 
 var sharedConstants = computeConstants()
 
-// computeConstants derives the constants of FIPS 180-4 from the roots of the first primes, as its sections 4.2.2 and 5.3.3 define them.
+// computeConstants derives the constants from the roots of the first primes, as FIPS 180-4 defines them in sections 4.2.2 and 5.3.3.
 func computeConstants() *constants {
 	c := new(constants)
 	getFraction := func(root float64) uint32 { return uint32(uint64(root * (1 << 32))) }
@@ -37,98 +39,86 @@ func computeConstants() *constants {
 			continue
 		}
 		if index < len(c.initialState) {
-			c.initialState[index] = getFraction(math.Sqrt(float64(candidate)))
+			c.initialState[statePositions[index]] = getFraction(math.Sqrt(float64(candidate)))
 		}
 		c.rounds[index] = getFraction(math.Cbrt(float64(candidate)))
 		index++
 	}
 	for index := range c.byteSwap {
-		c.byteSwap[index] = byte(index%16) ^ 3
-	}
-	for index := range uint32(laneCount) {
-		c.zipLow[index] = index/2 + laneCount*(index%2)
-		c.zipHigh[index] = laneCount/2 + index/2 + laneCount*(1-index%2)
+		c.byteSwap[index] = byte(index) ^ 3
 	}
 	return c
 }
 
-// compress applies the compression function to state[·][i] and blocks[i], for each lane i. The lanes in
-// startingLanes begin from the initial state instead. No block may be nil.
+// compressPair applies the compression function to each state and its block. The second pair may equal the first.
 //
 //go:noescape
-func compress(state *[8][laneCount]uint32, blocks *[laneCount]*block, startingLanes laneMask, c *constants)
+func compressPair(firstState, secondState *state, firstBlock, secondBlock *block, c *constants)
 
-// laneSet is the scratch memory of hashShortMessages.
-type laneSet struct {
-	state  [8][laneCount]uint32
-	tails  [laneCount][2 * sha256.BlockSize]byte // The last, partial block of each message, with its padding.
-	blocks [laneCount]*block
-	lanes  [laneCount]lane
-}
-
-// lane is the progress of one message. Its unread blocks are body and then tail, and it is finished when tail is empty.
+// lane is the progress of one message. Its unread blocks are body and then padded[paddedStart:paddedEnd].
 type lane struct {
-	body, tail   []byte
-	messageIndex int
+	padded                 [2 * sha256.BlockSize]byte // The message's last, partial block, and its padding.
+	state                  state
+	body                   []byte
+	paddedStart, paddedEnd int
+	digest                 *Digest
 }
 
-// hashShortMessages sets digests[i] for each short messages[i]. A lane takes the next message as soon as it is idle.
-func (s *laneSet) hashShortMessages(messages [][]byte, digests []Digest) {
-	for index := range s.blocks {
-		s.blocks[index] = (*block)(s.tails[index][:]) // An idle lane hashes a stale block, which affects no other lane.
-	}
-	var busyLanes laneMask
+// hashMessages sets digests[i] for each messages[i]. A lane takes the next message as soon as it is idle.
+func hashMessages(messages [][]byte, digests []Digest) {
+	var lanes [2]lane
+	first, second := &lanes[0], &lanes[1]
 	for next := 0; ; {
-		var startingLanes laneMask
-		for ; next < len(messages) && busyLanes != math.MaxUint16; next++ {
-			if isShort(messages[next]) {
-				index := bits.TrailingZeros16(^busyLanes)
-				s.startMessage(index, messages[next], next)
-				busyLanes, startingLanes = busyLanes|1<<index, startingLanes|1<<index
+		for index := range lanes {
+			if current := &lanes[index]; current.isIdle() && next < len(messages) {
+				current.start(messages[next], &digests[next])
+				next++
 			}
 		}
-		if busyLanes == 0 {
-			s.lanes = [laneCount]lane{} // Releases the messages.
+		if first.isIdle() {
+			first, second = second, first
+		}
+		switch {
+		case first.isIdle():
 			return
+		case second.isIdle():
+			only := first.takeBlock()
+			compressPair(&first.state, &first.state, only, only, sharedConstants)
+		default:
+			compressPair(&first.state, &second.state, first.takeBlock(), second.takeBlock(), sharedConstants)
+			second.finishIfIdle()
 		}
-		endingLanes := s.selectBlocks(busyLanes)
-		compress(&s.state, &s.blocks, startingLanes, sharedConstants)
-		for busyLanes &^= endingLanes; endingLanes != 0; endingLanes &= endingLanes - 1 {
-			index := bits.TrailingZeros16(endingLanes)
-			s.readDigest(index, &digests[s.lanes[index].messageIndex])
-		}
+		first.finishIfIdle()
 	}
 }
 
-func (s *laneSet) startMessage(index int, message []byte, messageIndex int) {
-	bodyBytes := len(message) - len(message)%sha256.BlockSize
-	clear(s.tails[index][:])
-	tail := s.tails[index][:countBlocks(len(message))*sha256.BlockSize-bodyBytes]
-	tail[copy(tail, message[bodyBytes:])] = 0x80
-	binary.BigEndian.PutUint64(tail[len(tail)-8:], 8*uint64(len(message)))
-	current := &s.lanes[index]
-	current.body, current.tail, current.messageIndex = message[:bodyBytes], tail, messageIndex
-}
+func (l *lane) isIdle() bool { return l.paddedStart == l.paddedEnd }
 
-// selectBlocks points each busy lane to its next block, and returns the lanes for which that is the last.
-func (s *laneSet) selectBlocks(busyLanes laneMask) (endingLanes laneMask) {
-	for ; busyLanes != 0; busyLanes &= busyLanes - 1 {
-		index := bits.TrailingZeros16(busyLanes)
-		current := &s.lanes[index]
-		if len(current.body) > 0 {
-			s.blocks[index], current.body = (*block)(current.body), current.body[sha256.BlockSize:]
-			continue
-		}
-		s.blocks[index], current.tail = (*block)(current.tail), current.tail[sha256.BlockSize:]
-		if len(current.tail) == 0 {
-			endingLanes |= 1 << index
-		}
+func (l *lane) start(message []byte, digest *Digest) {
+	restBytes := len(message) % sha256.BlockSize
+	l.state, l.body, l.digest = sharedConstants.initialState, message[:len(message)-restBytes], digest
+	l.paddedStart, l.paddedEnd = 0, sha256.BlockSize
+	if restBytes+minPaddingBytes > sha256.BlockSize {
+		l.paddedEnd += sha256.BlockSize
 	}
-	return endingLanes
+	clear(l.padded[:])
+	l.padded[copy(l.padded[:], message[len(l.body):])] = 0x80
+	binary.BigEndian.PutUint64(l.padded[l.paddedEnd-8:], 8*uint64(len(message)))
 }
 
-func (s *laneSet) readDigest(index int, digest *Digest) {
-	for word := range s.state {
-		binary.BigEndian.PutUint32(digest[4*word:], s.state[word][index])
+func (l *lane) takeBlock() (next *block) {
+	if len(l.body) > 0 {
+		next, l.body = (*block)(l.body), l.body[sha256.BlockSize:]
+		return next
+	}
+	l.paddedStart += sha256.BlockSize
+	return (*block)(l.padded[l.paddedStart-sha256.BlockSize:])
+}
+
+func (l *lane) finishIfIdle() {
+	if l.isIdle() {
+		for word, position := range &statePositions {
+			binary.BigEndian.PutUint32(l.digest[4*word:], l.state[position])
+		}
 	}
 }

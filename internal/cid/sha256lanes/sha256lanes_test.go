@@ -36,10 +36,11 @@ func generateBytes(byteCount int) []byte {
 }
 
 func TestEveryLengthInEveryLane(t *testing.T) {
-	data := generateBytes(2 * maxLaneMessageBytes)
-	for length := range maxLaneMessageBytes + 2 {
+	const maxLength = 1000
+	data := generateBytes(2 * maxLength)
+	for length := range maxLength {
 		var messages [][]byte
-		for offset := range laneCount + 1 {
+		for offset := range 3 {
 			messages = append(messages, data[offset:offset+length])
 		}
 		expectLibraryDigests(t, messages)
@@ -49,7 +50,7 @@ func TestEveryLengthInEveryLane(t *testing.T) {
 func TestGeneratedBatches(t *testing.T) {
 	data, random := generateBytes(1<<20), rand.New(rand.NewPCG(1, 2))
 	for remainingCount := *messageCount; remainingCount > 0; {
-		messages, maxLength := make([][]byte, random.IntN(6*laneCount)), 1+random.IntN(16<<random.IntN(9))
+		messages, maxLength := make([][]byte, random.IntN(20)), 1+random.IntN(16<<random.IntN(9))
 		for index := range messages {
 			messages[index] = data[random.IntN(len(data)-maxLength):][:random.IntN(maxLength)]
 		}
@@ -63,7 +64,6 @@ func FuzzSum(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) { expectLibraryDigests(t, bytes.Split(data, []byte{0})) })
 }
 
-// Compare with GODEBUG=cpu.avx512f=off.
 func BenchmarkSum(b *testing.B) {
 	for _, size := range []struct{ messageCount, byteCount int }{{4, 32}, {48, 32}, {4, 400}, {320, 400}} {
 		b.Run(fmt.Sprintf("%dx%dB", size.messageCount, size.byteCount), func(b *testing.B) {

@@ -4,6 +4,4 @@ package sha256lanes
 
 const isSupported = false
 
-type laneSet struct{}
-
-func (*laneSet) hashShortMessages([][]byte, []Digest) { panic("sha256lanes: unsupported architecture") }
+func hashMessages([][]byte, []Digest) { panic("sha256lanes: unsupported architecture") }
