@@ -47,7 +47,7 @@ func newRelayCommand() *cli.Command {
 }
 
 // prepareRelayHeap puts a relay's heap on huge pages. It holds the caches and the queues, and grows to twice
-// their size between collections. See journal/sync-pipeline-cost.md.
+// their size between collections. See journal/relay-cost-per-commit.md.
 func prepareRelayHeap(ctx context.Context, cacheBytes int64) {
 	const queueBytes = 256 << 20
 	go hugepage.ReserveHeap(2 * (cacheBytes + queueBytes)).Prefault(ctx)

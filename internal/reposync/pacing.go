@@ -8,7 +8,7 @@ import (
 // While the verifiers are the bottleneck, a source is read only as fast as they take its inputs. A frame that
 // waited in a long queue would have left the processor's caches, with its entry and its head, by the time that it
 // is verified and stored. Inputs that wait for a barrier or for the sink do not count, so a distant directory or
-// a slow disk does not reduce throughput. See journal/sync-pipeline-cost.md.
+// a slow disk does not reduce throughput. See journal/relay-cost-per-commit.md.
 
 // minPacedTimeUnderLoad is how much of a tickInterval a source must wait for the verifiers to show that this
 // node is overloaded. A source cannot reach it by sending a normal rate in bursts.

@@ -1,6 +1,6 @@
 // Package relaycost measures the whole-process CPU time of a relay at saturation. The relay and the directory are
 // processes. The hosts are logs of signed commits that were generated beforehand, so they outrun any relay.
-// See journal/sync-pipeline-cost.md.
+// See journal/relay-cost-per-commit.md.
 //
 //	go build -o mumble ./cmd/mumble
 //	go test ./test/relaycost -bench . -benchtime 1x -timeout 0 -binary $PWD/mumble -data-dir DIR
@@ -20,6 +20,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/cpu"
 
 	"mumble.social/mumble/internal/netclient"
 	"mumble.social/mumble/internal/scrape"
@@ -107,6 +109,7 @@ func measureRelay(b *testing.B, binary string) {
 	b.ReportMetric(verificationTime, "µs/V")
 	b.ReportMetric(cost/verificationTime, "V/commit")
 	b.ReportMetric(count/seconds, "commits/s")
+	b.Logf("AVX-512 IFMA: %t; AVX2: %t", cpu.X86.HasAVX512F && cpu.X86.HasAVX512IFMA, cpu.X86.HasAVX2) // They decide the cost of a signature.
 	b.ReportMetric(float64(frameBytes.Load())/float64(frameCount.Load()), "B/frame")
 	b.ReportMetric(relay.readMetric("process_resident_memory_bytes")/(1<<20), "resident-MiB")
 }
