@@ -1,4 +1,4 @@
-# K-256 verification in eight AVX-512 lanes
+# K-256 verification in eight lanes
 
 ## Problem
 
@@ -87,7 +87,7 @@ Fusing formulas and moving the scalar work into lanes might save 2 µs, about 3%
 - Twelve deliberate faults (dropped carries, a smaller bias, each range check, the zero test of Z, the curve test) each
   fail a test. The fault in the check of y had no test until this exercise.
 
-The limb bounds are derived next to each macro in `field_amd64.s`, and the scalar bounds in `scalar_amd64.go`. The
+The limb bounds are derived next to each macro in `field_ifma_amd64.s`, and the scalar bounds in `scalar_amd64.go`. The
 derivations and these tests have the same author as the code; the next section is the independent check.
 
 ## Independent check of the arithmetic
