@@ -130,6 +130,52 @@ lane, so `selectLanes`, mask loading and broadcasts are covered only by reading 
 machine-checked proof. libsecp256k1, secp256k1-voi and `math/big` are trusted. Only one CPU model ran the tests, and the
 run of 100 million signatures was not repeated.
 
+## AVX2, for processors without IFMA
+
+Without IFMA every commit paid for a library verification, which kept a relay above 2.1 V. "Verify K-256 signatures in lanes with AVX2 too" (cef9648)
+adds the arithmetic routines for AVX2, on the same elements and under the same group law. Each makes two passes of four lanes, and splits a limb into two
+digits of 26 bits for `VPMULUDQ`. Products by floating-point FMA were only reasoned about: integer digits let the symbolic test cover the new file too.
+
+One run with `GODEBUG=cpu.avx512f=off`, on the shared Zen 5 machine, gave 60.0 µs per signature for the library, 34.0 in batches of 8 and 32.0 in batches
+of 64. A last group of fewer than 5 signatures therefore goes to the library.
+
+### Independent check of the AVX2 routines
+
+A second review, which wrote none of this code, **found no defect**. All three conditions for adoption hold on the AVX2 path:
+
+| Condition | Result with `GODEBUG=cpu.avx512f=off` |
+|---|---|
+| Wycheproof | 532 items: 255 valid and 225 invalid, as libsecp256k1 says, and 52 left to it |
+| Edge cases of the group law | The tests of both sections above pass unchanged. `TestEverythingAgainWithAVX2` repeats them wherever IFMA is present. |
+| 100 million generated signatures | **100,015,387**, of which 50,004,346 were valid: no disagreement, and none undecided. Seeds 201 to 216 and 9001 to 9004, with `-signatures 5000000`. The review ran the last four, and confirmed that both test binaries had the same AVX2 machine code and the landed source. |
+
+These bounds were derived by hand, for digits below 2^26 and a top digit below 2^23. Each is within the one that the source states.
+
+| Value | Bound | Must be |
+|---|---|---|
+| A column of digit products | 9 · 2^52, in column 8 | Below 2^64 with its carry |
+| What a fold adds to a low column | 0x3d10 · 2^26 + 2^36 < 2^41 | |
+| The digit of column 19 | 2^20, with no carry left | The end of the fold |
+| The overflow of weight 2^260 | 8.3 · 2^26 + 2^30 < 2^31 | Below 2^32, because `VPMULUDQ` reads 32 bits. This is the tightest multiplier operand. |
+| The most that 15 times an operand subtracts | 15 · 2^52 from a limb, and 15 · 2^49 from the top one | Below the bias, 32p, whose top limb is 16 · 2^49 - 32. A factor of 16 would not be. |
+| A limb before the carries | 60 · 2^52, so each carry is below 2^6 | |
+| The result's top limb | 2^48 + 2^6 | At most 2^48 + 2^8, for the zero test |
+
+| Further check | Result |
+|---|---|
+| All 1,024² pairs of operands whose ten digits are each zero or maximal, through the six routines, with factors up to ±15 | Equal to `math/big`, and within the bounds |
+| 160,000 products chosen to be next to 0, 2^256 - p, a digit boundary or a run of ones | The same |
+| 100 million chained lane operations with random aliasing | Congruent to the IFMA routines' results |
+| Operands on the stack, at 2,000 stack depths in new goroutines, because these routines have a frame and can move the stack | Equal results |
+| Each of the 856 instructions of `multiplyAdd`, `squareAdd` and `combine` deleted in turn | The symbolic test fails 850 times. The other six add zero or write a register that is not read again. |
+| Disassembly | Only VEX encodings of AVX and AVX2 instructions, and `VZEROUPPER` before each return |
+| The loop over the passes and the scratch memory, which the symbolic test skips | By reading: 480 bytes at an offset of at most 31 fit the frame of 512. Go restores X15 after a call to assembly. |
+
+**Not checked.** No processor that really lacks AVX-512 ran the code. The probes in the last table are not committed, because the symbolic test covers all inputs.
+
+The same review read the two-message SHA-256 (ff3a648) and the sixteen-lane one that it replaced (4eca973), and found no defect in the padding, the message schedule or
+the case of one remaining message. Its tests compare every length below 1,000 bytes, and generated batches, with `crypto/sha256`.
+
 ## Libraries for signing and single verification
 
 Three runs each, in microseconds.
