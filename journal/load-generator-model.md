@@ -58,3 +58,6 @@ process that slept 2 ms at a time beside the second run never woke more than 15 
 The generator now collects only at 16 GiB or half of the machine's memory (14321c4). That moves the problem instead of removing it: in
 [the run on 1,000 machines](whole-network-run.md), generators reached their 10 GB after 75 s, and each collection then delayed their requests for seconds. We had
 expected about 1.5 KB of garbage per request, as with uncompressed responses, and so one collection per run at most.
+
+One source was decompression, which allocated 83 KB for a page of 40 KB. About 5% of reads are decompressed, for their cursor or a check. With a reused buffer it allocates 147 bytes
+(one run of a Go benchmark each). The effect on many machines was not measured.

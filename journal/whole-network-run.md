@@ -9,14 +9,14 @@ while loading, and its fixes were tested only on one machine, so the speed of lo
 
 | Decision | Reason | Result |
 |---|---|---|
-| Start the 869 one-core machines first, and add the 131 larger ones afterwards | Starting takes about a minute per 100 machines, during which all are held | Saved about 90 core-hours (calculated) |
+| Start the 869 one-core machines first, and add the 131 larger ones afterwards | Starting takes about a minute per 100 machines, during which all are held | Saved about 40 core-hours (calculated) |
 | Load in rounds, up to a time limit, instead of a fixed population | A slow load would have consumed the whole run | 337,502 of 2 million accounts, with 10.8 million records. We had expected 800,000. |
 | 15 mirrors instead of 9 | Each of the nine would have sent 176 MB/s, of at most 235 | 73 to 91 MB/s each |
 | 32 load generators instead of 16 | The same limit | Lag p99 9 ms in the healthy window |
 | The migration before the healthy window | The query caches fill for 35 s longer at no cost | |
 | Replay 150 s instead of 20 minutes | 20 minutes at this rate are 25 GB, and a machine had 8 | 1.5 million events |
 
-Sign-ups alone ran at 4,700/s. With their records, accounts loaded at 2,200 to 2,600/s, also in the round that had only small ones, and no sampled machine was more than 65% busy.
+Sign-ups alone ran at 4,700/s. With their records, accounts loaded at 2,200 to 2,600/s, also in the round that had only small ones, and no machine of a relay, mirror, indexer or view was more than 70% busy.
 Progress came in steps of four blocks, so the limit was probably the pacing window of 640 accounts per share, and not the network.
 
 ## Machines
@@ -65,7 +65,7 @@ The generators checked the status and revision of 121.3 million responses and de
 ## The purge overloaded the single-process views
 
 Hosts acknowledged 50,017 deletes/s, and relays and mirrors had room. `view-0` kept a read p99 of 80 ms with one failed read. But the 24 views of one process were already 50 to 78% busy, and 22 of them went to 82-88%.
-Deletes did not reach the slowest within the 40 s timeout in 1,647 of 3,008 probes, and the last arrived 29 s after the end. We had sized those machines from a run where the reads were uncompressed and no tunnel shared the cores.
+Deletes did not reach the slowest within the 40 s timeout in 1,647 of 3,008 probes, and the last arrived 29 s after the end. We had sized those machines for the healthy load, and left out the cost of the purge.
 
 Too few cores explain late deletes, but not the rest: **other accounts' commits waited as long** (1,182 of 4,336 probes timed out, nearly all in three views), and reads were refused for too many fills.
 One of three relays was still behind after its replay. The views shed only 13,329 commits, but fetched 4.0 million from the hosts (13 GB), and demoted a relay 32 times.

@@ -148,8 +148,11 @@ func (e *Exchange) BodySize() int { return len(e.response.Body()) }
 // Body returns the response body, decompressed. Corrupt gzip data gives an empty body.
 func (e *Exchange) Body() []byte {
 	if e.IsCompressed() {
-		body, _ := e.response.BodyGunzip()
-		e.response.SetBody(body)
+		var err error
+		if e.scratch, err = fasthttp.AppendGunzipBytes(e.scratch[:0], e.response.Body()); err != nil {
+			e.scratch = e.scratch[:0]
+		}
+		e.response.SetBody(e.scratch)
 		e.response.Header.SetContentEncoding("")
 	}
 	return e.response.Body()
