@@ -48,14 +48,16 @@ Times are in ms. A failure counts as `never`.
 | Site | 7,313 | 416,000 | 3,789, never | 7, 288 | 9,614; 42,036 |
 
 - **Healthy.** Freshness p99 was 1,254 ms for the most followed authors and 1,060 ms for deletes. It is the time until the slowest of 25 views has answered a client that is up to 150 ms away.
-  Read p99 was 55 ms in `view-0`, 141 ms in the views of `east` and 86 ms in those of `europe`. The goal of 500 ms for freshness is missed; why the median is 490 ms above that of `three-sites.yaml` was not analyzed.
+  Read p99 was 55 ms in `view-0`, 141 ms in the views of `east` and 86 ms in those of `europe`. The goal of 500 ms for freshness is missed. By view, the median was 445 ms in `view-0`, 544-586 ms in `east` and 663-717 ms in `europe`,
+  which follows their distance from the directory's leader in `west` and from most clients. `three-sites.yaml` had 307 ms, with that leader and its client in the central site.
 - **Migration.** The move took 12.9 s, and the first post 1,577 ms. The stale host signed 168 commits afterwards, and none was shown.
 - **Replay.** All 6,753 damaged repositories were repaired 7.0 s after the last damage, and a withheld final commit within 10.4 s. No view fetched more than 5,228.
 - **The read tails of those two windows are mostly the generators'.** Their lag rose to 500-700 ms from 5 s and from 115 s, as it does in a garbage collection, and they had reached their memory limit.
   The healthy window happened to lie between the two. See [load-generator-model](load-generator-model.md).
 - **The purge failed**; see below. It is the one threshold that the run missed.
 - **Machines.** Drawn from a seed: power losses of a member of the largest host, a directory member and a relay; pauses of an indexer and a view; a destroyed query node and host machine.
-  Writes were disturbed for 2 s. `view-0` had a read p99 of 50 ms, and 3,950 failed reads. The other figures of this window are the purge's backlog, so the goal of 2 s through a machine failure was not measured.
+  Writes were disturbed for 2 s. `view-0` had a read p99 of 50 ms, and 3,950 failed reads. We first took the slow freshness for the purge's backlog. The histories show that from 220 s it was, apart from the paused one, almost only the nine views that read `relay-0` and `relay-1`.
+  The first was presumably still behind after its replay, and the second lost power at 215 s. Those views had a p99 of 5.6 to 10.8 s, and 14 of the others 0.8 to 1.1 s. So the goal of 2 s is missed when both of a view's relays fail.
 - **Site.** The faults were slow to reach 1,000 machines: the two destructions took until 269 s, `europe` was cut off between 269 and 300 s, and reconnected by 314 s. So only the last 22 s of the traffic saw it.
   The failed writes are those of clients on the other side of the cut from their host.
 
@@ -68,4 +70,4 @@ Hosts acknowledged 50,017 deletes/s, and relays and mirrors had room. `view-0` k
 Deletes did not reach the slowest within the 40 s timeout in 1,647 of 3,008 probes, and the last arrived 29 s after the end. We had sized those machines for the healthy load, and left out the cost of the purge.
 
 Too few cores explain late deletes, but not the rest: **other accounts' commits waited as long** (1,182 of 4,336 probes timed out, nearly all in three views), and reads were refused for too many fills.
-One of three relays was still behind after its replay. The views shed only 13,329 commits, but fetched 4.0 million from the hosts (13 GB), and demoted a relay 32 times.
+That also hit views that did not read the replaying relay: of the eight worst, five did not. The views shed only 13,329 commits, but fetched 4.0 million from the hosts (13 GB), and demoted a relay 32 times.
