@@ -16,8 +16,8 @@ The target is 5.6 V of whole-process CPU per durable commit, and the goal 2.8 V.
 
 So the goal is below the sum of the parts of this design, and the target is not.
 
-The sections up to "Distance to the roofline" describe the first series of changes. The current figures are under
-"A million accounts".
+The sections up to "Distance to the roofline" describe the first series of changes, and "A million accounts" the second.
+The current figures are under "Meeting the target".
 
 ## Method
 
@@ -174,6 +174,80 @@ target, 270 µs, is not: the last column adds up to about 60 µs, in pieces of 1
 fasthttp's parser, shared with the view's.
 
 Below saturation, at 4,000 commits/s, a commit costs 400 to 500 µs, because batches are small and threads sleep and wake.
+
+## Meeting the target
+
+On an idle machine the second series cost 5.7 to 5.9 V ([baseline.md](baseline.md)). These runs use the command of
+"A million accounts" on six cores, with `-duration 35s` and frames of 4.9 to 5.0 KB. The versions alternated. "Before" is
+3abb5d8, which already has the connection loop of the next table.
+
+| Machine | Version | µs per commit | V, µs | V per commit |
+|---|---|---|---|---|
+| Otherwise idle, no AVX-512 | Before | 226, 231, 277, 240, 225 | 41, 47, 54, 46, 41 | 5.47, 4.88, 5.15, 5.25, 5.53 |
+| | 1cd0ba0 | 187, 234, 234, 204, 211 | 40, 57, 54, 41, 45 | **4.67, 4.14, 4.34, 4.95, 4.64** |
+| Another of that kind; its virtual CPUs waited for the hypervisor in three runs | Before | 220, 326, 280, 283 | 54, 58, 52, 48 | 4.08, 5.64, 5.34, 5.90 |
+| | 85eecea | 196, 299, 230, 250 | 46, 58, 43, 54 | 4.25, 5.14, 5.37, 4.64 |
+| The shared machine, load average 21 to 85 | Before | 308, 281, 301 | 57, 57, 55 | 5.43, 4.94, 5.44 |
+| | fd76d72 | 250, 252, 250 | 52, 55, 53 | 4.78, 4.59, 4.74 |
+
+**The target of 5.6 V is met in all twelve runs, with a median of 4.65 V. The goal of 2.8 V is not.** The medians of CPU
+time fell by 9, 15 and 17%. The resident size rose by about 0.15 GiB, to 2.5 GiB.
+
+The ratio is noisier than these gains. V is bound by arithmetic and a commit by memory latency, so other tenants move them
+separately, and "Before" also met the target in ten of its twelve runs here. With two hosts on eight cores at a load
+average of 90, the new version once reached 5.9 V. The runs last a minute, so the earlier caveat about compaction holds.
+
+### Each change
+
+Two hosts ran at the same time on the same eight cores of the shared machine, each from a hard-linked copy of one store, for
+22 to 25 s after 20 s of warm-up. Each row builds on the kept rows above it, except the first, which was measured last. A single
+pair resolves about 3%.
+
+| Change | µs per commit, without / with | Kept |
+|---|---|---|
+| Runs of small writes in the view's connection loop, on fasthttp's parser (500356d) | 277 / 256, 288 / 268, 266 / 248 | Yes. Alternating runs had not resolved this 7% |
+| The heap on huge pages, faulted in ahead of use (1501fec) | 340 / 318, 313 / 293 | Yes, for 270 MiB |
+| The processor released before an fsync (de6ce7d) | 303 / 288 | Yes |
+| `runtime.Gosched` in the Raft driver, to collect more proposals | 308 / 308 | No |
+| A tree's latest nodes in a list instead of its map (8a8ead6) | Lookups and replacement: 3.5% to 1.6% of the profile | Yes |
+| Reused response buffer and node source, a body buffer of the exact size (0ad2818) | Allocation: 8.4% to 5.8% of the profile, with the rows above and below | Yes |
+| A sole voter's appender submits the proposals after its fsync (7016798) | 293 / 273; with the two rows above, 302 / 282. Raft itself: 3.2% to 1.5% of the profile | Yes. The first pair overstates it |
+| Table blocks of 4 KiB instead of 16, on a store built with them (in memory, so only shares compare) | Loading nodes 10.8% / 10.6%, compaction 9% / 12% | No |
+| Comparing CIDs by their first 64 bits | Sorting a commit's nodes: 0.7% / 0.7% | No |
+| Profile-guided optimization | 274 / 277, 268 / 274 | No, for the second time |
+
+**The largest avoidable cost was not in Go's profile.** The threads' times in `/proc/PID/task` showed that the runtime's
+monitor thread took 6% of the process, and woke 4,900 times a second. It polls every 20 µs for 50 rounds after it takes a
+processor from a thread in a system call, and a saturated host has up to 1,000 fsyncs a second, so it never backed off. In a
+virtual machine each of its sleeps cost about 40 µs of CPU. `store.SyncData` tells the runtime that the call will block, so
+the monitor has nothing to take. Its wakeups fell from about 0.35 per commit to between 0.03 and 0.2. The price is two
+`go:linkname` references to functions that the runtime has promised to keep. A larger timer slack would also slow the
+monitor, but it would apply to every thread, so I did not build it.
+
+The driver used to pass one or two proposals to Raft at a time, and each such step allocates its messages. A group of
+several members still does, because its followers can append during the leader's fsync.
+
+Huge pages had been removed for their stalls ([write-stalls.md](write-stalls.md)). With them and the released processor,
+4,000 writes/s had a p99 of 60 ms and a maximum of 174 ms, against 184 and 447 ms beside it without them (one pair, load
+average 90). A restart took 2.0 s against 2.5 s (one run each). That pair cost 505 against 537 µs per commit: below saturation,
+a commit still costs about twice as much.
+
+### The remaining distance
+
+A profile with all kept changes, scaled to 220 µs. The machine has no hardware counters, but trivial steps are slow in it
+(0.9 µs to format a time, or to search a context), so most of the excess over the isolated costs is probably cache misses.
+
+| Step | Share | µs | What would remove it |
+|---|---|---|---|
+| Signature | 15% | 33 | 2% is the nonce's SHA-256, which the library computes without the CPU's instructions. That needs our own RFC 6979 |
+| Socket reads and writes | 9% | 20 | Nothing |
+| Loading uncached nodes | 11% | 24 | The trees of all accounts in memory. Reading blocks is 5%, and opening the tables of each level 2.5% |
+| Memtable, flushes and compaction | 12% | 26 | A store that is not sorted |
+| Two logs, Raft and the subscriber | 8% | 18 | One log, and a Raft library that does not copy commands |
+| Garbage collection, scheduler and prefaulting | 7% | 15 | 1%, for 0.7 GiB more heap (reasoned) |
+| HTTP, token, JSON, schema, tree, frame, applying, response | 38% | 84 | About a hundred functions, of which only hashing exceeds 1.3% |
+
+The goal is about 130 µs. The signature, the sockets and the last row are 137 µs before anything is stored or loaded.
 
 ## Other endpoints
 

@@ -42,6 +42,8 @@ So a heap that reaches a new maximum by 200 MB blocks the goroutines that alloca
 longer asks for huge pages (116fcb7), which may cost some CPU ([host-cost-per-commit.md](host-cost-per-commit.md)). The link between
 the faults and the stalls is this correlation; I did not trace a stall on those machines.
 
+Huge pages returned in 1501fec, with a goroutine that touches them before the heap grows into them.
+
 ## Result
 
 `BenchmarkLatency` in `test/hostcost`, 4,000 writes/s for 20 s, 10,000 accounts, on a shared machine and disk. The new
