@@ -185,6 +185,39 @@ The changed test is at least as strict. Its comparison is the same, and it also 
 the chain. With `getRepo`'s read barrier removed and each batch delayed by 30 ms on followers, the old test failed 8 of 10 runs and the changed one 5 of 9, all on
 that comparison. With the delay alone the changed test passed 9 of 9. Neither can fail every time, because the first member that is read may be the leader.
 
+## Changed tests and optimizations after 3abb5d8
+
+A review that wrote none of these changes read each commit. Every changed test is at least as strict as before, with the one exception in the last row.
+
+| Test | Verdict | Method |
+|---|---|---|
+| The change stream's convergence tests | Stricter: they also require empty repositories and a finished backfill, and forbid snapshots after resuming | Reading |
+| `TestWaitingReadLimit` | Stricter | With its fix disabled, the old test failed 1 of 3 runs and the changed one 3 of 3 |
+| `TestConcurrentForwardedRequestsShareTunnels` | As strict about connections and failed requests. It no longer sends one burst; see below. | Without `MaxConnsPerHost` it failed 10 of 10 runs, with 11 to 100 connections against a limit of 5. With it, it passed 10 of 10. |
+| `TestThousandMachines`, the workload tests, the shedding and compression tests | The same assertions, or more | Reading |
+| The head cache's test of growth | Moved to `clockcache`, where it allows no miss instead of 5% | Reading |
+| The test of `Prefault` | It had stopped calling `Prefault`. `TestPrefaultFollowsTheRuntimesHeap` does again. | Reading |
+
+**Does a burst depose a real leader?** The old forwarding test saw that with three members and the client in one process. A probe sent bursts of 2,000, 4,000
+and 8,000 posts, eight of each and on new connections, to a follower of a host whose three members were processes on cores of their own. The machine was shared.
+
+| Cores per member | Responses | Leadership |
+|---|---|---|
+| 2 | 112,000 succeeded | `mumble_replication_leader_changes_total` did not move |
+| 1 | 12,591 got 503, none of them in a burst of 2,000 | That counter rose by 5; there was no debug log |
+| 1, with debug logs | 4,036 got 503, all in bursts of 8,000 | It rose by 13, but the term and the leader never changed |
+
+No write got `OutcomeUnknown`. In the last run the follower that received the burst timed out and asked for pre-votes, without success, so the counter
+also counts a member that finds the same leader again. The deposed leader was therefore an effect of the test's shared scheduler, as far as these sizes show.
+
+The review of the code found one defect. Setting glibc's `M_TOP_PAD` gave every thread an arena of 64 MiB of writable memory. With `GOMAXPROCS=32` a relay had 38 threads and
+3.1 to 3.5 GB of it, and `TestRelayHostCountLimit`, whose `RLIMIT_DATA` is 3 GiB, failed 2 of 4 runs. With 8 processors the limit tests passed, which hid it. With eight arenas, as now (73ecee2), the relay had 1.6 GB.
+
+The riskiest change was the reuse of frame buffers (1645841). With every recycled frame overwritten at once, and commits of every size detached, the tests of
+`reposync`, `relay`, `stream` and `indexer` and the quick purge, replay and lying workloads still passed. The prefetch of replaced records (a8e0529) relies on one command
+per transaction, and on `applyWrite` being the only code that changes a stored record; both hold. The fix of the stale snapshot (e3b5427) is right, but only a race tests it.
+[The signature arithmetic has its own check.](k256-verification-in-lanes.md#independent-check-of-the-avx2-routines)
+
 ## Mistakes of the checker
 
 Each was corrected in the checker, after reading the history. Runs I and J were checked again from their saved histories. Runs A
