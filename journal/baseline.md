@@ -139,7 +139,7 @@ host's and the relay's measurement on their own cores. In the first run of `7d85
 No goal is met.
 
 - **The relay's figure is worse than the 1.8 V of `sync-pipeline-cost.md`**, from the same benchmark on a shared machine. It took more time per commit here
-  (101 to 119 µs against 79 to 85) at a similar V. The cause was not investigated.
+  (101 to 119 µs against 79 to 85) at a similar V. This machine turned out to lack AVX-512, so each signature cost a whole V, in the view too ([relay-cost-per-commit.md](relay-cost-per-commit.md)).
 - The subscriber of the baseline's relay received no frames, so the baseline's figure probably lacks the cost of sending them.
 - **The baseline's view and catch-up figures are invalid.** After 530 s of preparation its view did not have the population, and the script stopped it. It therefore
   resumed in the bulk load, at 606 bytes of stream per record, instead of at the single-record commits. For those records it took 111, 108 and 113 µs each on 4 cores,

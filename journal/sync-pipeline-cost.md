@@ -76,7 +76,7 @@ Only the last two runs of the first row alternated with the last row. In the pro
 compaction, which their smaller memtable had raised to 7%, fell to 4% without compression. Huge pages were dropped: their gain is within the
 noise, and their first touch stalled hosts on the same machines.
 
-So the relay was under 2.1 V here, and far from 1.0 V. **On an idle machine the same benchmark gave 2.3 to 2.6 V** ([baseline.md](baseline.md)); the cause of the difference is unknown. The profile of the third row:
+So the relay was under 2.1 V here, and far from 1.0 V. **On an idle machine the same benchmark gave 2.3 to 2.6 V** ([baseline.md](baseline.md)); that machine has no AVX-512. [relay-cost-per-commit.md](relay-cost-per-commit.md) has the later work. The profile of the third row:
 
 | Stage | Share | In V |
 |---|---|---|
@@ -88,7 +88,7 @@ So the relay was under 2.1 V here, and far from 1.0 V. **On an idle machine the 
 | Identity lookups; head audit | 4%; 4% | 0.14 |
 | Garbage collection, scheduler and the rest | 6% | 0.11 |
 
-The first three rows are already 1.04 V, and none is bookkeeping. Reaching the goal would take all of the following, none of which was built:
+The first three rows are already 1.04 V, and none is bookkeeping. Reaching the goal would take all of the following, none of which was built at the time:
 
 - SHA-256 in 16 lanes for the three kinds of hashing, which are about 15% together. It means more cryptographic assembly of our own.
 - Skipping the heights of keys that a commit does not touch (6%). The previous root vouches for them in a view, but not in a relay, which
