@@ -31,7 +31,6 @@ type sourceHealth struct {
 	eventsLostAt   time.Time // When it last could not resume at our cursor.
 	backlogEndSeq  int64     // Its last event when it connected, until that has arrived; otherwise 0.
 	receivedAt     time.Time // When the last commit arrived.
-	currentAt      time.Time // When a commit last arrived within maxCurrentLag.
 	blockedAt      time.Time // When it was last over its memory budget, or ahead of the verifiers.
 
 	// lag is the lowest age of a commit that arrived since about lagWindow ago, and windowLag the
@@ -57,7 +56,6 @@ func (src *source) noteFrames(batch *receivedFrames, now, wallTime time.Time) {
 		s.lag, s.windowLag, s.windowStart = s.windowLag, age, now
 	}
 	if age <= maxCurrentLag {
-		s.currentAt = now
 		src.withholding.currentCount += batch.commitCount
 	} else {
 		src.withholding.lateCount += batch.commitCount

@@ -14,7 +14,7 @@ const (
 	maxBatchWeight      = 4096
 	maxBatchBytes       = 8 << 20
 	maxBatchesInFlight  = 4
-	maxBulkBatchWeight  = 2048
+	maxBulkBatchWeight  = maxBulkWeightInSink / maxBatchesInFlight
 	maxBulkWeightInSink = 8192 // Bounds how much bulk work a live commit can find ahead of it.
 	// unreadBulkFactor raises those two limits while Config.IsSinkUnread. See journal/parallel-apply.md.
 	unreadBulkFactor = 8
@@ -55,6 +55,7 @@ type outputQueues struct {
 	queuedRepairWeight int // Of the bulk items that are not commits from a stream.
 	bulkWeightInSink   int
 	bulkFactor         int // Multiplies the limits on bulk work.
+	window             bulkWindow
 	batchesInFlight    int
 	dirtyCursors       []*cursorWindow
 	dirtyQuotas        []*accountQuota
@@ -66,6 +67,7 @@ type pendingBatch struct {
 	batch        Batch
 	items        []*outputItem
 	bulkWeight   int
+	builtAt      time.Time
 	directorySeq int64 // Negative if the batch has no directory cursor.
 	wait         func(context.Context) error
 }
@@ -198,7 +200,7 @@ func (e *Engine) buildBatch() *pendingBatch {
 	if out.batchesInFlight == maxBatchesInFlight || !hasItems && !needsCursors {
 		return nil
 	}
-	pending := &pendingBatch{directorySeq: -1}
+	pending := &pendingBatch{directorySeq: -1, builtAt: time.Now()}
 	out.takeItems(pending)
 	pending.batch.Changes = make([]Change, 0, len(pending.items))
 	for _, item := range pending.items {
@@ -226,6 +228,9 @@ func (e *Engine) buildBatch() *pendingBatch {
 	return pending
 }
 
+// hasReaders reports whether the sink is a view that answers reads.
+func (e *Engine) hasReaders() bool { return e.recordSink != nil && e.output.bulkFactor == 1 }
+
 // takeItems moves the next items to pending.
 func (out *outputQueues) takeItems(pending *pendingBatch) {
 	weight, byteCount := 0, 0
@@ -246,7 +251,8 @@ func (out *outputQueues) takeItems(pending *pendingBatch) {
 // canTakeBulk reports whether the next bulk item may join a batch that has batchWeight of bulk.
 // It never overtakes a live item, which might belong to the same repository.
 func (out *outputQueues) canTakeBulk(batchWeight int) bool {
-	return out.bulk.len() > 0 && batchWeight < maxBulkBatchWeight*out.bulkFactor && out.bulkWeightInSink+batchWeight < maxBulkWeightInSink*out.bulkFactor &&
+	limit := out.window.getLimit() * out.bulkFactor
+	return out.bulk.len() > 0 && batchWeight < limit/maxBatchesInFlight && out.bulkWeightInSink+batchWeight < limit &&
 		(out.live.len() == 0 || out.bulk.front().order < out.live.front().order)
 }
 
@@ -285,6 +291,9 @@ func (e *Engine) acknowledge(pending *pendingBatch) {
 	out := &e.output
 	out.batchesInFlight--
 	out.bulkWeightInSink -= pending.bulkWeight
+	if now := time.Now(); e.hasReaders() && pending.wait != nil {
+		out.window.observeBatch(now.Sub(pending.builtAt), e.isCatchingUp(now), now)
+	}
 	hasWaiters := pending.directorySeq >= 0
 	e.directory.storedSeq = max(e.directory.storedSeq, pending.directorySeq)
 	for _, item := range pending.items {

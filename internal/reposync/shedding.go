@@ -14,9 +14,6 @@ const (
 	maxBlockedTime = 250 * time.Millisecond
 	// sheddingPeriod is how long shedding stays on after the last dropped commit.
 	sheddingPeriod = 5 * time.Second
-	// A source that has been behind for longer than maxSheddingLag is working off a backlog. Its
-	// commits are all late, and are cheaper to read from it than from the hosts.
-	maxSheddingLag = 10 * time.Second
 )
 
 // sheddingState decides whether a source drops bulk commits. Engine.mu guards it.
@@ -41,7 +38,7 @@ func (src *source) noteBlocked(start, now time.Time) {
 	}
 	// One long wait shows that the sink or the directory stalled, which shedding would not cure.
 	state.blockedTime, state.unblockedAt = state.blockedTime+min(now.Sub(start), maxBlockedTime/4), now
-	if state.blockedTime >= maxBlockedTime && now.Sub(src.health.currentAt) < maxSheddingLag {
+	if state.blockedTime >= maxBlockedTime {
 		state.extend(now)
 	}
 }
@@ -50,8 +47,16 @@ func (src *source) noteBlocked(start, now time.Time) {
 // could only be held, so they are dropped too while the repair lasts.
 func (e *Engine) shouldShed(src *source, entry *repoEntry, now time.Time) bool {
 	state := &src.shedding
-	// A relay's cost is per byte, so fetching a commit again would only add to its overload.
-	if e.recordSink == nil || !now.Before(state.until) {
+	// A relay's cost is per byte, so fetching a commit again would only add to its overload. A view
+	// without readers works off its backlog sooner from the stream than from the hosts.
+	if !e.hasReaders() {
+		return false
+	}
+	// A small window frees the budget so slowly that the first waits for it would already make live commits late.
+	if e.output.window.getLimit() < maxBulkBatchWeight && state.bulkBytes > maxSourceBytes/8*7 {
+		state.extend(now)
+	}
+	if !now.Before(state.until) {
 		return false
 	}
 	if state.bulkBytes > maxSourceBytes/2 || e.inputBytes > maxInputBytes*3/4 && state.bulkBytes > guaranteedSourceBytes/2 {

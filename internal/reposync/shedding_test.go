@@ -13,21 +13,19 @@ import (
 	"mumble.social/mumble/internal/repo/repotest"
 )
 
-func TestSheddingStartsOnlyAfterRepeatedWaitsOfACurrentSource(t *testing.T) {
+func TestSheddingStartsOnlyAfterRepeatedWaits(t *testing.T) {
 	const short = maxBlockedTime / 10
 	for name, test := range map[string]struct {
-		waitCount      int
-		wait, gap, lag time.Duration
-		expected       bool
+		waitCount int
+		wait, gap time.Duration
+		expected  bool
 	}{
-		"at the limit":    {10, short, time.Millisecond, 0, true},
-		"below the limit": {9, short, time.Millisecond, 0, false},
-		"with breaks":     {20, short, maxBlockedTime + 1, 0, false},
-		"one long stall":  {1, 5 * time.Second, 0, 0, false},
-		"in a backlog":    {20, short, time.Millisecond, maxSheddingLag, false},
+		"at the limit":    {10, short, time.Millisecond, true},
+		"below the limit": {9, short, time.Millisecond, false},
+		"with breaks":     {20, short, maxBlockedTime + 1, false},
+		"one long stall":  {1, 5 * time.Second, 0, false},
 	} {
 		now, src := time.Unix(1_800_000_000, 0), &source{}
-		src.health.currentAt = now.Add(-test.lag)
 		for range test.waitCount {
 			start := now.Add(test.gap)
 			now = start.Add(test.wait)
@@ -40,11 +38,20 @@ func TestSheddingStartsOnlyAfterRepeatedWaitsOfACurrentSource(t *testing.T) {
 }
 
 func TestShedCommitsLetLiveOnesPassAndAreRepaired(t *testing.T) {
+	for name, causeShedding := range map[string]func(*Engine, *source){
+		"after waits":         func(_ *Engine, src *source) { src.shedding.until = time.Now().Add(time.Hour) },
+		"with a small window": func(e *Engine, _ *source) { e.output.window.reduction = maxBulkWeightInSink - minBulkWindow },
+	} {
+		t.Run(name, func(t *testing.T) { checkShedding(t, causeShedding) })
+	}
+}
+
+func checkShedding(t *testing.T, causeShedding func(*Engine, *source)) {
 	n, spammer := startWithAccount(t, withoutAudit)
 	user := n.createAccount(n.hosts[0])
 	e, relay := n.engine(), n.relays[0]
-	e.withLock(func() { e.sources[relay.url].shedding.until = time.Now().Add(time.Hour) })
 	resume := n.pauseSink()
+	e.withLock(func() { causeShedding(e, e.sources[relay.url]) })
 	padding := strings.Repeat("x", repo.MaxRecordSize-1000)
 	for i := range 3 * maxSourceBytes / 2 / repo.MaxRecordSize {
 		relay.publish(spammer.commit(repotest.Put("app.bsky.feed.post/large", map[string]any{"text": padding, "number": i})))
@@ -129,5 +136,27 @@ func TestDetachedCommitDoesNotReferToItsFrame(t *testing.T) {
 	clear(frame)
 	if actual.commit.frame != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("verification = %+v after its frame of %d bytes was overwritten, expected %+v", actual, len(frame), expected)
+	}
+}
+
+func TestOnlyAViewWithReadersSheds(t *testing.T) {
+	for name, test := range map[string]struct {
+		recordSink RecordSink
+		bulkFactor int
+		expected   bool
+	}{
+		"view with readers":    {memoryRecordSink{}, 1, true},
+		"view without readers": {memoryRecordSink{}, unreadBulkFactor, false},
+		"relay":                {nil, 1, false},
+	} {
+		e, now := &Engine{recordSink: test.recordSink, output: outputQueues{bulkFactor: test.bulkFactor}}, time.Now()
+		src := &source{health: sourceHealth{lag: time.Minute}, shedding: sheddingState{bulkBytes: maxSourceBytes}}
+		for range 4 {
+			src.noteBlocked(now, now.Add(maxBlockedTime))
+			now = now.Add(maxBlockedTime)
+		}
+		if actual := e.shouldShed(src, &repoEntry{}, now); actual != test.expected {
+			t.Errorf("%s: shouldShed() = %t for a blocked source that is a minute late, expected %t", name, actual, test.expected)
+		}
 	}
 }

@@ -143,7 +143,7 @@ func (v *verifier) exchangeTasks() bool {
 // getBulkVerifierLimit leaves processors to live inputs. While a view's bulk output waits for its sink,
 // verifying more of it gains little, so it leaves most of them to the sink and to reads.
 func (e *Engine) getBulkVerifierLimit() int {
-	if out := &e.output; e.recordSink != nil && out.bulkFactor == 1 && out.bulk.len() > 0 && out.bulkWeightInSink >= maxBulkWeightInSink/2 {
+	if out := &e.output; e.hasReaders() && out.bulk.len() > 0 && out.bulkWeightInSink >= out.window.getLimit()/2 {
 		return max(1, e.verifierCount/4)
 	}
 	return max(1, e.verifierCount*3/4)
