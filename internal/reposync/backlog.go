@@ -26,7 +26,7 @@ type backlogState struct {
 	ages          [ageSampleSize]time.Duration // Of the latest commits applied from the source.
 	appliedCount  int
 	rejectedCount int
-	isUnderLoad   bool // Inputs accumulated in memory, the reader waited for the verifiers, or the sink delayed a batch.
+	isUnderLoad   bool // Inputs accumulated in memory, or the reader waited for the verifiers.
 }
 
 func (b *backlogState) isActive(now time.Time) bool { return now.Before(b.until) }
@@ -67,7 +67,7 @@ func (e *Engine) runBacklogSampling(ctx context.Context) error {
 			for _, src := range e.sources {
 				backlog := &src.backlog
 				isPaced := src.pacing.sample(now) >= minPacedTimeUnderLoad
-				backlog.isUnderLoad = backlog.isUnderLoad || isPaced || src.isBlocked || src.inputBytes > maxSourceBytes/4 || e.output.window.isOverloaded(now)
+				backlog.isUnderLoad = backlog.isUnderLoad || isPaced || src.isBlocked || src.inputBytes > maxSourceBytes/4
 				if backlog.sample(now); isStarved {
 					backlog.begin(now) // The sampled commits may precede the pause.
 				}

@@ -14,14 +14,11 @@ const (
 	maxBatchDelay = 100 * time.Millisecond
 	// The fastest batch is remembered for one to two times latencyPeriod.
 	latencyPeriod = time.Minute
-	// overloadPeriod is how long after a delayed batch the sink counts as overloaded.
-	overloadPeriod = time.Second
 )
 
 // bulkWindow limits the bulk weight in the sink. Its zero value is fully open. Engine.mu guards it.
 type bulkWindow struct {
 	reduction int // Of maxBulkWeightInSink.
-	delayedAt time.Time
 	// lowestLatencies are those of the current period and of the previous one, or zero. They are what the
 	// disk and the other members need whatever the load, which a smaller window would not shorten.
 	lowestLatencies [2]time.Duration
@@ -29,9 +26,6 @@ type bulkWindow struct {
 }
 
 func (w *bulkWindow) getLimit() int { return maxBulkWeightInSink - w.reduction }
-
-// isOverloaded reports whether the sink has recently delayed a batch.
-func (w *bulkWindow) isOverloaded(now time.Time) bool { return now.Sub(w.delayedAt) < overloadPeriod }
 
 // observeBatch takes the time from building a batch until it was stored. isStreamLate says that live
 // commits are late before they even reach the sink.
@@ -42,9 +36,6 @@ func (w *bulkWindow) observeBatch(latency time.Duration, isStreamLate bool, now 
 	}
 	lowest[0] = min(latency, cmp.Or(lowest[0], latency))
 	isDelayed := latency-min(lowest[0], cmp.Or(lowest[1], latency)) > maxBatchDelay
-	if isDelayed {
-		w.delayedAt = now
-	}
 	limit := min(w.getLimit()+minBulkWindow, maxBulkWeightInSink)
 	if isDelayed || isStreamLate {
 		limit = max(w.getLimit()/2, minBulkWindow)

@@ -17,24 +17,23 @@ func TestBulkWindowFollowsTheDelayAboveTheFastestBatch(t *testing.T) {
 		latency      time.Duration
 		isStreamLate bool
 		limit        int
-		isOverloaded bool
 	}{
-		{"constant latency", 0, 10, baseLatency, false, maxBulkWeightInSink, false},
-		{"at the limit", 0, 1, baseLatency + maxBatchDelay, false, maxBulkWeightInSink, false},
-		{"above the limit", 0, 1, baseLatency + maxBatchDelay + 1, false, maxBulkWeightInSink / 2, true},
-		{"overload in the next period", latencyPeriod + 1, 20, time.Second, false, minBulkWindow, true},
-		{"one fast batch", overloadPeriod, 1, baseLatency, false, 2 * minBulkWindow, false},
-		{"recovery", 0, maxBulkWeightInSink / minBulkWindow, baseLatency, false, maxBulkWeightInSink, false},
-		{"late stream", 0, 2, baseLatency, true, maxBulkWeightInSink / 4, false},
-		{"slower disk", latencyPeriod + 1, 1, time.Second, false, maxBulkWeightInSink / 8, true},
-		{"slower disk for two periods", latencyPeriod + 1, 1, time.Second, false, maxBulkWeightInSink/8 + minBulkWindow, false},
+		{"constant latency", 0, 10, baseLatency, false, maxBulkWeightInSink},
+		{"at the limit", 0, 1, baseLatency + maxBatchDelay, false, maxBulkWeightInSink},
+		{"above the limit", 0, 1, baseLatency + maxBatchDelay + 1, false, maxBulkWeightInSink / 2},
+		{"overload in the next period", latencyPeriod + 1, 20, time.Second, false, minBulkWindow},
+		{"one fast batch", 0, 1, baseLatency, false, 2 * minBulkWindow},
+		{"recovery", 0, maxBulkWeightInSink / minBulkWindow, baseLatency, false, maxBulkWeightInSink},
+		{"late stream", 0, 2, baseLatency, true, maxBulkWeightInSink / 4},
+		{"slower disk", latencyPeriod + 1, 1, time.Second, false, maxBulkWeightInSink / 8},
+		{"slower disk for two periods", latencyPeriod + 1, 1, time.Second, false, maxBulkWeightInSink/8 + minBulkWindow},
 	} {
 		now = now.Add(step.elapsed)
 		for range step.batchCount {
 			window.observeBatch(step.latency, step.isStreamLate, now)
 		}
-		if window.getLimit() != step.limit || window.isOverloaded(now) != step.isOverloaded {
-			t.Fatalf("%s: limit = %d and isOverloaded = %t, expected %d and %t", step.name, window.getLimit(), window.isOverloaded(now), step.limit, step.isOverloaded)
+		if window.getLimit() != step.limit {
+			t.Fatalf("%s: limit = %d, expected %d", step.name, window.getLimit(), step.limit)
 		}
 	}
 }
