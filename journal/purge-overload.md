@@ -20,6 +20,7 @@ a p99 of 40 ms to a median of 17 s.
 When a source that is otherwise current has been held up for 250 ms in short waits, its bulk commits are dropped unread while they
 exceed half of its budget. Each such repository is then repaired from its host, as fast as the sink allows. Nothing is shed for one long
 wait (a stalled sink or directory), or from a source that has been behind for 10 s (a backlog is cheaper to read than to repair).
+[purge-margin.md](purge-margin.md) later replaced that last rule, and made the limit on bulk work adaptive.
 
 Workload: `purge-random` reduced to 31 accounts that delete 50,000 posts/s for 12 s, beside 1,000 commits/s and 500 reads/s; one view,
 two relays, `GOMAXPROCS=4` for each process, so the view is overloaded. One run per row, on a shared machine at a load average of
