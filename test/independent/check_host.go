@@ -3,6 +3,7 @@ package independent
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"fmt"
 	"maps"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 
 const (
 	ruleDurable          = "P1 no acknowledged write is lost"
+	ruleReceipt          = "P1 the response contains the signed commit"
 	ruleHostLinearizable = "P1 host is linearizable"
 	ruleRefusal          = "a refused request has no effect, and none has two"
 	ruleCurrentKey       = "P2 no commit by a superseded key"
@@ -49,6 +51,10 @@ func (c *checker) checkWrites() {
 		if link == nil || link.cid != receipt.getText("cid") {
 			c.reportViolation(ruleDurable, "the acknowledged commit is not in the chain", entry)
 			continue
+		}
+		block, err := base64.RawStdEncoding.DecodeString(receipt.getObject("block").getText("$bytes"))
+		if err != nil || computeCID(block) != link.cid {
+			c.reportViolation(ruleReceipt, "commit.block does not have the CID "+link.cid, entry)
 		}
 		c.checkAcknowledgedWrite(entry, link)
 		if other := acknowledged[link]; other != nil {

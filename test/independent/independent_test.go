@@ -60,6 +60,7 @@ var plantedErrors = []struct {
 	alter      func(*Entry)
 }{
 	{"a lost write", ruleDurable, matchSuccess("com.atproto.repo.putRecord", false), replaceText(`"rev":"3`, `"rev":"4`)},
+	{"an altered receipt", ruleReceipt, matchSuccess("com.atproto.repo.putRecord", false), replaceText(`"$bytes":"`, `"$bytes":"AAAA`)},
 	{"a stale host read", ruleHostLinearizable, matchSuccess(methodLatestCommit, false), postpone},
 	{"a stale directory read", ruleDirectoryLinearizable, matchSuccess(methodExport, false), postpone},
 	{"a lost directory operation", ruleDirectoryDurable, matchSuccess(methodSubmit, false), func(entry *Entry) { entry.CID = computeCID(nil) }},

@@ -32,13 +32,20 @@ func countFetches(t *testing.T, r *Recorder) map[[2]string]int {
 	return counts
 }
 
+// putPost writes one post and returns the commit's revision.
+func putPost(t *testing.T, r *Recorder, random *rand.Rand, writer *account, keyIndex int) string {
+	entry, input := describeSingleWrite("putRecord", r.buildOperation(random, formatPath(postCollection, keyIndex)))
+	rev := r.submitWrite(writer.getState().host, writer, entry, input)
+	if rev == "" {
+		t.Fatalf("putRecord gives %d %s %s", entry.Status, entry.Error, entry.Body)
+	}
+	return rev
+}
+
 // The views miss the last commit of some accounts, and no stream or reader tells them which.
 func TestRepairFetchesOnlyDamagedRepositories(t *testing.T) {
 	const accountCount, damagedCount = 12, 3
-	topology := cluster.DefaultTopology()
-	topology.Hosts, topology.Relays = 2, 1
-	topology.Services = map[string]cluster.ServiceOverride{"view-1": {Partitions: 2, QueryNodes: 1}}
-	network := clustertest.Start(t, topology)
+	network := clustertest.Start(t, newUnreplicatedTopology(1))
 	r := NewRecorder(Config{Manifest: network.Manifest(), Binary: network.Binary, WorkDirectory: t.TempDir(), AccountCount: accountCount, ConvergenceTimeout: 2 * time.Minute})
 	if err := r.createAccounts(); err != nil {
 		t.Fatal(err)
@@ -47,10 +54,7 @@ func TestRepairFetchesOnlyDamagedRepositories(t *testing.T) {
 	writeAndWait := func(accounts []*account, recordCount int) {
 		for _, writer := range accounts {
 			for keyIndex := range recordCount {
-				entry, input := describeSingleWrite("putRecord", r.buildOperation(random, formatPath(postCollection, keyIndex)))
-				if r.submitWrite(writer.getState().host, writer, entry, input) == "" {
-					t.Fatalf("putRecord gives %d %s %s", entry.Status, entry.Error, entry.Body)
-				}
+				putPost(t, r, random, writer, keyIndex)
 			}
 		}
 		if !r.waitForViews(r.getDeadline()) {

@@ -18,26 +18,40 @@ import (
 	"mumble.social/mumble/internal/cluster/clustertest"
 )
 
+// newUnreplicatedTopology has two hosts, a single-process view and a partitioned one.
+func newUnreplicatedTopology(relayCount int) cluster.Topology {
+	topology := cluster.DefaultTopology()
+	topology.Hosts, topology.Relays = 2, relayCount
+	topology.Services = map[string]cluster.ServiceOverride{"view-1": {Partitions: 2, QueryNodes: 1}}
+	return topology
+}
+
+func newProxy(t *testing.T, targetURL string) http.Handler {
+	target, err := url.Parse(targetURL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return httputil.NewSingleHostReverseProxy(target)
+}
+
+// replaceViewArgument sets the first value of flag for each node of a view that has it.
+func replaceViewArgument(plan *cluster.Plan, flag, value string) {
+	for _, node := range plan.Nodes {
+		if index := slices.Index(node.Args, flag); index >= 0 && strings.HasPrefix(node.Service, "view") {
+			node.Args[index+1] = value
+		}
+	}
+}
+
 // startNetworkWithStaleHost returns a network whose views read the stream of host-0
 // without a relay's filtering, and a function that disconnects host-0 from the directory.
 func startNetworkWithStaleHost(t *testing.T) (*clustertest.Network, func()) {
-	topology := cluster.DefaultTopology()
-	topology.Hosts, topology.Relays = 2, 2
-	topology.Services = map[string]cluster.ServiceOverride{"view-1": {Partitions: 2, QueryNodes: 1}}
 	var proxy *httptest.Server
-	network := clustertest.Start(t, topology, func(plan *cluster.Plan) {
-		directory, err := url.Parse(plan.Nodes[0].URL)
-		if err != nil {
-			t.Fatal(err)
-		}
-		proxy = httptest.NewServer(httputil.NewSingleHostReverseProxy(directory))
+	network := clustertest.Start(t, newUnreplicatedTopology(2), func(plan *cluster.Plan) {
+		proxy = httptest.NewServer(newProxy(t, plan.Nodes[0].URL))
 		host := plan.FindNode("host-0-a")
 		host.Args[slices.Index(host.Args, "--directory")+1] = proxy.URL
-		for _, node := range plan.Nodes {
-			if index := slices.Index(node.Args, "--relay"); index >= 0 && strings.HasPrefix(node.Service, "view") {
-				node.Args[index+1] = host.URL
-			}
-		}
+		replaceViewArgument(plan, "--relay", host.URL)
 	})
 	disconnect := func() { _ = proxy.Config.Close() } // It only reports errors of the listener.
 	t.Cleanup(disconnect)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"strings"
 	"time"
 
@@ -39,22 +40,27 @@ func (r *Recorder) subscribe(ctx context.Context, node cluster.Node) {
 	}
 }
 
+// dialStream opens a WebSocket. The returned stream includes bytes that were buffered during the handshake.
+func dialStream(ctx context.Context, address string) (net.Conn, io.ReadWriter, error) {
+	connection, buffered, _, err := ws.Dialer{Timeout: streamIdleTimeout}.Dial(ctx, address)
+	if buffered == nil {
+		return connection, connection, err
+	}
+	return connection, struct {
+		io.Reader
+		io.Writer
+	}{buffered, connection}, err
+}
+
 func (r *Recorder) readStream(ctx context.Context, node cluster.Node, cursor int64) int64 {
 	address := fmt.Sprintf("ws%s/xrpc/com.atproto.sync.subscribeRepos?cursor=%d", strings.TrimPrefix(node.URL, "http"), cursor)
 	start := r.getTime()
-	connection, buffered, _, err := ws.Dialer{Timeout: streamIdleTimeout}.Dial(ctx, address)
+	connection, stream, err := dialStream(ctx, address)
 	if err != nil {
 		return cursor
 	}
 	defer connection.Close()
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
-	stream := struct {
-		io.Reader
-		io.Writer
-	}{connection, connection}
-	if buffered != nil {
-		stream.Reader = buffered
-	}
 	for connection.SetDeadline(time.Now().Add(streamIdleTimeout)) == nil {
 		frame, err := wsutil.ReadServerBinary(stream)
 		if err != nil {

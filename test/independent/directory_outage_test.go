@@ -1,0 +1,58 @@
+package independent
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/cluster"
+	"mumble.social/mumble/internal/cluster/clustertest"
+)
+
+// Only the views lose the directory, so the relay keeps delivering valid commits to them.
+func TestViewWithoutTheDirectoryServesItsLastStateAndReportsItsAge(t *testing.T) {
+	const outageDuration, ageTolerance = 3 * time.Second, time.Second
+	var isDown atomic.Bool
+	network := clustertest.Start(t, newUnreplicatedTopology(1), func(plan *cluster.Plan) {
+		directory := newProxy(t, plan.Nodes[0].URL)
+		proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if isDown.Load() {
+				panic(http.ErrAbortHandler)
+			}
+			directory.ServeHTTP(writer, request)
+		}))
+		t.Cleanup(proxy.Close)
+		replaceViewArgument(plan, "--directory", proxy.URL)
+	})
+	r := NewRecorder(Config{Manifest: network.Manifest(), Binary: network.Binary, WorkDirectory: t.TempDir(), AccountCount: 1, ConvergenceTimeout: 2 * time.Minute})
+	if err := r.createAccounts(); err != nil {
+		t.Fatal(err)
+	}
+	subject, random := r.accounts[0], rand.New(rand.NewPCG(1, 0))
+	verifiedRev := putPost(t, r, random, subject, 0)
+	expectViewsAtHead(t, r, subject.getState().host, subject.did)
+
+	isDown.Store(true)
+	for outageStart := time.Now(); time.Since(outageStart) < outageDuration; {
+		rev := putPost(t, r, random, subject, 0)
+		for _, view := range r.config.Manifest.SelectRole(cluster.RoleView) {
+			minimumAge := (time.Since(outageStart) - ageTolerance).Milliseconds()
+			entry := r.callMethod(view, buildViewRead(methodRecords, subject.did), "", nil)
+			age, err := strconv.ParseInt(entry.Headers["Mumble-Identity-Age-Ms"], 10, 64)
+			if decodeObject(entry.Body)["rev"] != verifiedRev || err != nil || age < minimumAge {
+				t.Fatalf("%s gives %v %s; expected revision %s and an age of at least %d ms", view.Name, entry.Headers, entry.Body, verifiedRev, minimumAge)
+			}
+			entry = buildViewRead(methodRecords, subject.did)
+			entry.MinRevs = map[string]string{subject.did: rev}
+			if r.callMethod(view, entry, "", nil).Status != http.StatusPreconditionFailed {
+				t.Fatalf("%s gives %d %s for minimum revision %s; expected NotYet", view.Name, entry.Status, entry.Body, rev)
+			}
+		}
+	}
+	isDown.Store(false)
+	expectViewsAtHead(t, r, subject.getState().host, subject.did)
+}
