@@ -187,7 +187,7 @@ that comparison. With the delay alone the changed test passed 9 of 9. Neither ca
 
 ## Changed tests and optimizations after 3abb5d8
 
-A review that wrote none of these changes read each commit. Every changed test is at least as strict as before, with the one exception in the last row.
+A review that wrote none of these changes read each commit. Every changed test is at least as strict as before, except in the last row and for one rule of shedding, below.
 
 | Test | Verdict | Method |
 |---|---|---|
@@ -210,8 +210,12 @@ and 8,000 posts, eight of each and on new connections, to a follower of a host w
 No write got `OutcomeUnknown`. In the last run the follower that received the burst timed out and asked for pre-votes, without success, so the counter
 also counts a member that finds the same leader again. The deposed leader was therefore an effect of the test's shared scheduler, as far as these sizes show.
 
-The review of the code found one defect. Setting glibc's `M_TOP_PAD` gave every thread an arena of 64 MiB of writable memory. With `GOMAXPROCS=32` a relay had 38 threads and
+The review of the code found two defects. Setting glibc's `M_TOP_PAD` gave every thread an arena of 64 MiB of writable memory. With `GOMAXPROCS=32` a relay had 38 threads and
 3.1 to 3.5 GB of it, and `TestRelayHostCountLimit`, whose `RLIMIT_DATA` is 3 GiB, failed 2 of 4 runs. With 8 processors the limit tests passed, which hid it. With eight arenas, as now (73ecee2), the relay had 1.6 GB.
+
+The second broke P5. In 78384dd a batch that the sink delayed by 100 ms marked every source as backlogged for 4 s, so a connected relay that delivered nothing could postpone the repair of a
+withheld commit without limit. `TestSilentRelayCannotPostponeARepairWhileBatchesAreDelayed` timed out after 60 s on that commit. The signal was removed. The same commit deliberately
+dropped the test case that a source in a backlog never sheds, together with that rule; `TestOnlyAViewWithReadersSheds` tests the new one.
 
 The riskiest change was the reuse of frame buffers (1645841). With every recycled frame overwritten at once, and commits of every size detached, the tests of
 `reposync`, `relay`, `stream` and `indexer` and the quick purge, replay and lying workloads still passed. The prefetch of replaced records (a8e0529) relies on one command
