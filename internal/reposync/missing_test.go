@@ -225,3 +225,16 @@ func TestBacklogNeedsLocalEvidenceOrProgress(t *testing.T) {
 		}
 	}
 }
+
+func TestSilentRelayCannotPostponeARepairWhileBatchesAreDelayed(t *testing.T) {
+	n, accounts := startWithAccounts(t, 2, withMaxStreamLag(2*tickInterval))
+	e, withheld := n.engine(), accounts[0].commit(newPost())
+	n.waitUntil("the commit is repaired", func() error {
+		e.withLock(func() { e.output.window.observeBatch(time.Minute, false, time.Now()) })
+		n.relays[0].publish(accounts[1].commit(newPost())) // The other relay is connected, and delivers nothing.
+		if head, _ := n.sink.LoadHead(withheld.DID); head.Rev != withheld.Rev {
+			return fmt.Errorf("head = %+v, expected rev=%s", head, withheld.Rev)
+		}
+		return nil
+	})
+}
