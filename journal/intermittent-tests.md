@@ -68,3 +68,6 @@ It costs one allocation per received batch of frames (not measured).
 `TestBackfillStagesLargeRepositories` timed out once, with the race detector on four oversubscribed cores: 60 s after a deactivation, an entry was still listed. That
 step takes 7 s with the race detector on free cores, so the probable cause is the load. I found no lost wakeup by reading the job loop, and 67 further runs passed,
 10 of them with the race detector. The test is unchanged.
+
+`TestFloodingHostStaysWithinItsBudget` failed once, with the race detector beside the workload tests on six cores: the other host's commit was stored after 38 large ones, against a limit
+of 33, and a subscription had timed out. By reading, a starved writer can put more of them into the four batches that precede that commit. Twelve further runs, with the race detector and four copies on two cores, passed. The test is unchanged.
