@@ -100,7 +100,7 @@ A view with `GOMAXPROCS=8` on 2 cores, 85% busy with 3,000 commits/s and 3,000 c
 |---|---|---|---|---|
 | Before | 7,905 | 14,888 | Refused | 17 |
 | The window | 860 | 0 | 461 | 31 |
-| The same, and a batch takes a quarter of it (kept) | 993 | 0 | 484 | 25 |
+| The same, and a batch takes a quarter of it | 993 | 0 | 484 | 25 |
 | A limit of 150 ms, and a factor of 3/4 | 2,529 | 3,431 | Refused | 30 |
 
 On one core, with half of those commits and a third of the reads, the freshness p99 went from 3,195 to 686 ms, the read p99 from 2,345 to 196 ms, and
@@ -108,6 +108,27 @@ refused reads from 297 to 0. The deletes' p99 was 41 and 40 s.
 
 The purge can pay for that, and so can mass repairs, which were not measured. With 36,000 random deletes/s and all nodes saturating 8 cores, the deletes' p99 was 1.5 s with the window, and 0.8 and 2.2 s in two versions without it,
 so noise hid any cost there.
+
+## The window's limit at full size
+
+Alternating runs of `purge-random` on an idle machine, before the window existed. The older load generator's garbage collections add to its read p99.
+
+| | 3abb5d8 | d2dc5c1 |
+|---|---|---|
+| Deletes p99, s | 68.5, 27.9, 11.1 | 0.99, 0.66, 0.96 |
+| Other accounts' freshness p99, ms | 2,324, 1,300, 650 | 973, 591, 717 |
+| Read p99 during the purge, ms | 625, 202, 121 | 338, 62, 57 |
+| Shed commits | 52,382, 48,584, 39,841 | 0, 0, 0 |
+
+The window then cost the purge its target, since healthy batches are often 100 ms late on a machine this busy. One run per cell, on another idle machine:
+
+| Limit | Full size: deletes p99; other accounts' p99; read p99 | Starved view: other accounts' p99; refused reads |
+|---|---|---|
+| 100 ms (117425b) | **2,314 ms**; 499 ms; 97 ms | 993 ms; 0 |
+| 250 ms (kept) | 824 ms; 722 ms; 143 ms | 2,007 ms; 1,812 |
+
+A view with enough processors must keep the 2 s for deletes, so the limit is 250 ms. A starved view is still four times fresher than without the window.
+**No run on one machine kept the read p99 under 20 ms during the random purge**; it was 6 ms before it.
 
 ## What failed or was not tried
 

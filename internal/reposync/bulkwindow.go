@@ -11,7 +11,7 @@ import (
 const (
 	minBulkWindow = 256
 	// maxBatchDelay is how much longer than the fastest recent batch one may take before the window is halved.
-	maxBatchDelay = 100 * time.Millisecond
+	maxBatchDelay = 250 * time.Millisecond
 	// The fastest batch is remembered for one to two times latencyPeriod.
 	latencyPeriod = time.Minute
 )
