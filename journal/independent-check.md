@@ -6,14 +6,16 @@ and indigo, and takes only the launcher from the product. The daemons' source wa
 
 **Result:** in 611 faults under load, 124 of them on separate machines, no acknowledged write was lost, no host or directory
 read was stale, no chain forked and no sequence number was reused. One wrong answer was found and fixed. Of two defects of
-availability, both are fixed, and the fix of finding 7 was tested on one machine only. After the later optimizations, 414 further faults
+availability, both are fixed. After the later optimizations, 414 further faults
 on one machine and a reading of the changes found two more wrong answers (findings 9 and 10). The 217 of those faults that followed the fixes showed no violation.
+[The final code](#the-final-code), 8b05e41, showed none in 12 faults on separate machines and 27 on one, at a light load.
 
 ## Promises and rules
 
 | Promise | What the checker requires |
 |---|---|
 | P1, durability | Each acknowledged commit is in the chain with the requested operations. Every member exports the head at the end. |
+| P1, receipt | The bytes of `commit.block` in each response have the CID of the verified commit. Since run V. |
 | P1, linearizability | No read from any member is older than a write, read or published frame that ended before it started. `swapCommit` holds. |
 | Refusals | Commits match requests one to one. A 4xx or "had no effect" response has no commit. |
 | Signed chain | Each `prev` is the preceding commit, each root equals the one recomputed from the operations, inversion passes, keys follow the directory's log, and revisions increase within an epoch. |
@@ -21,6 +23,8 @@ on one machine and a reading of the changes found two more wrong answers (findin
 | Streams | A number names one frame, across a host's members and across a relay and its mirror. No host skips a commit. Relays carry only commits of the chain. |
 | P2 | Every reported revision is a signed commit of the chain. No write is signed with a key that the directory had replaced. |
 | P2, former host | A real host is disconnected from the directory and keeps signing after a move from a backup, while the views read its stream directly. None of its later revisions is shown, and the views end at the new host's root. |
+| P2, forging relay | Around each commit, the views' only relay sends a copy with altered records, a copy signed by another key, and a replay. Every other rule still holds. |
+| P2, no directory | While only the views cannot reach the directory, they keep their revision, answer `NotYet` for newer ones and report a growing age. Afterwards they converge. |
 | P3 | Every post and profile, at any depth, equals the repository at its `repoRev`. A response has one revision per repository, and its lists are complete at that revision. A query node's revision never decreases, across restarts and lost disks too. |
 | P3, reposts and blocks | A feed has exactly the reposts whose post exists, and no author who blocks the viewer or is blocked. `getRepostedBy` and `getBlocks` are exact. |
 | P3, paging | An item that exists at every revision from a list's first page to its last occurs exactly once. Checked for author feeds, timelines, replies and record listings. |
@@ -39,7 +43,7 @@ and every list fits one page, so each response can be compared in full. Since ru
 thread, which are created and deleted 40 at a time while clients page through them. A subscriber follows every host member, relay and mirror.
 
 Porcupine is not used. The signed chain fixes the order of writes, so linearizability reduces to a comparison with real-time
-order, which needs no search and gives a counterexample of two entries. The test plants fourteen errors in a real history, and
+order, which needs no search and gives a counterexample of two entries. The test plants fifteen errors in a real history, and
 requires the matching rule to report each.
 
 ```sh
@@ -101,7 +105,7 @@ flushed after 100 ms of work; hosts defer nodes after two writes; directory page
 | R | e2376a0 | Default | 61 (6) | 21,925 | 31,449 | 84,021 | 3,753 | No violation |
 | S | 07a9993 | Lowered | 66 (7) | 22,532 | 31,599 | 82,469 | 4,399 | No violation |
 
-**The optimized code has no verdict on separate machines, and so none for real power loss or partitions.** One run of e2376a0 on four machines was
+These commits have no verdict on separate machines; [the final code](#the-final-code) has. One run of e2376a0 on four machines was
 ended 40 s after its load, before it had printed a report, and its faults are not counted. That time is no sign of a failed recovery: in runs Q to S,
 convergence and the final reads took 3 to 12 s, and saving and checking the history another 38 to 46 s. It does not exclude one either.
 
@@ -118,6 +122,66 @@ No fault test that existed at c6242db has become less strict, apart from what fo
 instead of 250 ms, and a relay is demoted only if it does not deliver skipped commits late. The two removed tests of the audit have
 replacements for the new rule. Two benchmarks are easier than a reader may assume: `peak-short.yaml` warms up for 60 s instead of 15, and the workloads
 `network*.yaml` await each ordinary account's head in two views, and in the others only while time allows.
+
+## The final code
+
+### On separate machines
+
+**Run Y, of 8b05e41: no rule was violated.** Four virtual machines had one core (AMD EPYC with AVX-512 IFMA) and 4 GiB each. Three ran one member of every
+group, and the fourth the clients. No larger machines were available, so the load was light: 245 s of 50 writes/s and 225 reads/s, on 28 accounts,
+three of which rotated keys and migrated. The thresholds were the defaults, with the small caches and retention described above.
+
+| Fault | Count | Confirmed by | Longest write gap |
+|---|---|---|---|
+| Power loss of one machine, which drops unsynced writes | 2 | Each of its nodes refused connections | 2.0 s |
+| The same, restarted with an empty disk | 2 | The same, and no file at the start | 1.1 s |
+| The same, restarted with a disk that was 127 s old | 1 | The same, and the old copy's 145 files at the start | 0.7 s |
+| Power loss of all three servers for 2 s | 3 | All 22 nodes refused connections | 4.2 s |
+| Pause of one machine for 6 s | 2 | None of its nodes answered `/healthz` | 1.6 s |
+| Two-way partition of one machine for 9 s | 1 | Connections timed out in both directions, and no SYN arrived | Not measured |
+| One-way partition of one machine for 9 s | 1 | Connections timed out, and the machine held 64 half-open ones from its peers | Not measured |
+
+Whether a power loss found any unsynced write to drop was not observed.
+
+| Checked | Count |
+|---|---|
+| Acknowledged commits; all commits verified | 8,076; 8,203 |
+| Host reads; directory reads; directory operations | 12,644; 6,942; 1,032 |
+| View reads; pages; final responses after convergence | 29,674; 1,673; 876 |
+| Posts compared; stream frames of commits | 253,142; 61,088 |
+| Key rotations; migrations | 20; 21 |
+
+Every node had converged and answered the final reads within 8 s of the load's end. No process exited by itself, and none logged an error.
+
+**This run does not confirm P4's 2 s.** A fault began about every 19 s, and the servers' one core, which also carries the network tunnel, was 84 to 91% busy
+in the one sample taken, at the end. Freshness over 1,035 probes was 1.1 s at the median, 15 s at p99 and 21 s at most, probes of stopped nodes included. In the last
+19 s of load, which began 10 s after the last restart, it was 0.55 s at the median and 2.7 s at most (90 probes).
+
+The first pause hit the machine of one relay and of the other relay's mirror, as in finding 7. The surviving query nodes showed each sampled write within 3.1 s of its
+response, so they did not stall until the pause ended. That is one pause, with about two sampled writes a second.
+
+The relays' streams had 10 to 23 gaps each, which the checker counts and does not judge. Both relays and both mirrors had restarted with an empty or old disk, and
+with a retention of 1 MiB the subscribers got `OutdatedCursor` four times. No host's stream had a gap.
+
+### On one machine
+
+These runs had four cores of a shared machine. The lowered thresholds of run V also made frames above 1,500 bytes bulk and those above 512 bytes reusable. With the
+defaults, no frame of this load is expected to reach either limit. Run U had `GODEBUG=cpu.avx512f=off`, which selects the AVX2 signature arithmetic.
+
+| Run | Commit | Thresholds | Writes/s | Faults (rebuilds) | Acknowledged commits | Host reads | View reads | Pages | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| T | 535c72e | Default | 100 | 53 (5) | 15,600 | 22,227 | 58,988 | 3,998 | No violation |
+| U | 9ff8229 | Lowered | 150 | 65 (7) | 32,078 | 45,811 | 118,670 | 4,438 | No violation |
+| V | d2dc5c1 | Lowered | 100 | 65 (7) | 18,492 | 26,437 | 69,361 | 4,049 | No violation |
+| W | b6fb997 | Default | 200 | 57 (6) | 36,789 | 52,480 | 139,937 | 6,003 | No violation |
+| X | 8b05e41 | Default | 100 | 27 (3) | 7,862 | 10,997 | 29,402 | 1,844 | No violation |
+
+In runs U and W, indexers logged "repository sync has stopped" at level ERROR for a barrier request, 17 times in all. That error is for calls that are waiting when
+the engine stops.
+
+The scenarios of the former host, the forging relay, the missing directory and minimal repair need a proxy or a node's counters. They passed at 8b05e41, on one machine
+only. The two new ones can fail: without the signature check, the forging relay caused 8,976 reports of a revision that no host published, and without the
+identity barrier a view applied a commit during the directory's outage.
 
 ## Recovery
 
@@ -237,7 +301,7 @@ to C were not, so their reports of a missing header are explained only by the ex
 
 - Peak load, repositories above 250 records, blobs, takedowns, notifications, search and app feeds.
 - Paging of likes, follows and followers, and the order of items. Blocks outside timelines and `getBlocks`.
-- Lying relays and directories, `did:web`, nullified operations, and standard peers.
+- Lying directories, relays that lie otherwise than in the one scenario, `did:web`, nullified operations, and standard peers.
 - The 2 s bound at scale (P4). Minimal repair (P5) is checked in one scenario only, by the views' own counters.
 - That a view skips no intermediate revision: only the revisions that were read are compared.
 - Gaps in a relay's stream are counted but not judged. They appeared in runs in which relays lost their disks.
