@@ -151,3 +151,15 @@ No goal is met.
 - A step with a growing queue understates the cost, because responses count by their scheduled time and CPU time by the clock. That is the case for the baseline at 10,000/s
   (100 µs in each run, p99 1.5 to 2.8 s) and for `7d85f15` at 18,000/s (55 µs in each run, p99 1.5 to 3.3 s). At 14,000/s, p99 was 180, 420 and 11 ms.
   The baseline failed reads from 14,000/s (78, 98, 104 µs per success; at 18,000/s 117, 126, 117), and `7d85f15` at 24,000/s.
+
+## Later runs
+
+The host and the relay now meet their targets: see [host-cost-per-commit](host-cost-per-commit.md) and [relay-cost-per-commit](relay-cost-per-commit.md), which also explains the 1.8 V.
+These are single runs on a shared machine with AVX-512, with the hosts' and the relay's data on tmpfs and the view's on disk. V was not sampled during them; twelve samples shortly afterwards gave 39 to 64 µs, with a median of 54.
+
+| Workload | Commit | Result |
+|---|---|---|
+| `catch-up`: 20 minutes offline at 8,000 commits/s of 2.5 KB, which continue | 7efa175 | Ready after 175 s, or 7.8 times real time, at 135 µs per commit. Nothing was fetched from hosts. The goal of 20 is missed. |
+| `view-cost`: 1 million accounts, frames of 3.9 KB | d2dc5c1 | 142 µs per commit: 2.6 V by the median, and 3.6 V by the fastest sample |
+| `cost-read`: 1 million accounts, 70 million records, 100,000 readers, a cache of 4 GiB, and 60,000 timelines/s from a cold start | d2dc5c1 | **Overloaded**: about 3,700 answers/s on 12.5 cores, and the rest failed. No answer was wrong. |
+| The same with a cache of 24 GiB and a ramp of 110 s, beside another workload | 8b05e41 | 59,970 timelines/s on 7.1 cores, or 119 µs each, with a p99 of 10 ms and no failure. The view used 18.7 GB. |

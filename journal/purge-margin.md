@@ -138,3 +138,9 @@ A view with enough processors must keep the 2 s for deletes, so the limit is 250
 - **A higher `GOGC`** would make collections rarer for about 1.6 GB more per view (reasoned only).
 - The read p99 is 75 to 125 ms in the first five seconds, while caches fill in views and hosts, and 10 to 50 ms in most later ones. It moves with the hosts' write p99 and the load generator's
   lag, which suggests the machine's saturation. A view on a machine of its own was not measured.
+
+## Other workloads with the window
+
+One run each at 8b05e41. `purge-contiguous`, on an idle machine, met all its thresholds: deletes took 180 ms at p99, and read p99 went from 6 to 18 ms.
+`replay` with a million accounts, but with a replay of one minute, data on tmpfs and another workload beside it, repaired all 20,000 damaged repositories 3.3 s after the fault and
+fetched no undamaged one. Freshness p99 was 27 ms, and one read was refused as `NotYet`. So the window did not slow a mass repair.
