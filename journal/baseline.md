@@ -163,3 +163,4 @@ These are single runs on a shared machine with AVX-512, with the hosts' and the 
 | `view-cost`: 1 million accounts, frames of 3.9 KB | d2dc5c1 | 142 µs per commit: 2.6 V by the median, and 3.6 V by the fastest sample |
 | `cost-read`: 1 million accounts, 70 million records, 100,000 readers, a cache of 4 GiB, and 60,000 timelines/s from a cold start | d2dc5c1 | **Overloaded**: about 3,700 answers/s on 12.5 cores, and the rest failed. No answer was wrong. |
 | The same with a cache of 24 GiB and a ramp of 110 s, beside another workload | 8b05e41 | 59,970 timelines/s on 7.1 cores, or 119 µs each, with a p99 of 10 ms and no failure. The view used 18.7 GB. |
+| The same in steps of 10 s, on an idle machine | 8b05e41 | 133 µs at 60,000/s, 103 µs at 100,000/s and **90 µs at 140,000/s**, with a p99 of 8 ms and no failure. Of 180,000/s it answered 122,000, at 95 µs. The target holds only near saturation. |
