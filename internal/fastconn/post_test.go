@@ -133,11 +133,7 @@ func FuzzParsePost(f *testing.F) {
 		if c.parseRequest() == nil {
 			return
 		}
-		reader := bufio.NewReader(strings.NewReader(input))
-		standard, err := http.ReadRequest(reader)
-		if err != nil {
-			t.Fatalf("net/http rejects an accepted request: %v", err)
-		}
+		standard, reader := readStandardRequest(t, input)
 		if actual, expected := describeRequest(c.post.request), describeRequest(standard); !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("request = %q, expected %q", actual, expected)
 		}

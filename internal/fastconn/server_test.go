@@ -110,6 +110,17 @@ func TestDrainClosesIdleConnections(t *testing.T) {
 	}
 }
 
+// readStandardRequest parses an accepted input with net/http. The reader is positioned at the request's body.
+func readStandardRequest(t *testing.T, input string) (*http.Request, *bufio.Reader) {
+	t.Helper()
+	reader := bufio.NewReader(strings.NewReader(input))
+	request, err := http.ReadRequest(reader)
+	if err != nil {
+		t.Fatalf("net/http rejects an accepted request: %v", err)
+	}
+	return request, reader
+}
+
 // Whatever is accepted must mean the same to net/http, and end at the same byte.
 func FuzzParseRequest(f *testing.F) {
 	f.Add(plainRead + plainRead)
@@ -121,11 +132,7 @@ func FuzzParseRequest(f *testing.F) {
 		if c.parseRequest() == nil {
 			return
 		}
-		reader := bufio.NewReader(strings.NewReader(input))
-		standard, err := http.ReadRequest(reader)
-		if err != nil {
-			t.Fatalf("net/http rejects an accepted request: %v", err)
-		}
+		standard, reader := readStandardRequest(t, input)
 		rest, _ := io.ReadAll(reader)
 		expected := convertRequest(standard, testConfig.HeaderNames)
 		if standard.ContentLength != 0 || standard.URL.Path != "/read" || c.request != expected || !slices.Equal(rest, c.unread) {
