@@ -71,3 +71,8 @@ step takes 7 s with the race detector on free cores, so the probable cause is th
 
 `TestFloodingHostStaysWithinItsBudget` failed once, with the race detector beside the workload tests on six cores: the other host's commit was stored after 38 large ones, against a limit
 of 33, and a subscription had timed out. By reading, a starved writer can put more of them into the four batches that precede that commit. Twelve further runs, with the race detector and four copies on two cores, passed. The test is unchanged.
+
+## Open: two fills of one post
+
+`TestConcurrentMissesShareOneFill` counted two fills instead of one in a run of `.ci/run` at 9ebcddd, and in 2 of 3,090 runs with 60 processes on 4 cores. Every reader got the post.
+We guessed that the post's creation was still in the change feed, but waiting for the feed first left 2 failures in 3,256 runs. The cause is unknown, and the test is unchanged.
