@@ -12,7 +12,7 @@ package app
 import (
 	"time"
 
-	"mumble.social/mumble/internal/dagcbor"
+	"mumble.social/mumble/internal/atproto/dagcbor"
 )
 
 // App is a set of indexes, and of the feeds and queries that read them.

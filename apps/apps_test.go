@@ -11,12 +11,12 @@ import (
 
 	"mumble.social/mumble/app"
 	"mumble.social/mumble/apps"
-	"mumble.social/mumble/internal/bsky"
-	"mumble.social/mumble/internal/daemon"
-	"mumble.social/mumble/internal/daemon/daemontest"
-	"mumble.social/mumble/internal/query"
-	"mumble.social/mumble/internal/query/apphost"
-	"mumble.social/mumble/internal/query/querytest"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query"
+	"mumble.social/mumble/internal/view/query/apphost"
+	"mumble.social/mumble/internal/view/query/querytest"
 )
 
 const getFeed = "app.bsky.feed.getFeed"

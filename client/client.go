@@ -20,8 +20,8 @@ import (
 	"slices"
 	"sync"
 
-	"mumble.social/mumble/internal/netclient"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/netclient"
 )
 
 // Options configures a Client. The zero value is ready to use.

@@ -11,12 +11,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mumble.social/mumble/client"
-	"mumble.social/mumble/internal/daemon"
-	"mumble.social/mumble/internal/daemon/daemontest"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
-	"mumble.social/mumble/internal/identity/identitytest"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/sync/identity/identitytest"
 	"mumble.social/mumble/internal/view"
-	"mumble.social/mumble/internal/xrpc"
 )
 
 func signUp(t *testing.T, host *hosttest.Host, options client.Options) *client.Client {

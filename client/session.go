@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"strings"
 
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 // ErrSessionEnded means that the host no longer accepts the refresh token, so the user must sign in again.

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 const (

@@ -17,7 +17,7 @@ All were reasoned about; the last was built.
 | A file of routes on every node | Operators share nothing, so nobody can write it. |
 | Each response names the members and the leader | Chosen. |
 
-`internal/netclient` keeps the table, and stores it so that a node that restarts while the first member is down still
+`internal/platform/netclient` keeps the table, and stores it so that a node that restarts while the first member is down still
 finds the others. Learned URLs pass the private-address guard like any other. A read moves to the next member after any
 error. A write moves only if it was never sent. Mirrors use the same header to name each other.
 

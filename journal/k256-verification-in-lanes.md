@@ -80,7 +80,7 @@ Fusing formulas and moving the scalar work into lanes might save 2 µs, about 3%
 
 - **100,003,059 generated signatures**, 49,999,350 of them valid, each with its own key, in batches of 1 to 150: no
   disagreement with libsecp256k1, and none undecided. This ran on commit 5afcaba with seeds 101 to 104, for 6 minutes on 32 cores:
-  `go test ./internal/signing/k256lanes -run Generated -timeout 0 -v -signatures 25000000 -seed 101`.
+  `go test ./internal/atproto/signing/k256lanes -run Generated -timeout 0 -v -signatures 25000000 -seed 101`.
 - The Wycheproof secp256k1 SHA-256 vectors that have a 64-byte form, each with its own s and with the low s.
 - Field routines against `math/big` with limbs at their bounds; digits against their scalars; every table entry against
   secp256k1-voi; a doubling and a cancellation crafted at each window of u1; scalars next to 0, n/2, powers of two and multiples of lambda.

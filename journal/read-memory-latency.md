@@ -2,7 +2,7 @@
 
 ## Problem
 
-`BenchmarkTimeline` in `internal/query` assembles authenticated 30-post timelines (45 KB) for 100,000 of a million
+`BenchmarkTimeline` in `internal/view/query` assembles authenticated 30-post timelines (45 KB) for 100,000 of a million
 synthetic accounts, from a warm cache of 3.3 GiB, without HTTP or an indexer. The first version took 17 µs when one
 reader repeated, and 108 µs with skewed readers. The instructions are the same, so 90 µs was cache and TLB misses:
 about 450 dependent loads at 200 ns in a virtual machine. The expected culprit, the garbage collector, was not one:

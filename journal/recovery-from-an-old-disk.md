@@ -55,7 +55,7 @@ partition reached the member's next process. Answering the poll now also empties
 member that has restarted"). After the fix, 36 seeds with 30 faults each passed, half with three members and half with five:
 
 ```sh
-go test ./internal/replication -run RandomFaults -first-seed 100 -seed-count 36 -fault-count 30
+go test ./internal/storage/replication -run RandomFaults -first-seed 100 -seed-count 36 -fault-count 30
 ```
 
 Planted bugs, each alone, show that the tests can fail:

@@ -5,7 +5,7 @@
 Every relay and view verifies every commit. Once eight signatures could be checked for about the price of one, the question was how to
 get eight together without adding latency, and what else then dominates.
 
-`go test ./internal/reposync -run - -bench Pipeline -benchtime 40000x` measures a view's engine from two relays' sockets to a sink that
+`go test ./internal/sync/reposync -run - -bench Pipeline -benchtime 40000x` measures a view's engine from two relays' sockets to a sink that
 stores nothing: 256 skewed accounts of 1,000 records, frames of 2.7 KB. The CPU time includes the mock relays and the directory. `peak`
 sends 8,000 commits/s, four frames to a write; `backlog` sends everything at once. The machine was shared, with a load average of 30
 to 70 on 32 cores, and `GOMAXPROCS` was 4. Versions were run alternately.

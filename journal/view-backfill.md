@@ -7,7 +7,7 @@ parallel, and backfilled 53,000 to 56,000 records/s, against a target of 300,000
 per record: 7.7 in memtable inserts (cache misses in the skiplist, since list keys are random), 5.3 in point reads
 for duplicates, and 3 in the rest.
 
-Figures are from `go test ./internal/indexer -bench` unless a workload is named. The machine was shared, at a load
+Figures are from `go test ./internal/view/indexer -bench` unless a workload is named. The machine was shared, at a load
 average of 25 to 90 on 32 cores, so single runs vary by a quarter and all rates are lower than on an idle machine.
 
 ## Options for list rows

@@ -7,7 +7,7 @@ A view must keep every record of 30 million accounts, with its indexes, in at mo
 source DID, path) is about 140 more. A random Pebble write or read costs about 10 µs, so the number of rows and reads
 per record is a budget too.
 
-All figures are from `go test ./internal/indexer -bench`, with the standard indexes, 100 records per account, six
+All figures are from `go test ./internal/view/indexer -bench`, with the standard indexes, 100 records per account, six
 likes per post on average and a power law over targets. The machine was shared, at a load average of 40 to 90 on 32 cores.
 
 ## Choices

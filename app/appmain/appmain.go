@@ -3,7 +3,7 @@ package appmain
 
 import (
 	"mumble.social/mumble/app"
-	"mumble.social/mumble/internal/command"
+	"mumble.social/mumble/internal/cli/command"
 )
 
 // Main runs the mumble command line, with every command and flag, and exits. The program's views

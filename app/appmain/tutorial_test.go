@@ -11,11 +11,11 @@ import (
 	"syscall"
 	"testing"
 
-	"mumble.social/mumble/internal/cluster"
-	"mumble.social/mumble/internal/daemon/daemontest"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/cli/cluster"
 	"mumble.social/mumble/internal/host/hosttest"
-	"mumble.social/mumble/internal/query/querytest"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/view/query/querytest"
 )
 
 func checkError(t *testing.T, err error) {

@@ -13,9 +13,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
-	"mumble.social/mumble/internal/daemon"
-	"mumble.social/mumble/internal/ratelimit"
-	"mumble.social/mumble/internal/replication"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/ratelimit"
+	"mumble.social/mumble/internal/storage/replication"
 )
 
 // Config configures a Directory. The zero value is a group of one member.

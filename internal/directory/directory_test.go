@@ -18,14 +18,14 @@ import (
 	"github.com/gobwas/ws/wsutil"
 	"golang.org/x/sync/errgroup"
 
-	"mumble.social/mumble/internal/daemon"
-	"mumble.social/mumble/internal/daemon/daemontest"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/directory"
-	"mumble.social/mumble/internal/identity/identitytest"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/plc"
-	"mumble.social/mumble/internal/signing"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/sync/identity/identitytest"
 )
 
 const hostURL = "https://host.example"

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"time"
 
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/plc"
-	"mumble.social/mumble/internal/store"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/storage/store"
 )
 
 func (d *Directory) serveExport(w http.ResponseWriter, r *http.Request) error {

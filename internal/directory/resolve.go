@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strconv"
 
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/plc"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 func parsePathDID(r *http.Request) (plc.DIDHash, error) {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/plc"
-	"mumble.social/mumble/internal/store"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/storage/store"
 )
 
 // First bytes of the keys. Sequence numbers start at 1 and have no gaps.

@@ -14,8 +14,8 @@ import (
 	"github.com/gobwas/ws"
 	"golang.org/x/sync/errgroup"
 
-	"mumble.social/mumble/internal/plc"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 	"net/http"
 	"time"
 
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/plc"
-	"mumble.social/mumble/internal/ratelimit"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/ratelimit"
 )
 
 // maxSubmissionBytes leaves room for indentation and escapes around the largest operation.

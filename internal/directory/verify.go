@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"mumble.social/mumble/internal/plc"
+	"mumble.social/mumble/internal/atproto/plc"
 )
 
 // maxSignerBatchSize fills the lanes of signing.VerifyBatch several times.

@@ -14,14 +14,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"mumble.social/mumble/internal/firehose"
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/host/password"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/hostapi"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/xrpc"
 )
 
 const (

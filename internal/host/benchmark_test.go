@@ -7,12 +7,12 @@ import (
 	"net/url"
 	"testing"
 
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/firehose"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host"
 	"mumble.social/mumble/internal/host/hosttest"
-	"mumble.social/mumble/internal/identity/identitytest"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/sync/identity/identitytest"
 )
 
 // BenchmarkEndpoints times each read and write method, over HTTP, on a small and a large repository.

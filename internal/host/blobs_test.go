@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/blobs"
 	"mumble.social/mumble/internal/host/hosttest"
-	"mumble.social/mumble/internal/xrpc"
 )
 
 // referenceBlob uploads content and puts a record that refers to it.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"mumble.social/mumble/internal/identity"
-	"mumble.social/mumble/internal/replication"
+	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/sync/identity"
 )
 
 // Defaults of Config.

@@ -20,21 +20,21 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/daemon"
-	"mumble.social/mumble/internal/daemon/daemontest"
-	"mumble.social/mumble/internal/firehose"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/mst"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/host/relays"
-	"mumble.social/mumble/internal/hostapi"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/mst"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/relay"
-	"mumble.social/mumble/internal/repo"
-	"mumble.social/mumble/internal/signing"
-	"mumble.social/mumble/internal/stream"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/sync/stream"
 )
 
 // useCrashableDisk keeps the host's files in a filesystem that can discard unsynced writes.

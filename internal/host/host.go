@@ -19,7 +19,8 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/accounts"
 	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/backend"
@@ -33,9 +34,8 @@ import (
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/host/syncapi"
 	"mumble.social/mumble/internal/host/transfer"
-	"mumble.social/mumble/internal/identity"
-	"mumble.social/mumble/internal/plc"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/sync/identity"
 )
 
 // Host is one member of a host. It implements daemon.Service, daemon.Replicated and daemon.Drainer.

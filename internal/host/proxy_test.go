@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/servicetoken"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/accounts"
 	"mumble.social/mumble/internal/host/hosttest"
-	"mumble.social/mumble/internal/hostapi"
-	"mumble.social/mumble/internal/netclient"
-	"mumble.social/mumble/internal/servicetoken"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/platform/netclient"
 )
 
 // startEchoView returns a view that responds with status 412 and describes each request that it gets.

@@ -13,13 +13,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/dagcbor"
-	"mumble.social/mumble/internal/firehose"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/host/records"
-	"mumble.social/mumble/internal/repo"
-	"mumble.social/mumble/internal/xrpc"
 )
 
 func TestWriteReturnsVerifiableReceipt(t *testing.T) {

@@ -7,14 +7,14 @@ import (
 	"slices"
 	"testing"
 
-	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/host"
 	"mumble.social/mumble/internal/host/hosttest"
-	"mumble.social/mumble/internal/hostapi"
-	"mumble.social/mumble/internal/identity/identitytest"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/replication"
-	"mumble.social/mumble/internal/replication/replicationtest"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/storage/replication/replicationtest"
+	"mumble.social/mumble/internal/sync/identity/identitytest"
 )
 
 func startReplicatedHost(t *testing.T, directoryURL string) (*replicationtest.Cluster[*host.Host], []*hosttest.Host) {

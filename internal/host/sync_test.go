@@ -9,13 +9,13 @@ import (
 	"slices"
 	"testing"
 
-	"mumble.social/mumble/internal/car"
-	"mumble.social/mumble/internal/daemon/daemontest"
-	"mumble.social/mumble/internal/firehose"
+	"mumble.social/mumble/internal/atproto/car"
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/host/transfer"
-	"mumble.social/mumble/internal/hostapi"
-	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
 
 func (f *fixture) listChanges(cursor string, limit int, slots ids.SlotRange) hostapi.ChangedRepos {

@@ -4,11 +4,11 @@ import (
 	"context"
 	"net/http"
 
-	"mumble.social/mumble/internal/eventlog"
-	"mumble.social/mumble/internal/firehose"
-	"mumble.social/mumble/internal/hostapi"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/storage/eventlog"
 )
 
 // maxCollectedCommits bounds the memory of one getCommits request.

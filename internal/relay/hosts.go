@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"mumble.social/mumble/internal/hostapi"
-	"mumble.social/mumble/internal/netclient"
-	"mumble.social/mumble/internal/reposync"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/sync/reposync"
 )
 
 // Administration methods.

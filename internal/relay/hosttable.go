@@ -9,9 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/time/rate"
 
-	"mumble.social/mumble/internal/reposync"
-	"mumble.social/mumble/internal/store"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/sync/reposync"
 )
 
 // Limits on hosts that join by requestCrawl, which needs no authentication.

@@ -11,12 +11,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"mumble.social/mumble/internal/daemon"
-	"mumble.social/mumble/internal/eventlog"
-	"mumble.social/mumble/internal/firehose"
-	"mumble.social/mumble/internal/netclient"
-	"mumble.social/mumble/internal/stream"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/storage/eventlog"
+	"mumble.social/mumble/internal/sync/stream"
 )
 
 const (

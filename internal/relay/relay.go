@@ -13,12 +13,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"mumble.social/mumble/internal/daemon"
-	"mumble.social/mumble/internal/identity"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/reposync"
-	"mumble.social/mumble/internal/stream"
-	"mumble.social/mumble/internal/trace"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/inspection"
+	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/stream"
 )
 
 // Config configures a relay. URLs are normalized.
@@ -105,7 +105,7 @@ func (r *Relay) registerEndpoints() {
 	router.Query("com.atproto.sync.getLatestCommit", r.requireReady(r.handleGetLatestCommit))
 	router.Query("com.atproto.sync.getRepo", r.redirectToHost)
 	router.Procedure("social.mumble.sync.getCommits", r.handleGetCommits)
-	trace.RegisterEndpoints(r.node, r)
+	inspection.RegisterEndpoints(r.node, r)
 	router.Procedure(MethodUpdateHost, r.node.RequireAdmin(r.handleUpdateHost))
 	router.Query(MethodListSubscribers, r.node.RequireAdmin(r.handleListSubscribers))
 }

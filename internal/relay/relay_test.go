@@ -11,17 +11,17 @@ import (
 	"slices"
 	"testing"
 
-	"mumble.social/mumble/internal/daemon"
-	"mumble.social/mumble/internal/daemon/daemontest"
-	"mumble.social/mumble/internal/firehose"
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
-	"mumble.social/mumble/internal/hostapi"
-	"mumble.social/mumble/internal/identity/identitytest"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/netclient"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/relay"
-	"mumble.social/mumble/internal/stream"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/sync/identity/identitytest"
+	"mumble.social/mumble/internal/sync/stream"
 )
 
 // network is a directory, one host, and a relay that the host has asked to crawl it.

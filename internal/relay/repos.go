@@ -7,12 +7,12 @@ import (
 	"net/url"
 	"time"
 
-	"mumble.social/mumble/internal/hostapi"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/reposync"
-	"mumble.social/mumble/internal/store"
-	"mumble.social/mumble/internal/trace"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/sync/inspection"
+	"mumble.social/mumble/internal/sync/reposync"
 )
 
 // requireReady keeps a relay with an old disk from reporting old heads.
@@ -126,17 +126,17 @@ func (r *Relay) redirectToHost(w http.ResponseWriter, request *http.Request) err
 	return nil
 }
 
-// TraceRepo implements trace.Subject.
-func (r *Relay) TraceRepo(_ context.Context, did ids.DID) (trace.RepoState, error) {
+// TraceRepo implements inspection.Subject.
+func (r *Relay) TraceRepo(_ context.Context, did ids.DID) (inspection.RepoState, error) {
 	head, err := r.storage.LoadHead(did)
 	if err != nil {
-		return trace.RepoState{}, err
+		return inspection.RepoState{}, err
 	}
 	ingestion, err := r.engine.GetRepoStatus(did)
 	if err != nil {
-		return trace.RepoState{}, err
+		return inspection.RepoState{}, err
 	}
-	state := trace.RepoState{
+	state := inspection.RepoState{
 		Found: head.Exists(), Rev: head.Rev, Active: head.Active(), Status: head.Status.String(), SyncState: head.State.String(),
 		IdentityAgeMs: time.Since(r.engine.IdentityTime()).Milliseconds(),
 	}
@@ -144,7 +144,7 @@ func (r *Relay) TraceRepo(_ context.Context, did ids.DID) (trace.RepoState, erro
 	return state, err
 }
 
-// RequestRepair implements trace.Subject.
+// RequestRepair implements inspection.Subject.
 func (r *Relay) RequestRepair(ctx context.Context, did ids.DID) error {
 	return r.engine.RequestRepair(ctx, did)
 }

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"mumble.social/mumble/internal/daemon"
-	"mumble.social/mumble/internal/eventlog"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/storage/eventlog"
 )
 
 // tailBytes holds about a third of a second of the peak stream, so that live

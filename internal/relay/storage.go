@@ -9,12 +9,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"mumble.social/mumble/internal/daemon"
-	"mumble.social/mumble/internal/eventlog"
-	"mumble.social/mumble/internal/firehose"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/reposync"
-	"mumble.social/mumble/internal/store"
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/storage/eventlog"
+	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/sync/reposync"
 )
 
 // Keys of the relay's store.

@@ -10,12 +10,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/daemon"
-	"mumble.social/mumble/internal/eventlog"
-	"mumble.social/mumble/internal/firehose"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/reposync"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/storage/eventlog"
+	"mumble.social/mumble/internal/sync/reposync"
 )
 
 const testDID = ids.DID("did:plc:aaaaaaaaaaaaaaaaaaaaaaaa")

@@ -11,17 +11,17 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"mumble.social/mumble/internal/daemon"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/indexer"
-	"mumble.social/mumble/internal/indexer/remote"
-	"mumble.social/mumble/internal/indexer/repostore"
-	"mumble.social/mumble/internal/query"
-	"mumble.social/mumble/internal/query/apphost"
-	"mumble.social/mumble/internal/trace"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/sync/inspection"
 	"mumble.social/mumble/internal/view/changestream"
-	"mumble.social/mumble/internal/viewstate"
-	"mumble.social/mumble/internal/web"
+	"mumble.social/mumble/internal/view/indexer"
+	"mumble.social/mumble/internal/view/indexer/remote"
+	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/query"
+	"mumble.social/mumble/internal/view/query/apphost"
+	"mumble.social/mumble/internal/view/viewstate"
+	"mumble.social/mumble/internal/view/web"
 )
 
 // DefaultCacheBytes is the default of Config.CacheBytes.
@@ -89,7 +89,7 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 	}
 	view.services = append(view.services, server)
 	changestream.Register(node, view.routing)
-	trace.RegisterEndpoints(node, view)
+	inspection.RegisterEndpoints(node, view)
 	return view, nil
 }
 

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"mumble.social/mumble/internal/cluster"
-	"mumble.social/mumble/internal/cluster/clustertest"
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/cli/cluster/clustertest"
 	"mumble.social/mumble/test/nodejs"
 )
 

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"mumble.social/mumble/internal/firehose"
-	"mumble.social/mumble/internal/signing/signingtest"
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/signing/signingtest"
 )
 
 const connectionCount = 256

@@ -20,10 +20,10 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"mumble.social/mumble/internal/cluster"
-	"mumble.social/mumble/internal/netclient"
-	"mumble.social/mumble/internal/scrape"
-	"mumble.social/mumble/internal/stream"
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/scrape"
+	"mumble.social/mumble/internal/sync/stream"
 )
 
 var (

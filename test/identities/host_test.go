@@ -9,16 +9,16 @@ import (
 	"sync"
 	"testing"
 
-	"mumble.social/mumble/internal/daemon"
-	"mumble.social/mumble/internal/daemon/daemontest"
-	"mumble.social/mumble/internal/eventlog"
-	"mumble.social/mumble/internal/firehose"
-	"mumble.social/mumble/internal/hostapi"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/repo"
-	"mumble.social/mumble/internal/repo/repotest"
-	"mumble.social/mumble/internal/stream"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/repo/repotest"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/storage/eventlog"
+	"mumble.social/mumble/internal/sync/stream"
 )
 
 // scriptedHost serves the standard sync API for whatever repositories and events a test gives it.

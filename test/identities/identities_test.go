@@ -13,15 +13,15 @@ import (
 	"testing"
 	"time"
 
-	"mumble.social/mumble/internal/cluster"
-	"mumble.social/mumble/internal/cluster/clustertest"
-	"mumble.social/mumble/internal/daemon/daemontest"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/netclient"
-	"mumble.social/mumble/internal/plc"
-	"mumble.social/mumble/internal/repo/repotest"
-	"mumble.social/mumble/internal/signing"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/repo/repotest"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/cli/cluster/clustertest"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/netclient"
 )
 
 // network has two scripted hosts. view-0 reads real relays, and the partitioned view-1 reads the hosts' own streams,

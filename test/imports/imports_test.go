@@ -11,8 +11,13 @@ import (
 const module = "mumble.social/mumble/"
 
 // listImports returns the module's packages that the patterns import, directly or, with field "Deps", transitively.
-func listImports(t *testing.T, field string, patterns ...string) (packages []string) {
-	args := []string{"list", "-f", `{{join .` + field + ` "\n"}}`}
+func listImports(t *testing.T, field string, patterns ...string) []string {
+	return listPackages(t, `{{join .`+field+` "\n"}}`, patterns...)
+}
+
+// listPackages returns the module's packages among the lines that go list prints with template.
+func listPackages(t *testing.T, template string, patterns ...string) (packages []string) {
+	args := []string{"list", "-f", template}
 	for _, pattern := range patterns {
 		args = append(args, module+pattern)
 	}
@@ -43,24 +48,43 @@ func expectOnly(t *testing.T, imports []string, allowedTrees ...string) {
 }
 
 func TestCheckerImportsNoLogicThatItChecks(t *testing.T) {
-	expectOnly(t, listImports(t, "Deps", "internal/checker/..."), "internal/checker", "internal/history", "internal/xrpc")
-}
-
-func TestProtocolPackagesImportNoStorageOrDaemon(t *testing.T) {
-	protocol := []string{"internal/ids", "internal/cid", "internal/dagcbor", "internal/signing", "internal/mst", "internal/car", "internal/repo", "internal/firehose"}
-	expectOnly(t, listImports(t, "Deps", protocol...), protocol...)
+	expectOnly(t, listImports(t, "Deps", "internal/testing/checker/..."), "internal/testing/checker", "internal/testing/history", "internal/atproto/xrpc")
 }
 
 func TestAppsUseOnlyThePublicInterface(t *testing.T) {
 	expectOnly(t, listImports(t, "Imports", "apps/..."), "app", "apps", "lexicons")
 }
 
-func TestNoRoleImportsAnotherRoleOrATestTool(t *testing.T) {
-	trees := []string{"internal/directory", "internal/host", "internal/relay", "internal/indexer", "internal/query", "internal/fault", "internal/loadgen"}
-	for _, role := range trees[:5] {
-		for _, name := range listImports(t, "Deps", role) {
-			if isWithin(name, trees) && !isWithin(name, []string{role}) {
-				t.Errorf("%s imports %s", role, name)
+// sharedLayers are in ascending order: each imports only itself and those before it.
+var sharedLayers = []string{"internal/atproto", "internal/platform", "internal/storage", "internal/sync"}
+
+// listProductionPackages returns the packages of tree, except the test support packages, whose names end in "test".
+func listProductionPackages(t *testing.T, tree string) []string {
+	return slices.DeleteFunc(listPackages(t, "{{.ImportPath}}", tree+"/..."), func(name string) bool { return strings.HasSuffix(name, "test") })
+}
+
+func TestSharedLayersImportDownward(t *testing.T) {
+	for index, layer := range sharedLayers {
+		t.Run(layer, func(t *testing.T) {
+			expectOnly(t, listImports(t, "Deps", listProductionPackages(t, layer)...), sharedLayers[:index+1]...)
+		})
+	}
+}
+
+func TestRolesImportOnlySharedLayers(t *testing.T) {
+	for _, role := range []string{"internal/directory", "internal/host", "internal/relay", "internal/view"} {
+		t.Run(role, func(t *testing.T) {
+			expectOnly(t, listImports(t, "Deps", listProductionPackages(t, role)...), append([]string{role, "app", "lexicons"}, sharedLayers...)...)
+		})
+	}
+}
+
+func TestTiersOfAViewDoNotImportEachOther(t *testing.T) {
+	tiers := []string{"internal/view/indexer", "internal/view/query"}
+	for index, tier := range tiers {
+		for _, name := range listImports(t, "Deps", tier) {
+			if isWithin(name, []string{tiers[1-index]}) {
+				t.Errorf("%s imports %s", tier, name)
 			}
 		}
 	}

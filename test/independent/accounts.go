@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"mumble.social/mumble/internal/cluster"
+	"mumble.social/mumble/internal/cli/cluster"
 )
 
 const password = "independent-check"

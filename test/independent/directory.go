@@ -13,7 +13,7 @@ import (
 	"github.com/bluesky-social/indigo/atproto/atcrypto"
 	"github.com/bluesky-social/indigo/atproto/atdata"
 
-	"mumble.social/mumble/internal/cluster"
+	"mumble.social/mumble/internal/cli/cluster"
 )
 
 const (

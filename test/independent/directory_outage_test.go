@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"mumble.social/mumble/internal/cluster"
-	"mumble.social/mumble/internal/cluster/clustertest"
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/cli/cluster/clustertest"
 )
 
 // Only the views lose the directory, so the relay keeps delivering valid commits to them.

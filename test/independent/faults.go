@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"mumble.social/mumble/internal/cluster"
+	"mumble.social/mumble/internal/cli/cluster"
 )
 
 // Kinds of faults that an Injector supports.

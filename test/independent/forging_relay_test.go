@@ -24,8 +24,8 @@ import (
 	"github.com/gobwas/ws/wsutil"
 	"github.com/ipfs/go-cid"
 
-	"mumble.social/mumble/internal/cluster"
-	"mumble.social/mumble/internal/cluster/clustertest"
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/cli/cluster/clustertest"
 )
 
 // variantCount is the number of events that a forgingRelay sends for each commit.

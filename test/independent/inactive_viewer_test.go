@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"mumble.social/mumble/internal/cluster"
-	"mumble.social/mumble/internal/cluster/clustertest"
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/cli/cluster/clustertest"
 )
 
 func TestTimelineOfAnInactiveViewerIsRefusedInsteadOfEmpty(t *testing.T) {

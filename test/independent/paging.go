@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"net/url"
 
-	"mumble.social/mumble/internal/cluster"
+	"mumble.social/mumble/internal/cli/cluster"
 )
 
 // The large accounts have lists of several pages. The first follows the others, and has the root

@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"mumble.social/mumble/internal/cluster"
+	"mumble.social/mumble/internal/cli/cluster"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"mumble.social/mumble/internal/cluster"
-	"mumble.social/mumble/internal/cluster/clustertest"
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/cli/cluster/clustertest"
 )
 
 var fetchCounterPattern = regexp.MustCompile(`(?m)^\w+_fetched_repos_total\{kind="(commits|snapshot)"\} (\d+)$`)

@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"mumble.social/mumble/internal/cluster"
-	"mumble.social/mumble/internal/cluster/clustertest"
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/cli/cluster/clustertest"
 )
 
 // newUnreplicatedTopology has two hosts, a single-process view and a partitioned one.

@@ -14,7 +14,7 @@ import (
 	"github.com/gobwas/ws/wsutil"
 	cbg "github.com/whyrusleeping/cbor-gen"
 
-	"mumble.social/mumble/internal/cluster"
+	"mumble.social/mumble/internal/cli/cluster"
 )
 
 // streamIdleTimeout ends a connection whose peer vanished without closing it.

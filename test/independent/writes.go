@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"mumble.social/mumble/internal/cluster"
+	"mumble.social/mumble/internal/cli/cluster"
 )
 
 // Collections, each with a fixed set of keys, so that one page holds any list.

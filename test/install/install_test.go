@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"testing"
 
-	"mumble.social/mumble/internal/cluster"
-	"mumble.social/mumble/internal/daemon/daemontest"
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
 
 func run(t *testing.T, directory string, environment []string, args ...string) string {

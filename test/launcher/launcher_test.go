@@ -17,14 +17,14 @@ import (
 	"syscall"
 	"testing"
 
-	"mumble.social/mumble/internal/cluster"
-	"mumble.social/mumble/internal/cluster/clustertest"
-	"mumble.social/mumble/internal/daemon/daemontest"
-	"mumble.social/mumble/internal/hostapi"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/seed"
-	"mumble.social/mumble/internal/trace"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/cli/cluster/clustertest"
+	"mumble.social/mumble/internal/cli/seed"
+	"mumble.social/mumble/internal/cli/trace"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
 
 // launcher is a running `mumble up`. Its data directory is passed as an environment variable.

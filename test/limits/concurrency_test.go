@@ -9,9 +9,9 @@ import (
 	"net/url"
 	"testing"
 
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/daemon/daemontest"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
 
 // checkConcurrency holds limit requests open, and expects one more to be refused. Once they have

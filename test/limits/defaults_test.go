@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 func TestStandaloneDefaultsAreSafe(t *testing.T) {

@@ -24,10 +24,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"mumble.social/mumble/internal/cluster"
-	"mumble.social/mumble/internal/cluster/clustertest"
-	"mumble.social/mumble/internal/daemon"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/cli/cluster/clustertest"
+	"mumble.social/mumble/internal/platform/daemon"
 )
 
 const (

@@ -9,14 +9,14 @@ import (
 	"slices"
 	"testing"
 
-	"mumble.social/mumble/internal/cluster"
-	"mumble.social/mumble/internal/daemon"
-	"mumble.social/mumble/internal/daemon/daemontest"
-	"mumble.social/mumble/internal/loadgen/population"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/relay"
-	"mumble.social/mumble/internal/synthetic/dataset"
-	"mumble.social/mumble/internal/synthetic/server"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/testing/loadgen/population"
+	"mumble.social/mumble/internal/testing/synthetic/dataset"
+	"mumble.social/mumble/internal/testing/synthetic/server"
 )
 
 // startSyntheticHost runs a host with accountCount accounts, and a directory that has their identities.

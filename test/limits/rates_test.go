@@ -14,8 +14,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
-	"mumble.social/mumble/internal/xrpc"
 )
 
 // checkRate expects the first refusal after count attempts, plus those that the bucket has regained

@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mumble.social/mumble/client"
-	"mumble.social/mumble/internal/daemon/daemontest"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
 
 const (

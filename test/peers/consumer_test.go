@@ -16,9 +16,9 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
 
-	"mumble.social/mumble/internal/firehose"
-	"mumble.social/mumble/internal/netclient"
-	"mumble.social/mumble/internal/stream"
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/sync/stream"
 )
 
 // consumer records what a relay or tap delivers, until the test ends.

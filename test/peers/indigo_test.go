@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"mumble.social/mumble/client"
-	"mumble.social/mumble/internal/cluster"
-	"mumble.social/mumble/internal/daemon/daemontest"
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
 
 // checkLogLacks fails the test if the program has logged one of the texts.

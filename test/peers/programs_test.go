@@ -13,12 +13,12 @@ import (
 	"syscall"
 	"testing"
 
-	"mumble.social/mumble/internal/cluster"
-	"mumble.social/mumble/internal/daemon/daemontest"
-	"mumble.social/mumble/internal/freeport"
-	"mumble.social/mumble/internal/netclient"
-	"mumble.social/mumble/internal/signing"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/freeport"
+	"mumble.social/mumble/internal/platform/netclient"
 )
 
 // program is a peer's process, with a fixed port and a directory of its own.

@@ -17,13 +17,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mumble.social/mumble/client"
-	"mumble.social/mumble/internal/daemon/daemontest"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/migration"
-	"mumble.social/mumble/internal/netclient"
-	"mumble.social/mumble/internal/plc"
-	"mumble.social/mumble/internal/signing"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/cli/migration"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/netclient"
 )
 
 // requestCrawl does what the reference PDS cannot on loopback, where it announces its name without the port.

@@ -23,10 +23,10 @@ import (
 
 	"golang.org/x/sys/cpu"
 
-	"mumble.social/mumble/internal/netclient"
-	"mumble.social/mumble/internal/scrape"
-	"mumble.social/mumble/internal/signing/signingtest"
-	"mumble.social/mumble/internal/stream"
+	"mumble.social/mumble/internal/atproto/signing/signingtest"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/scrape"
+	"mumble.social/mumble/internal/sync/stream"
 )
 
 var (

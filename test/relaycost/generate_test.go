@@ -12,15 +12,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/eventlog"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/mst"
-	"mumble.social/mumble/internal/netclient"
-	"mumble.social/mumble/internal/plc"
-	"mumble.social/mumble/internal/repo"
-	"mumble.social/mumble/internal/repo/repotest"
-	"mumble.social/mumble/internal/signing"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/mst"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/repo/repotest"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/storage/eventlog"
 )
 
 const (

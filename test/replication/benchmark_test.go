@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"mumble.social/mumble/internal/cluster"
+	"mumble.social/mumble/internal/cli/cluster"
 	"mumble.social/mumble/internal/host/hosttest"
 )
 

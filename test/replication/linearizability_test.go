@@ -18,14 +18,14 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/cluster"
-	"mumble.social/mumble/internal/daemon/daemontest"
-	"mumble.social/mumble/internal/dagcbor"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/cli/cluster"
 	"mumble.social/mumble/internal/host/hosttest"
-	"mumble.social/mumble/internal/plc"
-	"mumble.social/mumble/internal/signing"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
 
 var faultRounds = flag.Int("fault-rounds", 1, "how often each kind of fault is injected")

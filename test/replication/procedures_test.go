@@ -9,13 +9,13 @@ import (
 	"syscall"
 	"testing"
 
-	"mumble.social/mumble/internal/cluster"
-	"mumble.social/mumble/internal/cluster/clustertest"
-	"mumble.social/mumble/internal/daemon"
-	"mumble.social/mumble/internal/daemon/daemontest"
-	"mumble.social/mumble/internal/freeport"
-	"mumble.social/mumble/internal/identity/identitytest"
-	"mumble.social/mumble/internal/replication"
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/cli/cluster/clustertest"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/freeport"
+	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/sync/identity/identitytest"
 )
 
 // deployment is a host whose members are started by hand, with the commands of the documentation.

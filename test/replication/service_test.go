@@ -12,12 +12,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"mumble.social/mumble/internal/cluster"
-	"mumble.social/mumble/internal/cluster/clustertest"
-	"mumble.social/mumble/internal/daemon/daemontest"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/cli/cluster/clustertest"
 	"mumble.social/mumble/internal/host/hosttest"
-	"mumble.social/mumble/internal/netclient"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/netclient"
 )
 
 func requireNoError(t testing.TB, err error) {

@@ -4,9 +4,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"mumble.social/mumble/internal/cluster"
-	"mumble.social/mumble/internal/cluster/clustertest"
-	"mumble.social/mumble/internal/synthetic"
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/cli/cluster/clustertest"
+	"mumble.social/mumble/internal/testing/synthetic"
 )
 
 func TestSyntheticWorkload(t *testing.T) {

@@ -14,13 +14,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"mumble.social/mumble/internal/checker"
-	"mumble.social/mumble/internal/cluster"
-	"mumble.social/mumble/internal/cluster/clustertest"
-	"mumble.social/mumble/internal/loadgen"
-	"mumble.social/mumble/internal/loadgen/population"
-	"mumble.social/mumble/internal/loadgen/report"
-	"mumble.social/mumble/internal/loadgen/workload"
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/cli/cluster/clustertest"
+	"mumble.social/mumble/internal/testing/checker"
+	"mumble.social/mumble/internal/testing/loadgen"
+	"mumble.social/mumble/internal/testing/loadgen/population"
+	"mumble.social/mumble/internal/testing/loadgen/report"
+	"mumble.social/mumble/internal/testing/loadgen/workload"
 )
 
 const workloadDirectory = "../../workloads"

@@ -7,11 +7,11 @@ import (
 	"strconv"
 	"strings"
 
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/hostapi"
-	"mumble.social/mumble/internal/xrpc"
 )
 
 // MaxInviteUses is the number of signups that one invite code can allow.

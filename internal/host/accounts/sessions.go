@@ -6,12 +6,12 @@ import (
 	"slices"
 	"strings"
 
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/xrpc"
 )
 
 var errWrongPassword = xrpc.NewError(http.StatusUnauthorized, "AuthenticationRequired", "Invalid identifier or password")

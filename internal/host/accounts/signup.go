@@ -7,17 +7,17 @@ import (
 	"strconv"
 	"strings"
 
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/servicetoken"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/identity"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/plc"
-	"mumble.social/mumble/internal/ratelimit"
-	"mumble.social/mumble/internal/servicetoken"
-	"mumble.social/mumble/internal/signing"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/platform/ratelimit"
+	"mumble.social/mumble/internal/sync/identity"
 )
 
 const maxEmailBytes = 254

@@ -11,9 +11,9 @@ import (
 	"strings"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/xrpc"
 )
 
 // Limits of sessions.

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"sync"
 
-	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/atproto/ids"
 )
 
 // tokenHeader is the one JWT header that the host issues and accepts, so a token cannot select its algorithm.

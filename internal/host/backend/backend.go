@@ -12,16 +12,16 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/semaphore"
 
-	"mumble.social/mumble/internal/daemon"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/password"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/identity"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/plc"
-	"mumble.social/mumble/internal/ratelimit"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/ratelimit"
+	"mumble.social/mumble/internal/sync/identity"
 )
 
 const (

@@ -5,10 +5,10 @@ import (
 	"net/http"
 	"strings"
 
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/identity"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/sync/identity"
 )
 
 // ReserveHandle normalizes a handle and checks that owner may have it. owner is the zero Identity

@@ -3,7 +3,7 @@ package backend
 import (
 	"time"
 
-	"mumble.social/mumble/internal/ratelimit"
+	"mumble.social/mumble/internal/platform/ratelimit"
 )
 
 // Limits holds the limiters of a host. The zero value allows everything.

@@ -11,8 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"mumble.social/mumble/internal/pipetest"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/pipetest"
 )
 
 // chunkCount pauses of about a minute make a transfer outlast the server's ReadTimeout.

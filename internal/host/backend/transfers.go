@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"time"
 
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 // StallTimeout ends a transfer whose peer makes no progress, because it holds a snapshot or staged rows.

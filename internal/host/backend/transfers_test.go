@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"testing"
 
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 func TestLimitConcurrencyRefusesAboveTheLimit(t *testing.T) {

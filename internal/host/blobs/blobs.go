@@ -16,12 +16,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/store"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/storage/store"
 )
 
 // Limits of blobs.

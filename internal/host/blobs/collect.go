@@ -4,12 +4,12 @@ import (
 	"context"
 	"time"
 
-	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/store"
+	"mumble.social/mumble/internal/storage/store"
 )
 
 // GracePeriod is how long after its upload a blob is kept without a record that refers to it.

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"time"
 
-	"mumble.social/mumble/internal/firehose"
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/mst"
+	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/mst"
-	"mumble.social/mumble/internal/repo"
 )
 
 // maxImportedRevisionLead is how far a revision from another host may be ahead of this host's

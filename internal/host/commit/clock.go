@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/atproto/ids"
 )
 
 // MaxClockLead is how far the wall clock may run ahead of the reference before it is ignored.

@@ -5,10 +5,10 @@ import (
 	"context"
 	"sync"
 
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/xrpc"
 )
 
 const (

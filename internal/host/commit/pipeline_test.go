@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 func TestPipelineCacheBoundsWritesAndMemory(t *testing.T) {

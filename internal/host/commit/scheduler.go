@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 // The Go scheduler runs requests in the order of their arrival, so a saturated host would delay every account alike.

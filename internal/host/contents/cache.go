@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/mst"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/mst"
 )
 
 // nodeCache maps CIDs to blocks. The blocks share one buffer and the index has no pointers, so the

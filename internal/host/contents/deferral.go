@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"slices"
 
-	"mumble.social/mumble/internal/car"
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/dagcbor"
+	"mumble.social/mumble/internal/atproto/car"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/mst"
+	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/mst"
-	"mumble.social/mumble/internal/repo"
 )
 
 // A change of a key below minStoredHeight, as 15 of 16 are, leaves every stored node with the same entries, and changes

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"io"
 
-	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/mst"
+	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/mst"
-	"mumble.social/mumble/internal/repo"
 )
 
 // newRecordSource returns a source that is fastest for paths in ascending order.

@@ -6,10 +6,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/mst"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/mst"
-	"mumble.social/mumble/internal/store"
+	"mumble.social/mumble/internal/storage/store"
 )
 
 // Reader reads the rows of repositories. It opens its iterators on first use and reuses them,

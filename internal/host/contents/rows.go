@@ -13,13 +13,13 @@ import (
 	"fmt"
 	"slices"
 
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/dagcbor"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/mst"
+	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/host/schema"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/mst"
-	"mumble.social/mumble/internal/repo"
-	"mumble.social/mumble/internal/store"
+	"mumble.social/mumble/internal/storage/store"
 )
 
 // minStoredHeight makes a recomputed subtree cover 16 records on average. It is part of the storage format.

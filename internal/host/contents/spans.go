@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/atproto/cid"
 )
 
 // span locates a block, which could grow up to limit.

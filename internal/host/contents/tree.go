@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"iter"
 
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/dagcbor"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/mst"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/mst"
 )
 
 // maxRebuiltRecords is the size up to which one scan of a repository costs less than a seek for each layer.

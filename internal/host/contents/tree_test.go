@@ -12,12 +12,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/dagcbor"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/repo"
-	"mumble.social/mumble/internal/signing"
-	"mumble.social/mumble/internal/store"
+	"mumble.social/mumble/internal/storage/store"
 )
 
 // The store lags the tree by a random number of commits, as it does when writes are pipelined.

@@ -7,14 +7,14 @@ import (
 	"testing"
 	"time"
 
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/daemon"
-	"mumble.social/mumble/internal/daemon/daemontest"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host"
-	"mumble.social/mumble/internal/hostapi"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/netclient"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/netclient"
 )
 
 // Host is a host with open signup and no rate limits.

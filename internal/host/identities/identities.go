@@ -6,11 +6,11 @@ package identities
 import (
 	"net/http"
 
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/hostapi"
-	"mumble.social/mumble/internal/identity"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/sync/identity"
 )
 
 // Service serves the identity methods and follows the directory.

@@ -8,14 +8,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/blobs"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/host/transfer"
-	"mumble.social/mumble/internal/plc"
-	"mumble.social/mumble/internal/signing"
-	"mumble.social/mumble/internal/xrpc"
 )
 
 // selectOfferedKey returns the signing key that the account's next operation should name.

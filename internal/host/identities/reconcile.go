@@ -6,15 +6,15 @@ import (
 	"net/http"
 	"slices"
 
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/hostapi"
-	"mumble.social/mumble/internal/identity"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/netclient"
-	"mumble.social/mumble/internal/plc"
-	"mumble.social/mumble/internal/signing"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/sync/identity"
 )
 
 // findNamedKey returns the account's key that the identity names together with this host, or the undefined key.

@@ -9,11 +9,11 @@ import (
 	"strings"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/ratelimit"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/platform/ratelimit"
 )
 
 var directoryCursorKey = state.MetadataKey("directory-cursor")

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/crypto/argon2"
 
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 // Length limits of a new password, in bytes.

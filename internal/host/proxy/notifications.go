@@ -4,11 +4,11 @@ import (
 	"net/http"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/xrpc"
 )
 
 // A view stores nothing private, so the host keeps the read state of notifications and passes it along.

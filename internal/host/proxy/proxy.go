@@ -15,12 +15,12 @@ import (
 	"github.com/bluesky-social/indigo/atproto/syntax"
 	"github.com/maypok86/otter/v2"
 
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/servicetoken"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/netclient"
-	"mumble.social/mumble/internal/servicetoken"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/platform/netclient"
 )
 
 // Limits of proxied requests.

@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/xrpc"
 )
 
 func TestLargeBodiesShareABudget(t *testing.T) {

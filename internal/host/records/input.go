@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"net/http"
 
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/dagcbor"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/schema"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/identity"
-	"mumble.social/mumble/internal/repo"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/sync/identity"
 )
 
 // writeInput is the input of a write method, or one item of applyWrites. The whole request is

@@ -12,14 +12,14 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/semaphore"
 
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/dagcbor"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/store"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/storage/store"
 )
 
 // Limits of reads.

@@ -5,16 +5,16 @@ import (
 	"net/http"
 	"sync"
 
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/dagcbor"
-	"mumble.social/mumble/internal/firehose"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/blobs"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/schema"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/hostapi"
-	"mumble.social/mumble/internal/repo"
-	"mumble.social/mumble/internal/xrpc"
 )
 
 // batch is the commit that one request asks for.

@@ -17,10 +17,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
-	"mumble.social/mumble/internal/netclient"
-	"mumble.social/mumble/internal/stream"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/sync/stream"
 )
 
 // MethodListSubscribers is the administration query that returns a Report.

@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"strconv"
 
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/hostapi"
 )
 
 // getUnconfirmedKey returns the key that is present while a relay has not been compared with this disk

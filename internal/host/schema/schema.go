@@ -7,9 +7,9 @@ import (
 	"bytes"
 	"fmt"
 
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/dagcbor"
-	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/ids"
 )
 
 type recordSchema struct {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
 
-	"mumble.social/mumble/internal/dagcbor"
+	"mumble.social/mumble/internal/atproto/dagcbor"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sort"
 
-	"mumble.social/mumble/internal/hostapi"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 // maxScannedChanges bounds the time for which one page of a filtered listing holds the lock.

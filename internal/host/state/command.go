@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"fmt"
 
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/dagcbor"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/store"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/storage/store"
 )
 
 // Command is a conditional, atomic change of the host's state. The leader computes it, including

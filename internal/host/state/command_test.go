@@ -5,9 +5,9 @@ import (
 	"reflect"
 	"testing"
 
-	"mumble.social/mumble/internal/mst"
-	"mumble.social/mumble/internal/repo"
-	"mumble.social/mumble/internal/signing"
+	"mumble.social/mumble/internal/atproto/mst"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/signing"
 )
 
 func newTestCommand(t testing.TB) *Command {

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"slices"
 
-	"mumble.social/mumble/internal/dagcbor"
-	"mumble.social/mumble/internal/eventlog"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/store"
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/storage/eventlog"
+	"mumble.social/mumble/internal/storage/store"
 )
 
 // Errors of FindCommits.

@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"mumble.social/mumble/internal/store"
+	"mumble.social/mumble/internal/storage/store"
 )
 
 // The first tables have no filter. Later ones hide rows with point and range deletions.

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
 )
 
 // The first byte of a key selects its table.

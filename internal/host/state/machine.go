@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/dagcbor"
-	"mumble.social/mumble/internal/firehose"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/replication"
-	"mumble.social/mumble/internal/store"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/storage/store"
 )
 
 // machine applies commands. Its own fields belong to the goroutine that calls Apply.

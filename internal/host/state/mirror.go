@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"sync"
 
-	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/atproto/ids"
 )
 
 // mirror holds the account and head rows of every account in memory. It keeps them encoded, under a

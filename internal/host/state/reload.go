@@ -8,10 +8,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"mumble.social/mumble/internal/dagcbor"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/parallel"
-	"mumble.social/mumble/internal/store"
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/parallel"
+	"mumble.social/mumble/internal/storage/store"
 )
 
 // rangeBounds divide all DIDs into ranges that are loaded concurrently. Those of did:plc are uniform in base 32.

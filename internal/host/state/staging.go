@@ -4,7 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 
-	"mumble.social/mumble/internal/store"
+	"mumble.social/mumble/internal/storage/store"
 )
 
 var present = []byte{1}

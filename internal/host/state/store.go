@@ -15,12 +15,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"mumble.social/mumble/internal/daemon"
-	"mumble.social/mumble/internal/identity"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/replication"
-	"mumble.social/mumble/internal/store"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/sync/identity"
 )
 
 // ErrConflict is the result of a command whose conditions did not hold. It changed nothing.

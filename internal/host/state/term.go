@@ -8,9 +8,9 @@ import (
 	"net/http"
 	"time"
 
-	"mumble.social/mumble/internal/replication"
-	"mumble.social/mumble/internal/signing"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/storage/replication"
 )
 
 // startTimeout is how long a request waits for this member to start serving.

@@ -13,16 +13,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"mumble.social/mumble/internal/car"
-	"mumble.social/mumble/internal/cid"
+	"mumble.social/mumble/internal/atproto/car"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/mst"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/records"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/hostapi"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/mst"
-	"mumble.social/mumble/internal/xrpc"
 )
 
 // Limits of the standard methods.

@@ -9,14 +9,14 @@ import (
 	"net/http"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/hostapi"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/repo"
-	"mumble.social/mumble/internal/signing"
-	"mumble.social/mumble/internal/xrpc"
 )
 
 const (

@@ -16,16 +16,16 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
 
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/daemon"
-	"mumble.social/mumble/internal/daemon/daemontest"
-	"mumble.social/mumble/internal/dagcbor"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/indexer"
-	"mumble.social/mumble/internal/indexer/indexertest"
-	"mumble.social/mumble/internal/indexer/scan"
-	"mumble.social/mumble/internal/viewstate"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/view/indexer"
+	"mumble.social/mumble/internal/view/indexer/indexertest"
+	"mumble.social/mumble/internal/view/indexer/scan"
+	"mumble.social/mumble/internal/view/viewstate"
 )
 
 // idleService is the node that serves the stream, apart from the indexers.

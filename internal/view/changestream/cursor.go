@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/indexer/scan"
-	"mumble.social/mumble/internal/indexer/wire"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/view/indexer/scan"
+	"mumble.social/mumble/internal/view/indexer/wire"
 )
 
 // cursorSet is the progress of a subscription in each partition that it has read.

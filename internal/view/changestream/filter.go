@@ -11,8 +11,8 @@ import (
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
 
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/xrpc"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 // Limits on the parameters of one subscription.

@@ -6,10 +6,10 @@ import (
 
 	"github.com/gobwas/ws"
 
-	"mumble.social/mumble/internal/cid"
-	"mumble.social/mumble/internal/dagcbor"
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/viewstate"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/viewstate"
 )
 
 // The values of a message's $type. The lexicon describes each.

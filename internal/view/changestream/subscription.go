@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"mumble.social/mumble/internal/ids"
-	"mumble.social/mumble/internal/indexer/scan"
-	"mumble.social/mumble/internal/viewstate"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/indexer/scan"
+	"mumble.social/mumble/internal/view/viewstate"
 )
 
 const (

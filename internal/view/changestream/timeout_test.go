@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"mumble.social/mumble/internal/ids"
+	"mumble.social/mumble/internal/atproto/ids"
 )
 
 func TestSendStallTimeout(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 	"strings"
 	"time"
 
-	"mumble.social/mumble/internal/cluster"
+	"mumble.social/mumble/internal/cli/cluster"
 	"mumble.social/mumble/test/independent"
 )
 

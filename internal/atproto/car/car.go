@@ -1,0 +1,219 @@
+// Package car reads and writes CAR v1 archives. Every block that it returns has been checked against its CID.
+// The package has no shared state; a Reader or Writer belongs to one goroutine.
+package car
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/cid/sha256lanes"
+	"mumble.social/mumble/internal/atproto/dagcbor"
+)
+
+// MaxBlockSize is the length of the largest block that is read, in bytes.
+const MaxBlockSize = 2_000_000
+
+var (
+	// ErrMalformed reports a framing error, an unsupported CID or an oversized block.
+	ErrMalformed = errors.New("malformed CAR")
+	// ErrTruncated reports an archive that ends inside the header or a block.
+	ErrTruncated = errors.New("truncated CAR")
+	// ErrHashMismatch reports a block that does not hash to its CID.
+	ErrHashMismatch = errors.New("block does not match its CID")
+)
+
+// The header is the map {"roots": [...], "version": 1}.
+const (
+	headerPrefix = "\xa2\x65roots"
+	headerSuffix = "\x67version\x01"
+	headerLength = len(headerPrefix) + 1 + dagcbor.LinkSize + len(headerSuffix)
+)
+
+// Block is a block and its CID.
+type Block struct {
+	CID  cid.CID
+	Data []byte
+}
+
+// Compare orders blocks by CID.
+func (b Block) Compare(other Block) int { return b.CID.Compare(other.CID) }
+
+// AppendHeader appends the header of an archive with one root, which must be defined.
+func AppendHeader(dst []byte, root cid.CID) []byte {
+	dst = append(binary.AppendUvarint(dst, uint64(headerLength)), headerPrefix...)
+	return append(dagcbor.AppendLink(dagcbor.AppendArrayHeader(dst, 1), root), headerSuffix...)
+}
+
+// AppendBlock appends one block to an archive.
+func AppendBlock(dst []byte, id cid.CID, data []byte) []byte {
+	return append(appendBlockPrefix(dst, id, len(data)), data...)
+}
+
+func appendBlockPrefix(dst []byte, id cid.CID, length int) []byte {
+	return id.Append(binary.AppendUvarint(dst, uint64(cid.Size+length)))
+}
+
+// Encode returns an archive of blocks.
+func Encode(root cid.CID, blocks ...Block) []byte {
+	return EncodeAndAlias(nil, root, slices.Clone(blocks))
+}
+
+// EncodeAndAlias returns an archive of blocks, in buffer if it fits, and points each block's Data into the archive.
+func EncodeAndAlias(buffer []byte, root cid.CID, blocks []Block) []byte {
+	capacity := 1 + headerLength
+	for _, block := range blocks {
+		capacity += maxLengthPrefix + cid.Size + len(block.Data)
+	}
+	archive := AppendHeader(slices.Grow(buffer[:0], capacity), root)
+	for index, block := range blocks {
+		archive = AppendBlock(archive, block.CID, block.Data)
+		blocks[index].Data = slices.Clip(archive[len(archive)-len(block.Data):])
+	}
+	return archive
+}
+
+// Parse returns the first root of an in-memory archive and appends its blocks, which alias archive, to dst.
+func Parse(dst []Block, archive []byte) (root cid.CID, blocks []Block, err error) {
+	parsed := [1]Archive{{Data: archive}}
+	ParseAll(parsed[:])
+	return parsed[0].Root, append(dst, parsed[0].Blocks...), parsed[0].Err
+}
+
+// Archive is an in-memory archive, and the result of parsing it.
+type Archive struct {
+	Data []byte // The input.
+
+	Root   cid.CID // The first root.
+	Blocks []Block // They alias Data. The slice's memory is reused.
+	Err    error   // If it is set, Root is undefined and Blocks is empty.
+}
+
+// ParseAll parses each archive, independently of the others. Their blocks are hashed together, which is faster.
+func ParseAll(archives []Archive) {
+	batch := sha256lanes.AcquireBatch()
+	defer batch.Release()
+	for index := range archives {
+		archive := &archives[index]
+		archive.Err = archive.splitBlocks()
+		for _, block := range archive.Blocks {
+			batch.Add(block.Data)
+		}
+	}
+	digests := batch.Sum()
+	for index := range archives {
+		archive := &archives[index]
+		// A block before a framing error is the earlier fault.
+		archive.Err = cmp.Or(compareDigests(archive.Blocks, digests), archive.Err)
+		if digests = digests[len(archive.Blocks):]; archive.Err != nil {
+			clear(archive.Blocks)
+			archive.Root, archive.Blocks = cid.CID{}, archive.Blocks[:0]
+		}
+	}
+}
+
+// splitBlocks sets Root, and Blocks to the unchecked blocks before the first error.
+func (a *Archive) splitBlocks() error {
+	a.Blocks = a.Blocks[:0]
+	section, rest, err := cutSection(a.Data)
+	if err != nil {
+		return err
+	}
+	if a.Root, err = parseHeader(section); err != nil {
+		return err
+	}
+	for len(rest) > 0 {
+		if section, rest, err = cutSection(rest); err != nil {
+			return err
+		}
+		block, err := splitBlock(section)
+		if err != nil {
+			return err
+		}
+		a.Blocks = append(a.Blocks, block)
+	}
+	return nil
+}
+
+// compareDigests checks each of blocks against the digest of its data, at the same index.
+func compareDigests(blocks []Block, digests []sha256lanes.Digest) error {
+	for index := range blocks {
+		if id := &blocks[index].CID; id.Digest() != digests[index] {
+			return newHashMismatchError(*id)
+		}
+	}
+	return nil
+}
+
+func newHashMismatchError(id cid.CID) error { return fmt.Errorf("%w: %s", ErrHashMismatch, id) }
+
+// maxLengthPrefix is the length of the varint of the largest section.
+const maxLengthPrefix = 3
+
+// parseSectionLength decodes the minimal varint at the start of data.
+func parseSectionLength(data []byte) (length, prefixLength int, err error) {
+	value, width := binary.Uvarint(data[:min(len(data), maxLengthPrefix)])
+	switch {
+	case width == 0 && len(data) < maxLengthPrefix:
+		return 0, 0, fmt.Errorf("%w: incomplete section length", ErrTruncated)
+	case width == 0 || value > cid.Size+MaxBlockSize:
+		return 0, 0, fmt.Errorf("%w: a block exceeds %d bytes", ErrMalformed, MaxBlockSize)
+	case data[width-1] == 0:
+		return 0, 0, fmt.Errorf("%w: section length %d is zero or not minimally encoded", ErrMalformed, value)
+	}
+	return int(value), width, nil
+}
+
+func cutSection(data []byte) (section, rest []byte, err error) {
+	length, prefixLength, err := parseSectionLength(data)
+	if err != nil {
+		return nil, nil, err
+	}
+	data = data[prefixLength:]
+	if length > len(data) {
+		return nil, nil, fmt.Errorf("%w: a section of %d bytes has only %d", ErrTruncated, length, len(data))
+	}
+	return data[:length:length], data[length:], nil
+}
+
+func parseHeader(section []byte) (cid.CID, error) {
+	if usual := dagcbor.NewReader(section); usual.Consume(headerPrefix + "\x81") { // One root and no other field.
+		if root := usual.ReadLink(); usual.Consume(headerSuffix) && usual.Finish() == nil {
+			return root, nil
+		}
+	}
+	if err := dagcbor.Validate(section); err != nil {
+		return cid.CID{}, fmt.Errorf("%w: header: %w", ErrMalformed, err)
+	}
+	header := dagcbor.Value(section)
+	if version := header.Get("version").Int(); version != 1 {
+		return cid.CID{}, fmt.Errorf("%w: version is %d, expected 1", ErrMalformed, version)
+	}
+	roots := dagcbor.NewReader(header.Get("roots"))
+	roots.ReadArrayHeader()
+	root := roots.ReadLink()
+	if err := roots.Err(); err != nil {
+		return cid.CID{}, fmt.Errorf("%w: first root: %w", ErrMalformed, err)
+	}
+	return root, nil
+}
+
+// splitBlock does not check the block against its CID.
+func splitBlock(section []byte) (Block, error) {
+	id, err := cid.FromBytes(section[:min(len(section), cid.Size)])
+	if err != nil {
+		return Block{}, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return Block{CID: id, Data: section[cid.Size:]}, nil
+}
+
+func parseBlock(section []byte) (Block, error) {
+	block, err := splitBlock(section)
+	if err == nil && !block.CID.Matches(block.Data) {
+		return Block{}, newHashMismatchError(block.CID)
+	}
+	return block, err
+}

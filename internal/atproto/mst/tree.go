@@ -1,0 +1,321 @@
+package mst
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"mumble.social/mumble/internal/atproto/car"
+	"mumble.social/mumble/internal/atproto/cid"
+)
+
+// Tree reads and edits a stored tree, loading nodes on demand. It never modifies its source, so discarding a Tree
+// discards its edits. It keeps every node that it loads until Reset; use Walk to read a whole tree.
+// After an error from Put, Delete or Root, only Reset may be called.
+//
+// Invariant: an unloaded link has the same neighboring keys as in the stored tree, because Put and Delete load every
+// node that borders their key. A node is therefore checked against its original position whenever it is loaded.
+type Tree struct {
+	// TrustSource skips hashing each loaded key to check its height. Set it only for nodes that this package wrote
+	// or has checked. Reset keeps it.
+	TrustSource bool
+
+	source   BlockSource
+	root     link
+	storage  arena
+	encoded  []byte      // Blocks of the nodes in added.
+	added    []car.Block // Every node encoded since Reset.
+	replaced []cid.CID   // Every clean node that became dirty or was dropped since Reset.
+	// unchecked has the nodes that the current call has loaded. Their keys are hashed together, by finishLoading,
+	// before any of them is edited and before any result is returned.
+	unchecked []*node
+	// heightError says that a loaded node is malformed. The node stays in the tree, so every later call fails too.
+	heightError error
+}
+
+// NewTree returns the tree at root. An undefined root starts a new tree, whose first Changes include its root.
+func NewTree(source BlockSource, root cid.CID) *Tree {
+	tree := &Tree{}
+	tree.Reset(source, root)
+	return tree
+}
+
+// Reset is NewTree with reused memory. It invalidates every slice that the tree has returned.
+func (t *Tree) Reset(source BlockSource, root cid.CID) {
+	t.storage.reset()
+	t.source, t.root, t.heightError = source, link{id: root}, nil
+	t.encoded, t.added, t.replaced = t.encoded[:0], t.added[:0], t.replaced[:0]
+	if !root.Defined() {
+		t.root.node = t.storage.newNode(0, 0)
+	}
+}
+
+// load returns the node behind a link that is not absent. The caller must call finishLoading.
+func (t *Tree) load(l *link, at position) (_ *node, err error) {
+	if l.node != nil {
+		return l.node, nil
+	}
+	if l.node, err = loadNode(t.source, l.id, at, &t.storage); err == nil && !t.TrustSource {
+		t.unchecked = append(t.unchecked, l.node)
+	}
+	return l.node, err
+}
+
+// finishLoading checks the heights of the keys in the nodes just loaded. If they are right it returns loadError, so a
+// malformed node takes precedence over a missing one below it.
+func (t *Tree) finishLoading(loadError error) error {
+	if len(t.unchecked) > 0 && t.heightError == nil {
+		t.heightError = checkHeights(t.unchecked...)
+	}
+	t.unchecked = t.unchecked[:0]
+	return cmp.Or(t.heightError, loadError)
+}
+
+func (t *Tree) markDirty(l *link) {
+	if l.id.Defined() {
+		t.replaced = append(t.replaced, l.id)
+		l.id = cid.CID{}
+	}
+}
+
+// Get returns the value of key, or the undefined CID if key is absent.
+func (t *Tree) Get(key string) (cid.CID, error) {
+	value, err := t.findValue(t.storage.copyKey(key))
+	if err := t.finishLoading(err); err != nil {
+		return cid.CID{}, err
+	}
+	return value, nil
+}
+
+func (t *Tree) findValue(key []byte) (cid.CID, error) {
+	for current, at := &t.root, rootPosition; !current.isAbsent(); {
+		n, err := t.load(current, at)
+		if err != nil {
+			return cid.CID{}, err
+		}
+		index, found := n.findKey(key)
+		if found {
+			return n.entries[index].value, nil
+		}
+		current, at = n.getChild(index), n.getChildPosition(index, at)
+	}
+	return cid.CID{}, nil
+}
+
+// Put sets the value of key. It returns the previous value, or the undefined CID if key was absent.
+func (t *Tree) Put(key string, value cid.CID) (previous cid.CID, err error) {
+	if err := checkKeyLength(len(key)); err != nil {
+		return cid.CID{}, err
+	}
+	if !value.Defined() {
+		return cid.CID{}, fmt.Errorf("%w: the value of key %.80q is undefined", ErrMalformed, key)
+	}
+	// Get loads every node that the insertion changes or splits.
+	if previous, err = t.Get(key); err != nil || previous == value {
+		return previous, err
+	}
+	keyBytes := t.storage.copyKey(key)
+	height := KeyHeight(keyBytes)
+	t.raiseRoot(height)
+	current := &t.root
+	for current.node.height > height {
+		t.markDirty(current)
+		n := current.node
+		index, _ := n.findKey(keyBytes)
+		if current = n.getChild(index); current.isAbsent() {
+			current.node = t.storage.newNode(n.height-1, 0)
+		}
+	}
+	t.markDirty(current)
+	n := current.node
+	index, found := n.findKey(keyBytes)
+	if found {
+		n.entries[index].value = value
+		return previous, nil
+	}
+	right := t.split(n.getChild(index), keyBytes)
+	n.entries = slices.Insert(n.entries, index, entry{key: keyBytes, value: value, right: right})
+	return previous, nil
+}
+
+// raiseRoot adds nodes without entries above the loaded root until it has at least the height.
+func (t *Tree) raiseRoot(height int) {
+	if root := t.root.node; root.isEmpty() {
+		root.height = height
+	}
+	for t.root.node.height < height {
+		parent := t.storage.newNode(t.root.node.height+1, 0)
+		parent.left = t.root
+		t.root = link{node: parent}
+	}
+}
+
+// split leaves the keys below key in subtree and returns the subtree of those above. The search path must be loaded.
+func (t *Tree) split(subtree *link, key []byte) link {
+	if subtree.isAbsent() {
+		return link{}
+	}
+	n := subtree.node
+	index, _ := n.findKey(key)
+	upperChild := t.split(n.getChild(index), key)
+	if index == len(n.entries) && upperChild.isAbsent() {
+		return link{}
+	}
+	t.markDirty(subtree)
+	upper := t.storage.newNode(n.height, len(n.entries)-index)
+	upper.left = upperChild
+	copy(upper.entries, n.entries[index:])
+	if n.entries = n.entries[:index]; n.isEmpty() {
+		*subtree = link{}
+	}
+	return link{node: upper}
+}
+
+// Delete removes key. It returns the previous value, or the undefined CID if key was absent.
+func (t *Tree) Delete(key string) (previous cid.CID, err error) {
+	keyBytes := t.storage.copyKey(key)
+	// Both subtrees beside the key are loaded even if one is absent: otherwise a tree with keys on the wrong side
+	// of the deleted key would become a canonical one, and pass as the result of inserting that key.
+	if err := t.finishLoading(t.visitNeighbors(&t.root, rootPosition, keyBytes, func(*link) {})); err != nil {
+		return cid.CID{}, err
+	}
+	return t.remove(&t.root, keyBytes), nil
+}
+
+func (t *Tree) remove(subtree *link, key []byte) (previous cid.CID) {
+	if subtree.isAbsent() {
+		return cid.CID{}
+	}
+	n := subtree.node
+	index, found := n.findKey(key)
+	if found {
+		previous = n.entries[index].value
+		t.merge(n.getChild(index), n.entries[index].right)
+		n.entries = slices.Delete(n.entries, index, index+1)
+	} else if previous = t.remove(n.getChild(index), key); !previous.Defined() {
+		return previous
+	}
+	t.markDirty(subtree)
+	if n.isEmpty() && subtree != &t.root {
+		*subtree = link{}
+	}
+	return previous
+}
+
+// merge appends the adjacent subtree upper to lower. The nodes along their border must be loaded.
+func (t *Tree) merge(lower *link, upper link) {
+	switch {
+	case upper.isAbsent():
+	case lower.isAbsent():
+		*lower = upper
+	default:
+		t.markDirty(lower)
+		t.markDirty(&upper)
+		n := lower.node
+		t.merge(n.getChild(len(n.entries)), upper.node.left)
+		n.entries = append(n.entries, upper.node.entries...)
+	}
+}
+
+// visitNeighbors loads and visits, parents first, the nodes on the paths to key and to the keys on both sides of it.
+func (t *Tree) visitNeighbors(current *link, at position, key []byte, visit func(*link)) error {
+	for !current.isAbsent() {
+		n, err := t.load(current, at)
+		if err != nil {
+			return err
+		}
+		visit(current)
+		index, found := n.findKey(key)
+		if found {
+			if err := t.visitNeighbors(n.getChild(index), n.getChildPosition(index, at), key, visit); err != nil {
+				return err
+			}
+			index++
+		}
+		current, at = n.getChild(index), n.getChildPosition(index, at)
+	}
+	return nil
+}
+
+// Root encodes the edited nodes and returns the root CID. It fails with ErrTooWide if the edits made a node too wide.
+func (t *Tree) Root() (cid.CID, error) {
+	for n := t.root.node; n != nil && len(n.entries) == 0 && !n.left.isAbsent(); n = t.root.node {
+		_, err := t.load(&n.left, position{height: n.height - 1})
+		if err := t.finishLoading(err); err != nil {
+			return cid.CID{}, err
+		}
+		t.markDirty(&t.root)
+		t.root = n.left
+	}
+	err := t.encode(&t.root)
+	return t.root.id, err
+}
+
+func (t *Tree) encode(l *link) error {
+	if !l.isDirty() {
+		return nil
+	}
+	n := l.node
+	if len(n.entries) > MaxNodeEntries {
+		return ErrTooWide
+	}
+	for index := range len(n.entries) + 1 {
+		if child := n.getChild(index); child.node != nil {
+			if err := t.encode(child); err != nil {
+				return err
+			}
+		}
+	}
+	t.markClean(l, cid.SumCBOR(t.encodeBlock(n)))
+	return nil
+}
+
+// encodeBlock sets and returns the block of a dirty node whose children are clean.
+func (t *Tree) encodeBlock(n *node) []byte {
+	start := len(t.encoded)
+	t.encoded = n.appendEncoding(t.encoded)
+	n.block, n.inProof = t.encoded[start:len(t.encoded):len(t.encoded)], false
+	return n.block
+}
+
+// markClean takes the CID of the block that encodeBlock returned for the link's node.
+func (t *Tree) markClean(l *link, id cid.CID) {
+	l.id = id
+	t.added = append(t.added, car.Block{CID: id, Data: l.node.block})
+}
+
+// Changes returns the difference between the tree at Reset and the tree now. Call it directly after Root.
+// Both lists are sorted by CID, and valid until the next edit or Reset.
+func (t *Tree) Changes() Changes {
+	// A node that was replaced and then encoded again, or the reverse, appears in both lists and cancels out.
+	slices.SortFunc(t.replaced, cid.CID.Compare)
+	slices.SortFunc(t.added, car.Block.Compare)
+	added, removed, pending := t.added[:0], t.replaced[:0], t.replaced
+	for _, block := range t.added {
+		for len(pending) > 0 && pending[0].Compare(block.CID) < 0 {
+			removed, pending = append(removed, pending[0]), pending[1:]
+		}
+		if len(pending) > 0 && pending[0] == block.CID {
+			pending = pending[1:]
+		} else {
+			added = append(added, block)
+		}
+	}
+	t.added, t.replaced = added, append(removed, pending...)
+	return Changes{Added: t.added, Removed: t.replaced}
+}
+
+// AppendProof appends the covering proof of key to dst: the nodes that prove its presence or absence, and suffice to
+// invert an operation on it. Nodes that an earlier call appended are skipped. The blocks are valid until Reset.
+func (t *Tree) AppendProof(dst []car.Block, key string) ([]car.Block, error) {
+	if _, err := t.Root(); err != nil {
+		return dst, err
+	}
+	err := t.visitNeighbors(&t.root, rootPosition, t.storage.copyKey(key), func(l *link) {
+		if !l.node.inProof {
+			l.node.inProof = true
+			dst = append(dst, car.Block{CID: l.id, Data: l.node.block})
+		}
+	})
+	return dst, t.finishLoading(err)
+}

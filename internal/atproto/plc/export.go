@@ -1,0 +1,102 @@
+package plc
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+)
+
+// HeadSeqHeader marks a linearizable /export response. Its value is the
+// sequence number of the directory's last operation at some instant between
+// the request and the response.
+const HeadSeqHeader = "Mumble-Directory-Seq"
+
+// Largest pages of /export: the standard one, and one that ExportRequest.Slots allows.
+const (
+	MaxExportCount     = 1000
+	MaxSlotExportCount = 10000
+)
+
+// ExportRequest selects a page of the directory's log.
+type ExportRequest struct {
+	After int64 // Exclusive.
+	Count int
+	// Slots, if set, allows the directory to omit entries of other slots,
+	// except the first and the last of the page. Omitted entries do not count.
+	Slots *ids.SlotRange
+}
+
+// ExportPage is a response of /export.
+type ExportPage struct {
+	Lines        [][]byte // One JSON Entry each.
+	Linearizable bool
+	HeadSeq      int64 // Set only if Linearizable.
+}
+
+// Export returns a page of operations in sequence order.
+func (c Client) Export(ctx context.Context, request ExportRequest) (ExportPage, error) {
+	path := fmt.Sprintf("/export?after=%d&count=%d", request.After, request.Count)
+	if request.Slots != nil {
+		path += "&slots=" + request.Slots.String()
+	}
+	body, header, err := c.send(ctx, http.MethodGet, path, nil)
+	if err != nil {
+		return ExportPage{}, err
+	}
+	var page ExportPage
+	for line := range bytes.Lines(body) {
+		if line = bytes.TrimSpace(line); len(line) > 0 {
+			page.Lines = append(page.Lines, line)
+		}
+		if len(page.Lines) > request.Count {
+			return ExportPage{}, fmt.Errorf("%s/export returned more than count=%d entries", c.BaseURL, request.Count)
+		}
+	}
+	if text := header.Get(HeadSeqHeader); text != "" {
+		page.Linearizable = true
+		if page.HeadSeq, err = strconv.ParseInt(text, 10, 64); err != nil {
+			return ExportPage{}, fmt.Errorf("header %s of %s: %w", HeadSeqHeader, c.BaseURL, err)
+		}
+	}
+	return page, nil
+}
+
+// ParseExportRequest parses the parameters of /export. A count above the limit is reduced to it.
+func ParseExportRequest(query url.Values) (request ExportRequest, err error) {
+	if request.After, err = xrpc.ParseInteger("after", query.Get("after"), 0, 0, math.MaxInt64-1); err != nil {
+		return request, err
+	}
+	count, err := xrpc.ParseInteger("count", query.Get("count"), MaxExportCount, 1, math.MaxInt64)
+	if err != nil {
+		return request, err
+	}
+	if !query.Has("slots") {
+		request.Count = int(min(count, MaxExportCount))
+		return request, nil
+	}
+	slots, err := ids.ParseSlotRange(query.Get("slots"))
+	if err != nil {
+		return request, xrpc.InvalidRequest("slots: %v", err)
+	}
+	request.Count, request.Slots = int(min(count, MaxSlotExportCount)), &slots
+	return request, nil
+}
+
+// Write sends the page as the response to r.
+func (p ExportPage) Write(w http.ResponseWriter, r *http.Request) {
+	body := encodeBody(w.Header(), r, bytes.Join(p.Lines, []byte("\n")))
+	w.Header().Set("Content-Type", "application/jsonlines")
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.Header().Set("Cache-Control", "no-store")
+	if p.Linearizable {
+		w.Header().Set(HeadSeqHeader, strconv.FormatInt(p.HeadSeq, 10))
+	}
+	_, _ = w.Write(body) // A failure means that the client has gone.
+}

@@ -1,0 +1,180 @@
+package repo
+
+import (
+	"slices"
+	"strings"
+
+	"mumble.social/mumble/internal/atproto/car"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/mst"
+)
+
+// Checked is a commit whose contents are consistent. The caller must still verify Commit.Signature over Digest,
+// bound Commit.Rev by its clock, and compare Commit.Prev and PrevData with its stored head.
+// Its byte slices alias the event's Blocks.
+type Checked struct {
+	Head
+	Digest   [32]byte // Commit.SigningDigest().
+	PrevData cid.CID  // The MST root that inverting Ops gives; undefined after CheckSync.
+	Ops      []Op     // In ascending path order, one per changed path.
+}
+
+// CheckCommit verifies everything in a #commit event except the signature: block hashes, that the envelope equals the
+// signed fields, paths and records, that every node read is canonical, and that the operations are exactly the
+// difference between prevData and the signed root. A first commit (null since and prev) may omit prevData if it starts
+// from the empty tree.
+//
+// Every error is an *Error. With ErrIncomplete the result still has Head and Digest, so that the caller can verify the
+// signature before it schedules a repair.
+func CheckCommit(event *firehose.Commit) (Checked, error) {
+	checks := [1]CommitCheck{{Event: event}}
+	CheckCommits(checks[:])
+	return checks[0].Checked, checks[0].Err
+}
+
+func checkEventSize(event *firehose.Commit) error {
+	if len(event.Blocks) > firehose.MaxBlocksSize || len(event.Ops) > firehose.MaxOps {
+		return newError(ReasonTooLarge, "%d bytes of blocks and %d operations, limits are %d and %d",
+			len(event.Blocks), len(event.Ops), firehose.MaxBlocksSize, firehose.MaxOps)
+	}
+	return nil
+}
+
+// beginCheck checks an event with its parsed archive, up to leaving w.tree with the operations undone.
+func (w *workspace) beginCheck(event *firehose.Commit, archive *car.Archive) (Checked, error) {
+	head, err := w.openArchive(archive)
+	if err != nil {
+		return Checked{}, err
+	}
+	checked, err := checkEnvelope(head, event.DID, event.Rev)
+	if err != nil {
+		return Checked{}, err
+	}
+	if checked.CID != event.Commit || event.Since >= event.Rev {
+		return Checked{}, newError(ReasonEnvelopeMismatch, "the event names commit %s since %s, but the archive has commit %s at %s",
+			event.Commit, event.Since, checked.CID, event.Rev)
+	}
+	ops, err := w.collectOps(event.Ops)
+	if err == nil {
+		err = w.invertOps(checked.Commit.Data, ops)
+	}
+	if err == nil {
+		checked.Ops = ops
+	}
+	return checked, err
+}
+
+// finishCheck compares the root of w.tree with the event's prevData, and completes the result of beginCheck.
+func (w *workspace) finishCheck(event *firehose.Commit, checked *Checked) error {
+	ops := checked.Ops
+	checked.Ops = nil
+	prevData, err := w.tree.Root()
+	if err != nil {
+		return classifyError(err)
+	}
+	if !event.PrevData.Defined() && (event.Since != 0 || checked.Commit.Prev.Defined() || prevData != mst.EmptyRoot) {
+		return newError(ReasonMissingPrevData, "the event has no prevData")
+	}
+	if event.PrevData.Defined() && prevData != event.PrevData {
+		return newError(ReasonInversionMismatch, "inverting %d operations gives root %s, but prevData is %s",
+			len(ops), prevData, event.PrevData)
+	}
+	// Anyone can add an update that changes nothing to an event, so it is not reported.
+	checked.PrevData, checked.Ops = prevData, slices.DeleteFunc(ops, func(op Op) bool { return op.CID == op.Prev })
+	return nil
+}
+
+// CheckSync verifies everything in a #sync event except the signature. Every error is an *Error.
+func CheckSync(event *firehose.Sync) (Checked, error) {
+	scratch := acquireWorkspace()
+	defer scratch.release()
+	head, err := scratch.parseArchive(event.Blocks)
+	if err != nil {
+		return Checked{}, err
+	}
+	return checkEnvelope(head, event.DID, event.Rev)
+}
+
+func checkEnvelope(head Head, did ids.DID, rev ids.TID) (Checked, error) {
+	if head.Commit.DID != did || head.Commit.Rev != rev {
+		return Checked{}, newError(ReasonEnvelopeMismatch, "the event names %s at %s, but the signed commit is of %s at %s",
+			did, rev, head.Commit.DID, head.Commit.Rev)
+	}
+	return Checked{Head: head, Digest: head.Commit.SigningDigest()}, nil
+}
+
+// collectOps checks each claimed operation by itself, attaches its record, and sorts the result.
+func (w *workspace) collectOps(claimed []firehose.Op) ([]Op, error) {
+	ops := make([]Op, len(claimed))
+	for index, claim := range claimed {
+		op := &ops[index]
+		*op = Op{Action: claim.Action, Path: claim.Path, CID: claim.CID, Prev: claim.Prev}
+		if err := w.completeOp(op, ops[:index]); err != nil {
+			return nil, err
+		}
+	}
+	sortOps(ops)
+	for index := 1; index < len(ops); index++ {
+		if ops[index].Path == ops[index-1].Path {
+			return nil, newError(ReasonMalformedOp, "two operations have the path %s", ops[index].Path)
+		}
+	}
+	return ops, nil
+}
+
+func sortOps(ops []Op) {
+	slices.SortStableFunc(ops, func(a, b Op) int { return strings.Compare(a.Path, b.Path) })
+}
+
+// completeOp validates a record only if no earlier operation has it, so that the work is bounded by the event's size.
+func (w *workspace) completeOp(op *Op, earlier []Op) (err error) {
+	if err := ids.ValidatePath(op.Path); err != nil {
+		return &Error{Reason: ReasonMalformedOp, Cause: err}
+	}
+	switch {
+	case op.Action < ActionCreate || op.Action > ActionDelete,
+		op.CID.Defined() == (op.Action == ActionDelete),
+		op.Prev.Defined() && op.Action == ActionCreate:
+		return newError(ReasonMalformedOp, "%s of %s has cid %q and prev %q", op.Action, op.Path, op.CID, op.Prev)
+	case !op.Prev.Defined() && op.Action != ActionCreate:
+		return newError(ReasonMissingOpPrev, "%s of %s has no prev", op.Action, op.Path)
+	case op.Action == ActionDelete:
+		return nil
+	}
+	if op.Record, err = w.GetBlock(op.CID); err != nil {
+		return newError(ReasonMissingBlock, "record %s: %w", op.Path, err)
+	}
+	for index := range earlier {
+		if earlier[index].CID == op.CID {
+			return nil
+		}
+	}
+	return checkRecord(op.Path, op.Record)
+}
+
+// invertOps undoes ops on the tree at root, and leaves the result in w.tree.
+func (w *workspace) invertOps(root cid.CID, ops []Op) error {
+	w.tree.TrustSource = false
+	w.tree.Reset(w, root)
+	for index := range ops {
+		op := &ops[index]
+		current, err := w.setValue(op.Path, op.Prev)
+		if err != nil {
+			return classifyError(err)
+		}
+		if current != op.CID {
+			return newError(ReasonOpMismatch, "%s of %s has cid %q, but the signed tree has %q", op.Action, op.Path, op.CID, current)
+		}
+	}
+	return nil
+}
+
+// setValue puts value at path, or deletes path if value is undefined, and returns the previous value.
+func (w *workspace) setValue(path string, value cid.CID) (cid.CID, error) {
+	if value.Defined() {
+		return w.tree.Put(path, value)
+	}
+	return w.tree.Delete(path)
+}

@@ -1,0 +1,163 @@
+package repo
+
+import (
+	"cmp"
+	"io"
+
+	"mumble.social/mumble/internal/atproto/car"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/mst"
+)
+
+const (
+	// DefaultMaxBufferBytes holds an unordered export of about 500,000 typical records.
+	DefaultMaxBufferBytes = 256 << 20
+	// maxRetainedBytes bounds the records of an export in streamable order that are kept for repeated references.
+	maxRetainedBytes = 16 << 20
+	// bufferedBlockOverhead approximates the memory of a map entry and of the CID that precedes the block.
+	bufferedBlockOverhead = 128
+)
+
+// SnapshotOptions limits ReadSnapshot. The caller limits the length of the input.
+type SnapshotOptions struct {
+	// MaxBufferBytes bounds the blocks held in memory; 0 means DefaultMaxBufferBytes. An export from WriteExport may
+	// have any size, and holds at most 16 MiB. One in another order is rejected with ReasonTooLarge if it does not fit.
+	// One in streamable order that omits the second copy of a record must have the first among its first 16 MiB of records.
+	MaxBufferBytes int
+}
+
+// Snapshot is an export whose commit has been read. It is not safe for concurrent use.
+type Snapshot struct {
+	Head
+	blocks blockStream
+}
+
+// SnapshotVisitor receives a snapshot's contents, and may keep the slices but not modify them. Either function may be nil.
+type SnapshotVisitor struct {
+	// Node receives each MST node.
+	Node func(id cid.CID, block []byte) error
+	// Record receives each record, a canonical DAG-CBOR map, in ascending path order.
+	Record func(path string, id cid.CID, record []byte) error
+}
+
+// ReadSnapshot reads an export up to its commit. The caller checks the commit's DID and signature, then calls Walk if
+// it needs the contents. An error is an *Error, or an error of input.
+func ReadSnapshot(input io.Reader, options SnapshotOptions) (*Snapshot, error) {
+	reader, err := car.NewReader(input)
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	snapshot := &Snapshot{blocks: blockStream{
+		reader:   reader,
+		maxBytes: cmp.Or(options.MaxBufferBytes, DefaultMaxBufferBytes),
+		pending:  mst.BlockMap{},
+		retained: mst.BlockMap{},
+	}}
+	block, err := snapshot.blocks.GetBlock(reader.Root())
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	if snapshot.Head, err = decodeRootBlock(reader.Root(), block); err != nil {
+		return nil, err
+	}
+	return snapshot, nil
+}
+
+// Walk verifies and visits the rest of the export, once. Each visited item is proven by the commit, but the items are
+// known to be complete, and the tree canonical, only if Walk returns nil. Blocks after the last needed one are not read.
+// An error is an *Error, or an error of the input or the visitor.
+func (s *Snapshot) Walk(visitor SnapshotVisitor) error {
+	return classifyError(mst.Walk(&s.blocks, s.Commit.Data, mst.Visitor{
+		Node: visitor.Node,
+		Entry: func(path string, id cid.CID) error {
+			if err := ids.ValidatePath(path); err != nil {
+				return &Error{Reason: ReasonMalformedTree, Cause: err}
+			}
+			record, err := s.blocks.getRecord(id)
+			if err != nil {
+				return err
+			}
+			if err := checkRecord(path, record); err != nil || visitor.Record == nil {
+				return err
+			}
+			return visitor.Record(path, id, record)
+		},
+	}))
+}
+
+// blockStream serves blocks by CID from an archive that is read once.
+// Invariant: pendingBytes + retainedBytes <= maxBytes.
+type blockStream struct {
+	reader   *car.Reader
+	maxBytes int
+
+	pending      mst.BlockMap // Blocks that were read before they were requested.
+	pendingBytes int
+	unordered    bool // Whether any block has been pending.
+
+	retained      mst.BlockMap // Records already served, which a later path may refer to again.
+	retainedBytes int
+	// excessBytes is the length of the records served from retained, minus that of all blocks read. Bounding it keeps
+	// a small archive that refers to one large record many times from causing unbounded work.
+	excessBytes int
+}
+
+// GetBlock implements mst.BlockSource for blocks that are requested once.
+func (s *blockStream) GetBlock(id cid.CID) ([]byte, error) {
+	if block, found := s.pending[id]; found {
+		delete(s.pending, id)
+		s.pendingBytes -= len(block) + bufferedBlockOverhead
+		return block, nil
+	}
+	for {
+		block, err := s.reader.Next()
+		s.excessBytes -= len(block.Data)
+		switch {
+		case err == io.EOF:
+			return nil, mst.NewMissingBlockError(id)
+		case err != nil:
+			return nil, err
+		case block.CID == id:
+			return block.Data, nil
+		}
+		if err := s.addPending(block); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s *blockStream) addPending(block car.Block) error {
+	if s.pending[block.CID] != nil || s.retained[block.CID] != nil {
+		return nil
+	}
+	s.unordered = true
+	s.pending[block.CID] = block.Data
+	s.pendingBytes += len(block.Data) + bufferedBlockOverhead
+	if s.pendingBytes+s.retainedBytes > s.maxBytes {
+		return newError(ReasonTooLarge, "the export is not in streamable order and needs more than %d bytes of buffer", s.maxBytes)
+	}
+	return nil
+}
+
+func (s *blockStream) getRecord(id cid.CID) ([]byte, error) {
+	if record, found := s.retained[id]; found {
+		if s.excessBytes += len(record); s.excessBytes > s.maxBytes {
+			return nil, newError(ReasonTooLarge, "repeated records exceed the export's length by more than %d bytes", s.maxBytes)
+		}
+		return record, nil
+	}
+	record, err := s.GetBlock(id)
+	if err != nil {
+		return nil, err
+	}
+	limit := s.maxBytes - s.pendingBytes
+	if !s.unordered {
+		limit = min(limit, maxRetainedBytes)
+	}
+	if size := len(record) + bufferedBlockOverhead; s.retainedBytes+size <= limit {
+		s.retained[id] = record
+		s.retainedBytes += size
+	}
+	return record, nil
+}

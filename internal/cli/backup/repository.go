@@ -1,0 +1,101 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"mumble.social/mumble/client"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/signing"
+)
+
+const (
+	maxRepositoryBytes = 16 << 30
+	// maxUnorderedBytes bounds the memory for an export whose blocks are not in streamable order.
+	maxUnorderedBytes = 2 << 30
+	progressStepBytes = 1 << 20
+)
+
+// Repository describes a verified export.
+type Repository struct {
+	DID         ids.DID `json:"did"`
+	Rev         ids.TID `json:"rev"`
+	Commit      cid.CID `json:"commit"`
+	RecordCount int64   `json:"records"`
+}
+
+// DownloadRepository writes the account's export to path, once it is known to
+// be complete and signed by one of keys.
+func DownloadRepository(ctx context.Context, host *client.Client, path string, keys []signing.PublicKey, reportProgress func(string)) (repository Repository, err error) {
+	session := host.Session()
+	response, err := host.Send(ctx, client.Request{NSID: "com.atproto.sync.getRepo", Params: url.Values{"did": {session.DID}}})
+	if err != nil {
+		return repository, err
+	}
+	defer response.Body.Close()
+	body := io.TeeReader(http.MaxBytesReader(nil, response.Body, maxRepositoryBytes), &progressWriter{report: reportProgress})
+	err = downloadFile(path, body, func(archive io.Reader) (err error) {
+		if repository, err = verifyRepository(archive, keys); err == nil && string(repository.DID) != session.DID {
+			err = fmt.Errorf("it belongs to %s", repository.DID)
+		}
+		return err
+	})
+	if err != nil {
+		return repository, fmt.Errorf("download the repository of %s from %s: %w", session.DID, session.Host, err)
+	}
+	return repository, nil
+}
+
+// ReadHead returns the commit of the backup in directory, unverified.
+func ReadHead(directory string) (repo.Head, error) {
+	path := Backup{Directory: directory}.locateRepository()
+	file, err := os.Open(path)
+	if err != nil {
+		return repo.Head{}, err
+	}
+	defer file.Close()
+	snapshot, err := repo.ReadSnapshot(file, repo.SnapshotOptions{MaxBufferBytes: maxUnorderedBytes})
+	if err != nil {
+		return repo.Head{}, fmt.Errorf("read %s: %w", path, err)
+	}
+	return snapshot.Head, nil
+}
+
+func verifyRepository(archive io.Reader, keys []signing.PublicKey) (Repository, error) {
+	snapshot, err := repo.ReadSnapshot(archive, repo.SnapshotOptions{MaxBufferBytes: maxUnorderedBytes})
+	if err != nil {
+		return Repository{}, err
+	}
+	if !slices.ContainsFunc(keys, func(key signing.PublicKey) bool { return snapshot.Commit.Verify(key) == nil }) {
+		return Repository{}, fmt.Errorf("commit %s is not signed by a key of %s", snapshot.CID, snapshot.Commit.DID)
+	}
+	repository := Repository{DID: snapshot.Commit.DID, Rev: snapshot.Commit.Rev, Commit: snapshot.CID}
+	err = snapshot.Walk(repo.SnapshotVisitor{Record: func(string, cid.CID, []byte) error {
+		repository.RecordCount++
+		return nil
+	}})
+	return repository, err
+}
+
+// progressWriter reports the number of bytes written to it.
+type progressWriter struct {
+	report                  func(string)
+	byteCount, nextReportAt uint64
+}
+
+func (w *progressWriter) Write(data []byte) (int, error) {
+	if w.byteCount += uint64(len(data)); w.byteCount >= w.nextReportAt {
+		w.nextReportAt += progressStepBytes
+		w.report("Downloading the repository: " + humanize.Bytes(w.byteCount))
+	}
+	return len(data), nil
+}

@@ -1,0 +1,89 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/google/renameio/v2"
+	"go.yaml.in/yaml/v3"
+
+	"mumble.social/mumble/internal/platform/daemon"
+)
+
+const savedNetworkFileName = "network.yaml"
+
+// savedNetwork is what a data directory remembers between starts.
+type savedNetwork struct {
+	FormatVersion int            `yaml:"formatVersion"`
+	Topology      Topology       `yaml:"topology"`
+	Ports         map[string]int `yaml:"ports"` // By node name.
+}
+
+// ReadSavedTopology returns the topology that last ran in dataDir, or
+// DefaultTopology if none did.
+func ReadSavedTopology(dataDir string) (Topology, error) {
+	saved, err := readSavedNetwork(dataDir)
+	return saved.Topology, err
+}
+
+func readSavedNetwork(dataDir string) (savedNetwork, error) {
+	saved := savedNetwork{FormatVersion: daemon.FormatVersion, Topology: DefaultTopology(), Ports: make(map[string]int)}
+	path := filepath.Join(dataDir, savedNetworkFileName)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return saved, nil
+	}
+	if err == nil {
+		err = yaml.Unmarshal(content, &saved)
+	}
+	if err == nil && saved.FormatVersion != daemon.FormatVersion {
+		err = fmt.Errorf("format version %d is unknown; this release reads version %d", saved.FormatVersion, daemon.FormatVersion)
+	}
+	if err != nil {
+		return saved, fmt.Errorf("reading %s: %w", path, err)
+	}
+	return saved, nil
+}
+
+func (s savedNetwork) write(dataDir string) error {
+	content, err := yaml.Marshal(s)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dataDir, 0o700); err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(dataDir, savedNetworkFileName), content, 0o600)
+}
+
+// checkGroups refuses a plan that gives a service other members or partitions
+// than it has on disk. Whole services, mirrors and query nodes may change.
+func (s savedNetwork) checkGroups(plan *Plan) error {
+	if len(s.Ports) == 0 {
+		return nil
+	}
+	previous := &Plan{topology: s.Topology, services: make(map[string][]*NodeSpec)}
+	previous.addNodes()
+	for service, nodes := range plan.services {
+		before, after := listStatefulNodes(previous.services[service]), listStatefulNodes(nodes)
+		if len(before) > 0 && !slices.Equal(before, after) {
+			return fmt.Errorf("%s holds %s as %v, but this topology runs it as %v; keep its replicas and partitions, or use another --data-dir",
+				plan.DataDir, service, before, after)
+		}
+	}
+	return nil
+}
+
+func listStatefulNodes(nodes []*NodeSpec) (names []string) {
+	for _, node := range nodes {
+		isQueryNode := node.Role == RoleView && node.Name != node.Service
+		if node.Role != RoleMirror && !isQueryNode && !slices.Contains(testToolRoles, node.Role) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}

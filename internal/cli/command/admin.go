@@ -1,0 +1,135 @@
+package command
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/urfave/cli/v3"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/relays"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/netclient"
+)
+
+func newAdminCommand() *cli.Command {
+	const accountArgument = "DID|HANDLE"
+	return &cli.Command{
+		Name: "admin", Category: categoryOperate, Usage: "manage a host's invites and accounts, or a relay's bans and quotas",
+		Flags: []cli.Flag{
+			newURLFlag("url", "`URL` of the node", false),
+			&cli.StringFlag{Name: "admin-token-file", Usage: "`FILE` with the node's administration token (admin-token in its data directory)"},
+			newJSONFlag(),
+		},
+		Commands: []*cli.Command{
+			{
+				Name: "invite", Usage: "create an invite code on a host", Action: withAdminClient(0, createInvite),
+				Flags: []cli.Flag{&cli.IntFlag{Name: "uses", Value: 1, Usage: "`COUNT` of signups that the code allows"}},
+			},
+			{Name: "revoke-invite", Usage: "disable an invite code", ArgsUsage: "CODE", Action: withAdminClient(1, revokeInvite)},
+			{Name: "takedown", Usage: "hide an account and refuse its requests", ArgsUsage: accountArgument, Action: withAdminClient(1, setTakedown(true))},
+			{Name: "reinstate", Usage: "reverse a takedown", ArgsUsage: accountArgument, Action: withAdminClient(1, setTakedown(false))},
+			{Name: "reset-password", Usage: "set and print a random password, and end the account's sessions", ArgsUsage: accountArgument, Action: withAdminClient(1, resetPassword)},
+			{Name: "delete-account", Usage: "delete an account and its repository permanently", ArgsUsage: accountArgument, Action: withAdminClient(1, deleteAccountAsAdmin)},
+			{Name: "subscribers", Usage: "show which relays read a host, and their lag", Action: withAdminClient(0, showSubscribers)},
+			{Name: "hosts", Usage: "list the hosts that a relay crawls", Action: withAdminClient(0, listRelayHosts)},
+			{Name: "ban-host", Usage: "stop a relay from reading a host", ArgsUsage: "HOST", Action: withAdminClient(1, setHostBan(true))},
+			{Name: "unban-host", Usage: "lift a ban; the relay catches up", ArgsUsage: "HOST", Action: withAdminClient(1, setHostBan(false))},
+			{Name: "limit-host", Usage: "set how many accounts a relay accepts from a host; 0 is unlimited", ArgsUsage: "HOST COUNT", Action: withAdminClient(2, setHostLimit)},
+		},
+	}
+}
+
+// adminAction is a subcommand of `mumble admin`. client sends the administration token.
+type adminAction func(ctx context.Context, command *cli.Command, client xrpc.Client) error
+
+// withAdminClient returns an action that takes exactly argumentCount arguments.
+func withAdminClient(argumentCount int, action adminAction) cli.ActionFunc {
+	return func(ctx context.Context, command *cli.Command) error {
+		if err := checkArgumentCount(command, argumentCount); err != nil {
+			return err
+		}
+		if command.String("url") == "" || command.String("admin-token-file") == "" {
+			return newUsageError("`%s` needs --url URL and --admin-token-file FILE (admin-token in the data directory of the node or of `mumble up`)", command.FullName())
+		}
+		token, err := daemon.ReadSecretFile(command.String("admin-token-file"))
+		if err != nil {
+			return fmt.Errorf("--admin-token-file: %w", err)
+		}
+		network := netclient.NewUnguarded()
+		defer network.Close()
+		return action(ctx, command, xrpc.Client{HTTP: network.DirectHTTP(), BaseURL: getURL(command, "url"), Token: token})
+	}
+}
+
+func createInvite(ctx context.Context, command *cli.Command, client xrpc.Client) error {
+	var output map[string]string
+	if err := client.Procedure(ctx, "com.atproto.server.createInviteCode", map[string]int{"useCount": command.Int("uses")}, &output); err != nil {
+		return err
+	}
+	return printResult(command, output, "%s", output["code"])
+}
+
+func revokeInvite(ctx context.Context, command *cli.Command, client xrpc.Client) error {
+	input := map[string][]string{"codes": command.Args().Slice()}
+	if err := client.Procedure(ctx, "com.atproto.admin.disableInviteCodes", input, nil); err != nil {
+		return err
+	}
+	return printResult(command, input, "The host accepts no signup with the code %s.", command.Args().First())
+}
+
+func setTakedown(applied bool) adminAction {
+	return func(ctx context.Context, command *cli.Command, client xrpc.Client) error {
+		status := hostapi.SubjectStatus{
+			Subject:  hostapi.Subject{Type: hostapi.RepoSubjectType, DID: command.Args().First()},
+			Takedown: &hostapi.StatusFlag{Applied: applied},
+		}
+		if err := client.Procedure(ctx, "com.atproto.admin.updateSubjectStatus", status, &status); err != nil {
+			return err
+		}
+		return printResult(command, status, "%s: taken down = %t", status.Subject.DID, applied)
+	}
+}
+
+func resetPassword(ctx context.Context, command *cli.Command, client xrpc.Client) error {
+	password := strings.ToLower(rand.Text())
+	input := map[string]string{"did": command.Args().First(), "password": password}
+	if err := client.Procedure(ctx, "com.atproto.admin.updateAccountPassword", input, nil); err != nil {
+		return err
+	}
+	return printResult(command, map[string]string{"password": password}, "%s", password)
+}
+
+func deleteAccountAsAdmin(ctx context.Context, command *cli.Command, client xrpc.Client) error {
+	account := command.Args().First()
+	if err := client.Procedure(ctx, "com.atproto.admin.deleteAccount", map[string]string{"did": account}, nil); err != nil {
+		return err
+	}
+	return printResult(command, map[string]string{"deleted": account}, "Deleted %s.", account)
+}
+
+func showSubscribers(ctx context.Context, command *cli.Command, client xrpc.Client) error {
+	var report relays.Report
+	if err := client.Query(ctx, relays.MethodListSubscribers, nil, &report); err != nil {
+		return err
+	}
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "The stream is at seq %d.\n\nRELAY\tSTATUS\tSEQ\tLAG\n", report.LastSeq)
+	for _, relay := range report.Relays {
+		fmt.Fprintf(table, "%s\t%q\t%d\t%d\n", relay.URL, cmp.Or(relay.Error, relay.Status), relay.Seq, report.LastSeq-relay.Seq)
+	}
+	fmt.Fprintf(table, "\nSUBSCRIBER\tUSER AGENT\tSEQ\tLAG\n")
+	for _, subscriber := range report.Subscribers {
+		fmt.Fprintf(table, "%s\t%q\t%d\t%d\n", subscriber.Address, subscriber.UserAgent, subscriber.Cursor, subscriber.Lag)
+	}
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	return printResult(command, report, "%s", strings.TrimSpace(text.String()))
+}

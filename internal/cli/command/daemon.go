@@ -1,0 +1,90 @@
+package command
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/urfave/cli/v3"
+
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/netclient"
+)
+
+// shutdownDelay lets a client with a few idle connections use each of them once more.
+const shutdownDelay = 600 * time.Millisecond
+
+// newDaemonFlags returns the flags that every role takes, followed by roleFlags.
+func newDaemonFlags(defaultListen string, roleFlags ...cli.Flag) []cli.Flag {
+	return append([]cli.Flag{
+		&cli.StringFlag{Name: "listen", Value: defaultListen, Usage: "TCP `ADDRESS` to listen on; a port alone means loopback"},
+		&cli.StringFlag{Name: "data-dir", Required: true, Usage: "`DIRECTORY` that holds this node's state"},
+		newURLFlag("public-url", "`URL` at which others reach this service (default: http://localhost:PORT)", false),
+		&cli.BoolFlag{Name: "allow-private-network", Usage: "dial private and unencrypted addresses learned from the network"},
+		&cli.BoolFlag{Name: "loopback-only", Usage: "make no DNS query and no connection that leaves this machine"},
+		&cli.StringFlag{Name: "admin-token-file", Usage: "`FILE` with the administration token (default: generated in the data directory)"},
+		&cli.StringFlag{Name: "log-level", Value: "info", Usage: "debug, info, warn or error"},
+	}, roleFlags...)
+}
+
+// runDaemon runs the role that command names, with the flags of newDaemonFlags.
+func runDaemon(ctx context.Context, command *cli.Command, open daemon.OpenFunc) error {
+	if command.Args().Present() {
+		return newUsageError("unexpected argument %q; see `%s --help`", command.Args().First(), command.FullName())
+	}
+	var logLevel slog.Level
+	if err := logLevel.UnmarshalText([]byte(command.String("log-level"))); err != nil {
+		return newUsageError("--log-level: %w", err)
+	}
+	config := daemon.Config{
+		Role:                command.Name,
+		Listen:              command.String("listen"),
+		DataDir:             command.String("data-dir"),
+		PublicURL:           getURL(command, "public-url"),
+		AllowPrivateNetwork: command.Bool("allow-private-network"),
+		AdminTokenFile:      command.String("admin-token-file"),
+		LogLevel:            logLevel,
+		ShutdownDelay:       shutdownDelay,
+	}
+	if command.Bool("loopback-only") {
+		config.Resolver, config.Dial = netclient.LoopbackNetwork{}, netclient.LoopbackNetwork{}.Dial
+	}
+	return daemon.Run(ctx, config, open)
+}
+
+// newURLFlag returns a flag that holds a service URL. Read it with getURL.
+func newURLFlag(name, usage string, required bool) *cli.StringFlag {
+	return &cli.StringFlag{Name: name, Usage: usage, Required: required, Validator: func(text string) error {
+		return validateURLs([]string{text})
+	}}
+}
+
+// newURLListFlag returns a repeatable flag of service URLs. Read it with getURLs.
+func newURLListFlag(name, usage string, required bool) *cli.StringSliceFlag {
+	return &cli.StringSliceFlag{Name: name, Usage: usage, Required: required, Validator: validateURLs}
+}
+
+func validateURLs(texts []string) error {
+	for _, text := range texts {
+		if _, err := netclient.NormalizeURL(text); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getURL returns the normalized value of a URL flag, or "" if it has none.
+func getURL(command *cli.Command, name string) string {
+	normalized, _ := netclient.NormalizeURL(command.String(name)) // Validated during parsing.
+	return normalized
+}
+
+// getURLs returns the normalized values of a URL list flag.
+func getURLs(command *cli.Command, name string) []string {
+	var urls []string
+	for _, text := range command.StringSlice(name) {
+		normalized, _ := netclient.NormalizeURL(text) // Validated during parsing.
+		urls = append(urls, normalized)
+	}
+	return urls
+}

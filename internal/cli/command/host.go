@@ -1,0 +1,61 @@
+package command
+
+import (
+	"context"
+	"time"
+
+	"github.com/urfave/cli/v3"
+
+	"mumble.social/mumble/internal/host"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/hugepage"
+)
+
+func newHostCommand() *cli.Command {
+	flags := newDaemonFlags("127.0.0.1:4100",
+		newURLFlag("directory", "`URL` of the did:plc directory", true),
+		newURLListFlag("relay", "`URL` of a relay to ask for a crawl, and to recover commits from after a restore", false),
+		newURLFlag("view", "`URL` of the view that receives app.bsky requests", false),
+		&cli.StringFlag{Name: "handle-domain", Usage: "`DOMAIN` under which handles are assigned (default: from the public URL)"},
+		&cli.BoolFlag{Name: "open-signup", Usage: "allow signup without an invite code"},
+		&cli.BoolFlag{Name: "no-rate-limits", Usage: "disable the limits on signups, sign-ins, writes and uploads"},
+		newByteSizeFlag("cache-bytes", "`SIZE` of all caches together", "512MiB"),
+		newByteSizeFlag("retention-bytes", "`SIZE` of the event stream that is kept", "8GiB"),
+		&cli.DurationFlag{Name: "retention-age", Value: 72 * time.Hour, Usage: "`DURATION` for which events are kept"},
+		&cli.DurationFlag{
+			Name: "recovery-timeout", Value: host.DefaultRecoveryTimeout,
+			Usage: "`DURATION` that a single member waits at its start for a relay to confirm that its disk is current",
+		},
+	)
+	return &cli.Command{
+		Name:     "host",
+		Category: categoryNetwork,
+		Usage:    "run a host, which stores accounts and signs their repositories",
+		Flags:    append(flags, newReplicationFlags()...),
+		Action:   runHost,
+	}
+}
+
+func runHost(ctx context.Context, command *cli.Command) error {
+	replicationConfig, err := getReplicationConfig(command)
+	if err != nil {
+		return err
+	}
+	replicationConfig.RetentionBytes = getByteSize(command, "retention-bytes")
+	replicationConfig.RetentionAge = command.Duration("retention-age")
+	config := host.Config{
+		DirectoryURL:      getURL(command, "directory"),
+		RelayURLs:         getURLs(command, "relay"),
+		ViewURL:           getURL(command, "view"),
+		HandleDomain:      command.String("handle-domain"),
+		OpenSignup:        command.Bool("open-signup"),
+		DisableRateLimits: command.Bool("no-rate-limits"),
+		CacheBytes:        getByteSize(command, "cache-bytes"),
+		RecoveryTimeout:   command.Duration("recovery-timeout"),
+		Replication:       replicationConfig,
+	}
+	// The heap holds half of the caches and every account, and doubles between collections.
+	const maxAccountHeapBytes = 4 << 30
+	go hugepage.ReserveHeap(config.CacheBytes + min(3*config.CacheBytes, maxAccountHeapBytes)).Prefault(ctx)
+	return runDaemon(ctx, command, func(node *daemon.Node) (daemon.Service, error) { return host.Open(node, config) })
+}

@@ -1,0 +1,70 @@
+package command
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/urfave/cli/v3"
+
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/cli/useraccount"
+)
+
+func newMigrateCommand() *cli.Command {
+	return newUserCommand(&cli.Command{
+		Name:        "migrate",
+		Usage:       "move the account to another host",
+		Description: "The command can be interrupted at any time. Run it again to continue.",
+		Flags: append([]cli.Flag{
+			newURLFlag("to", "`URL` of the new host", false),
+			&cli.StringFlag{Name: "handle", Usage: "`HANDLE` on the new host (default: your own domain, else the same name under the new host's)"},
+			&cli.StringFlag{Name: "from-backup", Usage: "`DIRECTORY` of a backup to restore, without contacting the old host"},
+			&cli.StringFlag{Name: "rotation-key-file", Usage: "`FILE` with your rotation key, if the credentials file lacks it"},
+			&cli.StringSliceFlag{Name: "keep-rotation-key", Usage: "another `DID-KEY` of yours that stays a rotation key"},
+			&cli.BoolFlag{Name: "abort", Usage: "abandon an unfinished move, and stay on the old host"},
+			newPLCTokenFlag(),
+		}, newSignUpFlags()...),
+	}, 0, migrateAccount)
+}
+
+func migrateAccount(ctx context.Context, command *cli.Command, manager *useraccount.Manager) error {
+	if command.Bool("abort") {
+		if err := manager.AbortMigration(ctx); err != nil {
+			return err
+		}
+		return printResult(command, map[string]bool{"aborted": true}, "The account stays on its old host.")
+	}
+	request := useraccount.MigrationRequest{
+		DestinationURL:  getURL(command, "to"),
+		BackupDirectory: command.String("from-backup"),
+		Account:         getSignUpInput(command, command.String("handle")),
+		PLCToken:        command.String("plc-token"),
+	}
+	for _, text := range command.StringSlice("keep-rotation-key") {
+		key, err := signing.ParseDIDKey(text)
+		if err != nil {
+			return newUsageError("--keep-rotation-key: %w", err)
+		}
+		request.KeptRotationKeys = append(request.KeptRotationKeys, key)
+	}
+	if path := command.String("rotation-key-file"); path != "" {
+		if err := manager.ImportRotationKey(path); err != nil {
+			return err
+		}
+	}
+	result, err := manager.Migrate(ctx, request)
+	if err != nil {
+		return err
+	}
+	text := fmt.Sprintf("%s is now @%s on %s.", result.DID, result.Handle, result.Host)
+	for _, key := range result.RemovedRotationKeys {
+		text += "\nRemoved the rotation key " + key + "."
+	}
+	for _, blob := range result.MissingBlobs {
+		text += "\nWarning: blob " + blob.String() + " could not be obtained."
+	}
+	for _, warning := range result.Warnings {
+		text += "\nWarning: " + warning
+	}
+	return printResult(command, result, "%s", text)
+}

@@ -1,0 +1,161 @@
+package command
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"mumble.social/mumble/client"
+	"mumble.social/mumble/internal/cli/useraccount"
+	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/sync/identity/identitytest"
+	"mumble.social/mumble/internal/view"
+)
+
+// userShell runs commands in this process, with a credentials file of its own.
+type userShell struct {
+	t               *testing.T
+	configDirectory string
+}
+
+func (s userShell) runCommand(args ...string) (status int, stdout, stderr string) {
+	s.t.Setenv("MUMBLE_CONFIG_DIR", s.configDirectory)
+	var output, errorOutput strings.Builder
+	root := newRootCommand()
+	root.Reader, root.Writer, root.ErrWriter = strings.NewReader("correct horse battery\r\n"), &output, &errorOutput
+	status = run(s.t.Context(), root, append([]string{"mumble"}, args...))
+	return status, output.String(), errorOutput.String()
+}
+
+// expect checks a command's exit status, and that its output contains a text. It returns standard output.
+func (s userShell) expect(expectedStatus int, expectedText string, args ...string) string {
+	s.t.Helper()
+	status, stdout, stderr := s.runCommand(args...)
+	if status != expectedStatus || !strings.Contains(stdout+stderr, expectedText) || strings.ContainsAny(stdout+stderr, "\x1b\u009b") {
+		s.t.Fatalf("mumble %q: status %d, stdout %q, stderr %q; expected status %d, the text %q and no control character", args, status, stdout, stderr, expectedStatus, expectedText)
+	}
+	return stdout
+}
+
+// waitForOutput repeats a command until its standard output contains expectedText.
+func (s userShell) waitForOutput(expectedText string, args ...string) {
+	s.t.Helper()
+	daemontest.WaitUntil(s.t, fmt.Sprintf("mumble %q to print %q", args, expectedText), func() error {
+		if _, stdout, stderr := s.runCommand(args...); !strings.Contains(stdout, expectedText) {
+			return errors.New(stdout + stderr)
+		}
+		return nil
+	})
+}
+
+func decodeOutput[T any](t *testing.T, output string) (value T) {
+	t.Helper()
+	if err := json.Unmarshal([]byte(output), &value); err != nil {
+		t.Fatalf("output %q: %v", output, err)
+	}
+	return value
+}
+
+func startUserNetwork(t *testing.T) (first, second *hosttest.Host) {
+	directory := identitytest.Start(t)
+	first, second = hosttest.Start(t, directory.URL), hosttest.Start(t, directory.URL)
+	reader := daemontest.Start(t, "view", func(node *daemon.Node) (*view.View, error) {
+		return view.Open(node, view.Config{DirectoryURL: directory.URL, Relays: []string{first.URL, second.URL}, CacheBytes: 32 << 20})
+	}, func(config *daemon.Config) { config.AllowPrivateNetwork = true })
+	t.Setenv("MUMBLE_DIRECTORY", directory.URL)
+	t.Setenv("MUMBLE_VIEW", reader.URL+"/")
+	return first, second
+}
+
+func TestUserPostsFollowsAndReads(t *testing.T) {
+	first, second := startUserNetwork(t)
+	shell := userShell{t, filepath.Join(t.TempDir(), "mumble")}
+	shell.expect(exitFailure, "mumble account create", "post", "hello")
+	bob := decodeOutput[useraccount.Description](t, shell.expect(0, "", "account", "create", "bob", "--host", second.URL, "--json"))
+	shell.expect(0, first.FormatHandle("alice"), "account", "create", "@Alice", "--host", first.URL)
+	if info, err := os.Stat(filepath.Join(shell.configDirectory, "accounts.json")); err != nil || info.Mode().Perm() != 0o600 {
+		t.Fatalf("credentials file: %v, %v, expected mode 0600", info, err)
+	}
+	shell.expect(exitUsage, "expected 1", "post", "two", "words")
+
+	uri := strings.TrimSpace(shell.expect(0, "at://", "post", "--account", "bob", "red \x1b[31m\u009b2J\n@forged"))
+	shell.expect(0, `red \u001b[31m\u009b2J`+"\n  | @forged", "timeline", "--account", "bob")
+	shell.waitForOutput("Following", "follow", "@"+strings.ToUpper(bob.Handle))
+	shell.expect(0, "Following @Bob", "follow", "@Bob")
+	shell.expect(0, "@forged", "timeline", "--author", "bob")
+	shell.expect(exitUsage, "mumble account list", "follow", "carol")
+	shell.expect(exitUsage, "TEXT is empty", "post", " ")
+	shell.expect(0, "matches "+bob.DID, "audit", "bob")
+	shell.expect(exitUsage, "--host", "audit", bob.Handle)
+	shell.expect(exitFailure, "right role", "account", "create", "carol", "--host", os.Getenv("MUMBLE_VIEW"))
+	shell.expect(0, "at://", "post", "--reply-to", uri, "answer")
+	feed := decodeOutput[client.Feed](t, shell.expect(0, "", "timeline", "--json"))
+	if len(feed.Items) != 2 || feed.Items[0].Post.Record.Reply.Root.URI != uri || feed.Items[1].Post.Author.DID != bob.DID {
+		t.Fatalf("timeline = %+v, expected the reply and the post %s", feed, uri)
+	}
+	shell.expect(0, "--cursor", "timeline", "--limit", "1")
+	shell.expect(0, "Not following", "follow", "--undo", bob.DID)
+	shell.expect(exitFailure, "is not a URI of the form", "delete", uri)
+	shell.expect(0, "Deleted", "delete", feed.Items[0].Post.URI)
+	shell.expect(0, "No posts", "timeline")
+
+	firehose := []string{"firehose", "--relay", second.URL, "--cursor", "0", "--limit", "1", "--collection", "app.bsky.feed.post"}
+	shell.expect(0, `2J\n@forged`, firehose...)
+	if event := decodeOutput[map[string]any](t, shell.expect(0, `"text":"red`, append(firehose, "--json")...)); event["did"] != bob.DID {
+		t.Fatalf("firehose event = %v, expected one of %s", event, bob.DID)
+	}
+
+	shell.expect(0, "Signed out", "account", "logout")
+	shell.expect(exitFailure, "mumble account login", "timeline")
+	shell.expect(exitFailure, "401", "account", "login", "alice", "--password", "incorrect")
+	shell.expect(0, "Signed in", "account", "login", "alice")
+	shell.expect(0, first.URL+"  (current)", "account", "list")
+}
+
+func TestUserMigratesAndRecovers(t *testing.T) {
+	first, second := startUserNetwork(t)
+	shell, files := userShell{t, t.TempDir()}, t.TempDir()
+	shell.expect(0, "Created", "account", "create", "alice", "--host", first.URL)
+	shell.expect(0, "at://", "post", "on the first host")
+	shell.expect(0, "did:key:", "account", "rotate-key")
+	shell.expect(0, "did:key:", "account", "rotate-key", "--rotation-key")
+	shell.expect(exitFailure, "--to URL", "account", "migrate")
+	shell.expect(0, "Removed the rotation key", "account", "migrate", "--to", second.URL)
+	shell.expect(0, second.FormatHandle("alice"), "account", "migrate", "--to", second.URL)
+	shell.expect(0, "at://", "post", "on the second host")
+	shell.expect(0, "on the first host", "timeline")
+	shell.expect(0, "2 records", "account", "export", filepath.Join(files, "alice.car"))
+	backupDirectory, keyPath := filepath.Join(files, "backup"), filepath.Join(files, "key")
+	shell.expect(0, "2 records", "account", "backup", backupDirectory)
+	key := shell.expect(0, "z", "account", "export-key")
+	if err := errors.Join(os.WriteFile(keyPath, []byte("\ufeff"+strings.ReplaceAll(key, "\n", "\r\n")), 0o600), second.Stop()); err != nil {
+		t.Fatal(err)
+	}
+	shell.expect(exitFailure, "--from-backup", "account", "migrate", "--to", first.URL)
+
+	otherMachine := userShell{t, t.TempDir()}
+	recovery := []string{"account", "migrate", "--to", first.URL, "--from-backup", backupDirectory}
+	otherMachine.expect(exitFailure, "--rotation-key-file", recovery...)
+	otherMachine.expect(0, first.FormatHandle("alice"), append(recovery, "--rotation-key-file", keyPath)...)
+	otherMachine.expect(0, first.FormatHandle("alice"), recovery...)
+	otherMachine.expect(0, "at://", "post", "recovered")
+	otherMachine.expect(0, "on the second host", "timeline")
+}
+
+func TestUnreachableHostIsReportedBeforeUnknownHandle(t *testing.T) {
+	directory := identitytest.Start(t)
+	running, stopped := hosttest.Start(t, directory.URL), hosttest.Start(t, directory.URL)
+	if err := stopped.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	shell := userShell{t, t.TempDir()}
+	for _, hostURLs := range []string{stopped.URL + "," + running.URL, running.URL + "," + stopped.URL} {
+		shell.expect(exitFailure, stopped.URL, "trace", "alice.example.test", "--directory", directory.URL, "--host", hostURLs)
+	}
+}

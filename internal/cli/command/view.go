@@ -1,0 +1,100 @@
+package command
+
+import (
+	"context"
+	"math"
+	"os"
+	"runtime/debug"
+
+	"github.com/urfave/cli/v3"
+
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/hugepage"
+	"mumble.social/mumble/internal/view"
+	"mumble.social/mumble/internal/view/query"
+	"mumble.social/mumble/internal/view/web"
+)
+
+func newViewCommand() *cli.Command {
+	return &cli.Command{
+		Name:     "view",
+		Category: categoryNetwork,
+		Usage:    "run a view: verify and index the network, and serve feeds",
+		Description: "With --directory, one process verifies, stores and serves everything.\n" +
+			"With --indexer, the process is a stateless query node over `mumble indexer` processes.",
+		Flags: newDaemonFlags("127.0.0.1:4300", append(newIngestionFlags(false),
+			newURLListFlag("indexer", "`URL` of any member of each partition; the others are discovered", false),
+			newViewSecretFlag(false),
+			&cli.StringFlag{Name: "compress", Value: "remote", Usage: "`CLIENTS` whose large responses are gzipped if they accept it: remote (not on loopback), all or none"},
+			newURLFlag("web-directory", "`URL` of the directory as browsers reach it, for the web client (default: --directory)", false),
+			newURLListFlag("web-host", "`URL` of a host that the web client offers at sign-up (default: those of recently active accounts)", false),
+		)...),
+		Action: runView,
+	}
+}
+
+// newIngestionFlags returns the flags of a process that can run an indexer.
+func newIngestionFlags(requiresDirectory bool) []cli.Flag {
+	return []cli.Flag{
+		newURLFlag("directory", "`URL` of the identity directory", requiresDirectory),
+		newURLListFlag("relay", "`URL` of a relay to read; two hide the failure of one", false),
+		newByteSizeFlag("cache-bytes", "total `SIZE` of the memory caches", "1GiB"),
+		newByteSizeFlag("retention-bytes", "`SIZE` of the change feed that is kept for readers that fall behind", "512MiB"),
+		newAppFlag(),
+		&cli.BoolFlag{Name: "heads-only-relays", Usage: "read only the fastest relay in full while it is healthy: half the traffic, but its stalls delay commits until a failover"},
+	}
+}
+
+func newViewSecretFlag(required bool) cli.Flag {
+	return &cli.StringFlag{Name: "group-secret-file", Required: required, Usage: "`FILE` with the secret that the view's indexers have"}
+}
+
+func runView(ctx context.Context, command *cli.Command) error {
+	apps, err := getApps(command)
+	if err != nil {
+		return err
+	}
+	config := view.Config{
+		Web:             web.Config{DirectoryURL: getURL(command, "web-directory"), HostURLs: getURLs(command, "web-host")},
+		Apps:            apps,
+		DirectoryURL:    getURL(command, "directory"),
+		Relays:          getURLs(command, "relay"),
+		HeadsOnlyRelays: command.Bool("heads-only-relays"),
+		IndexerURLs:     getURLs(command, "indexer"),
+		CacheBytes:      getByteSize(command, "cache-bytes"),
+		RetentionBytes:  getByteSize(command, "retention-bytes"),
+	}
+	if config.Compression, err = query.ParseCompression(command.String("compress")); err != nil {
+		return newUsageError("--compress: %w", err)
+	}
+	switch isQueryNode := len(config.IndexerURLs) > 0; {
+	case !isQueryNode && config.DirectoryURL == "":
+		return newUsageError("--directory or --indexer is required; see `%s --help`", command.FullName())
+	case isQueryNode && (config.DirectoryURL != "" || len(config.Relays) > 0):
+		return newUsageError("--indexer excludes --directory and --relay, which belong to the indexers")
+	case isQueryNode && command.String("group-secret-file") == "":
+		return newUsageError("--indexer requires --group-secret-file")
+	case isQueryNode:
+		if config.Secret, err = daemon.ReadSecretFile(command.String("group-secret-file")); err != nil {
+			return newUsageError("--group-secret-file: %w", err)
+		}
+	}
+	prepareViewHeap(ctx, config)
+	return runDaemon(ctx, command, func(node *daemon.Node) (daemon.Service, error) { return view.Open(node, config) })
+}
+
+// prepareViewHeap sets the process-wide memory options of a view. The heap of a query node is its
+// cache and its bounded queues, so it also gets a limit, unless GOMEMLIMIT has set one; the garbage
+// collector would otherwise let it grow to twice that size. Below that limit it collects rarely, unless GOGC
+// is set, because reads are slow while the cache is marked. See journal/scale-out.md.
+func prepareViewHeap(ctx context.Context, config view.Config) {
+	const queueBytes, queryNodeGCPercent = 512 << 20, 800
+	heapBytes := config.CacheBytes/2*3 + queueBytes
+	go hugepage.ReserveHeap(heapBytes).Prefault(ctx)
+	if len(config.IndexerURLs) > 0 && debug.SetMemoryLimit(-1) == math.MaxInt64 {
+		debug.SetMemoryLimit(heapBytes)
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(queryNodeGCPercent)
+		}
+	}
+}

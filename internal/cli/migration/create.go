@@ -1,0 +1,214 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"mumble.social/mumble/client"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/servicetoken"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/sync/identity"
+)
+
+const (
+	createAccountNSID     = "com.atproto.server.createAccount"
+	recoveryTokenLifetime = 5 * time.Minute
+)
+
+// Reasons why a migration does not begin.
+var (
+	ErrAlreadyThere = errors.New("the account is already on that host")
+	ErrHandleTaken  = errors.New("another account on the new host has the handle")
+)
+
+func (m *migration) createAccount(ctx context.Context) error {
+	hostURL := m.state.Destination.Host
+	m.ReportProgress("Creating the account on " + hostURL)
+	history, err := fetchHistory(ctx, m.Directory, m.DID)
+	if err != nil {
+		return err
+	}
+	if err := m.checkPreconditions(history); err != nil {
+		return err
+	}
+	server, err := hostapi.NewClient(m.HTTP, hostURL).DescribeServer(ctx)
+	if err != nil {
+		return err
+	}
+	if m.destination, err = m.signInToExistingAccount(ctx); err != nil {
+		return err
+	}
+	if m.destination == nil {
+		if m.destination, err = m.signUp(ctx, history, server); err != nil {
+			return err
+		}
+	}
+	m.state.Destination = m.destination.Session()
+	return nil
+}
+
+// checkPreconditions runs before anything changes.
+func (m *migration) checkPreconditions(history history) error {
+	head := history.getHead().Data
+	if isHost(head, m.state.Destination.Host) && head.SigningKey() != m.deriveInterimKey().Public().DIDKey() {
+		return ErrAlreadyThere
+	}
+	if m.Source != nil {
+		if sourceURL := m.Source.Session().Host; !isHost(head, sourceURL) {
+			return fmt.Errorf("the session is with %s, but the directory names the host %q", sourceURL, head.Host())
+		}
+		return nil
+	}
+	return m.checkRecovery(history)
+}
+
+func (m *migration) checkRecovery(history history) error {
+	if didKey := m.RotationKey.Public().DIDKey(); history.findLatestWithKey(didKey) == nil {
+		return fmt.Errorf("%s is not a rotation key of %s, so only the old host can move it", didKey, m.DID)
+	}
+	repository, err := m.openBackup(history.listSigningKeys()).Inspect()
+	if err == nil && repository.DID != m.DID {
+		err = fmt.Errorf("it belongs to %s, not to %s", repository.DID, m.DID)
+	}
+	if err != nil {
+		return fmt.Errorf("backup in %s: %w", m.BackupDirectory, err)
+	}
+	return nil
+}
+
+// signInToExistingAccount finds an account from a killed run or from an
+// earlier stay on the new host. It returns nil if there is none.
+func (m *migration) signInToExistingAccount(ctx context.Context) (*client.Client, error) {
+	hostURL := m.state.Destination.Host
+	existing, err := client.Login(ctx, hostURL, string(m.DID), m.Account.Password, m.getDestinationOptions())
+	if failure, ok := errors.AsType[*client.Error](err); ok && (failure.Status == http.StatusBadRequest || failure.Status == http.StatusUnauthorized) {
+		status, err := hostapi.NewClient(m.HTTP, hostURL).GetRepoStatus(ctx, m.DID)
+		if err == nil && status.Status != hostapi.StatusDeleted {
+			return nil, fmt.Errorf("%s already has an account for %s, and the password is not that account's", hostURL, m.DID)
+		}
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return existing, deactivateAccount(ctx, existing)
+}
+
+func (m *migration) signUp(ctx context.Context, history history, server hostapi.ServerDescription) (*client.Client, error) {
+	input := m.Account
+	input.DID = string(m.DID)
+	if server.InviteCodeRequired && input.InviteCode == "" {
+		return nil, fmt.Errorf("%s requires an invite code", m.state.Destination.Host)
+	}
+	var err error
+	if input.Handle, err = m.chooseHandle(ctx, history, server); err != nil {
+		return nil, err
+	}
+	if err := m.checkHandleIsFree(ctx, input.Handle, server); err != nil {
+		return nil, err
+	}
+	if m.Source != nil {
+		input.ServiceToken, err = m.Source.GetServiceToken(ctx, server.DID, createAccountNSID)
+	} else if err = m.revokeOldHost(ctx, history); err == nil {
+		now := time.Now()
+		input.ServiceToken, err = servicetoken.Sign(servicetoken.Claims{
+			Issuer: m.DID, Audience: server.DID, Method: createAccountNSID, IssuedAt: now.Unix(), ExpiresAt: now.Add(recoveryTokenLifetime).Unix(),
+		}, m.deriveInterimKey())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return client.SignUp(ctx, m.state.Destination.Host, input, m.getDestinationOptions())
+}
+
+// checkHandleIsFree finds the usual reason for a refused sign-up before a recovery changes the identity.
+func (m *migration) checkHandleIsFree(ctx context.Context, handle string, server hostapi.ServerDescription) error {
+	if !hasAnySuffix(handle, server.AvailableUserDomains) {
+		return nil
+	}
+	var owner struct {
+		DID ids.DID `json:"did"`
+	}
+	host := xrpc.Client{HTTP: m.HTTP, BaseURL: m.state.Destination.Host}
+	if err := host.Query(ctx, "com.atproto.identity.resolveHandle", url.Values{"handle": {handle}}, &owner); err == nil && owner.DID != m.DID {
+		return fmt.Errorf("%w: %s", ErrHandleTaken, handle)
+	}
+	return nil
+}
+
+func hasAnySuffix(text string, suffixes []string) bool {
+	return slices.ContainsFunc(suffixes, func(suffix string) bool { return strings.HasSuffix(text, suffix) })
+}
+
+// deriveInterimKey returns the signing key with which a user whose host is
+// gone proves control of the DID. It is derived so that it needs no storage.
+func (m *migration) deriveInterimKey() signing.PrivateKey {
+	return signing.DerivePrivateKey(signing.K256, fmt.Appendf(m.RotationKey.Bytes(), "interim signing key of %s on %s", m.DID, m.state.Destination.Host))
+}
+
+// revokeOldHost ends the old host's epoch and removes its rotation key. If the
+// old host has removed the user's key, this nullifies that operation, which
+// the directory allows for 72 hours.
+func (m *migration) revokeOldHost(ctx context.Context, history history) error {
+	interimKey := m.deriveInterimKey().Public()
+	if history.getHead().Data.SigningKey() == interimKey.DIDKey() {
+		return nil
+	}
+	base := history.findLatestWithKey(m.RotationKey.Public().DIDKey())
+	data := base.Data.WithSigningKey(interimKey).WithHost(m.state.Destination.Host).WithRotationKeys(m.listUserKeys()...)
+	operation, err := plc.NewUpdate(base.CID, data, m.RotationKey)
+	if err != nil {
+		return err
+	}
+	if err := m.recordRemovedKeys(base.Data, data); err != nil {
+		return err
+	}
+	sentAt := time.Now()
+	if err := m.Directory.Submit(ctx, m.DID, operation); err != nil {
+		return err
+	}
+	m.OnPublished(operation, sentAt)
+	return nil
+}
+
+func (m *migration) chooseHandle(ctx context.Context, history history, server hostapi.ServerDescription) (string, error) {
+	if m.Account.Handle != "" {
+		return CompleteHandle(m.Account.Handle, server)
+	}
+	current := history.getHead()
+	if m.Source == nil {
+		current = history.findLatestWithKey(m.RotationKey.Public().DIDKey())
+	}
+	handle := current.Data.Handle()
+	oldDomains := []string{"." + netclient.Hostname(current.Data.Host())}
+	if m.Source != nil {
+		oldServer, err := hostapi.NewClient(m.HTTP, m.Source.Session().Host).DescribeServer(ctx)
+		if err != nil {
+			return "", err
+		}
+		oldDomains = oldServer.AvailableUserDomains
+	}
+	if identity.IsTestHandle(handle) || hasAnySuffix(handle, oldDomains) {
+		handle, _, _ = strings.Cut(handle, ".")
+	}
+	return CompleteHandle(handle, server)
+}
+
+// CompleteHandle normalizes a handle, and puts a bare name under the host's first domain.
+func CompleteHandle(text string, server hostapi.ServerDescription) (string, error) {
+	if text = strings.TrimSpace(text); !strings.Contains(text, ".") && len(server.AvailableUserDomains) > 0 {
+		text += "." + strings.TrimPrefix(server.AvailableUserDomains[0], ".")
+	}
+	return identity.NormalizeHandle(text)
+}

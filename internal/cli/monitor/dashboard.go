@@ -1,0 +1,149 @@
+package monitor
+
+import (
+	"bytes"
+	"context"
+	_ "embed"
+	"fmt"
+	"html/template"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"mumble.social/mumble/internal/cli/cluster"
+)
+
+const (
+	refreshInterval = time.Second
+	chartPointCount = 90
+)
+
+//go:embed dashboard.html
+var dashboardSource string
+
+var dashboardTemplate = template.Must(template.New("dashboard").Parse(dashboardSource))
+
+// Dashboard is a web page that reloads itself every second. It polls the nodes
+// only while somebody looks at it.
+type Dashboard struct {
+	mutex    sync.Mutex
+	poller   *Poller
+	polledAt time.Time
+	charts   []*chart
+	events   []string
+	page     []byte
+}
+
+// NewDashboard returns the handler of the page.
+func NewDashboard(poller *Poller) *Dashboard {
+	add, greatest := func(a, b float64) float64 { return a + b }, func(a, b float64) float64 { return max(a, b) }
+	return &Dashboard{poller: poller, charts: []*chart{
+		{Title: "Commits per second", combine: add, measure: func(s NodeStatus) float64 {
+			if s.Role != cluster.RoleHost {
+				return 0
+			}
+			return s.CommitsPerSecond
+		}},
+		{Title: "Reads per second", combine: add, measure: func(s NodeStatus) float64 { return s.ReadsPerSecond }},
+		{Title: "Freshness p99, slowest node (ms)", combine: greatest, measure: func(s NodeStatus) float64 { return s.FreshnessMs }},
+		{Title: "Pending repairs", combine: add, measure: func(s NodeStatus) float64 { return s.PendingRepairs }},
+	}}
+}
+
+// AddEvent adds a line to the page's log of what a demonstration is doing.
+func (d *Dashboard) AddEvent(text string) {
+	const maxEventCount = 12
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.events = append(d.events[max(0, len(d.events)+1-maxEventCount):], time.Now().Format(time.TimeOnly)+"  "+text)
+}
+
+func (d *Dashboard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	page, err := d.render(context.WithoutCancel(r.Context()))
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'")
+	w.Header().Set("Refresh", fmt.Sprint(refreshInterval.Seconds()))
+	_, _ = w.Write(page)
+}
+
+func (d *Dashboard) render(ctx context.Context) ([]byte, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if time.Since(d.polledAt) < refreshInterval*3/4 {
+		return d.page, nil
+	}
+	statuses := d.poller.Poll(ctx)
+	d.polledAt = time.Now()
+	for _, chart := range d.charts {
+		chart.addPoint(statuses)
+	}
+	var page bytes.Buffer
+	err := dashboardTemplate.Execute(&page, map[string]any{
+		"Charts": d.charts, "Stages": groupByRole(statuses), "Nodes": statuses, "Columns": Columns, "Events": d.events,
+		"Repairs":    addCounts(statuses, func(s NodeStatus) map[string]float64 { return s.Repairs }),
+		"Rejections": addCounts(statuses, func(s NodeStatus) map[string]float64 { return s.Rejections }),
+	})
+	d.page = page.Bytes()
+	return d.page, err
+}
+
+type stage struct {
+	Role  string
+	Nodes []NodeStatus
+}
+
+func groupByRole(statuses []NodeStatus) (stages []stage) {
+	for _, role := range cluster.Roles {
+		if nodes := slices.DeleteFunc(slices.Clone(statuses), func(s NodeStatus) bool { return s.Role != role }); len(nodes) > 0 {
+			stages = append(stages, stage{role, nodes})
+		}
+	}
+	return stages
+}
+
+func addCounts(statuses []NodeStatus, selectCounts func(NodeStatus) map[string]float64) map[string]int64 {
+	totals := make(map[string]int64)
+	for _, status := range statuses {
+		for key, count := range selectCounts(status) {
+			totals[key] += int64(count)
+		}
+	}
+	return totals
+}
+
+// chart is the recent history of one figure over all nodes.
+type chart struct {
+	Title   string
+	measure func(NodeStatus) float64
+	combine func(a, b float64) float64
+	points  []float64
+}
+
+func (c *chart) addPoint(statuses []NodeStatus) {
+	var value float64
+	for _, status := range statuses {
+		value = c.combine(value, c.measure(status))
+	}
+	c.points = append(c.points[max(0, len(c.points)+1-chartPointCount):], value)
+}
+
+// Latest returns the newest value.
+func (c *chart) Latest() float64 { return c.points[len(c.points)-1] }
+
+// Peak returns the value at the top of the chart.
+func (c *chart) Peak() float64 { return slices.Max(c.points) }
+
+// Polyline returns SVG points in a 100 by 100 box, with the newest at the right.
+func (c *chart) Polyline() string {
+	var points strings.Builder
+	for index, value := range c.points {
+		fmt.Fprintf(&points, "%.1f,%.1f ", 100-100*float64(len(c.points)-1-index)/(chartPointCount-1), 98-96*value/max(c.Peak(), 1))
+	}
+	return points.String()
+}

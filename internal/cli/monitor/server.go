@@ -1,0 +1,47 @@
+package monitor
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/platform/netclient"
+)
+
+// Server serves a Dashboard on loopback.
+type Server struct {
+	*Dashboard
+	URL    string
+	server *http.Server
+	exited chan struct{}
+}
+
+// StartServer serves the dashboard of nodes until Close. Port 0 selects a free port.
+func StartServer(port int, nodes []cluster.Node) (*Server, error) {
+	listener, err := net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(port)))
+	if err != nil {
+		return nil, fmt.Errorf("the dashboard's port: %w", err)
+	}
+	s := &Server{
+		Dashboard: NewDashboard(NewPoller(netclient.NewUnguarded().DirectHTTP(), nodes)),
+		URL:       fmt.Sprintf("http://localhost:%d", listener.Addr().(*net.TCPAddr).Port),
+		exited:    make(chan struct{}),
+	}
+	mux := http.NewServeMux()
+	mux.Handle("GET /{$}", s.Dashboard)
+	s.server = &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	go func() {
+		defer close(s.exited)
+		_ = s.server.Serve(listener) // It returns only after Close.
+	}()
+	return s, nil
+}
+
+// Close stops the server.
+func (s *Server) Close() {
+	_ = s.server.Close()
+	<-s.exited
+}

@@ -1,0 +1,207 @@
+package useraccount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+
+	"mumble.social/mumble/client"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/cli/backup"
+	"mumble.social/mumble/internal/cli/credentials"
+	"mumble.social/mumble/internal/cli/migration"
+)
+
+// MigrationRequest holds the arguments of one run of a migration.
+type MigrationRequest struct {
+	DestinationURL string // May be empty when resuming.
+	// BackupDirectory, if set, replaces the old host as the source, and selects the account.
+	BackupDirectory  string
+	Account          client.SignUpInput
+	KeptRotationKeys []signing.PublicKey
+	PLCToken         string
+}
+
+// MigrationResult describes a completed migration.
+type MigrationResult struct {
+	Description
+	MissingBlobs        []cid.CID `json:"missingBlobs,omitempty"`
+	RemovedRotationKeys []string  `json:"removedRotationKeys,omitempty"`
+	Warnings            []string  `json:"warnings,omitempty"`
+}
+
+// Migrate starts or resumes the move of an account. An account that is already
+// on the destination is a success, so the command can be repeated until it succeeds.
+func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (MigrationResult, error) {
+	lock, err := m.Store.LockIdentity()
+	if err != nil {
+		return MigrationResult{}, err
+	}
+	defer lock.Close()
+	account, source, err := m.openMigrationSource(request.BackupDirectory)
+	if err != nil {
+		return MigrationResult{}, err
+	}
+	state, err := selectMigrationState(account, request.DestinationURL)
+	if err != nil {
+		return MigrationResult{}, err
+	}
+	if account.Migration == nil && account.Host == request.DestinationURL {
+		if result, err := m.confirmAlreadyMoved(ctx, account); err == nil || source != nil {
+			return result, err
+		}
+	}
+	config, err := m.configureMigration(ctx, account, source, request, state)
+	if err != nil {
+		return MigrationResult{}, err
+	}
+	if state, err = migration.Run(ctx, config, state); err != nil {
+		return MigrationResult{}, addMigrationAdvice(err, state, source != nil)
+	}
+	if err := os.RemoveAll(m.locateMigrationData(account)); err != nil {
+		return MigrationResult{}, err
+	}
+	result := MigrationResult{MissingBlobs: state.MissingBlobs, RemovedRotationKeys: state.RemovedRotationKeys, Warnings: state.Warnings}
+	err = m.Store.Update(func(file *credentials.File) {
+		moved := file.EnsureAccount(account.DID)
+		moved.Session, moved.Migration, moved.PendingRotationKey = state.Destination, nil, ""
+		file.CurrentDID = cmp.Or(file.CurrentDID, account.DID)
+		result.Description = describeAccount(file, moved)
+	})
+	return result, err
+}
+
+// AbortMigration abandons a migration that has not changed the directory, and lets the old host accept writes.
+func (m *Manager) AbortMigration(ctx context.Context) error {
+	lock, err := m.Store.LockIdentity()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	account, source, err := m.openSession()
+	if err != nil {
+		return err
+	}
+	if account.Migration == nil {
+		return fmt.Errorf("%s has no unfinished migration", account.Handle)
+	}
+	config := migration.Config{DID: ids.DID(account.DID), Directory: m.getDirectory(account), Source: source}
+	if err := migration.Abort(ctx, config, *account.Migration); err != nil {
+		return err
+	}
+	if err := os.RemoveAll(m.locateMigrationData(account)); err != nil {
+		return err
+	}
+	return m.Store.Update(func(file *credentials.File) { file.EnsureAccount(account.DID).Migration = nil })
+}
+
+func (m *Manager) openMigrationSource(backupDirectory string) (*credentials.Account, *client.Client, error) {
+	if backupDirectory == "" {
+		return m.openSession()
+	}
+	head, err := backup.ReadHead(backupDirectory)
+	if err != nil {
+		return nil, nil, fmt.Errorf("--from-backup must name a directory written by `mumble account backup`: %w", err)
+	}
+	file, err := m.Store.Read()
+	if err != nil {
+		return nil, nil, err
+	}
+	return file.EnsureAccount(string(head.Commit.DID)), nil, nil
+}
+
+func selectMigrationState(account *credentials.Account, destinationURL string) (migration.State, error) {
+	saved := account.Migration
+	switch {
+	case saved != nil && (destinationURL == "" || destinationURL == saved.Destination.Host):
+		return *saved, nil
+	case destinationURL == "":
+		return migration.State{}, errors.New("there is no migration to resume; name the new host with --to URL")
+	case saved != nil && saved.Step != migration.StepCreate:
+		return migration.State{}, fmt.Errorf("a move to %s is unfinished; run `mumble account migrate` to complete it, or add --abort", saved.Destination.Host)
+	}
+	return migration.NewState(destinationURL), nil
+}
+
+func (m *Manager) confirmAlreadyMoved(ctx context.Context, account *credentials.Account) (MigrationResult, error) {
+	hostURL, _, err := m.locateAccount(ctx, account, account.DID)
+	if err != nil {
+		return MigrationResult{}, err
+	}
+	if hostURL != account.Host {
+		return MigrationResult{}, fmt.Errorf("the account has moved to %s; run `mumble account login %s` first", hostURL, account.DID)
+	}
+	file, err := m.Store.Read()
+	if err != nil {
+		return MigrationResult{}, err
+	}
+	return MigrationResult{Description: describeAccount(file, account)}, nil
+}
+
+func (m *Manager) configureMigration(
+	ctx context.Context, account *credentials.Account, source *client.Client, request MigrationRequest, state migration.State,
+) (config migration.Config, err error) {
+	config = migration.Config{
+		DID: ids.DID(account.DID), Directory: m.getDirectory(account), HTTP: m.Network.HTTP(), Source: source,
+		BackupDirectory:  cmp.Or(request.BackupDirectory, m.locateMigrationData(account)),
+		KeptRotationKeys: request.KeptRotationKeys, PLCToken: request.PLCToken, Account: request.Account, ReportProgress: m.ReportProgress,
+		SaveState: func(state migration.State) error {
+			return m.Store.Update(func(file *credentials.File) {
+				stored := file.EnsureAccount(account.DID)
+				stored.Migration, stored.DirectoryURL = &state, m.getDirectory(account).BaseURL
+			})
+		},
+	}
+	if config.RotationKey, err = m.chooseMigrationKey(ctx, account, source != nil); err != nil {
+		return config, err
+	}
+	if state.Step == migration.StepCreate {
+		config.Account.Password, err = m.ReadPassword("Password for " + state.Destination.Host + ": ")
+	}
+	return config, err
+}
+
+// chooseMigrationKey gives an identity that lists none of the user's keys a
+// new one, which a resumed run must find again.
+func (m *Manager) chooseMigrationKey(ctx context.Context, account *credentials.Account, hasSource bool) (signing.PrivateKey, error) {
+	key, found, err := m.selectRotationKey(ctx, account)
+	switch {
+	case err != nil || found:
+		return key, err
+	case !hasSource:
+		return key, fmt.Errorf("%s has no rotation key of %s; pass one with --rotation-key-file", m.Store.Path(), account.DID)
+	case account.PendingRotationKey != "":
+		return signing.ParsePrivateMultibase(account.PendingRotationKey)
+	}
+	key = signing.GenerateK256()
+	return key, m.Store.Update(func(file *credentials.File) {
+		file.RotationKeys = append(file.RotationKeys, key.Multibase())
+		file.EnsureAccount(account.DID).PendingRotationKey = key.Multibase()
+	})
+}
+
+func (m *Manager) locateMigrationData(account *credentials.Account) string {
+	return filepath.Join(m.Store.Directory, "migrations", url.QueryEscape(account.DID)+".backup")
+}
+
+func addMigrationAdvice(err error, state migration.State, hasSource bool) error {
+	switch {
+	case errors.Is(err, migration.ErrTokenRequired):
+		return addTokenAdvice(err)
+	case errors.Is(err, migration.ErrAlreadyThere):
+		return fmt.Errorf("%w; sign in with `mumble account login`", err)
+	case errors.Is(err, migration.ErrHandleTaken):
+		return fmt.Errorf("%w; choose another with --handle", err)
+	case (state.Step == migration.StepCreate || state.Step == migration.StepCopy) && hasSource:
+		return fmt.Errorf("%w\nthe account has not moved; run the same command to continue, or add --from-backup if its host is gone", err)
+	case state.Step == migration.StepSwitch && hasSource:
+		return fmt.Errorf("%w\nwrites may be stopped; run the same command to continue, add --abort to stay, or add --from-backup if the old host is gone", err)
+	}
+	return fmt.Errorf("%w\nrun the same command again to continue", err)
+}

@@ -1,0 +1,102 @@
+package daemon
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"mumble.social/mumble/internal/platform/netclient"
+)
+
+func registerMetrics(node *Node, traffic *trafficCounters) {
+	node.Metrics.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "mumble_data_directory_bytes", Help: "Total size of the files in the data directory.",
+		}, func() float64 { return float64(sumFileSizes(node.FS, node.DataDir)) }),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "mumble_network_received_bytes_total", Help: "Bytes read from all TCP connections.",
+		}, func() float64 { return float64(traffic.receivedBytes.Load()) }),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "mumble_network_sent_bytes_total", Help: "Bytes written to all TCP connections.",
+		}, func() float64 { return float64(traffic.sentBytes.Load()) }),
+	)
+}
+
+// sumFileSizes ignores errors, because files are deleted while it runs.
+func sumFileSizes(filesystem vfs.FS, path string) int64 {
+	info, err := filesystem.Stat(path)
+	if err != nil {
+		return 0
+	}
+	if !info.IsDir() {
+		return info.Size()
+	}
+	var totalBytes int64
+	names, _ := filesystem.List(path)
+	for _, name := range names {
+		totalBytes += sumFileSizes(filesystem, filesystem.PathJoin(path, name))
+	}
+	return totalBytes
+}
+
+type trafficCounters struct {
+	receivedBytes, sentBytes atomic.Int64
+}
+
+func (t *trafficCounters) wrapDial(dial netclient.DialFunc) netclient.DialFunc {
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &countingConn{conn, t}, nil
+	}
+}
+
+type countingListener struct {
+	net.Listener
+	traffic *trafficCounters
+}
+
+func (l *countingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &countingConn{conn, l.traffic}, nil
+}
+
+type countingConn struct {
+	net.Conn
+	traffic *trafficCounters
+}
+
+func (c *countingConn) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	c.traffic.receivedBytes.Add(int64(byteCount))
+	return byteCount, err
+}
+
+func (c *countingConn) Write(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Write(buffer)
+	c.traffic.sentBytes.Add(int64(byteCount))
+	return byteCount, err
+}
+
+// CloseWrite lets net/http deliver an error response before it closes a
+// connection whose request body was not read.
+func (c *countingConn) CloseWrite() error {
+	if tcpConn, ok := c.Conn.(*net.TCPConn); ok {
+		return tcpConn.CloseWrite()
+	}
+	return nil
+}

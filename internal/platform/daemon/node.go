@@ -1,0 +1,91 @@
+// Package daemon is the process environment that every role runs in: the
+// listener, the data directory, logging, metrics, health endpoints and orderly
+// shutdown. It holds no global state, so a whole network can run in one process.
+package daemon
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/netclient"
+)
+
+// Config holds the settings that all roles share.
+type Config struct {
+	// ShutdownDelay is how long responses carry "Connection: close" before the server shuts down.
+	ShutdownDelay time.Duration
+
+	Role    string // Recorded in the data directory, so that another role cannot open it.
+	Listen  string // TCP address; a missing host means loopback.
+	DataDir string
+	// PublicURL is how other nodes reach the service. Default: http://localhost:PORT.
+	PublicURL           string
+	AllowPrivateNetwork bool
+	// AdminTokenFile holds the token of administration and profiling
+	// endpoints. Default: a random token in DataDir/admin-token.
+	AdminTokenFile string
+	LogLevel       slog.Level
+
+	// The remaining fields replace parts of the environment. All are optional.
+	LogOutput io.Writer // Default: standard error.
+	Listener  net.Listener
+	FS        vfs.FS
+	Now       func() time.Time
+	Resolver  netclient.Resolver
+	Dial      netclient.DialFunc
+}
+
+// Node is the environment of one running role.
+type Node struct {
+	Role    string
+	Logger  *slog.Logger
+	Metrics *prometheus.Registry
+	FS      vfs.FS
+	DataDir string
+	// PublicURL is normalized, and the same for all members of a replicated service.
+	PublicURL string
+	DID       string // The did:web of PublicURL.
+	// Network makes outgoing connections. A role calls Network.Trust for the
+	// URLs in its configuration.
+	Network *netclient.Client
+	Router  *xrpc.Router
+	// Now reads the wall clock, which may step in either direction.
+	Now func() time.Time
+	// Stopping is closed when shutdown begins. Long polls should return then,
+	// because shutdown waits for requests in progress.
+	Stopping <-chan struct{}
+
+	adminToken string
+}
+
+// Service is a role that Run operates.
+type Service interface {
+	// Run blocks until ctx is canceled or the service fails, and returns after
+	// all of its goroutines have exited. Requests may arrive before it starts.
+	Run(ctx context.Context) error
+	// Ready returns nil when the service has caught up, and otherwise the reason.
+	Ready() error
+	// Close releases storage. It is called after Run and all handlers have returned.
+	Close() error
+}
+
+// Replicated is implemented by a Service that is a member of a replicated group.
+type Replicated interface {
+	IsLeader() bool
+}
+
+// Drainer is implemented by a Service that prepares for an orderly shutdown,
+// for example by transferring leadership. Drain runs while requests are still served.
+type Drainer interface {
+	Drain(ctx context.Context)
+}
+
+// OpenFunc opens a role's storage and registers its routes on node.Router.
+type OpenFunc func(node *Node) (Service, error)

@@ -1,0 +1,116 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/netclient"
+)
+
+// Run operates a service until ctx is canceled, which returns nil, or until
+// the service fails.
+func Run(ctx context.Context, config Config, open OpenFunc) (err error) {
+	listener := config.Listener
+	if listener == nil {
+		if listener, err = Listen(config.Listen); err != nil {
+			return err
+		}
+	}
+	defer listener.Close()
+	address := listener.Addr()
+	// A restart can take seconds to open its files. A refused connection sends a client to another
+	// member at once, while an accepted one would wait. A first start keeps its port reserved.
+	listensAfterOpen := config.Listener == nil && hasFormatFile(cmp.Or(config.FS, vfs.Default), config.DataDir)
+	if listensAfterOpen {
+		if err := listener.Close(); err != nil {
+			return err
+		}
+	}
+
+	logWriter := startLogWriter(cmp.Or[io.Writer](config.LogOutput, os.Stderr))
+	defer logWriter.Close()
+	traffic := new(trafficCounters)
+	node, err := newNode(config, address, newLogger(logWriter, config.LogLevel), traffic)
+	if err != nil {
+		return err
+	}
+	defer node.Network.Close()
+	lock, err := OpenDataDirectory(node.FS, node.DataDir, config.Role)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if node.adminToken, err = loadAdminToken(node, config.AdminTokenFile); err != nil {
+		return err
+	}
+	stopping := make(chan struct{})
+	node.Stopping = stopping
+
+	service, err := open(node)
+	if err != nil {
+		return err
+	}
+	if listensAfterOpen {
+		if listener, err = Listen(address.String()); err != nil {
+			return errors.Join(err, service.Close())
+		}
+		defer listener.Close()
+	}
+	registerMetrics(node, traffic)
+	registerEndpoints(node, service)
+	node.Logger.Info("listening", "role", config.Role, "address", address, "url", node.PublicURL)
+	err = serve(ctx, node, service, &countingListener{listener, traffic}, stopping, config.ShutdownDelay)
+	return errors.Join(err, service.Close())
+}
+
+// Listen opens a TCP listener. An address without a host listens on loopback.
+func Listen(address string) (net.Listener, error) {
+	if !strings.Contains(address, ":") {
+		address = ":" + address
+	}
+	if strings.HasPrefix(address, ":") {
+		address = "127.0.0.1" + address
+	}
+	return net.Listen("tcp", address)
+}
+
+func newNode(config Config, address net.Addr, logger *slog.Logger, traffic *trafficCounters) (*Node, error) {
+	_, port, _ := net.SplitHostPort(address.String())
+	publicURL, err := netclient.NormalizeURL(cmp.Or(config.PublicURL, "http://localhost:"+port))
+	if err != nil {
+		return nil, fmt.Errorf("--public-url: %w", err)
+	}
+	node := &Node{
+		Role:      config.Role,
+		Logger:    logger,
+		Metrics:   prometheus.NewRegistry(),
+		FS:        cmp.Or(config.FS, vfs.Default),
+		DataDir:   config.DataDir,
+		PublicURL: publicURL,
+		DID:       netclient.WebDID(publicURL),
+		Router:    xrpc.NewRouter(logger),
+		Now:       config.Now,
+	}
+	if node.Now == nil {
+		node.Now = time.Now
+	}
+	network := netclient.Config{AllowPrivateNetwork: config.AllowPrivateNetwork, Resolver: config.Resolver, Dial: traffic.wrapDial(config.Dial)}
+	if config.FS == nil {
+		network.MembersFile = filepath.Join(config.DataDir, "known-members.json")
+	}
+	node.Network = netclient.New(network)
+	return node, nil
+}

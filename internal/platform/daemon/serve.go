@@ -1,0 +1,134 @@
+package daemon
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/fastconn"
+)
+
+const (
+	drainTimeout    = 3 * time.Second
+	shutdownTimeout = 5 * time.Second
+	// firstRequestTimeout is how long shutdown waits for a new connection's first request.
+	firstRequestTimeout = 500 * time.Millisecond
+	// sendTimeout is how long a client that does not read can delay the response to a frequent procedure.
+	sendTimeout = time.Minute
+)
+
+// serve runs the service and its HTTP server. Shutdown proceeds in the order
+// that lets requests in progress complete: drain, stop accepting, then cancel
+// the service and the remaining handlers.
+func serve(ctx context.Context, node *Node, service Service, listener net.Listener, stopping chan<- struct{}, shutdownDelay time.Duration) error {
+	serviceCtx, cancelService := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelService()
+	handler := &joinedHandler{next: node.Router}
+	unused := new(unusedConnections)
+	posts := fastconn.NewServer(fastconn.Config{SendTimeout: sendTimeout})
+	server := &http.Server{
+		Handler:           posts.AdoptPosts(handler, node.Router.ListFrequentPaths()),
+		ConnContext:       fastconn.AddPostCounter,
+		ConnState:         unused.track,
+		BaseContext:       func(net.Listener) context.Context { return serviceCtx },
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       5 * time.Minute,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    64 << 10,
+		ErrorLog:          slog.NewLogLogger(node.Logger.Handler(), slog.LevelWarn),
+	}
+	var tasks sync.WaitGroup
+	failures := make(chan error, 2)
+	tasks.Go(func() { failures <- service.Run(serviceCtx) })
+	tasks.Go(func() { failures <- server.Serve(listener) })
+
+	var failure error
+	select {
+	case failure = <-failures:
+		close(stopping)
+	case <-ctx.Done():
+		if drainer, ok := service.(Drainer); ok {
+			drainCtx, cancel := context.WithTimeout(serviceCtx, drainTimeout)
+			drainer.Drain(drainCtx)
+			cancel()
+		}
+		if shutdownDelay > 0 {
+			endKeepAlives(handler, listener, shutdownDelay)
+		}
+		close(stopping)
+		shutdownCtx, cancel := context.WithTimeout(serviceCtx, shutdownTimeout)
+		closer := time.AfterFunc(firstRequestTimeout, unused.closeAll)
+		posts.Drain(shutdownCtx)
+		_ = server.Shutdown(shutdownCtx) // Requests that outlast the timeout are canceled below.
+		closer.Stop()
+		cancel()
+	}
+	cancelService()
+	_ = server.Close()
+	tasks.Wait()
+	handler.closeAndWait()
+	return failure
+}
+
+// endKeepAlives makes active clients close their connections before
+// http.Server.Shutdown does. Shutdown drops a request that arrives on an open
+// connection, and its client cannot know whether it took effect. A refused
+// connection is safe to retry on another member.
+func endKeepAlives(handler *joinedHandler, listener net.Listener, delay time.Duration) {
+	handler.closesConnections.Store(true)
+	time.Sleep(delay * 3 / 4)
+	_ = listener.Close()
+	time.Sleep(delay / 4) // For the requests of the connections that were accepted last.
+}
+
+// joinedHandler lets shutdown wait for handlers, including those of hijacked
+// connections, which http.Server does not track.
+type joinedHandler struct {
+	next   http.Handler
+	mutex  sync.RWMutex // Held for reading by each running handler.
+	closed bool
+
+	closesConnections atomic.Bool
+}
+
+func (h *joinedHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	if h.closed {
+		xrpc.AbortResponse()
+	}
+	if h.closesConnections.Load() {
+		w.Header().Set("Connection", "close")
+	}
+	h.next.ServeHTTP(w, r)
+}
+
+func (h *joinedHandler) closeAndWait() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.closed = true
+}
+
+// unusedConnections holds the connections that have not sent a request yet.
+// Connection pools leave some, and http.Server.Shutdown waits 5 seconds for them.
+type unusedConnections struct{ set sync.Map }
+
+func (u *unusedConnections) track(conn net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateNew:
+		u.set.Store(conn, nil)
+	case http.StateActive, http.StateClosed:
+		u.set.Delete(conn)
+	}
+}
+
+func (u *unusedConnections) closeAll() {
+	for conn := range u.set.Range {
+		_ = conn.(net.Conn).Close()
+	}
+}

@@ -1,0 +1,107 @@
+package eventlog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"mumble.social/mumble/internal/platform/durable"
+)
+
+// TrimThrough removes the sealed segments whose events are all at or below seq.
+func (l *Log) TrimThrough(seq int64) error {
+	l.trimMutex.Lock()
+	defer l.trimMutex.Unlock()
+	l.mutex.Lock()
+	count := 0
+	for count < len(l.segments)-1 && l.segments[count].lastSeq <= min(seq, l.sealedSeq) {
+		count++
+	}
+	obsolete := slices.Clone(l.segments[:count])
+	l.segments = slices.Delete(l.segments, 0, count)
+	l.mutex.Unlock()
+	return l.removeFiles(obsolete)
+}
+
+func (l *Log) applyRetention() error {
+	if seq := l.findExpiredSeq(); seq > 0 {
+		return l.TrimThrough(seq)
+	}
+	return nil
+}
+
+// findExpiredSeq returns the last sequence number of the newest published segment outside retention, or zero.
+func (l *Log) findExpiredSeq() int64 {
+	if l.options.RetentionBytes == 0 && l.options.RetentionAge == 0 {
+		return 0
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var expiredSeq int64
+	newerBytes := l.sumSegmentBytes()
+	for _, sealed := range l.segments[:len(l.segments)-1] {
+		newerBytes -= sealed.size
+		exceedsBytes := l.options.RetentionBytes > 0 && newerBytes >= l.options.RetentionBytes
+		if sealed.lastSeq > min(l.publishedSeq, l.sealedSeq) || !exceedsBytes && !l.exceedsAge(sealed) {
+			break
+		}
+		expiredSeq = sealed.lastSeq
+	}
+	return expiredSeq
+}
+
+// removeFiles syncs each removal, oldest first, so that a crash cannot leave a gap between segments.
+func (l *Log) removeFiles(segments []*segment) error {
+	for _, obsolete := range segments {
+		if err := l.removeFile(obsolete); err != nil {
+			return fmt.Errorf("trim log: %w", err)
+		}
+	}
+	return nil
+}
+
+// removeFile keeps a full file as a spare, unless there are enough or its events must not outlive RetentionAge.
+// It requires trimMutex.
+func (l *Log) removeFile(obsolete *segment) error {
+	fs := l.options.FS
+	l.mutex.Lock()
+	isExpired := l.exceedsAge(obsolete)
+	isKept := len(l.sparePaths) < l.options.SpareSegments && obsolete.size >= l.options.SegmentBytes && !isExpired
+	l.mutex.Unlock()
+	if !isKept {
+		err := fs.Remove(obsolete.path)
+		if isExpired { // The spares are older still.
+			for path := l.takeSpare(); path != ""; path = l.takeSpare() {
+				err = errors.Join(err, fs.Remove(path))
+			}
+		}
+		return errors.Join(err, durable.SyncDirectory(fs, l.options.Dir))
+	}
+	sparePath := strings.TrimSuffix(obsolete.path, segmentSuffix) + spareSuffix
+	if err := errors.Join(fs.Rename(obsolete.path, sparePath), durable.SyncDirectory(fs, l.options.Dir)); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.sparePaths = append(l.sparePaths, sparePath)
+	return nil
+}
+
+// takeSpare returns the path of the oldest spare file, or "".
+func (l *Log) takeSpare() string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.sparePaths) == 0 {
+		return ""
+	}
+	path := l.sparePaths[0]
+	l.sparePaths = l.sparePaths[1:]
+	return path
+}
+
+// exceedsAge requires mutex.
+func (l *Log) exceedsAge(sealed *segment) bool {
+	return l.options.RetentionAge > 0 && time.Since(sealed.modifiedAt) > l.options.RetentionAge
+}

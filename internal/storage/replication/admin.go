@@ -1,0 +1,238 @@
+package replication
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/netclient"
+)
+
+// Methods of the administration API, which any member serves. They require its administration token.
+const (
+	ListMembersNSID  = "social.mumble.admin.listMembers"
+	AddMemberNSID    = "social.mumble.admin.addMember"
+	RemoveMemberNSID = "social.mumble.admin.removeMember"
+	GetBackupNSID    = "social.mumble.admin.getBackup"
+)
+
+// MemberRequest is the input of AddMemberNSID and RemoveMemberNSID.
+type MemberRequest struct {
+	URL string `json:"url"`
+}
+
+// MemberList is the output of the methods about members, as the leader sees them.
+type MemberList struct {
+	Members []MemberReport `json:"members"`
+}
+
+// MemberReport describes one member.
+type MemberReport struct {
+	Member
+	IsLeader     bool   `json:"leader"`
+	IsResponsive bool   `json:"responsive"`
+	LagEntries   uint64 `json:"lagEntries"` // Committed log entries that it is not known to have.
+}
+
+func (g *Group) registerAdminRoutes() {
+	g.node.Router.Query(ListMembersNSID, g.ServeAdminOnLeader(g.serveMemberList))
+	g.node.Router.Procedure(AddMemberNSID, g.ServeAdminOnLeader(g.newMemberHandler(g.addMember)))
+	g.node.Router.Procedure(RemoveMemberNSID, g.ServeAdminOnLeader(g.newMemberHandler(g.removeMember)))
+	g.node.Router.Query(GetBackupNSID, g.node.RequireAdmin(g.serveBackup))
+}
+
+// ServeAdminOnLeader is ForwardToLeader for a handler that requires the administration token.
+// It checks the token only at the member that the client chose, since each may have its own.
+func (g *Group) ServeAdminOnLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+	onLeader := g.ForwardToLeader(handler)
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if isForwarded(r) {
+			return onLeader(w, r)
+		}
+		return g.node.RequireAdmin(onLeader)(w, r)
+	}
+}
+
+func (g *Group) serveBackup(w http.ResponseWriter, r *http.Request) error {
+	if err := g.ReadBarrier(r.Context()); err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	if err := g.Backup(r.Context(), w, BackupOptions{}); err != nil {
+		g.logger.Warn("backup failed", "error", err)
+		xrpc.AbortResponse()
+	}
+	return nil
+}
+
+func (g *Group) serveMemberList(w http.ResponseWriter, _ *http.Request) error {
+	members, err := g.reportMembers()
+	if err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, MemberList{Members: members})
+}
+
+func (g *Group) reportMembers() (reports []MemberReport, err error) {
+	err = ErrNotLeader
+	g.updateRaft(func() {
+		if g.leadership == nil {
+			return
+		}
+		err = nil
+		if g.id == standaloneID {
+			reports = []MemberReport{{Member: Member{URL: g.config.MemberURL}, IsLeader: true, IsResponsive: true}}
+		}
+		matchIndexes := make(map[uint64]uint64)
+		g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) { matchIndexes[id] = progress.Match })
+		for _, member := range g.membership.Members {
+			id, commitIndex := deriveMemberID(member.URL), g.status.GetCommit()
+			reports = append(reports, MemberReport{
+				Member: member, IsLeader: id == g.id, IsResponsive: g.isResponsive(id),
+				LagEntries: commitIndex - min(matchIndexes[id], commitIndex),
+			})
+		}
+	})
+	return reports, err
+}
+
+// newMemberHandler serves a change of membership. Changes are idempotent, so they are retried on any new leader.
+func (g *Group) newMemberHandler(change func(ctx context.Context, url string) error) xrpc.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		var request MemberRequest
+		if err := xrpc.ReadJSON(r, 4<<10, &request); err != nil {
+			return err
+		}
+		url, err := netclient.NormalizeURL(request.URL)
+		if err != nil {
+			return xrpc.InvalidRequest("url: %v", err)
+		}
+		if g.id == standaloneID {
+			return xrpc.InvalidRequest("this node is standalone; restart it with --member and --group-secret-file first")
+		}
+		if err := change(r.Context(), url); err != nil {
+			return err
+		}
+		return g.serveMemberList(w, r)
+	}
+}
+
+// addMember adds a learner, waits until it has caught up, and makes it a voter.
+func (g *Group) addMember(ctx context.Context, url string) error {
+	if _, err := g.fetchStatus(ctx, url, statusRequest{}); err != nil {
+		return xrpc.InvalidRequest("start the new member first, with --member and the group's secret: %v", err)
+	}
+	err := g.changeMembership(ctx, raftpb.ConfChangeAddLearnerNode, url, func(members []MemberReport, index int) (bool, error) {
+		if index < 0 && len(members) >= MaxMembers {
+			return false, xrpc.InvalidRequest("the group already has the maximum of %d members", MaxMembers)
+		}
+		return index >= 0, nil
+	})
+	if err == nil {
+		err = g.waitForCatchUp(ctx, url)
+	}
+	if err != nil {
+		return err
+	}
+	return g.changeMembership(ctx, raftpb.ConfChangeAddNode, url, func(members []MemberReport, index int) (bool, error) {
+		if index < 0 {
+			return false, xrpc.InvalidRequest("%s was removed while it was catching up", url)
+		}
+		return !members[index].IsLearner, nil
+	})
+}
+
+// waitForCatchUp returns when the member at url has the entries that were committed one election timeout earlier,
+// or is no longer a member.
+func (g *Group) waitForCatchUp(ctx context.Context, url string) error {
+	for ctx.Err() == nil {
+		var targetIndex uint64
+		g.updateRaft(func() { targetIndex = g.status.GetCommit() })
+		sleep(ctx, g.config.ElectionTimeout)
+		isLeader, isBehind := false, false
+		g.updateRaft(func() {
+			isLeader = g.leadership != nil
+			g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+				isBehind = isBehind || id == deriveMemberID(url) && progress.Match < targetIndex
+			})
+		})
+		if !isLeader {
+			return ErrNotLeader
+		}
+		if !isBehind {
+			break
+		}
+	}
+	return ctx.Err()
+}
+
+func (g *Group) removeMember(ctx context.Context, url string) error {
+	isFirstCheck := true
+	return g.changeMembership(ctx, raftpb.ConfChangeRemoveNode, url, func(members []MemberReport, index int) (bool, error) {
+		if index < 0 && isFirstCheck {
+			return false, xrpc.NewError(http.StatusBadRequest, "MemberNotFound", "%s is not a member of this group", url)
+		}
+		if isFirstCheck = false; index < 0 {
+			return true, nil
+		}
+		if err := checkMajorityRemains(members, url); err != nil {
+			return false, err
+		}
+		if members[index].IsLeader {
+			g.updateRaft(func() { g.transferLeadership() })
+			return false, ErrNotLeader
+		}
+		return false, nil
+	})
+}
+
+func checkMajorityRemains(members []MemberReport, removedURL string) error {
+	voterCount, responsiveCount := 0, 0
+	for _, member := range members {
+		if member.URL != removedURL && !member.IsLearner {
+			voterCount++
+			if member.IsResponsive {
+				responsiveCount++
+			}
+		}
+	}
+	if responsiveCount <= voterCount/2 {
+		return xrpc.InvalidRequest("removing %s would leave %d voters, of which %d respond, which is not a majority",
+			removedURL, voterCount, responsiveCount)
+	}
+	return nil
+}
+
+// changeMembership proposes one change until check reports that it has taken effect; Raft replaces a change with an
+// empty entry while an earlier one is pending. check gets the index of url in members, or -1.
+func (g *Group) changeMembership(ctx context.Context, changeType raftpb.ConfChangeType, url string,
+	check func(members []MemberReport, index int) (isDone bool, err error),
+) error {
+	command, err := proto.Marshal(&raftpb.ConfChange{Type: &changeType, NodeId: new(deriveMemberID(url)), Context: []byte(url)})
+	if err != nil {
+		return err
+	}
+	g.membershipMutex.Lock()
+	defer g.membershipMutex.Unlock()
+	for ctx.Err() == nil {
+		members, err := g.reportMembers()
+		if err != nil {
+			return err
+		}
+		index := slices.IndexFunc(members, func(member MemberReport) bool { return member.URL == url })
+		if isDone, err := check(members, index); isDone || err != nil {
+			return err
+		}
+		proposal := g.enqueueProposal(&Proposal{entryType: raftpb.EntryConfChange, command: command})
+		if _, err := proposal.Wait(context.WithoutCancel(ctx)); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}

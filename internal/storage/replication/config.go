@@ -1,0 +1,95 @@
+package replication
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/storage/store"
+)
+
+const (
+	// MaxCommandBytes is the size limit of one command.
+	MaxCommandBytes = 64 << 20
+	// MaxMembers is the size limit of a group, including members that are still catching up.
+	MaxMembers = 7
+	// DefaultElectionTimeout suits round trips of up to about 50 ms.
+	DefaultElectionTimeout = 400 * time.Millisecond
+	// MinElectionTimeout is the lowest accepted Config.ElectionTimeout.
+	MinElectionTimeout = 20 * time.Millisecond
+
+	defaultCatchUpBytes  = 1 << 30
+	defaultMaxReplayTime = 2 * time.Second
+)
+
+// Config configures one member. The zero value is a standalone member with unlimited event retention.
+type Config struct {
+	// Members lists the URL of every member, this one included. It forms the group at its first start; afterwards the
+	// stored membership decides, and the list only helps to find it. Empty means a standalone member.
+	Members []string
+	// MemberURL is this member's own URL. Default: the node's public URL.
+	MemberURL string
+	// Secret authenticates and encrypts the traffic between members. It is required with Members.
+	Secret string
+	// ElectionTimeout is how long a follower waits for its leader, at least and at most twice.
+	// It should be six or more round trips.
+	ElectionTimeout time.Duration
+	// TrustDisk lets this member vote without its peers' confirmation that its disk is current. That restores service
+	// when a restarted member is needed for a majority and another member is lost for good. It is off because an old
+	// disk would then lose acknowledged writes. See journal/recovery-from-an-old-disk.md.
+	TrustDisk bool
+
+	// CacheBytes is the memory budget of the store.
+	CacheBytes int64
+	// TuneStore adjusts Pebble's options.
+	TuneStore func(*pebble.Options)
+	// UsesBranches gives each command its own Transaction, which Transaction.NewBranch and Transaction.IngestTable
+	// require. It is off because that costs a commit per command, and because Group.Reader can then show a part of a
+	// transaction. Turn it on for a state machine with large commands, whose reads of related keys use
+	// Group.NewSnapshot. See journal/parallel-apply.md.
+	UsesBranches bool
+	// RetentionBytes, RetentionAge and TailBytes are those of eventlog.Options, for the emitted events.
+	RetentionBytes int64
+	RetentionAge   time.Duration
+	TailBytes      int64
+	// CatchUpBytes bounds the Raft log that a leader keeps for an absent member, which otherwise needs a snapshot.
+	// Default: 1 GiB.
+	CatchUpBytes int64
+	// MaxReplayBytes bounds the Raft log that a restart applies again, by flushing the store.
+	// Default: CacheBytes, from 64 to 256 MiB.
+	MaxReplayBytes int64
+	// MaxReplayTime bounds the same by the time that those commands took to apply, which their size does not predict.
+	// Default: 2 s.
+	MaxReplayTime time.Duration
+}
+
+func (c Config) applyDefaults(publicURL string) Config {
+	c.MemberURL = cmp.Or(c.MemberURL, publicURL)
+	c.Members = slices.Compact(slices.Sorted(slices.Values(c.Members)))
+	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, DefaultElectionTimeout)
+	c.CacheBytes = cmp.Or(c.CacheBytes, store.DefaultCacheBytes)
+	c.CatchUpBytes = cmp.Or(c.CatchUpBytes, defaultCatchUpBytes)
+	c.MaxReplayBytes = cmp.Or(c.MaxReplayBytes, min(max(c.CacheBytes, 64<<20), 256<<20))
+	c.MaxReplayTime = cmp.Or(c.MaxReplayTime, defaultMaxReplayTime)
+	return c
+}
+
+func (c Config) validate() error {
+	switch {
+	case c.ElectionTimeout < MinElectionTimeout:
+		return fmt.Errorf("--election-timeout=%v is below the minimum of %v", c.ElectionTimeout, MinElectionTimeout)
+	case len(c.Members) == 0:
+		return nil
+	case len(c.Members) > MaxMembers:
+		return fmt.Errorf("--member lists %d members; the limit is %d", len(c.Members), MaxMembers)
+	case !slices.Contains(c.Members, c.MemberURL):
+		return fmt.Errorf("--member-url=%s is not one of the --member URLs %v", c.MemberURL, c.Members)
+	case c.Secret == "":
+		return errors.New("--member requires --group-secret-file, with the same secret on every member")
+	}
+	return nil
+}

@@ -1,0 +1,312 @@
+// Package replication runs a deterministic state machine on a group of 1, 3 or 5 members, with etcd's Raft over
+// Pebble. A command is applied once a majority has it on disk. The Raft log is the only fsync on the write path: the
+// store and the emitted event log are written lazily, and a restart reproduces their lost tail from the Raft log.
+//
+// Three goroutines form a pipeline, each taking all the work that has accumulated: the driver proposes commands and
+// keeps time, the appender writes the Raft log, and the applier runs the state machine. They share the Raft node
+// under Group.mutex, which is never held during a write to disk or to the network. Exported methods are safe for
+// concurrent use. Only the monotonic clock is read.
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/storage/eventlog"
+	"mumble.social/mumble/internal/storage/replication/tunnel"
+)
+
+// stallTimeout bounds the wait for goroutines after a failure. Pebble blocks writes for as long as flushes fail.
+const stallTimeout = 10 * time.Second
+
+var errStopped = errors.New("the member has stopped")
+
+// Group is this process's member of a replicated group. It implements daemon.Service, daemon.Replicated and
+// daemon.Drainer. A node has at most one.
+type Group struct {
+	*replica
+	node      *daemon.Node
+	logger    *slog.Logger
+	config    Config
+	machine   StateMachine
+	id        uint64
+	metrics   *metrics
+	tunnels   *tunnel.Endpoint // Nil for a standalone member, as is forwarder.
+	forwarder *forwarder
+	groupID   string // Set before Raft starts.
+
+	// lifetime ends when the member stops. Its cause is errStopped or the failure.
+	lifetime context.Context
+	stop     context.CancelCauseFunc
+	tasks    sync.WaitGroup
+	isStuck  bool // Run returned while a goroutine was blocked in the store.
+
+	driverSignal      signal
+	maintenanceSignal signal
+	eventSignal       signal
+	appendQueue       *workQueue[*raftpb.Message]
+	applyQueue        *workQueue[applyTask]
+	isLeading         atomic.Bool                 // Whether leadership is set.
+	route             atomic.Pointer[leaderRoute] // Nil unless another member is known to lead.
+	// isSoleLeader is true while this member leads a group with no other voter, and so can read without a barrier.
+	isSoleLeader    atomic.Bool
+	appendStartedAt atomic.Pointer[time.Time] // Nil while the appender is idle.
+	// submitsAfterAppend is set while the appender is certain to submit the queued proposals after its batch.
+	submitsAfterAppend atomic.Bool
+	advertised         atomic.Pointer[responseHeaders]
+
+	membershipMutex sync.Mutex // Serializes this member's changes of membership.
+
+	mutex       sync.Mutex
+	changed     chan struct{} // Closed when the status, applied, leadership or proposals change; nil without waiters.
+	raft        *raft.RawNode // Nil until the member has recovered, and after it stops.
+	startupErr  error         // Why raft is still nil.
+	startTerm   uint64        // The term that Raft starts in.
+	status      raft.BasicStatus
+	statusAt    time.Time // When status.Lead or status.RaftState last changed.
+	termAt      time.Time // When the term last changed.
+	lastID      entryID   // The last entry of the log, durable or not.
+	committedID entryID   // The last entry that this member committed as leader.
+	// voteFloor is the last entry that this member may have acknowledged before it restarted.
+	// It is zero once the member's own log has reached it.
+	voteFloor     entryID
+	applied       position
+	membership    membership // As of applied.
+	restoredIndex uint64     // Raft's own configuration includes the changes up to this index, from a snapshot.
+
+	leadership         *leadership // Nil unless this member accepts proposals.
+	proposals          proposalQueue
+	reads              readQueue
+	peers              map[uint64]*peer
+	lastRoute          *leaderRoute
+	isDraining         bool
+	isDownloading      bool   // A snapshot offer is in applyQueue or in progress.
+	ticksUntilCampaign int    // Zero unless the leader's process seems to have ended.
+	suspectedTerm      uint64 // The term of that leader.
+}
+
+// responseHeaders holds the values of Mumble-Members and Mumble-Leader, which responses share.
+type responseHeaders struct {
+	members, leader []string
+}
+
+// Open loads the member's state from node.DataDir, calls machine.Reload and registers the group's routes.
+// Commands are applied only while Run runs.
+func Open(node *daemon.Node, config Config, machine StateMachine) (*Group, error) {
+	config = config.applyDefaults(node.PublicURL)
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	g := &Group{
+		node: node, logger: node.Logger, config: config, machine: machine, id: standaloneID,
+		driverSignal: newSignal(), eventSignal: newSignal(), maintenanceSignal: newSignal(),
+		appendQueue: newWorkQueue[*raftpb.Message](), applyQueue: newWorkQueue[applyTask](),
+		peers: make(map[uint64]*peer), startupErr: errors.New("this member is starting"),
+		reads: readQueue{lastID: rand.Uint64() >> 1}, // No response to an earlier process matches a request of this one.
+	}
+	g.lifetime, g.stop = context.WithCancelCause(context.Background())
+	var err error
+	if g.replica, err = openReplica(node.FS, node.FS.PathJoin(node.DataDir, directoryName), config, node.Logger, g.stop); err != nil {
+		return nil, err
+	}
+	if err := g.initialize(); err != nil {
+		return nil, errors.Join(err, g.closeFiles())
+	}
+	return g, nil
+}
+
+func (g *Group) initialize() error {
+	g.applied, g.membership, g.lastID = g.initial.Position, g.initial.Membership, g.log.getLastID()
+	g.startTerm = g.log.hardState.term
+	g.metrics = registerMetrics(g)
+	var err error
+	switch {
+	case len(g.config.Members) > 0:
+		g.id = deriveMemberID(g.config.MemberURL)
+		err = g.registerPeerRoutes()
+	case g.membership.GroupID != "":
+		err = fmt.Errorf("%s belongs to the group of %v; pass --member, --member-url and --group-secret-file",
+			g.node.DataDir, g.membership.listVoterURLs())
+	case g.applied.Index == 0:
+		err = g.writeInitialState(membership{})
+	}
+	if err != nil {
+		return err
+	}
+	g.registerAdminRoutes()
+	if err := g.machine.Reload(g.db); err != nil {
+		return fmt.Errorf("load state: %w", err)
+	}
+	return nil
+}
+
+// writeInitialState durably stores a membership before Raft starts. A new history starts at index 1, so that a member
+// with an empty disk always gets a snapshot, which has the membership.
+func (g *Group) writeInitialState(initial membership) error {
+	state := storedState{Position: g.applied, Membership: initial}
+	isNew := state.Position.Index == 0
+	if isNew {
+		if g.events.AppendedSeq() > 0 {
+			return fmt.Errorf("%s holds part of a group's snapshot; empty it, or let it rejoin that group", g.node.DataDir)
+		}
+		state.Position.Index, state.Position.Term = 1, 1
+	}
+	batch := g.db.NewBatch()
+	defer batch.Close()
+	if err := errors.Join(writePosition(batch, state.Position), writeMembership(batch, initial)); err != nil {
+		return err
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	if err := g.flushStore(g.lifetime); err != nil {
+		return err
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	var err error
+	if isNew {
+		err = g.log.alignWithStore(entryID{Term: 1, Index: 1})
+	}
+	g.applied, g.membership, g.lastID = state.Position, initial, g.log.getLastID()
+	return err
+}
+
+// Run takes part in the group until ctx is canceled, which returns nil, or until storage or the state machine fails.
+func (g *Group) Run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { g.stop(errStopped) })()
+	g.startTask(g.runDriver)
+	g.startTask(func(ctx context.Context) error { return g.appendQueue.consume(ctx, g.appendMessages) })
+	g.startTask(func(ctx context.Context) error { return g.applyQueue.consume(ctx, g.applyTasks) })
+	g.startTask(g.runMaintenance)
+	g.startTask(g.runEventWriter)
+	if g.forwarder != nil {
+		g.startTask(g.forwarder.run)
+	}
+	<-g.lifetime.Done()
+	g.stopRaft()
+
+	exited := make(chan struct{})
+	go func() {
+		g.tasks.Wait()
+		close(exited)
+	}()
+	failure := context.Cause(g.lifetime)
+	if errors.Is(failure, errStopped) {
+		<-exited
+		return nil
+	}
+	select {
+	case <-exited:
+	case <-time.After(stallTimeout):
+		g.isStuck = true
+	}
+	return failure
+}
+
+// startTask runs task until the member stops. An error stops the member.
+func (g *Group) startTask(task func(context.Context) error) {
+	g.tasks.Go(func() {
+		if err := task(g.lifetime); err != nil {
+			g.stop(err)
+		}
+	})
+}
+
+// Close flushes the store, so that the next start has nothing to replay, and closes the files.
+// Every snapshot and iterator must be closed first.
+func (g *Group) Close() error {
+	if g.isStuck {
+		return errors.New("the store was not closed, because a write to it is blocked")
+	}
+	g.stop(errStopped)
+	var err error
+	if errors.Is(context.Cause(g.lifetime), errStopped) {
+		ctx, cancel := context.WithTimeout(context.Background(), stallTimeout)
+		defer cancel()
+		err = g.flushStore(ctx)
+	}
+	return errors.Join(err, g.closeFiles())
+}
+
+// Reader returns this member's store, which must not be closed. Call ReadBarrier first for a linearizable read.
+// With Config.UsesBranches, it can show a part of a transaction whose proposals have not returned yet.
+func (g *Group) Reader() pebble.Reader {
+	return g.db
+}
+
+// Events returns the log of emitted events, for reading only. It holds only committed events. A follower's log can be
+// behind the leader's, so call ReadBarrier before concluding that a cursor is in the future.
+func (g *Group) Events() *eventlog.Log {
+	return g.events
+}
+
+// waitUntil blocks until condition, which runs under mutex, is true. It returns ErrNoLeader if the member stops.
+func (g *Group) waitUntil(ctx context.Context, condition func() bool) error {
+	for g.lifetime.Err() == nil {
+		g.mutex.Lock()
+		if condition() {
+			g.mutex.Unlock()
+			return nil
+		}
+		if g.changed == nil {
+			g.changed = make(chan struct{})
+		}
+		changed := g.changed
+		g.mutex.Unlock()
+		select {
+		case <-changed:
+		case <-g.lifetime.Done():
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return ErrNoLeader
+}
+
+// notifyWaiters requires mutex.
+func (g *Group) notifyWaiters() {
+	if g.changed != nil {
+		close(g.changed)
+		g.changed = nil
+	}
+}
+
+// buildConfState requires mutex, as do CountMembers and isSoleVoter.
+func (g *Group) buildConfState() *raftpb.ConfState {
+	if g.id == standaloneID {
+		return &raftpb.ConfState{Voters: []uint64{standaloneID}}
+	}
+	return g.membership.buildConfState()
+}
+
+// CountMembers returns the size of the group as this member knows it.
+func (g *Group) CountMembers() int {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.countMembers()
+}
+
+func (g *Group) countMembers() int {
+	return max(len(g.membership.Members), 1)
+}
+
+func (g *Group) isSoleVoter() bool {
+	for _, member := range g.membership.Members {
+		if member.IsLearner == (member.URL == g.config.MemberURL) {
+			return false
+		}
+	}
+	return g.id == standaloneID || len(g.membership.Members) > 0
+}

@@ -1,0 +1,123 @@
+package replication
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/storage/replication/tunnel"
+)
+
+// Routes of the tunnels between members.
+const (
+	messagesPath = "/_group/messages"
+	statusPath   = "/_group/status"
+	snapshotPath = "/_group/snapshot"
+	forwardPath  = "/_group/forward"
+)
+
+const (
+	// maxQueuedMessages bounds a peer's queue; Raft's flow control bounds the entries in it. Overflow is dropped.
+	maxQueuedMessages = 4 * maxInflightAppends
+	maxRedialDelay    = time.Second
+)
+
+// peer is another member. Group.mutex protects the fields after redial.
+type peer struct {
+	url      string
+	outbound *workQueue[*raftpb.Message]
+	redial   signal // Ends the delay before the next connection attempt.
+	cancel   context.CancelFunc
+
+	streamCount   uint64    // Numbers the inbound streams. Only the newest may deliver messages.
+	heardAt       time.Time // When its last message arrived.
+	downloadCount int       // Snapshot downloads in progress.
+	snapshotAt    time.Time // When it was last offered a snapshot or was downloading one.
+	probedAt      time.Time // When a heartbeat response from it was last admitted in StateProbe.
+}
+
+// streamHello starts a stream of Raft messages.
+type streamHello struct {
+	URL     string `json:"url"`
+	GroupID string `json:"groupId"`
+}
+
+func (g *Group) registerPeerRoutes() (err error) {
+	if g.tunnels, err = tunnel.NewEndpoint(g.node.Network, g.config.Secret); err != nil {
+		return err
+	}
+	g.forwarder = newForwarder(g)
+	for path, serve := range map[string]func(context.Context, net.Conn) error{
+		messagesPath: g.receiveMessages, statusPath: g.serveStatus, snapshotPath: g.serveSnapshot, forwardPath: g.forwarder.serveTunnel,
+	} {
+		g.node.Router.HandleFunc("GET "+path, g.tunnels.NewHandler(func(ctx context.Context, conn net.Conn) {
+			if err := serve(ctx, conn); err != nil {
+				g.logger.Debug("connection from a member ended", "path", path, "error", err)
+			}
+		}))
+	}
+	g.node.Router.AddResponseHeaders(g.setResponseHeaders)
+	return nil
+}
+
+func (g *Group) setResponseHeaders(header http.Header) {
+	if current := g.advertised.Load(); current != nil && current.members[0] != "" {
+		header[netclient.MembersHeader] = current.members
+		if current.leader[0] != "" {
+			header[netclient.LeaderHeader] = current.leader
+		}
+	}
+}
+
+// getPeerTimeout returns how long a working connection may be silent, or take to open.
+func (g *Group) getPeerTimeout() time.Duration {
+	return 2*g.getProbeInterval() + 3*g.config.ElectionTimeout
+}
+
+// dialPeer returns a tunnel that is closed when ctx ends. The caller must end ctx.
+func (g *Group) dialPeer(ctx context.Context, url, path string) (net.Conn, error) {
+	dialCtx, cancel := context.WithTimeout(ctx, g.getPeerTimeout())
+	defer cancel()
+	conn, err := g.tunnels.Dial(dialCtx, url, path)
+	if err == nil {
+		context.AfterFunc(ctx, func() { conn.Close() })
+	}
+	return conn, err
+}
+
+// addPeer returns the peer at url, and starts its sender if it is new. It requires mutex and a running Raft node.
+func (g *Group) addPeer(url string) *peer {
+	id := deriveMemberID(url)
+	if g.peers[id] == nil {
+		ctx, cancel := context.WithCancel(g.lifetime)
+		added := &peer{url: url, outbound: newWorkQueue[*raftpb.Message](), redial: newSignal(), cancel: cancel}
+		g.peers[id] = added
+		g.tasks.Go(func() { g.runSender(ctx, added) })
+	}
+	return g.peers[id]
+}
+
+// connectMembers makes the members peers, even followers, so that an election does not wait for handshakes.
+// It requires mutex.
+func (g *Group) connectMembers() {
+	for _, member := range g.membership.Members {
+		if member.URL != g.config.MemberURL {
+			g.addPeer(member.URL)
+		}
+	}
+}
+
+// removeFormerPeers forgets the peers that are not members and have been silent. It requires mutex.
+func (g *Group) removeFormerPeers() {
+	for id, former := range g.peers {
+		if _, isMember := g.membership.findMember(id); !isMember && time.Since(former.heardAt) > streamIdleTimeout {
+			former.cancel()
+			former.streamCount++
+			delete(g.peers, id)
+		}
+	}
+}

@@ -1,0 +1,274 @@
+package replication
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"mumble.social/mumble/internal/storage/eventlog"
+)
+
+// Tags of the records in the Raft log's files. Each payload starts with three big-endian 64-bit fields.
+const (
+	tagEntry     = iota // Index, term, type, and then the data. Replaces any entry at or above its index.
+	tagHardState        // Commit index, term, vote.
+	tagReset            // Index, term, zero. Discards every entry, because the store holds the state at that index.
+
+	recordFieldsBytes = 24
+	readBatchBytes    = 1 << 20
+)
+
+// entryID names a log entry. The zero value precedes every entry.
+type entryID struct {
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+}
+
+// isBefore orders logs by their last entries, as elections do.
+func (id entryID) isBefore(other entryID) bool {
+	return id.Term < other.Term || id.Term == other.Term && id.Index < other.Index
+}
+
+func getEntryID(entry *raftpb.Entry) entryID {
+	return entryID{Term: entry.GetTerm(), Index: entry.GetIndex()}
+}
+
+type hardState struct {
+	commit, term, vote uint64
+}
+
+// logSlot locates one entry in the files.
+type logSlot struct {
+	term      uint64
+	seq       int64
+	endOffset int64         // Total size of the entries stored up to this one, from an arbitrary origin.
+	cached    *raftpb.Entry // Nil once the entry is applied and no longer among the newest.
+}
+
+// raftLog stores Raft's entries and hard state as records of an event log. One goroutine at a time may write.
+type raftLog struct {
+	files     *eventlog.Log
+	buffer    []byte
+	hardState hardState
+
+	mutex        sync.Mutex
+	base         entryID   // The entry that precedes slots.
+	slots        []logSlot // slots[i] has index base.Index+1+i.
+	durableID    entryID   // The last entry at the last commit.
+	baseOffset   int64
+	evictedIndex uint64 // No entry up to this index is cached.
+	hardStateSeq int64  // The newest durable hard state record, which trimming must keep.
+}
+
+// openRaftLog loads the log that continues a store whose last applied entry is applied.
+func openRaftLog(options eventlog.Options, applied entryID) (*raftLog, error) {
+	files, err := eventlog.Open(options)
+	if err != nil {
+		return nil, err
+	}
+	log := &raftLog{files: files}
+	if err = log.replayRecords(); err == nil {
+		err = log.alignWithStore(applied)
+	}
+	if err != nil {
+		files.Close()
+		return nil, fmt.Errorf("load Raft log %s: %w", options.Dir, err)
+	}
+	return log, nil
+}
+
+func (l *raftLog) replayRecords() error {
+	cursor := l.files.NewCursor(l.files.TrimmedSeq())
+	for {
+		records, err := cursor.Poll(readBatchBytes)
+		if err != nil || len(records) == 0 {
+			return err
+		}
+		for _, record := range records {
+			if len(record.Payload) < recordFieldsBytes {
+				return fmt.Errorf("%w: record seq=%d has %d bytes", eventlog.ErrCorrupt, record.Seq, len(record.Payload))
+			}
+			index, term, third := decodeFields(record.Payload)
+			switch record.Tag {
+			case tagEntry:
+				l.addSlot(index, logSlot{term: term, seq: record.Seq}, len(record.Payload))
+			case tagHardState:
+				l.hardState, l.hardStateSeq = hardState{commit: index, term: term, vote: third}, record.Seq
+			case tagReset:
+				l.base, l.slots = entryID{Term: term, Index: index}, nil
+			}
+		}
+	}
+}
+
+func (l *raftLog) alignWithStore(applied entryID) error {
+	switch term, _ := l.Term(applied.Index); {
+	case l.base.Index > applied.Index:
+		return fmt.Errorf("%w: it starts after index %d, but the store ends at index %d", eventlog.ErrCorrupt, l.base.Index, applied.Index)
+	case l.base.Index == applied.Index:
+		l.base = applied
+	case term != applied.Term: // The process ended between installing a snapshot and recording that.
+		if err := l.reset(applied); err != nil {
+			return err
+		}
+		if err := l.files.Commit(); err != nil {
+			return err
+		}
+	case l.base.Term == 0 && l.base.Index > 0: // The term of the last trimmed entry is not stored.
+		l.discardThrough(l.base.Index + 1)
+	}
+	// A crash can keep entries, or a snapshot, and lose the hard state that was written after them.
+	last := l.getLastID()
+	if l.hardState.term < last.Term {
+		l.hardState.term, l.hardState.vote = last.Term, raft.None
+	}
+	l.hardState.commit = min(max(l.hardState.commit, applied.Index), last.Index)
+	l.durableID = last
+	return nil
+}
+
+func decodeFields(payload []byte) (first, second, third uint64) {
+	return binary.BigEndian.Uint64(payload), binary.BigEndian.Uint64(payload[8:]), binary.BigEndian.Uint64(payload[16:])
+}
+
+func (l *raftLog) appendRecord(tag uint16, first, second, third uint64, data []byte) (int64, error) {
+	payload := binary.BigEndian.AppendUint64(l.buffer[:0], first)
+	payload = binary.BigEndian.AppendUint64(payload, second)
+	payload = binary.BigEndian.AppendUint64(payload, third)
+	if payload = append(payload, data...); cap(payload) <= readBatchBytes {
+		l.buffer = payload
+	}
+	seq := l.files.AppendedSeq() + 1
+	return seq, l.files.Append(eventlog.Event{Seq: seq, Tag: tag, Payload: payload})
+}
+
+// addSlot requires mutex.
+func (l *raftLog) addSlot(index uint64, slot logSlot, size int) {
+	if index <= l.base.Index || index > l.getLastIndex()+1 { // Only in replay, when older records were trimmed.
+		l.base, l.slots = entryID{Index: index - 1}, nil
+	}
+	l.slots = l.slots[:index-l.base.Index-1]
+	slot.endOffset = l.getEndOffset(index-1) + int64(size)
+	l.slots = append(l.slots, slot)
+}
+
+// appendEntries stores entries, which are durable after commit.
+func (l *raftLog) appendEntries(entries []*raftpb.Entry) error {
+	for _, entry := range entries {
+		seq, err := l.appendRecord(tagEntry, entry.GetIndex(), entry.GetTerm(), uint64(entry.GetType()), entry.GetData())
+		if err != nil {
+			return err
+		}
+		l.mutex.Lock()
+		l.addSlot(entry.GetIndex(), logSlot{term: entry.GetTerm(), seq: seq, cached: entry}, recordFieldsBytes+len(entry.GetData()))
+		l.mutex.Unlock()
+	}
+	return nil
+}
+
+// reset discards every entry. The store must durably hold the state at base.
+func (l *raftLog) reset(base entryID) error {
+	_, err := l.appendRecord(tagReset, base.Index, base.Term, 0, nil)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.base, l.slots = base, nil
+	return err
+}
+
+// commit makes the hard state and everything appended durable, with one fsync. The hard state is written last, so its
+// commit index never covers an entry that a torn write lost.
+func (l *raftLog) commit() error {
+	seq, err := l.appendRecord(tagHardState, l.hardState.commit, l.hardState.term, l.hardState.vote, nil)
+	if err != nil {
+		return err
+	}
+	if err := l.files.Commit(); err != nil {
+		return err
+	}
+	last := l.getLastID()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.hardStateSeq, l.durableID = seq, last
+	return nil
+}
+
+func (l *raftLog) getDurableID() entryID {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.durableID
+}
+
+// trimThrough discards the entries up to index, whose effects must be durable in the store.
+func (l *raftLog) trimThrough(index uint64) error {
+	l.mutex.Lock()
+	if index = min(index, l.getLastIndex()); index <= l.base.Index {
+		l.mutex.Unlock()
+		return nil
+	}
+	seq := min(l.getSlot(index).seq, l.hardStateSeq-1)
+	l.discardThrough(index)
+	l.mutex.Unlock()
+	return l.files.TrimThrough(seq)
+}
+
+// discardThrough requires mutex.
+func (l *raftLog) discardThrough(index uint64) {
+	last := *l.getSlot(index)
+	l.slots = slices.Delete(l.slots, 0, int(index-l.base.Index))
+	l.base, l.baseOffset = entryID{Term: last.term, Index: index}, last.endOffset
+}
+
+// evictCache releases the memory of the entries up to maxIndex, except those within the newest keptBytes.
+func (l *raftLog) evictCache(maxIndex uint64, keptBytes int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	limit := min(maxIndex, l.findIndexKeeping(keptBytes))
+	for index := max(l.evictedIndex, l.base.Index) + 1; index <= limit; index++ {
+		l.getSlot(index).cached = nil
+		l.evictedIndex = index
+	}
+}
+
+// findTrimIndex returns the highest index that at least keptBytes of entries follow, or the base index.
+func (l *raftLog) findTrimIndex(keptBytes int64) uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.findIndexKeeping(keptBytes)
+}
+
+// findIndexKeeping is findTrimIndex for a caller that holds mutex, as the next three functions require too.
+func (l *raftLog) findIndexKeeping(keptBytes int64) uint64 {
+	maxOffset := l.getEndOffset(l.getLastIndex()) - keptBytes
+	count, _ := slices.BinarySearchFunc(l.slots, maxOffset+1, func(slot logSlot, offset int64) int {
+		return int(slot.endOffset - offset)
+	})
+	return l.base.Index + uint64(count)
+}
+
+func (l *raftLog) getSlot(index uint64) *logSlot {
+	return &l.slots[index-l.base.Index-1]
+}
+
+func (l *raftLog) getLastIndex() uint64 {
+	return l.base.Index + uint64(len(l.slots))
+}
+
+func (l *raftLog) getEndOffset(index uint64) int64 {
+	if index == l.base.Index {
+		return l.baseOffset
+	}
+	return l.getSlot(index).endOffset
+}
+
+func (l *raftLog) getLastID() entryID {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.slots) == 0 {
+		return l.base
+	}
+	return entryID{Term: l.slots[len(l.slots)-1].term, Index: l.getLastIndex()}
+}

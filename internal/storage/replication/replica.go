@@ -1,0 +1,119 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"mumble.social/mumble/internal/storage/eventlog"
+	"mumble.social/mumble/internal/storage/store"
+)
+
+// directoryName is the part of a data directory that holds a member's replica.
+const directoryName = "replica"
+
+// segmentsPerReplay divides Config.MaxReplayBytes into files.
+const segmentsPerReplay = 4
+
+// replica is the files of one member.
+//
+// Invariants, at any crash: the event log has every event that the store reflects, because it is synced before each
+// flush; and the Raft log has every entry that the store lacks, because only flushed entries are trimmed.
+type replica struct {
+	fs           vfs.FS
+	directory    string
+	storeOptions store.Options
+	db           *pebble.DB
+	committer    *committer
+	events       *eventlog.Log
+	log          *raftLog
+	initial      storedState // The store's state when it was opened.
+	// unflushedApplyTime is the time.Duration spent applying commands since the last flush began.
+	unflushedApplyTime atomic.Int64
+	stagedTableCount   atomic.Int64
+}
+
+func openReplica(fs vfs.FS, directory string, config Config, logger *slog.Logger, onFailure func(error)) (*replica, error) {
+	r := &replica{fs: fs, directory: directory}
+	if err := r.openFiles(config, logger, onFailure); err != nil {
+		return nil, errors.Join(err, r.closeFiles())
+	}
+	return r, nil
+}
+
+func (r *replica) openFiles(config Config, logger *slog.Logger, onFailure func(error)) (err error) {
+	if err := r.fs.RemoveAll(r.fs.PathJoin(r.directory, stagingDirectoryName)); err != nil {
+		return err
+	}
+	r.events, err = eventlog.Open(eventlog.Options{
+		FS: r.fs, Dir: r.fs.PathJoin(r.directory, "events"),
+		RetentionBytes: config.RetentionBytes, RetentionAge: config.RetentionAge, TailBytes: config.TailBytes,
+	})
+	if err != nil {
+		return err
+	}
+	r.storeOptions = store.Options{
+		FS: r.fs, Dir: r.fs.PathJoin(r.directory, "store"), Logger: logger, CacheBytes: config.CacheBytes,
+		DisableWAL: true, BeforeFlush: r.prepareFlush, OnFailure: onFailure, Tune: config.TuneStore,
+	}
+	if r.db, err = store.Open(r.storeOptions); err != nil {
+		return err
+	}
+	r.committer = &committer{db: r.db}
+	if err := redoBranches(r.db); err != nil {
+		return err
+	}
+	if r.initial, err = readStoredState(r.db); err != nil {
+		return err
+	}
+	applied := r.initial.Position
+	if r.events.LastSeq() < applied.EmittedSeq {
+		return fmt.Errorf("%w: the event log in %s ends at seq=%d, but the store reflects seq=%d",
+			eventlog.ErrCorrupt, r.directory, r.events.LastSeq(), applied.EmittedSeq)
+	}
+	r.log, err = openRaftLog(eventlog.Options{
+		FS: r.fs, Dir: r.fs.PathJoin(r.directory, "raft"),
+		SegmentBytes:  config.MaxReplayBytes / segmentsPerReplay,
+		SpareSegments: 2 * segmentsPerReplay, // The log keeps growing during the flush that lets it be trimmed.
+		DisableTail:   true,                  // raftLog caches decoded entries itself.
+	}, entryID{Term: applied.Term, Index: applied.Index})
+	return err
+}
+
+func (r *replica) prepareFlush() error {
+	r.unflushedApplyTime.Store(0)
+	return r.events.Sync()
+}
+
+// flushStore makes every applied command durable in the store. Pebble retries a failed flush until ctx ends.
+func (r *replica) flushStore(ctx context.Context) error {
+	flushed, err := r.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("flush store: %w", context.Cause(ctx))
+	}
+}
+
+func (r *replica) closeFiles() error {
+	var err error
+	if r.db != nil {
+		err = r.db.Close()
+	}
+	if r.events != nil {
+		err = errors.Join(err, r.events.Close())
+	}
+	if r.log != nil {
+		err = errors.Join(err, r.log.files.Close())
+	}
+	return err
+}

@@ -1,0 +1,126 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"mumble.social/mumble/internal/storage/eventlog"
+)
+
+// A MsgSnap message is only an offer. The applier of the member that receives it downloads the sender's current state
+// and installs it, and only then tells Raft. The store can thus be ahead of Raft, and the applier skips the entries
+// that it already reflects.
+
+// snapshotRetryDelay is how long a leader waits for a download to start, or for its result, before it offers again.
+const snapshotRetryDelay = 500 * time.Millisecond
+
+type snapshotRequest struct {
+	URL      string `json:"url"`
+	AfterSeq int64  `json:"afterSeq"` // The requester has the events up to this number.
+}
+
+// requestSnapshot requires mutex.
+func (g *Group) requestSnapshot(sourceURL string, offer *raftpb.Message) {
+	if !g.isDownloading && offer.GetTerm() >= g.status.GetTerm() {
+		g.isDownloading = true
+		g.applyQueue.push(applyTask{message: offer, snapshotURL: sourceURL})
+	}
+}
+
+// installSnapshot runs in the applier. It fails only if local storage does; the leader repeats a failed offer.
+func (g *Group) installSnapshot(ctx context.Context, sourceURL string, offer *raftpb.Message) error {
+	defer g.updateRaft(func() { g.isDownloading = false })
+	state := storedState{g.applied, g.membership} // Only the applier changes them.
+	if state.Position.Index < offer.GetSnapshot().GetMetadata().GetIndex() {
+		var err error
+		state, err = g.downloadSnapshot(ctx, sourceURL)
+		if errors.Is(err, errInvalidArchive) {
+			g.logger.Warn("snapshot download failed", "member", sourceURL, "error", err)
+			return nil
+		}
+		if err != nil {
+			return fmt.Errorf("install snapshot from %s: %w", sourceURL, err)
+		}
+		if err := g.machine.Reload(g.db); err != nil {
+			return fmt.Errorf("load state from snapshot: %w", err)
+		}
+		g.events.Publish(state.Position.EmittedSeq)
+		g.metrics.installedSnapshots.Inc()
+		g.logger.Info("installed snapshot", "member", sourceURL, "index", state.Position.Index)
+	}
+	g.updateRaft(func() {
+		g.proposals.failSubmitted(ErrOutcomeUnknown)
+		g.setAppliedState(state)
+		offer.Snapshot = newRaftSnapshot(state)
+		g.stepRaft(offer)
+	})
+	return nil
+}
+
+func (g *Group) downloadSnapshot(ctx context.Context, sourceURL string) (storedState, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	conn, err := g.dialPeer(ctx, sourceURL, snapshotPath)
+	if err != nil {
+		return storedState{}, errors.Join(errInvalidArchive, err)
+	}
+	reader, writer := bufferConn(conn)
+	if err := sendJSON(writer, snapshotRequest{URL: g.config.MemberURL, AfterSeq: g.events.AppendedSeq()}); err != nil {
+		return storedState{}, errors.Join(errInvalidArchive, err)
+	}
+	archive, err := newArchiveReader(reader)
+	if err != nil {
+		return storedState{}, err
+	}
+	state := archive.header.State
+	if state.Membership.GroupID != g.groupID || state.Position.Index <= g.applied.Index {
+		return storedState{}, fmt.Errorf("%w: its index %d is not ahead of this member's, or it is from another group",
+			errInvalidArchive, state.Position.Index)
+	}
+	return state, g.installArchive(ctx, archive)
+}
+
+func (g *Group) serveSnapshot(ctx context.Context, conn net.Conn) error {
+	reader, _ := bufferConn(conn)
+	var request snapshotRequest
+	if err := receiveJSON(reader, &request); err != nil {
+		return err
+	}
+	var requester *peer
+	g.updateRaft(func() {
+		requester = g.addPeer(request.URL)
+		requester.downloadCount++
+	})
+	if requester == nil {
+		return errStopped
+	}
+	defer g.updateRaft(func() { requester.downloadCount-- })
+	err := g.Backup(ctx, idleTimeoutConn{conn}, BackupOptions{AfterSeq: request.AfterSeq})
+	if errors.Is(err, eventlog.ErrCorrupt) {
+		g.stop(err) // The requester can then get its snapshot from another leader.
+	}
+	return err
+}
+
+// expireSnapshotOffers lets Raft offer again to a follower that is not downloading. It requires mutex.
+func (g *Group) expireSnapshotOffers() {
+	if g.status.RaftState != raft.StateLeader {
+		return
+	}
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		switch follower := g.peers[id]; {
+		case progress.State != tracker.StateSnapshot || follower == nil:
+		case follower.downloadCount > 0:
+			follower.snapshotAt = time.Now()
+		case time.Since(follower.snapshotAt) > snapshotRetryDelay:
+			g.raft.ReportSnapshot(id, raft.SnapshotFailure)
+		}
+	})
+}

@@ -1,0 +1,208 @@
+package identity
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
+)
+
+const (
+	minReadInterval  = 10 * time.Millisecond // Between the starts of two reads.
+	idleReadInterval = time.Second
+	readRetryDelay   = 50 * time.Millisecond
+	maxReadsInFlight = 128
+)
+
+// barrierState numbers the reads of the directory in the order of their
+// starts. A completed read satisfies the tickets of every lower number too,
+// because it started later than the reads that they asked for.
+type barrierState struct {
+	requested chan struct{} // Holds a value while some ticket needs a read that has not started.
+
+	mutex   sync.Mutex
+	started uint64 // Number of the last read that started.
+	status  barrierStatus
+}
+
+type barrierStatus struct {
+	completed      uint64 // Highest number of a read that has been merged.
+	completedStart time.Time
+	isLinearizable bool          // Whether that read was.
+	lastError      error         // Of a read that started after it, if one has failed.
+	advanced       chan struct{} // Closed when completed increases.
+}
+
+func newBarrierState() *barrierState {
+	return &barrierState{requested: make(chan struct{}, 1), status: barrierStatus{advanced: make(chan struct{})}}
+}
+
+func (b *barrierState) getStatus() barrierStatus {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.status
+}
+
+// requestRead returns the number of a read that has not started yet.
+func (b *barrierState) requestRead() uint64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	select {
+	case b.requested <- struct{}{}:
+	default:
+	}
+	return b.started + 1
+}
+
+// beginRead must be called before the request is sent.
+func (b *barrierState) beginRead() uint64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	select {
+	case <-b.requested:
+	default:
+	}
+	b.started++
+	return b.started
+}
+
+func (b *barrierState) completeRead(number uint64, start time.Time, isLinearizable bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if number > b.status.completed {
+		close(b.status.advanced)
+		b.status = barrierStatus{completed: number, completedStart: start, isLinearizable: isLinearizable, advanced: make(chan struct{})}
+	}
+}
+
+// failRead reports whether the read must be retried, which is so if no later one has started.
+func (b *barrierState) failRead(number uint64, err error) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if number > b.status.completed {
+		b.status.lastError = err
+	}
+	return number == b.started
+}
+
+// scheduleReads starts a read whenever a ticket needs one, without waiting for
+// earlier reads, so that a ticket waits for one round trip and not for two.
+// During the first catch-up and while the directory is busy they do wait, because each would download the same entries.
+func (m *Mirror) scheduleReads(ctx context.Context) {
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	slots := make(chan struct{}, maxReadsInFlight)
+	for {
+		select {
+		case slots <- struct{}{}:
+		case <-ctx.Done():
+			return
+		}
+		m.waitForCatchUp()
+		number, start := m.barrier.beginRead(), time.Now()
+		reads.Go(func() {
+			defer func() { <-slots }()
+			m.runRead(ctx, number, start)
+		})
+		if !sleep(ctx, minReadInterval) {
+			return
+		}
+		if m.isBusy() || m.barrier.getStatus().completed == 0 {
+			reads.Wait()
+		}
+		select {
+		case <-m.barrier.requested:
+		case <-time.After(idleReadInterval):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (m *Mirror) runRead(ctx context.Context, number uint64, start time.Time) {
+	isLinearizable, err := m.readToHead(ctx)
+	if err == nil {
+		m.barrier.completeRead(number, start, isLinearizable)
+		m.metrics.barrierDuration.Observe(time.Since(start).Seconds())
+		return
+	}
+	if ctx.Err() != nil {
+		return
+	}
+	if errors.Is(err, ErrDiverged) {
+		m.metrics.divergentReads.Inc()
+	}
+	m.warnings.Do(func() { m.logger.Warn("identity barrier failed; inputs wait until it succeeds", "error", err) })
+	if m.barrier.failRead(number, err) && sleep(ctx, readRetryDelay) {
+		m.barrier.requestRead()
+	}
+}
+
+// sleep reports whether duration passed before ctx was canceled.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// LastBarrierStart returns the start of the last completed barrier, on the
+// monotonic clock, or the zero time before the first one.
+func (m *Mirror) LastBarrierStart() time.Time {
+	return m.barrier.getStatus().completedStart
+}
+
+// Ticket is a pending identity barrier. It is a small value that several
+// goroutines may wait for, and it needs no release.
+type Ticket struct {
+	mirror     *Mirror
+	readNumber uint64
+	issuedAt   time.Time
+}
+
+// StartBarrier requests a read of the directory that starts after this call.
+// Call it once an input has been received in full. It does not block, and
+// concurrent calls share a read.
+func (m *Mirror) StartBarrier() Ticket {
+	return Ticket{mirror: m, issuedAt: time.Now(), readNumber: m.barrier.requestRead()}
+}
+
+// IssuedAt returns the time of StartBarrier, on the monotonic clock.
+func (t Ticket) IssuedAt() time.Time {
+	return t.issuedAt
+}
+
+// Wait blocks until the mirror has merged every operation that the directory
+// acknowledged before StartBarrier. While the directory is unreachable or
+// contradicts the mirror, it waits until ctx ends.
+//
+// A did:web, and any DID of a directory whose export is not linearizable, is
+// covered only if it is in dids, and costs a request of its own. If some of
+// those requests fail, Wait returns an *UnconfirmedError, and the barrier
+// holds for the other DIDs.
+func (t Ticket) Wait(ctx context.Context, dids ...ids.DID) error {
+	isLinearizable, err := t.waitForRead(ctx)
+	if err != nil {
+		return err
+	}
+	return t.confirmIndividually(ctx, dids, isLinearizable)
+}
+
+func (t Ticket) waitForRead(ctx context.Context) (isLinearizable bool, err error) {
+	for {
+		status := t.mirror.barrier.getStatus()
+		if status.completed >= t.readNumber {
+			return status.isLinearizable, nil
+		}
+		select {
+		case <-status.advanced:
+		case <-ctx.Done():
+			return false, fmt.Errorf("identity barrier: %w", errors.Join(ctx.Err(), t.mirror.barrier.getStatus().lastError))
+		}
+	}
+}

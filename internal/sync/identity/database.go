@@ -1,0 +1,256 @@
+package identity
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/platform/clockcache"
+	"mumble.social/mumble/internal/storage/store"
+)
+
+var errClosed = errors.New("identity mirror is closed")
+
+// cachedSummary fits a handle of 64 bytes. An identity with a longer one is read from the database.
+type cachedSummary [offsetHandle + 64]byte
+
+// anchor identifies one entry of the directory's log. The zero value precedes the first entry.
+type anchor struct {
+	Seq       int64
+	DID       ids.DID
+	CID       string
+	CreatedAt string
+}
+
+// database stores the records of a mirror, behind a coherent cache. Writers
+// must be serialized by the caller.
+type database struct {
+	pebble *pebble.DB
+	hosts  *hostTable
+	cache  *clockcache.Cache[plc.DIDHash, cachedSummary]
+
+	// mutex is held exclusively while a batch is written to pebble and to the
+	// cache, and shared by readers of pebble. A cache fill therefore cannot
+	// overwrite a newer value, and no reader sees an identity go back in time.
+	mutex    sync.RWMutex
+	anchor   anchor        // The last merged entry.
+	changed  chan struct{} // Closed and replaced by each write of records.
+	isClosed bool
+}
+
+// update is a record to store, with the state that it replaces.
+type update struct {
+	record
+	previous Identity
+}
+
+func openDatabase(options store.Options, slots ids.SlotRange, summaryCacheBytes int64) (*database, error) {
+	pebbleDB, err := store.Open(options)
+	if err != nil {
+		return nil, err
+	}
+	d := &database{pebble: pebbleDB, cache: clockcache.New[plc.DIDHash, cachedSummary](summaryCacheBytes), changed: make(chan struct{})}
+	if err := d.load(slots); err != nil {
+		return nil, errors.Join(fmt.Errorf("load identity mirror %s: %w", options.Dir, err), pebbleDB.Close())
+	}
+	return d, nil
+}
+
+func (d *database) load(slots ids.SlotRange) error {
+	if err := d.resetUnlessCovering(slots); err != nil {
+		return err
+	}
+	_, err := store.View(d.pebble, []byte{prefixAnchor}, func(value []byte) error { return json.Unmarshal(value, &d.anchor) })
+	if err != nil {
+		return err
+	}
+	d.hosts, err = loadHostTable(d.pebble)
+	return err
+}
+
+// resetUnlessCovering empties a database that lacks some of slots, so that the
+// mirror reads them from the start of the directory's log.
+func (d *database) resetUnlessCovering(slots ids.SlotRange) error {
+	var stored ids.SlotRange
+	found, err := store.View(d.pebble, []byte{prefixSlots}, stored.UnmarshalText)
+	if err != nil {
+		return err
+	}
+	if found && (!stored.Contains(slots.First) || !stored.Contains(slots.Last)) {
+		if err := d.pebble.DeleteRange([]byte{0}, []byte{0xff}, pebble.NoSync); err != nil {
+			return err
+		}
+	}
+	return d.pebble.Set([]byte{prefixSlots}, []byte(slots.String()), pebble.Sync)
+}
+
+func (d *database) close() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isClosed = true
+	return d.pebble.Close()
+}
+
+func (d *database) getAnchor() anchor {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.anchor
+}
+
+func (d *database) getChangedChannel() <-chan struct{} {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.changed
+}
+
+func (d *database) getIdentity(did ids.DID) (identity Identity, found bool, err error) {
+	var summary cachedSummary
+	hash, isPLC := plc.ParseDIDHash(did)
+	if isPLC && d.cache.Get(hash, &summary) {
+		identity, err = decodeSummary(did, summary[:], d.hosts)
+		return identity, err == nil, err
+	}
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	found, err = d.viewRecordLocked(did, func(value []byte) (err error) {
+		if identity, err = decodeSummary(did, value, d.hosts); err == nil && isPLC {
+			d.cacheRecord(hash, value)
+		}
+		return err
+	})
+	return identity, found && err == nil, err
+}
+
+// cacheRecord replaces the cached summary of hash with that of an encoded record.
+func (d *database) cacheRecord(hash plc.DIDHash, encoded []byte) {
+	var cached cachedSummary
+	if summary := cutSummary(encoded); copy(cached[:], summary) == len(summary) {
+		d.cache.Put(hash, &cached)
+	} else {
+		d.cache.Delete(hash)
+	}
+}
+
+// getRecord returns the record of did, in which only the DID is set if it is unknown.
+func (d *database) getRecord(did ids.DID) (record, error) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	var stored record
+	stored.DID = did
+	_, err := d.viewRecordLocked(did, func(value []byte) error { return stored.decode(value, d.hosts) })
+	return stored, err
+}
+
+func (d *database) viewRecordLocked(did ids.DID, visit func(value []byte) error) (found bool, err error) {
+	if d.isClosed {
+		return false, errClosed
+	}
+	if found, err = store.View(d.pebble, makeRecordKey(did), visit); err != nil {
+		return false, fmt.Errorf("read the identity of %s: %w", did, err)
+	}
+	return found, nil
+}
+
+// listChanges returns up to limit identities of slots whose last operation
+// follows afterSeq, and the sequence number up to which the list is complete.
+func (d *database) listChanges(afterSeq int64, limit int, slots ids.SlotRange) (identities []Identity, nextSeq int64, err error) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	if d.isClosed {
+		return nil, afterSeq, errClosed
+	}
+	if afterSeq >= d.anchor.Seq {
+		return nil, afterSeq, nil
+	}
+	nextSeq = d.anchor.Seq
+	bounds := &pebble.IterOptions{LowerBound: makeChangeKey(afterSeq + 1), UpperBound: []byte{prefixChange + 1}}
+	err = store.Scan(d.pebble, bounds, func(_, hash []byte) error {
+		identity, err := d.readChangeLocked(hash)
+		if err != nil || !slots.Contains(identity.DID.Slot()) {
+			return err
+		}
+		if identities = append(identities, identity); len(identities) >= limit {
+			nextSeq = identity.Seq
+			return store.ErrStopScan
+		}
+		return nil
+	})
+	return identities, nextSeq, err
+}
+
+func (d *database) readChangeLocked(value []byte) (identity Identity, err error) {
+	var hash plc.DIDHash
+	copy(hash[:], value)
+	var summary cachedSummary
+	if d.cache.Get(hash, &summary) {
+		return decodeSummary(hash.DID(), summary[:], d.hosts)
+	}
+	found, err := d.viewRecordLocked(hash.DID(), func(value []byte) (err error) {
+		identity, err = decodeSummary(hash.DID(), value, d.hosts)
+		return err
+	})
+	if err == nil && !found {
+		err = errCorruptRecord
+	}
+	return identity, err
+}
+
+// write stores updates and the last merged entry atomically. They are durable after the next sync.
+func (d *database) write(updates []*update, last anchor) error {
+	encodedRecords := make([][]byte, len(updates))
+	for index, update := range updates {
+		encodedRecords[index] = update.encode(d.hosts)
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isClosed {
+		return errClosed
+	}
+	if err := d.commitBatch(updates, encodedRecords, last); err != nil {
+		return fmt.Errorf("write the identity mirror: %w", err)
+	}
+	for index, update := range updates {
+		if hash, isPLC := plc.ParseDIDHash(update.DID); isPLC {
+			d.cacheRecord(hash, encodedRecords[index])
+		}
+	}
+	d.anchor = last
+	if len(updates) > 0 {
+		close(d.changed)
+		d.changed = make(chan struct{})
+	}
+	return nil
+}
+
+func (d *database) commitBatch(updates []*update, encodedRecords [][]byte, last anchor) error {
+	batch := d.pebble.NewBatch()
+	defer batch.Close()
+	encodedAnchor, err := json.Marshal(last)
+	err = errors.Join(err, batch.Set([]byte{prefixAnchor}, encodedAnchor, nil))
+	for index, update := range updates {
+		key := makeRecordKey(update.DID)
+		err = errors.Join(err, batch.Set(key, encodedRecords[index], nil))
+		if update.previous.Seq != 0 {
+			err = errors.Join(err, batch.Delete(makeChangeKey(update.previous.Seq), nil))
+		}
+		if update.Seq != 0 {
+			err = errors.Join(err, batch.Set(makeChangeKey(update.Seq), key[1:], nil))
+		}
+		d.hosts.addAccounts(update.previous.Host, -1)
+		d.hosts.addAccounts(update.Host, 1)
+	}
+	if err = errors.Join(err, d.hosts.saveChanges(batch)); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// sync makes earlier writes durable. It must not run concurrently with close.
+func (d *database) sync() error {
+	return d.pebble.LogData(nil, pebble.Sync)
+}

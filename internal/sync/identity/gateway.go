@@ -1,0 +1,125 @@
+package identity
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/xrpc"
+)
+
+const (
+	gatewayPathPrefix = "/identity-gateway"
+	// A tail keeps maxTailEntries, three seconds of a burst of sign-ups, for readerTimeout after its
+	// last read, and otherwise minTailEntries.
+	minTailEntries = 256
+	maxTailEntries = 32 << 10
+	readerTimeout  = 10 * time.Second
+)
+
+// logTail holds the newest entries of all slots, as the directory sent them.
+type logTail struct {
+	mutex    sync.Mutex
+	afterSeq int64 // entries holds every merged entry whose sequence number is higher.
+	entries  []tailEntry
+	readAt   time.Time
+}
+
+type tailEntry struct {
+	seq  int64
+	slot int
+	line []byte
+}
+
+// extend adds the new entries of a page that has been merged.
+func (t *logTail) extend(page logPage) {
+	if len(page.entries) == 0 {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	capacity := minTailEntries
+	if time.Since(t.readAt) < readerTimeout {
+		capacity = maxTailEntries
+	}
+	usable := page.entries[max(0, len(page.entries)-capacity):]
+	if page.isFiltered {
+		usable = usable[len(usable)-1:]
+	}
+	if len(t.entries) == 0 || t.entries[len(t.entries)-1].seq < usable[0].Seq {
+		t.entries, t.afterSeq = nil, usable[0].Seq-1
+	}
+	for _, entry := range usable {
+		if len(t.entries) == 0 || entry.Seq > t.entries[len(t.entries)-1].seq {
+			t.entries = append(t.entries, tailEntry{entry.Seq, entry.DID.Slot(), bytes.Clone(entry.line)})
+		}
+	}
+	if excess := len(t.entries) - capacity; excess > 0 {
+		t.entries, t.afterSeq = t.entries[excess:], t.entries[excess-1].seq
+	}
+}
+
+// hasReaders reports whether another mirror has used this one as its gateway recently.
+func (t *logTail) hasReaders() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return time.Since(t.readAt) < readerTimeout
+}
+
+// read returns a page, or false if the tail does not reach back to request.After.
+func (t *logTail) read(request plc.ExportRequest) (page plc.ExportPage, ok bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.readAt = time.Now(); request.After < t.afterSeq {
+		return page, false
+	}
+	start, _ := slices.BinarySearchFunc(t.entries, request.After+1, func(entry tailEntry, seq int64) int {
+		return cmp.Compare(entry.seq, seq)
+	})
+	for index := start; index < len(t.entries) && len(page.Lines) < request.Count; index++ {
+		isEdge := index == start || index == len(t.entries)-1 || len(page.Lines) == request.Count-1
+		if entry := t.entries[index]; isEdge || request.Slots == nil || request.Slots.Contains(entry.slot) {
+			page.Lines = append(page.Lines, entry.line)
+		}
+	}
+	if len(t.entries) > 0 {
+		page.HeadSeq = t.entries[len(t.entries)-1].seq
+	}
+	return page, true
+}
+
+// ServeGateway lets the mirrors that name this node as their GatewayURL share
+// this mirror's reads of the directory. Each request waits for a barrier of
+// this mirror, so it is as fresh as a read of the directory, and the caller
+// still validates every entry. This mirror must have no GatewayURL itself.
+func (m *Mirror) ServeGateway(router *xrpc.Router) {
+	router.HandleFunc("GET "+gatewayPathPrefix+"/export", m.serveGatewayExport)
+}
+
+func (m *Mirror) serveGatewayExport(w http.ResponseWriter, r *http.Request) error {
+	request, err := plc.ParseExportRequest(r.URL.Query())
+	if err != nil {
+		return err
+	}
+	if err := m.Ready(); err != nil {
+		return xrpc.Unavailable("%v", err)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), maxBarrierTimeout)
+	defer cancel()
+	isLinearizable, err := m.StartBarrier().waitForRead(ctx)
+	if err != nil {
+		return xrpc.Unavailable("%v", err)
+	}
+	page, ok := m.tail.read(request)
+	if !ok {
+		return xrpc.NewError(http.StatusGone, "OutdatedCursor", "after=%d precedes the gateway's entries; read the directory", request.After)
+	}
+	page.Linearizable = isLinearizable
+	page.Write(w, r)
+	return nil
+}

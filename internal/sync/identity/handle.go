@@ -1,0 +1,213 @@
+package identity
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/bluesky-social/indigo/atproto/syntax"
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+)
+
+// ResolveHandlesNSID is the host procedure that resolves many of the host's
+// own handles at once. Its bodies are ResolveHandlesInput and ResolveHandlesOutput.
+const ResolveHandlesNSID = "social.mumble.identity.resolveHandles"
+
+// MaxHandlesPerRequest limits ResolveHandlesInput.Handles.
+const MaxHandlesPerRequest = 1000
+
+const (
+	handleTimeout         = 10 * time.Second
+	maxConcurrentHandles  = 16
+	maxWellKnownBodyBytes = 4096
+)
+
+// ErrHandleNotFound means that a handle names no DID, as opposed to a failure that a retry may cure.
+var ErrHandleNotFound = errors.New("handle not found")
+
+// ResolveHandlesInput is the request of ResolveHandlesNSID.
+type ResolveHandlesInput struct {
+	Handles []string `json:"handles"`
+}
+
+// ResolveHandlesOutput has one DID per requested handle, in order, and "" for an unknown handle.
+type ResolveHandlesOutput struct {
+	DIDs []ids.DID `json:"dids"`
+}
+
+// NormalizeHandle accepts a handle as people type it, such as "@Alice.Test".
+func NormalizeHandle(text string) (string, error) {
+	handle, err := syntax.ParseHandle(strings.TrimPrefix(strings.TrimSpace(text), "@"))
+	if err != nil {
+		return "", fmt.Errorf("%.300q is not a handle such as alice.example.com", text)
+	}
+	return handle.Normalize().String(), nil
+}
+
+// IsTestHandle reports whether a normalized handle is resolved by a host instead of by DNS.
+func IsTestHandle(handle string) bool {
+	return strings.HasSuffix(handle, ".test")
+}
+
+// ResolveHandle returns the DID that a normalized handle names. It asks
+// hostURL about a .test handle, and DNS and then HTTPS about any other. The
+// result is only one direction: the DID must also claim the handle.
+func (r *Resolver) ResolveHandle(ctx context.Context, handle, hostURL string) (ids.DID, error) {
+	ctx, cancel := context.WithTimeout(ctx, handleTimeout)
+	defer cancel()
+	if IsTestHandle(handle) {
+		return r.resolveWithHost(ctx, handle, hostURL)
+	}
+	if parsed, err := syntax.ParseHandle(handle); err != nil || !parsed.AllowedTLD() {
+		return "", fmt.Errorf("%w: %.300q is malformed or has a reserved top-level domain", ErrHandleNotFound, handle)
+	}
+	did, dnsErr := r.resolveWithDNS(ctx, handle)
+	if dnsErr == nil {
+		return did, nil
+	}
+	did, httpsErr := r.resolveWithHTTPS(ctx, handle)
+	if errors.Is(httpsErr, ErrHandleNotFound) && !errors.Is(dnsErr, ErrHandleNotFound) {
+		return "", dnsErr
+	}
+	return did, httpsErr
+}
+
+func (r *Resolver) resolveWithHost(ctx context.Context, handle, hostURL string) (ids.DID, error) {
+	if hostURL == "" {
+		return "", fmt.Errorf("%w: only its host can resolve %s", ErrHandleNotFound, handle)
+	}
+	var output struct {
+		DID string `json:"did"`
+	}
+	host := xrpc.Client{HTTP: r.network.HTTP(), BaseURL: hostURL}
+	err := host.Query(ctx, "com.atproto.identity.resolveHandle", url.Values{"handle": {handle}}, &output)
+	if failure, ok := errors.AsType[*xrpc.Error](err); ok && failure.Status == http.StatusBadRequest {
+		return "", fmt.Errorf("%w: %s does not know %s", ErrHandleNotFound, hostURL, handle)
+	}
+	if err != nil {
+		return "", err
+	}
+	return parseResolvedDID(handle, output.DID)
+}
+
+func (r *Resolver) resolveWithDNS(ctx context.Context, handle string) (ids.DID, error) {
+	ctx, cancel := context.WithTimeout(ctx, handleTimeout/2) // Leaves time for HTTPS.
+	defer cancel()
+	records, err := r.network.Resolver().LookupTXT(ctx, "_atproto."+handle+".")
+	if err != nil && !isUnknownName(err) {
+		return "", err
+	}
+	var values []string
+	for _, record := range records {
+		if value, ok := strings.CutPrefix(record, "did="); ok && !slices.Contains(values, value) {
+			values = append(values, value)
+		}
+	}
+	if len(values) != 1 {
+		return "", fmt.Errorf("%w: _atproto.%s has %d TXT records with a DID, expected 1", ErrHandleNotFound, handle, len(values))
+	}
+	return parseResolvedDID(handle, values[0])
+}
+
+func (r *Resolver) resolveWithHTTPS(ctx context.Context, handle string) (ids.DID, error) {
+	body, err := r.fetchURL(ctx, "https://"+handle+"/.well-known/atproto-did", maxWellKnownBodyBytes, ErrHandleNotFound)
+	if isUnknownName(err) {
+		return "", fmt.Errorf("%w: %s has no TXT record and no address", ErrHandleNotFound, handle)
+	}
+	if err != nil {
+		return "", err
+	}
+	return parseResolvedDID(handle, string(body))
+}
+
+func isUnknownName(err error) bool {
+	failure, ok := errors.AsType[*net.DNSError](err)
+	return ok && failure.IsNotFound
+}
+
+func parseResolvedDID(handle, text string) (ids.DID, error) {
+	did, err := ids.ParseDID(strings.TrimSpace(text))
+	if err != nil {
+		return "", fmt.Errorf("%w: %s resolves to a malformed DID: %w", ErrHandleNotFound, handle, err)
+	}
+	return did, nil
+}
+
+// HandleResult is the outcome of verifying one claimed handle.
+type HandleResult struct {
+	Verified bool  // The handle resolves to the DID that claims it.
+	Err      error // Set if the answer is unknown, so that the caller should retry later.
+}
+
+// VerifyHandles checks the claimed handles of identities, and returns one
+// result for each. The .test handles of one host cost one request per
+// MaxHandlesPerRequest.
+func (r *Resolver) VerifyHandles(ctx context.Context, identities []Identity) []HandleResult {
+	results := make([]HandleResult, len(identities))
+	indexesByHost := make(map[string][]int)
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentHandles)
+	for index, claim := range identities {
+		switch {
+		case claim.Handle == "":
+		case IsTestHandle(claim.Handle) && claim.Host != "":
+			indexesByHost[claim.Host] = append(indexesByHost[claim.Host], index)
+		default:
+			group.Go(func() error {
+				results[index] = r.verifyHandle(ctx, claim)
+				return nil
+			})
+		}
+	}
+	for hostURL, indexes := range indexesByHost {
+		for chunk := range slices.Chunk(indexes, MaxHandlesPerRequest) {
+			group.Go(func() error {
+				r.verifyWithHost(ctx, hostURL, identities, chunk, results)
+				return nil
+			})
+		}
+	}
+	_ = group.Wait() // Failures are in results.
+	return results
+}
+
+func (r *Resolver) verifyHandle(ctx context.Context, claim Identity) HandleResult {
+	did, err := r.ResolveHandle(ctx, claim.Handle, claim.Host)
+	if errors.Is(err, ErrHandleNotFound) {
+		return HandleResult{}
+	}
+	return HandleResult{Verified: err == nil && did == claim.DID, Err: err}
+}
+
+// verifyWithHost sets the results at indexes. It asks a standard host about each handle separately.
+func (r *Resolver) verifyWithHost(ctx context.Context, hostURL string, identities []Identity, indexes []int, results []HandleResult) {
+	var input ResolveHandlesInput
+	for _, index := range indexes {
+		input.Handles = append(input.Handles, identities[index].Handle)
+	}
+	requestCtx, cancel := context.WithTimeout(ctx, handleTimeout)
+	defer cancel()
+	var output ResolveHandlesOutput
+	err := xrpc.Client{HTTP: r.network.HTTP(), BaseURL: hostURL}.Procedure(requestCtx, ResolveHandlesNSID, input, &output)
+	if err == nil && len(output.DIDs) != len(indexes) {
+		err = fmt.Errorf("%s resolved %d handles, expected %d", hostURL, len(output.DIDs), len(indexes))
+	}
+	failure, isResponse := errors.AsType[*xrpc.Error](err)
+	isStandardHost := isResponse && failure.Status != http.StatusServiceUnavailable && failure.Status != http.StatusTooManyRequests
+	for position, index := range indexes {
+		if isStandardHost {
+			results[index] = r.verifyHandle(ctx, identities[index])
+		} else {
+			results[index] = HandleResult{Verified: err == nil && output.DIDs[position] == identities[index].DID, Err: err}
+		}
+	}
+}

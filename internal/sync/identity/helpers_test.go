@@ -1,0 +1,110 @@
+package identity_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/netclient"
+)
+
+// createPopulation registers accounts on firstHost concurrently.
+func createPopulation(t testing.TB, directoryURL string, count int) []ids.DID {
+	t.Helper()
+	network := netclient.NewUnguarded()
+	defer network.Close()
+	client := plc.Client{HTTP: network.HTTP(), BaseURL: directoryURL}
+	rotationKey := signing.DerivePrivateKey(signing.K256, []byte("rotation"))
+	rotationPublicKey := rotationKey.Public()
+	dids := make([]ids.DID, count)
+	var group errgroup.Group
+	group.SetLimit(64)
+	for index := range dids {
+		group.Go(func() error {
+			handle := fmt.Sprintf("user%d.host.test", index)
+			signingKey := signing.DerivePrivateKey(signing.K256, []byte(handle))
+			genesis, err := plc.NewGenesis(plc.NewData(signingKey.Public(), handle, firstHost, rotationPublicKey), rotationKey)
+			if err != nil {
+				return err
+			}
+			dids[index] = genesis.DID()
+			return client.Submit(t.Context(), genesis.DID(), genesis)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	return dids
+}
+
+// sumCounter returns a counter's total over all of its labels.
+func sumCounter(t testing.TB, node *daemon.Node, name string) (sum float64) {
+	t.Helper()
+	families, err := node.Metrics.Gather()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, family := range families {
+		if family.GetName() == name {
+			for _, metric := range family.GetMetric() {
+				sum += metric.GetCounter().GetValue()
+			}
+		}
+	}
+	return sum
+}
+
+// interceptor may delay or alter the directory's response.
+type interceptor func(r *http.Request, response *httptest.ResponseRecorder)
+
+// directoryProxy stands between a mirror and a directory.
+type directoryProxy struct {
+	*httptest.Server
+	target    atomic.Pointer[url.URL]
+	intercept atomic.Pointer[interceptor]
+}
+
+func startProxy(t testing.TB, targetURL string) *directoryProxy {
+	proxy := new(directoryProxy)
+	proxy.setTarget(t, targetURL)
+	proxy.setInterceptor(func(*http.Request, *httptest.ResponseRecorder) {})
+	forwarder := &httputil.ReverseProxy{
+		Rewrite: func(request *httputil.ProxyRequest) {
+			request.SetURL(proxy.target.Load())
+			request.Out.Header.Del("Accept-Encoding") // Interceptors read the body.
+		},
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) },
+	}
+	proxy.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		intercept, response := *proxy.intercept.Load(), httptest.NewRecorder()
+		forwarder.ServeHTTP(response, r)
+		intercept(r, response)
+		w.Header()[plc.HeadSeqHeader] = response.Header()[plc.HeadSeqHeader]
+		w.WriteHeader(response.Code)
+		_, _ = response.Body.WriteTo(w)
+	}))
+	t.Cleanup(proxy.Close)
+	return proxy
+}
+
+func (p *directoryProxy) setTarget(t testing.TB, targetURL string) {
+	target, err := url.Parse(targetURL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p.target.Store(target)
+}
+
+func (p *directoryProxy) setInterceptor(intercept interceptor) {
+	p.intercept.Store(&intercept)
+}

@@ -1,0 +1,212 @@
+package identity
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/storage/store"
+)
+
+const (
+	defaultCacheBytes = 64 << 20
+	syncInterval      = time.Second
+	warningInterval   = 10 * time.Second
+)
+
+// Config configures a Mirror.
+type Config struct {
+	DirectoryURL string        // Normalized.
+	Slots        ids.SlotRange // The DIDs to keep. The zero value means all of them.
+	// GatewayURL, if set, is the normalized URL of a node of the same operator
+	// that called ServeGateway. Barriers go through it while it responds.
+	GatewayURL string
+	// CacheBytes bounds the memory of all caches. An identity takes about 210
+	// bytes of seven eighths of it. Default: 64 MiB.
+	CacheBytes int64
+}
+
+// Mirror is a validated, persistent copy of the directory's identities.
+type Mirror struct {
+	slots    ids.SlotRange
+	logger   *slog.Logger
+	metrics  *mirrorMetrics
+	database *database
+	resolver *Resolver
+	barrier  *barrierState
+	upstream *upstream
+	tail     *logTail
+
+	busyAt atomic.Pointer[time.Time] // When a read last was too large or too slow to overlap with others.
+
+	mergeMutex   sync.Mutex // Serializes writers of database and tail.
+	catchUpMutex sync.Mutex // Held while one goroutine pages through a backlog.
+	checks       singleflight.Group
+	warnings     rate.Sometimes
+	fatalErrors  chan error // Holds the first storage failure until Run returns it.
+}
+
+// OpenMirror opens the mirror in the node's data directory. Barriers complete only while Run runs.
+func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
+	if config.DirectoryURL == "" {
+		return nil, errors.New("identity mirror needs a DirectoryURL")
+	}
+	m := &Mirror{
+		slots:       cmp.Or(config.Slots, ids.AllSlots),
+		logger:      node.Logger,
+		resolver:    NewResolver(node.Network, config.DirectoryURL),
+		barrier:     newBarrierState(),
+		warnings:    rate.Sometimes{Interval: warningInterval},
+		fatalErrors: make(chan error, 1),
+	}
+	cacheBytes := cmp.Or(config.CacheBytes, defaultCacheBytes)
+	var err error
+	m.database, err = openDatabase(store.Options{
+		FS:         node.FS,
+		Dir:        node.FS.PathJoin(node.DataDir, "identities"),
+		Logger:     node.Logger,
+		CacheBytes: cacheBytes / 8,
+		Tune:       store.DisableCompression,
+		OnFailure:  m.reportStorageError,
+	}, m.slots, cacheBytes/8*7)
+	if err != nil {
+		return nil, err
+	}
+	m.tail = &logTail{afterSeq: m.Seq()}
+	m.metrics = newMirrorMetrics(node.Metrics, m)
+	m.upstream = newUpstream(node.Network, config, m.metrics)
+	return m, nil
+}
+
+// Run follows the directory until ctx is canceled or storage fails.
+func (m *Mirror) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		m.scheduleReads(ctx)
+		return nil
+	})
+	group.Go(func() error {
+		m.upstream.probeGateway(ctx, m.database.getAnchor)
+		return nil
+	})
+	group.Go(func() error { return m.syncPeriodically(ctx) })
+	return group.Wait()
+}
+
+// syncPeriodically keeps fsync off the barrier's path. Entries that a crash loses are read again.
+func (m *Mirror) syncPeriodically(ctx context.Context) error {
+	ticker := time.NewTicker(syncInterval)
+	defer ticker.Stop()
+	for syncedSeq := m.Seq(); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-m.fatalErrors:
+			return err
+		case <-ticker.C:
+		}
+		if seq := m.Seq(); seq != syncedSeq {
+			if err := m.database.sync(); err != nil {
+				return fmt.Errorf("sync the identity mirror: %w", err)
+			}
+			syncedSeq = seq
+		}
+	}
+}
+
+func (m *Mirror) reportStorageError(err error) {
+	if err == nil || errors.Is(err, errClosed) {
+		return
+	}
+	select {
+	case m.fatalErrors <- err:
+	default:
+	}
+}
+
+// Close releases storage, after Run has returned.
+func (m *Mirror) Close() error {
+	return m.database.close()
+}
+
+// Ready returns nil once the mirror has caught up with the directory since it was opened.
+func (m *Mirror) Ready() error {
+	status := m.barrier.getStatus()
+	if status.completed > 0 {
+		return nil
+	}
+	if status.lastError != nil {
+		return fmt.Errorf("identity mirror has not caught up: %w", status.lastError)
+	}
+	return fmt.Errorf("identity mirror is catching up, at directory seq %d", m.Seq())
+}
+
+// Lookup returns an identity from memory or local storage, never from the
+// network. A did:web is known once a Ticket has waited for it. A storage
+// failure gives false, and ends Run.
+func (m *Mirror) Lookup(did ids.DID) (Identity, bool) {
+	if m.slots != ids.AllSlots && !m.slots.Contains(did.Slot()) {
+		return Identity{}, false
+	}
+	identity, found, err := m.database.getIdentity(did)
+	m.reportStorageError(err)
+	return identity, found
+}
+
+// FormerKeys returns the signing keys of the earlier epochs of did, newest first.
+func (m *Mirror) FormerKeys(did ids.DID) []signing.PublicKey {
+	stored, err := m.database.getRecord(did)
+	m.reportStorageError(err)
+	var keys []signing.PublicKey
+	for _, former := range slices.Backward(stored.formerBindings) {
+		if !slices.Contains(keys, former.key) {
+			keys = append(keys, former.key)
+		}
+	}
+	return keys
+}
+
+// Hosts returns the sorted URLs of the hosts that at least one identity names.
+func (m *Mirror) Hosts() []string {
+	return m.database.hosts.listInUse()
+}
+
+// Seq returns the directory sequence number of the last merged entry.
+func (m *Mirror) Seq() int64 {
+	return m.database.getAnchor().Seq
+}
+
+// ChangesSince returns the current state of up to limit did:plc identities
+// whose last operation follows afterSeq, in sequence order, and the cursor of
+// the next call. Fewer than limit results mean that the cursor has reached
+// Seq. An identity that changes again moves to the end of the order, so a
+// reader is consistent with the directory only at the end.
+func (m *Mirror) ChangesSince(afterSeq int64, limit int) (identities []Identity, nextSeq int64, err error) {
+	identities, nextSeq, err = m.database.listChanges(afterSeq, limit, m.slots)
+	m.reportStorageError(err)
+	return identities, nextSeq, err
+}
+
+// Changed returns a channel that is closed by the next change of an identity.
+// Obtain it before calling ChangesSince, so that no change is missed.
+func (m *Mirror) Changed() <-chan struct{} {
+	return m.database.getChangedChannel()
+}
+
+// Resolver returns a resolver that uses the same directory and network.
+func (m *Mirror) Resolver() *Resolver {
+	return m.resolver
+}

@@ -1,0 +1,135 @@
+package identity
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	atidentity "github.com/bluesky-social/indigo/atproto/identity"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/platform/netclient"
+)
+
+const maxDocumentBytes = 64 << 10
+
+// Resolver looks up identities and handles over the network, without a cache.
+// Timeouts come from the context of each call.
+type Resolver struct {
+	network   *netclient.Client
+	directory plc.Client
+}
+
+// NewResolver returns a resolver that uses the directory at a normalized URL,
+// which it exempts from the network's private-address guard.
+func NewResolver(network *netclient.Client, directoryURL string) *Resolver {
+	network.Trust(directoryURL)
+	return &Resolver{network: network, directory: plc.Client{HTTP: network.HTTP(), BaseURL: directoryURL}}
+}
+
+// Resolve returns the current identity of a did:plc, after validating its
+// whole history, or of a did:web. An unknown DID gives ErrNotFound.
+func (r *Resolver) Resolve(ctx context.Context, did ids.DID) (Identity, error) {
+	if !did.IsPLC() {
+		return r.resolveWeb(ctx, did)
+	}
+	entries, err := r.directory.FetchAuditLog(ctx, did)
+	if err != nil {
+		return Identity{}, err
+	}
+	operations, err := plc.ValidateLog(did, entries)
+	if err != nil {
+		return Identity{}, err
+	}
+	resolved := history{Identity: Identity{DID: did}}
+	for _, operation := range operations {
+		resolved.advance(operation.CID, extractState(operation))
+	}
+	return resolved.Identity, nil
+}
+
+// FetchDocument returns the DID document of did as JSON.
+func (r *Resolver) FetchDocument(ctx context.Context, did ids.DID) (json.RawMessage, error) {
+	if !did.IsPLC() {
+		text, _, err := r.fetchWebDocument(ctx, did)
+		return text, err
+	}
+	head, err := r.directory.FetchHead(ctx, did)
+	if err != nil {
+		return nil, err
+	}
+	if head.IsTombstone() {
+		return nil, fmt.Errorf("%w: %s is tombstoned", ErrNotFound, did)
+	}
+	return json.Marshal(head.Data.FormatDocument(did))
+}
+
+func (r *Resolver) resolveWeb(ctx context.Context, did ids.DID) (Identity, error) {
+	_, document, err := r.fetchWebDocument(ctx, did)
+	if err != nil {
+		return Identity{}, err
+	}
+	parsed := atidentity.ParseIdentity(document)
+	var key signing.PublicKey
+	if publicKey, err := parsed.PublicKey(); err == nil {
+		key, _ = signing.ParseDIDKey(publicKey.DIDKey()) // An unsupported key verifies nothing.
+	}
+	resolved := normalizeState(key, parsed.PDSEndpoint(), plc.Data{AlsoKnownAs: parsed.AlsoKnownAs}.Handle())
+	resolved.DID, resolved.KeyReused, resolved.Rotated = did, true, true
+	resolved.Epoch = cid.SumCBOR(append(key.Bytes(), resolved.Host...))
+	return resolved, nil
+}
+
+func (r *Resolver) fetchWebDocument(ctx context.Context, did ids.DID) ([]byte, *atidentity.DIDDocument, error) {
+	hostname, isWeb := strings.CutPrefix(string(did), "did:web:")
+	if !isWeb || strings.Contains(hostname, ":") {
+		return nil, nil, fmt.Errorf("%w: %.200q is neither a did:plc nor a did:web without a path", ErrNotFound, did)
+	}
+	origin, err := netclient.NormalizeURL(strings.NewReplacer("%3A", ":", "%3a", ":").Replace(hostname))
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", ErrNotFound, err)
+	}
+	text, err := r.fetchURL(ctx, origin+"/.well-known/did.json", maxDocumentBytes, ErrNotFound)
+	if err != nil {
+		return nil, nil, err
+	}
+	var document atidentity.DIDDocument
+	if err := json.Unmarshal(text, &document); err != nil {
+		return nil, nil, fmt.Errorf("decode the document of %s: %w", did, err)
+	}
+	if document.DID.String() != string(did) {
+		return nil, nil, fmt.Errorf("the document of %s has id %.200q", did, document.DID)
+	}
+	return text, &document, nil
+}
+
+// fetchURL returns a response body, or an error that wraps notFound for status 404 or 410.
+func (r *Resolver) fetchURL(ctx context.Context, url string, maxBytes int64, notFound error) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := r.network.HTTP().Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	switch response.StatusCode {
+	case http.StatusOK:
+	case http.StatusNotFound, http.StatusGone:
+		return nil, fmt.Errorf("%w: %s returned status %d", notFound, url, response.StatusCode)
+	default:
+		return nil, fmt.Errorf("%s returned status %d", url, response.StatusCode)
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxBytes))
+	if err != nil {
+		return nil, fmt.Errorf("read %s, which is limited to %d bytes: %w", url, maxBytes, err)
+	}
+	return body, nil
+}

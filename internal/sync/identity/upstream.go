@@ -1,0 +1,204 @@
+package identity
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/parallel"
+)
+
+const (
+	minBarrierTimeout    = 400 * time.Millisecond
+	maxBarrierTimeout    = 5 * time.Second
+	minBacklogTimeout    = 3 * time.Second
+	maxBacklogTimeout    = 2 * time.Minute
+	gatewayProbeInterval = time.Second
+)
+
+// ErrDiverged means that the directory no longer serves an entry that the
+// mirror has merged: it was restored from an old disk, or it lies.
+var ErrDiverged = errors.New("the directory contradicts its earlier responses")
+
+// logEntry is one line of an export.
+type logEntry struct {
+	plc.Entry
+	line      []byte
+	candidate *candidate // Set by prepareEntries if the entry is in the mirror's slots.
+}
+
+func (e *logEntry) getAnchor() anchor {
+	return anchor{Seq: e.Seq, DID: e.DID, CID: e.CID, CreatedAt: e.CreatedAt}
+}
+
+// logPage is a part of the directory's log that starts with the anchor that it
+// was requested from, unless that is the zero anchor. Sequence numbers increase.
+type logPage struct {
+	entries        []logEntry
+	last           anchor
+	isFiltered     bool // Entries of other slots may be missing.
+	isLinearizable bool
+	headSeq        int64 // Set only if isLinearizable.
+	reachesHead    bool
+}
+
+// source is one way to read the log, with a timeout that follows its latency.
+// The timeout is short, because netclient tries another member only after one.
+type source struct {
+	name                   string
+	client                 plc.Client
+	metrics                *mirrorMetrics
+	minTimeout, maxTimeout time.Duration
+
+	mutex     sync.Mutex
+	timeout   time.Duration
+	isFailing bool // The last read that ended was a failure.
+}
+
+// upstream chooses between the sources of a mirror.
+type upstream struct {
+	directory *source
+	anyMember *source // The directory too, for larger pages, which need not come from its leader.
+	backlog   *source // The same, with the longer timeouts of the largest pages.
+	gateway   *source // Optional.
+}
+
+func newUpstream(network *netclient.Client, config Config, metrics *mirrorMetrics) *upstream {
+	newSource := func(name string, httpClient *http.Client, baseURL string, minTimeout, maxTimeout time.Duration) *source {
+		client := plc.Client{HTTP: httpClient, BaseURL: baseURL}
+		return &source{name: name, client: client, metrics: metrics, minTimeout: minTimeout, maxTimeout: maxTimeout, timeout: 2 * minTimeout}
+	}
+	u := &upstream{
+		directory: newSource("directory", network.HTTP(), config.DirectoryURL, minBarrierTimeout, maxBarrierTimeout),
+		anyMember: newSource("directory", network.SpreadHTTP(), config.DirectoryURL, minBarrierTimeout, maxBarrierTimeout),
+		backlog:   newSource("backlog", network.SpreadHTTP(), config.DirectoryURL, minBacklogTimeout, maxBacklogTimeout),
+	}
+	if config.GatewayURL != "" {
+		network.Trust(config.GatewayURL)
+		u.gateway = newSource("gateway", network.HTTP(), config.GatewayURL+gatewayPathPrefix, minBarrierTimeout, maxBarrierTimeout)
+	}
+	return u
+}
+
+// readBarrierPage reads from the gateway if there is one that works, and otherwise from the directory.
+func (u *upstream) readBarrierPage(ctx context.Context, from anchor, request plc.ExportRequest) (logPage, error) {
+	if u.gateway != nil && !u.gateway.hasFailed() {
+		if page, err := u.gateway.readPage(ctx, from, request); err == nil {
+			return page, nil
+		}
+	}
+	if request.Slots != nil {
+		return u.anyMember.readPage(ctx, from, request)
+	}
+	return u.directory.readPage(ctx, from, request)
+}
+
+// probeGateway puts a failed gateway back in use once it answers. No barrier
+// waits for a probe, so a gateway that hangs delays barriers only once.
+func (u *upstream) probeGateway(ctx context.Context, getAnchor func() anchor) {
+	for u.gateway != nil && sleep(ctx, gatewayProbeInterval) {
+		if u.gateway.hasFailed() {
+			_, _ = u.gateway.readPage(ctx, getAnchor(), plc.ExportRequest{Count: plc.MaxExportCount}) // readPage records the result.
+		}
+	}
+}
+
+func (s *source) hasFailed() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isFailing
+}
+
+// readPage rereads the entry from, and returns it with the entries after it.
+func (s *source) readPage(ctx context.Context, from anchor, request plc.ExportRequest) (page logPage, err error) {
+	s.mutex.Lock()
+	timeout := s.timeout
+	s.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	start := time.Now()
+	request.After = max(0, from.Seq-1)
+	response, err := s.client.Export(ctx, request)
+	if err == nil {
+		page, err = parsePage(response, request, from)
+	}
+	s.recordResult(timeout, time.Since(start), err)
+	return page, err
+}
+
+func (s *source) recordResult(timeout, latency time.Duration, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isFailing = err != nil
+	if err == nil {
+		s.timeout = min(s.minTimeout+3*latency, s.maxTimeout)
+		s.metrics.reads.WithLabelValues(s.name, "success").Inc()
+		return
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		s.timeout = min(max(s.timeout, 2*timeout), s.maxTimeout)
+	}
+	s.metrics.reads.WithLabelValues(s.name, "failure").Inc()
+}
+
+func parsePage(response plc.ExportPage, request plc.ExportRequest, from anchor) (logPage, error) {
+	page := logPage{
+		entries:        make([]logEntry, len(response.Lines)),
+		isFiltered:     request.Slots != nil && *request.Slots != ids.AllSlots,
+		isLinearizable: response.Linearizable,
+		headSeq:        response.HeadSeq,
+	}
+	if err := decodeLines(page.entries, response.Lines); err != nil {
+		return logPage{}, fmt.Errorf("decode the export after seq %d: %w", request.After, err)
+	}
+	previousSeq := request.After
+	for index, line := range response.Lines {
+		entry := &page.entries[index]
+		if entry.Seq <= previousSeq {
+			return logPage{}, fmt.Errorf("export entry has seq %d after seq %d; the directory must export by increasing sequence number", entry.Seq, previousSeq)
+		}
+		entry.line, previousSeq, page.last = line, entry.Seq, entry.getAnchor()
+	}
+	if from.Seq != 0 && (len(page.entries) == 0 || page.entries[0].getAnchor() != from) {
+		return logPage{}, newDivergenceError(from)
+	}
+	if page.isLinearizable {
+		page.reachesHead = page.last.Seq >= page.headSeq
+	} else {
+		page.reachesHead = len(page.entries) < min(request.Count, plc.MaxExportCount)
+	}
+	if !page.reachesHead && page.last == from {
+		return logPage{}, fmt.Errorf("export ends at seq %d, but the directory reports seq %d", from.Seq, page.headSeq)
+	}
+	return page, nil
+}
+
+// lenientOptions lets an entry with a malformed operation decode, so that only that operation is skipped.
+var lenientOptions = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+
+// decodeLines decodes each line into the entry at the same index.
+func decodeLines(entries []logEntry, lines [][]byte) error {
+	const chunkSize = 512
+	return parallel.Run(len(lines)/chunkSize+1, func(chunk int) error {
+		for index := chunk * chunkSize; index < min(len(lines), (chunk+1)*chunkSize); index++ {
+			if err := json.Unmarshal(lines[index], &entries[index].Entry, lenientOptions); err != nil {
+				return fmt.Errorf("line %d: %w", index+1, err)
+			}
+		}
+		return nil
+	})
+}
+
+func newDivergenceError(expected anchor) error {
+	return fmt.Errorf("%w: entry %d is no longer operation %s of %s; restore the directory's latest state",
+		ErrDiverged, expected.Seq, expected.CID, expected.DID)
+}

@@ -1,0 +1,191 @@
+package reposync
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+)
+
+const comparisonChunkSize = 256 // Bounds how long live commits wait for Engine.mu.
+
+// comparePage starts a repair for each listed head that the streams do not deliver. The
+// cursor is stored once those repairs are in the checkpoint.
+func (a *auditor) comparePage(ctx context.Context, heads []hostapi.Head, cursor string, hasMore bool) error {
+	e, h := a.engine, a.host
+	e.metrics.auditedHeads.Add(float64(len(heads)))
+	heads = slices.DeleteFunc(heads, func(head hostapi.Head) bool {
+		_, err := ids.ParseDID(string(head.DID))
+		return err != nil || !e.config.Slots.Contains(head.DID.Slot())
+	})
+	heads, err := a.selectDiffering(heads)
+	if err != nil {
+		return err
+	}
+	var span *cursorSpan
+	e.withLock(func() { span = h.audit.cursor.openSpan(cursor) })
+	differing, now := make([]auditedHead, len(heads)), time.Now()
+	for i, head := range heads {
+		differing[i] = auditedHead{Head: head, missing: e.newMissingCommit(head.DID, head.Rev, head.Commit, a.completedAt, now)}
+	}
+	if a.isBackfill {
+		err = a.repairDiffering(ctx, differing, span)
+	} else {
+		err = a.repairUndelivered(ctx, differing, span, hasMore)
+	}
+	if err != nil {
+		return err // The engine is stopping, so the span need not be finished.
+	}
+	e.withLock(func() { e.finish(receipt{span: span}) })
+	return nil
+}
+
+// differs reports whether a listed head shows that the stored one needs a check.
+func (a *auditor) differs(stored *Head, listed *hostapi.Head) bool {
+	mayHaveRolledBack := a.isAfterReset && listed.Active && listed.Rev < stored.Rev
+	return mayHaveRolledBack || differsFromListing(stored, ParseAccountStatus(listed.Active, listed.Status), listed.Rev, listed.Commit)
+}
+
+// compareInMemory reports whether a listed head may differ from ours, and whether ours is in memory.
+// It creates no entry, which makes the common case cheap. Engine.mu is held.
+func (a *auditor) compareInMemory(listed *hostapi.Head) (mayDiffer, isCached bool) {
+	if entry := a.engine.entries[listed.DID]; entry != nil && (entry.repair.isActive() || entry.queuedOutputs > 0) {
+		return true, true // What is in memory may yet change or be lost.
+	}
+	stored := a.engine.peekHead(listed.DID)
+	return stored == nil || a.differs(stored, listed), stored != nil
+}
+
+// selectDiffering returns the heads that may differ from ours.
+func (a *auditor) selectDiffering(heads []hostapi.Head) (differing []hostapi.Head, err error) {
+	var uncached []hostapi.Head
+	for chunk := range slices.Chunk(heads, comparisonChunkSize) {
+		a.engine.withLock(func() {
+			for i := range chunk {
+				if mayDiffer, isCached := a.compareInMemory(&chunk[i]); !isCached {
+					uncached = append(uncached, chunk[i])
+				} else if mayDiffer {
+					differing = append(differing, chunk[i])
+				}
+			}
+		})
+	}
+	for i := range uncached {
+		stored, err := a.engine.loadHead(uncached[i].DID)
+		if err != nil {
+			return nil, sinkError{err}
+		}
+		if a.differs(&stored, &uncached[i]) {
+			differing = append(differing, uncached[i])
+		}
+	}
+	return differing, nil
+}
+
+// auditedHead is a listed head that may differ from ours.
+type auditedHead struct {
+	hostapi.Head
+	missing  missingCommit
+	delivery deliveryState
+}
+
+// repairUndelivered waits until each head has arrived or is no longer in transit, and repairs the latter.
+func (a *auditor) repairUndelivered(ctx context.Context, pending []auditedHead, span *cursorSpan, hasMore bool) error {
+	// The end of a listing has the newest commits, which even a stream that counts as down may deliver.
+	for ; len(pending) > 0; hasMore = false {
+		if !hasMore {
+			if err := sleep(ctx, min(reorderTimeout, a.engine.config.AuditGrace), nil); err != nil {
+				return err
+			}
+		}
+		var due []auditedHead
+		pending, due = a.selectDue(pending)
+		if err := a.repairDiffering(ctx, due, span); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// selectDue drops the heads that have arrived, and divides the others.
+func (a *auditor) selectDue(heads []auditedHead) (inTransit, due []auditedHead) {
+	e, inTransit := a.engine, heads[:0]
+	for chunk := range slices.Chunk(heads, comparisonChunkSize) {
+		e.withLock(func() {
+			now := time.Now()
+			for _, head := range chunk {
+				if mayDiffer, _ := a.compareInMemory(&head.Head); !mayDiffer {
+					continue
+				}
+				// An entry that has reached the head, or is being repaired anyway, only has to keep the cursor.
+				if entry := e.entries[head.DID]; entry != nil && entry.isLoaded && (entry.repair.required || !a.differs(&entry.head, &head.Head)) {
+					due = append(due, head)
+				} else if head.delivery = e.classifyDelivery(a.host, &head.missing, now); head.delivery != deliveryInTransit {
+					due = append(due, head)
+				} else {
+					inTransit, a.host.audit.progressAt = append(inTransit, head), now
+				}
+			}
+		})
+	}
+	return inTransit, due
+}
+
+// noteUndelivered draws the conclusions from a commit that the entry lacks, and that no stream announced.
+func (a *auditor) noteUndelivered(entry *repoEntry, head *auditedHead, now time.Time) {
+	stored, audit := &entry.head, &a.host.audit
+	isUnannounced := stored.Exists() && stored.State == Synchronized && !entry.repair.required && !entry.repair.hasGap() && entry.shedRev == 0
+	switch {
+	case !isUnannounced || !head.Active || !stored.Active() || head.Rev <= stored.Rev:
+	case head.delivery == deliverySkipped:
+		a.engine.noteSkipped(a.host, &head.missing)
+	case head.delivery == deliveryOverdue:
+		audit.overdueRev, audit.overdueAt = max(audit.overdueRev, ids.NewTID(head.missing.revTime, 0)), now
+	}
+}
+
+// repairDiffering starts a repair for each of heads that differs from ours.
+func (a *auditor) repairDiffering(ctx context.Context, heads []auditedHead, span *cursorSpan) error {
+	for chunk := range slices.Chunk(heads, markerPageSize) {
+		if err := a.repairChunk(ctx, chunk, span); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *auditor) repairChunk(ctx context.Context, heads []auditedHead, span *cursorSpan) error {
+	e, h := a.engine, a.host
+	dids := make([]ids.DID, len(heads))
+	for i, head := range heads {
+		dids[i] = head.DID
+	}
+	// The barrier makes sure that a host is not ignored for an account that has just moved to it.
+	if _, err := waitForBarrier(ctx, e.mirror.StartBarrier()); err != nil {
+		return err
+	}
+	e.resolveWebDIDs(ctx, dids)
+	// A host that fails keeps its repairs in memory. More are then left to the checkpoint.
+	if err := e.lockAndWaitUntil(ctx, func() bool { return e.hasRepairCapacity(h) || h.untriedCount == 0 }); err != nil {
+		return err
+	}
+	err := e.updateRepos(dids, func(i int, entry *repoEntry, now time.Time) {
+		if getHostURL(&entry.identity) != h.url || !e.admitAccount(h, entry) {
+			return
+		}
+		head := &heads[i]
+		a.noteUndelivered(entry, head, now)
+		entry.observeListing(ParseAccountStatus(head.Active, head.Status), head.Rev, head.Commit, now)
+		if a.isAfterReset && a.differs(&entry.head, &head.Head) {
+			entry.requestCheck(now, false) // It records a rollback.
+		}
+		e.flushEffects(entry, now)
+		e.finishAfterOutput(entry, span.newReceipt())
+	})
+	if err != nil {
+		return sinkError{err}
+	}
+	return nil
+}

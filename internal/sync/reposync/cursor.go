@@ -1,0 +1,126 @@
+package reposync
+
+import (
+	"fmt"
+	"strconv"
+
+	"mumble.social/mumble/internal/atproto/ids"
+)
+
+// Keys of the checkpoint. Each prefix ends with '/'.
+const (
+	directoryCursorKey = "directory" // Decimal sequence number of the last identity change applied.
+	sourcePrefix       = "s/"        // + URL: decimal sequence number of the last finished event.
+	auditPrefix        = "a/"        // + URL: cursor of listChangedRepos.
+	markerPrefix       = "r/"        // + HostID + "/" + DID: the repository needs a repair.
+	quotaPrefix        = "q/"        // + HostID: account count, and whether accounts were refused.
+	evidencePrefix     = "e/"        // + DID: the latest Evidence, as JSON.
+)
+
+func formatMarkerKey(hostID HostID, did ids.DID) string {
+	return fmt.Sprintf("%s%016x/%s", markerPrefix, uint64(hostID), did)
+}
+
+// computePrefixEnd returns the first key after all that start with prefix.
+func computePrefixEnd(prefix string) string { return prefix[:len(prefix)-1] + "0" }
+
+// loadValue returns the value of one checkpoint key, or "".
+func (e *Engine) loadValue(key string) (string, error) {
+	entries, err := e.sink.ScanCheckpoint(key, key+"\x00", 1)
+	if err != nil {
+		return "", fmt.Errorf("load checkpoint key %q: %w", key, err)
+	}
+	if len(entries) == 0 {
+		return "", nil
+	}
+	return string(entries[0].Value), nil
+}
+
+// loadSeq returns the sequence number stored under key, or nil.
+func (e *Engine) loadSeq(key string) (*int64, error) {
+	value, err := e.loadValue(key)
+	if err != nil || value == "" {
+		return nil, err
+	}
+	seq, err := strconv.ParseInt(value, 10, 64)
+	if err != nil {
+		return nil, fmt.Errorf("checkpoint key %q: %w", key, err)
+	}
+	return &seq, nil
+}
+
+// cursorWindow bounds a stored cursor by the oldest unfinished input, so that a restart may repeat
+// inputs but never skips one. An input is finished once its effects are in a batch.
+type cursorWindow struct {
+	key   string
+	spans queue[*cursorSpan]
+	// value is the cursor after the longest finished prefix of spans, and isDirty says that no
+	// batch has it yet.
+	value   string
+	isDirty bool
+}
+
+// cursorSpan is a run of consecutive inputs.
+type cursorSpan struct {
+	window          *cursorWindow
+	value           string // The cursor after its last input.
+	unfinishedCount int
+}
+
+// openSpan appends a span. It counts as one unfinished input until the caller finishes it.
+func (w *cursorWindow) openSpan(value string) *cursorSpan {
+	span := &cursorSpan{window: w, value: value, unfinishedCount: 1}
+	w.spans.push(span)
+	return span
+}
+
+// receipt is an unfinished input's claim on its cursor and on its source's memory budget.
+// Any part may be absent.
+type receipt struct {
+	span      *cursorSpan
+	source    *source
+	byteCount int
+	isBulk    bool
+}
+
+// newReceipt adds an unfinished input to the span.
+func (s *cursorSpan) newReceipt() receipt {
+	s.unfinishedCount++
+	return receipt{span: s}
+}
+
+// reduceClaim lowers a receipt's claim on its source's memory budget to at most byteCount.
+func (e *Engine) reduceClaim(r *receipt, byteCount int) {
+	releasedBytes := max(0, r.byteCount-byteCount)
+	r.byteCount -= releasedBytes
+	r.source.inputBytes -= releasedBytes
+	e.inputBytes -= releasedBytes
+	if r.isBulk {
+		r.source.shedding.bulkBytes -= releasedBytes
+	}
+	if r.source.isBlocked {
+		e.notifyProgress()
+	}
+}
+
+// finish releases what a receipt claims.
+func (e *Engine) finish(r receipt) {
+	if r.source != nil {
+		e.reduceClaim(&r, 0)
+	}
+	if r.span == nil {
+		return
+	}
+	r.span.unfinishedCount--
+	window := r.span.window
+	for window.spans.len() > 0 && window.spans.front().unfinishedCount == 0 {
+		window.value = window.spans.pop().value
+		if !window.isDirty {
+			window.isDirty = true
+			e.output.dirtyCursors = append(e.output.dirtyCursors, window)
+		}
+	}
+	if window == &e.directory.cursor && window.isDirty {
+		e.writerWake.notify() // Barriers wait for this cursor.
+	}
+}

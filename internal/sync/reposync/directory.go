@@ -1,0 +1,189 @@
+package reposync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/sync/identity"
+)
+
+const (
+	identityPageSize = 1024
+	// tickInterval paces the barriers of an idle engine, host discovery and health checks.
+	tickInterval = 250 * time.Millisecond
+)
+
+// directoryState says how far the sink reflects the directory.
+type directoryState struct {
+	cursor cursorWindow
+	// Every identity change up to storedSeq is readable in the sink. It is -1 until that is known.
+	storedSeq    int64
+	identityTime time.Time
+	hasHosts     bool // The directory's hosts have been added once.
+}
+
+// waitForBarrier waits for the barrier of ticket, however long the directory is unavailable, and
+// returns those of dids for which it does not hold. It fails only if ctx is canceled.
+func waitForBarrier(ctx context.Context, ticket identity.Ticket, dids ...ids.DID) (unconfirmed map[ids.DID]error, err error) {
+	err = ticket.Wait(ctx, dids...)
+	if partial, ok := errors.AsType[*identity.UnconfirmedError](err); ok {
+		return partial.Causes, ctx.Err()
+	}
+	return nil, err
+}
+
+// followDirectory applies the identity changes after seq, so that an idle account is withheld when
+// its epoch ends too.
+func (e *Engine) followDirectory(ctx context.Context, seq int64) error {
+	// An identity that changes twice moves to the end of the order, so the sink is consistent with
+	// the directory, and the cursor advances, only after a page that is not full.
+	consistentSeq := seq
+	for {
+		changed, nextSeq, err := e.mirror.ChangesSince(seq, identityPageSize)
+		if err != nil {
+			return fmt.Errorf("read identity changes after seq=%d: %w", seq, err)
+		}
+		if nextSeq <= consistentSeq {
+			if err := sleep(ctx, tickInterval, e.directoryWake); err != nil {
+				return err
+			}
+			continue
+		}
+		if seq = nextSeq; len(changed) < identityPageSize {
+			consistentSeq = seq
+		}
+		if err := e.applyIdentityChanges(ctx, changed, consistentSeq); err != nil {
+			return err
+		}
+	}
+}
+
+func (e *Engine) applyIdentityChanges(ctx context.Context, changed []identity.Identity, seq int64) error {
+	dids := make([]ids.DID, len(changed))
+	for i := range changed {
+		dids[i] = changed[i].DID
+	}
+	var span *cursorSpan
+	e.withLock(func() { span = e.directory.cursor.openSpan(strconv.FormatInt(seq, 10)) })
+	err := e.updateRepos(dids, func(_ int, entry *repoEntry, now time.Time) {
+		if !entry.head.Exists() && entry.identity.Rotated && getHostURL(&entry.identity) != "" {
+			// Its host may have listed it before the directory named that host.
+			entry.requestCheck(now, false)
+		}
+		e.flushEffects(entry, now)
+		e.finishAfterOutput(entry, span.newReceipt())
+	})
+	if err != nil {
+		return err
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.finish(receipt{span: span})
+	const maxPagesInFlight = 8
+	return e.waitUntil(ctx, func() bool { return e.directory.cursor.spans.len() < maxPagesInFlight })
+}
+
+// Barrier returns once every identity change that the directory acknowledged before the call is
+// readable in the sink. That includes the documents of any did:web in dids.
+func (e *Engine) Barrier(ctx context.Context, dids ...ids.DID) error {
+	startedAt := e.wallClock()
+	dids = slices.DeleteFunc(slices.Clone(dids), func(did ids.DID) bool { return !e.config.Slots.Contains(did.Slot()) })
+	if err := e.mirror.StartBarrier().Wait(ctx, dids...); err != nil {
+		return err
+	}
+	seq := e.mirror.Seq()
+	e.directoryWake.notify()
+	if err := e.lockAndWaitUntil(ctx, func() bool { return e.directory.storedSeq >= seq }); err != nil {
+		return err
+	}
+	unstoredCount := 0
+	err := e.updateRepos(dids, func(_ int, entry *repoEntry, now time.Time) {
+		e.flushEffects(entry, now)
+		if entry.unackedIdentities > 0 {
+			unstoredCount++
+			e.afterStored(entry, func() { unstoredCount-- })
+		}
+	})
+	if err != nil {
+		return err
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if startedAt.After(e.directory.identityTime) {
+		e.directory.identityTime = startedAt
+	}
+	return e.waitUntil(ctx, func() bool { return unstoredCount == 0 })
+}
+
+// IdentityTime returns the start of the last completed Barrier, or the zero time. The engine runs
+// one every 250 ms.
+func (e *Engine) IdentityTime() time.Time {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.directory.identityTime
+}
+
+// runPeriodicBarriers keeps IdentityTime recent, and starts auditing the hosts that the directory names.
+func (e *Engine) runPeriodicBarriers(ctx context.Context) error {
+	for {
+		if err := e.Barrier(ctx); err == nil && e.recordSink != nil {
+			hostURLs := e.mirror.Hosts()
+			e.withLock(func() {
+				for _, hostURL := range hostURLs {
+					e.findHost(hostURL)
+				}
+				for _, h := range e.hosts {
+					_, isNamed := slices.BinarySearch(hostURLs, h.url)
+					if h.isUnused && isNamed {
+						h.audit.wake.notify()
+					}
+					h.isUnused = !isNamed
+				}
+				e.directory.hasHosts = true
+			})
+		}
+		e.withLock(e.notifyProgress) // Repairs also end without a request, when their commits arrive.
+		if err := sleep(ctx, tickInterval, nil); err != nil {
+			return err
+		}
+	}
+}
+
+// initializeDirectoryCursor runs before any input is read, and returns the directory cursor.
+func (e *Engine) initializeDirectoryCursor(ctx context.Context) (int64, error) {
+	stored, err := e.loadSeq(directoryCursorKey)
+	if err != nil {
+		return 0, err
+	}
+	// The sink may be ahead of the mirror, for example on a new leader. If it still is after a
+	// barrier, the directory has lost entries, and nothing may be applied.
+	for {
+		if _, err := waitForBarrier(ctx, e.mirror.StartBarrier()); err != nil {
+			return 0, err
+		}
+		if stored == nil || *stored <= e.mirror.Seq() {
+			break
+		}
+		e.logger.Error("the directory is behind the stored state; no input is applied", "directorySeq", e.mirror.Seq(), "storedSeq", *stored)
+		if err := sleep(ctx, time.Second, nil); err != nil {
+			return 0, err
+		}
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if stored != nil {
+		e.directory.storedSeq = *stored
+		e.notifyProgress()
+		return *stored, nil
+	}
+	// A sink without the cursor has no heads, so earlier identity changes concern nothing. The first
+	// audit of each host finds every account.
+	seq := e.mirror.Seq()
+	e.finish(receipt{span: e.directory.cursor.openSpan(strconv.FormatInt(seq, 10))})
+	return seq, nil
+}

@@ -1,0 +1,350 @@
+package reposync
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/reposync/auditgateway"
+)
+
+const (
+	defaultCacheBytes     = 32 << 20
+	defaultAuditGrace     = 3 * time.Second
+	defaultMaxStreamLag   = 10 * time.Second
+	defaultMaxHostRepairs = 32 << 10
+	maxPrioritizedQueue   = 4096
+)
+
+// DefaultAuditInterval is the default of Config.AuditInterval.
+const DefaultAuditInterval = 2 * time.Second
+
+// ErrStopped is returned by calls that were waiting when Run returned.
+var ErrStopped = errors.New("repository sync has stopped")
+
+// Config configures an Engine.
+type Config struct {
+	Mirror  *identity.Mirror // Required. The caller runs it.
+	Metrics *Metrics         // Required.
+	Slots   ids.SlotRange    // The accounts to follow; ids.AllSlots for all.
+	// Relays are the normalized URLs that a RecordSink's engine subscribes to. It discovers the
+	// hosts to audit in the directory. A plain Sink's engine follows the hosts given to SetHost.
+	Relays []string
+	// CacheBytes is the size of the cache of heads. Default: 32 MiB, about 180,000 heads.
+	CacheBytes int64
+	// AuditInterval is how often each host is asked for its changed heads. Default: 2 s.
+	AuditInterval time.Duration
+	// AuditGrace is how far a stream may reorder one host's commits. A stream that has delivered
+	// commits that much later than a listed head has skipped it. Default: 3 s.
+	AuditGrace time.Duration
+	// MaxStreamLag is how long a stream that has not skipped a commit may take to deliver it, unless
+	// this node is the cause of the delay. A later stream counts as down. Default: 10 s.
+	MaxStreamLag time.Duration
+	// AuditGateway, if its BaseURL is set, is the auditgateway.Gateway of another partition.
+	AuditGateway xrpc.Client
+	// IsSinkUnread, if set, reports that nobody reads the sink yet, so that throughput matters more than
+	// the delay of live commits. It must not block.
+	IsSinkUnread func() bool
+	// HeadsOnlyAfter, if positive, reads all relays but the fastest as heads only once they have been
+	// healthy for that long. That halves the traffic from two relays. It is off by default because a
+	// stall of the full relay then reaches readers, for the time of a failover. Turn it on where the
+	// network or the relays' egress is the limit. See journal/relay-heads-only.md.
+	HeadsOnlyAfter time.Duration
+	// MaxHostRepairs is how many repairs of one host are kept in memory. Default: 32,768.
+	MaxHostRepairs int
+}
+
+// Engine verifies and orders the repositories of one slot range, and writes them to a Sink.
+// Its methods are safe for concurrent use. Run may be called once.
+type Engine struct {
+	config       Config
+	sink         Sink
+	recordSink   RecordSink // Nil for a plain Sink.
+	mirror       *identity.Mirror
+	metrics      *Metrics
+	network      *netclient.Client
+	auditGateway *auditgateway.Client // May be nil.
+	logger       *slog.Logger
+	wallClock    func() time.Time // Only for comparisons with revisions. Timeouts use the monotonic clock.
+
+	verifierCount int
+	verifierWake  signal
+	writerWake    signal
+	directoryWake signal
+	prioritized   chan ids.DID
+	// repairCPU has one slot for each repair request that may compute at a time, which leaves
+	// processors free for live commits. repairRequests bounds the requests in progress.
+	repairCPU      chan struct{}
+	repairRequests chan struct{}
+	stopped        chan struct{}
+
+	mu sync.Mutex
+	// group and ctx are set while Run runs. Until then tasks wait in deferredTasks.
+	group         *errgroup.Group
+	ctx           context.Context
+	deferredTasks []func(context.Context) error
+	// progress, if anybody waits, is closed when a batch is built or acknowledged, or memory is freed.
+	progress chan struct{}
+
+	entries map[ids.DID]*repoEntry // The repositories with work in progress.
+	cache   *headCache             // The stored heads of others.
+	// firstCopies maps the claimed CID of each commit in the pipeline to its first copy.
+	firstCopies  map[cid.CID]*input
+	verifyQueues verifyQueues
+	inputBytes   int       // Charged to all sources.
+	heldBytes    int       // In all reorder buffers.
+	webBarriers  int       // did:web barriers in progress.
+	backfilledAt time.Time // When a repository was last fetched for the first time.
+	sampledAt    time.Time // When the backlogs were last sampled.
+	output       outputQueues
+
+	sources    map[string]*source
+	hosts      map[string]*host
+	quotas     map[HostID]*accountQuota
+	directory  directoryState
+	rejections rejectionLog
+	// isCaughtUp is set once all inputs that readiness needs are applied, and isReady once they are stored.
+	isCaughtUp, isReady bool
+}
+
+// NewEngine returns an engine that writes to sink. It starts no goroutine.
+func NewEngine(node *daemon.Node, config Config, sink Sink) (*Engine, error) {
+	recordSink, storesRecords := sink.(RecordSink)
+	switch {
+	case config.Mirror == nil || config.Metrics == nil:
+		return nil, errors.New("reposync.Config needs Mirror and Metrics")
+	case !storesRecords && len(config.Relays) > 0:
+		return nil, errors.New("reposync.Config.Relays needs a RecordSink; a plain Sink follows hosts")
+	}
+	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
+	config.AuditInterval = cmp.Or(config.AuditInterval, DefaultAuditInterval)
+	config.AuditGrace = cmp.Or(config.AuditGrace, defaultAuditGrace)
+	config.MaxStreamLag = cmp.Or(config.MaxStreamLag, defaultMaxStreamLag)
+	config.MaxHostRepairs = cmp.Or(config.MaxHostRepairs, defaultMaxHostRepairs)
+	processorCount := runtime.GOMAXPROCS(0)
+	e := &Engine{
+		config: config, sink: sink, recordSink: recordSink, mirror: config.Mirror, metrics: config.Metrics,
+		network: node.Network, logger: node.Logger, wallClock: node.Now,
+
+		verifierCount: processorCount, verifierWake: newSignal(), writerWake: newSignal(), directoryWake: newSignal(),
+		prioritized:    make(chan ids.DID, maxPrioritizedQueue),
+		repairCPU:      make(chan struct{}, max(1, processorCount*3/4)),
+		repairRequests: make(chan struct{}, maxRepairRequests),
+		stopped:        make(chan struct{}),
+
+		entries: make(map[ids.DID]*repoEntry), cache: newHeadCache(config.CacheBytes),
+		firstCopies: make(map[cid.CID]*input),
+		sources:     make(map[string]*source), hosts: make(map[string]*host), quotas: make(map[HostID]*accountQuota),
+		directory: directoryState{cursor: cursorWindow{key: directoryCursorKey}, storedSeq: -1},
+	}
+	if config.AuditGateway.BaseURL != "" {
+		e.auditGateway = auditgateway.NewClient(config.AuditGateway, config.Slots, config.AuditInterval)
+		e.spawn(e.auditGateway.Run)
+	}
+	if err := e.loadQuotas(); err != nil {
+		return nil, err
+	}
+	for _, relayURL := range config.Relays {
+		e.addSource(relayURL, nil)
+	}
+	return e, nil
+}
+
+// Run blocks until ctx is canceled or the sink fails. All of its goroutines have exited on return.
+func (e *Engine) Run(ctx context.Context) error {
+	e.metrics.attach(e)
+	defer e.metrics.detach(e)
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return e.runWriter(groupCtx, group) })
+	group.Go(func() error {
+		directorySeq, err := e.initializeDirectoryCursor(groupCtx)
+		if err != nil {
+			return err
+		}
+		e.startTasks(groupCtx, group, directorySeq)
+		<-groupCtx.Done()
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.group = nil
+		return nil
+	})
+	err := group.Wait()
+	close(e.stopped)
+	if ctx.Err() != nil {
+		return nil
+	}
+	return fmt.Errorf("repository sync: %w", err)
+}
+
+func (e *Engine) startTasks(ctx context.Context, group *errgroup.Group, directorySeq int64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.group, e.ctx = group, ctx
+	for range e.verifierCount {
+		e.spawn(e.runVerifier)
+	}
+	e.spawn(func(ctx context.Context) error { return e.followDirectory(ctx, directorySeq) })
+	e.spawn(e.runPeriodicBarriers)
+	e.spawn(e.runBacklogSampling)
+	e.spawn(e.runWithholdingChecks)
+	e.spawn(e.runPrioritizer)
+	if len(e.config.Relays) > 1 && e.config.HeadsOnlyAfter > 0 {
+		e.spawn(e.runFailover)
+	}
+	for _, task := range e.deferredTasks {
+		e.spawn(task)
+	}
+	e.deferredTasks = nil
+}
+
+// spawn runs task in a goroutine that Run owns. An error stops the engine. e.mu is held.
+func (e *Engine) spawn(task func(context.Context) error) {
+	switch ctx := e.ctx; {
+	case ctx == nil:
+		e.deferredTasks = append(e.deferredTasks, task)
+	case e.group != nil:
+		e.group.Go(func() error { return task(ctx) })
+	}
+}
+
+// waitUntil blocks until isSatisfied, which is evaluated after each notifyProgress. e.mu is held on
+// entry, in isSatisfied and on return.
+func (e *Engine) waitUntil(ctx context.Context, isSatisfied func() bool) error {
+	for !isSatisfied() {
+		if e.progress == nil {
+			e.progress = make(chan struct{})
+		}
+		progress := e.progress
+		e.mu.Unlock()
+		var err error
+		select {
+		case <-progress:
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		case <-e.stopped:
+			err = ErrStopped
+		}
+		e.mu.Lock()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForPolicy is waitUntil for a condition whose changes notify wake. A banned or unused host waits
+// here, because waitUntil would wake each of them, and take e.mu, for every stored batch.
+func (e *Engine) waitForPolicy(ctx context.Context, wake signal, isSatisfied func() bool) error {
+	for !isSatisfied() && ctx.Err() == nil {
+		e.mu.Unlock()
+		select {
+		case <-wake:
+		case <-ctx.Done():
+		}
+		e.mu.Lock()
+	}
+	return context.Cause(ctx)
+}
+
+// lockAndWaitUntil is waitUntil for a caller that does not hold e.mu.
+func (e *Engine) lockAndWaitUntil(ctx context.Context, isSatisfied func() bool) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.waitUntil(ctx, isSatisfied)
+}
+
+func (e *Engine) notifyProgress() {
+	if e.progress != nil {
+		close(e.progress)
+		e.progress = nil
+	}
+}
+
+// withLock calls update with e.mu held.
+func (e *Engine) withLock(update func()) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	update()
+}
+
+// sleep waits for duration, or for wake, which may be nil. It fails only if ctx is canceled.
+func sleep(ctx context.Context, duration time.Duration, wake <-chan struct{}) error {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-wake:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// Prioritize says that readers wait for these repositories. Their repairs go first, and the host
+// is asked if no commit arrives shortly. It does not block.
+func (e *Engine) Prioritize(dids ...ids.DID) {
+	for _, did := range dids {
+		select {
+		case e.prioritized <- did:
+		default: // The readers will ask again.
+		}
+	}
+}
+
+func (e *Engine) runPrioritizer(ctx context.Context) error {
+	for {
+		var dids []ids.DID
+		select {
+		case did := <-e.prioritized:
+			dids = append(dids, did)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		for range len(e.prioritized) {
+			dids = append(dids, <-e.prioritized)
+		}
+		err := e.updateRepos(dids, func(_ int, entry *repoEntry, now time.Time) {
+			if !entry.repair.isActive() && !e.isCatchingUp(now) {
+				entry.observeRevHint(entry.head.Rev+1, now)
+			}
+			entry.isPrioritized = true
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// RequestRepair compares a repository with its host now, and repairs it if they differ. It returns
+// once the repair is scheduled.
+func (e *Engine) RequestRepair(ctx context.Context, did ids.DID) error {
+	if !e.config.Slots.Contains(did.Slot()) {
+		return fmt.Errorf("did=%s has slot %d, outside the slots %s of this node", did, did.Slot(), e.config.Slots)
+	}
+	if err := e.Barrier(ctx, did); err != nil {
+		return err
+	}
+	if _, found := e.mirror.Lookup(did); !found {
+		return fmt.Errorf("%w: did=%s", ErrUnknownDID, did)
+	}
+	return e.updateRepos([]ids.DID{did}, func(_ int, entry *repoEntry, now time.Time) {
+		entry.repair.retryAt = time.Time{}
+		entry.requestCheck(now, true)
+		entry.isPrioritized = true
+	})
+}
+
+// ErrUnknownDID reports a DID that the directory does not have.
+var ErrUnknownDID = errors.New("the directory does not have this DID")

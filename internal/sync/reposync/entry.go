@@ -1,0 +1,222 @@
+package reposync
+
+import (
+	"fmt"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/sync/identity"
+)
+
+// repoEntry is a repository with work in progress. It exists until that work is done and the sink
+// has acknowledged all of its changes, so the sink's head is current for any DID without an entry.
+// Engine.mu guards every field but did.
+type repoEntry struct {
+	repoMachine
+	isLoaded bool // head is valid. No change is made before then.
+	pinCount int  // Goroutines that use the entry while they do not hold Engine.mu.
+
+	inputs        queue[*input] // In order of arrival, which is the order of delivery.
+	hasWebBarrier bool
+	shedRev       ids.TID // The highest revision claimed by a dropped commit, while its hint is in inputs.
+	// heldSpans keeps the cursors of held commits from advancing until they are applied or the
+	// repair is in the checkpoint.
+	heldSpans    []*cursorSpan
+	chargedBytes int // The part of Engine.heldBytes.
+
+	queuedOutputs     int // Not yet in a batch.
+	bulkOutputs       int // Those of queuedOutputs that are in the bulk lane.
+	unackedOutputs    int
+	unackedIdentities int // Those of unackedOutputs that change the identity.
+
+	// isMarked says that the checkpoint has, or will have, a repair marker under markedHost.
+	isMarked   bool
+	markedHost HostID
+
+	isPrioritized bool
+	isLarge       bool // The host refused to export it in a batch, or its commits were shed.
+	schedule      scheduleEntry
+	// cancelSnapshot ends the request that has locked the records.
+	cancelSnapshot func()
+}
+
+// acquireEntry returns the entry of did. The caller pins it or gives it work, or calls flush.
+func (e *Engine) acquireEntry(did ids.DID) *repoEntry {
+	entry := e.entries[did]
+	if entry == nil {
+		entry = &repoEntry{repoMachine: repoMachine{did: did, storesRecords: e.recordSink != nil}}
+		e.entries[did] = entry
+		if head := e.cache.get(did); head != nil {
+			entry.setStoredHead(*head)
+		}
+	}
+	return entry
+}
+
+// peekHead returns the head of did if it is in memory.
+func (e *Engine) peekHead(did ids.DID) *Head {
+	entry := e.entries[did]
+	switch {
+	case entry == nil:
+		return e.cache.get(did)
+	case entry.isLoaded:
+		return &entry.head
+	default:
+		return nil
+	}
+}
+
+// setStoredHead takes a head that was read while the entry existed.
+func (entry *repoEntry) setStoredHead(head Head) {
+	if !entry.isLoaded {
+		entry.head, entry.isLoaded = head, true
+		entry.isMarked, entry.markedHost = entry.hasUnfinishedRepair(), head.Host
+	}
+}
+
+// loadHead reads the head of did from the sink.
+func (e *Engine) loadHead(did ids.DID) (Head, error) {
+	head, err := e.sink.LoadHead(did)
+	if err != nil {
+		return Head{}, fmt.Errorf("load the head of did=%s: %w", did, err)
+	}
+	return head, nil
+}
+
+// refreshIdentity gives the mirror's identity to a loaded entry, and reports whether there is one.
+// Reading it under e.mu makes every machine see identities in the mirror's order.
+func (e *Engine) refreshIdentity(entry *repoEntry, now time.Time) bool {
+	id, found := e.mirror.Lookup(entry.did)
+	if !found {
+		return false
+	}
+	if entry.cancelSnapshot != nil && id.Epoch != entry.identity.Epoch {
+		entry.cancelSnapshot()
+	}
+	entry.observeIdentity(id, now)
+	return true
+}
+
+// updateRepos calls update, with e.mu held, for each of dids that is in our slots and has a known
+// identity. The entry's head is loaded and its identity is current.
+func (e *Engine) updateRepos(dids []ids.DID, update func(index int, entry *repoEntry, now time.Time)) error {
+	const chunkSize = 128 // Bounds how long live commits wait for e.mu.
+	for start := 0; start < len(dids); start += chunkSize {
+		chunk := dids[start:min(len(dids), start+chunkSize)]
+		err := e.updateChunk(chunk, func(index int, entry *repoEntry, now time.Time) { update(start+index, entry, now) })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *Engine) updateChunk(dids []ids.DID, update func(int, *repoEntry, time.Time)) error {
+	type load struct {
+		entry    *repoEntry
+		isLoaded bool
+		head     Head
+	}
+	loads := make([]load, len(dids))
+	e.withLock(func() {
+		for i, did := range dids {
+			if e.config.Slots.Contains(did.Slot()) {
+				entry := e.acquireEntry(did)
+				entry.pinCount++
+				loads[i] = load{entry: entry, isLoaded: entry.isLoaded}
+			}
+		}
+	})
+	var err error
+	for i := range loads {
+		if load := &loads[i]; load.entry != nil && err == nil {
+			e.mirror.Lookup(dids[i]) // Any disk read happens here, not under e.mu.
+			if !load.isLoaded {
+				load.head, err = e.loadHead(dids[i])
+			}
+		}
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	now := time.Now()
+	for i, load := range loads {
+		if load.entry == nil {
+			continue
+		}
+		if err == nil {
+			load.entry.setStoredHead(load.head)
+			if e.refreshIdentity(load.entry, now) {
+				update(i, load.entry, now)
+			}
+		}
+		load.entry.pinCount--
+		e.flush(load.entry, now)
+	}
+	return err
+}
+
+// flush carries out what the machine decided: it queues its transitions and its repair marker,
+// schedules its next step, and frees the entry if nothing is left.
+func (e *Engine) flush(entry *repoEntry, now time.Time) {
+	e.flushEffects(entry, now)
+	e.releaseIfIdle(entry)
+}
+
+func (e *Engine) flushEffects(entry *repoEntry, now time.Time) {
+	suspendedAt, isSuspended := e.scheduleRepair(entry, now)
+	for _, found := range entry.findings {
+		e.recordFinding(entry, found, now)
+	}
+	entry.findings = nil
+	// A marker is stored no later than the state that needs it, and removed no sooner.
+	if entry.repair.required || isSuspended {
+		e.setMarker(entry, NewHostID(getHostURL(&entry.identity)))
+	}
+	for i := range entry.transitions {
+		e.queueTransition(entry, &entry.transitions[i])
+	}
+	clear(entry.transitions)
+	entry.transitions = entry.transitions[:0]
+	if entry.isMarked && !entry.repair.required && !isSuspended && entry.identity.Epoch.Defined() && !entry.hasUnfinishedRepair() {
+		entry.isMarked = false
+		e.queueCheckpoint(entry, CheckpointEntry{Key: formatMarkerKey(entry.markedHost, entry.did)})
+	}
+	if isSuspended {
+		// The marker now belongs to the checkpoint, and the entry is as if it had just been loaded.
+		entry.isMarked, entry.identity = entry.hasUnfinishedRepair(), identity.Identity{}
+		if suspendedAt != nil {
+			e.afterStored(entry, suspendedAt.noteSuspendedRepair)
+		}
+	}
+
+	e.heldBytes += entry.heldBytes - entry.chargedBytes
+	entry.chargedBytes = entry.heldBytes
+	if len(entry.held) == 0 || entry.isMarked {
+		for _, span := range entry.heldSpans {
+			e.finishAfterOutput(entry, receipt{span: span})
+		}
+		entry.heldSpans = nil
+	}
+}
+
+func (e *Engine) setMarker(entry *repoEntry, hostID HostID) {
+	if entry.isMarked && entry.markedHost == hostID {
+		return
+	}
+	e.queueCheckpoint(entry, CheckpointEntry{Key: formatMarkerKey(hostID, entry.did), Value: []byte{1}})
+	if entry.isMarked {
+		e.queueCheckpoint(entry, CheckpointEntry{Key: formatMarkerKey(entry.markedHost, entry.did)})
+	}
+	entry.isMarked, entry.markedHost = true, hostID
+}
+
+func (e *Engine) releaseIfIdle(entry *repoEntry) {
+	isBusy := entry.pinCount > 0 || entry.inputs.len() > 0 || entry.unackedOutputs > 0 || entry.repair.isActive()
+	if isBusy || e.entries[entry.did] != entry {
+		return
+	}
+	delete(e.entries, entry.did)
+	if entry.isLoaded && entry.head.Exists() {
+		e.cache.put(entry.did, entry.head)
+	}
+}

@@ -1,0 +1,199 @@
+package reposync
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/xrpc"
+)
+
+const (
+	// A repository that lacks more commits or bytes than these is repaired from a snapshot.
+	maxFetchedCommits     = 2000
+	maxFetchedCommitBytes = 64 << 20
+	// maxHistoryCommits is how many commits a relay republishes of a repository that is new to it.
+	// A longer history is announced by #sync.
+	maxHistoryCommits = 64
+)
+
+// fetchHeads executes stepHead.
+func (r *repairRequest) fetchHeads(ctx context.Context) error {
+	heads, err := r.readHeads(ctx)
+	if err != nil {
+		return err
+	}
+	wallTime := r.engine.wallClock()
+	results := make([]verification, len(heads))
+	var signatures signatureBatch
+	for i, job := range r.jobs {
+		head, stored := &heads[i], &job.ticket.head
+		switch {
+		case !head.Active:
+		case head.Commit.Defined() && head.Commit == stored.Commit && stored.State != AwaitingHost:
+			results[i].commit = &provenCommit{signedCommit: signedCommit{cid: stored.Commit, rev: stored.Rev, data: stored.Data}}
+		default:
+			var decoded repo.Head
+			if decoded, job.failure = repo.DecodeHead(head.Block); job.failure == nil {
+				results[i], job.failure = checkHead(&decoded, job.entry.did, wallTime)
+			}
+			if job.failure == nil {
+				signatures.add(&results[i], job.key)
+			}
+		}
+	}
+	signatures.verify()
+	for i, job := range r.jobs {
+		answer := hostHead{status: ParseAccountStatus(heads[i].Active, heads[i].Status)}
+		switch {
+		case job.failure != nil:
+		case results[i].signatureError != nil:
+			job.failure = results[i].signatureError
+		case heads[i].Active:
+			answer.commit = &results[i].commit.signedCommit
+		case heads[i].Status == hostapi.StatusNotFound:
+			answer.status, answer.notFound = StatusDeleted, true
+		}
+		job.observe = func(now time.Time) { job.entry.observeHostHead(job.ticket, answer, now) }
+	}
+	r.answeredCount = len(r.jobs)
+	return nil
+}
+
+// readHeads returns the host's unverified answer for each job.
+func (r *repairRequest) readHeads(ctx context.Context) ([]hostapi.SignedHead, error) {
+	heads := make([]hostapi.SignedHead, len(r.jobs))
+	if r.host.url == "" {
+		for i := range heads {
+			heads[i].Status = hostapi.StatusDeleted
+		}
+		return heads, nil
+	}
+	r.engine.metrics.fetchedRepos.WithLabelValues(stepHead.String()).Add(float64(len(r.jobs)))
+	if !r.isStandard {
+		batch, err := r.client.GetHeads(ctx, r.listDIDs())
+		if !hostapi.IsUnsupported(err) {
+			return batch, err
+		}
+		r.engine.withLock(func() { r.host.isStandard = true })
+	}
+	for i, job := range r.jobs {
+		var err error
+		if heads[i], err = r.readStandardHead(ctx, job); err != nil {
+			return nil, err
+		}
+	}
+	return heads, nil
+}
+
+// readStandardHead assembles the answer of getHeads from standard methods.
+func (r *repairRequest) readStandardHead(ctx context.Context, job *repairJob) (hostapi.SignedHead, error) {
+	var head hostapi.SignedHead
+	did := job.entry.did
+	status, err := r.client.GetRepoStatus(ctx, did)
+	if xrpc.HasErrorName(err, "RepoNotFound") {
+		status, err = hostapi.RepoStatus{Status: hostapi.StatusNotFound}, nil
+	}
+	head.Active, head.Status = status.Active, status.Status
+	if err != nil || !status.Active {
+		return head, err
+	}
+	// The proof for any path starts with the signed head. A host that proves no absence has to be
+	// asked for the export, of which only the start is read.
+	archive, err := r.client.GetRecordProof(ctx, did, "app.bsky.actor.profile", "self")
+	if xrpc.HasErrorName(err, "RecordNotFound") || hostapi.IsUnsupported(err) {
+		archive, err = r.client.GetRepo(ctx, did)
+	}
+	if err != nil {
+		return head, err
+	}
+	defer archive.Close()
+	snapshot, err := repo.ReadSnapshot(io.LimitReader(archive, maxExportBytes), repo.SnapshotOptions{})
+	if err != nil {
+		return head, err
+	}
+	head.Commit, head.Block = snapshot.CID, snapshot.Block
+	return head, nil
+}
+
+// fetchCommits executes stepCommits. Whatever the host cannot supply is left to a snapshot.
+func (r *repairRequest) fetchCommits(ctx context.Context) error {
+	batch := hostapi.CommitBatch{Repos: make([]hostapi.CommitRange, len(r.jobs)), MaxCommits: maxFetchedCommits}
+	if r.lane == laneHistory {
+		batch.MaxCommits = maxHistoryCommits
+	}
+	for i, job := range r.jobs {
+		batch.Repos[i] = hostapi.CommitRange{DID: job.entry.did, Since: job.ticket.head.Rev}
+	}
+	var err error
+	if !r.isStandard {
+		err = r.client.GetCommits(ctx, batch, func(_ hostapi.SectionHeader, data *hostapi.SectionReader) error {
+			return r.readCommits(data, batch.MaxCommits)
+		})
+	}
+	if r.isStandard || hostapi.IsUnsupported(err) {
+		err = nil
+	}
+	for _, job := range r.jobs[r.answeredCount:] {
+		if err != nil && job.ticket.attempts < maxBatchedAttempts {
+			return err // Commits are worth another try before a snapshot.
+		}
+		job.observe = func(now time.Time) { job.entry.observeFetchedCommits(job.ticket, nil, now) }
+		r.answeredCount++
+	}
+	return err
+}
+
+// readCommits verifies the next job's frames, and keeps those before the first invalid one.
+func (r *repairRequest) readCommits(data *hostapi.SectionReader, maxCommits int) error {
+	e, job := r.engine, r.getNextJob()
+	wallTime := e.wallClock()
+	var results []*verification
+	var signatures signatureBatch
+	for byteCount := 0; len(results) < maxCommits && byteCount < maxFetchedCommitBytes; {
+		frame, err := data.NextChunk()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil {
+			return err
+		}
+		byteCount += len(frame)
+		result := e.checkFrame(frame, wallTime)
+		if summary, _ := firehose.Peek(frame); result.rejection == nil && (summary.Type != firehose.TypeCommit || summary.DID != job.entry.did) {
+			result.rejection = &rejection{reasonMalformedFrame, fmt.Sprintf("getCommits returned a %s event of %s", summary.Type, summary.DID)}
+		}
+		results = append(results, &result)
+		if result.rejection != nil {
+			break
+		}
+		signatures.add(&result, job.key)
+	}
+	signatures.verify()
+	var commits []*provenCommit
+	var cause *rejection
+	weight := 0
+	for _, result := range results {
+		if cause = cmp.Or(result.rejection, result.signatureError, result.proofError); cause != nil {
+			break
+		}
+		commits, weight = append(commits, result.commit), weight+1+len(result.commit.ops)
+	}
+	if len(results) > 0 {
+		e.metrics.fetchedRepos.WithLabelValues(stepCommits.String()).Inc()
+	}
+	job.observe = func(now time.Time) {
+		// Across an epoch change the host's log also has commits that the former key signed.
+		if cause != nil && job.ticket.head.State != AwaitingHost && job.ticket.head.Exists() {
+			e.reject(job.entry.did, r.host.url, cause.reason, "fetching the commits: "+cause.detail)
+		}
+		job.entry.observeFetchedCommits(job.ticket, commits, now)
+	}
+	return r.finishJob(weight)
+}

@@ -1,0 +1,365 @@
+package reposync
+
+import (
+	"container/heap"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+)
+
+const (
+	// maxRepairRequests bounds the requests in progress to all hosts, apart from urgent ones.
+	maxRepairRequests = 512
+	// A host's repairs beyond Config.MaxHostRepairs, or any repairs beyond maxEntries, exist only as
+	// markers in the checkpoint.
+	maxEntries     = 256 << 10
+	markerPageSize = 1024
+	// inputWaitDelay postpones a check while an input that may make it unnecessary is being verified.
+	inputWaitDelay    = 100 * time.Millisecond
+	maxHostRetryDelay = 5 * time.Second
+	// After maxBatchedAttempts failures a repository gets its own download, so that it cannot fail
+	// whole batches.
+	maxBatchedAttempts = 2
+	// Readiness waits for a repair until it has failed once, or this often if the repository is not stored yet.
+	minBackfillAttempts = 5
+)
+
+// lane is a kind of request to a host. Each has its own queue and limits, so that slow downloads do
+// not delay checks.
+type lane uint8
+
+const (
+	laneHeads lane = iota
+	laneCommits
+	laneHistory   // The commits of a repository that is new to a relay.
+	laneSnapshots // Small repositories, many to a request.
+	laneDownload  // One repository to a request.
+	laneCount
+)
+
+// laneLimits gives, for a host with the extensions, the repositories in one request and the
+// requests in progress.
+var laneLimits = [laneCount]struct{ batchSize, requestCount int }{
+	laneHeads:     {512, 4},
+	laneCommits:   {128, 8},
+	laneHistory:   {128, 2},
+	laneSnapshots: {64, 12},
+	laneDownload:  {1, 4},
+}
+
+// standardRequestCount is the number of requests in progress in each lane of a standard host.
+const standardRequestCount = 4
+
+// host is a host that is audited and asked for repairs. Engine.mu guards the mutable fields.
+type host struct {
+	url    string
+	id     HostID
+	policy HostPolicy
+	source *source // Nil in a view.
+
+	isUnused   bool // No identity names it any longer, so it is not audited.
+	isStandard bool // It does not serve the extensions.
+	// queues[1] is for urgent repairs: accounts that are withheld, or that a reader waits for.
+	queues       [2][laneCount]repairQueue
+	repairCount  int // Entries whose schedule names this host.
+	untriedCount int // Those of them that are required and that readiness waits for.
+	failureCount int
+	retryAt      time.Time // Only urgent requests start before it.
+	repairWake   signal
+	// hasSuspended says that the checkpoint may have markers that are not in memory.
+	hasSuspended bool
+	isResuming   bool
+
+	audit auditState
+}
+
+func (h *host) noteSuspendedRepair() {
+	h.hasSuspended = true
+	h.repairWake.notify()
+}
+
+// scheduleEntry is an entry's position among a host's repairs.
+type scheduleEntry struct {
+	host      *host        // Set while the entry has an active repair.
+	queue     *repairQueue // Set while its next step waits.
+	index     int
+	dueAt     time.Time
+	isUntried bool
+}
+
+// repairQueue is a heap of entries by due time.
+type repairQueue struct {
+	entries      []*repoEntry
+	requestCount int
+}
+
+func (q *repairQueue) Len() int { return len(q.entries) }
+
+func (q *repairQueue) Less(i, j int) bool {
+	return q.entries[i].schedule.dueAt.Before(q.entries[j].schedule.dueAt)
+}
+
+func (q *repairQueue) Swap(i, j int) {
+	q.entries[i], q.entries[j] = q.entries[j], q.entries[i]
+	q.entries[i].schedule.index, q.entries[j].schedule.index = i, j
+}
+
+func (q *repairQueue) Push(value any) {
+	entry := value.(*repoEntry)
+	entry.schedule.queue, entry.schedule.index = q, len(q.entries)
+	q.entries = append(q.entries, entry)
+}
+
+func (q *repairQueue) Pop() any {
+	last := len(q.entries) - 1
+	entry := q.entries[last]
+	q.entries[last], q.entries = nil, q.entries[:last]
+	entry.schedule.queue = nil
+	return entry
+}
+
+// findHost returns the host at hostURL. A view follows every host that an identity names, and a
+// relay only those given to SetHost, so the result may be nil. The empty URL stands for accounts
+// without a host, whose repairs need no request.
+func (e *Engine) findHost(hostURL string) *host {
+	if h := e.hosts[hostURL]; h != nil || e.recordSink == nil && hostURL != "" {
+		return h
+	}
+	return e.addHost(hostURL)
+}
+
+func (e *Engine) addHost(hostURL string) *host {
+	h := &host{url: hostURL, id: NewHostID(hostURL), repairWake: newSignal(), hasSuspended: true}
+	h.audit = auditState{cursor: cursorWindow{key: auditPrefix + hostURL}, wake: newSignal()}
+	e.hosts[hostURL] = h
+	e.spawn(func(ctx context.Context) error { return e.runRepairs(ctx, h) })
+	if hostURL == "" {
+		h.audit.isComplete = true
+	} else {
+		e.spawn(func(ctx context.Context) error { return e.runAudit(ctx, h) })
+	}
+	return h
+}
+
+// scheduleRepair puts the entry's next step in its host's queue. If there is no room or no host,
+// the repair is suspended: isSuspended says that it needs a marker, and suspendedAt must resume it.
+func (e *Engine) scheduleRepair(entry *repoEntry, now time.Time) (suspendedAt *host, isSuspended bool) {
+	schedule := &entry.schedule
+	previousHost := schedule.host
+	if previousHost == nil && !entry.repair.isActive() {
+		entry.isPrioritized = false
+		return nil, false
+	}
+	previousDueAt := schedule.dueAt
+	unschedule(entry)
+	if !entry.repair.isActive() {
+		return nil, false
+	}
+	h := e.findHost(getHostURL(&entry.identity))
+	isUrgent := entry.isPrioritized || entry.head.State == AwaitingHost
+	step, dueAt := entry.getNextStep()
+	isFull := h != nil && previousHost == nil && !entry.isPrioritized && (h.repairCount >= e.config.MaxHostRepairs || len(e.entries) >= maxEntries)
+	if step != stepNone && (h == nil || isFull) {
+		return h, entry.suspendRepair()
+	}
+	if h == nil {
+		return nil, false
+	}
+	isUntried := entry.repair.attempts == 0 || !entry.head.Exists() && entry.repair.attempts < minBackfillAttempts
+	schedule.host, schedule.isUntried = h, entry.repair.required && isUntried
+	h.repairCount++
+	if schedule.isUntried {
+		h.untriedCount++
+	}
+	if step == stepNone {
+		return nil, false
+	}
+	if dueAt.IsZero() { // Due since the previous step ended: first come, first served.
+		if dueAt = previousDueAt; dueAt.IsZero() || dueAt.After(now) {
+			dueAt = now
+		}
+	}
+	schedule.dueAt = dueAt
+	priority := 0
+	if isUrgent {
+		priority = 1
+	}
+	heap.Push(&h.queues[priority][h.selectLane(entry, step)], entry)
+	if schedule.index == 0 {
+		h.repairWake.notify()
+	}
+	return nil, false
+}
+
+func unschedule(entry *repoEntry) {
+	schedule := &entry.schedule
+	if schedule.queue != nil {
+		heap.Remove(schedule.queue, schedule.index)
+	}
+	if schedule.host != nil {
+		schedule.host.repairCount--
+		if schedule.isUntried {
+			schedule.host.untriedCount--
+		}
+	}
+	*schedule = scheduleEntry{}
+}
+
+func (h *host) selectLane(entry *repoEntry, step repairStep) lane {
+	switch {
+	case step == stepHead:
+		return laneHeads
+	case step == stepCommits && !entry.head.Commit.Defined():
+		return laneHistory
+	case step == stepCommits:
+		return laneCommits
+	case step == stepPurge || h.isStandard || entry.isLarge || entry.repair.attempts >= maxBatchedAttempts:
+		return laneDownload
+	default:
+		return laneSnapshots
+	}
+}
+
+// runRepairs starts the host's requests as they become due.
+func (e *Engine) runRepairs(ctx context.Context, h *host) error {
+	for {
+		var wakeAt time.Time
+		e.withLock(func() { wakeAt = e.dispatchRepairs(h, time.Now()) })
+		if err := sleep(ctx, time.Until(wakeAt), h.repairWake); err != nil {
+			return err
+		}
+	}
+}
+
+// dispatchRepairs starts every request that is due and allowed, and returns when to look again.
+func (e *Engine) dispatchRepairs(h *host, now time.Time) time.Time {
+	wakeAt := now.Add(time.Hour)
+	if h.policy.Banned {
+		return wakeAt
+	}
+	if h.hasSuspended && !h.isResuming {
+		h.hasSuspended, h.isResuming = false, true
+		e.spawn(func(ctx context.Context) error { return e.resumeRepairs(ctx, h) })
+	}
+	for priority := range h.queues {
+		for kind := range laneCount {
+			queue, limits := &h.queues[priority][kind], laneLimits[kind]
+			if h.isStandard {
+				limits.batchSize, limits.requestCount = 1, standardRequestCount
+			}
+			for queue.Len() > 0 && queue.requestCount < limits.requestCount {
+				dueAt := queue.entries[0].schedule.dueAt
+				if priority == 0 && h.retryAt.After(dueAt) {
+					dueAt = h.retryAt
+				}
+				if dueAt.After(now) {
+					if dueAt.Before(wakeAt) {
+						wakeAt = dueAt
+					}
+					break
+				}
+				if jobs := e.takeJobs(queue, limits.batchSize, now); len(jobs) > 0 {
+					queue.requestCount++
+					request := &repairRequest{engine: e, host: h, queue: queue, lane: kind, isUrgent: priority == 1, isStandard: h.isStandard, jobs: jobs}
+					e.spawn(request.run)
+				}
+			}
+		}
+	}
+	return wakeAt
+}
+
+// takeJobs starts the steps of up to limit due entries. A did:web is taken alone, because its
+// barrier can fail, and so are large commits, because a request verifies on one processor.
+func (e *Engine) takeJobs(queue *repairQueue, limit int, now time.Time) []*repairJob {
+	var jobs []*repairJob
+	for len(jobs) < limit && queue.Len() > 0 && !queue.entries[0].schedule.dueAt.After(now) {
+		entry := queue.entries[0]
+		if entry.isWaitingForInput() || e.isWaitingForStream(entry, now) {
+			entry.schedule.dueAt = now.Add(inputWaitDelay)
+			heap.Fix(queue, 0)
+			continue
+		}
+		if step, _ := entry.getNextStep(); !entry.did.IsPLC() || entry.isLarge && step == stepCommits {
+			if len(jobs) > 0 {
+				break
+			}
+			limit = 1
+		}
+		entry.pinCount++
+		jobs = append(jobs, &repairJob{entry: entry, ticket: entry.startStep(now), key: entry.identity.SigningKey})
+		e.flush(entry, now)
+	}
+	return jobs
+}
+
+// isWaitingForInput reports whether a commit that may make the next step unnecessary arrived before
+// that step was due, and is still in the pipeline.
+func (entry *repoEntry) isWaitingForInput() bool {
+	step, dueAt := entry.getNextStep()
+	isConditional := step == stepHead && !entry.repair.checkRequested || step == stepCommits
+	return isConditional && entry.inputs.len() > 0 && entry.inputs.front().receivedAt.Before(dueAt)
+}
+
+// getRefillThreshold returns the number of a host's repairs below which the audit and the markers add
+// more. It leaves room for those that live commits reveal.
+func (e *Engine) getRefillThreshold() int { return max(1, e.config.MaxHostRepairs/8) }
+
+// hasRepairCapacity reports whether the audit or the markers may add repairs for h.
+func (e *Engine) hasRepairCapacity(h *host) bool {
+	return h.repairCount < e.getRefillThreshold() && (h.repairCount == 0 || len(e.entries) < maxEntries/2)
+}
+
+// resumeRepairs loads the host's markers from the checkpoint, as fast as they are worked off.
+func (e *Engine) resumeRepairs(ctx context.Context, h *host) error {
+	prefix := formatMarkerKey(h.id, "")
+	for start := prefix; ; {
+		if err := e.lockAndWaitUntil(ctx, func() bool { return e.hasRepairCapacity(h) }); err != nil {
+			return err
+		}
+		markers, err := e.sink.ScanCheckpoint(start, computePrefixEnd(prefix), markerPageSize)
+		if err != nil {
+			return fmt.Errorf("load the repair markers of host=%s: %w", h.url, err)
+		}
+		if len(markers) == 0 {
+			break
+		}
+		start = markers[len(markers)-1].Key + "\x00"
+		dids := make([]ids.DID, len(markers))
+		for i, marker := range markers {
+			dids[i] = ids.DID(strings.TrimPrefix(marker.Key, prefix))
+		}
+		e.resolveWebDIDs(ctx, dids)
+		if err := e.updateRepos(dids, func(_ int, entry *repoEntry, now time.Time) { e.resumeRepair(entry, h, now) }); err != nil {
+			return err
+		}
+		if err := sleep(ctx, minRetryDelay, nil); err != nil { // Paces the scans while memory stays full.
+			return err
+		}
+	}
+	e.withLock(func() { h.isResuming = false })
+	h.repairWake.notify()
+	return nil
+}
+
+func (e *Engine) resumeRepair(entry *repoEntry, h *host, now time.Time) {
+	if entry.isMarked && entry.markedHost != h.id {
+		e.queueCheckpoint(entry, CheckpointEntry{Key: formatMarkerKey(h.id, entry.did)})
+	} else {
+		entry.isMarked, entry.markedHost = true, h.id
+	}
+	if !entry.repair.required {
+		entry.requestCheck(now, true)
+	}
+}
+
+// newHostClient returns a client of h whose requests go through transport.
+func (e *Engine) newHostClient(h *host, transport *meteredTransport) hostapi.Client {
+	httpClient := *e.network.HTTP()
+	transport.base, httpClient.Transport = httpClient.Transport, transport
+	return hostapi.NewClient(&httpClient, h.url)
+}

@@ -1,0 +1,313 @@
+package reposync
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/sync/stream"
+)
+
+const (
+	// Commits above these sizes, and those of a repository with more than maxLiveInputs in the
+	// pipeline, are bulk work, which the small commits of other accounts overtake.
+	maxLiveOps        = 16
+	maxLiveFrameBytes = 20 << 10
+	maxLiveInputs     = 32
+
+	// A did:web's barrier can hang, so few of its inputs may wait for one.
+	maxWebInputs   = 64
+	maxWebBarriers = 256
+
+	maxHeldBytes = 64 << 20 // In all reorder buffers together.
+)
+
+type inputState uint8
+
+const (
+	// inputStandby is a copy of a commit that is already in the pipeline. It is verified only if the
+	// repository still needs it after the first copy has been delivered.
+	inputStandby inputState = iota
+	inputQueued
+	inputVerifying // A verifier owns verification.
+	inputVerified
+)
+
+// peekedEvent is a frame of which only the envelope has been read.
+type peekedEvent struct {
+	summary firehose.Summary // Unverified.
+	frame   []byte
+}
+
+// input is one stream event on its way to a repository's machine. It is delivered once it is the
+// repository's oldest input, is verified, and has passed its barrier.
+type input struct {
+	peekedEvent
+	source     *source
+	receivedAt time.Time
+	entry      *repoEntry
+	receipt    receipt
+	isBulk     bool
+	isShed     bool // It stands for commits that were dropped unread; see repoEntry.shedRev.
+
+	state            inputState
+	hasPassedBarrier bool
+	barrierError     error // The barrier does not hold for this DID.
+	verification     verification
+}
+
+func (p *peekedEvent) isCommit() bool { return p.summary.Type == firehose.TypeCommit }
+
+// isDuplicate reports whether the envelope shows that the event cannot change head.
+func (p *peekedEvent) isDuplicate(head *Head) bool {
+	return p.isCommit() && isDuplicate(head, p.summary.Rev, p.summary.Commit)
+}
+
+// releaseFrame frees the frame of a delivered input unless the output refers to it. The input then
+// claims only the memory that its operations take until the sink has them.
+func (e *Engine) releaseFrame(in *input) {
+	switch commit := in.verification.commit; {
+	case !in.verification.isDecoded:
+		e.reduceClaim(&in.receipt, inputOverheadBytes)
+	case commit != nil && commit.frame == nil:
+		e.reduceClaim(&in.receipt, inputOverheadBytes+commit.sizeBytes)
+	default:
+		return
+	}
+	stream.RecycleFrame(in.frame)
+}
+
+// admit adds an input to its repository, and reports whether it needs the source's barrier.
+func (e *Engine) admit(in *input, span *cursorSpan) bool {
+	src, entry := in.source, e.acquireEntry(in.summary.DID)
+	isWeb := !entry.did.IsPLC()
+	if isWeb && (entry.inputs.len() >= maxWebInputs || !entry.hasWebBarrier && e.webBarriers >= maxWebBarriers) {
+		e.reject(entry.did, src.url, reasonUnconfirmedIdentity, "too many inputs wait for a did:web document")
+		e.releaseIfIdle(entry)
+		return false
+	}
+	in.isBulk = len(in.frame) > maxLiveFrameBytes || entry.inputs.len() >= maxLiveInputs
+	if in.isBulk && in.isCommit() && e.shouldShed(src, entry, in.receivedAt) && !e.shed(in, entry) {
+		return false
+	}
+	in.entry, in.receipt = entry, span.newReceipt()
+	in.receipt.source, in.receipt.byteCount = src, len(in.frame)+inputOverheadBytes
+	src.inputBytes += in.receipt.byteCount
+	e.inputBytes += in.receipt.byteCount
+	if in.receipt.isBulk = in.isBulk; in.isBulk {
+		src.shedding.bulkBytes += in.receipt.byteCount
+	}
+	entry.inputs.push(in)
+
+	first := e.firstCopies[in.summary.Commit]
+	if first == nil || first.entry != entry {
+		if in.isCommit() && first == nil {
+			e.firstCopies[in.summary.Commit] = in
+			src.mode.firstCopyCount++
+		}
+		e.queueVerification(in)
+	}
+	if isWeb && !entry.hasWebBarrier {
+		entry.hasWebBarrier = true
+		entry.pinCount++
+		e.webBarriers++
+		e.spawn(func(ctx context.Context) error { return e.passWebBarriers(ctx, entry) })
+	}
+	return !isWeb
+}
+
+// passBarriers waits for the barriers of one source in order, while its inputs are being verified.
+func (e *Engine) passBarriers(ctx context.Context, src *source) error {
+	var dids []ids.DID
+	for {
+		select {
+		case pending := <-src.barriers:
+			dids = dids[:0]
+			for _, in := range pending.inputs {
+				dids = append(dids, in.summary.DID)
+			}
+			if err := e.passBarrier(ctx, *pending, dids); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// passWebBarriers fetches the document of one did:web, once at a time, while it has inputs.
+func (e *Engine) passWebBarriers(ctx context.Context, entry *repoEntry) error {
+	for {
+		var waiting []*input
+		e.withLock(func() {
+			for _, in := range entry.inputs.all() {
+				if !in.hasPassedBarrier {
+					waiting = append(waiting, in)
+				}
+			}
+			if len(waiting) == 0 {
+				entry.hasWebBarrier = false
+				entry.pinCount--
+				e.webBarriers--
+				e.releaseIfIdle(entry)
+			}
+		})
+		if len(waiting) == 0 {
+			return nil
+		}
+		if err := e.passBarrier(ctx, pendingBarrier{e.mirror.StartBarrier(), waiting}, []ids.DID{entry.did}); err != nil {
+			return err
+		}
+	}
+}
+
+func (e *Engine) passBarrier(ctx context.Context, pending pendingBarrier, dids []ids.DID) error {
+	unconfirmed, err := waitForBarrier(ctx, pending.ticket, dids...)
+	if err != nil {
+		return err
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	now := time.Now()
+	for _, in := range pending.inputs {
+		in.hasPassedBarrier, in.barrierError = true, unconfirmed[in.summary.DID]
+		if in.state == inputQueued && !in.isBulk {
+			e.verifyQueues.overdueCount++
+		}
+		if in.entry != nil {
+			e.deliverInputs(in.entry, now)
+		}
+	}
+	if e.verifyQueues.overdueCount > 0 {
+		e.verifierWake.notify()
+	}
+	return nil
+}
+
+// deliverInputs gives the entry's inputs to its machine in order, as far as they are ready.
+func (e *Engine) deliverInputs(entry *repoEntry, now time.Time) {
+	for entry.inputs.len() > 0 {
+		in := entry.inputs.front()
+		switch {
+		case in.state == inputQueued || in.state == inputVerifying:
+			return
+		case entry.isLoaded && in.isDuplicate(&entry.head):
+			e.metrics.duplicates.Inc()
+		case in.state == inputStandby:
+			e.queueVerification(in)
+			return
+		case !in.hasPassedBarrier:
+			return
+		case !e.deliver(in, now):
+			e.queueVerification(in)
+			return
+		}
+		entry.inputs.pop()
+		if in.isCommit() && entry.head.Exists() {
+			in.source.notePosition(entry.head.Host, in.summary.Rev)
+		}
+		if in.isShed {
+			entry.shedRev = 0
+		}
+		if e.firstCopies[in.summary.Commit] == in {
+			delete(e.firstCopies, in.summary.Commit)
+		}
+		e.flushEffects(entry, now)
+		if len(entry.held) > 0 && !entry.isMarked {
+			entry.holdSpan(&in.receipt)
+		}
+		e.releaseFrame(in)
+		e.finishAfterOutput(entry, in.receipt)
+		in.entry, in.frame, in.verification = nil, nil, verification{}
+	}
+	e.releaseIfIdle(entry)
+}
+
+// holdSpan takes over the receipt's claim on its cursor. The oldest claim on each cursor is enough.
+func (entry *repoEntry) holdSpan(r *receipt) {
+	for _, span := range entry.heldSpans {
+		if span.window == r.span.window {
+			return
+		}
+	}
+	entry.heldSpans, r.span = append(entry.heldSpans, r.span), nil
+}
+
+// deliver gives one input to the machine, or rejects it. It returns false if the input was not
+// verified against the identity that holds after its barrier, and so must be verified again.
+func (e *Engine) deliver(in *input, now time.Time) bool {
+	entry, src, result := in.entry, in.source, &in.verification
+	switch {
+	case in.barrierError != nil:
+		e.reject(entry.did, src.url, reasonUnconfirmedIdentity, in.barrierError.Error())
+		return true
+	case !e.refreshIdentity(entry, now):
+		e.reject(entry.did, src.url, reasonUnknownDID, "the directory does not have this DID")
+		return true
+	case src.host != nil && getHostURL(&entry.identity) != src.url:
+		e.reject(entry.did, src.url, reasonWrongHost, fmt.Sprintf("the account's current host is %q", entry.identity.Host))
+		return true
+	case src.host != nil && !e.admitAccount(src.host, entry):
+		return true
+	case !result.isDecoded:
+		return false
+	case result.rejection != nil:
+		e.rejectInput(in, result.rejection, now)
+		return true
+	}
+	if !entry.did.IsPLC() {
+		e.findHost(getHostURL(&entry.identity)) // The directory does not name this account's host.
+	}
+	switch event := result.hint.(type) {
+	case nil:
+		if !in.isShed {
+			return e.deliverCommit(in, now)
+		}
+		entry.isLarge = true
+		entry.observeRevHint(entry.shedRev, now)
+		entry.repair.required = true // No stream will deliver the commits again.
+	case *firehose.Account:
+		entry.observeStatusHint(ParseAccountStatus(event.Active, event.Status), now)
+	case *firehose.Identity:
+		if !entry.head.Exists() {
+			entry.observeRevHint(1, now)
+		}
+	}
+	entry.settle(now)
+	return true
+}
+
+func (e *Engine) deliverCommit(in *input, now time.Time) bool {
+	entry, result := in.entry, &in.verification
+	switch {
+	case getHostURL(&entry.identity) == "":
+		e.reject(entry.did, in.source.url, reasonOldEpoch, "the account is tombstoned, or has no host or key")
+	case result.key != entry.identity.SigningKey:
+		return false
+	case result.signatureError != nil:
+		e.rejectInput(in, result.signatureError, now)
+	case !in.isCommit(): // A #sync proves only that the host has signed this head.
+		entry.observeUnproven(&result.commit.signedCommit, now)
+	case result.proofError != nil:
+		e.reject(entry.did, in.source.url, result.proofError.reason, result.proofError.detail)
+		entry.observeUnproven(&result.commit.signedCommit, now)
+	default:
+		commit := result.commit
+		commit.source, commit.isBulk, commit.fromHost = in.source, in.isBulk, in.source.host != nil
+		entry.observeCommit(commit, e.heldBytes+commit.sizeBytes <= maxHeldBytes, now)
+	}
+	return true
+}
+
+func (e *Engine) rejectInput(in *input, cause *rejection, now time.Time) {
+	e.reject(in.entry.did, in.source.url, cause.reason, cause.detail)
+	if cause.reason != reasonOldEpoch && cause.reason != reasonFutureRev {
+		e.blameSource(in.source, cause.reason, now)
+	}
+	if in.source.host != nil && in.summary.Rev != 0 {
+		// No other source has this commit. The host's repository may be valid though its event is not.
+		in.entry.observeRevHint(in.summary.Rev, now)
+	}
+}

@@ -1,0 +1,86 @@
+package reposync
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"mumble.social/mumble/internal/atproto/ids"
+)
+
+func TestRevisionMayBeAheadByTheClockSkew(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	if err := checkRev(ids.NewTID(now.Add(maxClockSkew), 0), now); err != nil {
+		t.Errorf("checkRev(at the limit) error = %v", err)
+	}
+	if err := checkRev(ids.NewTID(now.Add(maxClockSkew+time.Microsecond), 0), now); err == nil {
+		t.Error("checkRev(above the limit) succeeded")
+	}
+}
+
+func TestHeadCacheNeverConfusesAccounts(t *testing.T) {
+	cache := newHeadCache(64 << 10)
+	var dids []ids.DID
+	for i := range 2000 {
+		dids = append(dids, ids.DID(fmt.Sprintf("did:plc:%024d", i)), ids.DID(fmt.Sprintf("did:web:%024d", i)))
+	}
+	for i, did := range dids {
+		cache.put(did, Head{Rev: 1})
+		cache.put(did, Head{Rev: ids.TID(i)})
+	}
+	hitCount := 0
+	for i, did := range dids {
+		if head := cache.get(did); head != nil {
+			if hitCount++; head.Rev != ids.TID(i) {
+				t.Fatalf("get(%s).Rev = %d, expected %d", did, head.Rev, i)
+			}
+		}
+	}
+	if expected := cache.rows.Capacity(); hitCount != expected {
+		t.Errorf("%d hits, expected the capacity of %d", hitCount, expected)
+	}
+}
+
+// pacedResponse is a response of 100 chunks, one for each second.
+type pacedResponse struct {
+	request    *http.Request
+	chunkBytes int
+	chunkCount int
+}
+
+func (p *pacedResponse) RoundTrip(request *http.Request) (*http.Response, error) {
+	p.request = request
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(p)}, nil
+}
+
+func (p *pacedResponse) Read([]byte) (int, error) {
+	if p.chunkCount++; p.chunkCount > 100 {
+		return 0, io.EOF
+	}
+	if sleep(p.request.Context(), time.Second, nil) != nil {
+		return 0, errStalled
+	}
+	return p.chunkBytes, nil
+}
+
+func TestResponseBelowTheMinimumRateIsCutOff(t *testing.T) {
+	for chunkBytes, expected := range map[int]error{minResponseBytesPerSecond: nil, minResponseBytesPerSecond * 3 / 4: errStalled} {
+		synctest.Test(t, func(t *testing.T) {
+			transport := &meteredTransport{base: &pacedResponse{chunkBytes: chunkBytes}, byteCount: prometheus.NewCounter(prometheus.CounterOpts{})}
+			response, err := (&http.Client{Transport: transport}).Get("https://host.test")
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer response.Body.Close()
+			if _, err := io.CopyBuffer(struct{ io.Writer }{io.Discard}, response.Body, make([]byte, chunkBytes)); !errors.Is(err, expected) {
+				t.Errorf("at %d bytes/s, error = %v, expected %v", chunkBytes, err, expected)
+			}
+		})
+	}
+}

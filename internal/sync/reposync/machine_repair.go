@@ -1,0 +1,342 @@
+package reposync
+
+import (
+	"fmt"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
+)
+
+const (
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = 10 * time.Second
+	// maxHintAttempts is how often a check is tried when nothing proves that it is needed. The head
+	// audit covers what such a check would have found.
+	maxHintAttempts = 5
+	// maxActivationAttempts is how often a new host is polled while it has not activated the
+	// account, about 13 s in all. After that a hint or the head audit resumes the repair.
+	maxActivationAttempts = 9
+)
+
+// requestCheck schedules a comparison with the host.
+func (m *repoMachine) requestCheck(dueAt time.Time, required bool) {
+	m.repair.scheduleCheck(dueAt)
+	m.repair.checkRequested = true
+	m.repair.required = m.repair.required || required
+}
+
+// observeRevHint takes an unverified claim that the repository has reached rev.
+func (m *repoMachine) observeRevHint(rev ids.TID, now time.Time) {
+	if m.head.State == AwaitingHost {
+		m.repair.retryAt = time.Time{}
+		m.requestCheck(now, true)
+	} else if rev > m.head.Rev {
+		m.repair.expectRev(rev, now.Add(reorderTimeout))
+	}
+}
+
+// observeStatusHint takes an unverified claim about the account's status.
+func (m *repoMachine) observeStatusHint(status AccountStatus, now time.Time) {
+	switch {
+	case !m.head.Exists() && status == StatusActive || m.head.State == AwaitingHost:
+		m.observeRevHint(1, now) // A new account's first commit makes the check unnecessary.
+	case status != m.head.Status || m.repair.inFlight != stepNone:
+		m.requestCheck(now, false)
+	}
+}
+
+// differsFromListing reports whether a head that the current host listed some time ago shows that
+// ours is not up to date.
+func differsFromListing(head *Head, status AccountStatus, rev ids.TID, commitCID cid.CID) bool {
+	switch {
+	case !head.Exists():
+		return status != StatusDeleted
+	case status != head.Status:
+		return true
+	case status != StatusActive:
+		return status == StatusDeleted && head.Commit.Defined()
+	default:
+		return !isDuplicate(head, rev, commitCID)
+	}
+}
+
+// observeListing takes a head that the current host listed at least a grace period ago.
+func (m *repoMachine) observeListing(status AccountStatus, rev ids.TID, commitCID cid.CID, now time.Time) {
+	switch {
+	case !differsFromListing(&m.head, status, rev, commitCID):
+		if m.repair.inFlight == stepHead {
+			m.repair.abandonStep() // Its answer may be older than the listing, which will not be repeated.
+			m.requestCheck(now, false)
+		}
+	case status == StatusActive && m.head.Active() && m.head.State != AwaitingHost && rev > m.head.Rev && m.repair.inFlight != stepHead:
+		m.repair.expectRev(rev, now)
+		m.repair.required = true
+	default:
+		m.requestCheck(now, true)
+	}
+}
+
+// getNextStep returns the step to start and its due time, or stepNone.
+func (m *repoMachine) getNextStep() (repairStep, time.Time) {
+	repair := &m.repair
+	switch {
+	case repair.inFlight != stepNone || repair.recordsLocked:
+		return stepNone, time.Time{}
+	case repair.fetchStep != stepNone:
+		return repair.fetchStep, repair.retryAt
+	case !repair.needsCheck():
+		return stepNone, time.Time{}
+	case repair.retryAt.After(repair.checkAt):
+		return stepHead, repair.retryAt
+	default:
+		return stepHead, repair.checkAt
+	}
+}
+
+// startStep marks the step of getNextStep as in flight.
+func (m *repoMachine) startStep(now time.Time) repairTicket {
+	repair := &m.repair
+	step, _ := m.getNextStep()
+	repair.generation++
+	repair.inFlight = step
+	isDamaged := step == stepCommits || step == stepSnapshot
+	if step == stepHead {
+		isDamaged = repair.hasGap() && !now.Before(repair.gapDeadline)
+		repair.checkRequested, repair.expectedRev, repair.gapDeadline = false, 0, time.Time{}
+	}
+	if isDamaged {
+		repair.required = true
+		m.setRepairing()
+	}
+	return repairTicket{step: step, generation: repair.generation, head: m.head, target: repair.target, attempts: repair.attempts}
+}
+
+func (m *repoMachine) setRepairing() {
+	if m.head.Exists() && m.head.State == Synchronized {
+		next := m.head
+		next.State = Repairing
+		m.emit(transition{}, next)
+	}
+}
+
+func (m *repoMachine) isCurrent(ticket repairTicket) bool {
+	return m.repair.inFlight != stepNone && m.repair.generation == ticket.generation
+}
+
+// failStep retries the repair from its first step after a delay.
+func (m *repoMachine) failStep(ticket repairTicket, now time.Time) {
+	if !m.isCurrent(ticket) {
+		return
+	}
+	repair := &m.repair
+	repair.inFlight, repair.target, repair.fetchStep = stepNone, nil, stepNone
+	repair.retryAt = now.Add(computeRetryDelay(repair.attempts, maxRetryDelay))
+	repair.attempts++
+	if repair.required || repair.attempts < maxHintAttempts {
+		m.requestCheck(now, false)
+	}
+	m.settle(now)
+}
+
+// repeatStep makes the step of ticket due again, without counting a failure.
+func (m *repoMachine) repeatStep(ticket repairTicket) {
+	if m.isCurrent(ticket) {
+		m.repair.inFlight = stepNone
+	}
+}
+
+// computeRetryDelay returns the exponential backoff after failureCount earlier failures.
+func computeRetryDelay(failureCount int, maxDelay time.Duration) time.Duration {
+	return min(minRetryDelay<<min(failureCount, 20), maxDelay)
+}
+
+// observeHostHead takes the answer to stepHead, and chooses the cheapest way to reach it.
+func (m *repoMachine) observeHostHead(ticket repairTicket, answer hostHead, now time.Time) {
+	if !m.isCurrent(ticket) {
+		return
+	}
+	isActivating := m.head.State == AwaitingHost && (answer.notFound || answer.status == StatusDeactivated)
+	if isActivating && m.repair.attempts < maxActivationAttempts {
+		m.failStep(ticket, now)
+		return
+	}
+	m.repair.inFlight, m.repair.retryAt = stepNone, time.Time{}
+	// The host knew every commit that arrived before the request, so those above its head are orphans.
+	m.dropHeld(func(commit *provenCommit) bool {
+		return commit.generation < ticket.generation && (answer.commit == nil || commit.rev > answer.commit.rev)
+	})
+	if answer.status == StatusActive {
+		m.observeActiveHead(ticket, answer.commit, now)
+	} else {
+		m.observeInactiveHead(answer)
+	}
+	m.settle(now)
+}
+
+func (m *repoMachine) observeInactiveHead(answer hostHead) {
+	m.repair.attempts = 0
+	if !m.head.Exists() && answer.status == StatusDeleted {
+		return
+	}
+	next := m.head
+	next.Status = answer.status
+	if answer.status == StatusDeleted && !answer.notFound && next.Commit.Defined() {
+		if m.storesRecords {
+			m.repair.fetchStep, m.repair.required = stepPurge, true
+		} else {
+			next.Commit, next.Data = cid.CID{}, cid.CID{}
+		}
+	}
+	m.emit(transition{}, next)
+}
+
+func (m *repoMachine) observeActiveHead(ticket repairTicket, target *signedCommit, now time.Time) {
+	repair := &m.repair
+	if m.head.State != AwaitingHost {
+		if m.head.Commit.Defined() {
+			next := m.head
+			next.Status = StatusActive
+			m.emit(transition{}, next)
+		}
+		if target.rev < ticket.head.Rev {
+			// Revisions never decrease within an epoch. The host's next commit ends the divergence.
+			m.findings = append(m.findings, finding{reason: reasonRollback, block: target.block, storedCommit: ticket.head.Commit,
+				detail: fmt.Sprintf("the host's head has rev=%s, below the stored rev=%s", target.rev, ticket.head.Rev)})
+		}
+		if isDuplicate(&m.head, target.rev, target.cid) {
+			repair.attempts = 0
+			return
+		}
+		if target.rev == m.head.Rev && m.head.Commit.Defined() {
+			m.reportEquivocation(target)
+		}
+	}
+	repair.target, repair.fetchStep = target, stepCommits
+	for _, commit := range m.held {
+		commit.fromHost = commit.fromHost || commit.cid == target.cid
+	}
+	m.drainHeld()
+	switch {
+	case repair.target == nil:
+	case target.cid == m.head.Commit || m.storesRecords && target.data == m.head.Data:
+		m.advance(transition{cause: causeAdoption, block: target.block}, target)
+	case target.rev <= m.head.Rev || m.storesRecords && !m.head.Commit.Defined():
+		m.escalate()
+	case repair.required || !m.head.Commit.Defined():
+	default: // Only a hint revealed the commits. The caller waits further while they are in transit.
+		repair.retryAt = now.Add(reorderTimeout)
+	}
+}
+
+// escalate gives up on the missing commits.
+func (m *repoMachine) escalate() {
+	if target := m.repair.target; m.storesRecords && target.data != m.head.Data {
+		m.repair.fetchStep = stepSnapshot
+	} else {
+		m.advance(transition{cause: causeAdoption, block: target.block}, target)
+	}
+}
+
+// observeFetchedCommits takes the answer to stepCommits, oldest first. It may be empty.
+func (m *repoMachine) observeFetchedCommits(ticket repairTicket, commits []*provenCommit, now time.Time) {
+	if !m.isCurrent(ticket) {
+		return
+	}
+	m.repair.inFlight = stepNone
+	for _, commit := range commits {
+		commit.fromHost = true
+		if m.canApply(commit) {
+			m.applyCommit(commit)
+		} else if commit.rev > m.head.Rev {
+			if m.head.State != AwaitingHost && commit.prev.Defined() && commit.since < m.head.Rev {
+				m.reportEquivocation(&commit.signedCommit)
+			}
+			break
+		}
+	}
+	m.drainHeld()
+	if m.repair.target != nil {
+		m.escalate()
+	}
+	m.settle(now)
+}
+
+// lockRecords reports whether the snapshot of ticket is still needed. If so, the records do not
+// change until unlockRecords or observeSnapshot.
+func (m *repoMachine) lockRecords(ticket repairTicket) bool {
+	if !m.isCurrent(ticket) {
+		return false
+	}
+	m.repair.recordsLocked = true
+	return true
+}
+
+// unlockRecords ends a snapshot step that failed after lockRecords.
+func (m *repoMachine) unlockRecords(ticket repairTicket, now time.Time) {
+	m.repair.recordsLocked = false
+	m.failStep(ticket, now)
+	m.settle(now)
+}
+
+// observeSnapshot takes a prepared snapshot at commit, which is nil for stepPurge. It returns false
+// if the snapshot must be discarded, after which the caller calls unlockRecords.
+func (m *repoMachine) observeSnapshot(ticket repairTicket, commit *signedCommit, prepared any, now time.Time) bool {
+	isCurrent := m.isCurrent(ticket)
+	if isCurrent && commit != nil && commit.rev < ticket.target.rev {
+		isCurrent = false
+		m.findings = append(m.findings, finding{reason: reasonStaleExport,
+			detail: fmt.Sprintf("the export has rev=%s, below the host's head rev=%s", commit.rev, ticket.target.rev)})
+	}
+	if !isCurrent {
+		return false
+	}
+	m.repair.recordsLocked = false
+	if commit == nil {
+		next := m.head
+		next.Commit, next.Data = cid.CID{}, cid.CID{}
+		m.repair.finishTarget()
+		m.emit(transition{Change: Change{Snapshot: prepared}, cause: causePurge}, next)
+	} else {
+		m.repair.target = commit // The export is the host's latest word.
+		m.advance(transition{Change: Change{Snapshot: prepared}, cause: causeSnapshot}, commit)
+	}
+	m.settle(now)
+	return true
+}
+
+// settle applies what has become applicable, and ends the repair if nothing is left to do.
+func (m *repoMachine) settle(now time.Time) {
+	repair := &m.repair
+	if len(m.held) > 0 {
+		m.drainHeld()
+	}
+	if repair.expectedRev <= m.head.Rev && m.head.State != AwaitingHost {
+		repair.expectedRev, repair.gapDeadline = 0, time.Time{}
+	}
+	if repair.isActive() || repair.recordsLocked {
+		return
+	}
+	if len(m.held) > 0 {
+		m.observeGap(m.held[len(m.held)-1], now)
+		return
+	}
+	repair.required, repair.attempts, repair.retryAt = false, 0, time.Time{}
+	if m.head.State == Repairing {
+		next := m.head
+		next.State = Synchronized
+		m.emit(transition{}, next)
+	}
+}
+
+// suspendRepair forgets a repair that has no step in flight, to free its memory. It reports
+// whether the repair must be resumed later, with requestCheck.
+func (m *repoMachine) suspendRepair() (required bool) {
+	required = m.repair.required || m.repair.hasGap()
+	if m.repair.hasGap() {
+		m.setRepairing()
+	}
+	m.dropHeld(func(*provenCommit) bool { return true })
+	m.repair = repairState{generation: m.repair.generation + 1}
+	return required
+}

@@ -1,0 +1,155 @@
+package reposync
+
+import (
+	"iter"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
+)
+
+// A commit that a host has and we lack is either in transit or lost. It is fetched only once every
+// stream has skipped it, or has failed to deliver it in time through no fault of this node.
+// See journal/head-audit.md.
+
+// missingCommit is a commit that its host has named and that has not been applied.
+type missingCommit struct {
+	did    ids.DID
+	rev    ids.TID
+	commit cid.CID
+	// revTime is the time of rev, or the wall time at which the host named it if that is earlier.
+	revTime time.Time
+	// createdAt estimates its creation on the monotonic clock.
+	createdAt time.Time
+}
+
+// newMissingCommit describes a commit that was created between notBefore, which may be zero, and now.
+// The host's clock is trusted only within those bounds.
+func (e *Engine) newMissingCommit(did ids.DID, rev ids.TID, commit cid.CID, notBefore, now time.Time) missingCommit {
+	wallTime := e.wallClock()
+	age := max(0, wallTime.Sub(rev.Time()))
+	missing := missingCommit{did: did, rev: rev, commit: commit, revTime: wallTime.Add(-age), createdAt: now.Add(-age)}
+	if missing.createdAt.Before(notBefore) {
+		missing.createdAt = notBefore
+	}
+	return missing
+}
+
+// deliveryState is what the streams are doing about a missingCommit.
+type deliveryState uint8
+
+const (
+	deliveryInTransit deliveryState = iota // A stream may still deliver it.
+	deliverySkipped                        // A stream has passed it, and none is expected to deliver it.
+	deliveryOverdue                        // Every stream is down or too far behind.
+)
+
+// listStreams yields the sources that carry the commits of h. A nil h selects the relays.
+func (e *Engine) listStreams(h *host) iter.Seq[*source] {
+	return func(yield func(*source) bool) {
+		if e.recordSink == nil {
+			if h != nil && h.source != nil && !h.policy.Banned {
+				yield(h.source)
+			}
+			return
+		}
+		for _, src := range e.sources {
+			if !yield(src) {
+				return
+			}
+		}
+	}
+}
+
+// notePosition records that the source has reached rev in the commits of a host. A stream carries
+// one host's commits in the order of that host's clock, apart from Config.AuditGrace of reordering.
+// The position is the last revision, not the highest, so that one outlier has no lasting effect.
+func (src *source) notePosition(hostID HostID, rev ids.TID) { src.positions[hostID] = rev }
+
+// hasPassed reports whether src has delivered commits of h that are clearly later than missing.
+func (e *Engine) hasPassed(src *source, h *host, missing *missingCommit) bool {
+	threshold := missing.revTime.Add(e.config.AuditGrace)
+	return src.positions[h.id].Time().After(threshold) && e.wallClock().After(threshold)
+}
+
+// isAvailable reports whether src is connected, or has not been disconnected for longer than a failover takes.
+func (e *Engine) isAvailable(src *source, now time.Time) bool {
+	health := &src.health
+	return health.isConnected || !health.hasAttempted || now.Sub(health.disconnectedAt) < e.config.AuditGrace/2
+}
+
+// classifyDelivery decides whether a commit of h must be fetched.
+func (e *Engine) classifyDelivery(h *host, missing *missingCommit, now time.Time) deliveryState {
+	if e.isInPipeline(missing, now) {
+		return deliveryInTransit
+	}
+	state := deliveryOverdue
+	for src := range e.listStreams(h) {
+		switch {
+		case !src.health.isConnected && now.Sub(h.audit.resumedAt) < e.config.MaxStreamLag/2:
+			return deliveryInTransit // It was probably this node that was cut off, and the stream is about to resume.
+		case !e.isAvailable(src, now):
+		case e.hasPassed(src, h, missing):
+			state = deliverySkipped
+		case e.mayDeliver(src, h, missing, now):
+			return deliveryInTransit
+		}
+	}
+	return state
+}
+
+// isInPipeline reports whether a copy of the commit waits for verification or for its barrier.
+func (e *Engine) isInPipeline(missing *missingCommit, now time.Time) bool {
+	if entry := e.entries[missing.did]; entry != nil {
+		for _, in := range entry.inputs.all() {
+			if in.summary.Commit == missing.commit && in.summary.Rev == missing.rev && !in.source.health.hasSentInvalidData(now) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// mayDeliver reports whether a source that has not passed a commit of h is still given time for it.
+func (e *Engine) mayDeliver(src *source, h *host, missing *missingCommit, now time.Time) bool {
+	age, audit := now.Sub(missing.createdAt), &h.audit
+	switch {
+	case src.positions[h.id] < audit.overdueRev && now.Sub(audit.overdueAt) < e.config.MaxStreamLag:
+		return false // It has not yet reached what was fetched without it, so its backlog is useless.
+	case src.backlog.isActive(now) || e.isStarved(now):
+		return true
+	case !src.health.hasAttempted && (src.host != nil || e.isConnecting()):
+		return true
+	case src.host != nil && now.Sub(src.health.receivedAt) < e.config.AuditGrace:
+		return true // A host's own stream has no reason to withhold what the host lists.
+	case src.isBehind(now) && src.health.lag > e.config.MaxStreamLag && missing.revTime.Sub(src.positions[h.id].Time()) > e.config.MaxStreamLag:
+		return false // It is delivering commits that are already later than the limit, by both clocks.
+	case missing.createdAt.Before(src.health.eventsLostAt):
+		return age < e.config.AuditGrace
+	default:
+		return age < e.config.MaxStreamLag
+	}
+}
+
+// isFetchingOverdue reports whether the audit has recently supplied commits in place of the streams.
+func (e *Engine) isFetchingOverdue(now time.Time) bool {
+	for _, h := range e.hosts {
+		if now.Sub(h.audit.overdueAt) < e.config.MaxStreamLag {
+			return true
+		}
+	}
+	return false
+}
+
+// isWaitingForStream reports whether the entry's next step would fetch commits that only a hint
+// revealed, and that are still in transit.
+func (e *Engine) isWaitingForStream(entry *repoEntry, now time.Time) bool {
+	step, _ := entry.getNextStep()
+	isHinted := !entry.repair.required && len(entry.held) == 0 && entry.head.Commit.Defined() && entry.head.State == Synchronized
+	if step != stepCommits || !isHinted {
+		return false
+	}
+	target := entry.repair.target
+	missing := e.newMissingCommit(entry.did, target.rev, target.cid, time.Time{}, now)
+	return e.classifyDelivery(entry.schedule.host, &missing, now) == deliveryInTransit
+}

@@ -1,0 +1,240 @@
+package reposync
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/repo/repotest"
+)
+
+func withMaxStreamLag(lag time.Duration) networkOption {
+	return func(n *testNetwork) { n.config.MaxStreamLag = lag }
+}
+
+// startWithAccounts starts the engine with count accounts on the first host. Each has been exported once.
+func startWithAccounts(t *testing.T, count int, options ...networkOption) (*testNetwork, []*testAccount) {
+	n := newNetwork(t, options...)
+	accounts := make([]*testAccount, count)
+	for i := range accounts {
+		accounts[i] = n.createAccount(n.hosts[0])
+	}
+	n.start()
+	n.waitUntilSynchronized(accounts...)
+	return n, accounts
+}
+
+// waitUntilListed waits until the audit has listed a change, and then for duration, in which nothing may be fetched.
+func (n *testNetwork) waitUntilListed(countBefore int, duration time.Duration) {
+	n.t.Helper()
+	n.waitUntil("the audit has listed the change", func() error {
+		if readCounter(n.engine().metrics.auditedHeads) == countBefore {
+			return errors.New("no head was listed")
+		}
+		return nil
+	})
+	time.Sleep(duration)
+}
+
+func (n *testNetwork) expectNoDemotion() {
+	n.t.Helper()
+	if count := readCounter(n.engine().metrics.demotions.WithLabelValues(reasonWithheld)); count > 0 {
+		n.t.Errorf("%d demotions for %s, expected none", count, reasonWithheld)
+	}
+}
+
+func TestCommitQueuedInARelayIsNotFetched(t *testing.T) {
+	n, accounts := startWithAccounts(t, 1, withMaxStreamLag(time.Hour))
+	lagging, other := accounts[0], n.createAccount(n.hosts[1])
+	n.publish(other.log[0])
+	listedCount := readCounter(n.engine().metrics.auditedHeads)
+	queued := lagging.commit(newPost())
+	n.engine().Prioritize(lagging.DID) // A waiting reader changes nothing.
+	n.waitUntilListed(listedCount, 0)
+	for range 30 { // The relays are current for the other host.
+		n.publish(other.commit(newPost()))
+		time.Sleep(n.config.AuditGrace / 4)
+	}
+	n.publish(queued)
+	n.waitUntilSynchronized(lagging)
+	n.expectFetches(lagging, 0, 1)
+}
+
+func TestCommitQueuedBehindTheViewsBacklogIsNotFetched(t *testing.T) {
+	n, accounts := startWithAccounts(t, 2, withMaxStreamLag(2*time.Second))
+	writer, user := accounts[0], accounts[1]
+	resume := n.pauseSink()
+	padding := strings.Repeat("x", repo.MaxRecordSize-1000)
+	for i := range 3 * maxSourceBytes / 2 / repo.MaxRecordSize {
+		n.publish(writer.commit(repotest.Put("app.bsky.feed.post/large", map[string]any{"text": padding, "number": i})))
+	}
+	n.publish(user.commit(newPost()))
+	time.Sleep(2 * n.config.MaxStreamLag)
+	resume()
+	n.waitUntilSynchronized(user)
+	n.expectFetches(user, 0, 1)
+	n.expectNoDemotion()
+}
+
+func TestSkippedCommitIsFetchedWithoutWaitingForTheLagLimit(t *testing.T) {
+	n, accounts := startWithAccounts(t, 2, withMaxStreamLag(time.Hour))
+	withheld := accounts[0].commit(newPost())
+	n.waitUntil("the commit is repaired", func() error {
+		n.publish(accounts[1].commit(newPost()))
+		if head, _ := n.sink.LoadHead(withheld.DID); head.Rev != withheld.Rev {
+			return fmt.Errorf("head = %+v", head)
+		}
+		return nil
+	})
+}
+
+func TestRelayThatFeignsLagCannotPostponeARepair(t *testing.T) {
+	n, accounts := startWithAccounts(t, 2)
+	var delayed []*firehose.Commit
+	for range 1000 {
+		delayed = append(delayed, accounts[1].commit(newPost()))
+	}
+	withheld := accounts[0].commit(newPost())
+	for _, event := range delayed { // Valid, new and older than the withheld commit.
+		n.publish(event)
+		time.Sleep(20 * time.Millisecond)
+		if head, _ := n.sink.LoadHead(withheld.DID); head.Rev == withheld.Rev {
+			return
+		}
+	}
+	t.Errorf("the commit was not repaired while the relays delivered older ones, with MaxStreamLag=%s", n.config.MaxStreamLag)
+}
+
+func TestRelayThatReturnsWithABacklogDoesNotDelayTheAudit(t *testing.T) {
+	n, accounts := startWithAccounts(t, 1, withMaxStreamLag(time.Hour))
+	account := accounts[0]
+	for _, relay := range n.relays {
+		relay.setDown(true)
+	}
+	first := account.commit(newPost())
+	account.commit(newPost())
+	n.waitUntilSynchronized(account)
+	for _, relay := range n.relays {
+		relay.setDown(false)
+		n.waitUntil("the engine is subscribed again", relay.checkSubscribed)
+	}
+	n.publish(first)
+	account.commit(newPost())
+	n.waitUntilSynchronized(account)
+	n.expectNoDemotion()
+}
+
+func TestRelayThatIsVisiblyBeyondTheLagLimitIsNotWaitedFor(t *testing.T) {
+	n := newNetwork(t, withMaxStreamLag(time.Hour))
+	id := n.directory.CreateAccount("old.test", n.hosts[0].url)
+	account := &testAccount{n.hosts[0].addRepo(repotest.New(id.DID, id.SigningKey)), id}
+	account.update(func() { account.Now = func() time.Time { return time.Now().Add(-2 * time.Hour) } })
+	replayed := account.commit(newPost())
+	n.start()
+	account.update(func() { account.Now = time.Now })
+	latest := account.commit(newPost())
+	n.waitUntil("the commit is fetched during the replay", func() error {
+		n.publish(replayed)
+		if head, _ := n.sink.LoadHead(account.DID); head.Rev != latest.Rev {
+			return fmt.Errorf("head = %+v", head)
+		}
+		return nil
+	})
+}
+
+func TestViewThatWasCutOffWaitsForItsRelaysToReconnect(t *testing.T) {
+	n, accounts := startWithAccounts(t, 1, withMaxStreamLag(time.Hour))
+	account := accounts[0]
+	n.publish(account.commit(newPost()))
+	n.waitUntilConsumed()
+	account.host.setDown(true)
+	for _, relay := range n.relays {
+		relay.setDown(true)
+	}
+	n.waitUntil("the audit has failed", func() error {
+		if status, _ := n.engine().GetRepoStatus(account.DID); status.HostError == "" {
+			return errors.New("no error")
+		}
+		return nil
+	})
+	listedCount := readCounter(n.engine().metrics.auditedHeads)
+	n.publish(account.commit(newPost()))
+	account.host.setDown(false)
+	n.waitUntilListed(listedCount, 5*n.config.AuditGrace)
+	n.relays[0].setDown(false)
+	n.waitUntilSynchronized(account)
+	n.expectFetches(account, 0, 1)
+}
+
+func TestOnlyARelayThatNeverDeliversSkippedCommitsIsDemoted(t *testing.T) {
+	n, accounts := startWithAccounts(t, 1+2*maxWithheldCommits, withMaxStreamLag(3*time.Second))
+	late, withholding := n.relays[0], n.relays[1]
+	var skipped []firehose.Event
+	for _, account := range accounts[1:] {
+		skipped = append(skipped, account.commit(newPost()))
+	}
+	n.waitUntil("the second relay is demoted", func() error {
+		n.publish(accounts[0].commit(newPost()))
+		if head, _ := n.sink.LoadHead(accounts[len(accounts)-1].DID); len(skipped) > 0 && head.Rev == skipped[len(skipped)-1].(*firehose.Commit).Rev {
+			late.publish(skipped...)
+			skipped = nil
+		}
+		if status, _ := n.engine().GetSource(withholding.url); !status.Demoted || status.Reason != reasonWithheld {
+			return fmt.Errorf("source = %+v", status)
+		}
+		return nil
+	})
+	if status, _ := n.engine().GetSource(late.url); status.Demoted {
+		t.Errorf("source = %+v, expected a relay that delivered the commits late not to be demoted", status)
+	}
+}
+
+func TestBacklogNeedsLocalEvidenceOrProgress(t *testing.T) {
+	const sampleCount, lag = 100, time.Minute
+	for name, test := range map[string]struct {
+		hasBegun, isUnderLoad bool
+		ageChange             time.Duration // In each sample.
+		initialAge            time.Duration
+		rejectedCount         int
+		expected              bool
+	}{
+		"overloaded":                  {isUnderLoad: true, initialAge: lag, ageChange: tickInterval, expected: true},
+		"loaded but current":          {isUnderLoad: true, initialAge: maxCurrentLag},
+		"flooded with invalid events": {isUnderLoad: true, initialAge: lag, rejectedCount: 2},
+		"gaining after a restart":     {hasBegun: true, initialAge: lag, ageChange: -tickInterval / 10, expected: true},
+		"not gaining after a restart": {hasBegun: true, initialAge: lag, ageChange: -time.Millisecond},
+		"gaining on its own lag":      {initialAge: lag, ageChange: -tickInterval},
+	} {
+		var backlog backlogState
+		now := time.Unix(1_800_000_000, 0)
+		if test.hasBegun {
+			backlog.begin(now)
+		}
+		for i := range sampleCount {
+			now = now.Add(tickInterval)
+			backlog.noteApplied(test.initialAge + time.Duration(i)*test.ageChange)
+			backlog.isUnderLoad, backlog.rejectedCount = test.isUnderLoad, test.rejectedCount
+			backlog.sample(now)
+		}
+		if actual := backlog.isActive(now); actual != test.expected {
+			t.Errorf("%s: isActive() = %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
+
+func TestSilentRelayCannotPostponeARepairWhileBatchesAreDelayed(t *testing.T) {
+	n, accounts := startWithAccounts(t, 2, withMaxStreamLag(2*tickInterval))
+	e, withheld := n.engine(), accounts[0].commit(newPost())
+	n.waitUntil("the commit is repaired", func() error {
+		e.withLock(func() { e.output.window.observeBatch(time.Minute, false, time.Now()) })
+		n.relays[0].publish(accounts[1].commit(newPost())) // The other relay is connected, and delivers nothing.
+		if head, _ := n.sink.LoadHead(withheld.DID); head.Rev != withheld.Rev {
+			return fmt.Errorf("head = %+v, expected rev=%s", head, withheld.Rev)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,172 @@
+package reposync
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/sync/stream"
+)
+
+// mockStream serves subscribeRepos from frames in memory, as a standard peer unless hasExtensions is set.
+type mockStream struct {
+	mu            sync.Mutex
+	frames        [][]byte // frames[i] has the sequence number i+1.
+	trimmedSeq    int64
+	hasExtensions bool
+	isDown        bool
+	generation    int // Changing it closes all connections.
+	changed       chan struct{}
+	cursors       []string // Of every subscription so far.
+	openCount     int
+	sentBytes     atomic.Int64
+}
+
+// update calls change with the lock held, and wakes the subscribers.
+func (s *mockStream) update(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change()
+	if s.changed != nil {
+		close(s.changed)
+		s.changed = nil
+	}
+}
+
+func (s *mockStream) publish(events ...firehose.Event) {
+	for _, event := range events {
+		s.publishFrame(event.Append(nil))
+	}
+}
+
+// publishFrame renumbers frame, unless it is too malformed for that.
+func (s *mockStream) publishFrame(frame []byte) {
+	s.update(func() {
+		if renumbered, err := firehose.AppendWithSeq(nil, frame, int64(len(s.frames)+1)); err == nil {
+			frame = renumbered
+		}
+		s.frames = append(s.frames, frame)
+	})
+}
+
+func (s *mockStream) setDown(isDown bool) {
+	s.update(func() { s.isDown, s.generation = isDown, s.generation+1 })
+}
+
+func (s *mockStream) getLastSeq() (seq int64) {
+	s.update(func() { seq = int64(len(s.frames)) })
+	return seq
+}
+
+func (s *mockStream) checkSubscribed() (err error) {
+	s.update(func() {
+		if s.openCount == 0 {
+			err = fmt.Errorf("no subscription is open after %d attempts", len(s.cursors))
+		}
+	})
+	return err
+}
+
+func (s *mockStream) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var notice firehose.Event
+	var generation int
+	var isDown bool
+	header := http.Header{}
+	cursor, err := strconv.ParseInt(r.FormValue("cursor"), 10, 64)
+	s.update(func() {
+		isDown, generation, s.cursors = s.isDown, s.generation, append(s.cursors, r.FormValue("cursor"))
+		if s.hasExtensions {
+			header.Set("Mumble-Stream-Window", stream.Window{TrimmedSeq: s.trimmedSeq, LastSeq: int64(len(s.frames))}.String())
+		}
+		switch {
+		case err != nil:
+			cursor = int64(len(s.frames))
+		case cursor > int64(len(s.frames)):
+			notice = &firehose.Error{Name: "FutureCursor"}
+		case cursor < s.trimmedSeq:
+			notice, cursor = &firehose.Info{Name: "OutdatedCursor"}, s.trimmedSeq
+		}
+	})
+	if isDown {
+		http.Error(w, "down", http.StatusServiceUnavailable)
+		return
+	}
+	conn, _, _, err := ws.HTTPUpgrader{Header: header}.Upgrade(r, w)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	if notice != nil {
+		_ = ws.WriteFrame(conn, ws.NewBinaryFrame(notice.Append(nil)))
+		if _, isError := notice.(*firehose.Error); isError {
+			return
+		}
+	}
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		_, _ = io.Copy(io.Discard, conn)
+	}()
+	s.update(func() { s.openCount++ })
+	defer s.update(func() { s.openCount-- })
+	s.sendFrames(bufio.NewWriterSize(conn, 256<<10), cursor, generation, r.FormValue("headsOnly") == "true", closed)
+}
+
+func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, generation int, isHeadsOnly bool, closed <-chan struct{}) {
+	for {
+		s.mu.Lock()
+		if s.generation != generation {
+			s.mu.Unlock()
+			return
+		}
+		if s.changed == nil {
+			s.changed = make(chan struct{})
+		}
+		frames, changed := s.frames[cursor:], s.changed
+		s.mu.Unlock()
+		for _, frame := range frames {
+			if isHeadsOnly {
+				if summary, _ := firehose.Peek(frame); summary.Type == firehose.TypeCommit {
+					frame = stream.AppendHead(nil, summary)
+				}
+			}
+			s.sentBytes.Add(int64(len(frame)))
+			_ = ws.WriteFrame(output, ws.NewBinaryFrame(frame))
+		}
+		if cursor += int64(len(frames)); output.Flush() != nil {
+			return
+		}
+		select {
+		case <-changed:
+			if isHeadsOnly {
+				time.Sleep(10 * time.Millisecond) // As the real server batches them.
+			}
+		case <-closed:
+			return
+		}
+	}
+}
+
+// mockRelay is a relay that publishes only what the test gives it.
+type mockRelay struct {
+	mockStream
+	url string
+}
+
+func startMockRelay(t testing.TB) *mockRelay {
+	relay := &mockRelay{}
+	server := httptest.NewServer(&relay.mockStream)
+	t.Cleanup(server.Close)
+	relay.url = server.URL
+	return relay
+}

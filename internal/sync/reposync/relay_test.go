@@ -1,0 +1,202 @@
+package reposync
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/repo/repotest"
+)
+
+// expectRepublished waits until the types of the account's republished events are expected, and
+// verifies the signed ones.
+func (n *testNetwork) expectRepublished(account *testAccount, expected string) {
+	n.t.Helper()
+	n.waitUntil("the events are republished", func() error {
+		var types []string
+		for _, change := range n.sink.getRepo(account.DID).changes {
+			for _, frame := range change.Frames {
+				event, err := firehose.Decode(frame)
+				switch event := event.(type) {
+				case *firehose.Commit:
+					_, err = repo.CheckCommit(event)
+				case *firehose.Sync:
+					_, err = repo.CheckSync(event)
+				}
+				if err != nil {
+					n.t.Fatalf("a republished frame is invalid: %v", err)
+				}
+				summary, _ := firehose.Peek(frame)
+				types = append(types, summary.Type.String())
+			}
+		}
+		if actual := strings.Join(types, " "); actual != expected {
+			return fmt.Errorf("events = %q, expected %q", actual, expected)
+		}
+		return nil
+	})
+}
+
+func TestRelayRepublishesItsRepairs(t *testing.T) {
+	n, account := startWithAccount(t, asRelay, withoutAudit)
+	expected := "#identity #account #commit"
+	n.expectRepublished(account, expected)
+
+	missed, last := account.commit(newPost()), account.commit(newPost())
+	n.publish(last)
+	expected += " #commit #commit"
+	n.expectRepublished(account, expected)
+	n.expectAppliedInOrder(missed, last)
+
+	account.commit(newPost())
+	account.update(func() { account.log = nil })
+	n.publish(account.commit(newPost()))
+	expected += " #sync"
+	n.expectRepublished(account, expected)
+
+	n.publish(account.setStatus(hostapi.StatusDeactivated))
+	expected += " #account"
+	n.expectRepublished(account, expected)
+	n.publish(account.setStatus(""), account.commit(newPost()))
+	n.expectRepublished(account, expected+" #account #commit")
+	if _, exportCount := account.getFetchCounts(); exportCount != 0 {
+		t.Errorf("the relay fetched %d exports, expected none", exportCount)
+	}
+}
+
+func TestRelayAcceptsOnlyTheCurrentHost(t *testing.T) {
+	n, account := startWithAccount(t, asRelay, withoutAudit)
+	stale := account.hostedRepo
+	foreign := account.clone().Apply(newPost())
+	n.hosts[1].stream.publish(foreign)
+	n.waitForRejections(reasonWrongHost, 1)
+
+	n.directory.Migrate(account.identity, n.hosts[1].url)
+	exported := account.clone()
+	superseded := stale.commit(newPost())
+	n.hosts[0].stream.publish(superseded, stale.setStatus(hostapi.StatusDeactivated))
+	n.hosts[1].stream.publish(account.activate(n.hosts[1], exported), account.commit(newPost()))
+	n.waitUntilSynchronized(account)
+	n.waitUntilConsumed()
+	n.expectNeverApplied(foreign, superseded)
+	n.expectRepublished(account, "#identity #account #commit #identity #account #commit #commit")
+	statuses := n.engine().ListSources()
+	for _, status := range statuses {
+		if isNewHost := status.URL == n.hosts[1].url; (status.AccountCount == 1) != isNewHost {
+			t.Errorf("sources = %+v, expected the account to count for %s only", statuses, n.hosts[1].url)
+		}
+	}
+}
+
+func TestRelayFollowsAReinstalledHost(t *testing.T) {
+	// With more writes than the old cursor, the stream gives no FutureCursor.
+	for _, writeCount := range []int{2, 30} {
+		t.Run(fmt.Sprint(writeCount), func(t *testing.T) {
+			runWithBothHostKinds(t, func(t *testing.T, hostKind networkOption) {
+				n, account := startWithAccount(t, asRelay, hostKind, withoutAudit)
+				idle, backup := n.createAccount(n.hosts[0]), account.clone()
+				n.publish(idle.log[0])
+				for range 10 {
+					n.publish(account.commit(newPost()))
+				}
+				n.waitUntilConsumed()
+				h := account.host
+				h.setDown(true)
+				h.stream.update(func() { h.stream.frames = nil })
+				account.update(func() { account.Repo, account.log, h.logID, h.changeCount = backup, nil, h.logID+1, 0 })
+				n.publish(idle.commit(newPost()))
+				for range writeCount {
+					n.publish(account.commit(newPost()))
+				}
+				h.setDown(false)
+				n.waitUntilSynchronized(account, idle)
+			})
+		})
+	}
+}
+
+func TestAccountLimitLosesNothing(t *testing.T) {
+	lift := map[string]func(n *testNetwork, admitted *testAccount){
+		"raised":          func(n *testNetwork, _ *testAccount) { n.engine().SetHost(n.hosts[0].url, HostPolicy{AccountLimit: 3}) },
+		"account deleted": func(n *testNetwork, admitted *testAccount) { n.publish(admitted.setStatus(hostapi.StatusDeleted)) },
+	}
+	for name, liftLimit := range lift {
+		t.Run(name, func(t *testing.T) {
+			n, first := startWithAccount(t, asRelay, func(n *testNetwork) { n.policy.AccountLimit = 2 })
+			second := n.createAccount(n.hosts[0])
+			n.publish(second.log[0])
+			n.waitUntilSynchronized(second)
+			third := n.createAccount(n.hosts[0])
+			n.publish(third.log[0], third.commit(newPost()), first.commit(newPost()))
+			n.waitUntilConsumed()
+			n.stop()
+			n.start()
+			status, _ := n.engine().GetSource(n.hosts[0].url)
+			if head, _ := n.sink.LoadHead(third.DID); head.Exists() || !status.Throttled || status.AccountCount != 2 {
+				t.Fatalf("source = %+v and third head = %+v, expected a throttled host with 2 accounts", status, head)
+			}
+			liftLimit(n, second)
+			n.waitUntilSynchronized(first, third)
+			n.expectAppliedInOrder(third.log...)
+			if status, _ := n.engine().GetSource(n.hosts[0].url); status.Throttled {
+				t.Errorf("source = %+v, expected it not to be throttled", status)
+			}
+		})
+	}
+}
+
+func TestBanLosesNothing(t *testing.T) {
+	n, account := startWithAccount(t, asRelay)
+	other := n.createAccount(n.hosts[1])
+	n.engine().SetHost(account.host.url, HostPolicy{Banned: true})
+	n.waitUntil("the host is disconnected", func() error {
+		if status, _ := n.engine().GetSource(account.host.url); status.Connected || !status.Banned {
+			return fmt.Errorf("source = %+v", status)
+		}
+		return nil
+	})
+	banned := account.commit(newPost())
+	n.publish(banned)
+	for range 3 {
+		other.commit(newPost())
+		n.waitUntilSynchronized(other)
+	}
+	n.expectNeverApplied(banned)
+	n.engine().SetHost(account.host.url, HostPolicy{})
+	n.waitUntilSynchronized(account)
+}
+
+func TestFloodingHostStaysWithinItsBudget(t *testing.T) {
+	n, flooder := startWithAccount(t, asRelay, withoutAudit)
+	other := n.createAccount(n.hosts[1])
+	resume := n.pauseSink()
+	padding := strings.Repeat("x", repo.MaxRecordSize-1000)
+	const commitCount = 2 * maxSourceBytes / repo.MaxRecordSize
+	for i := range commitCount {
+		n.publish(flooder.commit(repotest.Put("app.bsky.feed.post/large", map[string]any{"text": padding, "number": i})))
+	}
+	n.hosts[1].stream.publish(other.log[0])
+	e := n.engine()
+	n.waitUntil("the flooding host is blocked and the other is verified", func() (err error) {
+		e.withLock(func() {
+			if head := e.peekHead(other.DID); !e.sources[flooder.host.url].isBlocked || head == nil || !head.Exists() {
+				err = fmt.Errorf("inputBytes = %d, other head = %+v", e.inputBytes, head)
+			}
+			if limit := maxSourceBytes + firehose.MaxFrameSize; e.inputBytes > limit {
+				t.Errorf("inputBytes = %d, expected at most %d", e.inputBytes, limit)
+			}
+		})
+		return err
+	})
+	resume()
+	n.waitUntilSynchronized(flooder, other)
+	n.sink.update(func() {
+		if index := slices.Index(n.sink.order, other.DID); index > commitCount/2 {
+			t.Errorf("the other host's commit was stored after %d of %d large ones", index, commitCount)
+		}
+	})
+}

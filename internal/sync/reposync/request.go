@@ -1,0 +1,241 @@
+package reposync
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
+)
+
+const (
+	// maxUndeliveredWeight is how many records a request collects before it delivers them.
+	maxUndeliveredWeight = 4096
+	maxRetryAfter        = 5 * time.Minute
+)
+
+// repairJob is one repository's step in a request. It pins the entry.
+type repairJob struct {
+	entry  *repoEntry
+	ticket repairTicket
+	key    signing.PublicKey // Of the ticket's epoch. A later epoch makes the ticket obsolete.
+
+	// The outcome: a failure, or the function that gives the answer to the machine. If neither is
+	// set when the request ends, the request's own error is the failure.
+	failure error
+	observe func(now time.Time)
+	// snapshot is set from when the sink prepared it until the machine takes it.
+	snapshot *preparedSnapshot
+	hasLock  bool // The job has locked the entry's records.
+}
+
+// repairRequest is one request to a host, for one kind of step of one or more repositories.
+type repairRequest struct {
+	engine     *Engine
+	host       *host
+	queue      *repairQueue
+	lane       lane
+	isUrgent   bool
+	isStandard bool
+	// jobs[:deliveredCount] have been given to their machines, and jobs[:answeredCount] have an outcome.
+	jobs                          []*repairJob
+	deliveredCount, answeredCount int
+	undeliveredWeight             int
+
+	client       hostapi.Client
+	transport    *meteredTransport
+	cancel       context.CancelFunc // Ends the exchange with the host, not the delivery of its answers.
+	runCtx       context.Context
+	exportBuffer *bufio.Reader // Shared by the exports of the request.
+}
+
+// run executes the request and gives every job an outcome.
+func (r *repairRequest) run(ctx context.Context) error {
+	e := r.engine
+	r.runCtx = ctx
+	r.transport = &meteredTransport{byteCount: e.metrics.fetchedBytes.WithLabelValues(r.jobs[0].ticket.step.String())}
+	r.client = e.newHostClient(r.host, r.transport)
+	semaphores := []chan struct{}{e.repairRequests, e.repairCPU}
+	if r.isUrgent {
+		semaphores = semaphores[1:] // Stalled hosts can hold every request slot.
+	}
+	for _, slots := range semaphores {
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	r.transport.cpuSlots = e.repairCPU
+	fetchCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r.cancel = cancel
+	err := r.fetch(fetchCtx)
+	if isSinkError(err) || ctx.Err() != nil {
+		return errors.Join(err, ctx.Err())
+	}
+	for _, job := range r.jobs[r.answeredCount:] {
+		if r.isRefused(err) {
+			job.observe = func(time.Time) { job.entry.repeatStep(job.ticket) }
+		} else {
+			job.failure = err
+		}
+	}
+	r.answeredCount = len(r.jobs)
+	if err := r.deliverAnswers(); err != nil {
+		return err
+	}
+	e.withLock(func() { r.noteResult(err) })
+	return nil
+}
+
+func (r *repairRequest) fetch(ctx context.Context) error {
+	switch r.lane {
+	case laneHeads:
+		return r.fetchHeads(ctx)
+	case laneCommits, laneHistory:
+		return r.fetchCommits(ctx)
+	case laneSnapshots:
+		return r.fetchSnapshots(ctx)
+	default:
+		return r.download(ctx)
+	}
+}
+
+// noteResult frees the request's slot, and backs off from a host that fails or asks for it.
+func (r *repairRequest) noteResult(err error) {
+	h, now := r.host, time.Now()
+	r.queue.requestCount--
+	h.repairWake.notify()
+	r.engine.notifyProgress() // The audit may wait for repair capacity.
+	retryAfter := getRetryAfter(err)
+	switch {
+	case err == nil:
+		h.failureCount = 0
+	case r.lane == laneHeads || retryAfter > 0 || r.isRefused(err):
+		if !h.retryAt.After(now) { // Concurrent failures count once.
+			h.retryAt = now.Add(max(retryAfter, computeRetryDelay(h.failureCount, maxHostRetryDelay)))
+			h.failureCount++
+		}
+	}
+}
+
+// isRefused reports whether err says that the host has no capacity for content now. That is no fault
+// of the repositories, so they keep their queue position and only the host backs off.
+func (r *repairRequest) isRefused(err error) bool {
+	response, ok := errors.AsType[*xrpc.Error](err)
+	return ok && !r.isUrgent && r.lane != laneHeads && (response.Status == http.StatusServiceUnavailable || response.Status == http.StatusTooManyRequests)
+}
+
+// getRetryAfter returns the pause that a rate-limited response asks for, or 0.
+func getRetryAfter(err error) time.Duration {
+	if response, ok := errors.AsType[*xrpc.Error](err); ok && response.Status == http.StatusTooManyRequests {
+		return min(max(response.RetryAfter, time.Second), maxRetryAfter)
+	}
+	return 0
+}
+
+// getNextJob returns the first job without an outcome.
+func (r *repairRequest) getNextJob() *repairJob { return r.jobs[r.answeredCount] }
+
+// finishJob notes that the next job has its outcome, which holds weight records in memory.
+func (r *repairRequest) finishJob(weight int) error {
+	r.answeredCount++
+	if r.undeliveredWeight += weight; r.undeliveredWeight < maxUndeliveredWeight {
+		return nil
+	}
+	return r.deliverAnswers()
+}
+
+func (r *repairRequest) listDIDs() []ids.DID { return listDIDs(r.jobs) }
+
+func listDIDs(jobs []*repairJob) []ids.DID {
+	dids := make([]ids.DID, len(jobs))
+	for i, job := range jobs {
+		dids[i] = job.entry.did
+	}
+	return dids
+}
+
+// deliverAnswers passes a barrier that starts after the answers were received, and gives them to
+// their machines.
+func (r *repairRequest) deliverAnswers() (err error) {
+	e, jobs := r.engine, r.jobs[r.deliveredCount:r.answeredCount]
+	isLight := r.undeliveredWeight <= maxUrgentWeight
+	r.deliveredCount, r.undeliveredWeight = r.answeredCount, 0
+	if len(jobs) == 0 {
+		return nil
+	}
+	r.transport.withoutSlot(func() {
+		var unconfirmed map[ids.DID]error
+		if unconfirmed, err = waitForBarrier(r.runCtx, e.mirror.StartBarrier(), listDIDs(jobs)...); err != nil {
+			return
+		}
+		for _, job := range jobs {
+			e.mirror.Lookup(job.entry.did) // Any disk read happens here, not under e.mu.
+			if cause := unconfirmed[job.entry.did]; cause != nil {
+				job.failure = &rejection{reasonUnconfirmedIdentity, cause.Error()}
+			}
+		}
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		err = e.waitUntil(r.runCtx, func() bool {
+			return r.isUrgent && isLight || r.lane == laneHeads || e.output.queuedRepairWeight < maxQueuedRepairWeight
+		})
+		if err == nil {
+			now := time.Now()
+			for _, job := range jobs {
+				r.deliverAnswer(job, now)
+			}
+		}
+	})
+	for _, job := range jobs {
+		if err == nil {
+			err = r.discardSnapshot(job)
+		}
+	}
+	return err
+}
+
+// deliverAnswer is called with Engine.mu held.
+func (r *repairRequest) deliverAnswer(job *repairJob, now time.Time) {
+	e, entry := r.engine, job.entry
+	if job.hasLock {
+		entry.cancelSnapshot = nil
+	}
+	e.refreshIdentity(entry, now)
+	isCurrent := entry.isCurrent(job.ticket)
+	switch {
+	case job.failure != nil && isCurrent:
+		cause := toRejection(job.failure)
+		e.reject(entry.did, r.host.url, cause.reason, fmt.Sprintf("fetching the %s: %s", job.ticket.step, cause.detail))
+		fallthrough
+	case job.observe == nil || job.failure != nil:
+		if !job.hasLock {
+			entry.failStep(job.ticket, now)
+		} else if job.snapshot == nil {
+			entry.unlockRecords(job.ticket, now)
+		}
+	case isCurrent && !e.admitAccount(r.host, entry):
+		entry.suspendRepair()
+	default:
+		job.observe(now)
+	}
+	if len(entry.transitions) > 0 {
+		r.host.audit.progressAt = now
+		if !job.ticket.head.Exists() {
+			e.backfilledAt = now
+		}
+	}
+	if job.snapshot == nil {
+		entry.pinCount--
+	}
+	e.flush(entry, now)
+}

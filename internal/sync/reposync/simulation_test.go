@@ -1,0 +1,398 @@
+package reposync
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
+)
+
+var (
+	simulationSeed  = flag.Uint64("simulation-seed", 0, "replay only this seed, and print its trace")
+	simulationCount = flag.Uint64("simulation-count", 5000, "number of fault schedules")
+)
+
+// scheduledEvent is something that happens at a simulated time.
+type scheduledEvent struct {
+	at  time.Time
+	run func()
+}
+
+// simulation plays the Engine's part for one machine, in a world whose faults follow from a seed.
+type simulation struct {
+	*world
+	machine *repoMachine
+	stored  storedRepo
+	// isMarked is the repair marker in the checkpoint, and listedVersion the audit cursor.
+	isMarked      bool
+	listedVersion string
+
+	events      []scheduledEvent // Sorted by time, then by insertion.
+	faultsEndAt time.Time
+	faultRate   float64 // 0 leaves only duplicates and brief reordering.
+	trace       []string
+	violation   error
+	fetchCount  int
+	faultCounts map[string]int
+}
+
+func (s *simulation) schedule(maxDelay time.Duration, run func()) {
+	s.scheduleAt(s.now.Add(time.Duration(s.random.Int64N(int64(maxDelay)))), run)
+}
+
+func (s *simulation) scheduleAt(at time.Time, run func()) {
+	index, _ := slices.BinarySearchFunc(s.events, at, func(event scheduledEvent, at time.Time) int {
+		if event.at.After(at) {
+			return 1
+		}
+		return -1
+	})
+	s.events = slices.Insert(s.events, index, scheduledEvent{at, run})
+}
+
+func (s *simulation) logf(format string, args ...any) {
+	if *simulationSeed != 0 {
+		s.trace = append(s.trace, s.now.Format("04:05.000 ")+fmt.Sprintf(format, args...))
+	}
+}
+
+func (s *simulation) failf(format string, args ...any) {
+	if s.violation == nil {
+		s.violation = fmt.Errorf(format, args...)
+	}
+}
+
+// injects decides whether the named fault happens now.
+func (s *simulation) injects(fault string, weight float64) bool {
+	if !s.now.Before(s.faultsEndAt) || s.random.Float64() >= weight*s.faultRate {
+		return false
+	}
+	s.faultCounts[fault]++
+	s.logf("fault: %s", fault)
+	return true
+}
+
+// deliver gives an input to the machine after its barrier, and checks the effects.
+func (s *simulation) deliver(observe func(m *repoMachine)) {
+	m := s.machine
+	m.observeIdentity(s.identity, s.now)
+	observe(m)
+	for _, step := range m.transitions {
+		s.logf("  transition: cause=%d rev=%s state=%s status=%d", step.cause, step.Head.Rev, step.Head.State, step.Head.Status)
+		s.checkTransition(step)
+	}
+	m.transitions, m.findings = nil, nil
+	s.isMarked = m.repair.required || s.isMarked && m.hasUnfinishedRepair()
+	if m.hasUnfinishedRepair() && !s.isMarked {
+		s.failf("state=%s is stored without a repair marker", m.head.State)
+	}
+}
+
+// checkTransition compares a transition with the promises, using only the world's truth.
+func (s *simulation) checkTransition(step transition) {
+	if err := s.stored.apply(step.Change, s.machine.storesRecords); err != nil {
+		s.failf("%w", err)
+	}
+	previous, head, current := step.Previous, step.Head, s.getCurrentHost()
+	if head.Epoch != s.identity.Epoch {
+		if step.cause == causeMetadata && head.Status == previous.Status && head.State == Repairing && previous.State == Synchronized {
+			return // Starting a repair is no input, so it passes no barrier.
+		}
+		s.failf("a transition names an epoch that has ended")
+	}
+	if head.Status != previous.Status && !current.reportedStatuses[head.Status] {
+		s.failf("status=%d never came from the current host", head.Status)
+	}
+	commit := s.commits[head.Commit]
+	isShown := commit != nil && head.State != AwaitingHost
+	switch {
+	case !isShown:
+	case commit.isSuperseded:
+		s.failf("%s was issued after its epoch ended", commit.block)
+	case commit.keyIndex != s.keyIndex:
+		s.failf("%s is shown though its key is not current", commit.block)
+	case !current.history[commit.cid]:
+		s.failf("%s is shown though the current host never had it", commit.block)
+	case s.machine.storesRecords && !maps.Equal(s.stored.records, commit.records):
+		s.failf("the records differ from those of %s", commit.block)
+	case step.cause == causeCommit && commit.prev.Defined() && previous.Commit.Defined() && commit.prev != previous.Commit:
+		s.failf("%s was applied after a gap", commit.block)
+	}
+}
+
+// publish sends a commit over two unreliable streams.
+func (s *simulation) publish(commit *worldCommit, issuer *worldHost) {
+	s.logf("issued: %s rev=%s superseded=%t", commit.block, commit.rev, commit.isSuperseded)
+	if s.injects("commit withheld", 1) {
+		return
+	}
+	for range 2 {
+		delay, base := reorderTimeout/2, commit.parent
+		if s.injects("commit delayed", 1) {
+			delay = 10 * time.Second
+		}
+		if s.injects("operations altered", 0.5) {
+			base = s.log[s.random.IntN(len(s.log))]
+		}
+		isUnproven := s.injects("proof missing", 0.3)
+		s.schedule(delay, func() { s.receiveCommit(commit, base, issuer, isUnproven) })
+	}
+}
+
+func (s *simulation) receiveCommit(commit, base *worldCommit, issuer *worldHost, isUnproven bool) {
+	m := s.machine
+	if isDuplicate(&m.head, commit.rev, commit.cid) { // Before the barrier, as in the Engine.
+		return
+	}
+	s.logf("received: %s unproven=%t altered=%t", commit.block, isUnproven, base != commit.parent)
+	s.deliver(func(m *repoMachine) {
+		proven := prove(commit, base)
+		proven.fromHost = !m.storesRecords
+		switch {
+		case commit.keyIndex != s.keyIndex || proven.fromHost && issuer != s.getCurrentHost():
+		case isUnproven:
+			m.observeUnproven(&proven.signedCommit, s.now)
+		default:
+			m.observeCommit(proven, !s.injects("reorder buffer full", 0.3), s.now)
+		}
+	})
+}
+
+// runAudit lists the current host's head if it changed, and compares it after a grace period.
+func (s *simulation) runAudit() {
+	h, m := s.getCurrentHost(), s.machine
+	head, status := h.head, h.status
+	version := fmt.Sprint(len(s.hosts), string(head.block), status, h.changeCount)
+	s.scheduleAt(s.now.Add(2*time.Second), func() {
+		if version != s.listedVersion && m == s.machine && h == s.getCurrentHost() {
+			s.listedVersion = version
+			s.logf("listed: %s status=%d", head.block, status)
+			s.deliver(func(m *repoMachine) { m.observeListing(status, head.rev, head.cid, s.now) })
+		}
+		s.runAudit()
+	})
+}
+
+// startRepairStep executes the machine's step, if one is due. The host answers at one random time,
+// and the answer arrives at a later one.
+func (s *simulation) startRepairStep() {
+	m := s.machine
+	if step, dueAt := m.getNextStep(); step == stepNone || dueAt.After(s.now) {
+		return
+	}
+	if s.injects("repair suspended", 0.2) {
+		s.deliver(func(m *repoMachine) {
+			if m.suspendRepair() {
+				m.requestCheck(s.now.Add(time.Second), true)
+			}
+		})
+		return
+	}
+	h := s.hosts[m.identity.Seq-1]
+	ticket := m.startStep(s.now)
+	s.logf("step: %s", ticket.step)
+	if ticket.step != stepHead && ticket.head.Exists() {
+		s.fetchCount++
+	}
+	s.deliver(func(*repoMachine) {})
+	s.schedule(time.Second, func() {
+		if m != s.machine {
+			return
+		}
+		observe := s.answerStep(ticket, h)
+		delay := []time.Duration{10 * time.Millisecond, time.Second}[s.random.IntN(2)]
+		if s.injects("answer delayed", 1) {
+			delay = 10 * time.Second
+		}
+		s.schedule(delay, func() {
+			if m == s.machine {
+				s.logf("answer: %s", ticket.step)
+				s.deliver(observe)
+			}
+		})
+	})
+}
+
+func (s *simulation) answerStep(ticket repairTicket, h *worldHost) func(*repoMachine) {
+	fail := func(m *repoMachine) { m.failStep(ticket, s.now) }
+	head, status := h.head, h.status
+	isBadlySigned := status == StatusActive && head.keyIndex != h.keyIndex
+	switch {
+	case ticket.step == stepPurge:
+		return s.answerSnapshot(ticket, nil, recordSet{})
+	case s.injects("request failed", 1) || isBadlySigned:
+		return fail
+	case ticket.step == stepHead:
+		answer := hostHead{status: status}
+		if status == StatusActive {
+			answer.commit = &head.signedCommit
+		}
+		return func(m *repoMachine) { m.observeHostHead(ticket, answer, s.now) }
+	case ticket.step == stepCommits:
+		var commits []*provenCommit
+		for _, commit := range h.listCommits(ticket.head.Rev) {
+			if commit.keyIndex != h.keyIndex {
+				break
+			}
+			commits = append(commits, prove(commit, commit.parent))
+		}
+		return func(m *repoMachine) { m.observeFetchedCommits(ticket, commits, s.now) }
+	case status != StatusActive:
+		return fail
+	case head.parent != nil && head.parent.keyIndex == h.keyIndex && s.injects("stale export", 1):
+		head = head.parent
+	}
+	return s.answerSnapshot(ticket, &head.signedCommit, maps.Clone(head.records))
+}
+
+func (s *simulation) answerSnapshot(ticket repairTicket, commit *signedCommit, records recordSet) func(*repoMachine) {
+	if !s.machine.lockRecords(ticket) {
+		return func(*repoMachine) {}
+	}
+	baseRoot, isTruncated := s.stored.head.Data, s.injects("export truncated", 1)
+	return func(m *repoMachine) {
+		if s.stored.head.Data != baseRoot {
+			s.failf("the records changed while a snapshot was being prepared")
+		}
+		if isTruncated || !m.observeSnapshot(ticket, commit, records, s.now) {
+			m.unlockRecords(ticket, s.now)
+		}
+	}
+}
+
+// changeWorld performs one random action of the account, its hosts, a relay or the machine's process.
+func (s *simulation) changeWorld() {
+	h := s.getCurrentHost()
+	switch {
+	case s.injects("migration", 0.3):
+		s.migrate()
+		s.schedule(3*time.Second, func() { s.deliver(func(*repoMachine) {}) })
+	case len(s.hosts) > 1 && s.injects("stale host writes", 2):
+		stale := s.hosts[s.random.IntN(len(s.hosts)-1)]
+		s.publish(s.write(stale, 1), stale)
+	case s.injects("host rolled back", 0.2):
+		h.head = s.pickAncestor(h.head)
+		s.publish(s.write(h, 1), h)
+	case s.injects("log trimmed", 0.5):
+		h.retainedFrom = h.head.rev
+	case s.injects("status changed", 0.4):
+		s.changeStatus([]AccountStatus{StatusTakendown, StatusDeactivated, StatusDeleted}[s.random.IntN(3)])
+	case s.injects("invented hint", 0.5):
+		s.deliver(func(m *repoMachine) {
+			m.observeStatusHint(StatusTakendown, s.now)
+			m.observeRevHint(ids.NewTID(s.now.AddDate(1, 0, 0), 0), s.now)
+		})
+	case s.injects("replay", 0.5):
+		for _, commit := range s.log {
+			s.schedule(time.Second, func() { s.receiveCommit(commit, commit.parent, nil, false) })
+		}
+	case s.injects("crash", 0.3):
+		s.machine = &repoMachine{did: simulatedDID, storesRecords: s.machine.storesRecords, head: s.stored.head}
+		if s.isMarked {
+			s.deliver(func(m *repoMachine) { m.requestCheck(s.now, true) })
+		}
+	case s.stored.head.Exists() && s.random.IntN(8) == 0: // A reader waits for a revision, which is no fault.
+		s.deliver(func(m *repoMachine) { m.observeRevHint(m.head.Rev+1, s.now) })
+	case h.status != StatusActive:
+		if s.random.IntN(2) == 0 {
+			s.changeStatus(StatusActive)
+		}
+	default:
+		s.publish(s.write(h, 1+s.random.IntN(2)), h)
+	}
+}
+
+func (s *simulation) changeStatus(status AccountStatus) {
+	h := s.getCurrentHost()
+	s.logf("status: %d", status)
+	s.setStatus(status)
+	if status == StatusActive && h.head.keyIndex != h.keyIndex {
+		s.publish(s.write(h, 0), h)
+	}
+	if !s.injects("hint withheld", 1) {
+		s.schedule(time.Second, func() { s.deliver(func(m *repoMachine) { m.observeStatusHint(status, s.now) }) })
+	}
+}
+
+// runUntil advances the clock through the events and the machine's own deadlines.
+func (s *simulation) runUntil(end time.Time) {
+	for s.violation == nil && s.now.Before(end) {
+		s.startRepairStep()
+		next := s.events[0]
+		if step, dueAt := s.machine.getNextStep(); step != stepNone && dueAt.Before(next.at) {
+			if dueAt.After(s.now) {
+				s.now = dueAt
+			}
+			continue
+		}
+		s.now, s.events = next.at, s.events[1:]
+		next.run()
+	}
+}
+
+// checkConverged runs once the faults have long ended.
+func (s *simulation) checkConverged() {
+	h, m, head := s.getCurrentHost(), s.machine, s.stored.head
+	isBehindRollback := h.head.rev < head.Rev // Revisions never decrease within an epoch.
+	switch {
+	case m.repair.isActive() || len(m.held) > 0 || m.heldBytes != 0 || s.isMarked:
+		s.failf("work remains: repair=%+v, %d held commits, isMarked=%t", m.repair, len(m.held), s.isMarked)
+	case h.status == StatusDeleted && head.Commit.Defined():
+		s.failf("a deleted account still has content")
+	case h.status == StatusDeleted && !head.Exists():
+	case head.Status != h.status && (head.Commit.Defined() || !isBehindRollback):
+		s.failf("status=%d, expected %d", head.Status, h.status)
+	case h.status == StatusActive && !isBehindRollback && (head.Commit != h.head.cid || head.State != Synchronized):
+		s.failf("head has rev=%s and state=%s, expected %s at rev=%s", head.Rev, head.State, h.head.block, h.head.rev)
+	case h.status == StatusActive && isBehindRollback && !h.history[head.Commit] && head.Commit.Defined():
+		s.failf("rev=%s from a former host blocks the current host's rev=%s", head.Rev, h.head.rev)
+	case s.faultRate == 0 && s.fetchCount > 0:
+		s.failf("an undamaged repository was fetched %d times", s.fetchCount)
+	}
+}
+
+func runSimulation(seed uint64, faultCounts map[string]int) *simulation {
+	random := rand.New(rand.NewPCG(seed, 0))
+	s := &simulation{world: newWorld(random), faultCounts: faultCounts, faultRate: []float64{0, 0.03, 0.1, 0.3}[random.IntN(4)]}
+	s.machine = &repoMachine{did: simulatedDID, storesRecords: random.IntN(3) > 0}
+	s.logf("storesRecords=%t faultRate=%v", s.machine.storesRecords, s.faultRate)
+	const duration = 20 * time.Second
+	s.faultsEndAt = s.now.Add(duration)
+	s.publish(s.write(s.getCurrentHost(), random.IntN(2)), s.getCurrentHost())
+	for range 10 + random.IntN(60) {
+		s.schedule(duration, s.changeWorld)
+	}
+	s.runAudit()
+	s.runUntil(s.faultsEndAt.Add(2 * time.Minute))
+	s.checkConverged()
+	return s
+}
+
+func TestSimulatedFaultSchedules(t *testing.T) {
+	t.Parallel()
+	faultCounts := make(map[string]int)
+	if *simulationSeed != 0 {
+		s := runSimulation(*simulationSeed, faultCounts)
+		if t.Log("\n" + strings.Join(s.trace, "\n")); s.violation != nil {
+			t.Fatal(s.violation)
+		}
+		return
+	}
+	failureCount := 0
+	for seed := uint64(1); seed <= *simulationCount && failureCount < 10; seed++ {
+		if err := runSimulation(seed, faultCounts).violation; err != nil {
+			t.Errorf("%v; replay with: go test ./internal/sync/reposync -run %s -simulation-seed %d", err, t.Name(), seed)
+			failureCount++
+		}
+	}
+	const expectedKinds = 19
+	if !t.Failed() && len(faultCounts) != expectedKinds {
+		t.Errorf("injected %d kinds of fault, expected %d: %v", len(faultCounts), expectedKinds, faultCounts)
+	}
+}

@@ -1,0 +1,84 @@
+package reposync
+
+import (
+	"context"
+	"iter"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/sync/identity"
+)
+
+// Sink stores an Engine's output. While the Engine runs, nothing else may change a stored Head or
+// the checkpoint. Any error from a Sink, except an export's own error passed back by
+// PrepareSnapshot, makes Engine.Run return.
+type Sink interface {
+	// LoadHead returns the stored head, or the zero Head. It is called concurrently, and must
+	// reflect every batch whose wait function has returned.
+	LoadHead(did ids.DID) (Head, error)
+
+	// ScanCheckpoint returns up to limit stored entries with start <= Key < end, in key order.
+	// See ReadCheckpoint. It is called concurrently.
+	ScanCheckpoint(start, end string, limit int) (Checkpoint, error)
+
+	// Submit starts storing a batch atomically, after every batch submitted before it, and should
+	// return without waiting for the disk. wait blocks until the batch is durable and readable.
+	// If a batch is lost, every later one must be lost too. One goroutine calls Submit, and another
+	// calls the wait functions in order. The sink may keep the batch but must not modify it.
+	Submit(ctx context.Context, batch *Batch) (wait func(context.Context) error, err error)
+}
+
+// RecordSink is a Sink that stores records, as an indexer does. A plain Sink, such as a relay,
+// stores only heads: its changes carry Frames, and no repository is downloaded for it.
+type RecordSink interface {
+	Sink
+
+	// PrepareSnapshot reads the complete new content of a repository, in path order, and compares
+	// it with the stored records, without any visible effect. It may stage large results on disk.
+	// If records yields an error, the sink discards its work and returns that error.
+	//
+	// It is called concurrently for different repositories. Every earlier change to did is already
+	// readable, and its records do not change until the result arrives in Change.Snapshot or is
+	// given to DiscardSnapshot. A record's bytes are valid only until the next one is yielded.
+	// Results staged by an earlier Engine are never used.
+	PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Seq2[Record, error]) (prepared any, err error)
+
+	// DiscardSnapshot releases a result of PrepareSnapshot that will not be applied.
+	DiscardSnapshot(ctx context.Context, did ids.DID, prepared any) error
+}
+
+// Record is one record of a snapshot.
+type Record struct {
+	Path  string
+	CID   cid.CID
+	Value []byte // DAG-CBOR.
+}
+
+// Batch is one atomic write to a Sink. Either part may be empty.
+type Batch struct {
+	Changes    []Change // In order; one repository may have several.
+	Checkpoint Checkpoint
+}
+
+// Change moves one repository from Previous to Head, and is visible as one step. A change that
+// has neither Ops nor a Snapshot leaves the records as they are.
+type Change struct {
+	DID ids.DID
+	// Previous is the head that the sink must have when it applies the change. Anything else means
+	// that another writer exists, and the batch must fail.
+	Previous Head
+	Head     Head
+
+	// Identity is set on a repository's first change and whenever its identity changed.
+	Identity *identity.Identity
+
+	// Ops are the verified operations of one commit, for a RecordSink. Each Prev is proven.
+	Ops []repo.Op
+	// Snapshot is a result of RecordSink.PrepareSnapshot, which replaces all records.
+	Snapshot any
+
+	// Frames are the events that a plain Sink republishes, in order, with its own sequence
+	// numbers (firehose.AppendWithSeq).
+	Frames [][]byte
+}

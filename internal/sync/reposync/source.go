@@ -1,0 +1,344 @@
+package reposync
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/stream"
+)
+
+const (
+	// A source stops being read while its unfinished inputs exceed maxSourceBytes, or those of all
+	// sources exceed maxInputBytes and its own exceed guaranteedSourceBytes. So a flood slows only
+	// its sender.
+	maxSourceBytes        = 32 << 20
+	maxInputBytes         = 128 << 20
+	guaranteedSourceBytes = 64 << 10
+	inputOverheadBytes    = 1 << 10 // Charged for each input beside its frame.
+	maxPendingBarriers    = 1024
+
+	maxReconnectDelay = 2 * time.Second
+	// Another member of a replicated source is tried quickly, for the time that an election takes.
+	failoverDelay       = 50 * time.Millisecond
+	maxFailoverAttempts = 60
+)
+
+var errBanned = errors.New("the host is banned")
+
+// source is a subscription: to a relay for a view, or to a host for a relay.
+// Engine.mu guards the fields from cursor on.
+type source struct {
+	url      string
+	host     *host // Nil for a relay.
+	wake     signal
+	barriers chan *pendingBarrier // Of pointers, because even an idle source has the whole buffer.
+
+	cursor      cursorWindow
+	seq         *int64 // The last event received, or nil to subscribe at the live end.
+	inputBytes  int
+	isBlocked   bool
+	disconnect  context.CancelCauseFunc // Ends the current connection attempt.
+	lanes       [2]queue[*input]        // Inputs that wait for a verifier: live, then bulk.
+	health      sourceHealth
+	mode        relayMode
+	shedding    sheddingState
+	backlog     backlogState
+	pacing      pacingState
+	withholding withholdingState
+	positions   map[HostID]ids.TID // The revision of the last commit from each host that it delivered.
+}
+
+// pendingBarrier is the barrier that started after inputs were received.
+type pendingBarrier struct {
+	ticket identity.Ticket
+	inputs []*input
+}
+
+func (e *Engine) addSource(sourceURL string, h *host) *source {
+	if src := e.sources[sourceURL]; src != nil {
+		return src
+	}
+	src := &source{
+		url: sourceURL, host: h, wake: newSignal(), barriers: make(chan *pendingBarrier, maxPendingBarriers),
+		cursor: cursorWindow{key: sourcePrefix + sourceURL}, positions: make(map[HostID]ids.TID),
+		pacing: pacingState{wake: newSignal()},
+	}
+	e.sources[sourceURL] = src
+	e.spawn(func(ctx context.Context) error { return e.runSource(ctx, src) })
+	e.spawn(func(ctx context.Context) error { return e.passBarriers(ctx, src) })
+	return src
+}
+
+// runSource keeps a subscription open for ever. Without a stored cursor it starts at the live end,
+// and the head audit supplies what came before.
+func (e *Engine) runSource(ctx context.Context, src *source) error {
+	seq, err := e.loadSeq(src.cursor.key)
+	if err != nil {
+		return err
+	}
+	e.withLock(func() { src.seq = seq })
+	for failureCount := 0; ; failureCount++ {
+		startedAt := time.Now()
+		err := e.subscribe(ctx, src)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if errors.Is(err, errModeChange) {
+			e.withLock(src.rewindToAnnouncements)
+			failureCount = -1
+			continue
+		}
+		if e.noteDisconnection(src, err) && time.Since(startedAt) > maxReconnectDelay {
+			failureCount = 0
+		}
+		if failureCount == 0 {
+			e.logger.Warn("subscription ended; retrying", "source", src.url, "error", err)
+		}
+		delay := computeRetryDelay(failureCount, maxReconnectDelay)
+		if _, memberCount := e.network.SelectMember(src.url); memberCount > 1 && failureCount < maxFailoverAttempts {
+			delay = failoverDelay
+		}
+		if err := sleep(ctx, delay, src.wake); err != nil {
+			return err
+		}
+	}
+}
+
+// subscribe reads one connection until it ends.
+func (e *Engine) subscribe(ctx context.Context, src *source) error {
+	ctx, disconnect := context.WithCancelCause(ctx)
+	defer disconnect(nil)
+	request := stream.Request{URL: src.url, Slots: &e.config.Slots, AcceptsCompression: !netclient.IsLoopbackURL(src.url)}
+	e.mu.Lock()
+	err := e.waitForPolicy(ctx, src.wake, func() bool { return src.host == nil || !src.host.policy.Banned })
+	src.disconnect, request.Cursor, request.HeadsOnly = disconnect, src.seq, src.mode.isHeadsOnly
+	src.mode.acceptsHeads = request.HeadsOnly
+	e.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	request.OnConnect = func(window *stream.Window) { e.noteConnection(src, window) }
+	return stream.Subscribe(ctx, e.network, request, func(frames [][]byte) error { return e.receiveFrames(ctx, src, frames) })
+}
+
+func (e *Engine) noteConnection(src *source, window *stream.Window) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	hasBacklog := src.seq != nil && (window == nil || *src.seq < window.LastSeq)
+	if src.seq == nil && window != nil {
+		src.seq = new(window.LastSeq)
+		e.finish(receipt{span: src.cursor.openSpan(strconv.FormatInt(window.LastSeq, 10))})
+	}
+	health, now := &src.health, time.Now()
+	// A source that reconnects at once gets no new backlog, or it could postpone the audit for ever.
+	// Nor does a relay whose backlog the audit has already fetched.
+	isSuperseded := src.host == nil && e.isFetchingOverdue(now)
+	if hasBacklog && now.Sub(health.disconnectedAt) > e.config.MaxStreamLag/2 && !isSuperseded {
+		src.backlog.begin(now)
+	}
+	health.isConnected, health.hasAttempted, health.hasExtensions = true, true, window != nil
+	health.lastError, health.connectedAt, health.backlogEndSeq = nil, now, 0
+	if hasBacklog && window != nil {
+		health.backlogEndSeq = window.LastSeq
+	}
+	if src.host != nil {
+		// A host that was away may have been restored, which its stream need not show.
+		src.host.audit.wake.notify()
+		src.host.retryAt = time.Time{}
+		src.host.repairWake.notify()
+	}
+}
+
+// noteDisconnection reports whether the attempt had connected.
+func (e *Engine) noteDisconnection(src *source, err error) (wasConnected bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	wasConnected, src.mode.isHeadsOnly = src.health.isConnected, false
+	src.rewindToAnnouncements()
+	if wasConnected {
+		src.health.disconnectedAt = time.Now()
+	}
+	src.health.isConnected, src.health.hasAttempted, src.health.lastError = false, true, err
+	if frameError, ok := errors.AsType[*firehose.Error](err); ok && frameError.Name == "FutureCursor" {
+		// The source's sequence was reset. A host's new log is short and is what a relay republishes.
+		src.seq = nil
+		if src.host != nil {
+			src.seq = new(int64(0))
+		}
+		e.noteLostEvents(src, frameError.Name)
+	}
+	return wasConnected
+}
+
+// noteLostEvents starts the audits that find what a source can no longer deliver.
+func (e *Engine) noteLostEvents(src *source, name string) {
+	e.logger.Warn("source cannot resume at our cursor; the head audit repairs the difference", "source", src.url, "reason", name)
+	e.metrics.cursorLosses.WithLabelValues(name).Inc()
+	src.health.eventsLostAt = time.Now()
+	for _, h := range e.hosts {
+		if src.host == nil || src.host == h {
+			h.audit.wake.notify()
+		}
+	}
+}
+
+// receivedFrames is a batch of frames of which only the envelopes have been read.
+type receivedFrames struct {
+	events      []peekedEvent
+	lastSeq     int64
+	newestRev   ids.TID
+	commitCount int
+	malformed   []error
+	isOutdated  bool
+	streamError error // An error frame, which ends the stream.
+}
+
+func (e *Engine) peekFrames(frames [][]byte) receivedFrames {
+	batch := receivedFrames{events: make([]peekedEvent, 0, len(frames))}
+	for _, frame := range frames {
+		peek := firehose.Peek
+		if stream.IsHead(frame) {
+			peek = stream.DecodeHead
+		}
+		summary, err := peek(frame)
+		if summary.Seq > 0 {
+			batch.lastSeq = summary.Seq
+		}
+		switch {
+		case err != nil:
+			batch.malformed = append(batch.malformed, err)
+		case summary.Type == firehose.TypeInfo || summary.Type == firehose.TypeError:
+			switch event, _ := firehose.Decode(frame); event := event.(type) {
+			case *firehose.Info:
+				batch.isOutdated = batch.isOutdated || event.Name == "OutdatedCursor"
+			case *firehose.Error:
+				batch.streamError = fmt.Errorf("the source ended the stream: %w", event)
+			}
+		case summary.DID != "" && e.config.Slots.Contains(summary.DID.Slot()):
+			batch.events = append(batch.events, peekedEvent{summary, frame})
+			if summary.Type == firehose.TypeCommit {
+				batch.commitCount++
+				batch.newestRev = max(batch.newestRev, summary.Rev)
+			}
+		}
+	}
+	return batch
+}
+
+// receiveFrames puts a batch of frames into the pipeline. It blocks, and with it the connection,
+// while the source is ahead of the verifiers, is being slowed down, or is over its memory budget.
+func (e *Engine) receiveFrames(ctx context.Context, src *source, frames [][]byte) error {
+	batch := e.peekFrames(frames)
+	admitted, pause := e.admitFrames(src, &batch)
+	if len(admitted) > 0 {
+		select {
+		case src.barriers <- &pendingBarrier{e.mirror.StartBarrier(), admitted}:
+		case <-e.ctx.Done(): // Not ctx: inputs without a barrier would block their repositories.
+		}
+	}
+	if batch.streamError != nil {
+		return batch.streamError
+	}
+	if pause.isAhead {
+		if err := src.waitForVerifiers(ctx); err != nil {
+			return err
+		}
+	}
+	if pause.penalty > 0 {
+		if err := sleep(ctx, pause.penalty, nil); err != nil {
+			return err
+		}
+	}
+	if !pause.isOverBudget {
+		return nil // Taking e.mu again would double the reader's waits for it.
+	}
+	return e.waitForBudget(ctx, src)
+}
+
+func (e *Engine) isOverBudget(src *source) bool {
+	return src.mode.announcements.len() >= maxAnnouncements || src.inputBytes > maxSourceBytes || e.inputBytes > maxInputBytes && src.inputBytes > guaranteedSourceBytes
+}
+
+// waitForBudget blocks while the source has more in memory than it may.
+func (e *Engine) waitForBudget(ctx context.Context, src *source) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	var blockedAt time.Time
+	err := e.waitUntil(ctx, func() bool {
+		src.isBlocked = e.isOverBudget(src)
+		if src.isBlocked {
+			src.health.blockedAt, src.backlog.isUnderLoad = time.Now(), true
+			blockedAt = cmp.Or(blockedAt, src.health.blockedAt)
+		}
+		return !src.isBlocked
+	})
+	if src.isBlocked = false; !blockedAt.IsZero() {
+		src.noteBlocked(blockedAt, time.Now())
+	}
+	return err
+}
+
+// readerPause is what a source's reader must wait for before it reads more frames.
+type readerPause struct {
+	isAhead      bool // Of the verifiers.
+	penalty      time.Duration
+	isOverBudget bool
+}
+
+// admitFrames returns the inputs that need a barrier.
+func (e *Engine) admitFrames(src *source, batch *receivedFrames) (admitted []*input, pause readerPause) {
+	now, wallTime := time.Now(), e.wallClock()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	src.noteFrames(batch, now, wallTime)
+	for _, err := range batch.malformed {
+		e.reject("", src.url, reasonMalformedFrame, err.Error())
+		e.blameSource(src, reasonMalformedFrame, now)
+	}
+	if batch.isOutdated {
+		e.noteLostEvents(src, "OutdatedCursor")
+	}
+	if batch.lastSeq > 0 {
+		src.seq = new(batch.lastSeq)
+		src.noteSeq(batch.lastSeq, now)
+	}
+	cursor := ""
+	if src.seq != nil {
+		cursor = strconv.FormatInt(*src.seq, 10)
+	}
+	span := src.cursor.openSpan(cursor)
+	duplicateCount := 0
+	for i := range batch.events {
+		event := &batch.events[i]
+		src.withholding.noteEvent(&event.summary)
+		if head := e.peekHead(event.summary.DID); head != nil && event.isDuplicate(head) {
+			src.notePosition(head.Host, event.summary.Rev)
+			duplicateCount++
+			stream.RecycleFrame(event.frame)
+			continue
+		}
+		if stream.IsHead(event.frame) {
+			if src.mode.acceptsHeads {
+				src.mode.announcements.push(announcement{event.summary, now})
+			}
+			continue
+		}
+		in := &input{peekedEvent: *event, source: src, receivedAt: now}
+		if e.admit(in, span) {
+			admitted = append(admitted, in)
+		}
+	}
+	e.finish(receipt{span: span})
+	e.metrics.duplicates.Add(float64(duplicateCount))
+	pause = readerPause{isAhead: e.pauseIfAhead(src), penalty: src.health.penalty, isOverBudget: e.isOverBudget(src)}
+	src.health.penalty = 0
+	return admitted, pause
+}

@@ -1,0 +1,198 @@
+package reposync
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+)
+
+const (
+	// The last rejection is remembered for between this many and twice as many repositories.
+	rememberedRejections = 8192
+	maxDetailBytes       = 512
+)
+
+// Rejection is the refusal of an input, or the failure of a repair.
+type Rejection struct {
+	Time   time.Time `json:"time"`
+	Source string    `json:"source"` // The URL of the relay or host.
+	Reason string    `json:"reason"`
+	Detail string    `json:"detail"`
+}
+
+// Evidence shows that a host signed two histories, or went back to an earlier one.
+type Evidence struct {
+	Rejection
+	StoredCommit cid.CID       `json:"storedCommit,omitzero"`
+	Block        hostapi.Bytes `json:"block"` // The signed commit that conflicts with StoredCommit.
+}
+
+// RepoStatus says why a repository may be behind its host.
+type RepoStatus struct {
+	// RepairStep is the next or current request to the host: head, commits, snapshot or purge.
+	RepairStep     string     `json:"repairStep,omitempty"`
+	RepairAttempts int        `json:"repairAttempts,omitempty"` // Consecutive failures.
+	PendingInputs  int        `json:"pendingInputs,omitempty"`  // Events that wait for verification or the directory.
+	HeldCommits    int        `json:"heldCommits,omitempty"`    // Verified commits that follow a gap.
+	HostError      string     `json:"hostError,omitempty"`      // Why the host's last audit failed.
+	LastRejection  *Rejection `json:"lastRejection,omitempty"`  // Since the engine started.
+	Equivocation   *Evidence  `json:"equivocation,omitempty"`   // The latest; it survives restarts.
+}
+
+// SourceStatus describes one subscription.
+type SourceStatus struct {
+	URL       string `json:"url"`
+	Connected bool   `json:"connected"`
+	HeadsOnly bool   `json:"headsOnly,omitempty"` // Another relay supplies the content.
+	Seq       int64  `json:"seq"`                 // The last event received.
+	LagMs     int64  `json:"lagMs"`               // The age on arrival of its newest recent commit; 0 if it is idle.
+	Demoted   bool   `json:"demoted,omitempty"`
+	Reason    string `json:"reason,omitempty"` // Of the demotion.
+	LastError string `json:"lastError,omitempty"`
+
+	// For a relay's hosts only.
+	AccountCount int64 `json:"accountCount,omitempty"`
+	Throttled    bool  `json:"throttled,omitempty"` // Accounts were refused because of HostPolicy.AccountLimit.
+	Banned       bool  `json:"banned,omitempty"`
+}
+
+// rejectionLog keeps the last rejection of the repositories that had one recently.
+type rejectionLog struct{ current, previous map[ids.DID]*Rejection }
+
+func (l *rejectionLog) add(did ids.DID, rejection *Rejection) {
+	if l.current == nil || len(l.current) >= rememberedRejections {
+		l.current, l.previous = make(map[ids.DID]*Rejection), l.current
+	}
+	l.current[did] = rejection
+}
+
+// reject counts and remembers a rejection. did is empty if it is unknown.
+func (e *Engine) reject(did ids.DID, sourceURL, reason, detail string) *Rejection {
+	if len(detail) > maxDetailBytes {
+		detail = detail[:maxDetailBytes] + "..."
+	}
+	rejection := &Rejection{Time: e.wallClock(), Source: sourceURL, Reason: reason, Detail: detail}
+	e.rejections.add(did, rejection)
+	if src := e.sources[sourceURL]; src != nil {
+		src.backlog.rejectedCount++
+	}
+	e.metrics.rejections.WithLabelValues(reason).Inc()
+	e.logger.Debug("input rejected", "did", did, "source", sourceURL, "reason", reason, "detail", detail)
+	return rejection
+}
+
+func (e *Engine) recordFinding(entry *repoEntry, found finding, now time.Time) {
+	sourceURL := entry.identity.Host
+	if found.source != nil {
+		sourceURL = found.source.url
+		e.blameSource(found.source, found.reason, now)
+	}
+	rejection := e.reject(entry.did, sourceURL, found.reason, found.detail)
+	if found.block == nil {
+		return
+	}
+	e.logger.Warn("host contradicts its own signed commits", "did", entry.did, "host", sourceURL, "reason", found.reason, "detail", found.detail)
+	if value, err := json.Marshal(Evidence{*rejection, found.storedCommit, found.block}); err == nil {
+		e.queueCheckpoint(entry, CheckpointEntry{Key: evidencePrefix + string(entry.did), Value: value})
+	}
+}
+
+// recordTransition updates the metrics and the sources' health.
+func (e *Engine) recordTransition(step *transition) {
+	previous := &step.Previous
+	if previous.Exists() && previous.Epoch != step.Head.Epoch {
+		e.metrics.epochChanges.Inc()
+	}
+	switch {
+	case step.cause == causeMetadata:
+	case step.cause == causeCommit && step.commit.source != nil:
+		age := e.wallClock().Sub(step.Head.Rev.Time())
+		step.commit.source.backlog.noteApplied(age)
+		e.metrics.appliedCommits.Inc()
+		e.metrics.commitAge.Observe(age.Seconds())
+	case !previous.Exists():
+		e.metrics.repairs.WithLabelValues("backfill").Inc()
+	default:
+		e.metrics.repairs.WithLabelValues([...]string{causeCommit: "commit", causeAdoption: "head", causeSnapshot: "snapshot", causePurge: "purge"}[step.cause]).Inc()
+	}
+}
+
+// GetRepoStatus describes the work in progress for a repository, and what was last refused.
+func (e *Engine) GetRepoStatus(did ids.DID) (RepoStatus, error) {
+	var status RepoStatus
+	evidence, err := e.loadValue(evidencePrefix + string(did))
+	if err != nil {
+		return status, err
+	}
+	if evidence != "" {
+		if err := json.Unmarshal([]byte(evidence), &status.Equivocation); err != nil {
+			return status, fmt.Errorf("decode the stored evidence of did=%s: %w", did, err)
+		}
+	}
+	id, _ := e.mirror.Lookup(did)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	status.LastRejection = cmp.Or(e.rejections.current[did], e.rejections.previous[did])
+	if h := e.hosts[id.Host]; h != nil && h.audit.lastError != nil {
+		status.HostError = h.audit.lastError.Error()
+	}
+	if entry := e.entries[did]; entry != nil {
+		nextStep, _ := entry.getNextStep()
+		if step := cmp.Or(entry.repair.inFlight, nextStep); step != stepNone {
+			status.RepairStep = step.String()
+		}
+		status.RepairAttempts, status.PendingInputs, status.HeldCommits = entry.repair.attempts, entry.inputs.len(), len(entry.held)
+	}
+	return status, nil
+}
+
+// ListSources returns the status of every source, sorted by URL.
+func (e *Engine) ListSources() []SourceStatus {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	statuses := make([]SourceStatus, 0, len(e.sources))
+	for _, src := range e.sources {
+		statuses = append(statuses, e.describeSource(src))
+	}
+	slices.SortFunc(statuses, func(a, b SourceStatus) int { return cmp.Compare(a.URL, b.URL) })
+	return statuses
+}
+
+// GetSource returns the status of the source at a normalized URL.
+func (e *Engine) GetSource(sourceURL string) (SourceStatus, bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	src := e.sources[sourceURL]
+	if src == nil {
+		return SourceStatus{}, false
+	}
+	return e.describeSource(src), true
+}
+
+func (e *Engine) describeSource(src *source) SourceStatus {
+	health, now := &src.health, time.Now()
+	status := SourceStatus{URL: src.url, Connected: health.isConnected, HeadsOnly: src.mode.isHeadsOnly, Demoted: health.isDemoted(now)}
+	if src.seq != nil {
+		status.Seq = *src.seq
+	}
+	if src.isHeldBack() || now.Sub(health.receivedAt) < lagWindow {
+		status.LagMs = health.lag.Milliseconds()
+	}
+	if status.Demoted {
+		status.Reason = health.demotionReason
+	}
+	if health.lastError != nil {
+		status.LastError = health.lastError.Error()
+	}
+	if h := src.host; h != nil {
+		quota := e.findQuota(h.id)
+		status.AccountCount, status.Throttled, status.Banned = quota.count, quota.isThrottled, h.policy.Banned
+	}
+	return status
+}

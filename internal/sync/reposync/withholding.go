@@ -1,0 +1,82 @@
+package reposync
+
+import (
+	"context"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/ids"
+)
+
+const (
+	// A relay is judged once in each Config.MaxStreamLag. It is demoted if it skipped
+	// maxWithheldCommits and did not deliver them in a whole period after that, or if it delivered less
+	// than half of the current commits that another relay did, without lagging.
+	maxWithheldCommits = 3
+	minComparedCommits = 20
+	maxSkippedCommits  = 256 // Remembered for each relay and period.
+	reasonWithheld     = "withheld_commits"
+)
+
+// withholdingState is the evidence against one relay. Engine.mu guards it.
+type withholdingState struct {
+	// skipped holds the commits that it passed without delivering them: those found in the current
+	// period, then those found in the previous one.
+	skipped [2]map[ids.DID]ids.TID
+	// Commits that arrived in the current period, within maxCurrentLag and later.
+	currentCount, lateCount int
+}
+
+// noteEvent withdraws the evidence that a late commit, or a #sync in its place, refutes.
+func (w *withholdingState) noteEvent(summary *firehose.Summary) {
+	for _, skipped := range w.skipped {
+		if rev, found := skipped[summary.DID]; found && (summary.Rev == rev || summary.Type == firehose.TypeSync && summary.Rev > rev) {
+			delete(skipped, summary.DID)
+		}
+	}
+}
+
+// noteSkipped records evidence against the relays that have passed a commit of h. The caller has
+// checked that no stream has announced it.
+func (e *Engine) noteSkipped(h *host, missing *missingCommit) {
+	for src := range e.listStreams(nil) {
+		evidence := &src.withholding
+		isAccountable := src.health.isConnected && src.health.connectedAt.Before(missing.createdAt)
+		if isAccountable && e.hasPassed(src, h, missing) && len(evidence.skipped[0]) < maxSkippedCommits {
+			if evidence.skipped[0] == nil {
+				evidence.skipped[0] = make(map[ids.DID]ids.TID)
+			}
+			evidence.skipped[0][missing.did] = missing.rev
+		}
+	}
+}
+
+// runWithholdingChecks judges the relays.
+func (e *Engine) runWithholdingChecks(ctx context.Context) error {
+	for {
+		periodStart := time.Now()
+		if err := sleep(ctx, e.config.MaxStreamLag, nil); err != nil {
+			return err
+		}
+		e.withLock(func() { e.judgeRelays(periodStart, time.Now()) })
+	}
+}
+
+func (e *Engine) judgeRelays(periodStart, now time.Time) {
+	highestCount := 0
+	for src := range e.listStreams(nil) {
+		highestCount = max(highestCount, src.withholding.currentCount)
+	}
+	for src := range e.listStreams(nil) {
+		evidence, health := &src.withholding, &src.health
+		isLagging := evidence.lateCount > evidence.currentCount/10 || src.backlog.isActive(now)
+		isComparable := health.isConnected && health.connectedAt.Before(periodStart) && !isLagging
+		// A relay that has stalled is not told apart from one that is about to deliver its backlog.
+		isDelivering := now.Sub(health.receivedAt) < maxCurrentLag
+		isIncomplete := isDelivering && highestCount >= minComparedCommits && evidence.currentCount < highestCount/2
+		if isComparable && (isIncomplete || len(evidence.skipped[1]) >= maxWithheldCommits) {
+			e.demote(src, reasonWithheld, now)
+		}
+		*evidence = withholdingState{skipped: [2]map[ids.DID]ids.TID{nil, evidence.skipped[0]}}
+	}
+}

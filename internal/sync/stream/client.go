@@ -1,0 +1,258 @@
+package stream
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/netclient"
+)
+
+const (
+	readBufferBytes = 128 << 10
+	maxBatchFrames  = 256
+	// A standard peer may be silent while it has no events, so it is pinged
+	// once per standardIdleTimeout/3. A Server sends keepalives itself, and a
+	// member of a replicated service is abandoned quickly for another.
+	standardIdleTimeout        = 30 * time.Second
+	keepaliveIdleTimeout       = 12 * keepaliveInterval
+	replicatedIdleTimeout      = 4 * keepaliveInterval
+	handshakeTimeout           = 5 * time.Second
+	replicatedHandshakeTimeout = 2 * time.Second
+)
+
+// Request describes a subscription.
+type Request struct {
+	URL string // Normalized URL of the host or relay.
+	// Cursor is the last sequence number already received. Zero requests all
+	// retained events, and nil requests only new ones.
+	Cursor *int64
+	// Slots, if set, asks for these slots only. A standard peer ignores it.
+	Slots *ids.SlotRange
+	// HeadsOnly asks for #head frames in place of #commit frames. A standard peer ignores it.
+	HeadsOnly bool
+	// AcceptsCompression lets the server compress large frames in transit. A standard peer ignores it.
+	AcceptsCompression bool
+	// Params holds further query parameters.
+	Params url.Values
+	// OnConnect, if set, is called after the handshake. window is nil for a standard peer.
+	OnConnect func(window *Window)
+}
+
+// Subscribe opens one connection and calls handle with each batch of frames
+// that has arrived, until ctx is canceled, handle fails or the connection
+// ends. It never returns nil. handle may keep the frames but not the slice of
+// them, and applies backpressure by blocking.
+func Subscribe(ctx context.Context, network *netclient.Client, request Request, handle func(frames [][]byte) error) error {
+	member, _ := network.SelectMember(request.URL)
+	subscription, err := connect(ctx, network, request, member)
+	if err == nil {
+		err = subscription.readFrames(ctx, handle)
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if subscription == nil || subscription.failed {
+		network.ReportFailure(request.URL, member)
+	}
+	return err
+}
+
+type subscription struct {
+	conn               net.Conn
+	buffered           *bufio.Reader
+	messages           *wsutil.Reader
+	lookahead          bytes.Reader
+	acceptsCompression bool
+	failed             bool // The connection, not the handler, ended the subscription.
+}
+
+func selectTimeouts(network *netclient.Client, service string, sendsKeepalives bool) (handshake, idle time.Duration) {
+	switch _, memberCount := network.SelectMember(service); {
+	case memberCount > 1:
+		return replicatedHandshakeTimeout, replicatedIdleTimeout
+	case sendsKeepalives:
+		return handshakeTimeout, keepaliveIdleTimeout
+	default:
+		return handshakeTimeout, standardIdleTimeout
+	}
+}
+
+func connect(ctx context.Context, network *netclient.Client, request Request, member string) (*subscription, error) {
+	dial, err := network.SelectDialer(member)
+	if err != nil {
+		return nil, err
+	}
+	header := make(http.Header)
+	var refusal error
+	timeout, _ := selectTimeouts(network, request.URL, false)
+	dialer := ws.Dialer{
+		NetDial: dial,
+		Timeout: timeout,
+		OnHeader: func(key, value []byte) error {
+			header.Set(string(key), string(value))
+			return nil
+		},
+		OnStatusError: func(_ int, _ []byte, body io.Reader) {
+			if response, err := http.ReadResponse(bufio.NewReader(body), nil); err == nil {
+				header, refusal = response.Header, xrpc.ReadError(response)
+			}
+		},
+	}
+	limited := &handshakeLimiter{}
+	dialer.WrapConn = limited.wrap
+	conn, early, _, err := dialer.Dial(ctx, formatStreamURL(member, request))
+	network.ObserveHeaders(request.URL, header)
+	if refusal != nil {
+		err = refusal
+	}
+	if err != nil {
+		return nil, fmt.Errorf("subscribing to %s: %w", member, err)
+	}
+	limited.lift()
+	window := parseWindow(header.Get(windowHeader))
+	if request.OnConnect != nil {
+		request.OnConnect(window)
+	}
+	_, idleTimeout := selectTimeouts(network, request.URL, window != nil)
+	s := newSubscription(conn, early, idleTimeout)
+	s.acceptsCompression = request.AcceptsCompression && window != nil
+	return s, nil
+}
+
+func formatStreamURL(member string, request Request) string {
+	params := url.Values{}
+	maps.Copy(params, request.Params)
+	if request.Cursor != nil {
+		params.Set("cursor", strconv.FormatInt(*request.Cursor, 10))
+	}
+	if request.Slots != nil && *request.Slots != ids.AllSlots {
+		params.Set("slots", request.Slots.String())
+	}
+	if request.AcceptsCompression {
+		params.Set(compressionParameter, compressionS2)
+	}
+	if request.HeadsOnly {
+		params.Set(headsOnlyParameter, "true")
+	}
+	return "ws" + member[len("http"):] + xrpc.PathPrefix + NSID + "?" + params.Encode()
+}
+
+// newSubscription takes early, the bytes that were read with the handshake, if any.
+func newSubscription(conn net.Conn, early *bufio.Reader, idleTimeout time.Duration) *subscription {
+	s := &subscription{conn: conn}
+	var source io.Reader = idleReader{conn, idleTimeout}
+	if early != nil {
+		source = io.MultiReader(io.LimitReader(early, int64(early.Buffered())), source)
+	}
+	s.buffered = bufio.NewReaderSize(source, readBufferBytes)
+	s.messages = &wsutil.Reader{
+		Source: s.buffered, State: ws.StateClientSide,
+		MaxFrameSize: firehose.MaxFrameSize, MaxMessageSize: firehose.MaxFrameSize,
+		OnIntermediate: s.handleControlFrame,
+	}
+	return s
+}
+
+func (s *subscription) readFrames(ctx context.Context, handle func([][]byte) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	pingerExited := make(chan struct{})
+	go func() {
+		defer close(pingerExited)
+		s.sendPings(ctx)
+	}()
+	context.AfterFunc(ctx, func() { _ = s.conn.Close() })
+	defer func() { cancel(); <-pingerExited }()
+
+	var batch [][]byte
+	var batchBytes int
+	for {
+		frame, err := s.readFrame()
+		if frame != nil {
+			batch, batchBytes = append(batch, frame), batchBytes+len(frame)
+		}
+		isFull := len(batch) == maxBatchFrames || batchBytes >= maxWriteBytes
+		if len(batch) > 0 && (err != nil || isFull || !s.hasBufferedFrame()) {
+			if err := handle(batch); err != nil {
+				return err
+			}
+			clear(batch)
+			batch, batchBytes = batch[:0], 0
+		}
+		if err != nil {
+			s.failed = true
+			return fmt.Errorf("reading the stream: %w", err)
+		}
+	}
+}
+
+// hasBufferedFrame reports whether the next frame can be read without waiting for the peer.
+func (s *subscription) hasBufferedFrame() bool {
+	available, _ := s.buffered.Peek(s.buffered.Buffered())
+	s.lookahead.Reset(available)
+	header, err := ws.ReadHeader(&s.lookahead)
+	return err == nil && header.Fin && header.Length <= int64(s.lookahead.Len())
+}
+
+// readFrame returns the next binary message, or nil after a control frame.
+func (s *subscription) readFrame() ([]byte, error) {
+	header, err := s.messages.NextFrame()
+	switch {
+	case err != nil:
+		return nil, err
+	case header.OpCode.IsControl():
+		return nil, s.handleControlFrame(header, s.messages)
+	case header.OpCode != ws.OpBinary:
+		return nil, errors.New("received a text message; the stream must be binary")
+	}
+	var frame []byte
+	if header.Fin {
+		frame = allocateFrame(int(header.Length))
+		_, err = io.ReadFull(s.messages, frame)
+	} else {
+		frame, err = io.ReadAll(s.messages)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if s.acceptsCompression {
+		return decompress(frame)
+	}
+	return frame, nil
+}
+
+func (s *subscription) handleControlFrame(header ws.Header, payload io.Reader) error {
+	_ = s.conn.SetWriteDeadline(time.Now().Add(standardIdleTimeout))
+	return wsutil.ControlFrameHandler(s.conn, ws.StateClientSide)(header, payload)
+}
+
+var maskedPing = ws.MustCompileFrame(ws.MaskFrame(ws.NewPingFrame(nil)))
+
+func (s *subscription) sendPings(ctx context.Context) {
+	ticker := time.NewTicker(standardIdleTimeout / 3)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			_ = s.conn.SetWriteDeadline(time.Now().Add(standardIdleTimeout))
+			_, _ = s.conn.Write(maskedPing) // A broken connection also fails the next read.
+		}
+	}
+}

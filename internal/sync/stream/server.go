@@ -1,0 +1,171 @@
+// Package stream carries com.atproto.sync.subscribeRepos over WebSocket: a
+// server that publishes an event log, and a client that reads frames in batches.
+//
+// Each subscriber is a cursor into the log with one write buffer, so a slow
+// one costs constant memory and delays no other. A Server is safe for concurrent use.
+package stream
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/gobwas/ws"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/storage/eventlog"
+)
+
+const (
+	// NSID is the method that a Server implements.
+	NSID = "com.atproto.sync.subscribeRepos"
+	// MaxSubscribers is the number of simultaneous subscriptions to one Server.
+	MaxSubscribers = 1024
+)
+
+// Config configures a Server. Only Log is required.
+type Config struct {
+	// Log holds one frame per event, tagged with its repository's slot.
+	Log *eventlog.Log
+	// Ready refuses and ends subscriptions while it fails, so that subscribers
+	// of a member that is cut off move to another.
+	Ready func() error
+	// Barrier returns once Log has every event that the service has published
+	// anywhere. It runs before a cursor is judged to be in the future.
+	Barrier func(context.Context) error
+	// ExtractFrame returns the frame within an event's payload. Default: the whole payload.
+	ExtractFrame func(payload []byte) []byte
+}
+
+// Subscriber describes one open subscription.
+type Subscriber struct {
+	Address   string `json:"address"`
+	UserAgent string `json:"userAgent,omitempty"`
+	Slots     string `json:"slots"`
+	Cursor    int64  `json:"cursor"` // The last sequence number written to the connection.
+	Lag       int64  `json:"lag"`    // The log's last sequence number minus Cursor.
+}
+
+// Server publishes one event log.
+type Server struct {
+	config     Config
+	node       *daemon.Node
+	sentFrames prometheus.Counter
+	sentBytes  prometheus.Counter
+
+	mutex    sync.Mutex
+	sessions map[*session]struct{}
+}
+
+// NewServer returns a server and registers its metrics. The caller routes NSID to Serve.
+func NewServer(node *daemon.Node, config Config) *Server {
+	if config.Ready == nil {
+		config.Ready = func() error { return nil }
+	}
+	if config.ExtractFrame == nil {
+		config.ExtractFrame = func(payload []byte) []byte { return payload }
+	}
+	metrics := promauto.With(node.Metrics)
+	s := &Server{
+		config: config, node: node, sessions: make(map[*session]struct{}),
+		sentFrames: metrics.NewCounter(prometheus.CounterOpts{Name: "mumble_stream_sent_frames_total", Help: "Frames written to subscribers."}),
+		sentBytes:  metrics.NewCounter(prometheus.CounterOpts{Name: "mumble_stream_sent_bytes_total", Help: "Bytes of those frames."}),
+	}
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "mumble_stream_subscribers", Help: "Open subscriptions."},
+		func() float64 { return float64(len(s.ListSubscribers())) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "mumble_stream_last_seq", Help: "Newest published sequence number."},
+		func() float64 { return float64(config.Log.LastSeq()) })
+	return s
+}
+
+// ListSubscribers returns the open subscriptions, ordered by address.
+func (s *Server) ListSubscribers() []Subscriber {
+	s.mutex.Lock()
+	sessions := slices.Collect(maps.Keys(s.sessions))
+	s.mutex.Unlock()
+	subscribers := make([]Subscriber, len(sessions))
+	for index, session := range sessions {
+		cursor := session.sentSeq.Load()
+		subscribers[index] = Subscriber{session.address, session.userAgent, session.slots.String(), cursor, max(0, s.config.Log.LastSeq()-cursor)}
+	}
+	slices.SortFunc(subscribers, func(a, b Subscriber) int { return cmp.Compare(a.Address, b.Address) })
+	return subscribers
+}
+
+// Serve handles one subscription until it ends.
+func (s *Server) Serve(w http.ResponseWriter, r *http.Request) error {
+	session, err := s.parseRequest(r)
+	if err != nil {
+		return err
+	}
+	if err := s.config.Ready(); err != nil {
+		return xrpc.Unavailable("the stream is not ready: %v", err)
+	}
+	if s.config.Barrier != nil && session.requestedSeq > s.config.Log.LastSeq() {
+		if err := s.config.Barrier(r.Context()); err != nil {
+			return xrpc.Unavailable("cannot tell whether cursor=%d is in the future: %v", session.requestedSeq, err)
+		}
+	}
+	if !s.addSession(session) {
+		return xrpc.Unavailable("this node already has %d subscribers", MaxSubscribers)
+	}
+	defer s.removeSession(session)
+
+	// The position is fixed before the handshake, so that a subscriber without
+	// a cursor receives every event published after it has connected.
+	window := Window{TrimmedSeq: s.config.Log.TrimmedSeq(), LastSeq: s.config.Log.LastSeq()}
+	w.Header().Set(windowHeader, window.String())
+	conn, _, _, err := ws.HTTPUpgrader{Header: w.Header()}.Upgrade(r, w)
+	if err == nil {
+		session.run(r.Context(), conn, window)
+	}
+	if conn != nil {
+		_ = conn.Close()
+	}
+	return nil // The upgrader has answered a malformed handshake itself.
+}
+
+func (s *Server) parseRequest(r *http.Request) (*session, error) {
+	if !strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
+		return nil, xrpc.NewError(http.StatusUpgradeRequired, "UpgradeRequired", "%s is a WebSocket endpoint", NSID)
+	}
+	query := r.URL.Query()
+	result := &session{server: s, address: r.RemoteAddr, userAgent: r.UserAgent(), slots: ids.AllSlots}
+	result.isHeadsOnly = query.Get(headsOnlyParameter) == "true"
+	result.isCompressed = query.Get(compressionParameter) == compressionS2
+	var err error
+	if result.requestedSeq, err = xrpc.ParseInteger("cursor", query.Get("cursor"), noCursor, 0, firehose.MaxSeq); err != nil {
+		return nil, err
+	}
+	if text := query.Get("slots"); text != "" {
+		if result.slots, err = ids.ParseSlotRange(text); err != nil {
+			return nil, xrpc.InvalidRequest("slots: %v", err)
+		}
+	}
+	return result, nil
+}
+
+func (s *Server) addSession(session *session) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.sessions) >= MaxSubscribers {
+		return false
+	}
+	s.sessions[session] = struct{}{}
+	return true
+}
+
+func (s *Server) removeSession(session *session) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.sessions, session)
+}

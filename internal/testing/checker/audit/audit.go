@@ -1,0 +1,159 @@
+// Package audit compares what a view serves with an account's signed
+// repository, using only public endpoints and an independent implementation.
+// Run uses the calling goroutine.
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/testing/checker/independent"
+)
+
+const (
+	// MaxExportBytes is the largest repository that is audited; it is held in memory.
+	MaxExportBytes = 1 << 30
+	maxAttempts    = 10
+	maxDifferences = 20
+)
+
+// Target names an account, with its current host and key, and a view.
+type Target struct {
+	DID        string
+	SigningKey string // In did:key form.
+	HostURL    string
+	ViewURL    string
+}
+
+// Result is the comparison of a view with the repository at one revision.
+type Result struct {
+	View          string   `json:"view"`
+	DID           string   `json:"did"`
+	Rev           string   `json:"rev"`
+	SignedRoot    string   `json:"signedRoot"`
+	ComputedRoot  string   `json:"computedRoot"` // From the records that the view lists.
+	RecordCount   int      `json:"recordCount"`
+	FeedItemCount int      `json:"feedItemCount"`
+	Differences   []string `json:"differences"` // The first 20; empty if the view is faithful.
+}
+
+var errRevisionChanged = errors.New("the view is at another revision than the export")
+
+type auditor struct {
+	view   xrpc.Client
+	export *independent.Export
+	result Result
+}
+
+// Run audits the view. It starts again if the account writes meanwhile.
+func Run(ctx context.Context, client *http.Client, target Target) (Result, error) {
+	for attempt := 1; ; attempt++ {
+		result, err := runOnce(ctx, client, target)
+		if !errors.Is(err, errRevisionChanged) {
+			return result, err
+		}
+		if attempt == maxAttempts {
+			return result, fmt.Errorf("%w, in each of %d attempts; repeat the audit when the account writes less often", err, maxAttempts)
+		}
+	}
+}
+
+func runOnce(ctx context.Context, client *http.Client, target Target) (Result, error) {
+	export, err := fetchExport(ctx, xrpc.Client{HTTP: client, BaseURL: target.HostURL}, target)
+	if err != nil {
+		return Result{}, fmt.Errorf("the export from %s: %w", target.HostURL, err)
+	}
+	a := &auditor{
+		view: xrpc.Client{HTTP: client, BaseURL: target.ViewURL, Header: http.Header{
+			"Mumble-Min-Rev": {target.DID + "=" + export.Commit.Rev}, "Mumble-Min-Rev-Timeout-Ms": {"5000"},
+		}},
+		export: export,
+		result: Result{View: target.ViewURL, DID: target.DID, Rev: export.Commit.Rev, SignedRoot: export.Commit.Data.String(), Differences: []string{}},
+	}
+	for _, compare := range []func(context.Context) error{a.compareRecords, a.compareAuthorFeed, a.compareFollows} {
+		if err := compare(ctx); err != nil {
+			return a.result, fmt.Errorf("view %s: %w", target.ViewURL, err)
+		}
+	}
+	return a.result, nil
+}
+
+func fetchExport(ctx context.Context, host xrpc.Client, target Target) (*independent.Export, error) {
+	response, err := host.Send(ctx, xrpc.Request{NSID: "com.atproto.sync.getRepo", Params: url.Values{"did": {target.DID}}})
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	archive, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, MaxExportBytes))
+	if err != nil {
+		return nil, err
+	}
+	return independent.VerifyExport(ctx, archive, target.DID, target.SigningKey)
+}
+
+func (a *auditor) addDifference(format string, args ...any) {
+	if len(a.result.Differences) < maxDifferences {
+		a.result.Differences = append(a.result.Differences, fmt.Sprintf(format, args...))
+	}
+}
+
+// listAll returns the elements of the named array from every page, all of
+// which must report the export's revision.
+func listAll[T any](ctx context.Context, a *auditor, nsid string, params url.Values, arrayName string) (elements []T, err error) {
+	// A faithful view lists no more than the repository holds, which ends a cycle of cursors.
+	for pageCount := 0; pageCount <= len(a.export.Records) && len(elements) <= len(a.export.Records); pageCount++ {
+		response, err := a.view.Send(ctx, xrpc.Request{NSID: nsid, Params: params})
+		if err != nil {
+			return nil, err
+		}
+		var page map[string]json.RawMessage
+		if err := xrpc.DecodeResponse(response, &page); err != nil {
+			return nil, err
+		}
+		if reported := response.Header.Get("Mumble-Repo-Rev"); !strings.Contains(reported, a.result.DID+"="+a.result.Rev) {
+			return nil, fmt.Errorf("%w (%q, not %s)", errRevisionChanged, reported, a.result.Rev)
+		}
+		var pageElements []T
+		if err := json.Unmarshal(page[arrayName], &pageElements); err != nil {
+			return nil, fmt.Errorf("%q in the response of %s: %w", arrayName, nsid, err)
+		}
+		elements = append(elements, pageElements...)
+		var cursor string
+		if json.Unmarshal(page["cursor"], &cursor) != nil || cursor == "" {
+			break
+		}
+		params.Set("cursor", cursor)
+	}
+	return elements, nil
+}
+
+func (a *auditor) compareRecords(ctx context.Context) error {
+	records, err := listAll[struct{ Path, CID string }](ctx, a, "social.mumble.view.listRecords", url.Values{"did": {a.result.DID}, "limit": {"1000"}}, "records")
+	if err != nil {
+		return err
+	}
+	listed := make(map[string]string, len(records))
+	for _, record := range records {
+		listed[record.Path] = record.CID
+		if signed := a.export.Records[record.Path]; signed != record.CID {
+			a.addDifference("the view lists %q with CID %q; the repository has %q", record.Path, record.CID, signed)
+		}
+	}
+	for _, path := range slices.Sorted(maps.Keys(a.export.Records)) {
+		if _, isListed := listed[path]; !isListed {
+			a.addDifference("the view lacks %q", path)
+		}
+	}
+	a.result.RecordCount = len(records)
+	a.result.ComputedRoot, err = independent.ComputeRoot(listed)
+	return err
+}

@@ -1,0 +1,99 @@
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"iter"
+	"maps"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/bluesky-social/indigo/atproto/syntax"
+
+	"mumble.social/mumble/internal/testing/checker/independent"
+)
+
+// listCollection yields the path and fields of each record in a collection of the export.
+func (a *auditor) listCollection(ctx context.Context, collection string) iter.Seq2[string, map[string]any] {
+	return func(yield func(string, map[string]any) bool) {
+		for _, path := range slices.Sorted(maps.Keys(a.export.Records)) {
+			if !strings.HasPrefix(path, collection+"/") {
+				continue
+			}
+			// A record that does not decode is in no feed.
+			if fields, err := a.export.DecodeRecord(ctx, path); err == nil && !yield(path, fields) {
+				return
+			}
+		}
+	}
+}
+
+type feedItem struct {
+	Post struct {
+		URI, CID string
+		Record   json.RawMessage
+	}
+	Reason *struct{ URI string }
+}
+
+// compareAuthorFeed does not require every repost, because a view rightly hides those of deleted posts.
+func (a *auditor) compareAuthorFeed(ctx context.Context) error {
+	items, err := listAll[feedItem](ctx, a, "app.bsky.feed.getAuthorFeed", url.Values{"actor": {a.result.DID}, "limit": {"100"}}, "feed")
+	if err != nil {
+		return err
+	}
+	a.result.FeedItemCount = len(items)
+	uriPrefix, shown := "at://"+a.result.DID+"/", make(map[string]bool)
+	for _, item := range items {
+		if computed, _ := independent.HashRecord(item.Post.Record); computed != item.Post.CID {
+			a.addDifference("the feed shows %q with a record that does not hash to its CID", item.Post.URI)
+		}
+		path := strings.TrimPrefix(item.Post.URI, uriPrefix)
+		if item.Reason != nil {
+			path = strings.TrimPrefix(item.Reason.URI, uriPrefix)
+			repost, _ := a.export.DecodeRecord(ctx, path)
+			if subject, _ := repost["subject"].(map[string]any); subject["uri"] != item.Post.URI {
+				a.addDifference("the feed shows a repost of %q that the repository lacks", item.Post.URI)
+			}
+		} else if a.export.Records[path] != item.Post.CID {
+			a.addDifference("the feed shows %q with CID %q; the repository has %q", item.Post.URI, item.Post.CID, a.export.Records[path])
+		}
+		if shown[path] {
+			a.addDifference("the feed repeats %q", path)
+		}
+		shown[path] = true
+	}
+	for path, post := range a.listCollection(ctx, "app.bsky.feed.post") {
+		_, hasText := post["text"].(string)
+		createdAt, _ := post["createdAt"].(string)
+		if _, err := syntax.ParseDatetime(createdAt); hasText && err == nil && !shown[path] {
+			a.addDifference("the feed lacks %q", path)
+		}
+	}
+	return nil
+}
+
+func (a *auditor) compareFollows(ctx context.Context) error {
+	profiles, err := listAll[struct{ DID string }](ctx, a, "app.bsky.graph.getFollows", url.Values{"actor": {a.result.DID}, "limit": {"100"}}, "follows")
+	if err != nil {
+		return err
+	}
+	unlisted := make(map[string]bool)
+	for _, follow := range a.listCollection(ctx, "app.bsky.graph.follow") {
+		subject, _ := follow["subject"].(string)
+		if _, err := syntax.ParseDID(subject); err == nil {
+			unlisted[subject] = true
+		}
+	}
+	for _, profile := range profiles {
+		if !unlisted[profile.DID] {
+			a.addDifference("the view lists a follow of %q that the repository lacks, or lists it twice", profile.DID)
+		}
+		delete(unlisted, profile.DID)
+	}
+	for _, did := range slices.Sorted(maps.Keys(unlisted)) {
+		a.addDifference("the view lacks the follow of %s", did)
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+package lyingrelay
+
+import (
+	"context"
+	"errors"
+	"sort"
+	"time"
+
+	"mumble.social/mumble/internal/storage/eventlog"
+)
+
+const (
+	checkpointInterval = 100 * time.Millisecond
+	// replayBatchBytes is the size of the runs of events within which a replay is shuffled.
+	replayBatchBytes = 256 << 10
+)
+
+// checkpoint is the last sequence number that had been published at a time.
+type checkpoint struct {
+	time time.Time
+	seq  int64
+}
+
+// addCheckpoint also removes those that the log no longer reaches. The caller holds the mutex.
+func (r *Relay) addCheckpoint(seq int64) {
+	if count := len(r.checkpoints); count > 0 && time.Since(r.checkpoints[count-1].time) < checkpointInterval {
+		return
+	}
+	r.checkpoints = append(r.checkpoints, checkpoint{time.Now(), seq})
+	for len(r.checkpoints) > 1 && r.checkpoints[0].seq < r.log.TrimmedSeq() {
+		r.checkpoints = r.checkpoints[1:]
+	}
+}
+
+// replay publishes again, renumbered and locally shuffled, every retained event of the last age, as fast as it can.
+// New events wait until it is done.
+func (r *Relay) replay(ctx context.Context, age time.Duration) (result ReplayResult, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	since, lastSeq := time.Now().Add(-age), r.log.LastSeq()
+	index := sort.Search(len(r.checkpoints), func(index int) bool { return r.checkpoints[index].time.After(since) })
+	if index == len(r.checkpoints) {
+		return result, nil
+	}
+	result.Age = time.Since(r.checkpoints[index].time)
+	for cursor := r.log.NewCursor(r.checkpoints[index].seq); cursor.Seq() < lastSeq && ctx.Err() == nil; {
+		events, err := cursor.Next(ctx, replayBatchBytes)
+		if errors.Is(err, eventlog.ErrTrimmed) { // The replay's own events have displaced the oldest ones.
+			cursor = r.log.NewCursor(r.log.TrimmedSeq())
+			continue
+		}
+		if err != nil {
+			return result, err
+		}
+		var frames [][]byte
+		for _, position := range r.random.Perm(len(events)) {
+			if event := events[position]; event.Seq <= lastSeq {
+				frames, result.Bytes = append(frames, event.Payload), result.Bytes+len(event.Payload)
+			}
+		}
+		if err := r.publish(frames); err != nil {
+			return result, err
+		}
+		result.Events += len(frames)
+	}
+	return result, ctx.Err()
+}

@@ -1,0 +1,137 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mumble.social/mumble/client"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/cli/migration"
+	"mumble.social/mumble/internal/testing/history"
+	"mumble.social/mumble/internal/testing/loadgen/population"
+	"mumble.social/mumble/internal/testing/loadgen/session"
+	"mumble.social/mumble/internal/testing/loadgen/transport"
+)
+
+const (
+	// oldHostWriteInterval is short, so that some writes fall right around the directory's acknowledgement.
+	oldHostWriteInterval = 10 * time.Millisecond
+	laterPostInterval    = 500 * time.Millisecond
+)
+
+// move is one account's migration.
+type move struct {
+	*execution
+	id      population.ID
+	did     ids.DID
+	oldHost *transport.Service
+	config  migration.Config
+	// epochEnded is set once the directory is known to have acknowledged the move.
+	epochEnded atomic.Bool
+}
+
+func (e *execution) migrate(ctx context.Context) (string, error) {
+	e.subject = e.Class
+	id := e.Population.FirstOfClass(e.Class)
+	m := &move{execution: e, id: id, did: ids.DID(e.Population.DID(id)), oldHost: e.Host(id)}
+	e.Population.Account(id).SetDamaged()
+	httpClient := e.network.HTTP()
+	refreshToken, _ := e.MigratingRefreshTokens.Load(id)
+	source, err := client.Resume(client.Session{
+		DID: string(m.did), Host: e.findNode(m.oldHost.Name, cluster.RoleHost).URL, AccessToken: e.Population.Account(id).Token(), RefreshToken: refreshToken.(string),
+	}, client.Options{HTTPClient: httpClient})
+	if err != nil {
+		return "", err
+	}
+	m.config = migration.Config{
+		DID: m.did, Directory: plc.Client{HTTP: httpClient, BaseURL: e.Network.Directory.Members[0].URL}, HTTP: httpClient,
+		Source: source, BackupDirectory: filepath.Join(e.workDir, "backup-"+e.Class), RotationKey: e.RecoveryKey,
+		OnPublished: m.recordOperation,
+	}
+	if e.Stale {
+		return m.moveFromStaleHost(ctx)
+	}
+	return m.moveCooperatively(ctx)
+}
+
+// recordOperation is called after each acknowledgement by the directory. The first ends the old host's epoch.
+func (m *move) recordOperation(operation *plc.Operation, sent time.Time) {
+	interval := history.Interval{Sent: history.TimeOf(sent), Received: history.Now()}
+	m.epochEnded.Store(true)
+	encoded, _ := operation.MarshalJSON() // It has just been sent in this form.
+	m.History.Record(history.Event{DirectoryOperation: &history.DirectoryOperation{
+		Interval: interval, DID: string(m.did), Purpose: "migrate", Outcome: history.Acknowledged, Operation: encoded,
+	}})
+}
+
+// repeatUntil calls action at intervals on a new goroutine, until the returned function is first called.
+func repeatUntil(ctx context.Context, interval time.Duration, action func()) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var loop sync.WaitGroup
+	loop.Go(func() {
+		for transport.Sleep(ctx, interval) {
+			action()
+		}
+	})
+	return func() { cancel(); loop.Wait() }
+}
+
+// moveCooperatively keeps writing during the move. The old host refuses at some point, but must lose nothing that
+// it acknowledged, which the final comparison with the model checks.
+func (m *move) moveCooperatively(ctx context.Context) (string, error) {
+	account := m.Population.Account(m.id)
+	stopWriting := repeatUntil(ctx, oldHostWriteInterval, func() {
+		m.Commit("write_moving", time.Now(), m.id, account.BeginCreate(population.Post, population.Subject{}))
+	})
+	defer stopWriting()
+	if err := m.switchHost(ctx, stopWriting); err != nil {
+		return "", err
+	}
+	m.probeUntilEnd(ctx)
+	return "the directory acknowledged the move", nil
+}
+
+// switchHost runs the migration, calls beforeFirstPost, and measures the first post on the new host.
+func (m *move) switchHost(ctx context.Context, beforeFirstPost func()) error {
+	monitor := m.startViewMonitor(ctx)
+	started := time.Now()
+	state := migration.NewState(m.findNode(m.Network.Hosts[m.ToHost].Name, cluster.RoleHost).URL)
+	// A user resumes a migration that another fault has interrupted.
+	err := session.Poll(ctx, func() (err error) {
+		if state, err = migration.Run(ctx, m.config, state); err != nil {
+			m.Recorder.Add("migrations_interrupted", 1)
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("migrate %s: %w", m.did, err)
+	}
+	if !m.epochEnded.Load() {
+		return errors.New("the migration ended without an acknowledged directory operation")
+	}
+	moved := time.Now()
+	m.Recorder.Record("migration.move", started, moved.Sub(started), 0)
+	beforeFirstPost()
+	m.Population.Account(m.id).SetSession(m.ToHost, state.Destination.AccessToken)
+	m.Generator.ProbePost(ctx, "migration.first_post", moved, m.id)
+	cpuSeconds := 0.0
+	for _, node := range monitor.Scrape(ctx) {
+		cpuSeconds += node.GetCPUSeconds()
+	}
+	m.Recorder.Raise("migration_view_cpu_ms."+m.Class, 1000*cpuSeconds)
+	return nil
+}
+
+// probeUntilEnd measures further posts on the new host for the rest of the fault.
+func (m *move) probeUntilEnd(ctx context.Context) {
+	for time.Since(m.started)+laterPostInterval < m.Duration && transport.Sleep(ctx, laterPostInterval) {
+		m.Generator.ProbePost(ctx, "migration.later_post", time.Now(), m.id)
+	}
+}

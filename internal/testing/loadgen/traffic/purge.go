@@ -1,0 +1,166 @@
+package traffic
+
+import (
+	"context"
+	"math"
+	"math/big"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mumble.social/mumble/internal/testing/history"
+	"mumble.social/mumble/internal/testing/loadgen/population"
+	"mumble.social/mumble/internal/testing/loadgen/report"
+	"mumble.social/mumble/internal/testing/loadgen/schedule"
+	"mumble.social/mumble/internal/testing/loadgen/session"
+	"mumble.social/mumble/internal/testing/loadgen/transport"
+	"mumble.social/mumble/internal/testing/loadgen/workload"
+)
+
+const (
+	purgeWriteMetric = "write_purge"
+	takedownMetric   = "takedown"
+	// purgeMetric is the time from the scheduled send of a deletion until its posts have left every view.
+	purgeMetric = "purge"
+	// purgeProbeRate is the number of purge requests per second, over all shares, that purgeMetric samples.
+	purgeProbeRate = 50
+)
+
+// purge is one share's part of a purge event. Its requests go to its accounts in rotation.
+type purge struct {
+	*Generator
+	mode          string
+	accounts      []population.ID
+	batchSize     int
+	probeInterval int
+
+	probing   sync.WaitGroup
+	removed   atomic.Int64
+	exhausted atomic.Bool
+}
+
+// runPurge sends the deletions, and then measures how long the views need to drain their backlog.
+func (g *Generator) runPurge(ctx context.Context, event workload.Event, streamIndex int) {
+	p := &purge{Generator: g, mode: event.Purge.Mode, accounts: g.Population.OwnedOfClass(event.Purge.Class)}
+	if len(p.accounts) == 0 || g.Population.Reused {
+		g.Recorder.RecordProblem("purge: class %s needs a newly loaded account in each share", event.Purge.Class)
+		return
+	}
+	switch p.mode {
+	case workload.PurgeSingle:
+		p.batchSize = 1
+	case workload.PurgeTakedown:
+		p.batchSize = max(1, g.Population.Account(p.accounts[0]).BulkCount(population.Post))
+	default:
+		p.batchSize = session.MaxOperationsPerCommit
+	}
+	requestRate := event.Purge.Rate / float64(p.batchSize)
+	p.probeInterval = int(math.Ceil(requestRate / purgeProbeRate))
+	end := event.At + event.Duration
+	g.scheduler.Run(ctx, schedule.Stream{
+		Metric: purgeWriteMetric, Rate: workload.ConstantRate(requestRate), From: event.At, To: end, IsRegular: true,
+		Execute: p.send,
+	}, streamIndex)
+	if p.exhausted.Load() {
+		g.Recorder.RecordProblem("purge: class %s has too few accounts or posts for %v deletes/s during %v",
+			event.Purge.Class, event.Purge.Rate, event.Duration)
+	}
+	g.Recorder.Add("purge_records", float64(p.removed.Load()))
+	g.Recorder.Add("purge_records_per_second", float64(p.removed.Load())/max(event.Duration, time.Since(g.scheduler.Start.Add(event.At))).Seconds())
+	p.measureDrain(ctx, g.scheduler.Start.Add(end))
+	p.probing.Wait()
+}
+
+// selectKeys returns the posts of one of an account's batches, or nil if it has too few.
+func (p *purge) selectKeys(id population.ID, batchIndex int) []population.Key {
+	count := p.Population.Account(id).BulkCount(population.Post)
+	if (batchIndex+1)*p.batchSize > count {
+		return nil
+	}
+	stride := 1
+	if p.mode == workload.PurgeRandom || p.mode == workload.PurgeSingle {
+		stride = findScatteringStride(count)
+	}
+	keys := make([]population.Key, p.batchSize)
+	for index := range keys {
+		keys[index] = p.Population.BulkKey(id, population.Post, (batchIndex*p.batchSize+index)*stride%count)
+	}
+	return keys
+}
+
+// findScatteringStride returns a number coprime to count, whose multiples modulo count are evenly scattered.
+func findScatteringStride(count int) int {
+	stride := int64(float64(count)/math.Phi) + 1
+	for new(big.Int).GCD(nil, nil, big.NewInt(stride), big.NewInt(int64(count))).Int64() != 1 {
+		stride++
+	}
+	return int(stride)
+}
+
+func (p *purge) send(ctx context.Context, next schedule.Arrival) {
+	id := p.accounts[next.Index%len(p.accounts)]
+	keys := p.selectKeys(id, next.Index/len(p.accounts))
+	if keys == nil {
+		p.exhausted.Store(true)
+		return
+	}
+	change := observation{metric: purgeMetric, scheduled: next.Scheduled, author: id}
+	if p.mode == workload.PurgeTakedown {
+		p.takeDown(&change, keys)
+	} else {
+		operations := make([]population.Operation, len(keys))
+		for index, key := range keys {
+			operations[index] = p.Population.Account(id).BeginDelete(key)
+		}
+		change.rev = p.Commit(purgeWriteMetric, next.Scheduled, id, operations...)
+		change.observe = p.newRemovalObserver(change, keys)
+	}
+	if change.rev != 0 {
+		p.removed.Add(int64(len(keys)))
+	}
+	if next.Index%p.probeInterval == 0 {
+		p.probing.Go(func() { p.await(ctx, change) })
+	}
+}
+
+// takeDown asks the host's administration to hide an account. A takedown has no revision to wait for, so its
+// observer polls.
+func (p *purge) takeDown(change *observation, keys []population.Key) {
+	id := change.author
+	exchange := transport.Procedure("com.atproto.admin.updateSubjectStatus").Authorize(p.AdminToken).SetJSON(map[string]any{
+		"subject":  map[string]any{"$type": "com.atproto.admin.defs#repoRef", "did": p.Population.DID(id)},
+		"takedown": map[string]any{"applied": true},
+	})
+	defer exchange.Release()
+	p.Host(id).Do(exchange)
+	if p.IsRecorded(id) {
+		p.History.Record(history.Event{StatusChange: &history.StatusChange{
+			Interval: exchange.Interval(change.scheduled), DID: p.Population.DID(id), Status: "takendown", Outcome: exchange.Outcome(),
+		}})
+	}
+	if !exchange.OK() {
+		p.Recorder.RecordFailure(takedownMetric, change.scheduled, exchange.Reason())
+		return
+	}
+	p.Recorder.Record(takedownMetric, change.scheduled, exchange.Received.Sub(change.scheduled), 0)
+	p.Population.Account(id).SetInactive()
+	change.rev = p.Population.Account(id).Head()
+	change.observe = func(viewIndex int) time.Time {
+		read := p.newGetPosts(id, keys)
+		defer read.Release()
+		if p.Network.Views[viewIndex].Do(read); !hasNoPosts(read) {
+			return time.Time{}
+		}
+		return read.Received
+	}
+}
+
+func (p *purge) measureDrain(ctx context.Context, end time.Time) {
+	ctx, cancel := context.WithTimeout(ctx, p.Workload.Checks.ConvergenceTimeout)
+	defer cancel()
+	if err := p.WaitForHeads(ctx, "", p.accounts); err != nil {
+		p.Recorder.RecordProblem("purge: the views did not drain: %v", err)
+		return
+	}
+	p.Recorder.Raise("purge_drain_ms", report.Milliseconds(time.Since(end)))
+}

@@ -1,0 +1,154 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"mumble.social/mumble/internal/cli/cluster"
+)
+
+const (
+	maxResponseBytes = 1 << 30
+	dialTimeout      = 5 * time.Second
+	// maxIdleTime is just under that of a node, so that a small host's rare requests need no new connection.
+	maxIdleTime = 100 * time.Second
+	// A member that has answered no request for silencePeriod is asked for its health. If that takes longer than
+	// healthTimeout, and it has still answered nothing, its requests move to other members.
+	silencePeriod = 250 * time.Millisecond
+	healthTimeout = 600 * time.Millisecond
+	// abortPeriod lets the requests that wait for a connection to a silent member fail too.
+	abortPeriod = 100 * time.Millisecond
+)
+
+// errNotSent marks a failure before any byte of the request was sent.
+var errNotSent = errors.New("not sent")
+
+// Member is one node of a service.
+type Member struct {
+	cluster.Node
+	host           string
+	scheme         string
+	maxConnections int // Of each client.
+	client         *fasthttp.HostClient
+	// waitingClient sends the reads with a minimum revision, and bulk requests. While a node is saturated they hold
+	// their connections for seconds, and would otherwise leave none for the requests that it can answer.
+	waitingClient *fasthttp.HostClient
+	healthClient  *fasthttp.HostClient
+
+	suspendedUntil   atomic.Int64 // Unix nanoseconds; zero while the member responds.
+	lastResponse     atomic.Int64 // Unix nanoseconds.
+	isCheckingHealth atomic.Bool
+	connections      atomic.Pointer[connectionGroup]
+}
+
+// connectionGroup holds the dials and connections that are aborted together.
+type connectionGroup struct {
+	ctx   context.Context
+	abort context.CancelFunc
+}
+
+func newConnectionGroup() *connectionGroup {
+	ctx, abort := context.WithCancel(context.Background())
+	return &connectionGroup{ctx, abort}
+}
+
+type groupedConnection struct {
+	net.Conn
+	leaveGroup func() bool
+}
+
+func (c groupedConnection) Close() error {
+	c.leaveGroup()
+	return c.Conn.Close()
+}
+
+func newMember(node cluster.Node, timeout time.Duration, maxConnections int) (*Member, error) {
+	parsed, err := url.Parse(node.URL)
+	if err != nil || parsed.Host == "" {
+		return nil, fmt.Errorf("node %s has the invalid url %q", node.Name, node.URL)
+	}
+	m := &Member{Node: node, host: parsed.Host, scheme: parsed.Scheme, maxConnections: maxConnections}
+	m.client, m.waitingClient, m.healthClient = m.newHostClient(timeout), m.newHostClient(timeout), m.newHostClient(healthTimeout)
+	m.connections.Store(newConnectionGroup())
+	return m, nil
+}
+
+func (m *Member) newHostClient(timeout time.Duration) *fasthttp.HostClient {
+	return &fasthttp.HostClient{
+		Addr:                      m.host,
+		IsTLS:                     m.scheme == "https",
+		Name:                      "mumble-bench",
+		Dial:                      func(address string) (net.Conn, error) { return m.dial(address, min(timeout, dialTimeout)) },
+		MaxConns:                  m.maxConnections,
+		MaxConnWaitTimeout:        timeout,
+		MaxIdleConnDuration:       maxIdleTime,
+		ReadTimeout:               timeout,
+		WriteTimeout:              timeout,
+		ReadBufferSize:            16 << 10,
+		MaxResponseBodySize:       maxResponseBytes,
+		MaxIdemponentCallAttempts: 1,
+		DisablePathNormalizing:    true,
+	}
+}
+
+func (m *Member) dial(address string, timeout time.Duration) (net.Conn, error) {
+	group := m.connections.Load()
+	connection, err := (&net.Dialer{Timeout: timeout}).DialContext(group.ctx, "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errNotSent, err)
+	}
+	return groupedConnection{connection, context.AfterFunc(group.ctx, func() { _ = connection.Close() })}, nil
+}
+
+func (m *Member) countPendingRequests() int {
+	return m.client.PendingRequests() + m.waitingClient.PendingRequests()
+}
+
+func (m *Member) closeIdleConnections() {
+	m.client.CloseIdleConnections()
+	m.waitingClient.CloseIdleConnections()
+	m.healthClient.CloseIdleConnections()
+}
+
+// recordAttempt suspends the member after a transport error, and ends its suspension after a response.
+func (m *Member) recordAttempt(ended time.Time, err error) {
+	if err != nil {
+		m.suspendedUntil.Store(ended.Add(suspensionPeriod).UnixNano())
+		return
+	}
+	m.lastResponse.Store(ended.UnixNano())
+	if m.suspendedUntil.Load() != 0 {
+		m.suspendedUntil.Store(0)
+	}
+}
+
+// abortIfSilent fails every request to the member if it has stopped answering, as a destroyed or paused machine
+// does. A member that is slow, but answers anything, keeps its requests.
+func (m *Member) abortIfSilent() {
+	silentSince := time.Now().Add(-silencePeriod).UnixNano()
+	if m.lastResponse.Load() > silentSince || !m.isCheckingHealth.CompareAndSwap(false, true) {
+		return
+	}
+	defer m.isCheckingHealth.Store(false)
+	started := time.Now()
+	_, _, err := m.healthClient.GetTimeout(nil, m.scheme+"://"+m.host+"/healthz", healthTimeout)
+	if err == nil {
+		m.lastResponse.Store(time.Now().UnixNano())
+	}
+	// A failure before the timeout is a refused or closed connection, which the requests notice themselves.
+	if m.lastResponse.Load() > silentSince || time.Since(started) < healthTimeout {
+		return
+	}
+	m.recordAttempt(time.Now(), err)
+	m.connections.Load().abort()
+	time.Sleep(abortPeriod)
+	m.closeIdleConnections()
+	m.connections.Store(newConnectionGroup())
+}

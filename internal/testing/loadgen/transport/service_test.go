@@ -1,0 +1,131 @@
+package transport
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/platform/freeport"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/testing/history"
+)
+
+const (
+	memberDown   = 0
+	memberAborts = 1
+	memberSilent = 2 // Answers nothing.
+	memberSlow   = 3 // Answers /healthz at once, and other requests after twice the time that a silent member is given.
+)
+
+// startService returns a service with one member per behavior, which is an HTTP status or one of the constants above.
+// Its first request goes to the first member.
+func startService(t *testing.T, behaviors ...int) *Service {
+	t.Helper()
+	service := &Service{timeout: time.Minute}
+	for _, behavior := range behaviors {
+		var url string
+		if behavior == memberDown {
+			reservation, err := freeport.Reserve()
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(reservation.Release)
+			url = "http://127.0.0.1:" + reservation.String()
+		} else {
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				switch {
+				case behavior == memberAborts:
+					panic(http.ErrAbortHandler)
+				case behavior == memberSilent:
+					<-t.Context().Done()
+				case behavior == memberSlow && r.URL.Path != "/healthz":
+					time.Sleep(2 * (silencePeriod + healthTimeout))
+				case behavior != memberSlow:
+					w.WriteHeader(behavior)
+				}
+			}))
+			t.Cleanup(server.Close)
+			url = server.URL
+		}
+		member, err := newMember(cluster.Node{URL: url}, service.timeout, maxConnectionsPerMember)
+		if err != nil {
+			t.Fatal(err)
+		}
+		service.Members = append(service.Members, member)
+	}
+	service.next.Store(uint64(len(behaviors) - 1))
+	return service
+}
+
+func TestOutcomeReflectsEveryAttempt(t *testing.T) {
+	for _, test := range []struct {
+		members []int
+		outcome history.Outcome
+		retried bool
+	}{
+		{[]int{200}, history.Acknowledged, false},
+		{[]int{400}, history.Failed, false},
+		{[]int{503}, history.Unknown, false},
+		{[]int{memberDown}, history.Failed, false},
+		{[]int{memberAborts}, history.Unknown, true},
+		{[]int{memberDown, 200}, history.Acknowledged, false},
+		{[]int{memberDown, 400}, history.Failed, false},
+		{[]int{memberAborts, 503, 200}, history.Acknowledged, true},
+		{[]int{503, 400}, history.Unknown, true},
+		{[]int{memberSilent, 200}, history.Acknowledged, true},
+		{[]int{memberSlow, 400}, history.Acknowledged, false},
+	} {
+		exchange := Procedure("a.b.c").SetJSON(map[string]any{})
+		startService(t, test.members...).Do(exchange)
+		if exchange.Outcome() != test.outcome || exchange.Retried != test.retried {
+			t.Errorf("members %v: outcome %s and retried=%t, expected %s and %t", test.members, exchange.Outcome(), exchange.Retried, test.outcome, test.retried)
+		}
+		exchange.Release()
+	}
+}
+
+func TestRequestsFollowTheLeaderUntilItFails(t *testing.T) {
+	var leaderURL atomic.Value
+	var nodes []cluster.Node
+	var servers []*httptest.Server
+	for _, name := range []string{"a", "b", "c"} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(netclient.LeaderHeader, leaderURL.Load().(string))
+		}))
+		t.Cleanup(server.Close)
+		servers, nodes = append(servers, server), append(nodes, cluster.Node{Name: name, Role: cluster.RoleHost, URL: server.URL})
+	}
+	network, err := NewNetwork(append(nodes, cluster.Node{Role: cluster.RoleDirectory, URL: nodes[0].URL}), time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	network.PreferLeaders()
+	for _, leaderIndex := range []int{2, 0} {
+		leaderURL.Store(nodes[leaderIndex].URL)
+		for requestIndex := range 4 {
+			exchange := Procedure("a.b.c").SetJSON(map[string]any{})
+			if network.Hosts[0].Do(exchange); !exchange.OK() || requestIndex > 0 && exchange.Member.Name != nodes[leaderIndex].Name {
+				t.Errorf("request %d went to %s with status %d, expected %s and 200", requestIndex, exchange.Member.Name, exchange.Status(), nodes[leaderIndex].Name)
+			}
+			exchange.Release()
+		}
+		servers[leaderIndex].Close()
+	}
+}
+
+func TestConnectionPoolsFitTheFileLimit(t *testing.T) {
+	for queryNodeCount, expected := range map[int]int{0: 1024, 4: 1024, 45: 222, 1000: 64} {
+		if actual := computeConnectionLimit(20_000, queryNodeCount); actual != expected {
+			t.Errorf("%d query nodes get %d connections each, expected %d", queryNodeCount, actual, expected)
+		}
+	}
+}
+
+func TestFindStringIgnoresFieldsInsideText(t *testing.T) {
+	if actual := FindString([]byte(`{"text":"\"rev\":\"x","commit":{"rev":"y"}}`), "rev"); string(actual) != "y" {
+		t.Errorf("FindString = %q, expected y", actual)
+	}
+}

@@ -1,0 +1,217 @@
+package bsky
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// The positions of the indexes in Indexes. The comments name the key.
+const (
+	IndexLikes      viewstate.IndexID = iota // The liked URI.
+	IndexReposts                             // The reposted URI.
+	IndexReplies                             // The parent's URI.
+	IndexQuotes                              // The quoted URI.
+	IndexFollows                             // The followed DID.
+	IndexBlocks                              // The blocked DID.
+	IndexAuthorFeed                          // The DID of the author of a post or repost.
+	IndexMediaFeed                           // The DID of the author of a post with images or video.
+	IndexPosts                               // The DID of the author of a post.
+	IndexMentions                            // The DID that a post replies to, quotes or mentions.
+	IndexLatest                              // LatestKey, for every post that is not a reply.
+	IndexNames                               // A prefix of a word of a display name.
+)
+
+// EngagementIndexCount is the number of leading indexes whose counts a post view shows.
+const EngagementIndexCount = int(IndexQuotes) + 1
+
+// LatestKey is the only key of IndexLatest.
+const LatestKey = "latest"
+
+// The values of IndexMentions, which are also the reasons of notifications.
+const (
+	ReasonReply   = "reply"
+	ReasonQuote   = "quote"
+	ReasonMention = "mention"
+)
+
+// Indexes returns the indexes that the query tier needs. A view's schema starts with them.
+func Indexes() []viewstate.Index {
+	posts := []string{PostCollection}
+	return []viewstate.Index{
+		IndexLikes:      {Name: "likes", Collections: []string{LikeCollection}, Distinct: true, Extract: extractSubjectURI},
+		IndexReposts:    {Name: "reposts", Collections: []string{RepostCollection}, Distinct: true, Extract: extractSubjectURI},
+		IndexReplies:    {Name: "replies", Collections: posts, Extract: forPosts(extractParent, "reply")},
+		IndexQuotes:     {Name: "quotes", Collections: posts, Extract: forPosts(extractQuote, "embed")},
+		IndexFollows:    {Name: "follows", Collections: []string{FollowCollection}, Distinct: true, Extract: extractSubjectDID},
+		IndexBlocks:     {Name: "blocks", Collections: []string{BlockCollection}, Distinct: true, Extract: extractSubjectDID},
+		IndexAuthorFeed: {Name: "authorFeed", Collections: []string{PostCollection, RepostCollection}, Local: true, Uncounted: true, Extract: extractFeedItem},
+		IndexMediaFeed:  {Name: "mediaFeed", Collections: posts, Local: true, Uncounted: true, Extract: forPosts(extractMediaItem, "embed")},
+		IndexPosts:      {Name: "posts", Collections: posts, Local: true, Uncounted: true, Extract: forPosts(extractAuthor)},
+		IndexMentions:   {Name: "mentions", Collections: posts, Uncounted: true, Extract: forPosts(extractMentions, "reply", "embed", "facets")},
+		IndexLatest:     {Name: "latest", Collections: posts, Uncounted: true, Extract: forPosts(extractLatest)},
+		IndexNames:      {Name: "names", Collections: []string{ProfileCollection}, Uncounted: true, Extract: extractNamePrefixes},
+	}
+}
+
+type emitFunc = func(key string, value []byte)
+
+// forPosts returns an extractor that calls extract for valid posts only. If extract emits nothing
+// for a post that has none of some fields, naming them as sourceFields saves parsing such a post.
+func forPosts(extract func(viewstate.Record, Post, emitFunc), sourceFields ...string) func(viewstate.Record, emitFunc) {
+	return func(record viewstate.Record, emit emitFunc) {
+		if len(sourceFields) > 0 && !slices.ContainsFunc(sourceFields, func(field string) bool { return dagcbor.Value(record.Value).Get(field).Exists() }) {
+			return
+		}
+		if post, isValid := ParsePost(record); isValid {
+			extract(record, post, emit)
+		}
+	}
+}
+
+func extractSubjectURI(record viewstate.Record, emit emitFunc) {
+	if uri := ParseSubjectURI(record); uri != "" {
+		emit(uri, nil)
+	}
+}
+
+func extractSubjectDID(record viewstate.Record, emit emitFunc) {
+	if did, err := ids.ParseDID(dagcbor.Value(record.Value).Get("subject").Text()); err == nil {
+		emit(string(did), nil)
+	}
+}
+
+func extractParent(_ viewstate.Record, post Post, emit emitFunc) {
+	if post.Parent != "" {
+		emit(post.Parent, nil)
+	}
+}
+
+func extractQuote(_ viewstate.Record, post Post, emit emitFunc) {
+	if post.Quote != "" {
+		emit(post.Quote, nil)
+	}
+}
+
+func extractAuthor(record viewstate.Record, _ Post, emit emitFunc) { emit(string(record.DID), nil) }
+
+func extractLatest(_ viewstate.Record, post Post, emit emitFunc) {
+	if post.Parent == "" {
+		emit(LatestKey, nil)
+	}
+}
+
+func extractMentions(record viewstate.Record, post Post, emit emitFunc) {
+	emitOther := func(did ids.DID, reason string) {
+		if did != "" && did != record.DID {
+			emit(string(did), []byte(reason))
+		}
+	}
+	parentAuthor, _ := SplitURI(post.Parent)
+	emitOther(parentAuthor, ReasonReply)
+	quotedAuthor, _ := SplitURI(post.Quote)
+	emitOther(quotedAuthor, ReasonQuote)
+	for _, feature := range ListFeatures(record.Value, "app.bsky.richtext.facet#mention") {
+		if did, err := ids.ParseDID(feature.Get("did").Text()); err == nil {
+			emitOther(did, ReasonMention)
+		}
+	}
+}
+
+// FeedFlags describes an item of an author feed, so that filters need not read its record.
+type FeedFlags uint8
+
+// The bits of FeedFlags.
+const (
+	FeedRepost FeedFlags = 1 << iota
+	FeedReply
+	// FeedReplyToOther marks a reply whose parent or root has another author.
+	FeedReplyToOther
+	FeedVideo
+)
+
+// IsFeedIndex reports whether the values of index are in the format of ParseFeedValue.
+func IsFeedIndex(index viewstate.IndexID) bool {
+	return index == IndexAuthorFeed || index == IndexMediaFeed
+}
+
+// ParseFeedValue decodes the value of a feed entry: one byte of flags, unless they are all zero,
+// and then the reposted URI, if any.
+func ParseFeedValue(value []byte) (flags FeedFlags, repostedURI string) {
+	if len(value) == 0 {
+		return 0, ""
+	}
+	return FeedFlags(value[0]), string(value[1:])
+}
+
+func extractFeedItem(record viewstate.Record, emit emitFunc) {
+	if record.Collection() == RepostCollection {
+		if uri := ParseSubjectURI(record); IsPostURI(uri) {
+			emit(string(record.DID), append([]byte{byte(FeedRepost)}, uri...))
+		}
+	} else if post, isValid := ParsePost(record); isValid {
+		emit(string(record.DID), encodePostFlags(record.DID, post))
+	}
+}
+
+func extractMediaItem(record viewstate.Record, post Post, emit emitFunc) {
+	if mediaType := post.MediaType(); mediaType == EmbedImages || mediaType == EmbedVideo {
+		emit(string(record.DID), encodePostFlags(record.DID, post))
+	}
+}
+
+func encodePostFlags(author ids.DID, post Post) []byte {
+	var flags FeedFlags
+	if post.Parent != "" {
+		flags |= FeedReply
+		parentAuthor, _ := SplitURI(post.Parent)
+		rootAuthor, _ := SplitURI(post.Root)
+		if parentAuthor != author || rootAuthor != author {
+			flags |= FeedReplyToOther
+		}
+	}
+	if post.MediaType() == EmbedVideo {
+		flags |= FeedVideo
+	}
+	if flags == 0 {
+		return nil
+	}
+	return []byte{byte(flags)}
+}
+
+// Bounds on what IndexNames holds for one display name.
+const (
+	maxNameWords       = 4
+	minNamePrefixRunes = 2
+	maxNamePrefixRunes = 6
+)
+
+// SplitWords returns the lowercase runs of letters, marks and digits in text.
+func SplitWords(text string) []string {
+	return strings.FieldsFunc(strings.ToLower(text), func(r rune) bool {
+		return !unicode.In(r, unicode.Letter, unicode.Mark, unicode.Digit)
+	})
+}
+
+// GetNameKey returns the key of IndexNames that lists every name with a word that starts with word.
+func GetNameKey(word string) string {
+	runes := []rune(word)
+	return string(runes[:min(len(runes), maxNamePrefixRunes)])
+}
+
+func extractNamePrefixes(record viewstate.Record, emit emitFunc) {
+	if record.Path != ProfilePath || len(record.Value) > MaxRecordBytes {
+		return
+	}
+	words := SplitWords(dagcbor.Value(record.Value).Get("displayName").Text())
+	for _, word := range words[:min(len(words), maxNameWords)] {
+		runes := []rune(GetNameKey(word))
+		for length := min(minNamePrefixRunes, len(runes)); length <= len(runes); length++ {
+			emit(string(runes[:length]), nil)
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package indexer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"mumble.social/mumble/internal/storage/eventlog"
+	"mumble.social/mumble/internal/view/indexer/remote"
+	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// feedBatchBytes is the size at which a batch of the change feed ends.
+const feedBatchBytes = 256 << 10
+
+// Follow implements viewstate.Partition.
+func (x *Indexer) Follow(ctx context.Context, after viewstate.FeedPosition, apply func(viewstate.ChangeBatch) error) error {
+	return x.followEncoded(ctx, after, func(encoded remote.FeedBatch) error {
+		batch, err := encoded.Decode()
+		if err != nil {
+			return err
+		}
+		return apply(batch)
+	})
+}
+
+// followEncoded is Follow without decoding. deliver must not retain the slice of events.
+func (x *Indexer) followEncoded(ctx context.Context, after viewstate.FeedPosition, deliver func(remote.FeedBatch) error) error {
+	reader, err := x.openFeed(ctx, after)
+	if err != nil {
+		return err
+	}
+	x.metrics.feedReaders.Inc()
+	defer x.metrics.feedReaders.Dec()
+	for events := []eventlog.Event(nil); ; {
+		batch, err := reader.buildBatch(events)
+		if err != nil {
+			return err
+		}
+		if err := deliver(batch); err != nil {
+			return err
+		}
+		if events, err = reader.waitForEvents(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// feedReader is the state of one call of Follow.
+type feedReader struct {
+	indexer  *Indexer
+	cursor   *eventlog.Cursor
+	position viewstate.FeedPosition // Of the last batch.
+	// identityTime holds at position. pending is a later report, whose offset was not reached yet.
+	identityTime time.Time
+	pending      *progress
+	openTime     time.Time
+}
+
+func (x *Indexer) openFeed(ctx context.Context, after viewstate.FeedPosition) (*feedReader, error) {
+	// The report is taken first, so that the state after the read barrier includes its offset.
+	report := x.getProgress()
+	if err := x.catchUpWithLeader(ctx); err != nil {
+		return nil, err
+	}
+	isCurrent := x.isCurrent.Load()
+	snapshot, err := x.group.NewSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	metadata, err := x.loadFeedMetadata(snapshot, isCurrent)
+	if err != nil {
+		return nil, err
+	}
+	if after.IsZero() {
+		if metadata.Phase == repostore.PhaseRetired {
+			return nil, x.newUnavailableError("is retired")
+		}
+		after = viewstate.FeedPosition{FeedID: metadata.FeedID, Offset: snapshot.LastSeq}
+	}
+	events := x.group.Events()
+	if !metadata.ContainsPosition(after) || after.Offset > snapshot.LastSeq || after.Offset < events.TrimmedSeq() {
+		return nil, viewstate.ErrFeedReset
+	}
+	return &feedReader{indexer: x, cursor: events.NewCursor(after.Offset), position: after, pending: report, openTime: time.Now()}, nil
+}
+
+// waitForEvents returns the next events, or none after the heartbeat interval.
+func (r *feedReader) waitForEvents(ctx context.Context) ([]eventlog.Event, error) {
+	waitCtx, cancel := context.WithTimeout(ctx, viewstate.HeartbeatInterval)
+	defer cancel()
+	events, err := r.cursor.Next(waitCtx, feedBatchBytes)
+	switch {
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case errors.Is(err, eventlog.ErrTrimmed):
+		return nil, viewstate.ErrFeedReset
+	case errors.Is(err, context.DeadlineExceeded):
+		return nil, r.checkIdleFeed()
+	}
+	return events, err
+}
+
+// checkIdleFeed ends a feed that may be idle only because this member is cut off or retired.
+func (r *feedReader) checkIdleFeed() error {
+	x := r.indexer
+	if x.getEngine() != nil || time.Since(r.openTime) < maxLeaderSilence {
+		return nil
+	}
+	if report := x.leaderProgress.Load(); report == nil || time.Since(report.requestTime) > maxLeaderSilence {
+		return x.newUnavailableError("has no serving leader that this member can reach")
+	}
+	return nil
+}
+
+// buildBatch reads the metadata after the events, so that the feed ID is one that covers them.
+func (r *feedReader) buildBatch(events []eventlog.Event) (remote.FeedBatch, error) {
+	x := r.indexer
+	metadata, err := x.loadFeedMetadata(x.group.Reader(), x.isCurrent.Load())
+	if err != nil {
+		return remote.FeedBatch{}, err
+	}
+	if !metadata.ContainsPosition(r.position) {
+		return remote.FeedBatch{}, viewstate.ErrFeedReset
+	}
+	r.position = viewstate.FeedPosition{FeedID: metadata.FeedID, Offset: r.cursor.Seq()}
+	if metadata.Phase == repostore.PhaseRetired && len(events) == 0 && r.position.Offset >= metadata.FinalOffset {
+		return remote.FeedBatch{}, x.newUnavailableError("is retired")
+	}
+	r.confirmPending()
+	if r.pending == nil {
+		r.pending = x.getProgress()
+		r.confirmPending()
+	}
+	return remote.FeedBatch{Position: r.position, IdentityAge: measureIdentityAge(r.identityTime), Events: events}, nil
+}
+
+func (r *feedReader) confirmPending() {
+	if r.pending == nil || r.pending.offset > r.position.Offset {
+		return
+	}
+	if r.pending.identityTime.After(r.identityTime) {
+		r.identityTime = r.pending.identityTime
+	}
+	r.pending = nil
+}

@@ -1,0 +1,115 @@
+package indexer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/view/indexer/fillcache"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// localCatchUpTimeout is how long a member that is behind a fill's caller waits for its own log,
+// before it asks the leader whether the position exists.
+const localCatchUpTimeout = 100 * time.Millisecond
+
+// fillSnapshot is a state that may be served.
+type fillSnapshot struct {
+	replication.Snapshot
+	position viewstate.FeedPosition
+}
+
+// Fill implements viewstate.Partition.
+func (x *Indexer) Fill(ctx context.Context, minPosition viewstate.FeedPosition, queries []viewstate.Query) (viewstate.FillResponse, error) {
+	snapshot, err := x.openFillSnapshot(ctx, minPosition)
+	if err != nil {
+		return viewstate.FillResponse{}, err
+	}
+	defer snapshot.Close()
+	defer x.metrics.observeFill(len(queries), time.Now())
+	results, err := x.readQueries(ctx, snapshot, queries)
+	return viewstate.FillResponse{Position: snapshot.position, Results: results}, err
+}
+
+// fillEncoded is Fill for remote callers, which share the results that it caches.
+func (x *Indexer) fillEncoded(ctx context.Context, minPosition viewstate.FeedPosition, queries []viewstate.Query) ([]byte, error) {
+	if err := x.reader.ValidateQueries(queries); err != nil {
+		return nil, err
+	}
+	snapshot, err := x.openFillSnapshot(ctx, minPosition)
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	defer x.metrics.observeFill(len(queries), time.Now())
+	return x.fillCache.Fill(ctx, fillcache.Request{
+		Queries: queries, MinPosition: minPosition, Position: snapshot.position,
+		Read: func(missed []viewstate.Query) ([]viewstate.Result, error) {
+			return x.readQueries(ctx, snapshot, missed)
+		},
+	})
+}
+
+func (x *Indexer) readQueries(ctx context.Context, snapshot fillSnapshot, queries []viewstate.Query) ([]viewstate.Result, error) {
+	x.metrics.storeQueries.Add(float64(len(queries)))
+	return x.reader.Fill(ctx, snapshot, queries, x.fillThrottle.acquireWorker)
+}
+
+// openFillSnapshot returns a state at or after minPosition. The caller closes it.
+func (x *Indexer) openFillSnapshot(ctx context.Context, minPosition viewstate.FeedPosition) (fillSnapshot, error) {
+	if !minPosition.IsZero() {
+		// Usually this member has reached minPosition or is about to, and needs no round trip to its leader.
+		x.waitForOffset(ctx, minPosition.Offset)
+		if snapshot, err := x.openServedSnapshot(minPosition); !errors.Is(err, viewstate.ErrFeedReset) {
+			return snapshot, err
+		}
+	}
+	if err := x.catchUpWithLeader(ctx); err != nil {
+		return fillSnapshot{}, err
+	}
+	return x.openServedSnapshot(minPosition)
+}
+
+// openServedState implements fillcache.OpenFunc.
+func (x *Indexer) openServedState() (fillcache.Snapshot, viewstate.FeedPosition, error) {
+	snapshot, err := x.openServedSnapshot(viewstate.FeedPosition{})
+	return snapshot, snapshot.position, err
+}
+
+// waitForOffset returns when this member has applied offset, or after localCatchUpTimeout.
+func (x *Indexer) waitForOffset(ctx context.Context, offset int64) {
+	events := x.group.Events()
+	if events.LastSeq() >= offset {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, localCatchUpTimeout)
+	defer cancel()
+	_ = events.WaitForEvent(ctx, offset-1) // The caller checks the position of its snapshot.
+}
+
+func (x *Indexer) catchUpWithLeader(ctx context.Context) error {
+	err := x.group.ReadBarrier(ctx)
+	if err != nil && ctx.Err() == nil {
+		return x.newUnavailableError("has no leader: " + err.Error())
+	}
+	return err
+}
+
+// openServedSnapshot returns this member's state, or ErrFeedReset if that does not include
+// minPosition, which may be zero. The caller closes it.
+func (x *Indexer) openServedSnapshot(minPosition viewstate.FeedPosition) (fillSnapshot, error) {
+	isCurrent := x.isCurrent.Load()
+	snapshot, err := x.group.NewSnapshot()
+	if err != nil {
+		return fillSnapshot{}, err
+	}
+	metadata, err := x.loadServedMetadata(snapshot, isCurrent)
+	if err == nil && !minPosition.IsZero() && (!metadata.ContainsPosition(minPosition) || snapshot.LastSeq < minPosition.Offset) {
+		err = viewstate.ErrFeedReset
+	}
+	if err != nil {
+		return fillSnapshot{}, errors.Join(err, snapshot.Close())
+	}
+	return fillSnapshot{snapshot, viewstate.FeedPosition{FeedID: metadata.FeedID, Offset: snapshot.LastSeq}}, nil
+}

@@ -1,0 +1,77 @@
+package fillcache
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// pollInterval bounds the changes that a fill has to read after a time without fills.
+const pollInterval = 100 * time.Millisecond
+
+// bucketsPerSnapshot bounds how long the scan for the filter keeps one snapshot open.
+const bucketsPerSnapshot = 16
+
+// Snapshot is a member's state at one position of its feed.
+type Snapshot interface {
+	store.Iterable
+	io.Closer
+}
+
+// OpenFunc returns a member's state, which the caller closes, or an error that wraps
+// viewstate.ErrUnavailable if that state may not be served.
+type OpenFunc func() (Snapshot, viewstate.FeedPosition, error)
+
+// Run reads the feed while no fill does, and builds the filter of lists whenever the feed has been
+// interrupted. It returns nil when ctx is canceled.
+func (c *Cache) Run(ctx context.Context, open OpenFunc) error {
+	for {
+		covered, err := c.scanBuckets(ctx, open, 0, 0)
+		if err == nil && !covered.hasAllKeys {
+			err = c.buildFilter(ctx, open, covered)
+		}
+		if err != nil && ctx.Err() == nil && !errors.Is(err, viewstate.ErrUnavailable) {
+			return err
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// scanBuckets adds the lists of the buckets in [first, end) of the current state to the filter, and
+// reads the feed up to that state.
+func (c *Cache) scanBuckets(ctx context.Context, open OpenFunc, first, end int) (coverage, error) {
+	snapshot, position, err := open()
+	if err != nil {
+		return coverage{}, err
+	}
+	defer snapshot.Close()
+	for bucket := first; bucket < end; bucket++ {
+		if err := errors.Join(ctx.Err(), c.versions.keys.AddStored(snapshot, bucket)); err != nil {
+			return coverage{}, err
+		}
+	}
+	return c.versions.advance(ctx, position)
+}
+
+// buildFilter scans successive snapshots, all after start. An entry that is listed at or after the
+// last of them was either in the snapshot of its bucket, or was added by a change that the feed
+// delivered. The store itself would not do: it can show deletions that no position includes yet.
+func (c *Cache) buildFilter(ctx context.Context, open OpenFunc, start coverage) (err error) {
+	covered := start
+	for bucket := 0; bucket < repostore.ListFilterBuckets; bucket += bucketsPerSnapshot {
+		if covered, err = c.scanBuckets(ctx, open, bucket, bucket+bucketsPerSnapshot); err != nil {
+			return err
+		}
+	}
+	c.versions.markKeysComplete(start.restartCount, covered.last)
+	return nil
+}

@@ -1,0 +1,145 @@
+package indexer
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/view/indexer/repostore"
+)
+
+const (
+	// handleBatchSize keeps one command of results within about 10 ms of the state machine's time.
+	handleBatchSize = 256
+	// handlePageSize is the number of tasks that one scan divides among hosts. It is large because each
+	// command of results can wait behind the batches of a backfill.
+	handlePageSize = 4096
+	// maxHandleRequests bounds the verifications in progress. A stalled server holds one until handleTimeout.
+	maxHandleRequests = 32
+	handleTimeout     = 5 * time.Second
+	// handlePollInterval is the delay with which a retry that has become due is noticed.
+	handlePollInterval = 100 * time.Millisecond
+)
+
+// handleVerifier works through the stored queue of handle verifications, off the commit path.
+type handleVerifier struct {
+	session *session
+	wakeup  chan struct{}
+
+	mutex sync.Mutex
+	// earliestScheduled is the earliest due time that was scheduled since the last scan began.
+	earliestScheduled int64
+	inProgress        map[repostore.HandleTask]struct{}
+}
+
+func newHandleVerifier(s *session) *handleVerifier {
+	return &handleVerifier{session: s, wakeup: make(chan struct{}, 1), inProgress: make(map[repostore.HandleTask]struct{})}
+}
+
+func (v *handleVerifier) noteScheduled(dueTime int64) {
+	v.mutex.Lock()
+	v.earliestScheduled = min(v.earliestScheduled, dueTime)
+	v.mutex.Unlock()
+	signal(v.wakeup)
+}
+
+// run scans the queue with a cursor, because a scan from its start would step over every deleted
+// row. The cursor moves back only for a task that is scheduled behind it.
+func (v *handleVerifier) run(ctx context.Context) error {
+	requests, requestCtx := errgroup.WithContext(ctx)
+	requests.SetLimit(maxHandleRequests + 1)
+	requests.Go(func() error {
+		var cursorTime int64
+		var cursorDID ids.DID
+		for {
+			if earliest := v.takeEarliestScheduled(); earliest <= cursorTime {
+				cursorTime, cursorDID = earliest, ""
+			}
+			tasks, err := v.listDueTasks(cursorTime, cursorDID)
+			if err != nil {
+				return err
+			}
+			for _, tasksOfHost := range v.claimTasks(tasks) {
+				for batch := range slices.Chunk(tasksOfHost, handleBatchSize) {
+					requests.Go(func() error { return v.verifyHandles(requestCtx, batch) })
+				}
+			}
+			if len(tasks) > 0 {
+				last := tasks[len(tasks)-1]
+				cursorTime, cursorDID = last.DueTime, last.Identity.DID
+			}
+			if len(tasks) == handlePageSize {
+				signal(v.wakeup)
+			}
+			select {
+			case <-requestCtx.Done():
+				return requestCtx.Err()
+			case <-v.wakeup:
+			case <-time.After(handlePollInterval):
+			}
+		}
+	})
+	return requests.Wait()
+}
+
+func (v *handleVerifier) listDueTasks(afterTime int64, afterDID ids.DID) ([]repostore.HandleTask, error) {
+	x := v.session.indexer
+	snapshot, err := x.group.NewSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	return repostore.ListHandleTasks(snapshot, afterTime, afterDID, x.node.Now().UnixMicro(), handlePageSize)
+}
+
+func (v *handleVerifier) takeEarliestScheduled() int64 {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	earliest := v.earliestScheduled
+	v.earliestScheduled = math.MaxInt64
+	return earliest
+}
+
+// claimTasks marks the tasks that are not in progress yet, and groups them by host, so that a
+// slow host delays only its own accounts.
+func (v *handleVerifier) claimTasks(tasks []repostore.HandleTask) map[string][]repostore.HandleTask {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	byHost := make(map[string][]repostore.HandleTask)
+	for _, task := range tasks {
+		if _, isClaimed := v.inProgress[task]; !isClaimed {
+			v.inProgress[task] = struct{}{}
+			byHost[task.Identity.Host] = append(byHost[task.Identity.Host], task)
+		}
+	}
+	return byHost
+}
+
+func (v *handleVerifier) verifyHandles(ctx context.Context, tasks []repostore.HandleTask) error {
+	identities := make([]identity.Identity, len(tasks))
+	for index, task := range tasks {
+		identities[index] = task.Identity
+	}
+	timeoutCtx, cancel := context.WithTimeout(ctx, handleTimeout)
+	defer cancel()
+	results := make([]repostore.HandleResult, len(tasks))
+	for index, result := range v.session.indexer.mirror.Resolver().VerifyHandles(timeoutCtx, identities) {
+		results[index] = tasks[index].NewResult(result)
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	_, err := v.session.propose(&repostore.Command{Handles: &repostore.HandleResults{Results: results}})(ctx)
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for _, task := range tasks {
+		delete(v.inProgress, task)
+	}
+	return err
+}

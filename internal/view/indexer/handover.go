@@ -1,0 +1,94 @@
+package indexer
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/view/indexer/remote"
+	"mumble.social/mumble/internal/view/indexer/repostore"
+)
+
+const checkpointPageSize = 10_000
+
+// checkpointKeyLimit is above every key of the engine's checkpoint.
+const checkpointKeyLimit = "\xff"
+
+func (s *server) serveImport(w http.ResponseWriter, r *http.Request) error {
+	var input remote.ImportInput
+	if err := xrpc.ReadJSON(r, maxJSONBodyBytes, &input); err != nil {
+		return err
+	}
+	if err := checkMemberURLs(input.Source); err != nil {
+		return err
+	}
+	if err := s.changePhase(r.Context(), repostore.Control{ImportFrom: input.Source}); err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, struct{}{})
+}
+
+func (s *server) serveRetire(w http.ResponseWriter, r *http.Request) error {
+	var input remote.RetireInput
+	if err := xrpc.ReadJSON(r, maxJSONBodyBytes, &input); err != nil {
+		return err
+	}
+	for _, successor := range input.Successors {
+		if err := checkMemberURLs(successor.Members); err != nil {
+			return err
+		}
+	}
+	if err := remote.CheckSuccessors(s.config.Slots, input.Successors); err != nil {
+		return xrpc.InvalidRequest("%v", err)
+	}
+	if _, err := s.loadServedPosition(); err != nil {
+		return err
+	}
+	if err := s.changePhase(r.Context(), repostore.Control{Retire: input.Successors}); err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, struct{}{})
+}
+
+func checkMemberURLs(memberURLs []string) error {
+	isInvalid := func(memberURL string) bool {
+		normalized, err := netclient.NormalizeURL(memberURL)
+		return err != nil || normalized != memberURL
+	}
+	if len(memberURLs) == 0 || slices.ContainsFunc(memberURLs, isInvalid) {
+		return xrpc.InvalidRequest("expected one or more normalized member URLs, not %q", memberURLs)
+	}
+	return nil
+}
+
+// changePhase applies control, and then starts a session for the new phase.
+func (x *Indexer) changePhase(ctx context.Context, control repostore.Control) error {
+	session := x.session.Load()
+	if session == nil {
+		return x.newUnavailableError("has no leader yet")
+	}
+	err := session.executeControl(context.WithoutCancel(ctx), control)
+	if err == nil {
+		session.end(errPhaseChanged)
+	}
+	return err
+}
+
+func (s *server) serveCheckpoint(w http.ResponseWriter, r *http.Request) error {
+	metadata, err := s.loadMetadata(s.group.Reader())
+	if err != nil {
+		return err
+	}
+	if metadata.Phase != repostore.PhaseRetired {
+		return s.newUnavailableError("is not retired, so its checkpoint is not final")
+	}
+	start := min(r.URL.Query().Get("start"), checkpointKeyLimit)
+	checkpoint, err := repostore.ScanCheckpoint(s.group.Reader(), start, checkpointKeyLimit, checkpointPageSize)
+	if err != nil {
+		return err
+	}
+	remote.WriteBinary(w, checkpoint.Append(nil))
+	return nil
+}

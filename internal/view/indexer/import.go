@@ -1,0 +1,182 @@
+package indexer
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/view/indexer/remote"
+	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/indexer/scan"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+const (
+	importRetryDelay = 50 * time.Millisecond
+	describeTimeout  = 2 * time.Second
+)
+
+// importer copies this partition's slots from a source partition and follows its changes, until
+// the source retires. No host is contacted, and every record keeps its sort time.
+type importer struct {
+	*session
+	metadata *repostore.Metadata
+	cursor   scan.Cursor
+	status   remote.ImportStatus
+}
+
+func (s *session) runImporting(ctx context.Context, metadata *repostore.Metadata) error {
+	i := &importer{session: s, metadata: metadata, cursor: scan.Cursor{IsCopying: true}}
+	progress, err := repostore.LoadImportProgress(s.indexer.group.Reader())
+	if err == nil && progress != nil {
+		err = json.Unmarshal(progress, &i.cursor)
+	}
+	if err != nil {
+		return err
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return s.runJobs(ctx) })
+	tasks.Go(func() error { return i.run(ctx) })
+	return tasks.Wait()
+}
+
+// localError is a failure of this partition, as opposed to one of the source, which is retried.
+type localError struct{ error }
+
+func (i *importer) run(ctx context.Context) error {
+	for {
+		err := i.followSource(ctx)
+		if local, ok := errors.AsType[localError](err); ok {
+			return local.error
+		}
+		if errors.Is(err, viewstate.ErrFeedReset) {
+			err = fmt.Errorf("%w; delete this partition's data directories and start the split again", err)
+		}
+		i.status.LastError = err.Error()
+		i.importStatus.Store(new(i.status))
+		if err := sleep(ctx, importRetryDelay); err != nil {
+			return err
+		}
+	}
+}
+
+// followSource makes one attempt, and never returns nil.
+func (i *importer) followSource(ctx context.Context) error {
+	connector := i.indexer.newConnector()
+	describeCtx, cancel := context.WithTimeout(ctx, describeTimeout)
+	member, source, err := connector.DescribeAny(describeCtx, i.metadata.Source)
+	cancel()
+	if err != nil {
+		return err
+	}
+	if source.Phase == repostore.PhaseRetired {
+		if !slices.ContainsFunc(source.Successors, func(successor repostore.Successor) bool { return successor.ID == i.metadata.ID }) {
+			return errors.New("the source has retired in favor of other partitions")
+		}
+		if !i.cursor.IsCopying && i.cursor.Position.Offset >= source.FinalOffset {
+			return i.activate(ctx, member)
+		}
+	}
+	partition := connector.NewPartition(source.Slots, i.metadata.Source)
+	return scan.Run(ctx, partition, scan.Scope{Slots: i.metadata.Slots}, i.cursor, func(steps []scan.Step) error {
+		if err := i.applySteps(ctx, steps); err != nil {
+			return localError{err}
+		}
+		return nil
+	})
+}
+
+func (i *importer) applySteps(ctx context.Context, steps []scan.Step) error {
+	var updates []repostore.Update
+	cost := 0
+	for index, step := range steps {
+		if step.Page != nil || step.Change != nil {
+			update := i.convertStep(step)
+			updates = append(updates, update)
+			cost += repostore.MeasureWrites(update.Writes)
+			i.status.RecordCount += int64(len(update.Writes))
+		}
+		if cost >= maxInlineCost || index == len(steps)-1 && (updates != nil || step.Cursor != i.cursor) {
+			progress, err := json.Marshal(step.Cursor)
+			if err != nil {
+				return err
+			}
+			if _, err := i.proposeBatch(&repostore.Batch{Updates: updates, ImportProgress: progress})(ctx); err != nil {
+				return err
+			}
+			updates, cost, i.cursor = nil, 0, step.Cursor
+		}
+	}
+	if !i.cursor.IsCopying && !i.status.IsCopied {
+		if err := i.buildLists(ctx); err != nil {
+			return err
+		}
+	}
+	i.status.IsCopied, i.status.SourceOffset, i.status.LastError = !i.cursor.IsCopying, i.cursor.Position.Offset, ""
+	i.importStatus.Store(new(i.status))
+	return nil
+}
+
+func (i *importer) convertStep(step scan.Step) repostore.Update {
+	schema := i.indexer.schema
+	var writes []repostore.Write
+	if page := step.Page; page != nil {
+		for _, record := range page.Records {
+			writes = append(writes, schema.NewCopy(record))
+		}
+		return i.newUpdate(&page.Account, writes)
+	}
+	for _, change := range step.Change.Records {
+		if change.Deleted {
+			writes = append(writes, repostore.NewDelete(change.Path))
+		} else {
+			writes = append(writes, schema.NewCopy(change.Record))
+		}
+	}
+	return i.newUpdate(&step.Change.Account, writes)
+}
+
+// newUpdate leaves Head.IdentityVersion zero, so the engine sends the identity again with the
+// account's next change.
+func (i *importer) newUpdate(account *viewstate.Account, writes []repostore.Write) repostore.Update {
+	identity := &repostore.Identity{Host: account.Host, SigningKey: account.SigningKey, ClaimedHandle: account.Handle, IsHandleVerified: account.Handle != ""}
+	if !identity.IsHandleVerified {
+		current, _ := i.indexer.mirror.Lookup(account.DID)
+		identity.ClaimedHandle = current.Handle
+	}
+	head := reposync.Head{
+		Rev: account.Rev, Commit: account.Commit, Data: account.Data, Epoch: account.Epoch, Host: reposync.NewHostID(account.Host),
+		Status: reposync.ParseAccountStatus(account.Active, account.Status), State: reposync.SyncState(account.SyncState),
+	}
+	return repostore.Update{DID: account.DID, Head: head, Identity: identity, Writes: writes}
+}
+
+// activate takes the retired source's cursors, so that ingestion continues where it stopped.
+func (i *importer) activate(ctx context.Context, source remote.Member) error {
+	for start := ""; ; {
+		pageCtx, cancel := context.WithTimeout(ctx, describeTimeout)
+		checkpoint, err := source.GetCheckpoint(pageCtx, start)
+		cancel()
+		if err != nil {
+			return err
+		}
+		if len(checkpoint) == 0 {
+			break
+		}
+		if _, err := i.proposeBatch(&repostore.Batch{Checkpoint: checkpoint})(ctx); err != nil {
+			return localError{err}
+		}
+		start = checkpoint[len(checkpoint)-1].Key + "\x00"
+	}
+	if err := i.executeControl(ctx, repostore.Control{Activate: true}); err != nil {
+		return localError{err}
+	}
+	i.indexer.isCurrent.Store(true)
+	return localError{errPhaseChanged}
+}

@@ -1,0 +1,255 @@
+// Package indexer runs one member of one partition of a view. The partition's state (package
+// repostore) is a replicated state machine. Its leader runs the sync engine, so a commit is
+// verified once however many members there are, and every member answers fills and serves the
+// change feed.
+//
+// Run owns all goroutines: those of the group and the identity mirror, the poller of the leader's
+// progress, and, while this member leads, those of one session. Exported methods are safe for
+// concurrent use.
+package indexer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/reposync/auditgateway"
+	"mumble.social/mumble/internal/view/indexer/fillcache"
+	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// Defaults of Config.
+const (
+	DefaultCacheBytes     = 1 << 30
+	DefaultRetentionBytes = 512 << 20
+)
+
+// Config configures one member.
+type Config struct {
+	DirectoryURL string   // Normalized; required.
+	Relays       []string // Normalized. With none, the partition follows the hosts alone.
+	Indexes      []viewstate.Index
+	// HeadsOnlyRelays turns on reposync.Config.HeadsOnlyAfter.
+	HeadsOnlyRelays bool
+	// Slots must be those that the data directory was created with.
+	Slots ids.SlotRange
+	// Standby makes a new partition wait for a split or a move instead of fetching from hosts.
+	Standby bool
+	// GatewayURL, if set, is another indexer of the view whose identity barriers and head audit this one shares.
+	GatewayURL string
+	// CacheBytes is the memory for all caches.
+	CacheBytes int64
+	// RetentionBytes is how much of the change feed is kept for readers that fall behind.
+	RetentionBytes int64
+	// Replication has the members and their secret. With a secret, the member also serves the
+	// internal protocol of package remote to holders of that secret.
+	Replication replication.Config
+}
+
+// Indexer is one member of a partition. It implements daemon.Service and viewstate.Partition.
+type Indexer struct {
+	node          *daemon.Node
+	config        Config
+	schema        *repostore.Schema
+	machine       *repostore.Machine
+	reader        *repostore.Reader
+	group         *replication.Group
+	mirror        *identity.Mirror
+	metrics       *metrics
+	engineMetrics *reposync.Metrics
+	fillThrottle  *fillThrottle
+	fillCache     *fillcache.Cache
+	auditGateway  *auditgateway.Gateway
+
+	// session is nil unless this member leads.
+	session atomic.Pointer[session]
+	// isCurrent is set, for the life of the process, once the state is known not to come from an
+	// old disk: this member's engine has caught up, or it has caught up with a leader that knows.
+	isCurrent atomic.Bool
+	// leaderProgress is a follower's latest report from its leader.
+	leaderProgress atomic.Pointer[progress]
+}
+
+// Open opens the member's data directory and registers its routes.
+func Open(node *daemon.Node, config Config) (*Indexer, error) {
+	schema, err := repostore.NewSchema(config.Indexes, node.Logger)
+	if err != nil {
+		return nil, err
+	}
+	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
+	node.Network.Trust(config.Relays...)
+	indexer := &Indexer{
+		fillThrottle: newFillThrottle(runtime.GOMAXPROCS(0)),
+		node:         node, config: config, schema: schema, reader: repostore.NewReader(schema),
+		metrics: newMetrics(node), engineMetrics: reposync.NewMetrics(node),
+		auditGateway: auditgateway.NewGateway(node.Network.HTTP(), reposync.DefaultAuditInterval),
+	}
+	groupConfig := config.Replication
+	machineCacheBytes := config.CacheBytes / 8
+	indexer.machine = repostore.NewMachine(schema, machineCacheBytes)
+	groupConfig.CacheBytes = config.CacheBytes/10*7 - machineCacheBytes
+	var fillCacheBytes int64
+	if groupConfig.Secret != "" { // Only then are there remote query nodes.
+		fillCacheBytes = config.CacheBytes / 8
+		groupConfig.CacheBytes -= fillCacheBytes
+	}
+	groupConfig.RetentionBytes = cmp.Or(config.RetentionBytes, DefaultRetentionBytes)
+	groupConfig.TailBytes = min(config.CacheBytes/32, 32<<20)
+	groupConfig.TuneStore, groupConfig.UsesBranches = repostore.TuneOptions, true
+	if indexer.group, err = replication.Open(node, groupConfig, stateMachine{indexer.machine}); err != nil {
+		return nil, err
+	}
+	if _, err = indexer.loadMetadata(indexer.group.Reader()); err == nil {
+		indexer.mirror, err = identity.OpenMirror(node, identity.Config{
+			DirectoryURL: config.DirectoryURL, Slots: config.Slots, GatewayURL: config.GatewayURL, CacheBytes: config.CacheBytes / 6,
+		})
+	}
+	if err != nil {
+		return nil, errors.Join(err, indexer.group.Close())
+	}
+	indexer.fillCache = fillcache.New(indexer.group.Events(), fillCacheBytes)
+	indexer.registerRoutes()
+	return indexer, nil
+}
+
+// loadMetadata returns the stored metadata, after checking that it is this partition's.
+func (x *Indexer) loadMetadata(reader pebble.Reader) (*repostore.Metadata, error) {
+	metadata, err := x.reader.LoadMetadata(reader)
+	if err == nil && metadata.ID != 0 && metadata.Slots != x.config.Slots {
+		return nil, fmt.Errorf("the stored partition has slots %s, not %s; `mumble partition split` changes slot ranges", metadata.Slots, x.config.Slots)
+	}
+	return metadata, err
+}
+
+// Run implements daemon.Service.
+func (x *Indexer) Run(ctx context.Context) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return x.group.Run(ctx) })
+	tasks.Go(func() error { return x.mirror.Run(ctx) })
+	tasks.Go(func() error { return x.auditGateway.Run(ctx) })
+	tasks.Go(func() error { return x.reader.CompactDeletedRanges(ctx, x.getStore()) })
+	tasks.Go(func() error { return x.machine.LoadFilter(ctx, x.group.Reader()) })
+	tasks.Go(func() error { return x.machine.ReclaimDeferred(ctx, x.getStore()) })
+	tasks.Go(func() error { return x.group.Lead(ctx, x.leadTerm) })
+	if x.config.Replication.Secret != "" {
+		tasks.Go(func() error { return x.fillCache.Run(ctx, x.openServedState) })
+	}
+	if len(x.config.Replication.Members) > 0 {
+		tasks.Go(func() error { return x.pollLeaderProgress(ctx) })
+		tasks.Go(func() error { return reposync.LearnSourceMembers(ctx, x.node.Network, x.mirror, x.config.Relays) })
+	}
+	return tasks.Wait()
+}
+
+// getStore returns the group's store, for maintenance that changes no content.
+func (x *Indexer) getStore() *pebble.DB { return x.group.Reader().(*pebble.DB) }
+
+// Ready returns nil if the member answers reads, and otherwise the reason.
+func (x *Indexer) Ready() error {
+	if err := x.group.Ready(); err != nil {
+		return err
+	}
+	_, err := x.loadServedMetadata(x.group.Reader(), x.isCurrent.Load())
+	return err
+}
+
+// loadServedMetadata returns the metadata of a state that may be served. If it may not, the error
+// wraps viewstate.ErrUnavailable and the metadata is still returned. isCurrent must have been loaded
+// before reader's state was fixed: a snapshot from before the catch-up stays stale after it.
+func (x *Indexer) loadServedMetadata(reader pebble.Reader, isCurrent bool) (*repostore.Metadata, error) {
+	metadata, err := x.loadMetadata(reader)
+	if err != nil {
+		return nil, err
+	}
+	var reason string
+	switch {
+	case metadata.ID == 0:
+		reason = "is starting"
+	case metadata.Phase != repostore.PhaseActive:
+		reason = "is in phase " + string(metadata.Phase)
+	case metadata.Schema != x.schema.Fingerprint():
+		reason = "has other index definitions than this member; it reindexes when this member becomes its leader"
+	case metadata.IsReindexing:
+		reason = "is rebuilding its indexes"
+	case !metadata.IsPublished:
+		reason = "is being built" + x.describeCatchUp()
+	case !isCurrent:
+		reason = "is catching up" + x.describeCatchUp()
+	default:
+		return metadata, nil
+	}
+	return metadata, x.newUnavailableError(reason)
+}
+
+// loadFeedMetadata is loadServedMetadata, except that the feed of a retired partition stays
+// readable, because its successors need the end of it.
+func (x *Indexer) loadFeedMetadata(reader pebble.Reader, isCurrent bool) (*repostore.Metadata, error) {
+	metadata, err := x.loadServedMetadata(reader, isCurrent)
+	if metadata != nil && metadata.Phase == repostore.PhaseRetired {
+		return metadata, nil
+	}
+	return metadata, err
+}
+
+func (x *Indexer) describeCatchUp() string {
+	if engine := x.getEngine(); engine != nil {
+		if err := engine.Ready(); err != nil {
+			return ": " + err.Error()
+		}
+	}
+	return ""
+}
+
+func (x *Indexer) newUnavailableError(reason string) error {
+	return fmt.Errorf("%w: the partition of slots %s %s", viewstate.ErrUnavailable, x.config.Slots, reason)
+}
+
+// IsLeader implements daemon.Replicated.
+func (x *Indexer) IsLeader() bool { return x.group.IsLeader() }
+
+// Drain implements daemon.Drainer.
+func (x *Indexer) Drain(ctx context.Context) { x.group.Drain(ctx) }
+
+// Close implements daemon.Service.
+func (x *Indexer) Close() error {
+	x.fillCache.Close()
+	return errors.Join(x.mirror.Close(), x.group.Close())
+}
+
+// stateMachine adapts repostore.Machine to replication.StateMachine.
+type stateMachine struct {
+	*repostore.Machine
+}
+
+func (m stateMachine) Apply(tx *replication.Transaction, encoded []byte, local any) (result any, err error) {
+	command, isLocal := local.(*repostore.Command)
+	if !isLocal {
+		if command, err = repostore.DecodeCommand(encoded); err != nil {
+			return nil, err
+		}
+	}
+	return m.Machine.Apply(tx, command)
+}
+
+// sleep waits for duration, or returns the error of ctx.
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}

@@ -1,0 +1,58 @@
+package indexer
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"mumble.social/mumble/internal/platform/daemon"
+)
+
+type metrics struct {
+	updates       prometheus.Counter
+	records       prometheus.Counter
+	stagedRecords prometheus.Counter
+	jobSteps      prometheus.Counter
+	batchDuration prometheus.Histogram
+	fillQueries   prometheus.Counter
+	storeQueries  prometheus.Counter
+	fillDuration  prometheus.Histogram
+	feedReaders   prometheus.Gauge
+	refusals      *prometheus.CounterVec
+}
+
+func newMetrics(node *daemon.Node) *metrics {
+	factory := promauto.With(node.Metrics)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	newDuration := func(name, help string) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(50e-6, 2, 17)})
+	}
+	return &metrics{
+		updates:       newCounter("indexer_updates_total", "Commits, snapshots and account changes applied as the leader."),
+		records:       newCounter("indexer_records_total", "Record writes and deletes applied as the leader, without staged ones."),
+		stagedRecords: newCounter("indexer_staged_records_total", "Record writes and deletes of large snapshots that were staged."),
+		jobSteps:      newCounter("indexer_job_steps_total", "Commands that worked on large snapshots, status changes or reindexing."),
+		batchDuration: newDuration("indexer_batch_duration_seconds", "Time from proposing a batch until it is applied."),
+		fillQueries:   newCounter("indexer_fill_queries_total", "Queries answered."),
+		storeQueries:  newCounter("indexer_fill_store_queries_total", "Queries answered from the store, not from cached results."),
+		fillDuration:  newDuration("indexer_fill_duration_seconds", "Time to answer one batch of queries."),
+		feedReaders:   factory.NewGauge(prometheus.GaugeOpts{Name: "indexer_feed_readers", Help: "Readers that follow the change feed."}),
+		refusals: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "indexer_refused_requests_total", Help: "Requests of the internal protocol that were refused.",
+		}, []string{"reason"}),
+	}
+}
+
+func (m *metrics) observeBatch(updateCount, recordCount int, duration time.Duration) {
+	m.updates.Add(float64(updateCount))
+	m.records.Add(float64(recordCount))
+	m.batchDuration.Observe(duration.Seconds())
+}
+
+func (m *metrics) observeFill(queryCount int, start time.Time) {
+	m.fillQueries.Add(float64(queryCount))
+	m.fillDuration.Observe(time.Since(start).Seconds())
+}

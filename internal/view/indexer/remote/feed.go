@@ -1,0 +1,100 @@
+package remote
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net/url"
+	"strconv"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/storage/eventlog"
+	"mumble.social/mumble/internal/view/indexer/wire"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+const (
+	frameHeaderBytes = 4
+	maxFrameBytes    = eventlog.MaxPayloadBytes + 1<<20
+)
+
+// FeedBatch is a viewstate.ChangeBatch whose changes are still as the indexer stored them, so that
+// serving one more reader costs no encoding.
+type FeedBatch struct {
+	Position    viewstate.FeedPosition
+	IdentityAge time.Duration
+	Events      []eventlog.Event
+	// IsBrief makes AppendFrame omit what viewstate.BriefFollower allows.
+	IsBrief bool
+}
+
+// Decode returns the changes. The result does not alias the events.
+func (b FeedBatch) Decode() (batch viewstate.ChangeBatch, err error) {
+	batch = viewstate.ChangeBatch{Position: b.Position, IdentityAge: b.IdentityAge, Changes: make([]viewstate.Change, len(b.Events))}
+	for index, event := range b.Events {
+		if batch.Changes[index], err = wire.DecodeChange(event.Seq, event.Payload); err != nil {
+			return viewstate.ChangeBatch{}, fmt.Errorf("change at offset %d: %w", event.Seq, err)
+		}
+	}
+	return batch, nil
+}
+
+// AppendFrame appends the batch, after its length, as it is sent in the response to FollowNSID.
+func (b FeedBatch) AppendFrame(dst []byte) []byte {
+	encoder := wire.Encoder{Buffer: binary.BigEndian.AppendUint32(dst, 0)}
+	encoder.PutFeedPosition(b.Position)
+	encoder.PutInt(int64(b.IdentityAge))
+	wire.PutList(&encoder, b.Events, func(e *wire.Encoder, event *eventlog.Event) {
+		e.PutInt(b.Position.Offset - event.Seq)
+		if b.IsBrief {
+			e.PutBriefChange(event.Payload)
+		} else {
+			e.PutBytes(event.Payload)
+		}
+	})
+	frame := encoder.Buffer[len(dst):]
+	binary.BigEndian.PutUint32(frame, uint32(len(frame)-frameHeaderBytes))
+	return encoder.Buffer
+}
+
+// readFrame reverses AppendFrame. The result aliases buffer.
+func readFrame(reader io.Reader, buffer *bytes.Buffer) (FeedBatch, error) {
+	var header [frameHeaderBytes]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return FeedBatch{}, err
+	}
+	size := int64(binary.BigEndian.Uint32(header[:]))
+	if size > maxFrameBytes {
+		return FeedBatch{}, fmt.Errorf("feed frame has %d bytes, more than %d", size, maxFrameBytes)
+	}
+	buffer.Reset()
+	if _, err := io.CopyN(buffer, reader, size); err != nil {
+		return FeedBatch{}, err
+	}
+	decoder := wire.NewDecoder(buffer.Bytes())
+	batch := FeedBatch{Position: decoder.ReadFeedPosition(), IdentityAge: time.Duration(decoder.ReadInt())}
+	batch.Events = wire.ReadList(decoder, func(d *wire.Decoder, event *eventlog.Event) {
+		event.Seq, event.Payload = batch.Position.Offset-d.ReadInt(), d.ViewBytes()
+	})
+	return batch, decoder.Finish()
+}
+
+// BriefParam is the parameter of FollowNSID that is "true" for viewstate.BriefFollower.
+const BriefParam = "brief"
+
+func formatFollowParams(after viewstate.FeedPosition, isBrief bool) url.Values {
+	return url.Values{
+		"feed": {strconv.FormatUint(after.FeedID, 10)}, "offset": {strconv.FormatInt(after.Offset, 10)}, BriefParam: {strconv.FormatBool(isBrief)},
+	}
+}
+
+// ParseFollowParams returns the position in a request of FollowNSID.
+func ParseFollowParams(params url.Values) (after viewstate.FeedPosition, err error) {
+	if after.FeedID, err = strconv.ParseUint(params.Get("feed"), 10, 64); err != nil {
+		return after, xrpc.InvalidRequest("feed: %v", err)
+	}
+	after.Offset, err = xrpc.ParseInteger("offset", params.Get("offset"), 0, 0, 1<<62)
+	return after, err
+}

@@ -1,0 +1,204 @@
+package remote
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/indexer/repostore"
+)
+
+const (
+	handoverPollInterval = 100 * time.Millisecond
+	// handoverCallTimeout covers an election.
+	handoverCallTimeout = 10 * time.Second
+	// maxHandoverSilence is how long a handover retries a step that fails.
+	maxHandoverSilence = time.Minute
+)
+
+// DescribeAny returns the description of the first of a group's members that answers.
+func (c Connector) DescribeAny(ctx context.Context, memberURLs []string) (Member, Description, error) {
+	type answer struct {
+		member      Member
+		description Description
+	}
+	first, err := callMembers(ctx, c.NewPartition(ids.AllSlots, memberURLs), false, func(ctx context.Context, member Member) (answer, error) {
+		description, err := member.Describe(ctx)
+		return answer{member, description}, err
+	})
+	return first.member, first.description, err
+}
+
+// CheckSuccessors checks that successors, in any order, cover slots exactly once.
+func CheckSuccessors(slots ids.SlotRange, successors []repostore.Successor) error {
+	var ranges []ids.SlotRange
+	for _, successor := range successors {
+		ranges = append(ranges, successor.Slots)
+	}
+	slices.SortFunc(ranges, func(a, b ids.SlotRange) int { return a.First - b.First })
+	next, isContiguous := slots.First, true
+	for _, slotRange := range ranges {
+		next, isContiguous = slotRange.Last+1, isContiguous && slotRange.First == next
+	}
+	if !isContiguous || next != slots.Last+1 {
+		return fmt.Errorf("the new partitions have slots %v, which do not cover slots %s exactly once", ranges, slots)
+	}
+	return nil
+}
+
+// HandOver replaces the partition of the member at sourceURL with the standby partitions of the
+// members at targetURLs, while it serves. It reports its progress as lines of text. It is safe to
+// interrupt, and a later call with the same arguments resumes it.
+func (c Connector) HandOver(ctx context.Context, sourceURL string, targetURLs []string, report func(string)) error {
+	h := &handover{Connector: c, report: report, goalOffset: -1}
+	if err := h.describeGroups(ctx, sourceURL, targetURLs); err != nil {
+		return err
+	}
+	if h.source.Phase != repostore.PhaseRetired {
+		for _, step := range []func(context.Context) (bool, error){h.startImports, h.checkCaughtUp, h.retireSource} {
+			if err := pollUntilDone(ctx, step); err != nil {
+				return err
+			}
+		}
+	}
+	return pollUntilDone(ctx, h.checkServing)
+}
+
+type handover struct {
+	Connector
+	report     func(string)
+	source     Description
+	successors []repostore.Successor
+	// goalOffset is a recent offset of the source, which the successors must reach before it
+	// retires, or -1.
+	goalOffset int64
+	lastReport time.Time
+}
+
+func (h *handover) describeGroups(ctx context.Context, sourceURL string, targetURLs []string) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, handoverCallTimeout)
+	defer cancel()
+	if h.source, err = h.Connect(sourceURL).Describe(ctx); err != nil {
+		return fmt.Errorf("indexer %s: %w", sourceURL, err)
+	}
+	if h.source.Phase != repostore.PhaseActive && h.source.Phase != repostore.PhaseRetired {
+		return fmt.Errorf("indexer %s is not active: %s", sourceURL, h.source.NotReady)
+	}
+	for _, targetURL := range targetURLs {
+		target, err := h.Connect(targetURL).Describe(ctx)
+		isSuccessor := slices.ContainsFunc(h.source.Successors, func(other repostore.Successor) bool { return other.ID == target.ID })
+		switch {
+		case err != nil:
+			return fmt.Errorf("indexer %s: %w", targetURL, err)
+		case target.Schema != h.source.Schema:
+			return fmt.Errorf("indexer %s has index definitions %s, and %s has %s", targetURL, target.Schema, sourceURL, h.source.Schema)
+		case h.source.Phase == repostore.PhaseRetired && !isSuccessor:
+			return fmt.Errorf("indexer %s has already retired in favor of %v", sourceURL, h.source.Successors)
+		case !isSuccessor && target.Phase != repostore.PhaseStandby && target.Phase != repostore.PhaseImporting:
+			return fmt.Errorf("indexer %s is %s; start it with --standby and an empty data directory", targetURL, cmp.Or(target.Phase, "starting"))
+		}
+		h.successors = append(h.successors, repostore.Successor{Slots: target.Slots, ID: target.ID, Members: target.Members})
+	}
+	return CheckSuccessors(h.source.Slots, h.successors)
+}
+
+// pollUntilDone repeats step until it is done, or until it has failed for maxHandoverSilence.
+func pollUntilDone(ctx context.Context, step func(context.Context) (isDone bool, err error)) error {
+	for lastSuccess := time.Now(); ; {
+		stepCtx, cancel := context.WithTimeout(ctx, handoverCallTimeout)
+		isDone, err := step(stepCtx)
+		cancel()
+		switch {
+		case err == nil && isDone:
+			return nil
+		case err == nil:
+			lastSuccess = time.Now()
+		case time.Since(lastSuccess) > maxHandoverSilence:
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(handoverPollInterval):
+		}
+	}
+}
+
+// describeLeader returns the description of a group's leader.
+func (h *handover) describeLeader(ctx context.Context, memberURLs []string) (Description, error) {
+	return callMembers(ctx, h.NewPartition(ids.AllSlots, memberURLs), false, func(ctx context.Context, member Member) (Description, error) {
+		description, err := member.Describe(ctx)
+		if err == nil && !description.IsLeader {
+			err = fmt.Errorf("indexer %s is not the leader", member.URL())
+		}
+		return description, err
+	})
+}
+
+func (h *handover) startImports(ctx context.Context) (bool, error) {
+	for _, successor := range h.successors {
+		member, target, err := h.DescribeAny(ctx, successor.Members)
+		if err == nil && target.Phase == repostore.PhaseStandby {
+			err = member.Import(ctx, h.source.Members)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// checkCaughtUp is done once every successor is at most one poll behind the source, which keeps
+// the pause between the retirement and their activation short.
+func (h *handover) checkCaughtUp(ctx context.Context) (bool, error) {
+	isDone, isReportDue := h.goalOffset >= 0, time.Since(h.lastReport) >= time.Second
+	for _, successor := range h.successors {
+		target, err := h.describeLeader(ctx, successor.Members)
+		if err != nil {
+			return false, err
+		}
+		status := cmp.Or(target.Import, new(ImportStatus))
+		if status.LastError != "" {
+			return false, fmt.Errorf("slots %s: %s", successor.Slots, status.LastError)
+		}
+		isDone = isDone && status.IsCopied && status.SourceOffset >= h.goalOffset
+		if isReportDue {
+			h.lastReport = time.Now()
+			h.report(fmt.Sprintf("slots %s: %d records copied", successor.Slots, status.RecordCount))
+		}
+	}
+	_, source, err := h.DescribeAny(ctx, h.source.Members)
+	if err == nil {
+		h.goalOffset = source.Offset
+	}
+	return isDone, err
+}
+
+func (h *handover) retireSource(ctx context.Context) (bool, error) {
+	member, source, err := h.DescribeAny(ctx, h.source.Members)
+	if err != nil || source.Phase == repostore.PhaseRetired {
+		return true, err
+	}
+	if err = member.Retire(ctx, h.successors); errors.Is(err, repostore.ErrRejected) {
+		return false, nil // The source is applying a large change.
+	}
+	return true, err
+}
+
+func (h *handover) checkServing(ctx context.Context) (bool, error) {
+	for _, successor := range h.successors {
+		target, err := h.describeLeader(ctx, successor.Members)
+		if err == nil && target.NotReady != "" {
+			err = errors.New(target.NotReady)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	h.report(fmt.Sprintf("the partition of slots %s is retired, and its successors serve", h.source.Slots))
+	return true, nil
+}

@@ -1,0 +1,186 @@
+package remote
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/indexer/wire"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+const (
+	binaryContentType = "application/octet-stream"
+	// maxBinaryResponseBytes leaves room for the fixed-size fields of the largest fill.
+	maxBinaryResponseBytes = 2 * repostore.MaxResponseBytes
+	// feedIdleTimeout is how long a feed may deliver no byte before its member counts as failed.
+	feedIdleTimeout = 6 * viewstate.HeartbeatInterval
+	// feedOpenTimeout also covers the member's round trip to its leader.
+	feedOpenTimeout = 2 * feedIdleTimeout
+)
+
+var errFeedIdle = errors.New("the indexer sent no heartbeat")
+
+// Connector makes clients of the indexers of one view.
+type Connector struct {
+	network *netclient.Client
+	token   string
+	schema  string
+}
+
+// NewConnector returns a connector for a view's secret. schema is the fingerprint of the caller's
+// index definitions, which fills and feeds require.
+func NewConnector(network *netclient.Client, secret, schema string) Connector {
+	return Connector{network: network, token: DeriveToken(secret), schema: schema}
+}
+
+// Connect returns a client of the indexer at a normalized URL, which the operator or another
+// indexer of the view named. It opens no connection yet.
+func (c Connector) Connect(memberURL string) Member {
+	c.network.Trust(memberURL)
+	return Member{xrpc.Client{HTTP: c.network.DirectHTTP(), BaseURL: memberURL, Token: c.token, Header: http.Header{SchemaHeader: {c.schema}}}}
+}
+
+// Member calls one indexer process. The process forwards to its leader the calls that need it.
+type Member struct {
+	client xrpc.Client
+}
+
+// URL returns the member's address.
+func (m Member) URL() string { return m.client.BaseURL }
+
+// expectSlots returns a client whose fills and feeds fail unless the member has slots.
+func (m Member) expectSlots(slots ids.SlotRange) Member {
+	m.client.Header = m.client.Header.Clone()
+	m.client.Header.Set(SlotsHeader, slots.String())
+	return m
+}
+
+// Describe returns the member's own view of its partition.
+func (m Member) Describe(ctx context.Context) (description Description, err error) {
+	response, err := m.client.Send(ctx, xrpc.Request{NSID: DescribeNSID})
+	if err != nil {
+		return description, err
+	}
+	err = xrpc.DecodeResponse(response, &description)
+	description.Members = []string{m.URL()}
+	if members := response.Header.Get(netclient.MembersHeader); members != "" {
+		description.Members = strings.Split(strings.ReplaceAll(members, " ", ""), ",")
+	}
+	return description, err
+}
+
+// GetProgress returns the progress of the member's leader, if the leader serves reads.
+func (m Member) GetProgress(ctx context.Context) (progress Progress, err error) {
+	err = m.client.Query(ctx, GetProgressNSID, nil, &progress)
+	return progress, decodeError(err)
+}
+
+// Import makes a standby partition copy its slots from the partition with the given members.
+func (m Member) Import(ctx context.Context, source []string) error {
+	return decodeError(m.client.Procedure(ctx, ImportNSID, ImportInput{Source: source}, nil))
+}
+
+// Retire stops a partition for good, and hands its slots to successors.
+func (m Member) Retire(ctx context.Context, successors []repostore.Successor) error {
+	return decodeError(m.client.Procedure(ctx, RetireNSID, RetireInput{Successors: successors}, nil))
+}
+
+// GetCheckpoint returns one page of a retired partition's checkpoint, from the key start on. The
+// page after the last is empty.
+func (m Member) GetCheckpoint(ctx context.Context, start string) (reposync.Checkpoint, error) {
+	body, err := m.fetchBinary(ctx, xrpc.Request{NSID: GetCheckpointNSID, Params: url.Values{"start": {start}}})
+	if err != nil {
+		return nil, err
+	}
+	checkpoint, _, err := reposync.DecodeCheckpoint(body)
+	return checkpoint, err
+}
+
+func (m Member) fetchBinary(ctx context.Context, request xrpc.Request) ([]byte, error) {
+	response, err := m.client.Send(ctx, request)
+	if err != nil {
+		return nil, decodeError(err)
+	}
+	defer response.Body.Close()
+	if response.ContentLength < 0 || response.ContentLength > maxBinaryResponseBytes {
+		return nil, fmt.Errorf("response has Content-Length %d, expected 0 to %d", response.ContentLength, maxBinaryResponseBytes)
+	}
+	body := make([]byte, response.ContentLength)
+	_, err = io.ReadFull(response.Body, body)
+	return body, err
+}
+
+// WriteBinary sends the response to a call with a binary result.
+func WriteBinary(w http.ResponseWriter, body []byte) {
+	w.Header().Set("Content-Type", binaryContentType)
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	_, _ = w.Write(body) // A caller that has disconnected needs no answer.
+}
+
+func (m Member) fill(ctx context.Context, request []byte, queries []viewstate.Query) (viewstate.FillResponse, error) {
+	body, err := m.fetchBinary(ctx, xrpc.Request{Method: http.MethodPost, NSID: FillNSID, ContentType: binaryContentType, Body: bytes.NewReader(request)})
+	if err != nil {
+		return viewstate.FillResponse{}, err
+	}
+	return wire.DecodeFillResponse(body, queries)
+}
+
+// follow reads the feed over one connection. The time spent in apply does not count as idle.
+func (m Member) follow(ctx context.Context, after viewstate.FeedPosition, isBrief bool, apply func(viewstate.ChangeBatch) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(feedOpenTimeout, func() { cancel(errFeedIdle) })
+	defer timer.Stop()
+	response, err := m.client.Send(ctx, xrpc.Request{NSID: FollowNSID, Params: formatFollowParams(after, isBrief)})
+	if err != nil {
+		return replaceCancellation(ctx, decodeError(err))
+	}
+	defer response.Body.Close()
+	var buffer bytes.Buffer
+	for body := (idleTimeoutReader{response.Body, timer}); ; {
+		encoded, err := readFrame(body, &buffer)
+		if err != nil {
+			return replaceCancellation(ctx, err)
+		}
+		batch, err := encoded.Decode()
+		if err != nil {
+			return err
+		}
+		if err := apply(batch); err != nil {
+			return err
+		}
+	}
+}
+
+// replaceCancellation returns the reason for which ctx ended, if it has, and otherwise err.
+func replaceCancellation(ctx context.Context, err error) error {
+	if cause := context.Cause(ctx); cause != nil {
+		return cause
+	}
+	return err
+}
+
+// idleTimeoutReader lets timer fire if one Read takes feedIdleTimeout.
+type idleTimeoutReader struct {
+	reader io.Reader
+	timer  *time.Timer
+}
+
+func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
+	r.timer.Reset(feedIdleTimeout)
+	defer r.timer.Stop()
+	return r.reader.Read(buffer)
+}

@@ -1,0 +1,222 @@
+package remote
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/view/indexer/wire"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+const (
+	// A call that has waited hedgeLatencyFactor times the recent mean, and at least minHedgeDelay,
+	// also asks the next member. That bounds the delay that a paused or destroyed member causes
+	// before its probe fails. A fixed delay would send every call to every member of a partition
+	// that is slow because it is overloaded. See journal/scale-out.md.
+	minHedgeDelay      = 30 * time.Millisecond
+	hedgeLatencyFactor = 4
+	hedgesPerSecond    = 50
+	hedgeBurst         = 256
+	// firstLeaderCallTimeout is a little more than an election takes.
+	firstLeaderCallTimeout = 750 * time.Millisecond
+)
+
+// Partition implements viewstate.Partition over the members of one group.
+type Partition struct {
+	slots   ids.SlotRange
+	members atomic.Pointer[[]groupMember]
+	hedges  *rate.Limiter
+	// latency is that of the attempts that answered.
+	latency movingMean
+}
+
+func (p *Partition) computeHedgeDelay() time.Duration {
+	return max(minHedgeDelay, hedgeLatencyFactor*p.latency.get())
+}
+
+func newPartition(slots ids.SlotRange) *Partition {
+	partition := &Partition{slots: slots, hedges: rate.NewLimiter(hedgesPerSecond, hedgeBurst)}
+	partition.members.Store(new([]groupMember))
+	return partition
+}
+
+// NewPartition returns a client of a group whose members are known, without probing them.
+func (c Connector) NewPartition(slots ids.SlotRange, memberURLs []string) *Partition {
+	partition := newPartition(slots)
+	var members []groupMember
+	for _, memberURL := range memberURLs {
+		members = append(members, groupMember{c.Connect(memberURL).expectSlots(slots), new(health)})
+	}
+	partition.members.Store(&members)
+	return partition
+}
+
+// Slots implements viewstate.Partition.
+func (p *Partition) Slots() ids.SlotRange { return p.slots }
+
+// isFinal reports whether every member would give the same answer as err.
+func isFinal(err error) bool {
+	return err == nil || xrpc.HasErrorName(err, "RepoNotFound", "IdentityUnconfirmed") || errors.Is(err, viewstate.ErrFeedReset) || errors.Is(err, viewstate.ErrInvalidQuery) || errors.Is(err, viewstate.ErrResponseTooLarge)
+}
+
+func (p *Partition) newUnavailableError(cause error) error {
+	if errors.Is(cause, viewstate.ErrUnavailable) {
+		return cause
+	}
+	return fmt.Errorf("%w: no indexer of slots %s answered: %w", viewstate.ErrUnavailable, p.slots, cmp.Or(cause, errors.New("none is known")))
+}
+
+type attempt[T any] struct {
+	index  int
+	result T
+	err    error
+}
+
+// callMembers returns the first final answer of any member. It asks the next one when one fails
+// or is slow, so call must be safe to repeat.
+func callMembers[T any](ctx context.Context, p *Partition, prefersLeader bool, call func(context.Context, Member) (T, error)) (result T, err error) {
+	members := p.rankMembers(prefersLeader)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	attempts := make(chan attempt[T], len(members))
+	startedCount := 0
+	startNext := func() {
+		if index := startedCount; index < len(members) {
+			startedCount++
+			calls.Go(func() {
+				start := time.Now()
+				result, err := call(ctx, members[index].Member)
+				if !prefersLeader { // The leader's calls wait for the directory.
+					p.observeAttempt(members[index], time.Since(start), err)
+				}
+				attempts <- attempt[T]{index, result, err}
+			})
+		}
+	}
+	ticker := time.NewTicker(p.computeHedgeDelay())
+	defer ticker.Stop()
+	startNext()
+	for failedCount := 0; failedCount < len(members); {
+		select {
+		case <-ticker.C:
+			if startedCount < len(members) && p.hedges.Allow() {
+				startNext()
+			}
+		case finished := <-attempts:
+			if isFinal(finished.err) {
+				for _, overtaken := range members[:finished.index] {
+					overtaken.raiseCondition(conditionSlow)
+				}
+				members[finished.index].setCondition(conditionReady)
+				return finished.result, finished.err
+			}
+			if ctx.Err() != nil {
+				return result, ctx.Err()
+			}
+			members[finished.index].recordFailure(finished.err)
+			if failedCount++; !errors.Is(err, viewstate.ErrUnavailable) { // A member's own reason says more.
+				err = finished.err
+			}
+			startNext()
+		}
+	}
+	return result, p.newUnavailableError(err)
+}
+
+// Fill implements viewstate.Partition.
+func (p *Partition) Fill(ctx context.Context, minPosition viewstate.FeedPosition, queries []viewstate.Query) (viewstate.FillResponse, error) {
+	request := wire.AppendFillRequest(nil, minPosition, queries)
+	if len(request) > MaxFillRequestBytes {
+		return viewstate.FillResponse{}, fmt.Errorf("%w: the request has %d bytes, more than %d", viewstate.ErrResponseTooLarge, len(request), MaxFillRequestBytes)
+	}
+	return callMembers(ctx, p, false, func(ctx context.Context, member Member) (viewstate.FillResponse, error) {
+		return member.fill(ctx, request, queries)
+	})
+}
+
+// Follow implements viewstate.Partition. It resumes on another member at the same offset, and
+// returns once every member has failed without delivering a batch.
+func (p *Partition) Follow(ctx context.Context, after viewstate.FeedPosition, apply func(viewstate.ChangeBatch) error) error {
+	return p.followMembers(ctx, after, false, apply)
+}
+
+// FollowBriefly implements viewstate.BriefFollower.
+func (p *Partition) FollowBriefly(ctx context.Context, after viewstate.FeedPosition, apply func(viewstate.ChangeBatch) error) error {
+	return p.followMembers(ctx, after, true, apply)
+}
+
+func (p *Partition) followMembers(ctx context.Context, after viewstate.FeedPosition, isBrief bool, apply func(viewstate.ChangeBatch) error) error {
+	var lastErr error
+	for members := p.rankMembers(false); len(members) > 0; {
+		member := members[0]
+		var applyErr error
+		hasDelivered := false
+		err := member.follow(ctx, after, isBrief, func(batch viewstate.ChangeBatch) error {
+			after, hasDelivered, applyErr = batch.Position, true, apply(batch)
+			return applyErr
+		})
+		if applyErr != nil || ctx.Err() != nil || isFinal(err) {
+			return err
+		}
+		member.recordFailure(err)
+		if members = members[1:]; hasDelivered {
+			members, lastErr = p.rankMembers(false), nil
+		}
+		if !errors.Is(lastErr, viewstate.ErrUnavailable) {
+			lastErr = err
+		}
+	}
+	return p.newUnavailableError(lastErr)
+}
+
+// Barrier implements viewstate.Partition.
+func (p *Partition) Barrier(ctx context.Context, awaited []ids.DID) (viewstate.FeedPosition, error) {
+	return callLeader[viewstate.FeedPosition](ctx, p, func(ctx context.Context, client xrpc.Client, output any) error {
+		return client.Procedure(ctx, BarrierNSID, BarrierInput{Awaited: awaited}, output)
+	})
+}
+
+// Status implements viewstate.Partition.
+func (p *Partition) Status(ctx context.Context, did ids.DID) (viewstate.RepoStatus, error) {
+	return callLeader[viewstate.RepoStatus](ctx, p, func(ctx context.Context, client xrpc.Client, output any) error {
+		return client.Query(ctx, GetStatusNSID, url.Values{"did": {string(did)}}, output)
+	})
+}
+
+// RequestRepair implements viewstate.Partition.
+func (p *Partition) RequestRepair(ctx context.Context, did ids.DID) error {
+	_, err := callLeader[struct{}](ctx, p, func(ctx context.Context, client xrpc.Client, output any) error {
+		return client.Procedure(ctx, RequestRepairNSID, RepairInput{DID: did}, output)
+	})
+	return err
+}
+
+// callLeader makes an idempotent JSON call that any member forwards to its leader. When the leader
+// falls silent, every attempt in progress waits for it, so the call starts again after a timeout,
+// which doubles in case the leader is only slow.
+func callLeader[T any](ctx context.Context, p *Partition, call func(ctx context.Context, client xrpc.Client, output any) error) (T, error) {
+	for timeout := firstLeaderCallTimeout; ; timeout *= 2 {
+		roundCtx, cancel := context.WithTimeout(ctx, timeout)
+		output, err := callMembers(roundCtx, p, true, func(ctx context.Context, member Member) (output T, err error) {
+			err = call(ctx, member.client, &output)
+			return output, decodeError(err)
+		})
+		hasTimedOut := roundCtx.Err() != nil && ctx.Err() == nil
+		cancel()
+		if isFinal(err) || !hasTimedOut {
+			return output, err
+		}
+	}
+}

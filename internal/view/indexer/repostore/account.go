@@ -1,0 +1,158 @@
+package repostore
+
+import (
+	"bytes"
+	"fmt"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/view/indexer/wire"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// Values of account.indexedFrom that are below and above every encoded path.
+var (
+	indexedFromStart []byte
+	indexedFromEnd   = []byte{0xff}
+)
+
+// account is a row of tableAccount.
+type account struct {
+	did        ids.DID
+	head       reposync.Head
+	host       string
+	signingKey signing.PublicKey
+	alias      aliasKind
+
+	claimedHandle    string
+	isHandleVerified bool
+	handleDueTime    int64 // The account's row in tableHandleQueue, or zero if it has none.
+	handleFailures   int64 // Consecutive verifications that did not succeed.
+
+	// generation is the Metadata.Generation that the next three fields describe.
+	generation int64
+	// Invariant: exactly the records whose encoded path is at least indexedFrom have entries. A
+	// job moves it to indexedFromStart for an active account, and to indexedFromEnd for any other.
+	indexedFrom    []byte
+	entryCounts    []int64 // By IndexID; trailing zeros may be absent.
+	duplicateCount int64   // Rows in tableDuplicate.
+
+	// isDraining means that the records are those of head only after the staged writes whose
+	// encoded path is at least drainFrom have been applied.
+	isDraining bool
+	drainFrom  []byte
+}
+
+func (a *account) getIndexTarget() []byte {
+	if a.head.Active() {
+		return indexedFromStart
+	}
+	return indexedFromEnd
+}
+
+func (a *account) isSweeping() bool { return !bytes.Equal(a.indexedFrom, a.getIndexTarget()) }
+
+func (a *account) hasJob() bool { return a.isDraining || a.isSweeping() }
+
+func (a *account) isIndexed(encodedPath []byte) bool {
+	return bytes.Compare(encodedPath, a.indexedFrom) >= 0
+}
+
+func (a *account) getEntryCount(index viewstate.IndexID) int64 {
+	if int(index) < len(a.entryCounts) {
+		return a.entryCounts[index]
+	}
+	return 0
+}
+
+func (a *account) adjustEntryCount(index viewstate.IndexID, isAdded bool) {
+	for len(a.entryCounts) <= int(index) {
+		a.entryCounts = append(a.entryCounts, 0)
+	}
+	if isAdded {
+		a.entryCounts[index]++
+	} else {
+		a.entryCounts[index]--
+	}
+}
+
+func (a *account) getVerifiedHandle() string {
+	if a.isHandleVerified {
+		return a.claimedHandle
+	}
+	return ""
+}
+
+func (a *account) toPublic() viewstate.Account {
+	head := &a.head
+	return viewstate.Account{
+		DID: a.did, Handle: a.getVerifiedHandle(), Host: a.host, SigningKey: a.signingKey,
+		Epoch: head.Epoch, Rev: head.Rev, Commit: head.Commit, Data: head.Data,
+		Active: head.Active(), Status: head.Status.String(),
+		SyncState: viewstate.SyncState(head.State), // The two types have the same values.
+		Withheld:  head.State == reposync.AwaitingHost || a.isDraining || head.Active() && a.isSweeping(),
+	}
+}
+
+func (a *account) encode(dst []byte) []byte {
+	encoder := wire.Encoder{Buffer: a.head.Append(dst)}
+	encoder.PutString(a.host)
+	encoder.PutKey(a.signingKey)
+	encoder.PutByte(byte(a.alias))
+	encoder.PutFlags(a.isHandleVerified, a.isDraining)
+	encoder.PutString(a.claimedHandle)
+	encoder.PutInt(a.handleDueTime)
+	encoder.PutInt(a.handleFailures)
+	encoder.PutInt(a.generation)
+	encoder.PutBytes(a.indexedFrom)
+	encoder.PutLength(len(a.entryCounts))
+	for _, count := range a.entryCounts {
+		encoder.PutInt(count)
+	}
+	encoder.PutInt(a.duplicateCount)
+	encoder.PutBytes(a.drainFrom)
+	return encoder.Buffer
+}
+
+func (a *account) decode(value []byte) error {
+	decoder := wire.NewDecoder(value)
+	a.head = wire.ReadWith(decoder, reposync.DecodeHead)
+	a.host, a.signingKey, a.alias = decoder.ReadString(), decoder.ReadKey(), aliasKind(decoder.ReadUint8())
+	decoder.ReadFlags(&a.isHandleVerified, &a.isDraining)
+	a.claimedHandle, a.handleDueTime, a.handleFailures = decoder.ReadString(), decoder.ReadInt(), decoder.ReadInt()
+	a.generation, a.indexedFrom = decoder.ReadInt(), decoder.ReadBytes()
+	a.entryCounts = make([]int64, decoder.ReadLength())
+	for index := range a.entryCounts {
+		a.entryCounts[index] = decoder.ReadInt()
+	}
+	a.duplicateCount, a.drainFrom = decoder.ReadInt(), decoder.ReadBytes()
+	if err := decoder.Finish(); err != nil {
+		return fmt.Errorf("stored account %s: %w", a.did, err)
+	}
+	return nil
+}
+
+// loadAccount returns the stored account, or one with only its DID set.
+func loadAccount(reader store.Getter, did ids.DID) (result *account, found bool, err error) {
+	result = &account{did: did}
+	found, err = store.View(reader, newDIDKey(tableAccount, did), result.decode)
+	return result, found, err
+}
+
+// LoadHead returns the head of did in db, which is the machine's store, or the zero Head. It is safe
+// for concurrent use, and may show a command that is being applied. A commit of did usually
+// follows, and then finds the row in the cache.
+func (m *Machine) LoadHead(db store.Getter, did ids.DID) (reposync.Head, error) {
+	key := newDIDKey(tableAccount, did)
+	if !m.filter.mayContain(key) {
+		return reposync.Head{}, nil
+	}
+	value, err := m.accounts.Load().readThrough(db, key)
+	if value == nil || err != nil {
+		return reposync.Head{}, err
+	}
+	head, _, err := reposync.DecodeHead(value)
+	return head, err
+}

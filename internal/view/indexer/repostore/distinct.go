@@ -1,0 +1,121 @@
+package repostore
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// In a Distinct index, the records of one source that have the same key form a group. The record
+// with the smallest path is the holder: its entry is listed, and tableDistinct points to it. Each
+// other record has a row in tableDuplicate.
+
+func (w *repoWriter) addEntry(record *viewstate.Record, entry *extractedEntry) error {
+	index := entry.index
+	if !index.Distinct {
+		w.setListed(record, entry, true)
+		return nil
+	}
+	group := entry.getGroup(record.DID)
+	w.keyBuffer = index.appendLocator(w.keyBuffer[:0], record.Path)
+	locator := w.keyBuffer
+	holder, hasHolder, err := w.holders.insertIfAbsent(group, locator)
+	if err != nil {
+		return err
+	}
+	if hasHolder {
+		w.account.duplicateCount++
+		duplicatePrefix := newGroupKey(tableDuplicate, record.DID, group)
+		if bytes.Compare(locator, holder) > 0 {
+			w.tx.Set(append(duplicatePrefix, locator...), nil)
+			return nil
+		}
+		w.tx.Set(append(duplicatePrefix, holder...), nil)
+		w.holders.replace(group, locator)
+		if err := w.setMemberListed(group, holder, false); err != nil {
+			return err
+		}
+	}
+	w.setListed(record, entry, true)
+	return nil
+}
+
+func (w *repoWriter) removeEntry(record *viewstate.Record, entry *extractedEntry) error {
+	index := entry.index
+	if !index.Distinct {
+		w.setListed(record, entry, false)
+		return nil
+	}
+	group := entry.getGroup(record.DID)
+	if w.account.duplicateCount == 0 { // The usual case needs no read.
+		w.holders.replace(group, nil)
+		w.setListed(record, entry, false)
+		return nil
+	}
+	duplicatePrefix := newGroupKey(tableDuplicate, record.DID, group)
+	ownKey := index.appendLocator(slices.Clip(duplicatePrefix), record.Path)
+	firstKey, found, err := findFirstKey(w.tx, ownKey, store.PrefixEnd(duplicatePrefix))
+	if err != nil {
+		return err
+	}
+	if found {
+		w.tx.Delete(firstKey)
+		w.account.duplicateCount--
+		if bytes.Equal(firstKey, ownKey) {
+			return nil
+		}
+	}
+	w.setListed(record, entry, false)
+	if !found {
+		w.holders.replace(group, nil)
+		return nil
+	}
+	successor := firstKey[len(duplicatePrefix):]
+	w.holders.replace(group, successor)
+	return w.setMemberListed(group, successor, true)
+}
+
+// setMemberListed is setListed for the record of group at locator.
+func (w *repoWriter) setMemberListed(group groupID, locator []byte, isListed bool) error {
+	record, entry, err := w.schema.loadMember(w.tx, w.account.did, group, locator)
+	if err == nil {
+		w.setListed(&record, &entry, isListed)
+	}
+	return err
+}
+
+// loadMember returns the record at locator, and its entry in group.
+func (s *Schema) loadMember(reader store.Getter, source ids.DID, group groupID, locator []byte) (viewstate.Record, extractedEntry, error) {
+	index := s.indexes[group.index]
+	path, err := index.decodeLocator(locator)
+	if err != nil {
+		return viewstate.Record{}, extractedEntry{}, err
+	}
+	record, found, err := loadRecord(reader, source, path)
+	if err != nil {
+		return record, extractedEntry{}, err
+	}
+	if found {
+		for _, entry := range s.extractFrom([]*indexSchema{index}, record) {
+			if entry.getGroup(source) == group {
+				return record, entry, nil
+			}
+		}
+	}
+	return record, extractedEntry{}, fmt.Errorf("index %q points to %s/%s, which has no such entry; if its Extract function changed, increment its Version", index.Name, source, path)
+}
+
+// findFirstKey returns a copy of the smallest key in [start, end).
+func findFirstKey(reader store.Iterable, start, end []byte) (first []byte, found bool, err error) {
+	err = store.Scan(reader, &pebble.IterOptions{LowerBound: start, UpperBound: end}, func(key, _ []byte) error {
+		first, found = bytes.Clone(key), true
+		return store.ErrStopScan
+	})
+	return first, found, err
+}

@@ -1,0 +1,75 @@
+package repostore
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// iteratorReader reads a snapshot through iterators that it keeps open. Pebble's Get opens a table in
+// every level for each key, which is most of its cost; an iterator keeps them open for nearby keys.
+// It belongs to one goroutine, and a value is valid until the next Get.
+type iteratorReader struct {
+	pebble.Reader
+	points, ranges *pebble.Iterator // Opened at first use.
+}
+
+func (r *iteratorReader) Get(key []byte) (value []byte, _ io.Closer, err error) {
+	if r.points == nil {
+		if r.points, err = r.Reader.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+			return nil, nil, err
+		}
+	}
+	if !r.points.SeekPrefixGE(key) {
+		return nil, nil, cmp.Or(r.points.Error(), pebble.ErrNotFound)
+	}
+	value, err = r.points.ValueAndErr()
+	return value, noopCloser{}, err
+}
+
+// getRangeIterator returns an iterator with bounds and zero statistics, which is valid until the next call.
+func (r *iteratorReader) getRangeIterator(bounds *pebble.IterOptions) (_ *pebble.Iterator, err error) {
+	if r.ranges == nil {
+		r.ranges, err = r.Reader.NewIter(bounds)
+		return r.ranges, err
+	}
+	r.ranges.SetBounds(bounds.LowerBound, bounds.UpperBound)
+	r.ranges.ResetStats()
+	return r.ranges, nil
+}
+
+// Close closes the iterators, but not the snapshot.
+func (r *iteratorReader) Close() (err error) {
+	for _, iterator := range [...]*pebble.Iterator{r.points, r.ranges} {
+		if iterator != nil {
+			err = errors.Join(err, iterator.Close())
+		}
+	}
+	return err
+}
+
+// orderQueries returns the indexes of queries in roughly the order of the keys that they read.
+func orderQueries(queries []viewstate.Query) []int {
+	order, hashPrefixes := make([]int, len(queries)), make([]uint64, len(queries))
+	for index := range queries {
+		order[index] = index
+		if query := &queries[index]; query.Kind >= viewstate.QueryList && query.Kind <= viewstate.QueryCounts {
+			hash := hashListKey(query.Key)
+			hashPrefixes[index] = binary.BigEndian.Uint64(hash[:])
+		}
+	}
+	slices.SortFunc(order, func(a, b int) int {
+		if result := cmp.Or(cmp.Compare(queries[a].Kind, queries[b].Kind), cmp.Compare(hashPrefixes[a], hashPrefixes[b])); result != 0 {
+			return result
+		}
+		return cmp.Or(strings.Compare(string(queries[a].DID), string(queries[b].DID)), a-b)
+	})
+	return order
+}

@@ -1,0 +1,223 @@
+package repostore
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/view/indexer/compact"
+	"mumble.social/mumble/internal/view/indexer/wire"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// A job is work on one account that can be too large for one command: applying staged writes
+// (draining), or adding or removing the entries of all its records (sweeping). Readers do not see
+// the account meanwhile, so for them the job is one step. Live commits run between its parts.
+
+// commandBudget bounds the job work of one command, in units of measureCost. It takes about 15 ms.
+const commandBudget = 1000
+
+// unpublishedBudgetFactor raises the budget while no reader waits for live commits.
+const unpublishedBudgetFactor = 8
+
+func applyStage(tx Transaction, stage *Stage) {
+	if len(stage.Writes) == 0 {
+		deletePrefix(tx, newDIDKey(tableStaged, stage.DID))
+	}
+	var encoder wire.Encoder
+	for index := range stage.Writes {
+		write := &stage.Writes[index]
+		encoder.Buffer = encoder.Buffer[:0]
+		putWriteContent(&encoder, write)
+		tx.Set(newPathKey(tableStaged, stage.DID, write.path), encoder.Buffer)
+	}
+}
+
+// discardUnusedStaging removes the staged writes that no update of an earlier session used.
+func discardUnusedStaging(tx Transaction) error {
+	for did := ids.DID(""); ; {
+		var found bool
+		var err error
+		if did, found, err = findNextDID(tx, tableStaged, did); !found || err != nil {
+			return err
+		}
+		account, _, err := loadAccount(tx, did)
+		if err != nil {
+			return err
+		}
+		if !account.isDraining {
+			deletePrefix(tx, newDIDKey(tableStaged, did))
+		}
+	}
+}
+
+// findNextDID returns the smallest DID above after that has a row in table.
+func findNextDID(reader store.Iterable, table byte, after ids.DID) (did ids.DID, found bool, err error) {
+	key, found, err := findFirstKey(reader, store.PrefixEnd(newDIDKey(table, after)), []byte{table + 1})
+	if found && err == nil {
+		did, _, err = compact.DecodeDID(key[1:])
+	}
+	return did, found, err
+}
+
+// HasJobs reports whether some account has an unfinished job.
+func HasJobs(reader store.Iterable) (bool, error) {
+	_, found, err := findNextDID(reader, tableJob, "")
+	return found, err
+}
+
+// advanceJobs visits jobs in DID order, so that a very large one does not delay the others.
+func (m *Machine) advanceJobs(tx Transaction, w *repoWriter, after ids.DID) error {
+	cursor, isAtEnd, err := w.runJobs(tableJob, after)
+	if err != nil {
+		return err
+	}
+	if !isAtEnd {
+		w.outcome.HasJobs, w.outcome.JobCursor = true, cursor
+		return nil
+	}
+	w.outcome.HasJobs = after != "" || cursor != ""
+	if !m.metadata.IsReindexing {
+		return nil
+	}
+	w.outcome.HasJobs = true
+	m.metadata.ReindexCursor, isAtEnd, err = w.runJobs(tableAccount, m.metadata.ReindexCursor)
+	m.metadata.IsReindexing = !isAtEnd
+	return errors.Join(err, m.saveMetadata(tx))
+}
+
+// runJobs spends the budget on the accounts after a DID that have a row in table, and returns the
+// last one that it visited.
+func (w *repoWriter) runJobs(table byte, after ids.DID) (cursor ids.DID, isAtEnd bool, err error) {
+	for cursor = after; w.budget > 0; w.budget-- {
+		did, found, err := findNextDID(w.tx, table, cursor)
+		if !found || err != nil {
+			return cursor, true, err
+		}
+		if _, err := w.openAccount(did); err != nil {
+			return cursor, false, err
+		}
+		if err := w.expandOwnBundle(); err != nil {
+			return cursor, false, err
+		}
+		if err := w.runJob(); err != nil {
+			return cursor, false, err
+		}
+		w.closeAccount(true)
+		cursor = did
+	}
+	return cursor, false, nil
+}
+
+// runJob works on the open account until its job is finished or the budget is spent.
+func (w *repoWriter) runJob() error {
+	if w.account.isDraining && w.budget > 0 {
+		if err := w.drainStaged(); err != nil {
+			return err
+		}
+	}
+	if w.account.isSweeping() && w.budget > 0 {
+		return w.sweepEntries()
+	}
+	return nil
+}
+
+// accountRow is a copy of a row whose key is a DID and a path.
+type accountRow struct {
+	encodedPath []byte
+	value       []byte
+}
+
+// takeRows returns as many of the open account's rows in table as the budget allows: those at or
+// above bound in ascending order, or those below it in descending order.
+func (w *repoWriter) takeRows(table byte, bound []byte, isDescending bool) (rows []accountRow, isComplete bool, err error) {
+	prefix := newDIDKey(table, w.account.did)
+	bounds := store.PrefixBounds(prefix)
+	first, next := selectDirection(isDescending)
+	if isDescending {
+		bounds.UpperBound = slices.Concat(prefix, bound)
+	} else {
+		bounds.LowerBound = slices.Concat(prefix, bound)
+	}
+	iterator, err := w.tx.NewIter(bounds)
+	if err != nil {
+		return nil, false, err
+	}
+	valid := first(iterator)
+	for ; valid && w.budget > 0; valid = next(iterator) {
+		row := accountRow{bytes.Clone(iterator.Key()[len(prefix):]), bytes.Clone(iterator.Value())}
+		rows = append(rows, row)
+		w.budget -= measureCost(len(row.value))
+	}
+	return rows, !valid, iterator.Close()
+}
+
+func (w *repoWriter) drainStaged() error {
+	account := w.account
+	rows, isComplete, err := w.takeRows(tableStaged, account.drainFrom, false)
+	if err != nil {
+		return err
+	}
+	writes := make([]Write, len(rows))
+	for index, row := range rows {
+		write := &writes[index]
+		decoder := wire.NewDecoder(row.value)
+		readWriteContent(decoder, write)
+		write.path, err = compact.DecodePath(row.encodedPath)
+		if err := errors.Join(err, decoder.Finish()); err != nil {
+			return err
+		}
+	}
+	if err := w.schema.prepareWrites(account.did, writes); err != nil {
+		return err
+	}
+	for index := range writes {
+		if err := w.applyWrite(&writes[index], writes[index].isNew); err != nil {
+			return err
+		}
+	}
+	if isComplete {
+		deletePrefix(w.tx, newDIDKey(tableStaged, account.did))
+		account.isDraining, account.drainFrom = false, nil
+	} else {
+		account.drainFrom = newSuccessorKey(rows[len(rows)-1].encodedPath)
+	}
+	return nil
+}
+
+// sweepEntries moves indexedFrom toward its target: down for an active account, else up.
+func (w *repoWriter) sweepEntries() error {
+	account := w.account
+	isAdding := account.head.Active()
+	rows, isComplete, err := w.takeRows(tableRecord, account.indexedFrom, isAdding)
+	if err != nil {
+		return err
+	}
+	switch {
+	case isComplete:
+		account.indexedFrom = account.getIndexTarget()
+	case isAdding:
+		account.indexedFrom = rows[len(rows)-1].encodedPath
+	default:
+		account.indexedFrom = newSuccessorKey(rows[len(rows)-1].encodedPath)
+	}
+	if !w.hasValidEntries {
+		return nil
+	}
+	records, entries := make([]viewstate.Record, len(rows)), make([][]extractedEntry, len(rows))
+	err = runInParallel(len(rows), writesPerWorker, func(index int) (err error) {
+		records[index], err = decodeRecord(account.did, rows[index].encodedPath, rows[index].value)
+		entries[index] = w.schema.extractEntries(records[index])
+		return err
+	})
+	for index := 0; index < len(rows) && err == nil; index++ {
+		if isAdding {
+			err = w.replaceEntries(&viewstate.Record{}, nil, &records[index], entries[index])
+		} else {
+			err = w.replaceEntries(&records[index], entries[index], &viewstate.Record{}, nil)
+		}
+	}
+	return err
+}

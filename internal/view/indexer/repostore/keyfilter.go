@@ -1,0 +1,115 @@
+package repostore
+
+import (
+	"context"
+	"math/bits"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/storage/store"
+)
+
+// filteredTables are those whose point reads usually find nothing: the check for a duplicate of
+// each like or follow, and the reads for a new account.
+var filteredTables = [...]byte{tableAccount, tableBundle, tableHandle, tablePrefixOwner, tableDistinct}
+
+// rowsPerFilterScan bounds how long one iterator keeps obsolete tables and memtables alive.
+const rowsPerFilterScan = 1 << 18
+
+// keyFilter is a Bloom filter of every key that filteredTables have had since the process started.
+// A lookup is one cache miss, where Pebble searches its memtables and a filter in each level. It
+// never changes a result. With 10 bits per key, 2% of absent keys pass it. It is safe for concurrent use.
+type keyFilter struct {
+	words []atomic.Uint64
+	// storeVersion counts the replacements of the store. The filter has all stored keys, and
+	// excludes others, only while loadedVersion equals it.
+	storeVersion, loadedVersion atomic.Int64
+	loadSignal                  chan struct{}
+}
+
+func newKeyFilter(sizeBytes int64) *keyFilter {
+	return &keyFilter{words: make([]atomic.Uint64, max(1, sizeBytes/8)), loadSignal: make(chan struct{}, 1)}
+}
+
+func isFiltered(key []byte) bool {
+	for _, table := range filteredTables {
+		if key[0] == table {
+			return true
+		}
+	}
+	return false
+}
+
+// selectBits uses the high bits of the key's hash for the word, and the low ones for the mask.
+func (f *keyFilter) selectBits(key []byte) (word *atomic.Uint64, mask uint64) {
+	hash := xxhash.Sum64(key)
+	index, _ := bits.Mul64(hash, uint64(len(f.words)))
+	return &f.words[index], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
+}
+
+func (f *keyFilter) addKey(key []byte) {
+	if word, mask := f.selectBits(key); word.Load()&mask != mask {
+		word.Or(mask)
+	}
+}
+
+// mayContain accepts a key of filteredTables, and returns false only if it is not stored.
+func (f *keyFilter) mayContain(key []byte) bool {
+	if f.loadedVersion.Load() != f.storeVersion.Load() {
+		return true
+	}
+	word, mask := f.selectBits(key)
+	return word.Load()&mask == mask
+}
+
+// invalidate notes that the store has keys that were not added.
+func (f *keyFilter) invalidate() {
+	f.storeVersion.Add(1)
+	signal(f.loadSignal)
+}
+
+// loadKeys adds the stored keys. Keys that are written meanwhile are added by their writer.
+func (f *keyFilter) loadKeys(ctx context.Context, reader store.Iterable) error {
+	version := f.storeVersion.Load()
+	for _, table := range filteredTables {
+		for start := []byte{table}; start != nil; {
+			bounds, rowCount := store.PrefixBounds([]byte{table}), 0
+			bounds.LowerBound, start = start, nil
+			err := store.Scan(reader, bounds, func(key, _ []byte) error {
+				f.addKey(key)
+				if rowCount++; rowCount < rowsPerFilterScan {
+					return nil
+				}
+				start = newSuccessorKey(key)
+				return store.ErrStopScan
+			})
+			if err != nil || ctx.Err() != nil {
+				return err
+			}
+		}
+	}
+	f.loadedVersion.Store(version)
+	return nil
+}
+
+// LoadFilter scans db after each Reload, until ctx is canceled. Until a scan has ended, the machine
+// reads rows that it could have excluded.
+func (m *Machine) LoadFilter(ctx context.Context, db store.Iterable) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-m.filter.loadSignal:
+			if err := m.filter.loadKeys(ctx, db); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// MayHaveAccount returns false only if no command has stored did. It is safe for concurrent use.
+func (m *Machine) MayHaveAccount(did ids.DID) bool {
+	return m.filter.mayContain(newDIDKey(tableAccount, did))
+}

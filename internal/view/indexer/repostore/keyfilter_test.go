@@ -1,0 +1,37 @@
+package repostore
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/view/indexer/indexertest"
+)
+
+func TestKeyFilterExcludesOnlyAbsentKeys(t *testing.T) {
+	const keyCount = rowsPerFilterScan + 10
+	h, filter := newHarness(t, indexertest.Indexes()), newKeyFilter(keyCount*10/8)
+	newTestKey := func(number int) []byte { return binary.BigEndian.AppendUint32([]byte{tableDistinct}, uint32(number)) }
+	batch := h.db.NewBatch()
+	for number := range keyCount {
+		h.check(batch.Set(newTestKey(number), nil, nil))
+	}
+	h.check(batch.Commit(pebble.NoSync))
+	if filter.invalidate(); !filter.mayContain(newTestKey(0)) {
+		t.Fatal("a stored key was excluded before the filter was loaded")
+	}
+	h.check(filter.loadKeys(t.Context(), h.db))
+	passedCount := 0
+	for number := range keyCount {
+		if !filter.mayContain(newTestKey(number)) {
+			t.Fatalf("stored key %d was excluded", number)
+		}
+		if filter.mayContain(newTestKey(keyCount + number)) {
+			passedCount++
+		}
+	}
+	if passedCount > keyCount*3/100 {
+		t.Errorf("%d of %d absent keys passed, expected at most 3%%", passedCount, keyCount)
+	}
+}

@@ -1,0 +1,121 @@
+// Package repostore is the stored state of one partition of a view: the commands that change it,
+// the deterministic Machine that applies them, and the reads that answer queries. It does no
+// network I/O and starts no long-lived goroutines. One goroutine calls Machine.Apply; everything
+// else is safe for concurrent use, and reads go to a Pebble snapshot.
+//
+// The first byte of a key selects one of these tables. DIDs, paths and records are in the forms
+// of package compact.
+//
+//	a DID                              -> account: head, identity, entry counts, job progress
+//	b DID                              -> the rows of a backfilled account in tables r and u
+//	c key                              -> checkpoint entry of the sync engine
+//	d DID index fingerprint locator    -> empty: a record whose entry is a suppressed duplicate
+//	e list-hash index                  -> length of the list, as merge operands
+//	e list-hash index position         -> entry value
+//	h handle                           -> DID
+//	j DID                              -> empty: the account has an unfinished job
+//	l bucket command-number            -> deferred changes of lists
+//	m name                             -> metadata, session and import progress
+//	p DID-prefix                       -> the first DID stored with that 32-bit prefix
+//	r DID path                         -> sort time and packed record
+//	s DID path                         -> staged write of a large snapshot
+//	u DID index fingerprint            -> locator of the record that holds a distinct entry
+//	v due-time DID                     -> host and handle of a scheduled verification
+package repostore
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/indexer/compact"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+const (
+	tableAccount     = 'a'
+	tableBundle      = 'b'
+	tableCheckpoint  = 'c'
+	tableDuplicate   = 'd'
+	tableEntry       = 'e'
+	tableHandle      = 'h'
+	tableJob         = 'j'
+	tableDeferred    = 'l'
+	tableMetadata    = 'm'
+	tablePrefixOwner = 'p'
+	tableRecord      = 'r'
+	tableStaged      = 's'
+	tableDistinct    = 'u'
+	tableHandleQueue = 'v'
+)
+
+var (
+	metadataKey       = []byte{tableMetadata, 'm'}
+	sessionKey        = []byte{tableMetadata, 's'}
+	importProgressKey = []byte{tableMetadata, 'i'}
+	checkpointPrefix  = []byte{tableCheckpoint}
+)
+
+// keyCapacity holds any key of a did:plc with a usual path, so that building one allocates once.
+const keyCapacity = 64
+
+func newKey(table byte) []byte { return append(make([]byte, 0, keyCapacity), table) }
+
+func newDIDKey(table byte, did ids.DID) []byte { return compact.AppendDID(newKey(table), did) }
+
+func newPathKey(table byte, did ids.DID, path string) []byte {
+	return compact.AppendPath(newDIDKey(table, did), path)
+}
+
+func newHandleKey(handle string) []byte { return append(newKey(tableHandle), handle...) }
+
+func newHandleQueueKey(dueTime int64, did ids.DID) []byte {
+	return compact.AppendDID(binary.BigEndian.AppendUint64(newKey(tableHandleQueue), uint64(dueTime)), did)
+}
+
+func newPrefixOwnerKey(prefix uint32) []byte {
+	return binary.BigEndian.AppendUint32([]byte{tablePrefixOwner}, prefix)
+}
+
+// newSuccessorKey returns the smallest key above key.
+func newSuccessorKey(key []byte) []byte { return append(bytes.Clone(key), 0) }
+
+// listHash stands for an index key of any length. At 128 bits, nobody can produce a collision.
+type listHash [16]byte
+
+func hashListKey(key string) listHash {
+	var buffer [128]byte
+	digest := sha256.Sum256(append(buffer[:0], key...))
+	return listHash(digest[:])
+}
+
+// appendListKey appends the key of a list's length, which is also the prefix of its entries. The hash
+// comes first, so that all indexes' rows for one key share a block.
+func appendListKey(dst []byte, index viewstate.IndexID, list listHash) []byte {
+	return append(append(append(dst, tableEntry), list[:]...), byte(index))
+}
+
+// fingerprintList stands for an index key among those of one source. It depends on the source, so
+// that a pair of keys constructed to collide affects one account only.
+func fingerprintList(source ids.DID, list listHash) uint64 {
+	var buffer [keyCapacity]byte
+	return xxhash.Sum64(append(append(buffer[:0], list[:]...), source...))
+}
+
+// groupID names the records of one source that have the same key in one Distinct index.
+type groupID struct {
+	index       viewstate.IndexID
+	fingerprint uint64
+}
+
+func (g groupID) append(prefix []byte) []byte {
+	return binary.BigEndian.AppendUint64(append(prefix, byte(g.index)), g.fingerprint)
+}
+
+// newGroupKey returns a key of tableDistinct, or a prefix of tableDuplicate.
+func newGroupKey(table byte, source ids.DID, group groupID) []byte {
+	return group.append(newDIDKey(table, source))
+}

@@ -1,0 +1,57 @@
+package repostore
+
+import (
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// ListFilterBuckets is the number of parts in which a ListFilter reads the store.
+const ListFilterBuckets = 1 << 12
+
+// ListFilter is a Bloom filter of the lists that have entries. Of many partitions, most have none
+// for a given key, and the store can tell that only by a seek in every level. It is safe for concurrent use.
+type ListFilter struct{ keys *keyFilter }
+
+// NewListFilter returns an empty filter.
+func NewListFilter(sizeBytes int64) ListFilter { return ListFilter{newKeyFilter(sizeBytes)} }
+
+// Add records that the list of key in index has an entry.
+func (f ListFilter) Add(index viewstate.IndexID, key string) {
+	var buffer [listKeyBytes]byte
+	f.keys.addKey(appendListKey(buffer[:0], index, hashListKey(key)))
+}
+
+// AddStored adds one bucket, below ListFilterBuckets, of the stored lists.
+func (f ListFilter) AddStored(reader store.Iterable, bucket int) error {
+	getStart := func(bucket int) []byte {
+		return binary.BigEndian.AppendUint32(nil, uint32(tableEntry<<24+bucket<<24/ListFilterBuckets))[:3]
+	}
+	return store.Scan(reader, &pebble.IterOptions{LowerBound: getStart(bucket), UpperBound: getStart(bucket + 1)}, func(key, _ []byte) error {
+		f.keys.addKey(key[:listKeyBytes])
+		return nil
+	})
+}
+
+// IsEmpty reports whether query reads only lists that were never added.
+func (f ListFilter) IsEmpty(query *viewstate.Query) bool {
+	firstIndex := query.Index
+	switch query.Kind {
+	case viewstate.QueryList, viewstate.QueryCount:
+	case viewstate.QueryCounts:
+		firstIndex = 0
+	default:
+		return false
+	}
+	var buffer [listKeyBytes]byte
+	hash := hashListKey(query.Key)
+	for index := firstIndex; index <= query.Index; index++ {
+		if f.keys.mayContain(appendListKey(buffer[:0], index, hash)) {
+			return false
+		}
+	}
+	return true
+}

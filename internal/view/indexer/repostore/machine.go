@@ -1,0 +1,288 @@
+package repostore
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/view/indexer/wire"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// Transaction is the part of replication.Transaction that a Machine uses. The errors of its writes
+// are reported when the command ends, so this package does not check them.
+type Transaction interface {
+	store.ReadWriter
+	NewBranch() store.ReadWriter
+	IngestTable(replaced *pebble.KeyRange, write func(table store.Writer) error) error
+	NextSeq() int64
+	Emit(tag uint16, payload []byte) int64
+}
+
+// ErrRejected is wrapped by the reason for which a command was refused.
+var ErrRejected = errors.New("indexer command was rejected")
+
+// Outcome is the result of one command.
+type Outcome struct {
+	// Rejection is set if the command was refused. Of a Batch, the updates whose condition held
+	// stay applied and the checkpoint does not, which is the state before a redelivery.
+	Rejection error
+	// HasJobs reports that an account has an unfinished job.
+	HasJobs bool
+	// JobCursor is the Advance.After of the next Advance.
+	JobCursor ids.DID
+	// HandleDueTime is the earliest handle verification that the command scheduled, or zero.
+	HandleDueTime int64
+}
+
+// add merges the outcome of one writer into o.
+func (o *Outcome) add(other Outcome) {
+	o.HasJobs, o.JobCursor = o.HasJobs || other.HasJobs, cmp.Or(o.JobCursor, other.JobCursor)
+	if other.HandleDueTime != 0 && (o.HandleDueTime == 0 || other.HandleDueTime < o.HandleDueTime) {
+		o.HandleDueTime = other.HandleDueTime
+	}
+}
+
+// Machine applies commands. Its memory state is a copy of two stored rows, and caches.
+type Machine struct {
+	schema   *Schema
+	metadata Metadata
+	// session and batchNumber are those of the last accepted command. Session 0 accepts none.
+	session     uint64
+	batchNumber int64
+	// commandNumber counts the commands that could change lists.
+	commandNumber int64
+
+	limits        limits
+	cacheBytes    int64
+	accounts      atomic.Pointer[accountCache]   // Replaced by Reload.
+	versions      atomic.Pointer[recordVersions] // Replaced by Reload.
+	filter        *keyFilter
+	publishSignal chan struct{}
+	// writers are those of the current command. Those beyond its length keep their buffers for reuse.
+	writers []*repoWriter
+	sorters [maxWorkers]listSorter
+}
+
+// limits divides the work of commands. Tests reduce them.
+type limits struct {
+	budget           int // Of job work, for each command.
+	maxRunBytes      int
+	minIngestedBytes int
+	workerCount      int // If it is not zero, it replaces the number that the work and the processors justify.
+}
+
+// NewMachine returns a machine that maintains the indexes of schema, with caches of cacheBytes in
+// all. Call Reload before Apply, and run LoadFilter and ReclaimDeferred beside it.
+func NewMachine(schema *Schema, cacheBytes int64) *Machine {
+	return &Machine{
+		schema: schema, cacheBytes: cacheBytes, filter: newKeyFilter(cacheBytes / 4), publishSignal: make(chan struct{}, 1),
+		limits: limits{budget: commandBudget, maxRunBytes: maxRunBytes, minIngestedBytes: minIngestedBytes},
+	}
+}
+
+func (m *Machine) countWorkers(itemCount, minItemsPerWorker int) int {
+	return cmp.Or(m.limits.workerCount, countWorkers(itemCount, minItemsPerWorker))
+}
+
+// Reload reads the machine's memory state from the store.
+func (m *Machine) Reload(reader pebble.Reader) error {
+	value, _, err := store.Get(reader, metadataKey)
+	if err != nil {
+		return err
+	}
+	metadata, err := decodeMetadata(value)
+	if err != nil {
+		return err
+	}
+	m.metadata, m.session, m.batchNumber, m.commandNumber = *metadata, 0, 0, 0
+	versionBytes := m.cacheBytes / 64
+	m.accounts.Store(newAccountCache(m.cacheBytes/4*3 - versionBytes))
+	m.versions.Store(newRecordVersions(versionBytes))
+	m.filter.invalidate()
+	_, err = store.View(reader, sessionKey, func(value []byte) error {
+		decoder := wire.NewDecoder(value)
+		m.session, m.batchNumber, m.commandNumber = decoder.ReadUint64(), decoder.ReadInt(), decoder.ReadInt()
+		return decoder.Finish()
+	})
+	return err
+}
+
+// Apply executes command, after the transaction of the previous one was committed.
+// An error means that storage failed or is corrupt.
+func (m *Machine) Apply(tx Transaction, command *Command) (Outcome, error) {
+	m.accounts.Load().commandCount.Add(1)
+	m.versions.Load().commandCount.Add(1)
+	var outcome Outcome
+	err := m.dispatch(tx, command, &outcome)
+	if errors.Is(err, ErrRejected) {
+		return Outcome{Rejection: err}, nil
+	}
+	return outcome, err
+}
+
+func (m *Machine) dispatch(tx Transaction, command *Command, outcome *Outcome) error {
+	if command.Control != nil && command.Control.BeginTerm != nil {
+		return m.beginTerm(tx, command.Session, command.Control.BeginTerm)
+	}
+	switch {
+	case command.Session != m.session || m.session == 0:
+		return fmt.Errorf("%w: session=%d has ended", ErrRejected, command.Session)
+	case m.metadata.Phase == PhaseRetired:
+		return fmt.Errorf("%w: the partition is retired", ErrRejected)
+	case command.Control != nil && command.Control.BuildLists:
+		return m.buildLists(tx)
+	case command.Control != nil:
+		return m.applyControl(tx, command.Control)
+	case command.Stage != nil:
+		applyStage(tx, command.Stage)
+		if !isBucketDeferred(command.Stage.DID, m.metadata.DeferredBuckets) {
+			return nil
+		}
+		return m.newExpander().expandBundle(tx, command.Stage.DID)
+	}
+	return m.changeAccounts(tx, command, outcome)
+}
+
+// changeAccounts executes a command that needs writers.
+func (m *Machine) changeAccounts(tx Transaction, command *Command, outcome *Outcome) (err error) {
+	// A member whose definitions are not the stored ones keeps the records and offsets of its group,
+	// and marks its own entries as invalid.
+	if m.metadata.Schema != m.schema.fingerprint && m.metadata.Schema != invalidSchema {
+		m.metadata.Schema = invalidSchema
+		if err := m.saveMetadata(tx); err != nil {
+			return err
+		}
+	}
+	m.writers = m.writers[:0]
+	switch {
+	case command.Batch != nil:
+		err = m.applyBatch(tx, command.Batch, command.Time)
+	case command.Advance != nil:
+		err = m.advanceJobs(tx, m.addWriter(tx, command.Time), command.Advance.After)
+	default:
+		err = m.addWriter(tx, command.Time).applyHandleResults(command.Handles.Results)
+	}
+	// The other updates of a rejected batch stay applied, so the rest does not depend on err.
+	for _, w := range m.writers {
+		outcome.add(w.outcome)
+	}
+	emitEvents(tx, m.writers)
+	m.commandNumber++
+	m.saveSession(tx)
+	return cmp.Or(m.writeLists(tx), err)
+}
+
+// addWriter appends a writer with a new branch of tx to m.writers.
+func (m *Machine) addWriter(tx Transaction, commandTime int64) *repoWriter {
+	m.writers = slices.Grow(m.writers, 1)[:len(m.writers)+1]
+	w := m.writers[len(m.writers)-1]
+	if w == nil {
+		w = &repoWriter{schema: m.schema, branch: cachingBranch{filter: m.filter}}
+		m.writers[len(m.writers)-1] = w
+	}
+	w.tx, w.branch.ReadWriter, w.branch.accounts = &w.branch, tx.NewBranch(), m.accounts.Load()
+	w.time, w.outcome, w.budget = commandTime, Outcome{}, m.limits.budget
+	w.generation, w.isPublished, w.hasValidEntries = m.metadata.Generation, m.metadata.IsPublished, m.metadata.Schema == m.schema.fingerprint
+	w.deferredBuckets, w.versions = m.metadata.DeferredBuckets, m.versions.Load()
+	w.events = eventBuffer{events: w.events.events[:0], payloads: w.events.payloads[:0]}
+	if !w.isPublished {
+		w.budget *= unpublishedBudgetFactor
+	}
+	return w
+}
+
+func (m *Machine) newExpander() bundleExpander {
+	return bundleExpander{m.filter, m.metadata.Generation}
+}
+
+func (m *Machine) saveSession(tx Transaction) {
+	var encoder wire.Encoder
+	encoder.PutUint64(m.session)
+	encoder.PutInt(m.batchNumber)
+	encoder.PutInt(m.commandNumber)
+	tx.Set(sessionKey, encoder.Buffer)
+}
+
+func (m *Machine) saveMetadata(tx Transaction) error {
+	value, err := json.Marshal(&m.metadata)
+	if err != nil {
+		return err
+	}
+	return tx.Set(metadataKey, value)
+}
+
+// beginTerm uses the random session number as the new partition ID and feed ID.
+func (m *Machine) beginTerm(tx Transaction, session uint64, term *BeginTerm) error {
+	m.session, m.batchNumber = session, 0
+	m.saveSession(tx)
+	metadata := &m.metadata
+	switch {
+	case metadata.ID == 0:
+		*metadata = Metadata{ID: session, Slots: term.Slots, Phase: term.Phase, FeedID: session, Schema: term.Schema, DeferredBuckets: bucketCount}
+	case metadata.Phase == PhaseRetired:
+		return nil
+	case metadata.Schema != term.Schema:
+		metadata.Schema, metadata.Generation = term.Schema, metadata.Generation+1
+		metadata.IsReindexing, metadata.ReindexCursor, metadata.DeferredBuckets = true, "", bucketCount
+		metadata.IsPublished, metadata.FeedID, metadata.Ancestors = false, session, nil
+		for _, table := range []byte{tableEntry, tableDeferred, tableDistinct, tableDuplicate} {
+			deletePrefix(tx, []byte{table})
+		}
+	case term.IsRestart:
+		ancestors := append(metadata.Ancestors, viewstate.FeedPosition{FeedID: metadata.FeedID, Offset: tx.NextSeq() - 1})
+		metadata.FeedID, metadata.Ancestors = session, ancestors[max(0, len(ancestors)-maxFeedAncestors):]
+	}
+	return errors.Join(discardUnusedStaging(tx), m.saveMetadata(tx))
+}
+
+func (m *Machine) applyControl(tx Transaction, control *Control) error {
+	metadata := &m.metadata
+	requiredPhase := PhaseActive
+	if control.ImportFrom != nil {
+		requiredPhase = PhaseStandby
+	} else if control.Activate {
+		requiredPhase = PhaseImporting
+	}
+	if metadata.Phase != requiredPhase {
+		return fmt.Errorf("%w: the partition is %s, not %s", ErrRejected, metadata.Phase, requiredPhase)
+	}
+	if requiredPhase == PhaseActive {
+		if hasJob, err := HasJobs(tx); err != nil {
+			return err
+		} else if hasJob || metadata.IsReindexing || metadata.DeferredBuckets > 0 {
+			return fmt.Errorf("%w: large changes are still being applied", ErrRejected)
+		}
+	}
+	switch {
+	case control.Publish:
+		metadata.IsPublished = true
+		signal(m.publishSignal)
+	case control.ImportFrom != nil:
+		metadata.Phase, metadata.Source = PhaseImporting, control.ImportFrom
+	case control.Activate:
+		metadata.Phase = PhaseActive
+	case control.Retire != nil:
+		metadata.Phase, metadata.Successors, metadata.FinalOffset = PhaseRetired, control.Retire, tx.NextSeq()-1
+	}
+	return m.saveMetadata(tx)
+}
+
+// signal wakes the receiver of a channel with capacity 1, without blocking.
+func signal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+func deletePrefix(tx store.ReadWriter, prefix []byte) {
+	tx.DeleteRange(prefix, store.PrefixEnd(prefix))
+}

@@ -1,0 +1,104 @@
+package repostore
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// Phase is the stage of a partition's life. It only moves forward.
+type Phase string
+
+// The phases, in order. A partition starts as PhaseStandby or PhaseActive.
+const (
+	// PhaseStandby waits to be given a source partition.
+	PhaseStandby Phase = "standby"
+	// PhaseImporting copies its slots from a source partition, and follows its changes.
+	PhaseImporting Phase = "importing"
+	// PhaseActive owns its slots, and follows relays and hosts.
+	PhaseActive Phase = "active"
+	// PhaseRetired has handed its slots to its successors, and never changes again.
+	PhaseRetired Phase = "retired"
+)
+
+// maxFeedAncestors is the number of restarts of a whole group that a feed position survives.
+const maxFeedAncestors = 32
+
+// invalidSchema replaces Metadata.Schema on a member that applied a command without maintaining
+// the entries, because it runs with other index definitions.
+const invalidSchema = "invalid"
+
+// Successor is a partition that takes over a part of a retired one.
+type Successor struct {
+	Slots   ids.SlotRange `json:"slots"`
+	ID      uint64        `json:"id,string"`
+	Members []string      `json:"members"`
+}
+
+// Metadata describes the partition as a whole. It is zero before the first BeginTerm.
+type Metadata struct {
+	// ID is random, and tells a rebuilt partition from the one that it replaces.
+	ID    uint64        `json:"id,string"`
+	Slots ids.SlotRange `json:"slots"`
+	Phase Phase         `json:"phase"`
+
+	// IsPublished means that the first backfill, import or reindexing has ended. Until then there
+	// are no readers, so no change is written to the feed.
+	IsPublished bool `json:"published"`
+	// FeedID is renewed whenever the whole group restarts, because its disks might be old, and
+	// then offsets would be reused for other changes. Ancestors holds the last position of each
+	// earlier feed that the current one continues.
+	FeedID    uint64                   `json:"feedId,string"`
+	Ancestors []viewstate.FeedPosition `json:"ancestors,omitempty"`
+
+	// Schema is the fingerprint of the definitions that the entries follow. Generation counts its
+	// changes. While IsReindexing, the accounts after ReindexCursor have no job yet.
+	Schema        string  `json:"schema"`
+	Generation    int64   `json:"generation"`
+	IsReindexing  bool    `json:"reindexing,omitempty"`
+	ReindexCursor ids.DID `json:"reindexCursor,omitempty"`
+
+	// DeferredBuckets is the number of leading buckets whose changes to lists are deferred and
+	// whose accounts may have bundles. It is zero in a published partition.
+	DeferredBuckets int `json:"deferredBuckets,omitempty"`
+
+	Source      []string    `json:"source,omitempty"`      // Member URLs, in PhaseImporting.
+	Successors  []Successor `json:"successors,omitempty"`  // In PhaseRetired.
+	FinalOffset int64       `json:"finalOffset,omitempty"` // The end of the feed, in PhaseRetired.
+}
+
+// ContainsPosition reports whether position is on the history of the current feed.
+func (m *Metadata) ContainsPosition(position viewstate.FeedPosition) bool {
+	return position.FeedID == m.FeedID || slices.ContainsFunc(m.Ancestors, func(end viewstate.FeedPosition) bool {
+		return end.FeedID == position.FeedID && position.Offset <= end.Offset
+	})
+}
+
+func decodeMetadata(value []byte) (*Metadata, error) {
+	metadata := new(Metadata)
+	if len(value) == 0 {
+		return metadata, nil
+	}
+	if err := json.Unmarshal(value, metadata); err != nil {
+		return nil, fmt.Errorf("stored partition metadata: %w", err)
+	}
+	return metadata, nil
+}
+
+// ScanCheckpoint implements reposync.Sink.ScanCheckpoint.
+func ScanCheckpoint(reader pebble.Reader, start, end string, limit int) (reposync.Checkpoint, error) {
+	return reposync.ReadCheckpoint(reader, checkpointPrefix, start, end, limit)
+}
+
+// LoadImportProgress returns the last Batch.ImportProgress that was applied, or nil.
+func LoadImportProgress(reader store.Getter) ([]byte, error) {
+	progress, _, err := store.Get(reader, importProgressKey)
+	return progress, err
+}

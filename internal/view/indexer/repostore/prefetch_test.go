@@ -1,0 +1,75 @@
+package repostore
+
+import (
+	"fmt"
+	"testing"
+
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// newPrefetchedBatch returns the model's next batch, whose reads have been made already.
+func (r *modelRun) newPrefetchedBatch() *Batch {
+	batch := new(Batch)
+	for range 6 {
+		repository := r.model.Repositories[modelDIDs[r.random.IntN(len(modelDIDs))]]
+		update := r.newUpdate(repository.DID, r.mutate(repository, 20)...)
+		update.PreviousHash = 0
+		batch.Updates = append(batch.Updates, update)
+	}
+	for prefetch := r.machine.NewPrefetch(batch); prefetch.CountTasks() > 0; {
+		r.check(prefetch.RunTask(r.db))
+	}
+	return batch
+}
+
+func TestObsoletePrefetchesAreNotUsed(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			run := newModelRun(t, seed)
+			run.isFollower, run.machine.cacheBytes, run.machine.limits.workerCount = false, 1<<20, 3
+			run.onChange = func(change viewstate.Change) { run.check(run.replica.Apply(change)) }
+			run.check(run.machine.Reload(run.db))
+			for _, did := range modelDIDs {
+				run.submit(run.newUpdate(run.model.AddRepository(did).DID))
+			}
+			for round := range 20 {
+				run.applySnapshot(run.model.Repositories[modelDIDs[round%len(modelDIDs)]])
+				// Jobs, earlier batches and a Reload come between the reads of a batch and its Apply.
+				for _, batch := range []*Batch{run.newPrefetchedBatch(), run.newPrefetchedBatch(), run.newPrefetchedBatch()} {
+					run.advanceJobs()
+					if run.random.IntN(8) == 0 {
+						run.check(run.machine.Reload(run.db))
+					}
+					run.batchNumber++
+					batch.Number = run.batchNumber
+					run.execute(&Command{Batch: batch})
+				}
+			}
+			run.finishJobs()
+			run.check(run.model.Check(run.random, run.fill))
+			run.check(run.replica.Check(run.model))
+		})
+	}
+}
+
+func TestPrefetchStaysCurrentUntilItsRecordChanges(t *testing.T) {
+	h := newModelRun(t, 0).harness
+	h.isFollower, h.machine.cacheBytes, h.machine.limits.workerCount = false, 1<<20, 1
+	h.onChange = func(viewstate.Change) {}
+	h.check(h.machine.Reload(h.db))
+	h.submit(h.newUpdate(alice, h.newPut(alice, notePath, map[string]any{})))
+	batch := &Batch{Updates: []Update{h.newUpdate(alice, NewDelete(notePath))}}
+	h.check(h.machine.NewPrefetch(batch).RunTask(h.db))
+	isCurrent := func() bool {
+		return h.machine.versions.Load().isCurrent(newPathKey(tableRecord, alice, notePath), batch.Updates[0].Writes[0].prefetched)
+	}
+	h.submit(h.newUpdate(bob, h.newPut(bob, notePath, map[string]any{})))
+	if !isCurrent() {
+		t.Error("a write to another record made the prefetched record obsolete")
+	}
+	h.submit(h.newUpdate(alice, h.newPut(alice, notePath, map[string]any{"text": "changed"})))
+	if isCurrent() {
+		t.Error("the prefetched record is current after it was replaced")
+	}
+}

@@ -1,0 +1,72 @@
+package repostore
+
+import (
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/view/indexer/compact"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// maxPageBytes ends a page early, once the records read for it have this size.
+const maxPageBytes = 8 << 20
+
+func (f *fill) readAccount(did ids.DID, result *viewstate.Result) error {
+	account, found, err := loadAccount(f.snapshot, did)
+	if found && err == nil {
+		result.Found, result.Account = true, new(account.toPublic())
+	}
+	return err
+}
+
+func (f *fill) readHandle(query *viewstate.Query, result *viewstate.Result) error {
+	did, found, err := loadDID(f.snapshot, newHandleKey(query.Key))
+	if !found || err != nil {
+		return err
+	}
+	return f.readAccount(did, result)
+}
+
+func (f *fill) readAccounts(query *viewstate.Query, result *viewstate.Result) error {
+	bounds := store.PrefixBounds([]byte{tableAccount})
+	bounds.LowerBound = newSuccessorKey(newDIDKey(tableAccount, query.DID))
+	return store.Scan(f.snapshot, bounds, func(key, value []byte) (err error) {
+		if result.More = len(result.Accounts) == query.Limit; result.More {
+			return store.ErrStopScan
+		}
+		var account account
+		if account.did, _, err = compact.DecodeDID(key[1:]); err != nil {
+			return err
+		}
+		err = account.decode(value)
+		result.Accounts = append(result.Accounts, account.toPublic())
+		return err
+	})
+}
+
+func (f *fill) readRecord(query *viewstate.Query, result *viewstate.Result) error {
+	record, found, err := loadRecord(f.snapshot, query.DID, query.Path)
+	if found {
+		result.Found, result.Record = true, &record
+	}
+	return err
+}
+
+func (f *fill) readPaths(query *viewstate.Query, result *viewstate.Result) error {
+	prefix := newDIDKey(tableRecord, query.DID)
+	bounds := store.PrefixBounds(prefix)
+	bounds.LowerBound = newSuccessorKey(newPathKey(tableRecord, query.DID, query.Path))
+	pageBytes := 0
+	return f.scanPage(bounds, false, func(key, value []byte) (bool, error) {
+		if count := len(result.Records); count == query.Limit || pageBytes >= maxPageBytes {
+			result.More, result.Cursor = true, result.Records[count-1].Path
+			return false, nil
+		}
+		record, err := decodeRecord(query.DID, key[len(prefix):], value)
+		pageBytes += len(record.Value)
+		if !query.WithValues {
+			record.Value = nil
+		}
+		result.Records = append(result.Records, record)
+		return true, err
+	})
+}

@@ -1,0 +1,170 @@
+package repostore
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/bluesky-social/indigo/atproto/syntax"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// maxIndexCollections keeps collection codes between the alias markers.
+const maxIndexCollections = 126
+
+// Schema is a validated list of index definitions. It is immutable.
+type Schema struct {
+	indexes      []*indexSchema
+	byCollection map[string][]*indexSchema
+	fingerprint  string
+	logger       *slog.Logger
+}
+
+type indexSchema struct {
+	viewstate.Index
+	id           viewstate.IndexID
+	pathPrefixes []string // Each collection with its slash, sorted.
+}
+
+// NewSchema validates indexes. logger receives the panics of their Extract functions.
+func NewSchema(indexes []viewstate.Index, logger *slog.Logger) (*Schema, error) {
+	if len(indexes) > viewstate.MaxIndexes {
+		return nil, fmt.Errorf("%d indexes are defined, more than %d", len(indexes), viewstate.MaxIndexes)
+	}
+	schema := &Schema{byCollection: make(map[string][]*indexSchema), logger: logger}
+	hash := sha256.New()
+	for id, definition := range indexes {
+		index, err := newIndexSchema(viewstate.IndexID(id), definition)
+		if err != nil {
+			return nil, fmt.Errorf("index %d (%q): %w", id, definition.Name, err)
+		}
+		if slices.ContainsFunc(schema.indexes, func(other *indexSchema) bool { return other.Name == index.Name }) {
+			return nil, fmt.Errorf("two indexes are named %q", index.Name)
+		}
+		schema.indexes = append(schema.indexes, index)
+		for _, prefix := range index.pathPrefixes {
+			collection := strings.TrimSuffix(prefix, "/")
+			schema.byCollection[collection] = append(schema.byCollection[collection], index)
+		}
+		fmt.Fprintf(hash, "%q %d %q %t %t\n", index.Name, index.Version, index.pathPrefixes, index.Distinct, index.Uncounted)
+	}
+	schema.fingerprint = fmt.Sprintf("%x", hash.Sum(nil)[:8])
+	return schema, nil
+}
+
+func newIndexSchema(id viewstate.IndexID, definition viewstate.Index) (*indexSchema, error) {
+	count := len(definition.Collections)
+	if definition.Name == "" || definition.Extract == nil || count == 0 || count > maxIndexCollections {
+		return nil, fmt.Errorf("an index needs a Name, an Extract function and 1 to %d Collections", maxIndexCollections)
+	}
+	index := &indexSchema{Index: definition, id: id}
+	for _, collection := range definition.Collections {
+		if _, err := syntax.ParseNSID(collection); err != nil {
+			return nil, fmt.Errorf("collection %q: %w", collection, err)
+		}
+		index.pathPrefixes = append(index.pathPrefixes, collection+"/")
+	}
+	slices.Sort(index.pathPrefixes)
+	index.pathPrefixes = slices.Compact(index.pathPrefixes)
+	return index, nil
+}
+
+// Fingerprint identifies the definitions. Stored entries are valid for one fingerprint only.
+func (s *Schema) Fingerprint() string { return s.fingerprint }
+
+// findCollectionCode returns a byte that sorts like the collection of path. The index's own
+// collections have even codes, and any other has the odd code between its neighbors.
+func (index *indexSchema) findCollectionCode(path string) (code byte, isIndexed bool) {
+	rank, isIndexed := slices.BinarySearch(index.pathPrefixes, path[:strings.IndexByte(path, '/')+1])
+	if isIndexed {
+		return byte(2*rank + 2), true
+	}
+	rank, _ = slices.BinarySearch(index.pathPrefixes, path)
+	return byte(2*rank + 1), false
+}
+
+// decodeCollection returns the collection whose code is the first byte of data.
+func (index *indexSchema) decodeCollection(data []byte) (string, error) {
+	if len(data) == 0 || data[0] < 2 || int(data[0]/2) > len(index.pathPrefixes) {
+		return "", fmt.Errorf("index %q has no collection code %x", index.Name, data)
+	}
+	return strings.TrimSuffix(index.pathPrefixes[data[0]/2-1], "/"), nil
+}
+
+// extractedEntry is an entry without its position, which comes from its record.
+type extractedEntry struct {
+	index *indexSchema
+	key   string
+	list  listHash
+	value []byte
+}
+
+func (e *extractedEntry) equals(other extractedEntry) bool {
+	return e.index == other.index && e.list == other.list && bytes.Equal(e.value, other.value)
+}
+
+func (e *extractedEntry) getGroup(source ids.DID) groupID {
+	return groupID{e.index.id, fingerprintList(source, e.list)}
+}
+
+func (e *extractedEntry) toEntry(record *viewstate.Record) viewstate.Entry {
+	position := viewstate.Position{SortTime: record.SortTime, Source: record.DID, Path: record.Path}
+	return viewstate.Entry{Index: e.index.id, Key: e.key, Position: position, Value: e.value}
+}
+
+// extractEntries returns the entries of record in all indexes.
+func (s *Schema) extractEntries(record viewstate.Record) []extractedEntry {
+	return s.extractFrom(s.byCollection[record.Collection()], record)
+}
+
+// extractFrom returns the entries of record in indexes. A record that makes an Extract function
+// panic has no entries: otherwise replaying the log would crash every member forever.
+func (s *Schema) extractFrom(indexes []*indexSchema, record viewstate.Record) []extractedEntry {
+	if len(indexes) == 0 {
+		return nil
+	}
+	collector := collectorPool.Get().(*entryCollector)
+	collector.entries = collector.entries[:0]
+	defer func() {
+		defer collectorPool.Put(collector)
+		if cause := recover(); cause != nil {
+			s.logger.Error("index function panicked", "index", collector.index.Name, "did", record.DID, "path", record.Path, "error", cause)
+		}
+	}()
+	record.SortTime = 0
+	for _, index := range indexes {
+		collector.index, collector.start = index, len(collector.entries)
+		index.Extract(record, collector.emit)
+	}
+	return append([]extractedEntry(nil), collector.entries...)
+}
+
+type entryCollector struct {
+	entries []extractedEntry
+	index   *indexSchema
+	start   int                            // entries[start:] belong to index.
+	emit    func(key string, value []byte) // The method add, which would otherwise be allocated for each record.
+}
+
+var collectorPool = sync.Pool{New: func() any {
+	collector := new(entryCollector)
+	collector.emit = collector.add
+	return collector
+}}
+
+func (c *entryCollector) add(key string, value []byte) {
+	own := c.entries[c.start:]
+	if len(own) == viewstate.MaxEntriesPerRecord || len(key) > viewstate.MaxKeyBytes || len(value) > viewstate.MaxEntryValueBytes {
+		return
+	}
+	if slices.ContainsFunc(own, func(entry extractedEntry) bool { return entry.key == key }) {
+		return
+	}
+	c.entries = append(c.entries, extractedEntry{index: c.index, key: key, list: hashListKey(key), value: append([]byte(nil), value...)})
+}

@@ -1,0 +1,248 @@
+package repostore
+
+import (
+	"fmt"
+	"slices"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/view/indexer/compact"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// repoWriter changes one repository at a time, between openAccount and closeAccount, and buffers
+// the change for the feed. It belongs to one goroutine at a time. Its buffers are reused.
+type repoWriter struct {
+	// These fields hold for one command.
+	branch          cachingBranch
+	tx              store.ReadWriter // branch, or a bundleWriter over it.
+	schema          *Schema
+	versions        *recordVersions
+	time            int64
+	generation      int64
+	isPublished     bool
+	hasValidEntries bool
+	deferredBuckets int
+	lists           listBuffer
+	events          eventBuffer
+	budget          int // The cost of job work that the command may still do.
+	outcome         Outcome
+
+	// These fields hold for one repository.
+	account   *account
+	hadJob    bool
+	wasHidden bool
+	previous  viewstate.Account // Zero if the account is new.
+	change    viewstate.Change
+
+	holders      holderTable
+	bundle       bundleWriter
+	recordPrefix []byte // The account's key in tableRecord, with spare capacity for a path.
+
+	buffer, keyBuffer []byte
+}
+
+func (w *repoWriter) openAccount(did ids.DID) (found bool, err error) {
+	account, found, err := loadAccount(w.tx, did)
+	if err == nil {
+		w.openLoadedAccount(account, found)
+	}
+	return found, err
+}
+
+// openLoadedAccount starts a change. An account of an earlier generation has lost its entries.
+func (w *repoWriter) openLoadedAccount(account *account, found bool) {
+	w.account = account
+	if w.previous = (viewstate.Account{}); found {
+		w.previous = account.toPublic()
+	}
+	w.hadJob, w.wasHidden = found && account.hasJob(), found && !w.previous.Visible()
+	if account.generation != w.generation {
+		account.generation, account.indexedFrom = w.generation, indexedFromEnd
+		account.entryCounts, account.duplicateCount = nil, 0
+	}
+	w.holders.open(w.tx, account)
+	w.recordPrefix = compact.AppendDID(append(w.recordPrefix[:0], tableRecord), account.did)
+	w.change = viewstate.Change{Records: w.change.Records[:0], Entries: w.change.Entries[:0]}
+}
+
+// closeAccount stores the account, and emits the change unless it is invisible to readers.
+func (w *repoWriter) closeAccount(isVisibleChange bool) {
+	account := w.account
+	w.holders.flush()
+	w.buffer = account.encode(w.buffer[:0])
+	w.tx.Set(newDIDKey(tableAccount, account.did), w.buffer)
+	if hasJob := account.hasJob(); hasJob && !w.hadJob {
+		w.tx.Set(newDIDKey(tableJob, account.did), nil)
+		w.outcome.HasJobs = true
+	} else if !hasJob && w.hadJob {
+		w.tx.Delete(newDIDKey(tableJob, account.did))
+	}
+	if w.isPublished && isVisibleChange {
+		w.change.Account = account.toPublic()
+		w.change.IsRevealed = w.wasHidden && w.change.Account.Visible()
+		w.change.HasSameIdentity = w.previous.DID != "" && w.change.Account.WithIdentityOf(&w.previous) == w.change.Account
+		w.events.add(&w.change)
+	}
+}
+
+func (w *repoWriter) applyUpdate(update *Update) error {
+	if identity := update.Identity; identity != nil && identity.IsHandleVerified {
+		if err := w.releaseHandle(identity.ClaimedHandle, update.DID); err != nil {
+			return err
+		}
+	}
+	found, err := w.openAccount(update.DID)
+	if err != nil {
+		return err
+	}
+	account := w.account
+	if update.PreviousHash != 0 && update.PreviousHash != HashHead(account.head) {
+		return fmt.Errorf("%w: %s is at rev=%s, which is not the previous head of rev=%s", ErrRejected, update.DID, account.head.Rev, update.Head.Rev)
+	}
+	wasActive := account.head.Active()
+	account.head = update.Head
+	if !found {
+		if err := w.initializeAccount(); err != nil {
+			return err
+		}
+	}
+	if update.Identity != nil {
+		w.applyIdentity(update.Identity)
+	}
+	if !wasActive && account.head.Active() && !account.isHandleVerified {
+		w.restartHandleVerification()
+	}
+	if update.UsesStaged {
+		account.isDraining, account.drainFrom = true, nil
+	}
+	if !found && isBucketDeferred(update.DID, w.deferredBuckets) && canBundle(update) {
+		err = w.bundleWrites(update.Writes)
+	} else if err = w.expandOwnBundle(); err == nil {
+		err = w.applyWrites(update.Writes)
+	}
+	if err != nil {
+		return err
+	}
+	// A commit does not work on an older job of its account: Advance does.
+	if !w.hadJob {
+		if err := w.runJob(); err != nil {
+			return err
+		}
+	}
+	w.closeAccount(true)
+	return nil
+}
+
+func (w *repoWriter) initializeAccount() error {
+	account := w.account
+	alias, hasOwner, err := findAlias(w.tx, account.did)
+	if err != nil {
+		return err
+	}
+	if !hasOwner {
+		w.tx.Set(newPrefixOwnerKey(compact.GetDIDPrefix(account.did)), compact.AppendDID(nil, account.did))
+	}
+	account.alias, account.indexedFrom = alias, account.getIndexTarget()
+	return nil
+}
+
+func (w *repoWriter) applyWrites(writes []Write) error {
+	if err := w.schema.prepareWrites(w.account.did, writes); err != nil {
+		return err
+	}
+	for index := range writes {
+		write := &writes[index]
+		isNew := write.isNew
+		if w.account.isDraining {
+			// The write supersedes a staged one, and the stored records are not yet the head's.
+			w.tx.Delete(newPathKey(tableStaged, w.account.did, write.path))
+			isNew = false
+		}
+		if err := w.applyWrite(write, isNew); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// applyWrite changes one record and its entries. write must be prepared. isNew promises that the path is not stored.
+func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
+	did := w.account.did
+	pathStart := len(w.recordPrefix)
+	key := compact.AppendPath(w.recordPrefix, write.path)
+	w.recordPrefix = key[:pathStart]
+
+	var replaced replacedRecord
+	if w.versions.isCurrent(key, write.prefetched) {
+		replaced = write.prefetched.replacedRecord
+	} else if !isNew {
+		var err error
+		if replaced, err = w.schema.loadReplacedRecord(w.tx, did, write.path); err != nil {
+			return err
+		}
+	}
+	if replaced.exists {
+		w.versions.noteChange(key)
+	}
+	record := viewstate.Record{DID: did, Path: write.path}
+	switch {
+	case write.isDeleted && !replaced.exists:
+		return nil
+	case write.isDeleted:
+		w.tx.Delete(key)
+	default:
+		record, record.SortTime = write.record, write.assignSortTime(w.time)
+		if replaced.exists && !write.hasFinalTime {
+			record.SortTime = replaced.sortTime
+		}
+		row := write.row
+		row.sortTime = record.SortTime
+		w.buffer = row.encode(w.buffer[:0], write.path)
+		w.tx.Set(key, w.buffer)
+	}
+	if w.isPublished {
+		if !write.isDeleted && record.Value == nil {
+			var err error
+			if record.Value, err = write.row.unpackValue(did, write.path); err != nil {
+				return err
+			}
+		}
+		w.change.Records = append(w.change.Records, viewstate.RecordChange{Record: record, Deleted: write.isDeleted})
+	}
+	if !w.hasValidEntries || !w.account.isIndexed(key[pathStart:]) {
+		return nil
+	}
+	return w.replaceEntries(&viewstate.Record{DID: did, Path: write.path, SortTime: replaced.sortTime}, replaced.entries, &record, write.entries)
+}
+
+// replaceEntries leaves alone the entries that an update does not change.
+func (w *repoWriter) replaceEntries(previous *viewstate.Record, removed []extractedEntry, record *viewstate.Record, added []extractedEntry) error {
+	hasSamePosition := previous.SortTime == record.SortTime
+	for index := range removed {
+		if entry := &removed[index]; !hasSamePosition || !slices.ContainsFunc(added, entry.equals) {
+			if err := w.removeEntry(previous, entry); err != nil {
+				return err
+			}
+		}
+	}
+	for index := range added {
+		if entry := &added[index]; !hasSamePosition || !slices.ContainsFunc(removed, entry.equals) {
+			if err := w.addEntry(record, entry); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// setListed inserts an entry into its list, or removes it, and adjusts both of its counts.
+func (w *repoWriter) setListed(record *viewstate.Record, extracted *extractedEntry, isListed bool) {
+	index, entry := extracted.index, extracted.toEntry(record)
+	w.keyBuffer = index.appendPosition(appendListKey(w.keyBuffer[:0], index.id, extracted.list), entry.Position, w.account.alias)
+	w.lists.add(listChange{key: w.keyBuffer, value: entry.Value, isListed: isListed, isCounted: !index.Uncounted})
+	w.account.adjustEntryCount(index.id, isListed)
+	if w.isPublished {
+		w.change.Entries = append(w.change.Entries, viewstate.EntryChange{Entry: entry, Removed: !isListed})
+	}
+}

@@ -1,0 +1,221 @@
+package indexer
+
+import (
+	"crypto/subtle"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/sync/reposync/auditgateway"
+	"mumble.social/mumble/internal/view/indexer/remote"
+	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/indexer/wire"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+const (
+	// maxFills bounds the fills that run or wait for the fillThrottle. More are refused.
+	maxFills       = 512
+	maxFeedStreams = 1024
+	// feedWriteTimeout disconnects a reader that has stopped reading. It resumes at its position.
+	feedWriteTimeout = 30 * time.Second
+	maxJSONBodyBytes = 4 << 20
+)
+
+// server serves the internal protocol of package remote.
+type server struct {
+	*Indexer
+	authorization []byte
+	admittedFills chan struct{}
+	feedStreams   chan struct{}
+}
+
+func (x *Indexer) newConnector() remote.Connector {
+	return remote.NewConnector(x.node.Network, x.config.Replication.Secret, x.schema.Fingerprint())
+}
+
+func (x *Indexer) registerRoutes() {
+	if x.config.Replication.Secret == "" {
+		return
+	}
+	s := &server{
+		Indexer:       x,
+		authorization: []byte("Bearer " + remote.DeriveToken(x.config.Replication.Secret)),
+		admittedFills: make(chan struct{}, maxFills),
+		feedStreams:   make(chan struct{}, maxFeedStreams),
+	}
+	router := x.node.Router
+	onLeader := func(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+		return s.authenticate(x.group.ForwardToLeader(convertErrors(handler)))
+	}
+	router.Query(remote.DescribeNSID, s.authenticate(s.serveDescription))
+	router.Procedure(remote.FillNSID, s.authenticate(convertErrors(s.serveFill)))
+	router.Query(remote.FollowNSID, s.authenticate(convertErrors(s.serveFeed)))
+	router.Query(remote.GetProgressNSID, onLeader(x.serveProgress))
+	router.Procedure(remote.BarrierNSID, onLeader(s.serveBarrier))
+	router.Query(remote.GetStatusNSID, onLeader(s.serveStatus))
+	router.Procedure(remote.RequestRepairNSID, onLeader(s.serveRepairRequest))
+	router.Query(remote.GetCheckpointNSID, onLeader(s.serveCheckpoint))
+	router.Procedure(remote.ImportNSID, onLeader(s.serveImport))
+	router.Procedure(remote.RetireNSID, onLeader(s.serveRetire))
+	if x.config.GatewayURL == "" {
+		x.mirror.ServeGateway(router)
+		router.Procedure(auditgateway.NSID, s.authenticate(x.auditGateway.Serve))
+	}
+}
+
+func (s *server) authenticate(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), s.authorization) != 1 {
+			s.metrics.refusals.WithLabelValues("authentication").Inc()
+			return xrpc.NewError(http.StatusUnauthorized, "AuthenticationRequired", "this endpoint requires the secret in the view's --group-secret-file")
+		}
+		return handler(w, r)
+	}
+}
+
+func convertErrors(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error { return remote.EncodeError(handler(w, r)) }
+}
+
+// checkCaller refuses a caller that would misread the answer: one that numbers its indexes
+// differently, or that expects another partition at this address.
+func (s *server) checkCaller(r *http.Request) error {
+	if schema := r.Header.Get(remote.SchemaHeader); schema != s.schema.Fingerprint() {
+		s.metrics.refusals.WithLabelValues("schema").Inc()
+		return s.newUnavailableError(fmt.Sprintf("has index definitions %s, and the caller has %.20q", s.schema.Fingerprint(), schema))
+	}
+	if slots := r.Header.Get(remote.SlotsHeader); slots != s.config.Slots.String() {
+		s.metrics.refusals.WithLabelValues("slots").Inc()
+		return s.newUnavailableError(fmt.Sprintf("is at this address, and the caller expects slots %.20q", slots))
+	}
+	return nil
+}
+
+// admit takes a place in a bounded set of requests, without waiting.
+func (s *server) admit(r *http.Request, places chan struct{}) (release func(), err error) {
+	if err := s.checkCaller(r); err != nil {
+		return nil, err
+	}
+	select {
+	case places <- struct{}{}:
+		return func() { <-places }, nil
+	default:
+		s.metrics.refusals.WithLabelValues("overload").Inc()
+		return nil, xrpc.Unavailable("the indexer already has %d such requests", cap(places))
+	}
+}
+
+func (s *server) serveDescription(w http.ResponseWriter, _ *http.Request) error {
+	metadata, err := s.loadMetadata(s.group.Reader())
+	if err != nil {
+		return err
+	}
+	description := remote.Description{
+		ID: metadata.ID, Slots: s.config.Slots, Phase: metadata.Phase, Schema: s.schema.Fingerprint(),
+		Successors: metadata.Successors, FinalOffset: metadata.FinalOffset, IsLeader: s.IsLeader(), Offset: s.group.Events().LastSeq(),
+	}
+	if err := s.Ready(); err != nil {
+		description.NotReady = strings.TrimPrefix(err.Error(), viewstate.ErrUnavailable.Error()+": ")
+	}
+	if session := s.session.Load(); session != nil && metadata.Phase == repostore.PhaseImporting {
+		description.Import = session.importStatus.Load()
+	}
+	return xrpc.WriteJSON(w, description)
+}
+
+func (s *server) serveFill(w http.ResponseWriter, r *http.Request) error {
+	release, err := s.admit(r, s.admittedFills)
+	if err != nil {
+		return err
+	}
+	defer release()
+	body, err := xrpc.ReadBody(r, remote.MaxFillRequestBytes)
+	if err != nil {
+		return err
+	}
+	minPosition, queries, err := wire.DecodeFillRequest(body)
+	if err != nil {
+		s.metrics.refusals.WithLabelValues("invalid").Inc()
+		return fmt.Errorf("%w: %w", viewstate.ErrInvalidQuery, err)
+	}
+	response, err := s.fillEncoded(r.Context(), minPosition, queries)
+	if err != nil {
+		return err
+	}
+	remote.WriteBinary(w, response)
+	return nil
+}
+
+func (s *server) serveFeed(w http.ResponseWriter, r *http.Request) error {
+	release, err := s.admit(r, s.feedStreams)
+	if err != nil {
+		return err
+	}
+	defer release()
+	after, err := remote.ParseFollowParams(r.URL.Query())
+	if err != nil {
+		return err
+	}
+	controller := http.NewResponseController(w)
+	isBrief := r.URL.Query().Get(remote.BriefParam) == "true"
+	var buffer []byte
+	err = s.followEncoded(r.Context(), after, func(batch remote.FeedBatch) error {
+		select {
+		case <-s.node.Stopping:
+			return xrpc.Unavailable("the indexer is stopping")
+		default:
+		}
+		batch.IsBrief = isBrief
+		buffer = batch.AppendFrame(buffer[:0])
+		deadline := time.Now().Add(feedWriteTimeout)
+		// A read deadline that passes would cancel the request, although nothing more is read.
+		_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline) // A failure shows in Write.
+		if _, err := w.Write(buffer); err != nil {
+			return err
+		}
+		return controller.Flush()
+	})
+	if buffer != nil {
+		xrpc.AbortResponse() // The reader learns the cause when it connects again.
+	}
+	return err
+}
+
+func (s *server) serveBarrier(w http.ResponseWriter, r *http.Request) error {
+	var input remote.BarrierInput
+	if err := xrpc.ReadJSON(r, maxJSONBodyBytes, &input); err != nil {
+		return err
+	}
+	position, err := s.Barrier(r.Context(), input.Awaited)
+	if err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, position)
+}
+
+func (s *server) serveStatus(w http.ResponseWriter, r *http.Request) error {
+	did, err := ids.ParseDID(r.URL.Query().Get("did"))
+	if err != nil {
+		return xrpc.InvalidRequest("did: %v", err)
+	}
+	status, err := s.Status(r.Context(), did)
+	if err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, status)
+}
+
+func (s *server) serveRepairRequest(w http.ResponseWriter, r *http.Request) error {
+	var input remote.RepairInput
+	if err := xrpc.ReadJSON(r, maxJSONBodyBytes, &input); err != nil {
+		return err
+	}
+	if err := s.RequestRepair(r.Context(), input.DID); err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, struct{}{})
+}

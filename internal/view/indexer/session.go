@@ -1,0 +1,239 @@
+package indexer
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/view/indexer/remote"
+	"mumble.social/mumble/internal/view/indexer/repostore"
+)
+
+const (
+	// sessionRetryDelay separates a session that lost a proposal from the next one.
+	sessionRetryDelay = 100 * time.Millisecond
+	// publishPollInterval is how often a starting leader checks whether it has caught up.
+	publishPollInterval = 10 * time.Millisecond
+)
+
+// errPhaseChanged ends a session, so that the next one does the work of the new phase.
+var errPhaseChanged = errors.New("the partition changed its phase")
+
+// session is the only writer of a partition, for a part of one term of its leader. The state
+// machine rejects the commands of every earlier session.
+type session struct {
+	indexer *Indexer
+	id      uint64
+	end     context.CancelCauseFunc
+	// engine is nil unless the partition is active.
+	engine atomic.Pointer[reposync.Engine]
+	// batchNumber belongs to the one goroutine that submits batches.
+	batchNumber int64
+	jobSignal   chan struct{}
+	handles     *handleVerifier
+	// importStatus is nil unless the partition is importing.
+	importStatus atomic.Pointer[remote.ImportStatus]
+}
+
+func (x *Indexer) getEngine() *reposync.Engine {
+	if session := x.session.Load(); session != nil {
+		return session.engine.Load()
+	}
+	return nil
+}
+
+// leadTerm runs sessions until the term ends or storage fails.
+func (x *Indexer) leadTerm(ctx context.Context) error {
+	for ctx.Err() == nil {
+		switch err := x.runSession(ctx); {
+		case ctx.Err() != nil, errors.Is(err, errPhaseChanged):
+		case errors.Is(err, replication.ErrNotLeader), errors.Is(err, replication.ErrOutcomeUnknown), errors.Is(err, repostore.ErrRejected):
+			x.node.Logger.Warn("restarting ingestion", "error", err)
+			_ = sleep(ctx, sessionRetryDelay) // The loop's condition checks ctx.
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *Indexer) runSession(ctx context.Context) error {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	s := &session{indexer: x, id: rand.Uint64() | 1, end: end, jobSignal: make(chan struct{}, 1)}
+	s.handles = newHandleVerifier(s)
+	term := &repostore.BeginTerm{Slots: x.config.Slots, Phase: repostore.PhaseActive, Schema: x.schema.Fingerprint(), IsRestart: !x.isCurrent.Load()}
+	if x.config.Standby {
+		term.Phase = repostore.PhaseStandby
+	}
+	if err := s.executeControl(ctx, repostore.Control{BeginTerm: term}); err != nil {
+		return err
+	}
+	metadata, err := x.loadMetadata(x.group.Reader())
+	if err != nil {
+		return err
+	}
+	x.session.Store(s)
+	defer x.session.Store(nil)
+	switch metadata.Phase {
+	case repostore.PhaseActive:
+		err = s.runActive(ctx)
+	case repostore.PhaseImporting:
+		err = s.runImporting(ctx, metadata)
+	default:
+		<-ctx.Done()
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+func (s *session) runActive(ctx context.Context) error {
+	x := s.indexer
+	config := reposync.Config{Mirror: x.mirror, Metrics: x.engineMetrics, Slots: x.config.Slots, Relays: x.config.Relays, CacheBytes: x.config.CacheBytes / 10}
+	config.IsSinkUnread = func() bool { return !x.isCurrent.Load() }
+	config.AuditGateway = xrpc.Client{HTTP: x.node.Network.HTTP(), BaseURL: x.config.GatewayURL, Token: remote.DeriveToken(x.config.Replication.Secret)}
+	if x.config.HeadsOnlyRelays {
+		config.HeadsOnlyAfter = reposync.RecommendedHeadsOnlyAfter
+	}
+	sink := newSink(s)
+	engine, err := reposync.NewEngine(x.node, config, sink)
+	if err != nil {
+		return err
+	}
+	s.engine.Store(engine)
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return engine.Run(ctx) })
+	tasks.Go(func() error { return sink.runPrefetchWorkers(ctx) })
+	tasks.Go(func() error { return s.runJobs(ctx) })
+	tasks.Go(func() error { return s.handles.run(ctx) })
+	tasks.Go(func() error { return s.publishWhenCaughtUp(ctx, engine) })
+	return tasks.Wait()
+}
+
+// publishWhenCaughtUp lets the partition answer reads once the engine has caught up.
+func (s *session) publishWhenCaughtUp(ctx context.Context, engine *reposync.Engine) error {
+	x := s.indexer
+	for {
+		metadata, err := x.loadMetadata(x.group.Reader())
+		if err != nil {
+			return err
+		}
+		if !metadata.IsReindexing && (x.isCurrent.Load() || engine.Ready() == nil) {
+			if !metadata.IsPublished {
+				err = s.publish(ctx)
+			}
+			if !errors.Is(err, repostore.ErrRejected) { // A rejection means that jobs are unfinished.
+				x.isCurrent.CompareAndSwap(false, err == nil)
+				return err
+			}
+		}
+		if err := sleep(ctx, publishPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) publish(ctx context.Context) error {
+	if err := s.buildLists(ctx); err != nil {
+		return err
+	}
+	return s.executeControl(ctx, repostore.Control{Publish: true})
+}
+
+// buildLists waits for the jobs of a bulk load, and applies the changes to lists that it deferred.
+func (s *session) buildLists(ctx context.Context) error {
+	reader := s.indexer.group.Reader()
+	for hasJobs := true; ; {
+		metadata, err := s.indexer.loadMetadata(reader)
+		if err != nil || metadata.DeferredBuckets == 0 {
+			return err
+		}
+		if hasJobs {
+			if hasJobs, err = repostore.HasJobs(reader); hasJobs {
+				err = sleep(ctx, publishPollInterval)
+			}
+		} else {
+			err = s.executeControl(ctx, repostore.Control{BuildLists: true})
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// runJobs proposes one bounded step at a time, so that live commits wait for one step at most.
+func (s *session) runJobs(ctx context.Context) error {
+	var cursor ids.DID
+	for {
+		outcome, err := s.propose(&repostore.Command{Advance: &repostore.Advance{After: cursor}})(ctx)
+		if err != nil {
+			return err
+		}
+		if cursor = outcome.JobCursor; outcome.HasJobs {
+			s.indexer.metrics.jobSteps.Inc()
+			continue
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.jobSignal:
+		}
+	}
+}
+
+// waitFunc waits until a command is applied. A rejection is returned as the error.
+type waitFunc func(ctx context.Context) (repostore.Outcome, error)
+
+// propose submits a command after those submitted before it. The caller must call the result,
+// which also wakes the goroutines for which the command left work.
+func (s *session) propose(command *repostore.Command) waitFunc {
+	command.Session, command.Time = s.id, max(1, s.indexer.node.Now().UnixMicro())
+	encoded, err := command.Encode()
+	if err != nil {
+		return func(context.Context) (repostore.Outcome, error) { return repostore.Outcome{}, err }
+	}
+	proposal := s.indexer.group.Propose(encoded, command)
+	return func(ctx context.Context) (repostore.Outcome, error) {
+		result, err := proposal.Wait(ctx)
+		if err != nil {
+			return repostore.Outcome{}, err
+		}
+		outcome := result.(repostore.Outcome)
+		if outcome.HasJobs && command.Advance == nil {
+			signal(s.jobSignal)
+		}
+		if outcome.HandleDueTime != 0 {
+			s.handles.noteScheduled(outcome.HandleDueTime)
+		}
+		return outcome, outcome.Rejection
+	}
+}
+
+func (s *session) proposeBatch(batch *repostore.Batch) waitFunc {
+	s.batchNumber++
+	batch.Number = s.batchNumber
+	return s.propose(&repostore.Command{Batch: batch})
+}
+
+func (s *session) executeControl(ctx context.Context, control repostore.Control) error {
+	_, err := s.propose(&repostore.Command{Control: &control})(ctx)
+	return err
+}
+
+// signal wakes the receiver of a channel with capacity 1, without blocking.
+func signal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,240 @@
+package indexer
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/platform/parallel"
+	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// Costs are in units of one small record, which takes about 10 µs to apply.
+const (
+	// maxInlineCost is the size of the largest snapshot diff that is applied in one command. A
+	// larger one is staged in chunks of this size.
+	maxInlineCost = 4000
+	// maxCommandCost keeps a command at about a quarter of replication.MaxCommandBytes.
+	maxCommandCost = replication.MaxCommandBytes / 4 / 512
+	// maxStagingChunks bounds the staged chunks that a live commit can wait behind. The engine
+	// bounds the other snapshots.
+	maxStagingChunks = 2
+	// changesPerWorker is the number of commits to convert that justifies waking another goroutine.
+	changesPerWorker = 128
+	// drainPollInterval is how often a snapshot checks whether the previous one is fully applied.
+	drainPollInterval = 20 * time.Millisecond
+	// A sink has one prefetch worker for prefetchWorkerDivisor processors.
+	prefetchWorkerDivisor = 4
+	// maxQueuedPrefetchTasks covers the batches that the engine keeps in flight while the partition has readers.
+	maxQueuedPrefetchTasks = 256
+)
+
+// sink implements reposync.RecordSink for one session.
+type sink struct {
+	*session
+	stagingChunks *semaphore.Weighted
+	// prefetches has one element for each task that a prefetch worker should run.
+	prefetches chan *repostore.Prefetch
+}
+
+func newSink(s *session) *sink {
+	return &sink{session: s, stagingChunks: semaphore.NewWeighted(maxStagingChunks), prefetches: make(chan *repostore.Prefetch, maxQueuedPrefetchTasks)}
+}
+
+// runPrefetchWorkers reads the records that proposed batches replace, while earlier ones are applied.
+func (s *sink) runPrefetchWorkers(ctx context.Context) error {
+	workers, ctx := errgroup.WithContext(ctx)
+	for range max(1, runtime.GOMAXPROCS(0)/prefetchWorkerDivisor) {
+		workers.Go(func() (err error) {
+			for err == nil {
+				select {
+				case <-ctx.Done():
+					err = ctx.Err()
+				case prefetch := <-s.prefetches:
+					err = prefetch.RunTask(s.indexer.group.Reader())
+				}
+			}
+			return err
+		})
+	}
+	return workers.Wait()
+}
+
+// preparedSnapshot is the diff between a snapshot and the stored records.
+type preparedSnapshot struct {
+	isStaged bool
+	writes   []repostore.Write // The whole diff, unless isStaged.
+	cost     int               // Of writes.
+}
+
+func (s *sink) LoadHead(did ids.DID) (reposync.Head, error) {
+	return s.indexer.machine.LoadHead(s.indexer.group.Reader(), did)
+}
+
+func (s *sink) ScanCheckpoint(start, end string, limit int) (reposync.Checkpoint, error) {
+	return repostore.ScanCheckpoint(s.indexer.group.Reader(), start, end, limit)
+}
+
+func (s *sink) Submit(_ context.Context, batch *reposync.Batch) (func(context.Context) error, error) {
+	updates := s.convertChanges(batch.Changes)
+	var writeCount int
+	for index := range updates {
+		writeCount += len(updates[index].Writes)
+	}
+	start := time.Now()
+	waits := s.proposeUpdates(updates, batch.Checkpoint)
+	return func(ctx context.Context) error {
+		for _, wait := range waits {
+			if _, err := wait(ctx); err != nil {
+				return err
+			}
+		}
+		s.indexer.fillThrottle.observeBatch(time.Since(start))
+		s.indexer.metrics.observeBatch(len(updates), writeCount, time.Since(start))
+		return nil
+	}, nil
+}
+
+// proposeUpdates uses one command, unless the updates have so many large records that it would be
+// refused. The checkpoint is then in the last, so a crash between them only repeats inputs.
+func (s *sink) proposeUpdates(updates []repostore.Update, checkpoint reposync.Checkpoint) (waits []waitFunc) {
+	start, cost := 0, 0
+	for index := range updates {
+		if cost >= maxCommandCost {
+			waits = append(waits, s.prefetchAndPropose(&repostore.Batch{Updates: updates[start:index]}))
+			start, cost = index, 0
+		}
+		cost += repostore.MeasureWrites(updates[index].Writes)
+	}
+	return append(waits, s.prefetchAndPropose(&repostore.Batch{Updates: updates[start:], Checkpoint: checkpoint}))
+}
+
+// prefetchAndPropose does not block. Apply runs the tasks for which the workers' queue has no capacity.
+func (s *sink) prefetchAndPropose(batch *repostore.Batch) waitFunc {
+	prefetch := s.indexer.machine.NewPrefetch(batch)
+	for range prefetch.CountTasks() {
+		select {
+		case s.prefetches <- prefetch:
+		default:
+		}
+	}
+	return s.proposeBatch(batch)
+}
+
+// convertChanges is concurrent, because the engine submits all batches on one goroutine.
+func (s *sink) convertChanges(changes []reposync.Change) []repostore.Update {
+	updates := make([]repostore.Update, len(changes))
+	workerCount := max(1, min(len(changes)/changesPerWorker, runtime.GOMAXPROCS(0)))
+	_ = parallel.Run(workerCount, func(worker int) error { // The work returns no error.
+		for index := len(changes) * worker / workerCount; index < len(changes)*(worker+1)/workerCount; index++ {
+			updates[index] = s.convertChange(&changes[index])
+		}
+		return nil
+	})
+	return updates
+}
+
+func (s *sink) convertChange(change *reposync.Change) repostore.Update {
+	update := repostore.Update{DID: change.DID, PreviousHash: repostore.HashHead(change.Previous), Head: change.Head}
+	if identity := change.Identity; identity != nil {
+		update.Identity = &repostore.Identity{Host: identity.Host, SigningKey: identity.SigningKey, ClaimedHandle: identity.Handle}
+	}
+	if snapshot, ok := change.Snapshot.(*preparedSnapshot); ok {
+		update.Writes, update.UsesStaged = snapshot.writes, snapshot.isStaged
+		return update
+	}
+	update.Writes = make([]repostore.Write, len(change.Ops))
+	for index, op := range change.Ops {
+		if op.Action == repo.ActionDelete {
+			update.Writes[index] = repostore.NewDelete(op.Path)
+			continue
+		}
+		record := viewstate.Record{DID: change.DID, Path: op.Path, CID: op.CID, Value: op.Record}
+		update.Writes[index] = s.indexer.schema.NewPut(record, op.Action == repo.ActionCreate)
+	}
+	return update
+}
+
+func (s *sink) PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Seq2[reposync.Record, error]) (any, error) {
+	snapshot := new(preparedSnapshot)
+	addWrite := func(write *repostore.Write, cost int) error {
+		if snapshot.cost+cost > maxInlineCost {
+			if err := s.stageWrites(ctx, did, snapshot); err != nil {
+				return err
+			}
+		}
+		if !snapshot.isStaged {
+			s.indexer.schema.PrepareWrite(write)
+		}
+		snapshot.writes, snapshot.cost = append(snapshot.writes, *write), snapshot.cost+cost
+		return nil
+	}
+	err := s.diffRecords(did, records, addWrite)
+	if errors.Is(err, repostore.ErrBundled) {
+		if _, err = s.propose(&repostore.Command{Stage: &repostore.Stage{DID: did}})(ctx); err == nil {
+			err = s.diffRecords(did, records, addWrite)
+		}
+	}
+	for errors.Is(err, repostore.ErrDraining) && sleep(ctx, drainPollInterval) == nil {
+		err = s.diffRecords(did, records, addWrite)
+	}
+	if err == nil && snapshot.isStaged {
+		err = s.stageWrites(ctx, did, snapshot)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.discardStaged(ctx, did, snapshot))
+	}
+	return snapshot, nil
+}
+
+// diffRecords reads stored records from a snapshot, because a job may be finishing their last writes.
+func (s *sink) diffRecords(did ids.DID, records iter.Seq2[reposync.Record, error], visit func(*repostore.Write, int) error) error {
+	if !s.indexer.machine.MayHaveAccount(did) {
+		return repostore.DiffNewRecords(did, records, visit)
+	}
+	snapshot, err := s.indexer.group.NewSnapshot()
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	return repostore.DiffRecords(snapshot, did, records, visit)
+}
+
+// stageWrites moves the snapshot's writes from memory to the store.
+func (s *sink) stageWrites(ctx context.Context, did ids.DID, snapshot *preparedSnapshot) error {
+	if len(snapshot.writes) == 0 {
+		return nil
+	}
+	stage := &repostore.Stage{DID: did, Writes: snapshot.writes}
+	*snapshot = preparedSnapshot{isStaged: true}
+	if err := s.stagingChunks.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.stagingChunks.Release(1)
+	s.indexer.metrics.stagedRecords.Add(float64(len(stage.Writes)))
+	_, err := s.propose(&repostore.Command{Stage: stage})(ctx)
+	return err
+}
+
+func (s *sink) DiscardSnapshot(ctx context.Context, did ids.DID, prepared any) error {
+	return s.discardStaged(ctx, did, prepared.(*preparedSnapshot))
+}
+
+// discardStaged takes effect before any later command of the session, even if ctx has ended.
+func (s *sink) discardStaged(ctx context.Context, did ids.DID, snapshot *preparedSnapshot) error {
+	if !snapshot.isStaged {
+		return nil
+	}
+	_, err := s.propose(&repostore.Command{Stage: &repostore.Stage{DID: did}})(context.WithoutCancel(ctx))
+	return err
+}

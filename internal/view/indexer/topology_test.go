@@ -1,0 +1,146 @@
+package indexer
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/view/indexer/remote"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+func TestFeedResumesAtTheSameOffsetAfterFailover(t *testing.T) {
+	view := newTestView(t)
+	group := view.startGroup(ids.AllSlots, 3, false)
+	partition := view.discover(group).Table().Partitions()[0]
+	feed := newFeedChecker(t, partition)
+	view.CreateAccounts(4)
+	for round := range 3 {
+		view.WriteCommits(15)
+		leader, _ := group.WaitForLeader()
+		if err := leader.Stop(); err != nil {
+			t.Fatal(err)
+		}
+		view.WriteCommits(15)
+		feed.followUntilMatching(partition, view.Model)
+		view.waitUntilMatching(partition)
+		if round == 1 {
+			leader.Config.DataDir = t.TempDir()
+		}
+		leader.Start()
+		view.checkFirstAnswer(leader.Service)
+	}
+}
+
+func TestLostPartitionIsRebuiltAlone(t *testing.T) {
+	view := newTestView(t)
+	low, high := view.startGroup(lowSlots, 1, false), view.startGroup(highSlots, 1, false)
+	routing := view.discover(low, high)
+	view.CreateAccounts(10)
+	view.WriteCommits(50)
+	view.WaitUntilConverged(routing, lowSlots, highSlots)
+
+	lost := high.Members[0]
+	if err := lost.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	view.WriteCommits(20)
+	before := routing.Table().Partitions()
+	view.waitUntilMatching(before[0])
+	if _, err := before[1].Fill(t.Context(), viewstate.FeedPosition{}, nil); !errors.Is(err, viewstate.ErrUnavailable) || !strings.Contains(err.Error(), highSlots.String()) {
+		t.Errorf("Fill error = %v, expected ErrUnavailable with the slots", err)
+	}
+	lost.Config.DataDir = t.TempDir()
+	lost.Start()
+	view.checkFirstAnswer(lost.Service)
+	view.WaitUntilConverged(routing, lowSlots, highSlots)
+	if routing.Table().Partitions()[0] != before[0] {
+		t.Error("the other partition was replaced in the routing table")
+	}
+}
+
+// handOver replaces source while commits continue.
+func (v *testView) handOver(source *testGroup, targets ...*testGroup) {
+	v.t.Helper()
+	var targetURLs []string
+	for _, target := range targets {
+		targetURLs = append(targetURLs, target.URL)
+	}
+	connector := source.Members[0].Service.newConnector()
+	done := make(chan error, 1)
+	go func() { done <- connector.HandOver(v.t.Context(), source.URL, targetURLs, func(string) {}) }()
+	for len(done) == 0 {
+		v.CreateAccounts(1)
+		v.WriteCommits(20)
+	}
+	if err := <-done; err != nil {
+		v.t.Fatal(err)
+	}
+	if err := connector.HandOver(v.t.Context(), source.URL, targetURLs, func(string) {}); err != nil {
+		v.t.Errorf("repeating a completed handover: %v", err)
+	}
+}
+
+func TestSplitAndMoveFetchNothingFromHosts(t *testing.T) {
+	view := newTestView(t)
+	source := view.startGroup(ids.AllSlots, 1, false)
+	routing := view.discover(source)
+	view.CreateAccounts(8)
+	view.WriteCommits(30)
+	view.WriteRecords(view.Accounts[0], 2500, 100_000)
+	view.WaitUntilConverged(routing, ids.AllSlots)
+	view.SetActive(view.Accounts[1], false)
+	view.WaitUntilConverged(routing, ids.AllSlots)
+
+	low, high := view.startGroup(lowSlots, 3, true), view.startGroup(highSlots, 1, true)
+	if err := source.Members[0].Service.newConnector().HandOver(t.Context(), source.URL, []string{low.URL}, nil); err == nil {
+		t.Fatal("a handover of half of the slots succeeded")
+	}
+	view.handOver(source, low, high)
+	view.WaitUntilConverged(routing, lowSlots, highSlots)
+	if _, err := source.Members[0].Service.Fill(t.Context(), viewstate.FeedPosition{}, nil); !errors.Is(err, viewstate.ErrUnavailable) {
+		t.Errorf("Fill on the retired partition: error = %v, expected ErrUnavailable", err)
+	}
+
+	moved := view.startGroup(highSlots, 1, true)
+	view.handOver(high, moved)
+	view.SetActive(view.Accounts[1], true)
+	view.WaitUntilConverged(routing, lowSlots, highSlots)
+	view.WaitUntilConverged(view.discover(source), lowSlots, highSlots)
+	for _, member := range append(low.Members, high.Members[0], moved.Members[0]) {
+		if recordCount := sumCounter(t, member.Node, "sync_fetched_records_total"); recordCount != 0 {
+			t.Errorf("%s fetched %v records from the host, expected none", member.URL, recordCount)
+		}
+	}
+}
+
+func TestOtherCallersAreRefused(t *testing.T) {
+	view := newTestView(t)
+	member := view.startGroup(lowSlots, 1, false).Members[0]
+	secret, schema := member.Service.config.Replication.Secret, member.Service.schema.Fingerprint()
+	for _, testCase := range []struct {
+		secret, schema string
+		slots          ids.SlotRange
+		expected       string
+	}{
+		{"another secret", schema, lowSlots, "--group-secret-file"},
+		{secret, "0123", lowSlots, "index definitions"},
+		{secret, schema, highSlots, "expects slots"},
+	} {
+		partition := remote.NewConnector(member.Node.Network, testCase.secret, testCase.schema).NewPartition(testCase.slots, []string{member.URL})
+		_, fillErr := partition.Fill(t.Context(), viewstate.FeedPosition{}, nil)
+		followErr := partition.Follow(t.Context(), viewstate.FeedPosition{}, func(viewstate.ChangeBatch) error { return errConditionHolds })
+		for _, err := range []error{fillErr, followErr} {
+			if err == nil || !strings.Contains(err.Error(), testCase.expected) {
+				t.Errorf("error = %v, expected one that mentions %q", err, testCase.expected)
+			}
+		}
+	}
+	for _, nsid := range []string{remote.BarrierNSID, remote.RequestRepairNSID, remote.ImportNSID, remote.RetireNSID} {
+		if err := member.Client().Procedure(t.Context(), nsid, struct{}{}, nil); !xrpc.HasErrorName(err, "AuthenticationRequired") {
+			t.Errorf("%s without a token: error = %v, expected AuthenticationRequired", nsid, err)
+		}
+	}
+}

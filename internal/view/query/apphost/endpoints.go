@@ -1,0 +1,216 @@
+package apphost
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/bluesky-social/indigo/atproto/syntax"
+
+	"mumble.social/mumble/app"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/cache"
+	"mumble.social/mumble/internal/view/query/endpoint"
+	"mumble.social/mumble/internal/view/query/render"
+)
+
+// hostedFeed is a feed as one node serves it.
+type hostedFeed struct {
+	app.Feed
+	app *hostedApp
+	uri string
+	// view is the feed's generatorView.
+	view     string
+	rankings *rankings
+}
+
+// feedServer serves the feeds of one node, whose DID is the authority of their URIs.
+type feedServer struct {
+	did   string
+	feeds []*hostedFeed
+}
+
+// ListEndpoints returns the feed endpoints and the apps' queries for the view that has the given DID.
+func (s *Set) ListEndpoints(did string, now func() time.Time) []endpoint.Endpoint {
+	server := &feedServer{did: did}
+	endpoints := []endpoint.Endpoint{
+		{NSID: "app.bsky.feed.getFeed", Viewer: endpoint.ViewerOptional, Handle: server.getFeed},
+		{NSID: "app.bsky.feed.describeFeedGenerator", Viewer: endpoint.ViewerUnused, Handle: server.describeFeedGenerator},
+		{NSID: "app.bsky.feed.getFeedGenerator", Viewer: endpoint.ViewerUnused, Handle: server.getFeedGenerator},
+		{NSID: "app.bsky.feed.getFeedGenerators", Viewer: endpoint.ViewerUnused, Handle: server.getFeedGenerators},
+		{NSID: "app.bsky.feed.getSuggestedFeeds", Viewer: endpoint.ViewerUnused, Handle: server.getSuggestedFeeds},
+	}
+	if s == nil {
+		return endpoints
+	}
+	for _, hosted := range s.apps {
+		for _, feed := range hosted.Feeds {
+			server.feeds = append(server.feeds, newHostedFeed(hosted, feed, did, now))
+		}
+		for _, query := range hosted.Queries {
+			endpoints = append(endpoints, newQueryEndpoint(hosted, query))
+		}
+	}
+	return endpoints
+}
+
+func newQueryEndpoint(hosted *hostedApp, query app.Query) endpoint.Endpoint {
+	viewerUse := endpoint.ViewerOptional
+	if query.RequiresViewer {
+		viewerUse = endpoint.ViewerRequired
+	}
+	return endpoint.Endpoint{NSID: query.NSID, Viewer: viewerUse, Handle: func(call *endpoint.Call) error {
+		source := &reader{call: call, app: hosted}
+		result, err := query.Handle(source)
+		switch {
+		case source.err != nil || call.Reader.HasMissed():
+			return source.err
+		case err != nil:
+			return xrpc.InvalidRequest("%v", err)
+		}
+		body, err := json.Marshal(result)
+		call.Body = append(call.Body, body...)
+		return err
+	}}
+}
+
+// newHostedFeed describes a feed as if the view had published a generator record for it. The record
+// does not exist, so its CID is the hash of the description, and its time is the Unix epoch.
+func newHostedFeed(hosted *hostedApp, feed app.Feed, did string, now func() time.Time) *hostedFeed {
+	uri := fmt.Sprintf("at://%s/app.bsky.feed.generator/%s", did, feed.Name)
+	view, _ := json.Marshal(map[string]any{ // Strings always have a JSON form.
+		"uri":         uri,
+		"cid":         cid.SumRaw([]byte(uri + feed.DisplayName + feed.Description)).String(),
+		"did":         did,
+		"creator":     map[string]string{"did": did, "handle": string(syntax.HandleInvalid)},
+		"displayName": cmp.Or(feed.DisplayName, feed.Name),
+		"description": render.TruncateText(feed.Description, 3000, 300),
+		"indexedAt":   json.RawMessage(render.AppendDatetime(nil, 0)),
+		// This extension lets a client offer only the feeds that it can read.
+		"requiresViewer": feed.RequiresViewer,
+	})
+	served := &hostedFeed{Feed: feed, app: hosted, uri: uri, view: string(view)}
+	if feed.Rank != nil {
+		served.rankings = newRankings(now)
+	}
+	return served
+}
+
+// findFeed accepts a feed's URI or its name. It returns nil for any other text.
+func (s *feedServer) findFeed(text string) *hostedFeed {
+	for _, feed := range s.feeds {
+		if text = strings.TrimSpace(text); text == feed.uri || text == feed.Name {
+			return feed
+		}
+	}
+	return nil
+}
+
+func (s *feedServer) requireFeed(call *endpoint.Call) (*hostedFeed, error) {
+	text, err := call.Params.GetRequired("feed")
+	if err != nil {
+		return nil, err
+	}
+	if feed := s.findFeed(text); feed != nil {
+		return feed, nil
+	}
+	return nil, xrpc.NewError(http.StatusBadRequest, "UnknownFeed", "this view has no feed %.256q; app.bsky.feed.describeFeedGenerator lists its feeds", text)
+}
+
+func (s *feedServer) getFeed(call *endpoint.Call) error {
+	feed, err := s.requireFeed(call)
+	if err != nil {
+		return err
+	}
+	if feed.RequiresViewer {
+		if err := call.RequireViewer(); err != nil {
+			return err
+		}
+	}
+	call.Append(`{"feed":[`)
+	if feed.Rank != nil {
+		return feed.appendRankedPage(call)
+	}
+	return feed.appendChronologicalPage(call)
+}
+
+func (f *hostedFeed) appendChronologicalPage(call *endpoint.Call) error {
+	source := &reader{call: call, app: f.app}
+	lists := f.Select(source)
+	merger, limit, err := call.StartMerge()
+	if err != nil {
+		return err
+	}
+	source.addLists(merger, lists...)
+	previousURI := ""
+	call.FinishPage(merger, limit, func(item *cache.Item) bool {
+		// A record that is in several of the lists has the same position in each.
+		if item.URI() == previousURI {
+			return false
+		}
+		previousURI = item.URI()
+		_, ownURI := item.Post()
+		uri := ownURI
+		if f.GetPost != nil {
+			uri = f.GetPost(source, convertItem(item))
+		}
+		if uri == ownURI {
+			return call.AppendFeedItem(item)
+		}
+		return bsky.IsPostURI(uri) && source.isShown(item.Source()) && call.AppendFeedPost(uri)
+	})
+	return source.err
+}
+
+func (s *feedServer) describeFeedGenerator(call *endpoint.Call) error {
+	call.AppendString(`{"did":`, s.did)
+	call.Append(`,"feeds":[`)
+	for _, feed := range s.feeds {
+		call.AppendSeparator()
+		call.AppendString(`{"uri":`, feed.uri)
+		call.Append("}")
+	}
+	call.Append("]}")
+	return nil
+}
+
+func (s *feedServer) getFeedGenerator(call *endpoint.Call) error {
+	feed, err := s.requireFeed(call)
+	if err != nil {
+		return err
+	}
+	call.Append(`{"isOnline":true,"isValid":true,"view":` + feed.view + "}")
+	return nil
+}
+
+func (s *feedServer) getFeedGenerators(call *endpoint.Call) error {
+	texts, err := call.Params.GetRequiredList("feeds")
+	var feeds []*hostedFeed
+	for _, text := range texts {
+		if feed := s.findFeed(text); feed != nil {
+			feeds = append(feeds, feed)
+		}
+	}
+	appendGeneratorViews(call, feeds)
+	return err
+}
+
+// getSuggestedFeeds lists every feed in one page.
+func (s *feedServer) getSuggestedFeeds(call *endpoint.Call) error {
+	appendGeneratorViews(call, s.feeds)
+	return nil
+}
+
+func appendGeneratorViews(call *endpoint.Call, feeds []*hostedFeed) {
+	call.Append(`{"feeds":[`)
+	for _, feed := range feeds {
+		call.AppendSeparator()
+		call.Append(feed.view)
+	}
+	call.Append("]}")
+}

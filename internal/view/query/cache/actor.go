@@ -1,0 +1,200 @@
+package cache
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/render"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// Actor is an account with its rendered profile. A DID that the view does not know has one too.
+// The fields that every post view needs come first, to share a cache line with the slot's header.
+type Actor struct {
+	Profile render.Profile
+	Key     Key // HashDID of the account.
+	// RevText is Account.Rev as text, if HasRev.
+	RevText [ids.TIDLength]byte
+	// HasRev reports that the stored state is a verified revision of the current identity epoch.
+	HasRev  bool
+	Visible bool
+	Found   bool
+
+	Account       viewstate.Account
+	profileRecord []byte
+	profileTime   int64
+	// earlierRevs are the revisions that preceded Account.Rev in this epoch, newest first.
+	earlierRevs [6]ids.TID
+}
+
+// Actor returns the account of did, or nil on a miss.
+func (r *Reader) Actor(did ids.DID) *Actor {
+	key := HashDID(did)
+	return r.orMissActor(find(r, &r.store.actors, key.derive(roleActor, 0)), key, did)
+}
+
+// Source returns the account that wrote the record of item, or nil on a miss.
+func (r *Reader) Source(item *Item) *Actor {
+	key := HashDID(item.Source())
+	return r.orMissActor(resolve(r, &r.store.actors, key.derive(roleActor, 0), &item.post.actorHint), key, item.Source())
+}
+
+// Author returns the account that wrote post, or nil on a miss. The post must be Found.
+func (r *Reader) Author(post *Post) *Actor {
+	if actor := resolve(r, &r.store.actors, post.author.Key.derive(roleActor, 0), &post.author.hint); actor != nil {
+		return actor
+	}
+	did, _ := bsky.SplitURI(post.URI)
+	return r.orMissActor(nil, post.author.Key, did)
+}
+
+// orMissActor returns actor, and records a miss if it is nil.
+func (r *Reader) orMissActor(actor *Actor, didKey Key, did ids.DID) *Actor {
+	if actor == nil {
+		r.addMiss(didKey.derive(roleActor, 0), &Actor{Key: didKey, Account: viewstate.Account{DID: cloneDID(did)}})
+	}
+	return actor
+}
+
+// IsInChain reports whether rev is known to be a revision of the current epoch, at or before the
+// stored one. A false result proves nothing.
+func (a *Actor) IsInChain(rev ids.TID) bool {
+	return a.HasRev && rev != 0 && (rev == a.Account.Rev || slices.Contains(a.earlierRevs[:], rev))
+}
+
+func (a *Actor) kind() kind { return kindActor }
+
+func (a *Actor) planQueries(plan *planner) {
+	did := a.Account.DID
+	plan.queryOwner(did, viewstate.Query{Kind: viewstate.QueryAccount, DID: did})
+	plan.queryOwner(did, viewstate.Query{Kind: viewstate.QueryRecord, DID: did, Path: bsky.ProfilePath})
+}
+
+func (a *Actor) loadResult(query *viewstate.Query, result *viewstate.Result) {
+	if query.Kind == viewstate.QueryAccount {
+		if result.Found {
+			a.setAccount(result.Account)
+		}
+		return
+	}
+	if result.Found {
+		a.setProfileRecord(result.Record)
+	}
+	a.renderProfile()
+}
+
+func (a *Actor) applyEvent(event event) {
+	account := &event.change.Account
+	if event.change.HasSameIdentity {
+		account = new(account.WithIdentityOf(&a.Account))
+	}
+	isStale := account.Handle != a.Account.Handle || account.Host != a.Account.Host || account.Visible() != a.Visible
+	a.setAccount(account)
+	for index := range event.change.Records {
+		if record := &event.change.Records[index]; record.Path == bsky.ProfilePath {
+			a.setProfileRecord(&record.Record)
+			isStale = true
+		}
+	}
+	if isStale {
+		a.renderProfile()
+	}
+}
+
+func (a *Actor) setAccount(account *viewstate.Account) {
+	previous := a.Account
+	switch {
+	case account.Epoch != previous.Epoch || !a.HasRev || account.Rev < previous.Rev:
+		clear(a.earlierRevs[:])
+	case account.Rev != previous.Rev:
+		copy(a.earlierRevs[1:], a.earlierRevs[:])
+		a.earlierRevs[0] = previous.Rev
+	}
+	a.Account = *account
+	a.Account.DID = previous.DID
+	a.Account.Handle = reuseOrClone(previous.Handle, account.Handle)
+	a.Account.Host = reuseOrClone(previous.Host, account.Host)
+	a.Account.Status = reuseOrClone(previous.Status, account.Status)
+	a.Found = true
+	a.HasRev = account.Rev != 0 && !account.Withheld
+	a.Visible = account.Visible()
+	account.Rev.Append(a.RevText[:0])
+}
+
+func reuseOrClone(owned, borrowed string) string {
+	if owned == borrowed {
+		return owned
+	}
+	return strings.Clone(borrowed)
+}
+
+func (a *Actor) setProfileRecord(record *viewstate.Record) {
+	a.profileRecord, a.profileTime = nil, record.SortTime
+	if len(record.Value) <= bsky.MaxRecordBytes {
+		a.profileRecord = bytes.Clone(record.Value)
+	}
+}
+
+func (a *Actor) renderProfile() {
+	a.Profile = render.NewProfile(&a.Account, a.profileRecord, a.profileTime)
+	// A view of the account then reads one allocation instead of two.
+	a.Account.DID = a.Profile.SliceDID(len(a.Account.DID))
+}
+
+func (a *Actor) countBytes() int {
+	return len(a.Profile.Fields) + len(a.profileRecord) + len(a.Account.Handle) + len(a.Account.Host)
+}
+
+// handleCell holds the accounts that have verified a handle. There can be several for a moment,
+// because each partition verifies handles by itself.
+type handleCell struct {
+	handle string
+	owners []ids.DID // Sorted.
+}
+
+// ResolveHandle returns the account that has verified a lowercase handle, or "" if none has.
+// isCached is false on a miss.
+func (r *Reader) ResolveHandle(handle string) (did ids.DID, isCached bool) {
+	key := HashString(handle).derive(roleHandle, 0)
+	cell := find(r, &r.store.handles, key)
+	if cell == nil {
+		r.addMiss(key, &handleCell{handle: strings.Clone(handle)})
+		return "", false
+	}
+	if len(cell.owners) == 0 {
+		return "", true
+	}
+	return cell.owners[len(cell.owners)-1], true
+}
+
+func (c *handleCell) kind() kind { return kindHandle }
+
+func (c *handleCell) planQueries(plan *planner) {
+	plan.queryAll(viewstate.Query{Kind: viewstate.QueryHandle, Key: c.handle})
+}
+
+func (c *handleCell) loadResult(_ *viewstate.Query, result *viewstate.Result) {
+	if result.Found {
+		c.updateOwner(result.Account)
+	}
+}
+
+func (c *handleCell) applyEvent(event event) { c.updateOwner(&event.change.Account) }
+
+func (c *handleCell) updateOwner(account *viewstate.Account) {
+	index, isListed := slices.BinarySearch(c.owners, account.DID)
+	switch isOwner := account.Handle == c.handle; {
+	case isOwner && !isListed:
+		c.owners = slices.Insert(c.owners, index, cloneDID(account.DID))
+	case !isOwner && isListed:
+		c.owners = slices.Delete(c.owners, index, index+1)
+	}
+}
+
+func (c *handleCell) countBytes() int { return len(c.handle) + 48*len(c.owners) }
+
+// ProfileRecord returns the account's profile record, or nil.
+func (a *Actor) ProfileRecord() []byte { return a.profileRecord }

@@ -1,0 +1,130 @@
+// Package cache is the query tier's memory-bounded copy of a view's state, which the partitions'
+// change feeds keep coherent.
+//
+// At every moment the cache is one consistent state, at one offset of each feed. A response is
+// assembled against that state under a read lock and without I/O. The cells that it missed are
+// then filled in batches, and it is assembled again, so it never sees a repository at two
+// revisions or part of a commit. A fill is published only once it is at the cache's offsets: it
+// waits for a feed that is behind it, and replays the changes of a feed that is ahead.
+//
+// One writer at a time applies changes, publishes fills and evicts. It finds the affected cells
+// while readers continue, and excludes them only to modify those cells.
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+var (
+	// errSuperseded means that the generation ended; the operation is repeated on the next one.
+	errSuperseded    = errors.New("the cache was reset")
+	errCacheTooSmall = fmt.Errorf("%w: this read needs more data than the node's cache can hold", viewstate.ErrUnavailable)
+	errReadTimeout   = fmt.Errorf("%w: the indexers did not supply the data within %s", viewstate.ErrUnavailable, ReadTimeout)
+)
+
+// Config holds the dependencies of a Cache. All fields are required.
+type Config struct {
+	Routing *viewstate.Routing
+	// Indexes is the view's schema, which starts with bsky.Indexes.
+	Indexes       []viewstate.Index
+	CapacityBytes int64
+	Logger        *slog.Logger
+	Metrics       prometheus.Registerer
+}
+
+// Cache is safe for concurrent use.
+type Cache struct {
+	config   Config
+	current  atomic.Pointer[generation]
+	watchers watchers
+	metrics  metrics
+}
+
+// New returns an empty cache. Reads wait until Run has connected to the feeds.
+func New(config Config) *Cache {
+	c := &Cache{config: config}
+	c.current.Store(newGeneration(c))
+	c.metrics = newMetrics(config.Metrics, c)
+	return c
+}
+
+// Run follows the feeds and executes fills until ctx is canceled. When a feed is reset or the
+// routing table is replaced, it discards everything and starts from the partitions' current state.
+func (c *Cache) Run(ctx context.Context) {
+	for {
+		ended := c.current.Load()
+		reason := ended.run(ctx)
+		if ctx.Err() != nil {
+			ended.end(fmt.Errorf("%w: the node is stopping", viewstate.ErrUnavailable))
+			return
+		}
+		c.config.Logger.Info("discarding the query cache", "reason", reason)
+		c.metrics.resets.Inc()
+		c.current.Store(newGeneration(c))
+		ended.end(errSuperseded)
+		c.watchers.wakeAll()
+	}
+}
+
+// Ready returns nil if every slot has a partition whose feed is being followed.
+func (c *Cache) Ready() error {
+	current := c.current.Load()
+	if err := current.table.CheckComplete(); err != nil {
+		return err
+	}
+	for _, feed := range current.feeds {
+		state := feed.state.Load()
+		if err := feed.checkHealth(state); err != nil {
+			return err
+		}
+		if state.position.IsZero() {
+			return feed.wrapError(errors.New("its change feed is not connected yet"))
+		}
+	}
+	return nil
+}
+
+// UsedBytes returns the memory that the cells occupy.
+func (c *Cache) UsedBytes() int64 { return c.current.Load().store.usedBytes.Load() }
+
+// IdentityAge is Reader.IdentityAge for a response that is not assembled from the cache.
+func (c *Cache) IdentityAge() time.Duration { return c.current.Load().getIdentityAge() }
+
+// ReadUncached answers queries about did from one snapshot of its partition. The snapshot is at
+// least as recent as the cache was before the call, and the cache has caught up with it on return,
+// so the revisions that this node reports never decrease.
+func (c *Cache) ReadUncached(ctx context.Context, did ids.DID, queries []viewstate.Query) ([]viewstate.Result, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, ReadTimeout, errReadTimeout)
+	defer cancel()
+	var response viewstate.FillResponse
+	err := c.retryIfSuperseded(func(current *generation) error {
+		owner, err := current.findFeed(did)
+		if err != nil {
+			return err
+		}
+		_, err = owner.callPartition(ctx, func(partition viewstate.Partition, applied viewstate.FeedPosition) (_ viewstate.FeedPosition, err error) {
+			response, err = partition.Fill(ctx, applied, queries)
+			return response.Position, err
+		})
+		return err
+	})
+	return response.Results, err
+}
+
+func (c *Cache) retryIfSuperseded(operation func(*generation) error) error {
+	for {
+		if err := operation(c.current.Load()); !errors.Is(err, errSuperseded) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package cache
+
+import (
+	"strings"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// cell is one unit of caching: it is loaded by a fill, and then kept current by the change feeds.
+// A cell copies every string that it retains, so that it cannot pin the buffer of a response.
+type cell interface {
+	kind() kind
+	// planQueries adds the queries that load the cell.
+	planQueries(plan *planner)
+	// loadResult merges one partition's answer to one of those queries.
+	loadResult(query *viewstate.Query, result *viewstate.Result)
+	// applyEvent updates the cell. Readers are excluded, or the cell is not yet published.
+	applyEvent(event event)
+	// countBytes returns the size of the memory that the cell refers to.
+	countBytes() int
+}
+
+// event is the part of a change that concerns one cell. With neither record nor entry, it is the
+// account and its profile.
+type event struct {
+	change *viewstate.Change
+	record *viewstate.RecordChange
+	entry  *viewstate.EntryChange
+}
+
+// countDelta returns the effect of the event's entry on a count.
+func (e event) countDelta() int64 {
+	if e.entry.Removed {
+		return -1
+	}
+	return 1
+}
+
+// routeChange calls visit, in order, with the key of every cell that change can affect.
+func routeChange(change *viewstate.Change, indexes []viewstate.Index, visit func(Key, event)) {
+	account := &change.Account
+	source := HashDID(account.DID)
+	visit(source.derive(roleActor, 0), event{change: change})
+	for _, handle := range [...]string{account.Handle, change.PreviousHandle} {
+		if handle != "" && !change.HasSameIdentity {
+			visit(HashString(handle).derive(roleHandle, 0), event{change: change})
+		}
+	}
+	for index := range change.Records {
+		record := &change.Records[index]
+		uri := hashRecordURI(account.DID, record.Path)
+		visit(uri.derive(roleRecord, 0), event{change: change, record: record})
+		if strings.HasPrefix(record.Path, bsky.PostCollection) {
+			visit(uri.derive(rolePost, 0), event{change: change, record: record})
+		}
+	}
+	for index := range change.Entries {
+		entry := &change.Entries[index]
+		if int(entry.Index) < len(indexes) {
+			routeEntry(event{change: change, entry: entry}, source, &indexes[entry.Index], visit)
+		}
+	}
+}
+
+func routeEntry(event event, source Key, definition *viewstate.Index, visit func(Key, event)) {
+	index, subject := event.entry.Index, HashString(event.entry.Key)
+	visit(subject.derive(roleList, index), event)
+	visit(source.derive(roleSourceCount, index), event)
+	if !definition.Uncounted {
+		visit(subject.derive(roleCount, index), event)
+	}
+	if int(index) < bsky.EngagementIndexCount {
+		visit(subject.derive(rolePost, 0), event)
+	}
+	if definition.Distinct {
+		visit(source.derive(roleSourceList, index), event)
+		visit(source.derive(roleOutbound, index), event)
+		visit(subject.derive(roleInbound, index), event)
+		visit(source.combine(subject).derive(roleLookup, index), event)
+	}
+}
+
+func cloneDID(did ids.DID) ids.DID { return ids.DID(strings.Clone(string(did))) }
+
+func getRecordKey(path string) string { return path[strings.IndexByte(path, '/')+1:] }

@@ -1,0 +1,94 @@
+package cache
+
+import (
+	"strings"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// countCell holds the result of a QueryCount or a QuerySourceCount.
+type countCell struct {
+	subject  string // The key, or the source's DID.
+	count    int64
+	index    viewstate.IndexID
+	bySource bool
+}
+
+// Count returns the length of the list of key in index, or zero on a miss.
+func (r *Reader) Count(index viewstate.IndexID, key string) int64 {
+	return r.getCount(HashString(key).derive(roleCount, index), countCell{subject: key, index: index})
+}
+
+// SourceCount returns the number of entries of source in index, or zero on a miss.
+func (r *Reader) SourceCount(index viewstate.IndexID, source ids.DID) int64 {
+	key := HashDID(source).derive(roleSourceCount, index)
+	return r.getCount(key, countCell{subject: string(source), index: index, bySource: true})
+}
+
+func (r *Reader) getCount(key Key, template countCell) int64 {
+	if cell := find(r, &r.store.counts, key); cell != nil {
+		return cell.count
+	}
+	r.addMiss(key, &countCell{subject: strings.Clone(template.subject), index: template.index, bySource: template.bySource})
+	return 0
+}
+
+func (c *countCell) kind() kind { return kindCount }
+
+func (c *countCell) planQueries(plan *planner) {
+	if c.bySource {
+		source := ids.DID(c.subject)
+		plan.queryOwner(source, viewstate.Query{Kind: viewstate.QuerySourceCount, Index: c.index, DID: source})
+		return
+	}
+	plan.queryKey(viewstate.Query{Kind: viewstate.QueryCount, Index: c.index, Key: c.subject})
+}
+
+func (c *countCell) loadResult(_ *viewstate.Query, result *viewstate.Result) { c.count += result.Count }
+
+func (c *countCell) applyEvent(event event) { c.count += event.countDelta() }
+
+func (c *countCell) countBytes() int { return len(c.subject) }
+
+// lookupCell holds the result of a QueryLookup.
+type lookupCell struct {
+	path   string // Empty if the source has no entry for the key.
+	source ids.DID
+	key    string
+	index  viewstate.IndexID
+}
+
+// Lookup returns the path of the entry of source for key in a Distinct index. It returns ""
+// if there is none, and on a miss.
+func (r *Reader) Lookup(index viewstate.IndexID, key string, source ids.DID) string {
+	cellKey := HashDID(source).combine(HashString(key)).derive(roleLookup, index)
+	if cell := find(r, &r.store.lookups, cellKey); cell != nil {
+		return cell.path
+	}
+	r.addMiss(cellKey, &lookupCell{source: cloneDID(source), key: strings.Clone(key), index: index})
+	return ""
+}
+
+func (c *lookupCell) kind() kind { return kindLookup }
+
+func (c *lookupCell) planQueries(plan *planner) {
+	plan.queryOwner(c.source, viewstate.Query{Kind: viewstate.QueryLookup, Index: c.index, Key: c.key, DID: c.source})
+}
+
+func (c *lookupCell) loadResult(_ *viewstate.Query, result *viewstate.Result) {
+	if result.Found {
+		c.path = strings.Clone(result.Entries[0].Path)
+	}
+}
+
+func (c *lookupCell) applyEvent(event event) {
+	switch path := event.entry.Path; {
+	case !event.entry.Removed:
+		c.path = strings.Clone(path)
+	case path == c.path:
+		c.path = ""
+	}
+}
+
+func (c *lookupCell) countBytes() int { return len(c.path) + len(c.source) + len(c.key) }

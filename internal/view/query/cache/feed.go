@@ -1,0 +1,174 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+const (
+	reconnectDelay = 50 * time.Millisecond
+	// reconnectTimeout is how long fills wait for a feed that has failed, as one does in a failover.
+	reconnectTimeout = time.Second
+	// silenceTimeout is the time without a batch or heartbeat after which a partition is down.
+	silenceTimeout = 50 * viewstate.HeartbeatInterval
+)
+
+// feed follows the changes of one partition.
+type feed struct {
+	generation *generation
+	partition  viewstate.Partition
+	barriers   barrierQueue
+	// state is replaced by the goroutine that follows the feed, under generation.writeMu.
+	state atomic.Pointer[feedState]
+}
+
+// feedState is an immutable description of a feed after one batch or error.
+type feedState struct {
+	position     viewstate.FeedPosition // Applied to the cache. Zero until the feed is connected.
+	barrierStart time.Time
+	updatedAt    time.Time
+	err          error // Why the feed is disconnected.
+	// log is the last batch applied. A fill keeps it, and thereby the batches that follow.
+	log *logNode
+	// replaced is closed when a newer state is published.
+	replaced chan struct{}
+}
+
+// logNode is one batch in a forward-linked list, which the garbage collector trims to the oldest
+// fill in flight.
+type logNode struct {
+	changes []viewstate.Change
+	next    *logNode // Guarded by generation.writeMu.
+}
+
+func newFeed(generation *generation, partition viewstate.Partition) *feed {
+	f := &feed{generation: generation, partition: partition, barriers: barrierQueue{queued: make(chan struct{}, 1)}}
+	f.state.Store(&feedState{updatedAt: time.Now(), log: &logNode{}, replaced: make(chan struct{})})
+	return f
+}
+
+// follow applies the feed, resuming after errors, until ctx is canceled or the feed is reset.
+func (f *feed) follow(ctx context.Context) error {
+	followPartition := f.partition.Follow
+	if follower, isBrief := f.partition.(viewstate.BriefFollower); isBrief {
+		followPartition = follower.FollowBriefly
+	}
+	for {
+		previous := f.state.Load()
+		err := followPartition(ctx, previous.position, func(batch viewstate.ChangeBatch) error {
+			if applied := f.state.Load().position; !applied.IsZero() && applied.FeedID != batch.Position.FeedID {
+				return viewstate.ErrFeedReset
+			}
+			f.generation.applyBatch(f, batch)
+			return nil
+		})
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		state := *f.state.Load()
+		if errors.Is(err, viewstate.ErrFeedReset) && !state.position.IsZero() {
+			return f.wrapError(err)
+		}
+		if state.err == nil && !state.position.IsZero() {
+			f.generation.cache.config.Logger.Warn("change feed is disconnected", "slots", f.partition.Slots(), "error", err)
+		}
+		state.err = err
+		f.publishState(state)
+		select {
+		case <-time.After(reconnectDelay):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// advance records that batch has been applied. The caller holds generation.writeMu.
+func (f *feed) advance(batch viewstate.ChangeBatch, receivedAt time.Time) {
+	log := f.state.Load().log
+	if len(batch.Changes) > 0 {
+		log.next = &logNode{changes: batch.Changes}
+		log = log.next
+	}
+	f.publishState(feedState{position: batch.Position, barrierStart: receivedAt.Add(-batch.IdentityAge), updatedAt: time.Now(), log: log})
+}
+
+func (f *feed) publishState(state feedState) {
+	state.replaced = make(chan struct{})
+	close(f.state.Swap(&state).replaced)
+}
+
+// PartitionError is the failure of one partition. It wraps viewstate.ErrUnavailable.
+type PartitionError struct {
+	Slots ids.SlotRange
+	Cause error
+}
+
+func (e *PartitionError) Error() string {
+	return fmt.Sprintf("partition of slots %s: %v", e.Slots, e.Cause)
+}
+
+func (e *PartitionError) Unwrap() []error { return []error{viewstate.ErrUnavailable, e.Cause} }
+
+func (f *feed) wrapError(err error) error {
+	return &PartitionError{Slots: f.partition.Slots(), Cause: err}
+}
+
+// checkHealth returns an error if waiting for the feed to advance is likely to be futile.
+func (f *feed) checkHealth(state *feedState) error {
+	silence := time.Since(state.updatedAt)
+	if state.err != nil && silence > reconnectTimeout {
+		return f.wrapError(state.err)
+	}
+	if silence > silenceTimeout {
+		return f.wrapError(fmt.Errorf("its change feed has been silent for more than %s", silenceTimeout))
+	}
+	return nil
+}
+
+// waitForPosition returns the first state that is connected and at or after position. A position
+// in another feed is never reached: the generation ends instead.
+func (f *feed) waitForPosition(ctx context.Context, position viewstate.FeedPosition) (*feedState, error) {
+	for {
+		if err := context.Cause(f.generation.ended); err != nil {
+			return nil, err
+		}
+		state := f.state.Load()
+		if err := f.checkHealth(state); err != nil {
+			return nil, err
+		}
+		applied := state.position
+		if !applied.IsZero() && (position.IsZero() || (applied.FeedID == position.FeedID && applied.Offset >= position.Offset)) {
+			return state, nil
+		}
+		select {
+		case <-state.replaced:
+		case <-f.generation.ended.Done():
+		case <-ctx.Done():
+			return nil, f.wrapError(context.Cause(ctx))
+		}
+	}
+}
+
+// callPartition calls the partition with the applied position, and waits until the feed reaches
+// the position that the call returns. The result leads to every change after the former position.
+func (f *feed) callPartition(ctx context.Context, call func(viewstate.Partition, viewstate.FeedPosition) (viewstate.FeedPosition, error)) (*logNode, error) {
+	before, err := f.waitForPosition(ctx, viewstate.FeedPosition{})
+	if err != nil {
+		return nil, err
+	}
+	position, err := call(f.partition, before.position)
+	if errors.Is(err, viewstate.ErrFeedReset) {
+		// The feed will report the reset too. Wait for the generation to end.
+		position = viewstate.FeedPosition{FeedID: ^before.position.FeedID}
+	} else if err != nil {
+		return nil, f.wrapError(err)
+	}
+	_, err = f.waitForPosition(ctx, position)
+	return before.log, err
+}

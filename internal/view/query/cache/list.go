@@ -1,0 +1,353 @@
+package cache
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"unsafe"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+const (
+	// feedHeadLength is the number of newest items loaded for an author. A timeline takes few
+	// items from each of many authors, so it is much smaller than a page.
+	feedHeadLength = 12
+	// windowLength is the number of items loaded for any other window: the largest page, and one
+	// more item to tell whether another page follows.
+	windowLength = 101
+	// maxTails bounds the windows that one list keeps for deep pages. The oldest is dropped.
+	maxTails = 128
+	// emptyListTime is the List.newestTime of a list that is known to be empty.
+	emptyListTime = -1
+)
+
+// Item is one entry of a list.
+type Item struct {
+	SortTime int64
+	// text is the AT URI of the entry's record, followed by the entry's value.
+	text      string
+	post      Ref
+	didLength uint16
+	uriLength uint16
+	// Flags is set in an author feed only.
+	Flags bsky.FeedFlags
+}
+
+// URI returns the AT URI of the record that the entry was extracted from.
+func (i *Item) URI() string { return i.text[:i.uriLength] }
+
+// Source returns the repository of that record.
+func (i *Item) Source() ids.DID { return ids.DID(i.text[len("at://"):][:i.didLength]) }
+
+// Value returns the entry's value or, in a source list, its key.
+func (i *Item) Value() string { return i.text[i.uriLength:] }
+
+// Position returns the cursor that follows the item.
+func (i *Item) Position() viewstate.Position {
+	return viewstate.Position{SortTime: i.SortTime, Source: i.Source(), Path: i.text[len("at:///")+int(i.didLength) : i.uriLength]}
+}
+
+// Post returns the reference and the URI of the reposted post if the item is a repost in an author
+// feed, and otherwise those of the item's own record.
+func (i *Item) Post() (*Ref, string) {
+	if i.Flags&bsky.FeedRepost != 0 {
+		return &i.post, i.Value()
+	}
+	return &i.post, i.URI()
+}
+
+// window holds every item of a list in the interval (after, end].
+type window struct {
+	items []Item
+	after viewstate.Position // Zero at the start of the list.
+	end   viewstate.Position // Zero if the window reaches the end of the list.
+	// textBytes is the total length of the items' text.
+	textBytes int
+}
+
+func (w *window) contains(position viewstate.Position) bool {
+	return (w.after.IsZero() || w.after.Compare(position) < 0) && (w.end.IsZero() || position.Compare(w.end) <= 0)
+}
+
+// continuesAt reports whether the window holds what directly follows cursor.
+func (w *window) continuesAt(cursor viewstate.Position) bool {
+	if cursor.IsZero() {
+		return w.after.IsZero()
+	}
+	return (w.after.IsZero() || w.after.Compare(cursor) <= 0) && (w.end.IsZero() || cursor.Compare(w.end) < 0)
+}
+
+// search returns the index of the first item that is not before position.
+func (w *window) search(position viewstate.Position) (index int, isFound bool) {
+	low, high := 0, len(w.items)
+	for low < high {
+		middle := (low + high) / 2
+		item := &w.items[middle]
+		if item.SortTime > position.SortTime || (item.SortTime == position.SortTime && item.Position().Compare(position) < 0) {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low, low < len(w.items) && w.items[low].SortTime == position.SortTime && w.items[low].Position() == position
+}
+
+// truncate keeps the first length items.
+func (w *window) truncate(length int) {
+	for index := length; index < len(w.items); index++ {
+		w.textBytes -= len(w.items[index].text)
+	}
+	w.items = slices.Delete(w.items, length, len(w.items))
+}
+
+func (w *window) limitLength(length int) {
+	if len(w.items) > length {
+		w.end = w.items[length-1].Position()
+		w.truncate(length)
+	}
+}
+
+func (w *window) countBytes() int { return cap(w.items)*int(unsafe.Sizeof(Item{})) + w.textBytes }
+
+// List holds the first window of a list, and some deeper ones. It is either the list of a key, in
+// the order of viewstate.Position, or a source list: the entries of one source in a Distinct
+// index, in descending path order, with a SortTime of zero.
+type List struct {
+	// newestTime is at least the SortTime of the first item.
+	newestTime int64
+	head       window
+	// tails is replaced, never modified, so a fill can add a window without excluding readers. It
+	// holds nil until a read has needed more than the head.
+	tails    *atomic.Pointer[[]*window]
+	subject  string // The key, or the source's DID.
+	index    viewstate.IndexID
+	bySource bool
+}
+
+// List returns the list of key in index, or nil on a miss.
+func (r *Reader) List(index viewstate.IndexID, key string) *List {
+	return r.getList(index, key, false)
+}
+
+// SourceList returns the entries of source in a Distinct index that has at most one entry per
+// record, or nil on a miss.
+func (r *Reader) SourceList(index viewstate.IndexID, source ids.DID) *List {
+	return r.getList(index, string(source), true)
+}
+
+func (r *Reader) getList(index viewstate.IndexID, subject string, bySource bool) *List {
+	key := getListKey(index, subject, bySource)
+	list := find(r, &r.store.lists, key)
+	if list == nil {
+		r.addMiss(key, newList(index, subject, bySource))
+	}
+	return list
+}
+
+func newList(index viewstate.IndexID, subject string, bySource bool) *List {
+	return &List{subject: strings.Clone(subject), index: index, bySource: bySource, tails: new(atomic.Pointer[[]*window])}
+}
+
+func getListKey(index viewstate.IndexID, subject string, bySource bool) Key {
+	if bySource {
+		return HashString(subject).derive(roleSourceList, index)
+	}
+	return HashString(subject).derive(roleList, index)
+}
+
+// findWindow returns the window that continues list at cursor, or nil on a miss.
+func (r *Reader) findWindow(list *List, cursor viewstate.Position) *window {
+	if list.head.continuesAt(cursor) {
+		return &list.head
+	}
+	for _, tail := range slices.Backward(list.getTails()) {
+		if tail.continuesAt(cursor) {
+			return tail
+		}
+	}
+	list.tails.CompareAndSwap(nil, new([]*window))
+	key := getListKey(list.index, list.subject, list.bySource)
+	tail := &List{subject: list.subject, index: list.index, bySource: list.bySource, head: window{after: clonePosition(cursor)}}
+	r.misses = append(r.misses, miss{key: key, after: tail.head.after, cell: tail})
+	return nil
+}
+
+func clonePosition(position viewstate.Position) viewstate.Position {
+	return viewstate.Position{SortTime: position.SortTime, Source: cloneDID(position.Source), Path: strings.Clone(position.Path)}
+}
+
+func (l *List) getTails() []*window {
+	if l.tails == nil {
+		return nil
+	}
+	if tails := l.tails.Load(); tails != nil {
+		return *tails
+	}
+	return nil
+}
+
+func (l *List) addTail(tail *window) {
+	tails := l.getTails()
+	tails = append(slices.Clone(tails[max(len(tails)-maxTails+1, 0):]), tail)
+	l.tails.Store(&tails)
+}
+
+func (l *List) getLoadLength(w *window) int {
+	if l.index == bsky.IndexAuthorFeed && w.after.IsZero() {
+		return feedHeadLength
+	}
+	return windowLength
+}
+
+func (l *List) getPosition(entry *viewstate.Entry) viewstate.Position {
+	position := entry.Position
+	if l.bySource {
+		position.SortTime = 0
+	}
+	return position
+}
+
+func (l *List) newItem(entry *viewstate.Entry) Item {
+	item := Item{
+		SortTime:  l.getPosition(entry).SortTime,
+		didLength: uint16(len(entry.Source)),
+		uriLength: uint16(len("at:///") + len(entry.Source) + len(entry.Path)),
+	}
+	var value string
+	switch {
+	case l.bySource:
+		value = entry.Key
+	case bsky.IsFeedIndex(l.index):
+		item.Flags, value = bsky.ParseFeedValue(entry.Value)
+	default:
+		value = string(entry.Value)
+	}
+	item.text = "at://" + string(entry.Source) + "/" + entry.Path + value
+	_, uri := item.Post()
+	item.post.Key = HashString(uri)
+	return item
+}
+
+func (l *List) kind() kind { return kindList }
+
+func (l *List) planQueries(plan *planner) {
+	query := viewstate.Query{Index: l.index, Limit: l.getLoadLength(&l.head)}
+	if l.bySource {
+		query.Kind, query.DID, query.Path = viewstate.QuerySourceEntries, ids.DID(l.subject), l.head.after.Path
+		plan.queryOwner(query.DID, query)
+		return
+	}
+	query.Kind, query.Key, query.After = viewstate.QueryList, l.subject, l.head.after
+	plan.queryKey(query)
+}
+
+// loadResult merges one partition's page. The window ends where the first truncated page does.
+func (l *List) loadResult(query *viewstate.Query, result *viewstate.Result) {
+	w := &l.head
+	if result.More {
+		end := viewstate.Position{Source: query.DID, Path: result.Cursor}
+		if !l.bySource {
+			end = result.Entries[len(result.Entries)-1].Position
+		}
+		if w.contains(end) {
+			w.end = clonePosition(end)
+			length, isFound := w.search(end)
+			if isFound {
+				length++
+			}
+			w.truncate(length)
+		}
+	}
+	isMerge := len(w.items) > 0
+	w.items = slices.Grow(w.items, len(result.Entries))
+	for index := range result.Entries {
+		if entry := &result.Entries[index]; w.contains(l.getPosition(entry)) {
+			w.items = append(w.items, l.newItem(entry))
+			w.textBytes += len(w.items[len(w.items)-1].text)
+		}
+	}
+	if isMerge {
+		slices.SortFunc(w.items, func(a, b Item) int { return a.Position().Compare(b.Position()) })
+	}
+	w.limitLength(l.getLoadLength(w))
+	l.updateNewestTime()
+}
+
+func (l *List) applyEvent(event event) {
+	l.applyToWindow(&l.head, event.entry)
+	for _, tail := range l.getTails() {
+		l.applyToWindow(tail, event.entry)
+	}
+	for len(l.head.items) == 0 && l.promoteTail() {
+	}
+	l.updateNewestTime()
+}
+
+// promoteTail replaces an empty head with the tail that continues it, and returns false if there is
+// none. While a list is purged from its start, every read and every change would otherwise step
+// through a growing chain of empty windows.
+func (l *List) promoteTail() bool {
+	tails := l.getTails()
+	index := slices.IndexFunc(tails, func(tail *window) bool { return !l.head.end.IsZero() && tail.continuesAt(l.head.end) })
+	if index < 0 {
+		return false
+	}
+	l.head = *tails[index]
+	l.head.after = viewstate.Position{}
+	l.tails.Store(new(slices.Delete(slices.Clone(tails), index, index+1)))
+	return true
+}
+
+func (l *List) applyToWindow(w *window, change *viewstate.EntryChange) {
+	position := l.getPosition(&change.Entry)
+	if !w.contains(position) {
+		return
+	}
+	switch index, isFound := w.search(position); {
+	case change.Removed && isFound:
+		w.textBytes -= len(w.items[index].text)
+		w.items = slices.Delete(w.items, index, index+1)
+	case !change.Removed && !isFound:
+		w.items = slices.Insert(w.items, index, l.newItem(&change.Entry))
+		w.textBytes += len(w.items[index].text)
+		if length := l.getLoadLength(w); len(w.items) > length*3/2 {
+			l.splitWindow(w, length)
+		}
+	}
+}
+
+// splitWindow shortens a window that has grown. If the list is read in depth, the rest becomes a
+// tail: otherwise a gap would open before the existing tails, and on a list that grows during every
+// fill, a deep read would never complete.
+func (l *List) splitWindow(w *window, length int) {
+	if l.tails == nil || l.tails.Load() == nil {
+		w.limitLength(length)
+		return
+	}
+	rest := &window{items: slices.Clone(w.items[length:]), end: w.end, textBytes: w.textBytes}
+	w.limitLength(length)
+	rest.after, rest.textBytes = w.end, rest.textBytes-w.textBytes
+	l.addTail(rest)
+}
+
+func (l *List) updateNewestTime() {
+	switch {
+	case len(l.head.items) > 0:
+		l.newestTime = l.head.items[0].SortTime
+	case l.head.end.IsZero():
+		l.newestTime = emptyListTime
+	default:
+		l.newestTime = l.head.end.SortTime
+	}
+}
+
+func (l *List) countBytes() int {
+	size := len(l.subject) + l.head.countBytes()
+	for _, tail := range l.getTails() {
+		size += int(unsafe.Sizeof(*tail)) + tail.countBytes()
+	}
+	return size
+}

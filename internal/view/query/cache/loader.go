@@ -1,0 +1,261 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+const (
+	// fillTimeout bounds one batch, and with it the changes that are retained for its replay.
+	fillTimeout = 5 * time.Second
+	// largeFillTimeout is the same for a cell of many pages.
+	largeFillTimeout = 30 * time.Second
+	// rowMargin is added to a partition's share of a list.
+	rowMargin = 10
+)
+
+// partitionFill is one partition's share of a batch.
+type partitionFill struct {
+	queries  []viewstate.Query
+	owners   []*flight // Parallel to queries.
+	rowCount int
+
+	response viewstate.FillResponse
+	log      *logNode // Leads to every change after response.Position.
+	err      error
+}
+
+// planner routes the queries of cells to partitions.
+type planner struct {
+	generation *generation
+	fills      []partitionFill // Parallel to generation.feeds.
+	current    *flight
+}
+
+func (p *planner) addQuery(partitionIndex int, query viewstate.Query) {
+	fill := &p.fills[partitionIndex]
+	fill.queries, fill.owners = append(fill.queries, query), append(fill.owners, p.current)
+	fill.rowCount += query.RowCount()
+}
+
+// queryOwner sends query to the partition of did.
+func (p *planner) queryOwner(did ids.DID, query viewstate.Query) {
+	table := p.generation.table
+	if index := table.IndexOfSlot(did.Slot()); index >= 0 {
+		p.addQuery(index, query)
+		return
+	}
+	_, p.current.err = table.FindPartition(did)
+}
+
+// queryAll sends query to every partition. Its Limit is for all of them together: each is asked for
+// twice its share and a margin, so a list that is concentrated in one partition is loaded in part.
+func (p *planner) queryAll(query viewstate.Query) {
+	if err := p.generation.tableErr; err != nil {
+		p.current.err = err
+		return
+	}
+	query.Limit = min(query.Limit, 2*query.Limit/len(p.fills)+rowMargin)
+	for index := range p.fills {
+		p.addQuery(index, query)
+	}
+}
+
+// queryKey sends query to the partitions that can hold entries for its key.
+func (p *planner) queryKey(query viewstate.Query) {
+	if !p.generation.cache.config.Indexes[query.Index].Local {
+		p.queryAll(query)
+		return
+	}
+	did, _, _ := strings.Cut(query.Key, "/")
+	p.queryOwner(ids.DID(did), query)
+}
+
+// loader executes batches for one worker, and reuses its buffers between them.
+type loader struct {
+	planner
+	// byKey holds the flights of the batch that is being published. The deep windows of one list
+	// share a key.
+	byKey map[Key][]*flight
+}
+
+func newLoader(generation *generation) *loader {
+	return &loader{
+		planner: planner{generation: generation, fills: make([]partitionFill, len(generation.feeds))},
+		byKey:   make(map[Key][]*flight),
+	}
+}
+
+func (l *loader) resetFills() {
+	for index := range l.fills {
+		fill := &l.fills[index]
+		clear(fill.queries)
+		clear(fill.owners)
+		*fill = partitionFill{queries: fill.queries[:0], owners: fill.owners[:0]}
+	}
+}
+
+// loadBatch loads and publishes cells with one call per partition. A partition that fails sets the
+// error of those flights only that need it.
+func (l *loader) loadBatch(ctx context.Context, flights []*flight) {
+	ctx, cancel := context.WithTimeout(ctx, fillTimeout)
+	defer cancel()
+	defer l.resetFills()
+	if fits := l.planFills(flights) && l.executeFills(ctx); !fits && len(flights) > 1 {
+		l.resetFills()
+		l.loadBatch(ctx, flights[:len(flights)/2])
+		l.loadBatch(ctx, flights[len(flights)/2:])
+		return
+	}
+	l.loadResults()
+	for _, loaded := range flights {
+		if set, isSet := loaded.cell.(*edgeSet); isSet && set.nextPath != "" {
+			loaded.isLarge = true
+		}
+	}
+	l.publishFlights(flights)
+}
+
+// loadFollowList loads a set of follows page by page. The pages come from successive snapshots;
+// replaying every change after the first one makes the set exact.
+func (l *loader) loadFollowList(ctx context.Context, large *flight) {
+	ctx, cancel := context.WithTimeout(ctx, largeFillTimeout)
+	defer cancel()
+	defer l.resetFills()
+	set, flights := large.cell.(*edgeSet), []*flight{large}
+	*set = edgeSet{index: set.index, owner: set.owner}
+	fill := &l.fills[l.generation.table.IndexOfSlot(set.owner.Slot())]
+	var first partitionFill
+	for large.err == nil && (first.log == nil || set.nextPath != "") {
+		l.resetFills()
+		l.planFills(flights)
+		l.executeFills(ctx)
+		l.loadResults()
+		if first.log == nil {
+			first = *fill
+		}
+	}
+	fill.log, fill.response.Position = first.log, first.response.Position
+	l.publishFlights(flights)
+}
+
+// planFills returns false if the queries exceed the limits of one call.
+func (l *loader) planFills(flights []*flight) (fits bool) {
+	for _, l.current = range flights {
+		l.current.cell.planQueries(&l.planner)
+	}
+	l.current = nil
+	for index := range l.fills {
+		if fill := &l.fills[index]; fill.rowCount > viewstate.MaxFillRows || len(fill.queries) > viewstate.MaxFillQueries {
+			return false
+		}
+	}
+	return true
+}
+
+// executeFills calls the partitions in parallel, and returns false if a response was too large.
+func (l *loader) executeFills(ctx context.Context) (fits bool) {
+	l.generation.cache.metrics.fillBatches.Inc()
+	var calls sync.WaitGroup
+	last := -1
+	for index := range l.fills {
+		if len(l.fills[index].queries) == 0 {
+			continue
+		}
+		if previous := last; previous >= 0 {
+			calls.Go(func() { l.executeFill(ctx, previous) })
+		}
+		last = index
+	}
+	if last >= 0 {
+		l.executeFill(ctx, last)
+	}
+	calls.Wait()
+	for index := range l.fills {
+		if errors.Is(l.fills[index].err, viewstate.ErrResponseTooLarge) {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *loader) executeFill(ctx context.Context, partitionIndex int) {
+	fill, metrics := &l.fills[partitionIndex], &l.generation.cache.metrics
+	start := time.Now()
+	call := func(partition viewstate.Partition, applied viewstate.FeedPosition) (_ viewstate.FeedPosition, err error) {
+		fill.response, err = partition.Fill(ctx, applied, fill.queries)
+		metrics.callDuration.Observe(time.Since(start).Seconds())
+		start = time.Now()
+		if err == nil && len(fill.response.Results) != len(fill.queries) {
+			err = fmt.Errorf("fill returned %d results for %d queries", len(fill.response.Results), len(fill.queries))
+		}
+		return fill.response.Position, err
+	}
+	fill.log, fill.err = l.generation.feeds[partitionIndex].callPartition(ctx, call)
+	metrics.feedWaitDuration.Observe(time.Since(start).Seconds())
+}
+
+func (l *loader) loadResults() {
+	for partitionIndex := range l.fills {
+		fill := &l.fills[partitionIndex]
+		for index, owner := range fill.owners {
+			if fill.err != nil {
+				owner.err = fill.err
+			} else if owner.err == nil {
+				owner.cell.loadResult(&fill.queries[index], &fill.response.Results[index])
+			}
+		}
+	}
+}
+
+// publishFlights brings the loaded cells to the cache's offsets and inserts them. Every feed has
+// already reached the position of its fill.
+func (l *loader) publishFlights(flights []*flight) {
+	g := l.generation
+	isPublished := func(f *flight) bool { return f.err == nil && !f.isLarge }
+	defer clear(l.byKey)
+	replay := func(key Key, event event) {
+		if len(l.byKey) == 0 {
+			for _, loaded := range flights {
+				l.byKey[loaded.key] = append(l.byKey[loaded.key], loaded)
+			}
+		}
+		for _, loaded := range l.byKey[key] {
+			if isPublished(loaded) {
+				loaded.cell.applyEvent(event)
+			}
+		}
+	}
+
+	defer g.evictExcess()
+	g.writeMu.Lock()
+	defer g.writeMu.Unlock()
+	for index := range l.fills {
+		if fill := &l.fills[index]; fill.log != nil && fill.err == nil {
+			fill.replayChanges(g.cache.config.Indexes, replay)
+		}
+	}
+	for _, loaded := range flights {
+		if isPublished(loaded) {
+			g.store.insert(loaded.key, loaded.cell, !loaded.isPreload)
+		}
+	}
+}
+
+// replayChanges routes the changes that the cache has applied after the fill's snapshot.
+func (fill *partitionFill) replayChanges(indexes []viewstate.Index, visit func(Key, event)) {
+	for node := fill.log.next; node != nil; node = node.next {
+		for index := range node.changes {
+			if change := &node.changes[index]; change.Offset > fill.response.Position.Offset {
+				routeChange(change, indexes, visit)
+			}
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package cache
+
+import (
+	"bytes"
+	"strings"
+	"unsafe"
+
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/render"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// Post is a rendered post with its counts. A URI without a valid post has one too, because its
+// counts can change before the post arrives.
+type Post struct {
+	render.Post
+	// Counts is indexed by the engagement indexes of package bsky.
+	Counts [bsky.EngagementIndexCount]int32
+	author Ref
+	// Links is nil unless the post replies to or quotes another.
+	Links *Links
+	Found bool
+	URI   string
+}
+
+// Links are the posts that a post refers to. An absent link has an empty URI.
+type Links struct{ Parent, Root, Quote Link }
+
+// Link is a weak reference to a post.
+type Link struct {
+	Ref
+	URI string
+}
+
+// NewLink returns a reference to the post at uri, which must be accepted by bsky.IsRecordURI.
+func NewLink(uri string) Link { return Link{Ref{Key: HashString(uri)}, uri} }
+
+// Post returns the post at uri, whose reference is ref, or nil on a miss.
+func (r *Reader) Post(ref *Ref, uri string) *Post {
+	key := ref.Key.derive(rolePost, 0)
+	post := resolve(r, &r.store.posts, key, &ref.hint)
+	if post == nil {
+		r.addMiss(key, &Post{URI: strings.Clone(uri)})
+	}
+	return post
+}
+
+func (p *Post) kind() kind { return kindPost }
+
+func (p *Post) planQueries(plan *planner) {
+	did, path := bsky.SplitURI(p.URI)
+	plan.queryOwner(did, viewstate.Query{Kind: viewstate.QueryRecord, DID: did, Path: path})
+	plan.queryAll(viewstate.Query{Kind: viewstate.QueryCounts, Index: viewstate.IndexID(bsky.EngagementIndexCount - 1), Key: p.URI})
+}
+
+func (p *Post) loadResult(_ *viewstate.Query, result *viewstate.Result) {
+	for index := range min(len(result.Counts), len(p.Counts)) {
+		p.Counts[index] += int32(result.Counts[index])
+	}
+	if result.Found {
+		p.setRecord(result.Record)
+	}
+}
+
+func (p *Post) applyEvent(event event) {
+	if event.entry != nil {
+		p.Counts[event.entry.Index] += int32(event.countDelta())
+		return
+	}
+	p.setRecord(&event.record.Record)
+}
+
+// setRecord replaces the content. A deleted record has no value, and so is not a valid post.
+func (p *Post) setRecord(record *viewstate.Record) {
+	p.Links = nil
+	parsed, isValid := bsky.ParsePost(*record)
+	if isValid {
+		p.Post, isValid = render.NewPost(p.URI, record, &parsed)
+	}
+	if p.Found = isValid; !isValid {
+		p.Post, p.URI = render.Post{}, strings.Clone(p.URI)
+		return
+	}
+	p.URI = p.Post.SliceURI(len(p.URI))
+	p.author = Ref{Key: HashDID(record.DID)}
+	if parsed.Parent != "" || parsed.Quote != "" {
+		p.Links = &Links{NewLink(parsed.Parent), NewLink(parsed.Root), NewLink(parsed.Quote)}
+	}
+}
+
+func (p *Post) countBytes() int {
+	size := max(len(p.Fields), len(p.URI)) + len(p.Media)
+	if links := p.Links; links != nil {
+		size += int(unsafe.Sizeof(*links)) + len(links.Parent.URI) + len(links.Root.URI) + len(links.Quote.URI)
+	}
+	return size
+}
+
+// Record is a record of any collection, as it is stored.
+type Record struct {
+	viewstate.Record
+	Found bool
+}
+
+// Record returns the record at uri, which must be accepted by bsky.IsRecordURI, or nil on a miss.
+func (r *Reader) Record(uri string) *Record {
+	key := HashString(uri).derive(roleRecord, 0)
+	record := find(r, &r.store.records, key)
+	if record == nil {
+		did, path := bsky.SplitURI(strings.Clone(uri))
+		r.addMiss(key, &Record{Record: viewstate.Record{DID: did, Path: path}})
+	}
+	return record
+}
+
+func (c *Record) kind() kind { return kindRecord }
+
+func (c *Record) planQueries(plan *planner) {
+	plan.queryOwner(c.DID, viewstate.Query{Kind: viewstate.QueryRecord, DID: c.DID, Path: c.Path})
+}
+
+func (c *Record) loadResult(_ *viewstate.Query, result *viewstate.Result) {
+	if result.Found {
+		c.setRecord(result.Record, true)
+	}
+}
+
+func (c *Record) applyEvent(event event) { c.setRecord(&event.record.Record, !event.record.Deleted) }
+
+func (c *Record) setRecord(record *viewstate.Record, isFound bool) {
+	c.CID, c.Value, c.SortTime, c.Found = record.CID, bytes.Clone(record.Value), record.SortTime, isFound
+}
+
+func (c *Record) countBytes() int { return len(c.DID) + len(c.Path) + len(c.Value) }

@@ -1,0 +1,74 @@
+package query
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/klauspost/compress/gzip"
+
+	"mumble.social/mumble/internal/platform/fastconn"
+)
+
+// minCompressedBytes is the size below which a response fits in a few packets either way.
+const minCompressedBytes = 4096
+
+// Compression selects the clients whose large responses are compressed, if they accept gzip. That
+// makes a timeline 3.8 times smaller, and about doubles its CPU time. See journal/read-http-path.md.
+type Compression uint8
+
+// The values of Compression.
+const (
+	// CompressRemote, the default, excludes clients on loopback, where bytes cost almost nothing.
+	CompressRemote Compression = iota
+	// CompressAll suits a node behind a local proxy that does not compress.
+	CompressAll
+	// CompressNone suits a node whose network is much cheaper than its processors.
+	CompressNone
+)
+
+// ParseCompression parses "remote", "all" or "none".
+func ParseCompression(text string) (Compression, error) {
+	if index := slices.Index([]string{CompressRemote: "remote", CompressAll: "all", CompressNone: "none"}, text); index >= 0 {
+		return Compression(index), nil
+	}
+	return 0, fmt.Errorf("unknown value %q, expected remote, all or none", text)
+}
+
+func (c Compression) appliesTo(request *fastconn.Request) bool {
+	return c == CompressAll || (c == CompressRemote && !request.IsLoopback)
+}
+
+type compressor struct {
+	writer *gzip.Writer
+	output bytes.Buffer
+}
+
+var compressorPool = sync.Pool{New: func() any {
+	writer, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // It fails only for an invalid level.
+	return &compressor{writer: writer}
+}}
+
+// compressInPlace replaces the contents of body with their gzip encoding.
+func compressInPlace(body []byte) []byte {
+	c := compressorPool.Get().(*compressor)
+	defer compressorPool.Put(c)
+	c.output.Reset()
+	c.writer.Reset(&c.output)
+	// Writing to a bytes.Buffer cannot fail.
+	_, _ = c.writer.Write(body)
+	_ = c.writer.Close()
+	return append(body[:0], c.output.Bytes()...)
+}
+
+// acceptsGzip reports whether an Accept-Encoding header lists gzip without a weight of zero.
+func acceptsGzip(header string) bool {
+	for element := range strings.SplitSeq(header, ",") {
+		if coding, weight, hasWeight := strings.Cut(element, ";"); strings.EqualFold(strings.TrimSpace(coding), "gzip") {
+			return !hasWeight || strings.ContainsAny(weight, "123456789")
+		}
+	}
+	return false
+}

@@ -1,0 +1,131 @@
+package endpoint
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/cache"
+)
+
+func getProfile(c *Call) error {
+	actor, err := c.requireActor(func(did ids.DID) { c.GetProfileCounts(did) })
+	if err != nil {
+		return err
+	}
+	c.AppendProfileDetailed(actor)
+	return nil
+}
+
+func getProfiles(c *Call) error {
+	texts, err := c.Params.GetRequiredList("actors")
+	if err != nil {
+		return err
+	}
+	var dids []ids.DID
+	c.Append(`{"profiles":[`)
+	for _, text := range texts {
+		did, err := c.resolveIdentifier("actors", text)
+		if err != nil && !errors.Is(err, errMissed) {
+			return err
+		}
+		if did == "" || slices.Contains(dids, did) {
+			continue
+		}
+		dids = append(dids, did)
+		if actor := c.ReportDID(did); actor == nil {
+			c.GetProfileCounts(did) // The same fill loads them.
+		} else if actor.Visible {
+			c.AppendSeparator()
+			c.AppendProfileDetailed(actor)
+		}
+	}
+	c.Append("]}")
+	return nil
+}
+
+func resolveHandle(c *Call) error {
+	text, err := c.Params.GetRequired("handle")
+	if err != nil {
+		return err
+	}
+	if strings.Contains(text, ":") {
+		return xrpc.InvalidRequest("parameter \"handle\" is %.256q, expected a handle", text)
+	}
+	did, err := c.resolveIdentifier("handle", text)
+	if err != nil {
+		return err
+	}
+	if did == "" {
+		return xrpc.NewError(http.StatusBadRequest, "HandleNotFound", "Unable to resolve handle %q", text)
+	}
+	c.ReportDID(did)
+	c.AppendIdentifier(`{"did":`, string(did))
+	c.Append("}")
+	return nil
+}
+
+// listGraph serves a page of a list that belongs to the "actor" parameter, in the array that opening
+// starts. Blocks hide no account from such a list, so its length equals the profile's count.
+func (c *Call) listGraph(opening string, getList func(ids.DID) *cache.List, appendItem func(*cache.Item) bool) error {
+	merger, limit, err := c.StartMerge()
+	if err != nil {
+		return err
+	}
+	subject, err := c.requireActor(func(did ids.DID) { getList(did) })
+	if err != nil {
+		return err
+	}
+	merger.AddList(getList(subject.Account.DID))
+	c.Append(`{"subject":`)
+	c.AppendProfile(subject)
+	c.Append(opening)
+	c.FinishPage(merger, limit, appendItem)
+	return nil
+}
+
+func getFollows(c *Call) error {
+	getList := func(did ids.DID) *cache.List { return c.Reader.SourceList(bsky.IndexFollows, did) }
+	return c.listGraph(`,"follows":[`, getList, c.appendSubjectProfile)
+}
+
+func getFollowers(c *Call) error {
+	getList := func(did ids.DID) *cache.List { return c.Reader.List(bsky.IndexFollows, string(did)) }
+	return c.listGraph(`,"followers":[`, getList, c.appendSourceProfile)
+}
+
+func getBlocks(c *Call) error {
+	merger, limit, err := c.StartMerge()
+	if err != nil {
+		return err
+	}
+	merger.AddList(c.Reader.SourceList(bsky.IndexBlocks, c.Viewer()))
+	c.Append(`{"blocks":[`)
+	c.FinishPage(merger, limit, c.appendSubjectProfile)
+	return nil
+}
+
+// appendSourceProfile appends the profileView of the account that wrote item, if it is visible.
+func (c *Call) appendSourceProfile(item *cache.Item) bool {
+	actor := c.Reader.Source(item)
+	if actor == nil || !actor.Visible {
+		return actor == nil
+	}
+	c.AppendSeparator()
+	c.AppendProfile(actor)
+	return true
+}
+
+// appendSubjectProfile appends the profileView of the account that an item of a source list names.
+// That of an inactive or unknown account is a placeholder, so that the record can be found and deleted.
+func (c *Call) appendSubjectProfile(item *cache.Item) bool {
+	if actor := c.Reader.Actor(ids.DID(item.Value())); actor != nil {
+		c.AppendSeparator()
+		c.AppendProfile(actor)
+	}
+	return true
+}

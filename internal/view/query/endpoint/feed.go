@@ -1,0 +1,139 @@
+package endpoint
+
+import (
+	"net/http"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/cache"
+	"mumble.social/mumble/internal/view/query/hydrate"
+	"mumble.social/mumble/internal/view/query/render"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+func getTimeline(c *Call) error {
+	merger, limit, err := c.StartMerge()
+	if err != nil {
+		return err
+	}
+	if err := c.AddTimeline(merger); err != nil {
+		return err
+	}
+	c.Append(`{"feed":[`)
+	c.FinishPage(merger, limit, c.AppendFeedItem)
+	return nil
+}
+
+// AddTimeline adds the author feeds of the viewer and of the accounts that the viewer follows.
+func (c *Call) AddTimeline(merger *cache.Merger) error {
+	merger.AddList(c.Reader.List(bsky.IndexAuthorFeed, string(c.Viewer())))
+	if err := merger.AddFollowedFeeds(c.ViewerFollows()); err != nil {
+		return xrpc.InvalidRequest("%s follows more than %d accounts, the limit for a timeline", c.Viewer(), cache.MaxFollows)
+	}
+	return nil
+}
+
+// feedFilter selects the items of an author feed.
+type feedFilter struct {
+	index              viewstate.IndexID
+	excluded, required bsky.FeedFlags
+}
+
+var feedFilters = map[string]feedFilter{
+	"":                         {index: bsky.IndexAuthorFeed},
+	"posts_with_replies":       {index: bsky.IndexAuthorFeed},
+	"posts_no_replies":         {index: bsky.IndexAuthorFeed, excluded: bsky.FeedReply},
+	"posts_and_author_threads": {index: bsky.IndexAuthorFeed, excluded: bsky.FeedReplyToOther},
+	"posts_with_media":         {index: bsky.IndexMediaFeed},
+	"posts_with_video":         {index: bsky.IndexMediaFeed, required: bsky.FeedVideo},
+}
+
+func getAuthorFeed(c *Call) error {
+	merger, limit, err := c.StartMerge()
+	if err != nil {
+		return err
+	}
+	filter, isKnown := feedFilters[c.Params.Get("filter")]
+	if !isKnown {
+		return xrpc.InvalidRequest("parameter \"filter\" has the unknown value %.64q", c.Params.Get("filter"))
+	}
+	includePins, err := c.Params.getBoolean("includePins")
+	if err != nil {
+		return err
+	}
+	actor, err := c.requireUnblockedActor(func(did ids.DID) { c.Reader.List(filter.index, string(did)) })
+	if err != nil {
+		return err
+	}
+	merger.AddList(c.Reader.List(filter.index, string(actor.Account.DID)))
+	c.Append(`{"feed":[`)
+	pinnedURI := ""
+	if includePins && filter.index == bsky.IndexAuthorFeed {
+		pinnedURI = c.appendPinnedPost(actor)
+	}
+	c.FinishPage(merger, limit, func(item *cache.Item) bool {
+		isSelected := item.Flags&filter.excluded == 0 && item.Flags&filter.required == filter.required
+		return isSelected && (pinnedURI == "" || item.URI() != pinnedURI) && c.AppendFeedItem(item)
+	})
+	return nil
+}
+
+// appendPinnedPost puts the actor's own pinned post before the first page, and returns its URI, so
+// that no page repeats it.
+func (c *Call) appendPinnedPost(actor *cache.Actor) string {
+	uri, _ := render.GetPinnedPost(actor.ProfileRecord())
+	if author, _ := bsky.SplitURI(uri); author != actor.Account.DID {
+		return ""
+	}
+	if c.Params.Get("cursor") != "" {
+		return uri
+	}
+	if post := c.ResolveURI(uri); post.State == hydrate.PostVisible {
+		c.OpenFeedViewPost(&post)
+		c.Append(`,"reason":{"$type":"app.bsky.feed.defs#reasonPin"}}`)
+	}
+	return uri
+}
+
+func (c *Call) requireUnblockedActor(requestCells func(ids.DID)) (*cache.Actor, error) {
+	actor, err := c.requireActor(requestCells)
+	switch {
+	case err != nil:
+		return nil, err
+	case c.IsBlocking(actor):
+		return nil, xrpc.NewError(http.StatusBadRequest, "BlockedActor", "the viewer blocks %s", actor.Account.DID)
+	case c.IsBlockedBy(actor):
+		return nil, xrpc.NewError(http.StatusBadRequest, "BlockedByActor", "%s blocks the viewer", actor.Account.DID)
+	}
+	return actor, nil
+}
+
+func getActorLikes(c *Call) error {
+	merger, limit, err := c.StartMerge()
+	if err != nil {
+		return err
+	}
+	actor, err := c.requireActor(func(ids.DID) {})
+	if err != nil {
+		return err
+	}
+	if actor.Account.DID != c.Viewer() {
+		return xrpc.InvalidRequest("parameter \"actor\" is %s, but an account can list only its own likes", actor.Account.DID)
+	}
+	merger.AddList(c.Reader.SourceList(bsky.IndexLikes, actor.Account.DID))
+	c.Append(`{"feed":[`)
+	c.FinishPage(merger, limit, func(item *cache.Item) bool { return c.AppendFeedPost(item.Value()) })
+	return nil
+}
+
+// AppendFeedPost is AppendFeedItem for the post at uri, which must be accepted by bsky.IsRecordURI.
+func (c *Call) AppendFeedPost(uri string) bool {
+	post := c.ResolveURI(uri)
+	if post.State != hydrate.PostVisible {
+		return post.State == hydrate.PostMissed
+	}
+	c.OpenFeedViewPost(&post)
+	c.Append("}")
+	return true
+}

@@ -1,0 +1,162 @@
+package endpoint
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/bluesky-social/indigo/atproto/syntax"
+
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/cache"
+	"mumble.social/mumble/internal/view/query/render"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// Notifications are merged on read from the lists that other endpoints need anyway, so a like costs
+// no index entry for its recipient. See journal/notifications-on-read.md.
+const (
+	// notifiedPostCount is the number of the viewer's newest posts whose likes and reposts notify.
+	notifiedPostCount = 100
+	// maxUnreadCount is the largest result of getUnreadCount.
+	maxUnreadCount = 1000
+)
+
+// addNotificationLists adds every list whose entries can notify the viewer.
+func (c *Call) addNotificationLists(merger *cache.Merger) {
+	reader, viewer := c.Reader, string(c.Viewer())
+	merger.AddList(reader.List(bsky.IndexFollows, viewer))
+	merger.AddList(reader.List(bsky.IndexMentions, viewer))
+	var posts cache.Merger
+	posts.Reset(reader, viewstate.Position{})
+	posts.AddList(reader.List(bsky.IndexPosts, viewer))
+	c.VisitItems(&posts, notifiedPostCount, func(item *cache.Item) bool {
+		post := reader.Post(item.Post())
+		for _, index := range [...]viewstate.IndexID{bsky.IndexLikes, bsky.IndexReposts} {
+			if post != nil && post.Counts[index] > 0 {
+				merger.AddList(reader.List(index, post.URI))
+			}
+		}
+		return true
+	})
+}
+
+// parseSeenAt returns the "seenAt" parameter as the last sort time that has been seen, or -1.
+func (c *Call) parseSeenAt() (int64, error) {
+	text := c.Params.Get("seenAt")
+	if text == "" {
+		return -1, nil
+	}
+	seenAt, err := syntax.ParseDatetimeTime(text)
+	if err != nil {
+		return 0, xrpc.InvalidRequest("parameter \"seenAt\" is %.64q, expected a datetime", text)
+	}
+	// Clients see times in milliseconds.
+	return seenAt.UnixMilli()*1000 + 999, nil
+}
+
+func getNotificationReason(item *cache.Item) string {
+	_, path := bsky.SplitURI(item.URI())
+	switch collection, _, _ := strings.Cut(path, "/"); collection {
+	case bsky.LikeCollection:
+		return "like"
+	case bsky.RepostCollection:
+		return "repost"
+	case bsky.FollowCollection:
+		return "follow"
+	}
+	return item.Value()
+}
+
+// isNotifying reports whether the viewer is told what author does. A miss counts as true.
+func (c *Call) isNotifying(author *cache.Actor) bool {
+	return author == nil || (author.Visible && author.Account.DID != c.Viewer() && !c.HasBlock(author))
+}
+
+func listNotifications(c *Call) error {
+	merger, limit, err := c.StartMerge()
+	if err != nil {
+		return err
+	}
+	seenAt, err := c.parseSeenAt()
+	if err != nil {
+		return err
+	}
+	reasons, err := c.Params.getList("reasons")
+	if err != nil {
+		return err
+	}
+	c.addNotificationLists(merger)
+	c.Append("{")
+	if seenAt >= 0 {
+		c.Body = append(render.AppendDatetime(append(c.Body, `"seenAt":`...), seenAt), ',')
+	}
+	c.Append(`"notifications":[`)
+	c.FinishPage(merger, limit, func(item *cache.Item) bool {
+		reason := getNotificationReason(item)
+		return (len(reasons) == 0 || slices.Contains(reasons, reason)) && c.appendNotification(item, reason, item.SortTime <= seenAt)
+	})
+	return nil
+}
+
+func (c *Call) appendNotification(item *cache.Item, reason string, isRead bool) bool {
+	author, record := c.Reader.Source(item), c.Reader.Record(item.URI())
+	if isNotifying := c.isNotifying(author); !isNotifying || author == nil || record == nil {
+		return isNotifying
+	}
+	c.AppendSeparator()
+	c.AppendIdentifier(`{"uri":`, item.URI())
+	c.AppendIdentifier(`,"cid":`, record.CID.String())
+	c.AppendIdentifier(`,"reason":`, reason)
+	if subject := getReasonSubject(record.Record, reason); subject != "" {
+		c.AppendIdentifier(`,"reasonSubject":`, subject)
+	}
+	c.AppendBool(`,"isRead":`, isRead)
+	c.Body = render.AppendDatetime(append(c.Body, `,"indexedAt":`...), item.SortTime)
+	c.Append(`,"author":`)
+	c.AppendProfile(author)
+	c.Append(`,"record":`)
+	if body, err := dagcbor.AppendJSON(c.Body, record.Value); err == nil && bsky.IsPresentable(record.Value) {
+		c.Body = body
+	} else {
+		c.Append("{}")
+	}
+	c.Append("}")
+	return true
+}
+
+func getReasonSubject(record viewstate.Record, reason string) string {
+	post, _ := bsky.ParsePost(record)
+	switch reason {
+	case bsky.ReasonReply:
+		return post.Parent
+	case bsky.ReasonQuote:
+		return post.Quote
+	case bsky.ReasonMention:
+		return ""
+	}
+	return bsky.ParseSubjectURI(record)
+}
+
+func getUnreadCount(c *Call) error {
+	seenAt, err := c.parseSeenAt()
+	if err != nil {
+		return err
+	}
+	c.merger.Reset(c.Reader, viewstate.Position{})
+	c.addNotificationLists(&c.merger)
+	unreadCount := int64(0)
+	for scannedCount := 0; scannedCount < maxScannedItems && unreadCount < maxUnreadCount; scannedCount++ {
+		item := c.merger.Next()
+		if item == nil || item.SortTime <= seenAt || (scannedCount == longReadItems && !c.Reader.RequireLongRead()) {
+			break
+		}
+		if c.isNotifying(c.Reader.Source(item)) {
+			unreadCount++
+		}
+	}
+	c.AppendInt(`{"count":`, unreadCount)
+	c.Append("}")
+	return nil
+}

@@ -1,0 +1,123 @@
+package endpoint
+
+import (
+	"strconv"
+	"strings"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/view/query/cache"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+const (
+	defaultPageLength = 50
+	maxPageLength     = 100
+	// A page ends early, with a cursor, once it has examined maxScannedItems items, most of which
+	// were hidden, or has grown to maxPageBytes.
+	maxScannedItems = 2000
+	maxPageBytes    = 4 << 20
+	// longReadItems is the number of items above which an assembly is a long read.
+	longReadItems = 300
+	// itemBatchLength is the number of items whose cells are prefetched together.
+	itemBatchLength = 32
+	// cursorSeparator cannot occur in a number or a DID.
+	cursorSeparator = "~"
+)
+
+// page is the requested part of a list.
+type page struct {
+	limit int
+	after viewstate.Position
+}
+
+func (c *Call) parsePage(defaultLimit, maxLimit int64) (page, error) {
+	limit, err := c.Params.getInteger("limit", defaultLimit, 1, maxLimit)
+	if err != nil {
+		return page{}, err
+	}
+	after, err := parseCursor(c.Params.Get("cursor"))
+	return page{limit, after}, err
+}
+
+// ParseLimit returns the standard "limit" parameter.
+func (c *Call) ParseLimit() (int, error) {
+	return c.Params.getInteger("limit", defaultPageLength, 1, maxPageLength)
+}
+
+// parseCursor is the inverse of AppendCursor. Empty text is the start of the list.
+func parseCursor(text string) (viewstate.Position, error) {
+	if text == "" {
+		return viewstate.Position{}, nil
+	}
+	timeText, rest, _ := strings.Cut(text, cursorSeparator)
+	didText, path, _ := strings.Cut(rest, cursorSeparator)
+	sortTime, timeErr := strconv.ParseInt(timeText, 10, 64)
+	did, didErr := ids.ParseDID(didText)
+	if timeErr != nil || sortTime < 0 || didErr != nil || ids.ValidatePath(path) != nil {
+		return viewstate.Position{}, NewCursorError(text)
+	}
+	return viewstate.Position{SortTime: sortTime, Source: did, Path: path}, nil
+}
+
+// NewCursorError returns the error for a malformed cursor.
+func NewCursorError(text string) error {
+	return xrpc.InvalidRequest("parameter \"cursor\" is %.128q, which this endpoint did not return", text)
+}
+
+// AppendCursor appends the text form of a position, which needs no escaping in JSON. A cursor holds
+// no server state, so it never expires and works on every node of a view.
+func AppendCursor(dst []byte, position viewstate.Position) []byte {
+	dst = append(strconv.AppendInt(dst, position.SortTime, 10), cursorSeparator...)
+	return append(append(append(dst, position.Source...), cursorSeparator...), position.Path...)
+}
+
+// StartMerge parses the standard paging parameters, and returns an empty merger at the cursor.
+func (c *Call) StartMerge() (merger *cache.Merger, limit int, err error) {
+	page, err := c.parsePage(defaultPageLength, maxPageLength)
+	c.merger.Reset(c.Reader, page.after)
+	return &c.merger, page.limit, err
+}
+
+// VisitItems passes items to appendItem until it has accepted limit of them. It returns the last
+// item examined if more follow, and otherwise nil.
+func (c *Call) VisitItems(merger *cache.Merger, limit int, appendItem func(*cache.Item) bool) (last *cache.Item) {
+	var buffer [itemBatchLength]*cache.Item
+	for acceptedCount, scannedCount := 0, 0; ; {
+		// One item beyond the page tells whether more follow.
+		items := merger.Take(buffer[:min(limit-acceptedCount+1, len(buffer))])
+		if len(items) == 0 {
+			return nil
+		}
+		c.Reader.PrefetchItems(items[:min(len(items), limit-acceptedCount)])
+		for _, item := range items {
+			if scannedCount == longReadItems && !c.Reader.RequireLongRead() {
+				return nil
+			}
+			if acceptedCount == limit || scannedCount == maxScannedItems || (last != nil && len(c.Body) > maxPageBytes) {
+				return last
+			}
+			if appendItem(item) {
+				acceptedCount++
+			}
+			last = item
+			scannedCount++
+		}
+	}
+}
+
+// FinishPage appends the items of the array that has just been opened, closes it, adds the cursor,
+// and closes the response.
+func (c *Call) FinishPage(merger *cache.Merger, limit int, appendItem func(*cache.Item) bool) {
+	last := c.VisitItems(merger, limit, appendItem)
+	c.Append("]")
+	c.closeResponse(last)
+}
+
+// closeResponse appends the cursor that follows last, unless it is nil, and the closing brace.
+func (c *Call) closeResponse(last *cache.Item) {
+	if last != nil {
+		c.Body = append(AppendCursor(append(c.Body, `,"cursor":"`...), last.Position()), '"')
+	}
+	c.Append("}")
+}

@@ -1,0 +1,192 @@
+package endpoint
+
+import (
+	"iter"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/bluesky-social/indigo/atproto/syntax"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/cache"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// maxBatchKeys is the number of URIs or actors that one request can name.
+const maxBatchKeys = 25
+
+// Params is the encoded query string of a request. It is scanned on each access, which for a few
+// parameters is faster than building url.Values.
+type Params string
+
+func (p Params) listValues(name string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for pair := range strings.SplitSeq(string(p), "&") {
+			key, value, _ := strings.Cut(pair, "=")
+			if key != name {
+				continue
+			}
+			// A value with a malformed escape is passed on as it is, for its parser to reject.
+			if decoded, err := url.QueryUnescape(value); err == nil {
+				value = decoded
+			}
+			if !yield(value) {
+				return
+			}
+		}
+	}
+}
+
+// Get returns the first value of a parameter, or "".
+func (p Params) Get(name string) string {
+	for value := range p.listValues(name) {
+		return value
+	}
+	return ""
+}
+
+// GetRequired is Get for a parameter that must not be empty.
+func (p Params) GetRequired(name string) (string, error) {
+	if value := p.Get(name); value != "" {
+		return value, nil
+	}
+	return "", newMissingParameterError(name)
+}
+
+func newMissingParameterError(name string) error {
+	return xrpc.InvalidRequest("parameter %q is required", name)
+}
+
+// getList returns the values of a repeated parameter, of which there may be up to maxBatchKeys.
+func (p Params) getList(name string) ([]string, error) {
+	var values []string
+	for value := range p.listValues(name) {
+		if values = append(values, value); len(values) > maxBatchKeys {
+			return nil, xrpc.InvalidRequest("parameter %q has more than %d values", name, maxBatchKeys)
+		}
+	}
+	return values, nil
+}
+
+// GetRequiredList returns the 1 to 25 values of a repeated parameter.
+func (p Params) GetRequiredList(name string) ([]string, error) {
+	values, err := p.getList(name)
+	if err == nil && len(values) == 0 {
+		err = newMissingParameterError(name)
+	}
+	return values, err
+}
+
+func (p Params) getInteger(name string, defaultValue, minimum, maximum int64) (int, error) {
+	value, err := xrpc.ParseInteger(name, p.Get(name), defaultValue, minimum, maximum)
+	return int(value), err
+}
+
+func (p Params) getBoolean(name string) (bool, error) {
+	switch text := p.Get(name); text {
+	case "true":
+		return true, nil
+	case "false", "":
+		return false, nil
+	default:
+		return false, xrpc.InvalidRequest("parameter %q is %.64q, expected true or false", name, text)
+	}
+}
+
+// resolveIdentifier converts a DID or a handle to a DID. It returns "" for an unknown handle.
+func (c *Call) resolveIdentifier(name, text string) (ids.DID, error) {
+	text = strings.TrimPrefix(strings.TrimSpace(text), "@")
+	if strings.HasPrefix(text, "did:") {
+		did, err := ids.ParseDID(text)
+		if err != nil {
+			return "", xrpc.InvalidRequest("parameter %q: %.300v", name, err)
+		}
+		return did, nil
+	}
+	handle, err := syntax.ParseHandle(text)
+	if err != nil {
+		return "", xrpc.InvalidRequest("parameter %q is %.256q, expected a DID or a handle", name, text)
+	}
+	did, isCached := c.Reader.ResolveHandle(handle.Normalize().String())
+	if !isCached {
+		return "", errMissed
+	}
+	c.HasUnknownHandle = c.HasUnknownHandle || did == ""
+	return did, nil
+}
+
+// requireActor returns the visible account that the "actor" parameter names.
+// If that account is missed, requestCells reads what the caller needs next, so that one fill loads both.
+func (c *Call) requireActor(requestCells func(ids.DID)) (*cache.Actor, error) {
+	text, err := c.Params.GetRequired("actor")
+	if err != nil {
+		return nil, err
+	}
+	did, err := c.resolveIdentifier("actor", text)
+	if err != nil {
+		return nil, err
+	}
+	if did == "" {
+		return nil, xrpc.InvalidRequest("Profile not found: no account has the handle %q", text)
+	}
+	switch actor := c.ReportDID(did); {
+	case actor == nil:
+		requestCells(did)
+		return nil, errMissed
+	case actor.Visible:
+		return actor, nil
+	default:
+		return nil, newHiddenAccountError(&actor.Account)
+	}
+}
+
+// newHiddenAccountError says why an account is not visible.
+func newHiddenAccountError(account *viewstate.Account) error {
+	switch {
+	case account.Status == "takendown" || account.Status == "suspended":
+		return xrpc.NewError(http.StatusBadRequest, "AccountTakedown", "account %s has been suspended by its host", account.DID)
+	case account.Status == "deactivated":
+		return xrpc.NewError(http.StatusBadRequest, "AccountDeactivated", "account %s is deactivated", account.DID)
+	case account.Withheld:
+		return xrpc.InvalidRequest("Profile not found: the repository of %s is being fetched from its host", account.DID)
+	}
+	return xrpc.InvalidRequest("Profile not found: %s", account.DID)
+}
+
+// resolveURI converts the AT URI of a record to the form with a DID, and reports the revision of
+// its repository. It returns "" if the URI has an unknown handle.
+func (c *Call) resolveURI(name, text string) (string, error) {
+	authority, path := bsky.SplitURI(text)
+	if !strings.HasPrefix(text, "at://") || ids.ValidatePath(path) != nil {
+		return "", xrpc.InvalidRequest("parameter %q is %.256q, expected at://AUTHORITY/COLLECTION/RKEY", name, text)
+	}
+	did, err := c.resolveIdentifier(name, string(authority))
+	if did == "" {
+		return "", err
+	}
+	c.ReportDID(did)
+	if did == authority {
+		return text, nil
+	}
+	return bsky.FormatURI(did, path), nil
+}
+
+// requireURI is resolveURI for the "uri" parameter, with NotFound for an unknown handle.
+func (c *Call) requireURI() (string, error) {
+	text, err := c.Params.GetRequired("uri")
+	if err != nil {
+		return "", err
+	}
+	uri, err := c.resolveURI("uri", text)
+	if uri == "" && err == nil {
+		err = newPostNotFoundError(text)
+	}
+	return uri, err
+}
+
+func newPostNotFoundError(uri string) error {
+	return xrpc.NewError(http.StatusBadRequest, "NotFound", "Post not found: %s", uri)
+}

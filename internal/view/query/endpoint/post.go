@@ -1,0 +1,120 @@
+package endpoint
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/bluesky-social/indigo/atproto/syntax"
+
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/cache"
+	"mumble.social/mumble/internal/view/query/hydrate"
+	"mumble.social/mumble/internal/view/query/render"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+func getPosts(c *Call) error {
+	texts, err := c.Params.GetRequiredList("uris")
+	if err != nil {
+		return err
+	}
+	var uris []string
+	c.Append(`{"posts":[`)
+	for _, text := range texts {
+		uri, err := c.resolveURI("uris", text)
+		if err != nil && !errors.Is(err, errMissed) {
+			return err
+		}
+		if uri != "" && !slices.Contains(uris, uri) {
+			uris = append(uris, uri)
+			c.appendPostIfVisible(c.ResolveURI(uri))
+		}
+	}
+	c.Append("]}")
+	return nil
+}
+
+// appendPostIfVisible appends an element of an array of postView. A miss counts as visible.
+func (c *Call) appendPostIfVisible(post hydrate.Post) bool {
+	if post.State != hydrate.PostVisible {
+		return post.State == hydrate.PostMissed
+	}
+	c.AppendSeparator()
+	c.AppendPostView(&post)
+	return true
+}
+
+// listBacklinks serves a page of the records in index that refer to the "uri" parameter, in the
+// array that opening starts.
+func (c *Call) listBacklinks(index viewstate.IndexID, opening string, appendItem func(*cache.Item) bool) error {
+	merger, limit, err := c.StartMerge()
+	if err != nil {
+		return err
+	}
+	uri, err := c.requireURI()
+	if err != nil {
+		return err
+	}
+	c.AppendIdentifier(`{"uri":`, uri)
+	version := c.Params.Get("cid")
+	if version != "" {
+		if _, err := syntax.ParseCID(version); err != nil {
+			return xrpc.InvalidRequest("parameter \"cid\" is %.128q, expected a CID", version)
+		}
+		c.AppendString(`,"cid":`, version)
+	}
+	merger.AddList(c.Reader.List(index, uri))
+	c.Append(opening)
+	c.FinishPage(merger, limit, func(item *cache.Item) bool {
+		return (version == "" || c.refersToVersion(item, version)) && appendItem(item)
+	})
+	return nil
+}
+
+// refersToVersion reports whether a like, repost or quote names the given CID of its subject.
+func (c *Call) refersToVersion(item *cache.Item, version string) bool {
+	record := c.Reader.Record(item.URI())
+	if record == nil {
+		return true
+	}
+	value := dagcbor.Value(record.Value)
+	quote := value.Get("embed").Get("record")
+	return slices.ContainsFunc([]dagcbor.Value{value.Get("subject"), quote, quote.Get("record")}, func(reference dagcbor.Value) bool {
+		return string(reference.Get("cid").TextBytes()) == version
+	})
+}
+
+func getLikes(c *Call) error {
+	return c.listBacklinks(bsky.IndexLikes, `,"likes":[`, func(item *cache.Item) bool {
+		actor, like := c.Reader.Source(item), c.Reader.Record(item.URI())
+		if actor == nil || like == nil {
+			return true
+		}
+		if !actor.Visible {
+			return false
+		}
+		c.AppendSeparator()
+		c.Body = render.AppendDatetime(append(c.Body, `{"indexedAt":`...), item.SortTime)
+		if createdAt := dagcbor.Value(like.Value).Get("createdAt").Text(); render.IsDatetime(createdAt) {
+			c.AppendIdentifier(`,"createdAt":`, createdAt)
+		} else {
+			c.Body = render.AppendDatetime(append(c.Body, `,"createdAt":`...), item.SortTime)
+		}
+		c.Append(`,"actor":`)
+		c.AppendProfile(actor)
+		c.Append("}")
+		return true
+	})
+}
+
+func getRepostedBy(c *Call) error {
+	return c.listBacklinks(bsky.IndexReposts, `,"repostedBy":[`, c.appendSourceProfile)
+}
+
+func getQuotes(c *Call) error {
+	return c.listBacklinks(bsky.IndexQuotes, `,"posts":[`, func(item *cache.Item) bool {
+		return c.appendPostIfVisible(c.ResolvePost(item.Post()))
+	})
+}

@@ -1,0 +1,203 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/view/query/cache"
+	"mumble.social/mumble/internal/view/query/endpoint"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// errKeyChanged ends an assembly in whose state the token's key is no longer the issuer's.
+var errKeyChanged = errors.New("the signing key has changed")
+
+// request holds what a read takes from its HTTP request.
+type request struct {
+	params        endpoint.Params
+	authorization string
+	minRev        string
+	minRevTimeout string
+}
+
+// exchange is one request and its response. Exchanges are pooled.
+type exchange struct {
+	server   *Server
+	endpoint *endpoint.Endpoint
+	request  request
+
+	token            *verifiedToken // Nil for an anonymous request.
+	minRevs          []minRev
+	minRevTimeout    time.Duration
+	hasPassedBarrier bool
+	hasTimedOut      bool
+	permits
+
+	reader cache.Reader
+	// call.Body, call.Revs, viewerRev and identityAge are the response. They come from one state.
+	call        endpoint.Call
+	viewerRev   ids.TID
+	identityAge time.Duration
+	pooledBody  *[]byte   // The pool's reference to the buffer of call.Body.
+	headerValue [128]byte // Scratch space.
+}
+
+var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
+
+// admitExchange waits for the request's turn.
+func (s *Server) admitExchange(method *endpoint.Endpoint, request request) (*exchange, error) {
+	held := permits{limits: &s.limits}
+	if err := held.beginRunning(); err != nil {
+		return nil, err
+	}
+	x := exchangePool.Get().(*exchange)
+	x.server, x.endpoint, x.request, x.permits = s, method, request, held
+	x.token, x.minRevs, x.hasPassedBarrier, x.viewerRev, x.identityAge = nil, x.minRevs[:0], false, 0, -1
+	x.hasTimedOut = false
+	return x, nil
+}
+
+// release returns the exchange to the pool, after its response has been written.
+func (x *exchange) release() {
+	x.releaseAll()
+	x.releaseBody()
+	x.call.Reset(nil, "")
+	x.server, x.request = nil, request{}
+	exchangePool.Put(x)
+}
+
+// respond produces the response. The revisions are set even if it returns an error.
+func (x *exchange) respond(ctx context.Context) error {
+	err := x.parseAndRespond(ctx)
+	if x.identityAge < 0 {
+		x.identityAge = x.server.cache.IdentityAge()
+	}
+	if err == nil {
+		if x.limits.sendingBytes.Load() > shrinkThresholdBytes {
+			x.shrinkBody()
+		}
+		err = x.beginSending(cap(x.call.Body))
+	}
+	if errors.Is(err, viewstate.ErrUnavailable) {
+		return x.server.describeUnavailability(err)
+	}
+	return err
+}
+
+func (x *exchange) parseAndRespond(ctx context.Context) (err error) {
+	if x.minRevs, err = parseMinRevs(x.minRevs, x.request.minRev); err != nil {
+		return err
+	}
+	if x.minRevTimeout, err = parseMinRevTimeout(x.request.minRevTimeout); err != nil {
+		return err
+	}
+	if x.request.authorization != "" {
+		if x.token, err = x.authenticate(ctx); err != nil {
+			return err
+		}
+	}
+	if err = x.attempt(ctx); errors.Is(err, errMustWait) {
+		err = x.waitAndRespond(ctx)
+	}
+	if errors.Is(err, errKeyChanged) {
+		x.server.tokens.Invalidate(cache.HashString(x.request.authorization))
+		return newSupersededKeyError(x.token.claims.Issuer)
+	}
+	return err
+}
+
+// attempt runs the endpoint against the current state, or returns errMustWait.
+func (x *exchange) attempt(ctx context.Context) error {
+	if err := x.read(ctx, x); err != nil || x.call.Finish == nil {
+		return err
+	}
+	if err := x.beginFilling(); err != nil {
+		return err
+	}
+	defer x.filling.Release()
+	err := x.call.Finish(ctx, x.server.cache)
+	if recheckErr := x.recheckMinRevs(); recheckErr != nil {
+		return recheckErr
+	}
+	for _, reported := range x.call.Revs {
+		if x.token != nil && reported.DID == x.token.claims.Issuer {
+			x.viewerRev = reported.Rev
+		}
+	}
+	return err
+}
+
+func (x *exchange) read(ctx context.Context, assembler cache.Assembler) error {
+	defer x.filling.Release()
+	return x.server.cache.Read(ctx, &x.reader, assembler)
+}
+
+// PrepareToWait implements cache.Assembler.
+func (x *exchange) PrepareToWait() error {
+	x.releaseBody()
+	return x.beginFilling()
+}
+
+// Assemble implements cache.Assembler.
+func (x *exchange) Assemble(reader *cache.Reader) error {
+	x.acquireBody(reader.IsLong())
+	x.call.Reset(reader, x.request.params)
+	x.viewerRev, x.identityAge = 0, reader.IdentityAge()
+	isAllMet := x.checkMinRevs(reader)
+	if x.token != nil {
+		if err := x.applyViewer(reader); err != nil {
+			return err
+		}
+	}
+	if !isAllMet {
+		return errMustWait
+	}
+	x.call.HasMinRevs = len(x.minRevs) > 0
+	err := x.runHandler()
+	if errors.Is(err, endpoint.ErrViewerWithheld) || x.awaitsHandle() {
+		return errMustWait
+	}
+	return err
+}
+
+func (x *exchange) runHandler() error {
+	if x.endpoint.Viewer == endpoint.ViewerRequired {
+		if err := x.call.RequireViewer(); err != nil {
+			return err
+		}
+	}
+	return x.endpoint.Handle(&x.call)
+}
+
+// applyViewer checks the token's key against the reader's state, and gives the call its viewer.
+func (x *exchange) applyViewer(reader *cache.Reader) error {
+	did, isWithheld := x.token.claims.Issuer, false
+	x.call.PrefetchViewer(did)
+	if viewer := reader.Actor(did); viewer != nil {
+		if viewer.Account.SigningKey != x.token.key {
+			return errKeyChanged
+		}
+		if viewer.HasRev {
+			x.viewerRev = viewer.Account.Rev
+		}
+		isWithheld = viewer.Account.Withheld
+	}
+	if x.endpoint.Viewer != endpoint.ViewerUnused {
+		x.call.SetViewer(did, isWithheld)
+	}
+	return nil
+}
+
+// describeUnavailability converts a failure of the indexers to a response. The cause can name
+// internal addresses, so it is only logged.
+func (s *Server) describeUnavailability(err error) error {
+	s.node.Logger.Warn("read refused", "error", err)
+	if failure, isPartition := errors.AsType[*cache.PartitionError](err); isPartition {
+		return xrpc.Unavailable("this read needs the partition of slots %s, which is unavailable", failure.Slots)
+	}
+	return xrpc.Unavailable("%v", err)
+}

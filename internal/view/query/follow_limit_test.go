@@ -1,0 +1,82 @@
+package query
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"testing/synctest"
+
+	"mumble.social/mumble/internal/platform/fastconn"
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/querytest"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// followingPartition adds followCount computed follows to every account of a partition. The first
+// follow, which is on the last page, has the subject author. The other subjects have no posts.
+type followingPartition struct {
+	*querytest.Partition
+	followCount int
+	author      string
+}
+
+func (p *followingPartition) Fill(ctx context.Context, position viewstate.FeedPosition, queries []viewstate.Query) (viewstate.FillResponse, error) {
+	response, err := p.Partition.Fill(ctx, position, queries)
+	if err != nil {
+		return response, err
+	}
+	for index, query := range queries {
+		if query.Kind == viewstate.QuerySourceEntries && query.Index == bsky.IndexFollows {
+			response.Results[index] = p.listFollows(query)
+		}
+	}
+	return response, nil
+}
+
+func (p *followingPartition) listFollows(query viewstate.Query) viewstate.Result {
+	end := p.followCount
+	if query.Path != "" {
+		end = parseAccount(query.Path)
+	}
+	result := viewstate.Result{More: end > query.Limit, Entries: make([]viewstate.Entry, 0, query.Limit)}
+	for number := end - 1; number >= max(end-query.Limit, 0); number-- {
+		entry := viewstate.Entry{Index: query.Index, Key: string(formatAccount(number))}
+		entry.Position = viewstate.Position{Source: query.DID, Path: formatPath(bsky.FollowCollection, number)}
+		if number == 0 {
+			entry.Key = p.author
+		}
+		result.Entries, result.Cursor = append(result.Entries, entry), entry.Path
+	}
+	return result
+}
+
+func TestTimelineFollowLimit(t *testing.T) {
+	const getTimeline = "app.bsky.feed.getTimeline"
+	for _, test := range []struct {
+		name                string
+		followCount, status int
+		cacheBytes          int64
+		bodyPart            string
+	}{
+		// A cold read may miss one cell per 512 bytes of cache, so DefaultCacheBytes is too small here.
+		{"at the limit", 1_000_000, http.StatusOK, 640 << 20, "post of a followed account"},
+		{"above the limit", 1_000_001, http.StatusBadRequest, DefaultCacheBytes, "follows more than 1000000 accounts"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := querytest.NewNetwork(t, 1, bsky.Indexes())
+				viewer, author := network.CreateAccount("viewer"), network.CreateAccount("author")
+				author.Create(bsky.PostCollection, querytest.Object{"text": "post of a followed account"})
+				routing, err := viewstate.NewRouting(&followingPartition{Partition: viewer.Partition, followCount: test.followCount, author: string(author.DID)})
+				if err != nil {
+					t.Fatal(err)
+				}
+				server := startBubbleServer(t, Config{Routing: routing, CacheBytes: test.cacheBytes})
+				disableBacklogProbe(t, server)
+				var request fastconn.Request
+				request.HeaderValues[authorizationIndex] = "Bearer " + viewer.SignToken(server.node.DID, getTimeline)
+				startRead(t, newStandardHandler(t, server, getTimeline), request, nil).expectResult(t, test.status, test.bodyPart)
+			})
+		})
+	}
+}

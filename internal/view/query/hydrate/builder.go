@@ -1,0 +1,109 @@
+// Package hydrate assembles the app.bsky views of posts and accounts, for one viewer, by
+// concatenating the cache's fragments. It does no I/O: after a cache miss its output is incomplete,
+// and the caller repeats the assembly. A Builder is not safe for concurrent use.
+package hydrate
+
+import (
+	"strconv"
+
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/cache"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// Builder appends JSON to Body.
+type Builder struct {
+	Reader *cache.Reader
+	Body   []byte
+	viewer viewer
+}
+
+// viewer holds the relations of the account on whose behalf the response is built.
+type viewer struct {
+	did                             ids.DID // Empty for an anonymous request.
+	key                             cache.Key
+	follows, likes, reposts, blocks cache.Relation
+	followers, blockers             cache.Relation
+}
+
+// Reset starts an anonymous response, and keeps the buffer.
+func (b *Builder) Reset(reader *cache.Reader) { *b = Builder{Reader: reader, Body: b.Body[:0]} }
+
+// The indexes of the viewer's relations.
+var (
+	outboundIndexes = []viewstate.IndexID{bsky.IndexFollows, bsky.IndexLikes, bsky.IndexReposts, bsky.IndexBlocks}
+	inboundIndexes  = []viewstate.IndexID{bsky.IndexFollows, bsky.IndexBlocks}
+)
+
+// PrefetchViewer starts loading what SetViewer reads.
+func (b *Builder) PrefetchViewer(did ids.DID) {
+	b.Reader.PrefetchRelations(cache.HashDID(did), outboundIndexes, inboundIndexes)
+}
+
+// SetViewer makes the views include the viewer's state, and honor the viewer's blocks. If
+// isWithheld, the viewer's own records are not used.
+func (b *Builder) SetViewer(did ids.DID, isWithheld bool) {
+	reader, key := b.Reader, cache.HashDID(did)
+	b.viewer = viewer{
+		did:       did,
+		key:       key,
+		followers: reader.Inbound(bsky.IndexFollows, did, key),
+		blockers:  reader.Inbound(bsky.IndexBlocks, did, key),
+	}
+	if !isWithheld {
+		b.viewer.follows = reader.Outbound(bsky.IndexFollows, did, key)
+		b.viewer.likes = reader.Outbound(bsky.IndexLikes, did, key)
+		b.viewer.reposts = reader.Outbound(bsky.IndexReposts, did, key)
+		b.viewer.blocks = reader.Outbound(bsky.IndexBlocks, did, key)
+	}
+}
+
+// Viewer returns the viewer's DID, or "" for an anonymous request.
+func (b *Builder) Viewer() ids.DID { return b.viewer.did }
+
+// ViewerFollows returns the accounts that the viewer follows.
+func (b *Builder) ViewerFollows() cache.Relation { return b.viewer.follows }
+
+// Append appends text, which is already JSON.
+func (b *Builder) Append(text string) { b.Body = append(b.Body, text...) }
+
+// AppendString appends prefix, and then text as a JSON string. text must be valid UTF-8.
+func (b *Builder) AppendString(prefix, text string) {
+	b.Body = dagcbor.AppendJSONString(append(b.Body, prefix...), text)
+}
+
+// AppendIdentifier is AppendString for text that needs no escaping, such as a DID or a record URI.
+func (b *Builder) AppendIdentifier(prefix, identifier string) {
+	b.Body = append(append(append(append(b.Body, prefix...), '"'), identifier...), '"')
+}
+
+// AppendInt appends prefix, and then value.
+func (b *Builder) AppendInt(prefix string, value int64) {
+	b.Body = strconv.AppendInt(append(b.Body, prefix...), value, 10)
+}
+
+// AppendBool appends prefix, and then value.
+func (b *Builder) AppendBool(prefix string, value bool) {
+	b.Body = strconv.AppendBool(append(b.Body, prefix...), value)
+}
+
+// AppendSeparator appends a comma, unless an array or an object has just been opened.
+func (b *Builder) AppendSeparator() {
+	if last := b.Body[len(b.Body)-1]; last != '[' && last != '{' {
+		b.Body = append(b.Body, ',')
+	}
+}
+
+// appendRecordURI appends the member `"name":"at://did/collection/recordKey"` unless recordKey is
+// empty. prefix is the quoted name and the colon.
+func (b *Builder) appendRecordURI(prefix string, did ids.DID, collection, recordKey string) {
+	if recordKey == "" {
+		return
+	}
+	b.AppendSeparator()
+	body := append(append(append(b.Body, prefix...), `"at://`...), did...)
+	body = append(append(append(body, '/'), collection...), '/')
+	b.Body = append(append(body, recordKey...), '"')
+}

@@ -1,0 +1,247 @@
+package hydrate
+
+import (
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/cache"
+	"mumble.social/mumble/internal/view/query/render"
+)
+
+// maxQuoteDepth is the number of nested quotes in a post view.
+const maxQuoteDepth = 2
+
+// PostState says whether the viewer may see a post.
+type PostState uint8
+
+// The values of PostState.
+const (
+	// PostMissed means that the post or its author is not cached yet.
+	PostMissed PostState = iota
+	// PostNotFound means that the post is absent or invalid, or that its author is not visible.
+	PostNotFound
+	PostBlocked
+	PostVisible
+)
+
+// Post is a post as the viewer sees it. Content and Author are set if it is blocked or visible.
+type Post struct {
+	State   PostState
+	URI     string
+	Content *cache.Post
+	Author  *cache.Actor
+	ref     *cache.Ref
+}
+
+// ResolvePost finds the post at uri, whose reference is ref.
+func (b *Builder) ResolvePost(ref *cache.Ref, uri string) Post {
+	post := Post{State: PostMissed, URI: uri, ref: ref, Content: b.Reader.Post(ref, uri)}
+	switch {
+	case post.Content == nil:
+		// Fetch the author in the same round.
+		did, _ := bsky.SplitURI(uri)
+		b.Reader.Actor(did)
+		return post
+	case !post.Content.Found:
+		post.State = PostNotFound
+		return post
+	}
+	switch post.Author = b.Reader.Author(post.Content); {
+	case post.Author == nil:
+	case !post.Author.Visible:
+		post.State = PostNotFound
+	case b.HasBlock(post.Author):
+		post.State = PostBlocked
+	default:
+		post.State = PostVisible
+	}
+	return post
+}
+
+// ResolveLink is ResolvePost for a link.
+func (b *Builder) ResolveLink(link *cache.Link) Post { return b.ResolvePost(&link.Ref, link.URI) }
+
+// ResolveURI is ResolvePost for a URI, which must be accepted by bsky.IsRecordURI.
+func (b *Builder) ResolveURI(uri string) Post {
+	link := cache.NewLink(uri)
+	return b.ResolveLink(&link)
+}
+
+// ParentLink returns the link to the post that a visible post replies to, or nil.
+func (p *Post) ParentLink() *cache.Link {
+	if links := p.Content.Links; links != nil && links.Parent.URI != "" {
+		return &links.Parent
+	}
+	return nil
+}
+
+// AppendPostView appends the postView of a visible post.
+func (b *Builder) AppendPostView(post *Post) {
+	b.Append("{")
+	b.appendPostMembers(post)
+}
+
+// appendPostMembers appends the members of a postView, and its closing brace.
+func (b *Builder) appendPostMembers(post *Post) {
+	b.Append(post.Content.Fields)
+	b.appendAuthorAndCounts(post)
+	if hasEmbed(post) {
+		b.Append(`,"embed":`)
+		b.appendEmbed(post, 1)
+	}
+	if viewer := &b.viewer; viewer.did != "" {
+		b.Append(`,"viewer":{`)
+		if post.Content.Counts[bsky.IndexLikes] > 0 {
+			b.appendRecordURI(`"like":`, viewer.did, bsky.LikeCollection, b.Reader.FindRecordKey(viewer.likes, post.ref.Key, post.URI))
+		}
+		if post.Content.Counts[bsky.IndexReposts] > 0 {
+			b.appendRecordURI(`"repost":`, viewer.did, bsky.RepostCollection, b.Reader.FindRecordKey(viewer.reposts, post.ref.Key, post.URI))
+		}
+		b.Append("}")
+	}
+	b.Append("}")
+}
+
+func (b *Builder) appendAuthorAndCounts(post *Post) {
+	counts := &post.Content.Counts
+	b.Append(`,"author":`)
+	b.AppendProfileBasic(post.Author)
+	b.appendRepoRev(post.Author)
+	b.AppendInt(`,"replyCount":`, int64(counts[bsky.IndexReplies]))
+	b.AppendInt(`,"repostCount":`, int64(counts[bsky.IndexReposts]))
+	b.AppendInt(`,"likeCount":`, int64(counts[bsky.IndexLikes]))
+	b.AppendInt(`,"quoteCount":`, int64(counts[bsky.IndexQuotes]))
+}
+
+func hasQuote(post *Post) bool {
+	return post.Content.Links != nil && post.Content.Links.Quote.URI != ""
+}
+
+func hasEmbed(post *Post) bool { return post.Content.Media != "" || hasQuote(post) }
+
+// appendEmbed appends the embed view of a post that has one. depth is that of its quote.
+func (b *Builder) appendEmbed(post *Post, depth int) {
+	content := post.Content
+	switch {
+	case !hasQuote(post):
+		b.Body = content.AppendMedia(b.Body, post.Author.Account.Host)
+	case content.Media == "":
+		b.Append(`{"$type":"app.bsky.embed.record#view","record":`)
+		b.appendQuote(&content.Links.Quote, depth)
+		b.Append("}")
+	default:
+		b.Append(`{"$type":"app.bsky.embed.recordWithMedia#view","media":`)
+		b.Body = content.AppendMedia(b.Body, post.Author.Account.Host)
+		b.Append(`,"record":{"record":`)
+		b.appendQuote(&content.Links.Quote, depth)
+		b.Append("}}")
+	}
+}
+
+func (b *Builder) appendQuote(link *cache.Link, depth int) {
+	quoted := b.ResolveLink(link)
+	if quoted.State != PostVisible {
+		b.appendHiddenPost(&quoted, "app.bsky.embed.record#viewNotFound", "app.bsky.embed.record#viewBlocked")
+		return
+	}
+	b.Append(`{"$type":"app.bsky.embed.record#viewRecord",`)
+	b.Body = quoted.Content.AppendEmbeddedFields(b.Body)
+	b.appendAuthorAndCounts(&quoted)
+	if depth < maxQuoteDepth && hasEmbed(&quoted) {
+		b.Append(`,"embeds":[`)
+		b.appendEmbed(&quoted, depth+1)
+		b.Append("]")
+	}
+	b.Append("}")
+}
+
+// AppendHiddenPost appends the notFoundPost or blockedPost that stands for a post that is not visible.
+func (b *Builder) AppendHiddenPost(post *Post) {
+	b.appendHiddenPost(post, "app.bsky.feed.defs#notFoundPost", "app.bsky.feed.defs#blockedPost")
+}
+
+func (b *Builder) appendHiddenPost(post *Post, notFoundType, blockedType string) {
+	if post.State != PostBlocked {
+		b.AppendIdentifier(`{"$type":`, notFoundType)
+		b.AppendIdentifier(`,"uri":`, post.URI)
+		b.Append(`,"notFound":true}`)
+		return
+	}
+	b.AppendIdentifier(`{"$type":`, blockedType)
+	b.AppendIdentifier(`,"uri":`, post.URI)
+	b.AppendIdentifier(`,"blocked":true,"author":{"did":`, string(post.Author.Account.DID))
+	b.appendActorViewerState(post.Author)
+	b.Append("}}")
+}
+
+// AppendFeedItem appends the feedViewPost of an item of a feed, after a separator. It returns false,
+// and appends nothing, if the viewer may not see the item. A miss counts as visible.
+func (b *Builder) AppendFeedItem(item *cache.Item) bool {
+	post := b.ResolvePost(item.Post())
+	var reposter *cache.Actor
+	if item.Flags&bsky.FeedRepost != 0 {
+		if reposter = b.Reader.Source(item); reposter == nil {
+			return true
+		}
+		if !reposter.Visible || b.HasBlock(reposter) {
+			return false
+		}
+	}
+	if post.State != PostVisible {
+		return post.State == PostMissed
+	}
+	b.OpenFeedViewPost(&post)
+	if reposter != nil {
+		b.AppendIdentifier(`,"reason":{"$type":"app.bsky.feed.defs#reasonRepost","uri":`, item.URI())
+		b.Body = render.AppendDatetime(append(b.Body, `,"indexedAt":`...), item.SortTime)
+		b.Append(`,"by":`)
+		b.AppendProfileBasic(reposter)
+		b.Append("}")
+	}
+	b.Append("}")
+	return true
+}
+
+// OpenFeedViewPost appends a separator and the feedViewPost of a visible post, without its closing
+// brace, so that the caller can add a reason.
+func (b *Builder) OpenFeedViewPost(post *Post) {
+	b.AppendSeparator()
+	b.Append(`{"post":{`)
+	b.appendPostMembers(post)
+	parentLink := post.ParentLink()
+	if parentLink == nil {
+		return
+	}
+	parent := b.ResolveLink(parentLink)
+	b.Append(`,"reply":{"parent":`)
+	parentStart := len(b.Body)
+	b.appendReplyReference(&parent)
+	parentView := b.Body[parentStart:]
+	b.Append(`,"root":`)
+	if rootLink := &post.Content.Links.Root; rootLink.Key == parentLink.Key {
+		b.Body = append(b.Body, parentView...)
+	} else {
+		root := b.ResolveLink(rootLink)
+		b.appendReplyReference(&root)
+	}
+	b.appendGrandparentAuthor(&parent)
+	b.Append("}")
+}
+
+func (b *Builder) appendReplyReference(post *Post) {
+	if post.State != PostVisible {
+		b.AppendHiddenPost(post)
+		return
+	}
+	b.Append(`{"$type":"app.bsky.feed.defs#postView",`)
+	b.appendPostMembers(post)
+}
+
+func (b *Builder) appendGrandparentAuthor(parent *Post) {
+	if parent.State != PostVisible || parent.ParentLink() == nil {
+		return
+	}
+	did, _ := bsky.SplitURI(parent.ParentLink().URI)
+	if author := b.Reader.Actor(did); author != nil && author.Visible && !b.HasBlock(author) {
+		b.Append(`,"grandparentAuthor":`)
+		b.AppendProfileBasic(author)
+	}
+}

@@ -1,0 +1,94 @@
+package hydrate
+
+import (
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/cache"
+)
+
+// findOutbound returns the record key of the viewer's follow or block of actor, or "".
+func (b *Builder) findOutbound(relation cache.Relation, actor *cache.Actor) string {
+	if relation.IsEmpty() {
+		return ""
+	}
+	return b.Reader.FindRecordKey(relation, actor.Key, string(actor.Account.DID))
+}
+
+// findInbound returns the record key of actor's follow or block of the viewer, or "".
+func (b *Builder) findInbound(relation cache.Relation, actor *cache.Actor) string {
+	if !actor.Visible {
+		return ""
+	}
+	return b.findOutbound(relation, actor)
+}
+
+// IsFollowing reports whether the viewer follows actor.
+func (b *Builder) IsFollowing(actor *cache.Actor) bool {
+	return b.findOutbound(b.viewer.follows, actor) != ""
+}
+
+// IsBlocking reports whether the viewer blocks another account.
+func (b *Builder) IsBlocking(actor *cache.Actor) bool {
+	return b.findOutbound(b.viewer.blocks, actor) != "" && actor.Key != b.viewer.key
+}
+
+// IsBlockedBy reports whether another account blocks the viewer.
+func (b *Builder) IsBlockedBy(actor *cache.Actor) bool {
+	return b.findInbound(b.viewer.blockers, actor) != "" && actor.Key != b.viewer.key
+}
+
+// HasBlock reports whether either of the viewer and actor blocks the other.
+func (b *Builder) HasBlock(actor *cache.Actor) bool {
+	return b.IsBlocking(actor) || b.IsBlockedBy(actor)
+}
+
+// AppendProfileBasic appends a profileViewBasic.
+func (b *Builder) AppendProfileBasic(actor *cache.Actor) {
+	b.openProfile(actor, actor.Profile.BasicFields())
+	b.Append("}")
+}
+
+// AppendProfile appends a profileView.
+func (b *Builder) AppendProfile(actor *cache.Actor) {
+	b.openProfile(actor, actor.Profile.ViewFields())
+	b.Append("}")
+}
+
+// AppendProfileDetailed appends a profileViewDetailed.
+func (b *Builder) AppendProfileDetailed(actor *cache.Actor) {
+	followerCount, followCount, postCount := b.GetProfileCounts(actor.Account.DID)
+	b.openProfile(actor, actor.Profile.Fields)
+	b.AppendInt(`,"followersCount":`, followerCount)
+	b.AppendInt(`,"followsCount":`, followCount)
+	b.AppendInt(`,"postsCount":`, postCount)
+	b.Append("}")
+}
+
+// GetProfileCounts returns the counts of a profileViewDetailed.
+func (b *Builder) GetProfileCounts(did ids.DID) (followerCount, followCount, postCount int64) {
+	return b.Reader.Count(bsky.IndexFollows, string(did)), b.Reader.SourceCount(bsky.IndexFollows, did), b.Reader.SourceCount(bsky.IndexPosts, did)
+}
+
+func (b *Builder) openProfile(actor *cache.Actor, fields string) {
+	b.Body = append(append(b.Body, '{'), fields...)
+	b.appendRepoRev(actor)
+	b.appendActorViewerState(actor)
+}
+
+func (b *Builder) appendRepoRev(actor *cache.Actor) {
+	if actor.HasRev {
+		b.Body = append(append(append(b.Body, `,"repoRev":"`...), actor.RevText[:]...), '"')
+	}
+}
+
+func (b *Builder) appendActorViewerState(actor *cache.Actor) {
+	viewer := &b.viewer
+	if viewer.did == "" {
+		return
+	}
+	b.AppendBool(`,"viewer":{"blockedBy":`, b.IsBlockedBy(actor))
+	b.appendRecordURI(`"blocking":`, viewer.did, bsky.BlockCollection, b.findOutbound(viewer.blocks, actor))
+	b.appendRecordURI(`"following":`, viewer.did, bsky.FollowCollection, b.findOutbound(viewer.follows, actor))
+	b.appendRecordURI(`"followedBy":`, actor.Account.DID, bsky.FollowCollection, b.findInbound(viewer.followers, actor))
+	b.Append("}")
+}

@@ -1,0 +1,233 @@
+package query
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/fastconn"
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/endpoint"
+	"mumble.social/mumble/internal/view/query/querytest"
+)
+
+// startBubbleServer opens a server inside a synctest bubble. It does not run
+// the backlog probe, because a goroutine that reads a pipe stops the bubble's clock.
+func startBubbleServer(t *testing.T, config Config) *Server {
+	logger := slog.New(slog.DiscardHandler)
+	node := &daemon.Node{Logger: logger, Metrics: prometheus.NewRegistry(), DID: "did:web:view.test", Now: time.Now, Router: xrpc.NewRouter(logger)}
+	server, err := Open(node, config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var tasks sync.WaitGroup
+	tasks.Go(func() { server.cache.Run(t.Context()) })
+	t.Cleanup(func() {
+		tasks.Wait()
+		_ = server.Close() // disableBacklogProbe may have closed the pipe already.
+	})
+	synctest.Wait()
+	return server
+}
+
+// disableBacklogProbe closes the probe's pipe, so that the probe never pauses admission.
+func disableBacklogProbe(t *testing.T, server *Server) {
+	if err := server.backlog.Close(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// recordedResponse implements fastconn.ResponseWriter.
+type recordedResponse struct {
+	status int
+	body   string
+	// If received is not nil, Send blocks until it is closed, as it does for a slow client.
+	received <-chan struct{}
+	done     chan struct{} // Closed after the handler has returned.
+}
+
+func (*recordedResponse) SetHeader(string, []byte) {}
+
+func (r *recordedResponse) Send(status int, body []byte) {
+	r.status, r.body = status, string(body)
+	if r.received != nil {
+		<-r.received
+	}
+}
+
+func (r *recordedResponse) isDone() bool {
+	select {
+	case <-r.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (r *recordedResponse) expectResult(t *testing.T, status int, bodyPart string) {
+	t.Helper()
+	<-r.done
+	if r.status != status || !strings.Contains(r.body, bodyPart) {
+		t.Fatalf("response = %d %.300q, expected %d with %q", r.status, r.body, status, bodyPart)
+	}
+}
+
+func startRead(t *testing.T, handler fastconn.Handler, request fastconn.Request, received <-chan struct{}) *recordedResponse {
+	response := &recordedResponse{received: received, done: make(chan struct{})}
+	go func() {
+		defer close(response.done)
+		handler(t.Context(), &request, response)
+	}()
+	return response
+}
+
+func newStandardHandler(t *testing.T, server *Server, nsid string) fastconn.Handler {
+	for _, method := range endpoint.ListStandard() {
+		if method.NSID == nsid {
+			return server.newHandler(method)
+		}
+	}
+	t.Fatalf("no standard endpoint has the NSID %s", nsid)
+	return nil
+}
+
+func TestWaitingReadLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 8192
+		network := querytest.NewNetwork(t, 1, bsky.Indexes())
+		alice := network.CreateAccount("alice")
+		server := startBubbleServer(t, Config{Routing: network.Routing})
+		disableBacklogProbe(t, server)
+		handler := newStandardHandler(t, server, "app.bsky.actor.getProfile")
+		immediate := fastconn.Request{RawQuery: "actor=" + string(alice.DID)}
+		startRead(t, handler, immediate, nil).expectResult(t, http.StatusOK, alice.Handle)
+
+		// The second round shows that the first one released every permit.
+		for range 2 {
+			alice.Partition.SetFeedPaused(true)
+			alice.Commit()
+			waiting := immediate
+			waiting.HeaderValues[minRevIndex] = string(alice.DID) + "=" + alice.Rev.String()
+			received, receiveAll := context.WithCancel(t.Context())
+			var responses []*recordedResponse
+			for range limit {
+				responses = append(responses, startRead(t, handler, waiting, received.Done()))
+			}
+			synctest.Wait()
+			for index, response := range responses {
+				if response.isDone() {
+					t.Fatalf("read %d ended with %d %s, expected it to wait", index, response.status, response.body)
+				}
+			}
+			startRead(t, handler, waiting, nil).expectResult(t, http.StatusServiceUnavailable, "8192 reads are already waiting")
+			startRead(t, handler, immediate, nil).expectResult(t, http.StatusOK, alice.Handle)
+
+			// Every response is unsent at once, which must not reach the limit of unsent bytes.
+			alice.Partition.SetFeedPaused(false)
+			time.Sleep(time.Second)
+			receiveAll()
+			for _, response := range responses {
+				response.expectResult(t, http.StatusOK, alice.Rev.String())
+			}
+		}
+	})
+}
+
+func TestUnsentResponseLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limitBytes, bufferBytes = 128 << 20, 8 << 20
+		server := startBubbleServer(t, Config{Routing: querytest.NewNetwork(t, 1, bsky.Indexes()).Routing})
+		disableBacklogProbe(t, server)
+		// A response counts as the capacity of its buffer. The responses share one read-only buffer,
+		// which the server does not reuse because bufferBytes exceeds maxPooledBodyBytes.
+		buffer := make([]byte, 0, bufferBytes)
+		newSizedHandler := func(body []byte) fastconn.Handler {
+			return server.newHandler(endpoint.Endpoint{NSID: "com.example.sized", Viewer: endpoint.ViewerUnused, Handle: func(call *endpoint.Call) error {
+				call.Body = body
+				return nil
+			}})
+		}
+		startSizedRead := func(body []byte, received <-chan struct{}) *recordedResponse {
+			response := startRead(t, newSizedHandler(body), fastconn.Request{}, received)
+			synctest.Wait()
+			time.Sleep(20 * time.Millisecond) // The gate stops counting a blocked read after two ticks.
+			return response
+		}
+
+		// The second round shows that the first one released every byte.
+		for range 2 {
+			received, receiveAll := context.WithCancel(t.Context())
+			responses := []*recordedResponse{startSizedRead(buffer[:0:bufferBytes-1], received.Done())}
+			for range limitBytes/bufferBytes - 1 {
+				responses = append(responses, startSizedRead(buffer[:0:bufferBytes], received.Done()))
+			}
+			// The unsent responses now hold limitBytes-1.
+			startSizedRead(make([]byte, 2), nil).expectResult(t, http.StatusServiceUnavailable, "134217728 bytes of responses")
+			responses = append(responses, startSizedRead(make([]byte, 1), received.Done()))
+			startSizedRead(make([]byte, 1), nil).expectResult(t, http.StatusServiceUnavailable, "134217728 bytes of responses")
+			receiveAll()
+			for _, response := range responses {
+				response.expectResult(t, http.StatusOK, "")
+			}
+		}
+	})
+}
+
+func TestProcessorWaitLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = time.Second
+		network := querytest.NewNetwork(t, 1, bsky.Indexes())
+		alice := network.CreateAccount("alice")
+		server := startBubbleServer(t, Config{Routing: network.Routing})
+		handler := newStandardHandler(t, server, "app.bsky.actor.getProfile")
+		request := fastconn.Request{RawQuery: "actor=" + string(alice.DID)}
+		// This read sends a probe. Nothing receives it, so admission pauses as it does when every
+		// processor is busy.
+		time.Sleep(time.Second)
+		startRead(t, handler, request, nil).expectResult(t, http.StatusOK, alice.Handle)
+		time.Sleep(time.Second)
+
+		start := time.Now()
+		startRead(t, handler, request, nil).expectResult(t, http.StatusServiceUnavailable, "this node is overloaded")
+		if elapsed := time.Since(start); elapsed != limit {
+			t.Fatalf("the read was refused after %v, expected %v", elapsed, limit)
+		}
+
+		// The queue has not shrunk when oldest is refused, so the shorter limit applies to the read behind it.
+		const overloadedLimit = 250 * time.Millisecond
+		oldest := startRead(t, handler, request, nil)
+		time.Sleep(limit - 100*time.Millisecond)
+		start = time.Now()
+		startRead(t, handler, request, nil).expectResult(t, http.StatusServiceUnavailable, "this node is overloaded")
+		if elapsed := time.Since(start); elapsed != overloadedLimit {
+			t.Fatalf("a read behind another was refused after %v, expected %v", elapsed, overloadedLimit)
+		}
+		oldest.expectResult(t, http.StatusServiceUnavailable, "this node is overloaded")
+
+		admitted := startRead(t, handler, request, nil)
+		time.Sleep(limit - time.Nanosecond)
+		synctest.Wait()
+		if admitted.isDone() {
+			t.Fatalf("the read ended with %d before %v, expected it to wait", admitted.status, limit)
+		}
+		var tasks sync.WaitGroup
+		defer tasks.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		tasks.Go(func() {
+			if err := server.backlog.Run(ctx, server.limits.running); err != nil {
+				t.Error(err)
+			}
+		})
+		admitted.expectResult(t, http.StatusOK, alice.Handle)
+	})
+}

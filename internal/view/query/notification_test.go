@@ -1,0 +1,101 @@
+package query_test
+
+import (
+	"net/http"
+	"testing"
+
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/querytest"
+)
+
+const (
+	listNotifications = "app.bsky.notification.listNotifications"
+	getUnreadCount    = "app.bsky.notification.getUnreadCount"
+)
+
+func TestNotifications(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 3, 0)
+	alice, bob, blocked := network.CreateAccount("alice"), network.CreateAccount("bob"), network.CreateAccount("blocked")
+	uri := createPost(alice, "post")
+	alice.Create(bsky.LikeCollection, newSubject(uri))
+	alice.Create(bsky.BlockCollection, object{"subject": string(blocked.DID)})
+	blocked.Create(bsky.LikeCollection, newSubject(uri))
+	createFollow(bob, alice)
+	like := bob.Create(bsky.LikeCollection, newSubject(uri))
+	bob.Create(bsky.RepostCollection, newSubject(uri))
+	bob.Create(bsky.PostCollection, newReply(uri, uri))
+	bob.Create(bsky.PostCollection, newQuote(uri))
+	mention := object{"$type": "app.bsky.richtext.facet#mention", "did": string(alice.DID)}
+	bob.Create(bsky.PostCollection, object{"text": "@alice.test", "facets": []any{object{"features": []any{mention}}}})
+
+	client = client.As(alice)
+	all := client.ListAll(listNotifications, "notifications", 2)
+	expectEqual(t, "reasons", querytest.CollectTexts(all, "reason"), []string{"mention", "quote", "reply", "repost", "like", "follow"})
+	expectEqual(t, "subjects", querytest.CollectTexts(all, "reasonSubject"), []string{"", uri, uri, uri, uri, ""})
+	expectEqual(t, "unread", client.Get(getUnreadCount).Text("count"), "6")
+	seenAt := all[2].Text("indexedAt")
+	expectEqual(t, "unread after seenAt", client.Get(getUnreadCount, "seenAt", seenAt).Text("count"), "2")
+	filtered := client.Get(listNotifications, "seenAt", seenAt, "reasons", "quote", "reasons", "reply")
+	expectEqual(t, "isRead", querytest.CollectTexts(filtered.Items("notifications"), "isRead"), []string{"false", "true"})
+
+	bob.Delete(like)
+	client.Synchronize()
+	expectEqual(t, "unread after a deletion", client.Get(getUnreadCount).Text("count"), "5")
+	client.ExpectError(http.StatusBadRequest, "InvalidRequest", getUnreadCount, "seenAt", "today")
+}
+
+func TestOnlyTheNewestHundredPostsNotifyOfLikes(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
+	bob.Create(bsky.LikeCollection, newSubject(createPost(alice, "oldest")))
+	for range 99 {
+		createPost(alice, "newer")
+	}
+	expectEqual(t, "unread", client.As(alice).Get(getUnreadCount).Text("count"), "1")
+	createPost(alice, "newest")
+	client.Synchronize()
+	expectEqual(t, "unread", client.As(alice).Get(getUnreadCount).Text("count"), "0")
+}
+
+func TestSearchAndSuggestions(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 2, 0)
+	alice, alina, bob, silent := network.CreateAccount("alice"), network.CreateAccount("alina"), network.CreateAccount("bob"), network.CreateAccount("silent")
+	putProfile(bob, object{"displayName": "Robert Alimentary"})
+	putProfile(silent, object{"displayName": "Émile Roberts"})
+	for _, author := range []*querytest.Account{alice, alina, bob} {
+		createPost(author, "post")
+	}
+	createFollow(silent, alice)
+	for text, expected := range map[string][]string{
+		"@Alice.Test": {"alice.test"}, "silent": {"silent.test"}, "ali": {"alina.test", "alice.test", "bob.test"}, string(bob.DID): {"bob.test"},
+		"robert": {"silent.test", "bob.test"}, "roberts": {"silent.test"}, "ROB ém": {"silent.test"}, "nobody": nil, "": nil,
+	} {
+		expectEqual(t, "results for "+text, querytest.CollectTexts(client.ListAll("app.bsky.actor.searchActors", "actors", 3, "q", text), "handle"), expected)
+	}
+	expectEqual(t, "typeahead", client.Get("app.bsky.actor.searchActorsTypeahead", "q", "bo").Text("actors.0.handle"), "bob.test")
+
+	listSuggestions := func(viewer *querytest.Account) []string {
+		return querytest.CollectTexts(client.As(viewer).Get("app.bsky.actor.getSuggestions").Items("actors"), "handle")
+	}
+	expectEqual(t, "most followed first", listSuggestions(bob), []string{"alice.test", "alina.test"})
+	expectEqual(t, "followed accounts omitted", listSuggestions(silent), []string{"bob.test", "alina.test"})
+}
+
+func TestLikesByActorAndByVersion(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 2, 0)
+	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
+	first, second := createPost(alice, "first"), createPost(alice, "second")
+	bob.Create(bsky.LikeCollection, newSubject(first))
+	bob.Create(bsky.LikeCollection, newSubject(second))
+	const getActorLikes = "app.bsky.feed.getActorLikes"
+	expectEqual(t, "liked posts", querytest.CollectTexts(client.As(bob).ListAll(getActorLikes, "feed", 1, "actor", bob.Handle), "post.uri"), []string{second, first})
+	client.As(alice).ExpectError(http.StatusBadRequest, "InvalidRequest", getActorLikes, "actor", bob.Handle)
+	for uri, expectedCount := range map[string]int{first: 1, second: 0} {
+		likes := client.Get(getLikes, "uri", first, "cid", querytest.NewReference(uri)["cid"].(string)).Items("likes")
+		expectEqual(t, "likes of one version", len(likes), expectedCount)
+	}
+}

@@ -1,0 +1,248 @@
+// Package querytest provides an in-memory viewstate.Partition for tests of the query tier and of
+// apps. It favors being obviously right over being fast, and lets a test delay fills, pause the
+// change feed and make the partition fail. A Partition is safe for concurrent use.
+package querytest
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// Write creates or updates a record or, with a nil Value, deletes it.
+type Write struct {
+	Path     string
+	Value    []byte
+	SortTime int64 // Ignored in an update.
+}
+
+// Hooks replace parts of a partition's behavior. All are optional, and run without its lock.
+type Hooks struct {
+	// AfterFill runs between reading a fill's snapshot and returning it.
+	AfterFill func(queries []viewstate.Query)
+	// BeforeBarrier can apply the identity changes that a barrier discovers, or fail it.
+	BeforeBarrier func() error
+}
+
+type repository struct {
+	account viewstate.Account
+	records map[string]viewstate.Record
+	entries map[entryID]viewstate.Entry
+}
+
+type entryID struct {
+	index     viewstate.IndexID
+	key, path string
+}
+
+// Partition implements viewstate.Partition.
+type Partition struct {
+	slots   ids.SlotRange
+	indexes []viewstate.Index
+
+	mu           sync.Mutex
+	repositories map[ids.DID]*repository
+	feedID       uint64
+	changes      []viewstate.Change // The change at index i has offset i+1.
+	changed      chan struct{}      // Closed and replaced whenever a follower may have work.
+	isFeedPaused bool
+	failure      error
+	hooks        Hooks
+}
+
+// NewPartition returns an empty partition.
+func NewPartition(slots ids.SlotRange, indexes []viewstate.Index) *Partition {
+	return &Partition{slots: slots, indexes: indexes, repositories: make(map[ids.DID]*repository), feedID: 1, changed: make(chan struct{})}
+}
+
+func (p *Partition) update(modify func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	modify()
+	close(p.changed)
+	p.changed = make(chan struct{})
+}
+
+// SetHooks replaces the hooks.
+func (p *Partition) SetHooks(hooks Hooks) { p.update(func() { p.hooks = hooks }) }
+
+// SetFeedPaused stops or resumes the delivery of changes. Heartbeats continue.
+func (p *Partition) SetFeedPaused(isPaused bool) { p.update(func() { p.isFeedPaused = isPaused }) }
+
+// SetFailure makes every call return err, until it is set to nil.
+func (p *Partition) SetFailure(err error) { p.update(func() { p.failure = err }) }
+
+// ResetFeed makes every earlier position invalid.
+func (p *Partition) ResetFeed() { p.update(func() { p.feedID, p.changes = p.feedID+1, nil }) }
+
+// Apply atomically replaces an account and applies writes to its records.
+func (p *Partition) Apply(account viewstate.Account, writes ...Write) {
+	p.update(func() {
+		stored := p.repositories[account.DID]
+		if stored == nil {
+			stored = &repository{records: make(map[string]viewstate.Record)}
+			p.repositories[account.DID] = stored
+		}
+		change := viewstate.Change{Offset: int64(len(p.changes) + 1), Account: account}
+		if stored.account.Handle != account.Handle {
+			change.PreviousHandle = stored.account.Handle
+		}
+		change.HasSameIdentity = stored.account.DID != "" && account.WithIdentityOf(&stored.account) == account
+		stored.account = account
+		for _, write := range writes {
+			change.Records = append(change.Records, stored.applyWrite(write))
+		}
+		previous := stored.entries
+		stored.entries = p.extractEntries(stored)
+		change.Entries = append(subtractEntries(previous, stored.entries, true), subtractEntries(stored.entries, previous, false)...)
+		p.changes = append(p.changes, change)
+	})
+}
+
+func (r *repository) applyWrite(write Write) viewstate.RecordChange {
+	record := viewstate.Record{DID: r.account.DID, Path: write.Path}
+	if write.Value == nil {
+		delete(r.records, write.Path)
+		return viewstate.RecordChange{Record: record, Deleted: true}
+	}
+	record.CID, record.Value, record.SortTime = cid.SumCBOR(write.Value), write.Value, write.SortTime
+	if previous, isUpdate := r.records[write.Path]; isUpdate {
+		record.SortTime = previous.SortTime
+	}
+	r.records[write.Path] = record
+	return viewstate.RecordChange{Record: record}
+}
+
+func (p *Partition) extractEntries(stored *repository) map[entryID]viewstate.Entry {
+	entries := make(map[entryID]viewstate.Entry)
+	if !stored.account.Active {
+		return entries
+	}
+	isTaken := make(map[entryID]bool)
+	for _, path := range slices.Sorted(maps.Keys(stored.records)) {
+		record := stored.records[path]
+		for index, definition := range p.indexes {
+			if !slices.Contains(definition.Collections, record.Collection()) {
+				continue
+			}
+			definition.Extract(record, func(key string, value []byte) {
+				id := entryID{viewstate.IndexID(index), key, path}
+				slot := id
+				if definition.Distinct {
+					slot.path = ""
+				}
+				if !isTaken[slot] {
+					isTaken[slot] = true
+					position := viewstate.Position{SortTime: record.SortTime, Source: record.DID, Path: path}
+					entries[id] = viewstate.Entry{Index: id.index, Key: key, Position: position, Value: slices.Clone(value)}
+				}
+			})
+		}
+	}
+	return entries
+}
+
+func subtractEntries(from, other map[entryID]viewstate.Entry, isRemoved bool) []viewstate.EntryChange {
+	var changes []viewstate.EntryChange
+	for id, entry := range from {
+		if same, exists := other[id]; !exists || same.Position != entry.Position || string(same.Value) != string(entry.Value) {
+			changes = append(changes, viewstate.EntryChange{Entry: entry, Removed: isRemoved})
+		}
+	}
+	return changes
+}
+
+// Slots implements viewstate.Partition.
+func (p *Partition) Slots() ids.SlotRange { return p.slots }
+
+func (p *Partition) getPosition() viewstate.FeedPosition {
+	return viewstate.FeedPosition{FeedID: p.feedID, Offset: int64(len(p.changes))}
+}
+
+// Follow implements viewstate.Partition.
+func (p *Partition) Follow(ctx context.Context, after viewstate.FeedPosition, apply func(viewstate.ChangeBatch) error) error {
+	for {
+		batch, changed, err := p.readBatch(after)
+		if err == nil {
+			err = apply(batch)
+		}
+		if err != nil {
+			return err
+		}
+		after = batch.Position
+		select {
+		case <-changed:
+		case <-time.After(viewstate.HeartbeatInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// FollowBriefly implements viewstate.BriefFollower.
+func (p *Partition) FollowBriefly(ctx context.Context, after viewstate.FeedPosition, apply func(viewstate.ChangeBatch) error) error {
+	return p.Follow(ctx, after, func(batch viewstate.ChangeBatch) error {
+		batch.Changes = slices.Clone(batch.Changes)
+		for index := range batch.Changes {
+			if change := &batch.Changes[index]; change.HasSameIdentity {
+				change.Account = change.Account.WithIdentityOf(new(viewstate.Account))
+			}
+		}
+		return apply(batch)
+	})
+}
+
+func (p *Partition) readBatch(after viewstate.FeedPosition) (viewstate.ChangeBatch, <-chan struct{}, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	batch := viewstate.ChangeBatch{Position: p.getPosition(), IdentityAge: time.Millisecond}
+	switch {
+	case p.failure != nil:
+		return batch, nil, p.failure
+	case after.IsZero():
+	case after.FeedID != p.feedID:
+		return batch, nil, viewstate.ErrFeedReset
+	case p.isFeedPaused:
+		batch.Position = after
+	default:
+		batch.Changes = p.changes[after.Offset:]
+	}
+	return batch, p.changed, nil
+}
+
+// Barrier implements viewstate.Partition.
+func (p *Partition) Barrier(context.Context, []ids.DID) (viewstate.FeedPosition, error) {
+	p.mu.Lock()
+	hook := p.hooks.BeforeBarrier
+	p.mu.Unlock()
+	if hook != nil {
+		if err := hook(); err != nil {
+			return viewstate.FeedPosition{}, err
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.getPosition(), p.failure
+}
+
+// Status implements viewstate.Partition.
+func (p *Partition) Status(_ context.Context, did ids.DID) (viewstate.RepoStatus, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if stored := p.repositories[did]; stored != nil {
+		return viewstate.RepoStatus{Found: true, Account: stored.account}, p.failure
+	}
+	return viewstate.RepoStatus{}, p.failure
+}
+
+// RequestRepair implements viewstate.Partition. It fails, because the partition has no hosts.
+func (p *Partition) RequestRepair(_ context.Context, did ids.DID) error {
+	return fmt.Errorf("%w: an in-memory partition cannot repair %s", viewstate.ErrInvalidQuery, did)
+}

@@ -1,0 +1,113 @@
+// Package query is the tier of a view that answers reads. It holds no durable state: it serves from
+// a cache that the partitions' change feeds keep coherent.
+//
+// This package runs a request from start to finish: authentication, minimum revisions, assembly and
+// response headers. The subpackages hold the cache, the rendering of records (render), the assembly
+// of views (hydrate), the XRPC methods (endpoint) and those of apps (apphost).
+// Only http.go handles HTTP. A Server is
+// safe for concurrent use.
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/fastconn"
+	"mumble.social/mumble/internal/view/query/admission"
+	"mumble.social/mumble/internal/view/query/apphost"
+	"mumble.social/mumble/internal/view/query/cache"
+	"mumble.social/mumble/internal/view/query/endpoint"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+const (
+	// DefaultCacheBytes is the default of Config.CacheBytes.
+	DefaultCacheBytes = 256 << 20
+	// MinCacheBytes is the smallest Config.CacheBytes.
+	MinCacheBytes = 64 << 10
+)
+
+// Config configures a Server.
+type Config struct {
+	// Routing names the partitions. It is required, and may change while the server runs.
+	Routing *viewstate.Routing
+	// Apps are served besides the standard endpoints. The partitions' schema must be Apps.Indexes.
+	Apps *apphost.Set
+	// CacheBytes bounds the cached data. The default is DefaultCacheBytes.
+	CacheBytes  int64
+	Compression Compression
+}
+
+// Server is a query node. It implements daemon.Service.
+type Server struct {
+	node        *daemon.Node
+	cache       *cache.Cache
+	tokens      *tokenCache
+	metrics     *metrics
+	limits      limits
+	backlog     *admission.BacklogProbe
+	connections *fastconn.Server
+
+	compression Compression
+}
+
+// Open registers the view's read endpoints and its DID document on node.Router.
+func Open(node *daemon.Node, config Config) (*Server, error) {
+	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
+	if config.Routing == nil {
+		return nil, errors.New("query.Config.Routing is required")
+	}
+	if config.CacheBytes < MinCacheBytes {
+		return nil, fmt.Errorf("the query cache has %d bytes, expected at least %d", config.CacheBytes, MinCacheBytes)
+	}
+	backlog, err := admission.NewBacklogProbe()
+	if err != nil {
+		return nil, fmt.Errorf("opening the backlog probe: %w", err)
+	}
+	tokenCacheBytes := config.CacheBytes / tokenCacheDivisor
+	s := &Server{
+		node:        node,
+		compression: config.Compression,
+		cache: cache.New(cache.Config{
+			Routing:       config.Routing,
+			Indexes:       config.Apps.Indexes(),
+			CapacityBytes: config.CacheBytes - tokenCacheBytes,
+			Logger:        node.Logger,
+			Metrics:       node.Metrics,
+		}),
+		tokens:      newTokenCache(tokenCacheBytes),
+		metrics:     newMetrics(node.Metrics),
+		limits:      newLimits(backlog, config.CacheBytes),
+		backlog:     backlog,
+		connections: fastconn.NewServer(fastconn.Config{HeaderNames: requestHeaderNames, SendTimeout: sendTimeout}),
+	}
+	for _, method := range append(endpoint.ListStandard(), config.Apps.ListEndpoints(node.DID, node.Now)...) {
+		s.registerEndpoint(method)
+	}
+	node.Router.Procedure("app.bsky.notification.updateSeen", rejectUpdateSeen)
+	node.Router.HandleFunc("GET /.well-known/did.json", s.serveDIDDocument)
+	return s, nil
+}
+
+// Run keeps the cache coherent until ctx is canceled.
+func (s *Server) Run(ctx context.Context) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return s.backlog.Run(ctx, s.limits.running) })
+	s.cache.Run(ctx)
+	return tasks.Wait()
+}
+
+// Ready returns nil if the server follows the change feed of every slot.
+func (s *Server) Ready() error { return s.cache.Ready() }
+
+// Drain implements daemon.Drainer. It completes the reads on the connections that net/http no longer
+// tracks.
+func (s *Server) Drain(ctx context.Context) { s.connections.Drain(ctx) }
+
+// Close implements daemon.Service.
+func (s *Server) Close() error { return s.backlog.Close() }

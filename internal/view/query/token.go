@@ -1,0 +1,141 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/servicetoken"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/view/query/cache"
+)
+
+const (
+	// tokenCacheDivisor is the fraction of Config.CacheBytes that holds verified tokens.
+	tokenCacheDivisor = 16
+	// tokenEntryBytes estimates the memory of a cached token, apart from the text of its claims.
+	tokenEntryBytes = 300
+	// identityTimeout bounds the wait for the identity of a token's issuer to be confirmed.
+	identityTimeout = 2 * time.Second
+)
+
+// serviceIDs are the fragments that a token's audience may add to the view's DID.
+var serviceIDs = []string{"#bsky_appview", "#bsky_fg"}
+
+// verifiedToken is a token with a valid signature by key. Whether that is still the issuer's key is
+// checked on every request, against the state from which the response is assembled.
+type verifiedToken struct {
+	claims servicetoken.Claims
+	key    signing.PublicKey
+}
+
+// tokenCache maps the hash of an Authorization header to its verified token. Its admission policy
+// keeps the single-use tokens of a proxying host from displacing reused ones.
+type tokenCache = otter.Cache[cache.Key, *verifiedToken]
+
+func newTokenCache(capacityBytes int64) *tokenCache {
+	return otter.Must(&otter.Options[cache.Key, *verifiedToken]{
+		MaximumWeight: uint64(capacityBytes),
+		Weigher: func(_ cache.Key, token *verifiedToken) uint32 {
+			return uint32(tokenEntryBytes + len(token.claims.Issuer) + len(token.claims.Audience) + len(token.claims.Method))
+		},
+	})
+}
+
+func newAuthenticationError(format string, args ...any) error {
+	return xrpc.NewError(http.StatusUnauthorized, "AuthenticationRequired", format, args...)
+}
+
+// authenticate returns the verified token of the request's Authorization header.
+func (x *exchange) authenticate(ctx context.Context) (*verifiedToken, error) {
+	headerKey := cache.HashString(x.request.authorization)
+	if token, isCached := x.server.tokens.GetIfPresent(headerKey); isCached {
+		return token, x.checkClaims(&token.claims)
+	}
+	scheme, text, _ := strings.Cut(x.request.authorization, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return nil, newAuthenticationError("the Authorization header must have the form \"Bearer TOKEN\"")
+	}
+	parsed, err := servicetoken.Parse(strings.TrimSpace(text))
+	if err != nil {
+		return nil, err
+	}
+	if err := x.checkClaims(&parsed.Claims); err != nil {
+		return nil, err
+	}
+	key, err := x.verifyWithCachedKey(ctx, parsed)
+	if isUnauthorized(err) {
+		key, err = x.verifyAfterBarrier(ctx, parsed)
+	}
+	if err != nil {
+		return nil, err
+	}
+	token := &verifiedToken{claims: parsed.Claims, key: key}
+	token.claims.Nonce = ""
+	x.server.tokens.Set(headerKey, token)
+	return token, nil
+}
+
+// checkClaims lets a token that names no method authorize every method of this view, all of which only read.
+func (x *exchange) checkClaims(claims *servicetoken.Claims) error {
+	method := x.endpoint.NSID
+	if claims.Method == "" {
+		method = ""
+	}
+	return claims.Check(x.server.node.Now(), method, x.server.node.DID, serviceIDs...)
+}
+
+func isUnauthorized(err error) bool {
+	var response *xrpc.Error
+	return errors.As(err, &response) && response.Status == http.StatusUnauthorized
+}
+
+// verifyAfterBarrier gives a token a second chance, because its key or its account can be newer
+// than the cache's state.
+func (x *exchange) verifyAfterBarrier(ctx context.Context, token *servicetoken.Token) (signing.PublicKey, error) {
+	if err := x.beginWaiting(); err != nil {
+		return signing.PublicKey{}, err
+	}
+	barrierCtx, cancel := context.WithTimeout(ctx, identityTimeout)
+	defer cancel()
+	if err := x.server.cache.Barrier(barrierCtx, token.Issuer); err != nil {
+		return signing.PublicKey{}, xrpc.Unavailable("the token does not match the last known key of %s, and the directory cannot be consulted now", token.Issuer)
+	}
+	return x.verifyWithCachedKey(ctx, token)
+}
+
+func (x *exchange) verifyWithCachedKey(ctx context.Context, token *servicetoken.Token) (signing.PublicKey, error) {
+	lookup := keyLookup{exchange: x, did: token.Issuer}
+	if err := x.read(ctx, &lookup); err != nil {
+		return signing.PublicKey{}, err
+	}
+	if !lookup.key.Defined() {
+		return signing.PublicKey{}, newAuthenticationError("this view knows no signing key of the token's issuer %s", token.Issuer)
+	}
+	return lookup.key, token.VerifySignature(lookup.key)
+}
+
+// keyLookup reads an account's signing key, so that a signature can be verified outside the
+// cache's read lock.
+type keyLookup struct {
+	*exchange
+	did ids.DID
+	key signing.PublicKey
+}
+
+func (l *keyLookup) Assemble(reader *cache.Reader) error {
+	if actor := reader.Actor(l.did); actor != nil {
+		l.key = actor.Account.SigningKey
+	}
+	return nil
+}
+
+func newSupersededKeyError(issuer ids.DID) error {
+	return xrpc.NewError(http.StatusUnauthorized, "BadJwtSignature", "the token is signed by a superseded key of %s", issuer)
+}

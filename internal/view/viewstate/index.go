@@ -1,0 +1,101 @@
+// Package viewstate is the contract between the two tiers of a view. Indexers own partitions of
+// the state and implement Partition; query nodes read it through batched fills and keep their
+// caches coherent with each partition's change feed.
+//
+// The package knows records and index definitions, and nothing about any application. Values that
+// cross the contract are immutable, and the receiver may retain them. Partition and Routing are
+// safe for concurrent use.
+package viewstate
+
+import (
+	"cmp"
+	"strings"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
+)
+
+// Limits on index definitions and their output.
+const (
+	// MaxIndexes is the largest number of indexes in one view.
+	MaxIndexes = 128
+	// MaxEntriesPerRecord is the number of keys kept for one record in one index.
+	MaxEntriesPerRecord = 64
+	// MaxKeyBytes is the size of the longest key. An entry with a longer key is not indexed.
+	MaxKeyBytes = 4096
+	// MaxEntryValueBytes is the size of the largest entry value. An entry with a larger value is
+	// not indexed.
+	MaxEntryValueBytes = 4096
+)
+
+// IndexID is the position of an index in the view's []Index. Both tiers use the same slice.
+type IndexID uint8
+
+// Index defines a secondary index: a list of entries and their count for each key. Entries are
+// stored with their source repository, so each partition holds a part of every list.
+type Index struct {
+	// Name identifies the index in the stored schema.
+	Name string
+	// Version must be incremented when the output of Extract changes. A partition whose stored
+	// schema differs rebuilds its indexes from its stored records.
+	Version int
+	// Collections are the NSIDs of the records that are passed to Extract.
+	Collections []string
+	// Distinct keeps at most one entry per (source, key): that of the record with the smallest
+	// path. When that record is deleted, the next one takes over. It also enables QueryLookup.
+	Distinct bool
+	// Local declares that every key starts with the source's DID, so that only the partition of
+	// that DID holds the list.
+	Local bool
+	// Uncounted disables QueryCount for the index, which saves one stored row per entry.
+	Uncounted bool
+	// Extract emits the entries of record. It must be pure and safe for concurrent use, and must
+	// accept any valid DAG-CBOR value. emit copies value. If a key is emitted twice, the first
+	// value is kept. record.SortTime is zero, because extraction precedes its assignment.
+	Extract func(record Record, emit func(key string, value []byte))
+}
+
+// Record is one record of a repository.
+type Record struct {
+	DID  ids.DID
+	Path string // collection/rkey
+	CID  cid.CID
+	// Value is valid DAG-CBOR. It is nil if the query did not ask for values.
+	Value []byte
+	// SortTime is min(createdAt, time first indexed) in Unix microseconds, and never negative. It
+	// is assigned once per path, and survives updates and repair.
+	SortTime int64
+}
+
+// Collection returns the NSID part of the record's path.
+func (r Record) Collection() string {
+	collection, _, _ := strings.Cut(r.Path, "/")
+	return collection
+}
+
+// Position is the location of an entry in a list, and also the paging cursor.
+type Position struct {
+	SortTime int64
+	Source   ids.DID
+	Path     string
+}
+
+// IsZero reports whether p is the cursor that precedes every entry.
+func (p Position) IsZero() bool { return p == Position{} }
+
+// Compare returns a negative number if p is listed before other. Lists are in descending order of
+// (SortTime, Source, Path), so the newest entry is first. Neither position may be zero.
+func (p Position) Compare(other Position) int {
+	if p.SortTime != other.SortTime {
+		return cmp.Compare(other.SortTime, p.SortTime)
+	}
+	return cmp.Or(cmp.Compare(other.Source, p.Source), cmp.Compare(other.Path, p.Path))
+}
+
+// Entry is one element of the list of (Index, Key).
+type Entry struct {
+	Index IndexID
+	Key   string
+	Position
+	Value []byte
+}

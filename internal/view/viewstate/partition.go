@@ -1,0 +1,113 @@
+package viewstate
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
+)
+
+// Errors of Partition. Any other error is transient: the partition is unreachable or overloaded.
+var (
+	// ErrFeedReset means that a position belongs to another feed or is no longer retained. The
+	// caller discards what it derived from the feed and follows again from the zero position.
+	ErrFeedReset = errors.New("change feed position is not retained")
+	// ErrUnavailable means that the partition cannot answer now: it has no leader, is being
+	// rebuilt, or no longer owns its slots. The caller retries with the current routing table.
+	ErrUnavailable = errors.New("partition is unavailable")
+	// ErrInvalidQuery means that a query is malformed or above a limit.
+	ErrInvalidQuery = errors.New("invalid query")
+	// ErrResponseTooLarge means that the results of a fill exceed the size limit of a response.
+	// The caller repeats it with fewer queries; a single query always fits.
+	ErrResponseTooLarge = errors.New("fill response is too large")
+)
+
+// HeartbeatInterval is the longest time between two batches of a healthy change feed.
+const HeartbeatInterval = 100 * time.Millisecond
+
+// FeedPosition names the state of a partition after every change up to and including Offset.
+// Offsets increase, may skip, and are the same on every member.
+type FeedPosition struct {
+	// FeedID is never zero. It changes when the partition is rebuilt, split, moved or reindexed,
+	// which resets the feed, and when all of its members restart, which Follow continues through.
+	FeedID uint64
+	Offset int64
+}
+
+// IsZero reports whether p names no state.
+func (p FeedPosition) IsZero() bool { return p.FeedID == 0 }
+
+// RecordChange is the new state of one path. For a deletion, only DID and Path are set.
+type RecordChange struct {
+	Record
+	Deleted bool
+}
+
+// EntryChange adds an entry that was absent or removes one that was present, so it changes the
+// count of its key and of its source by exactly one. A changed value is a removal, then an addition.
+type EntryChange struct {
+	Entry
+	Removed bool
+}
+
+// Change is one atomic step of one repository. Its elements apply in order.
+type Change struct {
+	Offset  int64
+	Account Account // After the change.
+	// HasSameIdentity means that the account had the same Handle, Host, SigningKey and Epoch before.
+	HasSameIdentity bool
+	// PreviousHandle is set if the account lost that handle in this change.
+	PreviousHandle string
+	// IsRevealed means that the account became Visible, and may have records from earlier changes.
+	IsRevealed bool
+	Records    []RecordChange
+	Entries    []EntryChange
+}
+
+// ChangeBatch is a run of consecutive changes. A heartbeat has none.
+type ChangeBatch struct {
+	// Position is the state after the batch.
+	Position FeedPosition
+	// IdentityAge is the time, at delivery, since the start of the last identity barrier whose
+	// epoch changes are all at or before Position.
+	IdentityAge time.Duration
+	Changes     []Change
+}
+
+// Partition is the state of the repositories in one slot range. The indexer implements it in
+// process, and its client implements it over the network with failover between members.
+type Partition interface {
+	// Slots is constant. A split or a move replaces the Partition in the routing table.
+	Slots() ids.SlotRange
+
+	// Fill answers queries from one state, at or after minPosition. With a zero minPosition, the
+	// state includes every change that any reader could have seen before the call.
+	Fill(ctx context.Context, minPosition FeedPosition, queries []Query) (FillResponse, error)
+
+	// Follow calls apply, from one goroutine, with every change after the given position, until
+	// ctx is canceled or an error occurs. It never returns nil. The zero position means the
+	// current state, which includes every change that any reader could have seen before the call;
+	// the first batch is then a heartbeat that carries that position.
+	Follow(ctx context.Context, after FeedPosition, apply func(ChangeBatch) error) error
+
+	// Barrier starts a new identity barrier, and returns a position by which every epoch change
+	// that the directory acknowledged before the call is in the feed. The awaited repositories, at
+	// most MaxAwaited, are repaired before others; Barrier does not wait for that.
+	Barrier(ctx context.Context, awaited []ids.DID) (FeedPosition, error)
+
+	// Status describes one repository.
+	Status(ctx context.Context, did ids.DID) (RepoStatus, error)
+
+	// RequestRepair schedules a comparison of the repository with its host.
+	RequestRepair(ctx context.Context, did ids.DID) error
+}
+
+// BriefFollower is a Partition whose feed costs less without the identities that did not change.
+type BriefFollower interface {
+	// FollowBriefly is Follow, except that a change that HasSameIdentity may leave those fields zero.
+	FollowBriefly(ctx context.Context, after FeedPosition, apply func(ChangeBatch) error) error
+}
+
+// MaxAwaited is the largest number of repositories in one call of Partition.Barrier.
+const MaxAwaited = 1024

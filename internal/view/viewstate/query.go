@@ -1,0 +1,85 @@
+package viewstate
+
+import "mumble.social/mumble/internal/atproto/ids"
+
+// Limits on one call of Partition.Fill. A request above them is refused with ErrInvalidQuery.
+const (
+	// MaxFillQueries is the largest number of queries.
+	MaxFillQueries = 4096
+	// MaxQueryLimit is the largest Query.Limit.
+	MaxQueryLimit = 10_000
+	// MaxFillRows is the largest sum of Query.RowCount over the queries.
+	MaxFillRows = 250_000
+)
+
+// QueryKind selects what a Query reads.
+type QueryKind uint8
+
+// The kinds of query. Each comment names the fields of Query that are used, then those of Result.
+const (
+	// QueryAccount: DID. Found, Account.
+	QueryAccount QueryKind = iota + 1
+	// QueryHandle: Key (a lowercase handle). Found, Account. Any partition may hold the answer.
+	QueryHandle
+	// QueryRecord: DID, Path. Found, Record.
+	QueryRecord
+	// QueryList: Index, Key, After (exclusive), Limit. Entries in list order, More. Each partition
+	// holds the entries of its own sources.
+	QueryList
+	// QueryCount: Index, Key. Count: the length of this partition's part of the list.
+	QueryCount
+	// QueryCounts: Index, Key. Counts: the results of QueryCount for the indexes from zero through
+	// Index, all of which must be counted. Trailing zeros may be absent.
+	QueryCounts
+	// QueryLookup: Index (Distinct), Key, DID (the source). Found, Entries (one, if found).
+	QueryLookup
+	// QuerySourceEntries: DID, Index, Path (exclusive cursor), Limit. Entries in descending path
+	// order, More, Cursor. The entries of one record are never split across pages, so a page can
+	// exceed Limit. A page is shorter than Limit, with More set, if many records have no entry.
+	QuerySourceEntries
+	// QuerySourceCount: DID, Index. Count: the number of entries whose source is DID.
+	QuerySourceCount
+	// QueryPaths: DID, Path (exclusive cursor), Limit, WithValues. Records of all collections in
+	// ascending path order, More, Cursor. With values, a page is also bounded in bytes.
+	QueryPaths
+	// QueryAccounts: DID (exclusive cursor), Limit. Accounts in ascending DID order, More.
+	QueryAccounts
+)
+
+// Query is one read. It is comparable, so it can be a map key. An empty cursor selects the first
+// page.
+type Query struct {
+	Kind       QueryKind
+	Index      IndexID
+	WithValues bool
+	Limit      int
+	DID        ids.DID
+	Path       string
+	Key        string
+	After      Position
+}
+
+// RowCount returns the number of rows that q counts toward MaxFillRows.
+func (q *Query) RowCount() int { return max(q.Limit, 1) }
+
+// Result is the answer to one Query. The fields that its kind does not use are zero.
+type Result struct {
+	Found bool
+	// More reports that the listing may continue after this page.
+	More bool
+	// Cursor is the Query.Path of the next page, if More is set.
+	Cursor   string
+	Count    int64
+	Counts   []int64
+	Account  *Account
+	Record   *Record
+	Entries  []Entry
+	Records  []Record
+	Accounts []Account
+}
+
+// FillResponse holds one result per query, all of which hold in the state at Position.
+type FillResponse struct {
+	Position FeedPosition
+	Results  []Result
+}
