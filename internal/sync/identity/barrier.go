@@ -33,6 +33,7 @@ type barrierStatus struct {
 	completedStart time.Time
 	isLinearizable bool          // Whether that read was.
 	lastError      error         // Of a read that started after it, if one has failed.
+	divergence     error         // The last such error that wraps ErrDiverged.
 	advanced       chan struct{} // Closed when completed increases.
 }
 
@@ -84,6 +85,9 @@ func (b *barrierState) failRead(number uint64, err error) bool {
 	defer b.mutex.Unlock()
 	if number > b.status.completed {
 		b.status.lastError = err
+		if errors.Is(err, ErrDiverged) {
+			b.status.divergence = err
+		}
 	}
 	return number == b.started
 }

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +20,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/storage/store"
 )
 
@@ -27,8 +30,16 @@ const (
 	warningInterval   = 10 * time.Second
 )
 
+// Options holds an operator's choices about how a relay or an indexer follows its directory.
+type Options struct {
+	// MemberURLs are normalized URLs of members of a replicated directory. With them, a node that
+	// has never reached the directory does not depend on the member at Config.DirectoryURL.
+	MemberURLs []string
+}
+
 // Config configures a Mirror.
 type Config struct {
+	Options
 	DirectoryURL string        // Normalized.
 	Slots        ids.SlotRange // The DIDs to keep. The zero value means all of them.
 	// GatewayURL, if set, is the normalized URL of a node of the same operator
@@ -37,6 +48,11 @@ type Config struct {
 	// CacheBytes bounds the memory of all caches. An identity takes about 210
 	// bytes of seven eighths of it. Default: 64 MiB.
 	CacheBytes int64
+	// KeepsLog stores the directory's whole signed log, serves it, and registers it with the directory.
+	// It requires all slots.
+	KeepsLog bool
+	// RelayURLs are the normalized URLs of the relays with which checkpoints are compared.
+	RelayURLs []string
 }
 
 // Mirror is a validated, persistent copy of the directory's identities.
@@ -71,6 +87,10 @@ func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
 		barrier:     newBarrierState(),
 		warnings:    rate.Sometimes{Interval: warningInterval},
 		fatalErrors: make(chan error, 1),
+	}
+	if len(config.MemberURLs) > 0 {
+		node.Network.Trust(config.MemberURLs...)
+		node.Network.ObserveHeaders(config.DirectoryURL, http.Header{netclient.MembersHeader: {strings.Join(config.MemberURLs, ",")}})
 	}
 	cacheBytes := cmp.Or(config.CacheBytes, defaultCacheBytes)
 	var err error
@@ -152,6 +172,17 @@ func (m *Mirror) Ready() error {
 		return fmt.Errorf("identity mirror has not caught up: %w", status.lastError)
 	}
 	return fmt.Errorf("identity mirror is catching up, at directory seq %d", m.Seq())
+}
+
+// CheckDirectory returns an error that wraps ErrDiverged while the directory contradicts this mirror.
+// No barrier passes then, and unlike an outage that may not end by itself, so /readyz should fail with it.
+func (m *Mirror) CheckDirectory() error {
+	return m.barrier.getStatus().divergence
+}
+
+// GetBarrierError returns why barriers have failed since the last one that passed, or nil.
+func (m *Mirror) GetBarrierError() error {
+	return m.barrier.getStatus().lastError
 }
 
 // Lookup returns an identity from memory or local storage, never from the
