@@ -32,9 +32,8 @@ type Config struct {
 	// DirectoryURL and Relays make the node run its own indexer, for all slots.
 	DirectoryURL string
 	Relays       []string
-	// RetentionBytes and HeadsOnlyRelays are those of the node's own indexer.
-	RetentionBytes  int64
-	HeadsOnlyRelays bool
+	// RetentionBytes is that of the node's own indexer.
+	RetentionBytes int64
 
 	// IndexerURLs names at least one member of each partition, and Secret is their secret.
 	IndexerURLs []string
@@ -76,7 +75,7 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 		queryConfig.CacheBytes -= indexerCacheBytes
 		err = view.openIndexer(node, indexer.Config{
 			DirectoryURL: config.DirectoryURL, Relays: config.Relays, Indexes: config.Apps.Indexes(), Slots: ids.AllSlots,
-			CacheBytes: indexerCacheBytes, RetentionBytes: config.RetentionBytes, HeadsOnlyRelays: config.HeadsOnlyRelays,
+			CacheBytes: indexerCacheBytes, RetentionBytes: config.RetentionBytes,
 		})
 	}
 	if err != nil {

@@ -41,7 +41,6 @@ func newIngestionFlags(requiresDirectory bool) []cli.Flag {
 		newByteSizeFlag("cache-bytes", "total `SIZE` of the memory caches", "1GiB"),
 		newByteSizeFlag("retention-bytes", "`SIZE` of the change feed that is kept for readers that fall behind", "512MiB"),
 		newAppFlag(),
-		&cli.BoolFlag{Name: "heads-only-relays", Usage: "read only the fastest relay in full while it is healthy: half the traffic, but its stalls delay commits until a failover"},
 	}
 }
 
@@ -55,14 +54,13 @@ func runView(ctx context.Context, command *cli.Command) error {
 		return err
 	}
 	config := view.Config{
-		Web:             web.Config{DirectoryURL: getURL(command, "web-directory"), HostURLs: getURLs(command, "web-host")},
-		Apps:            apps,
-		DirectoryURL:    getURL(command, "directory"),
-		Relays:          getURLs(command, "relay"),
-		HeadsOnlyRelays: command.Bool("heads-only-relays"),
-		IndexerURLs:     getURLs(command, "indexer"),
-		CacheBytes:      getByteSize(command, "cache-bytes"),
-		RetentionBytes:  getByteSize(command, "retention-bytes"),
+		Web:            web.Config{DirectoryURL: getURL(command, "web-directory"), HostURLs: getURLs(command, "web-host")},
+		Apps:           apps,
+		DirectoryURL:   getURL(command, "directory"),
+		Relays:         getURLs(command, "relay"),
+		IndexerURLs:    getURLs(command, "indexer"),
+		CacheBytes:     getByteSize(command, "cache-bytes"),
+		RetentionBytes: getByteSize(command, "retention-bytes"),
 	}
 	if config.Compression, err = query.ParseCompression(command.String("compress")); err != nil {
 		return newUsageError("--compress: %w", err)

@@ -42,8 +42,6 @@ type Config struct {
 	DirectoryURL string   // Normalized; required.
 	Relays       []string // Normalized. With none, the partition follows the hosts alone.
 	Indexes      []viewstate.Index
-	// HeadsOnlyRelays turns on reposync.Config.HeadsOnlyAfter.
-	HeadsOnlyRelays bool
 	// Slots must be those that the data directory was created with.
 	Slots ids.SlotRange
 	// Standby makes a new partition wait for a split or a move instead of fetching from hosts.

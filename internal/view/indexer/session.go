@@ -102,9 +102,6 @@ func (s *session) runActive(ctx context.Context) error {
 	config := reposync.Config{Mirror: x.mirror, Metrics: x.engineMetrics, Slots: x.config.Slots, Relays: x.config.Relays, CacheBytes: x.config.CacheBytes / 10}
 	config.IsSinkUnread = func() bool { return !x.isCurrent.Load() }
 	config.AuditGateway = xrpc.Client{HTTP: x.node.Network.HTTP(), BaseURL: x.config.GatewayURL, Token: remote.DeriveToken(x.config.Replication.Secret)}
-	if x.config.HeadsOnlyRelays {
-		config.HeadsOnlyAfter = reposync.RecommendedHeadsOnlyAfter
-	}
 	sink := newSink(s)
 	engine, err := reposync.NewEngine(x.node, config, sink)
 	if err != nil {
