@@ -1,6 +1,7 @@
 package firehose
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -190,7 +191,14 @@ func parsePayload(frameType Type, payload dagcbor.Value) (Event, error) {
 		if active.Kind() != dagcbor.KindBool {
 			return nil, errors.New("active must be a boolean")
 		}
-		return &Account{Seq: summary.Seq, DID: summary.DID, Time: timestamp, Active: active.Bool(), Status: payload.Get("status").Text()}, nil
+		event := &Account{Seq: summary.Seq, DID: summary.DID, Time: timestamp, Active: active.Bool(), Status: payload.Get("status").Text()}
+		if rev, err := ids.ParseTID(payload.Get("rev").TextBytes()); err == nil {
+			event.Rev = rev
+		}
+		if seal := payload.Get("seal").Bytes(); len(seal) > 0 && len(seal) <= MaxSealSize {
+			event.Seal = bytes.Clone(seal)
+		}
+		return event, nil
 	default:
 		blocks := payload.Get("blocks").Bytes()
 		if len(blocks) == 0 || len(blocks) > MaxSyncBlocksSize {

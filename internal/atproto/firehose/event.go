@@ -18,6 +18,9 @@ const (
 	MaxSeq            = 1<<53 - 1
 )
 
+// MaxSealSize is the length of the longest Account.Seal. Decode ignores a longer one, like any unknown field.
+const MaxSealSize = 32 << 10
+
 // Type is the type of a frame.
 type Type uint8
 
@@ -106,6 +109,12 @@ type Account struct {
 	Time   time.Time
 	Active bool
 	Status string // Optional.
+
+	// The remaining fields are extensions, and zero in a standard host's events.
+	Rev ids.TID // The revision of the head when the status was set.
+	// Seal is the account's state, encrypted and authenticated with a key that only its host has. A relay stores it
+	// for that host's recovery. Of two seals of one account, the later is greater bytewise.
+	Seal []byte
 }
 
 // Info is an #info message, which has no sequence number.

@@ -148,3 +148,16 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestAccountExtensionsSurviveDecodingUnlessOversized(t *testing.T) {
+	for _, sealSize := range []int{1, MaxSealSize, MaxSealSize + 1} {
+		expected := &Account{Seq: 1, DID: testDID, Time: testTime, Status: "deleted", Rev: 1 << 40, Seal: make([]byte, sealSize)}
+		decoded, err := Decode(expected.Append(nil))
+		if sealSize > MaxSealSize {
+			expected.Seal = nil
+		}
+		if err != nil || !reflect.DeepEqual(decoded, expected) {
+			t.Errorf("sealSize=%d: the decoded event differs, with error %v", sealSize, err)
+		}
+	}
+}
