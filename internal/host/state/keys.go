@@ -13,6 +13,7 @@ const (
 	tableAccount     = 'a' // DID -> Account
 	tableBlob        = 'b' // DID, 0, blob CID -> blob metadata
 	tableCommitLink  = 'c' // event seq -> commitLink
+	tableDetails     = 'd' // DID, 0 -> Details; the account's other private rows have that key as a prefix
 	tableEmail       = 'e' // email address -> DID
 	tableGarbage     = 'g' // StorageID -> nothing; marks storage that nothing refers to
 	tableHead        = 'h' // DID -> Head
@@ -89,6 +90,9 @@ func ParseBlobKey(key []byte) (ids.DID, cid.CID, error) {
 	blob, err := cid.FromBytes(blobBytes)
 	return ids.DID(did), blob, err
 }
+
+// DetailsKey returns the key of an account's Details. It is a prefix of no other account's keys.
+func DetailsKey(did ids.DID) []byte { return append(buildTextKey(tableDetails, did), 0) }
 
 // EmailKey returns the key that maps a lowercase email address to a DID.
 func EmailKey(email string) []byte { return buildTextKey(tableEmail, email) }
