@@ -50,7 +50,7 @@ type Index struct {
 	// Uncounted disables QueryCount for the index, which saves one stored row per entry.
 	Uncounted bool
 	// Extract emits the entries of record. It must be pure and safe for concurrent use, and must
-	// accept any valid DAG-CBOR value. emit copies value. If a key is emitted twice, the first
+	// accept any bytes as the record's value. emit copies value. If a key is emitted twice, the first
 	// value is kept. record.SortTime is zero, because extraction precedes its assignment.
 	Extract func(record Record, emit func(key string, value []byte))
 }
@@ -60,7 +60,8 @@ type Record struct {
 	DID  ids.DID
 	Path string // collection/rkey
 	CID  cid.CID
-	// Value is valid DAG-CBOR. It is nil if the query did not ask for values.
+	// Value is the record's block, which dagcbor.Validate may reject. It is nil if the query did not
+	// ask for values.
 	Value []byte
 	// SortTime is min(createdAt, time first indexed) in Unix microseconds, and never negative. It
 	// is assigned once per path, and survives updates and repair.

@@ -65,6 +65,10 @@ func (q *Query) RowCount() int { return max(q.Limit, 1) }
 // Result is the answer to one Query. The fields that its kind does not use are zero.
 type Result struct {
 	Found bool
+	// IsUnconfirmed, for QueryAccount and QueryHandle, means that the partition has not compared the
+	// account with its host yet: it may exist although it is not Found, or be newer than Account. The
+	// change feed does not report the confirmation, so a cache must repeat the query.
+	IsUnconfirmed bool
 	// More reports that the listing may continue after this page.
 	More bool
 	// Cursor is the Query.Path of the next page, if More is set.
