@@ -1,0 +1,184 @@
+package scheduler
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+// The time constants follow from two targets: a read p99 of 20 ms, and a freshness p99 of 2 s.
+const (
+	readLatencyTarget = 20 * time.Millisecond
+	freshnessTarget   = 2 * time.Second
+
+	// Slice is how long work holds a processor between calls of Ticket.Yield. A read waits for several.
+	Slice = readLatencyTarget / 20
+	// TickInterval is the period of Machine.Tick and of the probe. Either takes two periods to act.
+	TickInterval = readLatencyTarget / 4
+	// maxPollDelay is how long input may be unread before no more work starts.
+	maxPollDelay = readLatencyTarget / 2
+	// RequestTimeout is how long Admit waits. The wait also limits each connection to one refusal per
+	// RequestTimeout, which keeps clients that retry at once from consuming the processors.
+	RequestTimeout = freshnessTarget / 2
+
+	// requestsPerProcessor bounds the waiters of Admit. One key can have half, which is what a
+	// processor serves in RequestTimeout at 250 µs each.
+	requestsPerProcessor = 8000
+)
+
+// ErrOverloaded is the refusal of a request by Admit.
+var ErrOverloaded = errors.New("the node is overloaded")
+
+// Scheduler gives goroutines turns on the processors. It is safe for concurrent use.
+type Scheduler struct {
+	requests *Budget
+	origin   time.Time
+
+	mu        sync.Mutex
+	machine   *Machine[chan Grant]
+	probe     pollProbe
+	isTicking bool
+	totals    [classCount]classTotals
+}
+
+// New returns an idle Scheduler. A daemon also calls Run.
+func New(processorCount int) *Scheduler {
+	return &Scheduler{
+		requests: NewBudget(int64(processorCount) * requestsPerProcessor),
+		origin:   time.Now(),
+		machine:  NewMachine[chan Grant](processorCount),
+	}
+}
+
+// Acquire waits for a processor until ctx is canceled. It is for work that is never refused. The
+// caller bounds the number of its goroutines.
+func (s *Scheduler) Acquire(ctx context.Context, key Key) (Ticket, error) {
+	return s.acquire(ctx, key, false)
+}
+
+// Admit is Acquire for a client's request. It returns ErrOverloaded after RequestTimeout, or at once
+// if key has its share of the waiting requests.
+func (s *Scheduler) Admit(ctx context.Context, key Key) (Ticket, error) {
+	return s.acquire(ctx, key, true)
+}
+
+func (s *Scheduler) acquire(ctx context.Context, key Key, isRequest bool) (Ticket, error) {
+	if err := ctx.Err(); err != nil {
+		return Ticket{}, err
+	}
+	arrival := time.Since(s.origin)
+	s.mu.Lock()
+	if grant, ok := s.machine.TryStart(key, s.probe.measureDelay(arrival)); ok {
+		s.mu.Unlock()
+		return Ticket{scheduler: s, grant: grant, arrival: arrival, start: arrival}, nil
+	}
+	var timeout <-chan time.Time
+	if isRequest {
+		owner := key.Tenant + key.Account
+		if !s.requests.TryAcquire(owner, 1) {
+			s.totals[key.Class].refusalCount++
+			s.mu.Unlock()
+			return Ticket{}, ErrOverloaded
+		}
+		defer s.requests.Release(owner, 1)
+		timeout = time.After(RequestTimeout)
+	}
+	entry := s.machine.Enqueue(key, make(chan Grant, 1))
+	s.scheduleTick()
+	s.mu.Unlock()
+
+	grant, err := s.awaitGrant(ctx, entry, timeout)
+	if err != nil {
+		return Ticket{}, err
+	}
+	return Ticket{scheduler: s, grant: grant, arrival: arrival, start: time.Since(s.origin)}, nil
+}
+
+func (s *Scheduler) awaitGrant(ctx context.Context, entry *Entry[chan Grant], timeout <-chan time.Time) (Grant, error) {
+	select {
+	case grant := <-entry.Value:
+		return grant, nil
+	case <-ctx.Done():
+	case <-timeout:
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := ctx.Err(); err != nil && s.machine.Remove(entry) {
+		return Grant{}, err
+	}
+	if s.machine.Expire(entry) {
+		s.totals[entry.Key.Class].refusalCount++
+		return Grant{}, ErrOverloaded
+	}
+	return <-entry.Value, nil // It was sent while this goroutine waited for the mutex.
+}
+
+// startWaiters requires s.mu.
+func (s *Scheduler) startWaiters(now time.Duration) {
+	for s.machine.Len() > 0 {
+		waiter, grant, ok := s.machine.StartNext(s.probe.measureDelay(now))
+		if !ok {
+			return
+		}
+		waiter <- grant
+	}
+}
+
+// scheduleTick requires s.mu.
+func (s *Scheduler) scheduleTick() {
+	if s.isTicking || s.machine.Len() == 0 {
+		return
+	}
+	s.isTicking = true
+	time.AfterFunc(TickInterval, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.isTicking = false
+		s.machine.Tick()
+		s.startWaiters(time.Since(s.origin))
+		s.scheduleTick()
+	})
+}
+
+// Ticket is one goroutine's turn on a processor. The holder releases it before it waits for a peer, an
+// fsync or another ticket. The zero Ticket holds nothing.
+type Ticket struct {
+	scheduler      *Scheduler
+	grant          Grant
+	arrival, start time.Duration // Since scheduler.origin.
+	laterCost      time.Duration
+}
+
+// Charge adds the estimated CPU time that this turn's work causes later without a ticket, such as that of storage.
+func (t *Ticket) Charge(cost time.Duration) { t.laterCost += cost }
+
+// Release ends the turn and charges its duration. It does nothing if the ticket is not held.
+func (t *Ticket) Release() {
+	s := t.scheduler
+	if s == nil {
+		return
+	}
+	t.scheduler = nil
+	now := time.Since(s.origin)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	totals := &s.totals[t.grant.key.Class]
+	totals.turnCount++
+	totals.waitTime += t.start - t.arrival
+	totals.runTime += now - t.start
+	s.machine.Finish(t.grant, now-t.start+t.laterCost)
+	s.startWaiters(now)
+}
+
+// Yield waits for a new turn if this one has lasted a Slice. Long work calls it between its steps. After
+// an error, which is that of ctx, the ticket is not held.
+func (t *Ticket) Yield(ctx context.Context) (err error) {
+	s := t.scheduler
+	if s == nil || time.Since(s.origin)-t.start+t.laterCost < Slice {
+		return nil
+	}
+	t.Release()
+	*t, err = s.Acquire(ctx, t.grant.key)
+	return err
+}
