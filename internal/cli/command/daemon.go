@@ -9,6 +9,7 @@ import (
 
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/witness"
 )
 
 // shutdownDelay lets a client with a few idle connections use each of them once more.
@@ -23,6 +24,10 @@ func newDaemonFlags(defaultListen string, roleFlags ...cli.Flag) []cli.Flag {
 		&cli.BoolFlag{Name: "allow-private-network", Usage: "dial private and unencrypted addresses learned from the network"},
 		&cli.BoolFlag{Name: "loopback-only", Usage: "make no DNS query and no connection that leaves this machine"},
 		&cli.StringFlag{Name: "admin-token-file", Usage: "`FILE` with the administration token (default: generated in the data directory)"},
+		&cli.StringFlag{
+			Name: "witness-dir", Value: witness.GetDefaultDirectory(), DefaultText: "/dev/shm/mumble-UID",
+			Usage: "`DIRECTORY` in memory, with which a restarted process proves that its disk is not an old copy",
+		},
 		&cli.StringFlag{Name: "log-level", Value: "info", Usage: "debug, info, warn or error"},
 	}, roleFlags...)
 }
@@ -43,6 +48,7 @@ func runDaemon(ctx context.Context, command *cli.Command, open daemon.OpenFunc) 
 		PublicURL:           getURL(command, "public-url"),
 		AllowPrivateNetwork: command.Bool("allow-private-network"),
 		AdminTokenFile:      command.String("admin-token-file"),
+		WitnessDir:          command.String("witness-dir"),
 		LogLevel:            logLevel,
 		ShutdownDelay:       shutdownDelay,
 	}

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/durable"
 	"mumble.social/mumble/internal/platform/textfile"
 )
 
@@ -57,10 +58,10 @@ func loadAdminToken(node *Node, configuredPath string) (string, error) {
 		return ReadSecretFile(configuredPath)
 	}
 	path := node.FS.PathJoin(node.DataDir, AdminTokenFileName)
-	content, err := readFile(node.FS, path)
+	content, err := durable.ReadFile(node.FS, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		content = []byte(rand.Text() + "\n")
-		err = writeFile(node.FS, path, content)
+		err = durable.WriteFile(node.FS, path, content)
 	}
 	if err != nil {
 		return "", err

@@ -31,7 +31,10 @@ type Config struct {
 	// AdminTokenFile holds the token of administration and profiling
 	// endpoints. Default: a random token in DataDir/admin-token.
 	AdminTokenFile string
-	LogLevel       slog.Level
+	// WitnessDir holds the files with which a restarted process proves that its disk is current; see package witness.
+	// If it is empty, or FS is set, every start is like one after a reboot.
+	WitnessDir string
+	LogLevel   slog.Level
 
 	// The remaining fields replace parts of the environment. All are optional.
 	LogOutput io.Writer // Default: standard error.
@@ -62,7 +65,10 @@ type Node struct {
 	// because shutdown waits for requests in progress.
 	Stopping <-chan struct{}
 
-	adminToken string
+	adminToken  string
+	witnessDir  string
+	identity    string   // What a process that replaces this one has in common with it.
+	formatParts []string // The parts that MigrateFormat was called for.
 }
 
 // Service is a role that Run operates.

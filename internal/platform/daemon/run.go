@@ -63,6 +63,9 @@ func Run(ctx context.Context, config Config, open OpenFunc) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := node.checkFormatParts(); err != nil {
+		return errors.Join(err, service.Close())
+	}
 	if listensAfterOpen {
 		if listener, err = Listen(address.String()); err != nil {
 			return errors.Join(err, service.Close())
@@ -103,12 +106,14 @@ func newNode(config Config, address net.Addr, logger *slog.Logger, traffic *traf
 		DID:       netclient.WebDID(publicURL),
 		Router:    xrpc.NewRouter(logger),
 		Now:       config.Now,
+		identity:  publicURL + " " + address.String(),
 	}
 	if node.Now == nil {
 		node.Now = time.Now
 	}
 	network := netclient.Config{AllowPrivateNetwork: config.AllowPrivateNetwork, Resolver: config.Resolver, Dial: traffic.wrapDial(config.Dial)}
 	if config.FS == nil {
+		node.witnessDir = config.WitnessDir
 		network.MembersFile = filepath.Join(config.DataDir, "known-members.json")
 	}
 	node.Network = netclient.New(network)

@@ -4,6 +4,7 @@ package durable
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -61,4 +62,31 @@ func TruncateFile(file vfs.File, path string, size int64) error {
 		return nil
 	}
 	return os.Truncate(path, size)
+}
+
+// ReadFile returns the content of the file at path.
+func ReadFile(fs vfs.FS, path string) ([]byte, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+// WriteFile replaces the file at path atomically and durably.
+func WriteFile(fs vfs.FS, path string, content []byte) error {
+	temporaryPath := path + ".tmp"
+	file, err := CreateFile(fs, temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := fs.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return SyncDirectory(fs, fs.PathDir(path))
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/netclient"
 )
 
@@ -125,10 +126,14 @@ func (g *Group) newMemberHandler(change func(ctx context.Context, url string) er
 
 // addMember adds a learner, waits until it has caught up, and makes it a voter.
 func (g *Group) addMember(ctx context.Context, url string) error {
-	if _, err := g.fetchStatus(ctx, url, statusRequest{}); err != nil {
+	status, err := g.fetchStatus(ctx, url, statusRequest{})
+	if err != nil {
 		return xrpc.InvalidRequest("start the new member first, with --member and the group's secret: %v", err)
 	}
-	err := g.changeMembership(ctx, raftpb.ConfChangeAddLearnerNode, url, func(members []MemberReport, index int) (bool, error) {
+	if version := daemon.FormatVersion + int(status.SupportedMigrations); version < g.FormatVersion() {
+		return xrpc.InvalidRequest("%s supports format version %d, and the group has version %d; upgrade it first", url, version, g.FormatVersion())
+	}
+	err = g.changeMembership(ctx, raftpb.ConfChangeAddLearnerNode, url, func(members []MemberReport, index int) (bool, error) {
 		if index < 0 && len(members) >= MaxMembers {
 			return false, xrpc.InvalidRequest("the group already has the maximum of %d members", MaxMembers)
 		}

@@ -39,7 +39,7 @@ func (g *Group) appendMessages(_ context.Context, messages []*raftpb.Message) er
 	}
 	if needsSync {
 		startedAt := time.Now()
-		if err := g.log.commit(); err != nil {
+		if err := g.commitLog(); err != nil {
 			return err
 		}
 		g.metrics.syncDuration.Observe(time.Since(startedAt).Seconds())
@@ -59,4 +59,14 @@ func (g *Group) appendMessages(_ context.Context, messages []*raftpb.Message) er
 		}
 	})
 	return nil
+}
+
+// commitLog makes the Raft log durable, and tells the witness if the log has every entry that this member may have
+// acknowledged. Only the log's writer calls it.
+func (g *Group) commitLog() error {
+	if err := g.log.commit(); err != nil || g.log.getDurableID().isBefore(g.witnessFloor) {
+		return err
+	}
+	g.witnessFloor = entryID{}
+	return g.witness.Record(uint64(g.log.files.AppendedSeq()))
 }

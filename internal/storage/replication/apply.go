@@ -17,10 +17,11 @@ const (
 	followerCacheBytes = 4 << 20
 )
 
-// applyTask is a MsgStorageApply message, or a MsgSnap message from the member at snapshotURL.
+// applyTask is a MsgStorageApply message, a MsgSnap message from the member at snapshotURL, or a local change.
 type applyTask struct {
 	message     *raftpb.Message
 	snapshotURL string
+	localChange func(*Transaction) error
 }
 
 // appliedBatch is the outcome of one Transaction.
@@ -35,6 +36,11 @@ func (g *Group) applyTasks(ctx context.Context, tasks []applyTask) error {
 	var responses []*raftpb.Message
 	var snapshotTask applyTask
 	for _, task := range tasks {
+		if task.localChange != nil {
+			if err := g.applyLocalChange(task.localChange); err != nil {
+				return err
+			}
+		}
 		if task.snapshotURL != "" {
 			snapshotTask = task
 		}
@@ -59,6 +65,37 @@ func (g *Group) applyTasks(ctx context.Context, tasks []applyTask) error {
 		return g.installSnapshot(ctx, snapshotTask.snapshotURL, snapshotTask.message)
 	}
 	return nil
+}
+
+// ApplyLocally runs change between two commands, and returns once its writes are visible in this member's store. They
+// are not replicated, a crash loses those since the last flush, and a snapshot replaces them with another member's.
+// change must not emit events. An error from it stops the member. If ctx ends first, change may still run.
+func (g *Group) ApplyLocally(ctx context.Context, change func(tx *Transaction) error) error {
+	if err := g.waitUntil(ctx, func() bool { return g.raft != nil }); err != nil { // Forming a group writes the position too.
+		return err
+	}
+	committed := make(chan struct{})
+	g.applyQueue.push(applyTask{localChange: func(tx *Transaction) error {
+		defer tx.AfterCommit(func() { close(committed) })
+		return change(tx)
+	}})
+	select {
+	case <-committed:
+		return nil
+	case <-g.lifetime.Done():
+		return ErrNoLeader
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (g *Group) applyLocalChange(change func(*Transaction) error) error {
+	tx := newTransaction(g.replica, g.applied)
+	defer tx.close()
+	if err := tx.recordError(change(tx)); err != nil {
+		return fmt.Errorf("apply a local change: %w", err)
+	}
+	return tx.commit()
 }
 
 // reconfigureRaft passes the changes of membership among applied entries to Raft. It requires mutex.
@@ -113,6 +150,8 @@ func (g *Group) applyBatch(state storedState, entries []*raftpb.Entry, proposals
 		var err error
 		if entry.GetType() == raftpb.EntryConfChange {
 			err = result.applyConfChange(tx, entry)
+		} else if entry.GetType() == entryMigration {
+			err = g.applyMigration(tx, entry.GetData())
 		} else if len(entry.GetData()) > 0 { // A new leader appends an empty entry.
 			err = g.applyCommand(tx, entry.GetData(), proposals[result.entryCount])
 		}

@@ -24,7 +24,6 @@ const (
 	recordKey     = 'k' // Then the key.
 	recordEnd     = 'z'
 
-	archiveFormat     = "mumble-archive-1"
 	archiveBlockBytes = 256 << 10
 )
 
@@ -32,6 +31,14 @@ type archiveHeader struct {
 	Format string      `json:"format"`
 	Role   string      `json:"role"`
 	State  storedState `json:"state"`
+}
+
+// getArchiveFormat makes the releases that do not read a position's MigrationCount refuse a migrated state.
+func getArchiveFormat(state storedState) string {
+	if state.Position.MigrationCount == 0 {
+		return "mumble-archive-1"
+	}
+	return "mumble-archive-2"
 }
 
 // BackupOptions selects a part of the state. The zero value selects all of it.
@@ -53,7 +60,7 @@ func (g *Group) Backup(ctx context.Context, output io.Writer, options BackupOpti
 	}
 	compressor := s2.NewWriter(output, s2.WriterConcurrency(1), s2.WriterBlockSize(archiveBlockBytes))
 	writer := archiveWriter{frames: bufio.NewWriter(compressor)}
-	if err := sendJSON(writer.frames, archiveHeader{Format: archiveFormat, Role: g.node.Role, State: state}); err != nil {
+	if err := sendJSON(writer.frames, archiveHeader{Format: getArchiveFormat(state), Role: g.node.Role, State: state}); err != nil {
 		return err
 	}
 	if err := writer.writeEvents(ctx, g.events, options.AfterSeq, state.Position.EmittedSeq); err != nil {
@@ -133,8 +140,8 @@ func newArchiveReader(input io.Reader) (*archiveReader, error) {
 	if err := receiveJSON(reader.frames, &reader.header); err != nil {
 		return nil, fmt.Errorf("%w: read header: %w", errInvalidArchive, err)
 	}
-	if reader.header.Format != archiveFormat {
-		return nil, fmt.Errorf("%w: format is %q, expected %q", errInvalidArchive, reader.header.Format, archiveFormat)
+	if expected := getArchiveFormat(reader.header.State); reader.header.Format != expected {
+		return nil, fmt.Errorf("%w: format is %q, expected %q", errInvalidArchive, reader.header.Format, expected)
 	}
 	return reader, nil
 }

@@ -43,6 +43,9 @@ type Config struct {
 	// disk would then lose acknowledged writes. See journal/recovery-from-an-old-disk.md.
 	TrustDisk bool
 
+	// Migrations[i] leads from format version daemon.FormatVersion+i to the next. A new group starts at the last version.
+	Migrations []Migration
+
 	// CacheBytes is the memory budget of the store.
 	CacheBytes int64
 	// TuneStore adjusts Pebble's options.

@@ -21,10 +21,8 @@ const (
 
 // runDriver starts Raft, and then submits proposals and reads and advances Raft's logical clock.
 func (g *Group) runDriver(ctx context.Context) error {
-	if g.id != standaloneID {
-		if err := g.recoverFromPeers(ctx); err != nil {
-			return err
-		}
+	if err := g.recoverState(ctx); err != nil || ctx.Err() != nil {
+		return err
 	}
 	if err := g.startRaft(); err != nil {
 		return err
@@ -77,6 +75,8 @@ func (g *Group) startRaft() error {
 		return err
 	}
 	g.raft = node
+	g.continuity.Store(int32(g.rollbacks.getContinuity()))
+	g.notifyWaiters()
 	g.connectMembers()
 	if g.isSoleVoter() {
 		return node.Campaign()
@@ -188,6 +188,7 @@ func (g *Group) advertiseMembers() {
 func (g *Group) setAppliedState(state storedState) {
 	isChanged := g.membership.Index != state.Membership.Index || g.membership.GroupID == ""
 	g.applied, g.membership = state.Position, state.Membership
+	g.formatVersion.Store(int64(g.applied.getFormatVersion()))
 	if isChanged && g.id != standaloneID {
 		g.connectMembers()
 		g.advertiseMembers()

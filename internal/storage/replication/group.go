@@ -23,6 +23,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/witness"
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/storage/replication/tunnel"
 )
@@ -44,7 +45,10 @@ type Group struct {
 	metrics   *metrics
 	tunnels   *tunnel.Endpoint // Nil for a standalone member, as is forwarder.
 	forwarder *forwarder
-	groupID   string // Set before Raft starts.
+	witness   *witness.Witness // Of the last durable record of the Raft log.
+	// witnessFloor is the vote floor of a disk that may be old, until the log has reached it. The log's writer owns it.
+	witnessFloor entryID
+	groupID      string // Set before Raft starts.
 
 	// lifetime ends when the member stops. Its cause is errStopped or the failure.
 	lifetime context.Context
@@ -55,6 +59,7 @@ type Group struct {
 	driverSignal      signal
 	maintenanceSignal signal
 	eventSignal       signal
+	rollbacksSignal   signal
 	appendQueue       *workQueue[*raftpb.Message]
 	applyQueue        *workQueue[applyTask]
 	isLeading         atomic.Bool                 // Whether leadership is set.
@@ -65,6 +70,11 @@ type Group struct {
 	// submitsAfterAppend is set while the appender is certain to submit the queued proposals after its batch.
 	submitsAfterAppend atomic.Bool
 	advertised         atomic.Pointer[responseHeaders]
+	formatVersion      atomic.Int64 // As of applied.
+	continuity         atomic.Int32 // A Continuity: that of rollbacks, once Raft has started.
+
+	rollbacksFileMutex sync.Mutex
+	savedRollbacks     rollbackRecord // Protected by rollbacksFileMutex.
 
 	membershipMutex sync.Mutex // Serializes this member's changes of membership.
 
@@ -84,6 +94,9 @@ type Group struct {
 	applied       position
 	membership    membership // As of applied.
 	restoredIndex uint64     // Raft's own configuration includes the changes up to this index, from a snapshot.
+
+	rollbacks           rollbackRecord
+	supportedMigrations map[string]int64 // As last announced, by member URL.
 
 	leadership         *leadership // Nil unless this member accepts proposals.
 	proposals          proposalQueue
@@ -108,11 +121,15 @@ func Open(node *daemon.Node, config Config, machine StateMachine) (*Group, error
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
+	// From here on, the log can receive commands of the latest version.
+	if err := node.MigrateFormat(directoryName, make([]daemon.Migration, len(config.Migrations))...); err != nil {
+		return nil, err
+	}
 	g := &Group{
 		node: node, logger: node.Logger, config: config, machine: machine, id: standaloneID,
-		driverSignal: newSignal(), eventSignal: newSignal(), maintenanceSignal: newSignal(),
+		driverSignal: newSignal(), eventSignal: newSignal(), maintenanceSignal: newSignal(), rollbacksSignal: newSignal(),
 		appendQueue: newWorkQueue[*raftpb.Message](), applyQueue: newWorkQueue[applyTask](),
-		peers: make(map[uint64]*peer), startupErr: errors.New("this member is starting"),
+		peers: make(map[uint64]*peer), supportedMigrations: make(map[string]int64), startupErr: errors.New("this member is starting"),
 		reads: readQueue{lastID: rand.Uint64() >> 1}, // No response to an earlier process matches a request of this one.
 	}
 	g.lifetime, g.stop = context.WithCancelCause(context.Background())
@@ -130,8 +147,14 @@ func (g *Group) initialize() error {
 	g.applied, g.membership, g.lastID = g.initial.Position, g.initial.Membership, g.log.getLastID()
 	g.startTerm = g.log.hardState.term
 	g.metrics = registerMetrics(g)
-	var err error
+	err := g.checkMigrationCount(g.applied.MigrationCount)
+	if err == nil {
+		g.rollbacks, err = readRollbacks(g.fs, g.directory)
+		g.savedRollbacks = g.rollbacks
+	}
+	g.formatVersion.Store(int64(g.applied.getFormatVersion()))
 	switch {
+	case err != nil:
 	case len(g.config.Members) > 0:
 		g.id = deriveMemberID(g.config.MemberURL)
 		err = g.registerPeerRoutes()
@@ -148,11 +171,12 @@ func (g *Group) initialize() error {
 	if err := g.machine.Reload(g.db); err != nil {
 		return fmt.Errorf("load state: %w", err)
 	}
-	return nil
+	g.witness, err = g.node.OpenWitness(directoryName, uint64(g.log.files.AppendedSeq()))
+	return err
 }
 
 // writeInitialState durably stores a membership before Raft starts. A new history starts at index 1, so that a member
-// with an empty disk always gets a snapshot, which has the membership.
+// with an empty disk always gets a snapshot, which has the membership. It needs no migration.
 func (g *Group) writeInitialState(initial membership) error {
 	state := storedState{Position: g.applied, Membership: initial}
 	isNew := state.Position.Index == 0
@@ -160,7 +184,7 @@ func (g *Group) writeInitialState(initial membership) error {
 		if g.events.AppendedSeq() > 0 {
 			return fmt.Errorf("%s holds part of a group's snapshot; empty it, or let it rejoin that group", g.node.DataDir)
 		}
-		state.Position.Index, state.Position.Term = 1, 1
+		state.Position.Index, state.Position.Term, state.Position.MigrationCount = 1, 1, int64(len(g.config.Migrations))
 	}
 	batch := g.db.NewBatch()
 	defer batch.Close()
@@ -180,6 +204,7 @@ func (g *Group) writeInitialState(initial membership) error {
 		err = g.log.alignWithStore(entryID{Term: 1, Index: 1})
 	}
 	g.applied, g.membership, g.lastID = state.Position, initial, g.log.getLastID()
+	g.formatVersion.Store(int64(g.applied.getFormatVersion()))
 	return err
 }
 
@@ -191,6 +216,8 @@ func (g *Group) Run(ctx context.Context) error {
 	g.startTask(func(ctx context.Context) error { return g.applyQueue.consume(ctx, g.applyTasks) })
 	g.startTask(g.runMaintenance)
 	g.startTask(g.runEventWriter)
+	g.startTask(g.runRollbackWriter)
+	g.startTask(g.runMigrations)
 	if g.forwarder != nil {
 		g.startTask(g.forwarder.run)
 	}
@@ -237,7 +264,12 @@ func (g *Group) Close() error {
 		defer cancel()
 		err = g.flushStore(ctx)
 	}
-	return errors.Join(err, g.closeFiles())
+	return errors.Join(err, g.closeFiles(), g.witness.Close())
+}
+
+// IsDiskCurrent reports whether this member's disk had, at Open, everything that its previous process stored.
+func (g *Group) IsDiskCurrent() bool {
+	return g.witness.IsDiskCurrent()
 }
 
 // Reader returns this member's store, which must not be closed. Call ReadBarrier first for a linearizable read.

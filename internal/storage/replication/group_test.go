@@ -181,6 +181,10 @@ func TestTrustDiskRestoresServiceWithoutALostMember(t *testing.T) {
 	requireSameEvents(t, cluster.Members)
 	stopMembers(t, cluster.Members[1:]...)
 	waitForUnreadiness(t, cluster.Members[0], "no leader")
+	cluster.Members[1].SimulateReboot()
+	cluster.Members[1].Start()
+	waitForUnreadiness(t, cluster.Members[1], cluster.Members[2].URL)
+	stopMembers(t, cluster.Members[1])
 	trustDisk = true
 	cluster.Members[1].Start()
 	requireList(t, cluster.Members[1], "a", "1")

@@ -118,7 +118,7 @@ func (s *tableStager) discard() {
 
 // Restore creates a member's state in dataDir from the output of Group.Backup, atomically, and returns the role that
 // wrote the backup. dataDir must hold no such state. The result belongs to no group: it runs standalone, or forms a new
-// group with members whose data directories are empty.
+// group with members whose data directories are empty. Its Continuity is StateRestored.
 func Restore(ctx context.Context, fs vfs.FS, dataDir string, input io.Reader) (role string, err error) {
 	archive, err := newArchiveReader(input)
 	if err != nil {
@@ -154,5 +154,8 @@ func restoreReplica(ctx context.Context, fs vfs.FS, directory string, archive *a
 	if err != nil {
 		return err
 	}
-	return errors.Join(restored.installArchive(ctx, archive), restored.closeFiles())
+	if err := errors.Join(restored.installArchive(ctx, archive), restored.closeFiles()); err != nil {
+		return err
+	}
+	return writeRollbacks(fs, directory, rollbackRecord{LastSuspected: 1, LastRestored: 1})
 }

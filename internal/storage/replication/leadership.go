@@ -61,9 +61,9 @@ func (g *Group) IsLeader() bool {
 	return g.isLeading.Load()
 }
 
-// Lead calls run each time this member becomes the leader, after every earlier command is applied, with a context that
-// is canceled when leadership ends. Calls never overlap. Lead returns nil when ctx is canceled or the member stops, and
-// returns an error that run returned before its context was canceled.
+// Lead calls run each time this member becomes the leader, after every earlier command and every possible migration is
+// applied, with a context that is canceled when leadership ends. Calls never overlap. Lead returns nil when ctx is
+// canceled or the member stops, and returns an error that run returned before its context was canceled.
 func (g *Group) Lead(ctx context.Context, run func(ctx context.Context) error) error {
 	var previous *leadership
 	for {
@@ -73,7 +73,7 @@ func (g *Group) Lead(ctx context.Context, run func(ctx context.Context) error) e
 			if current != g.leadership { // The previous call may have proposed commands after its context ended.
 				current, lastIndex = g.leadership, g.lastID.Index+uint64(g.proposals.countQueued())
 			}
-			return current != nil && current != previous && g.applied.Index >= lastIndex
+			return current != nil && current != previous && g.applied.Index >= lastIndex && !g.canMigrate()
 		})
 		if err != nil || ctx.Err() != nil {
 			return nil

@@ -45,7 +45,10 @@ func (g *Group) streamMessages(ctx context.Context, target *peer) error {
 	if err != nil {
 		return err
 	}
-	if err := sendJSON(bufio.NewWriter(conn), streamHello{URL: g.config.MemberURL, GroupID: g.groupID}); err != nil {
+	g.mutex.Lock()
+	hello := streamHello{announcement: g.buildAnnouncement(), URL: g.config.MemberURL, GroupID: g.groupID}
+	g.mutex.Unlock()
+	if err := sendJSON(bufio.NewWriter(conn), hello); err != nil {
 		return err
 	}
 	// The first keepalive confirms that the receiver has registered the stream, and so can fence it.
@@ -114,6 +117,7 @@ func (g *Group) receiveMessages(ctx context.Context, conn net.Conn) error {
 			sender.streamCount++
 			streamNumber, sender.heardAt = sender.streamCount, time.Now()
 			sender.redial.notify()
+			g.mergeAnnouncement(hello.URL, hello.announcement)
 		}
 	})
 	if sender == nil {
@@ -184,6 +188,8 @@ func (g *Group) stepPeerMessages(sender *peer, streamNumber uint64, messages []*
 		for _, message := range messages {
 			switch {
 			case message.GetTo() != g.id || raft.IsLocalMsg(message.GetType()) || !g.admitsMessage(message):
+			case message.GetType() == messageAnnouncement:
+				g.receiveAnnouncement(sender.url, message)
 			case message.GetType() == raftpb.MsgSnap:
 				g.requestSnapshot(sender.url, message)
 			default:

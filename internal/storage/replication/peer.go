@@ -42,6 +42,7 @@ type peer struct {
 
 // streamHello starts a stream of Raft messages.
 type streamHello struct {
+	announcement
 	URL     string `json:"url"`
 	GroupID string `json:"groupId"`
 }

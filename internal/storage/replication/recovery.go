@@ -16,7 +16,8 @@ import (
 
 // A member cannot tell whether its disk is current, so at every start it learns from its peers what it may have
 // promised: it never votes in a term that one of them has reached, and it votes as if its log were the longest of
-// theirs (the vote floor) until it is. It starts Raft only then.
+// theirs (the vote floor) until it is. It starts Raft only then. If too few peers answer, a member whose witness
+// proves that its disk is current starts without them.
 
 const (
 	minRecoveryDelay = 20 * time.Millisecond
@@ -33,16 +34,33 @@ type statusRequest struct {
 }
 
 type memberStatus struct {
+	announcement
 	Membership membership `json:"membership"`
 	Term       uint64     `json:"term"`
 	LastID     entryID    `json:"lastId"` // Its last durable or committed entry.
 	IsLeader   bool       `json:"leader"`
 	// IsRecovered is true once its own log has reached its vote floor.
-	IsRecovered bool `json:"recovered"`
+	IsRecovered   bool `json:"recovered"`
+	IsDiskCurrent bool `json:"diskCurrent,omitempty"`
 }
 
 // conflictError is a recovery failure that waiting cannot resolve.
 type conflictError struct{ error }
+
+// recoverState returns once this member may start Raft, with what it has learned on disk, or when ctx ends.
+func (g *Group) recoverState(ctx context.Context) error {
+	if g.id == standaloneID {
+		g.mutex.Lock()
+		g.assessContinuity(pollResult{}, []string{g.config.MemberURL})
+		g.mutex.Unlock()
+	} else if err := g.recoverFromPeers(ctx); err != nil || ctx.Err() != nil {
+		return err
+	}
+	if err := g.saveRollbacks(); err != nil {
+		return err
+	}
+	return g.commitLog()
+}
 
 // recoverFromPeers returns once this member may start Raft, or when ctx ends.
 func (g *Group) recoverFromPeers(ctx context.Context) error {
@@ -52,12 +70,12 @@ func (g *Group) recoverFromPeers(ctx context.Context) error {
 		oldVotesExpired := time.Since(startedAt) > g.getVoteLifetime()
 		poll := g.pollMembers(ctx, slices.Concat(g.config.Members, newest.listVoterURLs()))
 		err := g.selectMembership(poll, &newest)
-		if err == nil && !g.config.TrustDisk {
-			err = poll.checkCoverage(g.config.MemberURL, newest.listVoterURLs(), oldVotesExpired)
-		}
 		if err == nil {
-			g.adoptRecovery(poll, newest)
-			return nil
+			err = poll.checkCoverage(g.config.MemberURL, newest.listVoterURLs(), oldVotesExpired)
+			if err == nil || g.config.TrustDisk || g.witness.IsDiskCurrent() {
+				g.adoptRecovery(poll, newest)
+				return nil
+			}
 		}
 		if _, isConflict := errors.AsType[conflictError](err); isConflict {
 			return err
@@ -176,11 +194,14 @@ func (p pollResult) checkCoverage(ownURL string, voterURLs []string, oldVotesExp
 			recoveredCount++
 		}
 	}
-	meetsEveryMajority := recoveredCount > (len(voterURLs)-1)/2
-	if len(missing) == 0 || oldVotesExpired && meetsEveryMajority && leaderTerm == highestTerm {
+	if len(missing) == 0 || oldVotesExpired && meetsEveryMajority(recoveredCount, len(voterURLs)) && leaderTerm == highestTerm {
 		return nil
 	}
 	return errors.Join(fmt.Errorf("waiting for %v to confirm that this member's disk is current", missing), p.joinFailures())
+}
+
+func meetsEveryMajority(count, voterCount int) bool {
+	return count > (voterCount-1)/2
 }
 
 func (p pollResult) joinFailures() error {
@@ -192,7 +213,8 @@ func (g *Group) adoptRecovery(poll pollResult, newest membership) {
 	defer g.mutex.Unlock()
 	g.groupID = newest.GroupID
 	state := &g.log.hardState
-	for _, status := range poll.statuses {
+	for url, status := range poll.statuses {
+		g.mergeAnnouncement(url, status.announcement)
 		state.term = max(state.term, status.Term)
 		if g.lastID.isBefore(status.LastID) && g.voteFloor.isBefore(status.LastID) {
 			g.voteFloor = status.LastID
@@ -200,6 +222,10 @@ func (g *Group) adoptRecovery(poll pollResult, newest membership) {
 	}
 	state.vote = g.id // Stands for whichever vote this member may have cast in that term.
 	g.startTerm = state.term
+	if !g.witness.IsDiskCurrent() {
+		g.witnessFloor = g.voteFloor
+	}
+	g.assessContinuity(poll, newest.listVoterURLs())
 }
 
 func (g *Group) fetchStatus(ctx context.Context, url string, request statusRequest) (memberStatus, error) {
@@ -226,11 +252,13 @@ func (g *Group) serveStatus(_ context.Context, conn net.Conn) error {
 	g.updateRaft(func() { g.fenceMember(request) })
 	g.mutex.Lock()
 	status := memberStatus{
-		Membership:  g.membership,
-		Term:        max(g.startTerm, g.status.GetTerm()),
-		LastID:      g.log.getDurableID(),
-		IsLeader:    g.status.RaftState == raft.StateLeader,
-		IsRecovered: g.raft != nil && g.voteFloor == entryID{},
+		announcement:  g.buildAnnouncement(),
+		IsDiskCurrent: g.witness.IsDiskCurrent(),
+		Membership:    g.membership,
+		Term:          max(g.startTerm, g.status.GetTerm()),
+		LastID:        g.log.getDurableID(),
+		IsLeader:      g.status.RaftState == raft.StateLeader,
+		IsRecovered:   g.raft != nil && g.voteFloor == entryID{},
 	}
 	if g.committedID.Index > status.LastID.Index { // Followers can commit an entry before their leader has synced it.
 		status.LastID = g.committedID

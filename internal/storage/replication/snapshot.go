@@ -22,8 +22,9 @@ import (
 const snapshotRetryDelay = 500 * time.Millisecond
 
 type snapshotRequest struct {
-	URL      string `json:"url"`
-	AfterSeq int64  `json:"afterSeq"` // The requester has the events up to this number.
+	URL                 string `json:"url"`
+	AfterSeq            int64  `json:"afterSeq"` // The requester has the events up to this number.
+	SupportedMigrations int    `json:"supportedMigrations,omitempty"`
 }
 
 // requestSnapshot requires mutex.
@@ -72,7 +73,8 @@ func (g *Group) downloadSnapshot(ctx context.Context, sourceURL string) (storedS
 		return storedState{}, errors.Join(errInvalidArchive, err)
 	}
 	reader, writer := bufferConn(conn)
-	if err := sendJSON(writer, snapshotRequest{URL: g.config.MemberURL, AfterSeq: g.events.AppendedSeq()}); err != nil {
+	request := snapshotRequest{URL: g.config.MemberURL, AfterSeq: g.events.AppendedSeq(), SupportedMigrations: len(g.config.Migrations)}
+	if err := sendJSON(writer, request); err != nil {
 		return storedState{}, errors.Join(errInvalidArchive, err)
 	}
 	archive, err := newArchiveReader(reader)
@@ -84,6 +86,9 @@ func (g *Group) downloadSnapshot(ctx context.Context, sourceURL string) (storedS
 		return storedState{}, fmt.Errorf("%w: its index %d is not ahead of this member's, or it is from another group",
 			errInvalidArchive, state.Position.Index)
 	}
+	if err := g.checkMigrationCount(state.Position.MigrationCount); err != nil {
+		return storedState{}, err
+	}
 	return state, g.installArchive(ctx, archive)
 }
 
@@ -92,6 +97,10 @@ func (g *Group) serveSnapshot(ctx context.Context, conn net.Conn) error {
 	var request snapshotRequest
 	if err := receiveJSON(reader, &request); err != nil {
 		return err
+	}
+	if request.SupportedMigrations < len(g.config.Migrations) { // ApplyLocally may have written keys that it would misread.
+		g.logger.Warn("a member needs a snapshot, and must be upgraded first", "member", request.URL)
+		return nil
 	}
 	var requester *peer
 	g.updateRaft(func() {

@@ -26,6 +26,8 @@ type position struct {
 	Term       uint64 `json:"term"`
 	NextSeq    int64  `json:"nextSeq"`
 	EmittedSeq int64  `json:"emittedSeq"` // The last event's number. Below NextSeq-1 after AdvanceSeq.
+	// MigrationCount is the number of Config.Migrations that the store reflects.
+	MigrationCount int64 `json:"migrationCount,omitempty"`
 }
 
 // storedState is the group's own part of a store.
@@ -56,7 +58,9 @@ func writeMembership(writer keyWriter, value membership) error {
 }
 
 func decodePosition(encoded []byte, value *position) error {
-	_, err := binary.Decode(encoded, binary.BigEndian, value)
+	padded := make([]byte, binary.Size(value)) // Format version 2 may omit MigrationCount.
+	copy(padded, encoded)
+	_, err := binary.Decode(padded, binary.BigEndian, value)
 	return err
 }
 

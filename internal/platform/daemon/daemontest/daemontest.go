@@ -6,6 +6,8 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -45,7 +47,7 @@ func New[S daemon.Service](t testing.TB, role string, open func(*daemon.Node) (S
 		URL:  "http://" + net.JoinHostPort("localhost", reservation.String()),
 		Open: open,
 		Config: daemon.Config{
-			Role: role, Listen: reservation.String(), DataDir: t.TempDir(),
+			Role: role, Listen: reservation.String(), DataDir: t.TempDir(), WitnessDir: filepath.Join(t.TempDir(), "witnesses"),
 			AllowPrivateNetwork: true, LogLevel: slog.LevelWarn, LogOutput: t.Output(),
 		},
 		t: t,
@@ -112,6 +114,14 @@ func (i *Instance[S]) Stop() error {
 	i.cancel = nil
 	<-i.exited
 	return i.err
+}
+
+// SimulateReboot makes a stopped instance lose the proof that its disk is current.
+func (i *Instance[S]) SimulateReboot() {
+	i.t.Helper()
+	if err := os.RemoveAll(i.Config.WitnessDir); err != nil {
+		i.t.Fatal(err)
+	}
 }
 
 // Exited is closed when the latest start has ended.

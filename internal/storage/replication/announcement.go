@@ -1,0 +1,44 @@
+package replication
+
+import (
+	"encoding/json"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// messageAnnouncement is the type of a message whose context is an announcement. Raft ignores the type.
+const messageAnnouncement raftpb.MessageType = 64
+
+// announcement is what a member tells the others outside the log: in its status, at the start of each stream of
+// messages, and in that stream after a change.
+type announcement struct {
+	SupportedMigrations int64          `json:"supportedMigrations,omitempty"`
+	Rollbacks           rollbackRecord `json:"rollbacks,omitzero"`
+}
+
+// buildAnnouncement requires mutex, as do the other methods of this file.
+func (g *Group) buildAnnouncement() announcement {
+	return announcement{SupportedMigrations: int64(len(g.config.Migrations)), Rollbacks: g.rollbacks}
+}
+
+func (g *Group) broadcastAnnouncement() {
+	encoded, _ := json.Marshal(g.buildAnnouncement()) // Integers always encode.
+	for id, target := range g.peers {
+		target.outbound.push(&raftpb.Message{Type: messageAnnouncement.Enum(), From: &g.id, To: &id, Context: encoded})
+	}
+}
+
+func (g *Group) receiveAnnouncement(senderURL string, message *raftpb.Message) {
+	var received announcement
+	if err := json.Unmarshal(message.GetContext(), &received); err != nil {
+		g.logger.Warn("a member sent an invalid announcement", "member", senderURL, "error", err)
+		return
+	}
+	g.mergeAnnouncement(senderURL, received)
+}
+
+func (g *Group) mergeAnnouncement(senderURL string, received announcement) {
+	g.supportedMigrations[senderURL] = received.SupportedMigrations
+	g.mergeRollbacks(received.Rollbacks)
+	g.notifyWaiters()
+}

@@ -1,0 +1,171 @@
+package replication
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"mumble.social/mumble/internal/platform/durable"
+)
+
+// Raft keeps every acknowledged command only while enough disks are current to meet every majority. A member that
+// starts, and cannot show that, suspects a rollback of the whole group. The others learn of the suspicion before any of
+// its votes. It lasts until a leader's role has caught up from the copies that other services hold.
+
+// Continuity says whether the group's state has every command that the group ever acknowledged.
+type Continuity int32
+
+const (
+	// StateUnverified means that the disks may be old copies, for example after a reboot of a majority.
+	// It is also the value until the member has joined its group.
+	StateUnverified Continuity = iota
+	// StateRestored means that the state is from a backup.
+	StateRestored
+	// StateCurrent means that nothing is missing, or that the role has called ConfirmCurrent.
+	StateCurrent
+)
+
+const rollbacksFileName = "rollbacks.json"
+
+// rollbackRecord numbers the suspected rollbacks. Each field only rises, so members merge records in any order.
+type rollbackRecord struct {
+	LastSuspected uint64 `json:"lastSuspected"`
+	LastRestored  uint64 `json:"lastRestored"` // The last one that Restore caused.
+	LastRecovered uint64 `json:"lastRecovered"`
+}
+
+func (r rollbackRecord) getContinuity() Continuity {
+	switch {
+	case r.LastRestored > r.LastRecovered:
+		return StateRestored
+	case r.LastSuspected > r.LastRecovered:
+		return StateUnverified
+	}
+	return StateCurrent
+}
+
+// Continuity returns what this member knows of the group's state, without a lock. Unless it is StateCurrent, a role
+// must not answer from that state, and its Lead function must catch up and call ConfirmCurrent. For a linearizable
+// read, check it before ReadBarrier. A new suspicion ends the leadership, so the Lead function runs again.
+func (g *Group) Continuity() Continuity {
+	return Continuity(g.continuity.Load())
+}
+
+// WaitUntilCurrent blocks until Continuity is StateCurrent.
+func (g *Group) WaitUntilCurrent(ctx context.Context) error {
+	isCurrent := func() bool { return g.Continuity() == StateCurrent }
+	if isCurrent() {
+		return nil
+	}
+	return g.waitUntil(ctx, isCurrent)
+}
+
+// ConfirmCurrent makes Continuity StateCurrent on every member. leadCtx must be, or derive from, the context of the
+// Lead function in which the role has caught up. It returns ErrNotLeader if that leadership has ended.
+func (g *Group) ConfirmCurrent(leadCtx context.Context) error {
+	g.mutex.Lock()
+	isLeading := g.leadership != nil && leadCtx.Err() == nil
+	if isLeading {
+		g.mergeRollbacks(rollbackRecord{LastRecovered: g.rollbacks.LastSuspected})
+	}
+	g.mutex.Unlock()
+	if !isLeading {
+		return ErrNotLeader
+	}
+	return g.saveRollbacks()
+}
+
+// mergeRollbacks requires mutex.
+func (g *Group) mergeRollbacks(other rollbackRecord) {
+	previous := g.rollbacks
+	g.rollbacks = rollbackRecord{
+		LastSuspected: max(previous.LastSuspected, other.LastSuspected),
+		LastRestored:  max(previous.LastRestored, other.LastRestored),
+		LastRecovered: max(previous.LastRecovered, other.LastRecovered),
+	}
+	if g.rollbacks == previous || g.raft == nil {
+		return
+	}
+	g.continuity.Store(int32(g.rollbacks.getContinuity()))
+	if g.leadership != nil && g.rollbacks.LastSuspected > previous.LastSuspected {
+		g.endLeadership()
+	}
+	g.broadcastAnnouncement()
+	g.rollbacksSignal.notify()
+	g.notifyWaiters()
+}
+
+// assessContinuity suspects a rollback unless the answers of the other voters exclude one. It requires mutex.
+func (g *Group) assessContinuity(poll pollResult, voterURLs []string) {
+	if g.witness.IsDiskCurrent() {
+		return // Any member whose disk is not current does this itself.
+	}
+	var highestTerm, leaderTerm uint64
+	currentCount, lastIndex := 0, g.lastID.Index
+	for _, url := range voterURLs {
+		status := poll.statuses[url]
+		highestTerm, lastIndex = max(highestTerm, status.Term), max(lastIndex, status.LastID.Index)
+		if status.IsLeader {
+			leaderTerm = max(leaderTerm, status.Term)
+		}
+		if status.IsRecovered || status.IsDiskCurrent {
+			currentCount++
+		}
+	}
+	// A leader has every committed entry, unless one of its voters has already told it of a suspicion.
+	hasLeader, isNewHistory := leaderTerm > 0 && leaderTerm == highestTerm, lastIndex <= 1
+	if !hasLeader && !isNewHistory && !meetsEveryMajority(currentCount, len(voterURLs)) {
+		g.mergeRollbacks(rollbackRecord{LastSuspected: g.rollbacks.LastSuspected + 1})
+	}
+}
+
+// runRollbackWriter stores what this member learns from the others.
+func (g *Group) runRollbackWriter(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return g.saveRollbacks()
+		case <-g.rollbacksSignal:
+			if err := g.saveRollbacks(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (g *Group) saveRollbacks() error {
+	g.rollbacksFileMutex.Lock()
+	defer g.rollbacksFileMutex.Unlock()
+	g.mutex.Lock()
+	record := g.rollbacks
+	g.mutex.Unlock()
+	if record == g.savedRollbacks {
+		return nil
+	}
+	if err := writeRollbacks(g.fs, g.directory, record); err != nil {
+		return err
+	}
+	g.savedRollbacks = record
+	return nil
+}
+
+func writeRollbacks(filesystem vfs.FS, directory string, record rollbackRecord) error {
+	encoded, _ := json.Marshal(record) // Integers always encode.
+	return durable.WriteFile(filesystem, filesystem.PathJoin(directory, rollbacksFileName), encoded)
+}
+
+func readRollbacks(filesystem vfs.FS, directory string) (record rollbackRecord, err error) {
+	path := filesystem.PathJoin(directory, rollbacksFileName)
+	encoded, err := durable.ReadFile(filesystem, path)
+	if err == nil {
+		err = json.Unmarshal(encoded, &record)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return rollbackRecord{}, fmt.Errorf("read %s: %w", path, err)
+	}
+	return record, nil
+}
