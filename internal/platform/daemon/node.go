@@ -15,6 +15,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/scheduler"
 )
 
 // Config holds the settings that all roles share.
@@ -59,6 +60,8 @@ type Node struct {
 	// URLs in its configuration.
 	Network *netclient.Client
 	Router  *xrpc.Router
+	// Scheduler shares the processors among all of the node's work.
+	Scheduler *scheduler.Scheduler
 	// Now reads the wall clock, which may step in either direction.
 	Now func() time.Time
 	// Stopping is closed when shutdown begins. Long polls should return then,

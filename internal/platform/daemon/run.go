@@ -10,7 +10,9 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,6 +20,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/scheduler"
 )
 
 // Run operates a service until ctx is canceled, which returns nil, or until
@@ -75,6 +78,15 @@ func Run(ctx context.Context, config Config, open OpenFunc) (err error) {
 	registerMetrics(node, traffic)
 	registerEndpoints(node, service)
 	node.Logger.Info("listening", "role", config.Role, "address", address, "url", node.PublicURL)
+	schedulerCtx, stopScheduler := context.WithCancel(context.WithoutCancel(ctx))
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer stopScheduler()
+	tasks.Go(func() {
+		if err := node.Scheduler.Run(schedulerCtx); err != nil {
+			node.Logger.Error("the scheduler continues without measuring the network poller's delay", "error", err)
+		}
+	})
 	err = serve(ctx, node, service, &countingListener{listener, traffic}, stopping, config.ShutdownDelay)
 	return errors.Join(err, service.Close())
 }
@@ -105,9 +117,11 @@ func newNode(config Config, address net.Addr, logger *slog.Logger, traffic *traf
 		PublicURL: publicURL,
 		DID:       netclient.WebDID(publicURL),
 		Router:    xrpc.NewRouter(logger),
+		Scheduler: scheduler.New(runtime.GOMAXPROCS(0)),
 		Now:       config.Now,
 		identity:  publicURL + " " + address.String(),
 	}
+	node.Metrics.MustRegister(node.Scheduler)
 	if node.Now == nil {
 		node.Now = time.Now
 	}
