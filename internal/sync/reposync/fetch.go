@@ -50,7 +50,7 @@ func (r *repairRequest) fetchHeads(ctx context.Context) error {
 	}
 	signatures.verify()
 	for i, job := range r.jobs {
-		answer := hostHead{status: ParseAccountStatus(heads[i].Active, heads[i].Status)}
+		answer := hostHead{status: ParseAccountStatus(heads[i].Active, heads[i].Status), rev: heads[i].Rev}
 		switch {
 		case job.failure != nil:
 		case results[i].signatureError != nil:

@@ -271,9 +271,7 @@ func (e *Engine) deliver(in *input, now time.Time) bool {
 	case *firehose.Account:
 		entry.observeStatusHint(ParseAccountStatus(event.Active, event.Status), now)
 	case *firehose.Identity:
-		if !entry.head.Exists() {
-			entry.observeRevHint(1, now)
-		}
+		entry.observeIdentityHint(now)
 	}
 	entry.settle(now)
 	return true

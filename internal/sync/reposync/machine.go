@@ -101,6 +101,8 @@ type repoMachine struct {
 	held      []*provenCommit
 	heldBytes int
 	repair    repairState
+	// statusRev is a revision that is no later than the host's last report of an inactive status.
+	statusRev ids.TID
 
 	transitions []transition
 	findings    []finding
@@ -136,6 +138,7 @@ func (m *repoMachine) observeIdentity(id identity.Identity, now time.Time) {
 	if endsEpoch && !isFirst {
 		m.dropHeld(func(*provenCommit) bool { return true })
 		m.repair.restart(now)
+		m.statusRev = 0
 	}
 	if !m.head.Exists() {
 		m.settle(now)
@@ -230,8 +233,8 @@ func (m *repoMachine) canApply(commit *provenCommit) bool {
 		return false
 	case head.State != AwaitingHost && commit.rev <= head.Rev:
 		return false
-	case !head.Active() && !m.storesRecords && m.repair.target == nil:
-		return false // A relay does not redistribute the content of an inactive account.
+	case !m.isStatusKnown(commit):
+		return false
 	case !head.Commit.Defined():
 		return m.canStartWith(commit)
 	case commit.prevData != head.Data:
@@ -243,6 +246,16 @@ func (m *repoMachine) canApply(commit *provenCommit) bool {
 		// match, unless the host itself names this commit as its head.
 		return commit.since == head.Rev || m.repair.target != nil && m.repair.target.cid == commit.cid
 	}
+}
+
+// isStatusKnown reports whether the status that would be stored with commit is at least as recent as
+// commit. One that follows an inactive status suggests a reactivation, which only the host can confirm.
+func (m *repoMachine) isStatusKnown(commit *provenCommit) bool {
+	if m.head.Active() || m.repair.target != nil {
+		return !m.repair.isStatusDisputed
+	}
+	// A relay does not redistribute the content of an inactive account.
+	return m.storesRecords && m.head.Status != StatusDeleted && commit.rev <= m.statusRev
 }
 
 // canStartWith reports whether commit can be the first that is stored.
@@ -293,7 +306,7 @@ func (m *repoMachine) emit(step transition, next Head) {
 		next.Epoch, next.IdentityVersion, next.Host = m.identity.Epoch, version, NewHostID(getHostURL(&m.identity))
 		step.Identity = new(m.identity)
 	}
-	if next == m.head && step.Snapshot == nil {
+	if next == m.head && step.Snapshot == nil && !step.NeedsHandleCheck {
 		return
 	}
 	step.DID, step.Previous, step.Head = m.did, m.head, next

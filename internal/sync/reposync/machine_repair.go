@@ -2,6 +2,7 @@ package reposync
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/cid"
@@ -43,6 +44,18 @@ func (m *repoMachine) observeStatusHint(status AccountStatus, now time.Time) {
 		m.observeRevHint(1, now) // A new account's first commit makes the check unnecessary.
 	case status != m.head.Status || m.repair.inFlight != stepNone:
 		m.requestCheck(now, false)
+	}
+}
+
+// observeIdentityHint takes an #identity event. The directory has no entry for a change in what the
+// claimed handle resolves to, so the event is passed on, unless it has just revealed a new identity.
+func (m *repoMachine) observeIdentityHint(now time.Time) {
+	if !m.head.Exists() {
+		m.observeRevHint(1, now)
+	} else if index := slices.IndexFunc(m.transitions, func(step transition) bool { return step.Identity != nil }); index >= 0 {
+		m.transitions[index].NeedsHandleCheck = true
+	} else {
+		m.emit(transition{Change: Change{Identity: new(m.identity), NeedsHandleCheck: true}}, m.head)
 	}
 }
 
@@ -161,21 +174,32 @@ func (m *repoMachine) observeHostHead(ticket repairTicket, answer hostHead, now 
 		m.failStep(ticket, now)
 		return
 	}
-	m.repair.inFlight, m.repair.retryAt = stepNone, time.Time{}
+	m.repair.inFlight, m.repair.retryAt, m.repair.isStatusDisputed = stepNone, time.Time{}, false
+	if answer.status != StatusActive {
+		m.observeInactiveHead(ticket, answer, now)
+	}
 	// The host knew every commit that arrived before the request, so those above its head are orphans.
 	m.dropHeld(func(commit *provenCommit) bool {
 		return commit.generation < ticket.generation && (answer.commit == nil || commit.rev > answer.commit.rev)
 	})
 	if answer.status == StatusActive {
 		m.observeActiveHead(ticket, answer.commit, now)
-	} else {
-		m.observeInactiveHead(answer)
 	}
 	m.settle(now)
 }
 
-func (m *repoMachine) observeInactiveHead(answer hostHead) {
-	m.repair.attempts = 0
+func (m *repoMachine) observeInactiveHead(ticket repairTicket, answer hostHead, now time.Time) {
+	m.repair.attempts, m.statusRev = 0, max(answer.rev, ticket.head.Rev)
+	for _, commit := range m.held {
+		if commit.generation < ticket.generation && (commit.fromHost || !m.identity.KeyReused) {
+			m.statusRev = max(m.statusRev, commit.rev)
+		}
+	}
+	if m.head.Rev > m.statusRev { // A commit overtook the answer, and may follow a reactivation.
+		m.repair.isStatusDisputed = true
+		m.requestCheck(now, true)
+		return
+	}
 	if !m.head.Exists() && answer.status == StatusDeleted {
 		return
 	}
@@ -189,6 +213,7 @@ func (m *repoMachine) observeInactiveHead(answer hostHead) {
 		}
 	}
 	m.emit(transition{}, next)
+	m.drainHeld()
 }
 
 func (m *repoMachine) observeActiveHead(ticket repairTicket, target *signedCommit, now time.Time) {

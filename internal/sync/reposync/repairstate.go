@@ -35,6 +35,8 @@ type repairState struct {
 	// required is set once damage is certain. Such a repair is stored in the checkpoint, and is
 	// retried until it succeeds.
 	required bool
+	// isStatusDisputed holds commits back until the next stepHead is answered, so that none overtakes it.
+	isStatusDisputed bool
 
 	target    *signedCommit // The host's head, while it differs from ours.
 	fetchStep repairStep    // The step that follows a successful stepHead, or stepNone.
@@ -62,6 +64,7 @@ type hostHead struct {
 	status   AccountStatus
 	notFound bool          // With StatusDeleted: the host may also have lost the account, or not have it yet.
 	commit   *signedCommit // Set if the account is active.
+	rev      ids.TID       // The head's revision at the time of status; 0 if the host does not say.
 }
 
 func (r *repairState) needsCheck() bool { return r.checkRequested || r.expectedRev != 0 }

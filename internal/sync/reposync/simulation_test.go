@@ -32,6 +32,8 @@ type simulation struct {
 	// isMarked is the repair marker in the checkpoint, and listedVersion the audit cursor.
 	isMarked      bool
 	listedVersion string
+	// restoreBackup, if set, returns those three fields to an earlier state.
+	restoreBackup func()
 
 	events      []scheduledEvent // Sorted by time, then by insertion.
 	faultsEndAt time.Time
@@ -119,6 +121,8 @@ func (s *simulation) checkTransition(step transition) {
 		s.failf("%s is shown though its key is not current", commit.block)
 	case !current.history[commit.cid]:
 		s.failf("%s is shown though the current host never had it", commit.block)
+	case !head.Active() && commit.issuer == current && !slices.Contains(current.statuses[commit.statusIndex:], head.Status):
+		s.failf("%s is shown with status=%d, which ended before it", commit.block, head.Status)
 	case s.machine.storesRecords && !maps.Equal(s.stored.records, commit.records):
 		s.failf("the records differ from those of %s", commit.block)
 	case step.cause == causeCommit && commit.prev.Defined() && previous.Commit.Defined() && commit.prev != previous.Commit:
@@ -168,7 +172,7 @@ func (s *simulation) receiveCommit(commit, base *worldCommit, issuer *worldHost,
 func (s *simulation) runAudit() {
 	h, m := s.getCurrentHost(), s.machine
 	head, status := h.head, h.status
-	version := fmt.Sprint(len(s.hosts), string(head.block), status, h.changeCount)
+	version := fmt.Sprint(len(s.hosts), string(head.block), status, len(h.statuses))
 	s.scheduleAt(s.now.Add(2*time.Second), func() {
 		if version != s.listedVersion && m == s.machine && h == s.getCurrentHost() {
 			s.listedVersion = version
@@ -230,6 +234,9 @@ func (s *simulation) answerStep(ticket repairTicket, h *worldHost) func(*repoMac
 		return fail
 	case ticket.step == stepHead:
 		answer := hostHead{status: status}
+		if !h.isStandard {
+			answer.rev = head.rev
+		}
 		if status == StatusActive {
 			answer.commit = &head.signedCommit
 		}
@@ -273,6 +280,17 @@ func (s *simulation) changeWorld() {
 	case s.injects("migration", 0.3):
 		s.migrate()
 		s.schedule(3*time.Second, func() { s.deliver(func(*repoMachine) {}) })
+	case len(s.hosts) > 1 && s.injects("migration nullified", 0.5):
+		s.nullifyMigration()
+		s.schedule(3*time.Second, func() { s.deliver(func(*repoMachine) {}) })
+	case h.status == StatusActive && s.injects("migration aborted", 0.5): // Before the directory changes.
+		s.changeStatus(StatusDeactivated)
+		s.schedule(2*time.Second, func() {
+			if h == s.getCurrentHost() {
+				s.changeStatus(StatusActive)
+				s.publish(s.write(h, 1), h)
+			}
+		})
 	case len(s.hosts) > 1 && s.injects("stale host writes", 2):
 		stale := s.hosts[s.random.IntN(len(s.hosts)-1)]
 		s.publish(s.write(stale, 1), stale)
@@ -293,10 +311,15 @@ func (s *simulation) changeWorld() {
 			s.schedule(time.Second, func() { s.receiveCommit(commit, commit.parent, nil, false) })
 		}
 	case s.injects("crash", 0.3):
-		s.machine = &repoMachine{did: simulatedDID, storesRecords: s.machine.storesRecords, head: s.stored.head}
-		if s.isMarked {
-			s.deliver(func(m *repoMachine) { m.requestCheck(s.now, true) })
+		s.restartMachine()
+	case s.injects("sink backed up", 0.5):
+		head, records, isMarked, listedVersion := s.stored.head, maps.Clone(s.stored.records), s.isMarked, s.listedVersion
+		s.restoreBackup = func() {
+			s.stored, s.isMarked, s.listedVersion = storedRepo{head: head, records: maps.Clone(records)}, isMarked, listedVersion
 		}
+	case s.restoreBackup != nil && s.injects("sink restored", 0.5):
+		s.restoreBackup()
+		s.restartMachine()
 	case s.stored.head.Exists() && s.random.IntN(8) == 0: // A reader waits for a revision, which is no fault.
 		s.deliver(func(m *repoMachine) { m.observeRevHint(m.head.Rev+1, s.now) })
 	case h.status != StatusActive:
@@ -305,6 +328,13 @@ func (s *simulation) changeWorld() {
 		}
 	default:
 		s.publish(s.write(h, 1+s.random.IntN(2)), h)
+	}
+}
+
+func (s *simulation) restartMachine() {
+	s.machine = &repoMachine{did: simulatedDID, storesRecords: s.machine.storesRecords, head: s.stored.head}
+	if s.isMarked {
+		s.deliver(func(m *repoMachine) { m.requestCheck(s.now, true) })
 	}
 }
 
@@ -391,7 +421,7 @@ func TestSimulatedFaultSchedules(t *testing.T) {
 			failureCount++
 		}
 	}
-	const expectedKinds = 19
+	const expectedKinds = 23
 	if !t.Failed() && len(faultCounts) != expectedKinds {
 		t.Errorf("injected %d kinds of fault, expected %d: %v", len(faultCounts), expectedKinds, faultCounts)
 	}

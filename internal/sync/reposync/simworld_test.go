@@ -29,6 +29,8 @@ type worldCommit struct {
 	keyIndex int
 	// isSuperseded says that a host issued it after the directory had named another.
 	isSuperseded bool
+	issuer       *worldHost
+	statusIndex  int // Of the issuer's status at that time, in worldHost.statuses.
 }
 
 // worldHost is one host's copy of the repository.
@@ -38,8 +40,8 @@ type worldHost struct {
 	status       AccountStatus
 	clockOffset  time.Duration
 	isStandard   bool
-	retainedFrom ids.TID // getCommits serves the commits above it.
-	changeCount  int     // Of its status.
+	retainedFrom ids.TID         // getCommits serves the commits above it.
+	statuses     []AccountStatus // Every status so far, in order.
 	// Everything that it has reported or served while it was current.
 	reportedStatuses map[AccountStatus]bool
 	history          map[cid.CID]bool
@@ -69,11 +71,16 @@ func (w *world) addHost(head *worldCommit) {
 	h := &worldHost{
 		head: head, keyIndex: w.keyIndex, isStandard: w.random.IntN(3) == 0,
 		clockOffset:      time.Duration(w.random.IntN(120)-60) * time.Second,
+		statuses:         []AccountStatus{StatusActive},
 		reportedStatuses: map[AccountStatus]bool{StatusActive: true}, history: make(map[cid.CID]bool),
 	}
 	for commit := head; commit != nil; commit = commit.parent {
 		h.history[commit.cid], h.retainedFrom = true, head.rev
 	}
+	w.startEpoch(h)
+}
+
+func (w *world) startEpoch(h *worldHost) {
 	w.hosts = append(w.hosts, h)
 	w.identity.Seq++
 	w.identity.Host = fmt.Sprintf("https://host%d.test", len(w.hosts))
@@ -85,7 +92,7 @@ func (w *world) addHost(head *worldCommit) {
 func (w *world) migrate() {
 	backup := w.pickAncestor(w.getCurrentHost().head)
 	if w.identity.KeyReused = w.random.IntN(4) == 0; !w.identity.KeyReused {
-		w.keyIndex++
+		w.keyIndex = len(w.hosts)
 	}
 	w.addHost(backup)
 	w.setStatus(StatusDeactivated)
@@ -94,7 +101,18 @@ func (w *world) migrate() {
 func (w *world) setStatus(status AccountStatus) {
 	h := w.getCurrentHost()
 	h.status, h.reportedStatuses[status] = status, true
-	h.changeCount++
+	h.statuses = append(h.statuses, status)
+}
+
+// nullifyMigration returns the account to its previous host and key, as a recovery operation does.
+func (w *world) nullifyMigration() {
+	h := w.hosts[len(w.hosts)-2]
+	w.keyIndex = h.keyIndex
+	w.identity.KeyReused = slices.ContainsFunc(w.hosts, func(other *worldHost) bool { return other != h && other.keyIndex == h.keyIndex })
+	w.startEpoch(h)
+	for _, commit := range w.log {
+		commit.isSuperseded = commit.isSuperseded && commit.issuer != h
+	}
 }
 
 func (w *world) pickAncestor(commit *worldCommit) *worldCommit {
@@ -107,6 +125,7 @@ func (w *world) pickAncestor(commit *worldCommit) *worldCommit {
 // write makes h commit up to changeCount changes. Few paths and values make equal roots common.
 func (w *world) write(h *worldHost, changeCount int) *worldCommit {
 	commit := &worldCommit{parent: h.head, records: recordSet{}, keyIndex: h.keyIndex, isSuperseded: h != w.getCurrentHost()}
+	commit.issuer, commit.statusIndex = h, len(h.statuses)-1
 	commit.rev = ids.NewTID(w.now.Add(h.clockOffset), 0)
 	if h.head != nil {
 		commit.records, commit.rev = maps.Clone(h.head.records), max(commit.rev, h.head.rev+1)

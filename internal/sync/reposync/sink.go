@@ -72,6 +72,9 @@ type Change struct {
 
 	// Identity is set on a repository's first change and whenever its identity changed.
 	Identity *identity.Identity
+	// NeedsHandleCheck says that an #identity event has arrived, so the claimed handle may now resolve
+	// differently. Identity is set, and Head may equal Previous.
+	NeedsHandleCheck bool
 
 	// Ops are the verified operations of one commit, for a RecordSink. Each Prev is proven.
 	Ops []repo.Op

@@ -1,0 +1,51 @@
+package reposync
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/hostapi"
+)
+
+func TestCommitAfterReactivationIsNeverStoredAsInactive(t *testing.T) {
+	runWithBothHostKinds(t, func(t *testing.T, hostKind networkOption) {
+		n, account := startWithAccount(t, hostKind, withoutAudit)
+		late := account.commit(newPost())
+		n.publish(account.setStatus(hostapi.StatusDeactivated))
+		n.waitForHead(account.DID, "the account is deactivated", func(head Head) bool { return head.Status == StatusDeactivated })
+		n.publish(late)
+		n.waitForHead(account.DID, "a commit from before the deactivation is applied", func(head Head) bool { return head.Rev == late.Rev && !head.Active() })
+
+		activation, commit := account.setStatus(""), account.commit(newPost())
+		n.publish(activation, commit)
+		n.waitUntilSynchronized(account)
+		for _, change := range n.sink.getRepo(account.DID).changes {
+			if change.Head.Rev == commit.Rev && !change.Head.Active() {
+				t.Errorf("rev=%s was stored with status=%q, expected active", commit.Rev, change.Head.Status)
+			}
+		}
+		n.expectFetches(account, 0, 0)
+	})
+}
+
+func TestIdentityEventOfAKnownAccountIsPassedOn(t *testing.T) {
+	t.Run("relay", func(t *testing.T) {
+		n, account := startWithAccount(t, asRelay, withoutAudit)
+		n.publish(&firehose.Identity{Seq: 1, DID: account.DID, Time: time.Now()})
+		n.expectRepublished(account, "#identity #account #commit #identity")
+	})
+	t.Run("view", func(t *testing.T) {
+		n, account := startWithAccount(t, withoutAudit)
+		n.publish(&firehose.Identity{Seq: 1, DID: account.DID, Time: time.Now()})
+		n.waitUntil("the sink is asked to check the handle", func() error {
+			changes := n.sink.getRepo(account.DID).changes
+			if !slices.ContainsFunc(changes, func(change Change) bool { return change.NeedsHandleCheck && change.Identity != nil }) {
+				return fmt.Errorf("changes = %+v", changes)
+			}
+			return nil
+		})
+	})
+}
