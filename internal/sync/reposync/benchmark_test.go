@@ -38,20 +38,19 @@ func BenchmarkPipeline(b *testing.B) {
 	for _, variant := range []struct {
 		name             string
 		commitsPerSecond int
-		headsOnlyAfter   time.Duration
-	}{{"peak", 8000, 0}, {"headsOnly", 8000, 50 * time.Millisecond}, {"backlog", 0, 0}} {
+	}{{"peak", 8000}, {"backlog", 0}} {
 		b.Run(variant.name, func(b *testing.B) {
 			if b.N > 1 {
-				runPipelineBenchmark(b, variant.commitsPerSecond, variant.headsOnlyAfter)
+				runPipelineBenchmark(b, variant.commitsPerSecond)
 			}
 		})
 	}
 }
 
-func runPipelineBenchmark(b *testing.B, commitsPerSecond int, headsOnlyAfter time.Duration) {
+func runPipelineBenchmark(b *testing.B, commitsPerSecond int) {
 	const accountCount, recordCount, framesPerWrite = 256, 1000, 4
 	n := newSerialNetwork(b, withoutAudit, func(n *testNetwork) {
-		n.config.CacheBytes, n.config.HeadsOnlyAfter = 0, headsOnlyAfter
+		n.config.CacheBytes = 0
 		n.relays[0].hasExtensions, n.relays[1].hasExtensions = true, true
 	})
 	n.recordSink = discardingSink{memoryRecordSink{n.sink}}

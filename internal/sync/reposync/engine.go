@@ -58,11 +58,6 @@ type Config struct {
 	// IsSinkUnread, if set, reports that nobody reads the sink yet, so that throughput matters more than
 	// the delay of live commits. It must not block.
 	IsSinkUnread func() bool
-	// HeadsOnlyAfter, if positive, reads all relays but the fastest as heads only once they have been
-	// healthy for that long. That halves the traffic from two relays. It is off by default because a
-	// stall of the full relay then reaches readers, for the time of a failover. Turn it on where the
-	// network or the relays' egress is the limit. See journal/relay-heads-only.md.
-	HeadsOnlyAfter time.Duration
 	// MaxHostRepairs is how many repairs of one host are kept in memory. Default: 32,768.
 	MaxHostRepairs int
 }
@@ -201,9 +196,6 @@ func (e *Engine) startTasks(ctx context.Context, group *errgroup.Group, director
 	e.spawn(e.runBacklogSampling)
 	e.spawn(e.runWithholdingChecks)
 	e.spawn(e.runPrioritizer)
-	if len(e.config.Relays) > 1 && e.config.HeadsOnlyAfter > 0 {
-		e.spawn(e.runFailover)
-	}
 	for _, task := range e.deferredTasks {
 		e.spawn(task)
 	}

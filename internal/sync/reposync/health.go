@@ -24,7 +24,6 @@ const (
 type sourceHealth struct {
 	isConnected    bool
 	hasAttempted   bool // A connection has succeeded or failed.
-	hasExtensions  bool
 	lastError      error
 	connectedAt    time.Time
 	disconnectedAt time.Time // When its last connection ended.

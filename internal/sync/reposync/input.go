@@ -105,7 +105,6 @@ func (e *Engine) admit(in *input, span *cursorSpan) bool {
 	if first == nil || first.entry != entry {
 		if in.isCommit() && first == nil {
 			e.firstCopies[in.summary.Commit] = in
-			src.mode.firstCopyCount++
 		}
 		e.queueVerification(in)
 	}

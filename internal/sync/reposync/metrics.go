@@ -16,7 +16,7 @@ type Metrics struct {
 	appliedCommits, duplicates, shedCommits, epochChanges prometheus.Counter
 	auditedHeads, hostResets, fetchedRecords              prometheus.Counter
 	rejections, repairs, demotions, cursorLosses          *prometheus.CounterVec
-	fetchedRepos, fetchedBytes, failovers                 *prometheus.CounterVec
+	fetchedRepos, fetchedBytes                            *prometheus.CounterVec
 	commitAge, batchChanges, signatureBatchSizes          prometheus.Histogram
 
 	gauges *gaugeCollector
@@ -46,7 +46,6 @@ func NewMetrics(node *daemon.Node) *Metrics {
 		repairs:        newCounters("repairs_total", "kind", "Changes applied from hosts' answers: backfill, commit, head, snapshot or purge."),
 		demotions:      newCounters("demotions_total", "reason", "Sources demoted."),
 		cursorLosses:   newCounters("cursor_losses_total", "reason", "Subscriptions that could not resume at their cursor."),
-		failovers:      newCounters("failovers_total", "reason", "Relays switched from heads to full frames, because the full one was late, demoted or disconnected."),
 		fetchedRepos:   newCounters("fetched_repos_total", "kind", "Repositories whose head, commits or snapshot were fetched from a host."),
 		fetchedBytes:   newCounters("fetched_bytes_total", "kind", "Response bytes from hosts, apart from streams."),
 		commitAge: newHistogram("commit_age_seconds", "Time from the revision of a stream's commit until it is verified and queued for storage.",

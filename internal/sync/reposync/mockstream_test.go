@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/gobwas/ws"
 
@@ -119,10 +118,10 @@ func (s *mockStream) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}()
 	s.update(func() { s.openCount++ })
 	defer s.update(func() { s.openCount-- })
-	s.sendFrames(bufio.NewWriterSize(conn, 256<<10), cursor, generation, r.FormValue("headsOnly") == "true", closed)
+	s.sendFrames(bufio.NewWriterSize(conn, 256<<10), cursor, generation, closed)
 }
 
-func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, generation int, isHeadsOnly bool, closed <-chan struct{}) {
+func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, generation int, closed <-chan struct{}) {
 	for {
 		s.mu.Lock()
 		if s.generation != generation {
@@ -135,11 +134,6 @@ func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, generation i
 		frames, changed := s.frames[cursor:], s.changed
 		s.mu.Unlock()
 		for _, frame := range frames {
-			if isHeadsOnly {
-				if summary, _ := firehose.Peek(frame); summary.Type == firehose.TypeCommit {
-					frame = stream.AppendHead(nil, summary)
-				}
-			}
 			s.sentBytes.Add(int64(len(frame)))
 			_ = ws.WriteFrame(output, ws.NewBinaryFrame(frame))
 		}
@@ -148,9 +142,6 @@ func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, generation i
 		}
 		select {
 		case <-changed:
-			if isHeadsOnly {
-				time.Sleep(10 * time.Millisecond) // As the real server batches them.
-			}
 		case <-closed:
 			return
 		}

@@ -48,7 +48,6 @@ type source struct {
 	disconnect  context.CancelCauseFunc // Ends the current connection attempt.
 	lanes       [2]queue[*input]        // Inputs that wait for a verifier: live, then bulk.
 	health      sourceHealth
-	mode        relayMode
 	shedding    sheddingState
 	backlog     backlogState
 	pacing      pacingState
@@ -91,11 +90,6 @@ func (e *Engine) runSource(ctx context.Context, src *source) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if errors.Is(err, errModeChange) {
-			e.withLock(src.rewindToAnnouncements)
-			failureCount = -1
-			continue
-		}
 		if e.noteDisconnection(src, err) && time.Since(startedAt) > maxReconnectDelay {
 			failureCount = 0
 		}
@@ -119,8 +113,7 @@ func (e *Engine) subscribe(ctx context.Context, src *source) error {
 	request := stream.Request{URL: src.url, Slots: &e.config.Slots, AcceptsCompression: !netclient.IsLoopbackURL(src.url)}
 	e.mu.Lock()
 	err := e.waitForPolicy(ctx, src.wake, func() bool { return src.host == nil || !src.host.policy.Banned })
-	src.disconnect, request.Cursor, request.HeadsOnly = disconnect, src.seq, src.mode.isHeadsOnly
-	src.mode.acceptsHeads = request.HeadsOnly
+	src.disconnect, request.Cursor = disconnect, src.seq
 	e.mu.Unlock()
 	if err != nil {
 		return err
@@ -144,7 +137,7 @@ func (e *Engine) noteConnection(src *source, window *stream.Window) {
 	if hasBacklog && now.Sub(health.disconnectedAt) > e.config.MaxStreamLag/2 && !isSuperseded {
 		src.backlog.begin(now)
 	}
-	health.isConnected, health.hasAttempted, health.hasExtensions = true, true, window != nil
+	health.isConnected, health.hasAttempted = true, true
 	health.lastError, health.connectedAt, health.backlogEndSeq = nil, now, 0
 	if hasBacklog && window != nil {
 		health.backlogEndSeq = window.LastSeq
@@ -161,8 +154,7 @@ func (e *Engine) noteConnection(src *source, window *stream.Window) {
 func (e *Engine) noteDisconnection(src *source, err error) (wasConnected bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	wasConnected, src.mode.isHeadsOnly = src.health.isConnected, false
-	src.rewindToAnnouncements()
+	wasConnected = src.health.isConnected
 	if wasConnected {
 		src.health.disconnectedAt = time.Now()
 	}
@@ -204,11 +196,7 @@ type receivedFrames struct {
 func (e *Engine) peekFrames(frames [][]byte) receivedFrames {
 	batch := receivedFrames{events: make([]peekedEvent, 0, len(frames))}
 	for _, frame := range frames {
-		peek := firehose.Peek
-		if stream.IsHead(frame) {
-			peek = stream.DecodeHead
-		}
-		summary, err := peek(frame)
+		summary, err := firehose.Peek(frame)
 		if summary.Seq > 0 {
 			batch.lastSeq = summary.Seq
 		}
@@ -264,7 +252,7 @@ func (e *Engine) receiveFrames(ctx context.Context, src *source, frames [][]byte
 }
 
 func (e *Engine) isOverBudget(src *source) bool {
-	return src.mode.announcements.len() >= maxAnnouncements || src.inputBytes > maxSourceBytes || e.inputBytes > maxInputBytes && src.inputBytes > guaranteedSourceBytes
+	return src.inputBytes > maxSourceBytes || e.inputBytes > maxInputBytes && src.inputBytes > guaranteedSourceBytes
 }
 
 // waitForBudget blocks while the source has more in memory than it may.
@@ -323,12 +311,6 @@ func (e *Engine) admitFrames(src *source, batch *receivedFrames) (admitted []*in
 			src.notePosition(head.Host, event.summary.Rev)
 			duplicateCount++
 			stream.RecycleFrame(event.frame)
-			continue
-		}
-		if stream.IsHead(event.frame) {
-			if src.mode.acceptsHeads {
-				src.mode.announcements.push(announcement{event.summary, now})
-			}
 			continue
 		}
 		in := &input{peekedEvent: *event, source: src, receivedAt: now}

@@ -49,9 +49,8 @@ type RepoStatus struct {
 type SourceStatus struct {
 	URL       string `json:"url"`
 	Connected bool   `json:"connected"`
-	HeadsOnly bool   `json:"headsOnly,omitempty"` // Another relay supplies the content.
-	Seq       int64  `json:"seq"`                 // The last event received.
-	LagMs     int64  `json:"lagMs"`               // The age on arrival of its newest recent commit; 0 if it is idle.
+	Seq       int64  `json:"seq"`   // The last event received.
+	LagMs     int64  `json:"lagMs"` // The age on arrival of its newest recent commit; 0 if it is idle.
 	Demoted   bool   `json:"demoted,omitempty"`
 	Reason    string `json:"reason,omitempty"` // Of the demotion.
 	LastError string `json:"lastError,omitempty"`
@@ -177,7 +176,7 @@ func (e *Engine) GetSource(sourceURL string) (SourceStatus, bool) {
 
 func (e *Engine) describeSource(src *source) SourceStatus {
 	health, now := &src.health, time.Now()
-	status := SourceStatus{URL: src.url, Connected: health.isConnected, HeadsOnly: src.mode.isHeadsOnly, Demoted: health.isDemoted(now)}
+	status := SourceStatus{URL: src.url, Connected: health.isConnected, Demoted: health.isDemoted(now)}
 	if src.seq != nil {
 		status.Seq = *src.seq
 	}

@@ -44,8 +44,6 @@ type Request struct {
 	Cursor *int64
 	// Slots, if set, asks for these slots only. A standard peer ignores it.
 	Slots *ids.SlotRange
-	// HeadsOnly asks for #head frames in place of #commit frames. A standard peer ignores it.
-	HeadsOnly bool
 	// AcceptsCompression lets the server compress large frames in transit. A standard peer ignores it.
 	AcceptsCompression bool
 	// Params holds further query parameters.
@@ -146,9 +144,6 @@ func formatStreamURL(member string, request Request) string {
 	}
 	if request.AcceptsCompression {
 		params.Set(compressionParameter, compressionS2)
-	}
-	if request.HeadsOnly {
-		params.Set(headsOnlyParameter, "true")
 	}
 	return "ws" + member[len("http"):] + xrpc.PathPrefix + NSID + "?" + params.Encode()
 }

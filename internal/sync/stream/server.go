@@ -140,7 +140,6 @@ func (s *Server) parseRequest(r *http.Request) (*session, error) {
 	}
 	query := r.URL.Query()
 	result := &session{server: s, address: r.RemoteAddr, userAgent: r.UserAgent(), slots: ids.AllSlots}
-	result.isHeadsOnly = query.Get(headsOnlyParameter) == "true"
 	result.isCompressed = query.Get(compressionParameter) == compressionS2
 	var err error
 	if result.requestedSeq, err = xrpc.ParseInteger("cursor", query.Get("cursor"), noCursor, 0, firehose.MaxSeq); err != nil {

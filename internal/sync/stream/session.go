@@ -36,12 +36,10 @@ type session struct {
 	address, userAgent string
 	slots              ids.SlotRange
 	requestedSeq       int64
-	isHeadsOnly        bool
 	isCompressed       bool
 
 	conn       net.Conn
 	buffer     bytes.Buffer
-	head       []byte // Scratch space for one #head frame.
 	compressed []byte // Scratch space for one compressed frame.
 	sentSeq    atomic.Int64
 	hasWritten atomic.Bool // Since the last keepalive tick.
@@ -83,12 +81,8 @@ func (s *session) sendEvents(ctx context.Context, window Window) (errorFrame []b
 			Message: fmt.Sprintf("cursor=%d is older than retention; events through %d are no longer available", afterSeq, trimmedSeq)}).Append(nil))
 	}
 	cursor := s.server.config.Log.NewCursor(max(afterSeq, trimmedSeq))
-	for batchEndSeq := lastSeq; s.flush() == nil; {
+	for s.flush() == nil {
 		s.sentSeq.Store(cursor.Seq())
-		if s.isHeadsOnly && cursor.Seq() >= batchEndSeq {
-			time.Sleep(headsInterval)
-			batchEndSeq = s.server.config.Log.LastSeq()
-		}
 		events, err := cursor.Next(ctx, maxWriteBytes)
 		switch {
 		case errors.Is(err, eventlog.ErrTrimmed):
@@ -113,9 +107,6 @@ func (s *session) appendEvents(events []eventlog.Event) {
 	for _, event := range events {
 		if s.slots.Contains(int(event.Tag)) {
 			frame := s.server.config.ExtractFrame(event.Payload)
-			if s.isHeadsOnly {
-				frame = s.reduceToHead(frame)
-			}
 			if s.isCompressed {
 				frame = s.compress(frame)
 			}
@@ -125,16 +116,6 @@ func (s *session) appendEvents(events []eventlog.Event) {
 	}
 	s.server.sentFrames.Add(float64(frameCount))
 	s.server.sentBytes.Add(float64(byteCount))
-}
-
-// reduceToHead returns the #head of a #commit, which is valid until the next call, or any other frame itself.
-func (s *session) reduceToHead(frame []byte) []byte {
-	summary, err := firehose.Peek(frame)
-	if err != nil || summary.Type != firehose.TypeCommit {
-		return frame
-	}
-	s.head = AppendHead(s.head[:0], summary)
-	return s.head
 }
 
 func (s *session) appendFrame(frame []byte) {
