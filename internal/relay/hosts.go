@@ -24,7 +24,7 @@ const (
 )
 
 // HostStatus is an element of listHosts and the output of getHostStatus.
-// AccountLimit and Reason are extensions.
+// AccountLimit, Reason and PendingBytes are extensions.
 type HostStatus struct {
 	Hostname     string `json:"hostname"`
 	Seq          int64  `json:"seq"`
@@ -32,6 +32,8 @@ type HostStatus struct {
 	Status       string `json:"status"` // active, offline, throttled or banned.
 	AccountLimit int64  `json:"accountLimit,omitempty"`
 	Reason       string `json:"reason,omitempty"`
+	// PendingBytes is the size of the events up to Seq that the stored heads do not reflect yet. A restored host waits for 0.
+	PendingBytes int `json:"pendingBytes,omitempty"`
 }
 
 // HostList is one page of listHosts.
@@ -160,7 +162,7 @@ func (r *Relay) describeHost(source reposync.SourceStatus) HostStatus {
 	policy, _ := r.hosts.getPolicy(source.URL)
 	status := HostStatus{
 		Hostname: netclient.Hostname(source.URL), Seq: source.Seq, AccountCount: source.AccountCount,
-		Status: "active", AccountLimit: policy.AccountLimit,
+		Status: "active", AccountLimit: policy.AccountLimit, PendingBytes: source.PendingBytes,
 	}
 	switch {
 	case policy.Banned:

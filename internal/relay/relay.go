@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/sync/identity"
@@ -23,10 +24,11 @@ import (
 
 // Config configures a relay. URLs are normalized.
 type Config struct {
-	DirectoryURL string
-	HostURLs     []string // Crawled from the start, with no account limit.
-	Retention    Retention
-	CacheBytes   int64
+	DirectoryURL     string
+	DirectoryOptions identity.Options
+	HostURLs         []string // Crawled from the start, with no account limit.
+	Retention        Retention
+	CacheBytes       int64
 	// DefaultAccountLimit applies to a host that joins by requestCrawl. Zero is unlimited.
 	DefaultAccountLimit int64
 }
@@ -51,12 +53,15 @@ func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
 		return nil, err
 	}
 	// Most of the memory caches rows, which are ten times cheaper to read than the stores' blocks.
-	r.identities, err = identity.OpenMirror(node, identity.Config{DirectoryURL: config.DirectoryURL, Slots: ids.AllSlots, CacheBytes: config.CacheBytes / 2})
+	r.identities, err = identity.OpenMirror(node, identity.Config{
+		DirectoryURL: config.DirectoryURL, Options: config.DirectoryOptions, KeepsLog: true, Slots: ids.AllSlots, CacheBytes: config.CacheBytes / 2,
+	})
 	if err != nil {
 		return nil, errors.Join(err, r.storage.close())
 	}
 	r.engine, err = reposync.NewEngine(node, reposync.Config{
 		Mirror: r.identities, Metrics: reposync.NewMetrics(node), Slots: ids.AllSlots, CacheBytes: config.CacheBytes / 8 * 3,
+		OnSeal: r.storage.seals.addSeal,
 	}, r.storage)
 	if err == nil {
 		r.hosts, err = loadHostTable(r.storage.db, r.engine, config)
@@ -87,7 +92,7 @@ func (r *Relay) Run(ctx context.Context) error {
 }
 
 // Ready implements daemon.Service.
-func (r *Relay) Ready() error { return r.engine.Ready() }
+func (r *Relay) Ready() error { return errors.Join(r.identities.CheckDirectory(), r.engine.Ready()) }
 
 // Close implements daemon.Service.
 func (r *Relay) Close() error {
@@ -105,6 +110,7 @@ func (r *Relay) registerEndpoints() {
 	router.Query("com.atproto.sync.getLatestCommit", r.requireReady(r.handleGetLatestCommit))
 	router.Query("com.atproto.sync.getRepo", r.redirectToHost)
 	router.Procedure("social.mumble.sync.getCommits", r.handleGetCommits)
+	router.Query(hostapi.MethodListSeals, r.handleListSeals)
 	inspection.RegisterEndpoints(r.node, r)
 	router.Procedure(MethodUpdateHost, r.node.RequireAdmin(r.handleUpdateHost))
 	router.Query(MethodListSubscribers, r.node.RequireAdmin(r.handleListSubscribers))

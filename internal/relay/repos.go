@@ -18,7 +18,7 @@ import (
 // requireReady keeps a relay with an old disk from reporting old heads.
 func (r *Relay) requireReady(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 	return func(w http.ResponseWriter, request *http.Request) error {
-		if err := r.Ready(); err != nil {
+		if err := r.engine.Ready(); err != nil {
 			return xrpc.Unavailable("the relay is catching up: %v", err)
 		}
 		return handler(w, request)

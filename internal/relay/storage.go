@@ -33,6 +33,7 @@ type storage struct {
 	log      *eventlog.Log
 	db       *pebble.DB
 	failures chan error // Receives the store's first background error.
+	seals    sealBuffer
 
 	// The remaining fields belong to the goroutine that calls Submit.
 	nextSeq int64
@@ -166,6 +167,9 @@ func (s *storage) Submit(_ context.Context, batch *reposync.Batch) (wait func(co
 
 func (s *storage) buildUpdate(batch *reposync.Batch) (update *pebble.Batch, frameCount int, err error) {
 	update = s.db.NewBatch()
+	if err := s.seals.moveToBatch(s.db, update); err != nil {
+		return nil, 0, err
+	}
 	var key, value []byte
 	for index := range batch.Changes {
 		change := &batch.Changes[index]

@@ -25,7 +25,7 @@ func getRetention(command *cli.Command) relay.Retention {
 func newRelayCommand() *cli.Command {
 	return &cli.Command{
 		Name: "relay", Category: categoryNetwork, Usage: "verify the streams of hosts and republish them as one",
-		Flags: newDaemonFlags("4200", append(newRetentionFlags(),
+		Flags: newDaemonFlags("4200", append(newDirectoryOptionFlags(newRetentionFlags()...),
 			newURLFlag("directory", "`URL` of the directory", true),
 			newURLListFlag("host", "`URL` of a host to crawl; others join by requestCrawl", false),
 			newByteSizeFlag("cache-bytes", "`SIZE` of all caches", "512MiB"),
@@ -36,6 +36,7 @@ func newRelayCommand() *cli.Command {
 			return runDaemon(ctx, command, func(node *daemon.Node) (daemon.Service, error) {
 				return relay.Open(node, relay.Config{
 					DirectoryURL:        getURL(command, "directory"),
+					DirectoryOptions:    getDirectoryOptions(command),
 					HostURLs:            getURLs(command, "host"),
 					Retention:           getRetention(command),
 					CacheBytes:          getByteSize(command, "cache-bytes"),

@@ -60,6 +60,9 @@ type Config struct {
 	IsSinkUnread func() bool
 	// MaxHostRepairs is how many repairs of one host are kept in memory. Default: 32,768.
 	MaxHostRepairs int
+	// OnSeal, if set, receives each firehose.Account.Seal of a host's stream before the stream's cursor passes it.
+	// isAdmitted means that this is the account's current host, and within its quota. It must not block.
+	OnSeal func(hostURL string, did ids.DID, seal []byte, isAdmitted bool)
 }
 
 // Engine verifies and orders the repositories of one slot range, and writes them to a Sink.

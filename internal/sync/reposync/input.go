@@ -245,6 +245,12 @@ func (e *Engine) deliver(in *input, now time.Time) bool {
 	case !e.refreshIdentity(entry, now):
 		e.reject(entry.did, src.url, reasonUnknownDID, "the directory does not have this DID")
 		return true
+	}
+	if event, isAccount := result.hint.(*firehose.Account); isAccount && event.Seal != nil && src.host != nil && e.config.OnSeal != nil {
+		isAdmitted := getHostURL(&entry.identity) == src.url && (entry.head.Exists() || e.hasAccountCapacity(src.host))
+		e.config.OnSeal(src.url, entry.did, event.Seal, isAdmitted)
+	}
+	switch {
 	case src.host != nil && getHostURL(&entry.identity) != src.url:
 		e.reject(entry.did, src.url, reasonWrongHost, fmt.Sprintf("the account's current host is %q", entry.identity.Host))
 		return true

@@ -63,9 +63,7 @@ func (m *repoMachine) observeIdentityHint(now time.Time) {
 // ours is not up to date.
 func differsFromListing(head *Head, status AccountStatus, rev ids.TID, commitCID cid.CID) bool {
 	switch {
-	case !head.Exists():
-		return status != StatusDeleted
-	case status != head.Status:
+	case !head.Exists() || status != head.Status:
 		return true
 	case status != StatusActive:
 		return status == StatusDeleted && head.Commit.Defined()
@@ -200,7 +198,8 @@ func (m *repoMachine) observeInactiveHead(ticket repairTicket, answer hostHead, 
 		m.requestCheck(now, true)
 		return
 	}
-	if !m.head.Exists() && answer.status == StatusDeleted {
+	// A deletion is stored even for an unknown account, whose commits may still be in transit.
+	if !m.head.Exists() && (answer.notFound || getHostURL(&m.identity) == "") {
 		return
 	}
 	next := m.head

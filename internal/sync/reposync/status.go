@@ -55,6 +55,9 @@ type SourceStatus struct {
 	Reason    string `json:"reason,omitempty"` // Of the demotion.
 	LastError string `json:"lastError,omitempty"`
 
+	// PendingBytes is the size of the received events that are not in a batch yet. It excludes those that wait for a repair.
+	PendingBytes int `json:"pendingBytes,omitempty"`
+
 	// For a relay's hosts only.
 	AccountCount int64 `json:"accountCount,omitempty"`
 	Throttled    bool  `json:"throttled,omitempty"` // Accounts were refused because of HostPolicy.AccountLimit.
@@ -177,6 +180,7 @@ func (e *Engine) GetSource(sourceURL string) (SourceStatus, bool) {
 func (e *Engine) describeSource(src *source) SourceStatus {
 	health, now := &src.health, time.Now()
 	status := SourceStatus{URL: src.url, Connected: health.isConnected, Demoted: health.isDemoted(now)}
+	status.PendingBytes = src.inputBytes
 	if src.seq != nil {
 		status.Seq = *src.seq
 	}
