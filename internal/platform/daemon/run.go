@@ -126,6 +126,7 @@ func newNode(config Config, address net.Addr, logger *slog.Logger, traffic *traf
 		node.Now = time.Now
 	}
 	network := netclient.Config{AllowPrivateNetwork: config.AllowPrivateNetwork, Resolver: config.Resolver, Dial: traffic.wrapDial(config.Dial)}
+	network.HonorsRetryAfter = true
 	if config.FS == nil {
 		node.witnessDir = config.WitnessDir
 		network.MembersFile = filepath.Join(config.DataDir, "known-members.json")

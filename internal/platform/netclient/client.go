@@ -21,6 +21,8 @@ import (
 const (
 	dialTimeout               = 5 * time.Second
 	maxIdleConnectionsPerHost = 256
+	// maxIdleConnections leaves a few for each of 400 hosts, however many other servers a node contacts once.
+	maxIdleConnections = 2048
 	// idleConnectionTimeout is below the idle timeout of our servers, so that
 	// a request is not sent on a connection that the server is closing.
 	idleConnectionTimeout = 60 * time.Second
@@ -43,8 +45,10 @@ type Config struct {
 	// so that a service stays reachable after a restart of this node while the
 	// member at its public URL is down.
 	MembersFile string
-	Resolver    Resolver // Defaults to net.DefaultResolver.
-	Dial        DialFunc // Defaults to a net.Dialer.
+	// HonorsRetryAfter makes HTTP and SpreadHTTP send a service no anonymous read during the Retry-After of a 429 response.
+	HonorsRetryAfter bool
+	Resolver         Resolver // Defaults to net.DefaultResolver.
+	Dial             DialFunc // Defaults to a net.Dialer.
 }
 
 // Client holds a node's connection pools and what it knows about replicated services.
@@ -54,6 +58,7 @@ type Client struct {
 	dial                DialFunc
 	trustedOrigins      sync.Map // Set of normalized URLs.
 	members             *memberTable
+	unreachable         chan string
 	probes              singleflight.Group // Health checks in progress, by member.
 
 	trustedTransport, guardedTransport         *http.Transport
@@ -66,6 +71,7 @@ func New(config Config) *Client {
 		allowPrivateNetwork: config.AllowPrivateNetwork,
 		resolver:            config.Resolver,
 		dial:                config.Dial,
+		unreachable:         make(chan string, unreachableQueueLength),
 		members:             loadMemberTable(config.MembersFile),
 	}
 	if c.resolver == nil {
@@ -76,6 +82,12 @@ func New(config Config) *Client {
 	}
 	c.trustedTransport, c.guardedTransport = newTransport(c.dialAny), newTransport(c.dialPublic)
 	c.failoverClient, c.spreadClient = c.newFailoverClient(c.SelectMember), c.newFailoverClient(c.selectAnyMember)
+	if config.HonorsRetryAfter {
+		pauses := &pauseTable{resumeAt: make(map[string]time.Time)}
+		for _, client := range []*http.Client{c.failoverClient, c.spreadClient} {
+			client.Transport = pauses.honorRetryAfter(client.Transport)
+		}
+	}
 	c.directClient = &http.Client{Transport: roundTripperFunc(c.sendDirectly)}
 	return c
 }
@@ -89,6 +101,7 @@ func newTransport(dial DialFunc) *http.Transport {
 	return &http.Transport{
 		DialContext:            dial,
 		MaxIdleConnsPerHost:    maxIdleConnectionsPerHost,
+		MaxIdleConns:           maxIdleConnections,
 		IdleConnTimeout:        idleConnectionTimeout,
 		TLSHandshakeTimeout:    10 * time.Second,
 		MaxResponseHeaderBytes: 64 << 10,

@@ -37,6 +37,9 @@ func (c *Client) sendWithFailover(request *http.Request, selectMember memberSele
 	service := formatOrigin(request.URL)
 	for attempt := 1; ; attempt++ {
 		member, memberCount := selectMember(service)
+		if memberCount > 1 && c.needsOwnURL(request, service) {
+			member, memberCount = service, 1
+		}
 		memberRequest, err := redirectToMember(request, service, member, attempt)
 		if err != nil {
 			return nil, err

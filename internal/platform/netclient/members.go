@@ -35,6 +35,7 @@ type replicatedService struct {
 	preferred     string
 	spreadMember  string // Drawn at random.
 	failedAt      map[string]time.Time
+	isProvisional bool
 }
 
 type memberTable struct {
@@ -62,7 +63,9 @@ func (t *memberTable) save() {
 	}
 	headers := make(map[string]string, len(t.services))
 	for service, state := range t.services {
-		headers[service] = state.membersHeader
+		if !state.isProvisional {
+			headers[service] = state.membersHeader
+		}
 	}
 	content, _ := json.Marshal(headers)
 	_ = renameio.WriteFile(t.path, content, 0o600) // See loadMemberTable.
@@ -109,6 +112,9 @@ func (c *Client) ReportFailure(service, member string) {
 	c.members.mutex.Lock()
 	defer c.members.mutex.Unlock()
 	state := c.members.services[service]
+	if state == nil {
+		c.reportUnreachable(service)
+	}
 	if state == nil || !slices.Contains(state.members, member) {
 		return
 	}
@@ -131,7 +137,7 @@ func (c *Client) ObserveHeaders(service string, header http.Header) {
 	if state == nil && len(table.services) >= maxServiceCount {
 		return
 	}
-	if state == nil || state.membersHeader != membersHeader {
+	if state == nil || state.membersHeader != membersHeader && !state.isProvisional {
 		state = table.setMembers(service, membersHeader)
 		table.save()
 	}

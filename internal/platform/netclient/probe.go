@@ -31,18 +31,24 @@ func (c *Client) LearnMembers(ctx context.Context, service string) error {
 }
 
 func requestHealth(ctx context.Context, client *http.Client, baseURL string) error {
+	_, err := sendProbe(ctx, client, baseURL+healthPath)
+	return err
+}
+
+// sendProbe returns a response whose body is closed.
+func sendProbe(ctx context.Context, client *http.Client, url string) (*http.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+healthPath, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	response, err := client.Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	_, _ = io.CopyN(io.Discard, response.Body, 1<<10) // Lets the connection be reused.
-	return response.Body.Close()
+	return response, response.Body.Close()
 }
 
 // sendWithProbes is sendDirectly, but fails once member stops answering health checks.

@@ -330,6 +330,16 @@ func (g *Group) CountMembers() int {
 	return g.countMembers()
 }
 
+// ListMemberURLs returns the voters as this member knows them. A standalone member lists itself.
+func (g *Group) ListMemberURLs() []string {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.id == standaloneID {
+		return []string{g.config.MemberURL}
+	}
+	return g.membership.listVoterURLs()
+}
+
 func (g *Group) countMembers() int {
 	return max(len(g.membership.Members), 1)
 }

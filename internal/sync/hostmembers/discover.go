@@ -1,0 +1,105 @@
+package hostmembers
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/sync/identity"
+)
+
+const (
+	checkInterval = 500 * time.Millisecond
+	maxRetryDelay = 30 * time.Second
+)
+
+type discovery struct {
+	node      *daemon.Node
+	mirror    *identity.Mirror
+	relayURLs []string
+	scanMutex sync.Mutex // Limits the scans of the mirror, which a relay can cause, to one processor.
+}
+
+// Discover asks the relays for the members of each host that node.Network cannot reach, until ctx is canceled.
+func Discover(ctx context.Context, node *daemon.Node, mirror *identity.Mirror, relayURLs []string) error {
+	d := &discovery{node: node, mirror: mirror, relayURLs: relayURLs}
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	var activeHosts sync.Map
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case hostURL := <-node.Network.UnreachableServices():
+			failures, isActive := activeHosts.LoadOrStore(hostURL, new(atomic.Bool))
+			hasFailed := failures.(*atomic.Bool)
+			if hasFailed.Store(true); !isActive {
+				tasks.Go(func() {
+					defer activeHosts.Delete(hostURL)
+					d.discoverWhileFailing(ctx, hostURL, hasFailed)
+				})
+			}
+		}
+	}
+}
+
+// discoverWhileFailing makes attempts with exponential backoff, for as long as hasFailed is set again between them.
+func (d *discovery) discoverWhileFailing(ctx context.Context, hostURL string, hasFailed *atomic.Bool) {
+	for delay := checkInterval; hasFailed.Swap(false) && ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
+		for _, relayURL := range d.relayURLs {
+			err := d.useListOfRelay(ctx, relayURL, hostURL)
+			if err == nil {
+				return
+			}
+			level := slog.LevelDebug
+			if errors.Is(err, identity.ErrNotHostKey) || errors.Is(err, signing.ErrInvalidSignature) {
+				level = slog.LevelWarn
+			}
+			d.node.Logger.Log(ctx, level, "the members of an unreachable host are unknown", "host", hostURL, "relay", relayURL, "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(delay):
+		}
+	}
+}
+
+// useListOfRelay sends the host's requests to the listed members, and returns nil once the host's own URL answers.
+func (d *discovery) useListOfRelay(ctx context.Context, relayURL, hostURL string) error {
+	nonce := rand.Text()
+	list, err := fetchList(ctx, d.node, relayURL, url.Values{"host": {hostURL}, "nonce": {nonce}})
+	if err == nil {
+		err = list.Key.Verify(computeDigest(hostURL, nonce, list.Members), list.Signature)
+	}
+	if err != nil {
+		return fmt.Errorf("member list: %w", err)
+	}
+	d.scanMutex.Lock()
+	checkedSeq, err := d.mirror.CheckHostKey(ctx, hostURL, list.Key, 0)
+	d.scanMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	d.node.Network.SetProvisionalMembers(hostURL, list.Members)
+	defer d.node.Network.RemoveProvisionalMembers(hostURL)
+	d.node.Logger.Info("learned the members of an unreachable host", "host", hostURL, "relay", relayURL, "members", list.Members)
+	for err == nil {
+		select {
+		case <-ctx.Done():
+		case <-time.After(checkInterval):
+		}
+		if d.node.Network.ConfirmMembers(ctx, hostURL) == nil {
+			return nil
+		}
+		checkedSeq, err = d.mirror.CheckHostKey(ctx, hostURL, list.Key, checkedSeq)
+	}
+	return err
+}
