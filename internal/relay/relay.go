@@ -61,7 +61,7 @@ func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
 	}
 	r.engine, err = reposync.NewEngine(node, reposync.Config{
 		Mirror: r.identities, Metrics: reposync.NewMetrics(node), Slots: ids.AllSlots, CacheBytes: config.CacheBytes / 8 * 3,
-		OnSeal: r.storage.seals.addSeal,
+		OnSeal: r.storage.seals.addSeal, IsSinkCurrent: r.storage.isCurrent,
 	}, r.storage)
 	if err == nil {
 		r.hosts, err = loadHostTable(r.storage.db, r.engine, config)

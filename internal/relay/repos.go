@@ -15,6 +15,8 @@ import (
 	"mumble.social/mumble/internal/sync/reposync"
 )
 
+const statusDesynchronized = "desynchronized"
+
 // requireReady keeps a relay with an old disk from reporting old heads.
 func (r *Relay) requireReady(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 	return func(w http.ResponseWriter, request *http.Request) error {
@@ -34,17 +36,31 @@ func (r *Relay) loadRequestedHead(request *http.Request) (ids.DID, reposync.Head
 	if err != nil {
 		return "", reposync.Head{}, xrpc.InvalidRequest("did: %v", err)
 	}
+	unconfirmed := r.engine.GetUnconfirmed()
 	head, err := r.storage.LoadHead(did)
-	if err == nil && !head.Exists() {
+	switch {
+	case err != nil:
+	case r.isUnconfirmed(unconfirmed, did, head):
+		err = xrpc.Unavailable("this relay has not confirmed %s with its host yet", did)
+	case !head.Exists():
 		err = newRepoNotFoundError(did)
 	}
 	return did, head, err
 }
 
+// isUnconfirmed takes a set that was obtained before head was read.
+func (r *Relay) isUnconfirmed(unconfirmed reposync.Unconfirmed, did ids.DID, head reposync.Head) bool {
+	if head.Exists() {
+		return unconfirmed.Contains(did, head.Host, true)
+	}
+	account, isKnown := r.identities.Lookup(did)
+	return isKnown && unconfirmed.Contains(did, reposync.NewHostID(account.Host), false)
+}
+
 // describeStatus reports a head from a former host as desynchronized.
 func describeStatus(head reposync.Head) (isActive bool, status string) {
 	if head.State == reposync.AwaitingHost {
-		return false, "desynchronized"
+		return false, statusDesynchronized
 	}
 	return head.Active(), head.Status.String()
 }
@@ -90,7 +106,7 @@ func (r *Relay) handleListRepos(w http.ResponseWriter, request *http.Request) er
 		}
 		bounds.LowerBound = []byte(headPrefix + cursor + "\x00")
 	}
-	page := hostapi.RepoList{Repos: []hostapi.ListedRepo{}}
+	page, unconfirmed := hostapi.RepoList{Repos: []hostapi.ListedRepo{}}, r.engine.GetUnconfirmed()
 	err = store.Scan(r.storage.db, bounds, func(key, value []byte) error {
 		head, _, err := reposync.DecodeHead(value)
 		if err != nil || !head.Commit.Defined() {
@@ -101,8 +117,12 @@ func (r *Relay) handleListRepos(w http.ResponseWriter, request *http.Request) er
 			return store.ErrStopScan
 		}
 		isActive, status := describeStatus(head)
+		did := ids.DID(key[len(headPrefix):])
+		if isActive && r.isUnconfirmed(unconfirmed, did, head) {
+			status = statusDesynchronized
+		}
 		page.Repos = append(page.Repos, hostapi.ListedRepo{
-			DID: ids.DID(key[len(headPrefix):]), Head: head.Commit, Rev: head.Rev, Active: &isActive, Status: status,
+			DID: did, Head: head.Commit, Rev: head.Rev, Active: &isActive, Status: status,
 		})
 		return nil
 	})

@@ -6,12 +6,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/witness"
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/sync/reposync"
@@ -34,6 +36,9 @@ type storage struct {
 	db       *pebble.DB
 	failures chan error // Receives the store's first background error.
 	seals    sealBuffer
+	witness  *witness.Witness
+	// isCurrent says that the state is not from an old disk, or has caught up since. After Open it belongs to the wait functions.
+	isCurrent bool
 
 	// The remaining fields belong to the goroutine that calls Submit.
 	nextSeq int64
@@ -42,7 +47,10 @@ type storage struct {
 
 func openStorage(node *daemon.Node, config Config) (*storage, error) {
 	s := &storage{failures: make(chan error, 1)}
-	var err error
+	err := node.MigrateFormat("store")
+	if err != nil {
+		return nil, err
+	}
 	if s.log, err = openLog(node, config.Retention); err != nil {
 		return nil, err
 	}
@@ -59,6 +67,10 @@ func openStorage(node *daemon.Node, config Config) (*storage, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.log.Close())
 	}
+	if s.witness, err = node.OpenWitness("events", uint64(s.log.LastSeq())); err != nil {
+		return nil, errors.Join(err, s.log.Close(), s.db.Close())
+	}
+	s.isCurrent = s.witness.IsDiskCurrent()
 	if err := s.recover(node.Now().UnixMicro()); err != nil {
 		return nil, errors.Join(err, s.close())
 	}
@@ -86,6 +98,7 @@ func (s *storage) recover(nowMicroseconds int64) error {
 		return s.db.Set([]byte(appliedSeqKey), binary.AppendVarint(nil, s.log.LastSeq()), pebble.Sync)
 	}
 	if appliedSeq < s.log.TrimmedSeq() {
+		s.isCurrent = false
 		return nil // The store is consistent but old, and the engine catches it up from the hosts.
 	}
 	return s.scanLog(context.Background(), appliedSeq, func(event eventlog.Event) error {
@@ -119,7 +132,7 @@ func (s *storage) scanLog(ctx context.Context, afterSeq int64, visit func(eventl
 }
 
 func (s *storage) close() error {
-	return errors.Join(s.log.Close(), s.db.Close())
+	return errors.Join(s.log.Close(), s.db.Close(), s.witness.Close())
 }
 
 // LoadHead implements reposync.Sink.
@@ -144,7 +157,10 @@ func (s *storage) Submit(_ context.Context, batch *reposync.Batch) (wait func(co
 		return nil, err
 	}
 	if frameCount == 0 {
-		return func(context.Context) error { return errors.Join(update.Commit(pebble.Sync), update.Close()) }, nil
+		return func(context.Context) error {
+			defer update.Close()
+			return s.commitUpdate(batch, update, pebble.Sync)
+		}, nil
 	}
 	lastSeq := s.nextSeq + int64(frameCount) - 1
 	if err := update.Set([]byte(appliedSeqKey), binary.AppendVarint(nil, lastSeq), nil); err != nil {
@@ -161,8 +177,20 @@ func (s *storage) Submit(_ context.Context, batch *reposync.Batch) (wait func(co
 				return err
 			}
 		}
-		return update.Commit(pebble.NoSync)
+		return s.commitUpdate(batch, update, pebble.NoSync)
 	}, nil
+}
+
+// commitUpdate stores the update of a batch whose frames are durable.
+func (s *storage) commitUpdate(batch *reposync.Batch, update *pebble.Batch, options *pebble.WriteOptions) error {
+	if err := update.Commit(options); err != nil {
+		return err
+	}
+	s.isCurrent = s.isCurrent || slices.ContainsFunc(batch.Checkpoint, func(entry reposync.CheckpointEntry) bool { return entry.Key == reposync.ReadyKey })
+	if s.isCurrent {
+		s.witness.Record(uint64(s.log.LastSeq()))
+	}
+	return nil
 }
 
 func (s *storage) buildUpdate(batch *reposync.Batch) (update *pebble.Batch, frameCount int, err error) {

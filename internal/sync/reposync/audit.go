@@ -25,12 +25,11 @@ const (
 
 // auditState is the progress of one host's head audit.
 type auditState struct {
-	cursor cursorWindow
-	wake   signal
-	// isComplete is set once a listing has reached its end, or has failed in a way that readiness does not
-	// wait for. isCaughtUp is set once the repairs that it found have been tried too.
-	isComplete    bool
-	isCaughtUp    bool
+	cursor        cursorWindow
+	wake          signal
+	hasAnswered   bool
+	isComplete    bool      // A listing has reached its end.
+	failedAt      time.Time // The start of a failure that readiness does not wait for, or zero.
 	isBackfilling bool      // The engine started without a cursor for the host, and the host has answered.
 	progressAt    time.Time // When the host's data last changed the sink, or the audit was last deferred.
 	resumedAt     time.Time // When the host last answered after a failure or a long wait.
@@ -100,7 +99,14 @@ func (e *Engine) runAudit(ctx context.Context, h *host) error {
 		}
 		// An overloaded host may fail a request of a long listing. Its accounts would be missing from every count.
 		isExcused := !a.isBackfill && !a.hasMore || netclient.IsDialError(err) && !errors.Is(err, context.DeadlineExceeded)
-		e.withLock(func() { h.audit.isComplete, h.audit.lastError = h.audit.isComplete || err == nil || isExcused, err })
+		e.withLock(func() {
+			audit := &h.audit
+			if audit.lastError = err; err == nil {
+				audit.isComplete, audit.failedAt = true, time.Time{}
+			} else if isExcused && audit.failedAt.IsZero() {
+				audit.failedAt = time.Now()
+			}
+		})
 		if err := sleep(ctx, time.Until(nextAt), h.audit.wake); err != nil {
 			return err
 		}
@@ -167,7 +173,7 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 // noteAnswer records that the host has answered a request from requestedAt. Engine.mu is held.
 func (a *auditor) noteAnswer(isStandard bool, requestedAt time.Time) {
 	audit, now := &a.host.audit, time.Now()
-	a.host.isStandard, audit.isBackfilling = isStandard, audit.isBackfilling || a.isBackfill
+	a.host.isStandard, audit.hasAnswered, audit.isBackfilling = isStandard, true, audit.isBackfilling || a.isBackfill
 	if audit.lastError != nil || now.Sub(requestedAt) > a.engine.config.MaxStreamLag/3 {
 		audit.resumedAt, audit.lastError = now, nil
 	}

@@ -25,7 +25,7 @@ func (a *auditor) comparePage(ctx context.Context, heads []hostapi.Head, cursor 
 		return err
 	}
 	var span *cursorSpan
-	e.withLock(func() { span = h.audit.cursor.openSpan(cursor) })
+	e.withLock(func() { span, h.audit.progressAt = h.audit.cursor.openSpan(cursor), time.Now() })
 	differing, now := make([]auditedHead, len(heads)), time.Now()
 	for i, head := range heads {
 		differing[i] = auditedHead{Head: head, missing: e.newMissingCommit(head.DID, head.Rev, head.Commit, a.completedAt, now)}

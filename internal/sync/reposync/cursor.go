@@ -2,6 +2,7 @@ package reposync
 
 import (
 	"fmt"
+	"math"
 	"strconv"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -12,6 +13,7 @@ const (
 	directoryCursorKey = "directory" // Decimal sequence number of the last identity change applied.
 	sourcePrefix       = "s/"        // + URL: decimal sequence number of the last finished event.
 	auditPrefix        = "a/"        // + URL: cursor of listChangedRepos.
+	listedPrefix       = "l/"        // + URL: present once the host's accounts have been backfilled.
 	markerPrefix       = "r/"        // + HostID + "/" + DID: the repository needs a repair.
 	quotaPrefix        = "q/"        // + HostID: account count, and whether accounts were refused.
 	evidencePrefix     = "e/"        // + DID: the latest Evidence, as JSON.
@@ -34,6 +36,20 @@ func (e *Engine) loadValue(key string) (string, error) {
 		return "", nil
 	}
 	return string(entries[0].Value), nil
+}
+
+// scanCheckpoint visits the entries under prefix, with the rest of their keys.
+func (e *Engine) scanCheckpoint(prefix string, visit func(name string, value []byte) error) error {
+	entries, err := e.sink.ScanCheckpoint(prefix, computePrefixEnd(prefix), math.MaxInt)
+	if err != nil {
+		return fmt.Errorf("load checkpoint prefix %q: %w", prefix, err)
+	}
+	for _, entry := range entries {
+		if err := visit(entry.Key[len(prefix):], entry.Value); err != nil {
+			return fmt.Errorf("checkpoint key %q: %w", entry.Key, err)
+		}
+	}
+	return nil
 }
 
 // loadSeq returns the sequence number stored under key, or nil.

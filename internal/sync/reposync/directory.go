@@ -131,21 +131,9 @@ func (e *Engine) IdentityTime() time.Time {
 // runPeriodicBarriers keeps IdentityTime recent, and starts auditing the hosts that the directory names.
 func (e *Engine) runPeriodicBarriers(ctx context.Context) error {
 	for {
-		if err := e.Barrier(ctx); err == nil && e.recordSink != nil {
-			hostURLs := e.mirror.Hosts()
-			e.withLock(func() {
-				for _, hostURL := range hostURLs {
-					e.findHost(hostURL)
-				}
-				for _, h := range e.hosts {
-					_, isNamed := slices.BinarySearch(hostURLs, h.url)
-					if h.isUnused && isNamed {
-						h.audit.wake.notify()
-					}
-					h.isUnused = !isNamed
-				}
-				e.directory.hasHosts = true
-			})
+		if err := e.Barrier(ctx); err == nil {
+			accountCounts := e.mirror.CountAccountsByHost()
+			e.withLock(func() { e.updateHosts(accountCounts) })
 		}
 		e.withLock(e.notifyProgress) // Repairs also end without a request, when their commits arrive.
 		if err := sleep(ctx, tickInterval, nil); err != nil {

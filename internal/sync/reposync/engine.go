@@ -55,6 +55,9 @@ type Config struct {
 	MaxStreamLag time.Duration
 	// AuditGateway, if its BaseURL is set, is the auditgateway.Gateway of another partition.
 	AuditGateway xrpc.Client
+	// IsSinkCurrent says that the sink is known not to come from an old disk. Otherwise its accounts are
+	// Unconfirmed until their host, or a relay in place of an unreachable host, has confirmed them.
+	IsSinkCurrent bool
 	// IsSinkUnread, if set, reports that nobody reads the sink yet, so that throughput matters more than
 	// the delay of live commits. It must not block.
 	IsSinkUnread func() bool
@@ -105,17 +108,17 @@ type Engine struct {
 	inputBytes   int       // Charged to all sources.
 	heldBytes    int       // In all reorder buffers.
 	webBarriers  int       // did:web barriers in progress.
-	backfilledAt time.Time // When a repository was last fetched for the first time.
+	repairedAt   time.Time // When a host's answer last changed a repository.
 	sampledAt    time.Time // When the backlogs were last sampled.
 	output       outputQueues
 
-	sources    map[string]*source
-	hosts      map[string]*host
-	quotas     map[HostID]*accountQuota
-	directory  directoryState
-	rejections rejectionLog
-	// isCaughtUp is set once all inputs that readiness needs are applied, and isReady once they are stored.
-	isCaughtUp, isReady bool
+	sources     map[string]*source
+	hosts       map[string]*host
+	quotas      map[HostID]*accountQuota
+	directory   directoryState
+	rejections  rejectionLog
+	readiness   *readiness
+	listedHosts map[string]bool // By URL; see confirmationState.isListed.
 }
 
 // NewEngine returns an engine that writes to sink. It starts no goroutine.
@@ -152,7 +155,8 @@ func NewEngine(node *daemon.Node, config Config, sink Sink) (*Engine, error) {
 		e.auditGateway = auditgateway.NewClient(config.AuditGateway, config.Slots, config.AuditInterval)
 		e.spawn(e.auditGateway.Run)
 	}
-	if err := e.loadQuotas(); err != nil {
+	e.readiness, e.listedHosts = &readiness{Engine: e}, make(map[string]bool)
+	if err := errors.Join(e.loadQuotas(), e.readiness.load()); err != nil {
 		return nil, err
 	}
 	for _, relayURL := range config.Relays {
@@ -199,6 +203,8 @@ func (e *Engine) startTasks(ctx context.Context, group *errgroup.Group, director
 	e.spawn(e.runBacklogSampling)
 	e.spawn(e.runWithholdingChecks)
 	e.spawn(e.runPrioritizer)
+	e.spawn(e.readiness.run)
+	e.spawn(e.readiness.runRelayConfirmation)
 	for _, task := range e.deferredTasks {
 		e.spawn(task)
 	}

@@ -33,6 +33,7 @@ type repoEntry struct {
 	isMarked   bool
 	markedHost HostID
 
+	isUnconfirmed bool // Its head may come from an old disk, and its repair has failed.
 	isPrioritized bool
 	isLarge       bool // The host refused to export it in a batch, or its commits were shed.
 	schedule      scheduleEntry

@@ -1,8 +1,6 @@
 package reposync
 
 import (
-	"errors"
-	"fmt"
 	"time"
 )
 
@@ -15,9 +13,6 @@ const (
 	// invalidEventPenalty is how long each invalid event pauses its source, which limits the rate of
 	// invalid events and leaves a source's valid ones fresh.
 	invalidEventPenalty = time.Millisecond
-
-	// maxReadinessStall is how long a host that makes no progress can keep the engine from being ready.
-	maxReadinessStall = 30 * time.Second
 )
 
 // sourceHealth is what has been observed of a source. Engine.mu guards it.
@@ -109,51 +104,4 @@ func (e *Engine) demote(src *source, reason string, now time.Time) {
 		e.metrics.demotions.WithLabelValues(reason).Inc()
 	}
 	src.health.demotedUntil, src.health.demotionReason = now.Add(demotionPeriod), reason
-}
-
-// Ready returns nil once the sink has caught up since Run started: the directory is applied, the
-// streams are current or unreachable, and every host has been audited and its repairs tried, has
-// failed outside a backfill, refuses connections, or has made no progress for 30 s. After that it never fails again.
-func (e *Engine) Ready() error {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.isReady {
-		return nil
-	}
-	now := time.Now()
-	if e.directory.identityTime.IsZero() || e.recordSink != nil && !e.directory.hasHosts {
-		return errors.New("waiting for the directory")
-	}
-	if e.isCatchingUp(now) || e.isConnecting() {
-		return errors.New("reading the backlog of the relays")
-	}
-	var pending []*host
-	for _, h := range e.hosts {
-		if !e.checkCaughtUp(h, now) {
-			pending = append(pending, h)
-		}
-	}
-	if len(pending) > 0 {
-		return fmt.Errorf("catching up with %d of %d hosts, such as %s (%d repairs pending)", len(pending), len(e.hosts), pending[0].url, pending[0].repairCount)
-	}
-	if !e.isCaughtUp {
-		e.isCaughtUp = true
-		e.afterAllStored(func() { e.isReady = true })
-	}
-	if !e.isReady {
-		return errors.New("storing the last changes")
-	}
-	return nil
-}
-
-func (e *Engine) checkCaughtUp(h *host, now time.Time) bool {
-	audit := &h.audit
-	isRepaired := h.untriedCount == 0 && !h.hasSuspended && !h.isResuming
-	isSubscribed := h.source == nil || h.source.health.hasAttempted
-	// A host that answers may only be waiting for its turn at the sink.
-	isQueued := audit.lastError == nil && h.failureCount == 0 && now.Sub(e.backfilledAt) < maxReadinessStall
-	isStalled := !audit.progressAt.IsZero() && now.Sub(audit.progressAt) > maxReadinessStall && !isQueued
-	isFinished := audit.isComplete && (isRepaired && isSubscribed || audit.lastError != nil && !audit.isBackfilling)
-	audit.isCaughtUp = audit.isCaughtUp || isFinished || isStalled || h.policy.Banned || h.isUnused
-	return audit.isCaughtUp
 }

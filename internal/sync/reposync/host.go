@@ -74,8 +74,16 @@ type host struct {
 	hasSuspended bool
 	isResuming   bool
 
-	audit auditState
+	// failedRepairs holds the entries whose required repair has failed and is being retried.
+	failedRepairs map[*repoEntry]struct{}
+	accountCount  int64 // In the directory.
+
+	audit        auditState
+	confirmation confirmationState
 }
+
+// hasTriedRepairs reports whether every known damage is repaired or in failedRepairs.
+func (h *host) hasTriedRepairs() bool { return h.untriedCount == 0 && !h.hasSuspended && !h.isResuming }
 
 func (h *host) noteSuspendedRepair() {
 	h.hasSuspended = true
@@ -135,6 +143,7 @@ func (e *Engine) findHost(hostURL string) *host {
 func (e *Engine) addHost(hostURL string) *host {
 	h := &host{url: hostURL, id: NewHostID(hostURL), repairWake: newSignal(), hasSuspended: true}
 	h.audit = auditState{cursor: cursorWindow{key: auditPrefix + hostURL}, wake: newSignal()}
+	h.failedRepairs, h.confirmation = make(map[*repoEntry]struct{}), e.readiness.newConfirmation(h)
 	e.hosts[hostURL] = h
 	e.spawn(func(ctx context.Context) error { return e.runRepairs(ctx, h) })
 	if hostURL == "" {
@@ -156,6 +165,7 @@ func (e *Engine) scheduleRepair(entry *repoEntry, now time.Time) (suspendedAt *h
 	}
 	previousDueAt := schedule.dueAt
 	unschedule(entry)
+	entry.isUnconfirmed = entry.isUnconfirmed && entry.repair.required
 	if !entry.repair.isActive() {
 		return nil, false
 	}
@@ -174,6 +184,8 @@ func (e *Engine) scheduleRepair(entry *repoEntry, now time.Time) (suspendedAt *h
 	h.repairCount++
 	if schedule.isUntried {
 		h.untriedCount++
+	} else if entry.repair.required {
+		h.failedRepairs[entry] = struct{}{}
 	}
 	if step == stepNone {
 		return nil, false
@@ -202,6 +214,7 @@ func unschedule(entry *repoEntry) {
 	}
 	if schedule.host != nil {
 		schedule.host.repairCount--
+		delete(schedule.host.failedRepairs, entry)
 		if schedule.isUntried {
 			schedule.host.untriedCount--
 		}
@@ -362,4 +375,19 @@ func (e *Engine) newHostClient(h *host, transport *meteredTransport) hostapi.Cli
 	httpClient := *e.network.HTTP()
 	transport.base, httpClient.Transport = httpClient.Transport, transport
 	return hostapi.NewClient(&httpClient, h.url)
+}
+
+// updateHosts takes the number of accounts that the directory gives each host. A view follows all of them.
+func (e *Engine) updateHosts(accountCounts map[string]int64) {
+	for hostURL := range accountCounts {
+		e.findHost(hostURL)
+	}
+	for _, h := range e.hosts {
+		h.accountCount = accountCounts[h.url]
+		if h.isUnused && h.accountCount > 0 {
+			h.audit.wake.notify()
+		}
+		h.isUnused = h.accountCount == 0 && h.source == nil
+	}
+	e.directory.hasHosts = true
 }

@@ -33,13 +33,15 @@ type hostedRepo struct {
 type mockHost struct {
 	stream mockStream
 	url    string
+	server *httptest.Server
 
-	mu          sync.Mutex
-	repos       map[ids.DID]*hostedRepo
-	isStandard  bool
-	isDown      bool
-	logID       int // Changing it invalidates audit cursors.
-	changeCount int
+	mu               sync.Mutex
+	repos            map[ids.DID]*hostedRepo
+	isStandard       bool
+	isDown           bool
+	isListingEndless bool
+	logID            int // Changing it invalidates audit cursors.
+	changeCount      int
 	// alterExport, if set, replaces each export. beforeRequest runs without the mutex.
 	alterExport   func(export []byte) []byte
 	beforeRequest func(r *http.Request)
@@ -67,7 +69,7 @@ func startMockHost(t testing.TB, isStandard bool) *mockHost {
 	}
 	server := httptest.NewServer(router)
 	t.Cleanup(server.Close)
-	h.url = server.URL
+	h.server, h.url = server, server.URL
 	return h
 }
 
@@ -183,7 +185,7 @@ func (h *mockHost) listChangedRepos(w http.ResponseWriter, r *http.Request) erro
 			page.Repos, offset = append(page.Repos, h.describeHead(hosted.DID).Head), hosted.changedAt
 		}
 	}
-	page.Cursor = fmt.Sprintf("%d-%d", h.logID, offset)
+	page.Cursor, page.More = fmt.Sprintf("%d-%d", h.logID, offset), page.More || h.isListingEndless
 	return xrpc.WriteJSON(w, page)
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/gobwas/ws"
 
 	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -151,12 +152,18 @@ func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, generation i
 // mockRelay is a relay that publishes only what the test gives it.
 type mockRelay struct {
 	mockStream
-	url string
+	url   string
+	hosts []map[string]any // The answer of listHosts.
 }
 
 func startMockRelay(t testing.TB) *mockRelay {
 	relay := &mockRelay{}
-	server := httptest.NewServer(&relay.mockStream)
+	routes := http.NewServeMux()
+	routes.Handle("/", &relay.mockStream)
+	routes.HandleFunc("/xrpc/com.atproto.sync.listHosts", func(w http.ResponseWriter, _ *http.Request) {
+		relay.update(func() { _ = xrpc.WriteJSON(w, map[string]any{"hosts": relay.hosts}) })
+	})
+	server := httptest.NewServer(routes)
 	t.Cleanup(server.Close)
 	relay.url = server.URL
 	return relay

@@ -149,13 +149,9 @@ func (e *Engine) afterStored(entry *repoEntry, onStored func()) {
 	}
 }
 
-// afterAllStored is afterStored for the output of all repositories.
-func (e *Engine) afterAllStored(onStored func()) {
-	if out := &e.output; out.live.len()+out.bulk.len()+out.batchesInFlight == 0 {
-		onStored()
-	} else {
-		e.queueOutput(&outputItem{entry: &repoEntry{}, onStored: onStored}, true) // Bulk overtakes nothing.
-	}
+// queueAfterAll stores checkpoint after the output so far of all repositories, and then calls onStored, if it is set.
+func (e *Engine) queueAfterAll(checkpoint CheckpointEntry, onStored func()) {
+	e.queueOutput(&outputItem{entry: &repoEntry{}, checkpoint: checkpoint, onStored: onStored}, true) // Bulk overtakes nothing.
 }
 
 // runWriter submits batches while earlier ones are in flight. A batch takes whatever has

@@ -2,7 +2,6 @@ package reposync
 
 import (
 	"fmt"
-	"math"
 )
 
 // HostPolicy is what a relay's operator allows a host. Lifting a restriction loses nothing: the
@@ -57,20 +56,13 @@ const (
 )
 
 func (e *Engine) loadQuotas() error {
-	entries, err := e.sink.ScanCheckpoint(quotaPrefix, computePrefixEnd(quotaPrefix), math.MaxInt)
-	if err != nil {
-		return fmt.Errorf("load account counts: %w", err)
-	}
-	for _, entry := range entries {
+	return e.scanCheckpoint(quotaPrefix, func(name string, value []byte) error {
 		quota := &accountQuota{}
-		_, err := fmt.Sscanf(entry.Key+" "+string(entry.Value), quotaKeyFormat+" "+quotaValueFormat, &quota.hostID, &quota.count, &quota.isThrottled)
-		if err != nil {
-			return fmt.Errorf("checkpoint key %q: %w", entry.Key, err)
-		}
+		_, err := fmt.Sscanf(quotaPrefix+name+" "+string(value), quotaKeyFormat+" "+quotaValueFormat, &quota.hostID, &quota.count, &quota.isThrottled)
 		quota.storedCount = quota.count
 		e.quotas[quota.hostID] = quota
-	}
-	return nil
+		return err
+	})
 }
 
 // hasAccountCapacity reports whether h may add an account.

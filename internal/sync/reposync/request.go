@@ -229,10 +229,7 @@ func (r *repairRequest) deliverAnswer(job *repairJob, now time.Time) {
 		job.observe(now)
 	}
 	if len(entry.transitions) > 0 {
-		r.host.audit.progressAt = now
-		if !job.ticket.head.Exists() {
-			e.backfilledAt = now
-		}
+		r.host.audit.progressAt, e.repairedAt = now, now
 	}
 	if job.snapshot == nil {
 		entry.pinCount--

@@ -41,18 +41,27 @@ type source struct {
 	wake     signal
 	barriers chan *pendingBarrier // Of pointers, because even an idle source has the whole buffer.
 
-	cursor      cursorWindow
-	seq         *int64 // The last event received, or nil to subscribe at the live end.
-	inputBytes  int
-	isBlocked   bool
-	disconnect  context.CancelCauseFunc // Ends the current connection attempt.
-	lanes       [2]queue[*input]        // Inputs that wait for a verifier: live, then bulk.
-	health      sourceHealth
-	shedding    sheddingState
-	backlog     backlogState
-	pacing      pacingState
-	withholding withholdingState
-	positions   map[HostID]ids.TID // The revision of the last commit from each host that it delivered.
+	cursor cursorWindow
+	seq    *int64 // The last event received, or nil to subscribe at the live end.
+	// resumedSeq is the stored cursor at the start, or nil if there was none or events have been lost since.
+	// initialEndSeq is the source's last event at the start, once that is known.
+	resumedSeq, initialEndSeq *int64
+	inputBytes                int
+	isBlocked                 bool
+	disconnect                context.CancelCauseFunc // Ends the current connection attempt.
+	lanes                     [2]queue[*input]        // Inputs that wait for a verifier: live, then bulk.
+	health                    sourceHealth
+	shedding                  sheddingState
+	backlog                   backlogState
+	pacing                    pacingState
+	withholding               withholdingState
+	positions                 map[HostID]ids.TID // The revision of the last commit from each host that it delivered.
+}
+
+// hasAppliedBacklog reports whether every event between the stored cursor and the engine's start is finished.
+func (src *source) hasAppliedBacklog() bool {
+	finishedSeq, _ := strconv.ParseInt(src.cursor.value, 10, 64) // It is empty before the first event.
+	return src.resumedSeq != nil && src.initialEndSeq != nil && max(finishedSeq, *src.resumedSeq) >= *src.initialEndSeq
 }
 
 // pendingBarrier is the barrier that started after inputs were received.
@@ -83,7 +92,7 @@ func (e *Engine) runSource(ctx context.Context, src *source) error {
 	if err != nil {
 		return err
 	}
-	e.withLock(func() { src.seq = seq })
+	e.withLock(func() { src.seq, src.resumedSeq = seq, seq })
 	for failureCount := 0; ; failureCount++ {
 		startedAt := time.Now()
 		err := e.subscribe(ctx, src)
@@ -126,6 +135,9 @@ func (e *Engine) noteConnection(src *source, window *stream.Window) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	hasBacklog := src.seq != nil && (window == nil || *src.seq < window.LastSeq)
+	if src.initialEndSeq == nil && src.seq != nil && window != nil && window.TrimmedSeq <= *src.seq && *src.seq <= window.LastSeq {
+		src.initialEndSeq = &window.LastSeq
+	}
 	if src.seq == nil && window != nil {
 		src.seq = new(window.LastSeq)
 		e.finish(receipt{span: src.cursor.openSpan(strconv.FormatInt(window.LastSeq, 10))})
@@ -174,7 +186,7 @@ func (e *Engine) noteDisconnection(src *source, err error) (wasConnected bool) {
 func (e *Engine) noteLostEvents(src *source, name string) {
 	e.logger.Warn("source cannot resume at our cursor; the head audit repairs the difference", "source", src.url, "reason", name)
 	e.metrics.cursorLosses.WithLabelValues(name).Inc()
-	src.health.eventsLostAt = time.Now()
+	src.health.eventsLostAt, src.resumedSeq = time.Now(), nil
 	for _, h := range e.hosts {
 		if src.host == nil || src.host == h {
 			h.audit.wake.notify()
@@ -297,6 +309,9 @@ func (e *Engine) admitFrames(src *source, batch *receivedFrames) (admitted []*in
 	if batch.lastSeq > 0 {
 		src.seq = new(batch.lastSeq)
 		src.noteSeq(batch.lastSeq, now)
+		if src.initialEndSeq == nil && wallTime.Sub(batch.newestRev.Time()) < now.Sub(src.health.connectedAt) {
+			src.initialEndSeq = src.seq // A standard source does not say where its backlog ends.
+		}
 	}
 	cursor := ""
 	if src.seq != nil {

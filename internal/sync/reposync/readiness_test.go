@@ -1,0 +1,144 @@
+package reposync
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/platform/netclient"
+)
+
+// isUnconfirmed reads the set from the sink, as a replica does.
+func (n *testNetwork) isUnconfirmed(account *testAccount) bool {
+	value, _ := n.engine().loadValue(UnconfirmedKey)
+	head, _ := n.sink.LoadHead(account.DID)
+	return Unconfirmed(value).Contains(account.DID, NewHostID(account.host.url), head.Exists())
+}
+
+func (n *testNetwork) expectUnconfirmed(account *testAccount, expected bool) {
+	n.t.Helper()
+	if actual := n.isUnconfirmed(account); actual != expected {
+		n.t.Fatalf("Unconfirmed.Contains(%s) = %t, expected %t", account.DID, actual, expected)
+	}
+}
+
+// waitUntilConfirmed also checks that the account is up to date as soon as it is confirmed.
+func (n *testNetwork) waitUntilConfirmed(account *testAccount) {
+	n.t.Helper()
+	n.waitUntil("the account is confirmed", func() error {
+		if n.isUnconfirmed(account) {
+			return fmt.Errorf("%s is unconfirmed", account.DID)
+		}
+		return nil
+	})
+	if head, _ := n.sink.LoadHead(account.DID); head.Commit != account.Head.CID {
+		n.t.Errorf("the confirmed head is %+v, expected rev=%s", head, account.Head.Commit.Rev)
+	}
+}
+
+func (n *testNetwork) startWithoutStreams() {
+	n.t.Helper()
+	n.node.Start()
+	n.waitUntil("the engine is ready", n.engine().Ready)
+}
+
+func TestAccountsOfAnUnreachableHostAreUnconfirmedInAnEmptySink(t *testing.T) {
+	n := newNetwork(t)
+	n.hosts[1].server.Close()
+	reachable, unreachable := n.createAccount(n.hosts[0]), n.createAccount(n.hosts[1])
+	n.start()
+	n.expectUnconfirmed(reachable, false)
+	n.expectUnconfirmed(unreachable, true)
+	n.publish(unreachable.log[0])
+	n.waitUntilConfirmed(unreachable)
+}
+
+func TestOnlyTheAccountWhoseBackfillFailsIsUnconfirmed(t *testing.T) {
+	n, stored := startWithAccount(t)
+	h := stored.host
+	h.update(func() { h.alterExport = func(export []byte) []byte { return export[:len(export)-1] } })
+	failing := n.createAccount(h)
+	n.waitUntil("the account is unconfirmed", func() error {
+		if !n.isUnconfirmed(failing) {
+			return fmt.Errorf("%s counts as absent", failing.DID)
+		}
+		return nil
+	})
+	n.expectUnconfirmed(stored, false)
+	h.update(func() { h.alterExport = nil })
+	n.waitUntilConfirmed(failing)
+}
+
+func TestSinkThatMayBeOldIsConfirmedByItsHostOrARelay(t *testing.T) {
+	listHost := func(n *testNetwork, status string) {
+		relay := n.relays[0]
+		relay.update(func() {
+			relay.hosts = []map[string]any{{"hostname": netclient.Hostname(n.hosts[0].url), "status": status, "seq": 1}}
+		})
+		relay.setDown(false)
+	}
+	for name, test := range map[string]struct {
+		prepare     func(*testNetwork)
+		isConfirmed bool
+	}{
+		"no source":                {func(*testNetwork) {}, false},
+		"current disk":             {func(n *testNetwork) { n.config.IsSinkCurrent = true }, true},
+		"relay":                    {func(n *testNetwork) { listHost(n, "offline") }, true},
+		"relay without the host":   {func(n *testNetwork) { n.relays[0].setDown(false) }, false},
+		"relay that bans the host": {func(n *testNetwork) { listHost(n, "banned") }, false},
+		"relay with an expired cursor": {func(n *testNetwork) {
+			n.relays[0].update(func() { n.relays[0].trimmedSeq = 2 })
+			listHost(n, "offline")
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, account := startWithAccount(t, func(n *testNetwork) { n.relays[0].hasExtensions = true })
+			other := n.createAccount(n.hosts[1])
+			n.publish(account.commit(newPost()))
+			n.waitUntilSynchronized(other)
+			n.waitUntilConsumed()
+			n.stop()
+			n.publish(account.commit(newPost()))
+			account.host.setDown(true)
+			n.relays[0].setDown(true)
+			n.relays[1].setDown(true)
+			test.prepare(n)
+			n.startWithoutStreams()
+			n.waitUntilConfirmed(other)
+			if test.isConfirmed && !n.config.IsSinkCurrent {
+				n.waitUntilConfirmed(account)
+			}
+			n.expectUnconfirmed(account, !test.isConfirmed)
+
+			n.stop()
+			n.config.IsSinkCurrent = true // As on the next leader.
+			n.startWithoutStreams()
+			n.expectUnconfirmed(account, !test.isConfirmed)
+			if account.host.setDown(false); !test.isConfirmed {
+				n.waitUntilConfirmed(account)
+			}
+		})
+	}
+}
+
+func TestEndlessListingDelaysOnlyItsOwnAccounts(t *testing.T) {
+	n, account := startWithAccount(t)
+	endless := n.createAccount(n.hosts[1])
+	n.waitUntilSynchronized(endless)
+	n.stop()
+	endless.host.update(func() {
+		endless.host.isListingEndless = true
+		endless.host.beforeRequest = func(r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, hostapi.MethodListChangedRepos) {
+				time.Sleep(100 * time.Millisecond)
+				endless.commit(newPost())
+			}
+		}
+	})
+	n.start()
+	n.waitUntilConfirmed(account)
+	n.expectUnconfirmed(endless, true)
+}

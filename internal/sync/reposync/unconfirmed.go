@@ -1,0 +1,68 @@
+package reposync
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"mumble.social/mumble/internal/atproto/ids"
+)
+
+// UnconfirmedKey is the checkpoint key of a sink's Unconfirmed set. A value is stored after the changes
+// that it confirms, and one is stored before Engine.Ready succeeds.
+const UnconfirmedKey = "unconfirmed"
+
+// Unconfirmed is the set of accounts that a sink must not answer for, because it has not fetched them
+// yet or has them from a disk that may be old. It is a flag byte followed by sorted 8-byte elements,
+// and is searched without decoding. The empty value is the empty set.
+type Unconfirmed []byte
+
+// An element is a hash of a host URL or a DID, with one of these kinds in its low bits.
+const (
+	kindStaleHost    = iota // All accounts of the host.
+	kindUnlistedHost        // Those of its accounts that are not stored.
+	kindAccount
+	kindMask     = 3
+	elementBytes = 8
+)
+
+func newHostElement(hostID HostID, kind uint64) uint64 { return uint64(hostID)&^kindMask | kind }
+
+func newAccountElement(did ids.DID) uint64 {
+	return newHostElement(NewHostID(string(did)), kindAccount)
+}
+
+func encodeUnconfirmed(elements []uint64, hasUnfetched bool) Unconfirmed {
+	encoded := make(Unconfirmed, 1, 1+len(elements)*elementBytes)
+	if hasUnfetched {
+		encoded[0] = 1
+	}
+	slices.Sort(elements)
+	for _, element := range elements {
+		encoded = binary.BigEndian.AppendUint64(encoded, element)
+	}
+	return encoded
+}
+
+// IsEmpty reports whether every account is confirmed.
+func (u Unconfirmed) IsEmpty() bool { return len(u) <= 1 }
+
+// HasUnfetched reports whether some host may have accounts that are not stored. One unreachable host
+// that the directory names keeps it true.
+func (u Unconfirmed) HasUnfetched() bool { return len(u) > 0 && u[0] == 1 }
+
+// Contains reports whether an account is unconfirmed. hostID is that of its stored head if isStored,
+// and otherwise that of the host that the directory names.
+func (u Unconfirmed) Contains(did ids.DID, hostID HostID, isStored bool) bool {
+	return !u.IsEmpty() && (u.hasElement(newHostElement(hostID, kindStaleHost)) ||
+		!isStored && u.hasElement(newHostElement(hostID, kindUnlistedHost)) ||
+		u.hasElement(newAccountElement(did)))
+}
+
+func (u Unconfirmed) hasElement(element uint64) bool {
+	_, found := sort.Find((len(u)-1)/elementBytes, func(index int) int {
+		return cmp.Compare(element, binary.BigEndian.Uint64(u[1+index*elementBytes:]))
+	})
+	return found
+}
