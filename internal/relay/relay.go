@@ -16,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/sync/hostmembers"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/inspection"
 	"mumble.social/mumble/internal/sync/reposync"
@@ -71,6 +72,7 @@ func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
 	}
 	r.stream = stream.NewServer(node, stream.Config{Log: r.storage.log, ExtractFrame: extractFrame})
 	r.registerEndpoints()
+	hostmembers.ServeOnRelay(node)
 	return r, nil
 }
 
