@@ -32,6 +32,8 @@ require (
 	golang.org/x/time v0.14.0
 )
 
+require golang.org/x/mod v0.44.0 // indirect
+
 require (
 	github.com/go-json-experiment/json v1.27.2
 	github.com/molecule-man/go-brrr v1.3.1 // indirect

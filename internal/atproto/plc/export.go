@@ -3,10 +3,13 @@ package plc
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -17,6 +20,9 @@ import (
 // sequence number of the directory's last operation at some instant between
 // the request and the response.
 const HeadSeqHeader = "Mumble-Directory-Seq"
+
+// CheckpointHeader holds, in base64, the Checkpoint at the last entry of an /export response.
+const CheckpointHeader = "Mumble-Directory-Checkpoint"
 
 // Largest pages of /export: the standard one, and one that ExportRequest.Slots allows.
 const (
@@ -31,6 +37,8 @@ type ExportRequest struct {
 	// Slots, if set, allows the directory to omit entries of other slots,
 	// except the first and the last of the page. Omitted entries do not count.
 	Slots *ids.SlotRange
+	// Signed asks for ExportPage.Checkpoint and ExportPage.OmittedLeaves, if the directory signs its log.
+	Signed bool
 }
 
 // ExportPage is a response of /export.
@@ -38,6 +46,11 @@ type ExportPage struct {
 	Lines        [][]byte // One JSON Entry each.
 	Linearizable bool
 	HeadSeq      int64 // Set only if Linearizable.
+	// Checkpoint covers the log up to the last line. That of a page without lines covers the whole log.
+	Checkpoint Checkpoint
+	// OmittedLeaves stand for the entries between the lines of a page with a Checkpoint, in order.
+	// They are sent as a last line, which is a JSON string in base64.
+	OmittedLeaves []Leaf
 }
 
 // Export returns a page of operations in sequence order.
@@ -46,13 +59,20 @@ func (c Client) Export(ctx context.Context, request ExportRequest) (ExportPage, 
 	if request.Slots != nil {
 		path += "&slots=" + request.Slots.String()
 	}
+	if request.Signed {
+		path += "&signed=true"
+	}
 	body, header, err := c.send(ctx, http.MethodGet, path, nil)
 	if err != nil {
 		return ExportPage{}, err
 	}
 	var page ExportPage
 	for line := range bytes.Lines(body) {
-		if line = bytes.TrimSpace(line); len(line) > 0 {
+		if line = bytes.TrimSpace(line); request.Signed && bytes.HasPrefix(line, []byte(`"`)) {
+			if page.OmittedLeaves, err = decodeLeaves(line); err != nil {
+				return ExportPage{}, fmt.Errorf("omitted leaves of %s/export: %w", c.BaseURL, err)
+			}
+		} else if len(line) > 0 {
 			page.Lines = append(page.Lines, line)
 		}
 		if len(page.Lines) > request.Count {
@@ -65,7 +85,30 @@ func (c Client) Export(ctx context.Context, request ExportRequest) (ExportPage, 
 			return ExportPage{}, fmt.Errorf("header %s of %s: %w", HeadSeqHeader, c.BaseURL, err)
 		}
 	}
+	if encoded := header.Get(CheckpointHeader); encoded != "" {
+		text, err := base64.StdEncoding.DecodeString(encoded)
+		if err = errors.Join(err, page.Checkpoint.UnmarshalText(text)); err != nil {
+			return ExportPage{}, fmt.Errorf("header %s of %s: %w", CheckpointHeader, c.BaseURL, err)
+		}
+	}
 	return page, nil
+}
+
+func encodeLeaves(leaves []Leaf) []byte {
+	joined := make([]byte, 0, len(leaves)*LeafSize)
+	for index := range leaves {
+		joined = append(joined, leaves[index][:]...)
+	}
+	return append(base64.StdEncoding.AppendEncode([]byte(`"`), joined), '"')
+}
+
+func decodeLeaves(line []byte) ([]Leaf, error) {
+	joined, err := base64.StdEncoding.AppendDecode(nil, bytes.Trim(line, `"`))
+	leaves := make([]Leaf, len(joined)/LeafSize)
+	for index := range leaves {
+		leaves[index] = Leaf(joined[index*LeafSize:])
+	}
+	return leaves, err
 }
 
 // ParseExportRequest parses the parameters of /export. A count above the limit is reduced to it.
@@ -77,6 +120,7 @@ func ParseExportRequest(query url.Values) (request ExportRequest, err error) {
 	if err != nil {
 		return request, err
 	}
+	request.Signed = query.Get("signed") == "true"
 	if !query.Has("slots") {
 		request.Count = int(min(count, MaxExportCount))
 		return request, nil
@@ -91,6 +135,12 @@ func ParseExportRequest(query url.Values) (request ExportRequest, err error) {
 
 // Write sends the page as the response to r.
 func (p ExportPage) Write(w http.ResponseWriter, r *http.Request) {
+	if len(p.OmittedLeaves) > 0 {
+		p.Lines = append(slices.Clip(p.Lines), encodeLeaves(p.OmittedLeaves))
+	}
+	if p.Checkpoint.Defined() {
+		w.Header().Set(CheckpointHeader, base64.StdEncoding.EncodeToString([]byte(p.Checkpoint.text)))
+	}
 	body := encodeBody(w.Header(), r, bytes.Join(p.Lines, []byte("\n")))
 	w.Header().Set("Content-Type", "application/jsonlines")
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
