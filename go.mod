@@ -32,7 +32,7 @@ require (
 	golang.org/x/time v0.14.0
 )
 
-require golang.org/x/mod v0.44.0 // indirect
+require golang.org/x/mod v0.44.0
 
 require (
 	github.com/go-json-experiment/json v1.27.2

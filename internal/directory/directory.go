@@ -3,16 +3,22 @@
 // Signatures of concurrent requests are verified in batches, and the state machine
 // applies the ordering rules one operation at a time. Every read is
 // linearizable, which the identity barrier of relays and views depends on.
+// The log is a Merkle tree with signed checkpoints, so the directory can take
+// lost entries back from the copies that relays keep.
 package directory
 
 import (
 	"context"
+	"errors"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
+	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/ratelimit"
 	"mumble.social/mumble/internal/storage/replication"
@@ -23,12 +29,17 @@ type Config struct {
 	Replication replication.Config
 	// DisableRateLimits suits a private network, whose load comes from few addresses.
 	DisableRateLimits bool
+	// RelayURLs are the normalized URLs of relays that keep a copy of the log. If there are any, no other can register.
+	RelayURLs []string
+	// RebuildKey becomes the key of a state that has none, which then catches up from RelayURLs before it answers.
+	RebuildKey *plc.CheckpointSigner
 }
 
 // Directory is one member of a directory service.
 type Directory struct {
 	*replication.Group
 	node        *daemon.Node
+	config      Config
 	machine     *machine
 	clock       *clock
 	signers     signerFinder
@@ -36,11 +47,28 @@ type Directory struct {
 	subscribers atomic.Int64
 	// submissionLimiter is nil if rate limits are disabled.
 	submissionLimiter *ratelimit.Limiter
+
+	lastCheckpoint atomic.Pointer[plc.Checkpoint]
+	registrations  *semaphore.Weighted
+	recovery       recoveryProgress
+	restoreMutex   sync.Mutex // Held from the verification of restored entries until they are applied.
 }
 
 // Open opens the member's storage and registers its routes.
 func Open(node *daemon.Node, config Config) (*Directory, error) {
-	d := &Directory{node: node, machine: newMachine(), clock: newClock(node.Now), signers: signerFinder{make(chan signerRequest)}}
+	config.Replication.Migrations = []replication.Migration{buildTree}
+	return openMember(node, config)
+}
+
+func openMember(node *daemon.Node, config Config) (*Directory, error) {
+	if config.RebuildKey != nil && len(config.RelayURLs) == 0 {
+		return nil, errors.New("a rebuild needs the URL of at least one relay")
+	}
+	d := &Directory{
+		node: node, config: config, machine: newMachine(), clock: newClock(node.Now), signers: signerFinder{make(chan signerRequest)},
+		registrations: semaphore.NewWeighted(maxConcurrentRegistrations), recovery: recoveryProgress{awaited: make(map[string]string)},
+	}
+	node.Network.Trust(config.RelayURLs...)
 	if !config.DisableRateLimits {
 		d.submissionLimiter = ratelimit.New(submissionPolicy)
 	}
@@ -62,13 +90,29 @@ func Open(node *daemon.Node, config Config) (*Directory, error) {
 	router.HandleFunc("GET /export", d.serveExport)
 	router.HandleFunc("GET /export/updates", d.serveUpdates)
 	router.HandleFunc("GET /export/stream", d.serveStream)
+	router.HandleFunc("GET /checkpoint", d.serveCheckpoint)
+	router.HandleFunc("GET /checkpoint/frontier", d.serveFrontier)
+	router.HandleFunc("POST /copies", d.ForwardToLeader(d.serveRegistration))
+	router.HandleFunc("POST /copies/entries", d.ForwardToLeader(d.serveReturnedEntries))
+	router.Query(ListCopiesNSID, d.ServeAdminOnLeader(d.serveCopyList))
+	router.Procedure(RemoveCopyNSID, d.ServeAdminOnLeader(d.serveCopyRemoval))
 	return d, nil
+}
+
+// Ready implements daemon.Service.
+func (d *Directory) Ready() error {
+	if err := d.Group.Ready(); err != nil || d.isCurrent() {
+		return err
+	}
+	return d.newRecoveringError()
 }
 
 // Run implements daemon.Service.
 func (d *Directory) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
-	var tasks errgroup.Group
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return d.Lead(ctx, d.lead) })
+	tasks.Go(func() error { return d.exportKey(ctx) })
 	tasks.Go(func() error { return d.signers.run(ctx) })
 	tasks.Go(func() error {
 		defer cancel()
@@ -79,10 +123,17 @@ func (d *Directory) Run(ctx context.Context) error {
 
 // readLatest calls read with a state that includes every operation acknowledged before the call.
 func (d *Directory) readLatest(ctx context.Context, read func(state) error) error {
-	if err := d.ReadBarrier(ctx); err != nil {
-		return err
+	for {
+		if err := d.waitUntilCurrent(ctx, maxRecoveryWait); err != nil {
+			return err
+		}
+		if err := d.ReadBarrier(ctx); err != nil {
+			return err
+		}
+		if d.isCurrent() { // A member with an empty disk learns of a rebuild only during the barrier.
+			return d.readLocal(read)
+		}
 	}
-	return d.readLocal(read)
 }
 
 // readLocal calls read with a consistent state of this member, which may lag.

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -25,20 +27,36 @@ func (d *Directory) serveExport(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	page := plc.ExportPage{Linearizable: true}
-	err = d.readLatest(r.Context(), func(current state) error {
-		head, err := current.getHead()
-		if err != nil {
+	if request.Signed {
+		if err := d.waitUntilCurrent(r.Context(), maxMirrorRecoveryWait); err != nil {
 			return err
 		}
-		page.HeadSeq = head.Seq
-		page.Lines, _, err = current.readPage(request, head)
+	}
+	var page plc.ExportPage
+	err = d.readLatest(r.Context(), func(current state) (err error) {
+		page, err = d.readExportPage(current, request)
 		return err
 	})
 	if err == nil {
 		page.Write(w, r)
 	}
 	return err
+}
+
+func (d *Directory) readExportPage(current state, request plc.ExportRequest) (plc.ExportPage, error) {
+	head, err := current.getHead()
+	if err == nil && request.Signed {
+		_, request.Signed, err = store.Get(current.reader, keySeedKey)
+	}
+	if err != nil {
+		return plc.ExportPage{}, err
+	}
+	page, lastSeq, err := current.readPage(request, head)
+	page.Linearizable, page.HeadSeq = true, head.Seq
+	if err == nil && request.Signed {
+		page.Checkpoint, err = d.signCheckpoint(current, min(lastSeq, head.Seq), tlog.Hash{})
+	}
+	return page, err
 }
 
 // serveExportByTime serves the legacy format, whose cursor is a timestamp.

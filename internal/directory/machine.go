@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,61 +16,145 @@ import (
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/storage/store"
 )
 
 // MaxOperationsPerWindow limits the operations in force that one identity
 // gains within plc.RecoveryWindow. A recovery is never refused by it.
 const MaxOperationsPerWindow = 1000
 
-// submission is the state machine's only command. Its proposer has verified
-// that Signer signed the operation; Apply decides whether Signer is authorized.
+// command has the fields of one kind of change. Before signedLogVersion, that is always a submission.
+type command struct {
+	submission
+	Restoration *restoration `json:",omitempty"`
+	// KeySeed sets the key of a log that has none.
+	KeySeed                    string `json:",omitempty"`
+	StartsRebuild, EndsRebuild bool   `json:",omitempty"`
+	AddedCopy, RemovedCopy     string `json:",omitempty"`
+	// ListedCopies are added unless they have been removed.
+	ListedCopies []string `json:",omitempty"`
+}
+
+// submission is a new operation. Its proposer has verified that Signer signed it;
+// Apply decides whether Signer is authorized.
 type submission struct {
-	DID          ids.DID
-	Operation    json.RawMessage // As marshaled by plc.Operation.
-	Signer       string
-	ReceivedAtMs int64
-	IfMatch      string `json:",omitempty"`
+	DID          ids.DID         `json:",omitempty"`
+	Operation    json.RawMessage `json:",omitempty"` // As marshaled by plc.Operation.
+	Signer       string          `json:",omitempty"`
+	ReceivedAtMs int64           `json:",omitempty"`
+	IfMatch      string          `json:",omitempty"`
 
 	parsed *plc.Operation
 }
 
 // machine orders operations. All of its state is in the transaction.
 type machine struct {
-	mutex    sync.Mutex
-	appended chan struct{} // Closed and replaced when the log grows.
+	// signer and isRebuilding reflect the store. isRebuilding is set first.
+	signer       atomic.Pointer[plc.CheckpointSigner]
+	isRebuilding atomic.Bool
+
+	mutex   sync.Mutex
+	applied chan struct{} // Closed and replaced when the state changes.
 }
 
 func newMachine() *machine {
-	return &machine{appended: make(chan struct{})}
+	return &machine{applied: make(chan struct{})}
 }
 
-func (m *machine) getAppendedChannel() <-chan struct{} {
+func (m *machine) getAppliedChannel() <-chan struct{} {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.appended
+	return m.applied
 }
 
 func (m *machine) notifySubscribers() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	close(m.appended)
-	m.appended = make(chan struct{})
+	close(m.applied)
+	m.applied = make(chan struct{})
 }
 
 // Reload implements replication.StateMachine.
-func (m *machine) Reload(pebble.Reader) error {
-	m.notifySubscribers()
-	return nil
+func (m *machine) Reload(reader pebble.Reader) error {
+	defer m.notifySubscribers()
+	publish, err := m.loadKey(reader)
+	if err == nil {
+		publish()
+	}
+	return err
 }
 
-// Apply implements replication.StateMachine. Its result is nil, or the error that rejects the operation.
-func (m *machine) Apply(tx *replication.Transaction, command []byte, local any) (rejection any, err error) {
-	proposed, isLocal := local.(*submission)
+// loadKey returns a function that sets signer and isRebuilding to what reader has now.
+func (m *machine) loadKey(reader store.Getter) (publish func(), err error) {
+	var signer *plc.CheckpointSigner
+	_, isRebuilding, rebuildingErr := store.Get(reader, rebuildingKey)
+	_, err = store.View(reader, keySeedKey, func(seed []byte) (err error) {
+		signer, err = plc.NewCheckpointSigner(string(seed))
+		return err
+	})
+	return func() {
+		m.isRebuilding.Store(isRebuilding)
+		m.signer.Store(signer)
+	}, errors.Join(rebuildingErr, err)
+}
+
+// Apply implements replication.StateMachine. Its result is nil, or the error that rejects the command.
+func (m *machine) Apply(tx *replication.Transaction, encoded []byte, local any) (rejection any, err error) {
+	proposed, isLocal := local.(*command)
 	if !isLocal {
-		if proposed, err = decodeSubmission(command); err != nil {
+		if proposed, err = decodeCommand(encoded); err != nil {
 			return nil, err
 		}
 	}
+	defer tx.AfterCommit(m.notifySubscribers)
+	switch {
+	case proposed.parsed != nil:
+		return applySubmission(tx, &proposed.submission)
+	case proposed.Restoration != nil:
+		return applyRestoration(tx, proposed.Restoration)
+	case proposed.KeySeed != "" || proposed.EndsRebuild:
+		return nil, m.applyKeyChange(tx, proposed)
+	}
+	return nil, applyCopyChange(tx, proposed)
+}
+
+func (m *machine) applyKeyChange(tx *replication.Transaction, proposed *command) error {
+	_, hasKey, err := store.Get(tx, keySeedKey)
+	switch {
+	case err != nil:
+		return err
+	case proposed.EndsRebuild:
+		err = tx.Delete(rebuildingKey)
+	case !hasKey && proposed.StartsRebuild:
+		err = errors.Join(tx.Set(keySeedKey, []byte(proposed.KeySeed)), tx.Set(rebuildingKey, nil))
+	case !hasKey:
+		err = tx.Set(keySeedKey, []byte(proposed.KeySeed))
+	}
+	publish, loadErr := m.loadKey(tx)
+	tx.AfterCommit(publish)
+	return errors.Join(err, loadErr)
+}
+
+func applyCopyChange(tx *replication.Transaction, proposed *command) error {
+	if proposed.AddedCopy != "" {
+		return tx.Set(makeCopyKey(proposed.AddedCopy), nil)
+	}
+	if proposed.RemovedCopy != "" {
+		return tx.Set(makeCopyKey(proposed.RemovedCopy), []byte{1})
+	}
+	for _, url := range proposed.ListedCopies {
+		_, isKnown, err := store.Get(tx, makeCopyKey(url))
+		if err == nil && !isKnown {
+			err = tx.Set(makeCopyKey(url), nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func applySubmission(tx *replication.Transaction, proposed *submission) (rejection any, err error) {
 	hash, _ := plc.ParseDIDHash(proposed.DID) // Checked by the proposer.
 	previousSeq, chain, err := state{tx}.getIdentity(hash)
 	if err != nil || containsOperation(chain, proposed.parsed) {
@@ -89,27 +174,56 @@ func (m *machine) Apply(tx *replication.Transaction, command []byte, local any) 
 		return refusal, nil
 	}
 
-	entry, err := encodeEntry(proposed, head, previousSeq)
-	err = errors.Join(err,
-		tx.Set(makeSeqKey(prefixEntry, head.Seq), entry),
-		tx.Set(makeIdentityKey(hash), chain.Encode(encodeFixed(head.Seq))),
-		tx.Set(headKey, encodeFixed(head)))
-	if previousSeq != 0 {
-		err = errors.Join(err, tx.Set(makeSeqKey(prefixUpdate, head.Seq), hash[:]))
+	line, err := json.Marshal(plc.Entry{
+		Type:      plc.SequencedEntryType,
+		Seq:       head.Seq,
+		DID:       proposed.DID,
+		Operation: proposed.Operation,
+		CID:       proposed.parsed.CID.String(),
+		CreatedAt: time.UnixMilli(head.CreatedAtMs).UTC().Format(plc.TimeLayout),
+	})
+	if err != nil {
+		return nil, err
 	}
-	for _, link := range nullified {
-		err = errors.Join(err, tx.Set(makeNullifiedKey(link.CID), nil))
-	}
-	tx.AfterCommit(m.notifySubscribers)
-	return nil, err
+	return nil, acceptedOperation{proposed.DID, head, previousSeq, line, chain, nullified}.write(tx)
 }
 
-func decodeSubmission(command []byte) (decoded *submission, err error) {
-	if err = json.Unmarshal(command, &decoded); err == nil {
+// acceptedOperation is the next entry of the log, with its effects on its identity.
+type acceptedOperation struct {
+	did         ids.DID
+	position    logHead
+	previousSeq int64
+	line        []byte
+	chain       plc.Chain
+	nullified   []plc.Link
+}
+
+func (a acceptedOperation) write(tx *replication.Transaction) error {
+	hash, _ := plc.ParseDIDHash(a.did) // Checked by the proposer.
+	seq, slot := a.position.Seq, a.did.Slot()
+	header := entryHeader{Slot: uint16(slot), PreviousSeq: a.previousSeq, CreatedAtMs: a.position.CreatedAtMs}
+	err := errors.Join(
+		tx.Set(makeSeqKey(prefixEntry, seq), append(encodeFixed(header), a.line...)),
+		tx.Set(makeIdentityKey(hash), a.chain.Encode(encodeFixed(seq))),
+		tx.Set(headKey, encodeFixed(a.position)))
+	if a.previousSeq != 0 {
+		err = errors.Join(err, tx.Set(makeSeqKey(prefixUpdate, seq), hash[:]))
+	}
+	for _, link := range a.nullified {
+		err = errors.Join(err, tx.Set(makeNullifiedKey(link.CID), nil))
+	}
+	if tx.FormatVersion() >= signedLogVersion {
+		err = errors.Join(err, appendLeaf(tx, seq, plc.NewLeaf(slot, a.line)))
+	}
+	return err
+}
+
+func decodeCommand(encoded []byte) (decoded *command, err error) {
+	if err = json.Unmarshal(encoded, &decoded); err == nil && decoded.Operation != nil {
 		decoded.parsed, err = plc.ParseOperation(decoded.Operation)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("decode a replicated submission: %w", err)
+		return nil, fmt.Errorf("decode a replicated command: %w", err)
 	}
 	return decoded, nil
 }
@@ -133,17 +247,4 @@ func extendChain(chain plc.Chain, proposed *submission, createdAtMs int64) (plc.
 			"%s has had %d operations in 72 hours, which is the limit", proposed.DID, MaxOperationsPerWindow)
 	}
 	return next, nullified, nil
-}
-
-func encodeEntry(proposed *submission, position logHead, previousSeq int64) ([]byte, error) {
-	line, err := json.Marshal(plc.Entry{
-		Type:      plc.SequencedEntryType,
-		Seq:       position.Seq,
-		DID:       proposed.DID,
-		Operation: proposed.Operation,
-		CID:       proposed.parsed.CID.String(),
-		CreatedAt: time.UnixMilli(position.CreatedAtMs).UTC().Format(plc.TimeLayout),
-	})
-	header := entryHeader{Slot: uint16(proposed.DID.Slot()), PreviousSeq: previousSeq, CreatedAtMs: position.CreatedAtMs}
-	return append(encodeFixed(header), line...), err
 }

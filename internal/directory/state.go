@@ -22,11 +22,26 @@ const (
 	prefixHead      = 'h' // -> logHead.
 	prefixNullified = 'n' // Operation CID -> nothing.
 	prefixUpdate    = 'u' // Sequence number of an operation other than a genesis -> DID hash.
+	// Since signedLogVersion:
+	prefixTreeHash    = 't' // tlog.StoredHashIndex -> hash.
+	prefixMigratedSeq = 'm' // -> the last entry that buildTree has hashed.
+	prefixKeySeed     = 'k' // -> the private key of the checkpoints.
+	prefixRebuilding  = 'r' // -> nothing. Present until a rebuild has read every copy.
+	prefixCopy        = 'c' // URL of a copy of the log -> nothing, or one byte if an operator has removed it.
 )
 
 var errCorruptValue = errors.New("directory value is corrupt")
 
-var headKey = []byte{prefixHead}
+var (
+	headKey        = []byte{prefixHead}
+	migratedSeqKey = []byte{prefixMigratedSeq}
+	keySeedKey     = []byte{prefixKeySeed}
+	rebuildingKey  = []byte{prefixRebuilding}
+)
+
+func makeCopyKey(url string) []byte {
+	return append([]byte{prefixCopy}, url...)
+}
 
 func makeIdentityKey(hash plc.DIDHash) []byte {
 	return append([]byte{prefixIdentity}, hash[:]...)
@@ -140,10 +155,10 @@ const (
 	maxScannedBytes = 64 << 20
 )
 
-// readPage returns the lines of up to request.Count entries, and the sequence
+// readPage returns up to request.Count entries, and the sequence
 // number of the last. The slot filter spares the first and the last entry,
 // because a mirror anchors consecutive pages on them.
-func (s state) readPage(request plc.ExportRequest, head logHead) (lines [][]byte, lastSeq int64, err error) {
+func (s state) readPage(request plc.ExportRequest, head logHead) (page plc.ExportPage, lastSeq int64, err error) {
 	lastSeq = request.After
 	var scannedBytes, pageBytes int
 	err = store.Scan(s.reader, makeBoundsAfter(prefixEntry, request.After), func(_, value []byte) error {
@@ -152,15 +167,17 @@ func (s state) readPage(request plc.ExportRequest, head logHead) (lines [][]byte
 			return fmt.Errorf("%w: entry %d has %d bytes", errCorruptValue, lastSeq, len(value))
 		}
 		scannedBytes += len(value)
-		isLast := lastSeq == head.Seq || len(lines)+1 >= request.Count || pageBytes >= maxPageBytes || scannedBytes >= maxScannedBytes
+		isLast := lastSeq == head.Seq || len(page.Lines)+1 >= request.Count || pageBytes >= maxPageBytes || scannedBytes >= maxScannedBytes
 		slot := int(binary.BigEndian.Uint16(value)) // Decoding the whole header would dominate a filtered scan.
-		if request.Slots == nil || request.Slots.Contains(slot) || len(lines) == 0 || isLast {
-			lines, pageBytes = append(lines, bytes.Clone(value[entryHeaderBytes:])), pageBytes+len(value)
+		if request.Slots == nil || request.Slots.Contains(slot) || len(page.Lines) == 0 || isLast {
+			page.Lines, pageBytes = append(page.Lines, bytes.Clone(value[entryHeaderBytes:])), pageBytes+len(value)
+		} else if request.Signed {
+			page.OmittedLeaves = append(page.OmittedLeaves, plc.NewLeaf(slot, value[entryHeaderBytes:]))
 		}
 		if isLast {
 			return store.ErrStopScan
 		}
 		return nil
 	})
-	return lines, lastSeq, err
+	return page, lastSeq, err
 }

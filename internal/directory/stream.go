@@ -81,22 +81,22 @@ func (d *Directory) sendEntries(ctx context.Context, conn net.Conn, cursor int64
 	pings := time.NewTicker(streamPingInterval)
 	defer pings.Stop()
 	for {
-		appended := d.machine.getAppendedChannel()
-		var lines [][]byte
+		applied := d.machine.getAppliedChannel()
+		var page plc.ExportPage
 		err := d.readLocal(func(current state) (err error) {
-			lines, cursor, err = current.readPage(plc.ExportRequest{After: cursor, Count: streamPageCount}, logHead{})
+			page, cursor, err = current.readPage(plc.ExportRequest{After: cursor, Count: streamPageCount}, logHead{})
 			return err
 		})
 		if err != nil {
 			return err
 		}
 		var frames []ws.Frame
-		for _, line := range lines {
+		for _, line := range page.Lines {
 			frames = append(frames, ws.NewTextFrame(line))
 		}
 		if len(frames) == 0 {
 			select {
-			case <-appended:
+			case <-applied:
 				continue
 			case reply := <-replies:
 				frames = append(frames, reply)

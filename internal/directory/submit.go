@@ -53,15 +53,21 @@ func (d *Directory) submit(r *http.Request) error {
 	if err != nil {
 		return xrpc.InvalidRequest("%v", err)
 	}
+	if err := d.waitUntilCurrent(r.Context(), maxRecoveryWait); err != nil {
+		return err
+	}
 	chain, err := d.readChainFor(r.Context(), hash, operation)
 	if err != nil || containsOperation(chain, operation) {
 		return err
 	}
-	proposed := &submission{DID: hash.DID(), IfMatch: r.Header.Get("If-Match"), ReceivedAtMs: d.clock.readMilliseconds(), parsed: operation}
+	proposed := submission{DID: hash.DID(), IfMatch: r.Header.Get("If-Match"), ReceivedAtMs: d.clock.readMilliseconds(), parsed: operation}
 	if proposed.Signer, err = d.findSigner(r.Context(), chain, proposed.DID, operation); err != nil {
 		return err
 	}
-	return d.propose(r.Context(), proposed)
+	if proposed.Operation, err = operation.MarshalJSON(); err != nil {
+		return err
+	}
+	return d.propose(r.Context(), &command{submission: proposed})
 }
 
 // readChainFor returns the chain against which to verify operation. A genesis
@@ -92,15 +98,12 @@ func (d *Directory) findSigner(ctx context.Context, chain plc.Chain, did ids.DID
 	return signer, err
 }
 
-func (d *Directory) propose(ctx context.Context, proposed *submission) (err error) {
-	if proposed.Operation, err = proposed.parsed.MarshalJSON(); err != nil {
-		return err
-	}
-	command, err := json.Marshal(proposed)
+func (d *Directory) propose(ctx context.Context, proposed *command) error {
+	encoded, err := json.Marshal(proposed)
 	if err != nil {
 		return err
 	}
-	result, err := d.Propose(command, proposed).Wait(ctx)
+	result, err := d.Propose(encoded, proposed).Wait(ctx)
 	if rejection, ok := result.(error); ok {
 		return rejection
 	}

@@ -38,17 +38,27 @@ func encodeBody(header http.Header, r *http.Request, body []byte) []byte {
 		return body
 	}
 	header.Set("Content-Encoding", contentEncoding)
-	return getEncoder().EncodeAll(body, make([]byte, 0, len(body)/2))
+	return Compress(body)
 }
 
-// decodeBody reverses encodeBody. The result has at most maxResponseBytes.
+// Compress returns export lines in the compressed form that Decompress reads.
+func Compress(content []byte) []byte {
+	return getEncoder().EncodeAll(content, make([]byte, 0, len(content)/2))
+}
+
+// decodeBody reverses encodeBody.
 func decodeBody(header http.Header, body []byte) ([]byte, error) {
 	if header.Get("Content-Encoding") != contentEncoding {
 		return body, nil
 	}
-	decoded, err := getDecoder().DecodeAll(body, nil)
+	return Decompress(body)
+}
+
+// Decompress fails if the result exceeds the size limit of a page.
+func Decompress(compressed []byte) ([]byte, error) {
+	decoded, err := getDecoder().DecodeAll(compressed, nil)
 	if err != nil {
-		return nil, fmt.Errorf("decompress the response: %w", err)
+		return nil, fmt.Errorf("decompress export lines: %w", err)
 	}
 	return decoded, nil
 }

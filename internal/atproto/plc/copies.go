@@ -59,6 +59,7 @@ func (l CopyList) VerifyURLs(key string) ([]string, error) {
 }
 
 // RegisterCopy asks the directory to wait for the copy at relayURL after a restore.
+// A recovering directory returns the zero CopyList.
 func (c Client) RegisterCopy(ctx context.Context, relayURL string) (list CopyList, err error) {
 	err = c.callJSON(ctx, "/copies", CopyRegistration{URL: relayURL}, &list)
 	return list, err

@@ -2,7 +2,6 @@ package plc
 
 import (
 	"encoding/json"
-	"fmt"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -37,25 +36,12 @@ func (e *Entry) Parse() (*Operation, time.Time, error) {
 	return operation, createdAt, err
 }
 
-// ValidateLog validates a complete audit log and returns its operations in the
-// same order, nullified ones included. The last one is in force. It derives
-// nullification itself, and ignores the directory's flags.
+// ValidateLog is ValidateHistory for a caller that needs only the operations.
 func ValidateLog(did ids.DID, entries []Entry) ([]*Operation, error) {
-	if len(entries) == 0 {
-		return nil, fmt.Errorf("%w: the audit log of %s is empty", ErrNotFound, did)
+	history, err := ValidateHistory(did, entries)
+	var operations []*Operation
+	for _, accepted := range history.Operations {
+		operations = append(operations, accepted.Operation)
 	}
-	var chain Chain
-	operations := make([]*Operation, len(entries))
-	for index := range entries {
-		operation, createdAt, err := entries[index].Parse()
-		if err == nil {
-			keys, _ := chain.FindAuthorizedKeys(did, operation) // Append reports the same error.
-			chain, _, err = chain.Append(did, operation, operation.FindSigner(keys), createdAt)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("entry %d in the audit log of %s: %w", index, did, err)
-		}
-		operations[index] = operation
-	}
-	return operations, nil
+	return operations, err
 }

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/cli/useraccount"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/testing/checker/audit"
 )
@@ -36,6 +38,11 @@ func runAudit(ctx context.Context, command *cli.Command) error {
 	if err != nil {
 		return err
 	}
+	if len(manifest.SelectRole(cluster.RoleDirectory)) == 0 {
+		if err := addAccountNodes(command, &manifest, actor); err != nil {
+			return err
+		}
+	}
 	network := netclient.NewUnguarded()
 	account, err := resolveAccount(ctx, network, manifest, actor)
 	if err != nil {
@@ -59,6 +66,23 @@ func runAudit(ctx context.Context, command *cli.Command) error {
 		return fmt.Errorf("%s differs from the signed repository", results[index].View)
 	}
 	return err
+}
+
+// addAccountNodes adds the directory and the host of the stored account that actor names, or else of the current one.
+// The audited view is not asked for them, because it could name a directory of its own.
+func addAccountNodes(command *cli.Command, manifest *cluster.Manifest, actor string) error {
+	credentialsStore, err := getCredentialsStore(command)
+	if err != nil {
+		return err
+	}
+	file, err := credentialsStore.Read()
+	if err != nil {
+		return err
+	}
+	if account := cmp.Or(file.FindAccount(useraccount.NormalizeName(actor)), file.FindAccount(file.CurrentDID)); account != nil {
+		manifest.Nodes = append(manifest.Nodes, newNamedNode(cluster.RoleDirectory, account.DirectoryURL), newNamedNode(cluster.RoleHost, account.Host))
+	}
+	return nil
 }
 
 func printAudit(output io.Writer, result audit.Result) {

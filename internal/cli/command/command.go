@@ -42,7 +42,7 @@ func newCommands() []*cli.Command {
 		newAccountCommand(), newPostCommand(), newTimelineCommand(), newFollowCommand(), newDeleteCommand(), newFirehoseCommand(),
 
 		newStatusCommand(), newTraceCommand(), newAdminCommand(), newMemberCommand(),
-		newPartitionCommand(), newBackupCommand(), newRestoreCommand(),
+		newPartitionCommand(), newBackupCommand(), newRestoreCommand(), newLogCopyCommand(),
 
 		newAuditCommand(), newBenchCommand(), newCheckCommand(),
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -40,8 +41,10 @@ func loadNetwork(command *cli.Command) (manifest cluster.Manifest, err error) {
 		listed, err = cluster.ReadManifest(path)
 	} else if !command.IsSet("directory") {
 		listed, err = cluster.ReadManifest(filepath.Join(command.String("data-dir"), cluster.ManifestFileName))
-		if errors.Is(err, fs.ErrNotExist) {
-			err = fmt.Errorf("%w\nfor standalone nodes, pass --directory together with --host, --relay and --view", err)
+		if errors.Is(err, fs.ErrNotExist) && !command.IsSet("data-dir") && slices.ContainsFunc(cluster.Roles, command.IsSet) {
+			err = nil
+		} else if errors.Is(err, fs.ErrNotExist) {
+			err = fmt.Errorf("%w\nfor standalone nodes, pass --directory, --host, --relay or --view", err)
 		}
 	}
 	manifest.AdminTokenFile = listed.AdminTokenFile
@@ -54,11 +57,15 @@ func loadNetwork(command *cli.Command) (manifest cluster.Manifest, err error) {
 			manifest.Nodes = append(manifest.Nodes, listed.SelectRole(role)...)
 		}
 		for _, url := range urls {
-			name := netclient.Hostname(url)
-			manifest.Nodes = append(manifest.Nodes, cluster.Node{Name: name, Service: name, Role: role, URL: url})
+			manifest.Nodes = append(manifest.Nodes, newNamedNode(role, url))
 		}
 	}
 	return manifest, err
+}
+
+func newNamedNode(role, url string) cluster.Node {
+	name := netclient.Hostname(url)
+	return cluster.Node{Name: name, Service: name, Role: role, URL: url}
 }
 
 // resolveAccount returns the current identity of a DID or handle.

@@ -139,6 +139,12 @@ func (m *Mirror) runRead(ctx context.Context, number uint64, start time.Time) {
 	if errors.Is(err, ErrDiverged) {
 		m.metrics.divergentReads.Inc()
 	}
+	if directorySeq, found := findDirectorySeq(err); found {
+		select {
+		case m.recoveries <- directorySeq:
+		default:
+		}
+	}
 	m.warnings.Do(func() { m.logger.Warn("identity barrier failed; inputs wait until it succeeds", "error", err) })
 	if m.barrier.failRead(number, err) && sleep(ctx, readRetryDelay) {
 		m.barrier.requestRead()

@@ -121,6 +121,9 @@ func TestBarrierFailsClosedAgainstRestoredDirectory(t *testing.T) {
 		if err := pollBarrier(ticket); !errors.Is(err, identity.ErrDiverged) || instance.Service.Seq() != 2 {
 			t.Fatalf("restored log of %d entries: error = %v and Seq = %d, expected ErrDiverged and 2", index, err, instance.Service.Seq())
 		}
+		if err := instance.Service.CheckDirectory(); !errors.Is(err, identity.ErrDiverged) {
+			t.Fatalf("CheckDirectory = %v, expected ErrDiverged", err)
+		}
 		restored.CreateAccount(fmt.Sprintf("user%d.test", index), firstHost)
 	}
 	proxy.setTarget(t, directory.URL)
@@ -138,6 +141,7 @@ func TestMirrorSkipsInvalidOperations(t *testing.T) {
 	proxy := startProxy(t, directory.URL)
 	replacer := strings.NewReplacer(secondHost, "https://forged.example", `["at://malformed.test"]`, "7")
 	proxy.setInterceptor(func(_ *http.Request, response *httptest.ResponseRecorder) {
+		response.Header().Del(plc.CheckpointHeader)
 		response.Body = bytes.NewBufferString(replacer.Replace(response.Body.String()))
 	})
 	instance := identitytest.StartMirror(t, identity.Config{DirectoryURL: proxy.URL})
@@ -158,6 +162,7 @@ func TestBarrierChecksEachDIDWhenExportLags(t *testing.T) {
 	proxy := startProxy(t, directory.URL)
 	proxy.setInterceptor(func(r *http.Request, response *httptest.ResponseRecorder) {
 		response.Header().Del(plc.HeadSeqHeader)
+		response.Header().Del(plc.CheckpointHeader)
 		if r.URL.Path == "/export" && isLagging.Load() {
 			firstLine, _, _ := strings.Cut(response.Body.String(), "\n")
 			response.Body = bytes.NewBufferString(firstLine)

@@ -22,7 +22,7 @@ func BenchmarkMirror(b *testing.B) {
 	const accountCount = 100_000
 	directory := identitytest.Start(b)
 	start := time.Now()
-	dids := createPopulation(b, directory.URL, accountCount)
+	dids := identitytest.CreatePopulation(b, directory.URL, firstHost, accountCount)
 	b.Logf("directory: %.0f submissions/s", accountCount/time.Since(start).Seconds())
 	// A caller has just decoded its DID, so reading the DID must not be a CPU cache miss of the benchmark.
 	rand.New(rand.NewPCG(1, 1)).Shuffle(len(dids), func(i, j int) { dids[i], dids[j] = dids[j], dids[i] })

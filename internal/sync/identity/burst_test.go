@@ -48,7 +48,7 @@ func TestBurstIsDownloadedAboutOnceAndOnlyForOwnSlots(t *testing.T) {
 			}
 		}
 	})
-	dids := createPopulation(t, directory.URL, accountCount)
+	dids := identitytest.CreatePopulation(t, directory.URL, firstHost, accountCount)
 	waitForBarrier(t, partition.Service)
 	cancel()
 	barriers.Wait()

@@ -48,7 +48,7 @@ func (m *Mirror) readToHead(ctx context.Context) (isLinearizable bool, err error
 	if err != nil {
 		return false, err
 	}
-	if err := m.mergePage(page); err != nil || page.reachesHead {
+	if err := m.mergePage(ctx, page); err != nil || page.reachesHead {
 		return page.isLinearizable, err
 	}
 	return page.isLinearizable, m.catchUp(ctx, page)
@@ -103,7 +103,7 @@ func (m *Mirror) catchUp(ctx context.Context, firstPage logPage) error {
 	})
 	group.Go(func() error {
 		for page := range preparedPages {
-			if err := m.mergePage(page); err != nil {
+			if err := m.mergePage(ctx, page); err != nil {
 				return err
 			}
 		}

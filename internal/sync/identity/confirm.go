@@ -126,7 +126,7 @@ func (m *Mirror) refreshWebIdentity(ctx context.Context, did ids.DID) error {
 		change := &update{record: stored, previous: stored.Identity}
 		change.advance(resolved.Epoch, resolved)
 		change.Identity = resolved
-		err = m.database.write([]*update{change}, m.database.getAnchor())
+		err = m.database.write([]*update{change}, nil)
 	}
 	m.reportStorageError(err)
 	return err

@@ -27,6 +27,20 @@ type anchor struct {
 	CreatedAt string
 }
 
+// logPosition says how much of the directory's log a mirror has merged.
+type logPosition struct {
+	anchor anchor
+	tree   signedTree
+}
+
+// logAdvance is the part of a write that concerns the log.
+type logAdvance struct {
+	logPosition
+	block []byte // The block that ends at anchor, or nil.
+	// trimmedSeq, unless zero, removes the blocks that end before it.
+	trimmedSeq int64
+}
+
 // database stores the records of a mirror, behind a coherent cache. Writers
 // must be serialized by the caller.
 type database struct {
@@ -37,8 +51,8 @@ type database struct {
 	// mutex is held exclusively while a batch is written to pebble and to the
 	// cache, and shared by readers of pebble. A cache fill therefore cannot
 	// overwrite a newer value, and no reader sees an identity go back in time.
-	mutex    sync.RWMutex
-	anchor   anchor        // The last merged entry.
+	mutex sync.RWMutex
+	logPosition
 	changed  chan struct{} // Closed and replaced by each write of records.
 	isClosed bool
 }
@@ -65,12 +79,26 @@ func (d *database) load(slots ids.SlotRange) error {
 	if err := d.resetUnlessCovering(slots); err != nil {
 		return err
 	}
-	_, err := store.View(d.pebble, []byte{prefixAnchor}, func(value []byte) error { return json.Unmarshal(value, &d.anchor) })
+	err := errors.Join(d.readJSON(prefixAnchor, &d.anchor), d.readJSON(prefixTree, &d.tree))
 	if err != nil {
 		return err
 	}
 	d.hosts, err = loadHostTable(d.pebble)
 	return err
+}
+
+// readJSON leaves value unchanged if the key is absent.
+func (d *database) readJSON(key byte, value any) error {
+	_, err := store.View(d.pebble, []byte{key}, func(encoded []byte) error { return json.Unmarshal(encoded, value) })
+	return err
+}
+
+func setJSON(writer pebble.Writer, key byte, value any) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return writer.Set([]byte{key}, encoded, pebble.NoSync)
 }
 
 // resetUnlessCovering empties a database that lacks some of slots, so that the
@@ -100,6 +128,12 @@ func (d *database) getAnchor() anchor {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	return d.anchor
+}
+
+func (d *database) getTree() signedTree {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.tree
 }
 
 func (d *database) getChangedChannel() <-chan struct{} {
@@ -200,8 +234,8 @@ func (d *database) readChangeLocked(value []byte) (identity Identity, err error)
 	return identity, err
 }
 
-// write stores updates and the last merged entry atomically. They are durable after the next sync.
-func (d *database) write(updates []*update, last anchor) error {
+// write stores updates and advance, which may be nil, atomically. They are durable after the next sync.
+func (d *database) write(updates []*update, advance *logAdvance) error {
 	encodedRecords := make([][]byte, len(updates))
 	for index, update := range updates {
 		encodedRecords[index] = update.encode(d.hosts)
@@ -211,7 +245,7 @@ func (d *database) write(updates []*update, last anchor) error {
 	if d.isClosed {
 		return errClosed
 	}
-	if err := d.commitBatch(updates, encodedRecords, last); err != nil {
+	if err := d.commitBatch(updates, encodedRecords, advance); err != nil {
 		return fmt.Errorf("write the identity mirror: %w", err)
 	}
 	for index, update := range updates {
@@ -219,7 +253,9 @@ func (d *database) write(updates []*update, last anchor) error {
 			d.cacheRecord(hash, encodedRecords[index])
 		}
 	}
-	d.anchor = last
+	if advance != nil {
+		d.logPosition = advance.logPosition
+	}
 	if len(updates) > 0 {
 		close(d.changed)
 		d.changed = make(chan struct{})
@@ -227,11 +263,12 @@ func (d *database) write(updates []*update, last anchor) error {
 	return nil
 }
 
-func (d *database) commitBatch(updates []*update, encodedRecords [][]byte, last anchor) error {
+func (d *database) commitBatch(updates []*update, encodedRecords [][]byte, advance *logAdvance) (err error) {
 	batch := d.pebble.NewBatch()
 	defer batch.Close()
-	encodedAnchor, err := json.Marshal(last)
-	err = errors.Join(err, batch.Set([]byte{prefixAnchor}, encodedAnchor, nil))
+	if advance != nil {
+		err = advance.addTo(batch)
+	}
 	for index, update := range updates {
 		key := makeRecordKey(update.DID)
 		err = errors.Join(err, batch.Set(key, encodedRecords[index], nil))
@@ -248,6 +285,22 @@ func (d *database) commitBatch(updates []*update, encodedRecords [][]byte, last 
 		return err
 	}
 	return batch.Commit(pebble.NoSync)
+}
+
+func (a *logAdvance) addTo(batch *pebble.Batch) error {
+	err := setJSON(batch, prefixAnchor, a.anchor)
+	if a.tree.Checkpoint.Defined() {
+		err = errors.Join(err, setJSON(batch, prefixTree, a.tree))
+	} else {
+		err = errors.Join(err, batch.Delete([]byte{prefixTree}, nil))
+	}
+	if a.block != nil {
+		err = errors.Join(err, batch.Set(makeBlockKey(a.anchor.Seq), a.block, nil))
+	}
+	if a.trimmedSeq > 0 {
+		err = errors.Join(err, batch.DeleteRange(makeBlockKey(0), makeBlockKey(a.trimmedSeq), nil))
+	}
+	return err
 }
 
 // sync makes earlier writes durable. It must not run concurrently with close.

@@ -21,11 +21,25 @@ import (
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 )
 
-// A writer rotates a key and expects each rotation behind the next barrier, while every leader in turn is stopped.
-func TestBarrierHoldsThroughDirectoryFailover(t *testing.T) {
-	cluster := replicationtest.Start(t, "directory", 3, func(node *daemon.Node, config replication.Config) (*directory.Directory, error) {
+func startDirectoryGroup(t *testing.T) *replicationtest.Cluster[*directory.Directory] {
+	return replicationtest.Start(t, "directory", 3, func(node *daemon.Node, config replication.Config) (*directory.Directory, error) {
 		return directory.Open(node, directory.Config{Replication: config, DisableRateLimits: true})
 	})
+}
+
+func TestEmptyMirrorUsesConfiguredMembersWhileTheFirstIsDown(t *testing.T) {
+	cluster := startDirectoryGroup(t)
+	account := identitytest.Attach(t, cluster.Members[0]).CreateAccount("alice.test", firstHost)
+	if err := cluster.Members[0].Stop(); err != nil {
+		t.Fatal(err)
+	}
+	options := identity.Options{MemberURLs: []string{cluster.Members[1].URL, cluster.Members[2].URL}}
+	lookupAfterBarrier(t, identitytest.StartMirror(t, identity.Config{DirectoryURL: cluster.URL, Options: options}).Service, account.DID)
+}
+
+// A writer rotates a key and expects each rotation behind the next barrier, while every leader in turn is stopped.
+func TestBarrierHoldsThroughDirectoryFailover(t *testing.T) {
+	cluster := startDirectoryGroup(t)
 	mirror := identitytest.StartMirror(t, identity.Config{DirectoryURL: cluster.URL}).Service
 	network := netclient.NewUnguarded()
 	defer network.Close()

@@ -31,9 +31,10 @@ type logTail struct {
 }
 
 type tailEntry struct {
-	seq  int64
-	slot int
-	line []byte
+	seq        int64
+	slot       int
+	line       []byte
+	checkpoint *plc.Checkpoint // Set if a page ended here. It is the zero value if the page was not signed.
 }
 
 // extend adds the new entries of a page that has been merged.
@@ -56,9 +57,10 @@ func (t *logTail) extend(page logPage) {
 	}
 	for _, entry := range usable {
 		if len(t.entries) == 0 || entry.Seq > t.entries[len(t.entries)-1].seq {
-			t.entries = append(t.entries, tailEntry{entry.Seq, entry.DID.Slot(), bytes.Clone(entry.line)})
+			t.entries = append(t.entries, tailEntry{entry.Seq, entry.DID.Slot(), bytes.Clone(entry.line), nil})
 		}
 	}
+	t.entries[len(t.entries)-1].checkpoint = new(page.checkpoint)
 	if excess := len(t.entries) - capacity; excess > 0 {
 		t.entries, t.afterSeq = t.entries[excess:], t.entries[excess-1].seq
 	}
@@ -71,7 +73,7 @@ func (t *logTail) hasReaders() bool {
 	return time.Since(t.readAt) < readerTimeout
 }
 
-// read returns a page, or false if the tail does not reach back to request.After.
+// read returns a page, or false if the tail does not reach back to request.After or has no checkpoint within request.Count.
 func (t *logTail) read(request plc.ExportRequest) (page plc.ExportPage, ok bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -81,16 +83,40 @@ func (t *logTail) read(request plc.ExportRequest) (page plc.ExportPage, ok bool)
 	start, _ := slices.BinarySearchFunc(t.entries, request.After+1, func(entry tailEntry, seq int64) int {
 		return cmp.Compare(entry.seq, seq)
 	})
-	for index := start; index < len(t.entries) && len(page.Lines) < request.Count; index++ {
-		isEdge := index == start || index == len(t.entries)-1 || len(page.Lines) == request.Count-1
-		if entry := t.entries[index]; isEdge || request.Slots == nil || request.Slots.Contains(entry.slot) {
+	if len(t.entries) == 0 {
+		return page, true
+	}
+	last := t.findLastIndex(start, request)
+	if last < 0 {
+		return page, false
+	}
+	for index := start; index <= last; index++ {
+		if entry := t.entries[index]; index == start || index == last || request.Slots == nil || request.Slots.Contains(entry.slot) {
 			page.Lines = append(page.Lines, entry.line)
+		} else if request.Signed {
+			page.OmittedLeaves = append(page.OmittedLeaves, plc.NewLeaf(entry.slot, entry.line))
 		}
 	}
-	if len(t.entries) > 0 {
-		page.HeadSeq = t.entries[len(t.entries)-1].seq
-	}
+	page.HeadSeq, page.Checkpoint = t.entries[len(t.entries)-1].seq, *t.entries[last].checkpoint
 	return page, true
+}
+
+// findLastIndex returns where the longest page from start ends that has a checkpoint, or -1. It requires mutex.
+func (t *logTail) findLastIndex(start int, request plc.ExportRequest) int {
+	if start == len(t.entries) {
+		return start - 1
+	}
+	last := -1
+	for index, lineCount := start, 0; index < len(t.entries) && lineCount < request.Count; index++ {
+		entry := t.entries[index]
+		if entry.checkpoint != nil {
+			last = index
+		}
+		if index == start || request.Slots == nil || request.Slots.Contains(entry.slot) {
+			lineCount++
+		}
+	}
+	return last
 }
 
 // ServeGateway lets the mirrors that name this node as their GatewayURL share

@@ -1,7 +1,6 @@
 package identity_test
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -9,43 +8,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"golang.org/x/sync/errgroup"
-
-	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
-	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/platform/daemon"
-	"mumble.social/mumble/internal/platform/netclient"
 )
-
-// createPopulation registers accounts on firstHost concurrently.
-func createPopulation(t testing.TB, directoryURL string, count int) []ids.DID {
-	t.Helper()
-	network := netclient.NewUnguarded()
-	defer network.Close()
-	client := plc.Client{HTTP: network.HTTP(), BaseURL: directoryURL}
-	rotationKey := signing.DerivePrivateKey(signing.K256, []byte("rotation"))
-	rotationPublicKey := rotationKey.Public()
-	dids := make([]ids.DID, count)
-	var group errgroup.Group
-	group.SetLimit(64)
-	for index := range dids {
-		group.Go(func() error {
-			handle := fmt.Sprintf("user%d.host.test", index)
-			signingKey := signing.DerivePrivateKey(signing.K256, []byte(handle))
-			genesis, err := plc.NewGenesis(plc.NewData(signingKey.Public(), handle, firstHost, rotationPublicKey), rotationKey)
-			if err != nil {
-				return err
-			}
-			dids[index] = genesis.DID()
-			return client.Submit(t.Context(), genesis.DID(), genesis)
-		})
-	}
-	if err := group.Wait(); err != nil {
-		t.Fatal(err)
-	}
-	return dids
-}
 
 // sumCounter returns a counter's total over all of its labels.
 func sumCounter(t testing.TB, node *daemon.Node, name string) (sum float64) {
@@ -90,6 +55,7 @@ func startProxy(t testing.TB, targetURL string) *directoryProxy {
 		forwarder.ServeHTTP(response, r)
 		intercept(r, response)
 		w.Header()[plc.HeadSeqHeader] = response.Header()[plc.HeadSeqHeader]
+		w.Header()[plc.CheckpointHeader] = response.Header()[plc.CheckpointHeader]
 		w.WriteHeader(response.Code)
 		_, _ = response.Body.WriteTo(w)
 	}))

@@ -2,6 +2,7 @@ package identity
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"runtime"
@@ -32,7 +33,7 @@ type candidate struct {
 }
 
 // mergePage applies the entries of page that the mirror lacks.
-func (m *Mirror) mergePage(page logPage) error {
+func (m *Mirror) mergePage(ctx context.Context, page logPage) error {
 	m.mergeMutex.Lock()
 	defer m.mergeMutex.Unlock()
 	current := m.database.getAnchor()
@@ -52,8 +53,12 @@ func (m *Mirror) mergePage(page logPage) error {
 	default:
 		firstNew++
 	}
-	if firstNew < len(page.entries) {
-		if err := m.applyEntries(page.entries[firstNew:], page.last); err != nil {
+	tree, err := m.extendTree(ctx, current.Seq, page)
+	if err != nil {
+		return err
+	}
+	if firstNew < len(page.entries) || tree.Checkpoint != m.database.getTree().Checkpoint {
+		if err := m.applyEntries(page.entries[firstNew:], logPosition{page.last, tree}); err != nil {
 			m.reportStorageError(err)
 			return err
 		}
@@ -97,7 +102,7 @@ func (m *Mirror) prepareEntries(entries []logEntry) (candidates []*candidate) {
 }
 
 // applyEntries fails only if storage does. It skips and counts invalid operations.
-func (m *Mirror) applyEntries(entries []logEntry, last anchor) error {
+func (m *Mirror) applyEntries(entries []logEntry, position logPosition) error {
 	candidates := m.prepareEntries(entries)
 	if err := forEachChunk(candidates, m.verifyCandidates); err != nil {
 		return err
@@ -119,7 +124,23 @@ func (m *Mirror) applyEntries(entries []logEntry, last anchor) error {
 			updateByDID[next.entry.DID], updates = target, append(updates, target)
 		}
 	}
-	return m.database.write(updates, last)
+	return m.database.write(updates, m.buildAdvance(entries, position))
+}
+
+// buildAdvance returns the change of the stored log for the new entries that lead to position.
+func (m *Mirror) buildAdvance(entries []logEntry, position logPosition) *logAdvance {
+	advance := &logAdvance{logPosition: position}
+	switch seq := position.anchor.Seq; {
+	case len(entries) == 0 || !position.tree.Checkpoint.Defined():
+	case m.keepsLog:
+		advance.block = encodeBlock(entries, position.tree.Checkpoint, len(entries))
+	default:
+		advance.block = encodeBlock(entries, position.tree.Checkpoint, minRetainedEntries)
+		if seq/minRetainedEntries > m.Seq()/minRetainedEntries {
+			advance.trimmedSeq = seq - minRetainedEntries
+		}
+	}
+	return advance
 }
 
 func (c *candidate) parse() {

@@ -25,6 +25,7 @@ import (
 )
 
 const (
+	directoryName     = "identities"
 	defaultCacheBytes = 64 << 20
 	syncInterval      = time.Second
 	warningInterval   = 10 * time.Second
@@ -57,14 +58,16 @@ type Config struct {
 
 // Mirror is a validated, persistent copy of the directory's identities.
 type Mirror struct {
-	slots    ids.SlotRange
-	logger   *slog.Logger
-	metrics  *mirrorMetrics
-	database *database
-	resolver *Resolver
-	barrier  *barrierState
-	upstream *upstream
-	tail     *logTail
+	slots     ids.SlotRange
+	keepsLog  bool
+	publicURL string
+	logger    *slog.Logger
+	metrics   *mirrorMetrics
+	database  *database
+	resolver  *Resolver
+	barrier   *barrierState
+	upstream  *upstream
+	tail      *logTail
 
 	busyAt atomic.Pointer[time.Time] // When a read last was too large or too slow to overlap with others.
 
@@ -72,6 +75,7 @@ type Mirror struct {
 	catchUpMutex sync.Mutex // Held while one goroutine pages through a backlog.
 	checks       singleflight.Group
 	warnings     rate.Sometimes
+	recoveries   chan int64 // The end of the log of a directory that may have lost entries.
 	fatalErrors  chan error // Holds the first storage failure until Run returns it.
 }
 
@@ -80,8 +84,15 @@ func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
 	if config.DirectoryURL == "" {
 		return nil, errors.New("identity mirror needs a DirectoryURL")
 	}
+	// An earlier release would merge entries without extending the tree. extendTree and completeCopy convert the data.
+	if err := node.MigrateFormat(directoryName, nil); err != nil {
+		return nil, err
+	}
 	m := &Mirror{
 		slots:       cmp.Or(config.Slots, ids.AllSlots),
+		keepsLog:    config.KeepsLog,
+		publicURL:   node.PublicURL,
+		recoveries:  make(chan int64),
 		logger:      node.Logger,
 		resolver:    NewResolver(node.Network, config.DirectoryURL),
 		barrier:     newBarrierState(),
@@ -96,7 +107,7 @@ func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
 	var err error
 	m.database, err = openDatabase(store.Options{
 		FS:         node.FS,
-		Dir:        node.FS.PathJoin(node.DataDir, "identities"),
+		Dir:        node.FS.PathJoin(node.DataDir, directoryName),
 		Logger:     node.Logger,
 		CacheBytes: cacheBytes / 8,
 		Tune:       store.DisableCompression,
@@ -108,20 +119,25 @@ func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
 	m.tail = &logTail{afterSeq: m.Seq()}
 	m.metrics = newMirrorMetrics(node.Metrics, m)
 	m.upstream = newUpstream(node.Network, config, m.metrics)
+	if m.keepsLog {
+		m.serveCopy(node.Router)
+	}
 	return m, nil
 }
 
 // Run follows the directory until ctx is canceled or storage fails.
 func (m *Mirror) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		m.scheduleReads(ctx)
-		return nil
-	})
-	group.Go(func() error {
-		m.upstream.probeGateway(ctx, m.database.getAnchor)
-		return nil
-	})
+	tasks := []func(context.Context){m.scheduleReads, m.assistRecoveries, func(ctx context.Context) { m.upstream.probeGateway(ctx, m.database.getAnchor) }}
+	if m.keepsLog {
+		tasks = append(tasks, m.registerPeriodically, m.completeCopy)
+	}
+	for _, task := range tasks {
+		group.Go(func() error {
+			task(ctx)
+			return nil
+		})
+	}
 	group.Go(func() error { return m.syncPeriodically(ctx) })
 	return group.Wait()
 }

@@ -134,7 +134,7 @@ func TestChangesSinceListsEachIdentityOnce(t *testing.T) {
 
 func TestMirrorKeepsItsSlotsAcrossRestarts(t *testing.T) {
 	directory := identitytest.Start(t)
-	dids := createPopulation(t, directory.URL, 1200) // More than a barrier's page.
+	dids := identitytest.CreatePopulation(t, directory.URL, firstHost, 1200) // More than a barrier's page.
 	config := identity.Config{DirectoryURL: directory.URL, Slots: ids.SlotRange{First: 256, Last: 767}}
 	instance := identitytest.StartMirror(t, config)
 	checkSlots := func(isReverificationExpected bool) {

@@ -12,12 +12,16 @@ import (
 
 // First bytes of the keys in a mirror's database.
 const (
-	prefixAnchor = 'a' // -> the last merged entry.
-	prefixChange = 'c' // Sequence number -> the DID hash whose last operation it is.
-	prefixHost   = 'h' // Host ID -> account count, URL.
-	prefixPLC    = 'p' // DID hash -> record.
-	prefixSlots  = 's' // -> the slot range that the database covers.
-	prefixWeb    = 'w' // did:web -> record.
+	prefixAnchor   = 'a' // -> the last merged entry.
+	prefixBackfill = 'f' // -> the frontier of the old entries that completeCopy has stored.
+	prefixBlock    = 'b' // Sequence number -> the block that ends there.
+	prefixCopyList = 'l' // -> plc.CopyList.
+	prefixTree     = 't' // -> signedTree.
+	prefixChange   = 'c' // Sequence number -> the DID hash whose last operation it is.
+	prefixHost     = 'h' // Host ID -> account count, URL.
+	prefixPLC      = 'p' // DID hash -> record.
+	prefixSlots    = 's' // -> the slot range that the database covers.
+	prefixWeb      = 'w' // did:web -> record.
 )
 
 // Layout of a summary, which encodes an Identity without its DID. It starts a

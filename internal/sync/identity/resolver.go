@@ -115,6 +115,7 @@ func (r *Resolver) fetchURL(ctx context.Context, url string, maxBytes int64, not
 	if err != nil {
 		return nil, err
 	}
+	request.Close = strings.HasSuffix(url, "/atproto-did") // Each handle has its own origin, which is rarely asked again.
 	response, err := r.network.HTTP().Do(request)
 	if err != nil {
 		return nil, err

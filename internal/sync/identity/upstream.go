@@ -29,6 +29,17 @@ const (
 // mirror has merged: it was restored from an old disk, or it lies.
 var ErrDiverged = errors.New("the directory contradicts its earlier responses")
 
+// shortLogError is ErrDiverged for a directory whose log ends before the mirror's.
+type shortLogError struct {
+	headSeq, mergedSeq int64
+}
+
+func (e *shortLogError) Error() string {
+	return fmt.Sprintf("%v: its log ends at seq %d, but it has sent seq %d", ErrDiverged, e.headSeq, e.mergedSeq)
+}
+
+func (e *shortLogError) Unwrap() error { return ErrDiverged }
+
 // logEntry is one line of an export.
 type logEntry struct {
 	plc.Entry
@@ -49,6 +60,8 @@ type logPage struct {
 	isLinearizable bool
 	headSeq        int64 // Set only if isLinearizable.
 	reachesHead    bool
+	checkpoint     plc.Checkpoint // At last, if the directory signs its log.
+	leaves         []plc.Leaf     // With a checkpoint, those of every sequence number up to last, omitted or not.
 }
 
 // source is one way to read the log, with a timeout that follows its latency.
@@ -126,7 +139,7 @@ func (s *source) readPage(ctx context.Context, from anchor, request plc.ExportRe
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	start := time.Now()
-	request.After = max(0, from.Seq-1)
+	request.After, request.Signed = max(0, from.Seq-1), true
 	response, err := s.client.Export(ctx, request)
 	if err == nil {
 		page, err = parsePage(response, request, from)
@@ -156,6 +169,10 @@ func parsePage(response plc.ExportPage, request plc.ExportRequest, from anchor) 
 		isFiltered:     request.Slots != nil && *request.Slots != ids.AllSlots,
 		isLinearizable: response.Linearizable,
 		headSeq:        response.HeadSeq,
+		checkpoint:     response.Checkpoint,
+	}
+	if page.isLinearizable && page.headSeq < from.Seq {
+		return logPage{}, &shortLogError{headSeq: page.headSeq, mergedSeq: from.Seq}
 	}
 	if err := decodeLines(page.entries, response.Lines); err != nil {
 		return logPage{}, fmt.Errorf("decode the export after seq %d: %w", request.After, err)
@@ -179,7 +196,11 @@ func parsePage(response plc.ExportPage, request plc.ExportRequest, from anchor) 
 	if !page.reachesHead && page.last == from {
 		return logPage{}, fmt.Errorf("export ends at seq %d, but the directory reports seq %d", from.Seq, page.headSeq)
 	}
-	return page, nil
+	var err error
+	if page.checkpoint.Defined() {
+		page.leaves, err = collectLeaves(page.entries, response, request)
+	}
+	return page, err
 }
 
 // lenientOptions lets an entry with a malformed operation decode, so that only that operation is skipped.
@@ -199,6 +220,6 @@ func decodeLines(entries []logEntry, lines [][]byte) error {
 }
 
 func newDivergenceError(expected anchor) error {
-	return fmt.Errorf("%w: entry %d is no longer operation %s of %s; restore the directory's latest state",
+	return fmt.Errorf("%w: entry %d is no longer operation %s of %s",
 		ErrDiverged, expected.Seq, expected.CID, expected.DID)
 }

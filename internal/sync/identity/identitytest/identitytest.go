@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
@@ -17,6 +19,7 @@ import (
 	"mumble.social/mumble/internal/directory"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/sync/identity"
 )
 
@@ -45,6 +48,11 @@ func Start(t testing.TB, options ...func(*daemon.Config)) *Directory {
 	instance := daemontest.Start(t, "directory", func(node *daemon.Node) (*directory.Directory, error) {
 		return directory.Open(node, directory.Config{DisableRateLimits: true})
 	}, options...)
+	return Attach(t, instance)
+}
+
+// Attach returns the Directory of an instance, which may be one member of a group.
+func Attach(t testing.TB, instance *daemontest.Instance[*directory.Directory]) *Directory {
 	transport := &http.Transport{DisableKeepAlives: true} // No connection goes stale in a restart.
 	return &Directory{Instance: instance, PLC: plc.Client{HTTP: &http.Client{Transport: transport}, BaseURL: instance.URL}, t: t}
 }
@@ -55,6 +63,35 @@ func StartMirror(t testing.TB, config identity.Config, options ...func(*daemon.C
 	return daemontest.Start(t, "identity-mirror", func(node *daemon.Node) (*identity.Mirror, error) {
 		return identity.OpenMirror(node, config)
 	}, options...)
+}
+
+// CreatePopulation registers accounts on hostURL concurrently.
+func CreatePopulation(t testing.TB, directoryURL, hostURL string, count int) []ids.DID {
+	t.Helper()
+	network := netclient.NewUnguarded()
+	defer network.Close()
+	client := plc.Client{HTTP: network.HTTP(), BaseURL: directoryURL}
+	rotationKey := signing.DerivePrivateKey(signing.K256, []byte("rotation"))
+	rotationPublicKey := rotationKey.Public()
+	dids := make([]ids.DID, count)
+	var group errgroup.Group
+	group.SetLimit(64)
+	for index := range dids {
+		group.Go(func() error {
+			handle := fmt.Sprintf("user%d.host.test", index)
+			signingKey := signing.DerivePrivateKey(signing.K256, []byte(handle))
+			genesis, err := plc.NewGenesis(plc.NewData(signingKey.Public(), handle, hostURL, rotationPublicKey), rotationKey)
+			if err != nil {
+				return err
+			}
+			dids[index] = genesis.DID()
+			return client.Submit(t.Context(), genesis.DID(), genesis)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	return dids
 }
 
 // NewKey returns the next key of a sequence that is the same in every run of the test.

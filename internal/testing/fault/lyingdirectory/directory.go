@@ -1,5 +1,6 @@
 // Package lyingdirectory is a test tool in front of a directory. On request it exports invalid operations, exports
-// an old state, or conceals every further change of one identity. A Directory is safe for concurrent use.
+// an old state, or conceals every further change of one identity. It renumbers the log, and so exports it
+// without checkpoints, as a standard directory does. A Directory is safe for concurrent use.
 package lyingdirectory
 
 import (

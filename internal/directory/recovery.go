@@ -1,0 +1,215 @@
+package directory
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/storage/replication"
+)
+
+// A directory whose state may be old answers nothing until its leader has read every registered copy of the log to
+// its end. That is the same after a restore, an old disk or a rebuild, for one member or for a group.
+
+const (
+	statePollInterval = 20 * time.Millisecond
+	copyRetryDelay    = 250 * time.Millisecond
+	// recoveryQuietPeriod is how long the log must not have grown before a recovery ends. In that time, the running
+	// mirrors that are ahead of every copy return their newest entries, and unknown relays register.
+	recoveryQuietPeriod     = 2 * time.Second
+	recoveryWarningInterval = 10 * time.Second
+	// A mirror waits only briefly for a recovery, because the refusal tells it to contribute.
+	maxRecoveryWait, maxMirrorRecoveryWait = 5 * time.Second, 50 * time.Millisecond
+)
+
+// recoveryProgress is the leader's record of the copies that it reads.
+type recoveryProgress struct {
+	mutex   sync.Mutex
+	awaited map[string]string // Why each unfinished copy is, by URL.
+}
+
+func (p *recoveryProgress) listAwaited() map[string]string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return maps.Clone(p.awaited)
+}
+
+// setAwaited marks the copy at url as finished if reason is empty.
+func (p *recoveryProgress) setAwaited(url, reason string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.awaited[url] = reason; reason == "" {
+		delete(p.awaited, url)
+	}
+}
+
+// isCurrent reports whether the group's state may be used for answers. Check it before a read barrier.
+func (d *Directory) isCurrent() bool {
+	return d.Continuity() == replication.StateCurrent &&
+		(d.FormatVersion() < signedLogVersion || d.machine.signer.Load() != nil && !d.machine.isRebuilding.Load())
+}
+
+// waitUntilCurrent returns the error plc.ErrorRecovering after timeout.
+func (d *Directory) waitUntilCurrent(ctx context.Context, timeout time.Duration) error {
+	if d.isCurrent() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if d.pollUntil(ctx, d.isCurrent) != nil {
+		return d.newRecoveringError()
+	}
+	return nil
+}
+
+func (d *Directory) newRecoveringError() error {
+	headSeq, err := d.getHeadSeq()
+	if err != nil {
+		return err
+	}
+	failure := xrpc.Unavailable("the directory's state may be old; it is at seq %d, and catches up from the copies of its log", headSeq)
+	failure.Name, failure.Fields = plc.ErrorRecovering, map[string]any{"seq": headSeq}
+	awaited := d.recovery.listAwaited()
+	for _, url := range slices.Sorted(maps.Keys(awaited)) {
+		failure.Message += fmt.Sprintf("; waiting for %s (%.200s), unless `mumble log-copy remove` gives it up", url, awaited[url])
+	}
+	return failure
+}
+
+// pollUntil fails only if ctx ends.
+func (d *Directory) pollUntil(ctx context.Context, condition func() bool) error {
+	for {
+		applied := d.machine.getAppliedChannel()
+		if condition() {
+			return nil
+		}
+		select {
+		case <-applied:
+		case <-time.After(statePollInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// lead runs while this member is the leader. A proposal fails only once that has ended.
+func (d *Directory) lead(ctx context.Context) error {
+	if d.machine.signer.Load() == nil {
+		// An unsigned log has no copies. It is signed once every member has been upgraded.
+		if err := d.ConfirmCurrent(ctx); err != nil {
+			return err
+		}
+		if err := d.pollUntil(ctx, func() bool { return d.FormatVersion() >= signedLogVersion }); err != nil {
+			return err
+		}
+		if d.config.RebuildKey == nil {
+			return d.propose(ctx, &command{KeySeed: plc.GenerateCheckpointSeed()})
+		}
+		if err := d.propose(ctx, &command{KeySeed: d.config.RebuildKey.Seed, StartsRebuild: true}); err != nil {
+			return err
+		}
+	}
+	if d.isCurrent() {
+		return nil
+	}
+	if err := d.catchUp(ctx); err != nil {
+		return err
+	}
+	if err := d.propose(ctx, &command{EndsRebuild: true}); err != nil {
+		return err
+	}
+	return d.ConfirmCurrent(ctx)
+}
+
+// catchUp returns once every copy has been read to its end or has been removed.
+func (d *Directory) catchUp(ctx context.Context) error {
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var startedURLs []string
+	var lastSeq int64
+	for grownAt, warnedAt := time.Now(), time.Now(); sleep(ctx, statePollInterval); {
+		awaited := d.recovery.listAwaited() // Read first: a finished copy has registered the copies that it lists.
+		urls, err := d.listCopies()
+		if err != nil {
+			return err
+		}
+		isFinished := true
+		for _, url := range urls {
+			if !slices.Contains(startedURLs, url) {
+				startedURLs, isFinished = append(startedURLs, url), false
+				d.recovery.setAwaited(url, "no response yet")
+				readers.Go(func() { d.readCopyWithRetries(ctx, url) })
+			}
+			isFinished = isFinished && awaited[url] == ""
+		}
+		headSeq, err := d.getHeadSeq()
+		if headSeq != lastSeq {
+			lastSeq, grownAt = headSeq, time.Now()
+		}
+		if err != nil || isFinished && time.Since(grownAt) > recoveryQuietPeriod {
+			return err
+		}
+		if time.Since(warnedAt) > recoveryWarningInterval {
+			warnedAt = time.Now()
+			d.node.Logger.Warn("the directory does not answer yet", "reason", d.newRecoveringError())
+		}
+	}
+	return ctx.Err()
+}
+
+func (d *Directory) readCopyWithRetries(ctx context.Context, url string) {
+	for err := d.readCopy(ctx, url); err != nil; err = d.readCopy(ctx, url) {
+		if d.recovery.setAwaited(url, err.Error()); !sleep(ctx, copyRetryDelay) {
+			break
+		}
+	}
+	d.recovery.setAwaited(url, "")
+}
+
+// readCopy restores the entries of one copy, and registers the other copies that it lists.
+func (d *Directory) readCopy(ctx context.Context, url string) error {
+	for {
+		page, err := d.fetchCopyPage(ctx, url)
+		if err != nil {
+			return err
+		}
+		if len(page.Lines) == 0 {
+			return d.registerListedCopies(ctx, url)
+		}
+		if err := d.restoreEntries(ctx, plc.SignedEntries{Lines: page.Lines, Checkpoint: page.Checkpoint}); err != nil {
+			return err
+		}
+		d.recovery.setAwaited(url, fmt.Sprintf("reading up to seq %d", page.HeadSeq))
+	}
+}
+
+func (d *Directory) registerListedCopies(ctx context.Context, url string) error {
+	ctx, cancel := context.WithTimeout(ctx, copyPageTimeout)
+	defer cancel()
+	list, err := d.newCopyClient(url).FetchCopyList(ctx)
+	if err != nil {
+		return err
+	}
+	urls, err := list.VerifyURLs(d.machine.signer.Load().Key)
+	if err != nil || len(urls) == 0 {
+		return err
+	}
+	return d.propose(ctx, &command{ListedCopies: urls})
+}
+
+// sleep reports whether duration passed before ctx was canceled.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
