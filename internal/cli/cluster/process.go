@@ -115,10 +115,8 @@ func (p *process) runOnce(ctx context.Context, onStart func()) error {
 	}
 	defer logFile.Close()
 	command := exec.CommandContext(ctx, p.config.Binary, p.spec.Args...)
-	// The launcher's own MUMBLE_* variables would set the node's flags of the same name.
-	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "MUMBLE_") })
 	// The last value of a variable applies.
-	command.Env = slices.Concat([]string{fmt.Sprintf("GOMAXPROCS=%d", p.processorLimit)}, inherited, p.spec.Env)
+	command.Env = slices.Concat([]string{fmt.Sprintf("GOMAXPROCS=%d", p.processorLimit)}, listInheritedVariables(), p.spec.Env)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = newProcessAttributes()
 	command.WaitDelay = stopTimeout
@@ -135,6 +133,11 @@ func (p *process) runOnce(ctx context.Context, onStart func()) error {
 	p.onStart()
 	onStart()
 	return command.Wait()
+}
+
+// listInheritedVariables omits the launcher's own MUMBLE_* variables, which would set a child's flags of the same name.
+func listInheritedVariables() []string {
+	return slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "MUMBLE_") })
 }
 
 // checkStartFailures returns the end of the node's log if it exits at every start.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -173,6 +175,16 @@ func (s *Supervisor) Pause(name string) error {
 // Resume continues a paused node.
 func (s *Supervisor) Resume(name string) error {
 	return s.control(name, func(p *process) error { return p.signal(syscall.SIGCONT) })
+}
+
+// RunCommand runs the nodes' binary with args until it exits. An error includes its output.
+func (s *Supervisor) RunCommand(ctx context.Context, args ...string) error {
+	command := exec.CommandContext(ctx, s.config.Binary, args...)
+	command.Env = listInheritedVariables()
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", command, err, bytes.TrimSpace(output))
+	}
+	return nil
 }
 
 // CountUnexpectedExits returns how often a node exited without Stop or Kill.

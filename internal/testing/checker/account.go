@@ -3,6 +3,7 @@ package checker
 import (
 	"cmp"
 	"encoding/json"
+	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -60,14 +61,17 @@ type account struct {
 	auditLog        json.RawMessage
 	finalExport     *history.FinalExport
 	finalListings   []*history.FinalListing
+	subscribers     []string // The names of those that must end with a current copy.
 
-	signingKeys  []string // Of each identity epoch, oldest first.
-	export       *independent.Export
-	acknowledged []*history.Write // Ordered by revision.
-	floor        revisionFloor
-	paths        map[string]*pathHistory
-	byCollection map[string][]string // Paths.
-	byEdge       map[edge][]string   // Paths.
+	finalHost     string
+	statusPeriods []statusPeriod // Ordered by Sent.
+	signingKeys   []string       // Of each identity epoch, oldest first.
+	export        *independent.Export
+	acknowledged  []*history.Write // Ordered by revision.
+	floor         revisionFloor
+	paths         map[string]*pathHistory
+	byCollection  map[string][]string // Paths.
+	byEdge        map[edge][]string   // Paths.
 	// hasUnrecordedCommits means that revisions without a receipt are legitimate.
 	hasUnrecordedCommits bool
 	// orphaned holds the revisions that a former host signed while it was
@@ -93,6 +97,13 @@ func (a *account) listValues(path, rev string) []record {
 		}
 	}
 	return values
+}
+
+// listPaths returns, in order, every path of the model or of records.
+func (a *account) listPaths(records map[string]string) []string {
+	paths := slices.AppendSeq(slices.Collect(maps.Keys(a.paths)), maps.Keys(records))
+	slices.Sort(paths)
+	return slices.Compact(paths)
 }
 
 // mayHold reports whether path may have the CID at rev. An empty CID means absence.
@@ -122,7 +133,7 @@ func (a *account) findReference(collection, subject, rev string) string {
 	return ""
 }
 
-// findReceipt returns the acknowledged write that produced rev, or nil.
+// findReceipt returns an acknowledged write that produced rev, or nil.
 func (a *account) findReceipt(rev string) *history.Write {
 	index, found := slices.BinarySearchFunc(a.acknowledged, rev, func(write *history.Write, rev string) int {
 		return strings.Compare(write.Receipt.Rev, rev)

@@ -7,6 +7,7 @@
 package checker
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -43,9 +44,17 @@ type checker struct {
 	fetches                  []*history.Fetch
 	// reportedRevisions holds what each query node said about each repository.
 	reportedRevisions map[nodeAndDID][]observation
+	statusReports     map[nodeAndDID][]statusReport  // Only of accounts whose status changes.
+	replicas          map[string]map[string]*replica // By subscriber and DID.
+	// generatorAccounts holds the accounts of the load generator whose events are being collected.
+	generatorAccounts []*account
 }
 
 type nodeAndDID struct{ node, did string }
+
+func compareNodeAndDID(a, b nodeAndDID) int {
+	return cmp.Or(cmp.Compare(a.did, b.did), cmp.Compare(a.node, b.node))
+}
 
 // Check reads the history files twice: first to build the model, then to
 // compare the responses with it, so that response bodies are never all in memory.
@@ -53,6 +62,7 @@ func Check(ctx context.Context, options Options, paths ...string) (Report, error
 	c := &checker{
 		options: options, accounts: make(map[string]*account), viewServices: make(map[string]bool),
 		damaged: make(map[string]bool), reportedRevisions: make(map[nodeAndDID][]observation),
+		statusReports: make(map[nodeAndDID][]statusReport), replicas: make(map[string]map[string]*replica),
 	}
 	if err := visitEvents(ctx, paths, c.collectEvent); err != nil {
 		return Report{}, err
@@ -67,13 +77,17 @@ func Check(ctx context.Context, options Options, paths ...string) (Report, error
 		account := c.accounts[did]
 		c.buildModel(ctx, account)
 		c.checkWrites(account)
+		c.checkIdentity(account)
 		c.checkFinalState(account)
+		c.report.Checked.StatusChanges += len(account.statusChanges)
 	}
 	c.report.Checked.Repositories = len(c.accounts)
 	if err := visitEvents(ctx, paths, c.checkResponse); err != nil {
 		return Report{}, err
 	}
 	c.checkMonotonicRevisions()
+	c.checkHiddenAccountsStayHidden()
+	c.checkFinalReplicas()
 	c.checkFreshness()
 	c.checkFetches()
 	return c.report, nil
@@ -96,6 +110,7 @@ func (c *checker) collectEvent(event history.Event) {
 	switch {
 	case event.Header != nil:
 		c.generatorCount++
+		c.generatorAccounts = nil
 		c.populationReused = c.populationReused || event.Header.PopulationReused
 		for _, node := range event.Header.Nodes {
 			if node.Role == "view" {
@@ -108,6 +123,12 @@ func (c *checker) collectEvent(event history.Event) {
 		c.endCount++
 	case event.Account != nil:
 		c.accounts[event.Account.DID] = &account{did: event.Account.DID}
+		c.generatorAccounts = append(c.generatorAccounts, c.accounts[event.Account.DID])
+	case event.Subscriber != nil:
+		c.replicas[event.Subscriber.Name] = make(map[string]*replica)
+		for _, a := range c.generatorAccounts {
+			a.subscribers = append(a.subscribers, event.Subscriber.Name)
+		}
 	case event.HealthyWindow != nil:
 		c.healthyWindows = append(c.healthyWindows, *event.HealthyWindow)
 	case event.Visibility != nil:
@@ -159,6 +180,8 @@ func (c *checker) checkResponse(event history.Event) {
 		c.checkHostRead(event.HostRead)
 	case event.ViewRead != nil:
 		c.checkViewRead(event.ViewRead)
+	case event.Message != nil:
+		c.checkMessage(event.Message)
 	}
 }
 

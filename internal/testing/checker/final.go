@@ -13,9 +13,7 @@ func (c *checker) checkFinalState(a *account) {
 	if a.finalExport == nil {
 		return
 	}
-	if !a.finalExport.Active && len(a.statusChanges)+len(a.identityChanges) == 0 && !c.populationReused {
-		c.addViolation(ruleLostWrite, a.did, nil, "%s no longer serves the repository, although no client deactivated it", a.finalExport.Node)
-	}
+	c.checkFinalStatus(a)
 	if a.export != nil {
 		c.checkExport(a)
 	}
@@ -34,9 +32,7 @@ func (c *checker) checkExport(a *account) {
 	if count := len(a.acknowledged); count > 0 && a.acknowledged[count-1].Receipt.Rev > rev {
 		c.addViolation(ruleLostWrite, a.did, []any{describeWrite(a.acknowledged[count-1])}, "the final export has the older revision %s", rev)
 	}
-	paths := slices.AppendSeq(slices.Collect(maps.Keys(a.paths)), maps.Keys(a.export.Records))
-	slices.Sort(paths)
-	for _, path := range slices.Compact(paths) {
+	for _, path := range a.listPaths(a.export.Records) {
 		if link := a.export.Records[path]; !a.mayHold(path, rev, link) {
 			c.addViolation(ruleLostWrite, a.did, a.describePath(path), "the final export at %s has cid=%q for %s", rev, link, path)
 		}

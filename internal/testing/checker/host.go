@@ -25,28 +25,62 @@ func (c *checker) checkWrites(a *account) {
 	c.report.Checked.Writes += len(a.writes)
 	tree, isTreeExact := mst.NewEmptyTree(), !c.populationReused && !slices.ContainsFunc(a.writes, isUncertain)
 	successors := make(map[string]*history.Write) // By the signed prev.
-	for index, write := range a.acknowledged {
-		commit, err := a.verifyReceipt(write.Receipt)
-		if err != nil {
-			c.addViolation(ruleInvalidReceipt, a.did, []any{describeWrite(write)}, "%v", err)
+	var previous *history.Write
+	for _, writes := range a.groupWritesByCommit() {
+		commit, write := c.checkReceipts(a, writes), writes[0]
+		if commit == nil {
 			return
-		}
-		if earlier := a.floor.findBefore(write.Sent); earlier.Rev >= commit.Rev {
-			c.addViolation(ruleBrokenChain, a.did, []any{earlier, describeWrite(write)}, "revision %s was issued after %s had been acknowledged", commit.Rev, earlier.Rev)
 		}
 		if commit.Prev != nil {
 			if sibling := successors[commit.Prev.String()]; sibling != nil {
 				c.addViolation(ruleBrokenChain, a.did, []any{describeWrite(sibling), describeWrite(write)}, "two acknowledged commits follow %s", commit.Prev)
 			}
 			successors[commit.Prev.String()] = write
-		}
-		if index > 0 && commit.Prev != nil && !a.hasUnrecordedCommits {
-			if previous := a.acknowledged[index-1]; commit.Prev.String() != previous.Receipt.CID {
+			if previous != nil && !a.hasUnrecordedCommits && commit.Prev.String() != previous.Receipt.CID {
 				c.addViolation(ruleBrokenChain, a.did, []any{describeWrite(previous), describeWrite(write)}, "the commit at %s has prev=%s", commit.Rev, commit.Prev)
 			}
 		}
-		isTreeExact = isTreeExact && c.checkSignedRoot(a, &tree, write, commit)
+		previous = write
+		isTreeExact = isTreeExact && c.checkSignedRoot(a, &tree, writes, commit)
 	}
+}
+
+// groupWritesByCommit returns the acknowledged writes of each revision, in order. A host may merge concurrent writes.
+func (a *account) groupWritesByCommit() (groups [][]*history.Write) {
+	for index, write := range a.acknowledged {
+		if index == 0 || write.Receipt.Rev != a.acknowledged[index-1].Receipt.Rev {
+			groups = append(groups, nil)
+		}
+		groups[len(groups)-1] = append(groups[len(groups)-1], write)
+	}
+	return groups
+}
+
+// checkReceipts checks that the writes of one revision name one commit, were all sent before it or a later one was
+// acknowledged, and change distinct paths. It returns that commit, or nil if a receipt is invalid.
+func (c *checker) checkReceipts(a *account, writes []*history.Write) (commit *repo.Commit) {
+	c.report.Checked.MergedWrites += len(writes) - 1
+	writesByPath := make(map[string]*history.Write)
+	for _, write := range writes {
+		var err error
+		if commit, err = a.verifyReceipt(write.Receipt); err != nil {
+			c.addViolation(ruleInvalidReceipt, a.did, []any{describeWrite(write)}, "%v", err)
+			return nil
+		}
+		if earlier := a.floor.findBefore(write.Sent); earlier.Rev >= commit.Rev {
+			c.addViolation(ruleBrokenChain, a.did, []any{earlier, describeWrite(write)}, "revision %s was issued after %s had been acknowledged", commit.Rev, earlier.Rev)
+		}
+		if write.Receipt.CID != writes[0].Receipt.CID {
+			c.addViolation(ruleBrokenChain, a.did, []any{describeWrite(writes[0]), describeWrite(write)}, "two acknowledged commits have revision %s", commit.Rev)
+		}
+		for _, operation := range write.Operations {
+			if other := writesByPath[operation.Path]; other != nil && other != write {
+				c.addViolation(ruleBrokenChain, a.did, []any{describeWrite(other), describeWrite(write)}, "two writes of %s have one commit", operation.Path)
+			}
+			writesByPath[operation.Path] = write
+		}
+	}
+	return commit
 }
 
 func (a *account) verifyReceipt(receipt *history.Receipt) (*repo.Commit, error) {
@@ -62,15 +96,17 @@ func (a *account) verifyReceipt(receipt *history.Receipt) (*repo.Commit, error) 
 	return commit, nil
 }
 
-func (c *checker) checkSignedRoot(a *account, tree *mst.Tree, write *history.Write, commit *repo.Commit) bool {
+func (c *checker) checkSignedRoot(a *account, tree *mst.Tree, writes []*history.Write, commit *repo.Commit) bool {
 	c.report.Checked.SignedRoots++
 	var err error
-	for _, operation := range write.Operations {
-		err = errors.Join(err, independent.SetRecord(tree, operation.Path, a.listValues(operation.Path, commit.Rev)[0].cid))
+	for _, write := range writes {
+		for _, operation := range write.Operations {
+			err = errors.Join(err, independent.SetRecord(tree, operation.Path, a.listValues(operation.Path, commit.Rev)[0].cid))
+		}
 	}
 	root, rootError := independent.GetRoot(tree)
 	if err = errors.Join(err, rootError); err != nil || root != commit.Data.String() {
-		c.addViolation(ruleWrongRoot, a.did, []any{describeWrite(write)}, "the commit signs root %s, but the writes give %s (error: %v)", commit.Data, root, err)
+		c.addViolation(ruleWrongRoot, a.did, []any{describeWrite(writes[0])}, "the commit signs root %s, but the writes give %s (error: %v)", commit.Data, root, err)
 		return false
 	}
 	return true

@@ -33,6 +33,10 @@ func (r *response) checkMethod(method string) {
 		for _, profile := range r.body.getObjects("follows") {
 			r.checkReference(r.body.getObject("subject").getText("did"), followCollection, profile.getText("did"))
 		}
+	case "social.mumble.view.getRepoStatus":
+		if isActive, isStated := r.body["active"].(bool); isStated {
+			r.checkReportedStatus(r.query.Get("did"), isActive)
+		}
 	case "social.mumble.view.listRecords":
 		for _, listed := range r.body.getObjects("records") {
 			r.checkRecord(r.query.Get("did"), listed.getText("path"), listed.getText("cid"))

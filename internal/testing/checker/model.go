@@ -14,7 +14,7 @@ import (
 
 func (c *checker) buildModel(ctx context.Context, a *account) {
 	a.paths, a.byCollection, a.byEdge = make(map[string]*pathHistory), make(map[string][]string), make(map[edge][]string)
-	a.signingKeys = parseSigningKeys(a.auditLog)
+	a.signingKeys, a.finalHost = parseAuditLog(a.auditLog)
 	a.hasUnrecordedCommits = c.populationReused || len(a.identityChanges) > 0
 	var acknowledgements []observation
 	for _, write := range a.writes {
@@ -34,7 +34,13 @@ func (c *checker) buildModel(ctx context.Context, a *account) {
 		a.addInitialValues(ctx)
 	}
 	a.indexPaths()
+	a.buildStatusPeriods()
 	c.classifyIssued(a)
+}
+
+// isModeled reports whether the model knows the repository's content at rev.
+func (c *checker) isModeled(a *account, rev string) bool {
+	return rev != "" && !a.orphaned[rev] && a.forbidden[rev] == nil && (!c.populationReused || a.export != nil)
 }
 
 func hasReceipt(write *history.Write) bool {
@@ -43,25 +49,6 @@ func hasReceipt(write *history.Write) bool {
 
 func isUncertain(write *history.Write) bool {
 	return write.Retried || write.Outcome != history.Failed && !hasReceipt(write)
-}
-
-// parseSigningKeys returns the key of each epoch in a did:plc audit log. A tombstone's is empty.
-func parseSigningKeys(auditLog json.RawMessage) (keys []string) {
-	var entries []struct {
-		Operation struct {
-			VerificationMethods struct{ Atproto string }
-			Services            map[string]struct{ Endpoint string }
-		}
-	}
-	_ = json.Unmarshal(auditLog, &entries) // Without keys, every signature check fails.
-	var previousHost string
-	for _, entry := range entries {
-		key, host := entry.Operation.VerificationMethods.Atproto, entry.Operation.Services["atproto_pds"].Endpoint
-		if len(keys) == 0 || key != keys[len(keys)-1] || host != previousHost {
-			keys, previousHost = append(keys, key), host
-		}
-	}
-	return keys
 }
 
 func (c *checker) addVersions(a *account, write *history.Write) {

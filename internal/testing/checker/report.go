@@ -17,19 +17,25 @@ var (
 	ruleIncompleteHistory = Rule{"history", "incomplete history"}
 	ruleUnconfirmedFault  = Rule{"history", "unconfirmed fault"}
 
-	ruleInvalidReceipt = Rule{"P1", "invalid receipt"}
-	ruleBrokenChain    = Rule{"P1", "broken commit chain"}
-	ruleWrongRoot      = Rule{"P1", "signed root differs from the writes"}
-	ruleLostWrite      = Rule{"P1", "export differs from the writes"}
-	ruleStaleHostRead  = Rule{"P1", "stale host read"}
+	ruleInvalidReceipt     = Rule{"P1", "invalid receipt"}
+	ruleBrokenChain        = Rule{"P1", "broken commit chain"}
+	ruleWrongRoot          = Rule{"P1", "signed root differs from the writes"}
+	ruleLostWrite          = Rule{"P1", "export differs from the writes"}
+	ruleStaleHostRead      = Rule{"P1", "stale host read"}
+	ruleLostStatus         = Rule{"P1", "status change lost"}
+	ruleLostIdentityChange = Rule{"P1", "identity change lost"}
 
 	ruleUnsignedData   = Rule{"P2", "data that the account never signed"}
 	ruleSupersededData = Rule{"P2", "forged or superseded commit shown"}
 
-	ruleMixedRevisions   = Rule{"P3", "two revisions in one response"}
-	ruleWrongContent     = Rule{"P3", "response differs from its revision"}
-	ruleIncompleteFeed   = Rule{"P3", "feed skips or repeats an item"}
-	ruleRevisionDecrease = Rule{"P3", "revision decreased"}
+	ruleMixedRevisions     = Rule{"P3", "two revisions in one response"}
+	ruleWrongContent       = Rule{"P3", "response differs from its revision"}
+	ruleIncompleteFeed     = Rule{"P3", "feed skips or repeats an item"}
+	ruleRevisionDecrease   = Rule{"P3", "revision decreased"}
+	ruleWrongStatus        = Rule{"P3", "status differs from its revision"}
+	ruleRepublishedAccount = Rule{"P3", "inactive account shown again"}
+	ruleWrongReplica       = Rule{"P3", "subscriber's copy differs from its revision"}
+	ruleRepeatedMessage    = Rule{"P3", "subscription repeats a commit"}
 
 	ruleMinimumRevision = Rule{"P4", "minimum revision not honored"}
 	ruleFreshness       = Rule{"P4", "freshness bound exceeded"}
@@ -51,16 +57,20 @@ type Violation struct {
 
 // Coverage counts what was checked.
 type Coverage struct {
-	Repositories  int `json:"repositories"`
-	Writes        int `json:"writes"`
-	SignedRoots   int `json:"signedRoots"`
-	HostReads     int `json:"hostReads"`
-	ViewReads     int `json:"viewReads"`
-	Records       int `json:"records"` // Records that a response showed or had to show.
-	FinalListings int `json:"finalListings"`
-	Probes        int `json:"freshnessProbes"`
-	Fetches       int `json:"fetches"`
-	Faults        int `json:"faults"`
+	Repositories    int `json:"repositories"`
+	Writes          int `json:"writes"`
+	SignedRoots     int `json:"signedRoots"`
+	HostReads       int `json:"hostReads"`
+	ViewReads       int `json:"viewReads"`
+	Records         int `json:"records"` // Records that a response showed or had to show.
+	FinalListings   int `json:"finalListings"`
+	Probes          int `json:"freshnessProbes"`
+	Fetches         int `json:"fetches"`
+	Faults          int `json:"faults"`
+	MergedWrites    int `json:"mergedWrites"` // Writes whose receipt names the commit of another write.
+	StatusChanges   int `json:"statusChanges"`
+	IdentityChanges int `json:"identityChanges"`
+	Messages        int `json:"subscriptionMessages"`
 }
 
 // Report is the result of a check.
@@ -89,7 +99,8 @@ func (r Report) WriteText(output io.Writer) {
 	checked := r.Checked
 	fmt.Fprintf(output, "Checked %d repositories: %d writes, %d signed roots, %d host reads, %d view reads with %d records,\n",
 		checked.Repositories, checked.Writes, checked.SignedRoots, checked.HostReads, checked.ViewReads, checked.Records)
-	fmt.Fprintf(output, "%d final listings, %d fetches and %d faults.\n", checked.FinalListings, checked.Fetches, checked.Faults)
+	fmt.Fprintf(output, "%d status changes, %d identity changes, %d subscription messages, %d final listings, %d fetches and %d faults.\n",
+		checked.StatusChanges, checked.IdentityChanges, checked.Messages, checked.FinalListings, checked.Fetches, checked.Faults)
 	if checked.Probes > 0 {
 		fmt.Fprintf(output, "Checked the time of %d freshness probes in healthy windows.\n", checked.Probes)
 	}

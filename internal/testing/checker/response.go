@@ -70,6 +70,9 @@ func (c *checker) checkViewRead(read *history.Read) {
 	}
 	c.report.Checked.ViewReads++
 	r.checkMinimumRevisions()
+	if name := r.body.getText("error"); name == "AccountDeactivated" || name == "AccountTakedown" {
+		r.checkReportedStatus(query.Get("actor"), false)
+	}
 	if read.Status != http.StatusOK {
 		return
 	}
@@ -160,7 +163,7 @@ func (r *response) checkRevision(a *account, rev string) {
 // the model does not know the repository's content at that revision.
 func (r *response) findModel(did string) (*account, string) {
 	a, rev := r.accounts[did], r.revisions[did]
-	if a == nil || rev == "" || a.orphaned[rev] || a.forbidden[rev] != nil || r.populationReused && a.export == nil {
+	if a == nil || !r.isModeled(a, rev) {
 		return nil, ""
 	}
 	return a, rev

@@ -1,10 +1,8 @@
 package checker
 
 import (
-	"cmp"
 	"maps"
 	"slices"
-	"strings"
 
 	"mumble.social/mumble/internal/testing/history"
 )
@@ -13,10 +11,7 @@ import (
 // one that it had already reported. Orphaned revisions, which a new epoch may
 // undercut, were not collected.
 func (c *checker) checkMonotonicRevisions() {
-	keys := slices.SortedFunc(maps.Keys(c.reportedRevisions), func(a, b nodeAndDID) int {
-		return cmp.Or(strings.Compare(a.did, b.did), strings.Compare(a.node, b.node))
-	})
-	for _, key := range keys {
+	for _, key := range slices.SortedFunc(maps.Keys(c.reportedRevisions), compareNodeAndDID) {
 		floor := newRevisionFloor(c.reportedRevisions[key])
 		for _, later := range c.reportedRevisions[key] {
 			if earlier := floor.findBefore(later.Sent - c.getTolerance()); earlier.Rev > later.Rev {

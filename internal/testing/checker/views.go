@@ -38,6 +38,7 @@ func (r *response) checkPost(post object) {
 		r.reportViolation(ruleWrongContent, did, nil, "the view of %s has no repoRev", uri)
 	}
 	r.checkRecord(did, path, link)
+	r.checkReportedStatus(did, true)
 	r.checkViewerState(post, "like", likeCollection, uri)
 	r.checkViewerState(post, "repost", repostCollection, uri)
 }
@@ -75,9 +76,9 @@ func (r *response) checkAbsent(uri string) {
 	}
 }
 
-// mayBeHidden reports whether the account was ever inactive or withheld.
+// mayBeHidden reports whether the account may be inactive or withheld in this response.
 func (r *response) mayBeHidden(a *account) bool {
-	return len(a.statusChanges) > 0 || len(a.identityChanges) > 0
+	return r.mayHide(a, r.revisions[a.did], r.read.Received)
 }
 
 // checkReference checks that did has the follow, like or repost that the response attributes to it.

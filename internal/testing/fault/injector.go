@@ -65,6 +65,9 @@ var executors = map[string]func(*execution, context.Context) (evidence string, e
 	workload.FaultLyingHost:      (*execution).lieAsHost,
 	workload.FaultLyingDirectory: (*execution).lieAsDirectory,
 	workload.FaultMigrate:        (*execution).migrate,
+	workload.FaultRestore:        (*execution).restoreBackup,
+	workload.FaultChangeStatus:   (*execution).changeStatuses,
+	workload.FaultRotateKey:      (*execution).rotateKeys,
 }
 
 // Run executes the schedule, whose times count from start, and returns when every fault has ended.
@@ -93,15 +96,15 @@ func (e *execution) belongsToShare() bool {
 	switch e.Kind {
 	case workload.FaultWithhold:
 		return true
-	case workload.FaultMigrate:
-		return e.Population.Share.Owns(e.Population.FirstOfClass(e.Class))
+	case workload.FaultMigrate, workload.FaultChangeStatus, workload.FaultRotateKey:
+		return len(e.Population.OwnedOfClass(e.Class)) > 0
 	}
 	return e.Population.Share.Index == 0
 }
 
 func (e *execution) run(ctx context.Context) {
 	beginning := e.At
-	if e.Kind == workload.FaultOldDisk {
+	if e.Kind == workload.FaultOldDisk || e.Kind == workload.FaultRestore {
 		beginning -= e.Age
 	}
 	if !transport.Sleep(ctx, time.Until(e.start.Add(beginning))) {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -53,7 +54,7 @@ type Installation struct {
 }
 
 // remoteKinds lists the faults that need no access to the nodes' processes or ports.
-var remoteKinds = []string{workload.FaultReplay, workload.FaultWithhold, workload.FaultMigrate}
+var remoteKinds = []string{workload.FaultReplay, workload.FaultWithhold, workload.FaultMigrate, workload.FaultChangeStatus, workload.FaultRotateKey}
 
 // Attach prepares the faults of a workload on a network that is already running. The caller calls Close.
 func Attach(definition *workload.Workload, nodes []cluster.Node) (*Installation, error) {
@@ -112,10 +113,11 @@ func (i *Installation) findNode(service, role string) *node {
 	return i.nodes[index]
 }
 
-// requiredRoles gives the role that the targets of a kind of fault must have, if any.
-var requiredRoles = map[string]string{
-	workload.FaultReplay: cluster.RoleRelay, workload.FaultLyingRelay: cluster.RoleRelay,
-	workload.FaultLyingHost: cluster.RoleHost, workload.FaultLyingDirectory: cluster.RoleDirectory,
+// requiredRoles gives the roles that the targets of a kind of fault may have, if it restricts them.
+var requiredRoles = map[string][]string{
+	workload.FaultReplay: {cluster.RoleRelay}, workload.FaultLyingRelay: {cluster.RoleRelay},
+	workload.FaultLyingHost: {cluster.RoleHost}, workload.FaultLyingDirectory: {cluster.RoleDirectory},
+	workload.FaultRestore: {cluster.RoleHost, cluster.RoleDirectory},
 }
 
 func (i *Installation) checkTargets() error {
@@ -128,8 +130,8 @@ func (i *Installation) checkTargets() error {
 			return fmt.Errorf("fault %s has toHost=%d, but the network has no such host", fault.Kind, fault.ToHost)
 		}
 		for _, match := range matches {
-			if role := requiredRoles[fault.Kind]; role != "" && match.Role != role {
-				return fmt.Errorf("the target %q of fault %s matches %s, which is not a %s", fault.Target, fault.Kind, match.Name, role)
+			if roles := requiredRoles[fault.Kind]; roles != nil && !slices.Contains(roles, match.Role) {
+				return fmt.Errorf("the target %q of fault %s matches %s, which is not a %s", fault.Target, fault.Kind, match.Name, strings.Join(roles, " or "))
 			}
 		}
 	}

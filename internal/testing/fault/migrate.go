@@ -18,6 +18,7 @@ import (
 	"mumble.social/mumble/internal/testing/loadgen/population"
 	"mumble.social/mumble/internal/testing/loadgen/session"
 	"mumble.social/mumble/internal/testing/loadgen/transport"
+	"mumble.social/mumble/internal/testing/loadgen/workload"
 )
 
 const (
@@ -55,8 +56,13 @@ func (e *execution) migrate(ctx context.Context) (string, error) {
 		Source: source, BackupDirectory: filepath.Join(e.workDir, "backup-"+e.Class), RotationKey: e.RecoveryKey,
 		OnPublished: m.recordOperation,
 	}
-	if e.Stale {
+	switch {
+	case e.Stale:
 		return m.moveFromStaleHost(ctx)
+	case e.Interruption == workload.InterruptionAbort:
+		return m.abortMove(ctx)
+	case e.Interruption == workload.InterruptionReactivate:
+		return m.moveDespiteReactivation(ctx)
 	}
 	return m.moveCooperatively(ctx)
 }
@@ -68,6 +74,7 @@ func (m *move) recordOperation(operation *plc.Operation, sent time.Time) {
 	encoded, _ := operation.MarshalJSON() // It has just been sent in this form.
 	m.History.Record(history.Event{DirectoryOperation: &history.DirectoryOperation{
 		Interval: interval, DID: string(m.did), Purpose: "migrate", Outcome: history.Acknowledged, Operation: encoded,
+		SigningKey: operation.Data.SigningKey(), Host: operation.Data.Host(),
 	}})
 }
 
@@ -86,10 +93,7 @@ func repeatUntil(ctx context.Context, interval time.Duration, action func()) (st
 // moveCooperatively keeps writing during the move. The old host refuses at some point, but must lose nothing that
 // it acknowledged, which the final comparison with the model checks.
 func (m *move) moveCooperatively(ctx context.Context) (string, error) {
-	account := m.Population.Account(m.id)
-	stopWriting := repeatUntil(ctx, oldHostWriteInterval, func() {
-		m.Commit("write_moving", time.Now(), m.id, account.BeginCreate(population.Post, population.Subject{}))
-	})
+	stopWriting := repeatUntil(ctx, oldHostWriteInterval, m.writePost)
 	defer stopWriting()
 	if err := m.switchHost(ctx, stopWriting); err != nil {
 		return "", err
@@ -98,18 +102,31 @@ func (m *move) moveCooperatively(ctx context.Context) (string, error) {
 	return "the directory acknowledged the move", nil
 }
 
-// switchHost runs the migration, calls beforeFirstPost, and measures the first post on the new host.
-func (m *move) switchHost(ctx context.Context, beforeFirstPost func()) error {
-	monitor := m.startViewMonitor(ctx)
-	started := time.Now()
-	state := migration.NewState(m.findNode(m.Network.Hosts[m.ToHost].Name, cluster.RoleHost).URL)
-	// A user resumes a migration that another fault has interrupted.
+func (m *move) writePost() {
+	m.Commit("write_moving", time.Now(), m.id, m.Population.Account(m.id).BeginCreate(population.Post, population.Subject{}))
+}
+
+func (m *move) getDestinationURL() string {
+	return m.findNode(m.Network.Hosts[m.ToHost].Name, cluster.RoleHost).URL
+}
+
+// runMigration resumes the migration after each failure until ctx ends, as a user does after another fault.
+func (m *move) runMigration(ctx context.Context) (migration.State, error) {
+	state := migration.NewState(m.getDestinationURL())
 	err := session.Poll(ctx, func() (err error) {
 		if state, err = migration.Run(ctx, m.config, state); err != nil {
 			m.Recorder.Add("migrations_interrupted", 1)
 		}
 		return err
 	})
+	return state, err
+}
+
+// switchHost runs the migration, calls beforeFirstPost, and measures the first post on the new host.
+func (m *move) switchHost(ctx context.Context, beforeFirstPost func()) error {
+	monitor := m.startViewMonitor(ctx)
+	started := time.Now()
+	state, err := m.runMigration(ctx)
 	if err != nil {
 		return fmt.Errorf("migrate %s: %w", m.did, err)
 	}

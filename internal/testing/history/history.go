@@ -40,6 +40,8 @@ type Event struct {
 	DirectoryRead      *Read               `json:"directoryRead,omitempty"`
 	DirectoryOperation *DirectoryOperation `json:"directoryOperation,omitempty"`
 	StatusChange       *StatusChange       `json:"statusChange,omitempty"`
+	Subscriber         *Subscriber         `json:"subscriber,omitempty"`
+	Message            *Message            `json:"message,omitempty"`
 	Issued             *Issued             `json:"issued,omitempty"`
 	Visibility         *Visibility         `json:"visibility,omitempty"`
 	Fault              *Fault              `json:"fault,omitempty"`
@@ -153,10 +155,13 @@ type Read struct {
 type DirectoryOperation struct {
 	Interval
 	DID     string  `json:"did"`
-	Purpose string  `json:"purpose"` // "create", "migrate", "rotateKey", "recover" or "tombstone".
+	Purpose string  `json:"purpose"` // "create", "migrate", "abortMigration", "rotateKey", "recover" or "tombstone".
 	Outcome Outcome `json:"outcome"`
 	// Operation is the signed operation. It is absent if a host built it; FinalIdentity has it then.
 	Operation json.RawMessage `json:"operation,omitempty"`
+	// SigningKey and Host are those of the identity after the request, as far as the client knows them.
+	SigningKey string `json:"signingKey,omitempty"`
+	Host       string `json:"host,omitempty"`
 }
 
 // StatusChange is a request that changes an account's status on its host.
@@ -165,6 +170,41 @@ type StatusChange struct {
 	DID     string  `json:"did"`
 	Status  string  `json:"status"` // "active", "deactivated", "takendown" or "deleted".
 	Outcome Outcome `json:"outcome"`
+}
+
+// Subscriber declares a consumer of social.mumble.view.subscribeChanges. It copies the sampled accounts of its load
+// generator, and stays connected until it has their heads or the wait for them times out.
+type Subscriber struct {
+	Name string `json:"name"`
+}
+
+// The values of Message.Type.
+const (
+	MessageChange   = "change"
+	MessageSnapshot = "snapshot"
+	MessageReset    = "reset"
+)
+
+// Message is a message of subscribeChanges, without record values. Only messages that a #cursor followed on their
+// connection are recorded, and the next connection resumes at the last #cursor. So the messages of one subscriber form
+// one stream, in the order of the file.
+type Message struct {
+	Subscriber string `json:"subscriber"`
+	Node       string `json:"node"`
+	Received   Time   `json:"received"`
+	Type       string `json:"type"`
+
+	// The lexicon describes the remaining fields. A deletion is an operation without a CID.
+	DID        string         `json:"did,omitempty"`
+	Slot       int            `json:"slot,omitempty"`
+	Rev        string         `json:"rev,omitempty"`
+	Visible    bool           `json:"visible,omitempty"`
+	Status     string         `json:"status,omitempty"`
+	First      bool           `json:"first,omitempty"`
+	Last       bool           `json:"last,omitempty"`
+	Operations []ListedRecord `json:"ops,omitempty"`
+	FirstSlot  int            `json:"firstSlot,omitempty"`
+	LastSlot   int            `json:"lastSlot,omitempty"`
 }
 
 // Issued is something that a stale or lying node produced.

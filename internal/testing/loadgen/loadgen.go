@@ -27,6 +27,7 @@ import (
 	"mumble.social/mumble/internal/testing/loadgen/report"
 	"mumble.social/mumble/internal/testing/loadgen/resources"
 	"mumble.social/mumble/internal/testing/loadgen/session"
+	"mumble.social/mumble/internal/testing/loadgen/subscriber"
 	"mumble.social/mumble/internal/testing/loadgen/traffic"
 	"mumble.social/mumble/internal/testing/loadgen/transport"
 	"mumble.social/mumble/internal/testing/loadgen/verify"
@@ -81,6 +82,7 @@ type run struct {
 	manifest    cluster.Manifest
 	local       *localNetwork // Nil if the network was already running.
 	generator   *traffic.Generator
+	subscribers *subscriber.Group
 	monitor     *resources.Monitor
 	injector    *fault.Injector // Nil if the workload has no faults.
 	warmupStart time.Time
@@ -95,9 +97,12 @@ func Run(ctx context.Context, config Config) (_ *report.Report, err error) {
 	config.Share = cmp.Or(config.Share, population.WholeShare)
 	config.RunID = cmp.Or(config.RunID, "b"+strings.ToLower(rand.Text()[:6]))
 	result := report.New(config.Workload, config.Share.String(), resources.DescribeMachine())
-	r := &run{config: config, Session: &session.Session{Workload: config.Workload, Recorder: report.NewRecorder(result), Progress: config.Progress}}
+	r := &run{config: config, Session: &session.Session{Workload: config.Workload, Recorder: report.NewRecorder(result), Progress: config.Progress, Password: rand.Text()}}
 
-	defer func() { err = errors.Join(err, r.History.Close(), r.closeNetwork()) }()
+	defer func() {
+		r.subscribers.Stop()
+		err = errors.Join(err, r.History.Close(), r.closeNetwork())
+	}()
 	for _, phase := range []func(context.Context) error{r.connect, r.buildModel, r.prepare, r.sendTraffic, r.finish} {
 		if err := phase(ctx); err != nil {
 			r.local.printLogs(r.Session)
@@ -229,6 +234,7 @@ func (r *run) sendTraffic(ctx context.Context) error {
 	if r.config.OwnsProcess {
 		defer tuneRuntime(r.Workload, r.config.Share)()
 	}
+	r.subscribers = subscriber.Start(ctx, r.Session)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.generator.Run(ctx, start) })
 	tasks.Go(func() { r.PrintProgress(ctx, start, end) })
@@ -279,6 +285,10 @@ func (r *run) finish(ctx context.Context) error {
 	} else if err := verify.CheckRemainingViews(ctx, r.Session); err != nil {
 		r.Recorder.RecordProblem("no convergence in the remaining views: %v", err)
 	}
+	if err := r.subscribers.WaitForHeads(checkCtx); err != nil {
+		r.Recorder.RecordProblem("no convergence within %v: %v", r.Workload.Checks.ConvergenceTimeout, err)
+	}
+	r.subscribers.Stop()
 	r.monitor.RecordCounters(ctx, r.Session)
 	if r.injector != nil {
 		r.injector.RecordDamage()

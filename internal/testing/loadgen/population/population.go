@@ -77,11 +77,11 @@ func (a *Account) AdvanceHead(rev ids.TID) {
 	}
 }
 
-// Inactive reports whether a takedown of the account was acknowledged.
+// Inactive reports whether the account's last acknowledged status hides it.
 func (a *Account) Inactive() bool { return a.inactive.Load() }
 
-// SetInactive records an acknowledged takedown.
-func (a *Account) SetInactive() { a.inactive.Store(true) }
+// SetInactive records an acknowledged change of status.
+func (a *Account) SetInactive(isInactive bool) { a.inactive.Store(isInactive) }
 
 // Damaged reports whether a fault has withheld or falsified a commit of the account, or moved it.
 func (a *Account) Damaged() bool { return a.damaged.Load() }
@@ -162,7 +162,7 @@ func (p *Population) assignClasses(hostCount int) error {
 			return fmt.Errorf("class %s has host=%d, but the network has %d hosts", class.Name, *class.Host, hostCount)
 		}
 		p.classStart = append(p.classStart, next)
-		p.volatile = append(p.volatile, p.definition.IsPurged(class.Name) || p.definition.IsMigrated(class.Name))
+		p.volatile = append(p.volatile, p.definition.IsPurged(class.Name) || p.definition.IsFaultSubject(class.Name))
 		for range class.Count {
 			p.accounts[next].class = uint8(index)
 			if class.Followers > 0 {
@@ -299,7 +299,7 @@ func (p *Population) OwnedOfClass(name string) []ID {
 	return owned
 }
 
-// IsVolatile reports whether the workload purges or migrates the account. A view may then rightly hide it, and it
+// IsVolatile reports whether the workload purges the account or names it in a fault. A view may then rightly hide it, and it
 // takes no part in the ordinary writes.
 func (p *Population) IsVolatile(id ID) bool { return p.volatile[p.accounts[id].class] }
 

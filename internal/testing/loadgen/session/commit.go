@@ -119,7 +119,10 @@ func (s *Session) Commit(metric string, scheduled time.Time, id population.ID, o
 	exchange := s.NewCommit(id, operations)
 	defer exchange.Release()
 	exchange.IsBulk = s.Workload.IsPurged(s.Population.Class(id).Name)
-	s.Host(id).Do(exchange)
+	host := s.Host(id)
+	host.WriteLock.RLock()
+	defer host.WriteLock.RUnlock()
+	host.Do(exchange)
 	outcome, rev := s.FinishCommit(exchange, id, operations, scheduled, previousHead)
 	account.Finish(operations, outcome, rev, exchange.Retried)
 	if exchange.Retried {

@@ -30,6 +30,7 @@ type Session struct {
 	// MigratingRefreshTokens maps the population.ID of each account that a fault migrates to its refresh token.
 	MigratingRefreshTokens sync.Map
 	AdminToken             string // Set if the workload has faults or takedowns.
+	Password               string // Of the accounts that a fault names. The others have none, which saves hashing it.
 }
 
 // Printf prints one line of progress.
@@ -40,13 +41,14 @@ func (s *Session) Printf(format string, arguments ...any) {
 // maxRecordedRecords excludes the largest repositories from a history, whose size they would dominate.
 const maxRecordedRecords = 50_000
 
-// IsRecorded reports whether the history includes the account. Named accounts are always sampled.
+// IsRecorded reports whether the history includes the account. Named accounts, and those that a fault names, are always sampled.
 func (s *Session) IsRecorded(id population.ID) bool {
 	accounts := s.Population
 	if s.History == nil || !accounts.Share.Owns(id) || accounts.Account(id).BulkTotal() > maxRecordedRecords {
 		return false
 	}
-	return accounts.Class(id).Count == 1 || accounts.IsInSample(id, s.Workload.History.AccountFraction)
+	class := accounts.Class(id)
+	return class.Count == 1 || accounts.IsVolatile(id) && s.Workload.IsFaultSubject(class.Name) || accounts.IsInSample(id, s.Workload.History.AccountFraction)
 }
 
 // Host returns the current host of an account.

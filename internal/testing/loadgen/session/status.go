@@ -61,7 +61,7 @@ func (s *Session) SelectCheckedViews(id population.ID) []*transport.Service {
 }
 
 // WaitForHeads polls the checked views until they have each account at the head that is acknowledged when its turn
-// comes, or as inactive after a takedown. It does not use Mumble-Min-Rev, because a view repairs awaited repositories
+// comes, or as inactive if it is. It does not use Mumble-Min-Rev, because a view repairs awaited repositories
 // first, and the wait would change what it measures.
 func (s *Session) WaitForHeads(ctx context.Context, description string, accounts []population.ID) error {
 	return s.ForEachCheck(ctx, description, len(accounts), func(ctx context.Context, index int) error {
@@ -81,7 +81,7 @@ func (s *Session) WaitForHead(ctx context.Context, views []*transport.Service, i
 // CompareHead asks a view once, and returns an error unless it has an account at rev or later, in the given state.
 func (s *Session) CompareHead(view *transport.Service, id population.ID, rev ids.TID, active bool) error {
 	status, err := s.GetRepoStatus(view, id)
-	if err == nil && (status.Rev < rev || status.Active != active) {
+	if err == nil && (active && status.Rev < rev || status.Active != active) {
 		return fmt.Errorf("%s has %s at %+v, expected revision %v and active=%t", view.Name, s.Population.DID(id), status, rev, active)
 	}
 	return err

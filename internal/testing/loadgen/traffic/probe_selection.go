@@ -102,8 +102,10 @@ func (g *Generator) prepareProbes(ctx context.Context) error {
 		}
 	}
 	for _, class := range g.Workload.Population.Classes {
-		if author := g.Population.FirstOfClass(class.Name); g.Workload.IsMigrated(class.Name) && g.Population.Share.Owns(author) {
-			getProbe(author)
+		if g.Workload.IsFaultSubject(class.Name) {
+			for _, author := range g.Population.OwnedOfClass(class.Name) {
+				getProbe(author)
+			}
 		}
 	}
 	return g.ForEach(ctx, "", len(distinct)*len(g.Network.Views), func(ctx context.Context, index int) (err error) {

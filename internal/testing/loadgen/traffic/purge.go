@@ -8,12 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"mumble.social/mumble/internal/testing/history"
 	"mumble.social/mumble/internal/testing/loadgen/population"
 	"mumble.social/mumble/internal/testing/loadgen/report"
 	"mumble.social/mumble/internal/testing/loadgen/schedule"
 	"mumble.social/mumble/internal/testing/loadgen/session"
-	"mumble.social/mumble/internal/testing/loadgen/transport"
 	"mumble.social/mumble/internal/testing/loadgen/workload"
 )
 
@@ -127,23 +125,9 @@ func (p *purge) send(ctx context.Context, next schedule.Arrival) {
 // observer polls.
 func (p *purge) takeDown(change *observation, keys []population.Key) {
 	id := change.author
-	exchange := transport.Procedure("com.atproto.admin.updateSubjectStatus").Authorize(p.AdminToken).SetJSON(map[string]any{
-		"subject":  map[string]any{"$type": "com.atproto.admin.defs#repoRef", "did": p.Population.DID(id)},
-		"takedown": map[string]any{"applied": true},
-	})
-	defer exchange.Release()
-	p.Host(id).Do(exchange)
-	if p.IsRecorded(id) {
-		p.History.Record(history.Event{StatusChange: &history.StatusChange{
-			Interval: exchange.Interval(change.scheduled), DID: p.Population.DID(id), Status: "takendown", Outcome: exchange.Outcome(),
-		}})
-	}
-	if !exchange.OK() {
-		p.Recorder.RecordFailure(takedownMetric, change.scheduled, exchange.Reason())
+	if p.ChangeStatus(takedownMetric, change.scheduled, id, workload.StatusActive, workload.StatusTakendown) != nil {
 		return
 	}
-	p.Recorder.Record(takedownMetric, change.scheduled, exchange.Received.Sub(change.scheduled), 0)
-	p.Population.Account(id).SetInactive()
 	change.rev = p.Population.Account(id).Head()
 	change.observe = func(viewIndex int) time.Time {
 		read := p.newGetPosts(id, keys)

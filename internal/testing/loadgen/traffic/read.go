@@ -220,3 +220,15 @@ func (g *Generator) checkRefusal(exchange *transport.Exchange, request *read, re
 	}
 	return fmt.Errorf("a valid request was refused at revision %v: %.200q", rev, exchange.Body())
 }
+
+// RecordAccountState records each view's status and author feed of an account in the history.
+func (g *Generator) RecordAccountState(id population.ID) {
+	for _, view := range g.Network.Views {
+		feed := transport.Query(endpoints["getAuthorFeed"].nsid).Param("actor", g.Population.DID(id))
+		for _, exchange := range []*transport.Exchange{g.NewGetRepoStatus(id), feed} {
+			view.Do(exchange)
+			g.recordViewRead(exchange, time.Time{}, nil)
+			exchange.Release()
+		}
+	}
+}

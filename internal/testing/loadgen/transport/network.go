@@ -14,6 +14,7 @@ type Network struct {
 	Nodes     []cluster.Node
 	Directory *Service
 	Hosts     []*Service
+	Relays    []*Service
 	Views     []*Service // Their members are the nodes that answer reads.
 	// NearbyViews are those that this load generator's readers use. Probes and checks use all.
 	NearbyViews []*Service
@@ -55,7 +56,7 @@ func NewNetwork(nodes []cluster.Node, timeout time.Duration) (*Network, error) {
 		}
 	}
 	return &Network{
-		Nodes: nodes, Directory: servicesByRole[cluster.RoleDirectory][0],
+		Nodes: nodes, Directory: servicesByRole[cluster.RoleDirectory][0], Relays: servicesByRole[cluster.RoleRelay],
 		Hosts: servicesByRole[cluster.RoleHost], Views: servicesByRole[cluster.RoleView], NearbyViews: servicesByRole[cluster.RoleView],
 	}, nil
 }

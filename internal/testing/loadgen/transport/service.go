@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,10 @@ const MinRevHeader = "Mumble-Min-Rev"
 type Service struct {
 	Name    string
 	Members []*Member
+	// WriteLock is held for reading from the send of a write to a host until the model has its result. A fault holds it
+	// for writing to delay further writes.
+	WriteLock sync.RWMutex
+
 	timeout time.Duration
 	next    atomic.Uint64
 

@@ -111,7 +111,15 @@ type repository struct {
 // compareHeads reads the host each time, because a write of unknown outcome may take effect late.
 func (r *repository) compareHeads(ctx context.Context) (err error) {
 	account := r.Population.Account(r.id)
-	if !account.Inactive() {
+	if account.Inactive() {
+		status, err := r.GetHostingStatus(ctx, r.Host(r.id), r.id)
+		if status.Active {
+			r.Recorder.RecordWrongAnswer("%s serves %s, after it acknowledged an inactive status", r.Host(r.id).Name, r.did)
+		}
+		if err != nil || status.Active {
+			return err
+		}
+	} else {
 		var rev ids.TID
 		if r.head, rev, err = r.GetLatestCommit(ctx, r.id); err != nil {
 			return err
@@ -225,7 +233,11 @@ func (r *repository) recordIdentity(ctx context.Context) error {
 
 func (r *repository) recordExport(ctx context.Context) error {
 	export := &history.FinalExport{Time: history.Now(), DID: r.did, Node: r.Host(r.id).Members[0].Name}
-	if export.Active = !r.Population.Account(r.id).Inactive(); export.Active {
+	status, err := r.GetHostingStatus(ctx, r.Host(r.id), r.id)
+	if err != nil {
+		return err
+	}
+	if export.Active = status.Active; export.Active {
 		exchange := transport.Query("com.atproto.sync.getRepo").Param("did", r.did)
 		defer exchange.Release()
 		if r.Host(r.id).DoPersistently(ctx, exchange); !exchange.OK() {

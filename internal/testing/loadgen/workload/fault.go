@@ -25,12 +25,30 @@ const (
 	FaultLyingHost      = "lyingHost"
 	FaultLyingDirectory = "lyingDirectory"
 	FaultMigrate        = "migrate"
+	FaultRestore        = "restore"
+	FaultChangeStatus   = "changeStatus"
+	FaultRotateKey      = "rotateKey"
+)
+
+// The statuses of an account.
+const (
+	StatusActive      = "active"
+	StatusDeactivated = "deactivated"
+	StatusTakendown   = "takendown"
+	StatusDeleted     = "deleted"
+)
+
+// The values of Fault.Interruption.
+const (
+	InterruptionAbort      = "abort"
+	InterruptionReactivate = "reactivate"
 )
 
 // liesByKind lists every kind of fault, with the values that its Lies may have.
 var liesByKind = map[string][]string{
 	FaultKill: nil, FaultPause: nil, FaultPartition: nil, FaultDelay: nil, FaultOldDisk: nil, FaultEmptyDisk: nil,
 	FaultRollingRestart: nil, FaultReplay: nil, FaultWithhold: nil, FaultMigrate: nil,
+	FaultRestore: nil, FaultChangeStatus: nil, FaultRotateKey: nil,
 	FaultLyingRelay:     {"forge", "alter", "merge", "corrupt", "drop", "reorder", "account", "sync"},
 	FaultLyingHost:      {"truncate", "wrongSignature", "stall"},
 	FaultLyingDirectory: {"invalidOperation", "oldState"},
@@ -48,14 +66,18 @@ type Fault struct {
 	Member string `yaml:"member"` // "leader" or "follower" restricts the matches to such members.
 
 	Delay    time.Duration `yaml:"delay"`    // Of a delay, in each direction.
-	Age      time.Duration `yaml:"age"`      // Of an old disk, or of the oldest replayed event.
+	Age      time.Duration `yaml:"age"`      // Of an old disk or a backup, or of the oldest replayed event.
 	Fraction float64       `yaml:"fraction"` // Of the accounts for withhold, and of the commits for lyingRelay.
 	Lies     []string      `yaml:"lies"`
 
-	Class  string `yaml:"class"`  // The named account that migrates.
+	Class  string `yaml:"class"`  // The accounts that migrate, change their status or rotate their key.
 	ToHost int    `yaml:"toHost"` // The index of its new host.
 	// Stale keeps the old host signing for Duration, unaware of the move. Otherwise the old host cooperates.
 	Stale bool `yaml:"stale"`
+	// Interruption is what the user does while the request that publishes a move is delayed.
+	Interruption string `yaml:"interruption"`
+	// Statuses are set in turn, and again until Duration has passed.
+	Statuses []string `yaml:"statuses"`
 }
 
 // RandomFaults draws faults that do not overlap from a list, whose At is ignored.
@@ -94,6 +116,11 @@ func (w *Workload) IsMigrated(class string) bool {
 	return slices.ContainsFunc(w.Faults, func(fault Fault) bool { return fault.Kind == FaultMigrate && fault.Class == class })
 }
 
+// IsFaultSubject reports whether a fault names the class.
+func (w *Workload) IsFaultSubject(class string) bool {
+	return slices.ContainsFunc(w.Faults, func(fault Fault) bool { return fault.Class == class })
+}
+
 func (v *validator) checkFaults(w *Workload) {
 	for index, fault := range w.Faults {
 		v.checkFault(fmt.Sprintf("faults[%d]", index), fault, w)
@@ -106,7 +133,7 @@ func (v *validator) checkFaults(w *Workload) {
 		for index, fault := range schedule.Choices {
 			field := fmt.Sprintf("randomFaults.choices[%d]", index)
 			fault.At = schedule.From
-			v.check(field, require(fault.Kind != FaultMigrate, "a migration cannot be drawn at random"))
+			v.check(field, require(fault.Kind != FaultMigrate && fault.Class == "", "a fault of a class, such as a migration, cannot be drawn at random"))
 			v.checkFault(field, fault, w)
 		}
 	}
@@ -140,6 +167,16 @@ func (v *validator) checkFault(field string, fault Fault, w *Workload) {
 		v.check(field+".class", require(isPinned, "expected a class with count 1 and a host"))
 		v.check(field+".toHost", require(fault.ToHost >= 0, "negative"))
 		v.check(field+".toHost", require(!isPinned || fault.ToHost != *w.Population.Classes[index].Host, "the account is on that host already"))
+		if fault.Interruption != "" {
+			v.check(field+".interruption", checkChoice(fault.Interruption, InterruptionAbort, InterruptionReactivate))
+			v.check(field+".interruption", require(!fault.Stale, "a migration from a stale host cannot be interrupted"))
+		}
+		return
+	case FaultChangeStatus:
+		v.checkStatuses(field+".statuses", fault)
+		fallthrough
+	case FaultRotateKey:
+		v.check(field+".class", checkClass(fault.Class, w.Population))
 		return
 	case FaultWithhold:
 		v.check(field+".fraction", require(fault.Fraction > 0 && fault.Duration > 0, "fraction and duration are required"))
@@ -148,8 +185,20 @@ func (v *validator) checkFault(field string, fault Fault, w *Workload) {
 		v.check(field+".fraction", require(fault.Fraction > 0, "missing"))
 	case FaultDelay:
 		v.check(field+".delay", checkRange(fault.Delay, time.Millisecond, time.Minute))
-	case FaultOldDisk, FaultReplay:
+	case FaultOldDisk, FaultRestore, FaultReplay:
 		v.check(field+".age", require(fault.Age > 0, "missing"))
 	}
 	v.check(field+".target", require(fault.Target != "", "missing"))
+}
+
+func (v *validator) checkStatuses(field string, fault Fault) {
+	v.check(field, require(len(fault.Statuses) > 0, "missing"))
+	previous := StatusActive
+	for _, status := range fault.Statuses {
+		v.check(field, checkChoice(status, StatusActive, StatusDeactivated, StatusTakendown, StatusDeleted))
+		isAllowed := previous != StatusDeleted && (previous == StatusActive) != (status == StatusActive)
+		v.check(field, require(isAllowed, status+" cannot follow "+previous))
+		previous = status
+	}
+	v.check(field, require(previous == StatusActive || fault.Duration == 0, "a list that repeats for a duration must end with active"))
 }

@@ -122,6 +122,8 @@ func (v *validator) checkTraffic(w *Workload) {
 	v.check("reads.pageDepth", w.Reads.PageDepth.validate())
 	v.check("reads.minRevFraction", checkFraction(w.Reads.MinRevFraction))
 	v.check("reads.recentFraction", checkFraction(w.Reads.RecentFraction))
+	v.check("subscribers.perView", checkRange(w.Subscribers.PerView, 0, 1000))
+	v.check("subscribers.offlineTime", checkRange(w.Subscribers.OfflineTime, 0, MaxDuration))
 	v.check("freshness.rate", checkRate(w.Freshness.Rate))
 	v.check("freshness.authors", checkRange(w.Freshness.Authors, 1, 100_000))
 	v.check("freshness.timeout", checkRange(w.Freshness.Timeout, time.Second, 9*time.Minute))

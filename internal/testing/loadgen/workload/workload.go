@@ -34,6 +34,7 @@ type Workload struct {
 	Writes        Writes        `yaml:"writes"`
 	Reads         Reads         `yaml:"reads"`
 	Freshness     Freshness     `yaml:"freshness"`
+	Subscribers   Subscribers   `yaml:"subscribers"`
 	Events        []Event       `yaml:"events"`
 	Faults        []Fault       `yaml:"faults"`
 	RandomFaults  *RandomFaults `yaml:"randomFaults"`
@@ -137,6 +138,13 @@ type Freshness struct {
 	Rate    float64       `yaml:"rate"`    // Probes per second; each costs one read of every view.
 	Authors int           `yaml:"authors"` // The number of probed accounts, drawn by write activity.
 	Timeout time.Duration `yaml:"timeout"` // After this time a write counts as never visible.
+}
+
+// Subscribers describes the consumers of subscribeChanges, which copy every repository.
+type Subscribers struct {
+	PerView int `yaml:"perView"` // In each share.
+	// OfflineTime, if set, makes each alternate between that time connected and that time disconnected.
+	OfflineTime time.Duration `yaml:"offlineTime"`
 }
 
 // Event is additional traffic for a period. Exactly one of its pointer fields is set.
