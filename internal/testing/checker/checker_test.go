@@ -20,14 +20,14 @@ import (
 // options has a bound that a loaded test machine meets, so that only a planted delay exceeds it.
 var options = checker.Options{FreshnessBound: 2 * time.Minute}
 
-// recordHistory runs the quick workload on a real network, and returns its events as JSON.
-func recordHistory(t *testing.T) (lines [][]byte) {
-	quick, err := workload.ReadFile("../../../workloads/quick.yaml")
+// recordHistory runs a workload on a real network, and returns its events as JSON.
+func recordHistory(t *testing.T, workloadPath string) (lines [][]byte) {
+	definition, err := workload.ReadFile(workloadPath)
 	if err != nil {
 		t.Fatal(err)
 	}
 	path := filepath.Join(t.TempDir(), "history")
-	config := loadgen.Config{Workload: quick, Binary: clustertest.BuildBinary(t), HistoryPath: path, Progress: t.Output()}
+	config := loadgen.Config{Workload: definition, Binary: clustertest.BuildBinary(t), HistoryPath: path, Progress: t.Output()}
 	if _, err := loadgen.Run(t.Context(), config); err != nil {
 		t.Fatal(err)
 	}
@@ -69,13 +69,18 @@ func checkWithBug(t *testing.T, lines [][]byte, plantBug func(*recording)) check
 }
 
 func TestCheckerAcceptsARealHistoryAndCatchesEachPlantedBug(t *testing.T) {
-	lines := recordHistory(t)
+	t.Parallel()
+	lines := recordHistory(t, "../../../workloads/quick.yaml")
 	report := checkWithBug(t, lines, func(*recording) {})
 	if c := report.Checked; len(report.Violations) > 0 || min(c.Writes, c.SignedRoots, c.HostReads, c.ViewReads, c.Records, c.FinalListings, c.Probes) == 0 {
 		report.WriteText(t.Output())
 		t.Fatal("expected no violation, and every kind of event to be checked")
 	}
-	for _, bug := range plantedBugs {
+	expectViolations(t, lines, plantedBugs)
+}
+
+func expectViolations(t *testing.T, lines [][]byte, bugs []plantedBug) {
+	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			report := checkWithBug(t, lines, bug.plant)
@@ -153,10 +158,12 @@ const (
 	newestRevision = "bzzzzzzzzzzzz"
 )
 
-var plantedBugs = []struct {
+type plantedBug struct {
 	name, expectedRule string
 	plant              func(*recording)
-}{
+}
+
+var plantedBugs = []plantedBug{
 	{"a host loses an acknowledged record", "P1 export differs from the writes", func(r *recording) {
 		write := r.find(func(e history.Event) bool { return e.Write != nil && e.Write.Receipt != nil }).Write
 		write.Operations = append(write.Operations, history.Operation{Action: "create", Path: "test.lost/1", Record: []byte(`{"$type":"test.lost"}`)})

@@ -76,7 +76,14 @@ func Start(ctx context.Context, shared *session.Session) *Group {
 			}
 			shared.History.Record(history.Event{Subscriber: &history.Subscriber{Name: s.name}})
 			g.subscribers = append(g.subscribers, s)
-			g.goroutines.Go(func() { s.run(ctx, cycleCtx) })
+			g.goroutines.Go(func() {
+				if index > 0 {
+					s.consumeIntermittently(cycleCtx)
+				}
+				for ctx.Err() == nil {
+					s.consume(ctx, math.MaxInt)
+				}
+			})
 		}
 	}
 	return g
@@ -114,19 +121,16 @@ func (s *subscriber) compareHeads() error {
 	return nil
 }
 
-// run disconnects periodically until cycleCtx ends, and then stays connected until ctx ends.
-func (s *subscriber) run(ctx, cycleCtx context.Context) {
-	for offlineTime := s.Workload.Subscribers.OfflineTime; offlineTime > 0 && cycleCtx.Err() == nil; {
-		onlineCtx, cancel := context.WithTimeout(cycleCtx, offlineTime)
+// consumeIntermittently disconnects periodically until ctx ends. It returns at once if the workload has no offlineTime.
+func (s *subscriber) consumeIntermittently(ctx context.Context) {
+	for offlineTime := s.Workload.Subscribers.OfflineTime; offlineTime > 0 && ctx.Err() == nil; {
+		onlineCtx, cancel := context.WithTimeout(ctx, offlineTime)
 		s.consume(onlineCtx, math.MaxInt)
 		cancel()
-		transport.Sleep(cycleCtx, offlineTime)
+		transport.Sleep(ctx, offlineTime)
 		for range shortConnectionCount {
-			s.consume(cycleCtx, 1+s.random.IntN(maxCursorCount))
+			s.consume(ctx, 1+s.random.IntN(maxCursorCount))
 		}
-	}
-	for ctx.Err() == nil {
-		s.consume(ctx, math.MaxInt)
 	}
 }
 
