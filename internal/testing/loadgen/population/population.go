@@ -162,7 +162,7 @@ func (p *Population) assignClasses(hostCount int) error {
 			return fmt.Errorf("class %s has host=%d, but the network has %d hosts", class.Name, *class.Host, hostCount)
 		}
 		p.classStart = append(p.classStart, next)
-		p.volatile = append(p.volatile, p.definition.IsPurged(class.Name) || p.definition.IsFaultSubject(class.Name))
+		p.volatile = append(p.volatile, p.definition.HasBulkWrites(class.Name) || p.definition.IsFaultSubject(class.Name))
 		for range class.Count {
 			p.accounts[next].class = uint8(index)
 			if class.Followers > 0 {
@@ -299,7 +299,7 @@ func (p *Population) OwnedOfClass(name string) []ID {
 	return owned
 }
 
-// IsVolatile reports whether the workload purges the account or names it in a fault. A view may then rightly hide it, and it
+// IsVolatile reports whether a purge, an import or a fault names the account. A view may then rightly hide it, and it
 // takes no part in the ordinary writes.
 func (p *Population) IsVolatile(id ID) bool { return p.volatile[p.accounts[id].class] }
 

@@ -1,13 +1,17 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"path"
 	"strings"
 	"time"
 
 	"mumble.social/mumble/internal/testing/loadgen/workload"
 )
+
+var percentilesBySuffix = map[string]float64{".p50": 50, ".p90": 90, ".p99": 99, ".p999": 99.9, ".max": 100}
 
 // Point is one second of a time series.
 type Point struct {
@@ -42,6 +46,7 @@ func (r *Report) Evaluate() {
 		r.addResourceFigures(r.WindowFigures[window.Name], r.WindowResources[window.Name], (window.To - window.From).Seconds())
 	}
 	r.findDisruptions()
+	r.NotMeasured = r.findLaggingPeriods()
 	r.Problems = r.findProblems()
 	r.Passed = len(r.Problems) == 0
 }
@@ -63,7 +68,7 @@ func (f Figures) addTally(name string, tally Tally, seconds float64) {
 	f[name+".failed"] = float64(tally.Failed)
 	f[name+".failure_ratio"] = float64(tally.Failed) / float64(tally.Count)
 	f[name+".rate"] = succeeded / seconds
-	for suffix, percentile := range map[string]float64{".p50": 50, ".p90": 90, ".p99": 99, ".p999": 99.9, ".max": 100} {
+	for suffix, percentile := range percentilesBySuffix {
 		f[name+suffix] = tally.Latency.Milliseconds(percentile)
 	}
 	if tally.Bytes > 0 {
@@ -97,6 +102,26 @@ func (r *Report) addResourceFigures(figures Figures, usages map[string]Usage, se
 			figures[role+".cpu_us_per_read"] = microseconds / reads
 		}
 	}
+}
+
+// checkGeneratorLag returns an error if the load generators did not keep up in the period of the figures.
+func (f Figures) checkGeneratorLag() error {
+	if lag := f[GeneratorLag+".p99"]; lag > Milliseconds(maxGeneratorLag) {
+		return fmt.Errorf("%s.p99 is %.1f ms, above %v", GeneratorLag, lag, maxGeneratorLag)
+	}
+	return nil
+}
+
+func (r *Report) findLaggingPeriods() (periods []string) {
+	if err := r.Figures.checkGeneratorLag(); err != nil {
+		periods = append(periods, fmt.Sprintf("latencies of the whole run: %v", err))
+	}
+	for _, window := range r.Windows {
+		if err := r.WindowFigures[window.Name].checkGeneratorLag(); err != nil {
+			periods = append(periods, fmt.Sprintf("latencies in window %s: %v", window.Name, err))
+		}
+	}
+	return periods
 }
 
 func (r *Report) findProblems() []string {
@@ -142,6 +167,10 @@ func (r *Report) checkThreshold(threshold workload.Threshold) error {
 		if value > limit {
 			return fmt.Errorf("%s is %.6g, above the maximum %.6g", name, value, limit)
 		}
+	}
+	_, isLatency := percentilesBySuffix[path.Ext(threshold.Figure)]
+	if err := cmp.Or(figures.checkGeneratorLag(), r.WindowFigures[threshold.BaselineWindow].checkGeneratorLag()); err != nil && isLatency {
+		return fmt.Errorf("%s is %.6g, within its threshold, but counts as not measured: %w", name, value, err)
 	}
 	return nil
 }

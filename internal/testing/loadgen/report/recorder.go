@@ -12,15 +12,18 @@ const maxExamples = 20
 
 // Recorder collects the results of a run into a Report. It is safe for concurrent use.
 type Recorder struct {
-	mutex  sync.Mutex // Protects report.
-	report *Report
+	mutex    sync.Mutex // Protects report and progress.
+	report   *Report
+	progress map[string]*progress // By metric.
 	// start and duration bound the measured window. They are set once, before any operation is recorded.
 	start    time.Time
 	duration time.Duration
 }
 
 // NewRecorder returns a Recorder that fills report, which the caller must not access until recording has ended.
-func NewRecorder(report *Report) *Recorder { return &Recorder{report: report} }
+func NewRecorder(report *Report) *Recorder {
+	return &Recorder{report: report, progress: map[string]*progress{}}
+}
 
 // SetWindow sets the measured window. Operations scheduled outside it are not measured.
 func (r *Recorder) SetWindow(start time.Time, duration time.Duration) {

@@ -20,7 +20,13 @@ const (
 	Read         = "read"
 	Freshness    = "freshness"
 	WrongAnswers = "wrong_answers"
+	// GeneratorLag is the delay between the scheduled and the actual start of a sample of operations. It is part of
+	// every reported latency.
+	GeneratorLag = "generator_lag"
 )
+
+// maxGeneratorLag is the p99 of GeneratorLag above which a period's latencies describe the load generator.
+const maxGeneratorLag = 10 * time.Millisecond
 
 // Report is the result of one run. Times are in milliseconds unless their name says otherwise.
 type Report struct {
@@ -34,6 +40,7 @@ type Report struct {
 	// Evaluate sets the fields of this group.
 	Passed        bool               `json:"passed"`
 	Problems      []string           `json:"problems"`
+	NotMeasured   []string           `json:"notMeasured,omitempty"` // The periods whose latencies are not measured, with the cause.
 	Figures       Figures            `json:"figures"`
 	WindowFigures map[string]Figures `json:"windowFigures,omitempty"`
 	Series        map[string][]Point `json:"series"`

@@ -106,3 +106,44 @@ func TestPlotsAreWellFormed(t *testing.T) {
 		}
 	}
 }
+
+func TestWindowWithALaggingGeneratorIsNotMeasured(t *testing.T) {
+	limit := new(workload.Bound(1000))
+	for _, test := range []struct {
+		threshold      workload.Threshold
+		expectedPassed bool
+	}{
+		{workload.Threshold{Figure: "read.p99", Window: "early", Max: limit}, true},
+		{workload.Threshold{Figure: "read.failed", Window: "late", Max: limit}, true},
+		{workload.Threshold{Figure: "read.p99", Window: "late", Max: limit}, false},
+		{workload.Threshold{Figure: "read.p99", Window: "early", Max: limit, Factor: 2, BaselineWindow: "late"}, false},
+	} {
+		result := recordShare("1/1", func(int) time.Duration { return 20 * time.Millisecond }, test.threshold)
+		recorder := NewRecorder(result)
+		recorder.SetWindow(testStart, 10*time.Second)
+		recorder.Record(GeneratorLag, testStart, 9*time.Millisecond, 0)
+		recorder.Record(GeneratorLag, testStart.Add(8*time.Second), 11*time.Millisecond, 0)
+		result.Evaluate()
+		periods := strings.Join(result.NotMeasured, "; ")
+		if result.Passed != test.expectedPassed || !strings.Contains(periods, "window late") || strings.Contains(periods, "window early") {
+			t.Errorf("%+v: problems = %q and notMeasured = %q, expected passed=%t and the late window", test.threshold, result.Problems, periods, test.expectedPassed)
+		}
+	}
+}
+
+func TestProgressCountsStalledWritesAndLateFailuresOnce(t *testing.T) {
+	recorder := NewRecorder(New(&workload.Workload{}, "1/1", ""))
+	recorder.SetWindow(testStart, time.Minute)
+	expectSummary := func(from time.Duration, expected string) {
+		t.Helper()
+		if actual := recorder.Summarize(from, from+10*time.Second); !strings.Contains(actual, expected) {
+			t.Errorf("summary from %v = %q, expected %q", from, actual, expected)
+		}
+	}
+	recorder.GetUnfinishedCounter(Write).Add(1)
+	expectSummary(0, "0 failed, 1 unfinished")
+	recorder.GetUnfinishedCounter(Write).Add(-1)
+	recorder.RecordFailure(Write, testStart, "timeout")
+	expectSummary(10*time.Second, "1 failed, 0 unfinished")
+	expectSummary(20*time.Second, "0 failed, 0 unfinished")
+}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/testing/history"
-	"mumble.social/mumble/internal/testing/loadgen/workload"
 )
 
 // WriteText prints an evaluated report for a terminal.
@@ -32,6 +31,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	fmt.Fprintln(table)
 	r.writeIncidents(table)
+	for _, period := range r.NotMeasured {
+		fmt.Fprintf(table, "NOT MEASURED: %s\n", period)
+	}
 	for _, problem := range r.Problems {
 		fmt.Fprintf(table, "FAILED: %s\n", problem)
 	}
@@ -98,17 +100,4 @@ func formatLatency(milliseconds float64) string {
 
 func formatNumber(value float64) string {
 	return strings.TrimSuffix(fmt.Sprintf("%.2f", value), ".00")
-}
-
-// Summarize describes in one line the finished operations that were scheduled in a part of the measured window.
-func (r *Report) Summarize(from, to time.Duration) string {
-	var parts []string
-	for _, name := range []string{Write, Read, Freshness} {
-		if metric := r.Metrics[name]; metric != nil {
-			tally := metric.sum(workload.Window{From: from, To: to})
-			parts = append(parts, fmt.Sprintf("%s %.0f/s, p99 %s ms, %d failed",
-				name, float64(tally.Count-tally.Failed)/(to-from).Seconds(), formatLatency(tally.Latency.Milliseconds(99)), tally.Failed))
-		}
-	}
-	return strings.Join(append(parts, fmt.Sprintf("%.0f wrong answers", r.Counts[WrongAnswers])), "; ")
 }

@@ -19,9 +19,7 @@ const (
 	maxInFlight = 50_000
 	// minSleep batches the wake-ups of a fast stream.
 	minSleep = 500 * time.Microsecond
-	// lagMetric is the delay between the scheduled and the actual start of a sample of operations. It is part of
-	// every reported latency, and shows whether the load generator kept up.
-	lagMetric         = "generator_lag"
+	// lagSampleInterval is the number of operations per sample of report.GeneratorLag.
 	lagSampleInterval = 16
 )
 
@@ -59,11 +57,14 @@ func (r Scheduler) Run(ctx context.Context, s Stream, streamIndex int) {
 	}
 	random := population.NewRandom(r.Seed, uint64(r.Share.Index), uint64(streamIndex))
 	meanGap := float64(time.Second) * float64(r.Share.Count) / peak
+	unfinished := r.Recorder.GetUnfinishedCounter(s.Metric)
 	workers := workerPool{idle: make(chan Arrival), execute: func(next Arrival) {
 		if next.Index%lagSampleInterval == 0 {
-			r.Recorder.Record(lagMetric, next.Scheduled, time.Since(next.Scheduled), 0)
+			r.Recorder.Record(report.GeneratorLag, next.Scheduled, time.Since(next.Scheduled), 0)
 		}
+		unfinished.Add(1)
 		s.Execute(ctx, next)
+		unfinished.Add(-1)
 	}}
 	defer workers.close()
 	for index, offset := 0, float64(s.From); ctx.Err() == nil; {

@@ -118,7 +118,7 @@ func (s *Session) Commit(metric string, scheduled time.Time, id population.ID, o
 	previousHead := account.Head()
 	exchange := s.NewCommit(id, operations)
 	defer exchange.Release()
-	exchange.IsBulk = s.Workload.IsPurged(s.Population.Class(id).Name)
+	exchange.IsBulk = s.Workload.HasBulkWrites(s.Population.Class(id).Name)
 	host := s.Host(id)
 	host.WriteLock.RLock()
 	defer host.WriteLock.RUnlock()

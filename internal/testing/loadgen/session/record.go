@@ -7,7 +7,6 @@ import (
 	"mumble.social/mumble/internal/cli/cluster"
 	"mumble.social/mumble/internal/testing/history"
 	"mumble.social/mumble/internal/testing/loadgen/population"
-	"mumble.social/mumble/internal/testing/loadgen/report"
 	"mumble.social/mumble/internal/testing/loadgen/transport"
 )
 
@@ -15,9 +14,7 @@ import (
 func (s *Session) PrintProgress(ctx context.Context, start, end time.Time) {
 	const interval = 10 * time.Second
 	for next := start.Add(interval); next.Before(end) && transport.Sleep(ctx, time.Until(next)); next = next.Add(interval) {
-		var summary string
-		s.Recorder.Update(func(result *report.Report) { summary = result.Summarize(next.Sub(start)-interval, next.Sub(start)) })
-		s.Printf("%v: %s", next.Sub(start), summary)
+		s.Printf("%v: %s", next.Sub(start), s.Recorder.Summarize(next.Sub(start)-interval, next.Sub(start)))
 	}
 }
 

@@ -68,9 +68,12 @@ func (g *Generator) Run(ctx context.Context, start time.Time) {
 	}
 	var schedulers sync.WaitGroup
 	for index, event := range definition.Events {
-		if event.HotPost != nil {
+		switch {
+		case event.HotPost != nil:
 			streams = append(streams, g.newHotPostStreams(event)...)
-		} else {
+		case event.Import != nil:
+			schedulers.Go(func() { g.runImport(ctx, event, -1-index) })
+		default:
 			schedulers.Go(func() { g.runPurge(ctx, event, -1-index) })
 		}
 	}

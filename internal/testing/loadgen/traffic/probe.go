@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -83,7 +84,32 @@ func (g *Generator) await(ctx context.Context, change observation) bool {
 	}
 	observers.Wait()
 	g.recordVisibility(change, visibleAt)
+	g.measureUnaffectedFreshness(change, visibleAt)
+	return g.measureSlowestView(change, visibleAt)
+}
 
+// measureUnaffectedFreshness measures a probe again without the services that its window calls affected.
+func (g *Generator) measureUnaffectedFreshness(change observation, visibleAt []time.Time) {
+	var affected []string
+	for _, window := range g.Workload.Windows {
+		if offset := change.scheduled.Sub(g.scheduler.Start); window.From <= offset && offset < window.To {
+			affected = append(affected, window.Affected...)
+		}
+	}
+	if len(affected) == 0 || !strings.HasPrefix(change.metric, report.Freshness) || slices.Contains(affected, g.Host(change.author).Name) {
+		return
+	}
+	change.metric, visibleAt = "freshness_unaffected", slices.Clone(visibleAt)
+	for index, view := range g.Network.Views {
+		if slices.Contains(affected, view.Name) {
+			visibleAt[index] = change.scheduled
+		}
+	}
+	g.measureSlowestView(change, visibleAt)
+}
+
+// measureSlowestView records the latest of visibleAt, and returns whether every view showed the change.
+func (g *Generator) measureSlowestView(change observation, visibleAt []time.Time) bool {
 	switch hidden := slices.IndexFunc(visibleAt, time.Time.IsZero); {
 	case change.rev == 0:
 		g.Recorder.RecordFailure(change.metric, change.scheduled, "the write was not acknowledged")

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/testing/loadgen/population"
-	"mumble.social/mumble/internal/testing/loadgen/report"
 	"mumble.social/mumble/internal/testing/loadgen/schedule"
 	"mumble.social/mumble/internal/testing/loadgen/session"
 	"mumble.social/mumble/internal/testing/loadgen/workload"
@@ -35,6 +35,12 @@ type purge struct {
 	probing   sync.WaitGroup
 	removed   atomic.Int64
 	exhausted atomic.Bool
+	commits   sync.Map // The set of acknowledged commitID values.
+}
+
+type commitID struct {
+	account population.ID
+	rev     ids.TID
 }
 
 // runPurge sends the deletions, and then measures how long the views need to drain their backlog.
@@ -65,7 +71,7 @@ func (g *Generator) runPurge(ctx context.Context, event workload.Event, streamIn
 	}
 	g.Recorder.Add("purge_records", float64(p.removed.Load()))
 	g.Recorder.Add("purge_records_per_second", float64(p.removed.Load())/max(event.Duration, time.Since(g.scheduler.Start.Add(event.At))).Seconds())
-	p.measureDrain(ctx, g.scheduler.Start.Add(end))
+	g.measureDrain(ctx, purgeMetric, p.accounts, g.scheduler.Start.Add(end))
 	p.probing.Wait()
 }
 
@@ -115,6 +121,9 @@ func (p *purge) send(ctx context.Context, next schedule.Arrival) {
 	}
 	if change.rev != 0 {
 		p.removed.Add(int64(len(keys)))
+		if _, isMerged := p.commits.LoadOrStore(commitID{id, change.rev}, nil); !isMerged && p.mode != workload.PurgeTakedown {
+			p.Recorder.Add("purge_commits", 1)
+		}
 	}
 	if next.Index%p.probeInterval == 0 {
 		p.probing.Go(func() { p.await(ctx, change) })
@@ -137,14 +146,4 @@ func (p *purge) takeDown(change *observation, keys []population.Key) {
 		}
 		return read.Received
 	}
-}
-
-func (p *purge) measureDrain(ctx context.Context, end time.Time) {
-	ctx, cancel := context.WithTimeout(ctx, p.Workload.Checks.ConvergenceTimeout)
-	defer cancel()
-	if err := p.WaitForHeads(ctx, "", p.accounts); err != nil {
-		p.Recorder.RecordProblem("purge: the views did not drain: %v", err)
-		return
-	}
-	p.Recorder.Raise("purge_drain_ms", report.Milliseconds(time.Since(end)))
 }

@@ -134,11 +134,11 @@ func (g *Generator) readBack(id population.ID, key population.Key, rev ids.TID) 
 
 func (g *Generator) newHotPostStreams(event workload.Event) []schedule.Stream {
 	author := g.Population.FirstOfClass(event.HotPost.Author)
-	if g.Population.Account(author).BulkCount(population.Post) == 0 {
-		g.Recorder.RecordProblem("hotPost: the first account of class %s has no post", event.HotPost.Author)
+	if g.Population.Account(author).BulkCount(population.Post) <= event.HotPost.Post {
+		g.Recorder.RecordProblem("hotPost: the first account of class %s has no post with index %d", event.HotPost.Author, event.HotPost.Post)
 		return nil
 	}
-	post := g.Population.RefPost(author, g.Population.BulkKey(author, population.Post, 0))
+	post := g.Population.RefPost(author, g.Population.BulkKey(author, population.Post, event.HotPost.Post))
 	newWriter := func(kind population.Kind) func(context.Context, schedule.Arrival) {
 		return func(_ context.Context, next schedule.Arrival) {
 			id := g.Population.PickWriter(next.Random)

@@ -120,6 +120,7 @@ func (e *Exchange) attempt(member *Member) {
 	if e.IsBulk || len(e.request.Header.Peek(MinRevHeader)) > 0 {
 		client = member.waitingClient
 	}
+	member.updatePoolLimits()
 	e.Err = client.Do(&e.request, &e.response)
 	e.Received = time.Now()
 }
@@ -177,6 +178,8 @@ func (e *Exchange) Reason() string {
 	switch {
 	case e.Err == nil:
 		return fmt.Sprintf("%d %s", e.Status(), e.ErrorName())
+	case errors.Is(e.Err, errNoDescriptor):
+		return errNoDescriptor.Error()
 	case errors.Is(e.Err, errNotSent):
 		if errno, isSystemError := errors.AsType[syscall.Errno](e.Err); isSystemError {
 			return "dial failed: " + errno.Error()

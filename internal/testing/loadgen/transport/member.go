@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,10 +34,11 @@ var errNotSent = errors.New("not sent")
 // Member is one node of a service.
 type Member struct {
 	cluster.Node
-	host           string
-	scheme         string
-	maxConnections int // Of each client.
-	client         *fasthttp.HostClient
+	host        string
+	scheme      string
+	descriptors *descriptorBudget
+	poolLimit   atomic.Int64 // The last one that the clients were given.
+	client      *fasthttp.HostClient
 	// waitingClient sends the reads with a minimum revision, and bulk requests. While a node is saturated they hold
 	// their connections for seconds, and would otherwise leave none for the requests that it can answer.
 	waitingClient *fasthttp.HostClient
@@ -62,19 +64,20 @@ func newConnectionGroup() *connectionGroup {
 type groupedConnection struct {
 	net.Conn
 	leaveGroup func() bool
+	closeOnce  func() error
 }
 
-func (c groupedConnection) Close() error {
+func (c *groupedConnection) Close() error {
 	c.leaveGroup()
-	return c.Conn.Close()
+	return c.closeOnce()
 }
 
-func newMember(node cluster.Node, timeout time.Duration, maxConnections int) (*Member, error) {
+func newMember(node cluster.Node, timeout time.Duration, descriptors *descriptorBudget) (*Member, error) {
 	parsed, err := url.Parse(node.URL)
 	if err != nil || parsed.Host == "" {
 		return nil, fmt.Errorf("node %s has the invalid url %q", node.Name, node.URL)
 	}
-	m := &Member{Node: node, host: parsed.Host, scheme: parsed.Scheme, maxConnections: maxConnections}
+	m := &Member{Node: node, host: parsed.Host, scheme: parsed.Scheme, descriptors: descriptors}
 	m.client, m.waitingClient, m.healthClient = m.newHostClient(timeout), m.newHostClient(timeout), m.newHostClient(healthTimeout)
 	m.connections.Store(newConnectionGroup())
 	return m, nil
@@ -86,7 +89,7 @@ func (m *Member) newHostClient(timeout time.Duration) *fasthttp.HostClient {
 		IsTLS:                     m.scheme == "https",
 		Name:                      "mumble-bench",
 		Dial:                      func(address string) (net.Conn, error) { return m.dial(address, min(timeout, dialTimeout)) },
-		MaxConns:                  m.maxConnections,
+		MaxConns:                  m.descriptors.getPoolLimit(),
 		MaxConnWaitTimeout:        timeout,
 		MaxIdleConnDuration:       maxIdleTime,
 		ReadTimeout:               timeout,
@@ -99,12 +102,29 @@ func (m *Member) newHostClient(timeout time.Duration) *fasthttp.HostClient {
 }
 
 func (m *Member) dial(address string, timeout time.Duration) (net.Conn, error) {
+	if err := m.descriptors.acquire(); err != nil {
+		return nil, fmt.Errorf("%w: %w", errNotSent, err)
+	}
 	group := m.connections.Load()
 	connection, err := (&net.Dialer{Timeout: timeout}).DialContext(group.ctx, "tcp", address)
 	if err != nil {
+		m.descriptors.release()
 		return nil, fmt.Errorf("%w: %w", errNotSent, err)
 	}
-	return groupedConnection{connection, context.AfterFunc(group.ctx, func() { _ = connection.Close() })}, nil
+	closeOnce := sync.OnceValue(func() error {
+		defer m.descriptors.release()
+		return connection.Close()
+	})
+	return &groupedConnection{connection, context.AfterFunc(group.ctx, func() { _ = closeOnce() }), closeOnce}, nil
+}
+
+// updatePoolLimits precedes each request.
+func (m *Member) updatePoolLimits() {
+	if limit := m.descriptors.getPoolLimit(); m.poolLimit.Load() != int64(limit) {
+		m.poolLimit.Store(int64(limit))
+		m.client.SetMaxConns(limit)
+		m.waitingClient.SetMaxConns(limit)
+	}
 }
 
 func (m *Member) countPendingRequests() int {

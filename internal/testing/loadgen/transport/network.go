@@ -20,14 +20,6 @@ type Network struct {
 	NearbyViews []*Service
 }
 
-const minConnectionsPerMember, maxConnectionsPerMember = 64, 1024
-
-// computeConnectionLimit keeps a stall of all query nodes, which fills the pool of each, from exhausting the process's
-// file descriptors. Requests beyond the limit wait for a connection, which counts in their latency.
-func computeConnectionLimit(fileLimit uint64, queryNodeCount int) int {
-	return int(min(max(fileLimit/2/uint64(max(queryNodeCount, 1)), minConnectionsPerMember), maxConnectionsPerMember))
-}
-
 // NewNetwork groups nodes into services, in their order. timeout bounds each request.
 func NewNetwork(nodes []cluster.Node, timeout time.Duration) (*Network, error) {
 	servicesByRole := map[string][]*Service{}
@@ -36,9 +28,9 @@ func NewNetwork(nodes []cluster.Node, timeout time.Duration) (*Network, error) {
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit); err != nil {
 		return nil, fmt.Errorf("read the limit of open files: %w", err)
 	}
-	maxConnections := computeConnectionLimit(fileLimit.Cur, len(cluster.Manifest{Nodes: nodes}.SelectRole(cluster.RoleView)))
+	descriptors := newDescriptorBudget(fileLimit.Cur)
 	for _, node := range nodes {
-		member, err := newMember(node, timeout, maxConnections)
+		member, err := newMember(node, timeout, descriptors)
 		if err != nil {
 			return nil, err
 		}

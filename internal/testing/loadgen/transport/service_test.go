@@ -3,6 +3,7 @@ package transport
 import (
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,11 +21,13 @@ const (
 	memberSlow   = 3 // Answers /healthz at once, and other requests after twice the time that a silent member is given.
 )
 
+const testFileLimit = 80
+
 // startService returns a service with one member per behavior, which is an HTTP status or one of the constants above.
 // Its first request goes to the first member.
 func startService(t *testing.T, behaviors ...int) *Service {
 	t.Helper()
-	service := &Service{timeout: time.Minute}
+	service, descriptors := &Service{timeout: time.Minute}, newDescriptorBudget(testFileLimit)
 	for _, behavior := range behaviors {
 		var url string
 		if behavior == memberDown {
@@ -50,7 +53,7 @@ func startService(t *testing.T, behaviors ...int) *Service {
 			t.Cleanup(server.Close)
 			url = server.URL
 		}
-		member, err := newMember(cluster.Node{URL: url}, service.timeout, maxConnectionsPerMember)
+		member, err := newMember(cluster.Node{URL: url}, service.timeout, descriptors)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -116,11 +119,30 @@ func TestRequestsFollowTheLeaderUntilItFails(t *testing.T) {
 	}
 }
 
-func TestConnectionPoolsFitTheFileLimit(t *testing.T) {
-	for queryNodeCount, expected := range map[int]int{0: 1024, 4: 1024, 45: 222, 1000: 64} {
-		if actual := computeConnectionLimit(20_000, queryNodeCount); actual != expected {
-			t.Errorf("%d query nodes get %d connections each, expected %d", queryNodeCount, actual, expected)
+func TestStalledMembersLeaveDescriptorsForOthers(t *testing.T) {
+	var requests sync.WaitGroup
+	t.Cleanup(requests.Wait)
+	members := startService(t, http.StatusOK, memberSilent, memberSilent, memberSilent).Members
+	send := func(member *Member) error {
+		exchange := Get("/")
+		defer exchange.Release()
+		exchange.attempt(member)
+		return exchange.Failure()
+	}
+	descriptors := members[0].descriptors
+	for _, stalled := range members[1:] {
+		unusedBefore := descriptors.unusedCount.Load()
+		for index := range int64(testFileLimit) {
+			requests.Go(func() { _ = send(stalled) })
+			// Until the pool has reached half of the unused descriptors, each request takes one.
+			expectedUnused := max(unusedBefore-index-1, unusedBefore/2)
+			for int64(stalled.countPendingRequests()) <= index || descriptors.unusedCount.Load() > expectedUnused {
+				time.Sleep(time.Millisecond)
+			}
 		}
+	}
+	if err := send(members[0]); err != nil {
+		t.Errorf("a request failed beside %d stalled ones, with a limit of %d files: %v", 3*testFileLimit, testFileLimit, err)
 	}
 }
 

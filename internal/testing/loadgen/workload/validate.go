@@ -139,16 +139,25 @@ func checkClass(name string, p Population) error {
 func (v *validator) checkEvent(field string, event Event, w *Workload) {
 	v.check(field+".at", checkRange(event.At, 0, w.Duration))
 	v.check(field+".duration", checkRange(event.Duration, time.Millisecond, w.Duration-event.At))
-	v.check(field, require((event.HotPost != nil) != (event.Purge != nil), "expected exactly one of hotPost and purge"))
+	kindCount := 0
 	if hot := event.HotPost; hot != nil {
+		kindCount++
+		v.check(field+".hotPost.post", require(hot.Post >= 0, "negative"))
 		v.check(field+".hotPost.author", checkClass(hot.Author, w.Population))
 		v.check(field+".hotPost", errors.Join(checkRate(hot.Likes), checkRate(hot.Replies), checkRate(hot.Reads)))
 	}
 	if purge := event.Purge; purge != nil {
+		kindCount++
 		v.check(field+".purge.class", checkClass(purge.Class, w.Population))
 		v.check(field+".purge.mode", checkChoice(purge.Mode, PurgeContiguous, PurgeRandom, PurgeSingle, PurgeTakedown))
 		v.check(field+".purge.rate", checkRange(purge.Rate, 1, MaxRate))
 	}
+	if event.Import != nil {
+		kindCount++
+		v.check(field+".import.class", checkClass(event.Import.Class, w.Population))
+		v.check(field+".import.rate", checkRange(event.Import.Rate, 1, MaxRate))
+	}
+	v.check(field, require(kindCount == 1, "expected exactly one of hotPost, purge and import"))
 }
 
 func (v *validator) checkReporting(w *Workload) {

@@ -143,7 +143,7 @@ type Freshness struct {
 // Subscribers describes the consumers of subscribeChanges, which copy every repository.
 type Subscribers struct {
 	PerView int `yaml:"perView"` // In each share.
-	// OfflineTime, if set, makes each alternate between that time connected and that time disconnected.
+	// OfflineTime, if set, makes all but a view's first alternate between that time connected and that time disconnected.
 	OfflineTime time.Duration `yaml:"offlineTime"`
 }
 
@@ -153,11 +153,13 @@ type Event struct {
 	Duration time.Duration `yaml:"duration"`
 	HotPost  *HotPost      `yaml:"hotPost"`
 	Purge    *Purge        `yaml:"purge"`
+	Import   *Import       `yaml:"import"`
 }
 
 // HotPost is one post that many accounts like, answer and read. Rates are per second.
 type HotPost struct {
-	Author  string  `yaml:"author"` // A class, whose first account's first post is used.
+	Author  string  `yaml:"author"` // A class, of whose first account a loaded post is used.
+	Post    int     `yaml:"post"`   // The index of that post, from the newest.
 	Likes   float64 `yaml:"likes"`
 	Replies float64 `yaml:"replies"`
 	Reads   float64 `yaml:"reads"`
@@ -175,6 +177,12 @@ const (
 type Purge struct {
 	Class string  `yaml:"class"`
 	Mode  string  `yaml:"mode"`
+	Rate  float64 `yaml:"rate"` // Records per second.
+}
+
+// Import writes new posts to the accounts of one class, in the largest commits.
+type Import struct {
+	Class string  `yaml:"class"`
 	Rate  float64 `yaml:"rate"` // Records per second.
 }
 
@@ -210,6 +218,8 @@ type Window struct {
 	To   time.Duration `yaml:"to"`
 	// Healthy states, in the history, that 99% of the commits of this window must appear in every view within 2 s.
 	Healthy bool `yaml:"healthy"`
+	// Affected names the hosts and views that a fault stops or cuts off. The metric freshness_unaffected omits them.
+	Affected []string `yaml:"affected"`
 }
 
 func defaults() Workload {
@@ -294,7 +304,9 @@ func (p Population) FindClass(name string) int {
 	return -1
 }
 
-// IsPurged reports whether an event purges the class.
-func (w *Workload) IsPurged(class string) bool {
-	return slices.ContainsFunc(w.Events, func(event Event) bool { return event.Purge != nil && event.Purge.Class == class })
+// HasBulkWrites reports whether a purge or an import names the class.
+func (w *Workload) HasBulkWrites(class string) bool {
+	return slices.ContainsFunc(w.Events, func(event Event) bool {
+		return event.Purge != nil && event.Purge.Class == class || event.Import != nil && event.Import.Class == class
+	})
 }

@@ -19,6 +19,8 @@ func TestCommittedWorkloadsAreValid(t *testing.T) {
 		t.Fatalf("found %d workloads: %v", len(paths), err)
 	}
 	manyMachines, _ := filepath.Glob("../../../../workloads/many-machines/*.yaml")
+	procedures, _ := filepath.Glob("../../../../workloads/procedures/*.yaml")
+	paths = append(paths, procedures...)
 	paths = append(paths, slices.DeleteFunc(manyMachines, func(path string) bool { return strings.HasSuffix(path, "topology.yaml") })...)
 	for _, path := range paths {
 		if workload, err := ReadFile(path); err != nil {
@@ -31,24 +33,30 @@ func TestCommittedWorkloadsAreValid(t *testing.T) {
 
 func TestParseNamesTheCause(t *testing.T) {
 	for addition, expected := range map[string]string{
-		"warmpu: 1s":                                                        "line 4: field warmpu not found",
-		"reads: {pageSize: {typ: uniform}}":                                 "field typ not found",
-		"reads: {pageSize: {type: normal}}":                                 `reads.pageSize: type is "normal"`,
-		"reads: {pageSize: {mean: 3, max: 9}}":                              "reads.pageSize: type is missing",
-		"reads: {mix: {getFeeds: 1}}":                                       `reads.mix: "getFeeds" is not one of`,
-		"writes: {rate: -1}":                                                "writes.rate: -1 is outside",
-		"writes: {rate: .nan}":                                              "writes.rate: NaN is outside",
-		"writes: {rate: [{at: 2s}, {at: 1s}]}":                              "at=1s precedes",
-		"topology: {hostReplicas: 2}":                                       "hostReplicas is 2",
-		"events: [{duration: 1s}]":                                          "events[0]: expected exactly one",
-		"events: [{duration: 11s, hotPost: {author: nobody}}]":              `"nobody" is not a class`,
-		"faults: [{kind: kil, target: x}]":                                  `faults[0].kind: "kil"`,
-		"faults: [{kind: kill}]":                                            "faults[0].target: missing",
-		"faults: [{kind: migrate, class: person}]":                          "count 1 and a host",
-		"faults: [{kind: lyingHost, target: x, lies: [forge]}]":             `"forge" is not one of`,
-		"thresholds: [{figure: read.p99, max: 1s, window: late}]":           `window "late"`,
-		fmt.Sprint("warmup: ", MaxDuration-10*time.Second+time.Millisecond): "duration: 10s is outside",
-		fmt.Sprint("reads: {rate: ", MaxRate+1, "}"):                        "reads.rate",
+		"warmpu: 1s":                                                          "line 4: field warmpu not found",
+		"reads: {pageSize: {typ: uniform}}":                                   "field typ not found",
+		"reads: {pageSize: {type: normal}}":                                   `reads.pageSize: type is "normal"`,
+		"reads: {pageSize: {mean: 3, max: 9}}":                                "reads.pageSize: type is missing",
+		"reads: {mix: {getFeeds: 1}}":                                         `reads.mix: "getFeeds" is not one of`,
+		"writes: {rate: -1}":                                                  "writes.rate: -1 is outside",
+		"writes: {rate: .nan}":                                                "writes.rate: NaN is outside",
+		"writes: {rate: [{at: 2s}, {at: 1s}]}":                                "at=1s precedes",
+		"topology: {hostReplicas: 2}":                                         "hostReplicas is 2",
+		"events: [{duration: 1s}]":                                            "events[0]: expected exactly one",
+		"events: [{duration: 11s, hotPost: {author: nobody}}]":                `"nobody" is not a class`,
+		"faults: [{kind: kil, target: x}]":                                    `faults[0].kind: "kil"`,
+		"faults: [{kind: restore, target: x}]":                                "faults[0].age: missing",
+		"faults: [{kind: changeStatus, statuses: [deleted, active]}]":         "active cannot follow deleted",
+		"faults: [{kind: changeStatus, duration: 1s, statuses: [takendown]}]": "must end with active",
+		"faults: [{kind: rotateKey, class: nobody}]":                          `"nobody" is not a class`,
+		"faults: [{kind: migrate, interruption: cancel}]":                     `interruption: "cancel" is not one of`,
+		"events: [{duration: 1s, import: {class: person}}]":                   "import.rate: 0 is outside",
+		"faults: [{kind: kill}]":                                              "faults[0].target: missing",
+		"faults: [{kind: migrate, class: person}]":                            "count 1 and a host",
+		"faults: [{kind: lyingHost, target: x, lies: [forge]}]":               `"forge" is not one of`,
+		"thresholds: [{figure: read.p99, max: 1s, window: late}]":             `window "late"`,
+		fmt.Sprint("warmup: ", MaxDuration-10*time.Second+time.Millisecond):   "duration: 10s is outside",
+		fmt.Sprint("reads: {rate: ", MaxRate+1, "}"):                          "reads.rate",
 	} {
 		if _, err := Parse([]byte(minimal + addition)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: error = %v, expected one that contains %q", addition, err, expected)

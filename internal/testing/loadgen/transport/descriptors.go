@@ -1,0 +1,38 @@
+package transport
+
+import (
+	"errors"
+	"sync/atomic"
+)
+
+const maxConnectionsPerClient = 1024
+
+var errNoDescriptor = errors.New("the load generator has no file descriptor left")
+
+// descriptorBudget divides the process's file descriptors among the connection pools. A pool may grow only while it is
+// smaller than the unused part, so n stalled pools take 1/(n+1) each and leave as much for the nodes that answer.
+// Requests beyond that wait for a connection, which counts in their latency.
+type descriptorBudget struct {
+	unusedCount atomic.Int64
+}
+
+// newDescriptorBudget leaves a quarter of fileLimit to the metrics, the subscribers and the fault injector.
+func newDescriptorBudget(fileLimit uint64) *descriptorBudget {
+	budget := new(descriptorBudget)
+	budget.unusedCount.Store(int64(min(fileLimit, 1<<30)) * 3 / 4)
+	return budget
+}
+
+func (b *descriptorBudget) getPoolLimit() int {
+	return int(min(max(b.unusedCount.Load(), 1), maxConnectionsPerClient))
+}
+
+func (b *descriptorBudget) acquire() error {
+	if b.unusedCount.Add(-1) < 0 {
+		b.release()
+		return errNoDescriptor
+	}
+	return nil
+}
+
+func (b *descriptorBudget) release() { b.unusedCount.Add(1) }

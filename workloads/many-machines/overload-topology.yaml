@@ -1,0 +1,35 @@
+# 12 replicated hosts, 3 relays, a partitioned view and two views of one process, on 27 machines in three sites, for
+# overload.yaml. Its 3 load generators, one in each site, have 8 cores.
+directoryReplicas: 3
+hosts: 12
+hostReplicas: 3
+relays: 3
+lyingRelays: true
+views: 3
+args:
+  directory: [--cache-bytes, 1GiB, --election-timeout, 1s] # Its members are up to 150 ms apart.
+  host: [--retention-bytes, 1GiB, --cache-bytes, 1GiB]
+  relay: [--retention-bytes, 6GiB, --cache-bytes, 1GiB]
+  lying-relay: [--retention-bytes, 6GiB]
+  indexer: [--cache-bytes, 4GiB]
+  view: [--cache-bytes, 6GiB]
+services:
+  view-0: {partitions: 4, queryNodes: 2}
+placement:
+  - {nodes: ["directory-a"], machines: 1, site: west} # 2 cores
+  - {nodes: ["directory-b"], machines: 1, site: east} # 2 cores
+  - {nodes: ["directory-c"], machines: 1, site: europe} # 2 cores
+  - {nodes: ["relay-0"], machines: 1, site: west} # 8 cores
+  - {nodes: ["relay-1"], machines: 1, site: east} # 8 cores
+  - {nodes: ["relay-2"], machines: 1, site: europe} # 8 cores
+  - {nodes: ["lying-relay-0"], machines: 1, site: west} # 3 cores
+  - {nodes: ["lying-relay-1"], machines: 1, site: east} # 3 cores
+  - {nodes: ["lying-relay-2"], machines: 1, site: europe} # 3 cores
+  - {nodes: ["view-0-indexer-*"], machines: 2, site: west} # 8 cores
+  - {nodes: ["view-0-query-*"], machines: 2, site: west} # 3 cores
+  - {nodes: ["view-1"], machines: 1, site: east} # 6 cores
+  - {nodes: ["view-2"], machines: 1, site: europe} # 6 cores
+  - {nodes: ["host-0-?"], machines: 3, site: west} # 6 cores
+  - {nodes: ["host-[369]-?"], machines: 3, site: west} # 4 cores
+  - {nodes: ["host-[147]-?", "host-10-?"], machines: 3, site: east} # 6 cores
+  - {nodes: ["host-*"], machines: 3, site: europe} # 6 cores
