@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 
 	"golang.org/x/time/rate"
@@ -149,13 +150,31 @@ func (f *filler) runBatchWorker(ctx context.Context) {
 				return
 			}
 			if flights := f.takeFlights(); len(flights) > 0 {
-				loader.loadBatch(ctx, flights)
+				if missing := f.selectMissing(flights); len(missing) > 0 {
+					loader.loadBatch(ctx, missing)
+				}
 				f.completeFlights(ctx, flights)
 			}
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// selectMissing omits the cells that an earlier flight published after a read had missed them. That
+// flight ended before the present one began, so its cell is visible here.
+func (f *filler) selectMissing(flights []*flight) []*flight {
+	store := f.generation.store
+	store.shortMu.RLock()
+	defer store.shortMu.RUnlock()
+	return slices.DeleteFunc(slices.Clone(flights), func(queued *flight) bool {
+		at, isCached := store.locate(queued.key)
+		if !isCached || queued.after.IsZero() {
+			return isCached
+		}
+		_, list := store.getCell(at)
+		return list.(*List).findWindow(queued.after) != nil
+	})
 }
 
 func (f *filler) runLargeWorker(ctx context.Context) {

@@ -158,15 +158,23 @@ func getListKey(index viewstate.IndexID, subject string, bySource bool) Key {
 	return HashString(subject).derive(roleList, index)
 }
 
-// findWindow returns the window that continues list at cursor, or nil on a miss.
-func (r *Reader) findWindow(list *List, cursor viewstate.Position) *window {
-	if list.head.continuesAt(cursor) {
-		return &list.head
+// findWindow returns the window that continues the list at cursor, or nil.
+func (l *List) findWindow(cursor viewstate.Position) *window {
+	if l.head.continuesAt(cursor) {
+		return &l.head
 	}
-	for _, tail := range slices.Backward(list.getTails()) {
+	for _, tail := range slices.Backward(l.getTails()) {
 		if tail.continuesAt(cursor) {
 			return tail
 		}
+	}
+	return nil
+}
+
+// findWindow returns the window that continues list at cursor, or nil on a miss.
+func (r *Reader) findWindow(list *List, cursor viewstate.Position) *window {
+	if found := list.findWindow(cursor); found != nil {
+		return found
 	}
 	list.tails.CompareAndSwap(nil, new([]*window))
 	key := getListKey(list.index, list.subject, list.bySource)

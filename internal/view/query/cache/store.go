@@ -27,7 +27,8 @@ const (
 	maxEvictionBytes = 4 << 20
 )
 
-// store holds the cells. All methods but the read locks and isAboveCapacity require generation.writeMu.
+// store holds the cells. locate and getCell require a read lock or generation.writeMu, and the
+// methods that modify it require the latter.
 type store struct {
 	// A reader holds one of the two read locks. A writer that modifies or frees cells excludes long
 	// reads first, so short reads continue while it waits.
