@@ -12,18 +12,22 @@ import (
 
 // The positions of the indexes in Indexes. The comments name the key.
 const (
-	IndexLikes      viewstate.IndexID = iota // The liked URI.
-	IndexReposts                             // The reposted URI.
-	IndexReplies                             // The parent's URI.
-	IndexQuotes                              // The quoted URI.
-	IndexFollows                             // The followed DID.
-	IndexBlocks                              // The blocked DID.
-	IndexAuthorFeed                          // The DID of the author of a post or repost.
-	IndexMediaFeed                           // The DID of the author of a post with images or video.
-	IndexPosts                               // The DID of the author of a post.
-	IndexMentions                            // The DID that a post replies to, quotes or mentions.
-	IndexLatest                              // LatestKey, for every post that is not a reply.
-	IndexNames                               // A prefix of a word of a display name.
+	IndexLikes       viewstate.IndexID = iota // The liked URI.
+	IndexReposts                              // The reposted URI.
+	IndexReplies                              // The parent's URI.
+	IndexQuotes                               // The quoted URI.
+	IndexFollows                              // The followed DID.
+	IndexBlocks                               // The blocked DID.
+	IndexAuthorFeed                           // The DID of the author of a post or repost.
+	IndexMediaFeed                            // The DID of the author of a post with images, a gallery or video.
+	IndexPosts                                // The DID of the author of a post.
+	IndexMentions                             // The DID that a post replies to, quotes or mentions.
+	IndexLatest                               // LatestKey, for every post that is not a reply.
+	IndexNames                                // A prefix of a word of a display name.
+	IndexListItems                            // GetListKey of the list. The value is the listed DID.
+	IndexListMembers                          // GetMemberKey of the list and the listed DID.
+	IndexListBlocks                           // The URI of the blocked list.
+	IndexGates                                // The DID of the author of a threadgate or a postgate.
 )
 
 // EngagementIndexCount is the number of leading indexes whose counts a post view shows.
@@ -50,11 +54,16 @@ func Indexes() []viewstate.Index {
 		IndexFollows:    {Name: "follows", Collections: []string{FollowCollection}, Distinct: true, Extract: extractSubjectDID},
 		IndexBlocks:     {Name: "blocks", Collections: []string{BlockCollection}, Distinct: true, Extract: extractSubjectDID},
 		IndexAuthorFeed: {Name: "authorFeed", Collections: []string{PostCollection, RepostCollection}, Local: true, Uncounted: true, Extract: extractFeedItem},
-		IndexMediaFeed:  {Name: "mediaFeed", Collections: posts, Local: true, Uncounted: true, Extract: forPosts(extractMediaItem, "embed")},
+		IndexMediaFeed:  {Name: "mediaFeed", Version: 1, Collections: posts, Local: true, Uncounted: true, Extract: forPosts(extractMediaItem, "embed")},
 		IndexPosts:      {Name: "posts", Collections: posts, Local: true, Uncounted: true, Extract: forPosts(extractAuthor)},
 		IndexMentions:   {Name: "mentions", Collections: posts, Uncounted: true, Extract: forPosts(extractMentions, "reply", "embed", "facets")},
 		IndexLatest:     {Name: "latest", Collections: posts, Uncounted: true, Extract: forPosts(extractLatest)},
 		IndexNames:      {Name: "names", Collections: []string{ProfileCollection}, Uncounted: true, Extract: extractNamePrefixes},
+
+		IndexListItems:   {Name: "listItems", Collections: []string{ListItemCollection}, Local: true, Extract: extractListItem},
+		IndexListMembers: {Name: "listMembers", Collections: []string{ListItemCollection}, Distinct: true, Local: true, Uncounted: true, Extract: extractListMember},
+		IndexListBlocks:  {Name: "listBlocks", Collections: []string{ListBlockCollection}, Distinct: true, Uncounted: true, Extract: extractBlockedList},
+		IndexGates:       {Name: "gates", Collections: []string{ThreadgateCollection, PostgateCollection}, Local: true, Uncounted: true, Extract: extractGateAuthor},
 	}
 }
 
@@ -115,7 +124,7 @@ func extractMentions(record viewstate.Record, post Post, emit emitFunc) {
 	emitOther(parentAuthor, ReasonReply)
 	quotedAuthor, _ := SplitURI(post.Quote)
 	emitOther(quotedAuthor, ReasonQuote)
-	for _, feature := range ListFeatures(record.Value, "app.bsky.richtext.facet#mention") {
+	for _, feature := range ListFeatures(record.Value, mentionFeature) {
 		if did, err := ids.ParseDID(feature.Get("did").Text()); err == nil {
 			emitOther(did, ReasonMention)
 		}
@@ -159,7 +168,7 @@ func extractFeedItem(record viewstate.Record, emit emitFunc) {
 }
 
 func extractMediaItem(record viewstate.Record, post Post, emit emitFunc) {
-	if mediaType := post.MediaType(); mediaType == EmbedImages || mediaType == EmbedVideo {
+	if mediaType := post.MediaType(); mediaType == EmbedImages || mediaType == EmbedGallery || mediaType == EmbedVideo {
 		emit(string(record.DID), encodePostFlags(record.DID, post))
 	}
 }

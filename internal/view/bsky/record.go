@@ -1,6 +1,6 @@
 // Package bsky interprets app.bsky.* records, and defines the indexes that a view keeps over them.
 //
-// A repository may hold any DAG-CBOR value at any path, so every function accepts records that
+// A repository may hold any bytes at any path, so every function accepts records that
 // violate their lexicon. The indexes and the rendering use the same parser, which keeps each count
 // equal to the length of its list. All functions are pure.
 package bsky
@@ -24,11 +24,21 @@ const (
 	BlockCollection   = "app.bsky.graph.block"
 	ProfileCollection = "app.bsky.actor.profile"
 	ProfilePath       = ProfileCollection + "/self"
+
+	ThreadgateCollection  = "app.bsky.feed.threadgate"
+	PostgateCollection    = "app.bsky.feed.postgate"
+	GeneratorCollection   = "app.bsky.feed.generator"
+	ListCollection        = "app.bsky.graph.list"
+	ListItemCollection    = "app.bsky.graph.listitem"
+	ListBlockCollection   = "app.bsky.graph.listblock"
+	StarterPackCollection = "app.bsky.graph.starterpack"
+	LabelerCollection     = "app.bsky.labeler.service"
 )
 
 // The types of embed.
 const (
 	EmbedImages          = "app.bsky.embed.images"
+	EmbedGallery         = "app.bsky.embed.gallery"
 	EmbedVideo           = "app.bsky.embed.video"
 	EmbedExternal        = "app.bsky.embed.external"
 	EmbedRecord          = "app.bsky.embed.record"
@@ -52,9 +62,18 @@ func IsRecordURI(uri string) bool {
 }
 
 // IsPostURI reports whether uri is the record URI of a post.
-func IsPostURI(uri string) bool {
+func IsPostURI(uri string) bool { return IsURIIn(PostCollection, uri) }
+
+// IsURIIn reports whether uri is the URI of a record in collection.
+func IsURIIn(collection, uri string) bool {
+	return GetCollection(uri) == collection && IsRecordURI(uri)
+}
+
+// GetCollection returns the collection of a record URI, without validating it.
+func GetCollection(uri string) string {
 	_, path := SplitURI(uri)
-	return strings.HasPrefix(path, PostCollection+"/") && IsRecordURI(uri)
+	collection, _, _ := strings.Cut(path, "/")
+	return collection
 }
 
 // SplitURI returns the authority and the path of an AT URI, without validating them.
@@ -72,7 +91,7 @@ type Post struct {
 	Parent, Root string
 	// Quote is the URI of an embedded record of any collection, or empty.
 	Quote string
-	// Media is the images, video or external embed, alone or beside the quote.
+	// Media is the images, gallery, video or external embed, alone or beside the quote.
 	Media dagcbor.Value
 }
 
@@ -115,9 +134,9 @@ func getReferenceURI(reference dagcbor.Value) string {
 var reservedKeys = [][]byte{[]byte("$link"), []byte("$bytes"), []byte("__proto__")}
 
 // IsPresentable reports whether a record can be included in a JSON response: it is a map of at most
-// MaxRecordBytes that uses no reserved key.
+// MaxRecordBytes that is valid in the data model, and uses no reserved key.
 func IsPresentable(record dagcbor.Value) bool {
-	if record.Kind() != dagcbor.KindMap || len(record) > MaxRecordBytes {
+	if record.Kind() != dagcbor.KindMap || len(record) > MaxRecordBytes || dagcbor.Validate(record) != nil {
 		return false
 	}
 	mayHaveKey := slices.ContainsFunc(reservedKeys, func(key []byte) bool { return bytes.Contains(record, key) })
@@ -142,6 +161,8 @@ func hasReservedKey(value dagcbor.Value) bool {
 func ParseSubjectURI(record viewstate.Record) string {
 	return getReferenceURI(dagcbor.Value(record.Value).Get("subject"))
 }
+
+const mentionFeature = "app.bsky.richtext.facet#mention"
 
 // ListFeatures returns the features of a post's facets that have the given $type.
 func ListFeatures(post dagcbor.Value, featureType string) []dagcbor.Value {

@@ -110,7 +110,11 @@ func compareWithModel(t *testing.T, m *model, client querytest.Client) {
 		expectEqual(t, "replies", actual, expected)
 	}
 	if !m.canSee(viewer, actor) {
-		expectEqual(t, "status of a hidden author feed", client.Send(getAuthorFeed, "actor", actor.Handle).Status, http.StatusBadRequest)
+		expected := http.StatusBadRequest
+		if actor.Withheld {
+			expected = http.StatusServiceUnavailable
+		}
+		expectEqual(t, "status of a hidden author feed", client.WithHeader("Mumble-Min-Rev-Timeout-Ms", "0").Send(getAuthorFeed, "actor", actor.Handle).Status, expected)
 		return
 	}
 	did := string(actor.DID)

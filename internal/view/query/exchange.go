@@ -35,6 +35,8 @@ type exchange struct {
 	minRevTimeout    time.Duration
 	hasPassedBarrier bool
 	hasTimedOut      bool
+	// withheld is the account for which the last assembly has to wait, or nil.
+	withheld *endpoint.WithheldError
 	permits
 
 	reader cache.Reader
@@ -57,7 +59,7 @@ func (s *Server) admitExchange(method *endpoint.Endpoint, request request) (*exc
 	x := exchangePool.Get().(*exchange)
 	x.server, x.endpoint, x.request, x.permits = s, method, request, held
 	x.token, x.minRevs, x.hasPassedBarrier, x.viewerRev, x.identityAge = nil, x.minRevs[:0], false, 0, -1
-	x.hasTimedOut = false
+	x.hasTimedOut, x.withheld = false, nil
 	return x, nil
 }
 
@@ -81,6 +83,9 @@ func (x *exchange) respond(ctx context.Context) error {
 			x.shrinkBody()
 		}
 		err = x.beginSending(cap(x.call.Body))
+	}
+	if withheld, isWithheld := errors.AsType[*endpoint.WithheldError](err); isWithheld {
+		return xrpc.Unavailable("%v", withheld)
 	}
 	if errors.Is(err, viewstate.ErrUnavailable) {
 		return x.server.describeUnavailability(err)
@@ -158,7 +163,8 @@ func (x *exchange) Assemble(reader *cache.Reader) error {
 	}
 	x.call.HasMinRevs = len(x.minRevs) > 0
 	err := x.runHandler()
-	if errors.Is(err, endpoint.ErrViewerWithheld) || x.awaitsHandle() {
+	x.withheld, _ = errors.AsType[*endpoint.WithheldError](err)
+	if (x.withheld != nil && !x.withheld.IsUnconfirmed) || x.awaitsHandle() {
 		return errMustWait
 	}
 	return err
@@ -175,19 +181,22 @@ func (x *exchange) runHandler() error {
 
 // applyViewer checks the token's key against the reader's state, and gives the call its viewer.
 func (x *exchange) applyViewer(reader *cache.Reader) error {
-	did, isWithheld := x.token.claims.Issuer, false
+	did := x.token.claims.Issuer
 	x.call.PrefetchViewer(did)
-	if viewer := reader.Actor(did); viewer != nil {
+	viewer := reader.Actor(did)
+	if viewer != nil {
+		if viewer.IsUnconfirmed {
+			return &endpoint.WithheldError{DID: did, IsUnconfirmed: true}
+		}
 		if viewer.Account.SigningKey != x.token.key {
 			return errKeyChanged
 		}
 		if viewer.HasRev {
 			x.viewerRev = viewer.Account.Rev
 		}
-		isWithheld = viewer.Account.Withheld
 	}
 	if x.endpoint.Viewer != endpoint.ViewerUnused {
-		x.call.SetViewer(did, isWithheld)
+		x.call.SetViewer(did, viewer)
 	}
 	return nil
 }

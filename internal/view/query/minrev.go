@@ -175,6 +175,9 @@ func (x *exchange) listRequiredDIDs() []ids.DID {
 	if x.token != nil {
 		dids = append(dids, x.token.claims.Issuer)
 	}
+	if x.withheld != nil {
+		dids = append(dids, x.withheld.DID)
+	}
 	return dids
 }
 
@@ -210,7 +213,10 @@ func (x *exchange) findUnmetMinRev() *minRev {
 func (x *exchange) newTimeoutError() error {
 	unmet := x.findUnmetMinRev()
 	if unmet == nil {
-		return xrpc.Unavailable("the viewer's repository is being fetched from its host")
+		if x.withheld != nil {
+			return x.withheld
+		}
+		return xrpc.Unavailable("the node is stopping")
 	}
 	notYet := xrpc.NewError(http.StatusPreconditionFailed, "NotYet", "this view has not confirmed revision %s of %s yet", unmet.rev, unmet.did)
 	notYet.RetryAfter = time.Second

@@ -14,6 +14,7 @@ import (
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/view/query/cache"
+	"mumble.social/mumble/internal/view/query/endpoint"
 )
 
 const (
@@ -83,10 +84,11 @@ func (x *exchange) authenticate(ctx context.Context) (*verifiedToken, error) {
 }
 
 // checkClaims lets a token that names no method authorize every method of this view, all of which only read.
+// A standard host authorizes getFeed with a token for the call that a view would make to the feed's generator.
 func (x *exchange) checkClaims(claims *servicetoken.Claims) error {
 	method := x.endpoint.NSID
-	if claims.Method == "" {
-		method = ""
+	if claims.Method == "" || (method == "app.bsky.feed.getFeed" && claims.Method == "app.bsky.feed.getFeedSkeleton") {
+		method = claims.Method
 	}
 	return claims.Check(x.server.node.Now(), method, x.server.node.DID, serviceIDs...)
 }
@@ -131,6 +133,9 @@ type keyLookup struct {
 
 func (l *keyLookup) Assemble(reader *cache.Reader) error {
 	if actor := reader.Actor(l.did); actor != nil {
+		if actor.IsUnconfirmed {
+			return &endpoint.WithheldError{DID: l.did, IsUnconfirmed: true}
+		}
 		l.key = actor.Account.SigningKey
 	}
 	return nil

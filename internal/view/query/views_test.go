@@ -199,11 +199,29 @@ func TestParameterLimits(t *testing.T) {
 	for _, request := range [][]string{
 		{getAuthorFeed}, {getAuthorFeed, "actor", "no handle"}, {getAuthorFeed, "actor", "did:\xff"},
 		{getAuthorFeed, "actor", alice.Handle, "limit", "101"}, {getAuthorFeed, "actor", alice.Handle, "limit", "0"},
-		{getAuthorFeed, "actor", alice.Handle, "cursor", "1~2~3"}, {getAuthorFeed, "actor", alice.Handle, "filter", "other"},
+		{getAuthorFeed, "actor", alice.Handle, "cursor", "1~2~3"},
 		{getPostThread, "uri", uri, "depth", "1001"}, {getPostThread, "uri", "https://example.com"}, {getLikes, "uri", uri, "cid", "\""},
 		append([]string{getPosts}, slices.Repeat([]string{"uris", uri}, 26)...),
 		append([]string{getProfiles}, slices.Repeat([]string{"actors", alice.Handle}, 26)...),
 	} {
 		client.ExpectError(400, "InvalidRequest", request[0], request[1:]...)
 	}
+}
+
+func TestParametersThatTheLexiconsAllowAreAccepted(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice := network.CreateAccount("alice")
+	for _, request := range [][]string{
+		{getAuthorFeed, "actor", alice.Handle, "filter", "posts_with_polls"},
+		{getPosts, "uris", "at://" + string(alice.DID), "uris", "at://alice.test/app.bsky.feed.post"},
+		{getLikes, "uri", "at://nobody.test/app.bsky.feed.post/a"},
+		{"app.bsky.actor.searchActors", "q", strings.Repeat("a", 1000)},
+		append([]string{listNotifications}, slices.Repeat([]string{"reasons", "like"}, 26)...),
+	} {
+		client.As(alice).Get(request[0], request[1:]...)
+	}
+	proxied := client.WithHeader("Authorization", "Bearer "+alice.SignToken(client.DID, "app.bsky.feed.getFeedSkeleton"))
+	proxied.ExpectError(400, "UnknownFeed", "app.bsky.feed.getFeed", "feed", alice.FormatURI(bsky.GeneratorCollection+"/a"))
+	proxied.ExpectError(401, "BadJwtLexiconMethod", getTimeline)
 }

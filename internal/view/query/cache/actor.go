@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/render"
@@ -22,10 +23,15 @@ type Actor struct {
 	HasRev  bool
 	Visible bool
 	Found   bool
+	// IsUnconfirmed means that the view does not know yet whether the account exists, or what it holds.
+	IsUnconfirmed bool
+	// GateCount and ListBlockCount spare the reads of those records for the many accounts without any.
+	GateCount, ListBlockCount int32
 
 	Account       viewstate.Account
 	profileRecord []byte
 	profileTime   int64
+	profileCID    cid.CID
 	// earlierRevs are the revisions that preceded Account.Rev in this epoch, newest first.
 	earlierRevs [6]ids.TID
 }
@@ -38,8 +44,18 @@ func (r *Reader) Actor(did ids.DID) *Actor {
 
 // Source returns the account that wrote the record of item, or nil on a miss.
 func (r *Reader) Source(item *Item) *Actor {
-	key := HashDID(item.Source())
-	return r.orMissActor(resolve(r, &r.store.actors, key.derive(roleActor, 0), &item.post.actorHint), key, item.Source())
+	return r.resolveActor(item.Source(), &item.post.actorHint)
+}
+
+// LinkAuthor returns the account in the URI of link, or nil on a miss.
+func (r *Reader) LinkAuthor(link *Link) *Actor {
+	did, _ := bsky.SplitURI(link.URI)
+	return r.resolveActor(did, &link.actorHint)
+}
+
+func (r *Reader) resolveActor(did ids.DID, hint *uint32) *Actor {
+	key := HashDID(did)
+	return r.orMissActor(resolve(r, &r.store.actors, key.derive(roleActor, 0), hint), key, did)
 }
 
 // Author returns the account that wrote post, or nil on a miss. The post must be Found.
@@ -71,19 +87,34 @@ func (a *Actor) planQueries(plan *planner) {
 	did := a.Account.DID
 	plan.queryOwner(did, viewstate.Query{Kind: viewstate.QueryAccount, DID: did})
 	plan.queryOwner(did, viewstate.Query{Kind: viewstate.QueryRecord, DID: did, Path: bsky.ProfilePath})
+	plan.queryOwner(did, viewstate.Query{Kind: viewstate.QuerySourceCount, DID: did, Index: bsky.IndexGates})
+	plan.queryOwner(did, viewstate.Query{Kind: viewstate.QuerySourceCount, DID: did, Index: bsky.IndexListBlocks})
 }
 
 func (a *Actor) loadResult(query *viewstate.Query, result *viewstate.Result) {
-	if query.Kind == viewstate.QueryAccount {
+	switch query.Kind {
+	case viewstate.QueryAccount:
+		a.IsUnconfirmed, a.Account.Withheld = result.IsUnconfirmed, result.IsUnconfirmed
 		if result.Found {
 			a.setAccount(result.Account)
 		}
-		return
+	case viewstate.QueryRecord:
+		if result.Found {
+			a.setProfileRecord(result.Record)
+		}
+		a.renderProfile()
+	default:
+		a.addToCount(query.Index, result.Count)
 	}
-	if result.Found {
-		a.setProfileRecord(result.Record)
+}
+
+func (a *Actor) addToCount(index viewstate.IndexID, delta int64) {
+	switch index {
+	case bsky.IndexGates:
+		a.GateCount += int32(delta)
+	case bsky.IndexListBlocks:
+		a.ListBlockCount += int32(delta)
 	}
-	a.renderProfile()
 }
 
 func (a *Actor) applyEvent(event event) {
@@ -98,6 +129,10 @@ func (a *Actor) applyEvent(event event) {
 			a.setProfileRecord(&record.Record)
 			isStale = true
 		}
+	}
+	for index := range event.change.Entries {
+		entry := &event.change.Entries[index]
+		a.addToCount(entry.Index, getCountDelta(entry))
 	}
 	if isStale {
 		a.renderProfile()
@@ -118,9 +153,10 @@ func (a *Actor) setAccount(account *viewstate.Account) {
 	a.Account.Handle = reuseOrClone(previous.Handle, account.Handle)
 	a.Account.Host = reuseOrClone(previous.Host, account.Host)
 	a.Account.Status = reuseOrClone(previous.Status, account.Status)
+	a.Account.Withheld = account.Withheld || a.IsUnconfirmed
 	a.Found = true
-	a.HasRev = account.Rev != 0 && !account.Withheld
-	a.Visible = account.Visible()
+	a.HasRev = account.Rev != 0 && !a.Account.Withheld
+	a.Visible = a.Account.Visible()
 	account.Rev.Append(a.RevText[:0])
 }
 
@@ -132,14 +168,14 @@ func reuseOrClone(owned, borrowed string) string {
 }
 
 func (a *Actor) setProfileRecord(record *viewstate.Record) {
-	a.profileRecord, a.profileTime = nil, record.SortTime
+	a.profileRecord, a.profileTime, a.profileCID = nil, record.SortTime, record.CID
 	if len(record.Value) <= bsky.MaxRecordBytes {
 		a.profileRecord = bytes.Clone(record.Value)
 	}
 }
 
 func (a *Actor) renderProfile() {
-	a.Profile = render.NewProfile(&a.Account, a.profileRecord, a.profileTime)
+	a.Profile = render.NewProfile(&a.Account, &viewstate.Record{DID: a.Account.DID, Path: bsky.ProfilePath, CID: a.profileCID, Value: a.profileRecord, SortTime: a.profileTime})
 	// A view of the account then reads one allocation instead of two.
 	a.Account.DID = a.Profile.SliceDID(len(a.Account.DID))
 }
@@ -153,11 +189,13 @@ func (a *Actor) countBytes() int {
 type handleCell struct {
 	handle string
 	owners []ids.DID // Sorted.
+	// isUnconfirmed means that an account which is not among the owners may have the handle.
+	isUnconfirmed bool
 }
 
 // ResolveHandle returns the account that has verified a lowercase handle, or "" if none has.
-// isCached is false on a miss.
-func (r *Reader) ResolveHandle(handle string) (did ids.DID, isCached bool) {
+// isKnown is false on a miss, and if the handle may belong to an unconfirmed account.
+func (r *Reader) ResolveHandle(handle string) (did ids.DID, isKnown bool) {
 	key := HashString(handle).derive(roleHandle, 0)
 	cell := find(r, &r.store.handles, key)
 	if cell == nil {
@@ -165,7 +203,7 @@ func (r *Reader) ResolveHandle(handle string) (did ids.DID, isCached bool) {
 		return "", false
 	}
 	if len(cell.owners) == 0 {
-		return "", true
+		return "", !cell.isUnconfirmed
 	}
 	return cell.owners[len(cell.owners)-1], true
 }
@@ -177,7 +215,9 @@ func (c *handleCell) planQueries(plan *planner) {
 }
 
 func (c *handleCell) loadResult(_ *viewstate.Query, result *viewstate.Result) {
-	if result.Found {
+	if result.IsUnconfirmed {
+		c.isUnconfirmed = true
+	} else if result.Found {
 		c.updateOwner(result.Account)
 	}
 }

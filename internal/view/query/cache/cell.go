@@ -30,9 +30,9 @@ type event struct {
 	entry  *viewstate.EntryChange
 }
 
-// countDelta returns the effect of the event's entry on a count.
-func (e event) countDelta() int64 {
-	if e.entry.Removed {
+// getCountDelta returns the effect of entry on a count.
+func getCountDelta(entry *viewstate.EntryChange) int64 {
+	if entry.Removed {
 		return -1
 	}
 	return 1

@@ -47,7 +47,7 @@ func (c *countCell) planQueries(plan *planner) {
 
 func (c *countCell) loadResult(_ *viewstate.Query, result *viewstate.Result) { c.count += result.Count }
 
-func (c *countCell) applyEvent(event event) { c.count += event.countDelta() }
+func (c *countCell) applyEvent(event event) { c.count += getCountDelta(event.entry) }
 
 func (c *countCell) countBytes() int { return len(c.subject) }
 

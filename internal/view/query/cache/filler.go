@@ -23,7 +23,7 @@ const (
 	batchBurst                               = 16
 	// largeFillWorkers load the cells that need several pages, so that those delay no batch.
 	largeFillWorkers = 2
-	// maxBatchCells bounds the duration of a batch. A cell is at most two queries for one partition.
+	// maxBatchCells bounds the duration of a batch. A cell is at most four queries for one partition.
 	maxBatchCells = 1024
 	// maxFlights bounds the cells that are queued or being loaded.
 	maxFlights = 65536
@@ -47,6 +47,8 @@ type flight struct {
 	isLarge bool
 	// isPreload means that no read had missed the cell when the flight began.
 	isPreload bool
+	// isUnconfirmed means that one of the cell's results was.
+	isUnconfirmed bool
 }
 
 // waiter is one round of one read. Its fields are guarded by filler.mu until done is closed.

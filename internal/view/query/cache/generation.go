@@ -38,6 +38,7 @@ type generation struct {
 	writeMu               sync.Mutex
 	store                 *store
 	candidates, mutations []mutation
+	unconfirmed           provisionalCells
 }
 
 // mutation is an event together with the cell that it affects.
@@ -67,6 +68,7 @@ func (g *generation) run(ctx context.Context) error {
 			group.Go(func() error { return feed.runBarrierWorker(ctx) })
 		}
 	}
+	group.Go(func() error { return g.expireProvisionalCells(ctx) })
 	group.Go(func() error {
 		g.filler.run(ctx)
 		return nil

@@ -209,7 +209,9 @@ func (l *loader) loadResults() {
 			if fill.err != nil {
 				owner.err = fill.err
 			} else if owner.err == nil {
-				owner.cell.loadResult(&fill.queries[index], &fill.response.Results[index])
+				result := &fill.response.Results[index]
+				owner.cell.loadResult(&fill.queries[index], result)
+				owner.isUnconfirmed = owner.isUnconfirmed || result.IsUnconfirmed
 			}
 		}
 	}
@@ -245,6 +247,7 @@ func (l *loader) publishFlights(flights []*flight) {
 	for _, loaded := range flights {
 		if isPublished(loaded) {
 			g.store.insert(loaded.key, loaded.cell, !loaded.isPreload)
+			g.trackProvisionalCell(loaded)
 		}
 	}
 }

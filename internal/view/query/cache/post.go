@@ -18,9 +18,10 @@ type Post struct {
 	Counts [bsky.EngagementIndexCount]int32
 	author Ref
 	// Links is nil unless the post replies to or quotes another.
-	Links *Links
-	Found bool
-	URI   string
+	Links    *Links
+	Found    bool
+	URI      string
+	SortTime int64
 }
 
 // Links are the posts that a post refers to. An absent link has an empty URI.
@@ -64,7 +65,7 @@ func (p *Post) loadResult(_ *viewstate.Query, result *viewstate.Result) {
 
 func (p *Post) applyEvent(event event) {
 	if event.entry != nil {
-		p.Counts[event.entry.Index] += int32(event.countDelta())
+		p.Counts[event.entry.Index] += int32(getCountDelta(event.entry))
 		return
 	}
 	p.setRecord(&event.record.Record)
@@ -82,7 +83,7 @@ func (p *Post) setRecord(record *viewstate.Record) {
 		return
 	}
 	p.URI = p.Post.SliceURI(len(p.URI))
-	p.author = Ref{Key: HashDID(record.DID)}
+	p.author, p.SortTime = Ref{Key: HashDID(record.DID)}, record.SortTime
 	if parsed.Parent != "" || parsed.Quote != "" {
 		p.Links = &Links{NewLink(parsed.Parent), NewLink(parsed.Root), NewLink(parsed.Quote)}
 	}

@@ -120,13 +120,25 @@ func (s *store) evictExcess() int {
 	for step := 0; s.usedBytes.Load() > targetBytes; step++ {
 		victims = s.advanceClock(victims, step < clockPhases)
 	}
-	// A reader may still hold a victim. Wait for the current readers before reusing the slots.
+	s.releaseSlots(victims)
+	return len(victims)
+}
+
+// unpublish hides a cell from later lookups. The caller must then call releaseSlots.
+func (s *store) unpublish(at location) {
+	header, _ := s.getCell(at)
+	s.directory.remove(Key{header.tag.Swap(0), header.high}, at)
+	s.usedBytes.Add(-int64(header.charge))
+}
+
+// releaseSlots waits for the readers that may still hold the unpublished victims, and makes their
+// slots reusable. Long reads must be excluded.
+func (s *store) releaseSlots(victims []location) {
 	s.excludeReaders()
 	s.admitReaders()
 	for _, victim := range victims {
 		s.slabs[victim.kind()].release(victim.index())
 	}
-	return len(victims)
 }
 
 // advanceClock sweeps the same fraction of every slab, and unpublishes the cells that it evicts.
@@ -137,14 +149,11 @@ func (s *store) advanceClock(victims []location, spareReferenced bool) []locatio
 		slotCount := uint64(slab.countSlots())
 		for index := slotCount * phase / clockPhases; index < slotCount*(phase+1)/clockPhases; index++ {
 			header, _ := slab.getCell(uint32(index))
-			tag := header.tag.Load()
-			if tag == 0 || (header.referenced.Swap(false) && spareReferenced) {
+			if header.tag.Load() == 0 || (header.referenced.Swap(false) && spareReferenced) {
 				continue
 			}
-			header.tag.Store(0)
 			at := newLocation(kind(slabKind), uint32(index))
-			s.directory.remove(Key{tag, header.high}, at)
-			s.usedBytes.Add(-int64(header.charge))
+			s.unpublish(at)
 			victims = append(victims, at)
 		}
 	}

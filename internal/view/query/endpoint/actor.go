@@ -22,7 +22,7 @@ func getProfile(c *Call) error {
 }
 
 func getProfiles(c *Call) error {
-	texts, err := c.Params.GetRequiredList("actors")
+	texts, err := c.Params.getBatch("actors")
 	if err != nil {
 		return err
 	}
@@ -37,15 +37,14 @@ func getProfiles(c *Call) error {
 			continue
 		}
 		dids = append(dids, did)
-		if actor := c.ReportDID(did); actor == nil {
+		if actor := c.reportSubject(did); actor == nil {
 			c.GetProfileCounts(did) // The same fill loads them.
 		} else if actor.Visible {
 			c.AppendSeparator()
 			c.AppendProfileDetailed(actor)
 		}
 	}
-	c.Append("]}")
-	return nil
+	return c.finishBatch()
 }
 
 func resolveHandle(c *Call) error {

@@ -6,6 +6,7 @@ package endpoint
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -18,8 +19,25 @@ import (
 // because the handler is run again.
 var errMissed = errors.New("cache miss")
 
-// ErrViewerWithheld ends a handler that needs the viewer's records while they are withheld.
-var ErrViewerWithheld = errors.New("the viewer's repository is withheld")
+// WithheldError ends a handler that is about an account whose records are withheld or unconfirmed.
+// The view cannot say whether they exist.
+type WithheldError struct {
+	DID ids.DID
+	// IsUnconfirmed distinguishes an account that can stay so for long, while the view fetches its host.
+	IsUnconfirmed bool
+}
+
+func (e *WithheldError) Error() string {
+	return fmt.Sprintf("the repository of %s is being fetched from its host", e.DID)
+}
+
+// checkWithheld returns a *WithheldError, unless actor is nil, visible, or known to be inactive or absent.
+func checkWithheld(actor *cache.Actor) error {
+	if actor != nil && (actor.IsUnconfirmed || (actor.Account.Withheld && actor.Account.Status == "")) {
+		return &WithheldError{DID: actor.Account.DID, IsUnconfirmed: actor.IsUnconfirmed}
+	}
+	return nil
+}
 
 // maxReportedRevs bounds Call.Revs: the minimum revisions, a batch of subjects and the viewer.
 const maxReportedRevs = 2*maxBatchKeys + 1
@@ -57,6 +75,8 @@ func ListStandard() []Endpoint {
 		{"app.bsky.graph.getFollows", ViewerOptional, getFollows},
 		{"app.bsky.graph.getFollowers", ViewerOptional, getFollowers},
 		{"app.bsky.graph.getBlocks", ViewerRequired, getBlocks},
+		{"app.bsky.graph.getList", ViewerOptional, getList},
+		{"app.bsky.graph.getListBlocks", ViewerRequired, getListBlocks},
 		{"app.bsky.actor.getSuggestions", ViewerOptional, getSuggestions},
 		{"app.bsky.actor.searchActors", ViewerOptional, searchActors},
 		{"app.bsky.actor.searchActorsTypeahead", ViewerOptional, searchActorsTypeahead},
@@ -88,17 +108,20 @@ type Call struct {
 	Finish func(ctx context.Context, source *cache.Cache) error
 
 	merger cache.Merger
+	// withheldSubject is a withheld account that the parameters name. An unconfirmed one is preferred.
+	withheldSubject *cache.Actor
 }
 
 // Reset prepares the call for a run against reader.
 func (c *Call) Reset(reader *cache.Reader, params Params) {
 	c.Builder.Reset(reader)
 	clear(c.Revs)
+	c.withheldSubject = nil
 	c.Params, c.Revs, c.HasUnknownHandle, c.Finish = params, c.Revs[:0], false, nil
 }
 
 // RequireViewer makes the request one about the viewer's repository. It fails if there is no viewer,
-// with ErrViewerWithheld, and for an inactive viewer, whose follows and blocks are in no index.
+// with a *WithheldError, and for an inactive viewer, whose follows and blocks are in no index.
 func (c *Call) RequireViewer() error {
 	if c.Viewer() == "" {
 		return xrpc.NewError(http.StatusUnauthorized, "AuthenticationRequired", "this read requires a service token whose audience is this view")
@@ -106,7 +129,7 @@ func (c *Call) RequireViewer() error {
 	switch viewer := c.ReportDID(c.Viewer()); {
 	case viewer == nil:
 	case viewer.Account.Withheld:
-		return ErrViewerWithheld
+		return &WithheldError{DID: c.Viewer(), IsUnconfirmed: viewer.IsUnconfirmed}
 	case !viewer.Visible && viewer.Account.Status != "":
 		return newHiddenAccountError(&viewer.Account)
 	}
@@ -141,4 +164,24 @@ func (c *Call) ReportDID(did ids.DID) *cache.Actor {
 		c.ReportActor(actor)
 	}
 	return actor
+}
+
+// reportSubject is ReportDID for an account that the parameters name.
+func (c *Call) reportSubject(did ids.DID) *cache.Actor {
+	actor := c.ReportDID(did)
+	if checkWithheld(actor) != nil && (c.withheldSubject == nil || actor.IsUnconfirmed) {
+		c.withheldSubject = actor
+	}
+	return actor
+}
+
+// finishBatch closes the array of a read about several subjects. An account that has moved to a dead
+// host is withheld for good, so it is left out, unless the empty result would claim that it is absent.
+func (c *Call) finishBatch() error {
+	isEmpty := c.Body[len(c.Body)-1] == '['
+	c.Append("]}")
+	if c.withheldSubject != nil && (c.withheldSubject.IsUnconfirmed || isEmpty) {
+		return checkWithheld(c.withheldSubject)
+	}
+	return nil
 }

@@ -41,7 +41,6 @@ type feedFilter struct {
 }
 
 var feedFilters = map[string]feedFilter{
-	"":                         {index: bsky.IndexAuthorFeed},
 	"posts_with_replies":       {index: bsky.IndexAuthorFeed},
 	"posts_no_replies":         {index: bsky.IndexAuthorFeed, excluded: bsky.FeedReply},
 	"posts_and_author_threads": {index: bsky.IndexAuthorFeed, excluded: bsky.FeedReplyToOther},
@@ -55,8 +54,8 @@ func getAuthorFeed(c *Call) error {
 		return err
 	}
 	filter, isKnown := feedFilters[c.Params.Get("filter")]
-	if !isKnown {
-		return xrpc.InvalidRequest("parameter \"filter\" has the unknown value %.64q", c.Params.Get("filter"))
+	if !isKnown { // The lexicon's set of values is open.
+		filter = feedFilters["posts_with_replies"]
 	}
 	includePins, err := c.Params.getBoolean("includePins")
 	if err != nil {

@@ -1,15 +1,12 @@
 package endpoint
 
 import (
-	"slices"
-	"strings"
-
 	"github.com/bluesky-social/indigo/atproto/syntax"
 
-	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/cache"
+	"mumble.social/mumble/internal/view/query/hydrate"
 	"mumble.social/mumble/internal/view/query/render"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -57,8 +54,7 @@ func (c *Call) parseSeenAt() (int64, error) {
 }
 
 func getNotificationReason(item *cache.Item) string {
-	_, path := bsky.SplitURI(item.URI())
-	switch collection, _, _ := strings.Cut(path, "/"); collection {
+	switch bsky.GetCollection(item.URI()) {
 	case bsky.LikeCollection:
 		return "like"
 	case bsky.RepostCollection:
@@ -69,9 +65,28 @@ func getNotificationReason(item *cache.Item) string {
 	return item.Value()
 }
 
-// isNotifying reports whether the viewer is told what author does. A miss counts as true.
-func (c *Call) isNotifying(author *cache.Actor) bool {
-	return author == nil || (author.Visible && author.Account.DID != c.Viewer() && !c.HasBlock(author))
+// isNotifying reports whether the viewer is told of item. A miss counts as true.
+func (c *Call) isNotifying(item *cache.Item) bool {
+	author := c.Reader.Source(item)
+	return author == nil || (author.Visible && author.Account.DID != c.Viewer() && !c.HasBlock(author) && !c.isGated(item))
+}
+
+// isGated reports whether item is a reply or a quote that a gate refuses, or that the viewer has hidden.
+func (c *Call) isGated(item *cache.Item) bool {
+	reason := item.Value()
+	if reason != bsky.ReasonReply && reason != bsky.ReasonQuote {
+		return false
+	}
+	post := c.ResolvePost(item.Post())
+	if post.State != hydrate.PostVisible {
+		return false
+	}
+	if reason == bsky.ReasonReply {
+		rootAuthor, _ := bsky.SplitURI(post.RootURI())
+		return c.ViolatesThreadgate(&post) || (rootAuthor == c.Viewer() && c.IsHiddenReply(&post))
+	}
+	quoted := c.ResolveLink(&post.Content.Links.Quote)
+	return quoted.State == hydrate.PostVisible && c.IsDetached(&post, &quoted)
 }
 
 func listNotifications(c *Call) error {
@@ -83,9 +98,9 @@ func listNotifications(c *Call) error {
 	if err != nil {
 		return err
 	}
-	reasons, err := c.Params.getList("reasons")
-	if err != nil {
-		return err
+	reasons := make(map[string]bool)
+	for reason := range c.Params.listValues("reasons") {
+		reasons[reason] = true
 	}
 	c.addNotificationLists(merger)
 	c.Append("{")
@@ -95,14 +110,14 @@ func listNotifications(c *Call) error {
 	c.Append(`"notifications":[`)
 	c.FinishPage(merger, limit, func(item *cache.Item) bool {
 		reason := getNotificationReason(item)
-		return (len(reasons) == 0 || slices.Contains(reasons, reason)) && c.appendNotification(item, reason, item.SortTime <= seenAt)
+		return (len(reasons) == 0 || reasons[reason]) && c.appendNotification(item, reason, item.SortTime <= seenAt)
 	})
 	return nil
 }
 
 func (c *Call) appendNotification(item *cache.Item, reason string, isRead bool) bool {
 	author, record := c.Reader.Source(item), c.Reader.Record(item.URI())
-	if isNotifying := c.isNotifying(author); !isNotifying || author == nil || record == nil {
+	if isNotifying := c.isNotifying(item); !isNotifying || author == nil || record == nil {
 		return isNotifying
 	}
 	c.AppendSeparator()
@@ -116,12 +131,8 @@ func (c *Call) appendNotification(item *cache.Item, reason string, isRead bool) 
 	c.Body = render.AppendDatetime(append(c.Body, `,"indexedAt":`...), item.SortTime)
 	c.Append(`,"author":`)
 	c.AppendProfile(author)
-	c.Append(`,"record":`)
-	if body, err := dagcbor.AppendJSON(c.Body, record.Value); err == nil && bsky.IsPresentable(record.Value) {
-		c.Body = body
-	} else {
-		c.Append("{}")
-	}
+	c.Body = render.AppendRecordValue(append(c.Body, `,"record":`...), record.Value)
+	c.Body = render.AppendSelfLabels(c.Body, &record.Record)
 	c.Append("}")
 	return true
 }
@@ -152,7 +163,7 @@ func getUnreadCount(c *Call) error {
 		if item == nil || item.SortTime <= seenAt || (scannedCount == longReadItems && !c.Reader.RequireLongRead()) {
 			break
 		}
-		if c.isNotifying(c.Reader.Source(item)) {
+		if c.isNotifying(item) {
 			unreadCount++
 		}
 	}

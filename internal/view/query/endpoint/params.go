@@ -1,9 +1,11 @@
 package endpoint
 
 import (
+	"cmp"
 	"iter"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
@@ -60,22 +62,19 @@ func newMissingParameterError(name string) error {
 	return xrpc.InvalidRequest("parameter %q is required", name)
 }
 
-// getList returns the values of a repeated parameter, of which there may be up to maxBatchKeys.
-func (p Params) getList(name string) ([]string, error) {
-	var values []string
-	for value := range p.listValues(name) {
-		if values = append(values, value); len(values) > maxBatchKeys {
-			return nil, xrpc.InvalidRequest("parameter %q has more than %d values", name, maxBatchKeys)
-		}
+// GetRequiredList returns the values of a repeated parameter, which must have at least one.
+func (p Params) GetRequiredList(name string) ([]string, error) {
+	if values := slices.Collect(p.listValues(name)); len(values) > 0 {
+		return values, nil
 	}
-	return values, nil
+	return nil, newMissingParameterError(name)
 }
 
-// GetRequiredList returns the 1 to 25 values of a repeated parameter.
-func (p Params) GetRequiredList(name string) ([]string, error) {
-	values, err := p.getList(name)
-	if err == nil && len(values) == 0 {
-		err = newMissingParameterError(name)
+// getBatch is GetRequiredList for at most maxBatchKeys values.
+func (p Params) getBatch(name string) ([]string, error) {
+	values, err := p.GetRequiredList(name)
+	if len(values) > maxBatchKeys {
+		return nil, xrpc.InvalidRequest("parameter %q has more than %d values", name, maxBatchKeys)
 	}
 	return values, err
 }
@@ -110,11 +109,14 @@ func (c *Call) resolveIdentifier(name, text string) (ids.DID, error) {
 	if err != nil {
 		return "", xrpc.InvalidRequest("parameter %q is %.256q, expected a DID or a handle", name, text)
 	}
-	did, isCached := c.Reader.ResolveHandle(handle.Normalize().String())
-	if !isCached {
+	did, isKnown := c.Reader.ResolveHandle(handle.Normalize().String())
+	if !isKnown && c.Reader.HasMissed() {
 		return "", errMissed
 	}
 	c.HasUnknownHandle = c.HasUnknownHandle || did == ""
+	if !isKnown {
+		return "", xrpc.Unavailable("the handle %q may belong to an account that this view cannot confirm now", text)
+	}
 	return did, nil
 }
 
@@ -139,7 +141,7 @@ func (c *Call) requireActor(requestCells func(ids.DID)) (*cache.Actor, error) {
 	case actor.Visible:
 		return actor, nil
 	default:
-		return nil, newHiddenAccountError(&actor.Account)
+		return nil, cmp.Or(checkWithheld(actor), newHiddenAccountError(&actor.Account))
 	}
 }
 
@@ -150,41 +152,39 @@ func newHiddenAccountError(account *viewstate.Account) error {
 		return xrpc.NewError(http.StatusBadRequest, "AccountTakedown", "account %s has been suspended by its host", account.DID)
 	case account.Status == "deactivated":
 		return xrpc.NewError(http.StatusBadRequest, "AccountDeactivated", "account %s is deactivated", account.DID)
-	case account.Withheld:
-		return xrpc.InvalidRequest("Profile not found: the repository of %s is being fetched from its host", account.DID)
 	}
 	return xrpc.InvalidRequest("Profile not found: %s", account.DID)
 }
 
 // resolveURI converts the AT URI of a record to the form with a DID, and reports the revision of
-// its repository. It returns "" if the URI has an unknown handle.
+// its repository. It returns "" if the URI has an unknown handle, or names no record.
 func (c *Call) resolveURI(name, text string) (string, error) {
 	authority, path := bsky.SplitURI(text)
 	if !strings.HasPrefix(text, "at://") || ids.ValidatePath(path) != nil {
+		if _, err := syntax.ParseATURI(text); err == nil {
+			return "", nil
+		}
 		return "", xrpc.InvalidRequest("parameter %q is %.256q, expected at://AUTHORITY/COLLECTION/RKEY", name, text)
 	}
 	did, err := c.resolveIdentifier(name, string(authority))
 	if did == "" {
 		return "", err
 	}
-	c.ReportDID(did)
+	c.reportSubject(did)
 	if did == authority {
 		return text, nil
 	}
 	return bsky.FormatURI(did, path), nil
 }
 
-// requireURI is resolveURI for the "uri" parameter, with NotFound for an unknown handle.
-func (c *Call) requireURI() (string, error) {
-	text, err := c.Params.GetRequired("uri")
+// requireURI is resolveURI for the required parameter that names the one subject of a read.
+func (c *Call) requireURI(name string) (string, error) {
+	text, err := c.Params.GetRequired(name)
 	if err != nil {
 		return "", err
 	}
-	uri, err := c.resolveURI("uri", text)
-	if uri == "" && err == nil {
-		err = newPostNotFoundError(text)
-	}
-	return uri, err
+	uri, err := c.resolveURI(name, text)
+	return uri, cmp.Or(err, checkWithheld(c.withheldSubject))
 }
 
 func newPostNotFoundError(uri string) error {

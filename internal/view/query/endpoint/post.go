@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -16,7 +17,7 @@ import (
 )
 
 func getPosts(c *Call) error {
-	texts, err := c.Params.GetRequiredList("uris")
+	texts, err := c.Params.getBatch("uris")
 	if err != nil {
 		return err
 	}
@@ -32,8 +33,7 @@ func getPosts(c *Call) error {
 			c.appendPostIfVisible(c.ResolveURI(uri))
 		}
 	}
-	c.Append("]}")
-	return nil
+	return c.finishBatch()
 }
 
 // appendPostIfVisible appends an element of an array of postView. A miss counts as visible.
@@ -53,11 +53,11 @@ func (c *Call) listBacklinks(index viewstate.IndexID, opening string, appendItem
 	if err != nil {
 		return err
 	}
-	uri, err := c.requireURI()
+	uri, err := c.requireURI("uri")
 	if err != nil {
 		return err
 	}
-	c.AppendIdentifier(`{"uri":`, uri)
+	c.AppendString(`{"uri":`, cmp.Or(uri, c.Params.Get("uri")))
 	version := c.Params.Get("cid")
 	if version != "" {
 		if _, err := syntax.ParseCID(version); err != nil {
@@ -65,7 +65,9 @@ func (c *Call) listBacklinks(index viewstate.IndexID, opening string, appendItem
 		}
 		c.AppendString(`,"cid":`, version)
 	}
-	merger.AddList(c.Reader.List(index, uri))
+	if uri != "" {
+		merger.AddList(c.Reader.List(index, uri))
+	}
 	c.Append(opening)
 	c.FinishPage(merger, limit, func(item *cache.Item) bool {
 		return (version == "" || c.refersToVersion(item, version)) && appendItem(item)
@@ -97,11 +99,7 @@ func getLikes(c *Call) error {
 		}
 		c.AppendSeparator()
 		c.Body = render.AppendDatetime(append(c.Body, `{"indexedAt":`...), item.SortTime)
-		if createdAt := dagcbor.Value(like.Value).Get("createdAt").Text(); render.IsDatetime(createdAt) {
-			c.AppendIdentifier(`,"createdAt":`, createdAt)
-		} else {
-			c.Body = render.AppendDatetime(append(c.Body, `,"createdAt":`...), item.SortTime)
-		}
+		c.Body = render.AppendCreatedAt(append(c.Body, `,"createdAt":`...), &like.Record)
 		c.Append(`,"actor":`)
 		c.AppendProfile(actor)
 		c.Append("}")

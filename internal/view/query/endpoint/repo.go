@@ -30,6 +30,9 @@ func (c *Call) requireRepo() (*cache.Actor, error) {
 		if actor == nil {
 			return nil, errMissed
 		}
+		if actor.IsUnconfirmed {
+			return nil, checkWithheld(actor)
+		}
 		if actor.Found {
 			return actor, nil
 		}
@@ -94,6 +97,9 @@ func listRecords(c *Call) error {
 			return err
 		}
 		c.reportRev(did, 0)
+		if results[0].IsUnconfirmed {
+			return &WithheldError{DID: did, IsUnconfirmed: true}
+		}
 		if !results[0].Found {
 			return newRepoNotFoundError(string(did))
 		}

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"mumble.social/mumble/internal/atproto/dagcbor"
-	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -16,7 +15,8 @@ const (
 	// recentPostCount is the number of newest posts whose authors are suggested, and are searched by
 	// the start of their handles.
 	recentPostCount = 200
-	maxQueryBytes   = 256
+	// maxQueryBytes is the size of the longest display name. A longer query matches no account.
+	maxQueryBytes = 640
 )
 
 // listRecentAuthors returns the visible authors of the newest posts, each once.
@@ -70,7 +70,7 @@ func (c *Call) serveSearch(defaultLimit int64, appendProfile func(*cache.Actor))
 	}
 	text := strings.TrimPrefix(strings.TrimSpace(cmp.Or(c.Params.Get("q"), c.Params.Get("term"))), "@")
 	if len(text) > maxQueryBytes {
-		return xrpc.InvalidRequest("parameter \"q\" has %d bytes, expected at most %d", len(text), maxQueryBytes)
+		text = ""
 	}
 	c.Append(`{"actors":[`)
 	appendActor := func(actor *cache.Actor) {

@@ -41,9 +41,12 @@ func getPostThread(c *Call) error {
 	if err != nil {
 		return err
 	}
-	uri, err := c.requireURI()
+	uri, err := c.requireURI("uri")
 	if err != nil {
 		return err
+	}
+	if uri == "" {
+		return newPostNotFoundError(c.Params.Get("uri"))
 	}
 	c.Append(`{"thread":`)
 	var last *cache.Item
@@ -60,8 +63,10 @@ func getPostThread(c *Call) error {
 	case hydrate.PostVisible:
 		thread := threadWriter{Call: c, anchor: anchor.Content}
 		thread.openPost(&anchor)
-		thread.appendAncestors(anchor, parentHeight)
-		last = thread.appendReplies(&anchor, replyPage, depth)
+		if !c.ViolatesThreadgate(&anchor) {
+			thread.appendAncestors(anchor, parentHeight)
+			last = thread.appendReplies(&anchor, replyPage, depth)
+		}
 		c.Append("}")
 	}
 	c.closeResponse(last)
@@ -127,7 +132,7 @@ func (t *threadWriter) appendReplies(post *hydrate.Post, replyPage page, depth i
 			return true
 		}
 		reply := t.ResolvePost(item.Post())
-		if reply.State != hydrate.PostVisible || reply.Content == t.anchor {
+		if reply.State != hydrate.PostVisible || reply.Content == t.anchor || t.ViolatesThreadgate(&reply) {
 			// Hidden replies count toward a nested page, which bounds the work of the whole thread.
 			return reply.State == hydrate.PostMissed || isNested
 		}

@@ -18,12 +18,15 @@ type Builder struct {
 	Reader *cache.Reader
 	Body   []byte
 	viewer viewer
+	// lastThreadgate spares parsing one record for each post of a thread.
+	lastThreadgate *Gate
 }
 
 // viewer holds the relations of the account on whose behalf the response is built.
 type viewer struct {
 	did                             ids.DID // Empty for an anonymous request.
 	key                             cache.Key
+	actor                           *cache.Actor // Nil unless the viewer's own records are used.
 	follows, likes, reposts, blocks cache.Relation
 	followers, blockers             cache.Relation
 }
@@ -42,9 +45,9 @@ func (b *Builder) PrefetchViewer(did ids.DID) {
 	b.Reader.PrefetchRelations(cache.HashDID(did), outboundIndexes, inboundIndexes)
 }
 
-// SetViewer makes the views include the viewer's state, and honor the viewer's blocks. If
-// isWithheld, the viewer's own records are not used.
-func (b *Builder) SetViewer(did ids.DID, isWithheld bool) {
+// SetViewer makes the views include the viewer's state, and honor the viewer's blocks. actor is the
+// viewer's account, or nil on a miss. If it is withheld, the viewer's own records are not used.
+func (b *Builder) SetViewer(did ids.DID, actor *cache.Actor) {
 	reader, key := b.Reader, cache.HashDID(did)
 	b.viewer = viewer{
 		did:       did,
@@ -52,7 +55,8 @@ func (b *Builder) SetViewer(did ids.DID, isWithheld bool) {
 		followers: reader.Inbound(bsky.IndexFollows, did, key),
 		blockers:  reader.Inbound(bsky.IndexBlocks, did, key),
 	}
-	if !isWithheld {
+	if actor == nil || !actor.Account.Withheld {
+		b.viewer.actor = actor
 		b.viewer.follows = reader.Outbound(bsky.IndexFollows, did, key)
 		b.viewer.likes = reader.Outbound(bsky.IndexLikes, did, key)
 		b.viewer.reposts = reader.Outbound(bsky.IndexReposts, did, key)
@@ -84,14 +88,19 @@ func (b *Builder) AppendInt(prefix string, value int64) {
 	b.Body = strconv.AppendInt(append(b.Body, prefix...), value, 10)
 }
 
+// appendCount appends prefix, and then the length of the list of key in index.
+func (b *Builder) appendCount(prefix string, index viewstate.IndexID, key string) {
+	b.AppendInt(prefix, b.Reader.Count(index, key))
+}
+
 // AppendBool appends prefix, and then value.
 func (b *Builder) AppendBool(prefix string, value bool) {
 	b.Body = strconv.AppendBool(append(b.Body, prefix...), value)
 }
 
-// AppendSeparator appends a comma, unless an array or an object has just been opened.
+// AppendSeparator appends a comma, unless an array, an object or a member has just been opened.
 func (b *Builder) AppendSeparator() {
-	if last := b.Body[len(b.Body)-1]; last != '[' && last != '{' {
+	if last := b.Body[len(b.Body)-1]; last != '[' && last != '{' && last != ':' {
 		b.Body = append(b.Body, ',')
 	}
 }

@@ -73,6 +73,14 @@ func (p *Post) ParentLink() *cache.Link {
 	return nil
 }
 
+// RootURI returns the URI of the first post of a visible post's thread.
+func (p *Post) RootURI() string {
+	if p.ParentLink() != nil {
+		return p.Content.Links.Root.URI
+	}
+	return p.URI
+}
+
 // AppendPostView appends the postView of a visible post.
 func (b *Builder) AppendPostView(post *Post) {
 	b.Append("{")
@@ -87,6 +95,9 @@ func (b *Builder) appendPostMembers(post *Post) {
 		b.Append(`,"embed":`)
 		b.appendEmbed(post, 1)
 	}
+	if post.Author.GateCount > 0 && post.ParentLink() == nil {
+		b.AppendThreadgate(b.FindThreadgate(post))
+	}
 	if viewer := &b.viewer; viewer.did != "" {
 		b.Append(`,"viewer":{`)
 		if post.Content.Counts[bsky.IndexLikes] > 0 {
@@ -94,6 +105,13 @@ func (b *Builder) appendPostMembers(post *Post) {
 		}
 		if post.Content.Counts[bsky.IndexReposts] > 0 {
 			b.appendRecordURI(`"repost":`, viewer.did, bsky.RepostCollection, b.Reader.FindRecordKey(viewer.reposts, post.ref.Key, post.URI))
+		}
+		b.appendGateState(post)
+		if post.Author == viewer.actor {
+			if pinnedURI, _ := render.GetPinnedPost(viewer.actor.ProfileRecord()); pinnedURI == post.URI {
+				b.AppendSeparator()
+				b.Append(`"pinned":true`)
+			}
 		}
 		b.Append("}")
 	}
@@ -105,7 +123,7 @@ func (b *Builder) appendAuthorAndCounts(post *Post) {
 	b.Append(`,"author":`)
 	b.AppendProfileBasic(post.Author)
 	b.appendRepoRev(post.Author)
-	b.AppendInt(`,"replyCount":`, int64(counts[bsky.IndexReplies]))
+	b.AppendInt(`,"replyCount":`, b.CountReplies(post))
 	b.AppendInt(`,"repostCount":`, int64(counts[bsky.IndexReposts]))
 	b.AppendInt(`,"likeCount":`, int64(counts[bsky.IndexLikes]))
 	b.AppendInt(`,"quoteCount":`, int64(counts[bsky.IndexQuotes]))
@@ -125,21 +143,31 @@ func (b *Builder) appendEmbed(post *Post, depth int) {
 		b.Body = content.AppendMedia(b.Body, post.Author.Account.Host)
 	case content.Media == "":
 		b.Append(`{"$type":"app.bsky.embed.record#view","record":`)
-		b.appendQuote(&content.Links.Quote, depth)
+		b.appendQuote(post, depth)
 		b.Append("}")
 	default:
 		b.Append(`{"$type":"app.bsky.embed.recordWithMedia#view","media":`)
 		b.Body = content.AppendMedia(b.Body, post.Author.Account.Host)
 		b.Append(`,"record":{"record":`)
-		b.appendQuote(&content.Links.Quote, depth)
+		b.appendQuote(post, depth)
 		b.Append("}}")
 	}
 }
 
-func (b *Builder) appendQuote(link *cache.Link, depth int) {
+func (b *Builder) appendQuote(post *Post, depth int) {
+	link := &post.Content.Links.Quote
+	if bsky.GetCollection(link.URI) != bsky.PostCollection {
+		b.appendEmbeddedRecord(link.URI)
+		return
+	}
 	quoted := b.ResolveLink(link)
 	if quoted.State != PostVisible {
-		b.appendHiddenPost(&quoted, "app.bsky.embed.record#viewNotFound", "app.bsky.embed.record#viewBlocked")
+		b.appendHiddenEmbed(&quoted)
+		return
+	}
+	if b.IsDetached(post, &quoted) {
+		b.AppendIdentifier(`{"$type":"app.bsky.embed.record#viewDetached","detached":true,"uri":`, link.URI)
+		b.Append("}")
 		return
 	}
 	b.Append(`{"$type":"app.bsky.embed.record#viewRecord",`)
@@ -151,6 +179,10 @@ func (b *Builder) appendQuote(link *cache.Link, depth int) {
 		b.Append("]")
 	}
 	b.Append("}")
+}
+
+func (b *Builder) appendHiddenEmbed(post *Post) {
+	b.appendHiddenPost(post, "app.bsky.embed.record#viewNotFound", "app.bsky.embed.record#viewBlocked")
 }
 
 // AppendHiddenPost appends the notFoundPost or blockedPost that stands for a post that is not visible.
@@ -207,7 +239,7 @@ func (b *Builder) OpenFeedViewPost(post *Post) {
 	b.Append(`{"post":{`)
 	b.appendPostMembers(post)
 	parentLink := post.ParentLink()
-	if parentLink == nil {
+	if parentLink == nil || b.ViolatesThreadgate(post) {
 		return
 	}
 	parent := b.ResolveLink(parentLink)

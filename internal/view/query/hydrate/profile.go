@@ -1,6 +1,7 @@
 package hydrate
 
 import (
+	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/cache"
@@ -27,21 +28,6 @@ func (b *Builder) IsFollowing(actor *cache.Actor) bool {
 	return b.findOutbound(b.viewer.follows, actor) != ""
 }
 
-// IsBlocking reports whether the viewer blocks another account.
-func (b *Builder) IsBlocking(actor *cache.Actor) bool {
-	return b.findOutbound(b.viewer.blocks, actor) != "" && actor.Key != b.viewer.key
-}
-
-// IsBlockedBy reports whether another account blocks the viewer.
-func (b *Builder) IsBlockedBy(actor *cache.Actor) bool {
-	return b.findInbound(b.viewer.blockers, actor) != "" && actor.Key != b.viewer.key
-}
-
-// HasBlock reports whether either of the viewer and actor blocks the other.
-func (b *Builder) HasBlock(actor *cache.Actor) bool {
-	return b.IsBlocking(actor) || b.IsBlockedBy(actor)
-}
-
 // AppendProfileBasic appends a profileViewBasic.
 func (b *Builder) AppendProfileBasic(actor *cache.Actor) {
 	b.openProfile(actor, actor.Profile.BasicFields())
@@ -61,6 +47,12 @@ func (b *Builder) AppendProfileDetailed(actor *cache.Actor) {
 	b.AppendInt(`,"followersCount":`, followerCount)
 	b.AppendInt(`,"followsCount":`, followCount)
 	b.AppendInt(`,"postsCount":`, postCount)
+	if uri := dagcbor.Value(actor.ProfileRecord()).Get("joinedViaStarterPack").Get("uri").Text(); bsky.IsURIIn(bsky.StarterPackCollection, uri) {
+		if pack, hasView := b.ResolveRecord(uri); hasView {
+			b.Append(`,"joinedViaStarterPack":`)
+			b.AppendRecordView(&pack)
+		}
+	}
 	b.Append("}")
 }
 
@@ -88,7 +80,21 @@ func (b *Builder) appendActorViewerState(actor *cache.Actor) {
 	}
 	b.AppendBool(`,"viewer":{"blockedBy":`, b.IsBlockedBy(actor))
 	b.appendRecordURI(`"blocking":`, viewer.did, bsky.BlockCollection, b.findOutbound(viewer.blocks, actor))
+	if uri := b.findBlockingList(actor); uri != "" {
+		b.appendListBlock(actor, uri)
+	}
 	b.appendRecordURI(`"following":`, viewer.did, bsky.FollowCollection, b.findOutbound(viewer.follows, actor))
 	b.appendRecordURI(`"followedBy":`, actor.Account.DID, bsky.FollowCollection, b.findInbound(viewer.followers, actor))
 	b.Append("}")
+}
+
+// appendListBlock appends the members of a viewerState for the viewer's block through the list at uri.
+func (b *Builder) appendListBlock(actor *cache.Actor, uri string) {
+	if b.findOutbound(b.viewer.blocks, actor) == "" {
+		b.AppendIdentifier(`,"blocking":`, uri)
+	}
+	if list, hasView := b.ResolveRecord(uri); hasView {
+		b.Append(`,"blockingByList":`)
+		b.appendListViewBasic(&list)
+	}
 }

@@ -35,12 +35,21 @@ func (p *Partition) readSnapshot(minPosition viewstate.FeedPosition, queries []v
 		if err := p.validateQuery(query); err != nil {
 			return response, nil, err
 		}
-		response.Results = append(response.Results, p.answerQuery(query))
+		result := p.answerQuery(query)
+		result.IsUnconfirmed = p.isUnconfirmed(query, result)
+		response.Results = append(response.Results, result)
 	}
 	if len(queries) > viewstate.MaxFillQueries || rowCount > viewstate.MaxFillRows {
 		return response, nil, fmt.Errorf("%w: %d queries for %d rows", viewstate.ErrInvalidQuery, len(queries), rowCount)
 	}
 	return response, p.hooks.AfterFill, nil
+}
+
+func (p *Partition) isUnconfirmed(query viewstate.Query, result viewstate.Result) bool {
+	if result.Account != nil {
+		return slices.Contains(p.unconfirmed, result.Account.DID)
+	}
+	return (query.Kind == viewstate.QueryAccount && slices.Contains(p.unconfirmed, query.DID)) || (query.Kind == viewstate.QueryHandle && len(p.unconfirmed) > 0)
 }
 
 func (p *Partition) validateQuery(query viewstate.Query) error {

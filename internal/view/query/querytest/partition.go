@@ -55,6 +55,7 @@ type Partition struct {
 	isFeedPaused bool
 	failure      error
 	hooks        Hooks
+	unconfirmed  []ids.DID
 }
 
 // NewPartition returns an empty partition.
@@ -78,6 +79,9 @@ func (p *Partition) SetFeedPaused(isPaused bool) { p.update(func() { p.isFeedPau
 
 // SetFailure makes every call return err, until it is set to nil.
 func (p *Partition) SetFailure(err error) { p.update(func() { p.failure = err }) }
+
+// SetUnconfirmed replaces the set of unconfirmed accounts.
+func (p *Partition) SetUnconfirmed(dids ...ids.DID) { p.update(func() { p.unconfirmed = dids }) }
 
 // ResetFeed makes every earlier position invalid.
 func (p *Partition) ResetFeed() { p.update(func() { p.feedID, p.changes = p.feedID+1, nil }) }

@@ -4,6 +4,7 @@
 package render
 
 import (
+	"regexp"
 	"strings"
 	"time"
 
@@ -36,13 +37,13 @@ func IsDatetime(text string) bool {
 	return err == nil
 }
 
+// uriPattern is what every version of the reference client accepts: it fails a whole response for any
+// other URI. Unlike syntax.ParseURI, it allows upper case and text that is not ASCII.
+var uriPattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9]*:(//)?[^\s\v\pZ\x{feff}/][^\s\v\pZ\x{feff}]*$`)
+
 func isURI(text string) bool {
-	_, err := syntax.ParseURI(text)
-	// Clients are stricter than the specification: they require a scheme of word characters,
-	// and a host or a path that does not start with a slash.
-	scheme, rest, _ := strings.Cut(text, ":")
-	rest = strings.TrimPrefix(rest, "//")
-	return err == nil && !strings.ContainsAny(scheme, "+.-") && rest != "" && rest[0] != '/'
+	const maxURIBytes = 8192
+	return len(text) <= maxURIBytes && uriPattern.MatchString(text)
 }
 
 // TruncateText returns the longest prefix of whole graphemes within both limits.
@@ -61,12 +62,12 @@ func TruncateText(text string, maxBytes, maxGraphemes int) string {
 	return text[:length]
 }
 
-// appendTextMember appends `,"name":"text"` unless text is empty.
+// appendTextMember appends `,"name":"text"` unless text is empty. It drops invalid UTF-8.
 func appendTextMember(dst []byte, name, text string) []byte {
 	if text == "" {
 		return dst
 	}
-	return dagcbor.AppendJSONString(appendName(dst, name), text)
+	return dagcbor.AppendJSONString(appendName(dst, name), strings.ToValidUTF8(text, ""))
 }
 
 func appendName(dst []byte, name string) []byte {

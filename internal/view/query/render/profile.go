@@ -19,9 +19,10 @@ type Profile struct {
 	basicLength, viewLength int32
 }
 
-// NewProfile renders an account with its profile record, which may be nil. An account that is not
+// NewProfile renders an account with its profile record, whose Value may be nil. An account that is not
 // visible becomes a placeholder that shows only its DID.
-func NewProfile(account *viewstate.Account, record dagcbor.Value, sortTime int64) Profile {
+func NewProfile(account *viewstate.Account, stored *viewstate.Record) Profile {
+	record := dagcbor.Value(stored.Value)
 	handle := cmp.Or(account.Handle, string(syntax.HandleInvalid))
 	if !account.Visible() {
 		handle, record = string(syntax.HandleInvalid), nil
@@ -35,11 +36,14 @@ func NewProfile(account *viewstate.Account, record dagcbor.Value, sortTime int64
 	if createdAt := record.Get("createdAt").Text(); createdAt != "" && IsDatetime(createdAt) {
 		fields = appendTextMember(fields, "createdAt", createdAt)
 	}
+	if record.Exists() {
+		fields = AppendSelfLabels(fields, stored)
+	}
 	basicLength := len(fields)
 
 	fields = appendTextMember(fields, "description", TruncateText(record.Get("description").Text(), 2560, 256))
 	if record.Exists() {
-		fields = AppendDatetime(appendName(fields, "indexedAt"), sortTime)
+		fields = AppendDatetime(appendName(fields, "indexedAt"), stored.SortTime)
 	}
 	viewLength := len(fields)
 

@@ -1,0 +1,64 @@
+package cache
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+const (
+	// A provisional cell lives for one to two expiryIntervals, so the read that missed it finds it.
+	expiryInterval = 125 * time.Millisecond
+	// maxRemovalsPerLock bounds the time for which a removal delays the feeds.
+	maxRemovalsPerLock = 4096
+)
+
+// provisionalCells lists cells that record the lack of an answer. No change announces that the answer
+// has become available, so they are removed, and the next read asks again.
+type provisionalCells struct{ recent, due []Key }
+
+func (p *provisionalCells) takeExpired() (expired []Key) {
+	expired, p.due, p.recent = p.due, p.recent, nil
+	return expired
+}
+
+// trackProvisionalCell requires writeMu.
+func (g *generation) trackProvisionalCell(published *flight) {
+	if published.isUnconfirmed {
+		g.unconfirmed.recent = append(g.unconfirmed.recent, published.key)
+	}
+}
+
+func (g *generation) expireProvisionalCells(ctx context.Context) error {
+	for ticks := time.Tick(expiryInterval); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return nil
+		}
+		g.writeMu.Lock()
+		expired := g.unconfirmed.takeExpired()
+		g.writeMu.Unlock()
+		for keys := range slices.Chunk(expired, maxRemovalsPerLock) {
+			g.removeCells(keys)
+		}
+		if len(expired) > 0 {
+			g.cache.watchers.wakeAll()
+		}
+	}
+}
+
+// removeCells ignores the keys that are not cached. It must be called without any lock.
+func (g *generation) removeCells(keys []Key) {
+	defer g.store.longLock.excludeReaders().admitReaders()
+	g.writeMu.Lock()
+	defer g.writeMu.Unlock()
+	var victims []location
+	for _, key := range keys {
+		if at, isCached := g.store.locate(key); isCached {
+			g.store.unpublish(at)
+			victims = append(victims, at)
+		}
+	}
+	g.store.releaseSlots(victims)
+}
