@@ -28,7 +28,7 @@ const (
 	MaxEntryValueBytes = 4096
 )
 
-// IndexID is the position of an index in the view's []Index. Both tiers use the same slice.
+// IndexID is the position of an index in the view's []Index. Nodes may have different slices.
 type IndexID uint8
 
 // Index defines a secondary index: a list of entries and their count for each key. Entries are
@@ -36,9 +36,11 @@ type IndexID uint8
 type Index struct {
 	// Name identifies the index in the stored schema.
 	Name string
-	// Version must be incremented when the output of Extract changes. A partition whose stored
-	// schema differs rebuilds its indexes from its stored records.
+	// Version must be incremented when the output of Extract changes. Each indexer then rebuilds
+	// this index from its stored records.
 	Version int
+	// Digest identifies other inputs of Extract, such as lexicons. A change has the effect of a new Version.
+	Digest string
 	// Collections are the NSIDs of the records that are passed to Extract.
 	Collections []string
 	// Distinct keeps at most one entry per (source, key): that of the record with the smallest

@@ -64,6 +64,8 @@ func (q *Query) RowCount() int { return max(q.Limit, 1) }
 
 // Result is the answer to one Query. The fields that its kind does not use are zero.
 type Result struct {
+	// Err wraps ErrUnavailable if this query alone cannot be answered, because its index is being built.
+	Err   error
 	Found bool
 	// IsUnconfirmed, for QueryAccount and QueryHandle, means that the partition has not compared the
 	// account with its host yet: it may exist although it is not Found, or be newer than Account. The

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"strings"
 
@@ -106,6 +107,12 @@ func (a *Actor) loadResult(query *viewstate.Query, result *viewstate.Result) {
 	default:
 		a.addToCount(query.Index, result.Count)
 	}
+}
+
+// omitResult assumes that the account has the records that cannot be counted, so that reads look for them.
+func (a *Actor) omitResult(query *viewstate.Query) bool {
+	a.addToCount(query.Index, math.MaxInt32/2)
+	return query.Kind == viewstate.QuerySourceCount
 }
 
 func (a *Actor) addToCount(index viewstate.IndexID, delta int64) {

@@ -78,20 +78,7 @@ func (c *Cache) Run(ctx context.Context) {
 
 // Ready returns nil if every slot has a partition whose feed is being followed.
 func (c *Cache) Ready() error {
-	current := c.current.Load()
-	if err := current.table.CheckComplete(); err != nil {
-		return err
-	}
-	for _, feed := range current.feeds {
-		state := feed.state.Load()
-		if err := feed.checkHealth(state); err != nil {
-			return err
-		}
-		if state.position.IsZero() {
-			return feed.wrapError(errors.New("its change feed is not connected yet"))
-		}
-	}
-	return nil
+	return c.current.Load().checkFeeds()
 }
 
 // UsedBytes returns the memory that the cells occupy.

@@ -22,6 +22,12 @@ type cell interface {
 	countBytes() int
 }
 
+// partialCell is a cell that is useful without some of its results.
+type partialCell interface {
+	// omitResult records that one partition did not answer query, or returns false if the cell needs it.
+	omitResult(query *viewstate.Query) bool
+}
+
 // event is the part of a change that concerns one cell. With neither record nor entry, it is the
 // account and its profile.
 type event struct {

@@ -38,7 +38,7 @@ type generation struct {
 	writeMu               sync.Mutex
 	store                 *store
 	candidates, mutations []mutation
-	unconfirmed           provisionalCells
+	unconfirmed, partial  provisionalCells
 }
 
 // mutation is an event together with the cell that it affects.
@@ -175,4 +175,21 @@ func (g *generation) getIdentityAge() time.Duration {
 		return 0
 	}
 	return time.Since(oldest)
+}
+
+// checkFeeds returns nil if every slot has a partition whose feed is being followed.
+func (g *generation) checkFeeds() error {
+	if err := g.table.CheckComplete(); err != nil {
+		return err
+	}
+	for _, feed := range g.feeds {
+		state := feed.state.Load()
+		if err := feed.checkHealth(state); err != nil {
+			return err
+		}
+		if state.position.IsZero() {
+			return feed.wrapError(errors.New("its change feed is not connected yet"))
+		}
+	}
+	return nil
 }

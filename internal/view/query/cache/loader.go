@@ -205,15 +205,27 @@ func (l *loader) executeFill(ctx context.Context, partitionIndex int) {
 func (l *loader) loadResults() {
 	for partitionIndex := range l.fills {
 		fill := &l.fills[partitionIndex]
+		failure := viewstate.Result{Err: fill.err}
 		for index, owner := range fill.owners {
-			if fill.err != nil {
-				owner.err = fill.err
-			} else if owner.err == nil {
-				result := &fill.response.Results[index]
-				owner.cell.loadResult(&fill.queries[index], result)
-				owner.isUnconfirmed = owner.isUnconfirmed || result.IsUnconfirmed
+			result := &failure
+			if fill.err == nil {
+				result = &fill.response.Results[index]
+			}
+			if owner.err == nil {
+				owner.loadResult(&fill.queries[index], result)
 			}
 		}
+	}
+}
+
+func (f *flight) loadResult(query *viewstate.Query, result *viewstate.Result) {
+	if result.Err == nil {
+		f.cell.loadResult(query, result)
+		f.isUnconfirmed = f.isUnconfirmed || result.IsUnconfirmed
+	} else if partial, isPartial := f.cell.(partialCell); isPartial && partial.omitResult(query) {
+		f.isPartial = true
+	} else {
+		f.err = result.Err
 	}
 }
 

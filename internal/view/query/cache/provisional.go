@@ -11,6 +11,8 @@ const (
 	expiryInterval = 125 * time.Millisecond
 	// maxRemovalsPerLock bounds the time for which a removal delays the feeds.
 	maxRemovalsPerLock = 4096
+	// maxPartialCells bounds the list of partial cells, which also has those that were evicted since.
+	maxPartialCells = 1 << 20
 )
 
 // provisionalCells lists cells that record the lack of an answer. No change announces that the answer
@@ -26,6 +28,8 @@ func (p *provisionalCells) takeExpired() (expired []Key) {
 func (g *generation) trackProvisionalCell(published *flight) {
 	if published.isUnconfirmed {
 		g.unconfirmed.recent = append(g.unconfirmed.recent, published.key)
+	} else if published.isPartial {
+		g.partial.recent = append(g.partial.recent, published.key)
 	}
 }
 
@@ -38,6 +42,10 @@ func (g *generation) expireProvisionalCells(ctx context.Context) error {
 		}
 		g.writeMu.Lock()
 		expired := g.unconfirmed.takeExpired()
+		// While a feed is down, a partial cell would only be loaded in part again.
+		if len(g.partial.recent) > maxPartialCells || g.checkFeeds() == nil {
+			expired = append(expired, g.partial.takeExpired()...)
+		}
 		g.writeMu.Unlock()
 		for keys := range slices.Chunk(expired, maxRemovalsPerLock) {
 			g.removeCells(keys)
