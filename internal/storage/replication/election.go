@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// handoverDelay lets the other members, and clients, learn of the new leader before the old one stops listening.
-	handoverDelay = 200 * time.Millisecond
 	// stalledDiskTimeout, plus an election timeout, is how long one write may block a leader.
 	stalledDiskTimeout = time.Second
 )
@@ -127,34 +125,6 @@ func (g *Group) transferLeadership() bool {
 		g.raft.TransferLeader(successor)
 	}
 	return successor != raft.None
-}
-
-// Drain hands leadership to another voter before a shutdown, keeps this member from seeking it again, and waits for
-// the requests that other members forwarded to it. Requests to this member keep working.
-func (g *Group) Drain(ctx context.Context) {
-	wasLeader := false
-	for ctx.Err() == nil {
-		isHandingOver := false
-		g.updateRaft(func() {
-			g.isDraining = !g.isSoleVoter()
-			if g.status.RaftState == raft.StateLeader {
-				isHandingOver = g.status.LeadTransferee != raft.None || g.transferLeadership()
-			} else {
-				isHandingOver = wasLeader && g.status.Lead == raft.None || g.status.RaftState == raft.StateCandidate
-			}
-		})
-		if !isHandingOver {
-			break
-		}
-		wasLeader = true
-		sleep(ctx, g.config.ElectionTimeout/ticksPerElection)
-	}
-	if wasLeader {
-		sleep(ctx, max(handoverDelay, g.config.ElectionTimeout/2))
-	}
-	if g.forwarder != nil {
-		_ = g.forwarder.server.Shutdown(ctx) // Requests that outlast ctx are canceled when the member stops.
-	}
 }
 
 // sleep returns after delay, or earlier when ctx ends.

@@ -67,6 +67,11 @@ func (g *Group) runOnLeader(handler xrpc.HandlerFunc, w http.ResponseWriter, r *
 	if route == nil {
 		return handler(w, r)
 	}
+	route.forwardedCount.Add(1)
+	defer route.forwardedCount.Add(-1)
+	if g.route.Load() != route { // The former leader may have been told that no request is in progress.
+		return ErrNotLeader
+	}
 	return g.forwarder.forward(w, r, route)
 }
 

@@ -172,7 +172,7 @@ func rewriteRequest(request *httputil.ProxyRequest, leaderURL string) {
 // leaderRoute is the way to one leader. Its context ends once that member has not led for formerLeaderTimeout, so that
 // forwarded requests do not wait for a paused or unreachable member.
 type leaderRoute struct {
-	url    string
+	*peer
 	ctx    context.Context
 	expiry *time.Timer // Cancels ctx. It runs while the route is not current.
 }
@@ -186,9 +186,9 @@ func (g *Group) updateRoute() {
 	if leader == nil {
 		return
 	}
-	if g.lastRoute == nil || g.lastRoute.url != leader.url || !g.lastRoute.expiry.Stop() {
+	if g.lastRoute == nil || g.lastRoute.peer != leader || !g.lastRoute.expiry.Stop() {
 		ctx, cancel := context.WithCancel(g.lifetime)
-		g.lastRoute = &leaderRoute{url: leader.url, ctx: ctx, expiry: time.AfterFunc(formerLeaderTimeout, cancel)}
+		g.lastRoute = &leaderRoute{peer: leader, ctx: ctx, expiry: time.AfterFunc(formerLeaderTimeout, cancel)}
 		g.lastRoute.expiry.Stop()
 	}
 	g.route.Store(g.lastRoute)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -28,10 +29,11 @@ const (
 
 // peer is another member. Group.mutex protects the fields after redial.
 type peer struct {
-	url      string
-	outbound *workQueue[*raftpb.Message]
-	redial   signal // Ends the delay before the next connection attempt.
-	cancel   context.CancelFunc
+	url            string
+	forwardedCount atomic.Int64 // Requests forwarded to it that are in progress.
+	outbound       *workQueue[*raftpb.Message]
+	redial         signal // Ends the delay before the next connection attempt.
+	cancel         context.CancelFunc
 
 	streamCount   uint64    // Numbers the inbound streams. Only the newest may deliver messages.
 	heardAt       time.Time // When its last message arrived.

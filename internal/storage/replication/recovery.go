@@ -31,6 +31,8 @@ type statusRequest struct {
 	// RecoveringURL, if set, announces that this member has restarted with a log that ends at LastID.
 	RecoveringURL string  `json:"recoveringUrl,omitempty"`
 	LastID        entryID `json:"lastId"`
+	// DrainingURL, if set, delays the answer until no forwarded request to this member is in progress.
+	DrainingURL string `json:"drainingUrl,omitempty"`
 }
 
 type memberStatus struct {
@@ -243,11 +245,14 @@ func (g *Group) fetchStatus(ctx context.Context, url string, request statusReque
 	return status, err
 }
 
-func (g *Group) serveStatus(_ context.Context, conn net.Conn) error {
+func (g *Group) serveStatus(ctx context.Context, conn net.Conn) error {
 	reader, writer := bufferConn(conn)
 	var request statusRequest
 	if err := receiveJSON(reader, &request); err != nil {
 		return err
+	}
+	if request.DrainingURL != "" {
+		g.waitForForwardedRequests(ctx, request.DrainingURL)
 	}
 	g.updateRaft(func() { g.fenceMember(request) })
 	g.mutex.Lock()

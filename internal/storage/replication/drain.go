@@ -1,0 +1,79 @@
+package replication
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+// handoverDelay lets clients learn of the new leader before the old one stops listening.
+const handoverDelay = 200 * time.Millisecond
+
+// Drain hands leadership to another voter before a shutdown, keeps this member from seeking it again, and waits for
+// the requests that other members forwarded to it. Requests to this member keep working.
+func (g *Group) Drain(ctx context.Context) {
+	if g.forwarder == nil {
+		return
+	}
+	var waits sync.WaitGroup
+	if g.handOverLeadership(ctx) {
+		waits.Go(func() { sleep(ctx, max(handoverDelay, g.config.ElectionTimeout/2)) })
+	}
+	// Only its sender knows of a request that is still in transit, and whose outcome a closed tunnel would make unknown.
+	g.updateRaft(func() {
+		if g.status.RaftState != raft.StateLeader && time.Since(g.proposals.orphanedAt) < g.getLeaderTimeout() {
+			for _, sender := range g.peers {
+				// A member that does not answer has stopped, or outlasts ctx.
+				waits.Go(func() { _, _ = g.fetchStatus(ctx, sender.url, statusRequest{DrainingURL: g.config.MemberURL}) })
+			}
+		}
+	})
+	waits.Wait()
+	_ = g.forwarder.server.Shutdown(ctx) // Requests that outlast ctx are canceled when the member stops.
+}
+
+// handOverLeadership returns once another member leads, or none can. It reports whether this member was the leader.
+func (g *Group) handOverLeadership(ctx context.Context) (wasLeader bool) {
+	for ctx.Err() == nil {
+		isHandingOver := false
+		g.updateRaft(func() {
+			g.isDraining = !g.isSoleVoter()
+			if g.status.RaftState != raft.StateLeader {
+				isHandingOver = wasLeader && g.status.Lead == raft.None && g.hasResponsiveVoter() || g.status.RaftState == raft.StateCandidate
+			} else if isHandingOver = g.isDraining; g.status.LeadTransferee == raft.None {
+				g.transferLeadership() // If no voter becomes eligible, this member steps down for lack of a quorum.
+			}
+		})
+		if !isHandingOver {
+			break
+		}
+		wasLeader = true
+		sleep(ctx, g.config.ElectionTimeout/ticksPerElection)
+	}
+	return wasLeader
+}
+
+// hasResponsiveVoter reports whether another voter responds. It requires mutex.
+func (g *Group) hasResponsiveVoter() bool {
+	return slices.ContainsFunc(g.membership.listVoterURLs(), func(url string) bool {
+		return url != g.config.MemberURL && g.isResponsive(deriveMemberID(url))
+	})
+}
+
+// waitForForwardedRequests returns once this member has stopped forwarding to the member at url, and has every response.
+func (g *Group) waitForForwardedRequests(ctx context.Context, url string) {
+	ctx, cancel := context.WithTimeout(ctx, g.getLeaderTimeout())
+	defer cancel()
+	for id := deriveMemberID(url); ctx.Err() == nil; sleep(ctx, g.config.ElectionTimeout/ticksPerElection) {
+		isForwarding := false
+		g.updateRaft(func() {
+			isForwarding = g.status.Lead == id || g.peers[id] != nil && g.peers[id].forwardedCount.Load() > 0
+		})
+		if !isForwarding {
+			return
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package replication_test
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/storage/replication/replicationtest"
+)
+
+// forwardingConn calls beforeWrite for each write to a tunnel of forwarded requests.
+type forwardingConn struct {
+	net.Conn
+	isForwarding atomic.Bool
+	beforeWrite  func()
+}
+
+func (c *forwardingConn) Write(buffer []byte) (int, error) {
+	if bytes.HasPrefix(buffer, []byte("GET /_group/forward")) {
+		c.isForwarding.Store(true)
+	}
+	if c.isForwarding.Load() {
+		c.beforeWrite()
+	}
+	return c.Conn.Write(buffer)
+}
+
+func TestStoppingLeaderWaitsForAForwardedRequestInTransit(t *testing.T) {
+	t.Parallel()
+	cluster := replicationtest.New(t, "test", 3, openListService)
+	var delaysNextWrite atomic.Bool
+	inTransit := make(chan struct{})
+	for _, member := range cluster.Members {
+		member.Config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, network, address)
+			return &forwardingConn{Conn: conn, beforeWrite: func() {
+				if delaysNextWrite.Swap(false) {
+					close(inTransit)
+					time.Sleep(time.Second)
+				}
+			}}, err
+		}
+	}
+	cluster.Start()
+	leader, followers := cluster.WaitForLeader()
+	appendValue(t, followers[0], "a=1")
+	delaysNextWrite.Store(true)
+	result := make(chan error, 1)
+	go func() { result <- followers[0].Client().Procedure(t.Context(), "test.append", "a=2", nil) }()
+	select {
+	case <-inTransit:
+	case err := <-result: // A loaded machine has elected that follower.
+		result <- err
+	}
+	stopMembers(t, leader)
+	requireNoError(t, <-result)
+	requireList(t, followers[1], "a", "12")
+}
