@@ -117,6 +117,13 @@ func (l *Log) startSegment() {
 	l.active, l.activeChunk = next, nil
 }
 
+// SealSegment ends the active segment, so that TrimThrough can remove its events after the next Sync.
+func (l *Log) SealSegment() {
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	l.startSegment()
+}
+
 // startSegmentIfDue ends a segment that is full, or so old that it would delay RetentionAge.
 func (l *Log) startSegmentIfDue() {
 	l.appendMutex.Lock()

@@ -73,9 +73,7 @@ func (l *Log) removeFile(obsolete *segment) error {
 	if !isKept {
 		err := fs.Remove(obsolete.path)
 		if isExpired { // The spares are older still.
-			for path := l.takeSpare(); path != ""; path = l.takeSpare() {
-				err = errors.Join(err, fs.Remove(path))
-			}
+			err = errors.Join(err, l.RemoveSpares())
 		}
 		return errors.Join(err, durable.SyncDirectory(fs, l.options.Dir))
 	}
@@ -87,6 +85,14 @@ func (l *Log) removeFile(obsolete *segment) error {
 	defer l.mutex.Unlock()
 	l.sparePaths = append(l.sparePaths, sparePath)
 	return nil
+}
+
+// RemoveSpares removes the trimmed files that were kept to be overwritten.
+func (l *Log) RemoveSpares() (err error) {
+	for path := l.takeSpare(); path != ""; path = l.takeSpare() {
+		err = errors.Join(err, l.options.FS.Remove(path))
+	}
+	return err
 }
 
 // takeSpare returns the path of the oldest spare file, or "".

@@ -105,11 +105,12 @@ func (l *Log) switchFile(next *segment) error {
 	if err := l.syncFile(); err != nil {
 		return err
 	}
-	if l.writer.writtenBytes >= l.options.SegmentBytes {
-		return l.openFile(next, 0, l.takeSpare())
-	}
+	// Removes padding, and what a recycled file still holds of trimmed events.
 	if err := durable.TruncateFile(l.writer.file, l.writer.segment.path, l.writer.writtenBytes); err != nil {
 		return err
+	}
+	if l.writer.writtenBytes >= l.options.SegmentBytes {
+		return l.openFile(next, 0, l.takeSpare())
 	}
 	return l.openFile(next, 0, "")
 }

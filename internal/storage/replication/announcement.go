@@ -3,6 +3,7 @@ package replication
 import (
 	"encoding/json"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -14,11 +15,12 @@ const messageAnnouncement raftpb.MessageType = 64
 type announcement struct {
 	SupportedMigrations int64          `json:"supportedMigrations,omitempty"`
 	Rollbacks           rollbackRecord `json:"rollbacks,omitzero"`
+	ReplicatedIndex     uint64         `json:"replicatedIndex,omitempty"`
 }
 
 // buildAnnouncement requires mutex, as do the other methods of this file.
 func (g *Group) buildAnnouncement() announcement {
-	return announcement{SupportedMigrations: int64(len(g.config.Migrations)), Rollbacks: g.rollbacks}
+	return announcement{SupportedMigrations: int64(len(g.config.Migrations)), Rollbacks: g.rollbacks, ReplicatedIndex: g.replicatedIndex}
 }
 
 func (g *Group) broadcastAnnouncement() {
@@ -39,6 +41,9 @@ func (g *Group) receiveAnnouncement(senderURL string, message *raftpb.Message) {
 
 func (g *Group) mergeAnnouncement(senderURL string, received announcement) {
 	g.supportedMigrations[senderURL] = received.SupportedMigrations
+	if deriveMemberID(senderURL) == g.status.Lead || g.status.Lead == raft.None {
+		g.replicatedIndex = received.ReplicatedIndex
+	}
 	g.mergeRollbacks(received.Rollbacks)
 	g.notifyWaiters()
 }

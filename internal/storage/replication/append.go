@@ -14,6 +14,8 @@ const maxCachedBytes = maxPendingBytes
 // appendMessages writes a batch of MsgStorageAppend messages with one fsync, and then releases the acknowledgements
 // and votes that depended on them.
 func (g *Group) appendMessages(_ context.Context, messages []*raftpb.Message) error {
+	g.logWriteMutex.Lock()
+	defer g.logWriteMutex.Unlock()
 	g.appendStartedAt.Store(new(time.Now()))
 	defer g.appendStartedAt.Store(nil)
 	// A sole voter can do nothing with a proposal before this fsync ends, and Raft's cost is mostly per message.

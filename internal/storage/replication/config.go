@@ -22,8 +22,9 @@ const (
 	// MinElectionTimeout is the lowest accepted Config.ElectionTimeout.
 	MinElectionTimeout = 20 * time.Millisecond
 
-	defaultCatchUpBytes  = 1 << 30
-	defaultMaxReplayTime = 2 * time.Second
+	defaultCatchUpBytes    = 1 << 30
+	defaultErasureInterval = time.Minute
+	defaultMaxReplayTime   = 2 * time.Second
 )
 
 // Config configures one member. The zero value is a standalone member with unlimited event retention.
@@ -68,6 +69,8 @@ type Config struct {
 	// MaxReplayTime bounds the same by the time that those commands took to apply, which their size does not predict.
 	// Default: 2 s.
 	MaxReplayTime time.Duration
+	// ErasureInterval is how often the ranges of Transaction.Reclaim are erased. Default: 1 minute.
+	ErasureInterval time.Duration
 }
 
 func (c Config) applyDefaults(publicURL string) Config {
@@ -78,6 +81,7 @@ func (c Config) applyDefaults(publicURL string) Config {
 	c.CatchUpBytes = cmp.Or(c.CatchUpBytes, defaultCatchUpBytes)
 	c.MaxReplayBytes = cmp.Or(c.MaxReplayBytes, min(max(c.CacheBytes, 64<<20), 256<<20))
 	c.MaxReplayTime = cmp.Or(c.MaxReplayTime, defaultMaxReplayTime)
+	c.ErasureInterval = cmp.Or(c.ErasureInterval, defaultErasureInterval)
 	return c
 }
 

@@ -46,7 +46,7 @@ type Group struct {
 	tunnels   *tunnel.Endpoint // Nil for a standalone member, as is forwarder.
 	forwarder *forwarder
 	witness   *witness.Witness // Of the last durable record of the Raft log.
-	// witnessFloor is the vote floor of a disk that may be old, until the log has reached it. The log's writer owns it.
+	// witnessFloor is the vote floor of a disk that may be old, until the log has reached it. logWriteMutex protects it.
 	witnessFloor entryID
 	groupID      string // Set before Raft starts.
 
@@ -76,6 +76,7 @@ type Group struct {
 	rollbacksFileMutex sync.Mutex
 	savedRollbacks     rollbackRecord // Protected by rollbacksFileMutex.
 
+	logWriteMutex   sync.Mutex // Held by the writer of the Raft log, once Raft has started.
 	membershipMutex sync.Mutex // Serializes this member's changes of membership.
 
 	mutex       sync.Mutex
@@ -90,10 +91,11 @@ type Group struct {
 	committedID entryID   // The last entry that this member committed as leader.
 	// voteFloor is the last entry that this member may have acknowledged before it restarted.
 	// It is zero once the member's own log has reached it.
-	voteFloor     entryID
-	applied       position
-	membership    membership // As of applied.
-	restoredIndex uint64     // Raft's own configuration includes the changes up to this index, from a snapshot.
+	voteFloor       entryID
+	applied         position
+	membership      membership // As of applied.
+	restoredIndex   uint64     // Raft's own configuration includes the changes up to this index, from a snapshot.
+	replicatedIndex uint64     // Every member has the entries up to this index, as a leader last announced.
 
 	rollbacks           rollbackRecord
 	supportedMigrations map[string]int64 // As last announced, by member URL.
@@ -218,6 +220,7 @@ func (g *Group) Run(ctx context.Context) error {
 	g.startTask(g.runEventWriter)
 	g.startTask(g.runRollbackWriter)
 	g.startTask(g.runMigrations)
+	g.startTask(g.runErasure)
 	if g.forwarder != nil {
 		g.startTask(g.forwarder.run)
 	}

@@ -32,6 +32,12 @@ func (r *replica) installArchive(ctx context.Context, archive *archiveReader) er
 	if r.events.AppendedSeq() < state.Position.EmittedSeq {
 		return fmt.Errorf("%w: its events end before seq=%d", errInvalidArchive, state.Position.EmittedSeq)
 	}
+	// The archive may lack what the replaced tables, and the Raft log, still hold.
+	if r.log.getLastID().Index > 0 {
+		if err := tables.Set(makeReclaimKey(state.Position.Index, []byte{0}), []byte{ReservedPrefix}, nil); err != nil {
+			return err
+		}
+	}
 	if err := errors.Join(writeMembership(tables, state.Membership), writePosition(tables, state.Position)); err != nil {
 		return err
 	}

@@ -77,25 +77,37 @@ func (g *Group) trimRaftLog(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return g.log.trimThrough(min(flushedIndex, g.findDispensableIndex()))
+	return g.log.trimThrough(min(flushedIndex, g.findDispensableIndex(true)))
 }
 
-// findDispensableIndex returns the highest index that need not be kept for Raft or for another member.
-func (g *Group) findDispensableIndex() uint64 {
-	var index uint64
+// findDispensableIndex returns the highest index that need not be kept for Raft or, if isKeptForOthers, for another member.
+func (g *Group) findDispensableIndex(isKeptForOthers bool) (index uint64) {
 	g.updateRaft(func() {
 		index = g.status.Applied
-		if g.status.RaftState != raft.StateLeader {
-			index = min(index, g.log.findTrimIndex(g.config.CatchUpBytes/catchUpFactor))
-			return
+		switch {
+		case !isKeptForOthers:
+		case g.status.RaftState != raft.StateLeader:
+			index = min(index, max(g.replicatedIndex, g.log.findTrimIndex(g.config.CatchUpBytes/catchUpFactor)))
+		default:
+			index = min(index, g.findIndexUnneededByFollowers())
 		}
-		g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			keptBytes := g.config.CatchUpBytes
-			if g.isResponsive(id) {
-				keptBytes *= catchUpFactor
-			}
-			index = min(index, max(progress.Match, g.log.findTrimIndex(keptBytes)))
-		})
 	})
+	return index
+}
+
+// findIndexUnneededByFollowers also announces the index that all members have. It requires mutex, on the leader.
+func (g *Group) findIndexUnneededByFollowers() uint64 {
+	index, replicatedIndex := g.status.Applied, g.status.Applied
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		keptBytes := g.config.CatchUpBytes
+		if g.isResponsive(id) {
+			keptBytes *= catchUpFactor
+		}
+		index, replicatedIndex = min(index, max(progress.Match, g.log.findTrimIndex(keptBytes))), min(replicatedIndex, progress.Match)
+	})
+	if replicatedIndex != g.replicatedIndex {
+		g.replicatedIndex = replicatedIndex
+		g.broadcastAnnouncement()
+	}
 	return index
 }

@@ -10,6 +10,7 @@ type metrics struct {
 	leaderChanges      prometheus.Counter
 	installedSnapshots prometheus.Counter
 	forwardedRequests  prometheus.Counter
+	erasedRanges       prometheus.Counter
 	applySeconds       prometheus.Counter
 	syncDuration       prometheus.Histogram
 }
@@ -38,6 +39,7 @@ func registerMetrics(g *Group) *metrics {
 		leaderChanges:      newCounter("leader_changes_total", "Leaders that this member has learned of."),
 		installedSnapshots: newCounter("installed_snapshots_total", "Snapshots installed from another member."),
 		forwardedRequests:  newCounter("forwarded_requests_total", "Attempts to forward a request to the leader."),
+		erasedRanges:       newCounter("erased_ranges_total", "Key ranges whose deleted values were removed from the store's files and the Raft log."),
 		applySeconds:       newCounter("apply_seconds_total", "Time spent applying commands, which one goroutine does."),
 		syncDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "fsync_duration_seconds", Help: "Duration of each group commit of the Raft log.",

@@ -205,12 +205,13 @@ func (l *raftLog) getDurableID() entryID {
 // trimThrough discards the entries up to index, whose effects must be durable in the store.
 func (l *raftLog) trimThrough(index uint64) error {
 	l.mutex.Lock()
-	if index = min(index, l.getLastIndex()); index <= l.base.Index {
-		l.mutex.Unlock()
-		return nil
+	if index = min(index, l.getLastIndex()); index > l.base.Index {
+		l.discardThrough(index)
 	}
-	seq := min(l.getSlot(index).seq, l.hardStateSeq-1)
-	l.discardThrough(index)
+	seq := l.hardStateSeq - 1
+	if len(l.slots) > 0 {
+		seq = min(seq, l.slots[0].seq-1)
+	}
 	l.mutex.Unlock()
 	return l.files.TrimThrough(seq)
 }

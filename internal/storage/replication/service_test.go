@@ -60,6 +60,10 @@ func (s *listService) Apply(tx *replication.Transaction, command []byte, _ any) 
 		tx.AdvanceSeq(1_000_000)
 		return "", nil
 	}
+	if key == "erase" {
+		tx.Reclaim([]byte(value), []byte(value+"\x01"))
+		return "", tx.Delete([]byte(value))
+	}
 	list, _, err := store.Get(tx, []byte(key))
 	list = append(list, value...)
 	tx.Emit(0, command)
