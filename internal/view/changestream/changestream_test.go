@@ -44,6 +44,10 @@ type fixture struct {
 
 func startFixture(t *testing.T) *fixture {
 	t.Parallel()
+	return newFixture(t)
+}
+
+func newFixture(t *testing.T) *fixture {
 	f := &fixture{Network: indexertest.StartNetwork(t), t: t}
 	f.CreateAccounts(8)
 	f.WriteCommits(40)
@@ -81,6 +85,7 @@ type consumer struct {
 	repositories map[ids.DID]map[string]cid.CID
 	revisions    map[ids.DID]ids.TID
 	typeCounts   map[string]int
+	lastMessage  receivedMessage
 }
 
 func (f *fixture) newConsumer(params url.Values) *consumer {
@@ -112,13 +117,13 @@ func (c *consumer) connect() error {
 }
 
 type receivedMessage struct {
-	Type                string `json:"$type"`
-	DID                 ids.DID
-	Rev                 ids.TID
-	Visible, First      bool
-	FirstSlot, LastSlot int
-	Cursor              string
-	Ops                 []struct {
+	Type                 string `json:"$type"`
+	DID                  ids.DID
+	Rev                  ids.TID
+	Visible, First, Last bool
+	FirstSlot, LastSlot  int
+	Cursor               string
+	Ops                  []struct {
 		Action, Path string
 		CID          cid.CID
 		Record       json.RawMessage
@@ -134,6 +139,7 @@ func (c *consumer) applyNextMessage() error {
 	if err != nil {
 		return err
 	}
+	c.lastMessage = message
 	switch c.typeCounts[message.Type]++; message.Type {
 	case TypeCursor:
 		c.params.Set("cursor", message.Cursor)

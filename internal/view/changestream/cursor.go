@@ -24,9 +24,13 @@ func (c cursorSet) format(filter filter) string {
 		cursor := c[slots]
 		encoder.PutString(slots.String())
 		encoder.PutFeedPosition(cursor.Position)
-		encoder.PutFlags(cursor.IsCopying)
+		encoder.PutFlags(cursor.IsCopying, cursor.RevealOffset > 0)
 		encoder.PutDID(cursor.DID)
 		encoder.PutString(cursor.Path)
+		if cursor.RevealOffset > 0 {
+			encoder.PutInt(cursor.RevealOffset)
+			encoder.PutString(cursor.RevealPath)
+		}
 	}
 	return base64.RawURLEncoding.EncodeToString(encoder.Buffer)
 }
@@ -45,9 +49,13 @@ func parseCursor(text string, filter filter) (cursorSet, error) {
 		slots, err := ids.ParseSlotRange(decoder.ReadString())
 		decoder.Fail(err)
 		cursor := scan.Cursor{Position: decoder.ReadFeedPosition()}
-		decoder.ReadFlags(&cursor.IsCopying)
+		var hasReveal bool
+		decoder.ReadFlags(&cursor.IsCopying, &hasReveal)
 		cursor.DID, cursor.Path = decoder.ReadDID(), decoder.ReadString()
-		if cursor.Position.Offset < 0 || strings.Contains(cursor.Path, "\x00") {
+		if hasReveal {
+			cursor.RevealOffset, cursor.RevealPath = max(1, decoder.ReadInt()), decoder.ReadString()
+		}
+		if cursor.Position.Offset < cursor.RevealOffset || cursor.Position.IsZero() || strings.Contains(string(cursor.DID)+cursor.Path+cursor.RevealPath, "\x00") {
 			decoder.Fail(errors.New("invalid position"))
 		}
 		cursors[slots] = cursor

@@ -1,14 +1,8 @@
 package changestream
 
 import (
-	"bytes"
-	"encoding/json"
-
-	"github.com/gobwas/ws"
-
-	"mumble.social/mumble/internal/atproto/cid"
-	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/indexer/scan"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -20,62 +14,93 @@ const (
 	TypeCursor   = NSID + "#cursor"
 )
 
+// accountMessage is a #change or a #snapshot.
 type accountMessage struct {
-	Type    string  `json:"$type"`
-	DID     ids.DID `json:"did"`
-	Slot    int     `json:"slot"`
-	Rev     ids.TID `json:"rev,omitzero"`
-	Commit  cid.CID `json:"commit,omitzero"`
-	Handle  string  `json:"handle,omitempty"`
-	Visible bool    `json:"visible"`
-	Status  string  `json:"status,omitempty"`
-	// First and Last are set for a snapshot only.
-	First *bool       `json:"first,omitempty"`
-	Last  *bool       `json:"last,omitempty"`
-	Ops   []operation `json:"ops"`
+	messageType     string
+	account         *viewstate.Account
+	isFirst, isLast bool
+	operations      []viewstate.RecordChange
 }
 
-type operation struct {
-	Action string        `json:"action"`
-	Path   string        `json:"path"`
-	CID    cid.CID       `json:"cid,omitzero"`
-	Record dagcbor.Value `json:"record,omitempty"`
-}
-
-type resetMessage struct {
-	Type      string `json:"$type"`
-	FirstSlot int    `json:"firstSlot"`
-	LastSlot  int    `json:"lastSlot"`
-}
-
-type cursorMessage struct {
-	Type   string `json:"$type"`
-	Cursor string `json:"cursor"`
-}
-
-func newAccountMessage(messageType string, account *viewstate.Account) accountMessage {
-	return accountMessage{
-		Type: messageType, DID: account.DID, Slot: account.DID.Slot(), Rev: account.Rev, Commit: account.Commit,
-		Handle: account.Handle, Visible: account.Visible(), Status: account.Status, Ops: []operation{},
+// newAccountMessage returns false if step tells a subscriber with filter nothing.
+func newAccountMessage(step *scan.Step, filter filter) (message accountMessage, isRelevant bool) {
+	if page := step.Page; page != nil {
+		message = accountMessage{messageType: TypeSnapshot, account: &page.Account, isFirst: page.IsFirst, isLast: page.IsLast}
+		for _, record := range page.Records {
+			if filter.matchesPath(record.Path) {
+				message.operations = append(message.operations, viewstate.RecordChange{Record: record})
+			}
+		}
+		return message, true
 	}
+	change := step.Change
+	if change == nil {
+		return message, false
+	}
+	message = accountMessage{messageType: TypeChange, account: &change.Account}
+	if !change.Account.Visible() {
+		return message, true
+	}
+	if step.CopiedPath != "" { // A #change always applies to a complete copy.
+		message.messageType = TypeSnapshot
+	}
+	for _, record := range change.Records {
+		// Before it resumed, the subscriber may have applied a later page that had the deleted record.
+		if filter.matchesPath(record.Path) && (step.CopiedPath == "" || record.Deleted || record.Path <= step.CopiedPath) {
+			message.operations = append(message.operations, record)
+		}
+	}
+	return message, len(message.operations) > 0 || len(change.Records) == 0
 }
 
-// addOperation adds a record that the filter selects, unless the account is hidden.
-func (m *accountMessage) addOperation(filter filter, record *viewstate.Record, isDeleted bool) {
-	switch {
-	case !m.Visible || !filter.matchesPath(record.Path):
-	case isDeleted:
-		m.Ops = append(m.Ops, operation{Action: "delete", Path: record.Path})
-	default:
-		m.Ops = append(m.Ops, operation{Action: "put", Path: record.Path, CID: record.CID, Record: record.Value})
+func (m *accountMessage) encode(e *jsonEncoder) {
+	account := m.account
+	e.putString(`{"$type":`, m.messageType)
+	e.putString(`,"did":`, string(account.DID))
+	e.putInt(`,"slot":`, int64(account.DID.Slot()))
+	if account.Rev != 0 {
+		e.putString(`,"rev":`, account.Rev.String())
 	}
+	if account.Commit.Defined() {
+		e.putString(`,"commit":`, account.Commit.String())
+	}
+	if account.Handle != "" {
+		e.putString(`,"handle":`, account.Handle)
+	}
+	e.putBool(`,"visible":`, account.Visible())
+	if account.Status != "" {
+		e.putString(`,"status":`, account.Status)
+	}
+	if m.messageType == TypeSnapshot {
+		e.putBool(`,"first":`, m.isFirst)
+		e.putBool(`,"last":`, m.isLast)
+	}
+	e.putSyntax(`,"ops":[`)
+	for index := range m.operations {
+		if index > 0 {
+			e.putSyntax(",")
+		}
+		if operation := &m.operations[index]; operation.Deleted {
+			e.putString(`{"action":"delete","path":`, operation.Path)
+		} else {
+			e.putString(`{"action":"put","path":`, operation.Path)
+			e.putString(`,"cid":`, operation.CID.String())
+			e.putRecord(operation.Value)
+		}
+		e.putSyntax("}")
+	}
+	e.putSyntax("]}")
 }
 
-// appendMessage appends one WebSocket text frame.
-func appendMessage(frames *bytes.Buffer, message any) error {
-	payload, err := json.Marshal(message)
-	if err != nil {
-		return err
-	}
-	return ws.WriteFrame(frames, ws.NewTextFrame(payload))
+func encodeReset(e *jsonEncoder, slots ids.SlotRange) {
+	e.putString(`{"$type":`, TypeReset)
+	e.putInt(`,"firstSlot":`, int64(slots.First))
+	e.putInt(`,"lastSlot":`, int64(slots.Last))
+	e.putSyntax("}")
+}
+
+func encodeCursor(e *jsonEncoder, cursor string) {
+	e.putString(`{"$type":`, TypeCursor)
+	e.putString(`,"cursor":`, cursor)
+	e.putSyntax("}")
 }

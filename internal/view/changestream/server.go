@@ -3,7 +3,7 @@
 //
 // A consumer that applies every message converges to the repositories. Each subscription has one
 // goroutine per partition (package scan), which write to the connection in turn, and one that
-// reads it. A slow consumer only delays its own goroutines, and costs no queue.
+// reads it. A slow consumer only delays its own goroutines, and holds one fill and one batch of each feed.
 package changestream
 
 import (
@@ -63,8 +63,16 @@ func (s *server) serve(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	return s.serveWebSocket(w, r, func(ctx context.Context, connection *connection) error {
+		subscription := &subscription{connection: connection, filter: filter, recordRate: s.recordRate, cursors: cursors}
+		return readPartitions(ctx, s.routing, subscription.readPartition)
+	})
+}
+
+// serveWebSocket calls send with a context that ends when the subscriber disconnects or the node stops.
+func (s *server) serveWebSocket(w http.ResponseWriter, r *http.Request, send func(context.Context, *connection) error) error {
 	if !strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
-		return xrpc.NewError(http.StatusUpgradeRequired, "UpgradeRequired", "%s is a WebSocket endpoint", NSID)
+		return xrpc.NewError(http.StatusUpgradeRequired, "UpgradeRequired", "%s is a WebSocket endpoint", r.URL.Path)
 	}
 	if err := s.routing.Table().CheckComplete(); err != nil {
 		return xrpc.Unavailable("%v", err)
@@ -80,13 +88,14 @@ func (s *server) serve(w http.ResponseWriter, r *http.Request) error {
 		defer conn.Close()
 	}
 	if err == nil {
-		runConnection(r.Context(), conn, &subscription{server: s, filter: filter, conn: conn, cursors: cursors})
+		s.node.Logger.Debug("change subscription ended", "address", conn.RemoteAddr(), "error", runConnection(r.Context(), conn, send))
 	}
 	return nil // The upgrader has answered a malformed handshake itself.
 }
 
 // runConnection returns when the subscriber disconnects or stalls, or the node stops.
-func runConnection(ctx context.Context, conn net.Conn, subscription *subscription) {
+func runConnection(ctx context.Context, conn net.Conn, send func(context.Context, *connection) error) error {
+	connection := newConnection(conn)
 	var reader sync.WaitGroup
 	defer reader.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -98,7 +107,7 @@ func runConnection(ctx context.Context, conn net.Conn, subscription *subscriptio
 		_, _, _ = wsutil.ReadClientData(struct {
 			io.Reader
 			io.Writer
-		}{io.LimitReader(conn, maxIncomingBytes), conn})
+		}{io.LimitReader(conn, maxIncomingBytes), connection})
 	})
-	subscription.run(ctx)
+	return send(ctx, connection)
 }

@@ -1,14 +1,14 @@
 package changestream
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"maps"
-	"net"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/indexer/scan"
@@ -16,33 +16,35 @@ import (
 )
 
 const (
-	// stalledWriteTimeout is how long a subscriber may stop reading.
-	stalledWriteTimeout = time.Minute
 	// idleCursorInterval is how often the cursor is sent while there is no other message.
 	idleCursorInterval = time.Second
+	retryDelay         = 100 * time.Millisecond
 )
 
-// subscription is one connection.
-type subscription struct {
-	*server
-	filter filter
+// connectionError ends a subscription, whereas the failure of a partition is retried.
+type connectionError struct{ error }
 
-	// mutex keeps a partition's messages together with the cursor that follows them.
-	mutex         sync.Mutex
-	conn          net.Conn
-	cursors       cursorSet
-	lastWriteTime time.Time
-}
-
-// run streams the partitions of each successive routing table, until ctx ends or a write fails.
-func (s *subscription) run(ctx context.Context) {
+// readPartitions calls read, concurrently, for the partitions of each successive routing table, and
+// again after each failure, which it passes as previousErr. It returns a connectionError, or nil when ctx ends.
+func readPartitions(ctx context.Context, routing *viewstate.Routing, read func(ctx context.Context, partition viewstate.Partition, previousErr error) error) error {
 	for ctx.Err() == nil {
-		table := s.routing.Table()
+		table := routing.Table()
 		streams, streamCtx := errgroup.WithContext(ctx)
 		streamCtx, cancel := context.WithCancel(streamCtx)
 		for _, partition := range table.Partitions() {
-			stream := &partitionStream{subscription: s, partition: partition, revealedAt: make(map[ids.DID]int64)}
-			streams.Go(func() error { return stream.run(streamCtx) })
+			streams.Go(func() (err error) {
+				for {
+					err = read(streamCtx, partition, err)
+					if _, isFatal := errors.AsType[connectionError](err); isFatal {
+						return err
+					}
+					select {
+					case <-streamCtx.Done():
+						return nil
+					case <-time.After(retryDelay):
+					}
+				}
+			})
 		}
 		select {
 		case <-streamCtx.Done():
@@ -50,46 +52,76 @@ func (s *subscription) run(ctx context.Context) {
 		}
 		cancel()
 		if err := streams.Wait(); err != nil {
-			s.node.Logger.Debug("change subscription ended", "address", s.conn.RemoteAddr(), "error", err)
-			return
+			return err
 		}
-	}
-}
-
-func (s *subscription) getCursor(slots ids.SlotRange) (cursor scan.Cursor, found bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	cursor, found = s.cursors[slots]
-	return cursor, found
-}
-
-// connectionError ends a subscription, whereas the failure of a partition is retried.
-type connectionError struct{ error }
-
-// send writes frames. If cursor is not nil, it becomes the cursor of slots, and follows them.
-func (s *subscription) send(frames *bytes.Buffer, slots ids.SlotRange, cursor *scan.Cursor) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	defer frames.Reset()
-	if cursor != nil {
-		maps.DeleteFunc(s.cursors, func(other ids.SlotRange, _ scan.Cursor) bool { return viewstate.HaveCommonSlot(other, slots) })
-		s.cursors[slots] = *cursor
-		if frames.Len() == 0 && time.Since(s.lastWriteTime) < idleCursorInterval {
-			return nil
-		}
-		if err := appendMessage(frames, cursorMessage{TypeCursor, s.cursors.format(s.filter)}); err != nil {
-			return connectionError{err}
-		}
-	}
-	s.lastWriteTime = time.Now()
-	_ = s.conn.SetWriteDeadline(s.lastWriteTime.Add(stalledWriteTimeout)) // A failure shows in Write.
-	if _, err := s.conn.Write(frames.Bytes()); err != nil {
-		return connectionError{err}
 	}
 	return nil
 }
 
-// newScope returns the repositories of a partition that the subscription selects.
-func (s *subscription) newScope(partition viewstate.Partition) scan.Scope {
-	return scan.Scope{Slots: partition.Slots(), DIDs: s.filter.dids}
+// subscription is one connection to NSID.
+type subscription struct {
+	*connection
+	filter     filter
+	recordRate *rate.Limiter
+	fillMutex  sync.Mutex
+
+	// connection.mutex guards these, so that cursors covers exactly the messages that were sent.
+	cursors        cursorSet
+	lastCursorTime time.Time
+}
+
+// readPartition sends the messages of one partition until an error occurs.
+func (s *subscription) readPartition(ctx context.Context, partition viewstate.Partition, previousErr error) error {
+	slots := partition.Slots()
+	s.mutex.Lock()
+	if errors.Is(previousErr, viewstate.ErrFeedReset) {
+		delete(s.cursors, slots)
+	}
+	cursor, found := s.cursors[slots]
+	s.mutex.Unlock()
+	if !found {
+		cursor.IsCopying = s.filter.hasBackfill
+	}
+	scope := scan.Scope{Slots: slots, DIDs: s.filter.dids, OmitsHidden: true, FillLock: &s.fillMutex}
+	return scan.Run(ctx, partition, scope, cursor, func(steps []scan.Step) error {
+		recordCount := 0
+		for _, step := range steps {
+			if step.Page != nil {
+				recordCount += 1 + len(step.Page.Records)
+			}
+		}
+		if recordCount > 0 {
+			if err := s.recordRate.WaitN(ctx, recordCount); err != nil {
+				return err
+			}
+		}
+		return s.sendSteps(slots, steps)
+	})
+}
+
+// sendSteps sends the messages of steps, and the cursor that follows them. The first steps of a
+// partition follow a #reset, which therefore waits until the partition can be read.
+func (s *subscription) sendSteps(slots ids.SlotRange, steps []scan.Step) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, isResumed := s.cursors[slots]
+	needsCursor := !isResumed || time.Since(s.lastCursorTime) >= idleCursorInterval
+	if !isResumed {
+		s.sendMessage(func(e *jsonEncoder) { encodeReset(e, slots) })
+		maps.DeleteFunc(s.cursors, func(other ids.SlotRange, _ scan.Cursor) bool { return viewstate.HaveCommonSlot(other, slots) })
+	}
+	for index := range steps {
+		if message, isRelevant := newAccountMessage(&steps[index], s.filter); isRelevant {
+			s.sendMessage(message.encode)
+			needsCursor = true
+		}
+	}
+	if s.cursors[slots] = steps[len(steps)-1].Cursor; needsCursor {
+		s.sendMessage(func(e *jsonEncoder) { encodeCursor(e, s.cursors.format(s.filter)) })
+		s.lastCursorTime = time.Now()
+	}
+	if err := s.writer.Flush(); err != nil {
+		return connectionError{err}
+	}
+	return nil
 }

@@ -1,7 +1,6 @@
 package changestream
 
 import (
-	"bytes"
 	"errors"
 	"net"
 	"testing"
@@ -9,6 +8,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/indexer/scan"
 )
 
 func TestSendStallTimeout(t *testing.T) {
@@ -17,12 +17,12 @@ func TestSendStallTimeout(t *testing.T) {
 			client, server := net.Pipe()
 			result := make(chan error)
 			go func() {
-				err := (&subscription{conn: server}).send(bytes.NewBufferString("x"), ids.AllSlots, nil)
+				err := (&subscription{connection: newConnection(server), cursors: cursorSet{}}).sendSteps(ids.AllSlots, []scan.Step{{}})
 				_ = server.Close()
 				result <- err
 			}()
 			time.Sleep(pause)
-			_, _ = client.Read(make([]byte, 1))
+			_, _ = client.Read(make([]byte, bufferBytes))
 			err := <-result
 			_, endsSubscription := errors.AsType[connectionError](err)
 			if expected := pause > time.Minute; endsSubscription != expected || (err != nil) != expected {

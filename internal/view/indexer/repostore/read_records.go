@@ -1,6 +1,8 @@
 package repostore
 
 import (
+	"slices"
+
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/view/indexer/compact"
@@ -9,6 +11,10 @@ import (
 
 // maxPageBytes ends a page early, once the records read for it have this size.
 const maxPageBytes = 8 << 20
+
+// maxValuePageBytes ends the pages with values of one fill together, because a subscriber holds them
+// for as long as it does not read. Only the first of them is certain to have a record.
+const maxValuePageBytes = 512 << 10
 
 func (f *fill) readAccount(did ids.DID, result *viewstate.Result) error {
 	account, found, err := loadAccount(f.snapshot, did)
@@ -55,10 +61,18 @@ func (f *fill) readPaths(query *viewstate.Query, result *viewstate.Result) error
 	prefix := newDIDKey(tableRecord, query.DID)
 	bounds := store.PrefixBounds(prefix)
 	bounds.LowerBound = newSuccessorKey(newPathKey(tableRecord, query.DID, query.Path))
-	pageBytes := 0
+	pageBytes, maxBytes := 0, maxPageBytes
+	if query.WithValues {
+		maxBytes = maxValuePageBytes - int(f.responseBytes.Load())
+		if query == &f.queries[slices.IndexFunc(f.queries, func(other viewstate.Query) bool { return other.WithValues })] {
+			maxBytes = max(1, maxBytes)
+		}
+	}
 	return f.scanPage(bounds, false, func(key, value []byte) (bool, error) {
-		if count := len(result.Records); count == query.Limit || pageBytes >= maxPageBytes {
-			result.More, result.Cursor = true, result.Records[count-1].Path
+		if count := len(result.Records); count == query.Limit || pageBytes >= maxBytes {
+			if result.More, result.Cursor = true, query.Path; count > 0 {
+				result.Cursor = result.Records[count-1].Path
+			}
 			return false, nil
 		}
 		record, err := decodeRecord(query.DID, key[len(prefix):], value)

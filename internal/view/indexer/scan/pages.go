@@ -9,8 +9,7 @@ import (
 
 const (
 	maxPagesPerFill = 64
-	// recordsPerPage bounds the memory of one fill, with maxPagesPerFill.
-	recordsPerPage = 1000
+	recordsPerPage  = 1000
 	// accountsPerListing finds a full fill of repositories if the scope has a quarter of them.
 	accountsPerListing = 4 * maxPagesPerFill
 )
@@ -20,23 +19,30 @@ const (
 // would otherwise be missed, since its changes are omitted until the cursor passes it.
 type fillPlan struct {
 	dids    []ids.DID
+	path    string // The cursor of the pages. If it is not empty, there is one DID.
 	queries []viewstate.Query
+	collect func(fillPlan, []viewstate.Result) []Step
 }
 
 func (s *scanner) planFill() fillPlan {
 	if s.scope.DIDs != nil {
 		s.upcoming = slices.DeleteFunc(slices.Clone(s.scope.DIDs), func(did ids.DID) bool { return did <= s.cursor.DID || !s.scope.contains(did) })
 	}
-	plan := fillPlan{dids: s.upcoming[:min(len(s.upcoming), s.pageCount)]}
-	if s.cursor.Path != "" {
-		plan.dids = []ids.DID{s.cursor.DID}
+	plan := fillPlan{dids: s.upcoming[:min(len(s.upcoming), s.pageCount)], collect: s.collectPages}
+	switch {
+	case s.cursor.RevealPath != "":
+		plan = fillPlan{dids: s.revealed.listFirstDIDs(1), path: s.cursor.RevealPath, collect: s.collectRevealedPages}
+	case s.cursor.RevealOffset > 0:
+		plan = fillPlan{dids: s.revealed.listFirstDIDs(maxPagesPerFill), collect: s.collectRevealedPages}
+	case s.cursor.Path != "":
+		plan.dids, plan.path = []ids.DID{s.cursor.DID}, s.cursor.Path
 	}
 	for _, did := range plan.dids {
 		plan.queries = append(plan.queries,
 			viewstate.Query{Kind: viewstate.QueryAccount, DID: did},
-			viewstate.Query{Kind: viewstate.QueryPaths, DID: did, Path: s.cursor.Path, Limit: recordsPerPage, WithValues: true})
+			viewstate.Query{Kind: viewstate.QueryPaths, DID: did, Path: plan.path, Limit: recordsPerPage, WithValues: true})
 	}
-	if s.scope.DIDs == nil && s.cursor.Path == "" {
+	if s.scope.DIDs == nil && s.cursor.Path == "" && s.cursor.RevealOffset == 0 {
 		plan.queries = append(plan.queries, viewstate.Query{Kind: viewstate.QueryAccounts, DID: s.cursor.DID, Limit: accountsPerListing})
 	}
 	return plan
@@ -44,6 +50,9 @@ func (s *scanner) planFill() fillPlan {
 
 // collectPages advances the cursor over the results of plan, and returns their steps.
 func (s *scanner) collectPages(plan fillPlan, results []viewstate.Result) (steps []Step) {
+	if plan.path != s.cursor.Path {
+		return nil // The repository was hidden meanwhile.
+	}
 	if s.cursor.Path != "" {
 		return s.appendPage(nil, s.cursor.DID, results)
 	}
@@ -57,7 +66,7 @@ func (s *scanner) collectPages(plan fillPlan, results []viewstate.Result) (steps
 		}
 	}
 	for index, did := range plan.dids {
-		if len(s.upcoming) == 0 || s.upcoming[0] != did {
+		if len(s.upcoming) == 0 || s.upcoming[0] != did || !hasPage(results[2*index:]) {
 			break
 		}
 		s.upcoming = s.upcoming[1:]
@@ -79,12 +88,26 @@ func (s *scanner) collectPages(plan fillPlan, results []viewstate.Result) (steps
 
 // appendPage takes the account and the page of did from the start of results.
 func (s *scanner) appendPage(steps []Step, did ids.DID, results []viewstate.Result) []Step {
-	account, records := &results[0], &results[1]
-	isFirst := s.cursor.Path == ""
-	s.cursor.DID, s.cursor.Path = did, records.Cursor
-	if !account.Found {
-		return steps
+	var page *Page
+	if !s.revealed.contains(did) {
+		page, s.cursor.Path = s.newPage(s.cursor.Path, results)
 	}
-	page := &Page{Account: *account.Account, Records: records.Records, IsFirst: isFirst, IsLast: !records.More}
+	s.cursor.DID = did
 	return append(steps, Step{Page: page, Cursor: s.cursor})
+}
+
+// hasPage returns false if the fill reached its size limit before the page at the start of results.
+func hasPage(results []viewstate.Result) bool { return !results[1].More || len(results[1].Records) > 0 }
+
+// newPage returns the page that follows afterPath, or nil if the account is unknown. nextPath is
+// empty unless another page follows.
+func (s *scanner) newPage(afterPath string, results []viewstate.Result) (_ *Page, nextPath string) {
+	account, records := &results[0], results[1]
+	if !account.Found {
+		return nil, ""
+	}
+	if s.scope.OmitsHidden && !account.Account.Visible() {
+		records = viewstate.Result{}
+	}
+	return &Page{Account: *account.Account, Records: records.Records, IsFirst: afterPath == "", IsLast: !records.More}, records.Cursor
 }

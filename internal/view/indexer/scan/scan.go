@@ -5,12 +5,12 @@
 // A page read at offset Q is delivered after the changes up to Q and before all later ones.
 // Changes to a repository that the copy has not reached are omitted, because its pages will
 // include them. So the copy of a repository is exact from its last page on, and a long copy needs
-// no feed retention. Run owns one goroutine, which reads the feed.
+// no feed retention. Run holds one batch of the feed and one fill at a time.
 package scan
 
 import (
 	"context"
-	"errors"
+	"iter"
 	"slices"
 	"sync"
 
@@ -27,6 +27,10 @@ type Cursor struct {
 	IsCopying bool
 	DID       ids.DID
 	Path      string
+	// RevealOffset, unless it is zero, is the first change that made a repository visible whose copy is
+	// incomplete. RevealPath is the last path of that repository that was copied. See Scope.OmitsHidden.
+	RevealOffset int64
+	RevealPath   string
 }
 
 // Page is a run of one repository's records, in path order.
@@ -42,6 +46,9 @@ type Page struct {
 type Step struct {
 	Page   *Page
 	Change *viewstate.Change
+	// CopiedPath is set if Change falls between two pages of its repository. It is the last path of
+	// the earlier page; later pages include the changes to later paths.
+	CopiedPath string
 	// Cursor resumes after this step.
 	Cursor Cursor
 }
@@ -51,6 +58,11 @@ type Scope struct {
 	Slots ids.SlotRange
 	// DIDs, if not nil, is the sorted list of the only repositories to include.
 	DIDs []ids.DID
+	// OmitsHidden is for a consumer that deletes its copy of a hidden repository. The page of one has no
+	// records, and pages replace the changes from the one that makes it visible again.
+	OmitsHidden bool
+	// FillLock, if set, is held from each fill until its pages are delivered. Runs that share it hold one fill in all.
+	FillLock sync.Locker
 }
 
 func (s Scope) contains(did ids.DID) bool {
@@ -66,25 +78,28 @@ func (s Scope) contains(did ids.DID) bool {
 // cursor. It returns the first error of partition, of deliver or of ctx, and never nil. Changes
 // that were read before partition failed are delivered first.
 func Run(ctx context.Context, partition viewstate.Partition, scope Scope, cursor Cursor, deliver func([]Step) error) error {
-	var reader sync.WaitGroup
-	defer reader.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	s := &scanner{partition: partition, scope: scope, cursor: cursor, deliver: deliver, batches: make(chan viewstate.ChangeBatch, 1), pageCount: 1}
-	reader.Go(func() {
-		defer close(s.batches)
-		s.feedErr = partition.Follow(ctx, cursor.Position, func(batch viewstate.ChangeBatch) error {
-			select {
-			case s.batches <- batch:
-				return nil
-			case <-ctx.Done():
-				return ctx.Err()
+	s := &scanner{partition: partition, scope: scope, cursor: cursor, deliver: deliver, pageCount: 1, revealed: revealQueue{offsets: make(map[ids.DID]int64)}}
+	start := cursor.Position
+	if cursor.RevealOffset > 0 {
+		// Follow checks only the earlier position, which can precede the point at which a restored feed diverges.
+		if _, err := partition.Fill(ctx, cursor.Position, nil); err != nil {
+			return err
+		}
+		start.Offset = cursor.RevealOffset - 1
+	}
+	var stopFeed func()
+	s.readBatch, stopFeed = iter.Pull(func(yield func(viewstate.ChangeBatch) bool) {
+		s.feedErr = partition.Follow(ctx, start, func(batch viewstate.ChangeBatch) error {
+			if !yield(batch) {
+				return context.Canceled
 			}
+			return nil
 		})
 	})
+	defer stopFeed()
 	for {
 		var err error
-		if s.cursor.IsCopying && s.hasFeed {
+		if s.hasFeed && (s.cursor.IsCopying || s.cursor.RevealOffset > 0) {
 			err = s.copyPages(ctx)
 		} else {
 			err = s.deliverChanges(noOffsetLimit)
@@ -103,11 +118,12 @@ type scanner struct {
 	cursor    Cursor
 	deliver   func([]Step) error
 
-	batches chan viewstate.ChangeBatch
-	feedErr error // Set before batches is closed.
-	hasFeed bool  // A batch has arrived, so cursor.Position is valid.
+	readBatch func() (_ viewstate.ChangeBatch, isOpen bool)
+	feedErr   error // Why the feed is not open.
+	hasFeed   bool  // The feed has reached cursor.Position, so revealed is complete.
 	// remainder is the part of a batch that follows the last page.
 	remainder *viewstate.ChangeBatch
+	revealed  revealQueue
 
 	// upcoming are the repositories that are expected to follow the cursor. The next fill reads
 	// the pages of the first pageCount of them.
@@ -119,36 +135,62 @@ type scanner struct {
 func (s *scanner) deliverChanges(offsetLimit int64) error {
 	batch := s.remainder
 	if s.remainder = nil; batch == nil {
-		received, isOpen := <-s.batches
+		received, isOpen := s.readBatch()
 		if !isOpen {
 			return s.feedErr
 		}
-		batch, s.hasFeed = &received, true
+		batch = &received
 	}
 	var steps []Step
 	s.cursor.Position.FeedID = batch.Position.FeedID
 	for ; len(batch.Changes) > 0 && batch.Changes[0].Offset <= offsetLimit; batch.Changes = batch.Changes[1:] {
-		change := &batch.Changes[0]
-		s.cursor.Position.Offset = change.Offset
-		if did := change.Account.DID; s.scope.contains(did) && (!s.cursor.IsCopying || did <= s.cursor.DID) {
-			steps = append(steps, Step{Change: change, Cursor: s.cursor})
+		if change := &batch.Changes[0]; s.scope.contains(change.Account.DID) {
+			steps = s.appendChange(steps, change)
 		}
 	}
 	if batch.Position.Offset > offsetLimit {
 		s.remainder = batch
 	}
-	s.cursor.Position.Offset = min(batch.Position.Offset, offsetLimit)
+	if s.hasFeed = batch.Position.Offset >= s.cursor.Position.Offset; s.hasFeed {
+		s.cursor.Position.Offset = min(batch.Position.Offset, offsetLimit)
+	}
 	return s.deliver(append(steps, Step{Cursor: s.cursor}))
+}
+
+func (s *scanner) hasReached(did ids.DID) bool { return !s.cursor.IsCopying || did <= s.cursor.DID }
+
+// appendChange advances the cursor over change, and appends its step unless a later page includes it.
+func (s *scanner) appendChange(steps []Step, change *viewstate.Change) []Step {
+	if s.scope.OmitsHidden {
+		s.revealed.applyChange(change)
+	}
+	if change.Offset <= s.cursor.Position.Offset {
+		return steps // It was read again only for the queue.
+	}
+	s.cursor.Position.Offset = change.Offset
+	s.updateRevealCursor()
+	var copiedPath string
+	switch did := change.Account.DID; {
+	case did == s.revealed.getFirst().did && s.cursor.RevealPath != "":
+		copiedPath = s.cursor.RevealPath
+	case !s.hasReached(did) || s.revealed.contains(did):
+		return steps
+	case did == s.cursor.DID && s.scope.OmitsHidden && !change.Account.Visible():
+		s.cursor.Path = ""
+	case did == s.cursor.DID:
+		copiedPath = s.cursor.Path
+	}
+	return append(steps, Step{Change: change, CopiedPath: copiedPath, Cursor: s.cursor})
 }
 
 // copyPages reads and delivers the pages of one fill.
 func (s *scanner) copyPages(ctx context.Context) error {
+	if lock := s.scope.FillLock; lock != nil {
+		lock.Lock()
+		defer lock.Unlock()
+	}
 	plan := s.planFill()
 	response, err := s.partition.Fill(ctx, s.cursor.Position, plan.queries)
-	if errors.Is(err, viewstate.ErrResponseTooLarge) && s.pageCount > 1 {
-		s.pageCount = 1
-		return nil
-	}
 	if err != nil {
 		return err
 	}
@@ -160,6 +202,6 @@ func (s *scanner) copyPages(ctx context.Context) error {
 	if response.Position.FeedID != s.cursor.Position.FeedID {
 		return s.deliverChanges(noOffsetLimit) // The feed will continue with the new ID, or fail.
 	}
-	steps := s.collectPages(plan, response.Results)
+	steps := plan.collect(plan, response.Results)
 	return s.deliver(append(steps, Step{Cursor: s.cursor}))
 }
