@@ -13,6 +13,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/inspection"
 	"mumble.social/mumble/internal/view/changestream"
 	"mumble.social/mumble/internal/view/indexer"
@@ -30,8 +31,9 @@ const DefaultCacheBytes = 1 << 30
 // Config configures a view node. It has either DirectoryURL or IndexerURLs.
 type Config struct {
 	// DirectoryURL and Relays make the node run its own indexer, for all slots.
-	DirectoryURL string
-	Relays       []string
+	DirectoryURL     string
+	DirectoryOptions identity.Options
+	Relays           []string
 	// RetentionBytes is that of the node's own indexer.
 	RetentionBytes int64
 
@@ -42,7 +44,7 @@ type Config struct {
 	// Web configures the browser client. Its DirectoryURL defaults to the node's.
 	Web web.Config
 
-	// Apps is optional. Every node of a view must have the same.
+	// Apps is optional. Reads of an app fail until every partition has a member with its indexes.
 	Apps *apphost.Set
 	// CacheBytes is the memory for all caches.
 	CacheBytes  int64
@@ -66,7 +68,9 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 		return nil, err
 	}
 	view := new(View)
-	queryConfig := query.Config{Apps: config.Apps, Compression: config.Compression, CacheBytes: cmp.Or(config.CacheBytes, DefaultCacheBytes)}
+	queryConfig := query.Config{
+		Apps: config.Apps.ContainPanics(node.Logger, node.Metrics), Compression: config.Compression, CacheBytes: cmp.Or(config.CacheBytes, DefaultCacheBytes),
+	}
 	var err error
 	if len(config.IndexerURLs) > 0 {
 		err = view.connectIndexers(node, config, config.Apps.Indexes())
@@ -74,7 +78,7 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 		indexerCacheBytes := queryConfig.CacheBytes / 5 * 3
 		queryConfig.CacheBytes -= indexerCacheBytes
 		err = view.openIndexer(node, indexer.Config{
-			DirectoryURL: config.DirectoryURL, Relays: config.Relays, Indexes: config.Apps.Indexes(), Slots: ids.AllSlots,
+			DirectoryURL: config.DirectoryURL, DirectoryOptions: config.DirectoryOptions, Relays: config.Relays, Indexes: config.Apps.Indexes(), Slots: ids.AllSlots,
 			CacheBytes: indexerCacheBytes, RetentionBytes: config.RetentionBytes,
 		})
 	}
@@ -106,11 +110,11 @@ func (v *View) connectIndexers(node *daemon.Node, config Config, indexes []views
 	if config.Secret == "" {
 		return errors.New("a view with indexer URLs needs the indexers' secret")
 	}
-	schema, err := repostore.NewSchema(indexes, node.Logger)
+	schema, err := repostore.NewSchema(indexes, nil)
 	if err != nil {
 		return err
 	}
-	discovery := remote.NewDiscovery(remote.NewConnector(node.Network, config.Secret, schema.Fingerprint()), config.IndexerURLs, node.Logger)
+	discovery := remote.NewDiscovery(remote.NewConnector(node.Network, config.Secret, schema), config.IndexerURLs, node.Logger)
 	v.services, v.routing = append(v.services, discovery), discovery.Routing()
 	return nil
 }

@@ -31,13 +31,14 @@ func runIndexer(ctx context.Context, command *cli.Command) error {
 		return err
 	}
 	config := indexer.Config{
-		DirectoryURL:   getURL(command, "directory"),
-		Relays:         getURLs(command, "relay"),
-		Indexes:        apps.Indexes(),
-		Standby:        command.Bool("standby"),
-		GatewayURL:     getURL(command, "barrier-gateway"),
-		CacheBytes:     getByteSize(command, "cache-bytes"),
-		RetentionBytes: getByteSize(command, "retention-bytes"),
+		DirectoryURL:     getURL(command, "directory"),
+		DirectoryOptions: getDirectoryOptions(command),
+		Relays:           getURLs(command, "relay"),
+		Indexes:          apps.Indexes(),
+		Standby:          command.Bool("standby"),
+		GatewayURL:       getURL(command, "barrier-gateway"),
+		CacheBytes:       getByteSize(command, "cache-bytes"),
+		RetentionBytes:   getByteSize(command, "retention-bytes"),
 	}
 	if config.Slots, err = ids.ParseSlotRange(command.String("slots")); err != nil {
 		return newUsageError("--slots: %w", err)

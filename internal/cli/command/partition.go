@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/urfave/cli/v3"
@@ -59,7 +60,7 @@ func newIndexerConnector(command *cli.Command) (remote.Connector, error) {
 	if err != nil {
 		return remote.Connector{}, newUsageError("--group-secret-file: %w", err)
 	}
-	return remote.NewConnector(netclient.NewUnguarded(), secret, ""), nil
+	return remote.NewConnector(netclient.NewUnguarded(), secret, nil), nil
 }
 
 func runPartitionList(ctx context.Context, command *cli.Command) error {
@@ -81,7 +82,11 @@ func runPartitionList(ctx context.Context, command *cli.Command) error {
 			fmt.Fprintf(table, "%s\t\t\t\t\t%s\n", member.URL, member.Error)
 			continue
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%d\t%s\n", member.URL, member.Slots, member.Phase, member.IsLeader, member.Offset, cmp.Or(member.NotReady, "ready"))
+		state := "ready"
+		if len(member.BuildingIndexes) > 0 {
+			state = "building " + strings.Join(member.BuildingIndexes, ", ")
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%d\t%s\n", member.URL, member.Slots, member.Phase, member.IsLeader, member.Offset, cmp.Or(member.NotReady, state))
 	}
 	return table.Flush()
 }

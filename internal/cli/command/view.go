@@ -35,13 +35,13 @@ func newViewCommand() *cli.Command {
 
 // newIngestionFlags returns the flags of a process that can run an indexer.
 func newIngestionFlags(requiresDirectory bool) []cli.Flag {
-	return []cli.Flag{
+	return newDirectoryOptionFlags(
 		newURLFlag("directory", "`URL` of the identity directory", requiresDirectory),
 		newURLListFlag("relay", "`URL` of a relay to read; two hide the failure of one", false),
 		newByteSizeFlag("cache-bytes", "total `SIZE` of the memory caches", "1GiB"),
 		newByteSizeFlag("retention-bytes", "`SIZE` of the change feed that is kept for readers that fall behind", "512MiB"),
 		newAppFlag(),
-	}
+	)
 }
 
 func newViewSecretFlag(required bool) cli.Flag {
@@ -54,13 +54,14 @@ func runView(ctx context.Context, command *cli.Command) error {
 		return err
 	}
 	config := view.Config{
-		Web:            web.Config{DirectoryURL: getURL(command, "web-directory"), HostURLs: getURLs(command, "web-host")},
-		Apps:           apps,
-		DirectoryURL:   getURL(command, "directory"),
-		Relays:         getURLs(command, "relay"),
-		IndexerURLs:    getURLs(command, "indexer"),
-		CacheBytes:     getByteSize(command, "cache-bytes"),
-		RetentionBytes: getByteSize(command, "retention-bytes"),
+		Web:              web.Config{DirectoryURL: getURL(command, "web-directory"), HostURLs: getURLs(command, "web-host")},
+		Apps:             apps,
+		DirectoryURL:     getURL(command, "directory"),
+		DirectoryOptions: getDirectoryOptions(command),
+		Relays:           getURLs(command, "relay"),
+		IndexerURLs:      getURLs(command, "indexer"),
+		CacheBytes:       getByteSize(command, "cache-bytes"),
+		RetentionBytes:   getByteSize(command, "retention-bytes"),
 	}
 	if config.Compression, err = query.ParseCompression(command.String("compress")); err != nil {
 		return newUsageError("--compress: %w", err)

@@ -3,6 +3,7 @@ package indexer
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"mumble.social/mumble/internal/storage/eventlog"
@@ -14,10 +15,16 @@ import (
 // feedBatchBytes is the size at which a batch of the change feed ends.
 const feedBatchBytes = 256 << 10
 
-// Follow implements viewstate.Partition.
+// Follow implements viewstate.Partition. Its changes include entries of an index that is being built,
+// which no result of Fill precedes.
 func (x *Indexer) Follow(ctx context.Context, after viewstate.FeedPosition, apply func(viewstate.ChangeBatch) error) error {
-	return x.followEncoded(ctx, after, func(encoded remote.FeedBatch) error {
-		batch, err := encoded.Decode()
+	reader, err := x.openFeed(ctx, after, func(metadata *repostore.Metadata, _ int64) []repostore.StoredID { return metadata.Layout.StoredIDs })
+	if err != nil {
+		return err
+	}
+	translator := remote.NewEntryTranslator(reader.storedIDs)
+	return reader.deliverBatches(ctx, func(encoded remote.FeedBatch) error {
+		batch, err := encoded.Decode(translator)
 		if err != nil {
 			return err
 		}
@@ -25,23 +32,20 @@ func (x *Indexer) Follow(ctx context.Context, after viewstate.FeedPosition, appl
 	})
 }
 
-// followEncoded is Follow without decoding. deliver must not retain the slice of events.
-func (x *Indexer) followEncoded(ctx context.Context, after viewstate.FeedPosition, deliver func(remote.FeedBatch) error) error {
-	reader, err := x.openFeed(ctx, after)
-	if err != nil {
-		return err
-	}
+// deliverBatches is Follow without decoding. deliver must not retain the slice of events.
+func (r *feedReader) deliverBatches(ctx context.Context, deliver func(remote.FeedBatch) error) error {
+	x := r.indexer
 	x.metrics.feedReaders.Inc()
 	defer x.metrics.feedReaders.Dec()
 	for events := []eventlog.Event(nil); ; {
-		batch, err := reader.buildBatch(events)
+		batch, err := r.buildBatch(events)
 		if err != nil {
 			return err
 		}
 		if err := deliver(batch); err != nil {
 			return err
 		}
-		if events, err = reader.waitForEvents(ctx); err != nil {
+		if events, err = r.waitForEvents(ctx); err != nil {
 			return err
 		}
 	}
@@ -56,9 +60,18 @@ type feedReader struct {
 	identityTime time.Time
 	pending      *progress
 	openTime     time.Time
+
+	// storedIDs are those of the reader's indexes. The feed ends if they change.
+	storedIDs []repostore.StoredID
+	// checkIndexes reports whether storedIDs hold for a state. They do for checkedMetadata.
+	checkIndexes    func(*repostore.Metadata) bool
+	checkedMetadata *repostore.Metadata
 }
 
-func (x *Indexer) openFeed(ctx context.Context, after viewstate.FeedPosition) (*feedReader, error) {
+// mapIndexesFunc returns the StoredID of each index of a reader that starts after an offset.
+type mapIndexesFunc func(metadata *repostore.Metadata, afterOffset int64) []repostore.StoredID
+
+func (x *Indexer) openFeed(ctx context.Context, after viewstate.FeedPosition, mapIndexes mapIndexesFunc) (*feedReader, error) {
 	// The report is taken first, so that the state after the read barrier includes its offset.
 	report := x.getProgress()
 	if err := x.catchUpWithLeader(ctx); err != nil {
@@ -84,7 +97,13 @@ func (x *Indexer) openFeed(ctx context.Context, after viewstate.FeedPosition) (*
 	if !metadata.ContainsPosition(after) || after.Offset > snapshot.LastSeq || after.Offset < events.TrimmedSeq() {
 		return nil, viewstate.ErrFeedReset
 	}
-	return &feedReader{indexer: x, cursor: events.NewCursor(after.Offset), position: after, pending: report, openTime: time.Now()}, nil
+	storedIDs := mapIndexes(metadata, after.Offset)
+	return &feedReader{
+		indexer: x, cursor: events.NewCursor(after.Offset), position: after, pending: report, openTime: time.Now(), storedIDs: storedIDs,
+		checkIndexes: func(metadata *repostore.Metadata) bool {
+			return slices.Equal(storedIDs, mapIndexes(metadata, after.Offset))
+		},
+	}, nil
 }
 
 // waitForEvents returns the next events, or none after the heartbeat interval.
@@ -125,7 +144,10 @@ func (r *feedReader) buildBatch(events []eventlog.Event) (remote.FeedBatch, erro
 	if !metadata.ContainsPosition(r.position) {
 		return remote.FeedBatch{}, viewstate.ErrFeedReset
 	}
-	r.position = viewstate.FeedPosition{FeedID: metadata.FeedID, Offset: r.cursor.Seq()}
+	if metadata != r.checkedMetadata && !r.checkIndexes(metadata) {
+		return remote.FeedBatch{}, x.newUnavailableError("has changed its indexes")
+	}
+	r.position, r.checkedMetadata = viewstate.FeedPosition{FeedID: metadata.FeedID, Offset: r.cursor.Seq()}, metadata
 	if metadata.Phase == repostore.PhaseRetired && len(events) == 0 && r.position.Offset >= metadata.FinalOffset {
 		return remote.FeedBatch{}, x.newUnavailableError("is retired")
 	}

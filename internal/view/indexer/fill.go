@@ -7,6 +7,7 @@ import (
 
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/view/indexer/fillcache"
+	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -18,6 +19,7 @@ const localCatchUpTimeout = 100 * time.Millisecond
 type fillSnapshot struct {
 	replication.Snapshot
 	position viewstate.FeedPosition
+	layout   *repostore.Layout
 }
 
 // Fill implements viewstate.Partition.
@@ -28,23 +30,25 @@ func (x *Indexer) Fill(ctx context.Context, minPosition viewstate.FeedPosition, 
 	}
 	defer snapshot.Close()
 	defer x.metrics.observeFill(len(queries), time.Now())
-	results, err := x.readQueries(ctx, snapshot, queries)
-	return viewstate.FillResponse{Position: snapshot.position, Results: results}, err
+	return x.schema.FillReadyQueries(queries, snapshot.layout.Unready, func(queries []viewstate.Query) (viewstate.FillResponse, error) {
+		results, err := x.readQueries(ctx, snapshot, queries)
+		return viewstate.FillResponse{Position: snapshot.position, Results: results}, err
+	})
 }
 
 // fillEncoded is Fill for remote callers, which share the results that it caches.
 func (x *Indexer) fillEncoded(ctx context.Context, minPosition viewstate.FeedPosition, queries []viewstate.Query) ([]byte, error) {
-	if err := x.reader.ValidateQueries(queries); err != nil {
-		return nil, err
-	}
 	snapshot, err := x.openFillSnapshot(ctx, minPosition)
 	if err != nil {
 		return nil, err
 	}
 	defer snapshot.Close()
+	if err := x.reader.ValidateQueries(queries, snapshot.layout); err != nil {
+		return nil, err
+	}
 	defer x.metrics.observeFill(len(queries), time.Now())
 	return x.fillCache.Fill(ctx, fillcache.Request{
-		Queries: queries, MinPosition: minPosition, Position: snapshot.position,
+		Queries: queries, MinPosition: minPosition, Position: snapshot.position, Layout: snapshot.layout,
 		Read: func(missed []viewstate.Query) ([]viewstate.Result, error) {
 			return x.readQueries(ctx, snapshot, missed)
 		},
@@ -53,7 +57,7 @@ func (x *Indexer) fillEncoded(ctx context.Context, minPosition viewstate.FeedPos
 
 func (x *Indexer) readQueries(ctx context.Context, snapshot fillSnapshot, queries []viewstate.Query) ([]viewstate.Result, error) {
 	x.metrics.storeQueries.Add(float64(len(queries)))
-	return x.reader.Fill(ctx, snapshot, queries, x.fillThrottle.acquireWorker)
+	return x.reader.Fill(ctx, snapshot, snapshot.layout, queries, x.fillThrottle.acquireWorker)
 }
 
 // openFillSnapshot returns a state at or after minPosition. The caller closes it.
@@ -72,9 +76,9 @@ func (x *Indexer) openFillSnapshot(ctx context.Context, minPosition viewstate.Fe
 }
 
 // openServedState implements fillcache.OpenFunc.
-func (x *Indexer) openServedState() (fillcache.Snapshot, viewstate.FeedPosition, error) {
+func (x *Indexer) openServedState() (fillcache.Snapshot, viewstate.FeedPosition, *repostore.Layout, error) {
 	snapshot, err := x.openServedSnapshot(viewstate.FeedPosition{})
-	return snapshot, snapshot.position, err
+	return snapshot, snapshot.position, snapshot.layout, err
 }
 
 // waitForOffset returns when this member has applied offset, or after localCatchUpTimeout.
@@ -111,5 +115,5 @@ func (x *Indexer) openServedSnapshot(minPosition viewstate.FeedPosition) (fillSn
 	if err != nil {
 		return fillSnapshot{}, errors.Join(err, snapshot.Close())
 	}
-	return fillSnapshot{snapshot, viewstate.FeedPosition{FeedID: metadata.FeedID, Offset: snapshot.LastSeq}}, nil
+	return fillSnapshot{snapshot, viewstate.FeedPosition{FeedID: metadata.FeedID, Offset: snapshot.LastSeq}, metadata.Layout}, nil
 }

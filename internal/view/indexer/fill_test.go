@@ -14,6 +14,7 @@ import (
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/indexer/fillcache"
+	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -41,7 +42,7 @@ func TestListFilterHasEveryListOfTheServedState(t *testing.T) {
 	value, _ := dagcbor.Marshal(map[string]any{"$type": bsky.PostCollection, "text": "post", "createdAt": "2026-01-01T00:00:00Z"})
 	path := bsky.PostCollection + "/" + newRecordTime(0, 0).String()
 	applyChange(reposync.Change{DID: did, Head: newHead(0, 1), Ops: []repo.Op{{Action: repo.ActionCreate, Path: path, CID: cid.SumCBOR(value), Record: value}}})
-	served, position, err := x.openServedState()
+	served, position, layout, err := x.openServedState()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,8 +54,8 @@ func TestListFilterHasEveryListOfTheServedState(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	stopped := make(chan error, 1)
 	go func() {
-		stopped <- cache.Run(ctx, func() (fillcache.Snapshot, viewstate.FeedPosition, error) {
-			return retainedSnapshot{served}, position, nil
+		stopped <- cache.Run(ctx, func() (fillcache.Snapshot, viewstate.FeedPosition, *repostore.Layout, error) {
+			return retainedSnapshot{served}, position, layout, nil
 		})
 	}()
 	defer func() {
@@ -68,7 +69,7 @@ func TestListFilterHasEveryListOfTheServedState(t *testing.T) {
 		isRead := false
 		_, err := cache.Fill(ctx, fillcache.Request{
 			Queries:     []viewstate.Query{{Kind: viewstate.QueryList, Index: bsky.IndexAuthorFeed, Key: string(author), Limit: 1}},
-			MinPosition: position, Position: position,
+			MinPosition: position, Position: position, Layout: layout,
 			Read: func([]viewstate.Query) ([]viewstate.Result, error) {
 				isRead = true
 				return make([]viewstate.Result, 1), nil

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/sync/hostmembers"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/sync/reposync/auditgateway"
@@ -39,9 +41,11 @@ const (
 
 // Config configures one member.
 type Config struct {
-	DirectoryURL string   // Normalized; required.
-	Relays       []string // Normalized. With none, the partition follows the hosts alone.
-	Indexes      []viewstate.Index
+	DirectoryURL     string   // Normalized; required.
+	Relays           []string // Normalized. With none, the partition follows the hosts alone.
+	DirectoryOptions identity.Options
+	// Indexes may differ between members, and from one start to the next.
+	Indexes []viewstate.Index
 	// Slots must be those that the data directory was created with.
 	Slots ids.SlotRange
 	// Standby makes a new partition wait for a split or a move instead of fetching from hosts.
@@ -83,7 +87,8 @@ type Indexer struct {
 
 // Open opens the member's data directory and registers its routes.
 func Open(node *daemon.Node, config Config) (*Indexer, error) {
-	schema, err := repostore.NewSchema(config.Indexes, node.Logger)
+	metrics := newMetrics(node)
+	schema, err := repostore.NewSchema(config.Indexes, metrics.reportPanic)
 	if err != nil {
 		return nil, err
 	}
@@ -92,12 +97,14 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	indexer := &Indexer{
 		fillThrottle: newFillThrottle(runtime.GOMAXPROCS(0)),
 		node:         node, config: config, schema: schema, reader: repostore.NewReader(schema),
-		metrics: newMetrics(node), engineMetrics: reposync.NewMetrics(node),
+		metrics: metrics, engineMetrics: reposync.NewMetrics(node),
 		auditGateway: auditgateway.NewGateway(node.Network.HTTP(), reposync.DefaultAuditInterval),
 	}
 	groupConfig := config.Replication
 	machineCacheBytes := config.CacheBytes / 8
-	indexer.machine = repostore.NewMachine(schema, machineCacheBytes)
+	indexer.machine = repostore.NewMachine(schema, repostore.Options{
+		CacheBytes: machineCacheBytes, MemberURL: indexer.getMemberURL(), GetLoggedOffset: func() int64 { return indexer.group.Events().AppendedSeq() },
+	})
 	groupConfig.CacheBytes = config.CacheBytes/10*7 - machineCacheBytes
 	var fillCacheBytes int64
 	if groupConfig.Secret != "" { // Only then are there remote query nodes.
@@ -107,12 +114,17 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	groupConfig.RetentionBytes = cmp.Or(config.RetentionBytes, DefaultRetentionBytes)
 	groupConfig.TailBytes = min(config.CacheBytes/32, 32<<20)
 	groupConfig.TuneStore, groupConfig.UsesBranches = repostore.TuneOptions, true
+	groupConfig.Migrations = []replication.Migration{nil} // Format 3 has a catalog, which each member derives by itself.
+	if err := node.MigrateFormat("indexes", nil); err != nil {
+		return nil, err
+	}
 	if indexer.group, err = replication.Open(node, groupConfig, stateMachine{indexer.machine}); err != nil {
 		return nil, err
 	}
 	if _, err = indexer.loadMetadata(indexer.group.Reader()); err == nil {
 		indexer.mirror, err = identity.OpenMirror(node, identity.Config{
-			DirectoryURL: config.DirectoryURL, Slots: config.Slots, GatewayURL: config.GatewayURL, CacheBytes: config.CacheBytes / 6,
+			DirectoryURL: config.DirectoryURL, Options: config.DirectoryOptions, RelayURLs: config.Relays,
+			Slots: config.Slots, GatewayURL: config.GatewayURL, CacheBytes: config.CacheBytes / 6,
 		})
 	}
 	if err != nil {
@@ -137,10 +149,12 @@ func (x *Indexer) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return x.group.Run(ctx) })
 	tasks.Go(func() error { return x.mirror.Run(ctx) })
+	tasks.Go(func() error { return hostmembers.Discover(ctx, x.node, x.mirror, x.config.Relays) })
 	tasks.Go(func() error { return x.auditGateway.Run(ctx) })
 	tasks.Go(func() error { return x.reader.CompactDeletedRanges(ctx, x.getStore()) })
 	tasks.Go(func() error { return x.machine.LoadFilter(ctx, x.group.Reader()) })
 	tasks.Go(func() error { return x.machine.ReclaimDeferred(ctx, x.getStore()) })
+	tasks.Go(func() error { return x.maintainIndexes(ctx) })
 	tasks.Go(func() error { return x.group.Lead(ctx, x.leadTerm) })
 	if x.config.Replication.Secret != "" {
 		tasks.Go(func() error { return x.fillCache.Run(ctx, x.openServedState) })
@@ -155,13 +169,24 @@ func (x *Indexer) Run(ctx context.Context) error {
 // getStore returns the group's store, for maintenance that changes no content.
 func (x *Indexer) getStore() *pebble.DB { return x.group.Reader().(*pebble.DB) }
 
-// Ready returns nil if the member answers reads, and otherwise the reason.
+// Ready returns nil if the member answers every read and can stay current, and otherwise the reason.
 func (x *Indexer) Ready() error {
-	if err := x.group.Ready(); err != nil {
+	metadata, err := x.checkServing()
+	if err != nil {
 		return err
 	}
-	_, err := x.loadServedMetadata(x.group.Reader(), x.isCurrent.Load())
-	return err
+	if names := x.listBuildingIndexes(metadata); len(names) > 0 {
+		return fmt.Errorf("building the indexes %s; reads that need none of them are served", strings.Join(names, ", "))
+	}
+	return x.mirror.CheckDirectory()
+}
+
+// checkServing returns an error if the member answers no reads.
+func (x *Indexer) checkServing() (*repostore.Metadata, error) {
+	if err := x.group.Ready(); err != nil {
+		return nil, err
+	}
+	return x.loadServedMetadata(x.group.Reader(), x.isCurrent.Load())
 }
 
 // loadServedMetadata returns the metadata of a state that may be served. If it may not, the error
@@ -178,10 +203,8 @@ func (x *Indexer) loadServedMetadata(reader pebble.Reader, isCurrent bool) (*rep
 		reason = "is starting"
 	case metadata.Phase != repostore.PhaseActive:
 		reason = "is in phase " + string(metadata.Phase)
-	case metadata.Schema != x.schema.Fingerprint():
-		reason = "has other index definitions than this member; it reindexes when this member becomes its leader"
-	case metadata.IsReindexing:
-		reason = "is rebuilding its indexes"
+	case !x.hasOwnCatalog(metadata):
+		reason = "is loading its index catalog"
 	case !metadata.IsPublished:
 		reason = "is being built" + x.describeCatchUp()
 	case !isCurrent:

@@ -1,7 +1,6 @@
 package indexer
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -58,8 +57,7 @@ func (x *Indexer) serveProgress(w http.ResponseWriter, _ *http.Request) error {
 // pollLeaderProgress asks the leader through this member's own URL, which forwards the request.
 // The age in the answer is counted from the start of the request, so no clocks are compared.
 func (x *Indexer) pollLeaderProgress(ctx context.Context) error {
-	memberURL := cmp.Or(x.config.Replication.MemberURL, x.node.PublicURL)
-	self := x.newConnector().Connect(memberURL)
+	self := x.newConnector().Connect(x.getMemberURL())
 	for sleep(ctx, viewstate.HeartbeatInterval/2) == nil {
 		if x.group.IsLeader() {
 			continue

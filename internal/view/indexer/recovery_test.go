@@ -160,7 +160,8 @@ func TestPowerLossAfterIngestingListsCountsEachEntryOnce(t *testing.T) {
 	waitForSession(t, member)
 	query := viewstate.Query{Kind: viewstate.QueryCount, Index: bsky.IndexFollows, Key: string(subject)}
 	admitWorker := func(context.Context) (func(), error) { return func() {}, nil }
-	results, err := member.Service.reader.Fill(t.Context(), member.Service.group.Reader(), []viewstate.Query{query}, admitWorker)
+	metadata, _ := member.Service.loadMetadata(member.Service.group.Reader())
+	results, err := member.Service.reader.Fill(t.Context(), member.Service.group.Reader(), metadata.Layout, []viewstate.Query{query}, admitWorker)
 	if err != nil || results[0].Count != followerCount {
 		t.Errorf("results = %+v, error = %v; expected a count of %d", results, err, followerCount)
 	}

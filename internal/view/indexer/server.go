@@ -34,7 +34,7 @@ type server struct {
 }
 
 func (x *Indexer) newConnector() remote.Connector {
-	return remote.NewConnector(x.node.Network, x.config.Replication.Secret, x.schema.Fingerprint())
+	return remote.NewConnector(x.node.Network, x.config.Replication.Secret, x.schema)
 }
 
 func (x *Indexer) registerRoutes() {
@@ -81,31 +81,32 @@ func convertErrors(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error { return remote.EncodeError(handler(w, r)) }
 }
 
-// checkCaller refuses a caller that would misread the answer: one that numbers its indexes
-// differently, or that expects another partition at this address.
-func (s *server) checkCaller(r *http.Request) error {
-	if schema := r.Header.Get(remote.SchemaHeader); schema != s.schema.Fingerprint() {
+// checkCaller returns the fingerprints of the caller's indexes. It refuses a caller that would
+// misread the answer: one of an earlier release, or one that expects another partition at this address.
+func (s *server) checkCaller(r *http.Request) ([]string, error) {
+	fingerprints, isValid := remote.ParseSchema(r.Header.Get(remote.SchemaHeader))
+	if !isValid {
 		s.metrics.refusals.WithLabelValues("schema").Inc()
-		return s.newUnavailableError(fmt.Sprintf("has index definitions %s, and the caller has %.20q", s.schema.Fingerprint(), schema))
+		return nil, s.newUnavailableError("needs the caller's index definitions, which an earlier release does not send")
 	}
 	if slots := r.Header.Get(remote.SlotsHeader); slots != s.config.Slots.String() {
 		s.metrics.refusals.WithLabelValues("slots").Inc()
-		return s.newUnavailableError(fmt.Sprintf("is at this address, and the caller expects slots %.20q", slots))
+		return nil, s.newUnavailableError(fmt.Sprintf("is at this address, and the caller expects slots %.20q", slots))
 	}
-	return nil
+	return fingerprints, nil
 }
 
-// admit takes a place in a bounded set of requests, without waiting.
-func (s *server) admit(r *http.Request, places chan struct{}) (release func(), err error) {
-	if err := s.checkCaller(r); err != nil {
-		return nil, err
+// admit is checkCaller that also adds the request to a bounded set, without waiting.
+func (s *server) admit(r *http.Request, admitted chan struct{}) (fingerprints []string, release func(), err error) {
+	if fingerprints, err = s.checkCaller(r); err != nil {
+		return nil, nil, err
 	}
 	select {
-	case places <- struct{}{}:
-		return func() { <-places }, nil
+	case admitted <- struct{}{}:
+		return fingerprints, func() { <-admitted }, nil
 	default:
 		s.metrics.refusals.WithLabelValues("overload").Inc()
-		return nil, xrpc.Unavailable("the indexer already has %d such requests", cap(places))
+		return nil, nil, xrpc.Unavailable("the indexer already has %d such requests", cap(admitted))
 	}
 }
 
@@ -115,10 +116,10 @@ func (s *server) serveDescription(w http.ResponseWriter, _ *http.Request) error 
 		return err
 	}
 	description := remote.Description{
-		ID: metadata.ID, Slots: s.config.Slots, Phase: metadata.Phase, Schema: s.schema.Fingerprint(),
+		ID: metadata.ID, Slots: s.config.Slots, Phase: metadata.Phase, BuildingIndexes: s.listBuildingIndexes(metadata),
 		Successors: metadata.Successors, FinalOffset: metadata.FinalOffset, IsLeader: s.IsLeader(), Offset: s.group.Events().LastSeq(),
 	}
-	if err := s.Ready(); err != nil {
+	if _, err := s.checkServing(); err != nil {
 		description.NotReady = strings.TrimPrefix(err.Error(), viewstate.ErrUnavailable.Error()+": ")
 	}
 	if session := s.session.Load(); session != nil && metadata.Phase == repostore.PhaseImporting {
@@ -128,7 +129,7 @@ func (s *server) serveDescription(w http.ResponseWriter, _ *http.Request) error 
 }
 
 func (s *server) serveFill(w http.ResponseWriter, r *http.Request) error {
-	release, err := s.admit(r, s.admittedFills)
+	fingerprints, release, err := s.admit(r, s.admittedFills)
 	if err != nil {
 		return err
 	}
@@ -142,6 +143,9 @@ func (s *server) serveFill(w http.ResponseWriter, r *http.Request) error {
 		s.metrics.refusals.WithLabelValues("invalid").Inc()
 		return fmt.Errorf("%w: %w", viewstate.ErrInvalidQuery, err)
 	}
+	if err := s.translateQueries(queries, fingerprints); err != nil {
+		return err
+	}
 	response, err := s.fillEncoded(r.Context(), minPosition, queries)
 	if err != nil {
 		return err
@@ -151,7 +155,7 @@ func (s *server) serveFill(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) serveFeed(w http.ResponseWriter, r *http.Request) error {
-	release, err := s.admit(r, s.feedStreams)
+	fingerprints, release, err := s.admit(r, s.feedStreams)
 	if err != nil {
 		return err
 	}
@@ -160,10 +164,17 @@ func (s *server) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	reader, err := s.openFeed(r.Context(), after, func(metadata *repostore.Metadata, afterOffset int64) []repostore.StoredID {
+		return metadata.Catalog.MapFeedIndexes(fingerprints, afterOffset)
+	})
+	if err != nil {
+		return err
+	}
+	w.Header().Set(remote.StoredIDsHeader, remote.FormatStoredIDs(reader.storedIDs))
 	controller := http.NewResponseController(w)
 	isBrief := r.URL.Query().Get(remote.BriefParam) == "true"
 	var buffer []byte
-	err = s.followEncoded(r.Context(), after, func(batch remote.FeedBatch) error {
+	err = reader.deliverBatches(r.Context(), func(batch remote.FeedBatch) error {
 		select {
 		case <-s.node.Stopping:
 			return xrpc.Unavailable("the indexer is stopping")

@@ -70,15 +70,18 @@ func (x *Indexer) runSession(ctx context.Context) error {
 	defer end(nil)
 	s := &session{indexer: x, id: rand.Uint64() | 1, end: end, jobSignal: make(chan struct{}, 1)}
 	s.handles = newHandleVerifier(s)
-	term := &repostore.BeginTerm{Slots: x.config.Slots, Phase: repostore.PhaseActive, Schema: x.schema.Fingerprint(), IsRestart: !x.isCurrent.Load()}
+	metadata, err := x.loadMetadata(x.group.Reader())
+	if err != nil {
+		return err
+	}
+	term := &repostore.BeginTerm{Slots: x.config.Slots, Phase: repostore.PhaseActive, Schema: metadata.Schema, IsRestart: !x.isCurrent.Load()}
 	if x.config.Standby {
 		term.Phase = repostore.PhaseStandby
 	}
 	if err := s.executeControl(ctx, repostore.Control{BeginTerm: term}); err != nil {
 		return err
 	}
-	metadata, err := x.loadMetadata(x.group.Reader())
-	if err != nil {
+	if metadata, err = x.loadMetadata(x.group.Reader()); err != nil {
 		return err
 	}
 	x.session.Store(s)
@@ -125,7 +128,7 @@ func (s *session) publishWhenCaughtUp(ctx context.Context, engine *reposync.Engi
 		if err != nil {
 			return err
 		}
-		if !metadata.IsReindexing && (x.isCurrent.Load() || engine.Ready() == nil) {
+		if x.isCurrent.Load() || engine.Ready() == nil {
 			if !metadata.IsPublished {
 				err = s.publish(ctx)
 			}

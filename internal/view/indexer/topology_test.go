@@ -2,6 +2,7 @@ package indexer
 
 import (
 	"errors"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -119,23 +120,28 @@ func TestSplitAndMoveFetchNothingFromHosts(t *testing.T) {
 func TestOtherCallersAreRefused(t *testing.T) {
 	view := newTestView(t)
 	member := view.startGroup(lowSlots, 1, false).Members[0]
-	secret, schema := member.Service.config.Replication.Secret, member.Service.schema.Fingerprint()
+	secret, schema := member.Service.config.Replication.Secret, member.Service.schema
 	for _, testCase := range []struct {
-		secret, schema string
-		slots          ids.SlotRange
-		expected       string
+		secret   string
+		slots    ids.SlotRange
+		expected string
 	}{
-		{"another secret", schema, lowSlots, "--group-secret-file"},
-		{secret, "0123", lowSlots, "index definitions"},
-		{secret, schema, highSlots, "expects slots"},
+		{"another secret", lowSlots, "--group-secret-file"},
+		{secret, highSlots, "expects slots"},
 	} {
-		partition := remote.NewConnector(member.Node.Network, testCase.secret, testCase.schema).NewPartition(testCase.slots, []string{member.URL})
+		partition := remote.NewConnector(member.Node.Network, testCase.secret, schema).NewPartition(testCase.slots, []string{member.URL})
 		_, fillErr := partition.Fill(t.Context(), viewstate.FeedPosition{}, nil)
 		followErr := partition.Follow(t.Context(), viewstate.FeedPosition{}, func(viewstate.ChangeBatch) error { return errConditionHolds })
 		for _, err := range []error{fillErr, followErr} {
 			if err == nil || !strings.Contains(err.Error(), testCase.expected) {
 				t.Errorf("error = %v, expected one that mentions %q", err, testCase.expected)
 			}
+		}
+	}
+	format2Client := xrpc.Client{HTTP: member.Client().HTTP, BaseURL: member.URL, Token: remote.DeriveToken(secret), Header: http.Header{remote.SchemaHeader: {"0123"}}}
+	for _, err := range []error{format2Client.Procedure(t.Context(), remote.FillNSID, nil, nil), format2Client.Query(t.Context(), remote.FollowNSID, nil, nil)} {
+		if err == nil || !strings.Contains(err.Error(), "index definitions") {
+			t.Errorf("error = %v, expected the refusal of a caller without a list of indexes", err)
 		}
 	}
 	for _, nsid := range []string{remote.BarrierNSID, remote.RequestRepairNSID, remote.ImportNSID, remote.RetireNSID} {

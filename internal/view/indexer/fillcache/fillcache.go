@@ -63,6 +63,7 @@ type Request struct {
 	MinPosition viewstate.FeedPosition
 	// Position is that of the snapshot from which Read answers the queries that are not cached.
 	Position viewstate.FeedPosition
+	Layout   *repostore.Layout // Of that snapshot.
 	Read     func([]viewstate.Query) ([]viewstate.Result, error)
 }
 
@@ -83,7 +84,7 @@ type fill struct {
 
 // Fill returns the response in the form of wire.AppendFillResponse.
 func (c *Cache) Fill(ctx context.Context, request Request) ([]byte, error) {
-	covered, err := c.versions.advance(ctx, request.Position)
+	covered, err := c.versions.advance(ctx, request.Position, request.Layout)
 	if err != nil {
 		return nil, err
 	}
@@ -113,9 +114,12 @@ func (f *fill) findResult(index int) bool {
 		f.changedOffset = f.Position.Offset
 		return false
 	}
+	if subject.kind == viewstate.QuerySourceEntries {
+		subject.index = viewstate.IndexID(f.Layout.StoredIDs[query.Index]) // As in the feed.
+	}
 	version := max(f.versions.selectSlot(subject).Load(), f.covered.first)
 	f.changedOffset = max(f.changedOffset, version)
-	if f.covered.hasAllKeys && f.covered.keysFirst <= f.Position.Offset && f.versions.keys.IsEmpty(query) {
+	if f.covered.hasAllKeys && f.covered.keysFirst <= f.Position.Offset && f.versions.keys.IsEmpty(query, f.Layout) {
 		f.addResult(index, emptyResult)
 		return true
 	}

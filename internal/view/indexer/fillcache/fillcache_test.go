@@ -7,9 +7,12 @@ import (
 
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
 )
+
+var testLayout = &repostore.Layout{StoredIDs: []repostore.StoredID{0}}
 
 // countStore is a partition whose every change adds one entry to a list.
 type countStore struct {
@@ -64,6 +67,7 @@ func (s *countStore) fill(minOffset, snapshotOffset int64, keys ...string) int64
 	request := Request{
 		MinPosition: viewstate.FeedPosition{FeedID: s.feedID, Offset: minOffset},
 		Position:    viewstate.FeedPosition{FeedID: s.feedID, Offset: snapshotOffset},
+		Layout:      testLayout,
 		Read: func(queries []viewstate.Query) (results []viewstate.Result, _ error) {
 			for _, query := range queries {
 				results = append(results, viewstate.Result{Count: s.countAt(query.Key, snapshotOffset)})
@@ -132,8 +136,8 @@ func TestFilterAnswersOnlyForListsWithoutEntries(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer db.Close()
-	open := func() (Snapshot, viewstate.FeedPosition, error) {
-		return db.NewSnapshot(), viewstate.FeedPosition{FeedID: s.feedID, Offset: int64(len(s.keys))}, nil
+	open := func() (Snapshot, viewstate.FeedPosition, *repostore.Layout, error) {
+		return db.NewSnapshot(), viewstate.FeedPosition{FeedID: s.feedID, Offset: int64(len(s.keys))}, testLayout, nil
 	}
 	start, err := s.cache.scanBuckets(t.Context(), open, 0, 0)
 	if err != nil {

@@ -25,7 +25,7 @@ type Snapshot interface {
 
 // OpenFunc returns a member's state, which the caller closes, or an error that wraps
 // viewstate.ErrUnavailable if that state may not be served.
-type OpenFunc func() (Snapshot, viewstate.FeedPosition, error)
+type OpenFunc func() (Snapshot, viewstate.FeedPosition, *repostore.Layout, error)
 
 // Run reads the feed while no fill does, and builds the filter of lists whenever the feed has been
 // interrupted. It returns nil when ctx is canceled.
@@ -49,7 +49,7 @@ func (c *Cache) Run(ctx context.Context, open OpenFunc) error {
 // scanBuckets adds the lists of the buckets in [first, end) of the current state to the filter, and
 // reads the feed up to that state.
 func (c *Cache) scanBuckets(ctx context.Context, open OpenFunc, first, end int) (coverage, error) {
-	snapshot, position, err := open()
+	snapshot, position, layout, err := open()
 	if err != nil {
 		return coverage{}, err
 	}
@@ -59,7 +59,7 @@ func (c *Cache) scanBuckets(ctx context.Context, open OpenFunc, first, end int) 
 			return coverage{}, err
 		}
 	}
-	return c.versions.advance(ctx, position)
+	return c.versions.advance(ctx, position, layout)
 }
 
 // buildFilter scans successive snapshots, all after start. An entry that is listed at or after the

@@ -61,9 +61,10 @@ type versionTable struct {
 	offsets []atomic.Int64       // They never decrease, and are written under mutex.
 	keys    repostore.ListFilter // It is never cleared.
 
-	mutex   sync.Mutex
-	covered coverage
-	cursor  *eventlog.Cursor // At covered.last.
+	mutex         sync.Mutex
+	covered       coverage
+	layoutVersion uint64
+	cursor        *eventlog.Cursor // At covered.last.
 }
 
 func (t *versionTable) selectSlot(s subject) *atomic.Int64 {
@@ -71,10 +72,11 @@ func (t *versionTable) selectSlot(s subject) *atomic.Int64 {
 }
 
 // advance reads the feed up to position, and returns a coverage that ends at or after it.
-func (t *versionTable) advance(ctx context.Context, position viewstate.FeedPosition) (coverage, error) {
+func (t *versionTable) advance(ctx context.Context, position viewstate.FeedPosition, layout *repostore.Layout) (coverage, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.covered.feedID != position.FeedID {
+	if t.covered.feedID != position.FeedID || t.layoutVersion != layout.Version {
+		t.layoutVersion = layout.Version
 		t.restartAt(position)
 	}
 	for t.covered.last < position.Offset {
@@ -140,7 +142,7 @@ func (t *versionTable) recordChange(change *viewstate.Change) {
 		raiseVersion(viewstate.Query{Kind: viewstate.QueryList, Key: entry.Key})
 		raiseVersion(viewstate.Query{Kind: viewstate.QuerySourceEntries, DID: did, Index: entry.Index})
 		if !entry.Removed {
-			t.keys.Add(entry.Index, entry.Key)
+			t.keys.Add(repostore.StoredID(entry.Index), entry.Key)
 		}
 	}
 }

@@ -120,7 +120,7 @@ func (n *Network) CheckPartition(partition viewstate.Partition) error {
 		if err != nil {
 			return viewstate.Result{}, err
 		}
-		return response.Results[0], nil
+		return response.Results[0], response.Results[0].Err
 	})
 }
 

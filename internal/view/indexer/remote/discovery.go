@@ -180,7 +180,7 @@ func (d *Discovery) publishPartitions() {
 		}
 		partition := d.published[group.id]
 		if partition == nil {
-			partition = newPartition(group.slots)
+			partition = d.connector.newEmptyPartition(group.slots)
 		}
 		partition.members.Store(&group.members)
 		selected[group.id], partitions = partition, append(partitions, partition)

@@ -31,12 +31,13 @@ type FeedBatch struct {
 }
 
 // Decode returns the changes. The result does not alias the events.
-func (b FeedBatch) Decode() (batch viewstate.ChangeBatch, err error) {
+func (b FeedBatch) Decode(translator *EntryTranslator) (batch viewstate.ChangeBatch, err error) {
 	batch = viewstate.ChangeBatch{Position: b.Position, IdentityAge: b.IdentityAge, Changes: make([]viewstate.Change, len(b.Events))}
 	for index, event := range b.Events {
 		if batch.Changes[index], err = wire.DecodeChange(event.Seq, event.Payload); err != nil {
 			return viewstate.ChangeBatch{}, fmt.Errorf("change at offset %d: %w", event.Seq, err)
 		}
+		batch.Changes[index].Entries = translator.translateEntries(batch.Changes[index].Entries)
 	}
 	return batch, nil
 }

@@ -94,8 +94,6 @@ func (h *handover) describeGroups(ctx context.Context, sourceURL string, targetU
 		switch {
 		case err != nil:
 			return fmt.Errorf("indexer %s: %w", targetURL, err)
-		case target.Schema != h.source.Schema:
-			return fmt.Errorf("indexer %s has index definitions %s, and %s has %s", targetURL, target.Schema, sourceURL, h.source.Schema)
 		case h.source.Phase == repostore.PhaseRetired && !isSuccessor:
 			return fmt.Errorf("indexer %s has already retired in favor of %v", sourceURL, h.source.Successors)
 		case !isSuccessor && target.Phase != repostore.PhaseStandby && target.Phase != repostore.PhaseImporting:

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,25 +38,26 @@ var errFeedIdle = errors.New("the indexer sent no heartbeat")
 type Connector struct {
 	network *netclient.Client
 	token   string
-	schema  string
+	schema  *repostore.Schema
 }
 
-// NewConnector returns a connector for a view's secret. schema is the fingerprint of the caller's
-// index definitions, which fills and feeds require.
-func NewConnector(network *netclient.Client, secret, schema string) Connector {
-	return Connector{network: network, token: DeriveToken(secret), schema: schema}
+// NewConnector returns a connector for a view's secret. schema has the caller's indexes, and is nil
+// if it reads none.
+func NewConnector(network *netclient.Client, secret string, schema *repostore.Schema) Connector {
+	return Connector{network: network, token: DeriveToken(secret), schema: cmp.Or(schema, new(repostore.Schema))}
 }
 
 // Connect returns a client of the indexer at a normalized URL, which the operator or another
 // indexer of the view named. It opens no connection yet.
 func (c Connector) Connect(memberURL string) Member {
 	c.network.Trust(memberURL)
-	return Member{xrpc.Client{HTTP: c.network.DirectHTTP(), BaseURL: memberURL, Token: c.token, Header: http.Header{SchemaHeader: {c.schema}}}}
+	return Member{xrpc.Client{HTTP: c.network.DirectHTTP(), BaseURL: memberURL, Token: c.token, Header: http.Header{SchemaHeader: {FormatSchema(c.schema)}}}, c.schema}
 }
 
 // Member calls one indexer process. The process forwards to its leader the calls that need it.
 type Member struct {
 	client xrpc.Client
+	schema *repostore.Schema
 }
 
 // URL returns the member's address.
@@ -139,7 +141,7 @@ func (m Member) fill(ctx context.Context, request []byte, queries []viewstate.Qu
 }
 
 // follow reads the feed over one connection. The time spent in apply does not count as idle.
-func (m Member) follow(ctx context.Context, after viewstate.FeedPosition, isBrief bool, apply func(viewstate.ChangeBatch) error) error {
+func (m Member) follow(ctx context.Context, after viewstate.FeedPosition, isBrief bool, apply func(batch viewstate.ChangeBatch, missing []viewstate.IndexID) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(feedOpenTimeout, func() { cancel(errFeedIdle) })
@@ -149,17 +151,21 @@ func (m Member) follow(ctx context.Context, after viewstate.FeedPosition, isBrie
 		return replaceCancellation(ctx, decodeError(err))
 	}
 	defer response.Body.Close()
+	translator, err := parseStoredIDs(response.Header.Get(StoredIDsHeader), m.schema)
+	if err != nil {
+		return err
+	}
 	var buffer bytes.Buffer
 	for body := (idleTimeoutReader{response.Body, timer}); ; {
 		encoded, err := readFrame(body, &buffer)
 		if err != nil {
 			return replaceCancellation(ctx, err)
 		}
-		batch, err := encoded.Decode()
+		batch, err := encoded.Decode(translator)
 		if err != nil {
 			return err
 		}
-		if err := apply(batch); err != nil {
+		if err := apply(batch, translator.missing); err != nil {
 			return err
 		}
 	}

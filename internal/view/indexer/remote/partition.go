@@ -14,6 +14,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -33,9 +34,11 @@ const (
 
 // Partition implements viewstate.Partition over the members of one group.
 type Partition struct {
-	slots   ids.SlotRange
-	members atomic.Pointer[[]groupMember]
-	hedges  *rate.Limiter
+	slots    ids.SlotRange
+	members  atomic.Pointer[[]groupMember]
+	schema   *repostore.Schema
+	coverage atomic.Pointer[feedCoverage]
+	hedges   *rate.Limiter
 	// latency is that of the attempts that answered.
 	latency movingMean
 }
@@ -44,15 +47,16 @@ func (p *Partition) computeHedgeDelay() time.Duration {
 	return max(minHedgeDelay, hedgeLatencyFactor*p.latency.get())
 }
 
-func newPartition(slots ids.SlotRange) *Partition {
-	partition := &Partition{slots: slots, hedges: rate.NewLimiter(hedgesPerSecond, hedgeBurst)}
+func (c Connector) newEmptyPartition(slots ids.SlotRange) *Partition {
+	partition := &Partition{slots: slots, schema: c.schema, hedges: rate.NewLimiter(hedgesPerSecond, hedgeBurst)}
 	partition.members.Store(new([]groupMember))
+	partition.coverage.Store(new(feedCoverage))
 	return partition
 }
 
 // NewPartition returns a client of a group whose members are known, without probing them.
 func (c Connector) NewPartition(slots ids.SlotRange, memberURLs []string) *Partition {
-	partition := newPartition(slots)
+	partition := c.newEmptyPartition(slots)
 	var members []groupMember
 	for _, memberURL := range memberURLs {
 		members = append(members, groupMember{c.Connect(memberURL).expectSlots(slots), new(health)})
@@ -137,6 +141,16 @@ func callMembers[T any](ctx context.Context, p *Partition, prefersLeader bool, c
 
 // Fill implements viewstate.Partition.
 func (p *Partition) Fill(ctx context.Context, minPosition viewstate.FeedPosition, queries []viewstate.Query) (viewstate.FillResponse, error) {
+	coverage := p.coverage.Load()
+	if minPosition.FeedID == coverage.start.FeedID {
+		minPosition.Offset = max(minPosition.Offset, coverage.start.Offset)
+	}
+	return p.schema.FillReadyQueries(queries, coverage.missing, func(queries []viewstate.Query) (viewstate.FillResponse, error) {
+		return p.fillFromMembers(ctx, minPosition, queries)
+	})
+}
+
+func (p *Partition) fillFromMembers(ctx context.Context, minPosition viewstate.FeedPosition, queries []viewstate.Query) (viewstate.FillResponse, error) {
 	request := wire.AppendFillRequest(nil, minPosition, queries)
 	if len(request) > MaxFillRequestBytes {
 		return viewstate.FillResponse{}, fmt.Errorf("%w: the request has %d bytes, more than %d", viewstate.ErrResponseTooLarge, len(request), MaxFillRequestBytes)
@@ -144,41 +158,6 @@ func (p *Partition) Fill(ctx context.Context, minPosition viewstate.FeedPosition
 	return callMembers(ctx, p, false, func(ctx context.Context, member Member) (viewstate.FillResponse, error) {
 		return member.fill(ctx, request, queries)
 	})
-}
-
-// Follow implements viewstate.Partition. It resumes on another member at the same offset, and
-// returns once every member has failed without delivering a batch.
-func (p *Partition) Follow(ctx context.Context, after viewstate.FeedPosition, apply func(viewstate.ChangeBatch) error) error {
-	return p.followMembers(ctx, after, false, apply)
-}
-
-// FollowBriefly implements viewstate.BriefFollower.
-func (p *Partition) FollowBriefly(ctx context.Context, after viewstate.FeedPosition, apply func(viewstate.ChangeBatch) error) error {
-	return p.followMembers(ctx, after, true, apply)
-}
-
-func (p *Partition) followMembers(ctx context.Context, after viewstate.FeedPosition, isBrief bool, apply func(viewstate.ChangeBatch) error) error {
-	var lastErr error
-	for members := p.rankMembers(false); len(members) > 0; {
-		member := members[0]
-		var applyErr error
-		hasDelivered := false
-		err := member.follow(ctx, after, isBrief, func(batch viewstate.ChangeBatch) error {
-			after, hasDelivered, applyErr = batch.Position, true, apply(batch)
-			return applyErr
-		})
-		if applyErr != nil || ctx.Err() != nil || isFinal(err) {
-			return err
-		}
-		member.recordFailure(err)
-		if members = members[1:]; hasDelivered {
-			members, lastErr = p.rankMembers(false), nil
-		}
-		if !errors.Is(lastErr, viewstate.ErrUnavailable) {
-			lastErr = err
-		}
-	}
-	return p.newUnavailableError(lastErr)
 }
 
 // Barrier implements viewstate.Partition.

@@ -29,7 +29,7 @@ func startMembers(t *testing.T, handler http.HandlerFunc) *Partition {
 	}
 	network := netclient.NewUnguarded()
 	t.Cleanup(network.Close)
-	return NewConnector(network, "secret", "schema").NewPartition(ids.AllSlots, memberURLs)
+	return NewConnector(network, "secret", nil).NewPartition(ids.AllSlots, memberURLs)
 }
 
 // stall holds a request, as a paused process does, until its caller gives up.

@@ -41,6 +41,9 @@ const (
 	SlotsHeader  = "Mumble-Indexer-Slots"
 )
 
+// StoredIDsHeader, in the response of a feed, has the number in its entries of each index in SchemaHeader.
+const StoredIDsHeader = "Mumble-Indexer-Stored-Ids"
+
 // MaxFillRequestBytes is the size limit of an encoded fill request.
 const MaxFillRequestBytes = 8 << 20
 
@@ -57,11 +60,12 @@ type Description struct {
 	ID       uint64          `json:"id,string"` // Zero until the group has had a leader.
 	Slots    ids.SlotRange   `json:"slots"`
 	Phase    repostore.Phase `json:"phase"`
-	Schema   string          `json:"schema"`
 	Offset   int64           `json:"offset"`
 	IsLeader bool            `json:"leader"`
 	// NotReady is the reason for which the member answers no reads, or empty.
 	NotReady string `json:"notReady,omitempty"`
+	// BuildingIndexes names the indexes that the member cannot read yet.
+	BuildingIndexes []string `json:"buildingIndexes,omitempty"`
 	// Members comes from a response header.
 	Members []string `json:"members,omitempty"`
 

@@ -31,12 +31,10 @@ type account struct {
 	handleDueTime    int64 // The account's row in tableHandleQueue, or zero if it has none.
 	handleFailures   int64 // Consecutive verifications that did not succeed.
 
-	// generation is the Metadata.Generation that the next three fields describe.
-	generation int64
 	// Invariant: exactly the records whose encoded path is at least indexedFrom have entries. A
 	// job moves it to indexedFromStart for an active account, and to indexedFromEnd for any other.
 	indexedFrom    []byte
-	entryCounts    []int64 // By IndexID; trailing zeros may be absent.
+	entryCounts    []int64 // By StoredID; trailing zeros may be absent.
 	duplicateCount int64   // Rows in tableDuplicate.
 
 	// isDraining means that the records are those of head only after the staged writes whose
@@ -60,14 +58,14 @@ func (a *account) isIndexed(encodedPath []byte) bool {
 	return bytes.Compare(encodedPath, a.indexedFrom) >= 0
 }
 
-func (a *account) getEntryCount(index viewstate.IndexID) int64 {
+func (a *account) getEntryCount(index StoredID) int64 {
 	if int(index) < len(a.entryCounts) {
 		return a.entryCounts[index]
 	}
 	return 0
 }
 
-func (a *account) adjustEntryCount(index viewstate.IndexID, isAdded bool) {
+func (a *account) adjustEntryCount(index StoredID, isAdded bool) {
 	for len(a.entryCounts) <= int(index) {
 		a.entryCounts = append(a.entryCounts, 0)
 	}
@@ -105,7 +103,7 @@ func (a *account) encode(dst []byte) []byte {
 	encoder.PutString(a.claimedHandle)
 	encoder.PutInt(a.handleDueTime)
 	encoder.PutInt(a.handleFailures)
-	encoder.PutInt(a.generation)
+	encoder.PutInt(0) // A field that only format 2 reads.
 	encoder.PutBytes(a.indexedFrom)
 	encoder.PutLength(len(a.entryCounts))
 	for _, count := range a.entryCounts {
@@ -122,7 +120,7 @@ func (a *account) decode(value []byte) error {
 	a.host, a.signingKey, a.alias = decoder.ReadString(), decoder.ReadKey(), aliasKind(decoder.ReadUint8())
 	decoder.ReadFlags(&a.isHandleVerified, &a.isDraining)
 	a.claimedHandle, a.handleDueTime, a.handleFailures = decoder.ReadString(), decoder.ReadInt(), decoder.ReadInt()
-	a.generation, a.indexedFrom = decoder.ReadInt(), decoder.ReadBytes()
+	_, a.indexedFrom = decoder.ReadInt(), decoder.ReadBytes()
 	a.entryCounts = make([]int64, decoder.ReadLength())
 	for index := range a.entryCounts {
 		a.entryCounts[index] = decoder.ReadInt()

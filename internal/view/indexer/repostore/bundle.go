@@ -67,7 +67,7 @@ func (w *repoWriter) bundleWrites(writes []Write) error {
 	}
 	bundle := &w.bundle
 	bundle.ReadWriter, bundle.encoder.Buffer = w.tx, bundle.encoder.Buffer[:0]
-	bundle.encoder.PutInt(w.generation)
+	bundle.encoder.PutInt(0) // A field that only format 2 reads.
 	w.tx, w.holders.tx = bundle, bundle
 	err := w.applyWrites(writes)
 	w.holders.flush()
@@ -77,17 +77,12 @@ func (w *repoWriter) bundleWrites(writes []Write) error {
 }
 
 // bundleExpander turns bundles into rows.
-type bundleExpander struct {
-	filter     *keyFilter
-	generation int64 // Metadata.Generation. The distinct rows of an earlier one are obsolete.
-}
+type bundleExpander struct{ filter *keyFilter }
 
 // writeRows writes the rows of table that the bundle with the given key and value has, in key order.
 func (e bundleExpander) writeRows(writer store.Writer, table byte, bundleKey, bundle []byte) (err error) {
 	decoder := wire.NewDecoder(bundle)
-	if decoder.ReadInt() != e.generation && table == tableDistinct {
-		return decoder.Err()
-	}
+	decoder.ReadInt()
 	key := append(newKey(table), bundleKey[1:]...)
 	for !decoder.IsAtEnd() && err == nil {
 		if rowTable, suffix, value := decoder.ReadUint8(), decoder.ViewBytes(), decoder.ViewBytes(); rowTable == table {
@@ -118,7 +113,7 @@ func (w *repoWriter) expandOwnBundle() error {
 	if !isBucketDeferred(w.account.did, w.deferredBuckets) {
 		return nil
 	}
-	return bundleExpander{w.branch.filter, w.generation}.expandBundle(w.tx, w.account.did)
+	return bundleExpander{w.branch.filter}.expandBundle(w.tx, w.account.did)
 }
 
 // buildBundles writes the rows of the bundles in a bucket. An ingested row can be durable before

@@ -40,6 +40,7 @@ func TestBackfillWithBundlesMatchesTheModel(t *testing.T) {
 				t.Fatalf("the store has %d bundles and %d records, expected a bundle for each did:plc", bundleCount, recordCount)
 			}
 			if seed%3 == 0 { // The bundles then have distinct rows of another schema.
+				model.Indexes[0].Version++
 				slices.Reverse(model.Indexes)
 			}
 			run.restart(model.Indexes)
@@ -52,6 +53,8 @@ func TestBackfillWithBundlesMatchesTheModel(t *testing.T) {
 				run.execute(&Command{Control: &Control{BuildLists: true}})
 			}
 			run.publish()
+			run.machine.limits.budget = commandBudget
+			run.finishIndexWork()
 			for did, repository := range model.Repositories {
 				run.submit(run.newUpdate(did, run.mutate(repository, int(seed%2)*20)...))
 			}

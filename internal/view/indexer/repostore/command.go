@@ -106,7 +106,7 @@ type Control struct {
 type BeginTerm struct {
 	Slots     ids.SlotRange // Of a new partition.
 	Phase     Phase         // Of a new partition.
-	Schema    string        // The leader's fingerprint. Another stored one starts reindexing.
+	Schema    string        // Metadata.Schema.
 	IsRestart bool          // No running member has confirmed that the state is current.
 }
 

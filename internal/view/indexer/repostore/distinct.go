@@ -22,7 +22,7 @@ func (w *repoWriter) addEntry(record *viewstate.Record, entry *extractedEntry) e
 		w.setListed(record, entry, true)
 		return nil
 	}
-	group := entry.getGroup(record.DID)
+	group := entry.getGroup(record.DID, w.storedIDs[index.id])
 	w.keyBuffer = index.appendLocator(w.keyBuffer[:0], record.Path)
 	locator := w.keyBuffer
 	holder, hasHolder, err := w.holders.insertIfAbsent(group, locator)
@@ -38,7 +38,7 @@ func (w *repoWriter) addEntry(record *viewstate.Record, entry *extractedEntry) e
 		}
 		w.tx.Set(append(duplicatePrefix, holder...), nil)
 		w.holders.replace(group, locator)
-		if err := w.setMemberListed(group, holder, false); err != nil {
+		if err := w.setMemberListed(index, group, holder, false); err != nil {
 			return err
 		}
 	}
@@ -52,7 +52,7 @@ func (w *repoWriter) removeEntry(record *viewstate.Record, entry *extractedEntry
 		w.setListed(record, entry, false)
 		return nil
 	}
-	group := entry.getGroup(record.DID)
+	group := entry.getGroup(record.DID, w.storedIDs[index.id])
 	if w.account.duplicateCount == 0 { // The usual case needs no read.
 		w.holders.replace(group, nil)
 		w.setListed(record, entry, false)
@@ -78,12 +78,12 @@ func (w *repoWriter) removeEntry(record *viewstate.Record, entry *extractedEntry
 	}
 	successor := firstKey[len(duplicatePrefix):]
 	w.holders.replace(group, successor)
-	return w.setMemberListed(group, successor, true)
+	return w.setMemberListed(index, group, successor, true)
 }
 
 // setMemberListed is setListed for the record of group at locator.
-func (w *repoWriter) setMemberListed(group groupID, locator []byte, isListed bool) error {
-	record, entry, err := w.schema.loadMember(w.tx, w.account.did, group, locator)
+func (w *repoWriter) setMemberListed(index *indexSchema, group groupID, locator []byte, isListed bool) error {
+	record, entry, err := w.schema.loadMember(w.tx, w.account.did, index, group, locator)
 	if err == nil {
 		w.setListed(&record, &entry, isListed)
 	}
@@ -91,8 +91,7 @@ func (w *repoWriter) setMemberListed(group groupID, locator []byte, isListed boo
 }
 
 // loadMember returns the record at locator, and its entry in group.
-func (s *Schema) loadMember(reader store.Getter, source ids.DID, group groupID, locator []byte) (viewstate.Record, extractedEntry, error) {
-	index := s.indexes[group.index]
+func (s *Schema) loadMember(reader store.Getter, source ids.DID, index *indexSchema, group groupID, locator []byte) (viewstate.Record, extractedEntry, error) {
 	path, err := index.decodeLocator(locator)
 	if err != nil {
 		return viewstate.Record{}, extractedEntry{}, err
@@ -103,7 +102,7 @@ func (s *Schema) loadMember(reader store.Getter, source ids.DID, group groupID, 
 	}
 	if found {
 		for _, entry := range s.extractFrom([]*indexSchema{index}, record) {
-			if entry.getGroup(source) == group {
+			if entry.getGroup(source, group.index) == group {
 				return record, entry, nil
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -73,9 +72,10 @@ func (h *harness) check(err error) {
 
 func (h *harness) restart(indexes []viewstate.Index) {
 	var err error
-	h.schema, err = NewSchema(indexes, slog.New(slog.DiscardHandler))
+	h.schema, err = NewSchema(indexes, nil)
 	h.check(err)
-	h.machine, h.reader = NewMachine(h.schema, 6*accountSlotBytes), NewReader(h.schema) // Accounts share slots.
+	options := Options{CacheBytes: 6 * accountSlotBytes, GetLoggedOffset: func() int64 { return h.lastSeq }} // Accounts share slots.
+	h.machine, h.reader = NewMachine(h.schema, options), NewReader(h.schema)
 	h.check(h.machine.Reload(h.db))
 	h.loadFilter()
 }
@@ -86,7 +86,7 @@ func (h *harness) loadFilter() {
 
 func (h *harness) beginTerm(isRestart bool) {
 	h.session, h.batchNumber = h.session+1, 0
-	h.execute(&Command{Control: &Control{BeginTerm: &BeginTerm{Slots: ids.AllSlots, Phase: PhaseActive, Schema: h.schema.Fingerprint(), IsRestart: isRestart}}})
+	h.execute(&Command{Control: &Control{BeginTerm: &BeginTerm{Slots: ids.AllSlots, Phase: PhaseActive, IsRestart: isRestart}}})
 }
 
 // testBatch is a store.ReadWriter.
@@ -155,14 +155,28 @@ func (h *harness) apply(command *Command) Outcome {
 		command, err = DecodeCommand(encoded)
 		h.check(err)
 	}
+	var outcome Outcome
+	h.runTransaction(func(tx Transaction) (err error) {
+		outcome, err = h.machine.Apply(tx, command)
+		return err
+	})
+	return outcome
+}
+
+func (h *harness) finishIndexWork() {
+	for h.runTransaction(h.machine.MaintainIndexes); h.loadMetadata().HasIndexWork(); {
+		h.runTransaction(h.machine.MaintainIndexes)
+	}
+}
+
+func (h *harness) runTransaction(run func(Transaction) error) {
+	h.t.Helper()
 	tx := &testTransaction{testBatch: testBatch{h.db.NewIndexedBatch()}, harness: h}
-	outcome, err := h.machine.Apply(tx, command)
-	h.check(err)
+	h.check(run(tx))
 	slices.Reverse(tx.branches) // Their order must not matter.
 	for _, batch := range append([]testBatch{tx.testBatch}, tx.branches...) {
 		h.check(errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
 	}
-	return outcome
 }
 
 func (h *harness) execute(command *Command) Outcome {
@@ -212,7 +226,7 @@ func (h *harness) publish() {
 }
 
 func (h *harness) fill(query viewstate.Query) (viewstate.Result, error) {
-	results, err := h.reader.Fill(h.t.Context(), h.db, []viewstate.Query{query}, admitWorker)
+	results, err := h.reader.Fill(h.t.Context(), h.db, h.loadMetadata().Layout, []viewstate.Query{query}, admitWorker)
 	if err != nil {
 		return viewstate.Result{}, err
 	}

@@ -69,30 +69,21 @@ func HasJobs(reader store.Iterable) (bool, error) {
 }
 
 // advanceJobs visits jobs in DID order, so that a very large one does not delay the others.
-func (m *Machine) advanceJobs(tx Transaction, w *repoWriter, after ids.DID) error {
-	cursor, isAtEnd, err := w.runJobs(tableJob, after)
-	if err != nil {
-		return err
-	}
-	if !isAtEnd {
+func (w *repoWriter) advanceJobs(after ids.DID) error {
+	cursor, isAtEnd, err := w.runJobs(after)
+	if isAtEnd {
+		w.outcome.HasJobs = cursor != ""
+	} else {
 		w.outcome.HasJobs, w.outcome.JobCursor = true, cursor
-		return nil
 	}
-	w.outcome.HasJobs = after != "" || cursor != ""
-	if !m.metadata.IsReindexing {
-		return nil
-	}
-	w.outcome.HasJobs = true
-	m.metadata.ReindexCursor, isAtEnd, err = w.runJobs(tableAccount, m.metadata.ReindexCursor)
-	m.metadata.IsReindexing = !isAtEnd
-	return errors.Join(err, m.saveMetadata(tx))
+	return err
 }
 
-// runJobs spends the budget on the accounts after a DID that have a row in table, and returns the
-// last one that it visited.
-func (w *repoWriter) runJobs(table byte, after ids.DID) (cursor ids.DID, isAtEnd bool, err error) {
+// runJobs spends the budget on the jobs of the accounts after a DID, and returns the last one that
+// it visited.
+func (w *repoWriter) runJobs(after ids.DID) (cursor ids.DID, isAtEnd bool, err error) {
 	for cursor = after; w.budget > 0; w.budget-- {
-		did, found, err := findNextDID(w.tx, table, cursor)
+		did, found, err := findNextDID(w.tx, tableJob, cursor)
 		if !found || err != nil {
 			return cursor, true, err
 		}
@@ -202,9 +193,6 @@ func (w *repoWriter) sweepEntries() error {
 		account.indexedFrom = rows[len(rows)-1].encodedPath
 	default:
 		account.indexedFrom = newSuccessorKey(rows[len(rows)-1].encodedPath)
-	}
-	if !w.hasValidEntries {
-		return nil
 	}
 	records, entries := make([]viewstate.Record, len(rows)), make([][]extractedEntry, len(rows))
 	err = runInParallel(len(rows), writesPerWorker, func(index int) (err error) {

@@ -4,7 +4,7 @@
 // else is safe for concurrent use, and reads go to a Pebble snapshot.
 //
 // The first byte of a key selects one of these tables. DIDs, paths and records are in the forms
-// of package compact.
+// of package compact, and an index is a StoredID.
 //
 //	a DID                              -> account: head, identity, entry counts, job progress
 //	b DID                              -> the rows of a backfilled account in tables r and u
@@ -15,7 +15,7 @@
 //	h handle                           -> DID
 //	j DID                              -> empty: the account has an unfinished job
 //	l bucket command-number            -> deferred changes of lists
-//	m name                             -> metadata, session and import progress
+//	m name                             -> metadata with the catalog, session and import progress
 //	p DID-prefix                       -> the first DID stored with that 32-bit prefix
 //	r DID path                         -> sort time and packed record
 //	s DID path                         -> staged write of a large snapshot
@@ -32,7 +32,6 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/indexer/compact"
-	"mumble.social/mumble/internal/view/viewstate"
 )
 
 const (
@@ -94,7 +93,7 @@ func hashListKey(key string) listHash {
 
 // appendListKey appends the key of a list's length, which is also the prefix of its entries. The hash
 // comes first, so that all indexes' rows for one key share a block.
-func appendListKey(dst []byte, index viewstate.IndexID, list listHash) []byte {
+func appendListKey(dst []byte, index StoredID, list listHash) []byte {
 	return append(append(append(dst, tableEntry), list[:]...), byte(index))
 }
 
@@ -107,7 +106,7 @@ func fingerprintList(source ids.DID, list listHash) uint64 {
 
 // groupID names the records of one source that have the same key in one Distinct index.
 type groupID struct {
-	index       viewstate.IndexID
+	index       StoredID
 	fingerprint uint64
 }
 

@@ -20,7 +20,7 @@ type ListFilter struct{ keys *keyFilter }
 func NewListFilter(sizeBytes int64) ListFilter { return ListFilter{newKeyFilter(sizeBytes)} }
 
 // Add records that the list of key in index has an entry.
-func (f ListFilter) Add(index viewstate.IndexID, key string) {
+func (f ListFilter) Add(index StoredID, key string) {
 	var buffer [listKeyBytes]byte
 	f.keys.addKey(appendListKey(buffer[:0], index, hashListKey(key)))
 }
@@ -37,18 +37,14 @@ func (f ListFilter) AddStored(reader store.Iterable, bucket int) error {
 }
 
 // IsEmpty reports whether query reads only lists that were never added.
-func (f ListFilter) IsEmpty(query *viewstate.Query) bool {
-	firstIndex := query.Index
-	switch query.Kind {
-	case viewstate.QueryList, viewstate.QueryCount:
-	case viewstate.QueryCounts:
-		firstIndex = 0
-	default:
+func (f ListFilter) IsEmpty(query *viewstate.Query, layout *Layout) bool {
+	if query.Kind != viewstate.QueryList && query.Kind != viewstate.QueryCount && query.Kind != viewstate.QueryCounts {
 		return false
 	}
 	var buffer [listKeyBytes]byte
 	hash := hashListKey(query.Key)
-	for index := firstIndex; index <= query.Index; index++ {
+	first, end := GetIndexRange(query)
+	for _, index := range layout.StoredIDs[first:end] {
 		if f.keys.mayContain(appendListKey(buffer[:0], index, hash)) {
 			return false
 		}

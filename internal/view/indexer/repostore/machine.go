@@ -53,7 +53,11 @@ func (o *Outcome) add(other Outcome) {
 // Machine applies commands. Its memory state is a copy of two stored rows, and caches.
 type Machine struct {
 	schema   *Schema
+	options  Options
 	metadata Metadata
+	// isCatalogStored is false from Reload, which may change the catalog, until the next transaction.
+	isCatalogStored bool
+	storedIDs       []StoredID // By viewstate.IndexID.
 	// session and batchNumber are those of the last accepted command. Session 0 accepts none.
 	session     uint64
 	batchNumber int64
@@ -61,7 +65,6 @@ type Machine struct {
 	commandNumber int64
 
 	limits        limits
-	cacheBytes    int64
 	accounts      atomic.Pointer[accountCache]   // Replaced by Reload.
 	versions      atomic.Pointer[recordVersions] // Replaced by Reload.
 	filter        *keyFilter
@@ -79,11 +82,22 @@ type limits struct {
 	workerCount      int // If it is not zero, it replaces the number that the work and the processors justify.
 }
 
-// NewMachine returns a machine that maintains the indexes of schema, with caches of cacheBytes in
-// all. Call Reload before Apply, and run LoadFilter and ReclaimDeferred beside it.
-func NewMachine(schema *Schema, cacheBytes int64) *Machine {
+// Options configures a Machine.
+type Options struct {
+	// CacheBytes is the memory for all of its caches.
+	CacheBytes int64
+	// MemberURL tells the members of a group apart.
+	MemberURL string
+	// GetLoggedOffset returns the last offset in the member's feed. After a restart that can be ahead
+	// of the commands, which then do not replace the events that they emitted under an earlier catalog.
+	GetLoggedOffset func() int64
+}
+
+// NewMachine returns a machine that maintains the indexes of schema. Call Reload before Apply, and
+// run LoadFilter and ReclaimDeferred beside it.
+func NewMachine(schema *Schema, options Options) *Machine {
 	return &Machine{
-		schema: schema, cacheBytes: cacheBytes, filter: newKeyFilter(cacheBytes / 4), publishSignal: make(chan struct{}, 1),
+		schema: schema, options: options, filter: newKeyFilter(options.CacheBytes / 4), publishSignal: make(chan struct{}, 1),
 		limits: limits{budget: commandBudget, maxRunBytes: maxRunBytes, minIngestedBytes: minIngestedBytes},
 	}
 }
@@ -103,8 +117,11 @@ func (m *Machine) Reload(reader pebble.Reader) error {
 		return err
 	}
 	m.metadata, m.session, m.batchNumber, m.commandNumber = *metadata, 0, 0, 0
-	versionBytes := m.cacheBytes / 64
-	m.accounts.Store(newAccountCache(m.cacheBytes/4*3 - versionBytes))
+	if err := m.reconcileCatalog(reader, value); err != nil {
+		return err
+	}
+	versionBytes := m.options.CacheBytes / 64
+	m.accounts.Store(newAccountCache(m.options.CacheBytes/4*3 - versionBytes))
 	m.versions.Store(newRecordVersions(versionBytes))
 	m.filter.invalidate()
 	_, err = store.View(reader, sessionKey, func(value []byte) error {
@@ -115,11 +132,45 @@ func (m *Machine) Reload(reader pebble.Reader) error {
 	return err
 }
 
+// reconcileCatalog adapts the catalog in memory to the schema. Without accounts, there is nothing to build.
+func (m *Machine) reconcileCatalog(reader pebble.Reader, encodedMetadata []byte) error {
+	_, hasAccounts, err := findNextDID(reader, tableAccount, "")
+	if err != nil {
+		return err
+	}
+	initialState := IndexReady
+	if hasAccounts {
+		initialState = IndexBuilding
+	}
+	if hasAccounts && m.metadata.Catalog.Entries == nil {
+		derived, err := deriveFormat2Catalog(reader, encodedMetadata, m.options.MemberURL)
+		if err != nil {
+			return err
+		}
+		m.metadata.Catalog = *derived
+	}
+	err = m.metadata.Catalog.reconcile(m.schema, m.options.MemberURL, initialState)
+	m.storedIDs, m.isCatalogStored = newLayout(m.schema, &m.metadata.Catalog).StoredIDs, false
+	return err
+}
+
+// beginTransaction stores the catalog before any row that follows it.
+func (m *Machine) beginTransaction(tx Transaction) error {
+	m.accounts.Load().commandCount.Add(1)
+	m.versions.Load().commandCount.Add(1)
+	if m.writers = m.writers[:0]; m.isCatalogStored {
+		return nil
+	}
+	m.isCatalogStored = true
+	return m.saveMetadata(tx)
+}
+
 // Apply executes command, after the transaction of the previous one was committed.
 // An error means that storage failed or is corrupt.
 func (m *Machine) Apply(tx Transaction, command *Command) (Outcome, error) {
-	m.accounts.Load().commandCount.Add(1)
-	m.versions.Load().commandCount.Add(1)
+	if err := m.beginTransaction(tx); err != nil {
+		return Outcome{}, err
+	}
 	var outcome Outcome
 	err := m.dispatch(tx, command, &outcome)
 	if errors.Is(err, ErrRejected) {
@@ -153,20 +204,11 @@ func (m *Machine) dispatch(tx Transaction, command *Command, outcome *Outcome) e
 
 // changeAccounts executes a command that needs writers.
 func (m *Machine) changeAccounts(tx Transaction, command *Command, outcome *Outcome) (err error) {
-	// A member whose definitions are not the stored ones keeps the records and offsets of its group,
-	// and marks its own entries as invalid.
-	if m.metadata.Schema != m.schema.fingerprint && m.metadata.Schema != invalidSchema {
-		m.metadata.Schema = invalidSchema
-		if err := m.saveMetadata(tx); err != nil {
-			return err
-		}
-	}
-	m.writers = m.writers[:0]
 	switch {
 	case command.Batch != nil:
 		err = m.applyBatch(tx, command.Batch, command.Time)
 	case command.Advance != nil:
-		err = m.advanceJobs(tx, m.addWriter(tx, command.Time), command.Advance.After)
+		err = m.addWriter(tx, command.Time).advanceJobs(command.Advance.After)
 	default:
 		err = m.addWriter(tx, command.Time).applyHandleResults(command.Handles.Results)
 	}
@@ -190,7 +232,7 @@ func (m *Machine) addWriter(tx Transaction, commandTime int64) *repoWriter {
 	}
 	w.tx, w.branch.ReadWriter, w.branch.accounts = &w.branch, tx.NewBranch(), m.accounts.Load()
 	w.time, w.outcome, w.budget = commandTime, Outcome{}, m.limits.budget
-	w.generation, w.isPublished, w.hasValidEntries = m.metadata.Generation, m.metadata.IsPublished, m.metadata.Schema == m.schema.fingerprint
+	w.isPublished, w.catalog, w.storedIDs = m.metadata.IsPublished, &m.metadata.Catalog, m.storedIDs
 	w.deferredBuckets, w.versions = m.metadata.DeferredBuckets, m.versions.Load()
 	w.events = eventBuffer{events: w.events.events[:0], payloads: w.events.payloads[:0]}
 	if !w.isPublished {
@@ -200,7 +242,7 @@ func (m *Machine) addWriter(tx Transaction, commandTime int64) *repoWriter {
 }
 
 func (m *Machine) newExpander() bundleExpander {
-	return bundleExpander{m.filter, m.metadata.Generation}
+	return bundleExpander{m.filter}
 }
 
 func (m *Machine) saveSession(tx Transaction) {
@@ -212,6 +254,11 @@ func (m *Machine) saveSession(tx Transaction) {
 }
 
 func (m *Machine) saveMetadata(tx Transaction) error {
+	for id := range m.metadata.Catalog.Entries {
+		if entry := &m.metadata.Catalog.Entries[id]; entry.FeedOffset == pendingFeedOffset {
+			entry.FeedOffset = max(tx.NextSeq()-1, m.options.GetLoggedOffset())
+		}
+	}
 	value, err := json.Marshal(&m.metadata)
 	if err != nil {
 		return err
@@ -226,16 +273,11 @@ func (m *Machine) beginTerm(tx Transaction, session uint64, term *BeginTerm) err
 	metadata := &m.metadata
 	switch {
 	case metadata.ID == 0:
-		*metadata = Metadata{ID: session, Slots: term.Slots, Phase: term.Phase, FeedID: session, Schema: term.Schema, DeferredBuckets: bucketCount}
+		*metadata = Metadata{ID: session, Slots: term.Slots, Phase: term.Phase, FeedID: session, Schema: term.Schema, DeferredBuckets: bucketCount, Catalog: metadata.Catalog}
 	case metadata.Phase == PhaseRetired:
 		return nil
 	case metadata.Schema != term.Schema:
-		metadata.Schema, metadata.Generation = term.Schema, metadata.Generation+1
-		metadata.IsReindexing, metadata.ReindexCursor, metadata.DeferredBuckets = true, "", bucketCount
-		metadata.IsPublished, metadata.FeedID, metadata.Ancestors = false, session, nil
-		for _, table := range []byte{tableEntry, tableDeferred, tableDistinct, tableDuplicate} {
-			deletePrefix(tx, []byte{table})
-		}
+		metadata.Schema, metadata.IsPublished, metadata.FeedID, metadata.Ancestors = term.Schema, false, session, nil
 	case term.IsRestart:
 		ancestors := append(metadata.Ancestors, viewstate.FeedPosition{FeedID: metadata.FeedID, Offset: tx.NextSeq() - 1})
 		metadata.FeedID, metadata.Ancestors = session, ancestors[max(0, len(ancestors)-maxFeedAncestors):]
@@ -257,7 +299,7 @@ func (m *Machine) applyControl(tx Transaction, control *Control) error {
 	if requiredPhase == PhaseActive {
 		if hasJob, err := HasJobs(tx); err != nil {
 			return err
-		} else if hasJob || metadata.IsReindexing || metadata.DeferredBuckets > 0 {
+		} else if hasJob || metadata.DeferredBuckets > 0 {
 			return fmt.Errorf("%w: large changes are still being applied", ErrRejected)
 		}
 	}

@@ -3,7 +3,6 @@ package repostore
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -156,7 +155,7 @@ func TestInvalidSchemasAreRefused(t *testing.T) {
 		"no collection":  {{Name: "a", Extract: valid.Extract}},
 		"bad collection": {{Name: "a", Collections: []string{"a/b"}, Extract: valid.Extract}},
 	} {
-		if _, err := NewSchema(indexes, slog.Default()); err == nil {
+		if _, err := NewSchema(indexes, nil); err == nil {
 			t.Errorf("%s: NewSchema succeeded", name)
 		}
 	}
@@ -185,14 +184,14 @@ func TestFillLimits(t *testing.T) {
 		"uncounted index":     {[]viewstate.Query{{Kind: viewstate.QueryCount, Index: 2}}, viewstate.ErrInvalidQuery},
 		"indistinct lookup":   {[]viewstate.Query{{Kind: viewstate.QueryLookup, Index: 1}}, viewstate.ErrInvalidQuery},
 	} {
-		if _, err := h.reader.Fill(t.Context(), h.db, testCase.queries, admitWorker); !errors.Is(err, testCase.expected) {
+		if _, err := h.reader.Fill(t.Context(), h.db, h.loadMetadata().Layout, testCase.queries, admitWorker); !errors.Is(err, testCase.expected) {
 			t.Errorf("%s: error = %v, expected %v", name, err, testCase.expected)
 		}
 	}
 	h.submit(h.newUpdate(alice, h.newPut(alice, notePath, map[string]any{"text": strings.Repeat("x", 900_000)})))
 	large := []viewstate.Query{{Kind: viewstate.QueryRecord, DID: alice, Path: notePath}}
 	for queryCount, expected := range map[int]error{MaxResponseBytes / 900_100: nil, MaxResponseBytes/900_000 + 1: viewstate.ErrResponseTooLarge} {
-		if _, err := h.reader.Fill(t.Context(), h.db, slices.Repeat(large, queryCount), admitWorker); !errors.Is(err, expected) {
+		if _, err := h.reader.Fill(t.Context(), h.db, h.loadMetadata().Layout, slices.Repeat(large, queryCount), admitWorker); !errors.Is(err, expected) {
 			t.Errorf("%d large records: error = %v, expected %v", queryCount, err, expected)
 		}
 	}

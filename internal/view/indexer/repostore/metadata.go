@@ -31,10 +31,6 @@ const (
 // maxFeedAncestors is the number of restarts of a whole group that a feed position survives.
 const maxFeedAncestors = 32
 
-// invalidSchema replaces Metadata.Schema on a member that applied a command without maintaining
-// the entries, because it runs with other index definitions.
-const invalidSchema = "invalid"
-
 // Successor is a partition that takes over a part of a retired one.
 type Successor struct {
 	Slots   ids.SlotRange `json:"slots"`
@@ -49,7 +45,7 @@ type Metadata struct {
 	Slots ids.SlotRange `json:"slots"`
 	Phase Phase         `json:"phase"`
 
-	// IsPublished means that the first backfill, import or reindexing has ended. Until then there
+	// IsPublished means that the first backfill or import has ended. Until then there
 	// are no readers, so no change is written to the feed.
 	IsPublished bool `json:"published"`
 	// FeedID is renewed whenever the whole group restarts, because its disks might be old, and
@@ -58,12 +54,13 @@ type Metadata struct {
 	FeedID    uint64                   `json:"feedId,string"`
 	Ancestors []viewstate.FeedPosition `json:"ancestors,omitempty"`
 
-	// Schema is the fingerprint of the definitions that the entries follow. Generation counts its
-	// changes. While IsReindexing, the accounts after ReindexCursor have no job yet.
-	Schema        string  `json:"schema"`
-	Generation    int64   `json:"generation"`
-	IsReindexing  bool    `json:"reindexing,omitempty"`
-	ReindexCursor ids.DID `json:"reindexCursor,omitempty"`
+	// Schema is the hash of the index definitions by which members of format 2 decide to start a new
+	// feed. A leader repeats it, so that such members continue with the same offsets.
+	Schema string `json:"schema,omitempty"`
+
+	// Catalog is the only field that differs between members. Reader.LoadMetadata derives Layout from it.
+	Catalog Catalog `json:"catalog"`
+	Layout  *Layout `json:"-"`
 
 	// DeferredBuckets is the number of leading buckets whose changes to lists are deferred and
 	// whose accounts may have bundles. It is zero in a published partition.

@@ -158,44 +158,6 @@ func TestLargeBatchesMatchTheModel(t *testing.T) {
 	run.check(run.replica.Check(run.model))
 }
 
-func TestChangedSchemaReindexesStoredRecords(t *testing.T) {
-	run := newModelRun(t, 1)
-	for range 200 {
-		run.applyRandomCommand()
-	}
-	previous := run.loadMetadata()
-
-	// The restarted member first replays commands of the old schema.
-	run.onChange = func(viewstate.Change) {}
-	slices.Reverse(run.model.Indexes)
-	run.model.Indexes[1].Distinct = true
-	run.restart(run.model.Indexes)
-	run.machine.limits.budget = 5
-	repository := run.model.Repositories[modelDIDs[0]]
-	run.submit(run.newUpdate(repository.DID, run.mutate(repository, 20)...))
-	if schema := run.loadMetadata().Schema; schema != invalidSchema {
-		t.Fatalf("stored schema = %q after a command without entries, expected %q", schema, invalidSchema)
-	}
-
-	run.beginTerm(false)
-	if metadata := run.loadMetadata(); metadata.IsPublished || metadata.ContainsPosition(viewstate.FeedPosition{FeedID: previous.FeedID}) {
-		t.Errorf("metadata = %+v during reindexing, expected an unpublished partition with a new feed", metadata)
-	}
-	if run.apply(&Command{Control: &Control{Publish: true}}).Rejection == nil {
-		t.Error("Publish succeeded during reindexing")
-	}
-	// Commands run before, between and after the steps that apply the deferred changes to lists.
-	run.machine.limits = limits{budget: 1, maxRunBytes: 512, minIngestedBytes: 256, workerCount: 3}
-	for _, commandCount := range []int{2000, 100, 50} {
-		for range commandCount {
-			run.applyRandomCommand()
-		}
-		run.execute(&Command{Control: &Control{BuildLists: true}})
-	}
-	run.publish()
-	run.check(run.model.Check(run.random, run.fill))
-}
-
 func TestListFilterHasEveryStoredList(t *testing.T) {
 	run := newModelRun(t, 3)
 	for range 200 {
@@ -206,11 +168,11 @@ func TestListFilterHasEveryStoredList(t *testing.T) {
 	for bucket := range ListFilterBuckets {
 		run.check(filter.AddStored(run.db, bucket))
 	}
-	if !filter.IsEmpty(&viewstate.Query{Kind: viewstate.QueryCounts, Index: 1, Key: "absent"}) {
+	if !filter.IsEmpty(&viewstate.Query{Kind: viewstate.QueryCounts, Index: 1, Key: "absent"}, run.loadMetadata().Layout) {
 		t.Error("the filter has a key that no record has")
 	}
 	run.check(run.model.Check(run.random, func(query viewstate.Query) (viewstate.Result, error) {
-		if filter.IsEmpty(&query) {
+		if filter.IsEmpty(&query, run.loadMetadata().Layout) {
 			return viewstate.Result{}, nil
 		}
 		return run.fill(query)

@@ -27,7 +27,7 @@ func TestObsoletePrefetchesAreNotUsed(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			run := newModelRun(t, seed)
-			run.isFollower, run.machine.cacheBytes, run.machine.limits.workerCount = false, 1<<20, 3
+			run.isFollower, run.machine.options.CacheBytes, run.machine.limits.workerCount = false, 1<<20, 3
 			run.onChange = func(change viewstate.Change) { run.check(run.replica.Apply(change)) }
 			run.check(run.machine.Reload(run.db))
 			for _, did := range modelDIDs {
@@ -55,7 +55,7 @@ func TestObsoletePrefetchesAreNotUsed(t *testing.T) {
 
 func TestPrefetchStaysCurrentUntilItsRecordChanges(t *testing.T) {
 	h := newModelRun(t, 0).harness
-	h.isFollower, h.machine.cacheBytes, h.machine.limits.workerCount = false, 1<<20, 1
+	h.isFollower, h.machine.options.CacheBytes, h.machine.limits.workerCount = false, 1<<20, 1
 	h.onChange = func(viewstate.Change) {}
 	h.check(h.machine.Reload(h.db))
 	h.submit(h.newUpdate(alice, h.newPut(alice, notePath, map[string]any{})))

@@ -16,7 +16,7 @@ const maxSkippedRecords = 10_000
 
 func (f *fill) readList(query *viewstate.Query, result *viewstate.Result) error {
 	index, after := f.schema.indexes[query.Index], query.After
-	listKey := slices.Clip(appendListKey(make([]byte, 0, listKeyBytes), index.id, hashListKey(query.Key)))
+	listKey := slices.Clip(appendListKey(make([]byte, 0, listKeyBytes), f.storedIDs[query.Index], hashListKey(query.Key)))
 	bounds := &pebble.IterOptions{LowerBound: append(listKey, 0), UpperBound: store.PrefixEnd(listKey)}
 	if after.SortTime < 0 {
 		return nil
@@ -40,7 +40,7 @@ func (f *fill) readList(query *viewstate.Query, result *viewstate.Result) error 
 }
 
 func (f *fill) readCount(query *viewstate.Query, result *viewstate.Result) error {
-	_, err := store.View(f.snapshot, appendListKey(make([]byte, 0, listKeyBytes), query.Index, hashListKey(query.Key)), func(value []byte) (err error) {
+	_, err := store.View(f.snapshot, appendListKey(make([]byte, 0, listKeyBytes), f.storedIDs[query.Index], hashListKey(query.Key)), func(value []byte) (err error) {
 		result.Count, err = store.ParseCounter(value)
 		return err
 	})
@@ -49,34 +49,39 @@ func (f *fill) readCount(query *viewstate.Query, result *viewstate.Result) error
 
 // readCounts takes one seek for each index that has a list of the key, and one if none has.
 func (f *fill) readCounts(query *viewstate.Query, result *viewstate.Result) error {
-	hash := hashListKey(query.Key)
+	hash, storedIDs := hashListKey(query.Key), f.storedIDs[:query.Index+1]
 	seekKey := appendListKey(make([]byte, 0, listKeyBytes), 0, hash)
-	iterator, err := f.snapshot.getRangeIterator(&pebble.IterOptions{LowerBound: seekKey, UpperBound: appendListKey(nil, query.Index+1, hash)})
+	iterator, err := f.snapshot.getRangeIterator(&pebble.IterOptions{LowerBound: seekKey, UpperBound: appendListKey(nil, slices.Max(storedIDs)+1, hash)})
 	if err != nil {
 		return err
 	}
 	for valid := iterator.First(); valid; valid = iterator.SeekGE(seekKey) {
-		index := iterator.Key()[listKeyBytes-1]
+		storedID := iterator.Key()[listKeyBytes-1]
+		seekKey[listKeyBytes-1] = storedID + 1
+		index := slices.Index(storedIDs, StoredID(storedID))
+		if index < 0 {
+			continue
+		}
 		// A list with entries has a count, which precedes them.
 		count, err := store.ParseCounter(iterator.Value())
 		if err != nil {
 			return err
 		}
 		if count != 0 {
-			result.Counts = append(append(result.Counts, make([]int64, int(index)-len(result.Counts))...), count)
+			result.Counts = append(result.Counts, make([]int64, max(0, index+1-len(result.Counts)))...)
+			result.Counts[index] = count
 		}
-		seekKey[listKeyBytes-1] = index + 1
 	}
 	return iterator.Error()
 }
 
 func (f *fill) readLookup(query *viewstate.Query, result *viewstate.Result) error {
-	group := groupID{query.Index, fingerprintList(query.DID, hashListKey(query.Key))}
+	group := groupID{f.storedIDs[query.Index], fingerprintList(query.DID, hashListKey(query.Key))}
 	holder, found, err := store.Get(f.snapshot, newGroupKey(tableDistinct, query.DID, group))
 	if !found || err != nil {
 		return err
 	}
-	record, entry, err := f.schema.loadMember(f.snapshot, query.DID, group, holder)
+	record, entry, err := f.schema.loadMember(f.snapshot, query.DID, f.schema.indexes[query.Index], group, holder)
 	if err == nil && entry.key == query.Key {
 		result.Found, result.Entries = true, []viewstate.Entry{entry.toEntry(&record)}
 	}
@@ -85,14 +90,14 @@ func (f *fill) readLookup(query *viewstate.Query, result *viewstate.Result) erro
 
 func (f *fill) readSourceCount(query *viewstate.Query, result *viewstate.Result) error {
 	account, _, err := loadAccount(f.snapshot, query.DID)
-	result.Count = account.getEntryCount(query.Index)
+	result.Count = account.getEntryCount(f.storedIDs[query.Index])
 	return err
 }
 
 // readSourceEntries extracts entries from the source's records again, which needs no stored rows.
 func (f *fill) readSourceEntries(query *viewstate.Query, result *viewstate.Result) error {
 	account, _, err := loadAccount(f.snapshot, query.DID)
-	if err != nil || account.getEntryCount(query.Index) == 0 {
+	if err != nil || account.getEntryCount(f.storedIDs[query.Index]) == 0 {
 		return err
 	}
 	scan := sourceScan{fill: f, account: account, index: f.schema.indexes[query.Index], limit: query.Limit, result: result}
@@ -147,7 +152,7 @@ func (s *sourceScan) addEntries(record *viewstate.Record) error {
 	previousCount := len(s.result.Entries)
 	for _, entry := range s.schema.extractFrom([]*indexSchema{s.index}, *record) {
 		if s.index.Distinct && s.account.duplicateCount > 0 {
-			key := s.index.appendLocator(newGroupKey(tableDuplicate, record.DID, entry.getGroup(record.DID)), record.Path)
+			key := s.index.appendLocator(newGroupKey(tableDuplicate, record.DID, entry.getGroup(record.DID, s.storedIDs[s.index.id])), record.Path)
 			if _, isDuplicate, err := store.Get(s.snapshot, key); err != nil {
 				return err
 			} else if isDuplicate {

@@ -55,6 +55,7 @@ func (r *Reader) LoadMetadata(snapshot store.Getter) (*Metadata, error) {
 	}
 	decoded, err := decodeMetadata(encoded)
 	if err == nil {
+		decoded.Layout = newLayout(r.schema, &decoded.Catalog)
 		r.metadata.Store(&cachedMetadata{encoded, decoded})
 	}
 	return decoded, err
@@ -63,9 +64,9 @@ func (r *Reader) LoadMetadata(snapshot store.Getter) (*Metadata, error) {
 // AcquireFunc blocks until one more goroutine may read the store. Its caller calls release unless err is set.
 type AcquireFunc func(ctx context.Context) (release func(), err error)
 
-// Fill answers queries from snapshot. Each of its goroutines runs under acquireWorker.
-func (r *Reader) Fill(ctx context.Context, snapshot pebble.Reader, queries []viewstate.Query, acquireWorker AcquireFunc) ([]viewstate.Result, error) {
-	if err := r.ValidateQueries(queries); err != nil {
+// Fill answers queries from snapshot, whose Metadata has layout. Each of its goroutines runs under acquireWorker.
+func (r *Reader) Fill(ctx context.Context, snapshot pebble.Reader, layout *Layout, queries []viewstate.Query, acquireWorker AcquireFunc) ([]viewstate.Result, error) {
+	if err := r.ValidateQueries(queries, layout); err != nil {
 		return nil, err
 	}
 	order, results := orderQueries(queries), make([]viewstate.Result, len(queries))
@@ -77,16 +78,22 @@ func (r *Reader) Fill(ctx context.Context, snapshot pebble.Reader, queries []vie
 			return err
 		}
 		defer release()
-		fill := &fill{Reader: r, snapshot: &iteratorReader{Reader: snapshot}, queries: queries, results: results, responseBytes: &responseBytes}
+		fill := &fill{Reader: r, storedIDs: layout.StoredIDs, snapshot: &iteratorReader{Reader: snapshot}, queries: queries, results: results, responseBytes: &responseBytes}
 		err = fill.answerQueries(ctx, order[len(order)*worker/workerCount:len(order)*(worker+1)/workerCount])
 		return errors.Join(err, fill.snapshot.Close())
 	})
 }
 
-// ValidateQueries returns an error that wraps viewstate.ErrInvalidQuery if Fill refuses queries.
-func (r *Reader) ValidateQueries(queries []viewstate.Query) error {
+// ValidateQueries returns an error if Fill refuses queries. It wraps viewstate.ErrInvalidQuery, or
+// viewstate.ErrUnavailable if an index is not ready.
+func (r *Reader) ValidateQueries(queries []viewstate.Query, layout *Layout) error {
 	if err := r.checkQueries(queries); err != nil {
 		return fmt.Errorf("%w: %w", viewstate.ErrInvalidQuery, err)
+	}
+	for position := 0; position < len(queries) && len(layout.Unready) > 0; position++ {
+		if index, isUnready := FindReadIndex(&queries[position], layout.Unready); isUnready {
+			return r.schema.NewUnreadyError(index)
+		}
 	}
 	return nil
 }
@@ -128,7 +135,7 @@ func (r *Reader) validateQuery(query *viewstate.Query) error {
 	if query.Limit < minLimit || query.Limit > viewstate.MaxQueryLimit {
 		return fmt.Errorf("limit=%d is outside [%d, %d]", query.Limit, minLimit, viewstate.MaxQueryLimit)
 	}
-	if query.Kind < viewstate.QueryList || query.Kind > viewstate.QuerySourceCount {
+	if first, end := GetIndexRange(query); first == end {
 		return nil
 	}
 	if int(query.Index) >= len(r.schema.indexes) {
@@ -150,6 +157,7 @@ func (r *Reader) validateQuery(query *viewstate.Query) error {
 // fill is one worker of a Fill. All of them share queries, results and responseBytes.
 type fill struct {
 	*Reader
+	storedIDs     []StoredID
 	snapshot      *iteratorReader
 	queries       []viewstate.Query
 	results       []viewstate.Result

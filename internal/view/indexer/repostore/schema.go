@@ -3,8 +3,8 @@ package repostore
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/base64"
 	"fmt"
-	"log/slog"
 	"slices"
 	"strings"
 	"sync"
@@ -22,8 +22,8 @@ const maxIndexCollections = 126
 type Schema struct {
 	indexes      []*indexSchema
 	byCollection map[string][]*indexSchema
-	fingerprint  string
-	logger       *slog.Logger
+	fingerprints []string
+	reportPanic  PanicFunc
 }
 
 type indexSchema struct {
@@ -32,13 +32,15 @@ type indexSchema struct {
 	pathPrefixes []string // Each collection with its slash, sorted.
 }
 
-// NewSchema validates indexes. logger receives the panics of their Extract functions.
-func NewSchema(indexes []viewstate.Index, logger *slog.Logger) (*Schema, error) {
+// PanicFunc receives the cause of a panic in the Extract function of an index. It must be safe for concurrent use.
+type PanicFunc func(indexName string, record viewstate.Record, cause any)
+
+// NewSchema validates indexes. reportPanic may be nil.
+func NewSchema(indexes []viewstate.Index, reportPanic PanicFunc) (*Schema, error) {
 	if len(indexes) > viewstate.MaxIndexes {
 		return nil, fmt.Errorf("%d indexes are defined, more than %d", len(indexes), viewstate.MaxIndexes)
 	}
-	schema := &Schema{byCollection: make(map[string][]*indexSchema), logger: logger}
-	hash := sha256.New()
+	schema := &Schema{byCollection: make(map[string][]*indexSchema), reportPanic: reportPanic}
 	for id, definition := range indexes {
 		index, err := newIndexSchema(viewstate.IndexID(id), definition)
 		if err != nil {
@@ -52,9 +54,8 @@ func NewSchema(indexes []viewstate.Index, logger *slog.Logger) (*Schema, error) 
 			collection := strings.TrimSuffix(prefix, "/")
 			schema.byCollection[collection] = append(schema.byCollection[collection], index)
 		}
-		fmt.Fprintf(hash, "%q %d %q %t %t\n", index.Name, index.Version, index.pathPrefixes, index.Distinct, index.Uncounted)
+		schema.fingerprints = append(schema.fingerprints, hashDefinition(index.Name, index.formatDefinition()))
 	}
-	schema.fingerprint = fmt.Sprintf("%x", hash.Sum(nil)[:8])
 	return schema, nil
 }
 
@@ -75,8 +76,51 @@ func newIndexSchema(id viewstate.IndexID, definition viewstate.Index) (*indexSch
 	return index, nil
 }
 
-// Fingerprint identifies the definitions. Stored entries are valid for one fingerprint only.
-func (s *Schema) Fingerprint() string { return s.fingerprint }
+// formatDefinition describes everything but the name on which the rows of the index depend.
+func (index *indexSchema) formatDefinition() string {
+	return fmt.Sprintf("%d %q %t %t%s", index.Version, index.pathPrefixes, index.Distinct, index.Uncounted, index.Digest)
+}
+
+func hashDefinition(name, definition string) string {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %s", name, definition))
+	return base64.RawURLEncoding.EncodeToString(digest[:6])
+}
+
+// Fingerprints returns a hash of each definition, by viewstate.IndexID. Nodes with different schemas
+// match their indexes by it. The caller must not modify the slice.
+func (s *Schema) Fingerprints() []string { return s.fingerprints }
+
+// NewUnreadyError returns the error of a read from an index that is not built.
+func (s *Schema) NewUnreadyError(index viewstate.IndexID) error {
+	return fmt.Errorf("%w: the index %q is not built yet", viewstate.ErrUnavailable, s.indexes[index].Name)
+}
+
+// FillReadyQueries calls fill with the queries that read none of the unready indexes, and gives each
+// other query a result with an error.
+func (s *Schema) FillReadyQueries(queries []viewstate.Query, unready []viewstate.IndexID, fill func([]viewstate.Query) (viewstate.FillResponse, error)) (viewstate.FillResponse, error) {
+	if len(unready) == 0 {
+		return fill(queries)
+	}
+	results, ready := make([]viewstate.Result, len(queries)), make([]viewstate.Query, 0, len(queries))
+	for position := range queries {
+		if index, isUnready := FindReadIndex(&queries[position], unready); isUnready {
+			results[position].Err = s.NewUnreadyError(index)
+		} else {
+			ready = append(ready, queries[position])
+		}
+	}
+	response, err := fill(ready)
+	if err != nil {
+		return viewstate.FillResponse{}, err
+	}
+	for position := range results {
+		if results[position].Err == nil {
+			results[position], response.Results = response.Results[0], response.Results[1:]
+		}
+	}
+	response.Results = results
+	return response, nil
+}
 
 // findCollectionCode returns a byte that sorts like the collection of path. The index's own
 // collections have even codes, and any other has the odd code between its neighbors.
@@ -109,8 +153,8 @@ func (e *extractedEntry) equals(other extractedEntry) bool {
 	return e.index == other.index && e.list == other.list && bytes.Equal(e.value, other.value)
 }
 
-func (e *extractedEntry) getGroup(source ids.DID) groupID {
-	return groupID{e.index.id, fingerprintList(source, e.list)}
+func (e *extractedEntry) getGroup(source ids.DID, index StoredID) groupID {
+	return groupID{index, fingerprintList(source, e.list)}
 }
 
 func (e *extractedEntry) toEntry(record *viewstate.Record) viewstate.Entry {
@@ -123,26 +167,32 @@ func (s *Schema) extractEntries(record viewstate.Record) []extractedEntry {
 	return s.extractFrom(s.byCollection[record.Collection()], record)
 }
 
-// extractFrom returns the entries of record in indexes. A record that makes an Extract function
-// panic has no entries: otherwise replaying the log would crash every member forever.
+// extractFrom returns the entries of record in indexes.
 func (s *Schema) extractFrom(indexes []*indexSchema, record viewstate.Record) []extractedEntry {
 	if len(indexes) == 0 {
 		return nil
 	}
 	collector := collectorPool.Get().(*entryCollector)
-	collector.entries = collector.entries[:0]
-	defer func() {
-		defer collectorPool.Put(collector)
-		if cause := recover(); cause != nil {
-			s.logger.Error("index function panicked", "index", collector.index.Name, "did", record.DID, "path", record.Path, "error", cause)
-		}
-	}()
-	record.SortTime = 0
+	defer collectorPool.Put(collector)
+	collector.entries, record.SortTime = collector.entries[:0], 0
 	for _, index := range indexes {
-		collector.index, collector.start = index, len(collector.entries)
-		index.Extract(record, collector.emit)
+		s.collectEntries(collector, index, &record)
 	}
 	return append([]extractedEntry(nil), collector.entries...)
+}
+
+// collectEntries adds no entry if Extract panics. Anyone can publish such a record, and replaying
+// the log would otherwise crash every member forever.
+func (s *Schema) collectEntries(collector *entryCollector, index *indexSchema, record *viewstate.Record) {
+	collector.index, collector.start = index, len(collector.entries)
+	defer func() {
+		if cause := recover(); cause != nil {
+			if collector.entries = collector.entries[:collector.start]; s.reportPanic != nil {
+				s.reportPanic(index.Name, *record, cause)
+			}
+		}
+	}()
+	index.Extract(*record, collector.emit)
 }
 
 type entryCollector struct {

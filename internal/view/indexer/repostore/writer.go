@@ -19,9 +19,9 @@ type repoWriter struct {
 	schema          *Schema
 	versions        *recordVersions
 	time            int64
-	generation      int64
+	catalog         *Catalog
+	storedIDs       []StoredID
 	isPublished     bool
-	hasValidEntries bool
 	deferredBuckets int
 	lists           listBuffer
 	events          eventBuffer
@@ -50,17 +50,13 @@ func (w *repoWriter) openAccount(did ids.DID) (found bool, err error) {
 	return found, err
 }
 
-// openLoadedAccount starts a change. An account of an earlier generation has lost its entries.
+// openLoadedAccount starts a change.
 func (w *repoWriter) openLoadedAccount(account *account, found bool) {
 	w.account = account
 	if w.previous = (viewstate.Account{}); found {
 		w.previous = account.toPublic()
 	}
 	w.hadJob, w.wasHidden = found && account.hasJob(), found && !w.previous.Visible()
-	if account.generation != w.generation {
-		account.generation, account.indexedFrom = w.generation, indexedFromEnd
-		account.entryCounts, account.duplicateCount = nil, 0
-	}
 	w.holders.open(w.tx, account)
 	w.recordPrefix = compact.AppendDID(append(w.recordPrefix[:0], tableRecord), account.did)
 	w.change = viewstate.Change{Records: w.change.Records[:0], Entries: w.change.Entries[:0]}
@@ -210,7 +206,7 @@ func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
 		}
 		w.change.Records = append(w.change.Records, viewstate.RecordChange{Record: record, Deleted: write.isDeleted})
 	}
-	if !w.hasValidEntries || !w.account.isIndexed(key[pathStart:]) {
+	if !w.account.isIndexed(key[pathStart:]) {
 		return nil
 	}
 	return w.replaceEntries(&viewstate.Record{DID: did, Path: write.path, SortTime: replaced.sortTime}, replaced.entries, &record, write.entries)
@@ -220,14 +216,14 @@ func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
 func (w *repoWriter) replaceEntries(previous *viewstate.Record, removed []extractedEntry, record *viewstate.Record, added []extractedEntry) error {
 	hasSamePosition := previous.SortTime == record.SortTime
 	for index := range removed {
-		if entry := &removed[index]; !hasSamePosition || !slices.ContainsFunc(added, entry.equals) {
+		if entry := &removed[index]; w.isMaintained(entry.index, previous) && (!hasSamePosition || !slices.ContainsFunc(added, entry.equals)) {
 			if err := w.removeEntry(previous, entry); err != nil {
 				return err
 			}
 		}
 	}
 	for index := range added {
-		if entry := &added[index]; !hasSamePosition || !slices.ContainsFunc(removed, entry.equals) {
+		if entry := &added[index]; w.isMaintained(entry.index, record) && (!hasSamePosition || !slices.ContainsFunc(removed, entry.equals)) {
 			if err := w.addEntry(record, entry); err != nil {
 				return err
 			}
@@ -238,11 +234,12 @@ func (w *repoWriter) replaceEntries(previous *viewstate.Record, removed []extrac
 
 // setListed inserts an entry into its list, or removes it, and adjusts both of its counts.
 func (w *repoWriter) setListed(record *viewstate.Record, extracted *extractedEntry, isListed bool) {
-	index, entry := extracted.index, extracted.toEntry(record)
-	w.keyBuffer = index.appendPosition(appendListKey(w.keyBuffer[:0], index.id, extracted.list), entry.Position, w.account.alias)
+	index, storedID, entry := extracted.index, w.storedIDs[extracted.index.id], extracted.toEntry(record)
+	w.keyBuffer = index.appendPosition(appendListKey(w.keyBuffer[:0], storedID, extracted.list), entry.Position, w.account.alias)
 	w.lists.add(listChange{key: w.keyBuffer, value: entry.Value, isListed: isListed, isCounted: !index.Uncounted})
-	w.account.adjustEntryCount(index.id, isListed)
+	w.account.adjustEntryCount(storedID, isListed)
 	if w.isPublished {
+		entry.Index = viewstate.IndexID(storedID) // Readers of the feed translate it.
 		w.change.Entries = append(w.change.Entries, viewstate.EntryChange{Entry: entry, Removed: !isListed})
 	}
 }

@@ -4,11 +4,13 @@
 package apphost
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bluesky-social/indigo/atproto/atdata"
@@ -36,7 +38,7 @@ type hostedApp struct {
 	schema []viewstate.Index
 }
 
-// NewSet validates apps. Every node of a view must have the same ones, in the same order.
+// NewSet validates apps.
 func NewSet(apps ...app.App) (*Set, error) {
 	set := &Set{indexes: bsky.Indexes()}
 	isTaken := make(map[string]bool)
@@ -128,6 +130,7 @@ func (s *Set) addApp(declared app.App) error {
 		s.indexes = append(s.indexes, viewstate.Index{
 			Name:        declared.Name + "/" + index.Name,
 			Version:     index.Version,
+			Digest:      hashLexicons(declared.Lexicons),
 			Collections: index.Collections,
 			Distinct:    index.Distinct,
 			Uncounted:   index.Uncounted,
@@ -136,6 +139,20 @@ func (s *Set) addApp(declared app.App) error {
 	}
 	s.apps = append(s.apps, hosted)
 	return nil
+}
+
+// hashLexicons identifies valid JSON documents, whatever their order and formatting. They decide which
+// records reach an index, and any of them can be referenced by a record's schema.
+func hashLexicons(documents []string) string {
+	var canonical []string
+	for _, document := range documents {
+		var value any
+		_ = json.Unmarshal([]byte(document), &value) // loadLexicons has parsed it.
+		encoded, _ := json.Marshal(value)
+		canonical = append(canonical, string(encoded))
+	}
+	slices.Sort(canonical)
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(strings.Join(canonical, ""))))
 }
 
 func loadLexicons(documents []string) (*lexicon.BaseCatalog, error) {
@@ -159,17 +176,10 @@ func newExtractor(index app.Index, catalog *lexicon.BaseCatalog) func(viewstate.
 		return err != nil
 	})
 	return func(record viewstate.Record, emit func(string, []byte)) {
-		// Anyone can publish the record that makes an app panic, and every replica would apply it
-		// again after a restart. Such a record gets no entries instead.
-		defer func() { _ = recover() }()
 		if slices.Contains(validated, record.Collection()) && !isValidRecord(record, catalog) {
 			return
 		}
-		var entries [][2]string
-		index.Extract(convertRecord(&record), func(key, value string) { entries = append(entries, [2]string{key, value}) })
-		for _, entry := range entries {
-			emit(entry[0], []byte(entry[1]))
-		}
+		index.Extract(convertRecord(&record), func(key, value string) { emit(key, []byte(value)) })
 	}
 }
 

@@ -1,0 +1,92 @@
+package indexer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// catalogPollInterval is the delay with which the end of a bulk load, or a store from another member, is noticed.
+const catalogPollInterval = 200 * time.Millisecond
+
+// getMemberURL returns this member's URL in its group, or "" if it is standalone.
+func (x *Indexer) getMemberURL() string {
+	if len(x.config.Replication.Members) == 0 {
+		return ""
+	}
+	return cmp.Or(x.config.Replication.MemberURL, x.node.PublicURL)
+}
+
+// hasOwnCatalog reports whether this member has adapted the catalog in metadata to its indexes.
+func (x *Indexer) hasOwnCatalog(metadata *repostore.Metadata) bool {
+	return metadata.Catalog.Member == x.getMemberURL() && !slices.Contains(metadata.Layout.StoredIDs, repostore.NoStoredID)
+}
+
+// maintainIndexes builds this member's new indexes and removes its dropped ones, until ctx is canceled.
+func (x *Indexer) maintainIndexes(ctx context.Context) error {
+	for ctx.Err() == nil {
+		metadata, err := x.loadMetadata(x.group.Reader())
+		if err != nil {
+			return err
+		}
+		x.metrics.buildingIndexes.Set(float64(len(metadata.Layout.Unready)))
+		if metadata.ID == 0 || x.hasOwnCatalog(metadata) && !metadata.HasIndexWork() {
+			_ = sleep(ctx, catalogPollInterval) // The loop's condition checks ctx.
+			continue
+		}
+		if err := x.runIndexStep(ctx); err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runIndexStep is background work: it waits for the scheduler, and for the commands that are committed.
+func (x *Indexer) runIndexStep(ctx context.Context) error {
+	ticket, err := x.node.Scheduler.Acquire(ctx, scheduler.Key{Class: scheduler.Repair, Tenant: "indexes"})
+	if err != nil {
+		return err
+	}
+	ticket.Charge(scheduler.Slice) // The step runs on the goroutine that applies commands.
+	ticket.Release()
+	x.metrics.indexSteps.Inc()
+	return x.group.ApplyLocally(ctx, func(tx *replication.Transaction) error { return x.machine.MaintainIndexes(tx) })
+}
+
+func (x *Indexer) listBuildingIndexes(metadata *repostore.Metadata) (names []string) {
+	for _, index := range metadata.Layout.Unready {
+		names = append(names, x.config.Indexes[index].Name)
+	}
+	return names
+}
+
+// translateQueries replaces the index numbers of a caller that has the given fingerprints with this member's.
+func (x *Indexer) translateQueries(queries []viewstate.Query, fingerprints []string) error {
+	own := x.schema.Fingerprints()
+	if slices.Equal(own, fingerprints) {
+		return nil
+	}
+	for position := range queries {
+		query := &queries[position]
+		first, end := repostore.GetIndexRange(query)
+		if first == end {
+			continue
+		}
+		if end > len(fingerprints) {
+			return fmt.Errorf("%w: index=%d is not one of the caller's %d", viewstate.ErrInvalidQuery, query.Index, len(fingerprints))
+		}
+		index := slices.Index(own, fingerprints[query.Index])
+		if index < 0 || query.Kind == viewstate.QueryCounts && !slices.Equal(own[:index+1], fingerprints[:end]) {
+			return x.newUnavailableError(fmt.Sprintf("lacks the caller's index %d on this member", query.Index))
+		}
+		query.Index = viewstate.IndexID(index)
+	}
+	return nil
+}
