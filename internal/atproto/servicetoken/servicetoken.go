@@ -6,10 +6,12 @@
 package servicetoken
 
 import (
+	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"math/big"
 	"net/http"
 	"slices"
 	"strings"
@@ -73,14 +75,22 @@ func Parse(text string) (*Token, error) {
 		return nil, newError("BadJwt", "token does not have three segments")
 	}
 	var parsedHeader header
-	token := &Token{digest: sha256.Sum256([]byte(text[:strings.LastIndexByte(text, '.')]))}
-	if !decodeSegment(segments[0], &parsedHeader) || !decodeSegment(segments[1], &token.Claims) {
+	var claims struct {
+		Claims
+		// RFC 7519 allows a fraction in a time.
+		IssuedAt  float64 `json:"iat"`
+		ExpiresAt float64 `json:"exp"`
+	}
+	if !decodeSegment(segments[0], &parsedHeader) || !decodeSegment(segments[1], &claims) {
 		return nil, newError("BadJwt", "token header or claims are not valid JSON in base64url")
 	}
-	if parsedHeader.Type != "" && parsedHeader.Type != "JWT" {
+	token := &Token{Claims: claims.Claims, digest: sha256.Sum256([]byte(text[:strings.LastIndexByte(text, '.')]))}
+	token.IssuedAt, token.ExpiresAt = roundTime(claims.IssuedAt), roundTime(claims.ExpiresAt)
+	// RFC 7515 defines typ as a media type, whose case does not matter and whose prefix is optional.
+	if mediaType := strings.TrimPrefix(strings.ToLower(parsedHeader.Type), "application/"); mediaType != "" && mediaType != "jwt" {
 		return nil, newError("BadJwtType", "token typ is %.40q, expected JWT; get one from com.atproto.server.getServiceAuth", parsedHeader.Type)
 	}
-	if parsedHeader.KeyID != "" && parsedHeader.KeyID != "#atproto" {
+	if keyID := strings.TrimPrefix(parsedHeader.KeyID, string(token.Issuer)); keyID != "" && keyID != "#atproto" {
 		return nil, newError("BadJwt", "token kid is %.40q, expected #atproto", parsedHeader.KeyID)
 	}
 	var err error
@@ -96,7 +106,7 @@ func Parse(text string) (*Token, error) {
 
 // VerifySignature checks the token against the issuer's current signing key.
 func (t *Token) VerifySignature(key signing.PublicKey) error {
-	if key.Verify(t.digest, t.signature) != nil || t.algorithm != getAlgorithm(key.Curve()) {
+	if t.algorithm != getAlgorithm(key.Curve()) || key.Verify(t.digest, normalizeSignature(t.signature, key.Curve())) != nil {
 		return newError("BadJwtSignature", "token is not signed by the current signing key of %s", t.Issuer)
 	}
 	return nil
@@ -139,4 +149,30 @@ func decodeSegment(segment string, value any) bool {
 
 func newError(name, format string, args ...any) error {
 	return xrpc.NewError(http.StatusUnauthorized, name, format, args...)
+}
+
+func roundTime(seconds float64) int64 {
+	const maxExactInteger = 1 << 53
+	return int64(min(max(seconds, 0), maxExactInteger))
+}
+
+var k256Order, _ = new(big.Int).SetString("fffffffffffffffffffffffffffffffebaaedce6af48a03bbfd25e8cd0364141", 16)
+
+// normalizeSignature returns the equivalent signature with a low S. JOSE libraries produce either form, and
+// a token, unlike a commit, is not addressed by its hash.
+func normalizeSignature(signature []byte, curve signing.Curve) []byte {
+	const scalarBytes = signing.SignatureSize / 2
+	if len(signature) != signing.SignatureSize {
+		return signature
+	}
+	order := k256Order
+	if curve == signing.P256 {
+		order = elliptic.P256().Params().N
+	}
+	s := new(big.Int).SetBytes(signature[scalarBytes:])
+	if negated := new(big.Int).Sub(order, s); negated.Sign() > 0 && negated.Cmp(s) < 0 {
+		signature = slices.Clone(signature)
+		negated.FillBytes(signature[scalarBytes:])
+	}
+	return signature
 }

@@ -1,6 +1,8 @@
 package servicetoken
 
 import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"github.com/bluesky-social/indigo/atproto/atcrypto"
 	"github.com/bluesky-social/indigo/atproto/auth"
 	"github.com/bluesky-social/indigo/atproto/syntax"
+	"github.com/golang-jwt/jwt/v5"
 
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -78,6 +81,30 @@ func TestIndigoTokensVerifyOnlyWithTheirKey(t *testing.T) {
 		}
 		if err := verifyToken(text, issuerKey.Public(), time.Now()); !xrpc.HasErrorName(err, "BadJwtSignature") {
 			t.Errorf("%s with another key: error = %v, expected BadJwtSignature", curve, err)
+		}
+	}
+}
+
+func TestTokensOfJOSELibrariesVerify(t *testing.T) {
+	key := signing.DerivePrivateKey(signing.P256, []byte("jose"))
+	libraryKey, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), key.Bytes()[1:])
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct{ tokenType, keyID, expectedError string }{
+		{"JWT", "", ""}, {"jwt", "#atproto", ""}, {"application/jwt", issuer + "#atproto", ""},
+		{"at+jwt", "", "BadJwtType"}, {"JWT", "#atproto_label", "BadJwt"},
+	} {
+		token := jwt.NewWithClaims(jwt.SigningMethodES256, jwt.MapClaims{"iss": issuer, "aud": service, "lxm": method, "iat": 999.25, "exp": 1059.25})
+		token.Header["typ"], token.Header["kid"] = test.tokenType, test.keyID
+		for range 32 { // Half of the signatures have a high S.
+			text, err := token.SignedString(libraryKey)
+			if err == nil {
+				err = verifyToken(text, key.Public(), time.Unix(1000, 0))
+			}
+			if test.expectedError == "" && err != nil || test.expectedError != "" && !xrpc.HasErrorName(err, test.expectedError) {
+				t.Fatalf("%+v: error = %v", test, err)
+			}
 		}
 	}
 }

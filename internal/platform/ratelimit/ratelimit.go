@@ -54,15 +54,15 @@ func (l *Limiter) Take(key string, count int) error {
 }
 
 // GetClientKey returns the client's IPv4 address or IPv6 /64 prefix. If the peer has a loopback or
-// private address, it is a TLS proxy or another member, and the client is the last public address
-// in X-Forwarded-For. Entries before that one are under the client's control.
+// private address, it is a TLS proxy, and the client is the last entry of X-Forwarded-For, which that
+// proxy wrote. Every earlier entry is under the client's control.
 func GetClientKey(r *http.Request) string {
 	peer, _ := netip.ParseAddrPort(r.RemoteAddr) // All peers without an IP address share one key.
 	address := peer.Addr().Unmap()
-	hops := strings.Split(strings.Join(r.Header.Values("X-Forwarded-For"), ","), ",")
-	for index := len(hops) - 1; index >= 0 && (address.IsLoopback() || address.IsPrivate()); index-- {
-		if hop, err := netip.ParseAddr(strings.TrimSpace(hops[index])); err == nil {
-			address = hop.Unmap()
+	if values := r.Header["X-Forwarded-For"]; len(values) > 0 && (address.IsLoopback() || address.IsPrivate()) {
+		entries := values[len(values)-1]
+		if client, err := netip.ParseAddr(strings.TrimSpace(entries[strings.LastIndexByte(entries, ',')+1:])); err == nil {
+			address = client.Unmap()
 		}
 	}
 	if address.Is6() {
