@@ -39,6 +39,17 @@ func (f *fixture) signIn(identifier, password string) (*hosttest.Account, error)
 	return f.host.OpenSession(f.Context(), createSession, "", object{"identifier": identifier, "password": password})
 }
 
+// newFixtureWithPassword returns a fixture whose account has testPassword.
+func newFixtureWithPassword(t *testing.T, options ...func(*hosttest.Host)) *fixture {
+	t.Helper()
+	f := newFixture(t, options...)
+	f.check(f.call(f.host.NewAdminClient(), "com.atproto.admin.updateAccountPassword", object{"did": f.alice.DID, "password": testPassword}))
+	var err error
+	f.alice, err = f.signIn(f.alice.Handle, testPassword)
+	f.check(err)
+	return f
+}
+
 // restartWith restarts the host after change has adjusted it.
 func (f *fixture) restartWith(change func()) {
 	f.Helper()
@@ -197,7 +208,7 @@ func TestTakedownAndPasswordReset(t *testing.T) {
 }
 
 func TestDeactivationAndDeletion(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureWithPassword(t)
 	f.post(f.alice)
 	f.check(f.call(f.alice.Client, "com.atproto.server.deactivateAccount", object{}))
 	f.expectStatus(f.alice.DID, hostapi.StatusDeactivated)
@@ -208,11 +219,7 @@ func TestDeactivationAndDeletion(t *testing.T) {
 	f.check(f.call(f.alice.Client, "com.atproto.server.activateAccount", nil))
 	f.expectStatus(f.alice.DID, "")
 
-	deleteAccount := func(token string) error {
-		return f.call(f.host.API.XRPC, "com.atproto.server.deleteAccount", object{"did": f.alice.DID, "password": "", "token": token})
-	}
-	f.expectError(deleteAccount(f.alice.AccessToken), "InvalidToken")
-	f.check(deleteAccount(f.alice.RefreshToken))
+	f.check(f.call(f.host.API.XRPC, deleteAccount, object{"did": f.alice.DID, "password": testPassword, "token": ""}))
 	f.host.Restart()
 	f.expectStatus(f.alice.DID, hostapi.StatusDeleted)
 	_, err = f.host.API.GetRepo(t.Context(), f.alice.DID)

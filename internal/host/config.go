@@ -3,8 +3,6 @@ package host
 import (
 	"cmp"
 	"fmt"
-	"net/netip"
-	"net/url"
 	"strings"
 	"time"
 
@@ -42,15 +40,7 @@ type Config struct {
 
 // selectHandleDomain returns the handle domain with a leading dot.
 func selectHandleDomain(configured, publicURL string) (string, error) {
-	parsed, err := url.Parse(publicURL)
-	if err != nil {
-		return "", err
-	}
-	domain := parsed.Hostname()
-	if _, err := netip.ParseAddr(domain); err == nil || parsed.Port() != "" || !strings.Contains(domain, ".") {
-		labels := strings.FieldsFunc(parsed.Host, func(character rune) bool { return strings.ContainsRune(".:[]_", character) })
-		domain = strings.Join(labels, "-") + ".test"
-	}
+	domain := identity.DeriveHandleDomain(publicURL)
 	const sampleName = "alice"
 	sample, err := identity.NormalizeHandle(sampleName + "." + strings.Trim(cmp.Or(configured, domain), ". "))
 	if err != nil {

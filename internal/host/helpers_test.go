@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/url"
-	"path/filepath"
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/cid"
@@ -16,7 +15,6 @@ import (
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
-	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/sync/identity"
@@ -201,11 +199,4 @@ func (f *fixture) verifyChain(events []firehose.Event, did ids.DID) (chain []cid
 	return chain
 }
 
-func (f *fixture) newAdminClient(host *hosttest.Host) xrpc.Client {
-	f.Helper()
-	token, err := daemon.ReadSecretFile(filepath.Join(host.Config.DataDir, daemon.AdminTokenFileName))
-	f.check(err)
-	client := host.API.XRPC
-	client.Token = token
-	return client
-}
+func (f *fixture) newAdminClient(host *hosttest.Host) xrpc.Client { return host.NewAdminClient() }

@@ -43,7 +43,7 @@ func (f *fixture) createIncomingAccount(source *hosttest.Account, destination *h
 	f.Helper()
 	params := url.Values{"aud": {destination.Node.DID}, "lxm": {createAccount}}
 	token := f.query(source.Client, "com.atproto.server.getServiceAuth", params)["token"].(string)
-	account, err := destination.OpenSession(f.Context(), createAccount, token, object{"did": source.DID, "handle": source.Handle})
+	account, err := destination.OpenSession(f.Context(), createAccount, token, object{"did": source.DID, "handle": source.Handle, "password": testPassword})
 	f.check(err)
 	return account
 }
@@ -56,7 +56,7 @@ func (f *fixture) importArchive(account *hosttest.Account, archive []byte) error
 func (f *fixture) signMove(source, destination *hosttest.Account) (signed object) {
 	f.Helper()
 	input := f.query(destination.Client, getCredentials, nil)
-	input["token"] = source.RefreshToken
+	input["token"] = testPassword
 	f.check(source.Client.Procedure(f.Context(), "com.atproto.identity.signPlcOperation", input, &signed))
 	return signed
 }
@@ -67,7 +67,7 @@ func (f *fixture) submitMove(destination *hosttest.Account, signed object) error
 
 // Standard tools export first and deactivate last, so the new host must fetch the writes in between.
 func TestMigrationThereAndBackLosesNoWrite(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureWithPassword(t)
 	f.createItems(f.alice, 0, 500)
 	source, destination := f.alice, f.createIncomingAccount(f.alice, hosttest.Start(t, f.directory.URL))
 	usedKeys := []signing.PublicKey{f.resolve(source.DID).SigningKey}
@@ -101,7 +101,7 @@ func TestMigrationThereAndBackLosesNoWrite(t *testing.T) {
 }
 
 func TestMigrationWithoutImportFetchesTheExport(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureWithPassword(t)
 	f.createItems(f.alice, 0, 50)
 	destination := f.createIncomingAccount(f.alice, hosttest.Start(t, f.directory.URL))
 	f.check(f.submitMove(destination, f.signMove(f.alice, destination)))
@@ -112,7 +112,7 @@ func TestMigrationWithoutImportFetchesTheExport(t *testing.T) {
 }
 
 func TestMigrationRefusesToDropWritesThatItCannotFetch(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureWithPassword(t)
 	destination := f.createIncomingAccount(f.alice, hosttest.Start(t, f.directory.URL))
 	f.check(f.importArchive(destination, f.export(f.alice)))
 	f.post(f.alice)
@@ -121,6 +121,7 @@ func TestMigrationRefusesToDropWritesThatItCannotFetch(t *testing.T) {
 	f.expectError(f.submitMove(destination, signed), "RepoBehind")
 	f.check(f.importArchive(destination, f.export(f.alice)))
 	f.check(f.host.Stop())
+	signed["skipPreviousHost"] = true
 	f.check(f.submitMove(destination, signed))
 	f.check(f.call(destination.Client, activateAccount, nil))
 	if _, records := f.verifyExport(destination); len(records) != 1 {
@@ -129,7 +130,7 @@ func TestMigrationRefusesToDropWritesThatItCannotFetch(t *testing.T) {
 }
 
 func TestFenceSurvivesRestartAndActivationCancelsIt(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureWithPassword(t)
 	destination := f.createIncomingAccount(f.alice, hosttest.Start(t, f.directory.URL))
 	f.expectError(f.call(f.alice.Client, "com.atproto.identity.signPlcOperation", object{"token": f.alice.AccessToken}), "InvalidToken")
 	signed := f.signMove(f.alice, destination)
@@ -246,7 +247,7 @@ func TestWebIdentity(t *testing.T) {
 		now := time.Now().Unix()
 		token, err := servicetoken.Sign(servicetoken.Claims{Issuer: did, Audience: f.host.Node.DID, Method: createAccount, IssuedAt: now, ExpiresAt: now + 60}, key)
 		f.check(err)
-		return f.host.OpenSession(t.Context(), createAccount, token, object{"did": did, "handle": "web.test"})
+		return f.host.OpenSession(t.Context(), createAccount, token, object{"did": did, "handle": f.host.FormatHandle("web")})
 	}
 	if _, err := signUp(signing.GenerateP256()); err == nil {
 		t.Fatal("a token signed by another key created the account")
@@ -256,7 +257,8 @@ func TestWebIdentity(t *testing.T) {
 	var data plc.Data
 	f.check(account.Client.Query(t.Context(), getCredentials, nil, &data))
 	document.Store(new(data.FormatDocument(did)))
-	f.check(f.call(account.Client, activateAccount, nil))
+	f.expectError(f.call(account.Client, activateAccount, nil), "UpstreamFailure") // The document named a host that reports no repository.
+	f.check(f.call(account.Client, activateAccount, object{"skipPreviousHost": true}))
 	f.post(account)
 	f.verifyExport(account)
 	document.Store(elsewhere)

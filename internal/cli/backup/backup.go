@@ -19,6 +19,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
 
@@ -126,8 +127,8 @@ func (b Backup) ImportRepository(ctx context.Context, host *client.Client) error
 }
 
 // RestoreAttachments uploads the preferences, and the blobs that the host's
-// records refer to and the host lacks. It returns those that the backup lacks too.
-func (b Backup) RestoreAttachments(ctx context.Context, host *client.Client) (missingBlobs []cid.CID, err error) {
+// records refer to and the host lacks. It returns those that the backup lacks too, or that are skipped.
+func (b Backup) RestoreAttachments(ctx context.Context, host *client.Client, skippedBlobs ...cid.CID) (missingBlobs []cid.CID, err error) {
 	err = uploadFile(ctx, host, "app.bsky.actor.putPreferences", "application/json", filepath.Join(b.Directory, preferencesFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -145,7 +146,12 @@ func (b Backup) RestoreAttachments(ctx context.Context, host *client.Client) (mi
 		}
 		return blobs, page.Cursor, err
 	}
-	_, missingBlobs, err = b.transferBlobs("Uploading", listPage, func(blob cid.CID) error { return b.uploadBlob(ctx, host, blob) })
+	_, missingBlobs, err = b.transferBlobs("Uploading", listPage, func(blob cid.CID) error {
+		if slices.Contains(skippedBlobs, blob) {
+			return errBlobUnavailable
+		}
+		return b.uploadBlob(ctx, host, blob)
+	})
 	return missingBlobs, err
 }
 

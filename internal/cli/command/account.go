@@ -35,9 +35,11 @@ func newAccountCommand() *cli.Command {
 		}, 0, withRequestTimeout(exportRotationKey)),
 		newUserCommand(&cli.Command{
 			Name: "rotate-key", Usage: "replace the key that signs the repository, or your rotation key",
-			Flags: []cli.Flag{&cli.BoolFlag{Name: "rotation-key", Usage: "replace or add your own rotation key instead"}, newPLCTokenFlag(), newUserDirectoryFlag()},
+			Flags: []cli.Flag{&cli.BoolFlag{Name: "rotation-key", Usage: "replace or add your own rotation key instead"}, newPLCTokenFlag(), newPasswordFlag(), newUserDirectoryFlag()},
 		}, 0, withRequestTimeout(rotateAccountKey)),
 		newMigrateCommand(),
+		newChangePasswordCommand(),
+		newDeleteAccountCommand(),
 	}}
 }
 
@@ -50,7 +52,7 @@ func newUserDirectoryFlag() cli.Flag {
 }
 
 func newPLCTokenFlag() cli.Flag {
-	return &cli.StringFlag{Name: "plc-token", Usage: "`CODE` that a standard host sends by email if you have no rotation key yet"}
+	return &cli.StringFlag{Name: "plc-token", Usage: "`CODE` that the host sends by email, or its password, if you have no rotation key yet"}
 }
 
 func newSignUpFlags() []cli.Flag {

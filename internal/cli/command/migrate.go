@@ -22,6 +22,7 @@ func newMigrateCommand() *cli.Command {
 			&cli.StringFlag{Name: "rotation-key-file", Usage: "`FILE` with your rotation key, if the credentials file lacks it"},
 			&cli.StringSliceFlag{Name: "keep-rotation-key", Usage: "another `DID-KEY` of yours that stays a rotation key"},
 			&cli.BoolFlag{Name: "abort", Usage: "abandon an unfinished move, and stay on the old host"},
+			&cli.BoolFlag{Name: "skip-oversized-blobs", Usage: "move without the blobs that exceed the new host's limit"},
 			newPLCTokenFlag(),
 		}, newSignUpFlags()...),
 	}, 0, migrateAccount)
@@ -35,10 +36,11 @@ func migrateAccount(ctx context.Context, command *cli.Command, manager *useracco
 		return printResult(command, map[string]bool{"aborted": true}, "The account stays on its old host.")
 	}
 	request := useraccount.MigrationRequest{
-		DestinationURL:  getURL(command, "to"),
-		BackupDirectory: command.String("from-backup"),
-		Account:         getSignUpInput(command, command.String("handle")),
-		PLCToken:        command.String("plc-token"),
+		DestinationURL:     getURL(command, "to"),
+		BackupDirectory:    command.String("from-backup"),
+		Account:            getSignUpInput(command, command.String("handle")),
+		PLCToken:           command.String("plc-token"),
+		SkipOversizedBlobs: command.Bool("skip-oversized-blobs"),
 	}
 	for _, text := range command.StringSlice("keep-rotation-key") {
 		key, err := signing.ParseDIDKey(text)
@@ -60,8 +62,11 @@ func migrateAccount(ctx context.Context, command *cli.Command, manager *useracco
 	for _, key := range result.RemovedRotationKeys {
 		text += "\nRemoved the rotation key " + key + "."
 	}
+	if result.FormerHost != "" && result.FormerHost != result.Host {
+		text += "\nA Mumble host erases its old copy after 72 hours. To do that now: mumble account delete " + result.Handle + " --host " + result.FormerHost
+	}
 	for _, blob := range result.MissingBlobs {
-		text += "\nWarning: blob " + blob.String() + " could not be obtained."
+		text += "\nWarning: blob " + blob.String() + " was not moved."
 	}
 	for _, warning := range result.Warnings {
 		text += "\nWarning: " + warning

@@ -159,3 +159,45 @@ func TestUnreachableHostIsReportedBeforeUnknownHandle(t *testing.T) {
 		shell.expect(exitFailure, stopped.URL, "trace", "alice.example.test", "--directory", directory.URL, "--host", hostURLs)
 	}
 }
+
+func TestUserChangesPasswordAndDeletesTheFormerCopy(t *testing.T) {
+	first, second := startUserNetwork(t)
+	shell := userShell{t, t.TempDir()}
+	shell.expect(0, "Created", "account", "create", "alice", "--host", first.URL)
+	shell.expect(0, "Changed", "account", "change-password", "--new-password", "staple")
+	shell.expect(exitFailure, "401", "account", "login", "alice")
+	shell.expect(0, "--host "+first.URL, "account", "migrate", "--to", second.URL)
+	shell.expect(exitFailure, "password", "account", "delete", "alice", "--host", first.URL)
+	shell.expect(0, "Deleted", "account", "delete", "alice", "--host", first.URL, "--password", "staple")
+	shell.expect(exitFailure, "401", "account", "login", "alice", "--host", first.URL, "--password", "staple")
+	shell.expect(0, "at://", "post", "on the second host")
+}
+
+func TestCommandsWarnOfARemovedRotationKey(t *testing.T) {
+	host, _ := startUserNetwork(t)
+	shell := userShell{t, t.TempDir()}
+	shell.expect(0, "Created", "account", "create", "alice", "--host", host.URL, "--password", "staple")
+	shell.expect(0, "did:key:", "account", "rotate-key", "--rotation-key")
+	if _, _, stderr := shell.runCommand("post", "hello"); strings.Contains(stderr, "removed") {
+		t.Fatalf("the owner's own rotation caused the warning %q", stderr)
+	}
+	session, err := client.Login(t.Context(), host.URL, host.FormatHandle("alice"), "staple", client.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	input, signed := map[string]any{"token": "staple"}, map[string]any{}
+	err = errors.Join(session.Query(t.Context(), "com.atproto.identity.getRecommendedDidCredentials", nil, &input),
+		session.Procedure(t.Context(), "com.atproto.identity.signPlcOperation", input, &signed),
+		session.Procedure(t.Context(), "com.atproto.identity.submitPlcOperation", signed, nil))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, args := range [][]string{{"post", "hello"}, {"account", "list"}, {"account", "export-key"}, {"account", "login", "alice", "--password", "staple"}} {
+		daemontest.WaitUntil(t, fmt.Sprintf("mumble %q to warn", args), func() error { // The check has a short timeout.
+			if _, _, stderr := shell.runCommand(args...); !strings.Contains(stderr, "undo it before") {
+				return errors.New(stderr)
+			}
+			return nil
+		})
+	}
+}

@@ -34,14 +34,14 @@ var (
 
 func (m *migration) createAccount(ctx context.Context) error {
 	hostURL := m.state.Destination.Host
-	m.ReportProgress("Creating the account on " + hostURL)
-	history, err := fetchHistory(ctx, m.Directory, m.DID)
-	if err != nil {
-		return err
-	}
+	history := m.observation.History
 	if err := m.checkPreconditions(history); err != nil {
 		return err
 	}
+	if _, err := m.downloadData(ctx); err != nil { // Finds an oversized blob before anything changes.
+		return err
+	}
+	m.ReportProgress("Creating the account on " + hostURL)
 	server, err := hostapi.NewClient(m.HTTP, hostURL).DescribeServer(ctx)
 	if err != nil {
 		return err
@@ -59,8 +59,8 @@ func (m *migration) createAccount(ctx context.Context) error {
 }
 
 // checkPreconditions runs before anything changes.
-func (m *migration) checkPreconditions(history history) error {
-	head := history.getHead().Data
+func (m *migration) checkPreconditions(history plc.History) error {
+	head := history.Head().Data
 	if isHost(head, m.state.Destination.Host) && head.SigningKey() != m.deriveInterimKey().Public().DIDKey() {
 		return ErrAlreadyThere
 	}
@@ -73,11 +73,11 @@ func (m *migration) checkPreconditions(history history) error {
 	return m.checkRecovery(history)
 }
 
-func (m *migration) checkRecovery(history history) error {
-	if didKey := m.RotationKey.Public().DIDKey(); history.findLatestWithKey(didKey) == nil {
+func (m *migration) checkRecovery(history plc.History) error {
+	if didKey := m.getOwnerKey(); findLatestWithKey(history, didKey) == nil {
 		return fmt.Errorf("%s is not a rotation key of %s, so only the old host can move it", didKey, m.DID)
 	}
-	repository, err := m.openBackup(history.listSigningKeys()).Inspect()
+	repository, err := m.openBackup().Inspect()
 	if err == nil && repository.DID != m.DID {
 		err = fmt.Errorf("it belongs to %s, not to %s", repository.DID, m.DID)
 	}
@@ -102,10 +102,10 @@ func (m *migration) signInToExistingAccount(ctx context.Context) (*client.Client
 	if err != nil {
 		return nil, err
 	}
-	return existing, deactivateAccount(ctx, existing)
+	return existing, retireAccount(ctx, existing)
 }
 
-func (m *migration) signUp(ctx context.Context, history history, server hostapi.ServerDescription) (*client.Client, error) {
+func (m *migration) signUp(ctx context.Context, history plc.History, server hostapi.ServerDescription) (*client.Client, error) {
 	input := m.Account
 	input.DID = string(m.DID)
 	if server.InviteCodeRequired && input.InviteCode == "" {
@@ -160,12 +160,12 @@ func (m *migration) deriveInterimKey() signing.PrivateKey {
 // revokeOldHost ends the old host's epoch and removes its rotation key. If the
 // old host has removed the user's key, this nullifies that operation, which
 // the directory allows for 72 hours.
-func (m *migration) revokeOldHost(ctx context.Context, history history) error {
+func (m *migration) revokeOldHost(ctx context.Context, history plc.History) error {
 	interimKey := m.deriveInterimKey().Public()
-	if history.getHead().Data.SigningKey() == interimKey.DIDKey() {
+	if history.Head().Data.SigningKey() == interimKey.DIDKey() {
 		return nil
 	}
-	base := history.findLatestWithKey(m.RotationKey.Public().DIDKey())
+	base := findLatestWithKey(history, m.getOwnerKey())
 	data := base.Data.WithSigningKey(interimKey).WithHost(m.state.Destination.Host).WithRotationKeys(m.listUserKeys()...)
 	operation, err := plc.NewUpdate(base.CID, data, m.RotationKey)
 	if err != nil {
@@ -182,13 +182,13 @@ func (m *migration) revokeOldHost(ctx context.Context, history history) error {
 	return nil
 }
 
-func (m *migration) chooseHandle(ctx context.Context, history history, server hostapi.ServerDescription) (string, error) {
+func (m *migration) chooseHandle(ctx context.Context, history plc.History, server hostapi.ServerDescription) (string, error) {
 	if m.Account.Handle != "" {
 		return CompleteHandle(m.Account.Handle, server)
 	}
-	current := history.getHead()
+	current := history.Head().Operation
 	if m.Source == nil {
-		current = history.findLatestWithKey(m.RotationKey.Public().DIDKey())
+		current = findLatestWithKey(history, m.getOwnerKey())
 	}
 	handle := current.Data.Handle()
 	oldDomains := []string{"." + netclient.Hostname(current.Data.Host())}

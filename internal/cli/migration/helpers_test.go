@@ -67,7 +67,7 @@ func (n *network) createUser(t testing.TB, name string, hasRotationKey bool) *us
 	t.Helper()
 	rotationKey := signing.DerivePrivateKey(signing.K256, []byte(name))
 	input := client.SignUpInput{Handle: n.oldHost.FormatHandle(name)}
-	if name == returningUser { // Hashing a password for the others would dominate the tests' time.
+	if name == returningUser || !hasRotationKey { // Hashing a password for the others would dominate the tests' time.
 		input.Password = password
 	}
 	if hasRotationKey {
@@ -78,6 +78,7 @@ func (n *network) createUser(t testing.TB, name string, hasRotationKey bool) *us
 	u := &user{t: t, session: session, textByURI: make(map[string]string), config: migration.Config{
 		DID: ids.DID(session.Session().DID), Directory: plc.Client{HTTP: n.http, BaseURL: n.directory.URL}, HTTP: n.http,
 		Source: session, BackupDirectory: t.TempDir(), RotationKey: rotationKey, Account: client.SignUpInput{Password: password},
+		ReadSourcePassword: func() (string, error) { return password, nil },
 	}}
 	requireNoError(t, session.Procedure(t.Context(), "app.bsky.actor.putPreferences", json.RawMessage(preferences), nil))
 	requireNoError(t, u.writeRecordWithBlob(t.Context()))

@@ -1,11 +1,8 @@
 // Package migration moves an account to another host, through the standard
 // endpoints of both hosts and the directory.
 //
-// A migration is a sequence of steps. Each can be repeated, and State is saved
-// after each, so the process may be killed at any time. The old host stops
-// accepting writes before the last copy, and the directory changes only after
-// that copy is on the new host, so no acknowledged write is lost. One
-// goroutine, in one process, runs a migration.
+// It executes the plans of package handover. Each action can be repeated, and State is saved after each
+// step, so the process may be killed at any time. One goroutine, in one process, runs a migration.
 package migration
 
 import (
@@ -18,35 +15,23 @@ import (
 
 	"mumble.social/mumble/client"
 	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
-	"mumble.social/mumble/internal/cli/backup"
 )
 
 const (
-	activateAccountNSID = "com.atproto.server.activateAccount"
+	activateAccountNSID   = "com.atproto.server.activateAccount"
+	deactivateAccountNSID = "com.atproto.server.deactivateAccount"
 	// formerHostTimeout bounds a request to the old host after the directory has changed.
 	formerHostTimeout = 10 * time.Second
 )
 
-// Step names a part of a migration.
-type Step string
-
-// The steps, in order.
-const (
-	StepCreate   Step = "create"   // Create an inactive account on the new host.
-	StepCopy     Step = "copy"     // Copy the data while the old host still accepts writes.
-	StepSwitch   Step = "switch"   // Stop writes, copy the rest, and publish the new host and key.
-	StepActivate Step = "activate" // Let the new host accept writes.
-	StepRetire   Step = "retire"   // Deactivate the account on the old host.
-	StepDone     Step = "done"
-)
-
 // State is what a migration needs to resume. It holds secrets.
 type State struct {
-	Step        Step           `json:"step"`
+	handover.Client
 	Destination client.Session `json:"destination"` // Only Host is set before StepCreate completes.
 	// ImportedCommit and ImportedRev are the head that the new host is known to have.
 	ImportedRev    ids.TID `json:"importedRev,omitzero"`
@@ -61,7 +46,7 @@ type State struct {
 
 // NewState returns the state of a migration to a normalized URL that has not begun.
 func NewState(destinationURL string) State {
-	return State{Step: StepCreate, Destination: client.Session{Host: destinationURL}}
+	return State{Client: handover.Client{Step: handover.StepCreate}, Destination: client.Session{Host: destinationURL}}
 }
 
 // Config describes a migration. It must describe the same account in every run.
@@ -82,6 +67,10 @@ type Config struct {
 	KeptRotationKeys []signing.PublicKey
 	// PLCToken is the code that a standard host sends by email before it signs.
 	PLCToken string
+	// ReadSourcePassword is called if a Mumble host must sign, and PLCToken is empty.
+	ReadSourcePassword func() (string, error)
+	// SkipOversizedBlobs leaves out the blobs above the new host's limit, which otherwise prevent the move.
+	SkipOversizedBlobs bool
 
 	// Account describes the account on the new host. The default Handle keeps a
 	// custom domain, and otherwise puts the old name under the new host's domain.
@@ -98,7 +87,9 @@ type Config struct {
 type migration struct {
 	Config
 	state       State
-	destination *client.Client // Set after StepCreate.
+	destination *client.Client       // Set after StepCreate.
+	observation handover.Observation // Read at the start of the step.
+	recommended plc.Data             // The new host's credentials, in StepSwitch.
 }
 
 // Run continues a migration to its end. It returns the latest state, also with an error.
@@ -107,48 +98,66 @@ func Run(ctx context.Context, config Config, state State) (State, error) {
 	if err != nil {
 		return state, err
 	}
-	steps := []struct {
-		step, next Step
-		run        func(context.Context) error
-	}{
-		{StepCreate, StepCopy, m.createAccount},
-		{StepCopy, StepSwitch, m.copyData},
-		{StepSwitch, StepActivate, m.switchHost},
-		{StepActivate, StepRetire, m.activateAccount},
-		{StepRetire, StepDone, m.retireSource},
-	}
-	for _, current := range steps {
-		if current.step != m.state.Step {
-			continue
+	for m.state.Step != handover.StepDone {
+		if err := m.runStep(ctx); err != nil {
+			return m.state, fmt.Errorf("migration step %q: %w", m.state.Step, err)
 		}
-		if err := current.run(ctx); err != nil {
-			return m.state, fmt.Errorf("migration step %q: %w", current.step, err)
-		}
-		m.state.Step = current.next
 		if err := m.SaveState(m.state); err != nil {
 			return m.state, err
 		}
 	}
-	if m.state.Step != StepDone {
-		return m.state, fmt.Errorf("migration state has the unknown step %q", m.state.Step)
-	}
 	return m.state, nil
 }
 
-// Abort lets the old host accept writes again. It fails once the directory names the new host.
-func Abort(ctx context.Context, config Config, state State) error {
-	head, err := config.Directory.FetchHead(ctx, config.DID)
-	if err != nil {
+func (m *migration) runStep(ctx context.Context) error {
+	if err := m.observeDirectory(ctx); err != nil {
 		return err
 	}
-	if isHost(head.Data, state.Destination.Host) && state.Step != StepCreate {
-		return fmt.Errorf("the directory already names %s, so the migration can only be completed", state.Destination.Host)
+	if m.state.Step == handover.StepSwitch {
+		if err := m.fetchCredentials(ctx); err != nil {
+			return err
+		}
 	}
-	if state.Step != StepSwitch || config.Source == nil {
-		return nil
+	actions, nextStep := m.state.Plan(m.observation)
+	if nextStep == "" {
+		return errors.New("the step is unknown")
 	}
-	return config.Source.Procedure(ctx, activateAccountNSID, nil, nil)
+	if err := m.executeActions(ctx, actions); err != nil {
+		return err
+	}
+	m.state.Step = nextStep
+	return nil
 }
+
+func (m *migration) observeDirectory(ctx context.Context) (err error) {
+	m.observation = handover.Observation{Time: time.Now()}
+	m.observation.History, err = m.Directory.FetchHistory(ctx, m.DID)
+	return err
+}
+
+func (m *migration) executeActions(ctx context.Context, actions []handover.Action) error {
+	executors := map[handover.Action]func(context.Context) error{
+		handover.ActionCreate:         m.createAccount,
+		handover.ActionCopy:           m.copyData,
+		handover.ActionChooseMove:     m.chooseMove,
+		handover.ActionFence:          m.fenceSource,
+		handover.ActionPublish:        m.publishMove,
+		handover.ActionCopyLateWrites: m.copyLateWrites,
+		handover.ActionActivate:       m.activateAccount,
+		handover.ActionRetire:         m.retireSource,
+		handover.ActionCancelMove:     m.cancelMove,
+		handover.ActionReactivate:     m.reactivateSource,
+	}
+	for _, action := range actions {
+		if err := executors[action](ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getOwnerKey returns the did:key of RotationKey.
+func (m *migration) getOwnerKey() string { return m.RotationKey.Public().DIDKey() }
 
 func newMigration(config Config, state State) (*migration, error) {
 	if !config.DID.IsPLC() {
@@ -168,7 +177,7 @@ func newMigration(config Config, state State) (*migration, error) {
 	}
 	m := &migration{Config: config, state: state}
 	var err error
-	if state.Step != StepCreate {
+	if state.Step != handover.StepCreate {
 		m.destination, err = client.Resume(state.Destination, m.getDestinationOptions())
 	}
 	return m, err
@@ -181,52 +190,14 @@ func (m *migration) getDestinationOptions() client.Options {
 	}}
 }
 
-func (m *migration) openBackup(keys []signing.PublicKey) backup.Backup {
-	return backup.Backup{Directory: m.BackupDirectory, Keys: keys, ReportProgress: m.ReportProgress}
-}
-
-// copyData brings the new host up to date with the old one, or with the backup.
-func (m *migration) copyData(ctx context.Context) error {
-	if m.Source != nil {
-		if err := m.downloadData(ctx); err != nil {
-			return err
-		}
-	}
-	return m.uploadData(ctx)
-}
-
-func (m *migration) downloadData(ctx context.Context) error {
-	history, err := fetchHistory(ctx, m.Directory, m.DID)
-	if err == nil {
-		_, err = m.openBackup(history.listSigningKeys()).Update(ctx, m.Source)
-	}
-	return err
-}
-
-func (m *migration) uploadData(ctx context.Context) error {
-	data := m.openBackup(nil) // An upload verifies no signature.
-	head, err := backup.ReadHead(m.BackupDirectory)
-	if err != nil {
-		return err
-	}
-	// If the old host is lost midway, the user's backup may be older than what was already copied.
-	if head.CID != m.state.ImportedCommit && head.Commit.Rev >= m.state.ImportedRev {
-		if err := data.ImportRepository(ctx, m.destination); err != nil {
-			return err
-		}
-		m.state.ImportedCommit, m.state.ImportedRev = head.CID, head.Commit.Rev
-	}
-	missingBlobs, err := data.RestoreAttachments(ctx, m.destination)
-	if err == nil {
-		m.state.MissingBlobs = missingBlobs
-	}
-	return err
-}
-
 // activateAccount also records the new head, so that the user's next read waits for the move.
 func (m *migration) activateAccount(ctx context.Context) error {
 	m.ReportProgress("Activating the account on " + m.state.Destination.Host)
-	if err := m.requestActivation(ctx); err != nil {
+	err := m.requestActivation(ctx)
+	if client.HasErrorName(err, handover.ErrorRepoBehind) { // A delayed import has replaced the last one.
+		err = m.repeatUploadAndActivation(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	latest, err := hostapi.NewClient(m.HTTP, m.state.Destination.Host).GetLatestCommit(ctx, m.DID)
@@ -236,6 +207,18 @@ func (m *migration) activateAccount(ctx context.Context) error {
 	return err
 }
 
+func (m *migration) repeatUploadAndActivation(ctx context.Context) error {
+	skippedBlobs, err := m.checkBlobSizes(ctx)
+	if err != nil {
+		return err
+	}
+	m.state.ImportedCommit = cid.CID{}
+	if err := m.uploadData(ctx, skippedBlobs); err != nil {
+		return err
+	}
+	return m.requestActivation(ctx)
+}
+
 func (m *migration) requestActivation(ctx context.Context) error {
 	isMumble, err := isMumbleHost(ctx, m.HTTP, m.state.Destination)
 	if err != nil {
@@ -243,7 +226,11 @@ func (m *migration) requestActivation(ctx context.Context) error {
 	}
 	if isMumble {
 		// The new host has every acknowledged write, so it must take nothing more from the old one.
-		return m.destination.Procedure(ctx, activateAccountNSID, map[string]bool{"skipPreviousHost": true}, nil)
+		input := struct {
+			handover.Precondition
+			SkipPreviousHost bool `json:"skipPreviousHost"`
+		}{handover.Precondition{Operation: m.observation.History.Head().CID, MinRev: m.state.ImportedRev}, true}
+		return m.destination.Procedure(ctx, activateAccountNSID, input, nil)
 	}
 	if err := m.destination.Procedure(ctx, activateAccountNSID, nil, nil); err != nil {
 		return err
@@ -259,7 +246,7 @@ func (m *migration) retireSource(ctx context.Context) error {
 	}
 	retireCtx, cancel := context.WithTimeout(ctx, formerHostTimeout)
 	defer cancel()
-	if err := deactivateAccount(retireCtx, m.Source); err != nil && ctx.Err() == nil {
+	if err := retireAccount(retireCtx, m.Source); err != nil && ctx.Err() == nil {
 		m.addWarning("the old host did not deactivate its copy of the account: %v", err)
 	}
 	return ctx.Err()
@@ -279,6 +266,6 @@ func isMumbleHost(ctx context.Context, httpClient *http.Client, session client.S
 	return err == nil, err
 }
 
-func deactivateAccount(ctx context.Context, host *client.Client) error {
-	return host.Procedure(ctx, "com.atproto.server.deactivateAccount", struct{}{}, nil)
+func retireAccount(ctx context.Context, host *client.Client) error {
+	return host.Procedure(ctx, deactivateAccountNSID, handover.DeactivationInput{OnlyIfMoved: true}, nil)
 }

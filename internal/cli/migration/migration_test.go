@@ -14,8 +14,10 @@ import (
 	"time"
 
 	"mumble.social/mumble/client"
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/cli/backup"
 	"mumble.social/mumble/internal/cli/migration"
 )
@@ -39,7 +41,7 @@ func TestMigrationSurvivesKillAfterEveryAction(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := startNetwork(t)
-			killedSteps := make(map[migration.Step]bool)
+			killedSteps := make(map[handover.Step]bool)
 			for actionCount, isKilled := int64(1), true; isKilled; actionCount++ {
 				u := n.createUser(t, fmt.Sprint("user", actionCount), test.hasRotationKey)
 				if test.usesBackup {
@@ -66,7 +68,7 @@ func TestMigrationSurvivesKillAfterEveryAction(t *testing.T) {
 				}
 				u.checkMoved(state)
 			}
-			for _, step := range []migration.Step{migration.StepCreate, migration.StepCopy, migration.StepSwitch, migration.StepActivate, migration.StepRetire} {
+			for _, step := range []handover.Step{handover.StepCreate, handover.StepCopy, handover.StepSwitch, handover.StepActivate, handover.StepRetire} {
 				if !killedSteps[step] {
 					t.Errorf("no run was killed in step %q", step)
 				}
@@ -104,7 +106,7 @@ func TestRecoveryNullifiesRemovalOfUserKey(t *testing.T) {
 	requireNoError(t, err)
 	withoutUserKey := head.Data.Clone()
 	withoutUserKey.RotationKeys = withoutUserKey.RotationKeys[1:]
-	removal, err := migration.RequestSignature(t.Context(), u.session, n.http, withoutUserKey, "")
+	removal, err := migration.RequestSignature(t.Context(), u.session, n.http, withoutUserKey, password, nil)
 	requireNoError(t, err)
 	requireNoError(t, u.config.Directory.Submit(t.Context(), u.config.DID, removal))
 	requireNoError(t, n.oldHost.Stop())
@@ -176,7 +178,7 @@ func TestOlderBackupDoesNotReplaceCopiedWrites(t *testing.T) {
 	interrupted := u.config
 	interrupted.BackupDirectory = t.TempDir()
 	interrupted.SaveState = func(state migration.State) error {
-		if state.Step == migration.StepSwitch {
+		if state.Step == handover.StepSwitch {
 			return errKilled
 		}
 		return nil
@@ -197,18 +199,16 @@ func TestTemporaryFailureOfTheFenceLeavesTheAccountVisible(t *testing.T) {
 	n := startNetwork(t)
 	u := n.createUser(t, "alice", true)
 	failingHTTP := &http.Client{Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
-		if strings.HasSuffix(request.URL.Path, "signPlcOperation") {
+		if strings.HasSuffix(request.URL.Path, "fenceAccount") {
 			body := io.NopCloser(strings.NewReader(`{"error": "ServiceUnavailable", "message": "the directory is down"}`))
 			return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: body, Request: request}, nil
 		}
 		return n.http.Transport.RoundTrip(request)
 	})}
 	config := u.config
-	var err error
-	config.Source, err = client.Resume(u.session.Session(), client.Options{HTTPClient: failingHTTP})
-	requireNoError(t, err)
+	config.HTTP = failingHTTP
 	state, err := migration.Run(t.Context(), config, migration.NewState(n.newHost.URL))
-	if !client.HasErrorName(err, "ServiceUnavailable") {
+	if !xrpc.HasErrorName(err, "ServiceUnavailable") {
 		t.Fatalf("Run error = %v, expected ServiceUnavailable", err)
 	}
 	if status, err := n.oldHost.API.GetRepoStatus(t.Context(), config.DID); err != nil || !status.Active {

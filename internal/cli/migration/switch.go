@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"mumble.social/mumble/client"
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 // encryptionKeyID names a key that the reference PDS keeps for an account, and that must not outlive its stay.
@@ -22,52 +24,81 @@ const encryptionKeyID = "atproto_kem"
 // ErrTokenRequired means that the old host has sent the user a code, which the next run needs as Config.PLCToken.
 var ErrTokenRequired = errors.New("the host has sent a confirmation code to the account's email address")
 
-// switchHost is one step, so that a resumed run stops writes again before it
-// publishes, whatever happened on the old host in the meantime.
-func (m *migration) switchHost(ctx context.Context) error {
-	var recommended plc.Data
-	if err := m.destination.Query(ctx, "com.atproto.identity.getRecommendedDidCredentials", nil, &recommended); err != nil {
-		return err
-	}
-	if !isHost(recommended, m.state.Destination.Host) || recommended.SigningKey() == "" {
-		return fmt.Errorf("%s calls itself %q or offers no signing key; migrate to its public URL", m.state.Destination.Host, recommended.Host())
-	}
-	history, err := fetchHistory(ctx, m.Directory, m.DID)
-	if err != nil {
-		return err
-	}
-	if head := history.getHead(); !isHost(head.Data, m.state.Destination.Host) || head.Data.SigningKey() != recommended.SigningKey() {
-		if m.Source == nil { // The run that created the account may have had a Source, or found the account.
-			if err := m.checkRecovery(history); err != nil {
-				return err
-			}
-			head = history.findLatestWithKey(m.RotationKey.Public().DIDKey())
-		}
-		if err := m.publishMove(ctx, head, m.buildData(head.Data, recommended)); err != nil {
+// fetchCredentials completes the observation with what the new host needs the identity to name.
+func (m *migration) fetchCredentials(ctx context.Context) error {
+	if m.recommended.SigningKey() == "" {
+		if err := m.destination.Query(ctx, "com.atproto.identity.getRecommendedDidCredentials", nil, &m.recommended); err != nil {
 			return err
 		}
 	}
-	return m.copyLateWrites(ctx)
+	hostURL, head := m.state.Destination.Host, m.observation.History.Head().Data
+	if !isHost(m.recommended, hostURL) || m.recommended.SigningKey() == "" {
+		return fmt.Errorf("%s calls itself %q or offers no signing key; migrate to its public URL", hostURL, m.recommended.Host())
+	}
+	m.observation.IsNamed = isHost(head, hostURL) && head.SigningKey() == m.recommended.SigningKey()
+	if m.Source == nil && !m.observation.IsNamed { // The run that created the account may have had a Source, or found the account.
+		return m.checkRecovery(m.observation.History)
+	}
+	return nil
 }
 
-func (m *migration) publishMove(ctx context.Context, head *plc.Operation, data plc.Data) error {
-	operation, err := m.signMove(ctx, head, data)
-	if err != nil {
-		return err
+// chooseMove prefers the user's key, because no key of the old host can nullify what a higher key has signed.
+func (m *migration) chooseMove(ctx context.Context) error {
+	history := m.observation.History
+	base := history.Head().Operation
+	if m.Source == nil {
+		base = findLatestWithKey(history, m.getOwnerKey())
 	}
-	if err := operation.CheckLimits(); err != nil {
-		return err
-	}
-	if m.Source != nil {
-		if err := m.fenceSource(ctx, data); err != nil {
+	move := handover.Move{Prev: base.CID, Signer: m.getOwnerKey()}
+	if !slices.Contains(base.Data.RotationKeys, move.Signer) {
+		operation, err := RequestSignature(ctx, m.Source, m.HTTP, m.buildData(base.Data), m.PLCToken, m.ReadSourcePassword)
+		if err != nil {
 			return err
 		}
+		m.state.Operation, move = operation, handover.Move{Prev: operation.Prev, Signer: history.FindSigner(operation)}
 	}
-	if err := m.copyData(ctx); err != nil {
+	m.state.Move, m.state.IsFenced = move, false
+	return m.SaveState(m.state)
+}
+
+// signMove returns the operation of the chosen move, and its predecessor.
+func (m *migration) signMove() (operation, base *plc.Operation, err error) {
+	if base = m.observation.History.FindOperation(m.state.Move.Prev); base == nil {
+		return nil, nil, fmt.Errorf("the move follows operation %s, which the directory has not reported", m.state.Move.Prev)
+	}
+	if m.state.Move.Signer == m.getOwnerKey() {
+		operation, err = plc.NewUpdate(base.CID, m.buildData(base.Data), m.RotationKey)
+	} else if operation = m.state.Operation; operation == nil {
+		err = fmt.Errorf("the move must be signed with the rotation key %s", m.state.Move.Signer)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return operation, base, operation.CheckLimits()
+}
+
+// fenceSource durably stops writes on the old host. On a Mumble host the account stays visible.
+func (m *migration) fenceSource(ctx context.Context) error {
+	operation, _, err := m.signMove()
+	if err != nil || m.Source == nil {
+		return err
+	}
+	host := xrpc.Client{HTTP: m.HTTP, BaseURL: m.Source.Session().Host}
+	m.ReportProgress("Stopping writes on " + host.BaseURL)
+	isFenced, err := handover.RequestFence(ctx, host, handover.FenceInput{DID: m.DID, Operation: operation})
+	if m.state.IsFenced = m.state.IsFenced || isFenced; isFenced || err != nil {
+		return err
+	}
+	return m.Source.Procedure(ctx, deactivateAccountNSID, struct{}{}, nil)
+}
+
+func (m *migration) publishMove(ctx context.Context) error {
+	operation, base, err := m.signMove()
+	if err != nil {
 		return err
 	}
 	m.ReportProgress("Publishing the move in the directory")
-	if err := m.recordRemovedKeys(head.Data, data); err != nil {
+	if err := m.recordRemovedKeys(base.Data, operation.Data); err != nil {
 		return err
 	}
 	sentAt, input := time.Now(), map[string]any{"operation": operation, "skipPreviousHost": true}
@@ -84,8 +115,8 @@ func (m *migration) publishMove(ctx context.Context, head *plc.Operation, data p
 }
 
 // buildData returns the identity's state after the move. Entries that belong to neither host are kept.
-func (m *migration) buildData(current, recommended plc.Data) plc.Data {
-	data := current.WithRotationKeys(m.listUserKeys()...)
+func (m *migration) buildData(current plc.Data) plc.Data {
+	data, recommended := current.WithRotationKeys(m.listUserKeys()...), m.recommended
 	for _, key := range recommended.RotationKeys {
 		if !slices.Contains(data.RotationKeys, key) {
 			data.RotationKeys = append(data.RotationKeys, key)
@@ -117,76 +148,27 @@ func (m *migration) recordRemovedKeys(before, after plc.Data) error {
 	return m.SaveState(m.state)
 }
 
-// signMove prefers the user's key, because no key of the old host can nullify what a higher key has signed.
-func (m *migration) signMove(ctx context.Context, head *plc.Operation, data plc.Data) (*plc.Operation, error) {
-	if slices.Contains(head.Data.RotationKeys, m.RotationKey.Public().DIDKey()) {
-		return plc.NewUpdate(head.CID, data, m.RotationKey)
-	}
-	if saved := m.state.Operation; saved != nil && saved.Prev == head.CID && reflect.DeepEqual(saved.Data, data) {
-		return saved, nil
-	}
-	var err error
-	if m.state.Operation, err = RequestSignature(ctx, m.Source, m.HTTP, data, m.PLCToken); err != nil {
-		return nil, err
-	}
-	return m.state.Operation, m.SaveState(m.state)
-}
-
-// fenceSource durably stops writes on the old host. A Mumble host does so when
-// it signs a move, and the account stays visible. Another host, or one that refuses
-// to sign, must deactivate it.
-func (m *migration) fenceSource(ctx context.Context, data plc.Data) error {
-	m.ReportProgress("Stopping writes on " + m.Source.Session().Host)
-	isMumble, err := isMumbleHost(ctx, m.HTTP, m.Source.Session())
-	if err != nil {
-		return err
-	}
-	if isMumble {
-		_, err := RequestSignature(ctx, m.Source, m.HTTP, data, "")
-		// A failure that another run may cure is no reason to hide the account.
-		response, isResponse := errors.AsType[*client.Error](err)
-		if !isResponse || response.Status >= http.StatusInternalServerError || response.Status == http.StatusTooManyRequests {
-			return err
-		}
-	}
-	return deactivateAccount(ctx, m.Source)
-}
-
-// copyLateWrites collects a write that a standard host authorized before the
-// deactivation and committed after the last copy. A Mumble host has none.
-func (m *migration) copyLateWrites(ctx context.Context) error {
-	if m.Source == nil {
-		return nil
-	}
-	probeCtx, cancel := context.WithTimeout(ctx, formerHostTimeout)
-	defer cancel()
-	isMumble, err := isMumbleHost(probeCtx, m.HTTP, m.Source.Session())
-	if err == nil && !isMumble {
-		if err = m.downloadData(ctx); err == nil {
-			return m.uploadData(ctx)
-		}
-	}
-	if err != nil && ctx.Err() == nil {
-		m.addWarning("the old host could not be checked for writes that were in progress when it stopped accepting them: %v", err)
-	}
-	return ctx.Err()
-}
-
-// RequestSignature asks a host to sign an operation with its rotation key. A
-// Mumble host accepts the session's refresh token in place of token. Without a
-// token, a standard host is asked to send one, and the result is ErrTokenRequired.
-func RequestSignature(ctx context.Context, host *client.Client, httpClient *http.Client, data plc.Data, token string) (*plc.Operation, error) {
+// RequestSignature asks a host to sign an operation with its rotation key. Without a token, a Mumble
+// host gets the password, and a standard host is asked to send one, and the result is ErrTokenRequired.
+func RequestSignature(
+	ctx context.Context, host *client.Client, httpClient *http.Client, data plc.Data, token string, readPassword func() (string, error),
+) (*plc.Operation, error) {
 	isMumble, err := isMumbleHost(ctx, httpClient, host.Session())
 	if err != nil {
 		return nil, err
 	}
-	if !isMumble && token == "" {
+	if token == "" && (!isMumble || readPassword == nil) {
 		return nil, cmp.Or(host.Procedure(ctx, "com.atproto.identity.requestPlcOperationSignature", nil, nil), ErrTokenRequired)
+	}
+	if token == "" {
+		if token, err = readPassword(); err != nil {
+			return nil, err
+		}
 	}
 	input := struct {
 		plc.Data
 		Token string `json:"token"`
-	}{data, cmp.Or(token, host.Session().RefreshToken)}
+	}{data, token}
 	var output struct {
 		Operation *plc.Operation `json:"operation"`
 	}

@@ -22,6 +22,7 @@ func (m *Manager) GetRotationKey(ctx context.Context) (signing.PrivateKey, error
 	if err != nil {
 		return signing.PrivateKey{}, err
 	}
+	defer m.startKeyCheck(account)()
 	key, found, err := m.selectRotationKey(ctx, account)
 	if err == nil && !found {
 		err = fmt.Errorf("%s has no rotation key of %s; add one with `mumble account rotate-key --rotation-key`", m.Store.Path(), account.DID)
@@ -95,7 +96,9 @@ func (m *Manager) ReplaceRotationKey(ctx context.Context, plcToken string) (stri
 		operation, err = plc.NewUpdate(head.CID, data, oldKey)
 	} else {
 		err = m.Use(func(session *client.Client) (err error) {
-			operation, err = migration.RequestSignature(ctx, session, m.Network.HTTP(), data, plcToken)
+			operation, err = migration.RequestSignature(ctx, session, m.Network.HTTP(), data, plcToken, func() (string, error) {
+				return m.ReadPassword("Password at " + account.Host + ": ")
+			})
 			return err
 		})
 	}

@@ -11,6 +11,8 @@ import (
 
 	"mumble.social/mumble/client"
 	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/handover"
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/cli/backup"
@@ -22,15 +24,17 @@ import (
 type MigrationRequest struct {
 	DestinationURL string // May be empty when resuming.
 	// BackupDirectory, if set, replaces the old host as the source, and selects the account.
-	BackupDirectory  string
-	Account          client.SignUpInput
-	KeptRotationKeys []signing.PublicKey
-	PLCToken         string
+	BackupDirectory    string
+	Account            client.SignUpInput
+	KeptRotationKeys   []signing.PublicKey
+	PLCToken           string
+	SkipOversizedBlobs bool
 }
 
 // MigrationResult describes a completed migration.
 type MigrationResult struct {
 	Description
+	FormerHost          string    `json:"formerHost,omitempty"` // It keeps a deactivated copy.
 	MissingBlobs        []cid.CID `json:"missingBlobs,omitempty"`
 	RemovedRotationKeys []string  `json:"removedRotationKeys,omitempty"`
 	Warnings            []string  `json:"warnings,omitempty"`
@@ -67,7 +71,7 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 	if err := os.RemoveAll(m.locateMigrationData(account)); err != nil {
 		return MigrationResult{}, err
 	}
-	result := MigrationResult{MissingBlobs: state.MissingBlobs, RemovedRotationKeys: state.RemovedRotationKeys, Warnings: state.Warnings}
+	result := MigrationResult{FormerHost: account.Host, MissingBlobs: state.MissingBlobs, RemovedRotationKeys: state.RemovedRotationKeys, Warnings: state.Warnings}
 	err = m.Store.Update(func(file *credentials.File) {
 		moved := file.EnsureAccount(account.DID)
 		moved.Session, moved.Migration, moved.PendingRotationKey = state.Destination, nil, ""
@@ -88,10 +92,18 @@ func (m *Manager) AbortMigration(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if account.Migration == nil {
-		return fmt.Errorf("%s has no unfinished migration", account.Handle)
-	}
 	config := migration.Config{DID: ids.DID(account.DID), Directory: m.getDirectory(account), Source: source}
+	if account.Migration == nil {
+		// A move that was begun elsewhere may have fenced the account, which then is still active.
+		status, err := hostapi.NewClient(m.Network.HTTP(), account.Host).GetRepoStatus(ctx, config.DID)
+		if err != nil || !status.Active {
+			return cmp.Or(err, fmt.Errorf("%s has no unfinished migration", account.Handle))
+		}
+		account.Migration = &migration.State{Client: handover.Client{Step: handover.StepSwitch}}
+	}
+	if config.RotationKey, err = m.chooseMigrationKey(ctx, account, true); err != nil {
+		return err
+	}
 	if err := migration.Abort(ctx, config, *account.Migration); err != nil {
 		return err
 	}
@@ -123,7 +135,7 @@ func selectMigrationState(account *credentials.Account, destinationURL string) (
 		return *saved, nil
 	case destinationURL == "":
 		return migration.State{}, errors.New("there is no migration to resume; name the new host with --to URL")
-	case saved != nil && saved.Step != migration.StepCreate:
+	case saved != nil && saved.Step != handover.StepCreate:
 		return migration.State{}, fmt.Errorf("a move to %s is unfinished; run `mumble account migrate` to complete it, or add --abort", saved.Destination.Host)
 	}
 	return migration.NewState(destinationURL), nil
@@ -151,6 +163,7 @@ func (m *Manager) configureMigration(
 		DID: ids.DID(account.DID), Directory: m.getDirectory(account), HTTP: m.Network.HTTP(), Source: source,
 		BackupDirectory:  cmp.Or(request.BackupDirectory, m.locateMigrationData(account)),
 		KeptRotationKeys: request.KeptRotationKeys, PLCToken: request.PLCToken, Account: request.Account, ReportProgress: m.ReportProgress,
+		SkipOversizedBlobs: request.SkipOversizedBlobs,
 		SaveState: func(state migration.State) error {
 			return m.Store.Update(func(file *credentials.File) {
 				stored := file.EnsureAccount(account.DID)
@@ -161,7 +174,14 @@ func (m *Manager) configureMigration(
 	if config.RotationKey, err = m.chooseMigrationKey(ctx, account, source != nil); err != nil {
 		return config, err
 	}
-	if state.Step == migration.StepCreate {
+	config.ReadSourcePassword = func() (string, error) {
+		password, err := m.ReadPassword("Password at " + account.Host + ": ")
+		if err != nil && ctx.Err() == nil && config.Account.Password != "" { // Standard input held one password.
+			return config.Account.Password, nil
+		}
+		return password, err
+	}
+	if state.Step == handover.StepCreate {
 		config.Account.Password, err = m.ReadPassword("Password for " + state.Destination.Host + ": ")
 	}
 	return config, err
@@ -196,11 +216,13 @@ func addMigrationAdvice(err error, state migration.State, hasSource bool) error 
 		return addTokenAdvice(err)
 	case errors.Is(err, migration.ErrAlreadyThere):
 		return fmt.Errorf("%w; sign in with `mumble account login`", err)
+	case errors.Is(err, migration.ErrOversizedBlob):
+		return fmt.Errorf("%w\nchoose another host, delete those records, or save the blobs with `mumble account backup` and add --skip-oversized-blobs", err)
 	case errors.Is(err, migration.ErrHandleTaken):
 		return fmt.Errorf("%w; choose another with --handle", err)
-	case (state.Step == migration.StepCreate || state.Step == migration.StepCopy) && hasSource:
+	case (state.Step == handover.StepCreate || state.Step == handover.StepCopy) && hasSource:
 		return fmt.Errorf("%w\nthe account has not moved; run the same command to continue, or add --from-backup if its host is gone", err)
-	case state.Step == migration.StepSwitch && hasSource:
+	case state.Step == handover.StepSwitch && hasSource:
 		return fmt.Errorf("%w\nwrites may be stopped; run the same command to continue, add --abort to stay, or add --from-backup if the old host is gone", err)
 	}
 	return fmt.Errorf("%w\nrun the same command again to continue", err)

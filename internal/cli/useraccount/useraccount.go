@@ -107,7 +107,7 @@ func (m *Manager) Login(ctx context.Context, hostURL, name string) (Description,
 }
 
 // locateAccount verifies a handle in both directions. A .test handle has no
-// DNS record, so the default host supplies its DID.
+// DNS record, so the default host supplies its DID, which the domain's own host must confirm.
 func (m *Manager) locateAccount(ctx context.Context, stored *credentials.Account, name string) (hostURL, did string, err error) {
 	resolver := identity.NewResolver(m.Network, m.getDirectory(stored).BaseURL)
 	parsed, err := ids.ParseDID(name)
@@ -126,11 +126,17 @@ func (m *Manager) locateAccount(ctx context.Context, stored *credentials.Account
 	if resolved.Host == "" || name != string(parsed) && name != resolved.Handle {
 		return "", "", fmt.Errorf("%s has the handle %q and the host %q, which does not confirm %s", parsed, resolved.Handle, resolved.Host, name)
 	}
+	if name != string(parsed) && identity.IsTestHandle(name) {
+		if result := resolver.VerifyHandle(ctx, resolved); !result.Verified {
+			return "", "", cmp.Or(result.Err, fmt.Errorf("the host of the domain of %s does not confirm %s", name, parsed))
+		}
+	}
 	return resolved.Host, string(parsed), nil
 }
 
 // selectSession stores a new session, and makes its account the current one.
 func (m *Manager) selectSession(session client.Session) (description Description, err error) {
+	var selected *credentials.Account
 	err = m.Store.Update(func(file *credentials.File) {
 		account := file.EnsureAccount(session.DID)
 		if account.Host == session.Host {
@@ -142,8 +148,11 @@ func (m *Manager) selectSession(session client.Session) (description Description
 			account.Session = session
 		}
 		account.DirectoryURL, file.CurrentDID = m.getDirectory(account).BaseURL, session.DID
-		description = describeAccount(file, account)
+		description, selected = describeAccount(file, account), account
 	})
+	if err == nil {
+		m.startKeyCheck(selected)()
+	}
 	return description, err
 }
 
@@ -174,6 +183,7 @@ func (m *Manager) List() ([]Description, error) {
 	}
 	descriptions := []Description{}
 	for _, account := range file.Accounts {
+		defer m.startKeyCheck(account)()
 		descriptions = append(descriptions, describeAccount(file, account))
 	}
 	return descriptions, nil
@@ -186,6 +196,7 @@ func (m *Manager) Use(action func(*client.Client) error) error {
 	if err != nil {
 		return err
 	}
+	defer m.startKeyCheck(account)()
 	err = action(session)
 	if err != nil && account.Migration != nil {
 		err = fmt.Errorf("%w; a move to %s is unfinished, so run `mumble account migrate`", err, account.Migration.Destination.Host)

@@ -1,9 +1,10 @@
-// Package accounts serves signup, sessions, service tokens, preferences, deactivation, deletion and
+// Package accounts serves signup, sessions, service tokens, passwords, preferences, deletion and
 // the operator's administration of accounts. Handlers run concurrently, and those that write run on the leader.
 package accounts
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/blobs"
 	"mumble.social/mumble/internal/host/commit"
@@ -45,7 +47,7 @@ func Register(b *backend.Backend, openSignup bool) {
 	b.Router.Procedure("com.atproto.server.deleteSession", update(s.deleteSession))
 	b.Router.Query("com.atproto.server.getSession", read(b.Authenticate(s.getSession)))
 	b.Router.Query("com.atproto.server.getServiceAuth", read(b.Authenticate(s.getServiceAuth)))
-	b.Router.Procedure("com.atproto.server.deactivateAccount", update(b.Authenticate(s.deactivateAccount)))
+	b.Router.Procedure("social.mumble.server.changePassword", update(s.changePassword))
 	b.Router.Procedure("com.atproto.server.requestAccountDelete", read(b.Authenticate(backend.SkipConfirmationEmail)))
 	b.Router.Procedure("com.atproto.server.deleteAccount", update(s.deleteAccount))
 	b.Router.Query("app.bsky.actor.getPreferences", read(b.Authenticate(s.getPreferences)))
@@ -69,9 +71,16 @@ func (s service) getServiceAuth(w http.ResponseWriter, r *http.Request, account 
 	if _, err := syntax.ParseNSID(claims.Method); err != nil && claims.Method != "" {
 		return xrpc.InvalidRequest("lxm=%.200q is not an NSID", claims.Method)
 	}
-	var err error
+	err := auth.AuthorizeDelegation(account, claims.Method)
+	if err != nil {
+		return err
+	}
+	maxLifetime := MaxServiceTokenLifetime
+	if claims.Method == "" { // Some services accept such a token for every method.
+		maxLifetime = defaultServiceTokenLifetime
+	}
 	claims.ExpiresAt, err = xrpc.ParseInteger("exp", query.Get("exp"),
-		now.Add(defaultServiceTokenLifetime).Unix(), now.Unix(), now.Add(MaxServiceTokenLifetime).Unix())
+		now.Add(defaultServiceTokenLifetime).Unix(), now.Unix(), now.Add(maxLifetime).Unix())
 	if err != nil {
 		return xrpc.NewError(http.StatusBadRequest, "BadExpiration", "%s", xrpc.ToError(err).Message)
 	}
@@ -80,14 +89,6 @@ func (s service) getServiceAuth(w http.ResponseWriter, r *http.Request, account 
 		return err
 	}
 	return xrpc.WriteJSON(w, map[string]string{"token": token})
-}
-
-func (s service) deactivateAccount(_ http.ResponseWriter, _ *http.Request, account *state.Repo) error {
-	_, err := s.UpdateAccount(account.DID, func(change *commit.Change) error {
-		change.Account.Deactivated = true
-		return nil
-	})
-	return err
 }
 
 func (s service) deleteAccount(_ http.ResponseWriter, r *http.Request) error {
@@ -99,27 +100,19 @@ func (s service) deleteAccount(_ http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := account.CheckNotTakendown(); err != nil {
+	// A takedown preserves the account for the operator, until it has moved away.
+	if err := account.CheckNotTakendown(); err != nil && account.OtherHost == "" {
 		return err
 	}
-	proof := input.Password
-	if len(account.PasswordHash) == 0 {
-		proof = input.Token
-	}
-	if err := s.ConfirmOwner(r, account, proof); err != nil {
+	if err := s.ConfirmOwner(r, account, cmp.Or(input.Password, input.Token)); err != nil {
 		return err
 	}
 	return s.eraseAccount(account.DID)
 }
 
-// eraseAccount keeps only the DID. The next garbage collection deletes the blobs.
 func (s service) eraseAccount(did ids.DID) error {
 	_, err := s.UpdateAccount(did, func(change *commit.Change) error {
-		change.Account = &state.Account{DID: change.Current.DID, Deleted: true, RevisionFloor: change.Current.Rev}
-		change.Head = &state.Head{}
-		change.DeletePrefix(change.Current.Storage.Prefix())
-		change.Delete(state.PreferencesKey(did))
-		change.Delete(state.SeenAtKey(did))
+		backend.EraseAccount(change)
 		return nil
 	})
 	return err

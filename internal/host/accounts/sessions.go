@@ -52,7 +52,10 @@ func (s service) findAccount(identifier string) (*state.Repo, error) {
 }
 
 func (s service) createSession(w http.ResponseWriter, r *http.Request) error {
-	var input struct{ Identifier, Password string }
+	var input struct {
+		Identifier, Password string
+		AllowTakendown       bool
+	}
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
@@ -71,6 +74,9 @@ func (s service) createSession(w http.ResponseWriter, r *http.Request) error {
 			return errWrongPassword
 		}
 		session = s.Auth.AddSession(change.Account)
+		if input.AllowTakendown {
+			return nil
+		}
 		return change.Account.CheckNotTakendown()
 	})
 	if err != nil {
@@ -98,10 +104,15 @@ func (s service) refreshSession(w http.ResponseWriter, r *http.Request) error {
 	return s.writeSession(w, updated, &session)
 }
 
+// deleteSession also takes a refresh token that has expired or has been replaced, and can be repeated.
 func (s service) deleteSession(_ http.ResponseWriter, r *http.Request) error {
-	account, claims, err := s.Auth.AuthenticateScope(r, auth.ScopeRefresh)
+	claims, err := s.Auth.DecodeRefreshToken(r)
 	if err != nil {
 		return err
+	}
+	account := s.Store.GetRepo(claims.Subject)
+	if account == nil || account.FindSession(claims.SessionID) < 0 {
+		return nil
 	}
 	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
 		change.Account.Sessions = slices.DeleteFunc(change.Account.Sessions, func(session state.Session) bool {

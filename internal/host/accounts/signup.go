@@ -65,7 +65,7 @@ func (s service) createAccount(w http.ResponseWriter, r *http.Request) error {
 		if change.Current.Version != 0 && !change.Current.Deleted {
 			return newAccountExists(account.DID)
 		}
-		account.RevisionFloor = change.Current.RevisionFloor
+		account.RevisionFloor, account.Takendown = change.Current.RevisionFloor, change.Current.Takendown
 		change.Account, change.SignHead = account, true
 		invite.consume(change.Command)
 		return nil

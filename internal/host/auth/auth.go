@@ -94,16 +94,25 @@ func (a *Authenticator) signToken(did ids.DID, claims Claims, lifetime time.Dura
 // GetBearerToken returns the token in the Authorization header.
 func GetBearerToken(r *http.Request) (string, error) {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") || token == "" {
+	if token = strings.TrimLeft(token, " "); !strings.EqualFold(scheme, "Bearer") || token == "" {
 		return "", xrpc.NewError(http.StatusUnauthorized, "AuthMissing", "this method requires the header `Authorization: Bearer TOKEN`")
 	}
 	return token, nil
 }
 
-// Authenticate returns the account of the request's access token.
+// Authenticate returns the account of the request's access token, if that allows the request's method.
 func (a *Authenticator) Authenticate(r *http.Request) (*state.Repo, error) {
-	account, _, err := a.AuthenticateScope(r, ScopeAccess)
+	account, _, err := a.AuthenticateWithClaims(r)
 	return account, err
+}
+
+// AuthenticateWithClaims is Authenticate that also returns the token's claims.
+func (a *Authenticator) AuthenticateWithClaims(r *http.Request) (*state.Repo, *Claims, error) {
+	account, claims, err := a.AuthenticateScope(r, ScopeAccess)
+	if err != nil {
+		return nil, nil, err
+	}
+	return account, claims, authorizeMethod(r, account)
 }
 
 // AuthenticateScope returns the account and the claims of the request's token.
@@ -112,7 +121,7 @@ func (a *Authenticator) AuthenticateScope(r *http.Request, scope Scope) (*state.
 	if err != nil {
 		return nil, nil, err
 	}
-	account, claims, err := a.CheckToken(token, scope)
+	account, claims, err := a.checkToken(token, scope)
 	if err == nil {
 		return account, claims, nil
 	}
@@ -120,27 +129,41 @@ func (a *Authenticator) AuthenticateScope(r *http.Request, scope Scope) (*state.
 	if err := a.store.WaitUntilCurrent(r.Context()); err != nil {
 		return nil, nil, err
 	}
-	return a.CheckToken(token, scope)
+	return a.checkToken(token, scope)
 }
 
-// CheckToken checks a token against this member's state.
-func (a *Authenticator) CheckToken(token string, scope Scope) (*state.Repo, *Claims, error) {
+// DecodeRefreshToken checks only that this host has issued the request's token, as a refresh token.
+func (a *Authenticator) DecodeRefreshToken(r *http.Request) (*Claims, error) {
+	token, err := GetBearerToken(r)
+	if err != nil {
+		return nil, err
+	}
+	return a.decodeToken(token, ScopeRefresh)
+}
+
+func (a *Authenticator) decodeToken(token string, scope Scope) (*Claims, error) {
 	claims, err := a.tokens.decode(token)
+	if err == nil && claims.Scope != scope {
+		return nil, newTokenError("InvalidToken", "the token has scope %s, expected %s", claims.Scope, scope)
+	}
+	return claims, err
+}
+
+// checkToken checks a token against this member's state.
+func (a *Authenticator) checkToken(token string, scope Scope) (*state.Repo, *Claims, error) {
+	claims, err := a.decodeToken(token, scope)
 	if err != nil {
 		return nil, nil, err
 	}
 	if a.now().Unix() >= claims.ExpiresAt {
 		return nil, nil, newTokenError("ExpiredToken", "the token has expired")
 	}
-	if claims.Scope != scope {
-		return nil, nil, newTokenError("InvalidToken", "the token has scope %s, expected %s", claims.Scope, scope)
-	}
 	account := a.store.GetRepo(claims.Subject)
 	if account == nil {
 		return nil, nil, newTokenError("InvalidToken", "account %s is not on this host", claims.Subject)
 	}
-	if err := account.CheckNotTakendown(); err != nil {
-		return nil, nil, err
+	if account.Deleted {
+		return nil, nil, account.CheckNotTakendown()
 	}
 	if _, err := a.findSession(account.Account, claims); err != nil {
 		return nil, nil, err

@@ -20,7 +20,6 @@ import (
 	"mumble.social/mumble/internal/host/password"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/daemon"
-	"mumble.social/mumble/internal/platform/ratelimit"
 	"mumble.social/mumble/internal/sync/identity"
 )
 
@@ -95,7 +94,7 @@ func (b *Backend) ViewReadableRepo(r *http.Request, identifier string, view func
 	})
 }
 
-// CheckReadable returns nil if the repository is active, or is deactivated and the request is its owner's.
+// CheckReadable returns nil if the repository is active, or the request is its owner's.
 func (b *Backend) CheckReadable(r *http.Request, repo *state.Repo) error {
 	err := repo.CheckReadable()
 	if err == nil || r.Header.Get("Authorization") == "" {
@@ -109,30 +108,6 @@ func (b *Backend) CheckReadable(r *http.Request, repo *state.Repo) error {
 		return nil
 	}
 	return err
-}
-
-// CheckPassword reports whether text is the password of account, within the limits on attempts.
-func (b *Backend) CheckPassword(r *http.Request, account *state.Repo, text string) (bool, error) {
-	if err := b.Limits.SignInPerAddress.Take(ratelimit.GetClientKey(r), 1); err != nil || account == nil {
-		return false, err
-	}
-	if err := b.Limits.SignInPerAccount.Take(string(account.DID), 1); err != nil {
-		return false, err
-	}
-	return b.Passwords.Verify(r.Context(), account.PasswordHash, text)
-}
-
-// ConfirmOwner guards irreversible operations against a leaked access token. Other hosts send a token
-// by email; this one sends no email, and takes the account's password or refresh token instead.
-func (b *Backend) ConfirmOwner(r *http.Request, account *state.Repo, token string) error {
-	if owner, _, err := b.Auth.CheckToken(token, auth.ScopeRefresh); err == nil && owner.DID == account.DID {
-		return nil
-	}
-	if matches, err := b.CheckPassword(r, account, token); matches || err != nil {
-		return err
-	}
-	return xrpc.NewError(http.StatusBadRequest, "InvalidToken",
-		"this host sends no email: confirm the operation with the password or the current refreshJwt of %s", account.DID)
 }
 
 // ResolveIdentity returns the validated identity of did.
@@ -151,18 +126,38 @@ func (b *Backend) FetchDocument(ctx context.Context, did ids.DID) (json.RawMessa
 	return document, ConvertDirectoryError(did, err)
 }
 
-// FetchLastOperation returns the validated operation in force of a did:plc.
-func (b *Backend) FetchLastOperation(ctx context.Context, did ids.DID) (*plc.Operation, error) {
+// FetchHistory returns the validated audit log of a did:plc.
+func (b *Backend) FetchHistory(ctx context.Context, did ids.DID) (plc.History, error) {
 	if !did.IsPLC() {
-		return nil, xrpc.InvalidRequest("%s is not a did:plc; edit its DID document instead", did)
+		return plc.History{}, xrpc.InvalidRequest("%s is not a did:plc; edit its DID document instead", did)
 	}
 	ctx, cancel := context.WithTimeout(ctx, DirectoryTimeout)
 	defer cancel()
-	operation, err := b.Directory.FetchHead(ctx, did)
-	if err == nil && operation.IsTombstone() {
+	history, err := b.Directory.FetchHistory(ctx, did)
+	return history, ConvertDirectoryError(did, err)
+}
+
+// FetchLastOperation returns the validated operation in force of a did:plc.
+func (b *Backend) FetchLastOperation(ctx context.Context, did ids.DID) (*plc.Operation, error) {
+	history, err := b.FetchHistory(ctx, did)
+	if err != nil {
+		return nil, err
+	}
+	if history.Head().IsTombstone() {
 		return nil, xrpc.InvalidRequest("%s has been tombstoned", did)
 	}
-	return operation, ConvertDirectoryError(did, err)
+	return history.Head().Operation, nil
+}
+
+// EraseAccount makes change keep only the DID and a takedown. The next garbage collection deletes the blobs.
+func EraseAccount(change *commit.Change) {
+	current := change.Current
+	change.Account = &state.Account{DID: current.DID, Deleted: true, Takendown: current.Takendown, RevisionFloor: current.Rev}
+	change.Head = &state.Head{}
+	change.DeletePrefix(current.Storage.Prefix())
+	change.DeletePrefix(state.DetailsKey(current.DID))
+	change.Delete(state.PreferencesKey(current.DID))
+	change.Delete(state.SeenAtKey(current.DID))
 }
 
 // SubmitOperation publishes an operation. An error named InvalidRequest means that it had no effect.
@@ -189,6 +184,3 @@ func ConvertDirectoryError(did ids.DID, err error) error {
 	}
 	return xrpc.Unavailable("the identity of %s is unavailable: %v", did, err)
 }
-
-// SkipConfirmationEmail serves the methods by which a client asks for the token of ConfirmOwner.
-func SkipConfirmationEmail(http.ResponseWriter, *http.Request, *state.Repo) error { return nil }

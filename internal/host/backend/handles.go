@@ -3,6 +3,7 @@ package backend
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -27,12 +28,22 @@ func (b *Backend) ReserveHandle(ctx context.Context, text string, owner identity
 	if err == nil && holder != nil && ids.DID(holder) != owner.DID {
 		err = xrpc.NewError(http.StatusBadRequest, "HandleNotAvailable", "the handle %s is taken", handle)
 	}
+	if err == nil && holder == nil && slices.Contains(reservedNames, strings.TrimSuffix(handle, b.HandleDomain)) {
+		err = xrpc.NewError(http.StatusBadRequest, "HandleNotAvailable", "the handle %s is reserved", handle)
+	}
 	if err != nil {
 		release()
 		return "", nil, err
 	}
 	return handle, release, nil
 }
+
+// reservedNames would pass for the operator, or name a service under the host's domain.
+var reservedNames = strings.Fields(`
+	abuse account accounts admin administrator api app atproto auth autoconfig autodiscover bluesky bsky did directory dns
+	ftp help hostmaster imap localhost login mail mod moderation moderator mta-sts mumble mx no-reply noreply ns ns1 ns2 oauth
+	official operator pds plc pop postmaster relay root security signin signup smtp staff status support system webmail
+	webmaster wpad www xrpc`)
 
 func (b *Backend) checkHandleDomain(ctx context.Context, handle string, owner identity.Identity) error {
 	if name, isOwn := strings.CutSuffix(handle, b.HandleDomain); isOwn {
@@ -41,14 +52,12 @@ func (b *Backend) checkHandleDomain(ctx context.Context, handle string, owner id
 		}
 		return nil
 	}
-	if identity.IsTestHandle(handle) {
-		if handle == owner.Handle { // An account keeps its .test handle when it moves.
-			return nil
+	if owner.Handle = handle; owner.DID != "" {
+		result := b.Resolver.VerifyHandle(ctx, owner)
+		if result.Err != nil {
+			return xrpc.Unavailable("resolving the handle %s: %v", handle, result.Err)
 		}
-	} else if owner.DID != "" {
-		ctx, cancel := context.WithTimeout(ctx, DirectoryTimeout)
-		defer cancel()
-		if did, err := b.Resolver.ResolveHandle(ctx, handle, ""); err == nil && did == owner.DID {
+		if result.Verified {
 			return nil
 		}
 	}

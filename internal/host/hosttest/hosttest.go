@@ -4,6 +4,7 @@ package hosttest
 
 import (
 	"context"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -55,6 +56,18 @@ func Start(t testing.TB, directoryURL string, options ...func(*Host)) *Host {
 	h.Start()
 	h.WaitUntilReady()
 	return h
+}
+
+// NewAdminClient returns a client that sends the administration token.
+func (h *Host) NewAdminClient() xrpc.Client {
+	h.t.Helper()
+	token, err := daemon.ReadSecretFile(filepath.Join(h.Config.DataDir, daemon.AdminTokenFileName))
+	if err != nil {
+		h.t.Fatal(err)
+	}
+	client := h.API.XRPC
+	client.Token = token
+	return client
 }
 
 // Account is a signed-in user.

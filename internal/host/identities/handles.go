@@ -22,10 +22,11 @@ func newHandleNotFound(status int, handle string) error {
 	return xrpc.NewError(status, "HandleNotFound", "Unable to resolve handle %.300q", handle)
 }
 
-// findHandle returns the DID of the account with a handle, or "".
+// findHandle returns the DID of the account with a handle, or "". The answer about a .test handle
+// is authoritative, so the host gives none outside its own domain.
 func (s *Service) findHandle(text string) (ids.DID, error) {
 	handle, err := identity.NormalizeHandle(text)
-	if err != nil {
+	if err != nil || identity.IsTestHandle(handle) && !strings.HasSuffix(handle, s.HandleDomain) {
 		return "", nil // No account has an invalid handle.
 	}
 	did, err := s.Store.ReadRow(state.HandleKey(handle))

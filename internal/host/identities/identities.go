@@ -6,6 +6,7 @@ package identities
 import (
 	"net/http"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
@@ -34,13 +35,19 @@ func Register(b *backend.Backend, viewURL string) *Service {
 	b.Router.Procedure("com.atproto.identity.signPlcOperation", s.serveLocked(s.signPLCOperation))
 	b.Router.Procedure("com.atproto.identity.submitPlcOperation", s.serveLocked(s.submitPLCOperation))
 	b.Router.Procedure("com.atproto.server.activateAccount", s.serveLocked(s.activateAccount))
+	b.Router.Procedure("com.atproto.server.deactivateAccount", b.Store.ServeUpdate(b.Authenticate(s.deactivateAccount)))
+	b.Router.Procedure(handover.MethodFenceAccount, b.Store.ServeUpdate(s.fenceAccount))
 	b.Router.Query("com.atproto.server.checkAccountStatus", read(b.Authenticate(s.checkAccountStatus)))
 	return s
 }
 
 // serveLocked runs handler on the leader, with the account's lock held.
 func (s *Service) serveLocked(handler backend.AccountHandler) xrpc.HandlerFunc {
-	return s.Store.ServeUpdate(s.Authenticate(func(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
+	return s.Store.ServeUpdate(s.Authenticate(s.withAccountLock(handler)))
+}
+
+func (s *Service) withAccountLock(handler backend.AccountHandler) backend.AccountHandler {
+	return func(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
 		if err := s.Limits.IdentityChanges.Take(string(account.DID), 1); err != nil {
 			return err
 		}
@@ -50,5 +57,5 @@ func (s *Service) serveLocked(handler backend.AccountHandler) xrpc.HandlerFunc {
 		}
 		defer release()
 		return handler(w, r, s.Store.GetRepo(account.DID))
-	}))
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
@@ -19,11 +20,17 @@ import (
 
 // findNamedKey returns the account's key that the identity names together with this host, or the undefined key.
 func (s *Service) findNamedKey(account *state.Account, resolved identity.Identity) signing.PrivateKey {
-	if resolved.Host == s.PublicURL && !resolved.Tombstoned {
-		for _, key := range []signing.PrivateKey{account.SigningKey, account.PendingSigningKey} {
-			if key.Defined() && key.Public() == resolved.SigningKey {
-				return key
-			}
+	if resolved.Host != s.PublicURL || resolved.Tombstoned {
+		return signing.PrivateKey{}
+	}
+	return findKey(account, resolved.SigningKey.DIDKey())
+}
+
+// findKey returns the account's current or pending key with a did:key, or the undefined key.
+func findKey(account *state.Account, didKey string) signing.PrivateKey {
+	for _, key := range []signing.PrivateKey{account.SigningKey, account.PendingSigningKey} {
+		if key.Defined() && key.Public().DIDKey() == didKey {
+			return key
 		}
 	}
 	return signing.PrivateKey{}
@@ -39,7 +46,7 @@ func (s *Service) reconcile(ctx context.Context, did ids.DID) (*state.Repo, erro
 	account := s.Store.GetRepo(did)
 	namedKey := s.findNamedKey(account.Account, resolved)
 	if !namedKey.Defined() {
-		return s.fenceAccount(account, resolved)
+		return s.recordDeparture(account, resolved)
 	}
 	if !account.IsRotatingKey() {
 		return account, nil
@@ -60,20 +67,22 @@ func (s *Service) reconcile(ctx context.Context, did ids.DID) (*state.Repo, erro
 	})
 }
 
-// fenceAccount leaves the repository readable, so that the new host can fetch its last commits.
-func (s *Service) fenceAccount(account *state.Repo, resolved identity.Identity) (*state.Repo, error) {
+// recordDeparture leaves the repository readable, so that the new host can fetch its last commits.
+func (s *Service) recordDeparture(account *state.Repo, resolved identity.Identity) (*state.Repo, error) {
 	otherKey := resolved.SigningKey.DIDKey()
 	if account.Fenced && account.OtherHost == resolved.Host && account.OtherKey == otherKey {
 		return account, nil
 	}
 	return s.UpdateAccount(account.DID, func(change *commit.Change) error {
-		change.Account.Fenced, change.Account.HasSignedMove, change.AnnounceIdentity = true, false, true
+		change.AnnounceIdentity = true
 		change.Account.OtherHost, change.Account.OtherKey = resolved.Host, otherKey
 		// The old key stays, because a recovery operation may restore it. A return uses a new one.
 		if account.OtherKey == "" && !account.PendingSigningKey.Defined() {
 			change.Account.PendingSigningKey = generateKeyLike(account.SigningKey)
 		}
-		return nil
+		return s.applyTransition(change, func(h handover.Hosting) (handover.Hosting, error) {
+			return h.Observe(handover.Observation{IsNamed: false}), nil
+		})
 	})
 }
 

@@ -9,13 +9,14 @@ import (
 	"net/http"
 	"runtime"
 	"sync/atomic"
+	"unicode/utf8"
 
 	"golang.org/x/crypto/argon2"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
-// Length limits of a new password, in bytes.
+// Length limits of a new password, in code points.
 const (
 	MinLength = 1
 	MaxLength = 256
@@ -46,9 +47,9 @@ func NewHasher() *Hasher {
 
 // Hash returns the stored form of a new password.
 func (h *Hasher) Hash(ctx context.Context, password string) ([]byte, error) {
-	if len(password) < MinLength || len(password) > MaxLength {
+	if length := utf8.RuneCountInString(password); length < MinLength || length > MaxLength {
 		return nil, xrpc.NewError(http.StatusBadRequest, "InvalidPassword",
-			"password has %d bytes; it must have from %d to %d", len(password), MinLength, MaxLength)
+			"password has %d characters; it must have from %d to %d", length, MinLength, MaxLength)
 	}
 	prefix := make([]byte, 1+saltBytes)
 	prefix[0] = formatVersion
@@ -59,7 +60,7 @@ func (h *Hasher) Hash(ctx context.Context, password string) ([]byte, error) {
 
 // Verify reports whether password produced hash. No password matches an empty hash.
 func (h *Hasher) Verify(ctx context.Context, hash []byte, password string) (bool, error) {
-	if len(hash) != 1+saltBytes+keyBytes || len(password) > MaxLength {
+	if len(hash) != 1+saltBytes+keyBytes || utf8.RuneCountInString(password) > MaxLength {
 		return false, nil
 	}
 	key, err := h.deriveKey(ctx, password, hash[1:1+saltBytes])

@@ -18,6 +18,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/netclient"
@@ -102,6 +103,9 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request) error {
 	}
 	account, err := p.Auth.Authenticate(r)
 	if err != nil {
+		return err
+	}
+	if err := auth.AuthorizeDelegation(account, method); err != nil {
 		return err
 	}
 	service := p.view

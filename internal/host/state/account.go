@@ -48,7 +48,7 @@ type Account struct {
 	// Fenced refuses writes, because the identity names another host or key or may at any time, or because
 	// the head is known not to be the latest. Reads continue.
 	Fenced bool
-	// HasSignedMove is set while an operation that this host signed can still move the account.
+	// HasSignedMove is set from when the host learns of a signed move until the next activation. Details.Moves lists them.
 	HasSignedMove bool
 }
 

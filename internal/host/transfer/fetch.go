@@ -9,8 +9,10 @@ import (
 	"net/http"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -31,9 +33,13 @@ var (
 		"trustPreviousHost=true accepts it")
 )
 
-// Move is a published operation that ended the previous host's authority. It is zero if there is none yet.
+// Move is an operation that ends the previous host's authority.
 type Move struct {
-	Time time.Time
+	// Operation is set if this host is about to publish the move, and Time if it has been published.
+	Operation *plc.Operation
+	Time      time.Time
+	// IsUnilateral is set if the owner has signed the move, as is necessary if the previous host is gone.
+	IsUnilateral bool
 	// TrustRevisions accepts commits whose revision precedes Time. The previous host chooses
 	// revisions, so it could have signed such a commit later.
 	TrustRevisions bool
@@ -65,8 +71,8 @@ type fetcher struct {
 }
 
 // FetchRemainingCommits brings an incoming account up to the head that its previous host had at
-// move, or has now if move is zero. A previous host that does not respond is skipped. One that
-// reports a later head and does not supply it is an error, because acknowledged writes would be lost.
+// move, or has now if move is not published. It fails rather than lose acknowledged writes. Only after an import
+// does it skip a previous host that hides the repository, or that fails to respond to a unilateral move.
 func FetchRemainingCommits(ctx context.Context, b *backend.Backend, account *state.Repo, move Move) error {
 	key, err := signing.ParseDIDKey(account.OtherKey)
 	if err != nil || account.OtherHost == "" || account.OtherHost == b.PublicURL {
@@ -83,13 +89,21 @@ func FetchRemainingCommits(ctx context.Context, b *backend.Backend, account *sta
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	f := fetcher{Backend: b, did: account.DID, client: hostapi.NewClient(b.Network.HTTP(), account.OtherHost), key: key, move: move}
-	latest, err := f.probeRevision(ctx)
-	if err != nil {
+	isImported := account.RevisionFloor != 0
+	latest, err := f.fetchFinalRevision(ctx)
+	if xrpc.HasErrorName(err, handover.ErrorInvalidMove, handover.ErrorMoveInProgress) {
+		return err
+	}
+	isAbsent, isHidden := xrpc.HasErrorName(err, "RepoNotFound"), xrpc.HasErrorName(err, "RepoDeactivated", "RepoTakendown")
+	if isAbsent || err != nil && isImported && (isHidden || move.IsUnilateral) {
 		b.Logger.Warn("the previous host did not report a head; continuing with the imported repository",
 			"did", account.DID, "host", account.OtherHost, "error", err)
 		return ctx.Err()
 	}
-	isImported := account.RevisionFloor != 0
+	if err != nil {
+		return xrpc.NewError(http.StatusBadGateway, "UpstreamFailure",
+			"%s did not report its last revision (%v); try again, or import an export and send skipPreviousHost=true", account.OtherHost, err)
+	}
 	if isImported && latest <= account.Rev {
 		return nil
 	}
@@ -102,15 +116,21 @@ func FetchRemainingCommits(ctx context.Context, b *backend.Backend, account *sta
 	if err == nil || isImported && errors.Is(err, errAfterMove) {
 		return nil
 	}
-	return xrpc.NewError(http.StatusBadRequest, "RepoBehind",
+	return xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
 		"%s has revision %s, which could not be fetched (%v); import a new export, or send skipPreviousHost=true to go on without it",
 		account.OtherHost, latest, err)
 }
 
-// probeRevision prefers the extension, which also reports the revision of a deactivated repository.
-func (f fetcher) probeRevision(ctx context.Context) (ids.TID, error) {
+// fetchFinalRevision first fences the previous host, if the move is not published. It prefers the extension,
+// which also reports the revision of a deactivated repository.
+func (f fetcher) fetchFinalRevision(ctx context.Context) (ids.TID, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
+	if f.move.Operation != nil {
+		if _, err := handover.RequestFence(ctx, f.client.XRPC, handover.FenceInput{DID: f.did, Operation: f.move.Operation}); err != nil {
+			return 0, err
+		}
+	}
 	heads, err := f.client.GetHeads(ctx, []ids.DID{f.did})
 	if hostapi.IsUnsupported(err) {
 		latest, err := f.client.GetLatestCommit(ctx, f.did)
@@ -119,8 +139,8 @@ func (f fetcher) probeRevision(ctx context.Context) (ids.TID, error) {
 	if err != nil {
 		return 0, err
 	}
-	if heads[0].Rev == 0 || heads[0].Status == hostapi.StatusTakendown {
-		return 0, fmt.Errorf("the repository has status %q", heads[0].Status)
+	if heads[0].Rev == 0 {
+		return 0, state.NewRepoNotFound(string(f.did))
 	}
 	return heads[0].Rev, nil
 }

@@ -53,11 +53,6 @@ func NormalizeHandle(text string) (string, error) {
 	return handle.Normalize().String(), nil
 }
 
-// IsTestHandle reports whether a normalized handle is resolved by a host instead of by DNS.
-func IsTestHandle(handle string) bool {
-	return strings.HasSuffix(handle, ".test")
-}
-
 // ResolveHandle returns the DID that a normalized handle names. It asks
 // hostURL about a .test handle, and DNS and then HTTPS about any other. The
 // result is only one direction: the DID must also claim the handle.
@@ -82,8 +77,8 @@ func (r *Resolver) ResolveHandle(ctx context.Context, handle, hostURL string) (i
 }
 
 func (r *Resolver) resolveWithHost(ctx context.Context, handle, hostURL string) (ids.DID, error) {
-	if hostURL == "" {
-		return "", fmt.Errorf("%w: only its host can resolve %s", ErrHandleNotFound, handle)
+	if hostURL == "" || !r.network.AllowsPrivateNetwork() {
+		return "", fmt.Errorf("%w: %s resolves only at its host, and only on a development network", ErrHandleNotFound, handle)
 	}
 	var output struct {
 		DID string `json:"did"`
@@ -126,7 +121,8 @@ func (r *Resolver) resolveWithHTTPS(ctx context.Context, handle string) (ids.DID
 	if err != nil {
 		return "", err
 	}
-	return parseResolvedDID(handle, string(body))
+	firstLine, _, _ := strings.Cut(strings.TrimLeft(string(body), "\ufeff \t\r\n"), "\n")
+	return parseResolvedDID(handle, firstLine)
 }
 
 func isUnknownName(err error) bool {
@@ -159,11 +155,13 @@ func (r *Resolver) VerifyHandles(ctx context.Context, identities []Identity) []H
 	for index, claim := range identities {
 		switch {
 		case claim.Handle == "":
-		case IsTestHandle(claim.Handle) && claim.Host != "":
-			indexesByHost[claim.Host] = append(indexesByHost[claim.Host], index)
+		case IsTestHandle(claim.Handle):
+			if hostURL := findTestHandleHost(claim); hostURL != "" && r.network.AllowsPrivateNetwork() {
+				indexesByHost[hostURL] = append(indexesByHost[hostURL], index)
+			}
 		default:
 			group.Go(func() error {
-				results[index] = r.verifyHandle(ctx, claim)
+				results[index] = r.VerifyHandle(ctx, claim)
 				return nil
 			})
 		}
@@ -180,8 +178,9 @@ func (r *Resolver) VerifyHandles(ctx context.Context, identities []Identity) []H
 	return results
 }
 
-func (r *Resolver) verifyHandle(ctx context.Context, claim Identity) HandleResult {
-	did, err := r.ResolveHandle(ctx, claim.Handle, claim.Host)
+// VerifyHandle checks the claimed handle of one identity.
+func (r *Resolver) VerifyHandle(ctx context.Context, claim Identity) HandleResult {
+	did, err := r.ResolveHandle(ctx, claim.Handle, findTestHandleHost(claim))
 	if errors.Is(err, ErrHandleNotFound) {
 		return HandleResult{}
 	}
@@ -205,7 +204,7 @@ func (r *Resolver) verifyWithHost(ctx context.Context, hostURL string, identitie
 	isStandardHost := isResponse && failure.Status != http.StatusServiceUnavailable && failure.Status != http.StatusTooManyRequests
 	for position, index := range indexes {
 		if isStandardHost {
-			results[index] = r.verifyHandle(ctx, identities[index])
+			results[index] = r.VerifyHandle(ctx, identities[index])
 		} else {
 			results[index] = HandleResult{Verified: err == nil && output.DIDs[position] == identities[index].DID, Err: err}
 		}

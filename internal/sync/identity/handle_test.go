@@ -94,3 +94,27 @@ func TestVerifyHandlesWithHost(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyTheHostOfATestDomainVouches(t *testing.T) {
+	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = xrpc.WriteJSON(w, map[string]any{"did": aliceDID, "dids": []ids.DID{aliceDID}})
+	}))
+	defer host.Close()
+	ownHandle, publicNetwork := "alice."+identity.DeriveHandleDomain(host.URL), netclient.New(netclient.Config{})
+	for _, test := range []struct {
+		network  *netclient.Client
+		handle   string
+		expected bool
+	}{
+		{netclient.NewUnguarded(), ownHandle, true},
+		{netclient.NewUnguarded(), "alice.other-machine-4100.test", false},
+		{publicNetwork, ownHandle, false},
+		{publicNetwork, "alice.test", false},
+	} {
+		// The resolver trusts the directory's URL, so the guard does not keep it from the host.
+		result := identity.NewResolver(test.network, host.URL).VerifyHandles(t.Context(), []identity.Identity{{DID: aliceDID, Handle: test.handle, Host: host.URL}})[0]
+		if result != (identity.HandleResult{Verified: test.expected}) {
+			t.Errorf("claim of %s with AllowsPrivateNetwork=%v: result = %+v", test.handle, test.network.AllowsPrivateNetwork(), result)
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package handover
+
+import (
+	"net/http"
+	"slices"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+)
+
+// Hosting is the state of an account on one host, which accepts writes unless it is fenced or deactivated.
+type Hosting struct {
+	Fenced, Deactivated bool
+	// Moves are those that would end this host's authority. Invariant: Fenced is set if there are any.
+	Moves []Move
+	Rev   ids.TID // The revision of the head, which no transition changes.
+}
+
+// Observe stops writes if the identity names another host or key.
+func (h Hosting) Observe(o Observation) Hosting {
+	h.Fenced = h.Fenced || !o.IsNamed
+	return h
+}
+
+// Retire deactivates a copy that the identity does not name. A request that is delayed until it does has no effect.
+func (h Hosting) Retire(o Observation) Hosting {
+	h.Deactivated = h.Deactivated || !o.IsNamed
+	return h.Observe(o)
+}
+
+// Fence stops writes for as long as move can take effect.
+func (h Hosting) Fence(o Observation, move Move) (Hosting, error) {
+	afterMove, err := o.simulate(move)
+	if err != nil {
+		return h, xrpc.NewError(http.StatusBadRequest, ErrorInvalidMove, "the directory would not accept the operation: %v", err)
+	}
+	// An earlier move that could nullify this one would discard the new host's writes.
+	if err := h.checkNoPendingMove(afterMove); err != nil {
+		return h, err
+	}
+	h.Moves = slices.DeleteFunc(slices.Clone(h.Moves), func(known Move) bool { return known == move || !o.CanTakeEffect(known) })
+	h.Fenced, h.Moves = true, append(h.Moves, move)
+	return h, nil
+}
+
+// Precondition makes an activation safe against delayed requests. The zero value requires nothing.
+type Precondition struct {
+	// Operation must be the identity's operation in force.
+	Operation cid.CID `json:"expectedOperation,omitzero"`
+	// MinRev is the revision of the last copy.
+	MinRev ids.TID `json:"minRev,omitzero"`
+}
+
+// Activate lets the host accept writes.
+func (h Hosting) Activate(o Observation, precondition Precondition) (Hosting, error) {
+	if !o.IsNamed {
+		return h, xrpc.NewError(http.StatusBadRequest, "IncompatibleDidDoc",
+			"the DID document names another host or signing key; publish those of getRecommendedDidCredentials first")
+	}
+	if expected := precondition.Operation; expected.Defined() && (len(o.History.Operations) == 0 || expected != o.History.Head().CID) {
+		return h, xrpc.NewError(http.StatusBadRequest, "InvalidSwap", "expectedOperation=%s is not the identity's latest operation", expected)
+	}
+	if h.Fenced && h.Rev < precondition.MinRev {
+		return h, xrpc.NewError(http.StatusBadRequest, ErrorRepoBehind,
+			"the repository has revision %s, which is below minRev=%s; import it again", h.Rev, precondition.MinRev)
+	}
+	if err := h.checkNoPendingMove(o); err != nil {
+		return h, err
+	}
+	return Hosting{Rev: h.Rev}, nil
+}
+
+// ShouldRevoke reports whether a host that is asked to activate must first publish an operation that follows the
+// head. That cancels the moves of its own key at once, and those of higher keys after plc.RecoveryWindow.
+func (h Hosting) ShouldRevoke(o Observation) bool {
+	return o.IsNamed && slices.ContainsFunc(h.Moves, func(move Move) bool { return move.Prev == o.History.Head().CID })
+}
+
+func (h Hosting) checkNoPendingMove(o Observation) error {
+	if index := slices.IndexFunc(h.Moves, o.CanTakeEffect); index >= 0 {
+		return newMoveInProgress(h.Moves[index])
+	}
+	return nil
+}

@@ -1,0 +1,86 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/cli/backup"
+)
+
+// ErrOversizedBlob means that the new host would refuse a blob, and Config.SkipOversizedBlobs is not set.
+var ErrOversizedBlob = errors.New("a blob exceeds the new host's limit")
+
+func (m *migration) openBackup() backup.Backup {
+	return backup.Backup{Directory: m.BackupDirectory, Keys: listSigningKeys(m.observation.History), ReportProgress: m.ReportProgress}
+}
+
+// copyData brings the new host up to date with the old one, or with the backup.
+func (m *migration) copyData(ctx context.Context) error {
+	skippedBlobs, err := m.downloadData(ctx)
+	if err != nil {
+		return err
+	}
+	return m.uploadData(ctx, skippedBlobs)
+}
+
+// copyLateWrites collects the writes that a host without a fence has acknowledged since the last copy.
+func (m *migration) copyLateWrites(ctx context.Context) error {
+	if m.Source == nil {
+		return nil
+	}
+	if err := retireAccount(ctx, m.Source); err != nil {
+		return err
+	}
+	return m.copyData(ctx)
+}
+
+// downloadData updates the backup, and returns the blobs in it that are to be left out.
+func (m *migration) downloadData(ctx context.Context) (skippedBlobs []cid.CID, err error) {
+	if m.Source != nil {
+		if _, err := m.openBackup().Update(ctx, m.Source); err != nil {
+			return nil, err
+		}
+	}
+	return m.checkBlobSizes(ctx)
+}
+
+func (m *migration) checkBlobSizes(ctx context.Context) (skippedBlobs []cid.CID, err error) {
+	server, err := hostapi.NewClient(m.HTTP, m.state.Destination.Host).DescribeServer(ctx)
+	if err != nil || server.BlobUploadLimit <= 0 {
+		return nil, err
+	}
+	oversized, err := m.openBackup().ListOversizedBlobs(server.BlobUploadLimit)
+	var lines strings.Builder
+	for _, blob := range oversized {
+		skippedBlobs = append(skippedBlobs, blob.CID)
+		fmt.Fprintf(&lines, "\n  %s has %d bytes, in at://%s/%s", blob.CID, blob.SizeBytes, m.DID, blob.RecordPath)
+	}
+	if err == nil && len(oversized) > 0 && !m.SkipOversizedBlobs {
+		err = fmt.Errorf("%w of %d bytes:%s", ErrOversizedBlob, server.BlobUploadLimit, &lines)
+	}
+	return skippedBlobs, err
+}
+
+func (m *migration) uploadData(ctx context.Context, skippedBlobs []cid.CID) error {
+	data := m.openBackup()
+	head, err := backup.ReadHead(m.BackupDirectory)
+	if err != nil {
+		return err
+	}
+	// If the old host is lost midway, the user's backup may be older than what was already copied.
+	if head.CID != m.state.ImportedCommit && head.Commit.Rev >= m.state.ImportedRev {
+		if err := data.ImportRepository(ctx, m.destination); err != nil {
+			return err
+		}
+		m.state.ImportedCommit, m.state.ImportedRev = head.CID, head.Commit.Rev
+	}
+	missingBlobs, err := data.RestoreAttachments(ctx, m.destination, skippedBlobs...)
+	if err == nil {
+		m.state.MissingBlobs = missingBlobs
+	}
+	return err
+}

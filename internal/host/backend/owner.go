@@ -1,0 +1,74 @@
+package backend
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/servicetoken"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/auth"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/ratelimit"
+)
+
+// MaxOwnerTokenLifetime bounds how long a token that a rotation key has signed can be replayed.
+const MaxOwnerTokenLifetime = 10 * time.Minute
+
+// CheckPassword reports whether text is the password of account, within the limits on attempts.
+func (b *Backend) CheckPassword(r *http.Request, account *state.Repo, text string) (bool, error) {
+	if err := b.CountAttempt(r, account); err != nil || account == nil {
+		return false, err
+	}
+	return b.Passwords.Verify(r.Context(), account.PasswordHash, text)
+}
+
+// CountAttempt applies the limits on guessing a secret of account, which is nil if the request names none that exists.
+func (b *Backend) CountAttempt(r *http.Request, account *state.Repo) error {
+	if err := b.Limits.SignInPerAddress.Take(ratelimit.GetClientKey(r), 1); err != nil || account == nil {
+		return err
+	}
+	return b.Limits.SignInPerAccount.Take(string(account.DID), 1)
+}
+
+// ConfirmOwner guards an irreversible operation against a leaked session. proof is the account's password,
+// or a service token for this host and the request's method that one of the identity's rotation keys has signed.
+func (b *Backend) ConfirmOwner(r *http.Request, account *state.Repo, proof string) (err error) {
+	var isOwner bool
+	if token, parseError := servicetoken.Parse(proof); parseError == nil && token.Method != "" {
+		isOwner, err = b.checkOwnerToken(r, account, token)
+	} else {
+		isOwner, err = b.CheckPassword(r, account, proof)
+	}
+	if isOwner || err != nil {
+		return err
+	}
+	return xrpc.NewError(http.StatusBadRequest, "InvalidToken",
+		"confirm the operation with the password of %s, or with a token that one of its rotation keys has signed", account.DID)
+}
+
+func (b *Backend) checkOwnerToken(r *http.Request, account *state.Repo, token *servicetoken.Token) (bool, error) {
+	now := b.Committer.Clock.Now()
+	if err := token.Check(now, auth.GetMethod(r), b.DID); err != nil {
+		return false, err
+	}
+	if token.Issuer != account.DID || token.ExpiresAt > now.Add(MaxOwnerTokenLifetime).Unix() {
+		return false, xrpc.InvalidRequest("the token must have iss=%s and expire within %v", account.DID, MaxOwnerTokenLifetime)
+	}
+	if err := b.CountAttempt(r, account); err != nil {
+		return false, err
+	}
+	last, err := b.FetchLastOperation(r.Context(), account.DID)
+	if err != nil {
+		return false, err
+	}
+	return slices.ContainsFunc(last.Data.RotationKeys, func(didKey string) bool {
+		key, err := signing.ParseDIDKey(didKey)
+		// Any session gets tokens from the signing key, which an identity may also list as a rotation key.
+		return err == nil && didKey != last.Data.SigningKey() && token.VerifySignature(key) == nil
+	}), nil
+}
+
+// SkipConfirmationEmail serves the methods by which a client asks for the proof of ConfirmOwner.
+func SkipConfirmationEmail(http.ResponseWriter, *http.Request, *state.Repo) error { return nil }

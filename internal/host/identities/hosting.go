@@ -1,0 +1,61 @@
+package identities
+
+import (
+	"context"
+	"slices"
+
+	"mumble.social/mumble/internal/atproto/handover"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/state"
+)
+
+// observeIdentity reads the directory. It also returns the account's key that the identity names together
+// with this host, or the undefined key.
+func (s *Service) observeIdentity(ctx context.Context, account *state.Repo) (o handover.Observation, key signing.PrivateKey, err error) {
+	o.Time = s.Committer.Clock.Now()
+	if !account.DID.IsPLC() {
+		resolved, err := s.ResolveIdentity(ctx, account.DID)
+		key = s.findNamedKey(account.Account, resolved)
+		o.IsNamed = key.Defined()
+		return o, key, err
+	}
+	if o.History, err = s.FetchHistory(ctx, account.DID); err != nil {
+		return o, key, err
+	}
+	if data := o.History.Head().Data; s.namesThisHost(data) {
+		key = findKey(account.Account, data.SigningKey())
+	}
+	o.IsNamed = key.Defined()
+	return o, key, nil
+}
+
+func newHosting(account *state.Repo, details state.Details) handover.Hosting {
+	return handover.Hosting{Fenced: account.Fenced, Deactivated: account.Deactivated, Moves: details.Moves, Rev: account.Rev}
+}
+
+// applyTransition adds a transition of package handover to change.
+func (s *Service) applyTransition(change *commit.Change, transition func(handover.Hosting) (handover.Hosting, error)) error {
+	details, err := s.Store.ReadDetails(change.DID)
+	if err != nil {
+		return err
+	}
+	next, err := transition(newHosting(change.Current, details))
+	if err != nil {
+		return err
+	}
+	change.Account.Fenced, change.Account.Deactivated = next.Fenced, next.Deactivated
+	if slices.Equal(details.Moves, next.Moves) {
+		return nil
+	}
+	details.Moves, change.Account.HasSignedMove = next.Moves, len(next.Moves) > 0
+	return change.SetDetails(details)
+}
+
+// recordMove durably refuses writes for as long as move can take effect.
+func (s *Service) recordMove(o handover.Observation, move handover.Move) error {
+	_, err := s.UpdateAccount(o.History.DID, func(change *commit.Change) error {
+		return s.applyTransition(change, func(h handover.Hosting) (handover.Hosting, error) { return h.Fence(o, move) })
+	})
+	return err
+}
