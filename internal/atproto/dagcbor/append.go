@@ -29,6 +29,9 @@ const (
 	encodedTrue  = 0xf5
 	encodedNull  = 0xf6
 	linkTag      = 42
+	// encodedFloat starts a 64-bit float, which the data model excludes but other hosts write.
+	encodedFloat = 0xfb
+	floatSize    = 9
 	// linkPrefix is tag 42, the header of a 37-byte string, and the identity multibase prefix.
 	linkPrefix = "\xd8\x2a\x58\x25\x00"
 

@@ -195,8 +195,8 @@ func FuzzDecode(f *testing.F) {
 		if !json.Valid(document) {
 			t.Fatalf("invalid JSON %q", document)
 		}
-		// A CBOR map with a $link or $bytes key has no distinct JSON form.
-		isAmbiguous := bytes.Contains(block, []byte("$link")) || bytes.Contains(block, []byte("$bytes"))
+		// A CBOR map with a $link or $bytes key has no distinct JSON form, nor has a float without a fraction.
+		isAmbiguous := bytes.Contains(block, []byte("$link")) || bytes.Contains(block, []byte("$bytes")) || Validate(block) != nil
 		if converted, err := FromJSON(document); err == nil && !isAmbiguous && !bytes.Equal(converted, block) {
 			t.Errorf("%x converts back to %x", block, converted)
 		}

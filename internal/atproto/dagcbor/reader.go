@@ -1,6 +1,7 @@
 package dagcbor
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -25,6 +26,8 @@ type Reader struct {
 	data   []byte
 	offset int // Equals len(data) after an error.
 	err    error
+	// allowsFloats makes validateValue accept finite floats.
+	allowsFloats bool
 }
 
 // NewReader returns a reader at the start of data.
@@ -287,8 +290,22 @@ func (r *Reader) validateValue(depth int) {
 			r.validateValue(depth + 1)
 		}
 	default:
-		r.failType("a value other than a float or undefined")
+		if !r.allowsFloats {
+			r.failType("a value other than a float or undefined")
+		} else if value := r.readFloat(); math.IsNaN(value) || math.IsInf(value, 0) {
+			r.Fail(fmt.Errorf("float %v is not finite", value))
+		}
 	}
+}
+
+func (r *Reader) readFloat() float64 {
+	rest := r.data[r.offset:]
+	if len(rest) < floatSize || rest[0] != encodedFloat {
+		r.failType("a 64-bit float")
+		return 0
+	}
+	r.offset += floatSize
+	return math.Float64frombits(binary.BigEndian.Uint64(rest[1:]))
 }
 
 var errTooDeep = fmt.Errorf("nesting exceeds %d levels", MaxDepth)

@@ -8,21 +8,33 @@ import (
 	ipfscid "github.com/ipfs/go-cid"
 )
 
-// AppendJSON validates block and appends its JSON form to dst. On error it returns dst unchanged.
-func AppendJSON(dst, block []byte) ([]byte, error) {
-	if err := Validate(block); err != nil {
+// MaxForeignDepth bounds the nesting that is interpreted in a record that another implementation wrote.
+const MaxForeignDepth = 512
+
+// AppendJSON appends the JSON form of block, which must be valid except for finite floats. On error it returns dst
+// unchanged.
+func AppendJSON(dst, block []byte) ([]byte, error) { return appendJSON(dst, block, MaxDepth) }
+
+func appendJSON(dst, block []byte, maxDepth int) ([]byte, error) {
+	reader := Reader{data: block, allowsFloats: true}
+	reader.validateValue(MaxDepth - maxDepth)
+	if err := reader.Finish(); err != nil {
 		return dst, err
 	}
-	reader := NewReader(block)
+	reader = NewReader(block)
 	return reader.appendJSONValue(dst), nil
 }
 
-// MarshalJSON implements json.Marshaler. A missing value is null.
+// MarshalJSON implements json.Marshaler. A missing value is null. One that has no JSON form within MaxForeignDepth
+// levels becomes {"opaque": {"$bytes": ...}}, so that it does not fail the page that lists it.
 func (v Value) MarshalJSON() ([]byte, error) {
 	if !v.Exists() {
 		return []byte("null"), nil
 	}
-	return AppendJSON(nil, v)
+	if document, err := appendJSON(nil, v, MaxForeignDepth); err == nil {
+		return document, nil
+	}
+	return AppendJSON(nil, AppendBytes(AppendText(AppendMapHeader(nil, 1), "opaque"), v))
 }
 
 // appendJSONValue converts the next value, which must be valid.
@@ -53,9 +65,11 @@ func (r *Reader) appendJSONValue(dst []byte) []byte {
 			dst = r.appendJSONValue(append(dst, ':'))
 		}
 		return append(dst, '}')
-	default:
+	case KindNull:
 		r.ReadNull()
 		return append(dst, "null"...)
+	default:
+		return strconv.AppendFloat(dst, r.readFloat(), 'g', -1, 64)
 	}
 }
 

@@ -155,7 +155,11 @@ func (r *Reader) SkipValue() Value {
 			r.readHeader(major)
 			pendingCount++
 		default:
-			r.readHeader(major)
+			if r.data[r.offset] == encodedFloat {
+				r.readFloat()
+			} else {
+				r.readHeader(major)
+			}
 		}
 	}
 	if r.err != nil {

@@ -112,7 +112,7 @@ func (b Backup) downloadBlob(ctx context.Context, host *client.Client, blob cid.
 // isBlobNotFound also recognizes the reference PDS, which has no error name for the case.
 func isBlobNotFound(err error) bool {
 	failure, ok := errors.AsType[*client.Error](err)
-	return ok && (failure.Name == "BlobNotFound" || failure.Message == "Blob not found")
+	return ok && (failure.Name == "BlobNotFound" || failure.Name == "BlobTakendown" || failure.Message == "Blob not found")
 }
 
 func verifyBlob(blob cid.CID, content io.Reader) error {

@@ -31,12 +31,19 @@ type Record struct {
 	Value dagcbor.Value
 }
 
+// rawCodecMarker replaces the digest in the row of an imported record whose CID has the raw codec.
+var rawCodecMarker [sha256.Size]byte
+
 // DecodeRecord returns the record in a row, whose memory it shares.
 func DecodeRecord(row []byte) (Record, error) {
-	if len(row) <= sha256.Size {
+	if len(row) < sha256.Size {
 		return Record{}, fmt.Errorf("a stored record has only %d bytes", len(row))
 	}
-	return Record{CID: cid.FromCBORDigest([sha256.Size]byte(row)), Value: row[sha256.Size:]}, nil
+	digest, value := [sha256.Size]byte(row), row[sha256.Size:]
+	if digest == rawCodecMarker {
+		return Record{CID: cid.SumRaw(value), Value: value}, nil
+	}
+	return Record{CID: cid.FromCBORDigest(digest), Value: value}, nil
 }
 
 // ReadRecord returns the record at path. Its CID is undefined if there is none.
@@ -52,8 +59,11 @@ func ReadRecord(reader store.Getter, storage state.StorageID, path string) (Reco
 // references are never deleted with the record: one is live while its value is the record's CID.
 func AppendRecordRows(rows []state.Row, storage state.StorageID, path string, id cid.CID, record []byte) []state.Row {
 	digest := id.Digest()
+	if id.Codec() == cid.CodecRaw {
+		digest = rawCodecMarker
+	}
 	rows = append(rows, state.Row{Key: storage.RecordKey(path), Value: slices.Concat(digest[:], record)})
-	for _, blob := range schema.FindBlobs(record) {
+	for _, blob := range schema.FindAllBlobs(record) {
 		rows = append(rows, state.Row{Key: storage.BlobReferenceKey(blob.CID, path), Value: id.Bytes()})
 	}
 	return rows

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -161,11 +162,26 @@ func checkFormat[Parsed any](parse func(string) (Parsed, error)) rule {
 	}
 }
 
+func checkPattern(description string, maxBytes int, pattern string) rule {
+	expression := regexp.MustCompile("^(?:" + pattern + ")$")
+	return checkFormat(func(text string) (string, error) {
+		if len(text) > maxBytes || !expression.MatchString(text) {
+			return "", fmt.Errorf("expected %s of at most %d bytes", description, maxBytes)
+		}
+		return text, nil
+	})
+}
+
+const (
+	maxURIBytes      = 8192
+	maxLanguageBytes = 128
+)
+
 var (
 	anyText       = checkText(unlimited, unlimited)
 	checkDID      = checkFormat(ids.ParseDID)
-	checkURI      = checkFormat(syntax.ParseURI)
-	checkLanguage = checkFormat(syntax.ParseLanguage)
+	checkURI      = checkPattern("a URI", maxURIBytes, `[A-Za-z][A-Za-z0-9+.-]*:[^\s\p{Z}\p{Cc}]+`)
+	checkLanguage = checkPattern("a BCP 47 language tag", maxLanguageBytes, `([ixX]|[a-z]{2,3})(-[A-Za-z0-9]+)*`)
 	checkCID      = checkFormat(cid.Parse)
 	checkATURI    = checkFormat(parseATURI)
 	checkDatetime = checkFormat(parseDatetime)

@@ -4,10 +4,8 @@
 package schema
 
 import (
-	"bytes"
 	"fmt"
 
-	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
 )
@@ -47,42 +45,4 @@ func checkSelfKey(recordKey string) error {
 		return fmt.Errorf("rkey is %q, expected \"self\"", recordKey)
 	}
 	return nil
-}
-
-// BlobReference is a record's claim about a blob.
-type BlobReference struct {
-	CID      cid.CID
-	MimeType string
-	Size     int64
-}
-
-var encodedBlobType = dagcbor.AppendText(nil, "blob")
-
-// FindBlobs returns the blob references at any depth of a record, which must be valid DAG-CBOR.
-func FindBlobs(record dagcbor.Value) []BlobReference {
-	if !bytes.Contains(record, encodedBlobType) {
-		return nil
-	}
-	return appendBlobs(nil, record)
-}
-
-func appendBlobs(references []BlobReference, value dagcbor.Value) []BlobReference {
-	if reference, isBlob := parseBlob(value); isBlob {
-		return append(references, reference)
-	}
-	for _, child := range value.Entries() {
-		references = appendBlobs(references, child)
-	}
-	for child := range value.Items() {
-		references = appendBlobs(references, child)
-	}
-	return references
-}
-
-func parseBlob(value dagcbor.Value) (BlobReference, bool) {
-	if string(value.Get("$type").TextBytes()) != "blob" {
-		return BlobReference{}, false
-	}
-	reference := BlobReference{CID: value.Get("ref").Link(), MimeType: value.Get("mimeType").Text(), Size: value.Get("size").Int()}
-	return reference, reference.CID.Defined()
 }

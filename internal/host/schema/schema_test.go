@@ -22,6 +22,10 @@ func formatImages(mimeType string, size int) string {
 	return `"text":"","embed":{"$type":"app.bsky.embed.images","images":[{"alt":"","image":` + blob + `}]}`
 }
 
+func formatLink(uri string) string {
+	return `"text":"","embed":{"$type":"app.bsky.embed.external","external":{"title":"","description":"","uri":"` + uri + `"}}`
+}
+
 func encodeRecord(t testing.TB, fields string) dagcbor.Value {
 	record, err := dagcbor.FromJSON([]byte(`{"createdAt":"2024-01-02T03:04:05.678Z",` + fields + `}`))
 	if err != nil {
@@ -38,6 +42,14 @@ func TestValidate(t *testing.T) {
 		{post, `"text":"e` + strings.Repeat("\u0301", 1500) + `"`, "text: has 3001 bytes"},
 		{post, `"langs":[]`, `"text" is missing`},
 		{post, `"text":"","langs":["en","de","fr"]`, ""},
+		{post, `"text":"","langs":["x-private","zh-Hant-TW"]`, ""},
+		{post, `"text":"","langs":["English"]`, "langs: item 0"},
+		{post, formatLink("https://wiki.example/München"), ""},
+		{post, formatLink("HTTPS://例え.example/"), ""},
+		{post, formatLink("git+ssh2://example.test"), ""},
+		{post, formatLink("https://example.test/a b"), "expected a URI"},
+		{post, formatLink("example.test"), "expected a URI"},
+		{post, `"text":"","embed":{"$type":"app.bsky.embed.images","images":[{"alt":"","image":{"cid":"` + testBlobCID + `","mimeType":"image/png"}}]}`, ""},
 		{post, `"text":"","langs":["en","de","fr","es"]`, "langs: has 4 items"},
 		{post, `"text":"","reply":{"root":` + testStrongRef + `}`, `reply: required field "parent"`},
 		{post, `"text":"","embed":{"$type":"com.example.unknown"}`, ""},
@@ -64,14 +76,11 @@ func TestValidate(t *testing.T) {
 func FuzzValidate(f *testing.F) {
 	f.Add([]byte(encodeRecord(f, formatImages("image/png", 1))))
 	f.Fuzz(func(t *testing.T, record []byte) {
-		if dagcbor.Validate(record) != nil {
-			return
-		}
-		if Validate("app.bsky.feed.post", testTID, record) == nil && dagcbor.Value(record).Get("text").Kind() != dagcbor.KindText {
+		if dagcbor.Validate(record) == nil && Validate("app.bsky.feed.post", testTID, record) == nil && dagcbor.Value(record).Get("text").Kind() != dagcbor.KindText {
 			t.Error("a post without text is valid")
 		}
-		if len(FindBlobs(record)) != len(appendBlobs(nil, record)) {
-			t.Error("the search for the blob type skipped a blob")
+		if len(FindAllBlobs(record)) != len(findBlobs(record)) {
+			t.Error("the search for the mimeType key skipped a blob")
 		}
 	})
 }
