@@ -34,6 +34,15 @@ func ValidatePath(path string) error {
 	return nil
 }
 
+// ValidateTreeKey checks a path of a signed repository: two non-empty parts of the characters of a record key. It
+// admits what hosts wrote under other rules than those of ValidatePath, such as a hyphen in a collection's name.
+func ValidateTreeKey(path string) error {
+	if collection, recordKey, _ := strings.Cut(path, "/"); !isPathPart(collection) || !isPathPart(recordKey) {
+		return fmt.Errorf("invalid record path %.100q: expected two parts of A-Z a-z 0-9 . - _ : ~ around a slash", strings.Clone(path))
+	}
+	return nil
+}
+
 func isCollection(text string) bool {
 	if len(text) > maxCollectionLength {
 		return false
@@ -59,10 +68,14 @@ func isCollection(text string) bool {
 }
 
 func isRecordKey(text string) bool {
+	return isPathPart(text) && text != "." && text != ".." && len(text) <= maxRecordKeyLength
+}
+
+func isPathPart(text string) bool {
 	for _, character := range []byte(text) {
 		if pathClasses[character] == invalidDigit {
 			return false
 		}
 	}
-	return text != "" && text != "." && text != ".." && len(text) <= maxRecordKeyLength
+	return text != ""
 }

@@ -108,6 +108,7 @@ func (w *workspace) applyWrites(writes []Write) ([]Op, error) {
 			return nil, err
 		}
 	}
+	sortOps(ops)
 	return coalesceOps(ops), nil
 }
 
@@ -135,30 +136,6 @@ func (w *workspace) applyWrite(write *Write) (op Op, err error) {
 		return Op{}, fmt.Errorf("%w: %s", ErrRecordNotFound, op.Path)
 	}
 	return op, nil
-}
-
-// coalesceOps reduces ops, which are in application order, to the net change per path, and sets each Action.
-func coalesceOps(ops []Op) []Op {
-	sortOps(ops)
-	net := ops[:0]
-	for index, op := range ops {
-		if index+1 < len(ops) && ops[index+1].Path == op.Path {
-			ops[index+1].Prev = op.Prev
-			continue
-		}
-		switch {
-		case op.CID == op.Prev:
-			continue
-		case !op.CID.Defined():
-			op.Action = ActionDelete
-		case !op.Prev.Defined():
-			op.Action = ActionCreate
-		default:
-			op.Action = ActionUpdate
-		}
-		net = append(net, op)
-	}
-	return net
 }
 
 // attachBlocks sets built.Blocks and built.Nodes.

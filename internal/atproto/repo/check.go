@@ -1,9 +1,6 @@
 package repo
 
 import (
-	"slices"
-	"strings"
-
 	"mumble.social/mumble/internal/atproto/car"
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/firehose"
@@ -22,7 +19,7 @@ type Checked struct {
 }
 
 // CheckCommit verifies everything in a #commit event except the signature: block hashes, that the envelope equals the
-// signed fields, paths and records, that every node read is canonical, and that the operations are exactly the
+// signed fields, that the records are present, that every node read is canonical, and that the operations are exactly the
 // difference between prevData and the signed root. A first commit (null since and prev) may omit prevData if it starts
 // from the empty tree.
 //
@@ -81,8 +78,7 @@ func (w *workspace) finishCheck(event *firehose.Commit, checked *Checked) error 
 		return newError(ReasonInversionMismatch, "inverting %d operations gives root %s, but prevData is %s",
 			len(ops), prevData, event.PrevData)
 	}
-	// Anyone can add an update that changes nothing to an event, so it is not reported.
-	checked.PrevData, checked.Ops = prevData, slices.DeleteFunc(ops, func(op Op) bool { return op.CID == op.Prev })
+	checked.PrevData, checked.Ops = prevData, ops
 	return nil
 }
 
@@ -105,53 +101,44 @@ func checkEnvelope(head Head, did ids.DID, rev ids.TID) (Checked, error) {
 	return Checked{Head: head, Digest: head.Commit.SigningDigest()}, nil
 }
 
-// collectOps checks each claimed operation by itself, attaches its record, and sorts the result.
-func (w *workspace) collectOps(claimed []firehose.Op) ([]Op, error) {
+// collectOps returns the net change of each path that the claimed operations change, in path order, with its record.
+// A standard host lists one operation per write, so a path may have several: the first has its previous record, and
+// the last its new one. None of that is signed; the inversion proves it.
+func (w *workspace) collectOps(claimed []firehose.Op) (_ []Op, err error) {
 	ops := make([]Op, len(claimed))
 	for index, claim := range claimed {
-		op := &ops[index]
-		*op = Op{Action: claim.Action, Path: claim.Path, CID: claim.CID, Prev: claim.Prev}
-		if err := w.completeOp(op, ops[:index]); err != nil {
+		ops[index] = Op{Action: claim.Action, Path: claim.Path, CID: claim.CID, Prev: claim.Prev}
+	}
+	sortOps(ops)
+	for index := range ops {
+		if err := checkOp(&ops[index], index == 0 || ops[index-1].Path != ops[index].Path); err != nil {
 			return nil, err
 		}
 	}
-	sortOps(ops)
-	for index := 1; index < len(ops); index++ {
-		if ops[index].Path == ops[index-1].Path {
-			return nil, newError(ReasonMalformedOp, "two operations have the path %s", ops[index].Path)
+	ops = coalesceOps(ops)
+	for index := range ops {
+		if op := &ops[index]; op.Action != ActionDelete {
+			if op.Record, err = w.GetBlock(op.CID); err != nil {
+				return nil, newError(ReasonMissingBlock, "record %s: %w", op.Path, err)
+			}
 		}
 	}
 	return ops, nil
 }
 
-func sortOps(ops []Op) {
-	slices.SortStableFunc(ops, func(a, b Op) int { return strings.Compare(a.Path, b.Path) })
-}
-
-// completeOp validates a record only if no earlier operation has it, so that the work is bounded by the event's size.
-func (w *workspace) completeOp(op *Op, earlier []Op) (err error) {
-	if err := ids.ValidatePath(op.Path); err != nil {
+func checkOp(op *Op, isFirstOfPath bool) error {
+	if err := ids.ValidateTreeKey(op.Path); err != nil {
 		return &Error{Reason: ReasonMalformedOp, Cause: err}
 	}
 	switch {
 	case op.Action < ActionCreate || op.Action > ActionDelete,
 		op.CID.Defined() == (op.Action == ActionDelete),
-		op.Prev.Defined() && op.Action == ActionCreate:
+		isFirstOfPath && op.Prev.Defined() && op.Action == ActionCreate:
 		return newError(ReasonMalformedOp, "%s of %s has cid %q and prev %q", op.Action, op.Path, op.CID, op.Prev)
-	case !op.Prev.Defined() && op.Action != ActionCreate:
+	case isFirstOfPath && !op.Prev.Defined() && op.Action != ActionCreate:
 		return newError(ReasonMissingOpPrev, "%s of %s has no prev", op.Action, op.Path)
-	case op.Action == ActionDelete:
-		return nil
 	}
-	if op.Record, err = w.GetBlock(op.CID); err != nil {
-		return newError(ReasonMissingBlock, "record %s: %w", op.Path, err)
-	}
-	for index := range earlier {
-		if earlier[index].CID == op.CID {
-			return nil
-		}
-	}
-	return checkRecord(op.Path, op.Record)
+	return nil
 }
 
 // invertOps undoes ops on the tree at root, and leaves the result in w.tree.

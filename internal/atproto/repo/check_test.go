@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -71,24 +72,30 @@ func TestCheckCommitRejections(t *testing.T) {
 		modify   func(*firehose.Commit)
 		expected repo.Reason
 	}{
-		"unmodified":          {func(*firehose.Commit) {}, ""},
-		"reordered ops":       {func(e *firehose.Commit) { slices.Reverse(e.Ops) }, ""},
-		"corrupt block":       {func(e *firehose.Commit) { e.Blocks[len(e.Blocks)-1] ^= 1 }, repo.ReasonHashMismatch},
-		"truncated archive":   {func(e *firehose.Commit) { e.Blocks = e.Blocks[:100] }, repo.ReasonMalformedCAR},
-		"no commit block":     {func(e *firehose.Commit) { e.Blocks = car.Encode(e.Commit) }, repo.ReasonMalformedCommit},
-		"other DID":           {func(e *firehose.Commit) { e.DID = "did:web:bob.test" }, repo.ReasonEnvelopeMismatch},
-		"other revision":      {func(e *firehose.Commit) { e.Rev++ }, repo.ReasonEnvelopeMismatch},
-		"other commit":        {func(e *firehose.Commit) { e.Commit = other }, repo.ReasonEnvelopeMismatch},
-		"since equals rev":    {func(e *firehose.Commit) { e.Since = e.Rev }, repo.ReasonEnvelopeMismatch},
-		"other prevData":      {func(e *firehose.Commit) { e.PrevData = other }, repo.ReasonInversionMismatch},
-		"omitted update":      {func(e *firehose.Commit) { e.Ops = e.Ops[1:] }, repo.ReasonInversionMismatch},
-		"omitted delete":      {func(e *firehose.Commit) { e.Ops = slices.Delete(e.Ops, 1, 2) }, repo.ReasonInversionMismatch},
-		"omitted create":      {func(e *firehose.Commit) { e.Ops = e.Ops[:2] }, repo.ReasonInversionMismatch},
-		"invented delete":     {func(e *firehose.Commit) { e.Ops = append(e.Ops, unchanged) }, repo.ReasonInversionMismatch},
-		"other previous":      {func(e *firehose.Commit) { e.Ops[0].Prev = other }, repo.ReasonInversionMismatch},
-		"other record":        {func(e *firehose.Commit) { e.Ops[0].CID = e.Ops[2].CID }, repo.ReasonOpMismatch},
-		"update as delete":    {func(e *firehose.Commit) { e.Ops[0].Action, e.Ops[0].CID = repo.ActionDelete, cid.CID{} }, repo.ReasonOpMismatch},
-		"repeated path":       {func(e *firehose.Commit) { e.Ops = append(e.Ops, e.Ops[0]) }, repo.ReasonMalformedOp},
+		"unmodified":        {func(*firehose.Commit) {}, ""},
+		"reordered ops":     {func(e *firehose.Commit) { slices.Reverse(e.Ops) }, ""},
+		"corrupt block":     {func(e *firehose.Commit) { e.Blocks[len(e.Blocks)-1] ^= 1 }, repo.ReasonHashMismatch},
+		"truncated archive": {func(e *firehose.Commit) { e.Blocks = e.Blocks[:100] }, repo.ReasonMalformedCAR},
+		"no commit block":   {func(e *firehose.Commit) { e.Blocks = car.Encode(e.Commit) }, repo.ReasonMalformedCommit},
+		"other DID":         {func(e *firehose.Commit) { e.DID = "did:web:bob.test" }, repo.ReasonEnvelopeMismatch},
+		"other revision":    {func(e *firehose.Commit) { e.Rev++ }, repo.ReasonEnvelopeMismatch},
+		"other commit":      {func(e *firehose.Commit) { e.Commit = other }, repo.ReasonEnvelopeMismatch},
+		"since equals rev":  {func(e *firehose.Commit) { e.Since = e.Rev }, repo.ReasonEnvelopeMismatch},
+		"other prevData":    {func(e *firehose.Commit) { e.PrevData = other }, repo.ReasonInversionMismatch},
+		"omitted update":    {func(e *firehose.Commit) { e.Ops = e.Ops[1:] }, repo.ReasonInversionMismatch},
+		"omitted delete":    {func(e *firehose.Commit) { e.Ops = slices.Delete(e.Ops, 1, 2) }, repo.ReasonInversionMismatch},
+		"omitted create":    {func(e *firehose.Commit) { e.Ops = e.Ops[:2] }, repo.ReasonInversionMismatch},
+		"invented delete":   {func(e *firehose.Commit) { e.Ops = append(e.Ops, unchanged) }, repo.ReasonInversionMismatch},
+		"other previous":    {func(e *firehose.Commit) { e.Ops[0].Prev = other }, repo.ReasonInversionMismatch},
+		"other record":      {func(e *firehose.Commit) { e.Ops[0].CID = e.Ops[2].CID }, repo.ReasonOpMismatch},
+		"update as delete":  {func(e *firehose.Commit) { e.Ops[0].Action, e.Ops[0].CID = repo.ActionDelete, cid.CID{} }, repo.ReasonOpMismatch},
+		"repeated path":     {func(e *firehose.Commit) { e.Ops = append(e.Ops, e.Ops[0]) }, ""},
+		"update then delete": {func(e *firehose.Commit) {
+			e.Ops = append(e.Ops, firehose.Op{Action: repo.ActionDelete, Path: e.Ops[0].Path})
+		}, repo.ReasonOpMismatch},
+		"create then delete": {func(e *firehose.Commit) {
+			e.Ops = append(e.Ops, firehose.Op{Action: repo.ActionDelete, Path: e.Ops[2].Path})
+		}, repo.ReasonInversionMismatch},
 		"invalid path":        {func(e *firehose.Commit) { e.Ops[0].Path = "no-collection" }, repo.ReasonMalformedOp},
 		"create with prev":    {func(e *firehose.Commit) { e.Ops[2].Prev = other }, repo.ReasonMalformedOp},
 		"delete with cid":     {func(e *firehose.Commit) { e.Ops[1].CID = other }, repo.ReasonMalformedOp},
@@ -161,9 +168,10 @@ func TestSignedContentsAreChecked(t *testing.T) {
 	}{
 		"unusual record":   {"app.bsky.feed.post/" + strings.Repeat("k", 512), unusual, bytes.Clone, ""},
 		"largest record":   {"a.b.c/k", encodeRecordOfSize(repo.MaxRecordSize), bytes.Clone, ""},
-		"oversized record": {"a.b.c/k", encodeRecordOfSize(repo.MaxRecordSize + 1), bytes.Clone, repo.ReasonTooLarge},
-		"not CBOR":         {"a.b.c/k", []byte("{}"), bytes.Clone, repo.ReasonMalformedRecord},
-		"not a map":        {"a.b.c/k", []byte{0x80}, bytes.Clone, repo.ReasonMalformedRecord},
+		"oversized record": {"a.b.c/k", encodeRecordOfSize(repo.MaxRecordSize + 1), bytes.Clone, ""},
+		"not CBOR":         {"a.b.c/k", []byte("{}"), bytes.Clone, ""},
+		"not a map":        {"a.b.c/k", []byte{0x80}, bytes.Clone, ""},
+		"not an NSID":      {"a.b.c-d/..", unusual, bytes.Clone, ""},
 		"malformed node":   {"a.b.c/k", unusual, corruptNode, repo.ReasonMalformedTree},
 	} {
 		event := newSignedEvent(t, test.path, test.record, test.modifyNode)
@@ -188,6 +196,25 @@ func TestUpdateThatChangesNothingIsNotReported(t *testing.T) {
 	event.Blocks = account.Export()
 	if checked, err := repo.CheckCommit(event); err != nil || len(checked.Ops) != 1 || checked.Ops[0].Path != getLikePath(0) {
 		t.Errorf("ops = %v, error = %v; expected only the real update", checked.Ops, err)
+	}
+}
+
+func TestOperationsOfOnePathAreReducedToTheirNetChange(t *testing.T) {
+	_, event := newMixedEvent()
+	expected, err := repo.CheckCommit(event)
+	requireNoError(t, err)
+	update, create, transient := event.Ops[0], event.Ops[2], cid.SumCBOR([]byte("not in the archive"))
+	event.Ops = []firehose.Op{
+		{Action: repo.ActionCreate, Path: "a.b.c/k", CID: transient},
+		{Action: repo.ActionDelete, Path: update.Path, Prev: update.Prev},
+		{Action: repo.ActionCreate, Path: create.Path, CID: transient},
+		event.Ops[1],
+		{Action: repo.ActionUpdate, Path: create.Path, CID: create.CID},
+		{Action: repo.ActionCreate, Path: update.Path, CID: update.CID, Prev: update.Prev},
+		{Action: repo.ActionDelete, Path: "a.b.c/k"},
+	}
+	if actual, err := repo.CheckCommit(event); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("ops = %v, error = %v; expected %v", actual.Ops, err, expected.Ops)
 	}
 }
 

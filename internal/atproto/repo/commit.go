@@ -103,6 +103,14 @@ func DecodeCommit(block []byte) (Commit, error) {
 	return commit, nil
 }
 
+// convertVersion2Commit returns the block of version 3 with the same DID and MST root, and the lowest revision if the
+// commit has none. Its signature does not verify, so only an owner's import, which is signed again, can use it.
+func convertVersion2Commit(block dagcbor.Value) []byte {
+	rev, _ := ids.ParseTID(block.Get("rev").TextBytes())
+	commit := Commit{DID: ids.DID(block.Get("did").Text()), Rev: max(rev, 1), Data: block.Get("data").Link(), Signature: block.Get("sig").Bytes()}
+	return commit.Encode()
+}
+
 // Head is a signed commit with its encoding.
 type Head struct {
 	Commit Commit

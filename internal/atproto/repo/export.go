@@ -66,9 +66,7 @@ func CheckRecordProof(archive []byte, path string) (head Head, record []byte, er
 	}
 	id, err := mst.NewTree(scratch, head.Commit.Data).Get(path)
 	if err == nil && id.Defined() {
-		if record, err = scratch.GetBlock(id); err == nil {
-			err = checkRecord(path, record)
-		}
+		record, err = scratch.GetBlock(id)
 	}
 	if err != nil {
 		return Head{}, nil, classifyError(err)

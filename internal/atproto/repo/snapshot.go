@@ -6,6 +6,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/car"
 	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/mst"
 )
@@ -25,6 +26,8 @@ type SnapshotOptions struct {
 	// have any size, and holds at most 16 MiB. One in another order is rejected with ReasonTooLarge if it does not fit.
 	// One in streamable order that omits the second copy of a record must have the first among its first 16 MiB of records.
 	MaxBufferBytes int
+	// Reserve, if set, is called with each increase of the most memory that was held at once. Its error ends the reading.
+	Reserve func(byteCount int) error
 }
 
 // Snapshot is an export whose commit has been read. It is not safe for concurrent use.
@@ -37,7 +40,7 @@ type Snapshot struct {
 type SnapshotVisitor struct {
 	// Node receives each MST node.
 	Node func(id cid.CID, block []byte) error
-	// Record receives each record, a canonical DAG-CBOR map, in ascending path order.
+	// Record receives each record, which may be any bytes, in ascending path order.
 	Record func(path string, id cid.CID, record []byte) error
 }
 
@@ -50,6 +53,7 @@ func ReadSnapshot(input io.Reader, options SnapshotOptions) (*Snapshot, error) {
 	}
 	snapshot := &Snapshot{blocks: blockStream{
 		reader:   reader,
+		reserve:  options.Reserve,
 		maxBytes: cmp.Or(options.MaxBufferBytes, DefaultMaxBufferBytes),
 		pending:  mst.BlockMap{},
 		retained: mst.BlockMap{},
@@ -58,7 +62,12 @@ func ReadSnapshot(input io.Reader, options SnapshotOptions) (*Snapshot, error) {
 	if err != nil {
 		return nil, classifyError(err)
 	}
-	if snapshot.Head, err = decodeRootBlock(reader.Root(), block); err != nil {
+	root := reader.Root()
+	if dagcbor.Value(block).Get("version").Int() == 2 {
+		block = convertVersion2Commit(block)
+		root = cid.SumCBOR(block)
+	}
+	if snapshot.Head, err = decodeRootBlock(root, block); err != nil {
 		return nil, err
 	}
 	return snapshot, nil
@@ -71,14 +80,11 @@ func (s *Snapshot) Walk(visitor SnapshotVisitor) error {
 	return classifyError(mst.Walk(&s.blocks, s.Commit.Data, mst.Visitor{
 		Node: visitor.Node,
 		Entry: func(path string, id cid.CID) error {
-			if err := ids.ValidatePath(path); err != nil {
+			if err := ids.ValidateTreeKey(path); err != nil {
 				return &Error{Reason: ReasonMalformedTree, Cause: err}
 			}
 			record, err := s.blocks.getRecord(id)
-			if err != nil {
-				return err
-			}
-			if err := checkRecord(path, record); err != nil || visitor.Record == nil {
+			if err != nil || visitor.Record == nil {
 				return err
 			}
 			return visitor.Record(path, id, record)
@@ -89,8 +95,10 @@ func (s *Snapshot) Walk(visitor SnapshotVisitor) error {
 // blockStream serves blocks by CID from an archive that is read once.
 // Invariant: pendingBytes + retainedBytes <= maxBytes.
 type blockStream struct {
-	reader   *car.Reader
-	maxBytes int
+	reader        *car.Reader
+	maxBytes      int
+	reserve       func(byteCount int) error
+	reservedBytes int
 
 	pending      mst.BlockMap // Blocks that were read before they were requested.
 	pendingBytes int
@@ -137,7 +145,16 @@ func (s *blockStream) addPending(block car.Block) error {
 	if s.pendingBytes+s.retainedBytes > s.maxBytes {
 		return newError(ReasonTooLarge, "the export is not in streamable order and needs more than %d bytes of buffer", s.maxBytes)
 	}
-	return nil
+	return s.reserveHeldBytes()
+}
+
+func (s *blockStream) reserveHeldBytes() error {
+	increase := s.pendingBytes + s.retainedBytes - s.reservedBytes
+	if s.reserve == nil || increase <= 0 {
+		return nil
+	}
+	s.reservedBytes += increase
+	return s.reserve(increase)
 }
 
 func (s *blockStream) getRecord(id cid.CID) ([]byte, error) {
@@ -159,5 +176,5 @@ func (s *blockStream) getRecord(id cid.CID) ([]byte, error) {
 		s.retained[id] = record
 		s.retainedBytes += size
 	}
-	return record, nil
+	return record, s.reserveHeldBytes()
 }

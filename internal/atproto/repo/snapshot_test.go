@@ -69,6 +69,23 @@ func TestSnapshotInAnyBlockOrder(t *testing.T) {
 	}
 }
 
+func TestSnapshotReservesTheBlocksThatItHolds(t *testing.T) {
+	root, blocks := parseBlocks(t, newPopulatedRepo(100).Export())
+	slices.Reverse(blocks)
+	archive, errNoMemory := car.Encode(root, blocks...), errors.New("no memory")
+	for freeBytes, expected := range map[int]error{len(archive): errNoMemory, 2 * len(archive): nil} {
+		_, err := repo.ReadSnapshot(bytes.NewReader(archive), repo.SnapshotOptions{Reserve: func(byteCount int) error {
+			if freeBytes -= byteCount; freeBytes < 0 {
+				return errNoMemory
+			}
+			return nil
+		}})
+		if err != expected {
+			t.Errorf("error = %v, expected %v", err, expected)
+		}
+	}
+}
+
 func TestIncompleteSnapshotIsDetected(t *testing.T) {
 	archive := newPopulatedRepo(20).Export()
 	for length := range len(archive) {

@@ -102,12 +102,12 @@ func FuzzRecordRoundTrip(f *testing.F) {
 			f.Add(marshalLike(f, createdAt, uri), GetPathTime(exampleURI))
 		}
 	}
+	for _, record := range []string{"", "\x9f\xff", "\xfc", "\x79\x00\x20" + exampleDID, "\x78\x21" + exampleDID} {
+		f.Add([]byte(record), int64(0))
+	}
 	f.Fuzz(func(t *testing.T, record []byte, baseTime int64) {
 		baseTime &= 1<<54 - 1
 		_, _ = UnpackRecord(nil, record, baseTime)
-		if dagcbor.Validate(record) != nil {
-			return
-		}
 		if unpacked, err := UnpackRecord(nil, AppendRecord(nil, record, baseTime), baseTime); !bytes.Equal(unpacked, record) || err != nil {
 			t.Errorf("UnpackRecord = %x, %v; expected %x", unpacked, err, record)
 		}

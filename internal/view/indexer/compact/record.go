@@ -13,6 +13,9 @@ import (
 // commonSkeletons, or says that the skeleton follows with its length.
 const inlineSkeleton = 0
 
+// verbatimRecord as the first byte precedes the unchanged bytes of a record in which an item starts with a marker.
+const verbatimRecord = 0xff
+
 // CBOR major types whose head is followed by a payload.
 const (
 	majorBytes = 2
@@ -52,10 +55,13 @@ func buildSkeleton(collection string, subject []byte, hasVia bool) string {
 func AppendRecord(dst, record []byte, baseTime int64) []byte {
 	var skeletonBuffer, fieldBuffer [256]byte
 	skeleton, fields := skeletonBuffer[:0], fieldBuffer[:0]
-	for len(record) > 0 {
+	for original := record; len(record) > 0; {
+		if record[0] >= firstMarker {
+			return append(append(dst, verbatimRecord), original...)
+		}
 		headLength, itemLength := measureItem(record)
 		var marker byte
-		if record[0]>>5 == majorText {
+		if isShortCanonicalText(record, itemLength-headLength) {
 			fields, marker = packText(fields, record[headLength:itemLength], baseTime)
 		}
 		if marker != 0 {
@@ -77,6 +83,9 @@ func AppendRecord(dst, record []byte, baseTime int64) []byte {
 
 // UnpackRecord appends to dst the DAG-CBOR that AppendRecord packed with the same baseTime.
 func UnpackRecord(dst, packed []byte, baseTime int64) ([]byte, error) {
+	if len(packed) > 0 && packed[0] == verbatimRecord {
+		return append(dst, packed[1:]...), nil
+	}
 	var skeletonBuffer [128]byte
 	skeleton, fields, err := splitRecord(skeletonBuffer[:0], packed)
 	for err == nil && len(skeleton) > 0 {
@@ -104,6 +113,14 @@ func splitRecord(buffer, packed []byte) (skeleton, fields []byte, err error) {
 	}
 	rest := packed[1+size:]
 	return rest[:length], rest[length:], nil
+}
+
+// isShortCanonicalText reports whether item starts with the head that unpacking writes for a text of this length.
+func isShortCanonicalText(item []byte, length int) bool {
+	if length < 24 {
+		return int(item[0]) == majorText<<5|length
+	}
+	return item[0] == majorText<<5|24 && int(item[1]) == length
 }
 
 // measureItem returns the length of the CBOR head that starts data, and that length plus the
