@@ -69,7 +69,7 @@ func TestDeeperRepliesAreBounded(t *testing.T) {
 			createPosts(alice, test.repliesPerParent, newReply(parent))
 		}
 		replyCount := 0
-		for _, parent := range client.Get("app.bsky.feed.getPostThread", "uri", anchor).Items("thread.replies") {
+		for _, parent := range client.Get("app.bsky.feed.getPostThread", "uri", anchor, "limit", "1000").Items("thread.replies") {
 			replyCount += len(parent.Items("replies"))
 		}
 		if replyCount != test.expected {

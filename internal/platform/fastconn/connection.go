@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"mumble.social/mumble/internal/platform/ratelimit"
 )
 
 const (
@@ -35,9 +37,12 @@ var codecPool = sync.Pool{New: func() any { return &codec{buffered: bufio.NewRea
 
 // connection is an adopted connection. It implements ResponseWriter.
 type connection struct {
-	server *Server
-	owner  *http.Server
-	socket net.Conn
+	server        *Server
+	owner         *http.Server
+	socket        net.Conn
+	remoteAddress string
+	// peerKey, once set, is the Request.Client of a request that no proxy has forwarded.
+	peerKey string
 	// unread holds the received bytes of the next requests.
 	unread      []byte
 	request     Request
@@ -49,11 +54,15 @@ type connection struct {
 
 func newConnection(server *Server, owner *http.Server, socket net.Conn, buffered *bufio.Reader) *connection {
 	received, _ := buffered.Peek(buffered.Buffered()) // It cannot fail for buffered bytes.
-	c := &connection{server: server, owner: owner, socket: socket, unread: append(make([]byte, 0, maxHeadBytes), received...)}
+	c := &connection{server: server, owner: owner, socket: socket, remoteAddress: socket.RemoteAddr().String(), unread: append(make([]byte, 0, maxHeadBytes), received...)}
 	if returned, isReturned := socket.(*returnedSocket); isReturned {
 		c.socket, c.unread = returned.Conn, append(c.unread, returned.unread...)
 	}
 	return c
+}
+
+func (c *connection) getClientKey(forwardedFor []string) string {
+	return ratelimit.GetClientKey(&http.Request{RemoteAddr: c.remoteAddress, Header: http.Header{"X-Forwarded-For": forwardedFor}})
 }
 
 // requestClose makes the connection close after the current response. Any goroutine may call it.
@@ -155,6 +164,7 @@ func isPlainHead(head []byte) bool {
 // copyHeaders sets the request's header values. It returns false for a header that needs net/http.
 func (c *connection) copyHeaders(header *fasthttp.RequestHeader) bool {
 	isSupported, hostCount := true, 0
+	var forwardedFor []string
 	c.request.HeaderValues = [MaxHeaderNames]string{}
 	for name, value := range header.AllInOrder() {
 		switch string(name) {
@@ -162,6 +172,8 @@ func (c *connection) copyHeaders(header *fasthttp.RequestHeader) bool {
 			isSupported = false
 		case "Host":
 			hostCount++
+		case "X-Forwarded-For":
+			forwardedFor = append(forwardedFor, string(value))
 		default:
 			isSupported = isSupported && !changesProtocol(name, value)
 		}
@@ -169,6 +181,12 @@ func (c *connection) copyHeaders(header *fasthttp.RequestHeader) bool {
 			isSupported = isSupported && c.request.HeaderValues[index] == ""
 			c.request.HeaderValues[index] = string(value)
 		}
+	}
+	if c.peerKey == "" {
+		c.peerKey = c.getClientKey(nil)
+	}
+	if c.request.Client = c.peerKey; forwardedFor != nil {
+		c.request.Client = c.getClientKey(forwardedFor)
 	}
 	return isSupported && hostCount == 1
 }

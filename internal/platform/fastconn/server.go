@@ -28,12 +28,14 @@ type Request struct {
 	RawQuery string
 	// IsLoopback reports that the client is on this machine.
 	IsLoopback bool
+	// Client is the result of ratelimit.GetClientKey.
+	Client string
 	// HeaderValues is parallel to Config.HeaderNames. Repeated headers are joined with commas.
 	HeaderValues [MaxHeaderNames]string
 }
 
 // MaxHeaderNames is the largest number of request headers that handlers can ask for.
-const MaxHeaderNames = 4
+const MaxHeaderNames = 5
 
 // Handler serves a request, and calls Send once.
 type Handler func(ctx context.Context, request *Request, response ResponseWriter)

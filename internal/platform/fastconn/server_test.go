@@ -125,15 +125,17 @@ func readStandardRequest(t *testing.T, input string) (*http.Request, *bufio.Read
 func FuzzParseRequest(f *testing.F) {
 	f.Add(plainRead + plainRead)
 	f.Add("GET /read HTTP/1.1\r\nHost: a\r\nX-Value: a\r\n b\r\nTransfer-Encoding: chunked\r\n\r\n")
+	f.Add("GET /read HTTP/1.1\r\nHost: a\r\nX-Forwarded-For: 192.0.2.1\r\n\r\n")
 	server := NewServer(testConfig)
 	server.AddRoute("/read", func(context.Context, *Request, ResponseWriter) {})
 	f.Fuzz(func(t *testing.T, input string) {
-		c := &connection{server: server, unread: []byte(input)}
+		c := &connection{server: server, remoteAddress: "127.0.0.1:1", unread: []byte(input)}
 		if c.parseRequest() == nil {
 			return
 		}
 		standard, reader := readStandardRequest(t, input)
 		rest, _ := io.ReadAll(reader)
+		standard.RemoteAddr = c.remoteAddress
 		expected := convertRequest(standard, testConfig.HeaderNames)
 		if standard.ContentLength != 0 || standard.URL.Path != "/read" || c.request != expected || !slices.Equal(rest, c.unread) {
 			t.Fatalf("request = %+v and %q, expected %+v and %q", c.request, c.unread, expected, rest)

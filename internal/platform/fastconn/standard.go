@@ -7,13 +7,15 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"mumble.social/mumble/internal/platform/ratelimit"
 )
 
 const jsonContentType = "application/json; charset=utf-8"
 
 func convertRequest(r *http.Request, headerNames []string) Request {
 	client, err := netip.ParseAddrPort(r.RemoteAddr)
-	request := Request{RawQuery: r.URL.RawQuery, IsLoopback: err == nil && client.Addr().IsLoopback()}
+	request := Request{RawQuery: r.URL.RawQuery, IsLoopback: err == nil && client.Addr().IsLoopback(), Client: ratelimit.GetClientKey(r)}
 	for index, name := range headerNames {
 		request.HeaderValues[index] = strings.Join(r.Header[name], ",")
 	}

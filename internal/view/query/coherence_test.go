@@ -221,30 +221,6 @@ func TestConcurrentMissesShareOneFill(t *testing.T) {
 	expectEqual(t, "fills of the post", fillCount.Load(), 1)
 }
 
-func TestReadThatNeedsAFailedPartitionIsRefused(t *testing.T) {
-	t.Parallel()
-	network, client := startNode(t, 2, 0)
-	alice := network.CreateAccount("alice")
-	cachedURI, uncachedURI := createPost(alice, "cached"), createPost(alice, "uncached")
-	client.Get(getPosts, "uris", cachedURI)
-	other := network.Partitions[1-slices.Index(network.Partitions, alice.Partition)]
-	other.SetFailure(errors.New("connection refused by 10.0.0.1"))
-
-	refusal := client.ExpectError(http.StatusServiceUnavailable, "ServiceUnavailable", getPosts, "uris", cachedURI, "uris", uncachedURI)
-	expectEqual(t, "message", refusal.Text("message"), fmt.Sprintf("this read needs the partition of slots %s, which is unavailable", other.Slots()))
-	expectEqual(t, "Retry-After", refusal.Header.Get("Retry-After"), "1")
-	client.Get(getPosts, "uris", cachedURI)
-	client.Get(listRecords, "did", string(alice.DID))
-
-	other.SetFailure(nil)
-	daemontest.WaitUntil(t, "the partition is used again", func() error {
-		if response := client.Send(getPosts, "uris", uncachedURI); response.Status != http.StatusOK {
-			return fmt.Errorf("status %d", response.Status)
-		}
-		return nil
-	})
-}
-
 func TestIncompleteRoutingTableIsNeverPassedOffAsComplete(t *testing.T) {
 	t.Parallel()
 	network, client := startNode(t, 2, 0)

@@ -1,19 +1,21 @@
 package query
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
-
-	"github.com/klauspost/compress/gzip"
 
 	"mumble.social/mumble/internal/platform/fastconn"
 )
 
 // minCompressedBytes is the size below which a response fits in a few packets either way.
 const minCompressedBytes = 4096
+
+// The cache of compressed segments takes this fraction of Config.CacheBytes, up to maxSegmentCacheBytes.
+const (
+	segmentCacheDivisor  = 32
+	maxSegmentCacheBytes = 64 << 20
+)
 
 // Compression selects the clients whose large responses are compressed, if they accept gzip. That
 // makes a timeline 3.8 times smaller, and about doubles its CPU time. See journal/read-http-path.md.
@@ -39,28 +41,6 @@ func ParseCompression(text string) (Compression, error) {
 
 func (c Compression) appliesTo(request *fastconn.Request) bool {
 	return c == CompressAll || (c == CompressRemote && !request.IsLoopback)
-}
-
-type compressor struct {
-	writer *gzip.Writer
-	output bytes.Buffer
-}
-
-var compressorPool = sync.Pool{New: func() any {
-	writer, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // It fails only for an invalid level.
-	return &compressor{writer: writer}
-}}
-
-// compressInPlace replaces the contents of body with their gzip encoding.
-func compressInPlace(body []byte) []byte {
-	c := compressorPool.Get().(*compressor)
-	defer compressorPool.Put(c)
-	c.output.Reset()
-	c.writer.Reset(&c.output)
-	// Writing to a bytes.Buffer cannot fail.
-	_, _ = c.writer.Write(body)
-	_ = c.writer.Close()
-	return append(body[:0], c.output.Bytes()...)
 }
 
 // acceptsGzip reports whether an Accept-Encoding header lists gzip without a weight of zero.

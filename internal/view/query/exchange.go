@@ -8,6 +8,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/endpoint"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -22,6 +23,8 @@ type request struct {
 	authorization string
 	minRev        string
 	minRevTimeout string
+	minPosition   string
+	client        string
 }
 
 // exchange is one request and its response. Exchanges are pooled.
@@ -34,7 +37,10 @@ type exchange struct {
 	minRevs          []minRev
 	minRevTimeout    time.Duration
 	hasPassedBarrier bool
-	hasTimedOut      bool
+	minPosition      cache.Position
+	// hasReachedPosition means that the node's position token is not older than the request's.
+	hasReachedPosition bool
+	hasTimedOut        bool
 	// withheld is the account for which the last assembly has to wait, or nil.
 	withheld *endpoint.WithheldError
 	permits
@@ -50,16 +56,23 @@ type exchange struct {
 
 var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
 
-// admitExchange waits for the request's turn.
-func (s *Server) admitExchange(method *endpoint.Endpoint, request request) (*exchange, error) {
-	held := permits{limits: &s.limits}
-	if err := held.beginRunning(); err != nil {
+// admitExchange waits for the request's turn. A verified viewer has a share of its own, since a host
+// proxies many. Other requests share that of their address, which is divided among the methods.
+func (s *Server) admitExchange(ctx context.Context, method *endpoint.Endpoint, request request) (*exchange, error) {
+	held := permits{limits: &s.limits, key: scheduler.Key{Class: scheduler.Read, Tenant: request.client, Account: method.NSID}}
+	var token *verifiedToken
+	if request.authorization != "" {
+		if token, _ = s.tokens.GetIfPresent(cache.HashString(request.authorization)); token != nil {
+			held.key.Tenant = string(token.claims.Issuer)
+		}
+	}
+	if err := held.beginFirstTurn(ctx); err != nil {
 		return nil, err
 	}
 	x := exchangePool.Get().(*exchange)
 	x.server, x.endpoint, x.request, x.permits = s, method, request, held
-	x.token, x.minRevs, x.hasPassedBarrier, x.viewerRev, x.identityAge = nil, x.minRevs[:0], false, 0, -1
-	x.hasTimedOut, x.withheld = false, nil
+	x.token, x.minRevs, x.hasPassedBarrier, x.viewerRev, x.identityAge = token, x.minRevs[:0], false, 0, -1
+	x.hasTimedOut, x.withheld, x.hasReachedPosition = false, nil, false
 	return x, nil
 }
 
@@ -78,12 +91,6 @@ func (x *exchange) respond(ctx context.Context) error {
 	if x.identityAge < 0 {
 		x.identityAge = x.server.cache.IdentityAge()
 	}
-	if err == nil {
-		if x.limits.sendingBytes.Load() > shrinkThresholdBytes {
-			x.shrinkBody()
-		}
-		err = x.beginSending(cap(x.call.Body))
-	}
 	if withheld, isWithheld := errors.AsType[*endpoint.WithheldError](err); isWithheld {
 		return xrpc.Unavailable("%v", withheld)
 	}
@@ -100,10 +107,17 @@ func (x *exchange) parseAndRespond(ctx context.Context) (err error) {
 	if x.minRevTimeout, err = parseMinRevTimeout(x.request.minRevTimeout); err != nil {
 		return err
 	}
-	if x.request.authorization != "" {
-		if x.token, err = x.authenticate(ctx); err != nil {
-			return err
-		}
+	if err = x.awaitMinPosition(ctx); err != nil {
+		return err
+	}
+	x.hasReachedPosition = true
+	if x.token != nil {
+		err = x.checkClaims(&x.token.claims)
+	} else if x.request.authorization != "" {
+		x.token, err = x.authenticate(ctx)
+	}
+	if err != nil {
+		return err
 	}
 	if err = x.attempt(ctx); errors.Is(err, errMustWait) {
 		err = x.waitAndRespond(ctx)
@@ -120,10 +134,10 @@ func (x *exchange) attempt(ctx context.Context) error {
 	if err := x.read(ctx, x); err != nil || x.call.Finish == nil {
 		return err
 	}
-	if err := x.beginFilling(); err != nil {
+	if err := x.beginFilling(ctx); err != nil {
 		return err
 	}
-	defer x.filling.Release()
+	defer x.endFilling()
 	err := x.call.Finish(ctx, x.server.cache)
 	if recheckErr := x.recheckMinRevs(); recheckErr != nil {
 		return recheckErr
@@ -137,15 +151,21 @@ func (x *exchange) attempt(ctx context.Context) error {
 }
 
 func (x *exchange) read(ctx context.Context, assembler cache.Assembler) error {
-	defer x.filling.Release()
+	if err := x.beginLaterTurn(ctx); err != nil {
+		return err
+	}
+	defer x.endFilling()
 	return x.server.cache.Read(ctx, &x.reader, assembler)
 }
 
 // PrepareToWait implements cache.Assembler.
-func (x *exchange) PrepareToWait() error {
+func (x *exchange) PrepareToWait(ctx context.Context) error {
 	x.releaseBody()
-	return x.beginFilling()
+	return x.beginFilling(ctx)
 }
+
+// FinishWait implements cache.Assembler.
+func (x *exchange) FinishWait(ctx context.Context) error { return x.beginLaterTurn(ctx) }
 
 // Assemble implements cache.Assembler.
 func (x *exchange) Assemble(reader *cache.Reader) error {

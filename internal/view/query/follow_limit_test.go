@@ -72,7 +72,6 @@ func TestTimelineFollowLimit(t *testing.T) {
 					t.Fatal(err)
 				}
 				server := startBubbleServer(t, Config{Routing: routing, CacheBytes: test.cacheBytes})
-				disableBacklogProbe(t, server)
 				var request fastconn.Request
 				request.HeaderValues[authorizationIndex] = "Bearer " + viewer.SignToken(server.node.DID, getTimeline)
 				startRead(t, newStandardHandler(t, server, getTimeline), request, nil).expectResult(t, test.status, test.bodyPart)

@@ -16,6 +16,9 @@ const (
 	headerMinRev        = "Mumble-Min-Rev"
 	headerMinRevTimeout = "Mumble-Min-Rev-Timeout-Ms"
 	headerRepoRev       = "Mumble-Repo-Rev"
+	headerPosition      = "Mumble-Position"
+	headerMinPosition   = "Mumble-Min-Position"
+	headerIncomplete    = "Mumble-Incomplete"
 	headerViewerRev     = "Atproto-Repo-Rev"
 	headerIdentityAge   = "Mumble-Identity-Age-Ms"
 )
@@ -25,6 +28,7 @@ const (
 	authorizationIndex = iota
 	minRevIndex
 	minRevTimeoutIndex
+	minPositionIndex
 	acceptEncodingIndex
 )
 
@@ -32,6 +36,7 @@ var requestHeaderNames = []string{
 	authorizationIndex:  "Authorization",
 	minRevIndex:         headerMinRev,
 	minRevTimeoutIndex:  headerMinRevTimeout,
+	minPositionIndex:    headerMinPosition,
 	acceptEncodingIndex: "Accept-Encoding",
 }
 
@@ -47,7 +52,9 @@ func (s *Server) newHandler(method endpoint.Endpoint) fastconn.Handler {
 	durations := s.metrics.durations.WithLabelValues(method.NSID)
 	return func(ctx context.Context, r *fastconn.Request, w fastconn.ResponseWriter) {
 		start := time.Now()
-		x, err := s.admitExchange(&method, request{
+		x, err := s.admitExchange(ctx, &method, request{
+			client:        r.Client,
+			minPosition:   r.HeaderValues[minPositionIndex],
 			params:        endpoint.Params(r.RawQuery),
 			authorization: r.HeaderValues[authorizationIndex],
 			minRev:        r.HeaderValues[minRevIndex],
@@ -59,17 +66,36 @@ func (s *Server) newHandler(method endpoint.Endpoint) fastconn.Handler {
 			x.setHeaders(w)
 		}
 		durations.Observe(time.Since(start).Seconds())
+		if err == nil {
+			err = x.sendBody(w, s.compression.appliesTo(r) && acceptsGzip(r.HeaderValues[acceptEncodingIndex]))
+		}
 		if err != nil {
 			s.sendError(w, method.NSID, err)
-			return
 		}
-		if s.compression.appliesTo(r) && len(x.call.Body) >= minCompressedBytes && acceptsGzip(r.HeaderValues[acceptEncodingIndex]) {
-			x.call.Body = compressInPlace(x.call.Body)
-			w.SetHeader("Content-Encoding", []byte("gzip"))
-			w.SetHeader("Vary", []byte("Accept-Encoding"))
-		}
-		w.Send(http.StatusOK, x.call.Body)
 	}
+}
+
+// sendBody sends the successful response, or returns an error and sends nothing.
+func (x *exchange) sendBody(w fastconn.ResponseWriter, mayCompress bool) error {
+	isCompressed := mayCompress && len(x.call.Body) >= minCompressedBytes
+	if isCompressed {
+		x.call.Body = x.server.encoder.CompressInPlace(x.call.Body, x.call.SegmentEnds)
+	}
+	if x.limits.sendingBytes.Load() > shrinkThresholdBytes {
+		x.shrinkBody()
+	}
+	if err := x.beginSending(x.call.Body); err != nil {
+		return err
+	}
+	if isCompressed {
+		w.SetHeader("Content-Encoding", append(x.headerValue[:0], "gzip"...))
+		w.SetHeader("Vary", append(x.headerValue[:0], "Accept-Encoding"...))
+	}
+	if x.call.IsIncomplete {
+		w.SetHeader(headerIncomplete, []byte("counts"))
+	}
+	w.Send(http.StatusOK, x.call.Body)
+	return nil
 }
 
 func (s *Server) sendError(w fastconn.ResponseWriter, nsid string, err error) {
@@ -87,6 +113,9 @@ func (s *Server) sendError(w fastconn.ResponseWriter, nsid string, err error) {
 
 func (x *exchange) setHeaders(w fastconn.ResponseWriter) {
 	w.SetHeader(headerIdentityAge, strconv.AppendInt(x.headerValue[:0], x.identityAge.Milliseconds(), 10))
+	if x.hasReachedPosition {
+		w.SetHeader(headerPosition, x.server.cache.PositionToken())
+	}
 	if x.viewerRev != 0 {
 		w.SetHeader(headerViewerRev, x.viewerRev.Append(x.headerValue[:0]))
 	}

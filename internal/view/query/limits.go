@@ -1,22 +1,18 @@
 package query
 
 import (
-	"runtime"
+	"context"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/view/query/admission"
+	"mumble.social/mumble/internal/platform/scheduler"
 )
 
 // See journal/read-overload.md for how these values were chosen.
 const (
-	// queueTimeout is how long a read waits for its turn before an overloaded node refuses it.
-	queueTimeout = 250 * time.Millisecond
-	// maxQueuedReads bounds the reads that wait for a processor, and those that wait to fill.
-	maxQueuedReads = 16384
 	// The reads that wait for the indexers must fit in the cache together, or they evict each
 	// other's cells and none completes. A timeline needs about a tenth of cacheBytesPerFillingRead.
 	cacheBytesPerFillingRead = 2 << 20
@@ -31,25 +27,25 @@ const (
 	// Above shrinkThresholdBytes of unsent responses, a small one is copied out of its buffer. Otherwise
 	// the buffers of the maxWaitingReads that one commit can release would exceed maxSendingBytes.
 	shrinkThresholdBytes = maxSendingBytes / 4
+	// sendCostPerByte is about what the kernel needs, after the turn has ended.
+	sendCostPerByte = time.Nanosecond
 )
 
 // limits bounds the resources that reads use.
 type limits struct {
-	running, filling *admission.Gate
-	waiting          *semaphore.Weighted
+	processors *scheduler.Scheduler
+	// fills has a turn for each read that may wait for the indexers.
+	fills   *scheduler.Scheduler
+	waiting *semaphore.Weighted
 	// sendingBytes has no mutex, because responses that queued for one to release their bytes would fill the limit.
 	sendingBytes *atomic.Int64
 }
 
-func newLimits(backlog *admission.BacklogProbe, cacheBytes int64) limits {
+func newLimits(processors *scheduler.Scheduler, cacheBytes int64) limits {
 	fillingReads := int(min(max(cacheBytes/cacheBytesPerFillingRead, minFillingReads), maxFillingReads))
 	return limits{
-		running: admission.NewGate(admission.Config{
-			// A read keeps its turn while it writes the response, and then another can use its processor.
-			Concurrency: 2 * runtime.GOMAXPROCS(0),
-			MaxWaiters:  maxQueuedReads, Timeout: queueTimeout, ForgetsSlowHolders: true, IsPaused: backlog.IsBacklogged,
-		}),
-		filling:      admission.NewGate(admission.Config{Concurrency: fillingReads, MaxWaiters: maxQueuedReads, Timeout: queueTimeout}),
+		processors:   processors,
+		fills:        scheduler.New(fillingReads),
 		waiting:      semaphore.NewWeighted(maxWaitingReads),
 		sendingBytes: new(atomic.Int64),
 	}
@@ -65,41 +61,72 @@ var (
 // refusalCauses are the values of the label of query_refusals_total.
 var refusalCauses = map[*xrpc.Error]string{errOverloaded: "processors", errTooManyFills: "fills", errTooManyWaits: "waits", errTooManySlowClients: "sending"}
 
-// permits is what one exchange holds of the limits. A read takes one turn on a processor. If it has
-// to wait, it gives up the turn, and later finishes without one, because its work is mostly done.
+// permits is what one exchange holds of the limits. A read computes only during a turn on a processor,
+// whose duration is charged to key. It ends the turn before any wait, and before it sends.
 type permits struct {
-	limits           *limits
-	running, filling admission.Ticket
-	isWaiting        bool
-	sendingBytes     int64
+	limits                        *limits
+	key                           scheduler.Key
+	turn, filling                 scheduler.Ticket
+	hasTurn, isFilling, isWaiting bool
+	sendingBytes                  int64
 }
 
-func (p *permits) beginRunning() error {
-	if p.running = p.limits.running.Enter(); !p.running.IsHeld() {
+func (p *permits) beginFirstTurn(ctx context.Context) (err error) {
+	if p.turn, err = p.limits.processors.Admit(ctx, p.key); err != nil {
 		return errOverloaded
 	}
+	p.hasTurn = true
 	return nil
 }
 
-func (p *permits) beginFilling() error {
-	p.running.Release()
-	if !p.filling.IsHeld() {
-		if p.filling = p.limits.filling.Enter(); !p.filling.IsHeld() {
-			return errTooManyFills
-		}
+// beginLaterTurn does nothing during a turn. It is not refused for overload, and does not queue behind
+// the tenant's new requests, because work has been spent on this one.
+func (p *permits) beginLaterTurn(ctx context.Context) (err error) {
+	if p.hasTurn {
+		return nil
 	}
+	if p.turn, err = p.limits.processors.Acquire(ctx, scheduler.Key{Class: scheduler.Read, Tenant: p.key.Tenant}); err != nil {
+		return errOverloaded
+	}
+	p.hasTurn = true
 	return nil
+}
+
+func (p *permits) endTurn() {
+	p.turn.Release()
+	p.hasTurn = false
+}
+
+func (p *permits) beginFilling(ctx context.Context) (err error) {
+	p.endTurn()
+	if p.isFilling {
+		return nil
+	}
+	// Only a turn of a background class keeps counting while its holder is blocked.
+	if p.filling, err = p.limits.fills.Admit(ctx, scheduler.Key{Class: scheduler.Bulk, Tenant: p.key.Tenant, Account: p.key.Account}); err != nil {
+		return errTooManyFills
+	}
+	p.isFilling = true
+	return nil
+}
+
+func (p *permits) endFilling() {
+	p.filling.Release()
+	p.isFilling = false
 }
 
 func (p *permits) beginWaiting() error {
-	p.running.Release()
+	p.endTurn()
 	if p.isWaiting = p.isWaiting || p.limits.waiting.TryAcquire(1); !p.isWaiting {
 		return errTooManyWaits
 	}
 	return nil
 }
 
-func (p *permits) beginSending(byteCount int) error {
+func (p *permits) beginSending(body []byte) error {
+	p.turn.Charge(time.Duration(len(body)) * sendCostPerByte)
+	p.endTurn()
+	byteCount := cap(body)
 	if p.limits.sendingBytes.Add(int64(byteCount)) > maxSendingBytes {
 		p.limits.sendingBytes.Add(-int64(byteCount))
 		return errTooManySlowClients
@@ -110,8 +137,8 @@ func (p *permits) beginSending(byteCount int) error {
 
 func (p *permits) releaseAll() {
 	p.limits.sendingBytes.Add(-p.sendingBytes) // The other releases can block.
-	p.running.Release()
-	p.filling.Release()
+	p.endTurn()
+	p.endFilling()
 	if p.isWaiting {
 		p.limits.waiting.Release(1)
 	}

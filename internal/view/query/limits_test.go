@@ -10,40 +10,33 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/fastconn"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/endpoint"
 	"mumble.social/mumble/internal/view/query/querytest"
 )
 
-// startBubbleServer opens a server inside a synctest bubble. It does not run
-// the backlog probe, because a goroutine that reads a pipe stops the bubble's clock.
+const processorCount = 4
+
+// startBubbleServer opens a server inside a synctest bubble.
 func startBubbleServer(t *testing.T, config Config) *Server {
 	logger := slog.New(slog.DiscardHandler)
-	node := &daemon.Node{Logger: logger, Metrics: prometheus.NewRegistry(), DID: "did:web:view.test", Now: time.Now, Router: xrpc.NewRouter(logger)}
+	node := &daemon.Node{Logger: logger, Metrics: prometheus.NewRegistry(), DID: "did:web:view.test", Now: time.Now, Router: xrpc.NewRouter(logger), Scheduler: scheduler.New(processorCount), FS: vfs.NewMem()}
 	server, err := Open(node, config)
 	if err != nil {
 		t.Fatal(err)
 	}
 	var tasks sync.WaitGroup
 	tasks.Go(func() { server.cache.Run(t.Context()) })
-	t.Cleanup(func() {
-		tasks.Wait()
-		_ = server.Close() // disableBacklogProbe may have closed the pipe already.
-	})
+	t.Cleanup(tasks.Wait)
 	synctest.Wait()
 	return server
-}
-
-// disableBacklogProbe closes the probe's pipe, so that the probe never pauses admission.
-func disableBacklogProbe(t *testing.T, server *Server) {
-	if err := server.backlog.Close(); err != nil {
-		t.Fatal(err)
-	}
 }
 
 // recordedResponse implements fastconn.ResponseWriter.
@@ -106,7 +99,6 @@ func TestWaitingReadLimit(t *testing.T) {
 		network := querytest.NewNetwork(t, 1, bsky.Indexes())
 		alice := network.CreateAccount("alice")
 		server := startBubbleServer(t, Config{Routing: network.Routing})
-		disableBacklogProbe(t, server)
 		handler := newStandardHandler(t, server, "app.bsky.actor.getProfile")
 		immediate := fastconn.Request{RawQuery: "actor=" + string(alice.DID)}
 		startRead(t, handler, immediate, nil).expectResult(t, http.StatusOK, alice.Handle)
@@ -146,7 +138,6 @@ func TestUnsentResponseLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limitBytes, bufferBytes = 128 << 20, 8 << 20
 		server := startBubbleServer(t, Config{Routing: querytest.NewNetwork(t, 1, bsky.Indexes()).Routing})
-		disableBacklogProbe(t, server)
 		// A response counts as the capacity of its buffer. The responses share one read-only buffer,
 		// which the server does not reuse because bufferBytes exceeds maxPooledBodyBytes.
 		buffer := make([]byte, 0, bufferBytes)
@@ -159,7 +150,7 @@ func TestUnsentResponseLimit(t *testing.T) {
 		startSizedRead := func(body []byte, received <-chan struct{}) *recordedResponse {
 			response := startRead(t, newSizedHandler(body), fastconn.Request{}, received)
 			synctest.Wait()
-			time.Sleep(20 * time.Millisecond) // The gate stops counting a blocked read after two ticks.
+			time.Sleep(20 * time.Millisecond) // The scheduler stops counting a blocked read after two ticks.
 			return response
 		}
 
@@ -189,45 +180,33 @@ func TestProcessorWaitLimit(t *testing.T) {
 		alice := network.CreateAccount("alice")
 		server := startBubbleServer(t, Config{Routing: network.Routing})
 		handler := newStandardHandler(t, server, "app.bsky.actor.getProfile")
-		request := fastconn.Request{RawQuery: "actor=" + string(alice.DID)}
-		// This read sends a probe. Nothing receives it, so admission pauses as it does when every
-		// processor is busy.
-		time.Sleep(time.Second)
-		startRead(t, handler, request, nil).expectResult(t, http.StatusOK, alice.Handle)
-		time.Sleep(time.Second)
+		request := fastconn.Request{RawQuery: "actor=" + string(alice.DID), Client: "192.0.2.1"}
+		// The client's earlier work occupies every processor for twice the limit.
+		var tickets sync.WaitGroup
+		defer tickets.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for range int(2 * processorCount * limit / scheduler.Slice) {
+			tickets.Go(func() {
+				ticket, _ := server.node.Scheduler.Acquire(ctx, scheduler.Key{Tenant: request.Client, Account: "app.bsky.actor.getProfile"})
+				time.Sleep(scheduler.Slice)
+				ticket.Release()
+			})
+		}
+		synctest.Wait()
 
 		start := time.Now()
-		startRead(t, handler, request, nil).expectResult(t, http.StatusServiceUnavailable, "this node is overloaded")
+		refused, other := startRead(t, handler, request, nil), request
+		other.Client = "192.0.2.2"
+		startRead(t, handler, other, nil).expectResult(t, http.StatusOK, alice.Handle)
+		if elapsed := time.Since(start); elapsed > limit/10 {
+			t.Fatalf("the read of another client took %v, expected at most %v", elapsed, limit/10)
+		}
+		refused.expectResult(t, http.StatusServiceUnavailable, "this node is overloaded")
 		if elapsed := time.Since(start); elapsed != limit {
 			t.Fatalf("the read was refused after %v, expected %v", elapsed, limit)
 		}
-
-		// The queue has not shrunk when oldest is refused, so the shorter limit applies to the read behind it.
-		const overloadedLimit = 250 * time.Millisecond
-		oldest := startRead(t, handler, request, nil)
-		time.Sleep(limit - 100*time.Millisecond)
-		start = time.Now()
-		startRead(t, handler, request, nil).expectResult(t, http.StatusServiceUnavailable, "this node is overloaded")
-		if elapsed := time.Since(start); elapsed != overloadedLimit {
-			t.Fatalf("a read behind another was refused after %v, expected %v", elapsed, overloadedLimit)
-		}
-		oldest.expectResult(t, http.StatusServiceUnavailable, "this node is overloaded")
-
-		admitted := startRead(t, handler, request, nil)
-		time.Sleep(limit - time.Nanosecond)
-		synctest.Wait()
-		if admitted.isDone() {
-			t.Fatalf("the read ended with %d before %v, expected it to wait", admitted.status, limit)
-		}
-		var tasks sync.WaitGroup
-		defer tasks.Wait()
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		tasks.Go(func() {
-			if err := server.backlog.Run(ctx, server.limits.running); err != nil {
-				t.Error(err)
-			}
-		})
-		admitted.expectResult(t, http.StatusOK, alice.Handle)
+		cancel()
+		startRead(t, handler, request, nil).expectResult(t, http.StatusOK, alice.Handle)
 	})
 }

@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 	"errors"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -130,6 +129,7 @@ func (x *exchange) waitAndRespond(ctx context.Context) error {
 		if err := x.attempt(ctx); !errors.Is(err, errMustWait) {
 			return err
 		}
+		x.endTurn()
 		elapsed := time.Since(start)
 		remaining := x.minRevTimeout - elapsed
 		if !hasTriedBarrier && x.needsOnlyBarrier() {
@@ -218,8 +218,7 @@ func (x *exchange) newTimeoutError() error {
 		}
 		return xrpc.Unavailable("the node is stopping")
 	}
-	notYet := xrpc.NewError(http.StatusPreconditionFailed, "NotYet", "this view has not confirmed revision %s of %s yet", unmet.rev, unmet.did)
-	notYet.RetryAfter = time.Second
+	notYet := newNotYetError("this view has not confirmed revision %s of %s yet", unmet.rev, unmet.did)
 	notYet.Fields = map[string]any{"did": unmet.did, "rev": nil}
 	if unmet.currentRev != 0 {
 		notYet.Fields["rev"] = unmet.currentRev

@@ -14,14 +14,12 @@ import (
 	"errors"
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/fastconn"
-	"mumble.social/mumble/internal/view/query/admission"
 	"mumble.social/mumble/internal/view/query/apphost"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/endpoint"
+	"mumble.social/mumble/internal/view/query/sharedgzip"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -50,10 +48,10 @@ type Server struct {
 	tokens      *tokenCache
 	metrics     *metrics
 	limits      limits
-	backlog     *admission.BacklogProbe
 	connections *fastconn.Server
 
 	compression Compression
+	encoder     *sharedgzip.Encoder
 }
 
 // Open registers the view's read endpoints and its DID document on node.Router.
@@ -65,25 +63,21 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 	if config.CacheBytes < MinCacheBytes {
 		return nil, fmt.Errorf("the query cache has %d bytes, expected at least %d", config.CacheBytes, MinCacheBytes)
 	}
-	backlog, err := admission.NewBacklogProbe()
-	if err != nil {
-		return nil, fmt.Errorf("opening the backlog probe: %w", err)
-	}
-	tokenCacheBytes := config.CacheBytes / tokenCacheDivisor
+	tokenCacheBytes, segmentCacheBytes := config.CacheBytes/tokenCacheDivisor, min(config.CacheBytes/segmentCacheDivisor, maxSegmentCacheBytes)
 	s := &Server{
 		node:        node,
 		compression: config.Compression,
 		cache: cache.New(cache.Config{
 			Routing:       config.Routing,
 			Indexes:       config.Apps.Indexes(),
-			CapacityBytes: config.CacheBytes - tokenCacheBytes,
+			CapacityBytes: config.CacheBytes - tokenCacheBytes - segmentCacheBytes,
 			Logger:        node.Logger,
 			Metrics:       node.Metrics,
 		}),
 		tokens:      newTokenCache(tokenCacheBytes),
 		metrics:     newMetrics(node.Metrics),
-		limits:      newLimits(backlog, config.CacheBytes),
-		backlog:     backlog,
+		limits:      newLimits(node.Scheduler, config.CacheBytes),
+		encoder:     sharedgzip.NewEncoder(segmentCacheBytes),
 		connections: fastconn.NewServer(fastconn.Config{HeaderNames: requestHeaderNames, SendTimeout: sendTimeout}),
 	}
 	for _, method := range append(endpoint.ListStandard(), config.Apps.ListEndpoints(node.DID, node.Now)...) {
@@ -96,10 +90,8 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 
 // Run keeps the cache coherent until ctx is canceled.
 func (s *Server) Run(ctx context.Context) error {
-	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return s.backlog.Run(ctx, s.limits.running) })
 	s.cache.Run(ctx)
-	return tasks.Wait()
+	return nil
 }
 
 // Ready returns nil if the server follows the change feed of every slot.
@@ -110,4 +102,4 @@ func (s *Server) Ready() error { return s.cache.Ready() }
 func (s *Server) Drain(ctx context.Context) { s.connections.Drain(ctx) }
 
 // Close implements daemon.Service.
-func (s *Server) Close() error { return s.backlog.Close() }
+func (s *Server) Close() error { return nil }

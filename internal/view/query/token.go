@@ -53,12 +53,8 @@ func newAuthenticationError(format string, args ...any) error {
 	return xrpc.NewError(http.StatusUnauthorized, "AuthenticationRequired", format, args...)
 }
 
-// authenticate returns the verified token of the request's Authorization header.
+// authenticate verifies and caches the token in the request's Authorization header.
 func (x *exchange) authenticate(ctx context.Context) (*verifiedToken, error) {
-	headerKey := cache.HashString(x.request.authorization)
-	if token, isCached := x.server.tokens.GetIfPresent(headerKey); isCached {
-		return token, x.checkClaims(&token.claims)
-	}
 	scheme, text, _ := strings.Cut(x.request.authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return nil, newAuthenticationError("the Authorization header must have the form \"Bearer TOKEN\"")
@@ -79,7 +75,7 @@ func (x *exchange) authenticate(ctx context.Context) (*verifiedToken, error) {
 	}
 	token := &verifiedToken{claims: parsed.Claims, key: key}
 	token.claims.Nonce = ""
-	x.server.tokens.Set(headerKey, token)
+	x.server.tokens.Set(cache.HashString(x.request.authorization), token)
 	return token, nil
 }
 

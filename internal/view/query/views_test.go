@@ -161,9 +161,10 @@ func TestCyclicAndLargeThreadsAreBounded(t *testing.T) {
 		writes = append(writes, alice.NewWrite(bsky.PostCollection, newReply(cyclic, cyclic)))
 	}
 	alice.Commit(writes...)
-	first := client.Get(getPostThread, "uri", cyclic, "depth", "1000", "parentHeight", "1000")
+	first := client.Get(getPostThread, "uri", cyclic, "depth", "1000", "parentHeight", "1000", "limit", "1000")
 	second := client.Get(getPostThread, "uri", cyclic, "cursor", first.Text("cursor"))
 	expectEqual(t, "page lengths", []int{len(first.Items("thread.replies")), len(second.Items("thread.replies"))}, []int{1000, 1})
+	expectEqual(t, "length of the default page", len(client.Get(getPostThread, "uri", cyclic).Items("thread.replies")), 50)
 	expectEqual(t, "parent", first.Text("thread.parent"), "")
 }
 

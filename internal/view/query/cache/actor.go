@@ -229,6 +229,11 @@ func (c *handleCell) loadResult(_ *viewstate.Query, result *viewstate.Result) {
 	}
 }
 
+func (c *handleCell) omitResult(*viewstate.Query) bool {
+	c.isUnconfirmed = true
+	return true
+}
+
 func (c *handleCell) applyEvent(event event) { c.updateOwner(&event.change.Account) }
 
 func (c *handleCell) updateOwner(account *viewstate.Account) {

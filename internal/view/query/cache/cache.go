@@ -26,7 +26,7 @@ import (
 )
 
 var (
-	// errSuperseded means that the generation ended; the operation is repeated on the next one.
+	// errSuperseded means that the generation ended or a feed was reset. The operation is repeated.
 	errSuperseded    = errors.New("the cache was reset")
 	errCacheTooSmall = fmt.Errorf("%w: this read needs more data than the node's cache can hold", viewstate.ErrUnavailable)
 	errReadTimeout   = fmt.Errorf("%w: the indexers did not supply the data within %s", viewstate.ErrUnavailable, ReadTimeout)
@@ -58,8 +58,8 @@ func New(config Config) *Cache {
 	return c
 }
 
-// Run follows the feeds and executes fills until ctx is canceled. When a feed is reset or the
-// routing table is replaced, it discards everything and starts from the partitions' current state.
+// Run follows the feeds and executes fills until ctx is canceled. When the routing table
+// is replaced, it discards everything and starts from the partitions' current state.
 func (c *Cache) Run(ctx context.Context) {
 	for {
 		ended := c.current.Load()

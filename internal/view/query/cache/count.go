@@ -9,29 +9,45 @@ import (
 
 // countCell holds the result of a QueryCount or a QuerySourceCount.
 type countCell struct {
-	subject  string // The key, or the source's DID.
-	count    int64
-	index    viewstate.IndexID
-	bySource bool
+	subject   string // The key, or the source's DID.
+	count     int64
+	index     viewstate.IndexID
+	bySource  bool
+	isPartial bool
 }
 
-// Count returns the length of the list of key in index, or zero on a miss.
+// Count returns the length of the list of key in index, or zero on a miss. It fails the read if a
+// partition did not answer.
 func (r *Reader) Count(index viewstate.IndexID, key string) int64 {
+	count, isKnown := r.OptionalCount(index, key)
+	if !isKnown {
+		r.failForPartialCell()
+	}
+	return count
+}
+
+// OptionalCount is Count for a caller that can do without the result.
+func (r *Reader) OptionalCount(index viewstate.IndexID, key string) (count int64, isKnown bool) {
 	return r.getCount(HashString(key).derive(roleCount, index), countCell{subject: key, index: index})
 }
 
 // SourceCount returns the number of entries of source in index, or zero on a miss.
 func (r *Reader) SourceCount(index viewstate.IndexID, source ids.DID) int64 {
-	key := HashDID(source).derive(roleSourceCount, index)
-	return r.getCount(key, countCell{subject: string(source), index: index, bySource: true})
+	count, _ := r.getCount(HashDID(source).derive(roleSourceCount, index), countCell{subject: string(source), index: index, bySource: true})
+	return count
 }
 
-func (r *Reader) getCount(key Key, template countCell) int64 {
+func (r *Reader) getCount(key Key, template countCell) (count int64, isKnown bool) {
 	if cell := find(r, &r.store.counts, key); cell != nil {
-		return cell.count
+		return cell.count, !cell.isPartial
 	}
 	r.addMiss(key, &countCell{subject: strings.Clone(template.subject), index: template.index, bySource: template.bySource})
-	return 0
+	return 0, true
+}
+
+func (c *countCell) omitResult(*viewstate.Query) bool {
+	c.isPartial = !c.bySource
+	return c.isPartial
 }
 
 func (c *countCell) kind() kind { return kindCount }

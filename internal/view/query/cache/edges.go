@@ -36,7 +36,7 @@ type edge struct {
 type edgeSet struct {
 	edges []edge // Sorted by key.
 	text  []byte
-	// overflowed means that the set was too large, and that edges is empty.
+	// overflowed means that the set was too large or could not be loaded whole, and that edges is empty.
 	overflowed bool
 	inbound    bool
 	index      viewstate.IndexID
@@ -173,6 +173,12 @@ func (s *edgeSet) loadResult(_ *viewstate.Query, result *viewstate.Result) {
 		return cmp.Or(cmp.Compare(a.key.high, b.key.high), cmp.Compare(a.key.low, b.key.low))
 	})
 	s.edges = slices.CompactFunc(s.edges, func(a, b edge) bool { return a.key == b.key })
+}
+
+// omitResult makes an inbound set ask for each source, which needs only that source's partition.
+func (s *edgeSet) omitResult(*viewstate.Query) bool {
+	s.markOverflowed()
+	return s.inbound
 }
 
 func (s *edgeSet) exceedsLimit(addedCount int) bool {

@@ -26,6 +26,9 @@ type feed struct {
 	barriers   barrierQueue
 	// state is replaced by the goroutine that follows the feed, under generation.writeMu.
 	state atomic.Pointer[feedState]
+	// visiblePosition is the end of the last batch that readers may have seen a part of. It is guarded
+	// by generation.writeMu.
+	visiblePosition viewstate.FeedPosition
 }
 
 // feedState is an immutable description of a feed after one batch or error.
@@ -34,6 +37,10 @@ type feedState struct {
 	barrierStart time.Time
 	updatedAt    time.Time
 	err          error // Why the feed is disconnected.
+	// resetCount distinguishes states between which changes were lost.
+	resetCount int
+	// isDiscarding means that the cache still has cells from before the last reset.
+	isDiscarding bool
 	// log is the last batch applied. A fill keeps it, and thereby the batches that follow.
 	log *logNode
 	// replaced is closed when a newer state is published.
@@ -53,7 +60,7 @@ func newFeed(generation *generation, partition viewstate.Partition) *feed {
 	return f
 }
 
-// follow applies the feed, resuming after errors, until ctx is canceled or the feed is reset.
+// follow applies the feed, resuming after errors, until ctx is canceled.
 func (f *feed) follow(ctx context.Context) error {
 	followPartition := f.partition.Follow
 	if follower, isBrief := f.partition.(viewstate.BriefFollower); isBrief {
@@ -73,7 +80,8 @@ func (f *feed) follow(ctx context.Context) error {
 		}
 		state := *f.state.Load()
 		if errors.Is(err, viewstate.ErrFeedReset) && !state.position.IsZero() {
-			return f.wrapError(err)
+			f.discardCells()
+			continue
 		}
 		if state.err == nil && !state.position.IsZero() {
 			f.generation.cache.config.Logger.Warn("change feed is disconnected", "slots", f.partition.Slots(), "error", err)
@@ -90,12 +98,13 @@ func (f *feed) follow(ctx context.Context) error {
 
 // advance records that batch has been applied. The caller holds generation.writeMu.
 func (f *feed) advance(batch viewstate.ChangeBatch, receivedAt time.Time) {
-	log := f.state.Load().log
+	previous := f.state.Load()
+	log := previous.log
 	if len(batch.Changes) > 0 {
 		log.next = &logNode{changes: batch.Changes}
 		log = log.next
 	}
-	f.publishState(feedState{position: batch.Position, barrierStart: receivedAt.Add(-batch.IdentityAge), updatedAt: time.Now(), log: log})
+	f.publishState(feedState{position: batch.Position, barrierStart: receivedAt.Add(-batch.IdentityAge), updatedAt: time.Now(), log: log, resetCount: previous.resetCount})
 }
 
 func (f *feed) publishState(state feedState) {
@@ -131,14 +140,17 @@ func (f *feed) checkHealth(state *feedState) error {
 	return nil
 }
 
-// waitForPosition returns the first state that is connected and at or after position. A position
-// in another feed is never reached: the generation ends instead.
-func (f *feed) waitForPosition(ctx context.Context, position viewstate.FeedPosition) (*feedState, error) {
+// waitForPosition returns the first state that is connected and at or after position. If before is
+// not nil, it returns errSuperseded once the feed has been reset since that state.
+func (f *feed) waitForPosition(ctx context.Context, position viewstate.FeedPosition, before *feedState) (*feedState, error) {
 	for {
 		if err := context.Cause(f.generation.ended); err != nil {
 			return nil, err
 		}
 		state := f.state.Load()
+		if before != nil && before.resetCount != state.resetCount {
+			return nil, errSuperseded
+		}
 		if err := f.checkHealth(state); err != nil {
 			return nil, err
 		}
@@ -156,19 +168,19 @@ func (f *feed) waitForPosition(ctx context.Context, position viewstate.FeedPosit
 }
 
 // callPartition calls the partition with the applied position, and waits until the feed reaches
-// the position that the call returns. The result leads to every change after the former position.
-func (f *feed) callPartition(ctx context.Context, call func(viewstate.Partition, viewstate.FeedPosition) (viewstate.FeedPosition, error)) (*logNode, error) {
-	before, err := f.waitForPosition(ctx, viewstate.FeedPosition{})
+// the position that the call returns. It returns the state at the former position.
+func (f *feed) callPartition(ctx context.Context, call func(viewstate.Partition, viewstate.FeedPosition) (viewstate.FeedPosition, error)) (*feedState, error) {
+	before, err := f.waitForPosition(ctx, viewstate.FeedPosition{}, nil)
 	if err != nil {
 		return nil, err
 	}
 	position, err := call(f.partition, before.position)
 	if errors.Is(err, viewstate.ErrFeedReset) {
-		// The feed will report the reset too. Wait for the generation to end.
+		// The feed will report the reset too, and never reaches this position.
 		position = viewstate.FeedPosition{FeedID: ^before.position.FeedID}
 	} else if err != nil {
 		return nil, f.wrapError(err)
 	}
-	_, err = f.waitForPosition(ctx, position)
-	return before.log, err
+	_, err = f.waitForPosition(ctx, position, before)
+	return before, err
 }

@@ -49,8 +49,8 @@ type flight struct {
 	isPreload bool
 	// isUnconfirmed means that one of the cell's results was.
 	isUnconfirmed bool
-	// isPartial means that the cell lacks the result of a query that failed.
-	isPartial bool
+	// omissionCause is the failure of a query whose result the cell lacks.
+	omissionCause error
 }
 
 // waiter is one round of one read. Its fields are guarded by filler.mu until done is closed.

@@ -1,6 +1,7 @@
 package cache_test
 
 import (
+	"context"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -24,7 +25,7 @@ func (a assembler) Assemble(reader *cache.Reader) error {
 	return nil
 }
 
-func (a assembler) PrepareToWait() error { return a.prepareToWait() }
+func (a assembler) PrepareToWait(context.Context) error { return a.prepareToWait() }
 
 // A second read runs to completion between the first one's miss and its request for a fill.
 func TestCellThatArrivesAfterAMissIsNotFilledAgain(t *testing.T) {
@@ -57,3 +58,5 @@ func TestCellThatArrivesAfterAMissIsNotFilledAgain(t *testing.T) {
 		}
 	}
 }
+
+func (assembler) FinishWait(context.Context) error { return nil }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,6 +29,10 @@ type generation struct {
 	tableErr error
 	feeds    []*feed // Parallel to table.Partitions.
 	filler   *filler
+
+	positionToken atomic.Pointer[[]byte]
+	// omissionCause is why the latest partial cell lacks a result.
+	omissionCause atomic.Pointer[error]
 
 	// ended is canceled when the generation stops, with the error for those that wait on it.
 	ended context.Context
@@ -56,6 +61,7 @@ func newGeneration(cache *Cache) *generation {
 		g.feeds = append(g.feeds, newFeed(g, partition))
 	}
 	g.filler = newFiller(g)
+	g.updatePositionToken()
 	return g
 }
 
@@ -100,6 +106,10 @@ func (g *generation) applyBatch(feed *feed, batch viewstate.ChangeBatch) {
 		defer g.store.longLock.excludeReaders().admitReaders()
 	}
 	g.writeMu.Lock()
+	if feed.visiblePosition != batch.Position {
+		feed.visiblePosition = batch.Position
+		g.updatePositionToken()
+	}
 	collect := func(key Key, event event) {
 		g.store.directory.prefetchEntry(key)
 		if g.candidates = append(g.candidates, mutation{key: key, event: event}); len(g.candidates) == lookupBatchLength {

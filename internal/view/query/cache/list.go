@@ -125,11 +125,26 @@ type List struct {
 	subject  string // The key, or the source's DID.
 	index    viewstate.IndexID
 	bySource bool
+	// isPartial means that the items must not be used, because a partition did not answer.
+	isPartial bool
 }
 
 // List returns the list of key in index, or nil on a miss.
 func (r *Reader) List(index viewstate.IndexID, key string) *List {
-	return r.getList(index, key, false)
+	list := r.getList(index, key, false)
+	if list != nil && list.isPartial {
+		r.failForPartialCell()
+		return nil
+	}
+	return list
+}
+
+// OptionalReplies is List of bsky.IndexReplies for a caller that can do without the result.
+func (r *Reader) OptionalReplies(uri string) (list *List, isAvailable bool) {
+	if list = r.getList(bsky.IndexReplies, uri, false); list != nil && list.isPartial {
+		return nil, false
+	}
+	return list, true
 }
 
 // SourceList returns the entries of source in a Distinct index that has at most one entry per
@@ -282,6 +297,11 @@ func (l *List) loadResult(query *viewstate.Query, result *viewstate.Result) {
 	}
 	w.limitLength(l.getLoadLength(w))
 	l.updateNewestTime()
+}
+
+func (l *List) omitResult(*viewstate.Query) bool {
+	l.isPartial = l.index == bsky.IndexReplies && l.head.after.IsZero()
+	return l.isPartial
 }
 
 func (l *List) applyEvent(event event) {

@@ -28,21 +28,15 @@ type partitionFill struct {
 	rowCount int
 
 	response viewstate.FillResponse
-	log      *logNode // Leads to every change after response.Position.
+	before   *feedState // Its log leads to every change after response.Position.
 	err      error
 }
 
 // planner routes the queries of cells to partitions.
 type planner struct {
 	generation *generation
-	fills      []partitionFill // Parallel to generation.feeds.
+	addQuery   func(partitionIndex int, query viewstate.Query)
 	current    *flight
-}
-
-func (p *planner) addQuery(partitionIndex int, query viewstate.Query) {
-	fill := &p.fills[partitionIndex]
-	fill.queries, fill.owners = append(fill.queries, query), append(fill.owners, p.current)
-	fill.rowCount += query.RowCount()
 }
 
 // queryOwner sends query to the partition of did.
@@ -62,8 +56,8 @@ func (p *planner) queryAll(query viewstate.Query) {
 		p.current.err = err
 		return
 	}
-	query.Limit = min(query.Limit, 2*query.Limit/len(p.fills)+rowMargin)
-	for index := range p.fills {
+	query.Limit = min(query.Limit, 2*query.Limit/len(p.generation.feeds)+rowMargin)
+	for index := range p.generation.feeds {
 		p.addQuery(index, query)
 	}
 }
@@ -81,16 +75,22 @@ func (p *planner) queryKey(query viewstate.Query) {
 // loader executes batches for one worker, and reuses its buffers between them.
 type loader struct {
 	planner
+	fills []partitionFill // Parallel to generation.feeds.
 	// byKey holds the flights of the batch that is being published. The deep windows of one list
 	// share a key.
 	byKey map[Key][]*flight
 }
 
 func newLoader(generation *generation) *loader {
-	return &loader{
-		planner: planner{generation: generation, fills: make([]partitionFill, len(generation.feeds))},
-		byKey:   make(map[Key][]*flight),
-	}
+	l := &loader{fills: make([]partitionFill, len(generation.feeds)), byKey: make(map[Key][]*flight)}
+	l.planner = planner{generation: generation, addQuery: l.addToFill}
+	return l
+}
+
+func (l *loader) addToFill(partitionIndex int, query viewstate.Query) {
+	fill := &l.fills[partitionIndex]
+	fill.queries, fill.owners = append(fill.queries, query), append(fill.owners, l.current)
+	fill.rowCount += query.RowCount()
 }
 
 func (l *loader) resetFills() {
@@ -133,16 +133,16 @@ func (l *loader) loadFollowList(ctx context.Context, large *flight) {
 	*set = edgeSet{index: set.index, owner: set.owner}
 	fill := &l.fills[l.generation.table.IndexOfSlot(set.owner.Slot())]
 	var first partitionFill
-	for large.err == nil && (first.log == nil || set.nextPath != "") {
+	for large.err == nil && (first.before == nil || set.nextPath != "") {
 		l.resetFills()
 		l.planFills(flights)
 		l.executeFills(ctx)
 		l.loadResults()
-		if first.log == nil {
+		if first.before == nil {
 			first = *fill
 		}
 	}
-	fill.log, fill.response.Position = first.log, first.response.Position
+	fill.before, fill.response.Position = first.before, first.response.Position
 	l.publishFlights(flights)
 }
 
@@ -198,7 +198,7 @@ func (l *loader) executeFill(ctx context.Context, partitionIndex int) {
 		}
 		return fill.response.Position, err
 	}
-	fill.log, fill.err = l.generation.feeds[partitionIndex].callPartition(ctx, call)
+	fill.before, fill.err = l.generation.feeds[partitionIndex].callPartition(ctx, call)
 	metrics.feedWaitDuration.Observe(time.Since(start).Seconds())
 }
 
@@ -222,8 +222,8 @@ func (f *flight) loadResult(query *viewstate.Query, result *viewstate.Result) {
 	if result.Err == nil {
 		f.cell.loadResult(query, result)
 		f.isUnconfirmed = f.isUnconfirmed || result.IsUnconfirmed
-	} else if partial, isPartial := f.cell.(partialCell); isPartial && partial.omitResult(query) {
-		f.isPartial = true
+	} else if partial, isPartial := f.cell.(partialCell); isPartial && !errors.Is(result.Err, errSuperseded) && partial.omitResult(query) {
+		f.omissionCause = result.Err
 	} else {
 		f.err = result.Err
 	}
@@ -252,21 +252,27 @@ func (l *loader) publishFlights(flights []*flight) {
 	g.writeMu.Lock()
 	defer g.writeMu.Unlock()
 	for index := range l.fills {
-		if fill := &l.fills[index]; fill.log != nil && fill.err == nil {
+		switch fill := &l.fills[index]; {
+		case fill.before == nil || fill.err != nil:
+		case fill.before.resetCount != g.feeds[index].state.Load().resetCount:
+			for _, owner := range fill.owners {
+				owner.err = errSuperseded
+			}
+		default:
 			fill.replayChanges(g.cache.config.Indexes, replay)
 		}
 	}
 	for _, loaded := range flights {
 		if isPublished(loaded) {
-			g.store.insert(loaded.key, loaded.cell, !loaded.isPreload)
 			g.trackProvisionalCell(loaded)
+			g.store.insert(loaded.key, loaded.cell, !loaded.isPreload)
 		}
 	}
 }
 
 // replayChanges routes the changes that the cache has applied after the fill's snapshot.
 func (fill *partitionFill) replayChanges(indexes []viewstate.Index, visit func(Key, event)) {
-	for node := fill.log.next; node != nil; node = node.next {
+	for node := fill.before.log.next; node != nil; node = node.next {
 		for index := range node.changes {
 			if change := &node.changes[index]; change.Offset > fill.response.Position.Offset {
 				routeChange(change, indexes, visit)

@@ -31,7 +31,7 @@ func newMetrics(registerer prometheus.Registerer, cache *Cache) metrics {
 		filledCells:      newCounter("filled_cells", "Cells loaded from the indexers."),
 		failedCells:      newCounter("failed_cells", "Cells that could not be loaded."),
 		evictions:        newCounter("evictions", "Cells evicted."),
-		resets:           newCounter("resets", "Times that the whole cache was discarded."),
+		resets:           newCounter("resets", "Times that the cells of one partition, or all cells, were discarded."),
 		barriers:         newCounter("barriers", "Identity barriers requested from the indexers."),
 	}
 }

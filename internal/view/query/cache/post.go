@@ -18,10 +18,12 @@ type Post struct {
 	Counts [bsky.EngagementIndexCount]int32
 	author Ref
 	// Links is nil unless the post replies to or quotes another.
-	Links    *Links
-	Found    bool
-	URI      string
-	SortTime int64
+	Links *Links
+	// LacksCounts means that Counts is meaningless, because a partition did not answer.
+	LacksCounts bool
+	Found       bool
+	URI         string
+	SortTime    int64
 }
 
 // Links are the posts that a post refers to. An absent link has an empty URI.
@@ -36,8 +38,18 @@ type Link struct {
 // NewLink returns a reference to the post at uri, which must be accepted by bsky.IsRecordURI.
 func NewLink(uri string) Link { return Link{Ref{Key: HashString(uri)}, uri} }
 
-// Post returns the post at uri, whose reference is ref, or nil on a miss.
+// Post returns the post at uri, whose reference is ref, or nil on a miss. It fails the read if the
+// post LacksCounts.
 func (r *Reader) Post(ref *Ref, uri string) *Post {
+	post := r.PartialPost(ref, uri)
+	if post != nil && post.LacksCounts {
+		r.failForPartialCell()
+	}
+	return post
+}
+
+// PartialPost is Post for a caller that can do without the counts.
+func (r *Reader) PartialPost(ref *Ref, uri string) *Post {
 	key := ref.Key.derive(rolePost, 0)
 	post := resolve(r, &r.store.posts, key, &ref.hint)
 	if post == nil {
@@ -61,6 +73,11 @@ func (p *Post) loadResult(_ *viewstate.Query, result *viewstate.Result) {
 	if result.Found {
 		p.setRecord(result.Record)
 	}
+}
+
+func (p *Post) omitResult(query *viewstate.Query) bool {
+	p.LacksCounts = true
+	return query.Kind == viewstate.QueryCounts
 }
 
 func (p *Post) applyEvent(event event) {

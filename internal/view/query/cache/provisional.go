@@ -9,8 +9,6 @@ import (
 const (
 	// A provisional cell lives for one to two expiryIntervals, so the read that missed it finds it.
 	expiryInterval = 125 * time.Millisecond
-	// maxRemovalsPerLock bounds the time for which a removal delays the feeds.
-	maxRemovalsPerLock = 4096
 	// maxPartialCells bounds the list of partial cells, which also has those that were evicted since.
 	maxPartialCells = 1 << 20
 )
@@ -24,11 +22,14 @@ func (p *provisionalCells) takeExpired() (expired []Key) {
 	return expired
 }
 
-// trackProvisionalCell requires writeMu.
+// trackProvisionalCell must be called under writeMu, before the cell is inserted.
 func (g *generation) trackProvisionalCell(published *flight) {
+	if cause := published.omissionCause; cause != nil {
+		g.omissionCause.Store(&cause)
+	}
 	if published.isUnconfirmed {
 		g.unconfirmed.recent = append(g.unconfirmed.recent, published.key)
-	} else if published.isPartial {
+	} else if published.omissionCause != nil {
 		g.partial.recent = append(g.partial.recent, published.key)
 	}
 }
@@ -47,26 +48,11 @@ func (g *generation) expireProvisionalCells(ctx context.Context) error {
 			expired = append(expired, g.partial.takeExpired()...)
 		}
 		g.writeMu.Unlock()
-		for keys := range slices.Chunk(expired, maxRemovalsPerLock) {
-			g.removeCells(keys)
+		for keys := range slices.Chunk(expired, maxSlotsPerLock) {
+			g.removeCells(func() []location { return g.store.locateAll(keys) })
 		}
 		if len(expired) > 0 {
 			g.cache.watchers.wakeAll()
 		}
 	}
-}
-
-// removeCells ignores the keys that are not cached. It must be called without any lock.
-func (g *generation) removeCells(keys []Key) {
-	defer g.store.longLock.excludeReaders().admitReaders()
-	g.writeMu.Lock()
-	defer g.writeMu.Unlock()
-	var victims []location
-	for _, key := range keys {
-		if at, isCached := g.store.locate(key); isCached {
-			g.store.unpublish(at)
-			victims = append(victims, at)
-		}
-	}
-	g.store.releaseSlots(victims)
 }

@@ -39,10 +39,14 @@ type Reader struct {
 	isLong      bool
 	needsLong   bool
 	prefetching prefetchState
+	// err fails the read, whatever the assembly returns.
+	err error
 }
 
-// HasMissed reports whether the assembly will be repeated, which makes its output irrelevant.
-func (r *Reader) HasMissed() bool { return len(r.misses) > 0 || r.needsLong }
+// HasMissed reports whether the assembly will be repeated or has failed, which makes its output irrelevant.
+func (r *Reader) HasMissed() bool { return len(r.misses) > 0 || r.needsLong || r.err != nil }
+
+func (r *Reader) failForPartialCell() { r.err = *r.generation.omissionCause.Load() }
 
 // RequireLongRead declares that the assembly can take a millisecond or more. If it returns false,
 // the assembly should return at once; it is repeated under a lock that delays no other read.
@@ -95,18 +99,23 @@ func resolve[T any](r *Reader, cells *slab[T], key Key, hint *uint32) *T {
 type Assembler interface {
 	Assemble(reader *Reader) error
 	// PrepareToWait is called before each wait for fills. An error ends the read.
-	PrepareToWait() error
+	PrepareToWait(ctx context.Context) error
+	// FinishWait is called after each such wait. An error ends the read.
+	FinishWait(ctx context.Context) error
 }
 
 // Read calls assembler until it finds everything that it needs, filling the misses between calls,
 // and returns the result of that last call. Any other error wraps viewstate.ErrUnavailable or comes
-// from PrepareToWait or ctx.
+// from assembler or ctx.
 func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) error {
 	reader.isLong = false
 	defer reader.release()
 	hasTimeout, missCount := false, int64(0)
 	for {
 		err := reader.assemble(c.current.Load(), assembler)
+		if reader.err != nil {
+			return reader.err
+		}
 		if reader.needsLong {
 			reader.isLong = true
 			continue
@@ -117,7 +126,7 @@ func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) e
 		if missCount += int64(len(reader.misses)); missCount > max(c.config.CapacityBytes/minCellBytes, minMissBudget) {
 			return errCacheTooSmall
 		}
-		if err := assembler.PrepareToWait(); err != nil {
+		if err := assembler.PrepareToWait(ctx); err != nil {
 			return err
 		}
 		if !hasTimeout {
@@ -128,6 +137,9 @@ func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) e
 		}
 		c.metrics.waits.Inc()
 		if err := reader.generation.filler.fillMisses(ctx, reader.misses); err != nil && !errors.Is(err, errSuperseded) {
+			return err
+		}
+		if err := assembler.FinishWait(ctx); err != nil {
 			return err
 		}
 	}
@@ -147,5 +159,5 @@ func (r *Reader) assemble(generation *generation, assembler Assembler) error {
 
 func (r *Reader) release() {
 	clear(r.misses)
-	r.generation, r.store, r.misses, r.needsLong = nil, nil, r.misses[:0], false
+	r.generation, r.store, r.misses, r.needsLong, r.err = nil, nil, r.misses[:0], false, nil
 }

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -71,6 +72,17 @@ func (s *store) locate(key Key) (at location, isFound bool) {
 		return header.tag.Load() == key.low && header.high == key.high
 	})
 	return at, isFound
+}
+
+// locateAll returns the locations of those keys that are cached, each once.
+func (s *store) locateAll(keys []Key) (locations []location) {
+	for _, key := range keys {
+		if at, isCached := s.locate(key); isCached {
+			locations = append(locations, at)
+		}
+	}
+	slices.Sort(locations)
+	return slices.Compact(locations)
 }
 
 // insert publishes a cell that is up to date with every feed. Readers need not be excluded,

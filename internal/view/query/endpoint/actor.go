@@ -13,7 +13,7 @@ import (
 )
 
 func getProfile(c *Call) error {
-	actor, err := c.requireActor(func(did ids.DID) { c.GetProfileCounts(did) })
+	actor, err := c.requireActor(c.RequestProfileCounts)
 	if err != nil {
 		return err
 	}
@@ -38,7 +38,7 @@ func getProfiles(c *Call) error {
 		}
 		dids = append(dids, did)
 		if actor := c.reportSubject(did); actor == nil {
-			c.GetProfileCounts(did) // The same fill loads them.
+			c.RequestProfileCounts(did) // The same fill loads them.
 		} else if actor.Visible {
 			c.AppendSeparator()
 			c.AppendProfileDetailed(actor)

@@ -66,6 +66,8 @@ func ListStandard() []Endpoint {
 		{"app.bsky.feed.getAuthorFeed", ViewerOptional, getAuthorFeed},
 		{"app.bsky.feed.getActorLikes", ViewerRequired, getActorLikes},
 		{"app.bsky.feed.getPostThread", ViewerOptional, getPostThread},
+		{"app.bsky.unspecced.getPostThreadV2", ViewerOptional, getPostThreadV2},
+		{"app.bsky.unspecced.getPostThreadOtherV2", ViewerOptional, getPostThreadOtherV2},
 		{"app.bsky.feed.getPosts", ViewerOptional, getPosts},
 		{"app.bsky.feed.getLikes", ViewerOptional, getLikes},
 		{"app.bsky.feed.getRepostedBy", ViewerOptional, getRepostedBy},

@@ -57,7 +57,7 @@ func getAuthorFeed(c *Call) error {
 	if !isKnown { // The lexicon's set of values is open.
 		filter = feedFilters["posts_with_replies"]
 	}
-	includePins, err := c.Params.getBoolean("includePins")
+	includePins, err := c.Params.getBoolean("includePins", false)
 	if err != nil {
 		return err
 	}

@@ -84,12 +84,12 @@ func (p Params) getInteger(name string, defaultValue, minimum, maximum int64) (i
 	return int(value), err
 }
 
-func (p Params) getBoolean(name string) (bool, error) {
+func (p Params) getBoolean(name string, defaultValue bool) (bool, error) {
 	switch text := p.Get(name); text {
-	case "true":
-		return true, nil
-	case "false", "":
-		return false, nil
+	case "true", "false":
+		return text == "true", nil
+	case "":
+		return defaultValue, nil
 	default:
 		return false, xrpc.InvalidRequest("parameter %q is %.64q, expected true or false", name, text)
 	}

@@ -17,7 +17,11 @@ import (
 type Builder struct {
 	Reader *cache.Reader
 	Body   []byte
-	viewer viewer
+	// SegmentEnds divides Body into parts that other responses are likely to have too.
+	SegmentEnds []int
+	// IsIncomplete reports that counts or replies are omitted, because a partition is unavailable.
+	IsIncomplete bool
+	viewer       viewer
 	// lastThreadgate spares parsing one record for each post of a thread.
 	lastThreadgate *Gate
 }
@@ -32,7 +36,12 @@ type viewer struct {
 }
 
 // Reset starts an anonymous response, and keeps the buffer.
-func (b *Builder) Reset(reader *cache.Reader) { *b = Builder{Reader: reader, Body: b.Body[:0]} }
+func (b *Builder) Reset(reader *cache.Reader) {
+	*b = Builder{Reader: reader, Body: b.Body[:0], SegmentEnds: b.SegmentEnds[:0]}
+}
+
+// EndSegment adds the end of Body to SegmentEnds.
+func (b *Builder) EndSegment() { b.SegmentEnds = append(b.SegmentEnds, len(b.Body)) }
 
 // The indexes of the viewer's relations.
 var (
@@ -88,9 +97,13 @@ func (b *Builder) AppendInt(prefix string, value int64) {
 	b.Body = strconv.AppendInt(append(b.Body, prefix...), value, 10)
 }
 
-// appendCount appends prefix, and then the length of the list of key in index.
+// appendCount appends prefix, and then the length of the list of key in index, if that is known.
 func (b *Builder) appendCount(prefix string, index viewstate.IndexID, key string) {
-	b.AppendInt(prefix, b.Reader.Count(index, key))
+	if count, isKnown := b.Reader.OptionalCount(index, key); isKnown {
+		b.AppendInt(prefix, count)
+	} else {
+		b.IsIncomplete = true
+	}
 }
 
 // AppendBool appends prefix, and then value.

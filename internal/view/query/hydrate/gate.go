@@ -89,27 +89,24 @@ func (b *Builder) IsDetached(post, quoted *Post) bool {
 }
 
 // CountReplies returns the number of replies to a visible post, without those that violate a threadgate.
-func (b *Builder) CountReplies(post *Post) int64 {
-	count := int64(post.Content.Counts[bsky.IndexReplies])
-	if count == 0 {
-		return 0
+func (b *Builder) CountReplies(post *Post) (count int64, isKnown bool) {
+	if count = int64(post.Content.Counts[bsky.IndexReplies]); count == 0 || post.Content.LacksCounts {
+		return 0, !post.Content.LacksCounts
 	}
-	if gate := b.FindThreadgate(post); gate != nil && gate.IsRestricted {
-		count -= b.countViolations(gate, post.URI)
+	gate := b.FindThreadgate(post)
+	if gate == nil || !gate.IsRestricted {
+		return count, true
 	}
-	return count
-}
-
-func (b *Builder) countViolations(gate *Gate, parentURI string) (count int64) {
+	list, isKnown := b.Reader.OptionalReplies(post.URI)
 	var replies cache.Merger
 	replies.Reset(b.Reader, viewstate.Position{})
-	replies.AddList(b.Reader.List(bsky.IndexReplies, parentURI))
+	replies.AddList(list)
 	for _, item := range replies.Take(make([]*cache.Item, maxCheckedReplies)) {
 		if b.violatesGate(gate, item.Source(), item.SortTime) {
-			count++
+			count--
 		}
 	}
-	return count
+	return count, isKnown
 }
 
 // AppendThreadgate appends the member "threadgate", unless gate is nil.

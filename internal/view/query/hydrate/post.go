@@ -33,7 +33,7 @@ type Post struct {
 
 // ResolvePost finds the post at uri, whose reference is ref.
 func (b *Builder) ResolvePost(ref *cache.Ref, uri string) Post {
-	post := Post{State: PostMissed, URI: uri, ref: ref, Content: b.Reader.Post(ref, uri)}
+	post := Post{State: PostMissed, URI: uri, ref: ref, Content: b.Reader.PartialPost(ref, uri)}
 	switch {
 	case post.Content == nil:
 		// Fetch the author in the same round.
@@ -100,10 +100,10 @@ func (b *Builder) appendPostMembers(post *Post) {
 	}
 	if viewer := &b.viewer; viewer.did != "" {
 		b.Append(`,"viewer":{`)
-		if post.Content.Counts[bsky.IndexLikes] > 0 {
+		if post.Content.Counts[bsky.IndexLikes] > 0 || post.Content.LacksCounts {
 			b.appendRecordURI(`"like":`, viewer.did, bsky.LikeCollection, b.Reader.FindRecordKey(viewer.likes, post.ref.Key, post.URI))
 		}
-		if post.Content.Counts[bsky.IndexReposts] > 0 {
+		if post.Content.Counts[bsky.IndexReposts] > 0 || post.Content.LacksCounts {
 			b.appendRecordURI(`"repost":`, viewer.did, bsky.RepostCollection, b.Reader.FindRecordKey(viewer.reposts, post.ref.Key, post.URI))
 		}
 		b.appendGateState(post)
@@ -123,7 +123,14 @@ func (b *Builder) appendAuthorAndCounts(post *Post) {
 	b.Append(`,"author":`)
 	b.AppendProfileBasic(post.Author)
 	b.appendRepoRev(post.Author)
-	b.AppendInt(`,"replyCount":`, b.CountReplies(post))
+	if replyCount, isKnown := b.CountReplies(post); isKnown {
+		b.AppendInt(`,"replyCount":`, replyCount)
+	} else {
+		b.IsIncomplete = true
+	}
+	if post.Content.LacksCounts {
+		return
+	}
 	b.AppendInt(`,"repostCount":`, int64(counts[bsky.IndexReposts]))
 	b.AppendInt(`,"likeCount":`, int64(counts[bsky.IndexLikes]))
 	b.AppendInt(`,"quoteCount":`, int64(counts[bsky.IndexQuotes]))
@@ -199,9 +206,16 @@ func (b *Builder) appendHiddenPost(post *Post, notFoundType, blockedType string)
 	}
 	b.AppendIdentifier(`{"$type":`, blockedType)
 	b.AppendIdentifier(`,"uri":`, post.URI)
-	b.AppendIdentifier(`,"blocked":true,"author":{"did":`, string(post.Author.Account.DID))
-	b.appendActorViewerState(post.Author)
-	b.Append("}}")
+	b.Append(`,"blocked":true`)
+	b.AppendBlockedAuthor(post.Author)
+	b.Append("}")
+}
+
+// AppendBlockedAuthor appends the member "author" of a blocked post.
+func (b *Builder) AppendBlockedAuthor(author *cache.Actor) {
+	b.AppendIdentifier(`,"author":{"did":`, string(author.Account.DID))
+	b.appendActorViewerState(author)
+	b.Append("}")
 }
 
 // AppendFeedItem appends the feedViewPost of an item of a feed, after a separator. It returns false,

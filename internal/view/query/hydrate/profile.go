@@ -42,11 +42,11 @@ func (b *Builder) AppendProfile(actor *cache.Actor) {
 
 // AppendProfileDetailed appends a profileViewDetailed.
 func (b *Builder) AppendProfileDetailed(actor *cache.Actor) {
-	followerCount, followCount, postCount := b.GetProfileCounts(actor.Account.DID)
+	did := actor.Account.DID
 	b.openProfile(actor, actor.Profile.Fields)
-	b.AppendInt(`,"followersCount":`, followerCount)
-	b.AppendInt(`,"followsCount":`, followCount)
-	b.AppendInt(`,"postsCount":`, postCount)
+	b.appendCount(`,"followersCount":`, bsky.IndexFollows, string(did))
+	b.AppendInt(`,"followsCount":`, b.Reader.SourceCount(bsky.IndexFollows, did))
+	b.AppendInt(`,"postsCount":`, b.Reader.SourceCount(bsky.IndexPosts, did))
 	if uri := dagcbor.Value(actor.ProfileRecord()).Get("joinedViaStarterPack").Get("uri").Text(); bsky.IsURIIn(bsky.StarterPackCollection, uri) {
 		if pack, hasView := b.ResolveRecord(uri); hasView {
 			b.Append(`,"joinedViaStarterPack":`)
@@ -56,9 +56,11 @@ func (b *Builder) AppendProfileDetailed(actor *cache.Actor) {
 	b.Append("}")
 }
 
-// GetProfileCounts returns the counts of a profileViewDetailed.
-func (b *Builder) GetProfileCounts(did ids.DID) (followerCount, followCount, postCount int64) {
-	return b.Reader.Count(bsky.IndexFollows, string(did)), b.Reader.SourceCount(bsky.IndexFollows, did), b.Reader.SourceCount(bsky.IndexPosts, did)
+// RequestProfileCounts makes the next fill load the counts of a profileViewDetailed.
+func (b *Builder) RequestProfileCounts(did ids.DID) {
+	b.Reader.OptionalCount(bsky.IndexFollows, string(did))
+	b.Reader.SourceCount(bsky.IndexFollows, did)
+	b.Reader.SourceCount(bsky.IndexPosts, did)
 }
 
 func (b *Builder) openProfile(actor *cache.Actor, fields string) {

@@ -2,6 +2,7 @@ package render
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
 
@@ -17,6 +18,8 @@ type Profile struct {
 	// Fields holds the members of profileViewDetailed. Those of the smaller views are prefixes.
 	Fields                  string
 	basicLength, viewLength int32
+	// RequiresViewer reports the self-label that asks not to be shown to anonymous readers.
+	RequiresViewer bool
 }
 
 // NewProfile renders an account with its profile record, whose Value may be nil. An account that is not
@@ -55,7 +58,10 @@ func NewProfile(account *viewstate.Account, stored *viewstate.Record) Profile {
 		fields = append(append(append(fields, `,"pinnedPost":{"uri":"`...), uri...), `","cid":"`...)
 		fields = append(pinnedCID.AppendString(fields), `"}`...)
 	}
-	return Profile{Fields: string(fields), basicLength: int32(basicLength), viewLength: int32(viewLength)}
+	return Profile{
+		Fields: string(fields), basicLength: int32(basicLength), viewLength: int32(viewLength),
+		RequiresViewer: slices.Contains(ListSelfLabels(record), "!no-unauthenticated"),
+	}
 }
 
 // SliceDID returns the account's DID, whose length is given, as a substring of Fields.

@@ -1,0 +1,101 @@
+package cache
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// elementBytes is the size of one partition's part of a Position: the tag of its feed, and an offset.
+const elementBytes = 4 + 8
+
+// Position is a decoded position token: a state of all change feeds, which any node of the view can wait for.
+type Position []byte
+
+// ParsePosition appends the decoded token to buffer.
+func ParsePosition(buffer Position, token string) (Position, error) {
+	position, err := base64.RawURLEncoding.AppendDecode(buffer, []byte(token))
+	if err != nil || len(position)%elementBytes != 0 || len(position) > ids.SlotCount*elementBytes {
+		return nil, errors.New("malformed position token")
+	}
+	return position, nil
+}
+
+// PositionToken names a state at or after every one that a read has seen. The result must not be modified.
+func (c *Cache) PositionToken() []byte { return *c.current.Load().positionToken.Load() }
+
+// getFeedTag abbreviates a FeedID and the partition's slots.
+func (f *feed) getFeedTag(position viewstate.FeedPosition) uint32 {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	slots := f.partition.Slots()
+	return uint32(position.FeedID*oddMultiplier>>32) + uint32(slots.First*ids.SlotCount+slots.Last)
+}
+
+// updatePositionToken requires writeMu.
+func (g *generation) updatePositionToken() {
+	position := make([]byte, 0, len(g.feeds)*elementBytes)
+	for _, feed := range g.feeds {
+		position = binary.BigEndian.AppendUint32(position, feed.getFeedTag(feed.visiblePosition))
+		position = binary.BigEndian.AppendUint64(position, uint64(feed.visiblePosition.Offset))
+	}
+	g.positionToken.Store(new(base64.RawURLEncoding.AppendEncode(nil, position)))
+}
+
+// findTarget returns what the feed at index has to reach for position. The target is zero if position
+// is from another feed, and so cannot be compared.
+func (g *generation) findTarget(index int, position Position) (target viewstate.FeedPosition, state *feedState, isReached bool) {
+	feed, element := g.feeds[index], position[min(index*elementBytes, len(position)):]
+	state = feed.state.Load()
+	if state.position.IsZero() {
+		// The feed will start at the partition's current state.
+		return target, state, !state.isDiscarding
+	}
+	if len(element) == 0 || binary.BigEndian.Uint32(element) != feed.getFeedTag(state.position) {
+		return target, state, false
+	}
+	target = viewstate.FeedPosition{FeedID: state.position.FeedID, Offset: int64(binary.BigEndian.Uint64(element[4:]))}
+	return target, state, state.position.Offset >= target.Offset
+}
+
+// HasReached reports whether every later read sees position or a later state.
+func (c *Cache) HasReached(position Position) bool {
+	current := c.current.Load()
+	for index := range current.feeds {
+		if _, _, isReached := current.findTarget(index, position); !isReached {
+			return false
+		}
+	}
+	return true
+}
+
+// WaitForPosition returns nil once every later read sees position or a later state.
+func (c *Cache) WaitForPosition(ctx context.Context, position Position) error {
+	return c.retryIfSuperseded(func(current *generation) (err error) {
+		for index, feed := range current.feeds {
+			switch target, state, isReached := current.findTarget(index, position); {
+			case isReached:
+			case target.IsZero():
+				err = feed.catchUp(ctx)
+			default:
+				_, err = feed.waitForPosition(ctx, target, state)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// catchUp waits for every change of the partition that any reader could have seen before the call.
+func (f *feed) catchUp(ctx context.Context) error {
+	_, err := f.callPartition(ctx, func(partition viewstate.Partition, _ viewstate.FeedPosition) (viewstate.FeedPosition, error) {
+		response, err := partition.Fill(ctx, viewstate.FeedPosition{}, nil)
+		return response.Position, err
+	})
+	return err
+}

@@ -1,0 +1,117 @@
+package endpoint
+
+import (
+	"math"
+	"slices"
+
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/cache"
+	"mumble.social/mumble/internal/view/query/hydrate"
+)
+
+const (
+	// maxDirectReplies is the largest page of replies to the requested post. The standard methods
+	// have no paging; the "limit" and "cursor" parameters are an extension.
+	maxDirectReplies = 1000
+	// A response has as many deeper replies as its page may have direct ones, and at least
+	// minNestedReplies, of which maxRepliesPerPost to any one post. Requesting that post lists the rest.
+	minNestedReplies  = 150
+	maxRepliesPerPost = 100
+	maxThreadDistance = 1000
+	// repliesPerSegment is the mean. A shorter segment is shared more often, and compresses less well.
+	repliesPerSegment = 8
+)
+
+// threadWalker selects the posts around one anchor, for any version of the thread's format.
+type threadWalker struct {
+	*Call
+	anchor    *cache.Post
+	replyPage page
+	postCount int
+	// nestedReplyBudget is the number of deeper replies that may still be examined.
+	nestedReplyBudget int
+}
+
+func newThreadWalker(c *Call, anchor *hydrate.Post, replyPage page) threadWalker {
+	return threadWalker{Call: c, anchor: anchor.Content, replyPage: replyPage, nestedReplyBudget: max(replyPage.limit, minNestedReplies)}
+}
+
+// resolveAnchor returns the post that the parameter name requests, unless it is missed.
+func (c *Call) resolveAnchor(name string, needsReplies bool) (hydrate.Post, error) {
+	uri, err := c.requireURI(name)
+	if err != nil || uri == "" {
+		return hydrate.Post{State: hydrate.PostNotFound, URI: c.Params.Get(name)}, err
+	}
+	anchor := c.ResolveURI(uri)
+	if anchor.State != hydrate.PostMissed {
+		return anchor, nil
+	}
+	if needsReplies {
+		c.Reader.OptionalReplies(uri) // The same fill loads them.
+	}
+	return anchor, errMissed
+}
+
+// mustStop reports whether the assembly is about to be repeated as a long read.
+func (t *threadWalker) mustStop() bool {
+	return t.postCount > longReadItems && !t.Reader.RequireLongRead()
+}
+
+// listAncestors returns up to height posts, the parent first. Only the last can be other than visible.
+// It stops at a cycle, which updating a post can create.
+func (t *threadWalker) listAncestors(post hydrate.Post, height int) (ancestors []hydrate.Post) {
+	for len(ancestors) < height && post.State == hydrate.PostVisible && post.ParentLink() != nil {
+		post = t.ResolveLink(post.ParentLink())
+		if post.Content == t.anchor || slices.ContainsFunc(ancestors, func(other hydrate.Post) bool { return other.Content == post.Content }) {
+			break
+		}
+		if post.State == hydrate.PostMissed {
+			t.ResolveLink(&t.anchor.Links.Root) // The same fill loads the last ancestor.
+		}
+		ancestors = append(ancestors, post)
+	}
+	return ancestors
+}
+
+// visitReplies passes one page of the replies to post that the viewer may see, newest first, to visit,
+// which reports whether the reply counts toward the page. last is the last item examined if more follow.
+// isListed is false if the replies are unavailable, or if the response has no room for them.
+func (t *threadWalker) visitReplies(post *hydrate.Post, visit func(hydrate.Post) bool) (last *cache.Item, isListed bool) {
+	replyPage, replyCount, isNested := t.replyPage, int(post.Content.Counts[bsky.IndexReplies]), post.Content != t.anchor
+	if replyCount == 0 || post.Content.LacksCounts {
+		t.IsIncomplete = t.IsIncomplete || post.Content.LacksCounts
+		return nil, !post.Content.LacksCounts
+	}
+	if isNested {
+		if replyPage = (page{limit: min(maxRepliesPerPost, t.nestedReplyBudget, replyCount)}); replyPage.limit == 0 || len(t.Body) > maxPageBytes {
+			return nil, false
+		}
+		t.nestedReplyBudget -= replyPage.limit
+	}
+	list, isAvailable := t.Reader.OptionalReplies(post.URI)
+	if !isAvailable {
+		t.IsIncomplete = true
+		return nil, false
+	}
+	var merger cache.Merger
+	merger.Reset(t.Reader, replyPage.after)
+	merger.AddList(list)
+	return t.VisitItems(&merger, replyPage.limit, func(item *cache.Item) bool {
+		if t.mustStop() {
+			return true
+		}
+		reply := t.ResolvePost(item.Post())
+		isShown := reply.State == hydrate.PostVisible && reply.Content != t.anchor && !t.ViolatesThreadgate(&reply) && visit(reply)
+		// Hidden replies count toward a nested page, which bounds the work of the whole thread.
+		return isShown || reply.State == hydrate.PostMissed || isNested
+	}), true
+}
+
+// separateReply ends a segment after the anchor, whose counts change most often, and before some of its
+// replies. Those are chosen by their own hash, so a new reply does not move the other boundaries.
+func (t *threadWalker) separateReply(parent, reply *hydrate.Post) {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	if parent.Content == t.anchor && (len(t.SegmentEnds) == 0 || uint64(reply.Content.SortTime)*oddMultiplier < math.MaxUint64/repliesPerSegment) {
+		t.EndSegment()
+	}
+}
