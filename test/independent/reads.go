@@ -65,7 +65,7 @@ func buildViewRead(method, did string) *Entry {
 	default:
 		query.Set("actor", did)
 	}
-	if method != methodRepoStatus && method != methodPosts && method != methodThread && method != methodProfile {
+	if method != methodRepoStatus && method != methodPosts && method != methodProfile {
 		query.Set("limit", "100")
 	}
 	return &Entry{Kind: kindViewRead, Method: method, DID: did, Query: query.Encode()}

@@ -129,7 +129,7 @@ func FuzzParseRequest(f *testing.F) {
 	server := NewServer(testConfig)
 	server.AddRoute("/read", func(context.Context, *Request, ResponseWriter) {})
 	f.Fuzz(func(t *testing.T, input string) {
-		c := &connection{server: server, remoteAddress: "127.0.0.1:1", unread: []byte(input)}
+		c := &connection{server: server, remoteAddress: "10.0.0.1:1", unread: []byte(input)}
 		if c.parseRequest() == nil {
 			return
 		}

@@ -75,6 +75,7 @@ func TestEveryKindOfEmbeddedRecordHasAView(t *testing.T) {
 	like := bob.Create(bsky.LikeCollection, newSubject(generator))
 	putProfile(bob, object{"joinedViaStarterPack": querytest.NewReference(pack)})
 	expectEqual(t, "joinedViaStarterPack", client.Get(getProfile, "actor", bob.Handle).Text("joinedViaStarterPack.uri"), pack)
+	expectEqual(t, "generator", client.Get("app.bsky.feed.getFeedGenerator", "feed", generator).Text("view.displayName"), "Feed")
 	expectEqual(t, "items", querytest.CollectTexts(client.ListAll("app.bsky.graph.getList", "items", 5, "list", list), "uri"), items)
 
 	for uri, expected := range map[string]map[string]string{

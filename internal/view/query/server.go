@@ -39,6 +39,9 @@ type Config struct {
 	// CacheBytes bounds the cached data. The default is DefaultCacheBytes.
 	CacheBytes  int64
 	Compression Compression
+	// OnHandleVerified, if set, is called when an account gains a handle that another partition's account
+	// may still have. It must not block.
+	OnHandleVerified func(handle string)
 }
 
 // Server is a query node. It implements daemon.Service.
@@ -68,11 +71,12 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 		node:        node,
 		compression: config.Compression,
 		cache: cache.New(cache.Config{
-			Routing:       config.Routing,
-			Indexes:       config.Apps.Indexes(),
-			CapacityBytes: config.CacheBytes - tokenCacheBytes - segmentCacheBytes,
-			Logger:        node.Logger,
-			Metrics:       node.Metrics,
+			Routing:          config.Routing,
+			Indexes:          config.Apps.Indexes(),
+			CapacityBytes:    config.CacheBytes - tokenCacheBytes - segmentCacheBytes,
+			Logger:           node.Logger,
+			Metrics:          node.Metrics,
+			OnHandleVerified: config.OnHandleVerified,
 		}),
 		tokens:      newTokenCache(tokenCacheBytes),
 		metrics:     newMetrics(node.Metrics),

@@ -19,6 +19,9 @@ import (
 	"mumble.social/mumble/internal/view/query/render"
 )
 
+// maxRequestedFeeds bounds getFeedGenerators, whose lexicon has no limit.
+const maxRequestedFeeds = 200
+
 // hostedFeed is a feed as one node serves it.
 type hostedFeed struct {
 	app.Feed
@@ -41,8 +44,8 @@ func (s *Set) ListEndpoints(did string, now func() time.Time) []endpoint.Endpoin
 	endpoints := []endpoint.Endpoint{
 		{NSID: "app.bsky.feed.getFeed", Viewer: endpoint.ViewerOptional, Handle: server.getFeed},
 		{NSID: "app.bsky.feed.describeFeedGenerator", Viewer: endpoint.ViewerUnused, Handle: server.describeFeedGenerator},
-		{NSID: "app.bsky.feed.getFeedGenerator", Viewer: endpoint.ViewerUnused, Handle: server.getFeedGenerator},
-		{NSID: "app.bsky.feed.getFeedGenerators", Viewer: endpoint.ViewerUnused, Handle: server.getFeedGenerators},
+		{NSID: "app.bsky.feed.getFeedGenerator", Viewer: endpoint.ViewerOptional, Handle: server.getFeedGenerator},
+		{NSID: "app.bsky.feed.getFeedGenerators", Viewer: endpoint.ViewerOptional, Handle: server.getFeedGenerators},
 		{NSID: "app.bsky.feed.getSuggestedFeeds", Viewer: endpoint.ViewerUnused, Handle: server.getSuggestedFeeds},
 	}
 	if s == nil {
@@ -179,38 +182,47 @@ func (s *feedServer) describeFeedGenerator(call *endpoint.Call) error {
 	return nil
 }
 
+// getFeedGenerator reports a generator record as offline, because a view calls no other service's feed.
 func (s *feedServer) getFeedGenerator(call *endpoint.Call) error {
 	feed, err := s.requireFeed(call)
-	if err != nil {
+	call.AppendBool(`{"isValid":true,"isOnline":`, feed != nil)
+	call.Append(`,"view":`)
+	if !s.appendGeneratorView(call, call.Params.Get("feed")) {
 		return err
 	}
-	call.Append(`{"isOnline":true,"isValid":true,"view":` + feed.view + "}")
+	call.Append("}")
 	return nil
 }
 
 func (s *feedServer) getFeedGenerators(call *endpoint.Call) error {
 	texts, err := call.Params.GetRequiredList("feeds")
-	var feeds []*hostedFeed
-	for _, text := range texts {
-		if feed := s.findFeed(text); feed != nil {
-			feeds = append(feeds, feed)
-		}
+	if len(texts) > maxRequestedFeeds {
+		return xrpc.InvalidRequest("parameter \"feeds\" has more than %d values", maxRequestedFeeds)
 	}
-	appendGeneratorViews(call, feeds)
+	call.Append(`{"feeds":[`)
+	for _, text := range texts {
+		s.appendGeneratorView(call, text)
+	}
+	call.Append("]}")
 	return err
 }
 
 // getSuggestedFeeds lists every feed in one page.
 func (s *feedServer) getSuggestedFeeds(call *endpoint.Call) error {
-	appendGeneratorViews(call, s.feeds)
+	call.Append(`{"feeds":[`)
+	for _, feed := range s.feeds {
+		s.appendGeneratorView(call, feed.uri)
+	}
+	call.Append("]}")
 	return nil
 }
 
-func appendGeneratorViews(call *endpoint.Call, feeds []*hostedFeed) {
-	call.Append(`{"feeds":[`)
-	for _, feed := range feeds {
+// appendGeneratorView returns false if text names neither a feed of this view nor a generator record.
+func (s *feedServer) appendGeneratorView(call *endpoint.Call, text string) bool {
+	if feed := s.findFeed(text); feed != nil {
 		call.AppendSeparator()
 		call.Append(feed.view)
+		return true
 	}
-	call.Append("]}")
+	return call.AppendRecordViewOf(bsky.GeneratorCollection, text)
 }

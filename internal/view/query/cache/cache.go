@@ -32,7 +32,7 @@ var (
 	errReadTimeout   = fmt.Errorf("%w: the indexers did not supply the data within %s", viewstate.ErrUnavailable, ReadTimeout)
 )
 
-// Config holds the dependencies of a Cache. All fields are required.
+// Config holds the dependencies of a Cache. All fields but OnHandleVerified are required.
 type Config struct {
 	Routing *viewstate.Routing
 	// Indexes is the view's schema, which starts with bsky.Indexes.
@@ -40,6 +40,8 @@ type Config struct {
 	CapacityBytes int64
 	Logger        *slog.Logger
 	Metrics       prometheus.Registerer
+	// OnHandleVerified is that of query.Config.
+	OnHandleVerified func(handle string)
 }
 
 // Cache is safe for concurrent use.
@@ -52,6 +54,9 @@ type Cache struct {
 
 // New returns an empty cache. Reads wait until Run has connected to the feeds.
 func New(config Config) *Cache {
+	if config.OnHandleVerified == nil {
+		config.OnHandleVerified = func(string) {}
+	}
 	c := &Cache{config: config}
 	c.current.Store(newGeneration(c))
 	c.metrics = newMetrics(config.Metrics, c)

@@ -129,6 +129,11 @@ func (g *generation) applyBatch(feed *feed, batch viewstate.ChangeBatch) {
 
 	g.cache.metrics.changes.Add(float64(len(batch.Changes)))
 	g.cache.watchers.wakeChanged(batch.Changes)
+	for index := range batch.Changes {
+		if change := &batch.Changes[index]; !change.HasSameIdentity && change.Account.Handle != "" {
+			g.cache.config.OnHandleVerified(change.Account.Handle)
+		}
+	}
 }
 
 // selectCachedCandidates moves the candidates whose cells are cached to the mutations.

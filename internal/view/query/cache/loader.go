@@ -119,6 +119,9 @@ func (l *loader) loadBatch(ctx context.Context, flights []*flight) {
 		if set, isSet := loaded.cell.(*edgeSet); isSet && set.nextPath != "" {
 			loaded.isLarge = true
 		}
+		if handle, isHandle := loaded.cell.(*handleCell); isHandle && len(handle.owners) > 1 {
+			l.generation.cache.config.OnHandleVerified(handle.handle)
+		}
 	}
 	l.publishFlights(flights)
 }

@@ -17,7 +17,7 @@ func getList(c *Call) error {
 		return err
 	}
 	c.Append(`{"list":`)
-	if !bsky.IsURIIn(bsky.ListCollection, uri) || !c.appendListView(uri) {
+	if !c.AppendRecordViewOf(bsky.ListCollection, uri) {
 		return xrpc.InvalidRequest("List not found: %s", c.Params.Get("list"))
 	}
 	merger.AddList(c.Reader.List(bsky.IndexListItems, bsky.GetListKey(uri)))
@@ -42,16 +42,8 @@ func getListBlocks(c *Call) error {
 	}
 	merger.AddList(c.Reader.SourceList(bsky.IndexListBlocks, c.Viewer()))
 	c.Append(`{"lists":[`)
-	c.FinishPage(merger, limit, func(item *cache.Item) bool { return c.appendListView(item.Value()) || c.Reader.HasMissed() })
+	c.FinishPage(merger, limit, func(item *cache.Item) bool {
+		return c.AppendRecordViewOf(bsky.ListCollection, item.Value()) || c.Reader.HasMissed()
+	})
 	return nil
-}
-
-// appendListView returns false, and appends nothing, if the list at uri has no view.
-func (c *Call) appendListView(uri string) bool {
-	list, hasView := c.ResolveRecord(uri)
-	if hasView {
-		c.AppendSeparator()
-		c.AppendRecordView(&list)
-	}
-	return hasView
 }

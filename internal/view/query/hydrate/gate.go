@@ -119,7 +119,7 @@ func (b *Builder) AppendThreadgate(gate *Gate) {
 	b.Body = render.AppendRecordValue(append(b.Body, `,"record":`...), gate.record.Value)
 	b.Append(`,"lists":[`)
 	for _, uri := range gate.AllowedLists {
-		if list, hasView := b.ResolveRecord(uri); hasView {
+		if list, hasView := b.resolveRecord(uri); hasView {
 			b.AppendSeparator()
 			b.appendListViewBasic(&list)
 		}

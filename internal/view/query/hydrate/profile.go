@@ -48,9 +48,9 @@ func (b *Builder) AppendProfileDetailed(actor *cache.Actor) {
 	b.AppendInt(`,"followsCount":`, b.Reader.SourceCount(bsky.IndexFollows, did))
 	b.AppendInt(`,"postsCount":`, b.Reader.SourceCount(bsky.IndexPosts, did))
 	if uri := dagcbor.Value(actor.ProfileRecord()).Get("joinedViaStarterPack").Get("uri").Text(); bsky.IsURIIn(bsky.StarterPackCollection, uri) {
-		if pack, hasView := b.ResolveRecord(uri); hasView {
+		if pack, hasView := b.resolveRecord(uri); hasView {
 			b.Append(`,"joinedViaStarterPack":`)
-			b.AppendRecordView(&pack)
+			b.appendRecordView(&pack)
 		}
 	}
 	b.Append("}")
@@ -95,7 +95,7 @@ func (b *Builder) appendListBlock(actor *cache.Actor, uri string) {
 	if b.findOutbound(b.viewer.blocks, actor) == "" {
 		b.AppendIdentifier(`,"blocking":`, uri)
 	}
-	if list, hasView := b.ResolveRecord(uri); hasView {
+	if list, hasView := b.resolveRecord(uri); hasView {
 		b.Append(`,"blockingByList":`)
 		b.appendListViewBasic(&list)
 	}

@@ -23,16 +23,30 @@ type Record struct {
 	Author  *cache.Actor
 }
 
-// ResolveRecord finds the record at uri, which must be accepted by bsky.IsRecordURI. hasView is false
+// resolveRecord finds the record at uri, which must be accepted by bsky.IsRecordURI. hasView is false
 // on a miss, and if the record is absent or invalid or its author is not visible.
-func (b *Builder) ResolveRecord(uri string) (record Record, hasView bool) {
+func (b *Builder) resolveRecord(uri string) (record Record, hasView bool) {
 	did, _ := bsky.SplitURI(uri)
 	record = Record{URI: uri, Content: b.Reader.Record(uri), Author: b.Reader.Actor(did)}
 	return record, record.Content != nil && record.Author != nil && record.Author.Visible && render.HasRecordView(&record.Content.Record)
 }
 
-// AppendRecordView appends the view that recordViewTypes names.
-func (b *Builder) AppendRecordView(record *Record) {
+// AppendRecordViewOf appends a separator and the view of the record at uri. It returns false, and
+// appends nothing, unless uri names a record in collection that has a view.
+func (b *Builder) AppendRecordViewOf(collection, uri string) bool {
+	if !bsky.IsURIIn(collection, uri) {
+		return false
+	}
+	record, hasView := b.resolveRecord(uri)
+	if hasView {
+		b.AppendSeparator()
+		b.appendRecordView(&record)
+	}
+	return hasView
+}
+
+// appendRecordView appends the view that recordViewTypes names.
+func (b *Builder) appendRecordView(record *Record) {
 	collection := record.Content.Collection()
 	b.AppendIdentifier(`{"$type":`, recordViewTypes[collection])
 	b.appendRecordMembers(record)
@@ -85,10 +99,10 @@ func (b *Builder) appendRecordViewerState(prefix string, index viewstate.IndexID
 func (b *Builder) appendEmbeddedRecord(uri string) {
 	hidden := Post{State: PostNotFound, URI: uri}
 	if recordViewTypes[bsky.GetCollection(uri)] != "" {
-		if record, hasView := b.ResolveRecord(uri); hasView && b.HasBlock(record.Author) {
+		if record, hasView := b.resolveRecord(uri); hasView && b.HasBlock(record.Author) {
 			hidden.State, hidden.Author = PostBlocked, record.Author
 		} else if hasView {
-			b.AppendRecordView(&record)
+			b.appendRecordView(&record)
 			return
 		}
 	}
