@@ -32,6 +32,19 @@ func (p *Plan) buildArgs(node *NodeSpec) []string {
 	return slices.Concat(args, p.buildRoleArgs(node), buildAppArgs(node, extraArgs), extraArgs)
 }
 
+// buildEnvironment names the members of a replicated directory. Unlike a flag, the variable is ignored by the roles
+// and the earlier versions that do not have the setting.
+func (p *Plan) buildEnvironment() []string {
+	var memberURLs []string
+	for _, member := range p.services[RoleDirectory] {
+		memberURLs = append(memberURLs, member.URL)
+	}
+	if len(memberURLs) == 1 {
+		return nil
+	}
+	return []string{"MUMBLE_DIRECTORY_MEMBER=" + strings.Join(memberURLs, ",")}
+}
+
 // buildAppArgs gives each view different apps, unless the topology selects them.
 func buildAppArgs(node *NodeSpec, extraArgs []string) (args []string) {
 	isAppFlag := func(arg string) bool { return arg == "--app" || strings.HasPrefix(arg, "--app=") }

@@ -104,7 +104,10 @@ func (s *Session) DescribeOperations(id population.ID, operations []population.O
 
 // ParseReceipt extracts the commit from the response to a write. Fields that the response lacks are empty.
 func ParseReceipt(body []byte) *history.Receipt {
-	_, commit, _ := bytes.Cut(body, []byte(`"commit":`))
+	_, commit, hasCommit := bytes.Cut(body, []byte(`"commit":`))
+	if !hasCommit { // A repeated deletion makes no commit, and returns a head that includes the earlier attempt.
+		_, commit, _ = bytes.Cut(body, []byte(`"head":`))
+	}
 	block, _ := base64.RawStdEncoding.AppendDecode(nil, bytes.TrimRight(transport.FindString(commit, "$bytes"), "="))
 	return &history.Receipt{
 		CID: string(transport.FindString(commit, "cid")), Rev: string(transport.FindString(commit, "rev")), Block: block,

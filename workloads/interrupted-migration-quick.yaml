@@ -1,6 +1,6 @@
 # While the request that publishes a move is delayed, one user aborts the migration, and another reactivates the account
 # on its old host.
-name: interrupted-migration
+name: interrupted-migration-quick
 seed: 26
 topology: {hosts: 2, relays: 1, views: 1}
 population:

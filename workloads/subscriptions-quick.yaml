@@ -1,6 +1,6 @@
 # Subscribers of a partitioned view resume at many cursors inside a backlog of large commits. Accounts that need
 # several snapshot pages rotate their keys while they write.
-name: subscriptions
+name: subscriptions-quick
 seed: 27
 topology: {hosts: 1, relays: 1, views: 1, viewPartitions: 3, viewQueryNodes: 2}
 population:
