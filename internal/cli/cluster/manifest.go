@@ -29,6 +29,8 @@ type Node struct {
 	DataDir   string `json:"dataDir"`
 	Partition *int   `json:"partition,omitempty"` // Only for indexers.
 	Site      string `json:"site,omitempty"`      // Of its pool of machines.
+	// RestartCount is how often the node has exited unasked since the launcher started.
+	RestartCount int `json:"restarts,omitempty"`
 }
 
 // Manifest lists the nodes of a running network.

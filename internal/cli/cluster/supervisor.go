@@ -136,6 +136,7 @@ func (s *Supervisor) Manifest() Manifest {
 	for index, node := range manifest.Nodes {
 		if process := s.processes[node.Name]; process != nil {
 			manifest.Nodes[index].PID = int(process.pid.Load())
+			manifest.Nodes[index].RestartCount = int(process.exitCount.Load())
 		}
 	}
 	return manifest
