@@ -46,7 +46,7 @@ const (
 // Indexes returns the indexes that the query tier needs. A view's schema starts with them.
 func Indexes() []viewstate.Index {
 	posts := []string{PostCollection}
-	return []viewstate.Index{
+	indexes := []viewstate.Index{
 		IndexLikes:      {Name: "likes", Collections: []string{LikeCollection}, Distinct: true, Extract: extractSubjectURI},
 		IndexReposts:    {Name: "reposts", Collections: []string{RepostCollection}, Distinct: true, Extract: extractSubjectURI},
 		IndexReplies:    {Name: "replies", Collections: posts, Extract: forPosts(extractParent, "reply")},
@@ -64,6 +64,19 @@ func Indexes() []viewstate.Index {
 		IndexListMembers: {Name: "listMembers", Collections: []string{ListItemCollection}, Distinct: true, Local: true, Uncounted: true, Extract: extractListMember},
 		IndexListBlocks:  {Name: "listBlocks", Collections: []string{ListBlockCollection}, Distinct: true, Uncounted: true, Extract: extractBlockedList},
 		IndexGates:       {Name: "gates", Collections: []string{ThreadgateCollection, PostgateCollection}, Local: true, Uncounted: true, Extract: extractGateAuthor},
+	}
+	for id := range indexes {
+		indexes[id].Extract = forValidPaths(indexes[id].Extract)
+	}
+	return indexes
+}
+
+// forValidPaths skips a record whose path is valid in a repository's tree, but not in an AT URI.
+func forValidPaths(extract func(viewstate.Record, emitFunc)) func(viewstate.Record, emitFunc) {
+	return func(record viewstate.Record, emit emitFunc) {
+		if ids.ValidatePath(record.Path) == nil {
+			extract(record, emit)
+		}
 	}
 }
 

@@ -78,6 +78,10 @@ func TestMalformedRecordsDoNotBreakAPage(t *testing.T) {
 		expected = slices.Insert(expected, 0, alice.Create(bsky.PostCollection, record))
 	}
 	alice.Create(bsky.PostCollection, object{"text": 1})
+	putRecord(alice, alice.FormatURI(bsky.PostCollection+"/.."), object{"text": "no AT URI has this key"})
+	for key, value := range map[string]string{"float": "\xa2\x61a\xfb\x40\x12\x00\x00\x00\x00\x00\x00\x64text\x61a", "truncated": "\xa2\x64text\x61a", "empty": ""} {
+		alice.Commit(querytest.Write{Path: bsky.PostCollection + "/" + key, Value: []byte(value)})
+	}
 	alice.Create(bsky.RepostCollection, object{"subject": "none"})
 	alice.Create(bsky.FollowCollection, object{"subject": "alice.test"})
 	alice.Create(bsky.LikeCollection, object{"subject": querytest.NewReference(expected[0]), "createdAt": "\""})

@@ -68,6 +68,9 @@ type Record struct {
 	// SortTime is min(createdAt, time first indexed) in Unix microseconds, and never negative. It
 	// is assigned once per path, and survives updates and repair.
 	SortTime int64
+	// IsTakenDown means that the view's operator has hidden the record. It has no entries, and of the
+	// queries only QueryPaths returns it.
+	IsTakenDown bool
 }
 
 // Collection returns the NSID part of the record's path.

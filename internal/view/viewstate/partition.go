@@ -38,10 +38,12 @@ type FeedPosition struct {
 // IsZero reports whether p names no state.
 func (p FeedPosition) IsZero() bool { return p.FeedID == 0 }
 
-// RecordChange is the new state of one path. For a deletion, only DID and Path are set.
+// RecordChange is the new state of one path. For a deletion, only DID and Path are set. A record
+// that IsTakenDown is Deleted for readers, and has all its fields.
 type RecordChange struct {
 	Record
-	Deleted bool
+	Deleted  bool
+	IsUpdate bool // Readers had a record at the path.
 }
 
 // EntryChange adds an entry that was absent or removes one that was present, so it changes the
@@ -61,8 +63,12 @@ type Change struct {
 	PreviousHandle string
 	// IsRevealed means that the account became Visible, and may have records from earlier changes.
 	IsRevealed bool
-	Records    []RecordChange
-	Entries    []EntryChange
+	// HasNewStatus means that the account is new, or that its Active or Status changed.
+	HasNewStatus bool
+	// Time is when the partition accepted the change, in Unix microseconds. It never decreases in a feed.
+	Time    int64
+	Records []RecordChange
+	Entries []EntryChange
 }
 
 // ChangeBatch is a run of consecutive changes. A heartbeat has none.
@@ -72,7 +78,9 @@ type ChangeBatch struct {
 	// IdentityAge is the time, at delivery, since the start of the last identity barrier whose
 	// epoch changes are all at or before Position.
 	IdentityAge time.Duration
-	Changes     []Change
+	// Watermark is a lower bound of the Time of all later changes, unless a new leader has an earlier clock.
+	Watermark int64
+	Changes   []Change
 }
 
 // Partition is the state of the repositories in one slot range. The indexer implements it in

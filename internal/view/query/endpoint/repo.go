@@ -80,7 +80,7 @@ func listRecords(c *Call) error {
 		return err
 	}
 	cursor := c.Params.Get("cursor")
-	if cursor != "" && ids.ValidatePath(cursor) != nil {
+	if cursor != "" && ids.ValidateTreeKey(cursor) != nil {
 		return NewCursorError(cursor)
 	}
 	actor, err := c.requireRepo()
@@ -135,7 +135,11 @@ func (c *Call) appendRecordPage(account *viewstate.Account, paths *viewstate.Res
 	for index := range paths.Records {
 		c.AppendSeparator()
 		c.AppendIdentifier(`{"path":`, paths.Records[index].Path)
-		c.Body = append(paths.Records[index].CID.AppendString(append(c.Body, `,"cid":"`...)), `"}`...)
+		c.Body = append(paths.Records[index].CID.AppendString(append(c.Body, `,"cid":"`...)), '"')
+		if paths.Records[index].IsTakenDown {
+			c.Append(`,"takendown":true`)
+		}
+		c.Append("}")
 	}
 	c.Append("]}")
 	return nil
