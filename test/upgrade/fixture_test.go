@@ -1,0 +1,193 @@
+package upgrade_test
+
+import (
+	"archive/zip"
+	"bufio"
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/cli/cluster/clustertest"
+	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+)
+
+var fixtureOutput = flag.String("write-fixture", "", "path of a fixture to write with -previous-binary")
+
+// A fixture is a ZIP archive of the data directory of `mumble up`, with NAME.backup for each node that has backups,
+// and a fixtureManifest.
+const (
+	manifestFileName = "fixture.json"
+	// fixtureBasePort is fixed, because signed identities hold the hosts' URLs.
+	fixtureBasePort = 9350
+	// comparedFrameCount is at most the number of events of each stream.
+	comparedFrameCount = 5
+)
+
+type fixtureManifest struct {
+	Nodes []cluster.Node
+	// Responses holds what the earlier release answered, by URL.
+	Responses map[string]any
+	Handle    string
+}
+
+// lockFixturePorts serializes the test processes that use fixtureBasePort.
+func lockFixturePorts(t *testing.T) {
+	file, err := os.OpenFile(filepath.Join(os.TempDir(), "mumble-upgrade-fixture.lock"), os.O_CREATE, 0o644)
+	requireNoError(t, err)
+	t.Cleanup(func() { file.Close() })
+	requireNoError(t, syscall.Flock(int(file.Fd()), syscall.LOCK_EX))
+}
+
+func runCommand(t *testing.T, binary string, arguments ...string) {
+	t.Helper()
+	if output, err := exec.CommandContext(t.Context(), binary, arguments...).CombinedOutput(); err != nil {
+		t.Fatalf("mumble %v: %v\n%s", arguments, err, output)
+	}
+}
+
+func TestDataOfEarlierReleasesOpensWhole(t *testing.T) {
+	lockFixturePorts(t)
+	fixtures, err := os.ReadDir("testdata")
+	requireNoError(t, err)
+	for _, fixture := range fixtures {
+		for _, source := range []string{"data directories", "backups"} {
+			t.Run(fixture.Name()+" "+source, func(t *testing.T) {
+				binary, dataDir := clustertest.BuildBinary(t), t.TempDir()
+				manifest := extractFixture(t, filepath.Join("testdata", fixture.Name()), dataDir)
+				for _, node := range manifest.Nodes {
+					if nodeDir := filepath.Join(dataDir, node.DataDir); source == "backups" {
+						requireNoError(t, os.RemoveAll(nodeDir))
+						runCommand(t, binary, "restore", "--data-dir", nodeDir, filepath.Join(dataDir, node.Name+".backup"))
+					}
+				}
+				topology, err := cluster.ReadSavedTopology(dataDir)
+				requireNoError(t, err)
+				checkNetwork(startNetwork(t, binary, dataDir, topology), manifest)
+			})
+		}
+	}
+}
+
+func extractFixture(t *testing.T, path, dataDir string) (manifest fixtureManifest) {
+	archive, err := zip.OpenReader(path)
+	requireNoError(t, err)
+	defer archive.Close()
+	content, err := fs.ReadFile(archive, manifestFileName)
+	requireNoError(t, errors.Join(err, json.Unmarshal(content, &manifest), os.CopyFS(dataDir, archive)))
+	return manifest
+}
+
+// checkNetwork requires the recorded responses, and that an account can sign in and post to every view.
+func checkNetwork(n *network, manifest fixtureManifest) {
+	for url, expected := range manifest.Responses {
+		var actual any
+		daemontest.WaitUntil(n.t, url+" answers", func() (err error) {
+			actual, err = n.fetchResponse(url)
+			return err
+		})
+		if !containsJSON(actual, expected) {
+			n.t.Errorf("%s returned\n%v\nexpected at least\n%v", url, actual, expected)
+		}
+	}
+	account := &hosttest.Account{Client: n.newClient(n.Manifest().SelectRole(cluster.RoleHost)[0].URL)}
+	input := map[string]any{"identifier": manifest.Handle, "password": password}
+	requireNoError(n.t, account.Client.Procedure(n.t.Context(), "com.atproto.server.createSession", input, account))
+	account.Client.Token = account.AccessToken
+	n.createRecord(account, postCollection, map[string]any{"text": "after the upgrade"})
+}
+
+// containsJSON is equality, except that an object of actual may have further fields.
+func containsJSON(actual, expected any) bool {
+	switch expected := expected.(type) {
+	case map[string]any:
+		fields, isObject := actual.(map[string]any)
+		for name, value := range expected {
+			if !containsJSON(fields[name], value) {
+				return false
+			}
+		}
+		return isObject
+	case []any:
+		items, isArray := actual.([]any)
+		return isArray && slices.EqualFunc(items, expected, containsJSON)
+	}
+	return actual == expected
+}
+
+// fetchResponse returns a decoded JSON body, or the hash of another body or of the first frames of a stream.
+func (n *network) fetchResponse(url string) (value any, err error) {
+	readContent := n.readBody
+	if strings.HasPrefix(url, "ws:") {
+		readContent = n.readFrames
+	}
+	content, err := readContent(url)
+	if json.Unmarshal(content, &value) != nil {
+		value = fmt.Sprintf("%x", sha256.Sum256(content))
+	}
+	return value, err
+}
+
+func (n *network) readBody(url string) ([]byte, error) {
+	response, err := n.client.DirectHTTP().Get(url)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, xrpc.ReadError(response)
+	}
+	return io.ReadAll(response.Body)
+}
+
+func (n *network) readFrames(url string) (content []byte, err error) {
+	conn, buffered, _, err := ws.Dial(n.t.Context(), url)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	stream := bufio.NewReadWriter(cmp.Or(buffered, bufio.NewReader(conn)), bufio.NewWriter(conn))
+	err = conn.SetDeadline(time.Now().Add(daemontest.Timeout))
+	for index := 0; index < comparedFrameCount && err == nil; index++ {
+		var frame []byte
+		frame, err = wsutil.ReadServerBinary(stream)
+		content = append(content, frame...)
+	}
+	return content, err
+}
+
+// createRecord returns once every view has the record.
+func (n *network) createRecord(account *hosttest.Account, collection string, record map[string]any) map[string]any {
+	record["$type"], record["createdAt"] = collection, time.Now().UTC().Format(time.RFC3339)
+	result, err := account.Write(n.t.Context(), "createRecord", map[string]any{"collection": collection, "record": record})
+	requireNoError(n.t, err)
+	for _, view := range n.Manifest().SelectRole(cluster.RoleView) {
+		daemontest.WaitUntil(n.t, view.Name+" has the record", func() error {
+			uris, err := n.readFeed(view.URL, account, result.Commit.Rev)
+			if err == nil && collection == postCollection && !slices.Contains(uris, result.URI) {
+				n.t.Fatalf("%s shows %v, without %s", view.Name, uris, result.URI)
+			}
+			return err
+		})
+	}
+	return map[string]any{"uri": result.URI, "cid": result.CID}
+}

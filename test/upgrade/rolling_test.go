@@ -1,0 +1,143 @@
+package upgrade_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/cli/cluster/clustertest"
+	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+)
+
+// TestRollingUpgradeUnderLoad replaces the processes of a replicated network one at a time. No write may fail, and
+// after each write every view must come to show exactly the account's posts.
+func TestRollingUpgradeUnderLoad(t *testing.T) {
+	if *previousBinary == "" {
+		t.Skip("requires -previous-binary")
+	}
+	for _, order := range []string{"directory first", "views first"} {
+		t.Run(order, func(t *testing.T) {
+			t.Parallel()
+			newBinary, link := clustertest.BuildBinary(t), filepath.Join(t.TempDir(), "mumble")
+			requireNoError(t, os.Symlink(*previousBinary, link))
+			n := startNetwork(t, link, t.TempDir(), cluster.Topology{
+				DirectoryReplicas: 3, Hosts: 2, HostReplicas: 3, Relays: 2, RelayMirrors: 1,
+				Views: 1, ViewPartitions: 2, ViewReplicas: 3, ViewQueryNodes: 2,
+			})
+			requireNoError(t, errors.Join(os.Remove(link), os.Symlink(newBinary, link)))
+			stages := listUpgradeStages(n.Manifest())
+			if order == "views first" {
+				slices.Reverse(stages)
+			}
+			upgradeUnderLoad(n, slices.Concat(stages...))
+		})
+	}
+}
+
+// listUpgradeStages returns groups of nodes that can be upgraded in any order. A query node reads only the indexers of
+// its own release, so the query nodes follow the first member of each partition.
+func listUpgradeStages(manifest cluster.Manifest) (stages [][]cluster.Node) {
+	for _, role := range []string{cluster.RoleDirectory, cluster.RoleHost, cluster.RoleRelay, cluster.RoleMirror} {
+		stages = append(stages, manifest.SelectRole(role))
+	}
+	var firstMembers, otherMembers []cluster.Node
+	for _, member := range manifest.SelectRole(cluster.RoleIndexer) {
+		if *member.Partition == len(firstMembers) {
+			firstMembers = append(firstMembers, member)
+		} else {
+			otherMembers = append(otherMembers, member)
+		}
+	}
+	return append(stages, slices.Concat(firstMembers, manifest.SelectRole(cluster.RoleView), otherMembers))
+}
+
+// upgradeUnderLoad adds one writing account before each restart.
+func upgradeUnderLoad(n *network, nodes []cluster.Node) {
+	ctx, cancel := context.WithCancel(n.t.Context())
+	load := &checkedLoad{network: n}
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer cancel()
+	hosts := n.Manifest().SelectServices(cluster.RoleHost)
+	for index, node := range nodes {
+		account := n.createAccount(hosts[index%len(hosts)].URL, fmt.Sprint("writer", index))
+		writers.Go(func() {
+			if err := load.runWriter(ctx, account); err != nil {
+				n.t.Errorf("%s: %v", account.Handle, err)
+			}
+		})
+		requireNoError(n.t, errors.Join(n.Stop(node.Name), n.Start(node.Name)))
+		n.waitUntilReady(node.Name)
+		load.waitForRounds(10 * int64(index+1))
+		n.t.Logf("upgraded %s: %d rounds checked, %d reads refused by every query node", node.Name, load.roundCount.Swap(0), load.outageCount.Swap(0))
+	}
+	n.waitUntilReady()
+}
+
+type checkedLoad struct {
+	*network
+	roundCount, outageCount atomic.Int64
+}
+
+func (l *checkedLoad) waitForRounds(count int64) {
+	target := l.roundCount.Load() + count
+	daemontest.WaitUntil(l.t, "the load makes progress", func() error {
+		if l.t.Failed() {
+			l.t.FailNow()
+		}
+		if remaining := target - l.roundCount.Load(); remaining > 0 {
+			return fmt.Errorf("%d rounds remain", remaining)
+		}
+		return nil
+	})
+}
+
+// runWriter repeats a round until ctx ends: it posts, deletes the oldest of more than five posts, and reads the view.
+func (l *checkedLoad) runWriter(ctx context.Context, account *hosttest.Account) error {
+	var uris []string
+	for ; ctx.Err() == nil; l.roundCount.Add(1) {
+		result, err := account.Post(l.t.Context(), "during the upgrade")
+		if uris = append(uris, result.URI); err == nil && len(uris) > 5 {
+			result, err = account.Write(l.t.Context(), "deleteRecord", map[string]any{"collection": postCollection, "rkey": path.Base(uris[0])})
+			uris = uris[1:]
+		}
+		if err != nil {
+			return fmt.Errorf("write: %w", err)
+		}
+		shown, err := l.waitForFeed(account, result.Commit.Rev)
+		if slices.Sort(shown); err != nil || !slices.Equal(shown, slices.Sorted(slices.Values(uris))) {
+			return fmt.Errorf("the view shows %v, error %v, expected %v", shown, err, uris)
+		}
+	}
+	return nil
+}
+
+// waitForFeed tries each query node in turn, as a load balancer would.
+func (l *checkedLoad) waitForFeed(account *hosttest.Account, minRev any) (uris []string, err error) {
+	views := l.Manifest().SelectRole(cluster.RoleView)
+	for deadline := time.Now().Add(daemontest.Timeout); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		isServing := false
+		for _, index := range rand.Perm(len(views)) {
+			if uris, err = l.readFeed(views[index].URL, account, minRev); err == nil {
+				return uris, nil
+			}
+			isServing = isServing || xrpc.HasErrorName(err, "NotYet")
+		}
+		if !isServing && l.outageCount.Add(1) == 1 {
+			l.t.Logf("first refusal: %v", err)
+		}
+	}
+	return nil, err
+}
