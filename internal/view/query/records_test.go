@@ -211,3 +211,18 @@ func TestListBlockAppliesInBothDirections(t *testing.T) {
 		expectTimelineLengths(2)
 	}
 }
+
+func TestTakedownRemovesCachedRecords(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice := network.CreateAccount("alice")
+	putProfile(alice, object{"displayName": "Alice"})
+	list, _ := createList(alice, "curatelist")
+	for uri, field := range map[string]string{createPost(alice, "post"): "embed.record.cid", list: "embed.record.cid", alice.FormatURI(bsky.ProfilePath): "author.displayName"} {
+		quote := alice.Create(bsky.PostCollection, newQuote(uri))
+		expectEqual(t, uri+" is shown", getPostView(client, quote).Text(field) != "", true)
+		_, path := bsky.SplitURI(uri)
+		alice.Publish(querytest.Write{Path: path, IsTakedown: true})
+		expectEqual(t, uri+" after its takedown", getPostView(client, quote).Text(field), "")
+	}
+}

@@ -46,6 +46,14 @@ type RecordChange struct {
 	IsUpdate bool // Readers had a record at the path.
 }
 
+// GetVisibleRecord returns the record as readers may see it: without its content if it is Deleted.
+func (c *RecordChange) GetVisibleRecord() *Record {
+	if c.Deleted {
+		return &Record{DID: c.DID, Path: c.Path}
+	}
+	return &c.Record
+}
+
 // EntryChange adds an entry that was absent or removes one that was present, so it changes the
 // count of its key and of its source by exactly one. A changed value is a removal, then an addition.
 type EntryChange struct {

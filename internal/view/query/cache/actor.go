@@ -133,7 +133,7 @@ func (a *Actor) applyEvent(event event) {
 	a.setAccount(account)
 	for index := range event.change.Records {
 		if record := &event.change.Records[index]; record.Path == bsky.ProfilePath {
-			a.setProfileRecord(&record.Record)
+			a.setProfileRecord(record.GetVisibleRecord())
 			isStale = true
 		}
 	}

@@ -85,7 +85,7 @@ func (p *Post) applyEvent(event event) {
 		p.Counts[event.entry.Index] += int32(getCountDelta(event.entry))
 		return
 	}
-	p.setRecord(&event.record.Record)
+	p.setRecord(event.record.GetVisibleRecord())
 }
 
 // setRecord replaces the content. A deleted record has no value, and so is not a valid post.
@@ -143,7 +143,9 @@ func (c *Record) loadResult(_ *viewstate.Query, result *viewstate.Result) {
 	}
 }
 
-func (c *Record) applyEvent(event event) { c.setRecord(&event.record.Record, !event.record.Deleted) }
+func (c *Record) applyEvent(event event) {
+	c.setRecord(event.record.GetVisibleRecord(), !event.record.Deleted)
+}
 
 func (c *Record) setRecord(record *viewstate.Record, isFound bool) {
 	c.CID, c.Value, c.SortTime, c.Found = record.CID, bytes.Clone(record.Value), record.SortTime, isFound

@@ -21,6 +21,8 @@ type Write struct {
 	Path     string
 	Value    []byte
 	SortTime int64 // Ignored in an update.
+	// IsTakedown makes a deletion carry the record in the change feed.
+	IsTakedown bool
 }
 
 // Hooks replace parts of a partition's behavior. All are optional, and run without its lock.
@@ -113,6 +115,10 @@ func (p *Partition) Apply(account viewstate.Account, writes ...Write) {
 func (r *repository) applyWrite(write Write) viewstate.RecordChange {
 	record := viewstate.Record{DID: r.account.DID, Path: write.Path}
 	if write.Value == nil {
+		if write.IsTakedown {
+			record = r.records[write.Path]
+			record.IsTakenDown = true
+		}
 		delete(r.records, write.Path)
 		return viewstate.RecordChange{Record: record, Deleted: true}
 	}
