@@ -110,7 +110,7 @@ func TestAccountCannotTakeTheHandleOfAnotherHost(t *testing.T) {
 	f.check(f.submitMove(bob, signed))
 	f.expectError(f.call(bob.Client, "com.atproto.identity.updateHandle", object{"handle": carol.Handle}), "UnsupportedDomain")
 	results := identity.NewResolver(f.host.Node.Network, f.directory.URL).VerifyHandles(t.Context(), []identity.Identity{f.resolve(bob.DID), f.resolve(carol.DID)})
-	if results[0] != (identity.HandleResult{}) || !results[1].Verified {
+	if results[0].Verified || results[0].Err != nil || !results[1].Verified {
 		t.Errorf("results = %+v, expected only the second claim to be verified", results)
 	}
 }

@@ -140,8 +140,9 @@ func parseResolvedDID(handle, text string) (ids.DID, error) {
 
 // HandleResult is the outcome of verifying one claimed handle.
 type HandleResult struct {
-	Verified bool  // The handle resolves to the DID that claims it.
-	Err      error // Set if the answer is unknown, so that the caller should retry later.
+	Verified     bool  // The handle resolves to the DID that claims it.
+	IsReassigned bool  // It resolves to another DID.
+	Err          error // Set if the answer is unknown, so that the caller should retry later.
 }
 
 // VerifyHandles checks the claimed handles of identities, and returns one
@@ -184,7 +185,7 @@ func (r *Resolver) VerifyHandle(ctx context.Context, claim Identity) HandleResul
 	if errors.Is(err, ErrHandleNotFound) {
 		return HandleResult{}
 	}
-	return HandleResult{Verified: err == nil && did == claim.DID, Err: err}
+	return HandleResult{Verified: err == nil && did == claim.DID, IsReassigned: err == nil && did != claim.DID, Err: err}
 }
 
 // verifyWithHost sets the results at indexes. It asks a standard host about each handle separately.
@@ -205,8 +206,9 @@ func (r *Resolver) verifyWithHost(ctx context.Context, hostURL string, identitie
 	for position, index := range indexes {
 		if isStandardHost {
 			results[index] = r.VerifyHandle(ctx, identities[index])
-		} else {
-			results[index] = HandleResult{Verified: err == nil && output.DIDs[position] == identities[index].DID, Err: err}
+		} else if results[index].Err = err; err == nil {
+			did, claimant := output.DIDs[position], identities[index].DID
+			results[index] = HandleResult{Verified: did == claimant, IsReassigned: did != claimant && did != ""}
 		}
 	}
 }
