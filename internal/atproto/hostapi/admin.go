@@ -1,7 +1,11 @@
 package hostapi
 
-// RepoSubjectType is the $type of a Subject that is an account.
-const RepoSubjectType = "com.atproto.admin.defs#repoRef"
+// Values of Subject.Type.
+const (
+	RepoSubjectType   = "com.atproto.admin.defs#repoRef"
+	RecordSubjectType = "com.atproto.repo.strongRef"
+	BlobSubjectType   = "com.atproto.admin.defs#repoBlobRef"
+)
 
 // SubjectStatus is the input and output of com.atproto.admin.updateSubjectStatus, and the output of getSubjectStatus.
 type SubjectStatus struct {
@@ -10,10 +14,12 @@ type SubjectStatus struct {
 	Deactivated *StatusFlag `json:"deactivated,omitempty"`
 }
 
-// Subject names an account by DID. A Mumble host also accepts a handle.
+// Subject names an account by DID, a record by URI, or a blob by DID and CID. A Mumble host also accepts a handle for a DID.
 type Subject struct {
 	Type string `json:"$type"`
-	DID  string `json:"did"`
+	DID  string `json:"did,omitempty"`
+	URI  string `json:"uri,omitempty"`
+	CID  string `json:"cid,omitempty"`
 }
 
 // StatusFlag says whether a status is in force.

@@ -25,6 +25,8 @@ type Error struct {
 	RetryAfter time.Duration
 	// Fields holds the members of the JSON body other than "error" and "message".
 	Fields map[string]any
+	// Challenge, if not empty, is sent as the WWW-Authenticate header.
+	Challenge string
 }
 
 func (e *Error) Error() string {
@@ -96,6 +98,9 @@ func WriteError(w http.ResponseWriter, err error) {
 	response := ToError(err)
 	if retryAfter := response.RetryAfterHeader(); retryAfter != "" {
 		w.Header().Set("Retry-After", retryAfter)
+	}
+	if response.Challenge != "" {
+		w.Header().Set("WWW-Authenticate", response.Challenge)
 	}
 	w.Header().Set("Content-Type", jsonContentType)
 	w.WriteHeader(response.Status)

@@ -32,7 +32,7 @@ type Router struct {
 	routes     map[string]route
 	fallback   HandlerFunc
 	mux        *http.ServeMux
-	middleware []func(http.Header)
+	middleware []func(http.Header, *http.Request)
 
 	frequentPaths []string
 }
@@ -79,6 +79,11 @@ func (router *Router) HandleFunc(pattern string, handler HandlerFunc) {
 
 // AddResponseHeaders registers a function that sets headers on every response.
 func (router *Router) AddResponseHeaders(setHeaders func(http.Header)) {
+	router.AddResponseHeadersByRequest(func(header http.Header, _ *http.Request) { setHeaders(header) })
+}
+
+// AddResponseHeadersByRequest is AddResponseHeaders for headers that depend on the request.
+func (router *Router) AddResponseHeadersByRequest(setHeaders func(http.Header, *http.Request)) {
 	router.middleware = append(router.middleware, setHeaders)
 }
 
@@ -98,7 +103,7 @@ func (router *Router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	for _, setHeaders := range router.middleware {
-		setHeaders(header)
+		setHeaders(header, r)
 	}
 	nsid, isXRPC := strings.CutPrefix(r.URL.Path, PathPrefix)
 	if !isXRPC {

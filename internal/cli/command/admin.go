@@ -32,8 +32,8 @@ func newAdminCommand() *cli.Command {
 				Flags: []cli.Flag{&cli.IntFlag{Name: "uses", Value: 1, Usage: "`COUNT` of signups that the code allows"}},
 			},
 			{Name: "revoke-invite", Usage: "disable an invite code", ArgsUsage: "CODE", Action: withAdminClient(1, revokeInvite)},
-			{Name: "takedown", Usage: "hide an account and refuse its requests", ArgsUsage: accountArgument, Action: withAdminClient(1, setTakedown(true))},
-			{Name: "reinstate", Usage: "reverse a takedown", ArgsUsage: accountArgument, Action: withAdminClient(1, setTakedown(false))},
+			newTakedownCommand("takedown", "hide an account, a record or a blob", true),
+			newTakedownCommand("reinstate", "reverse a takedown", false),
 			{Name: "reset-password", Usage: "set and print a random password, and end the account's sessions", ArgsUsage: accountArgument, Action: withAdminClient(1, resetPassword)},
 			{Name: "delete-account", Usage: "delete an account and its repository permanently", ArgsUsage: accountArgument, Action: withAdminClient(1, deleteAccountAsAdmin)},
 			{Name: "subscribers", Usage: "show which relays read a host, and their lag", Action: withAdminClient(0, showSubscribers)},
@@ -83,16 +83,23 @@ func revokeInvite(ctx context.Context, command *cli.Command, client xrpc.Client)
 	return printResult(command, input, "The host accepts no signup with the code %s.", command.Args().First())
 }
 
-func setTakedown(applied bool) adminAction {
-	return func(ctx context.Context, command *cli.Command, client xrpc.Client) error {
-		status := hostapi.SubjectStatus{
-			Subject:  hostapi.Subject{Type: hostapi.RepoSubjectType, DID: command.Args().First()},
-			Takedown: &hostapi.StatusFlag{Applied: applied},
-		}
-		if err := client.Procedure(ctx, "com.atproto.admin.updateSubjectStatus", status, &status); err != nil {
-			return err
-		}
-		return printResult(command, status, "%s: taken down = %t", status.Subject.DID, applied)
+func newTakedownCommand(name, usage string, applied bool) *cli.Command {
+	return &cli.Command{
+		Name: name, Usage: usage, ArgsUsage: "DID|HANDLE|AT-URI",
+		Flags: []cli.Flag{&cli.StringFlag{Name: "blob", Usage: "`CID` of a blob of the account, as the subject"}},
+		Action: withAdminClient(1, func(ctx context.Context, command *cli.Command, client xrpc.Client) error {
+			subject := hostapi.Subject{Type: hostapi.RepoSubjectType, DID: strings.TrimSpace(command.Args().First())}
+			if command.IsSet("blob") {
+				subject.Type, subject.CID = hostapi.BlobSubjectType, command.String("blob")
+			} else if strings.HasPrefix(subject.DID, "at://") {
+				subject = hostapi.Subject{Type: hostapi.RecordSubjectType, URI: subject.DID}
+			}
+			status := hostapi.SubjectStatus{Subject: subject, Takedown: &hostapi.StatusFlag{Applied: applied}}
+			if err := client.Procedure(ctx, "com.atproto.admin.updateSubjectStatus", status, &status); err != nil {
+				return err
+			}
+			return printResult(command, status, "%s: taken down = %t", cmp.Or(status.Subject.URI, status.Subject.CID, status.Subject.DID), applied)
+		}),
 	}
 }
 
