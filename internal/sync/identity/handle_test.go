@@ -84,7 +84,7 @@ func TestVerifyHandlesWithHost(t *testing.T) {
 			}
 			resolver := identity.NewResolver(netclient.NewUnguarded(), host.URL)
 			for index, result := range resolver.VerifyHandles(t.Context(), claims) {
-				if result != (identity.HandleResult{Verified: index == 0}) {
+				if result != (identity.HandleResult{Verified: index == 0, IsReassigned: index == 1}) {
 					t.Errorf("claim of %s: result = %+v", claims[index].Handle, result)
 				}
 			}
