@@ -3,7 +3,8 @@
 // reads from a view.
 //
 // Reads include the client's own earlier writes: each one asks the view for at
-// least the revision of the last write. A Client is safe for concurrent use,
+// least the revision of the last write. A write whose response is lost is
+// repeated, and happens once. A Client is safe for concurrent use,
 // and timeouts come from the context of each call.
 package client
 
@@ -50,6 +51,7 @@ type Client struct {
 	mutex         sync.Mutex // Protects the fields below.
 	session       Session
 	serviceTokens map[string]serviceToken // By NSID.
+	viewPosition  string                  // The Mumble-Position of the last read.
 }
 
 // Error is an error response of a host or a view.
@@ -113,7 +115,7 @@ func (c *Client) Procedure(ctx context.Context, nsid string, input, output any) 
 	if input != nil {
 		body, err := json.Marshal(input)
 		if err != nil {
-			return fmt.Errorf("encode the input of %s: %w", nsid, err)
+			return localError{fmt.Errorf("encode the input of %s: %w", nsid, err)}
 		}
 		request.ContentType, request.encodedJSON = "application/json", body
 	}

@@ -28,13 +28,19 @@ func signUp(t *testing.T, host *hosttest.Host, options client.Options) *client.C
 	return alice
 }
 
-func TestReadsIncludeOwnWrites(t *testing.T) {
+// startNetwork returns the client of an account that reads from a view.
+func startNetwork(t *testing.T, options client.Options) *client.Client {
 	directory := identitytest.Start(t)
 	host := hosttest.Start(t, directory.URL)
 	reader := daemontest.Start(t, "view", func(node *daemon.Node) (*view.View, error) {
 		return view.Open(node, view.Config{DirectoryURL: directory.URL, Relays: []string{host.URL}, CacheBytes: 32 << 20})
 	}, func(config *daemon.Config) { config.AllowPrivateNetwork = true })
-	alice := signUp(t, host, client.Options{ViewURL: reader.URL})
+	options.ViewURL = reader.URL
+	return signUp(t, host, options)
+}
+
+func TestReadsIncludeOwnWrites(t *testing.T) {
+	alice := startNetwork(t, client.Options{})
 	for round := range 20 {
 		if round == 10 { // Invalidates the cached service tokens.
 			if err := alice.Procedure(t.Context(), "social.mumble.server.rotateSigningKey", nil, nil); err != nil {

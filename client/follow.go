@@ -22,20 +22,6 @@ func (c *Client) Follow(ctx context.Context, actor string) (WriteResult, error) 
 	return c.createDatedRecord(ctx, "app.bsky.graph.follow", map[string]any{"subject": did})
 }
 
-// Unfollow deletes every follow of the account with the given handle or DID.
-func (c *Client) Unfollow(ctx context.Context, actor string) (result WriteResult, err error) {
-	for deletedURI := ""; ; {
-		profile, err := c.GetProfile(ctx, actor)
-		if err != nil || profile.Viewer.Following == "" || profile.Viewer.Following == deletedURI {
-			return result, err
-		}
-		deletedURI = profile.Viewer.Following
-		if result, err = c.DeleteRecord(ctx, deletedURI); err != nil {
-			return result, err
-		}
-	}
-}
-
 // ResolveActor returns the DID of a handle, or a DID unchanged. It asks the
 // host, and then the view, which also knows the .test handles of other hosts.
 func (c *Client) ResolveActor(ctx context.Context, actor string) (string, error) {

@@ -21,6 +21,8 @@ type Session struct {
 	RefreshToken string `json:"refreshJwt"`
 	// Rev is the revision of the last write, which later reads must reflect.
 	Rev string `json:"rev,omitempty"`
+	// UnconfirmedWrites holds, in an opaque form, the record keys of the writes that failed with ErrOutcomeUnknown.
+	UnconfirmedWrites string `json:"unconfirmedWrites,omitempty"`
 }
 
 // SignUpInput describes a new account.
@@ -43,9 +45,10 @@ func SignUp(ctx context.Context, hostURL string, input SignUpInput, options Opti
 	return startSession(ctx, Session{Host: hostURL, AccessToken: input.ServiceToken}, "com.atproto.server.createAccount", input, options)
 }
 
-// Login signs in with a handle, a DID or an email address.
+// Login signs in with a handle, a DID or an email address. The session of an account that was taken down can only
+// export or move it.
 func Login(ctx context.Context, hostURL, identifier, password string, options Options) (*Client, error) {
-	input := map[string]string{"identifier": normalizeActor(identifier), "password": password}
+	input := map[string]any{"identifier": normalizeActor(identifier), "password": password, "allowTakendown": true}
 	return startSession(ctx, Session{Host: hostURL}, "com.atproto.server.createSession", input, options)
 }
 
@@ -99,7 +102,10 @@ func (c *Client) refresh(ctx context.Context, expired Session) error {
 	if c.options.OnRefresh == nil {
 		return nil
 	}
-	return c.options.OnRefresh(c.Session())
+	if err := c.options.OnRefresh(c.Session()); err != nil {
+		return localError{err}
+	}
+	return nil
 }
 
 func (c *Client) callWithRefreshToken(ctx context.Context, nsid string, output any) error {

@@ -32,20 +32,36 @@ type serviceToken struct {
 // the client's last write for five seconds, the error has the name "NotYet".
 func (c *Client) QueryView(ctx context.Context, nsid string, params url.Values, output any) error {
 	session := c.Session()
-	request := Request{NSID: nsid, Params: params}
+	request := Request{NSID: nsid, Params: params, Header: http.Header{}}
 	needsRevision := session.Rev != "" && !c.options.AllowStaleReads
-	if needsRevision {
-		request.Header = http.Header{"Mumble-Min-Rev": {session.DID + "=" + session.Rev}, "Mumble-Min-Rev-Timeout-Ms": {minRevTimeoutMs}}
+	if !c.options.AllowStaleReads || ctx.Value(waitsForWritesKey{}) != nil {
+		c.addMinimumState(request.Header)
 	}
 	response, err := c.sendToView(ctx, request)
 	if err != nil {
 		return err
 	}
+	c.mutex.Lock()
+	c.viewPosition = response.Header.Get("Mumble-Position")
+	c.mutex.Unlock()
 	if needsRevision && !strings.Contains(response.Header.Get("Mumble-Repo-Rev"), session.DID+"=") {
 		xrpc.DiscardBody(response)
 		return fmt.Errorf("%s: %w", nsid, ErrUnconfirmedRevision)
 	}
 	return xrpc.DecodeResponse(response, output)
+}
+
+// addMinimumState asks for a state that includes the last write, and is no older than that of the last read.
+func (c *Client) addMinimumState(header http.Header) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	header.Set("Mumble-Min-Rev-Timeout-Ms", minRevTimeoutMs)
+	if c.session.Rev != "" {
+		header.Set("Mumble-Min-Rev", c.session.DID+"="+c.session.Rev)
+	}
+	if c.viewPosition != "" {
+		header.Set("Mumble-Min-Position", c.viewPosition)
+	}
 }
 
 func (c *Client) sendToView(ctx context.Context, request Request) (*http.Response, error) {

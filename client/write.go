@@ -25,17 +25,17 @@ type Commit struct {
 // WriteResult is the acknowledgement of a write, which is durable by then.
 type WriteResult struct {
 	Ref           // Zero for a deletion.
-	Commit Commit `json:"commit,omitzero"` // Zero if the write changed nothing.
+	Commit Commit `json:"commit,omitzero"` // From a standard host, zero if the write changed nothing.
 }
 
 // CreateRecord adds a record, which must encode to a JSON object with a $type, under a new key.
 func (c *Client) CreateRecord(ctx context.Context, collection string, record any) (WriteResult, error) {
-	return c.write(ctx, "com.atproto.repo.createRecord", map[string]any{"collection": collection, "record": record})
+	return c.createRecord(ctx, collection, record, func(time.Time) any { return record })
 }
 
 // PutRecord creates or replaces the record with the given key.
 func (c *Client) PutRecord(ctx context.Context, collection, recordKey string, record any) (WriteResult, error) {
-	return c.write(ctx, "com.atproto.repo.putRecord", map[string]any{"collection": collection, "rkey": recordKey, "record": record})
+	return c.write(ctx, methodPutRecord, map[string]any{"collection": collection, "rkey": recordKey, "record": record})
 }
 
 // DeleteRecord deletes one of the account's records, such as a post, a like or a follow, by its AT URI.
@@ -45,17 +45,6 @@ func (c *Client) DeleteRecord(ctx context.Context, uri string) (WriteResult, err
 		return WriteResult{}, fmt.Errorf("%.300q is not a URI of the form at://%s/COLLECTION/KEY", uri, did)
 	}
 	return c.write(ctx, "com.atproto.repo.deleteRecord", map[string]any{"collection": parsed.Collection(), "rkey": parsed.RecordKey()})
-}
-
-func (c *Client) write(ctx context.Context, nsid string, input map[string]any) (result WriteResult, err error) {
-	input["repo"] = c.Session().DID
-	if err := c.Procedure(ctx, nsid, input, &result); err != nil {
-		return WriteResult{}, err
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.session.Rev = max(c.session.Rev, result.Commit.Rev) // Revisions sort as text.
-	return result, nil
 }
 
 // UploadBlob stores media, and returns the blob object to embed in a record.
@@ -92,6 +81,8 @@ func (c *Client) Repost(ctx context.Context, post Ref) (WriteResult, error) {
 }
 
 func (c *Client) createDatedRecord(ctx context.Context, collection string, record map[string]any) (WriteResult, error) {
-	record["$type"], record["createdAt"] = collection, time.Now().UTC().Format("2006-01-02T15:04:05.000000Z")
-	return c.CreateRecord(ctx, collection, record)
+	return c.createRecord(ctx, collection, record, func(createdAt time.Time) any {
+		record["$type"], record["createdAt"] = collection, createdAt.UTC().Format("2006-01-02T15:04:05.000000Z")
+		return record
+	})
 }

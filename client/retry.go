@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// ErrOutcomeUnknown means that the host may have saved a write whose response never arrived. Repeating the call
+// within an hour, on the same Client or one resumed from its Session, saves it once.
+var ErrOutcomeUnknown = errors.New("the host did not confirm the write, which may have been saved; repeating it will not save it twice")
+
+const (
+	methodCreateRecord = "com.atproto.repo.createRecord"
+	methodPutRecord    = "com.atproto.repo.putRecord"
+
+	// The delays double, and add up to about 3 s, in which a replicated host elects a leader.
+	firstRetryDelay = 100 * time.Millisecond
+	maxRetryCount   = 5
+)
+
+// write repeats a call whose outcome is unknown. input names its record key, so the write happens once.
+func (c *Client) write(ctx context.Context, nsid string, input map[string]any) (WriteResult, error) {
+	input["repo"] = c.Session().DID
+	mayBeSaved := false
+	for retryCount := 0; ; retryCount++ {
+		result, err := c.sendWrite(ctx, nsid, input, mayBeSaved)
+		if err == nil {
+			return result, nil
+		}
+		isTransient, mayHaveArrived := classifyFailure(err)
+		if mayBeSaved = mayBeSaved || mayHaveArrived; mayBeSaved {
+			err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+			if nsid == methodCreateRecord {
+				nsid = methodPutRecord // A standard host refuses to create the same record again.
+			}
+		}
+		if !isTransient || retryCount == maxRetryCount {
+			return WriteResult{}, err
+		}
+		select {
+		case <-time.After(firstRetryDelay << retryCount):
+		case <-ctx.Done():
+			return WriteResult{}, err
+		}
+	}
+}
+
+func (c *Client) sendWrite(ctx context.Context, nsid string, input map[string]any, isRepeated bool) (result WriteResult, err error) {
+	err = c.Procedure(ctx, nsid, input, &result)
+	if err == nil && isRepeated && result.Commit.Rev == "" {
+		// A standard host names no commit for a write that changes nothing.
+		err = c.Query(ctx, "com.atproto.sync.getLatestCommit", url.Values{"did": {c.Session().DID}}, &result.Commit)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.session.Rev = max(c.session.Rev, result.Commit.Rev) // Revisions sort as text.
+	return result, err
+}
+
+func classifyFailure(err error) (isTransient, mayHaveArrived bool) {
+	if failure, ok := errors.AsType[*Error](err); ok {
+		isTransient = failure.Status >= http.StatusInternalServerError
+		return isTransient, isTransient
+	}
+	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
+		return true, false
+	}
+	_, isLocal := errors.AsType[localError](err)
+	return !isLocal, !isLocal
+}
+
+// localError is a failure that happened before the call was sent.
+type localError struct{ error }
+
+func (e localError) Unwrap() error { return e.error }
