@@ -77,6 +77,7 @@ interface Session {
   lastWrite?: { rev: string; timeMs: number };
 }
 
+interface Withdrawal { repo: string; collection: string; rkey: string; timeMs: number }
 interface Identity { did: string; documentUrl: string; hostUrl: string; signingKey: string; handles: string[] }
 interface PreparedImage { blob: Blob; aspectRatio: AspectRatio }
 interface Draft { text: string; images: (PreparedImage & { alt: string })[]; parent?: Post; quoted?: Post }

@@ -1,6 +1,7 @@
 // The entry point: connects the pages, the router and the shell.
 
 import { watchAccount } from './api/session.js';
+import { startWithdrawals } from './api/writes.js';
 import { loadAccountPage } from './pages/account.js';
 import { loadEditProfilePage } from './pages/edit-profile.js';
 import { loadFeedPage } from './pages/feed.js';
@@ -20,6 +21,7 @@ watchAccount(() => {
   reloadPage();
 });
 addEventListener('staleread', () => showToast('Your last change is saved at your host, but this view does not show it yet.'));
+startWithdrawals();
 startRouter(shell.main, new Map(Object.entries({
   '': loadFeedPage,
   'feed': loadFeedPage,

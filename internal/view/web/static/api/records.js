@@ -1,25 +1,14 @@
 // Writes to the user's repository.
 
 import { detectFacets } from './facets.js';
-import { callHost, recordWrite, requireSession } from './session.js';
-import { POST_COLLECTION, parseAtUri } from './syntax.js';
+import { callHost, requireSession } from './session.js';
+import { parseAtUri } from './syntax.js';
+import { queryView } from './view.js';
+import { retryWrite, writeRecord } from './writes.js';
 import { hasErrorCode } from './xrpc.js';
+/** @import { NewRecord } from './writes.js' */
 
 const PROFILE_KEY = { collection: 'app.bsky.actor.profile', rkey: 'self' };
-
-/** @param {string} method @param {object} input */
-async function writeRecord(method, input) {
-  const { did } = requireSession();
-  const output = await callHost(`com.atproto.repo.${method}`, { input: { repo: did, ...input } });
-  if (output.commit) recordWrite(did, output.commit.rev);
-  return output;
-}
-
-/** Returns the new record's URI. @param {string} collection @param {object} fields @returns {Promise<string>} */
-export async function createRecord(collection, fields) {
-  const record = { $type: collection, createdAt: new Date().toISOString(), ...fields };
-  return (await writeRecord('createRecord', { collection, record })).uri;
-}
 
 /** @param {string} uri @param {string} collection */
 export async function deleteRecord(uri, collection) {
@@ -28,7 +17,28 @@ export async function deleteRecord(uri, collection) {
   if (target.did !== requireSession().did || target.collection !== collection) {
     throw new Error(`${uri} is not one of your ${collection} records.`);
   }
-  await writeRecord('deleteRecord', { collection, rkey: target.rkey });
+  await retryWrite(() => writeRecord('deleteRecord', { collection, rkey: target.rkey }));
+}
+
+/** Returns the URI of the user's like, repost or follow of subject. @param {string} collection @param {string | StrongRef} subject */
+async function findOwnRecord(collection, subject) {
+  if (typeof subject === 'string') return (await queryView('app.bsky.actor.getProfiles', { actors: subject })).profiles[0]?.viewer?.following;
+  const { posts } = await queryView('app.bsky.feed.getPosts', { uris: subject.uri });
+  return posts[0]?.viewer?.[collection.slice(collection.lastIndexOf('.') + 1)];
+}
+
+/**
+ * Deletes the records that other devices made for the same subject as the one at deletedUri.
+ * @param {string} deletedUri @param {string} collection @param {string | StrongRef} subject
+ */
+export async function deleteDuplicates(deletedUri, collection, subject) {
+  const getTarget = (/** @type {string | StrongRef} */ value) => (typeof value === 'string' ? value : value.uri);
+  for (let uri; (uri = await findOwnRecord(collection, subject)) && uri !== deletedUri; deletedUri = uri) {
+    // The view must not be able to have the records of other subjects deleted.
+    const { value } = await callHost('com.atproto.repo.getRecord', { parameters: { repo: requireSession().did, collection, rkey: parseAtUri(uri).rkey } });
+    if (getTarget(value.subject) !== getTarget(subject)) throw new Error(`The view named ${uri}, which has another subject.`);
+    await deleteRecord(uri, collection);
+  }
 }
 
 /** @param {StrongRef} post */
@@ -49,13 +59,13 @@ async function buildEmbed({ images, quoted }) {
   return media && record ? { $type: 'app.bsky.embed.recordWithMedia', media, record } : (media ?? record);
 }
 
-/** @param {Draft} draft */
-export async function createPost(draft) {
+/** @param {NewRecord} post @param {Draft} draft */
+export async function savePost(post, draft) {
   const { text, parent } = draft;
   const [facets, embed] = await Promise.all([detectFacets(text), buildEmbed(draft)]);
   const reply = parent && { root: getStrongRef(parent.record.reply?.root ?? parent), parent: getStrongRef(parent) };
   const langs = [navigator.language.split(/[-@]/)[0]];
-  return createRecord(POST_COLLECTION, { text, facets: facets.length > 0 ? facets : undefined, embed, reply, langs });
+  return post.save({ text, facets: facets.length > 0 ? facets : undefined, embed, reply, langs });
 }
 
 /** Returns the host's copy of the profile. @returns {Promise<{cid: string | null, value: Partial<Profile>}>} */
@@ -75,5 +85,5 @@ export async function getProfileRecord() {
  */
 export async function updateProfile(previous, { avatar, ...texts }) {
   const record = { ...previous.value, $type: PROFILE_KEY.collection, ...texts, ...(avatar && { avatar: await uploadBlob(avatar) }) };
-  await writeRecord('putRecord', { ...PROFILE_KEY, record, swapRecord: previous.cid });
+  await retryWrite(() => writeRecord('putRecord', { ...PROFILE_KEY, record, swapRecord: previous.cid }));
 }

@@ -44,3 +44,14 @@ export function formatBlobUrl(hostUrl, did, blob) {
 export function getImageOrigin({ embed }) {
   return parseWebUrl((embed?.media ?? embed)?.images?.[0]?.fullsize)?.origin;
 }
+
+const TID_ALPHABET = '234567abcdefghijklmnopqrstuvwxyz';
+const TID_LENGTH = 13;
+/** A TID counts microseconds, each with 1,024 clock identifiers. */
+const TIDS_PER_MS = 1000 * 1024;
+
+/** Returns a random record key within the current millisecond. */
+export function generateTid() {
+  const value = BigInt(Date.now()) * BigInt(TIDS_PER_MS) + BigInt(Math.floor(Math.random() * TIDS_PER_MS));
+  return value.toString(32).padStart(TID_LENGTH, '0').replace(/./g, (digit) => TID_ALPHABET[parseInt(digit, 32)]);
+}

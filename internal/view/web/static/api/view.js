@@ -5,6 +5,7 @@ import { callHost, getSession } from './session.js';
 import { XrpcError, callXrpc, hasErrorCode } from './xrpc.js';
 
 const TOKEN_LIFETIME_SECONDS = 1800;
+const TOKEN_TIMEOUT_MS = 10_000;
 const MIN_REV_TIMEOUT_MS = 3000;
 /** Reads stop requiring a write after this time, so a view that never receives it does not delay each one. */
 const MIN_REV_LIFETIME_MS = 5 * 60_000;
@@ -14,13 +15,17 @@ const tokens = new Map();
 /** @type {Promise<Feed[]> | undefined} */
 let feeds;
 
-/** Returns undefined if the host issues no token, so public reads work while it is down. @param {string} key @param {string} nsid */
+/** Returns undefined if the session has ended. @param {string} key @param {string} nsid */
 function getServiceToken(key, nsid) {
   if (!tokens.has(key)) {
     const parameters = { aud: config.viewDid, lxm: nsid, exp: Math.floor(Date.now() / 1000) + TOKEN_LIFETIME_SECONDS };
-    tokens.set(key, callHost('com.atproto.server.getServiceAuth', { parameters }).then(
+    tokens.set(key, callHost('com.atproto.server.getServiceAuth', { parameters, timeoutMs: TOKEN_TIMEOUT_MS }).then(
       ({ token }) => token,
-      () => void tokens.delete(key),
+      (cause) => {
+        tokens.delete(key);
+        if (!getSession()) return undefined;
+        throw new Error(`Your host did not confirm who you are, so your blocks cannot be applied. Try again, or sign out to read without them. ${cause.message}`, { cause });
+      },
     ));
   }
   return tokens.get(key);

@@ -21,6 +21,13 @@ export class XrpcError extends Error {
   }
 }
 
+class ConnectionError extends Error {}
+
+/** Whether a service failed or was silent, which says nothing about the request's result. @param {unknown} error */
+export function isServiceFailure(error) {
+  return error instanceof ConnectionError || (error instanceof XrpcError && error.status >= 500);
+}
+
 /** @param {unknown} error @param {string[]} codes */
 export function hasErrorCode(error, ...codes) {
   return error instanceof XrpcError && codes.includes(error.code);
@@ -39,7 +46,7 @@ export async function sendRequest(url, { input, method, token, headers, timeoutM
     redirect: 'error',
     signal: AbortSignal.timeout(timeoutMs),
   }).catch((cause) => {
-    throw new Error(`${origin} did not respond. Check the address and your connection.`, { cause });
+    throw new ConnectionError(`${origin} did not respond. Check the address and your connection.`, { cause });
   });
   if (!response.ok) {
     const details = await response.json().catch(() => ({}));
@@ -59,7 +66,10 @@ export function sendXrpc(serviceUrl, nsid, options = {}) {
 
 /** Returns the JSON body, or an empty object if there is none. @param {Response} response */
 export async function readJson(response) {
-  return JSON.parse((await response.text()) || '{}');
+  const text = await response.text().catch((cause) => {
+    throw new ConnectionError(`The response of ${new URL(response.url).origin} is incomplete. Check your connection.`, { cause });
+  });
+  return JSON.parse(text || '{}');
 }
 
 /** @param {string} serviceUrl @param {string} nsid @param {RequestOptions} [options] */

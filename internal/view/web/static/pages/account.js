@@ -1,15 +1,26 @@
 // The user's account: its identity, the repository download and sign-out.
 
+import { config } from '../api/config.js';
+import { resolveDid } from '../api/identity.js';
 import { requireSession, sendToHost, signOut } from '../api/session.js';
+import { sendXrpc } from '../api/xrpc.js';
 import { createElement } from '../ui/dom.js';
 import { renderButton } from '../ui/feedback.js';
 import { renderFacts } from '../ui/format.js';
 
 const DOWNLOAD_TIMEOUT_MS = 10 * 60_000;
 
+/** A former host gives its outdated copy only to the owner, so the session is used only at the host that the directory names. */
+async function requestExport() {
+  const { did, hostUrl } = requireSession();
+  const currentHostUrl = config.directoryUrl && (await resolveDid(did)).hostUrl;
+  const [nsid, options] = ['com.atproto.sync.getRepo', { parameters: { did }, timeoutMs: DOWNLOAD_TIMEOUT_MS }];
+  return currentHostUrl === hostUrl ? sendToHost(nsid, options) : sendXrpc(currentHostUrl || hostUrl, nsid, options);
+}
+
 async function downloadRepository() {
-  const { did, handle } = requireSession();
-  const response = await sendToHost('com.atproto.sync.getRepo', { parameters: { did }, timeoutMs: DOWNLOAD_TIMEOUT_MS });
+  const { handle } = requireSession();
+  const response = await requestExport();
   // The type is fixed, because a blob URL has this page's origin and the host must not choose HTML.
   const href = URL.createObjectURL(new Blob([await response.blob()], { type: 'application/vnd.ipld.car' }));
   createElement('a', { href, download: `${handle}.car` }).click();

@@ -1,7 +1,9 @@
 // The dialog that writes a post, a reply or a quote.
 
 import { prepareImage } from '../api/images.js';
-import { createPost } from '../api/records.js';
+import { savePost } from '../api/records.js';
+import { POST_COLLECTION } from '../api/syntax.js';
+import { NewRecord } from '../api/writes.js';
 import { createElement } from './dom.js';
 import { renderExcerpt } from './embed.js';
 import { openDialog, renderButton, renderError, requestConfirmation, showToast } from './feedback.js';
@@ -95,17 +97,20 @@ function renderCounter(textInput) {
 export function openComposer({ parent, quoted } = {}) {
   const textInput = createElement('textarea', { 'aria-label': 'Text', placeholder: 'What is on your mind?', rows: 5, dir: 'auto', autofocus: true });
   const attachments = new AttachmentList();
+  const post = new NewRecord(POST_COLLECTION);
   const publishDraft = async () => {
     const draft = { text: textInput.value.trim(), images: await attachments.getImages(), parent, quoted };
     validateDraft(draft);
-    const uri = await createPost(draft);
+    const uri = await savePost(post, draft);
+    if (!dialog.open) return;
     dialog.close();
     showToast('Posted. ', createElement('a', { href: formatPostRoute(uri) }, 'View post'));
     await reloadPage();
   };
   const discardDraft = async () => {
     const isEmpty = !textInput.value.trim() && attachments.isEmpty;
-    if (isEmpty || (await requestConfirmation('Discard this draft?', 'It has not been posted.', 'Discard'))) dialog.close();
+    const explanation = post.isUnconfirmed ? 'If your host has saved it, it is deleted as soon as the host answers this browser.' : 'It has not been posted.';
+    if (isEmpty || (await requestConfirmation('Discard this draft?', explanation, 'Discard'))) dialog.close();
   };
   const form = renderForm(publishDraft,
     parent && renderExcerpt(parent.author, parent.record),
@@ -121,6 +126,7 @@ export function openComposer({ parent, quoted } = {}) {
     event.preventDefault();
     discardDraft();
   });
+  dialog.addEventListener('close', () => post.withdraw());
   textInput.addEventListener('paste', ({ clipboardData }) => attachments.addFiles([...(clipboardData?.files ?? [])]));
   form.addEventListener('keydown', ({ key, ctrlKey, metaKey }) => {
     if (key === 'Enter' && (ctrlKey || metaKey)) form.requestSubmit();

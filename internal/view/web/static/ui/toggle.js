@@ -1,7 +1,8 @@
 // A button that creates or deletes one record: a like, a repost or a follow.
 
-import { createRecord, deleteRecord } from '../api/records.js';
+import { deleteDuplicates, deleteRecord } from '../api/records.js';
 import { getSession } from '../api/session.js';
+import { NewRecord } from '../api/writes.js';
 import { createElement } from './dom.js';
 import { runAction } from './feedback.js';
 import { navigateTo } from './router.js';
@@ -22,17 +23,22 @@ export function runSignedIn(action) {
 export function renderToggle({ collection, subject, recordUri, renderState }) {
   const key = `${collection} ${typeof subject === 'string' ? subject : subject.uri}`;
   const button = createElement('button', { type: 'button', 'data-toggle': key });
+  /** @type {NewRecord | undefined} It is kept until it is confirmed. */
+  let newRecord;
   const toggleRecord = async () => {
+    const deletedUri = recordUri;
     renderState(button, !recordUri);
     try {
       if (recordUri) await deleteRecord(recordUri, collection);
-      recordUri = recordUri ? undefined : await createRecord(collection, { subject });
+      recordUri = recordUri ? undefined : await (newRecord ??= new NewRecord(collection)).save({ subject });
+      newRecord = undefined;
     } finally {
       // A subject can be on the page twice, and its other button must not create a second record.
       for (const other of document.querySelectorAll(`[data-toggle="${CSS.escape(key)}"]`)) {
         other.dispatchEvent(new CustomEvent('recordchange', { detail: recordUri }));
       }
     }
+    if (deletedUri) await deleteDuplicates(deletedUri, collection, subject);
   };
   button.addEventListener('recordchange', (event) => {
     recordUri = /** @type {CustomEvent<string | null>} */ (event).detail ?? undefined;
