@@ -26,7 +26,8 @@ type SnapshotOptions struct {
 	// have any size, and holds at most 16 MiB. One in another order is rejected with ReasonTooLarge if it does not fit.
 	// One in streamable order that omits the second copy of a record must have the first among its first 16 MiB of records.
 	MaxBufferBytes int
-	// Reserve, if set, is called with each increase of the most memory that was held at once. Its error ends the reading.
+	// Reserve, if set, is called with each increase of the most memory that was held at once. Its error ends the reading,
+	// unless the memory is for a record that is only kept in case a later path repeats it.
 	Reserve func(byteCount int) error
 }
 
@@ -153,8 +154,11 @@ func (s *blockStream) reserveHeldBytes() error {
 	if s.reserve == nil || increase <= 0 {
 		return nil
 	}
+	if err := s.reserve(increase); err != nil {
+		return err
+	}
 	s.reservedBytes += increase
-	return s.reserve(increase)
+	return nil
 }
 
 func (s *blockStream) getRecord(id cid.CID) ([]byte, error) {
@@ -176,5 +180,9 @@ func (s *blockStream) getRecord(id cid.CID) ([]byte, error) {
 		s.retained[id] = record
 		s.retainedBytes += size
 	}
-	return record, s.reserveHeldBytes()
+	if s.reserveHeldBytes() != nil && s.retained[id] != nil {
+		delete(s.retained, id)
+		s.retainedBytes -= len(record) + bufferedBlockOverhead
+	}
+	return record, nil
 }
