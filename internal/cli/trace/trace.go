@@ -164,6 +164,8 @@ func describeCause(state inspection.RepoState, ingestion reposync.RepoStatus) st
 	switch {
 	case identityAge > staleIdentityAge:
 		return fmt.Sprintf("it has not reached the directory for %v, and applies nothing until it does", identityAge.Round(time.Second))
+	case ingestion.DeferredCommits > 0:
+		return fmt.Sprintf("%d of its commits are deferred as bulk or old work, and are applied as capacity allows", ingestion.DeferredCommits)
 	case ingestion.RepairStep != "":
 		return fmt.Sprintf("a repair is fetching the %s from the host (%d failed attempts)", ingestion.RepairStep, ingestion.RepairAttempts)
 	case ingestion.HeldCommits > 0:

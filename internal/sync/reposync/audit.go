@@ -34,6 +34,11 @@ type auditState struct {
 	progressAt    time.Time // When the host's data last changed the sink, or the audit was last deferred.
 	resumedAt     time.Time // When the host last answered after a failure or a long wait.
 	lastError     error
+	// completedAt is the start of the last request that reached the end of the listing. Heads that are
+	// listed later have changed since about then. Only the auditor writes it.
+	completedAt   time.Time
+	missingSince  time.Time // The creation of the oldest listed commit that is in transit, or zero.
+	deferredCount int       // Heads of the first listing whose commits are deferred.
 	// overdueRev is the latest head that no stream delivered in time, as of overdueAt.
 	overdueRev ids.TID
 	overdueAt  time.Time
@@ -42,19 +47,17 @@ type auditState struct {
 // auditor follows one host's heads. It finds the damage that no later commit reveals, backfills an
 // empty sink, and keeps the sink converging when no stream works.
 type auditor struct {
-	engine *Engine
-	host   *host
-	lister auditgateway.Lister
-	cursor string
+	engine      *Engine
+	host        *host
+	lister      auditgateway.Lister
+	cursor      string
+	sweepCursor string // Of the next page of listRepos. A failed sweep resumes there.
 	// isBackfill is set until the first listing of all repositories ends. The streams started at
 	// their live end, so nothing is gained by waiting for them.
 	isBackfill bool
 	// isAfterReset is set until the listing that follows a restore of the host ends.
 	isAfterReset bool
 	hasMore      bool // The last page was not the end of its listing.
-	// completedAt is the start of the last request that reached the end of the listing. Heads that are
-	// listed later have changed since about then.
-	completedAt time.Time
 }
 
 // sinkError marks a failure of the sink, which stops the engine, among those of a host.
@@ -145,7 +148,7 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 			a.cursor = ""
 			err := a.sweepHost(ctx)
 			if err == nil {
-				a.completedAt = listedAt
+				e.withLock(func() { a.host.audit.completedAt = listedAt })
 			}
 			return time.Now().Add(max(minSweepIntervals*e.config.AuditInterval, time.Since(listedAt))), err
 		case err != nil:
@@ -164,7 +167,7 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 			a.cursor = page.Cursor
 		}
 		if a.hasMore = page.More; !page.More {
-			a.completedAt = listedAt
+			e.withLock(func() { a.host.audit.completedAt = listedAt })
 			return listedAt.Add(e.config.AuditInterval), nil
 		}
 	}
@@ -181,8 +184,11 @@ func (a *auditor) noteAnswer(isStandard bool, requestedAt time.Time) {
 
 // sweepHost compares all heads of a standard host.
 func (a *auditor) sweepHost(ctx context.Context) error {
-	for cursor := ""; ; {
-		page, err := a.lister.Host.ListRepos(ctx, cursor, sweepPageSize)
+	for {
+		page, err := a.lister.Host.ListRepos(ctx, a.sweepCursor, sweepPageSize)
+		if hostapi.IsUnsupported(err) {
+			a.sweepCursor = "" // The host no longer accepts it.
+		}
 		if err != nil {
 			return err
 		}
@@ -190,11 +196,14 @@ func (a *auditor) sweepHost(ctx context.Context) error {
 		for i, listed := range page.Repos {
 			heads[i] = listed.ToHead()
 		}
-		isLast := page.Cursor == "" || page.Cursor == cursor || len(heads) == 0
-		if err := a.comparePage(ctx, heads, "", !isLast); err != nil || isLast {
+		isLast := page.Cursor == "" || page.Cursor == a.sweepCursor || len(heads) == 0
+		if err := a.comparePage(ctx, heads, "", !isLast); err != nil {
 			return err
 		}
-		cursor = page.Cursor
+		if a.sweepCursor, a.hasMore = page.Cursor, !isLast; isLast {
+			a.sweepCursor = ""
+			return nil
+		}
 		if !a.isBackfill && len(heads) == sweepPageSize {
 			if err := sleep(ctx, sweepPageInterval, nil); err != nil {
 				return err

@@ -28,7 +28,7 @@ func (a *auditor) comparePage(ctx context.Context, heads []hostapi.Head, cursor 
 	e.withLock(func() { span, h.audit.progressAt = h.audit.cursor.openSpan(cursor), time.Now() })
 	differing, now := make([]auditedHead, len(heads)), time.Now()
 	for i, head := range heads {
-		differing[i] = auditedHead{Head: head, missing: e.newMissingCommit(head.DID, head.Rev, head.Commit, a.completedAt, now)}
+		differing[i] = auditedHead{Head: head, missing: e.newMissingCommit(head.DID, head.Rev, head.Commit, h.audit.completedAt, now)}
 	}
 	if a.isBackfill {
 		err = a.repairDiffering(ctx, differing, span)
@@ -112,6 +112,11 @@ func (a *auditor) repairUndelivered(ctx context.Context, pending []auditedHead, 
 // selectDue drops the heads that have arrived, and divides the others.
 func (a *auditor) selectDue(heads []auditedHead) (inTransit, due []auditedHead) {
 	e, inTransit := a.engine, heads[:0]
+	defer e.withLock(func() {
+		if a.host.audit.missingSince = (time.Time{}); len(inTransit) > 0 {
+			a.host.audit.missingSince = inTransit[0].missing.createdAt // Hosts list the oldest change first.
+		}
+	})
 	for chunk := range slices.Chunk(heads, comparisonChunkSize) {
 		e.withLock(func() {
 			now := time.Now()
@@ -136,13 +141,14 @@ func (a *auditor) selectDue(heads []auditedHead) (inTransit, due []auditedHead) 
 // noteUndelivered draws the conclusions from a commit that the entry lacks, and that no stream announced.
 func (a *auditor) noteUndelivered(entry *repoEntry, head *auditedHead, now time.Time) {
 	stored, audit := &entry.head, &a.host.audit
-	isUnannounced := stored.Exists() && stored.State == Synchronized && !entry.repair.required && !entry.repair.hasGap() && entry.shedRev == 0
+	isUnannounced := stored.Exists() && stored.State == Synchronized && !entry.repair.required && !entry.repair.hasGap() && entry.inputs.len() == 0 && entry.deferred == nil
 	switch {
 	case !isUnannounced || !head.Active || !stored.Active() || head.Rev <= stored.Rev:
 	case head.delivery == deliverySkipped:
 		a.engine.noteSkipped(a.host, &head.missing)
 	case head.delivery == deliveryOverdue:
 		audit.overdueRev, audit.overdueAt = max(audit.overdueRev, ids.NewTID(head.missing.revTime, 0)), now
+		a.engine.reconnectSilentStreams(a.host, now)
 	}
 }
 
@@ -175,17 +181,45 @@ func (a *auditor) repairChunk(ctx context.Context, heads []auditedHead, span *cu
 		if getHostURL(&entry.identity) != h.url || !e.admitAccount(h, entry) {
 			return
 		}
-		head := &heads[i]
-		a.noteUndelivered(entry, head, now)
-		entry.observeListing(ParseAccountStatus(head.Active, head.Status), head.Rev, head.Commit, now)
-		if a.isAfterReset && a.differs(&entry.head, &head.Head) {
-			entry.requestCheck(now, false) // It records a rollback.
+		if claim := span.newReceipt(); !a.awaitDeferred(entry, &heads[i].Head, claim, now) {
+			a.noteUndelivered(entry, &heads[i], now)
+			if a.isAfterReset && a.differs(&entry.head, &heads[i].Head) {
+				entry.requestCheck(now, false) // It records a rollback.
+			}
+			e.observeListing(entry, &heads[i].Head, claim, now)
 		}
-		e.flushEffects(entry, now)
-		e.finishAfterOutput(entry, span.newReceipt())
 	})
 	if err != nil {
 		return sinkError{err}
 	}
 	return nil
+}
+
+// observeListing gives a listed head to its machine, and finishes claim with the result.
+func (e *Engine) observeListing(entry *repoEntry, head *hostapi.Head, claim receipt, now time.Time) {
+	entry.observeListing(ParseAccountStatus(head.Active, head.Status), head.Rev, head.Commit, now)
+	e.flushEffects(entry, now)
+	e.finishAfterOutput(entry, claim)
+}
+
+// awaitDeferred reports whether a deferred frame claims to be the listed head. The comparison then follows
+// that frame, while the audit goes on. A change of status is never kept waiting.
+func (a *auditor) awaitDeferred(entry *repoEntry, listed *hostapi.Head, claim receipt, now time.Time) bool {
+	waiter, found := entry.deferred.findCommit(listed.Rev, listed.Commit, now)
+	if !found || !listed.Active || !entry.head.Active() || entry.head.State == AwaitingHost {
+		return false
+	}
+	e, audit, head, isInitial := a.engine, &a.host.audit, *listed, !a.host.audit.isComplete
+	if isInitial {
+		audit.deferredCount++
+	}
+	waiter.onDone = func(now time.Time) {
+		if isInitial {
+			audit.deferredCount, audit.progressAt = audit.deferredCount-1, now
+		}
+		e.refreshIdentity(entry, now)
+		e.observeListing(entry, &head, claim, now)
+	}
+	entry.deferred.waiters = append(entry.deferred.waiters, waiter)
+	return true
 }

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/sync/identity"
 )
 
 // Keys of the checkpoint. Each prefix ends with '/'.
@@ -81,6 +83,9 @@ type cursorSpan struct {
 	window          *cursorWindow
 	value           string // The cursor after its last input.
 	unfinishedCount int
+	// For a stream, when the inputs arrived and the barrier that started then.
+	openedAt time.Time
+	ticket   identity.Ticket
 }
 
 // openSpan appends a span. It counts as one unfinished input until the caller finishes it.
@@ -96,7 +101,6 @@ type receipt struct {
 	span      *cursorSpan
 	source    *source
 	byteCount int
-	isBulk    bool
 }
 
 // newReceipt adds an unfinished input to the span.
@@ -110,13 +114,16 @@ func (e *Engine) reduceClaim(r *receipt, byteCount int) {
 	releasedBytes := max(0, r.byteCount-byteCount)
 	r.byteCount -= releasedBytes
 	r.source.inputBytes -= releasedBytes
-	e.inputBytes -= releasedBytes
-	if r.isBulk {
-		r.source.shedding.bulkBytes -= releasedBytes
+	if releasedBytes > 0 {
+		e.memory.Release(r.source.url, int64(releasedBytes))
 	}
-	if r.source.isBlocked {
-		e.notifyProgress()
-	}
+}
+
+// split moves byteCount of the receipt's memory claim to a new input of the same span.
+func (r *receipt) split(byteCount int) receipt {
+	part := r.span.newReceipt()
+	part.source, part.byteCount, r.byteCount = r.source, byteCount, r.byteCount-byteCount
+	return part
 }
 
 // finish releases what a receipt claims.

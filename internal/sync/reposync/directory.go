@@ -24,7 +24,9 @@ type directoryState struct {
 	// Every identity change up to storedSeq is readable in the sink. It is -1 until that is known.
 	storedSeq    int64
 	identityTime time.Time
-	hasHosts     bool // The directory's hosts have been added once.
+	resumedAt    time.Time // When the engine last stopped being suspended.
+	confirmedAt  time.Time // When a periodic barrier last completed, on the monotonic clock.
+	hasHosts     bool      // The directory's hosts have been added once.
 }
 
 // waitForBarrier waits for the barrier of ticket, however long the directory is unavailable, and
@@ -133,7 +135,15 @@ func (e *Engine) runPeriodicBarriers(ctx context.Context) error {
 	for {
 		if err := e.Barrier(ctx); err == nil {
 			accountCounts := e.mirror.CountAccountsByHost()
-			e.withLock(func() { e.updateHosts(accountCounts) })
+			e.withLock(func() {
+				now := time.Now()
+				if e.isSuspended(now) {
+					e.directory.resumedAt = now
+					e.noteLocalDelay(now)
+				}
+				e.directory.confirmedAt = now
+				e.updateHosts(accountCounts)
+			})
 		}
 		e.withLock(e.notifyProgress) // Repairs also end without a request, when their commits arrive.
 		if err := sleep(ctx, tickInterval, nil); err != nil {

@@ -11,14 +11,17 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/reposync/auditgateway"
+	"mumble.social/mumble/internal/sync/reposync/spool"
 )
 
 const (
@@ -26,6 +29,7 @@ const (
 	defaultAuditGrace     = 3 * time.Second
 	defaultMaxStreamLag   = 10 * time.Second
 	defaultMaxHostRepairs = 32 << 10
+	defaultSpoolBytes     = 16 << 30
 	maxPrioritizedQueue   = 4096
 )
 
@@ -45,6 +49,11 @@ type Config struct {
 	Relays []string
 	// CacheBytes is the size of the cache of heads. Default: 32 MiB, about 180,000 heads.
 	CacheBytes int64
+	// MemoryBytes is the budget of all frames, reorder buffers and export buffers. Default: 128 MiB for a
+	// plain Sink, and 640 MiB for a RecordSink.
+	MemoryBytes int64
+	// SpoolBytes bounds the temporary files in which a RecordSink's deferred commits wait. Default: 16 GiB.
+	SpoolBytes int64
 	// AuditInterval is how often each host is asked for its changed heads. Default: 2 s.
 	AuditInterval time.Duration
 	// AuditGrace is how far a stream may reorder one host's commits. A stream that has delivered
@@ -72,6 +81,7 @@ type Config struct {
 // Its methods are safe for concurrent use. Run may be called once.
 type Engine struct {
 	config       Config
+	policy       rolePolicy
 	sink         Sink
 	recordSink   RecordSink // Nil for a plain Sink.
 	mirror       *identity.Mirror
@@ -81,15 +91,14 @@ type Engine struct {
 	logger       *slog.Logger
 	wallClock    func() time.Time // Only for comparisons with revisions. Timeouts use the monotonic clock.
 
-	verifierCount int
-	verifierWake  signal
-	writerWake    signal
-	directoryWake signal
-	prioritized   chan ids.DID
-	// repairCPU has one slot for each repair request that may compute at a time, which leaves
-	// processors free for live commits. repairRequests bounds the requests in progress.
-	repairCPU      chan struct{}
-	repairRequests chan struct{}
+	startedAt      time.Time
+	scheduler      *scheduler.Scheduler
+	memory         *scheduler.Budget
+	processorCount int
+	verifierWake   signal
+	writerWake     signal
+	directoryWake  signal
+	prioritized    chan ids.DID
 	stopped        chan struct{}
 
 	mu sync.Mutex
@@ -103,17 +112,18 @@ type Engine struct {
 	entries map[ids.DID]*repoEntry // The repositories with work in progress.
 	cache   *headCache             // The stored heads of others.
 	// firstCopies maps the claimed CID of each commit in the pipeline to its first copy.
-	firstCopies  map[cid.CID]*input
-	verifyQueues verifyQueues
-	inputBytes   int       // Charged to all sources.
-	heldBytes    int       // In all reorder buffers.
-	webBarriers  int       // did:web barriers in progress.
-	repairedAt   time.Time // When a host's answer last changed a repository.
-	sampledAt    time.Time // When the backlogs were last sampled.
-	output       outputQueues
+	firstCopies                       map[cid.CID]*input
+	verifyQueue                       verifyQueue
+	deferral                          *deferral
+	requestCount, requestingHostCount int       // Repair requests in progress, and the hosts that have one.
+	heldBytes                         int       // In all reorder buffers.
+	webBarriers                       int       // did:web barriers in progress.
+	repairedAt                        time.Time // When a host's answer last changed a repository.
+	output                            outputQueues
 
 	sources     map[string]*source
 	hosts       map[string]*host
+	hostsByID   map[HostID]*host
 	quotas      map[HostID]*accountQuota
 	directory   directoryState
 	rejections  rejectionLog
@@ -135,21 +145,29 @@ func NewEngine(node *daemon.Node, config Config, sink Sink) (*Engine, error) {
 	config.AuditGrace = cmp.Or(config.AuditGrace, defaultAuditGrace)
 	config.MaxStreamLag = cmp.Or(config.MaxStreamLag, defaultMaxStreamLag)
 	config.MaxHostRepairs = cmp.Or(config.MaxHostRepairs, defaultMaxHostRepairs)
-	processorCount := runtime.GOMAXPROCS(0)
+	processorCount, policy := runtime.GOMAXPROCS(0), relayPolicy
+	if storesRecords {
+		policy = viewPolicy
+	}
 	e := &Engine{
 		config: config, sink: sink, recordSink: recordSink, mirror: config.Mirror, metrics: config.Metrics,
 		network: node.Network, logger: node.Logger, wallClock: node.Now,
 
-		verifierCount: processorCount, verifierWake: newSignal(), writerWake: newSignal(), directoryWake: newSignal(),
-		prioritized:    make(chan ids.DID, maxPrioritizedQueue),
-		repairCPU:      make(chan struct{}, max(1, processorCount*3/4)),
-		repairRequests: make(chan struct{}, maxRepairRequests),
-		stopped:        make(chan struct{}),
+		policy: policy, startedAt: time.Now(), scheduler: node.Scheduler, memory: scheduler.NewBudget(cmp.Or(config.MemoryBytes, policy.memoryBytes)),
+		processorCount: processorCount, verifierWake: newSignal(), writerWake: newSignal(), directoryWake: newSignal(),
+		prioritized: make(chan ids.DID, maxPrioritizedQueue),
+		stopped:     make(chan struct{}),
 
 		entries: make(map[ids.DID]*repoEntry), cache: newHeadCache(config.CacheBytes),
 		firstCopies: make(map[cid.CID]*input),
 		sources:     make(map[string]*source), hosts: make(map[string]*host), quotas: make(map[HostID]*accountQuota),
-		directory: directoryState{cursor: cursorWindow{key: directoryCursorKey}, storedSeq: -1},
+		directory: directoryState{cursor: cursorWindow{key: directoryCursorKey}, storedSeq: -1, confirmedAt: time.Now()},
+		hostsByID: make(map[HostID]*host),
+	}
+	e.output.bulkLimit = e.getBulkLimit()
+	e.deferral = &deferral{
+		Engine: e, spool: spool.New(node.FS, node.DataDir, cmp.Or(config.SpoolBytes, defaultSpoolBytes)), warnings: rate.Sometimes{Interval: time.Minute},
+		live: deferralLane{wake: newSignal()}, bulk: deferralLane{wake: newSignal()},
 	}
 	if config.AuditGateway.BaseURL != "" {
 		e.auditGateway = auditgateway.NewClient(config.AuditGateway, config.Slots, config.AuditInterval)
@@ -169,6 +187,7 @@ func NewEngine(node *daemon.Node, config Config, sink Sink) (*Engine, error) {
 func (e *Engine) Run(ctx context.Context) error {
 	e.metrics.attach(e)
 	defer e.metrics.detach(e)
+	defer e.deferral.spool.Close()
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return e.runWriter(groupCtx, group) })
 	group.Go(func() error {
@@ -195,12 +214,15 @@ func (e *Engine) startTasks(ctx context.Context, group *errgroup.Group, director
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.group, e.ctx = group, ctx
-	for range e.verifierCount {
+	for range e.processorCount {
 		e.spawn(e.runVerifier)
+		for _, class := range []scheduler.Class{scheduler.Live, scheduler.Bulk} {
+			e.spawn(func(ctx context.Context) error { return e.deferral.runWorker(ctx, class) })
+		}
 	}
 	e.spawn(func(ctx context.Context) error { return e.followDirectory(ctx, directorySeq) })
 	e.spawn(e.runPeriodicBarriers)
-	e.spawn(e.runBacklogSampling)
+	e.spawn(e.runSampling)
 	e.spawn(e.runWithholdingChecks)
 	e.spawn(e.runPrioritizer)
 	e.spawn(e.readiness.run)
@@ -274,6 +296,21 @@ func (e *Engine) notifyProgress() {
 	}
 }
 
+// hasReaders reports whether the sink is a view that answers reads.
+func (e *Engine) hasReaders() bool {
+	return e.policy.storesRecords && (e.config.IsSinkUnread == nil || !e.config.IsSinkUnread())
+}
+
+// acquireProcessor waits for a turn of the node's scheduler. Background classes leave processors idle for
+// the sake of readers, so an engine without readers runs everything as tenants of the live class.
+func (e *Engine) acquireProcessor(ctx context.Context, class scheduler.Class, tenant string) (scheduler.Ticket, error) {
+	key := scheduler.Key{Class: class, Tenant: tenant}
+	if class.IsBackground() && !e.hasReaders() {
+		key = scheduler.Key{Class: scheduler.Live, Tenant: class.String(), Account: tenant}
+	}
+	return e.scheduler.Acquire(ctx, key)
+}
+
 // withLock calls update with e.mu held.
 func (e *Engine) withLock(update func()) {
 	e.mu.Lock()
@@ -317,7 +354,7 @@ func (e *Engine) runPrioritizer(ctx context.Context) error {
 			dids = append(dids, <-e.prioritized)
 		}
 		err := e.updateRepos(dids, func(_ int, entry *repoEntry, now time.Time) {
-			if !entry.repair.isActive() && !e.isCatchingUp(now) {
+			if !entry.repair.isActive() && entry.deferred == nil && !e.isCatchingUp(now) {
 				entry.observeRevHint(entry.head.Rev+1, now)
 			}
 			entry.isPrioritized = true

@@ -18,7 +18,7 @@ type repoEntry struct {
 
 	inputs        queue[*input] // In order of arrival, which is the order of delivery.
 	hasWebBarrier bool
-	shedRev       ids.TID // The highest revision claimed by a dropped commit, while its hint is in inputs.
+	deferred      *deferredRepo // Nil if it has no deferred frames.
 	// heldSpans keeps the cursors of held commits from advancing until they are applied or the
 	// repair is in the checkpoint.
 	heldSpans    []*cursorSpan
@@ -35,7 +35,7 @@ type repoEntry struct {
 
 	isUnconfirmed bool // Its head may come from an old disk, and its repair has failed.
 	isPrioritized bool
-	isLarge       bool // The host refused to export it in a batch, or its commits were shed.
+	isLarge       bool // The host refused to export it in a batch.
 	schedule      scheduleEntry
 	// cancelSnapshot ends the request that has locked the records.
 	cancelSnapshot func()
@@ -45,7 +45,7 @@ type repoEntry struct {
 func (e *Engine) acquireEntry(did ids.DID) *repoEntry {
 	entry := e.entries[did]
 	if entry == nil {
-		entry = &repoEntry{repoMachine: repoMachine{did: did, storesRecords: e.recordSink != nil}}
+		entry = &repoEntry{repoMachine: repoMachine{did: did, storesRecords: e.policy.storesRecords}}
 		e.entries[did] = entry
 		if head := e.cache.get(did); head != nil {
 			entry.setStoredHead(*head)
@@ -212,7 +212,7 @@ func (e *Engine) setMarker(entry *repoEntry, hostID HostID) {
 }
 
 func (e *Engine) releaseIfIdle(entry *repoEntry) {
-	isBusy := entry.pinCount > 0 || entry.inputs.len() > 0 || entry.unackedOutputs > 0 || entry.repair.isActive()
+	isBusy := entry.pinCount > 0 || entry.inputs.len() > 0 || entry.deferred != nil || entry.unackedOutputs > 0 || entry.repair.isActive()
 	if isBusy || e.entries[entry.did] != entry {
 		return
 	}

@@ -23,9 +23,7 @@ type sourceHealth struct {
 	connectedAt    time.Time
 	disconnectedAt time.Time // When its last connection ended.
 	eventsLostAt   time.Time // When it last could not resume at our cursor.
-	backlogEndSeq  int64     // Its last event when it connected, until that has arrived; otherwise 0.
 	receivedAt     time.Time // When the last commit arrived.
-	blockedAt      time.Time // When it was last over its memory budget, or ahead of the verifiers.
 
 	// lag is the lowest age of a commit that arrived since about lagWindow ago, and windowLag the
 	// lowest since windowStart. A minimum is immune to hosts with slow clocks.
@@ -42,6 +40,7 @@ func (src *source) noteFrames(batch *receivedFrames, now, wallTime time.Time) {
 	if batch.commitCount == 0 {
 		return
 	}
+	src.progress.advance(batch.newestRev, src.delayedAt, now, wallTime)
 	s := &src.health
 	age := max(0, wallTime.Sub(batch.newestRev.Time()))
 	if now.Sub(s.receivedAt) > lagWindow {
@@ -57,21 +56,30 @@ func (src *source) noteFrames(batch *receivedFrames, now, wallTime time.Time) {
 	s.lag, s.windowLag, s.receivedAt = min(s.lag, age), min(s.windowLag, age), now
 }
 
-// noteSeq ends a short backlog at once if the source has said where it ends.
-func (src *source) noteSeq(seq int64, now time.Time) {
-	if s := &src.health; s.backlogEndSeq > 0 && seq >= s.backlogEndSeq {
-		s.backlogEndSeq = 0
-		s.lag = min(s.lag, now.Sub(s.connectedAt))
-		s.windowLag = min(s.windowLag, s.lag)
-		if now.Sub(s.connectedAt) < maxCurrentLag {
-			src.backlog.end()
-		}
-	}
-}
-
 func (src *source) isBehind(now time.Time) bool {
 	s := &src.health
-	return s.isConnected && (src.isHeldBack() || now.Sub(s.receivedAt) < lagWindow) && s.lag > maxCurrentLag
+	return s.isConnected && src.isDelivering(now) && s.lag > maxCurrentLag
+}
+
+// isDelivering reports whether commits arrive from the source, or would if this node read them.
+func (src *source) isDelivering(now time.Time) bool {
+	return now.Sub(selectLatest(src.health.receivedAt, src.delayedAt)) < lagWindow
+}
+
+// isCatchingUp reports whether a relay is still delivering what this node missed before its start, and none has finished.
+func (e *Engine) isCatchingUp(now time.Time) bool {
+	hasBacklog := false
+	for src := range e.listStreams(nil) {
+		if src.hasAppliedBacklog() {
+			return false
+		}
+		health := &src.health
+		isActive := src.inputBytes > 0 || now.Sub(selectLatest(health.receivedAt, health.connectedAt)) < tickInterval
+		isGaining := now.Sub(selectLatest(src.delayedAt, src.progress.gainedAt)) < e.config.MaxStreamLag
+		isReceived := src.initialEndSeq != nil && src.seq != nil && *src.seq >= *src.initialEndSeq
+		hasBacklog = hasBacklog || health.isConnected && src.resumedSeq != nil && isActive && (isGaining || isReceived)
+	}
+	return hasBacklog
 }
 
 func (s *sourceHealth) isDemoted(now time.Time) bool { return now.Before(s.demotedUntil) }

@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"context"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -12,8 +13,9 @@ import (
 )
 
 const (
-	// maxRepairRequests bounds the requests in progress to all hosts, apart from urgent ones.
-	maxRepairRequests = 512
+	// sharedRequestCount is the number of requests in progress that all hosts divide among themselves.
+	sharedRequestCount = 256
+	maxRequestCount    = 1024
 	// A host's repairs beyond Config.MaxHostRepairs, or any repairs beyond maxEntries, exist only as
 	// markers in the checkpoint.
 	maxEntries     = 256 << 10
@@ -67,6 +69,7 @@ type host struct {
 	queues       [2][laneCount]repairQueue
 	repairCount  int // Entries whose schedule names this host.
 	untriedCount int // Those of them that are required and that readiness waits for.
+	requestCount int
 	failureCount int
 	retryAt      time.Time // Only urgent requests start before it.
 	repairWake   signal
@@ -134,7 +137,7 @@ func (q *repairQueue) Pop() any {
 // relay only those given to SetHost, so the result may be nil. The empty URL stands for accounts
 // without a host, whose repairs need no request.
 func (e *Engine) findHost(hostURL string) *host {
-	if h := e.hosts[hostURL]; h != nil || e.recordSink == nil && hostURL != "" {
+	if h := e.hosts[hostURL]; h != nil || e.policy.subscribesToHosts && hostURL != "" {
 		return h
 	}
 	return e.addHost(hostURL)
@@ -144,7 +147,7 @@ func (e *Engine) addHost(hostURL string) *host {
 	h := &host{url: hostURL, id: NewHostID(hostURL), repairWake: newSignal(), hasSuspended: true}
 	h.audit = auditState{cursor: cursorWindow{key: auditPrefix + hostURL}, wake: newSignal()}
 	h.failedRepairs, h.confirmation = make(map[*repoEntry]struct{}), e.readiness.newConfirmation(h)
-	e.hosts[hostURL] = h
+	e.hosts[hostURL], e.hostsByID[h.id] = h, h
 	e.spawn(func(ctx context.Context) error { return e.runRepairs(ctx, h) })
 	if hostURL == "" {
 		h.audit.isComplete = true
@@ -269,6 +272,9 @@ func (e *Engine) dispatchRepairs(h *host, now time.Time) time.Time {
 				if priority == 0 && h.retryAt.After(dueAt) {
 					dueAt = h.retryAt
 				}
+				if !dueAt.After(now) && !e.mayStartRequest(h, queue) {
+					dueAt = now.Add(inputWaitDelay)
+				}
 				if dueAt.After(now) {
 					if dueAt.Before(wakeAt) {
 						wakeAt = dueAt
@@ -276,7 +282,7 @@ func (e *Engine) dispatchRepairs(h *host, now time.Time) time.Time {
 					break
 				}
 				if jobs := e.takeJobs(queue, limits.batchSize, now); len(jobs) > 0 {
-					queue.requestCount++
+					e.countRequest(h, queue, +1)
 					request := &repairRequest{engine: e, host: h, queue: queue, lane: kind, isUrgent: priority == 1, isStandard: h.isStandard, jobs: jobs}
 					e.spawn(request.run)
 				}
@@ -284,6 +290,23 @@ func (e *Engine) dispatchRepairs(h *host, now time.Time) time.Time {
 		}
 	}
 	return wakeAt
+}
+
+// mayStartRequest reports whether h is within its share of the requests. A host that is not failing also
+// gets one in each queue from a reserve, so that slow hosts cannot keep it waiting.
+func (e *Engine) mayStartRequest(h *host, queue *repairQueue) bool {
+	if queue.requestCount == 0 && h.failureCount == 0 {
+		return e.requestCount < maxRequestCount
+	}
+	return e.requestCount < sharedRequestCount && h.requestCount*e.requestingHostCount < sharedRequestCount
+}
+
+// countRequest records the start (delta +1) or the end (-1) of a request.
+func (e *Engine) countRequest(h *host, queue *repairQueue, delta int) {
+	if h.requestCount == 0 || h.requestCount+delta == 0 {
+		e.requestingHostCount += delta
+	}
+	e.requestCount, h.requestCount, queue.requestCount = e.requestCount+delta, h.requestCount+delta, queue.requestCount+delta
 }
 
 // takeJobs starts the steps of up to limit due entries. A did:web is taken alone, because its
@@ -315,7 +338,12 @@ func (e *Engine) takeJobs(queue *repairQueue, limit int, now time.Time) []*repai
 func (entry *repoEntry) isWaitingForInput() bool {
 	step, dueAt := entry.getNextStep()
 	isConditional := step == stepHead && !entry.repair.checkRequested || step == stepCommits
-	return isConditional && entry.inputs.len() > 0 && entry.inputs.front().receivedAt.Before(dueAt)
+	gapEnd := ids.TID(math.MaxInt64)
+	if len(entry.held) > 0 {
+		gapEnd = entry.held[0].rev
+	}
+	hasInput := entry.inputs.len() > 0 && entry.inputs.front().summary.Rev < gapEnd && entry.inputs.front().receivedAt.Before(dueAt)
+	return isConditional && (hasInput || entry.deferred.hasFrameBefore(gapEnd, dueAt))
 }
 
 // getRefillThreshold returns the number of a host's repairs below which the audit and the markers add

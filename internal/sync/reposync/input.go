@@ -11,17 +11,9 @@ import (
 )
 
 const (
-	// Commits above these sizes, and those of a repository with more than maxLiveInputs in the
-	// pipeline, are bulk work, which the small commits of other accounts overtake.
-	maxLiveOps        = 16
-	maxLiveFrameBytes = 20 << 10
-	maxLiveInputs     = 32
-
 	// A did:web's barrier can hang, so few of its inputs may wait for one.
 	maxWebInputs   = 64
 	maxWebBarriers = 256
-
-	maxHeldBytes = 64 << 20 // In all reorder buffers together.
 )
 
 type inputState uint8
@@ -45,12 +37,13 @@ type peekedEvent struct {
 // repository's oldest input, is verified, and has passed its barrier.
 type input struct {
 	peekedEvent
-	source     *source
-	receivedAt time.Time
-	entry      *repoEntry
-	receipt    receipt
-	isBulk     bool
-	isShed     bool // It stands for commits that were dropped unread; see repoEntry.shedRev.
+	source       *source
+	receivedAt   time.Time
+	entry        *repoEntry
+	receipt      receipt
+	isBulk       bool
+	completedRun *deferredRun // The run of which it is the last input.
+	hasPosition  bool         // Its source's watermark includes it.
 
 	state            inputState
 	hasPassedBarrier bool
@@ -79,28 +72,17 @@ func (e *Engine) releaseFrame(in *input) {
 	stream.RecycleFrame(in.frame)
 }
 
-// admit adds an input to its repository, and reports whether it needs the source's barrier.
-func (e *Engine) admit(in *input, span *cursorSpan) bool {
-	src, entry := in.source, e.acquireEntry(in.summary.DID)
+// admit adds a live input to its repository, and reports whether it needs the source's barrier.
+func (e *Engine) admit(in *input) bool {
+	entry := in.entry
 	isWeb := !entry.did.IsPLC()
 	if isWeb && (entry.inputs.len() >= maxWebInputs || !entry.hasWebBarrier && e.webBarriers >= maxWebBarriers) {
-		e.reject(entry.did, src.url, reasonUnconfirmedIdentity, "too many inputs wait for a did:web document")
+		e.reject(entry.did, in.source.url, reasonUnconfirmedIdentity, "too many inputs wait for a did:web document")
+		e.finish(in.receipt)
 		e.releaseIfIdle(entry)
 		return false
 	}
-	in.isBulk = len(in.frame) > maxLiveFrameBytes || entry.inputs.len() >= maxLiveInputs
-	if in.isBulk && in.isCommit() && e.shouldShed(src, entry, in.receivedAt) && !e.shed(in, entry) {
-		return false
-	}
-	in.entry, in.receipt = entry, span.newReceipt()
-	in.receipt.source, in.receipt.byteCount = src, len(in.frame)+inputOverheadBytes
-	src.inputBytes += in.receipt.byteCount
-	e.inputBytes += in.receipt.byteCount
-	if in.receipt.isBulk = in.isBulk; in.isBulk {
-		src.shedding.bulkBytes += in.receipt.byteCount
-	}
 	entry.inputs.push(in)
-
 	first := e.firstCopies[in.summary.Commit]
 	if first == nil || first.entry != entry {
 		if in.isCommit() && first == nil {
@@ -115,6 +97,18 @@ func (e *Engine) admit(in *input, span *cursorSpan) bool {
 		e.spawn(func(ctx context.Context) error { return e.passWebBarriers(ctx, entry) })
 	}
 	return !isWeb
+}
+
+// countInputs returns the number of the entry's inputs from src, up to maxLiveInputs.
+func (entry *repoEntry) countInputs(src *source) (inputCount int) {
+	for _, in := range entry.inputs.all() {
+		if in.source == src {
+			if inputCount++; inputCount == maxLiveInputs {
+				break
+			}
+		}
+	}
+	return inputCount
 }
 
 // passBarriers waits for the barriers of one source in order, while its inputs are being verified.
@@ -172,14 +166,14 @@ func (e *Engine) passBarrier(ctx context.Context, pending pendingBarrier, dids [
 	now := time.Now()
 	for _, in := range pending.inputs {
 		in.hasPassedBarrier, in.barrierError = true, unconfirmed[in.summary.DID]
-		if in.state == inputQueued && !in.isBulk {
-			e.verifyQueues.overdueCount++
+		if in.state == inputQueued {
+			e.verifyQueue.overdueCount++
 		}
 		if in.entry != nil {
 			e.deliverInputs(in.entry, now)
 		}
 	}
-	if e.verifyQueues.overdueCount > 0 {
+	if e.verifyQueue.overdueCount > 0 {
 		e.verifierWake.notify()
 	}
 	return nil
@@ -204,11 +198,8 @@ func (e *Engine) deliverInputs(entry *repoEntry, now time.Time) {
 			return
 		}
 		entry.inputs.pop()
-		if in.isCommit() && entry.head.Exists() {
-			in.source.notePosition(entry.head.Host, in.summary.Rev)
-		}
-		if in.isShed {
-			entry.shedRev = 0
+		if in.isCommit() && !in.hasPosition && entry.head.Exists() {
+			in.source.notePosition(entry.head.Host, in.summary.Rev, now, e.wallClock())
 		}
 		if e.firstCopies[in.summary.Commit] == in {
 			delete(e.firstCopies, in.summary.Commit)
@@ -220,6 +211,9 @@ func (e *Engine) deliverInputs(entry *repoEntry, now time.Time) {
 		e.releaseFrame(in)
 		e.finishAfterOutput(entry, in.receipt)
 		in.entry, in.frame, in.verification = nil, nil, verification{}
+		if in.completedRun != nil {
+			e.deferral.finishRun(entry, in.completedRun, now)
+		}
 	}
 	e.releaseIfIdle(entry)
 }
@@ -267,12 +261,7 @@ func (e *Engine) deliver(in *input, now time.Time) bool {
 	}
 	switch event := result.hint.(type) {
 	case nil:
-		if !in.isShed {
-			return e.deliverCommit(in, now)
-		}
-		entry.isLarge = true
-		entry.observeRevHint(entry.shedRev, now)
-		entry.repair.required = true // No stream will deliver the commits again.
+		return e.deliverCommit(in, now)
 	case *firehose.Account:
 		entry.observeStatusHint(ParseAccountStatus(event.Active, event.Status), now)
 	case *firehose.Identity:
@@ -299,7 +288,7 @@ func (e *Engine) deliverCommit(in *input, now time.Time) bool {
 	default:
 		commit := result.commit
 		commit.source, commit.isBulk, commit.fromHost = in.source, in.isBulk, in.source.host != nil
-		entry.observeCommit(commit, e.heldBytes+commit.sizeBytes <= maxHeldBytes, now)
+		entry.observeCommit(commit, int64(e.heldBytes+commit.sizeBytes) <= e.getHeldLimit(), now)
 	}
 	return true
 }
@@ -313,4 +302,12 @@ func (e *Engine) rejectInput(in *input, cause *rejection, now time.Time) {
 		// No other source has this commit. The host's repository may be valid though its event is not.
 		in.entry.observeRevHint(in.summary.Rev, now)
 	}
+}
+
+// getHeldLimit returns the bytes that all reorder buffers may hold: half of what the budget has free.
+func (e *Engine) getHeldLimit() int64 {
+	if e.heldBytes == 0 {
+		return firehose.MaxFrameSize
+	}
+	return (e.memory.Capacity() - e.memory.Used()) / 2
 }

@@ -13,11 +13,11 @@ const metricPrefix = "sync_"
 
 // Metrics are the metrics of a process's successive Engines, of which one runs at a time.
 type Metrics struct {
-	appliedCommits, duplicates, shedCommits, epochChanges prometheus.Counter
-	auditedHeads, hostResets, fetchedRecords              prometheus.Counter
-	rejections, repairs, demotions, cursorLosses          *prometheus.CounterVec
-	fetchedRepos, fetchedBytes                            *prometheus.CounterVec
-	commitAge, batchChanges, signatureBatchSizes          prometheus.Histogram
+	appliedCommits, duplicates, deferredCommits, epochChanges prometheus.Counter
+	auditedHeads, hostResets, fetchedRecords                  prometheus.Counter
+	rejections, repairs, demotions, cursorLosses              *prometheus.CounterVec
+	fetchedRepos, fetchedBytes                                *prometheus.CounterVec
+	commitAge, batchChanges, signatureBatchSizes              prometheus.Histogram
 
 	gauges *gaugeCollector
 }
@@ -35,19 +35,19 @@ func NewMetrics(node *daemon.Node) *Metrics {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: metricPrefix + name, Help: help, Buckets: buckets})
 	}
 	metrics := &Metrics{
-		appliedCommits: newCounter("commits_total", "Commits applied from streams."),
-		duplicates:     newCounter("duplicates_total", "Commits dropped as copies of applied ones."),
-		shedCommits:    newCounter("shed_commits_total", "Bulk commits dropped unread under overload, to be fetched from their hosts."),
-		epochChanges:   newCounter("epoch_changes_total", "Stored accounts whose key or host changed."),
-		auditedHeads:   newCounter("audited_heads_total", "Heads that hosts listed."),
-		hostResets:     newCounter("host_resets_total", "Hosts that no longer knew our audit cursor."),
-		fetchedRecords: newCounter("fetched_records_total", "Records in verified snapshots."),
-		rejections:     newCounters("rejections_total", "reason", "Inputs refused and repair steps failed."),
-		repairs:        newCounters("repairs_total", "kind", "Changes applied from hosts' answers: backfill, commit, head, snapshot or purge."),
-		demotions:      newCounters("demotions_total", "reason", "Sources demoted."),
-		cursorLosses:   newCounters("cursor_losses_total", "reason", "Subscriptions that could not resume at their cursor."),
-		fetchedRepos:   newCounters("fetched_repos_total", "kind", "Repositories whose head, commits or snapshot were fetched from a host."),
-		fetchedBytes:   newCounters("fetched_bytes_total", "kind", "Response bytes from hosts, apart from streams."),
+		appliedCommits:  newCounter("commits_total", "Commits applied from streams."),
+		duplicates:      newCounter("duplicates_total", "Commits dropped as copies of applied ones."),
+		deferredCommits: newCounter("deferred_commits_total", "Copies of commits that gave way to live ones."),
+		epochChanges:    newCounter("epoch_changes_total", "Stored accounts whose key or host changed."),
+		auditedHeads:    newCounter("audited_heads_total", "Heads that hosts listed."),
+		hostResets:      newCounter("host_resets_total", "Hosts that no longer knew our audit cursor."),
+		fetchedRecords:  newCounter("fetched_records_total", "Records in verified snapshots."),
+		rejections:      newCounters("rejections_total", "reason", "Inputs refused and repair steps failed."),
+		repairs:         newCounters("repairs_total", "kind", "Changes applied from hosts' answers: backfill, commit, head, snapshot or purge."),
+		demotions:       newCounters("demotions_total", "reason", "Sources demoted."),
+		cursorLosses:    newCounters("cursor_losses_total", "reason", "Subscriptions that could not resume at their cursor."),
+		fetchedRepos:    newCounters("fetched_repos_total", "kind", "Repositories whose head, commits or snapshot were fetched from a host."),
+		fetchedBytes:    newCounters("fetched_bytes_total", "kind", "Response bytes from hosts, apart from streams."),
 		commitAge: newHistogram("commit_age_seconds", "Time from the revision of a stream's commit until it is verified and queued for storage.",
 			prometheus.ExponentialBuckets(0.001, 2, 20)),
 		batchChanges:        newHistogram("batch_changes", "Changes in each stored batch.", prometheus.ExponentialBuckets(1, 4, 7)),
@@ -70,6 +70,9 @@ var (
 	pendingRepairsGauge  = newGaugeDescription("pending_repairs", "Repositories with a check or a repair in memory.")
 	inputBytesGauge      = newGaugeDescription("input_bytes", "Stream events that are not in a batch yet.")
 	heldBytesGauge       = newGaugeDescription("held_bytes", "Commits in reorder buffers.")
+	deferredGauge        = newGaugeDescription("deferred_frames", "Copies of commits that are waiting for their turn.")
+	spoolBytesGauge      = newGaugeDescription("spool_bytes", "Temporary files of deferred commits.")
+	stalenessGauge       = newGaugeDescription("staleness_seconds", "How far the stored state may be behind the hosts.", "cause")
 	sourceLagGauge       = newGaugeDescription("source_lag_seconds", "Age on arrival of a source's newest recent commit.", "source")
 	sourceConnectedGauge = newGaugeDescription("source_connected", "Whether the subscription is open.", "source")
 	sourceDemotedGauge   = newGaugeDescription("source_demoted", "Whether the source is demoted.", "source")
@@ -80,7 +83,7 @@ type gaugeCollector struct{ engine atomic.Pointer[Engine] }
 
 // Describe implements prometheus.Collector.
 func (c *gaugeCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{pendingRepairsGauge, inputBytesGauge, heldBytesGauge, sourceLagGauge, sourceConnectedGauge, sourceDemotedGauge} {
+	for _, description := range []*prometheus.Desc{pendingRepairsGauge, inputBytesGauge, heldBytesGauge, deferredGauge, spoolBytesGauge, stalenessGauge, sourceLagGauge, sourceConnectedGauge, sourceDemotedGauge} {
 		descriptions <- description
 	}
 }
@@ -94,13 +97,20 @@ func (c *gaugeCollector) Collect(metrics chan<- prometheus.Metric) {
 	report := func(description *prometheus.Desc, value float64, labels ...string) {
 		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}
-	var repairCount, inputBytes, heldBytes int
+	var repairCount, inputBytes, heldBytes, deferredCount int
 	e.withLock(func() {
 		for _, h := range e.hosts {
 			repairCount += h.repairCount
 		}
-		inputBytes, heldBytes = e.inputBytes, e.heldBytes
+		for _, src := range e.sources {
+			inputBytes, deferredCount = inputBytes+src.inputBytes, deferredCount+src.deferredCount
+		}
+		heldBytes = e.heldBytes
 	})
+	staleness := e.GetStaleness()
+	report(stalenessGauge, staleness.Age.Seconds(), staleness.Cause)
+	report(deferredGauge, float64(deferredCount))
+	report(spoolBytesGauge, float64(e.deferral.spool.Size()))
 	report(pendingRepairsGauge, float64(repairCount))
 	report(inputBytesGauge, float64(inputBytes))
 	report(heldBytesGauge, float64(heldBytes))

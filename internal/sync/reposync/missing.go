@@ -1,6 +1,7 @@
 package reposync
 
 import (
+	"errors"
 	"iter"
 	"time"
 
@@ -40,6 +41,7 @@ type deliveryState uint8
 
 const (
 	deliveryInTransit deliveryState = iota // A stream may still deliver it.
+	deliveryDeferred                       // It has arrived, and waits for its turn.
 	deliverySkipped                        // A stream has passed it, and none is expected to deliver it.
 	deliveryOverdue                        // Every stream is down or too far behind.
 )
@@ -47,7 +49,7 @@ const (
 // listStreams yields the sources that carry the commits of h. A nil h selects the relays.
 func (e *Engine) listStreams(h *host) iter.Seq[*source] {
 	return func(yield func(*source) bool) {
-		if e.recordSink == nil {
+		if e.policy.subscribesToHosts {
 			if h != nil && h.source != nil && !h.policy.Banned {
 				yield(h.source)
 			}
@@ -61,15 +63,11 @@ func (e *Engine) listStreams(h *host) iter.Seq[*source] {
 	}
 }
 
-// notePosition records that the source has reached rev in the commits of a host. A stream carries
-// one host's commits in the order of that host's clock, apart from Config.AuditGrace of reordering.
-// The position is the last revision, not the highest, so that one outlier has no lasting effect.
-func (src *source) notePosition(hostID HostID, rev ids.TID) { src.positions[hostID] = rev }
-
-// hasPassed reports whether src has delivered commits of h that are clearly later than missing.
+// hasPassed reports whether src has delivered commits of h that are clearly later than missing. A stream
+// carries one host's commits in the order of that host's clock, apart from Config.AuditGrace of reordering.
 func (e *Engine) hasPassed(src *source, h *host, missing *missingCommit) bool {
 	threshold := missing.revTime.Add(e.config.AuditGrace)
-	return src.positions[h.id].Time().After(threshold) && e.wallClock().After(threshold)
+	return src.findWatermark(h.id).rev.Time().After(threshold) && e.wallClock().After(threshold)
 }
 
 // isAvailable reports whether src is connected, or has not been disconnected for longer than a failover takes.
@@ -80,7 +78,12 @@ func (e *Engine) isAvailable(src *source, now time.Time) bool {
 
 // classifyDelivery decides whether a commit of h must be fetched.
 func (e *Engine) classifyDelivery(h *host, missing *missingCommit, now time.Time) deliveryState {
-	if e.isInPipeline(missing, now) {
+	if entry := e.entries[missing.did]; entry != nil {
+		if _, found := entry.deferred.findCommit(missing.rev, missing.commit, now); found {
+			return deliveryDeferred
+		}
+	}
+	if e.isInPipeline(missing, now) || e.isSuspended(now) {
 		return deliveryInTransit
 	}
 	state := deliveryOverdue
@@ -112,22 +115,33 @@ func (e *Engine) isInPipeline(missing *missingCommit, now time.Time) bool {
 
 // mayDeliver reports whether a source that has not passed a commit of h is still given time for it.
 func (e *Engine) mayDeliver(src *source, h *host, missing *missingCommit, now time.Time) bool {
-	age, audit := now.Sub(missing.createdAt), &h.audit
+	age, position, maxLag := now.Sub(missing.createdAt), src.findWatermark(h.id).rev, e.config.MaxStreamLag
 	switch {
-	case src.positions[h.id] < audit.overdueRev && now.Sub(audit.overdueAt) < e.config.MaxStreamLag:
+	case position < h.audit.overdueRev && now.Sub(h.audit.overdueAt) < maxLag:
 		return false // It has not yet reached what was fetched without it, so its backlog is useless.
-	case src.backlog.isActive(now) || e.isStarved(now):
-		return true
 	case !src.health.hasAttempted && (src.host != nil || e.isConnecting()):
 		return true
 	case src.host != nil && now.Sub(src.health.receivedAt) < e.config.AuditGrace:
 		return true // A host's own stream has no reason to withhold what the host lists.
-	case src.isBehind(now) && src.health.lag > e.config.MaxStreamLag && missing.revTime.Sub(src.positions[h.id].Time()) > e.config.MaxStreamLag:
+	case now.Sub(src.getExcusedUntil(h)) < maxLag && (src.isDelivering(now) || now.Sub(e.directory.resumedAt) < maxLag):
+		return true
+	case src.isBehind(now) && src.health.lag > maxLag && missing.revTime.Sub(position.Time()) > maxLag:
 		return false // It is delivering commits that are already later than the limit, by both clocks.
 	case missing.createdAt.Before(src.health.eventsLostAt):
 		return age < e.config.AuditGrace
 	default:
-		return age < e.config.MaxStreamLag
+		return age < maxLag
+	}
+}
+
+var errStalledStream = errors.New("the connection delivered nothing while a host issued commits")
+
+// reconnectSilentStreams ends the connections that have been open, and silent, for as long as an overdue commit of h may take.
+func (e *Engine) reconnectSilentStreams(h *host, now time.Time) {
+	for src := range e.listStreams(h) {
+		if health := &src.health; health.isConnected && now.Sub(selectLatest(health.connectedAt, health.receivedAt, src.delayedAt)) >= e.config.MaxStreamLag {
+			src.disconnect(errStalledStream)
+		}
 	}
 }
 
@@ -141,10 +155,15 @@ func (e *Engine) isFetchingOverdue(now time.Time) bool {
 	return false
 }
 
-// isWaitingForStream reports whether the entry's next step would fetch commits that only a hint
-// revealed, and that are still in transit.
+// isWaitingForStream reports whether the entry's next step would fetch commits that are deferred, or that
+// only a hint revealed and that are still in transit.
 func (e *Engine) isWaitingForStream(entry *repoEntry, now time.Time) bool {
 	step, _ := entry.getNextStep()
+	if target := entry.repair.target; target != nil && len(entry.held) == 0 && entry.head.State != AwaitingHost {
+		if _, isDeferred := entry.deferred.findCommit(target.rev, target.cid, now); isDeferred {
+			return true
+		}
+	}
 	isHinted := !entry.repair.required && len(entry.held) == 0 && entry.head.Commit.Defined() && entry.head.State == Synchronized
 	if step != stepCommits || !isHinted {
 		return false

@@ -1,14 +1,14 @@
 package reposync
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
-	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 )
 
@@ -65,13 +65,10 @@ func TestCommitQueuedInARelayIsNotFetched(t *testing.T) {
 }
 
 func TestCommitQueuedBehindTheViewsBacklogIsNotFetched(t *testing.T) {
-	n, accounts := startWithAccounts(t, 2, withMaxStreamLag(2*time.Second))
+	n, accounts := startWithAccounts(t, 2, withMaxStreamLag(2*time.Second), func(n *testNetwork) { n.config.MemoryBytes = maxResidentBytes })
 	writer, user := accounts[0], accounts[1]
 	resume := n.pauseSink()
-	padding := strings.Repeat("x", repo.MaxRecordSize-1000)
-	for i := range 3 * maxSourceBytes / 2 / repo.MaxRecordSize {
-		n.publish(writer.commit(repotest.Put("app.bsky.feed.post/large", map[string]any{"text": padding, "number": i})))
-	}
+	n.publish(writer.commitLargeRecords(3 * maxResidentBytes / 2)...)
 	n.publish(user.commit(newPost()))
 	time.Sleep(2 * n.config.MaxStreamLag)
 	resume()
@@ -196,41 +193,46 @@ func TestOnlyARelayThatNeverDeliversSkippedCommitsIsDemoted(t *testing.T) {
 func TestBacklogNeedsLocalEvidenceOrProgress(t *testing.T) {
 	const sampleCount, lag = 100, time.Minute
 	for name, test := range map[string]struct {
-		hasBegun, isUnderLoad bool
-		ageChange             time.Duration // In each sample.
-		initialAge            time.Duration
-		rejectedCount         int
-		expected              bool
+		wasDelayed, isBusy            bool
+		ageChange                     time.Duration // In each sample.
+		rejectedCount, newCommitCount int
+		expected                      bool
 	}{
-		"overloaded":                  {isUnderLoad: true, initialAge: lag, ageChange: tickInterval, expected: true},
-		"loaded but current":          {isUnderLoad: true, initialAge: maxCurrentLag},
-		"flooded with invalid events": {isUnderLoad: true, initialAge: lag, rejectedCount: 2},
-		"gaining after a restart":     {hasBegun: true, initialAge: lag, ageChange: -tickInterval / 10, expected: true},
-		"not gaining after a restart": {hasBegun: true, initialAge: lag, ageChange: -time.Millisecond},
-		"gaining on its own lag":      {initialAge: lag, ageChange: -tickInterval},
+		"overloaded":                  {isBusy: true, newCommitCount: 1, ageChange: tickInterval, expected: true},
+		"flooded with duplicates":     {isBusy: true},
+		"flooded with invalid events": {isBusy: true, newCommitCount: 1, rejectedCount: 2},
+		"gaining after a restart":     {wasDelayed: true, ageChange: -tickInterval / 10, expected: true},
+		"not gaining after a restart": {wasDelayed: true, ageChange: -time.Millisecond},
+		"gaining on its own lag":      {ageChange: -tickInterval},
 	} {
-		var backlog backlogState
-		now := time.Unix(1_800_000_000, 0)
-		if test.hasBegun {
-			backlog.begin(now)
+		src, h, now := &source{watermarks: make(map[HostID]*watermark)}, &host{}, time.Unix(1_800_000_000, 0)
+		if test.wasDelayed {
+			src.delayedAt = now
 		}
 		for i := range sampleCount {
+			if test.isBusy {
+				src.load.beginBatch(now)
+				src.load.endBatch(test.newCommitCount, 1, now.Add(tickInterval))
+			}
 			now = now.Add(tickInterval)
-			backlog.noteApplied(test.initialAge + time.Duration(i)*test.ageChange)
-			backlog.isUnderLoad, backlog.rejectedCount = test.isUnderLoad, test.rejectedCount
-			backlog.sample(now)
+			src.notePosition(h.id, ids.NewTID(now.Add(-lag-time.Duration(i)*test.ageChange), 0), now, now)
+			if src.load.appliedCount, src.load.rejectedCount = 1, test.rejectedCount; src.load.sample(now) {
+				src.delayedAt = now
+			}
 		}
-		if actual := backlog.isActive(now); actual != test.expected {
-			t.Errorf("%s: isActive() = %t, expected %t", name, actual, test.expected)
+		if actual := now.Sub(src.getExcusedUntil(h)) < 4*time.Second; actual != test.expected {
+			t.Errorf("%s: excused = %t, expected %t", name, actual, test.expected)
 		}
 	}
 }
 
 func TestSilentRelayCannotPostponeARepairWhileBatchesAreDelayed(t *testing.T) {
 	n, accounts := startWithAccounts(t, 2, withMaxStreamLag(2*tickInterval))
-	e, withheld := n.engine(), accounts[0].commit(newPost())
+	n.sink.update(func() {
+		n.sink.beforeStore = func(ctx context.Context, _ *Batch) error { return sleep(ctx, 2*tickInterval, nil) }
+	})
+	withheld := accounts[0].commit(newPost())
 	n.waitUntil("the commit is repaired", func() error {
-		e.withLock(func() { e.output.window.observeBatch(time.Minute, false, time.Now()) })
 		n.relays[0].publish(accounts[1].commit(newPost())) // The other relay is connected, and delivers nothing.
 		if head, _ := n.sink.LoadHead(withheld.DID); head.Rev != withheld.Rev {
 			return fmt.Errorf("head = %+v, expected rev=%s", head, withheld.Rev)

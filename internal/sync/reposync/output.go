@@ -11,12 +11,15 @@ import (
 
 // The weight of an output is roughly the number of records that the sink must write for it.
 const (
-	maxBatchWeight      = 4096
-	maxBatchBytes       = 8 << 20
-	maxBatchesInFlight  = 4
-	maxBulkBatchWeight  = maxBulkWeightInSink / maxBatchesInFlight
-	maxBulkWeightInSink = 8192 // Bounds how much bulk work a live commit can find ahead of it.
-	// unreadBulkFactor raises those two limits while Config.IsSinkUnread. See journal/parallel-apply.md.
+	maxBatchWeight     = 4096
+	maxBatchBytes      = 8 << 20
+	maxBatchesInFlight = 4
+	maxBulkBatchWeight = maxBulkWeightInSink / maxBatchesInFlight
+	// These bound how much bulk work a live commit can find ahead of it in the sink: about 25 ms.
+	bulkWeightPerProcessor = 512
+	maxBulkWeightInSink    = 8192
+	bytesPerWeight         = 2 << 10
+	// unreadBulkFactor raises the limit for a sink without readers. See journal/parallel-apply.md.
 	unreadBulkFactor = 8
 	// maxQueuedRepairWeight is where repair requests pause. Streams are bounded by their own budgets.
 	maxQueuedRepairWeight = 32 << 10
@@ -40,26 +43,25 @@ type outputItem struct {
 	onStored   func()  // Called, with Engine.mu held, when that batch is acknowledged.
 }
 
-func (item *outputItem) getRepairWeight() int {
+// getQueuedWeight returns the sum that a bulk item belongs to until it is in a batch.
+func (out *outputQueues) getQueuedWeight(item *outputItem) *int {
 	if item.isStreamed {
-		return 0
+		return &out.queuedStreamWeight
 	}
-	return item.weight
+	return &out.queuedRepairWeight
 }
 
 // outputQueues holds the items that are not in a batch yet. Live items overtake bulk items, except
 // those of their own repository.
 type outputQueues struct {
-	live, bulk         queue[*outputItem]
-	nextOrder          uint64
-	queuedRepairWeight int // Of the bulk items that are not commits from a stream.
-	bulkWeightInSink   int
-	bulkFactor         int // Multiplies the limits on bulk work.
-	window             bulkWindow
-	batchesInFlight    int
-	dirtyCursors       []*cursorWindow
-	dirtyQuotas        []*accountQuota
-	cursorsWrittenAt   time.Time
+	live, bulk                             queue[*outputItem]
+	nextOrder                              uint64
+	queuedStreamWeight, queuedRepairWeight int // Of the bulk items.
+	bulkWeightInSink, bulkLimit            int
+	batchesInFlight                        int
+	dirtyCursors                           []*cursorWindow
+	dirtyQuotas                            []*accountQuota
+	cursorsWrittenAt                       time.Time
 }
 
 // pendingBatch is a batch from when it is built until it is acknowledged.
@@ -67,7 +69,6 @@ type pendingBatch struct {
 	batch        Batch
 	items        []*outputItem
 	bulkWeight   int
-	builtAt      time.Time
 	directorySeq int64 // Negative if the batch has no directory cursor.
 	wait         func(context.Context) error
 }
@@ -80,7 +81,7 @@ func (e *Engine) queueOutput(item *outputItem, isBulk bool) {
 	entry.unackedOutputs++
 	if isBulk || entry.bulkOutputs > 0 {
 		entry.bulkOutputs++
-		out.queuedRepairWeight += item.getRepairWeight()
+		*out.getQueuedWeight(item) += item.weight
 		out.bulk.push(item)
 	} else {
 		out.live.push(item)
@@ -99,6 +100,9 @@ func (e *Engine) queueTransition(entry *repoEntry, step *transition) {
 	switch step.cause {
 	case causeCommit:
 		item.isStreamed = step.commit.source != nil
+		if e.policy.storesRecords {
+			item.weight = max(item.weight, step.commit.sizeBytes/bytesPerWeight)
+		}
 		isBulk = !item.isStreamed || step.commit.isBulk || len(step.Ops) > maxLiveOps
 	case causeSnapshot, causePurge:
 		snapshot := step.Snapshot.(*preparedSnapshot)
@@ -106,12 +110,14 @@ func (e *Engine) queueTransition(entry *repoEntry, step *transition) {
 		item.weight, isBulk = 1+min(snapshot.recordCount, maxBulkBatchWeight), true
 	case causeMetadata:
 		// A change of status touches all of an account's index entries.
-		if isBulk = step.Previous.Status != step.Head.Status; isBulk && e.recordSink != nil {
+		if isBulk = step.Previous.Status != step.Head.Status; isBulk && e.policy.storesRecords {
 			item.weight = statusChangeWeight
 		}
 	}
-	if e.recordSink == nil {
+	if !e.policy.storesRecords {
 		item.change.Frames = buildFrames(step, e.wallClock)
+	}
+	if e.policy.subscribesToHosts {
 		e.countAccounts(&item.change, func(quota *accountQuota, delta int64) { quota.count += delta })
 	}
 	if step.Identity != nil {
@@ -187,16 +193,14 @@ func (e *Engine) buildBatch() *pendingBatch {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	out := &e.output
-	if out.bulkFactor = 1; e.config.IsSinkUnread != nil && e.config.IsSinkUnread() {
-		out.bulkFactor = unreadBulkFactor
-	}
+	out.bulkLimit = e.getBulkLimit()
 	sinceCursors := time.Since(out.cursorsWrittenAt)
 	needsCursors := e.directory.cursor.isDirty || len(out.dirtyCursors) > 0 && sinceCursors >= idleCursorInterval
 	hasItems := out.live.len() > 0 || out.canTakeBulk(0)
 	if out.batchesInFlight == maxBatchesInFlight || !hasItems && !needsCursors {
 		return nil
 	}
-	pending := &pendingBatch{directorySeq: -1, builtAt: time.Now()}
+	pending := &pendingBatch{directorySeq: -1}
 	out.takeItems(pending)
 	pending.batch.Changes = make([]Change, 0, len(pending.items))
 	for _, item := range pending.items {
@@ -210,7 +214,7 @@ func (e *Engine) buildBatch() *pendingBatch {
 		e.finish(item.receipt)
 	}
 	hasQuotas := len(out.dirtyQuotas) > 0 // A cleared throttle is stored with the audit cursor that it reset.
-	if e.recordSink == nil {
+	if e.policy.subscribesToHosts {
 		e.addQuotas(&pending.batch)
 	}
 	if e.directory.cursor.isDirty || sinceCursors >= cursorInterval || hasQuotas {
@@ -221,11 +225,17 @@ func (e *Engine) buildBatch() *pendingBatch {
 	if pending.bulkWeight > 0 {
 		e.notifyProgress()
 	}
+	e.deferral.wakeWorkers()
 	return pending
 }
 
-// hasReaders reports whether the sink is a view that answers reads.
-func (e *Engine) hasReaders() bool { return e.recordSink != nil && e.output.bulkFactor == 1 }
+// getBulkLimit returns the bulk weight that may be in the sink, and that streams may queue for it.
+func (e *Engine) getBulkLimit() int {
+	if !e.hasReaders() {
+		return maxBulkWeightInSink * unreadBulkFactor
+	}
+	return min(e.processorCount*bulkWeightPerProcessor, maxBulkWeightInSink)
+}
 
 // takeItems moves the next items to pending.
 func (out *outputQueues) takeItems(pending *pendingBatch) {
@@ -238,7 +248,7 @@ func (out *outputQueues) takeItems(pending *pendingBatch) {
 	for out.canTakeBulk(pending.bulkWeight) && byteCount < 2*maxBatchBytes {
 		item := out.bulk.pop()
 		item.entry.bulkOutputs--
-		out.queuedRepairWeight -= item.getRepairWeight()
+		*out.getQueuedWeight(item) -= item.weight
 		pending.bulkWeight, byteCount = pending.bulkWeight+item.weight, byteCount+item.receipt.byteCount
 		pending.items = append(pending.items, item)
 	}
@@ -247,7 +257,7 @@ func (out *outputQueues) takeItems(pending *pendingBatch) {
 // canTakeBulk reports whether the next bulk item may join a batch that has batchWeight of bulk.
 // It never overtakes a live item, which might belong to the same repository.
 func (out *outputQueues) canTakeBulk(batchWeight int) bool {
-	limit := out.window.getLimit() * out.bulkFactor
+	limit := out.bulkLimit
 	return out.bulk.len() > 0 && batchWeight < limit/maxBatchesInFlight && out.bulkWeightInSink+batchWeight < limit &&
 		(out.live.len() == 0 || out.bulk.front().order < out.live.front().order)
 }
@@ -287,9 +297,6 @@ func (e *Engine) acknowledge(pending *pendingBatch) {
 	out := &e.output
 	out.batchesInFlight--
 	out.bulkWeightInSink -= pending.bulkWeight
-	if now := time.Now(); e.hasReaders() && pending.wait != nil {
-		out.window.observeBatch(now.Sub(pending.builtAt), e.isCatchingUp(now), now)
-	}
 	hasWaiters := pending.directorySeq >= 0
 	e.directory.storedSeq = max(e.directory.storedSeq, pending.directorySeq)
 	for _, item := range pending.items {

@@ -9,7 +9,6 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/repo"
-	"mumble.social/mumble/internal/atproto/repo/repotest"
 )
 
 // expectRepublished waits until the types of the account's republished events are expected, and
@@ -171,23 +170,20 @@ func TestBanLosesNothing(t *testing.T) {
 }
 
 func TestFloodingHostStaysWithinItsBudget(t *testing.T) {
-	n, flooder := startWithAccount(t, asRelay, withoutAudit)
+	n, flooder := startWithAccount(t, asRelay, withoutAudit, func(n *testNetwork) { n.config.MemoryBytes = 2 * maxResidentBytes })
 	other := n.createAccount(n.hosts[1])
 	resume := n.pauseSink()
-	padding := strings.Repeat("x", repo.MaxRecordSize-1000)
-	const commitCount = 2 * maxSourceBytes / repo.MaxRecordSize
-	for i := range commitCount {
-		n.publish(flooder.commit(repotest.Put("app.bsky.feed.post/large", map[string]any{"text": padding, "number": i})))
-	}
+	const commitCount = 2 * maxResidentBytes / repo.MaxRecordSize
+	n.publish(flooder.commitLargeRecords(2 * maxResidentBytes)...)
 	n.hosts[1].stream.publish(other.log[0])
 	e := n.engine()
 	n.waitUntil("the flooding host is blocked and the other is verified", func() (err error) {
 		e.withLock(func() {
-			if head := e.peekHead(other.DID); !e.sources[flooder.host.url].isBlocked || head == nil || !head.Exists() {
-				err = fmt.Errorf("inputBytes = %d, other head = %+v", e.inputBytes, head)
+			if head := e.peekHead(other.DID); e.sources[flooder.host.url].inputBytes < maxResidentBytes-2*repo.MaxRecordSize || head == nil || !head.Exists() {
+				err = fmt.Errorf("inputBytes = %d, other head = %+v", int(e.memory.Used()), head)
 			}
-			if limit := maxSourceBytes + firehose.MaxFrameSize; e.inputBytes > limit {
-				t.Errorf("inputBytes = %d, expected at most %d", e.inputBytes, limit)
+			if limit := maxResidentBytes + firehose.MaxFrameSize; int(e.memory.Used()) > limit {
+				t.Errorf("inputBytes = %d, expected at most %d", int(e.memory.Used()), limit)
 			}
 		})
 		return err

@@ -12,6 +12,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/scheduler"
 )
 
 const (
@@ -61,19 +62,16 @@ func (r *repairRequest) run(ctx context.Context) error {
 	r.runCtx = ctx
 	r.transport = &meteredTransport{byteCount: e.metrics.fetchedBytes.WithLabelValues(r.jobs[0].ticket.step.String())}
 	r.client = e.newHostClient(r.host, r.transport)
-	semaphores := []chan struct{}{e.repairRequests, e.repairCPU}
-	if r.isUrgent {
-		semaphores = semaphores[1:] // Stalled hosts can hold every request slot.
+	class := scheduler.Repair
+	if r.isUrgent || r.lane == laneHeads {
+		class = scheduler.Live
 	}
-	for _, slots := range semaphores {
-		select {
-		case slots <- struct{}{}:
-			defer func() { <-slots }()
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	r.transport.acquireProcessor = func() scheduler.Ticket {
+		ticket, _ := e.acquireProcessor(ctx, class, r.host.url) // If ctx has ended, so does the request.
+		return ticket
 	}
-	r.transport.cpuSlots = e.repairCPU
+	r.transport.ticket = r.transport.acquireProcessor()
+	defer r.transport.ticket.Release()
 	fetchCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r.cancel = cancel
@@ -112,7 +110,7 @@ func (r *repairRequest) fetch(ctx context.Context) error {
 // noteResult frees the request's slot, and backs off from a host that fails or asks for it.
 func (r *repairRequest) noteResult(err error) {
 	h, now := r.host, time.Now()
-	r.queue.requestCount--
+	r.engine.countRequest(h, r.queue, -1)
 	h.repairWake.notify()
 	r.engine.notifyProgress() // The audit may wait for repair capacity.
 	retryAfter := getRetryAfter(err)
@@ -148,6 +146,7 @@ func (r *repairRequest) getNextJob() *repairJob { return r.jobs[r.answeredCount]
 // finishJob notes that the next job has its outcome, which holds weight records in memory.
 func (r *repairRequest) finishJob(weight int) error {
 	r.answeredCount++
+	r.transport.ticket.Charge(time.Duration(min(weight, maxUndeliveredWeight)) * storedRecordCost)
 	if r.undeliveredWeight += weight; r.undeliveredWeight < maxUndeliveredWeight {
 		return nil
 	}
@@ -173,7 +172,7 @@ func (r *repairRequest) deliverAnswers() (err error) {
 	if len(jobs) == 0 {
 		return nil
 	}
-	r.transport.withoutSlot(func() {
+	r.transport.withoutProcessor(func() {
 		var unconfirmed map[ids.DID]error
 		if unconfirmed, err = waitForBarrier(r.runCtx, e.mirror.StartBarrier(), listDIDs(jobs)...); err != nil {
 			return

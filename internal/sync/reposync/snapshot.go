@@ -157,7 +157,7 @@ func (r *repairRequest) lockRecords(job *repairJob) (err error) {
 		}
 	})
 	if mustWait {
-		r.transport.withoutSlot(func() { err = e.lockAndWaitUntil(r.runCtx, func() bool { return isStored }) })
+		r.transport.withoutProcessor(func() { err = e.lockAndWaitUntil(r.runCtx, func() bool { return isStored }) })
 	}
 	return err
 }

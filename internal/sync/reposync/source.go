@@ -1,7 +1,6 @@
 package reposync
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,14 +15,7 @@ import (
 )
 
 const (
-	// A source stops being read while its unfinished inputs exceed maxSourceBytes, or those of all
-	// sources exceed maxInputBytes and its own exceed guaranteedSourceBytes. So a flood slows only
-	// its sender.
-	maxSourceBytes        = 32 << 20
-	maxInputBytes         = 128 << 20
-	guaranteedSourceBytes = 64 << 10
-	inputOverheadBytes    = 1 << 10 // Charged for each input beside its frame.
-	maxPendingBarriers    = 1024
+	maxPendingBarriers = 1024
 
 	maxReconnectDelay = 2 * time.Second
 	// Another member of a replicated source is tried quickly, for the time that an election takes.
@@ -36,26 +28,28 @@ var errBanned = errors.New("the host is banned")
 // source is a subscription: to a relay for a view, or to a host for a relay.
 // Engine.mu guards the fields from cursor on.
 type source struct {
-	url      string
-	host     *host // Nil for a relay.
-	wake     signal
-	barriers chan *pendingBarrier // Of pointers, because even an idle source has the whole buffer.
+	url           string
+	host          *host // Nil for a relay.
+	wake, resumed signal
+	barriers      chan *pendingBarrier // Of pointers, because even an idle source has the whole buffer.
 
 	cursor cursorWindow
 	seq    *int64 // The last event received, or nil to subscribe at the live end.
 	// resumedSeq is the stored cursor at the start, or nil if there was none or events have been lost since.
 	// initialEndSeq is the source's last event at the start, once that is known.
 	resumedSeq, initialEndSeq *int64
-	inputBytes                int
-	isBlocked                 bool
+	inputBytes                int // Its part of the memory budget.
+	deferredCount             int
+	residentBytes             int                     // Of the deferred frames that are in memory.
+	isPaused                  bool                    // Its reader waits for resumed.
 	disconnect                context.CancelCauseFunc // Ends the current connection attempt.
-	lanes                     [2]queue[*input]        // Inputs that wait for a verifier: live, then bulk.
+	unverified                queue[*input]           // Inputs that wait for a verifier.
 	health                    sourceHealth
-	shedding                  sheddingState
-	backlog                   backlogState
-	pacing                    pacingState
 	withholding               withholdingState
-	positions                 map[HostID]ids.TID // The revision of the last commit from each host that it delivered.
+	load                      readerLoad
+	delayedAt                 time.Time // When this node last kept it from delivering.
+	progress                  watermark
+	watermarks                map[HostID]*watermark
 }
 
 // hasAppliedBacklog reports whether every event between the stored cursor and the engine's start is finished.
@@ -76,8 +70,7 @@ func (e *Engine) addSource(sourceURL string, h *host) *source {
 	}
 	src := &source{
 		url: sourceURL, host: h, wake: newSignal(), barriers: make(chan *pendingBarrier, maxPendingBarriers),
-		cursor: cursorWindow{key: sourcePrefix + sourceURL}, positions: make(map[HostID]ids.TID),
-		pacing: pacingState{wake: newSignal()},
+		cursor: cursorWindow{key: sourcePrefix + sourceURL}, watermarks: make(map[HostID]*watermark), resumed: newSignal(),
 	}
 	e.sources[sourceURL] = src
 	e.spawn(func(ctx context.Context) error { return e.runSource(ctx, src) })
@@ -147,13 +140,10 @@ func (e *Engine) noteConnection(src *source, window *stream.Window) {
 	// Nor does a relay whose backlog the audit has already fetched.
 	isSuperseded := src.host == nil && e.isFetchingOverdue(now)
 	if hasBacklog && now.Sub(health.disconnectedAt) > e.config.MaxStreamLag/2 && !isSuperseded {
-		src.backlog.begin(now)
+		src.delayedAt = now
 	}
 	health.isConnected, health.hasAttempted = true, true
-	health.lastError, health.connectedAt, health.backlogEndSeq = nil, now, 0
-	if hasBacklog && window != nil {
-		health.backlogEndSeq = window.LastSeq
-	}
+	health.lastError, health.connectedAt = nil, now
 	if src.host != nil {
 		// A host that was away may have been restored, which its stream need not show.
 		src.host.audit.wake.notify()
@@ -196,13 +186,15 @@ func (e *Engine) noteLostEvents(src *source, name string) {
 
 // receivedFrames is a batch of frames of which only the envelopes have been read.
 type receivedFrames struct {
-	events      []peekedEvent
-	lastSeq     int64
-	newestRev   ids.TID
-	commitCount int
-	malformed   []error
-	isOutdated  bool
-	streamError error // An error frame, which ends the stream.
+	events         []peekedEvent
+	lastSeq        int64
+	newestRev      ids.TID
+	commitCount    int
+	newCommitCount int // Those that admitFrames did not drop as duplicates.
+	byteCount      int // The events' claim on the memory budget.
+	malformed      []error
+	isOutdated     bool
+	streamError    error // An error frame, which ends the stream.
 }
 
 func (e *Engine) peekFrames(frames [][]byte) receivedFrames {
@@ -224,6 +216,7 @@ func (e *Engine) peekFrames(frames [][]byte) receivedFrames {
 			}
 		case summary.DID != "" && e.config.Slots.Contains(summary.DID.Slot()):
 			batch.events = append(batch.events, peekedEvent{summary, frame})
+			batch.byteCount += len(frame) + inputOverheadBytes
 			if summary.Type == firehose.TypeCommit {
 				batch.commitCount++
 				batch.newestRev = max(batch.newestRev, summary.Rev)
@@ -233,71 +226,8 @@ func (e *Engine) peekFrames(frames [][]byte) receivedFrames {
 	return batch
 }
 
-// receiveFrames puts a batch of frames into the pipeline. It blocks, and with it the connection,
-// while the source is ahead of the verifiers, is being slowed down, or is over its memory budget.
-func (e *Engine) receiveFrames(ctx context.Context, src *source, frames [][]byte) error {
-	batch := e.peekFrames(frames)
-	admitted, pause := e.admitFrames(src, &batch)
-	if len(admitted) > 0 {
-		select {
-		case src.barriers <- &pendingBarrier{e.mirror.StartBarrier(), admitted}:
-		case <-e.ctx.Done(): // Not ctx: inputs without a barrier would block their repositories.
-		}
-	}
-	if batch.streamError != nil {
-		return batch.streamError
-	}
-	if pause.isAhead {
-		if err := src.waitForVerifiers(ctx); err != nil {
-			return err
-		}
-	}
-	if pause.penalty > 0 {
-		if err := sleep(ctx, pause.penalty, nil); err != nil {
-			return err
-		}
-	}
-	if !pause.isOverBudget {
-		return nil // Taking e.mu again would double the reader's waits for it.
-	}
-	return e.waitForBudget(ctx, src)
-}
-
-func (e *Engine) isOverBudget(src *source) bool {
-	return src.inputBytes > maxSourceBytes || e.inputBytes > maxInputBytes && src.inputBytes > guaranteedSourceBytes
-}
-
-// waitForBudget blocks while the source has more in memory than it may.
-func (e *Engine) waitForBudget(ctx context.Context, src *source) error {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	var blockedAt time.Time
-	err := e.waitUntil(ctx, func() bool {
-		src.isBlocked = e.isOverBudget(src)
-		if src.isBlocked {
-			src.health.blockedAt, src.backlog.isUnderLoad = time.Now(), true
-			blockedAt = cmp.Or(blockedAt, src.health.blockedAt)
-		}
-		return !src.isBlocked
-	})
-	if src.isBlocked = false; !blockedAt.IsZero() {
-		src.noteBlocked(blockedAt, time.Now())
-	}
-	return err
-}
-
-// readerPause is what a source's reader must wait for before it reads more frames.
-type readerPause struct {
-	isAhead      bool // Of the verifiers.
-	penalty      time.Duration
-	isOverBudget bool
-}
-
-// admitFrames returns the inputs that need a barrier.
-func (e *Engine) admitFrames(src *source, batch *receivedFrames) (admitted []*input, pause readerPause) {
-	now, wallTime := time.Now(), e.wallClock()
-	e.mu.Lock()
-	defer e.mu.Unlock()
+// noteBatch records what a batch shows about its source.
+func (e *Engine) noteBatch(src *source, batch *receivedFrames, now, wallTime time.Time) {
 	src.noteFrames(batch, now, wallTime)
 	for _, err := range batch.malformed {
 		e.reject("", src.url, reasonMalformedFrame, err.Error())
@@ -308,34 +238,10 @@ func (e *Engine) admitFrames(src *source, batch *receivedFrames) (admitted []*in
 	}
 	if batch.lastSeq > 0 {
 		src.seq = new(batch.lastSeq)
-		src.noteSeq(batch.lastSeq, now)
-		if src.initialEndSeq == nil && wallTime.Sub(batch.newestRev.Time()) < now.Sub(src.health.connectedAt) {
-			src.initialEndSeq = src.seq // A standard source does not say where its backlog ends.
+		// A standard source does not say where its backlog ends, and another may lie.
+		isAfterStart := wallTime.Sub(batch.newestRev.Time()) < now.Sub(e.startedAt)
+		if isAfterStart && (src.initialEndSeq == nil || now.Sub(src.health.connectedAt) > e.config.MaxStreamLag && *src.initialEndSeq > *src.seq) {
+			src.initialEndSeq = src.seq
 		}
 	}
-	cursor := ""
-	if src.seq != nil {
-		cursor = strconv.FormatInt(*src.seq, 10)
-	}
-	span := src.cursor.openSpan(cursor)
-	duplicateCount := 0
-	for i := range batch.events {
-		event := &batch.events[i]
-		src.withholding.noteEvent(&event.summary)
-		if head := e.peekHead(event.summary.DID); head != nil && event.isDuplicate(head) {
-			src.notePosition(head.Host, event.summary.Rev)
-			duplicateCount++
-			stream.RecycleFrame(event.frame)
-			continue
-		}
-		in := &input{peekedEvent: *event, source: src, receivedAt: now}
-		if e.admit(in, span) {
-			admitted = append(admitted, in)
-		}
-	}
-	e.finish(receipt{span: span})
-	e.metrics.duplicates.Add(float64(duplicateCount))
-	pause = readerPause{isAhead: e.pauseIfAhead(src), penalty: src.health.penalty, isOverBudget: e.isOverBudget(src)}
-	src.health.penalty = 0
-	return admitted, pause
 }

@@ -36,13 +36,14 @@ type Evidence struct {
 // RepoStatus says why a repository may be behind its host.
 type RepoStatus struct {
 	// RepairStep is the next or current request to the host: head, commits, snapshot or purge.
-	RepairStep     string     `json:"repairStep,omitempty"`
-	RepairAttempts int        `json:"repairAttempts,omitempty"` // Consecutive failures.
-	PendingInputs  int        `json:"pendingInputs,omitempty"`  // Events that wait for verification or the directory.
-	HeldCommits    int        `json:"heldCommits,omitempty"`    // Verified commits that follow a gap.
-	HostError      string     `json:"hostError,omitempty"`      // Why the host's last audit failed.
-	LastRejection  *Rejection `json:"lastRejection,omitempty"`  // Since the engine started.
-	Equivocation   *Evidence  `json:"equivocation,omitempty"`   // The latest; it survives restarts.
+	RepairStep      string     `json:"repairStep,omitempty"`
+	RepairAttempts  int        `json:"repairAttempts,omitempty"`  // Consecutive failures.
+	PendingInputs   int        `json:"pendingInputs,omitempty"`   // Events that wait for verification or the directory.
+	DeferredCommits int        `json:"deferredCommits,omitempty"` // Bulk or old commits that wait for idle capacity.
+	HeldCommits     int        `json:"heldCommits,omitempty"`     // Verified commits that follow a gap.
+	HostError       string     `json:"hostError,omitempty"`       // Why the host's last audit failed.
+	LastRejection   *Rejection `json:"lastRejection,omitempty"`   // Since the engine started.
+	Equivocation    *Evidence  `json:"equivocation,omitempty"`    // The latest; it survives restarts.
 }
 
 // SourceStatus describes one subscription.
@@ -82,7 +83,7 @@ func (e *Engine) reject(did ids.DID, sourceURL, reason, detail string) *Rejectio
 	rejection := &Rejection{Time: e.wallClock(), Source: sourceURL, Reason: reason, Detail: detail}
 	e.rejections.add(did, rejection)
 	if src := e.sources[sourceURL]; src != nil {
-		src.backlog.rejectedCount++
+		src.load.rejectedCount++
 	}
 	e.metrics.rejections.WithLabelValues(reason).Inc()
 	e.logger.Debug("input rejected", "did", did, "source", sourceURL, "reason", reason, "detail", detail)
@@ -115,7 +116,7 @@ func (e *Engine) recordTransition(step *transition) {
 	case step.cause == causeMetadata:
 	case step.cause == causeCommit && step.commit.source != nil:
 		age := e.wallClock().Sub(step.Head.Rev.Time())
-		step.commit.source.backlog.noteApplied(age)
+		step.commit.source.load.appliedCount++
 		e.metrics.appliedCommits.Inc()
 		e.metrics.commitAge.Observe(age.Seconds())
 	case !previous.Exists():
@@ -148,6 +149,9 @@ func (e *Engine) GetRepoStatus(did ids.DID) (RepoStatus, error) {
 		nextStep, _ := entry.getNextStep()
 		if step := cmp.Or(entry.repair.inFlight, nextStep); step != stepNone {
 			status.RepairStep = step.String()
+		}
+		for _, pending := range entry.deferred.listQueues() {
+			status.DeferredCommits = max(status.DeferredCommits, pending.frames.len())
 		}
 		status.RepairAttempts, status.PendingInputs, status.HeldCommits = entry.repair.attempts, entry.inputs.len(), len(entry.held)
 	}
@@ -184,7 +188,7 @@ func (e *Engine) describeSource(src *source) SourceStatus {
 	if src.seq != nil {
 		status.Seq = *src.seq
 	}
-	if src.isHeldBack() || now.Sub(health.receivedAt) < lagWindow {
+	if src.isDelivering(now) {
 		status.LagMs = health.lag.Milliseconds()
 	}
 	if status.Demoted {

@@ -312,12 +312,7 @@ func TestLiveCommitOvertakesAPurge(t *testing.T) {
 	resume := n.pauseSink()
 	n.engine().Prioritize(spammer.DID) // A waiting reader must not promote the purge.
 	n.publish(append(purge, user.commit(newPost()))...)
-	n.waitUntil("all commits are verified", func() error {
-		if count := readCounter(n.engine().metrics.appliedCommits); count < batchCount+2 {
-			return fmt.Errorf("%d commits", count)
-		}
-		return nil
-	})
+	n.waitUntilDelivered(user)
 	resume()
 	n.waitUntilSynchronized(spammer, user)
 	n.sink.update(func() {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/scheduler"
 )
 
 const (
@@ -22,21 +23,22 @@ const (
 var errStalled = fmt.Errorf("the host sent less than %d bytes/s for %s", minResponseBytesPerSecond, stallTimeout)
 
 // meteredTransport ends responses that stall, counts their bytes, and frees the caller's processor
-// slot while it waits for the network. One goroutine uses it at a time.
+// while it waits for the network. One goroutine uses it at a time.
 type meteredTransport struct {
 	base      http.RoundTripper
 	byteCount prometheus.Counter
-	// cpuSlots, if set, is a semaphore of which the calling goroutine holds one slot.
-	cpuSlots chan struct{}
+	// acquireProcessor, if set, renews the ticket that the calling goroutine holds.
+	acquireProcessor func() scheduler.Ticket
+	ticket           scheduler.Ticket
 }
 
-// withoutSlot calls wait, which blocks without using a processor.
-func (t *meteredTransport) withoutSlot(wait func()) {
-	if t.cpuSlots != nil {
-		<-t.cpuSlots
-		defer func() { t.cpuSlots <- struct{}{} }()
-	}
+// withoutProcessor calls wait, which blocks without using a processor.
+func (t *meteredTransport) withoutProcessor(wait func()) {
+	t.ticket.Release()
 	wait()
+	if t.acquireProcessor != nil {
+		t.ticket = t.acquireProcessor()
+	}
 }
 
 // RoundTrip implements http.RoundTripper.
@@ -44,7 +46,7 @@ func (t *meteredTransport) RoundTrip(request *http.Request) (response *http.Resp
 	ctx, cancel := context.WithCancelCause(request.Context())
 	body := &meteredBody{transport: t, cancel: cancel, allowance: stallTimeout}
 	body.timer = time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
-	t.withoutSlot(func() {
+	t.withoutProcessor(func() {
 		request = request.Clone(ctx)
 		netclient.MarkRepeatable(request) // The engine only reads from hosts.
 		response, err = t.base.RoundTrip(request)
@@ -67,7 +69,7 @@ type meteredBody struct {
 }
 
 func (b *meteredBody) Read(buffer []byte) (count int, err error) {
-	b.transport.withoutSlot(func() {
+	b.transport.withoutProcessor(func() {
 		startedAt := time.Now()
 		b.timer.Reset(b.allowance)
 		count, err = b.ReadCloser.Read(buffer)

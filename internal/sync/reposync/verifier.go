@@ -7,6 +7,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/platform/scheduler"
 )
 
 const (
@@ -14,53 +15,40 @@ const (
 	// signing.VerifyBatch, and little enough to finish within a few milliseconds.
 	maxVerifyBatchSize  = 32
 	maxVerifyBatchBytes = 256 << 10
-	// bulkTurnInterval gives bulk inputs one turn in this many while live inputs never run out.
-	bulkTurnInterval = 8
+	// The sink's processor time for a commit and for each of its operations, which the scheduler charges to
+	// the turn that verified it. See journal/purge-margin.md.
+	storedCommitCost = 30 * time.Microsecond
+	storedRecordCost = 20 * time.Microsecond
 	// maxFormerKeys bounds the signature checks that tell an old epoch's commit from a forgery.
 	maxFormerKeys = 3
 )
 
-const (
-	liveLane = iota
-	bulkLane
-)
-
-// verifyQueues serves the sources in turn, so that none can starve another.
-type verifyQueues struct {
-	sources      [2]queue[*source] // By lane, those with waiting inputs.
-	liveCount    int               // Inputs in the live lane.
-	overdueCount int               // Those of them that have passed their barrier.
-	turnCount    int
-	bulkCount    int // Verifiers that work on bulk inputs.
+// verifyQueue holds the live inputs. It serves the sources in turn, so that none can starve another.
+type verifyQueue struct {
+	sources      queue[*source] // Those with waiting inputs.
+	count        int
+	overdueCount int // Those of count that have passed their barrier.
 }
 
 func (e *Engine) queueVerification(in *input) {
-	queues, lane := &e.verifyQueues, liveLane
-	if in.isBulk {
-		lane = bulkLane
-	}
+	waiting := &e.verifyQueue
 	in.state = inputQueued
-	if in.source.lanes[lane].len() == 0 {
-		queues.sources[lane].push(in.source)
+	if in.source.unverified.len() == 0 {
+		waiting.sources.push(in.source)
 	}
-	in.source.lanes[lane].push(in)
-	if lane == liveLane {
-		queues.liveCount++
-		if in.hasPassedBarrier {
-			queues.overdueCount++
-		}
+	in.source.unverified.push(in)
+	if waiting.count++; in.hasPassedBarrier {
+		waiting.overdueCount++
 	}
-	if lane == bulkLane || queues.isLiveDue() {
+	if waiting.isDue() {
 		e.verifierWake.notify()
 	}
 }
 
-// isLiveDue reports whether live inputs should be verified now. They wait until they fill a batch or
+// isDue reports whether inputs should be verified now. They wait until they fill a batch or
 // one has passed its barrier: none can be delivered before that anyway, and a signature in a full
 // batch costs a fraction of a single one.
-func (q *verifyQueues) isLiveDue() bool {
-	return q.overdueCount > 0 || q.liveCount >= maxVerifyBatchSize
-}
+func (q *verifyQueue) isDue() bool { return q.overdueCount > 0 || q.count >= maxVerifyBatchSize }
 
 // verifyTask is an input with a copy of its repository's head, which is used without Engine.mu.
 type verifyTask struct {
@@ -75,95 +63,89 @@ type verifyTask struct {
 type verifier struct {
 	engine     *Engine
 	tasks      []verifyTask
-	lane       int
+	byteCount  int // Of the tasks' frames.
 	frames     frameBatch
 	signatures signatureBatch
 }
 
+func newVerifier(e *Engine) *verifier {
+	return &verifier{engine: e, frames: frameBatch{storesRecords: e.policy.storesRecords}}
+}
+
 func (e *Engine) runVerifier(ctx context.Context) error {
-	v := &verifier{engine: e, frames: frameBatch{engine: e}}
-	for ctx.Err() == nil {
-		if !v.exchangeTasks() {
-			select {
-			case <-e.verifierWake:
-			case <-ctx.Done():
-			}
-		} else if err := v.verifyTasks(); err != nil {
+	for v := newVerifier(e); ; {
+		select {
+		case <-e.verifierWake:
+		case <-ctx.Done():
+		}
+		if err := v.verifyLiveInputs(ctx); err != nil {
 			return err
 		}
 	}
-	return ctx.Err()
+}
+
+// verifyLiveInputs verifies and delivers batches until none is due.
+func (v *verifier) verifyLiveInputs(ctx context.Context) error {
+	ticket, err := v.engine.acquireProcessor(ctx, scheduler.Live, "streams")
+	defer ticket.Release()
+	for err == nil && v.exchangeTasks() {
+		if err = ticket.Yield(ctx); err == nil {
+			err = v.verifyTasks(&ticket)
+		}
+	}
+	return err
 }
 
 // exchangeTasks delivers the finished tasks and takes the next ones, and reports whether there are any.
 func (v *verifier) exchangeTasks() bool {
-	e, queues := v.engine, &v.engine.verifyQueues
+	e, waiting := v.engine, &v.engine.verifyQueue
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	now := time.Now()
+	if v.deliverTasks(time.Now()); !waiting.isDue() {
+		return false
+	}
+	for waiting.count > 0 && !v.isFull() {
+		src := waiting.sources.pop()
+		in := src.unverified.pop()
+		if src.unverified.len() > 0 {
+			waiting.sources.push(src)
+		}
+		if waiting.count--; in.hasPassedBarrier {
+			waiting.overdueCount--
+		}
+		v.addTask(in, len(in.frame))
+		e.resumeIfDrained(src)
+	}
+	if waiting.isDue() {
+		e.verifierWake.notify()
+	}
+	return true
+}
+
+func (v *verifier) isFull() bool {
+	return len(v.tasks) >= maxVerifyBatchSize || v.byteCount >= maxVerifyBatchBytes
+}
+
+// addTask and deliverTasks are called with Engine.mu held.
+func (v *verifier) addTask(in *input, frameBytes int) {
+	in.state, v.byteCount = inputVerifying, v.byteCount+frameBytes
+	v.tasks = append(v.tasks, verifyTask{input: in, isLoaded: in.entry.isLoaded, head: in.entry.head})
+}
+
+func (v *verifier) deliverTasks(now time.Time) {
 	for i := range v.tasks {
 		in := v.tasks[i].input
 		in.state = inputVerified
 		in.entry.setStoredHead(v.tasks[i].head)
-		e.deliverInputs(in.entry, now)
-	}
-	if len(v.tasks) > 0 && v.lane == bulkLane {
-		queues.bulkCount--
+		v.engine.deliverInputs(in.entry, now)
 	}
 	clear(v.tasks)
-	v.tasks = v.tasks[:0]
-
-	canTakeBulk := func() bool {
-		return queues.sources[bulkLane].len() > 0 && queues.bulkCount < e.getBulkVerifierLimit()
-	}
-	queues.turnCount++
-	v.lane = liveLane
-	switch {
-	case canTakeBulk() && (!queues.isLiveDue() || queues.turnCount%bulkTurnInterval == 0):
-		v.lane = bulkLane
-		queues.bulkCount++
-		v.takeTasks(&queues.sources[bulkLane])
-	case queues.isLiveDue():
-		v.takeTasks(&queues.sources[liveLane])
-		queues.liveCount -= len(v.tasks)
-		for i := range v.tasks {
-			in := v.tasks[i].input
-			if in.hasPassedBarrier {
-				queues.overdueCount--
-			}
-			e.resumeIfDrained(in.source, now)
-		}
-	}
-	if queues.isLiveDue() || canTakeBulk() {
-		e.verifierWake.notify()
-	}
-	return len(v.tasks) > 0
-}
-
-// getBulkVerifierLimit leaves processors to live inputs. While a view's bulk output waits for its sink,
-// verifying more of it gains little, so it leaves most of them to the sink and to reads.
-func (e *Engine) getBulkVerifierLimit() int {
-	if out := &e.output; e.hasReaders() && out.bulk.len() > 0 && out.bulkWeightInSink >= out.window.getLimit()/2 {
-		return max(1, e.verifierCount/4)
-	}
-	return max(1, e.verifierCount*3/4)
-}
-
-func (v *verifier) takeTasks(sources *queue[*source]) {
-	for byteCount := 0; sources.len() > 0 && len(v.tasks) < maxVerifyBatchSize && byteCount < maxVerifyBatchBytes; {
-		src := sources.pop()
-		in := src.lanes[v.lane].pop()
-		if src.lanes[v.lane].len() > 0 {
-			sources.push(src)
-		}
-		in.state, byteCount = inputVerifying, byteCount+len(in.frame)
-		v.tasks = append(v.tasks, verifyTask{input: in, isLoaded: in.entry.isLoaded, head: in.entry.head})
-	}
+	v.tasks, v.byteCount = v.tasks[:0], 0
 }
 
 // verifyTasks checks signatures with the keys that the mirror has now, while the barriers are still
 // in progress. Engine.deliver sends an input back if its key turns out to be another.
-func (v *verifier) verifyTasks() error {
+func (v *verifier) verifyTasks(ticket *scheduler.Ticket) error {
 	e := v.engine
 	v.frames.wallTime = e.wallClock()
 	for i := range v.tasks {
@@ -192,6 +174,9 @@ func (v *verifier) verifyTasks() error {
 		task := &v.tasks[i]
 		if result := &task.input.verification; result.commit != nil && task.hasKey && result.key != task.key {
 			v.signatures.add(result, task.key)
+			if e.policy.storesRecords {
+				ticket.Charge(storedCommitCost + time.Duration(len(result.commit.ops))*storedRecordCost)
+			}
 		}
 	}
 	e.metrics.signatureBatchSizes.Observe(float64(len(v.signatures.items)))

@@ -73,10 +73,10 @@ type verification struct {
 
 // frameBatch collects frames, in which it verifies everything but the signatures. Commits are cheaper together.
 type frameBatch struct {
-	engine   *Engine
-	wallTime time.Time
-	checks   []repo.CommitCheck
-	results  []*verification // Of checks.
+	storesRecords bool
+	wallTime      time.Time
+	checks        []repo.CommitCheck
+	results       []*verification // Of checks.
 }
 
 // add decodes a frame. result is complete after the next call of check.
@@ -108,12 +108,12 @@ func (b *frameBatch) check() {
 		if errors.Is(err, repo.ErrIncomplete) && checked.CID.Defined() {
 			result.proofError, err = toRejection(err), nil
 		}
-		if b.engine.recordSink != nil && result.proofError == nil {
+		if b.storesRecords && result.proofError == nil {
 			result.proofError = checkRecordBytes(checked.Ops)
 		}
 		result.commit.prevData, result.commit.ops = checked.PrevData, checked.Ops
 		b.setSignedFields(result, checked, err)
-		if b.engine.recordSink != nil && result.commit != nil && len(result.commit.frame) > maxLiveFrameBytes {
+		if b.storesRecords && result.commit != nil && len(result.commit.frame) > maxLiveFrameBytes {
 			result.detachDeletes()
 		}
 	}
@@ -152,7 +152,7 @@ func (v *verification) detachDeletes() {
 
 // checkFrame verifies everything in one frame but its signature.
 func (e *Engine) checkFrame(frame []byte, wallTime time.Time) (result verification) {
-	batch := frameBatch{engine: e, wallTime: wallTime}
+	batch := frameBatch{storesRecords: e.policy.storesRecords, wallTime: wallTime}
 	batch.add(frame, &result)
 	batch.check()
 	return result

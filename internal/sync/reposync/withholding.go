@@ -41,7 +41,7 @@ func (w *withholdingState) noteEvent(summary *firehose.Summary) {
 func (e *Engine) noteSkipped(h *host, missing *missingCommit) {
 	for src := range e.listStreams(nil) {
 		evidence := &src.withholding
-		isAccountable := src.health.isConnected && src.health.connectedAt.Before(missing.createdAt)
+		isAccountable := src.health.isConnected && selectLatest(src.health.connectedAt, src.getExcusedUntil(h)).Before(missing.createdAt)
 		if isAccountable && e.hasPassed(src, h, missing) && len(evidence.skipped[0]) < maxSkippedCommits {
 			if evidence.skipped[0] == nil {
 				evidence.skipped[0] = make(map[ids.DID]ids.TID)
@@ -69,7 +69,7 @@ func (e *Engine) judgeRelays(periodStart, now time.Time) {
 	}
 	for src := range e.listStreams(nil) {
 		evidence, health := &src.withholding, &src.health
-		isLagging := evidence.lateCount > evidence.currentCount/10 || src.backlog.isActive(now)
+		isLagging := evidence.lateCount > evidence.currentCount/10 || selectLatest(src.delayedAt, src.progress.gainedAt).After(periodStart)
 		isComparable := health.isConnected && health.connectedAt.Before(periodStart) && !isLagging
 		// A relay that has stalled is not told apart from one that is about to deliver its backlog.
 		isDelivering := now.Sub(health.receivedAt) < maxCurrentLag

@@ -217,7 +217,7 @@ func (s *subscription) readFrame() ([]byte, error) {
 	}
 	var frame []byte
 	if header.Fin {
-		frame = allocateFrame(int(header.Length))
+		frame = AllocateFrame(int(header.Length))
 		_, err = io.ReadFull(s.messages, frame)
 	} else {
 		frame, err = io.ReadAll(s.messages)

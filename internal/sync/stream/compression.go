@@ -54,7 +54,7 @@ func decompress(message []byte) ([]byte, error) {
 	}
 	var frame []byte
 	if err == nil {
-		frame, err = s2.Decode(allocateFrame(length), block)
+		frame, err = s2.Decode(AllocateFrame(length), block)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decompressing a frame: %w", err)

@@ -14,8 +14,8 @@ const (
 // framePools is indexed by capacity, in units of frameClassBytes. Its elements are of type *[]byte.
 var framePools [maxPooledFrameBytes/frameClassBytes + 1]sync.Pool
 
-// allocateFrame returns a buffer of sizeBytes, with any content.
-func allocateFrame(sizeBytes int) []byte {
+// AllocateFrame returns a buffer of sizeBytes, with any content.
+func AllocateFrame(sizeBytes int) []byte {
 	if sizeBytes < minPooledFrameBytes || sizeBytes > maxPooledFrameBytes {
 		return make([]byte, sizeBytes)
 	}

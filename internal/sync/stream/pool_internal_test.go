@@ -8,9 +8,9 @@ func TestRecycledBuffersFitTheirNextFrame(t *testing.T) {
 	for _, recycledBytes := range sizes {
 		for _, sizeBytes := range sizes {
 			RecycleFrame(make([]byte, recycledBytes)) // A fragmented message has any capacity.
-			first, second := allocateFrame(sizeBytes), allocateFrame(sizeBytes)
+			first, second := AllocateFrame(sizeBytes), AllocateFrame(sizeBytes)
 			if len(first) != sizeBytes || len(second) != sizeBytes || sizeBytes > 0 && &first[0] == &second[0] {
-				t.Errorf("after recycling %d bytes, allocateFrame(%d) gives %d and %d bytes, expected two distinct buffers of that size",
+				t.Errorf("after recycling %d bytes, AllocateFrame(%d) gives %d and %d bytes, expected two distinct buffers of that size",
 					recycledBytes, sizeBytes, len(first), len(second))
 			}
 		}

@@ -21,12 +21,12 @@ func TestSourceIsReadOnlyAsFastAsItIsVerified(t *testing.T) {
 		n.waitUntil("the reader waits, and the delay counts as this node's", func() (err error) {
 			e.withLock(func() {
 				src := e.sources[account.host.url]
-				queuedCount := src.lanes[liveLane].len()
+				queuedCount := src.unverified.len()
 				if limit := e.getPacingLimit() + maxFramesPerRead; queuedCount > limit {
 					t.Errorf("%d inputs wait for a verifier, expected at most %d", queuedCount, limit)
 				}
-				if !src.pacing.isPaused() || !src.backlog.isActive(time.Now()) {
-					err = fmt.Errorf("%d inputs are queued, pacing = %+v, backlog ends at %s", queuedCount, src.pacing, src.backlog.until)
+				if !src.isPaused || time.Since(src.delayedAt) > lagWindow {
+					err = fmt.Errorf("%d inputs are queued, isPaused = %t, delayedAt = %s", queuedCount, src.isPaused, src.delayedAt)
 				}
 			})
 			return err
@@ -42,15 +42,4 @@ func formatTestDID(number int) ids.DID {
 		digits[index] += 'a' - '0'
 	}
 	return ids.DID("did:plc:" + string(digits))
-}
-
-func TestPacingSampleCountsEachWaitOnce(t *testing.T) {
-	e, src, start := &Engine{verifierCount: 1}, &source{pacing: pacingState{wake: newSignal()}}, time.Now()
-	src.pacing.pausedAt = start
-	first := src.pacing.sample(start.Add(3 * time.Second))
-	e.resumeIfDrained(src, start.Add(5*time.Second))
-	second, third := src.pacing.sample(start.Add(6*time.Second)), src.pacing.sample(start.Add(7*time.Second))
-	if first != 3*time.Second || second != 2*time.Second || third != 0 {
-		t.Errorf("a wait of 5 s gave the samples %s, %s and %s, expected 3s, 2s and 0s", first, second, third)
-	}
 }

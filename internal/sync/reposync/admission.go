@@ -1,0 +1,195 @@
+package reposync
+
+import (
+	"bytes"
+	"context"
+	"hash/maphash"
+	"slices"
+	"strconv"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/reposync/spool"
+	"mumble.social/mumble/internal/sync/stream"
+)
+
+// A commit is live unless it would make others miss freshnessTarget. See journal/deferral.md.
+const (
+	freshnessTarget = 2 * time.Second
+	// A live commit is no larger than these, and has fewer than maxLiveInputs of its repository ahead of it.
+	maxLiveOps        = 16
+	maxLiveFrameBytes = 20 << 10
+	maxLiveInputs     = 32
+	// maxLiveQueue commits may wait for a verifier, and as many for the sink. That is a tenth of
+	// freshnessTarget on one processor.
+	maxLiveQueue = 1024
+	// maxResidentBytes of a source's deferred frames stay in memory, which absorbs a burst without I/O.
+	maxResidentBytes = 32 << 20
+	// These are charged to the memory budget beside each frame.
+	inputOverheadBytes    = 1 << 10
+	deferredOverheadBytes = 256
+)
+
+// receiveFrames puts a batch of frames into the pipeline. It blocks, and with it the connection, while
+// the source has its share of the memory budget or is being slowed down.
+func (e *Engine) receiveFrames(ctx context.Context, src *source, frames [][]byte) error {
+	batch := e.peekFrames(frames)
+	src.load.beginBatch(time.Now())
+	defer func() { src.load.endBatch(batch.newCommitCount, len(frames), time.Now()) }()
+	if err := e.memory.Acquire(ctx, src.url, int64(batch.byteCount)); err != nil {
+		return err
+	}
+	ticket := e.mirror.StartBarrier()
+	admitted := e.admitFrames(src, &batch, ticket)
+	if len(admitted.live) > 0 {
+		select {
+		case src.barriers <- &pendingBarrier{ticket, admitted.live}:
+		case <-e.ctx.Done(): // Not ctx: inputs without a barrier would block their repositories.
+		}
+	}
+	if len(admitted.spooled) > 0 {
+		e.spoolFrames(src, admitted.spooled)
+	}
+	if batch.streamError != nil {
+		return batch.streamError
+	}
+	if admitted.isPaused {
+		select {
+		case <-src.resumed: // A notification from an earlier connection only admits one more batch.
+		case <-ctx.Done():
+		}
+	}
+	if admitted.penalty > 0 {
+		return sleep(ctx, admitted.penalty, nil)
+	}
+	return context.Cause(ctx)
+}
+
+// admission is what a source's reader has to do about a batch once it has released Engine.mu.
+type admission struct {
+	live     []*input // They need the batch's barrier.
+	spooled  []spooledEvent
+	isPaused bool
+	penalty  time.Duration
+}
+
+// spooledEvent is a deferred commit that is about to leave memory. It pins entry.
+type spooledEvent struct {
+	*peekedEvent
+	entry   *repoEntry
+	receipt receipt
+}
+
+// admitFrames drops the duplicates of a batch, and divides the rest into live and deferred inputs.
+func (e *Engine) admitFrames(src *source, batch *receivedFrames, ticket identity.Ticket) (admitted admission) {
+	now, wallTime := time.Now(), e.wallClock()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.noteBatch(src, batch, now, wallTime)
+	cursor := ""
+	if src.seq != nil {
+		cursor = strconv.FormatInt(*src.seq, 10)
+	}
+	// What no input takes over from this receipt is released at the end.
+	unclaimed := receipt{span: src.cursor.openSpan(cursor), source: src, byteCount: batch.byteCount}
+	unclaimed.span.openedAt, unclaimed.span.ticket, src.inputBytes = now, ticket, src.inputBytes+batch.byteCount
+	duplicateCount := 0
+	for i := range batch.events {
+		event := &batch.events[i]
+		src.withholding.noteEvent(&event.summary)
+		head := e.peekHead(event.summary.DID)
+		hasPosition := head != nil && head.Exists() && event.isCommit()
+		if hasPosition {
+			src.notePosition(head.Host, event.summary.Rev, now, wallTime)
+			if event.isDuplicate(head) {
+				duplicateCount++
+				stream.RecycleFrame(event.frame)
+				continue
+			}
+		}
+		entry, claim := e.acquireEntry(event.summary.DID), unclaimed.split(len(event.frame)+inputOverheadBytes)
+		followsSpooled := entry.pinCount > 0 && slices.ContainsFunc(admitted.spooled, func(earlier spooledEvent) bool { return earlier.entry == entry })
+		switch {
+		case !event.isCommit() || !entry.did.IsPLC() || !followsSpooled && !e.shouldDefer(src, entry, event, wallTime):
+			if in := (&input{peekedEvent: *event, source: src, receivedAt: now, entry: entry, receipt: claim, hasPosition: hasPosition}); e.admit(in) {
+				admitted.live = append(admitted.live, in)
+			}
+		case e.policy.spoolsBacklog && src.residentBytes >= maxResidentBytes:
+			entry.pinCount++
+			admitted.spooled = append(admitted.spooled, spooledEvent{event, entry, claim})
+		default:
+			e.deferral.add(entry, newDeferredFrame(event, claim))
+		}
+	}
+	e.finish(unclaimed)
+	e.metrics.duplicates.Add(float64(duplicateCount))
+	batch.newCommitCount = batch.commitCount - duplicateCount
+	src.isPaused = e.isAhead(src, e.getPacingLimit())
+	admitted.isPaused, admitted.penalty, src.health.penalty = src.isPaused, src.health.penalty, 0
+	return admitted
+}
+
+// shouldDefer reports whether a commit must give way to others. Only its own source's frames count, so
+// forged frames from another source cannot delay it.
+func (e *Engine) shouldDefer(src *source, entry *repoEntry, event *peekedEvent, wallTime time.Time) bool {
+	if len(event.frame) > maxLiveFrameBytes || entry.deferred.findQueue(src) != nil || entry.inputs.len() >= maxLiveInputs && entry.countInputs(src) >= maxLiveInputs {
+		return true
+	}
+	isCongested := e.verifyQueue.count >= maxLiveQueue || e.output.live.len() >= maxLiveQueue
+	return e.policy.spoolsBacklog && (isCongested || wallTime.Sub(event.summary.Rev.Time()) > freshnessTarget)
+}
+
+var frameHashSeed = maphash.MakeSeed()
+
+// hashContent returns a hash of everything in the frame but its sequence number, which is all that
+// differs between the copies from honest relays.
+func (p *peekedEvent) hashContent() uint64 {
+	before, after, _ := bytes.Cut(p.frame, dagcbor.AppendInt(dagcbor.AppendText(make([]byte, 0, 16), "seq"), p.summary.Seq))
+	return maphash.Comparable(frameHashSeed, [2]uint64{maphash.Bytes(frameHashSeed, before), maphash.Bytes(frameHashSeed, after)})
+}
+
+// spoolFrames defers events without keeping their frames in memory. If the spool is full they stay
+// there, until the memory budget stops the stream and the rest waits in the source's log.
+func (e *Engine) spoolFrames(src *source, events []spooledEvent) {
+	values := make([]spool.Value, len(events))
+	for index, event := range events {
+		values[index] = spool.Value{Key: event.hashContent(), Data: event.frame}
+	}
+	extents, err := e.deferral.spool.Write(values)
+	if err != nil {
+		e.deferral.warnings.Do(func() {
+			e.logger.Warn("deferred commits stay in memory; live commits may wait behind them", "error", err)
+		})
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for index, event := range events {
+		frame := newDeferredFrame(event.peekedEvent, event.receipt)
+		if err == nil {
+			stream.RecycleFrame(frame.data)
+			frame.data, frame.extent = nil, extents[index]
+			e.reduceClaim(&frame.receipt, deferredOverheadBytes)
+		}
+		event.entry.pinCount--
+		e.deferral.add(event.entry, frame)
+	}
+}
+
+// getPacingLimit returns the number of inputs that a source without a spool may have waiting for a verifier:
+// one batch for each, twice over, because its reader resumes at half of it. A frame that waited longer would
+// have left the processor's caches. See journal/relay-cost-per-commit.md.
+func (e *Engine) getPacingLimit() int { return 2 * e.processorCount * maxVerifyBatchSize }
+
+// isAhead reports whether further frames of src must wait in its own log.
+func (e *Engine) isAhead(src *source, maxUnverified int) bool {
+	return !e.policy.spoolsBacklog && (src.unverified.len() > maxUnverified || src.residentBytes >= maxResidentBytes)
+}
+
+// resumeIfDrained wakes the reader of a paused source that is no longer ahead.
+func (e *Engine) resumeIfDrained(src *source) {
+	if src.isPaused && !e.isAhead(src, e.getPacingLimit()/2) {
+		src.isPaused = false
+		src.resumed.notify()
+	}
+}

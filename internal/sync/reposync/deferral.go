@@ -1,0 +1,251 @@
+package reposync
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/sync/reposync/spool"
+	"mumble.social/mumble/internal/sync/stream"
+)
+
+// deferral holds the commits that are not live, unverified, and feeds them to the machines as fast as the
+// scheduler and the sink allow: fairly by host, then by account. The stored cursors stay behind them, so
+// they need no durability of their own. Engine.mu guards it, except for spool and warnings.
+type deferral struct {
+	*Engine
+	spool    *spool.Spool
+	warnings rate.Sometimes
+	// A repository with deferred frames is in one of the lanes, unless a worker has a run of it.
+	live, bulk deferralLane
+}
+
+// deferralLane is the repositories of one class, with the signal of the workers that serve them.
+type deferralLane struct {
+	turns scheduler.Queue[*repoEntry]
+	wake  signal
+}
+
+func (d *deferral) getLane(class scheduler.Class) *deferralLane {
+	if class == scheduler.Live {
+		return &d.live
+	}
+	return &d.bulk
+}
+
+func (d *deferral) add(entry *repoEntry, frame deferredFrame) {
+	src := frame.receipt.source
+	pending := entry.deferred.findQueue(src)
+	if pending == nil {
+		if entry.deferred == nil {
+			entry.deferred = &deferredRepo{}
+		}
+		pending = &deferredQueue{source: src}
+		entry.deferred.queues = append(entry.deferred.queues, pending)
+	}
+	pending.frames.push(frame)
+	src.deferredCount, src.residentBytes = src.deferredCount+1, src.residentBytes+len(frame.data)
+	d.metrics.deferredCommits.Inc()
+	d.scheduleTurn(entry)
+}
+
+// scheduleTurn puts an entry with deferred frames in the lane of its next ones.
+func (d *deferral) scheduleTurn(entry *repoEntry) {
+	state := entry.deferred
+	if state.isRunning {
+		return
+	}
+	next := state.selectQueue()
+	class := next.classify(d.wallClock())
+	if state.turn != nil {
+		if state.turn.Key.Class == class {
+			return
+		}
+		d.getLane(state.turn.Key.Class).turns.Remove(state.turn)
+	}
+	key := scheduler.Key{Class: class, Tenant: next.source.url, Account: string(entry.did)}
+	if h := d.hostsByID[entry.head.Host]; h != nil {
+		key.Tenant = h.url
+	}
+	lane := d.getLane(class)
+	state.turn = lane.turns.Push(key, entry, int64(next.frames.all()[0].getSize()))
+	lane.wake.notify()
+}
+
+// removeFrame takes the oldest frame of a queue. The caller releases its extent and finishes its receipt.
+func (d *deferral) removeFrame(pending *deferredQueue) deferredFrame {
+	frame, src := pending.frames.pop(), pending.source
+	pending.removedCount++
+	src.deferredCount, src.residentBytes = src.deferredCount-1, src.residentBytes-len(frame.data)
+	d.resumeIfDrained(src)
+	return frame
+}
+
+// canRun reports whether a lane has work for which the sink has capacity.
+func (d *deferral) canRun(lane *deferralLane) bool {
+	if lane == &d.live {
+		return lane.turns.Len() > 0 && d.output.live.len() < maxLiveQueue
+	}
+	return lane.turns.Len() > 0 && d.output.queuedStreamWeight < d.output.bulkLimit
+}
+
+// wakeWorkers is called when the sink has taken output.
+func (d *deferral) wakeWorkers() {
+	for _, lane := range []*deferralLane{&d.live, &d.bulk} {
+		if d.canRun(lane) {
+			lane.wake.notify()
+		}
+	}
+}
+
+// deferredRun is consecutive frames of one queue, which one worker verifies together.
+type deferredRun struct {
+	queue    *deferredQueue
+	firstRev ids.TID
+}
+
+// deferralWorker verifies and delivers one batch of runs at a time.
+type deferralWorker struct {
+	*deferral
+	lane     *deferralLane
+	verifier *verifier
+	extents  []spool.Extent // Of verifier.tasks.
+}
+
+func (d *deferral) runWorker(ctx context.Context, class scheduler.Class) error {
+	w := &deferralWorker{deferral: d, lane: d.getLane(class), verifier: newVerifier(d.Engine)}
+	for hasWork := false; ; {
+		if d.withLock(func() { hasWork = d.canRun(w.lane) }); !hasWork {
+			select {
+			case <-w.lane.wake:
+				continue
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		if err := w.verifyBatch(ctx, class); err != nil {
+			return err
+		}
+		if err := w.deliverBatch(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// verifyBatch selects its runs only once it has a processor, so that they are the most deserving then.
+func (w *deferralWorker) verifyBatch(ctx context.Context, class scheduler.Class) error {
+	ticket, err := w.acquireProcessor(ctx, class, "deferred")
+	if err != nil {
+		return err
+	}
+	defer ticket.Release()
+	w.withLock(w.takeRuns)
+	for index, extent := range w.extents {
+		if in := w.verifier.tasks[index].input; in.frame == nil {
+			in.frame = stream.AllocateFrame(extent.Len())
+			if err := extent.Read(in.frame); err != nil {
+				return err
+			}
+			extent.Release()
+		}
+	}
+	return w.verifier.verifyTasks(&ticket)
+}
+
+func (w *deferralWorker) takeRuns() {
+	v := w.verifier
+	for !v.isFull() && w.canRun(w.lane) {
+		turn := w.lane.turns.Pop()
+		entry, startBytes := turn.Value, v.byteCount
+		pending := entry.deferred.selectQueue()
+		entry.deferred.turn, entry.deferred.isRunning = nil, true
+		run := &deferredRun{pending, pending.frames.front().rev}
+		for pending.frames.len() > 0 && !v.isFull() {
+			w.addInput(entry, w.removeFrame(pending))
+		}
+		entry.inputs.back().completedRun = run
+		w.lane.turns.Charge(turn.Key, int64(v.byteCount-startBytes)-turn.Cost)
+	}
+	w.wakeWorkers()
+}
+
+func (w *deferralWorker) addInput(entry *repoEntry, frame deferredFrame) {
+	span := frame.receipt.span
+	in := &input{
+		peekedEvent: peekedEvent{firehose.Summary{Type: firehose.TypeCommit, DID: entry.did, Rev: frame.rev, Commit: frame.commit}, frame.data},
+		source:      frame.receipt.source, receivedAt: span.openedAt, entry: entry, receipt: frame.receipt,
+		isBulk: w.lane == &w.bulk, hasPosition: true,
+	}
+	entry.inputs.push(in)
+	w.verifier.addTask(in, frame.getSize())
+	w.extents = append(w.extents, frame.extent)
+}
+
+func (w *deferralWorker) deliverBatch(ctx context.Context) error {
+	tasks := w.verifier.tasks
+	unconfirmed, err := w.passBarriers(ctx)
+	if err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := time.Now()
+	for _, task := range tasks {
+		task.input.hasPassedBarrier, task.input.barrierError = true, unconfirmed[task.input.summary.DID]
+	}
+	w.verifier.deliverTasks(now)
+	w.extents = w.extents[:0]
+	return nil
+}
+
+// passBarriers waits for the barriers that started when the frames arrived. Unless the backlog is shorter
+// than a round trip to the directory, they have passed already.
+func (w *deferralWorker) passBarriers(ctx context.Context) (map[ids.DID]error, error) {
+	didsBySpan, unconfirmed := make(map[*cursorSpan][]ids.DID), make(map[ids.DID]error)
+	for _, task := range w.verifier.tasks {
+		span := task.input.receipt.span
+		didsBySpan[span] = append(didsBySpan[span], task.input.summary.DID)
+	}
+	for span, dids := range didsBySpan {
+		causes, err := waitForBarrier(ctx, span.ticket, dids...)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(unconfirmed, causes)
+	}
+	return unconfirmed, nil
+}
+
+// finishRun drops the frames that a delivered run has made useless, without reading them.
+func (d *deferral) finishRun(entry *repoEntry, run *deferredRun, now time.Time) {
+	state := entry.deferred
+	state.isRunning, run.queue.isSuspect = false, entry.head.Rev < run.firstRev
+	state.queues = slices.DeleteFunc(state.queues, func(pending *deferredQueue) bool {
+		for pending.frames.len() > 0 && isDuplicate(&entry.head, pending.frames.front().rev, pending.frames.front().commit) {
+			frame := d.removeFrame(pending)
+			frame.extent.Release()
+			stream.RecycleFrame(frame.data)
+			d.metrics.duplicates.Inc()
+			d.finish(frame.receipt) // The cursor of the applied copy is held until that is stored.
+		}
+		return pending.frames.len() == 0
+	})
+	state.waiters = slices.DeleteFunc(state.waiters, func(waiter frameWaiter) bool {
+		isDone := waiter.queue.removedCount > waiter.position
+		if isDone {
+			waiter.onDone(now)
+		}
+		return isDone
+	})
+	if len(state.queues) > 0 {
+		d.scheduleTurn(entry)
+	} else {
+		entry.deferred = nil
+	}
+}

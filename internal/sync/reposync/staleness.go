@@ -1,0 +1,80 @@
+package reposync
+
+import (
+	"slices"
+	"time"
+)
+
+// The values of Staleness.Cause.
+const (
+	CauseNone      = "none"
+	CauseDirectory = "directory" // No identity barrier completes, so nothing is applied.
+	CauseStreams   = "streams"   // The relays lag, or the head audit has taken their place.
+	CauseBacklog   = "backlog"   // Received commits wait for this node.
+	CauseDeferred  = "deferred"  // The same, but only those of accounts with bulk or old commits.
+)
+
+// Staleness says how far a sink may be behind the hosts, and why.
+type Staleness struct {
+	Age   time.Duration
+	Cause string
+}
+
+// GetStaleness returns the largest delay that the engine knows of.
+func (e *Engine) GetStaleness() Staleness {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	now := time.Now()
+	if e.isSuspended(now) {
+		return Staleness{now.Sub(e.directory.confirmedAt), CauseDirectory}
+	}
+	staleness := e.measureStreamDelay(now)
+	for _, src := range e.sources {
+		if src.cursor.spans.len() == 0 || src.inputBytes == 0 {
+			continue
+		}
+		if age := now.Sub(src.cursor.spans.front().openedAt); age > max(staleness.Age, freshnessTarget) {
+			if staleness = (Staleness{age, CauseBacklog}); src.deferredCount > 0 {
+				staleness.Cause = CauseDeferred
+			}
+		}
+	}
+	return staleness
+}
+
+// measureStreamDelay returns how late commits reach a view: the lag of its best relay or, if none
+// delivers, the age of the listings of the hosts that answer.
+func (e *Engine) measureStreamDelay(now time.Time) Staleness {
+	var lags []time.Duration
+	isConnected, lastContact := e.policy.subscribesToHosts, e.startedAt
+	for src := range e.listStreams(nil) {
+		isConnected, lastContact = isConnected || src.health.isConnected, selectLatest(lastContact, src.health.disconnectedAt)
+		if now.Sub(src.health.receivedAt) < lagWindow {
+			lags = append(lags, src.health.lag)
+		}
+	}
+	if len(lags) > 0 {
+		if lag := slices.Min(lags); lag > freshnessTarget {
+			return Staleness{lag, CauseStreams}
+		}
+		return Staleness{slices.Min(lags), CauseNone}
+	}
+	var listingAge, missingAge time.Duration
+	for _, h := range e.hosts {
+		audit := &h.audit
+		if lastContact = selectLatest(lastContact, audit.completedAt); audit.isComplete && audit.lastError == nil && !h.isUnused && !h.policy.Banned {
+			listingAge = max(listingAge, now.Sub(audit.completedAt))
+			if !audit.missingSince.IsZero() {
+				missingAge = max(missingAge, now.Sub(audit.missingSince))
+			}
+		}
+	}
+	switch {
+	case isConnected && !e.isFetchingOverdue(now) && missingAge <= freshnessTarget:
+		return Staleness{0, CauseNone}
+	case listingAge == 0:
+		return Staleness{now.Sub(lastContact), CauseStreams}
+	default:
+		return Staleness{listingAge, CauseStreams}
+	}
+}
