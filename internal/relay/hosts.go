@@ -83,7 +83,7 @@ func (r *Relay) handleRequestCrawl(w http.ResponseWriter, request *http.Request)
 			return err
 		}
 	}
-	if err := r.hosts.updateHost(hostURL, func(*storedPolicy) {}); err != nil {
+	if err := r.hosts.updateHost(hostURL, func(*reposync.HostPolicy) {}); err != nil {
 		return err
 	}
 	return xrpc.WriteJSON(w, struct{}{})
@@ -115,7 +115,7 @@ func (r *Relay) handleUpdateHost(w http.ResponseWriter, request *http.Request) e
 	if input.AccountLimit != nil && *input.AccountLimit < 0 {
 		return xrpc.InvalidRequest("accountLimit=%d is negative", *input.AccountLimit)
 	}
-	err = r.hosts.updateHost(hostURL, func(policy *storedPolicy) {
+	err = r.hosts.updateHost(hostURL, func(policy *reposync.HostPolicy) {
 		if input.Banned != nil {
 			policy.Banned = *input.Banned
 		}

@@ -21,34 +21,28 @@ const (
 	crawlRequestBurst      = 1000
 )
 
-// storedPolicy is the JSON value of a host's key.
-type storedPolicy struct {
-	Banned       bool  `json:"banned"`
-	AccountLimit int64 `json:"accountLimit"`
-}
-
 // hostTable is the durable set of crawled hosts, which it keeps equal to the engine's.
 type hostTable struct {
 	db            *pebble.DB
 	engine        *reposync.Engine
-	defaultPolicy storedPolicy
+	defaultPolicy reposync.HostPolicy
 	crawlLimiter  *rate.Limiter
 
 	mutex    sync.Mutex
-	policies map[string]storedPolicy // By normalized URL.
+	policies map[string]reposync.HostPolicy // By normalized URL.
 }
 
 func loadHostTable(db *pebble.DB, engine *reposync.Engine, config Config) (*hostTable, error) {
 	table := &hostTable{
-		db: db, engine: engine, defaultPolicy: storedPolicy{AccountLimit: config.DefaultAccountLimit},
+		db: db, engine: engine, defaultPolicy: reposync.HostPolicy{AccountLimit: config.DefaultAccountLimit},
 		crawlLimiter: rate.NewLimiter(crawlRequestsPerSecond, crawlRequestBurst),
-		policies:     make(map[string]storedPolicy),
+		policies:     make(map[string]reposync.HostPolicy),
 	}
 	for _, hostURL := range config.HostURLs {
-		table.policies[hostURL] = storedPolicy{}
+		table.policies[hostURL] = reposync.HostPolicy{}
 	}
 	err := store.Scan(db, store.PrefixBounds([]byte(hostPrefix)), func(key, value []byte) error {
-		var policy storedPolicy
+		var policy reposync.HostPolicy
 		if err := json.Unmarshal(value, &policy); err != nil {
 			return fmt.Errorf("the stored policy of host %s: %w", key[len(hostPrefix):], err)
 		}
@@ -56,12 +50,12 @@ func loadHostTable(db *pebble.DB, engine *reposync.Engine, config Config) (*host
 		return nil
 	})
 	for hostURL, policy := range table.policies {
-		engine.SetHost(hostURL, reposync.HostPolicy(policy))
+		engine.SetHost(hostURL, policy)
 	}
 	return table, err
 }
 
-func (t *hostTable) getPolicy(hostURL string) (policy storedPolicy, isKnown bool) {
+func (t *hostTable) getPolicy(hostURL string) (policy reposync.HostPolicy, isKnown bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	policy, isKnown = t.policies[hostURL]
@@ -70,7 +64,7 @@ func (t *hostTable) getPolicy(hostURL string) (policy storedPolicy, isKnown bool
 
 // updateHost adds the host if it is new, applies edit to its policy durably,
 // and makes the engine connect to it now.
-func (t *hostTable) updateHost(hostURL string, edit func(*storedPolicy)) error {
+func (t *hostTable) updateHost(hostURL string, edit func(*reposync.HostPolicy)) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	previous, isKnown := t.policies[hostURL]
@@ -89,6 +83,6 @@ func (t *hostTable) updateHost(hostURL string, edit func(*storedPolicy)) error {
 		}
 		t.policies[hostURL] = policy
 	}
-	t.engine.SetHost(hostURL, reposync.HostPolicy(policy))
+	t.engine.SetHost(hostURL, policy)
 	return nil
 }

@@ -164,6 +164,12 @@ func describeCause(state inspection.RepoState, ingestion reposync.RepoStatus) st
 	switch {
 	case identityAge > staleIdentityAge:
 		return fmt.Sprintf("it has not reached the directory for %v, and applies nothing until it does", identityAge.Round(time.Second))
+	case ingestion.Restriction == reposync.RestrictionBanned:
+		return "its operator has banned the host"
+	case ingestion.Restriction == reposync.RestrictionHostQuota:
+		return "the host is over its quota of bytes; the rest is fetched as the quota refills"
+	case ingestion.Restriction == reposync.RestrictionAccountQuota:
+		return "the account is over its quota of bytes; the rest is fetched as the quota refills"
 	case ingestion.DeferredCommits > 0:
 		return fmt.Sprintf("%d of its commits are deferred as bulk or old work, and are applied as capacity allows", ingestion.DeferredCommits)
 	case ingestion.RepairStep != "":

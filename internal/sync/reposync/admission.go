@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/dagcbor"
-	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/reposync/spool"
 	"mumble.social/mumble/internal/sync/stream"
 )
@@ -82,7 +81,7 @@ type spooledEvent struct {
 }
 
 // admitFrames drops the duplicates of a batch, and divides the rest into live and deferred inputs.
-func (e *Engine) admitFrames(src *source, batch *receivedFrames, ticket identity.Ticket) (admitted admission) {
+func (e *Engine) admitFrames(src *source, batch *receivedFrames, ticket barrierTicket) (admitted admission) {
 	now, wallTime := time.Now(), e.wallClock()
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -133,7 +132,10 @@ func (e *Engine) admitFrames(src *source, batch *receivedFrames, ticket identity
 // shouldDefer reports whether a commit must give way to others. Only its own source's frames count, so
 // forged frames from another source cannot delay it.
 func (e *Engine) shouldDefer(src *source, entry *repoEntry, event *peekedEvent, wallTime time.Time) bool {
-	if len(event.frame) > maxLiveFrameBytes || entry.deferred.findQueue(src) != nil || entry.inputs.len() >= maxLiveInputs && entry.countInputs(src) >= maxLiveInputs {
+	if len(event.frame) > maxLiveFrameBytes || entry.deferred.findQueue(src) != nil {
+		return true
+	}
+	if limit := maxLiveInputs - entry.unackedOutputs; entry.inputs.len() >= limit && entry.countInputs(src) >= limit {
 		return true
 	}
 	isCongested := e.verifyQueue.count >= maxLiveQueue || e.output.live.len() >= maxLiveQueue

@@ -138,7 +138,7 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 	e := a.engine
 	for {
 		listedAt := time.Now()
-		page, err := a.lister.List(ctx, a.cursor)
+		page, err := requestPage(ctx, a, func() (hostapi.ChangedRepos, error) { return a.lister.List(ctx, a.cursor) })
 		isStandard := hostapi.IsUnsupported(err)
 		if err == nil || isStandard {
 			e.withLock(func() { a.noteAnswer(isStandard, listedAt) })
@@ -173,6 +173,17 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 	}
 }
 
+// requestPage calls list once the host's class has a request to spare.
+func requestPage[Page any](ctx context.Context, a *auditor, list func() (Page, error)) (page Page, err error) {
+	var class string
+	a.engine.withLock(func() { class = a.host.getListingClass() })
+	if err := a.engine.listingRequests.Acquire(ctx, class, 1); err != nil {
+		return page, err
+	}
+	defer a.engine.listingRequests.Release(class, 1)
+	return list()
+}
+
 // noteAnswer records that the host has answered a request from requestedAt. Engine.mu is held.
 func (a *auditor) noteAnswer(isStandard bool, requestedAt time.Time) {
 	audit, now := &a.host.audit, time.Now()
@@ -185,7 +196,7 @@ func (a *auditor) noteAnswer(isStandard bool, requestedAt time.Time) {
 // sweepHost compares all heads of a standard host.
 func (a *auditor) sweepHost(ctx context.Context) error {
 	for {
-		page, err := a.lister.Host.ListRepos(ctx, a.sweepCursor, sweepPageSize)
+		page, err := requestPage(ctx, a, func() (hostapi.RepoList, error) { return a.lister.Host.ListRepos(ctx, a.sweepCursor, sweepPageSize) })
 		if hostapi.IsUnsupported(err) {
 			a.sweepCursor = "" // The host no longer accepts it.
 		}

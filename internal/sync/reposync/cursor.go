@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/sync/identity"
 )
 
 // Keys of the checkpoint. Each prefix ends with '/'.
@@ -17,6 +16,7 @@ const (
 	auditPrefix        = "a/"        // + URL: cursor of listChangedRepos.
 	listedPrefix       = "l/"        // + URL: present once the host's accounts have been backfilled.
 	markerPrefix       = "r/"        // + HostID + "/" + DID: the repository needs a repair.
+	policyPrefix       = "p/"        // + URL: a view's HostPolicy, as JSON.
 	quotaPrefix        = "q/"        // + HostID: account count, and whether accounts were refused.
 	evidencePrefix     = "e/"        // + DID: the latest Evidence, as JSON.
 )
@@ -85,7 +85,7 @@ type cursorSpan struct {
 	unfinishedCount int
 	// For a stream, when the inputs arrived and the barrier that started then.
 	openedAt time.Time
-	ticket   identity.Ticket
+	ticket   barrierTicket
 }
 
 // openSpan appends a span. It counts as one unfinished input until the caller finishes it.

@@ -32,13 +32,6 @@ type deferralLane struct {
 	wake  signal
 }
 
-func (d *deferral) getLane(class scheduler.Class) *deferralLane {
-	if class == scheduler.Live {
-		return &d.live
-	}
-	return &d.bulk
-}
-
 func (d *deferral) add(entry *repoEntry, frame deferredFrame) {
 	src := frame.receipt.source
 	pending := entry.deferred.findQueue(src)
@@ -62,19 +55,23 @@ func (d *deferral) scheduleTurn(entry *repoEntry) {
 		return
 	}
 	next := state.selectQueue()
-	class := next.classify(d.wallClock())
+	lane, key := &d.bulk, scheduler.Key{Class: scheduler.Live, Tenant: next.source.url, Account: string(entry.did)}
+	if d.isLive(entry) {
+		lane = &d.live
+	} else if next.startsLarge() {
+		// A busy account's ordinary rate can exceed an equal share among thousands of purging ones.
+		key.Class = scheduler.Bulk
+	}
 	if state.turn != nil {
-		if state.turn.Key.Class == class {
+		if state.lane == lane && state.turn.Key.Class == key.Class {
 			return
 		}
-		d.getLane(state.turn.Key.Class).turns.Remove(state.turn)
+		state.lane.turns.Remove(state.turn)
 	}
-	key := scheduler.Key{Class: class, Tenant: next.source.url, Account: string(entry.did)}
 	if h := d.hostsByID[entry.head.Host]; h != nil {
 		key.Tenant = h.url
 	}
-	lane := d.getLane(class)
-	state.turn = lane.turns.Push(key, entry, int64(next.frames.all()[0].getSize()))
+	state.lane, state.turn = lane, lane.turns.Push(key, entry, int64(next.frames.all()[0].getSize()))
 	lane.wake.notify()
 }
 
@@ -92,7 +89,13 @@ func (d *deferral) canRun(lane *deferralLane) bool {
 	if lane == &d.live {
 		return lane.turns.Len() > 0 && d.output.live.len() < maxLiveQueue
 	}
-	return lane.turns.Len() > 0 && d.output.queuedStreamWeight < d.output.bulkLimit
+	return lane.turns.Len() > 0 && d.hasBulkCapacity()
+}
+
+func (d *deferral) hasBulkCapacity() bool { return d.output.queuedStreamWeight < d.output.bulkLimit }
+
+func (d *deferral) isLive(entry *repoEntry) bool {
+	return entry.deferred.selectQueue().isLive(d.hasBulkCapacity(), d.wallClock()) && (entry.unackedOutputs < maxLiveInputs || d.hasBulkCapacity())
 }
 
 // wakeWorkers is called when the sink has taken output.
@@ -119,7 +122,10 @@ type deferralWorker struct {
 }
 
 func (d *deferral) runWorker(ctx context.Context, class scheduler.Class) error {
-	w := &deferralWorker{deferral: d, lane: d.getLane(class), verifier: newVerifier(d.Engine)}
+	w := &deferralWorker{deferral: d, lane: &d.bulk, verifier: newVerifier(d.Engine)}
+	if class == scheduler.Live {
+		w.lane = &d.live
+	}
 	for hasWork := false; ; {
 		if d.withLock(func() { hasWork = d.canRun(w.lane) }); !hasWork {
 			select {
@@ -163,11 +169,16 @@ func (w *deferralWorker) takeRuns() {
 	for !v.isFull() && w.canRun(w.lane) {
 		turn := w.lane.turns.Pop()
 		entry, startBytes := turn.Value, v.byteCount
+		if entry.deferred.turn = nil; w.lane == &w.live && !w.isLive(entry) {
+			w.scheduleTurn(entry)
+			continue
+		}
 		pending := entry.deferred.selectQueue()
-		entry.deferred.turn, entry.deferred.isRunning = nil, true
+		entry.deferred.isRunning = true
 		run := &deferredRun{pending, pending.frames.front().rev}
+		isBulk := w.lane == &w.bulk || pending.frames.len() > 1+maxOldPredecessors || entry.unackedOutputs >= maxLiveInputs
 		for pending.frames.len() > 0 && !v.isFull() {
-			w.addInput(entry, w.removeFrame(pending))
+			w.addInput(entry, w.removeFrame(pending), isBulk)
 		}
 		entry.inputs.back().completedRun = run
 		w.lane.turns.Charge(turn.Key, int64(v.byteCount-startBytes)-turn.Cost)
@@ -175,12 +186,12 @@ func (w *deferralWorker) takeRuns() {
 	w.wakeWorkers()
 }
 
-func (w *deferralWorker) addInput(entry *repoEntry, frame deferredFrame) {
+func (w *deferralWorker) addInput(entry *repoEntry, frame deferredFrame, isBulk bool) {
 	span := frame.receipt.span
 	in := &input{
 		peekedEvent: peekedEvent{firehose.Summary{Type: firehose.TypeCommit, DID: entry.did, Rev: frame.rev, Commit: frame.commit}, frame.data},
 		source:      frame.receipt.source, receivedAt: span.openedAt, entry: entry, receipt: frame.receipt,
-		isBulk: w.lane == &w.bulk, hasPosition: true,
+		isBulk: isBulk, hasPosition: true,
 	}
 	entry.inputs.push(in)
 	w.verifier.addTask(in, frame.getSize())

@@ -11,8 +11,13 @@ import (
 	"mumble.social/mumble/internal/sync/reposync/spool"
 )
 
-// maxLiveRun is the most deferred commits of a repository that a live commit takes with it into its class.
-const maxLiveRun = 4
+const (
+	// A recent commit stays live behind up to maxOldPredecessors deferred commits of any age, or behind up
+	// to maxRecentPredecessors that are younger than maxRecentAge, while the sink has capacity for bulk work.
+	maxOldPredecessors    = 3
+	maxRecentPredecessors = 256
+	maxRecentAge          = 2 * freshnessTarget
+)
 
 // deferredFrame is an unverified commit that waits for its turn, in data or in extent.
 type deferredFrame struct {
@@ -41,6 +46,7 @@ type deferredQueue struct {
 type deferredRepo struct {
 	queues    []*deferredQueue // Only the one whose run is in progress may be empty.
 	turn      *scheduler.Entry[*repoEntry]
+	lane      *deferralLane // That of turn.
 	isRunning bool
 	waiters   []frameWaiter
 }
@@ -103,12 +109,14 @@ func (d *deferredRepo) selectQueue() *deferredQueue {
 	return selected
 }
 
-// classify returns scheduler.Live for a few small commits of which the last is recent.
-func (q *deferredQueue) classify(wallTime time.Time) scheduler.Class {
-	frames := q.frames.all()
-	isLarge := func(frame deferredFrame) bool { return frame.getSize() > maxLiveFrameBytes }
-	if len(frames) > maxLiveRun || wallTime.Sub(q.frames.back().rev.Time()) > freshnessTarget || slices.ContainsFunc(frames, isLarge) {
-		return scheduler.Bulk
+// isLive reports whether the queue holds a short backlog of small commits, which a brief stall leaves behind.
+func (q *deferredQueue) isLive(hasBulkCapacity bool, wallTime time.Time) bool {
+	predecessorCount := q.frames.len() - 1
+	if q.startsLarge() || wallTime.Sub(q.frames.back().rev.Time()) > maxRecentAge {
+		return false
 	}
-	return scheduler.Live
+	return predecessorCount <= maxOldPredecessors ||
+		hasBulkCapacity && predecessorCount <= maxRecentPredecessors && wallTime.Sub(q.frames.front().rev.Time()) <= maxRecentAge
 }
+
+func (q *deferredQueue) startsLarge() bool { return q.frames.all()[0].getSize() > maxLiveFrameBytes }

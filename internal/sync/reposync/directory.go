@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/sync/identity"
 )
 
@@ -18,20 +19,40 @@ const (
 	tickInterval = 250 * time.Millisecond
 )
 
+// identitySource is the engine's access to the directory: an identity.Mirror, except in simulations.
+type identitySource interface {
+	Lookup(did ids.DID) (identity.Identity, bool)
+	FormerKeys(did ids.DID) []signing.PublicKey
+	ChangesSince(afterSeq int64, limit int) ([]identity.Identity, int64, error)
+	Seq() int64
+	CountAccountsByHost() map[string]int64
+	StartBarrier() barrierTicket
+}
+
+// barrierTicket is an identity.Ticket.
+type barrierTicket interface {
+	Wait(ctx context.Context, dids ...ids.DID) error
+}
+
+type mirrorSource struct{ *identity.Mirror }
+
+func (m mirrorSource) StartBarrier() barrierTicket { return m.Mirror.StartBarrier() }
+
 // directoryState says how far the sink reflects the directory.
 type directoryState struct {
 	cursor cursorWindow
 	// Every identity change up to storedSeq is readable in the sink. It is -1 until that is known.
-	storedSeq    int64
-	identityTime time.Time
-	resumedAt    time.Time // When the engine last stopped being suspended.
-	confirmedAt  time.Time // When a periodic barrier last completed, on the monotonic clock.
-	hasHosts     bool      // The directory's hosts have been added once.
+	storedSeq          int64
+	identityTime       time.Time
+	resumedAt          time.Time // When the engine last stopped being suspended.
+	confirmedAt        time.Time // When a periodic barrier last completed, on the monotonic clock.
+	hasUnfollowedHosts bool      // The host table is full.
+	hasHosts           bool      // The directory's hosts have been added once.
 }
 
 // waitForBarrier waits for the barrier of ticket, however long the directory is unavailable, and
 // returns those of dids for which it does not hold. It fails only if ctx is canceled.
-func waitForBarrier(ctx context.Context, ticket identity.Ticket, dids ...ids.DID) (unconfirmed map[ids.DID]error, err error) {
+func waitForBarrier(ctx context.Context, ticket barrierTicket, dids ...ids.DID) (unconfirmed map[ids.DID]error, err error) {
 	err = ticket.Wait(ctx, dids...)
 	if partial, ok := errors.AsType[*identity.UnconfirmedError](err); ok {
 		return partial.Causes, ctx.Err()

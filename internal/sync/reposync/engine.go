@@ -70,6 +70,8 @@ type Config struct {
 	// IsSinkUnread, if set, reports that nobody reads the sink yet, so that throughput matters more than
 	// the delay of live commits. It must not block.
 	IsSinkUnread func() bool
+	// MaxHosts bounds the hosts that a RecordSink's engine follows, apart from established ones. Default: 10,000.
+	MaxHosts int
 	// MaxHostRepairs is how many repairs of one host are kept in memory. Default: 32,768.
 	MaxHostRepairs int
 	// OnSeal, if set, receives each firehose.Account.Seal of a host's stream before the stream's cursor passes it.
@@ -84,22 +86,23 @@ type Engine struct {
 	policy       rolePolicy
 	sink         Sink
 	recordSink   RecordSink // Nil for a plain Sink.
-	mirror       *identity.Mirror
+	mirror       identitySource
 	metrics      *Metrics
 	network      *netclient.Client
 	auditGateway *auditgateway.Client // May be nil.
 	logger       *slog.Logger
 	wallClock    func() time.Time // Only for comparisons with revisions. Timeouts use the monotonic clock.
 
-	startedAt      time.Time
-	scheduler      *scheduler.Scheduler
-	memory         *scheduler.Budget
-	processorCount int
-	verifierWake   signal
-	writerWake     signal
-	directoryWake  signal
-	prioritized    chan ids.DID
-	stopped        chan struct{}
+	startedAt       time.Time
+	scheduler       *scheduler.Scheduler
+	memory          *scheduler.Budget
+	listingRequests *scheduler.Budget
+	processorCount  int
+	verifierWake    signal
+	writerWake      signal
+	directoryWake   signal
+	prioritized     chan ids.DID
+	stopped         chan struct{}
 
 	mu sync.Mutex
 	// group and ctx are set while Run runs. Until then tasks wait in deferredTasks.
@@ -121,14 +124,16 @@ type Engine struct {
 	repairedAt                        time.Time // When a host's answer last changed a repository.
 	output                            outputQueues
 
-	sources     map[string]*source
-	hosts       map[string]*host
-	hostsByID   map[HostID]*host
-	quotas      map[HostID]*accountQuota
-	directory   directoryState
-	rejections  rejectionLog
-	readiness   *readiness
-	listedHosts map[string]bool // By URL; see confirmationState.isListed.
+	sources      map[string]*source
+	hosts        map[string]*host
+	hostsByID    map[HostID]*host
+	hostPolicies map[string]HostPolicy  // A view's, by URL.
+	accountUsage map[ids.DID]quotaUsage // Of the accounts without an entry, while it is above zero.
+	quotas       map[HostID]*accountQuota
+	directory    directoryState
+	rejections   rejectionLog
+	readiness    *readiness
+	listedHosts  map[string]bool // By URL; see confirmationState.isListed.
 }
 
 // NewEngine returns an engine that writes to sink. It starts no goroutine.
@@ -145,12 +150,13 @@ func NewEngine(node *daemon.Node, config Config, sink Sink) (*Engine, error) {
 	config.AuditGrace = cmp.Or(config.AuditGrace, defaultAuditGrace)
 	config.MaxStreamLag = cmp.Or(config.MaxStreamLag, defaultMaxStreamLag)
 	config.MaxHostRepairs = cmp.Or(config.MaxHostRepairs, defaultMaxHostRepairs)
+	config.MaxHosts = cmp.Or(config.MaxHosts, defaultMaxHosts)
 	processorCount, policy := runtime.GOMAXPROCS(0), relayPolicy
 	if storesRecords {
 		policy = viewPolicy
 	}
 	e := &Engine{
-		config: config, sink: sink, recordSink: recordSink, mirror: config.Mirror, metrics: config.Metrics,
+		config: config, sink: sink, recordSink: recordSink, mirror: mirrorSource{config.Mirror}, metrics: config.Metrics,
 		network: node.Network, logger: node.Logger, wallClock: node.Now,
 
 		policy: policy, startedAt: time.Now(), scheduler: node.Scheduler, memory: scheduler.NewBudget(cmp.Or(config.MemoryBytes, policy.memoryBytes)),
@@ -162,7 +168,8 @@ func NewEngine(node *daemon.Node, config Config, sink Sink) (*Engine, error) {
 		firstCopies: make(map[cid.CID]*input),
 		sources:     make(map[string]*source), hosts: make(map[string]*host), quotas: make(map[HostID]*accountQuota),
 		directory: directoryState{cursor: cursorWindow{key: directoryCursorKey}, storedSeq: -1, confirmedAt: time.Now()},
-		hostsByID: make(map[HostID]*host),
+		hostsByID: make(map[HostID]*host), hostPolicies: make(map[string]HostPolicy), accountUsage: make(map[ids.DID]quotaUsage),
+		listingRequests: scheduler.NewBudget(maxListingRequests),
 	}
 	e.output.bulkLimit = e.getBulkLimit()
 	e.deferral = &deferral{
@@ -174,7 +181,7 @@ func NewEngine(node *daemon.Node, config Config, sink Sink) (*Engine, error) {
 		e.spawn(e.auditGateway.Run)
 	}
 	e.readiness, e.listedHosts = &readiness{Engine: e}, make(map[string]bool)
-	if err := errors.Join(e.loadQuotas(), e.readiness.load()); err != nil {
+	if err := errors.Join(e.loadQuotas(), e.loadHostPolicies(), e.readiness.load()); err != nil {
 		return nil, err
 	}
 	for _, relayURL := range config.Relays {
@@ -241,6 +248,19 @@ func (e *Engine) spawn(task func(context.Context) error) {
 	case e.group != nil:
 		e.group.Go(func() error { return task(ctx) })
 	}
+}
+
+// spawnUntil is spawn for a task that also ends, without an error, when lifetime does.
+func (e *Engine) spawnUntil(lifetime context.Context, task func(context.Context) error) {
+	e.spawn(func(ctx context.Context) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(lifetime, cancel)()
+		if err := task(ctx); lifetime.Err() == nil || isSinkError(err) {
+			return err
+		}
+		return nil
+	})
 }
 
 // waitUntil blocks until isSatisfied, which is evaluated after each notifyProgress. e.mu is held on

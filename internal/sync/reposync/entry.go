@@ -36,6 +36,7 @@ type repoEntry struct {
 	isUnconfirmed bool // Its head may come from an old disk, and its repair has failed.
 	isPrioritized bool
 	isLarge       bool // The host refused to export it in a batch.
+	usage         quotaUsage
 	schedule      scheduleEntry
 	// cancelSnapshot ends the request that has locked the records.
 	cancelSnapshot func()
@@ -46,7 +47,7 @@ func (e *Engine) acquireEntry(did ids.DID) *repoEntry {
 	entry := e.entries[did]
 	if entry == nil {
 		entry = &repoEntry{repoMachine: repoMachine{did: did, storesRecords: e.policy.storesRecords}}
-		e.entries[did] = entry
+		e.entries[did], entry.usage = entry, e.accountUsage[did]
 		if head := e.cache.get(did); head != nil {
 			entry.setStoredHead(*head)
 		}
@@ -174,6 +175,9 @@ func (e *Engine) flushEffects(entry *repoEntry, now time.Time) {
 		e.setMarker(entry, NewHostID(getHostURL(&entry.identity)))
 	}
 	for i := range entry.transitions {
+		if commit := entry.transitions[i].commit; commit != nil {
+			e.chargeQuotas(e.hostsByID[entry.head.Host], entry, int64(commit.sizeBytes), now)
+		}
 		e.queueTransition(entry, &entry.transitions[i])
 	}
 	clear(entry.transitions)
@@ -217,6 +221,9 @@ func (e *Engine) releaseIfIdle(entry *repoEntry) {
 		return
 	}
 	delete(e.entries, entry.did)
+	if usage := &entry.usage; usage.usedBytes > 0 && usage.getUsedBytes(usage.quota, time.Now()) > 0 {
+		e.accountUsage[entry.did] = *usage
+	}
 	if entry.isLoaded && entry.head.Exists() {
 		e.cache.put(entry.did, entry.head)
 	}

@@ -114,7 +114,9 @@ func (r *repairRequest) readStandardHead(ctx context.Context, job *repairJob) (h
 		return head, err
 	}
 	defer archive.Close()
-	snapshot, err := repo.ReadSnapshot(io.LimitReader(archive, maxExportBytes), repo.SnapshotOptions{})
+	options, release := r.reserveExportBuffer()
+	defer release()
+	snapshot, err := repo.ReadSnapshot(io.LimitReader(archive, maxExportBytes), options)
 	if err != nil {
 		return head, err
 	}

@@ -61,7 +61,9 @@ type host struct {
 	url    string
 	id     HostID
 	policy HostPolicy
-	source *source // Nil in a view.
+	usage  quotaUsage
+	source *source            // Nil in a view.
+	remove context.CancelFunc // Ends its goroutines.
 
 	isUnused   bool // No identity names it any longer, so it is not audited.
 	isStandard bool // It does not serve the extensions.
@@ -131,30 +133,6 @@ func (q *repairQueue) Pop() any {
 	q.entries[last], q.entries = nil, q.entries[:last]
 	entry.schedule.queue = nil
 	return entry
-}
-
-// findHost returns the host at hostURL. A view follows every host that an identity names, and a
-// relay only those given to SetHost, so the result may be nil. The empty URL stands for accounts
-// without a host, whose repairs need no request.
-func (e *Engine) findHost(hostURL string) *host {
-	if h := e.hosts[hostURL]; h != nil || e.policy.subscribesToHosts && hostURL != "" {
-		return h
-	}
-	return e.addHost(hostURL)
-}
-
-func (e *Engine) addHost(hostURL string) *host {
-	h := &host{url: hostURL, id: NewHostID(hostURL), repairWake: newSignal(), hasSuspended: true}
-	h.audit = auditState{cursor: cursorWindow{key: auditPrefix + hostURL}, wake: newSignal()}
-	h.failedRepairs, h.confirmation = make(map[*repoEntry]struct{}), e.readiness.newConfirmation(h)
-	e.hosts[hostURL], e.hostsByID[h.id] = h, h
-	e.spawn(func(ctx context.Context) error { return e.runRepairs(ctx, h) })
-	if hostURL == "" {
-		h.audit.isComplete = true
-	} else {
-		e.spawn(func(ctx context.Context) error { return e.runAudit(ctx, h) })
-	}
-	return h
 }
 
 // scheduleRepair puts the entry's next step in its host's queue. If there is no room or no host,
@@ -315,12 +293,18 @@ func (e *Engine) takeJobs(queue *repairQueue, limit int, now time.Time) []*repai
 	var jobs []*repairJob
 	for len(jobs) < limit && queue.Len() > 0 && !queue.entries[0].schedule.dueAt.After(now) {
 		entry := queue.entries[0]
-		if entry.isWaitingForInput() || e.isWaitingForStream(entry, now) {
+		step, _ := entry.getNextStep()
+		isRestricted := (step == stepCommits || step == stepSnapshot) && entry.schedule.host.getRestriction(&entry.usage, now) != ""
+		if isRestricted || entry.isWaitingForInput() || e.isWaitingForStream(entry, now) {
+			if entry.preferCheck() {
+				e.flush(entry, now)
+				continue
+			}
 			entry.schedule.dueAt = now.Add(inputWaitDelay)
 			heap.Fix(queue, 0)
 			continue
 		}
-		if step, _ := entry.getNextStep(); !entry.did.IsPLC() || entry.isLarge && step == stepCommits {
+		if !entry.did.IsPLC() || entry.isLarge && step == stepCommits {
 			if len(jobs) > 0 {
 				break
 			}
@@ -403,19 +387,4 @@ func (e *Engine) newHostClient(h *host, transport *meteredTransport) hostapi.Cli
 	httpClient := *e.network.HTTP()
 	transport.base, httpClient.Transport = httpClient.Transport, transport
 	return hostapi.NewClient(&httpClient, h.url)
-}
-
-// updateHosts takes the number of accounts that the directory gives each host. A view follows all of them.
-func (e *Engine) updateHosts(accountCounts map[string]int64) {
-	for hostURL := range accountCounts {
-		e.findHost(hostURL)
-	}
-	for _, h := range e.hosts {
-		h.accountCount = accountCounts[h.url]
-		if h.isUnused && h.accountCount > 0 {
-			h.audit.wake.notify()
-		}
-		h.isUnused = h.accountCount == 0 && h.source == nil
-	}
-	e.directory.hasHosts = true
 }

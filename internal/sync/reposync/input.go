@@ -273,6 +273,7 @@ func (e *Engine) deliver(in *input, now time.Time) bool {
 
 func (e *Engine) deliverCommit(in *input, now time.Time) bool {
 	entry, result := in.entry, &in.verification
+	restriction := e.findHost(getHostURL(&entry.identity)).getRestriction(&entry.usage, now)
 	switch {
 	case getHostURL(&entry.identity) == "":
 		e.reject(entry.did, in.source.url, reasonOldEpoch, "the account is tombstoned, or has no host or key")
@@ -280,6 +281,11 @@ func (e *Engine) deliverCommit(in *input, now time.Time) bool {
 		return false
 	case result.signatureError != nil:
 		e.rejectInput(in, result.signatureError, now)
+	case restriction == RestrictionBanned && in.source.host == nil: // The audit's cursor stays before it.
+		e.reject(entry.did, entry.identity.Host, restriction, "the operator has banned the host")
+	case restriction != "" && in.source.host == nil:
+		e.reject(entry.did, entry.identity.Host, restriction, "the commit is fetched once the quota allows it")
+		entry.observeUnproven(&result.commit.signedCommit, now)
 	case !in.isCommit(): // A #sync proves only that the host has signed this head.
 		entry.observeUnproven(&result.commit.signedCommit, now)
 	case result.proofError != nil:

@@ -105,6 +105,16 @@ func (m *repoMachine) getNextStep() (repairStep, time.Time) {
 	}
 }
 
+// preferCheck cancels a fetch that the caller postpones if a check is waiting behind it, which may reveal
+// a takedown. It reports whether it did.
+func (m *repoMachine) preferCheck() bool {
+	if !m.repair.checkRequested || m.repair.target == nil {
+		return false
+	}
+	m.repair.finishTarget()
+	return true
+}
+
 // startStep marks the step of getNextStep as in flight.
 func (m *repoMachine) startStep(now time.Time) repairTicket {
 	repair := &m.repair

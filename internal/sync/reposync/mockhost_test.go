@@ -49,7 +49,7 @@ type mockHost struct {
 	commitFetches, exportFetches map[ids.DID]int
 }
 
-func startMockHost(t testing.TB, isStandard bool) *mockHost {
+func newMockHost(isStandard bool) (*mockHost, http.Handler) {
 	h := &mockHost{
 		repos: make(map[ids.DID]*hostedRepo), isStandard: isStandard,
 		commitFetches: make(map[ids.DID]int), exportFetches: make(map[ids.DID]int),
@@ -67,6 +67,11 @@ func startMockHost(t testing.TB, isStandard bool) *mockHost {
 	for _, method := range []string{"getRepoStatus", "getRecord", "getRepo"} {
 		router.Query("com.atproto.sync."+method, h.guard(h.serveStandardRead))
 	}
+	return h, router
+}
+
+func startMockHost(t testing.TB, isStandard bool) *mockHost {
+	h, router := newMockHost(isStandard)
 	server := httptest.NewServer(router)
 	t.Cleanup(server.Close)
 	h.server, h.url = server, server.URL

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/gobwas/ws"
 
@@ -28,6 +29,7 @@ type mockStream struct {
 	generation    int // Changing it closes all connections.
 	changed       chan struct{}
 	cursors       []string // Of every subscription so far.
+	stalledCount  int      // This many of the first subscriptions get no more events.
 	openCount     int
 	sentBytes     atomic.Int64
 }
@@ -79,11 +81,12 @@ func (s *mockStream) checkSubscribed() (err error) {
 
 func (s *mockStream) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var notice firehose.Event
-	var generation int
+	var generation, index int
 	var isDown bool
 	header := http.Header{}
 	cursor, err := strconv.ParseInt(r.FormValue("cursor"), 10, 64)
 	s.update(func() {
+		index = len(s.cursors)
 		isDown, generation, s.cursors = s.isDown, s.generation, append(s.cursors, r.FormValue("cursor"))
 		if s.hasExtensions {
 			header.Set("Mumble-Stream-Window", stream.Window{TrimmedSeq: s.trimmedSeq, LastSeq: int64(len(s.frames))}.String())
@@ -119,10 +122,10 @@ func (s *mockStream) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}()
 	s.update(func() { s.openCount++ })
 	defer s.update(func() { s.openCount-- })
-	s.sendFrames(bufio.NewWriterSize(conn, 256<<10), cursor, generation, closed)
+	s.sendFrames(bufio.NewWriterSize(conn, 256<<10), cursor, generation, index, closed)
 }
 
-func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, generation int, closed <-chan struct{}) {
+func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, generation, index int, closed <-chan struct{}) {
 	for {
 		s.mu.Lock()
 		if s.generation != generation {
@@ -133,6 +136,13 @@ func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, generation i
 			s.changed = make(chan struct{})
 		}
 		frames, changed := s.frames[cursor:], s.changed
+		if index < s.stalledCount {
+			frames = nil
+		}
+		var keepalive <-chan time.Time
+		if s.hasExtensions {
+			keepalive = time.After(tickInterval)
+		}
 		s.mu.Unlock()
 		for _, frame := range frames {
 			s.sentBytes.Add(int64(len(frame)))
@@ -143,6 +153,8 @@ func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, generation i
 		}
 		select {
 		case <-changed:
+		case <-keepalive:
+			_, _ = output.Write(ws.CompiledPong)
 		case <-closed:
 			return
 		}
@@ -156,13 +168,18 @@ type mockRelay struct {
 	hosts []map[string]any // The answer of listHosts.
 }
 
-func startMockRelay(t testing.TB) *mockRelay {
+func newMockRelay() (*mockRelay, http.Handler) {
 	relay := &mockRelay{}
 	routes := http.NewServeMux()
 	routes.Handle("/", &relay.mockStream)
 	routes.HandleFunc("/xrpc/com.atproto.sync.listHosts", func(w http.ResponseWriter, _ *http.Request) {
 		relay.update(func() { _ = xrpc.WriteJSON(w, map[string]any{"hosts": relay.hosts}) })
 	})
+	return relay, routes
+}
+
+func startMockRelay(t testing.TB) *mockRelay {
+	relay, routes := newMockRelay()
 	server := httptest.NewServer(routes)
 	t.Cleanup(server.Close)
 	relay.url = server.URL

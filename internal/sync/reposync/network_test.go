@@ -31,7 +31,7 @@ type engineService struct {
 
 func (s *engineService) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.mirror.Run(ctx) })
+	group.Go(func() error { return s.config.Mirror.Run(ctx) })
 	group.Go(func() error {
 		s.sinkFailed <- s.Engine.Run(ctx)
 		return nil
@@ -39,7 +39,7 @@ func (s *engineService) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (s *engineService) Close() error { return s.mirror.Close() }
+func (s *engineService) Close() error { return s.config.Mirror.Close() }
 
 // testNetwork is a real directory, two mock hosts and two mock relays around one engine.
 type testNetwork struct {

@@ -144,7 +144,10 @@ func (r *readiness) confirmHost(h *host) {
 
 func (r *readiness) collectUnconfirmed() Unconfirmed {
 	var elements []uint64
-	hasUnfetched := false
+	hasUnfetched := r.directory.hasUnfollowedHosts
+	if hasUnfetched {
+		elements = append(elements, elementUnfollowedHosts)
+	}
 	for _, h := range r.hosts {
 		switch {
 		case h.confirmation.isStale:

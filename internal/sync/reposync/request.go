@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
@@ -33,7 +34,8 @@ type repairJob struct {
 	observe func(now time.Time)
 	// snapshot is set from when the sink prepared it until the machine takes it.
 	snapshot *preparedSnapshot
-	hasLock  bool // The job has locked the entry's records.
+	export   *io.LimitedReader // Set once its export is being read.
+	hasLock  bool              // The job has locked the entry's records.
 }
 
 // repairRequest is one request to a host, for one kind of step of one or more repositories.
@@ -208,6 +210,9 @@ func (r *repairRequest) deliverAnswer(job *repairJob, now time.Time) {
 	e, entry := r.engine, job.entry
 	if job.hasLock {
 		entry.cancelSnapshot = nil
+	}
+	if job.export != nil {
+		e.chargeQuotas(r.host, entry, maxExportBytes-job.export.N, now)
 	}
 	e.refreshIdentity(entry, now)
 	isCurrent := entry.isCurrent(job.ticket)

@@ -198,6 +198,9 @@ func (s *simulation) startRepairStep() {
 		})
 		return
 	}
+	if s.injects("fetch postponed", 0.5) && m.preferCheck() {
+		return
+	}
 	h := s.hosts[m.identity.Seq-1]
 	ticket := m.startStep(s.now)
 	s.logf("step: %s", ticket.step)
@@ -421,7 +424,7 @@ func TestSimulatedFaultSchedules(t *testing.T) {
 			failureCount++
 		}
 	}
-	const expectedKinds = 23
+	const expectedKinds = 24
 	if !t.Failed() && len(faultCounts) != expectedKinds {
 		t.Errorf("injected %d kinds of fault, expected %d: %v", len(faultCounts), expectedKinds, faultCounts)
 	}

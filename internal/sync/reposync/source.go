@@ -10,7 +10,6 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/netclient"
-	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -60,7 +59,7 @@ func (src *source) hasAppliedBacklog() bool {
 
 // pendingBarrier is the barrier that started after inputs were received.
 type pendingBarrier struct {
-	ticket identity.Ticket
+	ticket barrierTicket
 	inputs []*input
 }
 

@@ -41,6 +41,7 @@ type RepoStatus struct {
 	PendingInputs   int        `json:"pendingInputs,omitempty"`   // Events that wait for verification or the directory.
 	DeferredCommits int        `json:"deferredCommits,omitempty"` // Bulk or old commits that wait for idle capacity.
 	HeldCommits     int        `json:"heldCommits,omitempty"`     // Verified commits that follow a gap.
+	Restriction     string     `json:"restriction,omitempty"`     // The ban or quota that keeps its content out.
 	HostError       string     `json:"hostError,omitempty"`       // Why the host's last audit failed.
 	LastRejection   *Rejection `json:"lastRejection,omitempty"`   // Since the engine started.
 	Equivocation    *Evidence  `json:"equivocation,omitempty"`    // The latest; it survives restarts.
@@ -145,7 +146,9 @@ func (e *Engine) GetRepoStatus(did ids.DID) (RepoStatus, error) {
 	if h := e.hosts[id.Host]; h != nil && h.audit.lastError != nil {
 		status.HostError = h.audit.lastError.Error()
 	}
+	usage := e.accountUsage[did]
 	if entry := e.entries[did]; entry != nil {
+		usage = entry.usage
 		nextStep, _ := entry.getNextStep()
 		if step := cmp.Or(entry.repair.inFlight, nextStep); step != stepNone {
 			status.RepairStep = step.String()
@@ -155,6 +158,7 @@ func (e *Engine) GetRepoStatus(did ids.DID) (RepoStatus, error) {
 		}
 		status.RepairAttempts, status.PendingInputs, status.HeldCommits = entry.repair.attempts, entry.inputs.len(), len(entry.held)
 	}
+	status.Restriction = e.hosts[id.Host].getRestriction(&usage, time.Now())
 	return status, nil
 }
 

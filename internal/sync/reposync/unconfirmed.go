@@ -23,6 +23,8 @@ const (
 	kindStaleHost    = iota // All accounts of the host.
 	kindUnlistedHost        // Those of its accounts that are not stored.
 	kindAccount
+	// elementUnfollowedHosts stands for every account that is not stored, because not all hosts are audited.
+	elementUnfollowedHosts
 	kindMask     = 3
 	elementBytes = 8
 )
@@ -56,7 +58,7 @@ func (u Unconfirmed) HasUnfetched() bool { return len(u) > 0 && u[0] == 1 }
 // and otherwise that of the host that the directory names.
 func (u Unconfirmed) Contains(did ids.DID, hostID HostID, isStored bool) bool {
 	return !u.IsEmpty() && (u.hasElement(newHostElement(hostID, kindStaleHost)) ||
-		!isStored && u.hasElement(newHostElement(hostID, kindUnlistedHost)) ||
+		!isStored && (u.hasElement(newHostElement(hostID, kindUnlistedHost)) || u.hasElement(elementUnfollowedHosts)) ||
 		u.hasElement(newAccountElement(did)))
 }
 

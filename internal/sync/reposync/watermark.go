@@ -2,6 +2,7 @@ package reposync
 
 import (
 	"context"
+	"maps"
 	"sync/atomic"
 	"time"
 
@@ -88,11 +89,12 @@ func (e *Engine) noteLocalDelay(now time.Time) {
 	}
 }
 
-// runSampling finds the sources that this node delays, and frees the spool's unused files.
+// runSampling finds the sources that this node delays, and frees expired quota usage and spool files.
 func (e *Engine) runSampling(ctx context.Context) error {
 	for {
 		e.withLock(func() {
 			now := time.Now()
+			maps.DeleteFunc(e.accountUsage, func(_ ids.DID, usage quotaUsage) bool { return usage.getUsedBytes(usage.quota, now) == 0 })
 			for _, src := range e.sources {
 				if src.load.sample(now) {
 					src.delayedAt = now

@@ -4,14 +4,6 @@ import (
 	"fmt"
 )
 
-// HostPolicy is what a relay's operator allows a host. Lifting a restriction loses nothing: the
-// engine resumes the host's stream at its cursor, and lists the accounts that it refused.
-type HostPolicy struct {
-	Banned bool
-	// AccountLimit is the number of accounts beyond which new ones are refused. 0 means no limit.
-	AccountLimit int64
-}
-
 // accountQuota counts the accounts, other than deleted ones, that a relay stores for one host.
 type accountQuota struct {
 	hostID      HostID
@@ -19,26 +11,6 @@ type accountQuota struct {
 	storedCount int64
 	isThrottled bool // An account was refused since the last complete listing began.
 	isDirty     bool
-}
-
-// SetHost makes a relay's engine follow a host, or changes its policy. It also ends any delay before
-// the next connection attempt. It may be called before Run. The caller stores hosts and policies.
-func (e *Engine) SetHost(hostURL string, policy HostPolicy) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	h := e.hosts[hostURL]
-	if h == nil {
-		h = e.addHost(hostURL)
-		h.source = e.addSource(hostURL, h)
-	}
-	h.policy = policy
-	if policy.Banned && h.source.disconnect != nil {
-		h.source.disconnect(errBanned)
-	}
-	h.source.wake.notify()
-	h.audit.wake.notify()
-	h.repairWake.notify()
-	e.notifyProgress()
 }
 
 func (e *Engine) findQuota(hostID HostID) *accountQuota {

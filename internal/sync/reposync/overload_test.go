@@ -1,0 +1,358 @@
+package reposync
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/repo/repotest"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/pipetest"
+	"mumble.social/mumble/internal/sync/identity"
+)
+
+var overloadSeedCount = flag.Uint64("overload-seeds", 1, "number of seeds for each scenario of TestEngineInVirtualTime")
+
+const (
+	virtualProcessorCount = 1
+	virtualRecordCost     = time.Millisecond // The sink stores 1,000 records or commits a second.
+	virtualWriteInterval  = 100 * time.Millisecond
+	virtualAccountCount   = 40
+)
+
+// overloadSimulation is a view's Engine with a slow sink, distant peers and steady writes. The seed selects the
+// writers and the damage; goroutine scheduling is not deterministic.
+type overloadSimulation struct {
+	*testNetwork
+	network   *virtualNetwork
+	directory *virtualDirectory
+	random    *rand.Rand
+	engine    *Engine
+	stop      func()
+	// users write steadily, and subjects only as a scenario directs.
+	users, subjects []*hostedRepo
+	// relay publishes an event. A scenario replaces it to delay or lose events.
+	relay func(...firehose.Event)
+	// issuedAt holds the users' commits that are not stored yet. memorySink.mu guards it and maxDelay.
+	issuedAt map[cid.CID]time.Time
+	maxDelay time.Duration
+}
+
+func newOverloadSimulation(t *testing.T, seed uint64) *overloadSimulation {
+	s := &overloadSimulation{
+		testNetwork: &testNetwork{t: t, sink: newMemorySink(true)}, network: &virtualNetwork{t, make(map[string]*pipetest.Listener)},
+		directory: &virtualDirectory{identities: make(map[ids.DID]identity.Identity)},
+		random:    rand.New(rand.NewPCG(seed, 0)), issuedAt: make(map[cid.CID]time.Time),
+	}
+	s.relay, s.sink.beforeStore = s.publish, s.delayBatch
+	var handler http.Handler
+	var listedHosts []map[string]any
+	for i := range s.hosts {
+		s.hosts[i], handler = newMockHost(false)
+		s.hosts[i].url = s.network.serve(handler)
+		listedHosts = append(listedHosts, map[string]any{"hostname": netclient.Hostname(s.hosts[i].url), "seq": 1})
+	}
+	for i := range s.relays {
+		s.relays[i], handler = newMockRelay()
+		s.relays[i].hasExtensions, s.relays[i].hosts = true, listedHosts
+		s.relays[i].url = s.network.serve(handler)
+	}
+	for i := range 2 * virtualAccountCount {
+		h := s.hosts[i%len(s.hosts)]
+		account := h.addRepo(repotest.NewNamed(fmt.Sprint(seed, "-", i)))
+		account.commit(newPost())
+		s.directory.identities[account.DID] = identity.Identity{DID: account.DID, Epoch: cid.SumCBOR(nil), SigningKey: account.Key.Public(), Host: h.url}
+		s.users = append(s.users, account)
+	}
+	s.users, s.subjects = s.users[:virtualAccountCount], s.users[virtualAccountCount:]
+	s.startEngine(false)
+	t.Cleanup(func() { s.stop() })
+	s.waitUntilReady()
+	s.write(2 * defaultMaxStreamLag)
+	s.expectFreshness(freshnessTarget / 4)
+	for _, h := range s.hosts {
+		h.update(func() { clear(h.exportFetches) })
+	}
+	return s
+}
+
+func (s *overloadSimulation) startEngine(isSinkCurrent bool) {
+	node := s.network.newNode()
+	config := Config{Mirror: &identity.Mirror{}, Metrics: NewMetrics(node), Slots: ids.AllSlots, CacheBytes: 1 << 20, Relays: []string{s.relays[0].url, s.relays[1].url}, IsSinkCurrent: isSinkCurrent}
+	engine, err := NewEngine(node, config, memoryRecordSink{s.sink})
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	engine.mirror, engine.processorCount = s.directory, virtualProcessorCount
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error)
+	go func() { result <- engine.Run(ctx) }()
+	s.engine, s.stop = engine, sync.OnceFunc(func() {
+		cancel()
+		if err := <-result; err != nil {
+			s.t.Errorf("Engine.Run() error = %v", err)
+		}
+		node.Network.Close()
+	})
+}
+
+func (s *overloadSimulation) waitUntilReady() {
+	s.t.Helper()
+	daemontest.WaitUntil(s.t, "the engine is ready", s.engine.Ready)
+}
+
+// delayBatch is the sink's processor.
+func (s *overloadSimulation) delayBatch(ctx context.Context, batch *Batch) error {
+	recordCount := 0
+	for _, change := range batch.Changes {
+		recordCount += 1 + len(change.Ops)
+	}
+	err := sleep(ctx, time.Duration(recordCount)*virtualRecordCost, nil)
+	s.sink.update(func() {
+		for _, change := range batch.Changes {
+			if issuedAt, found := s.issuedAt[change.Head.Commit]; found && err == nil {
+				s.maxDelay = max(s.maxDelay, time.Since(issuedAt))
+				delete(s.issuedAt, change.Head.Commit)
+			}
+		}
+	})
+	return err
+}
+
+// write lets duration pass while the users write.
+func (s *overloadSimulation) write(duration time.Duration) {
+	for range duration / virtualWriteInterval {
+		event := s.users[s.random.IntN(1+s.random.IntN(len(s.users)))].commit(newPost())
+		s.sink.update(func() { s.issuedAt[event.Commit] = time.Now() })
+		s.relay(event)
+		time.Sleep(virtualWriteInterval)
+	}
+}
+
+// publishBulk publishes commitCount commits of 200 operations for each account, and returns the time that the sink needs for them.
+func (s *overloadSimulation) publishBulk(accounts []*hostedRepo, commitCount int) time.Duration {
+	for round := range commitCount {
+		for _, account := range accounts {
+			s.relay(account.commit(newBulkWrites(round)...))
+		}
+	}
+	return time.Duration(len(accounts)*commitCount*(1+firehose.MaxOps)) * virtualRecordCost
+}
+
+func newBulkWrites(round int) []repo.Write {
+	writes := make([]repo.Write, firehose.MaxOps)
+	for i := range writes {
+		writes[i] = repotest.Put(fmt.Sprintf("app.bsky.feed.post/bulk%d", i), map[string]any{"text": fmt.Sprint(round, i)})
+	}
+	return writes
+}
+
+// expectFreshness checks the users' commits since the last call of it or of ignoreDelays.
+func (s *overloadSimulation) expectFreshness(limit time.Duration) {
+	s.t.Helper()
+	time.Sleep(limit)
+	s.sink.update(func() {
+		if s.maxDelay > limit || len(s.issuedAt) > 0 {
+			s.t.Errorf("the users' commits took up to %s and %d are missing, expected at most %s", s.maxDelay, len(s.issuedAt), limit)
+		}
+	})
+	s.ignoreDelays()
+}
+
+func (s *overloadSimulation) ignoreDelays() {
+	s.sink.update(func() {
+		s.maxDelay = 0
+		clear(s.issuedAt)
+	})
+}
+
+func (s *overloadSimulation) expectStored(accounts ...*hostedRepo) {
+	s.t.Helper()
+	for _, account := range accounts {
+		if head, _ := s.sink.LoadHead(account.DID); head.Commit != account.Head.CID || head.State != Synchronized {
+			s.t.Fatalf("head has rev=%s and state=%s, expected rev=%s", head.Rev, head.State, account.Head.Commit.Rev)
+		}
+	}
+}
+
+// expectOnlyFetched checks that the content of each damaged repository was fetched once, and that of no other.
+func (s *overloadSimulation) expectOnlyFetched(damaged ...*hostedRepo) {
+	s.t.Helper()
+	for _, account := range slices.Concat(s.users, s.subjects) {
+		commitCount, exportCount := account.getFetchCounts()
+		if isDamaged := slices.Contains(damaged, account); exportCount > 0 || commitCount > 1 || (commitCount == 1) != isDamaged {
+			s.t.Fatalf("%d fetches of commits and %d of exports for a repository with isDamaged=%t", commitCount, exportCount, isDamaged)
+		}
+	}
+}
+
+func (s *overloadSimulation) expectStaleness(minAge, maxAge time.Duration, cause string) {
+	s.t.Helper()
+	if actual := s.engine.GetStaleness(); actual.Age < minAge || actual.Age > maxAge || actual.Cause != cause {
+		s.t.Errorf("GetStaleness() = %+v, expected cause %q and an age of %s to %s", actual, cause, minAge, maxAge)
+	}
+}
+
+func (s *overloadSimulation) expectRecovery() {
+	s.t.Helper()
+	s.ignoreDelays()
+	s.write(3 * defaultMaxStreamLag)
+	s.expectStaleness(0, freshnessTarget, CauseNone)
+	s.expectFreshness(freshnessTarget)
+	if count := readCounter(s.engine.metrics.demotions.WithLabelValues(reasonWithheld)); count > 0 {
+		s.t.Errorf("%d honest relays were demoted", count)
+	}
+}
+
+// holdEvents makes the relays publish nothing until the result is called.
+func (s *overloadSimulation) holdEvents() (takeHeld func() []firehose.Event) {
+	var held []firehose.Event
+	s.relay = func(events ...firehose.Event) { held = append(held, events...) }
+	return func() []firehose.Event {
+		s.relay = s.publish
+		return held
+	}
+}
+
+var overloadScenarios = map[string]func(s *overloadSimulation){
+	"bulk commits with damage and a takedown": func(s *overloadSimulation) {
+		spammers, damaged := s.subjects[:10], s.subjects[10+s.random.IntN(10)]
+		damaged.commit(newPost())
+		drainTime := s.publishBulk(spammers, 12)
+		s.write(2 * time.Second)
+		s.relay(spammers[0].setStatus(hostapi.StatusTakendown))
+		s.write(8 * time.Second)
+		s.expectStaleness(9*time.Second, 10*time.Second, CauseDeferred)
+		s.expectStored(damaged)
+		if head, _ := s.sink.LoadHead(spammers[0].DID); head.Status != StatusTakendown || head.Commit == spammers[0].Head.CID {
+			s.t.Errorf("head = %+v, expected the takedown to overtake the deferred commits", head)
+		}
+		s.write(drainTime*10/9 - 10*time.Second)
+		s.expectStored(spammers...)
+		s.expectFreshness(freshnessTarget)
+		s.expectOnlyFetched(damaged)
+	},
+	"small commits at five times the capacity": func(s *overloadSimulation) {
+		spammers, commitCount := s.subjects[:5], 0
+		for ; commitCount < 5000; commitCount++ {
+			s.relay(spammers[commitCount%len(spammers)].commit(repotest.Put("app.bsky.feed.post/a", map[string]any{"number": commitCount})))
+			if commitCount%250 == 0 {
+				s.write(virtualWriteInterval)
+			}
+		}
+		s.write(time.Duration(2*commitCount)*virtualRecordCost*10/9 - 2*time.Second)
+		s.expectStored(spammers...)
+		s.expectFreshness(freshnessTarget)
+		s.expectOnlyFetched()
+	},
+	"forged bulk commits": func(s *overloadSimulation) {
+		s.publishBulk(s.subjects[:5], 5)
+		for _, victim := range s.users[:3] {
+			forger := victim.clone()
+			forger.Key = s.subjects[0].Key
+			forged := forger.Apply(newBulkWrites(0)...)
+			s.relays[0].publish(slices.Repeat([]firehose.Event{forged}, 100)...)
+		}
+		s.write(15 * time.Second)
+		s.expectFreshness(freshnessTarget)
+		s.expectOnlyFetched()
+	},
+	"directory outage": func(s *overloadSimulation) {
+		takeHeld := s.holdEvents()
+		s.directory.stopFor(30 * time.Second)
+		s.write(30 * time.Second)
+		s.expectStaleness(29*time.Second, 31*time.Second, CauseDirectory)
+		s.write(2 * time.Second)
+		held := takeHeld()
+		for _, h := range s.hosts { // A relay catches up with one host after another.
+			s.publish(slices.DeleteFunc(slices.Clone(held), func(event firehose.Event) bool { return h.repos[event.(*firehose.Commit).DID] == nil })...)
+			time.Sleep(2 * time.Second)
+		}
+		s.expectRecovery()
+		s.expectOnlyFetched()
+	},
+	"outage of both relays": func(s *overloadSimulation) {
+		s.relays[0].setDown(true)
+		s.relays[1].setDown(true)
+		takeHeld := s.holdEvents()
+		s.write(30 * time.Second)
+		s.expectStaleness(time.Nanosecond, 2*DefaultAuditInterval, CauseStreams)
+		s.relays[0].setDown(false)
+		s.write(4 * time.Second)
+		s.publish(takeHeld()...)
+		s.expectRecovery()
+	},
+	"replay with damage": func(s *overloadSimulation) {
+		damaged := s.subjects[:1+s.random.IntN(10)]
+		for i, account := range damaged {
+			if account.commit(newPost()); i%2 == 0 {
+				s.publish(account.commit(newPost()))
+			}
+		}
+		for _, account := range s.users {
+			for _, event := range account.log {
+				s.publish(event)
+			}
+			s.write(3 * virtualWriteInterval)
+		}
+		s.expectFreshness(freshnessTarget)
+		s.expectStored(damaged...)
+		s.expectOnlyFetched(damaged...)
+	},
+	"stalled connections": func(s *overloadSimulation) {
+		for _, relay := range s.relays {
+			relay.update(func() { relay.stalledCount = len(relay.cursors) })
+		}
+		s.write(defaultMaxStreamLag + 2*DefaultAuditInterval)
+		s.ignoreDelays()
+		s.write(5 * time.Second)
+		s.expectFreshness(freshnessTarget / 4)
+	},
+	"restore from an old disk with a host down": func(s *overloadSimulation) {
+		repos, checkpoint := make(map[ids.DID]*storedRepo), map[string][]byte{}
+		s.sink.update(func() {
+			for did, stored := range s.sink.repos {
+				repos[did] = &storedRepo{head: stored.head, records: maps.Clone(stored.records)}
+			}
+			maps.Copy(checkpoint, s.sink.checkpoint)
+		})
+		s.write(s.publishBulk(s.subjects[:4], 15) + 5*time.Second)
+		s.expectFreshness(freshnessTarget)
+		s.stop()
+		s.sink.update(func() { s.sink.repos, s.sink.checkpoint = repos, checkpoint })
+		s.hosts[s.random.IntN(2)].setDown(true)
+		s.startEngine(false)
+		s.waitUntilReady()
+		if !s.engine.GetUnconfirmed().IsEmpty() {
+			s.t.Error("accounts are unconfirmed, expected the relay to confirm them")
+		}
+		s.expectStored(slices.Concat(s.users, s.subjects)...)
+		s.expectOnlyFetched()
+	},
+}
+
+func TestEngineInVirtualTime(t *testing.T) {
+	t.Parallel()
+	for name, runScenario := range overloadScenarios {
+		for seed := range *overloadSeedCount {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) { runScenario(newOverloadSimulation(t, seed)) })
+			})
+		}
+	}
+}

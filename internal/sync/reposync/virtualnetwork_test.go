@@ -1,0 +1,134 @@
+package reposync
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/pipetest"
+	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/sync/identity"
+)
+
+// The surroundings of a real Engine inside a synctest bubble.
+const (
+	virtualRoundTrip      = 100 * time.Millisecond
+	virtualBytesPerSecond = 20 << 20 // Of each connection.
+)
+
+// virtualNetwork connects HTTP servers by pipes with a latency and a bandwidth.
+type virtualNetwork struct {
+	t         *testing.T
+	listeners map[string]*pipetest.Listener
+}
+
+func (v *virtualNetwork) serve(handler http.Handler) (serviceURL string) {
+	address, listener, server := fmt.Sprintf("localhost:%d", 1000+len(v.listeners)), pipetest.NewListener(), &http.Server{Handler: handler}
+	v.listeners[address] = listener
+	go func() { _ = server.Serve(listener) }()
+	v.t.Cleanup(func() {
+		_ = server.Close()
+		time.Sleep(time.Minute) // Time stops when the test ends, so the links drain now.
+	})
+	return "http://" + address
+}
+
+func (v *virtualNetwork) dial(_ context.Context, _, address string) (net.Conn, error) {
+	client, link := net.Pipe()
+	server := v.listeners[address].Dial()
+	go copyWithDelay(server, link)
+	go copyWithDelay(link, server)
+	return client, nil
+}
+
+func copyWithDelay(destination, source net.Conn) {
+	type packet struct {
+		data      []byte
+		arrivesAt time.Time
+	}
+	packets := make(chan packet, 256)
+	go func() {
+		defer close(packets)
+		for buffer := make([]byte, 64<<10); ; {
+			byteCount, err := source.Read(buffer)
+			if err != nil {
+				return
+			}
+			time.Sleep(time.Duration(byteCount) * time.Second / virtualBytesPerSecond)
+			packets <- packet{bytes.Clone(buffer[:byteCount]), time.Now().Add(virtualRoundTrip / 2)}
+		}
+	}()
+	defer destination.Close()
+	for next := range packets {
+		time.Sleep(time.Until(next.arrivesAt))
+		_, _ = destination.Write(next.data) // After a failure, the other direction closes source.
+	}
+}
+
+func (v *virtualNetwork) newNode() *daemon.Node {
+	return &daemon.Node{
+		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(), FS: vfs.NewMem(), Now: time.Now,
+		Network: netclient.New(netclient.Config{AllowPrivateNetwork: true, Dial: v.dial}), Scheduler: scheduler.New(virtualProcessorCount),
+	}
+}
+
+// virtualDirectory is a mirror whose identities do not change.
+type virtualDirectory struct {
+	identities map[ids.DID]identity.Identity
+
+	mu        sync.Mutex
+	downUntil time.Time
+}
+
+func (d *virtualDirectory) Lookup(did ids.DID) (identity.Identity, bool) {
+	id, found := d.identities[did]
+	return id, found
+}
+
+func (d *virtualDirectory) FormerKeys(ids.DID) []signing.PublicKey { return nil }
+
+func (d *virtualDirectory) ChangesSince(int64, int) ([]identity.Identity, int64, error) {
+	return nil, 0, nil
+}
+
+func (d *virtualDirectory) Seq() int64 { return 0 }
+
+func (d *virtualDirectory) CountAccountsByHost() map[string]int64 {
+	counts := make(map[string]int64)
+	for _, id := range d.identities {
+		counts[id.Host]++
+	}
+	return counts
+}
+
+func (d *virtualDirectory) StartBarrier() barrierTicket {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return virtualTicket(selectLatest(time.Now(), d.downUntil).Add(virtualRoundTrip))
+}
+
+func (d *virtualDirectory) stopFor(duration time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.downUntil = time.Now().Add(duration)
+}
+
+// virtualTicket is the time at which a barrier completes.
+type virtualTicket time.Time
+
+func (t virtualTicket) Wait(ctx context.Context, _ ...ids.DID) error {
+	return sleep(ctx, time.Until(time.Time(t)), nil)
+}
