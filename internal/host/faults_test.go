@@ -151,13 +151,18 @@ func (f *fixture) waitForRelay(relayClient hostapi.Client, did ids.DID, expected
 	})
 }
 
-// attachRelay starts a relay, which learns of the host only through requestCrawl.
-func (f *fixture) attachRelay() hostapi.Client {
+func (f *fixture) startRelay() hostapi.Client {
 	instance := daemontest.Start(f, "relay", func(node *daemon.Node) (*relay.Relay, error) {
 		return relay.Open(node, relay.Config{DirectoryURL: f.directory.URL})
 	})
-	f.restartWith(func() { f.host.HostConfig.RelayURLs = []string{instance.URL} })
 	return hostapi.Client{XRPC: instance.Client()}
+}
+
+// attachRelay starts a relay, which learns of the host only through requestCrawl.
+func (f *fixture) attachRelay() hostapi.Client {
+	relayClient := f.startRelay()
+	f.restartWith(func() { f.host.HostConfig.RelayURLs = []string{relayClient.XRPC.BaseURL} })
+	return relayClient
 }
 
 func TestOldDiskRecoversCommitsFromRelay(t *testing.T) {

@@ -35,6 +35,7 @@ import (
 	"mumble.social/mumble/internal/host/syncapi"
 	"mumble.social/mumble/internal/host/transfer"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/sync/identity"
 )
 
@@ -56,7 +57,6 @@ func Open(node *daemon.Node, config Config) (*Host, error) {
 		return nil, err
 	}
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
-	config.RecoveryTimeout = cmp.Or(config.RecoveryTimeout, DefaultRecoveryTimeout)
 	config.Replication.CacheBytes = config.CacheBytes / 2
 	config.Replication.TuneStore = state.TuneStore
 	store, err := state.Open(node, config.Replication)
@@ -94,7 +94,7 @@ func Open(node *daemon.Node, config Config) (*Host, error) {
 }
 
 // Ready implements daemon.Service.
-func (h *Host) Ready() error { return h.backend.Store.Ready() }
+func (h *Host) Ready() error { return cmp.Or(h.relays.GetRecoveryError(), h.backend.Store.Ready()) }
 
 // IsLeader implements daemon.Replicated.
 func (h *Host) IsLeader() bool { return h.backend.Store.Group.IsLeader() }
@@ -110,9 +110,6 @@ func (h *Host) Close() error {
 // Run implements daemon.Service.
 func (h *Host) Run(ctx context.Context) error {
 	store := h.backend.Store
-	if h.isReplicated() {
-		store.AllowReads() // The other members detect an old disk.
-	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return store.Group.Run(ctx) })
 	tasks.Go(func() error {
@@ -123,31 +120,19 @@ func (h *Host) Run(ctx context.Context) error {
 	return tasks.Wait()
 }
 
-// isReplicated also counts members that were added after the flags were written.
-func (h *Host) isReplicated() bool {
-	return len(h.config.Replication.Members) > 1 || h.backend.Store.Group.CountMembers() > 1
-}
-
 // lead starts a term, admits writes, and runs the leader's tasks until ctx is canceled.
 func (h *Host) lead(ctx context.Context) error {
 	store := h.backend.Store
-	err := h.startTerm(ctx)
+	watcher := h.identities.NewWatcher()
+	err := h.startTerm(ctx, watcher)
 	for err != nil && xrpc.ToError(err).Status != http.StatusInternalServerError && ctx.Err() == nil {
 		time.Sleep(startRetryInterval) // A proposal can fail just before the loss of leadership cancels ctx.
-		err = h.startTerm(ctx)
+		err = h.startTerm(ctx, watcher)
 	}
 	if err != nil {
 		return err
 	}
-	watcher := h.identities.NewWatcher()
-	if !h.isReplicated() {
-		// Accounts may have moved while the host was down. The periodic task reports and retries a failure.
-		pollContext, cancel := context.WithTimeout(ctx, time.Second)
-		_ = watcher.Poll(pollContext)
-		cancel()
-	}
 	store.AllowWrites(true)
-	store.AllowReads()
 	defer store.AllowWrites(false)
 	var tasks errgroup.Group
 	for _, task := range []struct {
@@ -170,13 +155,24 @@ func (h *Host) lead(ctx context.Context) error {
 
 const startRetryInterval = 20 * time.Millisecond
 
-func (h *Host) startTerm(ctx context.Context) error {
-	if !h.isReplicated() {
-		if err := h.relays.Recover(ctx, h.config.RecoveryTimeout); err != nil {
+// startTerm first catches up from the relays and the directory if the group's state may be old.
+func (h *Host) startTerm(ctx context.Context, watcher *identities.Watcher) error {
+	store := h.backend.Store
+	if continuity := store.Group.Continuity(); continuity != replication.StateCurrent || !store.HasSecrets() {
+		recovery := relays.Recovery{IsRestored: continuity == replication.StateRestored, Timeout: h.config.RecoveryTimeout, FollowDirectory: watcher.Poll}
+		if err := h.relays.Recover(ctx, recovery); err != nil {
 			return err
 		}
+		return store.Group.ConfirmCurrent(ctx)
 	}
-	return h.backend.Store.StartTerm(ctx, &state.Command{})
+	if err := store.StartTerm(ctx, &state.Command{}); err != nil || store.Group.CountMembers() > 1 {
+		return err
+	}
+	// Accounts may have moved while the only member was down. The periodic task reports and retries a failure.
+	pollContext, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_ = watcher.Poll(pollContext)
+	return nil
 }
 
 func (h *Host) collectBlobs(ctx context.Context) error {

@@ -2,13 +2,11 @@ package commit
 
 import (
 	"context"
-	"fmt"
+	"slices"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/atproto/mst"
-	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/state"
 )
@@ -28,6 +26,10 @@ type Change struct {
 	AnnounceIdentity bool
 	// SignHead adds an empty commit, signed with the changed account's key.
 	SignHead bool
+	// IsRecovery issues no seal, which would supersede those that other relays hold. RecoveredSeal, if set, is published
+	// again instead.
+	IsRecovery    bool
+	RecoveredSeal *state.Seal
 }
 
 // Update applies the change that modify makes, unless modify fails, and returns the new state.
@@ -41,10 +43,7 @@ func (c *Committer) Update(did ids.DID, modify func(*Change) error) (*state.Repo
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.drain()
-	current := c.store.GetRepo(did)
-	if current == nil {
-		current = &state.Repo{Account: &state.Account{DID: did}}
-	}
+	current := p.loadRepo(c.store)
 	change := &Change{Command: state.NewCommand(current), Current: current}
 	change.Account = current.Clone()
 	if err := modify(change); err != nil {
@@ -61,6 +60,9 @@ func (c *Committer) Update(did ids.DID, modify func(*Change) error) (*state.Repo
 
 // completeChange adds the index rows and the events that follow from the new account.
 func (c *Committer) completeChange(change *Change) error {
+	if _, hasNewDetails := change.FindRow(state.DetailsKey(change.DID)); hasNewDetails && change.Account == nil {
+		change.Account = change.Current.Clone()
+	}
 	if change.Account == nil {
 		return nil
 	}
@@ -70,13 +72,18 @@ func (c *Committer) completeChange(change *Change) error {
 	if change.AnnounceIdentity || before.Handle != after.Handle && !after.Deleted {
 		change.emit(&firehose.Identity{DID: after.DID, Time: now, Handle: after.Handle})
 	}
-	if status := after.Status(); before.Version == 0 || status != before.Status() {
-		change.emit(&firehose.Account{DID: after.DID, Time: now, Active: status == "", Status: status})
-	}
+	statusIndex := len(change.Events) // The status precedes the commits that it allows.
 	if change.SignHead {
-		return c.signHead(change)
+		if err := c.signHead(change); err != nil {
+			return err
+		}
 	}
-	return nil
+	seal, err := c.sealAccount(change)
+	if status := after.Status(); seal != nil || before.Version == 0 || status != before.Status() {
+		event := firehose.Account{DID: after.DID, Time: now, Active: status == "", Status: status, Rev: change.Current.Rev, Seal: seal}
+		change.Events = slices.Insert(change.Events, statusIndex, state.Event{Frame: event.Append(nil)})
+	}
+	return err
 }
 
 func (c *Change) emit(event firehose.Event) {
@@ -125,66 +132,5 @@ func (c *Committer) signHead(change *Change) error {
 	if !isFirst {
 		change.emit(built.NewSyncEvent(0, c.Clock.Now()))
 	}
-	return nil
-}
-
-// Replay applies a commit that was signed earlier, by this host or by a previous one. It checks that
-// the commit is consistent and extends the head, and lets accept check its signature and the account.
-// If publish is set, the commit's frame is added to this host's stream.
-func (c *Committer) Replay(frame []byte, publish bool, accept func(*state.Repo, repo.Checked) error) error {
-	decoded, err := firehose.Decode(frame)
-	if err != nil {
-		return err
-	}
-	event, isCommit := decoded.(*firehose.Commit)
-	if !isCommit {
-		return fmt.Errorf("the frame is a %T, expected a commit", decoded)
-	}
-	checked, err := repo.CheckCommit(event)
-	if err != nil {
-		return err
-	}
-	_, err = c.Update(event.DID, func(change *Change) error {
-		if err := accept(change.Current, checked); err != nil {
-			return err
-		}
-		if publish {
-			change.Events = []state.Event{{Frame: frame, IsCommit: true}}
-		}
-		return c.applyChecked(change, checked)
-	})
-	return err
-}
-
-func (c *Committer) applyChecked(change *Change, checked repo.Checked) error {
-	head := change.Current.Head
-	if checked.PrevData != head.Data || checked.Commit.Rev <= head.Rev || checked.Commit.Prev.Defined() && checked.Commit.Prev != head.Commit {
-		return fmt.Errorf("commit %s of %s does not extend the head %s", checked.CID, change.DID, head.Commit)
-	}
-	reader := contents.NewReader(c.store.Group.Reader())
-	defer reader.Close()
-	cached := contents.NewTree(head)
-	tree := mst.NewTree(cached.NewSource(reader), head.Data)
-	for _, op := range checked.Ops {
-		var err error
-		if op.Action == repo.ActionDelete {
-			_, err = tree.Delete(op.Path)
-		} else {
-			_, err = tree.Put(op.Path, op.CID)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	root, err := tree.Root()
-	if err != nil {
-		return err
-	}
-	if root != checked.Commit.Data {
-		return fmt.Errorf("the operations of commit %s give the root %s, expected %s", checked.CID, root, checked.Commit.Data)
-	}
-	nodes := tree.Changes()
-	change.Head = newHead(head, checked.Head, checked.Ops, nodes)
-	change.Rows = cached.Advance(nil, change.Head, checked.Ops, nodes, false)
 	return nil
 }

@@ -4,7 +4,6 @@
 package commit
 
 import (
-	"context"
 	"errors"
 	"net/http"
 	"runtime"
@@ -93,16 +92,12 @@ func (c *Committer) Commit(did ids.DID, request Request) (head *state.Head, err 
 	}
 	for range maxAttempts {
 		proposal, head, rejection := c.propose(p, request, load > maxQuietLoad)
-		// The pipeline must stay referenced until the proposal is resolved, even if the client has left.
-		if err = proposal.Wait(context.Background()); err == nil {
+		if err = p.waitForProposal(proposal); err == nil {
 			if head != nil {
 				c.commitCount.Inc()
 			}
 			return head, rejection
 		}
-		p.mutex.Lock()
-		p.drain()
-		p.mutex.Unlock()
 		if !state.IsConflict(err) {
 			break
 		}
@@ -128,8 +123,7 @@ func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (proposal
 	command.Rows = p.tree.Advance(buffers.rows[:0], command.Head, built.Ops, built.Nodes, isBusy)
 	command.Events = []state.Event{c.encodeCommitEvent(buffers.frame[:0], built)}
 	buffers.blocks, buffers.frame, buffers.rows = built.Blocks, command.Events[0].Frame, command.Rows
-	p.proposed, p.latest = &state.Repo{Account: base.Account, Head: *command.Head}, c.store.Propose(command)
-	return p.latest, command.Head, nil
+	return p.propose(c.store, base, command), command.Head, nil
 }
 
 func (c *Committer) build(tree *contents.Tree, base *state.Repo, request Request, buffers *commitBuffers) (*repo.Built, error) {

@@ -46,6 +46,36 @@ func (p *pipeline) drain() {
 	}
 }
 
+// waitForProposal returns the result of one of the pipeline's proposals. After a failure, nothing is built on it.
+func (p *pipeline) waitForProposal(proposal state.Proposal) error {
+	// The pipeline must stay referenced until the proposal is resolved, even if the client has left.
+	err := proposal.Wait(context.Background())
+	if err != nil {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.drain()
+	}
+	return err
+}
+
+// propose appends a command with a Head, which was built on base. It requires p.mutex.
+func (p *pipeline) propose(store *state.Store, base *state.Repo, command *state.Command) state.Proposal {
+	p.proposed = &state.Repo{Account: base.Account, Head: *command.Head}
+	if command.Account != nil {
+		p.proposed.Account, command.Account.Version = command.Account, base.Version+1
+	}
+	p.latest = store.Propose(command)
+	return p.latest
+}
+
+// loadRepo returns the stored state. For a new account, only its DID is set.
+func (p *pipeline) loadRepo(store *state.Store) *state.Repo {
+	if current := store.GetRepo(p.did); current != nil {
+		return current
+	}
+	return &state.Repo{Account: &state.Account{DID: p.did}}
+}
+
 // prepare returns the state to build the next commit on, and makes p.tree match it. It requires p.mutex.
 func (p *pipeline) prepare(store *state.Store) *state.Repo {
 	if p.tree != nil && p.tree.SizeBytes() > maxTreeBytes {
@@ -55,7 +85,7 @@ func (p *pipeline) prepare(store *state.Store) *state.Repo {
 	if p.proposed != nil {
 		return p.proposed
 	}
-	current := store.GetRepo(p.did)
+	current := p.loadRepo(store)
 	if p.tree == nil || !p.tree.Matches(current.Head) {
 		p.tree = contents.NewTree(current.Head)
 	}

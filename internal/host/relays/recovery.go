@@ -2,204 +2,181 @@ package relays
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
-	"mumble.social/mumble/internal/atproto/hostapi"
-	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/atproto/repo"
-	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/host/commit"
+	"golang.org/x/time/rate"
+
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/host/transfer"
 )
 
-const (
-	retryInterval = 100 * time.Millisecond
-	batchTimeout  = 5 * time.Minute
-)
+const retryInterval = 250 * time.Millisecond
 
-// recoveryKey is present from the detection of an old disk to the end of recovery, because
-// recovery itself moves the seq past the relays' cursors.
+// recoveryKey is present from the detection of an old state to the end of its recovery, because recovery itself
+// moves the seq past the relays' cursors.
 var recoveryKey = state.MetadataKey("recovering")
 
-// Recover compares this member's log with what the relays have received from it. If a relay is ahead,
-// the disk is old: Recover then applies the missing commits, which it verifies with the accounts' own
-// keys. It must run before the host accepts writes or subscriptions. It waits up to timeout for one
-// relay, and leaves those that have not responded to CheckUnconfirmedRelays.
-func (s *Service) Recover(ctx context.Context, timeout time.Duration) error {
-	if len(s.relayURLs) == 0 || s.Store.CountRepos() == 0 {
-		return nil
+// getUnconfirmedKey returns the key that is present while a relay has not been compared with a state that may be old.
+// Its value is the Unix time in microseconds of the earliest such start.
+func getUnconfirmedKey(relayURL string) []byte { return state.MetadataKey("unconfirmed " + relayURL) }
+
+// Recovery holds the parameters of Recover.
+type Recovery struct {
+	// IsRestored means that the state is known to be from a backup.
+	IsRestored bool
+	// Timeout, if positive, ends the wait for relays and a directory that do not respond.
+	Timeout time.Duration
+	// FollowDirectory fences the accounts that have moved since the state was saved.
+	FollowDirectory func(context.Context) error
+}
+
+// Recover starts the term of a leader whose group's state may be old, and catches up from the relays. It must run
+// before the host answers anything. A state that is known to be old waits for every relay, since each may have events
+// that the others lack; any other waits for one. CheckUnconfirmedRelays compares the remaining ones later.
+func (s *Service) Recover(ctx context.Context, recovery Recovery) error {
+	startedAt, lastSeq := s.Committer.Clock.Now(), s.Store.Group.Events().LastSeq()
+	isEmpty := !s.Store.HasSecrets()
+	if err := s.beginRecovery(ctx, startedAt); err != nil || isEmpty { // New secrets can verify nothing.
+		return err
 	}
+	defer s.recoveryError.Store(nil)
+	attempts, logging := rate.NewLimiter(rate.Every(retryInterval), 1), rate.Sometimes{Interval: 10 * time.Second}
+	for deadline := time.Now().Add(recovery.Timeout); attempts.Wait(ctx) == nil; {
+		err := s.attemptRecovery(ctx, recovery, startedAt, lastSeq, recovery.Timeout > 0 && time.Now().After(deadline))
+		if err == nil {
+			return nil
+		}
+		s.recoveryError.Store(&err)
+		logging.Do(func() { s.Logger.Warn("this host's state may be old, and it waits for its relays", "error", err) })
+	}
+	return ctx.Err()
+}
+
+// GetRecoveryError returns what a running Recover waits for, or nil.
+func (s *Service) GetRecoveryError() error {
+	if err := s.recoveryError.Load(); err != nil {
+		return fmt.Errorf("the state may be old, and is not caught up (--recovery-timeout ends the wait for a peer that is down): %w", *err)
+	}
+	return nil
+}
+
+func (s *Service) beginRecovery(ctx context.Context, startedAt time.Time) error {
+	// No seq that any subscriber has seen may name a second event. Microseconds outrun every earlier seq.
+	begin := state.Command{MinSeq: startedAt.UnixMicro()}
+	for _, relayURL := range s.relayURLs {
+		row, err := s.Store.ReadRow(getUnconfirmedKey(relayURL))
+		if err != nil {
+			return err
+		}
+		if row == nil {
+			begin.Set(getUnconfirmedKey(relayURL), binary.BigEndian.AppendUint64(nil, uint64(startedAt.UnixMicro())))
+		}
+	}
+	return s.Store.StartTerm(ctx, &begin)
+}
+
+func (s *Service) attemptRecovery(ctx context.Context, recovery Recovery, startedAt time.Time, lastSeq int64, hasTimedOut bool) error {
 	marker, err := s.Store.ReadRow(recoveryKey)
 	if err != nil {
 		return err
 	}
-	statuses, lastSeq := s.waitForStatuses(ctx, timeout), s.Store.Group.Events().LastSeq()
-	isOld := marker != nil || slices.ContainsFunc(statuses, func(status RelayStatus) bool { return status.Seq > lastSeq })
-	if ctx.Err() != nil || !isOld && !slices.ContainsFunc(statuses, func(status RelayStatus) bool { return status.Error != "" }) {
-		return ctx.Err()
-	}
-	// No seq that any relay has seen may name a second event. Microseconds outrun every earlier seq.
-	begin := state.Command{MinSeq: s.Committer.Clock.Now().UnixMicro()}
-	if err := s.markUnconfirmedRelays(&begin, statuses, lastSeq); err != nil {
-		return err
-	}
-	if !isOld {
-		s.skippedSeqs.Store(&seqRange{after: lastSeq, before: begin.MinSeq})
-		return s.Store.StartTerm(ctx, &begin)
-	}
-	s.Logger.Warn("this disk is older than the relays' copy of the stream; recovering commits from them", "seq", lastSeq)
-	begin.Set(recoveryKey, []byte{1})
-	if err := s.Store.StartTerm(ctx, &begin); err != nil {
-		return err
-	}
-	for err := s.recoverFromRelays(ctx); err != nil; err = s.recoverFromRelays(ctx) {
-		s.Logger.Warn("recovery is incomplete; retrying", "error", err)
-		if !sleep(ctx, time.Second) {
-			return ctx.Err()
+	statuses := s.fetchStatuses(ctx)
+	isOld := recovery.IsRestored || marker != nil || slices.ContainsFunc(statuses, func(status RelayStatus) bool { return status.Seq > lastSeq })
+	var readableURLs []string
+	var unreadable error
+	for _, status := range statuses {
+		if err := status.checkReadable(); err != nil {
+			unreadable = errors.Join(unreadable, err)
+		} else {
+			readableURLs = append(readableURLs, status.URL)
 		}
 	}
-	var end state.Command
-	end.Delete(recoveryKey)
-	return s.Store.Execute(ctx, &end)
-}
-
-// waitForStatuses returns once any relay has responded, or after timeout.
-func (s *Service) waitForStatuses(ctx context.Context, timeout time.Duration) []RelayStatus {
-	for deadline := time.Now().Add(timeout); ; {
-		statuses := s.fetchStatuses(ctx)
-		if slices.ContainsFunc(statuses, func(status RelayStatus) bool { return status.Error == "" }) {
-			return statuses
-		}
-		if time.Now().After(deadline) || !sleep(ctx, retryInterval) {
-			return statuses
-		}
+	if unreadable != nil && !hasTimedOut && (isOld || len(readableURLs) == 0) {
+		return unreadable
 	}
-}
-
-// sleep reports whether the duration passed before ctx was canceled.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// recoverFromRelays reads every relay that responds, since each may have commits that the others lack.
-func (s *Service) recoverFromRelays(ctx context.Context) error {
-	r := s.newRecovery()
-	r.isDiskOld = true
-	err := errors.New("no relay responded")
-	for _, status := range s.fetchStatuses(ctx) {
-		if status.Error != "" {
-			continue
-		}
-		if err = r.readRelay(ctx, status.URL); err != nil {
+	if isOld {
+		var mark state.Command
+		mark.Set(recoveryKey, []byte{1})
+		if err := s.Store.Execute(ctx, &mark); err != nil {
 			return err
 		}
 	}
-	if err != nil {
+	if err := s.catchUp(ctx, readableURLs, startedAt); err != nil {
 		return err
 	}
-	return r.fenceIncompleteRepos()
-}
-
-// recovery is one pass over the relays.
-type recovery struct {
-	*Service
-	// isDiskOld is false if that is not known.
-	isDiskOld bool
-	// missingRevs holds the highest revision that a relay reported and did not supply.
-	missingRevs map[ids.DID]ids.TID
-}
-
-func (s *Service) newRecovery() recovery {
-	return recovery{Service: s, missingRevs: make(map[ids.DID]ids.TID)}
-}
-
-func (r recovery) readRelay(ctx context.Context, relayURL string) error {
-	relay := hostapi.NewClient(r.Network.HTTP(), relayURL)
-	for after := ""; ; {
-		repos, err := r.Store.ListRepos(after, hostapi.MaxBatchSize)
-		if err != nil || len(repos) == 0 {
-			return err
-		}
-		after = string(repos[len(repos)-1].DID)
-		var batch hostapi.CommitBatch
-		for _, account := range repos {
-			batch.Repos = append(batch.Repos, hostapi.CommitRange{DID: account.DID, Since: account.Rev})
-		}
-		batchContext, cancel := context.WithTimeout(ctx, batchTimeout)
-		err = relay.GetCommits(batchContext, batch, r.replaySection)
-		cancel()
-		if hostapi.IsUnsupported(err) {
-			r.Logger.Error("the relay cannot return commits, so any that only it has are lost", "relay", relayURL, "error", err)
-			return nil
-		}
-		if err != nil {
-			return fmt.Errorf("relay %s: %w", relayURL, err)
-		}
+	// A current host also writes while the directory is down.
+	if err := recovery.FollowDirectory(ctx); err != nil && isOld && !hasTimedOut {
+		return fmt.Errorf("following the directory: %w", err)
 	}
-}
-
-// replaySection fails only if a retry may succeed.
-func (r recovery) replaySection(header hostapi.SectionHeader, frames *hostapi.SectionReader) error {
-	var rejection error
-	err := transfer.ReplayFrames(frames, func(frame []byte) error {
-		if rejection == nil {
-			rejection = r.Committer.Replay(frame, true, r.acceptOwnCommit)
-		}
-		if _, isStoreError := errors.AsType[*xrpc.Error](rejection); isStoreError {
-			return rejection
-		}
-		return nil
-	})
-	switch account := r.Store.GetRepo(header.DID); {
-	case !r.isRecoverable(account):
-	case header.Rev > account.Rev:
-		r.missingRevs[header.DID] = max(header.Rev, r.missingRevs[header.DID])
-	default:
-		r.reportFork(account, header.Head)
+	if unreadable != nil {
+		s.skippedSeqs.Store(&seqRange{after: lastSeq, before: startedAt.UnixMicro()})
+		s.Logger.Warn("starting without some relays, which will be compared with this host when they respond", "error", unreadable)
 	}
-	return err
+	return s.confirmRelays(ctx, readableURLs...)
 }
 
-// fenceIncompleteRepos keeps a repository whose later commits are lost from forking. Its owner can
-// import an export that has them, or give them up, and then activate the account.
-func (r recovery) fenceIncompleteRepos() error {
-	for did, rev := range r.missingRevs {
-		account := r.Store.GetRepo(did)
-		if account.Rev >= rev || account.Fenced {
-			continue
+// checkReadable returns nil if the relay's copy has all that the relay has received.
+func (status RelayStatus) checkReadable() error {
+	if status.Error != "" {
+		return errors.New(status.Error)
+	}
+	if status.PendingBytes > 0 {
+		return fmt.Errorf("relay %s has not verified %d bytes of this host's events yet", status.URL, status.PendingBytes)
+	}
+	return nil
+}
+
+func (s *Service) confirmRelays(ctx context.Context, relayURLs ...string) error {
+	var command state.Command
+	command.Delete(recoveryKey)
+	for _, relayURL := range relayURLs {
+		command.Delete(getUnconfirmedKey(relayURL))
+	}
+	return s.Store.Execute(ctx, &command)
+}
+
+// CheckUnconfirmedRelays completes Recover for the relays that it did not wait for, while the host
+// accepts writes. A repository that has been written since then cannot be recovered, and is reported.
+func (s *Service) CheckUnconfirmedRelays(ctx context.Context) error {
+	var failures []error
+	for index, relayURL := range s.relayURLs {
+		row, err := s.Store.ReadRow(getUnconfirmedKey(relayURL))
+		if row != nil {
+			err = s.checkUnconfirmedRelay(ctx, s.fetchStatuses(ctx)[index], time.UnixMicro(int64(binary.BigEndian.Uint64(row))))
 		}
-		r.Logger.Error("no relay supplied the account's last commits; its writes are refused until it is activated",
-			"did", did, "rev", account.Rev, "relayRev", rev)
-		_, err := r.UpdateAccount(did, func(change *commit.Change) error {
-			change.Account.Fenced = true
-			return nil
+		failures = append(failures, err)
+	}
+	return errors.Join(failures...)
+}
+
+// checkUnconfirmedRelay ignores the relay's cursor and backlog, which by now may be those of new events.
+func (s *Service) checkUnconfirmedRelay(ctx context.Context, status RelayStatus, startedAt time.Time) error {
+	if status.Error != "" {
+		return errors.New(status.Error)
+	}
+	if err := s.catchUp(ctx, []string{status.URL}, startedAt); err != nil {
+		return err
+	}
+	return s.confirmRelays(ctx, status.URL)
+}
+
+// seqRange holds the seqs above after and below before.
+type seqRange struct{ after, before int64 }
+
+// serveStream reports a cursor that this disk never issued, which is the only evidence of a fork
+// if the relay repairs its copy before it is compared. Anyone can send a cursor, so nothing depends on it.
+func (s *Service) serveStream(w http.ResponseWriter, r *http.Request) error {
+	cursor, _ := strconv.ParseInt(r.URL.Query().Get("cursor"), 10, 64) // The server rejects a malformed cursor.
+	if skipped := s.skippedSeqs.Load(); skipped != nil && skipped.after < cursor && cursor < skipped.before {
+		s.cursorLogging.Do(func() {
+			s.Logger.Error("a subscriber's cursor is from events that this disk lacks; the disk may be old",
+				"address", r.RemoteAddr, "cursor", cursor, "seqAtStart", skipped.after)
 		})
-		if err != nil {
-			return err
-		}
 	}
-	return nil
-}
-
-// isRecoverable excludes a repository that its owner may have replaced with an older export on purpose.
-func (r recovery) isRecoverable(account *state.Repo) bool {
-	return account != nil && !account.Deleted && (r.isDiskOld || account.RevisionFloor == 0)
-}
-
-var errForeignCommit = errors.New("the commit is not signed with the account's key on this disk")
-
-func (r recovery) acceptOwnCommit(current *state.Repo, checked repo.Checked) error {
-	if !r.isRecoverable(current) || !current.SigningKey.Defined() || checked.Commit.Verify(current.SigningKey.Public()) != nil {
-		return errForeignCommit
-	}
-	return nil
+	return s.server.Serve(w, r)
 }

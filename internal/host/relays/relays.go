@@ -38,14 +38,16 @@ type Service struct {
 	relayURLs []string
 	server    *stream.Server
 	forkCount prometheus.Counter
-	// skippedSeqs is set if this start skipped seqs because a relay did not respond.
-	skippedSeqs   atomic.Pointer[seqRange]
-	cursorLogging rate.Sometimes
+	// skippedSeqs is set if Recover went on without a relay.
+	skippedSeqs                atomic.Pointer[seqRange]
+	cursorLogging, sealLogging rate.Sometimes
+	// recoveryError is why the latest attempt of Recover did not finish.
+	recoveryError atomic.Pointer[error]
 }
 
 // Register adds the package's routes.
 func Register(b *backend.Backend, relayURLs []string) *Service {
-	s := &Service{Backend: b, relayURLs: relayURLs, cursorLogging: rate.Sometimes{Interval: time.Minute}}
+	s := &Service{Backend: b, relayURLs: relayURLs, cursorLogging: rate.Sometimes{Interval: time.Minute}, sealLogging: rate.Sometimes{Interval: time.Minute}}
 	s.forkCount = promauto.With(b.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "host_forks_total", Help: "Repositories found to have been written on an old disk that lacked a relay's commits.",
 	})
@@ -103,7 +105,9 @@ type RelayStatus struct {
 	URL    string `json:"url"`
 	Status string `json:"status,omitempty"`
 	Seq    int64  `json:"seq"`
-	Error  string `json:"error,omitempty"`
+	// PendingBytes is the size of the events that a Mumble relay has received and not stored yet.
+	PendingBytes int64  `json:"pendingBytes,omitempty"`
+	Error        string `json:"error,omitempty"`
 }
 
 func (s *Service) fetchStatuses(ctx context.Context) []RelayStatus {

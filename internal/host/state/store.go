@@ -33,8 +33,6 @@ type Store struct {
 	machine       *machine
 	secrets       atomic.Pointer[Secrets]
 	lastStorageID atomic.Uint64
-	// readable is set once the state is known not to be from an old disk.
-	readable atomic.Bool
 	// writable is set while this member leads and has started its term.
 	writable atomic.Bool
 }

@@ -29,6 +29,9 @@ var secretsKey = MetadataKey("secrets")
 // GetSecrets may be called once WaitUntilCurrent or StartTerm has succeeded.
 func (s *Store) GetSecrets() *Secrets { return s.secrets.Load() }
 
+// HasSecrets reports whether any term has started.
+func (s *Store) HasSecrets() bool { return s.loadSecrets() == nil }
+
 func (s *Store) loadSecrets() error {
 	if s.secrets.Load() != nil {
 		return nil
@@ -51,7 +54,7 @@ func (s *Store) loadSecrets() error {
 // StartTerm executes command as the start of a term. A new leader must call it before it emits an event.
 func (s *Store) StartTerm(ctx context.Context, command *Command) error {
 	command.TermID = 1 + mathrand.Int64N(math.MaxInt64)
-	if s.loadSecrets() != nil {
+	if !s.HasSecrets() {
 		command.Require(secretsKey, nil)
 		command.Set(secretsKey, append(signing.GenerateK256().Bytes(), rand.Text()+rand.Text()...))
 	}
@@ -64,8 +67,8 @@ func (s *Store) StartTerm(ctx context.Context, command *Command) error {
 	return s.collectStagedStorage(ctx)
 }
 
-// AllowReads declares that the state is not from an old disk.
-func (s *Store) AllowReads() { s.readable.Store(true) }
+// mayBeOld is true on every member until the leader has caught up from the relays.
+func (s *Store) mayBeOld() bool { return s.Group.Continuity() != replication.StateCurrent }
 
 // AllowWrites admits or holds requests that ServeWrite wraps.
 func (s *Store) AllowWrites(allowed bool) { s.writable.Store(allowed) }
@@ -75,7 +78,7 @@ func (s *Store) Ready() error {
 	if err := s.Group.Ready(); err != nil {
 		return err
 	}
-	if !s.readable.Load() {
+	if s.mayBeOld() {
 		return errStarting
 	}
 	return s.loadSecrets()
@@ -83,7 +86,7 @@ func (s *Store) Ready() error {
 
 // WaitUntilCurrent returns once this member's state includes every write acknowledged before the call.
 func (s *Store) WaitUntilCurrent(ctx context.Context) error {
-	if err := waitWhile(ctx, func() bool { return !s.readable.Load() }); err != nil {
+	if err := waitWhile(ctx, s.mayBeOld); err != nil {
 		return err
 	}
 	if err := s.Group.ReadBarrier(ctx); err != nil {

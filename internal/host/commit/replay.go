@@ -1,0 +1,148 @@
+package commit
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/mst"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/host/contents"
+	"mumble.social/mumble/internal/host/state"
+)
+
+// ErrNotReplayable is wrapped by the error for a frame that is invalid or does not extend the head.
+var ErrNotReplayable = errors.New("the frame cannot be replayed")
+
+// maxReplayBytesInFlight bounds the frames of one Replayer that are not durable, and so the delay of other writes.
+const maxReplayBytesInFlight = 1 << 20
+
+// Replayer applies commits that were signed earlier, by this host or by a previous one, without waiting for each
+// to be durable. The caller must call Flush. It is not safe for concurrent use.
+type Replayer struct {
+	Committer *Committer
+	// Publish adds each frame to this host's stream.
+	Publish bool
+	// Accept checks the signature of a commit that extends the head, and the account. It may set change.Account, and
+	// must do so for a new account.
+	Accept func(change *Change, checked repo.Checked) error
+
+	inFlight  []replayedCommit
+	byteCount int
+}
+
+type replayedCommit struct {
+	pipeline *pipeline
+	proposal state.Proposal
+}
+
+// Replay applies one frame, as a Replayer does, and waits until it is durable.
+func (c *Committer) Replay(frame []byte, publish bool, accept func(*state.Repo, repo.Checked) error) error {
+	replayer := Replayer{Committer: c, Publish: publish, Accept: func(change *Change, checked repo.Checked) error {
+		return accept(change.Current, checked)
+	}}
+	return cmp.Or(replayer.Add(frame), replayer.Flush())
+}
+
+// Add proposes a #commit, or a #sync whose commit changes no record.
+func (r *Replayer) Add(frame []byte) error {
+	checked, isCommit, err := checkFrame(frame)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrNotReplayable, err)
+	}
+	cache := &r.Committer.cache
+	p, err := cache.acquire(checked.Commit.DID)
+	if err != nil {
+		return err
+	}
+	proposal, err := r.propose(p, checked, state.Event{Frame: frame, IsCommit: isCommit})
+	if err != nil {
+		cache.release(p)
+		return err
+	}
+	r.inFlight, r.byteCount = append(r.inFlight, replayedCommit{p, proposal}), r.byteCount+len(frame)
+	if r.byteCount >= maxReplayBytesInFlight || len(r.inFlight) == MaxPendingWritesPerRepo/2 {
+		return r.Flush()
+	}
+	return nil
+}
+
+// Flush waits until every added frame is durable, and returns the first failure.
+func (r *Replayer) Flush() (err error) {
+	for _, replayed := range r.inFlight {
+		err = cmp.Or(err, replayed.pipeline.waitForProposal(replayed.proposal))
+		r.Committer.cache.release(replayed.pipeline)
+	}
+	r.inFlight, r.byteCount = nil, 0
+	return err
+}
+
+func checkFrame(frame []byte) (checked repo.Checked, isCommit bool, err error) {
+	decoded, err := firehose.Decode(frame)
+	switch event := decoded.(type) {
+	case *firehose.Commit:
+		checked, err = repo.CheckCommit(event)
+		return checked, true, err
+	case *firehose.Sync:
+		checked, err = repo.CheckSync(event)
+		checked.PrevData = checked.Commit.Data
+		return checked, false, err
+	}
+	return checked, false, cmp.Or(err, fmt.Errorf("its type is %T", decoded))
+}
+
+func (r *Replayer) propose(p *pipeline, checked repo.Checked, event state.Event) (state.Proposal, error) {
+	c := r.Committer
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	base := p.prepare(c.store)
+	// The commits that a #sync skips leave the records as they are.
+	skipsCommit := event.IsCommit && checked.Commit.Prev.Defined() && checked.Commit.Prev != base.Commit
+	if checked.PrevData != cmp.Or(base.Data, mst.EmptyRoot) || checked.Commit.Rev <= base.Rev || skipsCommit {
+		return state.Proposal{}, fmt.Errorf("%w: commit %s of %s does not extend the head %s", ErrNotReplayable, checked.CID, base.DID, base.Commit)
+	}
+	change := &Change{Command: state.NewCommand(base), Current: base, IsRecovery: true}
+	if err := r.Accept(change, checked); err != nil {
+		return state.Proposal{}, err
+	}
+	nodes, err := c.computeNodeChanges(p.tree, base.Head, checked)
+	if err := cmp.Or(err, c.completeChange(change)); err != nil {
+		return state.Proposal{}, err
+	}
+	if change.Head = newHead(base.Head, checked.Head, checked.Ops, nodes); !base.Commit.Defined() {
+		change.Head.Storage = c.store.NewStorageID()
+		change.ClaimStorage(change.Head.Storage)
+		p.tree = contents.NewTree(state.Head{Storage: change.Head.Storage})
+	}
+	change.Rows = p.tree.Advance(change.Rows, change.Head, checked.Ops, nodes, false)
+	if r.Publish {
+		change.Events = append(change.Events, event)
+	}
+	return p.propose(c.store, base, change.Command), nil
+}
+
+// computeNodeChanges applies the operations of checked to the MST of head.
+func (c *Committer) computeNodeChanges(cached *contents.Tree, head state.Head, checked repo.Checked) (_ mst.Changes, err error) {
+	reader := contents.NewReader(c.store.Group.Reader())
+	defer reader.Close()
+	tree := mst.NewTree(cached.NewSource(reader), head.Data)
+	for _, op := range checked.Ops {
+		if op.Action == repo.ActionDelete {
+			_, err = tree.Delete(op.Path)
+		} else {
+			_, err = tree.Put(op.Path, op.CID)
+		}
+		if err != nil {
+			return mst.Changes{}, err
+		}
+	}
+	root, err := tree.Root()
+	if err != nil {
+		return mst.Changes{}, err
+	}
+	if root != checked.Commit.Data {
+		return mst.Changes{}, fmt.Errorf("the operations of commit %s give the root %s, expected %s", checked.CID, root, checked.Commit.Data)
+	}
+	return tree.Changes(), nil
+}

@@ -1,0 +1,109 @@
+package relays
+
+import (
+	"cmp"
+	"errors"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/state"
+)
+
+// restoreAccounts applies the seals, after the commits, and fences the repositories that remain incomplete.
+func (c *comparison) restoreAccounts() error {
+	// Accounts may have exchanged handles or email addresses, so all are released before any is claimed.
+	for _, step := range []func(*commit.Change, *state.Seal) error{releaseNames, c.applySeal} {
+		for did, seal := range c.seals {
+			if err := c.updateFromSeal(did, seal, step); err != nil {
+				return err
+			}
+		}
+	}
+	for did, rev := range c.missingRevs {
+		if err := c.fenceIncompleteRepo(did, rev); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// updateFromSeal does nothing if the account has changed since the seal was read.
+func (c *comparison) updateFromSeal(did ids.DID, seal *state.Seal, modify func(*commit.Change, *state.Seal) error) error {
+	_, err := c.Committer.Update(did, func(change *commit.Change) error {
+		sealedAt, err := c.Store.ReadSealTime(did)
+		if change.IsRecovery = true; err != nil || sealedAt >= seal.IssuedAt {
+			return cmp.Or(err, errUnchanged)
+		}
+		return modify(change, seal)
+	})
+	if errors.Is(err, errUnchanged) {
+		return nil
+	}
+	return err
+}
+
+var errUnchanged = errors.New("the account needs no change")
+
+func releaseNames(change *commit.Change, seal *state.Seal) error {
+	account := change.Account
+	if account.Handle != seal.Account.Handle {
+		account.Handle = ""
+	}
+	if account.Email != seal.Account.Email {
+		account.Email = ""
+	}
+	if !account.NeedsNewSeal(change.Current.Account) {
+		return errUnchanged
+	}
+	return nil
+}
+
+func (c *comparison) applySeal(change *commit.Change, seal *state.Seal) error {
+	current, account := change.Current, seal.Account.Clone()
+	if change.RecoveredSeal = seal; account.Deleted {
+		backend.EraseAccount(change)
+		change.Account = account
+		return nil
+	}
+	change.Account, account.RevisionFloor = account, current.RevisionFloor // An import is in no event.
+	change.Rows = append(change.Rows, state.Row{Key: state.DetailsKey(change.DID), Value: seal.Details})
+	switch {
+	case !current.Commit.Defined():
+		// No relay has the repository's start. Views must not take an empty one in its place.
+		account.Deactivated, change.SignHead = true, true
+		c.Logger.Error("no relay supplied the account's repository; it is deactivated until its owner imports one", "did", change.DID)
+	case current.Rev > seal.Rev && current.Rev.Time().Before(c.startedAt):
+		// Later commits show that the relays lack, or withhold, the seal of an activation.
+		account.Deactivated, account.Takendown = current.Deactivated, current.Takendown
+	}
+	// The fence is atomic with the seal, whose Rev a later pass would not compare.
+	account.Fenced = account.Fenced || c.missingRevs[change.DID] > current.Rev
+	return errors.Join(c.dropTakenName(change.DID, state.HandleKey, &account.Handle), c.dropTakenName(change.DID, state.EmailKey, &account.Email))
+}
+
+// dropTakenName clears a handle or an email address that another account has.
+func (c *comparison) dropTakenName(did ids.DID, buildKey func(string) []byte, name *string) error {
+	holder, err := c.Store.ReadRow(buildKey(*name))
+	if holder != nil && ids.DID(holder) != did {
+		c.Logger.Error("another account has the handle or email address of a recovered account", "did", did, "holder", string(holder))
+		*name = ""
+	}
+	return err
+}
+
+// fenceIncompleteRepo keeps a repository whose later commits are lost from forking. Its owner can
+// import an export that has them, or give them up, and then activate the account.
+func (c *comparison) fenceIncompleteRepo(did ids.DID, missingRev ids.TID) error {
+	account := c.Store.GetRepo(did)
+	if account == nil || account.Deleted || account.Rev >= missingRev || account.Fenced && account.OtherKey != "" {
+		return nil
+	}
+	c.Logger.Error("no relay supplied the account's last commits; its writes are refused until it is activated",
+		"did", did, "rev", account.Rev, "relayRev", missingRev)
+	_, err := c.UpdateAccount(did, func(change *commit.Change) error {
+		change.Account.Fenced, change.IsRecovery = true, true
+		return nil
+	})
+	return err
+}

@@ -1,0 +1,180 @@
+package relays
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/sync/stream"
+)
+
+// standardBacklogTimeout is the silence that ends the stream of a standard relay, which does not report its last seq.
+// A repository that is still incomplete then is fenced.
+const standardBacklogTimeout = 10 * time.Second
+
+var (
+	errEndOfBacklog  = errors.New("the stream has no further missing commit")
+	errForeignCommit = fmt.Errorf("%w: it is not a commit that this host lacks", commit.ErrNotReplayable)
+)
+
+// replayStream applies the missing commits in all that the relay retains. The stream is the one method that every relay
+// has, and that has no limit.
+func (c *comparison) replayStream(ctx context.Context, relay hostapi.Client) error {
+	replayer := &commit.Replayer{Committer: c.Committer, Publish: true, Accept: func(change *commit.Change, checked repo.Checked) error {
+		return c.acceptOwnCommit(ctx, change, checked)
+	}}
+	var cursor int64
+	for len(c.missingRevs) > 0 {
+		previousCursor := cursor
+		err := c.readBacklog(ctx, relay.XRPC.BaseURL, &cursor, replayer)
+		if flushError := replayer.Flush(); flushError != nil || errors.Is(err, errEndOfBacklog) || xrpc.HasErrorName(err, "MethodNotImplemented") {
+			return flushError // The repositories that no relay completes are fenced.
+		}
+		if _, isLocal := errors.AsType[replayError](err); isLocal || cursor == previousCursor {
+			return fmt.Errorf("reading the stream after seq=%d: %w", cursor, err)
+		}
+	}
+	return nil
+}
+
+// replayError is a failure of this host, after which missingRevs may lack repositories whose commits were not stored.
+type replayError struct{ error }
+
+// readBacklog reads one connection and advances cursor. It returns errEndOfBacklog, or the connection's failure.
+func (c *comparison) readBacklog(ctx context.Context, relayURL string, cursor *int64, replayer *commit.Replayer) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(pageTimeout, func() { cancel(errEndOfBacklog) })
+	silence.Stop()
+	defer silence.Stop()
+	var window *stream.Window
+	connectedAt := time.Now()
+	checkEnd := func(latestRev ids.TID) {
+		switch {
+		case len(c.missingRevs) == 0, window != nil && max(*cursor, window.TrimmedSeq) >= window.LastSeq, window == nil && latestRev.Time().After(connectedAt):
+			cancel(errEndOfBacklog)
+		case window == nil:
+			silence.Reset(standardBacklogTimeout)
+		}
+	}
+	request := stream.Request{URL: relayURL, Cursor: new(*cursor), OnConnect: func(reported *stream.Window) {
+		window = reported
+		checkEnd(0)
+	}}
+	var failure error
+	err := stream.Subscribe(ctx, c.Network, request, func(frames [][]byte) error {
+		silence.Stop()
+		var summary firehose.Summary
+		for _, frame := range frames {
+			summary, _ = firehose.Peek(frame) // The replayer rejects a malformed frame.
+			if err := c.replayFrame(replayer, summary, frame); err != nil {
+				failure = replayError{err}
+				return failure
+			}
+			*cursor = max(*cursor, summary.Seq)
+		}
+		checkEnd(summary.Rev)
+		return nil
+	})
+	return cmp.Or(failure, err)
+}
+
+func (c *comparison) replayFrame(replayer *commit.Replayer, summary firehose.Summary, frame []byte) error {
+	missingRev, isMissing := c.missingRevs[summary.DID]
+	if !isMissing || summary.Rev == 0 {
+		return nil
+	}
+	if err := replayer.Add(frame); errors.Is(err, commit.ErrNotReplayable) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if c.commitCount++; summary.Rev >= missingRev {
+		delete(c.missingRevs, summary.DID)
+	}
+	return nil
+}
+
+func (c *comparison) acceptOwnCommit(ctx context.Context, change *commit.Change, checked repo.Checked) error {
+	current, seal := change.Current, c.seals[change.DID]
+	isNew := !current.Commit.Defined()
+	if isNew && seal == nil || checked.Commit.Rev <= current.RevisionFloor {
+		return errForeignCommit
+	}
+	if err := c.verifyOwnSignature(ctx, current.Account, &checked.Commit); err != nil {
+		return err
+	}
+	if isNew { // restoreAccounts adds the rest.
+		change.Account = &state.Account{DID: change.DID, SigningKey: seal.Account.SigningKey, Fenced: true}
+		return nil
+	}
+	if current.Status() == "" && current.RevisionFloor == 0 {
+		return nil
+	}
+	// The host publishes commits of active accounts only, so one that follows the stored status proves an activation.
+	sealedAt, err := c.Store.ReadSealTime(change.DID)
+	if change.Account = current.Clone(); checked.Commit.Rev > sealedAt {
+		change.Account.Deactivated, change.Account.Takendown = false, false
+	}
+	change.Account.RevisionFloor = 0
+	return err
+}
+
+// verifyOwnSignature asks the directory only about a key that was replaced twice since the state was saved.
+func (c *comparison) verifyOwnSignature(ctx context.Context, account *state.Account, signed *repo.Commit) error {
+	did, hasSigned := account.DID, func(key signing.PublicKey) bool { return signed.Verify(key) == nil }
+	if c.ownKeys[did] == nil {
+		if seal := c.seals[did]; seal != nil {
+			c.ownKeys[did] = append(c.ownKeys[did], seal.Account.SigningKey.Public())
+		}
+		if account.SigningKey.Defined() {
+			c.ownKeys[did] = append(c.ownKeys[did], account.SigningKey.Public())
+		}
+	}
+	if slices.ContainsFunc(c.ownKeys[did], hasSigned) {
+		return nil
+	}
+	if _, isFetched := c.directoryKeys[did]; !isFetched && did.IsPLC() {
+		keys, err := c.fetchDirectoryKeys(ctx, did)
+		if err != nil {
+			return fmt.Errorf("reading the former keys of %s: %w", did, err)
+		}
+		c.directoryKeys[did] = keys
+	}
+	if slices.ContainsFunc(c.directoryKeys[did], hasSigned) {
+		return nil
+	}
+	return errForeignCommit
+}
+
+// fetchDirectoryKeys returns the signing keys that the identity has named together with this host.
+func (c *comparison) fetchDirectoryKeys(ctx context.Context, did ids.DID) (keys []signing.PublicKey, err error) {
+	ctx, cancel := context.WithTimeout(ctx, backend.DirectoryTimeout)
+	defer cancel()
+	entries, err := c.Directory.FetchAuditLog(ctx, did)
+	if err != nil {
+		return nil, err
+	}
+	operations, err := plc.ValidateLog(did, entries)
+	for _, operation := range operations {
+		hostURL, _ := netclient.NormalizeURL(operation.Data.Host()) // An invalid URL is not this host's.
+		if key, err := signing.ParseDIDKey(operation.Data.SigningKey()); err == nil && hostURL == c.PublicURL {
+			keys = append(keys, key)
+		}
+	}
+	return keys, err
+}

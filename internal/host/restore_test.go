@@ -1,0 +1,298 @@
+package host_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host"
+	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/relay"
+	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/storage/replication/replicationtest"
+	"mumble.social/mumble/internal/sync/identity/identitytest"
+	"mumble.social/mumble/internal/sync/stream"
+)
+
+// restoreFixture is a host of one or more members, which reaches its relay through a proxy.
+type restoreFixture struct {
+	*fixture
+	cluster *replicationtest.Cluster[*host.Host]
+	relay   hostapi.Client
+	// intercept, if set, reports whether it has answered a request in the relay's place.
+	intercept atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
+	backup    []byte
+}
+
+func newRestoreFixture(t *testing.T, memberCount int) *restoreFixture {
+	t.Parallel()
+	f := &restoreFixture{fixture: &fixture{TB: t, directory: identitytest.Start(t)}}
+	f.relay = f.startRelay()
+	relayURL, err := url.Parse(f.relay.XRPC.BaseURL)
+	f.check(err)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if intercept := f.intercept.Load(); intercept == nil || !(*intercept)(w, r) {
+			httputil.NewSingleHostReverseProxy(relayURL).ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(proxy.Close)
+	f.cluster = replicationtest.Start(t, "host", memberCount, func(node *daemon.Node, config replication.Config) (*host.Host, error) {
+		return host.Open(node, host.Config{
+			DirectoryURL: f.directory.URL, RelayURLs: []string{proxy.URL}, OpenSignup: true, DisableRateLimits: true, CacheBytes: 32 << 20, Replication: config,
+		})
+	})
+	f.host = hosttest.Wrap(t, f.cluster.Members[memberCount-1])
+	f.waitForRelayStatus(func(status relay.HostStatus) bool { return status.Status == "active" })
+	f.alice = f.host.CreateAccount("alice")
+	return f
+}
+
+func (f *restoreFixture) waitForRelayStatus(isExpected func(relay.HostStatus) bool) {
+	f.Helper()
+	daemontest.WaitUntil(f, "the relay follows the host", func() error {
+		var status relay.HostStatus
+		err := f.relay.XRPC.Query(f.Context(), "com.atproto.sync.getHostStatus", url.Values{"hostname": {netclient.Hostname(f.cluster.URL)}}, &status)
+		if err == nil && !isExpected(status) {
+			return fmt.Errorf("status = %+v", status)
+		}
+		return err
+	})
+}
+
+// waitForRelayCursor returns the host's last seq once the relay has it.
+func (f *restoreFixture) waitForRelayCursor() int64 {
+	f.Helper()
+	f.listChanges("", 1, ids.AllSlots) // A read makes this member current.
+	lastSeq := f.readLastSeq()
+	f.waitForRelayStatus(func(status relay.HostStatus) bool { return status.Seq >= lastSeq && status.PendingBytes == 0 })
+	return lastSeq
+}
+
+func (f *restoreFixture) saveBackup() {
+	f.Helper()
+	var err error
+	f.backup, err = f.download(f.newAdminClient(f.host), replication.GetBackupNSID, nil)
+	f.check(err)
+}
+
+// replaceDisks stops every member once the relay has all events, and leaves only the backup.
+func (f *restoreFixture) replaceDisks() {
+	f.Helper()
+	f.waitForRelayCursor()
+	for _, member := range f.cluster.Members {
+		f.check(member.Stop())
+		member.Config.DataDir = f.TempDir()
+	}
+	_, err := replication.Restore(f.Context(), vfs.Default, f.cluster.Members[0].Config.DataDir, bytes.NewReader(f.backup))
+	f.check(err)
+}
+
+func (f *restoreFixture) restore() {
+	f.Helper()
+	f.replaceDisks()
+	f.cluster.Start()
+}
+
+func (f *restoreFixture) expectHead(account *hosttest.Account, expected hosttest.WriteResult) {
+	f.Helper()
+	if head, _ := f.verifyExport(account); head.CID != expected.Commit.CID {
+		f.Errorf("%s has revision %s, expected %s", account.Handle, head.Commit.Rev, expected.Commit.Rev)
+	}
+}
+
+func (f *restoreFixture) callAsAdministrator(nsid string, input any) {
+	f.Helper()
+	f.check(f.call(f.newAdminClient(f.host), "com.atproto.admin."+nsid, input))
+}
+
+func TestRestoreRecoversMoreCommitsThanOneRequestReturns(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.saveBackup()
+	var writers errgroup.Group
+	writers.SetLimit(32)
+	for range hostapi.MaxCommitsPerRepo + 1 {
+		writers.Go(func() error {
+			_, err := f.alice.Write(t.Context(), "applyWrites", object{"writes": []object{}})
+			return err
+		})
+	}
+	f.check(writers.Wait())
+	last := f.post(f.alice)
+	f.restore()
+	f.expectHead(f.alice, last)
+	if commitCount := len(f.verifyChain(f.readStream(f.host), f.alice.DID)); commitCount <= hostapi.MaxCommitsPerRepo {
+		t.Errorf("the stream has %d commits, expected more than %d", commitCount, hostapi.MaxCommitsPerRepo)
+	}
+}
+
+func TestRestoredGroupRecoversCommitsAndReusesNoSeq(t *testing.T) {
+	f := newRestoreFixture(t, 3)
+	f.saveBackup()
+	savedSeq := f.waitForRelayCursor()
+	lost := f.post(f.alice)
+	lostSeq := f.waitForRelayCursor()
+	f.restore()
+	f.expectCommits([]cid.CID{lost.Commit.CID, f.post(f.alice).Commit.CID})
+	for _, event := range f.readStream(f.host) {
+		if summary, _ := firehose.Peek(event.Append(nil)); savedSeq < summary.Seq && summary.Seq <= lostSeq {
+			t.Errorf("seq %d names a second event", summary.Seq)
+		}
+	}
+}
+
+func TestRestoreKeepsLaterStatusChanges(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	deleted, deactivated, takendown := f.host.CreateAccount("deleted"), f.host.CreateAccount("deactivated"), f.host.CreateAccount("takendown")
+	f.post(deleted)
+	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+	f.saveBackup()
+	f.callAsAdministrator("deleteAccount", object{"did": deleted.DID})
+	f.callAsAdministrator("updateSubjectStatus", hostapi.SubjectStatus{Subject: hostapi.Subject{DID: takendown.Handle}, Takedown: &hostapi.StatusFlag{Applied: true}})
+	lastOfDeactivated := f.post(deactivated)
+	f.check(f.call(deactivated.Client, deactivateAccount, object{}))
+	f.check(f.call(f.alice.Client, activateAccount, nil))
+	lastOfAlice := f.post(f.alice)
+	f.waitForRelay(f.relay, f.alice.DID, lastOfAlice.Commit.CID)
+
+	f.restore()
+	f.expectStatus(deleted.DID, hostapi.StatusDeleted)
+	f.expectStatus(takendown.DID, hostapi.StatusTakendown)
+	f.expectStatus(deactivated.DID, hostapi.StatusDeactivated)
+	f.expectHead(deactivated, lastOfDeactivated)
+	f.expectStatus(f.alice.DID, "")
+	f.expectHead(f.alice, lastOfAlice)
+	f.post(f.alice)
+}
+
+func TestRestoreRecoversAccountsKeysHandlesAndPasswords(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	bob := f.host.CreateAccount("bob")
+	f.saveBackup()
+	var lastOfAlice hosttest.WriteResult
+	for range 2 {
+		f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+		var rotated hostapi.RotatedKey
+		f.check(f.alice.Client.Procedure(t.Context(), hostapi.MethodRotateSigningKey, nil, &rotated))
+		f.waitForRelay(f.relay, f.alice.DID, rotated.Commit.CID)
+		lastOfAlice = f.post(f.alice)
+	}
+	f.check(f.call(f.alice.Client, "com.atproto.identity.updateHandle", object{"handle": f.host.FormatHandle("renamed")}))
+	successor := f.host.CreateAccount("alice")
+	f.createItems(successor, 0, 300)
+	lastOfSuccessor := f.post(successor)
+	f.callAsAdministrator("updateAccountPassword", object{"did": bob.DID, "password": testPassword})
+
+	for range 2 { // The second restore also meets the events that the first has published again.
+		f.restore()
+		f.expectHead(f.alice, lastOfAlice)
+		f.expectHead(successor, lastOfSuccessor)
+		lastOfAlice, lastOfSuccessor = f.post(f.alice), f.post(successor)
+		for name, expected := range map[string]ids.DID{"renamed": f.alice.DID, "alice": successor.DID} {
+			if actual := f.query(f.host.API.XRPC, "com.atproto.identity.resolveHandle", url.Values{"handle": {f.host.FormatHandle(name)}})["did"]; actual != string(expected) {
+				t.Errorf("the handle %s belongs to %s, expected %s", name, actual, expected)
+			}
+		}
+		f.expectError(f.tryPost(bob), "ExpiredToken")
+		_, err := f.signIn(bob.Handle, testPassword)
+		f.check(err)
+	}
+}
+
+func TestRestoredHostAnswersNothingWhileTheRelayFails(t *testing.T) {
+	for _, nsid := range []string{"com.atproto.sync.getHostStatus", hostapi.MethodListSeals, hostapi.MethodGetCommits, stream.NSID} {
+		t.Run(nsid, func(t *testing.T) {
+			f := newRestoreFixture(t, 3)
+			f.saveBackup()
+			lost := f.post(f.alice)
+			f.replaceDisks()
+			var refusalCount atomic.Int64
+			f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+				isRefused := strings.HasSuffix(r.URL.Path, nsid)
+				if isRefused {
+					w.WriteHeader([]int{http.StatusServiceUnavailable, http.StatusTooManyRequests, http.StatusForbidden}[refusalCount.Add(1)%3])
+				}
+				return isRefused
+			}))
+			for _, member := range f.cluster.Members {
+				member.Start()
+			}
+			daemontest.WaitUntil(t, "the host has retried", func() error {
+				for _, member := range f.cluster.Members {
+					if member.Service.Ready() == nil {
+						t.Fatalf("%s is ready after %d refusals", member.URL, refusalCount.Load())
+					}
+				}
+				if refusalCount.Load() < 4 {
+					return errors.New("too few requests")
+				}
+				return nil
+			})
+			f.intercept.Store(nil)
+			f.host.WaitUntilReady()
+			f.expectHead(f.alice, lost)
+			f.post(f.alice)
+		})
+	}
+}
+
+func TestRelayCannotHideAnAccountOfARestoredHost(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	bob, carol := f.host.CreateAccount("bob"), f.host.CreateAccount("carol")
+	f.saveBackup()
+	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+	events := f.readStream(f.host)
+	deactivation := events[len(events)-1].(*firehose.Account).Seal
+	f.check(f.call(f.alice.Client, activateAccount, nil))
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		forged := []hostapi.ListedSeal{{DID: f.alice.DID, Seal: deactivation}, {DID: bob.DID, Seal: deactivation}, {DID: carol.DID, Seal: []byte{0xff}}}
+		return strings.HasSuffix(r.URL.Path, hostapi.MethodListSeals) && xrpc.WriteJSON(w, hostapi.SealList{Seals: forged}) == nil
+	}))
+	f.restore()
+	for _, account := range []*hosttest.Account{f.alice, bob, carol} {
+		f.expectStatus(account.DID, "")
+		f.post(account)
+	}
+}
+
+func TestRestoreKeepsMigrationsInBothDirections(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	otherHost := hosttest.Start(t, f.directory.URL)
+	bob := otherHost.CreateAccount("bob")
+	f.post(bob)
+	f.saveBackup()
+	move := func(source *hosttest.Account, destinationHost *hosttest.Host) *hosttest.Account {
+		destination := f.createIncomingAccount(source, destinationHost)
+		f.check(errors.Join(f.submitMove(destination, f.signMove(source, destination)), f.call(destination.Client, activateAccount, nil)))
+		return destination
+	}
+	move(f.alice, otherHost)
+	movedBob := move(bob, f.host)
+	archive := f.export(movedBob)
+	f.restore()
+	f.expectError(f.tryPost(f.alice), "AccountMigrated")
+	// No relay has an imported repository, and an empty one must not replace it.
+	f.expectStatus(bob.DID, hostapi.StatusDeactivated)
+	f.check(errors.Join(f.importArchive(movedBob, archive), f.call(movedBob.Client, activateAccount, nil)))
+	if _, records := f.verifyExport(movedBob); len(records) != 1 {
+		t.Errorf("the imported repository has %d records, expected 1", len(records))
+	}
+}

@@ -1,0 +1,111 @@
+package state
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/ids"
+)
+
+// Seal is the state of an account that no commit holds. The host publishes it encrypted and authenticated, and relays
+// keep the latest, so a restored host recovers it without trusting them. See journal/host-restore.md.
+type Seal struct {
+	// IssuedAt orders the seals of one account. It is the only field that others can read.
+	IssuedAt ids.TID
+	// Rev is the highest revision that the account had at that time.
+	Rev     ids.TID
+	Account *Account
+	Details []byte // The row at DetailsKey.
+}
+
+const (
+	tableSeal     = 'u' // DID -> IssuedAt of the seal that the account reflects
+	sealTimeBytes = 8
+)
+
+// newSealCipher derives the account's key from a secret that every backup has.
+func (s *Secrets) newSealCipher(did ids.DID) (cipher.AEAD, error) {
+	const keyBytes = 32
+	key, err := hkdf.Key(sha256.New, s.RotationKey.Bytes(), nil, "mumble account seal 1 "+string(did), keyBytes)
+	if err != nil {
+		return nil, err
+	}
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCMWithRandomNonce(block)
+}
+
+func encodeSealTime(issuedAt ids.TID) []byte {
+	return binary.BigEndian.AppendUint64(nil, uint64(issuedAt))
+}
+
+// EncryptSeal returns the value of firehose.Account.Seal.
+func (s *Secrets) EncryptSeal(seal *Seal) ([]byte, error) {
+	aead, err := s.newSealCipher(seal.Account.DID)
+	if err != nil {
+		return nil, err
+	}
+	plaintext := dagcbor.AppendBytes(seal.Account.encode(dagcbor.AppendInt(nil, int64(seal.Rev))), seal.Details)
+	return aead.Seal(encodeSealTime(seal.IssuedAt), nil, plaintext, encodeSealTime(seal.IssuedAt)), nil
+}
+
+// DecryptSeal fails unless this host issued encrypted for did.
+func (s *Secrets) DecryptSeal(did ids.DID, encrypted []byte) (*Seal, error) {
+	aead, err := s.newSealCipher(did)
+	if err != nil {
+		return nil, err
+	}
+	if len(encrypted) < sealTimeBytes {
+		return nil, fmt.Errorf("the seal has only %d bytes", len(encrypted))
+	}
+	plaintext, err := aead.Open(nil, nil, encrypted[sealTimeBytes:], encrypted[:sealTimeBytes])
+	if err != nil {
+		return nil, err
+	}
+	reader := dagcbor.NewReader(plaintext)
+	seal := &Seal{
+		IssuedAt: ids.TID(binary.BigEndian.Uint64(encrypted)),
+		Rev:      ids.TID(reader.ReadInt()), Account: readAccount(&reader), Details: reader.ReadBytes(),
+	}
+	return seal, reader.Finish()
+}
+
+// ReadSealTime returns IssuedAt of the seal that an account reflects, or 0 if it has none.
+func (s *Store) ReadSealTime(did ids.DID) (ids.TID, error) {
+	row, err := s.ReadRow(buildTextKey(tableSeal, did))
+	if row == nil {
+		return 0, err
+	}
+	return ids.TID(binary.BigEndian.Uint64(row)), nil
+}
+
+// SetSealTime stores the result of ReadSealTime for the command's account.
+func (c *Command) SetSealTime(issuedAt ids.TID) {
+	c.Set(buildTextKey(tableSeal, c.DID), encodeSealTime(issuedAt))
+}
+
+// FindRow returns the value that the command last writes at key, which is empty for a deletion.
+func (c *Command) FindRow(key []byte) (value []byte, isWritten bool) {
+	for _, row := range slices.Backward(c.Rows) {
+		if bytes.Equal(row.Key, key) {
+			return row.Value, true
+		}
+	}
+	return nil, false
+}
+
+// NeedsNewSeal reports whether a differs from previous in more than its sessions, which change too often to publish.
+func (a *Account) NeedsNewSeal(previous *Account) bool {
+	compared := *a
+	compared.Version, compared.Sessions = previous.Version, previous.Sessions
+	return !bytes.Equal(compared.encode(nil), previous.encode(nil))
+}
