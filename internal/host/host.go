@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/accounts"
 	"mumble.social/mumble/internal/host/auth"
@@ -36,6 +37,7 @@ import (
 	"mumble.social/mumble/internal/host/transfer"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/sync/hostmembers"
 	"mumble.social/mumble/internal/sync/identity"
 )
 
@@ -86,6 +88,8 @@ func Open(node *daemon.Node, config Config) (*Host, error) {
 	records.Register(b)
 	blobs.Register(b)
 	syncapi.Register(b)
+	getRotationKey := func() signing.PrivateKey { return store.GetSecrets().RotationKey }
+	node.Router.Query(hostmembers.NSID, store.ServeRead(hostmembers.NewHostHandler(node.PublicURL, store.Group.ListMemberURLs, getRotationKey)))
 	transfer.Register(b)
 	proxy.Register(b, config.ViewURL)
 	promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "host_accounts", Help: "Accounts, deleted ones included."},
