@@ -69,10 +69,7 @@ func Open(node *daemon.Node, config Config) (*Host, error) {
 	if config.ViewURL != "" {
 		node.Network.Trust(config.ViewURL)
 	}
-	committer, err := commit.New(node, store, config.CacheBytes/2)
-	if err != nil {
-		return nil, errors.Join(err, store.Group.Close())
-	}
+	committer := commit.New(node, store, config.CacheBytes/2)
 	b := &backend.Backend{
 		Node: node, Store: store, Committer: committer, HandleDomain: handleDomain,
 		Auth:        auth.New(store, committer.Clock.Now),
@@ -87,7 +84,7 @@ func Open(node *daemon.Node, config Config) (*Host, error) {
 	accounts.Register(b, config.OpenSignup)
 	records.Register(b)
 	blobs.Register(b)
-	syncapi.Register(b)
+	syncapi.Register(b, config.DisableRateLimits)
 	getRotationKey := func() signing.PrivateKey { return store.GetSecrets().RotationKey }
 	node.Router.Query(hostmembers.NSID, store.ServeRead(hostmembers.NewHostHandler(node.PublicURL, store.Group.ListMemberURLs, getRotationKey)))
 	transfer.Register(b)
@@ -107,9 +104,7 @@ func (h *Host) IsLeader() bool { return h.backend.Store.Group.IsLeader() }
 func (h *Host) Drain(ctx context.Context) { h.backend.Store.Group.Drain(ctx) }
 
 // Close implements daemon.Service.
-func (h *Host) Close() error {
-	return errors.Join(h.backend.Committer.Close(), h.backend.Store.Group.Close())
-}
+func (h *Host) Close() error { return h.backend.Store.Group.Close() }
 
 // Run implements daemon.Service.
 func (h *Host) Run(ctx context.Context) error {

@@ -1,29 +1,33 @@
 package backend
 
 import (
+	"context"
+	"errors"
 	"io"
 	"net/http"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/ratelimit"
+	"mumble.social/mumble/internal/platform/scheduler"
 )
 
 // StallTimeout ends a transfer whose peer makes no progress, because it holds a snapshot or staged rows.
 const StallTimeout = time.Minute
 
-// LimitConcurrency returns a wrapper under which at most limit requests run, across all the handlers
-// that it wraps. Further requests are refused with Retry-After.
+// LimitConcurrency returns a wrapper under which at most limit requests of one client address run, across all the
+// handlers that it wraps, and twice as many in all. A client's share shrinks as others take theirs, so a few clients
+// cannot exclude the next. Further requests are refused with Retry-After.
 func LimitConcurrency(name string, limit int) func(xrpc.HandlerFunc) xrpc.HandlerFunc {
-	running := make(chan struct{}, limit)
+	running := scheduler.NewBudget(2 * int64(limit))
 	return func(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 		return func(w http.ResponseWriter, r *http.Request) error {
-			select {
-			case running <- struct{}{}:
-				defer func() { <-running }()
-				return handler(w, r)
-			default:
-				return xrpc.Unavailable("%d %s are in progress, which is the limit", limit, name)
+			client := ratelimit.GetClientKey(r)
+			if !running.TryAcquire(client, 1) {
+				return xrpc.Unavailable("this client has its share of the %s in progress, which is at most %d", name, limit)
 			}
+			defer running.Release(client, 1)
+			return handler(w, r)
 		}
 	}
 }
@@ -34,7 +38,7 @@ func (b *Backend) StreamResponse(w http.ResponseWriter, contentType string, writ
 	w.Header().Set("Content-Type", contentType)
 	output := &stallWriter{output: w, controller: http.NewResponseController(w)}
 	if err := write(output); err != nil {
-		if !output.failed {
+		if !output.failed && !errors.Is(err, context.Canceled) {
 			b.Logger.Warn("a response ended early", "error", err)
 		}
 		xrpc.AbortResponse()

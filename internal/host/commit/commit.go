@@ -4,9 +4,9 @@
 package commit
 
 import (
+	"context"
 	"errors"
 	"net/http"
-	"runtime"
 	"sync"
 	"time"
 
@@ -21,21 +21,28 @@ import (
 	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/scheduler"
 )
 
-// maxAttempts bounds the retries of a command that was built on a state that did not become current.
-const maxAttempts = 3
+const (
+	// maxAttempts bounds the retries of a command that was built on a state that did not become current.
+	maxAttempts = 3
+	// maxLiveWrites is the size above which a request is bulk work.
+	maxLiveWrites = 16
+)
+
+var errOverloaded = xrpc.Unavailable("the host is overloaded, and the request had no effect")
 
 // Committer makes every change of an account.
 type Committer struct {
 	Clock *Clock
 
-	store       *state.Store
-	cache       pipelineCache
-	poller      *pollWaiter
-	scheduler   *scheduler
-	buffers     sync.Pool // Of *commitBuffers.
-	commitCount prometheus.Counter
+	store            *state.Store
+	cache            pipelineCache
+	scheduler        *scheduler.Scheduler
+	buffers          sync.Pool // Of *commitBuffers.
+	commitCount      prometheus.Counter
+	deletesPerCommit prometheus.Summary
 }
 
 // commitBuffers is the memory that a commit needs only until it is proposed.
@@ -46,68 +53,97 @@ type commitBuffers struct {
 }
 
 // New returns a Committer that caches up to cacheBytes of MST nodes.
-func New(node *daemon.Node, store *state.Store, cacheBytes int64) (*Committer, error) {
-	poller, err := newPollWaiter()
-	if err != nil {
-		return nil, err
-	}
+func New(node *daemon.Node, store *state.Store, cacheBytes int64) *Committer {
 	return &Committer{
-		poller:    poller,
 		Clock:     NewClock(node.Now),
 		store:     store,
 		cache:     pipelineCache{maxIdleBytes: cacheBytes, pipelines: make(map[ids.DID]*pipeline)},
-		scheduler: &scheduler{tokensPerRound: tokensPerProcessor * runtime.GOMAXPROCS(0), waitForRound: poller.waitForPoll},
+		scheduler: node.Scheduler,
 		buffers:   sync.Pool{New: func() any { return new(commitBuffers) }},
 		commitCount: promauto.With(node.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "host_commits_total", Help: "Commits with record writes that this member has acknowledged.",
 		}),
-	}, nil
+		deletesPerCommit: promauto.With(node.Metrics).NewSummary(prometheus.SummaryOpts{
+			Name: "host_deletes_per_commit", Help: "Requests for one delete that shared a commit.",
+		}),
+	}
 }
 
-// Close must follow the last Commit.
-func (c *Committer) Close() error { return c.poller.close() }
-
-// Request is a batch of writes to one repository.
+// Request is a batch of writes to one repository. One without writes makes an empty commit.
 type Request struct {
 	Writes []repo.Write
 	// SwapCommit, if defined, must be the current head.
 	SwapCommit cid.CID
 	// Conditions are rows that must hold for the commit to take effect.
 	Conditions []state.Row
-	// SkipIfUnchanged makes no commit if the writes change nothing.
-	SkipIfUnchanged bool
 }
 
-// Commit applies request atomically to an account that exists, and returns the new head once it is
-// durable. The head is nil if the commit was skipped.
-func (c *Committer) Commit(did ids.DID, request Request) (head *state.Head, err error) {
+// Result is the outcome of a Request.
+type Result struct {
+	// Head is durable, and reflects the writes. Deletes of concurrent requests can share it.
+	Head *state.Head
+	// IsUnchanged means that the writes were already in effect, so Head is not their own commit.
+	IsUnchanged bool
+
+	ops []repo.Op // Of the new commit, in path order.
+}
+
+// Commit applies request atomically to an account that exists. ctx ends only the wait for a processor.
+func (c *Committer) Commit(ctx context.Context, did ids.DID, request Request) (Result, error) {
 	p, err := c.cache.acquire(did)
 	if err != nil {
-		return nil, err
+		return Result{}, err
 	}
 	defer c.cache.release(p)
-	load := p.load.add(len(request.Writes), time.Now())
-	if err := c.scheduler.waitForTurn(load, len(request.Writes)); err != nil {
-		return nil, err
+	if request.isMergeable() {
+		return c.commitDelete(ctx, p, request)
 	}
-	for range maxAttempts {
-		proposal, head, rejection := c.propose(p, request, load > maxQuietLoad)
-		if err = p.waitForProposal(proposal); err == nil {
-			if head != nil {
+	return c.commitAlone(ctx, p, request)
+}
+
+func (c *Committer) commitAlone(ctx context.Context, p *pipeline, request Request) (Result, error) {
+	ticket, err := c.admit(ctx, p.did, len(request.Writes))
+	if err != nil {
+		return Result{}, err
+	}
+	return c.execute(p, request, &ticket)
+}
+
+// admit waits for the account's turn to build a commit.
+func (c *Committer) admit(ctx context.Context, did ids.DID, writeCount int) (scheduler.Ticket, error) {
+	key := scheduler.Key{Class: scheduler.Live, Account: string(did)}
+	if writeCount > maxLiveWrites {
+		key.Class = scheduler.Bulk
+	}
+	ticket, err := c.scheduler.Admit(ctx, key)
+	if errors.Is(err, scheduler.ErrOverloaded) {
+		err = errOverloaded
+	}
+	return ticket, err
+}
+
+// execute releases ticket once the commit is built, and waits until it is durable.
+func (c *Committer) execute(p *pipeline, request Request, ticket *scheduler.Ticket) (Result, error) {
+	isBusy := p.load.add(len(request.Writes), time.Now()) > maxQuietLoad
+	for attempt := 1; ; attempt++ {
+		proposal, result, rejection := c.propose(p, request, isBusy)
+		ticket.Release()
+		err := p.waitForProposal(proposal)
+		if err == nil {
+			if rejection == nil && !result.IsUnchanged {
 				c.commitCount.Inc()
 			}
-			return head, rejection
+			return result, rejection
 		}
-		if !state.IsConflict(err) {
-			break
+		if !state.IsConflict(err) || attempt == maxAttempts {
+			return Result{}, err
 		}
 	}
-	return nil, err
 }
 
 // propose proposes the commit. If there is none, it proposes only the preconditions, because a
 // rejection is right only if the state that caused it becomes current.
-func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (proposal state.Proposal, head *state.Head, rejection error) {
+func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (_ state.Proposal, _ Result, rejection error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	base := p.prepare(c.store)
@@ -115,17 +151,18 @@ func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (proposal
 	buffers := c.buffers.Get().(*commitBuffers)
 	defer c.buffers.Put(buffers)
 	built, err := c.build(p.tree, base, request, buffers)
-	if err != nil || len(built.Ops) == 0 && request.SkipIfUnchanged {
-		return c.store.Propose(command), nil, err
+	if built == nil {
+		return c.store.Propose(command), Result{Head: &base.Head, IsUnchanged: true}, err
 	}
 	command.Conditions = request.Conditions
 	command.Head = newHead(base.Head, built.Head, built.Ops, built.Nodes)
 	command.Rows = p.tree.Advance(buffers.rows[:0], command.Head, built.Ops, built.Nodes, isBusy)
 	command.Events = []state.Event{c.encodeCommitEvent(buffers.frame[:0], built)}
 	buffers.blocks, buffers.frame, buffers.rows = built.Blocks, command.Events[0].Frame, command.Rows
-	return p.propose(c.store, base, command), command.Head, nil
+	return p.propose(c.store, base, command), Result{Head: command.Head, ops: built.Ops}, nil
 }
 
+// build returns nil and no error if the writes are already in effect.
 func (c *Committer) build(tree *contents.Tree, base *state.Repo, request Request, buffers *commitBuffers) (*repo.Built, error) {
 	if err := base.CheckWritable(); err != nil {
 		return nil, err
@@ -134,13 +171,43 @@ func (c *Committer) build(tree *contents.Tree, base *state.Repo, request Request
 		return nil, xrpc.NewError(http.StatusBadRequest, "InvalidSwap", "the head is %s, but swapCommit is %s", base.Commit, request.SwapCommit)
 	}
 	built, err := c.sign(tree, base, request.Writes, buffers)
+	if errors.Is(err, repo.ErrRecordExists) {
+		if isRetry, err := c.isInEffect(tree, base.Head, request.Writes); isRetry || err != nil {
+			return nil, err
+		}
+	}
 	switch {
+	case err == nil && len(built.Ops) == 0 && len(request.Writes) > 0:
+		return nil, nil
 	case errors.Is(err, repo.ErrSwapMismatch):
 		return nil, xrpc.NewError(http.StatusBadRequest, "InvalidSwap", "%v", err)
 	case errors.Is(err, repo.ErrRecordExists), errors.Is(err, repo.ErrRecordNotFound), errors.Is(err, repo.ErrInvalid):
 		return nil, xrpc.InvalidRequest("%v", err)
 	}
 	return built, err
+}
+
+// isInEffect reports whether every path already has the record that writes give it, as it does for the retry of a
+// request whose response was lost. A swap is never taken for a retry, because two clients may compute the same record.
+func (c *Committer) isInEffect(cached *contents.Tree, head state.Head, writes []repo.Write) (bool, error) {
+	expected := make(map[string]cid.CID)
+	for _, write := range writes {
+		if write.Swap != nil {
+			return false, nil
+		}
+		if expected[write.Path] = (cid.CID{}); write.Action != repo.ActionDelete {
+			expected[write.Path] = cid.SumCBOR(write.Record)
+		}
+	}
+	reader := contents.NewReader(c.store.Group.Reader())
+	defer reader.Close()
+	tree := mst.NewTree(cached.NewSource(reader), head.Data)
+	for path, id := range expected {
+		if stored, err := tree.Get(path); err != nil || stored != id {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 func (c *Committer) sign(tree *contents.Tree, base *state.Repo, writes []repo.Write, buffers *commitBuffers) (*repo.Built, error) {

@@ -20,12 +20,16 @@ const (
 	pipelineOverheadBytes = 768
 )
 
+// ErrTooManyWrites is the immediate refusal of a request above MaxPendingWritesPerRepo.
+var ErrTooManyWrites = xrpc.Unavailable("the account has %d writes in progress, which is the limit", MaxPendingWritesPerRepo)
+
 // pipeline serializes the changes of one account. The next commit is built on the latest proposed
 // head, without waiting for it to be durable. Its command names that head as a precondition, so a
 // failure of one command fails those built on it.
 type pipeline struct {
-	did  ids.DID
-	load writeLoad
+	did     ids.DID
+	load    writeLoad
+	deletes deleteQueue
 
 	mutex    sync.Mutex
 	tree     *contents.Tree
@@ -113,7 +117,7 @@ func (c *pipelineCache) acquire(did ids.DID) (*pipeline, error) {
 	case p.referenceCount == 0:
 		c.removeIdle(p)
 	case p.referenceCount == MaxPendingWritesPerRepo:
-		return nil, xrpc.Unavailable("%s has %d writes in progress, which is the limit", did, MaxPendingWritesPerRepo)
+		return nil, ErrTooManyWrites
 	}
 	p.referenceCount++
 	return p, nil

@@ -2,17 +2,18 @@ package records
 
 import (
 	"bufio"
+	"context"
 	"io"
 	"net/http"
-
-	"golang.org/x/sync/semaphore"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/scheduler"
 )
 
-// Limits of writes.
+// Limits of writes. Each concurrent limit is the share of one account; all accounts together have twice as much.
 const (
 	MaxWriteRequestBytes = 4 << 20
 	MaxConcurrentWrites  = 4096
@@ -23,9 +24,26 @@ const (
 	largeBodyBytes = 16 << 10
 )
 
-// reserveMemory refuses a large request while budget has no room for its body.
-func reserveMemory(budget *semaphore.Weighted, handler backend.AccountHandler) backend.AccountHandler {
+var (
+	errTooManyWrites      = xrpc.Unavailable("the account has its share of the host's concurrent writes, which is at most %d", MaxConcurrentWrites)
+	errTooManyLargeWrites = xrpc.Unavailable("the account's large writes hold its share of the host's memory, which is at most %d bytes", MaxLargeBodyBytesInFlight)
+)
+
+// admission divides the memory of writes in progress among accounts.
+type admission struct{ requests, largeBodies *scheduler.Budget }
+
+func newAdmission() admission {
+	return admission{scheduler.NewBudget(2 * MaxConcurrentWrites), scheduler.NewBudget(2 * MaxLargeBodyBytesInFlight)}
+}
+
+// reserveMemory refuses a request of an account that has its share.
+func (a admission) reserveMemory(handler backend.AccountHandler) backend.AccountHandler {
 	return func(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
+		did := string(account.DID)
+		if !a.requests.TryAcquire(did, 1) {
+			return delayRefusal(r.Context(), errTooManyWrites)
+		}
+		defer a.requests.Release(did, 1)
 		size := min(r.ContentLength, MaxWriteRequestBytes)
 		if size < 0 {
 			body := bufio.NewReaderSize(r.Body, largeBodyBytes)
@@ -35,11 +53,21 @@ func reserveMemory(budget *semaphore.Weighted, handler backend.AccountHandler) b
 			r.Body = io.NopCloser(body)
 		}
 		if size >= largeBodyBytes {
-			if !budget.TryAcquire(size) {
-				return xrpc.Unavailable("large writes in progress hold %d bytes, which is the limit", MaxLargeBodyBytesInFlight)
+			if !a.largeBodies.TryAcquire(did, size) {
+				return delayRefusal(r.Context(), errTooManyLargeWrites)
 			}
-			defer budget.Release(size)
+			defer a.largeBodies.Release(did, size)
 		}
 		return handler(w, r, account)
 	}
+}
+
+// delayRefusal returns refusal after as long as the scheduler takes to refuse. An immediate one costs a fifth of a
+// commit, so clients that retry at once would leave no time for any.
+func delayRefusal(ctx context.Context, refusal error) error {
+	select {
+	case <-time.After(scheduler.RequestTimeout):
+	case <-ctx.Done():
+	}
+	return refusal
 }

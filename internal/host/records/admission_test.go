@@ -6,15 +6,14 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"golang.org/x/sync/semaphore"
-
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/scheduler"
 )
 
 func TestLargeBodiesShareABudget(t *testing.T) {
-	budget := semaphore.NewWeighted(largeBodyBytes)
-	handler := reserveMemory(budget, func(_ http.ResponseWriter, r *http.Request, _ *state.Repo) error {
+	budgets := admission{requests: scheduler.NewBudget(1), largeBodies: scheduler.NewBudget(largeBodyBytes)}
+	handler := budgets.reserveMemory(func(_ http.ResponseWriter, r *http.Request, _ *state.Repo) error {
 		_, err := xrpc.ReadBody(r, MaxWriteRequestBytes)
 		return err
 	})
@@ -29,7 +28,7 @@ func TestLargeBodiesShareABudget(t *testing.T) {
 		if !test.hasLength {
 			request.ContentLength = -1
 		}
-		if err := handler(nil, request, nil); (err == nil) != test.isAdmitted || err != nil && xrpc.ToError(err).RetryAfter == 0 {
+		if err := handler(nil, request, &state.Repo{Account: &state.Account{}}); (err == nil) != test.isAdmitted || err != nil && xrpc.ToError(err).RetryAfter == 0 {
 			t.Errorf("%+v: error = %v", test, err)
 		}
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/sync/semaphore"
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/dagcbor"
@@ -37,14 +36,14 @@ type service struct{ *backend.Backend }
 // Register adds the package's routes.
 func Register(b *backend.Backend) {
 	s := service{b}
-	limit, largeBodies := backend.LimitConcurrency("writes", MaxConcurrentWrites), semaphore.NewWeighted(MaxLargeBodyBytesInFlight)
+	budgets := newAdmission()
 	for nsid, handler := range map[string]backend.AccountHandler{
 		"com.atproto.repo.createRecord": s.createRecord,
 		"com.atproto.repo.putRecord":    s.putRecord,
 		"com.atproto.repo.deleteRecord": s.deleteRecord,
 		"com.atproto.repo.applyWrites":  s.applyWrites,
 	} {
-		b.Router.FrequentProcedure(nsid, b.Store.ServeWrite(limit(b.Authenticate(reserveMemory(largeBodies, handler)))))
+		b.Router.FrequentProcedure(nsid, b.Store.ServeWrite(b.Authenticate(budgets.reserveMemory(handler))))
 	}
 	b.Router.Query("com.atproto.repo.getRecord", b.Store.ServeRead(s.getRecord))
 	b.Router.Query("com.atproto.repo.listRecords", b.Store.ServeRead(s.listRecords))

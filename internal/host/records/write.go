@@ -82,22 +82,25 @@ func (b *batch) addWrites(writes dagcbor.Value) error {
 	return nil
 }
 
-func (b *batch) commit(r *http.Request) (*state.Head, error) {
-	did := b.account.DID
+func (b *batch) commit(r *http.Request) (commit.Result, error) {
+	ctx, did := r.Context(), b.account.DID
 	if err := b.Limits.RecordWrites.Take(string(did), max(len(b.request.Writes), 1)); err != nil {
-		return nil, err
+		return commit.Result{}, err
 	}
-	head, err := b.Committer.Commit(did, b.request)
+	result, err := b.Committer.Commit(ctx, did, b.request)
+	if errors.Is(err, commit.ErrTooManyWrites) {
+		return result, delayRefusal(ctx, err)
+	}
 	if !errors.Is(err, state.ErrRotatingKey) {
-		return head, err
+		return result, err
 	}
 	// A rotation holds the account's lock, so waiting for it hides the rotation from the client.
-	release, err := b.Locks.Acquire(r.Context(), string(did))
+	release, err := b.Locks.Acquire(ctx, string(did))
 	if err != nil {
-		return nil, err
+		return commit.Result{}, err
 	}
 	defer release()
-	return b.Committer.Commit(did, b.request)
+	return b.Committer.Commit(ctx, did, b.request)
 }
 
 func (s service) createRecord(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
@@ -126,8 +129,7 @@ func (s service) writeRecord(w http.ResponseWriter, r *http.Request, account *st
 	if err := b.addWrite(action, b.input); err != nil {
 		return err
 	}
-	b.request.SkipIfUnchanged = true
-	head, err := b.commit(r)
+	result, err := b.commit(r)
 	if err != nil {
 		return err
 	}
@@ -137,10 +139,11 @@ func (s service) writeRecord(w http.ResponseWriter, r *http.Request, account *st
 	if action != repo.ActionDelete {
 		body = b.appendResultFields(body, 0)
 	}
-	if head != nil {
-		body = appendCommitField(body, head)
+	headName := "commit"
+	if result.IsUnchanged && action != repo.ActionCreate {
+		headName = "head" // Standard clients tell a put or a delete without effect by the absence of commit.
 	}
-	xrpc.WriteEncodedJSON(w, append(body, '}'))
+	xrpc.WriteEncodedJSON(w, append(appendHeadFields(body, headName, result), '}'))
 	return nil
 }
 
@@ -152,7 +155,7 @@ func (s service) applyWrites(w http.ResponseWriter, r *http.Request, account *st
 	if err := b.addWrites(b.input.writes); err != nil {
 		return err
 	}
-	head, err := b.commit(r)
+	result, err := b.commit(r)
 	if err != nil {
 		return err
 	}
@@ -166,7 +169,7 @@ func (s service) applyWrites(w http.ResponseWriter, r *http.Request, account *st
 		}
 		body = append(body, '}')
 	}
-	xrpc.WriteEncodedJSON(w, append(appendCommitField(append(body, ']'), head), '}'))
+	xrpc.WriteEncodedJSON(w, append(appendHeadFields(append(body, ']'), "commit", result), '}'))
 	return nil
 }
 
@@ -190,8 +193,13 @@ func (b *batch) appendResultFields(body []byte, index int) []byte {
 	return append(body, '"')
 }
 
-func appendCommitField(body []byte, head *state.Head) []byte {
-	body = head.Commit.AppendString(append(appendSeparator(body), `"commit":{"cid":"`...))
+func appendHeadFields(body []byte, headName string, result commit.Result) []byte {
+	if result.IsUnchanged {
+		body = append(appendSeparator(body), `"unchanged":true`...)
+	}
+	head := result.Head
+	body = append(append(appendSeparator(body), '"'), headName...)
+	body = head.Commit.AppendString(append(body, `":{"cid":"`...))
 	body = head.Rev.Append(append(body, `","rev":"`...))
 	body = hostapi.Bytes(head.Block).AppendJSON(append(body, `","block":`...))
 	return append(body, '}')

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -26,11 +27,46 @@ func (s service) listChangedRepos(w http.ResponseWriter, r *http.Request) error 
 	if err != nil {
 		return xrpc.InvalidRequest("slots: %v", err)
 	}
-	page, err := s.Store.ListChanges(query.Get("cursor"), limit, slots)
+	waitMs, err := xrpc.ParseInteger("waitMs", query.Get("waitMs"), 0, 0, MaxListWait.Milliseconds())
+	if err != nil {
+		return err
+	}
+	page, err := s.waitForChanges(r.Context(), query.Get("cursor"), limit, slots, time.Duration(waitMs)*time.Millisecond)
 	if err != nil {
 		return err
 	}
 	return xrpc.WriteJSON(w, page)
+}
+
+// MaxListWait is the longest waitMs of listChangedRepos.
+const MaxListWait = 30 * time.Second
+
+// waitForChanges returns an empty last page only after timeout, or at shutdown. Every page is current when it is read.
+func (s service) waitForChanges(ctx context.Context, cursor string, limit int, slots ids.SlotRange, timeout time.Duration) (hostapi.ChangedRepos, error) {
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	go func() {
+		select {
+		case <-s.Stopping:
+			cancel()
+		case <-waitContext.Done():
+		}
+	}()
+	for events := s.Store.Group.Events(); ; {
+		lastSeq := events.LastSeq()
+		page, err := s.Store.ListChanges(cursor, limit, slots)
+		if err != nil || len(page.Repos) > 0 || page.More || page.Reset || waitContext.Err() != nil {
+			return page, err
+		}
+		cursor = page.Cursor
+		if err := events.WaitForEvent(waitContext, lastSeq); err != nil && waitContext.Err() == nil {
+			return page, err
+		}
+		// A member that is cut off receives no event, which must not count as the absence of changes.
+		if err := s.Store.WaitUntilCurrent(ctx); err != nil {
+			return page, err
+		}
+	}
 }
 
 // checkBatch checks the size of a batch and the syntax of its DIDs.
@@ -166,6 +202,6 @@ func (s service) getRepos(w http.ResponseWriter, r *http.Request) error {
 			}
 			return reader.WriteExport(output, repo.Head)
 		})
-		return s.StreamResponse(w, hostapi.SectionsContentType, s.workers.schedule(write))
+		return s.StreamResponse(w, hostapi.SectionsContentType, s.scheduleExport(r, write))
 	})
 }

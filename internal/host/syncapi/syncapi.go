@@ -4,25 +4,21 @@
 package syncapi
 
 import (
-	"context"
-	"errors"
 	"io"
-	"maps"
 	"net/http"
-	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/atproto/car"
-	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/atproto/mst"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/records"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/ratelimit"
 )
 
 // Limits of the standard methods.
@@ -31,8 +27,10 @@ const (
 	MaxConcurrentExports = 512
 	// MaxConcurrentBlockSearches is low because getBlocks may read a whole repository for a small response.
 	MaxConcurrentBlockSearches = 16
-	MaxListLimit               = 1000
-	MaxBlocksPerRequest        = 100
+	// MaxSearchedRecordsPerHour keeps one address below 1% of a processor.
+	MaxSearchedRecordsPerHour = 10_000_000
+	MaxListLimit              = 1000
+	MaxBlocksPerRequest       = 100
 
 	defaultListLimit = 500
 	carContentType   = "application/vnd.ipld.car"
@@ -40,12 +38,16 @@ const (
 
 type service struct {
 	*backend.Backend
-	workers exportWorkers
+	// searchedRecords limits the work of getBlocks.
+	searchedRecords *ratelimit.Limiter
 }
 
 // Register adds the package's routes.
-func Register(b *backend.Backend) {
-	s, read := service{b, newExportWorkers()}, b.Store.ServeRead
+func Register(b *backend.Backend, disableRateLimits bool) {
+	s, read := service{Backend: b}, b.Store.ServeRead
+	if !disableRateLimits {
+		s.searchedRecords = ratelimit.New(ratelimit.Policy{Name: "records searched by getBlocks for one address", Count: MaxSearchedRecordsPerHour, Interval: time.Hour})
+	}
 	limit := backend.LimitConcurrency("exports", MaxConcurrentExports)
 	b.Router.Query("com.atproto.sync.getLatestCommit", read(s.getLatestCommit))
 	b.Router.Query("com.atproto.sync.getRepoStatus", read(s.getRepoStatus))
@@ -153,69 +155,6 @@ func (s service) getRepo(w http.ResponseWriter, r *http.Request) error {
 				return err
 			})
 		}
-		return s.StreamResponse(w, carContentType, s.workers.schedule(func(output io.Writer) error { return reader.WriteExport(output, head) }))
+		return s.StreamResponse(w, carContentType, s.scheduleExport(r, func(output io.Writer) error { return reader.WriteExport(output, head) }))
 	})
-}
-
-func (s service) getBlocks(w http.ResponseWriter, r *http.Request) error {
-	texts := r.URL.Query()["cids"]
-	if len(texts) == 0 || len(texts) > MaxBlocksPerRequest {
-		return xrpc.InvalidRequest("cids has %d items, expected from 1 to %d", len(texts), MaxBlocksPerRequest)
-	}
-	missing := make(map[cid.CID]bool)
-	for _, text := range texts {
-		id, err := cid.Parse(text)
-		if err != nil {
-			return xrpc.InvalidRequest("cids: %v", err)
-		}
-		missing[id] = true
-	}
-	return s.viewContents(r, func(snapshot pebble.Reader, reader *contents.Reader, head state.Head) error {
-		archive, err := collectBlocks(r.Context(), snapshot, reader, head, missing)
-		if err != nil {
-			return err
-		}
-		return s.writeArchive(w, archive)
-	})
-}
-
-// maxBlocksResponseBytes bounds the memory of one getBlocks request.
-const maxBlocksResponseBytes = 8 << 20
-
-// collectBlocks walks the repository until it has found the missing blocks, because no index has their CIDs.
-func collectBlocks(ctx context.Context, snapshot pebble.Reader, reader *contents.Reader, head state.Head, missing map[cid.CID]bool) ([]byte, error) {
-	archive, errComplete := car.AppendHeader(nil, head.Commit), errors.New("every block has been found")
-	collect := func(id cid.CID, block []byte) error {
-		if missing[id] {
-			archive = car.AppendBlock(archive, id, block)
-			delete(missing, id)
-		}
-		if len(archive) > maxBlocksResponseBytes {
-			return xrpc.InvalidRequest("the requested blocks exceed %d bytes; request fewer", maxBlocksResponseBytes)
-		}
-		if len(missing) == 0 {
-			return errComplete
-		}
-		return ctx.Err()
-	}
-	err := collect(head.Commit, head.Block)
-	if err == nil {
-		err = reader.Walk(head, mst.Visitor{Node: collect, Entry: func(path string, id cid.CID) error {
-			if !missing[id] {
-				return nil
-			}
-			record, err := contents.ReadRecord(snapshot, head.Storage, path)
-			if err != nil {
-				return err
-			}
-			return collect(id, record.Value)
-		}})
-	}
-	switch err {
-	case errComplete:
-		return archive, nil
-	case nil:
-		return nil, xrpc.NewError(http.StatusBadRequest, "BlockNotFound", "the repository has none of the blocks %v", slices.Collect(maps.Keys(missing)))
-	}
-	return nil, err
 }

@@ -1,0 +1,103 @@
+package commit
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/xrpc"
+)
+
+// Every commit costs a signature here, and a verification in each relay and view. Deletes that wait at the same time
+// therefore share one. They have no precondition, so none can fail because of another. See journal/host-fairness.md.
+
+func (r *Request) isMergeable() bool {
+	return len(r.Writes) == 1 && r.Writes[0].Action == repo.ActionDelete && r.Writes[0].Swap == nil && !r.SwapCommit.Defined()
+}
+
+// deleteBatch is the deletes of one commit. Its first request commits it.
+type deleteBatch struct {
+	writes []repo.Write
+	full   chan struct{} // Closed at firehose.MaxOps writes.
+
+	done   chan struct{} // Closed once result and err are set.
+	result Result
+	err    error
+}
+
+// deleteQueue collects one account's deletes. The zero value is ready, and it is safe for concurrent use.
+type deleteQueue struct {
+	mutex  sync.Mutex
+	open   *deleteBatch
+	latest <-chan struct{} // The done of the latest batch.
+	linger lingerPolicy
+}
+
+// add returns the batch of write. If write is its first, wait is not nil, and returns when the batch should be committed.
+func (q *deleteQueue) add(write repo.Write, now time.Time) (batch *deleteBatch, wait func()) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	shouldLinger := q.linger.observeDelete(now)
+	if batch = q.open; batch == nil {
+		batch = &deleteBatch{full: make(chan struct{}), done: make(chan struct{})}
+		previous := q.latest
+		q.open, q.latest, wait = batch, batch.done, func() { batch.waitForWrites(previous, shouldLinger) }
+	}
+	if batch.writes = append(batch.writes, write); len(batch.writes) == firehose.MaxOps {
+		q.open = nil
+		close(batch.full)
+	}
+	return batch, wait
+}
+
+func (b *deleteBatch) waitForWrites(previous <-chan struct{}, shouldLinger bool) {
+	var timeout <-chan time.Time
+	if shouldLinger {
+		previous, timeout = nil, time.After(lingerDuration)
+	} else if previous == nil {
+		return
+	}
+	select {
+	case <-b.full:
+	case <-previous:
+	case <-timeout:
+	}
+}
+
+// closeBatch returns the final writes of batch.
+func (q *deleteQueue) closeBatch(batch *deleteBatch) []repo.Write {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.open == batch {
+		q.open = nil
+	}
+	return batch.writes
+}
+
+// commitDelete is Commit for a mergeable request.
+func (c *Committer) commitDelete(ctx context.Context, p *pipeline, request Request) (Result, error) {
+	batch, wait := p.deletes.add(request.Writes[0], time.Now())
+	if wait != nil {
+		wait()
+		// The other requests of the batch must not depend on this one's client.
+		ticket, err := c.admit(context.WithoutCancel(ctx), p.did, 1)
+		merged := Request{Writes: p.deletes.closeBatch(batch)}
+		if batch.err = err; err == nil {
+			batch.result, batch.err = c.execute(p, merged, &ticket)
+			c.deletesPerCommit.Observe(float64(len(merged.Writes)))
+		}
+		close(batch.done)
+	}
+	<-batch.done
+	if len(batch.writes) > 1 && xrpc.HasErrorName(batch.err, "InvalidRequest") { // Together they exceed a commit's limits.
+		return c.commitAlone(ctx, p, request)
+	}
+	result := batch.result
+	_, isDeleted := slices.BinarySearchFunc(result.ops, request.Writes[0].Path, func(op repo.Op, path string) int { return strings.Compare(op.Path, path) })
+	result.IsUnchanged = !isDeleted
+	return result, batch.err
+}
