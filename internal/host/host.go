@@ -22,7 +22,6 @@ import (
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/host/accounts"
 	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/blobs"
@@ -81,7 +80,9 @@ func Open(node *daemon.Node, config Config) (*Host, error) {
 	if !config.DisableRateLimits {
 		b.Limits = backend.NewLimits()
 	}
-	accounts.Register(b, config.OpenSignup)
+	if err := registerAccountServices(b, config); err != nil {
+		return nil, errors.Join(err, store.Group.Close())
+	}
 	records.Register(b)
 	blobs.Register(b)
 	syncapi.Register(b, config.DisableRateLimits)
@@ -146,6 +147,7 @@ func (h *Host) lead(ctx context.Context) error {
 		{"comparing this disk with a relay", time.Second, h.relays.CheckUnconfirmedRelays},
 		{"trimming commit links", 10 * time.Minute, store.TrimCommitLinks},
 		{"collecting blobs", time.Hour, h.collectBlobs},
+		{"erasing expired account data", time.Hour, h.eraseExpiredData},
 	} {
 		tasks.Go(func() error { return h.repeat(ctx, task.name, task.interval, task.run) })
 	}
