@@ -44,6 +44,7 @@ func (m *machine) Apply(tx *replication.Transaction, encoded []byte, _ any) (any
 			return nil, err
 		}
 	}
+	reclaimDeletedData(tx, command)
 	if command.TermID != 0 {
 		if err := m.startTerm(tx, command.TermID); err != nil {
 			return nil, err

@@ -1,0 +1,27 @@
+package state
+
+import (
+	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/storage/store"
+)
+
+// reclaimDeletedData makes every member erase from its files the repositories and blobs that command deletes, and
+// every earlier version of a deleted account's rows.
+func reclaimDeletedData(tx *replication.Transaction, command *Command) {
+	deletesAccount := command.Account != nil && command.Account.Deleted
+	reclaimPrefix := func(prefix []byte) { tx.Reclaim(prefix, store.PrefixEnd(prefix)) }
+	for _, row := range command.Rows {
+		switch {
+		case len(row.End) > 0 && (deletesAccount || row.Key[0] == tableStorage):
+			tx.Reclaim(row.Key, row.End)
+		case deletesAccount && len(row.Value) == 0:
+			reclaimPrefix(row.Key)
+		}
+	}
+	if deletesAccount {
+		reclaimPrefix(buildTextKey(tableAccount, command.DID))
+		// The keys of its former email addresses and handles are not known any more.
+		reclaimPrefix([]byte{tableEmail})
+		reclaimPrefix([]byte{tableHandle})
+	}
+}
