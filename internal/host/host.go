@@ -26,6 +26,7 @@ import (
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/blobs"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/identities"
 	"mumble.social/mumble/internal/host/password"
 	"mumble.social/mumble/internal/host/proxy"
@@ -60,6 +61,7 @@ func Open(node *daemon.Node, config Config) (*Host, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.Replication.CacheBytes = config.CacheBytes / 2
 	config.Replication.TuneStore = state.TuneStore
+	config.Replication.Migrations = []replication.Migration{contents.IndexLegacyBlobs}
 	store, err := state.Open(node, config.Replication)
 	if err != nil {
 		return nil, err

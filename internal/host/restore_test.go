@@ -276,7 +276,10 @@ func TestRelayCannotHideAnAccountOfARestoredHost(t *testing.T) {
 func TestRestoreKeepsMigrationsInBothDirections(t *testing.T) {
 	f := newRestoreFixture(t, 1)
 	otherHost := hosttest.Start(t, f.directory.URL)
-	bob := otherHost.CreateAccount("bob")
+	bob, err := otherHost.OpenSession(t.Context(), createAccount, "", object{"handle": otherHost.FormatHandle("bob"), "password": testPassword})
+	f.check(err)
+	carol, err := f.signUp(object{"handle": f.host.FormatHandle("carol"), "password": testPassword})
+	f.check(err)
 	f.post(bob)
 	f.saveBackup()
 	move := func(source *hosttest.Account, destinationHost *hosttest.Host) *hosttest.Account {
@@ -284,11 +287,11 @@ func TestRestoreKeepsMigrationsInBothDirections(t *testing.T) {
 		f.check(errors.Join(f.submitMove(destination, f.signMove(source, destination)), f.call(destination.Client, activateAccount, nil)))
 		return destination
 	}
-	move(f.alice, otherHost)
+	move(carol, otherHost)
 	movedBob := move(bob, f.host)
 	archive := f.export(movedBob)
 	f.restore()
-	f.expectError(f.tryPost(f.alice), "AccountMigrated")
+	f.expectError(f.tryPost(carol), "AccountMigrated")
 	// No relay has an imported repository, and an empty one must not replace it.
 	f.expectStatus(bob.DID, hostapi.StatusDeactivated)
 	f.check(errors.Join(f.importArchive(movedBob, archive), f.call(movedBob.Client, activateAccount, nil)))

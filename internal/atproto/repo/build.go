@@ -114,7 +114,11 @@ func (w *workspace) applyWrites(writes []Write) ([]Op, error) {
 
 // applyWrite returns an Op without an Action.
 func (w *workspace) applyWrite(write *Write) (op Op, err error) {
-	if err := ids.ValidatePath(write.Path); err != nil {
+	validatePath := ids.ValidatePath
+	if write.Action == ActionDelete { // An imported record may have a path that no new one can.
+		validatePath = ids.ValidateTreeKey
+	}
+	if err := validatePath(write.Path); err != nil {
 		return Op{}, &Error{Reason: ReasonMalformedOp, Cause: err}
 	}
 	op.Path = write.Path

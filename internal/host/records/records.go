@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/bluesky-social/indigo/atproto/syntax"
 	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/atproto/cid"
@@ -50,10 +49,11 @@ func Register(b *backend.Backend) {
 	b.Router.Query("com.atproto.repo.describeRepo", b.Store.ServeRead(s.describeRepo))
 }
 
-// JoinPath returns the path of a record, or an InvalidRequest error.
+// JoinPath returns the path of a record, or an InvalidRequest error. It admits the path of any imported record;
+// repo.BuildCommit checks that of a new one.
 func JoinPath(collection, recordKey string) (string, error) {
 	path := collection + "/" + recordKey
-	if err := ids.ValidatePath(path); err != nil {
+	if err := ids.ValidateTreeKey(path); err != nil {
 		return "", xrpc.InvalidRequest("collection=%.400q and rkey=%.600q do not name a record: %v", collection, recordKey, err)
 	}
 	return path, nil
@@ -99,10 +99,10 @@ func (s service) listRecords(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	collection, cursor, reverse := query.Get("collection"), query.Get("cursor"), query.Get("reverse")
-	if _, err := syntax.ParseNSID(collection); err != nil {
+	if err := ids.ValidateTreeKey(collection + "/self"); err != nil {
 		return xrpc.InvalidRequest("collection=%.400q: %v", collection, err)
 	}
-	if _, err := syntax.ParseRecordKey(cursor); err != nil && cursor != "" {
+	if err := ids.ValidateTreeKey(collection + "/" + cursor); err != nil && cursor != "" {
 		return xrpc.InvalidRequest("cursor=%.600q is not a cursor of listRecords", cursor)
 	}
 	if reverse != "" && reverse != "true" && reverse != "false" {

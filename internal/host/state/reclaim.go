@@ -12,6 +12,7 @@ func reclaimDeletedData(tx *replication.Transaction, command *Command) {
 	reclaimPrefix := func(prefix []byte) { tx.Reclaim(prefix, store.PrefixEnd(prefix)) }
 	for _, row := range command.Rows {
 		switch {
+		case row.Key[0] == tableEmail || row.Key[0] == tableHandle: // Reclaim would store the key again.
 		case len(row.End) > 0 && (deletesAccount || row.Key[0] == tableStorage):
 			tx.Reclaim(row.Key, row.End)
 		case deletesAccount && len(row.Value) == 0:
@@ -20,7 +21,7 @@ func reclaimDeletedData(tx *replication.Transaction, command *Command) {
 	}
 	if deletesAccount {
 		reclaimPrefix(buildTextKey(tableAccount, command.DID))
-		// The keys of its former email addresses and handles are not known any more.
+		// Whole tables also cover its former email addresses and handles.
 		reclaimPrefix([]byte{tableEmail})
 		reclaimPrefix([]byte{tableHandle})
 	}
