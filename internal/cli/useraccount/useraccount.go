@@ -201,8 +201,10 @@ func (m *Manager) Use(action func(*client.Client) error) error {
 	if err != nil && account.Migration != nil {
 		err = fmt.Errorf("%w; a move to %s is unfinished, so run `mumble account migrate`", err, account.Migration.Destination.Host)
 	}
-	if latest := session.Session(); latest.Rev != account.Rev {
-		err = errors.Join(err, m.updateSession(latest, func(stored *client.Session) { stored.Rev = max(stored.Rev, latest.Rev) }))
+	if latest := session.Session(); latest.Rev != account.Rev || latest.UnconfirmedWrites != account.UnconfirmedWrites {
+		err = errors.Join(err, m.updateSession(latest, func(stored *client.Session) {
+			stored.Rev, stored.UnconfirmedWrites = max(stored.Rev, latest.Rev), latest.UnconfirmedWrites
+		}))
 	}
 	return err
 }
