@@ -48,9 +48,16 @@ func TestDeletedAccountLeavesEveryFile(t *testing.T) {
 	}
 	f.check(f.call(f.newAdminClient(f.host), "com.atproto.admin.deleteAccount", object{"did": bob.DID}))
 	f.check(f.host.Service.CollectBlobs(t.Context(), time.Now()))
-	daemontest.WaitUntil(t, "no file contains the account's data", func() error {
-		directory := f.host.Config.DataDir
+	checkErased := func(subdirectory string) error {
+		directory := filepath.Join(f.host.Config.DataDir, subdirectory)
 		return errors.Join(checkAbsent(directory, name), checkAbsent(directory, text), checkAbsent(directory, blob))
+	}
+	daemontest.WaitUntil(t, "only the stream has the account's data", func() error {
+		return errors.Join(checkErased("replica/store"), checkErased("replica/raft"))
+	})
+	daemontest.WaitUntil(t, "no file has the account's data", func() error {
+		f.host.Restart() // A running host applies the stream's retention only twice a minute.
+		return checkErased(".")
 	})
 	f.post(f.alice)
 }
