@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,8 +35,9 @@ type Config struct {
 	DirectoryURL     string
 	DirectoryOptions identity.Options
 	Relays           []string
-	// RetentionBytes is that of the node's own indexer.
+	// RetentionBytes and RetentionAge are those of the node's own indexer.
 	RetentionBytes int64
+	RetentionAge   time.Duration
 
 	// IndexerURLs names at least one member of each partition, and Secret is their secret.
 	IndexerURLs []string
@@ -54,6 +56,7 @@ type Config struct {
 // View is a node that answers reads. It implements daemon.Service.
 type View struct {
 	routing *viewstate.Routing
+	handles *handleReconciler
 	// services are in dependency order, so the first that is not ready names the cause.
 	services []daemon.Service
 }
@@ -79,13 +82,14 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 		queryConfig.CacheBytes -= indexerCacheBytes
 		err = view.openIndexer(node, indexer.Config{
 			DirectoryURL: config.DirectoryURL, DirectoryOptions: config.DirectoryOptions, Relays: config.Relays, Indexes: config.Apps.Indexes(), Slots: ids.AllSlots,
-			CacheBytes: indexerCacheBytes, RetentionBytes: config.RetentionBytes,
+			CacheBytes: indexerCacheBytes, RetentionBytes: config.RetentionBytes, RetentionAge: config.RetentionAge,
 		})
 	}
 	if err != nil {
 		return nil, err
 	}
-	queryConfig.Routing = view.routing
+	view.handles = newHandleReconciler(view.routing)
+	queryConfig.Routing, queryConfig.OnHandleVerified = view.routing, view.handles.addHandle
 	server, err := query.Open(node, queryConfig)
 	if err != nil {
 		return nil, errors.Join(err, view.Close())
@@ -128,6 +132,7 @@ func (v *View) Run(ctx context.Context) error {
 	for _, service := range v.services {
 		tasks.Go(func() error { return service.Run(ctx) })
 	}
+	v.handles.run(ctx)
 	return tasks.Wait()
 }
 

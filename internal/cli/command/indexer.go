@@ -39,6 +39,7 @@ func runIndexer(ctx context.Context, command *cli.Command) error {
 		GatewayURL:       getURL(command, "barrier-gateway"),
 		CacheBytes:       getByteSize(command, "cache-bytes"),
 		RetentionBytes:   getByteSize(command, "retention-bytes"),
+		RetentionAge:     command.Duration("retention-age"),
 	}
 	if config.Slots, err = ids.ParseSlotRange(command.String("slots")); err != nil {
 		return newUsageError("--slots: %w", err)

@@ -11,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/hugepage"
 	"mumble.social/mumble/internal/view"
+	"mumble.social/mumble/internal/view/indexer"
 	"mumble.social/mumble/internal/view/query"
 	"mumble.social/mumble/internal/view/web"
 )
@@ -40,6 +41,7 @@ func newIngestionFlags(requiresDirectory bool) []cli.Flag {
 		newURLListFlag("relay", "`URL` of a relay to read; two hide the failure of one", false),
 		newByteSizeFlag("cache-bytes", "total `SIZE` of the memory caches", "1GiB"),
 		newByteSizeFlag("retention-bytes", "`SIZE` of the change feed that is kept for readers that fall behind", "512MiB"),
+		&cli.DurationFlag{Name: "retention-age", Value: indexer.DefaultRetentionAge, Usage: "`DURATION` after which changes, with the records of deleted accounts, leave that feed"},
 		newAppFlag(),
 	)
 }
@@ -62,6 +64,7 @@ func runView(ctx context.Context, command *cli.Command) error {
 		IndexerURLs:      getURLs(command, "indexer"),
 		CacheBytes:       getByteSize(command, "cache-bytes"),
 		RetentionBytes:   getByteSize(command, "retention-bytes"),
+		RetentionAge:     command.Duration("retention-age"),
 	}
 	if config.Compression, err = query.ParseCompression(command.String("compress")); err != nil {
 		return newUsageError("--compress: %w", err)

@@ -77,8 +77,7 @@ func (x *Indexer) openFeed(ctx context.Context, after viewstate.FeedPosition, ma
 	if err := x.catchUpWithLeader(ctx); err != nil {
 		return nil, err
 	}
-	isCurrent := x.isCurrent.Load()
-	snapshot, err := x.group.NewSnapshot()
+	snapshot, isCurrent, err := x.openSnapshot()
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +136,7 @@ func (r *feedReader) checkIdleFeed() error {
 // buildBatch reads the metadata after the events, so that the feed ID is one that covers them.
 func (r *feedReader) buildBatch(events []eventlog.Event) (remote.FeedBatch, error) {
 	x := r.indexer
-	metadata, err := x.loadFeedMetadata(x.group.Reader(), x.isCurrent.Load())
+	metadata, err := x.loadFeedMetadata(x.group.Reader(), x.isCaughtUp())
 	if err != nil {
 		return remote.FeedBatch{}, err
 	}

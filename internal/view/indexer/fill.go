@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/fillcache"
 	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -31,7 +33,14 @@ func (x *Indexer) Fill(ctx context.Context, minPosition viewstate.FeedPosition, 
 	defer snapshot.Close()
 	defer x.metrics.observeFill(len(queries), time.Now())
 	return x.schema.FillReadyQueries(queries, snapshot.layout.Unready, func(queries []viewstate.Query) (viewstate.FillResponse, error) {
+		unconfirmed, err := loadUnconfirmed(snapshot, queries)
+		if err != nil {
+			return viewstate.FillResponse{}, err
+		}
 		results, err := x.readQueries(ctx, snapshot, queries)
+		for index := range results {
+			results[index].IsUnconfirmed = x.isUnconfirmed(unconfirmed, &queries[index], &results[index])
+		}
 		return viewstate.FillResponse{Position: snapshot.position, Results: results}, err
 	})
 }
@@ -47,12 +56,30 @@ func (x *Indexer) fillEncoded(ctx context.Context, minPosition viewstate.FeedPos
 		return nil, err
 	}
 	defer x.metrics.observeFill(len(queries), time.Now())
-	return x.fillCache.Fill(ctx, fillcache.Request{
+	request := fillcache.Request{
 		Queries: queries, MinPosition: minPosition, Position: snapshot.position, Layout: snapshot.layout,
 		Read: func(missed []viewstate.Query) ([]viewstate.Result, error) {
 			return x.readQueries(ctx, snapshot, missed)
 		},
-	})
+	}
+	if unconfirmed, err := loadUnconfirmed(snapshot, queries); err != nil {
+		return nil, err
+	} else if !unconfirmed.IsEmpty() {
+		request.IsUnconfirmed = func(query *viewstate.Query, result *viewstate.Result) bool {
+			return x.isUnconfirmed(unconfirmed, query, result)
+		}
+	}
+	return x.fillCache.Fill(ctx, request)
+}
+
+// loadUnconfirmed returns the empty set if no query returns an account.
+func loadUnconfirmed(snapshot fillSnapshot, queries []viewstate.Query) (reposync.Unconfirmed, error) {
+	for index := range queries {
+		if wire.HasAccountResult(&queries[index]) {
+			return repostore.LoadUnconfirmed(snapshot)
+		}
+	}
+	return nil, nil
 }
 
 func (x *Indexer) readQueries(ctx context.Context, snapshot fillSnapshot, queries []viewstate.Query) ([]viewstate.Result, error) {
@@ -103,8 +130,7 @@ func (x *Indexer) catchUpWithLeader(ctx context.Context) error {
 // openServedSnapshot returns this member's state, or ErrFeedReset if that does not include
 // minPosition, which may be zero. The caller closes it.
 func (x *Indexer) openServedSnapshot(minPosition viewstate.FeedPosition) (fillSnapshot, error) {
-	isCurrent := x.isCurrent.Load()
-	snapshot, err := x.group.NewSnapshot()
+	snapshot, isCurrent, err := x.openSnapshot()
 	if err != nil {
 		return fillSnapshot{}, err
 	}

@@ -131,6 +131,7 @@ func (v *handleVerifier) verifyHandles(ctx context.Context, tasks []repostore.Ha
 	results := make([]repostore.HandleResult, len(tasks))
 	for index, result := range v.session.indexer.mirror.Resolver().VerifyHandles(timeoutCtx, identities) {
 		results[index] = tasks[index].NewResult(result)
+		results[index].IsReassigned = result.IsReassigned && v.session.indexer.hasFormat3()
 	}
 	if err := ctx.Err(); err != nil {
 		return err
@@ -142,4 +143,13 @@ func (v *handleVerifier) verifyHandles(ctx context.Context, tasks []repostore.Ha
 		delete(v.inProgress, task)
 	}
 	return err
+}
+
+// requestHandleChecks schedules a lookup of the handles that dids claim. It requires hasFormat3.
+func (s *session) requestHandleChecks(dids ...ids.DID) waitFunc {
+	requests := make([]repostore.HandleResult, len(dids))
+	for index, did := range dids {
+		requests[index] = repostore.HandleResult{DID: did, IsRequest: true}
+	}
+	return s.propose(&repostore.Command{Handles: &repostore.HandleResults{Results: requests}})
 }

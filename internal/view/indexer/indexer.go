@@ -37,6 +37,7 @@ import (
 const (
 	DefaultCacheBytes     = 1 << 30
 	DefaultRetentionBytes = 512 << 20
+	DefaultRetentionAge   = 24 * time.Hour
 )
 
 // Config configures one member.
@@ -56,6 +57,8 @@ type Config struct {
 	CacheBytes int64
 	// RetentionBytes is how much of the change feed is kept for readers that fall behind.
 	RetentionBytes int64
+	// RetentionAge also bounds the feed, and thereby how long it has the records of a deleted account.
+	RetentionAge time.Duration
 	// Replication has the members and their secret. With a secret, the member also serves the
 	// internal protocol of package remote to holders of that secret.
 	Replication replication.Config
@@ -75,6 +78,9 @@ type Indexer struct {
 	fillThrottle  *fillThrottle
 	fillCache     *fillcache.Cache
 	auditGateway  *auditgateway.Gateway
+	// newSnapshot is group.NewSnapshot, which a test wraps.
+	newSnapshot     func() (replication.Snapshot, error)
+	unfetchedClaims unfetchedClaims
 
 	// session is nil unless this member leads.
 	session atomic.Pointer[session]
@@ -112,6 +118,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 		groupConfig.CacheBytes -= fillCacheBytes
 	}
 	groupConfig.RetentionBytes = cmp.Or(config.RetentionBytes, DefaultRetentionBytes)
+	groupConfig.RetentionAge = cmp.Or(config.RetentionAge, DefaultRetentionAge)
 	groupConfig.TailBytes = min(config.CacheBytes/32, 32<<20)
 	groupConfig.TuneStore, groupConfig.UsesBranches = repostore.TuneOptions, true
 	groupConfig.Migrations = []replication.Migration{nil} // Format 3 has a catalog, which each member derives by itself.
@@ -131,6 +138,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 		return nil, errors.Join(err, indexer.group.Close())
 	}
 	indexer.fillCache = fillcache.New(indexer.group.Events(), fillCacheBytes)
+	indexer.newSnapshot = indexer.group.NewSnapshot
 	indexer.registerRoutes()
 	return indexer, nil
 }
@@ -155,6 +163,7 @@ func (x *Indexer) Run(ctx context.Context) error {
 	tasks.Go(func() error { return x.machine.LoadFilter(ctx, x.group.Reader()) })
 	tasks.Go(func() error { return x.machine.ReclaimDeferred(ctx, x.getStore()) })
 	tasks.Go(func() error { return x.maintainIndexes(ctx) })
+	tasks.Go(func() error { return x.trackUnfetchedClaims(ctx) })
 	tasks.Go(func() error { return x.group.Lead(ctx, x.leadTerm) })
 	if x.config.Replication.Secret != "" {
 		tasks.Go(func() error { return x.fillCache.Run(ctx, x.openServedState) })
@@ -186,7 +195,22 @@ func (x *Indexer) checkServing() (*repostore.Metadata, error) {
 	if err := x.group.Ready(); err != nil {
 		return nil, err
 	}
-	return x.loadServedMetadata(x.group.Reader(), x.isCurrent.Load())
+	return x.loadServedMetadata(x.group.Reader(), x.isCaughtUp())
+}
+
+// isCaughtUp reports whether the state is known to lack nothing that an earlier one had.
+func (x *Indexer) isCaughtUp() bool {
+	return x.isCurrent.Load() && x.group.Continuity() == replication.StateCurrent
+}
+
+// hasFormat3 reports whether every member applies the commands that format 3 added.
+func (x *Indexer) hasFormat3() bool { return x.group.FormatVersion() >= 3 }
+
+// openSnapshot returns the current state, and whether the member had caught up before it.
+func (x *Indexer) openSnapshot() (snapshot replication.Snapshot, isCurrent bool, err error) {
+	isCurrent = x.isCaughtUp()
+	snapshot, err = x.newSnapshot()
+	return snapshot, isCurrent, err
 }
 
 // loadServedMetadata returns the metadata of a state that may be served. If it may not, the error

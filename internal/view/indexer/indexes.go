@@ -37,6 +37,9 @@ func (x *Indexer) maintainIndexes(ctx context.Context) error {
 			return err
 		}
 		x.metrics.buildingIndexes.Set(float64(len(metadata.Layout.Unready)))
+		if err := x.reclaimEntriesIfDue(ctx, metadata.ErasedEntries); err != nil && ctx.Err() == nil {
+			return err
+		}
 		if metadata.ID == 0 || x.hasOwnCatalog(metadata) && !metadata.HasIndexWork() {
 			_ = sleep(ctx, catalogPollInterval) // The loop's condition checks ctx.
 			continue
@@ -46,6 +49,17 @@ func (x *Indexer) maintainIndexes(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (x *Indexer) reclaimEntriesIfDue(ctx context.Context, erased repostore.ErasedEntries) error {
+	if erased.Count == 0 {
+		return nil
+	}
+	tableBytes, err := x.getStore().EstimateDiskUsage(repostore.EntryRange())
+	if err != nil || !erased.IsDue(x.node.Now(), int64(tableBytes)) {
+		return err
+	}
+	return x.group.ApplyLocally(ctx, func(tx *replication.Transaction) error { return x.machine.ReclaimEntries(tx) })
 }
 
 // runIndexStep is background work: it waits for the scheduler, and for the commands that are committed.

@@ -92,7 +92,7 @@ func describeIngestion(status *reposync.RepoStatus) string {
 	return ""
 }
 
-// RequestRepair implements viewstate.Partition on the leader.
+// RequestRepair implements viewstate.Partition on the leader. It also resolves the account's handle again.
 func (x *Indexer) RequestRepair(ctx context.Context, did ids.DID) error {
 	engine, err := x.requireEngine()
 	if err != nil {
@@ -100,6 +100,9 @@ func (x *Indexer) RequestRepair(ctx context.Context, did ids.DID) error {
 	}
 	if err = engine.RequestRepair(ctx, did); errors.Is(err, reposync.ErrUnknownDID) {
 		return xrpc.NewError(http.StatusBadRequest, "RepoNotFound", "%v", err)
+	}
+	if session := x.session.Load(); err == nil && session != nil && x.hasFormat3() {
+		_, err = session.requestHandleChecks(did)(ctx)
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -194,5 +195,29 @@ func TestOtherSlotsAreRefusedAtStart(t *testing.T) {
 	member.Open = func(node *daemon.Node) (*Indexer, error) { return Open(node, view.newConfig(lowSlots)) }
 	if err := member.TryStart(); err == nil || !strings.Contains(err.Error(), ids.AllSlots.String()) {
 		t.Errorf("error = %v, expected one that names the stored slots", err)
+	}
+}
+
+// The catch-up ends right after the member has taken the snapshot, which may therefore be stale.
+func TestSnapshotFromBeforeTheCatchUpIsNotServed(t *testing.T) {
+	view := newTestView(t)
+	var endsCatchUp atomic.Bool
+	x := daemontest.Start(t, "indexer", func(node *daemon.Node) (*Indexer, error) {
+		x, err := Open(node, view.newConfig(ids.AllSlots))
+		if err == nil {
+			x.newSnapshot = func() (replication.Snapshot, error) {
+				defer x.isCurrent.CompareAndSwap(false, endsCatchUp.Load())
+				return x.group.NewSnapshot()
+			}
+		}
+		return x, err
+	}).Service
+	endsCatchUp.Store(true)
+	x.isCurrent.Store(false)
+	_, fillErr := x.Fill(t.Context(), viewstate.FeedPosition{}, nil)
+	x.isCurrent.Store(false)
+	followErr := x.Follow(t.Context(), viewstate.FeedPosition{}, func(viewstate.ChangeBatch) error { return errConditionHolds })
+	if !errors.Is(fillErr, viewstate.ErrUnavailable) || !errors.Is(followErr, viewstate.ErrUnavailable) || x.Ready() != nil {
+		t.Errorf("Fill error = %v, Follow error = %v, Ready = %v; expected ErrUnavailable twice, and then nil", fillErr, followErr, x.Ready())
 	}
 }

@@ -74,7 +74,7 @@ func (x *Indexer) runSession(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	term := &repostore.BeginTerm{Slots: x.config.Slots, Phase: repostore.PhaseActive, Schema: metadata.Schema, IsRestart: !x.isCurrent.Load()}
+	term := &repostore.BeginTerm{Slots: x.config.Slots, Phase: repostore.PhaseActive, Schema: metadata.Schema, IsRestart: !x.isCaughtUp()}
 	if x.config.Standby {
 		term.Phase = repostore.PhaseStandby
 	}
@@ -105,6 +105,7 @@ func (s *session) runActive(ctx context.Context) error {
 	config := reposync.Config{Mirror: x.mirror, Metrics: x.engineMetrics, Slots: x.config.Slots, Relays: x.config.Relays, CacheBytes: x.config.CacheBytes / 10}
 	config.IsSinkUnread = func() bool { return !x.isCurrent.Load() }
 	config.AuditGateway = xrpc.Client{HTTP: x.node.Network.HTTP(), BaseURL: x.config.GatewayURL, Token: remote.DeriveToken(x.config.Replication.Secret)}
+	config.IsSinkCurrent = x.group.Continuity() == replication.StateCurrent
 	sink := newSink(s)
 	engine, err := reposync.NewEngine(x.node, config, sink)
 	if err != nil {
@@ -128,9 +129,12 @@ func (s *session) publishWhenCaughtUp(ctx context.Context, engine *reposync.Engi
 		if err != nil {
 			return err
 		}
-		if x.isCurrent.Load() || engine.Ready() == nil {
+		if x.isCaughtUp() || engine.Ready() == nil {
 			if !metadata.IsPublished {
 				err = s.publish(ctx)
+			}
+			if err == nil && x.group.Continuity() != replication.StateCurrent {
+				err = x.group.ConfirmCurrent(ctx)
 			}
 			if !errors.Is(err, repostore.ErrRejected) { // A rejection means that jobs are unfinished.
 				x.isCurrent.CompareAndSwap(false, err == nil)

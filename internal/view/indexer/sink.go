@@ -88,11 +88,22 @@ func (s *sink) ScanCheckpoint(start, end string, limit int) (reposync.Checkpoint
 func (s *sink) Submit(_ context.Context, batch *reposync.Batch) (func(context.Context) error, error) {
 	updates := s.convertChanges(batch.Changes)
 	var writeCount int
+	var handleCheckDIDs []ids.DID
 	for index := range updates {
 		writeCount += len(updates[index].Writes)
+		// Before format 3, the repeated identity causes a lookup only if the handle is not verified.
+		if change := &batch.Changes[index]; change.NeedsHandleCheck && s.indexer.hasFormat3() {
+			if handleCheckDIDs = append(handleCheckDIDs, change.DID); change.Head.IdentityVersion == change.Previous.IdentityVersion {
+				updates[index].Identity = nil
+			}
+		}
 	}
 	start := time.Now()
-	waits := s.proposeUpdates(updates, batch.Checkpoint)
+	var waits []waitFunc
+	if len(handleCheckDIDs) > 0 { // It precedes the cursor of the events, so a crash cannot lose it.
+		waits = append(waits, s.requestHandleChecks(handleCheckDIDs...))
+	}
+	waits = append(waits, s.proposeUpdates(updates, batch.Checkpoint)...)
 	return func(ctx context.Context) error {
 		for _, wait := range waits {
 			if _, err := wait(ctx); err != nil {

@@ -65,6 +65,8 @@ type Request struct {
 	Position viewstate.FeedPosition
 	Layout   *repostore.Layout // Of that snapshot.
 	Read     func([]viewstate.Query) ([]viewstate.Result, error)
+	// IsUnconfirmed, if set, decides that field of a result. The feed does not report its changes, so it is not cached.
+	IsUnconfirmed func(*viewstate.Query, *viewstate.Result) bool
 }
 
 // span is the location of one encoded result in a buffer.
@@ -100,7 +102,10 @@ func (c *Cache) Fill(ctx context.Context, request Request) ([]byte, error) {
 	}
 	encoder := wire.Encoder{Buffer: make([]byte, 0, 2*positionBytes+len(f.buffer))}
 	encoder.PutFeedPosition(f.getEarliestPosition())
-	for _, result := range f.spans {
+	for index, result := range f.spans {
+		if query := &f.Queries[index]; f.IsUnconfirmed != nil && wire.HasAccountResult(query) {
+			wire.MarkIfUnconfirmed(f.buffer[result.start:result.end], query, f.IsUnconfirmed)
+		}
 		encoder.Buffer = append(encoder.Buffer, f.buffer[result.start:result.end]...)
 	}
 	return encoder.Buffer, nil

@@ -100,6 +100,15 @@ func (n *Network) SetActive(account *hosttest.Account, isActive bool) {
 	n.Repositories[account.DID].IsActive = isActive
 }
 
+// DeleteAccount deletes an account on its host.
+func (n *Network) DeleteAccount(account *hosttest.Account) {
+	n.t.Helper()
+	if err := n.Host.NewAdminClient().Procedure(n.t.Context(), "com.atproto.admin.deleteAccount", map[string]any{"did": account.DID}, nil); err != nil {
+		n.t.Fatal(err)
+	}
+	n.AddRepository(account.DID).IsActive = false
+}
+
 // RotateKey starts a new identity epoch of an account.
 func (n *Network) RotateKey(account *hosttest.Account) {
 	n.t.Helper()
@@ -119,6 +128,9 @@ func (n *Network) CheckPartition(partition viewstate.Partition) error {
 		response, err := partition.Fill(n.t.Context(), viewstate.FeedPosition{}, []viewstate.Query{query})
 		if err != nil {
 			return viewstate.Result{}, err
+		}
+		if response.Results[0].IsUnconfirmed {
+			return viewstate.Result{}, fmt.Errorf("%w: %s is unconfirmed", viewstate.ErrUnavailable, query.DID)
 		}
 		return response.Results[0], response.Results[0].Err
 	})

@@ -84,6 +84,9 @@ type HandleResult struct {
 	DueTime    int64
 	IsVerified bool
 	IsUnknown  bool // The handle could not be resolved now.
+	// The remaining fields need format 3 on every member.
+	IsReassigned bool // The handle resolves to another account.
+	IsRequest    bool // This is no outcome, and asks for a verification of the handle of DID.
 }
 
 // Control changes the Metadata. Exactly one field is set.
@@ -230,10 +233,10 @@ func putHandleResult(e *wire.Encoder, result *HandleResult) {
 	e.PutDID(result.DID)
 	e.PutString(result.Handle)
 	e.PutInt(result.DueTime)
-	e.PutFlags(result.IsVerified, result.IsUnknown)
+	e.PutFlags(result.IsVerified, result.IsUnknown, result.IsReassigned, result.IsRequest)
 }
 
 func readHandleResult(d *wire.Decoder, result *HandleResult) {
 	result.DID, result.Handle, result.DueTime = d.ReadDID(), d.ReadString(), d.ReadInt()
-	d.ReadFlags(&result.IsVerified, &result.IsUnknown)
+	d.ReadFlags(&result.IsVerified, &result.IsUnknown, &result.IsReassigned, &result.IsRequest)
 }

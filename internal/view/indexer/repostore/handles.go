@@ -25,6 +25,8 @@ const (
 	// handleFailureLimit keeps a verified handle through about 25 s of failures, such as the time
 	// between a migration's directory operation and the activation on the new host.
 	handleFailureLimit = 8
+	// requestedHandleDelay lets one lookup serve all the requests for an account within that time.
+	requestedHandleDelay = time.Second
 )
 
 // applyIdentity stores a new identity of the open account. A handle that is already verified for
@@ -117,6 +119,10 @@ func (w *repoWriter) applyHandleResults(results []HandleResult) error {
 		if err != nil {
 			return err
 		}
+		if result.IsRequest {
+			w.requestHandleVerification(account)
+			continue
+		}
 		if account.handleDueTime == 0 || account.handleDueTime != result.DueTime || account.claimedHandle != result.Handle {
 			continue
 		}
@@ -133,6 +139,21 @@ func (w *repoWriter) applyHandleResults(results []HandleResult) error {
 	return nil
 }
 
+func (w *repoWriter) requestHandleVerification(account *account) {
+	if account.claimedHandle == "" {
+		return
+	}
+	w.openLoadedAccount(account, true)
+	// A lookup in progress, or a cached DNS record, can precede the change. So the retries start soon.
+	if !account.isHandleVerified {
+		account.handleFailures = min(account.handleFailures, handleFailureLimit/2)
+	}
+	if dueTime := w.time + requestedHandleDelay.Microseconds(); account.handleDueTime == 0 || dueTime < account.handleDueTime {
+		w.scheduleHandle(dueTime)
+	}
+	w.closeAccount(false)
+}
+
 func (w *repoWriter) applyHandleResult(result HandleResult) {
 	account := w.account
 	if result.IsVerified {
@@ -144,7 +165,7 @@ func (w *repoWriter) applyHandleResult(result HandleResult) {
 	account.handleFailures++
 	if result.IsUnknown {
 		delay = min(delay, maxUnknownHandleDelay)
-	} else if account.handleFailures > handleFailureLimit {
+	} else if result.IsReassigned || account.handleFailures > handleFailureLimit {
 		w.setHandleVerified(false)
 	}
 	w.scheduleHandle(w.time + delay.Microseconds())

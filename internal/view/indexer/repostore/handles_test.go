@@ -84,3 +84,22 @@ func TestHandleMovesToTheAccountVerifiedLast(t *testing.T) {
 		t.Errorf("the former owner has handle %q, and the feed reported the loss of %q", handle, lostHandles[alice])
 	}
 }
+
+func TestRequestsShareOneLookupAndAReassignedHandleIsDroppedAtOnce(t *testing.T) {
+	h := newHarness(t, indexertest.Indexes())
+	h.isFollower = true
+	h.claimHandle(alice, "alice.test", "https://one.example")
+	h.reportHandle(h.takeHandleTask(), true, false)
+	expectedTime := h.now.Add(requestedHandleDelay).UnixMicro()
+	for range 3 {
+		h.execute(&Command{Handles: &HandleResults{Results: []HandleResult{{DID: alice, IsRequest: true}, {DID: bob, IsRequest: true}}}})
+		h.now = h.now.Add(requestedHandleDelay / 4)
+	}
+	task := h.takeHandleTask()
+	if task.DueTime != expectedTime {
+		t.Errorf("DueTime = %d, expected %d", task.DueTime, expectedTime)
+	}
+	h.expectHandleOwner("alice.test", alice)
+	h.execute(&Command{Handles: &HandleResults{Results: []HandleResult{{DID: alice, Handle: "alice.test", DueTime: task.DueTime, IsReassigned: true}}}})
+	h.expectHandleOwner("alice.test", "")
+}

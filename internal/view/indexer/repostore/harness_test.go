@@ -105,6 +105,8 @@ type testTransaction struct {
 
 func (tx *testTransaction) NextSeq() int64 { return tx.harness.lastSeq + 1 }
 
+func (tx *testTransaction) Reclaim(_, _ []byte) {}
+
 func (tx *testTransaction) NewBranch() store.ReadWriter {
 	tx.branches = append(tx.branches, testBatch{tx.harness.db.NewIndexedBatch()})
 	return tx.branches[len(tx.branches)-1]

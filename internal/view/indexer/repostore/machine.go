@@ -22,6 +22,7 @@ type Transaction interface {
 	store.ReadWriter
 	NewBranch() store.ReadWriter
 	IngestTable(replaced *pebble.KeyRange, write func(table store.Writer) error) error
+	Reclaim(start, end []byte)
 	NextSeq() int64
 	Emit(tag uint16, payload []byte) int64
 }
@@ -215,6 +216,9 @@ func (m *Machine) changeAccounts(tx Transaction, command *Command, outcome *Outc
 	// The other updates of a rejected batch stay applied, so the rest does not depend on err.
 	for _, w := range m.writers {
 		outcome.add(w.outcome)
+		if err := m.reclaimDeletedAccounts(tx, w); err != nil {
+			return err
+		}
 	}
 	emitEvents(tx, m.writers)
 	m.commandNumber++

@@ -58,9 +58,10 @@ type Metadata struct {
 	// feed. A leader repeats it, so that such members continue with the same offsets.
 	Schema string `json:"schema,omitempty"`
 
-	// Catalog is the only field that differs between members. Reader.LoadMetadata derives Layout from it.
-	Catalog Catalog `json:"catalog"`
-	Layout  *Layout `json:"-"`
+	// Only these fields differ between members. Reader.LoadMetadata derives Layout from Catalog.
+	ErasedEntries ErasedEntries `json:"erasedEntries,omitzero"`
+	Catalog       Catalog       `json:"catalog"`
+	Layout        *Layout       `json:"-"`
 
 	// DeferredBuckets is the number of leading buckets whose changes to lists are deferred and
 	// whose accounts may have bundles. It is zero in a published partition.
@@ -92,6 +93,14 @@ func decodeMetadata(value []byte) (*Metadata, error) {
 // ScanCheckpoint implements reposync.Sink.ScanCheckpoint.
 func ScanCheckpoint(reader pebble.Reader, start, end string, limit int) (reposync.Checkpoint, error) {
 	return reposync.ReadCheckpoint(reader, checkpointPrefix, start, end, limit)
+}
+
+var unconfirmedKey = slices.Concat(checkpointPrefix, []byte(reposync.UnconfirmedKey))
+
+// LoadUnconfirmed returns the accounts that the state must not answer for.
+func LoadUnconfirmed(reader store.Getter) (reposync.Unconfirmed, error) {
+	value, _, err := store.Get(reader, unconfirmedKey)
+	return value, err
 }
 
 // LoadImportProgress returns the last Batch.ImportProgress that was applied, or nil.

@@ -6,6 +6,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/compact"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -27,13 +28,17 @@ type repoWriter struct {
 	events          eventBuffer
 	budget          int // The cost of job work that the command may still do.
 	outcome         Outcome
+	// These describe what the command has removed of deleted accounts.
+	erasedDIDs       []ids.DID
+	erasedEntryCount int64
 
 	// These fields hold for one repository.
-	account   *account
-	hadJob    bool
-	wasHidden bool
-	previous  viewstate.Account // Zero if the account is new.
-	change    viewstate.Change
+	account          *account
+	hadJob           bool
+	wasHidden        bool
+	hasErasedRecords bool
+	previous         viewstate.Account // Zero if the account is new.
+	change           viewstate.Change
 
 	holders      holderTable
 	bundle       bundleWriter
@@ -57,6 +62,7 @@ func (w *repoWriter) openLoadedAccount(account *account, found bool) {
 		w.previous = account.toPublic()
 	}
 	w.hadJob, w.wasHidden = found && account.hasJob(), found && !w.previous.Visible()
+	w.hasErasedRecords = w.hadJob && account.head.Status == reposync.StatusDeleted
 	w.holders.open(w.tx, account)
 	w.recordPrefix = compact.AppendDID(append(w.recordPrefix[:0], tableRecord), account.did)
 	w.change = viewstate.Change{Records: w.change.Records[:0], Entries: w.change.Entries[:0]}
@@ -73,6 +79,9 @@ func (w *repoWriter) closeAccount(isVisibleChange bool) {
 		w.outcome.HasJobs = true
 	} else if !hasJob && w.hadJob {
 		w.tx.Delete(newDIDKey(tableJob, account.did))
+	}
+	if w.hasErasedRecords && !account.hasJob() {
+		w.erasedDIDs = append(w.erasedDIDs, account.did)
 	}
 	if w.isPublished && isVisibleChange {
 		w.change.Account = account.toPublic()
@@ -187,6 +196,7 @@ func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
 		return nil
 	case write.isDeleted:
 		w.tx.Delete(key)
+		w.hasErasedRecords = w.account.head.Status == reposync.StatusDeleted
 	default:
 		record, record.SortTime = write.record, write.assignSortTime(w.time)
 		if replaced.exists && !write.hasFinalTime {
@@ -238,6 +248,9 @@ func (w *repoWriter) setListed(record *viewstate.Record, extracted *extractedEnt
 	w.keyBuffer = index.appendPosition(appendListKey(w.keyBuffer[:0], storedID, extracted.list), entry.Position, w.account.alias)
 	w.lists.add(listChange{key: w.keyBuffer, value: entry.Value, isListed: isListed, isCounted: !index.Uncounted})
 	w.account.adjustEntryCount(storedID, isListed)
+	if w.account.head.Status == reposync.StatusDeleted {
+		w.erasedEntryCount++
+	}
 	if w.isPublished {
 		entry.Index = viewstate.IndexID(storedID) // Readers of the feed translate it.
 		w.change.Entries = append(w.change.Entries, viewstate.EntryChange{Entry: entry, Removed: !isListed})

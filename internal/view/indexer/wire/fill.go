@@ -91,7 +91,7 @@ func AppendResult(dst []byte, query *viewstate.Query, result *viewstate.Result) 
 	e := &Encoder{Buffer: dst}
 	hasCounts := result.Count != 0 || len(result.Counts) > 0
 	hasScan := result.Cursor != "" || len(result.Records) > 0 || len(result.Accounts) > 0
-	e.PutFlags(result.Found, result.More, result.Account != nil, result.Record != nil, hasCounts, len(result.Entries) > 0, hasScan)
+	e.PutFlags(result.Found, result.More, result.Account != nil, result.Record != nil, hasCounts, len(result.Entries) > 0, hasScan, result.IsUnconfirmed)
 	if result.Account != nil {
 		putAccount(e, result.Account)
 	}
@@ -113,9 +113,25 @@ func AppendResult(dst []byte, query *viewstate.Query, result *viewstate.Result) 
 	return e.Buffer
 }
 
+// unconfirmedFlag is the last of the flags with which a result starts.
+const unconfirmedFlag = 1 << 7
+
+// HasAccountResult reports whether the result of query is one account.
+func HasAccountResult(query *viewstate.Query) bool {
+	return query.Kind == viewstate.QueryAccount || query.Kind == viewstate.QueryHandle
+}
+
+// MarkIfUnconfirmed sets IsUnconfirmed in an output of AppendResult, if isUnconfirmed returns true for it.
+func MarkIfUnconfirmed(encoded []byte, query *viewstate.Query, isUnconfirmed func(*viewstate.Query, *viewstate.Result) bool) {
+	var result viewstate.Result
+	if readResult(NewDecoder(encoded), query, &result); isUnconfirmed(query, &result) {
+		encoded[0] |= unconfirmedFlag
+	}
+}
+
 func readResult(d *Decoder, query *viewstate.Query, result *viewstate.Result) {
 	var hasAccount, hasRecord, hasCounts, hasEntries, hasScan bool
-	d.ReadFlags(&result.Found, &result.More, &hasAccount, &hasRecord, &hasCounts, &hasEntries, &hasScan)
+	d.ReadFlags(&result.Found, &result.More, &hasAccount, &hasRecord, &hasCounts, &hasEntries, &hasScan, &result.IsUnconfirmed)
 	readRecord := func(d *Decoder, record *viewstate.Record) {
 		record.DID = query.DID
 		readRecordContent(d, record)

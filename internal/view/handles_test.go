@@ -1,0 +1,98 @@
+package view
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"net/url"
+	"sync/atomic"
+	"testing"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/storage/replication/replicationtest"
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/indexer"
+	"mumble.social/mumble/internal/view/indexer/indexertest"
+)
+
+var testSlotRanges = []ids.SlotRange{{First: 0, Last: 511}, {First: 512, Last: 1023}}
+
+// startPartitionedView starts a query node over two partitions. resolver may be nil.
+func startPartitionedView(t *testing.T, network *indexertest.Network, memberCount int, resolver netclient.Resolver) *testView {
+	config := Config{CacheBytes: 16 << 20}
+	for _, slots := range testSlotRanges {
+		var secret atomic.Value
+		group := replicationtest.New(t, "indexer", memberCount, func(node *daemon.Node, members replication.Config) (*indexer.Indexer, error) {
+			secret.Store(members.Secret)
+			return indexer.Open(node, indexer.Config{
+				DirectoryURL: network.Directory.URL, Relays: []string{network.Host.URL}, Indexes: bsky.Indexes(), Slots: slots, CacheBytes: 32 << 20, Replication: members,
+			})
+		})
+		for _, member := range group.Members {
+			member.Config.Resolver = cmp.Or(resolver, member.Config.Resolver)
+		}
+		group.Start()
+		config.IndexerURLs, config.Secret = append(config.IndexerURLs, group.URL), secret.Load().(string)
+	}
+	return &testView{Network: network, t: t, Instance: daemontest.Start(t, "view", func(node *daemon.Node) (*View, error) { return Open(node, config) })}
+}
+
+// createAccountInEachPartition returns accounts in the order of testSlotRanges.
+func (v *testView) createAccountInEachPartition() (accounts []*hosttest.Account) {
+	for len(accounts) < len(testSlotRanges) {
+		v.CreateAccounts(1)
+		if account := v.Accounts[len(v.Accounts)-1]; testSlotRanges[len(accounts)].Contains(account.DID.Slot()) {
+			accounts = append(accounts, account)
+		}
+	}
+	return accounts
+}
+
+// handleResolver answers every TXT query with one DID, and knows no address.
+type handleResolver struct{ did atomic.Pointer[ids.DID] }
+
+func (r *handleResolver) LookupTXT(context.Context, string) ([]string, error) {
+	return []string{"did=" + string(*r.did.Load())}, nil
+}
+
+func (r *handleResolver) LookupNetIP(_ context.Context, _, host string) ([]netip.Addr, error) {
+	return nil, &net.DNSError{Name: host, IsNotFound: true}
+}
+
+func (v *testView) waitForHandle(did ids.DID, expected string) {
+	v.t.Helper()
+	daemontest.WaitUntil(v.t, "the profile has the expected handle", func() error {
+		var profile struct{ Handle string }
+		if err := v.Client().Query(v.t.Context(), "app.bsky.actor.getProfile", url.Values{"actor": {string(did)}}, &profile); profile.Handle != expected {
+			return fmt.Errorf("handle = %q, error = %v; expected %q", profile.Handle, err, expected)
+		}
+		return nil
+	})
+}
+
+// The former owner still claims the handle, and no event names that account.
+func TestReassignedHandleMovesBetweenPartitions(t *testing.T) {
+	t.Parallel()
+	const handle = "shared.example.com"
+	resolver, network := new(handleResolver), indexertest.StartNetwork(t)
+	network.Host = hosttest.Start(t, network.Directory.URL, func(host *hosttest.Host) { host.Instance.Config.Resolver = resolver })
+	v := startPartitionedView(t, network, 1, resolver)
+	accounts := v.createAccountInEachPartition()
+	for round := range 3 { // In the last round, only an #identity event reports the change.
+		owner, other := accounts[round%2], accounts[1-round%2]
+		resolver.did.Store(&owner.DID)
+		if err := owner.Client.Procedure(t.Context(), "com.atproto.identity.updateHandle", map[string]string{"handle": handle}, nil); err != nil {
+			t.Fatal(err)
+		}
+		if v.waitForHandle(owner.DID, handle); round > 0 {
+			v.waitForHandle(other.DID, "handle.invalid")
+		}
+	}
+}

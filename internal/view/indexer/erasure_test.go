@@ -1,0 +1,64 @@
+package indexer
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+)
+
+// listFilesContaining ignores a file that is removed meanwhile.
+func listFilesContaining(directory string, text string) (paths []string) {
+	_ = filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
+		if content, _ := os.ReadFile(path); bytes.Contains(content, []byte(text)) {
+			paths = append(paths, path)
+		}
+		return nil
+	})
+	return paths
+}
+
+func TestTextOfADeletedAccountLeavesEveryFile(t *testing.T) {
+	view := newTestView(t)
+	retentionAge := time.Hour
+	member := daemontest.Start(t, "indexer", func(node *daemon.Node) (*Indexer, error) {
+		config := view.newConfig(ids.AllSlots)
+		config.RetentionAge, config.Replication.ErasureInterval = retentionAge, 50*time.Millisecond
+		return Open(node, config)
+	})
+	view.CreateAccounts(2)
+	view.WriteCommits(20)
+	view.WriteRecords(view.Accounts[0], 1500, 100_000) // Its removal takes several commands.
+	deleted, text := view.Accounts[0], rand.Text()
+	record := map[string]any{"$type": "test.mumble.vote", "tags": []any{"tag0"}, "label": text} // The label is also the value of entries.
+	if _, err := deleted.Write(t.Context(), "createRecord", map[string]any{"collection": record["$type"], "record": record}); err != nil {
+		t.Fatal(err)
+	}
+	daemontest.WaitUntil(t, "the store, the feed and the Raft log have the text", func() error {
+		err := errors.Join(member.Service.getStore().Flush(), member.Service.group.Events().Sync())
+		if paths := listFilesContaining(member.Node.DataDir, text); len(paths) < 3 {
+			return fmt.Errorf("paths = %q, error = %v", paths, err)
+		}
+		return nil
+	})
+	retentionAge = 100 * time.Millisecond
+	restartMember(t, member)
+	view.DeleteAccount(deleted)
+	daemontest.WaitUntil(t, "no file has the text", func() error {
+		err := member.Service.group.Events().Sync() // An idle member does this every 30 s.
+		if paths := listFilesContaining(member.Node.DataDir, text); len(paths) > 0 {
+			return fmt.Errorf("paths = %q, error = %v", paths, err)
+		}
+		return nil
+	})
+	view.waitUntilMatching(member.Service)
+}

@@ -1,0 +1,114 @@
+package indexer
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+const (
+	// maxUnfetchedClaims take about 10 MB. With more, every unknown handle is unconfirmed.
+	maxUnfetchedClaims = 100_000
+	claimsPageSize     = 1000
+	claimsPollInterval = 250 * time.Millisecond
+)
+
+// isUnconfirmed returns the value of result.IsUnconfirmed, in the state that has the given set.
+func (x *Indexer) isUnconfirmed(unconfirmed reposync.Unconfirmed, query *viewstate.Query, result *viewstate.Result) bool {
+	switch {
+	case unconfirmed.IsEmpty():
+		return false
+	case result.Account != nil:
+		return unconfirmed.Contains(result.Account.DID, reposync.NewHostID(result.Account.Host), true)
+	case query.Kind == viewstate.QueryAccount:
+		return x.isUnfetched(unconfirmed, query.DID)
+	case query.Kind == viewstate.QueryHandle && unconfirmed.HasUnfetched():
+		claimants, isComplete := x.unfetchedClaims.listClaimants(query.Key)
+		return !isComplete || slices.ContainsFunc(claimants, func(did ids.DID) bool { return x.isUnfetched(unconfirmed, did) })
+	}
+	return false
+}
+
+// isUnfetched reports whether an account that is not stored may exist.
+func (x *Indexer) isUnfetched(unconfirmed reposync.Unconfirmed, did ids.DID) bool {
+	if identity, found := x.mirror.Lookup(did); found {
+		return unconfirmed.Contains(did, reposync.NewHostID(identity.Host), false)
+	}
+	return unconfirmed.HasUnfetched() && x.mirror.Ready() != nil
+}
+
+// unfetchedClaims has the handles that the directory names for accounts that are not stored.
+type unfetchedClaims struct {
+	mutex      sync.Mutex
+	claimants  map[string][]ids.DID // Only trackUnfetchedClaims changes it, so that reads it without the mutex.
+	isComplete bool
+}
+
+func (c *unfetchedClaims) listClaimants(handle string) (dids []ids.DID, isComplete bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.claimants[handle], c.isComplete
+}
+
+func (c *unfetchedClaims) update(change func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	change()
+}
+
+// trackUnfetchedClaims follows the directory while the partition serves and some host has unfetched
+// accounts, so that one unreachable host does not make every unknown handle unavailable.
+func (x *Indexer) trackUnfetchedClaims(ctx context.Context) error {
+	claims := &x.unfetchedClaims
+	claims.update(func() { claims.claimants = make(map[string][]ids.DID) })
+	for seq, delay := int64(0), time.Duration(0); sleep(ctx, delay) == nil; {
+		delay = claimsPollInterval
+		unconfirmed, err := repostore.LoadUnconfirmed(x.group.Reader())
+		if err != nil {
+			return err
+		}
+		if !x.isCurrent.Load() || !unconfirmed.HasUnfetched() || x.mirror.Ready() != nil || !x.pruneUnfetchedClaims() {
+			claims.update(func() { claims.isComplete = false })
+			continue
+		}
+		identities, nextSeq, err := x.mirror.ChangesSince(seq, claimsPageSize)
+		if err != nil {
+			return err
+		}
+		for _, identity := range identities {
+			if dids := claims.claimants[identity.Handle]; identity.Handle != "" && x.isUnstored(identity.DID) && !slices.Contains(dids, identity.DID) {
+				claims.update(func() { claims.claimants[identity.Handle] = append(dids, identity.DID) })
+			}
+		}
+		if seq = nextSeq; len(identities) == claimsPageSize {
+			delay = 0
+		}
+		claims.update(func() { claims.isComplete = delay > 0 })
+	}
+	return nil
+}
+
+// pruneUnfetchedClaims checks a random page of claims, and reports whether another page fits.
+func (x *Indexer) pruneUnfetchedClaims() (hasCapacity bool) {
+	claims, remainingCount := &x.unfetchedClaims, claimsPageSize
+	for handle, dids := range claims.claimants {
+		if !slices.ContainsFunc(dids, x.isUnstored) {
+			claims.update(func() { delete(claims.claimants, handle) })
+		} else if remainingCount--; remainingCount == 0 {
+			break
+		}
+	}
+	return len(claims.claimants) < maxUnfetchedClaims
+}
+
+// isUnstored is also true if the store fails, which stops the member.
+func (x *Indexer) isUnstored(did ids.DID) bool {
+	head, _ := x.machine.LoadHead(x.group.Reader(), did)
+	return !head.Exists()
+}

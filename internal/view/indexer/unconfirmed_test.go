@@ -1,0 +1,63 @@
+package indexer
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+func TestAccountsOfAnUnreachableHostAreUnconfirmedAfterALostDisk(t *testing.T) {
+	for _, isDiskEmpty := range []bool{false, true} {
+		t.Run(fmt.Sprint("isDiskEmpty=", isDiskEmpty), func(t *testing.T) {
+			view := newTestView(t)
+			group, disk := view.startGroup(ids.AllSlots, 1, false), vfs.NewCrashableMem()
+			member := group.Members[0]
+			startOnDisk(t, member, disk)
+			view.CreateAccounts(1)
+			view.waitUntilMatching(member.Service)
+			if disk = disk.CrashClone(vfs.CrashCloneCfg{}); isDiskEmpty {
+				disk = vfs.NewCrashableMem()
+			}
+			view.WriteCommits(1)
+			view.waitUntilMatching(member.Service)
+			unreachable, reachable := view.Accounts[0], hosttest.Start(t, view.Directory.URL).CreateAccount("other")
+			if err := view.Host.Stop(); err != nil {
+				t.Fatal(err)
+			}
+			startOnDisk(t, member, disk)
+			member.WaitUntilReady()
+
+			queries := []viewstate.Query{
+				{Kind: viewstate.QueryAccount, DID: unreachable.DID}, {Kind: viewstate.QueryAccount, DID: reachable.DID},
+				{Kind: viewstate.QueryAccount, DID: formatDID(0)}, {Kind: viewstate.QueryHandle, Key: "nobody.test"},
+			}
+			if isDiskEmpty {
+				queries = append(queries, viewstate.Query{Kind: viewstate.QueryHandle, Key: unreachable.Handle})
+			}
+			waitForUnconfirmed := func(expected ...bool) {
+				for _, partition := range []viewstate.Partition{member.Service, view.discover(group).Table().Partitions()[0]} {
+					daemontest.WaitUntil(t, "the expected accounts are unconfirmed", func() error {
+						response, err := partition.Fill(t.Context(), viewstate.FeedPosition{}, queries)
+						if err == nil && expected[0] && !response.Results[0].IsUnconfirmed {
+							t.Fatalf("result = %+v while its host is unreachable", response.Results[0])
+						}
+						if !slices.EqualFunc(response.Results, expected[:len(queries)], func(result viewstate.Result, expected bool) bool { return result.IsUnconfirmed == expected }) {
+							return fmt.Errorf("results = %+v, error = %v", response.Results, err)
+						}
+						return nil
+					})
+				}
+			}
+			waitForUnconfirmed(true, false, false, false, true)
+			view.Host.Start()
+			waitForUnconfirmed(false, false, false, false, false)
+		})
+	}
+}
