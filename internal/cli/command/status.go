@@ -40,8 +40,8 @@ func runStatus(ctx context.Context, command *cli.Command) error {
 	} else {
 		err = monitor.WriteTable(command.Root().Writer, statuses)
 	}
-	if notReady := slices.DeleteFunc(statuses, func(s monitor.NodeStatus) bool { return s.Ready }); err == nil && len(notReady) > 0 {
-		return fmt.Errorf("%d of %d nodes are not ready", len(notReady), len(manifest.Nodes))
+	if unhealthy := slices.DeleteFunc(statuses, func(s monitor.NodeStatus) bool { return s.IsHealthy() }); err == nil && len(unhealthy) > 0 {
+		return fmt.Errorf("%d of %d nodes are not ready or are stale", len(unhealthy), len(manifest.Nodes))
 	}
 	return err
 }

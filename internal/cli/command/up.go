@@ -110,6 +110,7 @@ func runUp(ctx context.Context, command *cli.Command) error {
 		return err
 	}
 	defer supervisor.Close()
+	dashboard.SetRestartCounter(supervisor.CountUnexpectedExits)
 	fmt.Fprintf(output, "Starting %d nodes in %s\n", supervisor.LocalNodeCount(), plan.DataDir)
 	if err := waitForNetwork(ctx, supervisor, command.Duration("ready-timeout"), logger); err != nil || supervisor.LocalNodeCount() == 0 {
 		return ignoreInterruption(ctx, err)

@@ -2,8 +2,9 @@ package monitor
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	_ "embed"
+	"embed"
 	"fmt"
 	"html/template"
 	"net/http"
@@ -23,9 +24,12 @@ const (
 //go:embed dashboard.html
 var dashboardSource string
 
+//go:embed dashboard.js
+var dashboardFiles embed.FS
+
 var dashboardTemplate = template.Must(template.New("dashboard").Parse(dashboardSource))
 
-// Dashboard is a web page that reloads itself every second. It polls the nodes
+// Dashboard is a web page that updates itself every second. It polls the nodes
 // only while somebody looks at it.
 type Dashboard struct {
 	mutex    sync.Mutex
@@ -33,6 +37,7 @@ type Dashboard struct {
 	polledAt time.Time
 	charts   []*chart
 	events   []string
+	previous []NodeStatus
 	page     []byte
 }
 
@@ -48,16 +53,45 @@ func NewDashboard(poller *Poller) *Dashboard {
 		}},
 		{Title: "Reads per second", combine: add, measure: func(s NodeStatus) float64 { return s.ReadsPerSecond }},
 		{Title: "Freshness p99, slowest node (ms)", combine: greatest, measure: func(s NodeStatus) float64 { return s.FreshnessMs }},
+		{Title: "Staleness, worst node (s)", combine: greatest, measure: func(s NodeStatus) float64 { return s.StalenessMs / 1000 }},
 		{Title: "Pending repairs", combine: add, measure: func(s NodeStatus) float64 { return s.PendingRepairs }},
 	}}
 }
 
-// AddEvent adds a line to the page's log of what a demonstration is doing.
+// AddEvent adds a line to the page's log.
 func (d *Dashboard) AddEvent(text string) {
-	const maxEventCount = 12
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.events = append(d.events[max(0, len(d.events)+1-maxEventCount):], time.Now().Format(time.TimeOnly)+"  "+text)
+	d.logEvent(time.Now(), text)
+}
+
+func (d *Dashboard) logEvent(eventTime time.Time, text string) {
+	const maxEventCount = 40
+	d.events = append(d.events[max(0, len(d.events)+1-maxEventCount):], eventTime.Local().Format(time.TimeOnly)+"  "+text)
+}
+
+// SetRestartCounter names the source of NodeStatus.RestartCount, which polling would underestimate.
+func (d *Dashboard) SetRestartCounter(countRestarts func(nodeName string) int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.poller.countRestarts = countRestarts
+}
+
+// logTransitions logs the restarts and the changes of health since the previous poll.
+func (d *Dashboard) logTransitions(statuses []NodeStatus) {
+	for index, status := range statuses {
+		previous := NodeStatus{Ready: true}
+		if d.previous != nil {
+			previous = d.previous[index]
+		}
+		if status.RestartCount > previous.RestartCount {
+			d.logEvent(cmp.Or(status.StartTime, d.polledAt), fmt.Sprintf("%s exited and was restarted (%d in all)", status.Name, status.RestartCount))
+		}
+		if status.IsHealthy() != previous.IsHealthy() {
+			d.logEvent(d.polledAt, status.Name+": "+status.FormatState())
+		}
+	}
+	d.previous = statuses
 }
 
 func (d *Dashboard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -67,8 +101,7 @@ func (d *Dashboard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
-	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'")
-	w.Header().Set("Refresh", fmt.Sprint(refreshInterval.Seconds()))
+	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; script-src 'self'; connect-src 'self'")
 	_, _ = w.Write(page)
 }
 
@@ -80,11 +113,13 @@ func (d *Dashboard) render(ctx context.Context) ([]byte, error) {
 	}
 	statuses := d.poller.Poll(ctx)
 	d.polledAt = time.Now()
+	d.logTransitions(statuses)
 	for _, chart := range d.charts {
 		chart.addPoint(statuses)
 	}
 	var page bytes.Buffer
 	err := dashboardTemplate.Execute(&page, map[string]any{
+		"Time":   d.polledAt.Format(time.TimeOnly),
 		"Charts": d.charts, "Stages": groupByRole(statuses), "Nodes": statuses, "Columns": Columns, "Events": d.events,
 		"Repairs":    addCounts(statuses, func(s NodeStatus) map[string]float64 { return s.Repairs }),
 		"Rejections": addCounts(statuses, func(s NodeStatus) map[string]float64 { return s.Rejections }),

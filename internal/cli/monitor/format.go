@@ -1,24 +1,39 @@
 package monitor
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dustin/go-humanize"
 )
 
 // Columns names the values of NodeStatus.FormatCells.
-var Columns = []string{"Commits/s", "Reads/s", "Freshness p99", "Lag", "Repairs", "Rejections", "CPU", "Memory", "Disk"}
+var Columns = []string{"Commits/s", "Reads/s", "Freshness p99", "Lag", "Repairs", "Rejections", "CPU", "Memory", "Disk", "Started", "Restarts"}
+
+// stalenessCauses explains the values of NodeStatus.StalenessCause.
+var stalenessCauses = map[string]string{
+	"directory": "the directory cannot be read",
+	"streams":   "no stream delivers commits",
+	"backlog":   "it is reading a backlog",
+	"deferred":  "bulk commits are deferred",
+	"partition": "a partition has no leader that answers",
+}
 
 // FormatState returns "ready", "leader" or the node's problem.
 func (s NodeStatus) FormatState() string {
 	switch {
-	case !s.Ready:
+	case !s.Ready || s.Problem != "":
 		return s.Problem
+	case s.isStale():
+		return fmt.Sprintf("stale for %.0f s: %s", s.StalenessMs/1000, cmp.Or(stalenessCauses[s.StalenessCause], s.StalenessCause))
+	case s.MetricsError != "":
+		return "ready; staleness and figures unknown: " + s.MetricsError
 	case len(s.DemotedSources) > 0:
 		return "demoted " + strings.Join(slices.Sorted(maps.Keys(s.DemotedSources)), ", ")
 	case s.Leader:
@@ -33,11 +48,16 @@ func (s NodeStatus) FormatCells() []string {
 	if s.PendingRepairs > 0 {
 		repairs += fmt.Sprintf(" (%.0f pending)", s.PendingRepairs)
 	}
+	startTime := "-"
+	if !s.StartTime.IsZero() {
+		startTime = s.StartTime.Format(time.Stamp)
+	}
 	return []string{
 		formatNumber(s.CommitsPerSecond, "%.1f"), formatNumber(s.ReadsPerSecond, "%.1f"),
 		formatNumber(s.FreshnessMs, "≤%.0f ms"), formatNumber(s.LagMs, "%.0f ms"),
 		repairs, formatNumber(sumValues(s.Rejections), "%.0f"),
 		formatNumber(100*s.CPUCores, "%.0f%%"), formatBytes(s.MemoryBytes), formatBytes(s.DiskBytes),
+		startTime, formatNumber(float64(s.RestartCount), "%.0f"),
 	}
 }
 

@@ -5,8 +5,10 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"net/http"
 	"time"
@@ -19,8 +21,11 @@ import (
 )
 
 const (
+	startTimeMetric = "process_start_time_seconds"
 	pollTimeout     = 2 * time.Second
 	pollConcurrency = 64
+	// maxHealthyStaleness is the freshness that a view promises.
+	maxHealthyStaleness = 2 * time.Second
 )
 
 // NodeStatus is one node's state. Rates and quantiles cover the time since the previous poll.
@@ -29,13 +34,21 @@ type NodeStatus struct {
 	Ready   bool   `json:"ready"`
 	Problem string `json:"problem,omitempty"`
 	Leader  bool   `json:"leader,omitempty"`
+	// MetricsError says why the remaining fields are zero.
+	MetricsError string    `json:"metricsError,omitempty"`
+	StartTime    time.Time `json:"startTime,omitzero"`
+
+	// StalenessMs is how long ago the node was last known to be current. Unlike FreshnessMs, it grows
+	// while nothing is applied.
+	StalenessMs    float64 `json:"stalenessMs"`
+	StalenessCause string  `json:"stalenessCause,omitempty"`
 
 	CommitsPerSecond float64 `json:"commitsPerSecond"`
 	ReadsPerSecond   float64 `json:"readsPerSecond"`
 	// FreshnessMs bounds the 99th percentile of the time from a commit's
 	// revision until this node applied it. It is zero without commits.
 	FreshnessMs float64 `json:"freshnessP99Ms"`
-	// LagMs is the age of the events that arrive from the node's slowest source.
+	// LagMs is the age of the events that arrive from the node's slowest source, or StalenessMs if that is more.
 	LagMs       float64 `json:"lagMs"`
 	CPUCores    float64 `json:"cpuCores"`
 	MemoryBytes uint64  `json:"memoryBytes"`
@@ -48,6 +61,19 @@ type NodeStatus struct {
 	DemotedSources map[string]float64 `json:"demotedSources,omitempty"` // By URL.
 }
 
+// IsHealthy reports whether the node is ready, and is not known to be stale.
+func (s NodeStatus) IsHealthy() bool { return s.Ready && s.Problem == "" && !s.isStale() }
+
+func (s NodeStatus) isStale() bool {
+	return s.StalenessMs > float64(maxHealthyStaleness.Milliseconds())
+}
+
+func (s *NodeStatus) raiseStaleness(milliseconds float64, cause string) {
+	if milliseconds > s.StalenessMs && cause != "none" {
+		s.StalenessMs, s.StalenessCause, s.LagMs = milliseconds, cause, max(s.LagMs, milliseconds)
+	}
+}
+
 type reading struct {
 	metrics scrape.Metrics
 	time    time.Time
@@ -55,9 +81,10 @@ type reading struct {
 
 // Poller reads all nodes, and keeps each one's previous reading for rates.
 type Poller struct {
-	client   *http.Client
-	nodes    []cluster.Node
-	previous []reading
+	client        *http.Client
+	nodes         []cluster.Node
+	previous      []reading
+	countRestarts func(nodeName string) int // Optional.
 }
 
 // NewPoller returns a poller whose client must not fail over between members.
@@ -77,6 +104,16 @@ func (p *Poller) Poll(ctx context.Context) []NodeStatus {
 		})
 	}
 	_ = requests.Wait()
+	for _, leader := range statuses {
+		if !leader.Leader || leader.Partition == nil {
+			continue
+		}
+		for index, member := range statuses { // Only a partition's leader knows its staleness.
+			if member.Service == leader.Service && member.Partition != nil && *member.Partition == *leader.Partition {
+				statuses[index].raiseStaleness(leader.StalenessMs, leader.StalenessCause)
+			}
+		}
+	}
 	return statuses
 }
 
@@ -84,6 +121,9 @@ func (p *Poller) pollNode(ctx context.Context, index int) NodeStatus {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	status := NodeStatus{Node: p.nodes[index]}
+	if p.countRestarts != nil {
+		status.RestartCount = p.countRestarts(status.Name)
+	}
 	readiness, err := cluster.ProbeReadiness(ctx, p.client, status.URL)
 	status.Ready, status.Leader = err == nil, readiness.Leader != nil && *readiness.Leader
 	if refusal, isAnswer := errors.AsType[*xrpc.Error](err); isAnswer {
@@ -92,12 +132,18 @@ func (p *Poller) pollNode(ctx context.Context, index int) NodeStatus {
 		status.Problem = "unreachable"
 		return status
 	}
-	if metrics, err := scrape.Fetch(ctx, p.client, status.URL); err == nil {
-		current := reading{metrics, time.Now()}
-		status.setLevels(metrics)
-		status.setRates(p.previous[index], current)
-		p.previous[index] = current
+	metrics, err := scrape.Fetch(ctx, p.client, status.URL)
+	if err != nil {
+		status.MetricsError = "/metrics failed: " + err.Error()
+		if refusal, isAnswer := errors.AsType[*xrpc.Error](err); isAnswer {
+			status.MetricsError = fmt.Sprintf("/metrics answers %d; if a proxy hides it, name the node's own address", refusal.Status)
+		}
+		return status
 	}
+	current := reading{metrics, time.Now()}
+	status.setLevels(metrics)
+	status.setRates(p.previous[index], current)
+	p.previous[index] = current
 	return status
 }
 
@@ -111,11 +157,19 @@ func (s *NodeStatus) setLevels(metrics scrape.Metrics) {
 	for _, seconds := range metrics.SumByLabel("sync_source_lag_seconds", "source") {
 		s.LagMs = max(s.LagMs, 1000*seconds)
 	}
+	for cause, seconds := range metrics.SumByLabel("sync_staleness_seconds", "cause") {
+		s.raiseStaleness(1000*seconds, cause)
+	}
+	for reason := range omitZeros(metrics.SumByLabel("mumble_identity_directory_alarm", "reason")) {
+		s.Problem = cmp.Or(s.Problem, "alarm about the directory: "+reason)
+	}
+	if seconds := metrics.Sum(startTimeMetric); seconds > 0 {
+		s.StartTime = time.Unix(int64(seconds), 0)
+	}
 }
 
 func (s *NodeStatus) setRates(previous, current reading) {
-	const startTime = "process_start_time_seconds"
-	if previous.metrics == nil || previous.metrics.Sum(startTime) != current.metrics.Sum(startTime) {
+	if previous.metrics == nil || previous.metrics.Sum(startTimeMetric) != current.metrics.Sum(startTimeMetric) {
 		return // A restart has reset the counters.
 	}
 	computeRate := func(name string) float64 {

@@ -32,6 +32,7 @@ func StartServer(port int, nodes []cluster.Node) (*Server, error) {
 	}
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", s.Dashboard)
+	mux.Handle("GET /dashboard.js", http.FileServerFS(dashboardFiles))
 	s.server = &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
 	go func() {
 		defer close(s.exited)

@@ -1,0 +1,55 @@
+package monitor
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/cli/cluster"
+)
+
+// startNode serves a ready node that has the given metrics, or none if they are empty.
+func startNode(t *testing.T, name string, isLeader bool, metrics string) cluster.Node {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/readyz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintf(w, `{"ready":true,"leader":%t}`, isLeader) })
+	if metrics != "" {
+		mux.HandleFunc("/metrics", func(w http.ResponseWriter, _ *http.Request) {
+			name := metrics[:strings.IndexAny(metrics, "{ ")]
+			fmt.Fprintf(w, "# TYPE %s gauge\n%s\n", name, metrics)
+		})
+	}
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return cluster.Node{Name: name, Service: "view-0", Role: cluster.RoleView, URL: server.URL}
+}
+
+// Each node is named after its expected state.
+func TestStateNamesItsCause(t *testing.T) {
+	nodes := []cluster.Node{
+		startNode(t, "stale for 60 s: the directory cannot be read", true, `sync_staleness_seconds{cause="directory"} 60`),
+		startNode(t, "stale for 60 s: the directory cannot be read", false, "process_start_time_seconds 1"),
+		startNode(t, "alarm about the directory: fork", false, `mumble_identity_directory_alarm{reason="fork"} 1`),
+		startNode(t, "ready", false, `sync_staleness_seconds{cause="backlog"} 0.5`),
+		startNode(t, "/metrics answers 404", false, ""),
+	}
+	nodes[0].Partition, nodes[1].Partition = new(0), new(0)
+	for index, status := range NewPoller(http.DefaultClient, nodes).Poll(t.Context()) {
+		if isHealthy := index >= 3; !strings.Contains(status.FormatState(), status.Name) || status.IsHealthy() != isHealthy {
+			t.Errorf("state = %q and isHealthy=%t, expected %q and %t", status.FormatState(), status.IsHealthy(), status.Name, isHealthy)
+		}
+	}
+}
+
+func TestDashboardShowsRestartsThatNoPollObserved(t *testing.T) {
+	dashboard := NewDashboard(NewPoller(http.DefaultClient, []cluster.Node{startNode(t, "view-0", false, "process_start_time_seconds 1")}))
+	dashboard.SetRestartCounter(func(string) int { return 7 })
+	response := httptest.NewRecorder()
+	dashboard.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/", nil))
+	expected := time.Unix(1, 0).Format(time.TimeOnly) + "  view-0 exited and was restarted (7 in all)"
+	if !strings.Contains(response.Body.String(), expected) || response.Header().Get("Refresh") != "" {
+		t.Errorf("the page reloads itself, or lacks %q:\n%s", expected, response.Body)
+	}
+}
