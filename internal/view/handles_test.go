@@ -44,11 +44,10 @@ func startPartitionedView(t *testing.T, network *indexertest.Network, memberCoun
 	return &testView{Network: network, t: t, Instance: daemontest.Start(t, "view", func(node *daemon.Node) (*View, error) { return Open(node, config) })}
 }
 
-// createAccountInEachPartition returns accounts in the order of testSlotRanges.
-func (v *testView) createAccountInEachPartition() (accounts []*hosttest.Account) {
-	for len(accounts) < len(testSlotRanges) {
-		v.CreateAccounts(1)
-		if account := v.Accounts[len(v.Accounts)-1]; testSlotRanges[len(accounts)].Contains(account.DID.Slot()) {
+// createAccountInEachPartition takes hosts, and returns their accounts, in the order of testSlotRanges.
+func createAccountInEachPartition(hosts ...*hosttest.Host) (accounts []*hosttest.Account) {
+	for attempt := 0; len(accounts) < len(testSlotRanges); attempt++ {
+		if account := hosts[len(accounts)].CreateAccount(fmt.Sprint("user", attempt)); testSlotRanges[len(accounts)].Contains(account.DID.Slot()) {
 			accounts = append(accounts, account)
 		}
 	}
@@ -82,9 +81,10 @@ func TestReassignedHandleMovesBetweenPartitions(t *testing.T) {
 	t.Parallel()
 	const handle = "shared.example.com"
 	resolver, network := new(handleResolver), indexertest.StartNetwork(t)
-	network.Host = hosttest.Start(t, network.Directory.URL, func(host *hosttest.Host) { host.Instance.Config.Resolver = resolver })
+	useResolver := func(host *hosttest.Host) { host.Instance.Config.Resolver = resolver }
+	network.Host = hosttest.Start(t, network.Directory.URL, useResolver)
 	v := startPartitionedView(t, network, 1, resolver)
-	accounts := v.createAccountInEachPartition()
+	accounts := createAccountInEachPartition(network.Host, hosttest.Start(t, network.Directory.URL, useResolver))
 	for round := range 3 { // In the last round, only an #identity event reports the change.
 		owner, other := accounts[round%2], accounts[1-round%2]
 		resolver.did.Store(&owner.DID)

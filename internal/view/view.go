@@ -97,6 +97,7 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 	view.services = append(view.services, server)
 	changestream.Register(node, view.routing)
 	inspection.RegisterEndpoints(node, view)
+	view.registerAdminEndpoints(node)
 	return view, nil
 }
 

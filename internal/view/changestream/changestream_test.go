@@ -97,11 +97,13 @@ func (f *fixture) newConsumer(params url.Values) *consumer {
 }
 
 // connect resumes from the last cursor.
-func (c *consumer) connect() error {
+func (c *consumer) connect() error { return c.dial(xrpc.PathPrefix + NSID) }
+
+func (c *consumer) dial(path string) error {
 	if c.conn != nil {
 		c.conn.Close()
 	}
-	conn, buffered, _, err := ws.Dial(c.t.Context(), strings.Replace(c.node.URL, "http", "ws", 1)+xrpc.PathPrefix+NSID+"?"+c.params.Encode())
+	conn, buffered, _, err := ws.Dial(c.t.Context(), strings.Replace(c.node.URL, "http", "ws", 1)+path+"?"+c.params.Encode())
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package changestream
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/base64"
 	"net"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gobwas/ws"
+	"github.com/klauspost/compress/zstd"
 
 	"mumble.social/mumble/internal/atproto/dagcbor"
 )
@@ -44,7 +46,7 @@ func (w deadlineWriter) Write(data []byte) (int, error) {
 	return w.conn.Write(data)
 }
 
-// Write sends one whole control frame between two messages.
+// Write sends the buffered messages, and then frame, which is a whole control frame or empty.
 func (c *connection) Write(frame []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -58,21 +60,49 @@ func (c *connection) writeBytes(data []byte) { _, _ = c.writer.Write(data) }
 // sendMessage buffers one text frame. A frame starts with its length, so encode is called twice for
 // a message that exceeds the encoder's buffer.
 func (c *connection) sendMessage(encode func(*jsonEncoder)) {
-	encoder, flushedBytes := &c.encoder, 0
-	encoder.buffer, encoder.flush = encoder.buffer[:0], func(data []byte) { flushedBytes += len(data) }
-	encode(encoder)
-	_ = ws.WriteHeader(c.writer, ws.Header{Fin: true, OpCode: ws.OpText, Length: int64(flushedBytes + len(encoder.buffer))})
-	if flushedBytes > 0 {
-		encoder.buffer, encoder.flush = encoder.buffer[:0], c.writeBytes
-		encode(encoder)
+	sizeBytes := c.encoder.measureMessage(encode)
+	_ = ws.WriteHeader(c.writer, ws.Header{Fin: true, OpCode: ws.OpText, Length: int64(sizeBytes)})
+	if sizeBytes == len(c.encoder.buffer) {
+		c.writeBytes(c.encoder.buffer)
+	} else {
+		c.encoder.encodeMessage(encode, c.writeBytes)
 	}
-	c.writeBytes(encoder.buffer)
+}
+
+// zstdEncoders use no dictionary. A decoder that has loaded one also reads such frames.
+var zstdEncoders = sync.Pool{New: func() any {
+	// These options are valid.
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(bufferBytes))
+	return encoder
+}}
+
+// sendCompressedMessage buffers one binary frame, which holds one Zstandard frame.
+func (c *connection) sendCompressedMessage(encode func(*jsonEncoder)) {
+	var compressed bytes.Buffer // Writing to it cannot fail.
+	compressor := zstdEncoders.Get().(*zstd.Encoder)
+	compressor.ResetContentSize(&compressed, int64(c.encoder.measureMessage(encode)))
+	c.encoder.encodeMessage(encode, func(data []byte) { _, _ = compressor.Write(data) })
+	_ = compressor.Close()
+	zstdEncoders.Put(compressor)
+	_ = ws.WriteFrame(c.writer, ws.NewBinaryFrame(compressed.Bytes()))
 }
 
 // jsonEncoder appends to buffer, which it passes to flush and empties whenever it is full.
 type jsonEncoder struct {
 	buffer []byte
 	flush  func([]byte)
+}
+
+// encodeMessage passes a message to flush in parts, the last of which stays in buffer.
+func (e *jsonEncoder) encodeMessage(encode func(*jsonEncoder), flush func([]byte)) {
+	e.buffer, e.flush = e.buffer[:0], flush
+	encode(e)
+	flush(e.buffer)
+}
+
+func (e *jsonEncoder) measureMessage(encode func(*jsonEncoder)) (sizeBytes int) {
+	e.encodeMessage(encode, func(data []byte) { sizeBytes += len(data) })
+	return sizeBytes
 }
 
 func (e *jsonEncoder) putSyntax(text string) {
@@ -98,15 +128,20 @@ func (e *jsonEncoder) putBool(prefix string, value bool) {
 	e.buffer = strconv.AppendBool(e.buffer, value)
 }
 
-// putRecord appends the member "record", or "recordBytes" for a value outside the data model.
-func (e *jsonEncoder) putRecord(value []byte) {
-	if dagcbor.Validate(value) != nil {
-		e.putSyntax(`,"recordBytes":`)
+// putRecord appends the member "record". A large value outside the data model is always opaque,
+// because only that form can be written in chunks.
+func (e *jsonEncoder) putRecord(value dagcbor.Value) {
+	switch e.putSyntax(`,"record":`); {
+	case dagcbor.Validate(value) == nil:
+		e.putValue(value)
+	case len(value) > 0 && len(value) <= bufferBytes:
+		document, _ := value.MarshalJSON() // It never fails.
+		e.buffer = append(e.buffer, document...)
+	default:
+		e.putSyntax(`{"opaque":`)
 		e.putBytes(value)
-		return
+		e.putSyntax("}")
 	}
-	e.putSyntax(`,"record":`)
-	e.putValue(value)
 }
 
 // putValue is dagcbor.AppendJSON in chunks, for a valid value.

@@ -29,10 +29,20 @@ type filter struct {
 	hasBackfill  bool
 }
 
-func parseFilter(params url.Values) (result filter, err error) {
-	collections, dids := params["collection"], params["did"]
-	if len(collections) > MaxCollections || len(dids) > MaxDIDs {
-		return result, xrpc.InvalidRequest("%d collections and %d DIDs exceed the limits of %d and %d", len(collections), len(dids), MaxCollections, MaxDIDs)
+func parseFilter(params url.Values) (filter, error) {
+	result, err := newFilter(params["collection"], params["did"], MaxDIDs)
+	if err != nil {
+		return result, err
+	}
+	if result.hasBackfill, err = strconv.ParseBool(cmp.Or(params.Get("backfill"), "true")); err != nil {
+		return result, xrpc.InvalidRequest("backfill=%.20q is neither true nor false", params.Get("backfill"))
+	}
+	return result, nil
+}
+
+func newFilter(collections, dids []string, maxDIDs int) (result filter, err error) {
+	if len(collections) > MaxCollections || len(dids) > maxDIDs {
+		return result, xrpc.InvalidRequest("%d collections and %d DIDs exceed the limits of %d and %d", len(collections), len(dids), MaxCollections, maxDIDs)
 	}
 	for _, collection := range collections {
 		prefix, example := collection+"/", collection
@@ -55,10 +65,12 @@ func parseFilter(params url.Values) (result filter, err error) {
 	slices.Sort(result.pathPrefixes)
 	slices.Sort(result.dids)
 	result.pathPrefixes, result.dids = slices.Compact(result.pathPrefixes), slices.Compact(result.dids)
-	if result.hasBackfill, err = strconv.ParseBool(cmp.Or(params.Get("backfill"), "true")); err != nil {
-		return result, xrpc.InvalidRequest("backfill=%.20q is neither true nor false", params.Get("backfill"))
-	}
 	return result, nil
+}
+
+func (f filter) matchesDID(did ids.DID) bool {
+	_, isListed := slices.BinarySearch(f.dids, did)
+	return isListed || f.dids == nil
 }
 
 func (f filter) matchesPath(path string) bool {

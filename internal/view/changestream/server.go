@@ -1,5 +1,6 @@
 // Package changestream serves social.mumble.view.subscribeChanges: the verified changes of a view
-// as JSON over WebSocket, with a backfill, filters and a cursor that spans partitions.
+// as JSON over WebSocket, with a backfill, filters and a cursor that spans partitions. It also serves
+// them to clients of Jetstream.
 //
 // A consumer that applies every message converges to the repositories. Each subscription has one
 // goroutine per partition (package scan), which write to the connection in turn, and one that
@@ -8,9 +9,11 @@ package changestream
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 	"sync"
 
@@ -22,36 +25,39 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/ratelimit"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
 const (
 	// NSID is the method that Register serves.
 	NSID = "social.mumble.view.subscribeChanges"
-	// MaxSubscribers is the number of simultaneous subscriptions to one node.
+	// MaxSubscribers is the number of simultaneous subscriptions to one node. One client can have half.
 	MaxSubscribers = 64
 	// snapshotRecordsPerSecond is shared by a node's subscribers, so that backfills use about one core.
 	snapshotRecordsPerSecond = 200_000
-	// maxIncomingBytes bounds what a subscriber may send, which is only pings.
+	// maxIncomingBytes bounds one message of a subscriber, with the control frames before it.
 	maxIncomingBytes = 1 << 20
 )
 
 type server struct {
 	node        *daemon.Node
 	routing     *viewstate.Routing
-	subscribers chan struct{}
+	subscribers *scheduler.Budget
 	recordRate  *rate.Limiter
 }
 
 // Register serves the partitions of routing on node.Router.
 func Register(node *daemon.Node, routing *viewstate.Routing) {
 	s := &server{
-		node: node, routing: routing, subscribers: make(chan struct{}, MaxSubscribers),
+		node: node, routing: routing, subscribers: scheduler.NewBudget(MaxSubscribers),
 		recordRate: rate.NewLimiter(snapshotRecordsPerSecond, snapshotRecordsPerSecond),
 	}
-	promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "view_change_subscribers", Help: "Open subscriptions to " + NSID + "."},
-		func() float64 { return float64(len(s.subscribers)) })
+	promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "view_change_subscribers", Help: "Open subscriptions to " + NSID + " and " + JetstreamPath + "."},
+		func() float64 { return float64(s.subscribers.Used()) })
 	node.Router.Query(NSID, s.serve)
+	node.Router.HandleFunc("GET "+JetstreamPath, s.serveJetstream)
 }
 
 func (s *server) serve(w http.ResponseWriter, r *http.Request) error {
@@ -63,38 +69,42 @@ func (s *server) serve(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.serveWebSocket(w, r, func(ctx context.Context, connection *connection) error {
+	return s.serveWebSocket(w, r, rejectMessage, func(ctx context.Context, connection *connection) error {
 		subscription := &subscription{connection: connection, filter: filter, recordRate: s.recordRate, cursors: cursors}
 		return readPartitions(ctx, s.routing, subscription.readPartition)
 	})
 }
 
-// serveWebSocket calls send with a context that ends when the subscriber disconnects or the node stops.
-func (s *server) serveWebSocket(w http.ResponseWriter, r *http.Request, send func(context.Context, *connection) error) error {
+func rejectMessage([]byte) error { return errors.New(NSID + " accepts no messages") }
+
+// serveWebSocket calls send with a context that ends when the subscriber disconnects, receive fails or the node stops.
+func (s *server) serveWebSocket(w http.ResponseWriter, r *http.Request, receive func([]byte) error, send func(context.Context, *connection) error) error {
 	if !strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
 		return xrpc.NewError(http.StatusUpgradeRequired, "UpgradeRequired", "%s is a WebSocket endpoint", r.URL.Path)
 	}
 	if err := s.routing.Table().CheckComplete(); err != nil {
 		return xrpc.Unavailable("%v", err)
 	}
-	select {
-	case s.subscribers <- struct{}{}:
-		defer func() { <-s.subscribers }()
-	default:
-		return xrpc.Unavailable("this node already has %d subscribers", MaxSubscribers)
+	client := ratelimit.GetClientKey(r)
+	if address, err := netip.ParseAddr(client); err == nil && address.IsLoopback() {
+		client = r.RemoteAddr // The operator's own programs do not share one limit.
 	}
+	if !s.subscribers.TryAcquire(client, 1) {
+		return xrpc.Unavailable("this node has %d of %d subscribers, and a client may have no more than remain", s.subscribers.Used(), MaxSubscribers)
+	}
+	defer s.subscribers.Release(client, 1)
 	conn, _, _, err := ws.UpgradeHTTP(r, w)
 	if conn != nil {
 		defer conn.Close()
 	}
 	if err == nil {
-		s.node.Logger.Debug("change subscription ended", "address", conn.RemoteAddr(), "error", runConnection(r.Context(), conn, send))
+		s.node.Logger.Debug("change subscription ended", "address", conn.RemoteAddr(), "error", runConnection(r.Context(), conn, receive, send))
 	}
 	return nil // The upgrader has answered a malformed handshake itself.
 }
 
 // runConnection returns when the subscriber disconnects or stalls, or the node stops.
-func runConnection(ctx context.Context, conn net.Conn, send func(context.Context, *connection) error) error {
+func runConnection(ctx context.Context, conn net.Conn, receive func([]byte) error, send func(context.Context, *connection) error) error {
 	connection := newConnection(conn)
 	var reader sync.WaitGroup
 	defer reader.Wait()
@@ -103,11 +113,20 @@ func runConnection(ctx context.Context, conn net.Conn, send func(context.Context
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	reader.Go(func() {
 		defer cancel()
-		// This answers pings, and returns at a close frame, an error or any data frame.
-		_, _, _ = wsutil.ReadClientData(struct {
-			io.Reader
-			io.Writer
-		}{io.LimitReader(conn, maxIncomingBytes), connection})
+		for {
+			// This answers pings, and fails at a close frame.
+			message, _, err := wsutil.ReadClientData(struct {
+				io.Reader
+				io.Writer
+			}{io.LimitReader(conn, maxIncomingBytes), connection})
+			if err != nil {
+				return
+			}
+			if err := receive(message); err != nil {
+				_, _ = connection.Write(ws.MustCompileFrame(ws.NewCloseFrame(ws.NewCloseFrameBody(ws.StatusPolicyViolation, err.Error()))))
+				return
+			}
+		}
 	})
 	return send(ctx, connection)
 }

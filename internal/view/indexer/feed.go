@@ -56,8 +56,9 @@ type feedReader struct {
 	indexer  *Indexer
 	cursor   *eventlog.Cursor
 	position viewstate.FeedPosition // Of the last batch.
-	// identityTime holds at position. pending is a later report, whose offset was not reached yet.
+	// identityTime and watermark hold at position. pending is a later report, whose offset was not reached yet.
 	identityTime time.Time
+	watermark    int64
 	pending      *progress
 	openTime     time.Time
 
@@ -155,7 +156,7 @@ func (r *feedReader) buildBatch(events []eventlog.Event) (remote.FeedBatch, erro
 		r.pending = x.getProgress()
 		r.confirmPending()
 	}
-	return remote.FeedBatch{Position: r.position, IdentityAge: measureIdentityAge(r.identityTime), Events: events}, nil
+	return remote.FeedBatch{Position: r.position, IdentityAge: measureIdentityAge(r.identityTime), Watermark: r.watermark, Events: events}, nil
 }
 
 func (r *feedReader) confirmPending() {
@@ -165,5 +166,5 @@ func (r *feedReader) confirmPending() {
 	if r.pending.identityTime.After(r.identityTime) {
 		r.identityTime = r.pending.identityTime
 	}
-	r.pending = nil
+	r.watermark, r.pending = max(r.watermark, r.pending.watermark), nil
 }

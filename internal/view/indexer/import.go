@@ -133,7 +133,7 @@ func (i *importer) convertStep(step scan.Step) repostore.Update {
 		return i.newUpdate(&page.Account, writes)
 	}
 	for _, change := range step.Change.Records {
-		if change.Deleted {
+		if change.Deleted && !change.IsTakenDown {
 			writes = append(writes, repostore.NewDelete(change.Path))
 		} else {
 			writes = append(writes, schema.NewCopy(change.Record))
@@ -157,7 +157,7 @@ func (i *importer) newUpdate(account *viewstate.Account, writes []repostore.Writ
 	return repostore.Update{DID: account.DID, Head: head, Identity: identity, Writes: writes}
 }
 
-// activate takes the retired source's cursors, so that ingestion continues where it stopped.
+// activate takes the retired source's takedowns and cursors, so that ingestion continues where it stopped.
 func (i *importer) activate(ctx context.Context, source remote.Member) error {
 	for start := ""; ; {
 		pageCtx, cancel := context.WithTimeout(ctx, describeTimeout)
@@ -169,7 +169,7 @@ func (i *importer) activate(ctx context.Context, source remote.Member) error {
 		if len(checkpoint) == 0 {
 			break
 		}
-		if _, err := i.proposeBatch(&repostore.Batch{Checkpoint: checkpoint})(ctx); err != nil {
+		if err := i.storeCheckpoint(ctx, checkpoint); err != nil {
 			return localError{err}
 		}
 		start = checkpoint[len(checkpoint)-1].Key + "\x00"
@@ -179,4 +179,19 @@ func (i *importer) activate(ctx context.Context, source remote.Member) error {
 	}
 	i.indexer.isCurrent.Store(true)
 	return localError{errPhaseChanged}
+}
+
+func (i *importer) storeCheckpoint(ctx context.Context, checkpoint reposync.Checkpoint) error {
+	var engineEntries reposync.Checkpoint
+	for _, entry := range checkpoint {
+		if takedown, isTakedown := repostore.ParseTakedownKey(entry.Key); !isTakedown {
+			engineEntries = append(engineEntries, entry)
+		} else if i.metadata.Slots.Contains(takedown.DID.Slot()) {
+			if err := i.executeControl(ctx, repostore.Control{Takedown: &takedown}); err != nil {
+				return err
+			}
+		}
+	}
+	_, err := i.proposeBatch(&repostore.Batch{Checkpoint: engineEntries})(ctx)
+	return err
 }

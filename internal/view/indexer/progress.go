@@ -1,6 +1,7 @@
 package indexer
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -24,6 +25,7 @@ type progress struct {
 	offset       int64
 	identityTime time.Time
 	requestTime  time.Time
+	watermark    int64 // No change after offset has a lower Time.
 }
 
 func measureIdentityAge(identityTime time.Time) time.Duration {
@@ -32,10 +34,11 @@ func measureIdentityAge(identityTime time.Time) time.Duration {
 
 // getProgress returns the latest statement that this member knows, or nil.
 func (x *Indexer) getProgress() *progress {
-	if engine := x.getEngine(); engine != nil {
-		// The time is read first: the changes of its barrier were published before it was set.
+	if session, engine := x.session.Load(), x.getEngine(); session != nil && engine != nil {
+		// The times are read first: the changes that they cover were published before them.
 		if identityTime := engine.IdentityTime(); !identityTime.IsZero() {
-			return &progress{offset: x.group.Events().LastSeq(), identityTime: identityTime}
+			watermark := session.clock.getWatermark(x.node.Now().UnixMicro())
+			return &progress{offset: x.group.Events().LastSeq(), identityTime: identityTime, watermark: watermark}
 		}
 	}
 	return x.leaderProgress.Load()
@@ -43,15 +46,12 @@ func (x *Indexer) getProgress() *progress {
 
 // serveProgress runs on the leader, and fails unless the leader serves reads.
 func (x *Indexer) serveProgress(w http.ResponseWriter, _ *http.Request) error {
-	var identityTime time.Time
-	if report := x.getProgress(); report != nil {
-		identityTime = report.identityTime
-	}
+	report := cmp.Or(x.getProgress(), new(progress))
 	position, err := x.loadServedPosition()
 	if err != nil {
 		return err
 	}
-	return xrpc.WriteJSON(w, remote.Progress{Position: position, IdentityAge: measureIdentityAge(identityTime)})
+	return xrpc.WriteJSON(w, remote.Progress{Position: position, IdentityAge: measureIdentityAge(report.identityTime), Watermark: report.watermark})
 }
 
 // pollLeaderProgress asks the leader through this member's own URL, which forwards the request.
@@ -77,7 +77,7 @@ func (x *Indexer) refreshLeaderProgress(ctx context.Context, self remote.Member)
 	if err != nil {
 		return err
 	}
-	latest := &progress{offset: report.Position.Offset, identityTime: requestTime.Add(-report.IdentityAge), requestTime: requestTime}
+	latest := &progress{offset: report.Position.Offset, identityTime: requestTime.Add(-report.IdentityAge), requestTime: requestTime, watermark: report.Watermark}
 	if previous := x.leaderProgress.Swap(latest); previous != nil && x.group.Events().LastSeq() < previous.offset {
 		x.fillThrottle.reportLag() // This member is at least one polling interval behind.
 	}

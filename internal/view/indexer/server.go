@@ -1,6 +1,7 @@
 package indexer
 
 import (
+	"context"
 	"crypto/subtle"
 	"fmt"
 	"net/http"
@@ -55,9 +56,16 @@ func (x *Indexer) registerRoutes() {
 	router.Procedure(remote.FillNSID, s.authenticate(convertErrors(s.serveFill)))
 	router.Query(remote.FollowNSID, s.authenticate(convertErrors(s.serveFeed)))
 	router.Query(remote.GetProgressNSID, onLeader(x.serveProgress))
-	router.Procedure(remote.BarrierNSID, onLeader(s.serveBarrier))
+	router.Procedure(remote.BarrierNSID, onLeader(serveProcedure(func(ctx context.Context, input remote.BarrierInput) (viewstate.FeedPosition, error) {
+		return x.Barrier(ctx, input.Awaited)
+	})))
+	router.Procedure(remote.SeekFeedNSID, onLeader(serveProcedure(x.SeekFeed)))
+	router.Procedure(remote.UpdateTakedownNSID, onLeader(serveCommand(x.UpdateTakedown)))
+	router.Procedure(remote.ListTakedownsNSID, onLeader(serveProcedure(x.ListTakedowns)))
 	router.Query(remote.GetStatusNSID, onLeader(s.serveStatus))
-	router.Procedure(remote.RequestRepairNSID, onLeader(s.serveRepairRequest))
+	router.Procedure(remote.RequestRepairNSID, onLeader(serveCommand(func(ctx context.Context, input remote.RepairInput) error {
+		return x.RequestRepair(ctx, input.DID)
+	})))
 	router.Query(remote.GetCheckpointNSID, onLeader(s.serveCheckpoint))
 	router.Procedure(remote.ImportNSID, onLeader(s.serveImport))
 	router.Procedure(remote.RetireNSID, onLeader(s.serveRetire))
@@ -196,16 +204,24 @@ func (s *server) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	return err
 }
 
-func (s *server) serveBarrier(w http.ResponseWriter, r *http.Request) error {
-	var input remote.BarrierInput
-	if err := xrpc.ReadJSON(r, maxJSONBodyBytes, &input); err != nil {
-		return err
+// serveProcedure returns the handler of a procedure whose input and output are JSON.
+func serveProcedure[Input, Output any](call func(context.Context, Input) (Output, error)) xrpc.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		var input Input
+		if err := xrpc.ReadJSON(r, maxJSONBodyBytes, &input); err != nil {
+			return err
+		}
+		output, err := call(r.Context(), input)
+		if err != nil {
+			return err
+		}
+		return xrpc.WriteJSON(w, output)
 	}
-	position, err := s.Barrier(r.Context(), input.Awaited)
-	if err != nil {
-		return err
-	}
-	return xrpc.WriteJSON(w, position)
+}
+
+// serveCommand is serveProcedure without an output.
+func serveCommand[Input any](call func(context.Context, Input) error) xrpc.HandlerFunc {
+	return serveProcedure(func(ctx context.Context, input Input) (struct{}, error) { return struct{}{}, call(ctx, input) })
 }
 
 func (s *server) serveStatus(w http.ResponseWriter, r *http.Request) error {
@@ -218,15 +234,4 @@ func (s *server) serveStatus(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return xrpc.WriteJSON(w, status)
-}
-
-func (s *server) serveRepairRequest(w http.ResponseWriter, r *http.Request) error {
-	var input remote.RepairInput
-	if err := xrpc.ReadJSON(r, maxJSONBodyBytes, &input); err != nil {
-		return err
-	}
-	if err := s.RequestRepair(r.Context(), input.DID); err != nil {
-		return err
-	}
-	return xrpc.WriteJSON(w, struct{}{})
 }

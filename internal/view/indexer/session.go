@@ -37,6 +37,7 @@ type session struct {
 	engine atomic.Pointer[reposync.Engine]
 	// batchNumber belongs to the one goroutine that submits batches.
 	batchNumber int64
+	clock       commandClock
 	jobSignal   chan struct{}
 	handles     *handleVerifier
 	// importStatus is nil unless the partition is importing.
@@ -201,7 +202,7 @@ type waitFunc func(ctx context.Context) (repostore.Outcome, error)
 // propose submits a command after those submitted before it. The caller must call the result,
 // which also wakes the goroutines for which the command left work.
 func (s *session) propose(command *repostore.Command) waitFunc {
-	command.Session, command.Time = s.id, max(1, s.indexer.node.Now().UnixMicro())
+	command.Session, command.Time = s.id, s.clock.beginCommand(s.indexer.node.Now().UnixMicro())
 	encoded, err := command.Encode()
 	if err != nil {
 		return func(context.Context) (repostore.Outcome, error) { return repostore.Outcome{}, err }
@@ -209,10 +210,11 @@ func (s *session) propose(command *repostore.Command) waitFunc {
 	proposal := s.indexer.group.Propose(encoded, command)
 	return func(ctx context.Context) (repostore.Outcome, error) {
 		result, err := proposal.Wait(ctx)
+		outcome, _ := result.(repostore.Outcome)
+		s.clock.endCommand(outcome.FeedTime)
 		if err != nil {
 			return repostore.Outcome{}, err
 		}
-		outcome := result.(repostore.Outcome)
 		if outcome.HasJobs && command.Advance == nil {
 			signal(s.jobSignal)
 		}

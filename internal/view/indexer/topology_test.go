@@ -2,13 +2,16 @@ package indexer
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/view/indexer/remote"
+	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -149,4 +152,45 @@ func TestOtherCallersAreRefused(t *testing.T) {
 			t.Errorf("%s without a token: error = %v, expected AuthenticationRequired", nsid, err)
 		}
 	}
+}
+
+func TestTakedownsSurviveAMoveAndCanBeReversed(t *testing.T) {
+	view := newTestView(t)
+	source, target := view.startGroup(ids.AllSlots, 1, false), view.startGroup(ids.AllSlots, 1, true)
+	routing := view.discover(source)
+	view.CreateAccounts(2)
+	view.WriteCommits(20)
+	view.WaitUntilConverged(routing, ids.AllSlots)
+	hidden, edited := view.Repositories[view.Accounts[0].DID], view.Repositories[view.Accounts[1].DID]
+	records := edited.ListRecords()
+	updateTakedowns := func(isApplied bool, records []viewstate.Record) {
+		partition := routing.Table().Partitions()[0].(remote.Administration)
+		err := partition.UpdateTakedown(t.Context(), repostore.Takedown{DID: hidden.DID, IsApplied: isApplied})
+		for _, record := range records {
+			edited.SetTakenDown(record.Path, isApplied)
+			err = errors.Join(err, partition.UpdateTakedown(t.Context(), repostore.Takedown{DID: edited.DID, Path: record.Path, IsApplied: isApplied}))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		hidden.IsActive = !isApplied
+		view.WriteRecords(view.Accounts[0], 5, 16)
+		view.WaitUntilConverged(routing, ids.AllSlots)
+	}
+	updateTakedowns(true, records[:4]) // The target reads these in pages, and the next ones in the feed.
+	importer := source.Members[0].Service.newConnector().Connect(target.URL)
+	if err := importer.Import(t.Context(), []string{source.URL}); err != nil {
+		t.Fatal(err)
+	}
+	daemontest.WaitUntil(t, "the target has copied the source", func() error {
+		if description, err := importer.Describe(t.Context()); description.Import == nil || !description.Import.IsCopied {
+			return fmt.Errorf("description = %+v, error = %v", description, err)
+		}
+		return nil
+	})
+	updateTakedowns(true, records[4:8])
+	view.handOver(source, target)
+	target.Members[0].WaitUntilReady()
+	view.WaitUntilConverged(routing, ids.AllSlots)
+	updateTakedowns(false, records[:8])
 }

@@ -85,7 +85,7 @@ func (c *checker) checkRecords(repository *Repository) {
 	for range 4 {
 		query := viewstate.Query{Kind: viewstate.QueryRecord, DID: repository.DID, Path: NewPath(c.random, 16)}
 		var expected viewstate.Result
-		if record, found := repository.Records[query.Path]; found {
+		if record, found := repository.Records[query.Path]; found && !record.IsTakenDown {
 			expected = viewstate.Result{Found: true, Record: &record}
 		}
 		c.expectEqual(query, c.fill(query), expected)

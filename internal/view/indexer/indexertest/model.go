@@ -16,6 +16,17 @@ type Repository struct {
 	DID      ids.DID
 	IsActive bool
 	Records  map[string]viewstate.Record
+	// takenDownPaths also has paths without a record.
+	takenDownPaths map[string]bool
+}
+
+// SetTakenDown applies or reverses the takedown of a path.
+func (r *Repository) SetTakenDown(path string, isTakenDown bool) {
+	r.takenDownPaths[path] = isTakenDown
+	if record, found := r.Records[path]; found {
+		record.IsTakenDown = isTakenDown
+		r.Records[path] = record
+	}
 }
 
 // Put stores a record from NewRecord, and returns it as a partition reports it.
@@ -24,7 +35,7 @@ func (r *Repository) Put(path string, fields map[string]any) viewstate.Record {
 	if err != nil {
 		panic(fmt.Sprintf("record %s is outside the data model: %v", path, err))
 	}
-	r.Records[path] = viewstate.Record{DID: r.DID, Path: path, CID: cid.SumCBOR(value), Value: value, SortTime: getCreationTime(path).UnixMicro()}
+	r.Records[path] = viewstate.Record{DID: r.DID, Path: path, CID: cid.SumCBOR(value), Value: value, SortTime: getCreationTime(path).UnixMicro(), IsTakenDown: r.takenDownPaths[path]}
 	return r.Records[path]
 }
 
@@ -49,7 +60,7 @@ func NewModel() *Model {
 
 // AddRepository adds an active, empty repository.
 func (m *Model) AddRepository(did ids.DID) *Repository {
-	m.Repositories[did] = &Repository{DID: did, IsActive: true, Records: make(map[string]viewstate.Record)}
+	m.Repositories[did] = &Repository{DID: did, IsActive: true, Records: make(map[string]viewstate.Record), takenDownPaths: make(map[string]bool)}
 	return m.Repositories[did]
 }
 
@@ -65,7 +76,7 @@ func (m *Model) listSourceEntries(repository *Repository, id viewstate.IndexID) 
 	index := m.Indexes[id]
 	seenKeys := make(map[string]bool)
 	for _, record := range repository.ListRecords() {
-		if !repository.IsActive || !slices.Contains(index.Collections, record.Collection()) {
+		if !repository.IsActive || record.IsTakenDown || !slices.Contains(index.Collections, record.Collection()) {
 			continue
 		}
 		if !index.Distinct {

@@ -50,7 +50,7 @@ func (r *Replica) Apply(change viewstate.Change) error {
 		r.records[did] = make(map[string]viewstate.Record)
 	}
 	for _, record := range change.Records {
-		if r.records[did][record.Path] = record.Record; record.Deleted {
+		if r.records[did][record.Path] = record.Record; record.Deleted && !record.IsTakenDown {
 			delete(r.records[did], record.Path)
 		}
 	}

@@ -25,6 +25,7 @@ const (
 type FeedBatch struct {
 	Position    viewstate.FeedPosition
 	IdentityAge time.Duration
+	Watermark   int64
 	Events      []eventlog.Event
 	// IsBrief makes AppendFrame omit what viewstate.BriefFollower allows.
 	IsBrief bool
@@ -32,7 +33,7 @@ type FeedBatch struct {
 
 // Decode returns the changes. The result does not alias the events.
 func (b FeedBatch) Decode(translator *EntryTranslator) (batch viewstate.ChangeBatch, err error) {
-	batch = viewstate.ChangeBatch{Position: b.Position, IdentityAge: b.IdentityAge, Changes: make([]viewstate.Change, len(b.Events))}
+	batch = viewstate.ChangeBatch{Position: b.Position, IdentityAge: b.IdentityAge, Watermark: b.Watermark, Changes: make([]viewstate.Change, len(b.Events))}
 	for index, event := range b.Events {
 		if batch.Changes[index], err = wire.DecodeChange(event.Seq, event.Payload); err != nil {
 			return viewstate.ChangeBatch{}, fmt.Errorf("change at offset %d: %w", event.Seq, err)
@@ -47,6 +48,7 @@ func (b FeedBatch) AppendFrame(dst []byte) []byte {
 	encoder := wire.Encoder{Buffer: binary.BigEndian.AppendUint32(dst, 0)}
 	encoder.PutFeedPosition(b.Position)
 	encoder.PutInt(int64(b.IdentityAge))
+	encoder.PutInt(b.Watermark)
 	wire.PutList(&encoder, b.Events, func(e *wire.Encoder, event *eventlog.Event) {
 		e.PutInt(b.Position.Offset - event.Seq)
 		if b.IsBrief {
@@ -75,7 +77,7 @@ func readFrame(reader io.Reader, buffer *bytes.Buffer) (FeedBatch, error) {
 		return FeedBatch{}, err
 	}
 	decoder := wire.NewDecoder(buffer.Bytes())
-	batch := FeedBatch{Position: decoder.ReadFeedPosition(), IdentityAge: time.Duration(decoder.ReadInt())}
+	batch := FeedBatch{Position: decoder.ReadFeedPosition(), IdentityAge: time.Duration(decoder.ReadInt()), Watermark: decoder.ReadInt()}
 	batch.Events = wire.ReadList(decoder, func(d *wire.Decoder, event *eventlog.Event) {
 		event.Seq, event.Payload = batch.Position.Offset-d.ReadInt(), d.ViewBytes()
 	})

@@ -162,9 +162,12 @@ func (p *Partition) fillFromMembers(ctx context.Context, minPosition viewstate.F
 
 // Barrier implements viewstate.Partition.
 func (p *Partition) Barrier(ctx context.Context, awaited []ids.DID) (viewstate.FeedPosition, error) {
-	return callLeader[viewstate.FeedPosition](ctx, p, func(ctx context.Context, client xrpc.Client, output any) error {
-		return client.Procedure(ctx, BarrierNSID, BarrierInput{Awaited: awaited}, output)
-	})
+	return callProcedure[viewstate.FeedPosition](ctx, p, BarrierNSID, BarrierInput{Awaited: awaited})
+}
+
+// SeekFeed returns the last retained position before any change whose Time is at least unixMicroseconds.
+func (p *Partition) SeekFeed(ctx context.Context, unixMicroseconds int64) (viewstate.FeedPosition, error) {
+	return callProcedure[viewstate.FeedPosition](ctx, p, SeekFeedNSID, unixMicroseconds)
 }
 
 // Status implements viewstate.Partition.
@@ -176,10 +179,15 @@ func (p *Partition) Status(ctx context.Context, did ids.DID) (viewstate.RepoStat
 
 // RequestRepair implements viewstate.Partition.
 func (p *Partition) RequestRepair(ctx context.Context, did ids.DID) error {
-	_, err := callLeader[struct{}](ctx, p, func(ctx context.Context, client xrpc.Client, output any) error {
-		return client.Procedure(ctx, RequestRepairNSID, RepairInput{DID: did}, output)
-	})
+	_, err := callProcedure[struct{}](ctx, p, RequestRepairNSID, RepairInput{DID: did})
 	return err
+}
+
+// callProcedure is callLeader for a procedure.
+func callProcedure[T any](ctx context.Context, p *Partition, nsid string, input any) (T, error) {
+	return callLeader[T](ctx, p, func(ctx context.Context, client xrpc.Client, output any) error {
+		return client.Procedure(ctx, nsid, input, output)
+	})
 }
 
 // callLeader makes an idempotent JSON call that any member forwards to its leader. When the leader

@@ -23,16 +23,19 @@ import (
 
 // The methods of the protocol.
 const (
-	DescribeNSID      = "social.mumble.indexer.describe"
-	FillNSID          = "social.mumble.indexer.fill"
-	FollowNSID        = "social.mumble.indexer.follow"
-	GetProgressNSID   = "social.mumble.indexer.getProgress"
-	BarrierNSID       = "social.mumble.indexer.barrier"
-	GetStatusNSID     = "social.mumble.indexer.getStatus"
-	RequestRepairNSID = "social.mumble.indexer.requestRepair"
-	GetCheckpointNSID = "social.mumble.indexer.getCheckpoint"
-	ImportNSID        = "social.mumble.indexer.import"
-	RetireNSID        = "social.mumble.indexer.retire"
+	DescribeNSID       = "social.mumble.indexer.describe"
+	FillNSID           = "social.mumble.indexer.fill"
+	FollowNSID         = "social.mumble.indexer.follow"
+	GetProgressNSID    = "social.mumble.indexer.getProgress"
+	BarrierNSID        = "social.mumble.indexer.barrier"
+	GetStatusNSID      = "social.mumble.indexer.getStatus"
+	RequestRepairNSID  = "social.mumble.indexer.requestRepair"
+	GetCheckpointNSID  = "social.mumble.indexer.getCheckpoint"
+	ImportNSID         = "social.mumble.indexer.import"
+	SeekFeedNSID       = "social.mumble.indexer.seekFeed"
+	UpdateTakedownNSID = "social.mumble.indexer.updateTakedown"
+	ListTakedownsNSID  = "social.mumble.indexer.listTakedowns"
+	RetireNSID         = "social.mumble.indexer.retire"
 )
 
 // Request headers of fills and feeds, with what the caller expects of the indexer.
@@ -89,6 +92,7 @@ type ImportStatus struct {
 type Progress struct {
 	Position    viewstate.FeedPosition `json:"position"`
 	IdentityAge time.Duration          `json:"identityAgeNs"`
+	Watermark   int64                  `json:"watermark"` // As in viewstate.ChangeBatch.
 }
 
 // BarrierInput is the request of BarrierNSID.

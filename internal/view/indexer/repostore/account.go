@@ -26,6 +26,9 @@ type account struct {
 	signingKey signing.PublicKey
 	alias      aliasKind
 
+	isTakenDown        bool // By the operator of this view.
+	hasRecordTakedowns bool // It is never cleared.
+
 	claimedHandle    string
 	isHandleVerified bool
 	handleDueTime    int64 // The account's row in tableHandleQueue, or zero if it has none.
@@ -43,8 +46,10 @@ type account struct {
 	drainFrom  []byte
 }
 
+func (a *account) isActive() bool { return a.head.Active() && !a.isTakenDown }
+
 func (a *account) getIndexTarget() []byte {
-	if a.head.Active() {
+	if a.isActive() {
 		return indexedFromStart
 	}
 	return indexedFromEnd
@@ -84,13 +89,16 @@ func (a *account) getVerifiedHandle() string {
 }
 
 func (a *account) toPublic() viewstate.Account {
-	head := &a.head
+	head, status := &a.head, a.head.Status
+	if a.isTakenDown && status != reposync.StatusDeleted {
+		status = reposync.StatusTakendown
+	}
 	return viewstate.Account{
 		DID: a.did, Handle: a.getVerifiedHandle(), Host: a.host, SigningKey: a.signingKey,
 		Epoch: head.Epoch, Rev: head.Rev, Commit: head.Commit, Data: head.Data,
-		Active: head.Active(), Status: head.Status.String(),
+		Active: a.isActive(), Status: status.String(),
 		SyncState: viewstate.SyncState(head.State), // The two types have the same values.
-		Withheld:  head.State == reposync.AwaitingHost || a.isDraining || head.Active() && a.isSweeping(),
+		Withheld:  head.State == reposync.AwaitingHost || a.isDraining || a.isActive() && a.isSweeping(),
 	}
 }
 
@@ -99,7 +107,7 @@ func (a *account) encode(dst []byte) []byte {
 	encoder.PutString(a.host)
 	encoder.PutKey(a.signingKey)
 	encoder.PutByte(byte(a.alias))
-	encoder.PutFlags(a.isHandleVerified, a.isDraining)
+	encoder.PutFlags(a.isHandleVerified, a.isDraining, a.isTakenDown, a.hasRecordTakedowns)
 	encoder.PutString(a.claimedHandle)
 	encoder.PutInt(a.handleDueTime)
 	encoder.PutInt(a.handleFailures)
@@ -118,7 +126,7 @@ func (a *account) decode(value []byte) error {
 	decoder := wire.NewDecoder(value)
 	a.head = wire.ReadWith(decoder, reposync.DecodeHead)
 	a.host, a.signingKey, a.alias = decoder.ReadString(), decoder.ReadKey(), aliasKind(decoder.ReadUint8())
-	decoder.ReadFlags(&a.isHandleVerified, &a.isDraining)
+	decoder.ReadFlags(&a.isHandleVerified, &a.isDraining, &a.isTakenDown, &a.hasRecordTakedowns)
 	a.claimedHandle, a.handleDueTime, a.handleFailures = decoder.ReadString(), decoder.ReadInt(), decoder.ReadInt()
 	_, a.indexedFrom = decoder.ReadInt(), decoder.ReadBytes()
 	a.entryCounts = make([]int64, decoder.ReadLength())

@@ -89,7 +89,7 @@ type HandleResult struct {
 	IsRequest    bool // This is no outcome, and asks for a verification of the handle of DID.
 }
 
-// Control changes the Metadata. Exactly one field is set.
+// Control is an infrequent command. Exactly one field is set.
 type Control struct {
 	BeginTerm *BeginTerm `json:",omitempty"`
 	// BuildLists applies a bounded part of the deferred changes to lists.
@@ -103,6 +103,8 @@ type Control struct {
 	// Retire moves a partition from PhaseActive to PhaseRetired. It is rejected while staged
 	// writes are being applied, because the change feed does not contain them yet.
 	Retire []Successor `json:",omitempty"`
+	// Takedown needs format 3 on every member.
+	Takedown *Takedown `json:",omitempty"`
 }
 
 // BeginTerm starts the command's session, and initializes a new partition.

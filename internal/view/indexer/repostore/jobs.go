@@ -181,7 +181,7 @@ func (w *repoWriter) drainStaged() error {
 // sweepEntries moves indexedFrom toward its target: down for an active account, else up.
 func (w *repoWriter) sweepEntries() error {
 	account := w.account
-	isAdding := account.head.Active()
+	isAdding := account.isActive()
 	rows, isComplete, err := w.takeRows(tableRecord, account.indexedFrom, isAdding)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -27,6 +28,10 @@ type Transaction interface {
 	Emit(tag uint16, payload []byte) int64
 }
 
+// maxFeedTimeLead bounds how long the time of the feed waits for a leader whose clock is earlier than
+// that of its predecessor. Beyond it, that clock was wrong, and the time steps back.
+const maxFeedTimeLead = time.Minute
+
 // ErrRejected is wrapped by the reason for which a command was refused.
 var ErrRejected = errors.New("indexer command was rejected")
 
@@ -41,6 +46,8 @@ type Outcome struct {
 	JobCursor ids.DID
 	// HandleDueTime is the earliest handle verification that the command scheduled, or zero.
 	HandleDueTime int64
+	// FeedTime is a lower bound of the Time of all later changes.
+	FeedTime int64
 }
 
 // add merges the outcome of one writer into o.
@@ -64,6 +71,8 @@ type Machine struct {
 	batchNumber int64
 	// commandNumber counts the commands that could change lists.
 	commandNumber int64
+	// feedTime is the highest Time of any command.
+	feedTime int64
 
 	limits        limits
 	accounts      atomic.Pointer[accountCache]   // Replaced by Reload.
@@ -117,7 +126,7 @@ func (m *Machine) Reload(reader pebble.Reader) error {
 	if err != nil {
 		return err
 	}
-	m.metadata, m.session, m.batchNumber, m.commandNumber = *metadata, 0, 0, 0
+	m.metadata, m.session, m.batchNumber, m.commandNumber, m.feedTime = *metadata, 0, 0, 0, 0
 	if err := m.reconcileCatalog(reader, value); err != nil {
 		return err
 	}
@@ -128,6 +137,9 @@ func (m *Machine) Reload(reader pebble.Reader) error {
 	_, err = store.View(reader, sessionKey, func(value []byte) error {
 		decoder := wire.NewDecoder(value)
 		m.session, m.batchNumber, m.commandNumber = decoder.ReadUint64(), decoder.ReadInt(), decoder.ReadInt()
+		if !decoder.IsAtEnd() { // Format 2 has no time.
+			m.feedTime = decoder.ReadInt()
+		}
 		return decoder.Finish()
 	})
 	return err
@@ -172,8 +184,12 @@ func (m *Machine) Apply(tx Transaction, command *Command) (Outcome, error) {
 	if err := m.beginTransaction(tx); err != nil {
 		return Outcome{}, err
 	}
-	var outcome Outcome
+	if m.feedTime < command.Time || m.feedTime > command.Time+maxFeedTimeLead.Microseconds() {
+		m.feedTime = command.Time
+	}
+	outcome := Outcome{FeedTime: m.feedTime}
 	err := m.dispatch(tx, command, &outcome)
+	m.saveSession(tx)
 	if errors.Is(err, ErrRejected) {
 		return Outcome{Rejection: err}, nil
 	}
@@ -191,7 +207,7 @@ func (m *Machine) dispatch(tx Transaction, command *Command, outcome *Outcome) e
 		return fmt.Errorf("%w: the partition is retired", ErrRejected)
 	case command.Control != nil && command.Control.BuildLists:
 		return m.buildLists(tx)
-	case command.Control != nil:
+	case command.Control != nil && command.Control.Takedown == nil:
 		return m.applyControl(tx, command.Control)
 	case command.Stage != nil:
 		applyStage(tx, command.Stage)
@@ -208,6 +224,8 @@ func (m *Machine) changeAccounts(tx Transaction, command *Command, outcome *Outc
 	switch {
 	case command.Batch != nil:
 		err = m.applyBatch(tx, command.Batch, command.Time)
+	case command.Control != nil:
+		err = m.addWriter(tx, command.Time).applyTakedown(command.Control.Takedown)
 	case command.Advance != nil:
 		err = m.addWriter(tx, command.Time).advanceJobs(command.Advance.After)
 	default:
@@ -222,7 +240,6 @@ func (m *Machine) changeAccounts(tx Transaction, command *Command, outcome *Outc
 	}
 	emitEvents(tx, m.writers)
 	m.commandNumber++
-	m.saveSession(tx)
 	return cmp.Or(m.writeLists(tx), err)
 }
 
@@ -235,7 +252,7 @@ func (m *Machine) addWriter(tx Transaction, commandTime int64) *repoWriter {
 		m.writers[len(m.writers)-1] = w
 	}
 	w.tx, w.branch.ReadWriter, w.branch.accounts = &w.branch, tx.NewBranch(), m.accounts.Load()
-	w.time, w.outcome, w.budget = commandTime, Outcome{}, m.limits.budget
+	w.time, w.feedTime, w.outcome, w.budget = commandTime, m.feedTime, Outcome{}, m.limits.budget
 	w.isPublished, w.catalog, w.storedIDs = m.metadata.IsPublished, &m.metadata.Catalog, m.storedIDs
 	w.deferredBuckets, w.versions = m.metadata.DeferredBuckets, m.versions.Load()
 	w.events = eventBuffer{events: w.events.events[:0], payloads: w.events.payloads[:0]}
@@ -254,6 +271,7 @@ func (m *Machine) saveSession(tx Transaction) {
 	encoder.PutUint64(m.session)
 	encoder.PutInt(m.batchNumber)
 	encoder.PutInt(m.commandNumber)
+	encoder.PutInt(m.feedTime)
 	tx.Set(sessionKey, encoder.Buffer)
 }
 
@@ -273,7 +291,6 @@ func (m *Machine) saveMetadata(tx Transaction) error {
 // beginTerm uses the random session number as the new partition ID and feed ID.
 func (m *Machine) beginTerm(tx Transaction, session uint64, term *BeginTerm) error {
 	m.session, m.batchNumber = session, 0
-	m.saveSession(tx)
 	metadata := &m.metadata
 	switch {
 	case metadata.ID == 0:

@@ -29,9 +29,9 @@ const (
 
 // replacedRecord is what a write needs to know about the record that its path had.
 type replacedRecord struct {
-	exists   bool
-	sortTime int64
-	entries  []extractedEntry
+	exists, isTakenDown bool
+	sortTime            int64
+	entries             []extractedEntry
 }
 
 func (s *Schema) loadReplacedRecord(reader store.Getter, did ids.DID, path string) (replacedRecord, error) {
@@ -39,7 +39,7 @@ func (s *Schema) loadReplacedRecord(reader store.Getter, did ids.DID, path strin
 	if !found || err != nil {
 		return replacedRecord{}, err
 	}
-	return replacedRecord{exists: true, sortTime: record.SortTime, entries: s.extractEntries(record)}, nil
+	return replacedRecord{exists: true, isTakenDown: record.IsTakenDown, sortTime: record.SortTime, entries: s.extractEntries(record)}, nil
 }
 
 // recordVersions has, by hash of a key of tableRecord, the last command that replaced or deleted a

@@ -51,7 +51,7 @@ func (f *fill) readAccounts(query *viewstate.Query, result *viewstate.Result) er
 
 func (f *fill) readRecord(query *viewstate.Query, result *viewstate.Result) error {
 	record, found, err := loadRecord(f.snapshot, query.DID, query.Path)
-	if found {
+	if found && !record.IsTakenDown {
 		result.Found, result.Record = true, &record
 	}
 	return err

@@ -1,6 +1,7 @@
 package repostore
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -20,24 +21,33 @@ import (
 type recordRow struct {
 	sortTime    int64
 	hasRawCodec bool // The repository links to the record with the raw codec instead of DAG-CBOR.
+	isTakenDown bool
 	packed      []byte
 }
+
+// takedownMarker precedes the row of a record that is taken down. No header starts with it, because
+// it is a varint that is not minimal.
+var takedownMarker = []byte{0x80, 0}
 
 func (row recordRow) encode(dst []byte, path string) []byte {
 	header := (row.sortTime - compact.GetPathTime(path)) << 1
 	if row.hasRawCodec {
 		header |= 1
 	}
+	if row.isTakenDown {
+		dst = append(dst, takedownMarker...)
+	}
 	return append(binary.AppendVarint(dst, header), row.packed...)
 }
 
 // decodeRecordRow returns a row that aliases value.
 func decodeRecordRow(path string, value []byte) (recordRow, error) {
+	value, isTakenDown := bytes.CutPrefix(value, takedownMarker)
 	header, size := binary.Varint(value)
 	if size <= 0 {
 		return recordRow{}, fmt.Errorf("stored record %s is truncated", path)
 	}
-	return recordRow{sortTime: header>>1 + compact.GetPathTime(path), hasRawCodec: header&1 == 1, packed: value[size:]}, nil
+	return recordRow{sortTime: header>>1 + compact.GetPathTime(path), hasRawCodec: header&1 == 1, isTakenDown: isTakenDown, packed: value[size:]}, nil
 }
 
 func (row recordRow) unpackValue(did ids.DID, path string) ([]byte, error) {
@@ -54,7 +64,7 @@ func (row recordRow) unpack(did ids.DID, path string) (viewstate.Record, error) 
 	if err != nil {
 		return viewstate.Record{}, err
 	}
-	record := viewstate.Record{DID: did, Path: path, Value: value, SortTime: row.sortTime}
+	record := viewstate.Record{DID: did, Path: path, Value: value, SortTime: row.sortTime, IsTakenDown: row.isTakenDown}
 	if row.hasRawCodec {
 		record.CID = cid.SumRaw(value)
 	} else {
@@ -108,16 +118,16 @@ type Write struct {
 // NewDelete returns the write that deletes path.
 func NewDelete(path string) Write { return Write{path: path, isDeleted: true} }
 
-// NewPut returns the write that stores record, whose Value it retains and whose SortTime it
-// ignores. isNew promises that the repository had no record at the path, which saves a read.
+// NewPut returns the write that stores record, whose Value it retains and whose SortTime and
+// IsTakenDown it ignores. isNew promises that the repository had no record at the path, which saves a read.
 func (s *Schema) NewPut(record viewstate.Record, isNew bool) Write {
 	write := packRecord(record)
-	write.isNew = isNew
+	write.isNew, record.IsTakenDown = isNew, false
 	s.attachRecord(&write, record)
 	return write
 }
 
-// NewCopy returns the write that stores a record of another partition, with its SortTime.
+// NewCopy returns the write that stores a record that was read from a partition, with its SortTime.
 func (s *Schema) NewCopy(record viewstate.Record) Write {
 	write := s.NewPut(record, false)
 	write.row.sortTime, write.hasFinalTime = record.SortTime, true

@@ -169,7 +169,7 @@ func (s *Schema) extractEntries(record viewstate.Record) []extractedEntry {
 
 // extractFrom returns the entries of record in indexes.
 func (s *Schema) extractFrom(indexes []*indexSchema, record viewstate.Record) []extractedEntry {
-	if len(indexes) == 0 {
+	if len(indexes) == 0 || record.IsTakenDown {
 		return nil
 	}
 	collector := collectorPool.Get().(*entryCollector)

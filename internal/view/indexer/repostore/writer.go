@@ -19,7 +19,7 @@ type repoWriter struct {
 	tx              store.ReadWriter // branch, or a bundleWriter over it.
 	schema          *Schema
 	versions        *recordVersions
-	time            int64
+	time, feedTime  int64
 	catalog         *Catalog
 	storedIDs       []StoredID
 	isPublished     bool
@@ -87,6 +87,8 @@ func (w *repoWriter) closeAccount(isVisibleChange bool) {
 		w.change.Account = account.toPublic()
 		w.change.IsRevealed = w.wasHidden && w.change.Account.Visible()
 		w.change.HasSameIdentity = w.previous.DID != "" && w.change.Account.WithIdentityOf(&w.previous) == w.change.Account
+		w.change.HasNewStatus = w.previous.DID == "" || w.previous.Active != w.change.Account.Active || w.previous.Status != w.change.Account.Status
+		w.change.Time = w.feedTime
 		w.events.add(&w.change)
 	}
 }
@@ -190,7 +192,7 @@ func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
 	if replaced.exists {
 		w.versions.noteChange(key)
 	}
-	record := viewstate.Record{DID: did, Path: write.path}
+	record, entries := viewstate.Record{DID: did, Path: write.path}, write.entries
 	switch {
 	case write.isDeleted && !replaced.exists:
 		return nil
@@ -202,8 +204,14 @@ func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
 		if replaced.exists && !write.hasFinalTime {
 			record.SortTime = replaced.sortTime
 		}
+		var err error
+		if record.IsTakenDown, err = w.isPathTakenDown(write.path); err != nil {
+			return err
+		} else if record.IsTakenDown {
+			entries = nil
+		}
 		row := write.row
-		row.sortTime = record.SortTime
+		row.sortTime, row.isTakenDown = record.SortTime, record.IsTakenDown
 		w.buffer = row.encode(w.buffer[:0], write.path)
 		w.tx.Set(key, w.buffer)
 	}
@@ -214,12 +222,12 @@ func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
 				return err
 			}
 		}
-		w.change.Records = append(w.change.Records, viewstate.RecordChange{Record: record, Deleted: write.isDeleted})
+		w.change.Records = append(w.change.Records, viewstate.RecordChange{Record: record, Deleted: write.isDeleted || record.IsTakenDown, IsUpdate: replaced.exists && !replaced.isTakenDown})
 	}
 	if !w.account.isIndexed(key[pathStart:]) {
 		return nil
 	}
-	return w.replaceEntries(&viewstate.Record{DID: did, Path: write.path, SortTime: replaced.sortTime}, replaced.entries, &record, write.entries)
+	return w.replaceEntries(&viewstate.Record{DID: did, Path: write.path, SortTime: replaced.sortTime}, replaced.entries, &record, entries)
 }
 
 // replaceEntries leaves alone the entries that an update does not change.

@@ -18,12 +18,13 @@ func AppendChange(dst []byte, change *viewstate.Change) []byte {
 	putIdentity(&encoder, &change.Account)
 	putHead(&encoder, &change.Account)
 	encoder.PutString(change.PreviousHandle)
-	encoder.PutFlags(change.IsRevealed)
+	encoder.PutFlags(change.IsRevealed, change.HasNewStatus, true)
+	encoder.PutInt(change.Time)
 	previousPath := ""
 	PutList(&encoder, change.Records, func(e *Encoder, record *viewstate.RecordChange) {
-		e.PutFlags(record.Deleted)
+		e.PutFlags(record.Deleted, record.IsUpdate, record.IsTakenDown)
 		e.putPath(record.Path, previousPath)
-		if previousPath = record.Path; !record.Deleted {
+		if previousPath = record.Path; !record.Deleted || record.IsTakenDown {
 			putRecordValue(e, &record.Record)
 		}
 	})
@@ -122,12 +123,15 @@ func DecodeChange(offset int64, payload []byte) (viewstate.Change, error) {
 	}
 	readHead(decoder, &change.Account)
 	change.PreviousHandle = decoder.ReadString()
-	decoder.ReadFlags(&change.IsRevealed)
+	var hasTime bool // Events of format 2 have none.
+	if decoder.ReadFlags(&change.IsRevealed, &change.HasNewStatus, &hasTime); hasTime {
+		change.Time = decoder.ReadInt()
+	}
 	path := ""
 	change.Records = ReadList(decoder, func(d *Decoder, record *viewstate.RecordChange) {
-		d.ReadFlags(&record.Deleted)
+		d.ReadFlags(&record.Deleted, &record.IsUpdate, &record.IsTakenDown)
 		path = d.readPath(path)
-		if record.DID, record.Path = change.Account.DID, path; !record.Deleted {
+		if record.DID, record.Path = change.Account.DID, path; !record.Deleted || record.IsTakenDown {
 			readRecordValue(d, &record.Record)
 		}
 	})
@@ -182,6 +186,7 @@ func readHead(d *Decoder, account *viewstate.Account) {
 // putRecordContent omits the DID, which the enclosing change or the query has.
 func putRecordContent(e *Encoder, record *viewstate.Record) {
 	e.PutString(record.Path)
+	e.PutFlags(record.IsTakenDown)
 	putRecordValue(e, record)
 }
 
@@ -197,6 +202,7 @@ func putRecordValue(e *Encoder, record *viewstate.Record) {
 
 func readRecordContent(d *Decoder, record *viewstate.Record) {
 	record.Path = d.ReadString()
+	d.ReadFlags(&record.IsTakenDown)
 	readRecordValue(d, record)
 }
 

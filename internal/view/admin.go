@@ -1,0 +1,131 @@
+package view
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/indexer/remote"
+	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// MethodListTakedowns lists what a view's operator has taken down.
+const MethodListTakedowns = "social.mumble.view.listTakedowns"
+
+const (
+	maxAdminInputBytes = 16 << 10
+	// adminTimeout covers an election in a partition.
+	adminTimeout        = 10 * time.Second
+	maxTakedownPageSize = 1000
+)
+
+// registerAdminEndpoints serves the operator's methods. Their effect is stored in the partitions, so
+// it holds on every query node.
+func (v *View) registerAdminEndpoints(node *daemon.Node) {
+	newHandler := func(handle func(context.Context, *http.Request) (any, error)) xrpc.HandlerFunc {
+		return node.RequireAdmin(func(w http.ResponseWriter, r *http.Request) error {
+			ctx, cancel := context.WithTimeout(r.Context(), adminTimeout)
+			defer cancel()
+			switch output, err := handle(ctx, r); {
+			case err == nil:
+				return xrpc.WriteJSON(w, output)
+			case errors.Is(err, viewstate.ErrUnavailable) || ctx.Err() != nil:
+				return xrpc.Unavailable("%v; the request is safe to repeat", err)
+			default:
+				return err
+			}
+		})
+	}
+	node.Router.Procedure("com.atproto.admin.updateSubjectStatus", newHandler(v.updateSubjectStatus))
+	node.Router.Query(MethodListTakedowns, newHandler(v.listTakedowns))
+}
+
+// subjectStatus is the input and output of updateSubjectStatus, for an account or a record.
+type subjectStatus struct {
+	Subject struct {
+		Type string `json:"$type"`
+		DID  string `json:"did,omitempty"`
+		URI  string `json:"uri,omitempty"`
+		CID  string `json:"cid,omitempty"`
+	} `json:"subject"`
+	Takedown *hostapi.StatusFlag `json:"takedown"`
+}
+
+func (s *subjectStatus) parseTakedown() (takedown repostore.Takedown, err error) {
+	if s.Takedown == nil {
+		return takedown, xrpc.InvalidRequest("takedown is required")
+	}
+	switch takedown.IsApplied = s.Takedown.Applied; {
+	case s.Subject.Type == hostapi.RepoSubjectType:
+		if takedown.DID, err = ids.ParseDID(s.Subject.DID); err != nil {
+			err = xrpc.InvalidRequest("a view needs a DID in subject.did: %v", err)
+		}
+	case s.Subject.Type == "com.atproto.repo.strongRef" && bsky.IsRecordURI(s.Subject.URI):
+		takedown.DID, takedown.Path = bsky.SplitURI(s.Subject.URI)
+	default:
+		err = xrpc.InvalidRequest("subject has $type=%.100q and uri=%.300q, expected a repoRef, or a strongRef to at://DID/COLLECTION/KEY", s.Subject.Type, s.Subject.URI)
+	}
+	return takedown, err
+}
+
+func (v *View) updateSubjectStatus(ctx context.Context, r *http.Request) (any, error) {
+	var status subjectStatus
+	if err := xrpc.ReadJSON(r, maxAdminInputBytes, &status); err != nil {
+		return nil, err
+	}
+	takedown, err := status.parseTakedown()
+	if err != nil {
+		return nil, err
+	}
+	partition, err := v.routing.Table().FindPartition(takedown.DID)
+	if err != nil {
+		return nil, err
+	}
+	return status, partition.(remote.Administration).UpdateTakedown(ctx, takedown)
+}
+
+// TakedownList is the output of MethodListTakedowns.
+type TakedownList struct {
+	Subjects []string `json:"subjects"` // DIDs and record URIs.
+	Cursor   string   `json:"cursor,omitempty"`
+}
+
+func (v *View) listTakedowns(ctx context.Context, r *http.Request) (any, error) {
+	table := v.routing.Table()
+	limit, err := xrpc.ParseInteger("limit", r.URL.Query().Get("limit"), maxTakedownPageSize, 1, maxTakedownPageSize)
+	if err := cmp.Or(err, table.CheckComplete()); err != nil {
+		return nil, err
+	}
+	var takedowns []repostore.Takedown
+	for _, partition := range table.Partitions() {
+		page, err := partition.(remote.Administration).ListTakedowns(ctx, remote.TakedownPage{Start: r.URL.Query().Get("cursor"), Limit: int(limit) + 1})
+		if err != nil {
+			return nil, err
+		}
+		takedowns = append(takedowns, page...)
+	}
+	slices.SortFunc(takedowns, func(a, b repostore.Takedown) int { return strings.Compare(a.Cursor(), b.Cursor()) })
+	list := TakedownList{Subjects: []string{}}
+	for _, takedown := range takedowns {
+		switch {
+		case len(list.Subjects) == int(limit):
+			list.Cursor = takedown.Cursor()
+			return list, nil
+		case takedown.Path == "":
+			list.Subjects = append(list.Subjects, string(takedown.DID))
+		default:
+			list.Subjects = append(list.Subjects, bsky.FormatURI(takedown.DID, takedown.Path))
+		}
+	}
+	return list, nil
+}

@@ -1,0 +1,87 @@
+package view
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/indexer/indexertest"
+)
+
+func (v *testView) newAdminClient() xrpc.Client {
+	client := v.Client()
+	var err error
+	if client.Token, err = daemon.ReadSecretFile(filepath.Join(v.Node.DataDir, daemon.AdminTokenFileName)); err != nil {
+		v.t.Fatal(err)
+	}
+	return client
+}
+
+// waitForResponse waits until the body or the error of a query contains expected.
+func (v *testView) waitForResponse(nsid string, params url.Values, expected string) {
+	v.t.Helper()
+	daemontest.WaitUntil(v.t, nsid+" has the expected response", func() error {
+		var body json.RawMessage
+		if err := v.Client().Query(v.t.Context(), nsid, params, &body); !strings.Contains(fmt.Sprint(string(body), err), expected) {
+			return fmt.Errorf("body = %s, error = %v; expected %s", body, err, expected)
+		}
+		return nil
+	})
+}
+
+func TestTakedownsHideAndAreReported(t *testing.T) {
+	t.Parallel()
+	v := startPartitionedView(t, indexertest.StartNetwork(t), 3, nil)
+	accounts, admin := createAccountInEachPartition(v.Host, v.Host), v.newAdminClient()
+	uri := bsky.FormatURI(accounts[0].DID, bsky.PostCollection+"/3kaaaaaaaaaa2")
+	subjects := []map[string]string{{"$type": "com.atproto.repo.strongRef", "uri": uri}, {"$type": hostapi.RepoSubjectType, "did": string(accounts[1].DID)}}
+	updateSubject := func(client xrpc.Client, subject map[string]string, isApplied bool) error {
+		return client.Procedure(t.Context(), "com.atproto.admin.updateSubjectStatus", map[string]any{"subject": subject, "takedown": hostapi.StatusFlag{Applied: isApplied}}, nil)
+	}
+	waitForResponses := func(nsid, parameter string, expected ...string) {
+		t.Helper()
+		for index, account := range accounts {
+			v.waitForResponse(nsid, url.Values{parameter: {string(account.DID)}}, expected[index])
+		}
+	}
+	for _, account := range accounts {
+		v.putRecord(account, bsky.PostCollection, "3kaaaaaaaaaa2", map[string]any{"text": "offending", "createdAt": "2026-01-01T00:00:00Z"})
+	}
+	waitForResponses("app.bsky.feed.getAuthorFeed", "actor", "offending", "offending")
+	if err := errors.Join(updateSubject(admin, subjects[0], true), updateSubject(admin, subjects[1], true)); err != nil {
+		t.Fatal(err)
+	}
+	waitForResponses("app.bsky.feed.getAuthorFeed", "actor", `"feed":[]`, "AccountTakedown")
+	waitForResponses("social.mumble.view.listRecords", "did", `"takendown":true`, "RepoTakendown")
+	v.waitForResponse("app.bsky.feed.getPosts", url.Values{"uris": {uri}}, `"posts":[]`)
+
+	var first, second TakedownList
+	err := admin.Query(t.Context(), MethodListTakedowns, url.Values{"limit": {"1"}}, &first)
+	err = errors.Join(err, admin.Query(t.Context(), MethodListTakedowns, url.Values{"cursor": {first.Cursor}}, &second))
+	if listed := slices.Sorted(slices.Values(append(first.Subjects, second.Subjects...))); err != nil || second.Cursor != "" || !slices.Equal(listed, []string{uri, string(accounts[1].DID)}) {
+		t.Errorf("pages = %+v and %+v, error = %v; expected both subjects", first, second, err)
+	}
+	for expected, err := range map[string]error{
+		"AuthenticationRequired": updateSubject(v.Client(), subjects[0], false),
+		"RepoNotFound":           updateSubject(admin, map[string]string{"$type": hostapi.RepoSubjectType, "did": "did:web:unknown.test"}, true),
+		"InvalidRequest":         updateSubject(admin, map[string]string{"$type": "com.atproto.admin.defs#repoBlobRef"}, true),
+	} {
+		if !xrpc.HasErrorName(err, expected) {
+			t.Errorf("error = %v, expected %s", err, expected)
+		}
+	}
+	if err := errors.Join(updateSubject(admin, subjects[0], false), updateSubject(admin, subjects[1], false)); err != nil {
+		t.Fatal(err)
+	}
+	waitForResponses("app.bsky.feed.getAuthorFeed", "actor", "offending", "offending")
+}

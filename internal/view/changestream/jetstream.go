@@ -1,0 +1,194 @@
+package changestream
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"math"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bluesky-social/indigo/atproto/syntax"
+	"github.com/gobwas/ws"
+	"golang.org/x/time/rate"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// A Jetstream cursor is the time_us of an event, and clients expect that to increase. Each event of
+// the merged feeds therefore gets the time of its change, or 1 µs more than its predecessor, before
+// any filter applies. See journal/jetstream-cursors.md.
+
+const (
+	// JetstreamPath is the endpoint of version 1 of the Jetstream protocol.
+	JetstreamPath = "/subscribe"
+	// MaxJetstreamDIDs is that protocol's limit on wantedDids.
+	MaxJetstreamDIDs = 10_000
+	// renumberingInterval is how long before a cursor the numbering of events is repeated. The result
+	// is the same unless a partition accepted a million events within it.
+	renumberingInterval = time.Second
+	// idlePingInterval keeps a proxy from closing a stream that has no events.
+	idlePingInterval = 30 * time.Second
+)
+
+// jetstreamOptions are the parameters of a subscription, and the payload of an options_update message.
+type jetstreamOptions struct {
+	Collections     []string `json:"wantedCollections"`
+	DIDs            []string `json:"wantedDids"`
+	MaxMessageBytes int      `json:"maxMessageSizeBytes"`
+
+	filter filter
+}
+
+// jetstream is one connection to JetstreamPath.
+type jetstream struct {
+	*connection
+	options atomic.Pointer[jetstreamOptions]
+	// noteHello lets a subscription with requireHello start.
+	noteHello    func()
+	isCompressed bool
+	cursor       int64 // Earlier events are numbered and not sent.
+	lastTime     int64
+}
+
+func (s *server) serveJetstream(w http.ResponseWriter, r *http.Request) error {
+	params, hello := r.URL.Query(), make(chan struct{})
+	stream := &jetstream{
+		noteHello:    sync.OnceFunc(func() { close(hello) }),
+		isCompressed: params.Get("compress") == "true" || strings.Contains(r.Header.Get("Socket-Encoding"), "zstd"),
+	}
+	options := &jetstreamOptions{Collections: params["wantedCollections"], DIDs: params["wantedDids"]}
+	options.MaxMessageBytes, _ = strconv.Atoi(params.Get("maxMessageSizeBytes")) // In this protocol, a malformed value means no limit.
+	var err error
+	stream.cursor, err = xrpc.ParseInteger("cursor", params.Get("cursor"), math.MaxInt64, 0, math.MaxInt64)
+	if err := cmp.Or(err, stream.setOptions(options)); err != nil {
+		return err
+	}
+	if params.Get("requireHello") != "true" {
+		stream.noteHello()
+	}
+	startTime := max(1, stream.cursor-renumberingInterval.Microseconds())
+	if stream.cursor > s.node.Now().UnixMicro() {
+		startTime, stream.cursor = 0, 0
+	}
+	return s.serveWebSocket(w, r, stream.receiveMessage, func(ctx context.Context, connection *connection) error {
+		select {
+		case <-hello:
+		case <-ctx.Done():
+			return nil
+		}
+		stream.connection = connection
+		pings := rate.Sometimes{Interval: idlePingInterval}
+		return mergeFeeds(ctx, s.routing.Table(), startTime, stream.sendChange, func() error {
+			var frame []byte
+			pings.Do(func() { frame = ws.CompiledPing })
+			_, err := connection.Write(frame)
+			return err
+		})
+	})
+}
+
+func (j *jetstream) setOptions(options *jetstreamOptions) (err error) {
+	if options.filter, err = newFilter(options.Collections, options.DIDs, MaxJetstreamDIDs); err == nil {
+		j.options.Store(options)
+	}
+	return err
+}
+
+// receiveMessage ignores a message of an unknown type.
+func (j *jetstream) receiveMessage(data []byte) error {
+	var message struct {
+		Type    string          `json:"type"`
+		Payload json.RawMessage `json:"payload"`
+	}
+	if err := json.Unmarshal(data, &message); err != nil || message.Type != "options_update" {
+		return err
+	}
+	options := new(jetstreamOptions)
+	if err := json.Unmarshal(message.Payload, options); err != nil {
+		return err
+	}
+	if err := j.setOptions(options); err != nil {
+		return err
+	}
+	j.noteHello()
+	return nil
+}
+
+func (j *jetstream) sendChange(change *viewstate.Change) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	account, options := &change.Account, j.options.Load()
+	sendEvent := func(kind string, isSelected bool, encodeFields func(*jsonEncoder)) {
+		if j.lastTime = max(j.lastTime+1, change.Time); !isSelected || j.lastTime < j.cursor || !options.filter.matchesDID(account.DID) {
+			return
+		}
+		j.sendEvent(options, func(e *jsonEncoder) {
+			e.putString(`{"did":`, string(account.DID))
+			e.putInt(`,"time_us":`, j.lastTime)
+			e.putString(`,"kind":`, kind)
+			e.putString(",", kind)
+			e.putSyntax(":{")
+			encodeFields(e)
+			e.putSyntax("}}")
+		})
+	}
+	if !change.HasSameIdentity {
+		sendEvent("identity", true, func(e *jsonEncoder) {
+			j.encodeAccountFields(e, account)
+			e.putString(`,"handle":`, cmp.Or(account.Handle, string(syntax.HandleInvalid)))
+		})
+	}
+	if change.HasNewStatus {
+		sendEvent("account", true, func(e *jsonEncoder) {
+			j.encodeAccountFields(e, account)
+			if e.putBool(`,"active":`, account.Active); account.Status != "" {
+				e.putString(`,"status":`, account.Status)
+			}
+		})
+	}
+	for index := 0; index < len(change.Records) && account.Active; index++ {
+		record := &change.Records[index]
+		sendEvent("commit", options.filter.matchesPath(record.Path), func(e *jsonEncoder) { encodeCommitFields(e, account, record) })
+	}
+}
+
+func (j *jetstream) sendEvent(options *jetstreamOptions, encode func(*jsonEncoder)) {
+	switch {
+	case options.MaxMessageBytes > 0 && j.encoder.measureMessage(encode) > options.MaxMessageBytes:
+	case j.isCompressed:
+		j.sendCompressedMessage(encode)
+	default:
+		j.sendMessage(encode)
+	}
+}
+
+// encodeAccountFields uses the event's time as its seq, because a view has no single relay.
+func (j *jetstream) encodeAccountFields(e *jsonEncoder, account *viewstate.Account) {
+	e.putString(`"did":`, string(account.DID))
+	e.putInt(`,"seq":`, j.lastTime)
+	e.putString(`,"time":`, time.UnixMicro(j.lastTime).UTC().Format(syntax.AtprotoDatetimeLayout))
+}
+
+func encodeCommitFields(e *jsonEncoder, account *viewstate.Account, record *viewstate.RecordChange) {
+	collection, recordKey, _ := strings.Cut(record.Path, "/")
+	e.putString(`"rev":`, account.Rev.String())
+	e.putString(`,"collection":`, collection)
+	e.putString(`,"rkey":`, recordKey)
+	switch {
+	case record.Deleted:
+		e.putSyntax(`,"operation":"delete"`)
+		return
+	case record.IsUpdate:
+		e.putSyntax(`,"operation":"update"`)
+	default:
+		e.putSyntax(`,"operation":"create"`)
+	}
+	e.putString(`,"cid":`, record.CID.String())
+	e.putRecord(record.Value)
+}

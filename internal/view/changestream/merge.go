@@ -1,0 +1,98 @@
+package changestream
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// feedSeeker is implemented by every partition of a view.
+type feedSeeker interface {
+	// SeekFeed returns the last retained position before any change whose Time is at least unixMicroseconds.
+	SeekFeed(ctx context.Context, unixMicroseconds int64) (viewstate.FeedPosition, error)
+}
+
+var errPartitionsReplaced = errors.New("the view's partitions were replaced")
+
+// followFromTime yields the batches of a partition from startTime on, or from the current state if
+// that is zero. It retries until the feed is reset, table is replaced or ctx ends.
+func followFromTime(ctx context.Context, table *viewstate.Table, partition viewstate.Partition, startTime int64) iter.Seq2[viewstate.ChangeBatch, error] {
+	return func(yield func(viewstate.ChangeBatch, error) bool) {
+		var position viewstate.FeedPosition
+		for isStopped := false; ; {
+			var err error
+			if position.IsZero() && startTime != 0 {
+				position, err = partition.(feedSeeker).SeekFeed(ctx, startTime)
+			}
+			if err == nil {
+				err = partition.Follow(ctx, position, func(batch viewstate.ChangeBatch) error {
+					if position, isStopped = batch.Position, !yield(batch, nil); isStopped {
+						return context.Canceled
+					}
+					return nil
+				})
+			}
+			if isStopped {
+				return
+			}
+			select {
+			case <-table.Replaced():
+				err = errPartitionsReplaced
+			case <-time.After(retryDelay):
+			}
+			if ctx.Err() != nil || errors.Is(err, viewstate.ErrFeedReset) || errors.Is(err, errPartitionsReplaced) {
+				yield(viewstate.ChangeBatch{}, err)
+				return
+			}
+		}
+	}
+}
+
+// mergedFeed is one input of mergeFeeds.
+type mergedFeed struct {
+	readBatch func() (viewstate.ChangeBatch, error, bool)
+	changes   []viewstate.Change // Read, and not visited yet.
+	watermark int64              // No unread change has a lower Time.
+}
+
+func (f *mergedFeed) getNextTime() int64 {
+	if len(f.changes) > 0 {
+		return f.changes[0].Time
+	}
+	return f.watermark
+}
+
+// mergeFeeds visits the changes of all partitions by time and then by slot, which is the same order
+// on every node. It calls flush before it may wait, and never returns nil.
+func mergeFeeds(ctx context.Context, table *viewstate.Table, startTime int64, visit func(*viewstate.Change), flush func() error) error {
+	if err := table.CheckComplete(); err != nil {
+		return err
+	}
+	var feeds []*mergedFeed
+	for _, partition := range table.Partitions() {
+		readBatch, stop := iter.Pull2(followFromTime(ctx, table, partition, startTime))
+		defer stop()
+		feeds = append(feeds, &mergedFeed{readBatch: readBatch})
+	}
+	for {
+		feed := slices.MinFunc(feeds, func(a, b *mergedFeed) int { return cmp.Compare(a.getNextTime(), b.getNextTime()) })
+		if len(feed.changes) > 0 {
+			visit(&feed.changes[0])
+			feed.watermark, feed.changes = max(feed.watermark, feed.changes[0].Time), feed.changes[1:]
+			continue
+		}
+		if err := flush(); err != nil {
+			return err
+		}
+		batch, err, _ := feed.readBatch()
+		if err != nil {
+			return err
+		}
+		feed.changes, feed.watermark = batch.Changes, max(feed.watermark, batch.Watermark)
+	}
+}

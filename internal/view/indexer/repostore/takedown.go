@@ -1,0 +1,87 @@
+package repostore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/storage/store"
+)
+
+// A takedown hides an account or a path, and leaves the repository synchronized. It is a key of the
+// checkpoint, which the successors of a partition receive, and a flag in the account or record.
+
+const takedownKeyPrefix = "viewTakedown/"
+
+// ErrUnknownAccount is wrapped by the rejection of a takedown whose account is not stored.
+var ErrUnknownAccount = errors.New("the view has no such account")
+
+// Takedown is the operator's decision about an account or, with a Path, about whatever record is there.
+type Takedown struct {
+	DID       ids.DID `json:"did"`
+	Path      string  `json:"path,omitempty"`
+	IsApplied bool    `json:"applied"`
+}
+
+// Cursor returns the value by which takedowns are listed in ascending order.
+func (t Takedown) Cursor() string { return string(t.DID) + "/" + t.Path }
+
+func newTakedownKey(did ids.DID, path string) []byte {
+	return slices.Concat(checkpointPrefix, []byte(takedownKeyPrefix+Takedown{DID: did, Path: path}.Cursor()))
+}
+
+// ParseTakedownKey returns false for any other key of the checkpoint.
+func ParseTakedownKey(key string) (_ Takedown, isTakedown bool) {
+	subject, isTakedown := strings.CutPrefix(key, takedownKeyPrefix)
+	did, path, _ := strings.Cut(subject, "/")
+	return Takedown{DID: ids.DID(did), Path: path, IsApplied: true}, isTakedown
+}
+
+// ListTakedowns returns the first limit takedowns whose Cursor is at least start.
+func ListTakedowns(reader pebble.Reader, start string, limit int) ([]Takedown, error) {
+	entries, err := ScanCheckpoint(reader, takedownKeyPrefix+start, string(store.PrefixEnd([]byte(takedownKeyPrefix))), limit)
+	takedowns := make([]Takedown, len(entries))
+	for index, entry := range entries {
+		takedowns[index], _ = ParseTakedownKey(entry.Key)
+	}
+	return takedowns, err
+}
+
+// isPathTakenDown reads the store only for an account that has had a record taken down.
+func (w *repoWriter) isPathTakenDown(path string) (isTakenDown bool, err error) {
+	if w.account.hasRecordTakedowns {
+		_, isTakenDown, err = store.Get(w.tx, newTakedownKey(w.account.did, path))
+	}
+	return isTakenDown, err
+}
+
+func (w *repoWriter) applyTakedown(takedown *Takedown) error {
+	if found, err := w.openAccount(takedown.DID); err != nil {
+		return err
+	} else if !found {
+		return fmt.Errorf("%w: %w: did=%s", ErrRejected, ErrUnknownAccount, takedown.DID)
+	}
+	if key := newTakedownKey(takedown.DID, takedown.Path); takedown.IsApplied {
+		w.tx.Set(key, []byte{1}) // In a checkpoint, an empty value is a deletion.
+	} else {
+		w.tx.Delete(key)
+	}
+	defer w.closeAccount(true)
+	if err := w.expandOwnBundle(); err != nil {
+		return err
+	}
+	if takedown.Path == "" {
+		w.account.isTakenDown = takedown.IsApplied
+		return w.runJob()
+	}
+	w.account.hasRecordTakedowns = true
+	record, found, err := loadRecord(w.tx, takedown.DID, takedown.Path)
+	if !found || err != nil || record.IsTakenDown == takedown.IsApplied {
+		return err
+	}
+	return w.applyWrite(new(w.schema.NewCopy(record)), false)
+}
