@@ -3,14 +3,12 @@
 package car
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 
 	"mumble.social/mumble/internal/atproto/cid"
-	"mumble.social/mumble/internal/atproto/cid/sha256lanes"
 	"mumble.social/mumble/internal/atproto/dagcbor"
 )
 
@@ -78,77 +76,22 @@ func EncodeAndAlias(buffer []byte, root cid.CID, blocks []Block) []byte {
 
 // Parse returns the first root of an in-memory archive and appends its blocks, which alias archive, to dst.
 func Parse(dst []Block, archive []byte) (root cid.CID, blocks []Block, err error) {
-	parsed := [1]Archive{{Data: archive}}
-	ParseAll(parsed[:])
-	return parsed[0].Root, append(dst, parsed[0].Blocks...), parsed[0].Err
-}
-
-// Archive is an in-memory archive, and the result of parsing it.
-type Archive struct {
-	Data []byte // The input.
-
-	Root   cid.CID // The first root.
-	Blocks []Block // They alias Data. The slice's memory is reused.
-	Err    error   // If it is set, Root is undefined and Blocks is empty.
-}
-
-// ParseAll parses each archive, independently of the others. Their blocks are hashed together, which is faster.
-func ParseAll(archives []Archive) {
-	batch := sha256lanes.AcquireBatch()
-	defer batch.Release()
-	for index := range archives {
-		archive := &archives[index]
-		archive.Err = archive.splitBlocks()
-		for _, block := range archive.Blocks {
-			batch.Add(block.Data)
+	section, archive, err := cutSection(archive)
+	if err == nil {
+		root, err = parseHeader(section)
+	}
+	for err == nil && len(archive) > 0 {
+		if section, archive, err = cutSection(archive); err == nil {
+			var block Block
+			block, err = parseBlock(section)
+			dst = append(dst, block)
 		}
 	}
-	digests := batch.Sum()
-	for index := range archives {
-		archive := &archives[index]
-		// A block before a framing error is the earlier fault.
-		archive.Err = cmp.Or(compareDigests(archive.Blocks, digests), archive.Err)
-		if digests = digests[len(archive.Blocks):]; archive.Err != nil {
-			clear(archive.Blocks)
-			archive.Root, archive.Blocks = cid.CID{}, archive.Blocks[:0]
-		}
-	}
-}
-
-// splitBlocks sets Root, and Blocks to the unchecked blocks before the first error.
-func (a *Archive) splitBlocks() error {
-	a.Blocks = a.Blocks[:0]
-	section, rest, err := cutSection(a.Data)
 	if err != nil {
-		return err
+		return cid.CID{}, nil, err
 	}
-	if a.Root, err = parseHeader(section); err != nil {
-		return err
-	}
-	for len(rest) > 0 {
-		if section, rest, err = cutSection(rest); err != nil {
-			return err
-		}
-		block, err := splitBlock(section)
-		if err != nil {
-			return err
-		}
-		a.Blocks = append(a.Blocks, block)
-	}
-	return nil
+	return root, dst, nil
 }
-
-// compareDigests checks each of blocks against the digest of its data, at the same index.
-func compareDigests(blocks []Block, digests []sha256lanes.Digest) error {
-	for index := range blocks {
-		if id := &blocks[index].CID; id.Digest() != digests[index] {
-			return newHashMismatchError(*id)
-		}
-	}
-	return nil
-}
-
-func newHashMismatchError(id cid.CID) error { return fmt.Errorf("%w: %s", ErrHashMismatch, id) }
 
 // maxLengthPrefix is the length of the varint of the largest section.
 const maxLengthPrefix = 3
@@ -201,19 +144,13 @@ func parseHeader(section []byte) (cid.CID, error) {
 	return root, nil
 }
 
-// splitBlock does not check the block against its CID.
-func splitBlock(section []byte) (Block, error) {
+func parseBlock(section []byte) (Block, error) {
 	id, err := cid.FromBytes(section[:min(len(section), cid.Size)])
 	if err != nil {
 		return Block{}, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	return Block{CID: id, Data: section[cid.Size:]}, nil
-}
-
-func parseBlock(section []byte) (Block, error) {
-	block, err := splitBlock(section)
-	if err == nil && !block.CID.Matches(block.Data) {
-		return Block{}, newHashMismatchError(block.CID)
+	if !id.Matches(section[cid.Size:]) {
+		return Block{}, fmt.Errorf("%w: %s", ErrHashMismatch, id)
 	}
-	return block, err
+	return Block{CID: id, Data: section[cid.Size:]}, nil
 }

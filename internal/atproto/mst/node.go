@@ -19,7 +19,6 @@ type link struct {
 }
 
 func (l *link) isAbsent() bool { return l.node == nil && !l.id.Defined() }
-func (l *link) isDirty() bool  { return l.node != nil && !l.id.Defined() }
 
 type entry struct {
 	key   []byte
@@ -81,10 +80,6 @@ func (n *node) isEmpty() bool { return len(n.entries) == 0 && n.left.isAbsent() 
 // so it is at most 32; a higher key would take 2^66 hashes to find.
 func KeyHeight(key []byte) int {
 	digest := sha256.Sum256(key)
-	return getDigestHeight(&digest)
-}
-
-func getDigestHeight(digest *[sha256.Size]byte) int {
 	return bits.LeadingZeros64(binary.BigEndian.Uint64(digest[:])) / 2
 }
 
@@ -134,15 +129,15 @@ func (n *node) appendEncoding(dst []byte) []byte {
 	return dagcbor.AppendLink(append(dst, encodedLeftKey...), n.left.id)
 }
 
-// loadNode fetches, decodes and checks the node id, in memory from storage. It leaves checkHeights to the caller.
-func loadNode(source BlockSource, id cid.CID, at position, storage *arena) (*node, error) {
+// loadNode fetches, decodes and checks the node id, in memory from storage.
+func loadNode(source BlockSource, id cid.CID, at position, storage *arena, checkHeights bool) (*node, error) {
 	block, err := getNodeBlock(source, id)
 	if err != nil {
 		return nil, err
 	}
 	n, err := decodeNode(block, storage)
 	if err == nil {
-		err = n.checkPosition(at)
+		err = n.checkPosition(at, checkHeights)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("node %s: %w", id, err)
@@ -196,8 +191,8 @@ func decodeNode(block []byte, storage *arena) (*node, error) {
 	return n, nil
 }
 
-// checkPosition sets the node's height, and checks that the node is canonical at that position, but for its keys' heights.
-func (n *node) checkPosition(at position) error {
+// checkPosition sets the node's height, and checks that the node is canonical at that position.
+func (n *node) checkPosition(at position, checkHeights bool) error {
 	n.height = max(at.height, 0)
 	if len(n.entries) == 0 {
 		if isRoot := at.height == rootHeight; isRoot != n.left.isAbsent() || at.height == 0 {
@@ -214,7 +209,11 @@ func (n *node) checkPosition(at position) error {
 	}
 	hasChildren := n.left.id.Defined()
 	for index := range n.entries {
-		hasChildren = hasChildren || n.entries[index].right.id.Defined()
+		entry := &n.entries[index]
+		hasChildren = hasChildren || entry.right.id.Defined()
+		if checkHeights && KeyHeight(entry.key) != n.height {
+			return fmt.Errorf("%w: key %.80q has height %d, expected %d", ErrMalformed, entry.key, KeyHeight(entry.key), n.height)
+		}
 	}
 	if hasChildren && n.height == 0 {
 		return fmt.Errorf("%w: a node of height 0 has a subtree", ErrMalformed)

@@ -1,7 +1,6 @@
 package mst
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -26,11 +25,6 @@ type Tree struct {
 	encoded  []byte      // Blocks of the nodes in added.
 	added    []car.Block // Every node encoded since Reset.
 	replaced []cid.CID   // Every clean node that became dirty or was dropped since Reset.
-	// unchecked has the nodes that the current call has loaded. Their keys are hashed together, by finishLoading,
-	// before any of them is edited and before any result is returned.
-	unchecked []*node
-	// heightError says that a loaded node is malformed. The node stays in the tree, so every later call fails too.
-	heightError error
 }
 
 // NewTree returns the tree at root. An undefined root starts a new tree, whose first Changes include its root.
@@ -43,32 +37,19 @@ func NewTree(source BlockSource, root cid.CID) *Tree {
 // Reset is NewTree with reused memory. It invalidates every slice that the tree has returned.
 func (t *Tree) Reset(source BlockSource, root cid.CID) {
 	t.storage.reset()
-	t.source, t.root, t.heightError = source, link{id: root}, nil
+	t.source, t.root = source, link{id: root}
 	t.encoded, t.added, t.replaced = t.encoded[:0], t.added[:0], t.replaced[:0]
 	if !root.Defined() {
 		t.root.node = t.storage.newNode(0, 0)
 	}
 }
 
-// load returns the node behind a link that is not absent. The caller must call finishLoading.
+// load returns the node behind a link that is not absent.
 func (t *Tree) load(l *link, at position) (_ *node, err error) {
-	if l.node != nil {
-		return l.node, nil
-	}
-	if l.node, err = loadNode(t.source, l.id, at, &t.storage); err == nil && !t.TrustSource {
-		t.unchecked = append(t.unchecked, l.node)
+	if l.node == nil {
+		l.node, err = loadNode(t.source, l.id, at, &t.storage, !t.TrustSource)
 	}
 	return l.node, err
-}
-
-// finishLoading checks the heights of the keys in the nodes just loaded. If they are right it returns loadError, so a
-// malformed node takes precedence over a missing one below it.
-func (t *Tree) finishLoading(loadError error) error {
-	if len(t.unchecked) > 0 && t.heightError == nil {
-		t.heightError = checkHeights(t.unchecked...)
-	}
-	t.unchecked = t.unchecked[:0]
-	return cmp.Or(t.heightError, loadError)
 }
 
 func (t *Tree) markDirty(l *link) {
@@ -80,20 +61,13 @@ func (t *Tree) markDirty(l *link) {
 
 // Get returns the value of key, or the undefined CID if key is absent.
 func (t *Tree) Get(key string) (cid.CID, error) {
-	value, err := t.findValue(t.storage.copyKey(key))
-	if err := t.finishLoading(err); err != nil {
-		return cid.CID{}, err
-	}
-	return value, nil
-}
-
-func (t *Tree) findValue(key []byte) (cid.CID, error) {
+	keyBytes := t.storage.copyKey(key)
 	for current, at := &t.root, rootPosition; !current.isAbsent(); {
 		n, err := t.load(current, at)
 		if err != nil {
 			return cid.CID{}, err
 		}
-		index, found := n.findKey(key)
+		index, found := n.findKey(keyBytes)
 		if found {
 			return n.entries[index].value, nil
 		}
@@ -176,7 +150,7 @@ func (t *Tree) Delete(key string) (previous cid.CID, err error) {
 	keyBytes := t.storage.copyKey(key)
 	// Both subtrees beside the key are loaded even if one is absent: otherwise a tree with keys on the wrong side
 	// of the deleted key would become a canonical one, and pass as the result of inserting that key.
-	if err := t.finishLoading(t.visitNeighbors(&t.root, rootPosition, keyBytes, func(*link) {})); err != nil {
+	if err := t.visitNeighbors(&t.root, rootPosition, keyBytes, func(*link) {}); err != nil {
 		return cid.CID{}, err
 	}
 	return t.remove(&t.root, keyBytes), nil
@@ -240,8 +214,7 @@ func (t *Tree) visitNeighbors(current *link, at position, key []byte, visit func
 // Root encodes the edited nodes and returns the root CID. It fails with ErrTooWide if the edits made a node too wide.
 func (t *Tree) Root() (cid.CID, error) {
 	for n := t.root.node; n != nil && len(n.entries) == 0 && !n.left.isAbsent(); n = t.root.node {
-		_, err := t.load(&n.left, position{height: n.height - 1})
-		if err := t.finishLoading(err); err != nil {
+		if _, err := t.load(&n.left, position{height: n.height - 1}); err != nil {
 			return cid.CID{}, err
 		}
 		t.markDirty(&t.root)
@@ -252,10 +225,10 @@ func (t *Tree) Root() (cid.CID, error) {
 }
 
 func (t *Tree) encode(l *link) error {
-	if !l.isDirty() {
+	n := l.node
+	if n == nil || l.id.Defined() {
 		return nil
 	}
-	n := l.node
 	if len(n.entries) > MaxNodeEntries {
 		return ErrTooWide
 	}
@@ -266,22 +239,12 @@ func (t *Tree) encode(l *link) error {
 			}
 		}
 	}
-	t.markClean(l, cid.SumCBOR(t.encodeBlock(n)))
-	return nil
-}
-
-// encodeBlock sets and returns the block of a dirty node whose children are clean.
-func (t *Tree) encodeBlock(n *node) []byte {
 	start := len(t.encoded)
 	t.encoded = n.appendEncoding(t.encoded)
 	n.block, n.inProof = t.encoded[start:len(t.encoded):len(t.encoded)], false
-	return n.block
-}
-
-// markClean takes the CID of the block that encodeBlock returned for the link's node.
-func (t *Tree) markClean(l *link, id cid.CID) {
-	l.id = id
-	t.added = append(t.added, car.Block{CID: id, Data: l.node.block})
+	l.id = cid.SumCBOR(n.block)
+	t.added = append(t.added, car.Block{CID: l.id, Data: n.block})
+	return nil
 }
 
 // Changes returns the difference between the tree at Reset and the tree now. Call it directly after Root.
@@ -317,5 +280,5 @@ func (t *Tree) AppendProof(dst []car.Block, key string) ([]car.Block, error) {
 			dst = append(dst, car.Block{CID: l.id, Data: l.node.block})
 		}
 	})
-	return dst, t.finishLoading(err)
+	return dst, err
 }

@@ -1,8 +1,6 @@
 package mst
 
 import (
-	"fmt"
-
 	"mumble.social/mumble/internal/atproto/cid"
 )
 
@@ -54,12 +52,9 @@ func (w *walker) visitSubtree(id cid.CID, at position, depth int) error {
 // openNode loads, checks and visits one node, which replaces the previous one in storage.
 func (w *walker) openNode(id cid.CID, at position, storage *arena) (*node, error) {
 	storage.reset()
-	n, err := loadNode(w.source, id, at, storage)
+	n, err := loadNode(w.source, id, at, storage, true)
 	if err != nil {
 		return nil, err
-	}
-	if err := checkHeights(n); err != nil {
-		return nil, fmt.Errorf("node %s: %w", id, err)
 	}
 	if w.visitor.Node != nil {
 		err = w.visitor.Node(id, n.block)

@@ -1,7 +1,6 @@
 package repo
 
 import (
-	"mumble.social/mumble/internal/atproto/car"
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
@@ -26,26 +25,13 @@ type Checked struct {
 // Every error is an *Error. With ErrIncomplete the result still has Head and Digest, so that the caller can verify the
 // signature before it schedules a repair.
 func CheckCommit(event *firehose.Commit) (Checked, error) {
-	checks := [1]CommitCheck{{Event: event}}
-	CheckCommits(checks[:])
-	return checks[0].Checked, checks[0].Err
-}
-
-func checkEventSize(event *firehose.Commit) error {
 	if len(event.Blocks) > firehose.MaxBlocksSize || len(event.Ops) > firehose.MaxOps {
-		return newError(ReasonTooLarge, "%d bytes of blocks and %d operations, limits are %d and %d",
+		return Checked{}, newError(ReasonTooLarge, "%d bytes of blocks and %d operations, limits are %d and %d",
 			len(event.Blocks), len(event.Ops), firehose.MaxBlocksSize, firehose.MaxOps)
 	}
-	return nil
-}
-
-// beginCheck checks an event with its parsed archive, up to leaving w.tree with the operations undone.
-func (w *workspace) beginCheck(event *firehose.Commit, archive *car.Archive) (Checked, error) {
-	head, err := w.openArchive(archive)
-	if err != nil {
-		return Checked{}, err
-	}
-	checked, err := checkEnvelope(head, event.DID, event.Rev)
+	scratch := acquireWorkspace()
+	defer scratch.release()
+	checked, err := scratch.checkEnvelope(event.Blocks, event.DID, event.Rev)
 	if err != nil {
 		return Checked{}, err
 	}
@@ -53,47 +39,37 @@ func (w *workspace) beginCheck(event *firehose.Commit, archive *car.Archive) (Ch
 		return Checked{}, newError(ReasonEnvelopeMismatch, "the event names commit %s since %s, but the archive has commit %s at %s",
 			event.Commit, event.Since, checked.CID, event.Rev)
 	}
-	ops, err := w.collectOps(event.Ops)
-	if err == nil {
-		err = w.invertOps(checked.Commit.Data, ops)
-	}
-	if err == nil {
-		checked.Ops = ops
-	}
-	return checked, err
-}
-
-// finishCheck compares the root of w.tree with the event's prevData, and completes the result of beginCheck.
-func (w *workspace) finishCheck(event *firehose.Commit, checked *Checked) error {
-	ops := checked.Ops
-	checked.Ops = nil
-	prevData, err := w.tree.Root()
+	ops, err := scratch.collectOps(event.Ops)
 	if err != nil {
-		return classifyError(err)
+		return checked, err
+	}
+	prevData, err := scratch.invertOps(checked.Commit.Data, ops)
+	if err != nil {
+		return checked, err
 	}
 	if !event.PrevData.Defined() && (event.Since != 0 || checked.Commit.Prev.Defined() || prevData != mst.EmptyRoot) {
-		return newError(ReasonMissingPrevData, "the event has no prevData")
+		return checked, newError(ReasonMissingPrevData, "the event has no prevData")
 	}
 	if event.PrevData.Defined() && prevData != event.PrevData {
-		return newError(ReasonInversionMismatch, "inverting %d operations gives root %s, but prevData is %s",
+		return checked, newError(ReasonInversionMismatch, "inverting %d operations gives root %s, but prevData is %s",
 			len(ops), prevData, event.PrevData)
 	}
 	checked.PrevData, checked.Ops = prevData, ops
-	return nil
+	return checked, nil
 }
 
 // CheckSync verifies everything in a #sync event except the signature. Every error is an *Error.
 func CheckSync(event *firehose.Sync) (Checked, error) {
 	scratch := acquireWorkspace()
 	defer scratch.release()
-	head, err := scratch.parseArchive(event.Blocks)
+	return scratch.checkEnvelope(event.Blocks, event.DID, event.Rev)
+}
+
+func (w *workspace) checkEnvelope(archive []byte, did ids.DID, rev ids.TID) (Checked, error) {
+	head, err := w.parseArchive(archive)
 	if err != nil {
 		return Checked{}, err
 	}
-	return checkEnvelope(head, event.DID, event.Rev)
-}
-
-func checkEnvelope(head Head, did ids.DID, rev ids.TID) (Checked, error) {
 	if head.Commit.DID != did || head.Commit.Rev != rev {
 		return Checked{}, newError(ReasonEnvelopeMismatch, "the event names %s at %s, but the signed commit is of %s at %s",
 			did, rev, head.Commit.DID, head.Commit.Rev)
@@ -141,21 +117,22 @@ func checkOp(op *Op, isFirstOfPath bool) error {
 	return nil
 }
 
-// invertOps undoes ops on the tree at root, and leaves the result in w.tree.
-func (w *workspace) invertOps(root cid.CID, ops []Op) error {
+// invertOps undoes ops on the tree at root and returns the resulting root.
+func (w *workspace) invertOps(root cid.CID, ops []Op) (cid.CID, error) {
 	w.tree.TrustSource = false
 	w.tree.Reset(w, root)
 	for index := range ops {
 		op := &ops[index]
 		current, err := w.setValue(op.Path, op.Prev)
 		if err != nil {
-			return classifyError(err)
+			return cid.CID{}, classifyError(err)
 		}
 		if current != op.CID {
-			return newError(ReasonOpMismatch, "%s of %s has cid %q, but the signed tree has %q", op.Action, op.Path, op.CID, current)
+			return cid.CID{}, newError(ReasonOpMismatch, "%s of %s has cid %q, but the signed tree has %q", op.Action, op.Path, op.CID, current)
 		}
 	}
-	return nil
+	previousRoot, err := w.tree.Root()
+	return previousRoot, classifyError(err)
 }
 
 // setValue puts value at path, or deletes path if value is undefined, and returns the previous value.

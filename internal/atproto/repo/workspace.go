@@ -15,7 +15,7 @@ const maxLinearSearch = 32
 // workspace is the scratch memory for checking or building one commit. As a BlockSource it serves the parsed archive.
 type workspace struct {
 	tree   mst.Tree
-	blocks []car.Block // After openArchive, sorted by CID if there are more than maxLinearSearch.
+	blocks []car.Block // After parseArchive, sorted by CID if there are more than maxLinearSearch.
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
@@ -23,27 +23,16 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 func acquireWorkspace() *workspace { return workspaces.Get().(*workspace) }
 
 func (w *workspace) release() {
-	w.reset()
-	workspaces.Put(w)
-}
-
-func (w *workspace) reset() {
 	clear(w.blocks)
 	w.blocks = w.blocks[:0]
 	w.tree.Reset(nil, mst.EmptyRoot)
+	workspaces.Put(w)
 }
 
 // parseArchive checks every block of an in-memory archive, and returns the commit at its root.
 func (w *workspace) parseArchive(archive []byte) (Head, error) {
-	parsed := [1]car.Archive{{Data: archive, Blocks: w.blocks}}
-	car.ParseAll(parsed[:])
-	return w.openArchive(&parsed[0])
-}
-
-// openArchive serves the blocks of a parsed archive, and returns the commit at its root.
-func (w *workspace) openArchive(archive *car.Archive) (Head, error) {
-	root, blocks := archive.Root, archive.Blocks
-	if err := archive.Err; err != nil {
+	root, blocks, err := car.Parse(w.blocks, archive)
+	if err != nil {
 		if err = classifyError(err); GetReason(err) == ReasonMissingBlock {
 			// The enclosing message is complete, so a truncated archive is not a transport failure.
 			err = &Error{Reason: ReasonMalformedCAR, Cause: car.ErrTruncated}
