@@ -1,0 +1,48 @@
+package command
+
+import (
+	"bytes"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+)
+
+func TestPostThatIsRepeatedAfterLostResponsesIsPublishedOnce(t *testing.T) {
+	host, _ := startUserNetwork(t)
+	shell := userShell{t, t.TempDir()}
+	shell.expect(0, "", "account", "create", "alice", "--host", host.URL)
+
+	hostURL, _ := url.Parse(host.URL)
+	forwarder := httputil.NewSingleHostReverseProxy(hostURL)
+	var isRepaired atomic.Bool
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !isRepaired.Load() {
+			defer w.WriteHeader(http.StatusBadGateway)
+			w = httptest.NewRecorder()
+		}
+		forwarder.ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	path := filepath.Join(shell.configDirectory, "accounts.json")
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = os.WriteFile(path, bytes.ReplaceAll(content, []byte(host.URL), []byte(proxy.URL)), 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	shell.expect(exitFailure, "may have been saved", "post", "only once")
+	isRepaired.Store(true)
+	shell.expect(0, "at://", "post", "only once")
+	shell.waitForOutput("only once", "timeline")
+	if timeline := shell.expect(0, "", "timeline"); strings.Count(timeline, "only once") != 1 {
+		t.Errorf("timeline = %q, expected one post", timeline)
+	}
+}
