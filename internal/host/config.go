@@ -10,11 +10,8 @@ import (
 	"mumble.social/mumble/internal/sync/identity"
 )
 
-// Defaults of Config.
-const (
-	DefaultCacheBytes      = 512 << 20
-	DefaultRecoveryTimeout = 10 * time.Second
-)
+// DefaultCacheBytes is the default of Config.CacheBytes.
+const DefaultCacheBytes = 512 << 20
 
 // Config configures one member of a host. URLs are normalized, and only DirectoryURL is required.
 type Config struct {
@@ -32,7 +29,7 @@ type Config struct {
 	DisableRateLimits bool
 	// CacheBytes is the memory for the store's caches and the MST nodes together.
 	CacheBytes int64
-	// RecoveryTimeout is how long a single member waits at its start for any relay to confirm that its disk is current.
+	// RecoveryTimeout is how long a host whose state may be old waits for relays that do not respond. Zero is no limit.
 	RecoveryTimeout time.Duration
 	// Replication configures the group and the retention of the stream. Its CacheBytes is ignored.
 	Replication replication.Config

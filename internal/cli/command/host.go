@@ -23,8 +23,8 @@ func newHostCommand() *cli.Command {
 		newByteSizeFlag("retention-bytes", "`SIZE` of the event stream that is kept", "8GiB"),
 		&cli.DurationFlag{Name: "retention-age", Value: 72 * time.Hour, Usage: "`DURATION` for which events are kept"},
 		&cli.DurationFlag{
-			Name: "recovery-timeout", Value: host.DefaultRecoveryTimeout,
-			Usage: "`DURATION` that a single member waits at its start for a relay to confirm that its disk is current",
+			Name:  "recovery-timeout",
+			Usage: "`DURATION` after which a host whose disk may be old starts without the relays that do not respond, and may lose commits; 0 is no limit",
 		},
 	)
 	return &cli.Command{
