@@ -32,6 +32,8 @@ new host is about to fetch.
 
 ## A single member on an old disk
 
+[host-restore.md](host-restore.md) has replaced this design.
+
 A disk cannot tell that it is old. Before it serves anything, the host asks its relays for their cursor on its stream
 (the standard `getHostStatus`), which is one request however many accounts it has. It refuses subscriptions until then,
 because a relay that got `FutureCursor` would reset that cursor. If a relay is ahead, the host fetches the commits after

@@ -2,9 +2,7 @@ package commit
 
 import (
 	"cmp"
-	"fmt"
 
-	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/host/state"
 )
 
@@ -18,10 +16,8 @@ func (c *Committer) sealAccount(change *Change) (encrypted []byte, err error) {
 		return nil, err
 	}
 	change.SetSealTime(seal.IssuedAt)
-	if encrypted, err = c.store.GetSecrets().EncryptSeal(seal); len(encrypted) > firehose.MaxSealSize {
-		return nil, fmt.Errorf("the seal of %s has %d bytes, more than %d", change.DID, len(encrypted), firehose.MaxSealSize)
-	}
-	return encrypted, err
+	// Relays ignore a seal above firehose.MaxSealSize. Failing instead would let an account prevent its takedown.
+	return c.store.GetSecrets().EncryptSeal(seal)
 }
 
 // issueSeal returns nil if change needs no seal.

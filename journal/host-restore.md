@@ -1,0 +1,82 @@
+# Restoring a host
+
+## Problem
+
+Three scripted restores of the release lost acknowledged data although the relay had all of it:
+
+| Input | Result | Cause |
+|---|---|---|
+| 10,001 commits of one account since the backup | None came back, and the account took writes on its old head | `getCommits` refuses more than 10,000 per account or a million in all, and the host took a refusal for "unsupported" |
+| The backup started as a group of three | No recovery; sequence numbers named two commits; a deleted post was back | "The other members detect an old disk" is false when all of them start from one backup |
+| An account deleted after the backup | Views showed it again | A status is in no commit, and a relay's word for it cannot be trusted |
+
+They share a cause: recovery was a special case of one member, for commits only, through a method meant for small repairs.
+The options below were reasoned about. Only the chosen ones were built.
+
+## When recovery runs
+
+The replication layer says whether a group's state is current, unverified (a majority rebooted, or has old disks) or
+restored. No member answers until the leader has caught up and confirmed it. One member is a group of one.
+
+| State | Waits for | Why |
+|---|---|---|
+| Current, as after a restart of the processes | Nothing | |
+| Unverified | One relay; the others are compared while it serves | Usually a reboot, which should not depend on every relay |
+| Restored, or a relay's cursor is ahead | Every relay and the directory | Each relay may have commits that the others lack, and accounts may have moved |
+
+The release started after 10 s of silence, because otherwise every restart depended on a relay. A restart of the process
+now proves its disk current, so the default became "no limit", and `--recovery-timeout` is the operator's override.
+
+Sequence numbers continue from the time in microseconds at every such start, and at a host's first, which may replace a
+lost disk. My first version compared heads only if a relay's cursor was ahead. A relay also gets commits by repair,
+which moves no cursor, so the heads are now always compared.
+
+## Commits
+
+| Option | Verdict |
+|---|---|
+| Page through `getCommits` | The relay's log has no index by account, so each page of 1,000 accounts or 10,000 commits scans all of it again |
+| An index at the relay | A write for each commit of the network, for a rare event |
+| A new method that scans the log for one host | One pass and little traffic, but no standard relay or earlier release has it |
+| **The relay's standard stream from cursor 0** | One pass, no limit, resumable, and every relay has it |
+
+The stream is read only if some head is missing, and only until none is. It costs a download of up to the relay's
+retention, 16 GiB by default, however small the host. If that hurts, a filter by host is an additive parameter.
+
+Replay used to wait for an fsync after each commit. It now uses the pipeline of ordinary writes, with 1 MiB in flight.
+A relay republishes a key rotation as `#sync`, so a `#sync` whose root is unchanged is replayed too.
+
+## What no commit holds
+
+| Option | Verdict |
+|---|---|
+| The account's key signs each status | Stops the reported fault. Accounts created since the backup still vanish, and one that rotated its key is left with a key that the directory no longer names |
+| The same, and keys derived from a secret of the host | Recovers the repositories, but nobody can sign in to them, and a password that was changed after a theft is valid again |
+| A status record in the repository | Visible to every app, and a deletion removes it |
+| **A seal: the whole account row, encrypted and authenticated** | One mechanism for status, keys, handle, password and the fence of a move |
+
+Only the host ever checks a seal, so it is AES-GCM under a key derived from the host's rotation key, and no signature. Every
+change of an account other than its sessions emits one in an `#account` event. A relay keeps the latest per host and
+account in its store, so a deletion is remembered after the stream has expired, and does not republish it.
+
+The price: whoever steals any backup can also open later seals, with their signing keys and password hashes. That
+backup already has the rotation key, which can take over the same identities.
+
+A relay cannot forge a seal or move it to another account, but it can return an old one. A seal names the account's
+revision, and commits above it prove a later activation. What remains is that a relay which withholds both the activation
+and every later commit leaves the account as it truly was at that time; any other relay corrects it.
+
+Recovery issues no seal of its own, because that would outrank the real ones at a relay that is read later.
+
+## What is still lost
+
+Blobs, preferences, sign-ins, sign-outs and uses of invite codes since the backup reach no relay. Neither does an imported
+repository: such an account comes back deactivated, so that views do not take an empty repository for its content. An account
+whose commits no relay retains is fenced at its old head, which stays readable.
+
+## Erasing a deleted account
+
+The command that deletes an account marks its key ranges, and each member rewrites them and drops its Raft log. The
+first version of the test, which searches every file, still found the email address: the mark of the index row's range
+was itself a key that contained it. I first blamed a tombstone that Pebble had moved without rewriting. The two small
+index tables are now marked whole, which also covers former addresses. The stream's copy leaves with its retention.
