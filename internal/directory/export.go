@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"encoding/json"
 	"math"
@@ -27,20 +28,42 @@ func (d *Directory) serveExport(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if request.Signed {
+	if request.Signed || request.AcceptsVote {
 		if err := d.waitUntilCurrent(r.Context(), maxMirrorRecoveryWait); err != nil {
 			return err
 		}
 	}
 	var page plc.ExportPage
-	err = d.readLatest(r.Context(), func(current state) (err error) {
-		page, err = d.readExportPage(current, request)
-		return err
-	})
+	if request.AcceptsVote && d.CountMembers() > 1 {
+		page, err = d.readVote(r.Context(), request)
+	} else {
+		err = d.readLatest(r.Context(), func(current state) (err error) {
+			page, err = d.readExportPage(current, request)
+			return err
+		})
+	}
 	if err == nil {
 		page.Write(w, r)
 	}
 	return err
+}
+
+// readVote returns this member's part of a quorum read.
+func (d *Directory) readVote(ctx context.Context, request plc.ExportRequest) (page plc.ExportPage, err error) {
+	electorate, err := d.WaitForOwnLog(ctx)
+	if err != nil {
+		return page, err
+	}
+	if !d.isCurrent() {
+		return page, d.newRecoveringError()
+	}
+	err = d.readLocal(func(current state) (err error) {
+		page, err = d.readExportPage(current, request)
+		return err
+	})
+	page.Linearizable = false
+	page.Vote = &plc.Vote{ElectorateID: electorate.ID, MemberURL: electorate.MemberURL, VoterURLs: electorate.VoterURLs, HeadSeq: page.HeadSeq}
+	return page, err
 }
 
 func (d *Directory) readExportPage(current state, request plc.ExportRequest) (plc.ExportPage, error) {

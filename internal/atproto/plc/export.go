@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -24,6 +25,18 @@ const HeadSeqHeader = "Mumble-Directory-Seq"
 // CheckpointHeader holds, in base64, the Checkpoint at the last entry of an /export response.
 const CheckpointHeader = "Mumble-Directory-Checkpoint"
 
+// VoteHeader holds a Vote as JSON.
+const VoteHeader = "Mumble-Directory-Vote"
+
+// Vote describes a page that one member has read from its own state, which may lag. Among the pages of more than half
+// of VoterURLs with the same ElectorateID, the one with the highest HeadSeq is linearizable.
+type Vote struct {
+	ElectorateID string   `json:"electorate"`
+	MemberURL    string   `json:"member"`
+	VoterURLs    []string `json:"voters"`
+	HeadSeq      int64    `json:"seq"`
+}
+
 // Largest pages of /export: the standard one, and one that ExportRequest.Slots allows.
 const (
 	MaxExportCount     = 1000
@@ -39,6 +52,10 @@ type ExportRequest struct {
 	Slots *ids.SlotRange
 	// Signed asks for ExportPage.Checkpoint and ExportPage.OmittedLeaves, if the directory signs its log.
 	Signed bool
+	// AcceptsVote allows a page with a Vote instead of a linearizable one.
+	AcceptsVote bool
+	// Known is not sent. If the page has this checkpoint, its signature is not verified again.
+	Known Checkpoint
 }
 
 // ExportPage is a response of /export.
@@ -46,6 +63,7 @@ type ExportPage struct {
 	Lines        [][]byte // One JSON Entry each.
 	Linearizable bool
 	HeadSeq      int64 // Set only if Linearizable.
+	Vote         *Vote // Set only if not Linearizable.
 	// Checkpoint covers the log up to the last line. That of a page without lines covers the whole log.
 	Checkpoint Checkpoint
 	// OmittedLeaves stand for the entries between the lines of a page with a Checkpoint, in order.
@@ -61,6 +79,9 @@ func (c Client) Export(ctx context.Context, request ExportRequest) (ExportPage, 
 	}
 	if request.Signed {
 		path += "&signed=true"
+	}
+	if request.AcceptsVote {
+		path += "&vote=true"
 	}
 	body, header, err := c.send(ctx, http.MethodGet, path, nil)
 	if err != nil {
@@ -79,19 +100,28 @@ func (c Client) Export(ctx context.Context, request ExportRequest) (ExportPage, 
 			return ExportPage{}, fmt.Errorf("%s/export returned more than count=%d entries", c.BaseURL, request.Count)
 		}
 	}
-	if text := header.Get(HeadSeqHeader); text != "" {
-		page.Linearizable = true
-		if page.HeadSeq, err = strconv.ParseInt(text, 10, 64); err != nil {
-			return ExportPage{}, fmt.Errorf("header %s of %s: %w", HeadSeqHeader, c.BaseURL, err)
-		}
-	}
-	if encoded := header.Get(CheckpointHeader); encoded != "" {
-		text, err := base64.StdEncoding.DecodeString(encoded)
-		if err = errors.Join(err, page.Checkpoint.UnmarshalText(text)); err != nil {
-			return ExportPage{}, fmt.Errorf("header %s of %s: %w", CheckpointHeader, c.BaseURL, err)
-		}
+	if err := page.parseHeaders(header, request.Known); err != nil {
+		return ExportPage{}, fmt.Errorf("headers of %s/export: %w", c.BaseURL, err)
 	}
 	return page, nil
+}
+
+func (p *ExportPage) parseHeaders(header http.Header, known Checkpoint) (err error) {
+	if text := header.Get(HeadSeqHeader); text != "" {
+		p.Linearizable = true
+		p.HeadSeq, err = strconv.ParseInt(text, 10, 64)
+	} else if text := header.Get(VoteHeader); text != "" {
+		err = json.Unmarshal([]byte(text), &p.Vote)
+	}
+	text, decodeErr := base64.StdEncoding.DecodeString(header.Get(CheckpointHeader))
+	if err = errors.Join(err, decodeErr); err != nil || len(text) == 0 {
+		return err
+	}
+	if string(text) == known.text {
+		p.Checkpoint = known
+		return nil
+	}
+	return p.Checkpoint.UnmarshalText(text)
 }
 
 func encodeLeaves(leaves []Leaf) []byte {
@@ -120,7 +150,7 @@ func ParseExportRequest(query url.Values) (request ExportRequest, err error) {
 	if err != nil {
 		return request, err
 	}
-	request.Signed = query.Get("signed") == "true"
+	request.Signed, request.AcceptsVote = query.Get("signed") == "true", query.Get("vote") == "true"
 	if !query.Has("slots") {
 		request.Count = int(min(count, MaxExportCount))
 		return request, nil
@@ -137,6 +167,10 @@ func ParseExportRequest(query url.Values) (request ExportRequest, err error) {
 func (p ExportPage) Write(w http.ResponseWriter, r *http.Request) {
 	if len(p.OmittedLeaves) > 0 {
 		p.Lines = append(slices.Clip(p.Lines), encodeLeaves(p.OmittedLeaves))
+	}
+	if p.Vote != nil {
+		encoded, _ := json.Marshal(p.Vote) // Strings and integers always encode.
+		w.Header().Set(VoteHeader, string(encoded))
 	}
 	if p.Checkpoint.Defined() {
 		w.Header().Set(CheckpointHeader, base64.StdEncoding.EncodeToString([]byte(p.Checkpoint.text)))

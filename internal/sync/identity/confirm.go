@@ -94,7 +94,7 @@ func (t Ticket) confirm(ctx context.Context, did ids.DID) error {
 // the one that the directory reports, which its export delivers with a delay.
 func (m *Mirror) waitForLastOperation(ctx context.Context, did ids.DID) error {
 	for {
-		last, err := m.upstream.directory.client.FetchLastOperation(ctx, did)
+		last, err := m.upstream.client.FetchLastOperation(ctx, did)
 		if err != nil {
 			return err
 		}

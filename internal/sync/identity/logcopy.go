@@ -89,7 +89,7 @@ func (m *Mirror) registerPeriodically(ctx context.Context) {
 func (m *Mirror) registerCopy(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, maxBarrierTimeout)
 	defer cancel()
-	list, err := m.upstream.directory.client.RegisterCopy(ctx, m.publicURL)
+	list, err := m.upstream.client.RegisterCopy(ctx, m.publicURL)
 	if err != nil || list == (plc.CopyList{}) {
 		return err
 	}
@@ -117,7 +117,7 @@ func (m *Mirror) copyOldPage(ctx context.Context, frontier plc.Frontier) (plc.Fr
 	tree := m.database.getTree()
 	count := int(min(tree.UnsignedCount-frontier.Size, plc.MaxSlotExportCount))
 	request := plc.ExportRequest{After: frontier.Size, Count: count, Slots: new(ids.AllSlots), Signed: true}
-	response, err := m.upstream.backlog.client.Export(ctx, request)
+	response, err := m.upstream.backlog.export(ctx, request)
 	if err != nil {
 		return frontier, err
 	}
@@ -180,5 +180,5 @@ func (m *Mirror) assistRecovery(ctx context.Context, directorySeq int64) (err er
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxBarrierTimeout)
 	defer cancel()
-	return errors.Join(err, m.upstream.directory.client.ReturnEntries(ctx, plc.SignedEntries{Lines: page.Lines, Checkpoint: page.Checkpoint}))
+	return errors.Join(err, m.upstream.client.ReturnEntries(ctx, plc.SignedEntries{Lines: page.Lines, Checkpoint: page.Checkpoint}))
 }

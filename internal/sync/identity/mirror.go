@@ -128,7 +128,15 @@ func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
 // Run follows the directory until ctx is canceled or storage fails.
 func (m *Mirror) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	tasks := []func(context.Context){m.scheduleReads, m.assistRecoveries, func(ctx context.Context) { m.upstream.probeGateway(ctx, m.database.getAnchor) }}
+	sources, getAnchor := m.upstream, m.database.getAnchor
+	defer sources.quorumReader.stop()
+	tasks := []func(context.Context){
+		m.scheduleReads, m.assistRecoveries,
+		func(ctx context.Context) { sources.gateway.probeWhileFailing(ctx, getAnchor, nil) },
+		func(ctx context.Context) {
+			sources.quorum.probeWhileFailing(ctx, getAnchor, sources.quorumReader.discoverVoters)
+		},
+	}
 	if m.keepsLog {
 		tasks = append(tasks, m.registerPeriodically, m.completeCopy)
 	}

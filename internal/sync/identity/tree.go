@@ -30,7 +30,7 @@ func (m *Mirror) extendTree(ctx context.Context, mergedSeq int64, page logPage) 
 	case pinnedKey == "" && mergedSeq > 0:
 		ctx, cancel := context.WithTimeout(ctx, maxBarrierTimeout)
 		defer cancel()
-		if tree.Frontier, err = m.upstream.directory.client.FetchFrontier(ctx, mergedSeq); err != nil {
+		if tree.Frontier, err = m.upstream.client.FetchFrontier(ctx, mergedSeq); err != nil {
 			return tree, err
 		}
 		tree.UnsignedCount = mergedSeq

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"sync"
 	"time"
 
@@ -18,11 +17,11 @@ import (
 )
 
 const (
-	minBarrierTimeout    = 400 * time.Millisecond
-	maxBarrierTimeout    = 5 * time.Second
-	minBacklogTimeout    = 3 * time.Second
-	maxBacklogTimeout    = 2 * time.Minute
-	gatewayProbeInterval = time.Second
+	minBarrierTimeout = 400 * time.Millisecond
+	maxBarrierTimeout = 5 * time.Second
+	minBacklogTimeout = 3 * time.Second
+	maxBacklogTimeout = 2 * time.Minute
+	probeInterval     = time.Second
 )
 
 // ErrDiverged means that the directory no longer serves an entry that the
@@ -64,94 +63,107 @@ type logPage struct {
 	leaves         []plc.Leaf     // With a checkpoint, those of every sequence number up to last, omitted or not.
 }
 
+// exportFunc has the signature of plc.Client.Export.
+type exportFunc func(context.Context, plc.ExportRequest) (plc.ExportPage, error)
+
 // source is one way to read the log, with a timeout that follows its latency.
 // The timeout is short, because netclient tries another member only after one.
 type source struct {
 	name                   string
-	client                 plc.Client
+	export                 exportFunc
 	metrics                *mirrorMetrics
 	minTimeout, maxTimeout time.Duration
 
-	mutex     sync.Mutex
-	timeout   time.Duration
-	isFailing bool // The last read that ended was a failure.
+	mutex          sync.Mutex
+	timeout        time.Duration
+	lastError      error // Of the last read that ended.
+	lastCheckpoint plc.Checkpoint
 }
 
 // upstream chooses between the sources of a mirror.
 type upstream struct {
+	client       plc.Client // Of the directory.
+	quorumReader *quorumReader
+
 	directory *source
+	quorum    *source // A majority of its members. It counts as failed until a probe has succeeded.
 	anyMember *source // The directory too, for larger pages, which need not come from its leader.
 	backlog   *source // The same, with the longer timeouts of the largest pages.
 	gateway   *source // Optional.
 }
 
 func newUpstream(network *netclient.Client, config Config, metrics *mirrorMetrics) *upstream {
-	newSource := func(name string, httpClient *http.Client, baseURL string, minTimeout, maxTimeout time.Duration) *source {
-		client := plc.Client{HTTP: httpClient, BaseURL: baseURL}
-		return &source{name: name, client: client, metrics: metrics, minTimeout: minTimeout, maxTimeout: maxTimeout, timeout: 2 * minTimeout}
+	newSource := func(name string, export exportFunc, minTimeout, maxTimeout time.Duration) *source {
+		return &source{name: name, export: export, metrics: metrics, minTimeout: minTimeout, maxTimeout: maxTimeout, timeout: 2 * minTimeout}
 	}
-	u := &upstream{
-		directory: newSource("directory", network.HTTP(), config.DirectoryURL, minBarrierTimeout, maxBarrierTimeout),
-		anyMember: newSource("directory", network.SpreadHTTP(), config.DirectoryURL, minBarrierTimeout, maxBarrierTimeout),
-		backlog:   newSource("backlog", network.SpreadHTTP(), config.DirectoryURL, minBacklogTimeout, maxBacklogTimeout),
-	}
+	u := &upstream{client: plc.Client{HTTP: network.HTTP(), BaseURL: config.DirectoryURL}, quorumReader: newQuorumReader(network, config.DirectoryURL)}
+	anyMember := plc.Client{HTTP: network.SpreadHTTP(), BaseURL: config.DirectoryURL}
+	u.directory = newSource("directory", u.client.Export, minBarrierTimeout, maxBarrierTimeout)
+	u.quorum = newSource("quorum", u.quorumReader.export, minBarrierTimeout, maxBarrierTimeout)
+	u.quorum.lastError = errNoQuorum
+	u.anyMember = newSource("directory", anyMember.Export, minBarrierTimeout, maxBarrierTimeout)
+	u.backlog = newSource("backlog", anyMember.Export, minBacklogTimeout, maxBacklogTimeout)
 	if config.GatewayURL != "" {
 		network.Trust(config.GatewayURL)
-		u.gateway = newSource("gateway", network.HTTP(), config.GatewayURL+gatewayPathPrefix, minBarrierTimeout, maxBarrierTimeout)
+		gateway := plc.Client{HTTP: network.HTTP(), BaseURL: config.GatewayURL + gatewayPathPrefix}
+		u.gateway = newSource("gateway", gateway.Export, minBarrierTimeout, maxBarrierTimeout)
 	}
 	return u
 }
 
-// readBarrierPage reads from the gateway if there is one that works, and otherwise from the directory.
+// readBarrierPage reads from the first source that works: the gateway, a majority of the members, or the directory.
 func (u *upstream) readBarrierPage(ctx context.Context, from anchor, request plc.ExportRequest) (logPage, error) {
-	if u.gateway != nil && !u.gateway.hasFailed() {
-		if page, err := u.gateway.readPage(ctx, from, request); err == nil {
-			return page, nil
+	shortcuts, fallback := []*source{u.gateway, u.quorum}, u.directory
+	if request.Slots != nil { // Each voter would send the same large page.
+		shortcuts, fallback = shortcuts[:1], u.anyMember
+	}
+	for _, shortcut := range shortcuts {
+		if shortcut != nil && shortcut.getLastError() == nil {
+			if page, err := shortcut.readPage(ctx, from, request); err == nil {
+				return page, nil
+			}
 		}
 	}
-	if request.Slots != nil {
-		return u.anyMember.readPage(ctx, from, request)
-	}
-	return u.directory.readPage(ctx, from, request)
+	return fallback.readPage(ctx, from, request)
 }
 
-// probeGateway puts a failed gateway back in use once it answers. No barrier
-// waits for a probe, so a gateway that hangs delays barriers only once.
-func (u *upstream) probeGateway(ctx context.Context, getAnchor func() anchor) {
-	for u.gateway != nil && sleep(ctx, gatewayProbeInterval) {
-		if u.gateway.hasFailed() {
-			_, _ = u.gateway.readPage(ctx, getAnchor(), plc.ExportRequest{Count: plc.MaxExportCount}) // readPage records the result.
+// probeWhileFailing puts a failed source back in use once it answers, unless isUsable returns false. No barrier
+// waits for a probe, so a source that hangs delays barriers only once.
+func (s *source) probeWhileFailing(ctx context.Context, getAnchor func() anchor, isUsable func(context.Context) bool) {
+	for s != nil && sleep(ctx, probeInterval) {
+		if s.getLastError() != nil && (isUsable == nil || isUsable(ctx)) {
+			_, _ = s.readPage(ctx, getAnchor(), plc.ExportRequest{Count: plc.MaxExportCount}) // readPage records the result.
 		}
 	}
 }
 
-func (s *source) hasFailed() bool {
+func (s *source) getLastError() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.isFailing
+	return s.lastError
 }
 
 // readPage rereads the entry from, and returns it with the entries after it.
 func (s *source) readPage(ctx context.Context, from anchor, request plc.ExportRequest) (page logPage, err error) {
 	s.mutex.Lock()
 	timeout := s.timeout
+	request.After, request.Signed, request.Known = max(0, from.Seq-1), true, s.lastCheckpoint
 	s.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	start := time.Now()
-	request.After, request.Signed = max(0, from.Seq-1), true
-	response, err := s.client.Export(ctx, request)
+	response, err := s.export(ctx, request)
 	if err == nil {
 		page, err = parsePage(response, request, from)
 	}
-	s.recordResult(timeout, time.Since(start), err)
+	s.recordResult(timeout, time.Since(start), response.Checkpoint, err)
 	return page, err
 }
 
-func (s *source) recordResult(timeout, latency time.Duration, err error) {
+func (s *source) recordResult(timeout, latency time.Duration, checkpoint plc.Checkpoint, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isFailing = err != nil
+	s.lastError, s.lastCheckpoint = err, checkpoint
 	if err == nil {
 		s.timeout = min(s.minTimeout+3*latency, s.maxTimeout)
 		s.metrics.reads.WithLabelValues(s.name, "success").Inc()
