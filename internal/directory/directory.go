@@ -17,7 +17,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sync/singleflight"
 
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/platform/daemon"
@@ -49,8 +48,6 @@ type Directory struct {
 	// submissionLimiter is nil if rate limits are disabled.
 	submissionLimiter *ratelimit.Limiter
 
-	witnessedSeq   atomic.Int64
-	witnessRounds  singleflight.Group
 	lastCheckpoint atomic.Pointer[plc.Checkpoint]
 	registrations  *semaphore.Weighted
 	recovery       recoveryProgress

@@ -22,14 +22,6 @@ var submissionPolicy = ratelimit.Policy{Name: "operations from one address", Cou
 
 func (d *Directory) serveSubmission(w http.ResponseWriter, r *http.Request) error {
 	err := d.submit(r)
-	if err == nil {
-		hash, _ := parsePathDID(r) // Checked by submit.
-		var seq int64
-		var chain plc.Chain
-		if seq, chain, err = (state{d.Reader()}).getIdentity(hash); err == nil {
-			err = d.waitForWitnesses(r.Context(), seq, len(chain) == 1)
-		}
-	}
 	switch {
 	case err == nil:
 		d.submissions.WithLabelValues("accepted").Inc()

@@ -118,7 +118,7 @@ func countVotes(pages []plc.ExportPage, last *plc.Vote) (newest plc.ExportPage, 
 			}
 		}
 	}
-	return newest, len(hasVoted) > 0 // Every voter is a witness of each change.
+	return newest, len(hasVoted) > len(last.VoterURLs)/2
 }
 
 func (q *quorumReader) askVoters(ctx context.Context, request plc.ExportRequest) (answers chan voterAnswer, requestCount int) {
