@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -52,26 +53,36 @@ func (d *Directory) readSigned(ctx context.Context, read func(current state, hea
 	})
 }
 
-func (d *Directory) serveCheckpoint(w http.ResponseWriter, r *http.Request) (err error) {
-	var challenge tlog.Hash
-	if text := r.URL.Query().Get("challenge"); text != "" {
-		if challenge, err = tlog.ParseHash(text); err != nil {
-			return xrpc.InvalidRequest("challenge is %.100q, expected %d bytes in base64", text, tlog.HashSize)
-		}
-	}
-	var checkpoint plc.Checkpoint
-	err = d.readSigned(r.Context(), func(current state, headSeq int64) (err error) {
-		checkpoint, err = d.signCheckpoint(current, headSeq, challenge)
-		return err
-	})
+func (d *Directory) serveCheckpoint(w http.ResponseWriter, r *http.Request) error {
+	challenge, err := plc.ParseChallenge(r)
 	if err != nil {
 		return err
 	}
-	text, _ := checkpoint.MarshalText() // It never fails.
-	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
-	w.Header().Set("Cache-Control", "no-store")
-	_, _ = w.Write(text) // A failure means that the client has gone.
-	return nil
+	return d.readSigned(r.Context(), func(current state, headSeq int64) error {
+		checkpoint, err := d.signCheckpoint(current, headSeq, challenge)
+		if err == nil {
+			checkpoint.Write(w)
+		}
+		return err
+	})
+}
+
+func (d *Directory) servePrefixProof(w http.ResponseWriter, r *http.Request) error {
+	return d.readSigned(r.Context(), func(current state, headSeq int64) error {
+		size, err := xrpc.ParseInteger("size", r.URL.Query().Get("size"), headSeq, 1, headSeq)
+		if err != nil {
+			return err
+		}
+		prefixSize, err := xrpc.ParseInteger("prefix", cmp.Or(r.URL.Query().Get("prefix"), "0"), 0, 1, size)
+		if err != nil {
+			return err
+		}
+		prefix, err := plc.ProvePrefix(prefixSize, size, current)
+		if err != nil {
+			return err
+		}
+		return xrpc.WriteJSON(w, prefix)
+	})
 }
 
 func (d *Directory) serveFrontier(w http.ResponseWriter, r *http.Request) error {

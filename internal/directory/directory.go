@@ -92,6 +92,7 @@ func openMember(node *daemon.Node, config Config) (*Directory, error) {
 	router.HandleFunc("GET /export/stream", d.serveStream)
 	router.HandleFunc("GET /checkpoint", d.serveCheckpoint)
 	router.HandleFunc("GET /checkpoint/frontier", d.serveFrontier)
+	router.HandleFunc("GET /checkpoint/proof", d.servePrefixProof)
 	router.HandleFunc("POST /copies", d.ForwardToLeader(d.serveRegistration))
 	router.HandleFunc("POST /copies/entries", d.ForwardToLeader(d.serveReturnedEntries))
 	router.Query(ListCopiesNSID, d.ServeAdminOnLeader(d.serveCopyList))

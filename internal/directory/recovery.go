@@ -197,9 +197,9 @@ func (d *Directory) registerListedCopies(ctx context.Context, url string) error 
 	if err != nil {
 		return err
 	}
-	urls, err := list.VerifyURLs(d.machine.signer.Load().Key)
-	if err != nil || len(urls) == 0 {
-		return err
+	urls, _ := list.VerifyURLs(d.machine.signer.Load().Key) // A list under another key names no copy of this log.
+	if len(urls) == 0 {
+		return nil
 	}
 	return d.propose(ctx, &command{ListedCopies: urls})
 }

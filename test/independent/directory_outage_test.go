@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,20 +14,22 @@ import (
 	"mumble.social/mumble/internal/cli/cluster/clustertest"
 )
 
-// Only the views lose the directory, so the relay keeps delivering valid commits to them.
+// Only the views lose the directory, directly and through the relay, which keeps delivering valid commits to them.
 func TestViewWithoutTheDirectoryServesItsLastStateAndReportsItsAge(t *testing.T) {
 	const outageDuration, ageTolerance = 3 * time.Second, time.Second
 	var isDown atomic.Bool
 	network := clustertest.Start(t, newUnreplicatedTopology(1), func(plan *cluster.Plan) {
-		directory := newProxy(t, plan.Nodes[0].URL)
-		proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if isDown.Load() {
-				panic(http.ErrAbortHandler)
-			}
-			directory.ServeHTTP(writer, request)
-		}))
-		t.Cleanup(proxy.Close)
-		replaceViewArgument(plan, "--directory", proxy.URL)
+		for flag, target := range map[string]string{"--directory": plan.Nodes[0].URL, "--relay": plan.FindNode("relay-0").URL} {
+			forwarder := newProxy(t, target)
+			proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if isDown.Load() && (flag == "--directory" || strings.HasPrefix(request.URL.Path, "/directory-copy/")) {
+					panic(http.ErrAbortHandler)
+				}
+				forwarder.ServeHTTP(writer, request)
+			}))
+			t.Cleanup(proxy.Close)
+			replaceViewArgument(plan, flag, proxy.URL)
+		}
 	})
 	r := NewRecorder(Config{Manifest: network.Manifest(), Binary: network.Binary, WorkDirectory: t.TempDir(), AccountCount: 1, ConvergenceTimeout: 2 * time.Minute})
 	if err := r.createAccounts(); err != nil {

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -14,11 +15,15 @@ import (
 
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 const (
 	checkpointKeyName = "mumble-directory"
-	challengePrefix   = "head-after "
+	// maxTreeSize keeps the index arithmetic of package tlog from overflowing.
+	maxTreeSize     = 1 << 53
+	challengePrefix = "head-after "
 )
 
 // Checkpoint is a directory's signed statement that the first N entries of its log have the root Hash. Its text is
@@ -63,7 +68,7 @@ func (c *Checkpoint) UnmarshalText(text []byte) error {
 	parsed.N, _ = strconv.ParseInt(lines[1], 10, 64)
 	parsed.Hash, _ = tlog.ParseHash(lines[2])
 	parsed.Challenge, _ = tlog.ParseHash(strings.TrimPrefix(lines[3], challengePrefix))
-	if parsed.N < 0 || parsed.formatBody() != opened.Text || len(opened.UnverifiedSigs) > 0 {
+	if parsed.N < 0 || parsed.N > maxTreeSize || parsed.formatBody() != opened.Text || len(opened.UnverifiedSigs) > 0 {
 		return fmt.Errorf("checkpoint %.300q does not consist of a key, a size, a root hash and one signature", text)
 	}
 	*c = parsed
@@ -130,6 +135,29 @@ func (c Client) FetchCheckpoint(ctx context.Context, challenge tlog.Hash) (check
 		err = fmt.Errorf("the checkpoint of %s has the challenge %s, expected %s", c.BaseURL, checkpoint.Challenge, challenge)
 	}
 	return checkpoint, err
+}
+
+// ParseChallenge returns the challenge of a request that FetchCheckpoint has sent, or zero if it has none.
+func ParseChallenge(r *http.Request) (challenge tlog.Hash, err error) {
+	if text := r.URL.Query().Get("challenge"); text != "" {
+		if challenge, err = tlog.ParseHash(text); err != nil {
+			return challenge, xrpc.InvalidRequest("challenge is %.100q, expected %d bytes in base64", text, tlog.HashSize)
+		}
+	}
+	return challenge, nil
+}
+
+// Write sends c as the response to FetchCheckpoint.
+func (c Checkpoint) Write(w http.ResponseWriter) {
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	w.Header().Set("Cache-Control", "no-store")
+	_, _ = io.WriteString(w, c.text) // A failure means that the client has gone.
+}
+
+// ExchangeCheckpoints shows own to a copy of the log, and returns the copy's latest checkpoint.
+func (c Client) ExchangeCheckpoints(ctx context.Context, own Checkpoint) (peer Checkpoint, err error) {
+	err = c.callJSON(ctx, "/checkpoint", own, &peer)
+	return peer, err
 }
 
 // FetchFrontier returns the frontier of the log's first size entries. A checkpoint must confirm it.

@@ -9,7 +9,7 @@ import (
 )
 
 // CopyPathPrefix precedes the paths at which a relay serves its copy of the directory's log. A Client whose
-// BaseURL ends with it can call Export and FetchCopyList.
+// BaseURL ends with it can call Export, FetchCheckpoint, ExchangeCheckpoints and FetchCopyList.
 const CopyPathPrefix = "/directory-copy"
 
 // ErrorRecovering names the 503 error of a directory that is catching up from the copies of its log.

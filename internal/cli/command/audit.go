@@ -3,26 +3,36 @@ package command
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/urfave/cli/v3"
 
+	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/cli/cluster"
 	"mumble.social/mumble/internal/cli/useraccount"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/textfile"
 	"mumble.social/mumble/internal/testing/checker/audit"
 )
 
 func newAuditCommand() *cli.Command {
 	return &cli.Command{
 		Name: "audit", Category: categoryMeasure, Usage: "compare what views serve with an account's signed repository",
-		ArgsUsage: "DID|HANDLE", Flags: newNetworkFlags(newConfigDirectoryFlag()), Action: runAudit,
+		ArgsUsage: "DID|HANDLE", Action: runAudit,
+		Flags: newNetworkFlags(newConfigDirectoryFlag(),
+			&cli.StringFlag{Name: "evidence", Usage: "instead, verify offline a `FILE` in which a relay or view has recorded a directory's fork or rollback"},
+			&cli.StringFlag{Name: "directory-key", Usage: "the `KEY` that must have signed --evidence: the first line of the directory's /checkpoint"}),
 	}
 }
 
 func runAudit(ctx context.Context, command *cli.Command) error {
+	if command.IsSet("evidence") {
+		return auditEvidence(command)
+	}
 	if command.NArg() != 1 {
 		return newUsageError("name one DID or handle")
 	}
@@ -66,6 +76,35 @@ func runAudit(ctx context.Context, command *cli.Command) error {
 		return fmt.Errorf("%s differs from the signed repository", results[index].View)
 	}
 	return err
+}
+
+func auditEvidence(command *cli.Command) error {
+	if command.Args().Present() {
+		return newUsageError("--evidence takes no DID or handle")
+	}
+	path := command.String("evidence")
+	content, err := textfile.Read(path)
+	if err != nil {
+		return err
+	}
+	var evidence plc.Evidence
+	var misbehavior string
+	if err = json.Unmarshal(content, &evidence); err == nil {
+		misbehavior, err = evidence.Verify()
+	}
+	if err != nil {
+		return fmt.Errorf("%s proves nothing: %w", path, err)
+	}
+	key := evidence.First.Key
+	if expected := strings.TrimSpace(command.String("directory-key")); expected != "" && expected != key {
+		return fmt.Errorf("%s is about the key %s, expected %q", path, key, expected)
+	}
+	if command.Bool("json") {
+		return printJSON(command, map[string]any{"misbehavior": misbehavior, "key": key, "firstSeq": evidence.First.N, "secondSeq": evidence.Second.N})
+	}
+	fmt.Fprintf(command.Root().Writer, "The evidence is valid: it proves a %s between the checkpoints at seq %d and seq %d, signed by\n  %s\n",
+		misbehavior, evidence.First.N, evidence.Second.N, key)
+	return nil
 }
 
 // addAccountNodes adds the directory and the host of the stored account that actor names, or else of the current one.

@@ -226,15 +226,7 @@ func TestGatewayServesBarriersUntilItStops(t *testing.T) {
 	proxy := startProxy(t, directory.URL)
 	proxy.setInterceptor(func(_ *http.Request, response *httptest.ResponseRecorder) { response.Code = http.StatusForbidden })
 	mirror := identitytest.StartMirror(t, identity.Config{DirectoryURL: proxy.URL, GatewayURL: gateway.URL}).Service
-	checkRotations := func() {
-		t.Helper()
-		for range 10 {
-			directory.RotateKey(account)
-			if current := lookupAfterBarrier(t, mirror, account.DID); current.Epoch != account.Head {
-				t.Fatalf("epoch = %s, expected %s", current.Epoch, account.Head)
-			}
-		}
-	}
+	checkRotations := func() { requireRotationsBehindBarriers(t, directory, account, mirror) }
 	checkRotations()
 	gateway.Restart()
 	checkRotations()

@@ -2,6 +2,7 @@ package identity
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,7 +49,11 @@ func (m *Mirror) readToHead(ctx context.Context) (isLinearizable bool, err error
 	if err != nil {
 		return false, err
 	}
-	if err := m.mergePage(ctx, page); err != nil || page.reachesHead {
+	if err = m.mergePage(ctx, page); err != nil && page.source == m.upstream.relay {
+		page.source.recordResult(0, 0, plc.Checkpoint{}, err)
+		return false, fmt.Errorf("a relay sent an invalid page: %v", err) // Not %w: it is no contradiction by the directory.
+	}
+	if err != nil || page.reachesHead {
 		return page.isLinearizable, err
 	}
 	return page.isLinearizable, m.catchUp(ctx, page)

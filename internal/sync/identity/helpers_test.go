@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -12,8 +13,8 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 )
 
-// sumCounter returns a counter's total over all of its labels.
-func sumCounter(t testing.TB, node *daemon.Node, name string) (sum float64) {
+// sumCounter returns the total of a counter's series that have all of labelValues.
+func sumCounter(t testing.TB, node *daemon.Node, name string, labelValues ...string) (sum float64) {
 	t.Helper()
 	families, err := node.Metrics.Gather()
 	if err != nil {
@@ -22,7 +23,15 @@ func sumCounter(t testing.TB, node *daemon.Node, name string) (sum float64) {
 	for _, family := range families {
 		if family.GetName() == name {
 			for _, metric := range family.GetMetric() {
-				sum += metric.GetCounter().GetValue()
+				matchCount := 0
+				for _, label := range metric.GetLabel() {
+					if slices.Contains(labelValues, label.GetValue()) {
+						matchCount++
+					}
+				}
+				if matchCount == len(labelValues) {
+					sum += metric.GetCounter().GetValue()
+				}
 			}
 		}
 	}

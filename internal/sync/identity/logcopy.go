@@ -23,8 +23,10 @@ const (
 	maxCopyReads = 2
 )
 
-// serveCopy registers the routes of a mirror that keeps the log. They answer without the directory.
+// serveCopy registers the routes of a mirror that keeps the log. Those that a recovery reads answer without the directory.
 func (m *Mirror) serveCopy(router *xrpc.Router) {
+	router.HandleFunc("GET "+plc.CopyPathPrefix+"/checkpoint", m.serveChallenge)
+	router.HandleFunc("POST "+plc.CopyPathPrefix+"/checkpoint", m.serveCheckpointExchange)
 	reads := make(chan struct{}, maxCopyReads)
 	router.HandleFunc("GET "+plc.CopyPathPrefix+"/export", func(w http.ResponseWriter, r *http.Request) error {
 		select {
@@ -91,6 +93,9 @@ func (m *Mirror) registerCopy(ctx context.Context) error {
 	defer cancel()
 	list, err := m.upstream.client.RegisterCopy(ctx, m.publicURL)
 	if err != nil || list == (plc.CopyList{}) {
+		return err
+	}
+	if _, err := list.VerifyURLs(m.database.getTree().Checkpoint.Key); err != nil {
 		return err
 	}
 	return setJSON(m.database.pebble, prefixCopyList, list)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
@@ -68,6 +69,9 @@ type Mirror struct {
 	barrier   *barrierState
 	upstream  *upstream
 	tail      *logTail
+	alarm     *alarm
+
+	servedComparisons, forwardedChallenges *semaphore.Weighted
 
 	busyAt atomic.Pointer[time.Time] // When a read last was too large or too slow to overlap with others.
 
@@ -98,6 +102,9 @@ func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
 		barrier:     newBarrierState(),
 		warnings:    rate.Sometimes{Interval: warningInterval},
 		fatalErrors: make(chan error, 1),
+
+		servedComparisons:   semaphore.NewWeighted(maxServedComparisons),
+		forwardedChallenges: semaphore.NewWeighted(maxForwardedChallenges),
 	}
 	if len(config.MemberURLs) > 0 {
 		node.Network.Trust(config.MemberURLs...)
@@ -105,6 +112,9 @@ func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
 	}
 	cacheBytes := cmp.Or(config.CacheBytes, defaultCacheBytes)
 	var err error
+	if m.alarm, err = openAlarm(node); err != nil {
+		return nil, err
+	}
 	m.database, err = openDatabase(store.Options{
 		FS:         node.FS,
 		Dir:        node.FS.PathJoin(node.DataDir, directoryName),
@@ -118,7 +128,7 @@ func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
 	}
 	m.tail = &logTail{afterSeq: m.Seq()}
 	m.metrics = newMirrorMetrics(node.Metrics, m)
-	m.upstream = newUpstream(node.Network, config, m.metrics)
+	m.upstream = newUpstream(node.Network, config, m.metrics, m.database.getTree)
 	if m.keepsLog {
 		m.serveCopy(node.Router)
 	}
@@ -128,14 +138,10 @@ func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
 // Run follows the directory until ctx is canceled or storage fails.
 func (m *Mirror) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	sources, getAnchor := m.upstream, m.database.getAnchor
-	defer sources.quorumReader.stop()
-	tasks := []func(context.Context){
-		m.scheduleReads, m.assistRecoveries,
-		func(ctx context.Context) { sources.gateway.probeWhileFailing(ctx, getAnchor, nil) },
-		func(ctx context.Context) {
-			sources.quorum.probeWhileFailing(ctx, getAnchor, sources.quorumReader.discoverVoters)
-		},
+	defer m.upstream.quorumReader.stop()
+	tasks := append(m.upstream.listProbes(m.database.getAnchor), m.scheduleReads, m.assistRecoveries, m.collectOwnEvidence)
+	for _, relay := range m.upstream.relayReader.relays {
+		tasks = append(tasks, func(ctx context.Context) { m.compareWithRelay(ctx, relay) })
 	}
 	if m.keepsLog {
 		tasks = append(tasks, m.registerPeriodically, m.completeCopy)

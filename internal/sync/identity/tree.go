@@ -14,6 +14,8 @@ type signedTree struct {
 	Checkpoint plc.Checkpoint // Of Frontier.
 	// UnsignedCount entries were merged before the first checkpoint, whose frontier was taken on trust.
 	UnsignedCount int64
+
+	recent recentTree // Not stored.
 }
 
 // extendTree verifies page against its checkpoint, and returns the tree after it. The mirror's last entry, at
@@ -36,6 +38,7 @@ func (m *Mirror) extendTree(ctx context.Context, mergedSeq int64, page logPage) 
 		tree.UnsignedCount = mergedSeq
 	}
 	newLeaves := page.leaves[int64(len(page.leaves))-(page.last.Seq-mergedSeq):]
+	tree.recent = tree.recent.extend(tree.Frontier, newLeaves)
 	tree.Frontier, tree.Checkpoint = tree.Frontier.Extend(newLeaves), page.checkpoint
 	if tree.Frontier.ComputeTree() != page.checkpoint.Tree {
 		return tree, fmt.Errorf("%w: its checkpoint at seq %d is not that of the entries that it has sent", ErrDiverged, page.checkpoint.N)

@@ -12,6 +12,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/parallel"
 )
@@ -21,12 +22,14 @@ const (
 	maxBarrierTimeout = 5 * time.Second
 	minBacklogTimeout = 3 * time.Second
 	maxBacklogTimeout = 2 * time.Minute
-	probeInterval     = time.Second
+	probeInterval     = 500 * time.Millisecond
 )
 
 // ErrDiverged means that the directory no longer serves an entry that the
 // mirror has merged: it was restored from an old disk, or it lies.
 var ErrDiverged = errors.New("the directory contradicts its earlier responses")
+
+var errNotProbed = errors.New("no probe of this source has succeeded")
 
 // shortLogError is ErrDiverged for a directory whose log ends before the mirror's.
 type shortLogError struct {
@@ -53,6 +56,7 @@ func (e *logEntry) getAnchor() anchor {
 // logPage is a part of the directory's log that starts with the anchor that it
 // was requested from, unless that is the zero anchor. Sequence numbers increase.
 type logPage struct {
+	source         *source // nil for a page that readPage has not read.
 	entries        []logEntry
 	last           anchor
 	isFiltered     bool // Entries of other slots may be missing.
@@ -84,15 +88,17 @@ type source struct {
 type upstream struct {
 	client       plc.Client // Of the directory.
 	quorumReader *quorumReader
+	relayReader  relayReader
 
 	directory *source
 	quorum    *source // A majority of its members. It counts as failed until a probe has succeeded.
 	anyMember *source // The directory too, for larger pages, which need not come from its leader.
 	backlog   *source // The same, with the longer timeouts of the largest pages.
+	relay     *source // In use only while the directory is unreachable, after a probe has succeeded.
 	gateway   *source // Optional.
 }
 
-func newUpstream(network *netclient.Client, config Config, metrics *mirrorMetrics) *upstream {
+func newUpstream(network *netclient.Client, config Config, metrics *mirrorMetrics, getTree func() signedTree) *upstream {
 	newSource := func(name string, export exportFunc, minTimeout, maxTimeout time.Duration) *source {
 		return &source{name: name, export: export, metrics: metrics, minTimeout: minTimeout, maxTimeout: maxTimeout, timeout: 2 * minTimeout}
 	}
@@ -100,7 +106,12 @@ func newUpstream(network *netclient.Client, config Config, metrics *mirrorMetric
 	anyMember := plc.Client{HTTP: network.SpreadHTTP(), BaseURL: config.DirectoryURL}
 	u.directory = newSource("directory", u.client.Export, minBarrierTimeout, maxBarrierTimeout)
 	u.quorum = newSource("quorum", u.quorumReader.export, minBarrierTimeout, maxBarrierTimeout)
-	u.quorum.lastError = errNoQuorum
+	u.relay = newSource("relay", u.relayReader.export, 2*minBarrierTimeout, maxBarrierTimeout)
+	u.quorum.lastError, u.relay.lastError, u.relayReader.getTree = errNotProbed, errNotProbed, getTree
+	for _, url := range config.RelayURLs {
+		network.Trust(url)
+		u.relayReader.relays = append(u.relayReader.relays, plc.Client{HTTP: network.DirectHTTP(), BaseURL: url + plc.CopyPathPrefix})
+	}
 	u.anyMember = newSource("directory", anyMember.Export, minBarrierTimeout, maxBarrierTimeout)
 	u.backlog = newSource("backlog", anyMember.Export, minBacklogTimeout, maxBacklogTimeout)
 	if config.GatewayURL != "" {
@@ -111,11 +122,15 @@ func newUpstream(network *netclient.Client, config Config, metrics *mirrorMetric
 	return u
 }
 
-// readBarrierPage reads from the first source that works: the gateway, a majority of the members, or the directory.
+// readBarrierPage reads from the first source that works: the gateway, a majority of the members, a relay if
+// the directory is unreachable, or the directory.
 func (u *upstream) readBarrierPage(ctx context.Context, from anchor, request plc.ExportRequest) (logPage, error) {
 	shortcuts, fallback := []*source{u.gateway, u.quorum}, u.directory
 	if request.Slots != nil { // Each voter would send the same large page.
 		shortcuts, fallback = shortcuts[:1], u.anyMember
+	}
+	if fallback.isUnreachable() {
+		shortcuts = append(shortcuts, u.relay)
 	}
 	for _, shortcut := range shortcuts {
 		if shortcut != nil && shortcut.getLastError() == nil {
@@ -127,14 +142,35 @@ func (u *upstream) readBarrierPage(ctx context.Context, from anchor, request plc
 	return fallback.readPage(ctx, from, request)
 }
 
-// probeWhileFailing puts a failed source back in use once it answers, unless isUsable returns false. No barrier
-// waits for a probe, so a source that hangs delays barriers only once.
-func (s *source) probeWhileFailing(ctx context.Context, getAnchor func() anchor, isUsable func(context.Context) bool) {
-	for s != nil && sleep(ctx, probeInterval) {
-		if s.getLastError() != nil && (isUsable == nil || isUsable(ctx)) {
-			_, _ = s.readPage(ctx, getAnchor(), plc.ExportRequest{Count: plc.MaxExportCount}) // readPage records the result.
-		}
+// listProbes returns the tasks that put each failed source back in use once it answers. No barrier waits for a probe,
+// so a source that hangs delays barriers only once.
+func (u *upstream) listProbes(getAnchor func() anchor) (tasks []func(context.Context)) {
+	isRelayed := func(context.Context) bool { return u.relay.getLastError() == nil }
+	for target, isProbeNeeded := range map[*source]func(context.Context) bool{
+		u.gateway: func(context.Context) bool { return true }, u.quorum: u.quorumReader.discoverVoters,
+		u.relay: u.selectNextRelay, u.directory: isRelayed, u.anyMember: isRelayed,
+	} {
+		tasks = append(tasks, func(ctx context.Context) {
+			for target != nil && sleep(ctx, probeInterval) {
+				if target.getLastError() != nil && isProbeNeeded(ctx) {
+					_, _ = target.readPage(ctx, getAnchor(), plc.ExportRequest{Count: plc.MaxExportCount}) // readPage records the result.
+				}
+			}
+		})
 	}
+	return tasks
+}
+
+// selectNextRelay reports whether a relay is needed and can be of use.
+func (u *upstream) selectNextRelay(context.Context) bool {
+	u.relayReader.selected.Add(1)
+	return len(u.relayReader.relays) > 0 && u.relayReader.getTree().Checkpoint.Defined() && (u.directory.isUnreachable() || u.anyMember.isUnreachable())
+}
+
+// isUnreachable reports whether the last read failed for a reason other than the state of the directory's log.
+func (s *source) isUnreachable() bool {
+	err := s.getLastError()
+	return err != nil && !errors.Is(err, ErrDiverged) && !xrpc.HasErrorName(err, plc.ErrorRecovering)
 }
 
 func (s *source) getLastError() error {
@@ -155,6 +191,7 @@ func (s *source) readPage(ctx context.Context, from anchor, request plc.ExportRe
 	response, err := s.export(ctx, request)
 	if err == nil {
 		page, err = parsePage(response, request, from)
+		page.source = s
 	}
 	s.recordResult(timeout, time.Since(start), response.Checkpoint, err)
 	return page, err
