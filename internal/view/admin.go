@@ -9,18 +9,24 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/indexer/remote"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// MethodListTakedowns lists what a view's operator has taken down.
-const MethodListTakedowns = "social.mumble.view.listTakedowns"
+// Methods for the operator of a view.
+const (
+	MethodListTakedowns = "social.mumble.view.listTakedowns"
+	MethodUpdateHost    = "social.mumble.view.updateHost"
+)
 
 const (
 	maxAdminInputBytes = 16 << 10
@@ -47,30 +53,20 @@ func (v *View) registerAdminEndpoints(node *daemon.Node) {
 		})
 	}
 	node.Router.Procedure("com.atproto.admin.updateSubjectStatus", newHandler(v.updateSubjectStatus))
+	node.Router.Procedure(MethodUpdateHost, newHandler(v.updateHost))
 	node.Router.Query(MethodListTakedowns, newHandler(v.listTakedowns))
 }
 
-// subjectStatus is the input and output of updateSubjectStatus, for an account or a record.
-type subjectStatus struct {
-	Subject struct {
-		Type string `json:"$type"`
-		DID  string `json:"did,omitempty"`
-		URI  string `json:"uri,omitempty"`
-		CID  string `json:"cid,omitempty"`
-	} `json:"subject"`
-	Takedown *hostapi.StatusFlag `json:"takedown"`
-}
-
-func (s *subjectStatus) parseTakedown() (takedown repostore.Takedown, err error) {
-	if s.Takedown == nil {
-		return takedown, xrpc.InvalidRequest("takedown is required")
+func parseTakedown(s hostapi.SubjectStatus) (takedown repostore.Takedown, err error) {
+	if s.Takedown == nil || s.Deactivated != nil {
+		return takedown, xrpc.InvalidRequest("a view requires takedown, and cannot set deactivated")
 	}
 	switch takedown.IsApplied = s.Takedown.Applied; {
 	case s.Subject.Type == hostapi.RepoSubjectType:
 		if takedown.DID, err = ids.ParseDID(s.Subject.DID); err != nil {
 			err = xrpc.InvalidRequest("a view needs a DID in subject.did: %v", err)
 		}
-	case s.Subject.Type == "com.atproto.repo.strongRef" && bsky.IsRecordURI(s.Subject.URI):
+	case s.Subject.Type == hostapi.RecordSubjectType && bsky.IsRecordURI(s.Subject.URI):
 		takedown.DID, takedown.Path = bsky.SplitURI(s.Subject.URI)
 	default:
 		err = xrpc.InvalidRequest("subject has $type=%.100q and uri=%.300q, expected a repoRef, or a strongRef to at://DID/COLLECTION/KEY", s.Subject.Type, s.Subject.URI)
@@ -79,11 +75,11 @@ func (s *subjectStatus) parseTakedown() (takedown repostore.Takedown, err error)
 }
 
 func (v *View) updateSubjectStatus(ctx context.Context, r *http.Request) (any, error) {
-	var status subjectStatus
+	var status hostapi.SubjectStatus
 	if err := xrpc.ReadJSON(r, maxAdminInputBytes, &status); err != nil {
 		return nil, err
 	}
-	takedown, err := status.parseTakedown()
+	takedown, err := parseTakedown(status)
 	if err != nil {
 		return nil, err
 	}
@@ -128,4 +124,25 @@ func (v *View) listTakedowns(ctx context.Context, r *http.Request) (any, error) 
 		}
 	}
 	return list, nil
+}
+
+// updateHost changes every partition that answers, and fails unless all do.
+func (v *View) updateHost(ctx context.Context, r *http.Request) (any, error) {
+	var update reposync.HostUpdate
+	if err := xrpc.ReadJSON(r, maxAdminInputBytes, &update); err != nil {
+		return nil, err
+	}
+	table := v.routing.Table()
+	policies := make([]reposync.HostPolicy, len(table.Partitions()))
+	var calls errgroup.Group
+	for index, partition := range table.Partitions() {
+		calls.Go(func() (err error) {
+			policies[index], err = partition.(remote.Administration).UpdateHost(ctx, update)
+			return err
+		})
+	}
+	if err := cmp.Or(calls.Wait(), table.CheckComplete()); err != nil {
+		return nil, err
+	}
+	return policies[0], nil
 }

@@ -14,6 +14,8 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/sync/inspection"
+	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/indexer/indexertest"
 )
@@ -84,4 +86,31 @@ func TestTakedownsHideAndAreReported(t *testing.T) {
 		t.Fatal(err)
 	}
 	waitForResponses("app.bsky.feed.getAuthorFeed", "actor", "offending", "offending")
+}
+
+func TestBanOfAHostReachesEveryPartitionAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	v := startPartitionedView(t, indexertest.StartNetwork(t), 1, nil)
+	accounts := createAccountInEachPartition(v.Host, v.Host)
+	updateHost := func(hostname string, isBanned bool) error {
+		return v.newAdminClient().Procedure(t.Context(), MethodUpdateHost, reposync.HostUpdate{Hostname: hostname, Banned: &isBanned}, nil)
+	}
+	if err := updateHost("", true); !xrpc.HasErrorName(err, "InvalidRequest") {
+		t.Errorf("error = %v for an empty hostname, expected InvalidRequest", err)
+	}
+	if err := updateHost(v.Host.URL, true); err != nil {
+		t.Fatal(err)
+	}
+	for _, account := range accounts {
+		if _, err := account.Post(t.Context(), "during the ban"); err != nil {
+			t.Fatal(err)
+		}
+		v.waitForResponse(inspection.MethodTraceRepo, url.Values{"did": {string(account.DID)}}, "host_banned")
+	}
+	if err := updateHost(v.Host.URL, false); err != nil {
+		t.Fatal(err)
+	}
+	for _, account := range accounts {
+		v.waitForResponse("app.bsky.feed.getAuthorFeed", url.Values{"actor": {string(account.DID)}}, "during the ban")
+	}
 }

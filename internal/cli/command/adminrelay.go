@@ -12,11 +12,21 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/relay"
+	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/view"
 )
 
 func setHostBan(isBanned bool) adminAction {
 	return func(ctx context.Context, command *cli.Command, client xrpc.Client) error {
-		return updateRelayHost(ctx, command, client, relay.HostUpdate{Hostname: command.Args().First(), Banned: &isBanned})
+		hostname := command.Args().First()
+		if err := updateRelayHost(ctx, command, client, relay.HostUpdate{Hostname: hostname, Banned: &isBanned}); !xrpc.HasErrorName(err, "MethodNotImplemented") {
+			return err
+		}
+		var policy reposync.HostPolicy
+		if err := client.Procedure(ctx, view.MethodUpdateHost, reposync.HostUpdate{Hostname: hostname, Banned: &isBanned}, &policy); err != nil {
+			return err
+		}
+		return printResult(command, policy, "%s: banned = %t", hostname, policy.Banned)
 	}
 }
 

@@ -82,6 +82,10 @@ func (x *Indexer) Status(ctx context.Context, did ids.DID) (viewstate.RepoStatus
 // describeIngestion returns the most useful single reason for which a repository may be behind.
 func describeIngestion(status *reposync.RepoStatus) string {
 	switch rejection := status.LastRejection; {
+	case status.Restriction != "":
+		return "restricted: " + status.Restriction
+	case status.DeferredCommits > 0:
+		return fmt.Sprintf("%d commits are deferred", status.DeferredCommits)
 	case status.HostError != "":
 		return "the host does not answer: " + status.HostError
 	case rejection != nil:

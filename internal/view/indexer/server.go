@@ -61,6 +61,7 @@ func (x *Indexer) registerRoutes() {
 	})))
 	router.Procedure(remote.SeekFeedNSID, onLeader(serveProcedure(x.SeekFeed)))
 	router.Procedure(remote.UpdateTakedownNSID, onLeader(serveCommand(x.UpdateTakedown)))
+	router.Procedure(remote.UpdateHostNSID, onLeader(serveProcedure(x.UpdateHost)))
 	router.Procedure(remote.ListTakedownsNSID, onLeader(serveProcedure(x.ListTakedowns)))
 	router.Query(remote.GetStatusNSID, onLeader(s.serveStatus))
 	router.Procedure(remote.RequestRepairNSID, onLeader(serveCommand(func(ctx context.Context, input remote.RepairInput) error {

@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 
+	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 )
 
@@ -12,6 +13,8 @@ type Administration interface {
 	UpdateTakedown(ctx context.Context, takedown repostore.Takedown) error
 	// ListTakedowns returns the takedowns that are in force.
 	ListTakedowns(ctx context.Context, page TakedownPage) ([]repostore.Takedown, error)
+	// UpdateHost returns the resulting policy once it is durable. It is idempotent.
+	UpdateHost(ctx context.Context, update reposync.HostUpdate) (reposync.HostPolicy, error)
 }
 
 // TakedownPage selects the first Limit takedowns whose cursor is at least Start.
@@ -29,4 +32,9 @@ func (p *Partition) UpdateTakedown(ctx context.Context, takedown repostore.Taked
 // ListTakedowns implements Administration.
 func (p *Partition) ListTakedowns(ctx context.Context, page TakedownPage) ([]repostore.Takedown, error) {
 	return callProcedure[[]repostore.Takedown](ctx, p, ListTakedownsNSID, page)
+}
+
+// UpdateHost implements Administration.
+func (p *Partition) UpdateHost(ctx context.Context, update reposync.HostUpdate) (reposync.HostPolicy, error) {
+	return callProcedure[reposync.HostPolicy](ctx, p, UpdateHostNSID, update)
 }

@@ -70,7 +70,7 @@ func (p *Partition) Slots() ids.SlotRange { return p.slots }
 
 // isFinal reports whether every member would give the same answer as err.
 func isFinal(err error) bool {
-	return err == nil || xrpc.HasErrorName(err, "RepoNotFound", "IdentityUnconfirmed") || errors.Is(err, viewstate.ErrFeedReset) || errors.Is(err, viewstate.ErrInvalidQuery) || errors.Is(err, viewstate.ErrResponseTooLarge)
+	return err == nil || xrpc.HasErrorName(err, "InvalidRequest", "RepoNotFound", "IdentityUnconfirmed") || errors.Is(err, viewstate.ErrFeedReset) || errors.Is(err, viewstate.ErrInvalidQuery) || errors.Is(err, viewstate.ErrResponseTooLarge)
 }
 
 func (p *Partition) newUnavailableError(cause error) error {

@@ -35,6 +35,7 @@ const (
 	SeekFeedNSID       = "social.mumble.indexer.seekFeed"
 	UpdateTakedownNSID = "social.mumble.indexer.updateTakedown"
 	ListTakedownsNSID  = "social.mumble.indexer.listTakedowns"
+	UpdateHostNSID     = "social.mumble.indexer.updateHost"
 	RetireNSID         = "social.mumble.indexer.retire"
 )
 

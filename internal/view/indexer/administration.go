@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/remote"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -42,4 +43,13 @@ func (x *Indexer) ListTakedowns(ctx context.Context, page remote.TakedownPage) (
 	}
 	defer snapshot.Close()
 	return repostore.ListTakedowns(snapshot, page.Start, page.Limit)
+}
+
+// UpdateHost implements remote.Administration on the leader.
+func (x *Indexer) UpdateHost(ctx context.Context, update reposync.HostUpdate) (reposync.HostPolicy, error) {
+	engine, err := x.requireEngine()
+	if err != nil {
+		return reposync.HostPolicy{}, err
+	}
+	return engine.UpdateHost(ctx, update)
 }
