@@ -26,6 +26,7 @@ var testSlotRanges = []ids.SlotRange{{First: 0, Last: 511}, {First: 512, Last: 1
 
 // startPartitionedView starts a query node over two partitions. resolver may be nil.
 func startPartitionedView(t *testing.T, network *indexertest.Network, memberCount int, resolver netclient.Resolver) *testView {
+	var indexers []*daemontest.Instance[*indexer.Indexer]
 	config := Config{CacheBytes: 16 << 20}
 	for _, slots := range testSlotRanges {
 		var secret atomic.Value
@@ -39,9 +40,10 @@ func startPartitionedView(t *testing.T, network *indexertest.Network, memberCoun
 			member.Config.Resolver = cmp.Or(resolver, member.Config.Resolver)
 		}
 		group.Start()
+		indexers = append(indexers, group.Members...)
 		config.IndexerURLs, config.Secret = append(config.IndexerURLs, group.URL), secret.Load().(string)
 	}
-	return &testView{Network: network, t: t, Instance: daemontest.Start(t, "view", func(node *daemon.Node) (*View, error) { return Open(node, config) })}
+	return &testView{Network: network, t: t, indexers: indexers, Instance: daemontest.Start(t, "view", func(node *daemon.Node) (*View, error) { return Open(node, config) })}
 }
 
 // createAccountInEachPartition takes hosts, and returns their accounts, in the order of testSlotRanges.

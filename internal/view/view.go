@@ -120,6 +120,7 @@ func (v *View) connectIndexers(node *daemon.Node, config Config, indexes []views
 		return err
 	}
 	discovery := remote.NewDiscovery(remote.NewConnector(node.Network, config.Secret, schema), config.IndexerURLs, node.Logger)
+	node.Metrics.MustRegister(discovery)
 	v.services, v.routing = append(v.services, discovery), discovery.Routing()
 	return nil
 }

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"errors"
 	"fmt"
 	"net/url"
 	"strings"
@@ -12,16 +13,18 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/scrape"
+	"mumble.social/mumble/internal/view/indexer"
 	"mumble.social/mumble/internal/view/indexer/indexertest"
 	"mumble.social/mumble/internal/view/query/apphost"
 )
 
-// testView is a view of one process on a network. It reads apps at each start.
+// testView is a view on a network. It reads apps at each start.
 type testView struct {
 	*indexertest.Network
 	*daemontest.Instance[*View]
-	t    *testing.T
-	apps []app.App
+	t        *testing.T
+	apps     []app.App
+	indexers []*daemontest.Instance[*indexer.Indexer] // Of a partitioned view.
 }
 
 func startTestView(t *testing.T, apps ...app.App) *testView {
@@ -112,4 +115,20 @@ func TestPanicsOfAnAppAreContainedAndCounted(t *testing.T) {
 			t.Errorf("%s is zero; error = %v", name, err)
 		}
 	}
+}
+
+func TestQueryNodeReportsTheStalenessOfItsPartitions(t *testing.T) {
+	t.Parallel()
+	v := startPartitionedView(t, indexertest.StartNetwork(t), 1, nil)
+	waitForStaleness := func(cause string, stopErr error) {
+		daemontest.WaitUntil(t, "the view is stale because of the "+cause, func() error {
+			metrics, err := scrape.Fetch(t.Context(), v.Client().HTTP, v.URL)
+			if seconds := metrics.SumByLabel("sync_staleness_seconds", "cause"); seconds[cause] < 2 {
+				return fmt.Errorf("staleness = %v, error = %v", seconds, err)
+			}
+			return stopErr
+		})
+	}
+	waitForStaleness("directory", v.Directory.Stop())
+	waitForStaleness("partition", errors.Join(v.indexers[0].Stop(), v.indexers[1].Stop()))
 }

@@ -3,8 +3,10 @@ package indexer
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/fillcache"
@@ -16,6 +18,10 @@ import (
 // localCatchUpTimeout is how long a member that is behind a fill's caller waits for its own log,
 // before it asks the leader whether the position exists.
 const localCatchUpTimeout = 100 * time.Millisecond
+
+// localFillClass is that of the fills of a query node in this process. They serve all of its clients,
+// and in the class of reads they would get the share of one.
+const localFillClass = scheduler.Live
 
 // fillSnapshot is a state that may be served.
 type fillSnapshot struct {
@@ -37,7 +43,7 @@ func (x *Indexer) Fill(ctx context.Context, minPosition viewstate.FeedPosition, 
 		if err != nil {
 			return viewstate.FillResponse{}, err
 		}
-		results, err := x.readQueries(ctx, snapshot, queries)
+		results, err := x.readQueries(ctx, snapshot, queries, localFillClass)
 		for index := range results {
 			results[index].IsUnconfirmed = x.isUnconfirmed(unconfirmed, &queries[index], &results[index])
 		}
@@ -59,7 +65,7 @@ func (x *Indexer) fillEncoded(ctx context.Context, minPosition viewstate.FeedPos
 	request := fillcache.Request{
 		Queries: queries, MinPosition: minPosition, Position: snapshot.position, Layout: snapshot.layout,
 		Read: func(missed []viewstate.Query) ([]viewstate.Result, error) {
-			return x.readQueries(ctx, snapshot, missed)
+			return x.readQueries(ctx, snapshot, missed, scheduler.Read)
 		},
 	}
 	if unconfirmed, err := loadUnconfirmed(snapshot, queries); err != nil {
@@ -82,9 +88,14 @@ func loadUnconfirmed(snapshot fillSnapshot, queries []viewstate.Query) (reposync
 	return nil, nil
 }
 
-func (x *Indexer) readQueries(ctx context.Context, snapshot fillSnapshot, queries []viewstate.Query) ([]viewstate.Result, error) {
+func (x *Indexer) readQueries(ctx context.Context, snapshot fillSnapshot, queries []viewstate.Query, class scheduler.Class) ([]viewstate.Result, error) {
+	if slices.ContainsFunc(queries, func(query viewstate.Query) bool { return query.WithValues }) {
+		class = scheduler.Bulk // A subscriber or a new partition copies repositories.
+	}
 	x.metrics.storeQueries.Add(float64(len(queries)))
-	return x.reader.Fill(ctx, snapshot, snapshot.layout, queries, x.fillThrottle.acquireWorker)
+	return x.reader.Fill(ctx, snapshot, snapshot.layout, queries, func(ctx context.Context) (scheduler.Ticket, error) {
+		return x.node.Scheduler.Acquire(ctx, scheduler.Key{Class: class, Tenant: "fills"})
+	})
 }
 
 // openFillSnapshot returns a state at or after minPosition. The caller closes it.

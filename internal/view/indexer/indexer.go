@@ -13,7 +13,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -75,7 +74,6 @@ type Indexer struct {
 	mirror        *identity.Mirror
 	metrics       *metrics
 	engineMetrics *reposync.Metrics
-	fillThrottle  *fillThrottle
 	fillCache     *fillcache.Cache
 	auditGateway  *auditgateway.Gateway
 	// newSnapshot is group.NewSnapshot, which a test wraps.
@@ -101,8 +99,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	node.Network.Trust(config.Relays...)
 	indexer := &Indexer{
-		fillThrottle: newFillThrottle(runtime.GOMAXPROCS(0)),
-		node:         node, config: config, schema: schema, reader: repostore.NewReader(schema),
+		node: node, config: config, schema: schema, reader: repostore.NewReader(schema),
 		metrics: metrics, engineMetrics: reposync.NewMetrics(node),
 		auditGateway: auditgateway.NewGateway(node.Network.HTTP(), reposync.DefaultAuditInterval),
 	}

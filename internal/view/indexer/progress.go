@@ -78,9 +78,7 @@ func (x *Indexer) refreshLeaderProgress(ctx context.Context, self remote.Member)
 		return err
 	}
 	latest := &progress{offset: report.Position.Offset, identityTime: requestTime.Add(-report.IdentityAge), requestTime: requestTime, watermark: report.Watermark}
-	if previous := x.leaderProgress.Swap(latest); previous != nil && x.group.Events().LastSeq() < previous.offset {
-		x.fillThrottle.reportLag() // This member is at least one polling interval behind.
-	}
+	x.leaderProgress.Store(latest)
 	if !x.isCurrent.Load() {
 		if err := x.group.ReadBarrier(ctx); err != nil {
 			return err

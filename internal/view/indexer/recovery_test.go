@@ -16,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/bsky"
@@ -160,7 +161,7 @@ func TestPowerLossAfterIngestingListsCountsEachEntryOnce(t *testing.T) {
 	startOnDisk(t, member, disk.CrashClone(vfs.CrashCloneCfg{}))
 	waitForSession(t, member)
 	query := viewstate.Query{Kind: viewstate.QueryCount, Index: bsky.IndexFollows, Key: string(subject)}
-	admitWorker := func(context.Context) (func(), error) { return func() {}, nil }
+	admitWorker := func(context.Context) (scheduler.Ticket, error) { return scheduler.Ticket{}, nil }
 	metadata, _ := member.Service.loadMetadata(member.Service.group.Reader())
 	results, err := member.Service.reader.Fill(t.Context(), member.Service.group.Reader(), metadata.Layout, []viewstate.Query{query}, admitWorker)
 	if err != nil || results[0].Count != followerCount {

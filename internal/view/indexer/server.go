@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// maxFills bounds the fills that run or wait for the fillThrottle. More are refused.
+	// maxFills bounds the fills that run or wait for the scheduler. More are refused.
 	maxFills       = 512
 	maxFeedStreams = 1024
 	// feedWriteTimeout disconnects a reader that has stopped reading. It resumes at its position.
@@ -130,6 +130,9 @@ func (s *server) serveDescription(w http.ResponseWriter, _ *http.Request) error 
 	}
 	if _, err := s.checkServing(); err != nil {
 		description.NotReady = strings.TrimPrefix(err.Error(), viewstate.ErrUnavailable.Error()+": ")
+	}
+	if engine := s.getEngine(); engine != nil {
+		description.Staleness = new(engine.GetStaleness())
 	}
 	if session := s.session.Load(); session != nil && metadata.Phase == repostore.PhaseImporting {
 		description.Import = session.importStatus.Load()

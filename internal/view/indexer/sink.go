@@ -110,7 +110,6 @@ func (s *sink) Submit(_ context.Context, batch *reposync.Batch) (func(context.Co
 				return err
 			}
 		}
-		s.indexer.fillThrottle.observeBatch(time.Since(start))
 		s.indexer.metrics.observeBatch(len(updates), writeCount, time.Since(start))
 		return nil
 	}, nil

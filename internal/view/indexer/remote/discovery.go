@@ -30,6 +30,7 @@ type Discovery struct {
 	logger    *slog.Logger
 	seedURLs  []string
 	routing   *viewstate.Routing
+	startTime time.Time
 	probes    sync.WaitGroup
 
 	mutex      sync.Mutex
@@ -44,13 +45,15 @@ type probedMember struct {
 	// These fields are guarded by Discovery.mutex. A failed probe keeps the last description.
 	description Description
 	isReachable bool
+	// currentTime is when the partition was current, according to the member's last Staleness.
+	currentTime time.Time
 }
 
 // NewDiscovery returns a Discovery that starts from the given normalized URLs, with an empty table.
 func NewDiscovery(connector Connector, seedURLs []string, logger *slog.Logger) *Discovery {
 	routing, _ := viewstate.NewRouting() // An empty table is valid.
 	return &Discovery{
-		connector: connector, logger: logger, seedURLs: seedURLs, routing: routing,
+		connector: connector, logger: logger, seedURLs: seedURLs, routing: routing, startTime: time.Now(),
 		members: make(map[string]*probedMember), retiredIDs: make(map[uint64]bool),
 	}
 }
@@ -109,7 +112,9 @@ func (d *Discovery) recordProbe(ctx context.Context, member *probedMember, descr
 	defer d.mutex.Unlock()
 	previous := member.getRole()
 	if member.isReachable = isReachable; isReachable {
-		member.description = description
+		if member.description = description; description.Staleness != nil {
+			member.currentTime = time.Now().Add(-description.Staleness.Age)
+		}
 		d.addMembers(ctx, description.Members)
 		for _, successor := range description.Successors {
 			d.retiredIDs[description.ID] = true

@@ -17,6 +17,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -73,6 +74,8 @@ type Description struct {
 	// Members comes from a response header.
 	Members []string `json:"members,omitempty"`
 
+	// Staleness is set on the leader of an active partition.
+	Staleness *reposync.Staleness `json:"staleness,omitempty"`
 	// Import is set on the leader of an importing partition.
 	Import *ImportStatus `json:"import,omitempty"`
 	// Successors and FinalOffset are set for a retired partition.

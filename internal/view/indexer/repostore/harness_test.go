@@ -16,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/wire"
@@ -277,4 +278,4 @@ func (h *harness) diffRecords(did ids.DID, records []viewstate.Record) (writes [
 	return writes
 }
 
-func admitWorker(context.Context) (release func(), err error) { return func() {}, nil }
+func admitWorker(context.Context) (scheduler.Ticket, error) { return scheduler.Ticket{}, nil }

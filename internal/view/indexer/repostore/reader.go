@@ -2,6 +2,7 @@ package repostore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -61,8 +63,8 @@ func (r *Reader) LoadMetadata(snapshot store.Getter) (*Metadata, error) {
 	return decoded, err
 }
 
-// AcquireFunc blocks until one more goroutine may read the store. Its caller calls release unless err is set.
-type AcquireFunc func(ctx context.Context) (release func(), err error)
+// AcquireFunc blocks until one more goroutine may read the store.
+type AcquireFunc func(ctx context.Context) (scheduler.Ticket, error)
 
 // Fill answers queries from snapshot, whose Metadata has layout. Each of its goroutines runs under acquireWorker.
 func (r *Reader) Fill(ctx context.Context, snapshot pebble.Reader, layout *Layout, queries []viewstate.Query, acquireWorker AcquireFunc) ([]viewstate.Result, error) {
@@ -73,13 +75,13 @@ func (r *Reader) Fill(ctx context.Context, snapshot pebble.Reader, layout *Layou
 	var responseBytes atomic.Int64
 	workerCount := countWorkers(len(queries), queriesPerWorker)
 	return results, runInParallel(workerCount, 1, func(worker int) error {
-		release, err := acquireWorker(ctx)
+		ticket, err := acquireWorker(ctx)
 		if err != nil {
 			return err
 		}
-		defer release()
+		defer ticket.Release()
 		fill := &fill{Reader: r, storedIDs: layout.StoredIDs, snapshot: &iteratorReader{Reader: snapshot}, queries: queries, results: results, responseBytes: &responseBytes}
-		err = fill.answerQueries(ctx, order[len(order)*worker/workerCount:len(order)*(worker+1)/workerCount])
+		err = fill.answerQueries(ctx, &ticket, order[len(order)*worker/workerCount:len(order)*(worker+1)/workerCount])
 		return errors.Join(err, fill.snapshot.Close())
 	})
 }
@@ -164,9 +166,9 @@ type fill struct {
 	responseBytes *atomic.Int64
 }
 
-func (f *fill) answerQueries(ctx context.Context, indexes []int) error {
+func (f *fill) answerQueries(ctx context.Context, ticket *scheduler.Ticket, indexes []int) error {
 	for _, index := range indexes {
-		if err := ctx.Err(); err != nil {
+		if err := cmp.Or(ctx.Err(), ticket.Yield(ctx)); err != nil {
 			return err
 		}
 		result := &f.results[index]

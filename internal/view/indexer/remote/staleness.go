@@ -1,0 +1,46 @@
+package remote
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"mumble.social/mumble/internal/sync/reposync"
+)
+
+// stalenessGauge has the name of an indexer's own gauge, so that one alert covers both tiers.
+var stalenessGauge = prometheus.NewDesc("sync_staleness_seconds", "How far the stalest partition is behind, and why.", []string{"cause"}, nil)
+
+// getStaleness returns that of the stalest partition. Its cause is "partition" if no leader answers.
+func (d *Discovery) getStaleness() reposync.Staleness {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	reported, currentTimes := make(map[uint64]*reposync.Staleness), make(map[uint64]time.Time)
+	for _, member := range d.members {
+		id := member.description.ID
+		if member.isReachable {
+			reported[id] = cmp.Or(reported[id], member.description.Staleness)
+		}
+		if member.currentTime.After(currentTimes[id]) {
+			currentTimes[id] = member.currentTime
+		}
+	}
+	highest := reposync.Staleness{Cause: "none"}
+	for id := range d.published {
+		staleness := cmp.Or(reported[id], &reposync.Staleness{Age: time.Since(cmp.Or(currentTimes[id], d.startTime)), Cause: "partition"})
+		if staleness.Cause != "none" && staleness.Age > highest.Age {
+			highest = *staleness
+		}
+	}
+	return highest
+}
+
+// Describe implements prometheus.Collector.
+func (d *Discovery) Describe(descriptions chan<- *prometheus.Desc) { descriptions <- stalenessGauge }
+
+// Collect implements prometheus.Collector.
+func (d *Discovery) Collect(metrics chan<- prometheus.Metric) {
+	staleness := d.getStaleness()
+	metrics <- prometheus.MustNewConstMetric(stalenessGauge, prometheus.GaugeValue, staleness.Age.Seconds(), string(staleness.Cause))
+}
