@@ -122,6 +122,7 @@ func listPostURIs(t *testing.T, account *hosttest.Account, memberURL string) map
 type postLoad struct {
 	t       *testing.T
 	account *hosttest.Account
+	ctx     context.Context
 	cancel  context.CancelFunc
 	writers errgroup.Group
 	mutex   sync.Mutex
@@ -130,22 +131,30 @@ type postLoad struct {
 
 func startPostLoad(t *testing.T, account *hosttest.Account) *postLoad {
 	ctx, cancel := context.WithCancel(t.Context())
-	load := &postLoad{t: t, account: account, cancel: cancel}
+	load := &postLoad{t: t, account: account, ctx: ctx, cancel: cancel}
 	for range 8 {
-		load.writers.Go(func() error {
-			for ctx.Err() == nil {
-				result, err := account.Post(t.Context(), "load")
-				if err != nil {
-					return fmt.Errorf("a post failed: %w", err)
-				}
-				load.mutex.Lock()
-				load.uris = append(load.uris, result.URI)
-				load.mutex.Unlock()
+		load.repeat(func() error {
+			result, err := account.Post(t.Context(), "load")
+			if err != nil {
+				return fmt.Errorf("a post failed: %w", err)
 			}
+			load.mutex.Lock()
+			defer load.mutex.Unlock()
+			load.uris = append(load.uris, result.URI)
 			return nil
 		})
 	}
 	return load
+}
+
+// repeat calls request in a goroutine until the load stops. An error fails stopAndCheck.
+func (l *postLoad) repeat(request func() error) {
+	l.writers.Go(func() (err error) {
+		for err == nil && l.ctx.Err() == nil {
+			err = request()
+		}
+		return err
+	})
 }
 
 // stopAndCheck requires that no post failed, and that each member has exactly the acknowledged posts.

@@ -82,7 +82,9 @@ func serve(ctx context.Context, node *Node, service Service, listener net.Listen
 func endKeepAlives(handler *joinedHandler, listener net.Listener, delay time.Duration) {
 	handler.closesConnections.Store(true)
 	time.Sleep(delay * 3 / 4)
-	_ = listener.Close()
+	if counting, ok := listener.(*countingListener); !ok || refuseConnections(counting.Listener) != nil {
+		_ = listener.Close()
+	}
 	time.Sleep(delay / 4) // For the requests of the connections that were accepted last.
 }
 

@@ -1,0 +1,107 @@
+package replication_test
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/cli/cluster/clustertest"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/freeport"
+)
+
+// startProxy runs nginx with deploy/nginx.conf in front of nodes, and returns a client of it.
+func startProxy(t *testing.T, nodes []cluster.Node) xrpc.Client {
+	reservation, err := freeport.Reserve()
+	requireNoError(t, err)
+	t.Cleanup(func() { reservation.Release() })
+	directory, address := t.TempDir(), "127.0.0.1:"+reservation.String()
+	client := xrpc.Client{HTTP: writeCertificate(t, directory), BaseURL: "https://" + address}
+	supplied, err := os.ReadFile("../../deploy/nginx.conf")
+	requireNoError(t, err)
+	var servers string
+	for _, node := range nodes {
+		servers += strings.Replace(node.URL, "http://localhost", "server 127.0.0.1", 1) + "${1}\n"
+	}
+	site := regexp.MustCompile(`server 127\.0\.0\.1:4100(.*)`).ReplaceAllString(string(supplied), servers)
+	site = strings.NewReplacer("listen 443", "listen "+address, "/etc/mumble/tls", directory).Replace(site)
+	for _, module := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
+		site += module + "_temp_path temporary;\n"
+	}
+	config := "daemon off; master_process off; pid nginx.pid; events {} http { access_log off;\n" + site + "}"
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(config), 0o600))
+	command := exec.CommandContext(t.Context(), "nginx", "-p", directory, "-c", "nginx.conf", "-e", "error.log")
+	command.Stderr = t.Output()
+	requireNoError(t, command.Start())
+	t.Cleanup(func() {
+		_ = command.Wait() // Reports the signal.
+		log, _ := os.ReadFile(filepath.Join(directory, "error.log"))
+		for line := range strings.Lines(string(log)) {
+			if t.Failed() && !strings.Contains(line, "Connection refused") {
+				t.Log(line)
+			}
+		}
+	})
+	daemontest.WaitUntil(t, "nginx answers", func() error { return client.Query(t.Context(), "_health", nil, nil) })
+	return client
+}
+
+// writeCertificate writes the TLS files of the configuration, and returns a client that trusts them.
+func writeCertificate(t *testing.T, directory string) *http.Client {
+	server := httptest.NewTLSServer(nil)
+	t.Cleanup(server.Close)
+	key, err := x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey)
+	requireNoError(t, err)
+	for name, block := range map[string]*pem.Block{
+		"fullchain.pem": {Type: "CERTIFICATE", Bytes: server.Certificate().Raw}, "privkey.pem": {Type: "PRIVATE KEY", Bytes: key},
+	} {
+		requireNoError(t, os.WriteFile(filepath.Join(directory, name), pem.EncodeToMemory(block), 0o600))
+	}
+	server.Client().Transport.(*http.Transport).MaxIdleConnsPerHost = 32
+	return server.Client()
+}
+
+func TestRollingRestartBehindTheSuppliedProxyFailsNoRequest(t *testing.T) {
+	if _, err := exec.LookPath("nginx"); err != nil {
+		t.Skip(err)
+	}
+	t.Parallel()
+	topology := cluster.DefaultTopology()
+	topology.Hosts, topology.HostReplicas, topology.Relays, topology.Views, topology.ViewQueryNodes = 1, 3, 1, 1, 2
+	network := &service{Network: clustertest.Start(t, topology), t: t}
+	members, queryNodes := network.Manifest().SelectRole(cluster.RoleHost), network.Manifest().SelectRole(cluster.RoleView)
+	account := createAccount(t, members[0].URL, "alice")
+	host, view := startProxy(t, members), startProxy(t, queryNodes)
+	account.Client.HTTP, account.Client.BaseURL = host.HTTP, host.BaseURL
+	readAccount := func() error {
+		parameters := url.Values{"did": {string(account.DID)}, "actor": {string(account.DID)}}
+		return errors.Join(
+			host.Query(t.Context(), "com.atproto.sync.getLatestCommit", parameters, nil),
+			view.Query(t.Context(), "app.bsky.actor.getProfile", parameters, nil),
+		)
+	}
+	daemontest.WaitUntil(t, "the view has the account", readAccount)
+
+	load := startPostLoad(t, account)
+	for range 2 {
+		load.repeat(readAccount)
+	}
+	for _, node := range slices.Concat(members, members, queryNodes) {
+		requireNoError(t, errors.Join(network.Stop(node.Name), network.Start(node.Name)))
+		network.waitUntilReady()
+	}
+	load.stopAndCheck(members[0].URL, members[1].URL, members[2].URL)
+	t.Logf("%d posts", len(load.uris))
+}
