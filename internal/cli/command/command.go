@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/urfave/cli/v3"
@@ -16,6 +15,7 @@ import (
 	"mumble.social/mumble/app"
 	"mumble.social/mumble/internal/cli/terminal"
 	"mumble.social/mumble/internal/cli/useraccount"
+	"mumble.social/mumble/internal/platform/daemon"
 	_ "mumble.social/mumble/internal/platform/glibcmalloc" // Configures the C allocator.
 )
 
@@ -78,21 +78,11 @@ func newRootCommand() *cli.Command {
 		Name:           "mumble",
 		Usage:          "an open social data network that speaks AT Protocol",
 		Description:    "Start with `mumble up`. Every flag also has an environment variable: --data-dir is MUMBLE_DATA_DIR.",
-		Version:        readVersion(),
+		Version:        daemon.Version(),
 		ErrWriter:      os.Stderr,
 		ExitErrHandler: func(context.Context, *cli.Command, error) {},
 		Commands:       newCommands(),
 	}
 	applyConventions(root)
 	return root
-}
-
-// version is set by the linker in a release build.
-var version string
-
-func readVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
-		return info.Main.Version
-	}
-	return version
 }

@@ -16,8 +16,9 @@ type Readiness struct {
 }
 
 func registerEndpoints(node *Node, service Service) {
+	version := Version()
 	reportHealth := func(w http.ResponseWriter, _ *http.Request) error {
-		return xrpc.WriteJSON(w, map[string]string{"status": "ok"})
+		return xrpc.WriteJSON(w, map[string]string{"status": "ok", "version": version})
 	}
 	node.Router.HandleFunc("GET /healthz", reportHealth)
 	node.Router.Query("_health", reportHealth)
