@@ -115,6 +115,7 @@ func TestDeployThenReplaceADiskAndAMachine(t *testing.T) {
 	d, members := newDeployment(t)
 	d.startGroup(members)
 	load := startPostLoad(t, createAccount(t, d.publicURL, "alice"))
+	runCommand(t, "member", "list", "--node", members[1].url, "--admin-token-file", filepath.Join(members[0].dataDir, daemon.AdminTokenFileName))
 
 	members[1].stop(syscall.SIGTERM)
 	requireNoError(t, os.RemoveAll(members[1].dataDir))

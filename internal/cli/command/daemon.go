@@ -41,6 +41,10 @@ func runDaemon(ctx context.Context, command *cli.Command, open daemon.OpenFunc) 
 	if err := logLevel.UnmarshalText([]byte(command.String("log-level"))); err != nil {
 		return newUsageError("--log-level: %w", err)
 	}
+	groupSecret, err := readGroupSecret(command)
+	if err != nil {
+		return err
+	}
 	config := daemon.Config{
 		Role:                command.Name,
 		Listen:              command.String("listen"),
@@ -48,6 +52,7 @@ func runDaemon(ctx context.Context, command *cli.Command, open daemon.OpenFunc) 
 		PublicURL:           getURL(command, "public-url"),
 		AllowPrivateNetwork: command.Bool("allow-private-network"),
 		AdminTokenFile:      command.String("admin-token-file"),
+		GroupSecret:         groupSecret,
 		WitnessDir:          command.String("witness-dir"),
 		LogLevel:            logLevel,
 		ShutdownDelay:       shutdownDelay,

@@ -30,7 +30,7 @@ func newMemberCommand() *cli.Command {
 func newNodeAdminFlags(commandFlags ...cli.Flag) []cli.Flag {
 	return append([]cli.Flag{
 		newURLFlag("node", "`URL` of any running member", true),
-		&cli.StringFlag{Name: "admin-token-file", Required: true, Usage: "`FILE` with that member's administration token"},
+		&cli.StringFlag{Name: "admin-token-file", Required: true, Usage: "`FILE` with the group's administration token"},
 	}, commandFlags...)
 }
 

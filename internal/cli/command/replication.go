@@ -28,17 +28,25 @@ func newReplicationFlags() []cli.Flag {
 
 // getReplicationConfig returns the settings of newReplicationFlags. The role adds its cache size and retention.
 func getReplicationConfig(command *cli.Command) (replication.Config, error) {
-	config := replication.Config{
+	secret, err := readGroupSecret(command)
+	return replication.Config{
+		Secret:          secret,
 		Members:         getURLs(command, "member"),
 		MemberURL:       getURL(command, "member-url"),
 		ElectionTimeout: command.Duration("election-timeout"),
 		TrustDisk:       command.Bool("trust-disk"),
+	}, err
+}
+
+// readGroupSecret returns "" if the command has no --group-secret-file.
+func readGroupSecret(command *cli.Command) (string, error) {
+	path := command.String("group-secret-file")
+	if path == "" {
+		return "", nil
 	}
-	if path := command.String("group-secret-file"); path != "" {
-		var err error
-		if config.Secret, err = daemon.ReadSecretFile(path); err != nil {
-			return replication.Config{}, fmt.Errorf("--group-secret-file: %w", err)
-		}
+	secret, err := daemon.ReadSecretFile(path)
+	if err != nil {
+		return "", fmt.Errorf("--group-secret-file: %w", err)
 	}
-	return config, nil
+	return secret, nil
 }

@@ -1,13 +1,18 @@
 package daemon
 
 import (
+	"cmp"
+	"crypto/hkdf"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/subtle"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -18,7 +23,13 @@ import (
 // AdminTokenFileName is the file in a data directory that holds the generated token.
 const AdminTokenFileName = "admin-token"
 
-const minSecretLength = 16
+const (
+	minSecretLength = 16
+	// groupTokenPrefix starts a token that is derived from a group's secret.
+	groupTokenPrefix = "group-"
+	// ownTokenFileName holds the token that a node had before it used its group's.
+	ownTokenFileName = AdminTokenFileName + ".own"
+)
 
 // RequireAdmin wraps a handler so that it requires the administration token,
 // as a bearer token or as the password of Basic authentication.
@@ -28,7 +39,8 @@ func (n *Node) RequireAdmin(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 		if !isBasic {
 			token = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
 		}
-		if subtle.ConstantTimeCompare([]byte(token), []byte(n.adminToken)) != 1 {
+		isEqual := func(valid string) bool { return subtle.ConstantTimeCompare([]byte(token), []byte(valid)) == 1 }
+		if !slices.ContainsFunc(n.adminTokens, isEqual) {
 			return xrpc.NewError(http.StatusUnauthorized, "AuthenticationRequired",
 				"this endpoint requires the administration token, which is in %s in the node's data directory", AdminTokenFileName)
 		}
@@ -53,18 +65,53 @@ func parseSecret(path string, content []byte) (string, error) {
 	return secret, nil
 }
 
-func loadAdminToken(node *Node, configuredPath string) (string, error) {
-	if configuredPath != "" {
-		return ReadSecretFile(configuredPath)
+// loadAdminTokens returns the valid tokens. Unless one is configured, it leaves the first in AdminTokenFileName.
+func loadAdminTokens(node *Node, config Config) ([]string, error) {
+	if config.AdminTokenFile != "" {
+		token, err := ReadSecretFile(config.AdminTokenFile)
+		return []string{token}, err
 	}
-	path := node.FS.PathJoin(node.DataDir, AdminTokenFileName)
-	content, err := durable.ReadFile(node.FS, path)
+	stored, err := node.readTokenFile(AdminTokenFileName)
+	if err == nil && config.GroupSecret != "" {
+		return adoptGroupToken(node, config.GroupSecret, stored)
+	}
+	if err == nil && stored == "" {
+		stored = rand.Text()
+		err = node.writeTokenFile(AdminTokenFileName, stored)
+	}
+	return []string{stored}, err
+}
+
+// adoptGroupToken replaces the stored token. One that the node generated stays valid, because scripts may have a copy.
+func adoptGroupToken(node *Node, groupSecret, stored string) ([]string, error) {
+	key, err := hkdf.Key(sha256.New, []byte(groupSecret), nil, "mumble administration token", 20)
+	token := groupTokenPrefix + hex.EncodeToString(key)
+	if err == nil && stored != "" && !strings.HasPrefix(stored, groupTokenPrefix) {
+		err = node.writeTokenFile(ownTokenFileName, stored)
+	}
+	if err == nil && stored != token {
+		err = node.writeTokenFile(AdminTokenFileName, token)
+	}
+	if err != nil {
+		return nil, err
+	}
+	own, err := node.readTokenFile(ownTokenFileName)
+	return []string{token, cmp.Or(own, token)}, err
+}
+
+// readTokenFile returns "" if the file does not exist.
+func (n *Node) readTokenFile(name string) (string, error) {
+	path := n.FS.PathJoin(n.DataDir, name)
+	content, err := durable.ReadFile(n.FS, path)
 	if errors.Is(err, fs.ErrNotExist) {
-		content = []byte(rand.Text() + "\n")
-		err = durable.WriteFile(node.FS, path, content)
+		return "", nil
 	}
 	if err != nil {
 		return "", err
 	}
 	return parseSecret(path, content)
+}
+
+func (n *Node) writeTokenFile(name, token string) error {
+	return durable.WriteFile(n.FS, n.FS.PathJoin(n.DataDir, name), []byte(token+"\n"))
 }

@@ -30,8 +30,10 @@ type Config struct {
 	PublicURL           string
 	AllowPrivateNetwork bool
 	// AdminTokenFile holds the token of administration and profiling
-	// endpoints. Default: a random token in DataDir/admin-token.
+	// endpoints. Default: a token in DataDir/admin-token.
 	AdminTokenFile string
+	// GroupSecret, if set, determines that default token, so that all nodes of a group have the same.
+	GroupSecret string
 	// WitnessDir holds the files with which a restarted process proves that its disk is current; see package witness.
 	// If it is empty, or FS is set, every start is like one after a reboot.
 	WitnessDir string
@@ -68,7 +70,7 @@ type Node struct {
 	// because shutdown waits for requests in progress.
 	Stopping <-chan struct{}
 
-	adminToken  string
+	adminTokens []string
 	witnessDir  string
 	identity    string   // What a process that replaces this one has in common with it.
 	formatParts []string // The parts that MigrateFormat was called for.

@@ -56,7 +56,7 @@ func Run(ctx context.Context, config Config, open OpenFunc) (err error) {
 		return err
 	}
 	defer lock.Close()
-	if node.adminToken, err = loadAdminToken(node, config.AdminTokenFile); err != nil {
+	if node.adminTokens, err = loadAdminTokens(node, config); err != nil {
 		return err
 	}
 	stopping := make(chan struct{})
