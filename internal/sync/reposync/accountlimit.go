@@ -13,11 +13,11 @@ type accountQuota struct {
 	isDirty     bool
 }
 
-func (e *Engine) findQuota(hostID HostID) *accountQuota {
-	quota := e.quotas[hostID]
+func (t *hostTable) findQuota(hostID HostID) *accountQuota {
+	quota := t.quotas[hostID]
 	if quota == nil {
 		quota = &accountQuota{hostID: hostID}
-		e.quotas[hostID] = quota
+		t.quotas[hostID] = quota
 	}
 	return quota
 }
@@ -27,74 +27,74 @@ const (
 	quotaValueFormat = "%d %t"
 )
 
-func (e *Engine) loadQuotas() error {
-	return e.scanCheckpoint(quotaPrefix, func(name string, value []byte) error {
+func (t *hostTable) loadQuotas() error {
+	return t.scanCheckpoint(quotaPrefix, func(name string, value []byte) error {
 		quota := &accountQuota{}
 		_, err := fmt.Sscanf(quotaPrefix+name+" "+string(value), quotaKeyFormat+" "+quotaValueFormat, &quota.hostID, &quota.count, &quota.isThrottled)
 		quota.storedCount = quota.count
-		e.quotas[quota.hostID] = quota
+		t.quotas[quota.hostID] = quota
 		return err
 	})
 }
 
 // hasAccountCapacity reports whether h may add an account.
-func (e *Engine) hasAccountCapacity(h *host) bool {
-	return h.policy.AccountLimit == 0 || e.findQuota(h.id).count < h.policy.AccountLimit
+func (t *hostTable) hasAccountCapacity(h *host) bool {
+	return h.policy.AccountLimit == 0 || t.findQuota(h.id).count < h.policy.AccountLimit
 }
 
 // admitAccount reports whether inputs for the entry, whose current host is h, may be applied.
-func (e *Engine) admitAccount(h *host, entry *repoEntry) bool {
-	if entry.head.Exists() || e.hasAccountCapacity(h) {
+func (t *hostTable) admitAccount(h *host, entry *repoEntry) bool {
+	if entry.head.Exists() || t.hasAccountCapacity(h) {
 		return true
 	}
-	e.setThrottled(e.findQuota(h.id), true)
-	e.reject(entry.did, h.url, reasonAccountLimit, fmt.Sprintf("the host has reached its limit of %d accounts", h.policy.AccountLimit))
+	t.setThrottled(t.findQuota(h.id), true)
+	t.reject(entry.did, h.url, reasonAccountLimit, fmt.Sprintf("the host has reached its limit of %d accounts", h.policy.AccountLimit))
 	return false
 }
 
-func (e *Engine) setThrottled(quota *accountQuota, isThrottled bool) {
+func (t *hostTable) setThrottled(quota *accountQuota, isThrottled bool) {
 	if quota.isThrottled != isThrottled {
 		quota.isThrottled = isThrottled
-		e.markQuotaDirty(quota)
+		t.markQuotaDirty(quota)
 	}
 }
 
-func (e *Engine) markQuotaDirty(quota *accountQuota) {
+func (t *hostTable) markQuotaDirty(quota *accountQuota) {
 	if !quota.isDirty {
 		quota.isDirty = true
-		e.output.dirtyQuotas = append(e.output.dirtyQuotas, quota)
+		t.output.dirtyQuotas = append(t.output.dirtyQuotas, quota)
 	}
 }
 
 // countAccounts calls add for each host whose account count the change alters.
-func (e *Engine) countAccounts(change *Change, add func(quota *accountQuota, delta int64)) {
+func (t *hostTable) countAccounts(change *Change, add func(quota *accountQuota, delta int64)) {
 	wasCounted := change.Previous.Exists() && change.Previous.Status != StatusDeleted
 	isCounted := change.Head.Status != StatusDeleted
 	if wasCounted == isCounted && change.Previous.Host == change.Head.Host {
 		return
 	}
 	if wasCounted {
-		add(e.findQuota(change.Previous.Host), -1)
+		add(t.findQuota(change.Previous.Host), -1)
 	}
 	if isCounted {
-		add(e.findQuota(change.Head.Host), +1)
+		add(t.findQuota(change.Head.Host), +1)
 	}
 }
 
 // addQuotas adds the account counts that result from the batch to its checkpoint.
-func (e *Engine) addQuotas(batch *Batch) {
+func (t *hostTable) addQuotas(batch *Batch) {
 	for i := range batch.Changes {
-		e.countAccounts(&batch.Changes[i], func(quota *accountQuota, delta int64) {
+		t.countAccounts(&batch.Changes[i], func(quota *accountQuota, delta int64) {
 			quota.storedCount += delta
-			e.markQuotaDirty(quota)
+			t.markQuotaDirty(quota)
 		})
 	}
-	for _, quota := range e.output.dirtyQuotas {
+	for _, quota := range t.output.dirtyQuotas {
 		quota.isDirty = false
 		batch.Checkpoint = append(batch.Checkpoint, CheckpointEntry{
 			Key:   fmt.Sprintf(quotaKeyFormat, uint64(quota.hostID)),
 			Value: fmt.Appendf(nil, quotaValueFormat, quota.storedCount, quota.isThrottled),
 		})
 	}
-	e.output.dirtyQuotas = e.output.dirtyQuotas[:0]
+	t.output.dirtyQuotas = t.output.dirtyQuotas[:0]
 }

@@ -32,23 +32,23 @@ const (
 
 // receiveFrames puts a batch of frames into the pipeline. It blocks, and with it the connection, while
 // the source has its share of the memory budget or is being slowed down.
-func (e *Engine) receiveFrames(ctx context.Context, src *source, frames [][]byte) error {
-	batch := e.peekFrames(frames)
+func (g *ingestion) receiveFrames(ctx context.Context, src *source, frames [][]byte) error {
+	batch := g.peekFrames(frames)
 	src.load.beginBatch(time.Now())
 	defer func() { src.load.endBatch(batch.newCommitCount, len(frames), time.Now()) }()
-	if err := e.memory.Acquire(ctx, src.url, int64(batch.byteCount)); err != nil {
+	if err := g.memory.Acquire(ctx, src.url, int64(batch.byteCount)); err != nil {
 		return err
 	}
-	ticket := e.mirror.StartBarrier()
-	admitted := e.admitFrames(src, &batch, ticket)
+	ticket := g.mirror.StartBarrier()
+	admitted := g.admitFrames(src, &batch, ticket)
 	if len(admitted.live) > 0 {
 		select {
 		case src.barriers <- &pendingBarrier{ticket, admitted.live}:
-		case <-e.ctx.Done(): // Not ctx: inputs without a barrier would block their repositories.
+		case <-g.ctx.Done(): // Not ctx: inputs without a barrier would block their repositories.
 		}
 	}
 	if len(admitted.spooled) > 0 {
-		e.spoolFrames(src, admitted.spooled)
+		g.spoolFrames(src, admitted.spooled)
 	}
 	if batch.streamError != nil {
 		return batch.streamError
@@ -65,7 +65,7 @@ func (e *Engine) receiveFrames(ctx context.Context, src *source, frames [][]byte
 	return context.Cause(ctx)
 }
 
-// admission is what a source's reader has to do about a batch once it has released Engine.mu.
+// admission is what a source's reader has to do about a batch once it has released core.mu.
 type admission struct {
 	live     []*input // They need the batch's barrier.
 	spooled  []spooledEvent
@@ -81,11 +81,11 @@ type spooledEvent struct {
 }
 
 // admitFrames drops the duplicates of a batch, and divides the rest into live and deferred inputs.
-func (e *Engine) admitFrames(src *source, batch *receivedFrames, ticket barrierTicket) (admitted admission) {
-	now, wallTime := time.Now(), e.wallClock()
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.noteBatch(src, batch, now, wallTime)
+func (g *ingestion) admitFrames(src *source, batch *receivedFrames, ticket barrierTicket) (admitted admission) {
+	now, wallTime := time.Now(), g.wallClock()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.noteBatch(src, batch, now, wallTime)
 	cursor := ""
 	if src.seq != nil {
 		cursor = strconv.FormatInt(*src.seq, 10)
@@ -97,7 +97,7 @@ func (e *Engine) admitFrames(src *source, batch *receivedFrames, ticket barrierT
 	for i := range batch.events {
 		event := &batch.events[i]
 		src.withholding.noteEvent(&event.summary)
-		head := e.peekHead(event.summary.DID)
+		head := g.peekHead(event.summary.DID)
 		hasPosition := head != nil && head.Exists() && event.isCommit()
 		if hasPosition {
 			src.notePosition(head.Host, event.summary.Rev, now, wallTime)
@@ -107,39 +107,39 @@ func (e *Engine) admitFrames(src *source, batch *receivedFrames, ticket barrierT
 				continue
 			}
 		}
-		entry, claim := e.acquireEntry(event.summary.DID), unclaimed.split(len(event.frame)+inputOverheadBytes)
+		entry, claim := g.acquireEntry(event.summary.DID), unclaimed.split(len(event.frame)+inputOverheadBytes)
 		followsSpooled := entry.pinCount > 0 && slices.ContainsFunc(admitted.spooled, func(earlier spooledEvent) bool { return earlier.entry == entry })
 		switch {
-		case !event.isCommit() || !entry.did.IsPLC() || !followsSpooled && !e.shouldDefer(src, entry, event, wallTime):
-			if in := (&input{peekedEvent: *event, source: src, receivedAt: now, entry: entry, receipt: claim, hasPosition: hasPosition}); e.admit(in) {
+		case !event.isCommit() || !entry.did.IsPLC() || !followsSpooled && !g.shouldDefer(src, entry, event, wallTime):
+			if in := (&input{peekedEvent: *event, source: src, receivedAt: now, entry: entry, receipt: claim, hasPosition: hasPosition}); g.admit(in) {
 				admitted.live = append(admitted.live, in)
 			}
-		case e.policy.spoolsBacklog && src.residentBytes >= maxResidentBytes:
+		case g.policy.spoolsBacklog && src.residentBytes >= maxResidentBytes:
 			entry.pinCount++
 			admitted.spooled = append(admitted.spooled, spooledEvent{event, entry, claim})
 		default:
-			e.deferral.add(entry, newDeferredFrame(event, claim))
+			g.deferral.add(entry, newDeferredFrame(event, claim))
 		}
 	}
-	e.finish(unclaimed)
-	e.metrics.duplicates.Add(float64(duplicateCount))
+	g.finish(unclaimed)
+	g.metrics.duplicates.Add(float64(duplicateCount))
 	batch.newCommitCount = batch.commitCount - duplicateCount
-	src.isPaused = e.isAhead(src, e.getPacingLimit())
+	src.isPaused = g.isAhead(src, g.getPacingLimit())
 	admitted.isPaused, admitted.penalty, src.health.penalty = src.isPaused, src.health.penalty, 0
 	return admitted
 }
 
 // shouldDefer reports whether a commit must give way to others. Only its own source's frames count, so
 // forged frames from another source cannot delay it.
-func (e *Engine) shouldDefer(src *source, entry *repoEntry, event *peekedEvent, wallTime time.Time) bool {
+func (g *ingestion) shouldDefer(src *source, entry *repoEntry, event *peekedEvent, wallTime time.Time) bool {
 	if len(event.frame) > maxLiveFrameBytes || entry.deferred.findQueue(src) != nil {
 		return true
 	}
 	if limit := maxLiveInputs - entry.unackedOutputs; entry.inputs.len() >= limit && entry.countInputs(src) >= limit {
 		return true
 	}
-	isCongested := e.verifyQueue.count >= maxLiveQueue || e.output.live.len() >= maxLiveQueue
-	return e.policy.spoolsBacklog && (isCongested || wallTime.Sub(event.summary.Rev.Time()) > freshnessTarget)
+	isCongested := g.verifyQueue.count >= maxLiveQueue || g.output.live.len() >= maxLiveQueue
+	return g.policy.spoolsBacklog && (isCongested || wallTime.Sub(event.summary.Rev.Time()) > freshnessTarget)
 }
 
 var frameHashSeed = maphash.MakeSeed()
@@ -153,44 +153,44 @@ func (p *peekedEvent) hashContent() uint64 {
 
 // spoolFrames defers events without keeping their frames in memory. If the spool is full they stay
 // there, until the memory budget stops the stream and the rest waits in the source's log.
-func (e *Engine) spoolFrames(src *source, events []spooledEvent) {
+func (g *ingestion) spoolFrames(src *source, events []spooledEvent) {
 	values := make([]spool.Value, len(events))
 	for index, event := range events {
 		values[index] = spool.Value{Key: event.hashContent(), Data: event.frame}
 	}
-	extents, err := e.deferral.spool.Write(values)
+	extents, err := g.deferral.spool.Write(values)
 	if err != nil {
-		e.deferral.warnings.Do(func() {
-			e.logger.Warn("deferred commits stay in memory; live commits may wait behind them", "error", err)
+		g.deferral.warnings.Do(func() {
+			g.logger.Warn("deferred commits stay in memory; live commits may wait behind them", "error", err)
 		})
 	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	for index, event := range events {
 		frame := newDeferredFrame(event.peekedEvent, event.receipt)
 		if err == nil {
 			stream.RecycleFrame(frame.data)
 			frame.data, frame.extent = nil, extents[index]
-			e.reduceClaim(&frame.receipt, deferredOverheadBytes)
+			g.reduceClaim(&frame.receipt, deferredOverheadBytes)
 		}
 		event.entry.pinCount--
-		e.deferral.add(event.entry, frame)
+		g.deferral.add(event.entry, frame)
 	}
 }
 
 // getPacingLimit returns the number of inputs that a source without a spool may have waiting for a verifier:
 // one batch for each, twice over, because its reader resumes at half of it. A frame that waited longer would
 // have left the processor's caches. See journal/relay-cost-per-commit.md.
-func (e *Engine) getPacingLimit() int { return 2 * e.processorCount * maxVerifyBatchSize }
+func (g *ingestion) getPacingLimit() int { return 2 * g.processorCount * maxVerifyBatchSize }
 
 // isAhead reports whether further frames of src must wait in its own log.
-func (e *Engine) isAhead(src *source, maxUnverified int) bool {
-	return !e.policy.spoolsBacklog && (src.unverified.len() > maxUnverified || src.residentBytes >= maxResidentBytes)
+func (g *ingestion) isAhead(src *source, maxUnverified int) bool {
+	return !g.policy.spoolsBacklog && (src.unverified.len() > maxUnverified || src.residentBytes >= maxResidentBytes)
 }
 
 // resumeIfDrained wakes the reader of a paused source that is no longer ahead.
-func (e *Engine) resumeIfDrained(src *source) {
-	if src.isPaused && !e.isAhead(src, e.getPacingLimit()/2) {
+func (g *ingestion) resumeIfDrained(src *source) {
+	if src.isPaused && !g.isAhead(src, g.getPacingLimit()/2) {
 		src.isPaused = false
 		src.resumed.notify()
 	}

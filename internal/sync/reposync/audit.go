@@ -8,6 +8,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/reposync/auditgateway"
 )
 
@@ -22,6 +23,13 @@ const (
 	maxAuditCursorBytes     = 1024
 	maxWebResolveTime       = 10 * time.Second
 )
+
+// headAudit runs an auditor for each host, and judges the streams by what those find.
+type headAudit struct {
+	*core
+	auditGateway    *auditgateway.Client // May be nil.
+	listingRequests *scheduler.Budget
+}
 
 // auditState is the progress of one host's head audit.
 type auditState struct {
@@ -47,7 +55,7 @@ type auditState struct {
 // auditor follows one host's heads. It finds the damage that no later commit reveals, backfills an
 // empty sink, and keeps the sink converging when no stream works.
 type auditor struct {
-	engine      *Engine
+	engine      *core
 	host        *host
 	lister      auditgateway.Lister
 	cursor      string
@@ -70,15 +78,15 @@ func isSinkError(err error) bool {
 	return found
 }
 
-func (e *Engine) runAudit(ctx context.Context, h *host) error {
-	cursor, err := e.loadValue(h.audit.cursor.key)
+func (u *headAudit) runAudit(ctx context.Context, h *host) error {
+	cursor, err := u.loadValue(h.audit.cursor.key)
 	if err != nil {
 		return err
 	}
-	transport := &meteredTransport{byteCount: e.metrics.fetchedBytes.WithLabelValues("listing")}
-	a := &auditor{engine: e, host: h, cursor: cursor, isBackfill: cursor == ""}
-	a.lister = auditgateway.Lister{Gateway: e.auditGateway, Host: e.newHostClient(h, transport), Slots: e.config.Slots}
-	e.withLock(func() { h.audit.progressAt = time.Now() })
+	transport := &meteredTransport{byteCount: u.metrics.fetchedBytes.WithLabelValues("listing")}
+	a := &auditor{engine: u.core, host: h, cursor: cursor, isBackfill: cursor == ""}
+	a.lister = auditgateway.Lister{Gateway: u.auditGateway, Host: u.repairs.newHostClient(h, transport), Slots: u.config.Slots}
+	u.withLock(func() { h.audit.progressAt = time.Now() })
 	maxDelay, failureCount := maxHostRetryDelay, 0
 	if cursor == "" {
 		maxDelay = maxUnseenHostRetryDelay
@@ -93,7 +101,7 @@ func (e *Engine) runAudit(ctx context.Context, h *host) error {
 			return err
 		case err != nil:
 			if failureCount == 0 {
-				e.logger.Warn("head audit failed; retrying", "host", h.url, "error", err)
+				u.logger.Warn("head audit failed; retrying", "host", h.url, "error", err)
 			}
 			nextAt = time.Now().Add(max(computeRetryDelay(failureCount+2, maxDelay), getRetryAfter(err)))
 			failureCount++
@@ -102,7 +110,7 @@ func (e *Engine) runAudit(ctx context.Context, h *host) error {
 		}
 		// An overloaded host may fail a request of a long listing. Its accounts would be missing from every count.
 		isExcused := !a.isBackfill && !a.hasMore || netclient.IsDialError(err) && !errors.Is(err, context.DeadlineExceeded)
-		e.withLock(func() {
+		u.withLock(func() {
 			audit := &h.audit
 			if audit.lastError = err; err == nil {
 				audit.isComplete, audit.failedAt = true, time.Time{}
@@ -125,10 +133,10 @@ func (a *auditor) waitUntilAllowed(ctx context.Context) error {
 	if err := e.waitForPolicy(ctx, h.audit.wake, func() bool { return !h.policy.Banned && !h.isUnused }); err != nil {
 		return err
 	}
-	if quota := e.quotas[h.id]; quota != nil && quota.isThrottled && e.hasAccountCapacity(h) && h.audit.cursor.spans.len() == 0 {
+	if quota := e.hosts.quotas[h.id]; quota != nil && quota.isThrottled && e.hosts.hasAccountCapacity(h) && h.audit.cursor.spans.len() == 0 {
 		a.cursor, a.isBackfill = "", true
 		e.finish(receipt{span: h.audit.cursor.openSpan("")})
-		e.setThrottled(quota, false)
+		e.hosts.setThrottled(quota, false)
 	}
 	return nil
 }
@@ -177,14 +185,14 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 func requestPage[Page any](ctx context.Context, a *auditor, list func() (Page, error)) (page Page, err error) {
 	var class string
 	a.engine.withLock(func() { class = a.host.getListingClass() })
-	if err := a.engine.listingRequests.Acquire(ctx, class, 1); err != nil {
+	if err := a.engine.audit.listingRequests.Acquire(ctx, class, 1); err != nil {
 		return page, err
 	}
-	defer a.engine.listingRequests.Release(class, 1)
+	defer a.engine.audit.listingRequests.Release(class, 1)
 	return list()
 }
 
-// noteAnswer records that the host has answered a request from requestedAt. Engine.mu is held.
+// noteAnswer records that the host has answered a request from requestedAt. core.mu is held.
 func (a *auditor) noteAnswer(isStandard bool, requestedAt time.Time) {
 	audit, now := &a.host.audit, time.Now()
 	a.host.isStandard, audit.hasAnswered, audit.isBackfilling = isStandard, true, audit.isBackfilling || a.isBackfill
@@ -225,7 +233,7 @@ func (a *auditor) sweepHost(ctx context.Context) error {
 
 // resolveWebDIDs fetches the documents of those dids that the mirror cannot know from the directory.
 // A failure leaves the mirror as it is.
-func (e *Engine) resolveWebDIDs(ctx context.Context, dids []ids.DID) {
+func (u *headAudit) resolveWebDIDs(ctx context.Context, dids []ids.DID) {
 	var webDIDs []ids.DID
 	for _, did := range dids {
 		if !did.IsPLC() {
@@ -237,7 +245,7 @@ func (e *Engine) resolveWebDIDs(ctx context.Context, dids []ids.DID) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxWebResolveTime)
 	defer cancel()
-	if err := e.mirror.StartBarrier().Wait(ctx, webDIDs...); err != nil {
-		e.logger.Warn("did:web resolution failed", "error", err)
+	if err := u.mirror.StartBarrier().Wait(ctx, webDIDs...); err != nil {
+		u.logger.Warn("did:web resolution failed", "error", err)
 	}
 }

@@ -14,15 +14,15 @@ func TestSourceIsReadOnlyAsFastAsItIsVerified(t *testing.T) {
 	n, account := startWithAccount(t, asRelay, withoutAudit)
 	e := n.engine()
 	n.sink.update(func() { // No verifier can load a head meanwhile.
-		for number := range 2 * (e.getPacingLimit() + maxFramesPerRead) {
+		for number := range 2 * (e.ingestion.getPacingLimit() + maxFramesPerRead) {
 			n.publish(&firehose.Identity{DID: formatTestDID(number), Time: time.Now()})
 		}
 		n.publish(account.commit(newPost()))
 		n.waitUntil("the reader waits, and the delay counts as this node's", func() (err error) {
 			e.withLock(func() {
-				src := e.sources[account.host.url]
+				src := e.ingestion.sources[account.host.url]
 				queuedCount := src.unverified.len()
-				if limit := e.getPacingLimit() + maxFramesPerRead; queuedCount > limit {
+				if limit := e.ingestion.getPacingLimit() + maxFramesPerRead; queuedCount > limit {
 					t.Errorf("%d inputs wait for a verifier, expected at most %d", queuedCount, limit)
 				}
 				if !src.isPaused || time.Since(src.delayedAt) > lagWindow {

@@ -9,7 +9,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 )
 
-const comparisonChunkSize = 256 // Bounds how long live commits wait for Engine.mu.
+const comparisonChunkSize = 256 // Bounds how long live commits wait for core.mu.
 
 // comparePage starts a repair for each listed head that the streams do not deliver. The
 // cursor is stored once those repairs are in the checkpoint.
@@ -28,7 +28,7 @@ func (a *auditor) comparePage(ctx context.Context, heads []hostapi.Head, cursor 
 	e.withLock(func() { span, h.audit.progressAt = h.audit.cursor.openSpan(cursor), time.Now() })
 	differing, now := make([]auditedHead, len(heads)), time.Now()
 	for i, head := range heads {
-		differing[i] = auditedHead{Head: head, missing: e.newMissingCommit(head.DID, head.Rev, head.Commit, h.audit.completedAt, now)}
+		differing[i] = auditedHead{Head: head, missing: e.audit.newMissingCommit(head.DID, head.Rev, head.Commit, h.audit.completedAt, now)}
 	}
 	if a.isBackfill {
 		err = a.repairDiffering(ctx, differing, span)
@@ -49,7 +49,7 @@ func (a *auditor) differs(stored *Head, listed *hostapi.Head) bool {
 }
 
 // compareInMemory reports whether a listed head may differ from ours, and whether ours is in memory.
-// It creates no entry, which makes the common case cheap. Engine.mu is held.
+// It creates no entry, which makes the common case cheap. core.mu is held.
 func (a *auditor) compareInMemory(listed *hostapi.Head) (mayDiffer, isCached bool) {
 	if entry := a.engine.entries[listed.DID]; entry != nil && (entry.repair.isActive() || entry.queuedOutputs > 0) {
 		return true, true // What is in memory may yet change or be lost.
@@ -127,7 +127,7 @@ func (a *auditor) selectDue(heads []auditedHead) (inTransit, due []auditedHead) 
 				// An entry that has reached the head, or is being repaired anyway, only has to keep the cursor.
 				if entry := e.entries[head.DID]; entry != nil && entry.isLoaded && (entry.repair.required || !a.differs(&entry.head, &head.Head)) {
 					due = append(due, head)
-				} else if head.delivery = e.classifyDelivery(a.host, &head.missing, now); head.delivery != deliveryInTransit {
+				} else if head.delivery = e.audit.classifyDelivery(a.host, &head.missing, now); head.delivery != deliveryInTransit {
 					due = append(due, head)
 				} else {
 					inTransit, a.host.audit.progressAt = append(inTransit, head), now
@@ -145,10 +145,10 @@ func (a *auditor) noteUndelivered(entry *repoEntry, head *auditedHead, now time.
 	switch {
 	case !isUnannounced || !head.Active || !stored.Active() || head.Rev <= stored.Rev:
 	case head.delivery == deliverySkipped:
-		a.engine.noteSkipped(a.host, &head.missing)
+		a.engine.audit.noteSkipped(a.host, &head.missing)
 	case head.delivery == deliveryOverdue:
 		audit.overdueRev, audit.overdueAt = max(audit.overdueRev, ids.NewTID(head.missing.revTime, 0)), now
-		a.engine.reconnectSilentStreams(a.host, now)
+		a.engine.audit.reconnectSilentStreams(a.host, now)
 	}
 }
 
@@ -172,13 +172,13 @@ func (a *auditor) repairChunk(ctx context.Context, heads []auditedHead, span *cu
 	if _, err := waitForBarrier(ctx, e.mirror.StartBarrier()); err != nil {
 		return err
 	}
-	e.resolveWebDIDs(ctx, dids)
+	e.audit.resolveWebDIDs(ctx, dids)
 	// A host that fails keeps its repairs in memory. More are then left to the checkpoint.
-	if err := e.lockAndWaitUntil(ctx, func() bool { return e.hasRepairCapacity(h) || h.untriedCount == 0 }); err != nil {
+	if err := e.lockAndWaitUntil(ctx, func() bool { return e.repairs.hasRepairCapacity(h) || h.untriedCount == 0 }); err != nil {
 		return err
 	}
 	err := e.updateRepos(dids, func(i int, entry *repoEntry, now time.Time) {
-		if getHostURL(&entry.identity) != h.url || !e.admitAccount(h, entry) {
+		if getHostURL(&entry.identity) != h.url || !e.hosts.admitAccount(h, entry) {
 			return
 		}
 		if claim := span.newReceipt(); !a.awaitDeferred(entry, &heads[i].Head, claim, now) {
@@ -186,7 +186,7 @@ func (a *auditor) repairChunk(ctx context.Context, heads []auditedHead, span *cu
 			if a.isAfterReset && a.differs(&entry.head, &heads[i].Head) {
 				entry.requestCheck(now, false) // It records a rollback.
 			}
-			e.observeListing(entry, &heads[i].Head, claim, now)
+			e.audit.observeListing(entry, &heads[i].Head, claim, now)
 		}
 	})
 	if err != nil {
@@ -196,10 +196,10 @@ func (a *auditor) repairChunk(ctx context.Context, heads []auditedHead, span *cu
 }
 
 // observeListing gives a listed head to its machine, and finishes claim with the result.
-func (e *Engine) observeListing(entry *repoEntry, head *hostapi.Head, claim receipt, now time.Time) {
+func (u *headAudit) observeListing(entry *repoEntry, head *hostapi.Head, claim receipt, now time.Time) {
 	entry.observeListing(ParseAccountStatus(head.Active, head.Status), head.Rev, head.Commit, now)
-	e.flushEffects(entry, now)
-	e.finishAfterOutput(entry, claim)
+	u.flushEffects(entry, now)
+	u.output.finishAfterOutput(entry, claim)
 }
 
 // awaitDeferred reports whether a deferred frame claims to be the listed head. The comparison then follows
@@ -218,7 +218,7 @@ func (a *auditor) awaitDeferred(entry *repoEntry, listed *hostapi.Head, claim re
 			audit.deferredCount, audit.progressAt = audit.deferredCount-1, now
 		}
 		e.refreshIdentity(entry, now)
-		e.observeListing(entry, &head, claim, now)
+		e.audit.observeListing(entry, &head, claim, now)
 	}
 	entry.deferred.waiters = append(entry.deferred.waiters, waiter)
 	return true

@@ -29,7 +29,7 @@ func formatMarkerKey(hostID HostID, did ids.DID) string {
 func computePrefixEnd(prefix string) string { return prefix[:len(prefix)-1] + "0" }
 
 // loadValue returns the value of one checkpoint key, or "".
-func (e *Engine) loadValue(key string) (string, error) {
+func (e *core) loadValue(key string) (string, error) {
 	entries, err := e.sink.ScanCheckpoint(key, key+"\x00", 1)
 	if err != nil {
 		return "", fmt.Errorf("load checkpoint key %q: %w", key, err)
@@ -41,7 +41,7 @@ func (e *Engine) loadValue(key string) (string, error) {
 }
 
 // scanCheckpoint visits the entries under prefix, with the rest of their keys.
-func (e *Engine) scanCheckpoint(prefix string, visit func(name string, value []byte) error) error {
+func (e *core) scanCheckpoint(prefix string, visit func(name string, value []byte) error) error {
 	entries, err := e.sink.ScanCheckpoint(prefix, computePrefixEnd(prefix), math.MaxInt)
 	if err != nil {
 		return fmt.Errorf("load checkpoint prefix %q: %w", prefix, err)
@@ -55,7 +55,7 @@ func (e *Engine) scanCheckpoint(prefix string, visit func(name string, value []b
 }
 
 // loadSeq returns the sequence number stored under key, or nil.
-func (e *Engine) loadSeq(key string) (*int64, error) {
+func (e *core) loadSeq(key string) (*int64, error) {
 	value, err := e.loadValue(key)
 	if err != nil || value == "" {
 		return nil, err
@@ -110,7 +110,7 @@ func (s *cursorSpan) newReceipt() receipt {
 }
 
 // reduceClaim lowers a receipt's claim on its source's memory budget to at most byteCount.
-func (e *Engine) reduceClaim(r *receipt, byteCount int) {
+func (e *core) reduceClaim(r *receipt, byteCount int) {
 	releasedBytes := max(0, r.byteCount-byteCount)
 	r.byteCount -= releasedBytes
 	r.source.inputBytes -= releasedBytes
@@ -127,7 +127,7 @@ func (r *receipt) split(byteCount int) receipt {
 }
 
 // finish releases what a receipt claims.
-func (e *Engine) finish(r receipt) {
+func (e *core) finish(r receipt) {
 	if r.source != nil {
 		e.reduceClaim(&r, 0)
 	}
@@ -144,6 +144,6 @@ func (e *Engine) finish(r receipt) {
 		}
 	}
 	if window == &e.directory.cursor && window.isDirty {
-		e.writerWake.notify() // Barriers wait for this cursor.
+		e.output.writerWake.notify() // Barriers wait for this cursor.
 	}
 }

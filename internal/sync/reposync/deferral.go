@@ -17,9 +17,9 @@ import (
 
 // deferral holds the commits that are not live, unverified, and feeds them to the machines as fast as the
 // scheduler and the sink allow: fairly by host, then by account. The stored cursors stay behind them, so
-// they need no durability of their own. Engine.mu guards it, except for spool and warnings.
+// they need no durability of their own. core.mu guards it, except for spool and warnings.
 type deferral struct {
-	*Engine
+	*core
 	spool    *spool.Spool
 	warnings rate.Sometimes
 	// A repository with deferred frames is in one of the lanes, unless a worker has a run of it.
@@ -68,7 +68,7 @@ func (d *deferral) scheduleTurn(entry *repoEntry) {
 		}
 		state.lane.turns.Remove(state.turn)
 	}
-	if h := d.hostsByID[entry.head.Host]; h != nil {
+	if h := d.hosts.byID[entry.head.Host]; h != nil {
 		key.Tenant = h.url
 	}
 	state.lane, state.turn = lane, lane.turns.Push(key, entry, int64(next.frames.all()[0].getSize()))
@@ -80,7 +80,7 @@ func (d *deferral) removeFrame(pending *deferredQueue) deferredFrame {
 	frame, src := pending.frames.pop(), pending.source
 	pending.removedCount++
 	src.deferredCount, src.residentBytes = src.deferredCount-1, src.residentBytes-len(frame.data)
-	d.resumeIfDrained(src)
+	d.ingestion.resumeIfDrained(src)
 	return frame
 }
 
@@ -122,7 +122,7 @@ type deferralWorker struct {
 }
 
 func (d *deferral) runWorker(ctx context.Context, class scheduler.Class) error {
-	w := &deferralWorker{deferral: d, lane: &d.bulk, verifier: newVerifier(d.Engine)}
+	w := &deferralWorker{deferral: d, lane: &d.bulk, verifier: newVerifier(d.core)}
 	if class == scheduler.Live {
 		w.lane = &d.live
 	}

@@ -38,8 +38,10 @@ type mirrorSource struct{ *identity.Mirror }
 
 func (m mirrorSource) StartBarrier() barrierTicket { return m.Mirror.StartBarrier() }
 
-// directoryState says how far the sink reflects the directory.
-type directoryState struct {
+// directoryFollower applies identity changes, and knows how far the sink reflects them. core.mu guards it.
+type directoryFollower struct {
+	*core
+	wake   signal
 	cursor cursorWindow
 	// Every identity change up to storedSeq is readable in the sink. It is -1 until that is known.
 	storedSeq          int64
@@ -62,17 +64,17 @@ func waitForBarrier(ctx context.Context, ticket barrierTicket, dids ...ids.DID) 
 
 // followDirectory applies the identity changes after seq, so that an idle account is withheld when
 // its epoch ends too.
-func (e *Engine) followDirectory(ctx context.Context, seq int64) error {
+func (f *directoryFollower) followDirectory(ctx context.Context, seq int64) error {
 	// An identity that changes twice moves to the end of the order, so the sink is consistent with
 	// the directory, and the cursor advances, only after a page that is not full.
 	consistentSeq := seq
 	for {
-		changed, nextSeq, err := e.mirror.ChangesSince(seq, identityPageSize)
+		changed, nextSeq, err := f.mirror.ChangesSince(seq, identityPageSize)
 		if err != nil {
 			return fmt.Errorf("read identity changes after seq=%d: %w", seq, err)
 		}
 		if nextSeq <= consistentSeq {
-			if err := sleep(ctx, tickInterval, e.directoryWake); err != nil {
+			if err := sleep(ctx, tickInterval, f.wake); err != nil {
 				return err
 			}
 			continue
@@ -80,67 +82,71 @@ func (e *Engine) followDirectory(ctx context.Context, seq int64) error {
 		if seq = nextSeq; len(changed) < identityPageSize {
 			consistentSeq = seq
 		}
-		if err := e.applyIdentityChanges(ctx, changed, consistentSeq); err != nil {
+		if err := f.applyIdentityChanges(ctx, changed, consistentSeq); err != nil {
 			return err
 		}
 	}
 }
 
-func (e *Engine) applyIdentityChanges(ctx context.Context, changed []identity.Identity, seq int64) error {
+func (f *directoryFollower) applyIdentityChanges(ctx context.Context, changed []identity.Identity, seq int64) error {
 	dids := make([]ids.DID, len(changed))
 	for i := range changed {
 		dids[i] = changed[i].DID
 	}
 	var span *cursorSpan
-	e.withLock(func() { span = e.directory.cursor.openSpan(strconv.FormatInt(seq, 10)) })
-	err := e.updateRepos(dids, func(_ int, entry *repoEntry, now time.Time) {
+	f.withLock(func() { span = f.cursor.openSpan(strconv.FormatInt(seq, 10)) })
+	err := f.updateRepos(dids, func(_ int, entry *repoEntry, now time.Time) {
 		if !entry.head.Exists() && entry.identity.Rotated && getHostURL(&entry.identity) != "" {
 			// Its host may have listed it before the directory named that host.
 			entry.requestCheck(now, false)
 		}
-		e.flushEffects(entry, now)
-		e.finishAfterOutput(entry, span.newReceipt())
+		f.flushEffects(entry, now)
+		f.output.finishAfterOutput(entry, span.newReceipt())
 	})
 	if err != nil {
 		return err
 	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.finish(receipt{span: span})
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.finish(receipt{span: span})
 	const maxPagesInFlight = 8
-	return e.waitUntil(ctx, func() bool { return e.directory.cursor.spans.len() < maxPagesInFlight })
+	return f.waitUntil(ctx, func() bool { return f.cursor.spans.len() < maxPagesInFlight })
 }
 
 // Barrier returns once every identity change that the directory acknowledged before the call is
 // readable in the sink. That includes the documents of any did:web in dids.
 func (e *Engine) Barrier(ctx context.Context, dids ...ids.DID) error {
-	startedAt := e.wallClock()
-	dids = slices.DeleteFunc(slices.Clone(dids), func(did ids.DID) bool { return !e.config.Slots.Contains(did.Slot()) })
-	if err := e.mirror.StartBarrier().Wait(ctx, dids...); err != nil {
+	return e.directory.storeIdentities(ctx, dids...)
+}
+
+func (f *directoryFollower) storeIdentities(ctx context.Context, dids ...ids.DID) error {
+	startedAt := f.wallClock()
+	dids = slices.DeleteFunc(slices.Clone(dids), func(did ids.DID) bool { return !f.config.Slots.Contains(did.Slot()) })
+	if err := f.mirror.StartBarrier().Wait(ctx, dids...); err != nil {
 		return err
 	}
-	seq := e.mirror.Seq()
-	e.directoryWake.notify()
-	if err := e.lockAndWaitUntil(ctx, func() bool { return e.directory.storedSeq >= seq }); err != nil {
+	seq := f.mirror.Seq()
+	f.wake.notify()
+	if err := f.lockAndWaitUntil(ctx, func() bool { return f.storedSeq >= seq }); err != nil {
 		return err
 	}
 	unstoredCount := 0
-	err := e.updateRepos(dids, func(_ int, entry *repoEntry, now time.Time) {
-		e.flushEffects(entry, now)
+	err := f.updateRepos(dids, func(_ int, entry *repoEntry, now time.Time) {
+		f.flushEffects(entry, now)
 		if entry.unackedIdentities > 0 {
 			unstoredCount++
-			e.afterStored(entry, func() { unstoredCount-- })
+			f.output.afterStored(entry, func() { unstoredCount-- })
 		}
 	})
 	if err != nil {
 		return err
 	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if startedAt.After(e.directory.identityTime) {
-		e.directory.identityTime = startedAt
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if startedAt.After(f.identityTime) {
+		f.identityTime = startedAt
 	}
-	return e.waitUntil(ctx, func() bool { return unstoredCount == 0 })
+	return f.waitUntil(ctx, func() bool { return unstoredCount == 0 })
 }
 
 // IdentityTime returns the start of the last completed Barrier, or the zero time. The engine runs
@@ -152,21 +158,21 @@ func (e *Engine) IdentityTime() time.Time {
 }
 
 // runPeriodicBarriers keeps IdentityTime recent, and starts auditing the hosts that the directory names.
-func (e *Engine) runPeriodicBarriers(ctx context.Context) error {
+func (f *directoryFollower) runPeriodicBarriers(ctx context.Context) error {
 	for {
-		if err := e.Barrier(ctx); err == nil {
-			accountCounts := e.mirror.CountAccountsByHost()
-			e.withLock(func() {
+		if err := f.storeIdentities(ctx); err == nil {
+			accountCounts := f.mirror.CountAccountsByHost()
+			f.withLock(func() {
 				now := time.Now()
-				if e.isSuspended(now) {
-					e.directory.resumedAt = now
-					e.noteLocalDelay(now)
+				if f.ingestion.isSuspended(now) {
+					f.resumedAt = now
+					f.ingestion.noteLocalDelay(now)
 				}
-				e.directory.confirmedAt = now
-				e.updateHosts(accountCounts)
+				f.confirmedAt = now
+				f.hosts.updateHosts(accountCounts)
 			})
 		}
-		e.withLock(e.notifyProgress) // Repairs also end without a request, when their commits arrive.
+		f.withLock(f.notifyProgress) // Repairs also end without a request, when their commits arrive.
 		if err := sleep(ctx, tickInterval, nil); err != nil {
 			return err
 		}
@@ -174,35 +180,35 @@ func (e *Engine) runPeriodicBarriers(ctx context.Context) error {
 }
 
 // initializeDirectoryCursor runs before any input is read, and returns the directory cursor.
-func (e *Engine) initializeDirectoryCursor(ctx context.Context) (int64, error) {
-	stored, err := e.loadSeq(directoryCursorKey)
+func (f *directoryFollower) initializeDirectoryCursor(ctx context.Context) (int64, error) {
+	stored, err := f.loadSeq(directoryCursorKey)
 	if err != nil {
 		return 0, err
 	}
 	// The sink may be ahead of the mirror, for example on a new leader. If it still is after a
 	// barrier, the directory has lost entries, and nothing may be applied.
 	for {
-		if _, err := waitForBarrier(ctx, e.mirror.StartBarrier()); err != nil {
+		if _, err := waitForBarrier(ctx, f.mirror.StartBarrier()); err != nil {
 			return 0, err
 		}
-		if stored == nil || *stored <= e.mirror.Seq() {
+		if stored == nil || *stored <= f.mirror.Seq() {
 			break
 		}
-		e.logger.Error("the directory is behind the stored state; no input is applied", "directorySeq", e.mirror.Seq(), "storedSeq", *stored)
+		f.logger.Error("the directory is behind the stored state; no input is applied", "directorySeq", f.mirror.Seq(), "storedSeq", *stored)
 		if err := sleep(ctx, time.Second, nil); err != nil {
 			return 0, err
 		}
 	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	if stored != nil {
-		e.directory.storedSeq = *stored
-		e.notifyProgress()
+		f.storedSeq = *stored
+		f.notifyProgress()
 		return *stored, nil
 	}
 	// A sink without the cursor has no heads, so earlier identity changes concern nothing. The first
 	// audit of each host finds every account.
-	seq := e.mirror.Seq()
-	e.finish(receipt{span: e.directory.cursor.openSpan(strconv.FormatInt(seq, 10))})
+	seq := f.mirror.Seq()
+	f.finish(receipt{span: f.cursor.openSpan(strconv.FormatInt(seq, 10))})
 	return seq, nil
 }

@@ -12,18 +12,22 @@
 // Only signed commits are taken from a stream. Unsigned events and listed heads merely make the
 // Engine ask the account's current host.
 //
-//	machine, machine_repair, repairstate    the state machine
-//	source, input, verifier, verify         from a socket to the machine
-//	host, request, fetch, snapshot          the machine's requests to hosts
-//	audit, compare, directory               inputs that no stream delivers
-//	missing, backlog                        whether a commit is in transit or lost
-//	entry, output, cursor                   from the machine to the sink
-//	health, withholding, failover, shedding, pacing, quota   policies for sources
+//	repoMachine        machine, machine_repair, repairstate     the state machine
+//	ingestion          source, admission, input, verifier       from a socket to the machine
+//	deferral           deferral, deferredrepo, spool/           bulk and old commits, at the scheduler's pace
+//	repairer           repair, request, fetch, snapshot         the machine's requests to hosts
+//	headAudit          audit, compare, missing, withholding     commits that no stream delivers
+//	directoryFollower  directory                                identity changes
+//	hostTable          hosttable, hostpolicy, accountlimit      hosts, bans and quotas
+//	readiness          readiness, unconfirmed                   which accounts may be served
+//	writer             output, cursor                           from the machine to the sink
+//
+// rolePolicy holds the differences between a relay and a view.
 //
 // # Concurrency
 //
-// One mutex, Engine.mu, guards all state machines and queues, and is taken once per batch of
-// inputs. No network I/O, no access to the Sink and no signature check happens under it. Run owns
-// every goroutine: two per source, two per host, the verifiers, the repair requests, and two that
-// write to the Sink.
+// The parts share a core, whose one mutex guards all state machines and queues, and is taken once per
+// batch of inputs. No network I/O, no access to the Sink and no signature check happens under it. Run
+// owns every goroutine: two per source, two per host, the verifiers and deferral workers, the repair
+// requests, and two that write to the Sink.
 package reposync

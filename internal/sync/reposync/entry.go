@@ -10,11 +10,11 @@ import (
 
 // repoEntry is a repository with work in progress. It exists until that work is done and the sink
 // has acknowledged all of its changes, so the sink's head is current for any DID without an entry.
-// Engine.mu guards every field but did.
+// core.mu guards every field but did.
 type repoEntry struct {
 	repoMachine
 	isLoaded bool // head is valid. No change is made before then.
-	pinCount int  // Goroutines that use the entry while they do not hold Engine.mu.
+	pinCount int  // Goroutines that use the entry while they do not hold core.mu.
 
 	inputs        queue[*input] // In order of arrival, which is the order of delivery.
 	hasWebBarrier bool
@@ -22,7 +22,7 @@ type repoEntry struct {
 	// heldSpans keeps the cursors of held commits from advancing until they are applied or the
 	// repair is in the checkpoint.
 	heldSpans    []*cursorSpan
-	chargedBytes int // The part of Engine.heldBytes.
+	chargedBytes int // The part of core.heldBytes.
 
 	queuedOutputs     int // Not yet in a batch.
 	bulkOutputs       int // Those of queuedOutputs that are in the bulk lane.
@@ -43,11 +43,11 @@ type repoEntry struct {
 }
 
 // acquireEntry returns the entry of did. The caller pins it or gives it work, or calls flush.
-func (e *Engine) acquireEntry(did ids.DID) *repoEntry {
+func (e *core) acquireEntry(did ids.DID) *repoEntry {
 	entry := e.entries[did]
 	if entry == nil {
 		entry = &repoEntry{repoMachine: repoMachine{did: did, storesRecords: e.policy.storesRecords}}
-		e.entries[did], entry.usage = entry, e.accountUsage[did]
+		e.entries[did], entry.usage = entry, e.hosts.accountUsage[did]
 		if head := e.cache.get(did); head != nil {
 			entry.setStoredHead(*head)
 		}
@@ -56,7 +56,7 @@ func (e *Engine) acquireEntry(did ids.DID) *repoEntry {
 }
 
 // peekHead returns the head of did if it is in memory.
-func (e *Engine) peekHead(did ids.DID) *Head {
+func (e *core) peekHead(did ids.DID) *Head {
 	entry := e.entries[did]
 	switch {
 	case entry == nil:
@@ -77,7 +77,7 @@ func (entry *repoEntry) setStoredHead(head Head) {
 }
 
 // loadHead reads the head of did from the sink.
-func (e *Engine) loadHead(did ids.DID) (Head, error) {
+func (e *core) loadHead(did ids.DID) (Head, error) {
 	head, err := e.sink.LoadHead(did)
 	if err != nil {
 		return Head{}, fmt.Errorf("load the head of did=%s: %w", did, err)
@@ -86,8 +86,8 @@ func (e *Engine) loadHead(did ids.DID) (Head, error) {
 }
 
 // refreshIdentity gives the mirror's identity to a loaded entry, and reports whether there is one.
-// Reading it under e.mu makes every machine see identities in the mirror's order.
-func (e *Engine) refreshIdentity(entry *repoEntry, now time.Time) bool {
+// Reading it under core.mu makes every machine see identities in the mirror's order.
+func (e *core) refreshIdentity(entry *repoEntry, now time.Time) bool {
 	id, found := e.mirror.Lookup(entry.did)
 	if !found {
 		return false
@@ -99,10 +99,10 @@ func (e *Engine) refreshIdentity(entry *repoEntry, now time.Time) bool {
 	return true
 }
 
-// updateRepos calls update, with e.mu held, for each of dids that is in our slots and has a known
+// updateRepos calls update, with core.mu held, for each of dids that is in our slots and has a known
 // identity. The entry's head is loaded and its identity is current.
-func (e *Engine) updateRepos(dids []ids.DID, update func(index int, entry *repoEntry, now time.Time)) error {
-	const chunkSize = 128 // Bounds how long live commits wait for e.mu.
+func (e *core) updateRepos(dids []ids.DID, update func(index int, entry *repoEntry, now time.Time)) error {
+	const chunkSize = 128 // Bounds how long live commits wait for core.mu.
 	for start := 0; start < len(dids); start += chunkSize {
 		chunk := dids[start:min(len(dids), start+chunkSize)]
 		err := e.updateChunk(chunk, func(index int, entry *repoEntry, now time.Time) { update(start+index, entry, now) })
@@ -113,7 +113,7 @@ func (e *Engine) updateRepos(dids []ids.DID, update func(index int, entry *repoE
 	return nil
 }
 
-func (e *Engine) updateChunk(dids []ids.DID, update func(int, *repoEntry, time.Time)) error {
+func (e *core) updateChunk(dids []ids.DID, update func(int, *repoEntry, time.Time)) error {
 	type load struct {
 		entry    *repoEntry
 		isLoaded bool
@@ -132,7 +132,7 @@ func (e *Engine) updateChunk(dids []ids.DID, update func(int, *repoEntry, time.T
 	var err error
 	for i := range loads {
 		if load := &loads[i]; load.entry != nil && err == nil {
-			e.mirror.Lookup(dids[i]) // Any disk read happens here, not under e.mu.
+			e.mirror.Lookup(dids[i]) // Any disk read happens here, not under core.mu.
 			if !load.isLoaded {
 				load.head, err = e.loadHead(dids[i])
 			}
@@ -159,13 +159,13 @@ func (e *Engine) updateChunk(dids []ids.DID, update func(int, *repoEntry, time.T
 
 // flush carries out what the machine decided: it queues its transitions and its repair marker,
 // schedules its next step, and frees the entry if nothing is left.
-func (e *Engine) flush(entry *repoEntry, now time.Time) {
+func (e *core) flush(entry *repoEntry, now time.Time) {
 	e.flushEffects(entry, now)
 	e.releaseIfIdle(entry)
 }
 
-func (e *Engine) flushEffects(entry *repoEntry, now time.Time) {
-	suspendedAt, isSuspended := e.scheduleRepair(entry, now)
+func (e *core) flushEffects(entry *repoEntry, now time.Time) {
+	suspendedAt, isSuspended := e.repairs.scheduleRepair(entry, now)
 	for _, found := range entry.findings {
 		e.recordFinding(entry, found, now)
 	}
@@ -176,21 +176,21 @@ func (e *Engine) flushEffects(entry *repoEntry, now time.Time) {
 	}
 	for i := range entry.transitions {
 		if commit := entry.transitions[i].commit; commit != nil {
-			e.chargeQuotas(e.hostsByID[entry.head.Host], entry, int64(commit.sizeBytes), now)
+			e.hosts.chargeQuotas(e.hosts.byID[entry.head.Host], entry, int64(commit.sizeBytes), now)
 		}
-		e.queueTransition(entry, &entry.transitions[i])
+		e.output.queueTransition(entry, &entry.transitions[i])
 	}
 	clear(entry.transitions)
 	entry.transitions = entry.transitions[:0]
 	if entry.isMarked && !entry.repair.required && !isSuspended && entry.identity.Epoch.Defined() && !entry.hasUnfinishedRepair() {
 		entry.isMarked = false
-		e.queueCheckpoint(entry, CheckpointEntry{Key: formatMarkerKey(entry.markedHost, entry.did)})
+		e.output.queueCheckpoint(entry, CheckpointEntry{Key: formatMarkerKey(entry.markedHost, entry.did)})
 	}
 	if isSuspended {
 		// The marker now belongs to the checkpoint, and the entry is as if it had just been loaded.
 		entry.isMarked, entry.identity = entry.hasUnfinishedRepair(), identity.Identity{}
 		if suspendedAt != nil {
-			e.afterStored(entry, suspendedAt.noteSuspendedRepair)
+			e.output.afterStored(entry, suspendedAt.noteSuspendedRepair)
 		}
 	}
 
@@ -198,31 +198,31 @@ func (e *Engine) flushEffects(entry *repoEntry, now time.Time) {
 	entry.chargedBytes = entry.heldBytes
 	if len(entry.held) == 0 || entry.isMarked {
 		for _, span := range entry.heldSpans {
-			e.finishAfterOutput(entry, receipt{span: span})
+			e.output.finishAfterOutput(entry, receipt{span: span})
 		}
 		entry.heldSpans = nil
 	}
 }
 
-func (e *Engine) setMarker(entry *repoEntry, hostID HostID) {
+func (e *core) setMarker(entry *repoEntry, hostID HostID) {
 	if entry.isMarked && entry.markedHost == hostID {
 		return
 	}
-	e.queueCheckpoint(entry, CheckpointEntry{Key: formatMarkerKey(hostID, entry.did), Value: []byte{1}})
+	e.output.queueCheckpoint(entry, CheckpointEntry{Key: formatMarkerKey(hostID, entry.did), Value: []byte{1}})
 	if entry.isMarked {
-		e.queueCheckpoint(entry, CheckpointEntry{Key: formatMarkerKey(entry.markedHost, entry.did)})
+		e.output.queueCheckpoint(entry, CheckpointEntry{Key: formatMarkerKey(entry.markedHost, entry.did)})
 	}
 	entry.isMarked, entry.markedHost = true, hostID
 }
 
-func (e *Engine) releaseIfIdle(entry *repoEntry) {
+func (e *core) releaseIfIdle(entry *repoEntry) {
 	isBusy := entry.pinCount > 0 || entry.inputs.len() > 0 || entry.deferred != nil || entry.unackedOutputs > 0 || entry.repair.isActive()
 	if isBusy || e.entries[entry.did] != entry {
 		return
 	}
 	delete(e.entries, entry.did)
 	if usage := &entry.usage; usage.usedBytes > 0 && usage.getUsedBytes(usage.quota, time.Now()) > 0 {
-		e.accountUsage[entry.did] = *usage
+		e.hosts.accountUsage[entry.did] = *usage
 	}
 	if entry.isLoaded && entry.head.Exists() {
 		e.cache.put(entry.did, entry.head)

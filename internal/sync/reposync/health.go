@@ -15,7 +15,7 @@ const (
 	invalidEventPenalty = time.Millisecond
 )
 
-// sourceHealth is what has been observed of a source. Engine.mu guards it.
+// sourceHealth is what has been observed of a source. core.mu guards it.
 type sourceHealth struct {
 	isConnected    bool
 	hasAttempted   bool // A connection has succeeded or failed.
@@ -67,15 +67,15 @@ func (src *source) isDelivering(now time.Time) bool {
 }
 
 // isCatchingUp reports whether a relay is still delivering what this node missed before its start, and none has finished.
-func (e *Engine) isCatchingUp(now time.Time) bool {
+func (g *ingestion) isCatchingUp(now time.Time) bool {
 	hasBacklog := false
-	for src := range e.listStreams(nil) {
+	for src := range g.audit.listStreams(nil) {
 		if src.hasAppliedBacklog() {
 			return false
 		}
 		health := &src.health
 		isActive := src.inputBytes > 0 || now.Sub(selectLatest(health.receivedAt, health.connectedAt)) < tickInterval
-		isGaining := now.Sub(selectLatest(src.delayedAt, src.progress.gainedAt)) < e.config.MaxStreamLag
+		isGaining := now.Sub(selectLatest(src.delayedAt, src.progress.gainedAt)) < g.config.MaxStreamLag
 		isReceived := src.initialEndSeq != nil && src.seq != nil && *src.seq >= *src.initialEndSeq
 		hasBacklog = hasBacklog || health.isConnected && src.resumedSeq != nil && isActive && (isGaining || isReceived)
 	}
@@ -89,9 +89,9 @@ func (s *sourceHealth) hasSentInvalidData(now time.Time) bool {
 }
 
 // isConnecting reports whether no relay is connected, but one is still on its first attempt.
-func (e *Engine) isConnecting() bool {
+func (g *ingestion) isConnecting() bool {
 	isAttempting := false
-	for src := range e.listStreams(nil) {
+	for src := range g.audit.listStreams(nil) {
 		if src.health.isConnected {
 			return false
 		}
@@ -101,15 +101,15 @@ func (e *Engine) isConnecting() bool {
 }
 
 // blameSource demotes a source that delivered invalid data.
-func (e *Engine) blameSource(src *source, reason string, now time.Time) {
+func (g *ingestion) blameSource(src *source, reason string, now time.Time) {
 	src.health.penalty, src.health.invalidAt = src.health.penalty+invalidEventPenalty, now
-	e.demote(src, reason, now)
+	g.demote(src, reason, now)
 }
 
-func (e *Engine) demote(src *source, reason string, now time.Time) {
+func (g *ingestion) demote(src *source, reason string, now time.Time) {
 	if !src.health.isDemoted(now) {
-		e.logger.Warn("source demoted", "source", src.url, "reason", reason)
-		e.metrics.demotions.WithLabelValues(reason).Inc()
+		g.logger.Warn("source demoted", "source", src.url, "reason", reason)
+		g.metrics.demotions.WithLabelValues(reason).Inc()
 	}
 	src.health.demotedUntil, src.health.demotionReason = now.Add(demotionPeriod), reason
 }

@@ -45,23 +45,23 @@ type HostUpdate struct {
 func (e *Engine) SetHost(hostURL string, policy HostPolicy) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	h := e.hosts[hostURL]
+	h := e.hosts.byURL[hostURL]
 	if h == nil {
-		h = e.addHost(hostURL)
-		h.source = e.addSource(hostURL, h)
+		h = e.hosts.addHost(hostURL)
+		h.source = e.ingestion.addSource(hostURL, h)
 	}
 	if policy.Banned && h.source.disconnect != nil {
 		h.source.disconnect(errBanned)
 	}
 	h.source.wake.notify()
-	e.setPolicy(h, policy)
+	e.hosts.setPolicy(h, policy)
 }
 
-func (e *Engine) setPolicy(h *host, policy HostPolicy) {
+func (t *hostTable) setPolicy(h *host, policy HostPolicy) {
 	h.policy = policy
 	h.audit.wake.notify()
 	h.repairWake.notify()
-	e.notifyProgress()
+	t.notifyProgress()
 }
 
 // UpdateHost changes a view's policy for a host, which need not be known yet, and returns the result
@@ -73,10 +73,10 @@ func (e *Engine) UpdateHost(ctx context.Context, update HostUpdate) (HostPolicy,
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if plainURL := "http://" + netclient.Hostname(hostURL); e.hosts[hostURL] == nil && e.hosts[plainURL] != nil {
+	if plainURL := "http://" + netclient.Hostname(hostURL); e.hosts.byURL[hostURL] == nil && e.hosts.byURL[plainURL] != nil {
 		hostURL = plainURL
 	}
-	policy := e.hostPolicies[hostURL]
+	policy := e.hosts.hostPolicies[hostURL]
 	if update.Banned != nil {
 		policy.Banned = *update.Banned
 	}
@@ -90,19 +90,19 @@ func (e *Engine) UpdateHost(ctx context.Context, update HostUpdate) (HostPolicy,
 	if err != nil {
 		return HostPolicy{}, err
 	}
-	if e.hostPolicies[hostURL] = policy; e.hosts[hostURL] != nil {
-		e.setPolicy(e.hosts[hostURL], policy)
+	if e.hosts.hostPolicies[hostURL] = policy; e.hosts.byURL[hostURL] != nil {
+		e.hosts.setPolicy(e.hosts.byURL[hostURL], policy)
 	}
 	isStored := false
-	e.queueAfterAll(CheckpointEntry{policyPrefix + hostURL, value}, func() { isStored = true })
+	e.output.queueAfterAll(CheckpointEntry{policyPrefix + hostURL, value}, func() { isStored = true })
 	return policy, e.waitUntil(ctx, func() bool { return isStored })
 }
 
-func (e *Engine) loadHostPolicies() error {
-	return e.scanCheckpoint(policyPrefix, func(hostURL string, value []byte) error {
+func (t *hostTable) loadHostPolicies() error {
+	return t.scanCheckpoint(policyPrefix, func(hostURL string, value []byte) error {
 		var policy HostPolicy
 		err := json.Unmarshal(value, &policy)
-		e.hostPolicies[hostURL] = policy
+		t.hostPolicies[hostURL] = policy
 		return err
 	})
 }
@@ -135,8 +135,8 @@ func (u *quotaUsage) isExceeded(quota ByteQuota, now time.Time) bool {
 func (p *HostPolicy) getAccountQuota() ByteQuota { return cmp.Or(p.AccountQuota, defaultAccountQuota) }
 
 // chargeQuotas counts a commit or an export of an account on h.
-func (e *Engine) chargeQuotas(h *host, entry *repoEntry, byteCount int64, now time.Time) {
-	if h != nil && e.policy.storesRecords {
+func (t *hostTable) chargeQuotas(h *host, entry *repoEntry, byteCount int64, now time.Time) {
+	if h != nil && t.policy.storesRecords {
 		h.usage.charge(h.policy.HostQuota, byteCount+inputOverheadBytes, now)
 		entry.usage.charge(h.policy.getAccountQuota(), byteCount+inputOverheadBytes, now)
 	}

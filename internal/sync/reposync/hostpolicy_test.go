@@ -93,7 +93,7 @@ func TestFullHostTableReplacesDeadHosts(t *testing.T) {
 	established.commit(newPost())
 	n.waitUntilSynchronized(established, n.createAccount(n.hosts[1]))
 	n.engine().withLock(func() {
-		if hostCount := len(n.engine().hosts); hostCount > maxHosts {
+		if hostCount := len(n.engine().hosts.byURL); hostCount > maxHosts {
 			t.Errorf("%d hosts are followed, expected at most %d", hostCount, maxHosts)
 		}
 	})

@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
 )
 
 const (
@@ -14,76 +17,126 @@ const (
 	maxListingRequests = 1024
 )
 
+// host is a host that is audited and asked for repairs. core.mu guards the mutable fields.
+type host struct {
+	url    string
+	id     HostID
+	policy HostPolicy
+	usage  quotaUsage
+	source *source            // Nil in a view.
+	remove context.CancelFunc // Ends its goroutines.
+
+	isUnused   bool // No identity names it any longer, so it is not audited.
+	isStandard bool // It does not serve the extensions.
+	// queues[1] is for urgent repairs: accounts that are withheld, or that a reader waits for.
+	queues       [2][laneCount]repairQueue
+	repairCount  int // Entries whose schedule names this host.
+	untriedCount int // Those of them that are required and that readiness waits for.
+	requestCount int
+	failureCount int
+	retryAt      time.Time // Only urgent requests start before it.
+	repairWake   signal
+	// hasSuspended says that the checkpoint may have markers that are not in memory.
+	hasSuspended bool
+	isResuming   bool
+
+	// failedRepairs holds the entries whose required repair has failed and is being retried.
+	failedRepairs map[*repoEntry]struct{}
+	accountCount  int64 // In the directory.
+
+	audit        auditState
+	confirmation confirmationState
+}
+
+// hasTriedRepairs reports whether every known damage is repaired or in failedRepairs.
+func (h *host) hasTriedRepairs() bool { return h.untriedCount == 0 && !h.hasSuspended && !h.isResuming }
+
+func (h *host) noteSuspendedRepair() {
+	h.hasSuspended = true
+	h.repairWake.notify()
+}
+
+// hostTable is the hosts that are followed, and what each is allowed. core.mu guards it.
+type hostTable struct {
+	*core
+	byURL        map[string]*host
+	byID         map[HostID]*host
+	listedHosts  map[string]bool        // By URL; see confirmationState.isListed.
+	hostPolicies map[string]HostPolicy  // A view's, by URL.
+	accountUsage map[ids.DID]quotaUsage // Of the accounts without an entry, while it is above zero.
+	quotas       map[HostID]*accountQuota
+}
+
 // findHost returns the host at hostURL, or nil. A view follows the hosts that identities name while its
 // table has room, and a relay only those given to SetHost. The empty URL stands for accounts without a
 // host, whose repairs need no request.
-func (e *Engine) findHost(hostURL string) *host {
-	if h := e.hosts[hostURL]; h != nil {
+func (t *hostTable) findHost(hostURL string) *host {
+	if h := t.byURL[hostURL]; h != nil {
 		return h
 	}
-	if hostURL != "" && (e.policy.subscribesToHosts || len(e.hosts) >= e.config.MaxHosts && !e.isEstablished(hostURL, 0)) {
+	if hostURL != "" && (t.policy.subscribesToHosts || len(t.byURL) >= t.config.MaxHosts && !t.isEstablished(hostURL, 0)) {
 		return nil
 	}
-	return e.addHost(hostURL)
+	return t.addHost(hostURL)
 }
 
 // isEstablished reports whether a host is followed even when the table is full.
-func (e *Engine) isEstablished(hostURL string, accountCount int64) bool {
-	_, hasPolicy := e.hostPolicies[hostURL]
-	return hasPolicy || e.listedHosts[hostURL] || accountCount >= minEstablishedAccounts
+func (t *hostTable) isEstablished(hostURL string, accountCount int64) bool {
+	_, hasPolicy := t.hostPolicies[hostURL]
+	return hasPolicy || t.listedHosts[hostURL] || accountCount >= minEstablishedAccounts
 }
 
-func (e *Engine) addHost(hostURL string) *host {
-	h := &host{url: hostURL, id: NewHostID(hostURL), policy: e.hostPolicies[hostURL], repairWake: newSignal(), hasSuspended: true}
+func (t *hostTable) addHost(hostURL string) *host {
+	h := &host{url: hostURL, id: NewHostID(hostURL), policy: t.hostPolicies[hostURL], repairWake: newSignal(), hasSuspended: true}
 	h.audit = auditState{cursor: cursorWindow{key: auditPrefix + hostURL}, wake: newSignal(), isComplete: hostURL == ""}
-	h.failedRepairs, h.confirmation = make(map[*repoEntry]struct{}), e.readiness.newConfirmation(h)
-	e.hosts[hostURL], e.hostsByID[h.id] = h, h
+	h.failedRepairs, h.confirmation = make(map[*repoEntry]struct{}), t.readiness.newConfirmation(h)
+	t.byURL[hostURL], t.byID[h.id] = h, h
 	var membership context.Context
 	membership, h.remove = context.WithCancel(context.Background())
-	e.spawnUntil(membership, func(ctx context.Context) error { return e.runRepairs(ctx, h) })
+	t.spawnUntil(membership, func(ctx context.Context) error { return t.repairs.runRepairs(ctx, h) })
 	if hostURL != "" {
-		e.spawnUntil(membership, func(ctx context.Context) error { return e.runAudit(ctx, h) })
+		t.spawnUntil(membership, func(ctx context.Context) error { return t.audit.runAudit(ctx, h) })
 	}
 	return h
 }
 
 // updateHosts takes the number of accounts that the directory gives each host.
-func (e *Engine) updateHosts(accountCounts map[string]int64) {
+func (t *hostTable) updateHosts(accountCounts map[string]int64) {
 	var replaceable []*host
-	for _, h := range e.hosts {
+	for _, h := range t.byURL {
 		if h.accountCount = accountCounts[h.url]; h.isUnused && h.accountCount > 0 {
 			h.audit.wake.notify()
 		}
 		h.isUnused = h.accountCount == 0 && h.source == nil
-		isDead := h.audit.lastError != nil && !h.audit.hasAnswered && !h.confirmation.isStale && !e.isEstablished(h.url, h.accountCount)
+		isDead := h.audit.lastError != nil && !h.audit.hasAnswered && !h.confirmation.isStale && !t.isEstablished(h.url, h.accountCount)
 		if (h.isUnused || isDead) && h.repairCount == 0 && !h.isResuming && h.url != "" {
 			replaceable = append(replaceable, h)
 		}
 	}
-	e.directory.hasHosts, e.directory.hasUnfollowedHosts = true, false
-	if e.policy.subscribesToHosts {
+	t.directory.hasHosts, t.directory.hasUnfollowedHosts = true, false
+	if t.policy.subscribesToHosts {
 		return
 	}
 	for hostURL, accountCount := range accountCounts { // The random order gives each host its turn.
-		if e.hosts[hostURL] != nil {
+		if t.byURL[hostURL] != nil {
 			continue
 		}
-		if len(e.hosts) >= e.config.MaxHosts && !e.isEstablished(hostURL, accountCount) {
-			if e.directory.hasUnfollowedHosts = true; len(replaceable) == 0 {
+		if len(t.byURL) >= t.config.MaxHosts && !t.isEstablished(hostURL, accountCount) {
+			if t.directory.hasUnfollowedHosts = true; len(replaceable) == 0 {
 				continue
 			}
-			e.removeHost(replaceable[0])
+			t.removeHost(replaceable[0])
 			replaceable = replaceable[1:]
 		}
-		e.addHost(hostURL).accountCount = accountCount
+		t.addHost(hostURL).accountCount = accountCount
 	}
 }
 
-func (e *Engine) removeHost(h *host) {
+func (t *hostTable) removeHost(h *host) {
 	h.remove()
-	delete(e.hosts, h.url)
-	delete(e.hostsByID, h.id)
-	for _, src := range e.sources {
+	delete(t.byURL, h.url)
+	delete(t.byID, h.id)
+	for _, src := range t.ingestion.sources {
 		delete(src.watermarks, h.id)
 	}
 }

@@ -60,12 +60,12 @@ func (p *peekedEvent) isDuplicate(head *Head) bool {
 
 // releaseFrame frees the frame of a delivered input unless the output refers to it. The input then
 // claims only the memory that its operations take until the sink has them.
-func (e *Engine) releaseFrame(in *input) {
+func (g *ingestion) releaseFrame(in *input) {
 	switch commit := in.verification.commit; {
 	case !in.verification.isDecoded:
-		e.reduceClaim(&in.receipt, inputOverheadBytes)
+		g.reduceClaim(&in.receipt, inputOverheadBytes)
 	case commit != nil && commit.frame == nil:
-		e.reduceClaim(&in.receipt, inputOverheadBytes+commit.sizeBytes)
+		g.reduceClaim(&in.receipt, inputOverheadBytes+commit.sizeBytes)
 	default:
 		return
 	}
@@ -73,28 +73,28 @@ func (e *Engine) releaseFrame(in *input) {
 }
 
 // admit adds a live input to its repository, and reports whether it needs the source's barrier.
-func (e *Engine) admit(in *input) bool {
+func (g *ingestion) admit(in *input) bool {
 	entry := in.entry
 	isWeb := !entry.did.IsPLC()
-	if isWeb && (entry.inputs.len() >= maxWebInputs || !entry.hasWebBarrier && e.webBarriers >= maxWebBarriers) {
-		e.reject(entry.did, in.source.url, reasonUnconfirmedIdentity, "too many inputs wait for a did:web document")
-		e.finish(in.receipt)
-		e.releaseIfIdle(entry)
+	if isWeb && (entry.inputs.len() >= maxWebInputs || !entry.hasWebBarrier && g.webBarriers >= maxWebBarriers) {
+		g.reject(entry.did, in.source.url, reasonUnconfirmedIdentity, "too many inputs wait for a did:web document")
+		g.finish(in.receipt)
+		g.releaseIfIdle(entry)
 		return false
 	}
 	entry.inputs.push(in)
-	first := e.firstCopies[in.summary.Commit]
+	first := g.firstCopies[in.summary.Commit]
 	if first == nil || first.entry != entry {
 		if in.isCommit() && first == nil {
-			e.firstCopies[in.summary.Commit] = in
+			g.firstCopies[in.summary.Commit] = in
 		}
-		e.queueVerification(in)
+		g.queueVerification(in)
 	}
 	if isWeb && !entry.hasWebBarrier {
 		entry.hasWebBarrier = true
 		entry.pinCount++
-		e.webBarriers++
-		e.spawn(func(ctx context.Context) error { return e.passWebBarriers(ctx, entry) })
+		g.webBarriers++
+		g.spawn(func(ctx context.Context) error { return g.passWebBarriers(ctx, entry) })
 	}
 	return !isWeb
 }
@@ -112,7 +112,7 @@ func (entry *repoEntry) countInputs(src *source) (inputCount int) {
 }
 
 // passBarriers waits for the barriers of one source in order, while its inputs are being verified.
-func (e *Engine) passBarriers(ctx context.Context, src *source) error {
+func (g *ingestion) passBarriers(ctx context.Context, src *source) error {
 	var dids []ids.DID
 	for {
 		select {
@@ -121,7 +121,7 @@ func (e *Engine) passBarriers(ctx context.Context, src *source) error {
 			for _, in := range pending.inputs {
 				dids = append(dids, in.summary.DID)
 			}
-			if err := e.passBarrier(ctx, *pending, dids); err != nil {
+			if err := g.passBarrier(ctx, *pending, dids); err != nil {
 				return err
 			}
 		case <-ctx.Done():
@@ -131,10 +131,10 @@ func (e *Engine) passBarriers(ctx context.Context, src *source) error {
 }
 
 // passWebBarriers fetches the document of one did:web, once at a time, while it has inputs.
-func (e *Engine) passWebBarriers(ctx context.Context, entry *repoEntry) error {
+func (g *ingestion) passWebBarriers(ctx context.Context, entry *repoEntry) error {
 	for {
 		var waiting []*input
-		e.withLock(func() {
+		g.withLock(func() {
 			for _, in := range entry.inputs.all() {
 				if !in.hasPassedBarrier {
 					waiting = append(waiting, in)
@@ -143,79 +143,79 @@ func (e *Engine) passWebBarriers(ctx context.Context, entry *repoEntry) error {
 			if len(waiting) == 0 {
 				entry.hasWebBarrier = false
 				entry.pinCount--
-				e.webBarriers--
-				e.releaseIfIdle(entry)
+				g.webBarriers--
+				g.releaseIfIdle(entry)
 			}
 		})
 		if len(waiting) == 0 {
 			return nil
 		}
-		if err := e.passBarrier(ctx, pendingBarrier{e.mirror.StartBarrier(), waiting}, []ids.DID{entry.did}); err != nil {
+		if err := g.passBarrier(ctx, pendingBarrier{g.mirror.StartBarrier(), waiting}, []ids.DID{entry.did}); err != nil {
 			return err
 		}
 	}
 }
 
-func (e *Engine) passBarrier(ctx context.Context, pending pendingBarrier, dids []ids.DID) error {
+func (g *ingestion) passBarrier(ctx context.Context, pending pendingBarrier, dids []ids.DID) error {
 	unconfirmed, err := waitForBarrier(ctx, pending.ticket, dids...)
 	if err != nil {
 		return err
 	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	now := time.Now()
 	for _, in := range pending.inputs {
 		in.hasPassedBarrier, in.barrierError = true, unconfirmed[in.summary.DID]
 		if in.state == inputQueued {
-			e.verifyQueue.overdueCount++
+			g.verifyQueue.overdueCount++
 		}
 		if in.entry != nil {
-			e.deliverInputs(in.entry, now)
+			g.deliverInputs(in.entry, now)
 		}
 	}
-	if e.verifyQueue.overdueCount > 0 {
-		e.verifierWake.notify()
+	if g.verifyQueue.overdueCount > 0 {
+		g.verifierWake.notify()
 	}
 	return nil
 }
 
 // deliverInputs gives the entry's inputs to its machine in order, as far as they are ready.
-func (e *Engine) deliverInputs(entry *repoEntry, now time.Time) {
+func (g *ingestion) deliverInputs(entry *repoEntry, now time.Time) {
 	for entry.inputs.len() > 0 {
 		in := entry.inputs.front()
 		switch {
 		case in.state == inputQueued || in.state == inputVerifying:
 			return
 		case entry.isLoaded && in.isDuplicate(&entry.head):
-			e.metrics.duplicates.Inc()
+			g.metrics.duplicates.Inc()
 		case in.state == inputStandby:
-			e.queueVerification(in)
+			g.queueVerification(in)
 			return
 		case !in.hasPassedBarrier:
 			return
-		case !e.deliver(in, now):
-			e.queueVerification(in)
+		case !g.deliver(in, now):
+			g.queueVerification(in)
 			return
 		}
 		entry.inputs.pop()
 		if in.isCommit() && !in.hasPosition && entry.head.Exists() {
-			in.source.notePosition(entry.head.Host, in.summary.Rev, now, e.wallClock())
+			in.source.notePosition(entry.head.Host, in.summary.Rev, now, g.wallClock())
 		}
-		if e.firstCopies[in.summary.Commit] == in {
-			delete(e.firstCopies, in.summary.Commit)
+		if g.firstCopies[in.summary.Commit] == in {
+			delete(g.firstCopies, in.summary.Commit)
 		}
-		e.flushEffects(entry, now)
+		g.flushEffects(entry, now)
 		if len(entry.held) > 0 && !entry.isMarked {
 			entry.holdSpan(&in.receipt)
 		}
-		e.releaseFrame(in)
-		e.finishAfterOutput(entry, in.receipt)
+		g.releaseFrame(in)
+		g.output.finishAfterOutput(entry, in.receipt)
 		in.entry, in.frame, in.verification = nil, nil, verification{}
 		if in.completedRun != nil {
-			e.deferral.finishRun(entry, in.completedRun, now)
+			g.deferral.finishRun(entry, in.completedRun, now)
 		}
 	}
-	e.releaseIfIdle(entry)
+	g.releaseIfIdle(entry)
 }
 
 // holdSpan takes over the receipt's claim on its cursor. The oldest claim on each cursor is enough.
@@ -230,38 +230,38 @@ func (entry *repoEntry) holdSpan(r *receipt) {
 
 // deliver gives one input to the machine, or rejects it. It returns false if the input was not
 // verified against the identity that holds after its barrier, and so must be verified again.
-func (e *Engine) deliver(in *input, now time.Time) bool {
+func (g *ingestion) deliver(in *input, now time.Time) bool {
 	entry, src, result := in.entry, in.source, &in.verification
 	switch {
 	case in.barrierError != nil:
-		e.reject(entry.did, src.url, reasonUnconfirmedIdentity, in.barrierError.Error())
+		g.reject(entry.did, src.url, reasonUnconfirmedIdentity, in.barrierError.Error())
 		return true
-	case !e.refreshIdentity(entry, now):
-		e.reject(entry.did, src.url, reasonUnknownDID, "the directory does not have this DID")
+	case !g.refreshIdentity(entry, now):
+		g.reject(entry.did, src.url, reasonUnknownDID, "the directory does not have this DID")
 		return true
 	}
-	if event, isAccount := result.hint.(*firehose.Account); isAccount && event.Seal != nil && src.host != nil && e.config.OnSeal != nil {
-		isAdmitted := getHostURL(&entry.identity) == src.url && (entry.head.Exists() || e.hasAccountCapacity(src.host))
-		e.config.OnSeal(src.url, entry.did, event.Seal, isAdmitted)
+	if event, isAccount := result.hint.(*firehose.Account); isAccount && event.Seal != nil && src.host != nil && g.config.OnSeal != nil {
+		isAdmitted := getHostURL(&entry.identity) == src.url && (entry.head.Exists() || g.hosts.hasAccountCapacity(src.host))
+		g.config.OnSeal(src.url, entry.did, event.Seal, isAdmitted)
 	}
 	switch {
 	case src.host != nil && getHostURL(&entry.identity) != src.url:
-		e.reject(entry.did, src.url, reasonWrongHost, fmt.Sprintf("the account's current host is %q", entry.identity.Host))
+		g.reject(entry.did, src.url, reasonWrongHost, fmt.Sprintf("the account's current host is %q", entry.identity.Host))
 		return true
-	case src.host != nil && !e.admitAccount(src.host, entry):
+	case src.host != nil && !g.hosts.admitAccount(src.host, entry):
 		return true
 	case !result.isDecoded:
 		return false
 	case result.rejection != nil:
-		e.rejectInput(in, result.rejection, now)
+		g.rejectInput(in, result.rejection, now)
 		return true
 	}
 	if !entry.did.IsPLC() {
-		e.findHost(getHostURL(&entry.identity)) // The directory does not name this account's host.
+		g.hosts.findHost(getHostURL(&entry.identity)) // The directory does not name this account's host.
 	}
 	switch event := result.hint.(type) {
 	case nil:
-		return e.deliverCommit(in, now)
+		return g.deliverCommit(in, now)
 	case *firehose.Account:
 		entry.observeStatusHint(ParseAccountStatus(event.Active, event.Status), now)
 	case *firehose.Identity:
@@ -271,38 +271,38 @@ func (e *Engine) deliver(in *input, now time.Time) bool {
 	return true
 }
 
-func (e *Engine) deliverCommit(in *input, now time.Time) bool {
+func (g *ingestion) deliverCommit(in *input, now time.Time) bool {
 	entry, result := in.entry, &in.verification
-	restriction := e.findHost(getHostURL(&entry.identity)).getRestriction(&entry.usage, now)
+	restriction := g.hosts.findHost(getHostURL(&entry.identity)).getRestriction(&entry.usage, now)
 	switch {
 	case getHostURL(&entry.identity) == "":
-		e.reject(entry.did, in.source.url, reasonOldEpoch, "the account is tombstoned, or has no host or key")
+		g.reject(entry.did, in.source.url, reasonOldEpoch, "the account is tombstoned, or has no host or key")
 	case result.key != entry.identity.SigningKey:
 		return false
 	case result.signatureError != nil:
-		e.rejectInput(in, result.signatureError, now)
+		g.rejectInput(in, result.signatureError, now)
 	case restriction == RestrictionBanned && in.source.host == nil: // The audit's cursor stays before it.
-		e.reject(entry.did, entry.identity.Host, restriction, "the operator has banned the host")
+		g.reject(entry.did, entry.identity.Host, restriction, "the operator has banned the host")
 	case restriction != "" && in.source.host == nil:
-		e.reject(entry.did, entry.identity.Host, restriction, "the commit is fetched once the quota allows it")
+		g.reject(entry.did, entry.identity.Host, restriction, "the commit is fetched once the quota allows it")
 		entry.observeUnproven(&result.commit.signedCommit, now)
 	case !in.isCommit(): // A #sync proves only that the host has signed this head.
 		entry.observeUnproven(&result.commit.signedCommit, now)
 	case result.proofError != nil:
-		e.reject(entry.did, in.source.url, result.proofError.reason, result.proofError.detail)
+		g.reject(entry.did, in.source.url, result.proofError.reason, result.proofError.detail)
 		entry.observeUnproven(&result.commit.signedCommit, now)
 	default:
 		commit := result.commit
 		commit.source, commit.isBulk, commit.fromHost = in.source, in.isBulk, in.source.host != nil
-		entry.observeCommit(commit, int64(e.heldBytes+commit.sizeBytes) <= e.getHeldLimit(), now)
+		entry.observeCommit(commit, int64(g.heldBytes+commit.sizeBytes) <= g.getHeldLimit(), now)
 	}
 	return true
 }
 
-func (e *Engine) rejectInput(in *input, cause *rejection, now time.Time) {
-	e.reject(in.entry.did, in.source.url, cause.reason, cause.detail)
+func (g *ingestion) rejectInput(in *input, cause *rejection, now time.Time) {
+	g.reject(in.entry.did, in.source.url, cause.reason, cause.detail)
 	if cause.reason != reasonOldEpoch && cause.reason != reasonFutureRev {
-		e.blameSource(in.source, cause.reason, now)
+		g.blameSource(in.source, cause.reason, now)
 	}
 	if in.source.host != nil && in.summary.Rev != 0 {
 		// No other source has this commit. The host's repository may be valid though its event is not.
@@ -311,9 +311,9 @@ func (e *Engine) rejectInput(in *input, cause *rejection, now time.Time) {
 }
 
 // getHeldLimit returns the bytes that all reorder buffers may hold: half of what the budget has free.
-func (e *Engine) getHeldLimit() int64 {
-	if e.heldBytes == 0 {
+func (g *ingestion) getHeldLimit() int64 {
+	if g.heldBytes == 0 {
 		return firehose.MaxFrameSize
 	}
-	return (e.memory.Capacity() - e.memory.Used()) / 2
+	return (g.memory.Capacity() - g.memory.Used()) / 2
 }

@@ -99,10 +99,10 @@ func (c *gaugeCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	var repairCount, inputBytes, heldBytes, deferredCount int
 	e.withLock(func() {
-		for _, h := range e.hosts {
+		for _, h := range e.hosts.byURL {
 			repairCount += h.repairCount
 		}
-		for _, src := range e.sources {
+		for _, src := range e.ingestion.sources {
 			inputBytes, deferredCount = inputBytes+src.inputBytes, deferredCount+src.deferredCount
 		}
 		heldBytes = e.heldBytes

@@ -26,8 +26,8 @@ type missingCommit struct {
 
 // newMissingCommit describes a commit that was created between notBefore, which may be zero, and now.
 // The host's clock is trusted only within those bounds.
-func (e *Engine) newMissingCommit(did ids.DID, rev ids.TID, commit cid.CID, notBefore, now time.Time) missingCommit {
-	wallTime := e.wallClock()
+func (u *headAudit) newMissingCommit(did ids.DID, rev ids.TID, commit cid.CID, notBefore, now time.Time) missingCommit {
+	wallTime := u.wallClock()
 	age := max(0, wallTime.Sub(rev.Time()))
 	missing := missingCommit{did: did, rev: rev, commit: commit, revTime: wallTime.Add(-age), createdAt: now.Add(-age)}
 	if missing.createdAt.Before(notBefore) {
@@ -47,15 +47,15 @@ const (
 )
 
 // listStreams yields the sources that carry the commits of h. A nil h selects the relays.
-func (e *Engine) listStreams(h *host) iter.Seq[*source] {
+func (u *headAudit) listStreams(h *host) iter.Seq[*source] {
 	return func(yield func(*source) bool) {
-		if e.policy.subscribesToHosts {
+		if u.policy.subscribesToHosts {
 			if h != nil && h.source != nil && !h.policy.Banned {
 				yield(h.source)
 			}
 			return
 		}
-		for _, src := range e.sources {
+		for _, src := range u.ingestion.sources {
 			if !yield(src) {
 				return
 			}
@@ -65,36 +65,36 @@ func (e *Engine) listStreams(h *host) iter.Seq[*source] {
 
 // hasPassed reports whether src has delivered commits of h that are clearly later than missing. A stream
 // carries one host's commits in the order of that host's clock, apart from Config.AuditGrace of reordering.
-func (e *Engine) hasPassed(src *source, h *host, missing *missingCommit) bool {
-	threshold := missing.revTime.Add(e.config.AuditGrace)
-	return src.findWatermark(h.id).rev.Time().After(threshold) && e.wallClock().After(threshold)
+func (u *headAudit) hasPassed(src *source, h *host, missing *missingCommit) bool {
+	threshold := missing.revTime.Add(u.config.AuditGrace)
+	return src.findWatermark(h.id).rev.Time().After(threshold) && u.wallClock().After(threshold)
 }
 
 // isAvailable reports whether src is connected, or has not been disconnected for longer than a failover takes.
-func (e *Engine) isAvailable(src *source, now time.Time) bool {
+func (u *headAudit) isAvailable(src *source, now time.Time) bool {
 	health := &src.health
-	return health.isConnected || !health.hasAttempted || now.Sub(health.disconnectedAt) < e.config.AuditGrace/2
+	return health.isConnected || !health.hasAttempted || now.Sub(health.disconnectedAt) < u.config.AuditGrace/2
 }
 
 // classifyDelivery decides whether a commit of h must be fetched.
-func (e *Engine) classifyDelivery(h *host, missing *missingCommit, now time.Time) deliveryState {
-	if entry := e.entries[missing.did]; entry != nil {
+func (u *headAudit) classifyDelivery(h *host, missing *missingCommit, now time.Time) deliveryState {
+	if entry := u.entries[missing.did]; entry != nil {
 		if _, found := entry.deferred.findCommit(missing.rev, missing.commit, now); found {
 			return deliveryDeferred
 		}
 	}
-	if e.isInPipeline(missing, now) || e.isSuspended(now) {
+	if u.isInPipeline(missing, now) || u.ingestion.isSuspended(now) {
 		return deliveryInTransit
 	}
 	state := deliveryOverdue
-	for src := range e.listStreams(h) {
+	for src := range u.listStreams(h) {
 		switch {
-		case !src.health.isConnected && now.Sub(h.audit.resumedAt) < e.config.MaxStreamLag/2:
+		case !src.health.isConnected && now.Sub(h.audit.resumedAt) < u.config.MaxStreamLag/2:
 			return deliveryInTransit // It was probably this node that was cut off, and the stream is about to resume.
-		case !e.isAvailable(src, now):
-		case e.hasPassed(src, h, missing):
+		case !u.isAvailable(src, now):
+		case u.hasPassed(src, h, missing):
 			state = deliverySkipped
-		case e.mayDeliver(src, h, missing, now):
+		case u.mayDeliver(src, h, missing, now):
 			return deliveryInTransit
 		}
 	}
@@ -102,8 +102,8 @@ func (e *Engine) classifyDelivery(h *host, missing *missingCommit, now time.Time
 }
 
 // isInPipeline reports whether a copy of the commit waits for verification or for its barrier.
-func (e *Engine) isInPipeline(missing *missingCommit, now time.Time) bool {
-	if entry := e.entries[missing.did]; entry != nil {
+func (u *headAudit) isInPipeline(missing *missingCommit, now time.Time) bool {
+	if entry := u.entries[missing.did]; entry != nil {
 		for _, in := range entry.inputs.all() {
 			if in.summary.Commit == missing.commit && in.summary.Rev == missing.rev && !in.source.health.hasSentInvalidData(now) {
 				return true
@@ -114,21 +114,21 @@ func (e *Engine) isInPipeline(missing *missingCommit, now time.Time) bool {
 }
 
 // mayDeliver reports whether a source that has not passed a commit of h is still given time for it.
-func (e *Engine) mayDeliver(src *source, h *host, missing *missingCommit, now time.Time) bool {
-	age, position, maxLag := now.Sub(missing.createdAt), src.findWatermark(h.id).rev, e.config.MaxStreamLag
+func (u *headAudit) mayDeliver(src *source, h *host, missing *missingCommit, now time.Time) bool {
+	age, position, maxLag := now.Sub(missing.createdAt), src.findWatermark(h.id).rev, u.config.MaxStreamLag
 	switch {
 	case position < h.audit.overdueRev && now.Sub(h.audit.overdueAt) < maxLag:
 		return false // It has not yet reached what was fetched without it, so its backlog is useless.
-	case !src.health.hasAttempted && (src.host != nil || e.isConnecting()):
+	case !src.health.hasAttempted && (src.host != nil || u.ingestion.isConnecting()):
 		return true
-	case src.host != nil && now.Sub(src.health.receivedAt) < e.config.AuditGrace:
+	case src.host != nil && now.Sub(src.health.receivedAt) < u.config.AuditGrace:
 		return true // A host's own stream has no reason to withhold what the host lists.
-	case now.Sub(src.getExcusedUntil(h)) < maxLag && (src.isDelivering(now) || now.Sub(e.directory.resumedAt) < maxLag):
+	case now.Sub(src.getExcusedUntil(h)) < maxLag && (src.isDelivering(now) || now.Sub(u.directory.resumedAt) < maxLag):
 		return true
 	case src.isBehind(now) && src.health.lag > maxLag && missing.revTime.Sub(position.Time()) > maxLag:
 		return false // It is delivering commits that are already later than the limit, by both clocks.
 	case missing.createdAt.Before(src.health.eventsLostAt):
-		return age < e.config.AuditGrace
+		return age < u.config.AuditGrace
 	default:
 		return age < maxLag
 	}
@@ -137,38 +137,20 @@ func (e *Engine) mayDeliver(src *source, h *host, missing *missingCommit, now ti
 var errStalledStream = errors.New("the connection delivered nothing while a host issued commits")
 
 // reconnectSilentStreams ends the connections that have been open, and silent, for as long as an overdue commit of h may take.
-func (e *Engine) reconnectSilentStreams(h *host, now time.Time) {
-	for src := range e.listStreams(h) {
-		if health := &src.health; health.isConnected && now.Sub(selectLatest(health.connectedAt, health.receivedAt, src.delayedAt)) >= e.config.MaxStreamLag {
+func (u *headAudit) reconnectSilentStreams(h *host, now time.Time) {
+	for src := range u.listStreams(h) {
+		if health := &src.health; health.isConnected && now.Sub(selectLatest(health.connectedAt, health.receivedAt, src.delayedAt)) >= u.config.MaxStreamLag {
 			src.disconnect(errStalledStream)
 		}
 	}
 }
 
 // isFetchingOverdue reports whether the audit has recently supplied commits in place of the streams.
-func (e *Engine) isFetchingOverdue(now time.Time) bool {
-	for _, h := range e.hosts {
-		if now.Sub(h.audit.overdueAt) < e.config.MaxStreamLag {
+func (u *headAudit) isFetchingOverdue(now time.Time) bool {
+	for _, h := range u.hosts.byURL {
+		if now.Sub(h.audit.overdueAt) < u.config.MaxStreamLag {
 			return true
 		}
 	}
 	return false
-}
-
-// isWaitingForStream reports whether the entry's next step would fetch commits that are deferred, or that
-// only a hint revealed and that are still in transit.
-func (e *Engine) isWaitingForStream(entry *repoEntry, now time.Time) bool {
-	step, _ := entry.getNextStep()
-	if target := entry.repair.target; target != nil && len(entry.held) == 0 && entry.head.State != AwaitingHost {
-		if _, isDeferred := entry.deferred.findCommit(target.rev, target.cid, now); isDeferred {
-			return true
-		}
-	}
-	isHinted := !entry.repair.required && len(entry.held) == 0 && entry.head.Commit.Defined() && entry.head.State == Synchronized
-	if step != stepCommits || !isHinted {
-		return false
-	}
-	target := entry.repair.target
-	missing := e.newMissingCommit(entry.did, target.rev, target.cid, time.Time{}, now)
-	return e.classifyDelivery(entry.schedule.host, &missing, now) == deliveryInTransit
 }

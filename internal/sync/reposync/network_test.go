@@ -280,9 +280,9 @@ func (n *testNetwork) waitUntilIdle() {
 		var preparedCount int
 		n.sink.update(func() { preparedCount = n.sink.preparedCount })
 		e.withLock(func() {
-			if len(e.entries)+len(e.firstCopies)+int(e.memory.Used()+e.deferral.spool.Size())+e.heldBytes+len(markers)+preparedCount != 0 {
+			if len(e.entries)+len(e.ingestion.firstCopies)+int(e.memory.Used()+e.deferral.spool.Size())+e.heldBytes+len(markers)+preparedCount != 0 {
 				err = fmt.Errorf("entries=%d firstCopies=%d inputBytes=%d heldBytes=%d markers=%v preparedCount=%d",
-					len(e.entries), len(e.firstCopies), e.memory.Used(), e.heldBytes, markers, preparedCount)
+					len(e.entries), len(e.ingestion.firstCopies), e.memory.Used(), e.heldBytes, markers, preparedCount)
 			}
 		})
 		return err

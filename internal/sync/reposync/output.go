@@ -40,20 +40,23 @@ type outputItem struct {
 	change     Change
 	checkpoint CheckpointEntry
 	receipt    receipt // Finished when the item is put in a batch.
-	onStored   func()  // Called, with Engine.mu held, when that batch is acknowledged.
+	onStored   func()  // Called, with core.mu held, when that batch is acknowledged.
 }
 
 // getQueuedWeight returns the sum that a bulk item belongs to until it is in a batch.
-func (out *outputQueues) getQueuedWeight(item *outputItem) *int {
+func (out *writer) getQueuedWeight(item *outputItem) *int {
 	if item.isStreamed {
 		return &out.queuedStreamWeight
 	}
 	return &out.queuedRepairWeight
 }
 
-// outputQueues holds the items that are not in a batch yet. Live items overtake bulk items, except
+// writer holds the items that are not in a batch yet, and submits the batches. Live items overtake bulk items, except
 // those of their own repository.
-type outputQueues struct {
+type writer struct {
+	*core
+	writerWake signal
+	// The remaining fields are guarded by core.mu.
 	live, bulk                             queue[*outputItem]
 	nextOrder                              uint64
 	queuedStreamWeight, queuedRepairWeight int // Of the bulk items.
@@ -73,8 +76,8 @@ type pendingBatch struct {
 	wait         func(context.Context) error
 }
 
-func (e *Engine) queueOutput(item *outputItem, isBulk bool) {
-	out, entry := &e.output, item.entry
+func (out *writer) queueOutput(item *outputItem, isBulk bool) {
+	entry := item.entry
 	item.order = out.nextOrder
 	out.nextOrder++
 	entry.queuedOutputs++
@@ -86,21 +89,21 @@ func (e *Engine) queueOutput(item *outputItem, isBulk bool) {
 	} else {
 		out.live.push(item)
 	}
-	e.writerWake.notify()
+	out.writerWake.notify()
 }
 
-func (e *Engine) queueCheckpoint(entry *repoEntry, checkpoint CheckpointEntry) {
-	e.queueOutput(&outputItem{entry: entry, checkpoint: checkpoint}, false)
+func (out *writer) queueCheckpoint(entry *repoEntry, checkpoint CheckpointEntry) {
+	out.queueOutput(&outputItem{entry: entry, checkpoint: checkpoint}, false)
 }
 
 // queueTransition queues a transition in the lane that its cost and origin call for.
-func (e *Engine) queueTransition(entry *repoEntry, step *transition) {
+func (out *writer) queueTransition(entry *repoEntry, step *transition) {
 	item := &outputItem{entry: entry, change: step.Change, weight: 1 + len(step.Ops)}
 	isBulk := false
 	switch step.cause {
 	case causeCommit:
 		item.isStreamed = step.commit.source != nil
-		if e.policy.storesRecords {
+		if out.policy.storesRecords {
 			item.weight = max(item.weight, step.commit.sizeBytes/bytesPerWeight)
 		}
 		isBulk = !item.isStreamed || step.commit.isBulk || len(step.Ops) > maxLiveOps
@@ -110,68 +113,68 @@ func (e *Engine) queueTransition(entry *repoEntry, step *transition) {
 		item.weight, isBulk = 1+min(snapshot.recordCount, maxBulkBatchWeight), true
 	case causeMetadata:
 		// A change of status touches all of an account's index entries.
-		if isBulk = step.Previous.Status != step.Head.Status; isBulk && e.policy.storesRecords {
+		if isBulk = step.Previous.Status != step.Head.Status; isBulk && out.policy.storesRecords {
 			item.weight = statusChangeWeight
 		}
 	}
-	if !e.policy.storesRecords {
-		item.change.Frames = buildFrames(step, e.wallClock)
+	if !out.policy.storesRecords {
+		item.change.Frames = buildFrames(step, out.wallClock)
 	}
-	if e.policy.subscribesToHosts {
-		e.countAccounts(&item.change, func(quota *accountQuota, delta int64) { quota.count += delta })
+	if out.policy.subscribesToHosts {
+		out.hosts.countAccounts(&item.change, func(quota *accountQuota, delta int64) { quota.count += delta })
 	}
 	if step.Identity != nil {
 		entry.unackedIdentities++
 	}
-	e.recordTransition(step)
+	out.recordTransition(step)
 	// Urgency promotes only light changes. Otherwise any reader could move a purge to the live lane.
 	isUrgent := step.Previous.State == AwaitingHost || entry.isPrioritized
-	e.queueOutput(item, isBulk && !(isUrgent && item.weight <= maxUrgentWeight))
+	out.queueOutput(item, isBulk && !(isUrgent && item.weight <= maxUrgentWeight))
 }
 
 // finishAfterOutput finishes r together with the entry's queued output.
-func (e *Engine) finishAfterOutput(entry *repoEntry, r receipt) {
+func (out *writer) finishAfterOutput(entry *repoEntry, r receipt) {
 	if entry.queuedOutputs == 0 {
-		e.finish(r)
+		out.finish(r)
 		return
 	}
-	lane := &e.output.live
+	lane := &out.live
 	if entry.bulkOutputs > 0 {
-		lane = &e.output.bulk
+		lane = &out.bulk
 	}
 	if last := lane.back(); last.entry == entry && last.receipt == (receipt{}) {
 		last.receipt = r
 		return
 	}
-	e.queueOutput(&outputItem{entry: entry, receipt: r}, false)
+	out.queueOutput(&outputItem{entry: entry, receipt: r}, false)
 }
 
-// afterStored calls onStored, with e.mu held, once the sink has acknowledged the entry's output so far.
-func (e *Engine) afterStored(entry *repoEntry, onStored func()) {
+// afterStored calls onStored, with core.mu held, once the sink has acknowledged the entry's output so far.
+func (out *writer) afterStored(entry *repoEntry, onStored func()) {
 	if entry.unackedOutputs == 0 {
 		onStored()
 	} else {
-		e.queueOutput(&outputItem{entry: entry, onStored: onStored}, false)
+		out.queueOutput(&outputItem{entry: entry, onStored: onStored}, false)
 	}
 }
 
 // queueAfterAll stores checkpoint after the output so far of all repositories, and then calls onStored, if it is set.
-func (e *Engine) queueAfterAll(checkpoint CheckpointEntry, onStored func()) {
-	e.queueOutput(&outputItem{entry: &repoEntry{}, checkpoint: checkpoint, onStored: onStored}, true) // Bulk overtakes nothing.
+func (out *writer) queueAfterAll(checkpoint CheckpointEntry, onStored func()) {
+	out.queueOutput(&outputItem{entry: &repoEntry{}, checkpoint: checkpoint, onStored: onStored}, true) // Bulk overtakes nothing.
 }
 
 // runWriter submits batches while earlier ones are in flight. A batch takes whatever has
 // accumulated, so its size follows the load.
-func (e *Engine) runWriter(ctx context.Context, group *errgroup.Group) error {
+func (out *writer) runWriter(ctx context.Context, group *errgroup.Group) error {
 	submitted := make(chan *pendingBatch, maxBatchesInFlight)
-	group.Go(func() error { return e.acknowledgeBatches(ctx, submitted) })
+	group.Go(func() error { return out.acknowledgeBatches(ctx, submitted) })
 	ticker := time.NewTicker(idleCursorInterval)
 	defer ticker.Stop()
 	for {
-		pending := e.buildBatch()
+		pending := out.buildBatch()
 		if pending == nil {
 			select {
-			case <-e.writerWake:
+			case <-out.writerWake:
 			case <-ticker.C:
 			case <-ctx.Done():
 				return ctx.Err()
@@ -180,7 +183,7 @@ func (e *Engine) runWriter(ctx context.Context, group *errgroup.Group) error {
 		}
 		if len(pending.batch.Changes) > 0 || len(pending.batch.Checkpoint) > 0 {
 			var err error
-			if pending.wait, err = e.sink.Submit(ctx, &pending.batch); err != nil {
+			if pending.wait, err = out.sink.Submit(ctx, &pending.batch); err != nil {
 				return fmt.Errorf("submit a batch of %d changes: %w", len(pending.batch.Changes), err)
 			}
 		}
@@ -189,13 +192,12 @@ func (e *Engine) runWriter(ctx context.Context, group *errgroup.Group) error {
 }
 
 // buildBatch returns the next batch, or nil if there is none or the sink has enough.
-func (e *Engine) buildBatch() *pendingBatch {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	out := &e.output
-	out.bulkLimit = e.getBulkLimit()
+func (out *writer) buildBatch() *pendingBatch {
+	out.mu.Lock()
+	defer out.mu.Unlock()
+	out.bulkLimit = out.getBulkLimit()
 	sinceCursors := time.Since(out.cursorsWrittenAt)
-	needsCursors := e.directory.cursor.isDirty || len(out.dirtyCursors) > 0 && sinceCursors >= idleCursorInterval
+	needsCursors := out.directory.cursor.isDirty || len(out.dirtyCursors) > 0 && sinceCursors >= idleCursorInterval
 	hasItems := out.live.len() > 0 || out.canTakeBulk(0)
 	if out.batchesInFlight == maxBatchesInFlight || !hasItems && !needsCursors {
 		return nil
@@ -211,34 +213,34 @@ func (e *Engine) buildBatch() *pendingBatch {
 			pending.batch.Checkpoint = append(pending.batch.Checkpoint, item.checkpoint)
 		}
 		item.entry.queuedOutputs--
-		e.finish(item.receipt)
+		out.finish(item.receipt)
 	}
 	hasQuotas := len(out.dirtyQuotas) > 0 // A cleared throttle is stored with the audit cursor that it reset.
-	if e.policy.subscribesToHosts {
-		e.addQuotas(&pending.batch)
+	if out.policy.subscribesToHosts {
+		out.hosts.addQuotas(&pending.batch)
 	}
-	if e.directory.cursor.isDirty || sinceCursors >= cursorInterval || hasQuotas {
-		e.addCursors(pending)
+	if out.directory.cursor.isDirty || sinceCursors >= cursorInterval || hasQuotas {
+		out.addCursors(pending)
 	}
 	out.batchesInFlight++
 	out.bulkWeightInSink += pending.bulkWeight
 	if pending.bulkWeight > 0 {
-		e.notifyProgress()
+		out.notifyProgress()
 	}
-	e.deferral.wakeWorkers()
+	out.deferral.wakeWorkers()
 	return pending
 }
 
 // getBulkLimit returns the bulk weight that may be in the sink, and that streams may queue for it.
-func (e *Engine) getBulkLimit() int {
-	if !e.hasReaders() {
+func (out *writer) getBulkLimit() int {
+	if !out.hasReaders() {
 		return maxBulkWeightInSink * unreadBulkFactor
 	}
-	return min(e.processorCount*bulkWeightPerProcessor, maxBulkWeightInSink)
+	return min(out.processorCount*bulkWeightPerProcessor, maxBulkWeightInSink)
 }
 
 // takeItems moves the next items to pending.
-func (out *outputQueues) takeItems(pending *pendingBatch) {
+func (out *writer) takeItems(pending *pendingBatch) {
 	weight, byteCount := 0, 0
 	for out.live.len() > 0 && weight < maxBatchWeight && byteCount < maxBatchBytes {
 		item := out.live.pop()
@@ -256,25 +258,24 @@ func (out *outputQueues) takeItems(pending *pendingBatch) {
 
 // canTakeBulk reports whether the next bulk item may join a batch that has batchWeight of bulk.
 // It never overtakes a live item, which might belong to the same repository.
-func (out *outputQueues) canTakeBulk(batchWeight int) bool {
+func (out *writer) canTakeBulk(batchWeight int) bool {
 	limit := out.bulkLimit
 	return out.bulk.len() > 0 && batchWeight < limit/maxBatchesInFlight && out.bulkWeightInSink+batchWeight < limit &&
 		(out.live.len() == 0 || out.bulk.front().order < out.live.front().order)
 }
 
-func (e *Engine) addCursors(pending *pendingBatch) {
-	out := &e.output
+func (out *writer) addCursors(pending *pendingBatch) {
 	for _, window := range out.dirtyCursors {
 		window.isDirty = false
 		pending.batch.Checkpoint = append(pending.batch.Checkpoint, CheckpointEntry{window.key, []byte(window.value)})
-		if window == &e.directory.cursor {
+		if window == &out.directory.cursor {
 			pending.directorySeq, _ = strconv.ParseInt(window.value, 10, 64)
 		}
 	}
 	out.dirtyCursors, out.cursorsWrittenAt = out.dirtyCursors[:0], time.Now()
 }
 
-func (e *Engine) acknowledgeBatches(ctx context.Context, submitted <-chan *pendingBatch) error {
+func (out *writer) acknowledgeBatches(ctx context.Context, submitted <-chan *pendingBatch) error {
 	for {
 		select {
 		case pending := <-submitted:
@@ -282,23 +283,22 @@ func (e *Engine) acknowledgeBatches(ctx context.Context, submitted <-chan *pendi
 				if err := pending.wait(ctx); err != nil {
 					return fmt.Errorf("store a batch of %d changes: %w", len(pending.batch.Changes), err)
 				}
-				e.metrics.batchChanges.Observe(float64(len(pending.batch.Changes)))
+				out.metrics.batchChanges.Observe(float64(len(pending.batch.Changes)))
 			}
-			e.acknowledge(pending)
+			out.acknowledge(pending)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
 }
 
-func (e *Engine) acknowledge(pending *pendingBatch) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	out := &e.output
+func (out *writer) acknowledge(pending *pendingBatch) {
+	out.mu.Lock()
+	defer out.mu.Unlock()
 	out.batchesInFlight--
 	out.bulkWeightInSink -= pending.bulkWeight
 	hasWaiters := pending.directorySeq >= 0
-	e.directory.storedSeq = max(e.directory.storedSeq, pending.directorySeq)
+	out.directory.storedSeq = max(out.directory.storedSeq, pending.directorySeq)
 	for _, item := range pending.items {
 		item.entry.unackedOutputs--
 		if item.change.Identity != nil {
@@ -308,12 +308,12 @@ func (e *Engine) acknowledge(pending *pendingBatch) {
 			item.onStored()
 			hasWaiters = true
 		}
-		e.releaseIfIdle(item.entry)
+		out.releaseIfIdle(item.entry)
 	}
 	if hasWaiters {
-		e.notifyProgress()
+		out.notifyProgress()
 	}
-	if out.live.len() > 0 || out.bulk.len() > 0 || e.directory.cursor.isDirty {
-		e.writerWake.notify()
+	if out.live.len() > 0 || out.bulk.len() > 0 || out.directory.cursor.isDirty {
+		out.writerWake.notify()
 	}
 }

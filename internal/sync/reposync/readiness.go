@@ -43,9 +43,9 @@ type confirmationState struct {
 
 // readiness decides which accounts are confirmed, and when the engine is ready.
 type readiness struct {
-	*Engine
+	*core
 	stored atomic.Pointer[Unconfirmed]
-	// The remaining fields are guarded by Engine.mu.
+	// The remaining fields are guarded by core.mu.
 	inherited  Unconfirmed // The set of the previous engine, until this one has caught up.
 	queued     Unconfirmed
 	wasReady   bool      // An earlier engine became ready with this sink.
@@ -68,14 +68,14 @@ func (r *readiness) load() error {
 	r.queued, r.reason = r.inherited, errors.New("waiting for the directory")
 	r.stored.Store(new(r.inherited))
 	return r.scanCheckpoint(listedPrefix, func(hostURL string, _ []byte) error {
-		r.listedHosts[hostURL] = true
+		r.hosts.listedHosts[hostURL] = true
 		return nil
 	})
 }
 
 func (r *readiness) newConfirmation(h *host) confirmationState {
 	isStale := r.mayBeOld && !r.isCaughtUp || r.inherited.hasElement(newHostElement(h.id, kindStaleHost))
-	return confirmationState{isStale: isStale, isListed: r.listedHosts[h.url] || h.url == ""}
+	return confirmationState{isStale: isStale, isListed: r.hosts.listedHosts[h.url] || h.url == ""}
 }
 
 // Ready returns nil once the sink has caught up since Run started: the directory and the streams'
@@ -108,19 +108,19 @@ func (r *readiness) run(ctx context.Context) error {
 }
 
 func (r *readiness) update(now time.Time) {
-	for _, h := range r.hosts {
+	for _, h := range r.hosts.byURL {
 		r.confirmHost(h)
 	}
 	if unconfirmed := r.collectUnconfirmed(); !bytes.Equal(unconfirmed, r.queued) {
 		r.queued = unconfirmed
-		r.queueAfterAll(CheckpointEntry{UnconfirmedKey, unconfirmed}, func() { r.stored.Store(&unconfirmed) })
+		r.output.queueAfterAll(CheckpointEntry{UnconfirmedKey, unconfirmed}, func() { r.stored.Store(&unconfirmed) })
 	}
 	if r.isCaughtUp {
 		return
 	}
 	if r.reason = r.checkCaughtUp(now); r.reason == nil {
 		r.isCaughtUp, r.inherited, r.reason = true, nil, errors.New("storing the last changes")
-		r.queueAfterAll(CheckpointEntry{ReadyKey, []byte{1}}, func() { r.reason = nil })
+		r.output.queueAfterAll(CheckpointEntry{ReadyKey, []byte{1}}, func() { r.reason = nil })
 	}
 }
 
@@ -137,8 +137,8 @@ func (r *readiness) confirmHost(h *host) {
 	}
 	state.isStale, state.isCaughtUp = false, isCompared
 	if isCompared && !state.isListed {
-		state.isListed, r.listedHosts[h.url] = true, true
-		r.queueAfterAll(CheckpointEntry{listedPrefix + h.url, []byte{1}}, nil)
+		state.isListed, r.hosts.listedHosts[h.url] = true, true
+		r.output.queueAfterAll(CheckpointEntry{listedPrefix + h.url, []byte{1}}, nil)
 	}
 }
 
@@ -148,7 +148,7 @@ func (r *readiness) collectUnconfirmed() Unconfirmed {
 	if hasUnfetched {
 		elements = append(elements, elementUnfollowedHosts)
 	}
-	for _, h := range r.hosts {
+	for _, h := range r.hosts.byURL {
 		switch {
 		case h.confirmation.isStale:
 			elements, hasUnfetched = append(elements, newHostElement(h.id, kindStaleHost)), hasUnfetched || !h.isUnused
@@ -167,7 +167,7 @@ func (r *readiness) collectUnconfirmed() Unconfirmed {
 }
 
 func (r *readiness) checkCaughtUp(now time.Time) error {
-	isBehind := r.isCatchingUp(now) || r.isConnecting()
+	isBehind := r.ingestion.isCatchingUp(now) || r.ingestion.isConnecting()
 	if isBehind || r.waitStart.IsZero() {
 		r.waitStart = now
 	}
@@ -175,13 +175,13 @@ func (r *readiness) checkCaughtUp(now time.Time) error {
 		return errors.New("reading the backlog of the relays")
 	}
 	var pending []*host
-	for _, h := range r.hosts {
+	for _, h := range r.hosts.byURL {
 		if r.isAwaited(h, now) {
 			pending = append(pending, h)
 		}
 	}
 	if len(pending) > 0 {
-		return fmt.Errorf("catching up with %d of %d hosts, such as %s (%d repairs pending)", len(pending), len(r.hosts), pending[0].url, pending[0].repairCount)
+		return fmt.Errorf("catching up with %d of %d hosts, such as %s (%d repairs pending)", len(pending), len(r.hosts.byURL), pending[0].url, pending[0].repairCount)
 	}
 	return nil
 }
@@ -195,7 +195,7 @@ func (r *readiness) isAwaited(h *host, now time.Time) bool {
 	// A host that answers may only be waiting for its turn at the sink.
 	progressAt := selectLatest(r.waitStart, audit.progressAt)
 	if audit.lastError == nil && h.failureCount == 0 {
-		progressAt = selectLatest(progressAt, r.repairedAt)
+		progressAt = selectLatest(progressAt, r.repairs.repairedAt)
 	}
 	switch {
 	case state.isCaughtUp || h.policy.Banned || h.isUnused:
@@ -219,12 +219,12 @@ func (r *readiness) runRelayConfirmation(ctx context.Context) error {
 		var relayURLs []string
 		unreachable, now, interval := make(map[string]*host), time.Now(), r.config.AuditInterval
 		r.withLock(func() {
-			for _, h := range r.hosts {
+			for _, h := range r.hosts.byURL {
 				if h.confirmation.isStale && !h.confirmation.isRelayed && h.audit.lastError != nil {
 					unreachable[netclient.Hostname(h.url)] = h
 				}
 			}
-			for src := range r.listStreams(nil) {
+			for src := range r.audit.listStreams(nil) {
 				if src.hasAppliedBacklog() && len(unreachable) > 0 {
 					relayURLs = append(relayURLs, src.url)
 				}

@@ -179,7 +179,7 @@ func TestFloodingHostStaysWithinItsBudget(t *testing.T) {
 	e := n.engine()
 	n.waitUntil("the flooding host is blocked and the other is verified", func() (err error) {
 		e.withLock(func() {
-			if head := e.peekHead(other.DID); e.sources[flooder.host.url].inputBytes < maxResidentBytes-2*repo.MaxRecordSize || head == nil || !head.Exists() {
+			if head := e.peekHead(other.DID); e.ingestion.sources[flooder.host.url].inputBytes < maxResidentBytes-2*repo.MaxRecordSize || head == nil || !head.Exists() {
 				err = fmt.Errorf("inputBytes = %d, other head = %+v", int(e.memory.Used()), head)
 			}
 			if limit := maxResidentBytes + firehose.MaxFrameSize; int(e.memory.Used()) > limit {

@@ -299,7 +299,7 @@ func TestRepairsBeyondTheMemoryLimitAreResumed(t *testing.T) {
 	}
 	n.waitUntilConsumed()
 	n.engine().withLock(func() {
-		if count := n.engine().hosts[n.hosts[0].url].repairCount; count > maxRepairs {
+		if count := n.engine().hosts.byURL[n.hosts[0].url].repairCount; count > maxRepairs {
 			t.Errorf("%d repairs are in memory, expected at most %d", count, maxRepairs)
 		}
 	})

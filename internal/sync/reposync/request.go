@@ -40,7 +40,7 @@ type repairJob struct {
 
 // repairRequest is one request to a host, for one kind of step of one or more repositories.
 type repairRequest struct {
-	engine     *Engine
+	engine     *core
 	host       *host
 	queue      *repairQueue
 	lane       lane
@@ -63,7 +63,7 @@ func (r *repairRequest) run(ctx context.Context) error {
 	e := r.engine
 	r.runCtx = ctx
 	r.transport = &meteredTransport{byteCount: e.metrics.fetchedBytes.WithLabelValues(r.jobs[0].ticket.step.String())}
-	r.client = e.newHostClient(r.host, r.transport)
+	r.client = e.repairs.newHostClient(r.host, r.transport)
 	class := scheduler.Repair
 	if r.isUrgent || r.lane == laneHeads {
 		class = scheduler.Live
@@ -112,7 +112,7 @@ func (r *repairRequest) fetch(ctx context.Context) error {
 // noteResult frees the request's slot, and backs off from a host that fails or asks for it.
 func (r *repairRequest) noteResult(err error) {
 	h, now := r.host, time.Now()
-	r.engine.countRequest(h, r.queue, -1)
+	r.engine.repairs.countRequest(h, r.queue, -1)
 	h.repairWake.notify()
 	r.engine.notifyProgress() // The audit may wait for repair capacity.
 	retryAfter := getRetryAfter(err)
@@ -180,7 +180,7 @@ func (r *repairRequest) deliverAnswers() (err error) {
 			return
 		}
 		for _, job := range jobs {
-			e.mirror.Lookup(job.entry.did) // Any disk read happens here, not under e.mu.
+			e.mirror.Lookup(job.entry.did) // Any disk read happens here, not under core.mu.
 			if cause := unconfirmed[job.entry.did]; cause != nil {
 				job.failure = &rejection{reasonUnconfirmedIdentity, cause.Error()}
 			}
@@ -205,14 +205,14 @@ func (r *repairRequest) deliverAnswers() (err error) {
 	return err
 }
 
-// deliverAnswer is called with Engine.mu held.
+// deliverAnswer is called with core.mu held.
 func (r *repairRequest) deliverAnswer(job *repairJob, now time.Time) {
 	e, entry := r.engine, job.entry
 	if job.hasLock {
 		entry.cancelSnapshot = nil
 	}
 	if job.export != nil {
-		e.chargeQuotas(r.host, entry, maxExportBytes-job.export.N, now)
+		e.hosts.chargeQuotas(r.host, entry, maxExportBytes-job.export.N, now)
 	}
 	e.refreshIdentity(entry, now)
 	isCurrent := entry.isCurrent(job.ticket)
@@ -227,13 +227,13 @@ func (r *repairRequest) deliverAnswer(job *repairJob, now time.Time) {
 		} else if job.snapshot == nil {
 			entry.unlockRecords(job.ticket, now)
 		}
-	case isCurrent && !e.admitAccount(r.host, entry):
+	case isCurrent && !e.hosts.admitAccount(r.host, entry):
 		entry.suspendRepair()
 	default:
 		job.observe(now)
 	}
 	if len(entry.transitions) > 0 {
-		r.host.audit.progressAt, e.repairedAt = now, now
+		r.host.audit.progressAt, e.repairs.repairedAt = now, now
 	}
 	if job.snapshot == nil {
 		entry.pinCount--

@@ -170,7 +170,7 @@ func (r *repairRequest) lockRecords(job *repairJob) (err error) {
 		if job.hasLock = entry.lockRecords(job.ticket); job.hasLock {
 			entry.cancelSnapshot = r.cancel
 			if mustWait = entry.head.Exists() && entry.unackedOutputs > 0; mustWait {
-				e.afterStored(entry, func() { isStored = true })
+				e.output.afterStored(entry, func() { isStored = true })
 			}
 		}
 	})

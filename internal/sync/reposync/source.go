@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/netclient"
@@ -24,8 +25,20 @@ const (
 
 var errBanned = errors.New("the host is banned")
 
+// ingestion reads the streams, and takes their live inputs through verification and barriers to the machines.
+type ingestion struct {
+	*core
+	verifierWake signal
+	// The remaining fields are guarded by core.mu.
+	sources map[string]*source
+	// firstCopies maps the claimed CID of each commit in the pipeline to its first copy.
+	firstCopies map[cid.CID]*input
+	verifyQueue verifyQueue
+	webBarriers int // did:web barriers in progress.
+}
+
 // source is a subscription: to a relay for a view, or to a host for a relay.
-// Engine.mu guards the fields from cursor on.
+// core.mu guards the fields from cursor on.
 type source struct {
 	url           string
 	host          *host // Nil for a relay.
@@ -63,42 +76,42 @@ type pendingBarrier struct {
 	inputs []*input
 }
 
-func (e *Engine) addSource(sourceURL string, h *host) *source {
-	if src := e.sources[sourceURL]; src != nil {
+func (g *ingestion) addSource(sourceURL string, h *host) *source {
+	if src := g.sources[sourceURL]; src != nil {
 		return src
 	}
 	src := &source{
 		url: sourceURL, host: h, wake: newSignal(), barriers: make(chan *pendingBarrier, maxPendingBarriers),
 		cursor: cursorWindow{key: sourcePrefix + sourceURL}, watermarks: make(map[HostID]*watermark), resumed: newSignal(),
 	}
-	e.sources[sourceURL] = src
-	e.spawn(func(ctx context.Context) error { return e.runSource(ctx, src) })
-	e.spawn(func(ctx context.Context) error { return e.passBarriers(ctx, src) })
+	g.sources[sourceURL] = src
+	g.spawn(func(ctx context.Context) error { return g.runSource(ctx, src) })
+	g.spawn(func(ctx context.Context) error { return g.passBarriers(ctx, src) })
 	return src
 }
 
 // runSource keeps a subscription open for ever. Without a stored cursor it starts at the live end,
 // and the head audit supplies what came before.
-func (e *Engine) runSource(ctx context.Context, src *source) error {
-	seq, err := e.loadSeq(src.cursor.key)
+func (g *ingestion) runSource(ctx context.Context, src *source) error {
+	seq, err := g.loadSeq(src.cursor.key)
 	if err != nil {
 		return err
 	}
-	e.withLock(func() { src.seq, src.resumedSeq = seq, seq })
+	g.withLock(func() { src.seq, src.resumedSeq = seq, seq })
 	for failureCount := 0; ; failureCount++ {
 		startedAt := time.Now()
-		err := e.subscribe(ctx, src)
+		err := g.subscribe(ctx, src)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if e.noteDisconnection(src, err) && time.Since(startedAt) > maxReconnectDelay {
+		if g.noteDisconnection(src, err) && time.Since(startedAt) > maxReconnectDelay {
 			failureCount = 0
 		}
 		if failureCount == 0 {
-			e.logger.Warn("subscription ended; retrying", "source", src.url, "error", err)
+			g.logger.Warn("subscription ended; retrying", "source", src.url, "error", err)
 		}
 		delay := computeRetryDelay(failureCount, maxReconnectDelay)
-		if _, memberCount := e.network.SelectMember(src.url); memberCount > 1 && failureCount < maxFailoverAttempts {
+		if _, memberCount := g.network.SelectMember(src.url); memberCount > 1 && failureCount < maxFailoverAttempts {
 			delay = failoverDelay
 		}
 		if err := sleep(ctx, delay, src.wake); err != nil {
@@ -108,37 +121,37 @@ func (e *Engine) runSource(ctx context.Context, src *source) error {
 }
 
 // subscribe reads one connection until it ends.
-func (e *Engine) subscribe(ctx context.Context, src *source) error {
+func (g *ingestion) subscribe(ctx context.Context, src *source) error {
 	ctx, disconnect := context.WithCancelCause(ctx)
 	defer disconnect(nil)
-	request := stream.Request{URL: src.url, Slots: &e.config.Slots, AcceptsCompression: !netclient.IsLoopbackURL(src.url)}
-	e.mu.Lock()
-	err := e.waitForPolicy(ctx, src.wake, func() bool { return src.host == nil || !src.host.policy.Banned })
+	request := stream.Request{URL: src.url, Slots: &g.config.Slots, AcceptsCompression: !netclient.IsLoopbackURL(src.url)}
+	g.mu.Lock()
+	err := g.waitForPolicy(ctx, src.wake, func() bool { return src.host == nil || !src.host.policy.Banned })
 	src.disconnect, request.Cursor = disconnect, src.seq
-	e.mu.Unlock()
+	g.mu.Unlock()
 	if err != nil {
 		return err
 	}
-	request.OnConnect = func(window *stream.Window) { e.noteConnection(src, window) }
-	return stream.Subscribe(ctx, e.network, request, func(frames [][]byte) error { return e.receiveFrames(ctx, src, frames) })
+	request.OnConnect = func(window *stream.Window) { g.noteConnection(src, window) }
+	return stream.Subscribe(ctx, g.network, request, func(frames [][]byte) error { return g.receiveFrames(ctx, src, frames) })
 }
 
-func (e *Engine) noteConnection(src *source, window *stream.Window) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
+func (g *ingestion) noteConnection(src *source, window *stream.Window) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	hasBacklog := src.seq != nil && (window == nil || *src.seq < window.LastSeq)
 	if src.initialEndSeq == nil && src.seq != nil && window != nil && window.TrimmedSeq <= *src.seq && *src.seq <= window.LastSeq {
 		src.initialEndSeq = &window.LastSeq
 	}
 	if src.seq == nil && window != nil {
 		src.seq = new(window.LastSeq)
-		e.finish(receipt{span: src.cursor.openSpan(strconv.FormatInt(window.LastSeq, 10))})
+		g.finish(receipt{span: src.cursor.openSpan(strconv.FormatInt(window.LastSeq, 10))})
 	}
 	health, now := &src.health, time.Now()
 	// A source that reconnects at once gets no new backlog, or it could postpone the audit for ever.
 	// Nor does a relay whose backlog the audit has already fetched.
-	isSuperseded := src.host == nil && e.isFetchingOverdue(now)
-	if hasBacklog && now.Sub(health.disconnectedAt) > e.config.MaxStreamLag/2 && !isSuperseded {
+	isSuperseded := src.host == nil && g.audit.isFetchingOverdue(now)
+	if hasBacklog && now.Sub(health.disconnectedAt) > g.config.MaxStreamLag/2 && !isSuperseded {
 		src.delayedAt = now
 	}
 	health.isConnected, health.hasAttempted = true, true
@@ -152,9 +165,9 @@ func (e *Engine) noteConnection(src *source, window *stream.Window) {
 }
 
 // noteDisconnection reports whether the attempt had connected.
-func (e *Engine) noteDisconnection(src *source, err error) (wasConnected bool) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
+func (g *ingestion) noteDisconnection(src *source, err error) (wasConnected bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	wasConnected = src.health.isConnected
 	if wasConnected {
 		src.health.disconnectedAt = time.Now()
@@ -166,17 +179,17 @@ func (e *Engine) noteDisconnection(src *source, err error) (wasConnected bool) {
 		if src.host != nil {
 			src.seq = new(int64(0))
 		}
-		e.noteLostEvents(src, frameError.Name)
+		g.noteLostEvents(src, frameError.Name)
 	}
 	return wasConnected
 }
 
 // noteLostEvents starts the audits that find what a source can no longer deliver.
-func (e *Engine) noteLostEvents(src *source, name string) {
-	e.logger.Warn("source cannot resume at our cursor; the head audit repairs the difference", "source", src.url, "reason", name)
-	e.metrics.cursorLosses.WithLabelValues(name).Inc()
+func (g *ingestion) noteLostEvents(src *source, name string) {
+	g.logger.Warn("source cannot resume at our cursor; the head audit repairs the difference", "source", src.url, "reason", name)
+	g.metrics.cursorLosses.WithLabelValues(name).Inc()
 	src.health.eventsLostAt, src.resumedSeq = time.Now(), nil
-	for _, h := range e.hosts {
+	for _, h := range g.hosts.byURL {
 		if src.host == nil || src.host == h {
 			h.audit.wake.notify()
 		}
@@ -196,7 +209,7 @@ type receivedFrames struct {
 	streamError    error // An error frame, which ends the stream.
 }
 
-func (e *Engine) peekFrames(frames [][]byte) receivedFrames {
+func (g *ingestion) peekFrames(frames [][]byte) receivedFrames {
 	batch := receivedFrames{events: make([]peekedEvent, 0, len(frames))}
 	for _, frame := range frames {
 		summary, err := firehose.Peek(frame)
@@ -213,7 +226,7 @@ func (e *Engine) peekFrames(frames [][]byte) receivedFrames {
 			case *firehose.Error:
 				batch.streamError = fmt.Errorf("the source ended the stream: %w", event)
 			}
-		case summary.DID != "" && e.config.Slots.Contains(summary.DID.Slot()):
+		case summary.DID != "" && g.config.Slots.Contains(summary.DID.Slot()):
 			batch.events = append(batch.events, peekedEvent{summary, frame})
 			batch.byteCount += len(frame) + inputOverheadBytes
 			if summary.Type == firehose.TypeCommit {
@@ -226,20 +239,20 @@ func (e *Engine) peekFrames(frames [][]byte) receivedFrames {
 }
 
 // noteBatch records what a batch shows about its source.
-func (e *Engine) noteBatch(src *source, batch *receivedFrames, now, wallTime time.Time) {
+func (g *ingestion) noteBatch(src *source, batch *receivedFrames, now, wallTime time.Time) {
 	src.noteFrames(batch, now, wallTime)
 	for _, err := range batch.malformed {
-		e.reject("", src.url, reasonMalformedFrame, err.Error())
-		e.blameSource(src, reasonMalformedFrame, now)
+		g.reject("", src.url, reasonMalformedFrame, err.Error())
+		g.blameSource(src, reasonMalformedFrame, now)
 	}
 	if batch.isOutdated {
-		e.noteLostEvents(src, "OutdatedCursor")
+		g.noteLostEvents(src, "OutdatedCursor")
 	}
 	if batch.lastSeq > 0 {
 		src.seq = new(batch.lastSeq)
 		// A standard source does not say where its backlog ends, and another may lie.
-		isAfterStart := wallTime.Sub(batch.newestRev.Time()) < now.Sub(e.startedAt)
-		if isAfterStart && (src.initialEndSeq == nil || now.Sub(src.health.connectedAt) > e.config.MaxStreamLag && *src.initialEndSeq > *src.seq) {
+		isAfterStart := wallTime.Sub(batch.newestRev.Time()) < now.Sub(g.startedAt)
+		if isAfterStart && (src.initialEndSeq == nil || now.Sub(src.health.connectedAt) > g.config.MaxStreamLag && *src.initialEndSeq > *src.seq) {
 			src.initialEndSeq = src.seq
 		}
 	}

@@ -25,11 +25,11 @@ func (e *Engine) GetStaleness() Staleness {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	now := time.Now()
-	if e.isSuspended(now) {
+	if e.ingestion.isSuspended(now) {
 		return Staleness{now.Sub(e.directory.confirmedAt), CauseDirectory}
 	}
 	staleness := e.measureStreamDelay(now)
-	for _, src := range e.sources {
+	for _, src := range e.ingestion.sources {
 		if src.cursor.spans.len() == 0 || src.inputBytes == 0 {
 			continue
 		}
@@ -44,10 +44,10 @@ func (e *Engine) GetStaleness() Staleness {
 
 // measureStreamDelay returns how late commits reach a view: the lag of its best relay or, if none
 // delivers, the age of the listings of the hosts that answer.
-func (e *Engine) measureStreamDelay(now time.Time) Staleness {
+func (e *core) measureStreamDelay(now time.Time) Staleness {
 	var lags []time.Duration
 	isConnected, lastContact := e.policy.subscribesToHosts, e.startedAt
-	for src := range e.listStreams(nil) {
+	for src := range e.audit.listStreams(nil) {
 		isConnected, lastContact = isConnected || src.health.isConnected, selectLatest(lastContact, src.health.disconnectedAt)
 		if now.Sub(src.health.receivedAt) < lagWindow {
 			lags = append(lags, src.health.lag)
@@ -60,7 +60,7 @@ func (e *Engine) measureStreamDelay(now time.Time) Staleness {
 		return Staleness{slices.Min(lags), CauseNone}
 	}
 	var listingAge, missingAge time.Duration
-	for _, h := range e.hosts {
+	for _, h := range e.hosts.byURL {
 		audit := &h.audit
 		if lastContact = selectLatest(lastContact, audit.completedAt); audit.isComplete && audit.lastError == nil && !h.isUnused && !h.policy.Banned {
 			listingAge = max(listingAge, now.Sub(audit.completedAt))
@@ -70,7 +70,7 @@ func (e *Engine) measureStreamDelay(now time.Time) Staleness {
 		}
 	}
 	switch {
-	case isConnected && !e.isFetchingOverdue(now) && missingAge <= freshnessTarget:
+	case isConnected && !e.audit.isFetchingOverdue(now) && missingAge <= freshnessTarget:
 		return Staleness{0, CauseNone}
 	case listingAge == 0:
 		return Staleness{now.Sub(lastContact), CauseStreams}

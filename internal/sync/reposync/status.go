@@ -77,13 +77,13 @@ func (l *rejectionLog) add(did ids.DID, rejection *Rejection) {
 }
 
 // reject counts and remembers a rejection. did is empty if it is unknown.
-func (e *Engine) reject(did ids.DID, sourceURL, reason, detail string) *Rejection {
+func (e *core) reject(did ids.DID, sourceURL, reason, detail string) *Rejection {
 	if len(detail) > maxDetailBytes {
 		detail = detail[:maxDetailBytes] + "..."
 	}
 	rejection := &Rejection{Time: e.wallClock(), Source: sourceURL, Reason: reason, Detail: detail}
 	e.rejections.add(did, rejection)
-	if src := e.sources[sourceURL]; src != nil {
+	if src := e.ingestion.sources[sourceURL]; src != nil {
 		src.load.rejectedCount++
 	}
 	e.metrics.rejections.WithLabelValues(reason).Inc()
@@ -91,11 +91,11 @@ func (e *Engine) reject(did ids.DID, sourceURL, reason, detail string) *Rejectio
 	return rejection
 }
 
-func (e *Engine) recordFinding(entry *repoEntry, found finding, now time.Time) {
+func (e *core) recordFinding(entry *repoEntry, found finding, now time.Time) {
 	sourceURL := entry.identity.Host
 	if found.source != nil {
 		sourceURL = found.source.url
-		e.blameSource(found.source, found.reason, now)
+		e.ingestion.blameSource(found.source, found.reason, now)
 	}
 	rejection := e.reject(entry.did, sourceURL, found.reason, found.detail)
 	if found.block == nil {
@@ -103,12 +103,12 @@ func (e *Engine) recordFinding(entry *repoEntry, found finding, now time.Time) {
 	}
 	e.logger.Warn("host contradicts its own signed commits", "did", entry.did, "host", sourceURL, "reason", found.reason, "detail", found.detail)
 	if value, err := json.Marshal(Evidence{*rejection, found.storedCommit, found.block}); err == nil {
-		e.queueCheckpoint(entry, CheckpointEntry{Key: evidencePrefix + string(entry.did), Value: value})
+		e.output.queueCheckpoint(entry, CheckpointEntry{Key: evidencePrefix + string(entry.did), Value: value})
 	}
 }
 
 // recordTransition updates the metrics and the sources' health.
-func (e *Engine) recordTransition(step *transition) {
+func (e *core) recordTransition(step *transition) {
 	previous := &step.Previous
 	if previous.Exists() && previous.Epoch != step.Head.Epoch {
 		e.metrics.epochChanges.Inc()
@@ -143,10 +143,10 @@ func (e *Engine) GetRepoStatus(did ids.DID) (RepoStatus, error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	status.LastRejection = cmp.Or(e.rejections.current[did], e.rejections.previous[did])
-	if h := e.hosts[id.Host]; h != nil && h.audit.lastError != nil {
+	if h := e.hosts.byURL[id.Host]; h != nil && h.audit.lastError != nil {
 		status.HostError = h.audit.lastError.Error()
 	}
-	usage := e.accountUsage[did]
+	usage := e.hosts.accountUsage[did]
 	if entry := e.entries[did]; entry != nil {
 		usage = entry.usage
 		nextStep, _ := entry.getNextStep()
@@ -158,7 +158,7 @@ func (e *Engine) GetRepoStatus(did ids.DID) (RepoStatus, error) {
 		}
 		status.RepairAttempts, status.PendingInputs, status.HeldCommits = entry.repair.attempts, entry.inputs.len(), len(entry.held)
 	}
-	status.Restriction = e.hosts[id.Host].getRestriction(&usage, time.Now())
+	status.Restriction = e.hosts.byURL[id.Host].getRestriction(&usage, time.Now())
 	return status, nil
 }
 
@@ -166,8 +166,8 @@ func (e *Engine) GetRepoStatus(did ids.DID) (RepoStatus, error) {
 func (e *Engine) ListSources() []SourceStatus {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	statuses := make([]SourceStatus, 0, len(e.sources))
-	for _, src := range e.sources {
+	statuses := make([]SourceStatus, 0, len(e.ingestion.sources))
+	for _, src := range e.ingestion.sources {
 		statuses = append(statuses, e.describeSource(src))
 	}
 	slices.SortFunc(statuses, func(a, b SourceStatus) int { return cmp.Compare(a.URL, b.URL) })
@@ -178,14 +178,14 @@ func (e *Engine) ListSources() []SourceStatus {
 func (e *Engine) GetSource(sourceURL string) (SourceStatus, bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	src := e.sources[sourceURL]
+	src := e.ingestion.sources[sourceURL]
 	if src == nil {
 		return SourceStatus{}, false
 	}
 	return e.describeSource(src), true
 }
 
-func (e *Engine) describeSource(src *source) SourceStatus {
+func (e *core) describeSource(src *source) SourceStatus {
 	health, now := &src.health, time.Now()
 	status := SourceStatus{URL: src.url, Connected: health.isConnected, Demoted: health.isDemoted(now)}
 	status.PendingBytes = src.inputBytes
@@ -202,7 +202,7 @@ func (e *Engine) describeSource(src *source) SourceStatus {
 		status.LastError = health.lastError.Error()
 	}
 	if h := src.host; h != nil {
-		quota := e.findQuota(h.id)
+		quota := e.hosts.findQuota(h.id)
 		status.AccountCount, status.Throttled, status.Banned = quota.count, quota.isThrottled, h.policy.Banned
 	}
 	return status

@@ -30,8 +30,8 @@ type verifyQueue struct {
 	overdueCount int // Those of count that have passed their barrier.
 }
 
-func (e *Engine) queueVerification(in *input) {
-	waiting := &e.verifyQueue
+func (g *ingestion) queueVerification(in *input) {
+	waiting := &g.verifyQueue
 	in.state = inputQueued
 	if in.source.unverified.len() == 0 {
 		waiting.sources.push(in.source)
@@ -41,7 +41,7 @@ func (e *Engine) queueVerification(in *input) {
 		waiting.overdueCount++
 	}
 	if waiting.isDue() {
-		e.verifierWake.notify()
+		g.verifierWake.notify()
 	}
 }
 
@@ -50,7 +50,7 @@ func (e *Engine) queueVerification(in *input) {
 // batch costs a fraction of a single one.
 func (q *verifyQueue) isDue() bool { return q.overdueCount > 0 || q.count >= maxVerifyBatchSize }
 
-// verifyTask is an input with a copy of its repository's head, which is used without Engine.mu.
+// verifyTask is an input with a copy of its repository's head, which is used without core.mu.
 type verifyTask struct {
 	input    *input
 	isLoaded bool
@@ -61,21 +61,21 @@ type verifyTask struct {
 
 // verifier decodes and verifies inputs. It changes only their verification.
 type verifier struct {
-	engine     *Engine
+	engine     *core
 	tasks      []verifyTask
 	byteCount  int // Of the tasks' frames.
 	frames     frameBatch
 	signatures signatureBatch
 }
 
-func newVerifier(e *Engine) *verifier {
+func newVerifier(e *core) *verifier {
 	return &verifier{engine: e, frames: frameBatch{storesRecords: e.policy.storesRecords}}
 }
 
-func (e *Engine) runVerifier(ctx context.Context) error {
-	for v := newVerifier(e); ; {
+func (g *ingestion) runVerifier(ctx context.Context) error {
+	for v := newVerifier(g.core); ; {
 		select {
-		case <-e.verifierWake:
+		case <-g.verifierWake:
 		case <-ctx.Done():
 		}
 		if err := v.verifyLiveInputs(ctx); err != nil {
@@ -98,7 +98,7 @@ func (v *verifier) verifyLiveInputs(ctx context.Context) error {
 
 // exchangeTasks delivers the finished tasks and takes the next ones, and reports whether there are any.
 func (v *verifier) exchangeTasks() bool {
-	e, waiting := v.engine, &v.engine.verifyQueue
+	e, waiting := v.engine, &v.engine.ingestion.verifyQueue
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if v.deliverTasks(time.Now()); !waiting.isDue() {
@@ -114,10 +114,10 @@ func (v *verifier) exchangeTasks() bool {
 			waiting.overdueCount--
 		}
 		v.addTask(in, len(in.frame))
-		e.resumeIfDrained(src)
+		e.ingestion.resumeIfDrained(src)
 	}
 	if waiting.isDue() {
-		e.verifierWake.notify()
+		e.ingestion.verifierWake.notify()
 	}
 	return true
 }
@@ -126,7 +126,7 @@ func (v *verifier) isFull() bool {
 	return len(v.tasks) >= maxVerifyBatchSize || v.byteCount >= maxVerifyBatchBytes
 }
 
-// addTask and deliverTasks are called with Engine.mu held.
+// addTask and deliverTasks are called with core.mu held.
 func (v *verifier) addTask(in *input, frameBytes int) {
 	in.state, v.byteCount = inputVerifying, v.byteCount+frameBytes
 	v.tasks = append(v.tasks, verifyTask{input: in, isLoaded: in.entry.isLoaded, head: in.entry.head})
@@ -137,14 +137,14 @@ func (v *verifier) deliverTasks(now time.Time) {
 		in := v.tasks[i].input
 		in.state = inputVerified
 		in.entry.setStoredHead(v.tasks[i].head)
-		v.engine.deliverInputs(in.entry, now)
+		v.engine.ingestion.deliverInputs(in.entry, now)
 	}
 	clear(v.tasks)
 	v.tasks, v.byteCount = v.tasks[:0], 0
 }
 
 // verifyTasks checks signatures with the keys that the mirror has now, while the barriers are still
-// in progress. Engine.deliver sends an input back if its key turns out to be another.
+// in progress. ingestion.deliver sends an input back if its key turns out to be another.
 func (v *verifier) verifyTasks(ticket *scheduler.Ticket) error {
 	e := v.engine
 	v.frames.wallTime = e.wallClock()
@@ -183,7 +183,7 @@ func (v *verifier) verifyTasks(ticket *scheduler.Ticket) error {
 	v.signatures.verify()
 	for i := range v.tasks {
 		if in := v.tasks[i].input; in.verification.signatureError != nil {
-			e.detectOldEpoch(in.summary.DID, &in.verification)
+			e.ingestion.detectOldEpoch(in.summary.DID, &in.verification)
 		}
 	}
 	return nil
@@ -191,9 +191,9 @@ func (v *verifier) verifyTasks(ticket *scheduler.Ticket) error {
 
 // detectOldEpoch changes the reason of a signature error if the commit is an earlier epoch's, which
 // an honest source may still deliver.
-func (e *Engine) detectOldEpoch(did ids.DID, result *verification) {
+func (g *ingestion) detectOldEpoch(did ids.DID, result *verification) {
 	isOld := !did.IsPLC() // A did:web has no history.
-	formerKeys := e.mirror.FormerKeys(did)
+	formerKeys := g.mirror.FormerKeys(did)
 	for _, key := range formerKeys[:min(len(formerKeys), maxFormerKeys)] {
 		isOld = isOld || key.Verify(result.digest, result.signature) == nil
 	}

@@ -151,7 +151,7 @@ func (v *verification) detachDeletes() {
 }
 
 // checkFrame verifies everything in one frame but its signature.
-func (e *Engine) checkFrame(frame []byte, wallTime time.Time) (result verification) {
+func (e *core) checkFrame(frame []byte, wallTime time.Time) (result verification) {
 	batch := frameBatch{storesRecords: e.policy.storesRecords, wallTime: wallTime}
 	batch.add(frame, &result)
 	batch.check()

@@ -55,7 +55,7 @@ func (src *source) getExcusedUntil(h *host) time.Time {
 // or blocked. Time spent on anything else that the source sends does not count.
 type readerLoad struct {
 	batchStart atomic.Pointer[time.Time] // Nil while the reader waits for the source.
-	busyTime   atomic.Int64              // Since the last sample, like the counts, which Engine.mu guards.
+	busyTime   atomic.Int64              // Since the last sample, like the counts, which core.mu guards.
 
 	appliedCount, rejectedCount int
 }
@@ -78,30 +78,30 @@ func (l *readerLoad) sample(now time.Time) bool {
 
 // isSuspended reports whether nothing has been applicable for freshnessTarget, because the directory is
 // unreachable or this process is not running. The relays then have a backlog too.
-func (e *Engine) isSuspended(now time.Time) bool {
-	return now.Sub(e.directory.confirmedAt) > freshnessTarget
+func (g *ingestion) isSuspended(now time.Time) bool {
+	return now.Sub(g.directory.confirmedAt) > freshnessTarget
 }
 
 // noteLocalDelay restarts the time of every stream.
-func (e *Engine) noteLocalDelay(now time.Time) {
-	for _, src := range e.sources {
+func (g *ingestion) noteLocalDelay(now time.Time) {
+	for _, src := range g.sources {
 		src.delayedAt = now
 	}
 }
 
 // runSampling finds the sources that this node delays, and frees expired quota usage and spool files.
-func (e *Engine) runSampling(ctx context.Context) error {
+func (g *ingestion) runSampling(ctx context.Context) error {
 	for {
-		e.withLock(func() {
+		g.withLock(func() {
 			now := time.Now()
-			maps.DeleteFunc(e.accountUsage, func(_ ids.DID, usage quotaUsage) bool { return usage.getUsedBytes(usage.quota, now) == 0 })
-			for _, src := range e.sources {
+			maps.DeleteFunc(g.hosts.accountUsage, func(_ ids.DID, usage quotaUsage) bool { return usage.getUsedBytes(usage.quota, now) == 0 })
+			for _, src := range g.sources {
 				if src.load.sample(now) {
 					src.delayedAt = now
 				}
 			}
 		})
-		e.deferral.spool.Reclaim()
+		g.deferral.spool.Reclaim()
 		if err := sleep(ctx, tickInterval, nil); err != nil {
 			return err
 		}

@@ -18,7 +18,7 @@ const (
 	reasonWithheld     = "withheld_commits"
 )
 
-// withholdingState is the evidence against one relay. Engine.mu guards it.
+// withholdingState is the evidence against one relay. core.mu guards it.
 type withholdingState struct {
 	// skipped holds the commits that it passed without delivering them: those found in the current
 	// period, then those found in the previous one.
@@ -38,11 +38,11 @@ func (w *withholdingState) noteEvent(summary *firehose.Summary) {
 
 // noteSkipped records evidence against the relays that have passed a commit of h. The caller has
 // checked that no stream has announced it.
-func (e *Engine) noteSkipped(h *host, missing *missingCommit) {
-	for src := range e.listStreams(nil) {
+func (u *headAudit) noteSkipped(h *host, missing *missingCommit) {
+	for src := range u.listStreams(nil) {
 		evidence := &src.withholding
 		isAccountable := src.health.isConnected && selectLatest(src.health.connectedAt, src.getExcusedUntil(h)).Before(missing.createdAt)
-		if isAccountable && e.hasPassed(src, h, missing) && len(evidence.skipped[0]) < maxSkippedCommits {
+		if isAccountable && u.hasPassed(src, h, missing) && len(evidence.skipped[0]) < maxSkippedCommits {
 			if evidence.skipped[0] == nil {
 				evidence.skipped[0] = make(map[ids.DID]ids.TID)
 			}
@@ -52,22 +52,22 @@ func (e *Engine) noteSkipped(h *host, missing *missingCommit) {
 }
 
 // runWithholdingChecks judges the relays.
-func (e *Engine) runWithholdingChecks(ctx context.Context) error {
+func (u *headAudit) runWithholdingChecks(ctx context.Context) error {
 	for {
 		periodStart := time.Now()
-		if err := sleep(ctx, e.config.MaxStreamLag, nil); err != nil {
+		if err := sleep(ctx, u.config.MaxStreamLag, nil); err != nil {
 			return err
 		}
-		e.withLock(func() { e.judgeRelays(periodStart, time.Now()) })
+		u.withLock(func() { u.judgeRelays(periodStart, time.Now()) })
 	}
 }
 
-func (e *Engine) judgeRelays(periodStart, now time.Time) {
+func (u *headAudit) judgeRelays(periodStart, now time.Time) {
 	highestCount := 0
-	for src := range e.listStreams(nil) {
+	for src := range u.listStreams(nil) {
 		highestCount = max(highestCount, src.withholding.currentCount)
 	}
-	for src := range e.listStreams(nil) {
+	for src := range u.listStreams(nil) {
 		evidence, health := &src.withholding, &src.health
 		isLagging := evidence.lateCount > evidence.currentCount/10 || selectLatest(src.delayedAt, src.progress.gainedAt).After(periodStart)
 		isComparable := health.isConnected && health.connectedAt.Before(periodStart) && !isLagging
@@ -75,7 +75,7 @@ func (e *Engine) judgeRelays(periodStart, now time.Time) {
 		isDelivering := now.Sub(health.receivedAt) < maxCurrentLag
 		isIncomplete := isDelivering && highestCount >= minComparedCommits && evidence.currentCount < highestCount/2
 		if isComparable && (isIncomplete || len(evidence.skipped[1]) >= maxWithheldCommits) {
-			e.demote(src, reasonWithheld, now)
+			u.ingestion.demote(src, reasonWithheld, now)
 		}
 		*evidence = withholdingState{skipped: [2]map[ids.DID]ids.TID{nil, evidence.skipped[0]}}
 	}

@@ -56,43 +56,13 @@ var laneLimits = [laneCount]struct{ batchSize, requestCount int }{
 // standardRequestCount is the number of requests in progress in each lane of a standard host.
 const standardRequestCount = 4
 
-// host is a host that is audited and asked for repairs. Engine.mu guards the mutable fields.
-type host struct {
-	url    string
-	id     HostID
-	policy HostPolicy
-	usage  quotaUsage
-	source *source            // Nil in a view.
-	remove context.CancelFunc // Ends its goroutines.
-
-	isUnused   bool // No identity names it any longer, so it is not audited.
-	isStandard bool // It does not serve the extensions.
-	// queues[1] is for urgent repairs: accounts that are withheld, or that a reader waits for.
-	queues       [2][laneCount]repairQueue
-	repairCount  int // Entries whose schedule names this host.
-	untriedCount int // Those of them that are required and that readiness waits for.
-	requestCount int
-	failureCount int
-	retryAt      time.Time // Only urgent requests start before it.
-	repairWake   signal
-	// hasSuspended says that the checkpoint may have markers that are not in memory.
-	hasSuspended bool
-	isResuming   bool
-
-	// failedRepairs holds the entries whose required repair has failed and is being retried.
-	failedRepairs map[*repoEntry]struct{}
-	accountCount  int64 // In the directory.
-
-	audit        auditState
-	confirmation confirmationState
-}
-
-// hasTriedRepairs reports whether every known damage is repaired or in failedRepairs.
-func (h *host) hasTriedRepairs() bool { return h.untriedCount == 0 && !h.hasSuspended && !h.isResuming }
-
-func (h *host) noteSuspendedRepair() {
-	h.hasSuspended = true
-	h.repairWake.notify()
+// repairer makes the requests to hosts that the machines ask for.
+type repairer struct {
+	*core
+	prioritized chan ids.DID
+	// The remaining fields are guarded by core.mu.
+	requestCount, requestingHostCount int       // Requests in progress, and the hosts that have one.
+	repairedAt                        time.Time // When a host's answer last changed a repository.
 }
 
 // scheduleEntry is an entry's position among a host's repairs.
@@ -137,7 +107,7 @@ func (q *repairQueue) Pop() any {
 
 // scheduleRepair puts the entry's next step in its host's queue. If there is no room or no host,
 // the repair is suspended: isSuspended says that it needs a marker, and suspendedAt must resume it.
-func (e *Engine) scheduleRepair(entry *repoEntry, now time.Time) (suspendedAt *host, isSuspended bool) {
+func (p *repairer) scheduleRepair(entry *repoEntry, now time.Time) (suspendedAt *host, isSuspended bool) {
 	schedule := &entry.schedule
 	previousHost := schedule.host
 	if previousHost == nil && !entry.repair.isActive() {
@@ -150,10 +120,10 @@ func (e *Engine) scheduleRepair(entry *repoEntry, now time.Time) (suspendedAt *h
 	if !entry.repair.isActive() {
 		return nil, false
 	}
-	h := e.findHost(getHostURL(&entry.identity))
+	h := p.hosts.findHost(getHostURL(&entry.identity))
 	isUrgent := entry.isPrioritized || entry.head.State == AwaitingHost
 	step, dueAt := entry.getNextStep()
-	isFull := h != nil && previousHost == nil && !entry.isPrioritized && (h.repairCount >= e.config.MaxHostRepairs || len(e.entries) >= maxEntries)
+	isFull := h != nil && previousHost == nil && !entry.isPrioritized && (h.repairCount >= p.config.MaxHostRepairs || len(p.entries) >= maxEntries)
 	if step != stepNone && (h == nil || isFull) {
 		return h, entry.suspendRepair()
 	}
@@ -219,10 +189,10 @@ func (h *host) selectLane(entry *repoEntry, step repairStep) lane {
 }
 
 // runRepairs starts the host's requests as they become due.
-func (e *Engine) runRepairs(ctx context.Context, h *host) error {
+func (p *repairer) runRepairs(ctx context.Context, h *host) error {
 	for {
 		var wakeAt time.Time
-		e.withLock(func() { wakeAt = e.dispatchRepairs(h, time.Now()) })
+		p.withLock(func() { wakeAt = p.dispatchRepairs(h, time.Now()) })
 		if err := sleep(ctx, time.Until(wakeAt), h.repairWake); err != nil {
 			return err
 		}
@@ -230,14 +200,14 @@ func (e *Engine) runRepairs(ctx context.Context, h *host) error {
 }
 
 // dispatchRepairs starts every request that is due and allowed, and returns when to look again.
-func (e *Engine) dispatchRepairs(h *host, now time.Time) time.Time {
+func (p *repairer) dispatchRepairs(h *host, now time.Time) time.Time {
 	wakeAt := now.Add(time.Hour)
 	if h.policy.Banned {
 		return wakeAt
 	}
 	if h.hasSuspended && !h.isResuming {
 		h.hasSuspended, h.isResuming = false, true
-		e.spawn(func(ctx context.Context) error { return e.resumeRepairs(ctx, h) })
+		p.spawn(func(ctx context.Context) error { return p.resumeRepairs(ctx, h) })
 	}
 	for priority := range h.queues {
 		for kind := range laneCount {
@@ -250,7 +220,7 @@ func (e *Engine) dispatchRepairs(h *host, now time.Time) time.Time {
 				if priority == 0 && h.retryAt.After(dueAt) {
 					dueAt = h.retryAt
 				}
-				if !dueAt.After(now) && !e.mayStartRequest(h, queue) {
+				if !dueAt.After(now) && !p.mayStartRequest(h, queue) {
 					dueAt = now.Add(inputWaitDelay)
 				}
 				if dueAt.After(now) {
@@ -259,10 +229,10 @@ func (e *Engine) dispatchRepairs(h *host, now time.Time) time.Time {
 					}
 					break
 				}
-				if jobs := e.takeJobs(queue, limits.batchSize, now); len(jobs) > 0 {
-					e.countRequest(h, queue, +1)
-					request := &repairRequest{engine: e, host: h, queue: queue, lane: kind, isUrgent: priority == 1, isStandard: h.isStandard, jobs: jobs}
-					e.spawn(request.run)
+				if jobs := p.takeJobs(queue, limits.batchSize, now); len(jobs) > 0 {
+					p.countRequest(h, queue, +1)
+					request := &repairRequest{engine: p.core, host: h, queue: queue, lane: kind, isUrgent: priority == 1, isStandard: h.isStandard, jobs: jobs}
+					p.spawn(request.run)
 				}
 			}
 		}
@@ -272,32 +242,32 @@ func (e *Engine) dispatchRepairs(h *host, now time.Time) time.Time {
 
 // mayStartRequest reports whether h is within its share of the requests. A host that is not failing also
 // gets one in each queue from a reserve, so that slow hosts cannot keep it waiting.
-func (e *Engine) mayStartRequest(h *host, queue *repairQueue) bool {
+func (p *repairer) mayStartRequest(h *host, queue *repairQueue) bool {
 	if queue.requestCount == 0 && h.failureCount == 0 {
-		return e.requestCount < maxRequestCount
+		return p.requestCount < maxRequestCount
 	}
-	return e.requestCount < sharedRequestCount && h.requestCount*e.requestingHostCount < sharedRequestCount
+	return p.requestCount < sharedRequestCount && h.requestCount*p.requestingHostCount < sharedRequestCount
 }
 
 // countRequest records the start (delta +1) or the end (-1) of a request.
-func (e *Engine) countRequest(h *host, queue *repairQueue, delta int) {
+func (p *repairer) countRequest(h *host, queue *repairQueue, delta int) {
 	if h.requestCount == 0 || h.requestCount+delta == 0 {
-		e.requestingHostCount += delta
+		p.requestingHostCount += delta
 	}
-	e.requestCount, h.requestCount, queue.requestCount = e.requestCount+delta, h.requestCount+delta, queue.requestCount+delta
+	p.requestCount, h.requestCount, queue.requestCount = p.requestCount+delta, h.requestCount+delta, queue.requestCount+delta
 }
 
 // takeJobs starts the steps of up to limit due entries. A did:web is taken alone, because its
 // barrier can fail, and so are large commits, because a request verifies on one processor.
-func (e *Engine) takeJobs(queue *repairQueue, limit int, now time.Time) []*repairJob {
+func (p *repairer) takeJobs(queue *repairQueue, limit int, now time.Time) []*repairJob {
 	var jobs []*repairJob
 	for len(jobs) < limit && queue.Len() > 0 && !queue.entries[0].schedule.dueAt.After(now) {
 		entry := queue.entries[0]
 		step, _ := entry.getNextStep()
 		isRestricted := (step == stepCommits || step == stepSnapshot) && entry.schedule.host.getRestriction(&entry.usage, now) != ""
-		if isRestricted || entry.isWaitingForInput() || e.isWaitingForStream(entry, now) {
+		if isRestricted || entry.isWaitingForInput() || p.isWaitingForStream(entry, now) {
 			if entry.preferCheck() {
-				e.flush(entry, now)
+				p.flush(entry, now)
 				continue
 			}
 			entry.schedule.dueAt = now.Add(inputWaitDelay)
@@ -312,7 +282,7 @@ func (e *Engine) takeJobs(queue *repairQueue, limit int, now time.Time) []*repai
 		}
 		entry.pinCount++
 		jobs = append(jobs, &repairJob{entry: entry, ticket: entry.startStep(now), key: entry.identity.SigningKey})
-		e.flush(entry, now)
+		p.flush(entry, now)
 	}
 	return jobs
 }
@@ -332,21 +302,21 @@ func (entry *repoEntry) isWaitingForInput() bool {
 
 // getRefillThreshold returns the number of a host's repairs below which the audit and the markers add
 // more. It leaves room for those that live commits reveal.
-func (e *Engine) getRefillThreshold() int { return max(1, e.config.MaxHostRepairs/8) }
+func (p *repairer) getRefillThreshold() int { return max(1, p.config.MaxHostRepairs/8) }
 
 // hasRepairCapacity reports whether the audit or the markers may add repairs for h.
-func (e *Engine) hasRepairCapacity(h *host) bool {
-	return h.repairCount < e.getRefillThreshold() && (h.repairCount == 0 || len(e.entries) < maxEntries/2)
+func (p *repairer) hasRepairCapacity(h *host) bool {
+	return h.repairCount < p.getRefillThreshold() && (h.repairCount == 0 || len(p.entries) < maxEntries/2)
 }
 
 // resumeRepairs loads the host's markers from the checkpoint, as fast as they are worked off.
-func (e *Engine) resumeRepairs(ctx context.Context, h *host) error {
+func (p *repairer) resumeRepairs(ctx context.Context, h *host) error {
 	prefix := formatMarkerKey(h.id, "")
 	for start := prefix; ; {
-		if err := e.lockAndWaitUntil(ctx, func() bool { return e.hasRepairCapacity(h) }); err != nil {
+		if err := p.lockAndWaitUntil(ctx, func() bool { return p.hasRepairCapacity(h) }); err != nil {
 			return err
 		}
-		markers, err := e.sink.ScanCheckpoint(start, computePrefixEnd(prefix), markerPageSize)
+		markers, err := p.sink.ScanCheckpoint(start, computePrefixEnd(prefix), markerPageSize)
 		if err != nil {
 			return fmt.Errorf("load the repair markers of host=%s: %w", h.url, err)
 		}
@@ -358,22 +328,22 @@ func (e *Engine) resumeRepairs(ctx context.Context, h *host) error {
 		for i, marker := range markers {
 			dids[i] = ids.DID(strings.TrimPrefix(marker.Key, prefix))
 		}
-		e.resolveWebDIDs(ctx, dids)
-		if err := e.updateRepos(dids, func(_ int, entry *repoEntry, now time.Time) { e.resumeRepair(entry, h, now) }); err != nil {
+		p.audit.resolveWebDIDs(ctx, dids)
+		if err := p.updateRepos(dids, func(_ int, entry *repoEntry, now time.Time) { p.resumeRepair(entry, h, now) }); err != nil {
 			return err
 		}
 		if err := sleep(ctx, minRetryDelay, nil); err != nil { // Paces the scans while memory stays full.
 			return err
 		}
 	}
-	e.withLock(func() { h.isResuming = false })
+	p.withLock(func() { h.isResuming = false })
 	h.repairWake.notify()
 	return nil
 }
 
-func (e *Engine) resumeRepair(entry *repoEntry, h *host, now time.Time) {
+func (p *repairer) resumeRepair(entry *repoEntry, h *host, now time.Time) {
 	if entry.isMarked && entry.markedHost != h.id {
-		e.queueCheckpoint(entry, CheckpointEntry{Key: formatMarkerKey(h.id, entry.did)})
+		p.output.queueCheckpoint(entry, CheckpointEntry{Key: formatMarkerKey(h.id, entry.did)})
 	} else {
 		entry.isMarked, entry.markedHost = true, h.id
 	}
@@ -383,8 +353,50 @@ func (e *Engine) resumeRepair(entry *repoEntry, h *host, now time.Time) {
 }
 
 // newHostClient returns a client of h whose requests go through transport.
-func (e *Engine) newHostClient(h *host, transport *meteredTransport) hostapi.Client {
-	httpClient := *e.network.HTTP()
+func (p *repairer) newHostClient(h *host, transport *meteredTransport) hostapi.Client {
+	httpClient := *p.network.HTTP()
 	transport.base, httpClient.Transport = httpClient.Transport, transport
 	return hostapi.NewClient(&httpClient, h.url)
+}
+
+func (p *repairer) runPrioritizer(ctx context.Context) error {
+	for {
+		var dids []ids.DID
+		select {
+		case did := <-p.prioritized:
+			dids = append(dids, did)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		for range len(p.prioritized) {
+			dids = append(dids, <-p.prioritized)
+		}
+		err := p.updateRepos(dids, func(_ int, entry *repoEntry, now time.Time) {
+			if !entry.repair.isActive() && entry.deferred == nil && !p.ingestion.isCatchingUp(now) {
+				entry.observeRevHint(entry.head.Rev+1, now)
+			}
+			entry.isPrioritized = true
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// isWaitingForStream reports whether the entry's next step would fetch commits that are deferred, or that
+// only a hint revealed and that are still in transit.
+func (p *repairer) isWaitingForStream(entry *repoEntry, now time.Time) bool {
+	step, _ := entry.getNextStep()
+	if target := entry.repair.target; target != nil && len(entry.held) == 0 && entry.head.State != AwaitingHost {
+		if _, isDeferred := entry.deferred.findCommit(target.rev, target.cid, now); isDeferred {
+			return true
+		}
+	}
+	isHinted := !entry.repair.required && len(entry.held) == 0 && entry.head.Commit.Defined() && entry.head.State == Synchronized
+	if step != stepCommits || !isHinted {
+		return false
+	}
+	target := entry.repair.target
+	missing := p.audit.newMissingCommit(entry.did, target.rev, target.cid, time.Time{}, now)
+	return p.audit.classifyDelivery(entry.schedule.host, &missing, now) == deliveryInTransit
 }

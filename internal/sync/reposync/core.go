@@ -1,0 +1,196 @@
+package reposync
+
+import (
+	"context"
+	"log/slog"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/sync/reposync/spool"
+)
+
+// core is what the parts of an Engine share: their surroundings, the table of repositories and its lock.
+type core struct {
+	config         Config
+	policy         rolePolicy
+	sink           Sink
+	recordSink     RecordSink // Nil for a plain Sink.
+	mirror         identitySource
+	metrics        *Metrics
+	network        *netclient.Client
+	logger         *slog.Logger
+	wallClock      func() time.Time // Only for comparisons with revisions. Timeouts use the monotonic clock.
+	startedAt      time.Time
+	scheduler      *scheduler.Scheduler
+	memory         *scheduler.Budget
+	processorCount int
+	stopped        chan struct{}
+
+	ingestion *ingestion
+	deferral  *deferral
+	repairs   *repairer
+	audit     *headAudit
+	directory *directoryFollower
+	hosts     *hostTable
+	readiness *readiness
+	output    *writer
+
+	mu sync.Mutex
+	// group and ctx are set while Run runs. Until then tasks wait in deferredTasks.
+	group         *errgroup.Group
+	ctx           context.Context
+	deferredTasks []func(context.Context) error
+	// progress, if anybody waits, is closed when a batch is built or acknowledged, or a request ends.
+	progress chan struct{}
+
+	entries    map[ids.DID]*repoEntry // The repositories with work in progress.
+	cache      *headCache             // The stored heads of others.
+	heldBytes  int                    // In all reorder buffers.
+	rejections rejectionLog
+}
+
+// newCore takes a complete config.
+func newCore(node *daemon.Node, config Config, policy rolePolicy, sink Sink) *core {
+	e := &core{
+		config: config, policy: policy, sink: sink, mirror: mirrorSource{config.Mirror}, metrics: config.Metrics,
+		network: node.Network, logger: node.Logger, wallClock: node.Now, startedAt: time.Now(),
+		scheduler: node.Scheduler, memory: scheduler.NewBudget(config.MemoryBytes), processorCount: runtime.GOMAXPROCS(0),
+		stopped: make(chan struct{}), entries: make(map[ids.DID]*repoEntry), cache: newHeadCache(config.CacheBytes),
+	}
+	e.recordSink, _ = sink.(RecordSink)
+	e.ingestion = &ingestion{core: e, verifierWake: newSignal(), sources: make(map[string]*source), firstCopies: make(map[cid.CID]*input)}
+	e.deferral = &deferral{
+		core: e, spool: spool.New(node.FS, node.DataDir, config.SpoolBytes), warnings: rate.Sometimes{Interval: time.Minute},
+		live: deferralLane{wake: newSignal()}, bulk: deferralLane{wake: newSignal()},
+	}
+	e.repairs = &repairer{core: e, prioritized: make(chan ids.DID, maxPrioritizedQueue)}
+	e.audit = &headAudit{core: e, listingRequests: scheduler.NewBudget(maxListingRequests)}
+	e.directory = &directoryFollower{core: e, wake: newSignal(), cursor: cursorWindow{key: directoryCursorKey}, storedSeq: -1, confirmedAt: e.startedAt}
+	e.hosts = &hostTable{
+		core: e, byURL: make(map[string]*host), byID: make(map[HostID]*host), listedHosts: make(map[string]bool),
+		hostPolicies: make(map[string]HostPolicy), accountUsage: make(map[ids.DID]quotaUsage), quotas: make(map[HostID]*accountQuota),
+	}
+	e.readiness = &readiness{core: e}
+	e.output = &writer{core: e, writerWake: newSignal()}
+	e.output.bulkLimit = e.output.getBulkLimit()
+	return e
+}
+
+// spawn runs task in a goroutine that Run owns. An error stops the engine. core.mu is held.
+func (e *core) spawn(task func(context.Context) error) {
+	switch ctx := e.ctx; {
+	case ctx == nil:
+		e.deferredTasks = append(e.deferredTasks, task)
+	case e.group != nil:
+		e.group.Go(func() error { return task(ctx) })
+	}
+}
+
+// spawnUntil is spawn for a task that also ends, without an error, when lifetime does.
+func (e *core) spawnUntil(lifetime context.Context, task func(context.Context) error) {
+	e.spawn(func(ctx context.Context) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(lifetime, cancel)()
+		if err := task(ctx); lifetime.Err() == nil || isSinkError(err) {
+			return err
+		}
+		return nil
+	})
+}
+
+// waitUntil blocks until isSatisfied, which is evaluated after each notifyProgress. core.mu is held on
+// entry, in isSatisfied and on return.
+func (e *core) waitUntil(ctx context.Context, isSatisfied func() bool) error {
+	for !isSatisfied() {
+		if e.progress == nil {
+			e.progress = make(chan struct{})
+		}
+		progress := e.progress
+		e.mu.Unlock()
+		var err error
+		select {
+		case <-progress:
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		case <-e.stopped:
+			err = ErrStopped
+		}
+		e.mu.Lock()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForPolicy is waitUntil for a condition whose changes notify wake. A banned or unused host waits
+// here, because waitUntil would wake each of them, and take core.mu, for every stored batch.
+func (e *core) waitForPolicy(ctx context.Context, wake signal, isSatisfied func() bool) error {
+	for !isSatisfied() && ctx.Err() == nil {
+		e.mu.Unlock()
+		select {
+		case <-wake:
+		case <-ctx.Done():
+		}
+		e.mu.Lock()
+	}
+	return context.Cause(ctx)
+}
+
+// lockAndWaitUntil is waitUntil for a caller that does not hold core.mu.
+func (e *core) lockAndWaitUntil(ctx context.Context, isSatisfied func() bool) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.waitUntil(ctx, isSatisfied)
+}
+
+func (e *core) notifyProgress() {
+	if e.progress != nil {
+		close(e.progress)
+		e.progress = nil
+	}
+}
+
+// hasReaders reports whether the sink is a view that answers reads.
+func (e *core) hasReaders() bool {
+	return e.policy.storesRecords && (e.config.IsSinkUnread == nil || !e.config.IsSinkUnread())
+}
+
+// acquireProcessor waits for a turn of the node's scheduler. Background classes leave processors idle for
+// the sake of readers, so an engine without readers runs everything as tenants of the live class.
+func (e *core) acquireProcessor(ctx context.Context, class scheduler.Class, tenant string) (scheduler.Ticket, error) {
+	key := scheduler.Key{Class: class, Tenant: tenant}
+	if class.IsBackground() && !e.hasReaders() {
+		key = scheduler.Key{Class: scheduler.Live, Tenant: class.String(), Account: tenant}
+	}
+	return e.scheduler.Acquire(ctx, key)
+}
+
+// withLock calls update with core.mu held.
+func (e *core) withLock(update func()) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	update()
+}
+
+// sleep waits for duration, or for wake, which may be nil. It fails only if ctx is canceled.
+func sleep(ctx context.Context, duration time.Duration, wake <-chan struct{}) error {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-wake:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
