@@ -254,3 +254,28 @@ func TestMirrorHasTheRelaysSequenceNumbers(t *testing.T) {
 		t.Errorf("first frame = %+v, expected OutdatedCursor", actual[0])
 	}
 }
+
+func TestRelayAnswersForAnUnreachableHostOnlyFromACurrentDisk(t *testing.T) {
+	n := startNetwork(t, 0)
+	alice := n.host.CreateAccount("alice")
+	rev := n.post(alice)
+	n.waitForHead(alice.DID, rev)
+	if err := n.host.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	n.relay.Restart()
+	n.waitForHead(alice.DID, rev)
+
+	if err := n.relay.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	n.relay.SimulateReboot()
+	for range 2 { // A restart of the process confirms nothing.
+		n.relay.Restart()
+		if head, err := n.getAPI().GetLatestCommit(t.Context(), alice.DID); !xrpc.HasErrorName(err, "ServiceUnavailable") {
+			t.Fatalf("GetLatestCommit() = %+v, %v, expected ServiceUnavailable", head, err)
+		}
+	}
+	n.host.Start()
+	n.waitForHead(alice.DID, rev)
+}

@@ -182,3 +182,14 @@ func FuzzReadSnapshot(f *testing.F) {
 		}
 	})
 }
+
+func TestStreamableSnapshotNeedsNoReservation(t *testing.T) {
+	options := repo.SnapshotOptions{Reserve: func(int) error { return errors.New("no memory") }}
+	snapshot, err := repo.ReadSnapshot(bytes.NewReader(newPopulatedRepo(100).Export()), options)
+	if err == nil {
+		err = snapshot.Walk(repo.SnapshotVisitor{})
+	}
+	if err != nil {
+		t.Errorf("error = %v, expected none", err)
+	}
+}

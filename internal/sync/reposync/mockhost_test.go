@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -35,16 +36,18 @@ type mockHost struct {
 	url    string
 	server *httptest.Server
 
-	mu               sync.Mutex
-	repos            map[ids.DID]*hostedRepo
-	isStandard       bool
-	isDown           bool
-	isListingEndless bool
-	logID            int // Changing it invalidates audit cursors.
-	changeCount      int
+	mu                  sync.Mutex
+	repos               map[ids.DID]*hostedRepo
+	isStandard          bool
+	isDown              bool
+	listsOneRepoPerPage bool
+	isListingEndless    bool
+	logID               int // Changing it invalidates audit cursors.
+	changeCount         int
 	// alterExport, if set, replaces each export. beforeRequest runs without the mutex.
 	alterExport   func(export []byte) []byte
 	beforeRequest func(r *http.Request)
+	refuseRequest func(r *http.Request) bool
 	// Requests for content, by repository.
 	commitFetches, exportFetches map[ids.DID]int
 }
@@ -99,7 +102,7 @@ func (h *mockHost) guard(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 		response := httptest.NewRecorder()
 		h.update(func() {
 			switch {
-			case h.isDown:
+			case h.isDown || h.refuseRequest != nil && h.refuseRequest(r):
 				err = xrpc.Unavailable("down")
 			case h.isStandard && strings.Contains(r.URL.Path, "social.mumble"):
 				err = xrpc.NotImplemented(r.URL.Path)
@@ -194,9 +197,14 @@ func (h *mockHost) listChangedRepos(w http.ResponseWriter, r *http.Request) erro
 	return xrpc.WriteJSON(w, page)
 }
 
-func (h *mockHost) listRepos(w http.ResponseWriter, _ *http.Request) error {
+func (h *mockHost) listRepos(w http.ResponseWriter, r *http.Request) error {
 	var page hostapi.RepoList
-	for _, hosted := range h.listByChange() {
+	listed := h.listByChange()
+	if h.listsOneRepoPerPage {
+		index, _ := strconv.Atoi(r.FormValue("cursor"))
+		listed, page.Cursor = listed[index:min(index+1, len(listed))], strconv.Itoa(index+1)
+	}
+	for _, hosted := range listed {
 		head := h.describeHead(hosted.DID)
 		page.Repos = append(page.Repos, hostapi.ListedRepo{DID: head.DID, Head: head.Commit, Rev: head.Rev, Active: &head.Active, Status: head.Status})
 	}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -21,7 +22,6 @@ import (
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/netclient"
-	"mumble.social/mumble/internal/platform/pipetest"
 	"mumble.social/mumble/internal/sync/identity"
 )
 
@@ -54,7 +54,7 @@ type overloadSimulation struct {
 
 func newOverloadSimulation(t *testing.T, seed uint64) *overloadSimulation {
 	s := &overloadSimulation{
-		testNetwork: &testNetwork{t: t, sink: newMemorySink(true)}, network: &virtualNetwork{t, make(map[string]*pipetest.Listener)},
+		testNetwork: &testNetwork{t: t, sink: newMemorySink(true)}, network: &virtualNetwork{t: t},
 		directory: &virtualDirectory{identities: make(map[ids.DID]identity.Identity)},
 		random:    rand.New(rand.NewPCG(seed, 0)), issuedAt: make(map[cid.CID]time.Time),
 	}
@@ -72,11 +72,7 @@ func newOverloadSimulation(t *testing.T, seed uint64) *overloadSimulation {
 		s.relays[i].url = s.network.serve(handler)
 	}
 	for i := range 2 * virtualAccountCount {
-		h := s.hosts[i%len(s.hosts)]
-		account := h.addRepo(repotest.NewNamed(fmt.Sprint(seed, "-", i)))
-		account.commit(newPost())
-		s.directory.identities[account.DID] = identity.Identity{DID: account.DID, Epoch: cid.SumCBOR(nil), SigningKey: account.Key.Public(), Host: h.url}
-		s.users = append(s.users, account)
+		s.users = append(s.users, s.addAccount(s.hosts[i%len(s.hosts)]))
 	}
 	s.users, s.subjects = s.users[:virtualAccountCount], s.users[virtualAccountCount:]
 	s.startEngine(false)
@@ -88,6 +84,13 @@ func newOverloadSimulation(t *testing.T, seed uint64) *overloadSimulation {
 		h.update(func() { clear(h.exportFetches) })
 	}
 	return s
+}
+
+func (s *overloadSimulation) addAccount(h *mockHost) *hostedRepo {
+	account := h.addRepo(repotest.NewNamed(fmt.Sprint(s.random.Uint64())))
+	s.directory.add(identity.Identity{DID: account.DID, Epoch: cid.SumCBOR(nil), SigningKey: account.Key.Public(), Host: h.url})
+	account.commit(newPost())
+	return account
 }
 
 func (s *overloadSimulation) startEngine(isSinkCurrent bool) {
@@ -312,6 +315,43 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		s.expectFreshness(freshnessTarget)
 		s.expectStored(damaged...)
 		s.expectOnlyFetched(damaged...)
+	},
+	"hosts that hang in exports": func(s *overloadSimulation) {
+		slowHosts := make([]*mockHost, 50)
+		for i := range slowHosts {
+			h, handler := newMockHost(false)
+			h.url, slowHosts[i] = s.network.serve(handler), h
+			h.beforeRequest = func(r *http.Request) {
+				if strings.HasSuffix(r.URL.Path, hostapi.MethodGetRepos) {
+					time.Sleep(stallTimeout)
+				}
+			}
+		}
+		for range laneLimits[laneSnapshots].requestCount {
+			for _, h := range slowHosts {
+				s.publish(s.addAccount(h).commit(newPost()))
+			}
+			s.write(300 * time.Millisecond)
+		}
+		s.write(time.Second)
+		damaged := s.subjects[0]
+		damaged.commit(newPost())
+		s.publish(damaged.commit(newPost()))
+		s.write(time.Second)
+		s.expectStored(damaged)
+		s.expectFreshness(freshnessTarget)
+	},
+	"hosts that never answer": func(s *overloadSimulation) {
+		for number := range 2 * maxListingRequests {
+			s.directory.add(identity.Identity{DID: formatTestDID(number), Host: fmt.Sprint("http://localhost:", 10_000+number)})
+		}
+		s.write(time.Second)
+		s.subjects[0].commit(newPost())
+		s.write(2*DefaultAuditInterval + defaultAuditGrace)
+		s.expectStored(s.subjects[0])
+		if connectionCount := s.network.hangingCount.Load(); connectionCount == 0 || connectionCount > maxListingRequests {
+			s.t.Errorf("%d connections are open, expected 1 to %d", connectionCount, maxListingRequests)
+		}
 	},
 	"stalled connections": func(s *overloadSimulation) {
 		for _, relay := range s.relays {

@@ -321,3 +321,22 @@ func TestRestartDoesNotWaitForTheGracePeriod(t *testing.T) {
 	}
 	n.expectFetches(account, 0, 0)
 }
+
+func TestSweepResumesAtTheFailedPage(t *testing.T) {
+	n := newNetwork(t, withStandardHosts)
+	h := n.hosts[0]
+	accounts := []*testAccount{n.createAccount(h), n.createAccount(h), n.createAccount(h)}
+	pageCount := 0
+	h.update(func() {
+		h.listsOneRepoPerPage = true
+		h.refuseRequest = func(r *http.Request) bool {
+			if !strings.HasSuffix(r.URL.Path, "listRepos") {
+				return false
+			}
+			pageCount++
+			return pageCount%3 == 0
+		}
+	})
+	n.start()
+	n.waitUntilSynchronized(accounts...)
+}

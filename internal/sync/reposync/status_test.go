@@ -49,3 +49,14 @@ func TestIdentityEventOfAKnownAccountIsPassedOn(t *testing.T) {
 		})
 	})
 }
+
+func TestCommitThatArrivesAfterTheDeletionOfAnUnknownAccountIsNotShown(t *testing.T) {
+	n := newNetwork(t, withoutAudit)
+	account := n.createAccount(n.hosts[0])
+	account.setStatus(hostapi.StatusDeleted)
+	n.start()
+	n.publish(account.log[0])
+	n.waitUntilConsumed()
+	n.waitUntilIdle()
+	n.expectNeverApplied(account.log[0])
+}

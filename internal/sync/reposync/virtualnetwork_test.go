@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,13 +33,16 @@ const (
 
 // virtualNetwork connects HTTP servers by pipes with a latency and a bandwidth.
 type virtualNetwork struct {
-	t         *testing.T
-	listeners map[string]*pipetest.Listener
+	t            *testing.T
+	listeners    sync.Map // Of *pipetest.Listener, by address. Any other address accepts and never answers.
+	serverCount  int
+	hangingCount atomic.Int64 // Open connections to other addresses.
 }
 
 func (v *virtualNetwork) serve(handler http.Handler) (serviceURL string) {
-	address, listener, server := fmt.Sprintf("localhost:%d", 1000+len(v.listeners)), pipetest.NewListener(), &http.Server{Handler: handler}
-	v.listeners[address] = listener
+	v.serverCount++
+	address, listener, server := fmt.Sprintf("localhost:%d", 1000+v.serverCount), pipetest.NewListener(), &http.Server{Handler: handler}
+	v.listeners.Store(address, listener)
 	go func() { _ = server.Serve(listener) }()
 	v.t.Cleanup(func() {
 		_ = server.Close()
@@ -48,7 +53,16 @@ func (v *virtualNetwork) serve(handler http.Handler) (serviceURL string) {
 
 func (v *virtualNetwork) dial(_ context.Context, _, address string) (net.Conn, error) {
 	client, link := net.Pipe()
-	server := v.listeners[address].Dial()
+	listener, found := v.listeners.Load(address)
+	if !found {
+		v.hangingCount.Add(1)
+		go func() {
+			_, _ = io.Copy(io.Discard, link)
+			v.hangingCount.Add(-1)
+		}()
+		return client, nil
+	}
+	server := listener.(*pipetest.Listener).Dial()
 	go copyWithDelay(server, link)
 	go copyWithDelay(link, server)
 	return client, nil
@@ -85,15 +99,22 @@ func (v *virtualNetwork) newNode() *daemon.Node {
 	}
 }
 
-// virtualDirectory is a mirror whose identities do not change.
+// virtualDirectory is a mirror whose identities can be added but not changed.
 type virtualDirectory struct {
+	mu         sync.Mutex
 	identities map[ids.DID]identity.Identity
+	downUntil  time.Time
+}
 
-	mu        sync.Mutex
-	downUntil time.Time
+func (d *virtualDirectory) add(id identity.Identity) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.identities[id.DID] = id
 }
 
 func (d *virtualDirectory) Lookup(did ids.DID) (identity.Identity, bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	id, found := d.identities[did]
 	return id, found
 }
@@ -107,6 +128,8 @@ func (d *virtualDirectory) ChangesSince(int64, int) ([]identity.Identity, int64,
 func (d *virtualDirectory) Seq() int64 { return 0 }
 
 func (d *virtualDirectory) CountAccountsByHost() map[string]int64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	counts := make(map[string]int64)
 	for _, id := range d.identities {
 		counts[id.Host]++
