@@ -53,20 +53,6 @@ func runOnFrames(b *testing.B, process func(frame []byte) error) {
 
 func BenchmarkDecodeAndCheckCommit(b *testing.B) { runOnFrames(b, checkFrame) }
 
-func BenchmarkCheckCommitsTogether(b *testing.B) {
-	runForRepoSizes(b, func(b *testing.B, account *repotest.Repo) {
-		checks := make([]repo.CommitCheck, sampleCount)
-		for index := range checks {
-			checks[index].Event = account.Apply(newLike(len(account.Records), 0))
-		}
-		for b.Loop() {
-			repo.CheckCommits(checks)
-			requireNoError(b, checks[0].Err)
-		}
-		b.ReportMetric(float64(b.Elapsed())/float64(b.N*sampleCount), "ns/commit")
-	})
-}
-
 // Checking a commit hashes about twice its bytes: the blocks received, and the nodes of the inverted tree.
 func BenchmarkHashFrame(b *testing.B) {
 	runOnFrames(b, func(frame []byte) error { sha256.Sum256(frame); return nil })

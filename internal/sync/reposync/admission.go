@@ -96,7 +96,7 @@ func (g *ingestion) admitFrames(src *source, batch *receivedFrames, ticket barri
 	duplicateCount := 0
 	for i := range batch.events {
 		event := &batch.events[i]
-		src.withholding.noteEvent(&event.summary)
+		src.withholding.noteEvent(&event.summary, wallTime)
 		head := g.peekHead(event.summary.DID)
 		hasPosition := head != nil && head.Exists() && event.isCommit()
 		if hasPosition {

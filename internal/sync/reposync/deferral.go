@@ -122,7 +122,7 @@ type deferralWorker struct {
 }
 
 func (d *deferral) runWorker(ctx context.Context, class scheduler.Class) error {
-	w := &deferralWorker{deferral: d, lane: &d.bulk, verifier: newVerifier(d.core)}
+	w := &deferralWorker{deferral: d, lane: &d.bulk, verifier: &verifier{engine: d.core}}
 	if class == scheduler.Live {
 		w.lane = &d.live
 	}

@@ -48,11 +48,6 @@ func (src *source) noteFrames(batch *receivedFrames, now, wallTime time.Time) {
 	} else if now.Sub(s.windowStart) > lagWindow {
 		s.lag, s.windowLag, s.windowStart = s.windowLag, age, now
 	}
-	if age <= maxCurrentLag {
-		src.withholding.currentCount += batch.commitCount
-	} else {
-		src.withholding.lateCount += batch.commitCount
-	}
 	s.lag, s.windowLag, s.receivedAt = min(s.lag, age), min(s.windowLag, age), now
 }
 

@@ -54,7 +54,7 @@ type overloadSimulation struct {
 
 func newOverloadSimulation(t *testing.T, seed uint64) *overloadSimulation {
 	s := &overloadSimulation{
-		testNetwork: &testNetwork{t: t, sink: newMemorySink(true)}, network: &virtualNetwork{t: t},
+		testNetwork: &testNetwork{t: t, sink: newMemorySink(true)}, network: &virtualNetwork{},
 		directory: &virtualDirectory{identities: make(map[ids.DID]identity.Identity)},
 		random:    rand.New(rand.NewPCG(seed, 0)), issuedAt: make(map[cid.CID]time.Time),
 	}
@@ -76,6 +76,7 @@ func newOverloadSimulation(t *testing.T, seed uint64) *overloadSimulation {
 	}
 	s.users, s.subjects = s.users[:virtualAccountCount], s.users[virtualAccountCount:]
 	s.startEngine(false)
+	t.Cleanup(s.network.close)
 	t.Cleanup(func() { s.stop() })
 	s.waitUntilReady()
 	s.write(2 * defaultMaxStreamLag)
@@ -298,6 +299,23 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		s.write(4 * time.Second)
 		s.publish(takeHeld()...)
 		s.expectRecovery()
+	},
+	"outage of one relay": func(s *overloadSimulation) {
+		var backlog []firehose.Event
+		s.relay = func(events ...firehose.Event) {
+			s.relays[0].publish(events...)
+			backlog = append(backlog, events...)
+		}
+		s.write(time.Minute)
+		s.relay = func(events ...firehose.Event) { // It is current for some hosts before others.
+			count := min(len(backlog), 20)
+			s.relays[0].publish(events...)
+			s.relays[1].publish(slices.Concat(backlog[:count], events)...)
+			backlog = backlog[count:]
+		}
+		s.expectFreshness(freshnessTarget)
+		s.expectRecovery()
+		s.expectOnlyFetched()
 	},
 	"replay with damage": func(s *overloadSimulation) {
 		damaged := s.subjects[:1+s.random.IntN(10)]

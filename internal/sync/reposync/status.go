@@ -117,7 +117,9 @@ func (e *core) recordTransition(step *transition) {
 	case step.cause == causeMetadata:
 	case step.cause == causeCommit && step.commit.source != nil:
 		age := e.wallClock().Sub(step.Head.Rev.Time())
-		step.commit.source.load.appliedCount++
+		if step.commit.source.load.appliedCount++; age <= maxCurrentLag {
+			step.commit.source.withholding.appliedCount++
+		}
 		e.metrics.appliedCommits.Inc()
 		e.metrics.commitAge.Observe(age.Seconds())
 	case !previous.Exists():

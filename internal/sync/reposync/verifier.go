@@ -64,16 +64,11 @@ type verifier struct {
 	engine     *core
 	tasks      []verifyTask
 	byteCount  int // Of the tasks' frames.
-	frames     frameBatch
 	signatures signatureBatch
 }
 
-func newVerifier(e *core) *verifier {
-	return &verifier{engine: e, frames: frameBatch{storesRecords: e.policy.storesRecords}}
-}
-
 func (g *ingestion) runVerifier(ctx context.Context) error {
-	for v := newVerifier(g.core); ; {
+	for v := (&verifier{engine: g.core}); ; {
 		select {
 		case <-g.verifierWake:
 		case <-ctx.Done():
@@ -147,7 +142,7 @@ func (v *verifier) deliverTasks(now time.Time) {
 // in progress. ingestion.deliver sends an input back if its key turns out to be another.
 func (v *verifier) verifyTasks(ticket *scheduler.Ticket) error {
 	e := v.engine
-	v.frames.wallTime = e.wallClock()
+	wallTime := e.wallClock()
 	for i := range v.tasks {
 		task := &v.tasks[i]
 		in, result := task.input, &task.input.verification
@@ -165,11 +160,10 @@ func (v *verifier) verifyTasks(ticket *scheduler.Ticket) error {
 			continue
 		}
 		if !result.isDecoded {
-			v.frames.add(in.frame, result)
+			*result = e.checkFrame(in.frame, wallTime)
 		}
 		task.key, task.hasKey = id.SigningKey, found
 	}
-	v.frames.check()
 	for i := range v.tasks {
 		task := &v.tasks[i]
 		if result := &task.input.verification; result.commit != nil && task.hasKey && result.key != task.key {

@@ -71,68 +71,40 @@ type verification struct {
 	signatureError *rejection
 }
 
-// frameBatch collects frames, in which it verifies everything but the signatures. Commits are cheaper together.
-type frameBatch struct {
-	storesRecords bool
-	wallTime      time.Time
-	checks        []repo.CommitCheck
-	results       []*verification // Of checks.
-}
-
-// add decodes a frame. result is complete after the next call of check.
-func (b *frameBatch) add(frame []byte, result *verification) {
-	*result = verification{isDecoded: true}
+// checkFrame verifies everything in a frame but its signature.
+func (e *core) checkFrame(frame []byte, wallTime time.Time) verification {
+	result := verification{isDecoded: true}
+	var checked repo.Checked
 	event, err := firehose.Decode(frame)
 	if err != nil {
-		result.rejection = toRejection(err)
-		return
+		return verification{isDecoded: true, rejection: toRejection(err)}
 	}
 	switch event := event.(type) {
 	case *firehose.Commit:
-		result.commit = &provenCommit{frame: frame, sizeBytes: len(frame), since: event.Since}
-		b.checks, b.results = append(b.checks, repo.CommitCheck{Event: event}), append(b.results, result)
-	case *firehose.Sync:
-		checked, err := repo.CheckSync(event)
-		result.commit = &provenCommit{frame: frame, sizeBytes: len(frame)}
-		b.setSignedFields(result, &checked, err)
-	default:
-		result.hint = event
-	}
-}
-
-// check completes the results of everything added, and empties the batch.
-func (b *frameBatch) check() {
-	repo.CheckCommits(b.checks)
-	for i, result := range b.results {
-		checked, err := &b.checks[i].Checked, b.checks[i].Err
-		if errors.Is(err, repo.ErrIncomplete) && checked.CID.Defined() {
+		if checked, err = repo.CheckCommit(event); errors.Is(err, repo.ErrIncomplete) && checked.CID.Defined() {
 			result.proofError, err = toRejection(err), nil
-		}
-		if b.storesRecords && result.proofError == nil {
+		} else if e.policy.storesRecords {
 			result.proofError = checkRecordBytes(checked.Ops)
 		}
-		result.commit.prevData, result.commit.ops = checked.PrevData, checked.Ops
-		b.setSignedFields(result, checked, err)
-		if b.storesRecords && result.commit != nil && len(result.commit.frame) > maxLiveFrameBytes {
-			result.detachDeletes()
-		}
+		result.commit = &provenCommit{frame: frame, sizeBytes: len(frame), since: event.Since, prevData: checked.PrevData, ops: checked.Ops}
+	case *firehose.Sync:
+		checked, err = repo.CheckSync(event)
+		result.commit = &provenCommit{frame: frame, sizeBytes: len(frame)}
+	default:
+		return verification{isDecoded: true, hint: event}
 	}
-	clear(b.checks)
-	clear(b.results)
-	b.checks, b.results = b.checks[:0], b.results[:0]
-}
-
-// setSignedFields completes result with checked, or makes it a rejection if err is set or the revision is in the future.
-func (b *frameBatch) setSignedFields(result *verification, checked *repo.Checked, err error) {
 	if err == nil {
-		err = checkRev(checked.Commit.Rev, b.wallTime)
+		err = checkRev(checked.Commit.Rev, wallTime)
 	}
 	if err != nil {
-		*result = verification{isDecoded: true, rejection: toRejection(err)}
-		return
+		return verification{isDecoded: true, rejection: toRejection(err)}
 	}
 	result.commit.signedCommit = toSignedCommit(&checked.Head)
 	result.digest, result.signature = checked.Digest, checked.Commit.Signature
+	if e.policy.storesRecords && len(frame) > maxLiveFrameBytes {
+		result.detachDeletes()
+	}
+	return result
 }
 
 // detachDeletes removes every reference to the frame of a commit that writes no record. Most of such a
@@ -148,14 +120,6 @@ func (v *verification) detachDeletes() {
 	}
 	commit.frame, commit.sizeBytes = nil, sizeBytes
 	commit.block, v.signature = bytes.Clone(commit.block), bytes.Clone(v.signature)
-}
-
-// checkFrame verifies everything in one frame but its signature.
-func (e *core) checkFrame(frame []byte, wallTime time.Time) (result verification) {
-	batch := frameBatch{storesRecords: e.policy.storesRecords, wallTime: wallTime}
-	batch.add(frame, &result)
-	batch.check()
-	return result
 }
 
 // checkRecordBytes refuses operations that are too large to store in one step, because many of them

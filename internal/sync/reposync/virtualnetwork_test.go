@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
-	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,22 +32,24 @@ const (
 
 // virtualNetwork connects HTTP servers by pipes with a latency and a bandwidth.
 type virtualNetwork struct {
-	t            *testing.T
 	listeners    sync.Map // Of *pipetest.Listener, by address. Any other address accepts and never answers.
-	serverCount  int
+	servers      []*http.Server
 	hangingCount atomic.Int64 // Open connections to other addresses.
 }
 
 func (v *virtualNetwork) serve(handler http.Handler) (serviceURL string) {
-	v.serverCount++
-	address, listener, server := fmt.Sprintf("localhost:%d", 1000+v.serverCount), pipetest.NewListener(), &http.Server{Handler: handler}
+	address, listener, server := fmt.Sprintf("localhost:%d", 1000+len(v.servers)), pipetest.NewListener(), &http.Server{Handler: handler}
 	v.listeners.Store(address, listener)
 	go func() { _ = server.Serve(listener) }()
-	v.t.Cleanup(func() {
-		_ = server.Close()
-		time.Sleep(time.Minute) // Time stops when the test ends, so the links drain now.
-	})
+	v.servers = append(v.servers, server)
 	return "http://" + address
+}
+
+func (v *virtualNetwork) close() {
+	for _, server := range v.servers {
+		_ = server.Close()
+	}
+	time.Sleep(time.Minute) // Time stops when the test ends, so the links drain now.
 }
 
 func (v *virtualNetwork) dial(_ context.Context, _, address string) (net.Conn, error) {

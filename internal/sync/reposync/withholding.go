@@ -11,7 +11,7 @@ import (
 const (
 	// A relay is judged once in each Config.MaxStreamLag. It is demoted if it skipped
 	// maxWithheldCommits and did not deliver them in a whole period after that, or if it delivered less
-	// than half of the current commits that another relay did, without lagging.
+	// than half as many current commits as were applied, without lagging.
 	maxWithheldCommits = 3
 	minComparedCommits = 20
 	maxSkippedCommits  = 256 // Remembered for each relay and period.
@@ -25,10 +25,18 @@ type withholdingState struct {
 	skipped [2]map[ids.DID]ids.TID
 	// Commits that arrived in the current period, within maxCurrentLag and later.
 	currentCount, lateCount int
+	appliedCount            int // Those that were verified and applied within maxCurrentLag.
 }
 
-// noteEvent withdraws the evidence that a late commit, or a #sync in its place, refutes.
-func (w *withholdingState) noteEvent(summary *firehose.Summary) {
+// noteEvent counts a commit, and withdraws the evidence that a late one, or a #sync in its place, refutes.
+func (w *withholdingState) noteEvent(summary *firehose.Summary, wallTime time.Time) {
+	switch {
+	case summary.Type != firehose.TypeCommit:
+	case wallTime.Sub(summary.Rev.Time()) <= maxCurrentLag:
+		w.currentCount++
+	default:
+		w.lateCount++
+	}
 	for _, skipped := range w.skipped {
 		if rev, found := skipped[summary.DID]; found && (summary.Rev == rev || summary.Type == firehose.TypeSync && summary.Rev > rev) {
 			delete(skipped, summary.DID)
@@ -63,9 +71,9 @@ func (u *headAudit) runWithholdingChecks(ctx context.Context) error {
 }
 
 func (u *headAudit) judgeRelays(periodStart, now time.Time) {
-	highestCount := 0
+	appliedCount := 0
 	for src := range u.listStreams(nil) {
-		highestCount = max(highestCount, src.withholding.currentCount)
+		appliedCount += src.withholding.appliedCount
 	}
 	for src := range u.listStreams(nil) {
 		evidence, health := &src.withholding, &src.health
@@ -73,7 +81,7 @@ func (u *headAudit) judgeRelays(periodStart, now time.Time) {
 		isComparable := health.isConnected && health.connectedAt.Before(periodStart) && !isLagging
 		// A relay that has stalled is not told apart from one that is about to deliver its backlog.
 		isDelivering := now.Sub(health.receivedAt) < maxCurrentLag
-		isIncomplete := isDelivering && highestCount >= minComparedCommits && evidence.currentCount < highestCount/2
+		isIncomplete := isDelivering && appliedCount >= minComparedCommits && evidence.currentCount < appliedCount/2
 		if isComparable && (isIncomplete || len(evidence.skipped[1]) >= maxWithheldCommits) {
 			u.ingestion.demote(src, reasonWithheld, now)
 		}

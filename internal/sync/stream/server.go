@@ -22,13 +22,16 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/ratelimit"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/eventlog"
 )
 
 const (
 	// NSID is the method that a Server implements.
 	NSID = "com.atproto.sync.subscribeRepos"
-	// MaxSubscribers is the number of simultaneous subscriptions to one Server.
+	// MaxSubscribers is the number of simultaneous subscriptions of one client. A Server has twice as many,
+	// and no client gets more than remain free.
 	MaxSubscribers = 1024
 )
 
@@ -59,6 +62,7 @@ type Subscriber struct {
 type Server struct {
 	config     Config
 	node       *daemon.Node
+	shares     *scheduler.Budget
 	sentFrames prometheus.Counter
 	sentBytes  prometheus.Counter
 
@@ -76,7 +80,7 @@ func NewServer(node *daemon.Node, config Config) *Server {
 	}
 	metrics := promauto.With(node.Metrics)
 	s := &Server{
-		config: config, node: node, sessions: make(map[*session]struct{}),
+		config: config, node: node, shares: scheduler.NewBudget(2 * MaxSubscribers), sessions: make(map[*session]struct{}),
 		sentFrames: metrics.NewCounter(prometheus.CounterOpts{Name: "mumble_stream_sent_frames_total", Help: "Frames written to subscribers."}),
 		sentBytes:  metrics.NewCounter(prometheus.CounterOpts{Name: "mumble_stream_sent_bytes_total", Help: "Bytes of those frames."}),
 	}
@@ -115,9 +119,12 @@ func (s *Server) Serve(w http.ResponseWriter, r *http.Request) error {
 			return xrpc.Unavailable("cannot tell whether cursor=%d is in the future: %v", session.requestedSeq, err)
 		}
 	}
-	if !s.addSession(session) {
-		return xrpc.Unavailable("this node already has %d subscribers", MaxSubscribers)
+	client := ratelimit.GetClientKey(r)
+	if !s.shares.TryAcquire(client, 1) {
+		return xrpc.Unavailable("this client has its share of the node's %d subscriptions", s.shares.Capacity())
 	}
+	defer s.shares.Release(client, 1)
+	s.addSession(session)
 	defer s.removeSession(session)
 
 	// The position is fixed before the handshake, so that a subscriber without
@@ -153,14 +160,10 @@ func (s *Server) parseRequest(r *http.Request) (*session, error) {
 	return result, nil
 }
 
-func (s *Server) addSession(session *session) bool {
+func (s *Server) addSession(session *session) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.sessions) >= MaxSubscribers {
-		return false
-	}
 	s.sessions[session] = struct{}{}
-	return true
 }
 
 func (s *Server) removeSession(session *session) {

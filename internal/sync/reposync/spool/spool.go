@@ -56,7 +56,7 @@ type Extent struct {
 	offset, length uint32
 }
 
-// New returns an empty Spool that creates its files in directory.
+// New returns an empty Spool that creates its files in directory. They take at most half of its free space.
 func New(fs vfs.FS, directory string, capacityBytes int64) *Spool {
 	return &Spool{fs: fs, directory: directory, capacityBytes: capacityBytes}
 }
@@ -109,7 +109,12 @@ func (s *Spool) openSegment() (*segment, error) {
 		return nil, fmt.Errorf("%w: it has %d bytes", ErrFull, s.Size())
 	case count > 0 && s.segments[count-1].sizeBytes < segmentBytes:
 		return s.segments[count-1], nil
-	case count >= indexedSegmentCount:
+	}
+	// The rest of the disk is for the node's durable data.
+	if usage, err := s.fs.GetDiskUsage(s.directory); err == nil && uint64(s.Size()+segmentBytes) > usage.AvailBytes {
+		return nil, fmt.Errorf("%w: it has %d bytes, and only %d are free on its disk", ErrFull, s.Size(), usage.AvailBytes)
+	}
+	if count >= indexedSegmentCount {
 		s.segments[count-indexedSegmentCount].extents = nil
 	}
 	path := s.fs.PathJoin(s.directory, fmt.Sprintf("spool-%016x.tmp", rand.Uint64()))
