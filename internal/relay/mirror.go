@@ -16,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/storage/eventlog"
+	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -53,6 +54,7 @@ func OpenMirror(node *daemon.Node, config MirrorConfig) (*Mirror, error) {
 	members := []string{strings.Join(append(config.PeerURLs, config.RelayURL), ",")}
 	node.Router.AddResponseHeaders(func(header http.Header) { header[netclient.MembersHeader] = members })
 	node.Router.Query(stream.NSID, stream.NewServer(node, stream.Config{Log: log, Ready: m.Ready, Barrier: m.waitForRelay}).Serve)
+	identity.ForwardCopyRequests(node, config.RelayURL)
 	node.Router.Fallback(func(w http.ResponseWriter, r *http.Request) error {
 		http.Redirect(w, r, config.RelayURL+r.URL.RequestURI(), http.StatusTemporaryRedirect)
 		return nil

@@ -25,6 +25,7 @@ type identitySource interface {
 	FormerKeys(did ids.DID) []signing.PublicKey
 	ChangesSince(afterSeq int64, limit int) ([]identity.Identity, int64, error)
 	Seq() int64
+	LastBarrierStart() time.Time
 	CountAccountsByHost() map[string]int64
 	StartBarrier() barrierTicket
 }
@@ -124,6 +125,9 @@ func (f *directoryFollower) storeIdentities(ctx context.Context, dids ...ids.DID
 	dids = slices.DeleteFunc(slices.Clone(dids), func(did ids.DID) bool { return !f.config.Slots.Contains(did.Slot()) })
 	if err := f.mirror.StartBarrier().Wait(ctx, dids...); err != nil {
 		return err
+	}
+	if readAt := f.wallClock().Add(-time.Since(f.mirror.LastBarrierStart())); readAt.Before(startedAt) {
+		startedAt = readAt // With a standard directory, a barrier passes without a new read.
 	}
 	seq := f.mirror.Seq()
 	f.wake.notify()

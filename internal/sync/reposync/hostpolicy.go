@@ -58,6 +58,9 @@ func (e *Engine) SetHost(hostURL string, policy HostPolicy) {
 }
 
 func (t *hostTable) setPolicy(h *host, policy HostPolicy) {
+	if h.policy.Banned && !policy.Banned {
+		h.unbannedAt = time.Now()
+	}
 	h.policy = policy
 	h.audit.wake.notify()
 	h.repairWake.notify()

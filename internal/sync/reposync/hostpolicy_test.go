@@ -3,6 +3,7 @@ package reposync
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -24,7 +25,7 @@ func (n *testNetwork) expectRestriction(account *testAccount, expected string) {
 }
 
 func TestViewsBanSurvivesARestartAndLosesNothing(t *testing.T) {
-	n, account := startWithAccount(t)
+	n, account := startWithAccount(t, withMaxStreamLag(time.Hour))
 	n.updateHost(HostUpdate{Banned: new(true)})
 	n.stop()
 	n.start()

@@ -26,6 +26,7 @@ type host struct {
 	source *source            // Nil in a view.
 	remove context.CancelFunc // Ends its goroutines.
 
+	unbannedAt time.Time
 	isUnused   bool // No identity names it any longer, so it is not audited.
 	isStandard bool // It does not serve the extensions.
 	// queues[1] is for urgent repairs: accounts that are withheld, or that a reader waits for.

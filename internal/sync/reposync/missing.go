@@ -42,6 +42,7 @@ type deliveryState uint8
 const (
 	deliveryInTransit deliveryState = iota // A stream may still deliver it.
 	deliveryDeferred                       // It has arrived, and waits for its turn.
+	deliveryRefused                        // The host was banned, so any copy was discarded.
 	deliverySkipped                        // A stream has passed it, and none is expected to deliver it.
 	deliveryOverdue                        // Every stream is down or too far behind.
 )
@@ -78,6 +79,9 @@ func (u *headAudit) isAvailable(src *source, now time.Time) bool {
 
 // classifyDelivery decides whether a commit of h must be fetched.
 func (u *headAudit) classifyDelivery(h *host, missing *missingCommit, now time.Time) deliveryState {
+	if h.source == nil && (h.policy.Banned || missing.createdAt.Before(h.unbannedAt)) {
+		return deliveryRefused
+	}
 	if entry := u.entries[missing.did]; entry != nil {
 		if _, found := entry.deferred.findCommit(missing.rev, missing.commit, now); found {
 			return deliveryDeferred
