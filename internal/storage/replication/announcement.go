@@ -16,11 +16,19 @@ type announcement struct {
 	SupportedMigrations int64          `json:"supportedMigrations,omitempty"`
 	Rollbacks           rollbackRecord `json:"rollbacks,omitzero"`
 	ReplicatedIndex     uint64         `json:"replicatedIndex,omitempty"`
+	SupportsQuiescence  bool           `json:"supportsQuiescence,omitempty"`
+	QuiescentTerm       uint64         `json:"quiescentTerm,omitempty"`
 }
 
 // buildAnnouncement requires mutex, as do the other methods of this file.
 func (g *Group) buildAnnouncement() announcement {
-	return announcement{SupportedMigrations: int64(len(g.config.Migrations)), Rollbacks: g.rollbacks, ReplicatedIndex: g.replicatedIndex}
+	built := announcement{
+		SupportedMigrations: int64(len(g.config.Migrations)), Rollbacks: g.rollbacks, ReplicatedIndex: g.replicatedIndex, SupportsQuiescence: true,
+	}
+	if g.isQuiescent.Load() && g.leadership != nil {
+		built.QuiescentTerm = g.leadership.term
+	}
+	return built
 }
 
 func (g *Group) broadcastAnnouncement() {
@@ -40,10 +48,11 @@ func (g *Group) receiveAnnouncement(senderURL string, message *raftpb.Message) {
 }
 
 func (g *Group) mergeAnnouncement(senderURL string, received announcement) {
-	g.supportedMigrations[senderURL] = received.SupportedMigrations
+	g.announcements[deriveMemberID(senderURL)] = received
 	if deriveMemberID(senderURL) == g.status.Lead || g.status.Lead == raft.None {
 		g.replicatedIndex = received.ReplicatedIndex
 	}
 	g.mergeRollbacks(received.Rollbacks)
+	g.followQuiescence(deriveMemberID(senderURL), received.QuiescentTerm)
 	g.notifyWaiters()
 }

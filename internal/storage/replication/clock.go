@@ -28,9 +28,13 @@ func newRaftClock(interval time.Duration) *raftClock {
 
 func (c *raftClock) setStride(stride int) {
 	if stride != c.stride {
-		c.stride, c.wokenAt = stride, time.Now()
-		c.ticker.Reset(time.Duration(stride) * c.interval)
+		c.restart(stride)
 	}
+}
+
+func (c *raftClock) restart(stride int) {
+	c.stride, c.wokenAt = stride, time.Now()
+	c.ticker.Reset(time.Duration(stride) * c.interval)
 }
 
 // takeTicks returns the ticks of one wakeup. It drops those of a stalled process, so that a stall does not look like a
@@ -44,7 +48,12 @@ func (c *raftClock) takeTicks() int {
 }
 
 // advanceClock requires mutex.
-func (g *Group) advanceClock(clock *raftClock) {
+func (g *Group) advanceClock() {
+	if g.isQuiescent.Load() {
+		g.tickQuiescent()
+		return
+	}
+	clock := g.clock
 	tickCount, stride := clock.takeTicks(), 1
 	if g.status.RaftState == raft.StateLeader {
 		tickCount, stride = clock.stride, ticksPerHeartbeat // Late or not, the heartbeat is due.
@@ -65,10 +74,13 @@ func (g *Group) advanceClock(clock *raftClock) {
 	g.expireProposals()
 	g.maintainReads()
 	clock.setStride(stride)
+	if g.leadership != nil {
+		g.quiesceIfIdle()
+	}
 }
 
-// getProbeInterval returns how often a member with peers confirms that it is current, even without readers, and how
-// often the receiver of a message stream proves that the connection works.
+// getProbeInterval returns how often a member that is not quiescent confirms that it is current, even without readers, and how
+// often the receiver of a message stream acknowledges it at most.
 func (g *Group) getProbeInterval() time.Duration {
 	return max(500*time.Millisecond, g.config.ElectionTimeout*5/4)
 }

@@ -24,11 +24,12 @@ func (g *Group) runDriver(ctx context.Context) error {
 	if err := g.recoverState(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
+	clock := newRaftClock(g.config.ElectionTimeout / ticksPerElection)
+	defer clock.ticker.Stop()
+	g.clock = clock
 	if err := g.startRaft(); err != nil {
 		return err
 	}
-	clock := newRaftClock(g.config.ElectionTimeout / ticksPerElection)
-	defer clock.ticker.Stop()
 	for {
 		ticks := clock.ticker.C
 		g.updateRaft(func() {
@@ -46,7 +47,7 @@ func (g *Group) runDriver(ctx context.Context) error {
 			return nil
 		case <-g.driverSignal:
 		case <-ticks:
-			g.updateRaft(func() { g.advanceClock(clock) })
+			g.updateRaft(g.advanceClock)
 		}
 	}
 }
@@ -175,6 +176,9 @@ func (g *Group) refreshStatus() {
 	g.updateLeadership()
 	if g.reads.completeRounds(g.applied.Index) {
 		g.driverSignal.notify()
+	}
+	if g.isQuiescent.Load() {
+		g.updateQuiescence(previous)
 	}
 }
 

@@ -34,6 +34,7 @@ func (g *Group) admitsMessage(message *raftpb.Message) bool {
 	case raftpb.MsgTimeoutNow:
 		return g.canCampaign()
 	case raftpb.MsgReadIndex:
+		g.countReadRound()
 		return g.canConfirmReads()
 	case raftpb.MsgHeartbeatResp:
 		return g.admitsHeartbeatResponse(message.GetFrom())
@@ -108,7 +109,11 @@ func (g *Group) restartTerm() {
 
 // isResponsive reports whether the member with the given ID is this one or has sent a message recently.
 func (g *Group) isResponsive(id uint64) bool {
-	return id == g.id || g.peers[id] != nil && time.Since(g.peers[id].heardAt) < 2*g.config.ElectionTimeout
+	timeout := 2 * g.config.ElectionTimeout
+	if g.isQuiescent.Load() {
+		timeout += g.getQuiescentInterval()
+	}
+	return id == g.id || g.peers[id] != nil && time.Since(g.peers[id].heardAt) < timeout
 }
 
 // transferLeadership starts a handover to the responsive voter with the longest log, and reports whether there is one.

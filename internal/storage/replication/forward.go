@@ -72,6 +72,9 @@ func (g *Group) runOnLeader(handler xrpc.HandlerFunc, w http.ResponseWriter, r *
 	if g.route.Load() != route { // The former leader may have been told that no request is in progress.
 		return ErrNotLeader
 	}
+	if g.isQuiescent.Load() {
+		g.driverSignal.notify() // Starts to watch the leader.
+	}
 	return g.forwarder.forward(w, r, route)
 }
 

@@ -64,6 +64,7 @@ type Group struct {
 	applyQueue        *workQueue[applyTask]
 	isLeading         atomic.Bool                 // Whether leadership is set.
 	route             atomic.Pointer[leaderRoute] // Nil unless another member is known to lead.
+	isQuiescent       atomic.Bool                 // Changed under mutex.
 	// isSoleLeader is true while this member leads a group with no other voter, and so can read without a barrier.
 	isSoleLeader    atomic.Bool
 	appendStartedAt atomic.Pointer[time.Time] // Nil while the appender is idle.
@@ -97,10 +98,12 @@ type Group struct {
 	restoredIndex   uint64     // Raft's own configuration includes the changes up to this index, from a snapshot.
 	replicatedIndex uint64     // Every member has the entries up to this index, as a leader last announced.
 
-	rollbacks           rollbackRecord
-	supportedMigrations map[string]int64 // As last announced, by member URL.
+	rollbacks     rollbackRecord
+	announcements map[uint64]announcement // The last one of each other member, by ID.
 
 	leadership         *leadership // Nil unless this member accepts proposals.
+	clock              *raftClock
+	quiescence         quiescence
 	proposals          proposalQueue
 	reads              readQueue
 	peers              map[uint64]*peer
@@ -131,7 +134,7 @@ func Open(node *daemon.Node, config Config, machine StateMachine) (*Group, error
 		node: node, logger: node.Logger, config: config, machine: machine, id: standaloneID,
 		driverSignal: newSignal(), eventSignal: newSignal(), maintenanceSignal: newSignal(), rollbacksSignal: newSignal(),
 		appendQueue: newWorkQueue[*raftpb.Message](), applyQueue: newWorkQueue[applyTask](),
-		peers: make(map[uint64]*peer), supportedMigrations: make(map[string]int64), startupErr: errors.New("this member is starting"),
+		peers: make(map[uint64]*peer), announcements: make(map[uint64]announcement), startupErr: errors.New("this member is starting"),
 		reads: readQueue{lastID: rand.Uint64() >> 1}, // No response to an earlier process matches a request of this one.
 	}
 	g.lifetime, g.stop = context.WithCancelCause(context.Background())

@@ -48,33 +48,26 @@ func (g *Group) streamMessages(ctx context.Context, target *peer) error {
 	g.mutex.Lock()
 	hello := streamHello{announcement: g.buildAnnouncement(), URL: g.config.MemberURL, GroupID: g.groupID}
 	g.mutex.Unlock()
-	if err := sendJSON(bufio.NewWriter(conn), hello); err != nil {
+	monitored := &monitoredConn{Conn: conn, timeout: g.getPeerTimeout()}
+	if err := sendJSON(bufio.NewWriter(monitored), hello); err != nil {
 		return err
 	}
 	// The first keepalive confirms that the receiver has registered the stream, and so can fence it.
-	if err := g.awaitKeepalive(conn); err != nil {
+	if err := monitored.awaitKeepalive(); err != nil {
 		return err
 	}
 	tasks.Go(func() (err error) {
 		for err == nil {
-			err = g.awaitKeepalive(conn)
+			err = monitored.awaitKeepalive()
 		}
 		return err
 	})
 	tasks.Go(func() error {
 		return target.outbound.consume(ctx, func(_ context.Context, messages []*raftpb.Message) error {
-			return writeMessages(conn, messages)
+			return writeMessages(monitored, messages)
 		})
 	})
 	return tasks.Wait()
-}
-
-func (g *Group) awaitKeepalive(conn net.Conn) error {
-	if err := conn.SetReadDeadline(time.Now().Add(g.getPeerTimeout())); err != nil {
-		return err
-	}
-	_, err := conn.Read(make([]byte, 1))
-	return err
 }
 
 var messageBufferPool = sync.Pool{New: func() any { return new([]byte) }}
@@ -104,7 +97,8 @@ func writeMessages(conn net.Conn, messages []*raftpb.Message) (err error) {
 
 // receiveMessages delivers one peer's messages to Raft, until the stream fails or a newer one replaces it.
 func (g *Group) receiveMessages(ctx context.Context, conn net.Conn) error {
-	reader := bufio.NewReaderSize(conn, streamBufferBytes)
+	acknowledged := &acknowledgingConn{Conn: conn, received: newSignal()}
+	reader := bufio.NewReaderSize(acknowledged, streamBufferBytes)
 	var hello streamHello
 	if err := receiveJSON(reader, &hello); err != nil {
 		return err
@@ -118,15 +112,20 @@ func (g *Group) receiveMessages(ctx context.Context, conn net.Conn) error {
 			streamNumber, sender.heardAt = sender.streamCount, time.Now()
 			sender.redial.notify()
 			g.mergeAnnouncement(hello.URL, hello.announcement)
+			g.broadcastAnnouncement() // The write reveals an idle connection to the sender's previous process.
 		}
 	})
 	if sender == nil {
 		return fmt.Errorf("%s is in another group, or this member is not running", hello.URL)
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
+	idleInterval := idleKeepaliveInterval
+	if !hello.SupportsQuiescence {
+		idleInterval = g.getProbeInterval()
+	}
 	tasks.Go(func() error {
 		defer conn.Close()
-		return g.sendKeepalives(ctx, conn)
+		return acknowledged.sendKeepalives(ctx, g.getProbeInterval(), idleInterval)
 	})
 	tasks.Go(func() error { return g.deliverMessages(reader, sender, streamNumber) })
 	err := tasks.Wait()
@@ -136,21 +135,6 @@ func (g *Group) receiveMessages(ctx context.Context, conn net.Conn) error {
 		}
 	})
 	return err
-}
-
-func (g *Group) sendKeepalives(ctx context.Context, conn net.Conn) error {
-	ticker := time.NewTicker(g.getProbeInterval())
-	defer ticker.Stop()
-	for {
-		if _, err := conn.Write([]byte{0}); err != nil {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-		}
-	}
 }
 
 func (g *Group) deliverMessages(reader *bufio.Reader, sender *peer, streamNumber uint64) error {

@@ -31,6 +31,12 @@ func registerMetrics(g *Group) *metrics {
 	addGauge("unapplied_entries", "Entries in this member's log that it has not applied.", func() int64 {
 		return int64(g.lastID.Index - g.applied.Index)
 	})
+	addGauge("quiescent", "1 while the group is idle and sends few heartbeats.", func() (value int64) {
+		if g.isQuiescent.Load() {
+			value = 1
+		}
+		return value
+	})
 	addGauge("pending_proposal_bytes", "Size of the unresolved proposals.", g.proposals.pendingBytes.Load)
 	addGauge("raft_log_bytes", "Size of the Raft log's files.", g.log.files.SizeBytes)
 	addGauge("event_log_bytes", "Size of the event log's files.", g.events.SizeBytes)

@@ -99,6 +99,7 @@ func (g *Group) submitReads() {
 	}
 	if round := q.findUnsentRound(); round != nil {
 		round.sentAt = time.Now()
+		g.countReadRound()
 		if g.canConfirmReads() {
 			g.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, round.id))
 		}
@@ -168,7 +169,7 @@ func (g *Group) Ready() error {
 		return fmt.Errorf("this member is catching up, and has log index %d of %d", g.lastID.Index, g.voteFloor.Index)
 	case g.status.Lead == raft.None && time.Since(g.statusAt) > g.config.ElectionTimeout/2:
 		return errors.New("the group has no leader that this member can reach")
-	case time.Since(g.reads.confirmedAt) > 2*g.getProbeInterval()+3*g.config.ElectionTimeout:
+	case min(time.Since(g.reads.confirmedAt), time.Since(g.quiescence.heardAt)) > 2*g.getProbeInterval()+3*g.config.ElectionTimeout:
 		return fmt.Errorf("this member is catching up, and has applied log index %d", g.applied.Index)
 	}
 	return nil

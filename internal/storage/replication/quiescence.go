@@ -1,0 +1,124 @@
+package replication
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// Wakeups are most of the cost of an idle member, so an idle group stops Raft's clock. Its leader then confirms itself
+// with one read barrier per quiescentTicks. Any member restarts the clock of all, with an announcement, if the leader
+// is silent for longer or is slow to answer a request. Safety does not depend on that clock.
+
+const (
+	// quiescentTicks is one second at the default election timeout. It is also how long a group must be idle.
+	quiescentTicks = 25
+	maxSilentTicks = quiescentTicks + ticksPerElection/2
+	// maxQuiescentRounds is the number of read barriers per quiescentTicks that cost as much as Raft's heartbeats.
+	maxQuiescentRounds = quiescentTicks / ticksPerHeartbeat
+)
+
+// quiescence is protected by Group.mutex, which the methods of this file require.
+type quiescence struct {
+	heardAt time.Time // When the leader of the quiescent group was last heard.
+
+	// The leader's present period of quiescentTicks.
+	periodStart time.Time
+	periodIndex uint64 // The last log index at its start.
+	roundCount  int
+}
+
+func (g *Group) getQuiescentInterval() time.Duration {
+	return quiescentTicks * g.config.ElectionTimeout / ticksPerElection
+}
+
+func (g *Group) startQuiescencePeriod() {
+	g.quiescence.periodStart, g.quiescence.periodIndex, g.quiescence.roundCount = time.Now(), g.lastID.Index, 0
+}
+
+// quiesceIfIdle runs on the leader.
+func (g *Group) quiesceIfIdle() {
+	if time.Since(g.quiescence.periodStart) < g.getQuiescentInterval() {
+		return
+	}
+	isIdle := g.leadership != nil && g.quiescence.periodIndex == g.lastID.Index && g.quiescence.roundCount <= maxQuiescentRounds
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isIdle = isIdle && progress.Match == g.lastID.Index && (id == g.id || g.announcements[id].SupportsQuiescence)
+	})
+	g.startQuiescencePeriod()
+	if isIdle && g.canQuiesce() && !g.isQuiescent.Swap(true) {
+		g.broadcastAnnouncement()
+	}
+}
+
+func (g *Group) canQuiesce() bool {
+	return !g.isDraining && g.applied.Index == g.lastID.Index && g.voteFloor == entryID{}
+}
+
+// followQuiescence handles the announcement of a member, which has a quiescentTerm only if it leads a quiescent group.
+func (g *Group) followQuiescence(senderID, quiescentTerm uint64) {
+	switch {
+	case quiescentTerm == 0:
+		g.endQuiescence()
+	case senderID == g.status.Lead && quiescentTerm == g.status.GetTerm() && g.canQuiesce():
+		g.isQuiescent.Store(true)
+	default:
+		g.endQuiescence()
+		g.broadcastAnnouncement()
+	}
+}
+
+func (g *Group) endQuiescence() {
+	if g.isQuiescent.Swap(false) {
+		g.startQuiescencePeriod()
+		g.broadcastAnnouncement()
+		g.clock.setStride(1)
+	}
+}
+
+// countReadRound keeps a group with many reads from being quiescent, so that it notices a failed leader as fast.
+func (g *Group) countReadRound() {
+	if g.leadership == nil {
+		return
+	}
+	if g.quiescence.roundCount++; g.quiescence.roundCount > maxQuiescentRounds {
+		g.endQuiescence()
+	}
+	g.quiesceIfIdle()
+}
+
+// updateQuiescence follows each change of a quiescent member. previous is Raft's status before the change.
+func (g *Group) updateQuiescence(previous raft.BasicStatus) {
+	leader := g.peers[g.status.Lead]
+	isHeard := leader != nil && leader.heardAt.After(g.quiescence.heardAt)
+	if isHeard {
+		g.quiescence.heardAt = leader.heardAt
+	}
+	switch {
+	case g.status.SoftState != previous.SoftState || g.status.LeadTransferee != raft.None || !g.canQuiesce():
+		g.endQuiescence()
+	case len(g.reads.rounds) > 0 || leader != nil && leader.forwardedCount.Load() > 0:
+		g.clock.setStride(ticksPerHeartbeat)
+	case isHeard: // The timer expires only if a heartbeat is missing.
+		g.clock.restart(maxSilentTicks)
+	case leader != nil:
+		g.clock.setStride(maxSilentTicks)
+	default:
+		g.clock.setStride(quiescentTicks)
+	}
+}
+
+// tickQuiescent replaces advanceClock.
+func (g *Group) tickQuiescent() {
+	switch {
+	case len(g.reads.rounds) > 0:
+		if time.Since(g.reads.rounds[0].startedAt) >= g.config.ElectionTimeout/3 {
+			g.endQuiescence()
+		}
+	case g.clock.stride == maxSilentTicks:
+		g.endQuiescence()
+	default:
+		g.reads.joinNextRound()
+	}
+}
