@@ -20,6 +20,8 @@ const (
 	// maxLeadBytes is how far Prefault stays ahead of a large heap. It leads a small one by a quarter of its size.
 	maxLeadBytes     = 256 << 20
 	prefaultInterval = 100 * time.Millisecond
+	// idleInterval applies while the heap hardly changes, because wakeups are most of an idle process's CPU time.
+	idleInterval = 2 * time.Second
 )
 
 // Reservation is the address of each reserved block, in the ascending order in which the runtime uses them.
@@ -50,14 +52,19 @@ func markBlocks(blockCount int64) Reservation {
 // Prefault makes pages resident shortly before the heap grows into them, until ctx ends. In a virtual machine
 // the first touch of a huge page can take tens of milliseconds, which would otherwise stall a request.
 func (r Reservation) Prefault(ctx context.Context) {
-	ticker := time.NewTicker(prefaultInterval)
-	defer ticker.Stop()
+	interval, previousBytes := prefaultInterval, uint64(0)
 	for cursor := (prefaultCursor{reservation: r}); ctx.Err() == nil; {
-		if cursor.populateNext(measureHeap()) {
+		heap := measureHeap()
+		if cursor.populateNext(heap) {
 			continue
 		}
+		interval = min(2*interval, idleInterval)
+		if max(heap.usedBytes, previousBytes)-min(heap.usedBytes, previousBytes) >= pageBytes/4 {
+			interval = prefaultInterval
+		}
+		previousBytes = heap.usedBytes
 		select {
-		case <-ticker.C:
+		case <-time.After(interval):
 		case <-ctx.Done():
 		}
 	}
