@@ -133,8 +133,15 @@ func (m *Mirror) runRead(ctx context.Context, number uint64, start time.Time) {
 		m.metrics.barrierDuration.Observe(time.Since(start).Seconds())
 		return
 	}
+	if m.recordFailedRead(ctx, number, err) && sleep(ctx, readRetryDelay) {
+		m.barrier.requestRead()
+	}
+}
+
+// recordFailedRead reports whether the read must be retried.
+func (m *Mirror) recordFailedRead(ctx context.Context, number uint64, err error) bool {
 	if ctx.Err() != nil {
-		return
+		return false
 	}
 	if errors.Is(err, ErrDiverged) {
 		m.metrics.divergentReads.Inc()
@@ -146,9 +153,7 @@ func (m *Mirror) runRead(ctx context.Context, number uint64, start time.Time) {
 		}
 	}
 	m.warnings.Do(func() { m.logger.Warn("identity barrier failed; inputs wait until it succeeds", "error", err) })
-	if m.barrier.failRead(number, err) && sleep(ctx, readRetryDelay) {
-		m.barrier.requestRead()
-	}
+	return m.barrier.failRead(number, err)
 }
 
 // sleep reports whether duration passed before ctx was canceled.
@@ -195,24 +200,37 @@ func (t Ticket) IssuedAt() time.Time {
 // covered only if it is in dids, and costs a request of its own. If some of
 // those requests fail, Wait returns an *UnconfirmedError, and the barrier
 // holds for the other DIDs.
-func (t Ticket) Wait(ctx context.Context, dids ...ids.DID) error {
-	isLinearizable, err := t.waitForRead(ctx)
+//
+// With Options.Standard, a did:plc is covered only up to the lag, and costs no request.
+func (t Ticket) Wait(ctx context.Context, dids ...ids.DID) (err error) {
+	coversPLC := true
+	if follower := t.mirror.standard; follower != nil {
+		err = follower.waitWithinLag(ctx, t, dids)
+	} else {
+		coversPLC, err = t.waitForRead(ctx)
+	}
 	if err != nil {
 		return err
 	}
-	return t.confirmIndividually(ctx, dids, isLinearizable)
+	return t.confirmIndividually(ctx, dids, coversPLC)
 }
 
 func (t Ticket) waitForRead(ctx context.Context) (isLinearizable bool, err error) {
+	status, err := t.mirror.barrier.waitUntil(ctx, func(status barrierStatus) bool { return status.completed >= t.readNumber })
+	return status.isLinearizable, err
+}
+
+// waitUntil tests condition after each completed read.
+func (b *barrierState) waitUntil(ctx context.Context, condition func(barrierStatus) bool) (barrierStatus, error) {
 	for {
-		status := t.mirror.barrier.getStatus()
-		if status.completed >= t.readNumber {
-			return status.isLinearizable, nil
+		status := b.getStatus()
+		if condition(status) {
+			return status, nil
 		}
 		select {
 		case <-status.advanced:
 		case <-ctx.Done():
-			return false, fmt.Errorf("identity barrier: %w", errors.Join(ctx.Err(), t.mirror.barrier.getStatus().lastError))
+			return status, fmt.Errorf("identity barrier: %w", errors.Join(ctx.Err(), b.getStatus().lastError))
 		}
 	}
 }

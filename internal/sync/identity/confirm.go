@@ -31,10 +31,10 @@ func (e *UnconfirmedError) Error() string {
 }
 
 // confirmIndividually runs the barrier of each DID that the directory's export does not cover.
-func (t Ticket) confirmIndividually(ctx context.Context, dids []ids.DID, isLinearizable bool) error {
+func (t Ticket) confirmIndividually(ctx context.Context, dids []ids.DID, coversPLC bool) error {
 	var uncovered []ids.DID
 	for _, did := range dids {
-		if !isLinearizable || !did.IsPLC() {
+		if !coversPLC || !did.IsPLC() {
 			uncovered = append(uncovered, did)
 		}
 	}

@@ -37,6 +37,10 @@ type Options struct {
 	// MemberURLs are normalized URLs of members of a replicated directory. With them, a node that
 	// has never reached the directory does not depend on the member at Config.DirectoryURL.
 	MemberURLs []string
+	// Standard, if set, replaces barriers with a bounded lag, at one request per second instead of one per commit. It is
+	// off because a former key's commits then pass during that lag. Turn it on for a directory with a rate limit.
+	// See journal/standard-directory.md.
+	Standard *StandardOptions
 }
 
 // Config configures a Mirror.
@@ -70,6 +74,7 @@ type Mirror struct {
 	upstream  *upstream
 	tail      *logTail
 	alarm     *alarm
+	standard  *standardFollower // nil unless Options.Standard is set.
 
 	servedComparisons, forwardedChallenges *semaphore.Weighted
 
@@ -129,6 +134,9 @@ func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
 	m.tail = &logTail{afterSeq: m.Seq()}
 	m.metrics = newMirrorMetrics(node.Metrics, m)
 	m.upstream = newUpstream(node.Network, config, m.metrics, m.database.getTree)
+	if config.Standard != nil {
+		m.standard = newStandardFollower(m, node.Network, *config.Standard)
+	}
 	if m.keepsLog {
 		m.serveCopy(node.Router)
 	}
@@ -139,7 +147,12 @@ func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
 func (m *Mirror) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	defer m.upstream.quorumReader.stop()
-	tasks := append(m.upstream.listProbes(m.database.getAnchor), m.scheduleReads, m.assistRecoveries, m.collectOwnEvidence)
+	tasks := append(m.upstream.listProbes(m.database.getAnchor), m.assistRecoveries, m.collectOwnEvidence)
+	if m.standard == nil {
+		tasks = append(tasks, m.scheduleReads)
+	} else {
+		tasks = append(tasks, m.standard.poll, m.standard.followStream)
+	}
 	for _, relay := range m.upstream.relayReader.relays {
 		tasks = append(tasks, func(ctx context.Context) { m.compareWithRelay(ctx, relay) })
 	}

@@ -84,6 +84,10 @@ type source struct {
 	lastCheckpoint plc.Checkpoint
 }
 
+func newSource(name string, export exportFunc, metrics *mirrorMetrics, minTimeout, maxTimeout time.Duration) *source {
+	return &source{name: name, export: export, metrics: metrics, minTimeout: minTimeout, maxTimeout: maxTimeout, timeout: 2 * minTimeout}
+}
+
 // upstream chooses between the sources of a mirror.
 type upstream struct {
 	client       plc.Client // Of the directory.
@@ -99,25 +103,22 @@ type upstream struct {
 }
 
 func newUpstream(network *netclient.Client, config Config, metrics *mirrorMetrics, getTree func() signedTree) *upstream {
-	newSource := func(name string, export exportFunc, minTimeout, maxTimeout time.Duration) *source {
-		return &source{name: name, export: export, metrics: metrics, minTimeout: minTimeout, maxTimeout: maxTimeout, timeout: 2 * minTimeout}
-	}
 	u := &upstream{client: plc.Client{HTTP: network.HTTP(), BaseURL: config.DirectoryURL}, quorumReader: newQuorumReader(network, config.DirectoryURL)}
 	anyMember := plc.Client{HTTP: network.SpreadHTTP(), BaseURL: config.DirectoryURL}
-	u.directory = newSource("directory", u.client.Export, minBarrierTimeout, maxBarrierTimeout)
-	u.quorum = newSource("quorum", u.quorumReader.export, minBarrierTimeout, maxBarrierTimeout)
-	u.relay = newSource("relay", u.relayReader.export, 2*minBarrierTimeout, maxBarrierTimeout)
+	u.directory = newSource("directory", u.client.Export, metrics, minBarrierTimeout, maxBarrierTimeout)
+	u.quorum = newSource("quorum", u.quorumReader.export, metrics, minBarrierTimeout, maxBarrierTimeout)
+	u.relay = newSource("relay", u.relayReader.export, metrics, 2*minBarrierTimeout, maxBarrierTimeout)
 	u.quorum.lastError, u.relay.lastError, u.relayReader.getTree = errNotProbed, errNotProbed, getTree
 	for _, url := range config.RelayURLs {
 		network.Trust(url)
 		u.relayReader.relays = append(u.relayReader.relays, plc.Client{HTTP: network.DirectHTTP(), BaseURL: url + plc.CopyPathPrefix})
 	}
-	u.anyMember = newSource("directory", anyMember.Export, minBarrierTimeout, maxBarrierTimeout)
-	u.backlog = newSource("backlog", anyMember.Export, minBacklogTimeout, maxBacklogTimeout)
+	u.anyMember = newSource("directory", anyMember.Export, metrics, minBarrierTimeout, maxBarrierTimeout)
+	u.backlog = newSource("backlog", anyMember.Export, metrics, minBacklogTimeout, maxBacklogTimeout)
 	if config.GatewayURL != "" {
 		network.Trust(config.GatewayURL)
 		gateway := plc.Client{HTTP: network.HTTP(), BaseURL: config.GatewayURL + gatewayPathPrefix}
-		u.gateway = newSource("gateway", gateway.Export, minBarrierTimeout, maxBarrierTimeout)
+		u.gateway = newSource("gateway", gateway.Export, metrics, minBarrierTimeout, maxBarrierTimeout)
 	}
 	return u
 }

@@ -1,0 +1,88 @@
+package identity_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/identity/identitytest"
+)
+
+func startStandardMirror(t *testing.T, proxy *identitytest.StandardProxy, options identity.StandardOptions) *daemontest.Instance[*identity.Mirror] {
+	return identitytest.StartMirror(t, identity.Config{DirectoryURL: proxy.URL, Options: identity.Options{Standard: &options}})
+}
+
+func TestStandardModeFollowsTheStreamWithinItsRateLimit(t *testing.T) {
+	t.Parallel()
+	directory := identitytest.Start(t)
+	account, proxy, start := directory.CreateAccount("alice.test", firstHost), identitytest.StartStandardProxy(t, directory.URL), time.Now()
+	instance := startStandardMirror(t, proxy, identity.StandardOptions{RequestsPerMinute: 120, MaxLag: time.Hour})
+	waitForReads(t, instance.Node, "stream", "success", 1-sumCounter(t, instance.Node, "mumble_identity_reads_total", "stream", "success"))
+	for range 100 { // Polls alone would need 100 s.
+		changed := instance.Service.Changed()
+		directory.RotateKey(account)
+		select {
+		case <-changed:
+		case <-time.After(time.Until(start.Add(daemontest.Timeout))):
+			t.Fatal("the rotations were not merged as they happened")
+		}
+		if current := lookupAfterBarrier(t, instance.Service, account.DID); current.Epoch != account.Head {
+			t.Fatalf("epoch = %s, expected %s", current.Epoch, account.Head)
+		}
+	}
+	if count, limit := proxy.RequestCount.Load(), int64(2*time.Since(start).Seconds())+1; count > limit {
+		t.Errorf("%d requests, expected at most %d", count, limit)
+	}
+}
+
+func TestStandardModeObeysRetryAfterAndHoldsInputsAtMaxLag(t *testing.T) {
+	t.Parallel()
+	proxy := identitytest.StartStandardProxy(t, identitytest.Start(t).URL)
+	const maxLag = 500 * time.Millisecond
+	mirror := startStandardMirror(t, proxy, identity.StandardOptions{RequestsPerMinute: 6000, MaxLag: maxLag}).Service
+	proxy.RefusesAll.Store(true)
+	start, initialCount := time.Now(), proxy.RequestCount.Load()
+	daemontest.WaitUntil(t, "the lag exceeds its limit", func() error {
+		if lag := time.Since(mirror.LastBarrierStart()); lag < maxLag || mirror.GetBarrierError() == nil {
+			return fmt.Errorf("lag = %v", lag)
+		}
+		return nil
+	})
+	if pollBarrier(mirror.StartBarrier()) == nil {
+		t.Error("an input passed beyond the maximum lag")
+	}
+	if count, limit := proxy.RequestCount.Load()-initialCount, int64(time.Since(start).Seconds()/2)+2; count > limit {
+		t.Errorf("%d requests were refused, expected at most %d", count, limit)
+	}
+	proxy.RefusesAll.Store(false)
+	waitForBarrier(t, mirror)
+}
+
+func TestStandardModeBootstrapsFromACopy(t *testing.T) {
+	t.Parallel()
+	directory := identitytest.Start(t)
+	dids := identitytest.CreatePopulation(t, directory.URL, firstHost, 2100)
+	path := filepath.Join(t.TempDir(), "export.jsonl")
+	page, err := directory.PLC.Export(t.Context(), plc.ExportRequest{Count: 2050, Slots: new(ids.AllSlots)})
+	if err := errors.Join(err, os.WriteFile(path, bytes.Join(page.Lines, []byte("\r\n")), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for _, bootstrap := range []string{path, identitytest.StartStandardProxy(t, directory.URL).URL} {
+		proxy := identitytest.StartStandardProxy(t, directory.URL)
+		mirror := startStandardMirror(t, proxy, identity.StandardOptions{RequestsPerMinute: 1, MaxLag: time.Hour, Bootstrap: bootstrap}).Service
+		for _, did := range dids {
+			lookupAfterBarrier(t, mirror, did)
+		}
+		if count := proxy.RequestCount.Load(); count != 1 {
+			t.Errorf("bootstrap %s: the directory got %d requests, expected 1", bootstrap, count)
+		}
+	}
+}
