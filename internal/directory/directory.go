@@ -33,6 +33,10 @@ type Config struct {
 	RelayURLs []string
 	// RebuildKey becomes the key of a state that has none, which then catches up from RelayURLs before it answers.
 	RebuildKey *plc.CheckpointSigner
+	// LocalWitnesses lets a barrier ask only the nearest member. Across three sites that lowers freshness p99 from 380 to
+	// 295 ms, and a site that is cut off keeps applying commits. It is off because one absent member then stops every
+	// migration and key rotation. Turn it on if that is acceptable. See journal/barrier-candidates.md.
+	LocalWitnesses bool
 }
 
 // Directory is one member of a directory service.
@@ -49,6 +53,7 @@ type Directory struct {
 	submissionLimiter *ratelimit.Limiter
 
 	lastCheckpoint atomic.Pointer[plc.Checkpoint]
+	witnessError   atomic.Pointer[error] // Of this leader's last poll of the witnesses.
 	registrations  *semaphore.Weighted
 	recovery       recoveryProgress
 	restoreMutex   sync.Mutex // Held from the verification of restored entries until they are applied.

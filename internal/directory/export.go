@@ -2,7 +2,6 @@ package directory
 
 import (
 	"cmp"
-	"context"
 	"encoding/binary"
 	"encoding/json"
 	"math"
@@ -46,24 +45,6 @@ func (d *Directory) serveExport(w http.ResponseWriter, r *http.Request) error {
 		page.Write(w, r)
 	}
 	return err
-}
-
-// readVote returns this member's part of a quorum read.
-func (d *Directory) readVote(ctx context.Context, request plc.ExportRequest) (page plc.ExportPage, err error) {
-	electorate, err := d.WaitForOwnLog(ctx)
-	if err != nil {
-		return page, err
-	}
-	if !d.isCurrent() {
-		return page, d.newRecoveringError()
-	}
-	err = d.readLocal(func(current state) (err error) {
-		page, err = d.readExportPage(current, request)
-		return err
-	})
-	page.Linearizable = false
-	page.Vote = &plc.Vote{ElectorateID: electorate.ID, MemberURL: electorate.MemberURL, VoterURLs: electorate.VoterURLs, HeadSeq: page.HeadSeq}
-	return page, err
 }
 
 func (d *Directory) readExportPage(current state, request plc.ExportRequest) (plc.ExportPage, error) {

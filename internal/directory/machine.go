@@ -26,7 +26,8 @@ const MaxOperationsPerWindow = 1000
 // command has the fields of one kind of change. Before signedLogVersion, that is always a submission.
 type command struct {
 	submission
-	Restoration *restoration `json:",omitempty"`
+	Restoration *restoration  `json:",omitempty"`
+	Witnessed   *witnessState `json:",omitempty"`
 	// KeySeed sets the key of a log that has none.
 	KeySeed                    string `json:",omitempty"`
 	StartsRebuild, EndsRebuild bool   `json:",omitempty"`
@@ -112,6 +113,8 @@ func (m *machine) Apply(tx *replication.Transaction, encoded []byte, local any) 
 		return applySubmission(tx, &proposed.submission)
 	case proposed.Restoration != nil:
 		return applyRestoration(tx, proposed.Restoration)
+	case proposed.Witnessed != nil:
+		return nil, tx.Set(witnessKey, encodeFixed(proposed.Witnessed))
 	case proposed.KeySeed != "" || proposed.EndsRebuild:
 		return nil, m.applyKeyChange(tx, proposed)
 	}

@@ -99,6 +99,14 @@ func (d *Directory) pollUntil(ctx context.Context, condition func() bool) error 
 
 // lead runs while this member is the leader. A proposal fails only once that has ended.
 func (d *Directory) lead(ctx context.Context) error {
+	if err := d.establishState(ctx); err != nil {
+		return err
+	}
+	return d.runWitnesses(ctx)
+}
+
+// establishState returns once the log has a key and is current.
+func (d *Directory) establishState(ctx context.Context) error {
 	if d.machine.signer.Load() == nil {
 		// An unsigned log has no copies. It is signed once every member has been upgraded.
 		if err := d.ConfirmCurrent(ctx); err != nil {

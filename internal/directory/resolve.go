@@ -45,6 +45,11 @@ func (d *Directory) readHistory(r *http.Request, maxCount int) (entries []plc.En
 			if err != nil {
 				return err
 			}
+			if len(entries) == 0 && stored.PreviousSeq != 0 {
+				if err := d.waitForWitnesses(r.Context(), seq); err != nil {
+					return err
+				}
+			}
 			entry, err := current.getAuditEntry(stored)
 			if err != nil {
 				return err

@@ -27,6 +27,7 @@ const (
 	prefixMigratedSeq = 'm' // -> the last entry that buildTree has hashed.
 	prefixKeySeed     = 'k' // -> the private key of the checkpoints.
 	prefixRebuilding  = 'r' // -> nothing. Present until a rebuild has read every copy.
+	prefixWitness     = 'w' // -> witnessState.
 	prefixCopy        = 'c' // URL of a copy of the log -> nothing, or one byte if an operator has removed it.
 )
 
@@ -36,6 +37,7 @@ var (
 	headKey        = []byte{prefixHead}
 	migratedSeqKey = []byte{prefixMigratedSeq}
 	keySeedKey     = []byte{prefixKeySeed}
+	witnessKey     = []byte{prefixWitness}
 	rebuildingKey  = []byte{prefixRebuilding}
 )
 
@@ -102,11 +104,17 @@ type state struct {
 	}
 }
 
-func (s state) getHead() (head logHead, err error) {
-	_, err = store.View(s.reader, headKey, func(value []byte) error {
-		_, err := binary.Decode(value, binary.BigEndian, &head)
+// readFixed reverses encodeFixed, and leaves value unchanged if key is absent.
+func (s state) readFixed(key []byte, value any) error {
+	_, err := store.View(s.reader, key, func(encoded []byte) error {
+		_, err := binary.Decode(encoded, binary.BigEndian, value)
 		return err
 	})
+	return err
+}
+
+func (s state) getHead() (head logHead, err error) {
+	err = s.readFixed(headKey, &head)
 	return head, err
 }
 

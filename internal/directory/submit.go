@@ -56,18 +56,31 @@ func (d *Directory) submit(r *http.Request) error {
 	if err := d.waitUntilCurrent(r.Context(), maxRecoveryWait); err != nil {
 		return err
 	}
-	chain, err := d.readChainFor(r.Context(), hash, operation)
+	proposed := submission{DID: hash.DID(), IfMatch: r.Header.Get("If-Match"), parsed: operation}
+	if err := d.appendOperation(r.Context(), hash, proposed); err != nil {
+		return err
+	}
+	return d.waitUntilAcknowledgeable(r.Context(), hash, operation)
+}
+
+// appendOperation completes proposed, and succeeds without effect if its operation is in force.
+func (d *Directory) appendOperation(ctx context.Context, hash plc.DIDHash, proposed submission) error {
+	operation := proposed.parsed
+	chain, err := d.readChainFor(ctx, hash, operation)
 	if err != nil || containsOperation(chain, operation) {
 		return err
 	}
-	proposed := submission{DID: hash.DID(), IfMatch: r.Header.Get("If-Match"), ReceivedAtMs: d.clock.readMilliseconds(), parsed: operation}
-	if proposed.Signer, err = d.findSigner(r.Context(), chain, proposed.DID, operation); err != nil {
+	if err := d.checkWitnesses(); err != nil && operation.Prev.Defined() {
+		return err
+	}
+	proposed.ReceivedAtMs = d.clock.readMilliseconds()
+	if proposed.Signer, err = d.findSigner(ctx, chain, proposed.DID, operation); err != nil {
 		return err
 	}
 	if proposed.Operation, err = operation.MarshalJSON(); err != nil {
 		return err
 	}
-	return d.propose(r.Context(), &command{submission: proposed})
+	return d.propose(ctx, &command{submission: proposed})
 }
 
 // readChainFor returns the chain against which to verify operation. A genesis

@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -48,10 +47,7 @@ func appendLeaf(tx *replication.Transaction, seq int64, leaf plc.Leaf) error {
 // buildTree is the replication.Migration to signedLogVersion.
 func buildTree(tx *replication.Transaction) (isDone bool, err error) {
 	var treeSize int64
-	_, sizeErr := store.View(tx, migratedSeqKey, func(value []byte) error {
-		_, err := binary.Decode(value, binary.BigEndian, &treeSize)
-		return err
-	})
+	sizeErr := state{tx}.readFixed(migratedSeqKey, &treeSize)
 	head, err := state{tx}.getHead()
 	if err = errors.Join(sizeErr, err); err != nil {
 		return false, err

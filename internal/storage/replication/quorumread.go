@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 )
@@ -18,23 +19,29 @@ type Electorate struct {
 // One result proves nothing. But if more than half of VoterURLs return the same ID, then the most advanced of their
 // states has every command that was committed before the first of those calls: a majority has each committed entry in
 // its log, and that includes an entry that ends this membership.
-func (g *Group) WaitForOwnLog(ctx context.Context) (electorate Electorate, err error) {
+func (g *Group) WaitForOwnLog(ctx context.Context) (Electorate, error) {
+	var lastID entryID
+	return g.waitForElectorate(ctx, func() bool {
+		lastID = cmp.Or(lastID, g.lastID)
+		return g.applied.Index >= lastID.Index || g.applied.Term > lastID.Term
+	})
+}
+
+// WaitForElectorate returns once this member has applied every command that was committed before its process started.
+func (g *Group) WaitForElectorate(ctx context.Context) (Electorate, error) {
+	return g.waitForElectorate(ctx, func() bool { return true })
+}
+
+func (g *Group) waitForElectorate(ctx context.Context, condition func() bool) (electorate Electorate, err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, g.getLeaderTimeout(), ErrNoLeader)
 	defer cancel()
-	var lastID entryID
 	err = g.waitUntil(ctx, func() bool {
-		if lastID == (entryID{}) {
-			// Until a leader has confirmed a read of this process, its disk may lack entries that it has acknowledged.
-			if g.reads.confirmedAt.IsZero() || g.voteFloor != (entryID{}) {
-				return false
-			}
-			lastID = g.lastID
-		}
 		electorate = Electorate{
 			ID:        fmt.Sprintf("%s/%d", g.membership.GroupID, g.membership.Index),
 			MemberURL: g.config.MemberURL, VoterURLs: g.membership.listVoterURLs(),
 		}
-		return g.applied.Index >= lastID.Index || g.applied.Term > lastID.Term
+		// Until a leader has confirmed a read of this process, its disk may lack entries that it has acknowledged.
+		return !g.reads.confirmedAt.IsZero() && g.voteFloor == entryID{} && condition()
 	})
 	return electorate, err
 }

@@ -97,6 +97,9 @@ func (q *quorumReader) export(ctx context.Context, request plc.ExportRequest) (p
 		case answer.page.Linearizable:
 			return answer.page, nil
 		case answer.page.Vote != nil:
+			if request.After > 0 && answer.page.Vote.HeadSeq <= request.After {
+				answer.page.Vote.IsSufficient = false // The mirror has an unacknowledged entry that this witness lacks.
+			}
 			pages = append(pages, answer.page)
 			if newest, hasMajority := countVotes(pages, answer.page.Vote); hasMajority {
 				q.setVoters(newest.Vote.VoterURLs)
@@ -118,7 +121,7 @@ func countVotes(pages []plc.ExportPage, last *plc.Vote) (newest plc.ExportPage, 
 			}
 		}
 	}
-	return newest, len(hasVoted) > len(last.VoterURLs)/2
+	return newest, len(hasVoted) > len(last.VoterURLs)/2 || last.IsSufficient && hasVoted[last.MemberURL]
 }
 
 func (q *quorumReader) askVoters(ctx context.Context, request plc.ExportRequest) (answers chan voterAnswer, requestCount int) {

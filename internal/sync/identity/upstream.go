@@ -126,12 +126,14 @@ func newUpstream(network *netclient.Client, config Config, metrics *mirrorMetric
 // readBarrierPage reads from the first source that works: the gateway, a majority of the members, a relay if
 // the directory is unreachable, or the directory.
 func (u *upstream) readBarrierPage(ctx context.Context, from anchor, request plc.ExportRequest) (logPage, error) {
-	shortcuts, fallback := []*source{u.gateway, u.quorum}, u.directory
-	if request.Slots != nil { // Each voter would send the same large page.
-		shortcuts, fallback = shortcuts[:1], u.anyMember
+	shortcuts, fallback := []*source{u.gateway}, u.directory
+	if request.Slots != nil {
+		fallback = u.anyMember
 	}
 	if fallback.isUnreachable() {
-		shortcuts = append(shortcuts, u.relay)
+		shortcuts = append(shortcuts, u.quorum, u.relay)
+	} else if request.Slots == nil { // Each voter would send the same large page.
+		shortcuts = append(shortcuts, u.quorum)
 	}
 	for _, shortcut := range shortcuts {
 		if shortcut != nil && shortcut.getLastError() == nil {

@@ -1,0 +1,59 @@
+package directory_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/identity/identitytest"
+)
+
+// setLocalWitnesses restarts each member with the setting, and waits until all have applied it.
+func (g *testGroup) setLocalWitnesses(isEnabled bool) {
+	g.config.LocalWitnesses = isEnabled
+	for _, member := range g.members {
+		member.Restart()
+	}
+	expectedGeneration := map[bool]int64{true: 1, false: 3}[isEnabled]
+	for _, member := range g.members {
+		daemontest.WaitUntil(g.t, "the mode changes", func() error {
+			page, err := plc.Client{HTTP: g.PLC.HTTP, BaseURL: member.URL}.Export(g.t.Context(), plc.ExportRequest{Count: 1, AcceptsVote: true})
+			if err == nil && (page.Vote.IsSufficient != isEnabled || page.Vote.WitnessGeneration != expectedGeneration) {
+				err = fmt.Errorf("vote = %+v", page.Vote)
+			}
+			return err
+		})
+	}
+}
+
+func TestOneLocalWitnessPassesBarriersAndEveryOneMustSeeAChange(t *testing.T) {
+	t.Parallel()
+	group := startGroup(t, 3)
+	account, other := group.CreateAccount("alice.test", hostURL), group.CreateAccount("bob.test", hostURL)
+	group.setLocalWitnesses(true)
+	view := identitytest.StartMirror(t, identity.Config{DirectoryURL: group.URL}, func(config *daemon.Config) { config.AllowPrivateNetwork = true })
+	for range 20 {
+		group.RotateKey(account)
+		requireEpoch(t, account, view)
+	}
+
+	requireNoError(t, group.members[2].Stop())
+	group.CreateAccount("carol.test", hostURL)
+	if status := submitUpdate(t, group.Directory, *other, "dave.test", other.RotationKey); status != http.StatusServiceUnavailable {
+		t.Fatalf("change without one witness: status %d, expected 503", status)
+	}
+	requireNoError(t, group.members[0].Stop())
+	requireEpoch(t, account, view)
+
+	group.members[0].Start()
+	group.members[2].Start()
+	group.waitUntilReady()
+	group.setLocalWitnesses(false)
+	requireNoError(t, group.members[2].Stop())
+	group.RotateKey(account)
+	requireEpoch(t, account, view)
+}
