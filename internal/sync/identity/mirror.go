@@ -223,6 +223,11 @@ func (m *Mirror) CheckDirectory() error {
 	return m.barrier.getStatus().divergence
 }
 
+// MayLag reports whether a ticket can pass before a new key is known, so that a valid commit fails verification.
+func (m *Mirror) MayLag() bool {
+	return m.standard != nil
+}
+
 // GetBarrierError returns why barriers have failed since the last one that passed, or nil.
 func (m *Mirror) GetBarrierError() error {
 	return m.barrier.getStatus().lastError
