@@ -13,6 +13,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/fastconn"
@@ -53,6 +55,9 @@ type Server struct {
 	limits      limits
 	connections *fastconn.Server
 
+	indexNames []string
+	isWarm     atomic.Bool
+
 	compression Compression
 	encoder     *sharedgzip.Encoder
 }
@@ -84,6 +89,9 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 		encoder:     sharedgzip.NewEncoder(segmentCacheBytes),
 		connections: fastconn.NewServer(fastconn.Config{HeaderNames: requestHeaderNames, SendTimeout: sendTimeout}),
 	}
+	for _, index := range config.Apps.Indexes() {
+		s.indexNames = append(s.indexNames, index.Name)
+	}
 	for _, method := range append(endpoint.ListStandard(), config.Apps.ListEndpoints(node.DID, node.Now)...) {
 		s.registerEndpoint(method)
 	}
@@ -94,12 +102,20 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 
 // Run keeps the cache coherent until ctx is canceled.
 func (s *Server) Run(ctx context.Context) error {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { s.keepCacheWarm(ctx) })
 	s.cache.Run(ctx)
+	tasks.Wait()
 	return nil
 }
 
-// Ready returns nil if the server follows the change feed of every slot.
-func (s *Server) Ready() error { return s.cache.Ready() }
+// Ready returns nil if the server follows the change feed of every slot, and has loaded its hot keys.
+func (s *Server) Ready() error {
+	if err := s.cache.Ready(); err != nil || s.isWarm.Load() {
+		return err
+	}
+	return errors.New("the cache is being warmed")
+}
 
 // Drain implements daemon.Drainer. It completes the reads on the connections that net/http no longer
 // tracks.

@@ -46,10 +46,11 @@ type Config struct {
 
 // Cache is safe for concurrent use.
 type Cache struct {
-	config   Config
-	current  atomic.Pointer[generation]
-	watchers watchers
-	metrics  metrics
+	config     Config
+	current    atomic.Pointer[generation]
+	watchers   watchers
+	agingCount atomic.Uint32
+	metrics    metrics
 }
 
 // New returns an empty cache. Reads wait until Run has connected to the feeds.

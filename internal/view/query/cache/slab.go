@@ -7,16 +7,29 @@ import (
 
 const chunkSlots = 1024
 
+const (
+	// clockReference is the second chance of the CLOCK eviction policy.
+	clockReference = 1 << iota
+	// A cell is hot while it has one of these two, which Cache.AgeHotKeys clears alternately.
+	evenHotReference
+	oddHotReference
+
+	allReferences = clockReference | evenHotReference | oddHotReference
+)
+
 // header identifies the cell in a slot.
 type header struct {
 	// tag is the low half of the key, or zero if the slot is free. It is stored last, so a reader
 	// that loads the expected tag sees a complete cell.
 	tag  atomic.Uint64
 	high uint64
-	// referenced is the second chance of the CLOCK eviction policy.
-	referenced atomic.Bool
+	// referenced has the bits of allReferences. A read sets them, and each has one user that clears it.
+	referenced atomic.Uint32
 	charge     int32 // Bytes counted toward the capacity; guarded by generation.writeMu.
 }
+
+// takeReference clears one bit of referenced, and reports whether it was set.
+func (h *header) takeReference(bit uint32) bool { return h.referenced.And(^bit)&bit != 0 }
 
 type slot[T any] struct {
 	header
@@ -56,8 +69,8 @@ func (s *slab[T]) match(index uint32, key Key) *T {
 	if slot == nil || slot.tag.Load() != key.low || slot.high != key.high {
 		return nil
 	}
-	if !slot.referenced.Load() {
-		slot.referenced.Store(true)
+	if slot.referenced.Load() != allReferences {
+		slot.referenced.Store(allReferences)
 	}
 	return &slot.value
 }

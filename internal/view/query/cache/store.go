@@ -104,7 +104,9 @@ func (s *store) insert(key Key, value cell, isReferenced bool) {
 	header, _ := s.getCell(at)
 	header.high, header.charge = key.high, 0
 	s.updateCharge(at)
-	header.referenced.Store(isReferenced)
+	if header.referenced.Store(0); isReferenced {
+		header.referenced.Store(allReferences)
+	}
 	header.tag.Store(key.low)
 	s.directory.add(key, at)
 }
@@ -161,7 +163,7 @@ func (s *store) advanceClock(victims []location, spareReferenced bool) []locatio
 		slotCount := uint64(slab.countSlots())
 		for index := slotCount * phase / clockPhases; index < slotCount*(phase+1)/clockPhases; index++ {
 			header, _ := slab.getCell(uint32(index))
-			if header.tag.Load() == 0 || (header.referenced.Swap(false) && spareReferenced) {
+			if header.tag.Load() == 0 || (header.takeReference(clockReference) && spareReferenced) {
 				continue
 			}
 			at := newLocation(kind(slabKind), uint32(index))
