@@ -62,14 +62,17 @@ func (r *Reader) resolveActor(did ids.DID, hint *uint32) *Actor {
 // Author returns the account that wrote post, or nil on a miss. The post must be Found.
 func (r *Reader) Author(post *Post) *Actor {
 	if actor := resolve(r, &r.store.actors, post.author.Key.derive(roleActor, 0), &post.author.hint); actor != nil {
-		return actor
+		return r.orMissActor(actor, post.author.Key, "")
 	}
 	did, _ := bsky.SplitURI(post.URI)
 	return r.orMissActor(nil, post.author.Key, did)
 }
 
-// orMissActor returns actor, and records a miss if it is nil.
+// orMissActor returns actor, and records its use, and a miss if it is nil.
 func (r *Reader) orMissActor(actor *Actor, didKey Key, did ids.DID) *Actor {
+	if r.late.isRepeated {
+		r.late.usedSources = append(r.late.usedSources, didKey)
+	}
 	if actor == nil {
 		r.addMiss(didKey.derive(roleActor, 0), &Actor{Key: didKey, Account: viewstate.Account{DID: cloneDID(did)}})
 	}

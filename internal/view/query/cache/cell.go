@@ -34,6 +34,8 @@ type event struct {
 	change *viewstate.Change
 	record *viewstate.RecordChange
 	entry  *viewstate.EntryChange
+	// batchNumber is the value of generation.batchCount when the change was applied.
+	batchNumber uint64
 }
 
 // getCountDelta returns the effect of entry on a count.

@@ -50,8 +50,9 @@ type feedState struct {
 // logNode is one batch in a forward-linked list, which the garbage collector trims to the oldest
 // fill in flight.
 type logNode struct {
-	changes []viewstate.Change
-	next    *logNode // Guarded by generation.writeMu.
+	changes     []viewstate.Change
+	batchNumber uint64
+	next        *logNode // Guarded by generation.writeMu.
 }
 
 func newFeed(generation *generation, partition viewstate.Partition) *feed {
@@ -101,7 +102,7 @@ func (f *feed) advance(batch viewstate.ChangeBatch, receivedAt time.Time) {
 	previous := f.state.Load()
 	log := previous.log
 	if len(batch.Changes) > 0 {
-		log.next = &logNode{changes: batch.Changes}
+		log.next = &logNode{changes: batch.Changes, batchNumber: f.generation.batchCount.Load()}
 		log = log.next
 	}
 	f.publishState(feedState{position: batch.Position, barrierStart: receivedAt.Add(-batch.IdentityAge), updatedAt: time.Now(), log: log, resetCount: previous.resetCount})

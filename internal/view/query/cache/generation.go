@@ -30,6 +30,8 @@ type generation struct {
 	feeds    []*feed // Parallel to table.Partitions.
 	filler   *filler
 
+	// batchCount includes the batch that is being applied.
+	batchCount    atomic.Uint64
 	positionToken atomic.Pointer[[]byte]
 	// omissionCause is why the latest partial cell lacks a result.
 	omissionCause atomic.Pointer[error]
@@ -110,7 +112,9 @@ func (g *generation) applyBatch(feed *feed, batch viewstate.ChangeBatch) {
 		feed.visiblePosition = batch.Position
 		g.updatePositionToken()
 	}
+	batchNumber := g.batchCount.Add(1)
 	collect := func(key Key, event event) {
+		event.batchNumber = batchNumber
 		g.store.directory.prefetchEntry(key)
 		if g.candidates = append(g.candidates, mutation{key: key, event: event}); len(g.candidates) == lookupBatchLength {
 			g.selectCachedCandidates()

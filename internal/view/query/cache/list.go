@@ -27,6 +27,8 @@ const (
 // Item is one entry of a list.
 type Item struct {
 	SortTime int64
+	// batchNumber is that of the event that added the item, or zero if no read may omit it as late.
+	batchNumber uint64
 	// text is the AT URI of the entry's record, followed by the entry's value.
 	text      string
 	post      Ref
@@ -305,9 +307,12 @@ func (l *List) omitResult(*viewstate.Query) bool {
 }
 
 func (l *List) applyEvent(event event) {
-	l.applyToWindow(&l.head, event.entry)
+	if event.entry.Source == ids.DID(l.subject) || (l.head.end.IsZero() && len(l.head.items) < minItemsBeforeLate) {
+		event.batchNumber = 0
+	}
+	l.applyToWindow(&l.head, event)
 	for _, tail := range l.getTails() {
-		l.applyToWindow(tail, event.entry)
+		l.applyToWindow(tail, event)
 	}
 	for len(l.head.items) == 0 && l.promoteTail() {
 	}
@@ -329,7 +334,8 @@ func (l *List) promoteTail() bool {
 	return true
 }
 
-func (l *List) applyToWindow(w *window, change *viewstate.EntryChange) {
+func (l *List) applyToWindow(w *window, event event) {
+	change := event.entry
 	position := l.getPosition(&change.Entry)
 	if !w.contains(position) {
 		return
@@ -341,6 +347,7 @@ func (l *List) applyToWindow(w *window, change *viewstate.EntryChange) {
 	case !change.Removed && !isFound:
 		w.items = slices.Insert(w.items, index, l.newItem(&change.Entry))
 		w.textBytes += len(w.items[index].text)
+		w.items[index].batchNumber = event.batchNumber
 		if length := l.getLoadLength(w); len(w.items) > length*3/2 {
 			l.splitWindow(w, length)
 		}

@@ -278,7 +278,10 @@ func (fill *partitionFill) replayChanges(indexes []viewstate.Index, visit func(K
 	for node := fill.before.log.next; node != nil; node = node.next {
 		for index := range node.changes {
 			if change := &node.changes[index]; change.Offset > fill.response.Position.Offset {
-				routeChange(change, indexes, visit)
+				routeChange(change, indexes, func(key Key, event event) {
+					event.batchNumber = node.batchNumber
+					visit(key, event)
+				})
 			}
 		}
 	}

@@ -39,6 +39,7 @@ type Reader struct {
 	isLong      bool
 	needsLong   bool
 	prefetching prefetchState
+	late        lateItems
 	// err fails the read, whatever the assembly returns.
 	err error
 }
@@ -109,7 +110,10 @@ type Assembler interface {
 // from assembler or ctx.
 func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) error {
 	reader.isLong = false
-	defer reader.release()
+	defer func() {
+		reader.release()
+		reader.late.startGeneration = nil
+	}()
 	hasTimeout, missCount := false, int64(0)
 	for {
 		err := reader.assemble(c.current.Load(), assembler)
@@ -120,7 +124,10 @@ func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) e
 			reader.isLong = true
 			continue
 		}
-		if len(reader.misses) == 0 {
+		if hasConflict := reader.late.requireUsedSources(); len(reader.misses) == 0 {
+			if hasConflict {
+				continue
+			}
 			return err
 		}
 		if missCount += int64(len(reader.misses)); missCount > max(c.config.CapacityBytes/minCellBytes, minMissBudget) {
@@ -154,6 +161,7 @@ func (r *Reader) assemble(generation *generation, assembler Assembler) error {
 	}
 	lock.RLock()
 	defer lock.RUnlock()
+	r.late.beginAssembly(generation)
 	return assembler.Assemble(r)
 }
 

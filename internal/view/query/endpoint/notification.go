@@ -163,7 +163,7 @@ func getUnreadCount(c *Call) error {
 		if item == nil || item.SortTime <= seenAt || (scannedCount == longReadItems && !c.Reader.RequireLongRead()) {
 			break
 		}
-		if c.isNotifying(item) {
+		if !c.Reader.OmitIfLate(item) && c.isNotifying(item) {
 			unreadCount++
 		}
 	}

@@ -91,6 +91,9 @@ func (c *Call) VisitItems(merger *cache.Merger, limit int, appendItem func(*cach
 		}
 		c.Reader.PrefetchItems(items[:min(len(items), limit-acceptedCount)])
 		for _, item := range items {
+			if c.Reader.OmitIfLate(item) {
+				continue
+			}
 			if scannedCount == longReadItems && !c.Reader.RequireLongRead() {
 				return nil
 			}
