@@ -32,7 +32,13 @@ require (
 	golang.org/x/time v0.14.0
 )
 
-require golang.org/x/mod v0.44.0
+require (
+	github.com/emersion/go-sasl v0.0.0-20241020182733-b788ff22d5a6
+	github.com/emersion/go-smtp v0.26.0
+	github.com/go-jose/go-jose/v4 v4.1.9
+	github.com/wneessen/go-mail v0.8.1
+	golang.org/x/mod v0.44.0
+)
 
 require (
 	github.com/go-json-experiment/json v1.27.2

@@ -25,6 +25,10 @@ type Config struct {
 	HandleDomain string
 	// OpenSignup allows signup without an invite code.
 	OpenSignup bool
+	// SMTPURL and EmailSender configure email as in email.NewSMTPMailer. Without SMTPURL, the host sends none.
+	SMTPURL, EmailSender string
+	// LocalMailbox shows email on a page of the host instead, unless SMTPURL is set.
+	LocalMailbox bool
 	// DisableRateLimits suits a private network, whose load comes from few addresses.
 	DisableRateLimits bool
 	// CacheBytes is the memory for the store's caches and the MST nodes together.

@@ -39,6 +39,7 @@ func newAccountCommand() *cli.Command {
 		}, 0, withRequestTimeout(rotateAccountKey)),
 		newMigrateCommand(),
 		newChangePasswordCommand(),
+		newAppsCommand(),
 		newDeleteAccountCommand(),
 	}}
 }

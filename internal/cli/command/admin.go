@@ -34,6 +34,8 @@ func newAdminCommand() *cli.Command {
 			{Name: "revoke-invite", Usage: "disable an invite code", ArgsUsage: "CODE", Action: withAdminClient(1, revokeInvite)},
 			newTakedownCommand("takedown", "hide an account, a record or a blob", true),
 			newTakedownCommand("reinstate", "reverse a takedown", false),
+			{Name: "reports", Usage: "list the open reports that users have sent to a host", Action: withAdminClient(0, listReports)},
+			{Name: "resolve-report", Usage: "delete a report that has been dealt with", ArgsUsage: "ID", Action: withAdminClient(1, resolveReport)},
 			{Name: "reset-password", Usage: "set and print a random password, and end the account's sessions", ArgsUsage: accountArgument, Action: withAdminClient(1, resetPassword)},
 			{Name: "delete-account", Usage: "delete an account and its repository permanently", ArgsUsage: accountArgument, Action: withAdminClient(1, deleteAccountAsAdmin)},
 			{Name: "subscribers", Usage: "show which relays read a host, and their lag", Action: withAdminClient(0, showSubscribers)},

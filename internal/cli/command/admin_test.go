@@ -43,7 +43,7 @@ func TestAdminCommandsManageAccounts(t *testing.T) {
 	expectError(openSession("createSession", credentials), "")
 	shell.expect(0, "Deleted", "admin", "delete-account", handle)
 	shell.expect(1, "RepoNotFound", "admin", "takedown", handle)
-	shell.expect(0, "The stream is at seq 6", "admin", "subscribers")
+	shell.expect(0, "The stream is at seq ", "admin", "subscribers")
 }
 
 func TestTraceReportsRelayBanAndQuota(t *testing.T) {

@@ -201,3 +201,34 @@ func TestCommandsWarnOfARemovedRotationKey(t *testing.T) {
 		})
 	}
 }
+
+func TestUserManagesAppPasswords(t *testing.T) {
+	host, _ := startUserNetwork(t)
+	owner, bot := userShell{t, t.TempDir()}, userShell{t, t.TempDir()}
+	owner.expect(0, "Created", "account", "create", "alice", "--host", host.URL)
+	password := owner.expect(0, "-", "account", "apps", "add-password", "bot")
+	bot.expect(0, "Signed in", "account", "login", host.FormatHandle("alice"), "--host", host.URL, "--password", password)
+	bot.expect(0, "at://", "post", "hello")
+	owner.expect(0, `"bot"  (app password)`, "account", "apps", "list")
+	owner.expect(exitFailure, "has no session", "account", "apps", "revoke", "other")
+	owner.expect(0, "Revoked", "account", "apps", "revoke", "bot")
+	bot.expect(exitFailure, "sign in again", "post", "refused")
+}
+
+func TestOperatorActsOnAReport(t *testing.T) {
+	host, _ := startUserNetwork(t)
+	shell, reporter := userShell{t, t.TempDir()}, host.CreateAccount("bob")
+	shell.expect(0, "Created", "account", "create", "alice", "--host", host.URL)
+	uri := strings.TrimSpace(shell.expect(0, "at://", "post", "spam"))
+	var report struct{ ID int64 }
+	input := map[string]any{"reasonType": "spam", "reason": "\x1b[2J", "subject": map[string]string{"$type": "com.atproto.repo.strongRef", "uri": uri}}
+	if err := reporter.Client.Procedure(t.Context(), "com.atproto.moderation.createReport", input, &report); err != nil {
+		t.Fatal(err)
+	}
+	admin := []string{"admin", "--url", host.URL, "--admin-token-file", filepath.Join(host.Config.DataDir, daemon.AdminTokenFileName)}
+	shell.expect(0, uri, append(admin, "reports")...)
+	shell.expect(0, uri+": taken down = true", append(admin, "takedown", uri)...)
+	shell.expect(0, "Resolved", append(admin, "resolve-report", fmt.Sprint(report.ID))...)
+	shell.expect(0, "No open reports", append(admin, "reports")...)
+	shell.waitForOutput("matches", "audit", "alice")
+}

@@ -16,7 +16,6 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/blobs"
 	"mumble.social/mumble/internal/host/commit"
@@ -32,36 +31,58 @@ const (
 	maxAudienceBytes            = 2048
 )
 
-type service struct {
+// Service serves the methods of accounts.
+type Service struct {
 	*backend.Backend
-	openSignup bool
+	// OpenSignup allows signup without an invite code.
+	OpenSignup bool
 }
 
-// Register adds the package's routes. Unless openSignup is set, signup requires an invite code.
-func Register(b *backend.Backend, openSignup bool) {
-	s, read, update := service{b, openSignup}, b.Store.ServeRead, b.Store.ServeUpdate
+// Register adds the package's routes.
+func Register(b *backend.Backend, openSignup bool) *Service {
+	s, read, update := &Service{b, openSignup}, b.Store.ServeRead, b.Store.ServeUpdate
 	b.Router.Query("com.atproto.server.describeServer", s.describeServer)
 	b.Router.Procedure("com.atproto.server.createAccount", update(s.createAccount))
 	b.Router.Procedure("com.atproto.server.createSession", update(s.createSession))
 	b.Router.Procedure("com.atproto.server.refreshSession", update(s.refreshSession))
 	b.Router.Procedure("com.atproto.server.deleteSession", update(s.deleteSession))
-	b.Router.Query("com.atproto.server.getSession", read(b.Authenticate(s.getSession)))
-	b.Router.Query("com.atproto.server.getServiceAuth", read(b.Authenticate(s.getServiceAuth)))
+	b.Router.Query("com.atproto.server.getSession", read(s.getSession))
+	b.Router.Query("com.atproto.server.getServiceAuth", read(s.getServiceAuth))
 	b.Router.Procedure("social.mumble.server.changePassword", update(s.changePassword))
-	b.Router.Procedure("com.atproto.server.requestAccountDelete", read(b.Authenticate(backend.SkipConfirmationEmail)))
 	b.Router.Procedure("com.atproto.server.deleteAccount", update(s.deleteAccount))
 	b.Router.Query("app.bsky.actor.getPreferences", read(b.Authenticate(s.getPreferences)))
-	b.Router.Procedure("app.bsky.actor.putPreferences", update(b.Authenticate(s.putPreferences)))
+	b.Router.Procedure("com.atproto.server.requestPasswordReset", update(s.requestPasswordReset))
+	b.Router.Procedure(resetPasswordMethod, update(s.resetPassword))
+	b.Router.Query("com.atproto.server.listAppPasswords", read(b.Authenticate(s.listAppPasswords)))
+	b.Router.Query("social.mumble.server.listAuthorizations", read(b.Authenticate(s.listAuthorizations)))
+	for nsid, handler := range map[string]backend.AccountHandler{
+		"app.bsky.actor.putPreferences":               s.putPreferences,
+		"com.atproto.server.createAppPassword":        s.createAppPassword,
+		"com.atproto.server.revokeAppPassword":        s.revokeAppPassword,
+		"com.atproto.server.requestEmailConfirmation": s.requestEmailConfirmation,
+		confirmEmailMethod:                            s.confirmEmail,
+		"com.atproto.server.requestEmailUpdate":       s.requestEmailUpdate,
+		"com.atproto.server.updateEmail":              s.updateEmail,
+		"com.atproto.server.requestAccountDelete":     b.OfferCode("com.atproto.server.deleteAccount"),
+		"social.mumble.server.revokeAuthorization":    s.revokeAuthorization,
+	} {
+		b.Router.Procedure(nsid, update(b.Authenticate(handler)))
+	}
 	s.registerAdministration()
+	return s
 }
 
-func (s service) describeServer(w http.ResponseWriter, _ *http.Request) error {
+func (s *Service) describeServer(w http.ResponseWriter, _ *http.Request) error {
 	return xrpc.WriteJSON(w, hostapi.ServerDescription{
-		DID: s.DID, AvailableUserDomains: []string{s.HandleDomain}, InviteCodeRequired: !s.openSignup, BlobUploadLimit: blobs.MaxBlobBytes,
+		DID: s.DID, AvailableUserDomains: []string{s.HandleDomain}, InviteCodeRequired: !s.OpenSignup, BlobUploadLimit: blobs.MaxBlobBytes,
 	})
 }
 
-func (s service) getServiceAuth(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
+func (s *Service) getServiceAuth(w http.ResponseWriter, r *http.Request) error {
+	account, sessionClaims, err := s.Auth.AuthenticateWithClaims(r)
+	if err != nil {
+		return err
+	}
 	query, now := r.URL.Query(), s.Committer.Clock.Now()
 	claims := servicetoken.Claims{Issuer: account.DID, Audience: query.Get("aud"), Method: query.Get("lxm"), IssuedAt: now.Unix()}
 	audienceDID, _, _ := strings.Cut(claims.Audience, "#")
@@ -71,8 +92,7 @@ func (s service) getServiceAuth(w http.ResponseWriter, r *http.Request, account 
 	if _, err := syntax.ParseNSID(claims.Method); err != nil && claims.Method != "" {
 		return xrpc.InvalidRequest("lxm=%.200q is not an NSID", claims.Method)
 	}
-	err := auth.AuthorizeDelegation(account, claims.Method)
-	if err != nil {
+	if err := s.Auth.AuthorizeServiceToken(account, sessionClaims, claims.Audience, claims.Method); err != nil {
 		return err
 	}
 	maxLifetime := MaxServiceTokenLifetime
@@ -91,7 +111,7 @@ func (s service) getServiceAuth(w http.ResponseWriter, r *http.Request, account 
 	return xrpc.WriteJSON(w, map[string]string{"token": token})
 }
 
-func (s service) deleteAccount(_ http.ResponseWriter, r *http.Request) error {
+func (s *Service) deleteAccount(_ http.ResponseWriter, r *http.Request) error {
 	var input struct{ DID, Password, Token string }
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
@@ -110,7 +130,7 @@ func (s service) deleteAccount(_ http.ResponseWriter, r *http.Request) error {
 	return s.eraseAccount(account.DID)
 }
 
-func (s service) eraseAccount(did ids.DID) error {
+func (s *Service) eraseAccount(did ids.DID) error {
 	_, err := s.UpdateAccount(did, func(change *commit.Change) error {
 		backend.EraseAccount(change)
 		return nil
@@ -118,7 +138,7 @@ func (s service) eraseAccount(did ids.DID) error {
 	return err
 }
 
-func (s service) getPreferences(w http.ResponseWriter, _ *http.Request, account *state.Repo) error {
+func (s *Service) getPreferences(w http.ResponseWriter, _ *http.Request, account *state.Repo) error {
 	stored, err := s.Store.ReadRow(state.PreferencesKey(account.DID))
 	if err != nil {
 		return err
@@ -130,7 +150,7 @@ func (s service) getPreferences(w http.ResponseWriter, _ *http.Request, account 
 	return nil
 }
 
-func (s service) putPreferences(_ http.ResponseWriter, r *http.Request, account *state.Repo) error {
+func (s *Service) putPreferences(_ http.ResponseWriter, r *http.Request, account *state.Repo) error {
 	var input struct {
 		Preferences []map[string]json.RawMessage `json:"preferences"`
 	}

@@ -3,16 +3,43 @@ package accounts
 import (
 	"bytes"
 	"net/http"
-	"slices"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/password"
 	"mumble.social/mumble/internal/host/state"
 )
 
-// changePassword ends every session other than the request's.
-func (s service) changePassword(_ http.ResponseWriter, r *http.Request) error {
+const (
+	resetPasswordMethod = "com.atproto.server.resetPassword"
+	noSessionID         = -1
+)
+
+// CheckCredentialsUnchanged fails if the password or the email address has changed since the owner was confirmed.
+func CheckCredentialsUnchanged(change *commit.Change, confirmed *state.Repo) error {
+	if !bytes.Equal(change.Current.PasswordHash, confirmed.PasswordHash) || change.Current.Email != confirmed.Email {
+		return errWrongPassword
+	}
+	return nil
+}
+
+// replacePassword ends all access that the old password may have given someone: app passwords, and every
+// session other than keptSessionID.
+func (s *Service) replacePassword(r *http.Request, account *state.Repo, newPassword string, keptSessionID int64) error {
+	hash, err := s.Passwords.Hash(r.Context(), newPassword)
+	if err != nil {
+		return err
+	}
+	_, err = s.UpdateDetails(account.DID, func(change *commit.Change, details *state.Details) error {
+		change.Account.PasswordHash, details.AppPasswords = hash, nil
+		change.Account.EndSessions(func(id int64) bool { return id != keptSessionID })
+		return CheckCredentialsUnchanged(change, account)
+	})
+	return err
+}
+
+func (s *Service) changePassword(_ http.ResponseWriter, r *http.Request) error {
 	account, claims, err := s.Auth.AuthenticateWithClaims(r)
 	if err != nil {
 		return err
@@ -24,17 +51,48 @@ func (s service) changePassword(_ http.ResponseWriter, r *http.Request) error {
 	if err := s.ConfirmOwner(r, account, input.Password); err != nil {
 		return err
 	}
-	hash, err := s.Passwords.Hash(r.Context(), input.NewPassword)
+	return s.replacePassword(r, account, input.NewPassword, claims.SessionID)
+}
+
+func (s *Service) requestPasswordReset(_ http.ResponseWriter, r *http.Request) error {
+	var input struct{ Email string }
+	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
+		return err
+	}
+	return s.SendResetCode(r, input.Email)
+}
+
+// SendResetCode emails the code of ResetPassword. It also succeeds if no account has the address.
+func (s *Service) SendResetCode(r *http.Request, email string) error {
+	if s.Mailer == nil {
+		return backend.ErrNoMailer
+	}
+	if err := s.CountAttempt(r, nil); err != nil {
+		return err
+	}
+	account, err := s.Store.FindRepoByKey(state.EmailKey(normalizeEmail(email)))
+	if err != nil || account == nil {
+		return err
+	}
+	return s.SendCode(r.Context(), account, resetPasswordMethod)
+}
+
+func (s *Service) resetPassword(_ http.ResponseWriter, r *http.Request) error {
+	var input struct{ Token, Password string }
+	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
+		return err
+	}
+	return s.ResetPassword(r, input.Token, input.Password)
+}
+
+// ResetPassword replaces the password of the account that code was sent to.
+func (s *Service) ResetPassword(r *http.Request, code, newPassword string) error {
+	if err := password.CheckLength(newPassword); err != nil { // A refusal must not consume the code.
+		return err
+	}
+	account, err := s.RedeemCode(r, nil, code, resetPasswordMethod)
 	if err != nil {
 		return err
 	}
-	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
-		if !bytes.Equal(change.Account.PasswordHash, account.PasswordHash) {
-			return errWrongPassword
-		}
-		change.Account.PasswordHash = hash
-		change.Account.Sessions = slices.DeleteFunc(change.Account.Sessions, func(session state.Session) bool { return session.ID != claims.SessionID })
-		return nil
-	})
-	return err
+	return s.replacePassword(r, account, newPassword, noSessionID)
 }

@@ -1,9 +1,8 @@
 package accounts
 
 import (
-	"bytes"
+	"cmp"
 	"net/http"
-	"slices"
 	"strings"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -11,36 +10,51 @@ import (
 	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/permission"
 	"mumble.social/mumble/internal/host/state"
 )
 
-var errWrongPassword = xrpc.NewError(http.StatusUnauthorized, "AuthenticationRequired", "Invalid identifier or password")
+var errWrongPassword error = xrpc.NewError(http.StatusUnauthorized, "AuthenticationRequired", "Invalid identifier or password")
 
-// writeSession describes an account, with new tokens if session is not nil.
-func (s service) writeSession(w http.ResponseWriter, account *state.Repo, session *state.Session) error {
+// writeSession describes an account. tokens may be zero.
+func (s *Service) writeSession(w http.ResponseWriter, account *state.Repo, tokens auth.Tokens, includesEmail bool) error {
 	output := struct {
 		auth.Tokens
-		DID    ids.DID `json:"did"`
-		Handle string  `json:"handle"`
-		Email  string  `json:"email,omitempty"`
-		Active bool    `json:"active"`
-		Status string  `json:"status,omitempty"`
-	}{DID: account.DID, Handle: account.Handle, Email: account.Email, Active: account.Status() == "", Status: account.Status()}
-	if session != nil {
-		var err error
-		if output.Tokens, err = s.Auth.IssueTokens(account.DID, *session); err != nil {
+		DID            ids.DID `json:"did"`
+		Handle         string  `json:"handle"`
+		Email          string  `json:"email,omitempty"`
+		EmailConfirmed *bool   `json:"emailConfirmed,omitempty"`
+		Active         bool    `json:"active"`
+		Status         string  `json:"status,omitempty"`
+	}{Tokens: tokens, DID: account.DID, Handle: account.Handle, Active: account.Status() == "", Status: account.Status()}
+	if includesEmail && account.Email != "" {
+		details, err := s.Store.ReadDetails(account.DID)
+		if err != nil {
 			return err
 		}
+		output.Email, output.EmailConfirmed = account.Email, &details.EmailConfirmed
 	}
 	return xrpc.WriteJSON(w, output)
 }
 
-func (s service) getSession(w http.ResponseWriter, _ *http.Request, account *state.Repo) error {
-	return s.writeSession(w, account, nil)
+func (s *Service) writeNewSession(w http.ResponseWriter, account *state.Repo, session state.Session, scope auth.Scope) error {
+	tokens, err := s.Auth.IssueTokens(account.DID, session, scope)
+	if err != nil {
+		return err
+	}
+	return s.writeSession(w, account, tokens, true)
+}
+
+func (s *Service) getSession(w http.ResponseWriter, r *http.Request) error {
+	account, claims, err := s.Auth.AuthenticateWithClaims(r)
+	if err != nil {
+		return err
+	}
+	return s.writeSession(w, account, auth.Tokens{}, s.Auth.Authorize(claims, permission.ReadEmail) == nil)
 }
 
 // findAccount returns the account that a DID, a handle or an email address names, or nil.
-func (s service) findAccount(identifier string) (*state.Repo, error) {
+func (s *Service) findAccount(identifier string) (*state.Repo, error) {
 	if email := normalizeEmail(identifier); strings.LastIndex(email, "@") > 0 {
 		return s.Store.FindRepoByKey(state.EmailKey(email))
 	}
@@ -51,7 +65,34 @@ func (s service) findAccount(identifier string) (*state.Repo, error) {
 	return account, err
 }
 
-func (s service) createSession(w http.ResponseWriter, r *http.Request) error {
+// SignIn returns the account that identifier names, if password is its own and not an app password.
+func (s *Service) SignIn(r *http.Request, identifier, password string) (*state.Repo, error) {
+	account, appPassword, err := s.checkCredentials(r, identifier, password)
+	if appPassword != nil {
+		return nil, xrpc.NewError(http.StatusUnauthorized, "AuthenticationRequired", "Use the account's own password here, not an app password")
+	}
+	return account, err
+}
+
+// checkCredentials returns the account that identifier names, and the app password that matches unless its own does.
+func (s *Service) checkCredentials(r *http.Request, identifier, password string) (*state.Repo, *state.AppPassword, error) {
+	account, err := s.findAccount(identifier)
+	if err == nil {
+		err = s.CountAttempt(r, account)
+	}
+	if err != nil || account == nil {
+		return nil, nil, cmp.Or(err, errWrongPassword)
+	}
+	if appPassword, err := s.findAppPassword(account.DID, password); err != nil || appPassword != nil {
+		return account, appPassword, err
+	}
+	if matches, err := s.Passwords.Verify(r.Context(), account.PasswordHash, password); err != nil || !matches {
+		return nil, nil, cmp.Or(err, errWrongPassword)
+	}
+	return account, nil, nil
+}
+
+func (s *Service) createSession(w http.ResponseWriter, r *http.Request) error {
 	var input struct {
 		Identifier, Password string
 		AllowTakendown       bool
@@ -59,34 +100,39 @@ func (s service) createSession(w http.ResponseWriter, r *http.Request) error {
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
-	account, err := s.findAccount(input.Identifier)
+	account, appPassword, err := s.checkCredentials(r, input.Identifier, input.Password)
 	if err != nil {
 		return err
 	}
-	if matches, err := s.CheckPassword(r, account, input.Password); err != nil {
+	if err := account.CheckNotTakendown(); err != nil && !input.AllowTakendown {
 		return err
-	} else if !matches {
-		return errWrongPassword
 	}
-	var session state.Session
+	session, scope := state.Session{}, auth.ScopeAccess
 	updated, err := s.UpdateAccount(account.DID, func(change *commit.Change) error {
-		if !bytes.Equal(change.Account.PasswordHash, account.PasswordHash) {
-			return errWrongPassword
+		if appPassword == nil {
+			session = s.Auth.AddSession(change.Account)
+			return CheckCredentialsUnchanged(change, account)
 		}
-		session = s.Auth.AddSession(change.Account)
-		if input.AllowTakendown {
-			return nil
+		if current, err := s.findAppPassword(account.DID, input.Password); current == nil { // It has just been revoked.
+			return cmp.Or(err, errWrongPassword)
 		}
-		return change.Account.CheckNotTakendown()
+		if session, scope = s.Auth.AddAppSession(change.Account, appPassword.ID), auth.ScopeAppPassword; appPassword.Privileged {
+			scope = auth.ScopePrivilegedAppPassword
+		}
+		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return s.writeSession(w, updated, &session)
+	return s.writeNewSession(w, updated, session, scope)
 }
 
-func (s service) refreshSession(w http.ResponseWriter, r *http.Request) error {
-	account, claims, err := s.Auth.AuthenticateScope(r, auth.ScopeRefresh)
+func (s *Service) refreshSession(w http.ResponseWriter, r *http.Request) error {
+	token, err := auth.GetBearerToken(r)
+	if err != nil {
+		return err
+	}
+	account, claims, err := s.Auth.CheckToken(r.Context(), token, auth.RefreshScopes...)
 	if err != nil {
 		return err
 	}
@@ -101,23 +147,29 @@ func (s service) refreshSession(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.writeSession(w, updated, &session)
+	return s.writeNewSession(w, updated, session, claims.Scope.GetAccessScope())
 }
 
 // deleteSession also takes a refresh token that has expired or has been replaced, and can be repeated.
-func (s service) deleteSession(_ http.ResponseWriter, r *http.Request) error {
-	claims, err := s.Auth.DecodeRefreshToken(r)
+func (s *Service) deleteSession(_ http.ResponseWriter, r *http.Request) error {
+	token, err := auth.GetBearerToken(r)
 	if err != nil {
 		return err
 	}
-	account := s.Store.GetRepo(claims.Subject)
-	if account == nil || account.FindSession(claims.SessionID) < 0 {
+	claims, err := s.Auth.DecodeToken(token, auth.RefreshScopes...)
+	if err != nil {
+		return err
+	}
+	return s.EndSession(claims.Subject, claims.SessionID)
+}
+
+// EndSession revokes the tokens of a session, unless it has ended already.
+func (s *Service) EndSession(did ids.DID, sessionID int64) error {
+	if account := s.Store.GetRepo(did); account == nil || account.FindSession(sessionID) < 0 {
 		return nil
 	}
-	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
-		change.Account.Sessions = slices.DeleteFunc(change.Account.Sessions, func(session state.Session) bool {
-			return session.ID == claims.SessionID
-		})
+	_, err := s.UpdateAccount(did, func(change *commit.Change) error {
+		change.Account.EndSessions(func(id int64) bool { return id == sessionID })
 		return nil
 	})
 	return err

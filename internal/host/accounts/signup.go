@@ -22,7 +22,8 @@ import (
 
 const maxEmailBytes = 254
 
-type signupInput struct {
+// SignupInput is the input of com.atproto.server.createAccount.
+type SignupInput struct {
 	Handle, Email, InviteCode string
 	// Password may be absent, and the account can then be reached only through its first session.
 	Password *string
@@ -34,34 +35,46 @@ type signupInput struct {
 	KeyType string
 }
 
-func (s service) createAccount(w http.ResponseWriter, r *http.Request) error {
-	var input signupInput
+func (s *Service) createAccount(w http.ResponseWriter, r *http.Request) error {
+	var input SignupInput
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
-	if err := s.Limits.SignupPerAddress.Take(ratelimit.GetClientKey(r), 1); err != nil {
+	var session state.Session
+	created, err := s.SignUp(r, input, &session)
+	if err != nil {
 		return err
+	}
+	return s.writeNewSession(w, created, session, auth.ScopeAccess)
+}
+
+// SignUp creates an account. If session is not nil, it receives the account's first session.
+func (s *Service) SignUp(r *http.Request, input SignupInput, session *state.Session) (*state.Repo, error) {
+	if err := s.Limits.SignupPerAddress.Take(ratelimit.GetClientKey(r), 1); err != nil {
+		return nil, err
 	}
 	invite, releaseInvite, err := s.reserveInvite(r.Context(), strings.TrimSpace(input.InviteCode))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer releaseInvite()
 	existing, err := s.authenticateExistingIdentity(r, input.DID)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	handle, releaseHandle, err := s.ReserveHandle(r.Context(), input.Handle, existing)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer releaseHandle()
 	account, err := s.prepareAccount(r.Context(), input, handle, existing)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	session := s.Auth.AddSession(account)
-	created, err := s.Committer.Update(account.DID, func(change *commit.Change) error {
+	if session != nil {
+		*session = s.Auth.AddSession(account)
+	}
+	return s.Committer.Update(account.DID, func(change *commit.Change) error {
 		if change.Current.Version != 0 && !change.Current.Deleted {
 			return newAccountExists(account.DID)
 		}
@@ -70,10 +83,6 @@ func (s service) createAccount(w http.ResponseWriter, r *http.Request) error {
 		invite.consume(change.Command)
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	return s.writeSession(w, created, &session)
 }
 
 func newAccountExists(did ids.DID) error {
@@ -82,7 +91,7 @@ func newAccountExists(did ids.DID) error {
 
 // authenticateExistingIdentity checks that the request is signed by the current key of didText.
 // It returns the zero Identity if didText is empty.
-func (s service) authenticateExistingIdentity(r *http.Request, didText string) (identity.Identity, error) {
+func (s *Service) authenticateExistingIdentity(r *http.Request, didText string) (identity.Identity, error) {
 	var none identity.Identity
 	if didText == "" {
 		return none, nil
@@ -116,7 +125,7 @@ func (s service) authenticateExistingIdentity(r *http.Request, didText string) (
 
 // prepareAccount generates the account's secrets. A new identity is published before the account
 // is stored, so that a consumer of its first event can resolve it.
-func (s service) prepareAccount(ctx context.Context, input signupInput, handle string, existing identity.Identity) (*state.Account, error) {
+func (s *Service) prepareAccount(ctx context.Context, input SignupInput, handle string, existing identity.Identity) (*state.Account, error) {
 	account := &state.Account{DID: existing.DID, Handle: handle}
 	switch input.KeyType {
 	case "", signing.K256.String():
@@ -144,7 +153,7 @@ func (s service) prepareAccount(ctx context.Context, input signupInput, handle s
 	return account, err
 }
 
-func (s service) publishIdentity(ctx context.Context, account *state.Account, recoveryKey signing.PublicKey) (ids.DID, error) {
+func (s *Service) publishIdentity(ctx context.Context, account *state.Account, recoveryKey signing.PublicKey) (ids.DID, error) {
 	secrets := s.Store.GetSecrets()
 	rotationKeys := []signing.PublicKey{secrets.PublicRotationKey}
 	if recoveryKey.Defined() {
@@ -159,7 +168,7 @@ func (s service) publishIdentity(ctx context.Context, account *state.Account, re
 
 func normalizeEmail(text string) string { return strings.ToLower(strings.TrimSpace(text)) }
 
-func (s service) checkNewEmail(text string) (string, error) {
+func (s *Service) checkNewEmail(text string) (string, error) {
 	email := normalizeEmail(text)
 	if email == "" {
 		return "", nil
@@ -177,8 +186,8 @@ func (s service) checkNewEmail(text string) (string, error) {
 // inviteRow holds the remaining uses of a code, in decimal. The zero value needs no use.
 type inviteRow state.Row
 
-func (s service) reserveInvite(ctx context.Context, code string) (row inviteRow, release func(), err error) {
-	if s.openSignup {
+func (s *Service) reserveInvite(ctx context.Context, code string) (row inviteRow, release func(), err error) {
+	if s.OpenSignup {
 		return row, func() {}, nil
 	}
 	if release, err = s.Locks.Acquire(ctx, "invite "+code); err != nil {

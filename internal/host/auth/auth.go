@@ -4,6 +4,7 @@
 package auth
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"net/http"
@@ -11,8 +12,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/maypok86/otter/v2"
+
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/dpop"
 	"mumble.social/mumble/internal/host/state"
 )
 
@@ -20,6 +24,7 @@ import (
 const (
 	AccessTokenLifetime  = 24 * time.Hour
 	RefreshTokenLifetime = 90 * 24 * time.Hour
+	OAuthTokenLifetime   = 15 * time.Minute
 	// RefreshGracePeriod is how long a refresh token stays valid after it is used, so that a
 	// client can retry a refresh whose response was lost.
 	RefreshGracePeriod = 10 * time.Minute
@@ -29,14 +34,41 @@ const (
 	maxTokenBytes = 4096
 )
 
-// Scope distinguishes the two tokens of a session.
+// Scope is the kind of a token.
 type Scope string
 
-// The scopes that standard clients expect.
+// The scopes of tokens. Standard clients expect those under com.atproto.
 const (
-	ScopeAccess  Scope = "com.atproto.access"
-	ScopeRefresh Scope = "com.atproto.refresh"
+	ScopeAccess                Scope = "com.atproto.access"
+	ScopeAppPassword           Scope = "com.atproto.appPass"
+	ScopePrivilegedAppPassword Scope = "com.atproto.appPassPrivileged"
+	ScopeOAuth                 Scope = "social.mumble.oauth"
+
+	ScopeRefresh      Scope = "com.atproto.refresh"
+	ScopeOAuthRefresh       = ScopeOAuth + refreshSuffix
+
+	// A restricted session has its own scope of refresh tokens, so that a refresh cannot lift the restriction.
+	refreshSuffix = "Refresh"
 )
+
+var bearerScopes = []Scope{ScopeAccess, ScopeAppPassword, ScopePrivilegedAppPassword}
+
+// RefreshScopes are those of the refresh tokens that com.atproto.server.createSession returns.
+var RefreshScopes = []Scope{ScopeRefresh, ScopeAppPassword + refreshSuffix, ScopePrivilegedAppPassword + refreshSuffix}
+
+// GetAccessScope returns the scope of the access tokens that a refresh token of this scope gets.
+func (s Scope) GetAccessScope() Scope {
+	if s == ScopeRefresh {
+		return ScopeAccess
+	}
+	return Scope(strings.TrimSuffix(string(s), refreshSuffix))
+}
+
+// A session's ID is not a secret. Above its random bits, it holds the ID of its app password.
+const sessionRandomBits = 53
+
+// GetAppPasswordID returns the ID of the app password that opened a session, or 0.
+func GetAppPasswordID(sessionID int64) int { return int(sessionID >> sessionRandomBits) }
 
 // Tokens is the pair of tokens in a session response.
 type Tokens struct {
@@ -46,6 +78,11 @@ type Tokens struct {
 
 // Authenticator issues and checks the tokens of one host.
 type Authenticator struct {
+	// DefaultAudience is the service of a request without an Atproto-Proxy header. It is set before the host serves.
+	DefaultAudience string
+	Proofs          *dpop.Verifier // Likewise.
+
+	grants *otter.Cache[string, *Grant]
 	store  *state.Store
 	now    func() time.Time
 	tokens *tokenCodec
@@ -53,13 +90,20 @@ type Authenticator struct {
 
 // New returns an Authenticator of the accounts in store.
 func New(store *state.Store, now func() time.Time) *Authenticator {
-	return &Authenticator{store: store, now: now, tokens: newTokenCodec(func() []byte { return store.GetSecrets().TokenKey })}
+	return &Authenticator{
+		store: store, now: now, tokens: newTokenCodec(func() []byte { return store.GetSecrets().TokenKey }),
+		grants: otter.Must(&otter.Options[string, *Grant]{MaximumSize: maxCachedGrants}),
+	}
 }
 
 // AddSession adds a new session to account, which must not be shared, and returns it.
 func (a *Authenticator) AddSession(account *state.Account) state.Session {
-	// The ID is not a secret. It has 53 bits, so that it is exact as a JSON number.
-	session := state.Session{ID: rand.Int64N(1 << 53), RefreshedAt: a.now().Unix()}
+	return a.AddAppSession(account, 0)
+}
+
+// AddAppSession is AddSession for a session that ends with an app password.
+func (a *Authenticator) AddAppSession(account *state.Account, appPasswordID int) state.Session {
+	session := state.Session{ID: int64(appPasswordID)<<sessionRandomBits | rand.Int64N(1<<sessionRandomBits), RefreshedAt: a.now().Unix()}
 	account.Sessions = append(account.Sessions[max(len(account.Sessions)+1-MaxSessions, 0):], session)
 	return session
 }
@@ -79,10 +123,17 @@ func (a *Authenticator) RefreshSession(account *state.Account, claims *Claims) (
 	return session, nil
 }
 
-// IssueTokens returns the tokens of a stored session.
-func (a *Authenticator) IssueTokens(did ids.DID, session state.Session) (Tokens, error) {
-	access, accessError := a.signToken(did, Claims{Scope: ScopeAccess, SessionID: session.ID}, AccessTokenLifetime)
-	refresh, refreshError := a.signToken(did, Claims{Scope: ScopeRefresh, SessionID: session.ID, Generation: session.Generation}, RefreshTokenLifetime)
+// IssueTokens returns the tokens of a stored session. scope is that of the access token.
+func (a *Authenticator) IssueTokens(did ids.DID, session state.Session, scope Scope) (Tokens, error) {
+	lifetime, refreshScope := AccessTokenLifetime, scope+refreshSuffix
+	switch scope {
+	case ScopeAccess:
+		refreshScope = ScopeRefresh
+	case ScopeOAuth:
+		lifetime = OAuthTokenLifetime
+	}
+	access, accessError := a.signToken(did, Claims{Scope: scope, SessionID: session.ID}, lifetime)
+	refresh, refreshError := a.signToken(did, Claims{Scope: refreshScope, SessionID: session.ID, Generation: session.Generation}, RefreshTokenLifetime)
 	return Tokens{Access: access, Refresh: refresh}, errors.Join(accessError, refreshError)
 }
 
@@ -91,14 +142,25 @@ func (a *Authenticator) signToken(did ids.DID, claims Claims, lifetime time.Dura
 	return a.tokens.encode(claims)
 }
 
+// findToken returns the token in the Authorization header if that has the scheme, and otherwise "".
+func findToken(r *http.Request, scheme string) string {
+	actualScheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(actualScheme, scheme) {
+		return ""
+	}
+	return strings.TrimLeft(token, " ")
+}
+
 // GetBearerToken returns the token in the Authorization header.
 func GetBearerToken(r *http.Request) (string, error) {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if token = strings.TrimLeft(token, " "); !strings.EqualFold(scheme, "Bearer") || token == "" {
-		return "", xrpc.NewError(http.StatusUnauthorized, "AuthMissing", "this method requires the header `Authorization: Bearer TOKEN`")
+	token := findToken(r, "Bearer")
+	if token == "" {
+		return "", errMissingToken
 	}
 	return token, nil
 }
+
+var errMissingToken = xrpc.NewError(http.StatusUnauthorized, "AuthMissing", "this method requires the header `Authorization: Bearer TOKEN`")
 
 // Authenticate returns the account of the request's access token, if that allows the request's method.
 func (a *Authenticator) Authenticate(r *http.Request) (*state.Repo, error) {
@@ -107,51 +169,45 @@ func (a *Authenticator) Authenticate(r *http.Request) (*state.Repo, error) {
 }
 
 // AuthenticateWithClaims is Authenticate that also returns the token's claims.
-func (a *Authenticator) AuthenticateWithClaims(r *http.Request) (*state.Repo, *Claims, error) {
-	account, claims, err := a.AuthenticateScope(r, ScopeAccess)
+func (a *Authenticator) AuthenticateWithClaims(r *http.Request) (account *state.Repo, claims *Claims, err error) {
+	if token := findToken(r, "Bearer"); token != "" {
+		account, claims, err = a.CheckToken(r.Context(), token, bearerScopes...)
+	} else if token := findToken(r, proofScheme); token != "" {
+		account, claims, err = a.authenticateWithProof(r, token)
+	} else {
+		err = errMissingToken
+	}
 	if err != nil {
 		return nil, nil, err
 	}
-	return account, claims, authorizeMethod(r, account)
+	return account, claims, a.authorizeMethod(r, account, claims)
 }
 
-// AuthenticateScope returns the account and the claims of the request's token.
-func (a *Authenticator) AuthenticateScope(r *http.Request, scope Scope) (*state.Repo, *Claims, error) {
-	token, err := GetBearerToken(r)
-	if err != nil {
-		return nil, nil, err
-	}
-	account, claims, err := a.checkToken(token, scope)
+// CheckToken returns the account and the claims of a token that has one of scopes.
+func (a *Authenticator) CheckToken(ctx context.Context, token string, scopes ...Scope) (*state.Repo, *Claims, error) {
+	account, claims, err := a.checkLocally(token, scopes)
 	if err == nil {
 		return account, claims, nil
 	}
 	// A deposed leader may not know the session yet, and a rejection makes the client discard its token.
-	if err := a.store.WaitUntilCurrent(r.Context()); err != nil {
+	if err := a.store.WaitUntilCurrent(ctx); err != nil {
 		return nil, nil, err
 	}
-	return a.checkToken(token, scope)
+	return a.checkLocally(token, scopes)
 }
 
-// DecodeRefreshToken checks only that this host has issued the request's token, as a refresh token.
-func (a *Authenticator) DecodeRefreshToken(r *http.Request) (*Claims, error) {
-	token, err := GetBearerToken(r)
-	if err != nil {
-		return nil, err
-	}
-	return a.decodeToken(token, ScopeRefresh)
-}
-
-func (a *Authenticator) decodeToken(token string, scope Scope) (*Claims, error) {
+// DecodeToken checks only that this host has issued token, with one of scopes.
+func (a *Authenticator) DecodeToken(token string, scopes ...Scope) (*Claims, error) {
 	claims, err := a.tokens.decode(token)
-	if err == nil && claims.Scope != scope {
-		return nil, newTokenError("InvalidToken", "the token has scope %s, expected %s", claims.Scope, scope)
+	if err == nil && !slices.Contains(scopes, claims.Scope) {
+		return nil, newTokenError("InvalidToken", "the token has scope %s, expected %s", claims.Scope, scopes[0])
 	}
 	return claims, err
 }
 
-// checkToken checks a token against this member's state.
-func (a *Authenticator) checkToken(token string, scope Scope) (*state.Repo, *Claims, error) {
-	claims, err := a.decodeToken(token, scope)
+// checkLocally checks a token against this member's state.
+func (a *Authenticator) checkLocally(token string, scopes []Scope) (*state.Repo, *Claims, error) {
+	claims, err := a.DecodeToken(token, scopes...)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -177,7 +233,7 @@ func (a *Authenticator) findSession(account *state.Account, claims *Claims) (int
 		return 0, newTokenError("ExpiredToken", "the session has been revoked; sign in again")
 	}
 	session := account.Sessions[index]
-	if claims.Scope == ScopeAccess || claims.Generation == session.Generation {
+	if claims.Scope == claims.Scope.GetAccessScope() || claims.Generation == session.Generation {
 		return index, nil
 	}
 	if claims.Generation == session.Generation-1 && a.now().Sub(time.Unix(session.RefreshedAt, 0)) <= RefreshGracePeriod {

@@ -17,6 +17,7 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/email"
 	"mumble.social/mumble/internal/host/password"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/daemon"
@@ -42,6 +43,9 @@ type Backend struct {
 	Limits    Limits
 	Resolver  *identity.Resolver
 	Directory plc.Client
+	Mailer    email.Mailer // Nil if the host sends no email.
+	// Proxy forwards a request to the service that it names.
+	Proxy xrpc.HandlerFunc
 	// Submissions has MaxConcurrentSubmissions units.
 	Submissions *semaphore.Weighted
 	// HandleDomain is the suffix of the handles that this host assigns. It starts with a dot.
@@ -73,6 +77,29 @@ func (b *Backend) UpdateAccount(did ids.DID, modify func(*commit.Change) error) 
 		}
 		return modify(change)
 	})
+}
+
+// UpdateDetails is UpdateAccount for a change that also reads and writes the account's Details.
+func (b *Backend) UpdateDetails(did ids.DID, modify func(*commit.Change, *state.Details) error) (*state.Repo, error) {
+	return b.UpdateAccount(did, func(change *commit.Change) error {
+		details, err := b.Store.ReadDetails(did)
+		if err != nil {
+			return err
+		}
+		if err := modify(change, &details); err != nil {
+			return err
+		}
+		return change.SetDetails(details)
+	})
+}
+
+// CheckItemNotTakendown returns an error named errorName if the operator has taken down a record path or a blob CID.
+func (b *Backend) CheckItemNotTakendown(did ids.DID, item, errorName string) error {
+	details, err := b.Store.ReadDetails(did)
+	if details.IsTakendown(item) {
+		return xrpc.NewError(http.StatusBadRequest, errorName, "the host's operator has taken down %s of %s", item, did)
+	}
+	return err
 }
 
 // ViewReadableRepo calls view with a snapshot and the state in it of the repository that a DID or a

@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -32,9 +33,14 @@ func (b *Backend) CountAttempt(r *http.Request, account *state.Repo) error {
 	return b.Limits.SignInPerAccount.Take(string(account.DID), 1)
 }
 
-// ConfirmOwner guards an irreversible operation against a leaked session. proof is the account's password,
-// or a service token for this host and the request's method that one of the identity's rotation keys has signed.
+// ConfirmOwner guards an irreversible operation against a leaked session. proof is the account's password, a code
+// of OfferCode, or a service token for this host and the request's method that one of the identity's rotation keys has signed.
 func (b *Backend) ConfirmOwner(r *http.Request, account *state.Repo, proof string) (err error) {
+	if b.Mailer != nil && codePattern.MatchString(proof) { // A password can have the same form.
+		if _, err := b.RedeemCode(r, account, proof, auth.GetMethod(r)); !errors.Is(err, errInvalidCode) {
+			return err
+		}
+	}
 	var isOwner bool
 	if token, parseError := servicetoken.Parse(proof); parseError == nil && token.Method != "" {
 		isOwner, err = b.checkOwnerToken(r, account, token)
@@ -45,7 +51,7 @@ func (b *Backend) ConfirmOwner(r *http.Request, account *state.Repo, proof strin
 		return err
 	}
 	return xrpc.NewError(http.StatusBadRequest, "InvalidToken",
-		"confirm the operation with the password of %s, or with a token that one of its rotation keys has signed", account.DID)
+		"confirm the operation with the password of %s, with a code from its email, or with a token that one of its rotation keys has signed", account.DID)
 }
 
 func (b *Backend) checkOwnerToken(r *http.Request, account *state.Repo, token *servicetoken.Token) (bool, error) {
@@ -69,6 +75,3 @@ func (b *Backend) checkOwnerToken(r *http.Request, account *state.Repo, token *s
 		return err == nil && didKey != last.Data.SigningKey() && token.VerifySignature(key) == nil
 	}), nil
 }
-
-// SkipConfirmationEmail serves the methods by which a client asks for the proof of ConfirmOwner.
-func SkipConfirmationEmail(http.ResponseWriter, *http.Request, *state.Repo) error { return nil }

@@ -60,6 +60,12 @@ func (s service) uploadBlob(w http.ResponseWriter, r *http.Request, account *sta
 	if err != nil {
 		return err
 	}
+	if err := s.Auth.AuthorizeBlob(r, uploaded.mimeType); err != nil {
+		return err
+	}
+	if err := s.CheckItemNotTakendown(account.DID, blob.String(), errorBlobTakendown); err != nil {
+		return err
+	}
 	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
 		change.Account = nil
 		previous, _, err := readMetadata(s.Store.Group.Reader(), account.DID, blob)
@@ -127,6 +133,9 @@ func (s service) getBlob(w http.ResponseWriter, r *http.Request) error {
 		return xrpc.InvalidRequest("cid: %v", err)
 	}
 	return s.ViewReadableRepo(r, query.Get("did"), func(snapshot pebble.Reader, repo *state.Repo) error {
+		if err := s.CheckItemNotTakendown(repo.DID, blob.String(), errorBlobTakendown); err != nil {
+			return err
+		}
 		stored, _, err := readMetadata(snapshot, repo.DID, blob)
 		if err != nil {
 			return err

@@ -53,7 +53,10 @@ func readMetadata(reader store.Getter, did ids.DID, blob cid.CID) (metadata, sta
 	return decoded, state.Row{Key: key, Value: value}, err
 }
 
-const errorBlobNotFound = "BlobNotFound"
+const (
+	errorBlobNotFound  = "BlobNotFound"
+	errorBlobTakendown = "BlobTakendown"
+)
 
 func newBlobNotFound(did ids.DID, blob cid.CID) error {
 	return xrpc.NewError(http.StatusBadRequest, errorBlobNotFound, "Could not find blob %s of %s", blob, did)

@@ -14,6 +14,8 @@ import (
 	"mumble.social/mumble/internal/sync/identity"
 )
 
+const signOperationMethod = "com.atproto.identity.signPlcOperation"
+
 // Service serves the identity methods and follows the directory.
 type Service struct {
 	*backend.Backend
@@ -31,8 +33,8 @@ func Register(b *backend.Backend, viewURL string) *Service {
 	b.Router.Procedure("com.atproto.identity.refreshIdentity", b.Store.ServeUpdate(s.refreshIdentity))
 
 	b.Router.Query("com.atproto.identity.getRecommendedDidCredentials", s.serveLocked(s.getRecommendedDIDCredentials))
-	b.Router.Procedure("com.atproto.identity.requestPlcOperationSignature", read(b.Authenticate(backend.SkipConfirmationEmail)))
-	b.Router.Procedure("com.atproto.identity.signPlcOperation", s.serveLocked(s.signPLCOperation))
+	b.Router.Procedure("com.atproto.identity.requestPlcOperationSignature", b.Store.ServeUpdate(b.Authenticate(b.OfferCode(signOperationMethod))))
+	b.Router.Procedure(signOperationMethod, s.serveLocked(s.signPLCOperation))
 	b.Router.Procedure("com.atproto.identity.submitPlcOperation", s.serveLocked(s.submitPLCOperation))
 	b.Router.Procedure("com.atproto.server.activateAccount", s.serveLocked(s.activateAccount))
 	b.Router.Procedure("com.atproto.server.deactivateAccount", b.Store.ServeUpdate(b.Authenticate(s.deactivateAccount)))

@@ -77,9 +77,11 @@ func Register(b *backend.Backend, viewURL string) {
 	}
 	if viewURL != "" {
 		p.view = target{did: netclient.WebDID(viewURL), url: viewURL}
+		b.Auth.DefaultAudience = p.view.did + "#bsky_appview"
 	}
 	b.Router.Procedure("app.bsky.notification.updateSeen", b.Store.ServeUpdate(b.Authenticate(p.updateSeen)))
-	b.Router.Fallback(backend.LimitConcurrency("proxied requests", MaxConcurrentRequests)(p.serve))
+	b.Proxy = backend.LimitConcurrency("proxied requests", MaxConcurrentRequests)(p.serve)
+	b.Router.Fallback(b.Proxy)
 }
 
 // serve lets a request without a session reach only the default view, so the host is no open proxy.
@@ -94,7 +96,7 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), Timeout)
 	defer cancel()
-	isDefaultView := reference == "" || p.view.url != "" && reference == p.view.did+"#bsky_appview"
+	isDefaultView := reference == "" || reference == p.Auth.DefaultAudience
 	if isDefaultView && r.Header.Get("Authorization") == "" {
 		return p.forward(ctx, w, r, p.view, "")
 	}

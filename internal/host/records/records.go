@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -63,10 +64,12 @@ type recordView struct {
 	URI   string        `json:"uri"`
 	CID   cid.CID       `json:"cid"`
 	Value dagcbor.Value `json:"value"`
+
+	path string
 }
 
 func newRecordView(did ids.DID, path string, record contents.Record) recordView {
-	return recordView{URI: "at://" + string(did) + "/" + path, CID: record.CID, Value: record.Value}
+	return recordView{path: path, URI: "at://" + string(did) + "/" + path, CID: record.CID, Value: record.Value}
 }
 
 func (s service) getRecord(w http.ResponseWriter, r *http.Request) error {
@@ -83,6 +86,9 @@ func (s service) getRecord(w http.ResponseWriter, r *http.Request) error {
 		if expected := query.Get("cid"); !record.CID.Defined() || expected != "" && expected != record.CID.String() {
 			return xrpc.NewError(http.StatusBadRequest, "RecordNotFound", "Could not locate record: at://%s/%s", repo.DID, path)
 		}
+		if err := s.CheckItemNotTakendown(repo.DID, path, "RecordTakendown"); err != nil {
+			return err
+		}
 		return xrpc.WriteJSON(w, newRecordView(repo.DID, path, record))
 	})
 }
@@ -90,6 +96,8 @@ func (s service) getRecord(w http.ResponseWriter, r *http.Request) error {
 type recordPage struct {
 	Cursor  string       `json:"cursor,omitempty"`
 	Records []recordView `json:"records"`
+	// Takendown holds the URIs that the page leaves out.
+	Takendown []string `json:"takendown,omitempty"`
 }
 
 func (s service) listRecords(w http.ResponseWriter, r *http.Request) error {
@@ -113,6 +121,17 @@ func (s service) listRecords(w http.ResponseWriter, r *http.Request) error {
 		if err != nil {
 			return err
 		}
+		details, err := s.Store.ReadDetails(repo.DID)
+		if err != nil {
+			return err
+		}
+		page.Records = slices.DeleteFunc(page.Records, func(view recordView) bool {
+			isTakendown := details.IsTakendown(view.path)
+			if isTakendown {
+				page.Takendown = append(page.Takendown, view.URI)
+			}
+			return isTakendown
+		})
 		return xrpc.WriteJSON(w, page)
 	})
 }

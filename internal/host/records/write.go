@@ -84,6 +84,9 @@ func (b *batch) addWrites(writes dagcbor.Value) error {
 
 func (b *batch) commit(r *http.Request) (commit.Result, error) {
 	ctx, did := r.Context(), b.account.DID
+	if err := b.Auth.AuthorizeWrites(r, b.request.Writes); err != nil {
+		return commit.Result{}, err
+	}
 	if err := b.Limits.RecordWrites.Take(string(did), max(len(b.request.Writes), 1)); err != nil {
 		return commit.Result{}, err
 	}

@@ -97,6 +97,11 @@ func (a *Account) FindSession(id int64) int {
 	return slices.IndexFunc(a.Sessions, func(session Session) bool { return session.ID == id })
 }
 
+// EndSessions removes the sessions whose ID matches from an account that is not shared.
+func (a *Account) EndSessions(matches func(id int64) bool) {
+	a.Sessions = slices.DeleteFunc(a.Sessions, func(session Session) bool { return matches(session.ID) })
+}
+
 // Status returns the hosting status, which is empty for an active account.
 func (a *Account) Status() string {
 	switch {

@@ -3,6 +3,8 @@ package state
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/ids"
@@ -13,6 +15,26 @@ import (
 type Details struct {
 	// Moves are the signed moves that keep the account fenced.
 	Moves []handover.Move `json:"moves,omitempty"`
+	// AppPasswords are in the order of their IDs.
+	AppPasswords   []AppPassword `json:"appPasswords,omitempty"`
+	EmailConfirmed bool          `json:"emailConfirmed,omitempty"`
+	// Takedowns are the sorted paths of the records, and CIDs of the blobs, that the operator has taken down.
+	Takedowns []string `json:"takedowns,omitempty"`
+}
+
+// AppPassword opens sessions that cannot manage the account.
+type AppPassword struct {
+	ID         int       `json:"id"` // The lowest that was free, from 1.
+	Name       string    `json:"name"`
+	Hash       []byte    `json:"hash"`
+	CreatedAt  time.Time `json:"createdAt"`
+	Privileged bool      `json:"privileged,omitempty"` // It also allows direct messages.
+}
+
+// IsTakendown reports whether a record path or a blob CID is among the Takedowns.
+func (d Details) IsTakendown(item string) bool {
+	_, found := slices.BinarySearch(d.Takedowns, item)
+	return found
 }
 
 // ReadDetails returns the zero value for an account that has no row.

@@ -20,6 +20,7 @@ const (
 	tableInvite      = 'i' // invite code -> remaining uses
 	tableMetadata    = 'm' // name -> value
 	tableHandle      = 'n' // handle -> DID
+	tableExpiring    = 'o' // kind, 0, name -> time of expiry, JSON
 	tablePreferences = 'p' // DID -> JSON
 	tableRotation    = 'r' // DID -> nothing; marks a key rotation in progress
 	tableStorage     = 's' // StorageID, then one of the subtables below

@@ -65,7 +65,7 @@ func (r *Resolver) ResolveHandle(ctx context.Context, handle, hostURL string) (i
 	if parsed, err := syntax.ParseHandle(handle); err != nil || !parsed.AllowedTLD() {
 		return "", fmt.Errorf("%w: %.300q is malformed or has a reserved top-level domain", ErrHandleNotFound, handle)
 	}
-	did, dnsErr := r.resolveWithDNS(ctx, handle)
+	did, dnsErr := r.LookupDID(ctx, "_atproto."+handle)
 	if dnsErr == nil {
 		return did, nil
 	}
@@ -94,10 +94,11 @@ func (r *Resolver) resolveWithHost(ctx context.Context, handle, hostURL string) 
 	return parseResolvedDID(handle, output.DID)
 }
 
-func (r *Resolver) resolveWithDNS(ctx context.Context, handle string) (ids.DID, error) {
+// LookupDID returns the DID in the TXT record of a DNS name.
+func (r *Resolver) LookupDID(ctx context.Context, name string) (ids.DID, error) {
 	ctx, cancel := context.WithTimeout(ctx, handleTimeout/2) // Leaves time for HTTPS.
 	defer cancel()
-	records, err := r.network.Resolver().LookupTXT(ctx, "_atproto."+handle+".")
+	records, err := r.network.Resolver().LookupTXT(ctx, name+".")
 	if err != nil && !isUnknownName(err) {
 		return "", err
 	}
@@ -108,9 +109,9 @@ func (r *Resolver) resolveWithDNS(ctx context.Context, handle string) (ids.DID, 
 		}
 	}
 	if len(values) != 1 {
-		return "", fmt.Errorf("%w: _atproto.%s has %d TXT records with a DID, expected 1", ErrHandleNotFound, handle, len(values))
+		return "", fmt.Errorf("%w: %s has %d TXT records with a DID, expected 1", ErrHandleNotFound, name, len(values))
 	}
-	return parseResolvedDID(handle, values[0])
+	return parseResolvedDID(name, values[0])
 }
 
 func (r *Resolver) resolveWithHTTPS(ctx context.Context, handle string) (ids.DID, error) {

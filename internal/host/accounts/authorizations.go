@@ -1,0 +1,66 @@
+package accounts
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/state"
+)
+
+type authorizationView struct {
+	ClientID  string    `json:"clientId"`
+	Scope     string    `json:"scope"`
+	CreatedAt time.Time `json:"createdAt"`
+
+	sessionID int64
+}
+
+// readAuthorizations returns the OAuth sessions of an account.
+func (s *Service) readAuthorizations(account *state.Repo) ([]authorizationView, error) {
+	views := []authorizationView{}
+	for _, session := range account.Sessions {
+		grant, err := s.Auth.ReadGrant(account.DID, session.ID)
+		if err != nil {
+			return nil, err
+		}
+		if grant != nil {
+			views = append(views, authorizationView{grant.ClientID, grant.Scope, grant.CreatedAt, session.ID})
+		}
+	}
+	return views, nil
+}
+
+func (s *Service) listAuthorizations(w http.ResponseWriter, _ *http.Request, account *state.Repo) error {
+	views, err := s.readAuthorizations(account)
+	if err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, map[string]any{"authorizations": views})
+}
+
+// revokeAuthorization ends every session of one OAuth client. It rewrites the details so that the change is
+// sealed, and a restore cannot undo it.
+func (s *Service) revokeAuthorization(_ http.ResponseWriter, r *http.Request, account *state.Repo) error {
+	var input struct{ ClientID string }
+	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
+		return err
+	}
+	_, err := s.UpdateDetails(account.DID, func(change *commit.Change, _ *state.Details) error {
+		views, err := s.readAuthorizations(change.Current)
+		if err != nil {
+			return err
+		}
+		change.Account.EndSessions(func(id int64) bool {
+			return slices.ContainsFunc(views, func(view authorizationView) bool { return view.sessionID == id && view.ClientID == input.ClientID })
+		})
+		if len(change.Account.Sessions) == len(change.Current.Sessions) {
+			return xrpc.NewError(http.StatusBadRequest, "AuthorizationNotFound", "clientId=%.300q has no session", input.ClientID)
+		}
+		return nil
+	})
+	return err
+}

@@ -1,0 +1,72 @@
+package host_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/hosttest"
+)
+
+const (
+	createAppPassword = "com.atproto.server.createAppPassword"
+	getSession        = "com.atproto.server.getSession"
+)
+
+func (f *fixture) openAppSession(owner *hosttest.Account, name string, isPrivileged bool) (session *hosttest.Account, password string) {
+	f.Helper()
+	var created struct{ Password string }
+	f.check(owner.Client.Procedure(f.Context(), createAppPassword, object{"name": name, "privileged": isPrivileged}, &created))
+	session, err := f.signIn(owner.Handle, created.Password)
+	f.check(err)
+	session, err = f.host.OpenSession(f.Context(), refreshSession, session.RefreshToken, nil)
+	f.check(err)
+	return session, created.Password
+}
+
+func TestAppPasswordCannotManageTheAccount(t *testing.T) {
+	f := newFixtureWithPassword(t)
+	for _, isPrivileged := range []bool{false, true} {
+		app, password := f.openAppSession(f.alice, fmt.Sprint("privileged=", isPrivileged), isPrivileged)
+		f.post(app)
+		f.query(app.Client, "app.bsky.actor.getPreferences", nil)
+		for _, method := range []string{
+			createAppPassword, changePassword, signOperation, activateAccount, deactivateAccount, importRepo, hostapi.MethodRotateSigningKey, updateEmail,
+		} {
+			if err := f.call(app.Client, method, object{"token": testPassword, "password": testPassword}); err == nil || xrpc.ToError(err).Status != http.StatusForbidden {
+				t.Errorf("%s: error = %v, expected status 403", method, err)
+			}
+		}
+		f.expectError(f.call(app.Client, deleteAccount, object{"did": app.DID, "password": password}), "InvalidToken")
+		for method, isAllowed := range map[string]bool{"app.bsky.feed.getTimeline": true, "chat.bsky.convo.getLog": isPrivileged, createAccount: false} {
+			if err := app.Client.Query(t.Context(), getServiceAuth, url.Values{"aud": {"did:web:other.example"}, "lxm": {method}}, nil); (err == nil) != isAllowed {
+				t.Errorf("privileged=%v: a service token for %s gave the error %v", isPrivileged, method, err)
+			}
+		}
+	}
+}
+
+func TestRevokingAnAppPasswordEndsOnlyItsSessions(t *testing.T) {
+	f := newFixtureWithPassword(t)
+	first, firstPassword := f.openAppSession(f.alice, "first", false)
+	second, secondPassword := f.openAppSession(f.alice, "second", false)
+	f.expectError(f.call(f.alice.Client, createAppPassword, object{"name": "second"}), "InvalidRequest")
+	f.check(f.call(f.alice.Client, "com.atproto.server.revokeAppPassword", object{"name": "first"}))
+	third, _ := f.openAppSession(f.alice, "third", false)
+	f.host.Restart()
+	f.expectError(f.tryPost(first), "ExpiredToken")
+	_, err := f.signIn(f.alice.Handle, firstPassword)
+	f.expectError(err, "AuthenticationRequired")
+	f.check(errors.Join(f.tryPost(f.alice), f.tryPost(second), f.tryPost(third)))
+	if listed := fmt.Sprint(f.query(f.alice.Client, "com.atproto.server.listAppPasswords", nil)); strings.Count(listed, "name:") != 2 || strings.Contains(listed, secondPassword) {
+		t.Errorf("listAppPasswords gave %s, expected two names and no password", listed)
+	}
+	f.check(f.call(f.alice.Client, changePassword, object{"password": testPassword, "newPassword": "other"}))
+	_, err = f.signIn(f.alice.Handle, secondPassword)
+	f.expectError(err, "AuthenticationRequired")
+}

@@ -1,0 +1,112 @@
+package backend
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"regexp"
+	"strings"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/email"
+	"mumble.social/mumble/internal/host/state"
+)
+
+// CodeLifetime is how long a code that the host has sent by email is valid.
+const CodeLifetime = 15 * time.Minute
+
+// ErrNoMailer refuses a request that only an email can fulfill.
+var ErrNoMailer = xrpc.NewError(http.StatusBadRequest, "EmailUnavailable", "this host sends no email; its operator can set --smtp-url")
+
+// codePurposes completes "This code ..." for each method that takes a code.
+var codePurposes = map[string]struct{ subject, effect string }{
+	"com.atproto.server.confirmEmail":       {"Confirm your email address", "confirms the email address of"},
+	"com.atproto.server.updateEmail":        {"Change your email address", "changes the email address of"},
+	"com.atproto.server.resetPassword":      {"Reset your password", "sets a new password for"},
+	"com.atproto.server.deleteAccount":      {"Delete your account", "permanently deletes"},
+	"com.atproto.identity.signPlcOperation": {"Change your identity", "changes the keys or the host of"},
+}
+
+var codePattern = regexp.MustCompile(`(?i)^\s*[A-Z2-7]{5}-?[A-Z2-7]{5}\s*$`)
+
+type storedCode struct {
+	DID ids.DID
+	// Credentials invalidates the code when the account's password or address changes.
+	Credentials string
+}
+
+func digestCredentials(account *state.Repo) string {
+	return fmt.Sprintf("%x", sha256.Sum256(append([]byte(account.Email+" "), account.PasswordHash...)))
+}
+
+func buildCodeKey(method, code string) []byte {
+	digest := sha256.Sum256([]byte(method + " " + strings.ToUpper(strings.ReplaceAll(strings.TrimSpace(code), "-", ""))))
+	return state.ExpiringKey("email", string(digest[:]))
+}
+
+// SendCode emails the owner of account a code that authorizes one call of method.
+func (b *Backend) SendCode(ctx context.Context, account *state.Repo, method string) error {
+	if b.Mailer == nil {
+		return ErrNoMailer
+	}
+	if account.Email == "" {
+		return xrpc.InvalidRequest("%s has no email address; set one with updateEmail", account.DID)
+	}
+	if err := b.Limits.Emails.Take(string(account.DID)+method, 1); err != nil {
+		return err
+	}
+	text := rand.Text()
+	code := text[:5] + "-" + text[5:10] // Standard clients accept only this form.
+	var command state.Command
+	err := command.SetExpiring(buildCodeKey(method, code), b.Committer.Clock.Now().Add(CodeLifetime), storedCode{account.DID, digestCredentials(account)})
+	if err == nil {
+		err = b.Store.Execute(ctx, &command)
+	}
+	if err != nil {
+		return err
+	}
+	purpose := codePurposes[method]
+	body := fmt.Sprintf("%s\n\nThis code %s @%s on %s.\nIt is valid for %.0f minutes. If you did not ask for it, give it to no one.\n",
+		code, purpose.effect, account.Handle, b.PublicURL, CodeLifetime.Minutes())
+	if err := b.Mailer.Send(ctx, email.Message{To: account.Email, Subject: purpose.subject, Body: body}); err != nil {
+		b.Logger.Warn("sending an email failed", "did", account.DID, "error", err)
+		return xrpc.NewError(http.StatusBadGateway, "UpstreamFailure", "the mail server did not accept the email; try again, or tell the host's operator")
+	}
+	return nil
+}
+
+// OfferCode returns the handler of a request for a code that ConfirmOwner accepts in a call of method.
+// It succeeds without an email if none can be sent, because the password then serves as the code.
+func (b *Backend) OfferCode(method string) AccountHandler {
+	return func(_ http.ResponseWriter, r *http.Request, account *state.Repo) error {
+		if b.Mailer == nil || account.Email == "" {
+			return nil
+		}
+		return b.SendCode(r.Context(), account, method)
+	}
+}
+
+var errInvalidCode = xrpc.NewError(http.StatusBadRequest, "InvalidToken", "the code is wrong, has expired or has been used; ask for a new one")
+
+// RedeemCode consumes a code for method, and returns the account that it was sent to. That must be expected, unless it is nil.
+func (b *Backend) RedeemCode(r *http.Request, expected *state.Repo, code, method string) (*state.Repo, error) {
+	if err := b.CountAttempt(r, expected); err != nil {
+		return nil, err
+	}
+	var stored storedCode
+	row, found, err := b.Store.ReadExpiring(buildCodeKey(method, code), b.Committer.Clock.Now(), &stored)
+	if err != nil {
+		return nil, err
+	}
+	account := b.Store.GetRepo(stored.DID)
+	if !found || expected != nil && expected.DID != stored.DID || digestCredentials(account) != stored.Credentials {
+		return nil, errInvalidCode
+	}
+	command := state.Command{Conditions: []state.Row{row}}
+	command.Delete(row.Key)
+	return account, b.Store.Execute(r.Context(), &command)
+}

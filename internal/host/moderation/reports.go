@@ -1,0 +1,143 @@
+package moderation
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"net/http"
+	"time"
+
+	"github.com/bluesky-social/indigo/atproto/syntax"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/state"
+)
+
+// The operator's methods.
+const (
+	MethodListReports   = "social.mumble.admin.listReports"
+	MethodResolveReport = "social.mumble.admin.resolveReport"
+)
+
+// Limits of reports.
+const (
+	ReportRetention    = 180 * 24 * time.Hour
+	maxReasonBytes     = 20_000
+	maxReasonTypeBytes = 400
+	maxSubjectBytes    = 2048
+	maxListLimit       = 100
+)
+
+// Report is the input and the output of com.atproto.moderation.createReport.
+type Report struct {
+	ID         int64           `json:"id"`
+	ReasonType string          `json:"reasonType"`
+	Reason     string          `json:"reason,omitempty"`
+	Subject    json.RawMessage `json:"subject"` // An open union.
+	ReportedBy ids.DID         `json:"reportedBy"`
+	CreatedAt  time.Time       `json:"createdAt"`
+}
+
+// ReportPage is the output of MethodListReports.
+type ReportPage struct {
+	Reports []Report `json:"reports"`
+	Cursor  string   `json:"cursor,omitempty"`
+}
+
+func formatReportID(id int64) string { return fmt.Sprintf("%019d", id) }
+
+func (s service) registerReports() {
+	storeReport := s.Store.ServeUpdate(s.Authenticate(s.createReport))
+	s.Router.Procedure("com.atproto.moderation.createReport", func(w http.ResponseWriter, r *http.Request) error {
+		if r.Header.Get("Atproto-Proxy") != "" { // The user has chosen a labeler.
+			return s.Proxy(w, r)
+		}
+		return storeReport(w, r)
+	})
+	s.Router.Query(MethodListReports, s.RequireAdmin(s.Store.ServeRead(s.listReports)))
+	s.Router.Procedure(MethodResolveReport, s.Store.ServeAdminUpdate(s.resolveReport))
+}
+
+func checkReport(report Report) error {
+	if report.ReasonType == "" || len(report.ReasonType) > maxReasonTypeBytes || len(report.Reason) > maxReasonBytes {
+		return xrpc.InvalidRequest("reasonType must have from 1 to %d bytes, and reason at most %d", maxReasonTypeBytes, maxReasonBytes)
+	}
+	var subject hostapi.Subject
+	err := json.Unmarshal(report.Subject, &subject)
+	switch {
+	case err != nil || subject.Type == "" || len(report.Subject) > maxSubjectBytes:
+		return xrpc.InvalidRequest("subject must be an object with a $type, of at most %d bytes", maxSubjectBytes)
+	case subject.Type == hostapi.RepoSubjectType:
+		_, err = ids.ParseDID(subject.DID)
+	case subject.Type == hostapi.RecordSubjectType:
+		_, err = syntax.ParseATURI(subject.URI)
+	}
+	if err != nil {
+		return xrpc.InvalidRequest("subject: %v", err)
+	}
+	return nil
+}
+
+func (s service) createReport(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
+	var report Report
+	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &report); err != nil {
+		return err
+	}
+	if err := checkReport(report); err != nil {
+		return err
+	}
+	if err := s.Limits.Reports.Take(string(account.DID), 1); err != nil {
+		return err
+	}
+	now := s.Committer.Clock.NewRecordKey().Time().UTC()
+	report.ID, report.ReportedBy, report.CreatedAt = now.UnixMicro(), account.DID, now
+	key := state.ExpiringKey("report", formatReportID(report.ID))
+	var command state.Command
+	command.Require(key, nil)
+	if err := command.SetExpiring(key, now.Add(ReportRetention), report); err != nil {
+		return err
+	}
+	if err := s.Store.Execute(r.Context(), &command); err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, report)
+}
+
+func (s service) listReports(w http.ResponseWriter, r *http.Request) error {
+	limit, err := xrpc.ParseLimit(r.URL.Query(), maxListLimit, maxListLimit)
+	if err != nil {
+		return err
+	}
+	afterID, err := xrpc.ParseInteger("cursor", r.URL.Query().Get("cursor"), 0, 0, math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	var page ReportPage
+	if page.Reports, err = state.ListExpiring[Report](s.Store, "report", formatReportID(afterID), limit, s.Committer.Clock.Now()); err != nil {
+		return err
+	}
+	if len(page.Reports) == limit {
+		page.Cursor = fmt.Sprint(page.Reports[limit-1].ID)
+	}
+	return xrpc.WriteJSON(w, page)
+}
+
+func (s service) resolveReport(_ http.ResponseWriter, r *http.Request) error {
+	var input struct{ ID int64 }
+	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
+		return err
+	}
+	row, found, err := s.Store.ReadExpiring(state.ExpiringKey("report", formatReportID(input.ID)), s.Committer.Clock.Now(), new(Report))
+	if err != nil {
+		return err
+	}
+	if !found {
+		return xrpc.NewError(http.StatusBadRequest, "ReportNotFound", "there is no open report with id=%d", input.ID)
+	}
+	var command state.Command
+	command.Delete(row.Key)
+	return s.Store.Execute(r.Context(), &command)
+}

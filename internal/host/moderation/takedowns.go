@@ -1,0 +1,155 @@
+// Package moderation serves the operator's takedowns, and the reports that users send to the operator.
+// Handlers run concurrently, and those that write run on the leader.
+package moderation
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strings"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/contents"
+	"mumble.social/mumble/internal/host/state"
+)
+
+// MaxTakedownBytes bounds the paths and CIDs that are taken down in one account, which is about 350 posts.
+// They must fit in a state.Seal.
+const MaxTakedownBytes = 12 << 10
+
+type service struct{ *backend.Backend }
+
+// Register adds the package's routes.
+func Register(b *backend.Backend) {
+	s := service{b}
+	b.Router.Procedure("com.atproto.admin.updateSubjectStatus", b.Store.ServeAdminUpdate(s.updateSubjectStatus))
+	b.Router.Query("com.atproto.admin.getSubjectStatus", b.RequireAdmin(b.Store.ServeRead(s.getSubjectStatus)))
+	s.registerReports()
+}
+
+// target is a subject that has been found.
+type target struct {
+	subject hostapi.Subject
+	account *state.Repo
+	// item is an element of state.Details.Takedowns, or empty for the account itself.
+	item string
+}
+
+func (s service) findTarget(subject hostapi.Subject) (t target, err error) {
+	identifier := subject.DID
+	switch subject.Type = cmp.Or(subject.Type, hostapi.RepoSubjectType); subject.Type {
+	case hostapi.RepoSubjectType:
+	case hostapi.RecordSubjectType:
+		if identifier, t.item, _ = strings.Cut(strings.TrimPrefix(subject.URI, "at://"), "/"); ids.ValidatePath(t.item) != nil {
+			return t, xrpc.InvalidRequest("uri=%.1000q is not of the form at://DID/COLLECTION/KEY", subject.URI)
+		}
+	case hostapi.BlobSubjectType:
+		blob, err := cid.Parse(subject.CID)
+		if err != nil {
+			return t, xrpc.InvalidRequest("the CID of the blob: %v", err)
+		}
+		t.item = blob.String()
+	default:
+		return t, xrpc.InvalidRequest("the subject has the unknown $type %.100q", subject.Type)
+	}
+	if t.account, err = s.Store.FindRepo(identifier); err != nil {
+		return t, err
+	}
+	if subject.Type != hostapi.RecordSubjectType {
+		t.subject = hostapi.Subject{Type: subject.Type, DID: string(t.account.DID), CID: t.item}
+		return t, nil
+	}
+	t.subject = hostapi.Subject{Type: subject.Type, URI: "at://" + string(t.account.DID) + "/" + t.item}
+	record, err := contents.ReadRecord(s.Store.Group.Reader(), t.account.Storage, t.item)
+	if record.CID.Defined() {
+		t.subject.CID = record.CID.String()
+	}
+	return t, err
+}
+
+func (s service) writeStatus(w http.ResponseWriter, t target) error {
+	if t.item == "" {
+		return xrpc.WriteJSON(w, hostapi.SubjectStatus{
+			Subject: t.subject, Takedown: &hostapi.StatusFlag{Applied: t.account.Takendown}, Deactivated: &hostapi.StatusFlag{Applied: t.account.Deactivated},
+		})
+	}
+	details, err := s.Store.ReadDetails(t.account.DID)
+	if err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, hostapi.SubjectStatus{Subject: t.subject, Takedown: &hostapi.StatusFlag{Applied: details.IsTakendown(t.item)}})
+}
+
+func (s service) getSubjectStatus(w http.ResponseWriter, r *http.Request) error {
+	query := r.URL.Query()
+	subject := hostapi.Subject{DID: query.Get("did"), URI: query.Get("uri"), CID: query.Get("blob")}
+	if query.Has("blob") {
+		subject.Type = hostapi.BlobSubjectType
+	} else if query.Has("uri") {
+		subject.Type = hostapi.RecordSubjectType
+	}
+	t, err := s.findTarget(subject)
+	if err != nil {
+		return err
+	}
+	return s.writeStatus(w, t)
+}
+
+func (s service) updateSubjectStatus(w http.ResponseWriter, r *http.Request) error {
+	var input hostapi.SubjectStatus
+	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
+		return err
+	}
+	t, err := s.findTarget(input.Subject)
+	if err != nil {
+		return err
+	}
+	t.account, err = s.UpdateDetails(t.account.DID, func(change *commit.Change, details *state.Details) error {
+		if t.item == "" {
+			return updateAccountStatus(change.Account, input)
+		}
+		if input.Takedown == nil || input.Deactivated != nil {
+			return xrpc.InvalidRequest("a record or a blob takes only takedown")
+		}
+		return updateTakedowns(details, t, input.Takedown.Applied)
+	})
+	if err != nil {
+		return err
+	}
+	return s.writeStatus(w, t)
+}
+
+func updateAccountStatus(account *state.Account, input hostapi.SubjectStatus) error {
+	if input.Takedown != nil {
+		account.Takendown = input.Takedown.Applied
+	}
+	if input.Deactivated == nil {
+		return nil
+	}
+	if !input.Deactivated.Applied && (account.Fenced || account.RevisionFloor != 0) {
+		return xrpc.InvalidRequest("%s is moving or has an import, so only its owner can activate it", account.DID)
+	}
+	account.Deactivated = input.Deactivated.Applied
+	return nil
+}
+
+func updateTakedowns(details *state.Details, t target, isApplied bool) error {
+	index, wasApplied := slices.BinarySearch(details.Takedowns, t.item)
+	switch {
+	case isApplied == wasApplied:
+	case wasApplied:
+		details.Takedowns = slices.Delete(details.Takedowns, index, index+1)
+	case t.subject.CID == "":
+		return xrpc.NewError(http.StatusBadRequest, "RecordNotFound", "there is no record %s", t.subject.URI)
+	case len(strings.Join(details.Takedowns, `","`))+len(t.item) > MaxTakedownBytes:
+		return xrpc.InvalidRequest("%s has %d takedowns, which is the limit; take down the account instead", t.account.DID, len(details.Takedowns))
+	default:
+		details.Takedowns = slices.Insert(details.Takedowns, index, t.item)
+	}
+	return nil
+}

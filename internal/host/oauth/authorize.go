@@ -1,0 +1,147 @@
+package oauth
+
+import (
+	"cmp"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/accounts"
+	"mumble.social/mumble/internal/host/pages"
+	"mumble.social/mumble/internal/host/permission"
+	"mumble.social/mumble/internal/host/state"
+)
+
+// The forms of the authorization page.
+const (
+	formSignIn        = "sign-in"
+	formSignUp        = "sign-up"
+	formRequestCode   = "request-code"
+	formResetPassword = "reset-password"
+)
+
+var formTitles = map[string]string{
+	formSignIn: "Sign in to ", formSignUp: "Create an account on ", formRequestCode: "Reset your password on ", formResetPassword: "Reset your password on ",
+}
+
+// authorizationPage is the data of authorize.html.
+type authorizationPage struct {
+	pushedRequest
+	RequestURI, Form           string
+	Values                     url.Values // What the user has submitted.
+	Title, Notice, Error       string
+	HandleDomain               string
+	RequiresInvite, SendsEmail bool
+}
+
+// ClientName is the part of the client's identity that it cannot choose freely.
+func (p authorizationPage) ClientName() string {
+	id, err := url.Parse(p.ClientID)
+	if err != nil || isDevelopmentClient(id) {
+		return "A program on your device"
+	}
+	return id.Host
+}
+
+// Permissions are what the owner is asked to grant.
+func (p authorizationPage) Permissions() permission.Set { return permission.ParseSet(p.Scope) }
+
+// serveAuthorization sets no cookie. Each approval carries the password, so another site cannot forge one.
+func (s *server) serveAuthorization(w http.ResponseWriter, r *http.Request) (err error) {
+	query := r.URL.Query()
+	page := authorizationPage{
+		RequestURI: query.Get("request_uri"), Form: query.Get("form"), HandleDomain: s.HandleDomain, RequiresInvite: !s.OpenSignup, SendsEmail: s.Mailer != nil,
+	}
+	if page.pushedRequest, err = s.openRequest(page.RequestURI); err == nil && cmp.Or(query.Get("client_id"), page.ClientID) != page.ClientID {
+		err = newError("invalid_request", "The request belongs to another client_id.")
+	}
+	if err != nil {
+		return pages.Render(w, xrpc.ToError(err).Status, "error.html", xrpc.ToError(err).Message)
+	}
+	if formTitles[page.Form] == "" {
+		if page.Form = formSignIn; page.Prompt == "create" {
+			page.Form = formSignUp
+		}
+	}
+	var response url.Values
+	if page.Prompt == "none" {
+		response = url.Values{"error": {"login_required"}}
+	} else if r.Method == http.MethodPost {
+		response, err = s.submitForm(r, &page)
+	}
+	if err == nil && response != nil {
+		return s.redirectToClient(w, page.pushedRequest, response)
+	}
+	return s.renderPage(w, page, err)
+}
+
+func (s *server) renderPage(w http.ResponseWriter, page authorizationPage, failure error) error {
+	status := http.StatusOK
+	if failure != nil {
+		if status, page.Error = xrpc.ToError(failure).Status, xrpc.ToError(failure).Message; status == http.StatusInternalServerError {
+			return failure
+		}
+	}
+	if hinted, err := s.Store.FindRepo(page.LoginHint); err == nil && strings.HasPrefix(page.LoginHint, "did:") {
+		page.LoginHint = hinted.Handle
+	}
+	_, hostName, _ := strings.Cut(s.PublicURL, "://")
+	page.Title = formTitles[page.Form] + hostName
+	return pages.Render(w, status, "authorize.html", page)
+}
+
+// submitForm returns the response for the client, or nil if the page continues.
+func (s *server) submitForm(r *http.Request, page *authorizationPage) (response url.Values, err error) {
+	if page.Values, err = readForm(r); err != nil {
+		return nil, err
+	}
+	var account *state.Repo
+	switch values, password := page.Values, page.Values.Get("password"); {
+	case values.Get("decision") == "deny":
+		return url.Values{"error": {"access_denied"}, "error_description": {"Access denied"}}, nil
+	case page.Form == formRequestCode:
+		if err = s.SendResetCode(r, values.Get("email")); err == nil {
+			page.Form, page.Notice = formResetPassword, "If an account has that address, a code has been sent to it."
+		}
+	case page.Form == formResetPassword:
+		if err = s.ResetPassword(r, values.Get("code"), password); err == nil {
+			page.Form, page.Notice = formSignIn, "Your password has been changed."
+		}
+	case page.Form == formSignUp:
+		account, err = s.SignUp(r, accounts.SignupInput{
+			Handle: s.completeHandle(values.Get("handle")), Email: values.Get("email"), InviteCode: values.Get("inviteCode"), Password: &password,
+		}, nil)
+	default:
+		account, err = s.SignIn(r, s.completeHandle(values.Get("identifier")), password)
+	}
+	if err != nil || account == nil {
+		return nil, err
+	}
+	code, err := s.issueCode(account, page.pushedRequest)
+	return url.Values{"code": {code}}, err
+}
+
+// completeHandle puts a bare name under the host's domain.
+func (s *server) completeHandle(text string) string {
+	if text = strings.TrimSpace(text); !strings.ContainsAny(text, ".:") {
+		return text + s.HandleDomain
+	}
+	return text
+}
+
+func (s *server) redirectToClient(w http.ResponseWriter, request pushedRequest, response url.Values) error {
+	if response.Set("iss", s.PublicURL); request.State != "" {
+		response.Set("state", request.State)
+	}
+	separator := "?"
+	if request.ResponseMode == "fragment" {
+		separator = "#"
+	} else if strings.Contains(request.RedirectURI, "?") {
+		separator = "&"
+	}
+	w.Header().Set("Location", request.RedirectURI+separator+response.Encode())
+	w.Header().Set("Cache-Control", "no-store")
+	w.WriteHeader(http.StatusSeeOther)
+	return nil
+}

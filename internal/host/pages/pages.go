@@ -1,0 +1,30 @@
+// Package pages renders the few HTML pages of a host. They have no script, and load nothing.
+package pages
+
+import (
+	"bytes"
+	"embed"
+	"html/template"
+	"net/http"
+)
+
+//go:embed *.html
+var files embed.FS
+
+var templates = template.Must(template.ParseFS(files, "*.html"))
+
+// Render responds with the template in a file of this package.
+func Render(w http.ResponseWriter, status int, fileName string, data any) error {
+	var page bytes.Buffer
+	if err := templates.ExecuteTemplate(&page, fileName, data); err != nil {
+		return err
+	}
+	header := w.Header()
+	header.Set("Content-Type", "text/html; charset=utf-8")
+	header.Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; base-uri 'none'; frame-ancestors 'none'")
+	header.Set("Cache-Control", "no-store")
+	header.Set("Referrer-Policy", "no-referrer")
+	w.WriteHeader(status)
+	_, _ = page.WriteTo(w) // A failure means that the client has disconnected.
+	return nil
+}

@@ -1,0 +1,90 @@
+package state
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"mumble.social/mumble/internal/storage/store"
+)
+
+// An expiring row is the Unix time at which it ends, followed by JSON.
+const expiryBytes = 8
+
+// ExpiringKey returns the key of a row that DeleteExpiredRows deletes.
+func ExpiringKey(kind, name string) []byte { return buildTextKey(tableExpiring, kind+"\x00"+name) }
+
+// SetExpiring stores value under an ExpiringKey until expiresAt.
+func (c *Command) SetExpiring(key []byte, expiresAt time.Time, value any) error {
+	encoded, err := json.Marshal(value)
+	c.Set(key, append(binary.BigEndian.AppendUint64(nil, uint64(expiresAt.Unix())), encoded...))
+	return err
+}
+
+// ReadExpiring decodes the row at an ExpiringKey into value, unless it is absent or has expired. It also
+// returns the condition that the row is unchanged.
+func (s *Store) ReadExpiring(key []byte, now time.Time, value any) (condition Row, found bool, err error) {
+	row, err := s.ReadRow(key)
+	if err == nil && row != nil {
+		found, err = decodeExpiring(row, now, value)
+	}
+	return Row{Key: key, Value: row}, found, err
+}
+
+// ListExpiring returns the values of up to limit rows of a kind whose name sorts above after.
+func ListExpiring[Value any](s *Store, kind, after string, limit int, now time.Time) ([]Value, error) {
+	bounds, values := store.PrefixBounds(ExpiringKey(kind, "")), []Value{}
+	bounds.LowerBound = append(ExpiringKey(kind, after), 0)
+	err := store.Scan(s.Group.Reader(), bounds, func(_, row []byte) error {
+		var value Value
+		if found, err := decodeExpiring(row, now, &value); err != nil || !found {
+			return err
+		}
+		if values = append(values, value); len(values) == limit {
+			return store.ErrStopScan
+		}
+		return nil
+	})
+	return values, err
+}
+
+// decodeExpiring decodes row into value, unless it has expired.
+func decodeExpiring(row []byte, now time.Time, value any) (found bool, err error) {
+	if hasExpired(row, now) {
+		return false, nil
+	}
+	return true, json.Unmarshal(row[expiryBytes:], value)
+}
+
+func hasExpired(row []byte, now time.Time) bool {
+	return int64(binary.BigEndian.Uint64(row)) <= now.Unix()
+}
+
+// DeleteExpiredRows must run on the leader.
+func (s *Store) DeleteExpiredRows(ctx context.Context, now time.Time) error {
+	const maxRowsPerCommand = 256
+	var command Command
+	flush := func() error {
+		if len(command.Rows) == 0 {
+			return nil
+		}
+		defer func() { command = Command{} }()
+		return s.Execute(ctx, &command)
+	}
+	err := store.Scan(s.Group.Reader(), store.PrefixBounds([]byte{tableExpiring}), func(key, row []byte) error {
+		if hasExpired(row, now) {
+			command.Require(slices.Clone(key), slices.Clone(row))
+			command.Delete(slices.Clone(key))
+		}
+		if len(command.Rows) < maxRowsPerCommand {
+			return nil
+		}
+		return flush()
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}
