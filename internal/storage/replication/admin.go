@@ -13,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/storage/replication/forward"
 )
 
 // Methods of the administration API, which any member serves. They require its administration token.
@@ -53,23 +54,11 @@ func (g *Group) registerAdminRoutes() {
 func (g *Group) ServeAdminOnLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 	onLeader := g.ForwardToLeader(handler)
 	return func(w http.ResponseWriter, r *http.Request) error {
-		if isForwarded(r) {
+		if forward.IsForwarded(r) {
 			return onLeader(w, r)
 		}
 		return g.node.RequireAdmin(onLeader)(w, r)
 	}
-}
-
-func (g *Group) serveBackup(w http.ResponseWriter, r *http.Request) error {
-	if err := g.ReadBarrier(r.Context()); err != nil {
-		return err
-	}
-	w.Header().Set("Content-Type", "application/octet-stream")
-	if err := g.Backup(r.Context(), w, BackupOptions{}); err != nil {
-		g.logger.Warn("backup failed", "error", err)
-		xrpc.AbortResponse()
-	}
-	return nil
 }
 
 func (g *Group) serveMemberList(w http.ResponseWriter, _ *http.Request) error {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"mumble.social/mumble/internal/storage/replication/raftlog"
 )
 
 // maxCachedBytes bounds the entries in memory on a follower that applies them more slowly than it receives them.
@@ -23,20 +25,20 @@ func (g *Group) appendMessages(_ context.Context, messages []*raftpb.Message) er
 	needsSync := false
 	for _, message := range messages {
 		if metadata := message.GetSnapshot().GetMetadata(); metadata != nil {
-			if err := g.log.reset(entryID{Term: metadata.GetTerm(), Index: metadata.GetIndex()}); err != nil {
+			if err := g.log.Reset(entryID{Term: metadata.GetTerm(), Index: metadata.GetIndex()}); err != nil {
 				return err
 			}
 			needsSync = true
 		}
-		if err := g.log.appendEntries(message.GetEntries()); err != nil {
+		if err := g.log.AppendEntries(message.GetEntries()); err != nil {
 			return err
 		}
 		needsSync = needsSync || len(message.GetEntries()) > 0
 		if message.Term != nil {
-			previous := g.log.hardState
-			g.log.hardState = hardState{commit: message.GetCommit(), term: message.GetTerm(), vote: message.GetVote()}
+			previous := g.log.HardState
+			g.log.HardState = raftlog.HardState{Commit: message.GetCommit(), Term: message.GetTerm(), Vote: message.GetVote()}
 			// A new commit index alone can be relearned, so it waits for the next fsync.
-			needsSync = needsSync || previous.term != message.GetTerm() || previous.vote != message.GetVote()
+			needsSync = needsSync || previous.Term != message.GetTerm() || previous.Vote != message.GetVote()
 		}
 	}
 	if needsSync {
@@ -45,10 +47,10 @@ func (g *Group) appendMessages(_ context.Context, messages []*raftpb.Message) er
 			return err
 		}
 		g.metrics.syncDuration.Observe(time.Since(startedAt).Seconds())
-		g.log.evictCache(math.MaxUint64, maxCachedBytes)
+		g.log.EvictCache(math.MaxUint64, maxCachedBytes)
 	}
 	g.updateRaft(func() {
-		if !g.log.getDurableID().isBefore(g.voteFloor) {
+		if !g.log.GetDurableID().IsBefore(g.voteFloor) {
 			g.voteFloor = entryID{}
 		}
 		for _, message := range messages {
@@ -66,9 +68,9 @@ func (g *Group) appendMessages(_ context.Context, messages []*raftpb.Message) er
 // commitLog makes the Raft log durable, and tells the witness if the log has every entry that this member may have
 // acknowledged. Only the log's writer calls it.
 func (g *Group) commitLog() error {
-	if err := g.log.commit(); err != nil || g.log.getDurableID().isBefore(g.witnessFloor) {
+	if err := g.log.Commit(); err != nil || g.log.GetDurableID().IsBefore(g.witnessFloor) {
 		return err
 	}
 	g.witnessFloor = entryID{}
-	return g.witness.Record(uint64(g.log.files.AppendedSeq()))
+	return g.witness.Record(uint64(g.log.Files.AppendedSeq()))
 }

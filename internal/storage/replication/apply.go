@@ -8,6 +8,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"mumble.social/mumble/internal/storage/replication/raftlog"
 )
 
 const (
@@ -104,7 +106,7 @@ func (g *Group) reconfigureRaft(entries []*raftpb.Entry) {
 		if entry.GetType() == raftpb.EntryConfChange && entry.GetIndex() > g.restoredIndex {
 			change, err := decodeConfChange(entry)
 			if err != nil {
-				panic(raftFailure{err})
+				panic(raftlog.Failure{Err: err})
 			}
 			g.raft.ApplyConfChange(change)
 		}
@@ -198,7 +200,7 @@ func (g *Group) publishBatch(batch appliedBatch, entries []*raftpb.Entry, propos
 	if len(batch.state.Membership.Members) > 1 {
 		cachedBytes = followerCacheBytes
 	}
-	g.log.evictCache(batch.state.Position.Index, cachedBytes)
+	g.log.EvictCache(batch.state.Position.Index, cachedBytes)
 
 	g.updateRaft(func() {
 		g.setAppliedState(batch.state)

@@ -32,7 +32,7 @@ func (g *Group) Drain(ctx context.Context) {
 		}
 	})
 	waits.Wait()
-	_ = g.forwarder.server.Shutdown(ctx) // Requests that outlast ctx are canceled when the member stops.
+	_ = g.forwarder.Shutdown(ctx) // Requests that outlast ctx are canceled when the member stops.
 }
 
 // handOverLeadership returns once another member leads, or none can. It reports whether this member was the leader.

@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"mumble.social/mumble/internal/storage/replication/raftlog"
 )
 
 const (
@@ -116,9 +118,9 @@ func (g *Group) updateRaft(change func()) {
 func (g *Group) recoverRaftFailure() {
 	switch value := recover().(type) {
 	case nil:
-	case raftFailure:
+	case raftlog.Failure:
 		g.raft = nil
-		g.stop(value.err)
+		g.stop(value.Err)
 	default:
 		panic(value)
 	}
@@ -132,7 +134,7 @@ func (g *Group) dispatchMessage(message *raftpb.Message) {
 			g.lastID, g.restoredIndex = entryID{Term: metadata.GetTerm(), Index: metadata.GetIndex()}, metadata.GetIndex()
 		}
 		if entries := message.GetEntries(); len(entries) > 0 {
-			g.lastID = getEntryID(entries[len(entries)-1])
+			g.lastID = raftlog.GetEntryID(entries[len(entries)-1])
 		}
 		g.appendQueue.push(message)
 	case raft.LocalApplyThread:

@@ -20,14 +20,14 @@ func isVoteRequest(message *raftpb.Message) bool {
 
 // canCampaign requires mutex, as do the other unexported methods in this file.
 func (g *Group) canCampaign() bool {
-	return !g.isDraining && !g.lastID.isBefore(g.voteFloor)
+	return !g.isDraining && !g.lastID.IsBefore(g.voteFloor)
 }
 
 // admitsMessage adds the rules of recovery, draining and flow control to those of Raft.
 func (g *Group) admitsMessage(message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		return !entryID{Term: message.GetLogTerm(), Index: message.GetIndex()}.isBefore(g.voteFloor)
+		return !entryID{Term: message.GetLogTerm(), Index: message.GetIndex()}.IsBefore(g.voteFloor)
 	case raftpb.MsgVoteResp:
 		// A candidate that was paused may hold the vote of a member that has since restarted and forgotten it.
 		return time.Since(g.termAt) < g.getVoteLifetime()
@@ -97,7 +97,7 @@ func (g *Group) campaignIfDue() {
 func (g *Group) resignIfDiskStalled() {
 	startedAt := g.appendStartedAt.Load()
 	isStalled := startedAt != nil && time.Since(*startedAt) > stalledDiskTimeout+g.config.ElectionTimeout
-	if isStalled && g.leadership != nil && g.status.GetCommit() > g.log.getDurableID().Index && g.transferLeadership() {
+	if isStalled && g.leadership != nil && g.status.GetCommit() > g.log.GetDurableID().Index && g.transferLeadership() {
 		g.logger.Warn("handing over leadership, because the disk is stalled", "duration", time.Since(*startedAt))
 	}
 }

@@ -85,13 +85,13 @@ func (g *Group) eraseRaftLog(ctx context.Context) error {
 		return err
 	}
 	g.logWriteMutex.Lock()
-	g.log.files.SealSegment()
-	index, err := g.log.getLastID().Index, g.commitLog()
+	g.log.Files.SealSegment()
+	index, err := g.log.GetLastID().Index, g.commitLog()
 	g.logWriteMutex.Unlock()
 	if err != nil {
 		return err
 	}
-	for deadline := time.Now().Add(maxErasureDelay); g.findDispensableIndex(time.Now().Before(deadline)) < min(index, g.log.getLastID().Index); {
+	for deadline := time.Now().Add(maxErasureDelay); g.findDispensableIndex(time.Now().Before(deadline)) < min(index, g.log.GetLastID().Index); {
 		if sleep(ctx, maintenanceInterval); ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -99,8 +99,8 @@ func (g *Group) eraseRaftLog(ctx context.Context) error {
 	if err := g.flushStore(ctx); err != nil {
 		return err
 	}
-	if err := g.log.trimThrough(index); err != nil {
+	if err := g.log.TrimThrough(index); err != nil {
 		return err
 	}
-	return g.log.files.RemoveSpares()
+	return g.log.Files.RemoveSpares()
 }

@@ -1,21 +1,16 @@
 package replication
 
 import (
-	"net/http"
-	"time"
-
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/storage/replication/forward"
 )
 
 // These errors are XRPC errors, so a handler may return them unchanged.
 var (
 	// ErrNotLeader means that a command was not applied and never will be, so it is safe to propose again.
-	ErrNotLeader error = xrpc.Unavailable("this member is not the leader; the request had no effect")
+	ErrNotLeader = forward.ErrNotLeader
 	// ErrNoLeader means that a majority of the group could not be reached in time. The request had no effect.
 	ErrNoLeader error = xrpc.Unavailable("this member cannot reach a leader; the request had no effect")
 	// ErrOutcomeUnknown means that a command may or may not have been applied.
-	ErrOutcomeUnknown error = &xrpc.Error{
-		Status: http.StatusBadGateway, Name: "OutcomeUnknown", RetryAfter: time.Second,
-		Message: "the leader failed during the request, which may or may not have taken effect",
-	}
+	ErrOutcomeUnknown = forward.ErrOutcomeUnknown
 )

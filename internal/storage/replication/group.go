@@ -25,7 +25,8 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/witness"
 	"mumble.social/mumble/internal/storage/eventlog"
-	"mumble.social/mumble/internal/storage/replication/tunnel"
+	"mumble.social/mumble/internal/storage/replication/forward"
+	"mumble.social/mumble/internal/storage/replication/transport"
 )
 
 // stallTimeout bounds the wait for goroutines after a failure. Pebble blocks writes for as long as flushes fail.
@@ -43,8 +44,8 @@ type Group struct {
 	machine   StateMachine
 	id        uint64
 	metrics   *metrics
-	tunnels   *tunnel.Endpoint // Nil for a standalone member, as is forwarder.
-	forwarder *forwarder
+	tunnels   *transport.Endpoint // Nil for a standalone member, as is forwarder.
+	forwarder *forward.Forwarder
 	witness   *witness.Witness // Of the last durable record of the Raft log.
 	// witnessFloor is the vote floor of a disk that may be old, until the log has reached it. logWriteMutex protects it.
 	witnessFloor entryID
@@ -149,8 +150,8 @@ func Open(node *daemon.Node, config Config, machine StateMachine) (*Group, error
 }
 
 func (g *Group) initialize() error {
-	g.applied, g.membership, g.lastID = g.initial.Position, g.initial.Membership, g.log.getLastID()
-	g.startTerm = g.log.hardState.term
+	g.applied, g.membership, g.lastID = g.initial.Position, g.initial.Membership, g.log.GetLastID()
+	g.startTerm = g.log.HardState.Term
 	g.metrics = registerMetrics(g)
 	err := g.checkMigrationCount(g.applied.MigrationCount)
 	if err == nil {
@@ -176,7 +177,7 @@ func (g *Group) initialize() error {
 	if err := g.machine.Reload(g.db); err != nil {
 		return fmt.Errorf("load state: %w", err)
 	}
-	g.witness, err = g.node.OpenWitness(directoryName, uint64(g.log.files.AppendedSeq()))
+	g.witness, err = g.node.OpenWitness(directoryName, uint64(g.log.Files.AppendedSeq()))
 	return err
 }
 
@@ -206,9 +207,9 @@ func (g *Group) writeInitialState(initial membership) error {
 	defer g.mutex.Unlock()
 	var err error
 	if isNew {
-		err = g.log.alignWithStore(entryID{Term: 1, Index: 1})
+		err = g.log.AlignWithStore(entryID{Term: 1, Index: 1})
 	}
-	g.applied, g.membership, g.lastID = state.Position, initial, g.log.getLastID()
+	g.applied, g.membership, g.lastID = state.Position, initial, g.log.GetLastID()
 	g.formatVersion.Store(int64(g.applied.getFormatVersion()))
 	return err
 }
@@ -225,7 +226,7 @@ func (g *Group) Run(ctx context.Context) error {
 	g.startTask(g.runMigrations)
 	g.startTask(g.runErasure)
 	if g.forwarder != nil {
-		g.startTask(g.forwarder.run)
+		g.startTask(g.forwarder.Run)
 	}
 	<-g.lifetime.Done()
 	g.stopRaft()

@@ -5,16 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"log/slog"
-	"os"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"mumble.social/mumble/internal/platform/daemon"
-	"mumble.social/mumble/internal/platform/durable"
+	"mumble.social/mumble/internal/storage/replication/archive"
 	"mumble.social/mumble/internal/storage/store"
 )
 
@@ -22,18 +17,18 @@ const stagingDirectoryName = "staging"
 
 // installArchive extends the event log and atomically replaces the store with the content of an archive. Both are
 // durable on return. A failure leaves the old store and perhaps more events, which is a valid state.
-func (r *replica) installArchive(ctx context.Context, archive *archiveReader) error {
+func (r *replica) installArchive(ctx context.Context, source *archiveReader) error {
 	tables := &tableStager{replica: r, directory: r.fs.PathJoin(r.directory, stagingDirectoryName), maxTableBytes: 2 * int(store.NewPebbleOptions(r.storeOptions).MemTableSize)}
 	defer tables.discard()
-	if err := r.stageRecords(archive, tables); err != nil {
+	if err := r.stageRecords(source, tables); err != nil {
 		return err
 	}
-	state := archive.header.State
+	state := source.header.State
 	if r.events.AppendedSeq() < state.Position.EmittedSeq {
-		return fmt.Errorf("%w: its events end before seq=%d", errInvalidArchive, state.Position.EmittedSeq)
+		return fmt.Errorf("%w: its events end before seq=%d", archive.ErrInvalid, state.Position.EmittedSeq)
 	}
 	// The archive may lack what the replaced tables, and the Raft log, still hold.
-	if r.log.getLastID().Index > 0 {
+	if r.log.GetLastID().Index > 0 {
 		if err := tables.Set(makeReclaimKey(state.Position.Index, []byte{0}), []byte{ReservedPrefix}, nil); err != nil {
 			return err
 		}
@@ -54,19 +49,21 @@ func (r *replica) installArchive(ctx context.Context, archive *archiveReader) er
 	return r.db.Ingest(ctx, tables.paths)
 }
 
-func (r *replica) stageRecords(archive *archiveReader, tables *tableStager) error {
+func (r *replica) stageRecords(source *archiveReader, tables *tableStager) error {
 	for {
-		err := archive.readRecord()
+		err := source.ReadRecord()
 		switch {
-		case err != nil || archive.kind == recordEnd:
+		case err != nil || source.Kind == archive.RecordEnd:
 			return err
-		case archive.kind == recordKey:
-			err = tables.Set(archive.name, archive.value, nil)
-		case archive.getEvent().Seq <= r.events.AppendedSeq():
-		case archive.kind == recordTrimmed:
-			err = r.events.Reset(archive.getEvent().Seq)
+		case source.Kind == archive.RecordKey && source.Name[0] == ReservedPrefix:
+			err = fmt.Errorf("%w: key %.32q is reserved", archive.ErrInvalid, source.Name)
+		case source.Kind == archive.RecordKey:
+			err = tables.Set(source.Name, source.Value, nil)
+		case source.GetEvent().Seq <= r.events.AppendedSeq():
+		case source.Kind == archive.RecordTrimmed:
+			err = r.events.Reset(source.GetEvent().Seq)
 		default:
-			err = r.events.Append(archive.getEvent())
+			err = r.events.Append(source.GetEvent())
 		}
 		if err != nil {
 			return err
@@ -120,48 +117,4 @@ func (s *tableStager) discard() {
 		_ = s.writer.Close()
 	}
 	_ = s.replica.fs.RemoveAll(s.directory)
-}
-
-// Restore creates a member's state in dataDir from the output of Group.Backup, atomically, and returns the role that
-// wrote the backup. dataDir must hold no such state. The result belongs to no group: it runs standalone, or forms a new
-// group with members whose data directories are empty. Its Continuity is StateRestored.
-func Restore(ctx context.Context, fs vfs.FS, dataDir string, input io.Reader) (role string, err error) {
-	archive, err := newArchiveReader(input)
-	if err != nil {
-		return "", err
-	}
-	archive.header.State.Membership = membership{}
-	lock, err := daemon.OpenDataDirectory(fs, dataDir, archive.header.Role)
-	if err != nil {
-		return "", err
-	}
-	defer lock.Close()
-	finalPath := fs.PathJoin(dataDir, directoryName)
-	if _, err := fs.Stat(finalPath); !errors.Is(err, os.ErrNotExist) {
-		return "", errors.Join(fmt.Errorf("%s already holds data; restore into an empty directory", dataDir), err)
-	}
-	temporaryPath := finalPath + ".tmp"
-	if err := restoreReplica(ctx, fs, temporaryPath, archive); err != nil {
-		return "", errors.Join(err, fs.RemoveAll(temporaryPath))
-	}
-	if err := fs.Rename(temporaryPath, finalPath); err != nil {
-		return "", err
-	}
-	return archive.header.Role, durable.SyncDirectory(fs, dataDir)
-}
-
-func restoreReplica(ctx context.Context, fs vfs.FS, directory string, archive *archiveReader) error {
-	if err := fs.RemoveAll(directory); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	restored, err := openReplica(fs, directory, Config{}.applyDefaults(""), slog.New(slog.DiscardHandler), cancel)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(restored.installArchive(ctx, archive), restored.closeFiles()); err != nil {
-		return err
-	}
-	return writeRollbacks(fs, directory, rollbackRecord{LastSuspected: 1, LastRestored: 1})
 }

@@ -69,7 +69,7 @@ func (g *Group) runMaintenance(ctx context.Context) error {
 // trimRaftLog discards the entries that are flushed and that no follower needs.
 func (g *Group) trimRaftLog(ctx context.Context) error {
 	flushedIndex, err := readFlushedIndex(g.db)
-	if err == nil && flushedIndex < g.log.findTrimIndex(g.config.MaxReplayBytes) {
+	if err == nil && flushedIndex < g.log.FindTrimIndex(g.config.MaxReplayBytes) {
 		if err = g.flushStore(ctx); err == nil {
 			flushedIndex, err = readFlushedIndex(g.db)
 		}
@@ -77,7 +77,7 @@ func (g *Group) trimRaftLog(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return g.log.trimThrough(min(flushedIndex, g.findDispensableIndex(true)))
+	return g.log.TrimThrough(min(flushedIndex, g.findDispensableIndex(true)))
 }
 
 // findDispensableIndex returns the highest index that need not be kept for Raft or, if isKeptForOthers, for another member.
@@ -87,7 +87,7 @@ func (g *Group) findDispensableIndex(isKeptForOthers bool) (index uint64) {
 		switch {
 		case !isKeptForOthers:
 		case g.status.RaftState != raft.StateLeader:
-			index = min(index, max(g.replicatedIndex, g.log.findTrimIndex(g.config.CatchUpBytes/catchUpFactor)))
+			index = min(index, max(g.replicatedIndex, g.log.FindTrimIndex(g.config.CatchUpBytes/catchUpFactor)))
 		default:
 			index = min(index, g.findIndexUnneededByFollowers())
 		}
@@ -103,7 +103,7 @@ func (g *Group) findIndexUnneededByFollowers() uint64 {
 		if g.isResponsive(id) {
 			keptBytes *= catchUpFactor
 		}
-		index, replicatedIndex = min(index, max(progress.Match, g.log.findTrimIndex(keptBytes))), min(replicatedIndex, progress.Match)
+		index, replicatedIndex = min(index, max(progress.Match, g.log.FindTrimIndex(keptBytes))), min(replicatedIndex, progress.Match)
 	})
 	if replicatedIndex != g.replicatedIndex {
 		g.replicatedIndex = replicatedIndex

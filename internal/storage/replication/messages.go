@@ -3,17 +3,16 @@ package replication
 import (
 	"bufio"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
-	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
+
+	"mumble.social/mumble/internal/storage/replication/transport"
 )
 
 // runSender keeps a stream of messages open to target, until ctx ends. Messages are dropped while there is none.
@@ -48,59 +47,34 @@ func (g *Group) streamMessages(ctx context.Context, target *peer) error {
 	g.mutex.Lock()
 	hello := streamHello{announcement: g.buildAnnouncement(), URL: g.config.MemberURL, GroupID: g.groupID}
 	g.mutex.Unlock()
-	monitored := &monitoredConn{Conn: conn, timeout: g.getPeerTimeout()}
-	if err := sendJSON(bufio.NewWriter(monitored), hello); err != nil {
+	monitored := &transport.MonitoredConn{Conn: conn, Timeout: g.getPeerTimeout()}
+	if err := transport.SendJSON(bufio.NewWriter(monitored), hello); err != nil {
 		return err
 	}
 	// The first keepalive confirms that the receiver has registered the stream, and so can fence it.
-	if err := monitored.awaitKeepalive(); err != nil {
+	if err := monitored.AwaitKeepalive(); err != nil {
 		return err
 	}
 	tasks.Go(func() (err error) {
 		for err == nil {
-			err = monitored.awaitKeepalive()
+			err = monitored.AwaitKeepalive()
 		}
 		return err
 	})
 	tasks.Go(func() error {
 		return target.outbound.consume(ctx, func(_ context.Context, messages []*raftpb.Message) error {
-			return writeMessages(monitored, messages)
+			return transport.WriteMessages(monitored, messages)
 		})
 	})
 	return tasks.Wait()
 }
 
-var messageBufferPool = sync.Pool{New: func() any { return new([]byte) }}
-
-// writeMessages writes one frame per message, in writes of about maxMessageBytes.
-func writeMessages(conn net.Conn, messages []*raftpb.Message) (err error) {
-	pooled := messageBufferPool.Get().(*[]byte)
-	defer messageBufferPool.Put(pooled)
-	buffer := (*pooled)[:0]
-	for index, message := range messages {
-		buffer = binary.AppendUvarint(buffer, uint64(proto.Size(message)))
-		if buffer, err = (proto.MarshalOptions{}).MarshalAppend(buffer, message); err != nil {
-			return err
-		}
-		if len(buffer) >= maxMessageBytes || index == len(messages)-1 {
-			if _, err := conn.Write(buffer); err != nil {
-				return err
-			}
-			buffer = buffer[:0]
-		}
-	}
-	if cap(buffer) <= 4*maxMessageBytes {
-		*pooled = buffer
-	}
-	return nil
-}
-
 // receiveMessages delivers one peer's messages to Raft, until the stream fails or a newer one replaces it.
 func (g *Group) receiveMessages(ctx context.Context, conn net.Conn) error {
-	acknowledged := &acknowledgingConn{Conn: conn, received: newSignal()}
-	reader := bufio.NewReaderSize(acknowledged, streamBufferBytes)
+	acknowledged := transport.NewAcknowledgingConn(conn)
+	reader := bufio.NewReaderSize(acknowledged, transport.StreamBufferBytes)
 	var hello streamHello
-	if err := receiveJSON(reader, &hello); err != nil {
+	if err := transport.ReceiveJSON(reader, &hello); err != nil {
 		return err
 	}
 	var sender *peer
@@ -119,15 +93,17 @@ func (g *Group) receiveMessages(ctx context.Context, conn net.Conn) error {
 		return fmt.Errorf("%s is in another group, or this member is not running", hello.URL)
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
-	idleInterval := idleKeepaliveInterval
+	idleInterval := transport.IdleKeepaliveInterval
 	if !hello.SupportsQuiescence {
 		idleInterval = g.getProbeInterval()
 	}
 	tasks.Go(func() error {
 		defer conn.Close()
-		return acknowledged.sendKeepalives(ctx, g.getProbeInterval(), idleInterval)
+		return acknowledged.SendKeepalives(ctx, g.getProbeInterval(), idleInterval)
 	})
-	tasks.Go(func() error { return g.deliverMessages(reader, sender, streamNumber) })
+	tasks.Go(func() error {
+		return transport.ReadMessages(reader, func(messages []*raftpb.Message) error { return g.stepPeerMessages(sender, streamNumber, messages) })
+	})
 	err := tasks.Wait()
 	g.updateRaft(func() {
 		if sender.streamCount == streamNumber {
@@ -137,38 +113,15 @@ func (g *Group) receiveMessages(ctx context.Context, conn net.Conn) error {
 	return err
 }
 
-func (g *Group) deliverMessages(reader *bufio.Reader, sender *peer, streamNumber uint64) error {
-	var frame []byte
-	var messages []*raftpb.Message
-	for {
-		var err error
-		if frame, err = readFrame(reader, frame); err != nil {
-			return err
-		}
-		message := new(raftpb.Message)
-		if err := proto.Unmarshal(frame, message); err != nil {
-			return err
-		}
-		if messages = append(messages, message); hasBufferedFrame(reader) {
-			continue
-		}
-		if !g.stepPeerMessages(sender, streamNumber, messages) {
-			return errors.New("the stream was replaced, or this member has stopped")
-		}
-		clear(messages)
-		messages = messages[:0]
-		if cap(frame) > 2*maxMessageBytes {
-			frame = nil
-		}
-	}
-}
+var errStreamReplaced = errors.New("the stream was replaced, or this member has stopped")
 
-func (g *Group) stepPeerMessages(sender *peer, streamNumber uint64, messages []*raftpb.Message) (isCurrent bool) {
+func (g *Group) stepPeerMessages(sender *peer, streamNumber uint64, messages []*raftpb.Message) error {
+	err := errStreamReplaced
 	g.updateRaft(func() {
-		if isCurrent = sender.streamCount == streamNumber; !isCurrent {
+		if sender.streamCount != streamNumber {
 			return
 		}
-		sender.heardAt = time.Now()
+		err, sender.heardAt = nil, time.Now()
 		for _, message := range messages {
 			switch {
 			case message.GetTo() != g.id || raft.IsLocalMsg(message.GetType()) || !g.admitsMessage(message):
@@ -181,7 +134,7 @@ func (g *Group) stepPeerMessages(sender *peer, streamNumber uint64, messages []*
 			}
 		}
 	})
-	return isCurrent
+	return err
 }
 
 // sendMessage requires mutex.

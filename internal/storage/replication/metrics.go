@@ -38,7 +38,7 @@ func registerMetrics(g *Group) *metrics {
 		return value
 	})
 	addGauge("pending_proposal_bytes", "Size of the unresolved proposals.", g.proposals.pendingBytes.Load)
-	addGauge("raft_log_bytes", "Size of the Raft log's files.", g.log.files.SizeBytes)
+	addGauge("raft_log_bytes", "Size of the Raft log's files.", g.log.Files.SizeBytes)
 	addGauge("event_log_bytes", "Size of the event log's files.", g.events.SizeBytes)
 	return &metrics{
 		appliedEntries:     newCounter("applied_entries_total", "Log entries applied."),

@@ -10,7 +10,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"mumble.social/mumble/internal/platform/netclient"
-	"mumble.social/mumble/internal/storage/replication/tunnel"
+	"mumble.social/mumble/internal/storage/replication/forward"
+	"mumble.social/mumble/internal/storage/replication/transport"
 )
 
 // Routes of the tunnels between members.
@@ -18,7 +19,6 @@ const (
 	messagesPath = "/_group/messages"
 	statusPath   = "/_group/status"
 	snapshotPath = "/_group/snapshot"
-	forwardPath  = "/_group/forward"
 )
 
 const (
@@ -50,12 +50,12 @@ type streamHello struct {
 }
 
 func (g *Group) registerPeerRoutes() (err error) {
-	if g.tunnels, err = tunnel.NewEndpoint(g.node.Network, g.config.Secret); err != nil {
+	if g.tunnels, err = transport.NewEndpoint(g.node.Network, g.config.Secret); err != nil {
 		return err
 	}
-	g.forwarder = newForwarder(g)
+	g.forwarder = forward.New(g.lifetime, g.node.Router, g.tunnels, g.getPeerTimeout(), g.logger)
 	for path, serve := range map[string]func(context.Context, net.Conn) error{
-		messagesPath: g.receiveMessages, statusPath: g.serveStatus, snapshotPath: g.serveSnapshot, forwardPath: g.forwarder.serveTunnel,
+		messagesPath: g.receiveMessages, statusPath: g.serveStatus, snapshotPath: g.serveSnapshot, forward.Path: g.forwarder.ServeTunnel,
 	} {
 		g.node.Router.HandleFunc("GET "+path, g.tunnels.NewHandler(func(ctx context.Context, conn net.Conn) {
 			if err := serve(ctx, conn); err != nil {
@@ -117,7 +117,7 @@ func (g *Group) connectMembers() {
 // removeFormerPeers forgets the peers that are not members and have been silent. It requires mutex.
 func (g *Group) removeFormerPeers() {
 	for id, former := range g.peers {
-		if _, isMember := g.membership.findMember(id); !isMember && time.Since(former.heardAt) > streamIdleTimeout {
+		if _, isMember := g.membership.findMember(id); !isMember && time.Since(former.heardAt) > transport.StreamIdleTimeout {
 			former.cancel()
 			former.streamCount++
 			delete(g.peers, id)

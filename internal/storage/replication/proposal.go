@@ -9,6 +9,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"mumble.social/mumble/internal/storage/replication/raftlog"
 )
 
 const (
@@ -182,7 +184,7 @@ func (q *proposalQueue) claim(entries []*raftpb.Entry) []*Proposal {
 		if len(q.submitted) > 0 && q.submitted[0].id.Term < entry.GetTerm() {
 			q.failSubmitted(ErrNotLeader) // All submitted proposals have the same term.
 		}
-		if len(q.submitted) > 0 && q.submitted[0].id == getEntryID(entry) {
+		if len(q.submitted) > 0 && q.submitted[0].id == raftlog.GetEntryID(entry) {
 			claimed[index], q.submitted[0] = q.submitted[0], nil
 			q.submitted = q.submitted[1:]
 		}

@@ -12,6 +12,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+
+	"mumble.social/mumble/internal/storage/replication/transport"
 )
 
 // A member cannot tell whether its disk is current, so at every start it learns from its peers what it may have
@@ -102,7 +104,7 @@ type pollResult struct {
 
 func (g *Group) pollMembers(ctx context.Context, urls []string) pollResult {
 	result := pollResult{statuses: make(map[string]memberStatus), failures: make(map[string]error)}
-	request := statusRequest{RecoveringURL: g.config.MemberURL, LastID: g.log.getLastID()}
+	request := statusRequest{RecoveringURL: g.config.MemberURL, LastID: g.log.GetLastID()}
 	var mutex sync.Mutex
 	var requests sync.WaitGroup
 	for _, url := range slices.Compact(slices.Sorted(slices.Values(urls))) {
@@ -214,16 +216,16 @@ func (g *Group) adoptRecovery(poll pollResult, newest membership) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.groupID = newest.GroupID
-	state := &g.log.hardState
+	state := &g.log.HardState
 	for url, status := range poll.statuses {
 		g.mergeAnnouncement(url, status.announcement)
-		state.term = max(state.term, status.Term)
-		if g.lastID.isBefore(status.LastID) && g.voteFloor.isBefore(status.LastID) {
+		state.Term = max(state.Term, status.Term)
+		if g.lastID.IsBefore(status.LastID) && g.voteFloor.IsBefore(status.LastID) {
 			g.voteFloor = status.LastID
 		}
 	}
-	state.vote = g.id // Stands for whichever vote this member may have cast in that term.
-	g.startTerm = state.term
+	state.Vote = g.id // Stands for whichever vote this member may have cast in that term.
+	g.startTerm = state.Term
 	if !g.witness.IsDiskCurrent() {
 		g.witnessFloor = g.voteFloor
 	}
@@ -237,18 +239,18 @@ func (g *Group) fetchStatus(ctx context.Context, url string, request statusReque
 	if err != nil {
 		return memberStatus{}, err
 	}
-	reader, writer := bufferConn(conn)
+	reader, writer := transport.BufferConn(conn)
 	var status memberStatus
-	if err = sendJSON(writer, request); err == nil {
-		err = receiveJSON(reader, &status)
+	if err = transport.SendJSON(writer, request); err == nil {
+		err = transport.ReceiveJSON(reader, &status)
 	}
 	return status, err
 }
 
 func (g *Group) serveStatus(ctx context.Context, conn net.Conn) error {
-	reader, writer := bufferConn(conn)
+	reader, writer := transport.BufferConn(conn)
 	var request statusRequest
-	if err := receiveJSON(reader, &request); err != nil {
+	if err := transport.ReceiveJSON(reader, &request); err != nil {
 		return err
 	}
 	if request.DrainingURL != "" {
@@ -261,7 +263,7 @@ func (g *Group) serveStatus(ctx context.Context, conn net.Conn) error {
 		IsDiskCurrent: g.witness.IsDiskCurrent(),
 		Membership:    g.membership,
 		Term:          max(g.startTerm, g.status.GetTerm()),
-		LastID:        g.log.getDurableID(),
+		LastID:        g.log.GetDurableID(),
 		IsLeader:      g.status.RaftState == raft.StateLeader,
 		IsRecovered:   g.raft != nil && g.voteFloor == entryID{},
 	}
@@ -272,7 +274,7 @@ func (g *Group) serveStatus(ctx context.Context, conn net.Conn) error {
 	if g.lifetime.Err() != nil {
 		return errStopped // The term was cleared.
 	}
-	return sendJSON(writer, status)
+	return transport.SendJSON(writer, status)
 }
 
 // fenceMember discards the undelivered messages from and to the previous process of a restarted member. If that
@@ -295,7 +297,7 @@ func (g *Group) fenceMember(request statusRequest) {
 			acknowledgedIndex = progress.Match
 		}
 	})
-	if acknowledgedIndex > 0 && request.LastID.isBefore(entryID{Term: g.status.GetTerm(), Index: acknowledgedIndex}) {
+	if acknowledgedIndex > 0 && request.LastID.IsBefore(entryID{Term: g.status.GetTerm(), Index: acknowledgedIndex}) {
 		g.logger.Warn("a member restarted with an old or empty disk", "member", request.RecoveringURL,
 			"lastIndex", request.LastID.Index, "acknowledgedIndex", acknowledgedIndex)
 		g.restartTerm()

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"mumble.social/mumble/internal/storage/eventlog"
+	"mumble.social/mumble/internal/storage/replication/raftlog"
 	"mumble.social/mumble/internal/storage/store"
 )
 
@@ -31,7 +32,7 @@ type replica struct {
 	db           *pebble.DB
 	committer    *committer
 	events       *eventlog.Log
-	log          *raftLog
+	log          *raftlog.Log
 	initial      storedState // The store's state when it was opened.
 	// unflushedApplyTime is the time.Duration spent applying commands since the last flush began.
 	unflushedApplyTime atomic.Int64
@@ -76,11 +77,11 @@ func (r *replica) openFiles(config Config, logger *slog.Logger, onFailure func(e
 		return fmt.Errorf("%w: the event log in %s ends at seq=%d, but the store reflects seq=%d",
 			eventlog.ErrCorrupt, r.directory, r.events.LastSeq(), applied.EmittedSeq)
 	}
-	r.log, err = openRaftLog(eventlog.Options{
+	r.log, err = raftlog.Open(eventlog.Options{
 		FS: r.fs, Dir: r.fs.PathJoin(r.directory, "raft"),
 		SegmentBytes:  config.MaxReplayBytes / segmentsPerReplay,
 		SpareSegments: 2 * segmentsPerReplay, // The log keeps growing during the flush that lets it be trimmed.
-		DisableTail:   true,                  // raftLog caches decoded entries itself.
+		DisableTail:   true,                  // raftlog.Log caches decoded entries itself.
 	}, entryID{Term: applied.Term, Index: applied.Index})
 	return err
 }
@@ -113,7 +114,7 @@ func (r *replica) closeFiles() error {
 		err = errors.Join(err, r.events.Close())
 	}
 	if r.log != nil {
-		err = errors.Join(err, r.log.files.Close())
+		err = errors.Join(err, r.log.Files.Close())
 	}
 	return err
 }

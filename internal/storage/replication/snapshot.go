@@ -12,6 +12,8 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"mumble.social/mumble/internal/storage/eventlog"
+	"mumble.social/mumble/internal/storage/replication/archive"
+	"mumble.social/mumble/internal/storage/replication/transport"
 )
 
 // A MsgSnap message is only an offer. The applier of the member that receives it downloads the sender's current state
@@ -42,7 +44,7 @@ func (g *Group) installSnapshot(ctx context.Context, sourceURL string, offer *ra
 	if state.Position.Index < offer.GetSnapshot().GetMetadata().GetIndex() {
 		var err error
 		state, err = g.downloadSnapshot(ctx, sourceURL)
-		if errors.Is(err, errInvalidArchive) {
+		if errors.Is(err, archive.ErrInvalid) {
 			g.logger.Warn("snapshot download failed", "member", sourceURL, "error", err)
 			return nil
 		}
@@ -70,32 +72,32 @@ func (g *Group) downloadSnapshot(ctx context.Context, sourceURL string) (storedS
 	defer cancel()
 	conn, err := g.dialPeer(ctx, sourceURL, snapshotPath)
 	if err != nil {
-		return storedState{}, errors.Join(errInvalidArchive, err)
+		return storedState{}, errors.Join(archive.ErrInvalid, err)
 	}
-	reader, writer := bufferConn(conn)
+	reader, writer := transport.BufferConn(conn)
 	request := snapshotRequest{URL: g.config.MemberURL, AfterSeq: g.events.AppendedSeq(), SupportedMigrations: len(g.config.Migrations)}
-	if err := sendJSON(writer, request); err != nil {
-		return storedState{}, errors.Join(errInvalidArchive, err)
+	if err := transport.SendJSON(writer, request); err != nil {
+		return storedState{}, errors.Join(archive.ErrInvalid, err)
 	}
-	archive, err := newArchiveReader(reader)
+	source, err := newArchiveReader(reader)
 	if err != nil {
 		return storedState{}, err
 	}
-	state := archive.header.State
+	state := source.header.State
 	if state.Membership.GroupID != g.groupID || state.Position.Index <= g.applied.Index {
 		return storedState{}, fmt.Errorf("%w: its index %d is not ahead of this member's, or it is from another group",
-			errInvalidArchive, state.Position.Index)
+			archive.ErrInvalid, state.Position.Index)
 	}
 	if err := g.checkMigrationCount(state.Position.MigrationCount); err != nil {
 		return storedState{}, err
 	}
-	return state, g.installArchive(ctx, archive)
+	return state, g.installArchive(ctx, source)
 }
 
 func (g *Group) serveSnapshot(ctx context.Context, conn net.Conn) error {
-	reader, _ := bufferConn(conn)
+	reader, _ := transport.BufferConn(conn)
 	var request snapshotRequest
-	if err := receiveJSON(reader, &request); err != nil {
+	if err := transport.ReceiveJSON(reader, &request); err != nil {
 		return err
 	}
 	if request.SupportedMigrations < len(g.config.Migrations) { // ApplyLocally may have written keys that it would misread.
@@ -111,7 +113,7 @@ func (g *Group) serveSnapshot(ctx context.Context, conn net.Conn) error {
 		return errStopped
 	}
 	defer g.updateRaft(func() { requester.downloadCount-- })
-	err := g.Backup(ctx, idleTimeoutConn{conn}, BackupOptions{AfterSeq: request.AfterSeq})
+	err := g.Backup(ctx, transport.IdleTimeoutConn{Conn: conn}, BackupOptions{AfterSeq: request.AfterSeq})
 	if errors.Is(err, eventlog.ErrCorrupt) {
 		g.stop(err) // The requester can then get its snapshot from another leader.
 	}

@@ -1,4 +1,5 @@
-package replication
+// Package forward carries HTTP requests from the members of a group to its leader. A Forwarder is safe for concurrent use.
+package forward
 
 import (
 	"context"
@@ -14,15 +15,25 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/storage/replication/transport"
 )
 
+// ErrNotLeader means that a request had no effect, and may be sent to the next leader.
+var ErrNotLeader error = xrpc.Unavailable("this member is not the leader; the request had no effect")
+
+// ErrOutcomeUnknown means that a request may or may not have had an effect.
+var ErrOutcomeUnknown error = &xrpc.Error{
+	Status: http.StatusBadGateway, Name: "OutcomeUnknown", RetryAfter: time.Second,
+	Message: "the leader failed during the request, which may or may not have taken effect",
+}
+
 const (
+	// Path is the route of the tunnel.
+	Path = "/_group/forward"
 	// clientAddressHeader carries the address of the client to the leader.
 	clientAddressHeader = "Mumble-Client-Address"
-	// notLeaderHeader marks the response to a forwarded request that had no effect.
-	notLeaderHeader = "Mumble-Not-Leader"
-	// formerLeaderTimeout is how long a forwarded request continues after its target stops being the leader.
-	formerLeaderTimeout = 2 * time.Second
+	// NotLeaderHeader marks the response to a forwarded request that had no effect.
+	NotLeaderHeader = "Mumble-Not-Leader"
 	// maxForwardedStreams exceeds the requests that a service admits at once, so that they queue only on the leader.
 	maxForwardedStreams = 16 << 10
 	// The windows let a dozen uploads that the leader reads slowly leave room for other requests.
@@ -30,30 +41,39 @@ const (
 	connectionWindowBytes = 15 * streamWindowBytes
 )
 
-// forwarder carries HTTP requests between members, in a tunnel, because they hold passwords and tokens.
+// Forwarder carries HTTP requests between members, in a tunnel, because they hold passwords and tokens.
 // They share one HTTP/2 connection: a handshake per concurrent request would starve a busy member.
-type forwarder struct {
-	group     *Group
-	transport *http.Transport
-	server    *http.Server
-	listener  tunnelListener
-	buffers   bufferPool
-	handlers  sync.RWMutex // Held for reading by each handler, which can outlive its connection.
+type Forwarder struct {
+	lifetime    context.Context
+	handler     http.Handler
+	tunnels     *transport.Endpoint
+	peerTimeout time.Duration
+	logger      *slog.Logger
+	transport   *http.Transport
+	server      *http.Server
+	listener    tunnelListener
+	buffers     bufferPool
+	handlers    sync.RWMutex // Held for reading by each handler, which can outlive its connection.
 }
 
 type forwardedKey struct{}
 
-func isForwarded(r *http.Request) bool {
+// IsForwarded reports whether another member sent r.
+func IsForwarded(r *http.Request) bool {
 	return r.Context().Value(forwardedKey{}) != nil
 }
 
-func newForwarder(g *Group) *forwarder {
-	f := &forwarder{group: g, listener: tunnelListener{conns: make(chan net.Conn), closed: make(chan struct{})}}
+// New returns a Forwarder whose handlers are canceled with lifetime. peerTimeout is how long a tunnel may be silent.
+func New(lifetime context.Context, handler http.Handler, tunnels *transport.Endpoint, peerTimeout time.Duration, logger *slog.Logger) *Forwarder {
+	f := &Forwarder{
+		lifetime: lifetime, handler: handler, tunnels: tunnels, peerTimeout: peerTimeout, logger: logger,
+		listener: tunnelListener{conns: make(chan net.Conn), closed: make(chan struct{})},
+	}
 	protocols := new(http.Protocols)
 	protocols.SetUnencryptedHTTP2(true)
 	f.transport = &http.Transport{
 		DialContext: f.dialTunnel, Protocols: protocols, MaxConnsPerHost: 1, IdleConnTimeout: time.Minute, DisableCompression: true,
-		HTTP2: &http.HTTP2Config{SendPingTimeout: g.getPeerTimeout(), PingTimeout: 2 * g.getPeerTimeout()},
+		HTTP2: &http.HTTP2Config{SendPingTimeout: peerTimeout, PingTimeout: 2 * peerTimeout},
 	}
 	f.server = &http.Server{
 		Handler:   http.HandlerFunc(f.serveRequest),
@@ -61,29 +81,29 @@ func newForwarder(g *Group) *forwarder {
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxForwardedStreams, MaxReceiveBufferPerStream: streamWindowBytes, MaxReceiveBufferPerConnection: connectionWindowBytes,
 		},
-		BaseContext: func(net.Listener) context.Context { return context.WithValue(g.lifetime, forwardedKey{}, true) },
+		BaseContext: func(net.Listener) context.Context { return context.WithValue(lifetime, forwardedKey{}, true) },
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if state == http.StateClosed {
 				close(conn.(servedConn).released)
 			}
 		},
-		ErrorLog: slog.NewLogLogger(g.logger.Handler(), slog.LevelWarn),
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	return f
 }
 
-func (f *forwarder) serveRequest(w http.ResponseWriter, r *http.Request) {
+func (f *Forwarder) serveRequest(w http.ResponseWriter, r *http.Request) {
 	f.handlers.RLock()
 	defer f.handlers.RUnlock()
-	if f.group.lifetime.Err() != nil {
+	if f.lifetime.Err() != nil {
 		xrpc.AbortResponse()
 	}
 	r.RemoteAddr = r.Header.Get(clientAddressHeader)
-	f.group.node.Router.ServeHTTP(w, r)
+	f.handler.ServeHTTP(w, r)
 }
 
-// run serves forwarded requests until ctx ends or Drain shuts the server down, and returns after their handlers.
-func (f *forwarder) run(ctx context.Context) error {
+// Run serves forwarded requests until ctx ends or Shutdown is called, and returns after their handlers.
+func (f *Forwarder) Run(ctx context.Context) error {
 	context.AfterFunc(ctx, func() {
 		_ = f.server.Close() // The listener's Close cannot fail.
 		f.transport.CloseIdleConnections()
@@ -97,8 +117,13 @@ func (f *forwarder) run(ctx context.Context) error {
 	return nil
 }
 
-// serveTunnel returns when the server has finished with conn.
-func (f *forwarder) serveTunnel(ctx context.Context, conn net.Conn) error {
+// Shutdown refuses new requests, and waits for those in progress until ctx ends.
+func (f *Forwarder) Shutdown(ctx context.Context) error {
+	return f.server.Shutdown(ctx)
+}
+
+// ServeTunnel returns when the server has finished with conn.
+func (f *Forwarder) ServeTunnel(ctx context.Context, conn net.Conn) error {
 	served := servedConn{Conn: conn, released: make(chan struct{})}
 	select {
 	case f.listener.conns <- served:
@@ -110,31 +135,31 @@ func (f *forwarder) serveTunnel(ctx context.Context, conn net.Conn) error {
 }
 
 // dialTunnel dials the member whose URL is the host name of address, in hexadecimal.
-func (f *forwarder) dialTunnel(ctx context.Context, _, address string) (net.Conn, error) {
+func (f *Forwarder) dialTunnel(ctx context.Context, _, address string) (net.Conn, error) {
 	host, _, _ := net.SplitHostPort(address)
 	url, err := hex.DecodeString(host)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, f.group.getPeerTimeout())
+	ctx, cancel := context.WithTimeout(ctx, f.peerTimeout)
 	defer cancel()
-	return f.group.tunnels.Dial(ctx, string(url), forwardPath)
+	return f.tunnels.Dial(ctx, string(url), Path)
 }
 
-// forward relays a request to the leader. It returns ErrNotLeader if the request may be repeated.
-func (f *forwarder) forward(w http.ResponseWriter, r *http.Request, route *leaderRoute) (result error) {
+// Forward relays a request to the leader, until routeCtx ends. It returns ErrNotLeader if the request may be repeated.
+func (f *Forwarder) Forward(routeCtx context.Context, w http.ResponseWriter, r *http.Request, leaderURL string) (result error) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	defer context.AfterFunc(route.ctx, cancel)()
+	defer context.AfterFunc(routeCtx, cancel)()
 	var wasSent atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { wasSent.Store(true) }})
 	proxy := httputil.ReverseProxy{
 		Transport:  f.transport,
 		BufferPool: &f.buffers,
 		ErrorLog:   f.server.ErrorLog,
-		Rewrite:    func(request *httputil.ProxyRequest) { rewriteRequest(request, route.url) },
+		Rewrite:    func(request *httputil.ProxyRequest) { rewriteRequest(request, leaderURL) },
 		ModifyResponse: func(response *http.Response) error {
-			if response.Header.Get(notLeaderHeader) != "" {
+			if response.Header.Get(NotLeaderHeader) != "" {
 				return ErrNotLeader
 			}
 			for name := range response.Header {
@@ -147,10 +172,9 @@ func (f *forwarder) forward(w http.ResponseWriter, r *http.Request, route *leade
 			if errors.Is(err, ErrNotLeader) || !wasSent.Load() || r.Method == http.MethodGet {
 				result = ErrNotLeader
 			}
-			f.group.logger.Debug("forwarding failed", "member", route.url, "error", err)
+			f.logger.Debug("forwarding failed", "member", leaderURL, "error", err)
 		},
 	}
-	f.group.metrics.forwardedRequests.Inc()
 	proxy.ServeHTTP(w, r.WithContext(ctx))
 	return result
 }
@@ -169,72 +193,18 @@ func rewriteRequest(request *httputil.ProxyRequest, leaderURL string) {
 	}
 }
 
-// leaderRoute is the way to one leader. Its context ends once that member has not led for formerLeaderTimeout, so that
-// forwarded requests do not wait for a paused or unreachable member.
-type leaderRoute struct {
-	*peer
-	ctx    context.Context
-	expiry *time.Timer // Cancels ctx. It runs while the route is not current.
-}
-
-// updateRoute follows a change of leader. It requires mutex.
-func (g *Group) updateRoute() {
-	if former := g.route.Swap(nil); former != nil {
-		former.expiry.Reset(formerLeaderTimeout)
-	}
-	leader := g.peers[g.status.Lead]
-	if leader == nil {
-		return
-	}
-	if g.lastRoute == nil || g.lastRoute.peer != leader || !g.lastRoute.expiry.Stop() {
-		ctx, cancel := context.WithCancel(g.lifetime)
-		g.lastRoute = &leaderRoute{peer: leader, ctx: ctx, expiry: time.AfterFunc(formerLeaderTimeout, cancel)}
-		g.lastRoute.expiry.Stop()
-	}
-	g.route.Store(g.lastRoute)
-}
-
-type servedConn struct {
-	net.Conn
-	released chan struct{}
-}
-
-// tunnelListener passes accepted tunnels to an http.Server, which closes it once.
-type tunnelListener struct {
-	conns  chan net.Conn
-	closed chan struct{}
-}
-
-func (l *tunnelListener) Accept() (net.Conn, error) {
-	select {
-	case conn := <-l.conns:
-		return conn, nil
-	case <-l.closed:
-		return nil, net.ErrClosed
-	}
-}
-
-func (l *tunnelListener) Close() error {
-	close(l.closed)
-	return nil
-}
-
-func (l *tunnelListener) Addr() net.Addr {
-	return &net.UnixAddr{Name: forwardPath}
-}
-
 // bufferPool implements httputil.BufferPool.
 type bufferPool struct {
 	pool sync.Pool
 }
 
 func (p *bufferPool) Get() []byte {
-	if buffer, ok := p.pool.Get().(*[streamBufferBytes]byte); ok {
+	if buffer, ok := p.pool.Get().(*[transport.StreamBufferBytes]byte); ok {
 		return buffer[:]
 	}
-	return make([]byte, streamBufferBytes)
+	return make([]byte, transport.StreamBufferBytes)
 }
 
 func (p *bufferPool) Put(buffer []byte) {
-	p.pool.Put((*[streamBufferBytes]byte)(buffer))
+	p.pool.Put((*[transport.StreamBufferBytes]byte)(buffer))
 }

@@ -1,4 +1,5 @@
-package replication
+// Package raftlog stores the entries and the hard state of Raft in an event log. It starts no goroutines.
+package raftlog
 
 import (
 	"encoding/binary"
@@ -22,23 +23,25 @@ const (
 	readBatchBytes    = 1 << 20
 )
 
-// entryID names a log entry. The zero value precedes every entry.
-type entryID struct {
+// EntryID names a log entry. The zero value precedes every entry.
+type EntryID struct {
 	Term  uint64 `json:"term"`
 	Index uint64 `json:"index"`
 }
 
-// isBefore orders logs by their last entries, as elections do.
-func (id entryID) isBefore(other entryID) bool {
+// IsBefore orders logs by their last entries, as elections do.
+func (id EntryID) IsBefore(other EntryID) bool {
 	return id.Term < other.Term || id.Term == other.Term && id.Index < other.Index
 }
 
-func getEntryID(entry *raftpb.Entry) entryID {
-	return entryID{Term: entry.GetTerm(), Index: entry.GetIndex()}
+// GetEntryID returns the ID of entry.
+func GetEntryID(entry *raftpb.Entry) EntryID {
+	return EntryID{Term: entry.GetTerm(), Index: entry.GetIndex()}
 }
 
-type hardState struct {
-	commit, term, vote uint64
+// HardState is what Raft stores besides entries.
+type HardState struct {
+	Commit, Term, Vote uint64
 }
 
 // logSlot locates one entry in the files.
@@ -49,30 +52,30 @@ type logSlot struct {
 	cached    *raftpb.Entry // Nil once the entry is applied and no longer among the newest.
 }
 
-// raftLog stores Raft's entries and hard state as records of an event log. One goroutine at a time may write.
-type raftLog struct {
-	files     *eventlog.Log
+// Log stores Raft's entries and hard state as records of an event log. One goroutine at a time may write.
+type Log struct {
+	Files     *eventlog.Log
 	buffer    []byte
-	hardState hardState
+	HardState HardState
 
 	mutex        sync.Mutex
-	base         entryID   // The entry that precedes slots.
+	base         EntryID   // The entry that precedes slots.
 	slots        []logSlot // slots[i] has index base.Index+1+i.
-	durableID    entryID   // The last entry at the last commit.
+	durableID    EntryID   // The last entry at the last commit.
 	baseOffset   int64
 	evictedIndex uint64 // No entry up to this index is cached.
 	hardStateSeq int64  // The newest durable hard state record, which trimming must keep.
 }
 
-// openRaftLog loads the log that continues a store whose last applied entry is applied.
-func openRaftLog(options eventlog.Options, applied entryID) (*raftLog, error) {
+// Open loads the log that continues a store whose last applied entry is applied.
+func Open(options eventlog.Options, applied EntryID) (*Log, error) {
 	files, err := eventlog.Open(options)
 	if err != nil {
 		return nil, err
 	}
-	log := &raftLog{files: files}
+	log := &Log{Files: files}
 	if err = log.replayRecords(); err == nil {
-		err = log.alignWithStore(applied)
+		err = log.AlignWithStore(applied)
 	}
 	if err != nil {
 		files.Close()
@@ -81,8 +84,8 @@ func openRaftLog(options eventlog.Options, applied entryID) (*raftLog, error) {
 	return log, nil
 }
 
-func (l *raftLog) replayRecords() error {
-	cursor := l.files.NewCursor(l.files.TrimmedSeq())
+func (l *Log) replayRecords() error {
+	cursor := l.Files.NewCursor(l.Files.TrimmedSeq())
 	for {
 		records, err := cursor.Poll(readBatchBytes)
 		if err != nil || len(records) == 0 {
@@ -97,36 +100,37 @@ func (l *raftLog) replayRecords() error {
 			case tagEntry:
 				l.addSlot(index, logSlot{term: term, seq: record.Seq}, len(record.Payload))
 			case tagHardState:
-				l.hardState, l.hardStateSeq = hardState{commit: index, term: term, vote: third}, record.Seq
+				l.HardState, l.hardStateSeq = HardState{Commit: index, Term: term, Vote: third}, record.Seq
 			case tagReset:
-				l.base, l.slots = entryID{Term: term, Index: index}, nil
+				l.base, l.slots = EntryID{Term: term, Index: index}, nil
 			}
 		}
 	}
 }
 
-func (l *raftLog) alignWithStore(applied entryID) error {
+// AlignWithStore makes the log continue a store whose last applied entry is applied.
+func (l *Log) AlignWithStore(applied EntryID) error {
 	switch term, _ := l.Term(applied.Index); {
 	case l.base.Index > applied.Index:
 		return fmt.Errorf("%w: it starts after index %d, but the store ends at index %d", eventlog.ErrCorrupt, l.base.Index, applied.Index)
 	case l.base.Index == applied.Index:
 		l.base = applied
 	case term != applied.Term: // The process ended between installing a snapshot and recording that.
-		if err := l.reset(applied); err != nil {
+		if err := l.Reset(applied); err != nil {
 			return err
 		}
-		if err := l.files.Commit(); err != nil {
+		if err := l.Files.Commit(); err != nil {
 			return err
 		}
 	case l.base.Term == 0 && l.base.Index > 0: // The term of the last trimmed entry is not stored.
 		l.discardThrough(l.base.Index + 1)
 	}
 	// A crash can keep entries, or a snapshot, and lose the hard state that was written after them.
-	last := l.getLastID()
-	if l.hardState.term < last.Term {
-		l.hardState.term, l.hardState.vote = last.Term, raft.None
+	last := l.GetLastID()
+	if l.HardState.Term < last.Term {
+		l.HardState.Term, l.HardState.Vote = last.Term, raft.None
 	}
-	l.hardState.commit = min(max(l.hardState.commit, applied.Index), last.Index)
+	l.HardState.Commit = min(max(l.HardState.Commit, applied.Index), last.Index)
 	l.durableID = last
 	return nil
 }
@@ -135,29 +139,29 @@ func decodeFields(payload []byte) (first, second, third uint64) {
 	return binary.BigEndian.Uint64(payload), binary.BigEndian.Uint64(payload[8:]), binary.BigEndian.Uint64(payload[16:])
 }
 
-func (l *raftLog) appendRecord(tag uint16, first, second, third uint64, data []byte) (int64, error) {
+func (l *Log) appendRecord(tag uint16, first, second, third uint64, data []byte) (int64, error) {
 	payload := binary.BigEndian.AppendUint64(l.buffer[:0], first)
 	payload = binary.BigEndian.AppendUint64(payload, second)
 	payload = binary.BigEndian.AppendUint64(payload, third)
 	if payload = append(payload, data...); cap(payload) <= readBatchBytes {
 		l.buffer = payload
 	}
-	seq := l.files.AppendedSeq() + 1
-	return seq, l.files.Append(eventlog.Event{Seq: seq, Tag: tag, Payload: payload})
+	seq := l.Files.AppendedSeq() + 1
+	return seq, l.Files.Append(eventlog.Event{Seq: seq, Tag: tag, Payload: payload})
 }
 
 // addSlot requires mutex.
-func (l *raftLog) addSlot(index uint64, slot logSlot, size int) {
+func (l *Log) addSlot(index uint64, slot logSlot, size int) {
 	if index <= l.base.Index || index > l.getLastIndex()+1 { // Only in replay, when older records were trimmed.
-		l.base, l.slots = entryID{Index: index - 1}, nil
+		l.base, l.slots = EntryID{Index: index - 1}, nil
 	}
 	l.slots = l.slots[:index-l.base.Index-1]
 	slot.endOffset = l.getEndOffset(index-1) + int64(size)
 	l.slots = append(l.slots, slot)
 }
 
-// appendEntries stores entries, which are durable after commit.
-func (l *raftLog) appendEntries(entries []*raftpb.Entry) error {
+// AppendEntries stores entries, which are durable after commit.
+func (l *Log) AppendEntries(entries []*raftpb.Entry) error {
 	for _, entry := range entries {
 		seq, err := l.appendRecord(tagEntry, entry.GetIndex(), entry.GetTerm(), uint64(entry.GetType()), entry.GetData())
 		if err != nil {
@@ -170,8 +174,8 @@ func (l *raftLog) appendEntries(entries []*raftpb.Entry) error {
 	return nil
 }
 
-// reset discards every entry. The store must durably hold the state at base.
-func (l *raftLog) reset(base entryID) error {
+// Reset discards every entry. The store must durably hold the state at base.
+func (l *Log) Reset(base EntryID) error {
 	_, err := l.appendRecord(tagReset, base.Index, base.Term, 0, nil)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -179,31 +183,32 @@ func (l *raftLog) reset(base entryID) error {
 	return err
 }
 
-// commit makes the hard state and everything appended durable, with one fsync. The hard state is written last, so its
+// Commit makes the hard state and everything appended durable, with one fsync. The hard state is written last, so its
 // commit index never covers an entry that a torn write lost.
-func (l *raftLog) commit() error {
-	seq, err := l.appendRecord(tagHardState, l.hardState.commit, l.hardState.term, l.hardState.vote, nil)
+func (l *Log) Commit() error {
+	seq, err := l.appendRecord(tagHardState, l.HardState.Commit, l.HardState.Term, l.HardState.Vote, nil)
 	if err != nil {
 		return err
 	}
-	if err := l.files.Commit(); err != nil {
+	if err := l.Files.Commit(); err != nil {
 		return err
 	}
-	last := l.getLastID()
+	last := l.GetLastID()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.hardStateSeq, l.durableID = seq, last
 	return nil
 }
 
-func (l *raftLog) getDurableID() entryID {
+// GetDurableID returns the last entry at the last Commit.
+func (l *Log) GetDurableID() EntryID {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.durableID
 }
 
-// trimThrough discards the entries up to index, whose effects must be durable in the store.
-func (l *raftLog) trimThrough(index uint64) error {
+// TrimThrough discards the entries up to index, whose effects must be durable in the store.
+func (l *Log) TrimThrough(index uint64) error {
 	l.mutex.Lock()
 	if index = min(index, l.getLastIndex()); index > l.base.Index {
 		l.discardThrough(index)
@@ -213,18 +218,18 @@ func (l *raftLog) trimThrough(index uint64) error {
 		seq = min(seq, l.slots[0].seq-1)
 	}
 	l.mutex.Unlock()
-	return l.files.TrimThrough(seq)
+	return l.Files.TrimThrough(seq)
 }
 
 // discardThrough requires mutex.
-func (l *raftLog) discardThrough(index uint64) {
+func (l *Log) discardThrough(index uint64) {
 	last := *l.getSlot(index)
 	l.slots = slices.Delete(l.slots, 0, int(index-l.base.Index))
-	l.base, l.baseOffset = entryID{Term: last.term, Index: index}, last.endOffset
+	l.base, l.baseOffset = EntryID{Term: last.term, Index: index}, last.endOffset
 }
 
-// evictCache releases the memory of the entries up to maxIndex, except those within the newest keptBytes.
-func (l *raftLog) evictCache(maxIndex uint64, keptBytes int64) {
+// EvictCache releases the memory of the entries up to maxIndex, except those within the newest keptBytes.
+func (l *Log) EvictCache(maxIndex uint64, keptBytes int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	limit := min(maxIndex, l.findIndexKeeping(keptBytes))
@@ -234,15 +239,15 @@ func (l *raftLog) evictCache(maxIndex uint64, keptBytes int64) {
 	}
 }
 
-// findTrimIndex returns the highest index that at least keptBytes of entries follow, or the base index.
-func (l *raftLog) findTrimIndex(keptBytes int64) uint64 {
+// FindTrimIndex returns the highest index that at least keptBytes of entries follow, or the base index.
+func (l *Log) FindTrimIndex(keptBytes int64) uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.findIndexKeeping(keptBytes)
 }
 
-// findIndexKeeping is findTrimIndex for a caller that holds mutex, as the next three functions require too.
-func (l *raftLog) findIndexKeeping(keptBytes int64) uint64 {
+// findIndexKeeping is FindTrimIndex for a caller that holds mutex, as the next three functions require too.
+func (l *Log) findIndexKeeping(keptBytes int64) uint64 {
 	maxOffset := l.getEndOffset(l.getLastIndex()) - keptBytes
 	count, _ := slices.BinarySearchFunc(l.slots, maxOffset+1, func(slot logSlot, offset int64) int {
 		return int(slot.endOffset - offset)
@@ -250,26 +255,27 @@ func (l *raftLog) findIndexKeeping(keptBytes int64) uint64 {
 	return l.base.Index + uint64(count)
 }
 
-func (l *raftLog) getSlot(index uint64) *logSlot {
+func (l *Log) getSlot(index uint64) *logSlot {
 	return &l.slots[index-l.base.Index-1]
 }
 
-func (l *raftLog) getLastIndex() uint64 {
+func (l *Log) getLastIndex() uint64 {
 	return l.base.Index + uint64(len(l.slots))
 }
 
-func (l *raftLog) getEndOffset(index uint64) int64 {
+func (l *Log) getEndOffset(index uint64) int64 {
 	if index == l.base.Index {
 		return l.baseOffset
 	}
 	return l.getSlot(index).endOffset
 }
 
-func (l *raftLog) getLastID() entryID {
+// GetLastID returns the last entry, durable or not.
+func (l *Log) GetLastID() EntryID {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.slots) == 0 {
 		return l.base
 	}
-	return entryID{Term: l.slots[len(l.slots)-1].term, Index: l.getLastIndex()}
+	return EntryID{Term: l.slots[len(l.slots)-1].term, Index: l.getLastIndex()}
 }

@@ -1,9 +1,9 @@
-// Package tunnel opens connections between processes that share a secret, through the HTTP port of the receiver.
-// A connection is an HTTP upgrade that carries TLS 1.3, in which both ends prove possession of a key derived from the
+// Package transport carries frames and Raft messages in tunnels between processes that share a secret.
+// A tunnel is an HTTP upgrade that carries TLS 1.3, in which both ends prove possession of a key derived from the
 // secret. It is therefore authenticated and encrypted whether or not the port itself uses TLS.
 //
 // An Endpoint is safe for concurrent use and starts no goroutines.
-package tunnel
+package transport
 
 import (
 	"bufio"

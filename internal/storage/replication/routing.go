@@ -3,21 +3,20 @@ package replication
 import (
 	"context"
 	"errors"
-	"io"
 	"net/http"
-	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/storage/replication/forward"
 )
 
 const (
-	// maxReplayedBodyBytes bounds the part of a request body that is kept so that the request can be repeated.
-	maxReplayedBodyBytes = 8 << 20
-	minForwardDelay      = time.Millisecond
-	maxForwardDelay      = 50 * time.Millisecond
+	// formerLeaderTimeout is how long a forwarded request continues after its target stops being the leader.
+	formerLeaderTimeout = 2 * time.Second
+	minForwardDelay     = time.Millisecond
+	maxForwardDelay     = 50 * time.Millisecond
 )
 
 // ForwardToLeader returns a handler that runs handler on the leader, whichever member received the request. It waits
@@ -27,16 +26,16 @@ const (
 // The returned handler must be registered on the node's router, under the same route on every member.
 func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		if isForwarded(r) {
+		if forward.IsForwarded(r) {
 			return g.serveForwarded(handler, w, r)
 		}
-		body := &recordedBody{source: r.Body}
+		body := forward.RecordBody(r.Body)
 		var deadline time.Time
 		for delay := minForwardDelay; ; delay = min(2*delay, maxForwardDelay) {
 			attempt := r.WithContext(r.Context())
-			attempt.Body = &bodyReader{body: body}
+			attempt.Body = body.NewReader()
 			err := g.runOnLeader(handler, w, attempt)
-			if !errors.Is(err, ErrNotLeader) || !body.canReplay() {
+			if !errors.Is(err, ErrNotLeader) || !body.CanReplay() {
 				return err
 			}
 			if deadline.IsZero() {
@@ -75,7 +74,8 @@ func (g *Group) runOnLeader(handler xrpc.HandlerFunc, w http.ResponseWriter, r *
 	if g.isQuiescent.Load() {
 		g.driverSignal.notify() // Starts to watch the leader.
 	}
-	return g.forwarder.forward(w, r, route)
+	g.metrics.forwardedRequests.Inc()
+	return g.forwarder.Forward(route.ctx, w, r, route.url)
 }
 
 // serveForwarded never forwards again, so requests cannot loop. The member that received the request retries it.
@@ -88,7 +88,7 @@ func (g *Group) serveForwarded(handler xrpc.HandlerFunc, w http.ResponseWriter, 
 		err = handler(w, r)
 	}
 	if errors.Is(err, ErrNotLeader) {
-		w.Header().Set(notLeaderHeader, "true")
+		w.Header().Set(forward.NotLeaderHeader, "true")
 	}
 	return err
 }
@@ -100,46 +100,27 @@ func (g *Group) waitForLeader(ctx context.Context, condition func() bool) error 
 	return g.waitUntil(ctx, condition)
 }
 
-// recordedBody keeps what has been read of a request body, up to maxReplayedBodyBytes.
-type recordedBody struct {
-	mutex     sync.Mutex // An HTTP transport may still read an attempt's body after the attempt has failed.
-	source    io.Reader
-	recorded  []byte
-	readBytes int
+// leaderRoute is the way to one leader. Its context ends once that member has not led for formerLeaderTimeout, so that
+// forwarded requests do not wait for a paused or unreachable member.
+type leaderRoute struct {
+	*peer
+	ctx    context.Context
+	expiry *time.Timer // Cancels ctx. It runs while the route is not current.
 }
 
-func (b *recordedBody) canReplay() bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.readBytes == len(b.recorded)
-}
-
-// bodyReader reads a recordedBody from its start.
-type bodyReader struct {
-	body   *recordedBody
-	offset int
-}
-
-func (r *bodyReader) Read(buffer []byte) (count int, err error) {
-	body := r.body
-	body.mutex.Lock()
-	defer body.mutex.Unlock()
-	switch {
-	case r.offset < len(body.recorded):
-		count = copy(buffer, body.recorded[r.offset:])
-	case r.offset < body.readBytes:
-		return 0, ErrNoLeader
-	default:
-		count, err = body.source.Read(buffer)
-		if body.readBytes += count; body.readBytes <= maxReplayedBodyBytes {
-			body.recorded = append(body.recorded, buffer[:count]...)
-		}
+// updateRoute follows a change of leader. It requires mutex.
+func (g *Group) updateRoute() {
+	if former := g.route.Swap(nil); former != nil {
+		former.expiry.Reset(formerLeaderTimeout)
 	}
-	r.offset += count
-	return count, err
-}
-
-// Close does nothing, because the server closes the source.
-func (r *bodyReader) Close() error {
-	return nil
+	leader := g.peers[g.status.Lead]
+	if leader == nil {
+		return
+	}
+	if g.lastRoute == nil || g.lastRoute.peer != leader || !g.lastRoute.expiry.Stop() {
+		ctx, cancel := context.WithCancel(g.lifetime)
+		g.lastRoute = &leaderRoute{peer: leader, ctx: ctx, expiry: time.AfterFunc(formerLeaderTimeout, cancel)}
+		g.lastRoute.expiry.Stop()
+	}
+	g.route.Store(g.lastRoute)
 }

@@ -1,0 +1,151 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/durable"
+	"mumble.social/mumble/internal/storage/replication/archive"
+	"mumble.social/mumble/internal/storage/store"
+)
+
+type archiveHeader struct {
+	Format string      `json:"format"`
+	Role   string      `json:"role"`
+	State  storedState `json:"state"`
+}
+
+// getArchiveFormat makes the releases that do not read a position's MigrationCount refuse a migrated state.
+func getArchiveFormat(state storedState) string {
+	if state.Position.MigrationCount == 0 {
+		return "mumble-archive-1"
+	}
+	return "mumble-archive-2"
+}
+
+type archiveReader struct {
+	*archive.Reader
+	header archiveHeader
+}
+
+func newArchiveReader(input io.Reader) (reader *archiveReader, err error) {
+	reader = new(archiveReader)
+	if reader.Reader, err = archive.NewReader(input, &reader.header); err != nil {
+		return nil, err
+	}
+	if expected := getArchiveFormat(reader.header.State); reader.header.Format != expected {
+		return nil, fmt.Errorf("%w: format is %q, expected %q", archive.ErrInvalid, reader.header.Format, expected)
+	}
+	return reader, nil
+}
+
+// BackupOptions selects a part of the state. The zero value selects all of it.
+type BackupOptions struct {
+	// AfterSeq omits the events up to this number. math.MaxInt64 omits all of them; numbering continues regardless.
+	AfterSeq int64
+	// IncludeKey, if set, omits the keys for which it returns false.
+	IncludeKey func(key, value []byte) bool
+}
+
+// Backup writes a consistent copy of this member's store and retained events to output, in bounded memory, while the
+// member keeps serving. Call ReadBarrier first to include every acknowledged command. Restore reads the copy.
+func (g *Group) Backup(ctx context.Context, output io.Writer, options BackupOptions) error {
+	snapshot := g.committer.newSnapshot()
+	defer snapshot.Close()
+	state, err := readStoredState(snapshot)
+	if err != nil {
+		return err
+	}
+	writer, err := archive.NewWriter(output, archiveHeader{Format: getArchiveFormat(state), Role: g.node.Role, State: state})
+	if err != nil {
+		return err
+	}
+	if err := writer.WriteEvents(ctx, g.events, options.AfterSeq, state.Position.EmittedSeq); err != nil {
+		return err
+	}
+	err = store.Scan(snapshot, &pebble.IterOptions{UpperBound: []byte{ReservedPrefix}}, func(key, value []byte) error {
+		if options.IncludeKey != nil && !options.IncludeKey(key, value) {
+			return ctx.Err()
+		}
+		return writer.WriteKey(key, value)
+	})
+	if err != nil {
+		return err
+	}
+	return writer.Finish()
+}
+
+func (g *Group) serveBackup(w http.ResponseWriter, r *http.Request) error {
+	if err := g.ReadBarrier(r.Context()); err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	if err := g.Backup(r.Context(), w, BackupOptions{}); err != nil {
+		g.logger.Warn("backup failed", "error", err)
+		xrpc.AbortResponse()
+	}
+	return nil
+}
+
+// VerifyBackup reads a whole backup and returns an error if it is truncated or damaged.
+func VerifyBackup(input io.Reader) error {
+	reader, err := newArchiveReader(input)
+	for err == nil && reader.Kind != archive.RecordEnd {
+		err = reader.ReadRecord()
+	}
+	return err
+}
+
+// Restore creates a member's state in dataDir from the output of Group.Backup, atomically, and returns the role that
+// wrote the backup. dataDir must hold no such state. The result belongs to no group: it runs standalone, or forms a new
+// group with members whose data directories are empty. Its Continuity is StateRestored.
+func Restore(ctx context.Context, fs vfs.FS, dataDir string, input io.Reader) (role string, err error) {
+	source, err := newArchiveReader(input)
+	if err != nil {
+		return "", err
+	}
+	source.header.State.Membership = membership{}
+	lock, err := daemon.OpenDataDirectory(fs, dataDir, source.header.Role)
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	finalPath := fs.PathJoin(dataDir, directoryName)
+	if _, err := fs.Stat(finalPath); !errors.Is(err, os.ErrNotExist) {
+		return "", errors.Join(fmt.Errorf("%s already holds data; restore into an empty directory", dataDir), err)
+	}
+	temporaryPath := finalPath + ".tmp"
+	if err := restoreReplica(ctx, fs, temporaryPath, source); err != nil {
+		return "", errors.Join(err, fs.RemoveAll(temporaryPath))
+	}
+	if err := fs.Rename(temporaryPath, finalPath); err != nil {
+		return "", err
+	}
+	return source.header.Role, durable.SyncDirectory(fs, dataDir)
+}
+
+func restoreReplica(ctx context.Context, fs vfs.FS, directory string, source *archiveReader) error {
+	if err := fs.RemoveAll(directory); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	restored, err := openReplica(fs, directory, Config{}.applyDefaults(""), slog.New(slog.DiscardHandler), cancel)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(restored.installArchive(ctx, source), restored.closeFiles()); err != nil {
+		return err
+	}
+	return writeRollbacks(fs, directory, rollbackRecord{LastSuspected: 1, LastRestored: 1})
+}

@@ -1,0 +1,87 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"mumble.social/mumble/internal/storage/eventlog"
+)
+
+// FirstIndex implements raft.Storage, as do LastIndex, Term and Entries.
+func (l *Log) FirstIndex() (uint64, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.base.Index + 1, nil
+}
+
+func (l *Log) LastIndex() (uint64, error) {
+	return l.GetLastID().Index, nil
+}
+
+func (l *Log) Term(index uint64) (uint64, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch {
+	case index < l.base.Index:
+		return 0, raft.ErrCompacted
+	case index > l.getLastIndex():
+		return 0, raft.ErrUnavailable
+	case index == l.base.Index:
+		return l.base.Term, nil
+	}
+	return l.getSlot(index).term, nil
+}
+
+// Entries returns the entries in [low, high), up to maxBytes but at least one.
+// A read error panics with a Failure, because Raft would otherwise panic with the bare error.
+func (l *Log) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if low <= l.base.Index {
+		return nil, raft.ErrCompacted
+	}
+	if high > l.getLastIndex()+1 {
+		return nil, raft.ErrUnavailable
+	}
+	var entries []*raftpb.Entry
+	var records []eventlog.Event
+	startOffset := l.getEndOffset(low - 1)
+	for index := low; index < high; index++ {
+		slot := l.getSlot(index)
+		if index > low && uint64(slot.endOffset-startOffset) > maxBytes {
+			break
+		}
+		entry := slot.cached
+		if entry == nil {
+			records = l.seekRecord(records, slot.seq)
+			entry = decodeEntry(records[0].Payload)
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
+}
+
+// seekRecord returns consecutive records that start with seq, taken from records if it has them.
+func (l *Log) seekRecord(records []eventlog.Event, seq int64) []eventlog.Event {
+	if len(records) > 0 && seq-records[0].Seq < int64(len(records)) {
+		return records[seq-records[0].Seq:]
+	}
+	records, err := l.Files.NewCursor(seq - 1).Poll(readBatchBytes / 4)
+	if err != nil || len(records) == 0 {
+		panic(Failure{fmt.Errorf("read Raft log record seq=%d: %w", seq, errors.Join(err, eventlog.ErrNotFound))})
+	}
+	return records
+}
+
+func decodeEntry(payload []byte) *raftpb.Entry {
+	index, term, entryType := decodeFields(payload)
+	return &raftpb.Entry{Index: &index, Term: &term, Type: raftpb.EntryType(entryType).Enum(), Data: payload[recordFieldsBytes:]}
+}
+
+// Failure is the panic value that carries an error out of the Raft library, to Group.updateRaft.
+type Failure struct {
+	Err error
+}
