@@ -62,9 +62,9 @@ await thread.screenshot({ path: `${outputDirectory}/web-provenance.png` })
 const phone = await openPage(user, `#/profile/${user.did}`, { ...PHONE, colorScheme: 'dark', deviceScaleFactor: 1.5 })
 await phone.screenshot({ path: `${outputDirectory}/web-phone.png` })
 
-// The dashboard adds a point to its charts each time that it reloads itself.
+// The dashboard adds a point to its charts every second.
 const dashboard = await browser.newPage(DESKTOP)
 await dashboard.goto(dashboardUrl)
-for (let reloadCount = 0; reloadCount < 90; reloadCount++) await dashboard.waitForEvent('load')
+await dashboard.waitForTimeout(90_000)
 await dashboard.screenshot({ path: `${outputDirectory}/dashboard.png`, fullPage: true })
 await browser.close()

@@ -33,7 +33,7 @@ func MigrateRecords(visit func(tx *replication.Transaction, storage StorageID, p
 				return false, tx.Set(recordScanCursorKey, bytes.Clone(key))
 			}
 			storage := StorageID(binary.BigEndian.Uint64(key[1:]))
-			if key[subtableIndex] != subtableRecord { // Records are the last subtable.
+			if len(key) == subtableIndex || key[subtableIndex] != subtableRecord { // Records are the last subtable.
 				iterator.SeekGE(storage.RecordKey(""))
 				continue
 			}
