@@ -1,19 +1,15 @@
 package identity_test
 
 import (
-	"errors"
-	"fmt"
+	"context"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"mumble.social/mumble/internal/atproto/plc"
-	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/directory"
 	"mumble.social/mumble/internal/platform/daemon"
-	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/storage/replication/replicationtest"
@@ -44,43 +40,13 @@ func TestBarrierHoldsThroughDirectoryFailover(t *testing.T) {
 	network := netclient.NewUnguarded()
 	defer network.Close()
 	writer := plc.Client{HTTP: network.HTTP(), BaseURL: cluster.URL}
-	rotationKey := signing.DerivePrivateKey(signing.K256, []byte("rotation"))
 
 	var rotationCount atomic.Int64
-	var isFinished atomic.Bool
-	group, ctx := errgroup.WithContext(t.Context())
-	group.Go(func() error {
-		var genesis, head plc.Operation
-		for ; !isFinished.Load(); time.Sleep(20 * time.Millisecond) {
-			key := signing.DerivePrivateKey(signing.K256, fmt.Append(nil, rotationCount.Load())).Public()
-			next, err := plc.NewUpdate(head.CID, plc.NewData(key, "alice.test", firstHost, rotationKey.Public()), rotationKey)
-			if err != nil {
-				return err
-			}
-			if !head.CID.Defined() {
-				genesis = *next
-			}
-			if writer.Submit(ctx, genesis.DID(), next) != nil {
-				continue // The same operation is submitted again.
-			}
-			err = mirror.StartBarrier().Wait(ctx)
-			if current, _ := mirror.Lookup(genesis.DID()); err != nil || current.Epoch != next.CID {
-				return errors.Join(err, fmt.Errorf("epoch after the barrier = %s, expected %s", current.Epoch, next.CID))
-			}
-			head = *next
-			rotationCount.Add(1)
-		}
-		return nil
-	})
-	waitForRotations := func() {
-		target := rotationCount.Load() + 5
-		daemontest.WaitUntil(t, "five more rotations", func() error {
-			if count := rotationCount.Load(); count < target && ctx.Err() == nil {
-				return fmt.Errorf("%d of %d", count, target)
-			}
-			return nil
-		})
-	}
+	var group errgroup.Group
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	group.Go(func() error { return identitytest.CheckRotations(ctx, writer, mirror, "alice.test", &rotationCount) })
+	waitForRotations := func() { identitytest.WaitForRotations(t, &rotationCount) }
 	for range 3 {
 		waitForRotations()
 		leader, _ := cluster.WaitForLeader()
@@ -91,7 +57,7 @@ func TestBarrierHoldsThroughDirectoryFailover(t *testing.T) {
 		leader.Start()
 		leader.WaitUntilReady()
 	}
-	isFinished.Store(true)
+	cancel()
 	if err := group.Wait(); err != nil {
 		t.Fatal(err)
 	}
