@@ -42,10 +42,10 @@ func TestOneLocalWitnessPassesBarriersAndEveryOneMustSeeAChange(t *testing.T) {
 	}
 
 	requireNoError(t, group.members[2].Stop())
-	group.CreateAccount("carol.test", hostURL)
 	if status := submitUpdate(t, group.Directory, *other, "dave.test", other.RotationKey); status != http.StatusServiceUnavailable {
 		t.Fatalf("change without one witness: status %d, expected 503", status)
 	}
+	group.CreateAccount("carol.test", hostURL)
 	requireNoError(t, group.members[0].Stop())
 	requireEpoch(t, account, view)
 
