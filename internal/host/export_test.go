@@ -5,9 +5,13 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/host/blobs"
+	"mumble.social/mumble/internal/storage/replication"
 )
 
 // CollectBlobs runs the hourly collection as of now.
 func (h *Host) CollectBlobs(ctx context.Context, now time.Time) error {
 	return blobs.CollectGarbage(ctx, h.backend, now)
 }
+
+// GetGroup returns the host's replicated group.
+func (h *Host) GetGroup() *replication.Group { return h.backend.Store.Group }
