@@ -14,7 +14,9 @@ const MAX_REQUEST_AGE_MS = 2 * 60_000;
 export async function writeRecord(method, input) {
   const { did } = requireSession();
   const output = await callHost(`com.atproto.repo.${method}`, { input: { repo: did, ...input } });
-  if (output.commit) recordWrite(did, output.commit.rev);
+  // A repeated write changes nothing, and so names no commit.
+  const { rev } = output.commit ?? (await callHost('com.atproto.sync.getLatestCommit', { parameters: { did } }));
+  recordWrite(did, rev);
   return output;
 }
 
