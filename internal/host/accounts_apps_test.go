@@ -1,10 +1,13 @@
 package host_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -69,4 +72,44 @@ func TestRevokingAnAppPasswordEndsOnlyItsSessions(t *testing.T) {
 	f.check(f.call(f.alice.Client, changePassword, object{"password": testPassword, "newPassword": "other"}))
 	_, err = f.signIn(f.alice.Handle, secondPassword)
 	f.expectError(err, "AuthenticationRequired")
+}
+
+func TestAccountPageNeedsTheCurrentPassword(t *testing.T) {
+	f, members := startMailboxGroup(t)
+	requestCount := 0
+	submit := func(expectedStatus int, form url.Values) (token, secret string) {
+		t.Helper()
+		requestCount++
+		response, err := f.host.API.XRPC.HTTP.PostForm(members[requestCount%len(members)].URL+"/account", form)
+		f.check(err)
+		defer response.Body.Close()
+		page, err := io.ReadAll(response.Body)
+		if f.check(err); response.StatusCode != expectedStatus || bytes.Contains(page, []byte("<script")) {
+			t.Fatalf("form %v: status %d, expected %d and no script:\n%s", form, response.StatusCode, expectedStatus, page)
+		}
+		findText := func(pattern string) string { return string(regexp.MustCompile(pattern + "|$").FindSubmatch(page)[1]) }
+		return findText(`name="token" value="(.*?)"`), findText(`<code>(.*?)<`)
+	}
+	token, _ := submit(http.StatusOK, url.Values{"identifier": {"alice"}, "password": {testPassword}})
+	applyAction := func(expectedStatus int, action, value string) (secret string) {
+		t.Helper()
+		_, secret = submit(expectedStatus, url.Values{"token": {token}, "action": {action}, "value": {value}})
+		return secret
+	}
+	appPassword := applyAction(http.StatusOK, "add-app-password", "<script>")
+	app, err := f.signIn("alice", appPassword)
+	f.check(err)
+	submit(http.StatusUnauthorized, url.Values{"identifier": {"alice"}, "password": {appPassword}})
+	submit(http.StatusUnauthorized, url.Values{"token": {f.alice.AccessToken}})
+	applyAction(http.StatusOK, "revoke-app-password", "<script>")
+	f.expectError(f.tryPost(app), "ExpiredToken")
+	applyAction(http.StatusOK, "change-email", "new@example.test")
+	f.check(f.call(f.alice.Client, signOperation, object{"token": applyAction(http.StatusOK, "issue-code", "")}))
+	applyAction(http.StatusOK, "change-password", "other")
+	applyAction(http.StatusUnauthorized, "delete", f.alice.Handle)
+	token, _ = submit(http.StatusOK, url.Values{"identifier": {"new@example.test"}, "password": {"other"}})
+	applyAction(http.StatusBadRequest, "delete", "bob.test")
+	f.expectStatus(f.alice.DID, "")
+	applyAction(http.StatusOK, "delete", "@"+f.alice.Handle)
+	f.expectStatus(f.alice.DID, hostapi.StatusDeleted)
 }

@@ -129,8 +129,10 @@ test('signs in, posts, reads the timeline, refreshes and is revoked', async () =
   for (const deadline = Date.now() + 60_000; Date.now() < deadline && !(await getTimeline()).ok; );
   assert.equal((await readJson(getTimeline())).feed[0].post.uri, uri)
 
-  const revocation = encodeProcedure({ clientId: client.clientMetadata.client_id })
-  await fetch(`${hostUrl}/xrpc/social.mumble.server.revokeAuthorization`, { ...revocation, headers: { Authorization: `Bearer ${account.accessJwt}` } })
+  await page.goto(`${hostUrl}/account?identifier=alice`)
+  await submitForm(page, { Password: password }, 'Sign in')
+  await submitForm(page, {}, 'Sign this app out')
+  await page.getByRole('status').waitFor()
   assert.equal((await createRecord(session, 'app.bsky.feed.post')).status, 401)
 })
 

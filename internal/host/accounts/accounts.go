@@ -68,6 +68,8 @@ func Register(b *backend.Backend, openSignup bool) *Service {
 	} {
 		b.Router.Procedure(nsid, update(b.Authenticate(handler)))
 	}
+	b.Router.HandleFunc("GET /account", s.servePage)
+	b.Router.HandleFunc("POST /account", update(s.servePage))
 	s.registerAdministration()
 	return s
 }

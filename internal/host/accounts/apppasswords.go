@@ -54,6 +54,14 @@ func (s *Service) createAppPassword(w http.ResponseWriter, r *http.Request, acco
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &view); err != nil {
 		return err
 	}
+	if err := s.addAppPassword(account, &view); err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, view)
+}
+
+// addAppPassword sets view.Password and view.CreatedAt.
+func (s *Service) addAppPassword(account *state.Repo, view *appPasswordView) error {
 	if encoded, err := json.Marshal(view.Name); err != nil || view.Name == "" || len(encoded) > maxAppPasswordNameBytes {
 		return xrpc.InvalidRequest("name is required, and must have at most %d bytes in JSON", maxAppPasswordNameBytes)
 	}
@@ -79,10 +87,7 @@ func (s *Service) createAppPassword(w http.ResponseWriter, r *http.Request, acco
 		details.AppPasswords = slices.Insert(details.AppPasswords, created.ID-1, created)
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	return xrpc.WriteJSON(w, view)
+	return err
 }
 
 func (s *Service) listAppPasswords(w http.ResponseWriter, _ *http.Request, account *state.Repo) error {
@@ -103,8 +108,12 @@ func (s *Service) revokeAppPassword(_ http.ResponseWriter, r *http.Request, acco
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
+	return s.removeAppPassword(account, input.Name)
+}
+
+func (s *Service) removeAppPassword(account *state.Repo, name string) error {
 	_, err := s.UpdateDetails(account.DID, func(change *commit.Change, details *state.Details) error {
-		if index := slices.IndexFunc(details.AppPasswords, func(stored state.AppPassword) bool { return stored.Name == input.Name }); index >= 0 {
+		if index := slices.IndexFunc(details.AppPasswords, func(stored state.AppPassword) bool { return stored.Name == name }); index >= 0 {
 			change.Account.EndSessions(func(id int64) bool { return auth.GetAppPasswordID(id) == details.AppPasswords[index].ID })
 			details.AppPasswords = slices.Delete(details.AppPasswords, index, index+1)
 		}

@@ -42,23 +42,27 @@ func (s *Service) listAuthorizations(w http.ResponseWriter, _ *http.Request, acc
 	return xrpc.WriteJSON(w, map[string]any{"authorizations": views})
 }
 
-// revokeAuthorization ends every session of one OAuth client. It rewrites the details so that the change is
-// sealed, and a restore cannot undo it.
+// revokeAuthorization ends every session of one OAuth client.
 func (s *Service) revokeAuthorization(_ http.ResponseWriter, r *http.Request, account *state.Repo) error {
 	var input struct{ ClientID string }
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
+	return s.endClientSessions(account, input.ClientID)
+}
+
+// endClientSessions rewrites the details so that the change is sealed, and a restore cannot undo it.
+func (s *Service) endClientSessions(account *state.Repo, clientID string) error {
 	_, err := s.UpdateDetails(account.DID, func(change *commit.Change, _ *state.Details) error {
 		views, err := s.readAuthorizations(change.Current)
 		if err != nil {
 			return err
 		}
 		change.Account.EndSessions(func(id int64) bool {
-			return slices.ContainsFunc(views, func(view authorizationView) bool { return view.sessionID == id && view.ClientID == input.ClientID })
+			return slices.ContainsFunc(views, func(view authorizationView) bool { return view.sessionID == id && view.ClientID == clientID })
 		})
 		if len(change.Account.Sessions) == len(change.Current.Sessions) {
-			return xrpc.NewError(http.StatusBadRequest, "AuthorizationNotFound", "clientId=%.300q has no session", input.ClientID)
+			return xrpc.NewError(http.StatusBadRequest, "AuthorizationNotFound", "clientId=%.300q has no session", clientID)
 		}
 		return nil
 	})

@@ -23,7 +23,11 @@ func (s *Service) confirmEmail(_ http.ResponseWriter, r *http.Request, account *
 	if normalizeEmail(input.Email) != account.Email {
 		return xrpc.NewError(http.StatusBadRequest, "InvalidEmail", "email=%.300q is not the account's address", input.Email)
 	}
-	if _, err := s.RedeemCode(r, account, input.Token, confirmEmailMethod); err != nil {
+	return s.redeemConfirmation(r, account, input.Token)
+}
+
+func (s *Service) redeemConfirmation(r *http.Request, account *state.Repo, code string) error {
+	if _, err := s.RedeemCode(r, account, code, confirmEmailMethod); err != nil {
 		return err
 	}
 	_, err := s.UpdateDetails(account.DID, func(change *commit.Change, details *state.Details) error {
@@ -49,21 +53,28 @@ func (s *Service) updateEmail(_ http.ResponseWriter, r *http.Request, account *s
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
-	if input.EmailAuthFactor || normalizeEmail(input.Email) == "" {
-		return xrpc.InvalidRequest("email is required, and this host does not offer emailAuthFactor")
-	}
-	if normalizeEmail(input.Email) == account.Email {
-		return nil
-	}
-	email, err := s.checkNewEmail(input.Email)
-	if err != nil {
-		return err
+	if input.EmailAuthFactor {
+		return xrpc.InvalidRequest("this host does not offer emailAuthFactor")
 	}
 	if input.Token == "" {
 		return xrpc.NewError(http.StatusBadRequest, "TokenRequired", "token must be the account's password, or the code that requestEmailUpdate sends")
 	}
 	if err := s.ConfirmOwner(r, account, input.Token); err != nil {
 		return err
+	}
+	return s.replaceEmail(account, input.Email)
+}
+
+func (s *Service) replaceEmail(account *state.Repo, text string) error {
+	if normalizeEmail(text) == account.Email {
+		return nil
+	}
+	email, err := s.checkNewEmail(text)
+	if err != nil {
+		return err
+	}
+	if email == "" {
+		return xrpc.InvalidRequest("email is required")
 	}
 	_, err = s.UpdateDetails(account.DID, func(change *commit.Change, details *state.Details) error {
 		change.Account.Email, details.EmailConfirmed = email, false

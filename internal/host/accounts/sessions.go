@@ -58,7 +58,7 @@ func (s *Service) findAccount(identifier string) (*state.Repo, error) {
 	if email := normalizeEmail(identifier); strings.LastIndex(email, "@") > 0 {
 		return s.Store.FindRepoByKey(state.EmailKey(email))
 	}
-	account, err := s.Store.FindRepo(identifier)
+	account, err := s.Store.FindRepo(s.CompleteHandle(identifier))
 	if xrpc.HasErrorName(err, "RepoNotFound", "InvalidRequest") {
 		return nil, nil
 	}

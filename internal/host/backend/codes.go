@@ -16,7 +16,7 @@ import (
 	"mumble.social/mumble/internal/host/state"
 )
 
-// CodeLifetime is how long a code that the host has sent by email is valid.
+// CodeLifetime is how long a code of IssueCode is valid.
 const CodeLifetime = 15 * time.Minute
 
 // ErrNoMailer refuses a request that only an email can fulfill.
@@ -48,16 +48,10 @@ func buildCodeKey(method, code string) []byte {
 	return state.ExpiringKey("email", string(digest[:]))
 }
 
-// SendCode emails the owner of account a code that authorizes one call of method.
-func (b *Backend) SendCode(ctx context.Context, account *state.Repo, method string) error {
-	if b.Mailer == nil {
-		return ErrNoMailer
-	}
-	if account.Email == "" {
-		return xrpc.InvalidRequest("%s has no email address; set one with updateEmail", account.DID)
-	}
-	if err := b.Limits.Emails.Take(string(account.DID)+method, 1); err != nil {
-		return err
+// IssueCode returns a code that authorizes one call of method for account.
+func (b *Backend) IssueCode(ctx context.Context, account *state.Repo, method string) (string, error) {
+	if err := b.Limits.Codes.Take(string(account.DID)+method, 1); err != nil {
+		return "", err
 	}
 	text := rand.Text()
 	code := text[:5] + "-" + text[5:10] // Standard clients accept only this form.
@@ -66,6 +60,18 @@ func (b *Backend) SendCode(ctx context.Context, account *state.Repo, method stri
 	if err == nil {
 		err = b.Store.Execute(ctx, &command)
 	}
+	return code, err
+}
+
+// SendCode emails the result of IssueCode to the owner of account.
+func (b *Backend) SendCode(ctx context.Context, account *state.Repo, method string) error {
+	if b.Mailer == nil {
+		return ErrNoMailer
+	}
+	if account.Email == "" {
+		return xrpc.InvalidRequest("%s has no email address; set one with updateEmail", account.DID)
+	}
+	code, err := b.IssueCode(ctx, account, method)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,14 @@ import (
 	"mumble.social/mumble/internal/sync/identity"
 )
 
+// CompleteHandle puts a bare name under the host's domain.
+func (b *Backend) CompleteHandle(text string) string {
+	if text = strings.TrimSpace(text); !strings.ContainsAny(text, ".:") {
+		return text + b.HandleDomain
+	}
+	return text
+}
+
 // ReserveHandle normalizes a handle and checks that owner may have it. owner is the zero Identity
 // for an account that has no DID yet. The caller must call release after it has stored the handle.
 func (b *Backend) ReserveHandle(ctx context.Context, text string, owner identity.Identity) (handle string, release func(), err error) {

@@ -10,7 +10,7 @@ import (
 type Limits struct {
 	SignupPerAddress, SignInPerAddress, SignInPerAccount, AuthorizationsPerAddress *ratelimit.Limiter
 	// The remaining limits are per account.
-	RecordWrites, Refreshes, IdentityChanges, Imports, BlobKiB, Emails, Reports *ratelimit.Limiter
+	RecordWrites, Refreshes, IdentityChanges, Imports, BlobKiB, Codes, Reports *ratelimit.Limiter
 }
 
 // NewLimits returns the limits of a host that is open to the internet.
@@ -23,7 +23,7 @@ func NewLimits() Limits {
 		Refreshes:        newLimiter("session refreshes by one account", 1000, time.Hour),
 		IdentityChanges:  newLimiter("identity requests for one account", 60, time.Hour),
 		Imports:          newLimiter("imports by one account", 20, time.Hour),
-		Emails:           newLimiter("emails of one kind for one account", 10, time.Hour),
+		Codes:            newLimiter("codes of one kind for one account", 10, time.Hour),
 		Reports:          newLimiter("reports by one account", 100, 24*time.Hour),
 		BlobKiB:          newLimiter("KiB of blobs from one account", 2<<20, time.Hour),
 

@@ -34,9 +34,9 @@ func (b *Backend) CountAttempt(r *http.Request, account *state.Repo) error {
 }
 
 // ConfirmOwner guards an irreversible operation against a leaked session. proof is the account's password, a code
-// of OfferCode, or a service token for this host and the request's method that one of the identity's rotation keys has signed.
+// of IssueCode, or a service token for this host and the request's method that one of the identity's rotation keys has signed.
 func (b *Backend) ConfirmOwner(r *http.Request, account *state.Repo, proof string) (err error) {
-	if b.Mailer != nil && codePattern.MatchString(proof) { // A password can have the same form.
+	if codePattern.MatchString(proof) { // A password can have the same form.
 		if _, err := b.RedeemCode(r, account, proof, auth.GetMethod(r)); !errors.Is(err, errInvalidCode) {
 			return err
 		}
@@ -51,7 +51,7 @@ func (b *Backend) ConfirmOwner(r *http.Request, account *state.Repo, proof strin
 		return err
 	}
 	return xrpc.NewError(http.StatusBadRequest, "InvalidToken",
-		"confirm the operation with the password of %s, with a code from its email, or with a token that one of its rotation keys has signed", account.DID)
+		"confirm the operation with the password of %s, with a code from its email or %s/account, or with a token that one of its rotation keys has signed", account.DID, b.PublicURL)
 }
 
 func (b *Backend) checkOwnerToken(r *http.Request, account *state.Repo, token *servicetoken.Token) (bool, error) {

@@ -77,11 +77,9 @@ func (s *server) serveAuthorization(w http.ResponseWriter, r *http.Request) (err
 }
 
 func (s *server) renderPage(w http.ResponseWriter, page authorizationPage, failure error) error {
-	status := http.StatusOK
-	if failure != nil {
-		if status, page.Error = xrpc.ToError(failure).Status, xrpc.ToError(failure).Message; status == http.StatusInternalServerError {
-			return failure
-		}
+	status, err := pages.DescribeFailure(failure, &page.Error)
+	if err != nil {
+		return err
 	}
 	if hinted, err := s.Store.FindRepo(page.LoginHint); err == nil && strings.HasPrefix(page.LoginHint, "did:") {
 		page.LoginHint = hinted.Handle
@@ -110,24 +108,16 @@ func (s *server) submitForm(r *http.Request, page *authorizationPage) (response 
 		}
 	case page.Form == formSignUp:
 		account, err = s.SignUp(r, accounts.SignupInput{
-			Handle: s.completeHandle(values.Get("handle")), Email: values.Get("email"), InviteCode: values.Get("inviteCode"), Password: &password,
+			Handle: s.CompleteHandle(values.Get("handle")), Email: values.Get("email"), InviteCode: values.Get("inviteCode"), Password: &password,
 		}, nil)
 	default:
-		account, err = s.SignIn(r, s.completeHandle(values.Get("identifier")), password)
+		account, err = s.SignIn(r, values.Get("identifier"), password)
 	}
 	if err != nil || account == nil {
 		return nil, err
 	}
 	code, err := s.issueCode(account, page.pushedRequest)
 	return url.Values{"code": {code}}, err
-}
-
-// completeHandle puts a bare name under the host's domain.
-func (s *server) completeHandle(text string) string {
-	if text = strings.TrimSpace(text); !strings.ContainsAny(text, ".:") {
-		return text + s.HandleDomain
-	}
-	return text
 }
 
 func (s *server) redirectToClient(w http.ResponseWriter, request pushedRequest, response url.Values) error {

@@ -6,6 +6,8 @@ import (
 	"embed"
 	"html/template"
 	"net/http"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 //go:embed *.html
@@ -27,4 +29,17 @@ func Render(w http.ResponseWriter, status int, fileName string, data any) error 
 	w.WriteHeader(status)
 	_, _ = page.WriteTo(w) // A failure means that the client has disconnected.
 	return nil
+}
+
+// DescribeFailure sets message to the text that a page shows for failure, which may be nil, and returns the page's
+// status. It returns an internal error instead, for the router to log.
+func DescribeFailure(failure error, message *string) (status int, err error) {
+	if failure == nil {
+		return http.StatusOK, nil
+	}
+	response := xrpc.ToError(failure)
+	if *message = response.Message; response.Status == http.StatusInternalServerError {
+		return 0, failure
+	}
+	return response.Status, nil
 }

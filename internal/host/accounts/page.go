@@ -1,0 +1,138 @@
+package accounts
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/pages"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/sync/identity"
+)
+
+// pageTokenLifetime is how long the account page works after the owner has entered the password.
+const pageTokenLifetime = 15 * time.Minute
+
+// accountPage is the data of account.html. It offers what needs the password, so that no app has to ask for that.
+type accountPage struct {
+	Identifier            string
+	Notice, Secret, Error string
+	SendsEmail            bool
+
+	// The remaining fields are set once the owner has signed in.
+	Account        *state.Repo
+	Token          string
+	Details        state.Details
+	Authorizations []authorizationView
+}
+
+// servePage sets no cookie. Each form carries the password or a token, so another site cannot forge one.
+func (s *Service) servePage(w http.ResponseWriter, r *http.Request) error {
+	r.Body = http.MaxBytesReader(w, r.Body, backend.MaxInputBytes)
+	if err := r.ParseForm(); err != nil {
+		return xrpc.InvalidRequest("the form is malformed: %v", err)
+	}
+	page := accountPage{Identifier: r.Form.Get("identifier"), SendsEmail: s.Mailer != nil}
+	var failure error
+	if r.Method == http.MethodPost {
+		failure = s.submitPage(r, &page)
+	}
+	status, err := pages.DescribeFailure(failure, &page.Error)
+	if err != nil {
+		return err
+	}
+	return pages.Render(w, status, "account.html", page)
+}
+
+func (s *Service) submitPage(r *http.Request, page *accountPage) error {
+	account, expiresAt, err := s.authenticatePage(r)
+	if err != nil {
+		return err
+	}
+	failure := s.applyPageAction(r, account, page)
+	current := s.Store.GetRepo(account.DID)
+	if page.Identifier = current.Handle; !bytes.Equal(current.PasswordHash, account.PasswordHash) {
+		return failure
+	}
+	claims := jwt.RegisteredClaims{Subject: string(account.DID), ExpiresAt: jwt.NewNumericDate(expiresAt)}
+	if page.Token, err = jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(s.derivePageKey(account)); err != nil {
+		return err
+	}
+	if page.Details, err = s.Store.ReadDetails(account.DID); err != nil {
+		return err
+	}
+	if page.Authorizations, err = s.readAuthorizations(current); err != nil {
+		return err
+	}
+	page.Account = current
+	return failure
+}
+
+// derivePageKey returns a key that changes with the password.
+func (s *Service) derivePageKey(account *state.Repo) []byte {
+	return slices.Concat([]byte("account page "), s.Store.GetSecrets().TokenKey, account.PasswordHash)
+}
+
+func (s *Service) authenticatePage(r *http.Request) (account *state.Repo, expiresAt time.Time, err error) {
+	form := r.PostForm
+	if !form.Has("token") {
+		account, err = s.SignIn(r, form.Get("identifier"), form.Get("password"))
+		return account, s.Committer.Clock.Now().Add(pageTokenLifetime), err
+	}
+	var claims jwt.RegisteredClaims
+	_, err = jwt.ParseWithClaims(form.Get("token"), &claims, func(*jwt.Token) (_ any, err error) {
+		if account, err = s.Store.FindRepo(claims.Subject); err != nil {
+			return nil, err
+		}
+		return s.derivePageKey(account), nil
+	}, jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Name}), jwt.WithExpirationRequired(), jwt.WithTimeFunc(s.Committer.Clock.Now))
+	if err != nil {
+		return nil, expiresAt, xrpc.NewError(http.StatusUnauthorized, "ExpiredToken", "The page has expired, and nothing was changed. Sign in again.")
+	}
+	return account, claims.ExpiresAt.Time, nil
+}
+
+// applyPageAction sets page.Notice to the text for a success.
+func (s *Service) applyPageAction(r *http.Request, account *state.Repo, page *accountPage) (err error) {
+	action, value := r.PostForm.Get("action"), r.PostForm.Get("value")
+	if action == "" {
+		return nil
+	}
+	if err := account.CheckNotTakendown(); err != nil && action != "issue-code" {
+		return err
+	}
+	switch action {
+	case "change-password":
+		page.Notice, err = "Your password has been changed, and every app has been signed out.", s.replacePassword(r, account, value, noSessionID)
+	case "change-email":
+		page.Notice, err = "Your email address has been changed.", s.replaceEmail(account, value)
+	case "request-confirmation":
+		page.Notice, err = "A code has been sent to your email address.", s.SendCode(r.Context(), account, confirmEmailMethod)
+	case "confirm-email":
+		page.Notice, err = "Your email address is confirmed.", s.redeemConfirmation(r, account, value)
+	case "add-app-password":
+		view := appPasswordView{Name: value}
+		err = s.addAppPassword(account, &view)
+		page.Notice, page.Secret = "Copy the app password now. It is not shown again.", view.Password
+	case "revoke-app-password":
+		page.Notice, err = "The app password has been revoked.", s.removeAppPassword(account, value)
+	case "revoke-authorization":
+		page.Notice, err = "The app has been signed out.", s.endClientSessions(account, value)
+	case "issue-code":
+		page.Notice = "This code lets an app change your keys or your host once, in the next 15 minutes."
+		page.Secret, err = s.IssueCode(r.Context(), account, "com.atproto.identity.signPlcOperation")
+	case "delete":
+		if handle, err := identity.NormalizeHandle(value); err != nil || handle != account.Handle {
+			return xrpc.InvalidRequest("Nothing was deleted. Type %s to confirm.", account.Handle)
+		}
+		page.Notice, err = "Your account has been deleted.", s.eraseAccount(account.DID)
+	default:
+		return xrpc.InvalidRequest("action=%.100q is unknown", action)
+	}
+	return err
+}
