@@ -44,6 +44,8 @@ type Result struct {
 	RecordCount   int      `json:"recordCount"`
 	FeedItemCount int      `json:"feedItemCount"`
 	Differences   []string `json:"differences"` // The first 20; empty if the view is faithful.
+	// TakenDown has the paths, or the DID, that the view reports as taken down. They are no difference.
+	TakenDown []string `json:"takenDown,omitempty"`
 }
 
 var errRevisionChanged = errors.New("the view is at another revision than the export")
@@ -80,7 +82,10 @@ func runOnce(ctx context.Context, client *http.Client, target Target) (Result, e
 		result: Result{View: target.ViewURL, DID: target.DID, Rev: export.Commit.Rev, SignedRoot: export.Commit.Data.String(), Differences: []string{}},
 	}
 	for _, compare := range []func(context.Context) error{a.compareRecords, a.compareAuthorFeed, a.compareFollows} {
-		if err := compare(ctx); err != nil {
+		if err := compare(ctx); xrpc.HasErrorName(err, "RepoTakendown") {
+			a.result.TakenDown = []string{target.DID}
+			break
+		} else if err != nil {
 			return a.result, fmt.Errorf("view %s: %w", target.ViewURL, err)
 		}
 	}
@@ -137,13 +142,19 @@ func listAll[T any](ctx context.Context, a *auditor, nsid string, params url.Val
 }
 
 func (a *auditor) compareRecords(ctx context.Context) error {
-	records, err := listAll[struct{ Path, CID string }](ctx, a, "social.mumble.view.listRecords", url.Values{"did": {a.result.DID}, "limit": {"1000"}}, "records")
+	type listedRecord struct {
+		Path, CID string
+		Takendown bool
+	}
+	records, err := listAll[listedRecord](ctx, a, "social.mumble.view.listRecords", url.Values{"did": {a.result.DID}, "limit": {"1000"}}, "records")
 	if err != nil {
 		return err
 	}
 	listed := make(map[string]string, len(records))
 	for _, record := range records {
-		listed[record.Path] = record.CID
+		if listed[record.Path] = record.CID; record.Takendown {
+			a.result.TakenDown = append(a.result.TakenDown, record.Path)
+		}
 		if signed := a.export.Records[record.Path]; signed != record.CID {
 			a.addDifference("the view lists %q with CID %q; the repository has %q", record.Path, record.CID, signed)
 		}
