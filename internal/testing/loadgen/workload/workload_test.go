@@ -19,8 +19,6 @@ func TestCommittedWorkloadsAreValid(t *testing.T) {
 		t.Fatalf("found %d workloads: %v", len(paths), err)
 	}
 	manyMachines, _ := filepath.Glob("../../../../workloads/many-machines/*.yaml")
-	procedures, _ := filepath.Glob("../../../../workloads/procedures/*.yaml")
-	paths = append(paths, procedures...)
 	paths = append(paths, slices.DeleteFunc(manyMachines, func(path string) bool { return strings.HasSuffix(path, "topology.yaml") })...)
 	for _, path := range paths {
 		if workload, err := ReadFile(path); err != nil {

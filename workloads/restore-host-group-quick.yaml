@@ -1,7 +1,7 @@
-# A host loses its disk and returns from a backup that lacks commits and changes of status.
-name: restore-host
-seed: 21
-topology: {hosts: 1, hostReplicas: 1, relays: 2, views: 1}
+# A host of three members loses every disk and returns from a backup that lacks commits and changes of status.
+name: restore-host-group-quick
+seed: 22
+topology: {hosts: 1, hostReplicas: 3, relays: 2, views: 1}
 population:
   classes:
     - {name: deactivated, followers: 30, posts: 5, popularity: 20}

@@ -1,5 +1,5 @@
 # Accounts are hidden and reactivated, and then post at once, on a host that is 20 ms from the relay and the views.
-name: status-changes
+name: status-changes-quick
 seed: 25
 topology:
   hosts: 1
