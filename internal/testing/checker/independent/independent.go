@@ -10,7 +10,6 @@ import (
 	"fmt"
 
 	"github.com/bluesky-social/indigo/atproto/atcrypto"
-	"github.com/bluesky-social/indigo/atproto/atdata"
 	"github.com/bluesky-social/indigo/atproto/repo"
 	"github.com/bluesky-social/indigo/atproto/repo/mst"
 	"github.com/ipfs/go-cid"
@@ -21,16 +20,6 @@ import (
 func HashBlock(block []byte) string {
 	link, _ := cid.V1Builder{Codec: cid.DagCBOR, MhType: multihash.SHA2_256}.Sum(block) // SHA-256 is always registered.
 	return link.String()
-}
-
-// HashRecord returns the CID of a record in its JSON form.
-func HashRecord(recordJSON []byte) (string, error) {
-	value, err := atdata.UnmarshalJSON(recordJSON)
-	if err != nil {
-		return "", err
-	}
-	block, err := atdata.MarshalCBOR(value)
-	return HashBlock(block), err
 }
 
 // DecodeCommit decodes a signed commit object and checks its structure.
@@ -118,17 +107,4 @@ func VerifyExport(ctx context.Context, archive []byte, did, didKey string) (*Exp
 		return nil, errors.Join(fmt.Errorf("the export's records have root %s, but its commit signs %s", root, commit.Data), err)
 	}
 	return export, nil
-}
-
-// DecodeRecord returns the fields of the record at path.
-func (e *Export) DecodeRecord(ctx context.Context, path string) (map[string]any, error) {
-	link, err := cid.Decode(e.Records[path])
-	if err != nil {
-		return nil, err
-	}
-	block, err := e.blocks.Get(ctx, link)
-	if err != nil {
-		return nil, err
-	}
-	return atdata.UnmarshalCBOR(block.RawData())
 }
