@@ -61,3 +61,29 @@ expected about 1.5 KB of garbage per request, as with uncompressed responses, an
 
 One source was decompression, which allocated 83 KB for a page of 40 KB. About 5% of reads are decompressed, for their cursor or a check. With a reused buffer it allocates 147 bytes
 (one run of a Go benchmark each). The effect on many machines was not measured.
+
+### A percentage instead of a limit
+
+With `realistic.yaml` the generator allocates about 1.4 KB per request and keeps 120 to 190 MB, which it marks in 11 to 21 ms. So the size of the work does not explain the
+tails. To provoke collections, we decoded 10% of the responses (about 250 MB of garbage per second) with 4 processors and a limit of 6 GiB, for 43 s. Three alternating runs
+each, on an otherwise empty 32-core machine whose virtual processors nevertheless waited 40 to 610 s per run:
+
+| Policy | Collections | Assist time of one | Memory | Lag p99 | Lag max |
+|---|---|---|---|---|---|
+| Only at the limit | 2 | 55-144 ms | 6.2 GB | 15, 21, 333 ms | 41, 90, 502 ms |
+| `GOGC=1000` | 10-12 | 2-21 ms (the last four of each run) | 1.1-1.4 GB | 14, 21, 37 ms | 49, 55, 145 ms |
+
+At the limit, all six collections started within 6 MB of their goal, so a goroutine that allocated had to assist until the marking ended. The medians are equal, and one bad run
+in three on a noisy machine is weak evidence for the tail. We chose `GOGC=1000` for its shorter assists and a fifth of the memory. Neither policy met 10 ms under this
+stress; the unmodified workload had 3.5 ms. A first attempt on a shared machine was useless: one policy gave both 12 and 243 ms. The effect on many machines is not measured.
+
+## Descriptors when services stall
+
+Each pool's limit was half of the file limit divided by the number of query nodes. That ignored each member's second pool and all hosts, and generators ran out at 20,000.
+An equal share for the pools of 1,200 host members would be 6 connections, too few for the largest host. A pool may now grow while it is smaller than the unused part of one
+budget, as a switch divides its buffer among ports: n stalled pools take about 1/(n+1) each.
+
+## Progress lines
+
+A line summarized the operations that were scheduled in the last 10 s and had ended. With a timeout of 10 s, a stalled write belonged to no line. Lines now count the failures that
+ended since the previous one, and the unfinished operations.

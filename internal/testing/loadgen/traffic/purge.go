@@ -32,10 +32,11 @@ type purge struct {
 	batchSize     int
 	probeInterval int
 
-	probing   sync.WaitGroup
-	removed   atomic.Int64
-	exhausted atomic.Bool
-	commits   sync.Map // The set of acknowledged commitID values.
+	probing     sync.WaitGroup
+	removed     atomic.Int64
+	commitCount atomic.Int64
+	exhausted   atomic.Bool
+	commits     sync.Map // The set of acknowledged commitID values.
 }
 
 type commitID struct {
@@ -70,6 +71,10 @@ func (g *Generator) runPurge(ctx context.Context, event workload.Event, streamIn
 			event.Purge.Class, event.Purge.Rate, event.Duration)
 	}
 	g.Recorder.Add("purge_records", float64(p.removed.Load()))
+	if commitCount := p.commitCount.Load(); commitCount > 0 {
+		// The sum over all shares is their mean.
+		g.Recorder.Add("purge_records_per_commit."+p.mode, float64(p.removed.Load())/float64(commitCount)/float64(g.Population.Share.Count))
+	}
 	g.Recorder.Add("purge_records_per_second", float64(p.removed.Load())/max(event.Duration, time.Since(g.scheduler.Start.Add(event.At))).Seconds())
 	g.measureDrain(ctx, purgeMetric, p.accounts, g.scheduler.Start.Add(end))
 	p.probing.Wait()
@@ -122,7 +127,7 @@ func (p *purge) send(ctx context.Context, next schedule.Arrival) {
 	if change.rev != 0 {
 		p.removed.Add(int64(len(keys)))
 		if _, isMerged := p.commits.LoadOrStore(commitID{id, change.rev}, nil); !isMerged && p.mode != workload.PurgeTakedown {
-			p.Recorder.Add("purge_commits", 1)
+			p.commitCount.Add(1)
 		}
 	}
 	if next.Index%p.probeInterval == 0 {

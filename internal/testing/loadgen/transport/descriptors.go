@@ -5,7 +5,11 @@ import (
 	"sync/atomic"
 )
 
-const maxConnectionsPerClient = 1024
+const (
+	maxConnectionsPerClient = 1024
+	// maxBulkConnections sustains 25,000 deletes/s to a host that holds each for 300 ms to merge it with others.
+	maxBulkConnections = 8192
+)
 
 var errNoDescriptor = errors.New("the load generator has no file descriptor left")
 
@@ -23,8 +27,8 @@ func newDescriptorBudget(fileLimit uint64) *descriptorBudget {
 	return budget
 }
 
-func (b *descriptorBudget) getPoolLimit() int {
-	return int(min(max(b.unusedCount.Load(), 1), maxConnectionsPerClient))
+func (b *descriptorBudget) getPoolLimit(maxConnections int) int {
+	return min(int(max(b.unusedCount.Load(), 1)), maxConnections)
 }
 
 func (b *descriptorBudget) acquire() error {

@@ -153,7 +153,7 @@ func (e *Exchange) Body() []byte {
 		if e.scratch, err = fasthttp.AppendGunzipBytes(e.scratch[:0], e.response.Body()); err != nil {
 			e.scratch = e.scratch[:0]
 		}
-		e.response.SetBody(e.scratch)
+		e.scratch = e.response.SwapBody(e.scratch)
 		e.response.Header.SetContentEncoding("")
 	}
 	return e.response.Body()

@@ -89,7 +89,7 @@ func (m *Member) newHostClient(timeout time.Duration) *fasthttp.HostClient {
 		IsTLS:                     m.scheme == "https",
 		Name:                      "mumble-bench",
 		Dial:                      func(address string) (net.Conn, error) { return m.dial(address, min(timeout, dialTimeout)) },
-		MaxConns:                  m.descriptors.getPoolLimit(),
+		MaxConns:                  m.descriptors.getPoolLimit(maxConnectionsPerClient),
 		MaxConnWaitTimeout:        timeout,
 		MaxIdleConnDuration:       maxIdleTime,
 		ReadTimeout:               timeout,
@@ -120,9 +120,13 @@ func (m *Member) dial(address string, timeout time.Duration) (net.Conn, error) {
 
 // updatePoolLimits precedes each request.
 func (m *Member) updatePoolLimits() {
-	if limit := m.descriptors.getPoolLimit(); m.poolLimit.Load() != int64(limit) {
+	maxConnections := maxConnectionsPerClient
+	if m.Role == cluster.RoleHost {
+		maxConnections = maxBulkConnections
+	}
+	if limit := m.descriptors.getPoolLimit(maxConnections); m.poolLimit.Load() != int64(limit) {
 		m.poolLimit.Store(int64(limit))
-		m.client.SetMaxConns(limit)
+		m.client.SetMaxConns(min(limit, maxConnectionsPerClient))
 		m.waitingClient.SetMaxConns(limit)
 	}
 }
