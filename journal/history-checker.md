@@ -22,6 +22,8 @@ The test records a real run, then alters the history in 21 ways, at least two fo
 with a counterexample of at most three events. Planting them in the history and not in the daemons keeps the test at
 one run, but it shows only that the checker sees a symptom, not that the workloads would provoke it.
 
+Restores, status changes and subscriptions are in [checking-procedures](checking-procedures.md).
+
 ## Limits
 
 - It samples by account, so it cannot check a count of likes or followers. `test/independent` does, on a small network.

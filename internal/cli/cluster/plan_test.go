@@ -134,21 +134,38 @@ func TestBadTopologyNamesTheCause(t *testing.T) {
 	}
 }
 
+func TestOverloadTopologyGivesEachHostMemberItsOwnMachine(t *testing.T) {
+	planOnMachines(t, "overload-topology.yaml", 27)
+}
+
 // TestThousandMachines checks the properties of the largest committed topology that its workload relies on.
 func TestThousandMachines(t *testing.T) {
-	topology, err := cluster.ReadTopology("../../../workloads/many-machines/network-topology.yaml")
+	plan, sitesByURL := planOnMachines(t, "network-topology.yaml", 968)
+	for _, node := range plan.Nodes {
+		for _, relayURL := range listFlagValues(node, "--relay") {
+			if (node.Role == cluster.RoleView || node.Role == cluster.RoleIndexer) && sitesByURL[relayURL] != node.Site {
+				t.Errorf("%s in site %s reads %s in site %s", node.Name, node.Site, relayURL, sitesByURL[relayURL])
+			}
+		}
+	}
+}
+
+// planOnMachines plans a committed topology, and checks that it uses every machine and separates each host's members.
+func planOnMachines(t *testing.T, fileName string, machineCount int) (*cluster.Plan, map[string]string) {
+	t.Helper()
+	topology, err := cluster.ReadTopology("../../../workloads/many-machines/" + fileName)
 	if err != nil {
 		t.Fatal(err)
 	}
 	options := cluster.Options{DataDir: t.TempDir(), SecretFile: writeFile(t, "0123456789abcdef")}
-	for index := range 968 {
+	for index := range machineCount {
 		options.Machines = append(options.Machines, fmt.Sprint("m", index))
 	}
 	plan, err := cluster.NewPlan(topology, options)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer plan.Release()
+	t.Cleanup(plan.Release)
 	sitesByURL, usedMachines, hostMachines := map[string]string{}, map[string]bool{}, map[[2]string]bool{}
 	for _, node := range plan.Nodes {
 		sitesByURL[node.URL], usedMachines[node.Machine] = node.Site, true
@@ -161,11 +178,5 @@ func TestThousandMachines(t *testing.T) {
 	if len(usedMachines) != len(options.Machines) {
 		t.Errorf("%d of %d machines have a node", len(usedMachines), len(options.Machines))
 	}
-	for _, node := range plan.Nodes {
-		for _, relayURL := range listFlagValues(node, "--relay") {
-			if (node.Role == cluster.RoleView || node.Role == cluster.RoleIndexer) && sitesByURL[relayURL] != node.Site {
-				t.Errorf("%s in site %s reads %s in site %s", node.Name, node.Site, relayURL, sitesByURL[relayURL])
-			}
-		}
-	}
+	return plan, sitesByURL
 }
