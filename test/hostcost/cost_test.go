@@ -16,7 +16,10 @@ import (
 
 const connectionCount = 256
 
-var writeRate = flag.Int("rate", 4000, "createRecord calls per second in the open-loop benchmarks")
+var (
+	writeRate               = flag.Int("rate", 4000, "createRecord calls per second in the open-loop benchmarks")
+	overloadConnectionCount = flag.Int("connections", 16_000, "connections of BenchmarkOverload")
+)
 
 // BenchmarkSaturation reports the cost of createRecord from closed-loop connections.
 func BenchmarkSaturation(b *testing.B) {
@@ -25,6 +28,22 @@ func BenchmarkSaturation(b *testing.B) {
 	n.subscribe()
 	n.runClosedLoop(connectionCount, func(random *rand.Rand) error { return n.createRecord(selectAccount(accounts, random), random) })
 	n.measureCost()
+}
+
+// BenchmarkOverload is BenchmarkSaturation from -connections, which send again at once after a refusal too.
+func BenchmarkOverload(b *testing.B) {
+	n := startNetwork(b)
+	accounts := n.loadPopulation()
+	n.subscribe()
+	var refusedCount atomic.Int64
+	n.runClosedLoop(*overloadConnectionCount, func(random *rand.Rand) error {
+		if n.createRecord(selectAccount(accounts, random), random) != nil {
+			refusedCount.Add(1)
+		}
+		return nil
+	})
+	n.measureCost()
+	b.ReportMetric(float64(refusedCount.Load())/(*warmup+*duration).Seconds(), "refusals/s")
 }
 
 // BenchmarkLatency reports the cost and the latency of createRecord at -rate.
@@ -39,13 +58,26 @@ func BenchmarkLatency(b *testing.B) {
 
 // BenchmarkPurge reports the latency of uniformly chosen accounts' writes at -rate, while a few accounts delete random records.
 func BenchmarkPurge(b *testing.B) {
-	b.Run("batched", func(b *testing.B) { runPurge(b, firehose.MaxOps, 12, 12) })
-	b.Run("single", func(b *testing.B) { runPurge(b, 1, 8, 2048) })
+	b.Run("batched", func(b *testing.B) {
+		runPurge(b, purge{batchSize: firehose.MaxOps, ownerCount: 12, recordCount: 48_000, maxInFlight: 12, deletesPerSecond: 50_000})
+	})
+	b.Run("single", func(b *testing.B) {
+		runPurge(b, purge{batchSize: 1, ownerCount: 8, recordCount: 48_000, maxInFlight: 2048, deletesPerSecond: 50_000})
+	})
+	// This is the largest host's part of workloads/purge-single.yaml.
+	b.Run("spread", func(b *testing.B) {
+		runPurge(b, purge{batchSize: 1, ownerCount: 1000, recordCount: 1000, maxInFlight: 6000, deletesPerSecond: 17_000})
+	})
 }
 
-// runPurge deletes up to 50,000 records per second, until -duration ends or no record is left.
-func runPurge(b *testing.B, batchSize, ownerCount, maxInFlight int) {
-	const recordCount, deletesPerSecond = 48_000, 50_000
+type purge struct {
+	ownerCount, recordCount                  int // recordCount is per owner.
+	batchSize, maxInFlight, deletesPerSecond int
+}
+
+// runPurge deletes until -duration ends or no record is left.
+func runPurge(b *testing.B, p purge) {
+	batchSize, ownerCount, recordCount := p.batchSize, p.ownerCount, p.recordCount
 	n := startNetwork(b)
 	accounts, owners := n.loadPopulation(), n.createAccounts(ownerCount)
 	n.createRecords(owners, recordCount)
@@ -54,12 +86,13 @@ func runPurge(b *testing.B, batchSize, ownerCount, maxInFlight int) {
 	reportLatencies := n.runOpenLoop(func(random *rand.Rand) account { return accounts[random.IntN(len(accounts))] })
 	time.Sleep(*warmup)
 	startedAt, startCPU := time.Now(), n.readCPUMicroseconds()
+	startCount := n.frameCount.Load()
 	var nextIndex, deletedCount, refusedCount atomic.Int64
 	var workers sync.WaitGroup
-	for range maxInFlight {
+	for range p.maxInFlight {
 		workers.Go(func() {
 			for index := int(nextIndex.Add(1)) - 1; index < ownerCount*recordCount/batchSize && time.Since(startedAt) < *duration; index = int(nextIndex.Add(1)) - 1 {
-				time.Sleep(time.Until(startedAt.Add(time.Duration(index*batchSize) * time.Second / deletesPerSecond)))
+				time.Sleep(time.Until(startedAt.Add(time.Duration(index*batchSize) * time.Second / time.Duration(p.deletesPerSecond))))
 				owner, writes := owners[index%ownerCount], []byte(nil)
 				for _, recordIndex := range order[index/ownerCount*batchSize:][:batchSize] {
 					writes = append(appendBatchWrite(writes, "delete", owner, recordIndex), "},"...)
@@ -76,6 +109,7 @@ func runPurge(b *testing.B, batchSize, ownerCount, maxInFlight int) {
 	seconds := time.Since(startedAt).Seconds()
 	b.ReportMetric((n.readCPUMicroseconds()-startCPU)/1e6/seconds, "cores")
 	b.ReportMetric(float64(deletedCount.Load())/seconds, "deletes/s")
+	b.ReportMetric(float64(deletedCount.Load())/(float64(n.frameCount.Load()-startCount)-seconds*float64(*writeRate)), "deletes/commit")
 	b.ReportMetric(float64(refusedCount.Load()), "refused-deletes")
 	reportLatencies()
 }

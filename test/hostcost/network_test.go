@@ -75,7 +75,7 @@ func startNetwork(b *testing.B) *network {
 	n.check(n.supervisor.WaitUntilReady(b.Context()))
 	n.members = n.supervisor.Manifest().SelectRole(cluster.RoleHost)
 	for _, member := range n.members {
-		n.clients = append(n.clients, &fasthttp.HostClient{Addr: strings.TrimPrefix(member.URL, "http://"), MaxConns: 8192})
+		n.clients = append(n.clients, &fasthttp.HostClient{Addr: strings.TrimPrefix(member.URL, "http://"), MaxConns: 1 << 15})
 	}
 	return n
 }
