@@ -142,7 +142,7 @@ func (h *Host) lead(ctx context.Context) error {
 		interval time.Duration
 		run      func(context.Context) error
 	}{
-		{"following the directory", 500 * time.Millisecond, watcher.Poll},
+		{"following the directory", time.Second, watcher.Poll},
 		{"completing key rotations", time.Second, h.identities.CompleteRotations},
 		{"checking did:web documents", time.Minute, h.identities.CheckWebIdentities},
 		{"requesting a crawl", time.Second, h.relays.NewCrawlRequester()},

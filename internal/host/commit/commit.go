@@ -29,6 +29,9 @@ const (
 	maxAttempts = 3
 	// maxLiveWrites is the size above which a request is bulk work.
 	maxLiveWrites = 16
+	// AdmissionTimeout is how long a write waits for a processor: half of a usual client's timeout. Waiting costs nothing,
+	// whereas a refused write comes back at once, and through a follower. See journal/host-fairness.md.
+	AdmissionTimeout = 5 * time.Second
 )
 
 var errOverloaded = xrpc.Unavailable("the host is overloaded, and the request had no effect")
@@ -109,14 +112,16 @@ func (c *Committer) commitAlone(ctx context.Context, p *pipeline, request Reques
 	return c.execute(p, request, &ticket)
 }
 
-// admit waits for the account's turn to build a commit.
+// admit waits for the account's turn to build a commit. The caller bounds the number of waiting requests.
 func (c *Committer) admit(ctx context.Context, did ids.DID, writeCount int) (scheduler.Ticket, error) {
 	key := scheduler.Key{Class: scheduler.Live, Account: string(did)}
 	if writeCount > maxLiveWrites {
 		key.Class = scheduler.Bulk
 	}
-	ticket, err := c.scheduler.Admit(ctx, key)
-	if errors.Is(err, scheduler.ErrOverloaded) {
+	ctx, cancel := context.WithTimeout(ctx, AdmissionTimeout)
+	defer cancel()
+	ticket, err := c.scheduler.Acquire(ctx, key)
+	if errors.Is(err, context.DeadlineExceeded) {
 		err = errOverloaded
 	}
 	return ticket, err
