@@ -10,10 +10,14 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/linger"
 )
 
 // Every commit costs a signature here, and a verification in each relay and view. Deletes that wait at the same time
 // therefore share one. They have no precondition, so none can fail because of another. See journal/host-fairness.md.
+
+// lingerDuration is how long a batch of a purging account stays open. It is an eighth of the freshness target.
+const lingerDuration = 250 * time.Millisecond
 
 func (r *Request) isMergeable() bool {
 	return len(r.Writes) == 1 && r.Writes[0].Action == repo.ActionDelete && r.Writes[0].Swap == nil && !r.SwapCommit.Defined()
@@ -34,14 +38,14 @@ type deleteQueue struct {
 	mutex  sync.Mutex
 	open   *deleteBatch
 	latest <-chan struct{} // The done of the latest batch.
-	linger lingerPolicy
+	linger linger.Policy
 }
 
 // add returns the batch of write. If write is its first, wait is not nil, and returns when the batch should be committed.
 func (q *deleteQueue) add(write repo.Write, now time.Time) (batch *deleteBatch, wait func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	shouldLinger := q.linger.observeDelete(now)
+	shouldLinger := q.linger.ObserveRequest(now, lingerDuration)
 	if batch = q.open; batch == nil {
 		batch = &deleteBatch{full: make(chan struct{}), done: make(chan struct{})}
 		previous := q.latest

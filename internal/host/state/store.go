@@ -31,6 +31,7 @@ type Store struct {
 	Group *replication.Group
 
 	machine       *machine
+	proposer      proposer
 	secrets       atomic.Pointer[Secrets]
 	lastStorageID atomic.Uint64
 	// writable is set while this member leads and has started its term.
@@ -42,6 +43,7 @@ func Open(node *daemon.Node, config replication.Config) (*Store, error) {
 	s := &Store{machine: &machine{uncommitted: make(map[ids.DID]encodedRepo)}}
 	var err error
 	s.Group, err = replication.Open(node, config, s.machine)
+	s.proposer.group = s.Group
 	return s, err
 }
 
@@ -152,26 +154,6 @@ func (s *Store) View(view func(snapshot pebble.Reader) error) error {
 	}
 	defer snapshot.Close()
 	return view(snapshot)
-}
-
-// Proposal is a command in flight.
-type Proposal struct{ proposal *replication.Proposal }
-
-// Propose appends a command to the log. Commands are applied in the order of the calls.
-// It retains no part of command.
-func (s *Store) Propose(command *Command) Proposal {
-	return Proposal{s.Group.ProposeEncoded(command.encode)}
-}
-
-// Wait returns nil once the command is durable and applied. After an error other than
-// ErrConflict, the command may still take effect.
-func (p Proposal) Wait(ctx context.Context) error {
-	result, err := p.proposal.Wait(ctx)
-	conflict, _ := result.(error)
-	if err != nil {
-		return err
-	}
-	return conflict
 }
 
 // Execute proposes a command and waits for it.
