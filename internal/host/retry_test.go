@@ -38,7 +38,7 @@ func (f *fixture) writeConcurrently(method string, inputs []object) []writeOutpu
 func TestRetriedWriteHappensOnce(t *testing.T) {
 	f := newFixture(t)
 	f.createItems(f.alice, 0, 3)
-	batch := []object{newBatchWrite("delete", "0000000", nil), newBatchWrite("update", "0000001", object{}), newBatchWrite("create", "batched", object{})}
+	batch := []object{newBatchWrite("create", "first", object{}), newBatchWrite("create", "batched", object{})}
 	for method, input := range map[string]object{
 		"createRecord": {"rkey": "created", "record": object{}},
 		"putRecord":    {"rkey": "put", "record": object{}},

@@ -86,7 +86,10 @@ func runPurge(b *testing.B, p purge) {
 	reportLatencies := n.runOpenLoop(func(random *rand.Rand) account { return accounts[random.IntN(len(accounts))] })
 	time.Sleep(*warmup)
 	startedAt, startCPU := time.Now(), n.readCPUMicroseconds()
-	startCount := n.frameCount.Load()
+	startCount, sendDeletes := n.frameCount.Load(), n.applyWrites
+	if batchSize == 1 {
+		sendDeletes = n.deleteRecord
+	}
 	var nextIndex, deletedCount, refusedCount atomic.Int64
 	var workers sync.WaitGroup
 	for range p.maxInFlight {
@@ -97,7 +100,7 @@ func runPurge(b *testing.B, p purge) {
 				for _, recordIndex := range order[index/ownerCount*batchSize:][:batchSize] {
 					writes = append(appendBatchWrite(writes, "delete", owner, recordIndex), "},"...)
 				}
-				if n.applyWrites(owner, writes) != nil {
+				if sendDeletes(owner, writes) != nil {
 					refusedCount.Add(1)
 					continue
 				}

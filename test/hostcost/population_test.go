@@ -130,6 +130,12 @@ func appendBatchWrite(writes []byte, action string, owner account, recordIndex i
 	return fmt.Appendf(writes, `{"$type":"com.atproto.repo.applyWrites#%s","collection":%q,"rkey":"%s"`, action, selectCollection(recordIndex), key)
 }
 
+// deleteRecord takes one write in the form of applyWrites.
+func (n *network) deleteRecord(owner account, write []byte) error {
+	_, err := n.callProcedure("com.atproto.repo.deleteRecord", owner.AccessJwt, fmt.Appendf(nil, `{"repo":%q,%s`, owner.DID, write[1:len(write)-1]))
+	return err
+}
+
 // applyWrites takes writes that each end with a comma.
 func (n *network) applyWrites(owner account, writes []byte) error {
 	body := fmt.Appendf(nil, `{"repo":%q,"writes":[%s]}`, owner.DID, writes[:len(writes)-1])

@@ -33,14 +33,29 @@ func formatEffect(did string, operations []Operation) string {
 	return did + " " + strings.Join(changes, " ")
 }
 
-// checkWrites matches requests with commits, one to one.
+// mayShareCommit reports whether a host may put the request's delete in one commit with others of its kind.
+func mayShareCommit(entry *Entry) bool {
+	return entry.Method == "com.atproto.repo.deleteRecord" && entry.SwapCommit == ""
+}
+
+// commitPart is a whole commit, or its operation on path.
+type commitPart struct {
+	link *commit
+	path string
+}
+
+// checkWrites matches requests with commits one to one, and those that may share a commit with its operations.
 func (c *checker) checkWrites() {
-	acknowledged, unknownCounts := map[*commit]*Entry{}, map[string]int{}
+	acknowledged, isShared := map[commitPart]*Entry{}, map[*commit]bool{}
+	unknownCounts, unknownSharedCounts := map[string]int{}, map[string]int{}
 	for _, entry := range c.entries[kindWrite] {
 		receipt := decodeObject(entry.Body).getObject("commit")
 		if entry.Status != http.StatusOK {
 			if !hasNoEffect(entry) {
 				unknownCounts[formatEffect(entry.DID, entry.Operations)]++
+				if mayShareCommit(entry) {
+					unknownSharedCounts[formatEffect(entry.DID, entry.Operations)]++
+				}
 			}
 			continue
 		}
@@ -57,17 +72,33 @@ func (c *checker) checkWrites() {
 			c.reportViolation(ruleReceipt, "commit.block does not have the CID "+link.cid, entry)
 		}
 		c.checkAcknowledgedWrite(entry, link)
-		if other := acknowledged[link]; other != nil {
+		part := commitPart{link: link}
+		if mayShareCommit(entry) {
+			part.path, isShared[link] = entry.Operations[0].Path, true
+		}
+		if other := acknowledged[part]; other != nil {
 			c.reportViolation(ruleDurable, "two writes have one commit", other, entry)
 		}
-		acknowledged[link] = entry
+		acknowledged[part] = entry
 	}
 	for did, repository := range c.repositories {
 		for _, link := range repository.chain {
-			if effect := formatEffect(did, link.operations); acknowledged[link] == nil && len(link.operations) > 0 {
+			whole, effect := acknowledged[commitPart{link: link}], formatEffect(did, link.operations)
+			switch {
+			case whole != nil && isShared[link]:
+				c.reportViolation(ruleDurable, "a delete shares the commit of another kind of write", whole)
+			case whole != nil || len(link.operations) == 0:
+			case !isShared[link] && unknownCounts[effect] > 0:
 				c.Counts["commits of writes with an unknown outcome"]++
-				if unknownCounts[effect]--; unknownCounts[effect] < 0 {
-					c.reportViolation(ruleRefusal, "no request explains commit "+link.Rev+": "+effect, link.frame)
+				unknownCounts[effect]--
+			default:
+				for _, operation := range link.operations {
+					if effect := formatEffect(did, []Operation{operation}); acknowledged[commitPart{link, operation.Path}] == nil {
+						unknownCounts[effect]--
+						if unknownSharedCounts[effect]--; min(unknownCounts[effect], unknownSharedCounts[effect]) < 0 {
+							c.reportViolation(ruleRefusal, "no request explains commit "+link.Rev+": "+effect, link.frame)
+						}
+					}
 				}
 			}
 		}
@@ -80,7 +111,10 @@ func (c *checker) checkAcknowledgedWrite(entry *Entry, link *commit) {
 	effective := slices.DeleteFunc(slices.Clone(entry.Operations), func(operation Operation) bool {
 		return operation.CID == "" && before[operation.Path] == "" // A delete of an absent record.
 	})
-	if actual := formatEffect(entry.DID, link.operations); actual != formatEffect(entry.DID, effective) {
+	committed := slices.DeleteFunc(slices.Clone(link.operations), func(operation Operation) bool {
+		return mayShareCommit(entry) && operation.Path != entry.Operations[0].Path // checkWrites matches the others.
+	})
+	if actual := formatEffect(entry.DID, committed); actual != formatEffect(entry.DID, effective) || mayShareCommit(entry) && len(committed) == 0 {
 		c.reportViolation(ruleDurable, "the commit has other operations than the request: "+actual, entry)
 	}
 	if entry.SwapCommit != "" && (link.Prev == nil || link.Prev.String() != entry.SwapCommit) {

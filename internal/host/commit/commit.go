@@ -72,13 +72,15 @@ func New(node *daemon.Node, store *state.Store, cacheBytes int64) *Committer {
 	}
 }
 
-// Request is a batch of writes to one repository. One without writes makes an empty commit.
+// Request is a batch of writes to one repository.
 type Request struct {
 	Writes []repo.Write
 	// SwapCommit, if defined, must be the current head.
 	SwapCommit cid.CID
 	// Conditions are rows that must hold for the commit to take effect.
 	Conditions []state.Row
+	// SkipIfUnchanged makes no commit if the writes change nothing. A repetition of creates never makes one.
+	SkipIfUnchanged bool
 }
 
 // Result is the outcome of a Request.
@@ -177,12 +179,12 @@ func (c *Committer) build(tree *contents.Tree, base *state.Repo, request Request
 	}
 	built, err := c.sign(tree, base, request.Writes, buffers)
 	if errors.Is(err, repo.ErrRecordExists) {
-		if isRetry, err := c.isInEffect(tree, base.Head, request.Writes); isRetry || err != nil {
+		if isRetry, err := c.isRepeatedCreation(tree, base.Head, request.Writes); isRetry || err != nil {
 			return nil, err
 		}
 	}
 	switch {
-	case err == nil && len(built.Ops) == 0 && len(request.Writes) > 0:
+	case err == nil && len(built.Ops) == 0 && request.SkipIfUnchanged:
 		return nil, nil
 	case errors.Is(err, repo.ErrSwapMismatch):
 		return nil, xrpc.NewError(http.StatusBadRequest, "InvalidSwap", "%v", err)
@@ -192,23 +194,15 @@ func (c *Committer) build(tree *contents.Tree, base *state.Repo, request Request
 	return built, err
 }
 
-// isInEffect reports whether every path already has the record that writes give it, as it does for the retry of a
-// request whose response was lost. A swap is never taken for a retry, because two clients may compute the same record.
-func (c *Committer) isInEffect(cached *contents.Tree, head state.Head, writes []repo.Write) (bool, error) {
-	expected := make(map[string]cid.CID)
-	for _, write := range writes {
-		if write.Swap != nil {
-			return false, nil
-		}
-		if expected[write.Path] = (cid.CID{}); write.Action != repo.ActionDelete {
-			expected[write.Path] = cid.SumCBOR(write.Record)
-		}
-	}
+// isRepeatedCreation reports whether writes only create records that already exist with the same content, as they do in
+// the retry of a request whose response was lost.
+func (c *Committer) isRepeatedCreation(cached *contents.Tree, head state.Head, writes []repo.Write) (bool, error) {
 	reader := contents.NewReader(c.store.Group.Reader())
 	defer reader.Close()
 	tree := mst.NewTree(cached.NewSource(reader), head.Data)
-	for path, id := range expected {
-		if stored, err := tree.Get(path); err != nil || stored != id {
+	for _, write := range writes {
+		stored, err := tree.Get(write.Path)
+		if err != nil || write.Action != repo.ActionCreate || write.Swap != nil || stored != cid.SumCBOR(write.Record) {
 			return false, err
 		}
 	}

@@ -20,7 +20,7 @@ import (
 const lingerDuration = 250 * time.Millisecond
 
 func (r *Request) isMergeable() bool {
-	return len(r.Writes) == 1 && r.Writes[0].Action == repo.ActionDelete && r.Writes[0].Swap == nil && !r.SwapCommit.Defined()
+	return r.SkipIfUnchanged && len(r.Writes) == 1 && r.Writes[0].Action == repo.ActionDelete && r.Writes[0].Swap == nil && !r.SwapCommit.Defined()
 }
 
 // deleteBatch is the deletes of one commit. Its first request commits it.
@@ -41,8 +41,8 @@ type deleteQueue struct {
 	linger linger.Policy
 }
 
-// add returns the batch of write. If write is its first, wait is not nil, and returns when the batch should be committed.
-func (q *deleteQueue) add(write repo.Write, now time.Time) (batch *deleteBatch, wait func()) {
+// add returns the batch of write and its index there. For index 0, wait returns when the batch should be committed.
+func (q *deleteQueue) add(write repo.Write, now time.Time) (batch *deleteBatch, index int, wait func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	shouldLinger := q.linger.ObserveRequest(now, lingerDuration)
@@ -55,7 +55,7 @@ func (q *deleteQueue) add(write repo.Write, now time.Time) (batch *deleteBatch, 
 		q.open = nil
 		close(batch.full)
 	}
-	return batch, wait
+	return batch, len(batch.writes) - 1, wait
 }
 
 func (b *deleteBatch) waitForWrites(previous <-chan struct{}, shouldLinger bool) {
@@ -84,12 +84,12 @@ func (q *deleteQueue) closeBatch(batch *deleteBatch) []repo.Write {
 
 // commitDelete is Commit for a mergeable request.
 func (c *Committer) commitDelete(ctx context.Context, p *pipeline, request Request) (Result, error) {
-	batch, wait := p.deletes.add(request.Writes[0], time.Now())
-	if wait != nil {
+	batch, index, wait := p.deletes.add(request.Writes[0], time.Now())
+	if index == 0 {
 		wait()
 		// The other requests of the batch must not depend on this one's client.
 		ticket, err := c.admit(context.WithoutCancel(ctx), p.did, 1)
-		merged := Request{Writes: p.deletes.closeBatch(batch)}
+		merged := Request{Writes: p.deletes.closeBatch(batch), SkipIfUnchanged: true}
 		if batch.err = err; err == nil {
 			batch.result, batch.err = c.execute(p, merged, &ticket)
 			c.deletesPerCommit.Observe(float64(len(merged.Writes)))
@@ -100,8 +100,8 @@ func (c *Committer) commitDelete(ctx context.Context, p *pipeline, request Reque
 	if len(batch.writes) > 1 && xrpc.HasErrorName(batch.err, "InvalidRequest") { // Together they exceed a commit's limits.
 		return c.commitAlone(ctx, p, request)
 	}
-	result := batch.result
-	_, isDeleted := slices.BinarySearchFunc(result.ops, request.Writes[0].Path, func(op repo.Op, path string) int { return strings.Compare(op.Path, path) })
-	result.IsUnchanged = !isDeleted
+	result, path := batch.result, request.Writes[0].Path
+	_, isDeleted := slices.BinarySearchFunc(result.ops, path, func(op repo.Op, path string) int { return strings.Compare(op.Path, path) })
+	result.IsUnchanged = !isDeleted || slices.ContainsFunc(batch.writes[:index], func(earlier repo.Write) bool { return earlier.Path == path })
 	return result, batch.err
 }

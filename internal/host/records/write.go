@@ -132,6 +132,7 @@ func (s service) writeRecord(w http.ResponseWriter, r *http.Request, account *st
 	if err := b.addWrite(action, b.input); err != nil {
 		return err
 	}
+	b.request.SkipIfUnchanged = true
 	result, err := b.commit(r)
 	if err != nil {
 		return err
