@@ -12,6 +12,7 @@ import (
 	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/host/identities"
 	"mumble.social/mumble/internal/sync/identity"
 )
 
@@ -182,4 +183,35 @@ func TestMoveWaitsForAPreviousHostThatRestarts(t *testing.T) {
 	if _, records := f.verifyExport(destination); len(records) != 1 {
 		t.Errorf("the new host has %d records, expected 1", len(records))
 	}
+}
+
+func TestNewHostErasesAnAbandonedMove(t *testing.T) {
+	f := newFixture(t)
+	newHost := hosttest.Start(t, f.directory.URL)
+	f.check(f.importArchive(f.createIncomingAccount(f.alice, newHost), f.export(f.alice)))
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		f.check(newHost.Service.EraseDepartedAccounts(t.Context(), time.Now().Add(identities.AbandonedMoveRetention+offset)))
+		if status, err := newHost.API.GetRepoStatus(t.Context(), f.alice.DID); err != nil || (status.Status == hostapi.StatusDeleted) != (offset > 0) {
+			t.Errorf("%v after the retention: status %q and error %v", offset, status.Status, err)
+		}
+	}
+}
+
+func TestServiceTokenUploadsABlob(t *testing.T) {
+	f := newFixture(t)
+	const uploadBlob = "com.atproto.repo.uploadBlob"
+	getToken := func(audience, method string) string {
+		return f.query(f.alice.Client, getServiceAuth, url.Values{"aud": {audience}, "lxm": {method}})["token"].(string)
+	}
+	upload := func(token string) error {
+		service := f.host.API.XRPC
+		service.Token = token
+		return f.upload(service, uploadBlob, "video/mp4", strings.NewReader("content"), nil)
+	}
+	forged, err := servicetoken.Sign(servicetoken.Claims{Issuer: f.alice.DID, Audience: f.host.Node.DID, Method: uploadBlob, ExpiresAt: time.Now().Unix() + 600}, signing.GenerateK256())
+	f.check(err)
+	f.expectError(upload(forged), "BadJwtSignature")
+	f.expectError(upload(getToken("did:web:other.example", uploadBlob)), "BadJwtAudience")
+	f.expectError(upload(getToken(f.host.Node.DID, "")), "BadJwtLexiconMethod")
+	f.check(upload(getToken(f.host.Node.DID, uploadBlob)))
 }

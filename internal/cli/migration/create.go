@@ -97,7 +97,10 @@ func (m *migration) signInToExistingAccount(ctx context.Context) (*client.Client
 		if err == nil && status.Status != hostapi.StatusDeleted {
 			return nil, fmt.Errorf("%s already has an account for %s, and the password is not that account's", hostURL, m.DID)
 		}
-		return nil, nil
+		if xrpc.HasErrorName(err, "RepoNotFound") {
+			err = nil
+		}
+		return nil, err
 	}
 	if err != nil {
 		return nil, err
@@ -141,10 +144,14 @@ func (m *migration) checkHandleIsFree(ctx context.Context, handle string, server
 		DID ids.DID `json:"did"`
 	}
 	host := xrpc.Client{HTTP: m.HTTP, BaseURL: m.state.Destination.Host}
-	if err := host.Query(ctx, "com.atproto.identity.resolveHandle", url.Values{"handle": {handle}}, &owner); err == nil && owner.DID != m.DID {
+	err := host.Query(ctx, "com.atproto.identity.resolveHandle", url.Values{"handle": {handle}}, &owner)
+	if err == nil && owner.DID != m.DID {
 		return fmt.Errorf("%w: %s", ErrHandleTaken, handle)
 	}
-	return nil
+	if xrpc.HasErrorName(err, "HandleNotFound", "InvalidRequest") {
+		return nil
+	}
+	return err
 }
 
 func hasAnySuffix(text string, suffixes []string) bool {

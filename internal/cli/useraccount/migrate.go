@@ -66,7 +66,7 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 		return MigrationResult{}, err
 	}
 	if state, err = migration.Run(ctx, config, state); err != nil {
-		return MigrationResult{}, addMigrationAdvice(err, state, source != nil)
+		return MigrationResult{}, addMigrationAdvice(err, state, config)
 	}
 	if err := os.RemoveAll(m.locateMigrationData(account)); err != nil {
 		return MigrationResult{}, err
@@ -210,7 +210,8 @@ func (m *Manager) locateMigrationData(account *credentials.Account) string {
 	return filepath.Join(m.Store.Directory, "migrations", url.QueryEscape(account.DID)+".backup")
 }
 
-func addMigrationAdvice(err error, state migration.State, hasSource bool) error {
+func addMigrationAdvice(err error, state migration.State, config migration.Config) error {
+	hasSource := config.Source != nil
 	switch {
 	case errors.Is(err, migration.ErrTokenRequired):
 		return addTokenAdvice(err)
@@ -223,7 +224,8 @@ func addMigrationAdvice(err error, state migration.State, hasSource bool) error 
 	case (state.Step == handover.StepCreate || state.Step == handover.StepCopy) && hasSource:
 		return fmt.Errorf("%w\nthe account has not moved; run the same command to continue, or add --from-backup if its host is gone", err)
 	case state.Step == handover.StepSwitch && hasSource:
-		return fmt.Errorf("%w\nwrites may be stopped; run the same command to continue, add --abort to stay, or add --from-backup if the old host is gone", err)
+		return fmt.Errorf("%w\nwrites may be stopped; run the same command to continue, add --abort to stay, or, if the old host is gone, add --from-backup %s",
+			err, config.BackupDirectory)
 	}
 	return fmt.Errorf("%w\nrun the same command again to continue", err)
 }

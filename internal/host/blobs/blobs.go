@@ -4,6 +4,7 @@
 package blobs
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -17,7 +18,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
@@ -43,10 +46,32 @@ func Register(b *backend.Backend) {
 	s := service{b}
 	limitUploads := backend.LimitConcurrency("blob uploads", MaxConcurrentUploads)
 	limitDownloads := backend.LimitConcurrency("blob downloads", MaxConcurrentDownloads)
-	b.Router.Procedure("com.atproto.repo.uploadBlob", b.Store.ServeUpdate(limitUploads(b.Authenticate(s.uploadBlob))))
+	b.Router.Procedure("com.atproto.repo.uploadBlob", b.Store.ServeUpdate(limitUploads(s.authenticateUpload(s.uploadBlob))))
 	b.Router.Query("com.atproto.repo.listMissingBlobs", b.Store.ServeRead(b.Authenticate(s.listMissingBlobs)))
 	b.Router.Query("com.atproto.sync.getBlob", b.Store.ServeRead(limitDownloads(s.getBlob)))
 	b.Router.Query("com.atproto.sync.listBlobs", b.Store.ServeRead(s.listBlobs))
+}
+
+// authenticateUpload also accepts a service token of the account, with which a video service uploads its result.
+func (s service) authenticateUpload(handler backend.AccountHandler) xrpc.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		text, _ := auth.GetBearerToken(r) // Authenticate reports a missing token.
+		token, err := servicetoken.Parse(text)
+		if err != nil {
+			return s.Authenticate(handler)(w, r)
+		}
+		account, err := s.Store.FindRepo(string(token.Issuer))
+		if err != nil {
+			return err
+		}
+		if err := cmp.Or(account.CheckWritable(), token.Check(s.Committer.Clock.Now(), auth.GetMethod(r), s.DID, "#atproto_pds")); err != nil {
+			return err
+		}
+		if err := token.VerifySignature(account.SigningKey.Public()); err != nil {
+			return err
+		}
+		return handler(w, r, account)
+	}
 }
 
 func (s service) uploadBlob(w http.ResponseWriter, r *http.Request, account *state.Repo) error {

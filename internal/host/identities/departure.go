@@ -10,6 +10,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
@@ -131,8 +132,12 @@ func (s *Service) retireAccount(_ http.ResponseWriter, r *http.Request, account 
 	return err
 }
 
-// EraseDepartedAccounts deletes each account that has moved away, once the move can no longer be nullified and the
-// new host has a later revision. It must run on the leader.
+// AbandonedMoveRetention is how long an account that has begun to move here is kept without a sign-in or a refresh.
+const AbandonedMoveRetention = 30 * 24 * time.Hour
+
+// EraseDepartedAccounts deletes each account that has moved away, once the move can no longer be nullified, and
+// each whose move to this host was abandoned. The current host must show a revision that is at least this host's.
+// It must run on the leader.
 func (s *Service) EraseDepartedAccounts(ctx context.Context, now time.Time) (lastError error) {
 	const pageSize = 1000
 	for after := ""; ctx.Err() == nil; {
@@ -141,8 +146,7 @@ func (s *Service) EraseDepartedAccounts(ctx context.Context, now time.Time) (las
 			return cmp.Or(err, lastError)
 		}
 		for _, account := range page {
-			// An account with an import is moving here.
-			if after = string(account.DID); account.Fenced && account.RevisionFloor == 0 && account.DID.IsPLC() {
+			if after = string(account.DID); account.Fenced && account.DID.IsPLC() {
 				lastError = cmp.Or(s.eraseIfDeparted(ctx, account, now), lastError)
 			}
 		}
@@ -157,11 +161,21 @@ func (s *Service) eraseIfDeparted(ctx context.Context, account *state.Repo, now 
 	}
 	ancestors := o.History.ListAncestors()
 	index := slices.IndexFunc(ancestors, func(accepted plc.AcceptedOperation) bool { return s.namesThisHost(accepted.Data) })
-	if index <= 0 || now.Sub(ancestors[index-1].CreatedAt) <= plc.RecoveryWindow+handover.MaxClockSkew {
+	if index == 0 || index > 0 && now.Sub(ancestors[index-1].CreatedAt) <= plc.RecoveryWindow+handover.MaxClockSkew {
+		return nil
+	}
+	isRecent := func(session state.Session) bool {
+		return now.Sub(time.Unix(session.RefreshedAt, 0)) <= AbandonedMoveRetention
+	}
+	if isArriving := index < 0 || account.RevisionFloor != 0; isArriving && slices.ContainsFunc(account.Sessions, isRecent) {
 		return nil
 	}
 	if head := ancestors[0]; !head.IsTombstone() {
-		if err := s.confirmNewerCopy(ctx, account, head.Data.Host()); err != nil {
+		minRev := account.Rev
+		if index < 0 && account.RevisionFloor == 0 {
+			minRev = 0 // Nothing was imported.
+		}
+		if err := s.confirmNewerCopy(ctx, account.DID, minRev, head.Data.Host()); err != nil {
 			return fmt.Errorf("keeping %s, whose new host %.200q shows no newer copy: %w", account.DID, head.Data.Host(), err)
 		}
 	}
@@ -175,7 +189,7 @@ func (s *Service) eraseIfDeparted(ctx context.Context, account *state.Repo, now 
 	return err
 }
 
-func (s *Service) confirmNewerCopy(ctx context.Context, account *state.Repo, host string) error {
+func (s *Service) confirmNewerCopy(ctx context.Context, did ids.DID, minRev ids.TID, host string) error {
 	hostURL, err := netclient.NormalizeURL(host)
 	if err != nil {
 		return err
@@ -183,12 +197,12 @@ func (s *Service) confirmNewerCopy(ctx context.Context, account *state.Repo, hos
 	ctx, cancel := context.WithTimeout(ctx, backend.DirectoryTimeout)
 	defer cancel()
 	client := hostapi.NewClient(s.Network.HTTP(), hostURL)
-	status, err := client.GetRepoStatus(ctx, account.DID)
+	status, err := client.GetRepoStatus(ctx, did)
 	if err != nil || status.Status == hostapi.StatusDeleted {
 		return err
 	}
-	if !status.Active || status.Rev < account.Rev {
-		return fmt.Errorf("it has status %.40q and revision %s, expected at least %s", status.Status, status.Rev, account.Rev)
+	if !status.Active || status.Rev < minRev {
+		return fmt.Errorf("it has status %.40q and revision %s, expected at least %s", status.Status, status.Rev, minRev)
 	}
 	return nil
 }

@@ -1,0 +1,33 @@
+# OAuth and other credentials on a replicated host
+
+## Constraints
+
+Any member must serve any step. Members of the previous release must be able to apply the log during an upgrade. A write with
+a password session must not become slower. An anonymous request should not cost a Raft command.
+
+## Where the state is
+
+| Question | Options | Choice |
+|---|---|---|
+| New fields of an account | In the account row; in a second row | A second row. The account row is positional, so old members would fail to decode it, and every write decodes it. |
+| Pushed requests | A replicated row; the leader's memory; sealed into `request_uri` | Sealed with JWE. A row lets anyone write to the log, and memory is lost on failover. The row that an approval writes under the PKCE challenge makes the request single-use, and also rejects a reused challenge. |
+| Sessions | A table for OAuth; the existing list | The existing list, so revocation, the limit and password changes are written once. The grant is an immutable row, and so can be cached without invalidation. |
+| Refresh tokens of app passwords | The standard scope; their own | Their own. An old leader would have refreshed the standard one into a full session. |
+| DPoP replay | Replicated; per member with per-member nonces; per member with shared nonces | The last. Replication makes every read a write. Per-member nonces would be exact, but the reference client retries only once, so they fail behind a round-robin proxy. |
+| Permission sets | Resolved at each refresh; at the request | At the request, so that the owner approves what the session gets. An app whose set grows must ask again. |
+| Browser state | A cookie; none | None. The router allows every origin because nothing authenticates by cookie. The price is a password at each approval. |
+
+App passwords are a fixed set of scopes, so there is one authorization path.
+
+## Ways from a session to the account
+
+The released host took a refresh token as the owner's confirmation. Removing that was not enough once email existed: the
+reference lets a session replace an unconfirmed address, and the new address can reset the password. `updateEmail` therefore
+always needs a confirmation. A rotation key's token is refused if that key is also the signing key, because any session gets
+tokens from it. A stolen session can create an app password, so a new password revokes those too.
+
+## `.test` handles
+
+An account's own host used to vouch for any `.test` handle. Asking that host which domains it serves would trust the same
+liar. A default domain spells its host's address, as in `localhost-4100.test`, so the owner is derived from the name. For other
+names, such as the reference PDS's `.test`, no owner can be derived. They remain their host's word, on development networks only.
