@@ -101,7 +101,7 @@ func (m *Manager) AbortMigration(ctx context.Context) error {
 		}
 		account.Migration = &migration.State{Client: handover.Client{Step: handover.StepSwitch}}
 	}
-	if config.RotationKey, err = m.chooseMigrationKey(ctx, account, true); err != nil {
+	if config.RotationKey, err = m.chooseAbortKey(ctx, account); err != nil {
 		return err
 	}
 	if err := migration.Abort(ctx, config, *account.Migration); err != nil {
@@ -204,6 +204,20 @@ func (m *Manager) chooseMigrationKey(ctx context.Context, account *credentials.A
 		file.RotationKeys = append(file.RotationKeys, key.Multibase())
 		file.EnsureAccount(account.DID).PendingRotationKey = key.Multibase()
 	})
+}
+
+// chooseAbortKey prefers the key that signed the move, which the user may have replaced since.
+func (m *Manager) chooseAbortKey(ctx context.Context, account *credentials.Account) (signing.PrivateKey, error) {
+	keys, err := m.Store.ReadRotationKeys()
+	if err != nil {
+		return signing.PrivateKey{}, err
+	}
+	for _, key := range keys {
+		if key.Public().DIDKey() == account.Migration.Move.Signer {
+			return key, nil
+		}
+	}
+	return m.chooseMigrationKey(ctx, account, true)
 }
 
 func (m *Manager) locateMigrationData(account *credentials.Account) string {
