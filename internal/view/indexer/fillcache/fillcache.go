@@ -114,6 +114,11 @@ func (c *Cache) Fill(ctx context.Context, request Request) ([]byte, error) {
 // findResult sets the span of a query, if a cached result equals the one at Position.
 func (f *fill) findResult(index int) bool {
 	query := &f.Queries[index]
+	if f.covered.hasAllKeys && f.covered.keysFirst <= f.Position.Offset && f.versions.keys.IsEmpty(query, f.Layout) {
+		f.changedOffset = max(f.changedOffset, f.covered.keysFirst)
+		f.addResult(index, emptyResult)
+		return true
+	}
 	subject, isTracked := getSubject(query)
 	if !isTracked {
 		f.changedOffset = f.Position.Offset
@@ -124,10 +129,6 @@ func (f *fill) findResult(index int) bool {
 	}
 	version := max(f.versions.selectSlot(subject).Load(), f.covered.first)
 	f.changedOffset = max(f.changedOffset, version)
-	if f.covered.hasAllKeys && f.covered.keysFirst <= f.Position.Offset && f.versions.keys.IsEmpty(query, f.Layout) {
-		f.addResult(index, emptyResult)
-		return true
-	}
 	if version > f.Position.Offset || len(f.buffer) > maxResponseBytes {
 		return false
 	}

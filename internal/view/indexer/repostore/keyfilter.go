@@ -43,24 +43,27 @@ func isFiltered(key []byte) bool {
 }
 
 // selectBits uses the high bits of the key's hash for the word, and the low ones for the mask.
-func (f *keyFilter) selectBits(key []byte) (word *atomic.Uint64, mask uint64) {
-	hash := xxhash.Sum64(key)
+func (f *keyFilter) selectBits(hash uint64) (word *atomic.Uint64, mask uint64) {
 	index, _ := bits.Mul64(hash, uint64(len(f.words)))
 	return &f.words[index], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
 }
 
-func (f *keyFilter) addKey(key []byte) {
-	if word, mask := f.selectBits(key); word.Load()&mask != mask {
+func (f *keyFilter) addKey(key []byte) { f.addHash(xxhash.Sum64(key)) }
+
+func (f *keyFilter) addHash(hash uint64) {
+	if word, mask := f.selectBits(hash); word.Load()&mask != mask {
 		word.Or(mask)
 	}
 }
 
 // mayContain accepts a key of filteredTables, and returns false only if it is not stored.
-func (f *keyFilter) mayContain(key []byte) bool {
+func (f *keyFilter) mayContain(key []byte) bool { return f.mayContainHash(xxhash.Sum64(key)) }
+
+func (f *keyFilter) mayContainHash(hash uint64) bool {
 	if f.loadedVersion.Load() != f.storeVersion.Load() {
 		return true
 	}
-	word, mask := f.selectBits(key)
+	word, mask := f.selectBits(hash)
 	return word.Load()&mask == mask
 }
 

@@ -2,6 +2,7 @@ package repostore
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -21,8 +22,12 @@ func NewListFilter(sizeBytes int64) ListFilter { return ListFilter{newKeyFilter(
 
 // Add records that the list of key in index has an entry.
 func (f ListFilter) Add(index StoredID, key string) {
-	var buffer [listKeyBytes]byte
-	f.keys.addKey(appendListKey(buffer[:0], index, hashListKey(key)))
+	f.keys.addHash(hashFilteredList(hashListKey(key), index))
+}
+
+// hashFilteredList varies only the low bits with index, so that all lists of a key share one word of the filter.
+func hashFilteredList(list listHash, index StoredID) uint64 {
+	return binary.BigEndian.Uint64(list[:])&^math.MaxUint32 | (binary.BigEndian.Uint64(list[8:])*(2*uint64(index)+1))>>32
 }
 
 // AddStored adds one bucket, below ListFilterBuckets, of the stored lists.
@@ -31,7 +36,7 @@ func (f ListFilter) AddStored(reader store.Iterable, bucket int) error {
 		return binary.BigEndian.AppendUint32(nil, uint32(tableEntry<<24+bucket<<24/ListFilterBuckets))[:3]
 	}
 	return store.Scan(reader, &pebble.IterOptions{LowerBound: getStart(bucket), UpperBound: getStart(bucket + 1)}, func(key, _ []byte) error {
-		f.keys.addKey(key[:listKeyBytes])
+		f.keys.addHash(hashFilteredList(listHash(key[1:]), StoredID(key[listKeyBytes-1])))
 		return nil
 	})
 }
@@ -41,11 +46,10 @@ func (f ListFilter) IsEmpty(query *viewstate.Query, layout *Layout) bool {
 	if query.Kind != viewstate.QueryList && query.Kind != viewstate.QueryCount && query.Kind != viewstate.QueryCounts {
 		return false
 	}
-	var buffer [listKeyBytes]byte
 	hash := hashListKey(query.Key)
 	first, end := GetIndexRange(query)
 	for _, index := range layout.StoredIDs[first:end] {
-		if f.keys.mayContain(appendListKey(buffer[:0], index, hash)) {
+		if f.keys.mayContainHash(hashFilteredList(hash, index)) {
 			return false
 		}
 	}
