@@ -175,6 +175,9 @@ func printServices(output io.Writer, manifest cluster.Manifest) {
 			fmt.Fprintf(table, "  ...\t%d more in %s\n", len(services)-maxListedServices, cluster.ManifestFileName)
 		}
 	}
+	if hosts := manifest.SelectServices(cluster.RoleHost); len(hosts) > 0 {
+		fmt.Fprintf(table, "  mailbox\t%s/mailbox (each host has its own)\n", hosts[0].URL)
+	}
 	fmt.Fprintf(table, "  dashboard\t%s\n", manifest.Dashboard)
 	_ = table.Flush()
 }
