@@ -337,3 +337,22 @@ func FuzzParseCursor(f *testing.F) {
 		}
 	})
 }
+
+func TestOneRemoteClientGetsHalfOfTheSubscriptions(t *testing.T) {
+	f := startFixture(t)
+	subscribeAs := func(clientAddress string) error {
+		dialer := ws.Dialer{Header: ws.HandshakeHeaderHTTP{"X-Forwarded-For": {clientAddress}}}
+		conn, _, _, err := dialer.Dial(t.Context(), strings.Replace(f.node.URL, "http", "ws", 1)+JetstreamPath)
+		if err == nil {
+			t.Cleanup(func() { conn.Close() })
+		}
+		return err
+	}
+	acceptedCount := 0
+	for subscribeAs("192.0.2.1") == nil {
+		acceptedCount++
+	}
+	if err := subscribeAs("192.0.2.2"); err != nil || acceptedCount != MaxSubscribers/2 {
+		t.Errorf("acceptedCount=%d, and another client has error = %v; expected %d and nil", acceptedCount, err, MaxSubscribers/2)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/gobwas/ws"
@@ -112,6 +113,26 @@ func TestJetstreamCursorsAndOptionsSelectPartsOfOneSequence(t *testing.T) {
 	for _, params := range []url.Values{{"cursor": {"yesterday"}}, {"wantedDids": {"alice.test"}}, {"wantedCollections": {"app.bsky*"}}} {
 		if _, err := f.dialJetstream(params); !errors.Is(err, ws.StatusError(http.StatusBadRequest)) {
 			t.Errorf("%v: error = %v, expected status 400", params, err)
+		}
+	}
+}
+
+func TestJetstreamAcceptsTenThousandDIDs(t *testing.T) {
+	f := startFixture(t)
+	f.WriteRecords(f.Accounts[0], 1, 16)
+	for _, didCount := range []int{MaxJetstreamDIDs, MaxJetstreamDIDs + 1} {
+		c, err := f.dialJetstream(url.Values{"cursor": {"1"}, "requireHello": {"true"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		options := jetstreamOptions{DIDs: slices.Repeat([]string{string(f.Accounts[0].DID)}, didCount)}
+		hello, _ := json.Marshal(map[string]any{"type": "options_update", "payload": options})
+		if err = wsutil.WriteClientText(c.conn, hello); err == nil {
+			_, err = wsutil.ReadServerText(c.reader)
+		}
+		closure, _ := errors.AsType[wsutil.ClosedError](err)
+		if isAccepted := didCount == MaxJetstreamDIDs; (err == nil) != isAccepted || !isAccepted && !strings.Contains(closure.Reason, "10000") {
+			t.Errorf("didCount=%d: error = %v, expected an event or a close frame that names the limit", didCount, err)
 		}
 	}
 }
