@@ -41,8 +41,12 @@ func TestOneLocalWitnessPassesBarriersAndEveryOneMustSeeAChange(t *testing.T) {
 		requireEpoch(t, account, view)
 	}
 
+	update, err := plc.NewUpdate(other.Head, other.Data.WithHandle("dave.test"), other.RotationKey)
+	requireNoError(t, err)
+	encoded, err := update.MarshalJSON()
+	requireNoError(t, err)
 	requireNoError(t, group.members[2].Stop())
-	if status := submitUpdate(t, group.Directory, *other, "dave.test", other.RotationKey); status != http.StatusServiceUnavailable {
+	if status, _ := sendRequest(t, group.Directory, http.MethodPost, "/"+string(other.DID), string(encoded)); status != http.StatusServiceUnavailable {
 		t.Fatalf("change without one witness: status %d, expected 503", status)
 	}
 	group.CreateAccount("carol.test", hostURL)
