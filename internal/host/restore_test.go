@@ -299,3 +299,35 @@ func TestRestoreKeepsMigrationsInBothDirections(t *testing.T) {
 		t.Errorf("the imported repository has %d records, expected 1", len(records))
 	}
 }
+
+func TestRestoreRecoversCommitsFromARelayWithoutExtensions(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.saveBackup()
+	lost := f.post(f.alice)
+	f.waitForRelay(f.relay, f.alice.DID, lost.Commit.CID)
+	f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		isExtension := strings.Contains(r.URL.Path, "social.mumble.")
+		if isExtension {
+			http.NotFound(w, r)
+		}
+		return isExtension
+	}))
+	f.restore()
+	f.expectCommits([]cid.CID{lost.Commit.CID, f.post(f.alice).Commit.CID})
+}
+
+func TestRebootedHostNeedsOnlyOneWorkingRelay(t *testing.T) {
+	f := newFixture(t)
+	f.attachRelay()
+	brokenRelay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasSuffix(r.URL.Path, "getHostStatus") || xrpc.WriteJSON(w, object{}) != nil {
+			w.WriteHeader(http.StatusInternalServerError)
+		}
+	}))
+	t.Cleanup(brokenRelay.Close)
+	f.restartWith(func() {
+		f.host.SimulateReboot()
+		f.host.HostConfig.RelayURLs = append(f.host.HostConfig.RelayURLs, brokenRelay.URL)
+	})
+	f.post(f.alice)
+}

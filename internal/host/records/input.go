@@ -11,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/schema"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/identity"
 )
 
@@ -83,10 +84,17 @@ var batchActions = map[string]repo.Action{
 	"com.atproto.repo.applyWrites#delete": repo.ActionDelete,
 }
 
-func readWriteInput(r *http.Request, account *state.Repo) (input writeInput, err error) {
+func (s service) readWriteInput(r *http.Request, account *state.Repo) (input writeInput, err error) {
 	body, err := xrpc.ReadBody(r, MaxWriteRequestBytes)
 	if err != nil {
 		return input, err
+	}
+	if len(body) >= largeBodyBytes {
+		ticket, err := s.Scheduler.Acquire(r.Context(), scheduler.Key{Class: scheduler.Bulk, Account: string(account.DID)})
+		if err != nil {
+			return input, err
+		}
+		defer ticket.Release()
 	}
 	const envelopeDepth = 3 // The input, its writes, and one write.
 	object, err := dagcbor.FromNestedJSON(body, envelopeDepth)

@@ -27,7 +27,7 @@ type batch struct {
 }
 
 func (s service) readBatch(r *http.Request, account *state.Repo) (*batch, error) {
-	input, err := readWriteInput(r, account)
+	input, err := s.readWriteInput(r, account)
 	if err != nil {
 		return nil, err
 	}

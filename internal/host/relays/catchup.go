@@ -36,6 +36,14 @@ type comparison struct {
 	commitCount            int
 }
 
+// relayError is a failure while one relay was read.
+type relayError struct {
+	url   string
+	cause error
+}
+
+func (e relayError) Error() string { return fmt.Sprintf("relay %s: %v", e.url, e.cause) }
+
 // catchUp recovers the accounts and commits that the relays have and the host lacks. It fails if any relay's answer
 // is an error or incomplete.
 func (s *Service) catchUp(ctx context.Context, relayURLs []string, startedAt time.Time) error {
@@ -46,7 +54,7 @@ func (s *Service) catchUp(ctx context.Context, relayURLs []string, startedAt tim
 	visitRelays := func(visit func(context.Context, hostapi.Client) error) error {
 		for _, relayURL := range relayURLs {
 			if err := visit(ctx, hostapi.NewClient(s.Network.HTTP(), relayURL)); err != nil {
-				return fmt.Errorf("relay %s: %w", relayURL, err)
+				return relayError{url: relayURL, cause: err}
 			}
 		}
 		return nil
@@ -153,7 +161,7 @@ func (c *comparison) compareHeads(ctx context.Context, relay hostapi.Client, did
 		if err != nil && !xrpc.HasErrorName(err, "RepoNotFound") {
 			return err
 		}
-		c.compareHead(hostapi.Head{DID: did, Rev: status.Rev})
+		c.compareHead(hostapi.Head{DID: did, Rev: status.Rev, Status: status.Status})
 	}
 	return nil
 }
@@ -168,6 +176,9 @@ func (c *comparison) compareHead(relayHead hostapi.Head) {
 	}
 	if seal != nil {
 		latest, expectedRev = seal.Account, max(expectedRev, seal.Rev)
+	}
+	if latest.Status() == "" && !latest.Fenced && slices.Contains([]string{hostapi.StatusDeleted, hostapi.StatusTakendown, hostapi.StatusDeactivated}, relayHead.Status) {
+		c.Logger.Warn("a relay reports a status that no seal confirms, so the account stays active", "did", did, "status", relayHead.Status)
 	}
 	switch {
 	case latest.Deleted:

@@ -96,18 +96,27 @@ func (s *Service) attemptRecovery(ctx context.Context, recovery Recovery, starte
 			readableURLs = append(readableURLs, status.URL)
 		}
 	}
-	if unreadable != nil && !hasTimedOut && (isOld || len(readableURLs) == 0) {
-		return unreadable
-	}
-	if isOld {
+	if isOld && marker == nil {
 		var mark state.Command
 		mark.Set(recoveryKey, []byte{1})
 		if err := s.Store.Execute(ctx, &mark); err != nil {
 			return err
 		}
 	}
-	if err := s.catchUp(ctx, readableURLs, startedAt); err != nil {
-		return err
+	for {
+		if unreadable != nil && !hasTimedOut && (isOld || len(readableURLs) == 0) {
+			return unreadable
+		}
+		err := s.catchUp(ctx, readableURLs, startedAt)
+		if err == nil {
+			break
+		}
+		failure, isOfRelay := errors.AsType[relayError](err)
+		if !isOfRelay || isOld { // A relay that responds to an old state has what it lacks, so no timeout applies.
+			return err
+		}
+		unreadable = errors.Join(unreadable, err)
+		readableURLs = slices.DeleteFunc(readableURLs, func(relayURL string) bool { return relayURL == failure.url })
 	}
 	// A current host also writes while the directory is down.
 	if err := recovery.FollowDirectory(ctx); err != nil && isOld && !hasTimedOut {
