@@ -59,6 +59,9 @@ func buildAppArgs(node *NodeSpec, extraArgs []string) (args []string) {
 
 func (p *Plan) buildRoleArgs(node *NodeSpec) []string {
 	directory := []string{"--directory", p.services[RoleDirectory][0].URL}
+	if members := p.services[RoleDirectory]; len(members) > 1 && slices.Contains([]string{RoleRelay, RoleIndexer, RoleView}, node.Role) {
+		directory = append(directory, repeatFlag("--directory-member", members)...)
+	}
 	switch node.Role {
 	case RoleDirectory:
 		return append(p.buildMemberArgs(node), "--no-rate-limits")
