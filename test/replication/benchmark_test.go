@@ -2,8 +2,13 @@ package replication_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -54,6 +59,53 @@ func waitForWrite(ctx context.Context, account *hosttest.Account) {
 		attempts.Go(func() {
 			if _, err := account.Post(ctx, "probe"); err == nil {
 				cancel()
+			}
+		})
+	}
+}
+
+// BenchmarkOverloadThroughFollowers counts the writes that a leader with one processor acknowledges within 2 s, while
+// its followers have clients that repeat each write at once. One iteration is one second.
+func BenchmarkOverloadThroughFollowers(b *testing.B) {
+	host := startService(b, cluster.RoleHost, 3, func(plan *cluster.Plan) {
+		plan.FindNode("host-0-a").Env = []string{"GOMAXPROCS=1"}
+	})
+	for leader := host.findLeader(); leader != host.members[0]; leader = host.findLeader() {
+		requireNoError(b, errors.Join(host.Stop(leader.Name), host.Start(leader.Name)))
+		host.waitUntilReady()
+	}
+	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1 << 20}}
+	accounts := make([]*hosttest.Account, 200)
+	for index := range accounts {
+		accounts[index] = createAccount(b, host.members[1+index%2].URL, fmt.Sprint("writer", index))
+		accounts[index].Client.HTTP = client
+	}
+	for _, clientCount := range []int{1000, 12_000} {
+		b.Run(fmt.Sprint(clientCount), func(b *testing.B) {
+			ctx, cancel := context.WithCancel(b.Context())
+			var clients sync.WaitGroup
+			defer clients.Wait()
+			defer cancel()
+			var writeCount atomic.Int64
+			const warmUpTime = 4 * time.Second
+			for index := range clientCount {
+				clients.Go(func() {
+					for time.Sleep(rand.N(warmUpTime / 2)); ctx.Err() == nil; {
+						startedAt := time.Now()
+						if _, err := accounts[index%len(accounts)].Post(ctx, "load"); err == nil && time.Since(startedAt) < 2*time.Second {
+							writeCount.Add(1)
+						}
+					}
+				})
+			}
+			time.Sleep(warmUpTime)
+			writeCount.Store(0)
+			for b.Loop() {
+				time.Sleep(time.Second)
+			}
+			b.ReportMetric(float64(writeCount.Load())/b.Elapsed().Seconds(), "writes/s")
+			if host.findLeader() != host.members[0] {
+				b.Error("the overloaded leader was replaced")
 			}
 		})
 	}

@@ -42,7 +42,7 @@ type service struct {
 }
 
 // startService runs the smallest network, in which the directory or the host has memberCount members.
-func startService(t testing.TB, role string, memberCount int) *service {
+func startService(t testing.TB, role string, memberCount int, edits ...func(*cluster.Plan)) *service {
 	topology := cluster.DefaultTopology()
 	topology.Hosts, topology.Relays, topology.Views = 1, 1, 1
 	if role == cluster.RoleHost {
@@ -50,7 +50,7 @@ func startService(t testing.TB, role string, memberCount int) *service {
 	} else {
 		topology.DirectoryReplicas = memberCount
 	}
-	network := clustertest.Start(t, topology)
+	network := clustertest.Start(t, topology, edits...)
 	return &service{Network: network, t: t, members: network.Manifest().SelectRole(role), client: newNetworkClient(t)}
 }
 

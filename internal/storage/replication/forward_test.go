@@ -21,8 +21,8 @@ import (
 
 // requestGate holds each test.heldAppend request in the leader's handler until it gets a permit.
 type requestGate struct {
-	permits      *semaphore.Weighted
-	arrivedCount atomic.Int64
+	permits                     *semaphore.Weighted
+	arrivedCount, canceledCount atomic.Int64
 }
 
 func (g *requestGate) openService(node *daemon.Node, config replication.Config) (*listService, error) {
@@ -33,6 +33,7 @@ func (g *requestGate) openService(node *daemon.Node, config replication.Config) 
 	node.Router.Procedure("test.heldAppend", service.ForwardToLeader(func(w http.ResponseWriter, r *http.Request) error {
 		g.arrivedCount.Add(1)
 		if err := g.permits.Acquire(r.Context(), 1); err != nil {
+			g.canceledCount.Add(1)
 			return err
 		}
 		return service.serveAppend(w, r)
@@ -93,4 +94,18 @@ func TestConcurrentForwardedRequestsShareTunnels(t *testing.T) {
 	if events := requireSameEvents(t, cluster.Members); len(events) != requestCount {
 		t.Errorf("%d commands were applied, expected %d", len(events), requestCount)
 	}
+}
+
+func TestForwardedRequestIsCanceledWhenItsClientLeaves(t *testing.T) {
+	t.Parallel()
+	gate := &requestGate{permits: semaphore.NewWeighted(0)}
+	_, followers := replicationtest.Start(t, "test", 3, gate.openService).WaitForLeader()
+	ctx, cancel := context.WithCancel(t.Context())
+	var request sync.WaitGroup
+	defer request.Wait()
+	defer cancel()
+	request.Go(func() { _ = followers[0].Client().Procedure(ctx, "test.heldAppend", "a=1", nil) })
+	waitForCount(t, "the request reaches the leader", &gate.arrivedCount, 1)
+	cancel()
+	waitForCount(t, "the leader's handler is canceled", &gate.canceledCount, 1)
 }

@@ -25,6 +25,7 @@ const (
 // repeated otherwise: if the leader fails during it, the response is ErrOutcomeUnknown.
 // The returned handler must be registered on the node's router, under the same route on every member.
 func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+	window := new(forward.Window)
 	return func(w http.ResponseWriter, r *http.Request) error {
 		if forward.IsForwarded(r) {
 			return g.serveForwarded(handler, w, r)
@@ -34,7 +35,7 @@ func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 		for delay := minForwardDelay; ; delay = min(2*delay, maxForwardDelay) {
 			attempt := r.WithContext(r.Context())
 			attempt.Body = body.NewReader()
-			err := g.runOnLeader(handler, w, attempt)
+			err := g.runOnLeader(handler, window, w, attempt)
 			if !errors.Is(err, ErrNotLeader) || !body.CanReplay() {
 				return err
 			}
@@ -52,7 +53,7 @@ func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 }
 
 // runOnLeader makes one attempt. It returns ErrNotLeader if the request may be repeated.
-func (g *Group) runOnLeader(handler xrpc.HandlerFunc, w http.ResponseWriter, r *http.Request) error {
+func (g *Group) runOnLeader(handler xrpc.HandlerFunc, window *forward.Window, w http.ResponseWriter, r *http.Request) error {
 	var route *leaderRoute
 	isRoutable := func() bool {
 		route = g.route.Load()
@@ -75,7 +76,7 @@ func (g *Group) runOnLeader(handler xrpc.HandlerFunc, w http.ResponseWriter, r *
 		g.driverSignal.notify() // Starts to watch the leader.
 	}
 	g.metrics.forwardedRequests.Inc()
-	return g.forwarder.Forward(route.ctx, w, r, route.url)
+	return g.forwarder.Forward(route.ctx, w, r, route.url, window)
 }
 
 // serveForwarded never forwards again, so requests cannot loop. The member that received the request retries it.
@@ -83,6 +84,9 @@ func (g *Group) serveForwarded(handler xrpc.HandlerFunc, w http.ResponseWriter, 
 	err := ErrNotLeader
 	if !g.IsLeader() { // A newly elected leader first applies its log. A failure to wait leaves IsLeader false.
 		_ = g.waitForLeader(r.Context(), func() bool { return g.IsLeader() || g.status.RaftState != raft.StateLeader })
+	}
+	if err := r.Context().Err(); err != nil { // The client left while the request was in transit.
+		return err
 	}
 	if g.IsLeader() {
 		err = handler(w, r)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/replication/transport"
 )
 
@@ -26,6 +27,8 @@ var ErrOutcomeUnknown error = &xrpc.Error{
 	Status: http.StatusBadGateway, Name: "OutcomeUnknown", RetryAfter: time.Second,
 	Message: "the leader failed during the request, which may or may not have taken effect",
 }
+
+var errLeaderOverloaded = xrpc.Unavailable("the leader is overloaded; the request had no effect")
 
 const (
 	// Path is the route of the tunnel.
@@ -147,7 +150,16 @@ func (f *Forwarder) dialTunnel(ctx context.Context, _, address string) (net.Conn
 }
 
 // Forward relays a request to the leader, until routeCtx ends. It returns ErrNotLeader if the request may be repeated.
-func (f *Forwarder) Forward(routeCtx context.Context, w http.ResponseWriter, r *http.Request, leaderURL string) (result error) {
+func (f *Forwarder) Forward(routeCtx context.Context, w http.ResponseWriter, r *http.Request, leaderURL string, window *Window) (result error) {
+	caller, startedAt, isCompleted := r.Header.Get("Authorization"), time.Now(), false
+	if !window.tryAcquire(caller) {
+		select { // As long as the leader takes to refuse, which paces a client that retries at once.
+		case <-time.After(scheduler.RequestTimeout):
+		case <-r.Context().Done():
+		}
+		return errLeaderOverloaded
+	}
+	defer func() { window.release(caller, time.Since(startedAt), isCompleted) }()
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	defer context.AfterFunc(routeCtx, cancel)()
@@ -162,6 +174,7 @@ func (f *Forwarder) Forward(routeCtx context.Context, w http.ResponseWriter, r *
 			if response.Header.Get(NotLeaderHeader) != "" {
 				return ErrNotLeader
 			}
+			isCompleted = response.StatusCode != http.StatusServiceUnavailable
 			for name := range response.Header {
 				w.Header().Del(name) // The leader's router has set the same headers.
 			}
