@@ -32,6 +32,8 @@ func (s NodeStatus) FormatState() string {
 		return s.Problem
 	case s.isStale():
 		return fmt.Sprintf("stale for %.0f s: %s", s.StalenessMs/1000, cmp.Or(stalenessCauses[s.StalenessCause], s.StalenessCause))
+	case s.StalenessCause == "streams": // The head audit keeps it nearly current.
+		return "ready; " + stalenessCauses[s.StalenessCause]
 	case s.MetricsError != "":
 		return "ready; staleness and figures unknown: " + s.MetricsError
 	case len(s.DemotedSources) > 0:
@@ -48,13 +50,16 @@ func (s NodeStatus) FormatCells() []string {
 	if s.PendingRepairs > 0 {
 		repairs += fmt.Sprintf(" (%.0f pending)", s.PendingRepairs)
 	}
-	startTime := "-"
+	freshness, startTime := formatNumber(s.FreshnessMs, "≤%.0f ms"), "-"
+	if s.FreshnessMs == s.StalenessMs {
+		freshness = formatNumber(s.FreshnessMs, "≥%.0f ms")
+	}
 	if !s.StartTime.IsZero() {
 		startTime = s.StartTime.Format(time.Stamp)
 	}
 	return []string{
 		formatNumber(s.CommitsPerSecond, "%.1f"), formatNumber(s.ReadsPerSecond, "%.1f"),
-		formatNumber(s.FreshnessMs, "≤%.0f ms"), formatNumber(s.LagMs, "%.0f ms"),
+		freshness, formatNumber(s.LagMs, "%.0f ms"),
 		repairs, formatNumber(sumValues(s.Rejections), "%.0f"),
 		formatNumber(100*s.CPUCores, "%.0f%%"), formatBytes(s.MemoryBytes), formatBytes(s.DiskBytes),
 		startTime, formatNumber(float64(s.RestartCount), "%.0f"),

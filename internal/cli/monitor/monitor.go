@@ -46,7 +46,8 @@ type NodeStatus struct {
 	CommitsPerSecond float64 `json:"commitsPerSecond"`
 	ReadsPerSecond   float64 `json:"readsPerSecond"`
 	// FreshnessMs bounds the 99th percentile of the time from a commit's
-	// revision until this node applied it. It is zero without commits.
+	// revision until this node applied it. It is zero without commits, and at
+	// least StalenessMs while they do not arrive.
 	FreshnessMs float64 `json:"freshnessP99Ms"`
 	// LagMs is the age of the events that arrive from the node's slowest source, or StalenessMs if that is more.
 	LagMs       float64 `json:"lagMs"`
@@ -71,6 +72,9 @@ func (s NodeStatus) isStale() bool {
 func (s *NodeStatus) raiseStaleness(milliseconds float64, cause string) {
 	if milliseconds > s.StalenessMs && cause != "none" {
 		s.StalenessMs, s.StalenessCause, s.LagMs = milliseconds, cause, max(s.LagMs, milliseconds)
+	}
+	if s.isStale() || s.StalenessCause == "streams" {
+		s.FreshnessMs = max(s.FreshnessMs, s.StalenessMs)
 	}
 }
 

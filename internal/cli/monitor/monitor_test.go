@@ -33,6 +33,7 @@ func TestStateNamesItsCause(t *testing.T) {
 		startNode(t, "stale for 60 s: the directory cannot be read", false, "process_start_time_seconds 1"),
 		startNode(t, "alarm about the directory: fork", false, `mumble_identity_directory_alarm{reason="fork"} 1`),
 		startNode(t, "ready", false, `sync_staleness_seconds{cause="backlog"} 0.5`),
+		startNode(t, "ready; no stream delivers commits", false, `sync_staleness_seconds{cause="streams"} 1.5`),
 		startNode(t, "/metrics answers 404", false, ""),
 	}
 	nodes[0].Partition, nodes[1].Partition = new(0), new(0)
