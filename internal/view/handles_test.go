@@ -1,7 +1,6 @@
 package view
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -12,39 +11,9 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/host/hosttest"
-	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
-	"mumble.social/mumble/internal/platform/netclient"
-	"mumble.social/mumble/internal/storage/replication"
-	"mumble.social/mumble/internal/storage/replication/replicationtest"
-	"mumble.social/mumble/internal/view/bsky"
-	"mumble.social/mumble/internal/view/indexer"
 	"mumble.social/mumble/internal/view/indexer/indexertest"
 )
-
-var testSlotRanges = []ids.SlotRange{{First: 0, Last: 511}, {First: 512, Last: 1023}}
-
-// startPartitionedView starts a query node over two partitions. resolver may be nil.
-func startPartitionedView(t *testing.T, network *indexertest.Network, memberCount int, resolver netclient.Resolver) *testView {
-	var indexers []*daemontest.Instance[*indexer.Indexer]
-	config := Config{CacheBytes: 16 << 20}
-	for _, slots := range testSlotRanges {
-		var secret atomic.Value
-		group := replicationtest.New(t, "indexer", memberCount, func(node *daemon.Node, members replication.Config) (*indexer.Indexer, error) {
-			secret.Store(members.Secret)
-			return indexer.Open(node, indexer.Config{
-				DirectoryURL: network.Directory.URL, Relays: []string{network.Host.URL}, Indexes: bsky.Indexes(), Slots: slots, CacheBytes: 32 << 20, Replication: members,
-			})
-		})
-		for _, member := range group.Members {
-			member.Config.Resolver = cmp.Or(resolver, member.Config.Resolver)
-		}
-		group.Start()
-		indexers = append(indexers, group.Members...)
-		config.IndexerURLs, config.Secret = append(config.IndexerURLs, group.URL), secret.Load().(string)
-	}
-	return &testView{Network: network, t: t, indexers: indexers, Instance: daemontest.Start(t, "view", func(node *daemon.Node) (*View, error) { return Open(node, config) })}
-}
 
 // createAccountInEachPartition takes hosts, and returns their accounts, in the order of testSlotRanges.
 func createAccountInEachPartition(hosts ...*hosttest.Host) (accounts []*hosttest.Account) {

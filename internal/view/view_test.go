@@ -1,18 +1,27 @@
 package view
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"mumble.social/mumble/app"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/scrape"
+	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/storage/replication/replicationtest"
+	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/indexer"
 	"mumble.social/mumble/internal/view/indexer/indexertest"
 	"mumble.social/mumble/internal/view/query/apphost"
@@ -23,28 +32,64 @@ type testView struct {
 	*indexertest.Network
 	*daemontest.Instance[*View]
 	t        *testing.T
-	apps     []app.App
+	apps     *apphost.Set
+	config   Config
 	indexers []*daemontest.Instance[*indexer.Indexer] // Of a partitioned view.
 }
 
 func startTestView(t *testing.T, apps ...app.App) *testView {
 	t.Parallel()
-	v := &testView{Network: indexertest.StartNetwork(t), t: t, apps: apps}
-	v.Instance = daemontest.Start(t, "view", func(node *daemon.Node) (*View, error) {
-		set, err := apphost.NewSet(v.apps...)
-		if err != nil {
-			return nil, err
-		}
-		return Open(node, Config{DirectoryURL: v.Directory.URL, Relays: []string{v.Host.URL}, Apps: set, CacheBytes: 64 << 20})
-	})
+	v := &testView{Network: indexertest.StartNetwork(t), t: t}
+	v.config = Config{DirectoryURL: v.Directory.URL, Relays: []string{v.Host.URL}, CacheBytes: 64 << 20}
+	v.setApps(apps...)
+	v.startNode()
 	return v
+}
+
+var testSlotRanges = []ids.SlotRange{{First: 0, Last: 511}, {First: 512, Last: 1023}}
+
+// startPartitionedView starts a query node over two partitions. resolver may be nil.
+func startPartitionedView(t *testing.T, network *indexertest.Network, memberCount int, resolver netclient.Resolver) *testView {
+	v := &testView{Network: network, t: t, config: Config{CacheBytes: 64 << 20}}
+	for _, slots := range testSlotRanges {
+		var secret atomic.Value
+		group := replicationtest.New(t, "indexer", memberCount, func(node *daemon.Node, members replication.Config) (*indexer.Indexer, error) {
+			secret.Store(members.Secret)
+			return indexer.Open(node, indexer.Config{
+				DirectoryURL: v.Directory.URL, Relays: []string{v.Host.URL}, Indexes: v.apps.Indexes(), Slots: slots, CacheBytes: 32 << 20, Replication: members,
+			})
+		})
+		for _, member := range group.Members {
+			member.Config.Resolver = cmp.Or(resolver, member.Config.Resolver)
+		}
+		group.Start()
+		v.indexers = append(v.indexers, group.Members...)
+		v.config.IndexerURLs, v.config.Secret = append(v.config.IndexerURLs, group.URL), secret.Load().(string)
+	}
+	v.startNode()
+	return v
+}
+
+func (v *testView) startNode() {
+	v.Instance = daemontest.Start(v.t, "view", func(node *daemon.Node) (*View, error) {
+		config := v.config
+		config.Apps = v.apps
+		return Open(node, config)
+	})
+}
+
+func (v *testView) setApps(apps ...app.App) {
+	var err error
+	if v.apps, err = apphost.NewSet(apps...); err != nil {
+		v.t.Fatal(err)
+	}
 }
 
 func (v *testView) restartWithApps(apps ...app.App) {
 	if err := v.Stop(); err != nil {
 		v.t.Fatal(err)
 	}
-	v.apps = apps
+	v.setApps(apps...)
 	v.Start()
 	v.WaitUntilReady()
 }
@@ -131,4 +176,43 @@ func TestQueryNodeReportsTheStalenessOfItsPartitions(t *testing.T) {
 	}
 	waitForStaleness("directory", v.Directory.Stop())
 	waitForStaleness("partition", errors.Join(v.indexers[0].Stop(), v.indexers[1].Stop()))
+}
+
+func TestAddingAnAppUnderLoadFailsNoRead(t *testing.T) {
+	t.Parallel()
+	v := startPartitionedView(t, indexertest.StartNetwork(t), 3, nil)
+	accounts, client := createAccountInEachPartition(v.Host, v.Host), v.Client()
+	var itemCount atomic.Int64
+	var isFinished atomic.Bool
+	var load errgroup.Group
+	stopLoad := func() error { isFinished.Store(true); return load.Wait() }
+	defer stopLoad()
+	for _, account := range accounts {
+		v.waitForHandle(account.DID, account.Handle)
+		load.Go(func() (err error) {
+			for err == nil && !isFinished.Load() {
+				item := map[string]any{"collection": itemCollection, "record": map[string]any{"$type": itemCollection, "text": "item"}}
+				_, err = account.Write(t.Context(), "createRecord", item)
+				// No cache has this URI, so the read needs every partition.
+				uri := bsky.FormatURI(account.DID, fmt.Sprint(bsky.PostCollection, "/", itemCount.Add(1)))
+				err = errors.Join(err, client.Query(t.Context(), "app.bsky.feed.getPosts", url.Values{"uris": {uri}}, nil))
+			}
+			return err
+		})
+	}
+	v.setApps(newItemApp(10))
+	for _, member := range v.indexers {
+		if err := member.Stop(); err != nil {
+			t.Fatal(err)
+		}
+		member.Start()
+		member.WaitUntilReady()
+	}
+	v.startNode()
+	v.waitForResponse(countItems, url.Values{"key": {"*"}}, "<nil>") // From now on the feed maintains the count.
+	v.putRecord(accounts[0], itemCollection, "last", map[string]any{"text": "item"})
+	if err := stopLoad(); err != nil {
+		t.Fatal(err)
+	}
+	v.waitForItemCount(int(itemCount.Load()) + 1)
 }
