@@ -34,3 +34,8 @@ so a message above 64 KiB is encoded twice; fragments would have avoided that, b
 | Peak process memory with 64 of them | 2.6 GiB | 352 MiB, from 200 MiB without any |
 
 Not bounded by this: a stalled subscriber holds one decoded batch of each partition's feed, so that part grows with the partition count.
+
+## Unconfirmed accounts
+
+After a start from an old disk, reads about an account whose host is unreachable give 503. A stream cannot fail for one account. Waiting would let one dead host stop every backfill, and
+sending the account as hidden would lose it, because a confirmation is not an event. Its snapshot is sent with a mark.

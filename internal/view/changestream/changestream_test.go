@@ -37,9 +37,10 @@ func (idleService) Close() error                  { return nil }
 
 type fixture struct {
 	*indexertest.Network
-	t       *testing.T
-	routing *viewstate.Routing
-	node    *daemontest.Instance[idleService]
+	t        *testing.T
+	routing  *viewstate.Routing
+	indexers []*daemontest.Instance[*indexer.Indexer]
+	node     *daemontest.Instance[idleService]
 }
 
 func startFixture(t *testing.T) *fixture {
@@ -66,7 +67,7 @@ func (f *fixture) replacePartitions(slotRanges ...ids.SlotRange) {
 	for _, slots := range slotRanges {
 		config := indexer.Config{DirectoryURL: f.Directory.URL, Relays: []string{f.Host.URL}, Indexes: f.Indexes, Slots: slots, CacheBytes: 32 << 20}
 		member := daemontest.Start(f.t, "indexer", func(node *daemon.Node) (*indexer.Indexer, error) { return indexer.Open(node, config) })
-		partitions = append(partitions, member.Service)
+		partitions, f.indexers = append(partitions, member.Service), append(f.indexers, member)
 	}
 	if err := f.routing.Publish(partitions...); err != nil {
 		f.t.Fatal(err)
@@ -119,13 +120,13 @@ func (c *consumer) dial(path string) error {
 }
 
 type receivedMessage struct {
-	Type                 string `json:"$type"`
-	DID                  ids.DID
-	Rev                  ids.TID
-	Visible, First, Last bool
-	FirstSlot, LastSlot  int
-	Cursor               string
-	Ops                  []struct {
+	Type                              string `json:"$type"`
+	DID                               ids.DID
+	Rev                               ids.TID
+	Visible, First, Last, Unconfirmed bool
+	FirstSlot, LastSlot               int
+	Cursor                            string
+	Ops                               []struct {
 		Action, Path string
 		CID          cid.CID
 		Record       json.RawMessage

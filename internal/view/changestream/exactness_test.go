@@ -3,6 +3,7 @@ package changestream
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -218,4 +219,38 @@ func TestIdleSubscriberHoldsAboutOneRecord(t *testing.T) {
 	if heldBytes := (measureLiveHeap() - initialBytes) / subscriberCount; heldBytes > maxBytesPerSubscriber {
 		t.Errorf("each idle subscriber holds %d bytes, expected at most %d", heldBytes, maxBytesPerSubscriber)
 	}
+}
+
+func TestSnapshotFromADiskThatMayBeOldIsMarked(t *testing.T) {
+	f := startFixture(t)
+	c := f.newConsumer(url.Values{})
+	for _, expected := range []bool{false, true} {
+		for c.lastMessage.Type != TypeSnapshot {
+			if err := c.applyNextMessage(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if c.lastMessage.Unconfirmed != expected {
+			t.Errorf("unconfirmed = %t, expected %t", c.lastMessage.Unconfirmed, expected)
+		}
+		if !expected {
+			f.rebootIndexersWithoutHost()
+			c = f.newConsumer(url.Values{})
+		}
+	}
+}
+
+func (f *fixture) rebootIndexersWithoutHost() {
+	err := errors.Join(f.node.Stop(), f.Host.Stop())
+	var partitions []viewstate.Partition
+	for _, member := range f.indexers {
+		err = errors.Join(err, member.Stop())
+		member.SimulateReboot()
+		member.Start()
+		partitions = append(partitions, member.Service)
+	}
+	if err := errors.Join(err, f.routing.Publish(partitions...)); err != nil {
+		f.t.Fatal(err)
+	}
+	f.node.Start()
 }
