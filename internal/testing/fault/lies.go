@@ -12,6 +12,7 @@ import (
 	"mumble.social/mumble/internal/testing/fault/lyinghost"
 	"mumble.social/mumble/internal/testing/fault/lyingrelay"
 	"mumble.social/mumble/internal/testing/history"
+	"mumble.social/mumble/internal/testing/loadgen/transport"
 )
 
 // inventedOperationCount is the number of accounts whose keys a lying directory claims to replace.
@@ -88,7 +89,13 @@ func (e *execution) recordLie(relay *node, lie lyingrelay.Lie) {
 	e.History.Record(history.Event{Issued: issued})
 }
 
-// lieAsHost has an effect only while something fetches from the host, so a workload overlaps it with damage.
+const (
+	firstFetchTimeout      = 30 * time.Second
+	firstFetchPollInterval = 500 * time.Millisecond
+)
+
+// lieAsHost has an effect only while something fetches from the host, so a workload overlaps it with damage. If the
+// views find that damage late, the fault lasts until their first fetch.
 func (e *execution) lieAsHost(ctx context.Context) (string, error) {
 	e.targets = e.listCandidates()
 	ended := make(chan struct{})
@@ -99,6 +106,11 @@ func (e *execution) lieAsHost(ctx context.Context) (string, error) {
 		defer target.host.SetLies(nil)
 	}
 	e.waitOut(ctx)
+	ctx, cancel := context.WithTimeout(ctx, firstFetchTimeout)
+	defer cancel()
+	for lies.Told.Load() == 0 && ctx.Err() == nil {
+		transport.Sleep(ctx, firstFetchPollInterval)
+	}
 	return confirmCount(lies.Told.Load(), fmt.Sprintf("requests for content were answered with %v in turn", e.Lies))
 }
 
