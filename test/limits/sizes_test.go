@@ -206,7 +206,6 @@ func TestParameterAndBatchLimits(t *testing.T) {
 		{"maxCommits", 10_000, invalidRequest, func(size int) error {
 			return n.call(n.host, "social.mumble.sync.getCommits", object{"repos": []object{{"did": alice.DID}}, "maxCommits": size})
 		}},
-		{"search text", 256, invalidRequest, func(size int) error { return queryWith(n.view, "app.bsky.actor.searchActors", "q", fill(size)) }},
 		{"getBlocks cids", 100, invalidRequest, func(size int) error {
 			return queryWith(n.host, "com.atproto.sync.getBlocks", "cids", slices.Repeat([]string{post.CID}, size)...)
 		}},

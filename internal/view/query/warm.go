@@ -91,7 +91,8 @@ func (s *Server) loadHotKeys(ctx context.Context) error {
 	})
 	ctx, cancel := context.WithTimeout(ctx, maxWarmingTime)
 	defer cancel()
-	err = s.cache.Warm(ctx, keys)
+	// Once reads arrive regardless, delaying readiness protects nothing.
+	err = s.cache.Warm(ctx, keys, func() { s.isWarm.Store(true) })
 	s.node.Logger.Info("warmed the query cache", "keys", len(keys), "bytes", s.cache.UsedBytes(), "duration", time.Since(start))
 	return err
 }

@@ -46,11 +46,13 @@ type Config struct {
 
 // Cache is safe for concurrent use.
 type Cache struct {
-	config     Config
-	current    atomic.Pointer[generation]
-	watchers   watchers
-	agingCount atomic.Uint32
-	metrics    metrics
+	config   Config
+	current  atomic.Pointer[generation]
+	watchers watchers
+	// fillingReadCount is the number of clients' reads that have missed and not ended.
+	fillingReadCount atomic.Int64
+	agingCount       atomic.Uint32
+	metrics          metrics
 }
 
 // New returns an empty cache. Reads wait until Run has connected to the feeds.

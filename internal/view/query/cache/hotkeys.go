@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +16,8 @@ import (
 
 // warmingBatches is the number of batches of hot keys in flight. It leaves fill workers to the reads.
 const warmingBatches = fillWorkers / 2
+
+const warmingPause = 50 * time.Millisecond
 
 // HotKey names a cell, independently of the process and of the cell's content.
 type HotKey struct {
@@ -87,11 +90,15 @@ func (c *Cache) ListHotKeys(limit int) []HotKey {
 }
 
 // Warm loads the cells that ListHotKeys returned in a cache with the same indexes. It stops when the
-// cache is nearly full.
-func (c *Cache) Warm(ctx context.Context, keys []HotKey) error {
+// cache is nearly full. It pauses, and calls onPause, while any read waits for fills.
+func (c *Cache) Warm(ctx context.Context, keys []HotKey, onPause func()) error {
 	var batches errgroup.Group
 	batches.SetLimit(warmingBatches)
 	for batch := range slices.Chunk(keys, maxBatchCells) {
+		for c.fillingReadCount.Load() > 0 && ctx.Err() == nil {
+			onPause()
+			time.Sleep(warmingPause)
+		}
 		if ctx.Err() != nil || c.UsedBytes() > c.config.CapacityBytes/10*9 {
 			break
 		}

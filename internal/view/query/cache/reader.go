@@ -141,6 +141,10 @@ func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) e
 			ctx, cancel = context.WithTimeoutCause(ctx, ReadTimeout, errReadTimeout)
 			defer cancel()
 			hasTimeout = true
+			if _, isWarming := assembler.(hotKeyBatch); !isWarming {
+				c.fillingReadCount.Add(1)
+				defer c.fillingReadCount.Add(-1)
+			}
 		}
 		c.metrics.waits.Inc()
 		if err := reader.generation.filler.fillMisses(ctx, reader.misses); err != nil && !errors.Is(err, errSuperseded) {

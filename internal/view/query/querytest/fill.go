@@ -75,7 +75,7 @@ func (p *Partition) answerQuery(query viewstate.Query) viewstate.Result {
 	case viewstate.QueryCounts:
 		var result viewstate.Result
 		for index := range query.Index + 1 {
-			result.Counts = append(result.Counts, p.answerKeyQuery(viewstate.Query{Kind: viewstate.QueryCount, Index: index, Key: query.Key}).Count)
+			result.Counts = append(result.Counts, p.counts[entryID{index: index, key: query.Key}])
 		}
 		return result
 	default:

@@ -51,6 +51,7 @@ type Partition struct {
 
 	mu           sync.Mutex
 	repositories map[ids.DID]*repository
+	counts       map[entryID]int64 // By index and key.
 	feedID       uint64
 	changes      []viewstate.Change // The change at index i has offset i+1.
 	changed      chan struct{}      // Closed and replaced whenever a follower may have work.
@@ -62,7 +63,7 @@ type Partition struct {
 
 // NewPartition returns an empty partition.
 func NewPartition(slots ids.SlotRange, indexes []viewstate.Index) *Partition {
-	return &Partition{slots: slots, indexes: indexes, repositories: make(map[ids.DID]*repository), feedID: 1, changed: make(chan struct{})}
+	return &Partition{slots: slots, indexes: indexes, repositories: make(map[ids.DID]*repository), counts: make(map[entryID]int64), feedID: 1, changed: make(chan struct{})}
 }
 
 func (p *Partition) update(modify func()) {
@@ -108,6 +109,12 @@ func (p *Partition) Apply(account viewstate.Account, writes ...Write) {
 		previous := stored.entries
 		stored.entries = p.extractEntries(stored)
 		change.Entries = append(subtractEntries(previous, stored.entries, true), subtractEntries(stored.entries, previous, false)...)
+		for id := range previous {
+			p.counts[entryID{index: id.index, key: id.key}]--
+		}
+		for id := range stored.entries {
+			p.counts[entryID{index: id.index, key: id.key}]++
+		}
 		p.changes = append(p.changes, change)
 	})
 }
