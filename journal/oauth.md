@@ -26,6 +26,27 @@ reference lets a session replace an unconfirmed address, and the new address can
 always needs a confirmation. A rotation key's token is refused if that key is also the signing key, because any session gets
 tokens from it. A stolen session can create an app password, so a new password revokes those too.
 
+## Cost
+
+`go test ./internal/host/... -run '^$' -bench 'AccountMethods|Requests'`, on 4 cores of a busy AMD EPYC, so times are noisy.
+Each call is sequential, and includes the client and an fsync where it writes.
+
+| Call | Small | Large | Large means |
+|---|---|---|---|
+| Write with a password session | 1.4 ms | 1.4 ms | 50 app passwords and 300 takedowns |
+| `getRecord` | 0.4 ms | 0.8 ms | The same |
+| Sign-in with an app password; takedown | 1.3 ms; 1.4 ms | 2.6 ms; 2.4 ms | The same |
+| `createReport`; a page of 100 | 1.1 ms; 2 ms | 2.4 ms; 43 ms | Reasons of 18 KB |
+| Pushed request | 1.1 ms | 3.5 ms | 250 scopes |
+| Write with DPoP; refresh | 2.1 ms; 2.3 ms | 2.1 ms; 2.2 ms | The same |
+| Whole OAuth flow, with Argon2 | 65 ms | 65 ms | The same |
+
+A write with a password session made 290 allocations before this work and 289 to 290 after it, client included (three runs each).
+
+The benchmark found two faults. Compressing every pushed request allocated 1.3 MB for an anonymous caller; only long scopes are
+compressed now (71 KB). And 100 sign-ins with an app password ended the owner's own session, so eviction now takes from the
+password with the most sessions.
+
 ## `.test` handles
 
 An account's own host used to vouch for any `.test` handle. Asking that host which domains it serves would trust the same

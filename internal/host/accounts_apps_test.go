@@ -13,6 +13,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/hosttest"
 )
 
@@ -112,4 +113,15 @@ func TestAccountPageNeedsTheCurrentPassword(t *testing.T) {
 	f.expectStatus(f.alice.DID, "")
 	applyAction(http.StatusOK, "delete", "@"+f.alice.Handle)
 	f.expectStatus(f.alice.DID, hostapi.StatusDeleted)
+}
+
+func TestSessionsOfAnAppPasswordDoNotEvictTheOwners(t *testing.T) {
+	f := newFixture(t)
+	first, password := f.openAppSession(f.alice, "bot", false)
+	for range auth.MaxSessions {
+		_, err := f.signIn(f.alice.Handle, password)
+		f.check(err)
+	}
+	f.post(f.alice)
+	f.expectError(f.tryPost(first), "ExpiredToken")
 }

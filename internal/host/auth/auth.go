@@ -28,7 +28,7 @@ const (
 	// RefreshGracePeriod is how long a refresh token stays valid after it is used, so that a
 	// client can retry a refresh whose response was lost.
 	RefreshGracePeriod = 10 * time.Minute
-	// MaxSessions is the number of sessions per account. A new one ends the least recently refreshed.
+	// MaxSessions is the number of sessions per account. Beyond it, a new one ends an old one.
 	MaxSessions = 100
 
 	maxTokenBytes = 4096
@@ -104,8 +104,23 @@ func (a *Authenticator) AddSession(account *state.Account) state.Session {
 // AddAppSession is AddSession for a session that ends with an app password.
 func (a *Authenticator) AddAppSession(account *state.Account, appPasswordID int) state.Session {
 	session := state.Session{ID: int64(appPasswordID)<<sessionRandomBits | rand.Int64N(1<<sessionRandomBits), RefreshedAt: a.now().Unix()}
-	account.Sessions = append(account.Sessions[max(len(account.Sessions)+1-MaxSessions, 0):], session)
+	if account.Sessions = append(account.Sessions, session); len(account.Sessions) > MaxSessions {
+		evictSession(account)
+	}
 	return session
+}
+
+// evictSession ends the least recently refreshed session of the password that has the most, so that a bot that
+// signs in on every run does not sign out the owner.
+func evictSession(account *state.Account) {
+	sessionCounts := make(map[int]int)
+	for _, session := range account.Sessions {
+		sessionCounts[GetAppPasswordID(session.ID)]++
+	}
+	evicted := slices.MaxFunc(account.Sessions, func(a, b state.Session) int {
+		return sessionCounts[GetAppPasswordID(a.ID)] - sessionCounts[GetAppPasswordID(b.ID)]
+	})
+	account.EndSessions(func(id int64) bool { return id == evicted.ID })
 }
 
 // RefreshSession replaces the refresh token of claims in account, which must not be shared.

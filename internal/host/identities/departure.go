@@ -147,14 +147,20 @@ func (s *Service) EraseDepartedAccounts(ctx context.Context, now time.Time) (las
 		}
 		for _, account := range page {
 			if after = string(account.DID); account.Fenced && account.DID.IsPLC() {
-				lastError = cmp.Or(s.eraseIfDeparted(ctx, account, now), lastError)
+				lastError = cmp.Or(s.eraseIfDeparted(ctx, account.DID, now), lastError)
 			}
 		}
 	}
 	return ctx.Err()
 }
 
-func (s *Service) eraseIfDeparted(ctx context.Context, account *state.Repo, now time.Time) error {
+func (s *Service) eraseIfDeparted(ctx context.Context, did ids.DID, now time.Time) error {
+	release, err := s.Locks.Acquire(ctx, string(did))
+	if err != nil {
+		return err
+	}
+	defer release()
+	account := s.Store.GetRepo(did)
 	o, _, err := s.observeIdentity(ctx, account)
 	if err != nil {
 		return err

@@ -23,6 +23,8 @@ const (
 	// requestLifetime leaves time to sign up, or to reset a password.
 	requestLifetime = 30 * time.Minute
 	maxScopeBytes   = 8192
+	// minCompressedScopeBytes spares a usual request the compressor, which allocates 1 MB.
+	minCompressedScopeBytes = 512
 	// maxRequestURIBytes keeps the authorization URL within the default limits of proxies.
 	maxRequestURIBytes = 6000
 )
@@ -104,14 +106,17 @@ func (s *server) deriveSealingKey() []byte {
 }
 
 func (s *server) sealRequest(request pushedRequest) (requestURI string, err error) {
-	encrypter, err := jose.NewEncrypter(jose.A128CBC_HS256, jose.Recipient{Algorithm: jose.DIRECT, Key: s.deriveSealingKey()},
-		&jose.EncrypterOptions{Compression: jose.DEFLATE})
+	var options jose.EncrypterOptions
+	if len(request.Scope) >= minCompressedScopeBytes {
+		options.Compression = jose.DEFLATE
+	}
+	encrypter, err := jose.NewEncrypter(jose.A128CBC_HS256, jose.Recipient{Algorithm: jose.DIRECT, Key: s.deriveSealingKey()}, &options)
 	if err != nil {
 		return "", err
 	}
 	sealed, err := jwt.Encrypted(encrypter).Claims(request).Serialize()
 	if len(sealed) > maxRequestURIBytes {
-		return "", newError("invalid_request", "the parameters take %d bytes when compressed, and the limit is %d", len(sealed), maxRequestURIBytes)
+		return "", newError("invalid_request", "the parameters take %d bytes when encoded, and the limit is %d", len(sealed), maxRequestURIBytes)
 	}
 	return requestURIPrefix + sealed, err
 }
