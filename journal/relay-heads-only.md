@@ -45,3 +45,8 @@ The first version delayed every batch of a demoted relay by 10 ms while another 
 commits/s, so it would have fallen behind at peak and been useless just when the other failed. A relay that withholds delivers only
 valid copies anyway. Now only invalid events cost their source time (1 ms each), a demoted relay is never the only one read in full,
 and the reason is reported.
+
+## Removal
+
+No default deployment used the mode, and every rule about lag and lost commits had to know about it. It was removed together with
+shedding; see [deferral.md](deferral.md). Commit bbd5010 has it.
