@@ -25,6 +25,7 @@ type identitySource interface {
 	FormerKeys(did ids.DID) []signing.PublicKey
 	ChangesSince(afterSeq int64, limit int) ([]identity.Identity, int64, error)
 	Seq() int64
+	MayLag() bool
 	LastBarrierStart() time.Time
 	CountAccountsByHost() map[string]int64
 	StartBarrier() barrierTicket

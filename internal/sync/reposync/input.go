@@ -301,7 +301,8 @@ func (g *ingestion) deliverCommit(in *input, now time.Time) bool {
 
 func (g *ingestion) rejectInput(in *input, cause *rejection, now time.Time) {
 	g.reject(in.entry.did, in.source.url, cause.reason, cause.detail)
-	if cause.reason != reasonOldEpoch && cause.reason != reasonFutureRev {
+	mayHaveNewerKey := cause.reason == reasonBadSignature && g.mirror.MayLag()
+	if cause.reason != reasonOldEpoch && cause.reason != reasonFutureRev && !mayHaveNewerKey {
 		g.blameSource(in.source, cause.reason, now)
 	}
 	if in.source.host != nil && in.summary.Rev != 0 {

@@ -187,7 +187,7 @@ func (m *repoMachine) observeCommit(commit *provenCommit, mayHold bool, now time
 		}
 		m.observeGap(commit, now)
 	}
-	if !m.head.Active() {
+	if !m.head.Active() && commit.rev > m.statusRev {
 		m.requestCheck(now, false) // An account that writes has probably been reactivated.
 	}
 	m.settle(now)

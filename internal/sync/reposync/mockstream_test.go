@@ -138,6 +138,7 @@ func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, generation, 
 		frames, changed := s.frames[cursor:], s.changed
 		if index < s.stalledCount {
 			frames = nil
+			_, _ = output.Write(ws.CompiledPong)
 		}
 		var keepalive <-chan time.Time
 		if s.hasExtensions {

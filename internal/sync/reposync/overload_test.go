@@ -245,10 +245,17 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		if head, _ := s.sink.LoadHead(spammers[0].DID); head.Status != StatusTakendown || head.Commit == spammers[0].Head.CID {
 			s.t.Errorf("head = %+v, expected the takedown to overtake the deferred commits", head)
 		}
+		if markers, _ := s.sink.ScanCheckpoint(markerPrefix, computePrefixEnd(markerPrefix), len(spammers)); len(markers) > 0 {
+			s.t.Errorf("%d repositories count as damaged while their commits are deferred", len(markers))
+		}
 		s.write(drainTime*10/9 - 10*time.Second)
 		s.expectStored(spammers...)
 		s.expectFreshness(freshnessTarget)
 		s.expectOnlyFetched(damaged)
+		// Beyond the backfill, only the damage and the takedown need a head, the latter once for each relay and the audit.
+		if headCount := readCounter(s.engine.metrics.fetchedRepos.WithLabelValues(stepHead.String())) - 2*virtualAccountCount; headCount > 4 {
+			s.t.Errorf("%d heads were fetched, expected at most 4", headCount)
+		}
 	},
 	"small commits at five times the capacity": func(s *overloadSimulation) {
 		spammers, commitCount := s.subjects[:5], 0

@@ -128,6 +128,8 @@ func (d *virtualDirectory) ChangesSince(int64, int) ([]identity.Identity, int64,
 
 func (d *virtualDirectory) LastBarrierStart() time.Time { return time.Now().Add(-virtualRoundTrip) }
 
+func (d *virtualDirectory) MayLag() bool { return false }
+
 func (d *virtualDirectory) Seq() int64 { return 0 }
 
 func (d *virtualDirectory) CountAccountsByHost() map[string]int64 {
