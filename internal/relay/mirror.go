@@ -53,7 +53,7 @@ func OpenMirror(node *daemon.Node, config MirrorConfig) (*Mirror, error) {
 	m := &Mirror{node: node, relayURL: config.RelayURL, log: log}
 	members := []string{strings.Join(append(config.PeerURLs, config.RelayURL), ",")}
 	node.Router.AddResponseHeaders(func(header http.Header) { header[netclient.MembersHeader] = members })
-	node.Router.Query(stream.NSID, stream.NewServer(node, stream.Config{Log: log, Ready: m.Ready, Barrier: m.waitForRelay}).Serve)
+	node.Router.Query(stream.NSID, stream.NewServer(node, stream.Config{Log: log, Ready: m.Ready, Barrier: m.waitForRelay, AnnouncesFrames: true}).Serve)
 	identity.ForwardCopyRequests(node, config.RelayURL)
 	node.Router.Fallback(func(w http.ResponseWriter, r *http.Request) error {
 		http.Redirect(w, r, config.RelayURL+r.URL.RequestURI(), http.StatusTemporaryRedirect)

@@ -70,7 +70,7 @@ func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
-	r.stream = stream.NewServer(node, stream.Config{Log: r.storage.log, ExtractFrame: extractFrame})
+	r.stream = stream.NewServer(node, stream.Config{Log: r.storage.log, ExtractFrame: extractFrame, AnnouncesFrames: true})
 	r.registerEndpoints()
 	hostmembers.ServeOnRelay(node)
 	return r, nil

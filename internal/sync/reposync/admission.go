@@ -114,7 +114,7 @@ func (g *ingestion) admitFrames(src *source, batch *receivedFrames, ticket barri
 			if in := (&input{peekedEvent: *event, source: src, receivedAt: now, entry: entry, receipt: claim, hasPosition: hasPosition}); g.admit(in) {
 				admitted.live = append(admitted.live, in)
 			}
-		case g.policy.spoolsBacklog && src.residentBytes >= maxResidentBytes:
+		case followsSpooled || g.policy.spoolsBacklog && src.residentBytes >= maxResidentBytes && event.announcedBytes == 0:
 			entry.pinCount++
 			admitted.spooled = append(admitted.spooled, spooledEvent{event, entry, claim})
 		default:
@@ -132,7 +132,7 @@ func (g *ingestion) admitFrames(src *source, batch *receivedFrames, ticket barri
 // shouldDefer reports whether a commit must give way to others. Only its own source's frames count, so
 // forged frames from another source cannot delay it.
 func (g *ingestion) shouldDefer(src *source, entry *repoEntry, event *peekedEvent, wallTime time.Time) bool {
-	if len(event.frame) > maxLiveFrameBytes || entry.deferred.findQueue(src) != nil {
+	if len(event.frame) > maxLiveFrameBytes || event.announcedBytes > 0 || entry.deferred.findQueue(src) != nil {
 		return true
 	}
 	if limit := maxLiveInputs - entry.unackedOutputs; entry.inputs.len() >= limit && entry.countInputs(src) >= limit {
@@ -168,7 +168,9 @@ func (g *ingestion) spoolFrames(src *source, events []spooledEvent) {
 	defer g.mu.Unlock()
 	for index, event := range events {
 		frame := newDeferredFrame(event.peekedEvent, event.receipt)
-		if err == nil {
+		if err == nil && frame.isAnnounced() {
+			extents[index].Release() // It is here only to keep its order.
+		} else if err == nil {
 			stream.RecycleFrame(frame.data)
 			frame.data, frame.extent = nil, extents[index]
 			g.reduceClaim(&frame.receipt, deferredOverheadBytes)

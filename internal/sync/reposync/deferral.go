@@ -23,7 +23,8 @@ type deferral struct {
 	spool    *spool.Spool
 	warnings rate.Sometimes
 	// A repository with deferred frames is in one of the lanes, unless a worker has a run of it.
-	live, bulk deferralLane
+	live, bulk      deferralLane
+	prefetchedBytes int // Of announced frames that are being fetched or wait in memory.
 }
 
 // deferralLane is the repositories of one class, with the signal of the workers that serve them.
@@ -54,9 +55,12 @@ func (d *deferral) scheduleTurn(entry *repoEntry) {
 	if state.isRunning {
 		return
 	}
-	next := state.selectQueue()
+	state.next = state.selectQueue(time.Now())
+	next := state.next
 	lane, key := &d.bulk, scheduler.Key{Class: scheduler.Live, Tenant: next.source.url, Account: string(entry.did)}
-	if d.isLive(entry) {
+	if next.frames.all()[0].isAnnounced() {
+		lane = &next.source.prefetch.lane
+	} else if d.isLive(entry) {
 		lane = &d.live
 	} else if next.startsLarge() {
 		// A busy account's ordinary rate can exceed an equal share among thousands of purging ones.
@@ -71,7 +75,7 @@ func (d *deferral) scheduleTurn(entry *repoEntry) {
 	if h := d.hosts.byID[entry.head.Host]; h != nil {
 		key.Tenant = h.url
 	}
-	state.lane, state.turn = lane, lane.turns.Push(key, entry, int64(next.frames.all()[0].getSize()))
+	state.lane, state.turn = lane, lane.turns.Push(key, entry, int64(next.frames.all()[0].sizeBytes))
 	lane.wake.notify()
 }
 
@@ -79,7 +83,12 @@ func (d *deferral) scheduleTurn(entry *repoEntry) {
 func (d *deferral) removeFrame(pending *deferredQueue) deferredFrame {
 	frame, src := pending.frames.pop(), pending.source
 	pending.removedCount++
-	src.deferredCount, src.residentBytes = src.deferredCount-1, src.residentBytes-len(frame.data)
+	if src.deferredCount--; frame.announcedSeq == 0 {
+		src.residentBytes -= len(frame.data)
+	} else if frame.data != nil {
+		d.prefetchedBytes -= frame.sizeBytes
+		src.prefetch.lane.wake.notify()
+	}
 	d.ingestion.resumeIfDrained(src)
 	return frame
 }
@@ -95,7 +104,7 @@ func (d *deferral) canRun(lane *deferralLane) bool {
 func (d *deferral) hasBulkCapacity() bool { return d.output.queuedStreamWeight < d.output.bulkLimit }
 
 func (d *deferral) isLive(entry *repoEntry) bool {
-	return entry.deferred.selectQueue().isLive(d.hasBulkCapacity(), d.wallClock()) && (entry.unackedOutputs < maxLiveInputs || d.hasBulkCapacity())
+	return entry.deferred.next.isLive(d.hasBulkCapacity(), d.wallClock()) && (entry.unackedOutputs < maxLiveInputs || d.hasBulkCapacity())
 }
 
 // wakeWorkers is called when the sink has taken output.
@@ -173,11 +182,11 @@ func (w *deferralWorker) takeRuns() {
 			w.scheduleTurn(entry)
 			continue
 		}
-		pending := entry.deferred.selectQueue()
+		pending := entry.deferred.next
 		entry.deferred.isRunning = true
 		run := &deferredRun{pending, pending.frames.front().rev}
 		isBulk := w.lane == &w.bulk || pending.frames.len() > 1+maxOldPredecessors || entry.unackedOutputs >= maxLiveInputs
-		for pending.frames.len() > 0 && !v.isFull() {
+		for pending.frames.len() > 0 && !pending.frames.all()[0].isAnnounced() && !v.isFull() {
 			w.addInput(entry, w.removeFrame(pending), isBulk)
 		}
 		entry.inputs.back().completedRun = run
@@ -189,12 +198,12 @@ func (w *deferralWorker) takeRuns() {
 func (w *deferralWorker) addInput(entry *repoEntry, frame deferredFrame, isBulk bool) {
 	span := frame.receipt.span
 	in := &input{
-		peekedEvent: peekedEvent{firehose.Summary{Type: firehose.TypeCommit, DID: entry.did, Rev: frame.rev, Commit: frame.commit}, frame.data},
+		peekedEvent: peekedEvent{summary: firehose.Summary{Type: firehose.TypeCommit, DID: entry.did, Rev: frame.rev, Commit: frame.commit}, frame: frame.data},
 		source:      frame.receipt.source, receivedAt: span.openedAt, entry: entry, receipt: frame.receipt,
 		isBulk: isBulk, hasPosition: true,
 	}
 	entry.inputs.push(in)
-	w.verifier.addTask(in, frame.getSize())
+	w.verifier.addTask(in, frame.sizeBytes)
 	w.extents = append(w.extents, frame.extent)
 }
 
@@ -233,17 +242,26 @@ func (w *deferralWorker) passBarriers(ctx context.Context) (map[ids.DID]error, e
 	return unconfirmed, nil
 }
 
-// finishRun drops the frames that a delivered run has made useless, without reading them.
+func (d *deferral) dropFrame(pending *deferredQueue) {
+	frame := d.removeFrame(pending)
+	frame.extent.Release()
+	stream.RecycleFrame(frame.data)
+	d.finish(frame.receipt)
+}
+
 func (d *deferral) finishRun(entry *repoEntry, run *deferredRun, now time.Time) {
+	run.queue.isSuspect = entry.head.Rev < run.firstRev && len(entry.held) == 0
+	d.resumeRepo(entry, now)
+}
+
+// resumeRepo ends a repository's turn. It drops the frames that have become useless, without reading them.
+func (d *deferral) resumeRepo(entry *repoEntry, now time.Time) {
 	state := entry.deferred
-	state.isRunning, run.queue.isSuspect = false, entry.head.Rev < run.firstRev
+	state.isRunning = false
 	state.queues = slices.DeleteFunc(state.queues, func(pending *deferredQueue) bool {
 		for pending.frames.len() > 0 && isDuplicate(&entry.head, pending.frames.front().rev, pending.frames.front().commit) {
-			frame := d.removeFrame(pending)
-			frame.extent.Release()
-			stream.RecycleFrame(frame.data)
+			d.dropFrame(pending)
 			d.metrics.duplicates.Inc()
-			d.finish(frame.receipt) // The cursor of the applied copy is held until that is stored.
 		}
 		return pending.frames.len() == 0
 	})

@@ -70,7 +70,7 @@ func TestOnlyCopiesThatDifferInTheirSequenceNumberShareAHash(t *testing.T) {
 	commit := repotest.NewNamed("author").Apply(newPost())
 	hash := func(event *firehose.Commit, seq int64) uint64 {
 		event.Seq = seq
-		return (&peekedEvent{firehose.Summary{Seq: seq}, event.Append(nil)}).hashContent()
+		return (&peekedEvent{summary: firehose.Summary{Seq: seq}, frame: event.Append(nil)}).hashContent()
 	}
 	if first, second, corrupted := hash(commit, 1), hash(commit, 1<<40), hash(corrupt(commit), 1); first != second || first == corrupted {
 		t.Errorf("hashes = %x, %x and %x, expected only the first two to be equal", first, second, corrupted)

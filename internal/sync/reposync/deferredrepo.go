@@ -1,6 +1,7 @@
 package reposync
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -19,20 +20,27 @@ const (
 	maxRecentAge          = 2 * freshnessTarget
 )
 
-// deferredFrame is an unverified commit that waits for its turn, in data or in extent.
+// deferredFrame is an unverified commit that waits for its turn, in data, in extent or in its relay's log.
 type deferredFrame struct {
-	rev     ids.TID
-	commit  cid.CID
-	data    []byte
-	extent  spool.Extent
-	receipt receipt
+	rev          ids.TID
+	commit       cid.CID
+	data         []byte
+	extent       spool.Extent
+	receipt      receipt
+	sizeBytes    int
+	announcedSeq int64 // 0 unless it arrived as an announcement.
 }
 
 func newDeferredFrame(event *peekedEvent, claim receipt) deferredFrame {
-	return deferredFrame{rev: event.summary.Rev, commit: event.summary.Commit, data: event.frame, receipt: claim}
+	frame := deferredFrame{rev: event.summary.Rev, commit: event.summary.Commit, data: event.frame, sizeBytes: len(event.frame), receipt: claim}
+	if event.announcedBytes > 0 {
+		frame.data, frame.sizeBytes, frame.announcedSeq = nil, event.announcedBytes, event.summary.Seq
+	}
+	return frame
 }
 
-func (f *deferredFrame) getSize() int { return len(f.data) + f.extent.Len() }
+// isAnnounced reports whether the frame has yet to be fetched from its relay.
+func (f *deferredFrame) isAnnounced() bool { return f.announcedSeq != 0 && f.data == nil }
 
 // deferredQueue holds one source's deferred commits of one repository, in order of arrival.
 type deferredQueue struct {
@@ -46,8 +54,9 @@ type deferredQueue struct {
 type deferredRepo struct {
 	queues    []*deferredQueue // Only the one whose run is in progress may be empty.
 	turn      *scheduler.Entry[*repoEntry]
-	lane      *deferralLane // That of turn.
-	isRunning bool
+	lane      *deferralLane  // That of turn.
+	next      *deferredQueue // The one that turn is for.
+	isRunning bool           // A worker or a prefetcher has its next frames.
 	waiters   []frameWaiter
 }
 
@@ -77,7 +86,7 @@ func (d *deferredRepo) findQueue(src *source) *deferredQueue {
 // findCommit returns the position of a frame that claims to be the commit, from a source that has not lied recently.
 func (d *deferredRepo) findCommit(rev ids.TID, commit cid.CID, now time.Time) (waiter frameWaiter, found bool) {
 	for _, candidate := range d.listQueues() {
-		if candidate.source.health.hasSentInvalidData(now) {
+		if candidate.source.health.hasSentInvalidData(now) || candidate.isUnreliable(now) {
 			continue
 		}
 		frames := candidate.frames.all()
@@ -98,15 +107,27 @@ func (d *deferredRepo) hasFrameBefore(rev ids.TID, receivedAt time.Time) bool {
 }
 
 // selectQueue returns the queue that most probably continues the chain.
-func (d *deferredRepo) selectQueue() *deferredQueue {
-	selected := d.queues[0]
-	for _, candidate := range d.queues[1:] {
-		isEarlier := candidate.frames.front().rev < selected.frames.front().rev
-		if selected.isSuspect && !candidate.isSuspect || selected.isSuspect == candidate.isSuspect && isEarlier {
-			selected = candidate
-		}
+func (d *deferredRepo) selectQueue(now time.Time) *deferredQueue {
+	return slices.MinFunc(d.queues, func(a, b *deferredQueue) int {
+		first, second := &a.frames.all()[0], &b.frames.all()[0]
+		return cmp.Or(compareBools(a.isUnreliable(now), b.isUnreliable(now)), cmp.Compare(first.rev, second.rev), compareBools(first.isAnnounced(), second.isAnnounced()))
+	})
+}
+
+func (q *deferredQueue) isUnreliable(now time.Time) bool {
+	return q.isSuspect || now.Sub(q.source.prefetch.failedAt) < demotionPeriod
+}
+
+// compareBools orders false before true.
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	default:
+		return 1
 	}
-	return selected
 }
 
 // isLive reports whether the queue holds a short backlog of small commits, which a brief stall leaves behind.
@@ -119,4 +140,4 @@ func (q *deferredQueue) isLive(hasBulkCapacity bool, wallTime time.Time) bool {
 		hasBulkCapacity && predecessorCount <= maxRecentPredecessors && wallTime.Sub(q.frames.front().rev.Time()) <= maxRecentAge
 }
 
-func (q *deferredQueue) startsLarge() bool { return q.frames.all()[0].getSize() > maxLiveFrameBytes }
+func (q *deferredQueue) startsLarge() bool { return q.frames.all()[0].sizeBytes > maxLiveFrameBytes }

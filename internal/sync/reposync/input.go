@@ -29,8 +29,9 @@ const (
 
 // peekedEvent is a frame of which only the envelope has been read.
 type peekedEvent struct {
-	summary firehose.Summary // Unverified.
-	frame   []byte
+	summary        firehose.Summary // Unverified.
+	frame          []byte
+	announcedBytes int // Positive if frame is only the announcement of a commit of that size.
 }
 
 // input is one stream event on its way to a repository's machine. It is delivered once it is the

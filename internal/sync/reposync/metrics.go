@@ -14,7 +14,7 @@ const metricPrefix = "sync_"
 // Metrics are the metrics of a process's successive Engines, of which one runs at a time.
 type Metrics struct {
 	appliedCommits, duplicates, deferredCommits, epochChanges prometheus.Counter
-	auditedHeads, hostResets, fetchedRecords                  prometheus.Counter
+	auditedHeads, hostResets, fetchedRecords, prefetchedBytes prometheus.Counter
 	rejections, repairs, demotions, cursorLosses              *prometheus.CounterVec
 	fetchedRepos, fetchedBytes                                *prometheus.CounterVec
 	commitAge, batchChanges, signatureBatchSizes              prometheus.Histogram
@@ -38,6 +38,7 @@ func NewMetrics(node *daemon.Node) *Metrics {
 		appliedCommits:  newCounter("commits_total", "Commits applied from streams."),
 		duplicates:      newCounter("duplicates_total", "Commits dropped as copies of applied ones."),
 		deferredCommits: newCounter("deferred_commits_total", "Copies of commits that gave way to live ones."),
+		prefetchedBytes: newCounter("prefetched_bytes_total", "Bytes of announced commits that were fetched from relays."),
 		epochChanges:    newCounter("epoch_changes_total", "Stored accounts whose key or host changed."),
 		auditedHeads:    newCounter("audited_heads_total", "Heads that hosts listed."),
 		hostResets:      newCounter("host_resets_total", "Hosts that no longer knew our audit cursor."),

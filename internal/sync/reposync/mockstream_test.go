@@ -2,6 +2,7 @@ package reposync
 
 import (
 	"bufio"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net/http"
@@ -25,13 +26,16 @@ type mockStream struct {
 	frames        [][]byte // frames[i] has the sequence number i+1.
 	trimmedSeq    int64
 	hasExtensions bool
-	isDown        bool
-	generation    int // Changing it closes all connections.
-	changed       chan struct{}
-	cursors       []string // Of every subscription so far.
-	stalledCount  int      // This many of the first subscriptions get no more events.
-	openCount     int
-	sentBytes     atomic.Int64
+	announces     bool // It honors announceAbove.
+	// alterFetched, if set, replaces each frame that getFrames returns. It runs without the mutex.
+	alterFetched func(frame []byte) []byte
+	isDown       bool
+	generation   int // Changing it closes all connections.
+	changed      chan struct{}
+	cursors      []string // Of every subscription so far.
+	stalledCount int      // This many of the first subscriptions get no more events.
+	openCount    int
+	sentBytes    atomic.Int64
 }
 
 // update calls change with the lock held, and wakes the subscribers.
@@ -140,12 +144,16 @@ func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, generation, 
 			frames = nil
 			_, _ = output.Write(ws.CompiledPong)
 		}
+		announces := s.announces
 		var keepalive <-chan time.Time
 		if s.hasExtensions {
 			keepalive = time.After(tickInterval)
 		}
 		s.mu.Unlock()
 		for _, frame := range frames {
+			if summary, _ := firehose.Peek(frame); announces && len(frame) > maxLiveFrameBytes {
+				frame = stream.AppendAnnouncement(nil, summary, len(frame))
+			}
 			s.sentBytes.Add(int64(len(frame)))
 			_ = ws.WriteFrame(output, ws.NewBinaryFrame(frame))
 		}
@@ -175,6 +183,21 @@ func newMockRelay() (*mockRelay, http.Handler) {
 	routes.Handle("/", &relay.mockStream)
 	routes.HandleFunc("/xrpc/com.atproto.sync.listHosts", func(w http.ResponseWriter, _ *http.Request) {
 		relay.update(func() { _ = xrpc.WriteJSON(w, map[string]any{"hosts": relay.hosts}) })
+	})
+	routes.HandleFunc(xrpc.PathPrefix+stream.MethodGetFrames, func(w http.ResponseWriter, r *http.Request) {
+		var input stream.FrameRequest
+		_ = xrpc.ReadJSON(r, 1<<20, &input)
+		relay.mu.Lock()
+		frames, alter := relay.frames, relay.alterFetched
+		relay.mu.Unlock()
+		for _, seq := range input.Seqs {
+			frame := frames[seq-1]
+			if alter != nil {
+				frame = alter(frame)
+			}
+			relay.sentBytes.Add(int64(len(frame)))
+			_, _ = w.Write(append(binary.AppendUvarint(nil, uint64(len(frame))), frame...))
+		}
 	})
 	return relay, routes
 }

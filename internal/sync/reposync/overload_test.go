@@ -25,7 +25,7 @@ import (
 	"mumble.social/mumble/internal/sync/identity"
 )
 
-var overloadSeedCount = flag.Uint64("overload-seeds", 1, "number of seeds for each scenario of TestEngineInVirtualTime")
+var overloadSeedCount = flag.Uint64("overload-seeds", 2, "number of seeds for each scenario of TestEngineInVirtualTime")
 
 const (
 	virtualProcessorCount = 1
@@ -35,7 +35,7 @@ const (
 )
 
 // overloadSimulation is a view's Engine with a slow sink, distant peers and steady writes. The seed selects the
-// writers and the damage; goroutine scheduling is not deterministic.
+// writers, the damage and the relays that announce large commits; goroutine scheduling is not deterministic.
 type overloadSimulation struct {
 	*testNetwork
 	network   *virtualNetwork
@@ -59,6 +59,7 @@ func newOverloadSimulation(t *testing.T, seed uint64) *overloadSimulation {
 		random:    rand.New(rand.NewPCG(seed, 0)), issuedAt: make(map[cid.CID]time.Time),
 	}
 	s.relay, s.sink.beforeStore = s.publish, s.delayBatch
+	s.network.bytesPerSecond.Store(20 << 20)
 	var handler http.Handler
 	var listedHosts []map[string]any
 	for i := range s.hosts {
@@ -68,7 +69,7 @@ func newOverloadSimulation(t *testing.T, seed uint64) *overloadSimulation {
 	}
 	for i := range s.relays {
 		s.relays[i], handler = newMockRelay()
-		s.relays[i].hasExtensions, s.relays[i].hosts = true, listedHosts
+		s.relays[i].hasExtensions, s.relays[i].hosts, s.relays[i].announces = true, listedHosts, seed%2 == 1 || seed%4 == 2 && i == 0
 		s.relays[i].url = s.network.serve(handler)
 	}
 	for i := range 2 * virtualAccountCount {
@@ -279,6 +280,39 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 			s.relays[0].publish(slices.Repeat([]firehose.Event{forged}, 100)...)
 		}
 		s.write(15 * time.Second)
+		s.expectFreshness(freshnessTarget)
+		s.expectOnlyFetched()
+	},
+	"bulk commits beyond the link's capacity": func(s *overloadSimulation) {
+		for _, relay := range s.relays {
+			relay.update(func() { relay.announces = true })
+			relay.sentBytes.Store(0)
+		}
+		const backlogBytes = 10 << 20
+		s.network.bytesPerSecond.Store(backlogBytes / 10)
+		s.publish(s.subjects[0].commitLargeRecords(backlogBytes)...)
+		s.write(15 * time.Second)
+		s.expectFreshness(freshnessTarget)
+		s.expectStored(s.subjects[0])
+		s.expectOnlyFetched()
+		if sentBytes := s.relays[0].sentBytes.Load() + s.relays[1].sentBytes.Load(); sentBytes > backlogBytes*11/10 {
+			s.t.Errorf("the relays sent %d bytes for a backlog of %d", sentBytes, backlogBytes)
+		}
+	},
+	"relay that does not serve what it announced": func(s *overloadSimulation) {
+		for index, alter := range []func([]byte) []byte{
+			func([]byte) []byte { return nil },
+			func(frame []byte) []byte { return make([]byte, len(frame)) },
+			func(frame []byte) []byte { time.Sleep(2 * stallTimeout); return frame },
+		} {
+			s.relays[0].update(func() { s.relays[0].announces, s.relays[0].alterFetched = true, alter })
+			event := s.subjects[0].commit(newBulkWrites(index)...)
+			s.relays[0].publish(event)
+			s.write(virtualWriteInterval)
+			s.relays[1].publish(event)
+			s.write(stallTimeout + freshnessTarget)
+			s.expectStored(s.subjects[0])
+		}
 		s.expectFreshness(freshnessTarget)
 		s.expectOnlyFetched()
 	},

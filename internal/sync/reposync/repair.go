@@ -354,9 +354,7 @@ func (p *repairer) resumeRepair(entry *repoEntry, h *host, now time.Time) {
 
 // newHostClient returns a client of h whose requests go through transport.
 func (p *repairer) newHostClient(h *host, transport *meteredTransport) hostapi.Client {
-	httpClient := *p.network.HTTP()
-	transport.base, httpClient.Transport = httpClient.Transport, transport
-	return hostapi.NewClient(&httpClient, h.url)
+	return hostapi.NewClient(p.newMeteredClient(transport), h.url)
 }
 
 func (p *repairer) runPrioritizer(ctx context.Context) error {

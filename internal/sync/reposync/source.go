@@ -23,7 +23,10 @@ const (
 	maxFailoverAttempts = 60
 )
 
-var errBanned = errors.New("the host is banned")
+var (
+	errBanned                  = errors.New("the host is banned")
+	errUnrequestedAnnouncement = errors.New("an #announcement replaces a commit that must be sent in full")
+)
 
 // ingestion reads the streams, and takes their live inputs through verification and barriers to the machines.
 type ingestion struct {
@@ -57,6 +60,7 @@ type source struct {
 	disconnect                context.CancelCauseFunc // Ends the current connection attempt.
 	unverified                queue[*input]           // Inputs that wait for a verifier.
 	health                    sourceHealth
+	prefetch                  prefetchState
 	withholding               withholdingState
 	load                      readerLoad
 	delayedAt                 time.Time // When this node last kept it from delivering.
@@ -85,6 +89,12 @@ func (g *ingestion) addSource(sourceURL string, h *host) *source {
 		cursor: cursorWindow{key: sourcePrefix + sourceURL}, watermarks: make(map[HostID]*watermark), resumed: newSignal(),
 	}
 	g.sources[sourceURL] = src
+	if g.policy.spoolsBacklog {
+		src.prefetch.lane.wake = newSignal()
+		for range maxPrefetchRequests {
+			g.spawn(func(ctx context.Context) error { return g.deferral.runPrefetcher(ctx, src) })
+		}
+	}
 	g.spawn(func(ctx context.Context) error { return g.runSource(ctx, src) })
 	g.spawn(func(ctx context.Context) error { return g.passBarriers(ctx, src) })
 	return src
@@ -125,6 +135,9 @@ func (g *ingestion) subscribe(ctx context.Context, src *source) error {
 	ctx, disconnect := context.WithCancelCause(ctx)
 	defer disconnect(nil)
 	request := stream.Request{URL: src.url, Slots: &g.config.Slots, AcceptsCompression: !netclient.IsLoopbackURL(src.url)}
+	if g.policy.spoolsBacklog {
+		request.AnnounceAbove = maxLiveFrameBytes
+	}
 	g.mu.Lock()
 	err := g.waitForPolicy(ctx, src.wake, func() bool { return src.host == nil || !src.host.policy.Banned })
 	src.disconnect, request.Cursor = disconnect, src.seq
@@ -212,7 +225,10 @@ type receivedFrames struct {
 func (g *ingestion) peekFrames(frames [][]byte) receivedFrames {
 	batch := receivedFrames{events: make([]peekedEvent, 0, len(frames))}
 	for _, frame := range frames {
-		summary, err := firehose.Peek(frame)
+		summary, announcedBytes, err := stream.Peek(frame)
+		if announcedBytes > 0 && (!g.policy.spoolsBacklog || !summary.DID.IsPLC()) {
+			err = errUnrequestedAnnouncement
+		}
 		if summary.Seq > 0 {
 			batch.lastSeq = summary.Seq
 		}
@@ -227,7 +243,7 @@ func (g *ingestion) peekFrames(frames [][]byte) receivedFrames {
 				batch.streamError = fmt.Errorf("the source ended the stream: %w", event)
 			}
 		case summary.DID != "" && g.config.Slots.Contains(summary.DID.Slot()):
-			batch.events = append(batch.events, peekedEvent{summary, frame})
+			batch.events = append(batch.events, peekedEvent{summary, frame, announcedBytes})
 			batch.byteCount += len(frame) + inputOverheadBytes
 			if summary.Type == firehose.TypeCommit {
 				batch.commitCount++

@@ -32,6 +32,13 @@ type meteredTransport struct {
 	ticket           scheduler.Ticket
 }
 
+// newMeteredClient returns a client whose requests go through transport.
+func (e *core) newMeteredClient(transport *meteredTransport) *http.Client {
+	client := *e.network.HTTP()
+	transport.base, client.Transport = client.Transport, transport
+	return &client
+}
+
 // withoutProcessor calls wait, which blocks without using a processor.
 func (t *meteredTransport) withoutProcessor(wait func()) {
 	t.ticket.Release()

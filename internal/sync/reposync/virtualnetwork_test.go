@@ -25,16 +25,15 @@ import (
 )
 
 // The surroundings of a real Engine inside a synctest bubble.
-const (
-	virtualRoundTrip      = 100 * time.Millisecond
-	virtualBytesPerSecond = 20 << 20 // Of each connection.
-)
+
+const virtualRoundTrip = 100 * time.Millisecond
 
 // virtualNetwork connects HTTP servers by pipes with a latency and a bandwidth.
 type virtualNetwork struct {
-	listeners    sync.Map // Of *pipetest.Listener, by address. Any other address accepts and never answers.
-	servers      []*http.Server
-	hangingCount atomic.Int64 // Open connections to other addresses.
+	listeners      sync.Map // Of *pipetest.Listener, by address. Any other address accepts and never answers.
+	servers        []*http.Server
+	bytesPerSecond atomic.Int64 // Of each connection.
+	hangingCount   atomic.Int64 // Open connections to other addresses.
 }
 
 func (v *virtualNetwork) serve(handler http.Handler) (serviceURL string) {
@@ -64,12 +63,12 @@ func (v *virtualNetwork) dial(_ context.Context, _, address string) (net.Conn, e
 		return client, nil
 	}
 	server := listener.(*pipetest.Listener).Dial()
-	go copyWithDelay(server, link)
-	go copyWithDelay(link, server)
+	go v.copyWithDelay(server, link)
+	go v.copyWithDelay(link, server)
 	return client, nil
 }
 
-func copyWithDelay(destination, source net.Conn) {
+func (v *virtualNetwork) copyWithDelay(destination, source net.Conn) {
 	type packet struct {
 		data      []byte
 		arrivesAt time.Time
@@ -82,7 +81,7 @@ func copyWithDelay(destination, source net.Conn) {
 			if err != nil {
 				return
 			}
-			time.Sleep(time.Duration(byteCount) * time.Second / virtualBytesPerSecond)
+			time.Sleep(time.Duration(byteCount) * time.Second / time.Duration(v.bytesPerSecond.Load()))
 			packets <- packet{bytes.Clone(buffer[:byteCount]), time.Now().Add(virtualRoundTrip / 2)}
 		}
 	}()

@@ -44,6 +44,8 @@ type Request struct {
 	Cursor *int64
 	// Slots, if set, asks for these slots only. A standard peer ignores it.
 	Slots *ids.SlotRange
+	// AnnounceAbove, if positive, lets the server send only an announcement of a #commit of more bytes. See Peek and GetFrames.
+	AnnounceAbove int
 	// AcceptsCompression lets the server compress large frames in transit. A standard peer ignores it.
 	AcceptsCompression bool
 	// Params holds further query parameters.
@@ -144,6 +146,9 @@ func formatStreamURL(member string, request Request) string {
 	}
 	if request.AcceptsCompression {
 		params.Set(compressionParameter, compressionS2)
+	}
+	if request.AnnounceAbove > 0 {
+		params.Set(announceParameter, strconv.Itoa(request.AnnounceAbove))
 	}
 	return "ws" + member[len("http"):] + xrpc.PathPrefix + NSID + "?" + params.Encode()
 }

@@ -24,8 +24,11 @@ const (
 	maxExpansion = 16
 )
 
+// compressor holds the scratch space for one compressed frame.
+type compressor struct{ compressed []byte }
+
 // compress returns the message for frame, which is valid until the next call.
-func (s *session) compress(frame []byte) []byte {
+func (s *compressor) compress(frame []byte) []byte {
 	if len(frame) < minCompressedBytes {
 		return frame
 	}

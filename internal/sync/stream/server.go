@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -45,6 +46,8 @@ type Config struct {
 	// Barrier returns once Log has every event that the service has published
 	// anywhere. It runs before a cursor is judged to be in the future.
 	Barrier func(context.Context) error
+	// AnnouncesFrames lets subscribers ask for large commits separately. NewServer then routes MethodGetFrames.
+	AnnouncesFrames bool
 	// ExtractFrame returns the frame within an event's payload. Default: the whole payload.
 	ExtractFrame func(payload []byte) []byte
 }
@@ -88,6 +91,9 @@ func NewServer(node *daemon.Node, config Config) *Server {
 		func() float64 { return float64(len(s.ListSubscribers())) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "mumble_stream_last_seq", Help: "Newest published sequence number."},
 		func() float64 { return float64(config.Log.LastSeq()) })
+	if config.AnnouncesFrames {
+		node.Router.Procedure(MethodGetFrames, s.serveFrames)
+	}
 	return s
 }
 
@@ -111,19 +117,11 @@ func (s *Server) Serve(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := s.config.Ready(); err != nil {
-		return xrpc.Unavailable("the stream is not ready: %v", err)
+	release, err := s.admitClient(r, session.requestedSeq)
+	if err != nil {
+		return err
 	}
-	if s.config.Barrier != nil && session.requestedSeq > s.config.Log.LastSeq() {
-		if err := s.config.Barrier(r.Context()); err != nil {
-			return xrpc.Unavailable("cannot tell whether cursor=%d is in the future: %v", session.requestedSeq, err)
-		}
-	}
-	client := ratelimit.GetClientKey(r)
-	if !s.shares.TryAcquire(client, 1) {
-		return xrpc.Unavailable("this client has its share of the node's %d subscriptions", s.shares.Capacity())
-	}
-	defer s.shares.Release(client, 1)
+	defer release()
 	s.addSession(session)
 	defer s.removeSession(session)
 
@@ -141,6 +139,23 @@ func (s *Server) Serve(w http.ResponseWriter, r *http.Request) error {
 	return nil // The upgrader has answered a malformed handshake itself.
 }
 
+// admitClient checks that the log can be compared with seq, and takes one of the client's requests.
+func (s *Server) admitClient(r *http.Request, seq int64) (release func(), err error) {
+	if err := s.config.Ready(); err != nil {
+		return nil, xrpc.Unavailable("the stream is not ready: %v", err)
+	}
+	if s.config.Barrier != nil && seq > s.config.Log.LastSeq() {
+		if err := s.config.Barrier(r.Context()); err != nil {
+			return nil, xrpc.Unavailable("cannot tell whether cursor=%d is in the future: %v", seq, err)
+		}
+	}
+	client := ratelimit.GetClientKey(r)
+	if !s.shares.TryAcquire(client, 1) {
+		return nil, xrpc.Unavailable("this client has its share of the node's %d subscriptions", s.shares.Capacity())
+	}
+	return func() { s.shares.Release(client, 1) }, nil
+}
+
 func (s *Server) parseRequest(r *http.Request) (*session, error) {
 	if !strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
 		return nil, xrpc.NewError(http.StatusUpgradeRequired, "UpgradeRequired", "%s is a WebSocket endpoint", NSID)
@@ -151,6 +166,11 @@ func (s *Server) parseRequest(r *http.Request) (*session, error) {
 	var err error
 	if result.requestedSeq, err = xrpc.ParseInteger("cursor", query.Get("cursor"), noCursor, 0, firehose.MaxSeq); err != nil {
 		return nil, err
+	}
+	if result.announceAbove = math.MaxInt32; s.config.AnnouncesFrames {
+		if result.announceAbove, err = xrpc.ParseInteger(announceParameter, query.Get(announceParameter), math.MaxInt32, 0, math.MaxInt32); err != nil {
+			return nil, err
+		}
 	}
 	if text := query.Get("slots"); text != "" {
 		if result.slots, err = ids.ParseSlotRange(text); err != nil {

@@ -36,11 +36,12 @@ type session struct {
 	address, userAgent string
 	slots              ids.SlotRange
 	requestedSeq       int64
+	announceAbove      int64
 	isCompressed       bool
 
-	conn       net.Conn
-	buffer     bytes.Buffer
-	compressed []byte // Scratch space for one compressed frame.
+	conn   net.Conn
+	buffer bytes.Buffer
+	compressor
 	sentSeq    atomic.Int64
 	hasWritten atomic.Bool // Since the last keepalive tick.
 	isFlushing atomic.Bool
@@ -106,7 +107,7 @@ func (s *session) appendEvents(events []eventlog.Event) {
 	var frameCount, byteCount int
 	for _, event := range events {
 		if s.slots.Contains(int(event.Tag)) {
-			frame := s.server.config.ExtractFrame(event.Payload)
+			frame := s.announce(s.server.config.ExtractFrame(event.Payload))
 			if s.isCompressed {
 				frame = s.compress(frame)
 			}

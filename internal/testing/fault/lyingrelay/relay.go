@@ -69,7 +69,7 @@ func Open(node *daemon.Node, config Config) (*Relay, error) {
 		node: node, relayURL: config.RelayURL, log: log, forwardings: make(chan *forwarding), random: rand.New(rand.NewPCG(0, 0)),
 		withheld: withheldEvents{damaged: map[ids.DID]bool{}, forwardings: map[ids.DID]*forwarding{}},
 	}
-	r.server = stream.NewServer(node, stream.Config{Log: log, Ready: r.Ready})
+	r.server = stream.NewServer(node, stream.Config{Log: log, Ready: r.Ready, AnnouncesFrames: true})
 	node.Router.Query(stream.NSID, r.server.Serve)
 	upstream := httpproxy.NewOpaque(config.RelayURL, node.Network)
 	node.Router.Fallback(func(w http.ResponseWriter, request *http.Request) error {

@@ -1,0 +1,117 @@
+package stream
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/storage/eventlog"
+)
+
+const (
+	// MethodGetFrames returns retained frames by sequence number. Each is a uvarint length and a message as
+	// on a compressed stream, and is empty if the frame is not retained.
+	MethodGetFrames = "social.mumble.sync.getFrames"
+	// MaxRequestedFrames bounds FrameRequest.Seqs.
+	MaxRequestedFrames   = 128
+	maxFrameRequestBytes = 8 << 10
+)
+
+// FrameRequest is the input of getFrames.
+type FrameRequest struct {
+	Seqs        []int64 `json:"seqs"`
+	Compression string  `json:"compression,omitempty"`
+}
+
+func (s *Server) serveFrames(w http.ResponseWriter, r *http.Request) error {
+	var input FrameRequest
+	if err := xrpc.ReadJSON(r, maxFrameRequestBytes, &input); err != nil {
+		return err
+	}
+	if len(input.Seqs) == 0 || len(input.Seqs) > MaxRequestedFrames {
+		return xrpc.InvalidRequest("seqs has %d elements, expected 1 to %d", len(input.Seqs), MaxRequestedFrames)
+	}
+	release, err := s.admitClient(r, slices.Max(input.Seqs))
+	if err != nil {
+		return err
+	}
+	defer release()
+	w.Header().Set("Content-Type", "application/octet-stream")
+	var encoder compressor
+	for _, seq := range input.Seqs {
+		var message []byte
+		if event, err := s.config.Log.Read(seq); err == nil {
+			message = s.config.ExtractFrame(event.Payload)
+		} else if !errors.Is(err, eventlog.ErrTrimmed) && !errors.Is(err, eventlog.ErrNotFound) {
+			s.node.Logger.Error("cannot read the event log", "seq", seq, "error", err)
+			xrpc.AbortResponse()
+		}
+		if input.Compression == compressionS2 {
+			message = encoder.compress(message)
+		}
+		_, _ = w.Write(binary.AppendUvarint(nil, uint64(len(message)))) // A failure also fails the next write.
+		if _, err := w.Write(message); err != nil {
+			xrpc.AbortResponse()
+		}
+		s.sentBytes.Add(float64(len(message)))
+	}
+	return nil
+}
+
+// GetFrames returns the frames that a server has announced with these sequence numbers and sizes.
+func GetFrames(ctx context.Context, client *http.Client, serverURL string, seqs []int64, sizes []int) ([][]byte, error) {
+	input := FrameRequest{Seqs: seqs}
+	if !netclient.IsLoopbackURL(serverURL) {
+		input.Compression = compressionS2
+	}
+	encoded, _ := json.Marshal(input) // Integers and a string cannot fail.
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, serverURL+xrpc.PathPrefix+MethodGetFrames, bytes.NewReader(encoded))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, xrpc.ReadError(response)
+	}
+	frames, body := make([][]byte, len(seqs)), bufio.NewReader(response.Body)
+	for index, seq := range seqs {
+		if frames[index], err = readRequestedFrame(body, sizes[index]); err != nil {
+			return nil, fmt.Errorf("the frame with seq=%d: %w", seq, err)
+		}
+	}
+	_, _ = body.Peek(1) // Reaching the end lets the connection be reused.
+	return frames, nil
+}
+
+func readRequestedFrame(body *bufio.Reader, sizeBytes int) ([]byte, error) {
+	length, err := binary.ReadUvarint(body)
+	if err != nil {
+		return nil, err
+	}
+	if length == 0 || length > uint64(sizeBytes) {
+		return nil, fmt.Errorf("the server has %d bytes, but announced %d", length, sizeBytes)
+	}
+	message := AllocateFrame(int(length))
+	if _, err := io.ReadFull(body, message); err != nil {
+		return nil, err
+	}
+	frame, err := decompress(message)
+	if err == nil && len(frame) != sizeBytes {
+		err = fmt.Errorf("the server sent %d bytes, but announced %d", len(frame), sizeBytes)
+	}
+	return frame, err
+}
