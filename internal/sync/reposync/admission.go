@@ -97,6 +97,7 @@ func (g *ingestion) admitFrames(src *source, batch *receivedFrames, ticket barri
 	for i := range batch.events {
 		event := &batch.events[i]
 		src.withholding.noteEvent(&event.summary, wallTime)
+		event.isOld = wallTime.Sub(event.summary.Rev.Time()) > freshnessTarget
 		head := g.peekHead(event.summary.DID)
 		hasPosition := head != nil && head.Exists() && event.isCommit()
 		if hasPosition {
@@ -110,7 +111,7 @@ func (g *ingestion) admitFrames(src *source, batch *receivedFrames, ticket barri
 		entry, claim := g.acquireEntry(event.summary.DID), unclaimed.split(len(event.frame)+inputOverheadBytes)
 		followsSpooled := entry.pinCount > 0 && slices.ContainsFunc(admitted.spooled, func(earlier spooledEvent) bool { return earlier.entry == entry })
 		switch {
-		case !event.isCommit() || !entry.did.IsPLC() || !followsSpooled && !g.shouldDefer(src, entry, event, wallTime):
+		case !event.isCommit() || !entry.did.IsPLC() || !followsSpooled && !g.shouldDefer(src, entry, event):
 			if in := (&input{peekedEvent: *event, source: src, receivedAt: now, entry: entry, receipt: claim, hasPosition: hasPosition}); g.admit(in) {
 				admitted.live = append(admitted.live, in)
 			}
@@ -131,15 +132,16 @@ func (g *ingestion) admitFrames(src *source, batch *receivedFrames, ticket barri
 
 // shouldDefer reports whether a commit must give way to others. Only its own source's frames count, so
 // forged frames from another source cannot delay it.
-func (g *ingestion) shouldDefer(src *source, entry *repoEntry, event *peekedEvent, wallTime time.Time) bool {
+func (g *ingestion) shouldDefer(src *source, entry *repoEntry, event *peekedEvent) bool {
 	if len(event.frame) > maxLiveFrameBytes || event.announcedBytes > 0 || entry.deferred.findQueue(src) != nil {
 		return true
 	}
 	if limit := maxLiveInputs - entry.unackedOutputs; entry.inputs.len() >= limit && entry.countInputs(src) >= limit {
 		return true
 	}
-	isCongested := g.verifyQueue.count >= maxLiveQueue || g.output.live.len() >= maxLiveQueue
-	return g.policy.spoolsBacklog && (isCongested || wallTime.Sub(event.summary.Rev.Time()) > freshnessTarget)
+	// Under congestion every commit takes the fair queue, or busy accounts would overtake those that wait there.
+	isCongested := g.verifyQueue.count >= maxLiveQueue || g.output.live.len() >= maxLiveQueue || g.deferral.live.turns.Len() >= liveWorkerCount
+	return g.policy.spoolsBacklog && (isCongested || event.isOld)
 }
 
 var frameHashSeed = maphash.MakeSeed()

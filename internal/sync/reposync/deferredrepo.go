@@ -12,13 +12,8 @@ import (
 	"mumble.social/mumble/internal/sync/reposync/spool"
 )
 
-const (
-	// A recent commit stays live behind up to maxOldPredecessors deferred commits of any age, or behind up
-	// to maxRecentPredecessors that are younger than maxRecentAge, while the sink has capacity for bulk work.
-	maxOldPredecessors    = 3
-	maxRecentPredecessors = 256
-	maxRecentAge          = 2 * freshnessTarget
-)
+// maxShortRun is the most commits of a repository that a recent one takes with it into the live class.
+const maxShortRun = 4
 
 // deferredFrame is an unverified commit that waits for its turn, in data, in extent or in its relay's log.
 type deferredFrame struct {
@@ -28,11 +23,12 @@ type deferredFrame struct {
 	extent       spool.Extent
 	receipt      receipt
 	sizeBytes    int
+	isOld        bool  // It had missed freshnessTarget when it arrived.
 	announcedSeq int64 // 0 unless it arrived as an announcement.
 }
 
 func newDeferredFrame(event *peekedEvent, claim receipt) deferredFrame {
-	frame := deferredFrame{rev: event.summary.Rev, commit: event.summary.Commit, data: event.frame, sizeBytes: len(event.frame), receipt: claim}
+	frame := deferredFrame{rev: event.summary.Rev, commit: event.summary.Commit, data: event.frame, sizeBytes: len(event.frame), isOld: event.isOld, receipt: claim}
 	if event.announcedBytes > 0 {
 		frame.data, frame.sizeBytes, frame.announcedSeq = nil, event.announcedBytes, event.summary.Seq
 	}
@@ -110,7 +106,8 @@ func (d *deferredRepo) hasFrameBefore(rev ids.TID, receivedAt time.Time) bool {
 func (d *deferredRepo) selectQueue(now time.Time) *deferredQueue {
 	return slices.MinFunc(d.queues, func(a, b *deferredQueue) int {
 		first, second := &a.frames.all()[0], &b.frames.all()[0]
-		return cmp.Or(compareBools(a.isUnreliable(now), b.isUnreliable(now)), cmp.Compare(first.rev, second.rev), compareBools(first.isAnnounced(), second.isAnnounced()))
+		return cmp.Or(compareBools(a.isUnreliable(now), b.isUnreliable(now)), cmp.Compare(first.rev, second.rev),
+			compareBools(first.isAnnounced(), second.isAnnounced()), compareBools(first.isOld, second.isOld))
 	})
 }
 
@@ -130,14 +127,10 @@ func compareBools(a, b bool) int {
 	}
 }
 
-// isLive reports whether the queue holds a short backlog of small commits, which a brief stall leaves behind.
-func (q *deferredQueue) isLive(hasBulkCapacity bool, wallTime time.Time) bool {
-	predecessorCount := q.frames.len() - 1
-	if q.startsLarge() || wallTime.Sub(q.frames.back().rev.Time()) > maxRecentAge {
-		return false
-	}
-	return predecessorCount <= maxOldPredecessors ||
-		hasBulkCapacity && predecessorCount <= maxRecentPredecessors && wallTime.Sub(q.frames.front().rev.Time()) <= maxRecentAge
+// isLive reports whether the queue continues with a small commit that arrived in time, or has one close behind.
+func (q *deferredQueue) isLive() bool {
+	frames := q.frames.all()
+	return !q.startsLarge() && !frames[min(len(frames), maxShortRun)-1].isOld
 }
 
 func (q *deferredQueue) startsLarge() bool { return q.frames.all()[0].sizeBytes > maxLiveFrameBytes }

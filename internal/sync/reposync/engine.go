@@ -143,9 +143,10 @@ func (e *core) startTasks(ctx context.Context, group *errgroup.Group, directoryS
 	e.group, e.ctx = group, ctx
 	for range e.processorCount {
 		e.spawn(e.ingestion.runVerifier)
-		for _, class := range []scheduler.Class{scheduler.Live, scheduler.Bulk} {
-			e.spawn(func(ctx context.Context) error { return e.deferral.runWorker(ctx, class) })
-		}
+		e.spawn(func(ctx context.Context) error { return e.deferral.runWorker(ctx, scheduler.Bulk) })
+	}
+	for range liveWorkerCount {
+		e.spawn(func(ctx context.Context) error { return e.deferral.runWorker(ctx, scheduler.Live) })
 	}
 	e.spawn(func(ctx context.Context) error { return e.directory.followDirectory(ctx, directorySeq) })
 	e.spawn(e.directory.runPeriodicBarriers)

@@ -60,12 +60,13 @@ func (h *host) noteSuspendedRepair() {
 // hostTable is the hosts that are followed, and what each is allowed. core.mu guards it.
 type hostTable struct {
 	*core
-	byURL        map[string]*host
-	byID         map[HostID]*host
-	listedHosts  map[string]bool        // By URL; see confirmationState.isListed.
-	hostPolicies map[string]HostPolicy  // A view's, by URL.
-	accountUsage map[ids.DID]quotaUsage // Of the accounts without an entry, while it is above zero.
-	quotas       map[HostID]*accountQuota
+	byURL            map[string]*host
+	byID             map[HostID]*host
+	meanAccountCount int64
+	listedHosts      map[string]bool        // By URL; see confirmationState.isListed.
+	hostPolicies     map[string]HostPolicy  // A view's, by URL.
+	accountUsage     map[ids.DID]quotaUsage // Of the accounts without an entry, while it is above zero.
+	quotas           map[HostID]*accountQuota
 }
 
 // findHost returns the host at hostURL, or nil. A view follows the hosts that identities name while its
@@ -104,6 +105,11 @@ func (t *hostTable) addHost(hostURL string) *host {
 // updateHosts takes the number of accounts that the directory gives each host.
 func (t *hostTable) updateHosts(accountCounts map[string]int64) {
 	var replaceable []*host
+	var accountTotal int64
+	for _, accountCount := range accountCounts {
+		accountTotal += accountCount
+	}
+	t.meanAccountCount = accountTotal / int64(max(1, len(accountCounts)))
 	for _, h := range t.byURL {
 		if h.accountCount = accountCounts[h.url]; h.isUnused && h.accountCount > 0 {
 			h.audit.wake.notify()

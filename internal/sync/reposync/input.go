@@ -31,7 +31,8 @@ const (
 type peekedEvent struct {
 	summary        firehose.Summary // Unverified.
 	frame          []byte
-	announcedBytes int // Positive if frame is only the announcement of a commit of that size.
+	isOld          bool // Its revision is older than freshnessTarget.
+	announcedBytes int  // Positive if frame is only the announcement of a commit of that size.
 }
 
 // input is one stream event on its way to a repository's machine. It is delivered once it is the

@@ -104,7 +104,7 @@ func (d *deferral) takePrefetchRuns(src *source) (request prefetchRequest) {
 				break
 			}
 		}
-		turns.Charge(turn.Key, int64(runBytes)-turn.Cost)
+		turns.Charge(turn.Key, d.computeCost(run.entry, runBytes)-turn.Cost)
 		run.entry.deferred.turn, run.entry.deferred.isRunning = nil, true
 		request.runs = append(request.runs, run)
 	}

@@ -243,7 +243,7 @@ func (g *ingestion) peekFrames(frames [][]byte) receivedFrames {
 				batch.streamError = fmt.Errorf("the source ended the stream: %w", event)
 			}
 		case summary.DID != "" && g.config.Slots.Contains(summary.DID.Slot()):
-			batch.events = append(batch.events, peekedEvent{summary, frame, announcedBytes})
+			batch.events = append(batch.events, peekedEvent{summary: summary, frame: frame, announcedBytes: announcedBytes})
 			batch.byteCount += len(frame) + inputOverheadBytes
 			if summary.Type == firehose.TypeCommit {
 				batch.commitCount++

@@ -15,10 +15,9 @@ const (
 	// signing.VerifyBatch, and little enough to finish within a few milliseconds.
 	maxVerifyBatchSize  = 32
 	maxVerifyBatchBytes = 256 << 10
-	// The sink's processor time for a commit and for each of its operations, which the scheduler charges to
-	// the turn that verified it. See journal/purge-margin.md.
-	storedCommitCost = 30 * time.Microsecond
-	storedRecordCost = 20 * time.Microsecond
+	// storageCostFactor is the processor time that a view needs to store a commit, relative to that of its
+	// verification. The scheduler charges it to the same turn. See journal/purge-margin.md.
+	storageCostFactor = 3
 	// maxFormerKeys bounds the signature checks that tell an old epoch's commit from a forgery.
 	maxFormerKeys = 3
 )
@@ -143,6 +142,9 @@ func (v *verifier) deliverTasks(now time.Time) {
 func (v *verifier) verifyTasks(ticket *scheduler.Ticket) error {
 	e := v.engine
 	wallTime := e.wallClock()
+	if startedAt := time.Now(); e.policy.storesRecords {
+		defer func() { ticket.Charge(storageCostFactor * time.Since(startedAt)) }()
+	}
 	for i := range v.tasks {
 		task := &v.tasks[i]
 		in, result := task.input, &task.input.verification
@@ -168,9 +170,6 @@ func (v *verifier) verifyTasks(ticket *scheduler.Ticket) error {
 		task := &v.tasks[i]
 		if result := &task.input.verification; result.commit != nil && task.hasKey && result.key != task.key {
 			v.signatures.add(result, task.key)
-			if e.policy.storesRecords {
-				ticket.Charge(storedCommitCost + time.Duration(len(result.commit.ops))*storedRecordCost)
-			}
 		}
 	}
 	e.metrics.signatureBatchSizes.Observe(float64(len(v.signatures.items)))
