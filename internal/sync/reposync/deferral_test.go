@@ -23,6 +23,11 @@ func (r *hostedRepo) commitLargeRecords(byteCount int) (events []firehose.Event)
 	return events
 }
 
+// keepCommitsRecent sets the account's clock ahead, so that its commits count as live however slowly the test runs.
+func (r *hostedRepo) keepCommitsRecent() {
+	r.update(func() { r.Now = func() time.Time { return time.Now().Add(maxClockSkew / 2) } })
+}
+
 // getSpooledBacklogBytes returns more than a paused sink, its queue, the verifiers and a source's resident frames take.
 func getSpooledBacklogBytes() int {
 	return 2*maxBulkWeightInSink*bytesPerWeight + (runtime.GOMAXPROCS(0)+8)*repo.MaxRecordSize + maxResidentBytes
@@ -30,11 +35,13 @@ func getSpooledBacklogBytes() int {
 
 func TestDeferredCommitsLetLiveOnesPassAndAreNotFetched(t *testing.T) {
 	n, spammer := startWithAccount(t, withMaxStreamLag(time.Hour), func(n *testNetwork) { n.config.AuditGrace = time.Hour })
-	e := n.engine()
+	e, user := n.engine(), n.createAccount(n.hosts[0])
+	n.publish(user.log[0])
+	n.waitUntilSynchronized(user)
+	user.keepCommitsRecent()
 	resume := n.pauseSink()
 	n.publish(spammer.commitLargeRecords(getSpooledBacklogBytes())...)
-	user := n.createAccount(n.hosts[0])
-	n.publish(spammer.commit(newPost()), user.log[0])
+	n.publish(spammer.commit(newPost()), user.commit(newPost()))
 	n.waitUntilDelivered(user)
 	if size := e.deferral.spool.Size(); size == 0 {
 		t.Error("the spool is empty, expected it to hold the frames beyond maxResidentBytes")
@@ -55,6 +62,7 @@ func TestDeferredCommitsSurviveARestartAndAFullSpool(t *testing.T) {
 	user := n.createAccount(n.hosts[0])
 	n.publish(user.log[0])
 	n.waitUntilConsumed()
+	user.keepCommitsRecent()
 	spammer.host.setDown(true) // Only the streams can supply the commits.
 	resume := n.pauseSink()
 	n.relays[0].publish(append(spammer.commitLargeRecords(getSpooledBacklogBytes()), user.commit(newPost()))...)

@@ -120,6 +120,7 @@ func (u *headAudit) isInPipeline(missing *missingCommit, now time.Time) bool {
 // mayDeliver reports whether a source that has not passed a commit of h is still given time for it.
 func (u *headAudit) mayDeliver(src *source, h *host, missing *missingCommit, now time.Time) bool {
 	age, position, maxLag := now.Sub(missing.createdAt), src.findWatermark(h.id).rev, u.config.MaxStreamLag
+	sinceExcuse := now.Sub(src.getExcusedUntil(h))
 	switch {
 	case position < h.audit.overdueRev && now.Sub(h.audit.overdueAt) < maxLag:
 		return false // It has not yet reached what was fetched without it, so its backlog is useless.
@@ -127,10 +128,10 @@ func (u *headAudit) mayDeliver(src *source, h *host, missing *missingCommit, now
 		return true
 	case src.host != nil && now.Sub(src.health.receivedAt) < u.config.AuditGrace:
 		return true // A host's own stream has no reason to withhold what the host lists.
-	case now.Sub(src.getExcusedUntil(h)) < maxLag && (src.isDelivering(now) || now.Sub(u.directory.resumedAt) < maxLag):
+	case sinceExcuse > 2*freshnessTarget && src.isBehind(now) && src.health.lag > maxLag && missing.revTime.Sub(position.Time()) > maxLag:
+		return false // It is delivering commits that are already later than the limit, by both clocks, and does not gain.
+	case sinceExcuse < maxLag && (src.isDelivering(now) || now.Sub(u.directory.resumedAt) < maxLag):
 		return true
-	case src.isBehind(now) && src.health.lag > maxLag && missing.revTime.Sub(position.Time()) > maxLag:
-		return false // It is delivering commits that are already later than the limit, by both clocks.
 	case missing.createdAt.Before(src.health.eventsLostAt):
 		return age < u.config.AuditGrace
 	default:

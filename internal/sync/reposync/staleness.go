@@ -53,7 +53,7 @@ func (e *core) measureStreamDelay(now time.Time) Staleness {
 			lags = append(lags, src.health.lag)
 		}
 	}
-	if len(lags) > 0 {
+	if len(lags) > 0 && (slices.Min(lags) <= freshnessTarget || !e.audit.isFetchingOverdue(now)) {
 		if lag := slices.Min(lags); lag > freshnessTarget {
 			return Staleness{lag, CauseStreams}
 		}

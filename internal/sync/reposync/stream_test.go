@@ -85,7 +85,7 @@ func TestCorruptFirstCopyDoesNotSuppressTheValidOne(t *testing.T) {
 	n, account := startWithAccount(t, withoutAudit)
 	account.host.setDown(true)
 	var events []*firehose.Commit
-	for range 20 {
+	for range minComparedCommits - 1 { // With more, the second relay would rightly be demoted for omitting them.
 		events = append(events, account.commit(newPost()))
 		n.relays[0].publish(corrupt(events[len(events)-1]))
 	}
@@ -291,6 +291,7 @@ func TestLiveCommitOvertakesAPurge(t *testing.T) {
 	n, spammer := startWithAccount(t, withoutAudit)
 	user := n.createAccount(n.hosts[0])
 	n.publish(user.log[0])
+	user.keepCommitsRecent()
 	const batchCount = 80
 	var purge []firehose.Event
 	posts := newPosts(batchCount * firehose.MaxOps)

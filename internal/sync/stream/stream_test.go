@@ -42,7 +42,7 @@ func startPublisher(t *testing.T, retentionBytes int64) *publisher {
 	return daemontest.Start(t, "test", func(node *daemon.Node) (*publisher, error) {
 		log, err := eventlog.Open(eventlog.Options{FS: vfs.NewMem(), Dir: "log", RetentionBytes: retentionBytes, TailBytes: 64 << 10})
 		p := &publisher{Log: log, url: node.PublicURL}
-		p.server = stream.NewServer(node, stream.Config{Log: log, Ready: p.Ready})
+		p.server = stream.NewServer(node, stream.Config{Log: log, Ready: p.Ready, AnnouncesFrames: true})
 		node.Router.AddResponseHeaders(func(header http.Header) { header.Set(netclient.MembersHeader, node.PublicURL) })
 		node.Router.Query(stream.NSID, p.server.Serve)
 		return p, err
