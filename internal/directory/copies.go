@@ -38,12 +38,15 @@ type CopyReportList struct {
 	Copies []CopyReport `json:"copies"`
 }
 
-// listCopies returns the sorted URLs of the registered and configured copies that have not been removed.
+// listCopies returns the sorted URLs of the copies that have not been removed. Configured ones replace the registered
+// ones, except in a rebuild, whose operator may not know all of them.
 func (d *Directory) listCopies() ([]string, error) {
 	urls := slices.Clone(d.config.RelayURLs)
+	includesRegistered := len(urls) == 0 || d.machine.isRebuilding.Load()
 	err := store.Scan(d.Reader(), store.PrefixBounds([]byte{prefixCopy}), func(key, value []byte) error {
-		url := string(key[1:])
-		if urls = slices.DeleteFunc(urls, func(listed string) bool { return listed == url }); len(value) == 0 {
+		if url := string(key[1:]); len(value) > 0 {
+			urls = slices.DeleteFunc(urls, func(listed string) bool { return listed == url })
+		} else if includesRegistered {
 			urls = append(urls, url)
 		}
 		return nil
@@ -98,7 +101,7 @@ func (d *Directory) serveRegistration(w http.ResponseWriter, r *http.Request) er
 }
 
 func (d *Directory) registerCopy(ctx context.Context, url string, copyCount int) error {
-	if len(d.config.RelayURLs) > 0 || copyCount >= MaxCopies {
+	if !slices.Contains(d.config.RelayURLs, url) && (len(d.config.RelayURLs) > 0 || copyCount >= MaxCopies) {
 		return xrpc.NewError(http.StatusForbidden, "RegistrationClosed", "the directory's operator must name %s with --relay", url)
 	}
 	if !d.registrations.TryAcquire(1) {

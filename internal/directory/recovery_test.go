@@ -276,6 +276,19 @@ func TestOperatorEndsTheWaitForLostCopy(t *testing.T) {
 	requireEpoch(t, account, relay)
 }
 
+func TestConfiguredRelaysReplaceTheRegisteredOnes(t *testing.T) {
+	t.Parallel()
+	group := startGroup(t, 1)
+	kept, retired := group.startCopy(), group.startCopy()
+	requireNoError(t, retired.Stop())
+	group.config.RelayURLs = []string{kept.URL}
+	group.restoreBackup(group.saveBackup())
+	group.waitUntilReady()
+	if _, err := group.PLC.RegisterCopy(t.Context(), retired.URL); !xrpc.HasErrorName(err, "RegistrationClosed") {
+		t.Fatalf("registration error = %v, expected RegistrationClosed", err)
+	}
+}
+
 func TestMirrorAheadOfEveryCopyReturnsItsEntries(t *testing.T) {
 	t.Parallel()
 	group := startGroup(t, 1)

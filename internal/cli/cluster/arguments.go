@@ -64,7 +64,7 @@ func (p *Plan) buildRoleArgs(node *NodeSpec) []string {
 	}
 	switch node.Role {
 	case RoleDirectory:
-		return append(p.buildMemberArgs(node), "--no-rate-limits")
+		return slices.Concat(p.buildMemberArgs(node), repeatFlag("--relay", p.selectFirstNodes(RoleRelay, p.topology.Relays)), []string{"--no-rate-limits"})
 	case RoleLyingDirectory:
 		return directory
 	case RoleLyingRelay:
