@@ -9,6 +9,9 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"os/exec"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,6 +48,7 @@ func startNetwork(t *testing.T, binary, dataDir string, topology cluster.Topolog
 	plan, err := cluster.NewPlan(topology, cluster.Options{DataDir: dataDir})
 	requireNoError(t, err)
 	t.Cleanup(plan.Release)
+	removeUnknownFlags(t, binary, plan)
 	n := &network{t: t, plan: plan, client: netclient.NewUnguarded()}
 	n.Supervisor, err = cluster.StartSupervisor(plan, cluster.SupervisorConfig{Binary: binary})
 	requireNoError(t, err)
@@ -64,6 +68,21 @@ func startNetwork(t *testing.T, binary, dataDir string, topology cluster.Topolog
 	})
 	n.waitUntilReady()
 	return n
+}
+
+// removeUnknownFlags removes the flags that binary lacks from this checkout's plan, each with its value.
+func removeUnknownFlags(t *testing.T, binary string, plan *cluster.Plan) {
+	for _, node := range plan.Nodes {
+		help, err := exec.CommandContext(t.Context(), binary, node.Args[0], "--help").Output()
+		requireNoError(t, err)
+		isUnknown := false
+		node.Args = slices.DeleteFunc(node.Args, func(argument string) bool {
+			if name, _, _ := strings.Cut(argument, "="); strings.HasPrefix(name, "--") {
+				isUnknown = !strings.Contains(string(help), name+" ")
+			}
+			return isUnknown
+		})
+	}
 }
 
 func (n *network) waitUntilReady(names ...string) {
