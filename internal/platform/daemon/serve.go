@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	drainTimeout    = 3 * time.Second
+	drainTimeout    = 5 * time.Second
 	shutdownTimeout = 5 * time.Second
 	// firstRequestTimeout is how long shutdown waits for a new connection's first request.
 	firstRequestTimeout = 500 * time.Millisecond

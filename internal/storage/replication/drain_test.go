@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"mumble.social/mumble/internal/storage/replication/replicationtest"
 )
 
@@ -58,4 +60,21 @@ func TestStoppingLeaderWaitsForAForwardedRequestInTransit(t *testing.T) {
 	stopMembers(t, leader)
 	requireNoError(t, <-result)
 	requireList(t, followers[1], "a", "12")
+}
+
+func TestForwardedRequestOutlastsTheLeadershipOfAResponsiveMember(t *testing.T) {
+	t.Parallel()
+	gate := &requestGate{permits: semaphore.NewWeighted(1)}
+	requireNoError(t, gate.permits.Acquire(t.Context(), 1))
+	leader, followers := replicationtest.Start(t, "test", 3, gate.openService).WaitForLeader()
+	result := make(chan error, 1)
+	go func() { result <- followers[0].Client().Procedure(t.Context(), "test.heldAppend", "a=1", nil) }()
+	waitForCount(t, "the request reaches the leader", &gate.arrivedCount, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	leader.Service.Drain(ctx) // Hands over, and then waits for the request until ctx ends.
+	gate.isOpen.Store(true)
+	gate.permits.Release(1)
+	requireNoError(t, <-result)
+	requireList(t, followers[1], "a", "1")
 }

@@ -23,6 +23,7 @@ import (
 type requestGate struct {
 	permits                     *semaphore.Weighted
 	arrivedCount, canceledCount atomic.Int64
+	isOpen                      atomic.Bool // Requests that arrive need no permit.
 }
 
 func (g *requestGate) openService(node *daemon.Node, config replication.Config) (*listService, error) {
@@ -31,7 +32,9 @@ func (g *requestGate) openService(node *daemon.Node, config replication.Config) 
 		return nil, err
 	}
 	node.Router.Procedure("test.heldAppend", service.ForwardToLeader(func(w http.ResponseWriter, r *http.Request) error {
-		g.arrivedCount.Add(1)
+		if g.arrivedCount.Add(1); g.isOpen.Load() {
+			return service.serveAppend(w, r)
+		}
 		if err := g.permits.Acquire(r.Context(), 1); err != nil {
 			g.canceledCount.Add(1)
 			return err

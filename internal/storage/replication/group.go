@@ -108,7 +108,6 @@ type Group struct {
 	proposals          proposalQueue
 	reads              readQueue
 	peers              map[uint64]*peer
-	lastRoute          *leaderRoute
 	isDraining         bool
 	isDownloading      bool   // A snapshot offer is in applyQueue or in progress.
 	ticksUntilCampaign int    // Zero unless the leader's process seems to have ended.

@@ -57,6 +57,7 @@ func (g *Group) streamMessages(ctx context.Context, target *peer) error {
 	}
 	tasks.Go(func() (err error) {
 		for err == nil {
+			target.keepaliveCount.Add(1)
 			err = monitored.AwaitKeepalive()
 		}
 		return err

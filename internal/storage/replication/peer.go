@@ -31,6 +31,7 @@ const (
 type peer struct {
 	url            string
 	forwardedCount atomic.Int64 // Requests forwarded to it that are in progress.
+	keepaliveCount atomic.Int64 // Keepalives received from it.
 	outbound       *workQueue[*raftpb.Message]
 	redial         signal // Ends the delay before the next connection attempt.
 	cancel         context.CancelFunc

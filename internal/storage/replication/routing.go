@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -13,7 +14,7 @@ import (
 )
 
 const (
-	// formerLeaderTimeout is how long a forwarded request continues after its target stops being the leader.
+	// formerLeaderTimeout is how long a forwarded request waits for a former leader that is silent.
 	formerLeaderTimeout = 2 * time.Second
 	minForwardDelay     = time.Millisecond
 	maxForwardDelay     = 50 * time.Millisecond
@@ -67,6 +68,8 @@ func (g *Group) runOnLeader(handler xrpc.HandlerFunc, window *forward.Window, w 
 	if route == nil {
 		return handler(w, r)
 	}
+	route.requestCount.Add(1)
+	defer route.requestCount.Add(-1)
 	route.forwardedCount.Add(1)
 	defer route.forwardedCount.Add(-1)
 	if g.route.Load() != route { // The former leader may have been told that no request is in progress.
@@ -104,27 +107,37 @@ func (g *Group) waitForLeader(ctx context.Context, condition func() bool) error 
 	return g.waitUntil(ctx, condition)
 }
 
-// leaderRoute is the way to one leader. Its context ends once that member has not led for formerLeaderTimeout, so that
+// leaderRoute is the way to one leader. Its context ends once that member neither leads nor responds, so that
 // forwarded requests do not wait for a paused or unreachable member.
 type leaderRoute struct {
 	*peer
-	ctx    context.Context
-	expiry *time.Timer // Cancels ctx. It runs while the route is not current.
+	ctx          context.Context
+	cancel       context.CancelFunc
+	requestCount atomic.Int64 // The part of peer.forwardedCount that uses this route.
 }
 
 // updateRoute follows a change of leader. It requires mutex.
 func (g *Group) updateRoute() {
 	if former := g.route.Swap(nil); former != nil {
-		former.expiry.Reset(formerLeaderTimeout)
+		g.tasks.Go(func() { g.watchFormerLeader(former) })
 	}
 	leader := g.peers[g.status.Lead]
 	if leader == nil {
 		return
 	}
-	if g.lastRoute == nil || g.lastRoute.peer != leader || !g.lastRoute.expiry.Stop() {
-		ctx, cancel := context.WithCancel(g.lifetime)
-		g.lastRoute = &leaderRoute{peer: leader, ctx: ctx, expiry: time.AfterFunc(formerLeaderTimeout, cancel)}
-		g.lastRoute.expiry.Stop()
+	ctx, cancel := context.WithCancel(g.lifetime)
+	g.route.Store(&leaderRoute{peer: leader, ctx: ctx, cancel: cancel})
+}
+
+// watchFormerLeader ends a route once its requests are complete, or its member has been silent for formerLeaderTimeout.
+func (g *Group) watchFormerLeader(route *leaderRoute) {
+	defer route.cancel()
+	heardAt, keepaliveCount := time.Now(), route.keepaliveCount.Load()
+	for route.requestCount.Load() > 0 && time.Since(heardAt) < formerLeaderTimeout && route.ctx.Err() == nil {
+		g.updateRaft(g.broadcastAnnouncement) // A member answers any message with a keepalive.
+		sleep(route.ctx, formerLeaderTimeout/8)
+		if count := route.keepaliveCount.Load(); count != keepaliveCount {
+			heardAt, keepaliveCount = time.Now(), count
+		}
 	}
-	g.route.Store(g.lastRoute)
 }
