@@ -37,5 +37,6 @@ Not bounded by this: a stalled subscriber holds one decoded batch of each partit
 
 ## Unconfirmed accounts
 
-After a start from an old disk, reads about an account whose host is unreachable give 503. A stream cannot fail for one account. Waiting would let one dead host stop every backfill, and
-sending the account as hidden would lose it, because a confirmation is not an event. Its snapshot is sent with a mark.
+After a start from an old disk, reads about an account whose host is unreachable give 503, but a backfill still sent its deleted post. Waiting would let one dead host stop every backfill.
+I first marked such a snapshot (739da1b), which leaves the wrong answer to every consumer that ignores the mark. Sending it as hidden needs an event at the confirmation, which the
+engine's set of hosts does not give. So the leader now withholds each such account before the partition serves, and reveals it afterwards. That costs a scan of the accounts, only after such a start.

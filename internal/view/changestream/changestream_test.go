@@ -120,13 +120,13 @@ func (c *consumer) dial(path string) error {
 }
 
 type receivedMessage struct {
-	Type                              string `json:"$type"`
-	DID                               ids.DID
-	Rev                               ids.TID
-	Visible, First, Last, Unconfirmed bool
-	FirstSlot, LastSlot               int
-	Cursor                            string
-	Ops                               []struct {
+	Type                 string `json:"$type"`
+	DID                  ids.DID
+	Rev                  ids.TID
+	Visible, First, Last bool
+	FirstSlot, LastSlot  int
+	Cursor               string
+	Ops                  []struct {
 		Action, Path string
 		CID          cid.CID
 		Record       json.RawMessage

@@ -221,23 +221,19 @@ func TestIdleSubscriberHoldsAboutOneRecord(t *testing.T) {
 	}
 }
 
-func TestSnapshotFromADiskThatMayBeOldIsMarked(t *testing.T) {
+func TestAccountFromADiskThatMayBeOldIsHiddenUntilConfirmed(t *testing.T) {
 	f := startFixture(t)
+	f.rebootIndexersWithoutHost()
 	c := f.newConsumer(url.Values{})
-	for _, expected := range []bool{false, true} {
-		for c.lastMessage.Type != TypeSnapshot {
-			if err := c.applyNextMessage(); err != nil {
-				t.Fatal(err)
-			}
-		}
-		if c.lastMessage.Unconfirmed != expected {
-			t.Errorf("unconfirmed = %t, expected %t", c.lastMessage.Unconfirmed, expected)
-		}
-		if !expected {
-			f.rebootIndexersWithoutHost()
-			c = f.newConsumer(url.Values{})
+	for c.typeCounts[TypeSnapshot] < len(f.Accounts) {
+		if err := c.applyNextMessage(); err != nil || c.lastMessage.Visible {
+			t.Fatalf("visible=%t and error = %v while the host is unreachable", c.lastMessage.Visible, err)
 		}
 	}
+	f.Host.Start()
+	f.Host.WaitUntilReady()
+	f.WriteCommits(3)
+	c.readUntilConverged()
 }
 
 func (f *fixture) rebootIndexersWithoutHost() {

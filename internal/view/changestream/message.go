@@ -19,14 +19,13 @@ type accountMessage struct {
 	messageType     string
 	account         *viewstate.Account
 	isFirst, isLast bool
-	isUnconfirmed   bool
 	operations      []viewstate.RecordChange
 }
 
 // newAccountMessage returns false if step tells a subscriber with filter nothing.
 func newAccountMessage(step *scan.Step, filter filter) (message accountMessage, isRelevant bool) {
 	if page := step.Page; page != nil {
-		message = accountMessage{messageType: TypeSnapshot, account: &page.Account, isFirst: page.IsFirst, isLast: page.IsLast, isUnconfirmed: page.IsUnconfirmed}
+		message = accountMessage{messageType: TypeSnapshot, account: &page.Account, isFirst: page.IsFirst, isLast: page.IsLast}
 		for _, record := range page.Records {
 			if filter.matchesPath(record.Path) {
 				message.operations = append(message.operations, viewstate.RecordChange{Record: record})
@@ -75,9 +74,6 @@ func (m *accountMessage) encode(e *jsonEncoder) {
 	if m.messageType == TypeSnapshot {
 		e.putBool(`,"first":`, m.isFirst)
 		e.putBool(`,"last":`, m.isLast)
-	}
-	if m.isUnconfirmed {
-		e.putSyntax(`,"unconfirmed":true`)
 	}
 	e.putSyntax(`,"ops":[`)
 	for index := range m.operations {

@@ -118,7 +118,12 @@ func (s *session) runActive(ctx context.Context) error {
 	tasks.Go(func() error { return sink.runPrefetchWorkers(ctx) })
 	tasks.Go(func() error { return s.runJobs(ctx) })
 	tasks.Go(func() error { return s.handles.run(ctx) })
-	tasks.Go(func() error { return s.publishWhenCaughtUp(ctx, engine) })
+	tasks.Go(func() error {
+		if err := s.publishWhenCaughtUp(ctx, engine); err != nil {
+			return err
+		}
+		return s.revealConfirmed(ctx)
+	})
 	return tasks.Wait()
 }
 
@@ -131,7 +136,10 @@ func (s *session) publishWhenCaughtUp(ctx context.Context, engine *reposync.Engi
 			return err
 		}
 		if x.isCaughtUp() || engine.Ready() == nil {
-			if !metadata.IsPublished {
+			if !metadata.IsPublished && metadata.Source != nil || x.group.Continuity() != replication.StateCurrent {
+				err = s.withholdUnconfirmed(ctx)
+			}
+			if err == nil && !metadata.IsPublished {
 				err = s.publish(ctx)
 			}
 			if err == nil && x.group.Continuity() != replication.StateCurrent {

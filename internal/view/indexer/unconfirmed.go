@@ -1,6 +1,8 @@
 package indexer
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -14,9 +16,9 @@ import (
 
 const (
 	// maxUnfetchedClaims take about 10 MB. With more, every unknown handle is unconfirmed.
-	maxUnfetchedClaims = 100_000
-	claimsPageSize     = 1000
-	claimsPollInterval = 250 * time.Millisecond
+	maxUnfetchedClaims      = 100_000
+	claimsPageSize          = 1000
+	unconfirmedPollInterval = 250 * time.Millisecond
 )
 
 // isUnconfirmed returns the value of result.IsUnconfirmed, in the state that has the given set.
@@ -41,6 +43,41 @@ func (x *Indexer) isUnfetched(unconfirmed reposync.Unconfirmed, did ids.DID) boo
 		return unconfirmed.Contains(did, reposync.NewHostID(identity.Host), false)
 	}
 	return unconfirmed.HasUnfetched() && x.mirror.Ready() != nil
+}
+
+// withholdUnconfirmed runs before a state is served that may be old, or that is from another partition.
+func (s *session) withholdUnconfirmed(ctx context.Context) error {
+	unconfirmed, err := repostore.LoadUnconfirmed(s.indexer.group.Reader())
+	if err != nil || unconfirmed.IsEmpty() || !s.indexer.hasFormat3() {
+		return err
+	}
+	return s.updateWithholding(ctx, unconfirmed, true)
+}
+
+// revealConfirmed reverses withholdUnconfirmed for each account that the engine confirms.
+func (s *session) revealConfirmed(ctx context.Context) error {
+	for previous := reposync.Unconfirmed(nil); ; {
+		unconfirmed, err := repostore.LoadUnconfirmed(s.indexer.group.Reader())
+		if err == nil && !bytes.Equal(unconfirmed, previous) {
+			previous, err = unconfirmed, s.updateWithholding(ctx, unconfirmed, false)
+		}
+		if err := cmp.Or(err, sleep(ctx, unconfirmedPollInterval)); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) updateWithholding(ctx context.Context, unconfirmed reposync.Unconfirmed, isWithheld bool) error {
+	for after := ids.DID(""); ; {
+		withholding, err := repostore.FindWithholding(s.indexer.group.Reader(), unconfirmed, isWithheld, after)
+		if err != nil || len(withholding.DIDs) == 0 {
+			return err
+		}
+		if err := s.executeControl(ctx, repostore.Control{Withholding: withholding}); err != nil {
+			return err
+		}
+		after = withholding.DIDs[len(withholding.DIDs)-1]
+	}
 }
 
 // unfetchedClaims has the handles that the directory names for accounts that are not stored.
@@ -68,7 +105,7 @@ func (x *Indexer) trackUnfetchedClaims(ctx context.Context) error {
 	claims := &x.unfetchedClaims
 	claims.update(func() { claims.claimants = make(map[string][]ids.DID) })
 	for seq, delay := int64(0), time.Duration(0); sleep(ctx, delay) == nil; {
-		delay = claimsPollInterval
+		delay = unconfirmedPollInterval
 		unconfirmed, err := repostore.LoadUnconfirmed(x.group.Reader())
 		if err != nil {
 			return err

@@ -28,6 +28,7 @@ type account struct {
 
 	isTakenDown        bool // By the operator of this view.
 	hasRecordTakedowns bool // It is never cleared.
+	isUnconfirmed      bool // The account has a row in tableWithheld.
 
 	claimedHandle    string
 	isHandleVerified bool
@@ -98,7 +99,7 @@ func (a *account) toPublic() viewstate.Account {
 		Epoch: head.Epoch, Rev: head.Rev, Commit: head.Commit, Data: head.Data,
 		Active: a.isActive(), Status: status.String(),
 		SyncState: viewstate.SyncState(head.State), // The two types have the same values.
-		Withheld:  head.State == reposync.AwaitingHost || a.isDraining || a.isActive() && a.isSweeping(),
+		Withheld:  head.State == reposync.AwaitingHost || a.isUnconfirmed || a.isDraining || a.isActive() && a.isSweeping(),
 	}
 }
 
@@ -107,7 +108,7 @@ func (a *account) encode(dst []byte) []byte {
 	encoder.PutString(a.host)
 	encoder.PutKey(a.signingKey)
 	encoder.PutByte(byte(a.alias))
-	encoder.PutFlags(a.isHandleVerified, a.isDraining, a.isTakenDown, a.hasRecordTakedowns)
+	encoder.PutFlags(a.isHandleVerified, a.isDraining, a.isTakenDown, a.hasRecordTakedowns, a.isUnconfirmed)
 	encoder.PutString(a.claimedHandle)
 	encoder.PutInt(a.handleDueTime)
 	encoder.PutInt(a.handleFailures)
@@ -126,7 +127,7 @@ func (a *account) decode(value []byte) error {
 	decoder := wire.NewDecoder(value)
 	a.head = wire.ReadWith(decoder, reposync.DecodeHead)
 	a.host, a.signingKey, a.alias = decoder.ReadString(), decoder.ReadKey(), aliasKind(decoder.ReadUint8())
-	decoder.ReadFlags(&a.isHandleVerified, &a.isDraining, &a.isTakenDown, &a.hasRecordTakedowns)
+	decoder.ReadFlags(&a.isHandleVerified, &a.isDraining, &a.isTakenDown, &a.hasRecordTakedowns, &a.isUnconfirmed)
 	a.claimedHandle, a.handleDueTime, a.handleFailures = decoder.ReadString(), decoder.ReadInt(), decoder.ReadInt()
 	_, a.indexedFrom = decoder.ReadInt(), decoder.ReadBytes()
 	a.entryCounts = make([]int64, decoder.ReadLength())

@@ -103,8 +103,9 @@ type Control struct {
 	// Retire moves a partition from PhaseActive to PhaseRetired. It is rejected while staged
 	// writes are being applied, because the change feed does not contain them yet.
 	Retire []Successor `json:",omitempty"`
-	// Takedown needs format 3 on every member.
-	Takedown *Takedown `json:",omitempty"`
+	// These need format 3 on every member.
+	Withholding *Withholding `json:",omitempty"`
+	Takedown    *Takedown    `json:",omitempty"`
 }
 
 // BeginTerm starts the command's session, and initializes a new partition.

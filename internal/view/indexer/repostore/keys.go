@@ -21,6 +21,7 @@
 //	s DID path                         -> staged write of a large snapshot
 //	u DID index fingerprint            -> locator of the record that holds a distinct entry
 //	v due-time DID                     -> host and handle of a scheduled verification
+//	w DID                              -> head of an account that is withheld until it is confirmed
 package repostore
 
 import (
@@ -49,6 +50,7 @@ const (
 	tableStaged      = 's'
 	tableDistinct    = 'u'
 	tableHandleQueue = 'v'
+	tableWithheld    = 'w'
 )
 
 var (

@@ -207,7 +207,7 @@ func (m *Machine) dispatch(tx Transaction, command *Command, outcome *Outcome) e
 		return fmt.Errorf("%w: the partition is retired", ErrRejected)
 	case command.Control != nil && command.Control.BuildLists:
 		return m.buildLists(tx)
-	case command.Control != nil && command.Control.Takedown == nil:
+	case command.Control != nil && command.Control.Takedown == nil && command.Control.Withholding == nil:
 		return m.applyControl(tx, command.Control)
 	case command.Stage != nil:
 		applyStage(tx, command.Stage)
@@ -224,6 +224,8 @@ func (m *Machine) changeAccounts(tx Transaction, command *Command, outcome *Outc
 	switch {
 	case command.Batch != nil:
 		err = m.applyBatch(tx, command.Batch, command.Time)
+	case command.Control != nil && command.Control.Withholding != nil:
+		err = m.addWriter(tx, command.Time).applyWithholding(command.Control.Withholding)
 	case command.Control != nil:
 		err = m.addWriter(tx, command.Time).applyTakedown(command.Control.Takedown)
 	case command.Advance != nil:

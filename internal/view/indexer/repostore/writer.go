@@ -74,6 +74,9 @@ func (w *repoWriter) closeAccount(isVisibleChange bool) {
 	w.holders.flush()
 	w.buffer = account.encode(w.buffer[:0])
 	w.tx.Set(newDIDKey(tableAccount, account.did), w.buffer)
+	if account.isUnconfirmed {
+		w.tx.Set(newDIDKey(tableWithheld, account.did), account.head.Append(nil))
+	}
 	if hasJob := account.hasJob(); hasJob && !w.hadJob {
 		w.tx.Set(newDIDKey(tableJob, account.did), nil)
 		w.outcome.HasJobs = true

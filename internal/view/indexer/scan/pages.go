@@ -109,5 +109,5 @@ func (s *scanner) newPage(afterPath string, results []viewstate.Result) (_ *Page
 	if s.scope.OmitsHidden && !account.Account.Visible() {
 		records = viewstate.Result{}
 	}
-	return &Page{Account: *account.Account, Records: records.Records, IsFirst: afterPath == "", IsLast: !records.More, IsUnconfirmed: account.IsUnconfirmed}, records.Cursor
+	return &Page{Account: *account.Account, Records: records.Records, IsFirst: afterPath == "", IsLast: !records.More}, records.Cursor
 }

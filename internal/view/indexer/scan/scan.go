@@ -38,9 +38,8 @@ type Page struct {
 	Account viewstate.Account
 	Records []viewstate.Record
 	// IsFirst means that any earlier copy of the repository is obsolete.
-	IsFirst       bool
-	IsLast        bool
-	IsUnconfirmed bool // As in viewstate.Result.
+	IsFirst bool
+	IsLast  bool
 }
 
 // Step has a page, or a change, or neither if only the cursor has advanced.

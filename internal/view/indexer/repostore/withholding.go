@@ -1,0 +1,52 @@
+package repostore
+
+import (
+	"cmp"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/view/indexer/compact"
+)
+
+// Withholding hides stored accounts that are unconfirmed, or reveals them again. The engine's set of
+// those changes without an event, and subscribers need one for each account.
+type Withholding struct {
+	DIDs       []ids.DID
+	IsWithheld bool
+}
+
+// FindWithholding returns the command for the next accounts above a DID that must be withheld, or
+// revealed if isWithheld is false. It has no DIDs if there are none.
+func FindWithholding(reader store.Iterable, unconfirmed reposync.Unconfirmed, isWithheld bool, after ids.DID) (*Withholding, error) {
+	table, withholding := byte(tableWithheld), &Withholding{IsWithheld: isWithheld}
+	if isWithheld {
+		table = tableAccount
+	}
+	bounds := store.PrefixBounds([]byte{table})
+	bounds.LowerBound = newSuccessorKey(newDIDKey(table, after))
+	return withholding, store.Scan(reader, bounds, func(key, value []byte) error {
+		did, _, didErr := compact.DecodeDID(key[1:])
+		head, _, headErr := reposync.DecodeHead(value) // The rows of both tables start with it.
+		if err := cmp.Or(didErr, headErr); err != nil || unconfirmed.Contains(did, head.Host, true) != isWithheld {
+			return err
+		}
+		if withholding.DIDs = append(withholding.DIDs, did); len(withholding.DIDs) == commandBudget {
+			return store.ErrStopScan
+		}
+		return nil
+	})
+}
+
+func (w *repoWriter) applyWithholding(withholding *Withholding) error {
+	for _, did := range withholding.DIDs {
+		if _, err := w.openAccount(did); err != nil {
+			return err
+		}
+		if w.account.isUnconfirmed = withholding.IsWithheld; !withholding.IsWithheld {
+			w.tx.Delete(newDIDKey(tableWithheld, did))
+		}
+		w.closeAccount(true)
+	}
+	return nil
+}
