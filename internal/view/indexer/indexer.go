@@ -118,7 +118,12 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	groupConfig.RetentionAge = cmp.Or(config.RetentionAge, DefaultRetentionAge)
 	groupConfig.TailBytes = min(config.CacheBytes/32, 32<<20)
 	groupConfig.TuneStore, groupConfig.UsesBranches = repostore.TuneOptions, true
-	groupConfig.Migrations = []replication.Migration{nil} // Format 3 has a catalog, which each member derives by itself.
+	groupConfig.Migrations = []replication.Migration{
+		func(tx *replication.Transaction) (isDone bool, _ error) {
+			return true, repostore.ReclaimFormat2Deletions(tx)
+		},
+	}
+	// Each member derives its catalog by itself, before that. An earlier release must then refuse its store.
 	if err := node.MigrateFormat("indexes", nil); err != nil {
 		return nil, err
 	}

@@ -2,12 +2,16 @@ package repostore
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/view/indexer/compact"
 	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -162,4 +166,16 @@ func (m *Machine) LoadHead(db store.Getter, did ids.DID) (reposync.Head, error) 
 	}
 	head, _, err := reposync.DecodeHead(value)
 	return head, err
+}
+
+// scanHeads visits rows of tableAccount or tableWithheld, both of which start with a head.
+func scanHeads(reader store.Iterable, bounds *pebble.IterOptions, visit func(ids.DID, reposync.Head) error) error {
+	return store.Scan(reader, bounds, func(key, value []byte) error {
+		did, _, didErr := compact.DecodeDID(key[1:])
+		head, _, headErr := reposync.DecodeHead(value)
+		if err := cmp.Or(didErr, headErr); err != nil {
+			return err
+		}
+		return visit(did, head)
+	})
 }

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/sync/reposync"
 )
 
 // The rows of a deleted account stay in the store's files until their range is compacted. Most are
@@ -42,10 +44,7 @@ func (m *Machine) ReclaimEntries(tx Transaction) error {
 // reclaimDeletedAccounts marks what w has removed of deleted accounts.
 func (m *Machine) reclaimDeletedAccounts(tx Transaction, w *repoWriter) error {
 	for _, did := range w.erasedDIDs {
-		for _, table := range []byte{tableRecord, tableStaged, tableDistinct} {
-			prefix := newDIDKey(table, did)
-			tx.Reclaim(prefix, store.PrefixEnd(prefix))
-		}
+		reclaimAccount(tx, did)
 	}
 	entryCount := w.erasedEntryCount
 	if w.erasedDIDs, w.erasedEntryCount = nil, 0; entryCount == 0 {
@@ -54,4 +53,29 @@ func (m *Machine) reclaimDeletedAccounts(tx Transaction, w *repoWriter) error {
 	erased := &m.metadata.ErasedEntries
 	erased.Count, erased.FirstTime = erased.Count+entryCount, cmp.Or(erased.FirstTime, w.time)
 	return m.saveMetadata(tx)
+}
+
+func reclaimAccount(tx Transaction, did ids.DID) {
+	for _, table := range []byte{tableRecord, tableStaged, tableDistinct} {
+		prefix := newDIDKey(table, did)
+		tx.Reclaim(prefix, store.PrefixEnd(prefix))
+	}
+}
+
+// ReclaimFormat2Deletions marks the rows of all deleted accounts, which format 2 left in the files.
+func ReclaimFormat2Deletions(tx Transaction) error {
+	var deletedDIDs []ids.DID
+	err := scanHeads(tx, store.PrefixBounds([]byte{tableAccount}), func(did ids.DID, head reposync.Head) error {
+		if head.Status == reposync.StatusDeleted {
+			deletedDIDs = append(deletedDIDs, did)
+		}
+		return nil
+	})
+	for _, did := range deletedDIDs {
+		reclaimAccount(tx, did)
+	}
+	if len(deletedDIDs) > 0 {
+		tx.Reclaim(EntryRange())
+	}
+	return err
 }

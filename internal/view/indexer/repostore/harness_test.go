@@ -41,9 +41,10 @@ type harness struct {
 	batchNumber int64
 	jobCursor   ids.DID
 	// isFollower passes each command through its encoding.
-	isFollower bool
-	lastSeq    int64
-	onChange   func(viewstate.Change)
+	isFollower        bool
+	lastSeq           int64
+	reclaimedPrefixes []string
+	onChange          func(viewstate.Change)
 }
 
 func newHarness(t testing.TB, indexes []viewstate.Index) *harness {
@@ -106,7 +107,9 @@ type testTransaction struct {
 
 func (tx *testTransaction) NextSeq() int64 { return tx.harness.lastSeq + 1 }
 
-func (tx *testTransaction) Reclaim(_, _ []byte) {}
+func (tx *testTransaction) Reclaim(start, _ []byte) {
+	tx.harness.reclaimedPrefixes = append(tx.harness.reclaimedPrefixes, string(start))
+}
 
 func (tx *testTransaction) NewBranch() store.ReadWriter {
 	tx.branches = append(tx.branches, testBatch{tx.harness.db.NewIndexedBatch()})

@@ -212,3 +212,16 @@ func FuzzDecodeCommand(f *testing.F) {
 		}
 	})
 }
+
+func TestUpgradeReclaimsOnlyTheDeletedAccounts(t *testing.T) {
+	h := newHarness(t, indexertest.Indexes())
+	deletion := h.newUpdate(alice)
+	deletion.Head.Status = reposync.StatusDeleted
+	h.submit(deletion, h.newUpdate(bob))
+	h.runTransaction(ReclaimFormat2Deletions)
+	for did, expected := range map[ids.DID]bool{alice: true, bob: false} {
+		if isReclaimed := slices.Contains(h.reclaimedPrefixes, string(newDIDKey(tableRecord, did))); isReclaimed != expected {
+			t.Errorf("the records of %s have isReclaimed=%t, expected %t", did, isReclaimed, expected)
+		}
+	}
+}

@@ -1,12 +1,9 @@
 package repostore
 
 import (
-	"cmp"
-
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/sync/reposync"
-	"mumble.social/mumble/internal/view/indexer/compact"
 )
 
 // Withholding hides stored accounts that are unconfirmed, or reveals them again. The engine's set of
@@ -25,11 +22,9 @@ func FindWithholding(reader store.Iterable, unconfirmed reposync.Unconfirmed, is
 	}
 	bounds := store.PrefixBounds([]byte{table})
 	bounds.LowerBound = newSuccessorKey(newDIDKey(table, after))
-	return withholding, store.Scan(reader, bounds, func(key, value []byte) error {
-		did, _, didErr := compact.DecodeDID(key[1:])
-		head, _, headErr := reposync.DecodeHead(value) // The rows of both tables start with it.
-		if err := cmp.Or(didErr, headErr); err != nil || unconfirmed.Contains(did, head.Host, true) != isWithheld {
-			return err
+	return withholding, scanHeads(reader, bounds, func(did ids.DID, head reposync.Head) error {
+		if unconfirmed.Contains(did, head.Host, true) != isWithheld {
+			return nil
 		}
 		if withholding.DIDs = append(withholding.DIDs, did); len(withholding.DIDs) == commandBudget {
 			return store.ErrStopScan
