@@ -28,6 +28,8 @@ const (
 type headAudit struct {
 	*core
 	auditGateway    *auditgateway.Client // May be nil.
+	listings        map[*host]accountSet // Complete ones that wait for a scan. core.mu guards it.
+	listingsWake    signal
 	listingRequests *scheduler.Budget
 }
 
@@ -35,6 +37,7 @@ type headAudit struct {
 type auditState struct {
 	cursor        cursorWindow
 	wake          signal
+	hasOmissions  bool // The first listing may have omitted stored accounts, which have not been looked for yet.
 	hasAnswered   bool
 	isComplete    bool      // A listing has reached its end.
 	failedAt      time.Time // The start of a failure that readiness does not wait for, or zero.
@@ -59,10 +62,12 @@ type auditor struct {
 	host        *host
 	lister      auditgateway.Lister
 	cursor      string
-	sweepCursor string // Of the next page of listRepos. A failed sweep resumes there.
+	listed      accountSet // By the complete listing in progress.
+	sweepCursor string     // Of the next page of listRepos. A failed sweep resumes there.
 	// isBackfill is set until the first listing of all repositories ends. The streams started at
 	// their live end, so nothing is gained by waiting for them.
-	isBackfill bool
+	isBackfill      bool
+	mayHaveAccounts bool // The sink had accounts from before this engine, although it may lack the cursor.
 	// isAfterReset is set until the listing that follows a restore of the host ends.
 	isAfterReset bool
 	hasMore      bool // The last page was not the end of its listing.
@@ -86,7 +91,9 @@ func (u *headAudit) runAudit(ctx context.Context, h *host) error {
 	transport := &meteredTransport{byteCount: u.metrics.fetchedBytes.WithLabelValues("listing")}
 	a := &auditor{engine: u.core, host: h, cursor: cursor, isBackfill: cursor == ""}
 	a.lister = auditgateway.Lister{Gateway: u.auditGateway, Host: u.repairs.newHostClient(h, transport), Slots: u.config.Slots}
-	u.withLock(func() { h.audit.progressAt = time.Now() })
+	u.withLock(func() {
+		h.audit.progressAt, a.mayHaveAccounts = time.Now(), h.confirmation.isStale || h.confirmation.isListed
+	})
 	maxDelay, failureCount := maxHostRetryDelay, 0
 	if cursor == "" {
 		maxDelay = maxUnseenHostRetryDelay
@@ -166,7 +173,11 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 		case page.Reset:
 			e.logger.Warn("host was restored or reinstalled; comparing all of its repositories", "host", a.host.url)
 			e.metrics.hostResets.Inc()
-			a.isAfterReset = true
+			a.isAfterReset, a.listed = true, nil
+		}
+		isCompleteListing := a.isAfterReset || a.isBackfill && a.mayHaveAccounts
+		if isCompleteListing {
+			a.collectListed(page.Repos)
 		}
 		if len(page.Repos) > 0 || page.Cursor != a.cursor {
 			if err := a.comparePage(ctx, page.Repos, page.Cursor, page.More); err != nil {
@@ -175,6 +186,9 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 			a.cursor = page.Cursor
 		}
 		if a.hasMore = page.More; !page.More {
+			if isCompleteListing {
+				a.finishListed()
+			}
 			e.withLock(func() { a.host.audit.completedAt = listedAt })
 			return listedAt.Add(e.config.AuditInterval), nil
 		}
@@ -215,12 +229,14 @@ func (a *auditor) sweepHost(ctx context.Context) error {
 		for i, listed := range page.Repos {
 			heads[i] = listed.ToHead()
 		}
+		a.collectListed(heads)
 		isLast := page.Cursor == "" || page.Cursor == a.sweepCursor || len(heads) == 0
 		if err := a.comparePage(ctx, heads, "", !isLast); err != nil {
 			return err
 		}
 		if a.sweepCursor, a.hasMore = page.Cursor, !isLast; isLast {
 			a.sweepCursor = ""
+			a.finishListed()
 			return nil
 		}
 		if !a.isBackfill && len(heads) == sweepPageSize {

@@ -73,7 +73,7 @@ func newCore(node *daemon.Node, config Config, policy rolePolicy, sink Sink) *co
 		live: deferralLane{wake: newSignal()}, bulk: deferralLane{wake: newSignal()},
 	}
 	e.repairs = &repairer{core: e, prioritized: make(chan ids.DID, maxPrioritizedQueue)}
-	e.audit = &headAudit{core: e, listingRequests: scheduler.NewBudget(maxListingRequests)}
+	e.audit = &headAudit{core: e, listings: make(map[*host]accountSet), listingsWake: newSignal(), listingRequests: scheduler.NewBudget(maxListingRequests)}
 	e.directory = &directoryFollower{core: e, wake: newSignal(), cursor: cursorWindow{key: directoryCursorKey}, storedSeq: -1, confirmedAt: e.startedAt}
 	e.hosts = &hostTable{
 		core: e, byURL: make(map[string]*host), byID: make(map[HostID]*host), listedHosts: make(map[string]bool),

@@ -16,7 +16,7 @@
 //	ingestion          source, admission, input, verifier       from a socket to the machine
 //	deferral           deferral, deferredrepo, prefetch, spool/ bulk and old commits, at the scheduler's pace
 //	repairer           repair, request, fetch, snapshot         the machine's requests to hosts
-//	headAudit          audit, compare, missing, withholding     commits that no stream delivers
+//	headAudit          audit, compare, missing, omissions       commits that no stream delivers
 //	directoryFollower  directory                                identity changes
 //	hostTable          hosttable, hostpolicy, accountlimit      hosts, bans and quotas
 //	readiness          readiness, unconfirmed                   which accounts may be served

@@ -152,6 +152,7 @@ func (e *core) startTasks(ctx context.Context, group *errgroup.Group, directoryS
 	e.spawn(e.directory.runPeriodicBarriers)
 	e.spawn(e.ingestion.runSampling)
 	e.spawn(e.audit.runWithholdingChecks)
+	e.spawn(e.audit.runOmissionScans)
 	e.spawn(e.repairs.runPrioritizer)
 	e.spawn(e.readiness.run)
 	e.spawn(e.readiness.runRelayConfirmation)

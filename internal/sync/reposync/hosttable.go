@@ -82,6 +82,11 @@ func (t *hostTable) findHost(hostURL string) *host {
 	return t.addHost(hostURL)
 }
 
+func (t *hostTable) isStale(hostID HostID) bool {
+	h := t.byID[hostID]
+	return h != nil && h.confirmation.isStale || h == nil && t.readiness.mayBeOld && !t.directory.hasHosts
+}
+
 // isEstablished reports whether a host is followed even when the table is full.
 func (t *hostTable) isEstablished(hostURL string, accountCount int64) bool {
 	_, hasPolicy := t.hostPolicies[hostURL]

@@ -206,6 +206,9 @@ func (g *ingestion) deliverInputs(entry *repoEntry, now time.Time) {
 		if g.firstCopies[in.summary.Commit] == in {
 			delete(g.firstCopies, in.summary.Commit)
 		}
+		if entry.repair.isActive() && g.hosts.isStale(entry.head.Host) {
+			entry.repair.required = true // A relay cannot confirm an account that its own events contradict.
+		}
 		g.flushEffects(entry, now)
 		if len(entry.held) > 0 && !entry.isMarked {
 			entry.holdSpan(&in.receipt)
@@ -289,14 +292,15 @@ func (g *ingestion) deliverCommit(in *input, now time.Time) bool {
 		g.reject(entry.did, entry.identity.Host, restriction, "the commit is fetched once the quota allows it")
 		entry.observeUnproven(&result.commit.signedCommit, now)
 	case !in.isCommit(): // A #sync proves only that the host has signed this head.
-		entry.observeUnproven(&result.commit.signedCommit, now)
+		result.commit.fromHost = in.source.host != nil
+		entry.observeSync(result.commit, g.mayHold(result.commit), now)
 	case result.proofError != nil:
 		g.reject(entry.did, in.source.url, result.proofError.reason, result.proofError.detail)
 		entry.observeUnproven(&result.commit.signedCommit, now)
 	default:
 		commit := result.commit
 		commit.source, commit.isBulk, commit.fromHost = in.source, in.isBulk, in.source.host != nil
-		entry.observeCommit(commit, int64(g.heldBytes+commit.sizeBytes) <= g.getHeldLimit(), now)
+		entry.observeCommit(commit, g.mayHold(commit), now)
 	}
 	return true
 }
@@ -313,10 +317,7 @@ func (g *ingestion) rejectInput(in *input, cause *rejection, now time.Time) {
 	}
 }
 
-// getHeldLimit returns the bytes that all reorder buffers may hold: half of what the budget has free.
-func (g *ingestion) getHeldLimit() int64 {
-	if g.heldBytes == 0 {
-		return firehose.MaxFrameSize
-	}
-	return (g.memory.Capacity() - g.memory.Used()) / 2
+// mayHold reports whether the reorder buffers have room for commit: half of what the budget has free.
+func (g *ingestion) mayHold(commit *provenCommit) bool {
+	return g.heldBytes == 0 || int64(g.heldBytes+commit.sizeBytes) <= (g.memory.Capacity()-g.memory.Used())/2
 }

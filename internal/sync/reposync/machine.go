@@ -34,7 +34,7 @@ type signedCommit struct {
 // and ops are unsigned, so they are trusted only once prevData equals the stored root.
 type provenCommit struct {
 	signedCommit
-	prevData  cid.CID
+	prevData  cid.CID // Undefined for a #sync.
 	since     ids.TID
 	ops       []repo.Op
 	frame     []byte // Nil if no field refers to it.
@@ -207,6 +207,15 @@ func (m *repoMachine) observeGap(commit *provenCommit, now time.Time) {
 	}
 }
 
+// observeSync takes a #sync, which has only signed fields. A relay holds it, for resumeAtEqualRoot.
+func (m *repoMachine) observeSync(commit *provenCommit, mayHold bool, now time.Time) {
+	if mayHold && commit.fromHost && (m.head.State == AwaitingHost || commit.rev > m.head.Rev) {
+		commit.generation = m.repair.generation
+		m.hold(commit)
+	}
+	m.observeUnproven(&commit.signedCommit, now)
+}
+
 // observeUnproven takes a signed commit whose operations cannot be used.
 func (m *repoMachine) observeUnproven(commit *signedCommit, now time.Time) {
 	switch {
@@ -225,7 +234,7 @@ func (m *repoMachine) observeUnproven(commit *signedCommit, now time.Time) {
 func (m *repoMachine) canApply(commit *provenCommit) bool {
 	head := &m.head
 	switch {
-	case m.repair.recordsLocked:
+	case m.repair.recordsLocked || !commit.prevData.Defined():
 		return false
 	case m.identity.KeyReused && !commit.fromHost:
 		return false // A former host has the same key.
@@ -269,7 +278,7 @@ func (m *repoMachine) canStartWith(commit *provenCommit) bool {
 // hasWrongRoot reports whether commit follows the head by its signed chain, while its operations
 // start from another tree. Then somebody altered them.
 func (m *repoMachine) hasWrongRoot(commit *provenCommit) bool {
-	return commit.prev.Defined() && commit.prev == m.head.Commit && commit.prevData != m.head.Data
+	return commit.prevData.Defined() && commit.prev.Defined() && commit.prev == m.head.Commit && commit.prevData != m.head.Data
 }
 
 func (m *repoMachine) applyCommit(commit *provenCommit) {

@@ -263,6 +263,21 @@ func (m *repoMachine) observeActiveHead(ticket repairTicket, target *signedCommi
 	}
 }
 
+// resumeAtEqualRoot bridges a gap in which the records did not change, as after rotations of the key. A
+// relay then republishes the held commits behind it, instead of one #sync for all of them.
+func (m *repoMachine) resumeAtEqualRoot() {
+	for m.repair.target != nil && !m.storesRecords {
+		index := slices.IndexFunc(m.held, func(commit *provenCommit) bool {
+			return commit.fromHost && commit.data == m.head.Data && commit.rev < m.repair.target.rev
+		})
+		if index < 0 {
+			return
+		}
+		m.advance(transition{cause: causeAdoption, block: m.held[index].block}, &m.held[index].signedCommit)
+		m.drainHeld()
+	}
+}
+
 // escalate gives up on the missing commits.
 func (m *repoMachine) escalate() {
 	if target := m.repair.target; m.storesRecords && target.data != m.head.Data {
@@ -290,6 +305,7 @@ func (m *repoMachine) observeFetchedCommits(ticket repairTicket, commits []*prov
 		}
 	}
 	m.drainHeld()
+	m.resumeAtEqualRoot()
 	if m.repair.target != nil {
 		m.escalate()
 	}

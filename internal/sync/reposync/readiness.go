@@ -128,7 +128,7 @@ func (r *readiness) update(now time.Time) {
 // repair has been tried.
 func (r *readiness) confirmHost(h *host) {
 	state := &h.confirmation
-	isCompared := h.audit.isComplete && h.audit.deferredCount == 0 && (h.source == nil || h.source.health.hasAttempted)
+	isCompared := h.audit.isComplete && h.audit.deferredCount == 0 && !(h.audit.hasOmissions && state.isStale) && (h.source == nil || h.source.health.hasAttempted)
 	if state.isCaughtUp || !isCompared && !state.isRelayed || !h.hasTriedRepairs() || len(h.failedRepairs) > maxUnconfirmedAccounts {
 		return
 	}

@@ -142,3 +142,18 @@ func TestEndlessListingDelaysOnlyItsOwnAccounts(t *testing.T) {
 	n.waitUntilConfirmed(account)
 	n.expectUnconfirmed(endless, true)
 }
+
+func TestRelayDoesNotConfirmAnAccountWhoseStatusItContradicts(t *testing.T) {
+	n, accounts := startWithAccounts(t, 2, func(n *testNetwork) {
+		n.relays[0].hasExtensions = true
+		n.relays[0].hosts = []map[string]any{{"hostname": netclient.Hostname(n.hosts[0].url), "seq": 1}}
+	})
+	n.publish(accounts[0].commit(newPost()))
+	n.waitUntilConsumed()
+	n.stop()
+	n.publish(accounts[1].setStatus(hostapi.StatusDeleted))
+	n.hosts[0].setDown(true)
+	n.start()
+	n.waitUntilConfirmed(accounts[0])
+	n.expectUnconfirmed(accounts[1], true)
+}

@@ -5,9 +5,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 )
 
@@ -195,4 +197,31 @@ func TestFloodingHostStaysWithinItsBudget(t *testing.T) {
 			t.Errorf("the other host's commit was stored after %d of %d large ones", index, commitCount)
 		}
 	})
+}
+
+func TestRelayRepublishesTheCommitsAfterAnUnannouncedRotation(t *testing.T) {
+	n, account := startWithAccount(t, asRelay, withoutAudit)
+	n.publish(account.setStatus(hostapi.StatusDeactivated))
+	n.expectRepublished(account, "#identity #account #commit #account")
+	n.directory.RotateKey(account.identity)
+	account.host.update(func() { account.host.isDown = true }) // Its stream stays open.
+	account.update(func() { account.Key = account.identity.SigningKey })
+	account.commit()
+	n.publish(account.setStatus(""), account.clone().Sync(), account.commit(newPost()))
+	account.update(func() { account.log = nil })
+	n.waitUntilConsumed()
+	account.host.update(func() { account.host.isDown = false })
+	n.expectRepublished(account, "#identity #account #commit #account #identity #account #sync #commit")
+}
+
+func TestRelayTakesTheSealsOfAFormerHost(t *testing.T) {
+	admissions := make(chan bool, 1)
+	n, account := startWithAccount(t, asRelay, withoutAudit, func(n *testNetwork) {
+		n.config.OnSeal = func(_ string, _ ids.DID, _ []byte, isAdmitted bool) { admissions <- isAdmitted }
+	})
+	n.hosts[1].stream.publish(&firehose.Account{Seq: 1, DID: account.DID, Time: time.Now(), Status: hostapi.StatusDeleted, Seal: []byte("seal")})
+	n.waitUntilConsumed()
+	if len(admissions) != 1 || <-admissions {
+		t.Error("OnSeal was not called with isAdmitted=false")
+	}
 }

@@ -161,7 +161,7 @@ func (s *simulation) receiveCommit(commit, base *worldCommit, issuer *worldHost,
 		switch {
 		case commit.keyIndex != s.keyIndex || proven.fromHost && issuer != s.getCurrentHost():
 		case isUnproven:
-			m.observeUnproven(&proven.signedCommit, s.now)
+			m.observeSync(&provenCommit{signedCommit: proven.signedCommit, fromHost: proven.fromHost}, true, s.now)
 		default:
 			m.observeCommit(proven, !s.injects("reorder buffer full", 0.3), s.now)
 		}

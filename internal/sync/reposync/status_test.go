@@ -60,3 +60,24 @@ func TestCommitThatArrivesAfterTheDeletionOfAnUnknownAccountIsNotShown(t *testin
 	n.waitUntilIdle()
 	n.expectNeverApplied(account.log[0])
 }
+
+func TestAccountThatACompleteListingOmitsIsHidden(t *testing.T) {
+	runWithBothHostKinds(t, func(t *testing.T, hostKind networkOption) {
+		n, accounts := startWithAccounts(t, 3, hostKind)
+		remove := func(account *testAccount) {
+			account.host.update(func() {
+				delete(account.host.repos, account.DID)
+				account.host.logID++
+			})
+		}
+		remove(accounts[0])
+		n.waitForHead(accounts[0].DID, "the account is hidden", func(head Head) bool { return head.Status == StatusDeleted })
+		n.stop()
+		remove(accounts[1])
+		n.start()
+		n.waitUntilConfirmed(accounts[2])
+		if head, _ := n.sink.LoadHead(accounts[1].DID); head.Active() {
+			t.Errorf("head = %+v once its host is confirmed, expected it to be hidden", head)
+		}
+	})
+}
