@@ -19,7 +19,6 @@ import (
 const (
 	// maxUndeliveredWeight is how many records a request collects before it delivers them.
 	maxUndeliveredWeight = 4096
-	storedRecordCost     = 20 * time.Microsecond // The sink's processor time for a fetched record.
 	maxRetryAfter        = 5 * time.Minute
 )
 

@@ -16,9 +16,9 @@ const (
 	// signing.VerifyBatch, and little enough to finish within a few milliseconds.
 	maxVerifyBatchSize  = 32
 	maxVerifyBatchBytes = 256 << 10
-	// storageCostFactor is the processor time that a view needs to store a commit, relative to that of its
-	// verification. The scheduler charges it to the same turn. See journal/purge-margin.md.
-	storageCostFactor = 3
+	// storedRecordCost is the processor time that a view needs to store an operation or a commit, which
+	// the scheduler charges to the turn that verified it. See journal/purge-margin.md.
+	storedRecordCost = 40 * time.Microsecond
 	// maxFormerKeys bounds the signature checks that tell an old epoch's commit from a forgery.
 	maxFormerKeys = 3
 )
@@ -143,9 +143,6 @@ func (v *verifier) deliverTasks(now time.Time) {
 func (v *verifier) verifyTasks(ticket *scheduler.Ticket) error {
 	e := v.engine
 	wallTime := e.wallClock()
-	if startedAt := time.Now(); e.policy.storesRecords {
-		defer func() { ticket.Charge(storageCostFactor * time.Since(startedAt)) }()
-	}
 	for i := range v.tasks {
 		task := &v.tasks[i]
 		in, result := task.input, &task.input.verification
@@ -170,7 +167,9 @@ func (v *verifier) verifyTasks(ticket *scheduler.Ticket) error {
 	for i := range v.tasks {
 		task := &v.tasks[i]
 		if result := &task.input.verification; result.commit != nil && task.hasKey && result.key != task.key {
-			v.signatures.add(result, task.key)
+			if v.signatures.add(result, task.key); e.policy.storesRecords {
+				ticket.Charge(time.Duration(1+len(result.commit.ops)) * storedRecordCost)
+			}
 		}
 	}
 	e.metrics.signatureBatchSizes.Observe(float64(len(v.signatures.items)))
