@@ -111,6 +111,9 @@ func (g *ingestion) admitFrames(src *source, batch *receivedFrames, ticket barri
 		entry, claim := g.acquireEntry(event.summary.DID), unclaimed.split(len(event.frame)+inputOverheadBytes)
 		followsSpooled := entry.pinCount > 0 && slices.ContainsFunc(admitted.spooled, func(earlier spooledEvent) bool { return earlier.entry == entry })
 		switch {
+		case event.isCommit() && src.host == nil && g.refusesUnread(src, entry):
+			g.finish(claim)
+			g.releaseIfIdle(entry)
 		case !event.isCommit() || !entry.did.IsPLC() || !followsSpooled && !g.shouldDefer(src, entry, event):
 			if in := (&input{peekedEvent: *event, source: src, receivedAt: now, entry: entry, receipt: claim, hasPosition: hasPosition}); g.admit(in) {
 				admitted.live = append(admitted.live, in)
@@ -128,6 +131,19 @@ func (g *ingestion) admitFrames(src *source, batch *receivedFrames, ticket barri
 	src.isPaused = g.isAhead(src, g.getPacingLimit())
 	admitted.isPaused, admitted.penalty, src.health.penalty = src.isPaused, src.health.penalty, 0
 	return admitted
+}
+
+// refusesUnread reports whether a relay's commit is left to the head audit, because its host is banned or
+// its account has its share of the backlog.
+func (g *ingestion) refusesUnread(src *source, entry *repoEntry) bool {
+	reason := reasonAccountBacklog
+	if h := g.hosts.byID[entry.head.Host]; h != nil && h.policy.Banned {
+		reason = RestrictionBanned
+	} else if !g.deferral.isFull(entry.deferred.findQueue(src)) {
+		return false
+	}
+	g.reject(entry.did, "", reason, "the commit was not read, and is fetched from the host once that is allowed")
+	return true
 }
 
 // shouldDefer reports whether a commit must give way to others. Only its own source's frames count, so
@@ -175,7 +191,6 @@ func (g *ingestion) spoolFrames(src *source, events []spooledEvent) {
 		} else if err == nil {
 			stream.RecycleFrame(frame.data)
 			frame.data, frame.extent = nil, extents[index]
-			g.reduceClaim(&frame.receipt, deferredOverheadBytes)
 		}
 		event.entry.pinCount--
 		g.deferral.add(event.entry, frame)

@@ -46,10 +46,20 @@ func (d *deferral) add(entry *repoEntry, frame deferredFrame) {
 		pending = &deferredQueue{source: src}
 		entry.deferred.queues = append(entry.deferred.queues, pending)
 	}
+	if frame.data == nil {
+		d.reduceClaim(&frame.receipt, deferredOverheadBytes)
+	}
 	pending.frames.push(frame)
+	pending.sizeBytes += int64(frame.sizeBytes)
 	src.deferredCount, src.residentBytes = src.deferredCount+1, src.residentBytes+len(frame.data)
 	d.metrics.deferredCommits.Inc()
 	d.scheduleTurn(entry)
+}
+
+// isFull reports whether a queue, which may be nil, has one account's share of the backlog.
+func (d *deferral) isFull(pending *deferredQueue) bool {
+	return pending != nil && (pending.sizeBytes > d.config.SpoolBytes/accountBacklogDivisor ||
+		int64(pending.frames.len())*deferredOverheadBytes > d.config.MemoryBytes/accountBacklogDivisor)
 }
 
 // scheduleTurn puts an entry with deferred frames in the lane of its next ones.
@@ -94,7 +104,7 @@ func (d *deferral) computeCost(entry *repoEntry, byteCount int) int64 {
 // removeFrame takes the oldest frame of a queue. The caller releases its extent and finishes its receipt.
 func (d *deferral) removeFrame(pending *deferredQueue) deferredFrame {
 	frame, src := pending.frames.pop(), pending.source
-	pending.removedCount++
+	pending.removedCount, pending.sizeBytes = pending.removedCount+1, pending.sizeBytes-int64(frame.sizeBytes)
 	if src.deferredCount--; frame.announcedSeq == 0 {
 		src.residentBytes -= len(frame.data)
 	} else if frame.data != nil {

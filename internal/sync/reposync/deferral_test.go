@@ -58,7 +58,7 @@ func TestDeferredCommitsLetLiveOnesPassAndAreNotFetched(t *testing.T) {
 }
 
 func TestDeferredCommitsSurviveARestartAndAFullSpool(t *testing.T) {
-	n, spammer := startWithAccount(t, withoutAudit, func(n *testNetwork) { n.config.SpoolBytes = 1 })
+	n, spammer := startWithAccount(t, withoutAudit, func(n *testNetwork) { n.hasFullSpool = true })
 	user := n.createAccount(n.hosts[0])
 	n.publish(user.log[0])
 	n.waitUntilConsumed()
@@ -72,6 +72,18 @@ func TestDeferredCommitsSurviveARestartAndAFullSpool(t *testing.T) {
 	n.start()
 	n.waitUntilSynchronized(user, spammer)
 	n.expectAppliedInOrder(spammer.log[1:]...)
+}
+
+func TestAccountBeyondItsShareOfTheBacklogIsRepaired(t *testing.T) {
+	n, spammer := startWithAccount(t, func(n *testNetwork) { n.config.SpoolBytes = accountBacklogDivisor * repo.MaxRecordSize })
+	spammer.host.setDown(true)
+	resume := n.pauseSink()
+	n.relays[0].publish(spammer.commitLargeRecords(getSpooledBacklogBytes() - maxResidentBytes)...)
+	n.waitForRejections(reasonAccountBacklog, 1)
+	spammer.host.setDown(false)
+	resume()
+	n.waitUntilSynchronized(spammer)
+	n.waitUntilIdle()
 }
 
 func TestOnlyCopiesThatDifferInTheirSequenceNumberShareAHash(t *testing.T) {

@@ -12,8 +12,13 @@ import (
 	"mumble.social/mumble/internal/sync/reposync/spool"
 )
 
-// maxShortRun is the most commits of a repository that a recent one takes with it into the live class.
-const maxShortRun = 4
+const (
+	// maxShortRun is the most commits of a repository that a recent one takes with it into the live class.
+	maxShortRun = 4
+	// One account may fill 1/accountBacklogDivisor of the memory budget or of the spool, so that it cannot
+	// stop a stream. A longer backlog costs more than the export that then replaces it.
+	accountBacklogDivisor = 32
+)
 
 // deferredFrame is an unverified commit that waits for its turn, in data, in extent or in its relay's log.
 type deferredFrame struct {
@@ -43,7 +48,8 @@ type deferredQueue struct {
 	source       *source
 	frames       queue[deferredFrame]
 	removedCount int
-	isSuspect    bool // Its last run did not advance the head.
+	sizeBytes    int64 // Of frames.
+	isSuspect    bool  // Its last run did not advance the head.
 }
 
 // deferredRepo is the deferred work of one repository. Its methods accept a nil receiver, which has none.

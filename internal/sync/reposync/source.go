@@ -124,7 +124,7 @@ func (g *ingestion) runSource(ctx context.Context, src *source) error {
 		if _, memberCount := g.network.SelectMember(src.url); memberCount > 1 && failureCount < maxFailoverAttempts {
 			delay = failoverDelay
 		}
-		if err := sleep(ctx, delay, src.wake); err != nil {
+		if err := sleep(ctx, max(delay, getRetryAfter(err)), src.wake); err != nil {
 			return err
 		}
 	}

@@ -30,6 +30,7 @@ const (
 	reasonUnconfirmedIdentity = "unconfirmed_identity"
 	reasonWrongHost           = "wrong_host"
 	reasonAccountLimit        = "account_limit"
+	reasonAccountBacklog      = "account_backlog"
 	reasonRepeatedRecords     = "repeated_records"
 	reasonHostFailure         = "host_failure"
 )
