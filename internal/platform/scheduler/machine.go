@@ -16,8 +16,9 @@ type Machine[T any] struct {
 	lastCosts [classCount]time.Duration
 	// lastPollDelay is the last completed measurement. Above a Slice, no processor was idle.
 	lastPollDelay time.Duration
-	// backgroundCredit is what remains of the time that background work gets although no processor is idle.
-	backgroundCredit time.Duration
+	// credits is what remains of the time that a class gets although the runtime is saturated. The
+	// background classes share that of Bulk.
+	credits [Bulk + 1]time.Duration
 }
 
 // Grant is the permission to use one processor.
@@ -25,6 +26,7 @@ type Grant struct {
 	key         Key
 	tick        uint64
 	chargedCost time.Duration
+	usesCredit  bool
 }
 
 // NewMachine returns an idle Machine. Background work leaves an eighth of the processors, and at least
@@ -39,7 +41,7 @@ func (m *Machine[T]) TryStart(key Key, pollDelay time.Duration) (grant Grant, ok
 	if !m.canStart(key.Class, pollDelay) {
 		return Grant{}, false
 	}
-	return m.start(key, 0), true
+	return m.start(key, 0, pollDelay), true
 }
 
 // Enqueue adds work for which TryStart returned false.
@@ -53,7 +55,7 @@ func (m *Machine[T]) StartNext(pollDelay time.Duration) (value T, grant Grant, o
 	if entry == nil {
 		return value, Grant{}, false
 	}
-	return entry.Value, m.start(entry.Key, time.Duration(entry.Cost)), true
+	return entry.Value, m.start(entry.Key, time.Duration(entry.Cost), pollDelay), true
 }
 
 // Finish frees grant's processor and charges the time for which it was used.
@@ -63,9 +65,9 @@ func (m *Machine[T]) Finish(grant Grant, cost time.Duration) {
 	}
 	if grant.key.Class.IsBackground() {
 		m.backgroundCount--
-		if m.lastPollDelay > Slice {
-			m.backgroundCredit -= cost
-		}
+	}
+	if grant.usesCredit {
+		m.credits[min(grant.key.Class, Bulk)] -= cost
 	}
 	m.lastCosts[grant.key.Class] = min(cost, Slice)
 	m.Charge(grant.key, int64(cost-grant.chargedCost))
@@ -77,8 +79,10 @@ func (m *Machine[T]) Finish(grant Grant, cost time.Duration) {
 func (m *Machine[T]) Tick() {
 	m.tick++
 	m.runningCounts[m.tick%2] = 0
-	share := time.Duration(m.processorCount) * TickInterval / (foregroundWeight + 1)
-	m.backgroundCredit = min(m.backgroundCredit+share, share)
+	for class, weight := range [...]time.Duration{Read: foregroundWeight, Live: foregroundWeight, Bulk: 2} {
+		share := time.Duration(m.processorCount) * TickInterval * weight / (2*foregroundWeight + 2)
+		m.credits[class] = min(m.credits[class]+share, share)
+	}
 }
 
 // ObservePollDelay takes the time for which an input waited until it was read. It reveals the load that
@@ -86,16 +90,21 @@ func (m *Machine[T]) Tick() {
 func (m *Machine[T]) ObservePollDelay(pollDelay time.Duration) { m.lastPollDelay = pollDelay }
 
 func (m *Machine[T]) canStart(class Class, pollDelay time.Duration) bool {
-	if m.runningCounts[0]+m.runningCounts[1] >= m.processorCount || pollDelay > maxPollDelay {
+	if m.runningCounts[0]+m.runningCounts[1] >= m.processorCount || class.IsBackground() && m.backgroundCount >= m.maxBackgroundCount {
 		return false
 	}
-	return !class.IsBackground() || m.backgroundCount < m.maxBackgroundCount && (m.lastPollDelay <= Slice || m.backgroundCredit > 0)
+	return !m.needsCredit(class, pollDelay) || m.credits[min(class, Bulk)] > 0
 }
 
-func (m *Machine[T]) start(key Key, chargedCost time.Duration) Grant {
+// needsCredit reports whether class is limited to its guaranteed share. Background work is limited first.
+func (m *Machine[T]) needsCredit(class Class, pollDelay time.Duration) bool {
+	return pollDelay > maxPollDelay || class.IsBackground() && m.lastPollDelay > Slice
+}
+
+func (m *Machine[T]) start(key Key, chargedCost, pollDelay time.Duration) Grant {
 	m.runningCounts[m.tick%2]++
 	if key.Class.IsBackground() {
 		m.backgroundCount++
 	}
-	return Grant{key: key, tick: m.tick, chargedCost: chargedCost}
+	return Grant{key: key, tick: m.tick, chargedCost: chargedCost, usesCredit: m.needsCredit(key.Class, pollDelay)}
 }

@@ -126,27 +126,26 @@ func TestBusyAccountDelaysOnlyItself(t *testing.T) {
 	busy.expectProcessors(t, 1)
 }
 
-func TestUnreadInputStopsAllWork(t *testing.T) {
-	for class := range classCount {
-		if _, isStarted := NewMachine[int](2).TryStart(Key{Class: class}, 2*maxPollDelay); isStarted {
-			t.Errorf("work of class %v started", class)
+func TestClassGetsExactlyItsShareOfASaturatedRuntime(t *testing.T) {
+	for _, test := range []struct {
+		class     Class
+		pollDelay time.Duration
+		share     float64
+	}{{Bulk, 0, 1.0 / 9}, {Repair, 2 * maxPollDelay, 1.0 / 9}, {Read, 2 * maxPollDelay, 4.0 / 9}, {Live, 2 * maxPollDelay, 4.0 / 9}} {
+		machine, key := NewMachine[int](simulatedProcessors), Key{Class: test.class}
+		backlog := newSource(key, 1, Slice)
+		machine.ObservePollDelay(2 * Slice)
+		for range simulatedDuration / TickInterval {
+			machine.Tick()
+			for grant, ok := machine.TryStart(key, test.pollDelay); ok; grant, ok = machine.TryStart(key, test.pollDelay) {
+				machine.Finish(grant, Slice)
+				backlog.service += Slice
+			}
 		}
-	}
-}
-
-func TestBackgroundWorkGetsOnlyItsShareOfASaturatedRuntime(t *testing.T) {
-	machine, backlog := NewMachine[int](simulatedProcessors), newSource(Key{Class: Bulk}, 1, Slice)
-	machine.ObservePollDelay(2 * Slice)
-	for range simulatedDuration / TickInterval {
-		machine.Tick()
-		for grant, ok := machine.TryStart(Key{Class: Bulk}, 0); ok; grant, ok = machine.TryStart(Key{Class: Bulk}, 0) {
-			machine.Finish(grant, Slice)
-			backlog.service += Slice
+		backlog.expectProcessors(t, simulatedProcessors*test.share)
+		if _, isStarted := machine.TryStart(Key{Class: Read}, 0); !isStarted {
+			t.Error("a read did not start once the input had been read")
 		}
-	}
-	backlog.expectProcessors(t, simulatedProcessors/9.0)
-	if _, isStarted := machine.TryStart(Key{Class: Read}, 0); !isStarted {
-		t.Error("a read did not start")
 	}
 }
 

@@ -16,7 +16,7 @@ const (
 	Slice = readLatencyTarget / 20
 	// TickInterval is the period of Machine.Tick and of the probe. Either takes two periods to act.
 	TickInterval = readLatencyTarget / 4
-	// maxPollDelay is how long input may be unread before no more work starts.
+	// maxPollDelay is how long input may be unread before every class is limited to its share.
 	maxPollDelay = readLatencyTarget / 2
 	// RequestTimeout is how long Admit waits. The wait also limits each connection to one refusal per
 	// RequestTimeout, which keeps clients that retry at once from consuming the processors.
