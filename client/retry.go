@@ -28,7 +28,7 @@ func (c *Client) write(ctx context.Context, nsid string, input map[string]any) (
 	input["repo"] = c.Session().DID
 	mayBeSaved := false
 	for retryCount := 0; ; retryCount++ {
-		result, err := c.sendWrite(ctx, nsid, input, mayBeSaved)
+		result, err := c.sendWrite(ctx, nsid, input)
 		if err == nil {
 			return result, nil
 		}
@@ -50,15 +50,16 @@ func (c *Client) write(ctx context.Context, nsid string, input map[string]any) (
 	}
 }
 
-func (c *Client) sendWrite(ctx context.Context, nsid string, input map[string]any, isRepeated bool) (result WriteResult, err error) {
+func (c *Client) sendWrite(ctx context.Context, nsid string, input map[string]any) (result WriteResult, err error) {
 	err = c.Procedure(ctx, nsid, input, &result)
-	if err == nil && isRepeated && result.Commit.Rev == "" {
-		// A standard host names no commit for a write that changes nothing.
-		err = c.Query(ctx, "com.atproto.sync.getLatestCommit", url.Values{"did": {c.Session().DID}}, &result.Commit)
+	head := result.Commit
+	if err == nil && head.Rev == "" {
+		// The write was in effect already, and later reads must include whichever commit did that.
+		err = c.Query(ctx, "com.atproto.sync.getLatestCommit", url.Values{"did": {c.Session().DID}}, &head)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.session.Rev = max(c.session.Rev, result.Commit.Rev) // Revisions sort as text.
+	c.session.Rev = max(c.session.Rev, head.Rev) // Revisions sort as text.
 	return result, err
 }
 

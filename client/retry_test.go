@@ -38,8 +38,8 @@ func TestWriteWhoseResponseIsLostHappensOnce(t *testing.T) {
 	writeCount := 0
 	transport := lossyTransport{func() bool { writeCount++; return writeCount <= 2 }}
 	alice := signUp(t, hosttest.Start(t, identitytest.Start(t).URL), client.Options{HTTPClient: &http.Client{Transport: transport}})
-	if result, err := alice.Post(t.Context(), "hello"); err != nil || result.Commit.Rev == "" || alice.Session().Rev != result.Commit.Rev {
-		t.Errorf("Post = %+v, %v; expected the session's revision %q", result, err, alice.Session().Rev)
+	if result, err := alice.Post(t.Context(), "hello"); err != nil || result.URI == "" || alice.Session().Rev == "" {
+		t.Errorf("Post = %+v, %v, with the session at revision %q; expected a URI and a revision", result, err, alice.Session().Rev)
 	}
 	expectRecordCount(t, alice, "app.bsky.feed.post", 1)
 }

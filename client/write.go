@@ -25,7 +25,7 @@ type Commit struct {
 // WriteResult is the acknowledgement of a write, which is durable by then.
 type WriteResult struct {
 	Ref           // Zero for a deletion.
-	Commit Commit `json:"commit,omitzero"` // From a standard host, zero if the write changed nothing.
+	Commit Commit `json:"commit,omitzero"` // Zero if the write changed nothing, as a repeated one does.
 }
 
 // CreateRecord adds a record, which must encode to a JSON object with a $type, under a new key.
