@@ -18,7 +18,8 @@ import (
 func (a *auditor) listCollection(ctx context.Context, collection string) iter.Seq2[string, map[string]any] {
 	return func(yield func(string, map[string]any) bool) {
 		for _, path := range slices.Sorted(maps.Keys(a.export.Records)) {
-			if !strings.HasPrefix(path, collection+"/") || slices.Contains(a.result.TakenDown, path) {
+			recordKey, isInCollection := strings.CutPrefix(path, collection+"/")
+			if _, err := syntax.ParseRecordKey(recordKey); err != nil || !isInCollection || slices.Contains(a.result.TakenDown, path) {
 				continue
 			}
 			// A record that does not decode is in no feed.
