@@ -5,15 +5,14 @@ import { createServer } from 'node:http'
 import { test } from 'node:test'
 import { verifyRepoCar } from '@atproto/repo'
 import { createImageFile } from './chromium.js'
-import { alterResponses, findButton, findLink, findPost, openClient, submitDraft, waitForText } from './client.js'
+import { alterResponses, approveAtHost, enterHandle, findButton, findLink, findPost, openClient, signInAtHost, submitDraft, waitForText } from './client.js'
 import { callXrpc, createAccount, createInviteCode, createPost, createRecords, directoryUrl, hostUrls, listRecords, viewUrl, waitUntil } from './network.js'
 
 const readSession = (page) => page.evaluate(() => JSON.parse(localStorage.getItem('mumble.session')))
 
-async function enterHandle(page, handle) {
-  await page.getByLabel('Handle').fill(handle)
-  await findButton(page, 'Continue').click()
-  await page.getByLabel('Password').waitFor()
+async function continueWithoutOAuth(page) {
+  await page.route('**/.well-known/oauth-*', (route) => route.fulfill({ status: 404, json: {} }))
+  await findButton(page, 'Continue to the host').click()
 }
 
 async function enterPassword(page, password) {
@@ -24,10 +23,10 @@ async function enterPassword(page, password) {
 test('signs up at an offered host, and reads its first post at once', async (t) => {
   const page = await openClient(t, { hostUrl: hostUrls[0], route: '#/sign-up' })
   await findButton(page, new URL(hostUrls[0]).host).click()
-  await page.getByLabel('Username').fill(' @Newcomer ')
+  await page.getByLabel('Handle').fill(' @Newcomer ')
   await page.getByLabel('Password').fill('newcomer-secret-password')
   assert.equal(await page.getByLabel('Invite code').count(), 0)
-  await findButton(page, 'Create account').click()
+  await findButton(page, 'Create account and allow').click()
   await findButton(page, 'New post').click()
   await submitDraft(page, 'My first post')
   await findPost(page, 'My first post').waitFor()
@@ -49,21 +48,53 @@ test('signs up at a typed host with an invite code', async (t) => {
   const page = await openClient(t, { hostUrl: hostUrls[1], route: '#/sign-up' })
   await page.getByLabel('Address of any host').fill(` ${new URL(hostUrls[1]).host}/ `)
   await findButton(page, 'Continue').click()
-  await page.getByLabel('Username').fill('invited')
+  await page.getByLabel('Handle').fill('invited')
   await page.getByLabel('Password').fill('invited-secret-password')
   await page.getByLabel('Invite code').fill('wrong-code')
-  await findButton(page, 'Create account').click()
+  await findButton(page, 'Create account and allow').click()
   assert.match(await page.getByRole('alert').textContent(), /invite/i)
   await page.getByLabel('Invite code').fill(await createInviteCode(hostUrls[1]))
-  await findButton(page, 'Create account').click()
+  await approveAtHost(page, 'invited-secret-password', 'Create account and allow')
   await findButton(page, 'New post').waitFor()
   assert.equal((await readSession(page)).hostUrl, hostUrls[1])
 })
 
-test('signs in by handle, refreshes an expired session, and signs out', async (t) => {
+test('signs in at the host, refreshes an expired token, and signs out', async (t) => {
+  const account = await createAccount('authorizer')
+  const page = await signInAtHost(t, account)
+  const listAuthorizations = async () => (await callXrpc(account.hostUrl, 'social.mumble.server.listAuthorizations', { token: account.accessJwt })).authorizations
+  const original = await readSession(page)
+  await assert.rejects(callXrpc(account.hostUrl, 'com.atproto.server.getSession', { token: original.accessJwt }), /InvalidToken/)
+  await page.reload()
+  const expiry = { status: 401, json: { error: 'invalid_token' } }
+  await page.route('**/com.atproto.repo.createRecord', (route) => route.fulfill(expiry), { times: 1 })
+  await findButton(page, 'New post').click()
+  await submitDraft(page, 'Written after a refresh')
+  await findPost(page, 'Written after a refresh').waitFor()
+  assert.notEqual((await readSession(page)).refreshJwt, original.refreshJwt)
+  assert.equal((await listAuthorizations()).length, 1)
+  await findLink(page, 'Account').click()
+  await findButton(page, 'Sign out').click()
+  await waitUntil(async () => assert.deepEqual(await listAuthorizations(), []))
+})
+
+test('a response that this tab did not ask for, or a failing host, leads to no session and no password field', async (t) => {
+  const page = await openClient(t, { hostUrl: hostUrls[0], route: `?state=forged&code=code&iss=${hostUrls[0]}` })
+  await waitForText(page, 'This tab did not start that sign-in')
+  await page.route('**/.well-known/oauth-*', (route) => route.fulfill({ status: 503, json: {} }))
+  await findLink(page, 'Sign in').click()
+  await enterHandle(page, 'alice')
+  await findButton(page, 'Continue to the host').click()
+  await waitForText(page, `${hostUrls[0]} returned status 503`)
+  assert.equal(await page.getByLabel('Password').count(), 0)
+  assert.equal(await readSession(page), null)
+})
+
+test('signs in with a password at a host without OAuth, refreshes an expired session, and signs out', async (t) => {
   const account = await createAccount('returning', { hostUrl: hostUrls[1] })
   const page = await openClient(t, { hostUrl: account.hostUrl, route: '#/sign-in' })
   await enterHandle(page, `@${account.handle.toUpperCase()}`)
+  await continueWithoutOAuth(page)
   await waitForText(page, `sent only to ${account.hostUrl}`)
   await enterPassword(page, 'wrong-secret-password')
   await page.getByRole('alert').waitFor()
@@ -94,12 +125,13 @@ test('a session that the host has revoked ends', async (t) => {
 
 test('a view that resolves a handle to another account does not select the host', async (t) => {
   const other = await createAccount('impostor', { hostUrl: hostUrls[1] })
-  const page = await openClient(t, { route: '#/sign-in' })
+  const page = await openClient(t, { hostUrl: 'http://other.test', route: '#/sign-in' })
   await page.route('**/com.atproto.identity.resolveHandle?*', (route) => route.fulfill({ json: { did: other.did } }))
   await enterHandle(page, 'someone.else.test')
   await waitForText(page, 'does not claim someone.else.test')
   assert.equal(await page.getByLabel('Host', { exact: true }).inputValue(), '')
   await page.getByLabel('Host', { exact: true }).fill('http://trusted.test@other.test/path')
+  await continueWithoutOAuth(page)
   await waitForText(page, 'sent only to http://other.test. Continue only if that is your host. This connection is not encrypted.')
 })
 
@@ -116,6 +148,7 @@ test('a password does not follow a redirect', async (t) => {
   const page = await openClient(t, { hostUrl, route: '#/sign-in' })
   await enterHandle(page, 'unknown.test')
   await page.getByLabel('Host', { exact: true }).fill(hostUrl)
+  await continueWithoutOAuth(page)
   await enterPassword(page, 'unknown-secret-password')
   await page.getByRole('alert').waitFor()
   assert.deepEqual(paths, ['/xrpc/com.atproto.server.createSession'])

@@ -17,7 +17,7 @@ func TestWebClient(t *testing.T) {
 	network := clustertest.Start(t, topology, requireInvitesAtSecondHost)
 	command := nodejs.NewCommand(t, "test", "../scripts/with-chromium",
 		"node", "--test", "--test-reporter=spec", "--test-force-exit", "--test-concurrency=2", "browser/*.test.js")
-	command.Env = append(os.Environ(), "MUMBLE_CLUSTER="+network.ManifestPath)
+	command.Env = append(os.Environ(), "MUMBLE_CLUSTER="+network.ManifestPath, "MUMBLE_EXECUTABLE="+clustertest.BuildBinary(t))
 	if err := command.Run(); err != nil {
 		t.Fatal(err)
 	}

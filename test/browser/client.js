@@ -8,9 +8,9 @@ import { directoryUrl, hostUrls, viewUrl } from './network.js'
 const browser = await launchChromium()
 after(() => browser.close())
 
-function checkRequest(request, ownHostUrl) {
+function checkRequest(request, ownHostUrls) {
   const { origin, pathname } = new URL(request.url())
-  if (origin === ownHostUrl) return
+  if (ownHostUrls.includes(origin)) return
   assert.ok([viewUrl, directoryUrl, ...hostUrls].includes(origin), `request to ${origin}`)
   assert.equal(request.method(), 'GET', `${request.method()} ${request.url()}`)
   const { authorization = '', ...otherHeaders } = request.headers()
@@ -22,8 +22,9 @@ function checkRequest(request, ownHostUrl) {
   assert.deepEqual({ aud, lxm, scope }, expected)
 }
 
-// With account, the page starts signed in. Other options are those of a browser context.
-export async function openClient(t, { account, hostUrl = account?.hostUrl, route = '', ...options } = {}) {
+// With account, the page starts signed in. destinationUrl is a host that the account moves to.
+// Other options are those of a browser context.
+export async function openClient(t, { account, hostUrl = account?.hostUrl, destinationUrl, route = '', ...options } = {}) {
   const { did, handle, accessJwt, refreshJwt } = account ?? {}
   const localStorage = account ? [{ name: 'mumble.session', value: JSON.stringify({ hostUrl, did, handle, accessJwt, refreshJwt }) }] : []
   const context = await browser.newContext({ storageState: { cookies: [], origins: [{ origin: viewUrl, localStorage }] }, locale: 'en-US', ...options })
@@ -34,7 +35,7 @@ export async function openClient(t, { account, hostUrl = account?.hostUrl, route
   t.after(async () => {
     await context.close()
     assert.deepEqual(errors, [])
-    for (const request of requests) checkRequest(request, hostUrl)
+    for (const request of requests) checkRequest(request, [hostUrl, destinationUrl])
   })
   const page = await context.newPage()
   await page.goto(`${viewUrl}/${route}`)
@@ -51,6 +52,28 @@ export const findButton = (scope, name) => scope.getByRole('button', { name, exa
 export const findLink = (scope, name) => scope.getByRole('link', { name, exact: true })
 
 export const waitForText = (scope, text) => scope.getByText(text).first().waitFor()
+
+export async function enterHandle(page, handle) {
+  await page.getByLabel('Handle').fill(handle)
+  await findButton(page, 'Continue').click()
+  await findButton(page, 'Continue to the host').waitFor()
+}
+
+export async function approveAtHost(page, password, buttonName = 'Sign in and allow') {
+  await page.getByLabel('Password').fill(password)
+  await findButton(page, buttonName).click()
+}
+
+// Opens the client, and signs in through OAuth.
+export async function signInAtHost(t, account, options) {
+  const page = await openClient(t, { hostUrl: account.hostUrl, route: '#/sign-in', ...options })
+  await enterHandle(page, `@${account.handle.toUpperCase()}`)
+  await findButton(page, 'Continue to the host').click()
+  await page.waitForURL(`${account.hostUrl}/oauth/authorize?**`)
+  await approveAtHost(page, account.password)
+  await findButton(page, 'New post').waitFor()
+  return page
+}
 
 export async function submitDraft(page, text) {
   await page.getByLabel('Text', { exact: true }).fill(text)

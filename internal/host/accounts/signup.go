@@ -29,6 +29,8 @@ type SignupInput struct {
 	Password *string
 	// DID is set by an account that moves here.
 	DID string
+	// ServiceToken shows control of DID. createAccount takes it from the Authorization header.
+	ServiceToken string `json:"-"`
 	// RecoveryKey is the user's own rotation key, which ranks above the host's.
 	RecoveryKey signing.PublicKey
 	// KeyType selects the curve of the signing key: k256, the default, or p256.
@@ -38,6 +40,10 @@ type SignupInput struct {
 func (s *Service) createAccount(w http.ResponseWriter, r *http.Request) error {
 	var input SignupInput
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
+		return err
+	}
+	var err error
+	if input.ServiceToken, err = auth.GetBearerToken(r); err != nil && input.DID != "" {
 		return err
 	}
 	var session state.Session
@@ -58,7 +64,7 @@ func (s *Service) SignUp(r *http.Request, input SignupInput, session *state.Sess
 		return nil, err
 	}
 	defer releaseInvite()
-	existing, err := s.authenticateExistingIdentity(r, input.DID)
+	existing, err := s.authenticateExistingIdentity(r.Context(), input.DID, input.ServiceToken)
 	if err != nil {
 		return nil, err
 	}
@@ -89,16 +95,12 @@ func newAccountExists(did ids.DID) error {
 	return xrpc.NewError(http.StatusBadRequest, "AccountExists", "this host already has an account for %s; sign in to it", did)
 }
 
-// authenticateExistingIdentity checks that the request is signed by the current key of didText.
+// authenticateExistingIdentity checks that the service token encoded is signed by the current key of didText.
 // It returns the zero Identity if didText is empty.
-func (s *Service) authenticateExistingIdentity(r *http.Request, didText string) (identity.Identity, error) {
+func (s *Service) authenticateExistingIdentity(ctx context.Context, didText, encoded string) (identity.Identity, error) {
 	var none identity.Identity
 	if didText == "" {
 		return none, nil
-	}
-	encoded, err := auth.GetBearerToken(r)
-	if err != nil {
-		return none, err
 	}
 	token, err := servicetoken.Parse(encoded)
 	if err != nil {
@@ -110,7 +112,7 @@ func (s *Service) authenticateExistingIdentity(r *http.Request, didText string) 
 	if string(token.Issuer) != didText {
 		return none, xrpc.NewError(http.StatusUnauthorized, "BadJwtIss", "the service token is from %s, expected did=%.200q", token.Issuer, didText)
 	}
-	existing, err := s.ResolveIdentity(r.Context(), token.Issuer)
+	existing, err := s.ResolveIdentity(ctx, token.Issuer)
 	if err != nil {
 		return none, err
 	}

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"strings"
 
+	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/accounts"
 	"mumble.social/mumble/internal/host/pages"
@@ -31,7 +32,7 @@ type authorizationPage struct {
 	RequestURI, Form           string
 	Values                     url.Values // What the user has submitted.
 	Title, Notice, Error       string
-	HandleDomain               string
+	MovingDID, HandleDomain    string
 	RequiresInvite, SendsEmail bool
 }
 
@@ -55,6 +56,12 @@ func (s *server) serveAuthorization(w http.ResponseWriter, r *http.Request) (err
 	}
 	if page.pushedRequest, err = s.openRequest(page.RequestURI); err == nil && cmp.Or(query.Get("client_id"), page.ClientID) != page.ClientID {
 		err = newError("invalid_request", "The request belongs to another client_id.")
+	}
+	if err == nil && page.ServiceToken != "" {
+		var token *servicetoken.Token
+		if token, err = servicetoken.Parse(page.ServiceToken); err == nil {
+			page.MovingDID = string(token.Issuer)
+		}
 	}
 	if err != nil {
 		return pages.Render(w, xrpc.ToError(err).Status, "error.html", xrpc.ToError(err).Message)
@@ -109,6 +116,7 @@ func (s *server) submitForm(r *http.Request, page *authorizationPage) (response 
 	case page.Form == formSignUp:
 		account, err = s.SignUp(r, accounts.SignupInput{
 			Handle: s.CompleteHandle(values.Get("handle")), Email: values.Get("email"), InviteCode: values.Get("inviteCode"), Password: &password,
+			DID: page.MovingDID, ServiceToken: page.ServiceToken,
 		}, nil)
 	default:
 		account, err = s.SignIn(r, values.Get("identifier"), password)

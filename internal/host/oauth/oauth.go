@@ -84,6 +84,7 @@ func (s *server) describeServer(w http.ResponseWriter, _ *http.Request) error {
 		"authorization_response_iss_parameter_supported": true,
 		"require_pushed_authorization_requests":          true,
 		"require_request_uri_registration":               true,
+		"mumble_service_token_supported":                 true,
 		"client_id_metadata_document_supported":          true,
 	})
 }

@@ -37,6 +37,8 @@ type pushedRequest struct {
 	RedirectURI, ResponseMode string
 	State, CodeChallenge      string
 	LoginHint, Prompt         string
+	// ServiceToken makes a sign-up that of an existing account, which moves to this host.
+	ServiceToken string
 }
 
 func (s *server) pushRequest(r *http.Request, form url.Values) (any, error) {
@@ -58,6 +60,7 @@ func (s *server) pushRequest(r *http.Request, form url.Values) (any, error) {
 		Grant:       auth.Grant{ClientID: caller.ID, Scope: form.Get("scope"), ProofKey: proofKey, ClientKey: caller.key, CreatedAt: s.Committer.Clock.Now()},
 		RedirectURI: form.Get("redirect_uri"), ResponseMode: cmp.Or(form.Get("response_mode"), responseModes[0]),
 		State: form.Get("state"), CodeChallenge: form.Get("code_challenge"), LoginHint: form.Get("login_hint"), Prompt: form.Get("prompt"),
+		ServiceToken: form.Get("mumble_service_token"),
 	}
 	if len(caller.RedirectURIs) == 1 {
 		request.RedirectURI = cmp.Or(request.RedirectURI, caller.RedirectURIs[0])

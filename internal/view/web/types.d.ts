@@ -75,7 +75,16 @@ interface Session {
   accessJwt: string;
   refreshJwt: string;
   lastWrite?: { rev: string; timeMs: number };
+  /** Absent if the session was opened with a password. */
+  oauth?: OAuthBinding;
+  /** At the destination of a move: the last copy, and the operation that the old host has signed. */
+  copy?: { rev: string; missingCount: number };
+  operation?: object;
 }
+
+interface OAuthBinding { keyId: string; issuer: string; tokenUrl: string; revocationUrl?: string }
+type AuthorizationPurpose = 'sign-in' | 'move';
+type ProgressListener = (text: string) => void;
 
 interface Withdrawal { repo: string; collection: string; rkey: string; timeMs: number }
 interface Identity { did: string; documentUrl: string; hostUrl: string; signingKey: string; handles: string[] }

@@ -68,6 +68,7 @@ func Register(router *xrpc.Router, viewDID string, config Config) error {
 		w.Header().Set("Content-Type", "text/html; charset=utf-8")
 		_, _ = w.Write(page)
 	}))
+	router.HandleFunc("GET "+oauthConfig.MetadataPath, serveClientMetadata)
 	serveFile := func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, files, r.PathValue("file")) }
 	router.Handle("GET /web/"+assets.Version+"/{file...}", addHeaders("public, max-age=31536000, immutable", serveFile))
 	// During a rolling upgrade, the page can come from a node with another version.
@@ -99,7 +100,8 @@ func renderIndex(assets assetSet, viewDID string, config Config) ([]byte, error)
 	clientConfig, err := json.Marshal(struct {
 		Config
 		ViewDID string `json:"viewDid"`
-	}{config, viewDID})
+		OAuth   any    `json:"oauth"`
+	}{config, viewDID, oauthConfig})
 	if err != nil {
 		return nil, err
 	}

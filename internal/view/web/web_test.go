@@ -26,8 +26,8 @@ func fetchPath(t *testing.T, config Config, path string) *httptest.ResponseRecor
 func TestPageEscapesItsConfiguration(t *testing.T) {
 	response := fetchPath(t, Config{DirectoryURL: `https://directory.test/"><b>`}, "/")
 	match := regexp.MustCompile(`<body data-config="([^"<>]*)">\n`).FindStringSubmatch(response.Body.String())
-	const expected = `{"directoryUrl":"https://directory.test/\"\u003e\u003cb\u003e","viewDid":"did:web:view.test"}`
-	if match == nil || html.UnescapeString(match[1]) != expected {
+	const expected = `{"directoryUrl":"https://directory.test/\"\u003e\u003cb\u003e","viewDid":"did:web:view.test",`
+	if match == nil || !strings.HasPrefix(html.UnescapeString(match[1]), expected) {
 		t.Errorf("page = %s, expected the configuration %s", response.Body, expected)
 	}
 	if policy := response.Header().Get("Content-Security-Policy"); !strings.Contains(policy, "script-src 'self';") {

@@ -8,19 +8,21 @@ import { loadFeedPage } from './pages/feed.js';
 import { loadNotificationsPage } from './pages/notifications.js';
 import { loadGraphPage, loadProfilePage } from './pages/profile.js';
 import { loadSearchPage } from './pages/search.js';
-import { loadSignInPage } from './pages/sign-in.js';
+import { loadSignInPage, resumeAuthorization } from './pages/sign-in.js';
 import { loadSignUpPage } from './pages/sign-up.js';
 import { loadReactionsPage, loadThreadPage } from './pages/thread.js';
 import { showToast } from './ui/feedback.js';
 import { reloadPage, startRouter } from './ui/router.js';
 import { createShell } from './ui/shell.js';
 
+await resumeAuthorization();
 const shell = createShell();
 watchAccount(() => {
   shell.renderAccount();
   reloadPage();
 });
 addEventListener('staleread', () => showToast('Your last change is saved at your host, but this view does not show it yet.'));
+addEventListener('accountmoved', () => showToast('Your account has moved to another host. Sign in again.'));
 startWithdrawals();
 startRouter(shell.main, new Map(Object.entries({
   '': loadFeedPage,

@@ -1,38 +1,26 @@
-// The user's session. This is the only module that handles passwords and session tokens, and it sends
-// them only to the session's hostUrl. All tabs share the session through localStorage.
+// The user's session.
 
-import { XrpcError, callXrpc, hasErrorCode, readJson, sendXrpc } from './xrpc.js';
+import { config } from './config.js';
+import { HostClient, sendWithSession } from './host-client.js';
+import { resolveDid } from './identity.js';
+import { findIssuer } from './oauth.js';
+import { callXrpc, hasErrorCode, readJson } from './xrpc.js';
 /** @import { RequestOptions } from './xrpc.js' */
 
-const STORAGE_KEY = 'mumble.session';
+export const currentHost = new HostClient('mumble.session');
+/** It has a session only while the account is moving. */
+export const destinationHost = new HostClient('mumble.destination');
 
-/** @type {Promise<void> | undefined} */
-let pendingRefresh;
+export const getSession = () => currentHost.getSession();
+export const requireSession = () => currentHost.requireSession();
 
-/** @returns {Session | undefined} */
-export function getSession() {
-  return JSON.parse(localStorage.getItem(STORAGE_KEY) ?? 'null') ?? undefined;
-}
-
-export function requireSession() {
-  const session = getSession();
-  if (!session) throw new Error('Sign in to do this.');
-  return session;
-}
-
-/** @param {Session | undefined} session */
-function storeSession(session) {
-  if (session) localStorage.setItem(STORAGE_KEY, JSON.stringify(session));
-  else localStorage.removeItem(STORAGE_KEY);
-  dispatchEvent(new Event('sessionchange'));
-}
-
-/** Calls listener when any tab signs in or out. @param {() => void} listener */
+/** Calls listener when any tab signs in or out, or completes a move. @param {() => void} listener */
 export function watchAccount(listener) {
-  let did = getSession()?.did;
+  const identifyAccount = () => `${getSession()?.did} ${getSession()?.hostUrl}`;
+  let account = identifyAccount();
   const compareAccount = () => {
-    if (did === getSession()?.did) return;
-    did = getSession()?.did;
+    if (account === identifyAccount()) return;
+    account = identifyAccount();
     listener();
   };
   addEventListener('sessionchange', compareAccount);
@@ -42,64 +30,62 @@ export function watchAccount(listener) {
 /** Records the revision of a write by did, which later reads must reflect. @param {string} did @param {string} rev */
 export function recordWrite(did, rev) {
   const session = getSession();
-  if (session?.did === did && rev > (session.lastWrite?.rev ?? '')) storeSession({ ...session, lastWrite: { rev, timeMs: Date.now() } });
+  if (session?.did === did && rev > (session.lastWrite?.rev ?? '')) currentHost.updateSession({ lastWrite: { rev, timeMs: Date.now() } });
 }
 
-/** @param {string} hostUrl @param {string} nsid @param {object} input */
-async function startSession(hostUrl, nsid, input) {
-  const { did, handle, accessJwt, refreshJwt } = await callXrpc(hostUrl, nsid, { input });
-  // The view may not have indexed the account yet, or a write from another device.
-  const head = await callXrpc(hostUrl, 'com.atproto.sync.getLatestCommit', { parameters: { did } }).catch(() => undefined);
-  storeSession({ hostUrl, did, handle, accessJwt, refreshJwt, lastWrite: head && { rev: head.rev, timeMs: Date.now() } });
+/** Makes session the user's. @param {Session} session */
+export async function adoptSession({ hostUrl, did, oauth, accessJwt, refreshJwt }) {
+  const session = { hostUrl, did, handle: did, oauth, accessJwt, refreshJwt };
+  const [{ handle }, head] = await Promise.all([
+    sendWithSession(session, 'com.atproto.server.getSession').then(readJson),
+    // The view may not have indexed the account yet, or a write from another device.
+    callXrpc(hostUrl, 'com.atproto.sync.getLatestCommit', { parameters: { did } }).catch(() => undefined),
+  ]);
+  currentHost.storeSession({ ...session, handle, lastWrite: head && { rev: head.rev, timeMs: Date.now() } });
+}
+
+/** Any server can claim to have signed in any account, so the account's DID document must lead to that server. @param {Session} session */
+export async function adoptAuthorizedSession(session) {
+  const hostUrl = config.directoryUrl ? (await resolveDid(session.did)).hostUrl : session.hostUrl;
+  if (hostUrl !== session.hostUrl && (await findIssuer(hostUrl)) !== session.oauth?.issuer) {
+    throw new Error(`That account is on ${hostUrl}, not on ${session.hostUrl}. Sign in there.`);
+  }
+  await adoptSession({ ...session, hostUrl });
 }
 
 /** @param {string} hostUrl @param {{identifier: string, password: string}} input */
-export function signIn(hostUrl, input) {
-  return startSession(hostUrl, 'com.atproto.server.createSession', input);
+export async function signIn(hostUrl, input) {
+  await adoptSession({ ...(await callXrpc(hostUrl, 'com.atproto.server.createSession', { input: { ...input, allowTakendown: true } })), hostUrl, oauth: undefined });
 }
 
 /** @param {string} hostUrl @param {{handle: string, password: string, email?: string, inviteCode?: string}} input */
-export function signUp(hostUrl, input) {
-  return startSession(hostUrl, 'com.atproto.server.createAccount', input);
+export async function signUp(hostUrl, input) {
+  await adoptSession({ ...(await callXrpc(hostUrl, 'com.atproto.server.createAccount', { input })), hostUrl, oauth: undefined });
 }
 
-/** Removes the session from this browser, even if the host then fails to revoke it. */
 export async function signOut() {
-  const { hostUrl, refreshJwt } = requireSession();
-  storeSession(undefined);
-  await sendXrpc(hostUrl, 'com.atproto.server.deleteSession', { method: 'POST', token: refreshJwt });
+  await Promise.all([currentHost, destinationHost].filter((host) => host.getSession()).map((host) => host.signOut()));
 }
 
-/** @param {unknown} error */
-function isTokenRejection(error) {
-  return hasErrorCode(error, 'ExpiredToken', 'InvalidToken') || (error instanceof XrpcError && error.status === 401);
-}
-
-/** Replaces the tokens of expired, unless another request or tab has done so. @param {Session} expired */
-async function refreshSession({ hostUrl, refreshJwt: token }) {
-  const isCurrent = () => getSession()?.refreshJwt === token;
-  if (!isCurrent()) return;
-  try {
-    const { handle, accessJwt, refreshJwt } = await callXrpc(hostUrl, 'com.atproto.server.refreshSession', { method: 'POST', token });
-    if (isCurrent()) storeSession({ ...requireSession(), handle, accessJwt, refreshJwt });
-  } catch (error) {
-    if (!isTokenRejection(error)) throw error;
-    if (isCurrent()) storeSession(undefined);
-  }
+/** Ends the session, and emits "accountmoved", if the cause of error is that another device has moved the account. @param {unknown} error */
+export async function endSessionIfMoved(error) {
+  const session = getSession();
+  if (!session || !config.directoryUrl || !hasErrorCode(error, 'AccountMigrated', 'AccountDeactivated', 'BadJwtSignature')) return;
+  // Without the directory, the caller reports error itself.
+  const { hostUrl } = await resolveDid(session.did).catch(() => session);
+  if ([session.hostUrl, destinationHost.getSession()?.hostUrl].includes(hostUrl) || getSession()?.hostUrl !== session.hostUrl) return;
+  currentHost.storeSession(undefined);
+  dispatchEvent(new Event('accountmoved'));
 }
 
 /** Sends an authenticated request to the user's host. @param {string} nsid @param {RequestOptions} [options] */
 export async function sendToHost(nsid, options) {
-  const session = requireSession();
   try {
-    return await sendXrpc(session.hostUrl, nsid, { ...options, token: session.accessJwt });
+    return await currentHost.sendRequest(nsid, options);
   } catch (error) {
-    if (!isTokenRejection(error)) throw error;
+    await endSessionIfMoved(error);
+    throw error;
   }
-  await (pendingRefresh ??= refreshSession(session).finally(() => (pendingRefresh = undefined)));
-  const refreshed = getSession();
-  if (refreshed?.did !== session.did) throw new Error('Your session has ended. Sign in again.');
-  return sendXrpc(refreshed.hostUrl, nsid, { ...options, token: refreshed.accessJwt });
 }
 
 /** @param {string} nsid @param {RequestOptions} [options] */

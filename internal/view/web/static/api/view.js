@@ -1,7 +1,7 @@
 // Reads from the view that served the page. It receives only service tokens, each valid for one query method.
 
 import { config } from './config.js';
-import { callHost, getSession } from './session.js';
+import { callHost, endSessionIfMoved, getSession } from './session.js';
 import { XrpcError, callXrpc, hasErrorCode } from './xrpc.js';
 
 const TOKEN_LIFETIME_SECONDS = 1800;
@@ -60,6 +60,7 @@ export async function queryView(nsid, parameters) {
     if (!(error instanceof XrpcError && error.status === 401)) throw error;
     // The token has expired, or the account's key has changed.
     tokens.delete(key);
+    await endSessionIfMoved(error);
     return send();
   }
 }

@@ -10,6 +10,7 @@ const REQUEST_TIMEOUT_MS = 30_000;
  * @property {string} [token]
  * @property {Record<string, string>} [headers]
  * @property {number} [timeoutMs] It includes reading the response body.
+ * @property {(headers: Headers) => void} [observeHeaders] Receives those of the response, also after an error.
  */
 
 export class XrpcError extends Error {
@@ -34,7 +35,7 @@ export function hasErrorCode(error, ...codes) {
 }
 
 /** Returns a successful response, or throws. @param {string} url @param {RequestOptions} [options] */
-export async function sendRequest(url, { input, method, token, headers, timeoutMs = REQUEST_TIMEOUT_MS } = {}) {
+export async function sendRequest(url, { input, method, token, headers, observeHeaders, timeoutMs = REQUEST_TIMEOUT_MS } = {}) {
   const body = input instanceof Blob ? input : input && new Blob([JSON.stringify(input)], { type: 'application/json' });
   const { origin } = new URL(url);
   const response = await fetch(url, {
@@ -48,20 +49,26 @@ export async function sendRequest(url, { input, method, token, headers, timeoutM
   }).catch((cause) => {
     throw new ConnectionError(`${origin} did not respond. Check the address and your connection.`, { cause });
   });
+  observeHeaders?.(response.headers);
   if (!response.ok) {
     const details = await response.json().catch(() => ({}));
-    throw new XrpcError(response.status, details.error, details.message ?? `${origin} returned status ${response.status}.`);
+    throw new XrpcError(response.status, details.error, details.message ?? details.error_description ?? `${origin} returned status ${response.status}.`);
   }
   return response;
 }
 
-/** @param {string} serviceUrl @param {string} nsid @param {RequestOptions} [options] */
-export function sendXrpc(serviceUrl, nsid, options = {}) {
+/** @param {string} serviceUrl @param {string} nsid @param {QueryParameters} [parameters] */
+export function formatXrpcUrl(serviceUrl, nsid, parameters = {}) {
   const url = new URL(`/xrpc/${nsid}`, serviceUrl);
-  for (const [name, values] of Object.entries(options.parameters ?? {})) {
+  for (const [name, values] of Object.entries(parameters)) {
     for (const value of [values ?? []].flat()) url.searchParams.append(name, String(value));
   }
-  return sendRequest(url.href, options);
+  return url.href;
+}
+
+/** @param {string} serviceUrl @param {string} nsid @param {RequestOptions} [options] */
+export function sendXrpc(serviceUrl, nsid, options = {}) {
+  return sendRequest(formatXrpcUrl(serviceUrl, nsid, options.parameters), options);
 }
 
 /** Returns the JSON body, or an empty object if there is none. @param {Response} response */

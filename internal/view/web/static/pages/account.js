@@ -1,48 +1,58 @@
-// The user's account: its identity, the repository download and sign-out.
+// The user's account: its identity, its data and its session.
 
-import { config } from '../api/config.js';
-import { resolveDid } from '../api/identity.js';
-import { requireSession, sendToHost, signOut } from '../api/session.js';
-import { sendXrpc } from '../api/xrpc.js';
+import { createBackup, fetchRepository } from '../account/backup.js';
+import { getDestination } from '../account/move.js';
+import { requireSession, signOut } from '../api/session.js';
+import { describeMissingFiles, renderHostPageLink, renderProgress, saveFile } from '../ui/account-forms.js';
 import { createElement } from '../ui/dom.js';
 import { renderButton } from '../ui/feedback.js';
 import { renderFacts } from '../ui/format.js';
+import { loadDeactivationPage, loadHandlePage, loadRecoveryKeyPage } from './account-settings.js';
+import { loadMovePage } from './move.js';
 
-const DOWNLOAD_TIMEOUT_MS = 10 * 60_000;
-
-/** A former host gives its outdated copy only to the owner, so the session is used only at the host that the directory names. */
-async function requestExport() {
-  const { did, hostUrl } = requireSession();
-  const currentHostUrl = config.directoryUrl && (await resolveDid(did)).hostUrl;
-  const [nsid, options] = ['com.atproto.sync.getRepo', { parameters: { did }, timeoutMs: DOWNLOAD_TIMEOUT_MS }];
-  return currentHostUrl === hostUrl ? sendToHost(nsid, options) : sendXrpc(currentHostUrl || hostUrl, nsid, options);
-}
-
-async function downloadRepository() {
-  const { handle } = requireSession();
-  const response = await requestExport();
-  // The type is fixed, because a blob URL has this page's origin and the host must not choose HTML.
-  const href = URL.createObjectURL(new Blob([await response.blob()], { type: 'application/vnd.ipld.car' }));
-  createElement('a', { href, download: `${handle}.car` }).click();
-  setTimeout(() => URL.revokeObjectURL(href), DOWNLOAD_TIMEOUT_MS);
-}
+const SUBPAGES = new Map(Object.entries({ 'handle': loadHandlePage, 'recovery-key': loadRecoveryKeyPage, 'move': loadMovePage, 'deactivation': loadDeactivationPage }));
 
 function leaveAccount() {
   history.replaceState(null, '', '#/');
   return signOut();
 }
 
+/** @param {string} title @param {string} explanation @param {Child[]} controls */
+function renderSection(title, explanation, ...controls) {
+  return [createElement('h2', {}, title), createElement('p', { class: 'muted' }, explanation), createElement('div', { class: 'host-choices' }, ...controls)];
+}
+
+/** @param {string} name @param {string} label */
+function renderSubpageLink(name, label) {
+  return createElement('a', { href: `#/account/${name}`, class: 'button tinted' }, label);
+}
+
 /** @type {PageLoader} */
-export function loadAccountPage() {
+export function loadAccountPage([subpage]) {
   const { handle, did, hostUrl } = requireSession();
-  return {
+  const { status, reportProgress } = renderProgress();
+  const downloadBackup = async () => {
+    const { archive, missingCount } = await createBackup(reportProgress).finally(() => reportProgress(''));
+    saveFile(`${handle}.tar`, archive);
+    reportProgress(`The backup is ready.${describeMissingFiles(missingCount)}`);
+  };
+  return SUBPAGES.get(subpage)?.() ?? {
     title: 'Account',
     content: [createElement('div', { class: 'stack' },
       renderFacts({ Handle: `@${handle}`, DID: did, Host: hostUrl, View: location.origin }),
-      createElement('h2', {}, 'Your data'),
-      createElement('p', { class: 'muted' }, 'Your repository is one signed CAR file with every post, like and follow. Images are not in it.'),
-      renderButton('Download repository', downloadRepository, 'tinted'),
-      createElement('h2', {}, 'Session'),
-      renderButton('Sign out', leaveAccount))],
+      renderButton('Sign out', leaveAccount),
+      ...renderSection('Identity', 'Your followers and links stay when you change your handle or your host.',
+        renderSubpageLink('handle', 'Change handle'),
+        renderSubpageLink('recovery-key', 'Recovery key'),
+        renderSubpageLink('move', getDestination() ? 'Continue the move' : 'Move to another host')),
+      ...renderSection('Your data', 'Your repository is one signed file with every post, like and follow. A backup also has your images, videos and preferences.',
+        renderButton('Download backup', downloadBackup, 'tinted'),
+        renderButton('Download repository', async () => saveFile(`${handle}.car`, await fetchRepository()), 'tinted')),
+      status,
+      ...renderSection('Security', "These are on your host's own page, so that only your host sees your password.",
+        renderHostPageLink('Password, email and apps', 'button tinted')),
+      ...renderSection('Leaving', 'Deactivation hides your account until you return. Deletion is permanent.',
+        renderSubpageLink('deactivation', 'Deactivate or reactivate'),
+        renderHostPageLink('Delete account', 'button')))],
   };
 }

@@ -1,11 +1,13 @@
-// Sign-in has two steps, so that the password field appears only together with the host that receives it.
+// Sign-in has two steps, so that the user sees the host before going to its page.
 
 import { resolveHost } from '../api/identity.js';
-import { getSession, signIn } from '../api/session.js';
+import { OAuthUnavailableError, completeAuthorization, startAuthorization } from '../api/oauth.js';
+import { adoptAuthorizedSession, destinationHost, getSession, signIn } from '../api/session.js';
 import { normalizeIdentifier, normalizeServerUrl } from '../api/syntax.js';
+import { listKnownHosts } from '../api/view.js';
 import { createElement } from '../ui/dom.js';
-import { describeError } from '../ui/feedback.js';
-import { IDENTIFIER_ATTRIBUTES, renderField, renderForm, renderSubmitButton, showPasswordDestination } from '../ui/forms.js';
+import { describeError, showToast } from '../ui/feedback.js';
+import { IDENTIFIER_ATTRIBUTES, renderField, renderForm, renderPasswordDestination, renderSubmitButton } from '../ui/forms.js';
 import { loadFeedPage } from './feed.js';
 
 /** Shows the home page instead of a form to a user who is signed in. */
@@ -14,24 +16,55 @@ export function redirectHome() {
   return loadFeedPage([], new URLSearchParams());
 }
 
-/** @param {HTMLElement} container @param {string} identifier */
-async function showPasswordStep(container, identifier) {
-  const { hostUrl, hint } = await resolveHost(identifier).then(
-    (url) => ({ hostUrl: url, hint: 'The directory names this host for the account.' }),
-    (error) => ({ hostUrl: '', hint: `The host was not found automatically. ${describeError(error)}` }),
-  );
-  const hostInput = createElement('input', { ...IDENTIFIER_ATTRIBUTES, value: hostUrl, inputmode: 'url' });
-  const passwordInput = createElement('input', { type: 'password', required: true, autocomplete: 'current-password', 'aria-describedby': 'destination' });
-  const notice = showPasswordDestination(createElement('p', { class: 'notice', id: 'destination' }), hostUrl);
-  hostInput.addEventListener('input', () => showPasswordDestination(notice, hostInput.value));
-  container.replaceChildren(renderForm(() => signIn(normalizeServerUrl(hostInput.value), { identifier, password: passwordInput.value }),
+/** Stores the new session if a host's page has just redirected here. */
+export async function resumeAuthorization() {
+  try {
+    const { purpose, session } = (await completeAuthorization()) ?? {};
+    if (!session) return;
+    if (purpose === 'sign-in') return await adoptAuthorizedSession(session);
+    history.replaceState(null, '', '#/account/move');
+    if (session.did !== getSession()?.did) throw new Error('You signed in to another account at the new host. Start the move again.');
+    destinationHost.storeSession(session);
+  } catch (error) {
+    showToast(describeError(error));
+  }
+}
+
+/** @param {HTMLElement} container @param {string} hostUrl @param {string} identifier @param {string} reason */
+function showPasswordStep(container, hostUrl, identifier, reason) {
+  const passwordInput = createElement('input', { type: 'password', required: true, autocomplete: 'current-password' });
+  container.replaceChildren(renderForm(() => signIn(hostUrl, { identifier, password: passwordInput.value }),
+    renderPasswordDestination(hostUrl, reason),
     renderField('Handle', createElement('input', { value: identifier, readonly: true, autocomplete: 'username' })),
+    renderField('Password', passwordInput, 'Use an app password if your host offers them.'),
+    renderSubmitButton('Sign in')));
+  passwordInput.focus();
+}
+
+/** @param {string} identifier */
+async function suggestHost(identifier) {
+  try {
+    if (/[.:]/.test(identifier)) return { hostUrl: await resolveHost(identifier), hint: 'The directory names this host for the account.' };
+    return { hostUrl: (await listKnownHosts())[0], hint: `Several hosts can have the name "${identifier}". Check that this one is yours, or use your whole handle.` };
+  } catch (error) {
+    return { hostUrl: '', hint: `The host was not found automatically. ${describeError(error)}` };
+  }
+}
+
+/** @param {HTMLElement} container @param {string} identifier */
+async function showHostStep(container, identifier) {
+  const { hostUrl, hint } = await suggestHost(identifier);
+  const hostInput = createElement('input', { ...IDENTIFIER_ATTRIBUTES, value: hostUrl, inputmode: 'url' });
+  const continueAtHost = () => startAuthorization(normalizeServerUrl(hostInput.value), 'sign-in', { login_hint: identifier }).catch((error) => {
+    if (!(error instanceof OAuthUnavailableError)) throw error;
+    showPasswordStep(container, normalizeServerUrl(hostInput.value), identifier, error.message);
+  });
+  container.replaceChildren(renderForm(continueAtHost,
     renderField('Host', hostInput, hint),
-    notice,
-    renderField('Password', passwordInput),
-    renderSubmitButton('Sign in'),
+    createElement('p', { class: 'notice' }, "You enter your password on that host's own page. Continue only if it is your host."),
+    renderSubmitButton('Continue to the host'),
     createElement('a', { href: '#/sign-in' }, 'Use another account')));
-  (hostUrl ? passwordInput : hostInput).focus();
+  hostInput.focus();
 }
 
 /** @type {PageLoader} */
@@ -39,7 +72,7 @@ export function loadSignInPage() {
   if (getSession()) return redirectHome();
   const handleInput = createElement('input', { ...IDENTIFIER_ATTRIBUTES, autocomplete: 'username', placeholder: 'alice.host.example' });
   const step = createElement('div');
-  step.append(renderForm(() => showPasswordStep(step, normalizeIdentifier(handleInput.value)),
+  step.append(renderForm(() => showHostStep(step, normalizeIdentifier(handleInput.value)),
     renderField('Handle', handleInput),
     renderSubmitButton('Continue'),
     createElement('p', { class: 'muted' }, 'No account yet? ', createElement('a', { href: '#/sign-up' }, 'Create one'), '.')));

@@ -1,16 +1,25 @@
-// Sign-up: first the host, then the account, because the host decides which fields there are.
+// Sign-up: first the host, then the account, on the host's own page if it offers OAuth.
 
+import { OAuthUnavailableError, startAuthorization } from '../api/oauth.js';
 import { getSession, signUp } from '../api/session.js';
 import { normalizeIdentifier, normalizeServerUrl } from '../api/syntax.js';
 import { listKnownHosts } from '../api/view.js';
 import { callXrpc } from '../api/xrpc.js';
 import { createElement } from '../ui/dom.js';
 import { renderButton } from '../ui/feedback.js';
-import { IDENTIFIER_ATTRIBUTES, renderField, renderForm, renderSubmitButton, showPasswordDestination } from '../ui/forms.js';
+import { IDENTIFIER_ATTRIBUTES, renderField, renderForm, renderPasswordDestination, renderSubmitButton } from '../ui/forms.js';
 import { redirectHome } from './sign-in.js';
 
 /** @param {HTMLElement} container @param {string} hostUrl */
-async function showAccountStep(container, hostUrl) {
+function continueAtHost(container, hostUrl) {
+  return startAuthorization(hostUrl, 'sign-in', { prompt: 'create' }).catch((error) => {
+    if (!(error instanceof OAuthUnavailableError)) throw error;
+    return showAccountStep(container, hostUrl, error.message);
+  });
+}
+
+/** @param {HTMLElement} container @param {string} hostUrl @param {string} reason */
+async function showAccountStep(container, hostUrl, reason) {
   const { availableUserDomains: [domain = ''], inviteCodeRequired } = await callXrpc(hostUrl, 'com.atproto.server.describeServer');
   const nameInput = createElement('input', { ...IDENTIFIER_ATTRIBUTES, autocomplete: 'username' });
   const emailInput = createElement('input', { type: 'email', autocomplete: 'email' });
@@ -26,7 +35,7 @@ async function showAccountStep(container, hostUrl) {
     handle: getHandle(), password: passwordInput.value, email: emailInput.value || undefined, inviteCode: inviteInput.value.trim() || undefined,
   });
   container.replaceChildren(renderForm(createAccount,
-    showPasswordDestination(createElement('p', { class: 'notice' }), hostUrl),
+    renderPasswordDestination(hostUrl, reason),
     renderField('Username', nameInput, handlePreview),
     renderField('Password', passwordInput, 'At least 8 characters.'),
     !!inviteCodeRequired && renderField('Invite code', inviteInput, 'This host requires one. Ask its operator.'),
@@ -43,10 +52,10 @@ export async function loadSignUpPage() {
   const hostUrls = (await listKnownHosts().catch(() => [])).map(normalizeServerUrl);
   const hostInput = createElement('input', { ...IDENTIFIER_ATTRIBUTES, inputmode: 'url', placeholder: 'https://host.example' });
   const step = createElement('div');
-  step.append(renderForm(() => showAccountStep(step, normalizeServerUrl(hostInput.value)),
+  step.append(renderForm(() => continueAtHost(step, normalizeServerUrl(hostInput.value)),
     createElement('p', {}, 'Choose a host. It stores and signs your posts, and you can move to another one later.'),
     hostUrls.length > 0 && createElement('div', { class: 'host-choices', role: 'group', 'aria-label': 'Known hosts' },
-      ...hostUrls.map((hostUrl) => renderButton(new URL(hostUrl).host, () => showAccountStep(step, hostUrl), 'tinted'))),
+      ...hostUrls.map((hostUrl) => renderButton(new URL(hostUrl).host, () => continueAtHost(step, hostUrl), 'tinted'))),
     renderField('Address of any host', hostInput),
     renderSubmitButton('Continue')));
   return { title: 'Sign up', content: [step] };

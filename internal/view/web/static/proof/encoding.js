@@ -22,6 +22,23 @@ export function decodeBase58Integer(text) {
   }, 0n);
 }
 
+/** bytes must not start with zero. @param {Bytes} bytes */
+export function formatBase58(bytes) {
+  let text = '';
+  for (let value = decodeInteger(bytes); value > 0n; value /= 58n) text = BASE58_ALPHABET[Number(value % 58n)] + text;
+  return text;
+}
+
+/** @param {Bytes} bytes */
+export function formatBase64Url(bytes) {
+  return btoa(formatBinaryString(bytes)).replaceAll('+', '-').replaceAll('/', '_').replaceAll('=', '');
+}
+
+/** @param {string} text */
+export function decodeBase64Url(text) {
+  return Uint8Array.from(atob(text.replaceAll('-', '+').replaceAll('_', '/')), (character) => character.charCodeAt(0));
+}
+
 /** Returns one character per byte, so string order is byte order. @param {Bytes} bytes */
 export function formatBinaryString(bytes) {
   return Array.from(bytes, (byte) => String.fromCharCode(byte)).join('');

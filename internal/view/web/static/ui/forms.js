@@ -1,7 +1,7 @@
 // Labeled fields, and forms that report their errors.
 
-import { isLoopback, normalizeServerUrl } from '../api/syntax.js';
-import { createElement, setChildren } from './dom.js';
+import { isLoopback } from '../api/syntax.js';
+import { createElement } from './dom.js';
 import { renderError, runAction } from './feedback.js';
 
 /** Attributes of an input whose value is not prose. */
@@ -36,14 +36,9 @@ export function renderForm(submit, ...children) {
   return form;
 }
 
-/** Fills notice with the origin that will receive a password. @param {HTMLElement} notice @param {string} address */
-export function showPasswordDestination(notice, address) {
-  try {
-    const { origin, protocol, hostname } = new URL(normalizeServerUrl(address));
-    setChildren(notice, 'Your password is sent only to ', createElement('strong', {}, origin), '. Continue only if that is your host.',
-      protocol === 'http:' && !isLoopback(hostname) && ' This connection is not encrypted.');
-  } catch {
-    setChildren(notice, 'Enter the address of your host.');
-  }
-  return notice;
+/** Names the origin that will receive a password. @param {string} hostUrl @param {string} reason Why this page must ask for it. */
+export function renderPasswordDestination(hostUrl, reason) {
+  const { origin, protocol, hostname } = new URL(hostUrl);
+  return createElement('p', { class: 'notice' }, `${reason} Your password is sent only to `, createElement('strong', {}, origin), '. Continue only if that is your host.',
+    protocol === 'http:' && !isLoopback(hostname) && ' This connection is not encrypted.');
 }

@@ -1,0 +1,90 @@
+// Downloads of the account's data. A backup is a tar file with the layout that `mumble account migrate --from-backup` reads.
+
+import { config } from '../api/config.js';
+import { resolveDid } from '../api/identity.js';
+import { callHost, requireSession, sendToHost } from '../api/session.js';
+import { XrpcError, hasErrorCode, sendXrpc } from '../api/xrpc.js';
+import { computeSha256, formatCid } from '../proof/encoding.js';
+
+export const TRANSFER_TIMEOUT_MS = 10 * 60_000;
+/** CID version 1, the raw codec, and a SHA-256 digest of 32 bytes. */
+const BLOB_CID_PREFIX = [0x01, 0x55, 0x12, 0x20];
+const TAR_BLOCK_BYTES = 512;
+
+async function findCurrentHost() {
+  const { did, hostUrl } = requireSession();
+  return config.directoryUrl ? (await resolveDid(did)).hostUrl : hostUrl;
+}
+
+/** The type is fixed, because a blob URL has this page's origin and the host must not choose HTML. @param {Response} response */
+export async function readRepository(response) {
+  return new Blob([await response.blob()], { type: 'application/vnd.ipld.car' });
+}
+
+/** A former host gives its outdated copy only to the owner, so the session is used only at the host that the directory names. */
+export async function fetchRepository() {
+  const { did, hostUrl } = requireSession();
+  const currentHostUrl = await findCurrentHost();
+  const [nsid, options] = ['com.atproto.sync.getRepo', { parameters: { did }, timeoutMs: TRANSFER_TIMEOUT_MS }];
+  return readRepository(await (config.directoryUrl && currentHostUrl === hostUrl ? sendToHost(nsid, options) : sendXrpc(currentHostUrl, nsid, options)));
+}
+
+/** Returns undefined if the host lacks the blob, or delivers other content. @param {string} cid */
+export async function fetchBlob(cid) {
+  try {
+    const blob = await (await sendToHost('com.atproto.sync.getBlob', { parameters: { did: requireSession().did, cid }, timeoutMs: TRANSFER_TIMEOUT_MS })).blob();
+    const digest = await computeSha256(new Uint8Array(await blob.arrayBuffer()));
+    return formatCid(Uint8Array.of(...BLOB_CID_PREFIX, ...digest)) === cid ? blob : undefined;
+  } catch (error) {
+    // The reference host has no error code for the case.
+    if (!hasErrorCode(error, 'BlobNotFound', 'BlobTakendown') && !(error instanceof XrpcError && error.message === 'Blob not found')) throw error;
+  }
+}
+
+/** Yields each page of a listing. @param {(cursor: string | undefined) => Promise<any>} fetchPage */
+export async function* iteratePages(fetchPage) {
+  for (let cursor, isLast = false; !isLast; ) {
+    const page = await fetchPage(cursor);
+    yield page;
+    [isLast, cursor] = [!page.cursor || page.cursor === cursor, page.cursor];
+  }
+}
+
+/** Returns a ustar header, the content and its padding. @param {string} name @param {Blob} content @returns {BlobPart[]} */
+function encodeTarEntry(name, content) {
+  const header = new Uint8Array(TAR_BLOCK_BYTES);
+  const writeField = (/** @type {number} */ offset, /** @type {string} */ text) => header.set(new TextEncoder().encode(text), offset);
+  const formatOctal = (/** @type {number} */ value, /** @type {number} */ digitCount) => value.toString(8).padStart(digitCount, '0');
+  const offsets = { name: 0, mode: 100, size: 124, modifiedAt: 136, checksum: 148, type: 156, magic: 257 };
+  writeField(offsets.name, name);
+  writeField(offsets.mode, '0000600');
+  writeField(offsets.size, formatOctal(content.size, 11));
+  writeField(offsets.modifiedAt, formatOctal(Math.floor(Date.now() / 1000), 11));
+  writeField(offsets.checksum, ' '.repeat(8));
+  writeField(offsets.type, '0');
+  writeField(offsets.magic, 'ustar\x0000');
+  writeField(offsets.checksum, `${formatOctal(header.reduce((sum, byte) => sum + byte), 6)}\0`);
+  return [header, content, new Uint8Array(-content.size & (TAR_BLOCK_BYTES - 1))];
+}
+
+/** @param {ProgressListener} reportProgress */
+export async function createBackup(reportProgress) {
+  const { did, hostUrl } = requireSession();
+  if ((await findCurrentHost()) !== hostUrl) throw new Error('Your account has moved to another host. Sign out, and sign in again.');
+  reportProgress('Downloading the repository');
+  const files = new Map([
+    ['repo.car', await fetchRepository()],
+    ['preferences.json', new Blob([JSON.stringify(await callHost('app.bsky.actor.getPreferences'))])],
+  ]);
+  let [blobCount, missingCount] = [0, 0];
+  for await (const { cids } of iteratePages((cursor) => callHost('com.atproto.sync.listBlobs', { parameters: { did, cursor } }))) {
+    for (const cid of cids) {
+      reportProgress(`Downloading file ${++blobCount}`);
+      const blob = await fetchBlob(cid);
+      if (blob) files.set(`blobs/${cid}`, blob).set(`blobs/${cid}.type`, new Blob([blob.type]));
+      else missingCount++;
+    }
+  }
+  const parts = [...files].flatMap(([name, content]) => encodeTarEntry(`mumble-backup/${name}`, content));
+  return { archive: new Blob([...parts, new Uint8Array(2 * TAR_BLOCK_BYTES)], { type: 'application/x-tar' }), missingCount };
+}

@@ -1,0 +1,70 @@
+// The pages for the handle, the recovery key and deactivation.
+
+import { fetchRotationKeys, generateRecoveryKey, publishRecoveryKey } from '../account/keys.js';
+import { callHost, currentHost, requireSession } from '../api/session.js';
+import { normalizeIdentifier } from '../api/syntax.js';
+import { callXrpc } from '../api/xrpc.js';
+import { renderCodeFields, saveFile } from '../ui/account-forms.js';
+import { createElement } from '../ui/dom.js';
+import { renderButton, showToast } from '../ui/feedback.js';
+import { IDENTIFIER_ATTRIBUTES, renderField, renderForm, renderSubmitButton } from '../ui/forms.js';
+import { navigateTo } from '../ui/router.js';
+
+/** @param {string} message */
+export function returnToAccount(message) {
+  showToast(message);
+  return navigateTo('#/account');
+}
+
+/** @returns {Promise<Page>} */
+export async function loadHandlePage() {
+  const { did, handle, hostUrl } = requireSession();
+  const { availableUserDomains: [domain = ''] } = await callXrpc(hostUrl, 'com.atproto.server.describeServer');
+  const handleInput = createElement('input', { ...IDENTIFIER_ATTRIBUTES, value: handle });
+  const changeHandle = async () => {
+    const name = normalizeIdentifier(handleInput.value);
+    const input = { handle: name.includes('.') ? name : name + domain };
+    await callHost('com.atproto.identity.updateHandle', { input });
+    currentHost.updateSession(input);
+    await returnToAccount(`You are now @${input.handle}.`);
+  };
+  const hint = `A name without a dot gets the ending ${domain}. For a domain of your own, first give _atproto.DOMAIN the TXT record did=${did}.`;
+  return { title: 'Change handle', content: [renderForm(changeHandle, renderField('New handle', handleInput, hint), renderSubmitButton('Save'))], focusTarget: handleInput };
+}
+
+/** @returns {Promise<Page>} */
+export async function loadRecoveryKeyPage() {
+  const [{ ownKeys }, { publicKey, privateKey }] = await Promise.all([fetchRotationKeys(), generateRecoveryKey()]);
+  const { codeInput, codeFields } = renderCodeFields();
+  let isSaved = false;
+  const saveKey = () => {
+    saveFile(`${requireSession().handle}.key`, new Blob([`${privateKey}\n`], { type: 'application/octet-stream' }));
+    isSaved = true;
+  };
+  const addKey = async () => {
+    if (!isSaved) throw new Error('Download the key first. It is stored nowhere else.');
+    await publishRecoveryKey(publicKey, codeInput.value.trim());
+    await returnToAccount('Your recovery key has been added. Keep its file safe.');
+  };
+  return {
+    title: 'Recovery key',
+    content: [renderForm(addKey,
+      createElement('p', {}, 'With a recovery key and a backup, the command "mumble account migrate" moves your account even if your host is gone or refuses. Anyone who has the key can take the account.'),
+      createElement('p', { class: 'notice' }, ownKeys.length > 0 ? `Besides your host's, the account has these keys: ${ownKeys.join(', ')}` : 'Only your host has a key now.'),
+      renderButton('Download a new key', saveKey, 'tinted'),
+      ...codeFields,
+      renderSubmitButton('Add the key'))],
+  };
+}
+
+/** @returns {Promise<Page>} */
+export async function loadDeactivationPage() {
+  const { active = true, status } = await callHost('com.atproto.server.getSession');
+  const changeStatus = async () => {
+    await (active ? callHost('com.atproto.server.deactivateAccount', { input: {} }) : callHost('com.atproto.server.activateAccount', { method: 'POST' }));
+    await returnToAccount(active ? 'Your account is deactivated.' : 'Your account is active again.');
+  };
+  const explanation = active ? 'Your profile and posts will be hidden, and you cannot post. Nothing is deleted, and you can reactivate here.' : `Your account is hidden. Its status is "${status}".`;
+  const title = active ? 'Deactivate' : 'Reactivate';
+  return { title, content: [renderForm(changeStatus, createElement('p', {}, explanation), renderSubmitButton(title))] };
+}

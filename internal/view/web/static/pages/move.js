@@ -1,0 +1,42 @@
+// Moving to another host: choose it, copy the data, and confirm.
+
+import { abortMove, completeMove, getDestination, prepareMove, startMove } from '../account/move.js';
+import { normalizeServerUrl } from '../api/syntax.js';
+import { describeMissingFiles, renderCodeFields, renderProgress } from '../ui/account-forms.js';
+import { createElement } from '../ui/dom.js';
+import { renderButton } from '../ui/feedback.js';
+import { IDENTIFIER_ATTRIBUTES, renderField, renderForm, renderSubmitButton } from '../ui/forms.js';
+import { reloadPage } from '../ui/router.js';
+import { returnToAccount } from './account-settings.js';
+
+function renderHostStep() {
+  const hostInput = createElement('input', { ...IDENTIFIER_ATTRIBUTES, inputmode: 'url', placeholder: 'https://host.example' });
+  return renderForm(() => startMove(normalizeServerUrl(hostInput.value)),
+    createElement('p', {}, 'Your posts, followers and links stay. First you choose a handle and a password at the new host. Nothing changes until the last step.'),
+    renderField('Address of the new host', hostInput),
+    renderSubmitButton('Continue'));
+}
+
+/** @param {Session} destination */
+function renderTransferStep({ hostUrl, copy, operation }) {
+  const [{ status, reportProgress }, { codeInput, codeFields }] = [renderProgress(), renderCodeFields()];
+  const abortButton = renderButton('Stay on the current host', () => abortMove().then(() => returnToAccount('Your account stays on its host.')));
+  if (!copy) {
+    return renderForm(() => prepareMove(reportProgress).then(reloadPage),
+      createElement('p', {}, `Your data is copied to ${hostUrl} through this browser. You can keep posting meanwhile.`),
+      renderSubmitButton('Copy my data'), status, abortButton);
+  }
+  const moveAccount = async () => {
+    const missingCount = await completeMove(codeInput.value.trim(), reportProgress).finally(() => reportProgress(''));
+    await returnToAccount(`Your account is now on ${hostUrl}.${describeMissingFiles(missingCount)}`);
+  };
+  return renderForm(moveAccount,
+    createElement('p', {}, `${hostUrl} has your data.${describeMissingFiles(copy.missingCount)} You cannot post during the last step. If it is interrupted, return here and repeat it.`),
+    ...(operation ? [] : codeFields), renderSubmitButton('Move my account'), status, abortButton);
+}
+
+/** @returns {Promise<Page>} */
+export async function loadMovePage() {
+  const destination = getDestination();
+  return { title: 'Move to another host', content: [destination ? renderTransferStep(destination) : renderHostStep()] };
+}
