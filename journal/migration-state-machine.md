@@ -47,6 +47,13 @@ The model leaves out standard hosts, blobs, recovery from a backup and the passi
 owner's key and publishes directly tells no host, so the old host still accepts writes until it reads the directory.
 The new host then refuses to activate without the owner's decision.
 
+## What the model missed
+
+An independent check restored the new host in the middle of a move, and the rerun activated an empty repository. In the model an
+empty repository has revision 0. The real host signs its placeholder at sign-up, so that revision was later than `minRev`. A
+placeholder now counts as revision 0, the client uploads missing blobs again before it activates, and the old host does not erase
+its copy in favor of an empty one.
+
 ## Silence of the previous host
 
 The new host used to skip a previous host that did not respond, so a restart at the wrong moment lost the last writes, and

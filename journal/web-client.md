@@ -35,6 +35,17 @@ URLs contain a hash of all files and are cached as immutable.
 Every browser test ends by checking all of its requests: only the user's host may receive a POST or a session
 token, and a token sent to the view must name the view and the method.
 
+## OAuth
+
+The password form was replaced by the host's own page, and remains only where OAuth cannot work. A host that fails is not such a
+case, or an outage would bring the form back. `@atproto/oauth-client-browser` needs a bundler, so the client signs its DPoP proofs
+with WebCrypto directly. The key cannot be exported, which makes the tokens in `localStorage` useless elsewhere.
+
+A move needs a password at the new host, and the standard has no way to create an incoming account through OAuth. Asking for it in
+the view's page would have undone the point, so the pushed request carries the `createAccount` token and the new host asks. That
+limits moves in the browser to Mumble hosts. The old host signs the move, so the browser needs no rotation key, and the hosts'
+own fence and preconditions keep an interrupted move safe.
+
 ## Reading one's own writes
 
 Reads carry the last written revision for five minutes. After `NotYet` the client says that the view is

@@ -215,3 +215,20 @@ func TestServiceTokenUploadsABlob(t *testing.T) {
 	f.expectError(upload(getToken(f.host.Node.DID, "")), "BadJwtLexiconMethod")
 	f.check(upload(getToken(f.host.Node.DID, uploadBlob)))
 }
+
+// A restore can take the new host back to before the import.
+func TestPlaceholderRepositoryIsNotTakenForTheCopy(t *testing.T) {
+	f := newFixtureWithPassword(t)
+	written := f.post(f.alice)
+	destination := f.createIncomingAccount(f.alice, hosttest.Start(t, f.directory.URL))
+	signed := f.signMove(f.alice, destination)
+	signed["skipPreviousHost"] = true
+	f.check(f.submitMove(destination, signed))
+	f.expectError(f.call(destination.Client, activateAccount, object{"minRev": written.Commit.Rev, "skipPreviousHost": true}), "RepoBehind")
+	f.expectError(f.call(destination.Client, activateAccount, nil), "RepoBehind")
+	f.check(f.call(destination.Client, activateAccount, object{"skipPreviousHost": true}))
+	if err := f.host.Service.EraseDepartedAccounts(t.Context(), time.Now().Add(2*plc.RecoveryWindow)); err == nil {
+		t.Error("the former host did not report that the new host's repository is empty")
+	}
+	f.expectStatus(f.alice.DID, "")
+}

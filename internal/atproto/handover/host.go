@@ -14,7 +14,7 @@ type Hosting struct {
 	Fenced, Deactivated bool
 	// Moves are those that would end this host's authority. Invariant: Fenced is set if there are any.
 	Moves []Move
-	Rev   ids.TID // The revision of the head, which no transition changes.
+	Rev   ids.TID // The revision of the head, or zero for a placeholder. No transition changes it.
 }
 
 // Observe stops writes if the identity names another host or key.

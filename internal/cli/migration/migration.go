@@ -193,9 +193,10 @@ func (m *migration) getDestinationOptions() client.Options {
 // activateAccount also records the new head, so that the user's next read waits for the move.
 func (m *migration) activateAccount(ctx context.Context) error {
 	m.ReportProgress("Activating the account on " + m.state.Destination.Host)
-	err := m.requestActivation(ctx)
-	if client.HasErrorName(err, handover.ErrorRepoBehind) { // A delayed import has replaced the last one.
-		err = m.repeatUploadAndActivation(ctx)
+	err := m.completeAndActivate(ctx)
+	if client.HasErrorName(err, handover.ErrorRepoBehind) { // A delayed import or a restore has replaced the last import.
+		m.state.ImportedCommit = cid.CID{}
+		err = m.completeAndActivate(ctx)
 	}
 	if err != nil {
 		return err
@@ -207,14 +208,20 @@ func (m *migration) activateAccount(ctx context.Context) error {
 	return err
 }
 
-func (m *migration) repeatUploadAndActivation(ctx context.Context) error {
-	skippedBlobs, err := m.checkBlobSizes(ctx)
-	if err != nil {
+// completeAndActivate first uploads what the new host lacks, which it may have lost in a restore.
+func (m *migration) completeAndActivate(ctx context.Context) error {
+	var status struct{ Activated bool }
+	if err := m.destination.Query(ctx, "com.atproto.server.checkAccountStatus", nil, &status); err != nil {
 		return err
 	}
-	m.state.ImportedCommit = cid.CID{}
-	if err := m.uploadData(ctx, skippedBlobs); err != nil {
-		return err
+	if !status.Activated {
+		skippedBlobs, err := m.checkBlobSizes(ctx)
+		if err != nil {
+			return err
+		}
+		if err := m.uploadData(ctx, skippedBlobs); err != nil {
+			return err
+		}
 	}
 	return m.requestActivation(ctx)
 }

@@ -10,6 +10,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
@@ -143,6 +144,10 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 		}
 	}
 	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
+		if s.isAwaitingImport(change.Current, o.History) && !input.SkipPreviousHost {
+			return xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
+				"%s has moved here, and this host has none of its records; import an export, or send skipPreviousHost=true to start empty", account.DID)
+		}
 		updated := change.Account
 		change.AnnounceIdentity = updated.Fenced
 		change.SignHead = updated.Fenced || updated.RevisionFloor != 0
@@ -151,6 +156,15 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 		return s.applyTransition(change, func(h handover.Hosting) (handover.Hosting, error) { return h.Activate(o, input.Precondition) })
 	})
 	return err
+}
+
+// isAwaitingImport reports whether an identity that began elsewhere still has only the first, empty commit of this host.
+func (s *Service) isAwaitingImport(account *state.Repo, history plc.History) bool {
+	if !account.Deactivated || !hasNoCopy(account) || len(history.Operations) == 0 || s.namesThisHost(history.Operations[0].Data) {
+		return false
+	}
+	head, err := repo.DecodeHead(account.Block)
+	return err != nil || !head.Commit.Prev.Defined()
 }
 
 // revokeMoves publishes the operation that handover.Hosting.ShouldRevoke asks for.

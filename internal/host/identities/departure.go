@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -176,12 +177,8 @@ func (s *Service) eraseIfDeparted(ctx context.Context, did ids.DID, now time.Tim
 	if isArriving := index < 0 || account.RevisionFloor != 0; isArriving && slices.ContainsFunc(account.Sessions, isRecent) {
 		return nil
 	}
-	if head := ancestors[0]; !head.IsTombstone() {
-		minRev := account.Rev
-		if index < 0 && account.RevisionFloor == 0 {
-			minRev = 0 // Nothing was imported.
-		}
-		if err := s.confirmNewerCopy(ctx, account.DID, minRev, head.Data.Host()); err != nil {
+	if head := ancestors[0]; !head.IsTombstone() && account.RecordCount > 0 {
+		if err := s.confirmNewerCopy(ctx, account, head.Data.Host()); err != nil {
 			return fmt.Errorf("keeping %s, whose new host %.200q shows no newer copy: %w", account.DID, head.Data.Host(), err)
 		}
 	}
@@ -195,7 +192,7 @@ func (s *Service) eraseIfDeparted(ctx context.Context, did ids.DID, now time.Tim
 	return err
 }
 
-func (s *Service) confirmNewerCopy(ctx context.Context, did ids.DID, minRev ids.TID, host string) error {
+func (s *Service) confirmNewerCopy(ctx context.Context, account *state.Repo, host string) error {
 	hostURL, err := netclient.NormalizeURL(host)
 	if err != nil {
 		return err
@@ -203,12 +200,17 @@ func (s *Service) confirmNewerCopy(ctx context.Context, did ids.DID, minRev ids.
 	ctx, cancel := context.WithTimeout(ctx, backend.DirectoryTimeout)
 	defer cancel()
 	client := hostapi.NewClient(s.Network.HTTP(), hostURL)
-	status, err := client.GetRepoStatus(ctx, did)
+	status, err := client.GetRepoStatus(ctx, account.DID)
 	if err != nil || status.Status == hostapi.StatusDeleted {
 		return err
 	}
-	if !status.Active || status.Rev < minRev {
-		return fmt.Errorf("it has status %.40q and revision %s, expected at least %s", status.Status, status.Rev, minRev)
+	if !status.Active || status.Rev < account.Rev {
+		return fmt.Errorf("it has status %.40q and revision %s, expected at least %s", status.Status, status.Rev, account.Rev)
 	}
-	return nil
+	var description struct{ Collections []string }
+	err = client.XRPC.Query(ctx, "com.atproto.repo.describeRepo", url.Values{"repo": {string(account.DID)}}, &description)
+	if err == nil && len(description.Collections) == 0 {
+		err = fmt.Errorf("its repository is empty, and this host's has %d records", account.RecordCount)
+	}
+	return err
 }

@@ -30,8 +30,16 @@ func (s *Service) observeIdentity(ctx context.Context, account *state.Repo) (o h
 	return o, key, nil
 }
 
+func hasNoCopy(account *state.Repo) bool {
+	return account.RevisionFloor == 0 && account.RecordCount == 0
+}
+
 func newHosting(account *state.Repo, details state.Details) handover.Hosting {
-	return handover.Hosting{Fenced: account.Fenced, Deactivated: account.Deactivated, Moves: details.Moves, Rev: account.Rev}
+	hosting := handover.Hosting{Fenced: account.Fenced, Deactivated: account.Deactivated, Moves: details.Moves, Rev: account.Rev}
+	if hasNoCopy(account) {
+		hosting.Rev = 0 // This host signed the empty head itself, so its revision says nothing about a copy.
+	}
+	return hosting
 }
 
 // applyTransition adds a transition of package handover to change.

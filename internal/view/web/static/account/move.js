@@ -43,6 +43,11 @@ async function copyData(reportProgress) {
   const { rev } = await callHost('com.atproto.sync.getLatestCommit', { parameters });
   const repository = await readRepository(await sendToHost('com.atproto.sync.getRepo', { parameters, timeoutMs }));
   await destinationHost.callMethod('com.atproto.repo.importRepo', { input: repository, timeoutMs });
+  destinationHost.updateSession({ copy: { rev, missingCount: await copyAttachments(reportProgress) } });
+}
+
+/** Returns the number of files that the old host could not deliver. @param {ProgressListener} reportProgress */
+async function copyAttachments(reportProgress) {
   await destinationHost.callMethod('app.bsky.actor.putPreferences', { input: await callHost('app.bsky.actor.getPreferences') });
   let [blobCount, missingCount] = [0, 0];
   for await (const { blobs } of iteratePages((cursor) => destinationHost.callMethod('com.atproto.repo.listMissingBlobs', { parameters: { cursor } }))) {
@@ -50,12 +55,12 @@ async function copyData(reportProgress) {
       reportProgress(`Copying file ${++blobCount}`);
       const input = await fetchBlob(cid);
       if (!input) missingCount++;
-      else await destinationHost.callMethod('com.atproto.repo.uploadBlob', { input, timeoutMs }).catch((cause) => {
+      else await destinationHost.callMethod('com.atproto.repo.uploadBlob', { input, timeoutMs: TRANSFER_TIMEOUT_MS }).catch((cause) => {
         throw new Error(`The new host did not take the file in ${recordUri}. ${cause.message}`, { cause });
       });
     }
   }
-  destinationHost.updateSession({ copy: { rev, missingCount } });
+  return missingCount;
 }
 
 /** @param {string} token */
@@ -96,10 +101,11 @@ async function publishMove(token, reportProgress) {
 export async function completeMove(token, reportProgress) {
   const { did, hostUrl } = destinationHost.requireSession();
   if ((await resolveDid(did)).hostUrl !== hostUrl) await publishMove(token, reportProgress);
+  else await copyAttachments(reportProgress); // The new host may have been restored since.
   const activate = () => destinationHost.callMethod('com.atproto.server.activateAccount', { input: { minRev: getDestination()?.copy?.rev, skipPreviousHost: true } });
   await activate().catch(async (error) => {
     if (!hasErrorCode(error, 'RepoBehind')) throw error;
-    await copyData(reportProgress); // A delayed import has replaced the last one.
+    await copyData(reportProgress); // A delayed import or a restore has replaced the last import.
     await activate();
   });
   // The network no longer listens to the old host, so a failure there does no harm.
