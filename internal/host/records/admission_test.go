@@ -12,7 +12,7 @@ import (
 )
 
 func TestLargeBodiesShareABudget(t *testing.T) {
-	budgets := admission{requests: scheduler.NewBudget(1), largeBodies: scheduler.NewBudget(largeBodyBytes)}
+	budgets := admission{waiting: scheduler.NewBudget(1), largeBodies: scheduler.NewBudget(largeBodyBytes)}
 	handler := budgets.reserveMemory(func(_ http.ResponseWriter, r *http.Request, _ *state.Repo) error {
 		_, err := xrpc.ReadBody(r, MaxWriteRequestBytes)
 		return err

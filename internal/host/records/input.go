@@ -85,7 +85,7 @@ var batchActions = map[string]repo.Action{
 }
 
 func (s service) readWriteInput(r *http.Request, account *state.Repo) (input writeInput, err error) {
-	body, err := xrpc.ReadBody(r, MaxWriteRequestBytes)
+	body, err := s.budgets.readBody(r, account)
 	if err != nil {
 		return input, err
 	}

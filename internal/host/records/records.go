@@ -31,19 +31,21 @@ const (
 	maxDescribedCollections = 10_000
 )
 
-type service struct{ *backend.Backend }
+type service struct {
+	*backend.Backend
+	budgets admission
+}
 
 // Register adds the package's routes.
 func Register(b *backend.Backend) {
-	s := service{b}
-	budgets := newAdmission()
+	s := service{b, newAdmission()}
 	for nsid, handler := range map[string]backend.AccountHandler{
 		"com.atproto.repo.createRecord": s.createRecord,
 		"com.atproto.repo.putRecord":    s.putRecord,
 		"com.atproto.repo.deleteRecord": s.deleteRecord,
 		"com.atproto.repo.applyWrites":  s.applyWrites,
 	} {
-		b.Router.FrequentProcedure(nsid, b.Store.ServeWrite(b.Authenticate(budgets.reserveMemory(handler))))
+		b.Router.FrequentProcedure(nsid, b.Store.ServeWrite(b.Authenticate(s.budgets.reserveMemory(handler))))
 	}
 	b.Router.Query("com.atproto.repo.getRecord", b.Store.ServeRead(s.getRecord))
 	b.Router.Query("com.atproto.repo.listRecords", b.ScheduleRead(s.listRecords))
