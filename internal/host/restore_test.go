@@ -331,3 +331,19 @@ func TestRebootedHostNeedsOnlyOneWorkingRelay(t *testing.T) {
 	})
 	f.post(f.alice)
 }
+
+func TestRestoredHostDoesNotRelyOnARelayThatBannedIt(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.saveBackup()
+	f.replaceDisks()
+	f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		return strings.HasSuffix(r.URL.Path, "getHostStatus") && xrpc.WriteJSON(w, object{"status": "banned"}) == nil
+	}))
+	f.host.Start()
+	daemontest.WaitUntil(t, "the host reports the ban", func() error {
+		if err := f.host.Service.Ready(); !strings.Contains(fmt.Sprint(err), "banned") {
+			return fmt.Errorf("readiness = %v", err)
+		}
+		return nil
+	})
+}

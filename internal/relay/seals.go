@@ -3,6 +3,8 @@ package relay
 import (
 	"bytes"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -54,15 +56,19 @@ func (b *sealBuffer) moveToBatch(db *pebble.DB, update *pebble.Batch) error {
 	b.seals = nil
 	b.mutex.Unlock()
 	for key, seal := range seals {
-		stored, isStored, err := store.Get(db, []byte(key))
-		if err == nil && (isStored || seal.isAdmitted) && bytes.Compare(seal.data, stored) > 0 {
-			err = update.Set([]byte(key), seal.data, nil)
-		}
-		if err != nil {
+		if err := addLaterSeal(db, update, key, seal); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func addLaterSeal(db *pebble.DB, update *pebble.Batch, key string, seal receivedSeal) error {
+	stored, isStored, err := store.Get(db, []byte(key))
+	if err == nil && (isStored || seal.isAdmitted) && bytes.Compare(seal.data, stored) > 0 {
+		err = update.Set([]byte(key), seal.data, nil)
+	}
+	return err
 }
 
 // flush stores the seals without waiting for a batch of the engine.
@@ -90,14 +96,19 @@ func (r *Relay) handleListSeals(w http.ResponseWriter, request *http.Request) er
 	}
 	prefix := buildSealKey(hostURL, "")
 	bounds := store.PrefixBounds([]byte(prefix))
-	bounds.LowerBound = []byte(buildSealKey(hostURL, cursor) + "\x00")
+	bounds.LowerBound = []byte(buildSealKey(hostURL, cursor) + backfilledSuffix + "\x00")
 	page, byteCount := hostapi.SealList{Seals: []hostapi.ListedSeal{}}, 0
 	err = store.Scan(r.storage.db, bounds, func(key, seal []byte) error {
+		listed := hostapi.ListedSeal{DID: ids.DID(strings.TrimSuffix(string(key[len(prefix):]), backfilledSuffix)), Seal: bytes.Clone(seal)}
+		if last := len(page.Seals) - 1; last >= 0 && page.Seals[last].DID == listed.DID {
+			page.Seals[last].Seal = slices.MaxFunc([][]byte{page.Seals[last].Seal, listed.Seal}, bytes.Compare)
+			return nil
+		}
 		if byteCount >= maxSealPageBytes {
 			page.Cursor = string(page.Seals[len(page.Seals)-1].DID)
 			return store.ErrStopScan
 		}
-		page.Seals = append(page.Seals, hostapi.ListedSeal{DID: ids.DID(key[len(prefix):]), Seal: bytes.Clone(seal)})
+		page.Seals = append(page.Seals, listed)
 		byteCount += len(key) + len(seal)
 		return nil
 	})

@@ -60,7 +60,7 @@ func (s *Service) Recover(ctx context.Context, recovery Recovery) error {
 // GetRecoveryError returns what a running Recover waits for, or nil.
 func (s *Service) GetRecoveryError() error {
 	if err := s.recoveryError.Load(); err != nil {
-		return fmt.Errorf("the state may be old, and is not caught up (--recovery-timeout ends the wait for a peer that is down): %w", *err)
+		return fmt.Errorf("the state may be old, and is not caught up (--recovery-timeout ends the wait for a peer that cannot help): %w", *err)
 	}
 	return nil
 }
@@ -102,6 +102,10 @@ func (s *Service) attemptRecovery(ctx context.Context, recovery Recovery, starte
 		if err := s.Store.Execute(ctx, &mark); err != nil {
 			return err
 		}
+	}
+	followsHost := func(status RelayStatus) bool { return status.Status != "banned" && status.Status != "throttled" }
+	if isOld && !hasTimedOut && len(statuses) > 0 && !slices.ContainsFunc(statuses, followsHost) {
+		return errors.New("every relay has banned or throttled this host, so none has all of its events; add a --relay that has")
 	}
 	for {
 		if unreadable != nil && !hasTimedOut && (isOld || len(readableURLs) == 0) {

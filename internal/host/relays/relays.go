@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/platform/netclient"
@@ -54,8 +55,29 @@ func Register(b *backend.Backend, relayURLs []string) *Service {
 	// Store.Ready fails until recovery has read the relays' cursors, which a subscription could reset.
 	s.server = stream.NewServer(b.Node, stream.Config{Log: b.Store.Group.Events(), Ready: b.Store.Ready, Barrier: b.Store.WaitUntilCurrent})
 	b.Router.Query(stream.NSID, s.serveStream)
+	b.Router.Query(hostapi.MethodListSeals, b.ScheduleRead(s.listSeals))
 	b.Router.Query(MethodListSubscribers, b.RequireAdmin(s.listSubscribers))
 	return s
+}
+
+// listSeals lets a relay copy the seals whose events it has missed.
+func (s *Service) listSeals(w http.ResponseWriter, r *http.Request) error {
+	const pageSize = 200
+	seals, err := s.Store.ListSeals(r.URL.Query().Get("cursor"), pageSize)
+	if err != nil {
+		return err
+	}
+	page := hostapi.SealList{Seals: make([]hostapi.ListedSeal, len(seals))}
+	for index, seal := range seals {
+		page.Seals[index].DID = seal.Account.DID
+		if page.Seals[index].Seal, err = s.Store.GetSecrets().EncryptSeal(seal); err != nil {
+			return err
+		}
+	}
+	if len(seals) == pageSize {
+		page.Cursor = string(page.Seals[pageSize-1].DID)
+	}
+	return xrpc.WriteJSON(w, page)
 }
 
 // NewCrawlRequester returns a function that asks each relay to subscribe, unless it has recently agreed to.

@@ -10,8 +10,11 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/storage/store"
 )
 
 // Seal is the state of an account that no commit holds. The host publishes it encrypted and authenticated, and relays
@@ -88,6 +91,29 @@ func (s *Store) ReadSealTime(did ids.DID) (ids.TID, error) {
 	return ids.TID(binary.BigEndian.Uint64(row)), nil
 }
 
+// ListSeals returns the current seals of up to limit accounts whose DID sorts above after. An account that has not
+// changed since format 2 has none.
+func (s *Store) ListSeals(after string, limit int) (seals []*Seal, err error) {
+	bounds := store.PrefixBounds([]byte{tableSeal})
+	bounds.LowerBound = append(buildTextKey(tableSeal, after), 0)
+	err = s.View(func(snapshot pebble.Reader) error {
+		return store.Scan(snapshot, bounds, func(key, issuedAt []byte) error {
+			if len(seals) == limit {
+				return store.ErrStopScan
+			}
+			current, err := ReadRepo(snapshot, ids.DID(key[1:]))
+			if err != nil {
+				return err
+			}
+			seal := &Seal{IssuedAt: ids.TID(binary.BigEndian.Uint64(issuedAt)), Rev: max(current.Rev, current.RevisionFloor), Account: current.Account}
+			seal.Details, _, err = store.Get(snapshot, DetailsKey(current.DID))
+			seals = append(seals, seal)
+			return err
+		})
+	})
+	return seals, err
+}
+
 // SetSealTime stores the result of ReadSealTime for the command's account.
 func (c *Command) SetSealTime(issuedAt ids.TID) {
 	c.Set(buildTextKey(tableSeal, c.DID), encodeSealTime(issuedAt))
@@ -103,9 +129,9 @@ func (c *Command) FindRow(key []byte) (value []byte, isWritten bool) {
 	return nil, false
 }
 
-// NeedsNewSeal reports whether a differs from previous in more than its sessions, which change too often to publish.
+// NeedsNewSeal reports whether a differs from previous by more than a sign-in or a refresh, which are too frequent to publish.
 func (a *Account) NeedsNewSeal(previous *Account) bool {
 	compared := *a
 	compared.Version, compared.Sessions = previous.Version, previous.Sessions
-	return !bytes.Equal(compared.encode(nil), previous.encode(nil))
+	return len(a.Sessions) < len(previous.Sessions) || !bytes.Equal(compared.encode(nil), previous.encode(nil))
 }
