@@ -107,10 +107,7 @@ func TestVerifiedDeletesReleaseTheirFramesFromTheBudget(t *testing.T) {
 	n.waitUntilSynchronized(spammer)
 	n.waitUntilIdle()
 	resume := n.pauseSink()
-	for range maxBatchesInFlight { // These take the capacity of the sink, so the deletes stay in the output queue.
-		n.publish(spammer.commit(newPost()))
-		n.waitUntilDelivered(spammer)
-	}
+	n.fillPausedSink(spammer)
 	frameBytes := 0
 	for offset := range commitCount {
 		var deletes []repo.Write
@@ -132,6 +129,15 @@ func TestVerifiedDeletesReleaseTheirFramesFromTheBudget(t *testing.T) {
 	n.waitUntilIdle()
 	n.expectAppliedInOrder(spammer.log[1:]...)
 	n.expectFetches(spammer, 0, 0)
+}
+
+// fillPausedSink publishes small commits until the sink has all the batches that it takes, so that later output stays queued.
+func (n *testNetwork) fillPausedSink(account *testAccount) {
+	for batchCount := 0; batchCount < maxBatchesInFlight; {
+		n.publish(account.commit(newPost()))
+		n.waitUntilDelivered(account)
+		n.engine().withLock(func() { batchCount = n.engine().output.batchesInFlight })
+	}
 }
 
 // waitUntilDelivered waits until the engine has verified the account's last commit, whether or not the sink has it.

@@ -175,6 +175,7 @@ func TestFloodingHostStaysWithinItsBudget(t *testing.T) {
 	n, flooder := startWithAccount(t, asRelay, withoutAudit, func(n *testNetwork) { n.config.MemoryBytes = 2 * maxResidentBytes })
 	other := n.createAccount(n.hosts[1])
 	resume := n.pauseSink()
+	n.fillPausedSink(flooder)
 	const commitCount = 2 * maxResidentBytes / repo.MaxRecordSize
 	n.publish(flooder.commitLargeRecords(2 * maxResidentBytes)...)
 	n.hosts[1].stream.publish(other.log[0])
