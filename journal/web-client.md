@@ -52,6 +52,20 @@ Reads carry the last written revision for five minutes. After `NotYet` the clien
 behind and reads without it. Failing the page instead would make a lagging view unreadable for exactly the
 users who post.
 
+## One store of posts and profiles
+
+Each element used to own a copy of its post. Counts and quotes went stale, and the only cure was to drop every cached page after a
+write, which lost the position on Back. Reloading a page and scrolling to an anchor would need all of its "Load more" requests
+again. Elements now subscribe to one entity per post or profile, so a cached page is current when it returns, and 50 are kept.
+The references are weak in both directions except from element to entity, or a live entity would retain every page that had shown it.
+The store follows the user's own actions and whatever a later response reports. It does not poll for other people's changes.
+
+A draft stores its record key at the first attempt to post. Restoring only the text would have published it twice after a lost
+response and a reload.
+
+A view finds the post of a poll, but not the poll of a post. Asking for every post would add a request each, so the client names
+the poll in the post, and searches the author's host only in the Polls feed.
+
 ## What the tests missed
 
 A grid placement error put the body of every reply and repost in a feed into the avatar's column. The desktop

@@ -15,7 +15,7 @@ export async function callXrpc(url, method, { input, token, headers } = {}) {
     body: input && JSON.stringify(input),
     headers: { 'Content-Type': 'application/json', ...headers, ...(token && { Authorization: `Bearer ${token}` }) },
   })
-  const output = await response.json()
+  const output = JSON.parse((await response.text()) || '{}')
   assert.ok(response.ok, `${method}: ${JSON.stringify(output)}`)
   return output
 }

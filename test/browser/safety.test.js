@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict'
 import { test } from 'node:test'
 import { alterResponses, findButton, findPost, formatThreadRoute, openClient, waitForText } from './client.js'
-import { createAccount, createPost, createRecords, directoryUrl, hostUrls } from './network.js'
+import { callXrpc, createAccount, createPost, createRecords, directoryUrl, hostUrls } from './network.js'
 
 async function verifyAnchor(page) {
   await findButton(page.locator('.anchor'), 'Verify provenance').click()
@@ -30,20 +30,29 @@ test('provenance fails when the view alters a post', async (t) => {
     ['text', (post) => (post.record.text = 'I disagree'), /differs from the record signed/],
     ['added field', (post) => (post.record.facets = []), /differs from the record signed/],
     ['CID', (post) => (post.cid = sibling.cid), /differs from the record signed/],
-    ['invented post', (post) => (post.uri = post.uri.replace(/\w+$/, '3aaaaaaaaaaaa')), /has no such post/],
+    ['invented post', (post) => (post.uri = post.uri.replace(/\w+$/, '3aaaaaaaaaaaa')), /has no such post/, /^Not in the account now/],
     ['author', (post) => Object.assign(post.author, { did: other.did, handle: other.handle }), /The view attributes/],
     ['handle', (post) => (post.author.handle = other.handle), /does not claim/],
     ['image origin', (post) => (post.embed = { images: [{ fullsize: `${hostUrls[1]}/image` }] }), /loads the images from/],
   ]
-  for (const [name, alter, expected] of alterations) {
+  for (const [name, alter, expected, expectedHeading = /^Verification failed/] of alterations) {
     await t.test(name, async () => {
       await alterResponses(page, 'app.bsky.feed.getPostThread', ({ thread }) => alter(thread.post))
       await page.reload()
       const report = await verifyAnchor(page)
-      assert.match(report, /^Verification failed/)
+      assert.match(report, expectedHeading)
       assert.match(report, expected)
     })
   }
+})
+
+test('a handle that has changed since the page loaded is not reported as a forgery', async (t) => {
+  const account = await createAccount('earlier')
+  const page = await openClient(t, { route: formatThreadRoute(await createPost(account, 'Signed before')) })
+  await findPost(page, 'Signed before').waitFor()
+  const handle = account.handle.replace('earlier', 'later')
+  await callXrpc(account.hostUrl, 'com.atproto.identity.updateHandle', { input: { handle }, token: account.accessJwt })
+  assert.match(await verifyAnchor(page), new RegExp(`^Verified in your browser.*@${handle} signed exactly this post`))
 })
 
 test('an unreachable host or an oversized proof is not reported as a forgery', async (t) => {

@@ -18,7 +18,7 @@ interface Profile {
   followersCount?: number;
   followsCount?: number;
   postsCount?: number;
-  viewer?: { following?: string; followedBy?: string };
+  viewer?: { following?: string; followedBy?: string; blocking?: string };
 }
 
 interface FacetFeature { $type: string; uri?: string; did?: string; tag?: string }
@@ -28,6 +28,9 @@ interface RecordImage { image: BlobRef; alt: string; aspectRatio?: AspectRatio }
 interface RecordEmbed {
   $type: string;
   images?: RecordImage[];
+  items?: RecordImage[];
+  video?: BlobRef;
+  alt?: string;
   external?: { uri: string; title: string; description: string };
   media?: RecordEmbed;
   record?: Partial<StrongRef> & { record?: StrongRef };
@@ -39,10 +42,12 @@ interface PostRecord {
   facets?: Facet[];
   embed?: RecordEmbed;
   reply?: { root: StrongRef; parent: StrongRef };
+  /** An extension, because a view finds the post of a poll but not the poll of a post. */
+  pollUri?: string;
 }
 
-interface QuoteView { uri?: string; author?: Profile; value?: PostRecord; record?: QuoteView }
-interface EmbedView { images?: { fullsize: string }[]; media?: EmbedView; record?: QuoteView }
+interface QuoteView { uri?: string; cid?: string; author?: Profile; value?: PostRecord; embeds?: EmbedView[]; record?: QuoteView }
+interface EmbedView { images?: { fullsize: string }[]; items?: { fullsize: string }[]; playlist?: string; media?: EmbedView; record?: QuoteView }
 
 interface Post extends StrongRef {
   author: Profile;
@@ -53,10 +58,13 @@ interface Post extends StrongRef {
   likeCount?: number;
   quoteCount?: number;
   viewer?: { like?: string; repost?: string };
+  /** The client adds these. */
+  isDeleted?: boolean;
+  pollOptions?: { text: string; voteCount: number; viewerVote?: string }[];
 }
 
 interface FeedItem { post: Post; reason?: { by?: Profile }; reply?: { parent: Partial<Post> } }
-interface Thread { post?: Post; parent?: Thread; replies?: Thread[] }
+interface Thread { uri?: string; post?: Post; parent?: Thread; replies?: Thread[] }
 interface Feed { uri: string; displayName: string; description?: string; requiresViewer?: boolean }
 
 interface AccountNotification {
@@ -89,8 +97,13 @@ type ProgressListener = (text: string) => void;
 interface Withdrawal { repo: string; collection: string; rkey: string; timeMs: number }
 interface Identity { did: string; documentUrl: string; hostUrl: string; signingKey: string; handles: string[] }
 interface PreparedImage { blob: Blob; aspectRatio: AspectRatio }
-interface Draft { text: string; images: (PreparedImage & { alt: string })[]; parent?: Post; quoted?: Post }
+interface Attachment { name: string; alt: string; blob: Blob; aspectRatio?: AspectRatio }
+interface DraftReferences { parent?: Post; quoted?: Post }
+interface Draft extends DraftReferences { text: string; attachments: Attachment[]; pollOptions?: string[] }
+/** A field of a subject's viewer state. */
+type Relation = 'like' | 'repost' | 'following' | 'blocking';
 
-interface Page { title: string; content: Child[]; focusTarget?: HTMLElement }
+/** Back loads a volatile page again. */
+interface Page { title: string; content: Child[]; focusTarget?: HTMLElement; isVolatile?: boolean }
 /** segments is the decoded path after the page's name. */
 type PageLoader = (segments: string[], query: URLSearchParams) => Page | Promise<Page>;

@@ -20,9 +20,9 @@ import (
 )
 
 // contentSecurityPolicy allows only the embedded scripts and styles, and no conversion of a string
-// to markup. Images and requests can go to any origin, because an account can be on any host.
+// to markup. Media and requests can go to any origin, because an account can be on any host.
 const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; " +
-	"img-src http: https: blob:; connect-src http: https:; base-uri 'none'; form-action 'none'; " +
+	"img-src http: https: blob:; media-src http: https:; connect-src http: https:; base-uri 'none'; form-action 'none'; " +
 	"frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
 
 //go:embed static

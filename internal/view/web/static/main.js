@@ -1,6 +1,7 @@
 // The entry point: connects the pages, the router and the shell.
 
-import { watchAccount } from './api/session.js';
+import { refreshHandle, watchAccount } from './api/session.js';
+import { posts, profiles } from './api/store.js';
 import { startWithdrawals } from './api/writes.js';
 import { loadAccountPage } from './pages/account.js';
 import { loadEditProfilePage } from './pages/edit-profile.js';
@@ -12,18 +13,21 @@ import { loadSignInPage, resumeAuthorization } from './pages/sign-in.js';
 import { loadSignUpPage } from './pages/sign-up.js';
 import { loadReactionsPage, loadThreadPage } from './pages/thread.js';
 import { showToast } from './ui/feedback.js';
-import { reloadPage, startRouter } from './ui/router.js';
+import { reloadAllPages, startRouter } from './ui/router.js';
 import { createShell } from './ui/shell.js';
 
 await resumeAuthorization();
 const shell = createShell();
 watchAccount(() => {
+  posts.clear();
+  profiles.clear();
   shell.renderAccount();
-  reloadPage();
+  reloadAllPages();
 });
 addEventListener('staleread', () => showToast('Your last change is saved at your host, but this view does not show it yet.'));
 addEventListener('accountmoved', () => showToast('Your account has moved to another host. Sign in again.'));
 startWithdrawals();
+refreshHandle();
 startRouter(shell.main, new Map(Object.entries({
   '': loadFeedPage,
   'feed': loadFeedPage,

@@ -1,44 +1,20 @@
 // DPoP proofs (RFC 9449). Each key is stored in IndexedDB and cannot be exported, so a copied token is useless.
 
 import { computeSha256, formatBase64Url } from '../proof/encoding.js';
+import { readValue, writeValue } from './database.js';
 import { hasErrorCode, sendRequest } from './xrpc.js';
 /** @import { RequestOptions } from './xrpc.js' */
 
 export const ES256 = { name: 'ECDSA', namedCurve: 'P-256', hash: 'SHA-256' };
-const KEY_STORE = 'keys';
 
 /** @type {Map<string, string>} By origin. */
 const nonces = new Map();
-/** @type {Promise<IDBDatabase> | undefined} */
-let database;
-
-/** @template T @param {IDBRequest<T>} request @returns {Promise<T>} */
-function waitForResult(request) {
-  return new Promise((resolve, reject) => Object.assign(request, { onsuccess: () => resolve(request.result), onerror: () => reject(request.error) }));
-}
-
-/** Resolves once the transaction is committed. @template T @param {IDBTransactionMode} mode @param {(store: IDBObjectStore) => IDBRequest<T>} operation @returns {Promise<T>} */
-async function accessKeys(mode, operation) {
-  if (!database) {
-    const opening = indexedDB.open('mumble');
-    opening.onupgradeneeded = () => opening.result.createObjectStore(KEY_STORE);
-    database = waitForResult(opening);
-  }
-  const transaction = (await database).transaction(KEY_STORE, mode);
-  const request = operation(transaction.objectStore(KEY_STORE));
-  return new Promise((resolve, reject) => Object.assign(transaction, { oncomplete: () => resolve(request.result), onabort: () => reject(transaction.error) }));
-}
 
 /** Returns the ID of a new key. */
 export async function createProofKey() {
   const [keyId, keyPair] = [crypto.randomUUID(), await crypto.subtle.generateKey(ES256, false, ['sign'])];
-  await accessKeys('readwrite', (store) => store.put(keyPair, keyId));
+  await writeValue(keyId, keyPair);
   return keyId;
-}
-
-/** @param {string} keyId */
-export function deleteProofKey(keyId) {
-  return accessKeys('readwrite', (store) => store.delete(keyId));
 }
 
 /** Returns SHA-256 in base64url, as in the ath claim and in a PKCE challenge. @param {string} text */
@@ -51,7 +27,7 @@ export class MissingKeyError extends Error {}
 /** @param {string} keyId @param {object} claims */
 async function signProof(keyId, claims) {
   /** @type {CryptoKeyPair | undefined} */
-  const keyPair = await accessKeys('readonly', (store) => store.get(keyId));
+  const keyPair = await readValue(keyId);
   if (!keyPair) throw new MissingKeyError('This browser has deleted the key of your session.');
   const { kty, crv, x, y } = await crypto.subtle.exportKey('jwk', keyPair.publicKey);
   const segments = [{ typ: 'dpop+jwt', alg: 'ES256', jwk: { kty, crv, x, y } }, { ...claims, jti: crypto.randomUUID(), iat: Math.floor(Date.now() / 1000) }];

@@ -4,16 +4,21 @@ import { resolveHandle } from './identity.js';
 import { parseWebUrl } from './syntax.js';
 import { XrpcError } from './xrpc.js';
 
-const FACET_PATTERN = /(?<=^|[\s(])(?:https?:\/\/[^\s<>"]+|@[a-z0-9-]+(?:\.[a-z0-9-]+)+|#(?!\d+\b)[\p{L}\p{M}\p{N}_]{1,64})/giu;
+/** A facet starts anywhere outside a word, a path or a character reference. */
+const FACET_PATTERN = /(?<![\p{L}\p{N}_/.&#@])(?:(?:https?:\/\/|www\.)[^\s<>"]+|@[a-z0-9-]+(?:\.[a-z0-9-]+)+|#(?!\d+\b|\p{M})[\p{L}\p{M}\p{N}_]{1,64})/giu;
+const OPENING_BRACKETS = new Map([[')', '('], [']', '['], ['}', '{']]);
 
 /** @param {string} text */
 function countBytes(text) {
   return new TextEncoder().encode(text).length;
 }
 
-/** Removes sentence punctuation, but keeps a parenthesis that belongs to a URL. @param {string} token */
+/** Removes sentence punctuation, and each closing bracket that the URL did not open. @param {string} token @returns {string} */
 function trimPunctuation(token) {
-  return token.replace(token.includes('(') ? /[.,;:!?]+$/ : /[.,;:!?)]+$/, '');
+  const trimmed = token.replace(/[.,;:!?'’”»。、）」]+$/, '');
+  const closing = trimmed.slice(-1);
+  const opening = OPENING_BRACKETS.get(closing);
+  return opening && trimmed.split(closing).length > trimmed.split(opening).length ? trimPunctuation(trimmed.slice(0, -1)) : trimmed;
 }
 
 /** A handle that no account has stays plain text. @param {string} handle @returns {Promise<FacetFeature | undefined>} */
@@ -30,7 +35,7 @@ async function createMention(handle) {
 async function createFeature(token) {
   if (token.startsWith('#')) return { $type: 'app.bsky.richtext.facet#tag', tag: token.slice(1) };
   if (token.startsWith('@')) return createMention(token.slice(1));
-  const url = parseWebUrl(token);
+  const url = parseWebUrl(token.replace(/^www\./i, 'https://$&'));
   return url && { $type: 'app.bsky.richtext.facet#link', uri: url.href };
 }
 

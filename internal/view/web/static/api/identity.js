@@ -14,6 +14,11 @@ function locateDocument(did) {
   return `${config.directoryUrl}/${did}`;
 }
 
+/** @param {{alsoKnownAs?: string[]}} identity */
+function listHandles({ alsoKnownAs = [] }) {
+  return alsoKnownAs.filter((alias) => alias.startsWith('at://')).map((alias) => alias.slice('at://'.length).toLowerCase());
+}
+
 /** @param {string} did @returns {Promise<Identity>} */
 export async function resolveDid(did) {
   const documentUrl = locateDocument(did);
@@ -24,10 +29,14 @@ export async function resolveDid(did) {
   const endpoint = findEntry(didDocument.service, '#atproto_pds')?.serviceEndpoint;
   const signingKey = findEntry(didDocument.verificationMethod, '#atproto')?.publicKeyMultibase;
   if (!endpoint || !signingKey) throw new Error(`${documentUrl} lacks a host or a signing key.`);
-  /** @type {string[]} */
-  const aliases = didDocument.alsoKnownAs ?? [];
-  const handles = aliases.filter((alias) => alias.startsWith('at://')).map((alias) => alias.slice('at://'.length).toLowerCase());
-  return { did, documentUrl, hostUrl: normalizeServerUrl(endpoint), signingKey, handles };
+  return { did, documentUrl, hostUrl: normalizeServerUrl(endpoint), signingKey, handles: listHandles(didDocument) };
+}
+
+/** Returns every handle that a did:plc has claimed. @param {Identity} identity @returns {Promise<string[]>} */
+export async function fetchFormerHandles({ did, documentUrl }) {
+  /** @type {{alsoKnownAs?: string[]}[]} */
+  const operations = did.startsWith('did:plc:') ? await (await sendRequest(`${documentUrl}/log`)).json() : [];
+  return operations.flatMap(listHandles);
 }
 
 /** Returns the DID that the view reports for handle. @param {string} handle @returns {Promise<string>} */

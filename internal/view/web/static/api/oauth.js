@@ -1,7 +1,8 @@
 // The client side of the OAuth profile of AT Protocol. The user enters the password on the host's own page.
 
 import { config } from './config.js';
-import { createProofKey, deleteProofKey, hashText, sendWithProof } from './dpop.js';
+import { deleteValue } from './database.js';
+import { createProofKey, hashText, sendWithProof } from './dpop.js';
 import { parseWebUrl } from './syntax.js';
 import { XrpcError, hasErrorCode, readJson, sendRequest } from './xrpc.js';
 
@@ -86,6 +87,6 @@ export async function revokeTokens({ keyId, revocationUrl }, token) {
   try {
     if (revocationUrl) await postForm(keyId, revocationUrl, { token });
   } finally {
-    await deleteProofKey(keyId);
+    await deleteValue(keyId);
   }
 }

@@ -1,13 +1,17 @@
 // Writes to the user's repository.
 
 import { detectFacets } from './facets.js';
+import { resolveDid } from './identity.js';
 import { callHost, requireSession } from './session.js';
 import { parseAtUri } from './syntax.js';
 import { queryView } from './view.js';
 import { retryWrite, writeRecord } from './writes.js';
-import { hasErrorCode } from './xrpc.js';
+import { callXrpc, hasErrorCode } from './xrpc.js';
 /** @import { NewRecord } from './writes.js' */
 
+export const POLL_COLLECTION = 'social.mumble.poll.poll';
+/** @type {Record<Relation, string>} The collection of each. */
+export const RELATIONS = { like: 'app.bsky.feed.like', repost: 'app.bsky.feed.repost', following: 'app.bsky.graph.follow', blocking: 'app.bsky.graph.block' };
 const PROFILE_KEY = { collection: 'app.bsky.actor.profile', rkey: 'self' };
 
 /** @param {string} uri @param {string} collection */
@@ -20,20 +24,20 @@ export async function deleteRecord(uri, collection) {
   await retryWrite(() => writeRecord('deleteRecord', { collection, rkey: target.rkey }));
 }
 
-/** Returns the URI of the user's like, repost or follow of subject. @param {string} collection @param {string | StrongRef} subject */
-async function findOwnRecord(collection, subject) {
-  if (typeof subject === 'string') return (await queryView('app.bsky.actor.getProfiles', { actors: subject })).profiles[0]?.viewer?.following;
-  const { posts } = await queryView('app.bsky.feed.getPosts', { uris: subject.uri });
-  return posts[0]?.viewer?.[collection.slice(collection.lastIndexOf('.') + 1)];
+/** Returns the URI of the user's record about subject. @param {Relation} relation @param {string | StrongRef} subject */
+async function findOwnRecord(relation, subject) {
+  const output = await (typeof subject === 'string' ? queryView('app.bsky.actor.getProfiles', { actors: subject }) : queryView('app.bsky.feed.getPosts', { uris: subject.uri }));
+  return (output.profiles ?? output.posts)[0]?.viewer?.[relation];
 }
 
 /**
  * Deletes the records that other devices made for the same subject as the one at deletedUri.
- * @param {string} deletedUri @param {string} collection @param {string | StrongRef} subject
+ * @param {string} deletedUri @param {Relation} relation @param {string | StrongRef} subject
  */
-export async function deleteDuplicates(deletedUri, collection, subject) {
+export async function deleteDuplicates(deletedUri, relation, subject) {
+  const collection = RELATIONS[relation];
   const getTarget = (/** @type {string | StrongRef} */ value) => (typeof value === 'string' ? value : value.uri);
-  for (let uri; (uri = await findOwnRecord(collection, subject)) && uri !== deletedUri; deletedUri = uri) {
+  for (let uri; (uri = await findOwnRecord(relation, subject)) && uri !== deletedUri; deletedUri = uri) {
     // The view must not be able to have the records of other subjects deleted.
     const { value } = await callHost('com.atproto.repo.getRecord', { parameters: { repo: requireSession().did, collection, rkey: parseAtUri(uri).rkey } });
     if (getTarget(value.subject) !== getTarget(subject)) throw new Error(`The view named ${uri}, which has another subject.`);
@@ -48,24 +52,31 @@ export function getStrongRef({ uri, cid }) {
 
 /** @param {Blob} blob @returns {Promise<BlobRef>} */
 async function uploadBlob(blob) {
-  return (await callHost('com.atproto.repo.uploadBlob', { input: blob, timeoutMs: 120_000 })).blob;
+  return (await callHost('com.atproto.repo.uploadBlob', { input: blob, timeoutMs: 10 * 60_000 })).blob;
+}
+
+/** @param {Attachment[]} attachments */
+async function buildMedia(attachments) {
+  const [{ blob, alt }] = attachments;
+  if (blob.type.startsWith('video/')) return { $type: 'app.bsky.embed.video', video: await uploadBlob(blob), alt };
+  const uploads = attachments.map(async ({ blob, alt, aspectRatio }) => ({ image: await uploadBlob(blob), alt, aspectRatio }));
+  return { $type: 'app.bsky.embed.images', images: await Promise.all(uploads) };
 }
 
 /** @param {Draft} draft */
-async function buildEmbed({ images, quoted }) {
-  const uploads = images.map(async ({ blob, alt, aspectRatio }) => ({ image: await uploadBlob(blob), alt, aspectRatio }));
-  const media = images.length > 0 ? { $type: 'app.bsky.embed.images', images: await Promise.all(uploads) } : undefined;
+async function buildEmbed({ attachments, quoted }) {
+  const media = attachments.length > 0 ? await buildMedia(attachments) : undefined;
   const record = quoted && { $type: 'app.bsky.embed.record', record: getStrongRef(quoted) };
   return media && record ? { $type: 'app.bsky.embed.recordWithMedia', media, record } : (media ?? record);
 }
 
-/** @param {NewRecord} post @param {Draft} draft */
-export async function savePost(post, draft) {
+/** @param {NewRecord} post @param {Draft} draft @param {string} [pollUri] */
+export async function savePost(post, draft, pollUri) {
   const { text, parent } = draft;
   const [facets, embed] = await Promise.all([detectFacets(text), buildEmbed(draft)]);
   const reply = parent && { root: getStrongRef(parent.record.reply?.root ?? parent), parent: getStrongRef(parent) };
   const langs = [navigator.language.split(/[-@]/)[0]];
-  return post.save({ text, facets: facets.length > 0 ? facets : undefined, embed, reply, langs });
+  return post.save({ text, facets: facets.length > 0 ? facets : undefined, embed, reply, langs, pollUri });
 }
 
 /** Returns the host's copy of the profile. @returns {Promise<{cid: string | null, value: Partial<Profile>}>} */
@@ -78,12 +89,21 @@ export async function getProfileRecord() {
   }
 }
 
-/**
- * Keeps the other fields of previous, and fails if the profile has changed since previous was read.
- * @param {Awaited<ReturnType<typeof getProfileRecord>>} previous
- * @param {{displayName: string, description: string, avatar?: Blob}} changes
- */
-export async function updateProfile(previous, { avatar, ...texts }) {
-  const record = { ...previous.value, $type: PROFILE_KEY.collection, ...texts, ...(avatar && { avatar: await uploadBlob(avatar) }) };
-  await retryWrite(() => writeRecord('putRecord', { ...PROFILE_KEY, record, swapRecord: previous.cid }));
+/** Keeps every other field, also one that another device has just changed. @param {Partial<Profile>} texts @param {Blob} [avatar] */
+export async function updateProfile(texts, avatar) {
+  const changes = { ...texts, ...(avatar && { avatar: await uploadBlob(avatar) }) };
+  await retryWrite(async () => {
+    const { cid, value } = await getProfileRecord();
+    await writeRecord('putRecord', { ...PROFILE_KEY, record: { ...value, $type: PROFILE_KEY.collection, ...changes }, swapRecord: cid });
+  });
+}
+
+/** Searches the author's latest polls, for a post that does not name its own. @param {Post} post @returns {Promise<string>} */
+export async function findPollUri({ uri, author }) {
+  const parameters = { repo: author.did, collection: POLL_COLLECTION, limit: 100 };
+  /** @type {{records: {uri: string, value: {post?: string}}[]}} */
+  const { records } = await callXrpc((await resolveDid(author.did)).hostUrl, 'com.atproto.repo.listRecords', { parameters });
+  const poll = records.find(({ value }) => value.post === uri);
+  if (!poll) throw new Error("It is not among the author's latest polls.");
+  return poll.uri;
 }

@@ -63,6 +63,12 @@ export async function signUp(hostUrl, input) {
   await adoptSession({ ...(await callXrpc(hostUrl, 'com.atproto.server.createAccount', { input })), hostUrl, oauth: undefined });
 }
 
+/** Learns of a handle that was changed on another device. After a failure, the stored one stays. */
+export async function refreshHandle() {
+  const { did, handle } = await callHost('com.atproto.server.getSession').catch(() => ({}));
+  if (did && did === getSession()?.did) currentHost.updateSession({ handle });
+}
+
 export async function signOut() {
   await Promise.all([currentHost, destinationHost].filter((host) => host.getSession()).map((host) => host.signOut()));
 }

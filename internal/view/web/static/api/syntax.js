@@ -40,9 +40,15 @@ export function formatBlobUrl(hostUrl, did, blob) {
   return `${hostUrl}/xrpc/com.atproto.sync.getBlob?${new URLSearchParams({ did, cid: blob.ref?.$link ?? blob.cid ?? '' })}`;
 }
 
-/** Returns the origin that the view names for the images of post, if it has any. @param {Post} post */
+/** Returns the origin that the view names for the images or the video of post, if it has any. @param {Post} post */
 export function getImageOrigin({ embed }) {
-  return parseWebUrl((embed?.media ?? embed)?.images?.[0]?.fullsize)?.origin;
+  const media = embed?.media ?? embed;
+  return parseWebUrl(media?.playlist ?? (media?.images ?? media?.items)?.[0]?.fullsize)?.origin;
+}
+
+/** @param {PostRecord} record */
+export function getQuotedUri({ embed }) {
+  return (embed?.record?.record ?? embed?.record)?.uri;
 }
 
 const TID_ALPHABET = '234567abcdefghijklmnopqrstuvwxyz';

@@ -36,14 +36,16 @@ export async function retryWrite(write) {
 
 /** A record that exists at most once, however often it is saved. */
 export class NewRecord {
-  /** Whether a request may have reached the host, although none has succeeded. */
-  isUnconfirmed = false;
+  /** Whether a request may have reached the host. */
+  mayExist = false;
   #isWithdrawn = false;
   #key;
 
-  /** @param {string} collection */
-  constructor(collection) {
-    this.#key = { repo: requireSession().did, collection, rkey: generateTid() };
+  /** @param {string} collection @param {{rkey: string, mayExist: boolean}} [state] That of a record that an earlier page has tried to save. */
+  constructor(collection, { rkey, mayExist } = { rkey: generateTid(), mayExist: false }) {
+    this.#key = { repo: requireSession().did, collection, rkey };
+    this.mayExist = mayExist;
+    this.uri = `at://${this.#key.repo}/${collection}/${rkey}`;
   }
 
   /** Returns the record's URI. @param {object} fields @returns {Promise<string>} */
@@ -51,14 +53,13 @@ export class NewRecord {
     const record = { $type: this.#key.collection, createdAt: new Date().toISOString(), ...fields };
     return retryWrite(async () => {
       if (this.#isWithdrawn) throw new Error('The record was discarded.');
-      const wasUnconfirmed = this.isUnconfirmed;
-      this.isUnconfirmed = true;
+      const mayHaveExisted = this.mayExist;
+      this.mayExist = true;
       try {
-        const { uri } = await writeRecord(wasUnconfirmed ? 'putRecord' : 'createRecord', { ...this.#key, record });
-        this.isUnconfirmed = false;
+        const { uri } = await writeRecord(mayHaveExisted ? 'putRecord' : 'createRecord', { ...this.#key, record });
         return uri;
       } catch (error) {
-        this.isUnconfirmed = wasUnconfirmed || isServiceFailure(error);
+        this.mayExist = mayHaveExisted || isServiceFailure(error);
         throw error;
       }
     }).catch((cause) => {
@@ -67,10 +68,10 @@ export class NewRecord {
     });
   }
 
-  /** Deletes an unconfirmed record as soon as the host answers, also after a reload. */
+  /** Deletes the record as soon as the host answers, also after a reload. */
   withdraw() {
     this.#isWithdrawn = true;
-    if (!this.isUnconfirmed) return;
+    if (!this.mayExist) return;
     storeWithdrawals([...listWithdrawals(), { ...this.#key, timeMs: Date.now() }]);
     sendWithdrawals();
   }

@@ -1,13 +1,16 @@
-// The pages for the handle, the recovery key and deactivation.
+// The pages for blocks, the handle, the recovery key and deactivation.
 
 import { fetchRotationKeys, generateRecoveryKey, publishRecoveryKey } from '../account/keys.js';
 import { callHost, currentHost, requireSession } from '../api/session.js';
+import { profiles } from '../api/store.js';
 import { normalizeIdentifier } from '../api/syntax.js';
 import { callXrpc } from '../api/xrpc.js';
 import { renderCodeFields, saveFile } from '../ui/account-forms.js';
+import { renderActorRow, renderBlockButton } from '../ui/actor.js';
 import { createElement } from '../ui/dom.js';
 import { renderButton, showToast } from '../ui/feedback.js';
 import { IDENTIFIER_ATTRIBUTES, renderField, renderForm, renderSubmitButton } from '../ui/forms.js';
+import { loadViewList } from '../ui/list.js';
 import { navigateTo } from '../ui/router.js';
 
 /** @param {string} message */
@@ -26,6 +29,7 @@ export async function loadHandlePage() {
     const input = { handle: name.includes('.') ? name : name + domain };
     await callHost('com.atproto.identity.updateHandle', { input });
     currentHost.updateSession(input);
+    profiles.findEntity(did)?.updateFields(input);
     await returnToAccount(`You are now @${input.handle}.`);
   };
   const hint = `A name without a dot gets the ending ${domain}. For a domain of your own, first give _atproto.DOMAIN the TXT record did=${did}.`;
@@ -67,4 +71,10 @@ export async function loadDeactivationPage() {
   const explanation = active ? 'Your profile and posts will be hidden, and you cannot post. Nothing is deleted, and you can reactivate here.' : `Your account is hidden. Its status is "${status}".`;
   const title = active ? 'Deactivate' : 'Reactivate';
   return { title, content: [renderForm(changeStatus, createElement('p', {}, explanation), renderSubmitButton(title))] };
+}
+
+/** @returns {Promise<Page>} */
+export async function loadBlocksPage() {
+  const query = { nsid: 'app.bsky.graph.getBlocks', outputField: 'blocks', emptyText: 'You have blocked no one.' };
+  return { title: 'Blocked accounts', content: [await loadViewList({ ...query, renderItem: (actor) => renderActorRow(actor, renderBlockButton) })] };
 }

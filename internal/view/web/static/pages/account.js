@@ -7,10 +7,12 @@ import { describeMissingFiles, renderHostPageLink, renderProgress, saveFile } fr
 import { createElement } from '../ui/dom.js';
 import { renderButton } from '../ui/feedback.js';
 import { renderFacts } from '../ui/format.js';
-import { loadDeactivationPage, loadHandlePage, loadRecoveryKeyPage } from './account-settings.js';
+import { loadBlocksPage, loadDeactivationPage, loadHandlePage, loadRecoveryKeyPage } from './account-settings.js';
 import { loadMovePage } from './move.js';
 
-const SUBPAGES = new Map(Object.entries({ 'handle': loadHandlePage, 'recovery-key': loadRecoveryKeyPage, 'move': loadMovePage, 'deactivation': loadDeactivationPage }));
+const SUBPAGES = new Map(Object.entries({
+  'blocks': loadBlocksPage, 'handle': loadHandlePage, 'recovery-key': loadRecoveryKeyPage, 'move': loadMovePage, 'deactivation': loadDeactivationPage,
+}));
 
 function leaveAccount() {
   history.replaceState(null, '', '#/');
@@ -28,7 +30,12 @@ function renderSubpageLink(name, label) {
 }
 
 /** @type {PageLoader} */
-export function loadAccountPage([subpage]) {
+export async function loadAccountPage([subpage]) {
+  return { ...(await (SUBPAGES.get(subpage) ?? loadOverview)()), isVolatile: true };
+}
+
+/** @returns {Page} */
+function loadOverview() {
   const { handle, did, hostUrl } = requireSession();
   const { status, reportProgress } = renderProgress();
   const downloadBackup = async () => {
@@ -36,7 +43,7 @@ export function loadAccountPage([subpage]) {
     saveFile(`${handle}.tar`, archive);
     reportProgress(`The backup is ready.${describeMissingFiles(missingCount)}`);
   };
-  return SUBPAGES.get(subpage)?.() ?? {
+  return {
     title: 'Account',
     content: [createElement('div', { class: 'stack' },
       renderFacts({ Handle: `@${handle}`, DID: did, Host: hostUrl, View: location.origin }),
@@ -45,6 +52,7 @@ export function loadAccountPage([subpage]) {
         renderSubpageLink('handle', 'Change handle'),
         renderSubpageLink('recovery-key', 'Recovery key'),
         renderSubpageLink('move', getDestination() ? 'Continue the move' : 'Move to another host')),
+      ...renderSection('Other accounts', 'Blocks are public, and hide each of the two accounts from the other.', renderSubpageLink('blocks', 'Blocked accounts')),
       ...renderSection('Your data', 'Your repository is one signed file with every post, like and follow. A backup also has your images, videos and preferences.',
         renderButton('Download backup', downloadBackup, 'tinted'),
         renderButton('Download repository', async () => saveFile(`${handle}.car`, await fetchRepository()), 'tinted')),

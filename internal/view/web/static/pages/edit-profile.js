@@ -18,7 +18,8 @@ export async function loadEditProfilePage() {
   const saveProfile = async () => {
     const file = avatarInput.files?.[0];
     const avatar = file && (await prepareImage(file, MAX_AVATAR_SIDE_PIXELS)).blob;
-    await updateProfile(previous, { displayName: nameInput.value.trim(), description: descriptionInput.value.trim(), avatar });
+    const changedInputs = Object.entries({ displayName: nameInput, description: descriptionInput }).filter(([, input]) => input.value !== input.defaultValue);
+    await updateProfile(Object.fromEntries(changedInputs.map(([name, input]) => [name, input.value.trim()])), avatar);
     await navigateTo(formatRoute('profile', requireSession().did));
   };
   const form = renderForm(saveProfile,
@@ -26,5 +27,5 @@ export async function loadEditProfilePage() {
     renderField('Description', descriptionInput, 'Up to 256 characters.'),
     renderField('Avatar', avatarInput),
     renderSubmitButton('Save'));
-  return { title: 'Edit profile', content: [form], focusTarget: nameInput };
+  return { title: 'Edit profile', content: [form], focusTarget: nameInput, isVolatile: true };
 }

@@ -23,7 +23,8 @@ function renderWelcome() {
 
 /** @param {string} nsid @param {QueryParameters} parameters @param {string} emptyText */
 export function loadFeedList(nsid, parameters, emptyText) {
-  return loadViewList({ nsid, parameters, outputField: 'feed', renderItem: renderFeedItem, emptyText });
+  const hasPolls = String(parameters.feed).endsWith('/polls');
+  return loadViewList({ nsid, parameters, outputField: 'feed', renderItem: (item) => renderFeedItem(item, hasPolls), emptyText });
 }
 
 /** @type {PageLoader} */

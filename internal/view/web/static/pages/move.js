@@ -22,7 +22,7 @@ function renderTransferStep({ hostUrl, copy, operation }) {
   const [{ status, reportProgress }, { codeInput, codeFields }] = [renderProgress(), renderCodeFields()];
   const abortButton = renderButton('Stay on the current host', () => abortMove().then(() => returnToAccount('Your account stays on its host.')));
   if (!copy) {
-    return renderForm(() => prepareMove(reportProgress).then(reloadPage),
+    return renderForm(() => prepareMove(reportProgress).then(() => reloadPage()),
       createElement('p', {}, `Your data is copied to ${hostUrl} through this browser. You can keep posting meanwhile.`),
       renderSubmitButton('Copy my data'), status, abortButton);
   }

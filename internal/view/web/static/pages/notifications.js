@@ -1,7 +1,7 @@
 // The user's notifications. Opening the page marks them as read.
 
 import { callNotifications, queryView } from '../api/view.js';
-import { renderActorLink, renderAvatar } from '../ui/actor.js';
+import { mergeProfile, renderActorLink, renderAvatar } from '../ui/actor.js';
 import { createElement } from '../ui/dom.js';
 import { renderTime } from '../ui/format.js';
 import { PAGE_LENGTH, loadList, renderItems } from '../ui/list.js';
@@ -27,7 +27,8 @@ function getPostUri(notification) {
 
 /** @param {AccountNotification} notification @param {Post[]} posts */
 function renderNotification(notification, posts) {
-  const { author, reason, isRead, indexedAt } = notification;
+  const author = mergeProfile(notification.author);
+  const { reason, isRead, indexedAt } = notification;
   const post = posts.find(({ uri }) => uri === getPostUri(notification));
   const description = `${isRead ? '' : 'New · '}${DESCRIPTIONS[reason] ?? reason}`;
   const className = isRead ? '' : 'unread';

@@ -3,7 +3,7 @@
 import { getSession } from '../api/session.js';
 import { parseWebUrl } from '../api/syntax.js';
 import { queryView } from '../api/view.js';
-import { applyAccountHue, getDisplayName, renderActorRow, renderAvatar, renderFollowButton } from '../ui/actor.js';
+import { applyAccountHue, formatHandle, getDisplayName, mergeProfile, renderActorRow, renderAvatar, renderBlockButton, renderFollowButton } from '../ui/actor.js';
 import { createElement } from '../ui/dom.js';
 import { renderError } from '../ui/feedback.js';
 import { renderStatistic } from '../ui/format.js';
@@ -20,19 +20,22 @@ const TABS = [
 
 /** @param {Profile} profile */
 function renderHeader(profile) {
-  const bannerUrl = parseWebUrl(profile.banner);
+  const [entity, bannerUrl] = [mergeProfile(profile), parseWebUrl(profile.banner)];
   return createElement('header', { class: 'profile' },
     applyAccountHue(createElement('div', { class: 'banner' }, bannerUrl && createElement('img', { src: bannerUrl.href, alt: '' })), profile.did),
     createElement('div', { class: 'profile-top' },
-      renderAvatar(profile),
-      renderFollowButton(profile) || createElement('a', { class: 'button small', href: '#/edit-profile' }, 'Edit profile')),
-    createElement('h2', { dir: 'auto' }, getDisplayName(profile)),
-    createElement('p', { class: 'muted' }, `@${profile.handle}`, profile.viewer?.followedBy && ' · Follows you'),
+      renderAvatar(entity),
+      createElement('div', { class: 'button-row' },
+        renderBlockButton(entity),
+        renderFollowButton(entity) || createElement('a', { class: 'button small', href: '#/edit-profile' }, 'Edit profile'))),
+    entity.bindElement(createElement('h2', { dir: 'auto' }), (actor, heading) => (heading.textContent = getDisplayName(actor))),
+    createElement('p', { class: 'muted' },
+      entity.bindElement(createElement('span'), (actor, span) => (span.textContent = formatHandle(actor))), profile.viewer?.followedBy && ' · Follows you'),
     profile.description && createElement('p', { class: 'text', dir: 'auto' }, profile.description),
     createElement('p', { class: 'statistics' },
-      renderStatistic(formatRoute('graph', profile.did, 'followers'), profile.followersCount, 'follower'),
-      renderStatistic(formatRoute('graph', profile.did, 'follows'), profile.followsCount, 'following', 'following'),
-      renderStatistic(formatRoute('profile', profile.did, 'replies'), profile.postsCount, 'post')));
+      renderStatistic(formatRoute('graph', profile.did, 'followers'), entity, 'followersCount', 'follower'),
+      renderStatistic(formatRoute('graph', profile.did, 'follows'), entity, 'followsCount', 'following', 'following'),
+      renderStatistic(formatRoute('profile', profile.did, 'replies'), entity, 'postsCount', 'post')));
 }
 
 /** @type {PageLoader} */

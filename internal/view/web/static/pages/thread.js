@@ -1,5 +1,6 @@
 // A post with its ancestors and replies, and the accounts that reacted to it.
 
+import { posts } from '../api/store.js';
 import { POST_COLLECTION } from '../api/syntax.js';
 import { queryView } from '../api/view.js';
 import { renderActorRow } from '../ui/actor.js';
@@ -36,10 +37,18 @@ function listAncestors({ parent }) {
   return parent ? [...listAncestors(parent), parent] : [];
 }
 
+/** A deleted ancestor ends the chain, so this also fetches the thread's root. @param {Thread} thread @returns {Promise<Thread[]>} */
+async function fetchAncestors(thread) {
+  const [ancestors, rootUri] = [listAncestors(thread), thread.post?.record.reply?.root.uri];
+  if (!rootUri || ancestors.length === 0 || (ancestors[0].post ?? ancestors[0]).uri === rootUri) return ancestors;
+  const { posts: [root] } = await queryView('app.bsky.feed.getPosts', { uris: rootUri });
+  return root ? [{ post: root }, ...ancestors] : ancestors;
+}
+
 /** @param {Post} post */
 function renderReactionLinks(post) {
   return createElement('p', { class: 'caption statistics' },
-    ...REACTION_KINDS.map((kind) => renderStatistic(formatPostRoute(post.uri, 'reactions', kind), post[`${kind}Count`], kind)));
+    ...REACTION_KINDS.map((kind) => renderStatistic(formatPostRoute(post.uri, 'reactions', kind), posts.mergeValue(post), `${kind}Count`, kind)));
 }
 
 /** @type {PageLoader} */
@@ -53,7 +62,7 @@ export async function loadThreadPage([actor, rkey]) {
     return { elements: renderItems(page.thread.replies ?? [], renderReply), cursor: page.cursor };
   }, 'No replies yet.');
   const { thread } = firstPage;
-  const ancestors = renderItems(listAncestors(thread), (ancestor) => renderThreadPost(ancestor, 'ancestor'));
+  const ancestors = renderItems(await fetchAncestors(thread), (ancestor) => renderThreadPost(ancestor, 'ancestor'));
   const anchor = renderThreadPost(thread, 'anchor');
   anchor.tabIndex = -1;
   return {

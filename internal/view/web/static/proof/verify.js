@@ -6,6 +6,9 @@ import { Link, decodeCbor, matchesJson, removeMapEntry } from './cbor.js';
 import { findRecord } from './mst.js';
 import { parsePublicKey, verifySignature } from './signature.js';
 
+/** The proof is valid, and shows that the repository has no such record. */
+export class AbsentRecordError extends Error {}
+
 /** @param {Bytes} block @param {Identity} identity */
 async function verifyCommit(block, { did, signingKey }) {
   const commit = decodeCbor(block);
@@ -41,7 +44,7 @@ export async function verifyPost(post, identity, carBytes) {
   const { rev, data, curveName } = await verifyCommit(proof.getBlock(proof.rootCid), identity);
   const { collection, rkey } = parseAtUri(post.uri);
   const { cid, nodeCount } = findRecord(proof, data, `${collection}/${rkey}`);
-  if (!cid) throw new Error(`The signed repository has no such post at revision ${rev}. It may have been deleted.`);
+  if (!cid) throw new AbsentRecordError(`The signed repository has no such post at revision ${rev}. Its author has deleted it, or never wrote it.`);
   if (cid !== post.cid || !matchesJson(decodeCbor(proof.getBlock(cid)), post.record)) {
     throw new Error(`The post that this view shows differs from the record signed at revision ${rev}.`);
   }

@@ -1,14 +1,29 @@
 // Avatars, names and rows of accounts.
 
 import { getSession } from '../api/session.js';
+import { profiles } from '../api/store.js';
 import { parseWebUrl } from '../api/syntax.js';
-import { createElement } from './dom.js';
+import { createElement, setChildren } from './dom.js';
 import { formatRoute } from './router.js';
 import { renderToggle } from './toggle.js';
+/** @import { Entity } from '../api/store.js' */
+
+/** A view gives this handle to an account that is gone, and to one whose handle it has not verified. */
+const INVALID_HANDLE = 'handle.invalid';
 
 /** @param {Profile} actor */
 export function getDisplayName(actor) {
-  return actor.displayName?.trim() || actor.handle.split('.')[0];
+  return actor.displayName?.trim() || (actor.handle === INVALID_HANDLE ? 'Unknown account' : actor.handle.split('.')[0]);
+}
+
+/** @param {Profile} actor */
+export function formatHandle({ handle }) {
+  return handle === INVALID_HANDLE ? 'deleted, or handle not verified' : `@${handle}`;
+}
+
+/** Every kind of profile view has these fields, so their absence means that they were removed. @param {Profile} actor */
+export function mergeProfile(actor) {
+  return profiles.mergeValue({ displayName: undefined, avatar: undefined, ...actor });
 }
 
 /** Gives element a hue that depends only on did. @param {HTMLElement} element @param {string} did */
@@ -17,42 +32,62 @@ export function applyAccountHue(element, did) {
   return element;
 }
 
-/** @param {Profile} actor */
-export function renderAvatar(actor) {
-  const url = parseWebUrl(actor.avatar);
-  const content = url ? createElement('img', { src: url.href, alt: '', loading: 'lazy' }) : [...getDisplayName(actor)][0].toUpperCase();
+/** @param {Entity<Profile>} profile */
+export function renderAvatar(profile) {
+  const { did } = profile.value;
   // The name beside it is the same link, so keyboards and screen readers skip this one.
-  const link = createElement('a', { class: 'avatar', href: formatRoute('profile', actor.did), tabindex: -1, 'aria-hidden': 'true' }, content);
-  return applyAccountHue(link, actor.did);
+  const link = createElement('a', { class: 'avatar', href: formatRoute('profile', did), tabindex: -1, 'aria-hidden': 'true' });
+  return profile.bindElement(applyAccountHue(link, did), (actor) => {
+    const src = parseWebUrl(actor.avatar)?.href;
+    if (!src) setChildren(link, [...getDisplayName(actor)][0].toUpperCase());
+    else if (src !== link.querySelector('img')?.src) setChildren(link, createElement('img', { src, alt: '', loading: 'lazy' }));
+  });
 }
 
-/** bdi keeps a name's direction controls from reordering the handle. @param {Profile} actor */
-export function renderActorLink(actor) {
-  return createElement('a', { class: 'actor-link', href: formatRoute('profile', actor.did) },
-    createElement('bdi', { class: 'name' }, getDisplayName(actor)), ' ',
-    createElement('span', { class: 'muted' }, `@${actor.handle}`));
+/** bdi keeps a name's direction controls from reordering the handle. @param {Entity<Profile>} profile */
+export function renderActorLink(profile) {
+  const [name, handle] = [createElement('bdi', { class: 'name' }), createElement('span', { class: 'muted' })];
+  return profile.bindElement(createElement('a', { class: 'actor-link', href: formatRoute('profile', profile.value.did) }, name, ' ', handle), (actor) => {
+    [name.textContent, handle.textContent] = [getDisplayName(actor), formatHandle(actor)];
+  });
 }
 
-/** @param {Profile} actor */
-export function renderFollowButton(actor) {
-  return actor.did !== getSession()?.did && renderToggle({
-    collection: 'app.bsky.graph.follow',
-    subject: actor.did,
-    recordUri: actor.viewer?.following,
+/** @param {Entity<Profile>} profile @param {Relation} relation @param {[string, string]} labels To create the record, and to delete it. */
+function renderRelationButton(profile, relation, [createLabel, deleteLabel]) {
+  return profile.value.did !== getSession()?.did && renderToggle({
+    entity: profile,
+    relation,
+    subject: profile.value.did,
+    adjustCounts(difference) {
+      if (relation !== 'following') return;
+      profile.adjustCount('followersCount', difference);
+      profiles.findEntity(getSession()?.did)?.adjustCount('followsCount', difference);
+    },
     renderState(button, isActive) {
-      button.textContent = isActive ? 'Unfollow' : 'Follow';
-      button.ariaLabel = `${button.textContent} @${actor.handle}`;
-      button.className = isActive ? 'button small' : 'button small tinted';
+      button.textContent = isActive ? deleteLabel : createLabel;
+      button.ariaLabel = `${button.textContent} @${profile.value.handle}`;
+      button.className = isActive || relation !== 'following' ? 'button small' : 'button small tinted';
     },
   });
 }
 
-/** @param {Profile} actor */
-export function renderActorRow(actor) {
+/** @param {Entity<Profile>} profile */
+export function renderFollowButton(profile) {
+  return renderRelationButton(profile, 'following', ['Follow', 'Unfollow']);
+}
+
+/** @param {Entity<Profile>} profile */
+export function renderBlockButton(profile) {
+  return renderRelationButton(profile, 'blocking', ['Block', 'Unblock']);
+}
+
+/** @param {Profile} actor @param {(profile: Entity<Profile>) => Child} [renderControl] */
+export function renderActorRow(actor, renderControl = renderFollowButton) {
+  const profile = mergeProfile(actor);
   return createElement('div', { class: 'row actor-row' },
-    renderAvatar(actor),
+    renderAvatar(profile),
     createElement('div', { class: 'row-body' },
-      renderActorLink(actor),
+      renderActorLink(profile),
       actor.description && createElement('p', { class: 'text', dir: 'auto' }, actor.description)),
-    renderFollowButton(actor));
+    renderControl(profile));
 }

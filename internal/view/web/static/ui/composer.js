@@ -1,134 +1,114 @@
 // The dialog that writes a post, a reply or a quote.
 
-import { prepareImage } from '../api/images.js';
-import { savePost } from '../api/records.js';
-import { POST_COLLECTION } from '../api/syntax.js';
-import { NewRecord } from '../api/writes.js';
+import { StoredDraft } from '../api/drafts.js';
+import { requireSession } from '../api/session.js';
+import { posts, profiles } from '../api/store.js';
+import { AttachmentList } from './attachments.js';
 import { createElement } from './dom.js';
 import { renderExcerpt } from './embed.js';
-import { openDialog, renderButton, renderError, requestConfirmation, showToast } from './feedback.js';
+import { openDialog, renderButton, requestConfirmation, showToast } from './feedback.js';
 import { renderField, renderForm, renderSubmitButton } from './forms.js';
 import { createIcon } from './icons.js';
 import { formatPostRoute, reloadPage } from './router.js';
 
 const MAX_GRAPHEMES = 300;
-const MAX_IMAGES = 4;
-const MAX_IMAGE_SIDE_PIXELS = 2000;
+const [MIN_POLL_OPTIONS, MAX_POLL_OPTIONS] = [2, 10];
 
 /** @param {string} text */
 function countGraphemes(text) {
   return [...new Intl.Segmenter().segment(text.trim())].length;
 }
 
-/** The images of a draft, each with a field for its alt text. */
-class AttachmentList {
-  /** @type {Set<{image: PreparedImage, altInput: HTMLInputElement}>} */
-  #attachments = new Set();
-  /** Files are added in order, and a submission waits for them. */
-  #pending = Promise.resolve();
-  #errorRegion = createElement('div');
-  #fileInput = createElement('input', { type: 'file', accept: 'image/*', multiple: true, hidden: true });
-  element = createElement('div', { class: 'attachments' }, this.#errorRegion, this.#fileInput);
-  addButton = createElement('button', { type: 'button', class: 'action', click: () => this.#fileInput.click() },
-    createIcon('image'), createElement('span', { class: 'label' }, 'Add images'));
-
-  constructor() {
-    this.#fileInput.addEventListener('change', () => {
-      this.addFiles([...(this.#fileInput.files ?? [])]);
-      this.#fileInput.value = '';
-    });
-  }
-
-  get isEmpty() {
-    return this.#attachments.size === 0;
-  }
-
-  /** @param {File[]} files */
-  addFiles(files) {
-    this.#errorRegion.replaceChildren();
-    for (const file of files) {
-      this.#pending = this.#pending.then(() => this.#addFile(file)).catch((error) => this.#errorRegion.replaceChildren(renderError(error)));
-    }
-  }
-
-  /** @param {File} file */
-  async #addFile(file) {
-    if (this.#attachments.size === MAX_IMAGES) throw new Error(`A post can have at most ${MAX_IMAGES} images.`);
-    const attachment = { image: await prepareImage(file, MAX_IMAGE_SIDE_PIXELS), altInput: createElement('input', { placeholder: 'Describe the image' }) };
-    const src = URL.createObjectURL(attachment.image.blob);
-    const removeAttachment = () => {
-      this.#attachments.delete(attachment);
-      row.remove();
-      this.addButton.focus();
-    };
-    const row = createElement('div', { class: 'attachment' },
-      createElement('img', { src, alt: '', load: () => URL.revokeObjectURL(src) }),
-      renderField(`Alt text for ${file.name}`, attachment.altInput),
-      createElement('button', { type: 'button', class: 'action', 'aria-label': `Remove ${file.name}`, click: removeAttachment }, createIcon('close')));
-    this.#attachments.add(attachment);
-    this.#errorRegion.before(row);
-  }
-
-  async getImages() {
-    await this.#pending;
-    return [...this.#attachments].map(({ image, altInput }) => ({ ...image, alt: altInput.value.trim() }));
-  }
-}
-
 /** @param {Draft} draft */
-function validateDraft({ text, images, quoted }) {
+function validateDraft({ text, attachments, quoted, pollOptions }) {
   const graphemeCount = countGraphemes(text);
   if (graphemeCount > MAX_GRAPHEMES) throw new Error(`The text has ${graphemeCount} characters, and the limit is ${MAX_GRAPHEMES}.`);
-  if (!text && images.length === 0 && !quoted) throw new Error('Write some text or add an image.');
+  if (!text && attachments.length === 0 && !quoted) throw new Error('Write some text or add an image.');
+  if (pollOptions && (pollOptions.length < MIN_POLL_OPTIONS || pollOptions.length > MAX_POLL_OPTIONS)) {
+    throw new Error(`A poll needs from ${MIN_POLL_OPTIONS} to ${MAX_POLL_OPTIONS} options, one on each line.`);
+  }
 }
 
 /** @param {HTMLTextAreaElement} textInput */
 function renderCounter(textInput) {
-  const counter = createElement('span', { class: 'counter muted', title: 'Characters left' }, String(MAX_GRAPHEMES));
-  textInput.addEventListener('input', () => {
+  const counter = createElement('span', { class: 'counter muted', title: 'Characters left' });
+  const updateCounter = () => {
     const remainingCount = MAX_GRAPHEMES - countGraphemes(textInput.value);
     counter.textContent = String(remainingCount);
     counter.classList.toggle('exceeded', remainingCount < 0);
-  });
+  };
+  textInput.addEventListener('input', updateCounter);
+  updateCounter();
   return counter;
 }
 
-/** @param {{parent?: Post, quoted?: Post}} [references] */
-export function openComposer({ parent, quoted } = {}) {
+/** @param {StoredDraft} draft */
+function renderPollEditor(draft) {
+  const input = createElement('textarea', { rows: 3, dir: 'auto' }, draft.fields.pollText);
+  input.addEventListener('input', () => draft.saveFields({ pollText: input.value }));
+  const pollField = createElement('div', { hidden: !input.value }, renderField('Poll options', input, 'One on each line. Leave this empty for no poll.'));
+  const showField = () => {
+    pollField.hidden = false;
+    input.focus();
+  };
+  const pollButton = createElement('button', { type: 'button', class: 'action', click: showField }, createIcon('poll'), createElement('span', { class: 'label' }, 'Add poll'));
+  return { pollField, pollButton };
+}
+
+/** @param {string} uri @param {DraftReferences} references */
+async function showPublishedPost(uri, { parent, quoted }) {
+  posts.findEntity(parent?.uri)?.adjustCount('replyCount', 1);
+  posts.findEntity(quoted?.uri)?.adjustCount('quoteCount', 1);
+  profiles.findEntity(requireSession().did)?.adjustCount('postsCount', 1);
+  showToast('Posted. ', createElement('a', { href: formatPostRoute(uri) }, 'View post'));
+  // A reply from a list leaves the reader's position in it.
+  if (!parent || location.hash.startsWith('#/post/')) await reloadPage({ keepsPosition: !!parent });
+}
+
+/** The draft is kept until it is posted or discarded, however the dialog closes. @param {DraftReferences} [references] */
+export function openComposer(references = {}) {
+  const [{ parent, quoted }, draft] = [references, new StoredDraft(references)];
   const textInput = createElement('textarea', { 'aria-label': 'Text', placeholder: 'What is on your mind?', rows: 5, dir: 'auto', autofocus: true });
-  const attachments = new AttachmentList();
-  const post = new NewRecord(POST_COLLECTION);
+  textInput.value = draft.fields.text;
+  const attachments = new AttachmentList(draft);
+  const { pollField, pollButton } = renderPollEditor(draft);
   const publishDraft = async () => {
-    const draft = { text: textInput.value.trim(), images: await attachments.getImages(), parent, quoted };
-    validateDraft(draft);
-    const uri = await savePost(post, draft);
-    if (!dialog.open) return;
+    const pollOptions = draft.fields.pollText?.match(/\S(.*\S)?/g) ?? undefined;
+    const content = { ...references, text: textInput.value.trim(), attachments: await attachments.getAttachments(), pollOptions };
+    validateDraft(content);
+    const uri = await draft.publish(content);
+    if (dialog.returnValue === 'discarded') return;
     dialog.close();
-    showToast('Posted. ', createElement('a', { href: formatPostRoute(uri) }, 'View post'));
-    await reloadPage();
+    await showPublishedPost(uri, references);
   };
   const discardDraft = async () => {
-    const isEmpty = !textInput.value.trim() && attachments.isEmpty;
-    const explanation = post.isUnconfirmed ? 'If your host has saved it, it is deleted as soon as the host answers this browser.' : 'It has not been posted.';
-    if (isEmpty || (await requestConfirmation('Discard this draft?', explanation, 'Discard'))) dialog.close();
+    const isEmpty = !textInput.value.trim() && !draft.fields.pollText && attachments.isEmpty;
+    const explanation = draft.fields.rkey ? 'If your host has saved it, it is deleted as soon as the host answers this browser.' : 'It has not been posted.';
+    if (!isEmpty && !(await requestConfirmation('Discard this draft?', explanation, 'Discard'))) return;
+    dialog.close('discarded');
+    await attachments.getAttachments();
+    await draft.discard();
   };
   const form = renderForm(publishDraft,
-    parent && renderExcerpt(parent.author, parent.record),
+    parent && renderExcerpt(parent),
     textInput,
     attachments.element,
-    quoted && renderExcerpt(quoted.author, quoted.record),
+    pollField,
+    quoted && renderExcerpt(quoted),
     createElement('div', { class: 'button-row' },
-      attachments.addButton, renderCounter(textInput), renderButton('Cancel', discardDraft), renderSubmitButton('Post')));
+      attachments.addButton, pollButton, renderCounter(textInput), renderButton('Cancel', discardDraft), renderSubmitButton('Post')));
   const dialog = openDialog((parent && 'Reply') ?? (quoted && 'Quote') ?? 'New post', form);
   dialog.addEventListener('cancel', (event) => {
-    // The cancel event of the file input bubbles.
-    if (event.target !== dialog) return;
+    // The cancel event of the file input bubbles. A browser does not let a page refuse a repeated Escape.
+    if (event.target !== dialog || !event.cancelable) return;
     event.preventDefault();
     discardDraft();
   });
-  dialog.addEventListener('close', () => post.withdraw());
+  textInput.addEventListener('input', () => draft.saveFields({ text: textInput.value }));
   textInput.addEventListener('paste', ({ clipboardData }) => attachments.addFiles([...(clipboardData?.files ?? [])]));
-  form.addEventListener('keydown', ({ key, ctrlKey, metaKey }) => {
-    if (key === 'Enter' && (ctrlKey || metaKey)) form.requestSubmit();
+  form.addEventListener('keydown', (event) => {
+    if (event.key !== 'Enter') return;
+    if (event.target instanceof HTMLInputElement) event.preventDefault();
+    if (event.ctrlKey || event.metaKey) form.requestSubmit();
   });
 }

@@ -1,9 +1,10 @@
 // Renders the images, link and quote of a post. They come from the record, not from the view's
 // rendering of it, so that verifying the record verifies what is displayed.
 
-import { formatBlobUrl, getImageOrigin } from '../api/syntax.js';
-import { renderActorLink } from './actor.js';
-import { createElement } from './dom.js';
+import { posts, profiles } from '../api/store.js';
+import { formatBlobUrl, getImageOrigin, getQuotedUri } from '../api/syntax.js';
+import { mergeProfile, renderActorLink } from './actor.js';
+import { createElement, setChildren } from './dom.js';
 import { openDialog, renderButton } from './feedback.js';
 import { renderExternalLink, renderRichText } from './rich-text.js';
 import { formatPostRoute } from './router.js';
@@ -19,9 +20,14 @@ function renderImage({ alt, aspectRatio }, src) {
     createElement('img', { src, alt: alt || 'Image without a description', loading: 'lazy', width: aspectRatio?.width, height: aspectRatio?.height }));
 }
 
-/** @param {Post} post @param {RecordEmbed} media */
-function renderMedia(post, { $type, images, external }) {
+/** @param {Post} post */
+function renderMedia(post) {
+  if (!post.record.embed) return undefined;
+  const { $type, items, images = items, video, alt, external } = post.record.embed.media ?? post.record.embed;
   const origin = getImageOrigin(post);
+  if (video && origin) {
+    return createElement('video', { src: formatBlobUrl(origin, post.author.did, video), controls: true, preload: 'none', 'aria-label': alt || 'Video without a description' });
+  }
   if (images && origin) {
     return createElement('div', { class: 'images' }, ...images.map((image) => renderImage(image, formatBlobUrl(origin, post.author.did, image.image))));
   }
@@ -32,22 +38,24 @@ function renderMedia(post, { $type, images, external }) {
   return $type !== 'app.bsky.embed.record' && createElement('p', { class: 'embed muted' }, `This client cannot show the attachment (${$type}).`);
 }
 
-/** @param {Profile} author @param {PostRecord} record @param {Child} [link] */
-export function renderExcerpt(author, record, link) {
-  return createElement('blockquote', { class: 'embed' }, createElement('div', { class: 'byline' }, renderActorLink(author), link), renderRichText(record));
+/** @param {Post} post @param {Child} [link] */
+export function renderExcerpt(post, link) {
+  const author = profiles.findEntity(post.author.did) ?? mergeProfile(post.author);
+  return createElement('blockquote', { class: 'embed' }, createElement('div', { class: 'byline' }, renderActorLink(author), link), renderRichText(post.record), renderMedia(post));
 }
+
+const UNAVAILABLE_TEXT = 'The quoted post is not available.';
 
 /** @param {string} uri @param {QuoteView | undefined} view */
 function renderQuote(uri, view) {
-  if (view?.uri !== uri || !view.author || !view.value) return createElement('p', { class: 'embed muted' }, 'The quoted post is not available.');
-  return renderExcerpt(view.author, view.value, createElement('a', { href: formatPostRoute(uri), 'aria-label': 'Open the quoted post' }, 'Open'));
+  if (view?.uri !== uri || !view.cid || !view.author || !view.value) return createElement('p', { class: 'embed muted' }, UNAVAILABLE_TEXT);
+  const quoted = { uri, cid: view.cid, author: view.author, record: view.value, embed: view.embeds?.[0] };
+  const excerpt = renderExcerpt(quoted, createElement('a', { href: formatPostRoute(uri), 'aria-label': 'Open the quoted post' }, 'Open'));
+  return (posts.findEntity(uri) ?? posts.mergeValue(quoted)).bindElement(excerpt, ({ isDeleted }) => isDeleted && setChildren(excerpt, UNAVAILABLE_TEXT));
 }
 
 /** @param {Post} post @returns {Child[]} */
 export function renderEmbeds(post) {
-  const { embed } = post.record;
-  if (!embed) return [];
-  const quotedUri = (embed.record?.record ?? embed.record)?.uri;
-  const quoteView = post.embed?.record?.record ?? post.embed?.record;
-  return [renderMedia(post, embed.media ?? embed), quotedUri && renderQuote(quotedUri, quoteView)];
+  const quotedUri = getQuotedUri(post.record);
+  return [renderMedia(post), quotedUri && renderQuote(quotedUri, post.embed?.record?.record ?? post.embed?.record)];
 }

@@ -1,6 +1,7 @@
 // Formats times, counts and named values.
 
-import { createElement } from './dom.js';
+import { createElement, setChildren } from './dom.js';
+/** @import { Entity } from '../api/store.js' */
 
 const countFormat = new Intl.NumberFormat(undefined, { notation: 'compact' });
 const dateFormat = new Intl.DateTimeFormat(undefined, { dateStyle: 'medium' });
@@ -31,7 +32,10 @@ export function renderFacts(facts) {
   return createElement('dl', {}, ...Object.entries(facts).flatMap(([name, value]) => [createElement('dt', {}, name), createElement('dd', {}, value)]));
 }
 
-/** @param {string} href @param {number | undefined} count @param {string} singular @param {string} [plural] */
-export function renderStatistic(href, count, singular, plural = `${singular}s`) {
-  return createElement('a', { href }, createElement('strong', {}, formatCount(count)), ` ${count === 1 ? singular : plural}`);
+/** @template T @param {string} href @param {Entity<T>} entity @param {keyof T} countName @param {string} singular @param {string} [plural] */
+export function renderStatistic(href, entity, countName, singular, plural = `${singular}s`) {
+  return entity.bindElement(createElement('a', { href }), (value, link) => {
+    const count = Number(value[countName] ?? 0);
+    setChildren(link, createElement('strong', {}, formatCount(count)), ` ${count === 1 ? singular : plural}`);
+  });
 }

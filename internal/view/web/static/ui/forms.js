@@ -31,7 +31,10 @@ export function renderForm(submit, ...children) {
   form.addEventListener('submit', (event) => {
     event.preventDefault();
     errorRegion.replaceChildren();
-    runAction(form, submit, (error) => errorRegion.replaceChildren(renderError(error)));
+    runAction(form, submit, (error) => {
+      errorRegion.replaceChildren(renderError(error));
+      errorRegion.scrollIntoView({ block: 'nearest' });
+    });
   });
   return form;
 }

@@ -16,6 +16,7 @@ const PATHS = {
   check: 'M5 12.5l4.5 4.5L19 7',
   trash: 'M4 7h16M9 7V4h6v3M6 7l1 13h10l1-13',
   image: 'M4 5h16v14H4zM4 16l5-5 4 4 2-2 5 4M15.5 9h.1',
+  poll: 'M6 20v-8M12 20V4M18 20v-11',
   close: 'M6 6l12 12M18 6L6 18',
 };
 

@@ -1,9 +1,10 @@
 // Renders a post and its actions.
 
-import { deleteRecord, getStrongRef } from '../api/records.js';
+import { deleteRecord, findPollUri, getStrongRef } from '../api/records.js';
 import { getSession } from '../api/session.js';
-import { POST_COLLECTION } from '../api/syntax.js';
-import { getDisplayName, renderActorLink, renderAvatar } from './actor.js';
+import { posts, profiles } from '../api/store.js';
+import { POST_COLLECTION, getQuotedUri } from '../api/syntax.js';
+import { getDisplayName, mergeProfile, renderActorLink, renderAvatar } from './actor.js';
 import { openComposer } from './composer.js';
 import { createElement, setChildren } from './dom.js';
 import { renderEmbeds } from './embed.js';
@@ -11,10 +12,12 @@ import { requestConfirmation, runAction, showToast } from './feedback.js';
 import { formatCount, renderTime } from './format.js';
 import { createIcon } from './icons.js';
 import { renderPlaceholder } from './list.js';
+import { renderPoll } from './poll.js';
 import { renderProvenance } from './provenance.js';
 import { renderRichText } from './rich-text.js';
 import { formatPostRoute } from './router.js';
 import { renderToggle, runSignedIn } from './toggle.js';
+/** @import { Entity } from '../api/store.js' */
 /** @import { IconName } from './icons.js' */
 
 /** @param {HTMLButtonElement} button @param {IconName} icon @param {string} label @param {number} [count] */
@@ -26,33 +29,38 @@ function fillAction(button, icon, label, count) {
   return button;
 }
 
-/** @param {IconName} icon @param {string} label @param {(button: HTMLButtonElement) => unknown} action @param {number} [count] */
-function renderAction(icon, label, action, count) {
+/** @param {IconName} icon @param {string} label @param {(button: HTMLButtonElement) => unknown} action */
+function renderAction(icon, label, action) {
   const button = createElement('button', { type: 'button' });
   button.addEventListener('click', () => runAction(button, () => action(button)));
-  return fillAction(button, icon, label, count);
+  return fillAction(button, icon, label);
 }
 
-/** @param {Post} post @param {'like' | 'repost'} kind @param {string} label */
+/** @param {Entity<Post>} post @param {'like' | 'repost'} kind @param {string} label */
 function renderReaction(post, kind, label) {
-  const recordUri = post.viewer?.[kind];
-  const othersCount = (post[`${kind}Count`] ?? 0) - (recordUri ? 1 : 0);
   return renderToggle({
-    collection: `app.bsky.feed.${kind}`,
-    subject: getStrongRef(post),
-    recordUri,
+    entity: post,
+    relation: kind,
+    subject: getStrongRef(post.value),
+    adjustCounts: (difference) => post.adjustCount(`${kind}Count`, difference),
     renderState(button, isActive) {
-      fillAction(button, kind, label, othersCount + (isActive ? 1 : 0)).ariaPressed = String(isActive);
+      fillAction(button, kind, label, post.value[`${kind}Count`]).ariaPressed = String(isActive);
     },
   });
 }
 
-/** @param {Post} post @param {HTMLElement} region */
-function renderProvenanceAction(post, region) {
+/** @param {Entity<Post>} post @param {'reply' | 'quote'} kind @param {string} label @param {DraftReferences} references */
+function renderComposeAction(post, kind, label, references) {
+  const button = renderAction(kind, label, () => runSignedIn(() => openComposer(references)));
+  return post.bindElement(button, (value) => fillAction(button, kind, label, value[`${kind}Count`]));
+}
+
+/** @param {Post} post @param {Entity<Profile>} author @param {HTMLElement} region */
+function renderProvenanceAction(post, author, region) {
   const action = renderAction('shield', 'Verify provenance', (button) => {
     const isExpanded = !region.hasChildNodes();
     button.ariaExpanded = String(isExpanded);
-    setChildren(region, isExpanded && renderProvenance(post));
+    setChildren(region, isExpanded && renderProvenance({ ...post, author: author.value }));
   });
   action.ariaExpanded = 'false';
   return action;
@@ -62,22 +70,31 @@ function renderProvenanceAction(post, region) {
 async function deletePost(post, article) {
   if (!(await requestConfirmation('Delete this post?', 'It is removed from your repository, and then from every view.', 'Delete'))) return;
   await deleteRecord(post.uri, POST_COLLECTION);
-  const placeholder = renderPlaceholder('You deleted this post.');
-  placeholder.tabIndex = -1;
-  article.replaceWith(placeholder);
-  placeholder.focus();
+  posts.findEntity(post.uri)?.updateFields({ isDeleted: true });
+  posts.findEntity(post.record.reply?.parent.uri)?.adjustCount('replyCount', -1);
+  posts.findEntity(getQuotedUri(post.record))?.adjustCount('quoteCount', -1);
+  profiles.findEntity(post.author.did)?.adjustCount('postsCount', -1);
+  article.querySelector('p')?.focus();
   showToast('Post deleted.');
+}
+
+/** @param {HTMLElement} article */
+function showAsDeleted(article) {
+  article.className = '';
+  setChildren(article, Object.assign(renderPlaceholder('You deleted this post.'), { tabIndex: -1 }));
 }
 
 /** A click on a post opens its thread, as its time link does for keyboards. @param {MouseEvent} event @param {string} route */
 function openThread(event, route) {
   // The path is fixed at dispatch, so it is complete even if a button has replaced its icon since.
-  const isInteractive = event.composedPath().some((target) => target instanceof Element && target.matches('a, button, .provenance'));
+  const isInteractive = event.composedPath().some((target) => target instanceof Element && target.matches('a, button, video, .provenance, .placeholder'));
   if (!isInteractive && !getSelection()?.toString()) location.hash = route;
 }
 
-/** @param {Post} post @param {{context?: Child, className?: string}} [options] context is a line above the author. */
-export function renderPost(post, { context, className = '' } = {}) {
+/** @param {Post} post @param {{context?: Child, className?: string, hasPoll?: boolean}} [options] context is a line above the author. */
+export function renderPost(post, { context, className = '', hasPoll } = {}) {
+  const [entity, author] = [posts.mergeValue(post), mergeProfile(post.author)];
+  const pollUri = post.record.pollUri ?? (hasPoll && findPollUri(post));
   const route = formatPostRoute(post.uri);
   const provenanceRegion = createElement('div');
   const article = createElement('article', {
@@ -87,27 +104,29 @@ export function renderPost(post, { context, className = '' } = {}) {
   });
   setChildren(article,
     context && createElement('p', { class: 'context muted' }, context),
-    renderAvatar(post.author),
+    renderAvatar(author),
     createElement('div', { class: 'row-body' },
       createElement('div', { class: 'byline' },
-        renderActorLink(post.author),
+        renderActorLink(author),
         createElement('a', { class: 'muted', href: route }, createElement('span', { class: 'visually-hidden' }, 'Open thread, '), renderTime(post.record.createdAt))),
       renderRichText(post.record),
+      pollUri && renderPoll(entity, pollUri),
       ...renderEmbeds(post),
       createElement('div', { class: 'actions' },
-        renderAction('reply', 'Reply', () => runSignedIn(() => openComposer({ parent: post })), post.replyCount),
-        renderReaction(post, 'repost', 'Repost'),
-        renderReaction(post, 'like', 'Like'),
-        renderAction('quote', 'Quote', () => runSignedIn(() => openComposer({ quoted: post })), post.quoteCount),
+        renderComposeAction(entity, 'reply', 'Reply', { parent: post }),
+        renderReaction(entity, 'repost', 'Repost'),
+        renderReaction(entity, 'like', 'Like'),
+        renderComposeAction(entity, 'quote', 'Quote', { quoted: post }),
         post.author.did === getSession()?.did && renderAction('trash', 'Delete post', () => deletePost(post, article)),
-        renderProvenanceAction(post, provenanceRegion)),
+        renderProvenanceAction(post, author, provenanceRegion)),
       provenanceRegion));
-  return article;
+  author.bindElement(article, ({ viewer }) => (article.hidden = !!viewer?.blocking));
+  return entity.bindElement(article, ({ isDeleted }) => isDeleted && showAsDeleted(article));
 }
 
-/** @param {FeedItem} item */
-export function renderFeedItem({ post, reason, reply }) {
+/** @param {FeedItem} item @param {boolean} [hasPoll] */
+export function renderFeedItem({ post, reason, reply }, hasPoll) {
   const parentAuthor = reply?.parent.record && reply.parent.author;
   const replyContext = post.record.reply && `Reply to ${parentAuthor ? getDisplayName(parentAuthor) : 'an unavailable post'}`;
-  return renderPost(post, { context: reason?.by ? `Reposted by ${getDisplayName(reason.by)}` : replyContext });
+  return renderPost(post, { context: reason?.by ? `Reposted by ${getDisplayName(reason.by)}` : replyContext, hasPoll });
 }

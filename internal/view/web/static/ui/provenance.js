@@ -1,9 +1,9 @@
 // Fetches the proof of a post, and reports exactly what was verified.
 
-import { resolveDid } from '../api/identity.js';
+import { fetchFormerHandles, resolveDid } from '../api/identity.js';
 import { parseAtUri } from '../api/syntax.js';
 import { sendXrpc } from '../api/xrpc.js';
-import { verifyPost } from '../proof/verify.js';
+import { AbsentRecordError, verifyPost } from '../proof/verify.js';
 import { createElement, setChildren } from './dom.js';
 import { describeError } from './feedback.js';
 import { renderFacts } from './format.js';
@@ -32,6 +32,7 @@ async function fetchEvidence(post) {
   if (!isSecureContext) throw new Error('Browsers provide WebCrypto only to pages served over HTTPS or from localhost.');
   const parameters = parseAtUri(post.uri);
   const identity = await resolveDid(parameters.did);
+  if (!identity.handles.includes(post.author.handle)) identity.handles.push(...(await fetchFormerHandles(identity)));
   return { identity, carBytes: await readProof(await sendXrpc(identity.hostUrl, 'com.atproto.sync.getRecord', { parameters })) };
 }
 
@@ -48,7 +49,10 @@ function renderDetails(post, identity, result) {
     Account: identity.did, Host: identity.hostUrl, Key: `did:key:${identity.signingKey}`,
     Revision: result.rev, Commit: result.commitCid, Record: post.cid,
   };
+  const [handle = identity.did] = identity.handles;
+  const isRenamed = handle !== post.author.handle && identity.handles.includes(post.author.handle);
   return [
+    createElement('p', {}, `The account that calls itself @${handle} signed exactly this post.`, isRenamed && ` It was formerly @${post.author.handle}.`),
     createElement('ul', {}, ...checks.map((check) => createElement('li', {}, createIcon('check'), check))),
     renderFacts(facts),
     createElement('small', {}, 'Not verified: counts, display name, avatar, quoted posts, the bytes of images, and the directory’s operation log. '
@@ -64,6 +68,7 @@ async function checkProvenance(post) {
     const result = await verifyPost(post, evidence.identity, evidence.carBytes);
     return { outcome: 'success', heading: 'Verified in your browser', details: renderDetails(post, evidence.identity, result) };
   } catch (error) {
+    if (error instanceof AbsentRecordError) return { outcome: '', heading: 'Not in the account now', details: [createElement('p', {}, error.message)] };
     // A server that does not respond is no evidence of forgery.
     const verdict = evidence ? { outcome: 'failure', heading: 'Verification failed' } : { outcome: '', heading: 'Could not be verified' };
     return { ...verdict, details: [createElement('p', {}, describeError(error))] };

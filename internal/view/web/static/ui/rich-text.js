@@ -1,6 +1,7 @@
 // Renders the text of a post with its facets.
 
 import { parseWebUrl } from '../api/syntax.js';
+import { listFeeds } from '../api/view.js';
 import { createElement } from './dom.js';
 import { formatRoute } from './router.js';
 
@@ -13,10 +14,18 @@ export function renderExternalLink(uri, label) {
   return createElement('a', { href: url.href, target: '_blank', rel: 'noopener noreferrer nofollow' }, label, !isLabelAccurate && ` (${url.host})`);
 }
 
+/** The link becomes text if the view has no feed of topics. @param {string} tag @param {string} label */
+function renderTag(tag, label) {
+  const link = createElement('a', { href: `#/feed/topics?${new URLSearchParams({ tag })}` }, label);
+  // After a failure the link stays, and its page reports that.
+  listFeeds().then((feeds) => feeds.some(({ uri }) => uri.endsWith('/topics')) || link.replaceWith(label), () => {});
+  return link;
+}
+
 /** @param {FacetFeature} feature @param {string} label */
 function renderFeature({ uri, did, tag }, label) {
   if (did) return createElement('a', { href: formatRoute('profile', did) }, label);
-  if (tag) return createElement('a', { href: `#/feed/topics?${new URLSearchParams({ tag })}` }, label);
+  if (tag) return renderTag(tag, label);
   return renderExternalLink(uri, label);
 }
 

@@ -1,15 +1,15 @@
 // Shows the page that the URL's fragment names, such as #/profile/alice.test.
 
-import { getSession } from '../api/session.js';
 import { parseAtUri } from '../api/syntax.js';
 import { createElement, setChildren } from './dom.js';
 import { renderButton, renderError } from './feedback.js';
 
-const MAX_CACHED_PAGES = 10;
+/** Browsers keep this many history entries. */
+const MAX_CACHED_PAGES = 50;
 
-/** @typedef {{page: Page, scrollY: number, sessionState: string}} CachedPage */
+/** @typedef {{page: Page, scrollY: number, focusedElement?: Element | null}} CachedPage */
 
-/** @type {Map<number, CachedPage>} By history entry, so that Back restores a paged list and its scroll position. */
+/** @type {Map<number, CachedPage>} By history entry, least recently shown first, so that Back restores a paged list, its position and the focus. */
 const cachedPages = new Map();
 /** @type {CachedPage | undefined} */
 let current;
@@ -30,12 +30,6 @@ export function formatPostRoute(uri, pageName = 'post', ...suffix) {
   return formatRoute(pageName, did, rkey, ...suffix);
 }
 
-/** A cached page is valid only while this value is unchanged. */
-function getSessionState() {
-  const session = getSession();
-  return `${session?.did} ${session?.lastWrite?.rev}`;
-}
-
 /** @returns {Promise<Page>} */
 async function loadPage() {
   const [path, query] = location.hash.replace(/^#\/?/, '').split('?');
@@ -45,21 +39,23 @@ async function loadPage() {
     if (!loader) throw new Error(`There is no page named "${name}".`);
     return await loader(segments, new URLSearchParams(query));
   } catch (error) {
-    return { title: 'Not available', content: [createElement('div', { class: 'stack' }, renderError(error), renderButton('Try again', reloadPage))] };
+    const content = [createElement('div', { class: 'stack' }, renderError(error), renderButton('Try again', reloadPage))];
+    return { title: 'Not available', content, isVolatile: true };
   }
 }
 
-async function showPage() {
+/** @param {{isReload?: boolean, keepsPosition?: boolean}} [options] */
+async function showPage({ isReload, keepsPosition } = {}) {
   const navigationIndex = ++navigationCount;
   if (typeof history.state !== 'number') history.replaceState(Math.random(), '');
-  const [entryKey, sessionState] = [history.state, getSessionState()];
-  // The page that is being left already shows the writes that were made on it.
-  if (current) Object.assign(current, { scrollY, sessionState });
+  const entryKey = history.state;
+  if (current) Object.assign(current, { scrollY, focusedElement: document.activeElement });
   outlet.setAttribute('aria-busy', 'true');
-  const cached = cachedPages.get(entryKey);
-  const next = cached?.sessionState === sessionState ? cached : { page: await loadPage(), scrollY: 0, sessionState };
+  const cached = isReload ? undefined : cachedPages.get(entryKey);
+  const next = cached ?? { page: await loadPage(), scrollY: keepsPosition ? scrollY : 0 };
   if (navigationIndex !== navigationCount) return;
-  cachedPages.set(entryKey, next);
+  cachedPages.delete(entryKey);
+  if (!next.page.isVolatile) cachedPages.set(entryKey, next);
   if (cachedPages.size > MAX_CACHED_PAGES) cachedPages.delete([...cachedPages.keys()][0]);
 
   const { title, content, focusTarget } = next.page;
@@ -68,13 +64,19 @@ async function showPage() {
   setChildren(outlet, heading, ...content);
   outlet.removeAttribute('aria-busy');
   scrollTo(0, next.scrollY);
+  const restoredFocus = next.focusedElement instanceof HTMLElement && outlet.contains(next.focusedElement) ? next.focusedElement : undefined;
   // The first page leaves the focus at the start of the document, as any page load does.
-  (focusTarget ?? (current && heading))?.focus({ preventScroll: next === cached });
+  (restoredFocus ?? focusTarget ?? (current && heading))?.focus({ preventScroll: !!cached || keepsPosition });
   current = next;
   dispatchEvent(new Event('routechange'));
 }
 
-export function reloadPage() {
+/** @param {{keepsPosition?: boolean}} [options] */
+export function reloadPage(options) {
+  return showPage({ ...options, isReload: true });
+}
+
+export function reloadAllPages() {
   cachedPages.clear();
   return showPage();
 }
@@ -89,7 +91,7 @@ export function navigateTo(route) {
 export function startRouter(element, pageLoaders) {
   [outlet, loaders] = [element, pageLoaders];
   history.scrollRestoration = 'manual';
-  addEventListener('hashchange', showPage);
+  addEventListener('hashchange', () => showPage());
   // A link to the current page causes no hashchange, and users expect it to refresh.
   addEventListener('click', ({ target }) => {
     if (target instanceof Element && target.closest('a')?.getAttribute('href') === (location.hash || '#/')) reloadPage();

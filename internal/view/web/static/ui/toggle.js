@@ -1,50 +1,57 @@
-// A button that creates or deletes one record: a like, a repost or a follow.
+// A button that creates or deletes one record: a like, a repost, a follow or a block.
 
-import { deleteDuplicates, deleteRecord } from '../api/records.js';
+import { RELATIONS, deleteDuplicates, deleteRecord } from '../api/records.js';
 import { getSession } from '../api/session.js';
 import { NewRecord } from '../api/writes.js';
 import { createElement } from './dom.js';
 import { runAction } from './feedback.js';
 import { navigateTo } from './router.js';
+/** @import { Entity } from '../api/store.js' */
 
 /** Sends a signed-out visitor to the sign-in page instead. @param {() => unknown} action */
 export function runSignedIn(action) {
   return getSession() ? action() : navigateTo('#/sign-in');
 }
 
+/** @type {WeakMap<object, Promise<void>>} */
+const lastWrites = new WeakMap();
+
+/** A subject can be on the page twice, and its other button must not create a second record. @param {object} entity @param {() => Promise<void>} write */
+function enqueueWrite(entity, write) {
+  const result = lastWrites.get(entity)?.then(write, write) ?? write();
+  lastWrites.set(entity, result);
+  return result;
+}
+
 /**
- * The button changes at once, and changes back if the write fails.
+ * Every button of the subject changes at once, and changes back if the write fails.
  * @param {object} options
- * @param {string} options.collection
+ * @param {Entity<any>} options.entity
+ * @param {Relation} options.relation
  * @param {string | StrongRef} options.subject
- * @param {string | undefined} options.recordUri The existing record, if any.
+ * @param {(difference: number) => void} [options.adjustCounts]
  * @param {(button: HTMLButtonElement, isActive: boolean) => void} options.renderState
  */
-export function renderToggle({ collection, subject, recordUri, renderState }) {
-  const key = `${collection} ${typeof subject === 'string' ? subject : subject.uri}`;
-  const button = createElement('button', { type: 'button', 'data-toggle': key });
-  /** @type {NewRecord | undefined} It is kept until it is confirmed. */
-  let newRecord;
+export function renderToggle({ entity, relation, subject, adjustCounts, renderState }) {
+  const collection = RELATIONS[relation];
+  /** expected is the state that a write in progress leads to. A new record is kept until it is confirmed. @returns {{expected?: boolean, newRecord?: NewRecord}} */
+  const getWrite = () => entity.value[`${relation}Write`] ?? {};
   const toggleRecord = async () => {
-    const deletedUri = recordUri;
-    renderState(button, !recordUri);
+    const { newRecord = new NewRecord(collection) } = getWrite();
+    const deletedUri = entity.value.viewer?.[relation];
+    entity.updateFields({ [`${relation}Write`]: { expected: !deletedUri } });
+    adjustCounts?.(deletedUri ? -1 : 1);
     try {
-      if (recordUri) await deleteRecord(recordUri, collection);
-      recordUri = recordUri ? undefined : await (newRecord ??= new NewRecord(collection)).save({ subject });
-      newRecord = undefined;
-    } finally {
-      // A subject can be on the page twice, and its other button must not create a second record.
-      for (const other of document.querySelectorAll(`[data-toggle="${CSS.escape(key)}"]`)) {
-        other.dispatchEvent(new CustomEvent('recordchange', { detail: recordUri }));
-      }
+      const uri = await (deletedUri ? deleteRecord(deletedUri, collection) : newRecord.save({ subject }));
+      entity.updateFields({ [`${relation}Write`]: undefined, viewer: { ...entity.value.viewer, [relation]: uri } });
+    } catch (error) {
+      entity.updateFields({ [`${relation}Write`]: { newRecord } });
+      adjustCounts?.(deletedUri ? 1 : -1);
+      throw error;
     }
-    if (deletedUri) await deleteDuplicates(deletedUri, collection, subject);
+    if (deletedUri) await deleteDuplicates(deletedUri, relation, subject);
   };
-  button.addEventListener('recordchange', (event) => {
-    recordUri = /** @type {CustomEvent<string | null>} */ (event).detail ?? undefined;
-    renderState(button, !!recordUri);
-  });
-  button.addEventListener('click', () => runSignedIn(() => runAction(button, toggleRecord)));
-  renderState(button, !!recordUri);
-  return button;
+  /** @type {HTMLButtonElement} */
+  const button = createElement('button', { type: 'button', click: () => runSignedIn(() => runAction(button, () => enqueueWrite(entity, toggleRecord))) });
+  return entity.bindElement(button, (value) => renderState(button, getWrite().expected ?? !!value.viewer?.[relation]));
 }

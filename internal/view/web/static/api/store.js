@@ -1,0 +1,79 @@
+// The one copy of each post and profile. Every element that shows one follows its changes, on cached pages too.
+
+/** @template T */
+export class Entity {
+  /** @type {WeakMap<Element, (value: T) => void>} */
+  #renderers = new WeakMap();
+  /** @type {Set<WeakRef<Element>>} */
+  #elements = new Set();
+
+  /** @param {T} value */
+  constructor(value) {
+    this.value = value;
+  }
+
+  /** Calls render now and after each change, for as long as element exists. @template {Element} E @param {E} element @param {(value: T, element: E) => void} render */
+  bindElement(element, render) {
+    render(this.value, element);
+    this.#renderers.set(element, (value) => render(value, element));
+    this.#elements.add(new WeakRef(element));
+    ownersByElement.set(element, [...(ownersByElement.get(element) ?? []), this]);
+    return element;
+  }
+
+  /** @param {Partial<T>} fields */
+  updateFields(fields) {
+    this.value = { ...this.value, ...fields };
+    for (const reference of [...this.#elements]) {
+      const element = reference.deref();
+      if (element) this.#renderers.get(element)?.(this.value);
+      else this.#elements.delete(reference);
+    }
+  }
+
+  /** @param {keyof T & `${string}Count`} name @param {number} difference */
+  adjustCount(name, difference) {
+    this.updateFields(/** @type {Partial<T>} */ ({ [name]: Math.max(0, Number(this.value[name] ?? 0) + difference) }));
+  }
+}
+
+/** @type {WeakMap<Element, object[]>} An entity exists for as long as an element shows it. */
+const ownersByElement = new WeakMap();
+
+/** @template T */
+class EntityStore {
+  /** @type {Map<string, WeakRef<Entity<T>>>} */
+  #entities = new Map();
+  #registry = new FinalizationRegistry((/** @type {string} */ key) => this.findEntity(key) ?? this.#entities.delete(key));
+  #getKey;
+
+  /** @param {(value: T) => string} getKey */
+  constructor(getKey) {
+    this.#getKey = getKey;
+  }
+
+  /** @param {string | undefined} key */
+  findEntity(key = '') {
+    return this.#entities.get(key)?.deref();
+  }
+
+  /** Merges a value that the view has just returned. @param {T} value */
+  mergeValue(value) {
+    const key = this.#getKey(value);
+    const known = this.findEntity(key);
+    // A page has many equal copies of a profile, and rendering all of its elements for each would take quadratic time.
+    if (known && JSON.stringify({ ...known.value, ...value }) !== JSON.stringify(known.value)) known.updateFields(value);
+    if (known) return known;
+    const entity = new Entity(value);
+    this.#entities.set(key, new WeakRef(entity));
+    this.#registry.register(entity, key);
+    return entity;
+  }
+
+  clear() {
+    this.#entities.clear();
+  }
+}
+
+export const posts = new EntityStore((/** @type {Post} */ post) => post.uri);
+export const profiles = new EntityStore((/** @type {Profile} */ profile) => profile.did);

@@ -1,0 +1,171 @@
+import assert from 'node:assert/strict'
+import { test } from 'node:test'
+import { createImageFile } from './chromium.js'
+import { alterResponses, findButton, findLink, findPost, formatThreadRoute, openClient, submitDraft, waitForText } from './client.js'
+import { callXrpc, createAccount, createPost, createRecords, listRecords, waitUntil, waitUntilIndexed } from './network.js'
+
+const POSTS = 'app.bsky.feed.post'
+const waitForHeading = (page, name) => page.getByRole('heading', { name, level: 1 }).waitFor()
+const waitForWrites = (page) => page.locator('button[aria-busy]').waitFor({ state: 'detached' })
+
+async function writeElsewhere(account, method, input) {
+  await callXrpc(account.hostUrl, `com.atproto.repo.${method}`, { input: { repo: account.did, ...input }, token: account.accessJwt })
+  await waitUntilIndexed(account)
+}
+
+test('Back restores the position and the focus after a like, a reply and many threads, with current counts', async (t) => {
+  const account = await createAccount('browsing')
+  await createRecords(account, POSTS, Array.from({ length: 30 }, (_, index) => ({ text: `Entry ${100 + index}` })))
+  const page = await openClient(t, { account })
+  await findButton(page, 'Load more').click()
+  const post = findPost(page, 'Entry 101')
+  const link = post.getByRole('link', { name: 'Open thread' })
+  await findButton(post, 'Reply').click()
+  await submitDraft(page, 'From the list')
+  await link.focus()
+  const expectedScrollY = await page.evaluate(() => scrollY)
+  for (let visitIndex = 0; visitIndex < 12; visitIndex++) {
+    await page.keyboard.press('Enter')
+    await waitForHeading(page, 'Thread')
+    if (visitIndex === 0) {
+      await findButton(post, 'Like').click()
+      await findLink(page, '1 like').waitFor()
+      await waitForWrites(page)
+      await findButton(post, 'Reply (1)').click()
+      await submitDraft(page, 'From the thread')
+      await findPost(page, 'From the thread').waitFor()
+    }
+    await page.goBack()
+    await waitForHeading(page, 'Home')
+  }
+  assert.ok(expectedScrollY > 0)
+  assert.equal(await page.evaluate(() => scrollY), expectedScrollY)
+  for (const name of ['Like (1)', 'Reply (2)']) await findButton(post, name).waitFor()
+})
+
+test('a deletion reaches the repost and the quote, which shows the image until then', async (t) => {
+  const account = await createAccount('regretful')
+  const page = await openClient(t, { account })
+  await findButton(page, 'New post').click()
+  await page.locator('input[type=file]').setInputFiles(await createImageFile(page, 'image.png'))
+  await submitDraft(page, 'Regretted')
+  await findButton(page, 'Repost').click()
+  await waitForWrites(page)
+  await findButton(page, 'Quote').click()
+  await submitDraft(page, 'Commentary')
+  await page.locator('main blockquote .images img').waitFor()
+  assert.equal(await page.getByText('Regretted').count(), 3)
+  await findButton(findPost(page, 'Regretted'), 'Delete post').first().click()
+  await findButton(page, 'Delete').click()
+  await waitForText(page, 'The quoted post is not available.')
+  assert.equal(await page.getByText('Regretted').count(), 0)
+})
+
+test('follows, blocks and unblocks', async (t) => {
+  const [account, other] = await Promise.all([createAccount('blocker'), createAccount('nuisance')])
+  await createPost(other, 'Annoying')
+  const page = await openClient(t, { account, route: `#/profile/${other.did}` })
+  await findButton(page.locator('main'), `Follow @${other.handle}`).click()
+  await findLink(page, '1 follower').waitFor()
+  await findButton(page, `Block @${other.handle}`).click()
+  await findPost(page, 'Annoying').waitFor({ state: 'hidden' })
+  await findLink(page, 'Account').click()
+  await findLink(page, 'Blocked accounts').click()
+  await findButton(page, `Unblock @${other.handle}`).click()
+  await waitUntil(async () => assert.deepEqual(await listRecords(account, 'app.bsky.graph.block'), []))
+})
+
+test('a draft survives Enter in its alt text, a reload and repeated Escape, and is published once', async (t) => {
+  const account = await createAccount('drafter')
+  const page = await openClient(t, { account })
+  const [textInput, altInput] = [page.getByLabel('Text', { exact: true }), page.getByLabel('Alt text for image.png')]
+  await findButton(page, 'New post').click()
+  await textInput.fill('Kept')
+  await page.locator('input[type=file]').setInputFiles(await createImageFile(page, 'image.png'))
+  await altInput.fill('Gray')
+  await altInput.press('Enter')
+  assert.equal(await page.locator('dialog form:not([aria-busy])').count(), 1)
+  await page.route(/repo\.(create|put)Record/, (route) => route.fetch().then(() => route.abort()))
+  await findButton(page, 'Post').click()
+  await waitForText(page, 'may have been saved')
+  await page.unrouteAll()
+  for (let pressCount = 0; pressCount < 4; pressCount++) await page.keyboard.press('Escape')
+  await page.reload()
+  await findButton(page, 'New post').click()
+  assert.deepEqual([await textInput.inputValue(), await altInput.inputValue()], ['Kept', 'Gray'])
+  await submitDraft(page, 'Kept and edited')
+  assert.deepEqual((await listRecords(account, POSTS)).map(({ text, embed }) => [text, embed.images[0].alt]), [['Kept and edited', 'Gray']])
+  await findButton(page, 'New post').click()
+  assert.equal(await textInput.inputValue(), '')
+})
+
+test('creates a poll and votes, also on one from another client', async (t) => {
+  const account = await createAccount('pollster')
+  await createRecords(account, 'social.mumble.poll.poll', [{ post: (await createPost(account, 'Foreign poll')).uri, options: ['Left', 'Right'] }])
+  const page = await openClient(t, { account })
+  await findButton(page, 'New post').click()
+  await findButton(page, 'Add poll').click()
+  await page.getByLabel('Poll options').fill(' Tea \n\nCoffee\n')
+  await submitDraft(page, 'Which?')
+  await findButton(page, 'Tea 0 votes').click()
+  await findButton(page, 'Tea 1 vote').click()
+  await findButton(page, 'Tea 0 votes').waitFor()
+  await findLink(page, 'Polls').click()
+  await findButton(page, 'Right 0 votes').click()
+  await findButton(page, 'Right 1 vote').waitFor()
+})
+
+test('posts a video and plays it', async (t) => {
+  const page = await openClient(t, { account: await createAccount('filmmaker') })
+  const bytes = await page.evaluate(async () => {
+    const canvas = document.createElement('canvas')
+    const context = canvas.getContext('2d')
+    const [recorder, chunks] = [new MediaRecorder(canvas.captureStream(), { mimeType: 'video/mp4' }), []]
+    recorder.ondataavailable = ({ data }) => chunks.push(data)
+    const painter = setInterval(() => context.fillRect(Math.random() * 300, 0, 9, 9), 20)
+    await new Promise((resolve) => Object.assign(recorder, { onstart: () => setTimeout(resolve, 300) }).start())
+    await new Promise((resolve) => Object.assign(recorder, { onstop: resolve }).stop())
+    clearInterval(painter)
+    return [...new Uint8Array(await new Blob(chunks).arrayBuffer())]
+  })
+  await findButton(page, 'New post').click()
+  await page.locator('input[type=file]').setInputFiles({ name: 'clip.mp4', mimeType: 'video/mp4', buffer: Buffer.from(bytes) })
+  await submitDraft(page, 'A clip')
+  assert.equal(await page.locator('video').evaluate((video) => video.play().then(() => video.videoWidth)), 300)
+})
+
+test('detects links in brackets, www and a tag after an emoji, and does not link a tag without topics', async (t) => {
+  const account = await createAccount('linker')
+  const page = await openClient(t, { account })
+  await findButton(page, 'New post').click()
+  await submitDraft(page, '[https://a.test/x] (https://b.test/y_(z)). www.c.test, 🎉#party a@b.test https://d.test/#no')
+  const links = findPost(page, 'party').locator('.text a')
+  await links.first().waitFor()
+  assert.deepEqual(await links.allTextContents(), ['https://a.test/x', 'https://b.test/y_(z)', 'www.c.test', '#party', 'https://d.test/#no'])
+  await page.route('**/app.bsky.feed.getSuggestedFeeds', (route) => route.fulfill({ json: { feeds: [] } }))
+  await page.reload()
+  await waitUntil(async () => assert.equal(await links.count(), 4))
+})
+
+test('a reply below a deleted one shows the root, and an account that is gone has a plain name', async (t) => {
+  const account = await createAccount('threader')
+  const root = await createPost(account, 'Thread root')
+  const middle = await createPost(account, 'Middle', { reply: { root, parent: root } })
+  const leaf = await createPost(account, 'Leaf', { reply: { root, parent: middle } })
+  await writeElsewhere(account, 'deleteRecord', { collection: POSTS, rkey: middle.uri.split('/').at(-1) })
+  const page = await openClient(t, { route: formatThreadRoute(leaf) })
+  await findPost(page, 'Thread root').waitFor()
+  await alterResponses(page, 'app.bsky.graph.getFollows', ({ follows }) => follows.push({ did: `did:plc:${'a'.repeat(24)}`, handle: 'handle.invalid' }))
+  await page.evaluate((did) => (location.hash = `#/graph/${did}/follows`), account.did)
+  await waitForText(page.locator('main'), 'Unknown account')
+})
+
+test('saving the profile keeps a change from another device', async (t) => {
+  const account = await createAccount('concurrent')
+  const page = await openClient(t, { account, route: '#/edit-profile' })
+  await page.getByLabel('Display name').fill('From the browser')
+  await writeElsewhere(account, 'putRecord', { collection: 'app.bsky.actor.profile', rkey: 'self', record: { description: 'From elsewhere' } })
+  await findButton(page, 'Save').click()
+  await page.getByRole('heading', { name: 'From the browser' }).waitFor()
+  await waitForText(page, 'From elsewhere')
+})
