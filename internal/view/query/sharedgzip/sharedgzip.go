@@ -2,7 +2,7 @@
 // have in common. DEFLATE streams that were compressed independently can be concatenated.
 //
 // A segment is cached under the hash of its content, so no entry can be stale, and what differs
-// between two viewers is never shared. See journal/shared-compression.md. An Encoder is safe for
+// between two viewers is never shared. See journal/response-compression.md. An Encoder is safe for
 // concurrent use.
 package sharedgzip
 
@@ -16,6 +16,8 @@ import (
 
 	"github.com/klauspost/compress/flate"
 	"github.com/maypok86/otter/v2"
+
+	"mumble.social/mumble/internal/view/query/jsondeflate"
 )
 
 const (
@@ -51,26 +53,36 @@ func NewEncoder(capacityBytes int64) *Encoder {
 	})}
 }
 
-type stream struct {
-	writer *flate.Writer
-	output bytes.Buffer
+type stream struct{ output []byte }
+
+func (s *stream) Write(data []byte) (int, error) {
+	s.output = append(s.output, data...)
+	return len(data), nil
 }
 
-var streamPool = sync.Pool{New: func() any {
+var streamPool = sync.Pool{New: func() any { return new(stream) }}
+
+var writerPool = sync.Pool{New: func() any {
 	writer, _ := flate.NewWriter(nil, flate.BestSpeed) // It fails only for an invalid level.
-	return &stream{writer: writer}
+	return writer
 }}
 
 // deflate appends blocks that refer to no earlier data and end at a byte boundary, and returns them.
 func (s *stream) deflate(data []byte) []byte {
-	start := s.output.Len()
-	if len(data) > 0 {
-		s.writer.Reset(&s.output)
-		// Writing to a bytes.Buffer cannot fail.
-		_, _ = s.writer.Write(data)
-		_ = s.writer.Flush()
+	start := len(s.output)
+	switch {
+	case len(data) == 0:
+	case jsondeflate.IsSuitable(data):
+		s.output = jsondeflate.AppendBlocks(s.output, data)
+	default:
+		writer := writerPool.Get().(*flate.Writer)
+		defer writerPool.Put(writer)
+		writer.Reset(s)
+		// Writing to s cannot fail.
+		_, _ = writer.Write(data)
+		_ = writer.Flush()
 	}
-	return s.output.Bytes()[start:]
+	return s.output[start:]
 }
 
 // CompressInPlace replaces the contents of body with their gzip encoding. segmentEnds are ascending
@@ -78,8 +90,7 @@ func (s *stream) deflate(data []byte) []byte {
 func (e *Encoder) CompressInPlace(body []byte, segmentEnds []int) []byte {
 	s := streamPool.Get().(*stream)
 	defer streamPool.Put(s)
-	s.output.Reset()
-	s.output.WriteString(gzipHeader)
+	s.output = append(s.output[:0], gzipHeader...)
 	var checksum uint32
 	encodedLength, start := 0, 0
 	for index := range len(segmentEnds) + 1 {
@@ -101,14 +112,14 @@ func (e *Encoder) CompressInPlace(body []byte, segmentEnds []int) []byte {
 	if len(segmentEnds) > 0 {
 		checksum = crc32.ChecksumIEEE(body)
 	}
-	encoded := append(append(body[:0], s.output.Bytes()...), finalBlock...)
+	encoded := append(append(body[:0], s.output...), finalBlock...)
 	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(encoded, checksum), uint32(len(body)))
 }
 
 func (e *Encoder) writeSharedSegment(s *stream, segment []byte, checksum uint32) {
 	key := segmentKey{maphash.Bytes(e.seed, segment), checksum}
 	if deflated, isCached := e.segments.GetIfPresent(key); isCached {
-		s.output.Write(deflated)
+		s.output = append(s.output, deflated...)
 	} else {
 		e.segments.Set(key, bytes.Clone(s.deflate(segment)))
 	}

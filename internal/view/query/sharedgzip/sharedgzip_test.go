@@ -20,7 +20,7 @@ func TestSharedAndUniqueSegmentsDecodeToTheBody(t *testing.T) {
 			if number := random.IntN(2 * commonCount); number < commonCount {
 				body = append(body, strings.Repeat(fmt.Sprint("common ", number), number*number*300)...) // From 0 to 117 KB.
 			} else {
-				body = fmt.Append(body, "unique ", random.Uint64())
+				body = fmt.Append(body, []string{"unique ", "единственный "}[number%2], random.Uint64())
 			}
 			ends = append(ends, len(body))
 		}
