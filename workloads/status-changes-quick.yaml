@@ -24,5 +24,3 @@ faults:
   - {kind: changeStatus, duration: 5s, class: moderated, statuses: [takendown, active, deactivated, active]}
 checks: {deepFraction: 1}
 history: {accountFraction: 1, readFraction: 1}
-thresholds:
-  - {figure: reactivation.failed, max: 0}

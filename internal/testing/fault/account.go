@@ -48,7 +48,9 @@ func (e *execution) changeStatuses(ctx context.Context) (string, error) {
 			}
 			previous = status
 			if status == workload.StatusActive {
-				e.Generator.ProbePost(ctx, "reactivation", time.Now(), id)
+				if _, isVisible := e.Generator.ProbePost(ctx, "reactivation", time.Now(), id); !isVisible {
+					return fmt.Errorf("the post of %s after its reactivation did not reach every view", e.Population.DID(id))
+				}
 			} else if roundIndex%2 == 0 {
 				if err := e.WaitForHead(ctx, e.Network.Views, id); err != nil {
 					return err
