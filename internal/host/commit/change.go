@@ -35,10 +35,7 @@ type Change struct {
 // Update applies the change that modify makes, unless modify fails, and returns the new state.
 // did need not exist yet. modify holds up the account's writes, so it must not wait for the network.
 func (c *Committer) Update(did ids.DID, modify func(*Change) error) (*state.Repo, error) {
-	p, err := c.cache.acquire(did)
-	if err != nil {
-		return nil, err
-	}
+	p := c.cache.acquire(did)
 	defer c.cache.release(p)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

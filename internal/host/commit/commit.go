@@ -95,10 +95,7 @@ type Result struct {
 
 // Commit applies request atomically to an account that exists. ctx ends only the wait for a processor.
 func (c *Committer) Commit(ctx context.Context, did ids.DID, request Request) (Result, error) {
-	p, err := c.cache.acquire(did)
-	if err != nil {
-		return Result{}, err
-	}
+	p := c.cache.acquire(did)
 	defer c.cache.release(p)
 	if request.isMergeable() {
 		return c.commitDelete(ctx, p, request)
@@ -107,30 +104,36 @@ func (c *Committer) Commit(ctx context.Context, did ids.DID, request Request) (R
 }
 
 func (c *Committer) commitAlone(ctx context.Context, p *pipeline, request Request) (Result, error) {
-	ticket, err := c.admit(ctx, p.did, len(request.Writes))
+	ticket, err := c.admit(ctx, p, len(request.Writes))
 	if err != nil {
 		return Result{}, err
 	}
 	return c.execute(p, request, &ticket)
 }
 
-// admit waits for the account's turn to build a commit. The caller bounds the number of waiting requests.
-func (c *Committer) admit(ctx context.Context, did ids.DID, writeCount int) (scheduler.Ticket, error) {
-	key := scheduler.Key{Class: scheduler.Live, Account: string(did)}
+// admit waits for the account's turn to build a commit, which execute must then do. The caller bounds the number of
+// waiting requests.
+func (c *Committer) admit(ctx context.Context, p *pipeline, writeCount int) (scheduler.Ticket, error) {
+	key := scheduler.Key{Class: scheduler.Live, Account: string(p.did)}
 	if writeCount > maxLiveWrites {
 		key.Class = scheduler.Bulk
 	}
-	ctx, cancel := context.WithTimeout(ctx, AdmissionTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, AdmissionTimeout, errOverloaded)
 	defer cancel()
-	ticket, err := c.scheduler.Acquire(ctx, key)
-	if errors.Is(err, context.DeadlineExceeded) {
-		err = errOverloaded
+	select {
+	case p.pendingCommits <- struct{}{}:
+		if ticket, err := c.scheduler.Acquire(ctx, key); err == nil {
+			return ticket, nil
+		}
+		<-p.pendingCommits
+	case <-ctx.Done():
 	}
-	return ticket, err
+	return scheduler.Ticket{}, context.Cause(ctx)
 }
 
 // execute releases ticket once the commit is built, and waits until it is durable.
 func (c *Committer) execute(p *pipeline, request Request, ticket *scheduler.Ticket) (Result, error) {
+	defer func() { <-p.pendingCommits }()
 	isBusy := p.load.add(len(request.Writes), time.Now()) > maxQuietLoad
 	for attempt := 1; ; attempt++ {
 		proposal, result, rejection := c.propose(p, request, isBusy)

@@ -88,7 +88,7 @@ func (c *Committer) commitDelete(ctx context.Context, p *pipeline, request Reque
 	if index == 0 {
 		wait()
 		// The other requests of the batch must not depend on this one's client.
-		ticket, err := c.admit(context.WithoutCancel(ctx), p.did, 1)
+		ticket, err := c.admit(context.WithoutCancel(ctx), p, 1)
 		merged := Request{Writes: p.deletes.closeBatch(batch), SkipIfUnchanged: true}
 		if batch.err = err; err == nil {
 			batch.result, batch.err = c.execute(p, merged, &ticket)

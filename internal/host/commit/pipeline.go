@@ -6,30 +6,27 @@ import (
 	"sync"
 
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/state"
 )
 
 const (
-	// MaxPendingWritesPerRepo is the number of simultaneous requests that change one account.
-	MaxPendingWritesPerRepo = 1024
+	// maxPendingCommits bounds one account's part of the queues for the processors and the log. Further requests wait.
+	maxPendingCommits = 1024
 	// maxTreeBytes is the size at which the cached nodes of one repository are dropped. It holds 100,000 records.
 	maxTreeBytes = 24 << 20
 	// pipelineOverheadBytes estimates the memory of a pipeline without nodes.
 	pipelineOverheadBytes = 768
 )
 
-// ErrTooManyWrites is the immediate refusal of a request above MaxPendingWritesPerRepo.
-var ErrTooManyWrites = xrpc.Unavailable("the account has %d writes in progress, which is the limit", MaxPendingWritesPerRepo)
-
 // pipeline serializes the changes of one account. The next commit is built on the latest proposed
 // head, without waiting for it to be durable. Its command names that head as a precondition, so a
 // failure of one command fails those built on it.
 type pipeline struct {
-	did     ids.DID
-	load    writeLoad
-	deletes deleteQueue
+	did            ids.DID
+	load           writeLoad
+	deletes        deleteQueue
+	pendingCommits chan struct{} // A semaphore.
 
 	mutex    sync.Mutex
 	tree     *contents.Tree
@@ -106,21 +103,19 @@ type pipelineCache struct {
 	idleBytes int64
 }
 
-func (c *pipelineCache) acquire(did ids.DID) (*pipeline, error) {
+func (c *pipelineCache) acquire(did ids.DID) *pipeline {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	p := c.pipelines[did]
 	switch {
 	case p == nil:
-		p = &pipeline{did: did}
+		p = &pipeline{did: did, pendingCommits: make(chan struct{}, maxPendingCommits)}
 		c.pipelines[did] = p
 	case p.referenceCount == 0:
 		c.removeIdle(p)
-	case p.referenceCount == MaxPendingWritesPerRepo:
-		return nil, ErrTooManyWrites
 	}
 	p.referenceCount++
-	return p, nil
+	return p
 }
 
 func (c *pipelineCache) release(p *pipeline) {

@@ -52,17 +52,14 @@ func (r *Replayer) Add(frame []byte) error {
 		return fmt.Errorf("%w: %w", ErrNotReplayable, err)
 	}
 	cache := &r.Committer.cache
-	p, err := cache.acquire(checked.Commit.DID)
-	if err != nil {
-		return err
-	}
+	p := cache.acquire(checked.Commit.DID)
 	proposal, err := r.propose(p, checked, state.Event{Frame: frame, IsCommit: isCommit})
 	if err != nil {
 		cache.release(p)
 		return err
 	}
 	r.inFlight, r.byteCount = append(r.inFlight, replayedCommit{p, proposal}), r.byteCount+len(frame)
-	if r.byteCount >= maxReplayBytesInFlight || len(r.inFlight) == MaxPendingWritesPerRepo/2 {
+	if r.byteCount >= maxReplayBytesInFlight {
 		return r.Flush()
 	}
 	return nil

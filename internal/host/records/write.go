@@ -91,9 +91,6 @@ func (b *batch) commit(r *http.Request) (commit.Result, error) {
 		return commit.Result{}, err
 	}
 	result, err := b.Committer.Commit(ctx, did, b.request)
-	if errors.Is(err, commit.ErrTooManyWrites) {
-		return result, delayRefusal(ctx, err)
-	}
 	if !errors.Is(err, state.ErrRotatingKey) {
 		return result, err
 	}
