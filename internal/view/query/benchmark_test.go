@@ -14,7 +14,6 @@ import (
 	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
-	"mumble.social/mumble/internal/platform/fastconn"
 	"mumble.social/mumble/internal/platform/hugepage"
 	"mumble.social/mumble/internal/view/query/endpoint"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -40,30 +39,35 @@ func startBenchmarkNode(b *testing.B) *benchmarkNode {
 
 // benchmarkRead is a request with its handler.
 type benchmarkRead struct {
-	handler fastconn.Handler
-	request fastconn.Request
+	handler http.HandlerFunc
+	request http.Request
 }
 
 type responseCounter struct{ failureCount, byteCount int }
 
-func (c *responseCounter) SetHeader(string, []byte) {}
+func (c *responseCounter) Header() http.Header { return http.Header{} }
 
-func (c *responseCounter) Send(status int, body []byte) {
-	if c.byteCount += len(body); status != http.StatusOK {
+func (c *responseCounter) WriteHeader(status int) {
+	if status != http.StatusOK {
 		c.failureCount++
 	}
 }
 
+func (c *responseCounter) Write(body []byte) (int, error) {
+	c.byteCount += len(body)
+	return len(body), nil
+}
+
 func (n *benchmarkNode) newRead(b *testing.B, viewer int, nsid, params string) benchmarkRead {
 	methods := endpoint.ListStandard()
-	read := benchmarkRead{request: fastconn.Request{RawQuery: params}}
+	read := benchmarkRead{request: newRequest(params)}
 	read.handler = n.newHandler(methods[slices.IndexFunc(methods, func(method endpoint.Endpoint) bool { return method.NSID == nsid })])
 	claims := servicetoken.Claims{Issuer: formatAccount(viewer), Audience: n.node.DID, Method: nsid, ExpiresAt: time.Now().Add(time.Hour).Unix()}
 	token, err := servicetoken.Sign(claims, syntheticKey)
 	if err != nil {
 		b.Error(err)
 	}
-	read.request.HeaderValues[authorizationIndex] = "Bearer " + token
+	read.request.Header.Set("Authorization", "Bearer "+token)
 	return read
 }
 
@@ -84,7 +88,7 @@ func (n *benchmarkNode) measureReads(b *testing.B, workerCount int, drawRead fun
 		workers.Go(func() {
 			for random, index := newRandom(worker, b.N), worker; index < b.N; index += workerCount {
 				read, start := drawRead(random), time.Now()
-				read.handler(b.Context(), &read.request, &counters[worker])
+				read.handler(&counters[worker], &read.request)
 				durations[index] = time.Since(start)
 			}
 		})
@@ -110,7 +114,7 @@ func BenchmarkTimeline(b *testing.B) {
 		workers.Go(func() {
 			for index := worker; index < readerCount; index += 8 {
 				reads[index] = node.newRead(b, index*10, "app.bsky.feed.getTimeline", "limit=30")
-				reads[index].handler(b.Context(), &reads[index].request, &responseCounter{})
+				reads[index].handler(&responseCounter{}, &reads[index].request)
 			}
 		})
 	}
@@ -154,7 +158,7 @@ func BenchmarkEndpoints(b *testing.B) {
 		} {
 			read, start := node.newRead(b, account.number, "app.bsky."+method[1], method[2]), time.Now()
 			startCalls, startRows := node.partition.fillCallCount.Load(), node.partition.fillRowCount.Load()
-			read.handler(b.Context(), &read.request, &responseCounter{})
+			read.handler(&responseCounter{}, &read.request)
 			firstDuration := time.Since(start)
 			firstCalls, firstRows := node.partition.fillCallCount.Load()-startCalls, node.partition.fillRowCount.Load()-startRows
 			b.Run(account.name+method[0], func(b *testing.B) {
@@ -172,13 +176,13 @@ func BenchmarkEndpoints(b *testing.B) {
 func BenchmarkMissBesideLongReads(b *testing.B) {
 	node := startBenchmarkNode(b)
 	long := node.newRead(b, heavyAccount, "app.bsky.feed.getTimeline", "limit=30")
-	long.handler(b.Context(), &long.request, &responseCounter{})
+	long.handler(&responseCounter{}, &long.request)
 	node.partition.commitsPerSecond.Store(8000)
 	var longReads sync.WaitGroup
 	b.Cleanup(longReads.Wait)
 	longReads.Go(func() {
 		for b.Context().Err() == nil {
-			long.handler(b.Context(), &long.request, &responseCounter{})
+			long.handler(&responseCounter{}, &long.request)
 		}
 	})
 	read, account := node.newRead(b, 10, "app.bsky.actor.getProfile", ""), syntheticAccountCount/2
@@ -186,7 +190,7 @@ func BenchmarkMissBesideLongReads(b *testing.B) {
 		node.measureReads(b, 1, func(*rand.Rand) *benchmarkRead {
 			time.Sleep(3 * time.Millisecond) // Otherwise the pacing of batches is measured.
 			account++
-			read.request.RawQuery = "actor=" + string(formatAccount(account))
+			read.request.URL.RawQuery = "actor=" + string(formatAccount(account))
 			return &read
 		})
 	})

@@ -2,10 +2,10 @@ package query
 
 import (
 	"fmt"
+	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
-
-	"mumble.social/mumble/internal/platform/fastconn"
 )
 
 // minCompressedBytes is the size below which a response fits in a few packets either way.
@@ -39,8 +39,9 @@ func ParseCompression(text string) (Compression, error) {
 	return 0, fmt.Errorf("unknown value %q, expected remote, all or none", text)
 }
 
-func (c Compression) appliesTo(request *fastconn.Request) bool {
-	return c == CompressAll || (c == CompressRemote && !request.IsLoopback)
+func (c Compression) appliesTo(request *http.Request) bool {
+	peer, _ := netip.ParseAddrPort(request.RemoteAddr) // A peer without an IP address counts as remote.
+	return c == CompressAll || (c == CompressRemote && !peer.Addr().IsLoopback())
 }
 
 // acceptsGzip reports whether an Accept-Encoding header lists gzip without a weight of zero.

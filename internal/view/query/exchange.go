@@ -91,6 +91,9 @@ func (x *exchange) respond(ctx context.Context) error {
 	if x.identityAge < 0 {
 		x.identityAge = x.server.cache.IdentityAge()
 	}
+	if err != nil && ctx.Err() != nil {
+		return xrpc.Unavailable("the request was canceled")
+	}
 	if withheld, isWithheld := errors.AsType[*endpoint.WithheldError](err); isWithheld {
 		return xrpc.Unavailable("%v", withheld)
 	}

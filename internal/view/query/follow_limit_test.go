@@ -6,7 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"mumble.social/mumble/internal/platform/fastconn"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/querytest"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -72,8 +71,8 @@ func TestTimelineFollowLimit(t *testing.T) {
 					t.Fatal(err)
 				}
 				server := startBubbleServer(t, Config{Routing: routing, CacheBytes: test.cacheBytes})
-				var request fastconn.Request
-				request.HeaderValues[authorizationIndex] = "Bearer " + viewer.SignToken(server.node.DID, getTimeline)
+				request := newRequest("")
+				request.Header.Set("Authorization", "Bearer "+viewer.SignToken(server.node.DID, getTimeline))
 				startRead(t, newStandardHandler(t, server, getTimeline), request, nil).expectResult(t, test.status, test.bodyPart)
 			})
 		})

@@ -1,13 +1,13 @@
 package query
 
 import (
-	"context"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/platform/fastconn"
+	"mumble.social/mumble/internal/platform/ratelimit"
 	"mumble.social/mumble/internal/view/query/endpoint"
 )
 
@@ -23,42 +23,42 @@ const (
 	headerIdentityAge   = "Mumble-Identity-Age-Ms"
 )
 
-// The indexes of fastconn.Request.HeaderValues.
-const (
-	authorizationIndex = iota
-	minRevIndex
-	minRevTimeoutIndex
-	minPositionIndex
-	acceptEncodingIndex
-)
-
-var requestHeaderNames = []string{
-	authorizationIndex:  "Authorization",
-	minRevIndex:         headerMinRev,
-	minRevTimeoutIndex:  headerMinRevTimeout,
-	minPositionIndex:    headerMinPosition,
-	acceptEncodingIndex: "Accept-Encoding",
-}
-
 func (s *Server) registerEndpoint(method endpoint.Endpoint) {
-	route := s.connections.AddRoute(xrpc.PathPrefix+method.NSID, s.newHandler(method))
+	handler := s.newHandler(method)
 	s.node.Router.Query(method.NSID, func(w http.ResponseWriter, r *http.Request) error {
-		route.ServeHTTP(w, r)
+		handler(w, r)
 		return nil
 	})
 }
 
-func (s *Server) newHandler(method endpoint.Endpoint) fastconn.Handler {
+// getHeader joins the values of a repeated header. name must be in canonical form.
+func getHeader(r *http.Request, name string) string { return strings.Join(r.Header[name], ",") }
+
+// setHeader requires name in canonical form.
+func setHeader(w http.ResponseWriter, name, value string) { w.Header()[name] = []string{value} }
+
+// sendJSON reports no failure, because that means that the client is gone.
+func sendJSON(w http.ResponseWriter, status int, body []byte) {
+	// The server clears the deadline after the response.
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendTimeout))
+	setHeader(w, "Content-Type", "application/json; charset=utf-8")
+	setHeader(w, "Content-Length", strconv.Itoa(len(body)))
+	w.WriteHeader(status)
+	_, _ = w.Write(body)
+}
+
+func (s *Server) newHandler(method endpoint.Endpoint) http.HandlerFunc {
 	durations := s.metrics.durations.WithLabelValues(method.NSID)
-	return func(ctx context.Context, r *fastconn.Request, w fastconn.ResponseWriter) {
+	return func(w http.ResponseWriter, r *http.Request) {
+		ctx := r.Context()
 		start := time.Now()
 		x, err := s.admitExchange(ctx, &method, request{
-			client:        r.Client,
-			minPosition:   r.HeaderValues[minPositionIndex],
-			params:        endpoint.Params(r.RawQuery),
-			authorization: r.HeaderValues[authorizationIndex],
-			minRev:        r.HeaderValues[minRevIndex],
-			minRevTimeout: r.HeaderValues[minRevTimeoutIndex],
+			client:        ratelimit.GetClientKey(r),
+			minPosition:   getHeader(r, headerMinPosition),
+			params:        endpoint.Params(r.URL.RawQuery),
+			authorization: getHeader(r, "Authorization"),
+			minRev:        getHeader(r, headerMinRev),
+			minRevTimeout: getHeader(r, headerMinRevTimeout),
 		})
 		if err == nil {
 			defer x.release()
@@ -67,7 +67,7 @@ func (s *Server) newHandler(method endpoint.Endpoint) fastconn.Handler {
 		}
 		durations.Observe(time.Since(start).Seconds())
 		if err == nil {
-			err = x.sendBody(w, s.compression.appliesTo(r) && acceptsGzip(r.HeaderValues[acceptEncodingIndex]))
+			err = x.sendBody(w, s.compression.appliesTo(r) && acceptsGzip(getHeader(r, "Accept-Encoding")))
 		}
 		if err != nil {
 			s.sendError(w, method.NSID, err)
@@ -76,7 +76,7 @@ func (s *Server) newHandler(method endpoint.Endpoint) fastconn.Handler {
 }
 
 // sendBody sends the successful response, or returns an error and sends nothing.
-func (x *exchange) sendBody(w fastconn.ResponseWriter, mayCompress bool) error {
+func (x *exchange) sendBody(w http.ResponseWriter, mayCompress bool) error {
 	isCompressed := mayCompress && len(x.call.Body) >= minCompressedBytes
 	if isCompressed {
 		x.call.Body = x.server.encoder.CompressInPlace(x.call.Body, x.call.SegmentEnds)
@@ -88,39 +88,39 @@ func (x *exchange) sendBody(w fastconn.ResponseWriter, mayCompress bool) error {
 		return err
 	}
 	if isCompressed {
-		w.SetHeader("Content-Encoding", append(x.headerValue[:0], "gzip"...))
-		w.SetHeader("Vary", append(x.headerValue[:0], "Accept-Encoding"...))
+		setHeader(w, "Content-Encoding", "gzip")
+		setHeader(w, "Vary", "Accept-Encoding")
 	}
 	if x.call.IsIncomplete {
-		w.SetHeader(headerIncomplete, []byte("counts"))
+		setHeader(w, headerIncomplete, "counts")
 	}
-	w.Send(http.StatusOK, x.call.Body)
+	sendJSON(w, http.StatusOK, x.call.Body)
 	return nil
 }
 
-func (s *Server) sendError(w fastconn.ResponseWriter, nsid string, err error) {
+func (s *Server) sendError(w http.ResponseWriter, nsid string, err error) {
 	response := xrpc.ToError(err)
 	s.metrics.countFailure(nsid, response)
 	if response.Status == http.StatusInternalServerError {
 		s.node.Logger.Error("read failed", "method", nsid, "error", err)
 	}
 	if retryAfter := response.RetryAfterHeader(); retryAfter != "" {
-		w.SetHeader("Retry-After", []byte(retryAfter))
+		setHeader(w, "Retry-After", retryAfter)
 	}
 	body, _ := response.MarshalJSON() // Its fields are strings and revisions.
-	w.Send(response.Status, body)
+	sendJSON(w, response.Status, body)
 }
 
-func (x *exchange) setHeaders(w fastconn.ResponseWriter) {
-	w.SetHeader(headerIdentityAge, strconv.AppendInt(x.headerValue[:0], x.identityAge.Milliseconds(), 10))
+func (x *exchange) setHeaders(w http.ResponseWriter) {
+	setHeader(w, headerIdentityAge, strconv.FormatInt(x.identityAge.Milliseconds(), 10))
 	if x.hasReachedPosition {
-		w.SetHeader(headerPosition, x.server.cache.PositionToken())
+		setHeader(w, headerPosition, x.server.cache.PositionToken())
 	}
 	if x.viewerRev != 0 {
-		w.SetHeader(headerViewerRev, x.viewerRev.Append(x.headerValue[:0]))
+		setHeader(w, headerViewerRev, x.viewerRev.String())
 	}
 	if value := appendRepoRevs(x.headerValue[:0], x.call.Revs); len(value) > 0 {
-		w.SetHeader(headerRepoRev, value)
+		setHeader(w, headerRepoRev, string(value))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"strings"
 	"sync"
 	"testing"
@@ -15,7 +16,6 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
-	"mumble.social/mumble/internal/platform/fastconn"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/endpoint"
@@ -39,22 +39,25 @@ func startBubbleServer(t *testing.T, config Config) *Server {
 	return server
 }
 
-// recordedResponse implements fastconn.ResponseWriter.
+// recordedResponse implements http.ResponseWriter.
 type recordedResponse struct {
 	status int
 	body   string
-	// If received is not nil, Send blocks until it is closed, as it does for a slow client.
+	// If received is not nil, Write blocks until it is closed, as it does for a slow client.
 	received <-chan struct{}
 	done     chan struct{} // Closed after the handler has returned.
 }
 
-func (*recordedResponse) SetHeader(string, []byte) {}
+func (*recordedResponse) Header() http.Header { return http.Header{} }
 
-func (r *recordedResponse) Send(status int, body []byte) {
-	r.status, r.body = status, string(body)
+func (r *recordedResponse) WriteHeader(status int) { r.status = status }
+
+func (r *recordedResponse) Write(body []byte) (int, error) {
+	r.body = string(body)
 	if r.received != nil {
 		<-r.received
 	}
+	return len(body), nil
 }
 
 func (r *recordedResponse) isDone() bool {
@@ -74,16 +77,20 @@ func (r *recordedResponse) expectResult(t *testing.T, status int, bodyPart strin
 	}
 }
 
-func startRead(t *testing.T, handler fastconn.Handler, request fastconn.Request, received <-chan struct{}) *recordedResponse {
+func newRequest(rawQuery string) http.Request {
+	return http.Request{URL: &url.URL{RawQuery: rawQuery}, Header: http.Header{}, RemoteAddr: "192.0.2.1:1"}
+}
+
+func startRead(t *testing.T, handler http.HandlerFunc, request http.Request, received <-chan struct{}) *recordedResponse {
 	response := &recordedResponse{received: received, done: make(chan struct{})}
 	go func() {
 		defer close(response.done)
-		handler(t.Context(), &request, response)
+		handler(response, request.WithContext(t.Context()))
 	}()
 	return response
 }
 
-func newStandardHandler(t *testing.T, server *Server, nsid string) fastconn.Handler {
+func newStandardHandler(t *testing.T, server *Server, nsid string) http.HandlerFunc {
 	for _, method := range endpoint.ListStandard() {
 		if method.NSID == nsid {
 			return server.newHandler(method)
@@ -100,7 +107,7 @@ func TestWaitingReadLimit(t *testing.T) {
 		alice := network.CreateAccount("alice")
 		server := startBubbleServer(t, Config{Routing: network.Routing})
 		handler := newStandardHandler(t, server, "app.bsky.actor.getProfile")
-		immediate := fastconn.Request{RawQuery: "actor=" + string(alice.DID)}
+		immediate := newRequest("actor=" + string(alice.DID))
 		startRead(t, handler, immediate, nil).expectResult(t, http.StatusOK, alice.Handle)
 
 		// The second round shows that the first one released every permit.
@@ -108,7 +115,7 @@ func TestWaitingReadLimit(t *testing.T) {
 			alice.Partition.SetFeedPaused(true)
 			alice.Commit()
 			waiting := immediate
-			waiting.HeaderValues[minRevIndex] = string(alice.DID) + "=" + alice.Rev.String()
+			waiting.Header = http.Header{headerMinRev: {string(alice.DID) + "=" + alice.Rev.String()}}
 			received, receiveAll := context.WithCancel(t.Context())
 			var responses []*recordedResponse
 			for range limit {
@@ -141,14 +148,14 @@ func TestUnsentResponseLimit(t *testing.T) {
 		// A response counts as the capacity of its buffer. The responses share one read-only buffer,
 		// which the server does not reuse because bufferBytes exceeds maxPooledBodyBytes.
 		buffer := make([]byte, 0, bufferBytes)
-		newSizedHandler := func(body []byte) fastconn.Handler {
+		newSizedHandler := func(body []byte) http.HandlerFunc {
 			return server.newHandler(endpoint.Endpoint{NSID: "com.example.sized", Viewer: endpoint.ViewerUnused, Handle: func(call *endpoint.Call) error {
 				call.Body = body
 				return nil
 			}})
 		}
 		startSizedRead := func(body []byte, received <-chan struct{}) *recordedResponse {
-			response := startRead(t, newSizedHandler(body), fastconn.Request{}, received)
+			response := startRead(t, newSizedHandler(body), newRequest(""), received)
 			synctest.Wait()
 			time.Sleep(20 * time.Millisecond) // The scheduler stops counting a blocked read after two ticks.
 			return response
@@ -180,7 +187,7 @@ func TestProcessorWaitLimit(t *testing.T) {
 		alice := network.CreateAccount("alice")
 		server := startBubbleServer(t, Config{Routing: network.Routing})
 		handler := newStandardHandler(t, server, "app.bsky.actor.getProfile")
-		request := fastconn.Request{RawQuery: "actor=" + string(alice.DID), Client: "192.0.2.1"}
+		request := newRequest("actor=" + string(alice.DID))
 		// The client's earlier work occupies every processor for twice the limit.
 		var tickets sync.WaitGroup
 		defer tickets.Wait()
@@ -188,7 +195,7 @@ func TestProcessorWaitLimit(t *testing.T) {
 		defer cancel()
 		for range int(2 * processorCount * limit / scheduler.Slice) {
 			tickets.Go(func() {
-				ticket, _ := server.node.Scheduler.Acquire(ctx, scheduler.Key{Tenant: request.Client, Account: "app.bsky.actor.getProfile"})
+				ticket, _ := server.node.Scheduler.Acquire(ctx, scheduler.Key{Tenant: "192.0.2.1", Account: "app.bsky.actor.getProfile"})
 				time.Sleep(scheduler.Slice)
 				ticket.Release()
 			})
@@ -197,7 +204,7 @@ func TestProcessorWaitLimit(t *testing.T) {
 
 		start := time.Now()
 		refused, other := startRead(t, handler, request, nil), request
-		other.Client = "192.0.2.2"
+		other.RemoteAddr = "192.0.2.2:1"
 		startRead(t, handler, other, nil).expectResult(t, http.StatusOK, alice.Handle)
 		if elapsed := time.Since(start); elapsed > limit/10 {
 			t.Fatalf("the read of another client took %v, expected at most %v", elapsed, limit/10)

@@ -17,7 +17,6 @@ import (
 	"sync/atomic"
 
 	"mumble.social/mumble/internal/platform/daemon"
-	"mumble.social/mumble/internal/platform/fastconn"
 	"mumble.social/mumble/internal/view/query/apphost"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/endpoint"
@@ -48,12 +47,11 @@ type Config struct {
 
 // Server is a query node. It implements daemon.Service.
 type Server struct {
-	node        *daemon.Node
-	cache       *cache.Cache
-	tokens      *tokenCache
-	metrics     *metrics
-	limits      limits
-	connections *fastconn.Server
+	node    *daemon.Node
+	cache   *cache.Cache
+	tokens  *tokenCache
+	metrics *metrics
+	limits  limits
 
 	indexNames []string
 	isWarm     atomic.Bool
@@ -83,11 +81,10 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 			Metrics:          node.Metrics,
 			OnHandleVerified: config.OnHandleVerified,
 		}),
-		tokens:      newTokenCache(tokenCacheBytes),
-		metrics:     newMetrics(node.Metrics),
-		limits:      newLimits(node.Scheduler, config.CacheBytes),
-		encoder:     sharedgzip.NewEncoder(segmentCacheBytes),
-		connections: fastconn.NewServer(fastconn.Config{HeaderNames: requestHeaderNames, SendTimeout: sendTimeout}),
+		tokens:  newTokenCache(tokenCacheBytes),
+		metrics: newMetrics(node.Metrics),
+		limits:  newLimits(node.Scheduler, config.CacheBytes),
+		encoder: sharedgzip.NewEncoder(segmentCacheBytes),
 	}
 	for _, index := range config.Apps.Indexes() {
 		s.indexNames = append(s.indexNames, index.Name)
@@ -116,10 +113,6 @@ func (s *Server) Ready() error {
 	}
 	return errors.New("the cache is being warmed")
 }
-
-// Drain implements daemon.Drainer. It completes the reads on the connections that net/http no longer
-// tracks.
-func (s *Server) Drain(ctx context.Context) { s.connections.Drain(ctx) }
 
 // Close implements daemon.Service.
 func (s *Server) Close() error { return nil }

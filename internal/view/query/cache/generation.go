@@ -32,7 +32,7 @@ type generation struct {
 
 	// batchCount includes the batch that is being applied.
 	batchCount    atomic.Uint64
-	positionToken atomic.Pointer[[]byte]
+	positionToken atomic.Pointer[string]
 	// omissionCause is why the latest partial cell lacks a result.
 	omissionCause atomic.Pointer[error]
 

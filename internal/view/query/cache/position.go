@@ -25,8 +25,8 @@ func ParsePosition(buffer Position, token string) (Position, error) {
 	return position, nil
 }
 
-// PositionToken names a state at or after every one that a read has seen. The result must not be modified.
-func (c *Cache) PositionToken() []byte { return *c.current.Load().positionToken.Load() }
+// PositionToken names a state at or after every one that a read has seen.
+func (c *Cache) PositionToken() string { return *c.current.Load().positionToken.Load() }
 
 // getFeedTag abbreviates a FeedID and the partition's slots.
 func (f *feed) getFeedTag(position viewstate.FeedPosition) uint32 {
@@ -42,7 +42,7 @@ func (g *generation) updatePositionToken() {
 		position = binary.BigEndian.AppendUint32(position, feed.getFeedTag(feed.visiblePosition))
 		position = binary.BigEndian.AppendUint64(position, uint64(feed.visiblePosition.Offset))
 	}
-	g.positionToken.Store(new(base64.RawURLEncoding.AppendEncode(nil, position)))
+	g.positionToken.Store(new(base64.RawURLEncoding.EncodeToString(position)))
 }
 
 // findTarget returns what the feed at index has to reach for position. The target is zero if position
