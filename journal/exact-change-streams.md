@@ -22,6 +22,8 @@ first element determines it: a resumed stream reads the feed from there without 
 A commit between two pages used to be a `#change` to an incomplete copy. It is now a page. I first dropped its operations on paths that the copy
 had not reached. The existing reconnection test failed with four extra records: a consumer may have applied pages after its last cursor. Deletes are therefore always sent.
 
+The randomized test then hung once on a busy machine. The end of a backfill cleared the whole cursor, with the queue's offset, so an account that was revealed during the last fill was never sent.
+
 ## Memory
 
 A shared byte budget would have let idle subscribers block the others, and evicting the slowest would also have hit 64 that read at full speed. So each subscriber's share

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/dagcbor"
@@ -38,6 +39,32 @@ func (p *gatedPartition) Fill(ctx context.Context, minPosition viewstate.FeedPos
 	case <-ctx.Done():
 	}
 	return p.Partition.Fill(ctx, minPosition, queries)
+}
+
+func (f *fixture) routeToGatedPartition() *gatedPartition {
+	f.replacePartitions(ids.AllSlots)
+	gated := &gatedPartition{f.routing.Table().Partitions()[0], make(chan chan struct{})}
+	_ = f.routing.Publish(gated) // One partition cannot overlap another.
+	return gated
+}
+
+func TestAccountRevealedDuringTheLastFillOfABackfillIsSent(t *testing.T) {
+	f := startFixture(t)
+	gated, account := f.routeToGatedPartition(), f.Accounts[0]
+	c := f.newConsumer(url.Values{"did": {string(account.DID)}})
+	released := <-gated.fills
+	for _, isActive := range []bool{false, true} {
+		f.SetActive(account, isActive)
+		f.waitForAccount(gated.Partition, account.DID, func(account *viewstate.Account) bool { return account.Visible() == isActive })
+	}
+	close(released)
+	select {
+	case released := <-gated.fills:
+		close(released)
+	case <-time.After(daemontest.Timeout):
+		t.Fatal("no fill reads the revealed account")
+	}
+	c.readUntilConverged()
 }
 
 // recordHistory waits until partition has the model's state of did, and stores that under its revision.
@@ -67,9 +94,7 @@ func (f *fixture) waitForAccount(partition viewstate.Partition, did ids.DID, isE
 // Commits, status changes, key rotations and reconnections fall between the pages of snapshots.
 func TestEveryCompleteCopyIsTheRepositoryAtItsRevision(t *testing.T) {
 	f := startFixture(t)
-	f.replacePartitions(ids.AllSlots)
-	gated := &gatedPartition{f.routing.Table().Partitions()[0], make(chan chan struct{})}
-	_ = f.routing.Publish(gated)
+	gated := f.routeToGatedPartition()
 	accounts, params, history := f.Accounts[:2], url.Values{}, new(sync.Map)
 	for _, account := range accounts {
 		f.WriteRecords(account, 2200, 100_000)
@@ -108,6 +133,8 @@ func TestEveryCompleteCopyIsTheRepositoryAtItsRevision(t *testing.T) {
 	}
 	for len(currentCopies) < len(accounts) {
 		select {
+		case <-time.After(daemontest.Timeout):
+			t.Fatalf("the stream is idle, and only %d of %d copies are current", len(currentCopies), len(accounts))
 		case err := <-failure:
 			t.Fatal(err)
 		case released := <-gated.fills:

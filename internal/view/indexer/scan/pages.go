@@ -81,7 +81,7 @@ func (s *scanner) collectPages(plan fillPlan, results []viewstate.Result) (steps
 	case listing != nil && listing.More:
 		s.cursor.DID = listing.Accounts[len(listing.Accounts)-1].DID
 	default:
-		s.cursor = Cursor{Position: s.cursor.Position}
+		s.cursor.IsCopying, s.cursor.DID = false, ""
 	}
 	return steps
 }
