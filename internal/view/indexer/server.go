@@ -53,7 +53,7 @@ func (x *Indexer) registerRoutes() {
 		return s.authenticate(x.group.ForwardToLeader(convertErrors(handler)))
 	}
 	router.Query(remote.DescribeNSID, s.authenticate(s.serveDescription))
-	router.FrequentProcedure(remote.FillNSID, s.authenticate(convertErrors(s.serveFill)))
+	router.Procedure(remote.FillNSID, s.authenticate(convertErrors(s.serveFill)))
 	router.Query(remote.FollowNSID, s.authenticate(convertErrors(s.serveFeed)))
 	router.Query(remote.GetProgressNSID, onLeader(x.serveProgress))
 	router.Procedure(remote.BarrierNSID, onLeader(serveProcedure(func(ctx context.Context, input remote.BarrierInput) (viewstate.FeedPosition, error) {
