@@ -271,3 +271,28 @@ rest two HTTP exchanges. A loaded record cost 40 µs before these changes and 32
 The worst gap was the restart, during which a single member serves nothing. After SIGKILL under load with a million
 accounts (`BenchmarkRestart`), loading the accounts in eight concurrent ranges, into presized tables, took it from 3.6, 4.0
 and 4.5 s to 2.6, 1.9 and 2.4 s.
+
+## Batching below saturation
+
+At 2,000 commits/s a commit cost about 500 µs, against about 200 at saturation: nearly every one had its own fsync, store
+batch, thread wakeups and write to the subscriber. Three hosts ran side by side on a busy machine, once
+(`BenchmarkLatency`, 5,000 accounts, 2 processors):
+
+| Version | µs per commit |
+|---|---|
+| No delay | 479 |
+| Hold requests for 4 ms before building their commits, for warm caches | 419 |
+| **Build at once, and hold the commands for 4 ms** | 377 |
+
+I expected the first to win. Its commands probably still leave one by one as they are built, and so share less. The kept version
+holds them for 5 ms, above 400 commands/s, and only while that does not slow the clients ([host-fairness.md](host-fairness.md)).
+Alternating with bbd5010 on an otherwise idle machine, beside two other benchmarks on other cores:
+
+| Members | Version | µs per commit, all members | Write p50, ms | Write p99, ms |
+|---|---|---|---|---|
+| 1 | bbd5010 | 506, 500, 487 | 1.6 to 1.7 | 7.6 to 9.2 |
+| 1 | 7022335 | 299, 317, 286 | 5.2 to 5.4 | 10.1 to 10.6 |
+| 3, two thirds of the writes forwarded | bbd5010 | 1,869, 1,725, 1,705 | 2.6 to 3.2 | 7.2 to 11.8 |
+| 3, the same | 7022335 | 942, 952, 976 | 6.4 to 6.6 | 11.3 to 11.7 |
+
+The price is 3.5 ms on the median write and 2 ms on the 99th percentile.

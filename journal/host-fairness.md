@@ -43,3 +43,48 @@ Before, 3.3 cores gave about 13 ms. Its profile is flat: building 35%, compactio
   cold trees; I did not separate them.
 - The queue orders CPU time only. If the disk or the network between members is the limit, all accounts still wait
   together in the Raft log's 64 MiB.
+
+# The shared scheduler, retries and merged deletes
+
+The design above is kept in bbd5010. It had three faults:
+
+- **Retries.** Above 4,096 concurrent writes the host refused at once. A refusal costs about 70 µs, mostly HTTP, so
+  clients that retried at once took the whole processor.
+- **Idle requests.** Each limit was global, so one client that sent no bodies excluded everyone.
+- **Single deletes** were a commit each.
+
+Commits, exports, listings and `getBlocks` now take turns in the node's [scheduler](scheduler.md), and each concurrency
+limit is a budget that leaves a share for the next account or address. The host's own queue, poll pipe and export workers are gone.
+
+## Refusing is dearer than waiting
+
+`host-retry-storm` pauses three members with two processors each for 8 s, at 4,500 writes/s, and requires normal service
+10 s later. That is 81,000 commits in 10 s.
+
+| Version | Result |
+|---|---|
+| The scheduler's `Admit`, which refuses after 1 s | Never recovered, in two runs on a busy machine. The leader refused about as many requests as it committed |
+| Wait up to 5 s | See "Results" |
+
+I had assumed that a refusal after 1 s is cheap enough. But a client that gets 503 tries another member, and a forwarded
+request costs the leader HTTP/2, TLS and a new goroutine's stack. Without refusals every response names the leader, and
+forwarding dies out. In one run the leader also changed at the end of the pause, and loading cold trees took 15% of the new one's time.
+
+`BenchmarkOverload` then showed the same for the two remaining limits. With 16,000 connections on one processor, delaying
+their refusals by 1 s still left 7,600 refusals/s and 40% of the goodput. A request that waits needs little memory beyond
+its connection's, so both limits became waits.
+
+## Merging deletes
+
+Only `deleteRecord` without a swap is merged. It has no precondition, so one request cannot fail another. Merging creates
+would need a fallback for each kind of failure, and no workload has many at once from one account.
+
+| Option | Deletes per commit |
+|---|---|
+| Merge what waits for the account's previous commit | Enough for 8 accounts on 2,048 connections. By reasoning it is 1 for `purge-single`, whose accounts each send one every 60 ms |
+| Also keep a batch open for 250 ms | About 4 there |
+
+A fixed delay would slow a client that waits for each response from hundreds of deletes a second to four, and the host
+cannot see which kind it has. Comparing a batch's size with the account's decaying load fails, because a closed loop then
+settles at its slowed rate. Package `linger` measures the rate without the delay, and keeps the delay only while half of
+that rate continues. A closed loop loses about 2% to the attempts.

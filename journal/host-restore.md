@@ -56,7 +56,7 @@ A relay republishes a key rotation as `#sync`, so a `#sync` whose root is unchan
 | **A seal: the whole account row, encrypted and authenticated** | One mechanism for status, keys, handle, password and the fence of a move |
 
 Only the host ever checks a seal, so it is AES-GCM under a key derived from the host's rotation key, and no signature. Every
-change of an account other than its sessions emits one in an `#account` event. A relay keeps the latest per host and
+change of an account other than a sign-in or a refresh emits one in an `#account` event. A relay keeps the latest per host and
 account in its store, so a deletion is remembered after the stream has expired, and does not republish it.
 
 The price: whoever steals any backup can also open later seals, with their signing keys and password hashes. That
@@ -68,9 +68,19 @@ and every later commit leaves the account as it truly was at that time; any othe
 
 Recovery issues no seal of its own, because that would outrank the real ones at a relay that is read later.
 
+## Relays with an incomplete copy
+
+An independent check emptied the relay before the restore. It then had no seal from before its new subscription, and the
+host took that for "no change". A relay now also copies all of a host's seals when it subscribes, and daily. Having the host
+emit them again would put an event for every account into the stream. An account that has not changed since format 2 has
+no seal: one with an invented time could override a change made by a leader of the earlier release.
+
+The same check found that a relay that had banned the host counted as read. A state that is known to be old now needs one
+relay that has neither banned nor throttled it. A relay that has never heard of the host still counts, because no wait can give it a copy.
+
 ## What is still lost
 
-Blobs, preferences, sign-ins, sign-outs and uses of invite codes since the backup reach no relay. Neither does an imported
+Blobs, preferences, sign-ins and uses of invite codes since the backup reach no relay. Neither does an imported
 repository: such an account comes back deactivated, so that views do not take an empty repository for its content. An account
 whose commits no relay retains is fenced at its old head, which stays readable.
 
