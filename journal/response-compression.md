@@ -56,3 +56,6 @@ commits/s, twice, with the versions swapped, before the new encoder. CPU time pe
 
 An earlier run gave 556 and 387 µs, but on different machines at different rates, while the third node refused its reads.
 Reads left fastconn in 109bbdc.
+
+It stays for small writes, where two pairs of runs on a busy machine gave 15 and 16% more deletes a second, and 9 and 15%
+less CPU time per created record.

@@ -6,18 +6,15 @@ import (
 	"context"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
-
-	"mumble.social/mumble/internal/platform/ratelimit"
 )
 
 const (
-	// maxHeadBytes is the size of the largest request head that is served here. For a POST it includes the body.
+	// maxHeadBytes is the size of the largest request that is served here, with its body.
 	maxHeadBytes = 4096
 	// maxCopiedBodyBytes is the size of the largest body that is sent in one write with its head.
 	maxCopiedBodyBytes = 256 << 10
@@ -35,34 +32,26 @@ type codec struct {
 
 var codecPool = sync.Pool{New: func() any { return &codec{buffered: bufio.NewReaderSize(nil, maxHeadBytes)} }}
 
-// connection is an adopted connection. It implements ResponseWriter.
+// connection is an adopted connection.
 type connection struct {
-	server        *Server
-	owner         *http.Server
-	socket        net.Conn
-	remoteAddress string
-	// peerKey, once set, is the Request.Client of a request that no proxy has forwarded.
-	peerKey string
+	server *Server
+	owner  *http.Server
+	socket net.Conn
 	// unread holds the received bytes of the next requests.
 	unread      []byte
-	request     Request
 	response    fasthttp.ResponseHeader
 	deadlinesAt time.Time // When the deadlines were last set.
 	mustClose   atomic.Bool
-	post        *postExchange // Nil if the connection was adopted at a read.
+	post        *postExchange
 }
 
 func newConnection(server *Server, owner *http.Server, socket net.Conn, buffered *bufio.Reader) *connection {
 	received, _ := buffered.Peek(buffered.Buffered()) // It cannot fail for buffered bytes.
-	c := &connection{server: server, owner: owner, socket: socket, remoteAddress: socket.RemoteAddr().String(), unread: append(make([]byte, 0, maxHeadBytes), received...)}
+	c := &connection{server: server, owner: owner, socket: socket, unread: append(make([]byte, 0, maxHeadBytes), received...)}
 	if returned, isReturned := socket.(*returnedSocket); isReturned {
 		c.socket, c.unread = returned.Conn, append(c.unread, returned.unread...)
 	}
 	return c
-}
-
-func (c *connection) getClientKey(forwardedFor []string) string {
-	return ratelimit.GetClientKey(&http.Request{RemoteAddr: c.remoteAddress, Header: http.Header{"X-Forwarded-For": forwardedFor}})
 }
 
 // requestClose makes the connection close after the current response. Any goroutine may call it.
@@ -72,7 +61,7 @@ func (c *connection) requestClose() {
 }
 
 // serve answers the first request, which net/http has read, and then the following ones.
-func (c *connection) serve(ctx context.Context, handler Handler, first Request) {
+func (c *connection) serve(ctx context.Context) {
 	isReturned := false
 	closeSocket := func() { _ = c.socket.Close() }
 	cancelClose := context.AfterFunc(ctx, closeSocket)
@@ -81,8 +70,8 @@ func (c *connection) serve(ctx context.Context, handler Handler, first Request) 
 			closeSocket()
 		}
 	}()
-	for c.request = first; handler != nil; handler = c.parseRequest() {
-		handler(ctx, &c.request, c)
+	for isParsed := true; isParsed; isParsed = c.parseRequest() {
+		c.post.serve(ctx, c)
 		if c.mustClose.Load() || !c.receiveBytes() {
 			return
 		}
@@ -101,13 +90,13 @@ func (c *connection) receiveBytes() bool {
 	return err == nil
 }
 
-// parseRequest consumes the next request and returns its handler, or nil to leave it to net/http. A
+// parseRequest consumes the next request, or returns false to leave it to net/http. A
 // head that has not arrived whole is left too, so that net/http's limits on size and time apply.
-func (c *connection) parseRequest() Handler {
+func (c *connection) parseRequest() bool {
 	const terminator = "\r\n\r\n"
 	headLength := bytes.Index(c.unread, []byte(terminator)) + len(terminator)
 	if headLength < len(terminator) || headLength > maxHeadBytes || !isPlainHead(c.unread[:headLength]) {
-		return nil
+		return false
 	}
 	codec := codecPool.Get().(*codec)
 	defer codecPool.Put(codec)
@@ -115,24 +104,9 @@ func (c *connection) parseRequest() Handler {
 	codec.buffered.Reset(&codec.head)
 	header := &codec.request
 	if header.Read(codec.buffered) != nil || !header.IsHTTP11() || header.ConnectionClose() || len(header.Host()) == 0 {
-		return nil
+		return false
 	}
-	if c.post != nil {
-		return c.parsePost(header, headLength)
-	}
-	return c.parseRead(header, headLength)
-}
-
-// parseRead is the part of parseRequest that is specific to a GET request.
-func (c *connection) parseRead(header *fasthttp.RequestHeader, headLength int) Handler {
-	path, query, _ := bytes.Cut(header.RequestURI(), []byte("?"))
-	handler := c.server.routes[string(path)]
-	if handler == nil || !header.IsGet() || bytes.ContainsAny(query, " \t#") || !c.copyHeaders(header) {
-		return nil
-	}
-	c.request.RawQuery = string(query)
-	c.discardBytes(headLength)
-	return handler
+	return c.parsePost(header, headLength)
 }
 
 func (c *connection) discardBytes(byteCount int) {
@@ -161,36 +135,6 @@ func isPlainHead(head []byte) bool {
 	return !isInName
 }
 
-// copyHeaders sets the request's header values. It returns false for a header that needs net/http.
-func (c *connection) copyHeaders(header *fasthttp.RequestHeader) bool {
-	isSupported, hostCount := true, 0
-	var forwardedFor []string
-	c.request.HeaderValues = [MaxHeaderNames]string{}
-	for name, value := range header.AllInOrder() {
-		switch string(name) {
-		case "Content-Length", "Origin":
-			isSupported = false
-		case "Host":
-			hostCount++
-		case "X-Forwarded-For":
-			forwardedFor = append(forwardedFor, string(value))
-		default:
-			isSupported = isSupported && !changesProtocol(name, value)
-		}
-		if index := slices.Index(c.server.config.HeaderNames, string(name)); index >= 0 {
-			isSupported = isSupported && c.request.HeaderValues[index] == ""
-			c.request.HeaderValues[index] = string(value)
-		}
-	}
-	if c.peerKey == "" {
-		c.peerKey = c.getClientKey(nil)
-	}
-	if c.request.Client = c.peerKey; forwardedFor != nil {
-		c.request.Client = c.getClientKey(forwardedFor)
-	}
-	return isSupported && hostCount == 1
-}
-
 // changesProtocol reports whether a header changes the framing of the request, or the state of the connection.
 func changesProtocol(name, value []byte) bool {
 	switch string(name) {
@@ -200,13 +144,6 @@ func changesProtocol(name, value []byte) bool {
 		return !bytes.EqualFold(value, []byte("keep-alive"))
 	}
 	return false
-}
-
-func (c *connection) SetHeader(name string, value []byte) { c.response.SetBytesV(name, value) }
-
-func (c *connection) Send(status int, body []byte) {
-	c.response.SetContentType(jsonContentType)
-	c.writeResponse(status, body)
 }
 
 // writeResponse sends the headers in c.response, and resets them.

@@ -55,8 +55,8 @@ func (s *Server) AdoptPosts(handler http.Handler, paths []string) http.Handler {
 			return
 		}
 		defer s.forget(adopted)
-		adopted.post = newPostExchange(adopted, handler, paths, first)
-		adopted.serve(r.Context(), adopted.post.serve, Request{})
+		adopted.post = newPostExchange(handler, paths, first)
+		adopted.serve(r.Context())
 	})
 }
 
@@ -74,8 +74,8 @@ func countPost(r *http.Request, paths []string) int {
 
 // postExchange is the current request of a connection that AdoptPosts adopted, and its http.ResponseWriter.
 type postExchange struct {
-	paths []string
-	serve Handler
+	paths   []string
+	handler http.Handler
 	// request keeps the context, Host and RemoteAddr of the first request.
 	request *http.Request
 
@@ -84,21 +84,21 @@ type postExchange struct {
 	responseBody   bytes.Buffer
 }
 
-func newPostExchange(c *connection, handler http.Handler, paths []string, first *http.Request) *postExchange {
-	x := &postExchange{paths: paths, request: first, responseHeader: make(http.Header)}
-	x.serve = func(ctx context.Context, _ *Request, _ ResponseWriter) {
-		handler.ServeHTTP(x, x.request.WithContext(ctx)) // The handler may change or retain this copy.
-		x.sendResponse(c)
-	}
-	return x
+func newPostExchange(handler http.Handler, paths []string, first *http.Request) *postExchange {
+	return &postExchange{paths: paths, handler: handler, request: first, responseHeader: make(http.Header)}
 }
 
-// parsePost is the part of parseRequest that is specific to a POST request. It requires the whole body.
-func (c *connection) parsePost(header *fasthttp.RequestHeader, headLength int) Handler {
+func (x *postExchange) serve(ctx context.Context, c *connection) {
+	x.handler.ServeHTTP(x, x.request.WithContext(ctx)) // The handler may change or retain this copy.
+	x.sendResponse(c)
+}
+
+// parsePost consumes the request that has header, unless it needs net/http. It requires the whole body.
+func (c *connection) parsePost(header *fasthttp.RequestHeader, headLength int) bool {
 	x, bodyLength := c.post, header.ContentLength()
 	pathIndex := slices.Index(x.paths, string(header.RequestURI()))
 	if pathIndex < 0 || !header.IsPost() || bodyLength <= 0 || bodyLength > len(c.unread)-headLength || !x.copyHeaders(header) {
-		return nil
+		return false
 	}
 	path := x.paths[pathIndex]
 	// A proxy's transport can read a body after its handler has returned, so requests share no memory.
@@ -106,7 +106,7 @@ func (c *connection) parsePost(header *fasthttp.RequestHeader, headLength int) H
 	x.request.URL, x.request.RequestURI = &url.URL{Path: path}, path
 	x.request.Body, x.request.ContentLength = io.NopCloser(body), int64(bodyLength)
 	c.discardBytes(headLength + bodyLength)
-	return x.serve
+	return true
 }
 
 // copyHeaders returns false for a repeated header, for one that net/http interprets, and for another Host.

@@ -129,8 +129,8 @@ func FuzzParsePost(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, input string) {
 		c := &connection{unread: []byte(input)}
-		c.post = newPostExchange(c, nil, postPaths, &http.Request{Method: http.MethodPost, Host: "node.test"})
-		if c.parseRequest() == nil {
+		c.post = newPostExchange(nil, postPaths, &http.Request{Method: http.MethodPost, Host: "node.test"})
+		if !c.parseRequest() {
 			return
 		}
 		standard, reader := readStandardRequest(t, input)

@@ -230,3 +230,12 @@ func TestParametersThatTheLexiconsAllowAreAccepted(t *testing.T) {
 	proxied.ExpectError(400, "UnknownFeed", "app.bsky.feed.getFeed", "feed", alice.FormatURI(bsky.GeneratorCollection+"/a"))
 	proxied.ExpectError(401, "BadJwtLexiconMethod", getTimeline)
 }
+
+func TestSearchTextAboveItsLimitMatchesNothing(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	putProfile(network.CreateAccount("alice"), object{"displayName": strings.Repeat("x", 700)})
+	for length, expected := range map[int]int{640: 1, 641: 0} {
+		expectEqual(t, "matches", len(client.Get("app.bsky.actor.searchActors", "q", strings.Repeat("x", length)).Items("actors")), expected)
+	}
+}
