@@ -82,7 +82,8 @@ relay that has neither banned nor throttled it. A relay that has never heard of 
 
 Blobs, preferences, sign-ins and uses of invite codes since the backup reach no relay. Neither does an imported
 repository: such an account comes back deactivated, so that views do not take an empty repository for its content. An account
-whose commits no relay retains is fenced at its old head, which stays readable.
+whose commits no relay retains is fenced at its old head, which stays readable. That includes commits that every relay
+skipped with a `#sync`, as one does after an outage or when it reads the head of a new identity epoch before its stream delivers it.
 
 ## Erasing a deleted account
 

@@ -28,7 +28,11 @@ func TestLimitConcurrencyLeavesAShareForTheNextClient(t *testing.T) {
 		sendRequests()
 		return nil
 	})
-	if sendRequests(); !slices.Equal(admittedCounts, []int{4, 2, 1}) {
-		t.Errorf("admitted %v requests of the clients, expected [4 2 1]", admittedCounts)
+	for range 2 { // The second round needs the slots of the first.
+		clear(admittedCounts)
+		clientIndex = 0
+		if sendRequests(); !slices.Equal(admittedCounts, []int{4, 2, 1}) {
+			t.Errorf("admitted %v requests of the clients, expected [4 2 1]", admittedCounts)
+		}
 	}
 }
