@@ -91,10 +91,11 @@ func BenchmarkOverloadThroughFollowers(b *testing.B) {
 			for index := range clientCount {
 				clients.Go(func() {
 					for time.Sleep(rand.N(warmUpTime / 2)); ctx.Err() == nil; {
-						startedAt := time.Now()
-						if _, err := accounts[index%len(accounts)].Post(ctx, "load"); err == nil && time.Since(startedAt) < 2*time.Second {
+						requestCtx, cancel := context.WithTimeout(ctx, 2*time.Second)
+						if _, err := accounts[index%len(accounts)].Post(requestCtx, "load"); err == nil {
 							writeCount.Add(1)
 						}
+						cancel()
 					}
 				})
 			}

@@ -52,7 +52,9 @@ func (c *Client) sendWithFailover(request *http.Request, selectMember memberSele
 		}
 		if err == nil {
 			c.ObserveHeaders(service, response.Header)
-			if response.StatusCode != http.StatusServiceUnavailable {
+			// Another member would only forward the writes that the leader refuses, which costs the leader more.
+			isRefusedByLeader := response.Header.Get(LeaderHeader) == member && !isRepeatable(request, nil)
+			if response.StatusCode != http.StatusServiceUnavailable || isRefusedByLeader {
 				return response, nil
 			}
 		}

@@ -2,6 +2,7 @@ package netclient
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"testing"
 )
 
@@ -20,5 +21,23 @@ func TestClientsSpreadOverMembersButAvoidAFailedOne(t *testing.T) {
 	}
 	if len(selected) != 3 {
 		t.Errorf("200 clients selected %v, expected all three members", selected)
+	}
+}
+
+func TestWritesStayWithALeaderThatRefusesOne(t *testing.T) {
+	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(MembersHeader, "https://follower.test")
+		w.Header().Set(LeaderHeader, "http://"+r.Host)
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	defer leader.Close()
+	client := New(Config{AllowPrivateNetwork: true, Dial: LoopbackNetwork{}.Dial})
+	response, err := client.HTTP().Post(leader.URL, "", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if member, memberCount := client.SelectMember(leader.URL); member != leader.URL || memberCount != 2 {
+		t.Fatalf("SelectMember() = %s of %d, expected the leader of 2", member, memberCount)
 	}
 }

@@ -10,10 +10,12 @@ import (
 const (
 	// minWindowSize is the number of requests that may always be in progress.
 	minWindowSize = 256
-	// windowPeriod is the time in which the leader completes one window of requests. Half of its timeout keeps its
-	// queue full, and lets few requests expire there.
+	// windowPeriod is the time in which the leader completes one window of requests. It keeps the leader busy,
+	// and answers within a short client timeout.
 	windowPeriod = scheduler.RequestTimeout / 2
-	// overloadDuration is how long the window applies after a request has taken scheduler.RequestTimeout.
+	// maxQueueTime is the backlog of a burst that a leader absorbs without a refusal.
+	maxQueueTime = 5 * scheduler.RequestTimeout
+	// overloadDuration is how long the window applies after a request has exceeded that, or has waited and failed.
 	overloadDuration = 10 * scheduler.RequestTimeout
 )
 
@@ -54,7 +56,8 @@ func (w *Window) release(caller string, duration time.Duration, isCompleted bool
 		w.periodStart, w.previousCount, w.completedCount = now, w.completedCount, 0
 	}
 	// A caller with this many requests waits for its own share, and must not cause the refusal of others.
-	if duration >= scheduler.RequestTimeout && w.heldCounts[caller] < minWindowSize {
+	isLate := duration >= maxQueueTime || !isCompleted && duration >= scheduler.RequestTimeout
+	if isLate && w.heldCounts[caller] < minWindowSize {
 		w.overloadedAt = now
 	}
 	if isCompleted {

@@ -30,7 +30,7 @@ func TestWindowFollowsTheLeadersRateOnlyAfterASlowRequest(t *testing.T) {
 		window := new(Window)
 		completeRequests(window, 1000, 0)
 		time.Sleep(windowPeriod)
-		completeRequests(window, 1, scheduler.RequestTimeout)
+		completeRequests(window, 1, maxQueueTime)
 		busyCount := fillWindow(window, func(int) string { return "busy" })
 		otherCount := fillWindow(window, strconv.Itoa)
 		time.Sleep(overloadDuration)
