@@ -41,6 +41,23 @@ A short timeout on the read itself would have been simpler, but would repeat the
 Freshness from 6 to 9 s into the pause, one run each on a shared machine: the median fell from 4,936 ms (that is, until the pause ended) to
 22 ms, and the disruption from 13 s to 3 s.
 
-## What it does not cover
+## An empty view while the first member is down
 
-A node with an empty disk that starts while the member at the public URL is down cannot learn the others.
+Such a view has no response to learn from. Its relays know the members, but a view trusts no relay, and whoever answers for a host
+decides its accounts' status and heads. So the host signs the list, with a nonce, and the relay only passes the request on. It stores nothing, and no list can be replayed.
+
+The hard part is which key speaks for a host. All options were reasoned about; the last was built (`internal/sync/hostmembers`).
+
+| The signer is | Why not |
+|---|---|
+| A key of some account that names the host | My first idea. Anyone can create an identity that names any host, with a key of their own. |
+| A key of most such accounts, or of the oldest | Identities are free, and can be created before the host exists. |
+| Whatever the directory fetched from the host's URL | The directory would dial out, and be trusted for more than order. |
+| A rotation key of **every** such account | Its holder could point each of them at any URL anyway, so the list gives it nothing new. |
+
+The price: one account without the host's key, a `did:web` included, disables this for its host, whose accounts then stay unavailable until the
+first member returns. The check scans the identity mirror, one scan at a time; it was not timed on a large one. Members learned this way are
+provisional: they get no credentials, are not stored, and are dropped when the host's URL answers or an account without the key appears.
+A `did:web` that the view has never seen is noticed only at the next check, 500 ms later.
+
+A relay with an empty disk has no third party to ask. For a directory, the operator lists the members.

@@ -50,7 +50,8 @@ one, so the limit fell from 50 to 5.
 older revision than the second. **The product was wrong**, and broke the promise that a node catches up before it answers.
 
 I first searched the engine's readiness rules for a repair that they do not wait for, and found none. A trace of a failing run showed that every repair was stored before the engine
-became ready. The fill had taken its snapshot before that, and had read `isCurrent` after it. Opening a change feed had the same order. Both now read the flag first.
+became ready. The fill had taken its snapshot before that, and had read `isCurrent` after it. Opening a change feed had the same order. Both now read the flag first,
+and `TestSnapshotFromBeforeTheCatchUpIsNotServed` forces that schedule.
 
 | With a delay of 50 ms after the snapshot of a member that is not current | Failures in 10 runs of each test |
 |---|---|
@@ -63,16 +64,32 @@ On two cores `TestRelayHostCountLimit` failed three of four runs, with peaks suc
 barriers of 64 bytes, idle or not: 625 MiB in all, of which the resident part varies. The channel now holds pointers, and three runs peaked at 453 to 501 MiB.
 It costs one allocation per received batch of frames (not measured).
 
-## Not explained
+## A handover made a forwarded request's outcome unknown
 
-`TestBackfillStagesLargeRepositories` timed out once, with the race detector on four oversubscribed cores: 60 s after a deactivation, an entry was still listed. That
-step takes 7 s with the race detector on free cores, so the probable cause is the load. I found no lost wakeup by reading the job loop, and 67 further runs passed,
-10 of them with the race detector. The test is unchanged.
+`TestRestartingTheLeaderFailsNoForwardedRequest`, and later `TestMembersAreReplacedWhileServing`, got 502 `OutcomeUnknown` on a busy machine. **The product was wrong**,
+in two ways. 72 runs with 12 processes on 2 cores reproduced neither, so the first was found by reading.
+
+| Cause | Test that failed before the fix, without any load | Fix |
+|---|---|---|
+| The former leader closed its tunnels 200 ms after the handover. It cannot see a request that is still in transit. | `TestStoppingLeaderWaitsForAForwardedRequestInTransit` | It asks each member, which answers once it has every response. |
+| A follower canceled its requests 2 s after a change of leader, even if the former one was only slow. Logs of 14 processes with the race detector on 2 cores showed it. | `TestForwardedRequestOutlastsTheLeadershipOfAResponsiveMember` | The 2 s count from that member's last keepalive. |
+
+A leader also gave up its handover if no follower was eligible at that instant; it now keeps trying. Relying on HTTP/2's GOAWAY instead of asking was
+considered, but a connection that is closed during its handshake gets none. Afterwards these and two related tests passed 30 runs each, with 10 processes on 2 contended cores.
+
+## Two fills of one post
+
+`TestConcurrentMissesShareOneFill` counted two fills in 2 of 3,090 runs with 60 processes on 4 cores. We guessed that the post's creation was still in the change feed,
+but waiting for the feed left 2 failures in 3,256 runs. **The product was wrong:** a reader that was delayed between its miss and its request found no fill in flight,
+and did not look at the cache again. 40ccdac fixes that, with `TestCellThatArrivesAfterAMissIsNotFilledAgain`.
+
+## A timeout under the race detector
+
+`TestBackfillStagesLargeRepositories` timed out once, after 60 s, with the race detector on four oversubscribed cores. With the race detector the test takes 26 s of CPU time, on
+about one core at a time, so a small share of a core is enough to explain that. Reading the job loop showed no lost wakeup, and 68 further runs passed. The test is unchanged.
+
+## Not reproduced
 
 `TestFloodingHostStaysWithinItsBudget` failed once, with the race detector beside the workload tests on six cores: the other host's commit was stored after 38 large ones, against a limit
-of 33, and a subscription had timed out. By reading, a starved writer can put more of them into the four batches that precede that commit. Twelve further runs, with the race detector and four copies on two cores, passed. The test is unchanged.
-
-## Open: two fills of one post
-
-`TestConcurrentMissesShareOneFill` counted two fills instead of one in a run of `.ci/run` at 9ebcddd, and in 2 of 3,090 runs with 60 processes on 4 cores. Every reader got the post.
-We guessed that the post's creation was still in the change feed, but waiting for the feed first left 2 failures in 3,256 runs. The cause is unknown, and the test is unchanged.
+of 33, and a subscription had timed out. By reading, a starved writer can put more of them into the four batches that precede that commit. 12 further runs passed, and
+32 more after ingestion was restructured, all with the race detector and four copies on two cores. The limit is unchanged.

@@ -39,7 +39,7 @@ cancels the old acknowledgements of the others.
 
 Every majority that included the member must be represented. With three members that is both others: if A is an isolated
 old leader, and B and C committed in a later term, a restarted B that hears only A would help A overwrite those writes.
-So one dead member plus one restart is an outage until the third returns. No protocol avoids that, and `--trust-disk` lets the
+So one dead member plus one restart is an outage until the third returns. No protocol avoids that with the disk alone (see the witness, below), and `--trust-disk` lets the
 operator vouch for the disk instead. It is off by default because a wrong claim loses acknowledged writes silently.
 
 With five, three recovered members including the leader suffice. One gap remained: a paused candidate outside those three could
@@ -67,3 +67,29 @@ Planted bugs, each alone, show that the tests can fail:
 | The leader reads without ReadIndex | Random faults, 1 of 4 seeds: not linearizable |
 | No fsync of the Raft log | Power loss at every write: acknowledged commands lost |
 | No event log sync before a flush | Power loss at every write: the event log ends before the store |
+
+## A witness in shared memory
+
+Most restarts are of a process, not of a machine, and memory survives those. After each fsync of the Raft log, and before any
+acknowledgement, a member writes the log's position to a file in `/dev/shm` (`internal/platform/witness`). If its disk is at or past that position, it
+may start without the missing peers. It still polls them, so with all present nothing depends on the witness.
+
+| The witness is found by | Flaw |
+|---|---|
+| The data directory's path | An empty disk starts its positions again, so an older copy that is put back later is "ahead". |
+| The listen address | The same copy passes after a run on another port. |
+| A random token that each start writes to the disk | Chosen. A start also removes the witnesses of its address, and all whose disk is gone, which bounds the files. |
+
+A member with an old disk records nothing until it has reached its vote floor; otherwise a second restart would vouch for it. It is one `pwrite` per group
+commit, not a mapping, which would be faster and could raise SIGBUS. Its cost was not measured. A witness cannot see a run on another machine.
+
+## When the whole group may be old
+
+Peers cannot help if a majority is old, and a host skipped its recovery from relays whenever it had peers. Now every group, of one member too, has a `Continuity`.
+
+The first design confirmed the state with a log entry. It failed on paper: an old disk holds an old confirmation, a slow member cannot tell which one it must wait
+for, and the previous release cannot apply a new kind of entry. Instead members exchange three counters that only rise (suspected, restored, recovered), at the start
+of each message stream, so a leader knows of a suspicion before it counts that member's vote.
+
+At first every member counted current disks at its start. A member with a witness that started first saw only its own, and made an ordinary restart of all
+processes wait for the relays. Only a member without proof now does that.

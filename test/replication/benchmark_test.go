@@ -2,7 +2,6 @@ package replication_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -71,8 +70,10 @@ func BenchmarkOverloadThroughFollowers(b *testing.B) {
 		plan.FindNode("host-0-a").Env = []string{"GOMAXPROCS=1"}
 	})
 	for leader := host.findLeader(); leader != host.members[0]; leader = host.findLeader() {
-		requireNoError(b, errors.Join(host.Stop(leader.Name), host.Start(leader.Name)))
-		host.waitUntilReady()
+		for _, signal := range []func(string) error{host.Pause, host.Resume} { // Unlike a handover, this election is random.
+			requireNoError(b, signal(leader.Name))
+			time.Sleep(2 * time.Second)
+		}
 	}
 	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1 << 20}}
 	accounts := make([]*hosttest.Account, 200)
