@@ -20,6 +20,8 @@ type raftClock struct {
 	stride   int
 	leaderID uint64 // The leader for which stride was chosen.
 	wokenAt  time.Time
+	// resumedAt is when the process last ran again after a pause of stalledDiskTimeout or more.
+	resumedAt time.Time
 }
 
 func newRaftClock(interval time.Duration) *raftClock {
@@ -42,6 +44,9 @@ func (c *raftClock) restart(stride int) {
 func (c *raftClock) takeTicks() int {
 	previous := c.wokenAt
 	if c.wokenAt = time.Now(); c.wokenAt.Sub(previous) > time.Duration(c.stride+1)*c.interval {
+		if c.wokenAt.Sub(previous) > stalledDiskTimeout {
+			c.resumedAt = c.wokenAt
+		}
 		return 1
 	}
 	return c.stride

@@ -96,7 +96,8 @@ func (g *Group) campaignIfDue() {
 // Its heartbeats would otherwise keep it the leader, while it can apply nothing.
 func (g *Group) resignIfDiskStalled() {
 	startedAt := g.appendStartedAt.Load()
-	isStalled := startedAt != nil && time.Since(*startedAt) > stalledDiskTimeout+g.config.ElectionTimeout
+	// A pause of the whole process is not the disk's, and a new leader would start with cold caches.
+	isStalled := startedAt != nil && min(time.Since(*startedAt), time.Since(g.clock.resumedAt)) > stalledDiskTimeout+g.config.ElectionTimeout
 	if isStalled && g.leadership != nil && g.status.GetCommit() > g.log.GetDurableID().Index && g.transferLeadership() {
 		g.logger.Warn("handing over leadership, because the disk is stalled", "duration", time.Since(*startedAt))
 	}
