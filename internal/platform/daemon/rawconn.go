@@ -1,0 +1,14 @@
+package daemon
+
+import (
+	"errors"
+	"syscall"
+)
+
+// SyscallConn lets a handler that has taken over its connection set socket options.
+func (c *countingConn) SyscallConn() (syscall.RawConn, error) {
+	if socket, ok := c.Conn.(syscall.Conn); ok {
+		return socket.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
+}
