@@ -332,6 +332,26 @@ func TestRebootedHostNeedsOnlyOneWorkingRelay(t *testing.T) {
 	f.post(f.alice)
 }
 
+func TestRelayThatSubscribedLaterReturnsEarlierStatusesAndSignOuts(t *testing.T) {
+	f := newFixture(t, useCrashableDisk)
+	bob, oldDisk := f.host.CreateAccount("bob"), f.cloneDisk(vfs.CrashCloneCfg{})
+	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+	signOut := bob.Client
+	signOut.Token = bob.RefreshToken
+	f.check(f.call(signOut, "com.atproto.server.deleteSession", nil))
+	relayClient := f.attachRelay()
+	daemontest.WaitUntil(t, "the relay has both seals", func() error {
+		page, err := relayClient.ListSeals(t.Context(), netclient.Hostname(f.host.URL), "")
+		if err == nil && len(page.Seals) != 2 {
+			return fmt.Errorf("it has %d", len(page.Seals))
+		}
+		return err
+	})
+	f.restartWith(func() { f.host.Config.FS = oldDisk })
+	f.expectStatus(f.alice.DID, hostapi.StatusDeactivated)
+	f.expectError(f.tryPost(bob), "ExpiredToken")
+}
+
 func TestRestoredHostDoesNotRelyOnARelayThatBannedIt(t *testing.T) {
 	f := newRestoreFixture(t, 1)
 	f.saveBackup()

@@ -81,6 +81,7 @@ func (r *Relay) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return r.identities.Run(ctx) })
 	tasks.Go(func() error { return r.engine.Run(ctx) })
+	tasks.Go(func() error { return r.runSealBackfills(ctx) })
 	tasks.Go(func() error { return expireEvents(ctx, r.storage.log) })
 	tasks.Go(func() error {
 		select {
