@@ -33,6 +33,8 @@ Pulling from relays was not enough, for two reasons that the tests now cover:
 Two mistakes concerned that list. A relay registered again with the recovering directory, and overwrote its list with the backup's older one before the
 directory had read it. And a directory that was started empty by accident gave relays a list under its new key, on which the later recovery failed forever.
 
+Waiting has a cost that an independent check met at once: `mumble up` with one relay fewer than before hung after a reboot. Configured relays now replace the registered ones.
+
 ## Migration
 
 Old members must not see new commands, so the tree is built by a replicated migration of 5,000 entries per step. A running mirror takes the frontier at its

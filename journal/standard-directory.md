@@ -28,4 +28,4 @@ go test ./test/standarddirectory -v -directory http://localhost:2582 -hosts 3000
 On a busy shared machine, the backfill, 3,000 commits and 100 key rotations took 39 s and 22 directory requests. The first commit after a rotation appeared after 233 ms at the median, and 354 ms at most.
 
 That run found two faults outside the mirror. The view reported the time since its last ticket, 250 ms, instead of the lag. And a commit with a new key can now precede its
-rotation, for which the view demoted an honest relay.
+rotation, for which the view demoted an honest relay. In a second run, with the first fixed, the reported age was at most 2.2 s, with 21 requests in 36 s. A bad signature no longer counts against a relay in this mode.

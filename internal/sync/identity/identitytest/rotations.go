@@ -27,8 +27,13 @@ func CheckRotations(ctx context.Context, writer plc.Client, mirror *identity.Mir
 		if !head.CID.Defined() {
 			genesis = *next
 		}
-		if writer.Submit(ctx, genesis.DID(), next) != nil || mirror.StartBarrier().Wait(ctx) != nil {
+		if writer.Submit(ctx, genesis.DID(), next) != nil {
 			continue // The same operation is submitted again.
+		}
+		if err := mirror.StartBarrier().Wait(ctx); ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
 		}
 		if current, _ := mirror.Lookup(genesis.DID()); current.Epoch != next.CID {
 			return fmt.Errorf("epoch after the barrier = %s, expected %s", current.Epoch, next.CID)
