@@ -27,7 +27,7 @@ func newAccountMessage(step *scan.Step, filter filter) (message accountMessage, 
 	if page := step.Page; page != nil {
 		message = accountMessage{messageType: TypeSnapshot, account: &page.Account, isFirst: page.IsFirst, isLast: page.IsLast}
 		for _, record := range page.Records {
-			if filter.matchesPath(record.Path) {
+			if filter.matchesPath(record.Path) && !record.IsTakenDown {
 				message.operations = append(message.operations, viewstate.RecordChange{Record: record})
 			}
 		}
