@@ -52,6 +52,11 @@ func (c *raftClock) takeTicks() int {
 	return c.stride
 }
 
+// hasJustResumed reports whether the process was paused until less than stalledDiskTimeout ago, even if its tick is still due.
+func (c *raftClock) hasJustResumed() bool {
+	return time.Since(c.resumedAt) < stalledDiskTimeout || time.Since(c.wokenAt) > time.Duration(c.stride)*c.interval+stalledDiskTimeout
+}
+
 // advanceClock requires mutex.
 func (g *Group) advanceClock() {
 	if g.isQuiescent.Load() {

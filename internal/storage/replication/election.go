@@ -69,7 +69,8 @@ func (g *Group) getVoteLifetime() time.Duration {
 // suspectMember starts an election early if the stream that just closed was the leader's, which is how the end of its
 // process shows. Pre-vote makes a false alarm harmless. The voters campaign two ticks apart, to avoid a split vote.
 func (g *Group) suspectMember(id uint64) {
-	if g.status.Lead != id {
+	// A pause of this process also ends its streams, by their deadlines, and says nothing about the leader.
+	if g.status.Lead != id || g.clock != nil && g.clock.hasJustResumed() {
 		return
 	}
 	_ = g.raft.ForgetLeader() // Fails only for message types that need a known sender.
