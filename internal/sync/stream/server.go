@@ -131,6 +131,7 @@ func (s *Server) Serve(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set(windowHeader, window.String())
 	conn, _, _, err := ws.HTTPUpgrader{Header: w.Header()}.Upgrade(r, w)
 	if err == nil {
+		selectCubic(conn)
 		session.run(r.Context(), conn, window)
 	}
 	if conn != nil {
