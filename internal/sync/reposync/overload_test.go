@@ -358,6 +358,19 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		s.expectRecovery()
 		s.expectOnlyFetched()
 	},
+	"withholding during local delays": func(s *overloadSimulation) {
+		for _, account := range s.subjects[:4*maxWithheldCommits] {
+			account.commit(newPost())
+		}
+		for range 3 {
+			s.directory.stopFor(2 * freshnessTarget)
+			s.write(defaultMaxStreamLag)
+		}
+		s.write(3 * defaultMaxStreamLag)
+		if status, _ := s.engine.GetSource(s.relays[0].url); status.Reason != reasonWithheld {
+			s.t.Errorf("source = %+v, expected it to be demoted for %s", status, reasonWithheld)
+		}
+	},
 	"replay with damage": func(s *overloadSimulation) {
 		damaged := s.subjects[:1+s.random.IntN(10)]
 		for i, account := range damaged {

@@ -49,7 +49,7 @@ func (w *withholdingState) noteEvent(summary *firehose.Summary, wallTime time.Ti
 func (u *headAudit) noteSkipped(h *host, missing *missingCommit) {
 	for src := range u.listStreams(nil) {
 		evidence := &src.withholding
-		isAccountable := src.health.isConnected && selectLatest(src.health.connectedAt, src.getExcusedUntil(h)).Before(missing.createdAt)
+		isAccountable := src.health.isConnected && src.health.connectedAt.Before(missing.createdAt)
 		if isAccountable && u.hasPassed(src, h, missing) && len(evidence.skipped[0]) < maxSkippedCommits {
 			if evidence.skipped[0] == nil {
 				evidence.skipped[0] = make(map[ids.DID]ids.TID)
@@ -78,13 +78,15 @@ func (u *headAudit) judgeRelays(periodStart, now time.Time) {
 	for src := range u.listStreams(nil) {
 		evidence, health := &src.withholding, &src.health
 		isLagging := evidence.lateCount > evidence.currentCount/10 || selectLatest(src.delayedAt, src.progress.gainedAt).After(periodStart)
-		isComparable := health.isConnected && health.connectedAt.Before(periodStart) && !isLagging
+		isContinuous := health.isConnected && health.connectedAt.Before(periodStart)
 		// A relay that has stalled is not told apart from one that is about to deliver its backlog.
 		isDelivering := now.Sub(health.receivedAt) < maxCurrentLag
 		isIncomplete := isDelivering && appliedCount >= minComparedCommits && evidence.currentCount < appliedCount/2
-		if isComparable && (isIncomplete || len(evidence.skipped[1]) >= maxWithheldCommits) {
+		if isContinuous && !isLagging && (isIncomplete || len(evidence.skipped[1]) >= maxWithheldCommits) {
 			u.ingestion.demote(src, reasonWithheld, now)
 		}
-		*evidence = withholdingState{skipped: [2]map[ids.DID]ids.TID{nil, evidence.skipped[0]}}
+		if *evidence = (withholdingState{skipped: evidence.skipped}); !isContinuous || !isLagging { // A delay only postpones the judgment.
+			evidence.skipped = [2]map[ids.DID]ids.TID{nil, evidence.skipped[0]}
+		}
 	}
 }
