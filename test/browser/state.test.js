@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict'
 import { test } from 'node:test'
+import { AtpAgent } from '@atproto/api'
 import { createImageFile } from './chromium.js'
 import { alterResponses, findButton, findLink, findPost, formatThreadRoute, openClient, submitDraft, waitForText } from './client.js'
 import { callXrpc, createAccount, createPost, createRecords, listRecords, waitUntil, waitUntilIndexed } from './network.js'
@@ -73,6 +74,40 @@ test('follows, blocks and unblocks', async (t) => {
   await findLink(page, 'Blocked accounts').click()
   await findButton(page, `Unblock @${other.handle}`).click()
   await waitUntil(async () => assert.deepEqual(await listRecords(account, 'app.bsky.graph.block'), []))
+})
+
+test('a mute in the browser also applies to the reference client', async (t) => {
+  const [account, other, third] = await Promise.all(['muter', 'loud', 'louder'].map((name) => createAccount(name)))
+  await createRecords(account, 'app.bsky.graph.follow', [{ subject: other.did }])
+  const root = await createPost(account, 'Quiet')
+  await createPost(other, 'Noisy', { reply: { root, parent: root } })
+  const agent = new AtpAgent({ service: account.hostUrl })
+  await agent.login({ identifier: account.handle, password: account.password })
+  const readState = async () => ({
+    postCount: (await agent.getTimeline()).data.feed.length,
+    notificationCount: (await agent.listNotifications()).data.notifications.length,
+    unreadCount: (await agent.countUnreadNotifications()).data.count,
+    isMarked: !!(await agent.getPostThread({ uri: root.uri })).data.thread.replies[0].post.author.viewer?.muted,
+  })
+  const page = await openClient(t, { account })
+  await findPost(page, 'Noisy').getByRole('link', { name: other.handle }).click()
+  await findButton(page, `Mute @${other.handle}`).click()
+  await findButton(page, `Unmute @${other.handle}`).waitFor()
+  for (const showTimeline of [() => page.goBack(), () => page.reload()]) {
+    await showTimeline()
+    await findPost(page, 'Quiet').waitFor()
+    assert.ok(await findPost(page, 'Noisy').isHidden())
+  }
+  assert.deepEqual(await readState(), { postCount: 1, notificationCount: 0, unreadCount: 0, isMarked: true })
+  await agent.mute(third.handle)
+  const { data: { mutes, cursor } } = await agent.app.bsky.graph.getMutes({ limit: 1 })
+  mutes.push(...(await agent.app.bsky.graph.getMutes({ cursor })).data.mutes)
+  assert.deepEqual(mutes.map(({ did }) => did), [other.did, third.did].sort())
+  await findLink(page, 'Account').click()
+  await findLink(page, 'Muted accounts').click()
+  await findButton(page, `Unmute @${other.handle}`).click()
+  await findButton(page, `Mute @${other.handle}`).waitFor()
+  assert.deepEqual(await readState(), { postCount: 2, notificationCount: 1, unreadCount: 1, isMarked: false })
 })
 
 test('a draft survives Enter in its alt text, a reload and repeated Escape, and is published once', async (t) => {

@@ -112,7 +112,7 @@ function createRecord(session, collection) {
   return session.fetchHandler('/xrpc/com.atproto.repo.createRecord', encodeProcedure({ repo: session.did, collection, record }))
 }
 
-test('signs in, posts, reads the timeline, refreshes and is revoked', async () => {
+test('signs in, posts, reads the timeline, refreshes, mutes and is revoked', async () => {
   const account = await createAccount('alice')
   const client = createClient('atproto transition:generic')
   const page = await openPage(await client.authorize(account.handle))
@@ -128,6 +128,9 @@ test('signs in, posts, reads the timeline, refreshes and is revoked', async () =
   const getTimeline = () => session.fetchHandler('/xrpc/app.bsky.feed.getTimeline', { headers })
   for (const deadline = Date.now() + 60_000; Date.now() < deadline && !(await getTimeline()).ok; );
   assert.equal((await readJson(getTimeline())).feed[0].post.uri, uri)
+
+  for (const _ of memberUrls) assert.ok((await session.fetchHandler('/xrpc/app.bsky.graph.muteActor', encodeProcedure({ actor: account.did }))).ok)
+  assert.deepEqual((await readJson(getTimeline())).feed, [])
 
   await page.goto(`${hostUrl}/account?identifier=alice`)
   await submitForm(page, { Password: password }, 'Sign in')

@@ -5,7 +5,6 @@ package accounts
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"net/http"
 	"strings"
 	"time"
@@ -22,10 +21,9 @@ import (
 	"mumble.social/mumble/internal/host/state"
 )
 
-// Limits of service tokens and preferences.
+// Limits of service tokens.
 const (
 	MaxServiceTokenLifetime = time.Hour
-	MaxPreferencesBytes     = 256 << 10
 
 	defaultServiceTokenLifetime = time.Minute
 	maxAudienceBytes            = 2048
@@ -153,31 +151,20 @@ func (s *Service) getPreferences(w http.ResponseWriter, _ *http.Request, account
 }
 
 func (s *Service) putPreferences(_ http.ResponseWriter, r *http.Request, account *state.Repo) error {
-	var input struct {
-		Preferences []map[string]json.RawMessage `json:"preferences"`
-	}
-	if err := xrpc.ReadJSON(r, MaxPreferencesBytes, &input); err != nil {
+	var input backend.Preferences
+	if err := xrpc.ReadJSON(r, backend.MaxPreferencesBytes, &input); err != nil {
 		return err
 	}
-	if input.Preferences == nil {
+	if input.Items == nil {
 		return xrpc.InvalidRequest("preferences is required")
 	}
-	for index, preference := range input.Preferences {
+	for index, preference := range input.Items {
 		if !bytes.HasPrefix(preference["$type"], []byte(`"`)) {
 			return xrpc.InvalidRequest("preferences[%d] has no $type", index)
 		}
 	}
-	encoded, err := json.Marshal(input)
-	if err != nil {
-		return err
-	}
-	if err := s.Limits.RecordWrites.Take(string(account.DID), 1); err != nil {
-		return err
-	}
-	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
-		change.Account = nil
-		change.Set(state.PreferencesKey(account.DID), encoded)
+	return s.UpdatePreferences(account.DID, func(preferences *backend.Preferences) error {
+		*preferences = input
 		return nil
 	})
-	return err
 }

@@ -42,7 +42,7 @@ func (p *proxy) updateSeen(_ http.ResponseWriter, r *http.Request, account *stat
 
 // addSeenAt adds the stored time to a notification query that has none.
 func (p *proxy) addSeenAt(r *http.Request, did ids.DID, method string) error {
-	if method != "app.bsky.notification.listNotifications" && method != "app.bsky.notification.getUnreadCount" {
+	if method != listNotificationsMethod && method != getUnreadCountMethod {
 		return nil
 	}
 	stored, err := p.Store.ReadRow(state.SeenAtKey(did))

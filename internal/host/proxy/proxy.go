@@ -14,6 +14,7 @@ import (
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
 	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/semaphore"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/servicetoken"
@@ -30,6 +31,11 @@ const (
 	MaxResponseBytes      = 64 << 20
 	MaxConcurrentRequests = 8192
 	Timeout               = 30 * time.Second
+
+	// maxDecodedResponseBytes bounds a response that mutes are applied to.
+	maxDecodedResponseBytes = 5 << 20
+	// maxConcurrentDecodings is low, because decoded JSON can take 30 times its size.
+	maxConcurrentDecodings = 4
 
 	// A token for a query is reused for half of its lifetime, which saves a signature here and a verification at the view.
 	tokenLifetime       = 10 * time.Minute
@@ -59,15 +65,16 @@ type tokenKey struct {
 
 type proxy struct {
 	*backend.Backend
-	view     target // Zero if there is no default view.
-	tokens   *otter.Cache[tokenKey, string]
-	services *otter.Cache[string, target]
+	view      target // Zero if there is no default view.
+	tokens    *otter.Cache[tokenKey, string]
+	decodings *semaphore.Weighted
+	services  *otter.Cache[string, target]
 }
 
 // Register routes unknown methods to the proxy. viewURL, the default target, may be empty.
 func Register(b *backend.Backend, viewURL string) {
 	p := &proxy{
-		Backend: b,
+		Backend: b, decodings: semaphore.NewWeighted(maxConcurrentDecodings),
 		tokens: otter.Must(&otter.Options[tokenKey, string]{
 			MaximumSize: maxCachedTokens, ExpiryCalculator: otter.ExpiryWriting[tokenKey, string](tokenLifetime / 2),
 		}),
@@ -81,6 +88,8 @@ func Register(b *backend.Backend, viewURL string) {
 	}
 	b.Router.Procedure("app.bsky.notification.updateSeen", b.Store.ServeUpdate(b.Authenticate(p.updateSeen)))
 	b.Proxy = backend.LimitConcurrency("proxied requests", MaxConcurrentRequests)(p.serve)
+	b.Router.Procedure(muteMethod, b.Store.ServeWrite(b.Proxy))
+	b.Router.Procedure(unmuteMethod, b.Store.ServeWrite(b.Proxy))
 	b.Router.Fallback(b.Proxy)
 }
 
@@ -119,11 +128,32 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request) error {
 	if err := p.addSeenAt(r, account.DID, method); err != nil {
 		return err
 	}
-	token, err := p.issueToken(account, service.did, method, r.Method == http.MethodGet)
+	mutes, err := p.ReadMutes(account.DID)
 	if err != nil {
 		return err
 	}
-	return p.forward(ctx, w, r, service, token)
+	return exchange{p, w, r, account, service, mutes}.serveMethod(ctx, method)
+}
+
+func (x exchange) serveMethod(ctx context.Context, method string) error {
+	isQuery := x.r.Method == http.MethodGet
+	switch hasMutes := isQuery && len(x.mutes) > 0; {
+	case method == muteMethod:
+		return x.updateMute(ctx, true)
+	case method == unmuteMethod:
+		return x.updateMute(ctx, false)
+	case isQuery && method == getMutesMethod:
+		return x.listMutes(ctx)
+	case hasMutes && method == getUnreadCountMethod:
+		return x.countUnread(ctx)
+	case hasMutes && strings.HasPrefix(method, "app.bsky."):
+		return x.forwardWithMutes(ctx, method)
+	}
+	token, err := x.issueToken(x.account, x.service.did, method, isQuery)
+	if err != nil {
+		return err
+	}
+	return x.forward(ctx, x.w, x.r, x.service, token)
 }
 
 func (p *proxy) resolveService(ctx context.Context, reference string) (target, error) {
@@ -169,14 +199,11 @@ func (p *proxy) issueToken(account *state.Repo, audience, method string, reusabl
 	return token, err
 }
 
-func (p *proxy) forward(ctx context.Context, w http.ResponseWriter, r *http.Request, service target, token string) error {
-	body, err := xrpc.ReadBody(r, MaxRequestBytes)
-	if err != nil {
-		return err
-	}
+// sendRequest sends service a request like r.
+func (p *proxy) sendRequest(ctx context.Context, r *http.Request, body []byte, service target, token string) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, r.Method, service.url+r.URL.RequestURI(), bytes.NewReader(body))
 	if err != nil {
-		return xrpc.InvalidRequest("the request cannot be forwarded: %v", err)
+		return nil, xrpc.InvalidRequest("the request cannot be forwarded: %v", err)
 	}
 	copyHeaders(request.Header, r.Header, requestHeaders)
 	if token != "" {
@@ -184,7 +211,19 @@ func (p *proxy) forward(ctx context.Context, w http.ResponseWriter, r *http.Requ
 	}
 	response, err := p.Network.HTTP().Do(request)
 	if err != nil {
-		return xrpc.NewError(http.StatusBadGateway, "UpstreamFailure", "the service %s did not respond: %v", service.did, err)
+		return nil, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure", "the service %s did not respond: %v", service.did, err)
+	}
+	return response, nil
+}
+
+func (p *proxy) forward(ctx context.Context, w http.ResponseWriter, r *http.Request, service target, token string) error {
+	body, err := xrpc.ReadBody(r, MaxRequestBytes)
+	if err != nil {
+		return err
+	}
+	response, err := p.sendRequest(ctx, r, body, service, token)
+	if err != nil {
+		return err
 	}
 	defer response.Body.Close()
 	copyHeaders(w.Header(), response.Header, responseHeaders)

@@ -19,6 +19,8 @@ interface Profile {
   followsCount?: number;
   postsCount?: number;
   viewer?: { following?: string; followedBy?: string; blocking?: string };
+  /** The client adds this. */
+  isMuted?: boolean;
 }
 
 interface FacetFeature { $type: string; uri?: string; did?: string; tag?: string }

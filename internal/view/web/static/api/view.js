@@ -65,12 +65,14 @@ export async function queryView(nsid, parameters) {
   }
 }
 
-/**
- * Calls app.bsky.notification.* through the host's proxy, because the host stores the read state.
- * @param {string} method @param {import('./xrpc.js').RequestOptions} [options]
- */
+/** Calls this view through the host's proxy. @param {string} nsid @param {import('./xrpc.js').RequestOptions} [options] */
+export function callThroughHost(nsid, options) {
+  return callHost(nsid, { ...options, headers: { 'atproto-proxy': `${config.viewDid}#bsky_appview` } });
+}
+
+/** The host stores the read state of notifications. @param {string} method @param {import('./xrpc.js').RequestOptions} [options] */
 export function callNotifications(method, options) {
-  return callHost(`app.bsky.notification.${method}`, { ...options, headers: { 'atproto-proxy': `${config.viewDid}#bsky_appview` } });
+  return callThroughHost(`app.bsky.notification.${method}`, options);
 }
 
 /** Returns the feeds that the user can read. */

@@ -1,16 +1,17 @@
-// The pages for blocks, the handle, the recovery key and deactivation.
+// The pages for blocks, mutes, the handle, the recovery key and deactivation.
 
 import { fetchRotationKeys, generateRecoveryKey, publishRecoveryKey } from '../account/keys.js';
 import { callHost, currentHost, requireSession } from '../api/session.js';
 import { profiles } from '../api/store.js';
 import { normalizeIdentifier } from '../api/syntax.js';
+import { callThroughHost } from '../api/view.js';
 import { callXrpc } from '../api/xrpc.js';
 import { renderCodeFields, saveFile } from '../ui/account-forms.js';
-import { renderActorRow, renderBlockButton } from '../ui/actor.js';
+import { renderActorRow, renderBlockButton, renderMuteButton } from '../ui/actor.js';
 import { createElement } from '../ui/dom.js';
 import { renderButton, showToast } from '../ui/feedback.js';
 import { IDENTIFIER_ATTRIBUTES, renderField, renderForm, renderSubmitButton } from '../ui/forms.js';
-import { loadViewList } from '../ui/list.js';
+import { loadList, loadViewList, renderItems } from '../ui/list.js';
 import { navigateTo } from '../ui/router.js';
 
 /** @param {string} message */
@@ -77,4 +78,14 @@ export async function loadDeactivationPage() {
 export async function loadBlocksPage() {
   const query = { nsid: 'app.bsky.graph.getBlocks', outputField: 'blocks', emptyText: 'You have blocked no one.' };
   return { title: 'Blocked accounts', content: [await loadViewList({ ...query, renderItem: (actor) => renderActorRow(actor, renderBlockButton) })] };
+}
+
+/** @returns {Promise<Page>} */
+export async function loadMutesPage() {
+  const list = await loadList(async (cursor) => {
+    /** @type {{mutes: Profile[], cursor?: string}} */
+    const page = await callThroughHost('app.bsky.graph.getMutes', { parameters: { cursor } });
+    return { elements: renderItems(page.mutes, (actor) => renderActorRow({ ...actor, isMuted: true }, renderMuteButton)), cursor: page.cursor };
+  }, 'You have muted no one.');
+  return { title: 'Muted accounts', content: [list] };
 }

@@ -7,11 +7,12 @@ import { describeMissingFiles, renderHostPageLink, renderProgress, saveFile } fr
 import { createElement } from '../ui/dom.js';
 import { renderButton } from '../ui/feedback.js';
 import { renderFacts } from '../ui/format.js';
-import { loadBlocksPage, loadDeactivationPage, loadHandlePage, loadRecoveryKeyPage } from './account-settings.js';
+import { loadBlocksPage, loadDeactivationPage, loadHandlePage, loadMutesPage, loadRecoveryKeyPage } from './account-settings.js';
 import { loadMovePage } from './move.js';
 
 const SUBPAGES = new Map(Object.entries({
-  'blocks': loadBlocksPage, 'handle': loadHandlePage, 'recovery-key': loadRecoveryKeyPage, 'move': loadMovePage, 'deactivation': loadDeactivationPage,
+  'blocks': loadBlocksPage, 'mutes': loadMutesPage, 'handle': loadHandlePage,
+  'recovery-key': loadRecoveryKeyPage, 'move': loadMovePage, 'deactivation': loadDeactivationPage,
 }));
 
 function leaveAccount() {
@@ -52,7 +53,9 @@ function loadOverview() {
         renderSubpageLink('handle', 'Change handle'),
         renderSubpageLink('recovery-key', 'Recovery key'),
         renderSubpageLink('move', getDestination() ? 'Continue the move' : 'Move to another host')),
-      ...renderSection('Other accounts', 'Blocks are public, and hide each of the two accounts from the other.', renderSubpageLink('blocks', 'Blocked accounts')),
+      ...renderSection('Other accounts', 'Blocks are public, and hide each of the two accounts from the other. Mutes are private, and only hide posts from you.',
+        renderSubpageLink('blocks', 'Blocked accounts'),
+        renderSubpageLink('mutes', 'Muted accounts')),
       ...renderSection('Your data', 'Your repository is one signed file with every post, like and follow. A backup also has your images, videos and preferences.',
         renderButton('Download backup', downloadBackup, 'tinted'),
         renderButton('Download repository', async () => saveFile(`${handle}.car`, await fetchRepository()), 'tinted')),

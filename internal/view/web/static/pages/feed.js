@@ -1,10 +1,12 @@
 // The timeline, and the feeds of the view's apps.
 
+import { loadMutes } from '../api/mutes.js';
 import { getSession } from '../api/session.js';
-import { listFeeds } from '../api/view.js';
+import { listFeeds, queryView } from '../api/view.js';
 import { parseAtUri } from '../api/syntax.js';
+import { hideWhileMuted } from '../ui/actor.js';
 import { createElement } from '../ui/dom.js';
-import { loadViewList, renderTabs } from '../ui/list.js';
+import { PAGE_LENGTH, loadList, renderItems, renderTabs } from '../ui/list.js';
 import { renderFeedItem } from '../ui/post.js';
 import { formatRoute } from '../ui/router.js';
 import { loadSuggestions } from './search.js';
@@ -24,7 +26,17 @@ function renderWelcome() {
 /** @param {string} nsid @param {QueryParameters} parameters @param {string} emptyText */
 export function loadFeedList(nsid, parameters, emptyText) {
   const hasPolls = String(parameters.feed).endsWith('/polls');
-  return loadViewList({ nsid, parameters, outputField: 'feed', renderItem: (item) => renderFeedItem(item, hasPolls), emptyText });
+  return loadList(async (cursor) => {
+    /** @type {{feed: FeedItem[], cursor?: string}} */
+    const page = await queryView(nsid, { ...parameters, limit: PAGE_LENGTH, cursor });
+    const mutes = await loadMutes();
+    const elements = renderItems(page.feed, (item) => {
+      const element = renderFeedItem(item, hasPolls);
+      // The user has asked for the items on a profile.
+      return parameters.actor ? element : hideWhileMuted(hideWhileMuted(element, item.post.author, mutes), item.reason?.by, mutes);
+    });
+    return { elements, cursor: page.cursor };
+  }, emptyText);
 }
 
 /** @type {PageLoader} */

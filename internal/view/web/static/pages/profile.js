@@ -1,9 +1,12 @@
 // An account's profile, followers and follows.
 
+import { loadMutes } from '../api/mutes.js';
 import { getSession } from '../api/session.js';
 import { parseWebUrl } from '../api/syntax.js';
 import { queryView } from '../api/view.js';
-import { applyAccountHue, formatHandle, getDisplayName, mergeProfile, renderActorRow, renderAvatar, renderBlockButton, renderFollowButton } from '../ui/actor.js';
+import {
+  applyAccountHue, formatHandle, getDisplayName, mergeProfile, renderActorRow, renderAvatar, renderBlockButton, renderFollowButton, renderMuteButton,
+} from '../ui/actor.js';
 import { createElement } from '../ui/dom.js';
 import { renderError } from '../ui/feedback.js';
 import { renderStatistic } from '../ui/format.js';
@@ -26,6 +29,7 @@ function renderHeader(profile) {
     createElement('div', { class: 'profile-top' },
       renderAvatar(entity),
       createElement('div', { class: 'button-row' },
+        renderMuteButton(entity),
         renderBlockButton(entity),
         renderFollowButton(entity) || createElement('a', { class: 'button small', href: '#/edit-profile' }, 'Edit profile'))),
     entity.bindElement(createElement('h2', { dir: 'auto' }), (actor, heading) => (heading.textContent = getDisplayName(actor))),
@@ -48,7 +52,8 @@ export async function loadProfilePage([actor, tabName]) {
   ]);
   const tabs = TABS.filter(({ isOwnerOnly }) => !isOwnerOnly || profile.did === getSession()?.did)
     .map((tab) => ({ label: tab.label, href: formatRoute('profile', profile.did, tab.name), isCurrent: tab === selected }));
-  return { title: 'Profile', content: [renderHeader(profile), renderTabs('Posts', tabs), list] };
+  const isMuted = (await loadMutes()).has(profile.did);
+  return { title: 'Profile', content: [renderHeader({ ...profile, isMuted }), renderTabs('Posts', tabs), list] };
 }
 
 /** @type {PageLoader} */

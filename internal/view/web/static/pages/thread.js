@@ -1,9 +1,10 @@
 // A post with its ancestors and replies, and the accounts that reacted to it.
 
+import { loadMutes } from '../api/mutes.js';
 import { posts } from '../api/store.js';
 import { POST_COLLECTION } from '../api/syntax.js';
 import { queryView } from '../api/view.js';
-import { renderActorRow } from '../ui/actor.js';
+import { hideWhileMuted, renderActorRow } from '../ui/actor.js';
 import { createElement } from '../ui/dom.js';
 import { renderStatistic } from '../ui/format.js';
 import { PAGE_LENGTH, loadList, loadViewList, renderItems, renderPlaceholder } from '../ui/list.js';
@@ -23,12 +24,12 @@ function renderThreadPost({ post }, className) {
   return post ? renderPost(post, { className }) : renderPlaceholder('This post is deleted or not available.');
 }
 
-/** @param {Thread} thread @returns {HTMLElement} */
-function renderReply(thread) {
+/** @param {Thread} thread @param {Set<string>} mutes @returns {HTMLElement} */
+function renderReply(thread, mutes) {
   const { post, replies = [] } = thread;
   const hasMore = post && (post.replyCount ?? 0) > replies.length;
-  return createElement('div', {}, renderThreadPost(thread),
-    createElement('div', { class: 'replies' }, ...renderItems(replies, renderReply),
+  return createElement('div', {}, hideWhileMuted(renderThreadPost(thread), post?.author, mutes),
+    createElement('div', { class: 'replies' }, ...renderItems(replies, (reply) => renderReply(reply, mutes)),
       hasMore && createElement('a', { class: 'caption', href: formatPostRoute(post.uri) }, 'Show more replies')));
 }
 
@@ -57,9 +58,10 @@ export async function loadThreadPage([actor, rkey]) {
   const fetchThread = (cursor) =>
     queryView('app.bsky.feed.getPostThread', { uri: `at://${actor}/${POST_COLLECTION}/${rkey}`, depth: REPLY_DEPTH, limit: PAGE_LENGTH, cursor });
   const firstPage = await fetchThread();
+  const mutes = await loadMutes();
   const replyList = await loadList(async (cursor) => {
     const page = cursor ? await fetchThread(cursor) : firstPage;
-    return { elements: renderItems(page.thread.replies ?? [], renderReply), cursor: page.cursor };
+    return { elements: renderItems(page.thread.replies ?? [], (reply) => renderReply(reply, mutes)), cursor: page.cursor };
   }, 'No replies yet.');
   const { thread } = firstPage;
   const ancestors = renderItems(await fetchAncestors(thread), (ancestor) => renderThreadPost(ancestor, 'ancestor'));

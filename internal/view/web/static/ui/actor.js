@@ -1,11 +1,13 @@
 // Avatars, names and rows of accounts.
 
+import { setMuted } from '../api/mutes.js';
 import { getSession } from '../api/session.js';
 import { profiles } from '../api/store.js';
 import { parseWebUrl } from '../api/syntax.js';
 import { createElement, setChildren } from './dom.js';
+import { renderButton } from './feedback.js';
 import { formatRoute } from './router.js';
-import { renderToggle } from './toggle.js';
+import { renderToggle, runSignedIn } from './toggle.js';
 /** @import { Entity } from '../api/store.js' */
 
 /** A view gives this handle to an account that is gone, and to one whose handle it has not verified. */
@@ -79,6 +81,25 @@ export function renderFollowButton(profile) {
 /** @param {Entity<Profile>} profile */
 export function renderBlockButton(profile) {
   return renderRelationButton(profile, 'blocking', ['Block', 'Unblock']);
+}
+
+/** @param {Entity<Profile>} profile */
+export function renderMuteButton(profile) {
+  const toggleMute = async () => {
+    const isMuted = !profile.value.isMuted;
+    await setMuted(profile.value.did, isMuted);
+    profile.updateFields({ isMuted });
+  };
+  return profile.value.did !== getSession()?.did && profile.bindElement(renderButton('', () => runSignedIn(toggleMute), 'small'), ({ isMuted, handle }, button) => {
+    button.textContent = isMuted ? 'Unmute' : 'Mute';
+    button.ariaLabel = `${button.textContent} @${handle}`;
+  });
+}
+
+/** Returns a container of element that is hidden while actor is muted. @param {HTMLElement} element @param {Profile | undefined} actor @param {Set<string>} mutes */
+export function hideWhileMuted(element, actor, mutes) {
+  if (!actor) return element;
+  return mergeProfile({ ...actor, isMuted: mutes.has(actor.did) }).bindElement(createElement('div', {}, element), ({ isMuted }, container) => (container.hidden = !!isMuted));
 }
 
 /** @param {Profile} actor @param {(profile: Entity<Profile>) => Child} [renderControl] */
