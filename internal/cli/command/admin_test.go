@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/platform/daemon"
@@ -43,7 +44,10 @@ func TestAdminCommandsManageAccounts(t *testing.T) {
 	expectError(openSession("createSession", credentials), "")
 	shell.expect(0, "Deleted", "admin", "delete-account", handle)
 	shell.expect(1, "RepoNotFound", "admin", "takedown", handle)
-	shell.expect(0, "The stream is at seq ", "admin", "subscribers")
+	page, err := host.API.ListChangedRepos(t.Context(), "", 0, ids.AllSlots)
+	expectError(err, "")
+	_, lastSeq, _ := strings.Cut(page.Cursor, "-")
+	shell.expect(0, "The stream is at seq "+lastSeq+".", "admin", "subscribers")
 }
 
 func TestTraceReportsRelayBanAndQuota(t *testing.T) {

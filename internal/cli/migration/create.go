@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,7 @@ var (
 func (m *migration) createAccount(ctx context.Context) error {
 	hostURL := m.state.Destination.Host
 	history := m.observation.History
-	if err := m.checkPreconditions(history); err != nil {
+	if err := m.checkPreconditions(ctx, history); err != nil {
 		return err
 	}
 	if _, err := m.downloadData(ctx); err != nil { // Finds an oversized blob before anything changes.
@@ -59,18 +60,55 @@ func (m *migration) createAccount(ctx context.Context) error {
 }
 
 // checkPreconditions runs before anything changes.
-func (m *migration) checkPreconditions(history plc.History) error {
+func (m *migration) checkPreconditions(ctx context.Context, history plc.History) error {
 	head := history.Head().Data
 	if isHost(head, m.state.Destination.Host) && head.SigningKey() != m.deriveInterimKey().Public().DIDKey() {
-		return ErrAlreadyThere
+		// A restore can make the account's own host lose it.
+		if isPresent, err := hasAccount(ctx, m.HTTP, m.state.Destination.Host, m.DID); isPresent || err != nil {
+			return cmp.Or(err, ErrAlreadyThere)
+		}
 	}
 	if m.Source != nil {
 		if sourceURL := m.Source.Session().Host; !isHost(head, sourceURL) {
 			return fmt.Errorf("the session is with %s, but the directory names the host %q", sourceURL, head.Host())
 		}
-		return nil
+		return m.checkSourceIsComplete(ctx)
 	}
 	return m.checkRecovery(history)
+}
+
+func hasAccount(ctx context.Context, httpClient *http.Client, hostURL string, did ids.DID) (bool, error) {
+	status, err := hostapi.NewClient(httpClient, hostURL).GetRepoStatus(ctx, did)
+	if xrpc.HasErrorName(err, "RepoNotFound") {
+		return false, nil
+	}
+	return err == nil && status.Status != hostapi.StatusDeleted, err
+}
+
+// CanStartOver reports whether a recovery to destinationURL may replace an unfinished migration. The signed move
+// must be unable to nullify the recovery, and the migration must have another destination or have lost its account there.
+func CanStartOver(ctx context.Context, directory plc.Client, did ids.DID, state State, destinationURL string) (bool, error) {
+	m := &migration{Config: Config{DID: did, Directory: directory}}
+	if err := m.observeDirectory(ctx); err != nil || m.observation.CanTakeEffect(state.Move) {
+		return false, err
+	}
+	if destinationURL != state.Destination.Host {
+		return true, nil
+	}
+	isPresent, err := hasAccount(ctx, directory.HTTP, destinationURL, did)
+	return !isPresent, err
+}
+
+func (m *migration) checkSourceIsComplete(ctx context.Context) error {
+	var status struct{ LacksCommits bool }
+	err := m.Source.Query(ctx, checkAccountStatusNSID, nil, &status)
+	if status.LacksCommits {
+		return errors.New("the old host lost the account's last commits in a restore; use a backup that has them, or give them up with activateAccount there")
+	}
+	if client.HasErrorName(err, "InvalidToken", "AccountTakedown") { // A standard host refuses this method after a takedown.
+		return nil
+	}
+	return err
 }
 
 func (m *migration) checkRecovery(history plc.History) error {
@@ -93,12 +131,9 @@ func (m *migration) signInToExistingAccount(ctx context.Context) (*client.Client
 	hostURL := m.state.Destination.Host
 	existing, err := client.Login(ctx, hostURL, string(m.DID), m.Account.Password, m.getDestinationOptions())
 	if failure, ok := errors.AsType[*client.Error](err); ok && (failure.Status == http.StatusBadRequest || failure.Status == http.StatusUnauthorized) {
-		status, err := hostapi.NewClient(m.HTTP, hostURL).GetRepoStatus(ctx, m.DID)
-		if err == nil && status.Status != hostapi.StatusDeleted {
+		isPresent, err := hasAccount(ctx, m.HTTP, hostURL, m.DID)
+		if isPresent {
 			return nil, fmt.Errorf("%s already has an account for %s, and the password is not that account's", hostURL, m.DID)
-		}
-		if xrpc.HasErrorName(err, "RepoNotFound") {
-			err = nil
 		}
 		return nil, err
 	}

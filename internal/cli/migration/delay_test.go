@@ -157,3 +157,26 @@ func TestOwnerMovesAnAccountThatIsTakenDown(t *testing.T) {
 		u.checkMoved(state)
 	}
 }
+
+func TestRecoveryStartsOverIfTheNewHostHasLostTheAccount(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t)
+	u := n.createUser(t, "bob", true)
+	state, deliver := n.runUntilDelayed(u, submitOperation)
+	expectCanStartOver := func(destinationURL string, expected bool) {
+		t.Helper()
+		if actual, err := migration.CanStartOver(t.Context(), u.config.Directory, u.config.DID, state, destinationURL); err != nil || actual != expected {
+			t.Errorf("CanStartOver(%s) = %v, error %v, expected %v", destinationURL, actual, err, expected)
+		}
+	}
+	expectCanStartOver(n.oldHost.URL, false)
+	deliver()
+	expectCanStartOver(n.oldHost.URL, true)
+	expectCanStartOver(n.newHost.URL, false)
+	requireNoError(t, n.newHost.NewAdminClient().Procedure(t.Context(), "com.atproto.admin.deleteAccount", map[string]any{"did": u.config.DID}, nil))
+	expectCanStartOver(n.newHost.URL, true)
+	u.config.Source = nil
+	state, err := migration.Run(t.Context(), u.config, migration.NewState(n.newHost.URL))
+	requireNoError(t, err)
+	u.checkMoved(state)
+}

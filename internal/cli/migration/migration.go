@@ -23,8 +23,9 @@ import (
 )
 
 const (
-	activateAccountNSID   = "com.atproto.server.activateAccount"
-	deactivateAccountNSID = "com.atproto.server.deactivateAccount"
+	activateAccountNSID    = "com.atproto.server.activateAccount"
+	deactivateAccountNSID  = "com.atproto.server.deactivateAccount"
+	checkAccountStatusNSID = "com.atproto.server.checkAccountStatus"
 	// formerHostTimeout bounds a request to the old host after the directory has changed.
 	formerHostTimeout = 10 * time.Second
 )
@@ -211,7 +212,7 @@ func (m *migration) activateAccount(ctx context.Context) error {
 // completeAndActivate first uploads what the new host lacks, which it may have lost in a restore.
 func (m *migration) completeAndActivate(ctx context.Context) error {
 	var status struct{ Activated bool }
-	if err := m.destination.Query(ctx, "com.atproto.server.checkAccountStatus", nil, &status); err != nil {
+	if err := m.destination.Query(ctx, checkAccountStatusNSID, nil, &status); err != nil {
 		return err
 	}
 	if !status.Activated {

@@ -52,6 +52,16 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 	if err != nil {
 		return MigrationResult{}, err
 	}
+	if saved := account.Migration; saved != nil && source == nil {
+		request.DestinationURL = cmp.Or(request.DestinationURL, saved.Destination.Host)
+		canStartOver, err := migration.CanStartOver(ctx, m.getDirectory(account), ids.DID(account.DID), *saved, request.DestinationURL)
+		if err != nil {
+			return MigrationResult{}, err
+		}
+		if canStartOver {
+			account.Migration = nil
+		}
+	}
 	state, err := selectMigrationState(account, request.DestinationURL)
 	if err != nil {
 		return MigrationResult{}, err
@@ -149,6 +159,10 @@ func (m *Manager) confirmAlreadyMoved(ctx context.Context, account *credentials.
 	if hostURL != account.Host {
 		return MigrationResult{}, fmt.Errorf("the account has moved to %s; run `mumble account login %s` first", hostURL, account.DID)
 	}
+	status, err := hostapi.NewClient(m.Network.HTTP(), hostURL).GetRepoStatus(ctx, ids.DID(account.DID))
+	if err != nil || status.Status == hostapi.StatusDeleted {
+		return MigrationResult{}, cmp.Or(err, fmt.Errorf("%s has deleted the account; add --from-backup", hostURL))
+	}
 	file, err := m.Store.Read()
 	if err != nil {
 		return MigrationResult{}, err
@@ -238,8 +252,8 @@ func addMigrationAdvice(err error, state migration.State, config migration.Confi
 	case (state.Step == handover.StepCreate || state.Step == handover.StepCopy) && hasSource:
 		return fmt.Errorf("%w\nthe account has not moved; run the same command to continue, or add --from-backup if its host is gone", err)
 	case state.Step == handover.StepSwitch && hasSource:
-		return fmt.Errorf("%w\nwrites may be stopped; run the same command to continue, add --abort to stay, or, if the old host is gone, add --from-backup %s",
+		return fmt.Errorf("%w\nwrites may be stopped; run the same command to continue, add --abort to stay, or, if a host is gone or has lost the account, add --from-backup %s",
 			err, config.BackupDirectory)
 	}
-	return fmt.Errorf("%w\nrun the same command again to continue", err)
+	return fmt.Errorf("%w\nrun the same command again to continue or, if the new host has lost the account, with --from-backup %s", err, config.BackupDirectory)
 }

@@ -146,7 +146,7 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
 		if s.isAwaitingImport(change.Current, o.History) && !input.SkipPreviousHost {
 			return xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
-				"%s has moved here, and this host has none of its records; import an export, or send skipPreviousHost=true to start empty", account.DID)
+				"this host has none of the records of %s; import an export, or send skipPreviousHost=true to start empty", account.DID)
 		}
 		updated := change.Account
 		change.AnnounceIdentity = updated.Fenced
@@ -158,10 +158,14 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 	return err
 }
 
-// isAwaitingImport reports whether an identity that began elsewhere still has only the first, empty commit of this host.
+// isAwaitingImport reports whether an account that has moved here, or that a restore has recovered, has only an
+// empty first commit that was never published.
 func (s *Service) isAwaitingImport(account *state.Repo, history plc.History) bool {
-	if !account.Deactivated || !hasNoCopy(account) || len(history.Operations) == 0 || s.namesThisHost(history.Operations[0].Data) {
+	if !account.Deactivated || !hasNoCopy(account) || len(history.Operations) == 0 || account.CommitSeq != 0 {
 		return false
+	}
+	if genesis := history.Operations[0].Data; s.namesThisHost(genesis) && !findKey(account.Account, genesis.SigningKey()).Defined() {
+		return false // The owner has created a new identity for this host.
 	}
 	head, err := repo.DecodeHead(account.Block)
 	return err != nil || !head.Commit.Prev.Defined()
@@ -202,6 +206,7 @@ func (s *Service) checkAccountStatus(w http.ResponseWriter, r *http.Request, acc
 			"activated": !repo.Deactivated, "validDid": o.IsNamed, "repoCommit": repo.Commit, "repoRev": repo.Rev,
 			"repoBlocks": 1 + repo.NodeCount + repo.RecordCount, "indexedRecords": repo.RecordCount, "privateStateValues": 0,
 			"expectedBlobs": referencedCount, "importedBlobs": uploadedCount,
+			"lacksCommits": o.IsNamed && repo.Fenced && !repo.HasSignedMove && !repo.Deactivated && repo.OtherKey == "",
 		})
 	})
 }
