@@ -6,6 +6,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
@@ -36,7 +37,11 @@ func CollectGarbage(ctx context.Context, b *backend.Backend, now time.Time) erro
 
 func (s service) checkGarbage(repo *state.Repo, blob cid.CID, now time.Time) (stored metadata, isGarbage bool, err error) {
 	reader := s.Store.Group.Reader()
-	if stored, _, err = readMetadata(reader, repo.DID, blob); err != nil {
+	stored, _, err = readMetadata(reader, repo.DID, blob)
+	if xrpc.HasErrorName(err, errorBlobNotFound) { // Another collection has deleted it since the scan began.
+		return stored, false, nil
+	}
+	if err != nil {
 		return stored, false, err
 	}
 	if repo.Deleted {
