@@ -371,6 +371,18 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 			s.t.Errorf("source = %+v, expected it to be demoted for %s", status, reasonWithheld)
 		}
 	},
+	"burst at the end of a judgment period": func(s *overloadSimulation) {
+		var periodEnd time.Time
+		s.engine.withLock(func() {
+			periodEnd = s.engine.ingestion.sources[s.relays[0].url].withholding.startedAt.Add(defaultMaxStreamLag)
+		})
+		time.Sleep(time.Until(periodEnd) - virtualRoundTrip)
+		for _, account := range s.subjects {
+			s.publish(account.commit(newPost()))
+		}
+		time.Sleep(defaultMaxStreamLag - time.Second)
+		s.expectRecovery()
+	},
 	"replay with damage": func(s *overloadSimulation) {
 		damaged := s.subjects[:1+s.random.IntN(10)]
 		for i, account := range damaged {

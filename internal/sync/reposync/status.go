@@ -117,7 +117,7 @@ func (e *core) recordTransition(step *transition) {
 	case step.cause == causeMetadata:
 	case step.cause == causeCommit && step.commit.source != nil:
 		age := e.wallClock().Sub(step.Head.Rev.Time())
-		if step.commit.source.load.appliedCount++; age <= maxCurrentLag {
+		if step.commit.source.load.appliedCount++; age <= maxCurrentLag && step.Head.Rev.Time().After(step.commit.source.withholding.startedAt) {
 			step.commit.source.withholding.appliedCount++
 		}
 		e.metrics.appliedCommits.Inc()

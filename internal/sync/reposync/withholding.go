@@ -22,10 +22,11 @@ const (
 type withholdingState struct {
 	// skipped holds the commits that it passed without delivering them: those found in the current
 	// period, then those found in the previous one.
-	skipped [2]map[ids.DID]ids.TID
+	skipped   [2]map[ids.DID]ids.TID
+	startedAt time.Time // The wall time at which the current period began.
 	// Commits that arrived in the current period, within maxCurrentLag and later.
 	currentCount, lateCount int
-	appliedCount            int // Those that were verified and applied within maxCurrentLag.
+	appliedCount            int // Those that were issued in it, and applied within maxCurrentLag.
 }
 
 // noteEvent counts a commit, and withdraws the evidence that a late one, or a #sync in its place, refutes.
@@ -85,7 +86,7 @@ func (u *headAudit) judgeRelays(periodStart, now time.Time) {
 		if isContinuous && !isLagging && (isIncomplete || len(evidence.skipped[1]) >= maxWithheldCommits) {
 			u.ingestion.demote(src, reasonWithheld, now)
 		}
-		if *evidence = (withholdingState{skipped: evidence.skipped}); !isContinuous || !isLagging { // A delay only postpones the judgment.
+		if *evidence = (withholdingState{skipped: evidence.skipped, startedAt: u.wallClock()}); !isContinuous || !isLagging { // A delay only postpones the judgment.
 			evidence.skipped = [2]map[ids.DID]ids.TID{nil, evidence.skipped[0]}
 		}
 	}
