@@ -88,3 +88,23 @@ A fixed delay would slow a client that waits for each response from hundreds of 
 cannot see which kind it has. Comparing a batch's size with the account's decaying load fails, because a closed loop then
 settles at its slowed rate. Package `linger` measures the rate without the delay, and keeps the delay only while half of
 that rate continues. A closed loop loses about 2% to the attempts.
+
+## Results
+
+bbd5010 and 7022335 alternated three times on an otherwise idle 32-core machine, with three benchmarks at a time on
+separate cores and one disk. The `test/hostcost` rows have one member and 5,000 accounts; the purges have 4 processors and 1,000 other writes/s.
+
+| Benchmark | Figure | bbd5010 | 7022335 |
+|---|---|---|---|
+| `host-retry-storm` | Seconds from the end of the pause to normal writes (limit 10) | 22, 16, 19 | 15, 10, 9: passed twice |
+| `Purge/single`, 8 accounts | Deletes/s; per commit | 14,300 to 16,600; 1 | 37,800 to 41,400; 180 to 184 |
+| | Other writes' p50, p99, ms | 9 to 12, 88 to 171 | 20 to 23, 71 to 110 |
+| `Purge/spread`, 1,000 accounts, 17,000/s | Cores; deletes per commit | 3.8 to 4.0; 1 | 2.5 to 2.7; 3.8 to 4.0 |
+| | Other writes' p99, ms | 33 to 67 | 62 to 145 |
+| `Overload`, 1 processor, 256 connections | Commits/s | 3,700 to 4,500 | 5,300 to 5,700 |
+| The same, 16,000 connections | Commits/s | 730 to 1,120 | 2,100 to 2,200 |
+
+The worse p99 beside the spread purge was not traced. Its accounts start to linger at the same moment, so their commits may come in waves.
+
+The change of leader after a pause came from stream deadlines that expired during it, which followers took for the leader's
+end. With one writer it happened after 3 of 25 pauses, and after none of 25 once a member that has just resumed ignores a closed stream.
