@@ -40,8 +40,14 @@ Readers of a hot thread receive nearly the same bytes, but the anchor's counts c
 differ by viewer. A cache by request would need the list of everything that a response depends on. `sharedgzip` instead keys
 compressed segments by their content, so it needs no invalidation and cannot leak a viewer's state. A thread is cut after
 the anchor and before one reply in eight, chosen by the reply's hash so that a new reply moves no boundary. A segment is
-cached at its second occurrence, so a unique response costs one more CRC. Its gain was not measured by itself; it is at
-most the encoder's 1 µs per KB, or 2.5 µs for other scripts.
+cached at its second occurrence, so a unique response costs one more CRC. By itself, on a page of 48 KB
+in seven segments of which the first differs, it takes 9 µs instead of 36, and writes 14,991 bytes instead of 10,945.
+
+## The whole read
+
+The aim of half the CPU time is not shown. `realistic.yaml`, shortened to 25 s, took 387, 387 and 393 µs per read at 5,000
+reads/s on four processors (baa85e4), on a contended machine. The alternating runs of bbd5010 failed to start. From the
+profile, the encoder saves about a quarter. The rest was assembly (21%), system calls (12%) and the Go scheduler (9%).
 
 ## The connection loop
 

@@ -80,12 +80,12 @@ func (p *permits) beginFirstTurn(ctx context.Context) (err error) {
 }
 
 // beginLaterTurn does nothing during a turn. It is not refused for overload, and does not queue behind
-// the tenant's new requests, because work has been spent on this one.
+// new requests: the read holds a turn for fills, and would wait once more in each of its rounds.
 func (p *permits) beginLaterTurn(ctx context.Context) (err error) {
 	if p.hasTurn {
 		return nil
 	}
-	if p.turn, err = p.limits.processors.Acquire(ctx, scheduler.Key{Class: scheduler.Read, Tenant: p.key.Tenant}); err != nil {
+	if p.turn, err = p.limits.processors.Acquire(ctx, scheduler.Key{Class: scheduler.Live, Tenant: "resumed reads", Account: p.key.Tenant}); err != nil {
 		return errOverloaded
 	}
 	p.hasTurn = true

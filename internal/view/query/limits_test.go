@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/endpoint"
 	"mumble.social/mumble/internal/view/query/querytest"
+	"mumble.social/mumble/internal/view/viewstate"
 )
 
 const processorCount = 4
@@ -215,5 +217,35 @@ func TestProcessorWaitLimit(t *testing.T) {
 		}
 		cancel()
 		startRead(t, handler, request, nil).expectResult(t, http.StatusOK, alice.Handle)
+	})
+}
+
+func TestReadDoesNotQueueBehindNewReadsAfterAFill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const backlog = 500 * time.Millisecond
+		network := querytest.NewNetwork(t, 1, bsky.Indexes())
+		alice := network.CreateAccount("alice")
+		server := startBubbleServer(t, Config{Routing: network.Routing})
+		filled := make(chan struct{})
+		alice.Partition.SetHooks(querytest.Hooks{AfterFill: func([]viewstate.Query) { <-filled }})
+		read := startRead(t, newStandardHandler(t, server, "app.bsky.actor.getProfile"), newRequest("actor="+string(alice.DID)), nil)
+		synctest.Wait()
+		var tickets sync.WaitGroup
+		defer tickets.Wait()
+		for client := range int(processorCount * backlog / scheduler.Slice) {
+			tickets.Go(func() {
+				ticket, _ := server.node.Scheduler.Acquire(t.Context(), scheduler.Key{Class: scheduler.Read, Tenant: strconv.Itoa(client)})
+				time.Sleep(scheduler.Slice)
+				ticket.Release()
+			})
+		}
+		synctest.Wait()
+
+		start := time.Now()
+		close(filled)
+		read.expectResult(t, http.StatusOK, alice.Handle)
+		if elapsed := time.Since(start); elapsed > backlog/10 {
+			t.Errorf("the read ended %v after its fill, expected at most %v", elapsed, backlog/10)
+		}
 	})
 }
