@@ -84,7 +84,7 @@ func TestStaleCommitsAreNeverShownUnderDirectoryFaults(t *testing.T) {
 			recorder := NewRecorder(config)
 			countChanges := func() int {
 				counts := CheckHistory(recorder.GetHistory()).Counts
-				return counts[KindRotation] + counts[KindMigration]
+				return counts[KindRotation] + counts[KindMigration] + counts[KindSameKeyMigration]
 			}
 			waitForChanges := func() error {
 				expectedCount := countChanges() + config.AccountCount

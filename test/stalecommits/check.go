@@ -10,16 +10,19 @@ import (
 
 // Kinds of events.
 const (
-	KindSignUp        = "sign-up" // Like the next two, an acknowledgement by a member of the directory.
-	KindRotation      = "rotation"
-	KindMigration     = "migration"
-	KindValidCommit   = "valid commit"
-	KindStaleCommit   = "stale commit" // Signed with the former key after the acknowledgement had arrived.
-	KindStreamed      = "streamed change"
-	KindRead          = "read"
-	KindReset         = "stream reset" // Each one after the start may hide streamed changes.
-	KindFailedRequest = "failed request"
+	KindSignUp           = "sign-up" // Like the next three, an acknowledgement by a member of the directory.
+	KindRotation         = "rotation"
+	KindMigration        = "migration"
+	KindSameKeyMigration = "migration with the same key"
+	KindValidCommit      = "valid commit"
+	KindStaleCommit      = "stale commit" // Issued in the former epoch after the acknowledgement had arrived.
+	KindStreamed         = "streamed change"
+	KindRead             = "read"
+	KindReset            = "stream reset" // Each one after the start may hide streamed changes.
+	KindFailedRequest    = "failed request"
 )
+
+var changeKinds = []string{KindRotation, KindMigration, KindSameKeyMigration}
 
 // CountRaces names the identity changes at whose acknowledgement a view had shown the parent of the first stale commit.
 // Nothing but its barrier then keeps the view from applying that commit.
@@ -70,7 +73,7 @@ func CheckHistory(history []Event) Report {
 			for _, identifier := range event.listIdentifiers() {
 				validOwners[identifier] = event.DID
 			}
-		case KindRotation, KindMigration:
+		case KindRotation, KindMigration, KindSameKeyMigration:
 			for view := range viewsByRev[event.Rev] {
 				report.incrementCount(CountRaces, view)
 			}

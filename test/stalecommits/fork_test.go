@@ -14,8 +14,14 @@ import (
 	"mumble.social/mumble/internal/cli/cluster/clustertest"
 )
 
-// The directory of a second network is rebuilt with the key and log of the first. The two views share only a relay.
 func TestDirectoryThatShowsTwoViewsDifferentHistoriesYieldsEvidence(t *testing.T) {
+	t.Run("both logs grow", func(t *testing.T) { expectEvidence(t, 2) })
+	t.Run("one log omits an operation", func(t *testing.T) { expectEvidence(t, 1) })
+}
+
+// expectEvidence rebuilds the directory of a second network with the key and log of the first, and extends the logs of
+// extendedCount of the two. Their views share only a relay.
+func expectEvidence(t *testing.T, extendedCount int) {
 	t.Parallel()
 	topology := cluster.DefaultTopology()
 	topology.Hosts, topology.Relays, topology.Views = 1, 1, 1
@@ -39,8 +45,9 @@ func TestDirectoryThatShowsTwoViewsDifferentHistoriesYieldsEvidence(t *testing.T
 	requireNoError(t, err)
 	key, _, _ := strings.Cut(string(checkpoint), "\n")
 
-	detections, err := ForkDirectory(ctx, []string{directory.URL, second.Plan.Nodes[0].URL},
-		append(listURLs(second, "view-0"), relayURL), first.Plan.FindNode("host-0-a").URL)
+	// If only the first log grows, the second is its prefix, so only the view that is shown the second has a contradiction.
+	detections, err := ForkDirectory(ctx, []string{directory.URL, second.Plan.Nodes[0].URL}[:extendedCount],
+		append(listURLs(second, "view-0"), relayURL)[:extendedCount], first.Plan.FindNode("host-0-a").URL)
 	requireNoError(t, err)
 	for _, network := range []*clustertest.Network{first, second} {
 		for _, node := range network.Plan.Nodes {

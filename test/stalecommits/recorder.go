@@ -1,6 +1,6 @@
-// Package stalecommits checks from outside that no view shows a commit which was signed with an account's former key
-// after the directory had acknowledged the change, and that a forked directory is detected. It plays the accounts, their
-// hosts and an unfiltered relay with indigo, and shares no protocol code with the product.
+// Package stalecommits checks from outside that no view shows a commit from an account's former key or host that was
+// issued after the directory had acknowledged the change, and that a forked directory is detected. It simulates the
+// accounts, their hosts and an unfiltered relay with indigo, and shares no protocol code with the product.
 package stalecommits
 
 import (
@@ -111,7 +111,7 @@ func (r *Recorder) runAccount(ctx, changing context.Context, subject *account, g
 			return r.waitForViews(ctx, subject.head)
 		}
 		r.waitWithinViewTimeout(ctx, subject.head)
-		if err := r.changeIdentity(ctx, subject, []string{KindRotation, KindMigration}[round%2]); err != nil {
+		if err := r.changeIdentity(ctx, subject, changeKinds[round%len(changeKinds)]); err != nil {
 			return err
 		}
 	}
@@ -120,10 +120,15 @@ func (r *Recorder) runAccount(ctx, changing context.Context, subject *account, g
 // changeIdentity ends the account's epoch. The stale commits extend its last head, so only the identity makes them invalid.
 func (r *Recorder) changeIdentity(ctx context.Context, subject *account, kind string) error {
 	former := *subject
-	subject.signingKey = generateKey()
-	if kind == KindMigration {
-		subject.hostIndex = 1 - subject.hostIndex
+	switch kind {
+	case KindRotation:
+		subject.signingKey = generateKey()
+	case KindMigration:
+		subject.signingKey, subject.hostIndex = generateKey(), 1-subject.hostIndex
 		subject.head = r.issueCommit(KindValidCommit, subject)
+	case KindSameKeyMigration:
+		subject.hostIndex = 1 - subject.hostIndex
+		r.config.Hosts[subject.hostIndex].heads.Store(subject.did, subject.head)
 	}
 	operation := subject.signOperation(subject.signingKey, r.config.Hosts[subject.hostIndex].URL)
 	if err := r.submitOperation(ctx, operation, Event{Kind: kind, DID: subject.did, Rev: former.head.rev}); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bluesky-social/indigo/atproto/atdata"
 	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
 	cbg "github.com/whyrusleeping/cbor-gen"
 )
 
@@ -58,10 +59,13 @@ func (s *Stream) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	ctx, cancel := context.WithCancel(request.Context())
 	go func() {
 		defer cancel()
-		for frame, err := ws.ReadFrame(connection); err == nil; frame, err = ws.ReadFrame(connection) {
-			if frame.Header.OpCode == ws.OpPing { // One Write for each frame keeps the two writers from interleaving.
-				_, _ = connection.Write(ws.MustCompileFrame(ws.NewPongFrame(ws.UnmaskFrame(frame).Payload))) // The next read fails too.
+		for {
+			messages, err := wsutil.ReadClientMessage(connection, nil)
+			if err != nil || messages[0].OpCode != ws.OpPing {
+				return
 			}
+			// One Write for each frame keeps the two writers from interleaving. If it fails, so does the next read.
+			_, _ = connection.Write(ws.MustCompileFrame(ws.NewPongFrame(messages[0].Payload)))
 		}
 	}()
 	for ctx.Err() == nil {
