@@ -27,14 +27,14 @@ A reboot is a kill with the disk witnesses invalidated. Before most restores of 
 | Statuses, keys, passwords and sign-ups survive a restore | 14 account histories; the relay healthy, emptied earlier, banning the host, past retention | Faults 1 to 4, and 13 |
 | A restored directory catches up, and the network resumes | One member and three, under sign-ups and rotations; with the host restored too; all relays empty; an interrupted rebuild; after a start with an empty disk | Held |
 | Everything resumes after a reboot of everything | Single and replicated, also with both restores | Held; fault 5 in the launcher |
-| A migration keeps every acknowledged write, and an abort is final | 266 moves among three hosts, with a writer at each; the command, a host or the directory killed; half of the interrupted ones aborted; 121 of them beside repeated activations | Held for 5,904 writes; faults 6, 7 and 14 with a restore |
+| A migration keeps every acknowledged write, and an abort is final | 266 attempted moves among three hosts, with a writer at each; the command, a host or the directory killed; half of the interrupted ones aborted; 121 of them beside repeated activations | Held for 5,904 writes; faults 6, 7 and 14 with a restore |
 | A response at revision R has the content and status of R | Every run under load, also with paused nodes, a ban, and the relays or the directory down | Held |
 | An unconfirmed account is unavailable, and neither absent nor old | 15 reads and a subscription, for 5 states of the disk and the relay; 8 kinds of failed answer from a standard host | Faults 8 to 10 |
-| Odd content stops no repository | 50 odd records and paths, through stream, backfill, subscription, import, backup, migration and deletion | Held; `mumble audit` reported posts that views rightly omit |
+| Odd content stops no repository | 50 odd records and paths, through stream, backfill, subscription, import, backup, migration and deletion | Held; `mumble audit` misreports two malformed posts that views omit |
 | A retried write happens once, and a swap has one winner | 1,262 successful swaps, and duplicate creates and deletes, through 8 kills of the leader | Held; the promise was narrowed, as a repeated mixed `applyWrites` is refused |
 | A lesser credential has only its documented rights | Refresh, app password, service and taken-down tokens on 19 methods; 6 OAuth scopes on 13 | Held |
 | The release's data and answers survive an upgrade | About 90 reads before and after, old cursors, an unfinished move, an old backup, the old command | Only intended differences; fault 11 |
-| Deleted text leaves the files in the stated time | A search of every file, idle and under writes, with 20 s of retention | Gone within 80 s |
+| A deleted account's text leaves the files in the stated time | A search of every file, idle and under writes, with 20 s of retention | Gone within 80 s |
 | What a view has taken down leaves its reads and streams | Through reactivation, rotation, restore and reboot | Fault 12 |
 
 ## Faults
@@ -43,22 +43,22 @@ A reboot is a kill with the disk witnesses invalidated. Before most restores of 
 |---|---|---|---|
 | 1 | A relay is emptied and catches up. Later the host is restored. | Deleted accounts and old passwords were back, and new accounts gone: the relay had only the seals that it saw issued. A relay that had banned the host counted as complete, too. | Fixed |
 | 2 | An account moves, and is deleted at its former host, which is then restored | It was served again. Relays dropped a former host's seals. | Fixed |
-| 3 | A post directly after a rotation and a reactivation; a restore | The relay had taken the post in a snapshot, so neither it nor later commits came back. | Open |
+| 3 | A post directly after a rotation and a reactivation; a restore | The relay had taken the post in a snapshot, so neither it nor later commits came back. | Not fixed, but documented. The account is fenced. |
 | 4 | A sign-out; a restore | The session was valid again. | Fixed |
 | 5 | `mumble up` with fewer relays after a reboot | The directory waited for the missing one for ever. | Fixed |
 | 6 | The new host is restored during a move, and the command is run again | **Success, with an empty repository.** The placeholder's revision met `minRev`. | Fixed |
-| 7 | The same, before any relay has the account's seal | No command could complete, abort or recover the move. | Open |
+| 7 | The same, before any relay has the account's seal | No command could complete, abort or recover the move. | Fixed |
 | 8 | A view's disk is old, the host is down, and a relay confirms it | An account deleted since was served. | Fixed |
 | 9 | A view's disk is old, and it has no source | Reads gave 503, but `subscribeChanges` sent a deleted post. | Fixed |
 | 10 | A standard host deletes an account, and the event is lost | It was served for good. Sweeps compared only the accounts that were listed. | Fixed, except for `did:web` |
-| 11 | An account deleted before the upgrade | Its text was in the view's store 100 s after it. | Open |
+| 11 | An account deleted before the upgrade | Its text was in the view's store 100 s after it. | Fixed |
 | 12 | A record that a view has taken down | A `subscribeChanges` snapshot had its text. | Fixed |
-| 13 | `activateAccount` of a restored sign-up whose commits have expired | An empty repository became active. | Open |
-| 14 | A move away from a host that lost commits in a restore | It succeeded without a warning, and views showed a deleted post again. | Open |
+| 13 | `activateAccount` of a restored sign-up whose commits have expired | An empty repository became active. | Fixed |
+| 14 | A move away from a host that lost commits in a restore | It succeeded without a warning, and views showed a deleted post again. | Fixed |
 
 ## What found them
 
-The runs under load found nothing, in about 60 procedures. Every fault needed two procedures, or one procedure and a second interface, and no concurrency
+The runs under load found nothing, in over 80 procedures. Every fault needed two procedures, or one procedure and a second interface, and no concurrency
 except for 3. The migration model had no restore among its events, and the restore tests had a relay that had always been there.
 
 My wrong guesses: a deadlock of host, relay and directory at a cold start; a service token without `lxm` starting a move; merged deletes reporting two winners;
@@ -66,7 +66,7 @@ a view with an old disk trusting a relay that had been emptied or was past reten
 
 [procedures_test.go](../test/independent/procedures_test.go) keeps the reboot under load and fault 1. The fixes have their own tests.
 
-## Not covered
+## Not covered, and left as it is
 
 Real power loss, network partitions, local witnesses, the passing of 72 hours, the reference implementations as peers, and more than about 5,000 records in one account.
 A standard host that answers `listRepos` with 200 and no repositories is believed by a view that has none of them. An OAuth session without any scope can make an empty commit.
