@@ -68,12 +68,13 @@ func (d *deferral) scheduleTurn(entry *repoEntry) {
 	if state.isRunning {
 		return
 	}
-	state.next = state.selectQueue(time.Now())
+	now := time.Now()
+	state.next = state.selectQueue(now)
 	next := state.next
 	lane, key := &d.bulk, scheduler.Key{Class: scheduler.Live, Tenant: next.source.url, Account: string(entry.did)}
 	if next.frames.all()[0].isAnnounced() {
 		lane = &next.source.prefetch.lane
-	} else if next.isLive() {
+	} else if next.isLive(now.Add(-d.config.MaxStreamLag)) {
 		lane = &d.live
 	} else if next.startsLarge() {
 		// A busy account's ordinary rate can exceed an equal share among thousands of purging ones.

@@ -86,6 +86,17 @@ func TestAccountBeyondItsShareOfTheBacklogIsRepaired(t *testing.T) {
 	n.waitUntilIdle()
 }
 
+func TestOldCommitBecomesLiveAfterWaiting(t *testing.T) {
+	arrivedAt := time.Now()
+	for sizeBytes, expected := range map[int]bool{maxLiveFrameBytes: true, maxLiveFrameBytes + 1: false} {
+		var pending deferredQueue
+		pending.frames.push(deferredFrame{sizeBytes: sizeBytes, isOld: true, receipt: receipt{span: &cursorSpan{openedAt: arrivedAt}}})
+		if before, after := pending.isLive(arrivedAt), pending.isLive(arrivedAt.Add(1)); before || after != expected {
+			t.Errorf("sizeBytes=%d: isLive() = %t, then %t, expected false, then %t", sizeBytes, before, after, expected)
+		}
+	}
+}
+
 func TestOnlyCopiesThatDifferInTheirSequenceNumberShareAHash(t *testing.T) {
 	commit := repotest.NewNamed("author").Apply(newPost())
 	hash := func(event *firehose.Commit, seq int64) uint64 {

@@ -133,10 +133,12 @@ func compareBools(a, b bool) int {
 	}
 }
 
-// isLive reports whether the queue continues with a small commit that arrived in time, or has one close behind.
-func (q *deferredQueue) isLive() bool {
+// isLive reports whether the queue continues with a small commit that arrived in time, or has one close
+// behind. One that arrived before promotedAt counts too: the background share can be below the ordinary
+// rate of commits, and a catch-up would then never end.
+func (q *deferredQueue) isLive(promotedAt time.Time) bool {
 	frames := q.frames.all()
-	return !q.startsLarge() && !frames[min(len(frames), maxShortRun)-1].isOld
+	return !q.startsLarge() && (!frames[min(len(frames), maxShortRun)-1].isOld || frames[0].receipt.span.openedAt.Before(promotedAt))
 }
 
 func (q *deferredQueue) startsLarge() bool { return q.frames.all()[0].sizeBytes > maxLiveFrameBytes }
