@@ -1,0 +1,85 @@
+# Deferring commits instead of dropping them
+
+## Problem
+
+A view under load dropped bulk commits and fetched them from the hosts, which cost more than the commits had. Shedding, a bulk window, a backlog detector,
+pacing and heads-only failover each inferred overload separately, and [purge-margin.md](purge-margin.md) found no constants that suited two workloads.
+
+## Two designs
+
+- **Spool** (b615bf5). A bulk or old frame waits unverified, in memory or in an unlinked temporary file. The stored cursor stays behind it. Copies from two relays
+  share their bytes by a hash that leaves out the sequence number. Queues are per account *and relay*, so forged frames delay nothing.
+- **Announcements** (9c88122). The relay sends about 150 bytes in place of a frame above 20 KiB, and the view fetches it by sequence number shortly before its turn.
+  I chose that over a second cursor, which would deliver in the log's order and so could not be fair by account. It uses the same queues.
+
+Figures are from virtual machines with 8 vCPUs, whose speed differs by up to a factor of 2, over tunnels that lose packets above about 40 MB/s. The view has 4 processors and
+shares its machine with the load generator. **The versions ran on different machines, so small differences mean nothing.**
+
+6,000 commits/s, 3,000 reads/s and 50,000 random deletes/s for 25 s, with the view 70 ms from its relays and hosts. One line per run:
+
+| Version | View's cores before the purge | Other accounts' freshness p99, s | Failed reads | Repositories fetched from hosts |
+|---|---|---|---|---|
+| bbd5010 | 3.2 | 10.0 | 26% | 6,515 (873 MB) |
+| Spool | 1.6 | 12.9 | 0 | 46,227 (1.1 GB) |
+| Spool | 3.0 | 4.3 | 0.06% | 2 |
+| Announcements | 3.3 | 1.8 | 0.13% | 0 |
+| Announcements | 2.7 | 0.68 | 0 | 0 |
+| Also one fair queue (5c7441d) | 2.9 | 0.91 | 0 | 0 |
+| Also an adaptive background share (dropped) | 2.2 | 0.76 | 0 | 0 |
+| The same | 3.0 | 29 | 2.5% | 0 |
+| 936bc43, twice | not recorded | 0.94, 0.78 | 0, 0 | 0 |
+| 936bc43, twice, on a machine that had stolen time and was overloaded before the purge | 3.2 | 60, 56 | 7.9%, 3.6% | 0 |
+
+I had expected the spool to be enough. It was not, because the *link* was full: two copies of each bulk frame delayed the live ones in TCP, the streams became 10 s late, and
+the audit took them for down. **Both designs are kept**: announcements protect the link, and the spool serves standard relays and small commits.
+
+After a 30 s pause of the directory at the same rates, bbd5010 failed 3.1% of reads and fetched 57,874 repositories (one run). 936bc43 failed none in four runs, and fetched the commits of
+0 to 11. Its read p99 during the catch-up was 73 to 92 ms, **against a threshold of 50**. Several of these runs also fetched up to 2,048 exports; where I checked, that was before the
+outage ended, and probably the first listing of new hosts.
+
+## Wrong guesses about who is bulk
+
+1. *An account with a long or old backlog is bulk.* After one stall, busy ordinary accounts shared the background equally with 2,000 purging ones, got less than their own rate, and stayed
+   40 to 58 s late, while a flood of small commits kept the fast path. Now size and age *on arrival* decide, and under congestion everything takes one fair queue.
+2. *Hosts get equal shares.* The largest host has a third of the traffic, so its ordinary accounts would starve first (reasoned). Shares now follow account counts.
+3. *Storing costs three times the verification.* For deletes in small repositories it was about 13 times. The charge is 40 µs per record.
+4. *Catch-up can be background work.* On a saturated view that gave 1,700 to 3,100 commits/s against 8,000 arriving. It is now promoted after 10 s. **That change was not measured.**
+
+## Thirty machines in three sites
+
+`workloads/many-machines/overload.yaml`, with round trips of 70, 88 and 142 ms. Outages paused the processes.
+
+**One run with the spool only**, before corrections 1 to 4. There was no wrong answer, every repository converged, and the damage of 1,254 repositories cost 1,018 fetches per view.
+
+| Window | Freshness p99, s | Read p99, ms | Note |
+|---|---|---|---|
+| Before | 0.56 | 50 | |
+| Burst; after it | 5.6; 0.54 | 681; 60 | A single-process view applies about 16,000 commits/s |
+| Batched purge | 0.97 | 517 | Deletes took 10.9 s at p99, in the slowest view |
+| Single purge | 58 | 5,939 | Hosts acknowledged 33,000 deletes/s. The generators lagged. |
+| Replay; import | 16; 1.6 | 1,050; 581 | The replay still had the purge's backlog |
+| After the directory outage | 40 | 3,482 | 3 or 4 fetches per single-process view |
+| Relay outage; host outage (unaffected accounts) | 13.8; 0.47 | 568; 42 | Repair ran at about 4,600 repositories/s |
+
+0.2% of all reads failed. One TCP connection did not carry the stream across 142 ms, so that view's second relay fell 4 minutes behind and was useless in the relay outage.
+The likely limit is the send buffer of 4 MiB. Several connections by slot range would lift it, but need a cursor and watermarks each, and were not built.
+
+**Three simultaneous runs at 936bc43 were worse, and all failed.** I lost the load generators' reports, so only the nodes' metrics remain. Of the six single-process views, three were still
+about 5 minutes behind at the end, at the limit of their memory budget. One, whose nearer relay lagged 9 to 17 s, fetched 230,000 repositories before any outage. One had a backlog for minutes
+and recovered, and one behaved as in the first run. 21 of the 90 machines had 6 to 39% stolen time, and one view could not keep up even before the first fault. The read path, the scheduler and
+the streams' congestion control had changed as well, so **I do not know how much is the machines and how much a regression.** Two suspects in this design:
+
+- Under congestion both copies of every commit are queued and later spooled, which costs more than the fast path. A view near its capacity may therefore stay congested.
+- A stream that is over 10 s late counts as down, even if the view's own link or machine is the cause in a way that its reader cannot see.
+
+## Simulation
+
+`TestEngineInVirtualTime` runs the real engine and scheduler on a simulated clock, with a sink of 1,000 records/s and links with latency and bandwidth. Verification takes no simulated time,
+so it could not show guesses 3 and 4. It found that small commits at five times the capacity delayed others by 5.7 s in the output queue. Of eight bugs put back, it caught
+seven. With the audit blind to deferred commits it still passed, because the repair waits for them too; I added a check of the repair markers, and did not repeat that mutation.
+
+## Not achieved
+
+- The overload code grew, from about 500 lines to about 1,300.
+- Applying a run of one account's commits as one step was not built. In a profile of a catch-up, signatures were 4.6% of the view's time and the state machine 3.7%.
+- The engine's parts are separate types, but still share one mutex.
