@@ -89,3 +89,20 @@ key, and removing a member becomes unsafe unless it has stopped. Without a clock
 once the figures were in, for about 200 more lines. The mode is replicated state, because members with different flags would otherwise break the promise silently.
 
 Each mirror sends up to 100 reads per second to each member, whatever the commit rate, and a view's partitions share one mirror's reads. That is three times the earlier requests, spread over three members.
+
+## Directory load against the commit rate and the partitions
+
+`mumble bench` with three directory members, two hosts, one relay and one view; 2,000 accounts, 100 reads/s and no identity changes. Each row ran twice for 10 s, on one shared
+32-core machine at load averages of 110 to 330. Requests are three times the successful quorum reads in the mirrors' `mumble_identity_reads_total`; the directory has no request counter.
+
+| Commits/s | Partitions | Directory requests/s | Directory cores, all members | Reads/s from the view's gateway |
+|---|---|---|---|---|
+| 200 | 1 | 531, 504 | 0.30, 0.50 | 0 |
+| 1,000 | 1 | 559, 558 | 0.30, 0.41 | 0 |
+| 4,000 | 1 | 519, 383 | 0.27, 0.39 | 0 |
+| 1,000 | 4 | 512, 332 | 0.25, 0.51 | 212, 94 |
+| 1,000 | 8 | 561, 326 | 0.29, 0.51 | 488, 186 |
+| 4,000 | 8 | 448, 384 | 0.26, 0.29 | 387, 210 |
+
+The load grows with neither. Its bound here is 600 requests/s (two mirrors, three members, a read every 10 ms), which 200 commits/s nearly reach.
+Further partitions read from the gateway, so that load grows instead. The differences between the two runs are probably contention for processors.
