@@ -108,3 +108,16 @@ The worse p99 beside the spread purge was not traced. Its accounts start to ling
 
 The change of leader after a pause came from stream deadlines that expired during it, which followers took for the leader's
 end. With one writer it happened after 3 of 25 pauses, and after none of 25 once a member that has just resumed ignores a closed stream.
+
+With that, and waits in place of the two limits, 94d5b66 and e192343 ran three times each in the same way. In the
+last three runs other tenants kept the machine's processors waiting, for 37, 288 and 157 CPU-seconds.
+
+| Figure | Six runs |
+|---|---|
+| `host-retry-storm`: seconds to normal writes | 8, 8, 8, 10, **14 (failed)**, 10 |
+| `Overload`: goodput of 4,000 connections, in % of that of 256 | 94, 98, 96, 109, 96, 103 |
+| The same, 16,000 connections | **74**, 97, **86**, **73**, 95, **71** |
+| `Purge/single` with 8 processors, 50,000/s offered for 7 s: deletes/s | 48,300, 48,300, 48,200, 48,200, 42,900, 41,900; 175 to 188 per commit, on 5.1 to 5.6 cores |
+
+Still open: the storm's margin is 2 s, because the whole backlog must be committed. Memory is not bounded by a budget: 16,000
+connections took 1.6 to 1.7 GiB, against 0.4 GiB for 256. A heap profile put most of it in net/http's buffers, and stacks were another 0.3 GiB.
