@@ -32,17 +32,27 @@ func (p *Plan) buildArgs(node *NodeSpec) []string {
 	return slices.Concat(args, p.buildRoleArgs(node), buildAppArgs(node, extraArgs), extraArgs)
 }
 
-// buildEnvironment names the members of a replicated directory. Unlike a flag, the variable is ignored by the roles
-// and the earlier versions that do not have the setting.
-func (p *Plan) buildEnvironment() []string {
-	var memberURLs []string
-	for _, member := range p.services[RoleDirectory] {
-		memberURLs = append(memberURLs, member.URL)
+// buildEnvironment tells a directory its relays, and other nodes the members of a replicated directory. Unlike flags,
+// variables are ignored by the roles and the earlier versions that do not have the setting.
+func (p *Plan) buildEnvironment(node *NodeSpec) []string {
+	if node.Role == RoleDirectory {
+		return defineURLList("MUMBLE_RELAY", p.selectFirstNodes(RoleRelay, p.topology.Relays))
 	}
-	if len(memberURLs) == 1 {
+	if members := p.services[RoleDirectory]; len(members) > 1 {
+		return defineURLList("MUMBLE_DIRECTORY_MEMBER", members)
+	}
+	return nil
+}
+
+func defineURLList(variable string, nodes []*NodeSpec) []string {
+	var urls []string
+	for _, node := range nodes {
+		urls = append(urls, node.URL)
+	}
+	if len(urls) == 0 {
 		return nil
 	}
-	return []string{"MUMBLE_DIRECTORY_MEMBER=" + strings.Join(memberURLs, ",")}
+	return []string{variable + "=" + strings.Join(urls, ",")}
 }
 
 // buildAppArgs gives each view different apps, unless the topology selects them.
@@ -59,12 +69,9 @@ func buildAppArgs(node *NodeSpec, extraArgs []string) (args []string) {
 
 func (p *Plan) buildRoleArgs(node *NodeSpec) []string {
 	directory := []string{"--directory", p.services[RoleDirectory][0].URL}
-	if members := p.services[RoleDirectory]; len(members) > 1 && slices.Contains([]string{RoleRelay, RoleIndexer, RoleView}, node.Role) {
-		directory = append(directory, repeatFlag("--directory-member", members)...)
-	}
 	switch node.Role {
 	case RoleDirectory:
-		return slices.Concat(p.buildMemberArgs(node), repeatFlag("--relay", p.selectFirstNodes(RoleRelay, p.topology.Relays)), []string{"--no-rate-limits"})
+		return append(p.buildMemberArgs(node), "--no-rate-limits")
 	case RoleLyingDirectory:
 		return directory
 	case RoleLyingRelay:

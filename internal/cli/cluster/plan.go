@@ -69,7 +69,7 @@ func NewPlan(topology Topology, options Options) (*Plan, error) {
 		}
 	}
 	for _, node := range plan.Nodes {
-		node.Args, node.Env = plan.buildArgs(node), plan.buildEnvironment()
+		node.Args, node.Env = plan.buildArgs(node), plan.buildEnvironment(node)
 	}
 	return plan, nil
 }
