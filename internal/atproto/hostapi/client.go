@@ -127,7 +127,14 @@ func (c Client) visitSections(ctx context.Context, nsid string, input any, dids 
 
 // ListRepos returns one page of com.atproto.sync.listRepos (limit at most 1,000).
 func (c Client) ListRepos(ctx context.Context, cursor string, limit int) (RepoList, error) {
-	return query[RepoList](ctx, c, "com.atproto.sync.listRepos", buildPageParams(cursor, limit))
+	page := RepoList{Repos: []ListedRepo{{}}} // The entry without a DID remains if the response lacks the field.
+	if err := c.XRPC.Query(ctx, "com.atproto.sync.listRepos", buildPageParams(cursor, limit), &page); err != nil {
+		return RepoList{}, err
+	}
+	if len(page.Repos) == 1 && page.Repos[0].DID == "" {
+		return RepoList{}, fmt.Errorf("the listRepos response of %s has no list of repositories", c.XRPC.BaseURL)
+	}
+	return page, nil
 }
 
 // GetRepoStatus calls com.atproto.sync.getRepoStatus. An unknown DID gives RepoNotFound.
