@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/ipfs/go-cid"
 	cbornode "github.com/ipfs/go-ipld-cbor"
@@ -96,7 +97,14 @@ func isOutsideDataModel(value any, depth int) bool {
 	switch value := value.(type) {
 	case float64:
 		return true
+	case string:
+		return !utf8.ValidString(value)
 	case map[string]any:
+		for key := range value {
+			if !utf8.ValidString(key) || key == "$link" || key == "$bytes" || key == "__proto__" {
+				return true
+			}
+		}
 		return isOutsideDataModel(slices.Collect(maps.Values(value)), depth)
 	case []any:
 		return depth == maxInterpretedDepth || slices.ContainsFunc(value, func(element any) bool { return isOutsideDataModel(element, depth+1) })

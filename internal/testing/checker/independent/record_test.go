@@ -55,6 +55,8 @@ func TestExportDecodesOnlyRecordsThatAViewInterprets(t *testing.T) {
 		"float":          {fieldHeader + "\xfb\x40\x12\x00\x00\x00\x00\x00\x00", false},
 		"integral float": {fieldHeader + "\xfb\x40\x10\x00\x00\x00\x00\x00\x00", false},
 		"not canonical":  {fieldHeader + "\x18\x01", false},
+		"not UTF-8":      {fieldHeader + "\x61\xff", false},
+		"reserved key":   {fieldHeader + "\xa1\x65$link\x00", false},
 		"not CBOR":       {"\xff\xff", false},
 	} {
 		const path = "app.bsky.feed.post/a"
