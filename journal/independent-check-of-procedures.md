@@ -69,4 +69,7 @@ a view with an old disk trusting a relay that had been emptied or was past reten
 ## Not covered, and left as it is
 
 Real power loss, network partitions, local witnesses, the passing of 72 hours, the reference implementations as peers, and more than about 5,000 records in one account.
-A standard host that answers `listRepos` with 200 and no repositories is believed by a view that has none of them. An OAuth session without any scope can make an empty commit.
+A service token outlives the revocation of the session that obtained it, as the protocol intends.
+
+Three smaller findings were fixed after the last round, with unit tests only: a `listRepos` response of `{}` counted as an empty host, an OAuth session without
+any scope could make an empty commit, and `mumble audit` misreported two malformed posts.

@@ -140,6 +140,9 @@ func (a *Authenticator) AuthorizeWrites(r *http.Request, writes []repo.Write) er
 	if r.Header[dpop.ProofHeader] == nil {
 		return nil
 	}
+	if len(writes) == 0 { // An empty commit belongs to no collection.
+		return a.authorizeIfOAuth(r, permission.Access{Resource: permission.ResourceRepo, Subject: "*", Qualifier: repo.ActionUpdate.String()})
+	}
 	var accesses []permission.Access
 	for _, write := range writes {
 		collection, _, _ := strings.Cut(write.Path, "/")

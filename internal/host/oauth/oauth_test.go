@@ -146,6 +146,7 @@ func TestScopesRestrictTheSession(t *testing.T) {
 	for _, test := range []struct{ method, body, expectedError string }{
 		{"repo.createRecord", c.formatWrite(note), ""}, {"repo.createRecord", c.formatWrite("com.example.other"), missing},
 		{"repo.putRecord", c.formatWrite(note), missing}, {"repo.deleteRecord", c.formatWrite(note), missing}, {"repo.applyWrites", batch, missing},
+		{"repo.applyWrites", fmt.Sprintf(`{"repo": %q, "writes": []}`, c.owner.DID), missing},
 		{"repo.uploadBlob", "GIF89a", ""}, {"repo.uploadBlob", "text", missing}, {"repo.importRepo", "{}", missing},
 		{serviceAuth + "com.example.getNotes", "", ""}, {serviceAuth + "app.bsky.feed.getTimeline", "", missing}, {serviceAuth, "", missing},
 		{"identity.updateHandle", "{}", missing}, {"server.deactivateAccount", "{}", missing}, {"server.createAppPassword", "{}", "Forbidden"},
