@@ -78,12 +78,29 @@ no seal: one with an invented time could override a change made by a leader of t
 The same check found that a relay that had banned the host counted as read. A state that is known to be old now needs one
 relay that has neither banned nor throttled it. A relay that has never heard of the host still counts, because no wait can give it a copy.
 
+## Commits after a key rotation
+
+Replay cannot pass a `#sync` that changes the root. After "deactivate, rotate, activate, post" a relay published one in about
+half of the runs: it read the new epoch's head, which had the post, and `getCommits` could not link that to its own head.
+The first fix let the relay resume at a held `#sync` with an unchanged root. Its test's mock host sent one at the activation,
+but the real host never published a commit that it had signed while the account was inactive.
+
+Now the host announces such a head with a `#sync` at the activation. A relay that enters an epoch with a changed root waits
+for the stream's first commit, with the timeout of any commit in transit, resumes there, and calls `getCommits` again.
+No rule for accepting a commit changed, and views do not wait.
+
+| Alternative, not built | Why not |
+|---|---|
+| Sign the rotation's commit only at the activation | An export of the inactive account would not verify |
+| `getCommits` returns the commits after a gap | It changes the method, and still lacks the unpublished commit |
+| A relay republishes commits of the former key | It would also cover a write directly before a rotation, but a relay cannot tell those from commits issued after the epoch ended |
+
 ## What is still lost
 
 Blobs, preferences, sign-ins and uses of invite codes since the backup reach no relay. Neither does an imported
 repository: such an account comes back deactivated, so that views do not take an empty repository for its content. An account
 whose commits no relay retains is fenced at its old head, which stays readable. That includes commits that every relay
-skipped with a `#sync`, as one does after an outage or when it reads the head of a new identity epoch before its stream delivers it.
+skipped with a `#sync`, as one does after an outage or when their key was replaced before it verified them.
 
 ## Erasing a deleted account
 

@@ -43,7 +43,7 @@ A reboot is a kill with the disk witnesses invalidated. Before most restores of 
 |---|---|---|---|
 | 1 | A relay is emptied and catches up. Later the host is restored. | Deleted accounts and old passwords were back, and new accounts gone: the relay had only the seals that it saw issued. A relay that had banned the host counted as complete, too. | Fixed |
 | 2 | An account moves, and is deleted at its former host, which is then restored | It was served again. Relays dropped a former host's seals. | Fixed |
-| 3 | A post directly after a rotation and a reactivation; a restore | The relay had taken the post in a snapshot, so neither it nor later commits came back. | Not fixed, but documented. The account is fenced. |
+| 3 | A post directly after a rotation and a reactivation; a restore | The relay had taken the post in a snapshot, so neither it nor later commits came back. | [Fixed](host-restore.md#commits-after-a-key-rotation). A write directly *before* a rotation can still be skipped, and the account is then fenced. |
 | 4 | A sign-out; a restore | The session was valid again. | Fixed |
 | 5 | `mumble up` with fewer relays after a reboot | The directory waited for the missing one for ever. | Fixed |
 | 6 | The new host is restored during a move, and the command is run again | **Success, with an empty repository.** The placeholder's revision met `minRev`. | Fixed |

@@ -216,6 +216,25 @@ func TestRestoreRecoversAccountsKeysHandlesAndPasswords(t *testing.T) {
 	}
 }
 
+func TestRestoreRecoversCommitsAfterARotationWhileDeactivated(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	f.saveBackup()
+	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+	f.check(f.call(f.alice.Client, hostapi.MethodRotateSigningKey, nil))
+	f.check(f.call(f.alice.Client, activateAccount, nil))
+	f.post(f.alice)
+	last := f.post(f.alice)
+	events := f.readStream(f.host)
+	if _, isSync := events[len(events)-3].(*firehose.Sync); !isSync {
+		t.Errorf("the event before the posts is a %T, expected the #sync of the rotation", events[len(events)-3])
+	}
+	f.waitForRelay(f.relay, f.alice.DID, last.Commit.CID)
+	f.restore()
+	f.expectHead(f.alice, last)
+	f.post(f.alice)
+}
+
 func TestRestoredHostAnswersNothingWhileTheRelayFails(t *testing.T) {
 	for _, nsid := range []string{"com.atproto.sync.getHostStatus", hostapi.MethodListSeals, hostapi.MethodGetCommits, stream.NSID} {
 		t.Run(nsid, func(t *testing.T) {

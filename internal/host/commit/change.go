@@ -7,6 +7,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/state"
 )
@@ -74,6 +75,12 @@ func (c *Committer) completeChange(change *Change) error {
 		if err := c.signHead(change); err != nil {
 			return err
 		}
+	} else if change.activatesUnpublishedHead() {
+		head, err := repo.DecodeHead(change.Current.Block)
+		if err != nil {
+			return err
+		}
+		change.emit(head.NewSyncEvent(0, now))
 	}
 	seal, err := c.sealAccount(change)
 	if status := after.Status(); seal != nil || before.Version == 0 || status != before.Status() {
@@ -81,6 +88,13 @@ func (c *Committer) completeChange(change *Change) error {
 		change.Events = slices.Insert(change.Events, statusIndex, state.Event{Frame: event.Append(nil)})
 	}
 	return err
+}
+
+// activatesUnpublishedHead reports whether the account becomes active at a head that has no #commit event, as after a
+// key rotation while it was inactive. Relays need that head to link the following commits to the earlier ones.
+func (c *Change) activatesUnpublishedHead() bool {
+	isActivation := !c.IsRecovery && c.Current.Status() != "" && c.Account.Status() == ""
+	return isActivation && c.Current.Commit.Defined() && c.Current.CommitSeq == 0
 }
 
 func (c *Change) emit(event firehose.Event) {

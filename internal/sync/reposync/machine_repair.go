@@ -263,6 +263,13 @@ func (m *repoMachine) observeActiveHead(ticket repairTicket, target *signedCommi
 	}
 }
 
+// needsEpochStart reports whether a relay lacks the first commit of a new epoch in which the records have changed.
+// resumeAtEqualRoot needs that commit, and getCommits cannot supply it across a gap or a commit of a former key.
+func (m *repoMachine) needsEpochStart() bool {
+	isEnteringEpoch := !m.storesRecords && m.head.State == AwaitingHost && m.head.Commit.Defined()
+	return isEnteringEpoch && len(m.held) == 0 && m.repair.target != nil && m.repair.target.data != m.head.Data
+}
+
 // resumeAtEqualRoot bridges a gap in which the records did not change, as after rotations of the key. A
 // relay then republishes the held commits behind it, instead of one #sync for all of them.
 func (m *repoMachine) resumeAtEqualRoot() {
@@ -305,8 +312,10 @@ func (m *repoMachine) observeFetchedCommits(ticket repairTicket, commits []*prov
 		}
 	}
 	m.drainHeld()
+	gapStart := m.head.Commit
 	m.resumeAtEqualRoot()
-	if m.repair.target != nil {
+	// If the head has passed the gap, stepCommits is repeated from there.
+	if m.repair.target != nil && m.head.Commit == gapStart {
 		m.escalate()
 	}
 	m.settle(now)

@@ -215,6 +215,65 @@ func TestRelayRepublishesTheCommitsAfterAnUnannouncedRotation(t *testing.T) {
 	n.expectRepublished(account, "#identity #account #commit #account #identity #account #sync #commit")
 }
 
+func TestRelayRepublishesAnEpochWhoseHeadPrecedesTheStream(t *testing.T) {
+	// Each function starts an epoch that getCommits cannot reach from the relay's head, and returns the host's events.
+	rotations := map[string]func(*testNetwork, *testAccount) []firehose.Event{
+		"unpublished rotation": func(n *testNetwork, account *testAccount) []firehose.Event {
+			n.rotateKey(account)
+			account.update(func() { account.log = nil })
+			return []firehose.Event{account.clone().Sync()}
+		},
+		"two rotations": func(n *testNetwork, account *testAccount) []firehose.Event {
+			return []firehose.Event{n.rotateKey(account), n.rotateKey(account)}
+		},
+	}
+	for name, startEpoch := range rotations {
+		t.Run(name, func(t *testing.T) {
+			n, account := startWithAccount(t, asRelay, withoutAudit, func(n *testNetwork) { n.config.MaxStreamLag = time.Hour })
+			account.host.update(func() { account.host.isDown = true }) // Its stream stays open.
+			events := startEpoch(n, account)
+			first, second := account.commit(newPost()), account.commit(newPost())
+			account.host.update(func() { account.host.isDown = false })
+			e := n.engine()
+			n.waitForHead(account.DID, "the repair is postponed or finished", func(head Head) (isPostponed bool) {
+				e.withLock(func() {
+					entry := e.entries[account.DID]
+					isPostponed = entry != nil && entry.repair.target != nil && entry.schedule.dueAt.After(time.Now())
+				})
+				return isPostponed || head.Commit == second.Commit
+			})
+			n.publish(events...)
+			n.waitUntilSynchronized(account)
+			n.expectAppliedInOrder(first, second)
+			for _, change := range n.sink.getRepo(account.DID).changes {
+				for _, frame := range change.Frames {
+					if summary, _ := firehose.Peek(frame); summary.Type == firehose.TypeSync && change.Head.Data != change.Previous.Data {
+						t.Errorf("the #sync at rev=%s changes the root, expected a #commit", summary.Rev)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestRelayEntersAnEpochThatTheStreamOmits(t *testing.T) {
+	n, account := startWithAccount(t, asRelay, withoutAudit)
+	account.host.update(func() { account.host.isDown = true })
+	superseded := n.rotateKey(account)
+	n.rotateKey(account)
+	account.commit(newPost())
+	account.host.update(func() { account.host.isDown = false })
+	n.waitUntilSynchronized(account)
+	n.expectNeverApplied(superseded)
+}
+
+// rotateKey replaces the account's signing key, and returns the empty commit that the new key signs.
+func (n *testNetwork) rotateKey(account *testAccount) *firehose.Commit {
+	n.directory.RotateKey(account.identity)
+	account.update(func() { account.Key = account.identity.SigningKey })
+	return account.commit()
+}
+
 func TestRelayTakesTheSealsOfAFormerHost(t *testing.T) {
 	admissions := make(chan bool, 1)
 	n, account := startWithAccount(t, asRelay, withoutAudit, func(n *testNetwork) {

@@ -382,7 +382,7 @@ func (p *repairer) runPrioritizer(ctx context.Context) error {
 }
 
 // isWaitingForStream reports whether the entry's next step would fetch commits that are deferred, or that
-// only a hint revealed and that are still in transit.
+// are still in transit and that either only a hint revealed or needsEpochStart applies to.
 func (p *repairer) isWaitingForStream(entry *repoEntry, now time.Time) bool {
 	step, _ := entry.getNextStep()
 	if target := entry.repair.target; target != nil && len(entry.held) == 0 && entry.head.State != AwaitingHost {
@@ -391,7 +391,7 @@ func (p *repairer) isWaitingForStream(entry *repoEntry, now time.Time) bool {
 		}
 	}
 	isHinted := !entry.repair.required && len(entry.held) == 0 && entry.head.Commit.Defined() && entry.head.State == Synchronized
-	if step != stepCommits || !isHinted {
+	if step != stepCommits || !isHinted && !entry.needsEpochStart() {
 		return false
 	}
 	target := entry.repair.target
