@@ -36,9 +36,6 @@ func requireNoError(t *testing.T, errs ...error) {
 
 // setOnlyDirectory leaves directoryURL as the only address of the directory that node knows.
 func setOnlyDirectory(node *cluster.NodeSpec, directoryURL string) {
-	for index := slices.Index(node.Args, "--directory-member"); index >= 0; index = slices.Index(node.Args, "--directory-member") {
-		node.Args = slices.Delete(node.Args, index, index+2)
-	}
 	node.Env, node.Args[slices.Index(node.Args, "--directory")+1] = nil, directoryURL
 }
 

@@ -37,7 +37,7 @@ func expectEvidence(t *testing.T, extendedCount int) {
 				}
 			}
 		}
-		plan.Nodes[0].Args = append(plan.Nodes[0].Args, "--rebuild-key-file", filepath.Join(directory.DataDir, "checkpoint-key"))
+		plan.Nodes[0].Args = append(plan.Nodes[0].Args, "--relay", relayURL, "--rebuild-key-file", filepath.Join(directory.DataDir, "checkpoint-key"))
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
