@@ -93,3 +93,21 @@ about one core at a time, so a small share of a core is enough to explain that. 
 `TestFloodingHostStaysWithinItsBudget` failed once, with the race detector beside the workload tests on six cores: the other host's commit was stored after 38 large ones, against a limit
 of 33, and a subscription had timed out. By reading, a starved writer can put more of them into the four batches that precede that commit. 12 further runs passed, and
 32 more after ingestion was restructured, all with the race detector and four copies on two cores. The limit is unchanged.
+
+## Two suites at once, beside a load on every core
+
+Ten runs beside 32 busy loops were started two at a time, to save time (5582aa7). That was a mistake: the virtual machine had also slowed
+down, the run queue passed 800, and nodes stood still for up to two minutes. Both of the first two runs failed, 15 tests in all, and the
+series was stopped. **Ten passes in a row under load have not been shown.** Before that, single runs had passed at load averages of about 90
+(109bbdc) and 160 (5f483c7).
+
+| Failures | Cause |
+|---|---|
+| The fork test | It replaced a flag that the launcher had just moved to the environment. Fixed. |
+| Most others | A wait of a minute or more for a start, a flush or a commit expired. |
+| `TestRestartingTheLeaderFailsNoForwardedRequest`, once | 502 `OutcomeUnknown` in a test that took 73 s. Not traced. |
+| P5 in two workloads and the replay demonstration | Undamaged repositories were fetched, probably because a starved relay was over 10 s late. Not traced. |
+| Two tests of the query node | 503 for an unavailable partition. Not traced. |
+| The checker's planted missing delete | It was caught, with a counterexample of four events instead of three. |
+
+None of these reports named a lost write or a wrong answer.
