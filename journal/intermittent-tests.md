@@ -111,3 +111,5 @@ series was stopped. **Ten passes in a row under load have not been shown.** Befo
 | The checker's planted missing delete | It was caught, with a counterexample of four events instead of three. |
 
 None of these reports named a lost write or a wrong answer.
+
+`scripts/test` ran one package per processor, although many start several networks. It now runs six at a time on 32 processors. No test's limit changed.
