@@ -48,7 +48,9 @@ func (e *execution) changeStatuses(ctx context.Context) (string, error) {
 			}
 			previous = status
 			if status == workload.StatusActive {
-				if _, isVisible := e.Generator.ProbePost(ctx, "reactivation", time.Now(), id); !isVisible {
+				// The probe returns before its timeout if the host, which another fault may have stopped, did not acknowledge the post.
+				started := time.Now()
+				if _, isVisible := e.Generator.ProbePost(ctx, "reactivation", started, id); !isVisible && time.Since(started) >= e.Workload.Freshness.Timeout {
 					return fmt.Errorf("the post of %s after its reactivation did not reach every view", e.Population.DID(id))
 				}
 			} else if roundIndex%2 == 0 {

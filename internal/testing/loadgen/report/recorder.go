@@ -42,10 +42,13 @@ func (r *Recorder) Update(change func(*Report)) {
 // "parent.child" also counts for "parent". Only metrics without a parent keep a time series, and the parts of freshness.
 func (r *Recorder) Record(metric string, scheduled time.Time, latency time.Duration, bytes int) {
 	offset := scheduled.Sub(r.start)
+	parent, _, isChild := strings.Cut(metric, ".")
+	if parent == "migration" { // It starts in the window, but its one probe is scheduled when it ends.
+		offset = min(offset, r.duration-1)
+	}
 	if offset < 0 || offset >= r.duration {
 		return
 	}
-	parent, _, isChild := strings.Cut(metric, ".")
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if isChild {
