@@ -112,7 +112,7 @@ series was stopped. **Ten passes in a row under load have not been shown.** Befo
 
 None of these reports named a lost write or a wrong answer.
 
-`scripts/test` ran one package per processor, although many start several networks. It now runs six at a time on 32 processors. No test's limit changed.
+`scripts/test` ran one package per processor, although many start several networks. It now runs four at a time on 32 processors. No test's limit changed.
 
 A later run with a third of the processors' time stolen failed three workloads. A migration ended after the measured window, so its probe was not
 counted; it now is. A post after a reactivation was required to appear although its host was down and had not acknowledged it. In `purge-quick`, dials
