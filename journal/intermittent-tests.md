@@ -117,3 +117,9 @@ None of these reports named a lost write or a wrong answer.
 A later run with a third of the processors' time stolen failed three workloads. A migration ended after the measured window, so its probe was not
 counted; it now is. A post after a reactivation was required to appear although its host was down and had not acknowledged it. In `purge-quick`, dials
 timed out while the load generator stood still for 7 s; that is unchanged.
+
+## Open: a thread that lacks a reply
+
+At 9f62b46, `TestPromisesHoldUnderFaults` reported once that a `getPostThread` response with status 200 lacked a reply, although its minimum revisions
+covered it. The query node logged a reset connection to an indexer. Probably this is the new partial response, which omits an unavailable partition's replies
+and sets `Mumble-Incomplete`. That is not confirmed. A read whose minimum revision names that partition should probably be refused instead.
