@@ -186,6 +186,9 @@ func (x *exchange) Assemble(reader *cache.Reader) error {
 	}
 	x.call.HasMinRevs = len(x.minRevs) > 0
 	err := x.runHandler()
+	if x.call.IsIncomplete && (x.call.HasMinRevs || x.request.minPosition != "") {
+		reader.FailForPartialCell() // An omitted count does not show the writes that the minimum covers.
+	}
 	x.withheld, _ = errors.AsType[*endpoint.WithheldError](err)
 	if (x.withheld != nil && !x.withheld.IsUnconfirmed) || x.awaitsHandle() {
 		return errMustWait

@@ -62,7 +62,7 @@ func TestCountsThatNeedAFailedPartitionAreOmitted(t *testing.T) {
 	bob.Partition.SetFailure(errors.New("connection refused"))
 
 	client = client.As(alice)
-	timeline, thread, profile := client.Get(getTimeline), client.Get(getPostThread, "uri", post), client.Get(getProfile, "actor", alice.Handle)
+	timeline, thread, profile := client.Get(getTimeline), client.Get(getPostThread, "uri", post, "depth", "0"), client.Get(getProfile, "actor", alice.Handle)
 	expectFields(t, timeline.At("feed.0.post"), map[string]string{"uri": post, "viewer.like": like, "likeCount": "", "replyCount": "", "repostCount": "", "quoteCount": ""})
 	expectFields(t, thread.At("thread"), map[string]string{"post.uri": post, "replies": ""})
 	expectFields(t, profile.JSON, map[string]string{"postsCount": "1", "followersCount": ""})
@@ -80,6 +80,56 @@ func TestCountsThatNeedAFailedPartitionAreOmitted(t *testing.T) {
 	})
 	expectFields(t, thread.At("thread"), map[string]string{"post.likeCount": "2", "replies.0.post.uri": reply})
 	expectEqual(t, "followersCount", profile.Text("followersCount"), "1")
+}
+
+// startNodeWithPartialPost returns a post of alice whose reply is in the failed partition of bob. Both accounts are cached.
+func startNodeWithPartialPost(t *testing.T) (client querytest.Client, alice, bob *querytest.Account, post string) {
+	network, client := startNode(t, 2, 0)
+	alice = network.CreateAccount("alice")
+	bob, post = createAccountInOtherPartition(network, alice), createPost(alice, "post")
+	bob.Create(bsky.PostCollection, newReply(post, post))
+	client.WithHeader("Mumble-Min-Rev", formatRev(alice)+","+formatRev(bob)).Get(getRepoStatus, "did", string(bob.DID))
+	bob.Partition.SetFailure(errors.New("connection reset"))
+	return client, alice, bob, post
+}
+
+func expectRefusals(t *testing.T, client querytest.Client, reads ...[]string) {
+	t.Helper()
+	for _, read := range reads {
+		if response := client.Send(read[0], read[1:]...); response.Status != http.StatusServiceUnavailable {
+			t.Errorf("%v: status %d, expected 503", read, response.Status)
+		}
+	}
+}
+
+func TestReadWithAMinimumIsCompleteOrRefused(t *testing.T) {
+	t.Parallel()
+	client, alice, bob, post := startNodeWithPartialPost(t)
+	position := client.Get(getPosts, "uris", post).Header.Get("Mumble-Position")
+	for _, header := range [][2]string{{"Mumble-Min-Rev", formatRev(bob)}, {"Mumble-Min-Rev", formatRev(alice)}, {"Mumble-Min-Position", position}} {
+		expectRefusals(t, client.As(alice).WithHeader(header[0], header[1]),
+			[]string{getPostThread, "uri", post}, []string{getPosts, "uris", post}, []string{getTimeline}, []string{getProfile, "actor", string(alice.DID)})
+	}
+}
+
+// A proxy may remove Mumble-Incomplete, and no thread format can say that replies are missing.
+func TestThreadNeverLacksTheRepliesOfAFailedPartition(t *testing.T) {
+	t.Parallel()
+	client, alice, _, post := startNodeWithPartialPost(t)
+	cursor := fmt.Sprintf("%d~%s~app.bsky.feed.post/a", int64(1)<<60, alice.DID)
+	expectRefusals(t, client,
+		[]string{getPostThread, "uri", post}, []string{getPostThread, "uri", post, "cursor", cursor},
+		[]string{getPostThreadV2, "anchor", post}, []string{getPostThreadV2, "anchor", post, "cursor", cursor})
+}
+
+func TestSearchDoesNotOmitAHandleOfAFailedPartition(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 2, 0)
+	bob := network.CreateAccount("bobwithalongname")
+	// This query loads the same lists, but not the handle.
+	client.Get("app.bsky.actor.searchActors", "q", "bobwithalongname x")
+	bob.Partition.SetFailure(errors.New("connection reset"))
+	expectRefusals(t, client, []string{"app.bsky.actor.searchActors", "q", bob.Handle})
 }
 
 func TestFeedResetKeepsTheCellsOfOtherPartitions(t *testing.T) {

@@ -201,6 +201,7 @@ type handleCell struct {
 	owners []ids.DID // Sorted.
 	// isUnconfirmed means that an account which is not among the owners may have the handle.
 	isUnconfirmed bool
+	isPartial     bool
 }
 
 // ResolveHandle returns the account that has verified a lowercase handle, or "" if none has.
@@ -213,6 +214,9 @@ func (r *Reader) ResolveHandle(handle string) (did ids.DID, isKnown bool) {
 		return "", false
 	}
 	if len(cell.owners) == 0 {
+		if cell.isPartial {
+			r.FailForPartialCell()
+		}
 		return "", !cell.isUnconfirmed
 	}
 	return cell.owners[len(cell.owners)-1], true
@@ -233,7 +237,7 @@ func (c *handleCell) loadResult(_ *viewstate.Query, result *viewstate.Result) {
 }
 
 func (c *handleCell) omitResult(*viewstate.Query) bool {
-	c.isUnconfirmed = true
+	c.isUnconfirmed, c.isPartial = true, true
 	return true
 }
 

@@ -21,7 +21,7 @@ type countCell struct {
 func (r *Reader) Count(index viewstate.IndexID, key string) int64 {
 	count, isKnown := r.OptionalCount(index, key)
 	if !isKnown {
-		r.failForPartialCell()
+		r.FailForPartialCell()
 	}
 	return count
 }

@@ -127,26 +127,12 @@ type List struct {
 	subject  string // The key, or the source's DID.
 	index    viewstate.IndexID
 	bySource bool
-	// isPartial means that the items must not be used, because a partition did not answer.
-	isPartial bool
 }
 
-// List returns the list of key in index, or nil on a miss.
+// List returns the list of key in index, or nil on a miss. A list is never partial: the read fails if a
+// partition that can hold its entries does not answer.
 func (r *Reader) List(index viewstate.IndexID, key string) *List {
-	list := r.getList(index, key, false)
-	if list != nil && list.isPartial {
-		r.failForPartialCell()
-		return nil
-	}
-	return list
-}
-
-// OptionalReplies is List of bsky.IndexReplies for a caller that can do without the result.
-func (r *Reader) OptionalReplies(uri string) (list *List, isAvailable bool) {
-	if list = r.getList(bsky.IndexReplies, uri, false); list != nil && list.isPartial {
-		return nil, false
-	}
-	return list, true
+	return r.getList(index, key, false)
 }
 
 // SourceList returns the entries of source in a Distinct index that has at most one entry per
@@ -299,11 +285,6 @@ func (l *List) loadResult(query *viewstate.Query, result *viewstate.Result) {
 	}
 	w.limitLength(l.getLoadLength(w))
 	l.updateNewestTime()
-}
-
-func (l *List) omitResult(*viewstate.Query) bool {
-	l.isPartial = l.index == bsky.IndexReplies && l.head.after.IsZero()
-	return l.isPartial
 }
 
 func (l *List) applyEvent(event event) {

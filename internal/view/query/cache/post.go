@@ -43,7 +43,7 @@ func NewLink(uri string) Link { return Link{Ref{Key: HashString(uri)}, uri} }
 func (r *Reader) Post(ref *Ref, uri string) *Post {
 	post := r.PartialPost(ref, uri)
 	if post != nil && post.LacksCounts {
-		r.failForPartialCell()
+		r.FailForPartialCell()
 	}
 	return post
 }

@@ -47,7 +47,8 @@ type Reader struct {
 // HasMissed reports whether the assembly will be repeated or has failed, which makes its output irrelevant.
 func (r *Reader) HasMissed() bool { return len(r.misses) > 0 || r.needsLong || r.err != nil }
 
-func (r *Reader) failForPartialCell() { r.err = *r.generation.omissionCause.Load() }
+// FailForPartialCell fails a read that needs what one of its cells lacks, because a partition did not answer.
+func (r *Reader) FailForPartialCell() { r.err = *r.generation.omissionCause.Load() }
 
 // RequireLongRead declares that the assembly can take a millisecond or more. If it returns false,
 // the assembly should return at once; it is repeated under a lock that delays no other read.

@@ -187,7 +187,9 @@ func (t *flatThreadWriter) appendItem(item *flatItem) {
 		t.Append(`NoUnauthenticated"`)
 	default:
 		omittedCount := int64(0)
-		if replyCount, isKnown := t.CountReplies(&item.Post); isKnown && item.shownReplyCount >= 0 {
+		if replyCount, isKnown := t.CountReplies(&item.Post); !isKnown {
+			t.Reader.FailForPartialCell() // The lexicon requires moreReplies.
+		} else if item.shownReplyCount >= 0 {
 			omittedCount = max(replyCount-int64(item.shownReplyCount), 0)
 		}
 		t.AppendInt(`Post","moreReplies":`, omittedCount)

@@ -47,7 +47,7 @@ func (c *Call) resolveAnchor(name string, needsReplies bool) (hydrate.Post, erro
 		return anchor, nil
 	}
 	if needsReplies {
-		c.Reader.OptionalReplies(uri) // The same fill loads them.
+		c.Reader.List(bsky.IndexReplies, uri) // The same fill loads them.
 	}
 	return anchor, errMissed
 }
@@ -75,12 +75,14 @@ func (t *threadWalker) listAncestors(post hydrate.Post, height int) (ancestors [
 
 // visitReplies passes one page of the replies to post that the viewer may see, newest first, to visit,
 // which reports whether the reply counts toward the page. last is the last item examined if more follow.
-// isListed is false if the replies are unavailable, or if the response has no room for them.
+// isListed is false if the response has no room for them.
 func (t *threadWalker) visitReplies(post *hydrate.Post, visit func(hydrate.Post) bool) (last *cache.Item, isListed bool) {
 	replyPage, replyCount, isNested := t.replyPage, int(post.Content.Counts[bsky.IndexReplies]), post.Content != t.anchor
-	if replyCount == 0 || post.Content.LacksCounts {
-		t.IsIncomplete = t.IsIncomplete || post.Content.LacksCounts
-		return nil, !post.Content.LacksCounts
+	if post.Content.LacksCounts {
+		t.Reader.FailForPartialCell()
+	}
+	if replyCount == 0 {
+		return nil, true
 	}
 	if isNested {
 		if replyPage = (page{limit: min(maxRepliesPerPost, t.nestedReplyBudget, replyCount)}); replyPage.limit == 0 || len(t.Body) > maxPageBytes {
@@ -88,14 +90,9 @@ func (t *threadWalker) visitReplies(post *hydrate.Post, visit func(hydrate.Post)
 		}
 		t.nestedReplyBudget -= replyPage.limit
 	}
-	list, isAvailable := t.Reader.OptionalReplies(post.URI)
-	if !isAvailable {
-		t.IsIncomplete = true
-		return nil, false
-	}
 	var merger cache.Merger
 	merger.Reset(t.Reader, replyPage.after)
-	merger.AddList(list)
+	merger.AddList(t.Reader.List(bsky.IndexReplies, post.URI))
 	return t.VisitItems(&merger, replyPage.limit, func(item *cache.Item) bool {
 		if t.mustStop() {
 			return true

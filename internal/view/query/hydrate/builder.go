@@ -19,7 +19,7 @@ type Builder struct {
 	Body   []byte
 	// SegmentEnds divides Body into parts that other responses are likely to have too.
 	SegmentEnds []int
-	// IsIncomplete reports that counts or replies are omitted, because a partition is unavailable.
+	// IsIncomplete reports that counts are omitted, because a partition is unavailable.
 	IsIncomplete bool
 	viewer       viewer
 	// lastThreadgate spares parsing one record for each post of a thread.

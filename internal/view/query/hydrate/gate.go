@@ -97,16 +97,15 @@ func (b *Builder) CountReplies(post *Post) (count int64, isKnown bool) {
 	if gate == nil || !gate.IsRestricted {
 		return count, true
 	}
-	list, isKnown := b.Reader.OptionalReplies(post.URI)
 	var replies cache.Merger
 	replies.Reset(b.Reader, viewstate.Position{})
-	replies.AddList(list)
+	replies.AddList(b.Reader.List(bsky.IndexReplies, post.URI))
 	for _, item := range replies.Take(make([]*cache.Item, maxCheckedReplies)) {
 		if b.violatesGate(gate, item.Source(), item.SortTime) {
 			count--
 		}
 	}
-	return count, isKnown
+	return count, true
 }
 
 // AppendThreadgate appends the member "threadgate", unless gate is nil.
