@@ -9,6 +9,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/view/query/cache"
 )
 
@@ -191,7 +192,7 @@ func (x *exchange) needsOnlyBarrier() bool {
 // passBarrier leaves hasPassedBarrier false if the barrier fails; the request then ends as NotYet,
 // unless its exact revisions arrive.
 func (x *exchange) passBarrier(ctx context.Context, dids []ids.DID, timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := activetime.WithTimeout(ctx, timeout)
 	defer cancel()
 	x.hasPassedBarrier = x.hasPassedBarrier || x.server.cache.Barrier(ctx, dids...) == nil
 }

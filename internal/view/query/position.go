@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/view/query/cache"
 )
 
@@ -25,7 +26,7 @@ func (x *exchange) awaitMinPosition(ctx context.Context) (err error) {
 	if err := x.beginWaiting(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, max(x.minRevTimeout, minBarrierTimeout))
+	ctx, cancel := activetime.WithTimeout(ctx, max(x.minRevTimeout, minBarrierTimeout))
 	defer cancel()
 	if x.server.cache.WaitForPosition(ctx, x.minPosition) != nil {
 		return newNotYetError("this node has not reached the position in %s yet", headerMinPosition)

@@ -13,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/endpoint"
 )
@@ -100,7 +101,7 @@ func (x *exchange) verifyAfterBarrier(ctx context.Context, token *servicetoken.T
 	if err := x.beginWaiting(); err != nil {
 		return signing.PublicKey{}, err
 	}
-	barrierCtx, cancel := context.WithTimeout(ctx, identityTimeout)
+	barrierCtx, cancel := activetime.WithTimeout(ctx, identityTimeout)
 	defer cancel()
 	if err := x.server.cache.Barrier(barrierCtx, token.Issuer); err != nil {
 		return signing.PublicKey{}, xrpc.Unavailable("the token does not match the last known key of %s, and the directory cannot be consulted now", token.Issuer)

@@ -11,10 +11,10 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/repostore"
@@ -144,7 +144,8 @@ func (m Member) fill(ctx context.Context, request []byte, queries []viewstate.Qu
 func (m Member) follow(ctx context.Context, after viewstate.FeedPosition, isBrief bool, apply func(batch viewstate.ChangeBatch, missing []viewstate.IndexID) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(feedOpenTimeout, func() { cancel(errFeedIdle) })
+	timer := activetime.NewTimer(func() { cancel(errFeedIdle) })
+	timer.Reset(feedOpenTimeout)
 	defer timer.Stop()
 	response, err := m.client.Send(ctx, xrpc.Request{NSID: FollowNSID, Params: formatFollowParams(after, isBrief)})
 	if err != nil {
@@ -182,7 +183,7 @@ func replaceCancellation(ctx context.Context, err error) error {
 // idleTimeoutReader lets timer fire if one Read takes feedIdleTimeout.
 type idleTimeoutReader struct {
 	reader io.Reader
-	timer  *time.Timer
+	timer  *activetime.Timer
 }
 
 func (r idleTimeoutReader) Read(buffer []byte) (int, error) {

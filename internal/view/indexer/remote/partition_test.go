@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/activetime/pausetest"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/view/indexer/wire"
@@ -93,6 +94,23 @@ func TestFollowLeavesAPausedMemberAtItsOffset(t *testing.T) {
 	})
 	if !errors.Is(err, errDone) {
 		t.Errorf("Follow error = %v, expected it to continue past each paused member", err)
+	}
+}
+
+func TestFeedOutlastsAPauseOfTheMachine(t *testing.T) {
+	partition := startMembers(t, func(w http.ResponseWriter, r *http.Request) {
+		pausetest.PauseProcess(t, feedOpenTimeout)
+		time.Sleep(viewstate.HeartbeatInterval)
+		_, _ = w.Write(FeedBatch{}.AppendFrame(nil))
+	})
+	errDone := errors.New("done")
+	var err error
+	// On a slow machine, starting the pause can itself take the whole timeout.
+	for attempt := 0; attempt < 10 && !errors.Is(err, errDone); attempt++ {
+		err = partition.rankMembers(false)[0].follow(t.Context(), viewstate.FeedPosition{}, true, func(viewstate.ChangeBatch, []viewstate.IndexID) error { return errDone })
+	}
+	if !errors.Is(err, errDone) {
+		t.Errorf("follow error = %v, expected a batch", err)
 	}
 }
 

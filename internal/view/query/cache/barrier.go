@@ -10,6 +10,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -73,7 +74,7 @@ func (f *feed) runBarrierWorker(ctx context.Context) error {
 			return nil
 		}
 		round := f.barriers.takeRound()
-		callCtx, cancel := context.WithTimeout(ctx, barrierTimeout)
+		callCtx, cancel := activetime.WithTimeout(ctx, barrierTimeout)
 		round.err = f.callBarrier(callCtx, round.awaited)
 		cancel()
 		if ctx.Err() == nil { // Otherwise the waiters learn from generation.ended whether to retry.

@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -99,7 +100,7 @@ func (c *Cache) IdentityAge() time.Duration { return c.current.Load().getIdentit
 // least as recent as the cache was before the call, and the cache has caught up with it on return,
 // so the revisions that this node reports never decrease.
 func (c *Cache) ReadUncached(ctx context.Context, did ids.DID, queries []viewstate.Query) ([]viewstate.Result, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, ReadTimeout, errReadTimeout)
+	ctx, cancel := activetime.WithTimeoutCause(ctx, ReadTimeout, errReadTimeout)
 	defer cancel()
 	var response viewstate.FillResponse
 	err := c.retryIfSuperseded(func(current *generation) error {

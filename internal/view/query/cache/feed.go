@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -15,7 +16,7 @@ const (
 	reconnectDelay = 50 * time.Millisecond
 	// reconnectTimeout is how long fills wait for a feed that has failed, as one does in a failover.
 	reconnectTimeout = time.Second
-	// silenceTimeout is the time without a batch or heartbeat after which a partition is down.
+	// silenceTimeout is the time without a batch or heartbeat after which the node is not ready.
 	silenceTimeout = 50 * viewstate.HeartbeatInterval
 )
 
@@ -24,6 +25,9 @@ type feed struct {
 	generation *generation
 	partition  viewstate.Partition
 	barriers   barrierQueue
+	// overdueTimer sets isOverdue once reconnectTimeout has passed without a batch.
+	overdueTimer *activetime.Timer
+	isOverdue    atomic.Bool
 	// state is replaced by the goroutine that follows the feed, under generation.writeMu.
 	state atomic.Pointer[feedState]
 	// visiblePosition is the end of the last batch that readers may have seen a part of. It is guarded
@@ -57,6 +61,7 @@ type logNode struct {
 
 func newFeed(generation *generation, partition viewstate.Partition) *feed {
 	f := &feed{generation: generation, partition: partition, barriers: barrierQueue{queued: make(chan struct{}, 1)}}
+	f.overdueTimer = activetime.NewTimer(func() { f.isOverdue.Store(true) })
 	f.state.Store(&feedState{updatedAt: time.Now(), log: &logNode{}, replaced: make(chan struct{})})
 	return f
 }
@@ -67,6 +72,8 @@ func (f *feed) follow(ctx context.Context) error {
 	if follower, isBrief := f.partition.(viewstate.BriefFollower); isBrief {
 		followPartition = follower.FollowBriefly
 	}
+	f.restartOverdueTimer()
+	defer f.overdueTimer.Stop()
 	for {
 		previous := f.state.Load()
 		err := followPartition(ctx, previous.position, func(batch viewstate.ChangeBatch) error {
@@ -74,6 +81,7 @@ func (f *feed) follow(ctx context.Context) error {
 				return viewstate.ErrFeedReset
 			}
 			f.generation.applyBatch(f, batch)
+			f.restartOverdueTimer()
 			return nil
 		})
 		if ctx.Err() != nil {
@@ -82,6 +90,7 @@ func (f *feed) follow(ctx context.Context) error {
 		state := *f.state.Load()
 		if errors.Is(err, viewstate.ErrFeedReset) && !state.position.IsZero() {
 			f.discardCells()
+			f.restartOverdueTimer()
 			continue
 		}
 		if state.err == nil && !state.position.IsZero() {
@@ -95,6 +104,11 @@ func (f *feed) follow(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+}
+
+func (f *feed) restartOverdueTimer() {
+	f.overdueTimer.Reset(reconnectTimeout)
+	f.isOverdue.Store(false)
 }
 
 // advance records that batch has been applied. The caller holds generation.writeMu.
@@ -129,14 +143,11 @@ func (f *feed) wrapError(err error) error {
 	return &PartitionError{Slots: f.partition.Slots(), Cause: err}
 }
 
-// checkHealth returns an error if waiting for the feed to advance is likely to be futile.
+// checkHealth returns an error if waiting for the feed to advance is likely to be futile. A feed that is
+// only silent may be slow, so it is awaited until the caller's timeout.
 func (f *feed) checkHealth(state *feedState) error {
-	silence := time.Since(state.updatedAt)
-	if state.err != nil && silence > reconnectTimeout {
+	if state.err != nil && f.isOverdue.Load() {
 		return f.wrapError(state.err)
-	}
-	if silence > silenceTimeout {
-		return f.wrapError(fmt.Errorf("its change feed has been silent for more than %s", silenceTimeout))
 	}
 	return nil
 }

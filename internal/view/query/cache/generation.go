@@ -3,6 +3,7 @@ package cache
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -205,6 +206,9 @@ func (g *generation) checkFeeds() error {
 		state := feed.state.Load()
 		if err := feed.checkHealth(state); err != nil {
 			return err
+		}
+		if time.Since(state.updatedAt) > silenceTimeout {
+			return feed.wrapError(fmt.Errorf("its change feed has been silent for more than %s", silenceTimeout))
 		}
 		if state.position.IsZero() {
 			return feed.wrapError(errors.New("its change feed is not connected yet"))

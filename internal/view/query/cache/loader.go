@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -105,7 +106,7 @@ func (l *loader) resetFills() {
 // loadBatch loads and publishes cells with one call per partition. A partition that fails sets the
 // error of those flights only that need it.
 func (l *loader) loadBatch(ctx context.Context, flights []*flight) {
-	ctx, cancel := context.WithTimeout(ctx, fillTimeout)
+	ctx, cancel := activetime.WithTimeout(ctx, fillTimeout)
 	defer cancel()
 	defer l.resetFills()
 	if fits := l.planFills(flights) && l.executeFills(ctx); !fits && len(flights) > 1 {
@@ -129,7 +130,7 @@ func (l *loader) loadBatch(ctx context.Context, flights []*flight) {
 // loadFollowList loads a set of follows page by page. The pages come from successive snapshots;
 // replaying every change after the first one makes the set exact.
 func (l *loader) loadFollowList(ctx context.Context, large *flight) {
-	ctx, cancel := context.WithTimeout(ctx, largeFillTimeout)
+	ctx, cancel := activetime.WithTimeout(ctx, largeFillTimeout)
 	defer cancel()
 	defer l.resetFills()
 	set, flights := large.cell.(*edgeSet), []*flight{large}

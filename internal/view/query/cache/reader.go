@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -139,7 +140,7 @@ func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) e
 		}
 		if !hasTimeout {
 			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeoutCause(ctx, ReadTimeout, errReadTimeout)
+			ctx, cancel = activetime.WithTimeoutCause(ctx, ReadTimeout, errReadTimeout)
 			defer cancel()
 			hasTimeout = true
 			if _, isWarming := assembler.(hotKeyBatch); !isWarming {
