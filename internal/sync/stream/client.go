@@ -3,6 +3,7 @@ package stream
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,6 +40,8 @@ const (
 // Request describes a subscription.
 type Request struct {
 	URL string // Normalized URL of the host or relay.
+	// NSID names the subscription. The default is the package's NSID.
+	NSID string
 	// Cursor is the last sequence number already received. Zero requests all
 	// retained events, and nil requests only new ones.
 	Cursor *int64
@@ -150,7 +153,7 @@ func formatStreamURL(member string, request Request) string {
 	if request.AnnounceAbove > 0 {
 		params.Set(announceParameter, strconv.Itoa(request.AnnounceAbove))
 	}
-	return "ws" + member[len("http"):] + xrpc.PathPrefix + NSID + "?" + params.Encode()
+	return "ws" + member[len("http"):] + xrpc.PathPrefix + cmp.Or(request.NSID, NSID) + "?" + params.Encode()
 }
 
 // newSubscription takes early, the bytes that were read with the handshake, if any.
