@@ -101,7 +101,7 @@ func (g *ingestion) admitFrames(src *source, batch *receivedFrames, ticket barri
 		head := g.peekHead(event.summary.DID)
 		hasPosition := head != nil && head.Exists() && event.isCommit()
 		if hasPosition {
-			src.notePosition(head.Host, event.summary.Rev, now, wallTime)
+			g.notePosition(src, head.Host, event.summary.Rev, now, wallTime)
 			if event.isDuplicate(head) {
 				duplicateCount++
 				stream.RecycleFrame(event.frame)

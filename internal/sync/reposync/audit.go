@@ -50,9 +50,7 @@ type auditState struct {
 	completedAt   time.Time
 	missingSince  time.Time // The creation of the oldest listed commit that is in transit, or zero.
 	deferredCount int       // Heads of the first listing whose commits are deferred.
-	// overdueRev is the latest head that no stream delivered in time, as of overdueAt.
-	overdueRev ids.TID
-	overdueAt  time.Time
+	overdueAt     time.Time // When a head was last fetched because no stream had delivered it in time.
 }
 
 // auditor follows one host's heads. It finds the damage that no later commit reveals, backfills an

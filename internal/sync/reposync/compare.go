@@ -20,6 +20,11 @@ func (a *auditor) comparePage(ctx context.Context, heads []hostapi.Head, cursor 
 		_, err := ids.ParseDID(string(head.DID))
 		return err != nil || !e.config.Slots.Contains(head.DID.Slot())
 	})
+	var newestRev ids.TID
+	for _, head := range heads {
+		newestRev = max(newestRev, head.Rev)
+	}
+	newestRev = min(newestRev, ids.NewTID(e.wallClock(), 0))
 	heads, err := a.selectDiffering(heads)
 	if err != nil {
 		return err
@@ -29,6 +34,7 @@ func (a *auditor) comparePage(ctx context.Context, heads []hostapi.Head, cursor 
 	differing, now := make([]auditedHead, len(heads)), time.Now()
 	for i, head := range heads {
 		differing[i] = auditedHead{Head: head, missing: e.audit.newMissingCommit(head.DID, head.Rev, head.Commit, h.audit.completedAt, now)}
+		differing[i].missing.pageTime = newestRev.Time()
 	}
 	if a.isBackfill {
 		err = a.repairDiffering(ctx, differing, span)
@@ -140,15 +146,14 @@ func (a *auditor) selectDue(heads []auditedHead) (inTransit, due []auditedHead) 
 
 // noteUndelivered draws the conclusions from a commit that the entry lacks, and that no stream announced.
 func (a *auditor) noteUndelivered(entry *repoEntry, head *auditedHead, now time.Time) {
-	stored, audit := &entry.head, &a.host.audit
+	stored := &entry.head
 	isUnannounced := stored.Exists() && stored.State == Synchronized && !entry.repair.required && !entry.repair.hasGap() && entry.inputs.len() == 0 && entry.deferred == nil
 	switch {
 	case !isUnannounced || !head.Active || !stored.Active() || head.Rev <= stored.Rev:
 	case head.delivery == deliverySkipped:
 		a.engine.audit.noteSkipped(a.host, &head.missing)
 	case head.delivery == deliveryOverdue:
-		audit.overdueRev, audit.overdueAt = max(audit.overdueRev, ids.NewTID(head.missing.revTime, 0)), now
-		a.engine.audit.reconnectSilentStreams(a.host, now)
+		a.engine.audit.noteOverdue(a.host, &head.missing, now)
 	}
 }
 

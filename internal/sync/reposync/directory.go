@@ -48,7 +48,6 @@ type directoryFollower struct {
 	// Every identity change up to storedSeq is readable in the sink. It is -1 until that is known.
 	storedSeq          int64
 	identityTime       time.Time
-	resumedAt          time.Time // When the engine last stopped being suspended.
 	confirmedAt        time.Time // When a periodic barrier last completed, on the monotonic clock.
 	hasUnfollowedHosts bool      // The host table is full.
 	hasHosts           bool      // The directory's hosts have been added once.
@@ -170,7 +169,6 @@ func (f *directoryFollower) runPeriodicBarriers(ctx context.Context) error {
 			f.withLock(func() {
 				now := time.Now()
 				if f.ingestion.isSuspended(now) {
-					f.resumedAt = now
 					f.ingestion.noteLocalDelay(now)
 				}
 				f.confirmedAt = now

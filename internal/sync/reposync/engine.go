@@ -52,8 +52,8 @@ type Config struct {
 	// AuditGrace is how far a stream may reorder one host's commits. A stream that has delivered
 	// commits that much later than a listed head has skipped it. Default: 3 s.
 	AuditGrace time.Duration
-	// MaxStreamLag is how long a stream that has not skipped a commit may take to deliver it, unless
-	// this node is the cause of the delay. A later stream counts as down. Default: 10 s.
+	// MaxStreamLag is how long a stream that has not skipped a commit may go without advancing toward it, unless
+	// this node is the cause of the delay. Default: 10 s.
 	MaxStreamLag time.Duration
 	// AuditGateway, if its BaseURL is set, is the auditgateway.Gateway of another partition.
 	AuditGateway xrpc.Client
@@ -151,6 +151,7 @@ func (e *core) startTasks(ctx context.Context, group *errgroup.Group, directoryS
 	e.spawn(func(ctx context.Context) error { return e.directory.followDirectory(ctx, directorySeq) })
 	e.spawn(e.directory.runPeriodicBarriers)
 	e.spawn(e.ingestion.runSampling)
+	e.spawn(e.ingestion.runWatermarkSampling)
 	e.spawn(e.audit.runWithholdingChecks)
 	e.spawn(e.audit.runOmissionScans)
 	e.spawn(e.repairs.runPrioritizer)

@@ -19,6 +19,7 @@ const (
 type sourceHealth struct {
 	isConnected    bool
 	hasAttempted   bool // A connection has succeeded or failed.
+	isRefusing     bool // The last attempt failed before a connection, and not by a timeout.
 	lastError      error
 	connectedAt    time.Time
 	disconnectedAt time.Time // When its last connection ended.
@@ -36,11 +37,11 @@ type sourceHealth struct {
 	penalty        time.Duration
 }
 
-func (src *source) noteFrames(batch *receivedFrames, now, wallTime time.Time) {
+func (src *source) noteFrames(batch *receivedFrames, maxLag time.Duration, now, wallTime time.Time) {
 	if batch.commitCount == 0 {
 		return
 	}
-	src.progress.advance(batch.newestRev, src.delayedAt, now, wallTime)
+	src.progress.advance(batch.newestRev, maxLag, now, wallTime)
 	s := &src.health
 	age := max(0, wallTime.Sub(batch.newestRev.Time()))
 	if now.Sub(s.receivedAt) > lagWindow {
@@ -49,11 +50,6 @@ func (src *source) noteFrames(batch *receivedFrames, now, wallTime time.Time) {
 		s.lag, s.windowLag, s.windowStart = s.windowLag, age, now
 	}
 	s.lag, s.windowLag, s.receivedAt = min(s.lag, age), min(s.windowLag, age), now
-}
-
-func (src *source) isBehind(now time.Time) bool {
-	s := &src.health
-	return s.isConnected && src.isDelivering(now) && s.lag > maxCurrentLag
 }
 
 // isDelivering reports whether commits arrive from the source, or would if this node read them.
@@ -70,9 +66,9 @@ func (g *ingestion) isCatchingUp(now time.Time) bool {
 		}
 		health := &src.health
 		isActive := src.inputBytes > 0 || now.Sub(selectLatest(health.receivedAt, health.connectedAt)) < tickInterval
-		isGaining := now.Sub(selectLatest(src.delayedAt, src.progress.gainedAt)) < g.config.MaxStreamLag
+		isAdvancing := now.Sub(selectLatest(src.delayedAt, src.progress.advancedAt)) < g.config.MaxStreamLag
 		isReceived := src.initialEndSeq != nil && src.seq != nil && *src.seq >= *src.initialEndSeq
-		hasBacklog = hasBacklog || health.isConnected && src.resumedSeq != nil && isActive && (isGaining || isReceived)
+		hasBacklog = hasBacklog || health.isConnected && src.resumedSeq != nil && isActive && (isAdvancing || isReceived)
 	}
 	return hasBacklog
 }

@@ -201,7 +201,7 @@ func (g *ingestion) deliverInputs(entry *repoEntry, now time.Time) {
 		}
 		entry.inputs.pop()
 		if in.isCommit() && !in.hasPosition && entry.head.Exists() {
-			in.source.notePosition(entry.head.Host, in.summary.Rev, now, g.wallClock())
+			g.notePosition(in.source, entry.head.Host, in.summary.Rev, now, g.wallClock())
 		}
 		if g.firstCopies[in.summary.Commit] == in {
 			delete(g.firstCopies, in.summary.Commit)

@@ -10,7 +10,7 @@ import (
 )
 
 // A commit that a host has and we lack is either in transit or lost. It is fetched only once every
-// stream has skipped it, or has failed to deliver it in time through no fault of this node.
+// stream has skipped it, or has stopped advancing toward it through no fault of this node.
 // See journal/head-audit.md.
 
 // missingCommit is a commit that its host has named and that has not been applied.
@@ -20,6 +20,9 @@ type missingCommit struct {
 	commit cid.CID
 	// revTime is the time of rev, or the wall time at which the host named it if that is earlier.
 	revTime time.Time
+	// pageTime is the latest such time among the heads that were listed with it. An
+	// overloaded host may store a commit seconds after it has chosen the revision.
+	pageTime time.Time
 	// createdAt estimates its creation on the monotonic clock.
 	createdAt time.Time
 }
@@ -29,7 +32,7 @@ type missingCommit struct {
 func (u *headAudit) newMissingCommit(did ids.DID, rev ids.TID, commit cid.CID, notBefore, now time.Time) missingCommit {
 	wallTime := u.wallClock()
 	age := max(0, wallTime.Sub(rev.Time()))
-	missing := missingCommit{did: did, rev: rev, commit: commit, revTime: wallTime.Add(-age), createdAt: now.Add(-age)}
+	missing := missingCommit{did: did, rev: rev, commit: commit, revTime: wallTime.Add(-age), pageTime: wallTime.Add(-age), createdAt: now.Add(-age)}
 	if missing.createdAt.Before(notBefore) {
 		missing.createdAt = notBefore
 	}
@@ -44,7 +47,7 @@ const (
 	deliveryDeferred                       // It has arrived, and waits for its turn.
 	deliveryRefused                        // The host was banned, so any copy was discarded.
 	deliverySkipped                        // A stream has passed it, and none is expected to deliver it.
-	deliveryOverdue                        // Every stream is down or too far behind.
+	deliveryOverdue                        // Every stream is down or has stopped advancing.
 )
 
 // listStreams yields the sources that carry the commits of h. A nil h selects the relays.
@@ -64,17 +67,17 @@ func (u *headAudit) listStreams(h *host) iter.Seq[*source] {
 	}
 }
 
-// hasPassed reports whether src has delivered commits of h that are clearly later than missing. A stream
-// carries one host's commits in the order of that host's clock, apart from Config.AuditGrace of reordering.
+// hasPassed reports whether src has delivered commits of h that are clearly later than missing. A stream carries one
+// host's commits in order, apart from Config.AuditGrace of reordering. That applies by the host's clock and by ours,
+// because a relay that catches up, or resumes after a pause, has many seconds of commits in progress at once.
 func (u *headAudit) hasPassed(src *source, h *host, missing *missingCommit) bool {
-	threshold := missing.revTime.Add(u.config.AuditGrace)
-	return src.findWatermark(h.id).rev.Time().After(threshold) && u.wallClock().After(threshold)
+	threshold, position := missing.revTime.Add(u.config.AuditGrace), src.findWatermark(h.id)
+	return position.rev.Time().After(threshold) && !position.earlierRevs[0].Time().Before(missing.pageTime) && u.wallClock().After(threshold)
 }
 
-// isAvailable reports whether src is connected, or has not been disconnected for longer than a failover takes.
-func (u *headAudit) isAvailable(src *source, now time.Time) bool {
-	health := &src.health
-	return health.isConnected || !health.hasAttempted || now.Sub(health.disconnectedAt) < u.config.AuditGrace/2
+// isDown reports whether src has refused connections for longer than a failover takes. A timeout may only mean load.
+func (u *headAudit) isDown(src *source, now time.Time) bool {
+	return src.health.isRefusing && now.Sub(src.health.disconnectedAt) >= u.config.AuditGrace/2
 }
 
 // classifyDelivery decides whether a commit of h must be fetched.
@@ -90,17 +93,21 @@ func (u *headAudit) classifyDelivery(h *host, missing *missingCommit, now time.T
 	if u.isInPipeline(missing, now) || u.ingestion.isSuspended(now) {
 		return deliveryInTransit
 	}
-	state := deliveryOverdue
+	state, isExpected := deliveryOverdue, false
 	for src := range u.listStreams(h) {
 		switch {
 		case !src.health.isConnected && now.Sub(h.audit.resumedAt) < u.config.MaxStreamLag/2:
 			return deliveryInTransit // It was probably this node that was cut off, and the stream is about to resume.
-		case !u.isAvailable(src, now):
+		case u.isDown(src, now):
 		case u.hasPassed(src, h, missing):
 			state = deliverySkipped
 		case u.mayDeliver(src, h, missing, now):
-			return deliveryInTransit
+			isExpected = true
 		}
+	}
+	// A commit that one stream has lost does not wait for the whole backlog of another.
+	if isExpected && (state != deliverySkipped || now.Sub(missing.createdAt) < u.config.MaxStreamLag) {
+		return deliveryInTransit
 	}
 	return state
 }
@@ -119,35 +126,48 @@ func (u *headAudit) isInPipeline(missing *missingCommit, now time.Time) bool {
 
 // mayDeliver reports whether a source that has not passed a commit of h is still given time for it.
 func (u *headAudit) mayDeliver(src *source, h *host, missing *missingCommit, now time.Time) bool {
-	age, position, maxLag := now.Sub(missing.createdAt), src.findWatermark(h.id).rev, u.config.MaxStreamLag
-	sinceExcuse := now.Sub(src.getExcusedUntil(h))
+	position, maxLag := src.findWatermark(h.id), u.config.MaxStreamLag
 	switch {
-	case position < h.audit.overdueRev && now.Sub(h.audit.overdueAt) < maxLag:
-		return false // It has not yet reached what was fetched without it, so its backlog is useless.
+	case u.isSuperseded(position, h, now):
+		return false
 	case !src.health.hasAttempted && (src.host != nil || u.ingestion.isConnecting()):
 		return true
 	case src.host != nil && now.Sub(src.health.receivedAt) < u.config.AuditGrace:
 		return true // A host's own stream has no reason to withhold what the host lists.
-	case sinceExcuse > 2*freshnessTarget && src.isBehind(now) && src.health.lag > maxLag && missing.revTime.Sub(position.Time()) > maxLag:
-		return false // It is delivering commits that are already later than the limit, by both clocks, and does not gain.
-	case sinceExcuse < maxLag && (src.isDelivering(now) || now.Sub(u.directory.resumedAt) < maxLag):
-		return true
-	case missing.createdAt.Before(src.health.eventsLostAt):
-		return age < u.config.AuditGrace
+	case missing.createdAt.Before(src.health.eventsLostAt) && !src.isDelivering(now):
+		return now.Sub(missing.createdAt) < u.config.AuditGrace
 	default:
-		return age < maxLag
+		// A stream that advances through the commits of h ends the wait by passing it. For a host without later
+		// commits, the revisions of all hosts show whether the stream is still before it.
+		return now.Sub(selectLatest(missing.createdAt, src.delayedAt, position.advancedAt)) < maxLag ||
+			now.Sub(src.progress.advancedAt) < maxLag && src.progress.advancedRev.Time().Before(missing.revTime.Add(u.config.AuditGrace))
 	}
 }
 
 var errStalledStream = errors.New("the connection delivered nothing while a host issued commits")
 
-// reconnectSilentStreams ends the connections that have been open, and silent, for as long as an overdue commit of h may take.
-func (u *headAudit) reconnectSilentStreams(h *host, now time.Time) {
+// noteOverdue records that a commit of h is fetched because no stream has delivered it. Streams that are down for h are
+// then no longer waited for, and connections that have been open and silent for the whole timeout are ended.
+func (u *headAudit) noteOverdue(h *host, missing *missingCommit, now time.Time) {
 	for src := range u.listStreams(h) {
+		position := src.findWatermark(h.id)
+		// The fetches during a stream's catch-up must not move its goal, or their load would keep it behind for ever.
+		if !u.isSuperseded(position, h, now) {
+			position.overdueCount++
+		}
+		if u.isDown(src, now) || position.overdueCount >= maxWithheldCommits {
+			position.supersededRev = max(position.supersededRev, ids.NewTID(missing.revTime, 0))
+		}
 		if health := &src.health; health.isConnected && now.Sub(selectLatest(health.connectedAt, health.receivedAt, src.delayedAt)) >= u.config.MaxStreamLag {
 			src.disconnect(errStalledStream)
 		}
 	}
+	h.audit.overdueAt = now
+}
+
+// isSuperseded reports whether a stream has yet to reach the commits of h that were fetched while it was down.
+func (u *headAudit) isSuperseded(position *watermark, h *host, now time.Time) bool {
+	return position.rev < position.supersededRev && now.Sub(h.audit.overdueAt) < u.config.MaxStreamLag
 }
 
 // isFetchingOverdue reports whether the audit has recently supplied commits in place of the streams.

@@ -9,7 +9,6 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/atproto/repo/repotest"
 )
 
 func withMaxStreamLag(lag time.Duration) networkOption {
@@ -92,6 +91,8 @@ func TestSkippedCommitIsFetchedWithoutWaitingForTheLagLimit(t *testing.T) {
 func TestRelayThatFeignsLagCannotPostponeARepair(t *testing.T) {
 	n, accounts := startWithAccounts(t, 2)
 	var delayed []*firehose.Commit
+	issuedAt := time.Now()
+	accounts[1].update(func() { accounts[1].Now = func() time.Time { return issuedAt } }) // However slowly they are signed.
 	for range 1000 {
 		delayed = append(delayed, accounts[1].commit(newPost()))
 	}
@@ -123,24 +124,6 @@ func TestRelayThatReturnsWithABacklogDoesNotDelayTheAudit(t *testing.T) {
 	account.commit(newPost())
 	n.waitUntilSynchronized(account)
 	n.expectNoDemotion()
-}
-
-func TestRelayThatIsVisiblyBeyondTheLagLimitIsNotWaitedFor(t *testing.T) {
-	n := newNetwork(t, withMaxStreamLag(time.Hour))
-	id := n.directory.CreateAccount("old.test", n.hosts[0].url)
-	account := &testAccount{n.hosts[0].addRepo(repotest.New(id.DID, id.SigningKey)), id}
-	account.update(func() { account.Now = func() time.Time { return time.Now().Add(-2 * time.Hour) } })
-	replayed := account.commit(newPost())
-	n.start()
-	account.update(func() { account.Now = time.Now })
-	latest := account.commit(newPost())
-	n.waitUntil("the commit is fetched during the replay", func() error {
-		n.publish(replayed)
-		if head, _ := n.sink.LoadHead(account.DID); head.Rev != latest.Rev {
-			return fmt.Errorf("head = %+v", head)
-		}
-		return nil
-	})
 }
 
 func TestViewThatWasCutOffWaitsForItsRelaysToReconnect(t *testing.T) {
@@ -191,36 +174,36 @@ func TestOnlyARelayThatNeverDeliversSkippedCommitsIsDemoted(t *testing.T) {
 }
 
 func TestBacklogNeedsLocalEvidenceOrProgress(t *testing.T) {
-	const sampleCount, lag = 100, time.Minute
+	const sampleCount, maxLag, longLag = 100, 4 * time.Second, time.Hour
 	for name, test := range map[string]struct {
-		wasDelayed, isBusy            bool
-		ageChange                     time.Duration // In each sample.
+		isBusy                        bool
+		lag, progress                 time.Duration // At the start, and in each sample.
 		rejectedCount, newCommitCount int
 		expected                      bool
 	}{
-		"overloaded":                  {isBusy: true, newCommitCount: 1, ageChange: tickInterval, expected: true},
+		"overloaded":                  {isBusy: true, newCommitCount: 1, expected: true},
 		"flooded with duplicates":     {isBusy: true},
 		"flooded with invalid events": {isBusy: true, newCommitCount: 1, rejectedCount: 2},
-		"gaining after a restart":     {wasDelayed: true, ageChange: -tickInterval / 10, expected: true},
-		"not gaining after a restart": {wasDelayed: true, ageChange: -time.Millisecond},
-		"gaining on its own lag":      {ageChange: -tickInterval},
+		"falling behind":              {lag: time.Minute, progress: tickInterval / 4, expected: true},
+		"trickling":                   {lag: time.Minute, progress: tickInterval / 100},
+		"replaying one commit":        {lag: longLag},
+		"far behind and gaining":      {lag: longLag, progress: tickInterval * 11 / 10, expected: true},
+		"far behind and losing":       {lag: longLag, progress: tickInterval / 4},
 	} {
-		src, h, now := &source{watermarks: make(map[HostID]*watermark)}, &host{}, time.Unix(1_800_000_000, 0)
-		if test.wasDelayed {
-			src.delayedAt = now
-		}
+		src, now := &source{}, time.Unix(1_800_000_000, 0)
+		firstTime := now.Add(-test.lag)
 		for i := range sampleCount {
 			if test.isBusy {
 				src.load.beginBatch(now)
 				src.load.endBatch(test.newCommitCount, 1, now.Add(tickInterval))
 			}
 			now = now.Add(tickInterval)
-			src.notePosition(h.id, ids.NewTID(now.Add(-lag-time.Duration(i)*test.ageChange), 0), now, now)
+			src.progress.advance(ids.NewTID(firstTime.Add(time.Duration(i)*test.progress), 0), maxLag, now, now)
 			if src.load.appliedCount, src.load.rejectedCount = 1, test.rejectedCount; src.load.sample(now) {
 				src.delayedAt = now
 			}
 		}
-		if actual := now.Sub(src.getExcusedUntil(h)) < 4*time.Second; actual != test.expected {
+		if actual := now.Sub(selectLatest(src.delayedAt, src.progress.advancedAt)) < maxLag; actual != test.expected {
 			t.Errorf("%s: excused = %t, expected %t", name, actual, test.expected)
 		}
 	}

@@ -233,6 +233,20 @@ func (s *overloadSimulation) holdEvents() (takeHeld func() []firehose.Event) {
 	}
 }
 
+// slowRelays makes the relays publish one event for every slowdown new ones, until the result is called.
+func (s *overloadSimulation) slowRelays(slowdown int) (takeBacklog func() []firehose.Event) {
+	var issued []firehose.Event
+	s.relay = func(events ...firehose.Event) {
+		if issued = append(issued, events...); len(issued)%slowdown == 0 {
+			s.publish(issued[len(issued)/slowdown-1])
+		}
+	}
+	return func() []firehose.Event {
+		s.relay = s.publish
+		return issued[len(issued)/slowdown:]
+	}
+}
+
 var overloadScenarios = map[string]func(s *overloadSimulation){
 	"bulk commits with damage and a takedown": func(s *overloadSimulation) {
 		spammers, damaged := s.subjects[:10], s.subjects[10+s.random.IntN(10)]
@@ -340,6 +354,45 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		s.write(4 * time.Second)
 		s.publish(takeHeld()...)
 		s.expectRecovery()
+	},
+	"relays that fall behind": func(s *overloadSimulation) {
+		takeBacklog := s.slowRelays(2)
+		s.write(6 * defaultMaxStreamLag)
+		s.expectStaleness(29*time.Second, 31*time.Second, CauseStreams)
+		s.publish(takeBacklog()...)
+		s.expectRecovery()
+		s.expectOnlyFetched()
+	},
+	"relays that trickle": func(s *overloadSimulation) {
+		s.slowRelays(2 * maxSlowdown)
+		s.subjects[0].commit(newPost())
+		s.write(3 * defaultMaxStreamLag)
+		s.expectStored(s.subjects[0])
+	},
+	"relays that only replay": func(s *overloadSimulation) {
+		s.relay = func(...firehose.Event) { s.publish(s.users[s.random.IntN(len(s.users))].log[0]) }
+		s.subjects[0].commit(newPost())
+		s.write(defaultMaxStreamLag + DefaultAuditInterval)
+		s.expectStored(s.subjects[0])
+	},
+	"relays that reorder after a pause": func(s *overloadSimulation) {
+		takeHeld := s.holdEvents()
+		late := s.subjects[0].commit(newPost())
+		s.write(defaultMaxStreamLag * 3 / 4)
+		s.publish(takeHeld()...)
+		s.write(defaultAuditGrace / 2)
+		s.publish(late)
+		s.expectRecovery()
+		s.expectOnlyFetched()
+	},
+	"slow commit after a lost one on an idle host": func(s *overloadSimulation) {
+		s.subjects[0].commit(newPost())
+		time.Sleep(defaultMaxStreamLag + DefaultAuditInterval)
+		slow := s.subjects[2].commit(newPost())
+		time.Sleep(defaultMaxStreamLag / 2)
+		s.publish(slow)
+		s.expectRecovery()
+		s.expectOnlyFetched(s.subjects[0])
 	},
 	"outage of one relay": func(s *overloadSimulation) {
 		var backlog []firehose.Event

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -115,7 +116,7 @@ func (d *deferral) takePrefetchRuns(src *source) (request prefetchRequest) {
 }
 
 func (r *prefetchRequest) fetchFrames(ctx context.Context, client *http.Client, relayURL string) ([][]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	ctx, cancel := activetime.WithTimeout(ctx, stallTimeout)
 	defer cancel()
 	seqs := make([]int64, len(r.announced))
 	for index, summary := range r.announced {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strconv"
 	"time"
 
@@ -162,12 +163,10 @@ func (g *ingestion) noteConnection(src *source, window *stream.Window) {
 	}
 	health, now := &src.health, time.Now()
 	// A source that reconnects at once gets no new backlog, or it could postpone the audit for ever.
-	// Nor does a relay whose backlog the audit has already fetched.
-	isSuperseded := src.host == nil && g.audit.isFetchingOverdue(now)
-	if hasBacklog && now.Sub(health.disconnectedAt) > g.config.MaxStreamLag/2 && !isSuperseded {
+	if hasBacklog && now.Sub(health.disconnectedAt) > g.config.MaxStreamLag/2 {
 		src.delayedAt = now
 	}
-	health.isConnected, health.hasAttempted = true, true
+	health.isConnected, health.hasAttempted, health.isRefusing = true, true, false
 	health.lastError, health.connectedAt = nil, now
 	if src.host != nil {
 		// A host that was away may have been restored, which its stream need not show.
@@ -186,6 +185,8 @@ func (g *ingestion) noteDisconnection(src *source, err error) (wasConnected bool
 		src.health.disconnectedAt = time.Now()
 	}
 	src.health.isConnected, src.health.hasAttempted, src.health.lastError = false, true, err
+	networkError, isNetworkError := errors.AsType[net.Error](err)
+	src.health.isRefusing = !wasConnected && !(isNetworkError && networkError.Timeout())
 	if frameError, ok := errors.AsType[*firehose.Error](err); ok && frameError.Name == "FutureCursor" {
 		// The source's sequence was reset. A host's new log is short and is what a relay republishes.
 		src.seq = nil
@@ -256,7 +257,7 @@ func (g *ingestion) peekFrames(frames [][]byte) receivedFrames {
 
 // noteBatch records what a batch shows about its source.
 func (g *ingestion) noteBatch(src *source, batch *receivedFrames, now, wallTime time.Time) {
-	src.noteFrames(batch, now, wallTime)
+	src.noteFrames(batch, g.config.MaxStreamLag, now, wallTime)
 	for _, err := range batch.malformed {
 		g.reject("", src.url, reasonMalformedFrame, err.Error())
 		g.blameSource(src, reasonMalformedFrame, now)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/scheduler"
 )
@@ -52,7 +53,8 @@ func (t *meteredTransport) withoutProcessor(wait func()) {
 func (t *meteredTransport) RoundTrip(request *http.Request) (response *http.Response, err error) {
 	ctx, cancel := context.WithCancelCause(request.Context())
 	body := &meteredBody{transport: t, cancel: cancel, allowance: stallTimeout}
-	body.timer = time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
+	body.timer = activetime.NewTimer(func() { cancel(errStalled) })
+	body.timer.Reset(stallTimeout)
 	t.withoutProcessor(func() {
 		request = request.Clone(ctx)
 		netclient.MarkRepeatable(request) // The engine only reads from hosts.
@@ -71,7 +73,7 @@ type meteredBody struct {
 	io.ReadCloser
 	transport *meteredTransport
 	cancel    context.CancelCauseFunc
-	timer     *time.Timer
+	timer     *activetime.Timer
 	allowance time.Duration
 }
 
@@ -82,7 +84,9 @@ func (b *meteredBody) Read(buffer []byte) (count int, err error) {
 		count, err = b.ReadCloser.Read(buffer)
 		b.timer.Stop()
 		earned := time.Duration(count) * time.Second / minResponseBytesPerSecond
-		b.allowance = min(stallTimeout, b.allowance-time.Since(startedAt)+earned)
+		if waitTime := time.Since(startedAt); waitTime < b.allowance { // Otherwise this process was paused, or the read has failed.
+			b.allowance = min(stallTimeout, b.allowance-waitTime+earned)
+		}
 	})
 	b.transport.byteCount.Add(float64(count))
 	return count, err

@@ -10,31 +10,47 @@ import (
 )
 
 // A stream has Config.MaxStreamLag to deliver a commit. That time restarts while this node is the cause of
-// the delay, and afterwards for as long as the stream gains on real time. Only local observations start
-// either, so a source cannot feign them. See journal/head-audit.md.
+// the delay, and whenever the stream advances toward the commit: being behind is not damage. See journal/head-audit.md.
+const (
+	// A stream that is more than maxSlowdown times slower than real time does not count as advancing.
+	maxSlowdown = 10
+	// Beyond a lag of maxBacklogPeriods times Config.MaxStreamLag, it must be at least as fast as real time.
+	maxBacklogPeriods = 30
+)
 
 // watermark is a stream's progress through the commits of one host, or of all hosts.
 type watermark struct {
 	// rev is that of the last commit, not the highest, so that one outlier has no lasting effect.
 	rev ids.TID
-	// lowestLag is the lowest age of a commit since measuredAt, in steps of tickInterval. It last fell at gainedAt.
-	lowestLag            time.Duration
-	measuredAt, gainedAt time.Time
+	// earlierRevs are the last samples of rev, oldest first. They are taken over Config.AuditGrace.
+	earlierRevs [3]ids.TID
+	// The stream last advanced at advancedAt, to advancedRev.
+	advancedRev ids.TID
+	advancedAt  time.Time
+	// overdueCount is the number of commits that have timed out since the last one arrived.
+	overdueCount int
+	// supersededRev is the latest commit that was fetched while the stream was down.
+	supersededRev ids.TID
 }
 
-// advance takes a commit of a stream that this node last delayed at delayedAt.
-func (w *watermark) advance(rev ids.TID, delayedAt, now, wallTime time.Time) {
+func (w *watermark) advance(rev ids.TID, maxLag time.Duration, now, wallTime time.Time) {
 	w.rev = rev
-	if lag := max(0, wallTime.Sub(rev.Time())); w.measuredAt.Before(delayedAt) {
-		w.lowestLag, w.measuredAt = lag, now
-	} else if lag <= w.lowestLag-tickInterval {
-		w.lowestLag, w.gainedAt = lag, now
+	lag, minStep := wallTime.Sub(rev.Time()), maxLag/maxSlowdown
+	if lag > maxBacklogPeriods*maxLag {
+		minStep = min(now.Sub(w.advancedAt), maxLag)
+	} else if lag < 0 {
+		rev = ids.NewTID(wallTime, 0) // A revision from the future would hide all later progress.
+	}
+	if rev.Time().Sub(w.advancedRev.Time()) > minStep {
+		w.advancedRev, w.advancedAt = rev, now
 	}
 }
 
-// notePosition records that the source has reached rev in the commits of a host, whether or not it is deferred.
-func (src *source) notePosition(hostID HostID, rev ids.TID, now, wallTime time.Time) {
-	src.findWatermark(hostID).advance(rev, src.delayedAt, now, wallTime)
+// notePosition records that src has reached rev in the commits of a host, whether or not it is deferred.
+func (g *ingestion) notePosition(src *source, hostID HostID, rev ids.TID, now, wallTime time.Time) {
+	position := src.findWatermark(hostID)
+	position.overdueCount = 0
+	position.advance(rev, g.config.MaxStreamLag, now, wallTime)
 }
 
 func (src *source) findWatermark(hostID HostID) *watermark {
@@ -46,9 +62,20 @@ func (src *source) findWatermark(hostID HostID) *watermark {
 	return position
 }
 
-// getExcusedUntil returns the last time at which src was behind for h through no fault of its own.
-func (src *source) getExcusedUntil(h *host) time.Time {
-	return selectLatest(src.delayedAt, src.progress.gainedAt, src.findWatermark(h.id).gainedAt)
+// runWatermarkSampling fills watermark.earlierRevs. A pause of the process takes only one sample.
+func (g *ingestion) runWatermarkSampling(ctx context.Context) error {
+	for {
+		if err := sleep(ctx, g.config.AuditGrace/time.Duration(len(watermark{}.earlierRevs)), nil); err != nil {
+			return err
+		}
+		g.withLock(func() {
+			for _, src := range g.sources {
+				for _, position := range src.watermarks {
+					position.earlierRevs[copy(position.earlierRevs[:], position.earlierRevs[1:])] = position.rev
+				}
+			}
+		})
+	}
 }
 
 // readerLoad measures the time in which a source's reader leaves new commits unread, because it is working

@@ -78,7 +78,7 @@ func (u *headAudit) judgeRelays(periodStart, now time.Time) {
 	}
 	for src := range u.listStreams(nil) {
 		evidence, health := &src.withholding, &src.health
-		isLagging := evidence.lateCount > evidence.currentCount/10 || selectLatest(src.delayedAt, src.progress.gainedAt).After(periodStart)
+		isLagging := evidence.lateCount > evidence.currentCount/10 || src.delayedAt.After(periodStart)
 		isContinuous := health.isConnected && health.connectedAt.Before(periodStart)
 		// A relay that has stalled is not told apart from one that is about to deliver its backlog.
 		isDelivering := now.Sub(health.receivedAt) < maxCurrentLag

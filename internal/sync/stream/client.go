@@ -21,6 +21,7 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/netclient"
 )
 
@@ -133,7 +134,7 @@ func connect(ctx context.Context, network *netclient.Client, request Request, me
 		request.OnConnect(window)
 	}
 	_, idleTimeout := selectTimeouts(network, request.URL, window != nil)
-	s := newSubscription(conn, early, idleTimeout)
+	s := newSubscription(activetime.WrapConn(conn), early, idleTimeout)
 	s.acceptsCompression = request.AcceptsCompression && window != nil
 	return s, nil
 }
