@@ -20,6 +20,7 @@ import (
 	"mumble.social/mumble/internal/host/email"
 	"mumble.social/mumble/internal/host/password"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/sync/identity"
 )
@@ -139,7 +140,7 @@ func (b *Backend) CheckReadable(r *http.Request, repo *state.Repo) error {
 
 // ResolveIdentity returns the validated identity of did.
 func (b *Backend) ResolveIdentity(ctx context.Context, did ids.DID) (identity.Identity, error) {
-	ctx, cancel := context.WithTimeout(ctx, DirectoryTimeout)
+	ctx, cancel := activetime.WithTimeout(ctx, DirectoryTimeout)
 	defer cancel()
 	resolved, err := b.Resolver.Resolve(ctx, did)
 	return resolved, ConvertDirectoryError(did, err)
@@ -147,7 +148,7 @@ func (b *Backend) ResolveIdentity(ctx context.Context, did ids.DID) (identity.Id
 
 // FetchDocument returns the DID document of did.
 func (b *Backend) FetchDocument(ctx context.Context, did ids.DID) (json.RawMessage, error) {
-	ctx, cancel := context.WithTimeout(ctx, DirectoryTimeout)
+	ctx, cancel := activetime.WithTimeout(ctx, DirectoryTimeout)
 	defer cancel()
 	document, err := b.Resolver.FetchDocument(ctx, did)
 	return document, ConvertDirectoryError(did, err)
@@ -158,7 +159,7 @@ func (b *Backend) FetchHistory(ctx context.Context, did ids.DID) (plc.History, e
 	if !did.IsPLC() {
 		return plc.History{}, xrpc.InvalidRequest("%s is not a did:plc; edit its DID document instead", did)
 	}
-	ctx, cancel := context.WithTimeout(ctx, DirectoryTimeout)
+	ctx, cancel := activetime.WithTimeout(ctx, DirectoryTimeout)
 	defer cancel()
 	history, err := b.Directory.FetchHistory(ctx, did)
 	return history, ConvertDirectoryError(did, err)
@@ -189,7 +190,7 @@ func EraseAccount(change *commit.Change) {
 
 // SubmitOperation publishes an operation. An error named InvalidRequest means that it had no effect.
 func (b *Backend) SubmitOperation(ctx context.Context, did ids.DID, operation *plc.Operation) error {
-	ctx, cancel := context.WithTimeout(ctx, DirectoryTimeout)
+	ctx, cancel := activetime.WithTimeout(ctx, DirectoryTimeout)
 	defer cancel()
 	if err := b.Submissions.Acquire(ctx, 1); err != nil {
 		return ConvertDirectoryError(did, err)

@@ -20,6 +20,7 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/scheduler"
 )
@@ -118,7 +119,7 @@ func (c *Committer) admit(ctx context.Context, p *pipeline, writeCount int) (sch
 	if writeCount > maxLiveWrites {
 		key.Class = scheduler.Bulk
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, AdmissionTimeout, errOverloaded)
+	ctx, cancel := activetime.WithTimeoutCause(ctx, AdmissionTimeout, errOverloaded)
 	defer cancel()
 	select {
 	case p.pendingCommits <- struct{}{}:

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/netclient"
 )
 
@@ -58,7 +59,7 @@ func (t *trafficCounters) wrapDial(dial netclient.DialFunc) netclient.DialFunc {
 		if err != nil {
 			return nil, err
 		}
-		return &countingConn{conn, t}, nil
+		return t.wrapConn(conn), nil
 	}
 }
 
@@ -72,11 +73,17 @@ func (l *countingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &countingConn{conn, l.traffic}, nil
+	return l.traffic.wrapConn(conn), nil
+}
+
+// wrapConn counts the bytes of socket, and excludes pauses of this process from its deadlines.
+func (t *trafficCounters) wrapConn(socket net.Conn) net.Conn {
+	return &countingConn{Conn: activetime.WrapConn(socket), socket: socket, traffic: t}
 }
 
 type countingConn struct {
 	net.Conn
+	socket  net.Conn
 	traffic *trafficCounters
 }
 
@@ -95,7 +102,7 @@ func (c *countingConn) Write(buffer []byte) (int, error) {
 // CloseWrite lets net/http deliver an error response before it closes a
 // connection whose request body was not read.
 func (c *countingConn) CloseWrite() error {
-	if tcpConn, ok := c.Conn.(*net.TCPConn); ok {
+	if tcpConn, ok := c.socket.(*net.TCPConn); ok {
 		return tcpConn.CloseWrite()
 	}
 	return nil

@@ -7,7 +7,7 @@ import (
 
 // SyscallConn lets a handler that has taken over its connection set socket options.
 func (c *countingConn) SyscallConn() (syscall.RawConn, error) {
-	if socket, ok := c.Conn.(syscall.Conn); ok {
+	if socket, ok := c.socket.(syscall.Conn); ok {
 		return socket.SyscallConn()
 	}
 	return nil, errors.ErrUnsupported

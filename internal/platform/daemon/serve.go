@@ -10,11 +10,13 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/fastconn"
 )
 
 const (
-	drainTimeout    = 5 * time.Second
+	// drainTimeout allows several elections, and as long again for the requests in progress.
+	drainTimeout    = 10 * time.Second
 	shutdownTimeout = 5 * time.Second
 	// firstRequestTimeout is how long shutdown waits for a new connection's first request.
 	firstRequestTimeout = 500 * time.Millisecond
@@ -53,7 +55,7 @@ func serve(ctx context.Context, node *Node, service Service, listener net.Listen
 		close(stopping)
 	case <-ctx.Done():
 		if drainer, ok := service.(Drainer); ok {
-			drainCtx, cancel := context.WithTimeout(serviceCtx, drainTimeout)
+			drainCtx, cancel := activetime.WithTimeout(serviceCtx, drainTimeout)
 			drainer.Drain(drainCtx)
 			cancel()
 		}
@@ -61,7 +63,7 @@ func serve(ctx context.Context, node *Node, service Service, listener net.Listen
 			endKeepAlives(handler, listener, shutdownDelay)
 		}
 		close(stopping)
-		shutdownCtx, cancel := context.WithTimeout(serviceCtx, shutdownTimeout)
+		shutdownCtx, cancel := activetime.WithTimeout(serviceCtx, shutdownTimeout)
 		closer := time.AfterFunc(firstRequestTimeout, unused.closeAll)
 		posts.Drain(shutdownCtx)
 		_ = server.Shutdown(shutdownCtx) // Requests that outlast the timeout are canceled below.

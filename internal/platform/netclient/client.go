@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+
+	"mumble.social/mumble/internal/platform/activetime"
 )
 
 const (
@@ -173,7 +175,7 @@ func (c *Client) sendDirectly(request *http.Request) (*http.Response, error) {
 }
 
 func (c *Client) dialAny(ctx context.Context, network, address string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := activetime.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	conn, err := c.dial(ctx, network, address)
 	if err != nil {

@@ -7,6 +7,8 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"mumble.social/mumble/internal/platform/activetime"
 )
 
 // A paused or disconnected member neither answers nor closes its connections. A request that waits
@@ -37,7 +39,7 @@ func requestHealth(ctx context.Context, client *http.Client, baseURL string) err
 
 // sendProbe returns a response whose body is closed.
 func sendProbe(ctx context.Context, client *http.Client, url string) (*http.Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := activetime.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {

@@ -65,6 +65,7 @@ func (g *Group) advanceClock() {
 	}
 	clock := g.clock
 	tickCount, stride := clock.takeTicks(), 1
+	g.expireProposals(time.Duration(tickCount) * clock.interval)
 	if g.status.RaftState == raft.StateLeader {
 		tickCount, stride = clock.stride, ticksPerHeartbeat // Late or not, the heartbeat is due.
 	} else if leader := g.peers[g.status.Lead]; leader != nil {
@@ -81,7 +82,6 @@ func (g *Group) advanceClock() {
 	}
 	g.expireSnapshotOffers()
 	g.removeFormerPeers()
-	g.expireProposals()
 	g.maintainReads()
 	clock.setStride(stride)
 	if g.leadership != nil {

@@ -39,6 +39,8 @@ type Config struct {
 	// ElectionTimeout is how long a follower waits for its leader, at least and at most twice.
 	// It should be six or more round trips.
 	ElectionTimeout time.Duration
+	// LeaderTimeout is how long a request waits for a leader. Default: 8 election timeouts, and at least 5 s.
+	LeaderTimeout time.Duration
 	// TrustDisk lets this member vote without its peers' confirmation that its disk is current. That restores service
 	// when a restarted member is needed for a majority and another member is lost for good. It is off because an old
 	// disk would then lose acknowledged writes. See journal/recovery-from-an-old-disk.md.
@@ -77,6 +79,7 @@ func (c Config) applyDefaults(publicURL string) Config {
 	c.MemberURL = cmp.Or(c.MemberURL, publicURL)
 	c.Members = slices.Compact(slices.Sorted(slices.Values(c.Members)))
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, DefaultElectionTimeout)
+	c.LeaderTimeout = cmp.Or(c.LeaderTimeout, max(5*time.Second, 8*c.ElectionTimeout))
 	c.CacheBytes = cmp.Or(c.CacheBytes, store.DefaultCacheBytes)
 	c.CatchUpBytes = cmp.Or(c.CatchUpBytes, defaultCatchUpBytes)
 	c.MaxReplayBytes = cmp.Or(c.MaxReplayBytes, min(max(c.CacheBytes, 64<<20), 256<<20))

@@ -19,12 +19,13 @@ func (g *Group) Drain(ctx context.Context) {
 		return
 	}
 	var waits sync.WaitGroup
-	if g.handOverLeadership(ctx) {
+	wasLeader := g.handOverLeadership(ctx)
+	if wasLeader {
 		waits.Go(func() { sleep(ctx, max(handoverDelay, g.config.ElectionTimeout/2)) })
 	}
 	// Only its sender knows of a request that is still in transit, and whose outcome a closed tunnel would make unknown.
 	g.updateRaft(func() {
-		if g.status.RaftState != raft.StateLeader && time.Since(g.proposals.orphanedAt) < g.getLeaderTimeout() {
+		if g.status.RaftState != raft.StateLeader && (wasLeader || g.forwarder.HasInboundTunnel()) {
 			for _, sender := range g.peers {
 				// A member that does not answer has stopped, or outlasts ctx.
 				waits.Go(func() { _, _ = g.fetchStatus(ctx, sender.url, statusRequest{DrainingURL: g.config.MemberURL}) })
@@ -65,7 +66,7 @@ func (g *Group) hasResponsiveVoter() bool {
 
 // waitForForwardedRequests returns once this member has stopped forwarding to the member at url, and has every response.
 func (g *Group) waitForForwardedRequests(ctx context.Context, url string) {
-	ctx, cancel := context.WithTimeout(ctx, g.getLeaderTimeout())
+	ctx, cancel := g.withLeaderTimeout(ctx)
 	defer cancel()
 	for id := deriveMemberID(url); ctx.Err() == nil; sleep(ctx, g.config.ElectionTimeout/ticksPerElection) {
 		isForwarding := false

@@ -3,6 +3,7 @@ package replication_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"mumble.social/mumble/internal/platform/activetime/pausetest"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/storage/replication/replicationtest"
 )
 
@@ -76,5 +79,28 @@ func TestForwardedRequestOutlastsTheLeadershipOfAResponsiveMember(t *testing.T) 
 	gate.isOpen.Store(true)
 	gate.permits.Release(1)
 	requireNoError(t, <-result)
+	requireList(t, followers[1], "a", "1")
+}
+
+// The pause exceeds every timeout of a shutdown and of a forwarded request. It stops all members, as a stalled machine does.
+func TestPauseDuringTheLeadersShutdownFailsNoForwardedRequest(t *testing.T) {
+	gate := &requestGate{permits: semaphore.NewWeighted(1)}
+	requireNoError(t, gate.permits.Acquire(t.Context(), 1))
+	leader, followers := replicationtest.Start(t, "test", 3, gate.openService).WaitForLeader()
+	results := make(chan error, 2)
+	go func() { results <- followers[0].Client().Procedure(t.Context(), "test.heldAppend", "a=1", nil) }()
+	waitForCount(t, "the request reaches the leader", &gate.arrivedCount, 1)
+	go func() { results <- leader.Stop() }()
+	daemontest.WaitUntil(t, "the leader has handed over", func() error {
+		if !followers[0].Service.IsLeader() && !followers[1].Service.IsLeader() {
+			return errors.New("no other member leads")
+		}
+		return nil
+	})
+	pausetest.PauseProcess(t, 11*time.Second)
+	time.Sleep(300 * time.Millisecond) // Lets an expired timeout take effect.
+	gate.isOpen.Store(true)
+	gate.permits.Release(1)
+	requireNoError(t, errors.Join(<-results, <-results))
 	requireList(t, followers[1], "a", "1")
 }

@@ -22,6 +22,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/witness"
 	"mumble.social/mumble/internal/storage/eventlog"
@@ -266,9 +267,12 @@ func (g *Group) Close() error {
 	g.stop(errStopped)
 	var err error
 	if errors.Is(context.Cause(g.lifetime), errStopped) {
-		ctx, cancel := context.WithTimeout(context.Background(), stallTimeout)
+		ctx, cancel := activetime.WithTimeout(context.Background(), stallTimeout)
 		defer cancel()
-		err = g.flushStore(ctx)
+		if err = g.flushStore(ctx); errors.Is(err, context.DeadlineExceeded) {
+			g.logger.Warn("the store was not flushed in time, so the next start may replay the Raft log", "timeout", stallTimeout)
+			err = nil
+		}
 	}
 	return errors.Join(err, g.closeFiles(), g.witness.Close())
 }

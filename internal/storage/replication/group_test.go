@@ -143,11 +143,17 @@ func TestRestartingTheLeaderFailsNoForwardedRequest(t *testing.T) {
 
 func TestMemberWithOldDiskWaitsForTheMemberThatHasTheWrite(t *testing.T) {
 	t.Parallel()
-	cluster := replicationtest.Start(t, "test", 3, openListService)
+	var oldDisk string
+	cluster := replicationtest.Start(t, "test", 3, func(node *daemon.Node, config replication.Config) (*listService, error) {
+		if node.DataDir == oldDisk {
+			config.LeaderTimeout = 0
+		}
+		return openListService(node, config)
+	})
 	appendValue(t, cluster.Members[0], "a=1")
 	holder, regressed, lagging := cluster.Members[0], cluster.Members[1], cluster.Members[2]
 	stopMembers(t, regressed)
-	oldDisk := filepath.Join(t.TempDir(), "old")
+	oldDisk = filepath.Join(t.TempDir(), "old")
 	_, err := vfs.Clone(vfs.Default, vfs.Default, regressed.Config.DataDir, oldDisk)
 	requireNoError(t, err)
 	regressed.Start()

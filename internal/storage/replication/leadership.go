@@ -3,10 +3,10 @@ package replication
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"go.etcd.io/raft/v3"
 
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/storage/eventlog"
 )
 
@@ -46,13 +46,13 @@ func (g *Group) endLeadership() {
 	g.isLeading.Store(false)
 	g.proposals.setOpen(false)
 	g.proposals.resolve(g.proposals.takeQueued(), ErrNotLeader)
-	g.proposals.orphanedAt = time.Now()
+	g.proposals.orphanedTime = 0
 	g.notifyWaiters()
 }
 
-// getLeaderTimeout returns how long a request waits for a leader, which is long enough for several elections.
-func (g *Group) getLeaderTimeout() time.Duration {
-	return max(5*time.Second, 8*g.config.ElectionTimeout)
+// withLeaderTimeout returns a context that ends with the cause ErrNoLeader after Config.LeaderTimeout.
+func (g *Group) withLeaderTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return activetime.WithTimeoutCause(ctx, g.config.LeaderTimeout, ErrNoLeader)
 }
 
 // IsLeader reports whether this member accepts proposals. A paused or isolated member can be mistaken for a moment,

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/storage/replication/forward"
 	"mumble.social/mumble/internal/storage/replication/transport"
@@ -84,7 +85,7 @@ func (g *Group) getPeerTimeout() time.Duration {
 
 // dialPeer returns a tunnel that is closed when ctx ends. The caller must end ctx.
 func (g *Group) dialPeer(ctx context.Context, url, path string) (net.Conn, error) {
-	dialCtx, cancel := context.WithTimeout(ctx, g.getPeerTimeout())
+	dialCtx, cancel := activetime.WithTimeout(ctx, g.getPeerTimeout())
 	defer cancel()
 	conn, err := g.tunnels.Dial(dialCtx, url, path)
 	if err == nil {

@@ -126,8 +126,9 @@ func (g *Group) submitProposals() {
 }
 
 // expireProposals gives up on a former leader's proposals when no new leader has decided them. It requires mutex.
-func (g *Group) expireProposals() {
-	if g.status.RaftState != raft.StateLeader && time.Since(g.proposals.orphanedAt) > g.getLeaderTimeout() {
+func (g *Group) expireProposals(elapsed time.Duration) {
+	g.proposals.orphanedTime += elapsed
+	if g.status.RaftState != raft.StateLeader && g.proposals.orphanedTime > g.config.LeaderTimeout {
 		g.proposals.failSubmitted(ErrOutcomeUnknown)
 	}
 }
@@ -141,8 +142,8 @@ type proposalQueue struct {
 	pendingBytes atomic.Int64
 
 	// Protected by Group.mutex.
-	submitted  []*Proposal // In the log, and not yet claimed by the applier.
-	orphanedAt time.Time   // When this member last stopped accepting proposals.
+	submitted    []*Proposal   // In the log, and not yet claimed by the applier.
+	orphanedTime time.Duration // On Raft's clock, since this member last stopped accepting proposals.
 }
 
 func (q *proposalQueue) tryEnqueue(proposal *Proposal) bool {

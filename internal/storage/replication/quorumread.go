@@ -33,7 +33,7 @@ func (g *Group) WaitForElectorate(ctx context.Context) (Electorate, error) {
 }
 
 func (g *Group) waitForElectorate(ctx context.Context, condition func() bool) (electorate Electorate, err error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, g.getLeaderTimeout(), ErrNoLeader)
+	ctx, cancel := g.withLeaderTimeout(ctx)
 	defer cancel()
 	err = g.waitUntil(ctx, func() bool {
 		electorate = Electorate{

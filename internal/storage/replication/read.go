@@ -129,7 +129,7 @@ func (g *Group) ReadBarrier(ctx context.Context) error {
 	if g.isSoleLeader.Load() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, g.getLeaderTimeout(), ErrNoLeader)
+	ctx, cancel := g.withLeaderTimeout(ctx)
 	defer cancel()
 	var round *readRound
 	err := g.waitUntil(ctx, func() bool {

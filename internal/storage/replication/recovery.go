@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/storage/replication/transport"
 )
 
@@ -233,7 +234,7 @@ func (g *Group) adoptRecovery(poll pollResult, newest membership) {
 }
 
 func (g *Group) fetchStatus(ctx context.Context, url string, request statusRequest) (memberStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*g.getPeerTimeout())
+	ctx, cancel := activetime.WithTimeout(ctx, 2*g.getPeerTimeout())
 	defer cancel()
 	conn, err := g.dialPeer(ctx, url, statusPath)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/storage/replication/forward"
 )
 
@@ -32,7 +33,7 @@ func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 			return g.serveForwarded(handler, w, r)
 		}
 		body := forward.RecordBody(r.Body)
-		var deadline time.Time
+		var retryCtx context.Context // Starts at the first refusal.
 		for delay := minForwardDelay; ; delay = min(2*delay, maxForwardDelay) {
 			attempt := r.WithContext(r.Context())
 			attempt.Body = body.NewReader()
@@ -40,13 +41,13 @@ func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 			if !errors.Is(err, ErrNotLeader) || !body.CanReplay() {
 				return err
 			}
-			if deadline.IsZero() {
-				deadline = time.Now().Add(g.getLeaderTimeout())
-			} else if time.Now().After(deadline) {
-				return ErrNoLeader
+			if retryCtx == nil {
+				var cancel context.CancelFunc
+				retryCtx, cancel = g.withLeaderTimeout(r.Context())
+				defer cancel()
 			}
-			sleep(r.Context(), delay)
-			if err := r.Context().Err(); err != nil {
+			sleep(retryCtx, delay)
+			if err := context.Cause(retryCtx); err != nil {
 				return err
 			}
 		}
@@ -102,7 +103,7 @@ func (g *Group) serveForwarded(handler xrpc.HandlerFunc, w http.ResponseWriter, 
 
 // waitForLeader is waitUntil with the leader timeout.
 func (g *Group) waitForLeader(ctx context.Context, condition func() bool) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, g.getLeaderTimeout(), ErrNoLeader)
+	ctx, cancel := g.withLeaderTimeout(ctx)
 	defer cancel()
 	return g.waitUntil(ctx, condition)
 }
@@ -132,12 +133,15 @@ func (g *Group) updateRoute() {
 // watchFormerLeader ends a route once its requests are complete, or its member has been silent for formerLeaderTimeout.
 func (g *Group) watchFormerLeader(route *leaderRoute) {
 	defer route.cancel()
-	heardAt, keepaliveCount := time.Now(), route.keepaliveCount.Load()
-	for route.requestCount.Load() > 0 && time.Since(heardAt) < formerLeaderTimeout && route.ctx.Err() == nil {
+	silence := activetime.NewTimer(route.cancel)
+	silence.Reset(formerLeaderTimeout)
+	defer silence.Stop()
+	for keepaliveCount := route.keepaliveCount.Load(); route.requestCount.Load() > 0 && route.ctx.Err() == nil; {
 		g.updateRaft(g.broadcastAnnouncement) // A member answers any message with a keepalive.
 		sleep(route.ctx, formerLeaderTimeout/8)
 		if count := route.keepaliveCount.Load(); count != keepaliveCount {
-			heardAt, keepaliveCount = time.Now(), count
+			keepaliveCount = count
+			silence.Reset(formerLeaderTimeout)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/freeport"
 )
@@ -152,9 +153,10 @@ func (i *Instance[S]) Client() xrpc.Client {
 // last error after Timeout.
 func WaitUntil(t testing.TB, description string, check func() error) {
 	t.Helper()
-	deadline := time.Now().Add(Timeout)
+	ctx, cancel := activetime.WithTimeout(context.Background(), Timeout)
+	defer cancel()
 	for err := check(); err != nil; err = check() {
-		if time.Now().After(deadline) {
+		if ctx.Err() != nil {
 			t.Fatalf("timed out after %v waiting until %s: %v", Timeout, description, err)
 		}
 		time.Sleep(5 * time.Millisecond)

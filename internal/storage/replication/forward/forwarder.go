@@ -5,7 +5,9 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"io"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -15,6 +17,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/replication/transport"
 )
@@ -56,6 +59,7 @@ type Forwarder struct {
 	server      *http.Server
 	listener    tunnelListener
 	buffers     bufferPool
+	tunnelCount atomic.Int64 // Inbound tunnels.
 	handlers    sync.RWMutex // Held for reading by each handler, which can outlive its connection.
 }
 
@@ -76,7 +80,8 @@ func New(lifetime context.Context, handler http.Handler, tunnels *transport.Endp
 	protocols.SetUnencryptedHTTP2(true)
 	f.transport = &http.Transport{
 		DialContext: f.dialTunnel, Protocols: protocols, MaxConnsPerHost: 1, IdleConnTimeout: time.Minute, DisableCompression: true,
-		HTTP2: &http.HTTP2Config{SendPingTimeout: peerTimeout, PingTimeout: 2 * peerTimeout},
+		// A pause of this process would count toward PingTimeout, so pingedConn detects an unanswered ping instead.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: peerTimeout, PingTimeout: math.MaxInt64},
 	}
 	f.server = &http.Server{
 		Handler:   http.HandlerFunc(f.serveRequest),
@@ -127,6 +132,8 @@ func (f *Forwarder) Shutdown(ctx context.Context) error {
 
 // ServeTunnel returns when the server has finished with conn.
 func (f *Forwarder) ServeTunnel(ctx context.Context, conn net.Conn) error {
+	f.tunnelCount.Add(1)
+	defer f.tunnelCount.Add(-1)
 	served := servedConn{Conn: conn, released: make(chan struct{})}
 	select {
 	case f.listener.conns <- served:
@@ -137,6 +144,11 @@ func (f *Forwarder) ServeTunnel(ctx context.Context, conn net.Conn) error {
 	return nil
 }
 
+// HasInboundTunnel reports whether another member may have a request in transit to this one.
+func (f *Forwarder) HasInboundTunnel() bool {
+	return f.tunnelCount.Load() > 0
+}
+
 // dialTunnel dials the member whose URL is the host name of address, in hexadecimal.
 func (f *Forwarder) dialTunnel(ctx context.Context, _, address string) (net.Conn, error) {
 	host, _, _ := net.SplitHostPort(address)
@@ -144,9 +156,24 @@ func (f *Forwarder) dialTunnel(ctx context.Context, _, address string) (net.Conn
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, f.peerTimeout)
+	ctx, cancel := activetime.WithTimeout(ctx, f.peerTimeout)
 	defer cancel()
-	return f.tunnels.Dial(ctx, string(url), Path)
+	conn, err := f.tunnels.Dial(ctx, string(url), Path)
+	if err != nil {
+		return nil, err
+	}
+	return pingedConn{Conn: conn, readTimeout: 3 * f.peerTimeout}, nil
+}
+
+// pingedConn fails when nothing, not even the response to a ping, has arrived for readTimeout.
+type pingedConn struct {
+	net.Conn
+	readTimeout time.Duration
+}
+
+func (c pingedConn) Read(buffer []byte) (int, error) {
+	_ = c.SetReadDeadline(time.Now().Add(c.readTimeout)) // If the connection has failed, Read does too.
+	return c.Conn.Read(buffer)
 }
 
 // Forward relays a request to the leader, until routeCtx ends. It returns ErrNotLeader if the request may be repeated.
@@ -195,6 +222,8 @@ func (f *Forwarder) Forward(routeCtx context.Context, w http.ResponseWriter, r *
 func rewriteRequest(request *httputil.ProxyRequest, leaderURL string) {
 	request.Out.URL.Scheme, request.Out.URL.Host = "http", hex.EncodeToString([]byte(leaderURL))
 	request.Out.URL.RawQuery = request.In.URL.RawQuery
+	// The transport asks for the body again only if the leader has not processed the request, as a GOAWAY frame proves.
+	request.Out.GetBody = func() (io.ReadCloser, error) { return nil, ErrNotLeader }
 	header := request.Out.Header
 	header.Set(clientAddressHeader, request.In.RemoteAddr)
 	for _, name := range []string{"Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto"} {

@@ -57,7 +57,8 @@ func (c *Cluster[S]) NewMember() *daemontest.Instance[S] {
 	}
 	member.Config.PublicURL = c.URL
 	member.Open = func(node *daemon.Node) (S, error) {
-		config := replication.Config{MemberURL: member.URL, Secret: "secret of the test group"}
+		// On a slow machine an election can outlast the default LeaderTimeout. A test that expects ErrNoLeader sets its own.
+		config := replication.Config{MemberURL: member.URL, Secret: "secret of the test group", LeaderTimeout: daemontest.Timeout}
 		for _, listed := range c.Members {
 			config.Members = append(config.Members, listed.URL)
 		}

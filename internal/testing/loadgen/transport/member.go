@@ -13,6 +13,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/platform/activetime"
 )
 
 const (
@@ -106,11 +107,14 @@ func (m *Member) dial(address string, timeout time.Duration) (net.Conn, error) {
 		return nil, fmt.Errorf("%w: %w", errNotSent, err)
 	}
 	group := m.connections.Load()
-	connection, err := (&net.Dialer{Timeout: timeout}).DialContext(group.ctx, "tcp", address)
+	ctx, cancel := activetime.WithTimeout(group.ctx, timeout)
+	defer cancel()
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		m.descriptors.release()
 		return nil, fmt.Errorf("%w: %w", errNotSent, err)
 	}
+	connection := activetime.WrapConn(socket)
 	closeOnce := sync.OnceValue(func() error {
 		defer m.descriptors.release()
 		return connection.Close()

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -93,8 +94,8 @@ func (s *Service) pickMember(now time.Time, affinity uint64) *Member {
 //
 // After a transport error or a 5xx status it tries the other members. A write to a replicated service is retried
 // until the timeout, as an election takes time. A read is tried at most once per member, and a refusal ends it
-// unless it was the first attempt, so that retries do not multiply an overload. A connection that the server closed
-// while it was idle is retried in either case.
+// unless it was the first attempt, so that retries do not multiply an overload. A lost connection is retried once
+// in either case, because a server closes one that is idle or whose first request is late.
 func (s *Service) Do(exchange *Exchange) {
 	exchange.Sent = time.Now()
 	persistent := len(s.Members) > 1 && exchange.request.Header.IsPost()
@@ -108,7 +109,7 @@ func (s *Service) Do(exchange *Exchange) {
 		if exchange.Err == nil && !persistent && attempts > 0 {
 			return
 		}
-		if errors.Is(exchange.Err, fasthttp.ErrConnectionClosed) && attempts == 0 && !exchange.Retried {
+		if isConnectionLost(exchange.Err) && attempts == 0 && !exchange.Retried {
 			member.closeIdleConnections()
 		} else if attempts++; attempts >= len(s.Members) {
 			if !persistent {
@@ -118,6 +119,11 @@ func (s *Service) Do(exchange *Exchange) {
 		}
 		exchange.Retried = exchange.Retried || exchange.wasSent()
 	}
+}
+
+// isConnectionLost reports whether the server closed the connection. A request of several writes notices that as it sends.
+func isConnectionLost(err error) bool {
+	return errors.Is(err, fasthttp.ErrConnectionClosed) || errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET)
 }
 
 // attempt sends the request to one member. While another member could answer it, it watches for silence.

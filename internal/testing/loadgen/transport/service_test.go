@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -87,6 +89,24 @@ func TestOutcomeReflectsEveryAttempt(t *testing.T) {
 			t.Errorf("members %v: outcome %s and retried=%t, expected %s and %t", test.members, exchange.Outcome(), exchange.Retried, test.outcome, test.retried)
 		}
 		exchange.Release()
+	}
+}
+
+func TestWriteOfAnySizeIsRetriedOnAConnectionThatTheServerClosed(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }))
+	defer server.Close()
+	member, err := newMember(cluster.Node{URL: server.URL}, time.Minute, newDescriptorBudget(testFileLimit))
+	if err != nil {
+		t.Fatal(err)
+	}
+	service := &Service{Members: []*Member{member}, timeout: time.Minute}
+	for _, byteCount := range []int{1, 1, 20 << 10, 1 << 20} {
+		exchange := Procedure("a.b.c").SetJSON(map[string]any{"text": strings.Repeat("x", byteCount)})
+		if service.Do(exchange); !exchange.OK() {
+			t.Errorf("a write of %d bytes failed with %q: %v", byteCount, exchange.Reason(), exchange.Failure())
+		}
+		exchange.Release()
+		server.CloseClientConnections()
 	}
 }
 
