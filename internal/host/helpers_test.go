@@ -2,7 +2,6 @@ package host_test
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +14,7 @@ import (
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/sync/identity"
@@ -156,7 +156,7 @@ func (f *fixture) verifyExport(account *hosttest.Account) (repo.Head, map[string
 // readStream returns every event that a host has now.
 func (f *fixture) readStream(host *hosttest.Host) []firehose.Event {
 	f.Helper()
-	ctx, cancel := context.WithTimeout(f.Context(), daemontest.Timeout)
+	ctx, cancel := activetime.WithTimeout(f.Context(), daemontest.Timeout)
 	defer cancel()
 	var events []firehose.Event
 	var lastSeq int64

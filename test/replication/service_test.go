@@ -16,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/cli/cluster"
 	"mumble.social/mumble/internal/cli/cluster/clustertest"
 	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/netclient"
 )
@@ -56,7 +57,7 @@ func startService(t testing.TB, role string, memberCount int, edits ...func(*clu
 
 func (s *service) waitUntilReady() {
 	s.t.Helper()
-	ctx, cancel := context.WithTimeout(s.t.Context(), daemontest.Timeout)
+	ctx, cancel := activetime.WithTimeout(s.t.Context(), daemontest.Timeout)
 	defer cancel()
 	requireNoError(s.t, s.WaitUntilReady(ctx))
 }

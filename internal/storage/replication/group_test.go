@@ -421,3 +421,16 @@ func TestHeartbeatBacklogDoesNotMultiplyCatchUpTraffic(t *testing.T) {
 		t.Fatalf("the missed entry was sent %d times, expected at most %d", copyCount, maxCopyCount)
 	}
 }
+
+func TestReadBarrierOfAFormingGroupOfOneReturns(t *testing.T) {
+	t.Parallel()
+	result := make(chan error, 1)
+	replicationtest.Start(t, "test", 1, func(node *daemon.Node, config replication.Config) (*listService, error) {
+		service, err := openListService(node, config)
+		if err == nil {
+			go func() { result <- service.ReadBarrier(t.Context()) }()
+		}
+		return service, err
+	})
+	requireNoError(t, <-result)
+}

@@ -34,6 +34,9 @@ func (g *Group) updateLeadership() {
 		g.leadership = &leadership{term: g.status.GetTerm(), ctx: ctx, cancel: cancel}
 		g.proposals.setOpen(true)
 		g.isLeading.Store(true)
+		if g.isSoleVoter() {
+			g.reads.retryAll() // It could confirm none until now, and its clock stops.
+		}
 		g.notifyWaiters()
 	}
 	g.isSoleLeader.Store(g.leadership != nil && g.isSoleVoter())

@@ -166,7 +166,7 @@ func (m *Member) abortIfSilent() {
 	}
 	defer m.isCheckingHealth.Store(false)
 	started := time.Now()
-	_, _, err := m.healthClient.GetTimeout(nil, m.scheme+"://"+m.host+"/healthz", healthTimeout)
+	_, _, err := m.healthClient.Get(nil, m.scheme+"://"+m.host+"/healthz")
 	if err == nil {
 		m.lastResponse.Store(time.Now().UnixNano())
 	}
