@@ -33,12 +33,12 @@ func TestReleaseArchive(t *testing.T) {
 	runMainJob(t, filepath.Join(directory, "mumble"))
 }
 
-// Without cgo this is also the build of a machine that has nothing but Go.
+// Without cgo this is also the build of a machine that has nothing but Go. With -trimpath, the build cache applies in a new directory.
 func TestCloneOfGitURL(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	run(t, directory, nil, "git", "clone", "--quiet", "file://"+run(t, ".", nil, "git", "rev-parse", "--show-toplevel"), "source")
-	run(t, filepath.Join(directory, "source"), []string{"GOBIN=" + directory, "CGO_ENABLED=0"}, "go", "install", "./cmd/mumble")
+	run(t, filepath.Join(directory, "source"), []string{"GOBIN=" + directory, "CGO_ENABLED=0"}, "go", "install", "-trimpath", "./cmd/mumble")
 	runMainJob(t, filepath.Join(directory, "mumble"))
 }
 

@@ -143,10 +143,19 @@ func (r *recording) editAuthorFeed(edit func(page *feedRead, post map[string]any
 		var body feedRead
 		_ = json.Unmarshal(page.Body, &body)
 		page.Feed, page.Cursor = body.Feed, body.Cursor
-		return len(page.Feed) >= 3 && !slices.ContainsFunc(page.Feed[:3], func(item map[string]any) bool { return item["reason"] != nil })
+		return len(page.Feed) >= 3 && !slices.ContainsFunc(page.Feed[:3], func(item map[string]any) bool { return item["reason"] != nil }) &&
+			!r.hasDeletion(getPath(getPost()))
 	})
 	edit(&page, getPost(), getPost()["author"].(map[string]any)["did"].(string))
 	page.Body, _ = json.Marshal(map[string]any{"feed": page.Feed, "cursor": page.Cursor})
+}
+
+func (r *recording) hasDeletion(path string) bool {
+	return slices.ContainsFunc(r.events, func(event history.Event) bool {
+		return event.Write != nil && slices.ContainsFunc(event.Write.Operations, func(operation history.Operation) bool {
+			return operation.Action == "delete" && operation.Path == path
+		})
+	})
 }
 
 func getPath(post map[string]any) string {

@@ -135,6 +135,17 @@ func (e *execution) waitOut(ctx context.Context) {
 	transport.Sleep(ctx, time.Until(e.started.Add(e.Duration)))
 }
 
+// waitForEffect waits until the fault has lasted for its duration and countEffects is positive. On a slow machine,
+// nothing may have met the fault within that duration.
+func (e *execution) waitForEffect(ctx context.Context, countEffects func() int64, description string) (evidence string, err error) {
+	e.waitOut(ctx)
+	err = session.Poll(ctx, func() (err error) {
+		evidence, err = confirmCount(countEffects(), description)
+		return err
+	})
+	return evidence, err
+}
+
 func matchNodes(nodes []*node, pattern string) []*node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(candidate *node) bool {
 		matched, _ := path.Match(pattern, candidate.Name) // The workload's validation has checked the pattern.

@@ -12,11 +12,13 @@ import (
 	"mumble.social/mumble/internal/testing/fault/lyinghost"
 	"mumble.social/mumble/internal/testing/fault/lyingrelay"
 	"mumble.social/mumble/internal/testing/history"
-	"mumble.social/mumble/internal/testing/loadgen/transport"
+	"mumble.social/mumble/internal/testing/loadgen/population"
 )
 
 // inventedOperationCount is the number of accounts whose keys a lying directory claims to replace.
 const inventedOperationCount = 20
+
+const lateWriteInterval = 20 * time.Millisecond
 
 // selectSubscribedRelays sets the targets, and waits until a consumer would hear them.
 func (e *execution) selectSubscribedRelays(ctx context.Context) error {
@@ -53,6 +55,13 @@ func (e *execution) lieAsRelay(ctx context.Context) (string, error) {
 		return "", err
 	}
 	request := lyingrelay.LiesRequest{Names: e.Lies, Fraction: e.Fraction, Duration: e.Duration}
+	// A relay continues until it has told every lie, for which the ordinary traffic may end too early.
+	defer repeatUntil(ctx, lateWriteInterval, func() {
+		if time.Since(e.start) > e.Workload.Duration {
+			id := e.Population.PickWriter(e.random)
+			e.Commit("write_late", time.Now(), id, e.Population.Account(id).BeginCreate(population.Post, population.Subject{}))
+		}
+	})()
 	liesByRelay, err := callLyingRelays[[]lyingrelay.Lie](ctx, e.Injector, e.targets, lyingrelay.MethodTellLies, request)
 	if err != nil {
 		return "", err
@@ -89,13 +98,7 @@ func (e *execution) recordLie(relay *node, lie lyingrelay.Lie) {
 	e.History.Record(history.Event{Issued: issued})
 }
 
-const (
-	firstFetchTimeout      = 30 * time.Second
-	firstFetchPollInterval = 500 * time.Millisecond
-)
-
-// lieAsHost has an effect only while something fetches from the host, so a workload overlaps it with damage. If the
-// views find that damage late, the fault lasts until their first fetch.
+// lieAsHost has an effect only while something fetches from the host, so a workload overlaps it with damage.
 func (e *execution) lieAsHost(ctx context.Context) (string, error) {
 	e.targets = e.listCandidates()
 	ended := make(chan struct{})
@@ -105,13 +108,7 @@ func (e *execution) lieAsHost(ctx context.Context) (string, error) {
 		target.host.SetLies(lies)
 		defer target.host.SetLies(nil)
 	}
-	e.waitOut(ctx)
-	ctx, cancel := context.WithTimeout(ctx, firstFetchTimeout)
-	defer cancel()
-	for lies.Told.Load() == 0 && ctx.Err() == nil {
-		transport.Sleep(ctx, firstFetchPollInterval)
-	}
-	return confirmCount(lies.Told.Load(), fmt.Sprintf("requests for content were answered with %v in turn", e.Lies))
+	return e.waitForEffect(ctx, lies.Told.Load, fmt.Sprintf("requests for content were answered with %v in turn", e.Lies))
 }
 
 func (e *execution) lieAsDirectory(ctx context.Context) (string, error) {
@@ -135,6 +132,5 @@ func (e *execution) lieAsDirectory(ctx context.Context) (string, error) {
 		}
 		defer restore()
 	}
-	e.waitOut(ctx)
-	return confirmCount(directory.CountLies()-countBefore, "export pages were false")
+	return e.waitForEffect(ctx, func() int64 { return int64(directory.CountLies() - countBefore) }, "export pages were false")
 }

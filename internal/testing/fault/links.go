@@ -139,7 +139,6 @@ func (e *execution) degradeLinks(ctx context.Context) (string, error) {
 		}
 		defer e.links.add(added)()
 		e.started = time.Now()
-		e.waitOut(ctx)
-		return confirmCount(added.affected.Load(), "connections had data held back")
+		return e.waitForEffect(ctx, added.affected.Load, "connections had data held back")
 	})
 }

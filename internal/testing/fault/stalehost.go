@@ -60,21 +60,21 @@ func (m *move) moveFromStaleHost(ctx context.Context) (string, error) {
 	return stale.confirmForwarding(ctx)
 }
 
-func (s *staleHost) confirmForwarding(ctx context.Context) (string, error) {
-	var total lyingrelay.ForwardCounts
-	err := s.pollLyingRelays(ctx, s.selectRole(cluster.RoleRelay), func(statuses []lyingrelay.Status) error {
+func (s *staleHost) confirmForwarding(ctx context.Context) (evidence string, err error) {
+	err = s.pollLyingRelays(ctx, s.selectRole(cluster.RoleRelay), func(statuses []lyingrelay.Status) error {
+		var total lyingrelay.ForwardCounts
 		for _, status := range statuses {
 			total.Events += status.Forwarded[s.did].Events
 			total.DroppedIdentities += status.Forwarded[s.did].DroppedIdentities
 		}
+		evidence = fmt.Sprintf("the old host signed %d commits before the move and %d after it; "+
+			"relays forwarded %d of its events and dropped %d #identity events",
+			len(s.orphans), s.staleCount, total.Events, total.DroppedIdentities)
+		if s.staleCount == 0 || total.Events == 0 {
+			return errors.New(evidence)
+		}
 		return nil
 	})
-	evidence := fmt.Sprintf("the old host signed %d commits before the move and %d after it; "+
-		"relays forwarded %d of its events and dropped %d #identity events",
-		len(s.orphans), s.staleCount, total.Events, total.DroppedIdentities)
-	if s.staleCount == 0 || total.Events == 0 {
-		err = errors.Join(err, errors.New(evidence))
-	}
 	return evidence, err
 }
 

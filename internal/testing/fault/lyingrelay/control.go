@@ -47,7 +47,7 @@ type ReplayResult struct {
 	Age    time.Duration `json:"age"`
 }
 
-// LiesRequest lets a Liar rewrite the stream for Duration. The response follows then.
+// LiesRequest lets a Liar rewrite the stream for Duration, and until it has told every lie. The response follows then.
 type LiesRequest struct {
 	Names    []string      `json:"names"`
 	Fraction float64       `json:"fraction"`
@@ -94,8 +94,19 @@ func (r *Relay) tellLies(ctx context.Context, request LiesRequest) (lies []Lie, 
 	if len(request.Names) == 0 {
 		return nil, xrpc.InvalidRequest("names is empty")
 	}
-	r.setLiar(&Liar{Names: request.Names, Fraction: request.Fraction, OnLie: func(lie Lie) { lies = append(lies, lie) }})
+	r.liesMutex.Lock()
+	defer r.liesMutex.Unlock()
+	allTold := make(chan struct{})
+	r.setLiar(&Liar{Names: request.Names, Fraction: request.Fraction, OnLie: func(lie Lie) {
+		if lies = append(lies, lie); len(lies) == len(request.Names) { // A Liar uses the names in turn.
+			close(allTold)
+		}
+	}})
 	transport.Sleep(ctx, request.Duration)
+	select {
+	case <-allTold:
+	case <-ctx.Done():
+	}
 	r.setLiar(nil)
 	return lies, nil
 }

@@ -48,6 +48,8 @@ type Relay struct {
 	// forwardings hands each new forwarding to Run, which owns its goroutine.
 	forwardings chan *forwarding
 
+	liesMutex sync.Mutex // Serializes requests for lies, so that a prolonged one does not end its successor.
+
 	mutex       sync.Mutex // Serializes publication, and protects the fields below.
 	random      *rand.Rand
 	checkpoints []checkpoint

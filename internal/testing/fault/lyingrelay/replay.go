@@ -32,12 +32,15 @@ func (r *Relay) addCheckpoint(seq int64) {
 	}
 }
 
-// replay publishes again, renumbered and locally shuffled, every retained event of the last age, as fast as it can.
-// New events wait until it is done.
+// replay publishes again, renumbered and locally shuffled, every retained event within age of the newest, as fast as
+// it can. New events wait until it is done.
 func (r *Relay) replay(ctx context.Context, age time.Duration) (result ReplayResult, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	since, lastSeq := time.Now().Add(-age), r.log.LastSeq()
+	if len(r.checkpoints) == 0 {
+		return result, nil
+	}
+	since, lastSeq := r.checkpoints[len(r.checkpoints)-1].time.Add(-age), r.log.LastSeq()
 	index := sort.Search(len(r.checkpoints), func(index int) bool { return r.checkpoints[index].time.After(since) })
 	if index == len(r.checkpoints) {
 		return result, nil
