@@ -49,8 +49,9 @@ func requireNoViolation(t *testing.T, historyPaths ...string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, violation := range verdict.Violations {
-		t.Errorf("violation: %.2000s", fmt.Sprintf("%+v", violation))
+	if len(verdict.Violations) > 0 {
+		verdict.WriteText(t.Output())
+		t.Errorf("the history violates %d rules", len(verdict.Violations))
 	}
 	if verdict.Checked.Writes == 0 || verdict.Checked.FinalListings == 0 {
 		t.Errorf("the history had too little to check: %+v", verdict.Checked)

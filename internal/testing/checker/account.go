@@ -77,7 +77,7 @@ type account struct {
 	// orphaned holds the revisions that a former host signed while it was
 	// still current. They may be shown until they are rolled back.
 	orphaned map[string]bool
-	// forbidden holds, by revision and by path, what must never be shown.
+	// forbidden holds, by revision, path or record CID, what must never be shown.
 	forbidden map[string]*history.Issued
 }
 

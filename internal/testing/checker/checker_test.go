@@ -12,6 +12,7 @@ import (
 
 	"mumble.social/mumble/internal/cli/cluster/clustertest"
 	"mumble.social/mumble/internal/testing/checker"
+	"mumble.social/mumble/internal/testing/checker/independent"
 	"mumble.social/mumble/internal/testing/history"
 	"mumble.social/mumble/internal/testing/loadgen"
 	"mumble.social/mumble/internal/testing/loadgen/workload"
@@ -75,6 +76,10 @@ func TestCheckerAcceptsARealHistoryAndCatchesEachPlantedBug(t *testing.T) {
 	if c := report.Checked; len(report.Violations) > 0 || min(c.Writes, c.SignedRoots, c.HostReads, c.ViewReads, c.Records, c.FinalListings, c.Probes) == 0 {
 		report.WriteText(t.Output())
 		t.Fatal("expected no violation, and every kind of event to be checked")
+	}
+	if report := checkWithBug(t, lines, func(r *recording) { r.showPostOfFormerHost(signedRecord) }); len(report.Violations) > 0 {
+		report.WriteText(t.Output())
+		t.Error("expected no violation for a signed post whose path a forgery reuses")
 	}
 	expectViolations(t, lines, plantedBugs)
 }
@@ -158,6 +163,30 @@ func (r *recording) hasDeletion(path string) bool {
 	})
 }
 
+const signedRecord, forgedRecord = `{"text":"signed"}`, `{"text":"forged"}`
+
+// showPostOfFormerHost makes a response show record at a path that has signedRecord from before a migration, and
+// forgedRecord from a relay.
+func (r *recording) showPostOfFormerHost(record string) {
+	r.editAuthorFeed(func(page *feedRead, post map[string]any, did string) {
+		link, err := independent.HashRecord([]byte(record))
+		if err != nil {
+			r.t.Fatal(err)
+		}
+		shown := map[string]any{"uri": fmt.Sprint(post["uri"], "x"), "cid": link, "repoRev": newestRevision, "author": map[string]any{"did": did}, "record": json.RawMessage(record)}
+		for kind, content := range map[string]string{"staleCommit": signedRecord, "forgedCommit": forgedRecord} {
+			r.events = append(r.events, history.Event{Issued: &history.Issued{
+				Time: page.Sent - 1, DID: did, Kind: kind, Commit: &history.Receipt{Rev: newestRevision},
+				Operations: []history.Operation{{Action: "create", Path: getPath(shown), Record: []byte(content)}},
+			}})
+		}
+		body, _ := json.Marshal(map[string]any{"posts": []any{shown}})
+		r.events = append(r.events, history.Event{ViewRead: &history.Read{
+			Interval: page.Interval, Node: page.Node, Status: 200, URI: fmt.Sprint("/xrpc/app.bsky.feed.getPosts?uris=", shown["uri"]), Body: body,
+		}})
+	})
+}
+
 func getPath(post map[string]any) string {
 	return strings.SplitN(post["uri"].(string), "/", 4)[3]
 }
@@ -215,6 +244,9 @@ var plantedBugs = []plantedBug{
 				Operations: []history.Operation{{Action: "create", Path: getPath(post)}},
 			}})
 		})
+	}},
+	{"a view shows a forgery of a former host's earlier post", "P2 forged or superseded commit shown", func(r *recording) {
+		r.showPostOfFormerHost(forgedRecord)
 	}},
 	{"a view mixes two revisions", "P3 two revisions in one response", func(r *recording) {
 		r.editAuthorFeed(func(_ *feedRead, post map[string]any, _ string) { post["repoRev"] = oldestRevision })

@@ -169,11 +169,23 @@ func (c *checker) classifyIssued(a *account) {
 			a.forbidden[issued.Commit.Rev] = issued
 		}
 		for _, operation := range issued.Operations {
-			if operation.Action != "delete" && a.paths[operation.Path] == nil {
+			switch {
+			case operation.Action == "delete":
+			case issued.Kind != "staleCommit" && a.wasWrittenByFormerHost(operation.Path):
+				a.forbidden[parseRecord(operation.Record).cid] = issued
+			case a.paths[operation.Path] == nil:
 				a.forbidden[operation.Path] = issued
 			}
 		}
 	}
+}
+
+// wasWrittenByFormerHost reports whether a former host's commit decides if path may be shown. A forgery that
+// reuses such a path forbids only its own record.
+func (a *account) wasWrittenByFormerHost(path string) bool {
+	return slices.ContainsFunc(a.issued, func(issued *history.Issued) bool {
+		return issued.Kind == "staleCommit" && slices.ContainsFunc(issued.Operations, func(operation history.Operation) bool { return operation.Path == path })
+	})
 }
 
 // isIssuedAfterEpochEnd reports whether the directory had acknowledged the end

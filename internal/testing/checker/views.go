@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"encoding/json"
 	"strings"
 
@@ -45,9 +46,11 @@ func (r *response) checkPost(post object) {
 
 // checkRecord checks a record that the response shows.
 func (r *response) checkRecord(did, path, link string) {
-	if a := r.accounts[did]; a != nil && a.forbidden[path] != nil {
-		r.reportViolation(ruleSupersededData, did, []any{history.Event{Issued: a.forbidden[path]}}, "the response shows %s", path)
-		return
+	if a := r.accounts[did]; a != nil {
+		if issued := cmp.Or(a.forbidden[path], a.forbidden[link]); issued != nil {
+			r.reportViolation(ruleSupersededData, did, []any{history.Event{Issued: issued}}, "the response shows %s", path)
+			return
+		}
 	}
 	a, rev := r.findModel(did)
 	if a == nil {
