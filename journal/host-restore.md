@@ -95,12 +95,33 @@ No rule for accepting a commit changed, and views do not wait.
 | `getCommits` returns the commits after a gap | It changes the method, and still lacks the unpublished commit |
 | A relay republishes commits of the former key | It would also cover a write directly before a rotation, but a relay cannot tell those from commits issued after the epoch ended |
 
+## Gaps in a relay's stream
+
+Three histories still fenced an account at an old head: its key changed before the relay had verified a write, the stream
+stalled after a rotation, or it moved away and back. Each fix above had made one kind of gap rarer. But a stream holds only what
+views may apply, and a restore needs more, so some gap always remains.
+
+| Option | Verdict |
+|---|---|
+| Read the records from a view | A view stores the content of the collections that it indexes only |
+| Replay the other host's commits after a move | Needs a relay that follows both, and lets a former host's key write here. A first move is not covered. |
+| A relay stores every repository | The disk of all hosts together |
+| **The relay keeps the host's frames that it did not apply** | Needs no request, so it covers a host that dies, or an account that is deactivated, before the repair. Not the frames that never arrive, nor an import. |
+| **The relay copies the repository after a gap** | Covers any cause, once the host has answered |
+
+Both are built, in a second event log with a quarter of the stream's retention. The relay verifies neither, and the host accepts
+only what one of its own keys has signed. Without the frames, the test of the changed key fails; without the exports, those of the
+stalled stream and of the moves do. The price is one download by each relay for each move, and for each `#sync` that changes a root.
+A rotation alone downloads nothing, and views download no more than before.
+
+With the export in place, the stalled account had its records and was still fenced: the seal with its new key had been in the
+stalled stream too. A relay now also fetches an account's seal when its epoch or status changes.
+
 ## What is still lost
 
-Blobs, preferences, sign-ins and uses of invite codes since the backup reach no relay. Neither does an imported
-repository: such an account comes back deactivated, so that views do not take an empty repository for its content. An account
-whose commits no relay retains is fenced at its old head, which stays readable. That includes commits that every relay
-skipped with a `#sync`, as one does after an outage or when their key was replaced before it verified them.
+Blobs, preferences, sign-ins and uses of invite codes since the backup reach no relay. An account whose commits no relay retains
+is fenced at its old head, which stays readable. One that moved here, and that no relay had copied yet, comes back
+deactivated, so that views do not take an empty repository for its content.
 
 ## Erasing a deleted account
 

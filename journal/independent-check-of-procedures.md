@@ -43,14 +43,14 @@ A reboot is a kill with the disk witnesses invalidated. Before most restores of 
 |---|---|---|---|
 | 1 | A relay is emptied and catches up. Later the host is restored. | Deleted accounts and old passwords were back, and new accounts gone: the relay had only the seals that it saw issued. A relay that had banned the host counted as complete, too. | Fixed |
 | 2 | An account moves, and is deleted at its former host, which is then restored | It was served again. Relays dropped a former host's seals. | Fixed |
-| 3 | A post directly after a rotation and a reactivation; a restore | The relay had taken the post in a snapshot, so neither it nor later commits came back. | [Fixed](host-restore.md#commits-after-a-key-rotation). A write directly *before* a rotation can still be skipped, and the account is then fenced. |
+| 3 | A post directly after a rotation and a reactivation; a restore | The relay had taken the post in a snapshot, so neither it nor later commits came back. | [Fixed](host-restore.md#commits-after-a-key-rotation), as is [a write directly before a rotation](host-restore.md#gaps-in-a-relays-stream) |
 | 4 | A sign-out; a restore | The session was valid again. | Fixed |
 | 5 | `mumble up` with fewer relays after a reboot | The directory waited for the missing one for ever. | Fixed |
 | 6 | The new host is restored during a move, and the command is run again | **Success, with an empty repository.** The placeholder's revision met `minRev`. | Fixed |
 | 7 | The same, before any relay has the account's seal | No command could complete, abort or recover the move. | Fixed |
 | 8 | A view's disk is old, the host is down, and a relay confirms it | An account deleted since was served. | Fixed |
 | 9 | A view's disk is old, and it has no source | Reads gave 503, but `subscribeChanges` sent a deleted post. | Fixed |
-| 10 | A standard host deletes an account, and the event is lost | It was served for good. Sweeps compared only the accounts that were listed. | Fixed, except for `did:web` |
+| 10 | A standard host deletes an account, and the event is lost | It was served for good. Sweeps compared only the accounts that were listed. | Fixed, also for a `did:web` whose document is gone |
 | 11 | An account deleted before the upgrade | Its text was in the view's store 100 s after it. | Fixed |
 | 12 | A record that a view has taken down | A `subscribeChanges` snapshot had its text. | Fixed |
 | 13 | `activateAccount` of a restored sign-up whose commits have expired | An empty repository became active. | Fixed |
@@ -73,3 +73,7 @@ A service token outlives the revocation of the session that obtained it, as the 
 
 Three smaller findings were fixed after the last round, with unit tests only: a `listRepos` response of `{}` counted as an empty host, an OAuth session without
 any scope could make an empty commit, and `mumble audit` misreported two malformed posts.
+
+The first of those had siblings. A response of `{}` also meant "nothing changed" from `listChangedRepos` and the directory's updates, "no seals" and
+"cursor 0" to a restored host, "inactive" from `getRepoStatus`, "no later commit" from `getLatestCommit` during a move, and "no blobs" or
+"no preferences" to a backup. Callers now name the fields that a response must have (`xrpc.RequireFields`).

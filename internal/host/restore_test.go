@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -40,12 +41,19 @@ type restoreFixture struct {
 	// intercept, if set, reports whether it has answered a request in the relay's place.
 	intercept atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
 	backup    []byte
+
+	relayInstance *daemontest.Instance[*relay.Relay]
+	// isStreamStalled makes new subscriptions to the host deliver nothing.
+	isStreamStalled atomic.Bool
 }
 
 func newRestoreFixture(t *testing.T, memberCount int) *restoreFixture {
 	t.Parallel()
 	f := &restoreFixture{fixture: &fixture{TB: t, directory: identitytest.Start(t)}}
-	f.relay = f.startRelay()
+	f.relayInstance = daemontest.Start(f, "relay", func(node *daemon.Node) (*relay.Relay, error) {
+		return relay.Open(node, relay.Config{DirectoryURL: f.directory.URL})
+	})
+	f.relay = hostapi.NewClient(&http.Client{}, f.relayInstance.URL)
 	relayURL, err := url.Parse(f.relay.XRPC.BaseURL)
 	f.check(err)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -55,6 +63,12 @@ func newRestoreFixture(t *testing.T, memberCount int) *restoreFixture {
 	}))
 	t.Cleanup(proxy.Close)
 	f.cluster = replicationtest.Start(t, "host", memberCount, func(node *daemon.Node, config replication.Config) (*host.Host, error) {
+		node.Router.AddResponseHeadersByRequest(func(_ http.Header, r *http.Request) {
+			if f.isStreamStalled.Load() && strings.HasSuffix(r.URL.Path, stream.NSID) {
+				<-node.Stopping
+				xrpc.AbortResponse()
+			}
+		})
 		return host.Open(node, host.Config{
 			DirectoryURL: f.directory.URL, RelayURLs: []string{proxy.URL}, OpenSignup: true, DisableRateLimits: true, CacheBytes: 32 << 20, Replication: config,
 		})
@@ -97,6 +111,11 @@ func (f *restoreFixture) saveBackup() {
 func (f *restoreFixture) replaceDisks() {
 	f.Helper()
 	f.waitForRelayCursor()
+	f.replaceDisksAtOnce()
+}
+
+func (f *restoreFixture) replaceDisksAtOnce() {
+	f.Helper()
 	for _, member := range f.cluster.Members {
 		f.check(member.Stop())
 		member.Config.DataDir = f.TempDir()
@@ -246,7 +265,8 @@ func TestRestoredHostAnswersNothingWhileTheRelayFails(t *testing.T) {
 			f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
 				isRefused := strings.HasSuffix(r.URL.Path, nsid)
 				if isRefused {
-					w.WriteHeader([]int{http.StatusServiceUnavailable, http.StatusTooManyRequests, http.StatusForbidden}[refusalCount.Add(1)%3])
+					w.WriteHeader([]int{http.StatusServiceUnavailable, http.StatusTooManyRequests, http.StatusForbidden, http.StatusOK}[refusalCount.Add(1)%4])
+					_, _ = io.WriteString(w, "{}")
 				}
 				return isRefused
 			}))
@@ -259,7 +279,7 @@ func TestRestoredHostAnswersNothingWhileTheRelayFails(t *testing.T) {
 						t.Fatalf("%s is ready after %d refusals", member.URL, refusalCount.Load())
 					}
 				}
-				if refusalCount.Load() < 4 {
+				if refusalCount.Load() < 5 {
 					return errors.New("too few requests")
 				}
 				return nil
@@ -302,16 +322,21 @@ func TestRestoreKeepsMigrationsInBothDirections(t *testing.T) {
 	f.post(bob)
 	f.saveBackup()
 	move := func(source *hosttest.Account, destinationHost *hosttest.Host) *hosttest.Account {
-		destination := f.createIncomingAccount(source, destinationHost)
-		f.check(errors.Join(f.submitMove(destination, f.signMove(source, destination)), f.call(destination.Client, activateAccount, nil)))
-		return destination
+		return f.moveAccount(source, f.createIncomingAccount(source, destinationHost))
 	}
 	move(carol, otherHost)
 	movedBob := move(bob, f.host)
 	archive := f.export(movedBob)
+	f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		isRefused := strings.HasSuffix(r.URL.Path, hostapi.MethodGetRecoveryData)
+		if isRefused {
+			http.NotFound(w, r)
+		}
+		return isRefused
+	}))
 	f.restore()
 	f.expectError(f.tryPost(carol), "AccountMigrated")
-	// No relay has an imported repository, and an empty one must not replace it.
+	// No stream has an imported repository, and an empty one must not replace it.
 	f.expectStatus(bob.DID, hostapi.StatusDeactivated)
 	f.check(errors.Join(f.importArchive(movedBob, archive), f.call(movedBob.Client, activateAccount, nil)))
 	if _, records := f.verifyExport(movedBob); len(records) != 1 {
@@ -339,7 +364,7 @@ func TestRebootedHostNeedsOnlyOneWorkingRelay(t *testing.T) {
 	f := newFixture(t)
 	f.attachRelay()
 	brokenRelay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !strings.HasSuffix(r.URL.Path, "getHostStatus") || xrpc.WriteJSON(w, object{}) != nil {
+		if !strings.HasSuffix(r.URL.Path, "getHostStatus") || xrpc.WriteJSON(w, object{"hostname": "host.test"}) != nil {
 			w.WriteHeader(http.StatusInternalServerError)
 		}
 	}))

@@ -24,7 +24,7 @@ const (
 )
 
 // HostStatus is an element of listHosts and the output of getHostStatus.
-// AccountLimit, Reason and PendingBytes are extensions.
+// AccountLimit, Reason, PendingBytes and PendingGaps are extensions.
 type HostStatus struct {
 	Hostname     string `json:"hostname"`
 	Seq          int64  `json:"seq"`
@@ -34,6 +34,8 @@ type HostStatus struct {
 	Reason       string `json:"reason,omitempty"`
 	// PendingBytes is the size of the events up to Seq that the stored heads do not reflect yet. A restored host waits for 0.
 	PendingBytes int `json:"pendingBytes,omitempty"`
+	// PendingGaps counts the accounts whose seal or export the relay has yet to copy for a restore of the host.
+	PendingGaps int `json:"pendingGaps,omitempty"`
 }
 
 // HostList is one page of listHosts.
@@ -162,7 +164,7 @@ func (r *Relay) describeHost(source reposync.SourceStatus) HostStatus {
 	policy, _ := r.hosts.getPolicy(source.URL)
 	status := HostStatus{
 		Hostname: netclient.Hostname(source.URL), Seq: source.Seq, AccountCount: source.AccountCount,
-		Status: "active", AccountLimit: policy.AccountLimit, PendingBytes: source.PendingBytes,
+		Status: "active", AccountLimit: policy.AccountLimit, PendingBytes: source.PendingBytes, PendingGaps: r.storage.gaps.countDue(source.URL),
 	}
 	switch {
 	case policy.Banned:

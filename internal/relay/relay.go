@@ -62,7 +62,7 @@ func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
 	}
 	r.engine, err = reposync.NewEngine(node, reposync.Config{
 		Mirror: r.identities, Metrics: reposync.NewMetrics(node), Slots: ids.AllSlots, CacheBytes: config.CacheBytes / 8 * 3,
-		OnSeal: r.storage.seals.addSeal, IsSinkCurrent: r.storage.isCurrent,
+		OnSeal: r.storage.seals.addSeal, OnSkippedFrame: r.storage.recovery.addFrame, IsSinkCurrent: r.storage.isCurrent,
 	}, r.storage)
 	if err == nil {
 		r.hosts, err = loadHostTable(r.storage.db, r.engine, config)
@@ -82,6 +82,8 @@ func (r *Relay) Run(ctx context.Context) error {
 	tasks.Go(func() error { return r.identities.Run(ctx) })
 	tasks.Go(func() error { return r.engine.Run(ctx) })
 	tasks.Go(func() error { return r.runSealBackfills(ctx) })
+	tasks.Go(func() error { return r.runGapFills(ctx) })
+	tasks.Go(func() error { return r.storage.recovery.run(ctx) })
 	tasks.Go(func() error { return expireEvents(ctx, r.storage.log) })
 	tasks.Go(func() error {
 		select {
@@ -114,6 +116,7 @@ func (r *Relay) registerEndpoints() {
 	router.Query("com.atproto.sync.getRepo", r.redirectToHost)
 	router.Procedure("social.mumble.sync.getCommits", r.handleGetCommits)
 	router.Query(hostapi.MethodListSeals, r.handleListSeals)
+	router.Procedure(hostapi.MethodGetRecoveryData, r.handleGetRecoveryData)
 	inspection.RegisterEndpoints(r.node, r)
 	router.Procedure(MethodUpdateHost, r.node.RequireAdmin(r.handleUpdateHost))
 	router.Query(MethodListSubscribers, r.node.RequireAdmin(r.handleListSubscribers))

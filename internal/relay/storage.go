@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -36,6 +37,8 @@ type storage struct {
 	db       *pebble.DB
 	failures chan error // Receives the store's first background error.
 	seals    sealBuffer
+	recovery *recoveryStore
+	gaps     *gapQueue
 	witness  *witness.Witness
 	// isCurrent says that the state is not from an old disk, or has caught up since. After Open it belongs to the wait functions.
 	isCurrent bool
@@ -70,8 +73,18 @@ func openStorage(node *daemon.Node, config Config) (*storage, error) {
 	if s.witness, err = node.OpenWitness("events", uint64(s.log.LastSeq())); err != nil {
 		return nil, errors.Join(err, s.log.Close(), s.db.Close())
 	}
+	if s.recovery, err = openRecoveryStore(node, s.db, config.Retention); err != nil {
+		return nil, errors.Join(err, s.log.Close(), s.db.Close(), s.witness.Close())
+	}
+	var createdAt time.Time
+	if s.log.LastSeq() == 0 {
+		createdAt = node.Now()
+	}
 	s.isCurrent = s.witness.IsDiskCurrent()
 	if err := s.recover(node.Now().UnixMicro()); err != nil {
+		return nil, errors.Join(err, s.close())
+	}
+	if err := s.loadGapQueue(createdAt); err != nil {
 		return nil, errors.Join(err, s.close())
 	}
 	return s, nil
@@ -132,7 +145,7 @@ func (s *storage) scanLog(ctx context.Context, afterSeq int64, visit func(eventl
 }
 
 func (s *storage) close() error {
-	return errors.Join(s.log.Close(), s.db.Close(), s.witness.Close())
+	return errors.Join(s.log.Close(), s.recovery.log.Close(), s.db.Close(), s.witness.Close())
 }
 
 // LoadHead implements reposync.Sink.
@@ -195,7 +208,7 @@ func (s *storage) commitUpdate(batch *reposync.Batch, update *pebble.Batch, opti
 
 func (s *storage) buildUpdate(batch *reposync.Batch) (update *pebble.Batch, frameCount int, err error) {
 	update = s.db.NewBatch()
-	if err := s.seals.moveToBatch(s.db, update); err != nil {
+	if err := errors.Join(s.seals.moveToBatch(s.db, update), s.gaps.observeChanges(batch.Changes, update)); err != nil {
 		return nil, 0, err
 	}
 	var key, value []byte

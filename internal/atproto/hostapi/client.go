@@ -54,28 +54,41 @@ func (c Client) ListChangedRepos(ctx context.Context, cursor string, limit int, 
 	}
 	defer xrpc.DiscardBody(response)
 	// Every relay and view decodes one head for each commit, and encoding/json takes twice as long.
-	var page ChangedRepos
+	var page struct {
+		ChangedRepos
+		More *bool `json:"more"`
+	}
+	page.Repos = []Head{{}} // It remains if the response lacks the field.
 	if err := jsonv2.UnmarshalRead(http.MaxBytesReader(nil, response.Body, xrpc.MaxResponseBodyBytes), &page); err != nil {
 		return ChangedRepos{}, fmt.Errorf("decoding the response of %s: %w", MethodListChangedRepos, err)
 	}
-	return page, nil
+	if len(page.Repos) == 1 && page.Repos[0].DID == "" || page.Cursor == "" || page.More == nil {
+		return ChangedRepos{}, fmt.Errorf("the response of %s lacks one of repos, cursor and more", MethodListChangedRepos)
+	}
+	page.ChangedRepos.More = *page.More
+	return page.ChangedRepos, nil
 }
 
 // GetHeads returns the signed head and the status of each DID, in order.
 func (c Client) GetHeads(ctx context.Context, dids []ids.DID) ([]SignedHead, error) {
-	var output SignedHeads
+	var output struct{ Heads []json.RawMessage }
 	if err := c.XRPC.Procedure(ctx, MethodGetHeads, DIDBatch{DIDs: dids}, &output); err != nil {
 		return nil, err
 	}
 	if len(output.Heads) != len(dids) {
 		return nil, fmt.Errorf("getHeads returned %d heads, expected %d", len(output.Heads), len(dids))
 	}
-	for index, head := range output.Heads {
-		if head.DID != dids[index] {
+	heads := make([]SignedHead, len(dids))
+	for index, encoded := range output.Heads {
+		head, err := decodeHeader(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("the head of %s from getHeads: %w", dids[index], err)
+		}
+		if heads[index] = head.SignedHead; head.DID != dids[index] {
 			return nil, fmt.Errorf("getHeads returned %s at index %d, expected %s", head.DID, index, dids[index])
 		}
 	}
-	return output.Heads, nil
+	return heads, nil
 }
 
 // SectionVisitor receives one repository of a batch response. It need not read all of the data.
@@ -127,30 +140,23 @@ func (c Client) visitSections(ctx context.Context, nsid string, input any, dids 
 
 // ListRepos returns one page of com.atproto.sync.listRepos (limit at most 1,000).
 func (c Client) ListRepos(ctx context.Context, cursor string, limit int) (RepoList, error) {
-	page := RepoList{Repos: []ListedRepo{{}}} // The entry without a DID remains if the response lacks the field.
-	if err := c.XRPC.Query(ctx, "com.atproto.sync.listRepos", buildPageParams(cursor, limit), &page); err != nil {
-		return RepoList{}, err
-	}
-	if len(page.Repos) == 1 && page.Repos[0].DID == "" {
-		return RepoList{}, fmt.Errorf("the listRepos response of %s has no list of repositories", c.XRPC.BaseURL)
-	}
-	return page, nil
+	return query[RepoList](ctx, c, "com.atproto.sync.listRepos", buildPageParams(cursor, limit), "repos")
 }
 
 // GetRepoStatus calls com.atproto.sync.getRepoStatus. An unknown DID gives RepoNotFound.
 func (c Client) GetRepoStatus(ctx context.Context, did ids.DID) (RepoStatus, error) {
-	return query[RepoStatus](ctx, c, "com.atproto.sync.getRepoStatus", url.Values{"did": {string(did)}})
+	return query[RepoStatus](ctx, c, "com.atproto.sync.getRepoStatus", url.Values{"did": {string(did)}}, "active")
 }
 
 // GetLatestCommit calls com.atproto.sync.getLatestCommit. An inactive repository gives
 // RepoDeactivated, RepoTakendown or RepoSuspended.
 func (c Client) GetLatestCommit(ctx context.Context, did ids.DID) (LatestCommit, error) {
-	return query[LatestCommit](ctx, c, "com.atproto.sync.getLatestCommit", url.Values{"did": {string(did)}})
+	return query[LatestCommit](ctx, c, "com.atproto.sync.getLatestCommit", url.Values{"did": {string(did)}}, "cid", "rev")
 }
 
 // DescribeServer calls com.atproto.server.describeServer.
 func (c Client) DescribeServer(ctx context.Context) (ServerDescription, error) {
-	return query[ServerDescription](ctx, c, "com.atproto.server.describeServer", nil)
+	return query[ServerDescription](ctx, c, "com.atproto.server.describeServer", nil, "availableUserDomains")
 }
 
 // GetRepo returns the CAR export of a repository. The caller closes it.
@@ -173,9 +179,9 @@ func (c Client) openCAR(ctx context.Context, nsid string, params url.Values) (io
 	return response.Body, nil
 }
 
-func query[Output any](ctx context.Context, c Client, nsid string, params url.Values) (Output, error) {
+func query[Output any](ctx context.Context, c Client, nsid string, params url.Values, requiredFields ...string) (Output, error) {
 	var output Output
-	err := c.XRPC.Query(ctx, nsid, params, &output)
+	err := c.XRPC.Query(ctx, nsid, params, xrpc.RequireFields(&output, requiredFields...))
 	return output, err
 }
 

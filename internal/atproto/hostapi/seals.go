@@ -2,6 +2,7 @@ package hostapi
 
 import (
 	"context"
+	"net/url"
 
 	"mumble.social/mumble/internal/atproto/ids"
 )
@@ -25,5 +26,18 @@ type SealList struct {
 func (c Client) ListSeals(ctx context.Context, hostname, cursor string) (SealList, error) {
 	params := buildPageParams(cursor, 0)
 	params.Set("hostname", hostname)
-	return query[SealList](ctx, c, MethodListSeals, params)
+	return query[SealList](ctx, c, MethodListSeals, params, "seals")
+}
+
+// MaxSealBatchSize is the number of accounts in one GetSeals request.
+const MaxSealBatchSize = 100
+
+// GetSeals returns the current seals that the host at hostname has for dids.
+func (c Client) GetSeals(ctx context.Context, hostname string, dids []ids.DID) ([]ListedSeal, error) {
+	params := url.Values{"hostname": {hostname}}
+	for _, did := range dids {
+		params.Add("dids", string(did))
+	}
+	page, err := query[SealList](ctx, c, MethodListSeals, params, "seals")
+	return page.Seals, err
 }

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 // The responses of getCommits and getRepos are sequences of sections, one for each requested
@@ -117,10 +119,18 @@ func (r *SectionReader) NextSection() (SectionHeader, error) {
 	if err != nil {
 		return header, err
 	}
-	if err := json.Unmarshal(encoded, &header); err != nil {
+	if header, err = decodeHeader(encoded); err != nil {
 		return header, fmt.Errorf("decode section header: %w", err)
 	}
 	return header, nil
+}
+
+// decodeHeader also decodes a SignedHead.
+func decodeHeader(encoded []byte) (header SectionHeader, err error) {
+	if err = json.Unmarshal(encoded, &header); err == nil && !header.Active {
+		err = xrpc.RequireFields(&header, "active").UnmarshalJSON(encoded)
+	}
+	return header, err
 }
 
 // NextChunk returns the next chunk in a new slice, or io.EOF at the end of the section.

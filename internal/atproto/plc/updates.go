@@ -9,6 +9,7 @@ import (
 	"net/http"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 // UpdatePage is the response of /export/updates, an extension that lets a host
@@ -60,6 +61,6 @@ func (c Client) fetchUpdatePage(ctx context.Context, afterSeq int64) (page Updat
 	if err != nil {
 		return page, err
 	}
-	err = json.Unmarshal(body, &page)
+	err = json.Unmarshal(body, xrpc.RequireFields(&page, "dids", "seq"))
 	return page, err
 }

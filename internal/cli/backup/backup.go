@@ -27,6 +27,7 @@ import (
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 const (
@@ -61,7 +62,7 @@ func (b Backup) Update(ctx context.Context, host *client.Client) (summary Summar
 		return summary, err
 	}
 	var preferences json.RawMessage
-	if err := host.Query(ctx, "app.bsky.actor.getPreferences", nil, &preferences); err != nil {
+	if err := host.Query(ctx, "app.bsky.actor.getPreferences", nil, xrpc.RequireFields(&preferences, "preferences")); err != nil {
 		return summary, err
 	}
 	if err := renameio.WriteFile(filepath.Join(b.Directory, preferencesFileName), preferences, 0o600); err != nil {
@@ -73,7 +74,7 @@ func (b Backup) Update(ctx context.Context, host *client.Client) (summary Summar
 			Cursor string    `json:"cursor"`
 		}
 		params.Set("did", host.Session().DID)
-		err := host.Query(ctx, "com.atproto.sync.listBlobs", params, &page)
+		err := host.Query(ctx, "com.atproto.sync.listBlobs", params, xrpc.RequireFields(&page, "cids"))
 		return page.CIDs, page.Cursor, err
 	}
 	summary.BlobCount, summary.MissingBlobs, err = b.transferBlobs("Downloading", listPage, func(blob cid.CID) error {
@@ -105,7 +106,7 @@ func (b Backup) updateRepository(ctx context.Context, host *client.Client) (Repo
 		return Repository{}, fmt.Errorf("%s holds a backup of %s, not of %s; use another directory", b.Directory, stored.Commit.DID, session.DID)
 	}
 	var latest hostapi.LatestCommit
-	if err := host.Query(ctx, "com.atproto.sync.getLatestCommit", url.Values{"did": {session.DID}}, &latest); err != nil {
+	if err := host.Query(ctx, "com.atproto.sync.getLatestCommit", url.Values{"did": {session.DID}}, xrpc.RequireFields(&latest, "cid", "rev")); err != nil {
 		return Repository{}, err
 	}
 	if latest.Rev < stored.Commit.Rev {
@@ -140,7 +141,7 @@ func (b Backup) RestoreAttachments(ctx context.Context, host *client.Client, ski
 			} `json:"blobs"`
 			Cursor string `json:"cursor"`
 		}
-		err = host.Query(ctx, "com.atproto.repo.listMissingBlobs", params, &page)
+		err = host.Query(ctx, "com.atproto.repo.listMissingBlobs", params, xrpc.RequireFields(&page, "blobs"))
 		for _, blob := range page.Blobs {
 			blobs = append(blobs, blob.CID)
 		}

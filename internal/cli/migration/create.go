@@ -101,7 +101,7 @@ func CanStartOver(ctx context.Context, directory plc.Client, did ids.DID, state 
 
 func (m *migration) checkSourceIsComplete(ctx context.Context) error {
 	var status struct{ LacksCommits bool }
-	err := m.Source.Query(ctx, checkAccountStatusNSID, nil, &status)
+	err := m.Source.Query(ctx, checkAccountStatusNSID, nil, xrpc.RequireFields(&status, "activated"))
 	if status.LacksCommits {
 		return errors.New("the old host lost the account's last commits in a restore; use a backup that has them, or give them up with activateAccount there")
 	}

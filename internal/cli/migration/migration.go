@@ -20,6 +20,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 const (
@@ -212,7 +213,7 @@ func (m *migration) activateAccount(ctx context.Context) error {
 // completeAndActivate first uploads what the new host lacks, which it may have lost in a restore.
 func (m *migration) completeAndActivate(ctx context.Context) error {
 	var status struct{ Activated bool }
-	if err := m.destination.Query(ctx, checkAccountStatusNSID, nil, &status); err != nil {
+	if err := m.destination.Query(ctx, checkAccountStatusNSID, nil, xrpc.RequireFields(&status, "activated")); err != nil {
 		return err
 	}
 	if !status.Activated {

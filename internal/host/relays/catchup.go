@@ -71,6 +71,9 @@ func (s *Service) catchUp(ctx context.Context, relayURLs []string, startedAt tim
 		if err := visitRelays(c.replayStream); err != nil {
 			return err
 		}
+		if err := visitRelays(c.fillGaps); err != nil {
+			return err
+		}
 	}
 	if err := c.restoreAccounts(); err != nil {
 		return err
@@ -81,12 +84,18 @@ func (s *Service) catchUp(ctx context.Context, relayURLs []string, startedAt tim
 	return nil
 }
 
+// lacksMethod reports whether err is a relay's response to an extension that it does not have.
+func lacksMethod(err error) bool {
+	refusal, ok := errors.AsType[*xrpc.Error](err)
+	return ok && (refusal.Status == http.StatusNotImplemented || refusal.Status == http.StatusNotFound)
+}
+
 func (c *comparison) readSeals(ctx context.Context, relay hostapi.Client) error {
 	for cursor := ""; ; {
 		pageContext, cancel := context.WithTimeout(ctx, pageTimeout)
 		page, err := relay.ListSeals(pageContext, netclient.Hostname(c.PublicURL), cursor)
 		cancel()
-		if refusal, ok := errors.AsType[*xrpc.Error](err); ok && cursor == "" && (refusal.Status == http.StatusNotImplemented || refusal.Status == http.StatusNotFound) {
+		if cursor == "" && lacksMethod(err) {
 			c.Logger.Warn("the relay keeps no seals, so it can return only commits", "relay", relay.XRPC.BaseURL)
 			return nil
 		}

@@ -18,8 +18,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/sync/stream"
 )
@@ -28,6 +30,7 @@ import (
 const MethodListSubscribers = "social.mumble.admin.listSubscribers"
 
 const (
+	sealPageSize   = 200
 	requestTimeout = 2 * time.Second
 	// crawlRenewalInterval is how often a relay that has accepted a crawl request gets another, in case it lost its state.
 	crawlRenewalInterval = 5 * time.Minute
@@ -62,8 +65,7 @@ func Register(b *backend.Backend, relayURLs []string) *Service {
 
 // listSeals lets a relay copy the seals whose events it has missed.
 func (s *Service) listSeals(w http.ResponseWriter, r *http.Request) error {
-	const pageSize = 200
-	seals, err := s.Store.ListSeals(r.URL.Query().Get("cursor"), pageSize)
+	seals, err := s.selectSeals(r.URL.Query())
 	if err != nil {
 		return err
 	}
@@ -74,10 +76,35 @@ func (s *Service) listSeals(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	if len(seals) == pageSize {
-		page.Cursor = string(page.Seals[pageSize-1].DID)
+	if len(seals) == sealPageSize {
+		page.Cursor = string(page.Seals[sealPageSize-1].DID)
 	}
 	return xrpc.WriteJSON(w, page)
+}
+
+func (s *Service) selectSeals(query url.Values) (seals []*state.Seal, err error) {
+	if !query.Has("dids") {
+		return s.Store.ListSeals(query.Get("cursor"), sealPageSize)
+	}
+	if len(query["dids"]) > hostapi.MaxSealBatchSize {
+		return nil, xrpc.InvalidRequest("dids has %d items; the limit is %d", len(query["dids"]), hostapi.MaxSealBatchSize)
+	}
+	for _, text := range query["dids"] {
+		did, err := ids.ParseDID(text)
+		if err != nil {
+			return nil, xrpc.InvalidRequest("dids: %v", err)
+		}
+		predecessor := append([]byte(text), 0xff) // No other DID sorts between it and did.
+		predecessor[len(text)-1]--
+		found, err := s.Store.ListSeals(string(predecessor), 1)
+		if err != nil {
+			return nil, err
+		}
+		if len(found) == 1 && found[0].Account.DID == did {
+			seals = append(seals, found[0])
+		}
+	}
+	return seals, nil
 }
 
 // NewCrawlRequester returns a function that asks each relay to subscribe, unless it has recently agreed to.
@@ -135,7 +162,15 @@ type RelayStatus struct {
 func (s *Service) fetchStatuses(ctx context.Context) []RelayStatus {
 	statuses := make([]RelayStatus, len(s.relayURLs))
 	results := s.callRelays(ctx, func(ctx context.Context, index int, relay xrpc.Client) error {
-		err := relay.Query(ctx, "com.atproto.sync.getHostStatus", url.Values{"hostname": {netclient.Hostname(s.PublicURL)}}, &statuses[index])
+		var output struct {
+			Hostname string `json:"hostname"`
+			RelayStatus
+		}
+		params := url.Values{"hostname": {netclient.Hostname(s.PublicURL)}}
+		err := relay.Query(ctx, "com.atproto.sync.getHostStatus", params, &output)
+		if statuses[index] = output.RelayStatus; err == nil && output.Hostname == "" && output.RelayStatus == (RelayStatus{}) {
+			return errors.New("the response of getHostStatus describes no host")
+		}
 		if xrpc.HasErrorName(err, "HostNotFound") {
 			statuses[index].Status = "unknown"
 			return nil

@@ -34,9 +34,7 @@ var (
 // replayStream applies the missing commits in all that the relay retains. The stream is the one method that every relay
 // has, and that has no limit.
 func (c *comparison) replayStream(ctx context.Context, relay hostapi.Client) error {
-	replayer := &commit.Replayer{Committer: c.Committer, Publish: true, Accept: func(change *commit.Change, checked repo.Checked) error {
-		return c.acceptOwnCommit(ctx, change, checked)
-	}}
+	replayer := c.newReplayer(ctx)
 	var cursor int64
 	for len(c.missingRevs) > 0 {
 		previousCursor := cursor
@@ -49,6 +47,12 @@ func (c *comparison) replayStream(ctx context.Context, relay hostapi.Client) err
 		}
 	}
 	return nil
+}
+
+func (c *comparison) newReplayer(ctx context.Context) *commit.Replayer {
+	return &commit.Replayer{Committer: c.Committer, Publish: true, Accept: func(change *commit.Change, checked repo.Checked) error {
+		return c.acceptOwnCommit(ctx, change, checked)
+	}}
 }
 
 // replayError is a failure of this host, after which missingRevs may lack repositories whose commits were not stored.
@@ -81,9 +85,11 @@ func (c *comparison) readBacklog(ctx context.Context, relayURL string, cursor *i
 		var summary firehose.Summary
 		for _, frame := range frames {
 			summary, _ = firehose.Peek(frame) // The replayer rejects a malformed frame.
-			if err := c.replayFrame(replayer, summary, frame); err != nil {
-				failure = replayError{err}
-				return failure
+			if _, isMissing := c.missingRevs[summary.DID]; isMissing && summary.Rev != 0 {
+				if err := c.replayFrame(replayer, summary, frame); err != nil {
+					failure = replayError{err}
+					return failure
+				}
 			}
 			*cursor = max(*cursor, summary.Seq)
 		}
@@ -94,19 +100,19 @@ func (c *comparison) readBacklog(ctx context.Context, relayURL string, cursor *i
 }
 
 func (c *comparison) replayFrame(replayer *commit.Replayer, summary firehose.Summary, frame []byte) error {
-	missingRev, isMissing := c.missingRevs[summary.DID]
-	if !isMissing || summary.Rev == 0 {
-		return nil
-	}
 	if err := replayer.Add(frame); errors.Is(err, commit.ErrNotReplayable) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if c.commitCount++; summary.Rev >= missingRev {
-		delete(c.missingRevs, summary.DID)
-	}
+	c.noteRecovered(summary.DID, summary.Rev)
 	return nil
+}
+
+func (c *comparison) noteRecovered(did ids.DID, rev ids.TID) {
+	if c.commitCount++; rev >= c.missingRevs[did] {
+		delete(c.missingRevs, did)
+	}
 }
 
 func (c *comparison) acceptOwnCommit(ctx context.Context, change *commit.Change, checked repo.Checked) error {

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 
@@ -40,13 +41,16 @@ func Register(b *backend.Backend) {
 			return err
 		}
 		// The owner vouches for the contents, which may be from a backup under a former key. Activation signs them again.
-		return importArchive(r.Context(), b, account.DID, body, func(repo.Head) error { return nil })
+		return importArchive(r.Context(), b, account.DID, body, acceptAnyHead)
 	}
 	limit := backend.LimitConcurrency("imports", MaxConcurrentImports)
 	b.Router.Procedure("com.atproto.repo.importRepo", b.Store.ServeUpdate(limit(b.Authenticate(importRepo))))
 }
 
 func checkImportable(account *state.Repo) error {
+	if account.Deleted {
+		return state.NewRepoNotFound(string(account.DID))
+	}
 	if !account.Deactivated {
 		return xrpc.InvalidRequest("an import replaces the whole repository of %s; call deactivateAccount first", account.DID)
 	}
@@ -55,6 +59,29 @@ func checkImportable(account *state.Repo) error {
 
 // importArchive replaces the repository of a deactivated account, atomically, if accept allows its head.
 func importArchive(ctx context.Context, b *backend.Backend, did ids.DID, archive io.Reader, accept func(repo.Head) error) error {
+	return replaceRepo(ctx, b, did, archive, accept, func(change *commit.Change, _ repo.Head) error {
+		change.Account.RevisionFloor = cmp.Or(change.Account.RevisionFloor, change.Current.Rev)
+		return checkImportable(change.Current)
+	})
+}
+
+// RestoreArchive replaces a repository with a later export of this host, atomically, and publishes its head.
+// accept is that of a commit.Replayer. The error for an invalid archive is InvalidRequest.
+func RestoreArchive(ctx context.Context, b *backend.Backend, did ids.DID, archive io.Reader, accept func(*commit.Change, repo.Checked) error) error {
+	return replaceRepo(ctx, b, did, archive, acceptAnyHead, func(change *commit.Change, head repo.Head) error {
+		if head.Commit.Rev <= change.Current.Rev {
+			return fmt.Errorf("%w: the export has rev=%s, expected above %s", commit.ErrNotReplayable, head.Commit.Rev, change.Current.Rev)
+		}
+		change.IsRecovery = true
+		change.Events = append(change.Events, state.Event{Frame: head.NewSyncEvent(0, b.Committer.Clock.Now()).Append(nil)})
+		return accept(change, repo.Checked{Head: head})
+	})
+}
+
+func acceptAnyHead(repo.Head) error { return nil }
+
+// replaceRepo stages an archive whose head accept allows, and then switches to it with the change that modify completes.
+func replaceRepo(ctx context.Context, b *backend.Backend, did ids.DID, archive io.Reader, accept func(repo.Head) error, modify func(*commit.Change, repo.Head) error) error {
 	snapshot, err := repo.ReadSnapshot(archive, repo.SnapshotOptions{})
 	if err != nil {
 		return convertArchiveError(err)
@@ -71,12 +98,13 @@ func importArchive(ctx context.Context, b *backend.Backend, did ids.DID, archive
 	if err != nil {
 		return convertArchiveError(err)
 	}
-	_, err = b.UpdateAccount(did, func(change *commit.Change) error {
+	_, err = b.Committer.Update(did, func(change *commit.Change) error {
 		staging.Publish(change.Command)
-		change.DeletePrefix(change.Current.Storage.Prefix())
+		if change.Current.Commit.Defined() {
+			change.DeletePrefix(change.Current.Storage.Prefix())
+		}
 		change.Head = &head
-		change.Account.RevisionFloor = cmp.Or(change.Account.RevisionFloor, change.Current.Rev)
-		return checkImportable(change.Current)
+		return modify(change, snapshot.Head)
 	})
 	return err
 }

@@ -24,6 +24,7 @@ type identitySource interface {
 	Lookup(did ids.DID) (identity.Identity, bool)
 	FormerKeys(did ids.DID) []signing.PublicKey
 	ChangesSince(afterSeq int64, limit int) ([]identity.Identity, int64, error)
+	ListWebIdentities(after ids.DID, limit int) ([]identity.Identity, error)
 	Seq() int64
 	MayLag() bool
 	LastBarrierStart() time.Time

@@ -70,6 +70,9 @@ type Config struct {
 	// OnSeal, if set, receives each firehose.Account.Seal of a host's stream before the stream's cursor passes it.
 	// isAdmitted means that this is the account's current host, and within its quota. It must not block.
 	OnSeal func(hostURL string, did ids.DID, seal []byte, isAdmitted bool)
+	// OnSkippedFrame, if set, receives each #commit and #sync of an account's current host that is not applied on
+	// delivery, valid or not. It must not block, or retain frame.
+	OnSkippedFrame func(did ids.DID, rev ids.TID, frame []byte)
 }
 
 // Engine verifies and orders the repositories of one slot range, and writes them to a Sink.

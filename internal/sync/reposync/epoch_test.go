@@ -136,13 +136,18 @@ func TestHandleChangeKeepsTheEpoch(t *testing.T) {
 
 // webIdentity serves the document of a did:web for whichever repository is current.
 type webIdentity struct {
-	did     ids.DID
-	current atomic.Pointer[hostedRepo] // Nil makes requests hang.
+	isRemoved atomic.Bool
+	did       ids.DID
+	current   atomic.Pointer[hostedRepo] // Nil makes requests hang.
 }
 
 func startWebIdentity(t *testing.T) *webIdentity {
 	web := &webIdentity{}
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if web.isRemoved.Load() {
+			http.NotFound(w, r)
+			return
+		}
 		hosted := web.current.Load()
 		if hosted == nil {
 			select {

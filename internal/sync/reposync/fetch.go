@@ -60,6 +60,7 @@ func (r *repairRequest) fetchHeads(ctx context.Context) error {
 		case heads[i].Status == hostapi.StatusNotFound:
 			answer.status, answer.notFound = StatusDeleted, true
 		}
+		job.reportsDeletion = answer.status == StatusDeleted
 		job.observe = func(now time.Time) { job.entry.observeHostHead(job.ticket, answer, now) }
 	}
 	r.answeredCount = len(r.jobs)

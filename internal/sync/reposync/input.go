@@ -302,6 +302,9 @@ func (g *ingestion) deliverCommit(in *input, now time.Time) bool {
 		commit.source, commit.isBulk, commit.fromHost = in.source, in.isBulk, in.source.host != nil
 		entry.observeCommit(commit, g.mayHold(commit), now)
 	}
+	if in.source.host != nil && in.summary.Rev > entry.head.Rev && g.config.OnSkippedFrame != nil {
+		g.config.OnSkippedFrame(entry.did, in.summary.Rev, in.frame)
+	}
 	return true
 }
 

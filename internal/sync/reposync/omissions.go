@@ -9,6 +9,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/sync/identity"
 )
 
 // A standard host lists no deleted account, and a reinstalled host none that it has lost. So a complete
@@ -92,22 +93,35 @@ func (u *headAudit) checkOmitted(listings map[string]accountSet) error {
 			return fmt.Errorf("read identities after seq=%d: %w", seq, err)
 		}
 		seq, hasMore = nextSeq, len(identities) == identityPageSize
-		var omitted []ids.DID
-		for _, id := range identities {
-			if listed, hasListing := listings[id.Host]; hasListing {
-				if _, isListed := slices.BinarySearch(listed, hashAccount(id.DID)); !isListed {
-					omitted = append(omitted, id.DID)
-				}
-			}
-		}
-		err = u.updateRepos(omitted, func(_ int, entry *repoEntry, now time.Time) {
-			if entry.head.Exists() && entry.head.Active() {
-				entry.requestCheck(now, true)
-			}
-		})
-		if err != nil {
+		if err := u.checkOmittedIdentities(listings, identities); err != nil {
 			return err
 		}
 	}
+	for after := ids.DID(""); len(listings) > 0 && u.ctx.Err() == nil; {
+		identities, err := u.mirror.ListWebIdentities(after, identityPageSize)
+		if err != nil {
+			return fmt.Errorf("read did:web identities after %q: %w", after, err)
+		}
+		if err := u.checkOmittedIdentities(listings, identities); err != nil || len(identities) < identityPageSize {
+			return err
+		}
+		after = identities[len(identities)-1].DID
+	}
 	return nil
+}
+
+func (u *headAudit) checkOmittedIdentities(listings map[string]accountSet, identities []identity.Identity) error {
+	var omitted []ids.DID
+	for _, id := range identities {
+		if listed, hasListing := listings[id.Host]; hasListing {
+			if _, isListed := slices.BinarySearch(listed, hashAccount(id.DID)); !isListed {
+				omitted = append(omitted, id.DID)
+			}
+		}
+	}
+	return u.updateRepos(omitted, func(_ int, entry *repoEntry, now time.Time) {
+		if entry.head.Exists() && entry.head.Active() {
+			entry.requestCheck(now, true)
+		}
+	})
 }

@@ -118,7 +118,7 @@ func (out *writer) queueTransition(entry *repoEntry, step *transition) {
 		}
 	}
 	if !out.policy.storesRecords {
-		item.change.Frames = buildFrames(step, out.wallClock)
+		item.change.Frames, item.change.SkipsCommits = buildFrames(step, out.wallClock), step.cause == causeAdoption
 	}
 	if out.policy.subscribesToHosts {
 		out.hosts.countAccounts(&item.change, func(quota *accountQuota, delta int64) { quota.count += delta })

@@ -14,6 +14,7 @@ import (
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/sync/identity"
 )
 
 const (
@@ -32,6 +33,8 @@ type repairJob struct {
 	// set when the request ends, the request's own error is the failure.
 	failure error
 	observe func(now time.Time)
+	// reportsDeletion says that the answer is that the host does not have the account.
+	reportsDeletion bool
 	// snapshot is set from when the sink prepared it until the machine takes it.
 	snapshot *preparedSnapshot
 	export   *io.LimitedReader // Set once its export is being read.
@@ -181,7 +184,9 @@ func (r *repairRequest) deliverAnswers() (err error) {
 		}
 		for _, job := range jobs {
 			e.mirror.Lookup(job.entry.did) // Any disk read happens here, not under core.mu.
-			if cause := unconfirmed[job.entry.did]; cause != nil {
+			isDeletion := job.reportsDeletion || job.ticket.step == stepPurge
+			// A did:web without a document has no other host that could still serve it.
+			if cause := unconfirmed[job.entry.did]; cause != nil && !(isDeletion && errors.Is(cause, identity.ErrNotFound)) {
 				job.failure = &rejection{reasonUnconfirmedIdentity, cause.Error()}
 			}
 		}

@@ -84,4 +84,6 @@ type Change struct {
 	// Frames are the events that a plain Sink republishes, in order, with its own sequence
 	// numbers (firehose.AppendWithSeq).
 	Frames [][]byte
+	// SkipsCommits says that Frames announce Head with a #sync, without the commits that lead to it.
+	SkipsCommits bool
 }

@@ -82,10 +82,11 @@ func TestReplayWithReorderingIsAppliedInOrder(t *testing.T) {
 }
 
 func TestCorruptFirstCopyDoesNotSuppressTheValidOne(t *testing.T) {
-	n, account := startWithAccount(t, withoutAudit)
+	// The second relay omits 19 of the 20 commits, for which it is rightly demoted after MaxStreamLag.
+	n, account := startWithAccount(t, withoutAudit, withMaxStreamLag(time.Hour))
 	account.host.setDown(true)
 	var events []*firehose.Commit
-	for range minComparedCommits - 1 { // With more, the second relay would rightly be demoted for omitting them.
+	for range 20 {
 		events = append(events, account.commit(newPost()))
 		n.relays[0].publish(corrupt(events[len(events)-1]))
 	}

@@ -125,6 +125,10 @@ func (d *virtualDirectory) ChangesSince(int64, int) ([]identity.Identity, int64,
 	return nil, 0, nil
 }
 
+func (d *virtualDirectory) ListWebIdentities(ids.DID, int) ([]identity.Identity, error) {
+	return nil, nil
+}
+
 func (d *virtualDirectory) LastBarrierStart() time.Time { return time.Now().Add(-virtualRoundTrip) }
 
 func (d *virtualDirectory) MayLag() bool { return false }

@@ -1,0 +1,84 @@
+package relays
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/servicetoken"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/host/transfer"
+)
+
+// gapTimeout bounds the request for one repository, which may be as large as an import.
+const gapTimeout = time.Hour
+
+// fillGaps reads what a relay has besides its stream, for each repository that the streams have left incomplete.
+func (c *comparison) fillGaps(ctx context.Context, relay hostapi.Client) error {
+	for did := range c.missingRevs {
+		if err := c.fillGap(ctx, relay, did); lacksMethod(err) {
+			return nil // The repositories that no relay completes are fenced.
+		} else if err != nil {
+			return fmt.Errorf("reading the recovery data of %s: %w", did, err)
+		}
+	}
+	return nil
+}
+
+func (c *comparison) fillGap(ctx context.Context, relay hostapi.Client, did ids.DID) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, gapTimeout)
+	defer cancel()
+	selected := hostapi.RecoveryRange{DID: did}
+	var account *state.Account
+	if stored := c.Store.GetRepo(did); stored != nil {
+		account, selected.Since = stored.Account, max(stored.Rev, stored.RevisionFloor)
+	}
+	if seal := c.seals[did]; seal != nil {
+		account = seal.Account
+	}
+	now := c.Committer.Clock.Now()
+	claims := servicetoken.Claims{Issuer: did, Audience: string(did), Method: hostapi.MethodGetRecoveryData, IssuedAt: now.Unix(), ExpiresAt: now.Add(pageTimeout).Unix()}
+	if relay.XRPC.Token, err = servicetoken.Sign(claims, account.SigningKey); err != nil {
+		return err
+	}
+	replayer := c.newReplayer(ctx)
+	importExport := func(header hostapi.SectionHeader, archive *hostapi.SectionReader) error {
+		if header.Error != "" || account.OtherKey != "" { // The export of an account that has left is its new host's.
+			return nil
+		}
+		return c.importExport(ctx, did, archive, replayer)
+	}
+	replayFrames := func(_ hostapi.SectionHeader, frames *hostapi.SectionReader) error {
+		return transfer.ReplayFrames(frames, func(frame []byte) error {
+			// The relay's head may be below these frames, so they do not end at missingRevs.
+			if summary, _ := firehose.Peek(frame); summary.DID == did {
+				return c.replayFrame(replayer, summary, frame)
+			}
+			return nil
+		})
+	}
+	return cmp.Or(relay.GetRecoveryData(ctx, selected, importExport, replayFrames), replayer.Flush())
+}
+
+// importExport ignores a completely received export that is invalid, or that is not a later head of this host.
+func (c *comparison) importExport(ctx context.Context, did ids.DID, archive io.Reader, replayer *commit.Replayer) error {
+	err := transfer.RestoreArchive(ctx, c.Backend, did, archive, replayer.Accept)
+	switch {
+	case err == nil:
+		c.noteRecovered(did, c.Store.GetRepo(did).Rev)
+		return nil
+	case errors.Is(err, commit.ErrNotReplayable) || xrpc.HasErrorName(err, "InvalidRequest"):
+		c.Logger.Warn("ignoring a relay's export", "did", did, "error", err)
+		_, err = io.Copy(io.Discard, archive)
+		return err
+	}
+	return replayError{err}
+}
