@@ -20,6 +20,7 @@ import (
 	"mumble.social/mumble/internal/view/indexer"
 	"mumble.social/mumble/internal/view/indexer/remote"
 	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/labels"
 	"mumble.social/mumble/internal/view/query"
 	"mumble.social/mumble/internal/view/query/apphost"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -45,6 +46,11 @@ type Config struct {
 
 	// Web configures the browser client. Its DirectoryURL defaults to the node's.
 	Web web.Config
+
+	// Labels names the labelers that the node follows.
+	Labels labels.Config
+	// ServiceDirectoryURL resolves the did:plc of labelers and feed generators. The default is DirectoryURL, or else that of Web.
+	ServiceDirectoryURL string
 
 	// Apps is optional. Reads of an app fail until every partition has a member with its indexes.
 	Apps *apphost.Set
@@ -88,6 +94,11 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
+	queryConfig.Resolver = identity.NewResolver(node.Network, cmp.Or(config.ServiceDirectoryURL, config.DirectoryURL, config.Web.DirectoryURL))
+	if queryConfig.Labels, err = labels.Open(node, queryConfig.Resolver, config.Labels); err != nil {
+		return nil, errors.Join(err, view.Close())
+	}
+	view.services = append(view.services, queryConfig.Labels)
 	view.handles = newHandleReconciler(view.routing)
 	queryConfig.Routing, queryConfig.OnHandleVerified = view.routing, view.handles.addHandle
 	server, err := query.Open(node, queryConfig)

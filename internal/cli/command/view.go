@@ -1,13 +1,16 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"os"
 	"runtime/debug"
+	"strings"
 
 	"github.com/urfave/cli/v3"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/hugepage"
 	"mumble.social/mumble/internal/view"
@@ -27,6 +30,10 @@ func newViewCommand() *cli.Command {
 			newURLListFlag("indexer", "`URL` of any member of each partition; the others are discovered", false),
 			newViewSecretFlag(false),
 			&cli.StringFlag{Name: "compress", Value: "remote", Usage: "`CLIENTS` whose large responses are gzipped if they accept it: remote (not on loopback), all or none"},
+			&cli.StringSliceFlag{Name: "labeler", Usage: "`DID` of a labeler to follow, for the clients that ask for its labels"},
+			&cli.StringSliceFlag{Name: "default-labeler", Usage: "`DID` of a labeler to follow, whose labels and takedowns also apply to requests that name no labelers"},
+			newByteSizeFlag("labeler-bytes", "`SIZE` of the labels that are stored for each labeler", "4GiB"),
+			newURLFlag("service-directory", "`URL` of the directory that resolves labelers and feed generators (default: --directory, or else --web-directory)", false),
 			newURLFlag("web-directory", "`URL` of the directory as browsers reach it, for the web client (default: --directory)", false),
 			newURLListFlag("web-host", "`URL` of a host that the web client offers at sign-up (default: those of recently active accounts)", false),
 		)...),
@@ -66,6 +73,13 @@ func runView(ctx context.Context, command *cli.Command) error {
 		RetentionBytes:   getByteSize(command, "retention-bytes"),
 		RetentionAge:     command.Duration("retention-age"),
 	}
+	config.ServiceDirectoryURL, config.Labels.MaxBytes = getURL(command, "service-directory"), getByteSize(command, "labeler-bytes")
+	if config.Labels.Labelers, err = getLabelers(command, "labeler"); err != nil {
+		return err
+	}
+	if config.Labels.DefaultLabelers, err = getLabelers(command, "default-labeler"); err != nil {
+		return err
+	}
 	if config.Compression, err = query.ParseCompression(command.String("compress")); err != nil {
 		return newUsageError("--compress: %w", err)
 	}
@@ -83,6 +97,20 @@ func runView(ctx context.Context, command *cli.Command) error {
 	}
 	prepareViewHeap(ctx, config)
 	return runDaemon(ctx, command, func(node *daemon.Node) (daemon.Service, error) { return view.Open(node, config) })
+}
+
+func getLabelers(command *cli.Command, flag string) (dids []ids.DID, err error) {
+	for _, text := range command.StringSlice(flag) {
+		did, err := ids.ParseDID(strings.TrimSpace(text))
+		if err != nil {
+			return nil, newUsageError("--%s: %w", flag, err)
+		}
+		if did.IsPLC() && cmp.Or(getURL(command, "service-directory"), getURL(command, "directory"), getURL(command, "web-directory")) == "" {
+			return nil, newUsageError("--%s %s requires --directory or, on a query node, --service-directory", flag, did)
+		}
+		dids = append(dids, did)
+	}
+	return dids, nil
 }
 
 // prepareViewHeap sets the process-wide memory options of a view. The heap of a query node is its

@@ -49,7 +49,7 @@ type exchange struct {
 
 // queryService calls a method with the headers of the client's request, and passes on those of the response.
 func (x exchange) queryService(ctx context.Context, method string, params url.Values, output any) error {
-	token, err := x.issueToken(x.account, x.service.did, method, true)
+	token, err := x.authorizeCall(ctx, method, true)
 	if err != nil {
 		return err
 	}

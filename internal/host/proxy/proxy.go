@@ -5,7 +5,6 @@ package proxy
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"io"
 	"net/http"
 	"slices"
@@ -23,6 +22,7 @@ import (
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/sync/identity"
 )
 
 // Limits of proxied requests.
@@ -149,7 +149,7 @@ func (x exchange) serveMethod(ctx context.Context, method string) error {
 	case hasMutes && strings.HasPrefix(method, "app.bsky."):
 		return x.forwardWithMutes(ctx, method)
 	}
-	token, err := x.issueToken(x.account, x.service.did, method, isQuery)
+	token, err := x.authorizeCall(ctx, method, isQuery)
 	if err != nil {
 		return err
 	}
@@ -166,22 +166,11 @@ func (p *proxy) resolveService(ctx context.Context, reference string) (target, e
 	if err != nil {
 		return target{}, err
 	}
-	var document struct {
-		Service []struct {
-			ID              string
-			ServiceEndpoint any
-		}
+	service, err := identity.ParseService(encoded, did, serviceID)
+	if err != nil {
+		return target{}, xrpc.InvalidRequest("%v", err)
 	}
-	if err := json.Unmarshal(encoded, &document); err != nil {
-		return target{}, xrpc.InvalidRequest("the DID document of %s is malformed: %v", did, err)
-	}
-	for _, service := range document.Service {
-		endpoint, _ := service.ServiceEndpoint.(string)
-		if url, err := netclient.NormalizeURL(endpoint); err == nil && strings.TrimPrefix(service.ID, didText) == "#"+serviceID {
-			return target{did: didText, url: url}, nil
-		}
-	}
-	return target{}, xrpc.InvalidRequest("the DID document of %s has no service #%.100s with a URL", did, serviceID)
+	return target{did: didText, url: service.URL}, nil
 }
 
 func (p *proxy) issueToken(account *state.Repo, audience, method string, reusable bool) (string, error) {

@@ -3,12 +3,14 @@ package query
 import (
 	"context"
 	"errors"
+	"net/http"
 	"sync"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/view/labels"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/endpoint"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -25,6 +27,7 @@ type request struct {
 	minRevTimeout string
 	minPosition   string
 	client        string
+	header        http.Header
 }
 
 // exchange is one request and its response. Exchanges are pooled.
@@ -42,7 +45,9 @@ type exchange struct {
 	hasReachedPosition bool
 	hasTimedOut        bool
 	// withheld is the account for which the last assembly has to wait, or nil.
-	withheld *endpoint.WithheldError
+	withheld  *endpoint.WithheldError
+	labels    *labels.Selection
+	generator generatorCall
 	permits
 
 	reader cache.Reader
@@ -81,7 +86,7 @@ func (x *exchange) release() {
 	x.releaseAll()
 	x.releaseBody()
 	x.call.Reset(nil, "")
-	x.server, x.request = nil, request{}
+	x.server, x.request, x.labels, x.generator = nil, request{}, nil, generatorCall{}
 	exchangePool.Put(x)
 }
 
@@ -110,6 +115,9 @@ func (x *exchange) parseAndRespond(ctx context.Context) (err error) {
 	if x.minRevTimeout, err = parseMinRevTimeout(x.request.minRevTimeout); err != nil {
 		return err
 	}
+	if x.labels, err = x.server.labels.Select(x.request.header); err != nil {
+		return err
+	}
 	if err = x.awaitMinPosition(ctx); err != nil {
 		return err
 	}
@@ -134,7 +142,7 @@ func (x *exchange) parseAndRespond(ctx context.Context) (err error) {
 
 // attempt runs the endpoint against the current state, or returns errMustWait.
 func (x *exchange) attempt(ctx context.Context) error {
-	if err := x.read(ctx, x); err != nil || x.call.Finish == nil {
+	if err := x.assembleResponse(ctx); err != nil || x.call.Finish == nil {
 		return err
 	}
 	if err := x.beginFilling(ctx); err != nil {
@@ -151,6 +159,34 @@ func (x *exchange) attempt(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// assembleResponse repeats the assembly until it has what it needs from outside the cache too.
+func (x *exchange) assembleResponse(ctx context.Context) error {
+	for {
+		err := x.read(ctx, x)
+		switch {
+		case errors.Is(err, viewstate.ErrUnavailable):
+		case x.labels.HasMissed():
+			err = x.loadUncached(ctx)
+		case errors.Is(err, errMustCallGenerator):
+			err = x.callGenerator(ctx)
+		default:
+			return err
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// loadUncached reads missed labels first, because they can change what the handler asks for.
+func (x *exchange) loadUncached(ctx context.Context) (err error) {
+	if err := x.PrepareToWait(ctx); err != nil {
+		return err
+	}
+	defer x.endFilling()
+	return x.labels.LoadMisses()
 }
 
 func (x *exchange) read(ctx context.Context, assembler cache.Assembler) error {
@@ -174,7 +210,7 @@ func (x *exchange) FinishWait(ctx context.Context) error { return x.beginLaterTu
 func (x *exchange) Assemble(reader *cache.Reader) error {
 	x.acquireBody(reader.IsLong())
 	x.call.Reset(reader, x.request.params)
-	x.viewerRev, x.identityAge = 0, reader.IdentityAge()
+	x.call.Labels, x.viewerRev, x.identityAge = x.labels, 0, reader.IdentityAge()
 	isAllMet := x.checkMinRevs(reader)
 	if x.token != nil {
 		if err := x.applyViewer(reader); err != nil {
@@ -201,6 +237,12 @@ func (x *exchange) runHandler() error {
 		if err := x.call.RequireViewer(); err != nil {
 			return err
 		}
+	}
+	switch x.endpoint.NSID {
+	case getFeedMethod:
+		return x.getFeed()
+	case getFeedGeneratorMethod:
+		return x.getFeedGenerator()
 	}
 	return x.endpoint.Handle(&x.call)
 }

@@ -8,6 +8,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/ratelimit"
+	"mumble.social/mumble/internal/view/labels"
 	"mumble.social/mumble/internal/view/query/endpoint"
 )
 
@@ -54,6 +55,7 @@ func (s *Server) newHandler(method endpoint.Endpoint) http.HandlerFunc {
 		start := time.Now()
 		x, err := s.admitExchange(ctx, &method, request{
 			client:        ratelimit.GetClientKey(r),
+			header:        r.Header,
 			minPosition:   getHeader(r, headerMinPosition),
 			params:        endpoint.Params(r.URL.RawQuery),
 			authorization: getHeader(r, "Authorization"),
@@ -115,6 +117,9 @@ func (x *exchange) setHeaders(w http.ResponseWriter) {
 	setHeader(w, headerIdentityAge, strconv.FormatInt(x.identityAge.Milliseconds(), 10))
 	if x.hasReachedPosition {
 		setHeader(w, headerPosition, x.server.cache.PositionToken())
+	}
+	if x.labels != nil {
+		setHeader(w, labels.ContentHeader, x.labels.ContentHeader())
 	}
 	if x.viewerRev != 0 {
 		setHeader(w, headerViewerRev, x.viewerRev.String())

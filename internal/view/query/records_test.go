@@ -66,7 +66,7 @@ func TestEveryKindOfEmbeddedRecordHasAView(t *testing.T) {
 	alice, bob, blocker := network.CreateAccount("alice"), network.CreateAccount("bob"), network.CreateAccount("blocker")
 	blocker.Create(bsky.BlockCollection, object{"subject": string(alice.DID)})
 	facet := object{"index": object{"byteStart": 0, "byteEnd": 2}, "features": []any{object{"$type": "app.bsky.richtext.facet#tag", "tag": "a"}}}
-	generator := alice.Create(bsky.GeneratorCollection, object{"did": "did:web:feed.test", "displayName": "Feed", "description": "#a", "descriptionFacets": []any{object{}, facet}})
+	generator := alice.Create(bsky.GeneratorCollection, object{"did": "did:example:feed", "displayName": "Feed", "description": "#a", "descriptionFacets": []any{object{}, facet}})
 	list, items := createList(alice, "curatelist", bob)
 	bob.Create(bsky.ListItemCollection, object{"list": list, "subject": string(alice.DID)}) // Only the owner can add to a list.
 	pack := alice.Create(bsky.StarterPackCollection, object{"name": "Pack", "list": list})

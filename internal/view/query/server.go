@@ -13,10 +13,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/view/feedgen"
+	"mumble.social/mumble/internal/view/labels"
 	"mumble.social/mumble/internal/view/query/apphost"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/endpoint"
@@ -37,6 +41,10 @@ type Config struct {
 	Routing *viewstate.Routing
 	// Apps are served besides the standard endpoints. The partitions' schema must be Apps.Indexes.
 	Apps *apphost.Set
+	// Labels is optional. The caller runs it.
+	Labels *labels.Set
+	// Resolver finds feed generators. Without it, none is called.
+	Resolver *identity.Resolver
 	// CacheBytes bounds the cached data. The default is DefaultCacheBytes.
 	CacheBytes  int64
 	Compression Compression
@@ -52,6 +60,9 @@ type Server struct {
 	tokens  *tokenCache
 	metrics *metrics
 	limits  limits
+
+	labels     *labels.Set
+	generators *feedgen.Client
 
 	indexNames []string
 	isWarm     atomic.Bool
@@ -73,6 +84,8 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 	s := &Server{
 		node:        node,
 		compression: config.Compression,
+		labels:      cmp.Or(config.Labels, new(labels.Set)),
+		generators:  feedgen.NewClient(node.Network, config.Resolver),
 		cache: cache.New(cache.Config{
 			Routing:          config.Routing,
 			Indexes:          config.Apps.Indexes(),
@@ -89,9 +102,10 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 	for _, index := range config.Apps.Indexes() {
 		s.indexNames = append(s.indexNames, index.Name)
 	}
-	for _, method := range append(endpoint.ListStandard(), config.Apps.ListEndpoints(node.DID, node.Now)...) {
+	for _, method := range slices.Concat(endpoint.ListStandard(), endpoint.ListLabelEndpoints(s.labels), config.Apps.ListEndpoints(node.DID, node.Now)) {
 		s.registerEndpoint(method)
 	}
+	s.registerEndpoint(endpoint.NewGetRecord(node.DID))
 	node.Router.Procedure("app.bsky.notification.updateSeen", rejectUpdateSeen)
 	node.Router.HandleFunc("GET /.well-known/did.json", s.serveDIDDocument)
 	return s, nil

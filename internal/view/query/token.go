@@ -14,6 +14,7 @@ import (
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/activetime"
+	"mumble.social/mumble/internal/view/feedgen"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/endpoint"
 )
@@ -81,13 +82,15 @@ func (x *exchange) authenticate(ctx context.Context) (*verifiedToken, error) {
 }
 
 // checkClaims lets a token that names no method authorize every method of this view, all of which only read.
-// A standard host authorizes getFeed with a token for the call that a view would make to the feed's generator.
+// A host authorizes getFeed with a token for the call to the feed's generator, whose audience getFeed checks.
 func (x *exchange) checkClaims(claims *servicetoken.Claims) error {
-	method := x.endpoint.NSID
-	if claims.Method == "" || (method == "app.bsky.feed.getFeed" && claims.Method == "app.bsky.feed.getFeedSkeleton") {
-		method = claims.Method
+	method, audience := x.endpoint.NSID, x.server.node.DID
+	if claims.Method == "" {
+		method = ""
+	} else if method == getFeedMethod && claims.Method == feedgen.SkeletonMethod {
+		method, audience = claims.Method, claims.Audience
 	}
-	return claims.Check(x.server.node.Now(), method, x.server.node.DID, serviceIDs...)
+	return claims.Check(x.server.node.Now(), method, audience, serviceIDs...)
 }
 
 func isUnauthorized(err error) bool {

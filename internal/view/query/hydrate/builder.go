@@ -9,6 +9,7 @@ import (
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/labels"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -16,6 +17,8 @@ import (
 // Builder appends JSON to Body.
 type Builder struct {
 	Reader *cache.Reader
+	// Labels is nil unless the request accepts a labeler that the view follows.
+	Labels *labels.Selection
 	Body   []byte
 	// SegmentEnds divides Body into parts that other responses are likely to have too.
 	SegmentEnds []int

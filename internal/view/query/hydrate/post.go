@@ -46,7 +46,7 @@ func (b *Builder) ResolvePost(ref *cache.Ref, uri string) Post {
 	}
 	switch post.Author = b.Reader.Author(post.Content); {
 	case post.Author == nil:
-	case !post.Author.Visible:
+	case !b.IsShown(post.Author) || b.Labels.IsRedacted(uri):
 		post.State = PostNotFound
 	case b.HasBlock(post.Author):
 		post.State = PostBlocked
@@ -90,6 +90,7 @@ func (b *Builder) AppendPostView(post *Post) {
 // appendPostMembers appends the members of a postView, and its closing brace.
 func (b *Builder) appendPostMembers(post *Post) {
 	b.Append(post.Content.Fields)
+	b.MergeLabels(len(b.Body)-len(post.Content.Fields), post.URI)
 	b.appendAuthorAndCounts(post)
 	if hasEmbed(post) {
 		b.Append(`,"embed":`)
@@ -178,7 +179,9 @@ func (b *Builder) appendQuote(post *Post, depth int) {
 		return
 	}
 	b.Append(`{"$type":"app.bsky.embed.record#viewRecord",`)
+	start := len(b.Body)
 	b.Body = quoted.Content.AppendEmbeddedFields(b.Body)
+	b.MergeLabels(start, quoted.URI)
 	b.appendAuthorAndCounts(&quoted)
 	if depth < maxQuoteDepth && hasEmbed(&quoted) {
 		b.Append(`,"embeds":[`)
@@ -227,7 +230,7 @@ func (b *Builder) AppendFeedItem(item *cache.Item) bool {
 		if reposter = b.Reader.Source(item); reposter == nil {
 			return true
 		}
-		if !reposter.Visible || b.HasBlock(reposter) {
+		if !b.IsShown(reposter) || b.HasBlock(reposter) || b.Labels.IsRedacted(item.URI()) {
 			return false
 		}
 	}
@@ -236,14 +239,19 @@ func (b *Builder) AppendFeedItem(item *cache.Item) bool {
 	}
 	b.OpenFeedViewPost(&post)
 	if reposter != nil {
-		b.AppendIdentifier(`,"reason":{"$type":"app.bsky.feed.defs#reasonRepost","uri":`, item.URI())
-		b.Body = render.AppendDatetime(append(b.Body, `,"indexedAt":`...), item.SortTime)
-		b.Append(`,"by":`)
-		b.AppendProfileBasic(reposter)
-		b.Append("}")
+		b.AppendRepostReason(item.URI(), item.SortTime, reposter)
 	}
 	b.Append("}")
 	return true
+}
+
+// AppendRepostReason appends the member "reason" for the repost record at uri.
+func (b *Builder) AppendRepostReason(uri string, sortTime int64, reposter *cache.Actor) {
+	b.AppendIdentifier(`,"reason":{"$type":"app.bsky.feed.defs#reasonRepost","uri":`, uri)
+	b.Body = render.AppendDatetime(append(b.Body, `,"indexedAt":`...), sortTime)
+	b.Append(`,"by":`)
+	b.AppendProfileBasic(reposter)
+	b.Append("}")
 }
 
 // OpenFeedViewPost appends a separator and the feedViewPost of a visible post, without its closing
@@ -286,7 +294,7 @@ func (b *Builder) appendGrandparentAuthor(parent *Post) {
 		return
 	}
 	did, _ := bsky.SplitURI(parent.ParentLink().URI)
-	if author := b.Reader.Actor(did); author != nil && author.Visible && !b.HasBlock(author) {
+	if author := b.Reader.Actor(did); author != nil && b.IsShown(author) && !b.HasBlock(author) {
 		b.Append(`,"grandparentAuthor":`)
 		b.AppendProfileBasic(author)
 	}

@@ -64,7 +64,13 @@ func (b *Builder) RequestProfileCounts(did ids.DID) {
 }
 
 func (b *Builder) openProfile(actor *cache.Actor, fields string) {
-	b.Body = append(append(b.Body, '{'), fields...)
+	if b.Append("{"); b.Labels == nil {
+		b.Append(fields)
+	} else {
+		start := len(b.Body)
+		b.Append(b.selectProfileFields(actor, fields))
+		b.MergeLabels(start, string(actor.Account.DID))
+	}
 	b.appendRepoRev(actor)
 	b.appendActorViewerState(actor)
 }

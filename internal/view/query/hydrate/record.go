@@ -26,9 +26,8 @@ type Record struct {
 // resolveRecord finds the record at uri, which must be accepted by bsky.IsRecordURI. hasView is false
 // on a miss, and if the record is absent or invalid or its author is not visible.
 func (b *Builder) resolveRecord(uri string) (record Record, hasView bool) {
-	did, _ := bsky.SplitURI(uri)
-	record = Record{URI: uri, Content: b.Reader.Record(uri), Author: b.Reader.Actor(did)}
-	return record, record.Content != nil && record.Author != nil && record.Author.Visible && render.HasRecordView(&record.Content.Record)
+	record, isShown := b.FindRecord(uri)
+	return record, isShown && render.HasRecordView(&record.Content.Record)
 }
 
 // AppendRecordViewOf appends a separator and the view of the record at uri. It returns false, and
@@ -68,7 +67,9 @@ func (b *Builder) appendListViewBasic(list *Record) {
 
 func (b *Builder) appendRecordMembers(record *Record) {
 	b.AppendSeparator()
+	start := len(b.Body)
 	b.Body = render.AppendRecordFields(b.Body, &record.Content.Record, &record.Author.Account)
+	b.MergeLabels(start, record.URI)
 	switch record.Content.Collection() {
 	case bsky.StarterPackCollection:
 		if list := dagcbor.Value(record.Content.Value).Get("list").Text(); bsky.IsURIIn(bsky.ListCollection, list) {

@@ -20,6 +20,12 @@ const (
 // look up a label's definition in an object.
 var objectProperties = []string{"constructor", "hasOwnProperty", "isPrototypeOf", "propertyIsEnumerable", "toLocaleString", "toString", "valueOf"}
 
+// IsLabelValue reports whether clients can handle a label with the given value.
+func IsLabelValue(value string) bool {
+	isReserved := strings.HasPrefix(value, "__") || slices.Contains(objectProperties, value)
+	return value != "" && len(value) <= maxLabelBytes && utf8.ValidString(value) && !isReserved
+}
+
 // ListSelfLabels returns the valid values with which the author has labeled record.
 func ListSelfLabels(record dagcbor.Value) (values []string) {
 	labels := record.Get("labels")
@@ -27,9 +33,7 @@ func ListSelfLabels(record dagcbor.Value) (values []string) {
 		return nil
 	}
 	for label := range labels.Get("values").Items() {
-		value := label.Get("val").Text()
-		isReserved := strings.HasPrefix(value, "__") || slices.Contains(objectProperties, value)
-		if len(values) < maxSelfLabels && value != "" && len(value) <= maxLabelBytes && utf8.ValidString(value) && !isReserved {
+		if value := label.Get("val").Text(); len(values) < maxSelfLabels && IsLabelValue(value) {
 			values = append(values, value)
 		}
 	}

@@ -1,0 +1,144 @@
+// Package labeltest runs a labeler with a did:web on loopback. A Labeler is safe for concurrent use.
+package labeltest
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"maps"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
+
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/platform/netclient"
+)
+
+type object = map[string]any
+
+// Labeler serves its DID document and com.atproto.label.subscribeLabels.
+type Labeler struct {
+	DID    ids.DID
+	t      testing.TB
+	server *httptest.Server
+
+	mu          sync.Mutex
+	key         signing.PrivateKey
+	frames      [][]byte // The sequence number is the index plus one.
+	connections []net.Conn
+	cursors     []int
+	isDown      bool
+}
+
+// Start returns a labeler without labels.
+func Start(t testing.TB) *Labeler {
+	l := &Labeler{t: t, key: signing.GenerateK256()}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.server = httptest.NewServer(l)
+	l.DID = ids.DID(netclient.WebDID(l.server.URL))
+	t.Cleanup(func() { l.SetDown(true); l.server.Close() })
+	return l
+}
+
+func (l *Labeler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.isDown {
+		w.WriteHeader(http.StatusServiceUnavailable)
+	} else if r.URL.Path == "/.well-known/did.json" {
+		_ = json.NewEncoder(w).Encode(object{
+			"id":                 l.DID,
+			"verificationMethod": []object{{"id": l.DID + "#atproto_label", "type": "Multikey", "publicKeyMultibase": l.key.Public().Multibase()}},
+			"service":            []object{{"id": "#atproto_labeler", "type": "AtprotoLabeler", "serviceEndpoint": l.server.URL}},
+		})
+	} else if connection, _, _, err := ws.UpgradeHTTP(r, w); err == nil {
+		cursor, _ := strconv.Atoi(r.URL.Query().Get("cursor"))
+		l.connections, l.cursors = append(l.connections, connection), append(l.cursors, cursor)
+		frames := [][]byte{l.encode(object{"op": -1}, object{"error": "FutureCursor"})}
+		if cursor <= len(l.frames) {
+			frames = l.frames[cursor:]
+		}
+		for _, frame := range frames {
+			_ = wsutil.WriteServerBinary(connection, frame) // The subscriber may have left.
+		}
+	}
+}
+
+func (l *Labeler) encode(values ...object) (encoded []byte) {
+	for _, value := range values {
+		part, err := dagcbor.Marshal(value)
+		if err != nil {
+			l.t.Error(err)
+		}
+		encoded = append(encoded, part...)
+	}
+	return encoded
+}
+
+// SignLabel returns a label that was created now. Each of overrides replaces fields before it is signed.
+func (l *Labeler) SignLabel(uri, value string, overrides ...map[string]any) map[string]any {
+	label := object{"ver": 1, "src": string(l.DID), "uri": uri, "val": value, "cts": time.Now().UTC().Format(time.RFC3339Nano)}
+	for _, fields := range overrides {
+		maps.Copy(label, fields)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	signature, err := l.key.Sign(sha256.Sum256(l.encode(label)))
+	if err != nil {
+		l.t.Error(err)
+	}
+	label["sig"] = signature
+	return label
+}
+
+// Publish adds one event to the stream.
+func (l *Labeler) Publish(labels ...any) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	frame := l.encode(object{"op": 1, "t": "#labels"}, object{"seq": len(l.frames) + 1, "labels": labels})
+	l.frames = append(l.frames, frame)
+	for _, connection := range l.connections {
+		_ = wsutil.WriteServerBinary(connection, frame) // The subscriber may have left.
+	}
+}
+
+// RotateKey replaces the key in the DID document.
+func (l *Labeler) RotateKey() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.key = signing.GenerateP256()
+}
+
+// ResetStream discards all events, so that sequence numbers restart.
+func (l *Labeler) ResetStream() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.frames = nil
+}
+
+// SetDown closes the subscriptions, and sets whether requests fail.
+func (l *Labeler) SetDown(isDown bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, connection := range l.connections {
+		_ = connection.Close()
+	}
+	l.connections, l.isDown = nil, isDown
+}
+
+// ListCursors returns the cursor of each subscription so far.
+func (l *Labeler) ListCursors() []int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.cursors)
+}

@@ -1,0 +1,167 @@
+package labels
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/maypok86/otter/v2"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/bloom"
+	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/view/bsky"
+)
+
+const (
+	// labelPrefix starts the key of a label. Its URI, a NUL and its value follow.
+	labelPrefix = "l"
+	progressKey = "p"
+
+	storeCacheBytes    = 16 << 20
+	renderedCacheBytes = 8 << 20
+	// cacheEntryBytes estimates the memory of a cached subject or label, apart from its text.
+	cacheEntryBytes = 100
+	// The filter is rebuilt at twice the size once it has less than filterBytesPerRow.
+	filterBytesPerRow = 4
+	minFilterBytes    = 16 << 10
+	// maxShownLabels bounds the labels of one labeler in one view, apart from takedowns.
+	maxShownLabels = 50
+)
+
+var errTableFull = errors.New("the labels have reached the size limit of one labeler")
+
+// progress is stored atomically with the labels that it describes.
+type progress struct {
+	Cursor              int64
+	RowCount, ByteCount int64
+	// HasCaughtUp means that the table has held the labeler's whole history at some time.
+	HasCaughtUp bool
+}
+
+// table holds the latest label of one labeler for each URI and value. It keeps negations and expired
+// labels, so that a replay cannot restore what they ended. One goroutine writes, and any may read.
+type table struct {
+	db       *pebble.DB
+	maxBytes int64
+	progress atomic.Pointer[progress]
+	// filter has the subject of every row.
+	filter atomic.Pointer[bloom.Filter]
+	// cacheMu is read-locked from reading a subject until it is cached, so that no invalidation falls in between.
+	cacheMu sync.RWMutex
+	cache   *otter.Cache[string, []renderedLabel]
+}
+
+func openTable(options store.Options, maxBytes int64) (*table, error) {
+	options.CacheBytes = storeCacheBytes
+	db, err := store.Open(options)
+	if err != nil {
+		return nil, err
+	}
+	t := &table{db: db, maxBytes: maxBytes, cache: otter.Must(&otter.Options[string, []renderedLabel]{
+		MaximumWeight: renderedCacheBytes,
+		Weigher: func(subject string, labels []renderedLabel) uint32 {
+			byteCount := cacheEntryBytes + len(subject)
+			for _, label := range labels {
+				byteCount += cacheEntryBytes + cap(label.json)
+			}
+			return uint32(byteCount)
+		},
+	})}
+	stored := new(progress)
+	t.progress.Store(stored)
+	if _, err = store.View(db, []byte(progressKey), func(value []byte) error { return json.Unmarshal(value, stored) }); err == nil {
+		err = t.buildFilter()
+	}
+	if err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return t, nil
+}
+
+func formatKey(uri, value string) []byte { return []byte(labelPrefix + uri + "\x00" + value) }
+
+func (t *table) buildFilter() error {
+	filter := bloom.New(max(minFilterBytes, 2*filterBytesPerRow*t.progress.Load().RowCount))
+	err := store.Scan(t.db, store.PrefixBounds([]byte(labelPrefix)), func(key, _ []byte) error {
+		uri, _, _ := bytes.Cut(key[len(labelPrefix):], []byte{0})
+		filter.Add(xxhash.Sum64String(getSubject(string(uri))))
+		return nil
+	})
+	if err == nil {
+		t.filter.Store(&filter)
+	}
+	return err
+}
+
+// applyLabels stores verified labels and the cursor that follows them. Of two labels with the same
+// creation time, the later one in the stream holds. Nothing is synced: after a crash, the stream
+// delivers the lost labels again.
+func (t *table) applyLabels(labels []label, cursor int64, hasCaughtUp bool) error {
+	batch, next, filter := t.db.NewIndexedBatch(), *t.progress.Load(), *t.filter.Load()
+	defer batch.Close()
+	next.Cursor, next.HasCaughtUp = cursor, hasCaughtUp
+	for _, received := range labels {
+		key := formatKey(received.getURI(), received.Get("val").Text())
+		stored, isFound, err := store.Get(batch, key)
+		if err != nil {
+			return err
+		}
+		if !isFound {
+			next.RowCount, next.ByteCount = next.RowCount+1, next.ByteCount+int64(len(key))
+		} else if received.getTime("cts") < (label{stored}).getTime("cts") {
+			continue
+		}
+		if next.ByteCount += int64(len(received.Value) - len(stored)); next.ByteCount > t.maxBytes {
+			return errTableFull
+		}
+		filter.Add(xxhash.Sum64String(getSubject(received.getURI())))
+		if err := batch.Set(key, received.Value, nil); err != nil {
+			return err
+		}
+	}
+	encoded, _ := json.Marshal(next) // It has only integers and a boolean.
+	if err := errors.Join(batch.Set([]byte(progressKey), encoded, nil), batch.Commit(pebble.NoSync)); err != nil {
+		return err
+	}
+	t.cacheMu.Lock()
+	for _, received := range labels {
+		t.cache.Invalidate(getSubject(received.getURI()))
+	}
+	t.cacheMu.Unlock()
+	if t.progress.Store(&next); next.RowCount*filterBytesPerRow > int64(len(filter))*8 {
+		return t.buildFilter()
+	}
+	return nil
+}
+
+// loadSubject reads and caches the labels of a DID or a record URI that are active at now.
+func (t *table) loadSubject(subject string, now int64) (labels []renderedLabel, err error) {
+	uris := []string{subject}
+	if did, err := ids.ParseDID(subject); err == nil {
+		uris = append(uris, bsky.FormatURI(did, bsky.ProfilePath))
+	}
+	t.cacheMu.RLock()
+	defer t.cacheMu.RUnlock()
+	for _, uri := range uris {
+		err := store.Scan(t.db, store.PrefixBounds(formatKey(uri, "")), func(_, value []byte) error {
+			if stored := (label{value}); stored.isActive(now) {
+				rendered := stored.render()
+				if len(labels) < maxShownLabels || rendered.isTakedown {
+					rendered.isOfProfile = uri != subject
+					labels = append(labels, rendered)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	t.cache.Set(subject, labels)
+	return labels, nil
+}

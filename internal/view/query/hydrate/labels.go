@@ -1,0 +1,72 @@
+package hydrate
+
+import (
+	"bytes"
+	"slices"
+
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/cache"
+	"mumble.social/mumble/internal/view/query/render"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// IsShown reports whether an account is visible, and not redacted by a labeler of the request.
+func (b *Builder) IsShown(actor *cache.Actor) bool {
+	return actor.Visible && (b.Labels == nil || !b.Labels.IsRedacted(string(actor.Account.DID)))
+}
+
+// FindRecord finds the record at uri, which must be accepted by bsky.IsRecordURI. isShown is false on
+// a miss, and if the record is absent or redacted or its author is not shown.
+func (b *Builder) FindRecord(uri string) (record Record, isShown bool) {
+	did, _ := bsky.SplitURI(uri)
+	record = Record{URI: uri, Content: b.Reader.Record(uri), Author: b.Reader.Actor(did)}
+	return record, record.Content != nil && record.Content.Found && record.Author != nil && b.IsShown(record.Author) && !b.Labels.IsRedacted(uri)
+}
+
+// MergeLabels adds the labelers' labels of a DID or a record URI to the open view whose members start
+// at Body[start]. If those include self-labels, they precede any nested object.
+func (b *Builder) MergeLabels(start int, subject string) {
+	if b.Labels != nil {
+		b.insertLabels(start, subject)
+	}
+}
+
+func (b *Builder) insertLabels(start int, subject string) {
+	const opening = `,"labels":[`
+	var buffer [512]byte
+	added := b.Labels.AppendLabels(buffer[:0], subject)
+	if len(added) == 0 {
+		return
+	}
+	// A string cannot contain these unescaped quotes, but a record can have its own member "labels".
+	before, _, isFound := bytes.Cut(b.Body[start:], []byte(opening))
+	if isFound && !bytes.Contains(before, []byte(`,"record":{`)) && !bytes.Contains(before, []byte(`,"value":{`)) {
+		b.Body = slices.Insert(b.Body, start+len(before)+len(opening), added...)
+	} else {
+		b.Body = append(append(append(b.Body, opening...), added[:len(added)-1]...), ']')
+	}
+}
+
+// selectProfileFields returns fields, or only the identifiers of an account whose profile is redacted.
+func (b *Builder) selectProfileFields(actor *cache.Actor, fields string) string {
+	if !b.Labels.IsProfileRedacted(actor.Account.DID) {
+		return fields
+	}
+	account := actor.Account
+	account.Active = b.IsShown(actor)
+	return render.NewProfile(&account, &viewstate.Record{}).Fields
+}
+
+// AppendLabelerView appends a separator and the view of the labeler record at uri, if it has one.
+func (b *Builder) AppendLabelerView(uri string, isDetailed bool) {
+	if !isDetailed {
+		b.AppendRecordViewOf(bsky.LabelerCollection, uri)
+	} else if record, hasView := b.resolveRecord(uri); hasView {
+		b.AppendSeparator()
+		b.Append(`{"$type":"app.bsky.labeler.defs#labelerViewDetailed"`)
+		b.appendRecordMembers(&record)
+		b.Append(`,"creator":`)
+		b.AppendProfile(record.Author)
+		b.Body = append(render.AppendLabelerPolicies(b.Body, record.Content.Value), '}')
+	}
+}
