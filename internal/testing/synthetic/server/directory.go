@@ -120,6 +120,9 @@ func (d *Directory) serveSubmission(w http.ResponseWriter, r *http.Request) erro
 		return err
 	}
 	earlier := slices.DeleteFunc(slices.Clone(d.updates), func(update plc.Entry) bool { return update.DID != did })
+	if len(earlier) > 0 && earlier[len(earlier)-1].CID == entry.CID {
+		return nil // A client repeats a submission whose response was lost.
+	}
 	if _, err := plc.ValidateLog(did, slices.Concat([]plc.Entry{genesis}, earlier, []plc.Entry{entry})); err != nil {
 		return xrpc.InvalidRequest("%v", err)
 	}

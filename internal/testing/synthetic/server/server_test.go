@@ -79,7 +79,7 @@ func TestDirectoryAcceptsOnlyAnUpdateSignedByTheRotationKey(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, signerIndex := range []int{1, 0} {
+	for _, signerIndex := range []int{1, 0, 0} { // The last submission is a retry.
 		update, err := plc.NewUpdate(genesis.CID, data.BuildIdentity(dataset.MostFollowed, 1), data.DeriveRotationKey(signerIndex))
 		if err != nil {
 			t.Fatal(err)
