@@ -18,6 +18,7 @@ const connectionCount = 256
 
 var (
 	writeRate               = flag.Int("rate", 4000, "createRecord calls per second in the open-loop benchmarks")
+	deleteRate              = flag.Int("delete-rate", 55_000, "deleteRecord calls per second that BenchmarkPurge/single offers")
 	overloadConnectionCount = flag.Int("connections", 16_000, "connections of BenchmarkOverload")
 )
 
@@ -62,7 +63,7 @@ func BenchmarkPurge(b *testing.B) {
 		runPurge(b, purge{batchSize: firehose.MaxOps, ownerCount: 12, recordCount: 48_000, maxInFlight: 12, deletesPerSecond: 50_000})
 	})
 	b.Run("single", func(b *testing.B) {
-		runPurge(b, purge{batchSize: 1, ownerCount: 8, recordCount: 48_000, maxInFlight: 2048, deletesPerSecond: 50_000})
+		runPurge(b, purge{batchSize: 1, ownerCount: 16, recordCount: 48_000, maxInFlight: 8192, deletesPerSecond: *deleteRate})
 	})
 	// This is the largest host's part of workloads/purge-single.yaml.
 	b.Run("spread", func(b *testing.B) {

@@ -13,6 +13,7 @@ import (
 
 	"mumble.social/mumble/internal/cli/cluster"
 	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/platform/scrape"
 )
 
 // BenchmarkFailover measures the time from a leader's failure until a follower acknowledges a write. A new attempt
@@ -111,4 +112,32 @@ func BenchmarkOverloadThroughFollowers(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkIdle reports the CPU time of the members of a host that has a relay, a view and no request. One iteration
+// is one second.
+func BenchmarkIdle(b *testing.B) {
+	host := startService(b, cluster.RoleHost, 3)
+	createAccount(b, host.members[0].URL, "alice")
+	leader := host.findLeader()
+	time.Sleep(10 * time.Second)
+	readCPUSeconds := func() (leaderSeconds, followerSeconds float64) {
+		for _, member := range host.members {
+			metrics, err := scrape.Fetch(b.Context(), host.client.DirectHTTP(), member.URL)
+			requireNoError(b, err)
+			if seconds := metrics.Sum("process_cpu_seconds_total"); member == leader {
+				leaderSeconds = seconds
+			} else {
+				followerSeconds += seconds / float64(len(host.members)-1)
+			}
+		}
+		return leaderSeconds, followerSeconds
+	}
+	leaderBefore, followerBefore := readCPUSeconds()
+	for b.Loop() {
+		time.Sleep(time.Second)
+	}
+	leaderAfter, followerAfter := readCPUSeconds()
+	b.ReportMetric(1000*(leaderAfter-leaderBefore)/b.Elapsed().Seconds(), "leader-ms/s")
+	b.ReportMetric(1000*(followerAfter-followerBefore)/b.Elapsed().Seconds(), "follower-ms/s")
 }

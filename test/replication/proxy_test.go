@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/cli/cluster"
@@ -40,7 +41,7 @@ func startProxy(t *testing.T, nodes []cluster.Node) xrpc.Client {
 	for _, module := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		site += module + "_temp_path temporary;\n"
 	}
-	config := "daemon off; master_process off; pid nginx.pid; events {} http { access_log off;\n" + site + "}"
+	config := "daemon off; master_process off; pid nginx.pid; events { worker_connections 8192; } http { access_log off;\n" + site + "}"
 	requireNoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(config), 0o600))
 	command := exec.CommandContext(t.Context(), "nginx", "-p", directory, "-c", "nginx.conf", "-e", "error.log")
 	command.Stderr = t.Output()
@@ -69,7 +70,7 @@ func writeCertificate(t *testing.T, directory string) *http.Client {
 	} {
 		requireNoError(t, os.WriteFile(filepath.Join(directory, name), pem.EncodeToMemory(block), 0o600))
 	}
-	server.Client().Transport.(*http.Transport).MaxIdleConnsPerHost = 32
+	server.Client().Transport.(*http.Transport).MaxIdleConnsPerHost = 4 * *writerCount
 	return server.Client()
 }
 
@@ -94,14 +95,15 @@ func TestRollingRestartBehindTheSuppliedProxyFailsNoRequest(t *testing.T) {
 	}
 	daemontest.WaitUntil(t, "the view has the account", readAccount)
 
-	load := startPostLoad(t, account)
-	for range 2 {
+	startedAt, load := time.Now(), startPostLoad(t, account)
+	for range *writerCount / 4 {
 		load.repeat(readAccount)
 	}
 	for _, node := range slices.Concat(members, members, queryNodes) {
 		requireNoError(t, errors.Join(network.Stop(node.Name), network.Start(node.Name)))
 		network.waitUntilReady()
 	}
+	duration := time.Since(startedAt)
 	load.stopAndCheck(members[0].URL, members[1].URL, members[2].URL)
-	t.Logf("%d posts", len(load.uris))
+	t.Logf("%d posts in %v", len(load.uris), duration)
 }

@@ -5,6 +5,7 @@ package replication_test
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"os/exec"
 	"sync"
@@ -20,6 +21,8 @@ import (
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/netclient"
 )
+
+var writerCount = flag.Int("writers", 8, "closed-loop writers during a procedure; behind the proxy, a quarter as many clients read")
 
 func requireNoError(t testing.TB, err error) {
 	t.Helper()
@@ -133,7 +136,7 @@ type postLoad struct {
 func startPostLoad(t *testing.T, account *hosttest.Account) *postLoad {
 	ctx, cancel := context.WithCancel(t.Context())
 	load := &postLoad{t: t, account: account, ctx: ctx, cancel: cancel}
-	for range 8 {
+	for range *writerCount {
 		load.repeat(func() error {
 			result, err := account.Post(t.Context(), "load")
 			if err != nil {
