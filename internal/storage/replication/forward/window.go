@@ -15,7 +15,8 @@ const (
 	windowPeriod = scheduler.RequestTimeout / 2
 	// maxQueueTime is the backlog of a burst that a leader absorbs without a refusal.
 	maxQueueTime = 5 * scheduler.RequestTimeout
-	// overloadDuration is how long the window applies after a request has exceeded that, or has waited and failed.
+	// overloadDuration is how long the window applies after a request has exceeded that, has waited and failed, or has
+	// found the window full.
 	overloadDuration = 10 * scheduler.RequestTimeout
 )
 
@@ -37,6 +38,9 @@ func (w *Window) tryAcquire(caller string) bool {
 	defer w.mutex.Unlock()
 	freeCount := max(minWindowSize, w.completedCount, w.previousCount) - w.totalCount
 	if w.heldCounts[caller] >= freeCount && time.Since(w.overloadedAt) < overloadDuration {
+		if w.totalCount > 2*w.heldCounts[caller] { // Others fill the window, so lifting it would flood the tunnel again.
+			w.overloadedAt = time.Now()
+		}
 		return false
 	}
 	if w.heldCounts == nil {

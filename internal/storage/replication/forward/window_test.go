@@ -48,3 +48,16 @@ func TestRefusalOfOneBusyCallerLimitsNoOther(t *testing.T) {
 		t.Fatalf("admitted %d requests of other callers, expected all", count)
 	}
 }
+
+func TestWindowAppliesWhileItIsFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window := new(Window)
+		completeRequests(window, 1, maxQueueTime)
+		fillWindow(window, strconv.Itoa)
+		for range 3 {
+			if time.Sleep(overloadDuration / 2); window.tryAcquire("") {
+				t.Fatal("a full window admitted a request")
+			}
+		}
+	})
+}
