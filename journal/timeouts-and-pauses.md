@@ -31,3 +31,5 @@ Afterwards the tests of `replication` (twice) and `host` (once) passed with ten 
 
 Groups in tests now wait 60 s for a leader instead of 5, because an election on a starved machine can take longer. That exposed a bug which retries had hidden: a read
 barrier that began while a group of one was forming was never sent again, because such a group stops its clock.
+
+With all their processes paused for 10 s at random, the 18 quick workloads passed (29 pauses, five workloads at a time), and so did `test/replication`.
