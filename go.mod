@@ -41,6 +41,8 @@ require (
 	golang.org/x/mod v0.44.0
 )
 
+require github.com/clipperhouse/uax29/v2 v2.7.0
+
 require (
 	github.com/go-json-experiment/json v1.27.2
 	github.com/molecule-man/go-brrr v1.3.1 // indirect

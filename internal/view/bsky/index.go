@@ -2,32 +2,32 @@ package bsky
 
 import (
 	"slices"
-	"strings"
-	"unicode"
 
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/fulltext"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
 // The positions of the indexes in Indexes. The comments name the key.
 const (
-	IndexLikes       viewstate.IndexID = iota // The liked URI.
-	IndexReposts                              // The reposted URI.
-	IndexReplies                              // The parent's URI.
-	IndexQuotes                               // The quoted URI.
-	IndexFollows                              // The followed DID.
-	IndexBlocks                               // The blocked DID.
-	IndexAuthorFeed                           // The DID of the author of a post or repost.
-	IndexMediaFeed                            // The DID of the author of a post with images, a gallery or video.
-	IndexPosts                                // The DID of the author of a post.
-	IndexMentions                             // The DID that a post replies to, quotes or mentions.
-	IndexLatest                               // LatestKey, for every post that is not a reply.
-	IndexNames                                // A prefix of a word of a display name.
-	IndexListItems                            // GetListKey of the list. The value is the listed DID.
-	IndexListMembers                          // GetMemberKey of the list and the listed DID.
-	IndexListBlocks                           // The URI of the blocked list.
-	IndexGates                                // The DID of the author of a threadgate or a postgate.
+	IndexLikes         viewstate.IndexID = iota // The liked URI.
+	IndexReposts                                // The reposted URI.
+	IndexReplies                                // The parent's URI.
+	IndexQuotes                                 // The quoted URI.
+	IndexFollows                                // The followed DID.
+	IndexBlocks                                 // The blocked DID.
+	IndexAuthorFeed                             // The DID of the author of a post or repost.
+	IndexMediaFeed                              // The DID of the author of a post with images, a gallery or video.
+	IndexPosts                                  // The DID of the author of a post.
+	IndexMentions                               // The DID that a post replies to, quotes or mentions.
+	IndexLatest                                 // LatestKey, for every post that is not a reply.
+	IndexListItems                              // GetListKey of the list. The value is the listed DID.
+	IndexListMembers                            // GetMemberKey of the list and the listed DID.
+	IndexListBlocks                             // The URI of the blocked list.
+	IndexGates                                  // The DID of the author of a threadgate or a postgate.
+	IndexPostSearch                             // A term of the text of a post, or of an Attribute.
+	IndexAccountSearch                          // A term of a handle or of a display name.
 )
 
 // EngagementIndexCount is the number of leading indexes whose counts a post view shows.
@@ -58,12 +58,14 @@ func Indexes() []viewstate.Index {
 		IndexPosts:      {Name: "posts", Collections: posts, Local: true, Uncounted: true, Extract: forPosts(extractAuthor)},
 		IndexMentions:   {Name: "mentions", Collections: posts, Uncounted: true, Extract: forPosts(extractMentions, "reply", "embed", "facets")},
 		IndexLatest:     {Name: "latest", Collections: posts, Uncounted: true, Extract: forPosts(extractLatest)},
-		IndexNames:      {Name: "names", Collections: []string{ProfileCollection}, Uncounted: true, Extract: extractNamePrefixes},
 
 		IndexListItems:   {Name: "listItems", Collections: []string{ListItemCollection}, Local: true, Extract: extractListItem},
 		IndexListMembers: {Name: "listMembers", Collections: []string{ListItemCollection}, Distinct: true, Local: true, Uncounted: true, Extract: extractListMember},
 		IndexListBlocks:  {Name: "listBlocks", Collections: []string{ListBlockCollection}, Distinct: true, Uncounted: true, Extract: extractBlockedList},
 		IndexGates:       {Name: "gates", Collections: []string{ThreadgateCollection, PostgateCollection}, Local: true, Uncounted: true, Extract: extractGateAuthor},
+
+		IndexPostSearch:    {Name: "postSearch", Collections: posts, Text: true, Digest: fulltext.UnicodeVersions, Extract: forPosts(extractPostTerms)},
+		IndexAccountSearch: {Name: "accountSearch", Collections: []string{ProfileCollection}, Text: true, Digest: fulltext.UnicodeVersions, Extract: extractProfileTerms, ExtractHandle: extractHandleTerms},
 	}
 	for id := range indexes {
 		indexes[id].Extract = forValidPaths(indexes[id].Extract)
@@ -203,37 +205,4 @@ func encodePostFlags(author ids.DID, post Post) []byte {
 		return nil
 	}
 	return []byte{byte(flags)}
-}
-
-// Bounds on what IndexNames holds for one display name.
-const (
-	maxNameWords       = 4
-	minNamePrefixRunes = 2
-	maxNamePrefixRunes = 6
-)
-
-// SplitWords returns the lowercase runs of letters, marks and digits in text.
-func SplitWords(text string) []string {
-	return strings.FieldsFunc(strings.ToLower(text), func(r rune) bool {
-		return !unicode.In(r, unicode.Letter, unicode.Mark, unicode.Digit)
-	})
-}
-
-// GetNameKey returns the key of IndexNames that lists every name with a word that starts with word.
-func GetNameKey(word string) string {
-	runes := []rune(word)
-	return string(runes[:min(len(runes), maxNamePrefixRunes)])
-}
-
-func extractNamePrefixes(record viewstate.Record, emit emitFunc) {
-	if record.Path != ProfilePath || len(record.Value) > MaxRecordBytes {
-		return
-	}
-	words := SplitWords(dagcbor.Value(record.Value).Get("displayName").Text())
-	for _, word := range words[:min(len(words), maxNameWords)] {
-		runes := []rune(GetNameKey(word))
-		for length := min(minNamePrefixRunes, len(runes)); length <= len(runes); length++ {
-			emit(string(runes[:length]), nil)
-		}
-	}
 }

@@ -16,6 +16,9 @@ import (
 // catalogPollInterval is the delay with which the end of a bulk load, or a store from another member, is noticed.
 const catalogPollInterval = 200 * time.Millisecond
 
+// stalePostingsPause limits the removal of postings, in steps of about 1 ms, to a twentieth of the time.
+const stalePostingsPause = 20 * time.Millisecond
+
 // getMemberURL returns this member's URL in its group, or "" if it is standalone.
 func (x *Indexer) getMemberURL() string {
 	if len(x.config.Replication.Members) == 0 {
@@ -41,14 +44,28 @@ func (x *Indexer) maintainIndexes(ctx context.Context) error {
 			return err
 		}
 		if metadata.ID == 0 || x.hasOwnCatalog(metadata) && !metadata.HasIndexWork() {
-			_ = sleep(ctx, catalogPollInterval) // The loop's condition checks ctx.
+			if err := x.removeStalePostings(ctx, metadata); err != nil && ctx.Err() == nil {
+				return err
+			}
 			continue
 		}
-		if err := x.runIndexStep(ctx); err != nil && ctx.Err() == nil {
+		x.metrics.indexSteps.Inc()
+		if err := x.runIndexStep(ctx, x.machine.MaintainIndexes); err != nil && ctx.Err() == nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// removeStalePostings runs one step of that work, if there is any, and then pauses.
+func (x *Indexer) removeStalePostings(ctx context.Context, metadata *repostore.Metadata) error {
+	if !x.machine.HasStalePostings() || metadata.DeferredBuckets > 0 {
+		return sleep(ctx, catalogPollInterval)
+	}
+	if err := x.runIndexStep(ctx, x.machine.RemoveStalePostings); err != nil {
+		return err
+	}
+	return sleep(ctx, stalePostingsPause)
 }
 
 func (x *Indexer) reclaimEntriesIfDue(ctx context.Context, erased repostore.ErasedEntries) error {
@@ -63,15 +80,14 @@ func (x *Indexer) reclaimEntriesIfDue(ctx context.Context, erased repostore.Eras
 }
 
 // runIndexStep is background work: it waits for the scheduler, and for the commands that are committed.
-func (x *Indexer) runIndexStep(ctx context.Context) error {
+func (x *Indexer) runIndexStep(ctx context.Context, step func(repostore.Transaction) error) error {
 	ticket, err := x.node.Scheduler.Acquire(ctx, scheduler.Key{Class: scheduler.Repair, Tenant: "indexes"})
 	if err != nil {
 		return err
 	}
 	ticket.Charge(scheduler.Slice) // The step runs on the goroutine that applies commands.
 	ticket.Release()
-	x.metrics.indexSteps.Inc()
-	return x.group.ApplyLocally(ctx, func(tx *replication.Transaction) error { return x.machine.MaintainIndexes(tx) })
+	return x.group.ApplyLocally(ctx, func(tx *replication.Transaction) error { return step(tx) })
 }
 
 func (x *Indexer) listBuildingIndexes(metadata *repostore.Metadata) (names []string) {

@@ -154,7 +154,7 @@ func BenchmarkEndpoints(b *testing.B) {
 			{"DeepFollowers", "graph.getFollowers", actor + "&cursor=" + deepCursor}, {"Notifications", "notification.listNotifications", ""},
 			{"UnreadCount", "notification.getUnreadCount", ""}, {"ActorLikes", "feed.getActorLikes", actor}, {"Quotes", "feed.getQuotes", "uri=" + uri},
 			{"RepostedBy", "feed.getRepostedBy", "uri=" + uri}, {"Blocks", "graph.getBlocks", ""},
-			{"Suggestions", "actor.getSuggestions", ""}, {"Search", "actor.searchActors", "q=synthetic"},
+			{"Suggestions", "actor.getSuggestions", ""},
 		} {
 			read, start := node.newRead(b, account.number, "app.bsky."+method[1], method[2]), time.Now()
 			startCalls, startRows := node.partition.fillCallCount.Load(), node.partition.fillRowCount.Load()

@@ -163,11 +163,12 @@ func (x *exchange) attempt(ctx context.Context) error {
 
 // assembleResponse repeats the assembly until it has what it needs from outside the cache too.
 func (x *exchange) assembleResponse(ctx context.Context) error {
+	defer func() { x.call.Loaded = nil }()
 	for {
 		err := x.read(ctx, x)
 		switch {
 		case errors.Is(err, viewstate.ErrUnavailable):
-		case x.labels.HasMissed():
+		case x.labels.HasMissed() || (err == nil && x.call.Load != nil):
 			err = x.loadUncached(ctx)
 		case errors.Is(err, errMustCallGenerator):
 			err = x.callGenerator(ctx)
@@ -186,7 +187,11 @@ func (x *exchange) loadUncached(ctx context.Context) (err error) {
 		return err
 	}
 	defer x.endFilling()
-	return x.labels.LoadMisses()
+	if x.labels.HasMissed() {
+		return x.labels.LoadMisses()
+	}
+	x.call.Loaded, err = x.call.Load(ctx, x.server.cache)
+	return err
 }
 
 func (x *exchange) read(ctx context.Context, assembler cache.Assembler) error {

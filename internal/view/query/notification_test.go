@@ -70,8 +70,8 @@ func TestSearchAndSuggestions(t *testing.T) {
 	}
 	createFollow(silent, alice)
 	for text, expected := range map[string][]string{
-		"@Alice.Test": {"alice.test"}, "silent": {"silent.test"}, "ali": {"alina.test", "alice.test", "bob.test"}, string(bob.DID): {"bob.test"},
-		"robert": {"silent.test", "bob.test"}, "roberts": {"silent.test"}, "ROB ém": {"silent.test"}, "nobody": nil, "": nil,
+		"@Alice.Test": {"alice.test"}, "silent": {"silent.test"}, "ali": {"alice.test", "bob.test", "alina.test"}, string(bob.DID): {"bob.test"},
+		"robert": {"bob.test", "silent.test"}, "roberts": {"silent.test"}, "ROB ém": {"silent.test"}, "nobody": nil, "": nil,
 	} {
 		expectEqual(t, "results for "+text, querytest.CollectTexts(client.ListAll("app.bsky.actor.searchActors", "actors", 3, "q", text), "handle"), expected)
 	}

@@ -164,7 +164,7 @@ func countList(query viewstate.Query) int {
 
 // listByKey spaces a list's entries evenly in time. A tenth of an author feed is reposts.
 func listByKey(query viewstate.Query) (result viewstate.Result) {
-	if query.Index == bsky.IndexLatest || query.Index == bsky.IndexNames { // Their keys name no account.
+	if query.Index == bsky.IndexLatest { // Its key names no account.
 		query.Index, query.Key = bsky.IndexFollows, string(formatAccount(heavyAccount))
 	}
 	did, _ := bsky.SplitURI(query.Key)

@@ -28,6 +28,9 @@ const (
 	MaxEntryValueBytes = 4096
 )
 
+// AccountRecordKey is the key of the record that describes its account.
+const AccountRecordKey = "self"
+
 // IndexID is the position of an index in the view's []Index. Nodes may have different slices.
 type IndexID uint8
 
@@ -51,6 +54,13 @@ type Index struct {
 	Local bool
 	// Uncounted disables QueryCount for the index, which saves one stored row per entry.
 	Uncounted bool
+	// Text makes the keys terms, of which a record may have MaxTermsPerRecord, without values. They are
+	// in no change feed, and only QuerySearch reads them.
+	Text bool
+	// ExtractHandle, if set, makes a Text index one of accounts. It emits the terms of a verified handle.
+	// The index has one collection, and Extract must emit only for its AccountRecordKey. All terms of an
+	// account are at that record's path, with a SortTime of zero, even if the record does not exist.
+	ExtractHandle func(did ids.DID, handle string, emit func(term string))
 	// Extract emits the entries of record. It must be pure and safe for concurrent use, and must
 	// accept any bytes as the record's value. emit copies value. If a key is emitted twice, the first
 	// value is kept. record.SortTime is zero, because extraction precedes its assignment.

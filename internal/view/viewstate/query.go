@@ -44,6 +44,10 @@ const (
 	QueryPaths
 	// QueryAccounts: DID (exclusive cursor), Limit. Accounts in ascending DID order, More.
 	QueryAccounts
+	// QuerySearch: Index (Text), Key (of a Search), After (exclusive), Limit. Entries in list order, More.
+	// The entries are candidates: they include every match up to the last one, and the caller must check
+	// each against its record. A page can be shorter than Limit with More set, but is then not empty.
+	QuerySearch
 )
 
 // Query is one read. It is comparable, so it can be a map key. An empty cursor selects the first

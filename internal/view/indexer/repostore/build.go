@@ -37,7 +37,7 @@ func (m *Machine) MaintainIndexes(tx Transaction) error {
 	w := m.addWriter(tx, 0)
 	w.account, w.isPublished, w.budget = nil, false, max(1, m.limits.budget/indexBudgetDivisor)
 	work := w.removeDroppedRows
-	if slices.ContainsFunc(w.catalog.Entries, func(entry CatalogEntry) bool { return entry.State == IndexBuilding }) {
+	if len(w.catalog.selectEntries(IndexBuilding)) > 0 {
 		work = w.buildIndexes
 	}
 	if err := work(); err != nil {
@@ -61,40 +61,36 @@ func (w *repoWriter) switchAccount(did ids.DID) error {
 	return err
 }
 
-// findLowestCursor returns the lowest cursor among the indexes in state, which must exist.
-func (c *Catalog) findLowestCursor(state IndexState) []byte {
-	lowest := []byte{0xff}
-	for _, entry := range c.Entries {
-		if entry.State == state && bytes.Compare(entry.Cursor, lowest) < 0 {
-			lowest = entry.Cursor
+// selectEntries returns the indexes in state.
+func (c *Catalog) selectEntries(state IndexState) (entries []*CatalogEntry) {
+	for id := range c.Entries {
+		if c.Entries[id].State == state {
+			entries = append(entries, &c.Entries[id])
 		}
 	}
-	return lowest
+	return entries
 }
 
-// advanceCursors raises the cursors of the indexes in state to nextKey. A nil nextKey ends that state.
-func (c *Catalog) advanceCursors(state IndexState, nextKey []byte) {
-	for id := range c.Entries {
-		switch entry := &c.Entries[id]; {
-		case entry.State != state:
-		case nextKey != nil:
-			entry.Cursor = slices.MaxFunc([][]byte{entry.Cursor, nextKey}, bytes.Compare)
-		case state == IndexBuilding:
-			entry.State, entry.Cursor, entry.FeedOffset = IndexReady, nil, pendingFeedOffset
-		default:
-			*entry = CatalogEntry{}
-		}
+// advanceCursor raises the cursor to nextKey. A nil nextKey ends the build or the removal.
+func (e *CatalogEntry) advanceCursor(nextKey []byte) {
+	switch {
+	case nextKey != nil:
+		e.Cursor = slices.MaxFunc([][]byte{e.Cursor, nextKey}, bytes.Compare)
+	case e.State == IndexBuilding:
+		e.State, e.Cursor, e.FeedOffset = IndexReady, nil, pendingFeedOffset
+	default:
+		*e = CatalogEntry{}
 	}
 }
 
 // visitRows spends the budget on the rows of the tables firstTable to lastTable, from the lowest
-// cursor in state, and then advances those cursors. visit returns a key to skip to, or nil.
-func (w *repoWriter) visitRows(state IndexState, firstTable, lastTable byte, visit func(key, value []byte) (seekKey []byte, err error)) error {
+// cursor of entries, and then advances those cursors. visit returns a key to skip to, or nil.
+func (w *repoWriter) visitRows(entries []*CatalogEntry, firstTable, lastTable byte, visit func(key, value []byte) (seekKey []byte, err error)) error {
 	iterator, err := w.tx.NewIter(&pebble.IterOptions{LowerBound: []byte{firstTable}, UpperBound: []byte{lastTable + 1}})
 	if err != nil {
 		return err
 	}
-	isValid := iterator.SeekGE(w.catalog.findLowestCursor(state))
+	isValid := iterator.SeekGE(slices.MinFunc(entries, func(a, b *CatalogEntry) int { return bytes.Compare(a.Cursor, b.Cursor) }).Cursor)
 	for isValid && w.budget > 0 && err == nil {
 		var seekKey []byte
 		if seekKey, err = visit(iterator.Key(), iterator.Value()); seekKey != nil {
@@ -107,29 +103,51 @@ func (w *repoWriter) visitRows(state IndexState, firstTable, lastTable byte, vis
 	if isValid {
 		nextKey = bytes.Clone(iterator.Key())
 	}
-	w.catalog.advanceCursors(state, nextKey)
+	for _, entry := range entries {
+		entry.advanceCursor(nextKey)
+	}
 	return errors.Join(err, iterator.Close())
 }
 
-// buildIndexes adds the entries of the next records to all building indexes in one pass. It reads
-// only the collections of those indexes.
+// selectBuiltIndexes returns the indexes of the current pass. Text indexes take several times as long
+// and only searches need them, so they wait for the others.
+func (w *repoWriter) selectBuiltIndexes() []*indexSchema {
+	building := slices.DeleteFunc(slices.Clone(w.schema.indexes), func(index *indexSchema) bool {
+		return w.catalog.Entries[w.storedIDs[index.id]].State != IndexBuilding
+	})
+	if lists := slices.DeleteFunc(slices.Clone(building), func(index *indexSchema) bool { return index.Text }); len(lists) > 0 {
+		return lists
+	}
+	return building
+}
+
+// buildIndexes adds the entries of the next records to several indexes in one pass. It reads only the
+// collections of those indexes, and before them the handles if one of them needs those.
 func (w *repoWriter) buildIndexes() error {
 	var pathPrefixes []string
-	for _, index := range w.schema.indexes {
-		if w.catalog.Entries[w.storedIDs[index.id]].State == IndexBuilding {
-			pathPrefixes = append(pathPrefixes, index.pathPrefixes...)
+	var entries []*CatalogEntry
+	indexes, firstTable := w.selectBuiltIndexes(), byte(tableRecord)
+	for _, index := range indexes {
+		pathPrefixes, entries = append(pathPrefixes, index.pathPrefixes...), append(entries, &w.catalog.Entries[w.storedIDs[index.id]])
+		if index.ExtractHandle != nil {
+			firstTable = tableHandle
 		}
 	}
 	slices.Sort(pathPrefixes)
-	return w.visitRows(IndexBuilding, tableRecord, tableRecord, func(key, value []byte) ([]byte, error) {
+	return w.visitRows(entries, firstTable, tableRecord, func(key, value []byte) ([]byte, error) {
 		w.budget -= measureCost(len(value))
+		if key[0] == tableHandle {
+			return nil, w.buildHandlePostings(key, value)
+		} else if key[0] != tableRecord {
+			return []byte{tableRecord}, nil
+		}
 		did, encodedPath, err := compact.DecodeDID(key[1:])
 		if err != nil {
 			return nil, err
 		}
 		switch rank, isIndexed := slices.BinarySearch(pathPrefixes, string(encodedPath[:bytes.IndexByte(encodedPath, '/')+1])); {
 		case isIndexed:
-			return nil, w.buildEntries(did, encodedPath, value)
+			return nil, w.buildEntries(indexes, did, encodedPath, value)
 		case rank < len(pathPrefixes):
 			return append(newDIDKey(tableRecord, did), pathPrefixes[rank]...), nil
 		}
@@ -138,16 +156,21 @@ func (w *repoWriter) buildIndexes() error {
 }
 
 // buildEntries adds a row of tableRecord to the indexes whose build has not passed it.
-func (w *repoWriter) buildEntries(did ids.DID, encodedPath, value []byte) error {
+func (w *repoWriter) buildEntries(indexes []*indexSchema, did ids.DID, encodedPath, value []byte) error {
 	record, err := decodeRecord(did, encodedPath, value)
 	if err != nil {
 		return err
 	}
-	indexes := slices.DeleteFunc(slices.Clone(w.schema.byCollection[record.Collection()]), func(index *indexSchema) bool { return w.isMaintained(index, &record) })
+	indexes = slices.DeleteFunc(slices.Clone(indexes), func(index *indexSchema) bool {
+		return !slices.Contains(index.Collections, record.Collection()) || w.isMaintained(index, &record)
+	})
 	entries := w.schema.extractFrom(indexes, record)
 	for index := range entries {
 		if err := w.switchAccount(did); err != nil || !w.account.isIndexed(encodedPath) {
 			return err
+		}
+		if entries[index].index.Text {
+			w.budget -= measurePostings(entries[index].value)
 		}
 		if err := w.addEntry(&record, &entries[index]); err != nil {
 			return err
@@ -160,7 +183,7 @@ func (w *repoWriter) buildEntries(did ids.DID, encodedPath, value []byte) error 
 // a prefix of their keys, so the pass steps over the rows of the other indexes.
 func (w *repoWriter) removeDroppedRows() error {
 	w.budget *= keptRowsPerCost
-	return w.visitRows(IndexDropped, tableAccount, tableDistinct, func(key, _ []byte) ([]byte, error) {
+	return w.visitRows(w.catalog.selectEntries(IndexDropped), tableAccount, tableDistinct, func(key, _ []byte) ([]byte, error) {
 		w.budget--
 		switch key[0] {
 		case tableEntry:

@@ -138,7 +138,7 @@ func GetIndexRange(query *viewstate.Query) (first, end int) {
 	switch {
 	case query.Kind == viewstate.QueryCounts:
 		return 0, int(query.Index) + 1
-	case query.Kind >= viewstate.QueryList && query.Kind <= viewstate.QuerySourceCount:
+	case query.Kind >= viewstate.QueryList && query.Kind <= viewstate.QuerySourceCount, query.Kind == viewstate.QuerySearch:
 		return int(query.Index), int(query.Index) + 1
 	}
 	return 0, 0

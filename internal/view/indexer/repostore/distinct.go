@@ -18,6 +18,10 @@ import (
 
 func (w *repoWriter) addEntry(record *viewstate.Record, entry *extractedEntry) error {
 	index := entry.index
+	if index.Text {
+		w.setPostings(index, index.getTextPosition(record), w.account.alias, entry.value, true)
+		return nil
+	}
 	if !index.Distinct {
 		w.setListed(record, entry, true)
 		return nil
@@ -48,6 +52,10 @@ func (w *repoWriter) addEntry(record *viewstate.Record, entry *extractedEntry) e
 
 func (w *repoWriter) removeEntry(record *viewstate.Record, entry *extractedEntry) error {
 	index := entry.index
+	if index.Text {
+		w.queueStaleTerms(index, index.getTextPosition(record), entry.value)
+		return nil
+	}
 	if !index.Distinct {
 		w.setListed(record, entry, false)
 		return nil

@@ -37,6 +37,7 @@ func EntryRange() (start, end []byte) { return []byte{tableEntry}, []byte{tableE
 // ReclaimEntries runs between commands, on one member, and emits no event.
 func (m *Machine) ReclaimEntries(tx Transaction) error {
 	tx.Reclaim(EntryRange())
+	tx.Reclaim([]byte{tableStaleTerms}, []byte{tableStaleTerms + 1})
 	m.metadata.ErasedEntries = ErasedEntries{}
 	return m.saveMetadata(tx)
 }

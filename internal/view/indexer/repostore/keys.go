@@ -17,6 +17,7 @@
 //	l bucket command-number            -> deferred changes of lists
 //	m name                             -> metadata with the catalog, session and import progress
 //	p DID-prefix                       -> the first DID stored with that 32-bit prefix
+//	q command-number row-number        -> terms whose postings may be obsolete
 //	r DID path                         -> sort time and packed record
 //	s DID path                         -> staged write of a large snapshot
 //	u DID index fingerprint            -> locator of the record that holds a distinct entry
@@ -46,6 +47,7 @@ const (
 	tableDeferred    = 'l'
 	tableMetadata    = 'm'
 	tablePrefixOwner = 'p'
+	tableStaleTerms  = 'q'
 	tableRecord      = 'r'
 	tableStaged      = 's'
 	tableDistinct    = 'u'

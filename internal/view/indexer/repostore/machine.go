@@ -79,6 +79,9 @@ type Machine struct {
 	versions      atomic.Pointer[recordVersions] // Replaced by Reload.
 	filter        *keyFilter
 	publishSignal chan struct{}
+	// staleCursor is at or below every key of tableStaleTerms. It spares stepping over deleted rows.
+	staleCursor   []byte
+	hasStaleTerms atomic.Bool
 	// writers are those of the current command. Those beyond its length keep their buffers for reuse.
 	writers []*repoWriter
 	sorters [maxWorkers]listSorter
@@ -127,7 +130,7 @@ func (m *Machine) Reload(reader pebble.Reader) error {
 		return err
 	}
 	m.metadata, m.session, m.batchNumber, m.commandNumber, m.feedTime = *metadata, 0, 0, 0, 0
-	if err := m.reconcileCatalog(reader, value); err != nil {
+	if err := cmp.Or(m.reconcileCatalog(reader, value), m.reloadStaleTerms(reader)); err != nil {
 		return err
 	}
 	versionBytes := m.options.CacheBytes / 64
@@ -242,6 +245,7 @@ func (m *Machine) changeAccounts(tx Transaction, command *Command, outcome *Outc
 	}
 	emitEvents(tx, m.writers)
 	m.commandNumber++
+	m.writeStaleTerms(tx)
 	return cmp.Or(m.writeLists(tx), err)
 }
 

@@ -66,7 +66,7 @@ func loadDID(reader store.Getter, key []byte) (did ids.DID, found bool, err erro
 // be a cursor whose collection the index does not have.
 func (index *indexSchema) appendPosition(dst []byte, position viewstate.Position, alias aliasKind) []byte {
 	start := len(dst)
-	dst = binary.BigEndian.AppendUint64(dst, uint64(position.SortTime)<<8)[:start+sortTimeBytes]
+	dst = appendSortTime(dst, position.SortTime)
 	dst = binary.BigEndian.AppendUint32(dst, compact.GetDIDPrefix(position.Source))
 	if alias != aliasOwner {
 		dst = compact.AppendDID(append(dst, byte(alias)), position.Source)
@@ -79,6 +79,10 @@ func (index *indexSchema) appendPosition(dst []byte, position viewstate.Position
 	}
 	complementBytes(dst[start:])
 	return dst
+}
+
+func appendSortTime(dst []byte, sortTime int64) []byte {
+	return binary.BigEndian.AppendUint64(dst, uint64(sortTime)<<8)[:len(dst)+sortTimeBytes]
 }
 
 func complementBytes(data []byte) {

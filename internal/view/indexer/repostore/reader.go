@@ -118,7 +118,7 @@ func (r *Reader) checkQueries(queries []viewstate.Query) error {
 }
 
 func (r *Reader) validateQuery(query *viewstate.Query) error {
-	if query.Kind < viewstate.QueryAccount || query.Kind > viewstate.QueryAccounts {
+	if query.Kind < viewstate.QueryAccount || query.Kind > viewstate.QuerySearch {
 		return fmt.Errorf("kind=%d is unknown", query.Kind)
 	}
 	for _, text := range [...]string{string(query.DID), query.Path, string(query.After.Source), query.After.Path} {
@@ -131,7 +131,7 @@ func (r *Reader) validateQuery(query *viewstate.Query) error {
 	}
 	minLimit := 0
 	switch query.Kind {
-	case viewstate.QueryList, viewstate.QuerySourceEntries, viewstate.QueryPaths, viewstate.QueryAccounts:
+	case viewstate.QueryList, viewstate.QuerySourceEntries, viewstate.QueryPaths, viewstate.QueryAccounts, viewstate.QuerySearch:
 		minLimit = 1
 	}
 	if query.Limit < minLimit || query.Limit > viewstate.MaxQueryLimit {
@@ -144,6 +144,9 @@ func (r *Reader) validateQuery(query *viewstate.Query) error {
 		return fmt.Errorf("index=%d is not one of the %d that are defined", query.Index, len(r.schema.indexes))
 	}
 	index := r.schema.indexes[query.Index]
+	if index.Text != (query.Kind == viewstate.QuerySearch) {
+		return fmt.Errorf("index %q does not support kind=%d", index.Name, query.Kind)
+	}
 	if query.Kind == viewstate.QueryCount && index.Uncounted {
 		return fmt.Errorf("index %q has no counts", index.Name)
 	}
@@ -204,6 +207,8 @@ func (f *fill) answerQuery(query *viewstate.Query, result *viewstate.Result) err
 		return f.readSourceCount(query, result)
 	case viewstate.QueryPaths:
 		return f.readPaths(query, result)
+	case viewstate.QuerySearch:
+		return f.readSearch(query, result)
 	default:
 		return f.readAccounts(query, result)
 	}

@@ -78,7 +78,11 @@ func newIndexSchema(id viewstate.IndexID, definition viewstate.Index) (*indexSch
 
 // formatDefinition describes everything but the name on which the rows of the index depend.
 func (index *indexSchema) formatDefinition() string {
-	return fmt.Sprintf("%d %q %t %t%s", index.Version, index.pathPrefixes, index.Distinct, index.Uncounted, index.Digest)
+	definition := fmt.Sprintf("%d %q %t %t%s", index.Version, index.pathPrefixes, index.Distinct, index.Uncounted, index.Digest)
+	if index.Text {
+		definition += " text"
+	}
+	return definition
 }
 
 func hashDefinition(name, definition string) string {
@@ -184,7 +188,7 @@ func (s *Schema) extractFrom(indexes []*indexSchema, record viewstate.Record) []
 // collectEntries adds no entry if Extract panics. Anyone can publish such a record, and replaying
 // the log would otherwise crash every member forever.
 func (s *Schema) collectEntries(collector *entryCollector, index *indexSchema, record *viewstate.Record) {
-	collector.index, collector.start = index, len(collector.entries)
+	collector.index, collector.start, collector.terms.hashes = index, len(collector.entries), collector.terms.hashes[:0]
 	defer func() {
 		if cause := recover(); cause != nil {
 			if collector.entries = collector.entries[:collector.start]; s.reportPanic != nil {
@@ -193,10 +197,14 @@ func (s *Schema) collectEntries(collector *entryCollector, index *indexSchema, r
 		}
 	}()
 	index.Extract(*record, collector.emit)
+	if len(collector.terms.hashes) > 0 {
+		collector.entries = append(collector.entries, extractedEntry{index: index, value: collector.terms.takeTerms()})
+	}
 }
 
 type entryCollector struct {
 	entries []extractedEntry
+	terms   termCollector
 	index   *indexSchema
 	start   int                            // entries[start:] belong to index.
 	emit    func(key string, value []byte) // The method add, which would otherwise be allocated for each record.
@@ -209,6 +217,10 @@ var collectorPool = sync.Pool{New: func() any {
 }}
 
 func (c *entryCollector) add(key string, value []byte) {
+	if c.index.Text {
+		c.terms.addTerm(key)
+		return
+	}
 	own := c.entries[c.start:]
 	if len(own) == viewstate.MaxEntriesPerRecord || len(key) > viewstate.MaxKeyBytes || len(value) > viewstate.MaxEntryValueBytes {
 		return

@@ -34,6 +34,12 @@ func (f *fill) scanPage(bounds *pebble.IterOptions, isDescending bool, visit fun
 			break
 		}
 	}
+	f.reportDeletedRange(iterator, bounds, isDescending, rowCount)
+	return errors.Join(err, iterator.Error())
+}
+
+// reportDeletedRange requests a compaction if iterator has stepped over many more than rowCount rows.
+func (f *fill) reportDeletedRange(iterator *pebble.Iterator, bounds *pebble.IterOptions, isDescending bool, rowCount uint64) {
 	if iterator.Stats().InternalStats.PointCount > rowCount+maxSkippedPoints {
 		crossed := keyRange{bounds.LowerBound, bounds.UpperBound}
 		if iterator.Valid() && isDescending {
@@ -46,7 +52,6 @@ func (f *fill) scanPage(bounds *pebble.IterOptions, isDescending bool, visit fun
 		default: // The next slow read reports its range again.
 		}
 	}
-	return errors.Join(err, iterator.Error())
 }
 
 func selectDirection(isDescending bool) (first, next func(*pebble.Iterator) bool) {

@@ -8,6 +8,7 @@ import (
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/compact"
+	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -25,6 +26,7 @@ type repoWriter struct {
 	isPublished     bool
 	deferredBuckets int
 	lists           listBuffer
+	staleRows       []wire.Encoder // For tableStaleTerms.
 	events          eventBuffer
 	budget          int // The cost of job work that the command may still do.
 	outcome         Outcome

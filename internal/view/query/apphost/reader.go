@@ -77,7 +77,7 @@ func (r *reader) isShown(did ids.DID) bool {
 		return true
 	}
 	actor := r.call.Reader.Actor(did)
-	return actor == nil || (actor.Visible && !r.call.HasBlock(actor))
+	return actor == nil || (r.call.IsShown(actor) && !r.call.HasBlock(actor))
 }
 
 func convertItem(item *cache.Item) app.Entry {
@@ -120,7 +120,7 @@ func (r *reader) Scan(list app.List, asOf time.Time, limit int) []app.Entry {
 		return nil
 	}
 	var merger cache.Merger
-	merger.Reset(r.call.Reader, viewstate.Position{SortTime: max(asOf.UnixMicro(), 0) + 1, Source: beforeEveryDID, Path: beforeEveryPath})
+	merger.Reset(r.call.Reader, endpoint.GetPositionBefore(max(asOf.UnixMicro(), 0)+1))
 	r.addLists(&merger, list)
 	var entries []app.Entry
 	r.call.VisitItems(&merger, limit, func(item *cache.Item) bool {
@@ -132,12 +132,6 @@ func (r *reader) Scan(list app.List, asOf time.Time, limit int) []app.Entry {
 	})
 	return entries
 }
-
-// The smallest well-formed source and path. With them, a position is the last of its time.
-const (
-	beforeEveryDID  = "did:a:-"
-	beforeEveryPath = "a.a.a/-"
-)
 
 func (r *reader) Count(list app.List) int {
 	index, isValid := r.findIndex(list)
@@ -176,7 +170,7 @@ func (r *reader) Record(uri string) (app.Record, bool) {
 		r.call.ReportDID(did)
 	}
 	record := r.call.Reader.Record(uri)
-	if !r.isShown(did) || record == nil || !record.Found {
+	if !r.isShown(did) || record == nil || !record.Found || (!r.isRanking && r.call.Labels.IsRedacted(uri)) {
 		return app.Record{}, false
 	}
 	return convertRecord(&record.Record), true

@@ -102,17 +102,22 @@ func (c *Cache) IdentityAge() time.Duration { return c.current.Load().getIdentit
 func (c *Cache) ReadUncached(ctx context.Context, did ids.DID, queries []viewstate.Query) ([]viewstate.Result, error) {
 	ctx, cancel := activetime.WithTimeoutCause(ctx, ReadTimeout, errReadTimeout)
 	defer cancel()
-	var response viewstate.FillResponse
+	var results []viewstate.Result
 	err := c.retryIfSuperseded(func(current *generation) error {
 		owner, err := current.findFeed(did)
-		if err != nil {
-			return err
+		if err == nil {
+			results, err = owner.fillUncached(ctx, queries)
 		}
-		_, err = owner.callPartition(ctx, func(partition viewstate.Partition, applied viewstate.FeedPosition) (_ viewstate.FeedPosition, err error) {
-			response, err = partition.Fill(ctx, applied, queries)
-			return response.Position, err
-		})
 		return err
+	})
+	return results, err
+}
+
+func (f *feed) fillUncached(ctx context.Context, queries []viewstate.Query) ([]viewstate.Result, error) {
+	var response viewstate.FillResponse
+	_, err := f.callPartition(ctx, func(partition viewstate.Partition, applied viewstate.FeedPosition) (_ viewstate.FeedPosition, err error) {
+		response, err = partition.Fill(ctx, applied, queries)
+		return response.Position, err
 	})
 	return response.Results, err
 }

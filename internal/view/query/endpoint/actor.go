@@ -39,7 +39,7 @@ func getProfiles(c *Call) error {
 		dids = append(dids, did)
 		if actor := c.reportSubject(did); actor == nil {
 			c.RequestProfileCounts(did) // The same fill loads them.
-		} else if actor.Visible {
+		} else if c.IsShown(actor) {
 			c.AppendSeparator()
 			c.AppendProfileDetailed(actor)
 		}
@@ -111,7 +111,7 @@ func getBlocks(c *Call) error {
 // appendSourceProfile appends the profileView of the account that wrote item, if it is visible.
 func (c *Call) appendSourceProfile(item *cache.Item) bool {
 	actor := c.Reader.Source(item)
-	if actor == nil || !actor.Visible {
+	if actor == nil || !c.IsShown(actor) {
 		return actor == nil
 	}
 	c.AppendSeparator()

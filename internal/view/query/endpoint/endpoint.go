@@ -72,6 +72,8 @@ func ListStandard() []Endpoint {
 		{"app.bsky.feed.getLikes", ViewerOptional, getLikes},
 		{"app.bsky.feed.getRepostedBy", ViewerOptional, getRepostedBy},
 		{"app.bsky.feed.getQuotes", ViewerOptional, getQuotes},
+		{"app.bsky.feed.searchPosts", ViewerOptional, searchPosts},
+		{"app.bsky.feed.searchPostsV2", ViewerOptional, searchPostsV2},
 		{"app.bsky.actor.getProfile", ViewerOptional, getProfile},
 		{"app.bsky.actor.getProfiles", ViewerOptional, getProfiles},
 		{"app.bsky.graph.getFollows", ViewerOptional, getFollows},
@@ -108,6 +110,10 @@ type Call struct {
 	HasUnknownHandle bool
 	// Finish, if a handler sets it, completes the response with I/O, after the assembly.
 	Finish func(ctx context.Context, source *cache.Cache) error
+	// Load, if a handler sets it, fetches what the cache does not hold. The handler then runs again,
+	// with the result in Loaded. The minimum revisions are met before the first Load.
+	Load   func(ctx context.Context, source *cache.Cache) (any, error)
+	Loaded any
 
 	merger cache.Merger
 	// withheldSubject is a withheld account that the parameters name. An unconfirmed one is preferred.
@@ -118,7 +124,7 @@ type Call struct {
 func (c *Call) Reset(reader *cache.Reader, params Params) {
 	c.Builder.Reset(reader)
 	clear(c.Revs)
-	c.withheldSubject = nil
+	c.withheldSubject, c.Load = nil, nil
 	c.Params, c.Revs, c.HasUnknownHandle, c.Finish = params, c.Revs[:0], false, nil
 }
 

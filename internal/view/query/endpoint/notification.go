@@ -68,7 +68,7 @@ func getNotificationReason(item *cache.Item) string {
 // isNotifying reports whether the viewer is told of item. A miss counts as true.
 func (c *Call) isNotifying(item *cache.Item) bool {
 	author := c.Reader.Source(item)
-	return author == nil || (author.Visible && author.Account.DID != c.Viewer() && !c.HasBlock(author) && !c.isGated(item))
+	return author == nil || (c.IsShown(author) && !c.Labels.IsRedacted(item.URI()) && author.Account.DID != c.Viewer() && !c.HasBlock(author) && !c.isGated(item))
 }
 
 // isGated reports whether item is a reply or a quote that a gate refuses, or that the viewer has hidden.
@@ -132,7 +132,9 @@ func (c *Call) appendNotification(item *cache.Item, reason string, isRead bool) 
 	c.Append(`,"author":`)
 	c.AppendProfile(author)
 	c.Body = render.AppendRecordValue(append(c.Body, `,"record":`...), record.Value)
+	labelsStart := len(c.Body)
 	c.Body = render.AppendSelfLabels(c.Body, &record.Record)
+	c.MergeLabels(labelsStart, item.URI())
 	c.Append("}")
 	return true
 }

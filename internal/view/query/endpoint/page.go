@@ -124,3 +124,21 @@ func (c *Call) closeResponse(last *cache.Item) {
 	}
 	c.Append("}")
 }
+
+// listNewest returns the first items of list, which is nil on a miss.
+func (c *Call) listNewest(list *cache.List, limit int) (items []*cache.Item) {
+	var merger cache.Merger
+	merger.Reset(c.Reader, viewstate.Position{})
+	merger.AddList(list)
+	c.VisitItems(&merger, limit, func(item *cache.Item) bool {
+		items = append(items, item)
+		return true
+	})
+	return items
+}
+
+// GetPositionBefore returns a cursor that precedes exactly the entries whose sort time is below sortTime.
+func GetPositionBefore(sortTime int64) viewstate.Position {
+	const smallestDID, smallestPath = "did:a:-", "a.a.a/-"
+	return viewstate.Position{SortTime: max(sortTime, 0), Source: smallestDID, Path: smallestPath}
+}

@@ -138,8 +138,10 @@ func (c *Call) requireActor(requestCells func(ids.DID)) (*cache.Actor, error) {
 	case actor == nil:
 		requestCells(did)
 		return nil, errMissed
-	case actor.Visible:
+	case c.IsShown(actor):
 		return actor, nil
+	case actor.Visible:
+		return nil, xrpc.NewError(http.StatusBadRequest, "AccountTakedown", "account %s has been suspended by a labeler", did)
 	default:
 		return nil, cmp.Or(checkWithheld(actor), newHiddenAccountError(&actor.Account))
 	}

@@ -94,7 +94,7 @@ func getLikes(c *Call) error {
 		if actor == nil || like == nil {
 			return true
 		}
-		if !actor.Visible {
+		if !c.IsShown(actor) {
 			return false
 		}
 		c.AppendSeparator()

@@ -53,6 +53,10 @@ func (p *Partition) isUnconfirmed(query viewstate.Query, result viewstate.Result
 }
 
 func (p *Partition) validateQuery(query viewstate.Query) error {
+	if query.Kind == viewstate.QuerySearch {
+		_, err := viewstate.ParseSearch(query.Key)
+		return err
+	}
 	definition := p.indexes[query.Index]
 	isMisrouted := query.DID != "" && !p.slots.Contains(query.DID.Slot())
 	isUnsupported := (query.Kind == viewstate.QueryCount && definition.Uncounted) || (query.Kind == viewstate.QueryLookup && !definition.Distinct)
@@ -72,6 +76,8 @@ func (p *Partition) answerQuery(query viewstate.Query) viewstate.Result {
 		}
 	case viewstate.QueryList, viewstate.QueryCount:
 		return p.answerKeyQuery(query)
+	case viewstate.QuerySearch:
+		return p.answerSearch(query)
 	case viewstate.QueryCounts:
 		var result viewstate.Result
 		for index := range query.Index + 1 {
@@ -96,6 +102,10 @@ func (p *Partition) answerKeyQuery(query viewstate.Query) viewstate.Result {
 	if query.Kind == viewstate.QueryCount {
 		return viewstate.Result{Count: int64(len(entries))}
 	}
+	return newEntryPage(entries, query)
+}
+
+func newEntryPage(entries []viewstate.Entry, query viewstate.Query) viewstate.Result {
 	slices.SortFunc(entries, func(a, b viewstate.Entry) int { return a.Compare(b.Position) })
 	return viewstate.Result{Entries: entries[:min(len(entries), query.Limit)], More: len(entries) > query.Limit}
 }

@@ -1,6 +1,7 @@
 package querytest
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io/fs"
@@ -62,7 +63,11 @@ func addSchema(catalog *lexicon.BaseCatalog, path string) error {
 	return catalog.AddSchemaFile(file)
 }
 
+// equivalentMethods maps the methods that indigo's lexicons lack to ones with the same output.
+var equivalentMethods = map[string]string{"app.bsky.feed.searchPostsV2": "app.bsky.feed.searchPosts"}
+
 func validateOutput(nsid string, body []byte) error {
+	nsid = cmp.Or(equivalentMethods[nsid], nsid)
 	catalog, err := loadCatalog()
 	if err != nil {
 		return err

@@ -146,7 +146,7 @@ func (p *Partition) extractEntries(stored *repository) map[entryID]viewstate.Ent
 	for _, path := range slices.Sorted(maps.Keys(stored.records)) {
 		record := stored.records[path]
 		for index, definition := range p.indexes {
-			if !slices.Contains(definition.Collections, record.Collection()) {
+			if definition.Text || !slices.Contains(definition.Collections, record.Collection()) {
 				continue
 			}
 			definition.Extract(record, func(key string, value []byte) {

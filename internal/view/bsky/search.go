@@ -1,0 +1,191 @@
+package bsky
+
+import (
+	"net/url"
+	"strings"
+
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/fulltext"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// Attribute is a property by which a search can filter.
+type Attribute string
+
+// The attributes of posts, and AttributeIdentifier for accounts.
+const (
+	AttributeAuthor   Attribute = "from"
+	AttributeMention  Attribute = "mentions"
+	AttributeTag      Attribute = "tag"
+	AttributeLanguage Attribute = "lang"
+	AttributeDomain   Attribute = "domain"
+	AttributeURL      Attribute = "url"
+	AttributeParent   Attribute = "parent"
+	AttributeRoot     Attribute = "root"
+	AttributeEmbed    Attribute = "embed"
+	AttributeTopic    Attribute = "topic"
+	// AttributeKind has the values KindReply, KindMedia and KindVideo.
+	AttributeKind Attribute = "kind"
+	// AttributeIdentifier has an account's DID, its handle, and the first label of that.
+	AttributeIdentifier Attribute = "identifier"
+)
+
+// The values of AttributeKind.
+const (
+	KindReply = "reply"
+	KindMedia = "media"
+	KindVideo = "video"
+)
+
+// maxNameBytes is the lexicon's limit on a display name.
+const maxNameBytes = 640
+
+// FormatTerm returns the term of the records that have value, in any of its spellings. No token has a colon.
+func (a Attribute) FormatTerm(value string) string {
+	switch a {
+	case AttributeTag, AttributeTopic:
+		value = strings.TrimPrefix(fulltext.Normalize(value), "#")
+	case AttributeLanguage:
+		value, _, _ = strings.Cut(strings.ToLower(value), "-")
+	case AttributeIdentifier:
+		value = strings.ToLower(value)
+	case AttributeDomain:
+		value, _ = splitLink(value)
+	case AttributeURL:
+		host, resource := splitLink(value)
+		value = host + resource
+	}
+	return string(a) + ":" + value
+}
+
+// splitLink omits the scheme, "www.", the port, a trailing slash and the fragment.
+func splitLink(link string) (host, resource string) {
+	if !strings.Contains(link, "://") {
+		link = "//" + link
+	}
+	parsed, err := url.Parse(link)
+	if err != nil {
+		return "", link
+	}
+	if resource = strings.TrimSuffix(parsed.Path, "/"); parsed.RawQuery != "" {
+		resource += "?" + parsed.RawQuery
+	}
+	return strings.TrimPrefix(strings.ToLower(parsed.Hostname()), "www."), resource
+}
+
+// ListPostTexts returns the searchable texts of a post: its own, and the descriptions of its media.
+func ListPostTexts(record viewstate.Record, post Post) []string {
+	texts := []string{dagcbor.Value(record.Value).Get("text").Text()}
+	addDescription := func(media dagcbor.Value) {
+		if text := media.Get("alt").Text(); text != "" {
+			texts = append(texts, text)
+		}
+	}
+	addDescription(post.Media)
+	for _, field := range [...]string{"images", "items"} {
+		for item := range post.Media.Get(field).Items() {
+			addDescription(item)
+		}
+	}
+	return texts
+}
+
+// EmitPostAttributes emits the term of each attribute of a post.
+func EmitPostAttributes(record viewstate.Record, post Post, emit func(term string)) {
+	add := attributeEmitter(func(attribute Attribute, value string) {
+		if value != "" {
+			emit(attribute.FormatTerm(value))
+		}
+	})
+	value := dagcbor.Value(record.Value)
+	add(AttributeAuthor, string(record.DID))
+	add(AttributeEmbed, post.Quote)
+	add(AttributeTopic, value.Get("topic").Text())
+	if post.Parent != "" {
+		add(AttributeKind, KindReply)
+		add(AttributeParent, post.Parent)
+		add(AttributeRoot, post.Root)
+	}
+	switch post.MediaType() {
+	case EmbedVideo:
+		add(AttributeKind, KindVideo)
+		add(AttributeKind, KindMedia)
+	case EmbedImages, EmbedGallery:
+		add(AttributeKind, KindMedia)
+	case EmbedExternal:
+		add.addLink(post.Media.Get("external").Get("uri").Text())
+	}
+	for language := range value.Get("langs").Items() {
+		add(AttributeLanguage, language.Text())
+	}
+	for tag := range value.Get("tags").Items() {
+		add(AttributeTag, tag.Text())
+	}
+	for facet := range value.Get("facets").Items() {
+		for feature := range facet.Get("features").Items() {
+			add.addFeature(feature)
+		}
+	}
+}
+
+type attributeEmitter func(attribute Attribute, value string)
+
+func (add attributeEmitter) addFeature(feature dagcbor.Value) {
+	switch string(feature.Get("$type").TextBytes()) {
+	case mentionFeature:
+		add(AttributeMention, feature.Get("did").Text())
+	case "app.bsky.richtext.facet#tag":
+		add(AttributeTag, feature.Get("tag").Text())
+	case "app.bsky.richtext.facet#link":
+		add.addLink(feature.Get("uri").Text())
+	}
+}
+
+// addLink also adds the link's domain and its parents, except the top-level domain.
+func (add attributeEmitter) addLink(link string) {
+	const maxDomainBytes = 253
+	add(AttributeURL, link)
+	for domain, _ := splitLink(link); strings.Contains(domain, ".") && len(domain) <= maxDomainBytes; _, domain, _ = strings.Cut(domain, ".") {
+		add(AttributeDomain, domain)
+	}
+}
+
+func extractPostTerms(record viewstate.Record, post Post, emit emitFunc) {
+	emitTerm := func(term string) { emit(term, nil) }
+	EmitPostAttributes(record, post, emitTerm)
+	for _, text := range ListPostTexts(record, post) {
+		fulltext.EmitTerms(fulltext.Tokenize(text), emitTerm)
+	}
+}
+
+// TokenizeDisplayName returns the searchable tokens of the name in a profile or a feed generator.
+func TokenizeDisplayName(record dagcbor.Value) []string {
+	name := record.Get("displayName").Text()
+	return fulltext.Tokenize(strings.ToValidUTF8(name[:min(len(name), maxNameBytes)], ""))
+}
+
+func extractNameTerms(record viewstate.Record, emit emitFunc) {
+	if len(record.Value) <= MaxRecordBytes {
+		fulltext.EmitNameGrams(TokenizeDisplayName(record.Value), func(term string) { emit(term, nil) })
+	}
+}
+
+func extractProfileTerms(record viewstate.Record, emit emitFunc) {
+	if record.Path == ProfilePath {
+		extractNameTerms(record, emit)
+	}
+}
+
+// ListIdentifierTerms returns the terms of AttributeIdentifier of an account.
+func ListIdentifierTerms(did ids.DID, handle string) []string {
+	firstLabel, _, _ := strings.Cut(handle, ".")
+	return []string{AttributeIdentifier.FormatTerm(string(did)), AttributeIdentifier.FormatTerm(handle), AttributeIdentifier.FormatTerm(firstLabel)}
+}
+
+func extractHandleTerms(did ids.DID, handle string, emit func(term string)) {
+	for _, term := range ListIdentifierTerms(did, handle) {
+		emit(term)
+	}
+	fulltext.EmitNameGrams(fulltext.Tokenize(handle), emit)
+}

@@ -1,0 +1,133 @@
+// Package fulltext converts text to tokens and index terms, and parses search queries. Documents and
+// queries pass through the same functions. All functions are pure.
+package fulltext
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/clipperhouse/uax29/v2/words"
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
+)
+
+// UnicodeVersions identifies the tables on which tokens depend.
+const UnicodeVersions = unicode.Version + " " + norm.Version
+
+// optionalMarks are omitted by people who type a query: accents, Hebrew and Arabic vowel points,
+// variation selectors and skin tones. The marks of other scripts distinguish words.
+var optionalMarks = &unicode.RangeTable{
+	R16: []unicode.Range16{
+		{Lo: 0x0300, Hi: 0x036f, Stride: 1}, {Lo: 0x0591, Hi: 0x05bd, Stride: 1}, {Lo: 0x05c1, Hi: 0x05c2, Stride: 1},
+		{Lo: 0x064b, Hi: 0x065f, Stride: 1}, {Lo: 0xfe00, Hi: 0xfe0f, Stride: 1},
+	},
+	R32: []unicode.Range32{{Lo: 0x1f3fb, Hi: 0x1f3ff, Stride: 1}},
+}
+
+// baseLetters maps the Latin letters whose accent has no decomposition.
+var baseLetters = strings.NewReplacer("ø", "o", "ł", "l", "đ", "d", "ı", "i", "æ", "ae", "œ", "oe")
+
+// unspacedScripts put no spaces between words or, as Korean does, attach particles to them.
+var unspacedScripts = []*unicode.RangeTable{
+	unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Hangul, unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar,
+}
+
+func isUnspaced(r rune) bool {
+	const firstThaiLetter, prolongedSoundMark = 'ก', 'ー'
+	return r >= firstThaiLetter && (r == prolongedSoundMark || unicode.In(r, unspacedScripts...))
+}
+
+func isUnspacedToken(token string) bool {
+	first, _ := utf8.DecodeRuneInString(token)
+	return isUnspaced(first)
+}
+
+// Normalize removes the differences of case, width, compatibility forms and optional marks.
+func Normalize(text string) string {
+	if !strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf }) {
+		return strings.ToLower(text)
+	}
+	folded := baseLetters.Replace(cases.Fold().String(norm.NFKD.String(text)))
+	return norm.NFC.String(strings.Map(func(r rune) rune {
+		if unicode.Is(optionalMarks, r) {
+			return -1
+		}
+		return r
+	}, folded))
+}
+
+// replaceJoiner makes a word end at the punctuation that Unicode's rules keep within it, so that
+// "alice" is a word of "alice's" and of "alice.example.com".
+func replaceJoiner(r rune) rune {
+	switch r {
+	case '.', ':', '_', '\'', '’':
+		return ' '
+	}
+	return r
+}
+
+func isSearchable(r rune) bool {
+	return unicode.IsLetter(r) || unicode.IsNumber(r) || r >= utf8.RuneSelf && unicode.Is(unicode.So, r)
+}
+
+// Tokenize returns the normalized words and emoji of text, in order. Each character of an unspaced
+// script is a token, so such text matches by substring and needs no dictionary.
+func Tokenize(text string) []string {
+	const usualWordBytes = 5
+	tokens := make([]string, 0, len(text)/usualWordBytes+1)
+	addWord := func(word string) {
+		if strings.ContainsFunc(word, isSearchable) {
+			tokens = append(tokens, word)
+		}
+	}
+	for segments := words.FromString(strings.Map(replaceJoiner, Normalize(text))); segments.Next(); {
+		segment, start := segments.Value(), 0
+		for offset, r := range segment {
+			if isUnspaced(r) {
+				addWord(segment[start:offset])
+				start = offset + utf8.RuneLen(r)
+				tokens = append(tokens, segment[offset:start])
+			}
+		}
+		addWord(segment[start:])
+	}
+	return tokens
+}
+
+// startsPair reports whether the token at index and the next one are characters of unspaced scripts.
+func startsPair(tokens []string, index int) bool {
+	return index >= 0 && index+1 < len(tokens) && isUnspacedToken(tokens[index]) && isUnspacedToken(tokens[index+1])
+}
+
+// EmitTerms emits each token, and each pair of adjacent characters of unspaced scripts.
+func EmitTerms(tokens []string, emit func(term string)) {
+	for index, token := range tokens {
+		if emit(token); startsPair(tokens, index) {
+			emit(token + tokens[index+1])
+		}
+	}
+}
+
+// ListPhraseTerms returns the most selective terms that EmitTerms emits for any text that contains phrase.
+func ListPhraseTerms(phrase []string) (terms []string) {
+	for index, token := range phrase {
+		if startsPair(phrase, index) {
+			terms = append(terms, token+phrase[index+1])
+		} else if !startsPair(phrase, index-1) {
+			terms = append(terms, token)
+		}
+	}
+	return terms
+}
+
+// ContainsPhrase reports whether the tokens of phrase are consecutive in tokens.
+func ContainsPhrase(tokens, phrase []string) bool {
+	for ; len(tokens) >= len(phrase); tokens = tokens[1:] {
+		if slices.Equal(tokens[:len(phrase)], phrase) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,114 @@
+package endpoint
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/hydrate"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// filterParameter is a parameter that selects posts by an attribute.
+type filterParameter struct {
+	name      string
+	attribute bsky.Attribute
+}
+
+var (
+	filterParameters = []filterParameter{
+		{"author", bsky.AttributeAuthor}, {"mentions", bsky.AttributeMention}, {"domain", bsky.AttributeDomain}, {"url", bsky.AttributeURL}, {"lang", bsky.AttributeLanguage},
+	}
+	filterParametersV2 = []filterParameter{
+		{"authors", bsky.AttributeAuthor}, {"mentions", bsky.AttributeMention}, {"domains", bsky.AttributeDomain}, {"urls", bsky.AttributeURL},
+		{"hashtags", bsky.AttributeTag}, {"topics", bsky.AttributeTopic}, {"embeddedAtUris", bsky.AttributeEmbed},
+		{"replyParentUri", bsky.AttributeParent}, {"threadRootUri", bsky.AttributeRoot}, {"languages", bsky.AttributeLanguage},
+	}
+)
+
+func searchPosts(c *Call) error {
+	query, err := c.Params.GetRequired("q")
+	if err != nil {
+		return err
+	}
+	filter := c.newPostFilter(query)
+	for _, parameter := range filterParameters {
+		filter.addValues(parameter.name, parameter.attribute, false, c.Params.Get(parameter.name))
+	}
+	for tag := range c.Params.listValues("tag") {
+		filter.addValues("tag", bsky.AttributeTag, false, tag)
+	}
+	return c.servePostSearch(filter, false)
+}
+
+func searchPostsV2(c *Call) error {
+	filter := c.newPostFilter(c.Params.Get("query"))
+	for _, parameter := range filterParametersV2 {
+		excludedName := "exclude" + strings.ToUpper(parameter.name[:1]) + parameter.name[1:]
+		for _, name := range []string{parameter.name, excludedName} {
+			filter.addValues(name, parameter.attribute, name == excludedName, slices.Collect(c.Params.listValues(name))...)
+		}
+	}
+	isSet := func(name string) bool {
+		value, err := c.Params.getBoolean(name, false)
+		filter.err = cmp.Or(filter.err, err)
+		return value
+	}
+	for _, flag := range [...][2]string{{"hasMedia", bsky.KindMedia}, {"hasVideo", bsky.KindVideo}, {"repliesOnly", bsky.KindReply}, {"excludeReplies", bsky.KindReply}} {
+		if name, kind := flag[0], flag[1]; isSet(name) {
+			filter.addValues(name, bsky.AttributeKind, name == "excludeReplies", kind)
+		}
+	}
+	isFollowedOnly := isSet("following")
+	if isFollowedOnly {
+		filter.err = cmp.Or(filter.err, c.RequireViewer())
+	}
+	return c.servePostSearch(filter, isFollowedOnly)
+}
+
+func (c *Call) servePostSearch(filter *postFilter, isFollowedOnly bool) error {
+	page, err := c.parseRankedPage(25, func(position viewstate.Position) {
+		c.appendPostIfVisible(c.ResolveURI(bsky.FormatURI(position.Source, position.Path)))
+	})
+	if err := cmp.Or(err, filter.err); err != nil {
+		return err
+	}
+	tier := resultTier{index: bsky.IndexPostSearch, search: filter.planSearch(), isRanked: c.Params.Get("sort") == "top"}
+	if isFollowedOnly {
+		c.addFollowedAuthors(&tier.search)
+	}
+	if len(tier.search.Clauses) == 0 {
+		return newQueryError("the search needs a word or a filter that is neither an exclusion nor a limit of time")
+	}
+	if filter.untilTime < math.MaxInt64 {
+		tier.start = GetPositionBefore(filter.untilTime)
+	}
+	tier.evaluate = func(position viewstate.Position) (score int64, isMatch bool) {
+		uri := bsky.FormatURI(position.Source, position.Path)
+		post, record := c.ResolveURI(uri), c.Reader.Record(uri)
+		if post.State != hydrate.PostVisible || (isFollowedOnly && !c.IsFollowing(post.Author)) || c.Reader.HasMissed() {
+			return 0, false
+		}
+		if tier.isRanked {
+			score = int64(post.Content.Counts[bsky.IndexLikes]) + int64(post.Content.Counts[bsky.IndexReposts])
+		}
+		return score, filter.matchesPost(record.Record)
+	}
+	c.Append(`{"posts":[`)
+	c.finishRankedPage(page, []resultTier{tier})
+	return nil
+}
+
+// addFollowedAuthors narrows search to the accounts that the viewer follows, unless they are too many for it.
+func (c *Call) addFollowedAuthors(search *viewstate.Search) {
+	freeTermCount := viewstate.MaxSearchTerms - len(slices.Concat(search.Clauses...))
+	if followed := c.listFollowedDIDs(c.Viewer(), viewstate.MaxSearchTerms); len(followed) < freeTermCount {
+		terms := []string{bsky.AttributeAuthor.FormatTerm("")} // No post has it, and a clause needs one term.
+		for _, did := range followed {
+			terms = append(terms, bsky.AttributeAuthor.FormatTerm(string(did)))
+		}
+		search.Clauses = append(search.Clauses, terms)
+	}
+}
