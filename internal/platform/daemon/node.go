@@ -18,6 +18,12 @@ import (
 	"mumble.social/mumble/internal/platform/scheduler"
 )
 
+// Values of Config.BufferBytes. With the minimum, one peer can still hold its largest batch of frames.
+const (
+	DefaultBufferBytes = 1 << 30
+	MinBufferBytes     = 128 << 20
+)
+
 // Config holds the settings that all roles share.
 type Config struct {
 	// ShutdownDelay is how long responses carry "Connection: close" before the server shuts down.
@@ -38,6 +44,8 @@ type Config struct {
 	// If it is empty, or FS is set, every start is like one after a reboot.
 	WitnessDir string
 	LogLevel   slog.Level
+	// BufferBytes is the capacity of Node.Memory. Default: DefaultBufferBytes.
+	BufferBytes int64
 
 	// The remaining fields replace parts of the environment. All are optional.
 	LogOutput io.Writer // Default: standard error.
@@ -64,6 +72,8 @@ type Node struct {
 	Router  *xrpc.Router
 	// Scheduler shares the processors among all of the node's work.
 	Scheduler *scheduler.Scheduler
+	// Memory is the budget of the buffers that peers and clients can fill, in bytes. Each kind takes a share of it.
+	Memory *scheduler.Budget
 	// Now reads the wall clock, which may step in either direction.
 	Now func() time.Time
 	// Stopping is closed when shutdown begins. Long polls should return then,

@@ -118,10 +118,13 @@ func newNode(config Config, address net.Addr, logger *slog.Logger, traffic *traf
 		DID:       netclient.WebDID(publicURL),
 		Router:    xrpc.NewRouter(logger),
 		Scheduler: scheduler.New(runtime.GOMAXPROCS(0)),
+		Memory:    scheduler.NewBudget(cmp.Or(config.BufferBytes, DefaultBufferBytes)),
 		Now:       config.Now,
 		identity:  publicURL + " " + address.String(),
 	}
-	node.Metrics.MustRegister(node.Scheduler)
+	node.Metrics.MustRegister(node.Scheduler, prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "mumble_buffer_bytes", Help: "The used part of --buffer-bytes."},
+		func() float64 { return float64(node.Memory.Used()) }))
 	if node.Now == nil {
 		node.Now = time.Now
 	}

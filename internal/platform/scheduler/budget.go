@@ -12,14 +12,20 @@ import (
 // n greedy tenants leave about 1/(n+1) of it for the next. A Budget is safe for concurrent use.
 type Budget struct {
 	capacity int64
+	parent   *Budget // Nil unless this is a share.
+	*budgetQueue
+	used int64 // Including the shares.
+	held map[string]int64
+}
 
+// budgetQueue is common to a Budget and its shares. mu guards all of their fields.
+type budgetQueue struct {
 	mu      sync.Mutex
-	used    int64
-	held    map[string]int64
 	waiters []*budgetWaiter // Oldest first.
 }
 
 type budgetWaiter struct {
+	budget  *Budget
 	tenant  string
 	amount  int64
 	granted chan struct{}
@@ -27,7 +33,23 @@ type budgetWaiter struct {
 
 // NewBudget returns a Budget of which nothing is used.
 func NewBudget(capacity int64) *Budget {
-	return &Budget{capacity: capacity, held: map[string]int64{}}
+	return &Budget{capacity: capacity, budgetQueue: new(budgetQueue), held: map[string]int64{}}
+}
+
+// NewShare returns a Budget whose tenants together are one tenant of b. However many they are, they leave half of what
+// is free to the others, and one of them can take a third.
+func (b *Budget) NewShare() *Budget {
+	return &Budget{capacity: b.capacity / 2, parent: b, budgetQueue: b.budgetQueue, held: map[string]int64{}}
+}
+
+// ReleaseAll returns what every tenant holds. No tenant may use b afterwards.
+func (b *Budget) ReleaseAll() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for tenant, amount := range b.held {
+		b.add(tenant, -amount)
+	}
+	b.grantWaiters()
 }
 
 // Capacity returns the most that all tenants can hold together.
@@ -58,7 +80,7 @@ func (b *Budget) Acquire(ctx context.Context, tenant string, amount int64) error
 		b.mu.Unlock()
 		return nil
 	}
-	waiter := &budgetWaiter{tenant: tenant, amount: amount, granted: make(chan struct{})}
+	waiter := &budgetWaiter{budget: b, tenant: tenant, amount: amount, granted: make(chan struct{})}
 	b.waiters = append(b.waiters, waiter)
 	b.mu.Unlock()
 
@@ -85,8 +107,12 @@ func (b *Budget) Release(tenant string, amount int64) {
 		panic(fmt.Sprintf("tenant %q releases %d of a budget but holds %d", tenant, amount, held))
 	}
 	b.add(tenant, -amount)
-	b.waiters = slices.DeleteFunc(b.waiters, func(waiter *budgetWaiter) bool {
-		isGranted := b.take(waiter.tenant, waiter.amount)
+	b.grantWaiters()
+}
+
+func (q *budgetQueue) grantWaiters() {
+	q.waiters = slices.DeleteFunc(q.waiters, func(waiter *budgetWaiter) bool {
+		isGranted := waiter.budget.take(waiter.tenant, waiter.amount)
 		if isGranted {
 			close(waiter.granted)
 		}
@@ -95,15 +121,24 @@ func (b *Budget) Release(tenant string, amount int64) {
 }
 
 func (b *Budget) take(tenant string, amount int64) bool {
-	if b.held[tenant]+amount > b.capacity-b.used {
+	if b.held[tenant]+amount > b.countFree() || b.used+amount > b.capacity {
 		return false
 	}
 	b.add(tenant, amount)
 	return true
 }
 
+func (b *Budget) countFree() int64 {
+	if b.parent == nil {
+		return b.capacity - b.used
+	}
+	return b.parent.countFree() - b.used
+}
+
 func (b *Budget) add(tenant string, amount int64) {
-	b.used += amount
+	for budget := b; budget != nil; budget = budget.parent {
+		budget.used += amount
+	}
 	if b.held[tenant] += amount; b.held[tenant] == 0 {
 		delete(b.held, tenant)
 	}
