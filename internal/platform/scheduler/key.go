@@ -12,6 +12,8 @@ type Class uint8
 const (
 	// Read is work for which a reader waits.
 	Read Class = iota
+	// Fill is the rest of an admitted read that needs storage. It does not compete with new reads for a share.
+	Fill
 	// Live is work on a commit that is expected in the feeds at once.
 	Live
 	// Bulk is deferred work: large commits, catch-up, imports and exports.
@@ -23,10 +25,10 @@ const (
 )
 
 // foregroundWeight lets both background classes together take a fifth of the processors from one
-// saturated foreground class, and a ninth from two.
+// saturated foreground class, and a thirteenth from all three.
 const foregroundWeight = 8
 
-func (c Class) String() string { return [classCount]string{"read", "live", "bulk", "repair"}[c] }
+func (c Class) String() string { return [classCount]string{"read", "fill", "live", "bulk", "repair"}[c] }
 
 // IsBackground reports whether no user waits for work of this class.
 func (c Class) IsBackground() bool { return c >= Bulk }

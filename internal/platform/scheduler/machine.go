@@ -79,8 +79,8 @@ func (m *Machine[T]) Finish(grant Grant, cost time.Duration) {
 func (m *Machine[T]) Tick() {
 	m.tick++
 	m.runningCounts[m.tick%2] = 0
-	for class, weight := range [...]time.Duration{Read: foregroundWeight, Live: foregroundWeight, Bulk: 2} {
-		share := time.Duration(m.processorCount) * TickInterval * weight / (2*foregroundWeight + 2)
+	for class, weight := range [...]time.Duration{Read: foregroundWeight, Fill: foregroundWeight, Live: foregroundWeight, Bulk: 2} {
+		share := time.Duration(m.processorCount) * TickInterval * weight / (2*foregroundWeight + 2) // Few nodes have all three.
 		m.credits[class] = min(m.credits[class]+share, share)
 	}
 }
