@@ -1,5 +1,5 @@
-# 12 replicated hosts, 3 relays, a partitioned view and two views of one process, on 27 machines in three sites, for
-# overload.yaml. Its 3 load generators, one in each site, have 8 cores.
+# 12 replicated hosts, 3 relays, a partitioned view and two views of one process, on 24 machines in three sites, for
+# overload.yaml. Its 6 load generators, two in each site, have 6 cores.
 directoryReplicas: 3
 hosts: 12
 hostReplicas: 3
@@ -19,16 +19,13 @@ placement:
   - {nodes: ["directory-a"], machines: 1, site: west} # 2 cores
   - {nodes: ["directory-b"], machines: 1, site: east} # 2 cores
   - {nodes: ["directory-c"], machines: 1, site: europe} # 2 cores
-  - {nodes: ["relay-0"], machines: 1, site: west} # 8 cores
-  - {nodes: ["relay-1"], machines: 1, site: east} # 8 cores
-  - {nodes: ["relay-2"], machines: 1, site: europe} # 8 cores
-  - {nodes: ["lying-relay-0"], machines: 1, site: west} # 3 cores
-  - {nodes: ["lying-relay-1"], machines: 1, site: east} # 3 cores
-  - {nodes: ["lying-relay-2"], machines: 1, site: europe} # 3 cores
+  - {nodes: ["relay-0", "lying-relay-0"], machines: 1, site: west} # 8 cores
+  - {nodes: ["relay-1", "lying-relay-1"], machines: 1, site: east} # 8 cores
+  - {nodes: ["relay-2", "lying-relay-2"], machines: 1, site: europe} # 8 cores
   - {nodes: ["view-0-indexer-*"], machines: 2, site: west} # 8 cores
-  - {nodes: ["view-0-query-*"], machines: 2, site: west} # 3 cores
-  - {nodes: ["view-1"], machines: 1, site: east} # 6 cores
-  - {nodes: ["view-2"], machines: 1, site: europe} # 6 cores
+  - {nodes: ["view-0-query-*"], machines: 2, site: west} # 4 cores
+  - {nodes: ["view-1"], machines: 1, site: east} # 7 cores
+  - {nodes: ["view-2"], machines: 1, site: europe} # 7 cores
   - {nodes: ["host-0-?"], machines: 3, site: west} # 6 cores
   - {nodes: ["host-[369]-?"], machines: 3, site: west} # 4 cores
   - {nodes: ["host-[147]-?", "host-10-?"], machines: 3, site: east} # 6 cores

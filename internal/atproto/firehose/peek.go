@@ -12,11 +12,12 @@ import (
 
 // Summary holds the envelope fields that route and deduplicate a frame. None of them is verified.
 type Summary struct {
-	Type   Type
-	Seq    int64   // 0 for #info and error frames.
-	DID    ids.DID // Empty for #info, error and unknown frames.
-	Rev    ids.TID // Only for #commit and #sync.
-	Commit cid.CID // Only for #commit.
+	Type    Type
+	Seq     int64   // 0 for #info and error frames.
+	DID     ids.DID // Empty for #info, error and unknown frames.
+	Rev     ids.TID // Only for #commit and #sync.
+	Commit  cid.CID // Only for #commit, like OpCount.
+	OpCount int
 }
 
 // Peek reads a frame's Summary without validating the other fields. If a field's value is invalid, it returns an
@@ -40,6 +41,10 @@ func Peek(frame []byte) (Summary, error) {
 			did = value
 		case "rev":
 			rev = value
+		case "ops":
+			if frameType == TypeCommit && value.Kind() == dagcbor.KindArray {
+				summary.OpCount = value.Len()
+			}
 		case "commit":
 			if frameType == TypeCommit {
 				summary.Commit = value.Link()

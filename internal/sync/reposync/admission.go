@@ -1,29 +1,22 @@
 package reposync
 
 import (
-	"bytes"
 	"context"
-	"hash/maphash"
-	"slices"
 	"strconv"
 	"time"
 
-	"mumble.social/mumble/internal/atproto/dagcbor"
-	"mumble.social/mumble/internal/sync/reposync/spool"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
-// A commit is live unless it would make others miss freshnessTarget. See journal/deferral.md.
+// A commit is deferred if it would make others miss freshnessTarget. See journal/deferral.md.
 const (
 	freshnessTarget = 2 * time.Second
-	// A live commit is no larger than these, and has fewer than maxLiveInputs of its repository ahead of it.
-	maxLiveOps        = 16
-	maxLiveFrameBytes = 20 << 10
-	maxLiveInputs     = 32
+	// A commit that is not deferred has fewer than maxLiveInputs of its repository ahead of it.
+	maxLiveInputs = 32
 	// maxLiveQueue commits may wait for a verifier, and as many for the sink. That is a tenth of
 	// freshnessTarget on one processor.
 	maxLiveQueue = 1024
-	// maxResidentBytes of a source's deferred frames stay in memory, which absorbs a burst without I/O.
+	// maxResidentBytes of a host's frames may be deferred in a relay.
 	maxResidentBytes = 32 << 20
 	// These are charged to the memory budget beside each frame.
 	inputOverheadBytes    = 1 << 10
@@ -47,9 +40,6 @@ func (g *ingestion) receiveFrames(ctx context.Context, src *source, frames [][]b
 		case <-g.ctx.Done(): // Not ctx: inputs without a barrier would block their repositories.
 		}
 	}
-	if len(admitted.spooled) > 0 {
-		g.spoolFrames(src, admitted.spooled)
-	}
 	if batch.streamError != nil {
 		return batch.streamError
 	}
@@ -68,16 +58,8 @@ func (g *ingestion) receiveFrames(ctx context.Context, src *source, frames [][]b
 // admission is what a source's reader has to do about a batch once it has released core.mu.
 type admission struct {
 	live     []*input // They need the batch's barrier.
-	spooled  []spooledEvent
 	isPaused bool
 	penalty  time.Duration
-}
-
-// spooledEvent is a deferred commit that is about to leave memory. It pins entry.
-type spooledEvent struct {
-	*peekedEvent
-	entry   *repoEntry
-	receipt receipt
 }
 
 // admitFrames drops the duplicates of a batch, and divides the rest into live and deferred inputs.
@@ -97,7 +79,6 @@ func (g *ingestion) admitFrames(src *source, batch *receivedFrames, ticket barri
 	for i := range batch.events {
 		event := &batch.events[i]
 		src.withholding.noteEvent(&event.summary, wallTime)
-		event.isOld = wallTime.Sub(event.summary.Rev.Time()) > freshnessTarget
 		head := g.peekHead(event.summary.DID)
 		hasPosition := head != nil && head.Exists() && event.isCommit()
 		if hasPosition {
@@ -109,18 +90,14 @@ func (g *ingestion) admitFrames(src *source, batch *receivedFrames, ticket barri
 			}
 		}
 		entry, claim := g.acquireEntry(event.summary.DID), unclaimed.split(len(event.frame)+inputOverheadBytes)
-		followsSpooled := entry.pinCount > 0 && slices.ContainsFunc(admitted.spooled, func(earlier spooledEvent) bool { return earlier.entry == entry })
 		switch {
 		case event.isCommit() && src.host == nil && g.refusesUnread(src, entry):
 			g.finish(claim)
 			g.releaseIfIdle(entry)
-		case !event.isCommit() || !entry.did.IsPLC() || !followsSpooled && !g.shouldDefer(src, entry, event):
+		case !event.isCommit() || !entry.did.IsPLC() || !g.shouldDefer(src, entry, event):
 			if in := (&input{peekedEvent: *event, source: src, receivedAt: now, entry: entry, receipt: claim, hasPosition: hasPosition}); g.admit(in) {
 				admitted.live = append(admitted.live, in)
 			}
-		case followsSpooled || g.policy.spoolsBacklog && src.residentBytes >= maxResidentBytes && event.announcedBytes == 0:
-			entry.pinCount++
-			admitted.spooled = append(admitted.spooled, spooledEvent{event, entry, claim})
 		default:
 			g.deferral.add(entry, newDeferredFrame(event, claim))
 		}
@@ -141,6 +118,8 @@ func (g *ingestion) refusesUnread(src *source, entry *repoEntry) bool {
 		reason = RestrictionBanned
 	} else if !g.deferral.isFull(entry.deferred.findQueue(src)) {
 		return false
+	} else {
+		src.resumedSeq = nil // It can no longer confirm the accounts of an unreachable host.
 	}
 	g.reject(entry.did, "", reason, "the commit was not read, and is fetched from the host once that is allowed")
 	return true
@@ -149,7 +128,7 @@ func (g *ingestion) refusesUnread(src *source, entry *repoEntry) bool {
 // shouldDefer reports whether a commit must give way to others. Only its own source's frames count, so
 // forged frames from another source cannot delay it.
 func (g *ingestion) shouldDefer(src *source, entry *repoEntry, event *peekedEvent) bool {
-	if len(event.frame) > maxLiveFrameBytes || event.announcedBytes > 0 || entry.deferred.findQueue(src) != nil {
+	if stream.IsBulk(event.summary.OpCount, len(event.frame)) || event.announcedBytes > 0 || entry.deferred.findQueue(src) != nil {
 		return true
 	}
 	if limit := maxLiveInputs - entry.unackedOutputs; entry.inputs.len() >= limit && entry.countInputs(src) >= limit {
@@ -157,54 +136,17 @@ func (g *ingestion) shouldDefer(src *source, entry *repoEntry, event *peekedEven
 	}
 	// Under congestion every commit takes the fair queue, or busy accounts would overtake those that wait there.
 	isCongested := g.verifyQueue.count >= maxLiveQueue || g.output.live.len() >= maxLiveQueue || g.deferral.live.turns.Len() >= liveWorkerCount
-	return g.policy.spoolsBacklog && (isCongested || event.isOld)
+	return g.policy.readsAhead && isCongested
 }
 
-var frameHashSeed = maphash.MakeSeed()
-
-// hashContent returns a hash of everything in the frame but its sequence number, which is all that
-// differs between the copies from honest relays.
-func (p *peekedEvent) hashContent() uint64 {
-	before, after, _ := bytes.Cut(p.frame, dagcbor.AppendInt(dagcbor.AppendText(make([]byte, 0, 16), "seq"), p.summary.Seq))
-	return maphash.Comparable(frameHashSeed, [2]uint64{maphash.Bytes(frameHashSeed, before), maphash.Bytes(frameHashSeed, after)})
-}
-
-// spoolFrames defers events without keeping their frames in memory. If the spool is full they stay
-// there, until the memory budget stops the stream and the rest waits in the source's log.
-func (g *ingestion) spoolFrames(src *source, events []spooledEvent) {
-	values := make([]spool.Value, len(events))
-	for index, event := range events {
-		values[index] = spool.Value{Key: event.hashContent(), Data: event.frame}
-	}
-	extents, err := g.deferral.spool.Write(values)
-	if err != nil {
-		g.deferral.warnings.Do(func() {
-			g.logger.Warn("deferred commits stay in memory; live commits may wait behind them", "error", err)
-		})
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for index, event := range events {
-		frame := newDeferredFrame(event.peekedEvent, event.receipt)
-		if err == nil && frame.isAnnounced() {
-			extents[index].Release() // It is here only to keep its order.
-		} else if err == nil {
-			stream.RecycleFrame(frame.data)
-			frame.data, frame.extent = nil, extents[index]
-		}
-		event.entry.pinCount--
-		g.deferral.add(event.entry, frame)
-	}
-}
-
-// getPacingLimit returns the number of inputs that a source without a spool may have waiting for a verifier:
+// getPacingLimit returns the number of inputs that a host's stream may have waiting for a verifier:
 // one batch for each, twice over, because its reader resumes at half of it. A frame that waited longer would
 // have left the processor's caches. See journal/relay-cost-per-commit.md.
 func (g *ingestion) getPacingLimit() int { return 2 * g.processorCount * maxVerifyBatchSize }
 
 // isAhead reports whether further frames of src must wait in its own log.
 func (g *ingestion) isAhead(src *source, maxUnverified int) bool {
-	return !g.policy.spoolsBacklog && (src.unverified.len() > maxUnverified || src.residentBytes >= maxResidentBytes)
+	return !g.policy.readsAhead && (src.unverified.len() > maxUnverified || src.residentBytes >= maxResidentBytes)
 }
 
 // resumeIfDrained wakes the reader of a paused source that is no longer ahead.

@@ -135,7 +135,7 @@ func (a *auditor) waitUntilAllowed(ctx context.Context) error {
 	e, h := a.engine, a.host
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if err := e.waitForPolicy(ctx, h.audit.wake, func() bool { return !h.policy.Banned && !h.isUnused }); err != nil {
+	if err := e.waitForSignal(ctx, h.audit.wake, func() bool { return !h.policy.Banned && !h.isUnused }); err != nil {
 		return err
 	}
 	if quota := e.hosts.quotas[h.id]; quota != nil && quota.isThrottled && e.hosts.hasAccountCapacity(h) && h.audit.cursor.spans.len() == 0 {

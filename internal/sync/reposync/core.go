@@ -8,14 +8,12 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/scheduler"
-	"mumble.social/mumble/internal/sync/reposync/spool"
 )
 
 // core is what the parts of an Engine share: their surroundings, the table of repositories and its lock.
@@ -68,10 +66,7 @@ func newCore(node *daemon.Node, config Config, policy rolePolicy, sink Sink) *co
 	}
 	e.recordSink, _ = sink.(RecordSink)
 	e.ingestion = &ingestion{core: e, verifierWake: newSignal(), sources: make(map[string]*source), firstCopies: make(map[cid.CID]*input)}
-	e.deferral = &deferral{
-		core: e, spool: spool.New(node.FS, node.DataDir, config.SpoolBytes), warnings: rate.Sometimes{Interval: time.Minute},
-		live: deferralLane{wake: newSignal()}, bulk: deferralLane{wake: newSignal()},
-	}
+	e.deferral = &deferral{core: e, live: deferralLane{wake: newSignal()}, bulk: deferralLane{wake: newSignal()}}
 	e.repairs = &repairer{core: e, prioritized: make(chan ids.DID, maxPrioritizedQueue)}
 	e.audit = &headAudit{core: e, listings: make(map[*host]accountSet), listingsWake: newSignal(), listingRequests: scheduler.NewBudget(maxListingRequests)}
 	e.directory = &directoryFollower{core: e, wake: newSignal(), cursor: cursorWindow{key: directoryCursorKey}, storedSeq: -1, confirmedAt: e.startedAt}
@@ -133,9 +128,9 @@ func (e *core) waitUntil(ctx context.Context, isSatisfied func() bool) error {
 	return nil
 }
 
-// waitForPolicy is waitUntil for a condition whose changes notify wake. A banned or unused host waits
+// waitForSignal is waitUntil for a condition whose changes notify wake. A banned or unused host waits
 // here, because waitUntil would wake each of them, and take core.mu, for every stored batch.
-func (e *core) waitForPolicy(ctx context.Context, wake signal, isSatisfied func() bool) error {
+func (e *core) waitForSignal(ctx context.Context, wake signal, isSatisfied func() bool) error {
 	for !isSatisfied() && ctx.Err() == nil {
 		e.mu.Unlock()
 		select {

@@ -6,12 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/scheduler"
-	"mumble.social/mumble/internal/sync/reposync/spool"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -20,14 +17,11 @@ const liveWorkerCount = 128
 
 // deferral holds the commits that are not live, unverified, and feeds them to the machines as fast as the
 // scheduler and the sink allow: fairly by host, then by account. The stored cursors stay behind them, so
-// they need no durability of their own. core.mu guards it, except for spool and warnings.
+// they need no durability of their own. core.mu guards it.
 type deferral struct {
 	*core
-	spool    *spool.Spool
-	warnings rate.Sometimes
-	// A repository with deferred frames is in one of the lanes, unless a worker has a run of it.
-	live, bulk      deferralLane
-	prefetchedBytes int // Of announced frames that are being fetched or wait in memory.
+	// A repository with deferred frames is in one of these lanes or a prefetcher's, unless a worker has a run of it.
+	live, bulk deferralLane
 }
 
 // deferralLane is the repositories of one class, with the signal of the workers that serve them.
@@ -50,7 +44,7 @@ func (d *deferral) add(entry *repoEntry, frame deferredFrame) {
 		d.reduceClaim(&frame.receipt, deferredOverheadBytes)
 	}
 	pending.frames.push(frame)
-	pending.sizeBytes += int64(frame.sizeBytes)
+	pending.claimedBytes += frame.receipt.byteCount
 	src.deferredCount, src.residentBytes = src.deferredCount+1, src.residentBytes+len(frame.data)
 	d.metrics.deferredCommits.Inc()
 	d.scheduleTurn(entry)
@@ -58,8 +52,7 @@ func (d *deferral) add(entry *repoEntry, frame deferredFrame) {
 
 // isFull reports whether a queue, which may be nil, has one account's share of the backlog.
 func (d *deferral) isFull(pending *deferredQueue) bool {
-	return pending != nil && (pending.sizeBytes > d.config.SpoolBytes/accountBacklogDivisor ||
-		int64(pending.frames.len())*deferredOverheadBytes > d.config.MemoryBytes/accountBacklogDivisor)
+	return pending != nil && int64(pending.claimedBytes) > d.memory.Capacity()/accountBacklogDivisor
 }
 
 // scheduleTurn puts an entry with deferred frames in the lane of its next ones.
@@ -68,28 +61,26 @@ func (d *deferral) scheduleTurn(entry *repoEntry) {
 	if state.isRunning {
 		return
 	}
-	now := time.Now()
-	state.next = state.selectQueue(now)
-	next := state.next
-	lane, key := &d.bulk, scheduler.Key{Class: scheduler.Live, Tenant: next.source.url, Account: string(entry.did)}
-	if next.frames.all()[0].isAnnounced() {
-		lane = &next.source.prefetch.lane
-	} else if next.isLive(now.Add(-d.config.MaxStreamLag)) {
-		lane = &d.live
-	} else if next.startsLarge() {
-		// A busy account's ordinary rate can exceed an equal share among thousands of purging ones.
-		key.Class = scheduler.Bulk
+	state.next = state.selectQueue(time.Now())
+	src, frame := state.next.source, &state.next.frames.all()[0]
+	lane, fetcher := &d.live, src.livePrefetcher
+	if frame.isBulk() {
+		lane, fetcher = &d.bulk, src.bulkPrefetcher
+	}
+	if frame.isAnnounced() {
+		lane = &fetcher.lane
 	}
 	if state.turn != nil {
-		if state.lane == lane && state.turn.Key.Class == key.Class {
+		if state.lane == lane {
 			return
 		}
 		state.lane.turns.Remove(state.turn)
 	}
+	key := scheduler.Key{Tenant: src.url, Account: string(entry.did)}
 	if h := d.hosts.byID[entry.head.Host]; h != nil {
 		key.Tenant = h.url
 	}
-	state.lane, state.turn = lane, lane.turns.Push(key, entry, d.computeCost(entry, next.frames.all()[0].sizeBytes))
+	state.lane, state.turn = lane, lane.turns.Push(key, entry, d.computeCost(entry, frame.sizeBytes))
 	lane.wake.notify()
 }
 
@@ -102,18 +93,30 @@ func (d *deferral) computeCost(entry *repoEntry, byteCount int) int64 {
 	return int64(byteCount)
 }
 
-// removeFrame takes the oldest frame of a queue. The caller releases its extent and finishes its receipt.
+// removeFrame takes the oldest frame of a queue. The caller finishes its receipt.
 func (d *deferral) removeFrame(pending *deferredQueue) deferredFrame {
 	frame, src := pending.frames.pop(), pending.source
-	pending.removedCount, pending.sizeBytes = pending.removedCount+1, pending.sizeBytes-int64(frame.sizeBytes)
-	if src.deferredCount--; frame.announcedSeq == 0 {
+	pending.removedCount, pending.claimedBytes = pending.removedCount+1, pending.claimedBytes-frame.receipt.byteCount
+	if src.deferredCount--; frame.prefetcher == nil {
 		src.residentBytes -= len(frame.data)
-	} else if frame.data != nil {
-		d.prefetchedBytes -= frame.sizeBytes
-		src.prefetch.lane.wake.notify()
+	} else {
+		frame.prefetcher.release(frame.sizeBytes)
 	}
 	d.ingestion.resumeIfDrained(src)
 	return frame
+}
+
+// takeTurn starts the next turn of a lane. It returns nil if that repository's next frame has become useless.
+func (d *deferral) takeTurn(lane *deferralLane) *scheduler.Entry[*repoEntry] {
+	turn := lane.turns.Pop()
+	entry := turn.Value
+	entry.deferred.turn, entry.deferred.isRunning = nil, true
+	if frame := &entry.deferred.next.frames.all()[0]; isDuplicate(&entry.head, frame.rev, frame.commit) {
+		d.resumeRepo(entry, time.Now())
+		d.releaseIfIdle(entry)
+		return nil
+	}
+	return turn
 }
 
 // canRun reports whether a lane has work for which the sink has capacity.
@@ -144,7 +147,6 @@ type deferralWorker struct {
 	*deferral
 	lane     *deferralLane
 	verifier *verifier
-	extents  []spool.Extent // Of verifier.tasks.
 }
 
 func (d *deferral) runWorker(ctx context.Context, class scheduler.Class) error {
@@ -178,28 +180,24 @@ func (w *deferralWorker) verifyBatch(ctx context.Context, class scheduler.Class)
 	}
 	defer ticket.Release()
 	w.withLock(w.takeRuns)
-	for index, extent := range w.extents {
-		if in := w.verifier.tasks[index].input; in.frame == nil {
-			in.frame = stream.AllocateFrame(extent.Len())
-			if err := extent.Read(in.frame); err != nil {
-				return err
-			}
-			extent.Release()
-		}
-	}
 	return w.verifier.verifyTasks(&ticket)
 }
 
 func (w *deferralWorker) takeRuns() {
 	v := w.verifier
 	for !v.isFull() && w.canRun(w.lane) {
-		turn := w.lane.turns.Pop()
+		turn := w.takeTurn(w.lane)
+		if turn == nil {
+			continue
+		}
 		entry, startBytes := turn.Value, v.byteCount
 		pending := entry.deferred.next
-		entry.deferred.turn, entry.deferred.isRunning = nil, true
 		run := &deferredRun{pending, pending.frames.front().rev}
-		isBulk := w.lane == &w.bulk || pending.frames.len() > maxShortRun || entry.unackedOutputs >= maxLiveInputs
-		for pending.frames.len() > 0 && !pending.frames.all()[0].isAnnounced() && !v.isFull() {
+		isBulk := w.lane == &w.bulk || entry.unackedOutputs >= maxLiveInputs
+		for pending.frames.len() > 0 && !v.isFull() {
+			if frame := &pending.frames.all()[0]; frame.isAnnounced() || frame.isBulk() && w.lane == &w.live {
+				break
+			}
 			w.addInput(entry, w.removeFrame(pending), isBulk)
 		}
 		entry.inputs.back().completedRun = run
@@ -217,7 +215,6 @@ func (w *deferralWorker) addInput(entry *repoEntry, frame deferredFrame, isBulk 
 	}
 	entry.inputs.push(in)
 	w.verifier.addTask(in, frame.sizeBytes)
-	w.extents = append(w.extents, frame.extent)
 }
 
 func (w *deferralWorker) deliverBatch(ctx context.Context) error {
@@ -233,7 +230,6 @@ func (w *deferralWorker) deliverBatch(ctx context.Context) error {
 		task.input.hasPassedBarrier, task.input.barrierError = true, unconfirmed[task.input.summary.DID]
 	}
 	w.verifier.deliverTasks(now)
-	w.extents = w.extents[:0]
 	return nil
 }
 
@@ -257,7 +253,6 @@ func (w *deferralWorker) passBarriers(ctx context.Context) (map[ids.DID]error, e
 
 func (d *deferral) dropFrame(pending *deferredQueue) {
 	frame := d.removeFrame(pending)
-	frame.extent.Release()
 	stream.RecycleFrame(frame.data)
 	d.finish(frame.receipt)
 }

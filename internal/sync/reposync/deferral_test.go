@@ -23,14 +23,9 @@ func (r *hostedRepo) commitLargeRecords(byteCount int) (events []firehose.Event)
 	return events
 }
 
-// keepCommitsRecent sets the account's clock ahead, so that its commits count as live however slowly the test runs.
-func (r *hostedRepo) keepCommitsRecent() {
-	r.update(func() { r.Now = func() time.Time { return time.Now().Add(maxClockSkew / 2) } })
-}
-
-// getSpooledBacklogBytes returns more than a paused sink, its queue, the verifiers and a source's resident frames take.
-func getSpooledBacklogBytes() int {
-	return 2*maxBulkWeightInSink*bytesPerWeight + (runtime.GOMAXPROCS(0)+8)*repo.MaxRecordSize + maxResidentBytes
+// getDeferredBacklogBytes returns more than a paused sink, its queue and the verifiers take.
+func getDeferredBacklogBytes() int {
+	return 2*maxBulkWeightInSink*bytesPerWeight + (runtime.GOMAXPROCS(0)+8)*repo.MaxRecordSize
 }
 
 func TestDeferredCommitsLetLiveOnesPassAndAreNotFetched(t *testing.T) {
@@ -38,14 +33,10 @@ func TestDeferredCommitsLetLiveOnesPassAndAreNotFetched(t *testing.T) {
 	e, user := n.engine(), n.createAccount(n.hosts[0])
 	n.publish(user.log[0])
 	n.waitUntilSynchronized(user)
-	user.keepCommitsRecent()
 	resume := n.pauseSink()
-	n.publish(spammer.commitLargeRecords(getSpooledBacklogBytes())...)
+	n.publish(spammer.commitLargeRecords(getDeferredBacklogBytes())...)
 	n.publish(spammer.commit(newPost()), user.commit(newPost()))
 	n.waitUntilDelivered(user)
-	if size := e.deferral.spool.Size(); size == 0 {
-		t.Error("the spool is empty, expected it to hold the frames beyond maxResidentBytes")
-	}
 	if status, _ := e.GetRepoStatus(spammer.DID); status.DeferredCommits == 0 {
 		t.Errorf("GetRepoStatus() = %+v, expected deferred commits", status)
 	}
@@ -57,15 +48,14 @@ func TestDeferredCommitsLetLiveOnesPassAndAreNotFetched(t *testing.T) {
 	n.expectNoDemotion()
 }
 
-func TestDeferredCommitsSurviveARestartAndAFullSpool(t *testing.T) {
-	n, spammer := startWithAccount(t, withoutAudit, func(n *testNetwork) { n.hasFullSpool = true })
+func TestDeferredCommitsSurviveARestart(t *testing.T) {
+	n, spammer := startWithAccount(t, withoutAudit)
 	user := n.createAccount(n.hosts[0])
 	n.publish(user.log[0])
 	n.waitUntilConsumed()
-	user.keepCommitsRecent()
 	spammer.host.setDown(true) // Only the streams can supply the commits.
 	resume := n.pauseSink()
-	n.relays[0].publish(append(spammer.commitLargeRecords(getSpooledBacklogBytes()), user.commit(newPost()))...)
+	n.relays[0].publish(append(spammer.commitLargeRecords(getDeferredBacklogBytes()), user.commit(newPost()))...)
 	n.waitUntilDelivered(user)
 	n.stop()
 	resume()
@@ -75,37 +65,16 @@ func TestDeferredCommitsSurviveARestartAndAFullSpool(t *testing.T) {
 }
 
 func TestAccountBeyondItsShareOfTheBacklogIsRepaired(t *testing.T) {
-	n, spammer := startWithAccount(t, func(n *testNetwork) { n.config.SpoolBytes = accountBacklogDivisor * repo.MaxRecordSize })
+	const shareBytes = 24 << 20
+	n, spammer := startWithAccount(t, func(n *testNetwork) { n.config.MemoryBytes = accountBacklogDivisor * shareBytes })
 	spammer.host.setDown(true)
 	resume := n.pauseSink()
-	n.relays[0].publish(spammer.commitLargeRecords(getSpooledBacklogBytes() - maxResidentBytes)...)
+	n.relays[0].publish(spammer.commitLargeRecords(getDeferredBacklogBytes() + shareBytes)...)
 	n.waitForRejections(reasonAccountBacklog, 1)
 	spammer.host.setDown(false)
 	resume()
 	n.waitUntilSynchronized(spammer)
 	n.waitUntilIdle()
-}
-
-func TestOldCommitBecomesLiveAfterWaiting(t *testing.T) {
-	arrivedAt := time.Now()
-	for sizeBytes, expected := range map[int]bool{maxLiveFrameBytes: true, maxLiveFrameBytes + 1: false} {
-		var pending deferredQueue
-		pending.frames.push(deferredFrame{sizeBytes: sizeBytes, isOld: true, receipt: receipt{span: &cursorSpan{openedAt: arrivedAt}}})
-		if before, after := pending.isLive(arrivedAt), pending.isLive(arrivedAt.Add(1)); before || after != expected {
-			t.Errorf("sizeBytes=%d: isLive() = %t, then %t, expected false, then %t", sizeBytes, before, after, expected)
-		}
-	}
-}
-
-func TestOnlyCopiesThatDifferInTheirSequenceNumberShareAHash(t *testing.T) {
-	commit := repotest.NewNamed("author").Apply(newPost())
-	hash := func(event *firehose.Commit, seq int64) uint64 {
-		event.Seq = seq
-		return (&peekedEvent{summary: firehose.Summary{Seq: seq}, frame: event.Append(nil)}).hashContent()
-	}
-	if first, second, corrupted := hash(commit, 1), hash(commit, 1<<40), hash(corrupt(commit), 1); first != second || first == corrupted {
-		t.Errorf("hashes = %x, %x and %x, expected only the first two to be equal", first, second, corrupted)
-	}
 }
 
 func TestVerifiedDeletesReleaseTheirFramesFromTheBudget(t *testing.T) {

@@ -9,36 +9,33 @@ import (
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/scheduler"
-	"mumble.social/mumble/internal/sync/reposync/spool"
+	"mumble.social/mumble/internal/sync/stream"
 )
 
-const (
-	// maxShortRun is the most commits of a repository that a recent one takes with it into the live class.
-	maxShortRun = 4
-	// One account may fill 1/accountBacklogDivisor of the memory budget or of the spool, so that it cannot
-	// stop a stream. A longer backlog costs more than the export that then replaces it.
-	accountBacklogDivisor = 32
-)
+// One account may fill 1/accountBacklogDivisor of the memory budget, so that it cannot stop a stream. A longer
+// backlog costs more than the export that then replaces it.
+const accountBacklogDivisor = 8
 
-// deferredFrame is an unverified commit that waits for its turn, in data, in extent or in its relay's log.
+// deferredFrame is an unverified commit that waits for its turn, in data or in its relay's log.
 type deferredFrame struct {
-	rev          ids.TID
-	commit       cid.CID
-	data         []byte
-	extent       spool.Extent
-	receipt      receipt
-	sizeBytes    int
-	isOld        bool  // It had missed freshnessTarget when it arrived.
-	announcedSeq int64 // 0 unless it arrived as an announcement.
+	rev                ids.TID
+	commit             cid.CID
+	data               []byte
+	receipt            receipt
+	sizeBytes, opCount int
+	announcedSeq       int64       // 0 unless it arrived as an announcement.
+	prefetcher         *prefetcher // The one whose window includes data, if any.
 }
 
 func newDeferredFrame(event *peekedEvent, claim receipt) deferredFrame {
-	frame := deferredFrame{rev: event.summary.Rev, commit: event.summary.Commit, data: event.frame, sizeBytes: len(event.frame), isOld: event.isOld, receipt: claim}
+	frame := deferredFrame{rev: event.summary.Rev, commit: event.summary.Commit, data: event.frame, sizeBytes: len(event.frame), opCount: event.summary.OpCount, receipt: claim}
 	if event.announcedBytes > 0 {
 		frame.data, frame.sizeBytes, frame.announcedSeq = nil, event.announcedBytes, event.summary.Seq
 	}
 	return frame
 }
+
+func (f *deferredFrame) isBulk() bool { return stream.IsBulk(f.opCount, f.sizeBytes) }
 
 // isAnnounced reports whether the frame has yet to be fetched from its relay.
 func (f *deferredFrame) isAnnounced() bool { return f.announcedSeq != 0 && f.data == nil }
@@ -48,8 +45,8 @@ type deferredQueue struct {
 	source       *source
 	frames       queue[deferredFrame]
 	removedCount int
-	sizeBytes    int64 // Of frames.
-	isSuspect    bool  // Its last run did not advance the head.
+	claimedBytes int  // The memory budget of frames.
+	isSuspect    bool // Its last run did not advance the head.
 }
 
 // deferredRepo is the deferred work of one repository. Its methods accept a nil receiver, which has none.
@@ -113,12 +110,12 @@ func (d *deferredRepo) selectQueue(now time.Time) *deferredQueue {
 	return slices.MinFunc(d.queues, func(a, b *deferredQueue) int {
 		first, second := &a.frames.all()[0], &b.frames.all()[0]
 		return cmp.Or(compareBools(a.isUnreliable(now), b.isUnreliable(now)), cmp.Compare(first.rev, second.rev),
-			compareBools(first.isAnnounced(), second.isAnnounced()), compareBools(first.isOld, second.isOld))
+			compareBools(first.isAnnounced(), second.isAnnounced()))
 	})
 }
 
 func (q *deferredQueue) isUnreliable(now time.Time) bool {
-	return q.isSuspect || now.Sub(q.source.prefetch.failedAt) < demotionPeriod
+	return q.isSuspect || now.Sub(q.source.prefetchFailedAt) < demotionPeriod
 }
 
 // compareBools orders false before true.
@@ -132,13 +129,3 @@ func compareBools(a, b bool) int {
 		return 1
 	}
 }
-
-// isLive reports whether the queue continues with a small commit that arrived in time, or has one close
-// behind. One that arrived before promotedAt counts too: the background share can be below the ordinary
-// rate of commits, and a catch-up would then never end.
-func (q *deferredQueue) isLive(promotedAt time.Time) bool {
-	frames := q.frames.all()
-	return !q.startsLarge() && (!frames[min(len(frames), maxShortRun)-1].isOld || frames[0].receipt.span.openedAt.Before(promotedAt))
-}
-
-func (q *deferredQueue) startsLarge() bool { return q.frames.all()[0].sizeBytes > maxLiveFrameBytes }

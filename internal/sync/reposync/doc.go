@@ -14,7 +14,7 @@
 //
 //	repoMachine        machine, machine_repair, repairstate     the state machine
 //	ingestion          source, admission, input, verifier       from a socket to the machine
-//	deferral           deferral, deferredrepo, prefetch, spool/ bulk and old commits, at the scheduler's pace
+//	deferral           deferral, deferredrepo, prefetch         bulk and late commits, at the scheduler's pace
 //	repairer           repair, request, fetch, snapshot         the machine's requests to hosts
 //	headAudit          audit, compare, missing, omissions       commits that no stream delivers
 //	directoryFollower  directory                                identity changes

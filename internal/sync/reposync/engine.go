@@ -22,7 +22,6 @@ const (
 	defaultAuditGrace     = 3 * time.Second
 	defaultMaxStreamLag   = 10 * time.Second
 	defaultMaxHostRepairs = 32 << 10
-	defaultSpoolBytes     = 16 << 30
 	maxPrioritizedQueue   = 4096
 )
 
@@ -45,8 +44,6 @@ type Config struct {
 	// MemoryBytes is the budget of all frames, reorder buffers and export buffers. Default: 128 MiB for a
 	// plain Sink, and 640 MiB for a RecordSink.
 	MemoryBytes int64
-	// SpoolBytes bounds the temporary files in which a RecordSink's deferred commits wait. Default: 16 GiB.
-	SpoolBytes int64
 	// AuditInterval is how often each host is asked for its changed heads. Default: 2 s.
 	AuditInterval time.Duration
 	// AuditGrace is how far a stream may reorder one host's commits. A stream that has delivered
@@ -98,7 +95,7 @@ func NewEngine(node *daemon.Node, config Config, sink Sink) (*Engine, error) {
 	if storesRecords {
 		policy = viewPolicy
 	}
-	config.MemoryBytes, config.SpoolBytes = cmp.Or(config.MemoryBytes, policy.memoryBytes), cmp.Or(config.SpoolBytes, defaultSpoolBytes)
+	config.MemoryBytes = cmp.Or(config.MemoryBytes, policy.memoryBytes)
 	e := &Engine{newCore(node, config, policy, sink)}
 	if config.AuditGateway.BaseURL != "" {
 		e.audit.auditGateway = auditgateway.NewClient(config.AuditGateway, config.Slots, config.AuditInterval)
@@ -117,7 +114,6 @@ func NewEngine(node *daemon.Node, config Config, sink Sink) (*Engine, error) {
 func (e *Engine) Run(ctx context.Context) error {
 	e.metrics.attach(e)
 	defer e.metrics.detach(e)
-	defer e.deferral.spool.Close()
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return e.output.runWriter(groupCtx, group) })
 	group.Go(func() error {

@@ -31,8 +31,7 @@ const (
 type peekedEvent struct {
 	summary        firehose.Summary // Unverified.
 	frame          []byte
-	isOld          bool // Its revision is older than freshnessTarget.
-	announcedBytes int  // Positive if frame is only the announcement of a commit of that size.
+	announcedBytes int // Positive if frame is only the announcement of a commit of that size.
 }
 
 // input is one stream event on its way to a repository's machine. It is delivered once it is the

@@ -72,7 +72,6 @@ var (
 	inputBytesGauge      = newGaugeDescription("input_bytes", "Stream events that are not in a batch yet.")
 	heldBytesGauge       = newGaugeDescription("held_bytes", "Commits in reorder buffers.")
 	deferredGauge        = newGaugeDescription("deferred_frames", "Copies of commits that are waiting for their turn.")
-	spoolBytesGauge      = newGaugeDescription("spool_bytes", "Temporary files of deferred commits.")
 	stalenessGauge       = newGaugeDescription("staleness_seconds", "How far the stored state may be behind the hosts.", "cause")
 	sourceLagGauge       = newGaugeDescription("source_lag_seconds", "Age on arrival of a source's newest recent commit.", "source")
 	sourceConnectedGauge = newGaugeDescription("source_connected", "Whether the subscription is open.", "source")
@@ -84,7 +83,7 @@ type gaugeCollector struct{ engine atomic.Pointer[Engine] }
 
 // Describe implements prometheus.Collector.
 func (c *gaugeCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{pendingRepairsGauge, inputBytesGauge, heldBytesGauge, deferredGauge, spoolBytesGauge, stalenessGauge, sourceLagGauge, sourceConnectedGauge, sourceDemotedGauge} {
+	for _, description := range []*prometheus.Desc{pendingRepairsGauge, inputBytesGauge, heldBytesGauge, deferredGauge, stalenessGauge, sourceLagGauge, sourceConnectedGauge, sourceDemotedGauge} {
 		descriptions <- description
 	}
 }
@@ -111,7 +110,6 @@ func (c *gaugeCollector) Collect(metrics chan<- prometheus.Metric) {
 	staleness := e.GetStaleness()
 	report(stalenessGauge, staleness.Age.Seconds(), staleness.Cause)
 	report(deferredGauge, float64(deferredCount))
-	report(spoolBytesGauge, float64(e.deferral.spool.Size()))
 	report(pendingRepairsGauge, float64(repairCount))
 	report(inputBytesGauge, float64(inputBytes))
 	report(heldBytesGauge, float64(heldBytes))

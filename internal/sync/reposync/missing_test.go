@@ -64,10 +64,12 @@ func TestCommitQueuedInARelayIsNotFetched(t *testing.T) {
 }
 
 func TestCommitQueuedBehindTheViewsBacklogIsNotFetched(t *testing.T) {
-	n, accounts := startWithAccounts(t, 2, withMaxStreamLag(2*time.Second), func(n *testNetwork) { n.config.MemoryBytes = maxResidentBytes })
-	writer, user := accounts[0], accounts[1]
+	n, accounts := startWithAccounts(t, 1+2*accountBacklogDivisor, withMaxStreamLag(2*time.Second), func(n *testNetwork) { n.config.MemoryBytes = maxResidentBytes })
+	user, writers := accounts[0], accounts[1:]
 	resume := n.pauseSink()
-	n.publish(writer.commitLargeRecords(3 * maxResidentBytes / 2)...)
+	for _, writer := range writers {
+		n.publish(writer.commitLargeRecords(3 * maxResidentBytes / 2 / len(writers))...)
+	}
 	n.publish(user.commit(newPost()))
 	time.Sleep(2 * n.config.MaxStreamLag)
 	resume()

@@ -26,7 +26,7 @@ type mockStream struct {
 	frames        [][]byte // frames[i] has the sequence number i+1.
 	trimmedSeq    int64
 	hasExtensions bool
-	announces     bool // It honors announceAbove.
+	announces     bool // It sends announcements.
 	// alterFetched, if set, replaces each frame that getFrames returns. It runs without the mutex.
 	alterFetched func(frame []byte) []byte
 	isDown       bool
@@ -151,8 +151,8 @@ func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, generation, 
 		}
 		s.mu.Unlock()
 		for _, frame := range frames {
-			if summary, _ := firehose.Peek(frame); announces && len(frame) > maxLiveFrameBytes {
-				frame = stream.AppendAnnouncement(nil, summary, len(frame))
+			if announces {
+				frame = stream.Announce(frame, time.Now())
 			}
 			s.sentBytes.Add(int64(len(frame)))
 			_ = ws.WriteFrame(output, ws.NewBinaryFrame(frame))

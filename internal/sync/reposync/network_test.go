@@ -21,7 +21,6 @@ import (
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
-	"mumble.social/mumble/internal/sync/reposync/spool"
 )
 
 // engineService runs an Engine with its mirror as a daemon.
@@ -44,16 +43,15 @@ func (s *engineService) Close() error { return s.config.Mirror.Close() }
 
 // testNetwork is a real directory, two mock hosts and two mock relays around one engine.
 type testNetwork struct {
-	t            testing.TB
-	recordSink   RecordSink // A view's engine uses it in place of sink.
-	directory    *identitytest.Directory
-	hosts        [2]*mockHost
-	relays       [2]*mockRelay
-	sink         *memorySink
-	hasFullSpool bool
-	config       Config
-	policy       HostPolicy // Of hosts[0], for a relay's engine.
-	node         *daemontest.Instance[*engineService]
+	t          testing.TB
+	recordSink RecordSink // A view's engine uses it in place of sink.
+	directory  *identitytest.Directory
+	hosts      [2]*mockHost
+	relays     [2]*mockRelay
+	sink       *memorySink
+	config     Config
+	policy     HostPolicy // Of hosts[0], for a relay's engine.
+	node       *daemontest.Instance[*engineService]
 }
 
 type networkOption func(*testNetwork)
@@ -108,9 +106,6 @@ func (n *testNetwork) open(node *daemon.Node) (*engineService, error) {
 		sink, config.Relays = n.recordSink, []string{n.relays[0].url, n.relays[1].url}
 	}
 	engine, err := NewEngine(node, config, sink)
-	if err == nil && n.hasFullSpool {
-		engine.deferral.spool = spool.New(node.FS, node.DataDir, 0)
-	}
 	if err == nil && !n.sink.storesRecords {
 		engine.SetHost(n.hosts[0].url, n.policy)
 		engine.SetHost(n.hosts[1].url, HostPolicy{})
@@ -285,7 +280,7 @@ func (n *testNetwork) waitUntilIdle() {
 		var preparedCount int
 		n.sink.update(func() { preparedCount = n.sink.preparedCount })
 		e.withLock(func() {
-			if len(e.entries)+len(e.ingestion.firstCopies)+int(e.memory.Used()+e.deferral.spool.Size())+e.heldBytes+len(markers)+preparedCount != 0 {
+			if len(e.entries)+len(e.ingestion.firstCopies)+int(e.memory.Used())+e.heldBytes+len(markers)+preparedCount != 0 {
 				err = fmt.Errorf("entries=%d firstCopies=%d inputBytes=%d heldBytes=%d markers=%v preparedCount=%d",
 					len(e.entries), len(e.ingestion.firstCopies), e.memory.Used(), e.heldBytes, markers, preparedCount)
 			}

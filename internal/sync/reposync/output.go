@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/sync/stream"
 )
 
 // The weight of an output is roughly the number of records that the sink must write for it.
@@ -106,7 +108,7 @@ func (out *writer) queueTransition(entry *repoEntry, step *transition) {
 		if out.policy.storesRecords {
 			item.weight = max(item.weight, step.commit.sizeBytes/bytesPerWeight)
 		}
-		isBulk = !item.isStreamed || step.commit.isBulk || len(step.Ops) > maxLiveOps
+		isBulk = !item.isStreamed || step.commit.isBulk || len(step.Ops) > stream.MaxLiveOps
 	case causeSnapshot, causePurge:
 		snapshot := step.Snapshot.(*preparedSnapshot)
 		item.change.Snapshot = snapshot.result

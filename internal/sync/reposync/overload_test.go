@@ -313,6 +313,29 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 			s.t.Errorf("the relays sent %d bytes for a backlog of %d", sentBytes, backlogBytes)
 		}
 	},
+	"backlog beyond a connection's capacity": func(s *overloadSimulation) {
+		takeHeld := s.holdEvents()
+		backlogBytes := 0
+		for number := range 1000 {
+			event := s.subjects[number%len(s.subjects)].commit(newPost())
+			backlogBytes += len(event.Append(nil))
+			s.relay(event)
+		}
+		for _, relay := range s.relays {
+			relay.update(func() { relay.announces = true })
+			relay.sentBytes.Store(0)
+		}
+		s.network.bytesPerSecond.Store(int64(backlogBytes / 10))
+		time.Sleep(freshnessTarget)
+		s.publish(takeHeld()...)
+		s.write(6 * time.Second)
+		s.expectStored(s.subjects...)
+		s.expectFreshness(freshnessTarget * 3 / 2)
+		s.expectOnlyFetched()
+		if sentBytes := int(s.relays[0].sentBytes.Load() + s.relays[1].sentBytes.Load()); sentBytes > backlogBytes*3/2 {
+			s.t.Errorf("the relays sent %d bytes for a backlog of %d", sentBytes, backlogBytes)
+		}
+	},
 	"relay that does not serve what it announced": func(s *overloadSimulation) {
 		for index, alter := range []func([]byte) []byte{
 			func([]byte) []byte { return nil },

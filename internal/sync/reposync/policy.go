@@ -9,14 +9,14 @@ type rolePolicy struct {
 	// subscribesToHosts says that the streams are those of the hosts given to SetHost, whose accounts are
 	// counted. Otherwise they are those of relays, and hosts are discovered in the directory.
 	subscribesToHosts bool
-	// spoolsBacklog says that streams are read at their live end however much is deferred. A relay slows
+	// readsAhead says that streams are read at their live end, as far as the memory budget allows. A relay slows
 	// the one host down instead: its subscribers take commits that are far out of order for lost ones.
-	spoolsBacklog bool
+	readsAhead bool
 	// memoryBytes is the default of Config.MemoryBytes. One peer can hold half of it.
 	memoryBytes int64
 }
 
 var (
 	relayPolicy = rolePolicy{subscribesToHosts: true, memoryBytes: 4 * maxResidentBytes}
-	viewPolicy  = rolePolicy{storesRecords: true, spoolsBacklog: true, memoryBytes: 4*maxResidentBytes + 2*repo.DefaultMaxBufferBytes}
+	viewPolicy  = rolePolicy{storesRecords: true, readsAhead: true, memoryBytes: 4*maxResidentBytes + 2*repo.DefaultMaxBufferBytes}
 )

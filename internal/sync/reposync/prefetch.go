@@ -2,7 +2,6 @@ package reposync
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -12,7 +11,7 @@ import (
 	"mumble.social/mumble/internal/sync/stream"
 )
 
-// A relay with the extension only announces large commits, so that they do not fill the connection that
+// A relay with the extension only announces bulk and late commits, so that they do not fill the connection that
 // carries the live ones. Each is fetched from one relay, shortly before its turn. See journal/deferral.md.
 const (
 	// The window allows about 100 MB/s at a round trip of 150 ms.
@@ -22,11 +21,14 @@ const (
 	reasonUnservedFrame     = "unserved_frame"
 )
 
-// prefetchState is the fetching of one relay's announced frames. core.mu guards it.
-type prefetchState struct {
-	lane         deferralLane // The repositories whose next frame is announced by this relay.
+// prefetcher fetches one relay's announced frames for one lane. core.mu guards it.
+type prefetcher struct {
+	*deferral
+	source       *source
+	isBulk       bool
+	lane         deferralLane // The repositories whose next frame it has to fetch.
 	requestCount int
-	failedAt     time.Time
+	byteCount    int // Of the frames that are being fetched or wait in memory.
 }
 
 // prefetchRun is the frames at the front of a queue that one request covers. They stay there until it ends.
@@ -44,74 +46,72 @@ type prefetchRequest struct {
 	byteCount int
 }
 
-// canPrefetch reports whether a request to src may start. While its live commits are late,
-// the link may be full, so requests go one at a time.
-func (d *deferral) canPrefetch(src *source, now time.Time) bool {
-	if src.prefetch.lane.turns.Len() == 0 {
-		return false
+func (d *deferral) startPrefetcher(src *source, isBulk bool) *prefetcher {
+	p := &prefetcher{deferral: d, source: src, isBulk: isBulk, lane: deferralLane{wake: newSignal()}}
+	for range maxPrefetchRequests {
+		d.spawn(p.run)
 	}
-	if src.prefetch.requestCount == 0 && d.bulk.turns.Len() == 0 {
-		return true
-	}
-	return d.prefetchedBytes < maxPrefetchedBytes && !(src.isDelivering(now) && src.health.lag > freshnessTarget/4 && src.prefetch.requestCount > 0)
+	return p
 }
 
-func (d *deferral) runPrefetcher(ctx context.Context, src *source) error {
-	client := d.newMeteredClient(&meteredTransport{byteCount: d.metrics.prefetchedBytes})
-	for {
-		var request prefetchRequest
+// canRequest reports whether a request may start. While the relay's live commits are late, the link may
+// be full, so bulk requests go one at a time.
+func (p *prefetcher) canRequest() bool {
+	isLinkFull := p.isBulk && p.requestCount > 0 && p.source.health.lag > stream.MaxLiveAge && p.source.isDelivering(time.Now())
+	return p.lane.turns.Len() > 0 && p.byteCount < maxPrefetchedBytes && !isLinkFull
+}
+
+func (p *prefetcher) release(byteCount int) {
+	if p.byteCount -= byteCount; p.canRequest() {
+		p.lane.wake.notify()
+	}
+}
+
+func (p *prefetcher) run(ctx context.Context) error {
+	client := p.newMeteredClient(&meteredTransport{byteCount: p.metrics.prefetchedBytes})
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.waitForSignal(ctx, p.lane.wake, p.canRequest) == nil {
+		request, hasFailed := p.takeRuns(), time.Since(p.source.prefetchFailedAt) < freshnessTarget
+		var frames [][]byte
 		var err error
-		d.withLock(func() {
-			now := time.Now()
-			if d.canPrefetch(src, now) {
-				request = d.takePrefetchRuns(src)
-			}
-			if now.Sub(src.prefetch.failedAt) < freshnessTarget {
-				err = errRecentPrefetchFailure
-			}
-		})
-		if len(request.runs) == 0 {
-			if err := sleep(ctx, tickInterval, src.prefetch.lane.wake); err != nil {
-				return err
-			}
+		p.requestCount++
+		p.lane.wake.notify()
+		p.mu.Unlock()
+		if len(request.runs) > 0 && !hasFailed {
+			frames, err = request.fetchFrames(ctx, client, p.source.url)
+		}
+		p.mu.Lock()
+		if p.requestCount--; ctx.Err() == nil {
+			p.finishRequest(&request, frames, err, time.Now())
+		}
+	}
+	return ctx.Err()
+}
+
+func (p *prefetcher) takeRuns() (request prefetchRequest) {
+	turns := &p.lane.turns
+	maxRunBytes := max(stream.MaxLiveFrameBytes, maxPrefetchRequestBytes/turns.Len())
+	for turns.Len() > 0 && request.byteCount < maxPrefetchRequestBytes && len(request.sizes) < stream.MaxRequestedFrames {
+		turn := p.takeTurn(&p.lane)
+		if turn == nil {
 			continue
 		}
-		var frames [][]byte
-		if err == nil {
-			frames, err = request.fetchFrames(ctx, client, src.url)
-		}
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		d.withLock(func() { d.finishPrefetch(src, &request, frames, err, time.Now()) })
-	}
-}
-
-var errRecentPrefetchFailure = errors.New("another request for announced frames has just failed")
-
-func (d *deferral) takePrefetchRuns(src *source) (request prefetchRequest) {
-	turns := &src.prefetch.lane.turns
-	maxRunBytes := maxPrefetchRequestBytes / turns.Len()
-	for turns.Len() > 0 && request.byteCount < maxPrefetchRequestBytes && len(request.sizes) < stream.MaxRequestedFrames {
-		turn := turns.Pop()
-		run, runBytes := prefetchRun{entry: turn.Value, queue: turn.Value.deferred.findQueue(src)}, 0
+		run, runBytes := prefetchRun{entry: turn.Value, queue: turn.Value.deferred.next}, 0
 		for _, frame := range run.queue.frames.all() {
-			if run.frameCount++; frame.isAnnounced() {
-				summary := firehose.Summary{Type: firehose.TypeCommit, Seq: frame.announcedSeq, DID: run.entry.did, Rev: frame.rev, Commit: frame.commit}
+			if runBytes >= maxRunBytes || len(request.sizes) == stream.MaxRequestedFrames || frame.isBulk() && !p.isBulk {
+				break
+			}
+			if run.frameCount, runBytes = run.frameCount+1, runBytes+frame.sizeBytes; frame.isAnnounced() {
+				summary := firehose.Summary{Type: firehose.TypeCommit, Seq: frame.announcedSeq, DID: run.entry.did, Rev: frame.rev, Commit: frame.commit, OpCount: frame.opCount}
 				request.announced, request.sizes = append(request.announced, summary), append(request.sizes, frame.sizeBytes)
 				request.byteCount += frame.sizeBytes
 			}
-			if runBytes += frame.sizeBytes; runBytes >= maxRunBytes || len(request.sizes) == stream.MaxRequestedFrames {
-				break
-			}
 		}
-		turns.Charge(turn.Key, d.computeCost(run.entry, runBytes)-turn.Cost)
-		run.entry.deferred.turn, run.entry.deferred.isRunning = nil, true
+		turns.Charge(turn.Key, p.computeCost(run.entry, runBytes)-turn.Cost)
 		request.runs = append(request.runs, run)
 	}
-	d.prefetchedBytes += request.byteCount
-	src.prefetch.requestCount++
-	src.prefetch.lane.wake.notify()
+	p.byteCount += request.byteCount
 	return request
 }
 
@@ -131,25 +131,27 @@ func (r *prefetchRequest) fetchFrames(ctx context.Context, client *http.Client, 
 	return frames, err
 }
 
-// finishPrefetch stores the frames of a request. If it failed, they are forgotten like any that a relay
+// finishRequest stores the frames of a request. Without frames, they are forgotten like any that a relay
 // does not deliver: the other relay supplies them, or else the host.
-func (d *deferral) finishPrefetch(src *source, request *prefetchRequest, frames [][]byte, err error, now time.Time) {
-	src.prefetch.requestCount--
+func (p *prefetcher) finishRequest(request *prefetchRequest, frames [][]byte, err error, now time.Time) {
 	if err != nil {
-		d.prefetchedBytes -= request.byteCount
-		if !errors.Is(err, errRecentPrefetchFailure) {
-			src.prefetch.failedAt = now
-			d.reject(request.runs[0].entry.did, src.url, reasonUnservedFrame, err.Error())
-		}
+		p.source.prefetchFailedAt = now
+		p.source.resumedSeq = nil // It can no longer confirm the accounts of an unreachable host.
+		p.reject(request.runs[0].entry.did, p.source.url, reasonUnservedFrame, err.Error())
+	}
+	isLost := frames == nil
+	if isLost {
+		p.release(request.byteCount)
 	}
 	for _, run := range request.runs {
 		for index := range run.frameCount {
-			if err != nil {
-				d.dropFrame(run.queue)
+			if isLost {
+				p.dropFrame(run.queue)
 			} else if frame := &run.queue.frames.all()[index]; frame.isAnnounced() {
-				frame.data, frames = frames[0], frames[1:]
+				frame.data, frame.prefetcher, frames = frames[0], p, frames[1:]
 			}
 		}
-		d.resumeRepo(run.entry, now)
+		p.resumeRepo(run.entry, now)
+		p.releaseIfIdle(run.entry)
 	}
 }

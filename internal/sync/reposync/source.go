@@ -53,20 +53,21 @@ type source struct {
 	seq    *int64 // The last event received, or nil to subscribe at the live end.
 	// resumedSeq is the stored cursor at the start, or nil if there was none or events have been lost since.
 	// initialEndSeq is the source's last event at the start, once that is known.
-	resumedSeq, initialEndSeq *int64
-	inputBytes                int // Its part of the memory budget.
-	deferredCount             int
-	residentBytes             int                     // Of the deferred frames that are in memory.
-	isPaused                  bool                    // Its reader waits for resumed.
-	disconnect                context.CancelCauseFunc // Ends the current connection attempt.
-	unverified                queue[*input]           // Inputs that wait for a verifier.
-	health                    sourceHealth
-	prefetch                  prefetchState
-	withholding               withholdingState
-	load                      readerLoad
-	delayedAt                 time.Time // When this node last kept it from delivering.
-	progress                  watermark
-	watermarks                map[HostID]*watermark
+	resumedSeq, initialEndSeq      *int64
+	inputBytes                     int // Its part of the memory budget.
+	deferredCount                  int
+	residentBytes                  int                     // Of the deferred frames that are in memory.
+	isPaused                       bool                    // Its reader waits for resumed.
+	disconnect                     context.CancelCauseFunc // Ends the current connection attempt.
+	unverified                     queue[*input]           // Inputs that wait for a verifier.
+	health                         sourceHealth
+	livePrefetcher, bulkPrefetcher *prefetcher // Nil for a host.
+	prefetchFailedAt               time.Time
+	withholding                    withholdingState
+	load                           readerLoad
+	delayedAt                      time.Time // When this node last kept it from delivering.
+	progress                       watermark
+	watermarks                     map[HostID]*watermark
 }
 
 // hasAppliedBacklog reports whether every event between the stored cursor and the engine's start is finished.
@@ -90,11 +91,8 @@ func (g *ingestion) addSource(sourceURL string, h *host) *source {
 		cursor: cursorWindow{key: sourcePrefix + sourceURL}, watermarks: make(map[HostID]*watermark), resumed: newSignal(),
 	}
 	g.sources[sourceURL] = src
-	if g.policy.spoolsBacklog {
-		src.prefetch.lane.wake = newSignal()
-		for range maxPrefetchRequests {
-			g.spawn(func(ctx context.Context) error { return g.deferral.runPrefetcher(ctx, src) })
-		}
+	if g.policy.readsAhead {
+		src.livePrefetcher, src.bulkPrefetcher = g.deferral.startPrefetcher(src, false), g.deferral.startPrefetcher(src, true)
 	}
 	g.spawn(func(ctx context.Context) error { return g.runSource(ctx, src) })
 	g.spawn(func(ctx context.Context) error { return g.passBarriers(ctx, src) })
@@ -136,11 +134,9 @@ func (g *ingestion) subscribe(ctx context.Context, src *source) error {
 	ctx, disconnect := context.WithCancelCause(ctx)
 	defer disconnect(nil)
 	request := stream.Request{URL: src.url, Slots: &g.config.Slots, AcceptsCompression: !netclient.IsLoopbackURL(src.url)}
-	if g.policy.spoolsBacklog {
-		request.AnnounceAbove = maxLiveFrameBytes
-	}
+	request.AcceptsAnnouncements = g.policy.readsAhead
 	g.mu.Lock()
-	err := g.waitForPolicy(ctx, src.wake, func() bool { return src.host == nil || !src.host.policy.Banned })
+	err := g.waitForSignal(ctx, src.wake, func() bool { return src.host == nil || !src.host.policy.Banned })
 	src.disconnect, request.Cursor = disconnect, src.seq
 	g.mu.Unlock()
 	if err != nil {
@@ -227,7 +223,7 @@ func (g *ingestion) peekFrames(frames [][]byte) receivedFrames {
 	batch := receivedFrames{events: make([]peekedEvent, 0, len(frames))}
 	for _, frame := range frames {
 		summary, announcedBytes, err := stream.Peek(frame)
-		if announcedBytes > 0 && (!g.policy.spoolsBacklog || !summary.DID.IsPLC()) {
+		if announcedBytes > 0 && (!g.policy.readsAhead || !summary.DID.IsPLC()) {
 			err = errUnrequestedAnnouncement
 		}
 		if summary.Seq > 0 {

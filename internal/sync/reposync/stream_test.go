@@ -292,7 +292,6 @@ func TestLiveCommitOvertakesAPurge(t *testing.T) {
 	n, spammer := startWithAccount(t, withoutAudit)
 	user := n.createAccount(n.hosts[0])
 	n.publish(user.log[0])
-	user.keepCommitsRecent()
 	const batchCount = 80
 	var purge []firehose.Event
 	posts := newPosts(batchCount * firehose.MaxOps)

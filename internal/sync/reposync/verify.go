@@ -11,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/sync/stream"
 )
 
 // maxClockSkew is how far a revision may be in the future. A later one would make the account's
@@ -102,7 +103,7 @@ func (e *core) checkFrame(frame []byte, wallTime time.Time) verification {
 	}
 	result.commit.signedCommit = toSignedCommit(&checked.Head)
 	result.digest, result.signature = checked.Digest, checked.Commit.Signature
-	if e.policy.storesRecords && len(frame) > maxLiveFrameBytes {
+	if e.policy.storesRecords && stream.IsBulk(len(checked.Ops), len(frame)) {
 		result.detachDeletes()
 	}
 	return result

@@ -116,7 +116,7 @@ func (g *ingestion) noteLocalDelay(now time.Time) {
 	}
 }
 
-// runSampling finds the sources that this node delays, and frees expired quota usage and spool files.
+// runSampling finds the sources that this node delays, and frees expired quota usage.
 func (g *ingestion) runSampling(ctx context.Context) error {
 	for {
 		g.withLock(func() {
@@ -128,7 +128,6 @@ func (g *ingestion) runSampling(ctx context.Context) error {
 				}
 			}
 		})
-		g.deferral.spool.Reclaim()
 		if err := sleep(ctx, tickInterval, nil); err != nil {
 			return err
 		}

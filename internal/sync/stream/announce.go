@@ -3,6 +3,7 @@ package stream
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/firehose"
@@ -10,15 +11,28 @@ import (
 )
 
 const (
-	// announceParameter lets the server replace each #commit of more bytes than its value by an #announcement:
-	// the fields rev, seq, repo, size and commit. A standard peer ignores the parameter.
-	announceParameter  = "announceAbove"
+	// announceParameter, set to true, lets the server replace a bulk or late #commit by an #announcement: the
+	// fields ops, rev, seq, repo, size and commit. A standard peer ignores the parameter. See journal/deferral.md.
+	announceParameter  = "announce"
 	announcementHeader = "\xa2\x61t\x6d#announcement\x62op\x01"
+
+	// MaxLiveFrameBytes and MaxLiveOps are above what one action of a user commits. A larger commit is bulk.
+	MaxLiveFrameBytes = 20 << 10
+	MaxLiveOps        = 4
+	// MaxLiveAge is the age above which a commit is late, a quarter of the freshness target. A subscription that falls
+	// behind therefore returns to the live end at a fifteenth of the bytes, whatever one connection can carry.
+	MaxLiveAge = 500 * time.Millisecond
 )
+
+// IsBulk reports whether a commit gives way to the ordinary ones.
+func IsBulk(opCount, sizeBytes int) bool {
+	return opCount > MaxLiveOps || sizeBytes > MaxLiveFrameBytes
+}
 
 // AppendAnnouncement appends the #announcement of a #commit frame of sizeBytes to dst.
 func AppendAnnouncement(dst []byte, commit firehose.Summary, sizeBytes int) []byte {
-	dst = dagcbor.AppendMapHeader(append(dst, announcementHeader...), 5)
+	dst = dagcbor.AppendMapHeader(append(dst, announcementHeader...), 6)
+	dst = dagcbor.AppendInt(dagcbor.AppendText(dst, "ops"), int64(commit.OpCount))
 	dst = dagcbor.AppendText(dagcbor.AppendText(dst, "rev"), commit.Rev.String())
 	dst = dagcbor.AppendInt(dagcbor.AppendText(dst, "seq"), commit.Seq)
 	dst = dagcbor.AppendText(dagcbor.AppendText(dst, "repo"), commit.DID)
@@ -34,10 +48,12 @@ func Peek(frame []byte) (summary firehose.Summary, announcedBytes int, err error
 		return summary, 0, err
 	}
 	reader := dagcbor.NewReader(frame)
-	reader.Expect(announcementHeader + "\xa5\x63rev")
+	reader.Expect(announcementHeader + "\xa6\x63ops")
+	opCount := reader.ReadInt()
+	reader.Expect("\x63rev")
 	rev := reader.ReadText()
 	reader.Expect("\x63seq")
-	summary = firehose.Summary{Type: firehose.TypeCommit, Seq: reader.ReadInt()}
+	summary = firehose.Summary{Type: firehose.TypeCommit, Seq: reader.ReadInt(), OpCount: int(opCount)}
 	reader.Expect("\x64repo")
 	did := reader.ReadText()
 	reader.Expect("\x64size")
@@ -59,13 +75,13 @@ func Peek(frame []byte) (summary firehose.Summary, announcedBytes int, err error
 	return summary, int(size), nil
 }
 
-// announce returns the #announcement of a large #commit, or any other frame itself.
-func (s *session) announce(frame []byte) []byte {
-	if int64(len(frame)) <= s.announceAbove {
-		return frame
-	}
+// Announce returns the #announcement of a #commit that is bulk or late at wallTime, or any other frame itself.
+func Announce(frame []byte, wallTime time.Time) []byte {
 	summary, err := firehose.Peek(frame)
 	if err != nil || summary.Type != firehose.TypeCommit || !summary.DID.IsPLC() { // Those of a did:web are never deferred.
+		return frame
+	}
+	if !IsBulk(summary.OpCount, len(frame)) && wallTime.Sub(summary.Rev.Time()) <= MaxLiveAge {
 		return frame
 	}
 	return AppendAnnouncement(nil, summary, len(frame))

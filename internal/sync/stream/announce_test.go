@@ -3,21 +3,25 @@ package stream_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
-func TestOnlyLargeCommitsAreAnnouncedAndCanBeFetched(t *testing.T) {
+func TestLargeCommitsAreAnnouncedAndCanBeFetched(t *testing.T) {
 	p, author := startPublisher(t, 0), repotest.NewNamed("author")
+	author.Now = func() time.Time { return time.Now().Add(time.Hour) } // No commit is late, however slowly the test runs.
 	var frames [][]byte
-	for index, textBytes := range []int{10, 10_000} {
+	for index, textBytes := range []int{10, stream.MaxLiveFrameBytes} {
 		event := author.Apply(repotest.Put("app.bsky.feed.post/a", map[string]any{"text": strings.Repeat("x", textBytes)}))
 		event.Seq = int64(index + 1)
 		frames = append(frames, event.Append(nil))
@@ -25,9 +29,9 @@ func TestOnlyLargeCommitsAreAnnouncedAndCanBeFetched(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	s := subscribe(t, stream.Request{URL: p.url, Cursor: new(int64(0)), AnnounceAbove: len(frames[0])})
+	s := subscribe(t, stream.Request{URL: p.url, Cursor: new(int64(0)), AcceptsAnnouncements: true})
 	if frame := <-s.frames; !bytes.Equal(frame, frames[0]) {
-		t.Errorf("received %.80q, expected the commit at the limit in full", frame)
+		t.Errorf("received %.80q, expected the small commit in full", frame)
 	}
 	announcement := <-s.frames
 	expected, _ := firehose.Peek(frames[1])
@@ -53,6 +57,29 @@ func TestOnlyLargeCommitsAreAnnouncedAndCanBeFetched(t *testing.T) {
 		fetched, err := stream.GetFrames(t.Context(), http.DefaultClient, p.url, slices.Repeat([]int64{test.seq}, test.count), slices.Repeat([]int{test.sizeBytes}, test.count))
 		if (err == nil) != test.isValid || err == nil && !bytes.Equal(fetched[test.count-1], frames[1]) {
 			t.Errorf("%s: GetFrames() = %d frames, %v, expected isValid=%t", name, len(fetched), err, test.isValid)
+		}
+	}
+}
+
+func TestOnlyBulkAndLateCommitsAreAnnounced(t *testing.T) {
+	for name, test := range map[string]struct {
+		opCount  int
+		age      time.Duration
+		expected bool
+	}{
+		"at both limits": {stream.MaxLiveOps, stream.MaxLiveAge, false},
+		"bulk":           {stream.MaxLiveOps + 1, 0, true},
+		"late":           {1, stream.MaxLiveAge + 1, true},
+	} {
+		var writes []repo.Write
+		for index := range test.opCount {
+			writes = append(writes, repotest.Put(fmt.Sprint("app.bsky.feed.post/", index), map[string]any{"text": "x"}))
+		}
+		event := repotest.NewNamed("author").Apply(writes...)
+		event.Seq = 1
+		summary, sizeBytes, err := stream.Peek(stream.Announce(event.Append(nil), event.Rev.Time().Add(test.age)))
+		if err != nil || summary.OpCount != test.opCount || (sizeBytes > 0) != test.expected {
+			t.Errorf("%s: Peek() = %+v, %d, %v, expected isAnnounced=%t", name, summary, sizeBytes, err, test.expected)
 		}
 	}
 }

@@ -48,8 +48,8 @@ type Request struct {
 	Cursor *int64
 	// Slots, if set, asks for these slots only. A standard peer ignores it.
 	Slots *ids.SlotRange
-	// AnnounceAbove, if positive, lets the server send only an announcement of a #commit of more bytes. See Peek and GetFrames.
-	AnnounceAbove int
+	// AcceptsAnnouncements lets the server send only an announcement of a bulk or late #commit. See Peek and GetFrames.
+	AcceptsAnnouncements bool
 	// AcceptsCompression lets the server compress large frames in transit. A standard peer ignores it.
 	AcceptsCompression bool
 	// Params holds further query parameters.
@@ -151,8 +151,8 @@ func formatStreamURL(member string, request Request) string {
 	if request.AcceptsCompression {
 		params.Set(compressionParameter, compressionS2)
 	}
-	if request.AnnounceAbove > 0 {
-		params.Set(announceParameter, strconv.Itoa(request.AnnounceAbove))
+	if request.AcceptsAnnouncements {
+		params.Set(announceParameter, "true")
 	}
 	return "ws" + member[len("http"):] + xrpc.PathPrefix + cmp.Or(request.NSID, NSID) + "?" + params.Encode()
 }

@@ -22,8 +22,8 @@ const (
 	// on a compressed stream, and is empty if the frame is not retained.
 	MethodGetFrames = "social.mumble.sync.getFrames"
 	// MaxRequestedFrames bounds FrameRequest.Seqs.
-	MaxRequestedFrames   = 128
-	maxFrameRequestBytes = 8 << 10
+	MaxRequestedFrames   = 1024
+	maxFrameRequestBytes = 32 * MaxRequestedFrames
 )
 
 // FrameRequest is the input of getFrames.
@@ -47,6 +47,8 @@ func (s *Server) serveFrames(w http.ResponseWriter, r *http.Request) error {
 	defer release()
 	w.Header().Set("Content-Type", "application/octet-stream")
 	var encoder compressor
+	output := bufio.NewWriterSize(w, readBufferBytes)
+	defer output.Flush()
 	for _, seq := range input.Seqs {
 		var message []byte
 		if event, err := s.config.Log.Read(seq); err == nil {
@@ -58,8 +60,8 @@ func (s *Server) serveFrames(w http.ResponseWriter, r *http.Request) error {
 		if input.Compression == compressionS2 {
 			message = encoder.compress(message)
 		}
-		_, _ = w.Write(binary.AppendUvarint(nil, uint64(len(message)))) // A failure also fails the next write.
-		if _, err := w.Write(message); err != nil {
+		_, _ = output.Write(binary.AppendUvarint(nil, uint64(len(message)))) // A failure also fails the next write.
+		if _, err := output.Write(message); err != nil {
 			xrpc.AbortResponse()
 		}
 		s.sentBytes.Add(float64(len(message)))
@@ -87,7 +89,7 @@ func GetFrames(ctx context.Context, client *http.Client, serverURL string, seqs 
 	if response.StatusCode != http.StatusOK {
 		return nil, xrpc.ReadError(response)
 	}
-	frames, body := make([][]byte, len(seqs)), bufio.NewReader(response.Body)
+	frames, body := make([][]byte, len(seqs)), bufio.NewReaderSize(response.Body, readBufferBytes)
 	for index, seq := range seqs {
 		if frames[index], err = readRequestedFrame(body, sizes[index]); err != nil {
 			return nil, fmt.Errorf("the frame with seq=%d: %w", seq, err)

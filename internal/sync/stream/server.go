@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -46,7 +45,7 @@ type Config struct {
 	// Barrier returns once Log has every event that the service has published
 	// anywhere. It runs before a cursor is judged to be in the future.
 	Barrier func(context.Context) error
-	// AnnouncesFrames lets subscribers ask for large commits separately. NewServer then routes MethodGetFrames.
+	// AnnouncesFrames lets subscribers ask for bulk and late commits separately. NewServer then routes MethodGetFrames.
 	AnnouncesFrames bool
 	// ExtractFrame returns the frame within an event's payload. Default: the whole payload.
 	ExtractFrame func(payload []byte) []byte
@@ -168,11 +167,7 @@ func (s *Server) parseRequest(r *http.Request) (*session, error) {
 	if result.requestedSeq, err = xrpc.ParseInteger("cursor", query.Get("cursor"), noCursor, 0, firehose.MaxSeq); err != nil {
 		return nil, err
 	}
-	if result.announceAbove = math.MaxInt32; s.config.AnnouncesFrames {
-		if result.announceAbove, err = xrpc.ParseInteger(announceParameter, query.Get(announceParameter), math.MaxInt32, 0, math.MaxInt32); err != nil {
-			return nil, err
-		}
-	}
+	result.isAnnouncing = s.config.AnnouncesFrames && query.Get(announceParameter) == "true"
 	if text := query.Get("slots"); text != "" {
 		if result.slots, err = ids.ParseSlotRange(text); err != nil {
 			return nil, xrpc.InvalidRequest("slots: %v", err)

@@ -36,7 +36,7 @@ type session struct {
 	address, userAgent string
 	slots              ids.SlotRange
 	requestedSeq       int64
-	announceAbove      int64
+	isAnnouncing       bool
 	isCompressed       bool
 
 	conn   net.Conn
@@ -105,9 +105,13 @@ func newErrorFrame(name, format string, args ...any) []byte {
 
 func (s *session) appendEvents(events []eventlog.Event) {
 	var frameCount, byteCount int
+	wallTime := s.server.node.Now()
 	for _, event := range events {
 		if s.slots.Contains(int(event.Tag)) {
-			frame := s.announce(s.server.config.ExtractFrame(event.Payload))
+			frame := s.server.config.ExtractFrame(event.Payload)
+			if s.isAnnouncing {
+				frame = Announce(frame, wallTime)
+			}
 			if s.isCompressed {
 				frame = s.compress(frame)
 			}
