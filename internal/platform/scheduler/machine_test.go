@@ -100,8 +100,8 @@ func TestSaturatedClassesGetTheirWeights(t *testing.T) {
 		sources = append(sources, newSource(Key{Class: class}, 5, smallCost*time.Duration(class+1)))
 	}
 	simulate(sources...)
-	for index, weight := range []float64{8, 8, 1, 1} {
-		sources[index].expectProcessors(t, simulatedProcessors*weight/18)
+	for index, weight := range []float64{8, 8, 8, 1, 1} {
+		sources[index].expectProcessors(t, simulatedProcessors*weight/26)
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"mumble.social/mumble/internal/platform/activetime"
 )
 
 // The time constants follow from two targets: a read p99 of 20 ms, and a freshness p99 of 2 s.
@@ -73,7 +75,7 @@ func (s *Scheduler) acquire(ctx context.Context, key Key, isRequest bool) (Ticke
 		s.mu.Unlock()
 		return Ticket{scheduler: s, grant: grant, arrival: arrival, start: arrival}, nil
 	}
-	var timeout <-chan time.Time
+	var timeout chan struct{}
 	if isRequest {
 		owner := key.Tenant + key.Account
 		if !s.requests.TryAcquire(owner, 1) {
@@ -82,7 +84,11 @@ func (s *Scheduler) acquire(ctx context.Context, key Key, isRequest bool) (Ticke
 			return Ticket{}, ErrOverloaded
 		}
 		defer s.requests.Release(owner, 1)
-		timeout = time.After(RequestTimeout)
+		expired := make(chan struct{})
+		timer := activetime.NewTimer(func() { close(expired) })
+		timer.Reset(RequestTimeout)
+		defer timer.Stop()
+		timeout = expired
 	}
 	entry := s.machine.Enqueue(key, make(chan Grant, 1))
 	s.scheduleTick()
@@ -95,7 +101,7 @@ func (s *Scheduler) acquire(ctx context.Context, key Key, isRequest bool) (Ticke
 	return Ticket{scheduler: s, grant: grant, arrival: arrival, start: time.Since(s.origin)}, nil
 }
 
-func (s *Scheduler) awaitGrant(ctx context.Context, entry *Entry[chan Grant], timeout <-chan time.Time) (Grant, error) {
+func (s *Scheduler) awaitGrant(ctx context.Context, entry *Entry[chan Grant], timeout <-chan struct{}) (Grant, error) {
 	select {
 	case grant := <-entry.Value:
 		return grant, nil
