@@ -28,7 +28,9 @@ const (
 // saturated foreground class, and a thirteenth from all three.
 const foregroundWeight = 8
 
-func (c Class) String() string { return [classCount]string{"read", "fill", "live", "bulk", "repair"}[c] }
+func (c Class) String() string {
+	return [classCount]string{"read", "fill", "live", "bulk", "repair"}[c]
+}
 
 // IsBackground reports whether no user waits for work of this class.
 func (c Class) IsBackground() bool { return c >= Bulk }

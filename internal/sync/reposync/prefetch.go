@@ -92,7 +92,9 @@ func (p *prefetcher) run(ctx context.Context) error {
 func (p *prefetcher) takeRuns() (request prefetchRequest) {
 	turns := &p.lane.turns
 	maxRunBytes := max(stream.MaxLiveFrameBytes, maxPrefetchRequestBytes/turns.Len())
-	for turns.Len() > 0 && request.byteCount < maxPrefetchRequestBytes && len(request.sizes) < stream.MaxRequestedFrames {
+	// The other idle connections get equal parts, because each has its own TCP window.
+	remainingCount := turns.Len() - max(1, turns.Len()/(maxPrefetchRequests-p.requestCount))
+	for turns.Len() > remainingCount && request.byteCount < maxPrefetchRequestBytes && len(request.sizes) < stream.MaxRequestedFrames {
 		turn := p.takeTurn(&p.lane)
 		if turn == nil {
 			continue

@@ -105,12 +105,11 @@ func newErrorFrame(name, format string, args ...any) []byte {
 
 func (s *session) appendEvents(events []eventlog.Event) {
 	var frameCount, byteCount int
-	wallTime := s.server.node.Now()
 	for _, event := range events {
 		if s.slots.Contains(int(event.Tag)) {
 			frame := s.server.config.ExtractFrame(event.Payload)
 			if s.isAnnouncing {
-				frame = Announce(frame, wallTime)
+				frame = Announce(frame, s.server.node.Now())
 			}
 			if s.isCompressed {
 				frame = s.compress(frame)
