@@ -3,19 +3,31 @@ package parallel
 
 import (
 	"cmp"
+	"context"
 	"sync"
 	"sync/atomic"
+
+	"mumble.social/mumble/internal/platform/scheduler"
 )
 
+// Workers runs loops on the processors that a scheduler grants. The zero Workers uses any processor.
+type Workers struct {
+	// AcquireTurn is called by each goroutine but the caller's, before it starts a task.
+	AcquireTurn func(context.Context) (scheduler.Ticket, error)
+}
+
+// Run is Workers.Run without a scheduler.
+func Run(taskCount int, work func(index int) error) error { return Workers{}.Run(taskCount, work) }
+
 // Run calls work once for each index below taskCount, concurrently, and returns the error of the lowest index that
-// failed. The caller runs every task that no other goroutine has started, so on a busy machine it never waits for the
-// scheduler to start one. Such a goroutine exits when it is scheduled, without calling work.
-func Run(taskCount int, work func(index int) error) error {
-	return RunLimited(taskCount, taskCount, work)
+// failed. The caller runs every task that no other goroutine has started, so on a busy machine it never waits for
+// one to get a processor. Such a goroutine exits without calling work.
+func (w Workers) Run(taskCount int, work func(index int) error) error {
+	return w.RunLimited(taskCount, taskCount, work)
 }
 
 // RunLimited is Run on at most workerLimit goroutines, including the caller's.
-func RunLimited(taskCount, workerLimit int, work func(index int) error) error {
+func (w Workers) RunLimited(taskCount, workerLimit int, work func(index int) error) error {
 	if taskCount == 1 {
 		return work(0)
 	}
@@ -23,16 +35,29 @@ func RunLimited(taskCount, workerLimit int, work func(index int) error) error {
 	var unfinished sync.WaitGroup
 	unfinished.Add(taskCount)
 	taskErrors := make([]error, taskCount)
-	runTasks := func() {
-		for index := int(startedCount.Add(1)) - 1; index < taskCount; index = int(startedCount.Add(1)) - 1 {
+	ctx, cancel := context.WithCancel(context.Background())
+	runTasks := func(turn scheduler.Ticket) {
+		defer turn.Release()
+		for turn.Yield(ctx) == nil {
+			index := int(startedCount.Add(1)) - 1
+			if index >= taskCount {
+				return
+			}
 			taskErrors[index] = work(index)
 			unfinished.Done()
 		}
 	}
 	for range min(taskCount, workerLimit) - 1 {
-		go runTasks()
+		go func() {
+			if w.AcquireTurn == nil {
+				runTasks(scheduler.Ticket{})
+			} else if turn, err := w.AcquireTurn(ctx); err == nil {
+				runTasks(turn)
+			}
+		}()
 	}
-	runTasks()
+	runTasks(scheduler.Ticket{})
+	cancel()
 	unfinished.Wait()
 	return cmp.Or(taskErrors...)
 }

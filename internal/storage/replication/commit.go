@@ -35,6 +35,7 @@ var redoPrefix = []byte{ReservedPrefix, 'r'}
 // committer writes transactions to the store. Only the applier calls commitBuffers.
 type committer struct {
 	db            *pebble.DB
+	workers       parallel.Workers
 	snapshotMutex sync.RWMutex
 	// previous is set while the store may have only a part of a transaction.
 	previous *sharedSnapshot
@@ -111,7 +112,7 @@ func (c *committer) commitConcurrently(head *pebble.Batch, branches []*pebble.Ba
 	if err := first.Commit(pebble.NoSync); err != nil {
 		return err
 	}
-	return parallel.RunLimited(len(branches), maxCommitWorkers, func(index int) error { return branches[index].Commit(pebble.NoSync) })
+	return c.workers.RunLimited(len(branches), maxCommitWorkers, func(index int) error { return branches[index].Commit(pebble.NoSync) })
 }
 
 // addRedoRecords makes each branch delete its redo record, and returns a new batch with head and those records.

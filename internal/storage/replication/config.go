@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"mumble.social/mumble/internal/platform/parallel"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/store"
 )
 
@@ -49,6 +51,10 @@ type Config struct {
 	// Migrations[i] leads from format version daemon.FormatVersion+i to the next. A new group starts at the last version.
 	Migrations []Migration
 
+	// CommitWorkers commits the branches of a large transaction.
+	CommitWorkers parallel.Workers
+	// CompactionScheduler is store.Options.CompactionScheduler.
+	CompactionScheduler *scheduler.Scheduler
 	// CacheBytes is the memory budget of the store.
 	CacheBytes int64
 	// TuneStore adjusts Pebble's options.

@@ -60,12 +60,12 @@ func (r *replica) openFiles(config Config, logger *slog.Logger, onFailure func(e
 	}
 	r.storeOptions = store.Options{
 		FS: r.fs, Dir: r.fs.PathJoin(r.directory, "store"), Logger: logger, CacheBytes: config.CacheBytes,
-		DisableWAL: true, BeforeFlush: r.prepareFlush, OnFailure: onFailure, Tune: config.TuneStore,
+		DisableWAL: true, BeforeFlush: r.prepareFlush, OnFailure: onFailure, Tune: config.TuneStore, CompactionScheduler: config.CompactionScheduler,
 	}
 	if r.db, err = store.Open(r.storeOptions); err != nil {
 		return err
 	}
-	r.committer = &committer{db: r.db}
+	r.committer = &committer{db: r.db, workers: config.CommitWorkers}
 	if err := redoBranches(r.db); err != nil {
 		return err
 	}

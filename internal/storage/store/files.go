@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"mumble.social/mumble/internal/platform/durable"
+	"mumble.social/mumble/internal/platform/scheduler"
 )
 
 // flushCategory is the write category of the tables that Pebble creates from memtables.
@@ -20,7 +21,8 @@ const manifestMarkerPrefix = "marker.manifest."
 // databaseFS makes Pebble's files owner-only and calls beforeFlush before a memtable is written.
 type databaseFS struct {
 	vfs.FS
-	beforeFlush func() error
+	beforeFlush         func() error
+	compactionScheduler *scheduler.Scheduler // May be nil.
 }
 
 func (fs *databaseFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -37,8 +39,10 @@ func (fs *databaseFS) Create(path string, category vfs.DiskWriteCategory) (vfs.F
 		}
 	}
 	file, err := durable.CreateFile(fs.FS, path, category)
-	if err == nil && (category == flushCategory || category == compactionCategory) {
-		file = newTableFile(file)
+	if err == nil && category == flushCategory {
+		file = newTableFile(file, nil) // Writes stall without flushes.
+	} else if err == nil && category == compactionCategory {
+		file = newTableFile(file, fs.compactionScheduler)
 	}
 	return file, err
 }

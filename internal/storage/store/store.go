@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"mumble.social/mumble/internal/platform/durable"
+	"mumble.social/mumble/internal/platform/scheduler"
 )
 
 const (
@@ -44,6 +45,8 @@ type Options struct {
 	BeforeFlush func() error
 	// OnFailure receives errors of flushes and compactions, and detected corruption. It must not block.
 	OnFailure func(error)
+	// CompactionScheduler, if set, gives compactions their turns on the processors, in the live class.
+	CompactionScheduler *scheduler.Scheduler
 	// Tune adjusts Pebble's options for one role's data, after the shared values are set.
 	Tune func(*pebble.Options)
 }
@@ -77,7 +80,7 @@ func NewPebbleOptions(options Options) *pebble.Options {
 		options.OnFailure(fmt.Errorf("store %s: %w", options.Dir, err))
 	}
 	result := &pebble.Options{
-		FS:                          &databaseFS{FS: cmp.Or(options.FS, vfs.Default), beforeFlush: options.BeforeFlush},
+		FS:                          &databaseFS{FS: cmp.Or(options.FS, vfs.Default), beforeFlush: options.BeforeFlush, compactionScheduler: options.CompactionScheduler},
 		Logger:                      pebbleLogger{logger},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		Merger:                      counterMerger,

@@ -24,7 +24,9 @@ func (x *Indexer) Follow(ctx context.Context, after viewstate.FeedPosition, appl
 	}
 	translator := remote.NewEntryTranslator(reader.storedIDs)
 	return reader.deliverBatches(ctx, func(encoded remote.FeedBatch) error {
+		turn := x.acquireLiveTurn("feed")
 		batch, err := encoded.Decode(translator)
+		turn.Release() // apply may wait for a subscriber.
 		if err != nil {
 			return err
 		}

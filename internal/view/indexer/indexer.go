@@ -22,6 +22,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/parallel"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/sync/hostmembers"
 	"mumble.social/mumble/internal/sync/identity"
@@ -74,6 +75,7 @@ type Indexer struct {
 	mirror        *identity.Mirror
 	metrics       *metrics
 	engineMetrics *reposync.Metrics
+	workers       parallel.Workers
 	fillCache     *fillcache.Cache
 	auditGateway  *auditgateway.Gateway
 	// newSnapshot is group.NewSnapshot, which a test wraps.
@@ -103,10 +105,12 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 		metrics: metrics, engineMetrics: reposync.NewMetrics(node),
 		auditGateway: auditgateway.NewGateway(node.Network.HTTP(), reposync.DefaultAuditInterval),
 	}
+	indexer.workers.AcquireTurn = indexer.acquireWorkerTurn
 	groupConfig := config.Replication
+	groupConfig.CommitWorkers, groupConfig.CompactionScheduler = indexer.workers, node.Scheduler
 	machineCacheBytes := config.CacheBytes / 8
 	indexer.machine = repostore.NewMachine(schema, repostore.Options{
-		CacheBytes: machineCacheBytes, MemberURL: indexer.getMemberURL(), GetLoggedOffset: func() int64 { return indexer.group.Events().AppendedSeq() },
+		Workers: indexer.workers, CacheBytes: machineCacheBytes, MemberURL: indexer.getMemberURL(), GetLoggedOffset: func() int64 { return indexer.group.Events().AppendedSeq() },
 	})
 	groupConfig.CacheBytes = config.CacheBytes/10*7 - machineCacheBytes
 	var fillCacheBytes int64
@@ -127,7 +131,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	if err := node.MigrateFormat("indexes", nil); err != nil {
 		return nil, err
 	}
-	if indexer.group, err = replication.Open(node, groupConfig, stateMachine{indexer.machine}); err != nil {
+	if indexer.group, err = replication.Open(node, groupConfig, stateMachine{indexer.machine, indexer}); err != nil {
 		return nil, err
 	}
 	if _, err = indexer.loadMetadata(indexer.group.Reader()); err == nil {
@@ -279,9 +283,12 @@ func (x *Indexer) Close() error {
 // stateMachine adapts repostore.Machine to replication.StateMachine.
 type stateMachine struct {
 	*repostore.Machine
+	indexer *Indexer
 }
 
 func (m stateMachine) Apply(tx *replication.Transaction, encoded []byte, local any) (result any, err error) {
+	turn := m.indexer.acquireLiveTurn("apply")
+	tx.AfterCommit(turn.Release) // A transaction that is not committed stops the member.
 	command, isLocal := local.(*repostore.Command)
 	if !isLocal {
 		if command, err = repostore.DecodeCommand(encoded); err != nil {

@@ -12,7 +12,6 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
-	"mumble.social/mumble/internal/platform/parallel"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/repostore"
@@ -61,13 +60,25 @@ func (s *sink) runPrefetchWorkers(ctx context.Context) error {
 				case <-ctx.Done():
 					err = ctx.Err()
 				case prefetch := <-s.prefetches:
-					err = prefetch.RunTask(s.indexer.group.Reader())
+					err = s.runPrefetchTask(ctx, prefetch)
 				}
 			}
 			return err
 		})
 	}
 	return workers.Wait()
+}
+
+func (s *sink) runPrefetchTask(ctx context.Context, prefetch *repostore.Prefetch) error {
+	if prefetch.CountTasks() == 0 {
+		return nil
+	}
+	turn, err := s.indexer.acquireWorkerTurn(ctx)
+	if err != nil {
+		return err
+	}
+	defer turn.Release()
+	return prefetch.RunTask(s.indexer.group.Reader())
 }
 
 // preparedSnapshot is the diff between a snapshot and the stored records.
@@ -145,7 +156,7 @@ func (s *sink) prefetchAndPropose(batch *repostore.Batch) waitFunc {
 func (s *sink) convertChanges(changes []reposync.Change) []repostore.Update {
 	updates := make([]repostore.Update, len(changes))
 	workerCount := max(1, min(len(changes)/changesPerWorker, runtime.GOMAXPROCS(0)))
-	_ = parallel.Run(workerCount, func(worker int) error { // The work returns no error.
+	_ = s.indexer.workers.Run(workerCount, func(worker int) error { // The work returns no error.
 		for index := len(changes) * worker / workerCount; index < len(changes)*(worker+1)/workerCount; index++ {
 			updates[index] = s.convertChange(&changes[index])
 		}

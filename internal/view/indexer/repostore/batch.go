@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"mumble.social/mumble/internal/platform/parallel"
 	"mumble.social/mumble/internal/view/indexer/compact"
 	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -43,7 +42,7 @@ func (m *Machine) applyBatch(tx Transaction, batch *Batch, commandTime int64) er
 		m.addWriter(tx, commandTime)
 	}
 	rejections := make([]error, len(parts))
-	err := parallel.Run(len(parts), func(index int) (err error) {
+	err := m.options.Workers.Run(len(parts), func(index int) (err error) {
 		rejections[index], err = m.writers[index].applyUpdates(batch.Updates, parts[index])
 		return err
 	})

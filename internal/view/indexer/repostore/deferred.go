@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"mumble.social/mumble/internal/platform/parallel"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/view/indexer/compact"
 )
@@ -46,7 +45,7 @@ func (m *Machine) buildLists(tx Transaction) error {
 		builders[index] = bucketBuilder{tx: tx, branch: tx.NewBranch(), limits: m.limits, expander: m.newExpander()}
 	}
 	var startedCount atomic.Int64
-	err := parallel.Run(len(builders), func(worker int) error {
+	err := m.options.Workers.Run(len(builders), func(worker int) error {
 		for {
 			bucket := firstBucket + int(startedCount.Add(1)) - 1
 			if bucket >= endBucket {

@@ -161,7 +161,7 @@ func (w *repoWriter) drainStaged() error {
 			return err
 		}
 	}
-	if err := w.schema.prepareWrites(account.did, writes); err != nil {
+	if err := w.schema.prepareWrites(w.workers, account.did, writes); err != nil {
 		return err
 	}
 	for index := range writes {
@@ -195,7 +195,7 @@ func (w *repoWriter) sweepEntries() error {
 		account.indexedFrom = newSuccessorKey(rows[len(rows)-1].encodedPath)
 	}
 	records, entries := make([]viewstate.Record, len(rows)), make([][]extractedEntry, len(rows))
-	err = runInParallel(len(rows), writesPerWorker, func(index int) (err error) {
+	err = runInParallel(w.workers, len(rows), writesPerWorker, func(index int) (err error) {
 		records[index], err = decodeRecord(account.did, rows[index].encodedPath, rows[index].value)
 		entries[index] = w.schema.extractEntries(records[index])
 		return err

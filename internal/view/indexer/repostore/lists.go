@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"mumble.social/mumble/internal/platform/parallel"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/view/indexer/wire"
 )
@@ -80,7 +79,7 @@ func (m *Machine) writeLists(tx Transaction) error {
 			writers[worker].branches = append(writers[worker].branches, tx.NewBranch())
 		}
 	}
-	return parallel.Run(len(writers), func(worker int) error {
+	return m.options.Workers.Run(len(writers), func(worker int) error {
 		sorter := &m.sorters[worker]
 		for bucket, end := getBuckets(worker); bucket < end; bucket++ {
 			sorter.encoded = sorter.encoded[:0]

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/parallel"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -99,6 +100,8 @@ type limits struct {
 type Options struct {
 	// CacheBytes is the memory for all of its caches.
 	CacheBytes int64
+	// Workers runs the concurrent parts of a command.
+	Workers parallel.Workers
 	// MemberURL tells the members of a group apart.
 	MemberURL string
 	// GetLoggedOffset returns the last offset in the member's feed. After a restart that can be ahead
@@ -254,7 +257,7 @@ func (m *Machine) addWriter(tx Transaction, commandTime int64) *repoWriter {
 	m.writers = slices.Grow(m.writers, 1)[:len(m.writers)+1]
 	w := m.writers[len(m.writers)-1]
 	if w == nil {
-		w = &repoWriter{schema: m.schema, branch: cachingBranch{filter: m.filter}}
+		w = &repoWriter{schema: m.schema, workers: m.options.Workers, branch: cachingBranch{filter: m.filter}}
 		m.writers[len(m.writers)-1] = w
 	}
 	w.tx, w.branch.ReadWriter, w.branch.accounts = &w.branch, tx.NewBranch(), m.accounts.Load()

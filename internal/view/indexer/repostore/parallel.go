@@ -19,9 +19,9 @@ func countWorkers(itemCount, minItemsPerWorker int) int {
 }
 
 // runInParallel calls work for each index below itemCount, and returns one of its errors.
-func runInParallel(itemCount, minItemsPerWorker int, work func(index int) error) error {
+func runInParallel(workers parallel.Workers, itemCount, minItemsPerWorker int, work func(index int) error) error {
 	workerCount := countWorkers(itemCount, minItemsPerWorker)
-	return parallel.Run(workerCount, func(worker int) error {
+	return workers.Run(workerCount, func(worker int) error {
 		for index := itemCount * worker / workerCount; index < itemCount*(worker+1)/workerCount; index++ {
 			if err := work(index); err != nil {
 				return err

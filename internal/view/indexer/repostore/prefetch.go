@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/platform/parallel"
 	"mumble.social/mumble/internal/storage/store"
 )
 
@@ -168,7 +167,7 @@ func (m *Machine) finishPrefetch(tx Transaction, batch *Batch) error {
 	for index := range branches {
 		branches[index] = tx.NewBranch()
 	}
-	return parallel.Run(len(branches), func(worker int) (err error) {
+	return m.options.Workers.Run(len(branches), func(worker int) (err error) {
 		for prefetch.CountTasks() > 0 {
 			err = cmp.Or(err, prefetch.runTask(branches[worker]))
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"mumble.social/mumble/internal/platform/parallel"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -74,7 +75,7 @@ func (r *Reader) Fill(ctx context.Context, snapshot pebble.Reader, layout *Layou
 	order, results := orderQueries(queries), make([]viewstate.Result, len(queries))
 	var responseBytes atomic.Int64
 	workerCount := countWorkers(len(queries), queriesPerWorker)
-	return results, runInParallel(workerCount, 1, func(worker int) error {
+	return results, runInParallel(parallel.Workers{}, workerCount, 1, func(worker int) error {
 		ticket, err := acquireWorker(ctx)
 		if err != nil {
 			return err

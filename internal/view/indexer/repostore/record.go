@@ -11,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/parallel"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/view/indexer/compact"
 	"mumble.social/mumble/internal/view/indexer/wire"
@@ -157,12 +158,12 @@ func (s *Schema) attachRecord(write *Write, record viewstate.Record) {
 }
 
 // prepareWrites computes the derived fields of the puts that were only decoded or packed.
-func (s *Schema) prepareWrites(did ids.DID, writes []Write) error {
+func (s *Schema) prepareWrites(workers parallel.Workers, did ids.DID, writes []Write) error {
 	isUnprepared := func(write Write) bool { return !write.isDeleted && !write.isPrepared }
 	if !slices.ContainsFunc(writes, isUnprepared) {
 		return nil
 	}
-	return runInParallel(len(writes), writesPerWorker, func(index int) error {
+	return runInParallel(workers, len(writes), writesPerWorker, func(index int) error {
 		write := &writes[index]
 		if !isUnprepared(*write) {
 			return nil

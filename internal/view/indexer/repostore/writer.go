@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/parallel"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/compact"
@@ -19,6 +20,7 @@ type repoWriter struct {
 	branch          cachingBranch
 	tx              store.ReadWriter // branch, or a bundleWriter over it.
 	schema          *Schema
+	workers         parallel.Workers
 	versions        *recordVersions
 	time, feedTime  int64
 	catalog         *Catalog
@@ -160,7 +162,7 @@ func (w *repoWriter) initializeAccount() error {
 }
 
 func (w *repoWriter) applyWrites(writes []Write) error {
-	if err := w.schema.prepareWrites(w.account.did, writes); err != nil {
+	if err := w.schema.prepareWrites(w.workers, w.account.did, writes); err != nil {
 		return err
 	}
 	for index := range writes {
