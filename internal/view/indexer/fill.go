@@ -21,7 +21,7 @@ const localCatchUpTimeout = 100 * time.Millisecond
 
 // localFillClass is that of the fills of a query node in this process. They serve all of its clients,
 // and in the class of reads they would get the share of one.
-const localFillClass = scheduler.Live
+const localFillClass = scheduler.Fill
 
 // fillSnapshot is a state that may be served.
 type fillSnapshot struct {
