@@ -29,7 +29,7 @@ Every connection of a node has such deadlines. They do not help if only the peer
 `TestPauseDuringTheLeadersShutdownFailsNoForwardedRequest` and `TestWriteOfAnySizeIsRetriedOnAConnectionThatTheServerClosed` failed before the change with the two symptoms.
 Afterwards the tests of `replication` (twice) and `host` (once) passed with ten pauses of 11 s each, and the restart tests passed nine times on one core with 42 such pauses in all.
 
-Groups in tests now wait 60 s for a leader instead of 5, because an election on a starved machine can take longer. That exposed a bug which retries had hidden: a read
+Except in the tests of a handover, groups now wait 60 s for a leader instead of 5, because an election on a starved machine can take longer. That exposed a bug which retries had hidden: a read
 barrier that began while a group of one was forming was never sent again, because such a group stops its clock.
 
 With all their processes paused for 10 s at random, the 18 quick workloads passed (29 pauses, five workloads at a time), and so did `test/replication`.

@@ -35,7 +35,7 @@ func (c *forwardingConn) Write(buffer []byte) (int, error) {
 
 func TestStoppingLeaderWaitsForAForwardedRequestInTransit(t *testing.T) {
 	t.Parallel()
-	cluster := replicationtest.New(t, "test", 3, openListService)
+	cluster := replicationtest.New(t, "test", 3, openWithDefaultLeaderTimeout)
 	var delaysNextWrite atomic.Bool
 	inTransit := make(chan struct{})
 	for _, member := range cluster.Members {

@@ -27,7 +27,7 @@ type requestGate struct {
 }
 
 func (g *requestGate) openService(node *daemon.Node, config replication.Config) (*listService, error) {
-	service, err := openListService(node, config)
+	service, err := openWithDefaultLeaderTimeout(node, config)
 	if err != nil {
 		return nil, err
 	}

@@ -124,7 +124,7 @@ func startWriters(t *testing.T, client xrpc.Client) (stop func() int) {
 
 func TestRestartingTheLeaderFailsNoForwardedRequest(t *testing.T) {
 	t.Parallel()
-	cluster := replicationtest.Start(t, "test", 3, openListService)
+	cluster := replicationtest.Start(t, "test", 3, openWithDefaultLeaderTimeout)
 	_, followers := cluster.WaitForLeader()
 	entry := followers[0]
 	stopWriters := startWriters(t, entry.Client())
@@ -222,7 +222,7 @@ func TestEmptyDiskIsRebuiltFromASnapshot(t *testing.T) {
 
 func TestMembersAreReplacedWhileServing(t *testing.T) {
 	t.Parallel()
-	cluster := replicationtest.Start(t, "test", 3, openListService)
+	cluster := replicationtest.Start(t, "test", 3, openWithDefaultLeaderTimeout)
 	leader, followers := cluster.WaitForLeader()
 	admin := newAdminClient(t, followers[0])
 	stopWriters := startWriters(t, followers[0].Client())

@@ -42,6 +42,12 @@ func openListService(node *daemon.Node, config replication.Config) (*listService
 	return service, nil
 }
 
+// openWithDefaultLeaderTimeout is for the tests of a handover, which must end before users' requests time out.
+func openWithDefaultLeaderTimeout(node *daemon.Node, config replication.Config) (*listService, error) {
+	config.LeaderTimeout = 0
+	return openListService(node, config)
+}
+
 func (s *listService) serveAppend(w http.ResponseWriter, r *http.Request) error {
 	var command string
 	if err := xrpc.ReadJSON(r, 32<<20, &command); err != nil {
