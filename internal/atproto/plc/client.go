@@ -14,7 +14,6 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/platform/activetime"
 )
 
 const (
@@ -43,7 +42,7 @@ func (c Client) Submit(ctx context.Context, did ids.DID, operation *Operation) e
 		return err
 	}
 	for retryDelay := firstRetryDelay; ; retryDelay *= 2 {
-		attemptCtx, cancel := activetime.WithTimeout(ctx, submitAttemptTimeout)
+		attemptCtx, cancel := context.WithTimeout(ctx, submitAttemptTimeout)
 		_, _, err := c.send(attemptCtx, http.MethodPost, "/"+url.PathEscape(string(did)), body)
 		cancel()
 		failure, isResponse := errors.AsType[*xrpc.Error](err)
