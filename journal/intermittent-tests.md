@@ -112,14 +112,37 @@ series was stopped. **Ten passes in a row under load have not been shown.** Befo
 
 None of these reports named a lost write or a wrong answer.
 
-`scripts/test` ran one package per processor, although many start several networks. It now runs four at a time on 32 processors. No test's limit changed.
+`scripts/test` ran one package per processor, although many start several networks. We reduced that to four at a time on 32 processors. No test's limit changed.
 
 A later run with a third of the processors' time stolen failed three workloads. A migration ended after the measured window, so its probe was not
 counted; it now is. A post after a reactivation was required to appear although its host was down and had not acknowledged it. In `purge-quick`, dials
-timed out while the load generator stood still for 7 s; that is unchanged.
+timed out while the load generator stood still for 7 s.
 
-## Open: a thread that lacks a reply
+## A thread that lacked a reply
 
 At 9f62b46, `TestPromisesHoldUnderFaults` reported once that a `getPostThread` response with status 200 lacked a reply, although its minimum revisions
-covered it. The query node logged a reset connection to an indexer. Probably this is the new partial response, which omits an unavailable partition's replies
-and sets `Mumble-Incomplete`. That is not confirmed. A read whose minimum revision names that partition should probably be refused instead.
+covered it. **The product was wrong.** A partial response omitted an unavailable partition's replies. Since a138bb9, [a list is never partial](partition-fan-out.md).
+
+## Pauses instead of load
+
+CI then failed in `purge-quick`, with four packages at a time, so fewer packages were no cure; they only made a run take 25 minutes. A busy loop ran at full
+speed on that virtual machine, while the first touch of 256 MiB took 0.5 to 1.35 s. We infer that its stalls come from memory that the hypervisor has to supply.
+
+Load reproduces such a stall rarely and expensively. So we ran each test binary under a wrapper (`scripts/test -exec`) that stops it and all its descendants for 4 s, at random
+intervals of 8 s on average. One such run failed eight tests, where two runs at load averages above 100 had failed one each.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| 502 after a handover, a failed flush, 503 for a live partition, failed dials | Every timeout expired on resumption | [Timeouts exclude pauses](timeouts-and-pauses.md) |
+| Undamaged repositories fetched | The head audit gave a late relay 10 s | [It follows the stream's progress](deferral.md) |
+| A lying relay told no lie (under load) | No commit passed within its 3 s | A fault lasts until its effect is confirmed |
+| The synthetic directory refused a migration | The client had repeated it | A repetition succeeds, as at the real one |
+| A counterexample of four events (under load) | The bug was planted in a post that had a real delete too | The test selects another post |
+| **P2: a forged or superseded commit shown**, once | The checker was wrong, see below | A forgery forbids its record there, not the path |
+
+The P2 report printed its evidence as pointers, so the original event is lost; the test now prints the counterexample. Two facts remained. The post was created just as its account
+left a stale host, while a relay was lying. And the rule was broken once, whereas a real stale commit breaks it twice, by its revision and by its path. By reading, a relay's forged *update* of a post that the old host had
+signed *before* the move made the checker forbid the path, and so the genuine post. A workload that forges every commit during a move gave the same report 398 times. The corrected checker accepts that history,
+and a planted bug shows that it still catches the forged record.
+
+We did not give up on the limit of three events, or excuse unconfirmed faults: either would have let a broken test tool pass.

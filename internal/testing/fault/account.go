@@ -50,7 +50,11 @@ func (e *execution) changeStatuses(ctx context.Context) (string, error) {
 			if status == workload.StatusActive {
 				// The probe returns before its timeout if the host, which another fault may have stopped, did not acknowledge the post.
 				started := time.Now()
-				if _, isVisible := e.Generator.ProbePost(ctx, "reactivation", started, id); !isVisible && time.Since(started) >= e.Workload.Freshness.Timeout {
+				_, isVisible, rejection := e.Generator.ProbePost(ctx, "reactivation", started, id)
+				if rejection != nil {
+					return fmt.Errorf("the host rejected the post of %s after its reactivation: %w", e.Population.DID(id), rejection)
+				}
+				if !isVisible && time.Since(started) >= e.Workload.Freshness.Timeout {
 					return fmt.Errorf("the post of %s after its reactivation did not reach every view", e.Population.DID(id))
 				}
 			} else if roundIndex%2 == 0 {

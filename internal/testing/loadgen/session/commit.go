@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"encoding/base64"
+	"net/http"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -117,6 +118,12 @@ func ParseReceipt(body []byte) *history.Receipt {
 // Commit sends operations that the account's journal has begun, updates the journal and measures the request under
 // metric. It returns the revision, or 0 if the commit was not acknowledged.
 func (s *Session) Commit(metric string, scheduled time.Time, id population.ID, operations ...population.Operation) ids.TID {
+	rev, _ := s.TryCommit(metric, scheduled, id, operations...) // The recorder has the failure.
+	return rev
+}
+
+// TryCommit is Commit, and also returns an error if the host rejected the only attempt as invalid or unauthorized.
+func (s *Session) TryCommit(metric string, scheduled time.Time, id population.ID, operations ...population.Operation) (rev ids.TID, rejection error) {
 	account := s.Population.Account(id)
 	previousHead := account.Head()
 	exchange := s.NewCommit(id, operations)
@@ -137,7 +144,10 @@ func (s *Session) Commit(metric string, scheduled time.Time, id population.ID, o
 	} else {
 		s.Recorder.RecordFailure(metric, scheduled, exchange.Reason())
 	}
-	return rev
+	if exchange.Err == nil && !exchange.Retried && exchange.Status() >= http.StatusBadRequest && exchange.Status() < http.StatusTooManyRequests {
+		rejection = exchange.Failure()
+	}
+	return rev, rejection
 }
 
 // NewGetRecord returns the request that reads a record from its host.

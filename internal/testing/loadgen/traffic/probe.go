@@ -45,7 +45,7 @@ type observation struct {
 func (g *Generator) sendProbe(ctx context.Context, next schedule.Arrival) {
 	category := categorySequence[next.Index%len(categorySequence)]
 	author := g.probes[category][next.Random.IntN(len(g.probes[category]))].author
-	key, visible := g.ProbePost(ctx, probeMetrics[category], next.Scheduled, author)
+	key, visible, _ := g.ProbePost(ctx, probeMetrics[category], next.Scheduled, author)
 	if !visible || next.Index%deleteProbeInterval != 0 || !g.Population.Account(author).IsDeletable(key) {
 		return
 	}
@@ -57,14 +57,14 @@ func (g *Generator) sendProbe(ctx context.Context, next schedule.Arrival) {
 }
 
 // ProbePost writes a post as a probed author, and measures under metric the time from scheduled until it is in a
-// follower's timeline in every view.
-func (g *Generator) ProbePost(ctx context.Context, metric string, scheduled time.Time, author population.ID) (key population.Key, visible bool) {
+// follower's timeline in every view. rejection is that of TryCommit.
+func (g *Generator) ProbePost(ctx context.Context, metric string, scheduled time.Time, author population.ID) (key population.Key, visible bool, rejection error) {
 	operation := g.Population.Account(author).BeginCreate(population.Post, population.Subject{})
 	operation.Retained = true
 	change := observation{metric: metric, scheduled: scheduled, author: author}
-	change.rev = g.Commit(report.Write, scheduled, author, operation)
+	change.rev, rejection = g.TryCommit(report.Write, scheduled, author, operation)
 	change.observe = func(viewIndex int) time.Time { return g.observePost(change, viewIndex, operation.Key) }
-	return operation.Key, g.await(ctx, change)
+	return operation.Key, g.await(ctx, change), rejection
 }
 
 // await measures the time until the slowest view shows a change, and returns whether all did within the timeout.
