@@ -34,7 +34,7 @@ func (a *auditor) comparePage(ctx context.Context, heads []hostapi.Head, cursor 
 	differing, now := make([]auditedHead, len(heads)), time.Now()
 	for i, head := range heads {
 		differing[i] = auditedHead{Head: head, missing: e.audit.newMissingCommit(head.DID, head.Rev, head.Commit, h.audit.completedAt, now)}
-		differing[i].missing.pageTime = newestRev.Time()
+		differing[i].missing.pageRev = newestRev
 	}
 	if a.isBackfill {
 		err = a.repairDiffering(ctx, differing, span)

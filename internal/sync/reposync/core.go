@@ -61,7 +61,7 @@ func newCore(node *daemon.Node, config Config, policy rolePolicy, sink Sink) *co
 	e := &core{
 		config: config, policy: policy, sink: sink, mirror: mirrorSource{config.Mirror}, metrics: config.Metrics,
 		network: node.Network, logger: node.Logger, wallClock: node.Now, startedAt: time.Now(),
-		scheduler: node.Scheduler, memory: scheduler.NewBudget(config.MemoryBytes), processorCount: runtime.GOMAXPROCS(0),
+		scheduler: node.Scheduler, memory: node.Memory.NewShare(), processorCount: runtime.GOMAXPROCS(0),
 		stopped: make(chan struct{}), entries: make(map[ids.DID]*repoEntry), cache: newHeadCache(config.CacheBytes),
 	}
 	e.recordSink, _ = sink.(RecordSink)

@@ -41,9 +41,6 @@ type Config struct {
 	Relays []string
 	// CacheBytes is the size of the cache of heads. Default: 32 MiB, about 180,000 heads.
 	CacheBytes int64
-	// MemoryBytes is the budget of all frames, reorder buffers and export buffers. Default: 128 MiB for a
-	// plain Sink, and 640 MiB for a RecordSink.
-	MemoryBytes int64
 	// AuditInterval is how often each host is asked for its changed heads. Default: 2 s.
 	AuditInterval time.Duration
 	// AuditGrace is how far a stream may reorder one host's commits. A stream that has delivered
@@ -95,7 +92,6 @@ func NewEngine(node *daemon.Node, config Config, sink Sink) (*Engine, error) {
 	if storesRecords {
 		policy = viewPolicy
 	}
-	config.MemoryBytes = cmp.Or(config.MemoryBytes, policy.memoryBytes)
 	e := &Engine{newCore(node, config, policy, sink)}
 	if config.AuditGateway.BaseURL != "" {
 		e.audit.auditGateway = auditgateway.NewClient(config.AuditGateway, config.Slots, config.AuditInterval)
@@ -114,6 +110,7 @@ func NewEngine(node *daemon.Node, config Config, sink Sink) (*Engine, error) {
 func (e *Engine) Run(ctx context.Context) error {
 	e.metrics.attach(e)
 	defer e.metrics.detach(e)
+	defer e.memory.ReleaseAll()
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return e.output.runWriter(groupCtx, group) })
 	group.Go(func() error {

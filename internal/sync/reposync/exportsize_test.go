@@ -12,6 +12,7 @@ import (
 	"mumble.social/mumble/internal/atproto/car"
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/scheduler"
 )
 
@@ -41,7 +42,7 @@ func TestExportSizeLimit(t *testing.T) {
 	for totalBytes, expected := range map[int64]repo.Reason{limit: repo.ReasonMalformedCommit, limit + 1: repo.ReasonMissingBlock} {
 		t.Run(fmt.Sprint(totalBytes), func(t *testing.T) {
 			t.Parallel()
-			engine := &core{memory: scheduler.NewBudget(viewPolicy.memoryBytes), metrics: &Metrics{fetchedRepos: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "fetched"}, []string{"kind"})}}
+			engine := &core{memory: scheduler.NewBudget(daemon.DefaultBufferBytes).NewShare(), metrics: &Metrics{fetchedRepos: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "fetched"}, []string{"kind"})}}
 			request, job := &repairRequest{engine: engine, host: &host{}, transport: &meteredTransport{}}, new(repairJob)
 			if err := request.readSnapshot(t.Context(), job, newPaddedArchive(totalBytes, []byte{0xa0})); err != nil {
 				t.Fatal(err)

@@ -20,9 +20,9 @@ type missingCommit struct {
 	commit cid.CID
 	// revTime is the time of rev, or the wall time at which the host named it if that is earlier.
 	revTime time.Time
-	// pageTime is the latest such time among the heads that were listed with it. An
+	// pageRev is the latest revision, up to the present, of the heads that were listed with it. An
 	// overloaded host may store a commit seconds after it has chosen the revision.
-	pageTime time.Time
+	pageRev ids.TID
 	// createdAt estimates its creation on the monotonic clock.
 	createdAt time.Time
 }
@@ -32,7 +32,7 @@ type missingCommit struct {
 func (u *headAudit) newMissingCommit(did ids.DID, rev ids.TID, commit cid.CID, notBefore, now time.Time) missingCommit {
 	wallTime := u.wallClock()
 	age := max(0, wallTime.Sub(rev.Time()))
-	missing := missingCommit{did: did, rev: rev, commit: commit, revTime: wallTime.Add(-age), pageTime: wallTime.Add(-age), createdAt: now.Add(-age)}
+	missing := missingCommit{did: did, rev: rev, commit: commit, revTime: wallTime.Add(-age), pageRev: min(rev, ids.NewTID(wallTime, 0)), createdAt: now.Add(-age)}
 	if missing.createdAt.Before(notBefore) {
 		missing.createdAt = notBefore
 	}
@@ -67,12 +67,17 @@ func (u *headAudit) listStreams(h *host) iter.Seq[*source] {
 	}
 }
 
-// hasPassed reports whether src has delivered commits of h that are clearly later than missing. A stream carries one
+// hasPassed reports whether src is delivering commits of h that are clearly later than missing. A stream carries one
 // host's commits in order, apart from Config.AuditGrace of reordering. That applies by the host's clock and by ours,
 // because a relay that catches up, or resumes after a pause, has many seconds of commits in progress at once.
 func (u *headAudit) hasPassed(src *source, h *host, missing *missingCommit) bool {
-	threshold, position := missing.revTime.Add(u.config.AuditGrace), src.findWatermark(h.id)
-	return position.rev.Time().After(threshold) && !position.earlierRevs[0].Time().Before(missing.pageTime) && u.wallClock().After(threshold)
+	position := src.findWatermark(h.id)
+	return u.isBeyond(position, missing) && position.rev.Time().After(missing.revTime.Add(u.config.AuditGrace))
+}
+
+// isBeyond is hasPassed for any commit so far, not only the last.
+func (u *headAudit) isBeyond(position *watermark, missing *missingCommit) bool {
+	return position.highestRev.Time().After(missing.revTime.Add(u.config.AuditGrace)) && position.earlierRevs[0] >= missing.pageRev
 }
 
 // isDown reports whether src has refused connections for longer than a failover takes. A timeout may only mean load.
@@ -127,6 +132,7 @@ func (u *headAudit) isInPipeline(missing *missingCommit, now time.Time) bool {
 // mayDeliver reports whether a source that has not passed a commit of h is still given time for it.
 func (u *headAudit) mayDeliver(src *source, h *host, missing *missingCommit, now time.Time) bool {
 	position, maxLag := src.findWatermark(h.id), u.config.MaxStreamLag
+	isApproaching := func(w *watermark) bool { return now.Sub(w.advancedAt) < maxLag && !u.isBeyond(w, missing) }
 	switch {
 	case u.isSuperseded(position, h, now):
 		return false
@@ -137,10 +143,9 @@ func (u *headAudit) mayDeliver(src *source, h *host, missing *missingCommit, now
 	case missing.createdAt.Before(src.health.eventsLostAt) && !src.isDelivering(now):
 		return now.Sub(missing.createdAt) < u.config.AuditGrace
 	default:
-		// A stream that advances through the commits of h ends the wait by passing it. For a host without later
-		// commits, the revisions of all hosts show whether the stream is still before it.
-		return now.Sub(selectLatest(missing.createdAt, src.delayedAt, position.advancedAt)) < maxLag ||
-			now.Sub(src.progress.advancedAt) < maxLag && src.progress.advancedRev.Time().Before(missing.revTime.Add(u.config.AuditGrace))
+		// For a host without later commits, those of all hosts show whether the stream is approaching this one.
+		waitTime := now.Sub(selectLatest(missing.createdAt, src.delayedAt, h.audit.resumedAt))
+		return waitTime < maxLag || waitTime < maxBacklogPeriods*maxLag && (isApproaching(position) || isApproaching(&src.progress))
 	}
 }
 

@@ -64,7 +64,7 @@ func TestCommitQueuedInARelayIsNotFetched(t *testing.T) {
 }
 
 func TestCommitQueuedBehindTheViewsBacklogIsNotFetched(t *testing.T) {
-	n, accounts := startWithAccounts(t, 1+2*accountBacklogDivisor, withMaxStreamLag(2*time.Second), func(n *testNetwork) { n.config.MemoryBytes = maxResidentBytes })
+	n, accounts := startWithAccounts(t, 1+2*accountBacklogDivisor, withMaxStreamLag(2*time.Second), func(n *testNetwork) { n.bufferBytes = 2 * maxResidentBytes })
 	user, writers := accounts[0], accounts[1:]
 	resume := n.pauseSink()
 	for _, writer := range writers {
@@ -189,8 +189,6 @@ func TestBacklogNeedsLocalEvidenceOrProgress(t *testing.T) {
 		"falling behind":              {lag: time.Minute, progress: tickInterval / 4, expected: true},
 		"trickling":                   {lag: time.Minute, progress: tickInterval / 100},
 		"replaying one commit":        {lag: longLag},
-		"far behind and gaining":      {lag: longLag, progress: tickInterval * 11 / 10, expected: true},
-		"far behind and losing":       {lag: longLag, progress: tickInterval / 4},
 	} {
 		src, now := &source{}, time.Unix(1_800_000_000, 0)
 		firstTime := now.Add(-test.lag)

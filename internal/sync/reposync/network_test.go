@@ -19,6 +19,7 @@ import (
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 )
@@ -43,15 +44,16 @@ func (s *engineService) Close() error { return s.config.Mirror.Close() }
 
 // testNetwork is a real directory, two mock hosts and two mock relays around one engine.
 type testNetwork struct {
-	t          testing.TB
-	recordSink RecordSink // A view's engine uses it in place of sink.
-	directory  *identitytest.Directory
-	hosts      [2]*mockHost
-	relays     [2]*mockRelay
-	sink       *memorySink
-	config     Config
-	policy     HostPolicy // Of hosts[0], for a relay's engine.
-	node       *daemontest.Instance[*engineService]
+	t           testing.TB
+	recordSink  RecordSink // A view's engine uses it in place of sink.
+	directory   *identitytest.Directory
+	hosts       [2]*mockHost
+	relays      [2]*mockRelay
+	sink        *memorySink
+	bufferBytes int64 // Of the node; 0 for the default.
+	config      Config
+	policy      HostPolicy // Of hosts[0], for a relay's engine.
+	node        *daemontest.Instance[*engineService]
 }
 
 type networkOption func(*testNetwork)
@@ -98,6 +100,9 @@ func (n *testNetwork) open(node *daemon.Node) (*engineService, error) {
 	mirror, err := identity.OpenMirror(node, identity.Config{DirectoryURL: n.directory.URL, CacheBytes: 1 << 20})
 	if err != nil {
 		return nil, err
+	}
+	if n.bufferBytes > 0 { // It may be below the minimum of daemon.Config.
+		node.Memory = scheduler.NewBudget(n.bufferBytes)
 	}
 	config := n.config
 	config.Mirror, config.Metrics = mirror, NewMetrics(node)

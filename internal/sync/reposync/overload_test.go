@@ -392,6 +392,35 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		s.write(3 * defaultMaxStreamLag)
 		s.expectStored(s.subjects[0])
 	},
+	"relays that are slow without end": func(s *overloadSimulation) {
+		s.slowRelays(maxSlowdown / 2)
+		s.write(time.Minute)
+		s.subjects[0].commit(newPost())
+		s.write(maxBacklogPeriods*defaultMaxStreamLag + 2*DefaultAuditInterval)
+		s.expectStored(s.subjects[0])
+	},
+	"relays that follow each commit with old ones": func(s *overloadSimulation) {
+		s.relay = func(events ...firehose.Event) { s.publish(append(events, s.users[0].log[0], s.users[1].log[0])...) }
+		s.subjects[0].commit(newPost())
+		s.write(defaultMaxStreamLag + DefaultAuditInterval)
+		s.expectStored(s.subjects[0])
+	},
+	"relays that replay in real time after a restart": func(s *overloadSimulation) {
+		const maxWait = maxBacklogPeriods*defaultMaxStreamLag + 2*DefaultAuditInterval
+		for range maxWait / time.Second {
+			s.publish(s.subjects[2].commit(newPost()))
+			time.Sleep(time.Second)
+		}
+		s.stop()
+		s.startEngine(true)
+		s.waitUntilReady()
+		s.subjects[0].commit(newPost())
+		for _, event := range s.subjects[2].log[1:] {
+			s.publish(event)
+			time.Sleep(time.Second)
+		}
+		s.expectStored(s.subjects[0])
+	},
 	"relays that only replay": func(s *overloadSimulation) {
 		s.relay = func(...firehose.Event) { s.publish(s.users[s.random.IntN(len(s.users))].log[0]) }
 		s.subjects[0].commit(newPost())

@@ -1,7 +1,5 @@
 package reposync
 
-import "mumble.social/mumble/internal/atproto/repo"
-
 // rolePolicy is everything in which the engines of a relay and a view differ.
 type rolePolicy struct {
 	// storesRecords says that changes carry operations and snapshots. Otherwise they carry frames to republish.
@@ -12,11 +10,9 @@ type rolePolicy struct {
 	// readsAhead says that streams are read at their live end, as far as the memory budget allows. A relay slows
 	// the one host down instead: its subscribers take commits that are far out of order for lost ones.
 	readsAhead bool
-	// memoryBytes is the default of Config.MemoryBytes. One peer can hold half of it.
-	memoryBytes int64
 }
 
 var (
-	relayPolicy = rolePolicy{subscribesToHosts: true, memoryBytes: 4 * maxResidentBytes}
-	viewPolicy  = rolePolicy{storesRecords: true, readsAhead: true, memoryBytes: 4*maxResidentBytes + 2*repo.DefaultMaxBufferBytes}
+	relayPolicy = rolePolicy{subscribesToHosts: true}
+	viewPolicy  = rolePolicy{storesRecords: true, readsAhead: true}
 )

@@ -92,8 +92,8 @@ func (p *prefetcher) run(ctx context.Context) error {
 func (p *prefetcher) takeRuns() (request prefetchRequest) {
 	turns := &p.lane.turns
 	maxRunBytes := max(stream.MaxLiveFrameBytes, maxPrefetchRequestBytes/turns.Len())
-	// The other idle connections get equal parts, because each has its own TCP window.
-	remainingCount := turns.Len() - max(1, turns.Len()/(maxPrefetchRequests-p.requestCount))
+	// Most of a backlog is left to the other connections, because each has its own TCP window.
+	remainingCount := turns.Len() - max(1, 2*turns.Len()/maxPrefetchRequests)
 	for turns.Len() > remainingCount && request.byteCount < maxPrefetchRequestBytes && len(request.sizes) < stream.MaxRequestedFrames {
 		turn := p.takeTurn(&p.lane)
 		if turn == nil {

@@ -158,8 +158,8 @@ func (g *ingestion) noteConnection(src *source, window *stream.Window) {
 		g.finish(receipt{span: src.cursor.openSpan(strconv.FormatInt(window.LastSeq, 10))})
 	}
 	health, now := &src.health, time.Now()
-	// A source that reconnects at once gets no new backlog, or it could postpone the audit for ever.
-	if hasBacklog && now.Sub(health.disconnectedAt) > g.config.MaxStreamLag/2 {
+	// Only the first backlog is due to this node. Otherwise a source could postpone the audit for ever by reconnecting.
+	if hasBacklog && health.connectedAt.IsZero() {
 		src.delayedAt = now
 	}
 	health.isConnected, health.hasAttempted, health.isRefusing = true, true, false

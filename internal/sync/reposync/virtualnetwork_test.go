@@ -94,7 +94,7 @@ func (v *virtualNetwork) copyWithDelay(destination, source net.Conn) {
 
 func (v *virtualNetwork) newNode() *daemon.Node {
 	return &daemon.Node{
-		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(), FS: vfs.NewMem(), Now: time.Now,
+		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(), FS: vfs.NewMem(), Now: time.Now, Memory: scheduler.NewBudget(daemon.DefaultBufferBytes),
 		Network: netclient.New(netclient.Config{AllowPrivateNetwork: true, Dial: v.dial}), Scheduler: scheduler.New(virtualProcessorCount),
 	}
 }

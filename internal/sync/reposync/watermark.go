@@ -14,15 +14,15 @@ import (
 const (
 	// A stream that is more than maxSlowdown times slower than real time does not count as advancing.
 	maxSlowdown = 10
-	// Beyond a lag of maxBacklogPeriods times Config.MaxStreamLag, it must be at least as fast as real time.
-	maxBacklogPeriods = 30
+	// No stream is waited for longer than maxBacklogPeriods times Config.MaxStreamLag, because it can feign a backlog.
+	maxBacklogPeriods = 12
 )
 
 // watermark is a stream's progress through the commits of one host, or of all hosts.
 type watermark struct {
-	// rev is that of the last commit, not the highest, so that one outlier has no lasting effect.
-	rev ids.TID
-	// earlierRevs are the last samples of rev, oldest first. They are taken over Config.AuditGrace.
+	// rev is that of the last commit. One outlier has no lasting effect on it, and a replay has none on highestRev.
+	rev, highestRev ids.TID
+	// earlierRevs are the last samples of highestRev, oldest first. They are taken over Config.AuditGrace.
 	earlierRevs [3]ids.TID
 	// The stream last advanced at advancedAt, to advancedRev.
 	advancedRev ids.TID
@@ -35,15 +35,15 @@ type watermark struct {
 
 func (w *watermark) advance(rev ids.TID, maxLag time.Duration, now, wallTime time.Time) {
 	w.rev = rev
-	lag, minStep := wallTime.Sub(rev.Time()), maxLag/maxSlowdown
-	if lag > maxBacklogPeriods*maxLag {
-		minStep = min(now.Sub(w.advancedAt), maxLag)
-	} else if lag < 0 {
-		rev = ids.NewTID(wallTime, 0) // A revision from the future would hide all later progress.
-	}
-	if rev.Time().Sub(w.advancedRev.Time()) > minStep {
+	rev = min(rev, ids.NewTID(wallTime, 0)) // A revision from the future would hide all later progress.
+	w.highestRev = max(w.highestRev, rev)
+	if rev.Time().Sub(w.advancedRev.Time()) > maxLag/maxSlowdown {
 		w.advancedRev, w.advancedAt = rev, now
 	}
+}
+
+func (w *watermark) takeSample() {
+	w.earlierRevs[copy(w.earlierRevs[:], w.earlierRevs[1:])] = w.highestRev
 }
 
 // notePosition records that src has reached rev in the commits of a host, whether or not it is deferred.
@@ -70,8 +70,9 @@ func (g *ingestion) runWatermarkSampling(ctx context.Context) error {
 		}
 		g.withLock(func() {
 			for _, src := range g.sources {
+				src.progress.takeSample()
 				for _, position := range src.watermarks {
-					position.earlierRevs[copy(position.earlierRevs[:], position.earlierRevs[1:])] = position.rev
+					position.takeSample()
 				}
 			}
 		})
@@ -123,7 +124,7 @@ func (g *ingestion) runSampling(ctx context.Context) error {
 			now := time.Now()
 			maps.DeleteFunc(g.hosts.accountUsage, func(_ ids.DID, usage quotaUsage) bool { return usage.getUsedBytes(usage.quota, now) == 0 })
 			for _, src := range g.sources {
-				if src.load.sample(now) {
+				if src.load.sample(now) && now.Sub(src.prefetchFailedAt) >= demotionPeriod {
 					src.delayedAt = now
 				}
 			}
