@@ -1,50 +1,15 @@
 // Drives a running network with the official TypeScript packages. Every
 // response is validated against the official lexicons by @atproto/api.
 import assert from 'node:assert/strict'
-import { readFileSync } from 'node:fs'
 import { test } from 'node:test'
-import { setTimeout as sleep } from 'node:timers/promises'
 import { AtpAgent, AtUri } from '@atproto/api'
 import { decodeAll } from '@atproto/lex-cbor'
 import { MemoryBlockstore, MST, readCarWithRoot, verifyProofs, verifyRepoCar } from '@atproto/repo'
-
-const { nodes } = JSON.parse(readFileSync(process.env.MUMBLE_CLUSTER, 'utf8'))
-const selectRole = (role) => nodes.filter((node) => node.role === role)
-const [hosts, views, relays] = ['host', 'view', 'relay'].map(selectRole)
-
-async function waitUntil(check) {
-  for (const deadline = Date.now() + 60_000; ; await sleep(50)) {
-    try {
-      return await check()
-    } catch (error) {
-      if (Date.now() > deadline) throw error
-    }
-  }
-}
-
-async function signUp(host, name) {
-  const agent = new AtpAgent({ service: host.url })
-  const { data } = await agent.com.atproto.server.describeServer()
-  await agent.createAccount({ handle: name + data.availableUserDomains[0], email: `${name}@example.test`, password: `${name}-password` })
-  return agent
-}
+import { hosts, readAfterWrites, relays, selectRole, signUp, views, waitUntil } from './network.js'
 
 async function getSigningKey(did) {
   const response = await fetch(`${selectRole('directory')[0].url}/${did}/data`)
   return (await response.json()).verificationMethods.atproto
-}
-
-// Returns an agent that reads from the view through the account's host, at the
-// given accounts' current revisions or later.
-async function readAfterWrites(agent, view, writers) {
-  const revisions = await Promise.all(writers.map(async (writer) => {
-    const { data } = await writer.com.atproto.sync.getLatestCommit({ did: writer.did })
-    return `${writer.did}=${data.rev}`
-  }))
-  const reader = agent.withProxy('bsky_appview', view.did)
-  reader.setHeader('Mumble-Min-Rev', revisions.join(', '))
-  await waitUntil(() => reader.getTimeline())
-  return reader
 }
 
 const alice = await signUp(hosts[0], 'alice')

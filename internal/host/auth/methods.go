@@ -47,8 +47,13 @@ var repositoryMethods = []string{
 	"com.atproto.sync.getBlob", "com.atproto.sync.getLatestCommit", "com.atproto.sync.getRepo", "com.atproto.sync.listBlobs",
 }
 
-// localViewMethods are served by the host on behalf of its view, whichever service the request names.
-var localViewMethods = []string{"app.bsky.actor.getPreferences", "app.bsky.actor.putPreferences", "app.bsky.notification.updateSeen"}
+// localViewMethods are the lowercase prefixes of the methods that the host serves on behalf of its view,
+// whichever service the request names.
+var localViewMethods = []string{
+	"app.bsky.actor.getpreferences", "app.bsky.actor.putpreferences", "app.bsky.bookmark.", "app.bsky.draft.",
+	"app.bsky.graph.mute", "app.bsky.graph.unmute", "app.bsky.graph.getmutes", "app.bsky.graph.getlistmutes",
+	"app.bsky.notification.updateseen", "app.bsky.notification.getpreferences", "app.bsky.notification.putpreferencesv2",
+}
 
 // GetMethod returns the NSID of an XRPC request.
 func GetMethod(r *http.Request) string { return strings.TrimPrefix(r.URL.Path, xrpc.PathPrefix) }
@@ -106,7 +111,7 @@ func (a *Authenticator) authorizeMethod(r *http.Request, account *state.Repo, cl
 	case hasNamespace(method, "com.atproto.server.", "com.atproto.identity.", "social.mumble.server."):
 		return xrpc.NewError(http.StatusForbidden, "Forbidden", "%s needs a session that was opened with the account's own password", method)
 	case slices.Contains(repositoryMethods, method):
-	case slices.Contains(localViewMethods, method):
+	case hasNamespace(method, localViewMethods...):
 		access = permission.Access{Resource: permission.ResourceRPC, Subject: method, Qualifier: a.DefaultAudience}
 	default:
 		access = permission.Access{Resource: permission.ResourceRPC, Subject: method, Qualifier: cmp.Or(r.Header.Get("Atproto-Proxy"), a.DefaultAudience)}

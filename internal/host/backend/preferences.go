@@ -1,8 +1,12 @@
 package backend
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
+	"strconv"
+
+	"github.com/bluesky-social/indigo/atproto/syntax"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -13,42 +17,114 @@ import (
 // Limits of preferences.
 const (
 	MaxPreferencesBytes = 256 << 10
-	MaxMutes            = 2000
+	// MaxMutes covers accounts and threads.
+	MaxMutes = 2000
+	// MaxMutedLists is low, because each proxied request names them.
+	MaxMutedLists = 50
 )
 
-// mutesType is the $type of the preference that lists muted accounts, so that backups and moves include them.
+// Private state is kept in preferences of these types, so that backups and moves include it.
 // The reference PDS refuses preferences outside app.bsky.
-const mutesType = `"app.bsky.actor.defs#mumbleMutesPref"`
+const (
+	MutesType     = "app.bsky.actor.defs#mumbleMutesPref"
+	BookmarksType = "app.bsky.actor.defs#mumbleBookmarksPref"
+)
 
 // Preferences is the body of getPreferences and putPreferences.
 type Preferences struct {
 	Items []map[string]json.RawMessage `json:"preferences"`
 }
 
-func isMutesItem(item map[string]json.RawMessage) bool { return string(item["$type"]) == mutesType }
-
-// ListMutes returns the muted accounts, sorted.
-func (p *Preferences) ListMutes() (dids []ids.DID, err error) {
-	if index := slices.IndexFunc(p.Items, isMutesItem); index >= 0 {
-		if json.Unmarshal(p.Items[index]["dids"], &dids) != nil || len(dids) > MaxMutes {
-			return nil, xrpc.InvalidRequest("the preference %s needs dids with at most %d DIDs", mutesType, MaxMutes)
-		}
-	}
-	slices.Sort(dids)
-	return slices.Compact(dids), nil
+// Mutes is the preference of MutesType.
+type Mutes struct {
+	DIDs []string `json:"dids,omitempty"`
+	// Only the reposts, or the quote posts, of these accounts are muted.
+	RepostDIDs []string `json:"repostDids,omitempty"`
+	QuoteDIDs  []string `json:"quoteDids,omitempty"`
+	Lists      []string `json:"lists,omitempty"`
+	Threads    []string `json:"threads,omitempty"`
+	// Notifications has, by reason, the settings that differ from the default.
+	Notifications map[string]NotificationPreference `json:"notifications,omitempty"`
 }
 
-// SetMutes replaces the muted accounts.
-func (p *Preferences) SetMutes(dids []ids.DID) error {
-	encoded, err := json.Marshal(dids)
-	if p.Items = slices.DeleteFunc(p.Items, isMutesItem); len(dids) > 0 {
-		p.Items = append(p.Items, map[string]json.RawMessage{"$type": json.RawMessage(mutesType), "dids": encoded})
+// NotificationPreference is a member of app.bsky.notification.defs#preferences.
+type NotificationPreference struct {
+	Include string `json:"include"`
+	List    bool   `json:"list"`
+	Push    bool   `json:"push"`
+}
+
+// Bookmarks is the preference of BookmarksType.
+type Bookmarks struct {
+	Items []Bookmark `json:"items,omitempty"`
+}
+
+// Bookmark refers to a post. Its ID is the time of its creation.
+type Bookmark struct {
+	ID  syntax.TID `json:"id"`
+	URI string     `json:"uri"`
+	CID string     `json:"cid"`
+}
+
+// ViewerState is the part of the preferences that changes the responses of views. Its slices are sorted.
+type ViewerState struct {
+	Mutes        Mutes    `json:"mutes,omitzero"`
+	BookmarkURIs []string `json:"bookmarks,omitempty"`
+}
+
+func (p *Preferences) findItem(itemType string) int {
+	return slices.IndexFunc(p.Items, func(item map[string]json.RawMessage) bool { return string(item["$type"]) == strconv.Quote(itemType) })
+}
+
+func convertJSON(source, destination any) error {
+	encoded, err := json.Marshal(source)
+	return cmp.Or(err, json.Unmarshal(encoded, destination))
+}
+
+// readItem leaves value unchanged if there is no preference of itemType.
+func (p *Preferences) readItem(itemType string, value any) error {
+	if index := p.findItem(itemType); index >= 0 {
+		if err := convertJSON(p.Items[index], value); err != nil {
+			return xrpc.InvalidRequest("the preference %s is malformed: %v", itemType, err)
+		}
+	}
+	return nil
+}
+
+// writeItem removes the preference of itemType if value has no fields.
+func (p *Preferences) writeItem(itemType string, value any) error {
+	item := map[string]json.RawMessage{"$type": json.RawMessage(strconv.Quote(itemType))}
+	err := convertJSON(value, &item)
+	if index := p.findItem(itemType); index >= 0 {
+		p.Items = slices.Delete(p.Items, index, index+1)
+	}
+	if len(item) > 1 {
+		p.Items = append(p.Items, item)
 	}
 	return err
 }
 
-// buildMutesKey returns the key of a copy of the mutes, which spares each proxied request the decoding of all preferences.
-func buildMutesKey(did ids.DID) []byte { return append(state.DetailsKey(did), 'm') }
+func (p *Preferences) deriveViewerState() (derived ViewerState, err error) {
+	var bookmarks Bookmarks
+	mutes := &derived.Mutes
+	if err := cmp.Or(p.readItem(MutesType, mutes), p.readItem(BookmarksType, &bookmarks)); err != nil {
+		return derived, err
+	}
+	if len(mutes.DIDs)+len(mutes.RepostDIDs)+len(mutes.QuoteDIDs)+len(mutes.Threads) > MaxMutes || len(mutes.Lists) > MaxMutedLists {
+		return derived, xrpc.InvalidRequest("an account can mute at most %d accounts and threads, and %d lists", MaxMutes, MaxMutedLists)
+	}
+	for _, bookmark := range bookmarks.Items {
+		derived.BookmarkURIs = append(derived.BookmarkURIs, bookmark.URI)
+	}
+	for _, set := range [][]string{mutes.DIDs, mutes.RepostDIDs, mutes.QuoteDIDs, mutes.Lists, mutes.Threads, derived.BookmarkURIs} {
+		slices.Sort(set)
+	}
+	mutes.DIDs, mutes.Lists = slices.Compact(mutes.DIDs), slices.Compact(mutes.Lists)
+	return derived, nil
+}
+
+// buildViewerStateKey returns the key of a ViewerState, which spares each proxied request the decoding of all preferences.
+func buildViewerStateKey(did ids.DID) []byte { return append(state.DetailsKey(did), 'v') }
 
 func (b *Backend) readJSONRow(key []byte, value any) error {
 	row, err := b.Store.ReadRow(key)
@@ -58,10 +134,32 @@ func (b *Backend) readJSONRow(key []byte, value any) error {
 	return json.Unmarshal(row, value)
 }
 
-// ReadMutes returns the accounts that did has muted, sorted.
-func (b *Backend) ReadMutes(did ids.DID) (dids []ids.DID, err error) {
-	err = b.readJSONRow(buildMutesKey(did), &dids)
-	return dids, err
+// ReadViewerState returns nil if the state of did is empty.
+func (b *Backend) ReadViewerState(did ids.DID) (stored *ViewerState, err error) {
+	err = b.readJSONRow(buildViewerStateKey(did), &stored)
+	return stored, err
+}
+
+// ReadPreference decodes an account's preference of itemType, if it has one, into value.
+func (b *Backend) ReadPreference(did ids.DID, itemType string, value any) error {
+	var preferences Preferences
+	return cmp.Or(b.readJSONRow(state.PreferencesKey(did), &preferences), preferences.readItem(itemType, value))
+}
+
+// UpdatePreference stores what modify makes of an account's preference of itemType.
+func UpdatePreference[Value any](b *Backend, did ids.DID, itemType string, modify func(*Value) error) error {
+	return b.UpdatePreferences(did, func(preferences *Preferences) error {
+		var value Value
+		previous, _ := json.Marshal(preferences) // They were decoded from JSON.
+		if err := cmp.Or(preferences.readItem(itemType, &value), modify(&value), preferences.writeItem(itemType, &value)); err != nil {
+			return err
+		}
+		encoded, err := json.Marshal(preferences)
+		if len(encoded) > max(MaxPreferencesBytes, len(previous)) { // Clients must be able to write back what they read.
+			return xrpc.InvalidRequest("preferences, mutes, bookmarks and drafts would take %d bytes, and the limit is %d", len(encoded), MaxPreferencesBytes)
+		}
+		return err
+	})
 }
 
 // UpdatePreferences stores what modify makes of an account's preferences.
@@ -84,20 +182,16 @@ func (b *Backend) UpdatePreferences(did ids.DID, modify func(*Preferences) error
 }
 
 func setPreferences(command *state.Command, preferences Preferences) error {
-	encoded, err := json.Marshal(preferences)
+	derived, err := preferences.deriveViewerState()
 	if err != nil {
 		return err
 	}
-	command.Set(state.PreferencesKey(command.DID), encoded)
-	mutes, err := preferences.ListMutes()
-	if err != nil || len(mutes) == 0 {
-		command.Delete(buildMutesKey(command.DID))
-		return err
+	encoded, err := json.Marshal(preferences)
+	encodedState, stateErr := json.Marshal(derived)
+	if command.Set(state.PreferencesKey(command.DID), encoded); string(encodedState) == "{}" {
+		command.Delete(buildViewerStateKey(command.DID))
+	} else {
+		command.Set(buildViewerStateKey(command.DID), encodedState)
 	}
-	if len(encoded) > MaxPreferencesBytes { // Clients must be able to write back what they read.
-		return xrpc.InvalidRequest("preferences and mutes take %d bytes, and the limit is %d", len(encoded), MaxPreferencesBytes)
-	}
-	encoded, err = json.Marshal(mutes)
-	command.Set(buildMutesKey(command.DID), encoded)
-	return err
+	return cmp.Or(err, stateErr)
 }

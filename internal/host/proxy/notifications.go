@@ -1,6 +1,8 @@
 package proxy
 
 import (
+	"cmp"
+	"context"
 	"net/http"
 	"time"
 
@@ -12,6 +14,20 @@ import (
 )
 
 // A view stores nothing private, so the host keeps the read state of notifications and passes it along.
+
+const (
+	listNotificationsMethod    = "app.bsky.notification.listNotifications"
+	groupedNotificationsMethod = "app.bsky.notification.getGroupedNotifications"
+	getUnreadCountMethod       = "app.bsky.notification.getUnreadCount"
+)
+
+var (
+	// preferenceNames are the members of app.bsky.notification.defs#preferences.
+	preferenceNames = []string{
+		"chat", "follow", "like", "likeViaRepost", "mention", "quote", "reply", "repost", "repostViaRepost", "starterpackJoined", "subscribedPost", "unverified", "verified",
+	}
+	defaultPreference = backend.NotificationPreference{Include: "all", List: true, Push: true}
+)
 
 // seenAtLayout has a fixed width, so text order is time order.
 const seenAtLayout = "2006-01-02T15:04:05.000000Z"
@@ -42,7 +58,7 @@ func (p *proxy) updateSeen(_ http.ResponseWriter, r *http.Request, account *stat
 
 // addSeenAt adds the stored time to a notification query that has none.
 func (p *proxy) addSeenAt(r *http.Request, did ids.DID, method string) error {
-	if method != listNotificationsMethod && method != getUnreadCountMethod {
+	if method != listNotificationsMethod && method != groupedNotificationsMethod && method != getUnreadCountMethod {
 		return nil
 	}
 	stored, err := p.Store.ReadRow(state.SeenAtKey(did))
@@ -51,4 +67,48 @@ func (p *proxy) addSeenAt(r *http.Request, did ids.DID, method string) error {
 		r.URL.RawQuery = query.Encode()
 	}
 	return err
+}
+
+// countUnread counts within the latest page, because the view's own count includes muted notifications.
+func (x exchange) countUnread(ctx context.Context) error {
+	var page object
+	params := x.r.URL.Query()
+	params.Set("limit", "100")
+	if err := x.queryService(ctx, listNotificationsMethod, params, &page); err != nil {
+		return err
+	}
+	count := removeItems(page, "notifications", func(item any) bool { return getField(item, "isRead") == true || x.isListedNotificationMuted(item) })
+	return xrpc.WriteJSON(x.w, object{"count": count})
+}
+
+func (x exchange) getNotificationPreferences(context.Context) error {
+	preferences := object{}
+	for _, name := range preferenceNames {
+		preferences[name] = cmp.Or(x.mutes.Notifications[name], defaultPreference)
+	}
+	return xrpc.WriteJSON(x.w, object{"preferences": preferences})
+}
+
+func (x exchange) putNotificationPreferences(ctx context.Context) error {
+	var input map[string]backend.NotificationPreference
+	if err := xrpc.ReadJSON(x.r, backend.MaxInputBytes, &input); err != nil {
+		return err
+	}
+	err := x.updateMutes(func(mutes *backend.Mutes) {
+		changed := make(map[string]backend.NotificationPreference)
+		for _, name := range preferenceNames {
+			preference, isGiven := input[name]
+			if preference.Include = cmp.Or(preference.Include, defaultPreference.Include); !isGiven {
+				preference = cmp.Or(mutes.Notifications[name], defaultPreference)
+			}
+			if preference != defaultPreference {
+				changed[name] = preference
+			}
+		}
+		mutes.Notifications, x.mutes = changed, mutes
+	})
+	if err != nil {
+		return err
+	}
+	return x.getNotificationPreferences(ctx)
 }

@@ -4,6 +4,7 @@ package proxy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -53,6 +54,34 @@ var (
 // viewNamespaces are the methods that go to the default view without an Atproto-Proxy header.
 var viewNamespaces = []string{"app.bsky.", "social.mumble.view."}
 
+// A view stores nothing private, so the host serves these methods itself.
+var (
+	localProcedures = map[string]func(exchange, context.Context) error{
+		"app.bsky.graph.muteActor":               exchange.muteActor,
+		"app.bsky.graph.unmuteActor":             exchange.unmuteActor,
+		"app.bsky.graph.muteActorList":           exchange.muteList,
+		"app.bsky.graph.unmuteActorList":         exchange.unmuteList,
+		"app.bsky.graph.muteThread":              exchange.muteThread,
+		"app.bsky.graph.unmuteThread":            exchange.unmuteThread,
+		"app.bsky.bookmark.createBookmark":       exchange.createBookmark,
+		"app.bsky.bookmark.deleteBookmark":       exchange.deleteBookmark,
+		"app.bsky.draft.createDraft":             exchange.createDraft,
+		"app.bsky.draft.updateDraft":             exchange.updateDraft,
+		"app.bsky.draft.deleteDraft":             exchange.deleteDraft,
+		"app.bsky.notification.putPreferencesV2": exchange.putNotificationPreferences,
+	}
+	localQueries = map[string]func(exchange, context.Context) error{
+		"app.bsky.graph.getMutes":              exchange.getMutes,
+		"app.bsky.graph.getListMutes":          exchange.getListMutes,
+		"app.bsky.bookmark.getBookmarks":       exchange.getBookmarks,
+		"app.bsky.draft.getDrafts":             exchange.getDrafts,
+		"app.bsky.notification.getPreferences": exchange.getNotificationPreferences,
+	}
+)
+
+// emptyViewerState is never modified.
+var emptyViewerState backend.ViewerState
+
 // target is a service that requests are forwarded to.
 type target struct{ did, url string }
 
@@ -88,8 +117,9 @@ func Register(b *backend.Backend, viewURL string) {
 	}
 	b.Router.Procedure("app.bsky.notification.updateSeen", b.Store.ServeUpdate(b.Authenticate(p.updateSeen)))
 	b.Proxy = backend.LimitConcurrency("proxied requests", MaxConcurrentRequests)(p.serve)
-	b.Router.Procedure(muteMethod, b.Store.ServeWrite(b.Proxy))
-	b.Router.Procedure(unmuteMethod, b.Store.ServeWrite(b.Proxy))
+	for method := range localProcedures {
+		b.Router.Procedure(method, b.Store.ServeWrite(b.Proxy))
+	}
 	b.Router.Fallback(b.Proxy)
 }
 
@@ -128,25 +158,24 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request) error {
 	if err := p.addSeenAt(r, account.DID, method); err != nil {
 		return err
 	}
-	mutes, err := p.ReadMutes(account.DID)
+	stored, err := p.ReadViewerState(account.DID)
 	if err != nil {
 		return err
 	}
-	return exchange{p, w, r, account, service, mutes}.serveMethod(ctx, method)
+	viewer := cmp.Or(stored, &emptyViewerState)
+	return exchange{p, w, r, account, service, &viewer.Mutes, viewer.BookmarkURIs}.serveMethod(ctx, method, stored != nil)
 }
 
-func (x exchange) serveMethod(ctx context.Context, method string) error {
+func (x exchange) serveMethod(ctx context.Context, method string, hasViewerState bool) error {
 	isQuery := x.r.Method == http.MethodGet
-	switch hasMutes := isQuery && len(x.mutes) > 0; {
-	case method == muteMethod:
-		return x.updateMute(ctx, true)
-	case method == unmuteMethod:
-		return x.updateMute(ctx, false)
-	case isQuery && method == getMutesMethod:
-		return x.listMutes(ctx)
-	case hasMutes && method == getUnreadCountMethod:
+	switch isModified := isQuery && hasViewerState; {
+	case localProcedures[method] != nil:
+		return localProcedures[method](x, ctx)
+	case isQuery && localQueries[method] != nil:
+		return localQueries[method](x, ctx)
+	case isModified && method == getUnreadCountMethod:
 		return x.countUnread(ctx)
-	case hasMutes && strings.HasPrefix(method, "app.bsky."):
+	case isModified && strings.HasPrefix(method, "app.bsky."):
 		return x.forwardWithMutes(ctx, method)
 	}
 	token, err := x.authorizeCall(ctx, method, isQuery)

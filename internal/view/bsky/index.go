@@ -28,6 +28,9 @@ const (
 	IndexGates                                  // The DID of the author of a threadgate or a postgate.
 	IndexPostSearch                             // A term of the text of a post, or of an Attribute.
 	IndexAccountSearch                          // A term of a handle or of a display name.
+	IndexCatalogSearch                          // A term of the name of a feed generator or starter pack, or its collection as AttributeKind.
+	IndexCreations                              // GetCreatorKey of a list, feed generator, starter pack or labeler.
+	IndexNestedReplies                          // The root of a reply to another reply. The value is the parent.
 )
 
 // EngagementIndexCount is the number of leading indexes whose counts a post view shows.
@@ -66,6 +69,9 @@ func Indexes() []viewstate.Index {
 
 		IndexPostSearch:    {Name: "postSearch", Collections: posts, Text: true, Digest: fulltext.UnicodeVersions, Extract: forPosts(extractPostTerms)},
 		IndexAccountSearch: {Name: "accountSearch", Collections: []string{ProfileCollection}, Text: true, Digest: fulltext.UnicodeVersions, Extract: extractProfileTerms, ExtractHandle: extractHandleTerms},
+		IndexCatalogSearch: {Name: "catalogSearch", Collections: []string{GeneratorCollection, StarterPackCollection}, Text: true, Digest: fulltext.UnicodeVersions, Extract: extractCatalogTerms},
+		IndexCreations:     {Name: "creations", Collections: []string{ListCollection, GeneratorCollection, StarterPackCollection, LabelerCollection}, Local: true, Extract: extractCreator},
+		IndexNestedReplies: {Name: "nestedReplies", Collections: posts, Uncounted: true, Extract: forPosts(extractNestedReply, "reply")},
 	}
 	for id := range indexes {
 		indexes[id].Extract = forValidPaths(indexes[id].Extract)
@@ -112,6 +118,12 @@ func extractSubjectDID(record viewstate.Record, emit emitFunc) {
 func extractParent(_ viewstate.Record, post Post, emit emitFunc) {
 	if post.Parent != "" {
 		emit(post.Parent, nil)
+	}
+}
+
+func extractNestedReply(_ viewstate.Record, post Post, emit emitFunc) {
+	if post.Parent != post.Root {
+		emit(post.Root, []byte(post.Parent))
 	}
 }
 

@@ -1,6 +1,7 @@
 package bsky
 
 import (
+	"cmp"
 	"net/url"
 	"strings"
 
@@ -25,17 +26,17 @@ const (
 	AttributeRoot     Attribute = "root"
 	AttributeEmbed    Attribute = "embed"
 	AttributeTopic    Attribute = "topic"
-	// AttributeKind has the values KindReply, KindMedia and KindVideo.
-	AttributeKind Attribute = "kind"
+	AttributeKind     Attribute = "kind"
 	// AttributeIdentifier has an account's DID, its handle, and the first label of that.
 	AttributeIdentifier Attribute = "identifier"
 )
 
-// The values of AttributeKind.
+// The values of AttributeKind for posts.
 const (
-	KindReply = "reply"
-	KindMedia = "media"
-	KindVideo = "video"
+	KindReply  = "reply"
+	KindMedia  = "media"
+	KindVideo  = "video"
+	KindTagged = "tagged"
 )
 
 // maxNameBytes is the lexicon's limit on a display name.
@@ -119,28 +120,36 @@ func EmitPostAttributes(record viewstate.Record, post Post, emit func(term strin
 	for language := range value.Get("langs").Items() {
 		add(AttributeLanguage, language.Text())
 	}
-	for tag := range value.Get("tags").Items() {
-		add(AttributeTag, tag.Text())
+	for _, tag := range ListTags(value) {
+		add(AttributeKind, KindTagged)
+		add(AttributeTag, tag)
 	}
-	for facet := range value.Get("facets").Items() {
-		for feature := range facet.Get("features").Items() {
-			add.addFeature(feature)
+	for _, mention := range ListFeatures(value, mentionFeature) {
+		add(AttributeMention, mention.Get("did").Text())
+	}
+	for _, link := range ListFeatures(value, "app.bsky.richtext.facet#link") {
+		add.addLink(link.Get("uri").Text())
+	}
+}
+
+// ListTags returns the first hashtags of a post, from its facets and its field "tags".
+func ListTags(post dagcbor.Value) (tags []string) {
+	const maxTags = 128 // More than its text can have.
+	addTag := func(tag dagcbor.Value) {
+		if text := tag.Text(); text != "" && len(tags) < maxTags {
+			tags = append(tags, text)
 		}
 	}
+	for _, feature := range ListFeatures(post, "app.bsky.richtext.facet#tag") {
+		addTag(feature.Get("tag"))
+	}
+	for tag := range post.Get("tags").Items() {
+		addTag(tag)
+	}
+	return tags
 }
 
 type attributeEmitter func(attribute Attribute, value string)
-
-func (add attributeEmitter) addFeature(feature dagcbor.Value) {
-	switch string(feature.Get("$type").TextBytes()) {
-	case mentionFeature:
-		add(AttributeMention, feature.Get("did").Text())
-	case "app.bsky.richtext.facet#tag":
-		add(AttributeTag, feature.Get("tag").Text())
-	case "app.bsky.richtext.facet#link":
-		add.addLink(feature.Get("uri").Text())
-	}
-}
 
 // addLink also adds the link's domain and its parents, except the top-level domain.
 func (add attributeEmitter) addLink(link string) {
@@ -159,15 +168,15 @@ func extractPostTerms(record viewstate.Record, post Post, emit emitFunc) {
 	}
 }
 
-// TokenizeDisplayName returns the searchable tokens of the name in a profile or a feed generator.
-func TokenizeDisplayName(record dagcbor.Value) []string {
-	name := record.Get("displayName").Text()
+// TokenizeName returns the searchable tokens of the name in a profile, a feed generator or a starter pack.
+func TokenizeName(record dagcbor.Value) []string {
+	name := cmp.Or(record.Get("displayName").Text(), record.Get("name").Text())
 	return fulltext.Tokenize(strings.ToValidUTF8(name[:min(len(name), maxNameBytes)], ""))
 }
 
 func extractNameTerms(record viewstate.Record, emit emitFunc) {
 	if len(record.Value) <= MaxRecordBytes {
-		fulltext.EmitNameGrams(TokenizeDisplayName(record.Value), func(term string) { emit(term, nil) })
+		fulltext.EmitNameGrams(TokenizeName(record.Value), func(term string) { emit(term, nil) })
 	}
 }
 

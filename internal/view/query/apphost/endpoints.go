@@ -47,6 +47,8 @@ func (s *Set) ListEndpoints(did string, now func() time.Time) []endpoint.Endpoin
 		{NSID: "app.bsky.feed.getFeedGenerator", Viewer: endpoint.ViewerOptional, Handle: server.getFeedGenerator},
 		{NSID: "app.bsky.feed.getFeedGenerators", Viewer: endpoint.ViewerOptional, Handle: server.getFeedGenerators},
 		{NSID: "app.bsky.feed.getSuggestedFeeds", Viewer: endpoint.ViewerUnused, Handle: server.getSuggestedFeeds},
+		{NSID: "app.bsky.unspecced.getSuggestedFeeds", Viewer: endpoint.ViewerOptional, Handle: server.newCatalogHandler(10)},
+		{NSID: "app.bsky.unspecced.getPopularFeedGenerators", Viewer: endpoint.ViewerOptional, Handle: server.newCatalogHandler(50)},
 	}
 	if s == nil {
 		return endpoints
@@ -182,16 +184,12 @@ func (s *feedServer) describeFeedGenerator(call *endpoint.Call) error {
 	return nil
 }
 
-// getFeedGenerator reports a generator record as offline, because a view calls no other service's feed.
 func (s *feedServer) getFeedGenerator(call *endpoint.Call) error {
 	feed, err := s.requireFeed(call)
-	call.AppendBool(`{"isValid":true,"isOnline":`, feed != nil)
-	call.Append(`,"view":`)
-	if !s.appendGeneratorView(call, call.Params.Get("feed")) {
-		return err
+	if err == nil {
+		call.Append(`{"isValid":true,"isOnline":true,"view":` + feed.view + "}")
 	}
-	call.Append("}")
-	return nil
+	return err
 }
 
 func (s *feedServer) getFeedGenerators(call *endpoint.Call) error {
@@ -207,7 +205,7 @@ func (s *feedServer) getFeedGenerators(call *endpoint.Call) error {
 	return err
 }
 
-// getSuggestedFeeds lists every feed in one page.
+// getSuggestedFeeds lists the view's own feeds in one page.
 func (s *feedServer) getSuggestedFeeds(call *endpoint.Call) error {
 	call.Append(`{"feeds":[`)
 	for _, feed := range s.feeds {
@@ -215,6 +213,18 @@ func (s *feedServer) getSuggestedFeeds(call *endpoint.Call) error {
 	}
 	call.Append("]}")
 	return nil
+}
+
+// newCatalogHandler lists the view's own feeds and then the generator records, by the parameter "query".
+func (s *feedServer) newCatalogHandler(defaultLimit int64) func(*endpoint.Call) error {
+	return func(call *endpoint.Call) error {
+		var hosted []endpoint.HostedFeed
+		for _, feed := range s.feeds {
+			hosted = append(hosted, endpoint.HostedFeed{Name: feed.Name, DisplayName: cmp.Or(feed.DisplayName, feed.Name), View: feed.view})
+		}
+		call.Append(`{"feeds":[`)
+		return call.FinishCatalogPage(bsky.GeneratorCollection, call.Params.Get("query"), defaultLimit, hosted)
+	}
 }
 
 // appendGeneratorView returns false if text names neither a feed of this view nor a generator record.

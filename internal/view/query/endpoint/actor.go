@@ -97,6 +97,22 @@ func getFollowers(c *Call) error {
 	return c.listGraph(`,"followers":[`, getList, c.appendSourceProfile)
 }
 
+// getKnownFollowers pages through the viewer's follows, which are far fewer than an account's followers can be.
+func getKnownFollowers(c *Call) error {
+	var subject ids.DID
+	getList := func(did ids.DID) *cache.List {
+		subject = did
+		return c.Reader.SourceList(bsky.IndexFollows, c.Viewer())
+	}
+	return c.listGraph(`,"followers":[`, getList, func(item *cache.Item) bool {
+		if c.Reader.Lookup(bsky.IndexFollows, string(subject), ids.DID(item.Value())) == "" {
+			return false
+		}
+		follower := c.Reader.Actor(ids.DID(item.Value()))
+		return follower == nil || (c.IsShown(follower) && !c.HasBlock(follower) && c.appendSubjectProfile(item))
+	})
+}
+
 func getBlocks(c *Call) error {
 	merger, limit, err := c.StartMerge()
 	if err != nil {

@@ -59,39 +59,6 @@ type Endpoint struct {
 	Handle func(call *Call) error
 }
 
-// ListStandard returns the endpoints that every view serves.
-func ListStandard() []Endpoint {
-	return []Endpoint{
-		{"app.bsky.feed.getTimeline", ViewerRequired, getTimeline},
-		{"app.bsky.feed.getAuthorFeed", ViewerOptional, getAuthorFeed},
-		{"app.bsky.feed.getActorLikes", ViewerRequired, getActorLikes},
-		{"app.bsky.feed.getPostThread", ViewerOptional, getPostThread},
-		{"app.bsky.unspecced.getPostThreadV2", ViewerOptional, getPostThreadV2},
-		{"app.bsky.unspecced.getPostThreadOtherV2", ViewerOptional, getPostThreadOtherV2},
-		{"app.bsky.feed.getPosts", ViewerOptional, getPosts},
-		{"app.bsky.feed.getLikes", ViewerOptional, getLikes},
-		{"app.bsky.feed.getRepostedBy", ViewerOptional, getRepostedBy},
-		{"app.bsky.feed.getQuotes", ViewerOptional, getQuotes},
-		{"app.bsky.feed.searchPosts", ViewerOptional, searchPosts},
-		{"app.bsky.feed.searchPostsV2", ViewerOptional, searchPostsV2},
-		{"app.bsky.actor.getProfile", ViewerOptional, getProfile},
-		{"app.bsky.actor.getProfiles", ViewerOptional, getProfiles},
-		{"app.bsky.graph.getFollows", ViewerOptional, getFollows},
-		{"app.bsky.graph.getFollowers", ViewerOptional, getFollowers},
-		{"app.bsky.graph.getBlocks", ViewerRequired, getBlocks},
-		{"app.bsky.graph.getList", ViewerOptional, getList},
-		{"app.bsky.graph.getListBlocks", ViewerRequired, getListBlocks},
-		{"app.bsky.actor.getSuggestions", ViewerOptional, getSuggestions},
-		{"app.bsky.actor.searchActors", ViewerOptional, searchActors},
-		{"app.bsky.actor.searchActorsTypeahead", ViewerOptional, searchActorsTypeahead},
-		{"app.bsky.notification.listNotifications", ViewerRequired, listNotifications},
-		{"app.bsky.notification.getUnreadCount", ViewerRequired, getUnreadCount},
-		{"com.atproto.identity.resolveHandle", ViewerUnused, resolveHandle},
-		{"social.mumble.view.getRepoStatus", ViewerUnused, getRepoStatus},
-		{"social.mumble.view.listRecords", ViewerUnused, listRecords},
-	}
-}
-
 // RepoRev is the revision of one repository that a response reflects.
 type RepoRev struct {
 	DID ids.DID
@@ -123,6 +90,7 @@ type Call struct {
 // Reset prepares the call for a run against reader.
 func (c *Call) Reset(reader *cache.Reader, params Params) {
 	c.Builder.Reset(reader)
+	c.MutedLists = params.listMutedLists()
 	clear(c.Revs)
 	c.withheldSubject, c.Load = nil, nil
 	c.Params, c.Revs, c.HasUnknownHandle, c.Finish = params, c.Revs[:0], false, nil

@@ -9,7 +9,6 @@ import (
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/feedgen"
 	"mumble.social/mumble/internal/view/query/hydrate"
-	"mumble.social/mumble/internal/view/query/render"
 )
 
 // The lexicon's limits.
@@ -24,7 +23,7 @@ func (c *Call) RequireGenerator() (uri string, service ids.DID, err error) {
 		return "", "", err
 	}
 	if bsky.IsURIIn(bsky.GeneratorCollection, uri) {
-		if record, isShown := c.FindRecord(uri); isShown && render.HasRecordView(&record.Content.Record) {
+		if record, isShown := c.FindRecord(uri); isShown && bsky.HasRecordView(&record.Content.Record) {
 			return uri, ids.DID(dagcbor.Value(record.Content.Value).Get("did").Text()), nil
 		}
 	}

@@ -89,23 +89,30 @@ func (c *Call) isGated(item *cache.Item) bool {
 	return quoted.State == hydrate.PostVisible && c.IsDetached(&post, &quoted)
 }
 
+// openNotifications adds the lists of notifications to merger, and starts the response with "seenAt".
+func (c *Call) openNotifications(merger *cache.Merger) (seenAt int64, err error) {
+	if seenAt, err = c.parseSeenAt(); err != nil {
+		return 0, err
+	}
+	c.addNotificationLists(merger)
+	if c.Append("{"); seenAt >= 0 {
+		c.Body = append(render.AppendDatetime(append(c.Body, `"seenAt":`...), seenAt), ',')
+	}
+	return seenAt, nil
+}
+
 func listNotifications(c *Call) error {
 	merger, limit, err := c.StartMerge()
 	if err != nil {
 		return err
 	}
-	seenAt, err := c.parseSeenAt()
+	seenAt, err := c.openNotifications(merger)
 	if err != nil {
 		return err
 	}
 	reasons := make(map[string]bool)
 	for reason := range c.Params.listValues("reasons") {
 		reasons[reason] = true
-	}
-	c.addNotificationLists(merger)
-	c.Append("{")
-	if seenAt >= 0 {
-		c.Body = append(render.AppendDatetime(append(c.Body, `"seenAt":`...), seenAt), ',')
 	}
 	c.Append(`"notifications":[`)
 	c.FinishPage(merger, limit, func(item *cache.Item) bool {
@@ -126,6 +133,9 @@ func (c *Call) appendNotification(item *cache.Item, reason string, isRead bool) 
 	c.AppendIdentifier(`,"reason":`, reason)
 	if subject := getReasonSubject(record.Record, reason); subject != "" {
 		c.AppendIdentifier(`,"reasonSubject":`, subject)
+		if record.Collection() != bsky.PostCollection {
+			c.appendThreadRoot(subject)
+		}
 	}
 	c.AppendBool(`,"isRead":`, isRead)
 	c.Body = render.AppendDatetime(append(c.Body, `,"indexedAt":`...), item.SortTime)
@@ -137,6 +147,13 @@ func (c *Call) appendNotification(item *cache.Item, reason string, isRead bool) 
 	c.MergeLabels(labelsStart, item.URI())
 	c.Append("}")
 	return true
+}
+
+// appendThreadRoot appends an extension, by which a host applies thread mutes to likes and reposts.
+func (c *Call) appendThreadRoot(uri string) {
+	if post := c.ResolveURI(uri); post.State == hydrate.PostVisible {
+		c.AppendIdentifier(`,"threadRoot":`, post.RootURI())
+	}
 }
 
 func getReasonSubject(record viewstate.Record, reason string) string {

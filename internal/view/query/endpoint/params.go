@@ -79,6 +79,20 @@ func (p Params) getBatch(name string) ([]string, error) {
 	return values, err
 }
 
+// listMutedLists returns the first valid values of the extension "mutedList".
+func (p Params) listMutedLists() (uris []string) {
+	const name, maxMutedLists = "mutedList", 50
+	if !strings.Contains(string(p), name) {
+		return nil
+	}
+	for uri := range p.listValues(name) {
+		if len(uris) < maxMutedLists && bsky.IsURIIn(bsky.ListCollection, uri) {
+			uris = append(uris, uri)
+		}
+	}
+	return uris
+}
+
 func (p Params) getInteger(name string, defaultValue, minimum, maximum int64) (int, error) {
 	value, err := xrpc.ParseInteger(name, p.Get(name), defaultValue, minimum, maximum)
 	return int(value), err

@@ -75,7 +75,7 @@ func (c *Call) findAccountTier(query *nameQuery, did ids.DID) int {
 	}
 	names := fulltext.FormatPattern(fulltext.Tokenize(handle), fulltext.WholeWord)
 	if !c.Labels.IsProfileRedacted(did) {
-		names += fulltext.FormatPattern(bsky.TokenizeDisplayName(actor.ProfileRecord()), fulltext.WholeWord)
+		names += fulltext.FormatPattern(bsky.TokenizeName(actor.ProfileRecord()), fulltext.WholeWord)
 	}
 	for anchoring, patterns := range query.patterns {
 		if containsAll(names, patterns) {

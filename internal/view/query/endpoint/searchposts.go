@@ -112,3 +112,17 @@ func (c *Call) addFollowedAuthors(search *viewstate.Search) {
 		search.Clauses = append(search.Clauses, terms)
 	}
 }
+
+// listNewestCandidates returns the records of those among the first candidates of search that the viewer may see.
+func (c *Call) listNewestCandidates(search viewstate.Search, limit int) (records []hydrate.Record) {
+	window, isLoaded := c.findWindow(viewstate.Query{Kind: viewstate.QuerySearch, Index: bsky.IndexPostSearch, Key: search.FormatKey(), Limit: limit})
+	if !isLoaded || !c.Reader.RequireLongRead() {
+		return nil
+	}
+	for _, position := range window.Positions {
+		if record, isShown := c.FindRecord(bsky.FormatURI(position.Source, position.Path)); isShown && !c.HasBlock(record.Author) {
+			records = append(records, record)
+		}
+	}
+	return records
+}

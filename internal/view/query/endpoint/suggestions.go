@@ -4,42 +4,67 @@ import (
 	"cmp"
 	"slices"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/cache"
 )
 
-// recentPostCount is the number of newest posts whose authors are suggested.
-const recentPostCount = 200
+// suggestionSourceCount is the number of newest posts or follows from which accounts are suggested.
+const suggestionSourceCount = 200
 
-// listRecentAuthors returns the visible authors of the newest posts, each once.
-func (c *Call) listRecentAuthors() (authors []*cache.Actor) {
-	for _, item := range c.listNewest(c.Reader.List(bsky.IndexLatest, bsky.LatestKey), recentPostCount) {
-		if author := c.Reader.Source(item); author != nil && c.IsShown(author) && !slices.Contains(authors, author) {
-			authors = append(authors, author)
-		}
-	}
-	return authors
-}
-
-// getSuggestions lists, in one page, the most followed recent authors that the viewer could follow.
-func getSuggestions(c *Call) error {
-	limit, err := c.ParseLimit()
+// finishSuggestions appends the most followed candidates that the viewer could follow to an open
+// array, and closes the response.
+func (c *Call) finishSuggestions(candidates []ids.DID, defaultLimit int64) error {
+	limit, err := c.Params.getInteger("limit", defaultLimit, 1, maxPageLength)
 	if err != nil {
 		return err
 	}
-	authors := slices.DeleteFunc(c.listRecentAuthors(), func(author *cache.Actor) bool {
-		return author.Account.DID == c.Viewer() || c.IsFollowing(author) || c.HasBlock(author)
-	})
-	followerCounts := make(map[*cache.Actor]int64, len(authors))
-	for _, author := range authors {
-		followerCounts[author] = c.Reader.Count(bsky.IndexFollows, string(author.Account.DID))
+	var actors []*cache.Actor
+	followerCounts := make(map[*cache.Actor]int64, len(candidates))
+	for _, did := range candidates {
+		actor, followerCount := c.Reader.Actor(did), c.Reader.Count(bsky.IndexFollows, string(did))
+		if _, isListed := followerCounts[actor]; actor != nil && !isListed && did != c.Viewer() && c.IsShown(actor) && !c.IsFollowing(actor) && !c.HasBlock(actor) {
+			actors, followerCounts[actor] = append(actors, actor), followerCount
+		}
 	}
-	slices.SortStableFunc(authors, func(a, b *cache.Actor) int { return cmp.Compare(followerCounts[b], followerCounts[a]) })
-	c.Append(`{"actors":[`)
-	for _, author := range authors[:min(len(authors), limit)] {
+	slices.SortStableFunc(actors, func(a, b *cache.Actor) int { return cmp.Compare(followerCounts[b], followerCounts[a]) })
+	for _, actor := range actors[:min(len(actors), limit)] {
 		c.AppendSeparator()
-		c.AppendProfile(author)
+		c.AppendProfile(actor)
 	}
 	c.Append("]}")
 	return nil
+}
+
+// suggestAuthors suggests the authors of the newest posts, or of those that match the parameter "category".
+func (c *Call) suggestAuthors(defaultLimit int64) error {
+	var authors []ids.DID
+	if category := c.Params.Get("category"); category == "" {
+		for _, item := range c.listNewest(c.Reader.List(bsky.IndexLatest, bsky.LatestKey), suggestionSourceCount) {
+			authors = append(authors, item.Source())
+		}
+	} else if filter := c.newPostFilter(category); filter.err != nil {
+		return filter.err
+	} else if search := filter.planSearch(); len(search.Clauses) > 0 {
+		for _, record := range c.listNewestCandidates(search, suggestionSourceCount) {
+			if filter.matchesPost(record.Content.Record) {
+				authors = append(authors, record.Content.DID)
+			}
+		}
+	}
+	c.Append(`{"actors":[`)
+	return c.finishSuggestions(authors, defaultLimit)
+}
+
+func getSuggestions(c *Call) error { return c.suggestAuthors(defaultPageLength) }
+
+func getSuggestedUsers(c *Call) error { return c.suggestAuthors(25) }
+
+func getSuggestedFollowsByActor(c *Call) error {
+	actor, err := c.requireActor(func(did ids.DID) { c.Reader.SourceList(bsky.IndexFollows, did) })
+	if err != nil {
+		return err
+	}
+	c.Append(`{"suggestions":[`)
+	return c.finishSuggestions(c.listFollowedDIDs(actor.Account.DID, suggestionSourceCount), 10)
 }

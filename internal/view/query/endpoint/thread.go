@@ -40,6 +40,7 @@ func getPostThread(c *Call) error {
 		if !c.ViolatesThreadgate(&anchor) {
 			thread.appendAncestors(anchor, parentHeight)
 			last = thread.appendReplies(&anchor, depth)
+			thread.appendDetached(&anchor, depth)
 		}
 		c.Append("}")
 	}

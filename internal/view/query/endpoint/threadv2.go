@@ -64,6 +64,7 @@ func getPostThreadV2(c *Call) error {
 		}
 	}
 	last := t.appendSubtree(item)
+	t.appendDetached(&anchor)
 	c.AppendBool(`],"hasOtherReplies":`, t.hasHiddenReplies)
 	c.AppendThreadgate(gate)
 	c.closeResponse(last)
@@ -151,6 +152,11 @@ func (t *flatThreadWriter) selectReplies(item *flatItem) (replies []hydrate.Post
 		}
 		return true
 	})
+	return t.sortReplies(replies, item.depth), last
+}
+
+// sortReplies takes replies newest first, and returns those that are shown below a post at parentDepth.
+func (t *flatThreadWriter) sortReplies(replies []hydrate.Post, parentDepth int) []hydrate.Post {
 	switch t.order {
 	case "oldest":
 		slices.Reverse(replies)
@@ -160,10 +166,10 @@ func (t *flatThreadWriter) selectReplies(item *flatItem) (replies []hydrate.Post
 		})
 	}
 	slices.SortStableFunc(replies, func(a, b hydrate.Post) int { return cmp.Compare(t.getRank(&a), t.getRank(&b)) })
-	if item.depth > 0 {
+	if parentDepth > 0 {
 		replies = replies[:min(len(replies), t.branchingFactor)]
 	}
-	return replies, last
+	return replies
 }
 
 // getRank puts the replies of the root's author first, then the viewer's, then those of followed accounts.

@@ -22,6 +22,8 @@ type Builder struct {
 	Body   []byte
 	// SegmentEnds divides Body into parts that other responses are likely to have too.
 	SegmentEnds []int
+	// MutedLists has the URIs of the lists that the viewer has muted. The viewer's host keeps them.
+	MutedLists []string
 	// IsIncomplete reports that counts are omitted, because a partition is unavailable.
 	IsIncomplete bool
 	viewer       viewer

@@ -267,20 +267,21 @@ func (b *Builder) OpenFeedViewPost(post *Post) {
 	parent := b.ResolveLink(parentLink)
 	b.Append(`,"reply":{"parent":`)
 	parentStart := len(b.Body)
-	b.appendReplyReference(&parent)
+	b.AppendPostOrPlaceholder(&parent)
 	parentView := b.Body[parentStart:]
 	b.Append(`,"root":`)
 	if rootLink := &post.Content.Links.Root; rootLink.Key == parentLink.Key {
 		b.Body = append(b.Body, parentView...)
 	} else {
 		root := b.ResolveLink(rootLink)
-		b.appendReplyReference(&root)
+		b.AppendPostOrPlaceholder(&root)
 	}
 	b.appendGrandparentAuthor(&parent)
 	b.Append("}")
 }
 
-func (b *Builder) appendReplyReference(post *Post) {
+// AppendPostOrPlaceholder appends a postView, a notFoundPost or a blockedPost, with its $type.
+func (b *Builder) AppendPostOrPlaceholder(post *Post) {
 	if post.State != PostVisible {
 		b.AppendHiddenPost(post)
 		return

@@ -47,10 +47,11 @@ func (b *Builder) AppendProfileDetailed(actor *cache.Actor) {
 	b.appendCount(`,"followersCount":`, bsky.IndexFollows, string(did))
 	b.AppendInt(`,"followsCount":`, b.Reader.SourceCount(bsky.IndexFollows, did))
 	b.AppendInt(`,"postsCount":`, b.Reader.SourceCount(bsky.IndexPosts, did))
+	b.appendAssociated(did)
 	if uri := dagcbor.Value(actor.ProfileRecord()).Get("joinedViaStarterPack").Get("uri").Text(); bsky.IsURIIn(bsky.StarterPackCollection, uri) {
 		if pack, hasView := b.resolveRecord(uri); hasView {
 			b.Append(`,"joinedViaStarterPack":`)
-			b.appendRecordView(&pack)
+			b.AppendRecordView(&pack)
 		}
 	}
 	b.Append("}")
@@ -61,6 +62,7 @@ func (b *Builder) RequestProfileCounts(did ids.DID) {
 	b.Reader.OptionalCount(bsky.IndexFollows, string(did))
 	b.Reader.SourceCount(bsky.IndexFollows, did)
 	b.Reader.SourceCount(bsky.IndexPosts, did)
+	b.Reader.SourceCount(bsky.IndexCreations, did)
 }
 
 func (b *Builder) openProfile(actor *cache.Actor, fields string) {
@@ -91,6 +93,7 @@ func (b *Builder) appendActorViewerState(actor *cache.Actor) {
 	if uri := b.findBlockingList(actor); uri != "" {
 		b.appendListBlock(actor, uri)
 	}
+	b.appendListMute(actor)
 	b.appendRecordURI(`"following":`, viewer.did, bsky.FollowCollection, b.findOutbound(viewer.follows, actor))
 	b.appendRecordURI(`"followedBy":`, actor.Account.DID, bsky.FollowCollection, b.findInbound(viewer.followers, actor))
 	b.Append("}")

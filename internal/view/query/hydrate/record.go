@@ -1,7 +1,8 @@
 package hydrate
 
 import (
-	"mumble.social/mumble/internal/atproto/dagcbor"
+	"slices"
+
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/render"
@@ -27,25 +28,31 @@ type Record struct {
 // on a miss, and if the record is absent or invalid or its author is not visible.
 func (b *Builder) resolveRecord(uri string) (record Record, hasView bool) {
 	record, isShown := b.FindRecord(uri)
-	return record, isShown && render.HasRecordView(&record.Content.Record)
+	return record, isShown && bsky.HasRecordView(&record.Content.Record)
 }
 
-// AppendRecordViewOf appends a separator and the view of the record at uri. It returns false, and
-// appends nothing, unless uri names a record in collection that has a view.
+// FindRecordOf returns nil unless uri, which may be any text, names a cached record in collection that has a view.
+func (b *Builder) FindRecordOf(collection, uri string) *Record {
+	if bsky.IsURIIn(collection, uri) {
+		if record, hasView := b.resolveRecord(uri); hasView {
+			return &record
+		}
+	}
+	return nil
+}
+
+// AppendRecordViewOf appends a separator and the view of the result of FindRecordOf, or returns false.
 func (b *Builder) AppendRecordViewOf(collection, uri string) bool {
-	if !bsky.IsURIIn(collection, uri) {
-		return false
-	}
-	record, hasView := b.resolveRecord(uri)
-	if hasView {
+	record := b.FindRecordOf(collection, uri)
+	if record != nil {
 		b.AppendSeparator()
-		b.appendRecordView(&record)
+		b.AppendRecordView(record)
 	}
-	return hasView
+	return record != nil
 }
 
-// appendRecordView appends the view that recordViewTypes names.
-func (b *Builder) appendRecordView(record *Record) {
+// AppendRecordView appends the view that recordViewTypes names.
+func (b *Builder) AppendRecordView(record *Record) {
 	collection := record.Content.Collection()
 	b.AppendIdentifier(`{"$type":`, recordViewTypes[collection])
 	b.appendRecordMembers(record)
@@ -72,7 +79,7 @@ func (b *Builder) appendRecordMembers(record *Record) {
 	b.MergeLabels(start, record.URI)
 	switch record.Content.Collection() {
 	case bsky.StarterPackCollection:
-		if list := dagcbor.Value(record.Content.Value).Get("list").Text(); bsky.IsURIIn(bsky.ListCollection, list) {
+		if list := record.GetListURI(); list != "" {
 			b.appendCount(`,"listItemCount":`, bsky.IndexListItems, bsky.GetListKey(list))
 		}
 	case bsky.ListCollection:
@@ -93,6 +100,10 @@ func (b *Builder) appendRecordViewerState(prefix string, index viewstate.IndexID
 	if path := b.Reader.Lookup(index, subject, b.viewer.did); path != "" {
 		b.AppendIdentifier(prefix, bsky.FormatURI(b.viewer.did, path))
 	}
+	if slices.Contains(b.MutedLists, subject) {
+		b.AppendSeparator()
+		b.Append(`"muted":true`)
+	}
 	b.Append("}")
 }
 
@@ -103,7 +114,7 @@ func (b *Builder) appendEmbeddedRecord(uri string) {
 		if record, hasView := b.resolveRecord(uri); hasView && b.HasBlock(record.Author) {
 			hidden.State, hidden.Author = PostBlocked, record.Author
 		} else if hasView {
-			b.appendRecordView(&record)
+			b.AppendRecordView(&record)
 			return
 		}
 	}

@@ -38,7 +38,7 @@ func FuzzRenderRecord(f *testing.F) {
 		}
 		documents := []string{"{" + NewProfile(account, &viewstate.Record{Value: value}).Fields + "}", string(AppendRecordValue(nil, value))}
 		for _, collection := range []string{bsky.GeneratorCollection, bsky.ListCollection, bsky.StarterPackCollection, bsky.LabelerCollection} {
-			if record := (viewstate.Record{DID: account.DID, Path: collection + "/self", Value: value}); HasRecordView(&record) {
+			if record := (viewstate.Record{DID: account.DID, Path: collection + "/self", Value: value}); bsky.HasRecordView(&record) {
 				documents = append(documents, "{"+string(AppendDescription(AppendRecordFields(nil, &record, account), value))+"}")
 			}
 		}

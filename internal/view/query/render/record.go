@@ -1,33 +1,21 @@
 package render
 
 import (
+	"cmp"
+
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// HasRecordView reports whether record is a feed generator, list, starter pack or labeler with the
-// fields that its view requires.
-func HasRecordView(record *viewstate.Record) bool {
-	value := dagcbor.Value(record.Value)
-	if !bsky.IsPresentable(value) {
-		return false
-	}
-	switch record.Collection() {
-	case bsky.GeneratorCollection:
-		_, err := ids.ParseDID(value.Get("did").Text())
-		return err == nil
-	case bsky.ListCollection:
-		return getListName(value) != "" && value.Get("purpose").Text() != ""
-	}
-	return record.Collection() == bsky.StarterPackCollection || record.Path == bsky.LabelerCollection+"/self"
+// getListName is never empty, even if the first grapheme exceeds the limit.
+func getListName(list dagcbor.Value) string {
+	return cmp.Or(TruncateText(list.Get("name").Text(), 64, 64), "…")
 }
 
-func getListName(list dagcbor.Value) string { return TruncateText(list.Get("name").Text(), 64, 64) }
-
 // AppendRecordFields appends the members of a record's view that depend only on it and on its
-// author's host. HasRecordView must accept the record.
+// author's host. bsky.HasRecordView must accept the record.
 func AppendRecordFields(dst []byte, record *viewstate.Record, author *viewstate.Account) []byte {
 	value := dagcbor.Value(record.Value)
 	dst = AppendSelfLabels(appendRecordIdentity(dst, bsky.FormatURI(record.DID, record.Path), record), record)

@@ -1,0 +1,134 @@
+package endpoint
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/cache"
+	"mumble.social/mumble/internal/view/query/render"
+)
+
+// groupKey is equal for the notifications of a page that form one group.
+type groupKey struct {
+	// kind names a definition in the method's lexicon.
+	kind string
+	// post and parent are URIs, or empty if the kind has none.
+	post, parent string
+	// record is the URI of a notification that is never grouped.
+	record string
+	isRead bool
+}
+
+type notificationGroup struct {
+	groupKey
+	newest *cache.Item
+	actors []*cache.Actor
+}
+
+// classifyNotification returns false if the requested feed does not have the notification.
+func (c *Call) classifyNotification(item *cache.Item, author *cache.Actor, record *cache.Record) (key groupKey, isListed bool) {
+	reason, feed := getNotificationReason(item), c.Params.Get("feed")
+	post, isPost := bsky.ParsePost(record.Record)
+	switch {
+	case isPost:
+		key = groupKey{kind: reason + "Notification", post: item.URI(), parent: post.Parent}
+	case feed == "followers":
+		key = groupKey{kind: reason + "Group", record: item.URI()}
+	default:
+		key = groupKey{kind: reason + "Group", post: bsky.ParseSubjectURI(record.Record)}
+	}
+	switch feed {
+	case "people-i-follow":
+		return key, c.IsFollowing(author)
+	case "conversations":
+		return key, isPost
+	case "followers":
+		return key, reason == "follow"
+	}
+	return key, feed != "activity" // That feed has only subscribed posts.
+}
+
+func getGroupedNotifications(c *Call) error {
+	page, err := c.parsePage(30, 50)
+	if err != nil {
+		return err
+	}
+	c.merger.Reset(c.Reader, page.after)
+	seenAt, err := c.openNotifications(&c.merger)
+	if err != nil {
+		return err
+	}
+	var groups []notificationGroup
+	last := c.VisitItems(&c.merger, page.limit, func(item *cache.Item) bool {
+		author, record := c.Reader.Source(item), c.Reader.Record(item.URI())
+		if isNotifying := c.isNotifying(item); !isNotifying || author == nil || record == nil {
+			return isNotifying
+		}
+		key, isListed := c.classifyNotification(item, author, record)
+		key.isRead = item.SortTime <= seenAt
+		if index := slices.IndexFunc(groups, func(group notificationGroup) bool { return group.groupKey == key }); isListed && index >= 0 {
+			groups[index].actors = append(groups[index].actors, author)
+		} else if isListed {
+			groups = append(groups, notificationGroup{key, item, []*cache.Actor{author}})
+		}
+		return isListed
+	})
+	c.Append(`"groups":[`)
+	for index := range groups {
+		c.appendGroup(&groups[index])
+	}
+	c.Append(`],"relatedViews":[`)
+	c.appendRelatedViews(groups)
+	c.Append("]")
+	c.closeResponse(last)
+	return nil
+}
+
+func (c *Call) appendGroup(group *notificationGroup) {
+	c.AppendSeparator()
+	c.AppendIdentifier(`{"id":`, strconv.FormatUint(xxhash.Sum64String(group.newest.URI()), 36))
+	c.AppendInt(`,"count":`, int64(len(group.actors)))
+	c.AppendBool(`,"isRead":`, group.isRead)
+	c.Body = render.AppendDatetime(append(c.Body, `,"indexedAt":`...), group.newest.SortTime)
+	c.AppendIdentifier(`,"kind":{"$type":`, "app.bsky.notification.getGroupedNotifications#"+group.kind)
+	if group.post != "" {
+		c.AppendIdentifier(`,"post":`, group.post)
+	}
+	if group.parent != "" {
+		c.AppendIdentifier(`,"parent":`, group.parent)
+	}
+	if group.post != group.newest.URI() {
+		c.Append(`,"items":[`)
+		for _, actor := range group.actors {
+			c.AppendSeparator()
+			c.AppendIdentifier(`{"actor":`, string(actor.Account.DID))
+			c.Append("}")
+		}
+		c.Append("]")
+	}
+	c.Append("}}")
+}
+
+func (c *Call) appendRelatedViews(groups []notificationGroup) {
+	isAppended := map[string]bool{"": true}
+	for _, group := range groups {
+		for _, actor := range group.actors {
+			if did := string(actor.Account.DID); !isAppended[did] {
+				isAppended[did] = true
+				c.AppendSeparator()
+				c.AppendProfileBasic(actor)
+				c.Body = append(c.Body[:len(c.Body)-1], `,"$type":"app.bsky.actor.defs#profileViewBasic"}`...)
+			}
+		}
+		for _, uri := range [...]string{group.post, group.parent} {
+			if !isAppended[uri] {
+				isAppended[uri] = true
+				c.AppendSeparator()
+				c.AppendPostOrPlaceholder(new(c.ResolveURI(uri)))
+			}
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package hydrate
+
+import (
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/cache"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// The lexicon's limits on a starterPackView.
+const (
+	maxPackFeeds  = 3
+	maxPackSample = 12
+)
+
+// AppendListItem appends a separator and a listItemView. That of an inactive or unknown account has a
+// placeholder, so that the item can be found and deleted.
+func (b *Builder) AppendListItem(uri string, member ids.DID) {
+	b.AppendSeparator()
+	b.AppendIdentifier(`{"uri":`, uri)
+	if actor := b.Reader.Actor(member); actor != nil {
+		b.Append(`,"subject":`)
+		b.AppendProfile(actor)
+	}
+	b.Append("}")
+}
+
+// GetListURI returns the list of a starter pack, or "".
+func (r *Record) GetListURI() string {
+	if uri := dagcbor.Value(r.Content.Value).Get("list").Text(); bsky.IsURIIn(bsky.ListCollection, uri) {
+		return uri
+	}
+	return ""
+}
+
+// AppendStarterPackView appends a starterPackView.
+func (b *Builder) AppendStarterPackView(pack *Record) {
+	b.Append("{")
+	b.appendRecordMembers(pack)
+	b.Append(`,"creator":`)
+	b.AppendProfileBasic(pack.Author)
+	b.Append(`,"feeds":[`)
+	feedCount := 0
+	for feed := range dagcbor.Value(pack.Content.Value).Get("feeds").Items() {
+		if feedCount++; feedCount <= maxPackFeeds {
+			b.AppendRecordViewOf(bsky.GeneratorCollection, feed.Get("uri").Text())
+		}
+	}
+	if list := b.FindRecordOf(bsky.ListCollection, pack.GetListURI()); list != nil {
+		b.Append(`],"list":`)
+		b.appendListViewBasic(list)
+		b.Append(`,"listItemsSample":[`)
+		b.appendListSample(list.URI)
+	}
+	b.Append("]}")
+}
+
+func (b *Builder) appendListSample(uri string) {
+	var items cache.Merger
+	items.Reset(b.Reader, viewstate.Position{})
+	items.AddList(b.Reader.List(bsky.IndexListItems, bsky.GetListKey(uri)))
+	for _, item := range items.Take(make([]*cache.Item, maxPackSample)) {
+		if member := b.Reader.Actor(ids.DID(item.Value())); member != nil && b.IsShown(member) && !b.HasBlock(member) {
+			b.AppendListItem(item.URI(), member.Account.DID)
+		}
+	}
+}
+
+// findMutingList returns one of MutedLists that has another account than the viewer, or nil.
+func (b *Builder) findMutingList(actor *cache.Actor) *Record {
+	for _, uri := range b.MutedLists {
+		if actor.Key != b.viewer.key && b.isListMember(uri, actor.Account.DID) {
+			if list := b.FindRecordOf(bsky.ListCollection, uri); list != nil && bsky.IsModerationList(list.Content.Value) {
+				return list
+			}
+		}
+	}
+	return nil
+}
+
+// appendListMute appends the members of a viewerState for a mute through a list, if there is one.
+func (b *Builder) appendListMute(actor *cache.Actor) {
+	if list := b.findMutingList(actor); list != nil {
+		b.Append(`,"muted":true,"mutedByList":`)
+		b.appendListViewBasic(list)
+	}
+}
+
+// appendAssociated appends the numbers of an account's lists, feeds and starter packs, if it has any.
+func (b *Builder) appendAssociated(did ids.DID) {
+	if b.Reader.SourceCount(bsky.IndexCreations, did) == 0 {
+		return
+	}
+	countRecords := func(collection string) int64 {
+		return b.Reader.Count(bsky.IndexCreations, bsky.GetCreatorKey(did, collection))
+	}
+	b.AppendInt(`,"associated":{"lists":`, countRecords(bsky.ListCollection))
+	b.AppendInt(`,"feedgens":`, countRecords(bsky.GeneratorCollection))
+	b.AppendInt(`,"starterPacks":`, countRecords(bsky.StarterPackCollection))
+	b.AppendBool(`,"labeler":`, countRecords(bsky.LabelerCollection) > 0)
+	b.Append("}")
+}
