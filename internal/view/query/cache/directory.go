@@ -30,10 +30,12 @@ func (l location) index() uint32 { return uint32(l) & (1<<indexBits - 1) }
 // prefetched, where a Go map waits three or four times.
 //
 // Only the holder of generation.writeMu modifies it. Readers take no lock: one that races with a
-// removal can overlook an entry, which is only a cache miss.
+// removal or a growth can overlook an entry, which is only a cache miss.
 type directory [directoryShards]struct {
-	entries    atomic.Pointer[[]atomic.Uint64] // The length is a power of two. Zero is a free entry.
-	entryCount int
+	// The length is a power of two, and is stored after first, so a reader never exceeds the array. Zero is a free entry.
+	first      atomic.Pointer[atomic.Uint64]
+	length     atomic.Uint32
+	entryCount uint32
 }
 
 func getShardIndex(key Key) uint64 { return key.low >> 56 }
@@ -46,10 +48,9 @@ func encodeEntry(key Key, at location) uint64 { return uint64(getFingerprint(key
 func getPreferredIndex(entry uint64, length int) int { return int(entry>>32) & (length - 1) }
 
 func (d *directory) getEntries(key Key) []atomic.Uint64 {
-	if entries := d[getShardIndex(key)].entries.Load(); entries != nil {
-		return *entries
-	}
-	return nil
+	shard := &d[getShardIndex(key)]
+	length := shard.length.Load()
+	return unsafe.Slice(shard.first.Load(), length)
 }
 
 func (d *directory) prefetchEntry(key Key) {
@@ -76,14 +77,15 @@ func (d *directory) find(key Key, isMatch func(location) bool) bool {
 // add requires that key is absent.
 func (d *directory) add(key Key, at location) {
 	shard, entries := &d[getShardIndex(key)], d.getEntries(key)
-	if shard.entryCount++; shard.entryCount > len(entries)/2 {
+	if shard.entryCount++; int(shard.entryCount) > len(entries)/2 {
 		grown := make([]atomic.Uint64, max(2*len(entries), minDirectoryLength))
 		for index := range entries {
 			if entry := entries[index].Load(); entry != 0 {
 				insertEntry(grown, entry)
 			}
 		}
-		shard.entries.Store(&grown)
+		shard.first.Store(&grown[0])
+		shard.length.Store(uint32(len(grown)))
 		entries = grown
 	}
 	insertEntry(entries, encodeEntry(key, at))

@@ -14,6 +14,8 @@ const (
 	longMergeLists = 2000
 	// followBatchLength is the number of followed feeds that are prefetched together.
 	followBatchLength = 64
+	// minPromotedLists is enough lists for the usual page.
+	minPromotedLists = 32
 )
 
 // ErrTooManyFollows means that an account follows more than MaxFollows others.
@@ -69,12 +71,15 @@ type Merger struct {
 	after  viewstate.Position
 	heap   []mergeSource
 	isHeap bool
+	// deferred holds the followed feeds that are not in heap yet.
+	deferred deferredLists
 }
 
 // Reset empties the merger, which will return the items that follow the cursor after.
 func (m *Merger) Reset(reader *Reader, after viewstate.Position) {
 	clear(m.heap)
-	*m = Merger{reader: reader, after: after, heap: m.heap[:0]}
+	clear(m.deferred)
+	*m = Merger{reader: reader, after: after, heap: m.heap[:0], deferred: m.deferred[:0]}
 }
 
 // AddList adds a list, unless it is nil. It must not be called after Next.
@@ -117,9 +122,20 @@ func (m *Merger) AddFollowedFeeds(follows Relation) error {
 		}
 		lists := buffer[:0]
 		for index := range edges {
-			if edge := &edges[index]; edge.key != follower {
-				lists = append(lists, m.resolveFeed(set, edge))
+			if edges[index].key == follower {
+				continue
 			}
+			switch list := m.resolveFeed(set, &edges[index]); {
+			case list == nil || list.newestTime == emptyListTime:
+			case m.startsBeforeCursor(list):
+				prefetchHead(list)
+				lists = append(lists, list)
+			default:
+				m.deferred = append(m.deferred, deferredList{list.newestTime, list})
+			}
+		}
+		for _, list := range lists {
+			prefetchSlice(list.head.items)
 		}
 		for _, list := range lists {
 			m.AddList(list)
@@ -131,14 +147,8 @@ func (m *Merger) AddFollowedFeeds(follows Relation) error {
 func (m *Merger) resolveFeed(follows *edgeSet, edge *edge) *List {
 	reader := m.reader
 	list := resolve(reader, &reader.store.lists, edge.key.derive(roleList, bsky.IndexAuthorFeed), &edge.feedHint)
-	switch {
-	case list == nil:
+	if list == nil {
 		return reader.List(bsky.IndexAuthorFeed, follows.getDID(edge))
-	case m.startsBeforeCursor(list):
-		prefetchSlice(list.head.items)
-	case len(follows.edges) <= followBatchLength*4:
-		// Among few lists, each is likely to contribute its first items.
-		prefetchSlice(list.head.items[:min(len(list.head.items), 2)])
 	}
 	return list
 }
@@ -147,11 +157,13 @@ func (m *Merger) resolveFeed(follows *edgeSet, edge *edge) *List {
 func (m *Merger) Next() *Item {
 	if !m.isHeap {
 		m.isHeap = true
-		for index := len(m.heap)/2 - 1; index >= 0; index-- {
-			m.siftDown(index)
-		}
+		m.buildHeap()
+		m.deferred.buildHeap()
 	}
-	for len(m.heap) > 0 {
+	for len(m.heap) > 0 || len(m.deferred) > 0 {
+		if len(m.deferred) > 0 && (len(m.heap) == 0 || m.deferred[0].time >= m.heap[0].time) {
+			m.promoteLists()
+		}
 		source := &m.heap[0]
 		item := source.getItem()
 		if item != nil {
@@ -170,6 +182,27 @@ func (m *Merger) Next() *Item {
 		}
 	}
 	return nil
+}
+
+func (m *Merger) buildHeap() {
+	for index := len(m.heap)/2 - 1; index >= 0; index-- {
+		m.siftDown(index)
+	}
+}
+
+// promoteLists moves the newest deferred lists to the heap, and starts loading their first items.
+func (m *Merger) promoteLists() {
+	start := len(m.heap)
+	for range min(max(minPromotedLists, start), len(m.deferred)) {
+		newest := m.deferred.removeFirst()
+		prefetchHead(newest.list)
+		m.heap = append(m.heap, mergeSource{time: newest.time, list: newest.list})
+	}
+	for _, source := range m.heap[start:] {
+		items := source.list.head.items
+		prefetchSlice(items[:min(len(items), 2)])
+	}
+	m.buildHeap()
 }
 
 // Take fills buffer with the next items, and returns the part that it filled.

@@ -42,7 +42,7 @@ func (s *slab[T]) prefetchSlot(hint *uint32, byteCount uintptr) {
 // The sizes of the leading parts of cells that a page reads.
 const (
 	actorPrefetchBytes = unsafe.Offsetof(Actor{}.Account) + unsafe.Offsetof(Actor{}.Account.SigningKey)
-	listPrefetchBytes  = unsafe.Offsetof(List{}.head) + unsafe.Offsetof(window{}.textBytes)
+	listPrefetchBytes  = unsafe.Offsetof(List{}.head)
 )
 
 // prefetchState holds the cells of the current level. A Reader keeps it for its buffers.
@@ -135,4 +135,8 @@ func prefetchProfile(actor *Actor) {
 	if actor != nil {
 		prefetchString(actor.Profile.BasicFields())
 	}
+}
+
+func prefetchHead(list *List) {
+	prefetch(unsafe.Pointer(&list.head), int(unsafe.Offsetof(list.head.textBytes)))
 }
