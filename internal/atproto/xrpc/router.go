@@ -59,7 +59,13 @@ func (router *Router) FrequentProcedure(nsid string, handler HandlerFunc) {
 	router.frequentPaths = append(router.frequentPaths, PathPrefix+nsid)
 }
 
-// ListFrequentPaths returns the paths that FrequentProcedure has registered.
+// FrequentQuery is FrequentProcedure for a query. Its handler must not use the request after it returns.
+func (router *Router) FrequentQuery(nsid string, handler HandlerFunc) {
+	router.Query(nsid, handler)
+	router.frequentPaths = append(router.frequentPaths, PathPrefix+nsid)
+}
+
+// ListFrequentPaths returns the paths that FrequentProcedure and FrequentQuery have registered.
 func (router *Router) ListFrequentPaths() []string { return router.frequentPaths }
 
 // Fallback sets the handler of NSIDs that are not registered.

@@ -20,7 +20,7 @@ const (
 	shutdownTimeout = 5 * time.Second
 	// firstRequestTimeout is how long shutdown waits for a new connection's first request.
 	firstRequestTimeout = 500 * time.Millisecond
-	// sendTimeout is how long a client that does not read can delay the response to a frequent procedure.
+	// sendTimeout is how long a client that does not read can delay the response to a frequent method.
 	sendTimeout = time.Minute
 )
 
@@ -32,10 +32,10 @@ func serve(ctx context.Context, node *Node, service Service, listener net.Listen
 	defer cancelService()
 	handler := &joinedHandler{next: node.Router}
 	unused := new(unusedConnections)
-	posts := fastconn.NewServer(fastconn.Config{SendTimeout: sendTimeout})
+	adopter := fastconn.NewServer(fastconn.Config{SendTimeout: sendTimeout})
 	server := &http.Server{
-		Handler:           posts.AdoptPosts(handler, node.Router.ListFrequentPaths()),
-		ConnContext:       fastconn.AddPostCounter,
+		Handler:           adopter.AdoptConnections(handler, node.Router.ListFrequentPaths()),
+		ConnContext:       fastconn.AddRequestCounter,
 		ConnState:         unused.track,
 		BaseContext:       func(net.Listener) context.Context { return serviceCtx },
 		ReadHeaderTimeout: 10 * time.Second,
@@ -65,7 +65,7 @@ func serve(ctx context.Context, node *Node, service Service, listener net.Listen
 		close(stopping)
 		shutdownCtx, cancel := activetime.WithTimeout(serviceCtx, shutdownTimeout)
 		closer := time.AfterFunc(firstRequestTimeout, unused.closeAll)
-		posts.Drain(shutdownCtx)
+		adopter.Drain(shutdownCtx)
 		_ = server.Shutdown(shutdownCtx) // Requests that outlast the timeout are canceled below.
 		closer.Stop()
 		cancel()

@@ -3,6 +3,7 @@ package fastconn
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"net"
 	"net/http"
@@ -27,6 +28,7 @@ type codec struct {
 	head     bytes.Reader
 	buffered *bufio.Reader
 	request  fasthttp.RequestHeader
+	response fasthttp.ResponseHeader
 	output   []byte
 }
 
@@ -38,11 +40,12 @@ type connection struct {
 	owner  *http.Server
 	socket net.Conn
 	// unread holds the received bytes of the next requests.
-	unread      []byte
-	response    fasthttp.ResponseHeader
-	deadlinesAt time.Time // When the deadlines were last set.
-	mustClose   atomic.Bool
-	post        *postExchange
+	unread []byte
+	// handlerDeadline is zero unless the handler of the current request has set a write deadline.
+	handlerDeadline             time.Time
+	readDeadline, writeDeadline time.Time // As set on the socket.
+	mustClose                   atomic.Bool
+	exchange                    *exchange
 }
 
 func newConnection(server *Server, owner *http.Server, socket net.Conn, buffered *bufio.Reader) *connection {
@@ -71,7 +74,7 @@ func (c *connection) serve(ctx context.Context) {
 		}
 	}()
 	for isParsed := true; isParsed; isParsed = c.parseRequest() {
-		c.post.serve(ctx, c)
+		c.exchange.serve(ctx, c)
 		if c.mustClose.Load() || !c.receiveBytes() {
 			return
 		}
@@ -106,7 +109,7 @@ func (c *connection) parseRequest() bool {
 	if header.Read(codec.buffered) != nil || !header.IsHTTP11() || header.ConnectionClose() || len(header.Host()) == 0 {
 		return false
 	}
-	return c.parsePost(header, headLength)
+	return c.consumeRequest(header, headLength)
 }
 
 func (c *connection) discardBytes(byteCount int) {
@@ -146,19 +149,26 @@ func changesProtocol(name, value []byte) bool {
 	return false
 }
 
-// writeResponse sends the headers in c.response, and resets them.
-func (c *connection) writeResponse(status int, body []byte) {
+func (c *connection) writeResponse(status int, header http.Header, body []byte) {
 	c.extendDeadlines()
-	c.response.SetStatusCode(status)
-	c.response.SetContentLength(len(body))
-	if c.mustClose.Load() {
-		c.response.SetConnectionClose()
-	}
 	codec := codecPool.Get().(*codec)
 	defer codecPool.Put(codec)
+	response := &codec.response
+	response.Reset()
+	response.DisableNormalizing()
+	for name, values := range header {
+		for _, value := range values {
+			response.Add(name, value)
+		}
+	}
+	response.SetStatusCode(status)
+	response.SetContentLength(len(body))
+	if response.ConnectionClose() || c.mustClose.Load() {
+		response.SetConnectionClose()
+		c.mustClose.Store(true)
+	}
 	copiedLength := min(len(body), maxCopiedBodyBytes)
-	codec.output = append(c.response.AppendBytes(codec.output[:0]), body[:copiedLength]...)
-	c.response.Reset()
+	codec.output = append(response.AppendBytes(codec.output[:0]), body[:copiedLength]...)
 	_, err := c.socket.Write(codec.output)
 	if err == nil && copiedLength < len(body) {
 		_, err = c.socket.Write(body[copiedLength:])
@@ -170,13 +180,14 @@ func (c *connection) writeResponse(status int, body []byte) {
 
 // extendDeadlines can overwrite the deadline of requestClose, but serve checks mustClose afterwards.
 func (c *connection) extendDeadlines() {
-	if time.Since(c.deadlinesAt) < deadlineSlack {
-		return
+	now := time.Now()
+	// Setting a deadline fails only if the socket is closed, and then so does the write.
+	if deadline := cmp.Or(c.handlerDeadline, now.Add(c.server.config.SendTimeout)); deadline.Sub(c.writeDeadline).Abs() > deadlineSlack {
+		c.writeDeadline = deadline
+		_ = c.socket.SetWriteDeadline(deadline)
 	}
-	c.deadlinesAt = time.Now()
-	// These fail only if the socket is closed, and then so does the write.
-	_ = c.socket.SetWriteDeadline(c.deadlinesAt.Add(c.server.config.SendTimeout))
-	if c.owner.IdleTimeout > 0 {
-		_ = c.socket.SetReadDeadline(c.deadlinesAt.Add(c.owner.IdleTimeout))
+	if deadline := now.Add(c.owner.IdleTimeout); c.owner.IdleTimeout > 0 && deadline.Sub(c.readDeadline) > deadlineSlack {
+		c.readDeadline = deadline
+		_ = c.socket.SetReadDeadline(deadline)
 	}
 }

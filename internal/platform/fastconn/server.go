@@ -1,8 +1,8 @@
-// Package fastconn serves the small POST requests on a persistent connection with fasthttp's header codec
+// Package fastconn serves the small requests on a persistent connection with fasthttp's header codec
 // and one write per response, instead of net/http's goroutine handoffs and allocations. See
 // journal/response-compression.md and journal/host-cost-per-commit.md for the gain.
 //
-// A connection starts in net/http, and is adopted after a run of small POST requests. At the first request
+// A connection starts in net/http, and is adopted after a run of small requests. At the first request
 // of any other kind, or one that is malformed or incomplete, it is given back with its unread bytes. So
 // net/http still handles every large or chunked body, upgrade and protocol error. Each connection has one goroutine.
 package fastconn

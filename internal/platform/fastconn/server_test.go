@@ -16,7 +16,7 @@ var testConfig = Config{SendTimeout: time.Minute}
 // dialHandler starts a server of handler, and returns a connection to it.
 func dialHandler(t *testing.T, handler http.Handler) net.Conn {
 	listener := httptest.NewUnstartedServer(handler)
-	listener.Config.ConnContext = AddPostCounter
+	listener.Config.ConnContext = AddRequestCounter
 	listener.Start()
 	t.Cleanup(listener.Close)
 	socket, err := net.Dial("tcp", listener.Listener.Addr().String())

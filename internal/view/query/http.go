@@ -26,7 +26,7 @@ const (
 
 func (s *Server) registerEndpoint(method endpoint.Endpoint) {
 	handler := s.newHandler(method)
-	s.node.Router.Query(method.NSID, func(w http.ResponseWriter, r *http.Request) error {
+	s.node.Router.FrequentQuery(method.NSID, func(w http.ResponseWriter, r *http.Request) error {
 		handler(w, r)
 		return nil
 	})

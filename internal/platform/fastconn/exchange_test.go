@@ -10,12 +10,17 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 )
 
 var postPaths = []string{"/write"}
 
 func formatPost(body string) string {
 	return fmt.Sprintf("POST /write HTTP/1.1\r\nHost: node.test\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+}
+
+func formatGet(query string) string {
+	return "GET /write?" + query + " HTTP/1.1\r\nHost: node.test\r\n\r\n"
 }
 
 // postClient is an adopted connection to a server that echoes bodies, and reports whether the loop served them.
@@ -29,9 +34,9 @@ type postClient struct {
 // newPostClient calls onRequest, if it is not nil, in the handler of each request after the adoption.
 func newPostClient(t *testing.T, onRequest func(*Server, http.ResponseWriter)) *postClient {
 	c := &postClient{T: t, server: NewServer(testConfig)}
-	c.socket = dialHandler(t, c.server.AdoptPosts(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	c.socket = dialHandler(t, c.server.AdoptConnections(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
-		if _, isAdopted := w.(*postExchange); isAdopted {
+		if _, isAdopted := w.(*exchange); isAdopted {
 			w.Header().Set("Adopted", "true")
 		}
 		if onRequest != nil && string(body) != "small" {
@@ -65,18 +70,18 @@ func isAdopted(response *http.Response) bool { return response.Header.Get("Adopt
 
 func (c *postClient) writeUntilAdopted() {
 	c.Helper()
-	for range adoptionPostCount {
+	for range adoptionRequestCount {
 		if isAdopted(c.exchange(formatPost("small"), "small")) {
 			return
 		}
 	}
-	c.Fatalf("the connection was not adopted after %d requests", adoptionPostCount)
+	c.Fatalf("the connection was not adopted after %d requests", adoptionRequestCount)
 }
 
 func TestOtherRequestsReturnThePostConnection(t *testing.T) {
 	c, large := newPostClient(t, nil), strings.Repeat("x", maxHeadBytes)
 	for _, exchange := range [][2]string{
-		{"GET /write HTTP/1.1\r\nHost: node.test\r\n\r\n", ""},
+		{"OPTIONS /write HTTP/1.1\r\nHost: node.test\r\n\r\n", ""},
 		{"POST /write HTTP/1.1\r\nHost: node.test\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n\r\n", "x"},
 		{strings.Replace(formatPost("x"), "/write", "/other", 1), "x"},
 		{formatPost(large), large},
@@ -85,6 +90,52 @@ func TestOtherRequestsReturnThePostConnection(t *testing.T) {
 			t.Errorf("the loop served %.60q or the request after it, expected net/http", exchange[0])
 		}
 		c.writeUntilAdopted()
+	}
+}
+
+func TestQueriesOnOneConnectionShareNoHeader(t *testing.T) {
+	c := &postClient{T: t}
+	c.socket = dialHandler(t, NewServer(testConfig).AdoptConnections(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, isAdopted := w.(*exchange)
+		body := fmt.Sprint(r.URL.RawQuery, isAdopted)
+		if token := r.Header.Get("Authorization"); token != "" {
+			w.Header().Set("Token", token)
+		}
+		w.Header().Set("Content-Length", fmt.Sprint(len(body)))
+		w.WriteHeader(http.StatusCreated)
+		_, _ = io.WriteString(w, body)
+		if _, err := io.WriteString(w, "excess"); err != http.ErrContentLength {
+			t.Errorf("error of a write beyond Content-Length = %v, expected %v", err, http.ErrContentLength)
+		}
+	}), postPaths))
+	c.responses = bufio.NewReader(c.socket)
+	for count := 1; count < 2*adoptionRequestCount; count++ {
+		query, token := fmt.Sprint("count=", count), ""
+		request := formatGet(query)
+		if count%2 == 0 {
+			token = fmt.Sprint("token", count)
+			request = strings.Replace(request, "Host:", "Authorization: "+token+"\r\nHost:", 1)
+		}
+		if actual := c.exchange(request, fmt.Sprint(query, count >= adoptionRequestCount)).Header.Get("Token"); actual != token {
+			t.Errorf("token of request %d = %q, expected %q", count, actual, token)
+		}
+	}
+}
+
+func TestClientThatDoesNotReadIsDroppedAtTheDeadlineOfTheHandler(t *testing.T) {
+	const bodyBytes = 64 << 20
+	sent := make(chan struct{})
+	c := newPostClient(t, func(server *Server, w http.ResponseWriter) {
+		defer close(sent)
+		server.config.SendTimeout = 24 * time.Hour
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(50 * time.Millisecond))
+		w.Header().Set("Content-Length", fmt.Sprint(bodyBytes))
+		_, _ = w.Write(make([]byte, bodyBytes))
+	})
+	_, _ = io.WriteString(c.socket, formatGet(""))
+	<-sent
+	if byteCount, _ := io.Copy(io.Discard, c.responses); byteCount >= bodyBytes {
+		t.Errorf("received %d bytes, expected fewer than %d", byteCount, bodyBytes)
 	}
 }
 
@@ -115,13 +166,17 @@ func TestPostIsAnsweredBeforeTheConnectionCloses(t *testing.T) {
 }
 
 // Whatever is accepted must mean the same to net/http, and end at the same byte.
-func FuzzParsePost(f *testing.F) {
+func FuzzParseRequest(f *testing.F) {
 	f.Add(formatPost("body") + "POST")
 	for _, field := range []string{
 		"content-length: 2", "Content-Length : 2", "Transfer-Encoding: chunked", "Transfer-Encoding: identity",
 		"Host: x", "a-b:  c ", " folded", "Empty:", "Cookie: a=b; c", "Connection: Keep-Alive",
 	} {
 		f.Add(strings.Replace(formatPost("body"), "\r\n\r\n", "\r\n"+field+"\r\n\r\n", 1))
+		f.Add(strings.Replace(formatGet("a=b"), "\r\n\r\n", "\r\n"+field+"\r\n\r\nbody", 1))
+	}
+	for _, query := range []string{"", "?", "a=%zz#b", "a b"} {
+		f.Add(formatGet(query))
 	}
 	describeRequest := func(r *http.Request) []any {
 		body, err := io.ReadAll(r.Body)
@@ -129,12 +184,12 @@ func FuzzParsePost(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, input string) {
 		c := &connection{unread: []byte(input)}
-		c.post = newPostExchange(nil, postPaths, &http.Request{Method: http.MethodPost, Host: "node.test"})
+		c.exchange = newExchange(nil, postPaths, &http.Request{Header: http.Header{}, Host: "node.test"})
 		if !c.parseRequest() {
 			return
 		}
 		standard, reader := readStandardRequest(t, input)
-		if actual, expected := describeRequest(c.post.request), describeRequest(standard); !reflect.DeepEqual(actual, expected) {
+		if actual, expected := describeRequest(c.exchange.request), describeRequest(standard); !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("request = %q, expected %q", actual, expected)
 		}
 		if rest, _ := io.ReadAll(reader); string(rest) != string(c.unread) {
