@@ -85,7 +85,7 @@ func (p *permits) beginLaterTurn(ctx context.Context) (err error) {
 	if p.hasTurn {
 		return nil
 	}
-	if p.turn, err = p.limits.processors.Acquire(ctx, scheduler.Key{Class: scheduler.Live, Tenant: "resumed reads", Account: p.key.Tenant}); err != nil {
+	if p.turn, err = p.limits.processors.Acquire(ctx, scheduler.Key{Class: scheduler.Fill, Tenant: "resumed reads", Account: p.key.Tenant}); err != nil {
 		return errOverloaded
 	}
 	p.hasTurn = true
