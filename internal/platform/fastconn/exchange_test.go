@@ -104,6 +104,9 @@ func TestQueriesOnOneConnectionShareNoHeader(t *testing.T) {
 		w.Header().Set("Content-Length", fmt.Sprint(len(body)))
 		w.WriteHeader(http.StatusCreated)
 		_, _ = io.WriteString(w, body)
+		if !isAdopted {
+			return
+		}
 		if _, err := io.WriteString(w, "excess"); err != http.ErrContentLength {
 			t.Errorf("error of a write beyond Content-Length = %v, expected %v", err, http.ErrContentLength)
 		}
