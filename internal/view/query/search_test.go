@@ -149,3 +149,17 @@ func TestAccountSearchRanksByMatchAndFollowers(t *testing.T) {
 	expectEqual(t, "results after changes", findHandles(client.As(viewer), "ann"), "mary-ann annette hanna")
 	expectEqual(t, "a blocked account by its handle", findHandles(client.As(viewer), "ann.test"), "ann mary-ann")
 }
+
+func TestPhraseIsFoundBehindWindowsWithoutAMatch(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 2, 0)
+	alice := network.CreateAccount("alice")
+	match := createPost(alice, "black coffee")
+	var writes []querytest.Write
+	for range 700 {
+		writes = append(writes, alice.NewWrite(bsky.PostCollection, object{"text": "coffee, black"}))
+	}
+	alice.Commit(writes...)
+	page := client.Get(searchPosts, "q", `"black coffee"`, "limit", "1")
+	expectFields(t, page.JSON, map[string]string{"posts.0.uri": match, "cursor": ""})
+}

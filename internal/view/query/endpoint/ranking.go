@@ -83,19 +83,38 @@ func (r *rankedCursor) String() string {
 	return string(AppendCursor([]byte(text), r.after))
 }
 
-// loadedWindows is the Call.Loaded of a search.
-type loadedWindows map[viewstate.Query]cache.Candidates
+// candidateWindow is the result of one query.
+type candidateWindow struct {
+	cache.Candidates
+	// remaining has the indexes of the candidates that no assembly has rejected. Each window takes
+	// further assemblies, which would otherwise check all earlier candidates again.
+	remaining []int
+}
 
-// findWindow returns false, and has the handler run again, if the result of query is not loaded yet.
-func (c *Call) findWindow(query viewstate.Query) (_ cache.Candidates, isLoaded bool) {
+// windowKey has the tier, because two tiers can have the same query and reject different candidates.
+type windowKey struct {
+	tier  int
+	query viewstate.Query
+}
+
+// loadedWindows is the Call.Loaded of a search.
+type loadedWindows map[windowKey]*candidateWindow
+
+// findWindow returns false, and has the handler run again, if the window is not loaded yet.
+func (c *Call) findWindow(key windowKey) (_ *candidateWindow, isLoaded bool) {
 	windows, _ := c.Loaded.(loadedWindows)
-	window, isLoaded := windows[query]
+	window, isLoaded := windows[key]
 	if !isLoaded {
-		c.Load = func(ctx context.Context, source *cache.Cache) (_ any, err error) {
+		c.Load = func(ctx context.Context, source *cache.Cache) (any, error) {
 			if windows == nil {
 				windows = make(loadedWindows)
 			}
-			windows[query], err = source.Search(ctx, query)
+			candidates, err := source.Search(ctx, key.query)
+			loaded := &candidateWindow{Candidates: candidates}
+			for index := range candidates.Positions {
+				loaded.remaining = append(loaded.remaining, index)
+			}
+			windows[key] = loaded
 			return windows, err
 		}
 	}
@@ -124,15 +143,19 @@ func (c *Call) appendRanked(page *rankedPage, tiers []resultTier) (hasMore bool)
 		if !tier.isRanked {
 			query.Limit = min(unrankedLength<<(2*windowCount), rankedWindowLength)
 		}
-		window, isLoaded := c.findWindow(query)
-		if !isLoaded || (len(window.Positions) > defaultPageLength && !c.Reader.RequireLongRead()) {
+		window, isLoaded := c.findWindow(windowKey{cursor.tier, query})
+		if !isLoaded || (len(window.remaining) > defaultPageLength && !c.Reader.RequireLongRead()) {
 			return false
 		}
-		matches := cursor.rankMatches(window.Positions, tier)
+		matches := cursor.findMatches(window, tier)
 		if c.Reader.HasMissed() {
 			return false
 		}
-		page.serveMatches(window, matches)
+		window.remaining = window.remaining[:0]
+		for _, match := range matches {
+			window.remaining = append(window.remaining, match.index)
+		}
+		page.serveMatches(window.Candidates, matches)
 	}
 	return cursor.tier < len(tiers)
 }
@@ -151,9 +174,10 @@ type rankedMatch struct {
 	score int64
 }
 
-// rankMatches returns the matches among positions that have not been served.
-func (r *rankedCursor) rankMatches(positions []viewstate.Position, tier *resultTier) (matches []rankedMatch) {
-	for index, position := range positions {
+// findMatches returns the matches in window that have not been served.
+func (r *rankedCursor) findMatches(window *candidateWindow, tier *resultTier) (matches []rankedMatch) {
+	for _, index := range window.remaining {
+		position := window.Positions[index]
 		if slices.Contains(r.served, fingerprintPosition(position)) {
 			continue
 		}
@@ -161,7 +185,6 @@ func (r *rankedCursor) rankMatches(positions []viewstate.Position, tier *resultT
 			matches = append(matches, rankedMatch{index, score})
 		}
 	}
-	slices.SortStableFunc(matches, func(a, b rankedMatch) int { return cmp.Compare(b.score, a.score) })
 	return matches
 }
 
@@ -173,6 +196,7 @@ func (p *rankedPage) serveResult(position viewstate.Position) {
 
 // serveMatches appends the best matches, and moves the cursor to the first one that remains.
 func (p *rankedPage) serveMatches(window cache.Candidates, matches []rankedMatch) {
+	slices.SortStableFunc(matches, func(a, b rankedMatch) int { return cmp.Compare(b.score, a.score) })
 	cursor, finishedCount := &p.cursor, len(window.Positions)
 	for _, match := range matches {
 		if p.remainingCount > 0 {

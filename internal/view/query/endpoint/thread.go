@@ -23,7 +23,7 @@ func getPostThread(c *Call) error {
 	if err != nil {
 		return err
 	}
-	anchor, err := c.resolveAnchor("uri", depth > 0)
+	anchor, err := c.resolveAnchor("uri", depth)
 	if err != nil {
 		return err
 	}

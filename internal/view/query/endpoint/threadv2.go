@@ -46,7 +46,7 @@ func getPostThreadV2(c *Call) error {
 	if err := cmp.Or(depthErr, branchingErr, aboveErr, pageErr); err != nil {
 		return err
 	}
-	anchor, err := c.resolveAnchor("anchor", maxDepth > 0)
+	anchor, err := c.resolveAnchor("anchor", maxDepth)
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func getPostThreadOtherV2(c *Call) error {
 	if err != nil {
 		return err
 	}
-	anchor, err := c.resolveAnchor("anchor", true)
+	anchor, err := c.resolveAnchor("anchor", 1)
 	if err != nil {
 		return err
 	}

@@ -37,7 +37,7 @@ func newThreadWalker(c *Call, anchor *hydrate.Post, replyPage page) threadWalker
 }
 
 // resolveAnchor returns the post that the parameter name requests, unless it is missed.
-func (c *Call) resolveAnchor(name string, needsReplies bool) (hydrate.Post, error) {
+func (c *Call) resolveAnchor(name string, depth int) (hydrate.Post, error) {
 	uri, err := c.requireURI(name)
 	if err != nil || uri == "" {
 		return hydrate.Post{State: hydrate.PostNotFound, URI: c.Params.Get(name)}, err
@@ -46,8 +46,11 @@ func (c *Call) resolveAnchor(name string, needsReplies bool) (hydrate.Post, erro
 	if anchor.State != hydrate.PostMissed {
 		return anchor, nil
 	}
-	if needsReplies {
+	if depth > 0 {
 		c.Reader.List(bsky.IndexReplies, uri) // The same fill loads them.
+	}
+	if depth > 1 {
+		c.Reader.List(bsky.IndexNestedReplies, uri)
 	}
 	return anchor, errMissed
 }
