@@ -111,7 +111,7 @@ func TestRankedPagesNeitherRepeatNorSkipWhileScoresChange(t *testing.T) {
 		page := client.Get(searchPosts, "q", "word", "sort", "top", "limit", "40", "cursor", cursor)
 		listed, cursor = append(listed, querytest.CollectTexts(page.Items("posts"), "uri")...), page.Text("cursor")
 		fan.Create(bsky.LikeCollection, newSubject(expected[len(listed)/2]))
-		fan.Create(bsky.RepostCollection, newSubject(listed[len(listed)-1]))
+		fan.Create(bsky.LikeCollection, newSubject(listed[len(listed)-1]))
 		createPost(fan, "word")
 		client.Synchronize()
 	}
@@ -162,4 +162,14 @@ func TestPhraseIsFoundBehindWindowsWithoutAMatch(t *testing.T) {
 	alice.Commit(writes...)
 	page := client.Get(searchPosts, "q", `"black coffee"`, "limit", "1")
 	expectFields(t, page.JSON, map[string]string{"posts.0.uri": match, "cursor": ""})
+}
+
+func TestQuotesSortByLikes(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 2, 0)
+	alice := network.CreateAccount("alice")
+	post := createPost(alice, "post")
+	liked, newer := alice.Create(bsky.PostCollection, newQuote(post)), alice.Create(bsky.PostCollection, newQuote(post))
+	alice.Create(bsky.LikeCollection, newSubject(liked))
+	expectEqual(t, "top quotes", findPosts(client, "app.bsky.feed.getQuotes", "uri", post, "sort", "top"), []string{liked, newer})
 }

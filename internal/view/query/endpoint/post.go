@@ -112,6 +112,9 @@ func getRepostedBy(c *Call) error {
 }
 
 func getQuotes(c *Call) error {
+	if c.Params.Get("sort") == "top" && c.Params.Get("cid") == "" {
+		return searchQuotes(c)
+	}
 	return c.listBacklinks(bsky.IndexQuotes, `,"posts":[`, func(item *cache.Item) bool {
 		return c.appendPostIfVisible(c.ResolvePost(item.Post()))
 	})

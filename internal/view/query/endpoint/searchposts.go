@@ -40,7 +40,8 @@ func searchPosts(c *Call) error {
 	for tag := range c.Params.listValues("tag") {
 		filter.addValues("tag", bsky.AttributeTag, false, tag)
 	}
-	return c.servePostSearch(filter, false)
+	c.Append("{")
+	return c.finishPostSearch(filter, false)
 }
 
 func searchPostsV2(c *Call) error {
@@ -65,10 +66,25 @@ func searchPostsV2(c *Call) error {
 	if isFollowedOnly {
 		filter.err = cmp.Or(filter.err, c.RequireViewer())
 	}
-	return c.servePostSearch(filter, isFollowedOnly)
+	c.Append("{")
+	return c.finishPostSearch(filter, isFollowedOnly)
 }
 
-func (c *Call) servePostSearch(filter *postFilter, isFollowedOnly bool) error {
+// searchQuotes serves getQuotes by likes.
+func searchQuotes(c *Call) error {
+	uri, err := c.requireURI("uri")
+	if err != nil {
+		return err
+	}
+	filter := c.newPostFilter("")
+	filter.addClause([]condition{{term: bsky.AttributeEmbed.FormatTerm(uri)}}, false)
+	c.AppendString(`{"uri":`, cmp.Or(uri, c.Params.Get("uri")))
+	c.Append(",")
+	return c.finishPostSearch(filter, false)
+}
+
+// finishPostSearch appends the member "posts" and the cursor, and closes the response.
+func (c *Call) finishPostSearch(filter *postFilter, isFollowedOnly bool) error {
 	page, err := c.parseRankedPage(25, func(position viewstate.Position) {
 		c.appendPostIfVisible(c.ResolveURI(bsky.FormatURI(position.Source, position.Path)))
 	})
@@ -92,11 +108,11 @@ func (c *Call) servePostSearch(filter *postFilter, isFollowedOnly bool) error {
 			return 0, false
 		}
 		if tier.isRanked {
-			score = int64(post.Content.Counts[bsky.IndexLikes]) + int64(post.Content.Counts[bsky.IndexReposts])
+			score = int64(post.Content.Counts[bsky.IndexLikes])
 		}
-		return score, filter.matchesPost(record.Record)
+		return score, record.SortTime == position.SortTime && filter.matchesPost(record.Record)
 	}
-	c.Append(`{"posts":[`)
+	c.Append(`"posts":[`)
 	c.finishRankedPage(page, []resultTier{tier})
 	return nil
 }
