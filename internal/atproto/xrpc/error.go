@@ -27,6 +27,8 @@ type Error struct {
 	Fields map[string]any
 	// Challenge, if not empty, is sent as the WWW-Authenticate header.
 	Challenge string
+	// Header holds further headers of the response.
+	Header http.Header
 }
 
 func (e *Error) Error() string {
@@ -102,6 +104,7 @@ func WriteError(w http.ResponseWriter, err error) {
 	if response.Challenge != "" {
 		w.Header().Set("WWW-Authenticate", response.Challenge)
 	}
+	maps.Copy(w.Header(), response.Header)
 	w.Header().Set("Content-Type", jsonContentType)
 	w.WriteHeader(response.Status)
 	_ = json.NewEncoder(w).Encode(response) // A failure means that the client has disconnected.

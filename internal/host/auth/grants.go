@@ -93,22 +93,18 @@ func (a *Authenticator) authenticateWithProof(r *http.Request, token string) (*s
 		return nil, nil, err
 	}
 	thumbprint, err := a.Proofs.VerifyProof(r, token)
+	if refusal, isRefusal := errors.AsType[*dpop.Refusal](err); isRefusal {
+		challenge := xrpc.ToError(newChallenge(refusal.Code, refusal.Message))
+		challenge.Header, err = refusal.Header, challenge
+	}
 	if err != nil {
-		return nil, nil, newChallenge(NameProofError(err), err.Error())
+		return nil, nil, err
 	}
 	grant, err := a.ReadGrant(account.DID, claims.SessionID)
 	if err == nil && (grant == nil || grant.ProofKey != thumbprint) {
 		err = newChallenge("invalid_token", "the token is bound to another DPoP key")
 	}
 	return account, claims, err
-}
-
-// NameProofError returns the OAuth error code of a failure of dpop.Verifier.
-func NameProofError(err error) string {
-	if errors.Is(err, dpop.ErrNonceRequired) {
-		return "use_dpop_nonce"
-	}
-	return "invalid_dpop_proof"
 }
 
 func newChallenge(code, message string) error {

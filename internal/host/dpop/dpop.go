@@ -4,26 +4,27 @@ package dpop
 
 import (
 	"crypto"
-	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 	"time"
-	"weak"
 
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/jwt"
 	"github.com/maypok86/otter/v2"
 
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/netclient"
 )
 
-// ProofHeader is the canonical name of the request header.
-const ProofHeader = "Dpop"
+// The canonical names of the request's header and of the response's.
+const (
+	ProofHeader = "Dpop"
+	NonceHeader = "Dpop-Nonce"
+)
 
 const (
 	// A nonce is valid in its own period and the two adjacent ones, because members' clocks differ.
@@ -38,32 +39,35 @@ const (
 // Algorithms are the signature algorithms of proofs and client assertions.
 var Algorithms = []jose.SignatureAlgorithm{jose.ES256, jose.ES384, jose.EdDSA, jose.RS256, jose.PS256}
 
-// ErrNonceRequired tells the client to repeat the request with the nonce of the response.
-var ErrNonceRequired = errors.New("the DPoP proof needs the nonce in the DPoP-Nonce header")
+// Refusal says why a proof is not accepted. Any other error of a Verifier is a failure of the host.
+type Refusal struct {
+	Code, Message string      // Code is an OAuth error code.
+	Header        http.Header // For the response.
+}
+
+func (r *Refusal) Error() string { return r.Message }
+
+func newRefusal(format string, args ...any) error {
+	return &Refusal{Code: "invalid_dpop_proof", Message: fmt.Sprintf(format, args...)}
+}
 
 // Verifier checks the proofs that one member of a host receives. All members issue the same nonces.
 type Verifier struct {
-	origin    string
-	getSecret func() []byte
-	now       func() time.Time
-	// firstUses holds the request that first carried each proof, since one request may be authenticated twice.
-	firstUses *otter.Cache[[sha256.Size]byte, weak.Pointer[http.Request]]
+	origin         string
+	store          *state.Store
+	now            func() time.Time
+	firstUses      *otter.Cache[string, firstUse]
+	recordOnLeader xrpc.HandlerFunc
 }
 
-// NewVerifier returns the Verifier of the server at a normalized URL.
-func NewVerifier(origin string, getSecret func() []byte, now func() time.Time) *Verifier {
-	return &Verifier{origin, getSecret, now, otter.Must(&otter.Options[[sha256.Size]byte, weak.Pointer[http.Request]]{
-		MaximumSize: maxRecordedProofs, ExpiryCalculator: otter.ExpiryCreating[[sha256.Size]byte, weak.Pointer[http.Request]](nonceLifetime),
+// NewVerifier returns the Verifier of the server at a normalized URL, and adds its route for the other members to router.
+func NewVerifier(router *xrpc.Router, origin string, store *state.Store, now func() time.Time) *Verifier {
+	v := &Verifier{origin: origin, store: store, now: now, firstUses: otter.Must(&otter.Options[string, firstUse]{
+		MaximumSize: maxRecordedProofs, ExpiryCalculator: otter.ExpiryCreating[string, firstUse](nonceLifetime),
 	})}
-}
-
-// GetNonce returns the value of the DPoP-Nonce header.
-func (v *Verifier) GetNonce() string { return v.deriveNonce(0) }
-
-func (v *Verifier) deriveNonce(offset time.Duration) string {
-	mac := hmac.New(sha256.New, v.getSecret())
-	fmt.Fprint(mac, "DPoP nonce ", v.now().Add(offset).Truncate(noncePeriod).Unix())
-	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
+	v.recordOnLeader = store.ServeWrite(v.setVerdict)
+	router.HandleFunc("GET "+recordPath, v.serveFollower)
+	return v
 }
 
 type claims struct {
@@ -80,44 +84,38 @@ type claims struct {
 func (v *Verifier) VerifyProof(r *http.Request, accessToken string) (thumbprint string, err error) {
 	proofs := r.Header[ProofHeader]
 	if len(proofs) != 1 || len(proofs[0]) > maxProofBytes {
-		return "", fmt.Errorf("the request needs one DPoP header of at most %d bytes", maxProofBytes)
+		return "", newRefusal("the request needs one DPoP header of at most %d bytes", maxProofBytes)
 	}
 	proof, err := jwt.ParseSigned(proofs[0], Algorithms)
 	if err != nil {
-		return "", fmt.Errorf("the DPoP proof is malformed: %w", err)
+		return "", newRefusal("the DPoP proof is malformed: %v", err)
 	}
 	key := proof.Headers[0].JSONWebKey
 	if key == nil || !key.IsPublic() || proof.Headers[0].ExtraHeaders[jose.HeaderType] != "dpop+jwt" {
-		return "", errors.New("the DPoP proof needs typ=dpop+jwt and a public jwk")
+		return "", newRefusal("the DPoP proof needs typ=dpop+jwt and a public jwk")
 	}
 	var signed claims
 	if err := proof.Claims(key, &signed); err != nil {
-		return "", fmt.Errorf("the DPoP proof is invalid: %w", err)
+		return "", newRefusal("the DPoP proof is invalid: %v", err)
 	}
 	if err := v.checkClaims(r, signed, accessToken); err != nil {
 		return "", err
 	}
 	if thumbprint, err = ComputeThumbprint(key); err != nil {
-		return "", err
+		return "", newRefusal("the jwk of the DPoP proof has no thumbprint: %v", err)
 	}
-	if first, _ := v.firstUses.SetIfAbsent(sha256.Sum256([]byte(thumbprint+signed.ID)), weak.Make(r)); first != weak.Make(r) {
-		return "", fmt.Errorf("the DPoP proof with jti=%.100q has been used", signed.ID)
-	}
-	return thumbprint, nil
+	return thumbprint, v.recordProof(r, thumbprint, signed)
 }
 
 func (v *Verifier) checkClaims(r *http.Request, signed claims, accessToken string) error {
 	if signed.Method != r.Method || !v.isRequestURL(signed.URL, r) {
-		return fmt.Errorf("the DPoP proof is for %.20q %.300q, expected %s %s%s", signed.Method, signed.URL, r.Method, v.origin, r.URL.Path)
+		return newRefusal("the DPoP proof is for %.20q %.300q, expected %s %s%s", signed.Method, signed.URL, r.Method, v.origin, r.URL.Path)
 	}
 	if signed.ID == "" || v.now().Sub(signed.IssuedAt.Time()).Abs() > maxClockSkew {
-		return fmt.Errorf("the DPoP proof needs a jti, and an iat within %v of %d", maxClockSkew, v.now().Unix())
+		return newRefusal("the DPoP proof needs a jti, and an iat within %v of %d", maxClockSkew, v.now().Unix())
 	}
 	if accessToken != "" && signed.TokenHash != ComputeHash(accessToken) {
-		return errors.New("the ath of the DPoP proof is not the hash of the access token")
-	}
-	if !slices.ContainsFunc([]time.Duration{0, -noncePeriod, noncePeriod}, func(offset time.Duration) bool { return signed.Nonce == v.deriveNonce(offset) }) {
-		return ErrNonceRequired
+		return newRefusal("the ath of the DPoP proof is not the hash of the access token")
 	}
 	return nil
 }

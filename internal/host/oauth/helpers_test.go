@@ -61,7 +61,11 @@ func (c *testClient) generateKey() *ecdsa.PrivateKey {
 }
 
 func newTestClient(t testing.TB, scope string, options ...func(*hosttest.Host)) *testClient {
-	c := &testClient{TB: t, host: hosttest.Start(t, identitytest.Start(t).URL, options...)}
+	return newTestClientAt(t, hosttest.Start(t, identitytest.Start(t).URL, options...), scope)
+}
+
+func newTestClientAt(t testing.TB, host *hosttest.Host, scope string) *testClient {
+	c := &testClient{TB: t, host: host}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = xrpc.WriteJSON(w, c.metadata) }))
 	t.Cleanup(server.Close)
 	c.http, c.id, c.redirectURI, c.proofKey = server.Client(), server.URL+"/client.json", server.URL+"/callback", c.generateKey()
@@ -99,13 +103,13 @@ func (c *testClient) signAssertion(overrides object) string {
 }
 
 type response struct {
-	status       int
-	header       http.Header
-	body         string
-	Error, Scope string
-	RequestURI   string `json:"request_uri"`
-	AccessToken  string `json:"access_token"`
-	RefreshToken string `json:"refresh_token"`
+	status                int
+	header, requestHeader http.Header
+	body                  string
+	Error, Scope          string
+	RequestURI            string `json:"request_uri"`
+	AccessToken           string `json:"access_token"`
+	RefreshToken          string `json:"refresh_token"`
 }
 
 func (c *testClient) sendRequest(method, path string, header http.Header, body string) response {
@@ -118,7 +122,7 @@ func (c *testClient) sendRequest(method, path string, header http.Header, body s
 	defer received.Body.Close()
 	content, err := io.ReadAll(received.Body)
 	c.check(err)
-	result := response{status: received.StatusCode, header: received.Header, body: string(content)}
+	result := response{status: received.StatusCode, header: received.Header, requestHeader: header, body: string(content)}
 	_ = json.Unmarshal(content, &result) // A page has no fields.
 	c.nonce = cmp.Or(received.Header.Get("DPoP-Nonce"), c.nonce)
 	return result

@@ -15,7 +15,6 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/accounts"
-	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/dpop"
 )
@@ -39,7 +38,7 @@ type server struct {
 // Register adds the package's routes.
 func Register(service *accounts.Service) {
 	s := &server{service, newDocumentCache[*client](), newDocumentCache[[]publishedPermission]()}
-	s.Auth.Proofs = dpop.NewVerifier(s.PublicURL, func() []byte { return s.Store.GetSecrets().TokenKey }, s.Committer.Clock.Now)
+	s.Auth.Proofs = dpop.NewVerifier(s.Router, s.PublicURL, s.Store, s.Committer.Clock.Now)
 	router, read, update := s.Router, s.Store.ServeRead, s.Store.ServeUpdate
 	limit := backend.LimitConcurrency("OAuth requests", maxConcurrentRequests)
 	router.HandleFunc("GET /.well-known/oauth-protected-resource", s.describeResource)
@@ -51,7 +50,7 @@ func Register(service *accounts.Service) {
 	router.HandleFunc("POST "+revokePath, update(serveForm(http.StatusOK, s.revokeToken)))
 	router.AddResponseHeadersByRequest(func(header http.Header, r *http.Request) {
 		if r.Header[dpop.ProofHeader] != nil && s.Store.GetSecrets() != nil {
-			header.Set("DPoP-Nonce", s.Auth.Proofs.GetNonce())
+			header.Set(dpop.NonceHeader, s.Auth.Proofs.GetNonce())
 		}
 	})
 }
@@ -138,8 +137,11 @@ func serveForm(successStatus int, handler func(*http.Request, url.Values) (any, 
 // verifyProof returns the thumbprint of the request's DPoP key, which must be expectedKey unless that is empty.
 func (s *server) verifyProof(r *http.Request, expectedKey string) (string, error) {
 	thumbprint, err := s.Auth.Proofs.VerifyProof(r, "")
+	if refusal, isRefusal := errors.AsType[*dpop.Refusal](err); isRefusal {
+		err = &xrpc.Error{Status: http.StatusBadRequest, Name: refusal.Code, Message: refusal.Message, Header: refusal.Header}
+	}
 	if err != nil {
-		return "", newError(auth.NameProofError(err), "%v", err)
+		return "", err
 	}
 	if expectedKey != "" && thumbprint != expectedKey {
 		return "", newError("invalid_dpop_proof", "the DPoP key has the thumbprint %s, expected %.100q", thumbprint, expectedKey)
