@@ -98,7 +98,10 @@ func (c *Client) callGenerator(ctx context.Context, did ids.DID, call func(conte
 	defer cancel()
 	serviceURL, err := c.resolveURL(ctx, did)
 	if err == nil {
-		err = call(ctx, xrpc.Client{HTTP: c.network.DirectHTTP(), BaseURL: serviceURL})
+		// A redirect could name any path of a service that the operator has exempted from the guard.
+		direct := *c.network.DirectHTTP()
+		direct.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+		err = call(ctx, xrpc.Client{HTTP: &direct, BaseURL: serviceURL})
 	}
 	if err != nil && ctx.Err() != nil {
 		return xrpc.NewError(http.StatusGatewayTimeout, "UpstreamTimeout", "the feed generator %s did not answer within %s", did, Timeout)

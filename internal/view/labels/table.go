@@ -31,6 +31,8 @@ const (
 	minFilterBytes    = 16 << 10
 	// maxShownLabels bounds the labels of one labeler in one view, apart from takedowns.
 	maxShownLabels = 50
+	// maxValuesPerURI bounds the rows that a read examines. Values that start with "!" sort before words.
+	maxValuesPerURI = 500
 )
 
 var errTableFull = errors.New("the labels have reached the size limit of one labeler")
@@ -148,7 +150,11 @@ func (t *table) loadSubject(subject string, now int64) (labels []renderedLabel, 
 	t.cacheMu.RLock()
 	defer t.cacheMu.RUnlock()
 	for _, uri := range uris {
+		rowCount := 0
 		err := store.Scan(t.db, store.PrefixBounds(formatKey(uri, "")), func(_, value []byte) error {
+			if rowCount++; rowCount > maxValuesPerURI {
+				return store.ErrStopScan
+			}
 			if stored := (label{value}); stored.isActive(now) {
 				rendered := stored.render()
 				if len(labels) < maxShownLabels || rendered.isTakedown {

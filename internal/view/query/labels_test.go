@@ -40,8 +40,9 @@ func (n labelingNode) Run(ctx context.Context) error {
 
 func startLabelingNode(t testing.TB, network *querytest.Network, config *labels.Config) (*daemontest.Instance[labelingNode], querytest.Client) {
 	instance := daemontest.Start(t, "view", func(node *daemon.Node) (opened labelingNode, err error) {
-		if opened.Set, err = labels.Open(node, identity.NewResolver(node.Network, ""), *config); err == nil {
-			opened.server, err = query.Open(node, query.Config{Routing: network.Routing, Labels: opened.Set})
+		resolver := identity.NewResolver(node.Network, "")
+		if opened.Set, err = labels.Open(node, resolver, *config); err == nil {
+			opened.server, err = query.Open(node, query.Config{Routing: network.Routing, Labels: opened.Set, Resolver: resolver})
 		}
 		return opened, err
 	})
@@ -147,16 +148,16 @@ func TestRedactionHidesWhatALabelerHasTakenDown(t *testing.T) {
 		{getAuthorFeed, "feed", []string{"actor", "carol.test"}, 0, 1},
 		{getPostThread, "thread.replies", []string{"uri", root}, 0, 2},
 		{getPosts, "posts", []string{"uris", reply}, 0, 1},
-		//LATER{getProfiles, "profiles", []string{"actors", "bob.test"}, 0, 1},
-		//LATER{getLikes, "likes", []string{"uri", root}, 0, 1},
-		//LATER{getFollowers, "followers", []string{"actor", "alice.test"}, 0, 1},
-		//LATER{"app.bsky.actor.searchActors", "actors", []string{"q", "bob"}, 0, 1},
-		//LATER{"app.bsky.notification.listNotifications", "notifications", nil, 0, 5},
+		{getProfiles, "profiles", []string{"actors", "bob.test"}, 0, 1},
+		{getLikes, "likes", []string{"uri", root}, 0, 1},
+		{getFollowers, "followers", []string{"actor", "alice.test"}, 0, 1},
+		{"app.bsky.actor.searchActors", "actors", []string{"q", "bob"}, 0, 1},
+		{"app.bsky.notification.listNotifications", "notifications", nil, 0, 5},
 	} {
 		counts := []int{len(client.Get(read.nsid, read.params...).Items(read.path)), len(unredacted.Get(read.nsid, read.params...).Items(read.path))}
 		expectEqual(t, read.nsid+" with and without redaction", counts, []int{read.redactedCount, read.totalCount})
 	}
-	//LATERclient.ExpectError(400, "AccountTakedown", getProfile, "actor", "bob.test")
+	client.ExpectError(400, "AccountTakedown", getProfile, "actor", "bob.test")
 	client.ExpectError(400, "NotFound", getPostThread, "uri", reply)
 	client.ExpectError(400, "RecordNotFound", "com.atproto.repo.getRecord", "repo", "carol.test", "collection", bsky.ProfileCollection, "rkey", "self")
 	expectFields(t, client.Get(getPosts, "uris", quote).JSON, map[string]string{"posts.0.embed.record.notFound": "true"})
