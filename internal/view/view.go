@@ -73,6 +73,7 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 		return nil, errors.New("a view needs either a directory URL or indexer URLs, and not both")
 	}
 	config.Web.DirectoryURL = cmp.Or(config.Web.DirectoryURL, config.DirectoryURL)
+	config.Web.Labelers, config.Web.DefaultLabelers = config.Labels.Labelers, config.Labels.DefaultLabelers
 	if err := web.Register(node.Router, node.DID, config.Web); err != nil {
 		return nil, err
 	}

@@ -8,7 +8,7 @@ import { directoryUrl, hostUrls, viewUrl } from './network.js'
 const browser = await launchChromium()
 after(() => browser.close())
 
-function checkRequest(request, ownHostUrls) {
+function checkRequest(request, ownHostUrls, generatorDid) {
   const { origin, pathname } = new URL(request.url())
   if (ownHostUrls.includes(origin)) return
   assert.ok([viewUrl, directoryUrl, ...hostUrls].includes(origin), `request to ${origin}`)
@@ -19,12 +19,13 @@ function checkRequest(request, ownHostUrls) {
   assert.equal(origin, viewUrl, `token sent to ${request.url()}`)
   const { aud, lxm, scope } = JSON.parse(Buffer.from(authorization.split('.')[1], 'base64url'))
   const expected = { aud: `did:web:${encodeURIComponent(new URL(viewUrl).host)}`, lxm: pathname.replace('/xrpc/', ''), scope: undefined }
+  if (generatorDid && expected.lxm === 'app.bsky.feed.getFeed') Object.assign(expected, { aud: generatorDid, lxm: 'app.bsky.feed.getFeedSkeleton' })
   assert.deepEqual({ aud, lxm, scope }, expected)
 }
 
 // With account, the page starts signed in. destinationUrl is a host that the account moves to.
-// Other options are those of a browser context.
-export async function openClient(t, { account, hostUrl = account?.hostUrl, destinationUrl, route = '', ...options } = {}) {
+// generatorDid is the service of a custom feed that the page reads. Other options are those of a browser context.
+export async function openClient(t, { account, hostUrl = account?.hostUrl, destinationUrl, generatorDid, route = '', ...options } = {}) {
   const { did, handle, accessJwt, refreshJwt } = account ?? {}
   const localStorage = account ? [{ name: 'mumble.session', value: JSON.stringify({ hostUrl, did, handle, accessJwt, refreshJwt }) }] : []
   const context = await browser.newContext({ storageState: { cookies: [], origins: [{ origin: viewUrl, localStorage }] }, locale: 'en-US', ...options })
@@ -35,7 +36,7 @@ export async function openClient(t, { account, hostUrl = account?.hostUrl, desti
   t.after(async () => {
     await context.close()
     assert.deepEqual(errors, [])
-    for (const request of requests) checkRequest(request, [hostUrl, destinationUrl])
+    for (const request of requests) checkRequest(request, [hostUrl, destinationUrl], generatorDid)
   })
   const page = await context.newPage()
   await page.goto(`${viewUrl}/${route}`)

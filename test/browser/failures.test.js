@@ -2,7 +2,7 @@ import assert from 'node:assert/strict'
 import { readFileSync } from 'node:fs'
 import { test } from 'node:test'
 import { findButton, findLink, findPost, formatThreadRoute, openClient, submitDraft, waitForText } from './client.js'
-import { createAccount, createPost, createRecords, directoryUrl, hostUrls, listRecords, waitUntil } from './network.js'
+import { callXrpc, createAccount, createPost, createRecords, directoryUrl, hostUrls, listRecords, waitUntil } from './network.js'
 
 const WRITES = /com\.atproto\.repo\.(create|put|delete)Record/
 const listPosts = (account) => listRecords(account, 'app.bsky.feed.post')
@@ -81,6 +81,44 @@ test('a blocked account is not shown while the host is down', async (t) => {
   await page.evaluate((route) => (location.hash = route), formatThreadRoute(post))
   await waitForText(page.locator('main'), 'your blocks cannot be applied')
   assert.equal(await findPost(page, 'From a blocked account').count(), 0)
+})
+
+test('feeds open with blocks and mutes while the host hangs, and other pages as a visitor', async (t) => {
+  const [account, blocked, muted] = await Promise.all(['stalled', 'stallblocked', 'stallmuted'].map((name) => createAccount(name)))
+  const [post] = await Promise.all([account, blocked, muted].map((author) => createPost(author, `Written by ${author.handle}`)))
+  await createRecords(account, 'app.bsky.graph.follow', [{ subject: blocked.did }, { subject: muted.did }])
+  await createRecords(account, 'app.bsky.graph.block', [{ subject: blocked.did }])
+  await callXrpc(account.hostUrl, 'app.bsky.graph.muteActor', { input: { actor: muted.did }, token: account.accessJwt })
+  const page = await openClient(t, { account })
+  await findPost(page, account.handle).waitFor()
+  await waitUntil(async () => assert.match(await page.evaluate(() => localStorage['mumble.host-answers']), /feed\.getFeed"/))
+  await page.addInitScript(() => (AbortSignal.timeout = () => new AbortController().signal)) // No timeout can end a wait.
+  await page.route(`${account.hostUrl}/**`, () => {})
+  await page.reload()
+  await findPost(page, account.handle).waitFor()
+  assert.equal(await page.locator('article:visible').count(), 1)
+  const [response] = await Promise.all([page.waitForResponse('**/app.bsky.feed.getFeed?*'), page.locator('.tabs a').nth(1).click()])
+  assert.ok(response.ok() && response.request().headers().authorization)
+
+  await page.evaluate((route) => (location.hash = route), formatThreadRoute(post))
+  await findButton(page, 'Read as a visitor').click()
+  await page.locator('article.anchor').waitFor()
+  await waitForText(page, 'Your blocks and mutes may not apply')
+})
+
+test('reads return the position token, and continue without it at a node that is behind', async (t) => {
+  const author = await createAccount('positioned')
+  const post = await createPost(author, 'Read in order')
+  const page = await openClient(t, { route: `#/profile/${author.did}` })
+  await findPost(page, 'Read in order').waitFor()
+  const hasPositions = []
+  await page.route('**/app.bsky.feed.getPostThread?*', (route) => {
+    hasPositions.push('mumble-min-position' in route.request().headers())
+    return hasPositions.at(-1) ? route.fulfill({ status: 412, json: { error: 'NotYet' } }) : route.continue()
+  })
+  await page.evaluate((route) => (location.hash = route), formatThreadRoute(post))
+  await page.locator('article.anchor').waitFor()
+  assert.deepEqual(hasPositions, [true, false])
 })
 
 test('the download comes from the host that the directory names', async (t) => {

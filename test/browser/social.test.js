@@ -2,7 +2,7 @@ import assert from 'node:assert/strict'
 import { test } from 'node:test'
 import { createImageFile } from './chromium.js'
 import { findButton, findLink, findPost, formatThreadRoute, openClient, submitDraft, waitForText } from './client.js'
-import { createAccount, createPost, createRecords, hostUrls, listRecords, waitUntil, waitUntilIndexed } from './network.js'
+import { callXrpc, createAccount, createPost, createRecords, hostUrls, listRecords, viewUrl, waitUntil, waitUntilIndexed } from './network.js'
 
 const POSTS = 'app.bsky.feed.post'
 
@@ -166,4 +166,16 @@ test('a visitor sees a public feed and suggestions', async (t) => {
   })
   assert.equal(await findLink(page, 'Following').count(), 0)
   await page.getByRole('complementary').getByRole('button', { name: 'Follow' }).first().waitFor()
+})
+
+test('finds posts by their words', async (t) => {
+  const author = await createAccount('searchable')
+  await createPost(author, 'Quokkas are marsupials')
+  await waitUntil(async () => assert.equal((await callXrpc(viewUrl, 'app.bsky.feed.searchPosts?q=quokkas')).posts.length, 1))
+  const page = await openClient(t, { route: '#/search' })
+  await page.getByRole('searchbox').fill('quokkas')
+  await findButton(page, 'Search').click()
+  await waitForText(page, 'No account matches')
+  await findLink(page, 'Posts').click()
+  await findPost(page, 'Quokkas are marsupials').waitFor()
 })

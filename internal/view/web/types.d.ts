@@ -8,8 +8,11 @@ interface StrongRef { uri: string; cid: string }
 interface BlobRef { ref?: { $link: string }; cid?: string }
 interface AspectRatio { width: number; height: number }
 
+interface Label { src: string; uri: string; val: string }
+
 interface Profile {
   did: string;
+  labels?: Label[];
   handle: string;
   displayName?: string;
   description?: string;
@@ -48,13 +51,14 @@ interface PostRecord {
   pollUri?: string;
 }
 
-interface QuoteView { uri?: string; cid?: string; author?: Profile; value?: PostRecord; embeds?: EmbedView[]; record?: QuoteView }
+interface QuoteView { $type?: string; labels?: Label[]; uri?: string; cid?: string; author?: Profile; value?: PostRecord; embeds?: EmbedView[]; record?: QuoteView }
 interface EmbedView { images?: { fullsize: string }[]; items?: { fullsize: string }[]; playlist?: string; media?: EmbedView; record?: QuoteView }
 
 interface Post extends StrongRef {
   author: Profile;
   record: PostRecord;
   embed?: EmbedView;
+  labels?: Label[];
   replyCount?: number;
   repostCount?: number;
   likeCount?: number;
@@ -67,7 +71,7 @@ interface Post extends StrongRef {
 
 interface FeedItem { post: Post; reason?: { by?: Profile }; reply?: { parent: Partial<Post> } }
 interface Thread { uri?: string; post?: Post; parent?: Thread; replies?: Thread[] }
-interface Feed { uri: string; displayName: string; description?: string; requiresViewer?: boolean }
+interface Feed { uri: string; did: string; creator: Profile; displayName: string; description?: string; requiresViewer?: boolean }
 
 interface AccountNotification {
   uri: string;
@@ -77,6 +81,15 @@ interface AccountNotification {
   isRead: boolean;
   indexedAt: string;
 }
+
+interface Preferences {
+  mumbleMutesPref?: { dids?: string[] };
+  labelersPref?: { labelers: { did: string }[] };
+  savedFeedsPrefV2?: { items: { id: string; type: string; value: string; pinned: boolean }[] };
+}
+
+/** A host is skipped while the user has chosen to read without it. */
+type HostState = 'answering' | 'silent' | 'skipped';
 
 interface Session {
   hostUrl: string;

@@ -16,6 +16,7 @@ import (
 
 	"github.com/klauspost/compress/gzhttp"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
@@ -40,6 +41,9 @@ type Config struct {
 	DirectoryURL string `json:"directoryUrl"`
 	// HostURLs are offered at sign-up. The default is the hosts of recently active accounts.
 	HostURLs []string `json:"hostUrls,omitempty"`
+	// Labelers and DefaultLabelers are those that the view follows.
+	Labelers        []ids.DID `json:"labelers,omitempty"`
+	DefaultLabelers []ids.DID `json:"defaultLabelers,omitempty"`
 }
 
 // assetSet describes the embedded files.

@@ -1,7 +1,9 @@
 // The entry point: connects the pages, the router and the shell.
 
+import { clearStoredAnswers } from './api/outage.js';
 import { refreshHandle, watchAccount } from './api/session.js';
 import { posts, profiles } from './api/store.js';
+import { prefetchHostAnswers } from './api/view.js';
 import { startWithdrawals } from './api/writes.js';
 import { loadAccountPage } from './pages/account.js';
 import { loadEditProfilePage } from './pages/edit-profile.js';
@@ -19,6 +21,8 @@ import { createShell } from './ui/shell.js';
 await resumeAuthorization();
 const shell = createShell();
 watchAccount(() => {
+  clearStoredAnswers();
+  prefetchHostAnswers();
   posts.clear();
   profiles.clear();
   shell.renderAccount();
@@ -28,6 +32,7 @@ addEventListener('staleread', () => showToast('Your last change is saved at your
 addEventListener('accountmoved', () => showToast('Your account has moved to another host. Sign in again.'));
 startWithdrawals();
 refreshHandle();
+prefetchHostAnswers();
 startRouter(shell.main, new Map(Object.entries({
   '': loadFeedPage,
   'feed': loadFeedPage,

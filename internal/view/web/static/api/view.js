@@ -1,73 +1,78 @@
 // Reads from the view that served the page. It receives only service tokens, each valid for one query method.
 
 import { config } from './config.js';
+import { isReadingAsVisitor } from './outage.js';
+import { loadPreferences } from './preferences.js';
 import { callHost, endSessionIfMoved, getSession } from './session.js';
-import { XrpcError, callXrpc, hasErrorCode } from './xrpc.js';
+import { discardToken, getServiceToken, prefetchToken } from './tokens.js';
+import { XrpcError, callXrpc, hasErrorCode, readJson, sendXrpc } from './xrpc.js';
 
-const TOKEN_LIFETIME_SECONDS = 1800;
-const TOKEN_TIMEOUT_MS = 10_000;
 const MIN_REV_TIMEOUT_MS = 3000;
 /** Reads stop requiring a write after this time, so a view that never receives it does not delay each one. */
 const MIN_REV_LIFETIME_MS = 5 * 60_000;
+const POSITION_KEY = 'mumble.position';
 
-/** @type {Map<string, Promise<string | undefined>>} By DID and method. */
-const tokens = new Map();
 /** @type {Promise<Feed[]> | undefined} */
 let feeds;
 
-/** Returns undefined if the session has ended. @param {string} key @param {string} nsid */
-function getServiceToken(key, nsid) {
-  if (!tokens.has(key)) {
-    const parameters = { aud: config.viewDid, lxm: nsid, exp: Math.floor(Date.now() / 1000) + TOKEN_LIFETIME_SECONDS };
-    tokens.set(key, callHost('com.atproto.server.getServiceAuth', { parameters, timeoutMs: TOKEN_TIMEOUT_MS }).then(
-      ({ token }) => token,
-      (cause) => {
-        tokens.delete(key);
-        if (!getSession()) return undefined;
-        throw new Error(`Your host did not confirm who you are, so your blocks cannot be applied. Try again, or sign out to read without them. ${cause.message}`, { cause });
-      },
-    ));
-  }
-  return tokens.get(key);
+/** Lets the feeds open even if the host stops answering before their first read. */
+export function prefetchHostAnswers() {
+  for (const lxm of ['app.bsky.feed.getTimeline', 'app.bsky.feed.getFeed']) prefetchToken({ aud: config.viewDid, lxm });
+  loadPreferences().catch(() => {}); // A page that needs them reports the failure.
 }
 
-/** Sends a read that reflects the user's last write, or else emits "staleread". @param {(headers: Record<string, string>) => Promise<any>} send */
-async function readOwnWrites(send) {
+/**
+ * Sends a read that reflects the user's last write and is not older than this tab's last response.
+ * If the view cannot promise that, it reads what the view has, and emits "staleread" unless that includes the write.
+ * @param {(headers: Record<string, string>) => Promise<Response>} send
+ */
+async function readMonotonically(send) {
   const { did, lastWrite } = getSession() ?? {};
-  if (lastWrite && Date.now() - lastWrite.timeMs < MIN_REV_LIFETIME_MS) {
-    try {
-      return await send({ 'Mumble-Min-Rev': `${did}=${lastWrite.rev}`, 'Mumble-Min-Rev-Timeout-Ms': String(MIN_REV_TIMEOUT_MS) });
-    } catch (error) {
-      if (!hasErrorCode(error, 'NotYet')) throw error;
-      dispatchEvent(new Event('staleread'));
-    }
+  const position = sessionStorage.getItem(POSITION_KEY);
+  const minRev = lastWrite && Date.now() - lastWrite.timeMs < MIN_REV_LIFETIME_MS ? lastWrite.rev : '';
+  try {
+    const response = await send({
+      ...(position && { 'Mumble-Min-Position': position }),
+      ...(minRev && { 'Mumble-Min-Rev': `${did}=${minRev}`, 'Mumble-Min-Rev-Timeout-Ms': String(MIN_REV_TIMEOUT_MS) }),
+    });
+    sessionStorage.setItem(POSITION_KEY, response.headers.get('Mumble-Position') ?? '');
+    return response;
+  } catch (error) {
+    if (!(position || minRev) || !hasErrorCode(error, 'NotYet', 'ServiceUnavailable')) throw error;
   }
-  return send({});
+  const response = await send({});
+  if ((response.headers.get('Atproto-Repo-Rev') ?? '') < minRev) dispatchEvent(new Event('staleread'));
+  return response;
 }
 
-/** @param {string} nsid @param {QueryParameters} [parameters] */
-export async function queryView(nsid, parameters) {
-  const session = getSession();
-  if (!session) return callXrpc(location.origin, nsid, { parameters });
-  const key = `${session.did} ${nsid}`;
+/** Without this header, the view applies its default labelers. @returns {Promise<Record<string, string>>} */
+async function formatLabelerHeader() {
+  const subscriptions = config.labelers && (await loadPreferences()).labelersPref?.labelers;
+  if (!subscriptions?.length) return {};
+  return { 'atproto-accept-labelers': [...(config.defaultLabelers ?? []).map((did) => `${did};redact`), ...subscriptions.map(({ did }) => did)].join() };
+}
+
+/** @param {string} nsid @param {QueryParameters} [parameters] @param {string} [generatorDid] The service of a custom feed, which the view passes the token to. */
+export async function queryView(nsid, parameters, generatorDid) {
+  const scope = generatorDid ? { aud: generatorDid, lxm: 'app.bsky.feed.getFeedSkeleton' } : { aud: config.viewDid, lxm: nsid };
   const send = async () => {
-    const token = await getServiceToken(key, nsid);
-    return readOwnWrites((headers) => callXrpc(location.origin, nsid, { parameters, token, headers }));
+    const [token, labelerHeader] = await Promise.all([getServiceToken(scope), formatLabelerHeader()]);
+    return readJson(await readMonotonically((headers) => sendXrpc(location.origin, nsid, { parameters, token, headers: { ...headers, ...labelerHeader } })));
   };
   try {
     return await send();
   } catch (error) {
     if (!(error instanceof XrpcError && error.status === 401)) throw error;
     // The token has expired, or the account's key has changed.
-    tokens.delete(key);
+    discardToken(scope);
     await endSessionIfMoved(error);
     return send();
   }
 }
 
 /** Calls this view through the host's proxy. @param {string} nsid @param {import('./xrpc.js').RequestOptions} [options] */
-export function callThroughHost(nsid, options) {
-  return callHost(nsid, { ...options, headers: { 'atproto-proxy': `${config.viewDid}#bsky_appview` } });
+export async function callThroughHost(nsid, options) {
+  return callHost(nsid, { ...options, headers: { 'atproto-proxy': `${config.viewDid}#bsky_appview`, ...(await formatLabelerHeader()) } });
 }
 
 /** The host stores the read state of notifications. @param {string} method @param {import('./xrpc.js').RequestOptions} [options] */
@@ -82,7 +87,7 @@ export async function listFeeds() {
     feeds = undefined;
     throw error;
   });
-  return allFeeds.filter((feed) => !feed.requiresViewer || getSession());
+  return allFeeds.filter((feed) => !feed.requiresViewer || !isReadingAsVisitor());
 }
 
 /** @param {number} limit @returns {Promise<Profile[]>} */

@@ -8,10 +8,11 @@ import { createElement } from '../ui/dom.js';
 import { renderButton } from '../ui/feedback.js';
 import { renderFacts } from '../ui/format.js';
 import { loadBlocksPage, loadDeactivationPage, loadHandlePage, loadMutesPage, loadRecoveryKeyPage } from './account-settings.js';
+import { loadLabelersPage } from './labelers.js';
 import { loadMovePage } from './move.js';
 
 const SUBPAGES = new Map(Object.entries({
-  'blocks': loadBlocksPage, 'mutes': loadMutesPage, 'handle': loadHandlePage,
+  'blocks': loadBlocksPage, 'mutes': loadMutesPage, 'labelers': loadLabelersPage, 'handle': loadHandlePage,
   'recovery-key': loadRecoveryKeyPage, 'move': loadMovePage, 'deactivation': loadDeactivationPage,
 }));
 
@@ -53,9 +54,10 @@ function loadOverview() {
         renderSubpageLink('handle', 'Change handle'),
         renderSubpageLink('recovery-key', 'Recovery key'),
         renderSubpageLink('move', getDestination() ? 'Continue the move' : 'Move to another host')),
-      ...renderSection('Other accounts', 'Blocks are public, and hide each of the two accounts from the other. Mutes are private, and only hide posts from you.',
+      ...renderSection('Other accounts', 'Blocks are public, and hide each of the two accounts from the other. Mutes are private, and only hide posts from you. Labelers mark posts and accounts.',
         renderSubpageLink('blocks', 'Blocked accounts'),
-        renderSubpageLink('mutes', 'Muted accounts')),
+        renderSubpageLink('mutes', 'Muted accounts'),
+        renderSubpageLink('labelers', 'Labelers')),
       ...renderSection('Your data', 'Your repository is one signed file with every post, like and follow. A backup also has your images, videos and preferences.',
         renderButton('Download backup', downloadBackup, 'tinted'),
         renderButton('Download repository', async () => saveFile(`${handle}.car`, await fetchRepository()), 'tinted')),

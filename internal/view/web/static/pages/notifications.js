@@ -5,6 +5,7 @@ import { mergeProfile, renderActorLink, renderAvatar } from '../ui/actor.js';
 import { createElement } from '../ui/dom.js';
 import { renderTime } from '../ui/format.js';
 import { PAGE_LENGTH, loadList, renderItems } from '../ui/list.js';
+import { hasWarning } from '../ui/moderation.js';
 import { renderPost } from '../ui/post.js';
 import { formatPostRoute } from '../ui/router.js';
 import { updateUnreadBadge } from '../ui/shell.js';
@@ -38,7 +39,7 @@ function renderNotification(notification, posts) {
     renderAvatar(author),
     createElement('div', { class: 'row-body' },
       createElement('div', { class: 'byline' }, renderActorLink(author), createElement('span', { class: 'muted' }, renderTime(indexedAt))),
-      post && createElement('a', { class: 'text muted', dir: 'auto', href: formatPostRoute(post.uri) }, post.record.text || 'Open the post')));
+      post && createElement('a', { class: 'text muted', dir: 'auto', href: formatPostRoute(post.uri) }, (!hasWarning(post.labels) && post.record.text) || 'Open the post')));
 }
 
 /** @param {string} [cursor] */

@@ -6,6 +6,7 @@ import { profiles } from '../api/store.js';
 import { parseWebUrl } from '../api/syntax.js';
 import { createElement, setChildren } from './dom.js';
 import { renderButton } from './feedback.js';
+import { hasWarning, renderLabels } from './moderation.js';
 import { formatRoute } from './router.js';
 import { renderToggle, runSignedIn } from './toggle.js';
 /** @import { Entity } from '../api/store.js' */
@@ -25,7 +26,7 @@ export function formatHandle({ handle }) {
 
 /** Every kind of profile view has these fields, so their absence means that they were removed. @param {Profile} actor */
 export function mergeProfile(actor) {
-  return profiles.mergeValue({ displayName: undefined, avatar: undefined, ...actor });
+  return profiles.mergeValue({ displayName: undefined, avatar: undefined, labels: undefined, ...actor });
 }
 
 /** Gives element a hue that depends only on did. @param {HTMLElement} element @param {string} did */
@@ -40,7 +41,7 @@ export function renderAvatar(profile) {
   // The name beside it is the same link, so keyboards and screen readers skip this one.
   const link = createElement('a', { class: 'avatar', href: formatRoute('profile', did), tabindex: -1, 'aria-hidden': 'true' });
   return profile.bindElement(applyAccountHue(link, did), (actor) => {
-    const src = parseWebUrl(actor.avatar)?.href;
+    const src = !hasWarning(actor.labels) && parseWebUrl(actor.avatar)?.href;
     if (!src) setChildren(link, [...getDisplayName(actor)][0].toUpperCase());
     else if (src !== link.querySelector('img')?.src) setChildren(link, createElement('img', { src, alt: '', loading: 'lazy' }));
   });
@@ -109,6 +110,7 @@ export function renderActorRow(actor, renderControl = renderFollowButton) {
     renderAvatar(profile),
     createElement('div', { class: 'row-body' },
       renderActorLink(profile),
+      renderLabels(actor.labels),
       actor.description && createElement('p', { class: 'text', dir: 'auto' }, actor.description)),
     renderControl(profile));
 }

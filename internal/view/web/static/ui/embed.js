@@ -6,6 +6,8 @@ import { formatBlobUrl, getImageOrigin, getQuotedUri } from '../api/syntax.js';
 import { mergeProfile, renderActorLink } from './actor.js';
 import { createElement, setChildren } from './dom.js';
 import { openDialog, renderButton } from './feedback.js';
+import { renderFeedSummary } from './generator.js';
+import { applyLabels } from './moderation.js';
 import { renderExternalLink, renderRichText } from './rich-text.js';
 import { formatPostRoute } from './router.js';
 
@@ -41,15 +43,17 @@ function renderMedia(post) {
 /** @param {Post} post @param {Child} [link] */
 export function renderExcerpt(post, link) {
   const author = profiles.findEntity(post.author.did) ?? mergeProfile(post.author);
-  return createElement('blockquote', { class: 'embed' }, createElement('div', { class: 'byline' }, renderActorLink(author), link), renderRichText(post.record), renderMedia(post));
+  return createElement('blockquote', { class: 'embed' }, createElement('div', { class: 'byline' }, renderActorLink(author), link),
+    ...applyLabels(post, renderRichText(post.record), renderMedia(post)));
 }
 
 const UNAVAILABLE_TEXT = 'The quoted post is not available.';
 
 /** @param {string} uri @param {QuoteView | undefined} view */
 function renderQuote(uri, view) {
+  if (view?.uri === uri && view.$type === 'app.bsky.feed.defs#generatorView') return renderFeedSummary(/** @type {Feed} */ (view), 'embed');
   if (view?.uri !== uri || !view.cid || !view.author || !view.value) return createElement('p', { class: 'embed muted' }, UNAVAILABLE_TEXT);
-  const quoted = { uri, cid: view.cid, author: view.author, record: view.value, embed: view.embeds?.[0] };
+  const quoted = { uri, cid: view.cid, author: view.author, record: view.value, labels: view.labels, embed: view.embeds?.[0] };
   const excerpt = renderExcerpt(quoted, createElement('a', { href: formatPostRoute(uri), 'aria-label': 'Open the quoted post' }, 'Open'));
   return (posts.findEntity(uri) ?? posts.mergeValue(quoted)).bindElement(excerpt, ({ isDeleted }) => isDeleted && setChildren(excerpt, UNAVAILABLE_TEXT));
 }

@@ -12,6 +12,7 @@ import { requestConfirmation, runAction, showToast } from './feedback.js';
 import { formatCount, renderTime } from './format.js';
 import { createIcon } from './icons.js';
 import { renderPlaceholder } from './list.js';
+import { applyLabels, openReportDialog } from './moderation.js';
 import { renderPoll } from './poll.js';
 import { renderProvenance } from './provenance.js';
 import { renderRichText } from './rich-text.js';
@@ -87,7 +88,7 @@ function showAsDeleted(article) {
 /** A click on a post opens its thread, as its time link does for keyboards. @param {MouseEvent} event @param {string} route */
 function openThread(event, route) {
   // The path is fixed at dispatch, so it is complete even if a button has replaced its icon since.
-  const isInteractive = event.composedPath().some((target) => target instanceof Element && target.matches('a, button, video, .provenance, .placeholder'));
+  const isInteractive = event.composedPath().some((target) => target instanceof Element && target.matches('a, button, summary, video, .provenance, .placeholder'));
   if (!isInteractive && !getSelection()?.toString()) location.hash = route;
 }
 
@@ -109,15 +110,15 @@ export function renderPost(post, { context, className = '', hasPoll } = {}) {
       createElement('div', { class: 'byline' },
         renderActorLink(author),
         createElement('a', { class: 'muted', href: route }, createElement('span', { class: 'visually-hidden' }, 'Open thread, '), renderTime(post.record.createdAt))),
-      renderRichText(post.record),
-      pollUri && renderPoll(entity, pollUri),
-      ...renderEmbeds(post),
+      ...applyLabels(post, renderRichText(post.record), pollUri && renderPoll(entity, pollUri), ...renderEmbeds(post)),
       createElement('div', { class: 'actions' },
         renderComposeAction(entity, 'reply', 'Reply', { parent: post }),
         renderReaction(entity, 'repost', 'Repost'),
         renderReaction(entity, 'like', 'Like'),
         renderComposeAction(entity, 'quote', 'Quote', { quoted: post }),
-        post.author.did === getSession()?.did && renderAction('trash', 'Delete post', () => deletePost(post, article)),
+        post.author.did === getSession()?.did
+          ? renderAction('trash', 'Delete post', () => deletePost(post, article))
+          : renderAction('flag', 'Report post', () => runSignedIn(() => openReportDialog(post))),
         renderProvenanceAction(post, author, provenanceRegion)),
       provenanceRegion));
   author.bindElement(article, ({ viewer }) => (article.hidden = !!viewer?.blocking));

@@ -1,5 +1,6 @@
 // The navigation and sidebar around every page.
 
+import { skipHost } from '../api/outage.js';
 import { getSession } from '../api/session.js';
 import { callNotifications, listSuggestions } from '../api/view.js';
 import { renderActorRow } from './actor.js';
@@ -7,7 +8,7 @@ import { openComposer } from './composer.js';
 import { createElement, setChildren } from './dom.js';
 import { renderButton, toastRegion } from './feedback.js';
 import { createIcon } from './icons.js';
-import { formatRoute } from './router.js';
+import { formatRoute, reloadAllPages } from './router.js';
 
 const UNREAD_POLL_INTERVAL_MS = 30_000;
 
@@ -59,6 +60,23 @@ async function renderSidebar(sidebar) {
       `You are reading the view at ${location.host}. Select `, createIcon('shield'), ' on a post to verify its signature in your browser.'));
 }
 
+/** Says that reads wait for the user's host, and offers to read without it. */
+function renderHostNotice() {
+  const notice = createElement('div', { class: 'notice host-notice', 'aria-live': 'polite' });
+  /** @type {HostState} */
+  let shownState = 'answering';
+  addEventListener('hoststate', (event) => {
+    const [previousState, state] = [shownState, /** @type {CustomEvent<HostState>} */ (event).detail];
+    if (state === previousState) return;
+    shownState = state;
+    setChildren(notice,
+      state !== 'answering' && `Your host is not answering.${state === 'skipped' ? ' Your blocks and mutes may not apply.' : ''}`,
+      state === 'silent' && renderButton('Read as a visitor', skipHost, 'small'));
+    if ([previousState, state].includes('skipped')) reloadAllPages();
+  });
+  return notice;
+}
+
 export function createShell() {
   const navigation = createElement('nav', { class: 'navigation', 'aria-label': 'Main' });
   const main = createElement('main', { tabindex: -1 });
@@ -73,7 +91,7 @@ export function createShell() {
     renderSidebar(sidebar);
     updateUnreadBadge();
   };
-  document.body.append(renderButton('Skip to content', () => main.focus(), 'skip-link'), navigation, main, sidebar, toastRegion);
+  document.body.append(renderButton('Skip to content', () => main.focus(), 'skip-link'), navigation, main, sidebar, renderHostNotice(), toastRegion);
   addEventListener('routechange', () => markCurrentLink(navigation));
   setInterval(updateUnreadBadge, UNREAD_POLL_INTERVAL_MS);
   renderAccount();
