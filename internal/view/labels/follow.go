@@ -16,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/identity"
@@ -29,9 +30,10 @@ const (
 	// connectionLifetime bounds how long a superseded key or URL stays in use.
 	connectionLifetime = 10 * time.Minute
 	// The protocol does not mark the end of the history. A stream is taken to have reached it once it has
-	// been silent for catchUpSilence, or has delivered a label that was created after the connection.
-	catchUpSilence               = time.Second
-	minRetryDelay, maxRetryDelay = 100 * time.Millisecond, 10 * time.Second
+	// been silent, for longer in the first backfill, or has delivered a label that was created during the connection.
+	backfillSilence, resumeSilence = 5 * time.Second, time.Second
+	maxClockSkew                   = 5 * time.Minute
+	minRetryDelay, maxRetryDelay   = 100 * time.Millisecond, 10 * time.Second
 	// labelsPerTurn take about a millisecond to verify.
 	labelsPerTurn = 32
 )
@@ -45,12 +47,20 @@ type labeler struct {
 	resolver *identity.Resolver
 	// isStarting is true until the first connection of this process has caught up or ended.
 	isStarting atomic.Bool
-	connected  prometheus.Gauge
-	results    *prometheus.CounterVec
+	// isFull is true while the stream is stopped at the size limit.
+	isFull    atomic.Bool
+	connected prometheus.Gauge
+	results   *prometheus.CounterVec
 
 	// Only run uses these fields.
 	service     identity.Service
 	resolutions *rate.Limiter
+}
+
+// isComplete reports whether the node has every label up to its cursor, and can receive more.
+func (l *labeler) isComplete() bool {
+	stored := l.progress.Load()
+	return stored.HasCaughtUp && !stored.HasGap && !l.isFull.Load()
 }
 
 // run reconnects until ctx is canceled.
@@ -61,7 +71,7 @@ func (l *labeler) run(ctx context.Context) {
 		l.isStarting.Store(false)
 		l.connected.Set(0)
 		if errors.Is(err, errTableFull) {
-			err = errors.Join(err, l.applyLabels(nil, l.progress.Load().Cursor, false))
+			l.isFull.Store(true)
 		}
 		if ctx.Err() == nil && time.Since(start) < connectionLifetime {
 			l.logger.Warn("label stream failed", "error", err)
@@ -81,7 +91,7 @@ func (l *labeler) resolveService(ctx context.Context) error {
 	if err := l.resolutions.Wait(ctx); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+	ctx, cancel := activetime.WithTimeout(ctx, resolveTimeout)
 	defer cancel()
 	service, err := l.resolver.ResolveService(ctx, l.did, "atproto_labeler")
 	if l.service = service; err == nil && !service.LabelKey.Defined() {
@@ -112,7 +122,10 @@ func (l *labeler) followStream(ctx context.Context) error {
 		OnConnect: func(*stream.Window) { _ = sendBatch(nil) }, // The next read reports a cancellation.
 	}
 	reader.Go(func() { ended <- stream.Subscribe(ctx, l.node.Network, request, sendBatch) })
-	for silence := (<-chan time.Time)(nil); ; {
+	var silence <-chan struct{} // Nil before the connection, and once it has caught up.
+	stopSilence, hasCaughtUp := context.CancelFunc(func() {}), false
+	defer func() { stopSilence() }()
+	for {
 		select {
 		case err := <-ended:
 			return err
@@ -122,24 +135,36 @@ func (l *labeler) followStream(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			if silence = time.After(catchUpSilence); lastCreatedAt < connectedAt {
+			if stopSilence(); !hasCaughtUp && (lastCreatedAt < connectedAt || lastCreatedAt > l.node.Now().Add(maxClockSkew).UnixMicro()) {
+				silence, stopSilence = l.startSilenceTimer()
 				continue
 			}
 		case <-silence:
 		}
-		if stored := l.progress.Load(); !stored.HasCaughtUp {
-			if err := l.applyLabels(nil, stored.Cursor, true); err != nil {
+		if state := l.progress.Load().streamState; !state.HasCaughtUp {
+			state.HasCaughtUp = true
+			if err := l.applyLabels(nil, state); err != nil {
 				return err
 			}
 		}
+		silence, hasCaughtUp = nil, true
 		l.isStarting.Store(false)
 	}
 }
 
+func (l *labeler) startSilenceTimer() (elapsed <-chan struct{}, stop context.CancelFunc) {
+	duration := backfillSilence
+	if l.progress.Load().HasCaughtUp {
+		duration = resumeSilence
+	}
+	ctx, stop := activetime.WithTimeout(context.Background(), duration)
+	return ctx.Done(), stop
+}
+
 // applyFrames returns the creation time of the last valid label, or zero.
 func (l *labeler) applyFrames(ctx context.Context, frames [][]byte) (lastCreatedAt int64, err error) {
-	stored := l.progress.Load()
-	encoded, cursor, streamErr := l.decodeFrames(frames, stored.Cursor)
+	next := l.progress.Load().streamState
+	encoded, streamErr := l.decodeFrames(frames, &next)
 	// Frames that span a rotation have signatures by the key before it and the key after it.
 	keys := []signing.PublicKey{l.service.LabelKey}
 	for chunk := range slices.Chunk(encoded, labelsPerTurn) {
@@ -152,7 +177,7 @@ func (l *labeler) applyFrames(ctx context.Context, frames [][]byte) (lastCreated
 			}
 		}
 		if err == nil {
-			err = l.applyLabels(valid, stored.Cursor, stored.HasCaughtUp)
+			err = l.applyLabels(valid, l.progress.Load().streamState)
 		}
 		if err != nil {
 			return 0, err
@@ -164,11 +189,14 @@ func (l *labeler) applyFrames(ctx context.Context, frames [][]byte) (lastCreated
 		l.results.WithLabelValues("bad_signature").Add(float64(forgedCount))
 		l.results.WithLabelValues("malformed").Add(float64(len(chunk) - len(valid) - forgedCount))
 	}
-	return lastCreatedAt, errors.Join(l.applyLabels(nil, cursor, stored.HasCaughtUp), streamErr)
+	if len(encoded) > 0 {
+		l.isFull.Store(false)
+	}
+	return lastCreatedAt, errors.Join(l.applyLabels(nil, next), streamErr)
 }
 
-// decodeFrames returns the labels in frames, and the cursor that follows them. Both are valid with an error, which is the stream's own.
-func (l *labeler) decodeFrames(frames [][]byte, cursor int64) (labels []dagcbor.Value, nextCursor int64, err error) {
+// decodeFrames returns the labels in frames, and advances state past them. It does both also if it returns the stream's error.
+func (l *labeler) decodeFrames(frames [][]byte, state *streamState) (labels []dagcbor.Value, err error) {
 	for _, frame := range frames {
 		reader := dagcbor.NewReader(frame)
 		header, body := reader.ReadValue(), reader.ReadValue()
@@ -177,16 +205,17 @@ func (l *labeler) decodeFrames(frames [][]byte, cursor int64) (labels []dagcbor.
 			l.results.WithLabelValues("malformed").Inc()
 		case header.Get("op").Int() == -1:
 			if body.Get("error").Text() == "FutureCursor" { // The labeler has renumbered its stream, and a replay is harmless.
-				cursor = 0
+				state.Cursor = 0
 			}
-			return labels, cursor, fmt.Errorf("the labeler sent the error %.100q: %.300q", body.Get("error").Text(), body.Get("message").Text())
+			return labels, fmt.Errorf("the labeler sent the error %.100q: %.300q", body.Get("error").Text(), body.Get("message").Text())
 		case header.Get("t").Text() == "#labels":
-			labels, cursor = slices.AppendSeq(labels, body.Get("labels").Items()), max(body.Get("seq").Int(), 0)
-		case body.Get("name").Text() == "OutdatedCursor" && cursor > 0:
-			l.logger.Warn("labels are missing, because the labeler no longer has the cursor", "cursor", cursor)
+			labels, state.Cursor = slices.AppendSeq(labels, body.Get("labels").Items()), max(body.Get("seq").Int(), 0)
+		case body.Get("name").Text() == "OutdatedCursor" && state.Cursor > 0:
+			state.HasGap = true
+			l.logger.Warn("labels are missing, because the labeler no longer has the cursor", "cursor", state.Cursor)
 		}
 	}
-	return labels, cursor, nil
+	return labels, nil
 }
 
 // verifyLabels returns the labels that the first or the last of keys signed, and the number of other well-formed ones.

@@ -113,7 +113,7 @@ func (s *Set) selectSources(dids []string) (sources []*labeler, err error) {
 		if len(dids) > 0 && !slices.Contains(dids, string(l.did)) {
 			continue
 		}
-		if !l.progress.Load().HasCaughtUp {
+		if !l.isComplete() {
 			return nil, xrpc.Unavailable("this node has not received all labels of %s; parameter \"sources\" can select other labelers", l.did)
 		}
 		sources = append(sources, l)

@@ -52,7 +52,7 @@ func (s *Set) Select(header http.Header) (*Selection, error) {
 	var elements []string
 	for _, chosen := range choices {
 		switch {
-		case !chosen.progress.Load().HasCaughtUp:
+		case !chosen.isComplete():
 		case chosen.redacts:
 			elements = append(elements, string(chosen.did)+";redact")
 		default:

@@ -28,7 +28,7 @@ import (
 const (
 	// DefaultMaxBytes holds about ten million labels.
 	DefaultMaxBytes = 4 << 30
-	// maxStartDelay bounds how long labelers delay the readiness of a node.
+	// maxStartDelay bounds how long a node that has the history of its default labelers stays unready.
 	maxStartDelay = 30 * time.Second
 )
 
@@ -78,6 +78,12 @@ func (l *labeler) registerMetrics() {
 	factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"labeler": string(l.did)}, l.node.Metrics))
 	l.connected = factory.NewGauge(prometheus.GaugeOpts{Name: "labels_connected", Help: "1 while the labeler's stream is open."})
 	l.results = factory.NewCounterVec(prometheus.CounterOpts{Name: "labels_received_total", Help: "Labels received, by the result of their verification."}, []string{"result"})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "labels_incomplete", Help: "1 before the first backfill has ended, at the size limit, and after a gap in the stream."}, func() float64 {
+		if l.isComplete() {
+			return 0
+		}
+		return 1
+	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "labels_stored_bytes", Help: "Size of the labeler's labels, before compression."},
 		func() float64 { return float64(l.progress.Load().ByteCount) })
 }
@@ -100,8 +106,14 @@ func (s *Set) Run(ctx context.Context) error {
 	return nil
 }
 
-// Ready keeps readers from a node that is still receiving the labels that it missed.
+// Ready keeps readers from a node that is still receiving the labels that it missed. A node that
+// has never had those of a default labeler stays unready, because it would show what the others hide.
 func (s *Set) Ready() error {
+	for _, chosen := range s.defaults {
+		if !chosen.progress.Load().HasCaughtUp {
+			return fmt.Errorf("this node has never received all labels of the default labeler %s", chosen.did)
+		}
+	}
 	for _, l := range s.labelers {
 		if l.isStarting.Load() && time.Since(s.openedAt) < maxStartDelay {
 			return fmt.Errorf("the labels of %s are being fetched", l.did)

@@ -39,10 +39,17 @@ var errTableFull = errors.New("the labels have reached the size limit of one lab
 
 // progress is stored atomically with the labels that it describes.
 type progress struct {
-	Cursor              int64
+	streamState
 	RowCount, ByteCount int64
+}
+
+// streamState says how much of the labeler's stream a table holds.
+type streamState struct {
+	Cursor int64
 	// HasCaughtUp means that the table has held the labeler's whole history at some time.
 	HasCaughtUp bool
+	// HasGap means that the labeler has discarded events before this node received them.
+	HasGap bool
 }
 
 // table holds the latest label of one labeler for each URI and value. It keeps negations and expired
@@ -100,13 +107,13 @@ func (t *table) buildFilter() error {
 	return err
 }
 
-// applyLabels stores verified labels and the cursor that follows them. Of two labels with the same
+// applyLabels stores verified labels and the state that follows them. Of two labels with the same
 // creation time, the later one in the stream holds. Nothing is synced: after a crash, the stream
 // delivers the lost labels again.
-func (t *table) applyLabels(labels []label, cursor int64, hasCaughtUp bool) error {
+func (t *table) applyLabels(labels []label, state streamState) error {
 	batch, next, filter := t.db.NewIndexedBatch(), *t.progress.Load(), *t.filter.Load()
 	defer batch.Close()
-	next.Cursor, next.HasCaughtUp = cursor, hasCaughtUp
+	next.streamState = state
 	for _, received := range labels {
 		key := formatKey(received.getURI(), received.Get("val").Text())
 		stored, isFound, err := store.Get(batch, key)

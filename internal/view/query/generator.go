@@ -60,8 +60,7 @@ func (x *exchange) getFeed() error {
 		return err
 	}
 	if x.generator.skeleton != nil {
-		x.call.AppendSkeleton(x.generator.skeleton)
-		return nil
+		return x.call.AppendSkeleton(x.generator.skeleton)
 	}
 	request := feedgen.Request{Feed: uri, Cursor: x.call.Params.Get("cursor"), Limit: limit, Header: http.Header{"Accept-Language": x.request.header["Accept-Language"]}}
 	// A token for this view would let the generator read here as the viewer.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -106,6 +107,7 @@ func TestFailuresOfAGeneratorAreNotEmptyFeeds(t *testing.T) {
 		{object{}, 502, "InvalidFeedResponse"},
 		{object{"feed": "text"}, 502, "InvalidFeedResponse"},
 		{object{"feed": []any{}, "cursor": strings.Repeat("a", feedgen.MaxResponseBytes)}, 502, "InvalidFeedResponse"},
+		{object{"feed": slices.Repeat([]object{{"post": createPost(alice, strings.Repeat(`"`, 60_000))}}, 50)}, 400, "InvalidRequest"},
 		{xrpc.Unavailable("down"), 502, "UpstreamFailure"},
 		{xrpc.NewError(401, "AuthRequired", "sign in"), 401, "AuthRequired"},
 	} {

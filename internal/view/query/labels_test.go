@@ -217,7 +217,7 @@ func TestIncompleteLabelersAreNotReportedAsApplied(t *testing.T) {
 	network, healthy, down, flooding := querytest.NewNetwork(t, 1, bsky.Indexes()), labeltest.Start(t), labeltest.Start(t), labeltest.Start(t)
 	post := createPost(network.CreateAccount("alice"), "a")
 	down.SetDown(true)
-	config := &labels.Config{DefaultLabelers: []ids.DID{healthy.DID, down.DID, flooding.DID}, MaxBytes: 10_000}
+	config := &labels.Config{DefaultLabelers: []ids.DID{healthy.DID, flooding.DID}, Labelers: []ids.DID{down.DID}, MaxBytes: 10_000}
 	instance, client := startLabelingNode(t, network, config)
 	for index := range 100 {
 		flooding.Publish(flooding.SignLabel(post+strconv.Itoa(index), "spam"))
@@ -237,6 +237,26 @@ func TestIncompleteLabelersAreNotReportedAsApplied(t *testing.T) {
 	instance.Restart()
 	waitForLabels(client, post, "a", "last")
 	expectEqual(t, "labels below a higher limit", len(client.ListAll(queryLabels, "labels", 30, "uriPatterns", "*", "sources", string(flooding.DID))), 101)
+
+	healthy.Publish(healthy.SignLabel(post, "b"))
+	waitForLabels(client, post, "a", "b", "last")
+	healthy.ReportOutdatedCursor()
+	daemontest.WaitUntil(t, "the gap is reported", func() error {
+		if status := client.Send(queryLabels, "uriPatterns", post, "sources", string(healthy.DID)).Status; status != 503 {
+			return fmt.Errorf("status is %d", status)
+		}
+		return nil
+	})
+
+	config.DefaultLabelers, config.Labelers = config.Labelers, nil
+	if err := errors.Join(instance.Stop(), instance.TryStart()); err != nil {
+		t.Fatal(err)
+	}
+	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		expectEqual(t, "readiness without any label of a default labeler", instance.Service.Set.Ready() == nil, false)
+	}
+	down.SetDown(false)
+	instance.WaitUntilReady()
 }
 
 func TestLabelerServicesOmitInvalidPolicies(t *testing.T) {

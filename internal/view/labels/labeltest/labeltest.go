@@ -107,9 +107,20 @@ func (l *Labeler) Publish(labels ...any) {
 	defer l.mu.Unlock()
 	frame := l.encode(object{"op": 1, "t": "#labels"}, object{"seq": len(l.frames) + 1, "labels": labels})
 	l.frames = append(l.frames, frame)
+	l.broadcastFrame(frame)
+}
+
+func (l *Labeler) broadcastFrame(frame []byte) {
 	for _, connection := range l.connections {
 		_ = wsutil.WriteServerBinary(connection, frame) // The subscriber may have left.
 	}
+}
+
+// ReportOutdatedCursor tells the subscribers that they have missed events.
+func (l *Labeler) ReportOutdatedCursor() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.broadcastFrame(l.encode(object{"op": 1, "t": "#info"}, object{"name": "OutdatedCursor"}))
 }
 
 // RotateKey replaces the key in the DID document.

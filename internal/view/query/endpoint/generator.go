@@ -40,9 +40,12 @@ func (c *Call) AppendGeneratorStatus(uri string, status *feedgen.Status) {
 }
 
 // AppendSkeleton appends the output of getFeed, with the items of skeleton that the viewer may see.
-func (c *Call) AppendSkeleton(skeleton *feedgen.Skeleton) {
+func (c *Call) AppendSkeleton(skeleton *feedgen.Skeleton) error {
 	c.Append(`{"feed":[`)
 	for index := range skeleton.Feed {
+		if len(c.Body) > maxPageBytes { // The generator's cursor cannot resume within its page.
+			return xrpc.InvalidRequest("this page of the feed exceeds %d bytes; request a \"limit\" of at most %d", maxPageBytes, index)
+		}
 		item := &skeleton.Feed[index]
 		if !bsky.IsPostURI(item.Post) || !c.openSkeletonItem(item) {
 			continue
@@ -59,6 +62,7 @@ func (c *Call) AppendSkeleton(skeleton *feedgen.Skeleton) {
 		c.AppendString(`,"cursor":`, skeleton.Cursor)
 	}
 	c.Append("}")
+	return nil
 }
 
 // openSkeletonItem is OpenFeedViewPost with the item's reason. It returns false if it appends nothing.
