@@ -190,6 +190,8 @@ test('a reply below a deleted one shows the root, and an account that is gone ha
   await writeElsewhere(account, 'deleteRecord', { collection: POSTS, rkey: middle.uri.split('/').at(-1) })
   const page = await openClient(t, { route: formatThreadRoute(leaf) })
   await findPost(page, 'Thread root').waitFor()
+  await page.evaluate((route) => (location.hash = route), formatThreadRoute(root))
+  await waitForText(page.locator('.replies'), 'Leaf')
   await alterResponses(page, 'app.bsky.graph.getFollows', ({ follows }) => follows.push({ did: `did:plc:${'a'.repeat(24)}`, handle: 'handle.invalid' }))
   await page.evaluate((did) => (location.hash = `#/graph/${did}/follows`), account.did)
   await waitForText(page.locator('main'), 'Unknown account')

@@ -70,7 +70,7 @@ interface Post extends StrongRef {
 }
 
 interface FeedItem { post: Post; reason?: { by?: Profile }; reply?: { parent: Partial<Post> } }
-interface Thread { uri?: string; post?: Post; parent?: Thread; replies?: Thread[] }
+interface Thread { uri?: string; post?: Post; parent?: Thread; replies?: Thread[]; detachedReplies?: Thread[] }
 interface Feed { uri: string; did: string; creator: Profile; displayName: string; description?: string; requiresViewer?: boolean }
 
 interface AccountNotification {

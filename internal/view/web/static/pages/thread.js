@@ -33,6 +33,12 @@ function renderReply(thread, mutes) {
       hasMore && createElement('a', { class: 'caption', href: formatPostRoute(post.uri) }, 'Show more replies')));
 }
 
+/** Puts the replies whose parent is deleted below one placeholder for each such parent. @param {Thread} thread @returns {Thread[]} */
+function groupDetachedReplies({ detachedReplies = [] }) {
+  const parentUris = new Set(detachedReplies.map(({ parent }) => parent?.uri));
+  return [...parentUris].map((uri) => ({ uri, replies: detachedReplies.filter(({ parent }) => parent?.uri === uri) }));
+}
+
 /** Returns the oldest first. @param {Thread} thread @returns {Thread[]} */
 function listAncestors({ parent }) {
   return parent ? [...listAncestors(parent), parent] : [];
@@ -61,7 +67,8 @@ export async function loadThreadPage([actor, rkey]) {
   const mutes = await loadMutes();
   const replyList = await loadList(async (cursor) => {
     const page = cursor ? await fetchThread(cursor) : firstPage;
-    return { elements: renderItems(page.thread.replies ?? [], (reply) => renderReply(reply, mutes)), cursor: page.cursor };
+    const replies = [...(page.thread.replies ?? []), ...groupDetachedReplies(page.thread)];
+    return { elements: renderItems(replies, (reply) => renderReply(reply, mutes)), cursor: page.cursor };
   }, 'No replies yet.');
   const { thread } = firstPage;
   const ancestors = renderItems(await fetchAncestors(thread), (ancestor) => renderThreadPost(ancestor, 'ancestor'));
