@@ -15,7 +15,8 @@ func TestReferenceClientSignsInThroughABrowser(t *testing.T) {
 		t.Fatalf("type check: %v", err)
 	}
 	topology := cluster.DefaultTopology()
-	topology.Hosts, topology.HostReplicas, topology.Relays, topology.Views, topology.ViewPartitions = 1, 3, 1, 1, 2
+	topology.Hosts, topology.HostReplicas, topology.Relays, topology.Views = 1, 3, 1, 1
+	topology.ViewPartitions, topology.ViewReplicas = 2, 3
 	network := clustertest.Start(t, topology)
 	command := nodejs.NewCommand(t, "test/oauth", "../../scripts/with-chromium", "node", "--test", "--test-reporter=spec", "--test-force-exit")
 	command.Env = append(os.Environ(), "MUMBLE_CLUSTER="+network.ManifestPath)
