@@ -34,9 +34,9 @@ func (g *ingestion) receiveFrames(ctx context.Context, src *source, frames [][]b
 	}
 	ticket := g.mirror.StartBarrier()
 	admitted := g.admitFrames(src, &batch, ticket)
-	if len(admitted.live) > 0 {
+	if len(admitted.inputs)+len(admitted.deferred) > 0 {
 		select {
-		case src.barriers <- &pendingBarrier{ticket, admitted.live}:
+		case src.barriers <- &admitted.pendingBarrier:
 		case <-g.ctx.Done(): // Not ctx: inputs without a barrier would block their repositories.
 		}
 	}
@@ -57,7 +57,7 @@ func (g *ingestion) receiveFrames(ctx context.Context, src *source, frames [][]b
 
 // admission is what a source's reader has to do about a batch once it has released core.mu.
 type admission struct {
-	live     []*input // They need the batch's barrier.
+	pendingBarrier
 	isPaused bool
 	penalty  time.Duration
 }
@@ -75,6 +75,7 @@ func (g *ingestion) admitFrames(src *source, batch *receivedFrames, ticket barri
 	// What no input takes over from this receipt is released at the end.
 	unclaimed := receipt{span: src.cursor.openSpan(cursor), source: src, byteCount: batch.byteCount}
 	unclaimed.span.openedAt, unclaimed.span.ticket, src.inputBytes = now, ticket, src.inputBytes+batch.byteCount
+	admitted.ticket, admitted.span = ticket, unclaimed.span
 	duplicateCount := 0
 	for i := range batch.events {
 		event := &batch.events[i]
@@ -96,10 +97,11 @@ func (g *ingestion) admitFrames(src *source, batch *receivedFrames, ticket barri
 			g.releaseIfIdle(entry)
 		case !event.isCommit() || !entry.did.IsPLC() || !g.shouldDefer(src, entry, event):
 			if in := (&input{peekedEvent: *event, source: src, receivedAt: now, entry: entry, receipt: claim, hasPosition: hasPosition}); g.admit(in) {
-				admitted.live = append(admitted.live, in)
+				admitted.inputs = append(admitted.inputs, in)
 			}
 		default:
 			g.deferral.add(entry, newDeferredFrame(event, claim))
+			admitted.deferred = append(admitted.deferred, entry)
 		}
 	}
 	g.finish(unclaimed)
@@ -135,7 +137,7 @@ func (g *ingestion) shouldDefer(src *source, entry *repoEntry, event *peekedEven
 		return true
 	}
 	// Under congestion every commit takes the fair queue, or busy accounts would overtake those that wait there.
-	isCongested := g.verifyQueue.count >= maxLiveQueue || g.output.live.len() >= maxLiveQueue || g.deferral.live.turns.Len() >= liveWorkerCount
+	isCongested := g.verifyQueue.count >= maxLiveQueue || g.output.live.len() >= maxLiveQueue || g.deferral.live.turns.Len() >= maxLiveQueue
 	return g.policy.readsAhead && isCongested
 }
 

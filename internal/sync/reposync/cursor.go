@@ -84,8 +84,9 @@ type cursorSpan struct {
 	value           string // The cursor after its last input.
 	unfinishedCount int
 	// For a stream, when the inputs arrived and the barrier that started then.
-	openedAt time.Time
-	ticket   barrierTicket
+	openedAt         time.Time
+	ticket           barrierTicket
+	hasPassedBarrier bool
 }
 
 // openSpan appends a span. It counts as one unfinished input until the caller finishes it.

@@ -12,15 +12,13 @@ import (
 	"mumble.social/mumble/internal/sync/stream"
 )
 
-// liveWorkerCount workers verify 27,000 commits/s even if each waits 150 ms for its barrier.
-const liveWorkerCount = 128
-
 // deferral holds the commits that are not live, unverified, and feeds them to the machines as fast as the
 // scheduler and the sink allow: fairly by host, then by account. The stored cursors stay behind them, so
 // they need no durability of their own. core.mu guards it.
 type deferral struct {
 	*core
-	// A repository with deferred frames is in one of these lanes or a prefetcher's, unless a worker has a run of it.
+	// A repository with deferred frames is in one of these lanes or a prefetcher's, unless a worker has a run
+	// of it or its next frame waits for its barrier.
 	live, bulk deferralLane
 }
 
@@ -58,7 +56,7 @@ func (d *deferral) isFull(pending *deferredQueue) bool {
 // scheduleTurn puts an entry with deferred frames in the lane of its next ones.
 func (d *deferral) scheduleTurn(entry *repoEntry) {
 	state := entry.deferred
-	if state.isRunning {
+	if state == nil || state.isRunning {
 		return
 	}
 	state.next = state.selectQueue(time.Now())
@@ -69,12 +67,17 @@ func (d *deferral) scheduleTurn(entry *repoEntry) {
 	}
 	if frame.isAnnounced() {
 		lane = &fetcher.lane
+	} else if !frame.isReady() {
+		lane = nil // No worker may wait for a barrier, or the round trip to the directory would limit the throughput.
 	}
 	if state.turn != nil {
 		if state.lane == lane {
 			return
 		}
 		state.lane.turns.Remove(state.turn)
+	}
+	if state.turn = nil; lane == nil {
+		return
 	}
 	key := scheduler.Key{Tenant: src.url, Account: string(entry.did)}
 	if h := d.hosts.byID[entry.head.Host]; h != nil {
@@ -195,7 +198,7 @@ func (w *deferralWorker) takeRuns() {
 		run := &deferredRun{pending, pending.frames.front().rev}
 		isBulk := w.lane == &w.bulk || entry.unackedOutputs >= maxLiveInputs
 		for pending.frames.len() > 0 && !v.isFull() {
-			if frame := &pending.frames.all()[0]; frame.isAnnounced() || frame.isBulk() && w.lane == &w.live {
+			if frame := &pending.frames.all()[0]; !frame.isReady() || frame.isBulk() && w.lane == &w.live {
 				break
 			}
 			w.addInput(entry, w.removeFrame(pending), isBulk)
@@ -219,7 +222,7 @@ func (w *deferralWorker) addInput(entry *repoEntry, frame deferredFrame, isBulk 
 
 func (w *deferralWorker) deliverBatch(ctx context.Context) error {
 	tasks := w.verifier.tasks
-	unconfirmed, err := w.passBarriers(ctx)
+	unconfirmed, err := w.confirmIdentities(ctx)
 	if err != nil {
 		return err
 	}
@@ -233,9 +236,8 @@ func (w *deferralWorker) deliverBatch(ctx context.Context) error {
 	return nil
 }
 
-// passBarriers waits for the barriers that started when the frames arrived. Unless the backlog is shorter
-// than a round trip to the directory, they have passed already.
-func (w *deferralWorker) passBarriers(ctx context.Context) (map[ids.DID]error, error) {
+// confirmIdentities confirms the DIDs that the barriers of their frames do not cover by themselves.
+func (w *deferralWorker) confirmIdentities(ctx context.Context) (map[ids.DID]error, error) {
 	didsBySpan, unconfirmed := make(map[*cursorSpan][]ids.DID), make(map[ids.DID]error)
 	for _, task := range w.verifier.tasks {
 		span := task.input.receipt.span

@@ -40,6 +40,9 @@ func (f *deferredFrame) isBulk() bool { return stream.IsBulk(f.opCount, f.sizeBy
 // isAnnounced reports whether the frame has yet to be fetched from its relay.
 func (f *deferredFrame) isAnnounced() bool { return f.announcedSeq != 0 && f.data == nil }
 
+// isReady reports whether a worker can deliver the frame without waiting.
+func (f *deferredFrame) isReady() bool { return f.data != nil && f.receipt.span.hasPassedBarrier }
+
 // deferredQueue holds one source's deferred commits of one repository, in order of arrival.
 type deferredQueue struct {
 	source       *source

@@ -140,8 +140,6 @@ func (e *core) startTasks(ctx context.Context, group *errgroup.Group, directoryS
 	for range e.processorCount {
 		e.spawn(e.ingestion.runVerifier)
 		e.spawn(func(ctx context.Context) error { return e.deferral.runWorker(ctx, scheduler.Bulk) })
-	}
-	for range liveWorkerCount {
 		e.spawn(func(ctx context.Context) error { return e.deferral.runWorker(ctx, scheduler.Live) })
 	}
 	e.spawn(func(ctx context.Context) error { return e.directory.followDirectory(ctx, directorySeq) })

@@ -151,7 +151,7 @@ func (g *ingestion) passWebBarriers(ctx context.Context, entry *repoEntry) error
 		if len(waiting) == 0 {
 			return nil
 		}
-		if err := g.passBarrier(ctx, pendingBarrier{g.mirror.StartBarrier(), waiting}, []ids.DID{entry.did}); err != nil {
+		if err := g.passBarrier(ctx, pendingBarrier{ticket: g.mirror.StartBarrier(), inputs: waiting}, []ids.DID{entry.did}); err != nil {
 			return err
 		}
 	}
@@ -173,6 +173,10 @@ func (g *ingestion) passBarrier(ctx context.Context, pending pendingBarrier, did
 		if in.entry != nil {
 			g.deliverInputs(in.entry, now)
 		}
+	}
+	for _, entry := range pending.deferred {
+		pending.span.hasPassedBarrier = true
+		g.deferral.scheduleTurn(entry)
 	}
 	if g.verifyQueue.overdueCount > 0 {
 		g.verifierWake.notify()

@@ -78,8 +78,10 @@ func (src *source) hasAppliedBacklog() bool {
 
 // pendingBarrier is the barrier that started after inputs were received.
 type pendingBarrier struct {
-	ticket barrierTicket
-	inputs []*input
+	ticket   barrierTicket
+	inputs   []*input
+	span     *cursorSpan  // Nil for a did:web.
+	deferred []*repoEntry // Those with deferred frames in span.
 }
 
 func (g *ingestion) addSource(sourceURL string, h *host) *source {
