@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"slices"
@@ -28,6 +29,7 @@ const (
 const (
 	MutesType     = "app.bsky.actor.defs#mumbleMutesPref"
 	BookmarksType = "app.bsky.actor.defs#mumbleBookmarksPref"
+	DraftsType    = "app.bsky.actor.defs#mumbleDraftsPref"
 )
 
 // Preferences is the body of getPreferences and putPreferences.
@@ -91,17 +93,15 @@ func (p *Preferences) readItem(itemType string, value any) error {
 	return nil
 }
 
-// writeItem removes the preference of itemType if value has no fields.
+// writeItem stores even an empty value, so that a client's stale copy cannot take its place.
 func (p *Preferences) writeItem(itemType string, value any) error {
 	item := map[string]json.RawMessage{"$type": json.RawMessage(strconv.Quote(itemType))}
-	err := convertJSON(value, &item)
 	if index := p.findItem(itemType); index >= 0 {
-		p.Items = slices.Delete(p.Items, index, index+1)
-	}
-	if len(item) > 1 {
+		p.Items[index] = item
+	} else {
 		p.Items = append(p.Items, item)
 	}
-	return err
+	return convertJSON(value, &item)
 }
 
 func (p *Preferences) deriveViewerState() (derived ViewerState, err error) {
@@ -148,22 +148,28 @@ func (b *Backend) ReadPreference(did ids.DID, itemType string, value any) error 
 
 // UpdatePreference stores what modify makes of an account's preference of itemType.
 func UpdatePreference[Value any](b *Backend, did ids.DID, itemType string, modify func(*Value) error) error {
-	return b.UpdatePreferences(did, func(preferences *Preferences) error {
+	return b.storePreferences(did, func(preferences *Preferences, _ *state.Repo) error {
 		var value Value
-		previous, _ := json.Marshal(preferences) // They were decoded from JSON.
-		if err := cmp.Or(preferences.readItem(itemType, &value), modify(&value), preferences.writeItem(itemType, &value)); err != nil {
-			return err
-		}
-		encoded, err := json.Marshal(preferences)
-		if len(encoded) > max(MaxPreferencesBytes, len(previous)) { // Clients must be able to write back what they read.
-			return xrpc.InvalidRequest("preferences, mutes, bookmarks and drafts would take %d bytes, and the limit is %d", len(encoded), MaxPreferencesBytes)
+		return cmp.Or(preferences.readItem(itemType, &value), modify(&value), preferences.writeItem(itemType, &value))
+	})
+}
+
+// UpdatePreferences stores what modify makes of an account's preferences. Clients write back stale or
+// partial copies, so stored private state is never removed, and replaced only in the import of a deactivated account.
+func (b *Backend) UpdatePreferences(did ids.DID, modify func(*Preferences) error) error {
+	return b.storePreferences(did, func(preferences *Preferences, account *state.Repo) error {
+		stored := Preferences{Items: slices.Clone(preferences.Items)}
+		err := modify(preferences)
+		for _, itemType := range [...]string{MutesType, BookmarksType, DraftsType} {
+			if index := stored.findItem(itemType); index >= 0 && (!account.Deactivated || preferences.findItem(itemType) < 0) {
+				err = cmp.Or(err, preferences.writeItem(itemType, stored.Items[index]))
+			}
 		}
 		return err
 	})
 }
 
-// UpdatePreferences stores what modify makes of an account's preferences.
-func (b *Backend) UpdatePreferences(did ids.DID, modify func(*Preferences) error) error {
+func (b *Backend) storePreferences(did ids.DID, modify func(*Preferences, *state.Repo) error) error {
 	if err := b.Limits.RecordWrites.Take(string(did), 1); err != nil {
 		return err
 	}
@@ -172,7 +178,7 @@ func (b *Backend) UpdatePreferences(did ids.DID, modify func(*Preferences) error
 		if err := b.readJSONRow(state.PreferencesKey(did), &preferences); err != nil {
 			return err
 		}
-		if err := modify(&preferences); err != nil {
+		if err := modify(&preferences, change.Current); err != nil {
 			return err
 		}
 		change.Account = nil
@@ -186,9 +192,16 @@ func setPreferences(command *state.Command, preferences Preferences) error {
 	if err != nil {
 		return err
 	}
-	encoded, err := json.Marshal(preferences)
+	var encoded bytes.Buffer
+	encoder := json.NewEncoder(&encoded)
+	encoder.SetEscapeHTML(false)
+	err = encoder.Encode(preferences)
+	row := bytes.TrimSpace(encoded.Bytes())
+	if len(row) > MaxPreferencesBytes { // Clients must be able to write back what they read.
+		return xrpc.InvalidRequest("preferences, mutes, bookmarks and drafts would take %d bytes, and the limit is %d", len(row), MaxPreferencesBytes)
+	}
 	encodedState, stateErr := json.Marshal(derived)
-	if command.Set(state.PreferencesKey(command.DID), encoded); string(encodedState) == "{}" {
+	if command.Set(state.PreferencesKey(command.DID), row); string(encodedState) == "{}" {
 		command.Delete(buildViewerStateKey(command.DID))
 	} else {
 		command.Set(buildViewerStateKey(command.DID), encodedState)

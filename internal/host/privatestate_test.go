@@ -1,0 +1,26 @@
+package host_test
+
+import "testing"
+
+func TestPutPreferencesReplacesDraftsOnlyInAnImport(t *testing.T) {
+	f := newFixture(t)
+	const put, get = "app.bsky.actor.putPreferences", "app.bsky.actor.getPreferences"
+	putDrafts := func(items ...object) {
+		f.check(f.call(f.alice.Client, put, object{"preferences": []object{{"$type": "app.bsky.actor.defs#mumbleDraftsPref", "items": items}}}))
+	}
+	expectDraftCount := func(expected int) {
+		t.Helper()
+		stored := f.query(f.alice.Client, get, nil)["preferences"].([]any)
+		if len(stored) != 1 || len(stored[0].(object)["items"].([]any)) != expected {
+			t.Fatalf("the preferences are %v, expected %d drafts", stored, expected)
+		}
+	}
+	putDrafts(object{"id": "a"}, object{"id": "b"})
+	putDrafts(object{"id": "a"})
+	expectDraftCount(2)
+	f.check(f.call(f.alice.Client, put, object{"preferences": []object{}}))
+	expectDraftCount(2)
+	f.check(f.call(f.alice.Client, "com.atproto.server.deactivateAccount", object{}))
+	putDrafts(object{"id": "a"})
+	expectDraftCount(1)
+}
