@@ -8,7 +8,7 @@ import { listFeeds, queryView } from '../api/view.js';
 import { parseAtUri } from '../api/syntax.js';
 import { hideWhileMuted } from '../ui/actor.js';
 import { createElement } from '../ui/dom.js';
-import { renderError } from '../ui/feedback.js';
+import { describeError, renderError, showToast } from '../ui/feedback.js';
 import { renderFeedSummary, renderPinButton } from '../ui/generator.js';
 import { PAGE_LENGTH, loadList, renderItems, renderTabs } from '../ui/list.js';
 import { renderFeedItem } from '../ui/post.js';
@@ -43,11 +43,16 @@ export function loadFeedList(nsid, parameters, emptyText, generatorDid) {
   }, emptyText);
 }
 
-/** @returns {Promise<Feed[]>} */
+/** A failure does not hide the timeline. @returns {Promise<Feed[]>} */
 async function listPinnedFeeds() {
   const items = (await loadPreferences()).savedFeedsPrefV2?.items ?? [];
   const feeds = items.filter(({ type, pinned }) => type === 'feed' && pinned).map(({ value }) => value);
-  return feeds.length > 0 ? (await queryView('app.bsky.feed.getFeedGenerators', { feeds })).feeds : [];
+  try {
+    return feeds.length > 0 ? (await queryView('app.bsky.feed.getFeedGenerators', { feeds })).feeds : [];
+  } catch (error) {
+    showToast(`Your pinned feeds cannot be listed. ${describeError(error)}`);
+    return [];
+  }
 }
 
 /** @param {Feed[]} feeds Those of the view. @param {Feed[]} pinnedFeeds @param {string} [currentUri] Undefined for the timeline. */
