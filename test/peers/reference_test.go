@@ -63,6 +63,7 @@ func TestReferenceHostBehindRelayAndView(t *testing.T) {
 	proxied, err := client.Resume(author.Session(), client.Options{AllowStaleReads: true})
 	requireNoError(t, err)
 	waitForNewestPost(t, proxied, post.URI)
+	n.checkFeedsThroughHost(reference.url, author, post.URI)
 
 	requireNoError(t, author.Procedure(t.Context(), "com.atproto.server.deactivateAccount", struct{}{}, nil))
 	waitForNewestPost(t, reader, "")
