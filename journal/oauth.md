@@ -13,7 +13,7 @@ a password session must not become slower. An anonymous request should not cost 
 | Pushed requests | A replicated row; the leader's memory; sealed into `request_uri` | Sealed with JWE. A row lets anyone write to the log, and memory is lost on failover. The row that an approval writes under the PKCE challenge makes the request single-use, and also rejects a reused challenge. |
 | Sessions | A table for OAuth; the existing list | The existing list, so revocation, the limit and password changes are written once. The grant is an immutable row, and so can be cached without invalidation. |
 | Refresh tokens of app passwords | The standard scope; their own | Their own. An old leader would have refreshed the standard one into a full session. |
-| DPoP replay | Replicated; per member with per-member nonces; per member with shared nonces | The last. Replication makes every read a write. Per-member nonces would be exact, but the reference client retries only once, so they fail behind a round-robin proxy. |
+| DPoP replay | Replicated; per member with per-member nonces; per member with shared nonces | At first the last; see below. Replication makes every read a write. Per-member nonces would be exact, but the reference client retries only once, so they fail behind a round-robin proxy. |
 | Permission sets | Resolved at each refresh; at the request | At the request, so that the owner approves what the session gets. An app whose set grows must ask again. |
 | Browser state | A cookie; none | None. The router allows every origin because nothing authenticates by cookie. The price is a password at each approval. |
 
@@ -52,3 +52,20 @@ password with the most sessions.
 An account's own host used to vouch for any `.test` handle. Asking that host which domains it serves would trust the same
 liar. A default domain spells its host's address, as in `localhost-4100.test`, so the owner is derived from the name. For other
 names, such as the reference PDS's `.test`, no owner can be derived. They remain their host's word, on development networks only.
+
+## DPoP replay, second design
+
+With one record per member, a read could be replayed once at each other member, and any proof after a restart.
+
+| Option | Verdict |
+|---|---|
+| Forward every request with a proof to the leader | It would carry all proxied timelines. |
+| Divide proofs among the members by hash | A member that is down fails a third of the requests. |
+| A follower sends only the proof's hash to the leader | Chosen. A read at a follower takes one more round trip to the leader, and a write none. |
+
+The record is in memory, so the nonce includes the random ID of the leader's term: whatever loses the record also ends its nonces. Each
+client then repeats one request after a change of leader. The refusal carries the leader's nonce, because the one that a follower computed
+before waiting through the election would waste the reference client's only retry.
+
+The first version took the term from a lookup by sequence number, which returns 0 beyond the last event. The restart in
+`TestProofIsValidOnceOnAllMembersAndAcrossRestarts` then accepted a replay.

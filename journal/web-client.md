@@ -74,3 +74,23 @@ cause was obvious in the first screenshot.
 
 To check the tests themselves, three faults were introduced together: following redirects, omitting the
 comparison with the signed record, and sending the session token to the directory. Each made its own tests fail.
+
+## Reading while the host hangs
+
+A feed waited 10 s for a service token, and 30 s for the mutes.
+
+| Option | Verdict |
+|---|---|
+| Read anonymously after a second | It shows blocked accounts without asking, whenever the host is merely slow. |
+| Let a request name its viewer without a token | Every input is public, but apps may take the viewer for authenticated. |
+| Store tokens and preferences, and renew them in the background | Chosen. If no token is stored, a notice offers after 1 s to read as a visitor. |
+
+Position tokens cannot be compared, so the client returns that of the last response. Of two concurrent responses it can be the older.
+
+## Why the tests were slow
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The full Chromium starts a renderer for the toolbar of each context | Eight empty contexts took 9.3 s of CPU time, and 3.6 s in the headless shell | The headless shell. The suite went from 257 to 99 s of CPU time and from 160 to 67 s (one run each; the second on a less busy machine). |
+| One lock covered every npm install | By reading: all JavaScript tests waited while `test/peers` compiled SQLite | A lock per directory |
+| Each package first builds the binary | 153 s of CPU time after a change. In one run `interop`, `jetstream` and `oauth` took 262 to 424 s; the OAuth tests themselves take 4.4 s. | None here |
