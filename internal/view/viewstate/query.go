@@ -1,6 +1,10 @@
 package viewstate
 
-import "mumble.social/mumble/internal/atproto/ids"
+import (
+	"sync"
+
+	"mumble.social/mumble/internal/atproto/ids"
+)
 
 // Limits on one call of Partition.Fill. A request above them is refused with ErrInvalidQuery.
 const (
@@ -61,6 +65,14 @@ type Query struct {
 	Path       string
 	Key        string
 	After      Position
+	// Encoding, if set, is shared by the equal queries that are sent to other partitions.
+	Encoding *SharedEncoding
+}
+
+// SharedEncoding holds the wire form of a query, once the client of any partition has needed it.
+type SharedEncoding struct {
+	Once  sync.Once
+	Bytes []byte
 }
 
 // RowCount returns the number of rows that q counts toward MaxFillRows.

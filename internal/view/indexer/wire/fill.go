@@ -1,7 +1,9 @@
 package wire
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 
 	"mumble.social/mumble/internal/view/indexer/compact"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -20,9 +22,18 @@ func (d *Decoder) ReadFeedPosition() viewstate.FeedPosition {
 
 // AppendFillRequest appends the arguments of viewstate.Partition.Fill.
 func AppendFillRequest(dst []byte, minPosition viewstate.FeedPosition, queries []viewstate.Query) []byte {
-	encoder := Encoder{Buffer: dst}
+	const usualQueryBytes = 40
+	encoder := Encoder{Buffer: slices.Grow(dst, len(queries)*usualQueryBytes)}
 	encoder.PutFeedPosition(minPosition)
-	PutList(&encoder, queries, func(e *Encoder, query *viewstate.Query) { e.Buffer = AppendQuery(e.Buffer, query) })
+	PutList(&encoder, queries, func(e *Encoder, query *viewstate.Query) {
+		shared, start := query.Encoding, len(e.Buffer)
+		if shared == nil {
+			e.Buffer = AppendQuery(e.Buffer, query)
+			return
+		}
+		shared.Once.Do(func() { shared.Bytes = bytes.Clone(AppendQuery(e.Buffer, query)[start:]) })
+		e.Buffer = append(e.Buffer, shared.Bytes...)
+	})
 	return encoder.Buffer
 }
 
@@ -130,6 +141,10 @@ func MarkIfUnconfirmed(encoded []byte, query *viewstate.Query, isUnconfirmed fun
 }
 
 func readResult(d *Decoder, query *viewstate.Query, result *viewstate.Result) {
+	if len(d.data) > 0 && d.data[0] == 0 { // An empty result.
+		d.data = d.data[1:]
+		return
+	}
 	var hasAccount, hasRecord, hasCounts, hasEntries, hasScan bool
 	d.ReadFlags(&result.Found, &result.More, &hasAccount, &hasRecord, &hasCounts, &hasEntries, &hasScan, &result.IsUnconfirmed)
 	readRecord := func(d *Decoder, record *viewstate.Record) {

@@ -165,8 +165,11 @@ func (s *edgeSet) loadResult(_ *viewstate.Query, result *viewstate.Result) {
 	}
 	if result.More {
 		s.nextPath = result.Cursor
-		return
 	}
+}
+
+// sortEdges must be called after the last loadResult.
+func (s *edgeSet) sortEdges() {
 	// Pages come from different snapshots, so a key can occur twice. The changes that are replayed
 	// from the first snapshot then set its record key.
 	slices.SortFunc(s.edges, func(a, b edge) int {

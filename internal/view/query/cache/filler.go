@@ -17,14 +17,16 @@ const (
 	// busy form the next batch, so batches grow with the load.
 	fillWorkers = 8
 	// A call to a partition costs as much as many cells, on both sides, and most batches call every
-	// partition. Beyond a burst, batches that are not full are therefore paced: maxBatchesPerSecond
-	// is divided by the square root of the partition count. See journal/fill-cost.md.
-	minBatchesPerSecond, maxBatchesPerSecond = 150, 600
-	batchBurst                               = 16
+	// partition. Beyond a burst, batches that are not full are therefore paced. The square root of the
+	// partition count divides maxBatchesPerSecond and multiplies the size of a full batch. See journal/fill-cost.md.
+	maxBatchesPerSecond = 600
+	batchBurst          = 16
 	// largeFillWorkers load the cells that need several pages, so that those delay no batch.
 	largeFillWorkers = 2
-	// maxBatchCells bounds the duration of a batch. A cell is at most four queries for one partition.
-	maxBatchCells = 1024
+	// maxBatchCells bounds a batch for a single partition, to which a cell sends at most four queries.
+	maxBatchCells = viewstate.MaxFillQueries / 4
+	// maxBatchCellsInAll leaves a quarter of a call to the queries that only one partition receives.
+	maxBatchCellsInAll = 3 * maxBatchCells
 	// maxFlights bounds the cells that are queued or being loaded.
 	maxFlights = 65536
 	// maxLargeFlights bounds the queue of the large fill workers.
@@ -67,6 +69,7 @@ type filler struct {
 	queued     chan struct{}
 	largeQueue chan *flight
 	pacer      *rate.Limiter
+	batchCells int // Of a full batch.
 
 	mu      sync.Mutex
 	flights map[flightKey]*flight
@@ -76,9 +79,10 @@ type filler struct {
 }
 
 func newFiller(generation *generation) *filler {
-	batchesPerSecond := max(maxBatchesPerSecond/math.Sqrt(float64(max(len(generation.feeds), 1))), minBatchesPerSecond)
+	scale := math.Sqrt(float64(max(len(generation.feeds), 1)))
 	return &filler{
-		pacer:      rate.NewLimiter(rate.Limit(batchesPerSecond), batchBurst),
+		pacer:      rate.NewLimiter(rate.Limit(maxBatchesPerSecond/scale), batchBurst),
+		batchCells: min(int(maxBatchCells*scale), maxBatchCellsInAll),
 		generation: generation,
 		queued:     make(chan struct{}, 1),
 		largeQueue: make(chan *flight, maxLargeFlights),
@@ -197,13 +201,13 @@ func (f *filler) runLargeWorker(ctx context.Context) {
 func (f *filler) hasFullBatch() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return len(f.queue) >= maxBatchCells
+	return len(f.queue) >= f.batchCells
 }
 
 func (f *filler) takeFlights() []*flight {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	count := min(len(f.queue), maxBatchCells)
+	count := min(len(f.queue), f.batchCells)
 	flights := f.queue[:count:count]
 	if f.queue = f.queue[count:]; len(f.queue) == 0 {
 		f.queue = nil

@@ -272,7 +272,7 @@ func (l *List) loadResult(query *viewstate.Query, result *viewstate.Result) {
 			w.truncate(length)
 		}
 	}
-	isMerge := len(w.items) > 0
+	previousLength := len(w.items)
 	w.items = slices.Grow(w.items, len(result.Entries))
 	for index := range result.Entries {
 		if entry := &result.Entries[index]; w.contains(l.getPosition(entry)) {
@@ -280,7 +280,7 @@ func (l *List) loadResult(query *viewstate.Query, result *viewstate.Result) {
 			w.textBytes += len(w.items[len(w.items)-1].text)
 		}
 	}
-	if isMerge {
+	if previousLength > 0 && len(w.items) > previousLength {
 		slices.SortFunc(w.items, func(a, b Item) int { return a.Position().Compare(b.Position()) })
 	}
 	w.limitLength(l.getLoadLength(w))

@@ -58,6 +58,9 @@ func (p *planner) queryAll(query viewstate.Query) {
 		return
 	}
 	query.Limit = min(query.Limit, 2*query.Limit/len(p.generation.feeds)+rowMargin)
+	if len(p.generation.feeds) > 1 {
+		query.Encoding = new(viewstate.SharedEncoding)
+	}
 	for index := range p.generation.feeds {
 		p.addQuery(index, query)
 	}
@@ -238,6 +241,11 @@ func (f *flight) loadResult(query *viewstate.Query, result *viewstate.Result) {
 func (l *loader) publishFlights(flights []*flight) {
 	g := l.generation
 	isPublished := func(f *flight) bool { return f.err == nil && !f.isLarge }
+	for _, loaded := range flights {
+		if set, isSet := loaded.cell.(*edgeSet); isSet && isPublished(loaded) {
+			set.sortEdges()
+		}
+	}
 	defer clear(l.byKey)
 	replay := func(key Key, event event) {
 		if len(l.byKey) == 0 {

@@ -70,7 +70,7 @@ func (f *filler) needsEveryPartition(queued *flight) bool {
 // appendPreloads adds the waiting preloads to a batch that has room for them and needs every
 // partition. Any other batch must not wait for a partition that has failed. The caller holds mu.
 func (f *filler) appendPreloads(flights []*flight) []*flight {
-	if len(flights)+len(f.preloads) > maxBatchCells || !slices.ContainsFunc(flights, f.needsEveryPartition) {
+	if len(flights)+len(f.preloads) > f.batchCells || !slices.ContainsFunc(flights, f.needsEveryPartition) {
 		return flights
 	}
 	for _, preload := range f.preloads {
