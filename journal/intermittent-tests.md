@@ -146,3 +146,9 @@ signed *before* the move made the checker forbid the path, and so the genuine po
 and a planted bug shows that it still catches the forged record.
 
 We did not give up on the limit of three events, or excuse unconfirmed faults: either would have let a broken test tool pass.
+
+## A refusal was lost in a reset
+
+`TestBadRequestsChangeNothing` once got "connection reset by peer" instead of 413. **The product was wrong.** `net/http` discards a short unread body only on a connection that stays
+open. With `Connection: close` it closed the socket while the client was still sending. Daemons now discard up to 256 KiB in that case too, and
+`TestRefusalReachesAClientWithoutKeepAliveThatIsStillSending` fails without that, whatever the schedule.

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -18,6 +19,8 @@ const (
 	// drainTimeout allows several elections, and as long again for the requests in progress.
 	drainTimeout    = 10 * time.Second
 	shutdownTimeout = 5 * time.Second
+	// maxDiscardedBodyBytes is the limit that net/http applies to a connection that stays open.
+	maxDiscardedBodyBytes = 256 << 10
 	// firstRequestTimeout is how long shutdown waits for a new connection's first request.
 	firstRequestTimeout = 500 * time.Millisecond
 	// sendTimeout is how long a client that does not read can delay the response to a frequent method.
@@ -109,7 +112,13 @@ func (h *joinedHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if h.closesConnections.Load() {
 		w.Header().Set("Connection", "close")
 	}
+	body := r.Body
 	h.next.ServeHTTP(w, r)
+	// Closing a socket with unread data resets it, which can destroy the response. net/http discards a short
+	// body only if the client keeps the connection open.
+	if r.Close && r.ContentLength > 0 && r.ContentLength <= maxDiscardedBodyBytes && r.Header.Get("Expect") == "" {
+		_, _ = io.Copy(io.Discard, body) // After an error the client cannot receive the response either.
+	}
 }
 
 func (h *joinedHandler) closeAndWait() {

@@ -1,0 +1,40 @@
+package daemon
+
+import (
+	"bufio"
+	"io"
+	"log/slog"
+	"net/http"
+	"testing"
+	"testing/synctest"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/pipetest"
+)
+
+func TestRefusalReachesAClientWithoutKeepAliveThatIsStillSending(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		logger := slog.New(slog.DiscardHandler)
+		node, listener := &Node{Logger: logger, Router: xrpc.NewRouter(logger)}, pipetest.NewListener()
+		node.Router.Procedure("test.example.write", func(_ http.ResponseWriter, r *http.Request) error {
+			_, err := xrpc.ReadBody(r, 1024)
+			return err
+		})
+		go func() { _ = serve(t.Context(), node, idleService{}, listener, make(chan struct{}), 0) }()
+		conn := listener.Dial()
+		defer conn.Close()
+		sent := make(chan error, 1)
+		go func() {
+			_, _ = io.WriteString(conn, "POST /xrpc/test.example.write HTTP/1.1\r\nHost: node.test\r\nConnection: close\r\nContent-Length: 70000\r\n\r\n")
+			_, err := conn.Write(make([]byte, 70_000))
+			sent <- err
+		}()
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err != nil || response.StatusCode != http.StatusRequestEntityTooLarge {
+			t.Fatalf("response = %v and error = %v, expected status 413", response, err)
+		}
+		if err := <-sent; err != nil {
+			t.Errorf("sending the body: %v", err)
+		}
+	})
+}
