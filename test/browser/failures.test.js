@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict'
 import { readFileSync } from 'node:fs'
 import { test } from 'node:test'
-import { findButton, findLink, findPost, formatThreadRoute, openClient, submitDraft, waitForText } from './client.js'
+import { alterResponses, findButton, findLink, findPost, formatThreadRoute, openClient, submitDraft, waitForText } from './client.js'
 import { callXrpc, createAccount, createPost, createRecords, directoryUrl, hostUrls, listRecords, waitUntil } from './network.js'
 
 const WRITES = /com\.atproto\.repo\.(create|put|delete)Record/
@@ -119,6 +119,14 @@ test('reads return the position token, and continue without it at a node that is
   await page.evaluate((route) => (location.hash = route), formatThreadRoute(post))
   await page.locator('article.anchor').waitFor()
   assert.deepEqual(hasPositions, [true, false])
+})
+
+test('a count that the view omits is not shown as zero', async (t) => {
+  const author = await createAccount('uncounted')
+  const page = await openClient(t)
+  await alterResponses(page, 'app.bsky.actor.getProfile', (profile) => delete profile.followersCount)
+  await page.evaluate((did) => (location.hash = `#/profile/${did}`), author.did)
+  await findLink(page, '? followers').waitFor()
 })
 
 test('the download comes from the host that the directory names', async (t) => {

@@ -33,7 +33,8 @@ export class Entity {
 
   /** @param {keyof T & `${string}Count`} name @param {number} difference */
   adjustCount(name, difference) {
-    this.updateFields(/** @type {Partial<T>} */ ({ [name]: Math.max(0, Number(this.value[name] ?? 0) + difference) }));
+    if (this.value[name] === undefined) return;
+    this.updateFields(/** @type {Partial<T>} */ ({ [name]: Math.max(0, Number(this.value[name]) + difference) }));
   }
 }
 

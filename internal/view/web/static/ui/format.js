@@ -7,9 +7,9 @@ const countFormat = new Intl.NumberFormat(undefined, { notation: 'compact' });
 const dateFormat = new Intl.DateTimeFormat(undefined, { dateStyle: 'medium' });
 const dateTimeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: 'medium', timeStyle: 'short' });
 
-/** @param {number | undefined} count */
+/** A view omits a count while one of its partitions is unavailable. @param {number | undefined} count */
 export function formatCount(count) {
-  return countFormat.format(count ?? 0);
+  return count === undefined ? '?' : countFormat.format(count);
 }
 
 /** @param {Date} date */
@@ -35,7 +35,7 @@ export function renderFacts(facts) {
 /** @template T @param {string} href @param {Entity<T>} entity @param {keyof T} countName @param {string} singular @param {string} [plural] */
 export function renderStatistic(href, entity, countName, singular, plural = `${singular}s`) {
   return entity.bindElement(createElement('a', { href }), (value, link) => {
-    const count = Number(value[countName] ?? 0);
+    const count = /** @type {number | undefined} */ (value[countName]);
     setChildren(link, createElement('strong', {}, formatCount(count)), ` ${count === 1 ? singular : plural}`);
   });
 }
