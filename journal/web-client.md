@@ -91,6 +91,6 @@ Position tokens cannot be compared, so the client returns that of the last respo
 
 | Cause | Evidence | Change |
 |---|---|---|
-| The full Chromium starts a renderer for the toolbar of each context | Eight empty contexts took 9.3 s of CPU time, and 3.6 s in the headless shell | The headless shell. The suite went from 257 to 99 s of CPU time and from 160 to 67 s (one run each; the second on a less busy machine). |
+| The full Chromium starts a renderer for the toolbar of each context | Eight empty contexts took 9.3 s of CPU time, and 3.6 s in the headless shell | The headless shell. The suite took 257 s of CPU time and 160 s before, at a load average of 85. Afterwards: 99 s and 67 s at 25; 177 s and 171 s at 50; 126 s and 192 s on two cores beside two busy loops. So the gain in wall time is not established. |
 | One lock covered every npm install | By reading: all JavaScript tests waited while `test/peers` compiled SQLite | A lock per directory |
 | Each package first builds the binary | 153 s of CPU time after a change. In one run `interop`, `jetstream` and `oauth` took 262 to 424 s; the OAuth tests themselves take 4.4 s. | None here |

@@ -259,6 +259,23 @@ func TestIncompleteLabelersAreNotReportedAsApplied(t *testing.T) {
 	instance.WaitUntilReady()
 }
 
+func TestLabelLimits(t *testing.T) {
+	t.Parallel()
+	network, labeler := querytest.NewNetwork(t, 1, bsky.Indexes()), labeltest.Start(t)
+	post := createPost(network.CreateAccount("alice"), "a")
+	for index := range 600 {
+		labeler.Publish(labeler.SignLabel(post, "value-"+strconv.Itoa(index)))
+	}
+	labeler.Publish(labeler.SignLabel(post, "!takedown"))
+	_, client := startLabelingNode(t, network, &labels.Config{DefaultLabelers: []ids.DID{labeler.DID}})
+	expectEqual(t, "redacted posts", len(client.Get(getPosts, "uris", post).Items("posts")), 0)
+	expectEqual(t, "labels in a view", len(client.WithHeader(labels.AcceptHeader, string(labeler.DID)).Get(getPosts, "uris", post).Items("posts.0.labels")), 50)
+	patterns := slices.Repeat([]string{"uriPatterns", post}, 250)
+	expectEqual(t, "stored labels", len(client.ListAll(queryLabels, "labels", 250, patterns...)), 601)
+	client.ExpectError(400, "InvalidRequest", queryLabels, append(patterns, "uriPatterns", post)...)
+	client.ExpectError(400, "InvalidRequest", queryLabels, "uriPatterns", post, "limit", "251")
+}
+
 func TestLabelerServicesOmitInvalidPolicies(t *testing.T) {
 	network, client := startNode(t, 2, 0)
 	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
