@@ -144,6 +144,7 @@ func (r *run) connect(ctx context.Context) (err error) {
 	if r.Network, err = transport.NewNetwork(nodes, r.Workload.RequestTimeout); err != nil {
 		return err
 	}
+	r.Network.SetShareCount(r.config.Share.Count)
 	if r.Workload.PreferLeaders {
 		r.Network.PreferLeaders()
 	}

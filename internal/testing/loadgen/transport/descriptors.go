@@ -7,8 +7,9 @@ import (
 
 const (
 	maxConnectionsPerClient = 1024
-	// maxBulkConnections sustains 25,000 deletes/s to a host that holds each for 300 ms to merge it with others.
-	maxBulkConnections = 8192
+	// maxBulkConnections, of all shares together, sustains 40,000 deletes/s to a host that holds each for
+	// 300 ms to merge it with others.
+	maxBulkConnections = 12 << 10
 )
 
 var errNoDescriptor = errors.New("the load generator has no file descriptor left")
@@ -18,11 +19,12 @@ var errNoDescriptor = errors.New("the load generator has no file descriptor left
 // Requests beyond that wait for a connection, which counts in their latency.
 type descriptorBudget struct {
 	unusedCount atomic.Int64
+	shareCount  int
 }
 
 // newDescriptorBudget leaves a quarter of fileLimit to the metrics, the subscribers and the fault injector.
 func newDescriptorBudget(fileLimit uint64) *descriptorBudget {
-	budget := new(descriptorBudget)
+	budget := &descriptorBudget{shareCount: 1}
 	budget.unusedCount.Store(int64(min(fileLimit, 1<<30)) * 3 / 4)
 	return budget
 }

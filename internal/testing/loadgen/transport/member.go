@@ -126,7 +126,7 @@ func (m *Member) dial(address string, timeout time.Duration) (net.Conn, error) {
 func (m *Member) updatePoolLimits() {
 	maxConnections := maxConnectionsPerClient
 	if m.Role == cluster.RoleHost {
-		maxConnections = maxBulkConnections
+		maxConnections = max(maxConnections, maxBulkConnections/m.descriptors.shareCount)
 	}
 	if limit := m.descriptors.getPoolLimit(maxConnections); m.poolLimit.Load() != int64(limit) {
 		m.poolLimit.Store(int64(limit))

@@ -11,6 +11,8 @@ import (
 
 // Network is the network under test.
 type Network struct {
+	descriptors *descriptorBudget
+
 	Nodes     []cluster.Node
 	Directory *Service
 	Hosts     []*Service
@@ -48,10 +50,13 @@ func NewNetwork(nodes []cluster.Node, timeout time.Duration) (*Network, error) {
 		}
 	}
 	return &Network{
-		Nodes: nodes, Directory: servicesByRole[cluster.RoleDirectory][0], Relays: servicesByRole[cluster.RoleRelay],
+		descriptors: descriptors, Nodes: nodes, Directory: servicesByRole[cluster.RoleDirectory][0], Relays: servicesByRole[cluster.RoleRelay],
 		Hosts: servicesByRole[cluster.RoleHost], Views: servicesByRole[cluster.RoleView], NearbyViews: servicesByRole[cluster.RoleView],
 	}, nil
 }
+
+// SetShareCount divides the connections to each host among that many load generators. It precedes all requests.
+func (n *Network) SetShareCount(shareCount int) { n.descriptors.shareCount = max(1, shareCount) }
 
 // SetSite restricts NearbyViews to the query nodes in site.
 func (n *Network) SetSite(site string) error {
