@@ -24,9 +24,16 @@ placement:
   - {nodes: ["relay-2", "lying-relay-2"], machines: 1, site: europe} # 8 cores
   - {nodes: ["view-0-indexer-*"], machines: 2, site: west} # 8 cores
   - {nodes: ["view-0-query-*"], machines: 2, site: west} # 4 cores
-  - {nodes: ["view-1"], machines: 1, site: east} # 7 cores
-  - {nodes: ["view-2"], machines: 1, site: europe} # 7 cores
+  - {nodes: ["view-1"], machines: 1, site: east} # 8 cores
+  - {nodes: ["view-2"], machines: 1, site: europe} # 8 cores
   - {nodes: ["host-0-?"], machines: 3, site: west} # 6 cores
-  - {nodes: ["host-[369]-?"], machines: 3, site: west} # 4 cores
-  - {nodes: ["host-[147]-?", "host-10-?"], machines: 3, site: east} # 6 cores
-  - {nodes: ["host-*"], machines: 3, site: europe} # 6 cores
+  # Each machine has the first member, which usually leads, of a different host.
+  - {nodes: ["host-3-a", "host-6-c", "host-9-b"], machines: 1, site: west} # 4 cores
+  - {nodes: ["host-3-b", "host-6-a", "host-9-c"], machines: 1, site: west} # 4 cores
+  - {nodes: ["host-3-c", "host-6-b", "host-9-a"], machines: 1, site: west} # 4 cores
+  - {nodes: ["host-1-a", "host-4-c", "host-7-b", "host-10-b"], machines: 1, site: east} # 6 cores
+  - {nodes: ["host-1-b", "host-4-a", "host-7-c", "host-10-c"], machines: 1, site: east} # 6 cores
+  - {nodes: ["host-1-c", "host-4-b", "host-7-a", "host-10-a"], machines: 1, site: east} # 6 cores
+  - {nodes: ["host-2-a", "host-5-c", "host-8-b", "host-11-b"], machines: 1, site: europe} # 6 cores
+  - {nodes: ["host-2-b", "host-5-a", "host-8-c", "host-11-c"], machines: 1, site: europe} # 6 cores
+  - {nodes: ["host-2-c", "host-5-b", "host-8-a", "host-11-a"], machines: 1, site: europe} # 6 cores

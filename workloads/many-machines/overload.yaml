@@ -1,5 +1,5 @@
 # A burst, two purges, a replay, an import and three outages in turn, beside 8,000 commits/s, on the network of
-# overload-topology.yaml, from 3 load generators with --site. Inject the outages from outside, at the times of the notes.
+# overload-topology.yaml, from 6 load generators with --site. Inject the outages from outside, at the times of the notes.
 name: overload
 seed: 41
 preferLeaders: true

@@ -135,7 +135,7 @@ func TestBadTopologyNamesTheCause(t *testing.T) {
 }
 
 func TestOverloadTopologyGivesEachHostMemberItsOwnMachine(t *testing.T) {
-	planOnMachines(t, "overload-topology.yaml", 27)
+	planOnMachines(t, "overload-topology.yaml", 24)
 }
 
 // TestThousandMachines checks the properties of the largest committed topology that its workload relies on.
