@@ -349,6 +349,8 @@ func TestOneRemoteClientGetsHalfOfTheSubscriptions(t *testing.T) {
 		}
 		return err
 	}
+	for subscribeAs("127.0.0.1") == nil { // Local programs take nothing from remote clients.
+	}
 	acceptedCount := 0
 	for subscribeAs("192.0.2.1") == nil {
 		acceptedCount++

@@ -33,7 +33,8 @@ import (
 const (
 	// NSID is the method that Register serves.
 	NSID = "social.mumble.view.subscribeChanges"
-	// MaxSubscribers is the number of simultaneous subscriptions to one node. One client can have half.
+	// MaxSubscribers is the number of simultaneous subscriptions to one node from other machines, of which one
+	// client can have half. As many may come from loopback.
 	MaxSubscribers = 64
 	// snapshotRecordsPerSecond is shared by a node's subscribers, so that backfills use about one core.
 	snapshotRecordsPerSecond = 200_000
@@ -42,20 +43,20 @@ const (
 )
 
 type server struct {
-	node        *daemon.Node
-	routing     *viewstate.Routing
-	subscribers *scheduler.Budget
-	recordRate  *rate.Limiter
+	node                          *daemon.Node
+	routing                       *viewstate.Routing
+	subscribers, localSubscribers *scheduler.Budget
+	recordRate                    *rate.Limiter
 }
 
 // Register serves the partitions of routing on node.Router.
 func Register(node *daemon.Node, routing *viewstate.Routing) {
 	s := &server{
-		node: node, routing: routing, subscribers: scheduler.NewBudget(MaxSubscribers),
+		node: node, routing: routing, subscribers: scheduler.NewBudget(MaxSubscribers), localSubscribers: scheduler.NewBudget(MaxSubscribers),
 		recordRate: rate.NewLimiter(snapshotRecordsPerSecond, snapshotRecordsPerSecond),
 	}
 	promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "view_change_subscribers", Help: "Open subscriptions to " + NSID + " and " + JetstreamPath + "."},
-		func() float64 { return float64(s.subscribers.Used()) })
+		func() float64 { return float64(s.subscribers.Used() + s.localSubscribers.Used()) })
 	node.Router.Query(NSID, s.serve)
 	node.Router.HandleFunc("GET "+JetstreamPath, s.serveJetstream)
 }
@@ -85,14 +86,14 @@ func (s *server) serveWebSocket(w http.ResponseWriter, r *http.Request, receive 
 	if err := s.routing.Table().CheckComplete(); err != nil {
 		return xrpc.Unavailable("%v", err)
 	}
-	client := ratelimit.GetClientKey(r)
+	client, subscribers := ratelimit.GetClientKey(r), s.subscribers
 	if address, err := netip.ParseAddr(client); err == nil && address.IsLoopback() {
-		client = r.RemoteAddr // The operator's own programs do not share one limit.
+		client, subscribers = r.RemoteAddr, s.localSubscribers // The operator's own programs do not share one limit.
 	}
-	if !s.subscribers.TryAcquire(client, 1) {
-		return xrpc.Unavailable("this node has %d of %d subscribers, and a client may have no more than remain", s.subscribers.Used(), MaxSubscribers)
+	if !subscribers.TryAcquire(client, 1) {
+		return xrpc.Unavailable("this node has %d of %d subscribers, and a client may have no more than remain", subscribers.Used(), MaxSubscribers)
 	}
-	defer s.subscribers.Release(client, 1)
+	defer subscribers.Release(client, 1)
 	conn, _, _, err := ws.UpgradeHTTP(r, w)
 	if conn != nil {
 		defer conn.Close()
