@@ -69,6 +69,14 @@ func (s *Session) WaitForHeads(ctx context.Context, description string, accounts
 	})
 }
 
+// WaitForHeadsUnderLoad is WaitForHeads with few requests, which would otherwise double the reads of a view that is behind.
+func (s *Session) WaitForHeadsUnderLoad(ctx context.Context, accounts []population.ID) error {
+	const concurrency = 16
+	return s.runTasks(ctx, "", len(accounts), concurrency, func(ctx context.Context, index int) error {
+		return s.WaitForHead(ctx, s.SelectCheckedViews(accounts[index]), accounts[index])
+	})
+}
+
 // WaitForHead is WaitForHeads for one account in the given views.
 func (s *Session) WaitForHead(ctx context.Context, views []*transport.Service, id population.ID) error {
 	account := s.Population.Account(id)

@@ -43,7 +43,7 @@ func (g *Generator) runImport(ctx context.Context, event workload.Event, streamI
 func (g *Generator) measureDrain(ctx context.Context, eventName string, accounts []population.ID, end time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, g.Workload.Checks.ConvergenceTimeout)
 	defer cancel()
-	if err := g.WaitForHeads(ctx, "", accounts); err != nil {
+	if err := g.WaitForHeadsUnderLoad(ctx, accounts); err != nil {
 		g.Recorder.RecordProblem("%s: the views did not drain: %v", eventName, err)
 		return
 	}
