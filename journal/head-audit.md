@@ -78,6 +78,23 @@ Measured with 10,000 accounts, 3 hosts, 2 relays and one view on 6 cores of a sh
 The timers' run of the second workload also had slower writes (p99 0.7 s against 0.15 s), so some of that difference may be the machine's.
 The last row had a further cause, fixed afterwards: the relays' backlog counted as the view's own, so waiting readers were ignored.
 
+## How long to wait: while the stream advances
+
+"A relay more than 10 s behind counts as down" was wrong. On 30 machines both relays of one view were over 10 s late for a moment. The view began to fetch, each fetch
+moved the position that the stream had to reach, and it made 648,000 fetches in four minutes. On a machine that paused for seconds, small workloads also fetched 4 to 174
+undamaged repositories. Reading the code gave four causes. Scenarios in virtual time reproduce the first three on the old code.
+
+| Cause | Now |
+|---|---|
+| The fixed deadline | It restarts whenever the stream has advanced by 1 s toward the commit. Fetches move a stream's goal only while it delivers nothing. |
+| A relay that resumes has seconds of commits in progress at once, and reorders them by more than 3 s of revisions | The stream must also have passed the commit 2 s ago, in samples that a pause does not advance. It must have passed the whole listed page too, because a host may store a commit long after it chose the revision. |
+| One lost commit on an idle host made the streams count as down for the next | That takes three, or a refused connection |
+| A connection that timed out counted as down after 1.5 s | Only a refusal does. Idle timeouts exclude pauses. |
+
+My first version had no absolute limit for a stream that gained on real time. An independent check postponed a repair for ever by following each commit with an old one, and
+for as long as the relay's log by replaying it in real time after the view's restart. Reconnecting would have done the same. The limit is now 2 minutes. That is the
+price: if all of a view's relays feign a backlog, they gain 2 minutes instead of 10 s. If one of them is current, the limit is still 10 s.
+
 ## Who asks
 
 Each partition asking for its own slots costs no extra bytes, but 400 hosts times 8 partitions times 25 views is 40,000 requests/s.
