@@ -25,7 +25,7 @@ const (
 )
 
 // foregroundWeight lets both background classes together take a fifth of the processors from one
-// saturated foreground class, and a thirteenth from all three.
+// saturated foreground class, and less from several.
 const foregroundWeight = 8
 
 func (c Class) String() string {
@@ -36,10 +36,14 @@ func (c Class) String() string {
 func (c Class) IsBackground() bool { return c >= Bulk }
 
 func (c Class) getWeight() float64 {
-	if c.IsBackground() {
+	switch {
+	case c.IsBackground():
 		return 1
+	case c == Live:
+		return 2 * foregroundWeight // As much as the reads with their fills.
+	default:
+		return foregroundWeight
 	}
-	return foregroundWeight
 }
 
 // Key names who is charged for a piece of work.

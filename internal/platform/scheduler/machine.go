@@ -16,6 +16,8 @@ type Machine[T any] struct {
 	lastCosts [classCount]time.Duration
 	// lastPollDelay is the last completed measurement. Above a Slice, no processor was idle.
 	lastPollDelay time.Duration
+	// congestedUntil is the tick until which a read that waited too long limits the background work.
+	congestedUntil uint64
 	// credits is what remains of the time that a class gets although the runtime is saturated. The
 	// background classes share that of Bulk.
 	credits [Bulk + 1]time.Duration
@@ -89,6 +91,13 @@ func (m *Machine[T]) Tick() {
 // holds no grant, such as compaction and garbage collection.
 func (m *Machine[T]) ObservePollDelay(pollDelay time.Duration) { m.lastPollDelay = pollDelay }
 
+// ObserveReadDelay takes the time for which a read waited for its turn.
+func (m *Machine[T]) ObserveReadDelay(delay time.Duration) {
+	if delay > TickInterval {
+		m.congestedUntil = m.tick + congestionTicks
+	}
+}
+
 func (m *Machine[T]) canStart(class Class, pollDelay time.Duration) bool {
 	if m.runningCounts[0]+m.runningCounts[1] >= m.processorCount || class.IsBackground() && m.backgroundCount >= m.maxBackgroundCount {
 		return false
@@ -98,7 +107,7 @@ func (m *Machine[T]) canStart(class Class, pollDelay time.Duration) bool {
 
 // needsCredit reports whether class is limited to its guaranteed share. Background work is limited first.
 func (m *Machine[T]) needsCredit(class Class, pollDelay time.Duration) bool {
-	return pollDelay > maxPollDelay || class.IsBackground() && m.lastPollDelay > Slice
+	return pollDelay > maxPollDelay || class.IsBackground() && (m.lastPollDelay > Slice || m.tick < m.congestedUntil)
 }
 
 func (m *Machine[T]) start(key Key, chargedCost, pollDelay time.Duration) Grant {

@@ -100,8 +100,8 @@ func TestSaturatedClassesGetTheirWeights(t *testing.T) {
 		sources = append(sources, newSource(Key{Class: class}, 5, smallCost*time.Duration(class+1)))
 	}
 	simulate(sources...)
-	for index, weight := range []float64{8, 8, 8, 1, 1} {
-		sources[index].expectProcessors(t, simulatedProcessors*weight/26)
+	for index, weight := range []float64{8, 8, 16, 1, 1} {
+		sources[index].expectProcessors(t, simulatedProcessors*weight/34)
 	}
 }
 
@@ -145,6 +145,21 @@ func TestClassGetsExactlyItsShareOfASaturatedRuntime(t *testing.T) {
 		backlog.expectProcessors(t, simulatedProcessors*test.share)
 		if _, isStarted := machine.TryStart(Key{Class: Read}, 0); !isStarted {
 			t.Error("a read did not start once the input had been read")
+		}
+	}
+}
+
+func TestDelayedReadLimitsBackgroundWorkForAWhile(t *testing.T) {
+	machine := NewMachine[int](simulatedProcessors)
+	machine.ObserveReadDelay(2 * TickInterval)
+	for tick := 1; tick <= congestionTicks; tick++ {
+		machine.Tick()
+		grant, isStarted := machine.TryStart(Key{Class: Bulk}, 0)
+		if expected := tick == 1 || tick == congestionTicks; isStarted != expected {
+			t.Fatalf("tick %d: isStarted = %t, expected %t", tick, isStarted, expected)
+		}
+		if isStarted {
+			machine.Finish(grant, time.Second) // Far more than its share.
 		}
 	}
 }

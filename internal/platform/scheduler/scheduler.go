@@ -20,6 +20,8 @@ const (
 	TickInterval = readLatencyTarget / 4
 	// maxPollDelay is how long input may be unread before every class is limited to its share.
 	maxPollDelay = readLatencyTarget / 2
+	// congestionTicks covers the time until the storage has applied the background work that was already started.
+	congestionTicks = 20
 	// RequestTimeout is how long Admit waits. The wait also limits each connection to one refusal per
 	// RequestTimeout, which keeps clients that retry at once from consuming the processors.
 	RequestTimeout = freshnessTarget / 2
@@ -173,6 +175,9 @@ func (t *Ticket) Release() {
 	totals.turnCount++
 	totals.waitTime += t.start - t.arrival
 	totals.runTime += now - t.start
+	if t.grant.key.Class == Read {
+		s.machine.ObserveReadDelay(t.start - t.arrival)
+	}
 	s.machine.Finish(t.grant, now-t.start+t.laterCost)
 	s.startWaiters(now)
 }

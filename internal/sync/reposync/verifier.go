@@ -17,7 +17,7 @@ const (
 	maxVerifyBatchSize  = 32
 	maxVerifyBatchBytes = 256 << 10
 	// storedRecordCost is the processor time that a view needs to store an operation or a commit, which
-	// the scheduler charges to the turn that verified it. See journal/purge-margin.md.
+	// the scheduler charges to the turn that verified it if it is bulk. See journal/purge-margin.md.
 	storedRecordCost = 40 * time.Microsecond
 	// maxFormerKeys bounds the signature checks that tell an old epoch's commit from a forgery.
 	maxFormerKeys = 3
@@ -167,7 +167,7 @@ func (v *verifier) verifyTasks(ticket *scheduler.Ticket) error {
 	for i := range v.tasks {
 		task := &v.tasks[i]
 		if result := &task.input.verification; result.commit != nil && task.hasKey && result.key != task.key {
-			if v.signatures.add(result, task.key); e.policy.storesRecords {
+			if v.signatures.add(result, task.key); e.policy.storesRecords && task.input.isBulk {
 				ticket.Charge(time.Duration(1+len(result.commit.ops)) * storedRecordCost)
 			}
 		}
