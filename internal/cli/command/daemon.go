@@ -2,9 +2,11 @@ package command
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/urfave/cli/v3"
 
 	"mumble.social/mumble/internal/platform/daemon"
@@ -32,6 +34,19 @@ func newDaemonFlags(defaultListen string, roleFlags ...cli.Flag) []cli.Flag {
 	}, roleFlags...)
 }
 
+// newBufferFlag returns the flag of a role that uses daemon.Node.Memory.
+func newBufferFlag(defaultSize string) cli.Flag {
+	flag := newByteSizeFlag("buffer-bytes", "total `SIZE` of the frames, exports and responses in memory", defaultSize)
+	flag.Validator = func(text string) error {
+		size, err := humanize.ParseBytes(text)
+		if err == nil && size < daemon.MinBufferBytes {
+			return fmt.Errorf("the minimum is %s", humanize.IBytes(daemon.MinBufferBytes))
+		}
+		return err
+	}
+	return flag
+}
+
 // runDaemon runs the role that command names, with the flags of newDaemonFlags.
 func runDaemon(ctx context.Context, command *cli.Command, open daemon.OpenFunc) error {
 	if command.Args().Present() {
@@ -55,6 +70,7 @@ func runDaemon(ctx context.Context, command *cli.Command, open daemon.OpenFunc) 
 		GroupSecret:         groupSecret,
 		WitnessDir:          command.String("witness-dir"),
 		LogLevel:            logLevel,
+		BufferBytes:         getByteSize(command, "buffer-bytes"),
 		ShutdownDelay:       shutdownDelay,
 	}
 	if command.Bool("loopback-only") {

@@ -29,10 +29,11 @@ func newRelayCommand() *cli.Command {
 			newURLFlag("directory", "`URL` of the directory", true),
 			newURLListFlag("host", "`URL` of a host to crawl; others join by requestCrawl", false),
 			newByteSizeFlag("cache-bytes", "`SIZE` of all caches", "512MiB"),
+			newBufferFlag("256MiB"),
 			&cli.Uint32Flag{Name: "default-account-limit", Value: 100_000, Usage: "accounts accepted from a host that joins by requestCrawl; 0 is unlimited"},
 		)...),
 		Action: func(ctx context.Context, command *cli.Command) error {
-			prepareRelayHeap(ctx, getByteSize(command, "cache-bytes"))
+			prepareRelayHeap(ctx, getByteSize(command, "cache-bytes"), getByteSize(command, "buffer-bytes"))
 			return runDaemon(ctx, command, func(node *daemon.Node) (daemon.Service, error) {
 				return relay.Open(node, relay.Config{
 					DirectoryURL:        getURL(command, "directory"),
@@ -47,11 +48,10 @@ func newRelayCommand() *cli.Command {
 	}
 }
 
-// prepareRelayHeap puts a relay's heap on huge pages. It holds the caches and the queues, and grows to twice
+// prepareRelayHeap puts a relay's heap on huge pages. It holds the caches and the buffers, and grows to twice
 // their size between collections. See journal/relay-cost-per-commit.md.
-func prepareRelayHeap(ctx context.Context, cacheBytes int64) {
-	const queueBytes = 256 << 20
-	go hugepage.ReserveHeap(2 * (cacheBytes + queueBytes)).Prefault(ctx)
+func prepareRelayHeap(ctx context.Context, cacheBytes, bufferBytes int64) {
+	go hugepage.ReserveHeap(2 * (cacheBytes + bufferBytes)).Prefault(ctx)
 }
 
 func newMirrorCommand() *cli.Command {

@@ -47,6 +47,7 @@ func newIngestionFlags(requiresDirectory bool) []cli.Flag {
 		newURLFlag("directory", "`URL` of the identity directory", requiresDirectory),
 		newURLListFlag("relay", "`URL` of a relay to read; two hide the failure of one", false),
 		newByteSizeFlag("cache-bytes", "total `SIZE` of the memory caches", "1GiB"),
+		newBufferFlag("1GiB"),
 		newByteSizeFlag("retention-bytes", "`SIZE` of the change feed that is kept for readers that fall behind", "512MiB"),
 		&cli.DurationFlag{Name: "retention-age", Value: indexer.DefaultRetentionAge, Usage: "`DURATION` after which changes, with the records of deleted accounts, leave that feed"},
 		newAppFlag(),
@@ -95,7 +96,7 @@ func runView(ctx context.Context, command *cli.Command) error {
 			return newUsageError("--group-secret-file: %w", err)
 		}
 	}
-	prepareViewHeap(ctx, config)
+	prepareViewHeap(ctx, config, getByteSize(command, "buffer-bytes"))
 	return runDaemon(ctx, command, func(node *daemon.Node) (daemon.Service, error) { return view.Open(node, config) })
 }
 
@@ -117,9 +118,9 @@ func getLabelers(command *cli.Command, flag string) (dids []ids.DID, err error) 
 // cache and its bounded queues, so it also gets a limit, unless GOMEMLIMIT has set one; the garbage
 // collector would otherwise let it grow to twice that size. Below that limit it collects rarely, unless GOGC
 // is set, because reads are slow while the cache is marked. See journal/scale-out.md.
-func prepareViewHeap(ctx context.Context, config view.Config) {
-	const queueBytes, queryNodeGCPercent = 512 << 20, 800
-	heapBytes := config.CacheBytes/2*3 + queueBytes
+func prepareViewHeap(ctx context.Context, config view.Config, bufferBytes int64) {
+	const queryNodeGCPercent = 800
+	heapBytes := config.CacheBytes/2*3 + bufferBytes/2 // Responses can take half of the buffers.
 	go hugepage.ReserveHeap(heapBytes).Prefault(ctx)
 	if len(config.IndexerURLs) > 0 && debug.SetMemoryLimit(-1) == math.MaxInt64 {
 		debug.SetMemoryLimit(heapBytes)

@@ -6,7 +6,7 @@ import (
 )
 
 // A read holds a response buffer only while it assembles and sends, so a few buffers serve all reads
-// and stay in the processor's cache. A response counts toward maxSendingBytes with its whole buffer,
+// and stay in the processor's cache. A response counts toward the budget with its whole buffer,
 // so the buffers that large responses have grown are kept apart, for long reads.
 const (
 	initialBodyBytes  = 96 << 10

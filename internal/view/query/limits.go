@@ -2,12 +2,12 @@ package query
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/scheduler"
 )
 
@@ -20,13 +20,11 @@ const (
 	maxFillingReads          = 512
 	// maxWaitingReads bounds the reads that wait for a revision or an identity barrier.
 	maxWaitingReads = 8192
-	// maxSendingBytes bounds the responses that are being sent, which slow clients can hold for up to
-	// sendTimeout.
-	maxSendingBytes = 128 << 20
-	sendTimeout     = 30 * time.Second
+	// sendTimeout is how long a slow client can hold a response.
+	sendTimeout = 30 * time.Second
 	// Above shrinkThresholdBytes of unsent responses, a small one is copied out of its buffer. Otherwise
-	// the buffers of the maxWaitingReads that one commit can release would exceed maxSendingBytes.
-	shrinkThresholdBytes = maxSendingBytes / 4
+	// the buffers of the maxWaitingReads that one commit can release could fill the budget.
+	shrinkThresholdBytes = daemon.MinBufferBytes / 4
 	// sendCostPerByte is about what the kernel needs, after the turn has ended.
 	sendCostPerByte = time.Nanosecond
 )
@@ -37,17 +35,17 @@ type limits struct {
 	// fills has a turn for each read that may wait for the indexers.
 	fills   *scheduler.Scheduler
 	waiting *semaphore.Weighted
-	// sendingBytes has no mutex, because responses that queued for one to release their bytes would fill the limit.
-	sendingBytes *atomic.Int64
+	// responses holds the bytes that are being sent, by client.
+	responses *scheduler.Budget
 }
 
-func newLimits(processors *scheduler.Scheduler, cacheBytes int64) limits {
+func newLimits(node *daemon.Node, cacheBytes int64) limits {
 	fillingReads := int(min(max(cacheBytes/cacheBytesPerFillingRead, minFillingReads), maxFillingReads))
 	return limits{
-		processors:   processors,
-		fills:        scheduler.New(fillingReads),
-		waiting:      semaphore.NewWeighted(maxWaitingReads),
-		sendingBytes: new(atomic.Int64),
+		processors: node.Scheduler,
+		fills:      scheduler.New(fillingReads),
+		waiting:    semaphore.NewWeighted(maxWaitingReads),
+		responses:  node.Memory.NewShare(),
 	}
 }
 
@@ -55,7 +53,7 @@ var (
 	errOverloaded         = xrpc.Unavailable("this node is overloaded")
 	errTooManyFills       = xrpc.Unavailable("too many reads are waiting for the indexers")
 	errTooManyWaits       = xrpc.Unavailable("%d reads are already waiting for a revision or an identity", maxWaitingReads)
-	errTooManySlowClients = xrpc.Unavailable("%d bytes of responses are already waiting to be received", maxSendingBytes)
+	errTooManySlowClients = xrpc.Unavailable("this client's unreceived responses fill its share of the buffers")
 )
 
 // refusalCauses are the values of the label of query_refusals_total.
@@ -127,8 +125,7 @@ func (p *permits) beginSending(body []byte) error {
 	p.turn.Charge(time.Duration(len(body)) * sendCostPerByte)
 	p.endTurn()
 	byteCount := cap(body)
-	if p.limits.sendingBytes.Add(int64(byteCount)) > maxSendingBytes {
-		p.limits.sendingBytes.Add(-int64(byteCount))
+	if !p.limits.responses.TryAcquire(p.key.Tenant, int64(byteCount)) {
 		return errTooManySlowClients
 	}
 	p.sendingBytes = int64(byteCount)
@@ -136,7 +133,9 @@ func (p *permits) beginSending(body []byte) error {
 }
 
 func (p *permits) releaseAll() {
-	p.limits.sendingBytes.Add(-p.sendingBytes) // The other releases can block.
+	if p.sendingBytes > 0 {
+		p.limits.responses.Release(p.key.Tenant, p.sendingBytes)
+	}
 	p.endTurn()
 	p.endFilling()
 	if p.isWaiting {

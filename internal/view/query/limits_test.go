@@ -24,12 +24,15 @@ import (
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-const processorCount = 4
+const (
+	processorCount = 4
+	budgetBytes    = 3 * 128 << 20 // One client can hold a third.
+)
 
 // startBubbleServer opens a server inside a synctest bubble.
 func startBubbleServer(t *testing.T, config Config) *Server {
 	logger := slog.New(slog.DiscardHandler)
-	node := &daemon.Node{Logger: logger, Metrics: prometheus.NewRegistry(), DID: "did:web:view.test", Now: time.Now, Router: xrpc.NewRouter(logger), Scheduler: scheduler.New(processorCount), FS: vfs.NewMem()}
+	node := &daemon.Node{Logger: logger, Metrics: prometheus.NewRegistry(), DID: "did:web:view.test", Now: time.Now, Router: xrpc.NewRouter(logger), Scheduler: scheduler.New(processorCount), Memory: scheduler.NewBudget(budgetBytes), FS: vfs.NewMem()}
 	server, err := Open(node, config)
 	if err != nil {
 		t.Fatal(err)
@@ -171,9 +174,12 @@ func TestUnsentResponseLimit(t *testing.T) {
 				responses = append(responses, startSizedRead(buffer[:0:bufferBytes], received.Done()))
 			}
 			// The unsent responses now hold limitBytes-1.
-			startSizedRead(make([]byte, 2), nil).expectResult(t, http.StatusServiceUnavailable, "134217728 bytes of responses")
+			startSizedRead(make([]byte, 2), nil).expectResult(t, http.StatusServiceUnavailable, "its share of the buffers")
 			responses = append(responses, startSizedRead(make([]byte, 1), received.Done()))
-			startSizedRead(make([]byte, 1), nil).expectResult(t, http.StatusServiceUnavailable, "134217728 bytes of responses")
+			startSizedRead(make([]byte, 1), nil).expectResult(t, http.StatusServiceUnavailable, "its share of the buffers")
+			other := newRequest("")
+			other.RemoteAddr = "192.0.2.2:1"
+			startRead(t, newSizedHandler(make([]byte, 2)), other, nil).expectResult(t, http.StatusOK, "")
 			receiveAll()
 			for _, response := range responses {
 				response.expectResult(t, http.StatusOK, "")

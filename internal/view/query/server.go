@@ -96,7 +96,7 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 		}),
 		tokens:  newTokenCache(tokenCacheBytes),
 		metrics: newMetrics(node.Metrics),
-		limits:  newLimits(node.Scheduler, config.CacheBytes),
+		limits:  newLimits(node, config.CacheBytes),
 		encoder: sharedgzip.NewEncoder(segmentCacheBytes),
 	}
 	for _, index := range config.Apps.Indexes() {
