@@ -1,7 +1,7 @@
 package bsky
 
 import (
-	"slices"
+	"cmp"
 
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
@@ -52,14 +52,14 @@ func Indexes() []viewstate.Index {
 	indexes := []viewstate.Index{
 		IndexLikes:      {Name: "likes", Collections: []string{LikeCollection}, Distinct: true, Extract: extractSubjectURI},
 		IndexReposts:    {Name: "reposts", Collections: []string{RepostCollection}, Distinct: true, Extract: extractSubjectURI},
-		IndexReplies:    {Name: "replies", Collections: posts, Extract: forPosts(extractParent, "reply")},
-		IndexQuotes:     {Name: "quotes", Collections: posts, Extract: forPosts(extractQuote, "embed")},
+		IndexReplies:    {Name: "replies", Collections: posts, Extract: forPosts(extractParent)},
+		IndexQuotes:     {Name: "quotes", Collections: posts, Extract: forPosts(extractQuote)},
 		IndexFollows:    {Name: "follows", Collections: []string{FollowCollection}, Distinct: true, Extract: extractSubjectDID},
 		IndexBlocks:     {Name: "blocks", Collections: []string{BlockCollection}, Distinct: true, Extract: extractSubjectDID},
 		IndexAuthorFeed: {Name: "authorFeed", Collections: []string{PostCollection, RepostCollection}, Local: true, Uncounted: true, Extract: extractFeedItem},
-		IndexMediaFeed:  {Name: "mediaFeed", Version: 1, Collections: posts, Local: true, Uncounted: true, Extract: forPosts(extractMediaItem, "embed")},
+		IndexMediaFeed:  {Name: "mediaFeed", Version: 1, Collections: posts, Local: true, Uncounted: true, Extract: forPosts(extractMediaItem)},
 		IndexPosts:      {Name: "posts", Collections: posts, Local: true, Uncounted: true, Extract: forPosts(extractAuthor)},
-		IndexMentions:   {Name: "mentions", Collections: posts, Uncounted: true, Extract: forPosts(extractMentions, "reply", "embed", "facets")},
+		IndexMentions:   {Name: "mentions", Collections: posts, Uncounted: true, Extract: forPosts(extractMentions)},
 		IndexLatest:     {Name: "latest", Collections: posts, Uncounted: true, Extract: forPosts(extractLatest)},
 
 		IndexListItems:   {Name: "listItems", Collections: []string{ListItemCollection}, Local: true, Extract: extractListItem},
@@ -71,7 +71,7 @@ func Indexes() []viewstate.Index {
 		IndexAccountSearch: {Name: "accountSearch", Collections: []string{ProfileCollection}, Text: true, Digest: fulltext.UnicodeVersions, Extract: extractProfileTerms, ExtractHandle: extractHandleTerms},
 		IndexCatalogSearch: {Name: "catalogSearch", Collections: []string{GeneratorCollection, StarterPackCollection}, Text: true, Digest: fulltext.UnicodeVersions, Extract: extractCatalogTerms},
 		IndexCreations:     {Name: "creations", Collections: []string{ListCollection, GeneratorCollection, StarterPackCollection, LabelerCollection}, Local: true, Extract: extractCreator},
-		IndexNestedReplies: {Name: "nestedReplies", Collections: posts, Uncounted: true, Extract: forPosts(extractNestedReply, "reply")},
+		IndexNestedReplies: {Name: "nestedReplies", Collections: posts, Uncounted: true, Extract: forPosts(extractNestedReply)},
 	}
 	for id := range indexes {
 		indexes[id].Extract = forValidPaths(indexes[id].Extract)
@@ -90,17 +90,25 @@ func forValidPaths(extract func(viewstate.Record, emitFunc)) func(viewstate.Reco
 
 type emitFunc = func(key string, value []byte)
 
-// forPosts returns an extractor that calls extract for valid posts only. If extract emits nothing
-// for a post that has none of some fields, naming them as sourceFields saves parsing such a post.
-func forPosts(extract func(viewstate.Record, Post, emitFunc), sourceFields ...string) func(viewstate.Record, emitFunc) {
+// forPosts returns an extractor that calls extract for valid posts only.
+func forPosts(extract func(viewstate.Record, Post, emitFunc)) func(viewstate.Record, emitFunc) {
 	return func(record viewstate.Record, emit emitFunc) {
-		if len(sourceFields) > 0 && !slices.ContainsFunc(sourceFields, func(field string) bool { return dagcbor.Value(record.Value).Get(field).Exists() }) {
-			return
-		}
-		if post, isValid := ParsePost(record); isValid {
-			extract(record, post, emit)
+		if post := parsePostOnce(record); post != nil {
+			extract(record, *post, emit)
 		}
 	}
+}
+
+// parsePostOnce returns nil for an invalid post.
+func parsePostOnce(record viewstate.Record) *Post {
+	memo := cmp.Or(record.Memo, new(viewstate.Memo))
+	if memo.Value == nil {
+		memo.Value = (*Post)(nil)
+		if post, isValid := ParsePost(record); isValid {
+			memo.Value = &post
+		}
+	}
+	return memo.Value.(*Post)
 }
 
 func extractSubjectURI(record viewstate.Record, emit emitFunc) {
@@ -189,8 +197,8 @@ func extractFeedItem(record viewstate.Record, emit emitFunc) {
 		if uri := ParseSubjectURI(record); IsPostURI(uri) {
 			emit(string(record.DID), append([]byte{byte(FeedRepost)}, uri...))
 		}
-	} else if post, isValid := ParsePost(record); isValid {
-		emit(string(record.DID), encodePostFlags(record.DID, post))
+	} else if post := parsePostOnce(record); post != nil {
+		emit(string(record.DID), encodePostFlags(record.DID, *post))
 	}
 }
 

@@ -81,7 +81,12 @@ type Record struct {
 	// IsTakenDown means that the view's operator has hidden the record. It has no entries, and of the
 	// queries only QueryPaths returns it.
 	IsTakenDown bool
+	// Memo is set only in a call of Index.Extract.
+	Memo *Memo
 }
+
+// Memo is shared by the Extract calls of one record, so that they parse it once. Its Value starts as nil.
+type Memo struct{ Value any }
 
 // Collection returns the NSID part of the record's path.
 func (r Record) Collection() string {

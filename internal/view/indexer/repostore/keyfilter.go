@@ -2,12 +2,12 @@ package repostore
 
 import (
 	"context"
-	"math/bits"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/bloom"
 	"mumble.social/mumble/internal/storage/store"
 )
 
@@ -22,7 +22,7 @@ const rowsPerFilterScan = 1 << 18
 // A lookup is one cache miss, where Pebble searches its memtables and a filter in each level. It
 // never changes a result. With 10 bits per key, 2% of absent keys pass it. It is safe for concurrent use.
 type keyFilter struct {
-	words []atomic.Uint64
+	hashes bloom.Filter
 	// storeVersion counts the replacements of the store. The filter has all stored keys, and
 	// excludes others, only while loadedVersion equals it.
 	storeVersion, loadedVersion atomic.Int64
@@ -30,7 +30,7 @@ type keyFilter struct {
 }
 
 func newKeyFilter(sizeBytes int64) *keyFilter {
-	return &keyFilter{words: make([]atomic.Uint64, max(1, sizeBytes/8)), loadSignal: make(chan struct{}, 1)}
+	return &keyFilter{hashes: bloom.New(sizeBytes), loadSignal: make(chan struct{}, 1)}
 }
 
 func isFiltered(key []byte) bool {
@@ -42,29 +42,15 @@ func isFiltered(key []byte) bool {
 	return false
 }
 
-// selectBits uses the high bits of the key's hash for the word, and the low ones for the mask.
-func (f *keyFilter) selectBits(hash uint64) (word *atomic.Uint64, mask uint64) {
-	index, _ := bits.Mul64(hash, uint64(len(f.words)))
-	return &f.words[index], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
-}
-
 func (f *keyFilter) addKey(key []byte) { f.addHash(xxhash.Sum64(key)) }
 
-func (f *keyFilter) addHash(hash uint64) {
-	if word, mask := f.selectBits(hash); word.Load()&mask != mask {
-		word.Or(mask)
-	}
-}
+func (f *keyFilter) addHash(hash uint64) { f.hashes.Add(hash) }
 
 // mayContain accepts a key of filteredTables, and returns false only if it is not stored.
 func (f *keyFilter) mayContain(key []byte) bool { return f.mayContainHash(xxhash.Sum64(key)) }
 
 func (f *keyFilter) mayContainHash(hash uint64) bool {
-	if f.loadedVersion.Load() != f.storeVersion.Load() {
-		return true
-	}
-	word, mask := f.selectBits(hash)
-	return word.Load()&mask == mask
+	return f.loadedVersion.Load() != f.storeVersion.Load() || f.hashes.MayContain(hash)
 }
 
 // invalidate notes that the store has keys that were not added.

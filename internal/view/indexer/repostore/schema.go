@@ -179,6 +179,7 @@ func (s *Schema) extractFrom(indexes []*indexSchema, record viewstate.Record) []
 	collector := collectorPool.Get().(*entryCollector)
 	defer collectorPool.Put(collector)
 	collector.entries, record.SortTime = collector.entries[:0], 0
+	collector.memo.Value, record.Memo = nil, &collector.memo
 	for _, index := range indexes {
 		s.collectEntries(collector, index, &record)
 	}
@@ -205,6 +206,7 @@ func (s *Schema) collectEntries(collector *entryCollector, index *indexSchema, r
 type entryCollector struct {
 	entries []extractedEntry
 	terms   termCollector
+	memo    viewstate.Memo
 	index   *indexSchema
 	start   int                            // entries[start:] belong to index.
 	emit    func(key string, value []byte) // The method add, which would otherwise be allocated for each record.
