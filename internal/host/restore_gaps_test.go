@@ -148,3 +148,27 @@ func TestRestoreFencesAnAccountWhoseExportIsForgedOrIncomplete(t *testing.T) {
 		f.expectError(f.tryPost(account), "AccountMigrated")
 	}
 }
+
+func TestActivationOfAnInactiveAccountDoesNotGiveUpLostCommitsSilently(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	returning, err := f.signUp(object{"handle": f.host.FormatHandle("bob"), "password": testPassword})
+	f.check(err)
+	f.waitForRelay(f.relay, returning.DID, f.post(returning).Commit.CID)
+	f.saveBackup()
+	f.check(f.relayInstance.Stop())
+	away := f.moveAccount(returning, f.createIncomingAccount(returning, hosttest.Start(t, f.directory.URL)))
+	f.post(away)
+	f.post(f.moveAccount(away, returning))
+	archive := f.export(returning)
+	f.check(f.call(returning.Client, deactivateAccount, object{})) // No relay can export it.
+	f.relayInstance.Start()
+	f.restore()
+	if status := f.query(returning.Client, "com.atproto.server.checkAccountStatus", nil); status["lacksCommits"] != true {
+		t.Errorf("status = %v, expected lacksCommits", status)
+	}
+	f.expectError(f.call(returning.Client, activateAccount, nil), "RepoBehind")
+	f.check(errors.Join(f.importArchive(returning, archive), f.call(returning.Client, activateAccount, nil)))
+	if _, records := f.verifyExport(returning); len(records) != 3 {
+		t.Errorf("the repository has %d records, expected 3", len(records))
+	}
+}

@@ -148,6 +148,13 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 			return xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
 				"this host has none of the records of %s; import an export, or send skipPreviousHost=true to start empty", account.DID)
 		}
+		// The owner of an account that is only fenced has been told what an activation gives up.
+		if lacksCommits, err := s.Store.LacksCommits(change.Current); err != nil {
+			return err
+		} else if lacksCommits && change.Current.Deactivated && !input.SkipPreviousHost {
+			return xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
+				"this host lost the last commits of %s in a restore; import an export, or send skipPreviousHost=true to give them up", account.DID)
+		}
 		updated := change.Account
 		change.AnnounceIdentity = updated.Fenced
 		change.SignHead = updated.Fenced || updated.RevisionFloor != 0
@@ -202,11 +209,15 @@ func (s *Service) checkAccountStatus(w http.ResponseWriter, r *http.Request, acc
 		if err != nil {
 			return err
 		}
+		lacksCommits, err := s.Store.LacksCommits(repo)
+		if err != nil {
+			return err
+		}
 		return xrpc.WriteJSON(w, map[string]any{
 			"activated": !repo.Deactivated, "validDid": o.IsNamed, "repoCommit": repo.Commit, "repoRev": repo.Rev,
 			"repoBlocks": 1 + repo.NodeCount + repo.RecordCount, "indexedRecords": repo.RecordCount, "privateStateValues": 0,
 			"expectedBlobs": referencedCount, "importedBlobs": uploadedCount,
-			"lacksCommits": o.IsNamed && repo.Fenced && !repo.HasSignedMove && !repo.Deactivated && repo.OtherKey == "",
+			"lacksCommits": lacksCommits,
 		})
 	})
 }

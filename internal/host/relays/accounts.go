@@ -78,9 +78,14 @@ func (c *comparison) applySeal(change *commit.Change, seal *state.Seal) error {
 		account.Deactivated, account.Takendown = current.Deactivated, current.Takendown
 	}
 	// The fence is atomic with the seal, whose Rev a later pass would not compare.
-	account.Fenced = account.Fenced || c.missingRevs[change.DID] > current.Rev
+	if c.missingRevs[change.DID] > current.Rev && !hasLeft(account) {
+		change.FenceIncomplete(current.Commit)
+	}
 	return errors.Join(c.dropTakenName(change.DID, state.HandleKey, &account.Handle), c.dropTakenName(change.DID, state.EmailKey, &account.Email))
 }
+
+// hasLeft reports whether the relays' head of account is that of another host.
+func hasLeft(account *state.Account) bool { return account.Fenced && account.OtherKey != "" }
 
 // dropTakenName clears a handle or an email address that another account has.
 func (c *comparison) dropTakenName(did ids.DID, buildKey func(string) []byte, name *string) error {
@@ -96,13 +101,14 @@ func (c *comparison) dropTakenName(did ids.DID, buildKey func(string) []byte, na
 // import an export that has them, or give them up, and then activate the account.
 func (c *comparison) fenceIncompleteRepo(did ids.DID, missingRev ids.TID) error {
 	account := c.Store.GetRepo(did)
-	if account == nil || account.Deleted || account.Rev >= missingRev || account.Fenced && account.OtherKey != "" {
+	if account == nil || account.Deleted || account.Rev >= missingRev || hasLeft(account.Account) {
 		return nil
 	}
 	c.Logger.Error("no relay supplied the account's last commits; its writes are refused until it is activated",
 		"did", did, "rev", account.Rev, "relayRev", missingRev)
 	_, err := c.UpdateAccount(did, func(change *commit.Change) error {
-		change.Account.Fenced, change.IsRecovery = true, true
+		change.IsRecovery = true
+		change.FenceIncomplete(change.Current.Commit)
 		return nil
 	})
 	return err
