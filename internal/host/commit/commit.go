@@ -20,7 +20,6 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/scheduler"
 )
@@ -44,6 +43,7 @@ type Committer struct {
 	store            *state.Store
 	cache            pipelineCache
 	scheduler        *scheduler.Scheduler
+	admissionTimeout sharedTimeout
 	buffers          sync.Pool // Of *commitBuffers.
 	commitCount      prometheus.Counter
 	deletesPerCommit prometheus.Summary
@@ -119,8 +119,9 @@ func (c *Committer) admit(ctx context.Context, p *pipeline, writeCount int) (sch
 	if writeCount > maxLiveWrites {
 		key.Class = scheduler.Bulk
 	}
-	ctx, cancel := activetime.WithTimeoutCause(ctx, AdmissionTimeout, errOverloaded)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(c.admissionTimeout.start(), func() { cancel(errOverloaded) })()
 	select {
 	case p.pendingCommits <- struct{}{}:
 		if ticket, err := c.scheduler.Acquire(ctx, key); err == nil {
