@@ -63,7 +63,7 @@ func BenchmarkPurge(b *testing.B) {
 		runPurge(b, purge{batchSize: firehose.MaxOps, ownerCount: 12, recordCount: 48_000, maxInFlight: 12, deletesPerSecond: 50_000})
 	})
 	b.Run("single", func(b *testing.B) {
-		runPurge(b, purge{batchSize: 1, ownerCount: 16, recordCount: 48_000, maxInFlight: 8192, deletesPerSecond: *deleteRate})
+		runPurge(b, purge{batchSize: 1, ownerCount: 16, recordCount: 48_000, maxInFlight: 4096, deletesPerSecond: *deleteRate})
 	})
 	// This is the largest host's part of workloads/purge-single.yaml.
 	b.Run("spread", func(b *testing.B) {

@@ -34,7 +34,8 @@ const (
 	AdmissionTimeout = 5 * time.Second
 )
 
-var errOverloaded = xrpc.Unavailable("the host is overloaded, and the request had no effect")
+// ErrOverloaded is the refusal of a write that has waited for AdmissionTimeout.
+var ErrOverloaded = xrpc.Unavailable("the host is overloaded, and the request had no effect")
 
 // Committer makes every change of an account.
 type Committer struct {
@@ -121,7 +122,7 @@ func (c *Committer) admit(ctx context.Context, p *pipeline, writeCount int) (sch
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer context.AfterFunc(c.admissionTimeout.start(), func() { cancel(errOverloaded) })()
+	defer context.AfterFunc(c.admissionTimeout.start(), func() { cancel(ErrOverloaded) })()
 	select {
 	case p.pendingCommits <- struct{}{}:
 		if ticket, err := c.scheduler.Acquire(ctx, key); err == nil {

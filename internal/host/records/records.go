@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -38,14 +39,14 @@ type service struct {
 
 // Register adds the package's routes.
 func Register(b *backend.Backend) {
-	s := service{b, newAdmission()}
+	s, refusals := service{b, newAdmission()}, newRefusalPacer(runtime.GOMAXPROCS(0), b.Stopping)
 	for nsid, handler := range map[string]backend.AccountHandler{
 		"com.atproto.repo.createRecord": s.createRecord,
 		"com.atproto.repo.putRecord":    s.putRecord,
 		"com.atproto.repo.deleteRecord": s.deleteRecord,
 		"com.atproto.repo.applyWrites":  s.applyWrites,
 	} {
-		b.Router.FrequentProcedure(nsid, b.Store.ServeWrite(b.Authenticate(s.budgets.reserveMemory(handler))))
+		b.Router.FrequentProcedure(nsid, b.Store.ServeWrite(b.Authenticate(s.budgets.reserveMemory(refusals.pace(handler)))))
 	}
 	b.Router.Query("com.atproto.repo.getRecord", b.Store.ServeRead(s.getRecord))
 	b.Router.Query("com.atproto.repo.listRecords", b.ScheduleRead(s.listRecords))
