@@ -63,28 +63,21 @@ func (t *trafficCounters) wrapDial(dial netclient.DialFunc) netclient.DialFunc {
 	}
 }
 
-type countingListener struct {
-	net.Listener
-	traffic *trafficCounters
-}
-
-func (l *countingListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return l.traffic.wrapConn(conn), nil
-}
-
 // wrapConn counts the bytes of socket, and excludes pauses of this process from its deadlines.
-func (t *trafficCounters) wrapConn(socket net.Conn) net.Conn {
-	return &countingConn{Conn: activetime.WrapConn(socket), socket: socket, traffic: t}
+func (t *trafficCounters) wrapConn(socket net.Conn) *countingConn {
+	return &countingConn{Conn: activetime.WrapConn(socket), socket: socket, traffic: t, onClose: func() {}}
 }
 
 type countingConn struct {
 	net.Conn
 	socket  net.Conn
 	traffic *trafficCounters
+	onClose func()
+}
+
+func (c *countingConn) Close() error {
+	defer c.onClose()
+	return c.Conn.Close()
 }
 
 func (c *countingConn) Read(buffer []byte) (int, error) {

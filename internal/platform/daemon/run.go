@@ -26,6 +26,10 @@ import (
 // Run operates a service until ctx is canceled, which returns nil, or until
 // the service fails.
 func Run(ctx context.Context, config Config, open OpenFunc) (err error) {
+	maxConnections, err := getConnectionLimit()
+	if err != nil {
+		return err
+	}
 	listener := config.Listener
 	if listener == nil {
 		if listener, err = Listen(config.Listen); err != nil {
@@ -87,7 +91,7 @@ func Run(ctx context.Context, config Config, open OpenFunc) (err error) {
 			node.Logger.Error("the scheduler continues without measuring the network poller's delay", "error", err)
 		}
 	})
-	err = serve(ctx, node, service, &countingListener{listener, traffic}, stopping, config.ShutdownDelay)
+	err = serve(ctx, node, service, newCountingListener(listener, traffic, maxConnections), stopping, config.ShutdownDelay)
 	return errors.Join(err, service.Close())
 }
 

@@ -30,10 +30,10 @@ const (
 // serve runs the service and its HTTP server. Shutdown proceeds in the order
 // that lets requests in progress complete: drain, stop accepting, then cancel
 // the service and the remaining handlers.
-func serve(ctx context.Context, node *Node, service Service, listener net.Listener, stopping chan<- struct{}, shutdownDelay time.Duration) error {
+func serve(ctx context.Context, node *Node, service Service, listener *countingListener, stopping chan<- struct{}, shutdownDelay time.Duration) error {
 	serviceCtx, cancelService := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelService()
-	handler := &joinedHandler{next: node.Router}
+	handler := &joinedHandler{next: node.Router, listener: listener}
 	unused := new(unusedConnections)
 	adopter := fastconn.NewServer(fastconn.Config{SendTimeout: sendTimeout})
 	server := &http.Server{
@@ -84,10 +84,10 @@ func serve(ctx context.Context, node *Node, service Service, listener net.Listen
 // http.Server.Shutdown does. Shutdown drops a request that arrives on an open
 // connection, and its client cannot know whether it took effect. A refused
 // connection is safe to retry on another member.
-func endKeepAlives(handler *joinedHandler, listener net.Listener, delay time.Duration) {
+func endKeepAlives(handler *joinedHandler, listener *countingListener, delay time.Duration) {
 	handler.closesConnections.Store(true)
 	time.Sleep(delay * 3 / 4)
-	if counting, ok := listener.(*countingListener); !ok || refuseConnections(counting.Listener) != nil {
+	if refuseConnections(listener.Listener) != nil {
 		_ = listener.Close()
 	}
 	time.Sleep(delay / 4) // For the requests of the connections that were accepted last.
@@ -96,9 +96,10 @@ func endKeepAlives(handler *joinedHandler, listener net.Listener, delay time.Dur
 // joinedHandler lets shutdown wait for handlers, including those of hijacked
 // connections, which http.Server does not track.
 type joinedHandler struct {
-	next   http.Handler
-	mutex  sync.RWMutex // Held for reading by each running handler.
-	closed bool
+	next     http.Handler
+	listener *countingListener
+	mutex    sync.RWMutex // Held for reading by each running handler.
+	closed   bool
 
 	closesConnections atomic.Bool
 }
@@ -109,7 +110,7 @@ func (h *joinedHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if h.closed {
 		xrpc.AbortResponse()
 	}
-	if h.closesConnections.Load() {
+	if h.closesConnections.Load() || h.listener.isNearlyFull() {
 		w.Header().Set("Connection", "close")
 	}
 	body := r.Body

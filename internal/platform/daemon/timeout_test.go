@@ -31,7 +31,8 @@ func TestRequestBodyTimeout(t *testing.T) {
 				_, err := xrpc.ReadBody(r, 1024)
 				return err
 			})
-			go func() { _ = serve(t.Context(), node, idleService{}, listener, make(chan struct{}), 0) }()
+			limited := newCountingListener(listener, new(trafficCounters), 100)
+			go func() { _ = serve(t.Context(), node, idleService{}, limited, make(chan struct{}), 0) }()
 			conn := listener.Dial()
 			defer conn.Close()
 			sent := make(chan struct{})

@@ -1,0 +1,43 @@
+package daemon
+
+import (
+	"io"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/pipetest"
+)
+
+func TestConnectionsAboveTheLimitWaitUntilResponsesAreSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxConnections, clientCount = 32, 33
+		logger := slog.New(slog.DiscardHandler)
+		node, listener := &Node{Logger: logger, Router: xrpc.NewRouter(logger)}, pipetest.NewListener()
+		var requestCount atomic.Int64
+		released := make(chan struct{})
+		node.Router.Query("test.example.read", func(http.ResponseWriter, *http.Request) error {
+			requestCount.Add(1)
+			<-released
+			return nil
+		})
+		limited := newCountingListener(listener, new(trafficCounters), maxConnections)
+		go func() { _ = serve(t.Context(), node, idleService{}, limited, make(chan struct{}), 0) }()
+		for range clientCount {
+			go func() {
+				conn := listener.Dial()
+				_, _ = io.WriteString(conn, "GET /xrpc/test.example.read HTTP/1.1\r\nHost: node.test\r\n\r\n")
+				_, _ = io.Copy(io.Discard, conn)
+			}()
+		}
+		synctest.Wait()
+		heldCount := requestCount.Load()
+		close(released)
+		if synctest.Wait(); heldCount != maxConnections || requestCount.Load() != clientCount {
+			t.Errorf("%d requests at once and %d in all, expected %d and %d", heldCount, requestCount.Load(), maxConnections, clientCount)
+		}
+	})
+}
