@@ -43,10 +43,7 @@ require (
 
 require github.com/clipperhouse/uax29/v2 v2.7.0
 
-require (
-	github.com/go-json-experiment/json v1.27.2
-	github.com/molecule-man/go-brrr v1.3.1 // indirect
-)
+require github.com/molecule-man/go-brrr v1.3.1 // indirect
 
 require (
 	github.com/DataDog/zstd v1.5.7 // indirect

@@ -11,8 +11,6 @@ import (
 	"net/url"
 	"strconv"
 
-	jsonv2 "github.com/go-json-experiment/json"
-
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 )
@@ -52,15 +50,13 @@ func (c Client) ListChangedRepos(ctx context.Context, cursor string, limit int, 
 	if err != nil {
 		return ChangedRepos{}, err
 	}
-	defer xrpc.DiscardBody(response)
-	// Every relay and view decodes one head for each commit, and encoding/json takes twice as long.
 	var page struct {
 		ChangedRepos
 		More *bool `json:"more"`
 	}
 	page.Repos = []Head{{}} // It remains if the response lacks the field.
-	if err := jsonv2.UnmarshalRead(http.MaxBytesReader(nil, response.Body, xrpc.MaxResponseBodyBytes), &page); err != nil {
-		return ChangedRepos{}, fmt.Errorf("decoding the response of %s: %w", MethodListChangedRepos, err)
+	if err := xrpc.DecodeResponse(response, &page); err != nil {
+		return ChangedRepos{}, err
 	}
 	if len(page.Repos) == 1 && page.Repos[0].DID == "" || page.Cursor == "" || page.More == nil {
 		return ChangedRepos{}, fmt.Errorf("the response of %s lacks one of repos, cursor and more", MethodListChangedRepos)

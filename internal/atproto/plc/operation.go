@@ -1,6 +1,7 @@
 package plc
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/base32"
 	"encoding/base64"
@@ -9,9 +10,8 @@ import (
 	"fmt"
 	"strings"
 
-	jsonv2 "github.com/go-json-experiment/json"
-
 	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
 )
@@ -109,11 +109,16 @@ func signOperation(wire wireOperation, prev cid.CID, key signing.PrivateKey) (*O
 // ParseOperation parses the JSON form of a signed operation.
 func ParseOperation(text []byte) (*Operation, error) {
 	var wire wireOperation
-	// Version 2 is faster, and refuses repeated names, names in another case and invalid UTF-8.
-	if err := jsonv2.Unmarshal(text, &wire, jsonv2.RejectUnknownMembers(true)); err != nil {
+	block, err := dagcbor.FromJSON(text)
+	if err = cmp.Or(err, json.Unmarshal(text, &wire)); err != nil {
 		return nil, newInvalidError("malformed JSON: %.200s", err)
 	}
-	return newOperation(wire)
+	operation, err := newOperation(wire)
+	// json.Unmarshal ignores unknown, absent and null fields, and the case of names.
+	if err == nil && operation.CID != cid.SumCBOR(block) {
+		return nil, newInvalidError("a field is unknown, absent or null, for type %s", wire.Type)
+	}
+	return operation, err
 }
 
 func newOperation(wire wireOperation) (*Operation, error) {

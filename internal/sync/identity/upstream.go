@@ -2,13 +2,11 @@ package identity
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"sync"
 	"time"
-
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
@@ -255,15 +253,12 @@ func parsePage(response plc.ExportPage, request plc.ExportRequest, from anchor) 
 	return page, err
 }
 
-// lenientOptions lets an entry with a malformed operation decode, so that only that operation is skipped.
-var lenientOptions = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
-
 // decodeLines decodes each line into the entry at the same index.
 func decodeLines(entries []logEntry, lines [][]byte) error {
 	const chunkSize = 512
 	return parallel.Run(len(lines)/chunkSize+1, func(chunk int) error {
 		for index := chunk * chunkSize; index < min(len(lines), (chunk+1)*chunkSize); index++ {
-			if err := json.Unmarshal(lines[index], &entries[index].Entry, lenientOptions); err != nil {
+			if err := json.Unmarshal(lines[index], &entries[index].Entry); err != nil {
 				return fmt.Errorf("line %d: %w", index+1, err)
 			}
 		}
