@@ -108,6 +108,7 @@ func NewPebbleOptions(options Options) *pebble.Options {
 	result.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // Lower levels inherit it.
 	// An ingestion that is queued behind the memtables would be durable only through the WAL.
 	result.Experimental.DisableIngestAsFlushable = func() bool { return options.DisableWAL }
+	result.Experimental.CompactionScheduler = new(compactionLimiter)
 	if options.Tune != nil {
 		options.Tune(result)
 	}
