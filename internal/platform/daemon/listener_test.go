@@ -3,7 +3,9 @@ package daemon
 import (
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,6 +13,14 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/pipetest"
 )
+
+// startServer serves node until the test ends, and then waits for the shutdown.
+func startServer(t *testing.T, node *Node, listener net.Listener, maxConnections int) {
+	var server sync.WaitGroup
+	t.Cleanup(server.Wait)
+	limited := newCountingListener(listener, new(trafficCounters), maxConnections)
+	server.Go(func() { _ = serve(t.Context(), node, idleService{}, limited, make(chan struct{}), 0) })
+}
 
 func TestConnectionsAboveTheLimitWaitUntilResponsesAreSent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -24,8 +34,7 @@ func TestConnectionsAboveTheLimitWaitUntilResponsesAreSent(t *testing.T) {
 			<-released
 			return nil
 		})
-		limited := newCountingListener(listener, new(trafficCounters), maxConnections)
-		go func() { _ = serve(t.Context(), node, idleService{}, limited, make(chan struct{}), 0) }()
+		startServer(t, node, listener, maxConnections)
 		for range clientCount {
 			go func() {
 				conn := listener.Dial()

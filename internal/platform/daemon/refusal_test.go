@@ -20,7 +20,7 @@ func TestRefusalReachesAClientWithoutKeepAliveThatIsStillSending(t *testing.T) {
 			_, err := xrpc.ReadBody(r, 1024)
 			return err
 		})
-		go func() { _ = serve(t.Context(), node, idleService{}, listener, make(chan struct{}), 0) }()
+		startServer(t, node, listener, 100)
 		conn := listener.Dial()
 		defer conn.Close()
 		sent := make(chan error, 1)

@@ -31,8 +31,7 @@ func TestRequestBodyTimeout(t *testing.T) {
 				_, err := xrpc.ReadBody(r, 1024)
 				return err
 			})
-			limited := newCountingListener(listener, new(trafficCounters), 100)
-			go func() { _ = serve(t.Context(), node, idleService{}, limited, make(chan struct{}), 0) }()
+			startServer(t, node, listener, 100)
 			conn := listener.Dial()
 			defer conn.Close()
 			sent := make(chan struct{})
