@@ -173,9 +173,9 @@ func TestUnsentResponseLimit(t *testing.T) {
 			for range limitBytes/bufferBytes - 1 {
 				responses = append(responses, startSizedRead(buffer[:0:bufferBytes], received.Done()))
 			}
-			// The unsent responses now hold limitBytes-1.
-			startSizedRead(make([]byte, 2), nil).expectResult(t, http.StatusServiceUnavailable, "its share of the buffers")
-			responses = append(responses, startSizedRead(make([]byte, 1), received.Done()))
+			// The unsent responses now hold limitBytes-1, and the client gets more while thrice that, plus the addition, fits the budget.
+			startSizedRead(make([]byte, 4), nil).expectResult(t, http.StatusServiceUnavailable, "its share of the buffers")
+			responses = append(responses, startSizedRead(make([]byte, 3), received.Done()))
 			startSizedRead(make([]byte, 1), nil).expectResult(t, http.StatusServiceUnavailable, "its share of the buffers")
 			other := newRequest("")
 			other.RemoteAddr = "192.0.2.2:1"
