@@ -114,18 +114,19 @@ func getLabelers(command *cli.Command, flag string) (dids []ids.DID, err error) 
 	return dids, nil
 }
 
-// prepareViewHeap sets the process-wide memory options of a view. The heap of a query node is its
-// cache and its bounded queues, so it also gets a limit, unless GOMEMLIMIT has set one; the garbage
-// collector would otherwise let it grow to twice that size. Below that limit it collects rarely, unless GOGC
+// prepareViewHeap sets the process-wide memory options of a view. Its heap is its caches and its bounded queues, so it
+// also gets a limit, unless GOMEMLIMIT has set one. Below that limit it collects rarely, unless GOGC
 // is set, because reads are slow while the cache is marked. See journal/scale-out.md.
 func prepareViewHeap(ctx context.Context, config view.Config, bufferBytes int64) {
-	const queryNodeGCPercent = 800
-	heapBytes := config.CacheBytes/2*3 + bufferBytes/2 // Responses can take half of the buffers.
+	heapBytes, gcPercent := config.CacheBytes/2*3+bufferBytes/2, 800 // Responses can take half of the buffers.
 	go hugepage.ReserveHeap(heapBytes).Prefault(ctx)
-	if len(config.IndexerURLs) > 0 && debug.SetMemoryLimit(-1) == math.MaxInt64 {
+	if hasIndexer := len(config.IndexerURLs) == 0; hasIndexer {
+		heapBytes, gcPercent = heapBytes+2*bufferBytes, 300
+	}
+	if debug.SetMemoryLimit(-1) == math.MaxInt64 {
 		debug.SetMemoryLimit(heapBytes)
 		if os.Getenv("GOGC") == "" {
-			debug.SetGCPercent(queryNodeGCPercent)
+			debug.SetGCPercent(gcPercent)
 		}
 	}
 }
