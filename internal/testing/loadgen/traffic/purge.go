@@ -131,8 +131,21 @@ func (p *purge) send(ctx context.Context, next schedule.Arrival) {
 		}
 	}
 	if next.Index%p.probeInterval == 0 {
-		p.probing.Go(func() { p.await(ctx, change) })
+		p.probing.Go(func() { p.await(ctx, p.measureEachView(change)) })
 	}
+}
+
+// measureEachView makes the observer of change also record the time of each view that shows it in time.
+func (p *purge) measureEachView(change observation) observation {
+	observe := change.observe
+	change.observe = func(viewIndex int) time.Time {
+		visibleAt := observe(viewIndex)
+		if !visibleAt.IsZero() {
+			p.Recorder.Record("purge_in_"+p.Network.Views[viewIndex].Name, change.scheduled, visibleAt.Sub(change.scheduled), 0)
+		}
+		return visibleAt
+	}
+	return change
 }
 
 // takeDown asks the host's administration to hide an account. A takedown has no revision to wait for, so its
