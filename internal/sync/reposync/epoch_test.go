@@ -145,7 +145,7 @@ func startWebIdentity(t *testing.T) *webIdentity {
 	web := &webIdentity{}
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if web.isRemoved.Load() {
-			http.NotFound(w, r)
+			w.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
 		hosted := web.current.Load()

@@ -14,7 +14,6 @@ import (
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/scheduler"
-	"mumble.social/mumble/internal/sync/identity"
 )
 
 const (
@@ -185,8 +184,8 @@ func (r *repairRequest) deliverAnswers() (err error) {
 		for _, job := range jobs {
 			e.mirror.Lookup(job.entry.did) // Any disk read happens here, not under core.mu.
 			isDeletion := job.reportsDeletion || job.ticket.step == stepPurge
-			// A did:web without a document has no other host that could still serve it.
-			if cause := unconfirmed[job.entry.did]; cause != nil && !(isDeletion && errors.Is(cause, identity.ErrNotFound)) {
+			// A deleted did:web may never resolve again. If it does, at another host, the new epoch restores it.
+			if cause := unconfirmed[job.entry.did]; cause != nil && !(isDeletion && !job.entry.did.IsPLC()) {
 				job.failure = &rejection{reasonUnconfirmedIdentity, cause.Error()}
 			}
 		}
