@@ -152,3 +152,11 @@ We did not give up on the limit of three events, or excuse unconfirmed faults: e
 `TestBadRequestsChangeNothing` once got "connection reset by peer" instead of 413. **The product was wrong.** `net/http` discards a short unread body only on a connection that stays
 open. With `Connection: close` it closed the socket while the client was still sending. Daemons now discard up to 256 KiB in that case too, and
 `TestRefusalReachesAClientWithoutKeepAliveThatIsStillSending` fails without that, whatever the schedule.
+
+## Three failures at a load average of 200
+
+| Failure | Cause | Fix |
+|---|---|---|
+| A fresh reset code was invalid on a replicated host | By reading: the code was consumed in one command and the password set in another. After a change of leader in between, the request is repeated, and finds no code. | Only the new password invalidates the code. Other codes are still consumed first, and the user then asks for another. |
+| "Connection refused" directly after a start | `daemontest` returned when the service had opened, but a daemon listens only after that. | It waits for the listener. |
+| Dials on loopback took over 5 s, beside 22,000 open sockets | Not found. | The load generator gives a dial the request's timeout, and a stale migration repeats its backup. |

@@ -7,7 +7,6 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
-	"mumble.social/mumble/internal/host/password"
 	"mumble.social/mumble/internal/host/state"
 )
 
@@ -87,10 +86,8 @@ func (s *Service) resetPassword(_ http.ResponseWriter, r *http.Request) error {
 
 // ResetPassword replaces the password of the account that code was sent to.
 func (s *Service) ResetPassword(r *http.Request, code, newPassword string) error {
-	if err := password.CheckLength(newPassword); err != nil { // A refusal must not consume the code.
-		return err
-	}
-	account, err := s.RedeemCode(r, nil, code, resetPasswordMethod)
+	// The new password invalidates the code, so a request that fails earlier can be repeated, on a new leader too.
+	account, _, err := s.CheckCode(r, nil, code, resetPasswordMethod)
 	if err != nil {
 		return err
 	}

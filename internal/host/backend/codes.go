@@ -98,19 +98,29 @@ func (b *Backend) OfferCode(method string) AccountHandler {
 
 var errInvalidCode = xrpc.NewError(http.StatusBadRequest, "InvalidToken", "the code is wrong, has expired or has been used; ask for a new one")
 
-// RedeemCode consumes a code for method, and returns the account that it was sent to. That must be expected, unless it is nil.
-func (b *Backend) RedeemCode(r *http.Request, expected *state.Repo, code, method string) (*state.Repo, error) {
+// CheckCode returns the account that a code for method was sent to, and the code's row. The account must be expected,
+// unless that is nil.
+func (b *Backend) CheckCode(r *http.Request, expected *state.Repo, code, method string) (*state.Repo, state.Row, error) {
 	if err := b.CountAttempt(r, expected); err != nil {
-		return nil, err
+		return nil, state.Row{}, err
 	}
 	var stored storedCode
 	row, found, err := b.Store.ReadExpiring(buildCodeKey(method, code), b.Committer.Clock.Now(), &stored)
 	if err != nil {
-		return nil, err
+		return nil, row, err
 	}
 	account := b.Store.GetRepo(stored.DID)
 	if !found || expected != nil && expected.DID != stored.DID || digestCredentials(account) != stored.Credentials {
-		return nil, errInvalidCode
+		return nil, row, errInvalidCode
+	}
+	return account, row, nil
+}
+
+// RedeemCode is CheckCode, and consumes the code.
+func (b *Backend) RedeemCode(r *http.Request, expected *state.Repo, code, method string) (*state.Repo, error) {
+	account, row, err := b.CheckCode(r, expected, code, method)
+	if err != nil {
+		return nil, err
 	}
 	command := state.Command{Conditions: []state.Row{row}}
 	command.Delete(row.Key)

@@ -45,19 +45,11 @@ func NewHasher() *Hasher {
 	return &Hasher{workers: make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/2, 1), 16))}
 }
 
-// CheckLength returns the error with which Hash would refuse password.
-func CheckLength(password string) error {
-	if length := utf8.RuneCountInString(password); length < MinLength || length > MaxLength {
-		return xrpc.NewError(http.StatusBadRequest, "InvalidPassword",
-			"password has %d characters; it must have from %d to %d", length, MinLength, MaxLength)
-	}
-	return nil
-}
-
 // Hash returns the stored form of a new password.
 func (h *Hasher) Hash(ctx context.Context, password string) ([]byte, error) {
-	if err := CheckLength(password); err != nil {
-		return nil, err
+	if length := utf8.RuneCountInString(password); length < MinLength || length > MaxLength {
+		return nil, xrpc.NewError(http.StatusBadRequest, "InvalidPassword",
+			"password has %d characters; it must have from %d to %d", length, MinLength, MaxLength)
 	}
 	prefix := make([]byte, 1+saltBytes)
 	prefix[0] = formatVersion

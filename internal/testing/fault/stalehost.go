@@ -29,7 +29,7 @@ type staleHost struct {
 // moveFromStaleHost moves the account from a backup with the user's rotation key. The old host signs further commits
 // before, during and after the move, finally deactivates the account, and serves its exports throughout.
 func (m *move) moveFromStaleHost(ctx context.Context) (string, error) {
-	if err := m.takeBackup(ctx); err != nil {
+	if err := session.Poll(ctx, func() error { return m.takeBackup(ctx) }); err != nil {
 		return "", err
 	}
 	m.config.Source = nil

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -100,9 +101,23 @@ func (i *Instance[S]) TryStart() error {
 	}()
 	select {
 	case <-opened:
-		return nil
+		return i.waitForListener()
 	case <-exited:
 		return i.Stop()
+	}
+}
+
+// waitForListener is needed because a daemon listens only after its service has opened.
+func (i *Instance[S]) waitForListener() error {
+	for {
+		if conn, err := net.Dial("tcp", strings.TrimPrefix(i.URL, "http://")); err == nil {
+			return conn.Close()
+		}
+		select {
+		case <-time.After(time.Millisecond):
+		case <-i.exited:
+			return i.Stop()
+		}
 	}
 }
 

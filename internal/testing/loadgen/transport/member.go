@@ -18,7 +18,6 @@ import (
 
 const (
 	maxResponseBytes = 1 << 30
-	dialTimeout      = 5 * time.Second
 	// maxIdleTime is just under that of a node, so that a small host's rare requests need no new connection.
 	maxIdleTime = 100 * time.Second
 	// A member that has answered no request for silencePeriod is asked for its health. If that takes longer than
@@ -89,7 +88,7 @@ func (m *Member) newHostClient(timeout time.Duration) *fasthttp.HostClient {
 		Addr:                      m.host,
 		IsTLS:                     m.scheme == "https",
 		Name:                      "mumble-bench",
-		Dial:                      func(address string) (net.Conn, error) { return m.dial(address, min(timeout, dialTimeout)) },
+		Dial:                      func(address string) (net.Conn, error) { return m.dial(address, timeout) },
 		MaxConns:                  m.descriptors.getPoolLimit(maxConnectionsPerClient),
 		MaxConnWaitTimeout:        timeout,
 		MaxIdleConnDuration:       maxIdleTime,
