@@ -129,3 +129,8 @@ The command that deletes an account marks its key ranges, and each member rewrit
 first version of the test, which searches every file, still found the email address: the mark of the index row's range
 was itself a key that contained it. I first blamed a tombstone that Pebble had moved without rewriting. The two small
 index tables are now marked whole, which also covers former addresses. The stream's copy leaves with its retention.
+
+An independent check with random histories found the remaining gap: a move, and a deactivation before the relay's copy. A host exports no
+inactive account. Worse, the loss was inferred from the flags "fenced and not deactivated", so this account's ordinary activation gave up its
+commits silently. The restore now stores the head at which it left an account incomplete. The head that an inactive account signs at a key
+rotation is in no stream either, so it counts as lost although no record is; sealing the root as well would tell them apart.
