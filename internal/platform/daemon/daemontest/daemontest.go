@@ -86,37 +86,38 @@ func (i *Instance[S]) Start() {
 // TryStart is Start for a test that expects opening to fail.
 func (i *Instance[S]) TryStart() error {
 	ctx, cancel := context.WithCancel(context.Background())
-	opened, exited := make(chan struct{}), make(chan struct{})
+	isOpened, exited := make(chan bool, 1), make(chan struct{})
 	i.cancel, i.exited = cancel, exited
 	go func() {
 		defer close(exited)
+		defer close(isOpened)
 		i.err = daemon.Run(ctx, i.Config, func(node *daemon.Node) (daemon.Service, error) {
 			service, err := i.Open(node)
 			if err == nil {
 				i.Node, i.Service = node, service
-				close(opened)
+				isOpened <- true
 			}
 			return service, err
 		})
 	}()
-	select {
-	case <-opened:
-		return i.waitForListener()
-	case <-exited:
+	if !<-isOpened {
 		return i.Stop()
 	}
+	i.waitForListener()
+	return nil
 }
 
-// waitForListener is needed because a daemon listens only after its service has opened.
-func (i *Instance[S]) waitForListener() error {
+// waitForListener is needed because a daemon listens only after its service has opened. It also returns on an exit.
+func (i *Instance[S]) waitForListener() {
 	for {
 		if conn, err := net.Dial("tcp", strings.TrimPrefix(i.URL, "http://")); err == nil {
-			return conn.Close()
+			_ = conn.Close() // Nothing was sent.
+			return
 		}
 		select {
 		case <-time.After(time.Millisecond):
 		case <-i.exited:
-			return i.Stop()
+			return
 		}
 	}
 }
