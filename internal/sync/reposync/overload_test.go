@@ -23,6 +23,7 @@ import (
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/stream"
 )
 
 var overloadSeedCount = flag.Uint64("overload-seeds", 2, "number of seeds for each scenario of TestEngineInVirtualTime")
@@ -316,8 +317,9 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 	"backlog beyond a connection's capacity": func(s *overloadSimulation) {
 		takeHeld := s.holdEvents()
 		backlogBytes := 0
+		padding := strings.Repeat("x", stream.MaxLiveFrameBytes*3/4)
 		for number := range 1000 {
-			event := s.subjects[number%len(s.subjects)].commit(newPost())
+			event := s.subjects[number%len(s.subjects)].commit(repotest.Put("app.bsky.feed.post/a", map[string]any{"text": padding, "number": number}))
 			backlogBytes += len(event.Append(nil))
 			s.relay(event)
 		}
@@ -335,6 +337,22 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		if sentBytes := int(s.relays[0].sentBytes.Load() + s.relays[1].sentBytes.Load()); sentBytes > backlogBytes*3/2 {
 			s.t.Errorf("the relays sent %d bytes for a backlog of %d", sentBytes, backlogBytes)
 		}
+	},
+	"busy account on a stream that is always late": func(s *overloadSimulation) {
+		const stepDuration, delayedStepCount = 10 * time.Millisecond, 60
+		s.relays[0].update(func() { s.relays[0].announces = true })
+		busy, others := s.subjects[0], slices.Concat(s.users, s.subjects[1:])
+		var steps [][]firehose.Event
+		for number := range 600 {
+			write := repotest.Put("app.bsky.feed.post/a", map[string]any{"text": strings.Repeat("x", stream.MaxLiveFrameBytes/2), "number": number})
+			if steps = append(steps, []firehose.Event{busy.commit(write), others[number%len(others)].commit(write)}); number >= delayedStepCount {
+				s.relays[0].publish(steps[number-delayedStepCount]...)
+			}
+			time.Sleep(stepDuration)
+		}
+		s.relays[0].publish(slices.Concat(steps[len(steps)-delayedStepCount:]...)...)
+		time.Sleep(freshnessTarget / 2)
+		s.expectStored(busy)
 	},
 	"relay that does not serve what it announced": func(s *overloadSimulation) {
 		for index, alter := range []func([]byte) []byte{

@@ -91,10 +91,9 @@ func (p *prefetcher) run(ctx context.Context) error {
 
 func (p *prefetcher) takeRuns() (request prefetchRequest) {
 	turns := &p.lane.turns
-	maxRunBytes := max(stream.MaxLiveFrameBytes, maxPrefetchRequestBytes/turns.Len())
-	// Most of a backlog is left to the other connections, because each has its own TCP window.
-	remainingCount := turns.Len() - max(1, 2*turns.Len()/maxPrefetchRequests)
-	for turns.Len() > remainingCount && request.byteCount < maxPrefetchRequestBytes && len(request.sizes) < stream.MaxRequestedFrames {
+	// A repository gets one run per round trip, and a request takes every turn that fits: a busy account's is the last.
+	maxRunBytes := max(maxVerifyBatchBytes, maxPrefetchRequestBytes/turns.Len())
+	for turns.Len() > 0 && request.byteCount < maxPrefetchRequestBytes && len(request.sizes) < stream.MaxRequestedFrames {
 		turn := p.takeTurn(&p.lane)
 		if turn == nil {
 			continue
