@@ -106,3 +106,9 @@ Each mirror sends up to 100 reads per second to each member, whatever the commit
 
 The load grows with neither. Its bound here is 600 requests/s (two mirrors, three members, a read every 10 ms), which 200 commits/s nearly reach.
 Further partitions read from the gateway, so that load grows instead. The differences between the two runs are probably contention for processors.
+
+## Subscribers that stayed 100 s behind
+
+After consecutive faults, one relay's subscribers stayed 90 to 100 s behind, and freshness p99 stayed at 1.3 s. That run was not repeated, but the runs of [deferral.md](deferral.md) showed the same
+lag: at 142 ms, one connection with the default send buffer carries about the ordinary 21 MB/s, so a backlog never drains. A view then has the latency of its other relay alone, which may explain
+the 1.3 s. Since relays announce late commits, that stream returns to within 0.5 s a few seconds after a 30 s outage. A host's stream has no announcements, so the limit still applies to it.

@@ -31,7 +31,7 @@ shares its machine with the load generator. **The versions ran on different mach
 | 936bc43, twice, on a machine that had stolen time and was overloaded before the purge | 3.2 | 60, 56 | 7.9%, 3.6% | 0 |
 
 I had expected the spool to be enough. It was not, because the *link* was full: two copies of each bulk frame delayed the live ones in TCP, the streams became 10 s late, and
-the audit took them for down. **Both designs are kept**: announcements protect the link, and the spool serves standard relays and small commits.
+the audit took them for down. I kept both designs at first; the spool was removed later (see below).
 
 After a 30 s pause of the directory at the same rates, bbd5010 failed 3.1% of reads and fetched 57,874 repositories (one run). 936bc43 failed none in four runs, and fetched the commits of
 0 to 11. Its read p99 during the catch-up was 73 to 92 ms, **against a threshold of 50**. Several of these runs also fetched up to 2,048 exports; where I checked, that was before the
@@ -72,6 +72,27 @@ the streams' congestion control had changed as well, so **I do not know how much
 - Under congestion both copies of every commit are queued and later spooled, which costs more than the fast path. A view near its capacity may therefore stay congested.
 - A stream that is over 10 s late counts as down, even if the view's own link or machine is the cause in a way that its reader cannot see.
 
+## What the thirty machines' metrics showed
+
+Plotting those runs' scheduler, stream and backlog metrics over time gave four causes. Stolen time was not among them: the views that collapsed had at most 4%.
+
+| Evidence | Cause | Change |
+|---|---|---|
+| The relay at 142 ms fell up to 260 s behind, and gained nothing at the ordinary rate | A send buffer of 4 MiB carries about the 21 MB/s of 8,000 commits/s there, so no backlog ever drains | A relay also announces every commit that is over 500 ms old. The view fetches those that it lacks over 8 connections. |
+| Views applied 1,000 to 5,000 commits/s while they wrote 10 GB to the spool | Fills and resumed reads were two tenants of the live class, so ingestion had a fraction of its share; and old commits were background work | Fills have their own class. Late commits are live work. **The spool is gone** (4ee0572 has it): a backlog stays in the relay's log, at 256 bytes a commit in the view. |
+| The collapse began with the single deletes | Hosts merge about 10 of them into a commit below 20 KiB, which counted as live | A commit of more than 4 operations is bulk |
+| 648,000 fetches | See [head-audit.md](head-audit.md) | A stream is waited for while it advances |
+
+These changes were measured only together. Without the spool, a *standard* relay's backlog waits in memory, and delays that relay's live commits once its share of the budget is full.
+
+The later runs have each lying relay on its relay's machine, with its log in memory, and six load generators. They are not strictly comparable with the earlier ones.
+
+| Run | Views | Result | Cause, and the change that followed |
+|---|---|---|---|
+| 5 (fd7c672) | 7 vCPUs | The far relay stayed within 0.4 s. The views fetched 1,084 and 1,175 repositories, and caught up on a directory outage at 14,000 to 22,000 commits/s. The other outages were not injected. A relay fell 10 s behind on idle processors, and the views fetched 51 and 107 repositories that it had reordered. | Each bulk worker waited a round trip for its barrier. A frame now gets its turn only after the barrier, which also replaced 128 live workers by one per processor. |
+| | | The largest host exited during the single deletes | The generators' connections took all its file descriptors. Nodes and generators now limit them. |
+| 6 (about d460531) | 7 vCPUs | One view applied 3,000 to 6,000 commits/s and was behind for 4 minutes. It fetched 1,069 repositories before its relays' outage. | Apply and compaction had just begun to take turns in the live class, which needed half of the processors and had a third. Its weight is now doubled. Also, **the load generators' polls for the end of a drain were 1.2 million of that view's 3 million requests**. |
+
 ## Simulation
 
 `TestEngineInVirtualTime` runs the real engine and scheduler on a simulated clock, with a sink of 1,000 records/s and links with latency and bandwidth. Verification takes no simulated time,
@@ -80,6 +101,6 @@ seven. With the audit blind to deferred commits it still passed, because the rep
 
 ## Not achieved
 
-- The overload code grew, from about 500 lines to about 1,300.
+- The overload code is still larger than the 500 lines that it replaced: 1,065 lines, down from 1,250 with the spool.
 - Applying a run of one account's commits as one step was not built. In a profile of a catch-up, signatures were 4.6% of the view's time and the state machine 3.7%.
 - The engine's parts are separate types, but still share one mutex.

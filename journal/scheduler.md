@@ -45,7 +45,7 @@ An uncontended turn costs 240 ns.
   verification, in storage. Turns now carry an estimate of that cost, and background work gets only its share while the poll is late.
 - A late poll paused every class, as the former gate did. On 30 machines, a view's backlog made the poll late and so paused
   the reads, of which 0.2% failed. Each foreground class now keeps its share.
+- Fills, resumed reads, and later apply and compaction, were put in the live class because it has a guaranteed share. Each new tenant reduced the share of the others, and twice a saturated view
+  applied fewer commits than arrived ([deferral.md](deferral.md)). Fills now have their own class, and the live class has the weight of reads and fills together.
 
-## Left
-
-Applying a batch and compaction take no turns. Buffers have separate budgets, not one per node.
+A read that waits over 5 ms for its turn also limits background work to its share for 100 ms, because the cost of bulk work arrives after its turn. That was not measured by itself.
