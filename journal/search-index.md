@@ -51,6 +51,22 @@ as before, because members must agree on it, so a command of posts takes about f
 
 A page of 26 candidates took 0.37-0.41 ms for one word and 0.74-1.09 ms for three. With every post deleted and no row removed, it took 15 ms.
 
+## Cost at peak load
+
+`peak-short.yaml` with 20,000 accounts, 25 s of warm-up and 25 s measured, on 32 cores, in three alternating pairs at 80def00. The other build emits no
+terms, and reads neither detached replies nor `associated`. All six runs passed, without a failed request. The first was on contended processors.
+
+| | Without | With |
+|---|---|---|
+| Cores of all nodes | 21.8, 21.1, 20.8 | 22.2, 22.0, 22.3 |
+| Cores of the four views | 10.9, 10.6, 10.4 | 11.8, 11.8, 12.1 |
+| Freshness p99, ms | 123, 67, 55 | 117, 82, 96 |
+| Read p99, ms | 23, 11, 7.5 | 19, 17, 15 |
+
+That is 5% in all, but 12% of the views: 1.25 cores, where 45 µs per post predicted 0.16. The difference is not explained. In a profile of one smaller
+view, tokenizing, removal and the two reads were together under 1%, the memtable 1.3%, and compaction 11%. So we suspect that postings enlarge the table of
+lists, which every flush overlaps. A key range of their own, or segments, would test that. The full `peak.yaml` was not compared.
+
 ## Time per request
 
 `go test ./test/appcost -run xxx -bench . -benchtime 21x -accounts 2000` found one outlier: a phrase of common words that no post has took 66 ms, and 124 ms
