@@ -22,3 +22,9 @@ The second refuses a burst that the leader's own queue of 5 s absorbs. The third
 at 1,000 clients, which misses the goal of 90%; the cause was not traced.
 
 Clients also left a leader after a 503, so their retries came through a follower, which costs the leader more. They now stay with a member that names itself as the leader.
+
+## The window lapsed
+
+By reading, the limit ended 10 s after the last late request, although the window was still refusing thousands. The tunnel then flooded until requests failed again. A full window
+now prolongs the limit. On machines of 8 virtual processors, which the clients and followers shared, 12,000 clients then kept 90, 82 and 71% of the goodput of 1,000
+(2,208 of 2,462, 2,333 of 2,861, and 1,673 of 2,366 writes/s). The old code was not run on those machines.

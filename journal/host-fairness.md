@@ -121,3 +121,35 @@ last three runs other tenants kept the machine's processors waiting, for 37, 288
 
 Still open: the storm's margin is 2 s, because the whole backlog must be committed. Memory is not bounded by a budget: 16,000
 connections took 1.6 to 1.7 GiB, against 0.4 GiB for 256. A heap profile put most of it in net/http's buffers, and stacks were another 0.3 GiB.
+
+# Paced refusals
+
+With more connections than a host commits in 5 s, each is refused every 5 s. On a slower machine (8 virtual processors, shared with the client) those 2,200 refusals a
+second took about 40% of the processor, which caused more of them. Refusals now leave at 200 a second per processor. The refused request waits, and not a request that may still
+commit, so no commit is made for a client that left long ago. Writes that arrive together also share one timer, since stepped timers were 3% of that profile.
+
+| Version, one run each on that machine | Commits/s from 16,000 connections | Refusals/s |
+|---|---|---|
+| Before | 1,659 | 2,209 |
+| Paced refusals and the shared timer | 2,795 | 324 |
+| The same, and `fastconn` adopts a connection at its second request instead of its eighth | 2,923 | 339 |
+
+256 connections gave 2,926 and 3,481, so the last gain is within the noise, and it was not kept.
+
+`Purge/single` had offered exactly 50,000 deletes/s for 7.7 s, so the last batch's 250 ms made 48,300 its highest possible result. It now offers 55,000 for 14 s, from
+16 accounts on 4,096 connections. The delete path itself did not change. Its profile is flat: building commits 24%, socket calls 17%, allocation 10%.
+
+Three runs of 23ec57d on an otherwise idle 32-core machine, where the storm and `Overload` ran at the same time on separate cores:
+
+| Figure | Runs |
+|---|---|
+| `Purge/single`, 8 processors: deletes/s | 53,979, 54,025, 54,139. On the slower machine, beside its client: 30,100 and 30,900 |
+| Other writes' p99 during it, ms | 74, 148, 54 |
+| `host-retry-storm`: seconds to normal writes (limit 10) | 10, 10, 8; all passed |
+| `Overload`, 256 connections: commits/s | 3,541, 4,459, 5,366 |
+| The same, 16,000 connections | **2,375, 2,927, 2,905**, with 190 to 270 refusals/s and 1.3 to 1.5 GiB |
+
+So refusals no longer explain the loss there, and 90% is still missed. That loss was not profiled.
+
+In a run on 30 machines a host had one connection per waiting delete, reached its limit of 20,000 descriptors, and exited when its Raft log could not open a file.
+Every node now accepts connections only up to three quarters of that limit.

@@ -27,3 +27,18 @@ restarts every member's clock. More than 12 read barriers a second also end quie
 succeeded after a median of 638 ms (worst of 10: 676), against 499 ms (779) measured earlier for bbd5010; the two were not run alternately.
 
 Forgetting the leader at the first pre-vote would save one timeout, but lets one member with a bad link depose a healthy leader.
+
+## Pebble's timer
+
+An execution trace of an idle member, grouped by wakeup, showed that Pebble's default compaction scheduler wakes ten times a second: most of a follower's wakeups, and over half of a leader's.
+The store now has a scheduler with the same limit, whose timer runs only during compactions.
+
+| `BenchmarkIdle`, ms/s | Follower | Leader |
+|---|---|---|
+| 8 virtual processors: bbd5010 | 36.2 | 53.0 |
+| The same, before this change | 10.3 | 11.3 |
+| The same, after it | 6.2, 6.0 | 9.3, 13.7 |
+| A quiet 32-core machine, after it | 3.6, 3.2, 2.6 | 4.8, 4.8, **6.0** |
+
+The last row resolves 0.4 ms for the leader. What remains there each second is four keepalives per subscriber, a poll of the directory, a heartbeat, the caches' expiry timer,
+and a head audit every other second. No consumer uses the `waitMs` of `listChangedRepos` yet.

@@ -18,3 +18,7 @@ Closing a listener resets the connections that the kernel has established and th
 | `SO_BINDTOIFINDEX` with an interface that does not exist | Chosen. New connections are refused at once, and queued ones can still be accepted. Where it fails, the listener is closed as before. |
 
 With `max_fails=0`, a machine that is silent, as opposed to refusing, costs each request that is sent to it the connect timeout of one second.
+
+## At a high load
+
+With `-writers 256` (one run) and `-writers 512` (three), on one machine of 8 virtual processors, the eight restarts failed no read and none of 40,000 to 65,000 writes, at 3,400 to 4,200 writes/s.
