@@ -42,3 +42,18 @@ One bug reached the tests: the read of a post's four counts assumed that slots a
 - A query node of the previous release reads only members of that release. Serving it would have left its cached media feeds stale, because that
   index changed. Hence the order of an upgrade: one member of each partition, the query nodes, the rest.
 - `/readyz` waits for all builds although reads are served, because a rolling deployment needs that signal.
+
+## Adding an app at peak load
+
+One run at ac48b23 on 17 machines in one site: the population of `peak.yaml`, spread evenly over four hosts, with 8,100 commits/s and 20,800 reads/s. The view had two partitions of
+three members with 6 cores each, and four query nodes with 8. Each node in turn got SIGTERM and restarted with `--app trending`, once the previous one was ready.
+Four of the six indexers were leaders when they stopped.
+
+| Figure | Value |
+|---|---|
+| Until an indexer was ready again; a query node; the whole deployment | 24-38 s; 2-4 s; 205 s |
+| Failed reads, writes and probes; wrong answers | 0; 0 |
+| Worst p99 of one generator in 10 s: write; read; freshness | 42 ms; 276 ms; 356 ms |
+
+The figures are from the three generators' progress lines, because the run was ended 20 s after the deployment, before its convergence check. A generator repeats a failed read on
+another query node, as the supplied proxy configuration does. Nothing read the new feed.
