@@ -48,6 +48,10 @@ replies and 20,000 reads a second for 28 s, beside 4,500 other reads and 2,000 c
 The three load generators saw a p99 of 13.6, 25.3 and 14.4 ms before, and of 21.8, 40.3 and 21.8 ms during it, hot reads
 included. Timelines had 16.1, 33.0 and 14.9 ms over the whole run. Reads waited for 0.5 fills on average.
 
+Both were repeated with the present encoder and HTTP server (about d35fb5b). `viral-thread.yaml` passed three runs with the whole network on 8 cores: no failed read, a read p99 of
+31, 18 and 19 ms in the viral window, and at most 2.2 GB. The large post ran once, on 20 query nodes beside 104,000 other reads/s and 8,000 commits/s. No read failed, and
+the p99 went from 24.6 to 31.8 ms, hot reads included. That is an easier test than the one above, since each node had fewer hot reads.
+
 ## Admission
 
 The gate of [read-overload](read-overload.md) counted requests, and a read finished without a turn once it had waited

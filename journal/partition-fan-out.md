@@ -3,7 +3,7 @@
 ## Problem
 
 Backlinks are stored with their source, so a miss of a count, of a list of replies or of incoming blocks asks every partition. The goal was that the CPU time of a
-cold read at most doubles from 4 to 40 partitions. **It grows 2.5 to 2.6 times.**
+cold read at most doubles from 4 to 40 partitions. **It grows 2.0 to 2.15 times**, after the changes of the last section.
 
 ## Measurement
 
@@ -36,6 +36,15 @@ cache needs to keep it equal to its list.
 
 My first workload kept the cache cold by making it 32 MiB. That also limits a node to 16 reads that wait for fills, so batches stayed small and half of the reads were refused at 40 partitions. It measured that limit.
 
-## What could close the gap
+## Fewer calls
 
-The calls, not the queries: fewer batches for many partitions, at the price of latency, or one request for all the partitions on a machine.
+A profile at 40 partitions put about 40% of an indexer's time in the fixed cost of calls. The pacing did not bound them, because a full batch is exempt, and 1,024 cells fill one about as
+often as the pacing allowed. d35fb5b lets a batch grow with the square root of the partition count, up to 3,072 cells, and removes the floor of 150 batches/s. It also encodes a query once
+for all partitions (10% of the query node's profile), and sorts a relation once instead of after each partition's answer (4%). They were timed only together, in three alternating runs:
+
+| Version | µs at 4 partitions | µs at 40 | Ratio | Read p50 at 40, ms |
+|---|---|---|---|---|
+| Before | 1,560, 1,631, 1,291 | 4,072, 3,835, 3,637 | 2.61, 2.35, 2.82 | 25, 17, 16 |
+| After | 1,499, 1,339, 1,359 | 3,217, 2,657, 2,762 | 2.15, 1.98, 2.03 | 21, 18, 18 |
+
+Slower pacing would meet the goal, but every round of a miss would wait longer. An indexer also reads its metadata and position from the store for each call, which is 6% of its time.

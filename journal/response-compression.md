@@ -61,7 +61,7 @@ commits/s, twice, with the versions swapped, before the new encoder. CPU time pe
 | 3 | 415 µs | 406 µs | 2% |
 
 An earlier run gave 556 and 387 µs, but on different machines at different rates, while the third node refused its reads.
-Reads left fastconn in 109bbdc.
+Reads left fastconn in 109bbdc, and [returned](read-cost.md) once compression was cheaper.
 
 It stays for small writes, where two pairs of runs on a busy machine gave 15 and 16% more deletes a second, and 9 and 15%
 less CPU time per created record.
