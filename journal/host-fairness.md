@@ -151,5 +151,10 @@ Three runs of 23ec57d on an otherwise idle 32-core machine, where the storm and 
 
 So refusals no longer explain the loss there, and 90% is still missed. That loss was not profiled.
 
+**It is a regression.** Alternating four times on two machines of 8 virtual processors, a build from before `activetime` kept 81, 93, 81 and 70% (3,022, 3,575, 2,875 and 2,449
+commits/s, with 1,400 to 2,000 refusals/s), and the present code 69, 83, 56 and 59% (2,528, 3,363, 2,037 and 2,109). The first table's "Before" already had a stepped timer per write,
+so its gain may be the shared timer's alone. Pacing is the first suspect: fewer connections reach the eight requests of adoption, and a refused client of this benchmark moves on
+to another, usually smaller, repository.
+
 In a run on 30 machines a host had one connection per waiting delete, reached its limit of 20,000 descriptors, and exited when its Raft log could not open a file.
 Every node now accepts connections only up to three quarters of that limit.
