@@ -93,6 +93,51 @@ The later runs have each lying relay on its relay's machine, with its log in mem
 | | | The largest host exited during the single deletes | The generators' connections took all its file descriptors. Nodes and generators now limit them. |
 | 6 (about d460531) | 7 vCPUs | One view applied 3,000 to 6,000 commits/s and was behind for 4 minutes. It fetched 1,069 repositories before its relays' outage. | Apply and compaction had just begun to take turns in the live class, which needed half of the processors and had a third. Its weight is now doubled. Also, **the load generators' polls for the end of a drain were 1.2 million of that view's 3 million requests**. |
 
+Three more runs had views of 8 vCPUs, whose machines were 53 to 78% busy before the faults. **None met all 19 thresholds.** In each, every repository converged, and no answer was wrong.
+Some machines had up to 43% stolen time.
+
+| | Run 7 (3468424), seed 41 | Run 8 (about 9a23ec9), seed 42 | Run 9 (the same), seed 43 |
+|---|---|---|---|
+| Thresholds met | 10 | 13 | 10 |
+| Failed reads, of 6.2 million | 73 | 157 | 17 |
+| Most fetches of a view, for 1,254 damaged repositories | 1,067 | 1,051 | 1,071 |
+| Freshness p99, s: before | 0.49 | 0.53 | 0.44 |
+| In the burst; after it | 5.5; **3.1** | 2.7; 0.39 | 4.0; 1.5 |
+| Batched purge; single purge | 0.92; **5.9** | 0.95; **3.9** | 1.0; **5.0** |
+| Replay; import | 0.96; 1.2 | 0.81; 1.8 | 0.62; 1.1 |
+| Unaffected by the relay outage; by the host outage | **5.5**; 0.44 | 1.2; 0.41 | **3.4**; 0.45 |
+| Read p99, ms: before; batched purge; single purge | 46; 66; **182** | 26; **84**; 39 | 18; **75**; **82** |
+| Batched deletes, p99 in s: partitioned view; slowest view | not recorded; **25** | 0.50; **21** | 0.50; **30** |
+| Single deletes that failed; deletes per commit | **0.6%**; 11.2 | **8.8%**; 11.6 | **8.4%**; 10.9 |
+| Single deletes, p99 in the partitioned view, s | not recorded | 12 | 11 |
+| Windows after a fault in which writes were still slow | **2** | **1** | **2** |
+
+- In run 7 three probes stayed invisible for a minute in a view with idle processors. To spread a backlog over its connections, a request took a quarter of the waiting repositories, and so
+  never the busy ones, which the fair queue puts last. A request now takes all that fit. From run 8 on, a single-process view also
+  collects garbage less often: 45 times in a run instead of about 116, **for 14.5 GB of memory instead of 8.8**.
+- In the single purge, the machines of the hosts' leaders were 75 to 93% busy and their tunnels lost packets, and ordinary writes took 3.4 to 4.3 s at p99. Why more deletes failed after run 7 is not known.
+  A host's stream also reached the farthest relay 4 to 12 s late. Rotating the members' placement did not spread the leaders.
+- The burst was slow when the largest host's leader had about 20% stolen time.
+- A single-process view catches up on the directory outage at 15,000 to 21,000 commits/s, so that the slower one had not always finished when the relay outage began.
+- A view whose two relays were both paused made 111,000 to 127,000 fetches, until they had caught up on what it had fetched.
+
+## A small view became worse
+
+The two workloads of the first section ran again on three pairs of machines each: one for the hosts and relays, and one for the load generator and a view of 4 processors. The builds took turns on
+the same machines, once each.
+
+| Build | Distant purge: failed reads, %; freshness p99, s | Directory outage: failed reads, %; read p99 in the catch-up, ms |
+|---|---|---|
+| 4ee0572, with the spool | 0.04, 0, 0; 3.0, 0.65, 1.4 | 0, 0, 1.3; 70, 34, 196 |
+| About 9a23ec9 | 10, 3.7, 0; 11, 7.4, 2.4 | 2.6, 3.9, 4.8; refused, 597, 422 |
+| The same, but compaction takes no turns | 11, 0, 0.9; 17, 2.4, 3.3 | 6.6, 0, 3.6; refused, 23, 548 |
+| The same as the second, without search terms, detached replies and `associated` | (92 reads), 0, 0; (3.6), 1.7, 1.9 | (302, 0 and 705 reads; 553, 343, 379) |
+
+I stopped the runs in parentheses too early, so those figures are from their progress lines. There seem to be two causes:
+
+- The [new indexes](search-index.md) saturate this view before any fault: it needs 3.3 to 3.9 cores, against 2.3 to 3.4 at 4ee0572. Without them no read failed before the fault.
+- **A catch-up is now live work, and takes the readers' processors.** That ended the collapse on thirty machines, and it is the wrong choice here. The next design to try gives a catch-up
+  the live class only at the rate at which commits arrive, and background turns beyond that.
 ## Simulation
 
 `TestEngineInVirtualTime` runs the real engine and scheduler on a simulated clock, with a sink of 1,000 records/s and links with latency and bandwidth. Verification takes no simulated time,

@@ -27,7 +27,6 @@ placement:
   - {nodes: ["view-1"], machines: 1, site: east} # 8 cores
   - {nodes: ["view-2"], machines: 1, site: europe} # 8 cores
   - {nodes: ["host-0-?"], machines: 3, site: west} # 6 cores
-  # Each machine has the first member, which usually leads, of a different host.
   - {nodes: ["host-3-a", "host-6-c", "host-9-b"], machines: 1, site: west} # 4 cores
   - {nodes: ["host-3-b", "host-6-a", "host-9-c"], machines: 1, site: west} # 4 cores
   - {nodes: ["host-3-c", "host-6-b", "host-9-a"], machines: 1, site: west} # 4 cores
