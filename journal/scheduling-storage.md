@@ -51,6 +51,9 @@ overstates the gain. The third row shows what the other processes cost. A turn i
 the same reads held a view's processors for 72 s of 20 s on shared vCPUs, and for 18 s on its own. What remains is a stall in the first 2 s of the purge, in
 which the hosts' writes (433 ms) and the load generator are late too. Its cause was not traced.
 
+At b78f36b, in one full run each on shared vCPUs, `purge-takedown` passed with a read p99 of 13 ms. `purge-contiguous` failed with 527 ms, and 42 to 72 ms in its
+first 30 s; the release had 18 ms. The two views already used 14 cores before that purge. Both runs had stalls in which the load generator was late too.
+
 ## Memory
 
 Frames and exports had one limit, and unsent responses another, which one client could fill. They now draw on one budget. With one level of tenants, a thousand slow
