@@ -125,7 +125,7 @@ connections took 1.6 to 1.7 GiB, against 0.4 GiB for 256. A heap profile put mos
 # Paced refusals
 
 With more connections than a host commits in 5 s, each is refused every 5 s. On a slower machine (8 virtual processors, shared with the client) those 2,200 refusals a
-second took about 40% of the processor, which caused more of them. Refusals now leave at 200 a second per processor. The refused request waits, and not a request that may still
+second took about 40% of the processor, which caused more of them. With pacing, refusals leave at 200 a second per processor. The refused request waits, and not a request that may still
 commit, so no commit is made for a client that left long ago. Writes that arrive together also share one timer, since stepped timers were 3% of that profile.
 
 | Version, one run each on that machine | Commits/s from 16,000 connections | Refusals/s |
@@ -154,7 +154,7 @@ So refusals no longer explain the loss there, and 90% is still missed. That loss
 **It is a regression.** Alternating four times on two machines of 8 virtual processors, a build from before `activetime` kept 81, 93, 81 and 70% (3,022, 3,575, 2,875 and 2,449
 commits/s, with 1,400 to 2,000 refusals/s), and the present code 69, 83, 56 and 59% (2,528, 3,363, 2,037 and 2,109). The first table's "Before" already had a stepped timer per write,
 so its gain may be the shared timer's alone. Pacing is the first suspect: fewer connections reach the eight requests of adoption, and a refused client of this benchmark moves on
-to another, usually smaller, repository.
+to another, usually smaller, repository. Pacing (77432ba) had thus shown no gain by itself, and was removed; the result was not measured.
 
 In a run on 30 machines a host had one connection per waiting delete, reached its limit of 20,000 descriptors, and exited when its Raft log could not open a file.
 Every node now accepts connections only up to three quarters of that limit.

@@ -34,8 +34,7 @@ const (
 	AdmissionTimeout = 5 * time.Second
 )
 
-// ErrOverloaded is the refusal of a write that has waited for AdmissionTimeout.
-var ErrOverloaded = xrpc.Unavailable("the host is overloaded, and the request had no effect")
+var errOverloaded = xrpc.Unavailable("the host is overloaded, and the request had no effect")
 
 // Committer makes every change of an account.
 type Committer struct {
@@ -122,7 +121,7 @@ func (c *Committer) admit(ctx context.Context, p *pipeline, writeCount int) (sch
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer context.AfterFunc(c.admissionTimeout.start(), func() { cancel(ErrOverloaded) })()
+	defer context.AfterFunc(c.admissionTimeout.start(), func() { cancel(errOverloaded) })()
 	select {
 	case p.pendingCommits <- struct{}{}:
 		if ticket, err := c.scheduler.Acquire(ctx, key); err == nil {

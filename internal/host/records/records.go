@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"net/http"
-	"runtime"
 	"slices"
 	"strings"
 
@@ -39,14 +38,14 @@ type service struct {
 
 // Register adds the package's routes.
 func Register(b *backend.Backend) {
-	s, refusals := service{b, newAdmission()}, newRefusalPacer(runtime.GOMAXPROCS(0), b.Stopping)
+	s := service{b, newAdmission()}
 	for nsid, handler := range map[string]backend.AccountHandler{
 		"com.atproto.repo.createRecord": s.createRecord,
 		"com.atproto.repo.putRecord":    s.putRecord,
 		"com.atproto.repo.deleteRecord": s.deleteRecord,
 		"com.atproto.repo.applyWrites":  s.applyWrites,
 	} {
-		b.Router.FrequentProcedure(nsid, b.Store.ServeWrite(b.Authenticate(s.budgets.reserveMemory(refusals.pace(handler)))))
+		b.Router.FrequentProcedure(nsid, b.Store.ServeWrite(b.Authenticate(s.budgets.reserveMemory(handler))))
 	}
 	b.Router.Query("com.atproto.repo.getRecord", b.Store.ServeRead(s.getRecord))
 	b.Router.Query("com.atproto.repo.listRecords", b.ScheduleRead(s.listRecords))
