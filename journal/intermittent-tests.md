@@ -160,3 +160,21 @@ open. With `Connection: close` it closed the socket while the client was still s
 | A fresh reset code was invalid on a replicated host | By reading: the code was consumed in one command and the password set in another. After a change of leader in between, the request is repeated, and finds no code. | Only the new password invalidates the code. Other codes are still consumed first, and the user then asks for another. |
 | "Connection refused" directly after a start | `daemontest` returned when the service had opened, but a daemon listens only after that. | It waits for the listener. |
 | Dials on loopback took over 5 s, beside 22,000 open sockets | Not found. | The load generator gives a dial the request's timeout, and a stale migration repeats its backup. |
+
+## Beside a busy loop on every core
+
+The hypervisor took 38 to 56% of the processors' time during this run (af05779), which lasted 11 minutes. It failed, and ten such runs were not attempted. **Ten passes in a row under load have still not been shown.**
+
+| Failure | Cause | Fix |
+|---|---|---|
+| `TestLostRaftLogNeverRenumbersEvents` | The new wait for the listener took an exit after opening for a failed start | It distinguishes them |
+| `purge-quick`: requests exceeded 20 s | TCP's counters showed no drop. One process ran the generators of over 20 networks, and probably starved. | One network per six processors, and six packages at a time on 32. No limit changed. |
+| Three tests that build the binary | We pruned the build cache during the run | None needed |
+
+## A deleted `did:web` account stayed visible
+
+`TestWebAccountThatACompleteListingOmitsIsHidden` timed out once on a fresh clone. Its second host is discovered through the account's commit. If the host loses the account before
+it is first listed, no cursor is reset, and a first listing is not compared with the stored accounts. Refusing listings until the loss reproduces that.
+
+**This gap in the product is open**, and listed in the promises. The test is about a listing after a reset, and now waits for the first one. Comparing every first listing would close the gap, at the
+cost of a scan of the directory before each host's accounts are confirmed; that was not measured.

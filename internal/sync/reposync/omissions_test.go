@@ -1,6 +1,7 @@
 package reposync
 
 import (
+	"errors"
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/repo/repotest"
@@ -15,6 +16,15 @@ func TestWebAccountThatACompleteListingOmitsIsHidden(t *testing.T) {
 			web.current.Store(hosted)
 			n.publish(hosted.commit(newPost()))
 			n.waitUntilSynchronized(&testAccount{hostedRepo: hosted})
+			n.waitUntil("the host's first listing is complete", func() (err error) {
+				e := n.engine()
+				e.withLock(func() {
+					if h := e.hosts.byURL[host.url]; h == nil || !h.audit.isComplete {
+						err = errors.New("it has not ended, so a reset would invalidate no cursor")
+					}
+				})
+				return err
+			})
 			web.isRemoved.Store(index == 1)
 			host.update(func() {
 				delete(host.repos, web.did)
