@@ -112,3 +112,15 @@ Further partitions read from the gateway, so that load grows instead. The differ
 After consecutive faults, one relay's subscribers stayed 90 to 100 s behind, and freshness p99 stayed at 1.3 s. That run was not repeated, but the runs of [deferral.md](deferral.md) showed the same
 lag: at 142 ms, one connection with the default send buffer carries about the ordinary 21 MB/s, so a backlog never drains. A view then has the latency of its other relay alone, which may explain
 the 1.3 s. Since relays announce late commits, that stream returns to within 0.5 s a few seconds after a 30 s outage. A host's stream has no announcements, so the limit still applies to it.
+
+## Repeated after the changes to deferral and search
+
+At 92ddc5f, on 16 machines with 80 cores: per site a directory member (2 cores), a host (6), a relay (4) and a view (8), and four load generators (5) in all. The runs were
+consecutive, with one seed and one population, and measured 60 s each at 8,146 commits/s. None had a failure or a wrong answer. The loss of a site was not repeated.
+
+| Run | Freshness p50, p99, maximum, ms | Mean frame, bytes |
+|---|---|---|
+| 1 | 346, 369, 476 | 2,489 |
+| 2 | 351, 381, 443 | 2,915 |
+| 3 | 351, 387, 443 | 3,125 |
+| 4, with the directory's leader cut off for 14 s | 351, 471, 576 | |
