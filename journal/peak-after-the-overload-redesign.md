@@ -46,3 +46,25 @@ that better is unknown.
 An earlier run of `peak-short`, on a shared machine with a load average of about 150, ended during set-up after 300 s. The wait for
 the views advanced by 350 accounts/s, and the last response was a 503. The first guess was that the scheduler's limit on background
 classes slows the loading of a population. On an uncontended machine it does not: C and D need the same time.
+
+## After search, storage turns and late announcements
+
+The conclusion above no longer holds. These six runs alternated on one virtual machine with 32 cores, in this order. 46437e4 is the first release's code. Its report does not
+apply the limit on the generator's lag, which two of its runs exceeded too.
+
+| | 46437e4 | 0df01cc | 46437e4 | 0df01cc | 46437e4 | 0df01cc |
+|---|---|---|---|---|---|---|
+| Workload | `peak-short` | `peak` | `peak-short` | `peak-short` | `peak-short` | `peak-short` |
+| Result | Passed | **Failed** | Passed | **Failed** | Passed | **Failed** |
+| vCPU wait, s | 238 | 458 | 622 | 543 | 394 | 208 |
+| Generator lag p99, ms | 11.8 | 25.8 | 10.7 | 21.1 | 9.2 | 17.4 |
+| Freshness p50, p99, ms | 37, 215 | 66, 1,019 | 48, 200 | 75, 440 | 43, 163 | 61, 927 |
+| Read p50, p99, ms | 2.0, 41 | 5.3, 4,424 | 2.8, 41 | 5.9, 328 | 2.4, 27 | 4.7, 973 |
+| Write p99, ms | 28 | 100 | 37 | 73 | 31 | 71 |
+| Failed reads | 0 | 11,194 | 0 | 0 | 0 | 263 |
+| Cores of hosts, relays, views | 6.8, 3.8, 10.8 | 6.9, 3.5, 12.0 | 6.5, 3.5, 11.0 | 6.8, 3.4, 12.3 | 6.6, 3.5, 10.9 | 6.9, 3.5, 12.3 |
+| Memory of the views, GB | 19 | 40 | 19 | 31 | 20 | 30 |
+
+No run had a wrong answer, and all repositories converged. Contention does not explain the difference: the last run had the least. The hosts' writes and the generator slow down too, so the
+machine as a whole is probably saturated by the views' extra 12%. [Search](search-index.md) accounts for about that much. [Storage turns](scheduling-storage.md), the double weight of live commits and
+the larger heap are the other suspects. None was tested alone at this size. The next step is this comparison with a build that indexes no terms.
