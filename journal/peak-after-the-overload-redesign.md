@@ -67,4 +67,12 @@ apply the limit on the generator's lag, which two of its runs exceeded too.
 
 No run had a wrong answer, and all repositories converged. Contention does not explain the difference: the last run had the least. The hosts' writes and the generator slow down too, so the
 machine as a whole is probably saturated by the views' extra 12%. [Search](search-index.md) accounts for about that much. [Storage turns](scheduling-storage.md), the double weight of live commits and
-the larger heap are the other suspects. None was tested alone at this size. The next step is this comparison with a build that indexes no terms.
+the larger heap are the other suspects.
+
+One pair of `peak-short` runs at eb3565d's daemons, on another and faster machine with 32 cores, passed. So the regression needs a machine without spare processors,
+and indexing terms alone costs the views 11%. The first release was not run there.
+
+| | Cores of hosts, relays, views | Freshness p50, p99, ms | Read p99, ms | Generator lag p99, ms |
+|---|---|---|---|---|
+| Unmodified | 5.3, 2.9, 9.4 | 25, 40 | 5.6 | 1.3 |
+| Indexing no terms | 5.3, 2.9, 8.5 | 24, 36 | 5.2 | 1.2 |
