@@ -22,6 +22,18 @@ func startServer(t *testing.T, node *Node, listener net.Listener, maxConnections
 	server.Go(func() { _ = serve(t.Context(), node, idleService{}, limited, make(chan struct{}), 0) })
 }
 
+// dialWriteServer connects to a new server whose procedure test.example.write reads a body of up to 1024 bytes.
+func dialWriteServer(t *testing.T) net.Conn {
+	logger := slog.New(slog.DiscardHandler)
+	node, listener := &Node{Logger: logger, Router: xrpc.NewRouter(logger)}, pipetest.NewListener()
+	node.Router.Procedure("test.example.write", func(_ http.ResponseWriter, r *http.Request) error {
+		_, err := xrpc.ReadBody(r, 1024)
+		return err
+	})
+	startServer(t, node, listener, 100)
+	return listener.Dial()
+}
+
 func TestConnectionsAboveTheLimitWaitUntilResponsesAreSent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const maxConnections, clientCount = 32, 33

@@ -3,25 +3,14 @@ package daemon
 import (
 	"bufio"
 	"io"
-	"log/slog"
 	"net/http"
 	"testing"
 	"testing/synctest"
-
-	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/platform/pipetest"
 )
 
 func TestRefusalReachesAClientWithoutKeepAliveThatIsStillSending(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		logger := slog.New(slog.DiscardHandler)
-		node, listener := &Node{Logger: logger, Router: xrpc.NewRouter(logger)}, pipetest.NewListener()
-		node.Router.Procedure("test.example.write", func(_ http.ResponseWriter, r *http.Request) error {
-			_, err := xrpc.ReadBody(r, 1024)
-			return err
-		})
-		startServer(t, node, listener, 100)
-		conn := listener.Dial()
+		conn := dialWriteServer(t)
 		defer conn.Close()
 		sent := make(chan error, 1)
 		go func() {

@@ -4,14 +4,10 @@ import (
 	"bufio"
 	"context"
 	"io"
-	"log/slog"
 	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/platform/pipetest"
 )
 
 type idleService struct{}
@@ -25,14 +21,7 @@ func TestRequestBodyTimeout(t *testing.T) {
 	const timeout = 5 * time.Minute
 	for _, duration := range []time.Duration{timeout - time.Millisecond, timeout + time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
-			logger := slog.New(slog.DiscardHandler)
-			node, listener := &Node{Logger: logger, Router: xrpc.NewRouter(logger)}, pipetest.NewListener()
-			node.Router.Procedure("test.example.write", func(_ http.ResponseWriter, r *http.Request) error {
-				_, err := xrpc.ReadBody(r, 1024)
-				return err
-			})
-			startServer(t, node, listener, 100)
-			conn := listener.Dial()
+			conn := dialWriteServer(t)
 			defer conn.Close()
 			sent := make(chan struct{})
 			defer func() { <-sent }()
