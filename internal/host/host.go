@@ -61,7 +61,7 @@ func Open(node *daemon.Node, config Config) (*Host, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.Replication.CacheBytes = config.CacheBytes / 2
 	config.Replication.TuneStore = state.TuneStore
-	config.Replication.Migrations = []replication.Migration{contents.IndexLegacyBlobs}
+	config.Replication.Migrations = []replication.Migration{contents.IndexLegacyBlobs, nil} // To state.Format3 and state.Format4.
 	store, err := state.Open(node, config.Replication)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,14 @@
+package state
+
+import "mumble.social/mumble/internal/platform/daemon"
+
+// Format versions of the host's group. See replication.Migration.
+const (
+	// Format3 adds seals, private state, app passwords and takedowns of items.
+	Format3 = daemon.FormatVersion + 1
+	// Format4 converts nothing. It adds rows and fields that members of format 3 would ignore or drop.
+	Format4 = daemon.FormatVersion + 2
+)
+
+// HasFormat reports whether every member supports version.
+func (s *Store) HasFormat(version int) bool { return s.Group.FormatVersion() >= version }
