@@ -79,11 +79,9 @@ var ErrPublished = errors.New("the directory already names the new host, so the 
 // ownerKey is the did:key of the client's rotation key.
 func (c Client) PlanAbort(o Observation, ownerKey string) ([]Action, error) {
 	switch {
-	case c.Step == StepCreate:
-		return nil, nil
-	case o.IsNamed:
+	case o.IsNamed: // A recovery changes the directory in StepCreate.
 		return nil, ErrPublished
-	case c.Step == StepCopy:
+	case c.Step == StepCreate || c.Step == StepCopy:
 		return nil, nil
 	case c.Move.Signer == ownerKey && o.CanTakeEffect(c.Move):
 		return []Action{ActionCancelMove, ActionReactivate}, nil

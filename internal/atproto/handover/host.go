@@ -50,6 +50,8 @@ type Precondition struct {
 	Operation cid.CID `json:"expectedOperation,omitzero"`
 	// MinRev is the revision of the last copy.
 	MinRev ids.TID `json:"minRev,omitzero"`
+	// KeepDeactivated only ends the fence: a deactivated account stays so.
+	KeepDeactivated bool `json:"keepDeactivated,omitempty"`
 }
 
 // Activate lets the host accept writes.
@@ -68,7 +70,7 @@ func (h Hosting) Activate(o Observation, precondition Precondition) (Hosting, er
 	if err := h.checkNoPendingMove(o); err != nil {
 		return h, err
 	}
-	return Hosting{Rev: h.Rev}, nil
+	return Hosting{Rev: h.Rev, Deactivated: h.Deactivated && precondition.KeepDeactivated}, nil
 }
 
 // ShouldRevoke reports whether a host that is asked to activate must first publish an operation that follows the
