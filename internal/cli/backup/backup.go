@@ -10,6 +10,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -20,12 +21,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/google/renameio/v2"
 
 	"mumble.social/mumble/client"
 	"mumble.social/mumble/internal/atproto/cid"
-	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 )
@@ -43,44 +44,50 @@ type Backup struct {
 	Keys []signing.PublicKey
 	// ReportProgress, which is required, receives a line of status from one goroutine at a time.
 	ReportProgress func(status string)
+	// TruncatedBlobs, if set, collects the CIDs of the blobs that the host delivers only in part, so that a later
+	// Update does not wait for them again.
+	TruncatedBlobs *sync.Map
 }
 
 // Summary describes a backup.
 type Summary struct {
 	Repository
 	BlobCount int `json:"blobs"`
-	// MissingBlobs are listed by the host, which cannot deliver them intact.
+	// MissingBlobs are those of the records that the host cannot deliver intact.
 	MissingBlobs []cid.CID `json:"missingBlobs,omitempty"`
 }
 
-// Update downloads whatever has changed on the host since the last Update.
+// maxUpdateCount bounds the repetitions of an update whose account keeps replacing its blobs.
+const maxUpdateCount = 3
+
+// Update downloads whatever has changed on the host since the last Update, and whatever is damaged in the directory.
 func (b Backup) Update(ctx context.Context, host *client.Client) (summary Summary, err error) {
 	if err := os.MkdirAll(filepath.Join(b.Directory, blobDirectoryName), 0o700); err != nil {
 		return summary, err
 	}
-	if summary.Repository, err = b.updateRepository(ctx, host); err != nil {
-		return summary, err
-	}
-	var preferences json.RawMessage
-	if err := host.Query(ctx, "app.bsky.actor.getPreferences", nil, xrpc.RequireFields(&preferences, "preferences")); err != nil {
-		return summary, err
-	}
-	if err := renameio.WriteFile(filepath.Join(b.Directory, preferencesFileName), preferences, 0o600); err != nil {
-		return summary, err
-	}
-	listPage := func(params url.Values) ([]cid.CID, string, error) {
-		var page struct {
-			CIDs   []cid.CID `json:"cids"`
-			Cursor string    `json:"cursor"`
+	b.TruncatedBlobs = cmp.Or(b.TruncatedBlobs, new(sync.Map))
+	for range maxUpdateCount {
+		repository, err := b.updateRepository(ctx, host)
+		if err != nil || repository.Commit == summary.Commit {
+			return summary, err
 		}
-		params.Set("did", host.Session().DID)
-		err := host.Query(ctx, "com.atproto.sync.listBlobs", params, xrpc.RequireFields(&page, "cids"))
-		return page.CIDs, page.Cursor, err
+		summary.Repository = repository
+		var preferences json.RawMessage
+		if err := host.Query(ctx, "app.bsky.actor.getPreferences", nil, xrpc.RequireFields(&preferences, "preferences")); err != nil {
+			return summary, err
+		}
+		if err := renameio.WriteFile(filepath.Join(b.Directory, preferencesFileName), preferences, 0o600); err != nil {
+			return summary, err
+		}
+		summary.BlobCount, summary.MissingBlobs, err = b.transferBlobs("Downloading", repository.listBlobs(), func(blob cid.CID) error {
+			return b.downloadBlob(ctx, host, blob)
+		})
+		// A blob may be missing only because a write since the export has removed its record.
+		if err != nil || len(summary.MissingBlobs) == 0 {
+			return summary, err
+		}
 	}
-	summary.BlobCount, summary.MissingBlobs, err = b.transferBlobs("Downloading", listPage, func(blob cid.CID) error {
-		return b.downloadBlob(ctx, host, blob)
-	})
-	return summary, err
+	return summary, nil
 }
 
 // Inspect verifies the backup's repository.
@@ -105,8 +112,8 @@ func (b Backup) updateRepository(ctx context.Context, host *client.Client) (Repo
 	if string(stored.Commit.DID) != session.DID {
 		return Repository{}, fmt.Errorf("%s holds a backup of %s, not of %s; use another directory", b.Directory, stored.Commit.DID, session.DID)
 	}
-	var latest hostapi.LatestCommit
-	if err := host.Query(ctx, "com.atproto.sync.getLatestCommit", url.Values{"did": {session.DID}}, xrpc.RequireFields(&latest, "cid", "rev")); err != nil {
+	latest, err := FetchLatestCommit(ctx, host)
+	if err != nil {
 		return Repository{}, err
 	}
 	if latest.Rev < stored.Commit.Rev {
@@ -127,13 +134,18 @@ func (b Backup) ImportRepository(ctx context.Context, host *client.Client) error
 	return uploadFile(ctx, host, "com.atproto.repo.importRepo", "application/vnd.ipld.car", b.locateRepository())
 }
 
-// RestoreAttachments uploads the preferences, and the blobs that the host's
-// records refer to and the host lacks. It returns those that the backup lacks too, or that are skipped.
-func (b Backup) RestoreAttachments(ctx context.Context, host *client.Client, skippedBlobs ...cid.CID) (missingBlobs []cid.CID, err error) {
-	err = uploadFile(ctx, host, "app.bsky.actor.putPreferences", "application/json", filepath.Join(b.Directory, preferencesFileName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+// RestorePreferences uploads the preferences, if the backup has them.
+func (b Backup) RestorePreferences(ctx context.Context, host *client.Client) error {
+	err := uploadFile(ctx, host, "app.bsky.actor.putPreferences", "application/json", filepath.Join(b.Directory, preferencesFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
+	return err
+}
+
+// RestoreBlobs uploads the blobs that the host's records refer to and the host lacks. It returns those that the
+// backup lacks too, or that are skipped.
+func (b Backup) RestoreBlobs(ctx context.Context, host *client.Client, skippedBlobs ...cid.CID) (missingBlobs []cid.CID, err error) {
 	listPage := func(params url.Values) (blobs []cid.CID, cursor string, err error) {
 		var page struct {
 			Blobs []struct {
@@ -147,7 +159,11 @@ func (b Backup) RestoreAttachments(ctx context.Context, host *client.Client, ski
 		}
 		return blobs, page.Cursor, err
 	}
-	_, missingBlobs, err = b.transferBlobs("Uploading", listPage, func(blob cid.CID) error {
+	blobs, err := listAllBlobs(listPage)
+	if err != nil {
+		return nil, err
+	}
+	_, missingBlobs, err = b.transferBlobs("Uploading", blobs, func(blob cid.CID) error {
 		if slices.Contains(skippedBlobs, blob) {
 			return errBlobUnavailable
 		}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
@@ -25,19 +27,20 @@ const (
 	maxBlobBytes           = 1 << 30
 	maxConcurrentTransfers = 4
 	blobPageSize           = "1000"
+	defaultMimeType        = "application/octet-stream"
+	blobIdleTimeout        = 30 * time.Second
 )
 
 // errBlobUnavailable marks a blob that a retry would not deliver, and that therefore does not fail a transfer.
 var errBlobUnavailable = errors.New("blob is missing or damaged")
 
+// errBlobIncomplete marks a response whose body failed or stalled.
+var errBlobIncomplete = errors.New("the response ended early")
+
 type blobLister func(params url.Values) (blobs []cid.CID, cursor string, err error)
 
-// transferBlobs calls transfer once for each listed blob.
-func (b Backup) transferBlobs(verb string, listPage blobLister, transfer func(cid.CID) error) (count int, missing []cid.CID, err error) {
-	blobs, err := listAllBlobs(listPage)
-	if err != nil {
-		return 0, nil, err
-	}
+// transferBlobs calls transfer once for each of blobs.
+func (b Backup) transferBlobs(verb string, blobs []cid.CID, transfer func(cid.CID) error) (count int, missing []cid.CID, err error) {
 	var mutex sync.Mutex
 	group, failure := errgroup.WithContext(context.Background())
 	group.SetLimit(maxConcurrentTransfers)
@@ -87,26 +90,66 @@ func (b Backup) locateBlob(blob cid.CID) string {
 	return filepath.Join(b.Directory, blobDirectoryName, blob.String())
 }
 
+// downloadBlob keeps an intact file. A response that twice ends early at the same offset comes from a truncated
+// file of the host, and not from the network.
 func (b Backup) downloadBlob(ctx context.Context, host *client.Client, blob cid.CID) error {
-	path := b.locateBlob(blob)
-	if _, err := os.Stat(path); err == nil {
-		return nil
+	mimeType, err := b.checkStoredBlob(blob)
+	if err == nil && mimeType != "" || err != nil && !errors.Is(err, errBlobUnavailable) {
+		return err
 	}
+	if _, isTruncated := b.TruncatedBlobs.Load(blob); isTruncated {
+		return errBlobUnavailable
+	}
+	firstLength, err := b.fetchBlob(ctx, host, blob)
+	if !errors.Is(err, errBlobIncomplete) {
+		return err
+	}
+	length, err := b.fetchBlob(ctx, host, blob)
+	if errors.Is(err, errBlobIncomplete) && length == firstLength && length > 0 {
+		b.TruncatedBlobs.Store(blob, true)
+		return errBlobUnavailable
+	}
+	return err
+}
+
+// fetchBlob returns the number of bytes that it received.
+func (b Backup) fetchBlob(parent context.Context, host *client.Client, blob cid.CID) (length int64, err error) {
+	ctx, cancel := context.WithCancel(parent)
+	defer cancel()
 	params := url.Values{"did": {host.Session().DID}, "cid": {blob.String()}}
 	response, err := host.Send(ctx, client.Request{NSID: "com.atproto.sync.getBlob", Params: params})
 	if isBlobNotFound(err) {
-		return errBlobUnavailable
+		return 0, errBlobUnavailable
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer response.Body.Close()
-	if err := renameio.WriteFile(path+mimeTypeSuffix, []byte(response.Header.Get("Content-Type")), 0o600); err != nil {
-		return err
+	path, mimeType := b.locateBlob(blob), cmp.Or(response.Header.Get("Content-Type"), defaultMimeType)
+	if err := renameio.WriteFile(path+mimeTypeSuffix, []byte(mimeType), 0o600); err != nil {
+		return 0, err
 	}
-	return downloadFile(path, http.MaxBytesReader(nil, response.Body, maxBlobBytes), func(content io.Reader) error {
-		return verifyBlob(blob, content)
-	})
+	body := &blobReader{body: http.MaxBytesReader(nil, response.Body, maxBlobBytes), idleTimer: time.AfterFunc(blobIdleTimeout, cancel)}
+	defer body.idleTimer.Stop()
+	err = downloadFile(path, body, func(content io.Reader) error { return verifyBlob(blob, content) })
+	return body.length, cmp.Or(parent.Err(), err)
+}
+
+// blobReader counts the bytes of a response, restarts idleTimer with each, and marks its failure as errBlobIncomplete.
+type blobReader struct {
+	body      io.Reader
+	idleTimer *time.Timer
+	length    int64
+}
+
+func (r *blobReader) Read(buffer []byte) (int, error) {
+	count, err := r.body.Read(buffer)
+	r.length += int64(count)
+	r.idleTimer.Reset(blobIdleTimeout)
+	if err != nil && err != io.EOF {
+		err = fmt.Errorf("%w after %d bytes: %w", errBlobIncomplete, r.length, err)
+	}
+	return count, err
 }
 
 // isBlobNotFound also recognizes the reference PDS, which has no error name for the case.
@@ -126,22 +169,28 @@ func verifyBlob(blob cid.CID, content io.Reader) error {
 	return nil
 }
 
-func (b Backup) uploadBlob(ctx context.Context, host *client.Client, blob cid.CID) error {
+// checkStoredBlob verifies the file of a blob. mimeType is empty if the backup lacks it.
+func (b Backup) checkStoredBlob(blob cid.CID) (mimeType string, err error) {
 	path := b.locateBlob(blob)
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return errBlobUnavailable
+		return "", errBlobUnavailable
 	}
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer file.Close()
-	if err := verifyBlob(blob, file); err != nil {
-		return err
+	content, err := os.ReadFile(path + mimeTypeSuffix)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
 	}
-	mimeType, err := os.ReadFile(path + mimeTypeSuffix)
+	return string(content), verifyBlob(blob, file)
+}
+
+func (b Backup) uploadBlob(ctx context.Context, host *client.Client, blob cid.CID) error {
+	mimeType, err := b.checkStoredBlob(blob)
 	if err != nil {
 		return err
 	}
-	return uploadFile(ctx, host, "com.atproto.repo.uploadBlob", string(mimeType), path)
+	return uploadFile(ctx, host, "com.atproto.repo.uploadBlob", cmp.Or(mimeType, defaultMimeType), b.locateBlob(blob))
 }

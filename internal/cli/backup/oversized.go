@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"errors"
 	"io/fs"
 	"os"
@@ -9,7 +8,6 @@ import (
 	"slices"
 
 	"mumble.social/mumble/internal/atproto/cid"
-	"mumble.social/mumble/internal/atproto/repo"
 )
 
 // OversizedBlob is a blob that a host would refuse.
@@ -38,26 +36,9 @@ func (b Backup) ListOversizedBlobs(maxBytes int64) (blobs []OversizedBlob, err e
 		return nil, nil
 	}
 	// A backup keeps the blobs of deleted records.
-	err = b.walkRecords(func(path string, _ cid.CID, record []byte) error {
-		for index, blob := range blobs {
-			if bytes.Contains(record, blob.CID.Bytes()) || bytes.Contains(record, []byte(blob.CID.String())) {
-				blobs[index].RecordPath = path
-			}
-		}
-		return nil
-	})
+	repository, err := b.Inspect()
+	for index, blob := range blobs {
+		blobs[index].RecordPath = repository.recordPathByBlob[blob.CID]
+	}
 	return slices.DeleteFunc(blobs, func(blob OversizedBlob) bool { return blob.RecordPath == "" }), err
-}
-
-func (b Backup) walkRecords(visit func(path string, id cid.CID, record []byte) error) error {
-	file, err := os.Open(b.locateRepository())
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	snapshot, err := repo.ReadSnapshot(file, repo.SnapshotOptions{})
-	if err != nil {
-		return err
-	}
-	return snapshot.Walk(repo.SnapshotVisitor{Record: visit})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
@@ -13,9 +14,12 @@ import (
 
 	"mumble.social/mumble/client"
 	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/schema"
 )
 
 const (
@@ -31,6 +35,16 @@ type Repository struct {
 	Rev         ids.TID `json:"rev"`
 	Commit      cid.CID `json:"commit"`
 	RecordCount int64   `json:"records"`
+
+	recordPathByBlob map[cid.CID]string // One record that refers to each blob.
+}
+
+func (r Repository) listBlobs() []cid.CID { return slices.Collect(maps.Keys(r.recordPathByBlob)) }
+
+// FetchLatestCommit returns the head of the account's repository, also while the account is deactivated.
+func FetchLatestCommit(ctx context.Context, host *client.Client) (latest hostapi.LatestCommit, err error) {
+	err = host.Query(ctx, "com.atproto.sync.getLatestCommit", url.Values{"did": {host.Session().DID}}, xrpc.RequireFields(&latest, "cid", "rev"))
+	return latest, err
 }
 
 // DownloadRepository writes the account's export to path, once it is known to
@@ -78,9 +92,12 @@ func verifyRepository(archive io.Reader, keys []signing.PublicKey) (Repository, 
 	if !slices.ContainsFunc(keys, func(key signing.PublicKey) bool { return snapshot.Commit.Verify(key) == nil }) {
 		return Repository{}, fmt.Errorf("commit %s is not signed by a key of %s", snapshot.CID, snapshot.Commit.DID)
 	}
-	repository := Repository{DID: snapshot.Commit.DID, Rev: snapshot.Commit.Rev, Commit: snapshot.CID}
-	err = snapshot.Walk(repo.SnapshotVisitor{Record: func(string, cid.CID, []byte) error {
+	repository := Repository{DID: snapshot.Commit.DID, Rev: snapshot.Commit.Rev, Commit: snapshot.CID, recordPathByBlob: make(map[cid.CID]string)}
+	err = snapshot.Walk(repo.SnapshotVisitor{Record: func(path string, _ cid.CID, record []byte) error {
 		repository.RecordCount++
+		for _, blob := range schema.FindAllBlobs(record) {
+			repository.recordPathByBlob[blob.CID] = path
+		}
 		return nil
 	}})
 	return repository, err

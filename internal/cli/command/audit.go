@@ -44,7 +44,7 @@ func runAudit(ctx context.Context, command *cli.Command) error {
 	if len(views) == 0 {
 		return newUsageError("name the view to audit with --view")
 	}
-	actor, err := expandAccountName(command, command.Args().First())
+	actor, err := expandAccountName(ctx, command, command.Args().First())
 	if err != nil {
 		return err
 	}

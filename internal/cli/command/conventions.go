@@ -28,6 +28,7 @@ func applyConventions(command *cli.Command) {
 	if command.Action == nil {
 		command.Action = rejectUnknownSubcommand
 	}
+	command.HideHelpCommand = len(command.Commands) == 0 // Otherwise "help" and "h" are no arguments.
 	for _, flag := range command.Flags {
 		variable := "MUMBLE_" + strings.ToUpper(strings.ReplaceAll(flag.Names()[0], "-", "_"))
 		// Each flag type is an instance of the generic cli.FlagBase, which has no setter for Sources.

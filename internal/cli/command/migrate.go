@@ -7,6 +7,7 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/cli/credentials"
 	"mumble.social/mumble/internal/cli/useraccount"
 )
 
@@ -14,7 +15,7 @@ func newMigrateCommand() *cli.Command {
 	return newUserCommand(&cli.Command{
 		Name:        "migrate",
 		Usage:       "move the account to another host",
-		Description: "The command can be interrupted at any time. Run it again to continue.",
+		Description: "The command can be interrupted at any time. Run it again to continue, with the same options.",
 		Flags: append([]cli.Flag{
 			newURLFlag("to", "`URL` of the new host", false),
 			&cli.StringFlag{Name: "handle", Usage: "`HANDLE` on the new host (default: your own domain, else the same name under the new host's)"},
@@ -29,29 +30,28 @@ func newMigrateCommand() *cli.Command {
 }
 
 func migrateAccount(ctx context.Context, command *cli.Command, manager *useraccount.Manager) error {
-	if command.Bool("abort") {
-		if err := manager.AbortMigration(ctx); err != nil {
-			return err
-		}
-		return printResult(command, map[string]bool{"aborted": true}, "The account stays on its old host.")
-	}
-	request := useraccount.MigrationRequest{
-		DestinationURL:     getURL(command, "to"),
-		BackupDirectory:    command.String("from-backup"),
-		Account:            getSignUpInput(command, command.String("handle")),
-		PLCToken:           command.String("plc-token"),
-		SkipOversizedBlobs: command.Bool("skip-oversized-blobs"),
-	}
-	for _, text := range command.StringSlice("keep-rotation-key") {
-		key, err := signing.ParseDIDKey(text)
-		if err != nil {
-			return newUsageError("--keep-rotation-key: %w", err)
-		}
-		request.KeptRotationKeys = append(request.KeptRotationKeys, key)
-	}
 	if path := command.String("rotation-key-file"); path != "" {
 		if err := manager.ImportRotationKey(path); err != nil {
 			return err
+		}
+	}
+	if command.Bool("abort") {
+		hostURL, err := manager.AbortMigration(ctx, command.String("plc-token"))
+		if err != nil {
+			return err
+		}
+		return printResult(command, map[string]any{"aborted": true, "host": hostURL}, "The account stays on %s.", hostURL)
+	}
+	request := useraccount.MigrationRequest{
+		DestinationURL: getURL(command, "to"), InviteCode: command.String("invite-code"), PLCToken: command.String("plc-token"),
+		MigrationOptions: credentials.MigrationOptions{
+			BackupDirectory: command.String("from-backup"), Handle: command.String("handle"), Email: command.String("email"),
+			KeptRotationKeys: command.StringSlice("keep-rotation-key"), SkipOversizedBlobs: command.Bool("skip-oversized-blobs"),
+		},
+	}
+	for _, text := range request.KeptRotationKeys {
+		if _, err := signing.ParseDIDKey(text); err != nil {
+			return newUsageError("--keep-rotation-key: %w", err)
 		}
 	}
 	result, err := manager.Migrate(ctx, request)

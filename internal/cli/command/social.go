@@ -77,7 +77,7 @@ func followAccount(ctx context.Context, command *cli.Command, session *client.Cl
 	if command.Bool("undo") {
 		change, format = session.Unfollow, "Not following %s."
 	}
-	subject, err := expandAccountName(command, actor)
+	subject, err := expandAccountName(ctx, command, actor)
 	if err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func printTimeline(ctx context.Context, command *cli.Command, session *client.Cl
 	}
 	var feed client.Feed
 	if author := command.String("author"); author != "" {
-		if author, err = expandAccountName(command, author); err != nil {
+		if author, err = expandAccountName(ctx, command, author); err != nil {
 			return err
 		}
 		feed, err = session.GetAuthorFeed(ctx, author, page)

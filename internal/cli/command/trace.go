@@ -41,7 +41,7 @@ func runTrace(ctx context.Context, command *cli.Command) error {
 		return err
 	}
 	actor, path, _ := strings.Cut(strings.TrimPrefix(strings.TrimSpace(command.Args().First()), "at://"), "/")
-	if actor, err = expandAccountName(command, actor); err != nil {
+	if actor, err = expandAccountName(ctx, command, actor); err != nil {
 		return err
 	}
 	network := netclient.NewUnguarded()

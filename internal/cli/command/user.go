@@ -73,19 +73,19 @@ func getCredentialsStore(command *cli.Command) (credentials.Store, error) {
 
 // expandAccountName replaces the first label of a stored account's handle, such
 // as "alice", with its DID. It returns a DID or a whole handle unchanged.
-func expandAccountName(command *cli.Command, name string) (string, error) {
+func expandAccountName(ctx context.Context, command *cli.Command, name string) (string, error) {
 	if strings.ContainsAny(name, ".:") {
 		return name, nil
 	}
-	credentialsStore, err := getCredentialsStore(command)
+	manager, err := newAccountManager(ctx, command)
 	if err != nil {
 		return "", err
 	}
-	file, err := credentialsStore.Read()
+	defer manager.Network.Close()
+	account, err := manager.FindStoredAccount(name)
 	if err != nil {
 		return "", err
 	}
-	account := file.FindAccount(useraccount.NormalizeName(name))
 	if account == nil {
 		return "", newUsageError("%.300q is not a DID, a handle such as alice.example.com, or the name of exactly one account in `mumble account list`", name)
 	}

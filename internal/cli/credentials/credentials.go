@@ -32,8 +32,20 @@ type Account struct {
 	client.Session
 	DirectoryURL string           `json:"directory"`
 	Migration    *migration.State `json:"migration,omitempty"` // Set while one is unfinished.
+	// MigrationOptions belong to Migration. The file of format 3 lacks them.
+	MigrationOptions MigrationOptions `json:"migrationOptions,omitzero"`
 	// PendingRotationKey is the one of File.RotationKeys that a migration adds, if the identity had none of them.
 	PendingRotationKey string `json:"pendingRotationKey,omitempty"`
+}
+
+// MigrationOptions are the arguments of a migration that also hold for the runs that resume it.
+type MigrationOptions struct {
+	// BackupDirectory, if set, is the absolute path of a backup that replaces the old host as the source.
+	BackupDirectory    string   `json:"backupDirectory,omitempty"`
+	Handle             string   `json:"handle,omitempty"`
+	Email              string   `json:"email,omitempty"`
+	KeptRotationKeys   []string `json:"keptRotationKeys,omitempty"` // As did:key.
+	SkipOversizedBlobs bool     `json:"skipOversizedBlobs,omitempty"`
 }
 
 // File is the content of the credentials file.
@@ -46,22 +58,20 @@ type File struct {
 	RotationKeys []string `json:"rotationKeys"`
 }
 
-// FindAccount returns the account with the given DID or handle, or nil. The
-// first label of a handle is enough if only one account has it.
+// FindAccount returns the only account that ListMatches returns for name, or nil.
 func (f *File) FindAccount(name string) *Account {
-	var labelMatches []*Account
-	for _, account := range f.Accounts {
-		if account.DID == name || account.Handle == name {
-			return account
-		}
-		if strings.HasPrefix(account.Handle, name+".") {
-			labelMatches = append(labelMatches, account)
-		}
-	}
-	if len(labelMatches) == 1 {
-		return labelMatches[0]
+	if matches := f.ListMatches(name); len(matches) == 1 {
+		return matches[0]
 	}
 	return nil
+}
+
+// ListMatches returns the accounts that have name as their DID, their stored handle or its first label.
+func (f *File) ListMatches(name string) []*Account {
+	return slices.DeleteFunc(slices.Clone(f.Accounts), func(account *Account) bool {
+		label, _, _ := strings.Cut(account.Handle, ".")
+		return name == "" || account.DID != name && account.Handle != name && label != name
+	})
 }
 
 // EnsureAccount returns the account with the given DID, which it adds if necessary.

@@ -3,6 +3,7 @@ package migration
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"mumble.social/mumble/client"
@@ -11,19 +12,36 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
-// Abort cancels the signed move, if there is one, and lets the old host accept writes again.
-// It fails once the directory names the new host.
+// Abort cancels the signed move, if there is one, and lets the old host accept writes again. It fails once
+// the directory names the new host, and succeeds only if it can no longer come to name it.
 func Abort(ctx context.Context, config Config, state State) error {
 	m := &migration{Config: config, state: state}
-	if err := m.observeDirectory(ctx); err != nil {
-		return err
-	}
-	m.observation.IsNamed = isHost(m.observation.History.Head().Data, state.Destination.Host)
-	actions, err := state.PlanAbort(m.observation, m.getOwnerKey())
+	actions, err := m.planAbort(ctx)
 	if err != nil {
 		return err
 	}
-	return m.executeActions(ctx, actions)
+	if m.Source != nil && !isHost(m.observation.History.Head().Data, m.Source.Session().Host) {
+		m.Source = nil // The account has moved on, so its copy there stays inactive.
+	}
+	if err := m.executeActions(ctx, actions); err != nil {
+		return err
+	}
+	if _, err := m.planAbort(ctx); err != nil {
+		return err
+	}
+	if move := m.state.Move; m.observation.CanTakeEffect(move) {
+		return fmt.Errorf("the move that %s signed can still take effect, and only that key or a higher one can cancel it", move.Signer)
+	}
+	return nil
+}
+
+func (m *migration) planAbort(ctx context.Context) ([]handover.Action, error) {
+	if err := m.observeDirectory(ctx); err != nil {
+		return nil, err
+	}
+	destinationURL := m.state.Destination.Host
+	m.observation.IsNamed = destinationURL != "" && isHost(m.observation.History.Head().Data, destinationURL)
+	return m.state.PlanAbort(m.observation, m.getOwnerKey())
 }
 
 // cancelMove publishes the identity's current data in place of the move.
@@ -44,25 +62,67 @@ func (m *migration) cancelMove(ctx context.Context) error {
 	return nil
 }
 
-// reactivateSource also cancels a move of the owner's key that only the old host has a record of.
+// reactivateStandardSource first has the host cancel a move that it signed, which its activateAccount does not.
+func (m *migration) reactivateStandardSource(ctx context.Context) error {
+	if move := m.state.Move; m.observation.CanTakeEffect(move) && move.Signer != m.getOwnerKey() {
+		operation, err := RequestSignature(ctx, m.Source, m.HTTP, m.observation.History.Head().Data, m.PLCToken, nil)
+		if err == nil {
+			err = m.Directory.Submit(ctx, m.DID, operation)
+		}
+		if err != nil {
+			return fmt.Errorf("canceling the move that the old host signed: %w", err)
+		}
+	}
+	if m.state.IsDeactivated || !m.state.Move.Prev.Defined() {
+		return nil
+	}
+	return m.Source.Procedure(ctx, activateAccountNSID, nil, nil)
+}
+
+// reactivateSource keeps the status that the owner chose. It also cancels a move of the owner's key that only the
+// old host has a record of.
 func (m *migration) reactivateSource(ctx context.Context) error {
 	if m.Source == nil {
 		return nil
 	}
-	if err := m.Source.Procedure(ctx, activateAccountNSID, nil, nil); !client.HasErrorName(err, handover.ErrorMoveInProgress) {
+	isMumble, err := isMumbleHost(ctx, m.HTTP, m.Source.Session())
+	if err != nil {
+		return err
+	}
+	if !isMumble {
+		return m.reactivateStandardSource(ctx)
+	}
+	if err := m.recordSourceStatus(ctx); err != nil {
+		return err
+	}
+	if err := m.unfenceSource(ctx); err != nil || !m.state.IsDeactivated {
+		return err
+	}
+	return m.Source.Procedure(ctx, deactivateAccountNSID, struct{}{}, nil) // A host of format 3 ignores keepDeactivated.
+}
+
+func (m *migration) unfenceSource(ctx context.Context) error {
+	input := handover.Precondition{KeepDeactivated: true}
+	if err := m.Source.Procedure(ctx, activateAccountNSID, input, nil); !client.HasErrorName(err, handover.ErrorMoveInProgress) {
 		return err
 	}
 	// A client.Error lacks the fields that name the move.
 	session := m.Source.Session()
-	host := xrpc.Client{HTTP: m.Directory.HTTP, BaseURL: session.Host, Token: session.AccessToken}
-	err := host.Procedure(ctx, activateAccountNSID, nil, nil)
+	host := xrpc.Client{HTTP: m.HTTP, BaseURL: session.Host, Token: session.AccessToken}
+	err := host.Procedure(ctx, activateAccountNSID, input, nil)
 	move, isPending := handover.FindPendingMove(err)
-	if !isPending || move.Signer != m.getOwnerKey() {
+	if !isPending || !m.RotationKey.Defined() || move.Signer != m.getOwnerKey() {
 		return err
 	}
 	m.state.Move = move
 	if err := m.cancelMove(ctx); err != nil {
 		return err
 	}
-	return m.Source.Procedure(ctx, activateAccountNSID, nil, nil)
+	return m.Source.Procedure(ctx, activateAccountNSID, input, nil)
+}
+
+// EndFence lets a Mumble host accept writes again after the directory has briefly named another key.
+func EndFence(ctx context.Context, host *client.Client, httpClient *http.Client) error {
+	m := &migration{Config: Config{Source: host, HTTP: httpClient}}
+	return m.reactivateSource(ctx)
 }

@@ -15,7 +15,7 @@ import (
 var ErrOversizedBlob = errors.New("a blob exceeds the new host's limit")
 
 func (m *migration) openBackup() backup.Backup {
-	return backup.Backup{Directory: m.BackupDirectory, Keys: listSigningKeys(m.observation.History), ReportProgress: m.ReportProgress}
+	return backup.Backup{Directory: m.BackupDirectory, Keys: listSigningKeys(m.observation.History), ReportProgress: m.ReportProgress, TruncatedBlobs: &m.truncatedBlobs}
 }
 
 // copyData brings the new host up to date with the old one, or with the backup.
@@ -78,7 +78,12 @@ func (m *migration) uploadData(ctx context.Context, skippedBlobs []cid.CID) erro
 		}
 		m.state.ImportedCommit, m.state.ImportedRev = head.CID, head.Commit.Rev
 	}
-	missingBlobs, err := data.RestoreAttachments(ctx, m.destination, skippedBlobs...)
+	if !m.state.HasLaterPreferences {
+		if err := data.RestorePreferences(ctx, m.destination); err != nil {
+			return err
+		}
+	}
+	missingBlobs, err := data.RestoreBlobs(ctx, m.destination, skippedBlobs...)
 	if err == nil {
 		m.state.MissingBlobs = missingBlobs
 	}

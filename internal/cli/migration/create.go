@@ -39,6 +39,15 @@ func (m *migration) createAccount(ctx context.Context) error {
 	if err := m.checkPreconditions(ctx, history); err != nil {
 		return err
 	}
+	if !isHost(history.Head().Data, hostURL) {
+		m.state.SourceHost = history.Head().Data.Host()
+	}
+	if m.Account.Password == "" && m.ReadDestinationPassword != nil {
+		var err error
+		if m.Account.Password, err = m.ReadDestinationPassword(); err != nil {
+			return err
+		}
+	}
 	if _, err := m.downloadData(ctx); err != nil { // Finds an oversized blob before anything changes.
 		return err
 	}
@@ -51,9 +60,12 @@ func (m *migration) createAccount(ctx context.Context) error {
 		return err
 	}
 	if m.destination == nil {
-		if m.destination, err = m.signUp(ctx, history, server); err != nil {
-			return err
-		}
+		m.destination, err = m.signUp(ctx, history, server)
+	} else if err = m.checkRetainedCopy(ctx); err == nil {
+		err = m.renameExistingAccount(ctx, history, server)
+	}
+	if err != nil {
+		return err
 	}
 	m.state.Destination = m.destination.Session()
 	return nil
@@ -74,7 +86,7 @@ func (m *migration) checkPreconditions(ctx context.Context, history plc.History)
 		}
 		return m.checkSourceIsComplete(ctx)
 	}
-	return m.checkRecovery(history)
+	return m.checkRecovery()
 }
 
 func hasAccount(ctx context.Context, httpClient *http.Client, hostURL string, did ids.DID) (bool, error) {
@@ -85,35 +97,31 @@ func hasAccount(ctx context.Context, httpClient *http.Client, hostURL string, di
 	return err == nil && status.Status != hostapi.StatusDeleted, err
 }
 
-// CanStartOver reports whether a recovery to destinationURL may replace an unfinished migration. The signed move
-// must be unable to nullify the recovery, and the migration must have another destination or have lost its account there.
-func CanStartOver(ctx context.Context, directory plc.Client, did ids.DID, state State, destinationURL string) (bool, error) {
-	m := &migration{Config: Config{DID: did, Directory: directory}}
-	if err := m.observeDirectory(ctx); err != nil || m.observation.CanTakeEffect(state.Move) {
-		return false, err
-	}
-	if destinationURL != state.Destination.Host {
-		return true, nil
-	}
-	isPresent, err := hasAccount(ctx, directory.HTTP, destinationURL, did)
-	return !isPresent, err
-}
-
 func (m *migration) checkSourceIsComplete(ctx context.Context) error {
-	var status struct{ LacksCommits bool }
-	err := m.Source.Query(ctx, checkAccountStatusNSID, nil, xrpc.RequireFields(&status, "activated"))
+	status, err := m.fetchSourceStatus(ctx)
 	if status.LacksCommits {
 		return errors.New("the old host lost the account's last commits in a restore; use a backup that has them, or give them up with activateAccount there")
-	}
-	if client.HasErrorName(err, "InvalidToken", "AccountTakedown") { // A standard host refuses this method after a takedown.
-		return nil
 	}
 	return err
 }
 
-func (m *migration) checkRecovery(history plc.History) error {
-	if didKey := m.getOwnerKey(); findLatestWithKey(history, didKey) == nil {
-		return fmt.Errorf("%s is not a rotation key of %s, so only the old host can move it", didKey, m.DID)
+type accountStatus struct {
+	Activated, LacksCommits bool
+	RepoRev                 ids.TID
+	IndexedRecords          int64
+}
+
+func (m *migration) fetchSourceStatus(ctx context.Context) (status accountStatus, err error) {
+	err = m.Source.Query(ctx, checkAccountStatusNSID, nil, xrpc.RequireFields(&status, "activated"))
+	if client.HasErrorName(err, "InvalidToken", "AccountTakedown") { // A standard host refuses this method after a takedown.
+		return accountStatus{Activated: true}, nil
+	}
+	return status, err
+}
+
+func (m *migration) checkRecovery() error {
+	if didKey := m.getOwnerKey(); findRecoveryBase(m.observation, didKey) == nil {
+		return fmt.Errorf("%s is not a rotation key of %s and cannot undo its removal, so only the old host can move it", didKey, m.DID)
 	}
 	repository, err := m.openBackup().Inspect()
 	if err == nil && repository.DID != m.DID {
@@ -170,6 +178,31 @@ func (m *migration) signUp(ctx context.Context, history plc.History, server host
 	return client.SignUp(ctx, m.state.Destination.Host, input, m.getDestinationOptions())
 }
 
+// renameExistingAccount replaces the handle that the account had during an earlier stay on the new host.
+func (m *migration) renameExistingAccount(ctx context.Context, history plc.History, server hostapi.ServerDescription) error {
+	session := m.destination.Session()
+	handle, err := m.chooseHandle(ctx, history, server)
+	if err != nil || handle == session.Handle {
+		return err
+	}
+	if err := m.checkHandleIsFree(ctx, handle, server); err != nil {
+		return err
+	}
+	if err := m.destination.Procedure(ctx, "com.atproto.identity.updateHandle", map[string]string{"handle": handle}, nil); err != nil {
+		isMumble, probeErr := isMumbleHost(ctx, m.HTTP, session)
+		if isMumble || probeErr != nil || isHost(history.Head().Data, session.Host) {
+			return err
+		}
+		// A standard host renames only an account whose identity it can change.
+		m.addWarning("%s keeps the handle %s of the account's earlier stay; change it there to %s", session.Host, session.Handle, handle)
+		return nil
+	}
+	session = m.destination.Session()
+	session.Handle = handle
+	m.destination, err = client.Resume(session, m.getDestinationOptions())
+	return err
+}
+
 // checkHandleIsFree finds the usual reason for a refused sign-up before a recovery changes the identity.
 func (m *migration) checkHandleIsFree(ctx context.Context, handle string, server hostapi.ServerDescription) error {
 	if !hasAnySuffix(handle, server.AvailableUserDomains) {
@@ -200,20 +233,20 @@ func (m *migration) deriveInterimKey() signing.PrivateKey {
 }
 
 // revokeOldHost ends the old host's epoch and removes its rotation key. If the
-// old host has removed the user's key, this nullifies that operation, which
+// old host has removed or outranked the user's key, this nullifies that operation, which
 // the directory allows for 72 hours.
 func (m *migration) revokeOldHost(ctx context.Context, history plc.History) error {
 	interimKey := m.deriveInterimKey().Public()
 	if history.Head().Data.SigningKey() == interimKey.DIDKey() {
 		return nil
 	}
-	base := findLatestWithKey(history, m.getOwnerKey())
+	base := findRecoveryBase(m.observation, m.getOwnerKey())
 	data := base.Data.WithSigningKey(interimKey).WithHost(m.state.Destination.Host).WithRotationKeys(m.listUserKeys()...)
 	operation, err := plc.NewUpdate(base.CID, data, m.RotationKey)
 	if err != nil {
 		return err
 	}
-	if err := m.recordRemovedKeys(base.Data, data); err != nil {
+	if err := m.recordRemovedKeys(base.Data, data, m.getOwnerKey()); err != nil {
 		return err
 	}
 	sentAt := time.Now()
@@ -230,7 +263,7 @@ func (m *migration) chooseHandle(ctx context.Context, history plc.History, serve
 	}
 	current := history.Head().Operation
 	if m.Source == nil {
-		current = findLatestWithKey(history, m.getOwnerKey())
+		current = findRecoveryBase(m.observation, m.getOwnerKey())
 	}
 	handle := current.Data.Handle()
 	oldDomains := []string{"." + netclient.Hostname(current.Data.Host())}

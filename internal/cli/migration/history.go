@@ -1,10 +1,10 @@
 package migration
 
 import (
-	"context"
 	"slices"
+	"time"
 
-	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/platform/netclient"
@@ -20,35 +20,42 @@ func listSigningKeys(history plc.History) (keys []signing.PublicKey) {
 	return keys
 }
 
-// findLatestWithKey returns the newest operation that is not nullified and lists a rotation key, or nil.
-func findLatestWithKey(history plc.History, didKey string) *plc.Operation {
-	for _, ancestor := range history.ListAncestors() {
-		if slices.Contains(ancestor.Data.RotationKeys, didKey) {
-			return ancestor.Operation
+// findRecoveryBase returns the operation that a recovery with a rotation key must follow, or nil if the directory
+// accepts none. That is the latest one, unless the key can nullify an operation that removed or outranked it.
+func findRecoveryBase(o handover.Observation, didKey string) (base *plc.Operation) {
+	for _, ancestor := range o.History.ListAncestors() {
+		if !o.CanTakeEffect(handover.Move{Prev: ancestor.CID, Signer: didKey}) {
+			continue
+		}
+		earlierKeys := listHigherKeys(ancestor.Operation, didKey)
+		if base == nil || slices.ContainsFunc(listHigherKeys(base, didKey), func(key string) bool { return !slices.Contains(earlierKeys, key) }) {
+			base = ancestor.Operation
 		}
 	}
-	return nil
+	return base
 }
 
-// SelectRotationKey returns the one of keys that the identity listed most
-// recently, at the highest priority. It returns false if it never listed any.
-func SelectRotationKey(ctx context.Context, directory plc.Client, did ids.DID, keys []signing.PrivateKey) (signing.PrivateKey, bool, error) {
-	history, err := directory.FetchHistory(ctx, did)
-	if err != nil {
-		return signing.PrivateKey{}, false, err
-	}
-	keyByDIDKey := make(map[string]signing.PrivateKey)
+// listHigherKeys returns the rotation keys of operation that outrank didKey, which it must list.
+func listHigherKeys(operation *plc.Operation, didKey string) []string {
+	return operation.Data.RotationKeys[:slices.Index(operation.Data.RotationKeys, didKey)]
+}
+
+// SelectRotationKey returns the one of keys that gives the most control over the identity. It returns false if
+// the directory accepts the signature of none, so a key that has been replaced is never selected.
+func SelectRotationKey(history plc.History, keys []signing.PrivateKey) (selected signing.PrivateKey, found bool) {
+	o, bestRank := handover.Observation{History: history, Time: time.Now()}, 0
 	for _, key := range keys {
-		keyByDIDKey[key.Public().DIDKey()] = key
-	}
-	for _, operation := range slices.Backward(history.Operations) {
-		for _, didKey := range operation.Data.RotationKeys {
-			if key, found := keyByDIDKey[didKey]; found {
-				return key, true, nil
-			}
+		didKey := key.Public().DIDKey()
+		base := findRecoveryBase(o, didKey)
+		if base == nil {
+			continue
+		}
+		rank := len(listHigherKeys(base, didKey))
+		if !found || rank < bestRank || rank == bestRank && base.CID == history.Head().CID {
+			selected, found, bestRank = key, true, rank
 		}
 	}
-	return signing.PrivateKey{}, false, nil
+	return selected, found
 }
 
 func isHost(data plc.Data, hostURL string) bool {

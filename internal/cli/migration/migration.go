@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"mumble.social/mumble/client"
@@ -21,6 +22,7 @@ import (
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/cli/backup"
 )
 
 const (
@@ -35,9 +37,15 @@ const (
 type State struct {
 	handover.Client
 	Destination client.Session `json:"destination"` // Only Host is set before StepCreate completes.
+	// SourceHost is the host that the directory named when the migration began. The state of format 3 lacks it.
+	SourceHost string `json:"sourceHost,omitempty"`
+	// IsDeactivated is set if the owner had deactivated the account, which then stays so.
+	IsDeactivated bool `json:"deactivated,omitempty"`
 	// ImportedCommit and ImportedRev are the head that the new host is known to have.
 	ImportedRev    ids.TID `json:"importedRev,omitzero"`
 	ImportedCommit cid.CID `json:"importedCommit,omitzero"`
+	// HasLaterPreferences is set if the backup was taken on the new host, during an earlier stay.
+	HasLaterPreferences bool `json:"hasLaterPreferences,omitempty"`
 	// Operation is the change that the old host signed, kept because its token is valid only once.
 	Operation *plc.Operation `json:"operation,omitempty"`
 
@@ -62,6 +70,8 @@ type Config struct {
 	Source *client.Client
 	// BackupDirectory holds a backup or, with a Source, receives one.
 	BackupDirectory string
+	// RetainedCopyDirectory receives the new host's copy from an earlier stay, if that is newer than the backup.
+	RetainedCopyDirectory string
 	// RotationKey is the user's own, and ranks first afterwards. If the identity
 	// does not list it yet, the old host must sign the move.
 	RotationKey signing.PrivateKey
@@ -78,6 +88,8 @@ type Config struct {
 	// custom domain, and otherwise puts the old name under the new host's domain.
 	// Without a Password, a run that is killed in StepCreate cannot be resumed.
 	Account client.SignUpInput
+	// ReadDestinationPassword, if set, is called when the account must be created and Account has no Password.
+	ReadDestinationPassword func() (string, error)
 
 	SaveState      func(State) error   // Optional. It must make State durable.
 	ReportProgress func(status string) // Optional.
@@ -92,6 +104,8 @@ type migration struct {
 	destination *client.Client       // Set after StepCreate.
 	observation handover.Observation // Read at the start of the step.
 	recommended plc.Data             // The new host's credentials, in StepSwitch.
+
+	truncatedBlobs sync.Map
 }
 
 // Run continues a migration to its end. It returns the latest state, also with an error.
@@ -115,10 +129,19 @@ func (m *migration) runStep(ctx context.Context) error {
 	if err := m.observeDirectory(ctx); err != nil {
 		return err
 	}
+	if m.state.IsSuperseded(m.observation.History) {
+		return fmt.Errorf("%w: the directory names %q", ErrSuperseded, m.observation.History.Head().Data.Host())
+	}
+	if err := m.replaceLostAccount(ctx); err != nil {
+		return err
+	}
 	if m.state.Step == handover.StepSwitch {
 		if err := m.fetchCredentials(ctx); err != nil {
 			return err
 		}
+	}
+	if err := m.checkSourceHasAuthority(); err != nil {
+		return err
 	}
 	actions, nextStep := m.state.Plan(m.observation)
 	if nextStep == "" {
@@ -203,7 +226,7 @@ func (m *migration) activateAccount(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	latest, err := hostapi.NewClient(m.HTTP, m.state.Destination.Host).GetLatestCommit(ctx, m.DID)
+	latest, err := backup.FetchLatestCommit(ctx, m.destination)
 	if err == nil {
 		m.state.Destination.Rev = latest.Rev.String()
 	}
@@ -238,8 +261,17 @@ func (m *migration) requestActivation(ctx context.Context) error {
 		input := struct {
 			handover.Precondition
 			SkipPreviousHost bool `json:"skipPreviousHost"`
-		}{handover.Precondition{Operation: m.observation.History.Head().CID, MinRev: m.state.ImportedRev}, true}
-		return m.destination.Procedure(ctx, activateAccountNSID, input, nil)
+		}{handover.Precondition{Operation: m.observation.History.Head().CID, MinRev: m.state.ImportedRev, KeepDeactivated: m.state.IsDeactivated}, true}
+		if err := m.destination.Procedure(ctx, activateAccountNSID, input, nil); err != nil {
+			return err
+		}
+	}
+	if m.state.IsDeactivated { // A host of format 3 ignores keepDeactivated.
+		m.addWarning("the account stays deactivated until you reactivate it on the new host")
+		return m.destination.Procedure(ctx, deactivateAccountNSID, struct{}{}, nil)
+	}
+	if isMumble {
+		return nil
 	}
 	if err := m.destination.Procedure(ctx, activateAccountNSID, nil, nil); err != nil {
 		return err

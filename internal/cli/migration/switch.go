@@ -37,17 +37,22 @@ func (m *migration) fetchCredentials(ctx context.Context) error {
 	}
 	m.observation.IsNamed = isHost(head, hostURL) && head.SigningKey() == m.recommended.SigningKey()
 	if m.Source == nil && !m.observation.IsNamed { // The run that created the account may have had a Source, or found the account.
-		return m.checkRecovery(m.observation.History)
+		return m.checkRecovery()
 	}
 	return nil
 }
 
 // chooseMove prefers the user's key, because no key of the old host can nullify what a higher key has signed.
 func (m *migration) chooseMove(ctx context.Context) error {
+	if m.Source != nil && !m.state.Move.Prev.Defined() { // Later, this migration may have deactivated the account.
+		if err := m.recordSourceStatus(ctx); err != nil {
+			return err
+		}
+	}
 	history := m.observation.History
 	base := history.Head().Operation
 	if m.Source == nil {
-		base = findLatestWithKey(history, m.getOwnerKey())
+		base = findRecoveryBase(m.observation, m.getOwnerKey())
 	}
 	move := handover.Move{Prev: base.CID, Signer: m.getOwnerKey()}
 	if !slices.Contains(base.Data.RotationKeys, move.Signer) {
@@ -59,6 +64,14 @@ func (m *migration) chooseMove(ctx context.Context) error {
 	}
 	m.state.Move, m.state.IsFenced = move, false
 	return m.SaveState(m.state)
+}
+
+func (m *migration) recordSourceStatus(ctx context.Context) error {
+	status, err := m.fetchSourceStatus(ctx)
+	if err == nil {
+		m.state.IsDeactivated = !status.Activated
+	}
+	return err
 }
 
 // signMove returns the operation of the chosen move, and its predecessor.
@@ -79,6 +92,13 @@ func (m *migration) signMove() (operation, base *plc.Operation, err error) {
 
 // fenceSource durably stops writes on the old host. On a Mumble host the account stays visible.
 func (m *migration) fenceSource(ctx context.Context) error {
+	// The new host has lost the key that the old host's operation names.
+	if signed := m.state.Operation; signed != nil && m.Source != nil && signed.Data.SigningKey() != m.recommended.SigningKey() {
+		m.state.Operation = nil
+		if err := m.chooseMove(ctx); err != nil {
+			return err
+		}
+	}
 	operation, _, err := m.signMove()
 	if err != nil || m.Source == nil {
 		return err
@@ -86,8 +106,11 @@ func (m *migration) fenceSource(ctx context.Context) error {
 	host := xrpc.Client{HTTP: m.HTTP, BaseURL: m.Source.Session().Host}
 	m.ReportProgress("Stopping writes on " + host.BaseURL)
 	isFenced, err := handover.RequestFence(ctx, host, handover.FenceInput{DID: m.DID, Operation: operation})
-	if m.state.IsFenced = m.state.IsFenced || isFenced; isFenced || err != nil {
+	if err != nil {
 		return err
+	}
+	if m.state.IsFenced = m.state.IsFenced || isFenced; isFenced {
+		return m.recordSourceStatus(ctx)
 	}
 	return m.Source.Procedure(ctx, deactivateAccountNSID, struct{}{}, nil)
 }
@@ -98,7 +121,7 @@ func (m *migration) publishMove(ctx context.Context) error {
 		return err
 	}
 	m.ReportProgress("Publishing the move in the directory")
-	if err := m.recordRemovedKeys(base.Data, operation.Data); err != nil {
+	if err := m.recordRemovedKeys(base.Data, operation.Data, m.state.Move.Signer); err != nil {
 		return err
 	}
 	sentAt, input := time.Now(), map[string]any{"operation": operation, "skipPreviousHost": true}
@@ -136,13 +159,13 @@ func (m *migration) listUserKeys() []signing.PublicKey {
 }
 
 // recordRemovedKeys saves the state, because the keys are unknown once the operation is published.
-func (m *migration) recordRemovedKeys(before, after plc.Data) error {
+func (m *migration) recordRemovedKeys(before, after plc.Data, signer string) error {
 	for _, key := range before.RotationKeys {
 		if !slices.Contains(after.RotationKeys, key) && !slices.Contains(m.state.RemovedRotationKeys, key) {
 			m.state.RemovedRotationKeys = append(m.state.RemovedRotationKeys, key)
 		}
 	}
-	if rank := slices.Index(before.RotationKeys, m.RotationKey.Public().DIDKey()); rank > 0 {
+	if rank := slices.Index(before.RotationKeys, signer); rank > 0 {
 		m.addWarning("for 72 hours, the holders of the rotation keys %v can undo this move", before.RotationKeys[:rank])
 	}
 	return m.SaveState(m.state)

@@ -25,7 +25,7 @@ func (m *Manager) GetRotationKey(ctx context.Context) (signing.PrivateKey, error
 	defer m.startKeyCheck(account)()
 	key, found, err := m.selectRotationKey(ctx, account)
 	if err == nil && !found {
-		err = fmt.Errorf("%s has no rotation key of %s; add one with `mumble account rotate-key --rotation-key`", m.Store.Path(), account.DID)
+		err = fmt.Errorf("%s has no current rotation key of %s; add one with `mumble account rotate-key --rotation-key`", m.Store.Path(), account.DID)
 	}
 	return key, err
 }
@@ -35,7 +35,12 @@ func (m *Manager) selectRotationKey(ctx context.Context, account *credentials.Ac
 	if err != nil {
 		return key, false, err
 	}
-	return migration.SelectRotationKey(ctx, m.getDirectory(account), ids.DID(account.DID), keys)
+	history, err := m.getDirectory(account).FetchHistory(ctx, ids.DID(account.DID))
+	if err != nil {
+		return key, false, err
+	}
+	key, found = migration.SelectRotationKey(history, keys)
+	return key, found, nil
 }
 
 // ImportRotationKey stores the private key in a file that `mumble account export-key` printed.
@@ -88,11 +93,17 @@ func (m *Manager) ReplaceRotationKey(ctx context.Context, plcToken string) (stri
 	if err := m.Store.AddRotationKey(newKey); err != nil {
 		return "", err
 	}
-	data := head.Data.Clone()
-	data.RotationKeys = slices.Insert(data.RotationKeys, 0, newKey.Public().DIDKey())
+	replaceKey := func(current plc.Data) plc.Data {
+		data := current.Clone()
+		data.RotationKeys = slices.DeleteFunc(data.RotationKeys, func(key string) bool {
+			return key == newKey.Public().DIDKey() || hasOldKey && key == oldKey.Public().DIDKey()
+		})
+		data.RotationKeys = slices.Insert(data.RotationKeys, 0, newKey.Public().DIDKey())
+		return data
+	}
+	data := replaceKey(head.Data)
 	var operation *plc.Operation
-	if hasOldKey && slices.Contains(data.RotationKeys, oldKey.Public().DIDKey()) {
-		data.RotationKeys = slices.DeleteFunc(data.RotationKeys, func(key string) bool { return key == oldKey.Public().DIDKey() })
+	if hasOldKey && slices.Contains(head.Data.RotationKeys, oldKey.Public().DIDKey()) {
 		operation, err = plc.NewUpdate(head.CID, data, oldKey)
 	} else {
 		err = m.Use(func(session *client.Client) (err error) {
@@ -105,7 +116,38 @@ func (m *Manager) ReplaceRotationKey(ctx context.Context, plcToken string) (stri
 	if err != nil {
 		return "", addTokenAdvice(err)
 	}
-	return newKey.Public().DIDKey(), directory.Submit(ctx, did, operation)
+	if err := directory.Submit(ctx, did, operation); err != nil {
+		return "", err
+	}
+	return newKey.Public().DIDKey(), m.repeatNullifiedChange(ctx, account, operation, newKey, replaceKey)
+}
+
+// repeatNullifiedChange publishes again what the host changed while operation was in flight. The directory has no
+// conditional write: it takes an operation of a higher key as a recovery, and nullifies the host's.
+func (m *Manager) repeatNullifiedChange(
+	ctx context.Context, account *credentials.Account, operation *plc.Operation, key signing.PrivateKey, change func(plc.Data) plc.Data,
+) error {
+	directory, did, hasRepeated := m.getDirectory(account), ids.DID(account.DID), false
+	for {
+		history, err := directory.FetchHistory(ctx, did)
+		if err != nil {
+			return fmt.Errorf("the key is replaced, but a change of the identity at the same time may be undone: %w", err)
+		}
+		index := slices.IndexFunc(history.Operations, func(accepted plc.AcceptedOperation) bool { return accepted.CID == operation.CID })
+		if index < 1 || history.Operations[index-1].CID == operation.Prev {
+			break
+		}
+		if operation, err = plc.NewUpdate(history.Head().CID, change(history.Operations[index-1].Data), key); err == nil {
+			err = directory.Submit(ctx, did, operation)
+		}
+		if hasRepeated = true; err != nil {
+			return fmt.Errorf("the key is replaced, but that has undone a change of the identity at the same time: %w", err)
+		}
+	}
+	if !hasRepeated {
+		return nil
+	}
+	return m.Use(func(session *client.Client) error { return migration.EndFence(ctx, session, m.Network.HTTP()) })
 }
 
 func addTokenAdvice(err error) error {

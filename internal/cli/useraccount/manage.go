@@ -3,6 +3,8 @@ package useraccount
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 
 	"mumble.social/mumble/client"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -24,11 +26,14 @@ func (m *Manager) ChangePassword(ctx context.Context, readNewPassword func() (st
 	})
 }
 
-// Delete erases the account's data on a host, by default that of its session. It returns the URL of that host.
+// Delete erases the data of the account AccountName on a host, by default that of its session. It returns the URL of that host.
 func (m *Manager) Delete(ctx context.Context, hostURL, emailCode string) (string, error) {
-	account, err := m.findAccount()
-	if err != nil {
-		return "", err
+	account, err := m.confirmStoredAccount(m.AccountName)
+	if errors.Is(err, errUnconfirmedName) {
+		err = fmt.Errorf("%w\nname the account by its DID; see `mumble account list`", err)
+	}
+	if err != nil || account == nil {
+		return "", cmp.Or(err, newUnknownNameError(m.AccountName))
 	}
 	hostURL = cmp.Or(hostURL, account.Host)
 	password, err := m.ReadPassword("Password at " + hostURL + ", to delete " + account.DID + " there permanently: ")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -20,15 +21,23 @@ import (
 	"mumble.social/mumble/internal/cli/migration"
 )
 
-// MigrationRequest holds the arguments of one run of a migration.
+// MigrationRequest holds the arguments of one run of a migration. When resuming, each that is empty keeps its value.
 type MigrationRequest struct {
-	DestinationURL string // May be empty when resuming.
-	// BackupDirectory, if set, replaces the old host as the source, and selects the account.
-	BackupDirectory    string
-	Account            client.SignUpInput
-	KeptRotationKeys   []signing.PublicKey
-	PLCToken           string
-	SkipOversizedBlobs bool
+	DestinationURL string
+	// BackupDirectory, if set, also selects the account.
+	credentials.MigrationOptions
+	InviteCode, PLCToken string
+}
+
+// mergeOptions returns saved with the options that the request sets.
+func (r MigrationRequest) mergeOptions(saved credentials.MigrationOptions) credentials.MigrationOptions {
+	if len(r.KeptRotationKeys) > 0 {
+		saved.KeptRotationKeys = r.KeptRotationKeys
+	}
+	saved.BackupDirectory = cmp.Or(r.BackupDirectory, saved.BackupDirectory)
+	saved.Handle, saved.Email = cmp.Or(r.Handle, saved.Handle), cmp.Or(r.Email, saved.Email)
+	saved.SkipOversizedBlobs = saved.SkipOversizedBlobs || r.SkipOversizedBlobs
+	return saved
 }
 
 // MigrationResult describes a completed migration.
@@ -48,27 +57,53 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 		return MigrationResult{}, err
 	}
 	defer lock.Close()
-	account, source, err := m.openMigrationSource(request.BackupDirectory)
+	if request.BackupDirectory != "" {
+		if request.BackupDirectory, err = filepath.Abs(request.BackupDirectory); err != nil {
+			return MigrationResult{}, err
+		}
+	}
+	account, err := m.findMigratingAccount(request.BackupDirectory)
 	if err != nil {
 		return MigrationResult{}, err
 	}
-	if saved := account.Migration; saved != nil && source == nil {
+	if saved := account.Migration; saved != nil {
 		request.DestinationURL = cmp.Or(request.DestinationURL, saved.Destination.Host)
+	}
+	if saved := account.Migration; saved != nil && request.BackupDirectory != "" {
 		canStartOver, err := migration.CanStartOver(ctx, m.getDirectory(account), ids.DID(account.DID), *saved, request.DestinationURL)
 		if err != nil {
 			return MigrationResult{}, err
 		}
 		if canStartOver {
 			account.Migration = nil
+			// The earlier move may have kept keys, and a recovery that follows it must not remove them unasked.
+			request.MigrationOptions = request.mergeOptions(credentials.MigrationOptions{KeptRotationKeys: account.MigrationOptions.KeptRotationKeys})
 		}
 	}
 	state, err := selectMigrationState(account, request.DestinationURL)
 	if err != nil {
 		return MigrationResult{}, err
 	}
+	if account.Migration != nil && account.Migration.Destination.Host == request.DestinationURL {
+		request.MigrationOptions = request.mergeOptions(account.MigrationOptions)
+	}
+	var source *client.Client
+	if request.BackupDirectory == "" {
+		if source, err = m.resumeSession(account); err != nil {
+			return MigrationResult{}, err
+		}
+	}
 	if account.Migration == nil && account.Host == request.DestinationURL {
-		if result, err := m.confirmAlreadyMoved(ctx, account); err == nil || source != nil {
+		if result, err := m.confirmAlreadyMoved(ctx, account); source != nil {
 			return result, err
+		} else if err == nil {
+			result.Warnings = []string{"the account was on that host already, so the backup was not imported"}
+			return result, m.checkNothingToRecover(ctx, account)
+		}
+	}
+	if source == nil {
+		if request.BackupDirectory, err = m.selectNewerBackup(account, request.BackupDirectory); err != nil {
+			return MigrationResult{}, err
 		}
 	}
 	config, err := m.configureMigration(ctx, account, source, request, state)
@@ -78,64 +113,51 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 	if state, err = migration.Run(ctx, config, state); err != nil {
 		return MigrationResult{}, addMigrationAdvice(err, state, config)
 	}
-	if err := os.RemoveAll(m.locateMigrationData(account)); err != nil {
-		return MigrationResult{}, err
+	if source == nil {
+		state.Warnings = append(state.Warnings, fmt.Sprintf("the account was recovered at revision %s; any later write on the old host is lost", state.ImportedRev))
 	}
 	result := MigrationResult{FormerHost: account.Host, MissingBlobs: state.MissingBlobs, RemovedRotationKeys: state.RemovedRotationKeys, Warnings: state.Warnings}
 	err = m.Store.Update(func(file *credentials.File) {
 		moved := file.EnsureAccount(account.DID)
-		moved.Session, moved.Migration, moved.PendingRotationKey = state.Destination, nil, ""
+		state.Destination.UnconfirmedWrites = moved.UnconfirmedWrites
+		moved.Session, moved.Migration, moved.MigrationOptions, moved.PendingRotationKey = state.Destination, nil, credentials.MigrationOptions{}, ""
 		file.CurrentDID = cmp.Or(file.CurrentDID, account.DID)
 		result.Description = describeAccount(file, moved)
 	})
-	return result, err
+	if err != nil {
+		return result, err
+	}
+	return result, os.RemoveAll(m.locateMigrationData(account))
 }
 
-// AbortMigration abandons a migration that has not changed the directory, and lets the old host accept writes.
-func (m *Manager) AbortMigration(ctx context.Context) error {
-	lock, err := m.Store.LockIdentity()
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	account, source, err := m.openSession()
-	if err != nil {
-		return err
-	}
-	config := migration.Config{DID: ids.DID(account.DID), Directory: m.getDirectory(account), Source: source}
-	if account.Migration == nil {
-		// A move that was begun elsewhere may have fenced the account, which then is still active.
-		status, err := hostapi.NewClient(m.Network.HTTP(), account.Host).GetRepoStatus(ctx, config.DID)
-		if err != nil || !status.Active {
-			return cmp.Or(err, fmt.Errorf("%s has no unfinished migration", account.Handle))
-		}
-		account.Migration = &migration.State{Client: handover.Client{Step: handover.StepSwitch}}
-	}
-	if config.RotationKey, err = m.chooseAbortKey(ctx, account); err != nil {
-		return err
-	}
-	if err := migration.Abort(ctx, config, *account.Migration); err != nil {
-		return err
-	}
-	if err := os.RemoveAll(m.locateMigrationData(account)); err != nil {
-		return err
-	}
-	return m.Store.Update(func(file *credentials.File) { file.EnsureAccount(account.DID).Migration = nil })
-}
-
-func (m *Manager) openMigrationSource(backupDirectory string) (*credentials.Account, *client.Client, error) {
+func (m *Manager) findMigratingAccount(backupDirectory string) (*credentials.Account, error) {
 	if backupDirectory == "" {
-		return m.openSession()
+		return m.findAccount()
 	}
 	head, err := backup.ReadHead(backupDirectory)
 	if err != nil {
-		return nil, nil, fmt.Errorf("--from-backup must name a directory written by `mumble account backup`: %w", err)
+		return nil, fmt.Errorf("--from-backup must name a directory written by `mumble account backup`: %w", err)
 	}
 	file, err := m.Store.Read()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return file.EnsureAccount(string(head.Commit.DID)), nil, nil
+	return file.EnsureAccount(string(head.Commit.DID)), nil
+}
+
+// selectNewerBackup prefers what an interrupted move has downloaded to an earlier backup, which then completes it.
+func (m *Manager) selectNewerBackup(account *credentials.Account, backupDirectory string) (string, error) {
+	download := backup.Backup{Directory: m.locateMigrationData(account)}
+	downloaded, err := backup.ReadHead(download.Directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return backupDirectory, nil
+	}
+	head, backupErr := backup.ReadHead(backupDirectory)
+	if err = errors.Join(err, backupErr); err != nil || head.Commit.Rev > downloaded.Commit.Rev {
+		return backupDirectory, err
+	}
+	m.ReportProgress("Using the copy that an interrupted move has downloaded, at revision " + downloaded.Commit.Rev.String())
+	return download.Directory, download.AddMissingFiles(backupDirectory)
 }
 
 func selectMigrationState(account *credentials.Account, destinationURL string) (migration.State, error) {
@@ -170,35 +192,54 @@ func (m *Manager) confirmAlreadyMoved(ctx context.Context, account *credentials.
 	return MigrationResult{Description: describeAccount(file, account)}, nil
 }
 
+// checkNothingToRecover fails if a recovery to the account's own host, which changes nothing, was to restore a key.
+func (m *Manager) checkNothingToRecover(ctx context.Context, account *credentials.Account) error {
+	if err := m.checkRotationKeys(ctx, account); err != nil {
+		return fmt.Errorf("the account is on %s already, and a recovery needs another host: %w", account.Host, err)
+	}
+	return nil
+}
+
 func (m *Manager) configureMigration(
 	ctx context.Context, account *credentials.Account, source *client.Client, request MigrationRequest, state migration.State,
 ) (config migration.Config, err error) {
 	config = migration.Config{
 		DID: ids.DID(account.DID), Directory: m.getDirectory(account), HTTP: m.Network.HTTP(), Source: source,
-		BackupDirectory:  cmp.Or(request.BackupDirectory, m.locateMigrationData(account)),
-		KeptRotationKeys: request.KeptRotationKeys, PLCToken: request.PLCToken, Account: request.Account, ReportProgress: m.ReportProgress,
-		SkipOversizedBlobs: request.SkipOversizedBlobs,
+		BackupDirectory:       cmp.Or(request.BackupDirectory, m.locateMigrationData(account)),
+		RetainedCopyDirectory: m.locateMigrationData(account) + "-retained",
+		PLCToken:              request.PLCToken, SkipOversizedBlobs: request.SkipOversizedBlobs, ReportProgress: m.ReportProgress,
+		Account: client.SignUpInput{Handle: request.Handle, Email: request.Email, InviteCode: request.InviteCode},
 		SaveState: func(state migration.State) error {
 			return m.Store.Update(func(file *credentials.File) {
 				stored := file.EnsureAccount(account.DID)
-				stored.Migration, stored.DirectoryURL = &state, m.getDirectory(account).BaseURL
+				stored.Migration, stored.MigrationOptions, stored.DirectoryURL = &state, request.MigrationOptions, m.getDirectory(account).BaseURL
+				file.CurrentDID = cmp.Or(file.CurrentDID, account.DID)
 			})
 		},
+	}
+	for _, text := range request.KeptRotationKeys {
+		key, err := signing.ParseDIDKey(text)
+		if err != nil {
+			return config, fmt.Errorf("kept rotation key %.100q: %w", text, err)
+		}
+		config.KeptRotationKeys = append(config.KeptRotationKeys, key)
 	}
 	if config.RotationKey, err = m.chooseMigrationKey(ctx, account, source != nil); err != nil {
 		return config, err
 	}
+	var destinationPassword string
+	config.ReadDestinationPassword = func() (_ string, err error) {
+		destinationPassword, err = m.ReadPassword("Password for " + state.Destination.Host + ": ")
+		return destinationPassword, err
+	}
 	config.ReadSourcePassword = func() (string, error) {
 		password, err := m.ReadPassword("Password at " + account.Host + ": ")
-		if err != nil && ctx.Err() == nil && config.Account.Password != "" { // Standard input held one password.
-			return config.Account.Password, nil
+		if err != nil && ctx.Err() == nil && destinationPassword != "" { // Standard input held one password.
+			return destinationPassword, nil
 		}
 		return password, err
 	}
-	if state.Step == handover.StepCreate {
-		config.Account.Password, err = m.ReadPassword("Password for " + state.Destination.Host + ": ")
-	}
-	return config, err
+	return config, nil
 }
 
 // chooseMigrationKey gives an identity that lists none of the user's keys a
@@ -209,8 +250,8 @@ func (m *Manager) chooseMigrationKey(ctx context.Context, account *credentials.A
 	case err != nil || found:
 		return key, err
 	case !hasSource:
-		return key, fmt.Errorf("%s has no rotation key of %s; pass one with --rotation-key-file", m.Store.Path(), account.DID)
-	case account.PendingRotationKey != "":
+		return key, fmt.Errorf("%s has no current rotation key of %s; pass one with --rotation-key-file", m.Store.Path(), account.DID)
+	case account.PendingRotationKey != "" && account.Migration != nil:
 		return signing.ParsePrivateMultibase(account.PendingRotationKey)
 	}
 	key = signing.GenerateK256()
@@ -218,20 +259,6 @@ func (m *Manager) chooseMigrationKey(ctx context.Context, account *credentials.A
 		file.RotationKeys = append(file.RotationKeys, key.Multibase())
 		file.EnsureAccount(account.DID).PendingRotationKey = key.Multibase()
 	})
-}
-
-// chooseAbortKey prefers the key that signed the move, which the user may have replaced since.
-func (m *Manager) chooseAbortKey(ctx context.Context, account *credentials.Account) (signing.PrivateKey, error) {
-	keys, err := m.Store.ReadRotationKeys()
-	if err != nil {
-		return signing.PrivateKey{}, err
-	}
-	for _, key := range keys {
-		if key.Public().DIDKey() == account.Migration.Move.Signer {
-			return key, nil
-		}
-	}
-	return m.chooseMigrationKey(ctx, account, true)
 }
 
 func (m *Manager) locateMigrationData(account *credentials.Account) string {
@@ -249,11 +276,20 @@ func addMigrationAdvice(err error, state migration.State, config migration.Confi
 		return fmt.Errorf("%w\nchoose another host, delete those records, or save the blobs with `mumble account backup` and add --skip-oversized-blobs", err)
 	case errors.Is(err, migration.ErrHandleTaken):
 		return fmt.Errorf("%w; choose another with --handle", err)
+	case errors.Is(err, migration.ErrNewerCopy):
+		return fmt.Errorf("%w\nto keep it, use --from-backup %s, where it is saved now; to use your backup, first run `mumble account delete %s --host %s`",
+			err, config.RetainedCopyDirectory, config.DID, state.Destination.Host)
+	case client.HasErrorName(err, "InvalidHandle", "UnsupportedDomain"):
+		return fmt.Errorf("%w\nrun the same command with --handle to choose another", err)
+	case errors.Is(err, migration.ErrSuperseded):
+		return fmt.Errorf("%w\ndiscard the migration with `mumble account migrate --abort`, and run `mumble account login %s`", err, config.DID)
+	case errors.Is(err, migration.ErrSourceRevoked):
+		return fmt.Errorf("%w\nif this is a recovery, add its --from-backup; otherwise run `mumble account migrate --abort`, and `mumble account login %s`", err, config.DID)
 	case (state.Step == handover.StepCreate || state.Step == handover.StepCopy) && hasSource:
 		return fmt.Errorf("%w\nthe account has not moved; run the same command to continue, or add --from-backup if its host is gone", err)
 	case state.Step == handover.StepSwitch && hasSource:
-		return fmt.Errorf("%w\nwrites may be stopped; run the same command to continue, add --abort to stay, or, if a host is gone or has lost the account, add --from-backup %s",
-			err, config.BackupDirectory)
+		return fmt.Errorf("%w\nwrites may be stopped; run the same command to continue, or add --abort to stay\n"+
+			"only if the old host is gone for good, add --from-backup %s, which loses its writes since the last copy", err, config.BackupDirectory)
 	}
 	return fmt.Errorf("%w\nrun the same command again to continue or, if the new host has lost the account, with --from-backup %s", err, config.BackupDirectory)
 }

@@ -83,12 +83,11 @@ func (m *Manager) Create(ctx context.Context, hostURL string, input client.SignU
 
 // Login signs in. If hostURL is empty, the password goes to the host that the directory names.
 func (m *Manager) Login(ctx context.Context, hostURL, name string) (Description, error) {
-	file, err := m.Store.Read()
+	stored, err := m.FindStoredAccount(name)
 	if err != nil {
 		return Description{}, err
 	}
-	name = NormalizeName(name)
-	stored := cmp.Or(file.FindAccount(name), &credentials.Account{})
+	name, stored = NormalizeName(name), cmp.Or(stored, &credentials.Account{})
 	name = cmp.Or(stored.DID, name)
 	if hostURL == "" {
 		if hostURL, name, err = m.locateAccount(ctx, stored, name); err != nil {
@@ -218,11 +217,16 @@ func (m *Manager) findAccount() (*credentials.Account, error) {
 	if name == "" {
 		return nil, errors.New("no account yet; run `mumble account create NAME` or `mumble account login HANDLE`")
 	}
-	account := file.FindAccount(name)
-	if account == nil {
-		return nil, fmt.Errorf("%.300q does not name exactly one stored account; see `mumble account list`", name)
+	account, err := m.FindStoredAccount(name)
+	if err != nil || account == nil {
+		return nil, cmp.Or(err, newUnknownNameError(name))
 	}
+	m.AccountName = account.DID // The rest of the command acts on the same account.
 	return account, nil
+}
+
+func newUnknownNameError(name string) error {
+	return fmt.Errorf("%.300q does not name exactly one stored account; see `mumble account list`, and name it by its DID", name)
 }
 
 func (m *Manager) openSession() (*credentials.Account, *client.Client, error) {
@@ -230,10 +234,15 @@ func (m *Manager) openSession() (*credentials.Account, *client.Client, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	session, err := m.resumeSession(account)
+	return account, session, err
+}
+
+func (m *Manager) resumeSession(account *credentials.Account) (*client.Client, error) {
 	if account.AccessToken == "" {
-		return nil, nil, fmt.Errorf("signed out; run `mumble account login %s`", cmp.Or(account.Handle, account.DID))
+		return nil, fmt.Errorf("signed out; run `mumble account login %s`", cmp.Or(account.Handle, account.DID))
 	}
-	session, err := client.Resume(account.Session, client.Options{
+	return client.Resume(account.Session, client.Options{
 		HTTPClient: m.Network.HTTP(), ViewURL: m.ViewURL, AllowStaleReads: m.AllowStaleReads,
 		OnRefresh: func(refreshed client.Session) error {
 			return m.updateSession(refreshed, func(stored *client.Session) {
@@ -241,7 +250,6 @@ func (m *Manager) openSession() (*credentials.Account, *client.Client, error) {
 			})
 		},
 	})
-	return account, session, err
 }
 
 // updateSession changes nothing if another command has moved the account in the meantime.

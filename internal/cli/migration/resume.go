@@ -1,0 +1,76 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"mumble.social/mumble/client"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/handover"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
+)
+
+// Reasons why a migration does not continue.
+var (
+	ErrSuperseded    = errors.New("the account has moved since this migration began, so its copy is outdated")
+	ErrSourceRevoked = errors.New("the old host no longer speaks for the account, so nothing more can be copied from it")
+)
+
+// IsSuperseded reports whether something other than this migration has moved the account.
+func (s State) IsSuperseded(history plc.History) bool {
+	head := history.Head().Data
+	switch {
+	case isHost(head, s.Destination.Host):
+		return false
+	case s.Step == handover.StepActivate || s.Step == handover.StepRetire:
+		return true
+	}
+	return s.Step != handover.StepCreate && s.SourceHost != "" && head.Host() != s.SourceHost
+}
+
+// checkSourceHasAuthority refuses a step that would copy from a host which the directory does not name.
+func (m *migration) checkSourceHasAuthority() error {
+	isCopying := m.state.Step == handover.StepCopy || m.state.Step == handover.StepSwitch
+	isPublished := m.observation.IsNamed && m.state.Move.Prev.Defined()
+	if head := m.observation.History.Head().Data; m.Source != nil && isCopying && !isPublished && !isHost(head, m.Source.Session().Host) {
+		return fmt.Errorf("%w: the directory names %q", ErrSourceRevoked, head.Host())
+	}
+	return nil
+}
+
+// replaceLostAccount creates the account again if the new host has lost it while the old host still has authority.
+func (m *migration) replaceLostAccount(ctx context.Context) error {
+	if m.Source == nil || m.state.Step == handover.StepCreate || !isHost(m.observation.History.Head().Data, m.Source.Session().Host) {
+		return nil
+	}
+	// Without a session, an earlier run was killed here.
+	if isPresent, err := hasAccount(ctx, m.HTTP, m.state.Destination.Host, m.DID); isPresent && m.state.Destination.AccessToken != "" || err != nil {
+		return err
+	}
+	m.state.Destination = client.Session{Host: m.state.Destination.Host}
+	m.state.ImportedCommit, m.state.ImportedRev, m.recommended = cid.CID{}, 0, plc.Data{}
+	if err := m.SaveState(m.state); err != nil {
+		return err
+	}
+	if err := m.createAccount(ctx); err != nil {
+		return err
+	}
+	return m.SaveState(m.state)
+}
+
+// CanStartOver reports whether a recovery to destinationURL may replace an unfinished migration. The signed move
+// must be unable to nullify the recovery, and the migration must be superseded, have another destination or have
+// lost its account there.
+func CanStartOver(ctx context.Context, directory plc.Client, did ids.DID, state State, destinationURL string) (bool, error) {
+	m := &migration{Config: Config{DID: did, Directory: directory}}
+	if err := m.observeDirectory(ctx); err != nil || m.observation.CanTakeEffect(state.Move) {
+		return false, err
+	}
+	if destinationURL != state.Destination.Host || state.IsSuperseded(m.observation.History) {
+		return true, nil
+	}
+	isPresent, err := hasAccount(ctx, directory.HTTP, destinationURL, did)
+	return !isPresent, err
+}
