@@ -107,6 +107,9 @@ func DecodeResponse(response *http.Response, output any) error {
 // ReadError converts an unsuccessful response to an error and closes its
 // body. A body that is not an XRPC error, such as a proxy's page, becomes the message.
 func ReadError(response *http.Response) *Error {
+	if response.StatusCode == http.StatusSwitchingProtocols { // No timeout ends a read of this body.
+		_ = response.Body.Close()
+	}
 	defer DiscardBody(response)
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes)) // The status is meaningful without the body.
 	result := &Error{Status: response.StatusCode, Name: strings.ReplaceAll(http.StatusText(response.StatusCode), " ", "")}

@@ -42,12 +42,12 @@ func (e *Error) MarshalJSON() ([]byte, error) {
 	return json.Marshal(body)
 }
 
-// RetryAfterHeader returns the value of the Retry-After header, or "" for none.
+// RetryAfterHeader returns the value of the Retry-After header, or "" for none. Status 429 and 503 always have one.
 func (e *Error) RetryAfterHeader() string {
-	if e.RetryAfter <= 0 {
+	if e.RetryAfter <= 0 && e.Status != http.StatusTooManyRequests && e.Status != http.StatusServiceUnavailable {
 		return ""
 	}
-	return strconv.FormatInt(int64((e.RetryAfter+time.Second-1)/time.Second), 10)
+	return strconv.FormatInt(max(1, int64((e.RetryAfter+time.Second-1)/time.Second)), 10)
 }
 
 // NewError returns an error with a formatted message.

@@ -33,6 +33,7 @@ type Router struct {
 	fallback   HandlerFunc
 	mux        *http.ServeMux
 	middleware []func(http.Header, *http.Request)
+	guards     []func(*http.Request) error
 
 	frequentPaths []string
 }
@@ -93,13 +94,24 @@ func (router *Router) AddResponseHeadersByRequest(setHeaders func(http.Header, *
 	router.middleware = append(router.middleware, setHeaders)
 }
 
+// AddGuard registers a function whose error refuses a request before any handler runs.
+func (router *Router) AddGuard(check func(*http.Request) error) {
+	router.guards = append(router.guards, check)
+}
+
 var anyValue = []string{"*"}
+
+// AllowAnyOrigin sets the CORS headers, which a Router sends only to a request with an Origin header. A handler must call it
+// for a response that may be cached, because a cache also gives the response of an <img> element to a script.
+func AllowAnyOrigin(header http.Header) {
+	header["Access-Control-Allow-Origin"] = anyValue
+	header["Access-Control-Expose-Headers"] = anyValue
+}
 
 func (router *Router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	header := w.Header()
 	if r.Header["Origin"] != nil {
-		header["Access-Control-Allow-Origin"] = anyValue
-		header["Access-Control-Expose-Headers"] = anyValue
+		AllowAnyOrigin(header)
 	}
 	if r.Method == http.MethodOptions {
 		header.Set("Access-Control-Allow-Methods", "GET, POST")
@@ -110,6 +122,12 @@ func (router *Router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	for _, setHeaders := range router.middleware {
 		setHeaders(header, r)
+	}
+	for _, check := range router.guards {
+		if err := check(r); err != nil {
+			WriteError(w, err)
+			return
+		}
 	}
 	nsid, isXRPC := strings.CutPrefix(r.URL.Path, PathPrefix)
 	if !isXRPC {

@@ -227,7 +227,12 @@ func (p *proxy) sendRequest(ctx context.Context, r *http.Request, body []byte, s
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
-	response, err := p.Network.HTTP().Do(request)
+	// An account can name any service, which must not direct the host to another one, by a redirect or a list of members.
+	client := p.Network.DirectHTTP()
+	if service == p.view {
+		client = p.Network.HTTP()
+	}
+	response, err := netclient.WithoutRedirects(client).Do(request)
 	if err != nil {
 		return nil, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure", "the service %s did not respond: %v", service.did, err)
 	}
@@ -256,7 +261,7 @@ func (p *proxy) forward(ctx context.Context, w http.ResponseWriter, r *http.Requ
 // copyHeaders leaves out the headers that name a service's members, which a client would take for the host's.
 func copyHeaders(destination, source http.Header, allowed []string) {
 	for name, values := range source {
-		isExtension := strings.HasPrefix(name, "Mumble-") && name != netclient.MembersHeader && name != netclient.LeaderHeader
+		isExtension := strings.HasPrefix(name, "Mumble-") && name != netclient.MembersHeader && name != netclient.LeaderHeader && name != netclient.ServiceHeader
 		if isExtension || slices.Contains(allowed, name) {
 			destination[name] = values
 		}

@@ -90,7 +90,7 @@ func New(config Config) *Client {
 			client.Transport = pauses.honorRetryAfter(client.Transport)
 		}
 	}
-	c.directClient = &http.Client{Transport: roundTripperFunc(c.sendDirectly)}
+	c.directClient = &http.Client{Transport: roundTripperFunc(c.sendDirectly), CheckRedirect: c.checkRedirect}
 	return c
 }
 
@@ -119,6 +119,11 @@ func (c *Client) Trust(serviceURLs ...string) {
 	}
 }
 
+func (c *Client) isTrusted(origin string) bool {
+	_, isTrusted := c.trustedOrigins.Load(origin)
+	return isTrusted
+}
+
 // HTTP returns the client for requests to a service. If the service is
 // replicated, a request goes to its leader or to any member that responds.
 func (c *Client) HTTP() *http.Client { return c.failoverClient }
@@ -134,8 +139,9 @@ func (c *Client) DirectHTTP() *http.Client { return c.directClient }
 // Resolver returns the DNS resolver.
 func (c *Client) Resolver() Resolver { return c.resolver }
 
-// Close closes idle connections.
+// Close closes idle connections, and saves the members.
 func (c *Client) Close() {
+	c.members.flush()
 	c.trustedTransport.CloseIdleConnections()
 	c.guardedTransport.CloseIdleConnections()
 }
@@ -151,10 +157,7 @@ func (c *Client) SelectDialer(serviceURL string) (DialFunc, error) {
 }
 
 func (c *Client) selectTransport(origin string) (*http.Transport, error) {
-	if c.allowPrivateNetwork {
-		return c.trustedTransport, nil
-	}
-	if _, trusted := c.trustedOrigins.Load(origin); trusted {
+	if c.allowPrivateNetwork || c.isTrusted(origin) {
 		return c.trustedTransport, nil
 	}
 	if !strings.HasPrefix(origin, "https://") {
@@ -171,7 +174,13 @@ func (c *Client) sendDirectly(request *http.Request) (*http.Response, error) {
 		}
 		return nil, err
 	}
-	return transport.RoundTrip(request)
+	response, err := transport.RoundTrip(request)
+	// The body of this status is the connection itself, which the request's context no longer cancels.
+	if err == nil && response.StatusCode == http.StatusSwitchingProtocols && request.Header.Get("Upgrade") == "" {
+		_ = response.Body.Close()
+		return nil, fmt.Errorf("%s sent status 101, although the request asked for no upgrade", request.URL.Host)
+	}
+	return response, err
 }
 
 func (c *Client) dialAny(ctx context.Context, network, address string) (net.Conn, error) {

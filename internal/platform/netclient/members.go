@@ -1,16 +1,15 @@
 package netclient
 
 import (
-	"encoding/json"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/google/renameio/v2"
+	"golang.org/x/time/rate"
 )
 
 // Response headers by which a replicated service describes itself.
@@ -20,8 +19,10 @@ const (
 )
 
 const (
-	maxServiceCount = 10_000
-	maxMemberCount  = 9
+	maxServiceCount     = 10_000
+	maxMemberCount      = 9
+	maxURLBytes         = 270 // A scheme, a DNS name, a port and a separator.
+	evictionSampleCount = 32
 	// failureBackoff is how long a leader hint for a member that failed is ignored.
 	failureBackoff = 3 * time.Second
 	// spreadBackoff is how long a member that failed gets no requests merely to spread load.
@@ -31,57 +32,64 @@ const (
 // replicatedService is what the responses of one service said about its members.
 type replicatedService struct {
 	membersHeader string
-	members       []string // Always includes the service's own URL.
+	listed        []string // The valid URLs of membersHeader.
+	members       []string // The service's own URL, and listed.
+	names         string   // The ServiceHeader of the service's own URL; empty if it sends none.
 	preferred     string
 	spreadMember  string // Drawn at random.
 	failedAt      map[string]time.Time
 	isProvisional bool
+	usedAt        time.Time
+	validatedAt   time.Time // When the service's own URL last named the members, or was asked for them.
 }
 
 type memberTable struct {
-	path     string
-	mutex    sync.Mutex
-	services map[string]*replicatedService // By the service's public URL.
+	path        string
+	saveLimiter *rate.Limiter
+	saveMutex   sync.Mutex // Orders the writes of the file. It is taken before mutex.
+
+	mutex     sync.Mutex
+	services  map[string]*replicatedService // By the service's public URL.
+	saveTimer *time.Timer                   // Set while a save is delayed.
 }
 
-// loadMemberTable reads the file at path. The table is a cache that the next
-// response of each service refills, so a missing or damaged file is empty.
-func loadMemberTable(path string) *memberTable {
-	table := &memberTable{path: path, services: make(map[string]*replicatedService)}
-	var headers map[string]string
-	if content, err := os.ReadFile(path); err == nil && json.Unmarshal(content, &headers) == nil {
-		for service, header := range headers {
-			table.setMembers(service, header)
-		}
-	}
-	return table
+func isWithinLimits(service, membersHeader, names string) bool {
+	return len(service) <= maxURLBytes && len(membersHeader) <= maxMemberCount*maxURLBytes && len(names) <= 2*maxURLBytes
 }
 
-func (t *memberTable) save() {
-	if t.path == "" {
-		return
-	}
-	headers := make(map[string]string, len(t.services))
-	for service, state := range t.services {
-		if !state.isProvisional {
-			headers[service] = state.membersHeader
-		}
-	}
-	content, _ := json.Marshal(headers)
-	_ = renameio.WriteFile(t.path, content, 0o600) // See loadMemberTable.
-}
-
+// setMembers keeps the service's names. It requires mutex.
 func (t *memberTable) setMembers(service, header string) *replicatedService {
-	state := &replicatedService{membersHeader: header, members: []string{service}, preferred: service, failedAt: make(map[string]time.Time)}
+	state := &replicatedService{membersHeader: header, members: []string{service}, preferred: service, failedAt: make(map[string]time.Time), usedAt: time.Now()}
 	for text := range strings.SplitSeq(header, ",") {
-		member, err := NormalizeURL(text)
-		if err == nil && len(state.members) <= maxMemberCount && !slices.Contains(state.members, member) {
-			state.members = append(state.members, member)
+		if member, err := NormalizeURL(text); err == nil && len(state.listed) < maxMemberCount {
+			state.listed = append(state.listed, member)
+			if !slices.Contains(state.members, member) {
+				state.members = append(state.members, member)
+			}
 		}
 	}
 	state.spreadMember = state.members[rand.IntN(len(state.members))]
+	if previous := t.services[service]; previous != nil {
+		state.names, state.validatedAt = previous.names, previous.validatedAt
+	} else if len(t.services) >= maxServiceCount {
+		t.evictService()
+	}
 	t.services[service] = state
 	return state
+}
+
+// evictService removes the least recently used service of a sample. It requires mutex.
+func (t *memberTable) evictService() {
+	oldest, sampleCount := "", 0
+	for service, state := range t.services {
+		if oldest == "" || state.usedAt.Before(t.services[oldest].usedAt) {
+			oldest = service
+		}
+		if sampleCount++; sampleCount == evictionSampleCount {
+			break
+		}
+	}
+	delete(t.services, oldest)
 }
 
 // SelectMember returns the URL to use for the service's next request, and the
@@ -89,10 +97,16 @@ func (t *memberTable) setMembers(service, header string) *replicatedService {
 func (c *Client) SelectMember(service string) (member string, memberCount int) {
 	c.members.mutex.Lock()
 	defer c.members.mutex.Unlock()
-	if state := c.members.services[service]; state != nil {
-		return state.preferred, len(state.members)
+	state := c.members.services[service]
+	if state == nil {
+		return service, 1
 	}
-	return service, 1
+	state.usedAt = time.Now()
+	if state.usedAt.Sub(state.validatedAt) > revalidationInterval && !state.isProvisional {
+		state.validatedAt = state.usedAt
+		go c.revalidateMembers(service) // It ends within probeTimeout.
+	}
+	return state.preferred, len(state.members)
 }
 
 // selectAnyMember is SelectMember without regard to the leader.
@@ -124,25 +138,45 @@ func (c *Client) ReportFailure(service, member string) {
 	}
 }
 
-// ObserveHeaders learns the service's members and leader from one of its responses.
+// ObserveHeaders learns the service's members and leader from a response of its own URL.
 func (c *Client) ObserveHeaders(service string, header http.Header) {
-	membersHeader := header.Get(MembersHeader)
-	if membersHeader == "" {
-		return
+	_ = c.ObserveMemberHeaders(service, service, header) // The service's own URL is always a member.
+}
+
+// ObserveMemberHeaders is ObserveHeaders for a response of member. It returns ErrNotMember if the response is not the service's.
+func (c *Client) ObserveMemberHeaders(service, member string, header http.Header) error {
+	if member == service && header.Get(MembersHeader) == "" {
+		return nil
 	}
-	table := c.members
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	state := table.services[service]
-	if state == nil && len(table.services) >= maxServiceCount {
-		return
+	isChanged, err := c.members.observeHeaders(service, member, header)
+	if isChanged {
+		c.members.requestSave()
 	}
-	if state == nil || state.membersHeader != membersHeader && !state.isProvisional {
-		state = table.setMembers(service, membersHeader)
-		table.save()
+	return err
+}
+
+func (t *memberTable) observeHeaders(service, member string, header http.Header) (isChanged bool, err error) {
+	membersHeader, names := header.Get(MembersHeader), header.Get(ServiceHeader)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	state := t.services[service]
+	switch {
+	case member != service && state == nil:
+		return false, nil
+	case member != service && !state.isMemberResponse(header):
+		return false, fmt.Errorf("%s is not a member of %s: %w", member, service, ErrNotMember)
+	case membersHeader == "" || !isWithinLimits(service, membersHeader, names):
+		return false, nil
+	case state == nil || state.membersHeader != membersHeader && !state.isProvisional:
+		state, isChanged = t.setMembers(service, membersHeader), true
+	}
+	if member == service {
+		isChanged = isChanged || state.names != names
+		state.names, state.validatedAt = names, time.Now()
 	}
 	leader := header.Get(LeaderHeader)
 	if leader != state.preferred && slices.Contains(state.members, leader) && time.Since(state.failedAt[leader]) > failureBackoff {
 		state.preferred = leader
 	}
+	return isChanged, nil
 }

@@ -14,9 +14,10 @@ import (
 // A paused or disconnected member neither answers nor closes its connections. A request that waits
 // for probeDelay therefore checks the member's health, which tells it from one that is merely slow.
 const (
-	probeDelay   = 500 * time.Millisecond
-	probeTimeout = time.Second
-	healthPath   = "/healthz"
+	probeDelay    = 500 * time.Millisecond
+	probeTimeout  = time.Second
+	healthPath    = "/healthz"
+	readinessPath = "/readyz"
 )
 
 var errUnresponsive = fmt.Errorf("the member did not answer GET %s within %s", healthPath, probeTimeout)
@@ -27,13 +28,16 @@ func MarkRepeatable(request *http.Request) {
 }
 
 // LearnMembers asks a service for its members, so that a later request can fail over even if the
-// member at the service's URL is down by then. Any response is a success.
+// member at the service's URL is down by then. Any response but a proxy's error is a success.
 func (c *Client) LearnMembers(ctx context.Context, service string) error {
 	return requestHealth(ctx, c.failoverClient, service)
 }
 
 func requestHealth(ctx context.Context, client *http.Client, baseURL string) error {
-	_, err := sendProbe(ctx, client, baseURL+healthPath)
+	response, err := sendProbe(ctx, client, baseURL+healthPath)
+	if err == nil && isProxyError(response) {
+		return fmt.Errorf("%s%s returned status %d", baseURL, healthPath, response.StatusCode)
+	}
 	return err
 }
 

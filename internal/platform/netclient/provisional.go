@@ -20,7 +20,7 @@ func (c *Client) UnreachableServices() <-chan string {
 }
 
 func (c *Client) reportUnreachable(service string) {
-	if _, isTrusted := c.trustedOrigins.Load(service); !isTrusted {
+	if !c.isTrusted(service) {
 		select {
 		case c.unreachable <- service:
 		default:
@@ -48,7 +48,7 @@ func (c *Client) RemoveProvisionalMembers(service string) {
 
 // ConfirmMembers replaces any provisional members with those that the service's own URL names, if that is ready.
 func (c *Client) ConfirmMembers(ctx context.Context, service string) error {
-	response, err := sendProbe(ctx, c.directClient, service+"/readyz")
+	response, err := sendProbe(ctx, c.directClient, service+readinessPath)
 	if err != nil {
 		return err
 	}

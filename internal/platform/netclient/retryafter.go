@@ -23,7 +23,7 @@ type pauseTable struct {
 // It exempts a request with credentials or a write, whose limit can be that of one account.
 func (t *pauseTable) honorRetryAfter(next http.RoundTripper) http.RoundTripper {
 	return roundTripperFunc(func(request *http.Request) (*http.Response, error) {
-		if request.Header.Get("Authorization") != "" || !isRepeatable(request, nil) {
+		if request.Header.Get("Authorization") != "" || !isRepeatable(request) {
 			return next.RoundTrip(request)
 		}
 		service := formatOrigin(request.URL)

@@ -1,0 +1,75 @@
+package netclient
+
+import (
+	"encoding/json"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/time/rate"
+)
+
+// A service can change its member list in every response, so changes beyond a burst are written together, later.
+const (
+	saveBurst    = 16
+	saveInterval = 5 * time.Second
+)
+
+// loadMemberTable reads the file at path, which maps each service to its members and, after a newline, its names.
+// The table is a cache that the next response of each service refills, so a missing or damaged file is empty.
+func loadMemberTable(path string) *memberTable {
+	table := &memberTable{path: path, services: make(map[string]*replicatedService), saveLimiter: rate.NewLimiter(rate.Every(saveInterval), saveBurst)}
+	var entries map[string]string
+	if content, err := os.ReadFile(path); err == nil && json.Unmarshal(content, &entries) == nil {
+		for service, entry := range entries {
+			if members, names, _ := strings.Cut(entry, "\n"); isWithinLimits(service, members, names) {
+				table.setMembers(service, members).names = names
+			}
+		}
+	}
+	return table
+}
+
+// requestSave writes the table now, or within saveInterval. The caller must not hold mutex.
+func (t *memberTable) requestSave() {
+	if t.path == "" {
+		return
+	}
+	if t.saveLimiter.Allow() {
+		t.save()
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.saveTimer == nil {
+		t.saveTimer = time.AfterFunc(saveInterval, t.flush)
+	}
+}
+
+// flush completes a delayed save.
+func (t *memberTable) flush() {
+	t.mutex.Lock()
+	timer := t.saveTimer
+	t.saveTimer = nil
+	t.mutex.Unlock()
+	if timer != nil {
+		timer.Stop()
+		t.save()
+	}
+}
+
+func (t *memberTable) save() {
+	t.saveMutex.Lock()
+	defer t.saveMutex.Unlock()
+	t.mutex.Lock()
+	entries := make(map[string]string, len(t.services))
+	for service, state := range t.services {
+		if !state.isProvisional {
+			entries[service] = strings.Join(state.listed, ",") + "\n" + state.names
+		}
+	}
+	t.mutex.Unlock()
+	content, _ := json.Marshal(entries)
+	_ = renameio.WriteFile(t.path, content, 0o600) // See loadMemberTable.
+}
