@@ -99,9 +99,7 @@ func (c *Client) callGenerator(ctx context.Context, did ids.DID, call func(conte
 	serviceURL, err := c.resolveURL(ctx, did)
 	if err == nil {
 		// A redirect could name any path of a service that the operator has exempted from the guard.
-		direct := *c.network.DirectHTTP()
-		direct.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-		err = call(ctx, xrpc.Client{HTTP: &direct, BaseURL: serviceURL})
+		err = call(ctx, xrpc.Client{HTTP: netclient.WithoutRedirects(c.network.DirectHTTP()), BaseURL: serviceURL})
 	}
 	if err != nil && ctx.Err() != nil {
 		return xrpc.NewError(http.StatusGatewayTimeout, "UpstreamTimeout", "the feed generator %s did not answer within %s", did, Timeout)
@@ -133,7 +131,9 @@ func (c *Client) FetchSkeleton(ctx context.Context, did ids.DID, request Request
 		generator.Header = request.Header
 		response, err := generator.Send(ctx, xrpc.Request{NSID: SkeletonMethod, Params: params})
 		if refusal, isRefusal := errors.AsType[*xrpc.Error](err); isRefusal && refusal.Status/100 == 4 {
-			return xrpc.NewError(refusal.Status, refusal.Name, "the feed generator %s says: %.300s", did, refusal.Message)
+			failure := xrpc.NewError(refusal.Status, refusal.Name, "the feed generator %s says: %.300s", did, refusal.Message)
+			failure.RetryAfter = refusal.RetryAfter
+			return failure
 		} else if errors.Is(err, netclient.ErrForbiddenAddress) {
 			return newUpstreamError("UpstreamFailure", "feed unavailable: the generator %s has no public address with TLS", did)
 		} else if err != nil {
@@ -145,7 +145,7 @@ func (c *Client) FetchSkeleton(ctx context.Context, did ids.DID, request Request
 		}
 		return nil
 	})
-	if len(skeleton.Feed) == 0 || skeleton.Cursor == request.Cursor {
+	if skeleton.Cursor == request.Cursor {
 		skeleton.Cursor = ""
 	}
 	skeleton.Feed = skeleton.Feed[:min(len(skeleton.Feed), request.Limit)]
