@@ -175,6 +175,7 @@ func (s service) getBlob(w http.ResponseWriter, r *http.Request) error {
 		header.Set("Content-Security-Policy", "default-src 'none'; sandbox")
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Cache-Control", "private, max-age=300")
+		xrpc.AllowAnyOrigin(header)
 		if !slices.Contains(inlineTypes, stored.mimeType) {
 			header.Set("Content-Disposition", fmt.Sprintf("attachment; filename=%q", blob))
 		}
