@@ -2,7 +2,6 @@ package directory
 
 import (
 	"encoding/json"
-	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -29,54 +28,56 @@ func formatETag(operation cid.CID) string {
 	return strconv.Quote(operation.String())
 }
 
-// readHistory returns the newest maxCount entries of the requested DID, oldest first.
-func (d *Directory) readHistory(r *http.Request, maxCount int) (entries []plc.Entry, err error) {
+// visitHistory calls visit with the entries of the requested DID, newest first, until it returns false.
+func (d *Directory) visitHistory(r *http.Request, visit func(seq int64, entry plc.Entry) bool) error {
 	hash, err := parsePathDID(r)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	err = d.readLatest(r.Context(), func(current state) error {
-		seq, _, err := current.getIdentity(hash)
+	return d.readLatest(r.Context(), func(current state) error {
+		lastSeq, _, err := current.getIdentity(hash)
+		if err == nil && lastSeq == 0 {
+			err = newNotRegisteredError(hash)
+		}
 		if err != nil {
 			return err
 		}
-		for seq != 0 && len(entries) < maxCount {
+		for seq := lastSeq; seq != 0 && r.Context().Err() == nil; {
 			stored, err := current.getEntry(seq)
 			if err != nil {
 				return err
 			}
-			if len(entries) == 0 && stored.PreviousSeq != 0 {
+			if seq == lastSeq && stored.PreviousSeq != 0 {
 				if err := d.waitForWitnesses(r.Context(), seq); err != nil {
 					return err
 				}
 			}
 			entry, err := current.getAuditEntry(stored)
-			if err != nil {
+			if err != nil || !visit(seq, entry) {
 				return err
 			}
-			entries, seq = append(entries, entry), stored.PreviousSeq
+			seq = stored.PreviousSeq
 		}
-		return nil
+		return r.Context().Err()
 	})
-	if err == nil && len(entries) == 0 {
-		err = newNotRegisteredError(hash)
-	}
-	slices.Reverse(entries)
-	return entries, err
 }
 
 // readLastOperation returns the requested DID's operation in force, and sets the response's ETag.
 func (d *Directory) readLastOperation(w http.ResponseWriter, r *http.Request) (ids.DID, *plc.Operation, error) {
-	entries, err := d.readHistory(r, 1)
+	var last plc.Entry
+	err := d.visitHistory(r, func(_ int64, entry plc.Entry) bool {
+		last = entry
+		return false
+	})
 	if err != nil {
 		return "", nil, err
 	}
-	operation, _, err := entries[0].Parse()
+	operation, _, err := last.Parse()
 	if err != nil {
 		return "", nil, err
 	}
 	w.Header().Set("ETag", formatETag(operation.CID))
-	return entries[0].DID, operation, nil
+	return last.DID, operation, nil
 }
 
 func (d *Directory) readData(w http.ResponseWriter, r *http.Request) (ids.DID, plc.Data, error) {
@@ -120,23 +121,52 @@ func (d *Directory) serveLastOperation(w http.ResponseWriter, r *http.Request) e
 }
 
 func (d *Directory) serveLog(w http.ResponseWriter, r *http.Request) error {
-	entries, err := d.readHistory(r, math.MaxInt)
-	if err != nil {
-		return err
-	}
-	var operations []json.RawMessage
-	for _, entry := range entries {
-		if !*entry.Nullified {
-			operations = append(operations, entry.Operation)
-		}
-	}
-	return xrpc.WriteJSON(w, operations)
+	return d.streamHistory(w, r, false, func(entry plc.Entry) any { return entry.Operation })
 }
 
 func (d *Directory) serveAuditLog(w http.ResponseWriter, r *http.Request) error {
-	entries, err := d.readHistory(r, math.MaxInt)
+	return d.streamHistory(w, r, true, func(entry plc.Entry) any { return entry })
+}
+
+// streamHistory sends a JSON array with an element for each entry of the requested DID, oldest first. While the client
+// reads, it holds one entry and no snapshot. Entries are immutable, except that a later operation can nullify one.
+func (d *Directory) streamHistory(w http.ResponseWriter, r *http.Request, includesNullified bool, getElement func(plc.Entry) any) error {
+	type entryReference struct {
+		seq         int64
+		isNullified bool
+	}
+	var references []entryReference
+	err := d.visitHistory(r, func(seq int64, entry plc.Entry) bool {
+		if includesNullified || !*entry.Nullified {
+			references = append(references, entryReference{seq, *entry.Nullified})
+		}
+		return true
+	})
 	if err != nil {
 		return err
 	}
-	return xrpc.WriteJSON(w, entries)
+	w.Header().Set("Content-Type", "application/json; charset=utf-8")
+	separator := byte('[')
+	for _, reference := range slices.Backward(references) {
+		var element []byte
+		err := d.readLocal(func(current state) error {
+			stored, err := current.getEntry(reference.seq)
+			if err != nil {
+				return err
+			}
+			entry, err := current.getAuditEntry(stored)
+			if entry.Nullified = &reference.isNullified; err == nil {
+				element, err = json.Marshal(getElement(entry))
+			}
+			return err
+		})
+		if err == nil {
+			_, err = w.Write(append([]byte{separator}, element...))
+		}
+		if separator = ','; err != nil {
+			xrpc.AbortResponse()
+		}
+	}
+	_, _ = w.Write([]byte{']'}) // A failure means that the client has gone.
+	return nil
 }

@@ -21,7 +21,7 @@ const maxSubmissionBytes = 64 << 10
 var submissionPolicy = ratelimit.Policy{Name: "operations from one address", Count: 10_000, Interval: time.Hour}
 
 func (d *Directory) serveSubmission(w http.ResponseWriter, r *http.Request) error {
-	err := d.submit(r)
+	err := d.submit(w, r)
 	switch {
 	case err == nil:
 		d.submissions.WithLabelValues("accepted").Inc()
@@ -34,7 +34,7 @@ func (d *Directory) serveSubmission(w http.ResponseWriter, r *http.Request) erro
 	return err
 }
 
-func (d *Directory) submit(r *http.Request) error {
+func (d *Directory) submit(w http.ResponseWriter, r *http.Request) error {
 	if err := d.submissionLimiter.Take(ratelimit.GetClientKey(r), 1); err != nil {
 		return err
 	}
@@ -60,7 +60,11 @@ func (d *Directory) submit(r *http.Request) error {
 	if err := d.appendOperation(r.Context(), hash, proposed); err != nil {
 		return err
 	}
-	return d.waitUntilAcknowledgeable(r.Context(), hash, operation)
+	if err := d.waitUntilAcknowledgeable(r.Context(), hash, operation); err != nil {
+		return err
+	}
+	w.Header().Set("ETag", formatETag(operation.CID))
+	return nil
 }
 
 // appendOperation completes proposed, and succeeds without effect if its operation is in force.
@@ -77,10 +81,47 @@ func (d *Directory) appendOperation(ctx context.Context, hash plc.DIDHash, propo
 	if proposed.Signer, err = d.findSigner(ctx, chain, proposed.DID, operation); err != nil {
 		return err
 	}
+	if isRateLimited(chain, operation, proposed.Signer) {
+		if err := d.readLocal(func(current state) error { return current.checkOperationRate(hash, proposed.ReceivedAtMs) }); err != nil {
+			return err
+		}
+	}
 	if proposed.Operation, err = operation.MarshalJSON(); err != nil {
 		return err
 	}
 	return d.propose(ctx, &command{submission: proposed})
+}
+
+// isRateLimited exempts a genesis, a recovery, and what follows the recovery from a flood of operations: the first few
+// that the rotation key of the highest priority signs.
+func isRateLimited(chain plc.Chain, operation *plc.Operation, signer string) bool {
+	const maxExemptChainLength = 16
+	if len(chain) == 0 || operation.Prev != chain.Head() {
+		return false
+	}
+	return len(chain) > maxExemptChainLength || signer != chain[len(chain)-1].RotationKeys[0]
+}
+
+// checkOperationRate applies MaxOperationsPerWindow to nullified operations too. The holder of two rotation keys could
+// otherwise grow an audit log without limit, by nullifying their own operations.
+func (s state) checkOperationRate(hash plc.DIDHash, nowMs int64) error {
+	seq, _, err := s.getIdentity(hash)
+	for count := 1; err == nil && seq != 0; count++ {
+		var stored storedEntry
+		stored, err = s.getEntry(seq)
+		remaining := plc.RecoveryWindow - time.Duration(nowMs-stored.CreatedAtMs)*time.Millisecond
+		if err != nil || remaining < 0 || stored.PreviousSeq == 0 {
+			break
+		}
+		if count == MaxOperationsPerWindow {
+			refusal := xrpc.NewError(http.StatusTooManyRequests, "RateLimitExceeded",
+				"%s has had %d operations in 72 hours, which is the limit", hash.DID(), MaxOperationsPerWindow)
+			refusal.RetryAfter = remaining + time.Millisecond
+			return refusal
+		}
+		seq = stored.PreviousSeq
+	}
+	return err
 }
 
 // readChainFor returns the chain against which to verify operation. A genesis

@@ -3,12 +3,12 @@ package plc
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
@@ -33,20 +33,16 @@ type Client struct {
 	BaseURL string
 }
 
-// Submit publishes an operation. A Mumble directory also acknowledges one that
-// is already in force, so Submit repeats an attempt whose outcome is unknown,
-// for long enough to outlast the election of a leader.
+// Submit publishes an operation, and succeeds only on evidence that the directory has it. It repeats an attempt
+// whose outcome is unknown, for long enough to outlast the election of a leader.
 func (c Client) Submit(ctx context.Context, did ids.DID, operation *Operation) error {
 	body, err := operation.MarshalJSON()
 	if err != nil {
 		return err
 	}
 	for retryDelay := firstRetryDelay; ; retryDelay *= 2 {
-		attemptCtx, cancel := context.WithTimeout(ctx, submitAttemptTimeout)
-		_, _, err := c.send(attemptCtx, http.MethodPost, "/"+url.PathEscape(string(did)), body)
-		cancel()
-		failure, isResponse := errors.AsType[*xrpc.Error](err)
-		if err == nil || isResponse && failure.Status < http.StatusInternalServerError || retryDelay > lastRetryDelay {
+		err := c.submitOnce(ctx, did, operation, body, retryDelay > firstRetryDelay)
+		if err == nil || isRefusal(err) || retryDelay > lastRetryDelay {
 			return err
 		}
 		select {
@@ -57,53 +53,69 @@ func (c Client) Submit(ctx context.Context, did ids.DID, operation *Operation) e
 	}
 }
 
+// submitOnce reads the log unless the response is conclusive. A misrouted request can get an empty 200, and a standard
+// directory refuses an operation that an earlier attempt has published. A Mumble directory names the operation in ETag.
+func (c Client) submitOnce(ctx context.Context, did ids.DID, operation *Operation, body []byte, isRepeated bool) error {
+	ctx, cancel := context.WithTimeout(ctx, submitAttemptTimeout)
+	defer cancel()
+	_, header, submitErr := c.send(ctx, http.MethodPost, "/"+url.PathEscape(string(did)), body)
+	if submitErr == nil && header.Get("ETag") == strconv.Quote(operation.CID.String()) {
+		return nil
+	}
+	if submitErr != nil && !(isRepeated && isRefusal(submitErr)) {
+		return submitErr
+	}
+	isPublished, err := c.containsOperation(ctx, did, operation)
+	switch {
+	case isPublished:
+		return nil
+	case err != nil && !errors.Is(err, ErrNotFound):
+		return fmt.Errorf("operation %s of %s may or may not be published: %v", operation.CID, did, err) // Not a refusal.
+	case submitErr != nil:
+		return submitErr
+	}
+	return fmt.Errorf("%s returned status 200 for operation %s of %s, but its log lacks the operation", c.BaseURL, operation.CID, did)
+}
+
+func (c Client) containsOperation(ctx context.Context, did ids.DID, operation *Operation) (bool, error) {
+	chain, err := c.VisitOperations(ctx, did, func(AcceptedOperation) {})
+	return chain.findLink(operation.CID) >= 0, err
+}
+
+func isRefusal(err error) bool {
+	failure, isResponse := errors.AsType[*xrpc.Error](err)
+	return isResponse && failure.Status < http.StatusInternalServerError
+}
+
 // FetchLastOperation returns the operation that the directory reports as the latest, unverified.
 func (c Client) FetchLastOperation(ctx context.Context, did ids.DID) (*Operation, error) {
-	body, err := c.fetchResource(ctx, did, "/log/last")
+	body, _, err := c.send(ctx, http.MethodGet, "/"+url.PathEscape(string(did))+"/log/last", nil)
 	if err != nil {
-		return nil, err
+		return nil, c.convertNotFound(did, err)
 	}
 	return ParseOperation(body)
 }
 
-// FetchAuditLog returns every operation of an identity, unverified.
-func (c Client) FetchAuditLog(ctx context.Context, did ids.DID) ([]Entry, error) {
-	body, err := c.fetchResource(ctx, did, "/log/audit")
-	if err != nil {
-		return nil, err
-	}
-	var entries []Entry
-	if err := json.Unmarshal(body, &entries); err != nil {
-		return nil, fmt.Errorf("decode the audit log of %s: %w", did, err)
-	}
-	return entries, nil
-}
-
 // FetchHead returns the operation in force, after validating the identity's whole history.
-func (c Client) FetchHead(ctx context.Context, did ids.DID) (*Operation, error) {
-	entries, err := c.FetchAuditLog(ctx, did)
-	if err != nil {
+func (c Client) FetchHead(ctx context.Context, did ids.DID) (head *Operation, err error) {
+	if _, err := c.VisitOperations(ctx, did, func(accepted AcceptedOperation) { head = accepted.Operation }); err != nil {
 		return nil, err
 	}
-	operations, err := ValidateLog(did, entries)
-	if err != nil {
-		return nil, err
-	}
-	return operations[len(operations)-1], nil
+	return head, nil
 }
 
-func (c Client) fetchResource(ctx context.Context, did ids.DID, suffix string) ([]byte, error) {
-	body, _, err := c.send(ctx, http.MethodGet, "/"+url.PathEscape(string(did))+suffix, nil)
+func (c Client) convertNotFound(did ids.DID, err error) error {
 	if isStatusNotFound(err) {
-		return nil, fmt.Errorf("%w: %s is not registered at %s", ErrNotFound, did, c.BaseURL)
+		return fmt.Errorf("%w: %s is not registered at %s", ErrNotFound, did, c.BaseURL)
 	}
-	return body, err
+	return err
 }
 
-func (c Client) send(ctx context.Context, method, path string, body []byte) ([]byte, http.Header, error) {
+// openResponse returns a response with status 200, whose body the caller closes.
+func (c Client) openResponse(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.BaseURL+path, bytes.NewReader(body))
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
@@ -113,10 +125,18 @@ func (c Client) send(ctx context.Context, method, path string, body []byte) ([]b
 	}
 	response, err := c.HTTP.Do(request)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if response.StatusCode != http.StatusOK {
-		return nil, nil, fmt.Errorf("directory %s: %w", c.BaseURL, xrpc.ReadError(response))
+		return nil, fmt.Errorf("directory %s: %w", c.BaseURL, xrpc.ReadError(response))
+	}
+	return response, nil
+}
+
+func (c Client) send(ctx context.Context, method, path string, body []byte) ([]byte, http.Header, error) {
+	response, err := c.openResponse(ctx, method, path, body)
+	if err != nil {
+		return nil, nil, err
 	}
 	defer response.Body.Close()
 	content, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxResponseBytes))

@@ -29,43 +29,50 @@ type History struct {
 // ValidateHistory validates a complete audit log. It derives nullification itself, and ignores the directory's flags.
 func ValidateHistory(did ids.DID, entries []Entry) (History, error) {
 	if len(entries) == 0 {
-		return History{}, fmt.Errorf("%w: the audit log of %s is empty", ErrNotFound, did)
+		return History{}, newEmptyLogError(did)
 	}
-	history := History{DID: did, Operations: make([]AcceptedOperation, 0, len(entries))}
+	history := History{DID: did, Operations: make([]AcceptedOperation, len(entries))}
 	for index := range entries {
-		operation, createdAt, err := entries[index].Parse()
-		if err == nil {
-			err = history.appendInPlace(AcceptedOperation{operation, history.FindSigner(operation), createdAt})
-		}
-		if err != nil {
+		var err error
+		if history.chain, history.Operations[index], err = history.chain.appendEntry(did, &entries[index]); err != nil {
 			return History{}, fmt.Errorf("entry %d in the audit log of %s: %w", index, did, err)
 		}
 	}
 	return history, nil
 }
 
+func newEmptyLogError(did ids.DID) error {
+	return fmt.Errorf("%w: the audit log of %s is empty", ErrNotFound, did)
+}
+
+// appendEntry returns the chain after the next entry of an audit log.
+func (c Chain) appendEntry(did ids.DID, entry *Entry) (Chain, AcceptedOperation, error) {
+	operation, createdAt, err := entry.Parse()
+	if err != nil {
+		return nil, AcceptedOperation{}, err
+	}
+	accepted := AcceptedOperation{operation, History{DID: did, chain: c}.FindSigner(operation), createdAt}
+	next, _, err := c.Append(did, operation, accepted.Signer, createdAt)
+	return next, accepted, err
+}
+
 // FetchHistory returns the validated audit log of an identity.
 func (c Client) FetchHistory(ctx context.Context, did ids.DID) (History, error) {
-	entries, err := c.FetchAuditLog(ctx, did)
+	var operations []AcceptedOperation
+	chain, err := c.VisitOperations(ctx, did, func(accepted AcceptedOperation) { operations = append(operations, accepted) })
 	if err != nil {
 		return History{}, err
 	}
-	return ValidateHistory(did, entries)
+	return History{DID: did, Operations: operations, chain: chain}, nil
 }
 
 // Append returns the history after an operation whose signature the caller has verified.
 func (h History) Append(accepted AcceptedOperation) (History, error) {
-	h.Operations = slices.Clip(h.Operations)
-	err := h.appendInPlace(accepted)
-	return h, err
-}
-
-func (h *History) appendInPlace(accepted AcceptedOperation) error {
 	chain, _, err := h.chain.Append(h.DID, accepted.Operation, accepted.Signer, accepted.CreatedAt)
 	if err == nil {
-		h.Operations, h.chain = append(h.Operations, accepted), chain
+		h.Operations, h.chain = append(slices.Clip(h.Operations), accepted), chain
 	}
-	return err
+	return h, err
 }
 
 // FindSigner returns the rotation key that signed operation, or "" if no key did that may append it.

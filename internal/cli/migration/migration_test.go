@@ -139,8 +139,8 @@ func TestFailedPreconditionLeavesIdentityUnchanged(t *testing.T) {
 		u.config.Source = nil
 		damage(u)
 		_, runErr := migration.Run(t.Context(), u.config, migration.NewState(n.newHost.URL))
-		if entries, err := u.config.Directory.FetchAuditLog(t.Context(), u.config.DID); err != nil || runErr == nil || len(entries) != 1 {
-			t.Errorf("%s: Run error = %v, and the log has %d entries (error %v), expected an error and 1", name, runErr, len(entries), err)
+		if history, err := u.config.Directory.FetchHistory(t.Context(), u.config.DID); err != nil || runErr == nil || len(history.Operations) != 1 {
+			t.Errorf("%s: Run error = %v, and the log has %d entries (error %v), expected an error and 1", name, runErr, len(history.Operations), err)
 		}
 	}
 }

@@ -138,9 +138,17 @@ func (b *Backend) CheckReadable(r *http.Request, repo *state.Repo) error {
 	return err
 }
 
+// limitResolution applies DirectoryTimeout to a did:web. The audit log of a did:plc has a timeout for each entry instead.
+func limitResolution(ctx context.Context, did ids.DID) (context.Context, context.CancelFunc) {
+	if did.IsPLC() {
+		return context.WithCancel(ctx)
+	}
+	return activetime.WithTimeout(ctx, DirectoryTimeout)
+}
+
 // ResolveIdentity returns the validated identity of did.
 func (b *Backend) ResolveIdentity(ctx context.Context, did ids.DID) (identity.Identity, error) {
-	ctx, cancel := activetime.WithTimeout(ctx, DirectoryTimeout)
+	ctx, cancel := limitResolution(ctx, did)
 	defer cancel()
 	resolved, err := b.Resolver.Resolve(ctx, did)
 	return resolved, ConvertDirectoryError(did, err)
@@ -148,7 +156,7 @@ func (b *Backend) ResolveIdentity(ctx context.Context, did ids.DID) (identity.Id
 
 // FetchDocument returns the DID document of did.
 func (b *Backend) FetchDocument(ctx context.Context, did ids.DID) (json.RawMessage, error) {
-	ctx, cancel := activetime.WithTimeout(ctx, DirectoryTimeout)
+	ctx, cancel := limitResolution(ctx, did)
 	defer cancel()
 	document, err := b.Resolver.FetchDocument(ctx, did)
 	return document, ConvertDirectoryError(did, err)
@@ -159,8 +167,6 @@ func (b *Backend) FetchHistory(ctx context.Context, did ids.DID) (plc.History, e
 	if !did.IsPLC() {
 		return plc.History{}, xrpc.InvalidRequest("%s is not a did:plc; edit its DID document instead", did)
 	}
-	ctx, cancel := activetime.WithTimeout(ctx, DirectoryTimeout)
-	defer cancel()
 	history, err := b.Directory.FetchHistory(ctx, did)
 	return history, ConvertDirectoryError(did, err)
 }

@@ -171,16 +171,14 @@ func (c *comparison) verifyOwnSignature(ctx context.Context, account *state.Acco
 func (c *comparison) fetchDirectoryKeys(ctx context.Context, did ids.DID) (keys []signing.PublicKey, err error) {
 	ctx, cancel := context.WithTimeout(ctx, backend.DirectoryTimeout)
 	defer cancel()
-	entries, err := c.Directory.FetchAuditLog(ctx, did)
-	if err != nil {
-		return nil, err
-	}
-	operations, err := plc.ValidateLog(did, entries)
-	for _, operation := range operations {
+	_, err = c.Directory.VisitOperations(ctx, did, func(operation plc.AcceptedOperation) {
 		hostURL, _ := netclient.NormalizeURL(operation.Data.Host()) // An invalid URL is not this host's.
 		if key, err := signing.ParseDIDKey(operation.Data.SigningKey()); err == nil && hostURL == c.PublicURL {
 			keys = append(keys, key)
 		}
+	})
+	if err != nil {
+		return nil, err
 	}
-	return keys, err
+	return keys, nil
 }

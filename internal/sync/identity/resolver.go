@@ -39,17 +39,12 @@ func (r *Resolver) Resolve(ctx context.Context, did ids.DID) (Identity, error) {
 	if !did.IsPLC() {
 		return r.resolveWeb(ctx, did)
 	}
-	entries, err := r.directory.FetchAuditLog(ctx, did)
-	if err != nil {
-		return Identity{}, err
-	}
-	operations, err := plc.ValidateLog(did, entries)
-	if err != nil {
-		return Identity{}, err
-	}
 	resolved := history{Identity: Identity{DID: did}}
-	for _, operation := range operations {
-		resolved.advance(operation.CID, extractState(operation))
+	_, err := r.directory.VisitOperations(ctx, did, func(accepted plc.AcceptedOperation) {
+		resolved.advance(accepted.CID, extractState(accepted.Operation))
+	})
+	if err != nil {
+		return Identity{}, err
 	}
 	return resolved.Identity, nil
 }
