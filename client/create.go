@@ -34,7 +34,7 @@ func (c *Client) createRecord(ctx context.Context, collection string, content an
 	if !isRepeated {
 		key, nsid = recordKeyClock.Next(), methodCreateRecord
 	}
-	result, err := c.write(ctx, nsid, map[string]any{"collection": collection, "rkey": key, "record": buildRecord(key.Time())})
+	result, err := c.write(ctx, nsid, key.String(), map[string]any{"collection": collection, "rkey": key, "record": buildRecord(key.Time())})
 	if errors.Is(err, ErrOutcomeUnknown) || err != nil && isRepeated {
 		c.addUnconfirmedKey(digest, key)
 	}

@@ -2,12 +2,15 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/url"
 	"time"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
 )
 
 // ErrOutcomeUnknown means that the host may have saved a write whose response never arrived. Repeating the call
@@ -23,12 +26,13 @@ const (
 	maxRetryCount   = 5
 )
 
-// write repeats a call whose outcome is unknown. input names its record key, so the write happens once.
-func (c *Client) write(ctx context.Context, nsid string, input map[string]any) (WriteResult, error) {
+// write repeats a call whose outcome is unknown. input names its record key, so the write happens once. A Mumble host
+// recognizes a repetition by requestID even after the record has changed again.
+func (c *Client) write(ctx context.Context, nsid, requestID string, input map[string]any) (WriteResult, error) {
 	input["repo"] = c.Session().DID
 	mayBeSaved := false
 	for retryCount := 0; ; retryCount++ {
-		result, err := c.sendWrite(ctx, nsid, input)
+		result, err := c.sendWrite(ctx, nsid, requestID, input)
 		if err == nil {
 			return result, nil
 		}
@@ -50,8 +54,13 @@ func (c *Client) write(ctx context.Context, nsid string, input map[string]any) (
 	}
 }
 
-func (c *Client) sendWrite(ctx context.Context, nsid string, input map[string]any) (result WriteResult, err error) {
-	err = c.Procedure(ctx, nsid, input, &result)
+func (c *Client) sendWrite(ctx context.Context, nsid, requestID string, input map[string]any) (result WriteResult, err error) {
+	body, err := json.Marshal(input)
+	if err != nil {
+		return result, localError{fmt.Errorf("encode the input of %s: %w", nsid, err)}
+	}
+	header := http.Header{hostapi.RequestIDHeader: {requestID}}
+	err = c.call(ctx, Request{NSID: nsid, Header: header, IsProcedure: true, ContentType: "application/json", encodedJSON: body}, &result)
 	head := result.Commit
 	if err == nil && head.Rev == "" {
 		// The write was in effect already, and later reads must include whichever commit did that.

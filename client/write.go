@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -35,7 +36,7 @@ func (c *Client) CreateRecord(ctx context.Context, collection string, record any
 
 // PutRecord creates or replaces the record with the given key.
 func (c *Client) PutRecord(ctx context.Context, collection, recordKey string, record any) (WriteResult, error) {
-	return c.write(ctx, methodPutRecord, map[string]any{"collection": collection, "rkey": recordKey, "record": record})
+	return c.write(ctx, methodPutRecord, rand.Text(), map[string]any{"collection": collection, "rkey": recordKey, "record": record})
 }
 
 // DeleteRecord deletes one of the account's records, such as a post, a like or a follow, by its AT URI.
@@ -44,7 +45,7 @@ func (c *Client) DeleteRecord(ctx context.Context, uri string) (WriteResult, err
 	if did := c.Session().DID; err != nil || parsed.RecordKey() == "" || parsed.Authority().String() != did {
 		return WriteResult{}, fmt.Errorf("%.300q is not a URI of the form at://%s/COLLECTION/KEY", uri, did)
 	}
-	return c.write(ctx, "com.atproto.repo.deleteRecord", map[string]any{"collection": parsed.Collection(), "rkey": parsed.RecordKey()})
+	return c.write(ctx, "com.atproto.repo.deleteRecord", rand.Text(), map[string]any{"collection": parsed.Collection(), "rkey": parsed.RecordKey()})
 }
 
 // UploadBlob stores media, and returns the blob object to embed in a record.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/blobs"
 	"mumble.social/mumble/internal/storage/replication"
 )
@@ -15,3 +16,6 @@ func (h *Host) CollectBlobs(ctx context.Context, now time.Time) error {
 
 // GetGroup returns the host's replicated group.
 func (h *Host) GetGroup() *replication.Group { return h.backend.Store.Group }
+
+// GetBackend returns the components below the endpoints.
+func (h *Host) GetBackend() *backend.Backend { return h.backend }

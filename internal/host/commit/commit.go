@@ -42,6 +42,7 @@ type Committer struct {
 
 	store            *state.Store
 	cache            pipelineCache
+	changedPaths     changedPaths
 	scheduler        *scheduler.Scheduler
 	admissionTimeout sharedTimeout
 	buffers          sync.Pool // Of *commitBuffers.
@@ -80,25 +81,30 @@ type Request struct {
 	SwapCommit cid.CID
 	// Conditions are rows that must hold for the commit to take effect.
 	Conditions []state.Row
-	// SkipIfUnchanged makes no commit if the writes change nothing. A repetition of creates never makes one.
-	SkipIfUnchanged bool
+	Origin     Origin
+	// IsShareable lets a delete share its commit with others.
+	IsShareable bool
+
+	digest state.RequestDigest
+	parts  []Request // Set if the request merges others.
 }
 
 // Result is the outcome of a Request.
 type Result struct {
 	// Head is durable, and reflects the writes. Deletes of concurrent requests can share it.
 	Head *state.Head
-	// IsUnchanged means that the writes were already in effect, so Head is not their own commit.
+	// IsUnchanged means that the writes were already in effect or executed, so Head is not their own commit.
 	IsUnchanged bool
 
 	ops []repo.Op // Of the new commit, in path order.
 }
 
-// Commit applies request atomically to an account that exists. ctx ends only the wait for a processor.
+// Commit applies request atomically to an account that exists. Writes that change nothing make no commit, but a request
+// without writes does. ctx ends only the wait for a processor.
 func (c *Committer) Commit(ctx context.Context, did ids.DID, request Request) (Result, error) {
 	p := c.cache.acquire(did)
 	defer c.cache.release(p)
-	if request.isMergeable() {
+	if request.digest = request.computeDigest(did); request.isMergeable() {
 		return c.commitDelete(ctx, p, request)
 	}
 	return c.commitAlone(ctx, p, request)
@@ -109,7 +115,11 @@ func (c *Committer) commitAlone(ctx context.Context, p *pipeline, request Reques
 	if err != nil {
 		return Result{}, err
 	}
-	return c.execute(p, request, &ticket)
+	result, err := c.execute(p, request, &ticket)
+	if errors.Is(err, errExecuted) {
+		return result, nil
+	}
+	return result, err
 }
 
 // admit waits for the account's turn to build a commit, which execute must then do. The caller bounds the number of
@@ -141,6 +151,7 @@ func (c *Committer) execute(p *pipeline, request Request, ticket *scheduler.Tick
 		proposal, result, rejection := c.propose(p, request, isBusy)
 		ticket.Release()
 		err := p.waitForProposal(proposal)
+		p.forgetRequests(proposal, request.listParts())
 		if err == nil {
 			if rejection == nil && !result.IsUnchanged {
 				c.commitCount.Inc()
@@ -158,20 +169,33 @@ func (c *Committer) execute(p *pipeline, request Request, ticket *scheduler.Tick
 func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (_ state.Proposal, _ Result, rejection error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	parts := request.listParts()
+	rejection = c.checkDuplicates(p, parts)
 	base := p.prepare(c.store)
-	command := state.NewCommand(base)
+	command, unchanged := state.NewCommand(base), Result{Head: &base.Head, IsUnchanged: true}
 	buffers := c.buffers.Get().(*commitBuffers)
 	defer c.buffers.Put(buffers)
-	built, err := c.build(p.tree, base, request, buffers)
+	var built *repo.Built
+	if rejection == nil {
+		built, rejection = c.build(p.tree, base, request, buffers)
+	}
+	if rejection != nil {
+		return c.store.Propose(command), unchanged, rejection
+	}
 	if built == nil {
-		return c.store.Propose(command), Result{Head: &base.Head, IsUnchanged: true}, err
+		c.markExecuted(command, parts)
+		return p.trackRequests(c.store.Propose(command), parts), unchanged, nil
 	}
 	command.Conditions = request.Conditions
 	command.Head = newHead(base.Head, built.Head, built.Ops, built.Nodes)
 	command.Rows = p.tree.Advance(buffers.rows[:0], command.Head, built.Ops, built.Nodes, isBusy)
+	c.markExecuted(command, parts)
 	command.Events = []state.Event{c.encodeCommitEvent(buffers.frame[:0], built)}
 	buffers.blocks, buffers.frame, buffers.rows = built.Blocks, command.Events[0].Frame, command.Rows
-	return p.propose(c.store, base, command), Result{Head: command.Head, ops: built.Ops}, nil
+	for _, part := range parts {
+		c.changedPaths.add(p.did, part.Writes, part.Origin.ArrivalSeq+1)
+	}
+	return p.trackRequests(p.propose(c.store, base, command), parts), Result{Head: command.Head, ops: built.Ops}, nil
 }
 
 // build returns nil and no error if the writes are already in effect.
@@ -183,13 +207,13 @@ func (c *Committer) build(tree *contents.Tree, base *state.Repo, request Request
 		return nil, xrpc.NewError(http.StatusBadRequest, "InvalidSwap", "the head is %s, but swapCommit is %s", base.Commit, request.SwapCommit)
 	}
 	built, err := c.sign(tree, base, request.Writes, buffers)
-	if errors.Is(err, repo.ErrRecordExists) {
-		if isRetry, err := c.isRepeatedCreation(tree, base.Head, request.Writes); isRetry || err != nil {
+	if errors.Is(err, repo.ErrRecordExists) || errors.Is(err, repo.ErrRecordNotFound) {
+		if isRetry, err := c.isInEffect(tree, base.Head, request.Writes); isRetry || err != nil {
 			return nil, err
 		}
 	}
 	switch {
-	case err == nil && len(built.Ops) == 0 && request.SkipIfUnchanged:
+	case err == nil && len(built.Ops) == 0 && len(request.Writes) > 0:
 		return nil, nil
 	case errors.Is(err, repo.ErrSwapMismatch):
 		return nil, xrpc.NewError(http.StatusBadRequest, "InvalidSwap", "%v", err)
@@ -199,15 +223,22 @@ func (c *Committer) build(tree *contents.Tree, base *state.Repo, request Request
 	return built, err
 }
 
-// isRepeatedCreation reports whether writes only create records that already exist with the same content, as they do in
-// the retry of a request whose response was lost.
-func (c *Committer) isRepeatedCreation(cached *contents.Tree, head state.Head, writes []repo.Write) (bool, error) {
+// isInEffect reports whether each record is already as the last of its writes would leave it, as in the retry of a
+// request whose response was lost.
+func (c *Committer) isInEffect(cached *contents.Tree, head state.Head, writes []repo.Write) (bool, error) {
 	reader := contents.NewReader(c.store.Group.Reader())
 	defer reader.Close()
-	tree := mst.NewTree(cached.NewSource(reader), head.Data)
+	tree, expected := mst.NewTree(cached.NewSource(reader), head.Data), make(map[string]cid.CID)
 	for _, write := range writes {
-		stored, err := tree.Get(write.Path)
-		if err != nil || write.Action != repo.ActionCreate || write.Swap != nil || stored != cid.SumCBOR(write.Record) {
+		if write.Swap != nil {
+			return false, nil
+		}
+		if expected[write.Path] = (cid.CID{}); write.Action != repo.ActionDelete {
+			expected[write.Path] = cid.SumCBOR(write.Record)
+		}
+	}
+	for path, record := range expected {
+		if stored, err := tree.Get(path); err != nil || stored != record {
 			return false, err
 		}
 	}

@@ -20,12 +20,13 @@ import (
 const lingerDuration = 250 * time.Millisecond
 
 func (r *Request) isMergeable() bool {
-	return r.SkipIfUnchanged && len(r.Writes) == 1 && r.Writes[0].Action == repo.ActionDelete && r.Writes[0].Swap == nil && !r.SwapCommit.Defined()
+	return r.IsShareable && len(r.Writes) == 1 && r.Writes[0].Action == repo.ActionDelete && r.Writes[0].Swap == nil && !r.SwapCommit.Defined()
 }
 
 // deleteBatch is the deletes of one commit. Its first request commits it.
 type deleteBatch struct {
 	writes []repo.Write
+	parts  []Request     // Of each write.
 	full   chan struct{} // Closed at firehose.MaxOps writes.
 
 	done   chan struct{} // Closed once result and err are set.
@@ -41,8 +42,8 @@ type deleteQueue struct {
 	linger linger.Policy
 }
 
-// add returns the batch of write and its index there. For index 0, wait returns when the batch should be committed.
-func (q *deleteQueue) add(write repo.Write, now time.Time) (batch *deleteBatch, index int, wait func()) {
+// add returns the batch of request and its index there. For index 0, wait returns when the batch should be committed.
+func (q *deleteQueue) add(request Request, now time.Time) (batch *deleteBatch, index int, wait func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	shouldLinger := q.linger.ObserveRequest(now, lingerDuration)
@@ -51,7 +52,8 @@ func (q *deleteQueue) add(write repo.Write, now time.Time) (batch *deleteBatch, 
 		previous := q.latest
 		q.open, q.latest, wait = batch, batch.done, func() { batch.waitForWrites(previous, shouldLinger) }
 	}
-	if batch.writes = append(batch.writes, write); len(batch.writes) == firehose.MaxOps {
+	batch.parts = append(batch.parts, request)
+	if batch.writes = append(batch.writes, request.Writes[0]); len(batch.writes) == firehose.MaxOps {
 		q.open = nil
 		close(batch.full)
 	}
@@ -72,24 +74,24 @@ func (b *deleteBatch) waitForWrites(previous <-chan struct{}, shouldLinger bool)
 	}
 }
 
-// closeBatch returns the final writes of batch.
-func (q *deleteQueue) closeBatch(batch *deleteBatch) []repo.Write {
+// closeBatch returns the merged request of batch.
+func (q *deleteQueue) closeBatch(batch *deleteBatch) Request {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.open == batch {
 		q.open = nil
 	}
-	return batch.writes
+	return Request{Writes: batch.writes, parts: batch.parts}
 }
 
 // commitDelete is Commit for a mergeable request.
 func (c *Committer) commitDelete(ctx context.Context, p *pipeline, request Request) (Result, error) {
-	batch, index, wait := p.deletes.add(request.Writes[0], time.Now())
+	batch, index, wait := p.deletes.add(request, time.Now())
 	if index == 0 {
 		wait()
 		// The other requests of the batch must not depend on this one's client.
 		ticket, err := c.admit(context.WithoutCancel(ctx), p, 1)
-		merged := Request{Writes: p.deletes.closeBatch(batch), SkipIfUnchanged: true}
+		merged := p.deletes.closeBatch(batch)
 		if batch.err = err; err == nil {
 			batch.result, batch.err = c.execute(p, merged, &ticket)
 			c.deletesPerCommit.Observe(float64(len(merged.Writes)))
@@ -97,7 +99,8 @@ func (c *Committer) commitDelete(ctx context.Context, p *pipeline, request Reque
 		close(batch.done)
 	}
 	<-batch.done
-	if len(batch.writes) > 1 && xrpc.HasErrorName(batch.err, "InvalidRequest") { // Together they exceed a commit's limits.
+	// Together they can exceed a commit's limits, and a duplicate must not decide for the others.
+	if len(batch.writes) > 1 && (xrpc.HasErrorName(batch.err, "InvalidRequest") || batch.err == ErrOvertaken) || batch.err == errExecuted {
 		return c.commitAlone(ctx, p, request)
 	}
 	result, path := batch.result, request.Writes[0].Path

@@ -3,6 +3,7 @@ package commit
 import (
 	"container/list"
 	"context"
+	"slices"
 	"sync"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -32,6 +33,8 @@ type pipeline struct {
 	tree     *contents.Tree
 	proposed *state.Repo    // The state after latest, or nil if nothing is in flight.
 	latest   state.Proposal // Valid if proposed is not nil.
+	// proposedRequests holds the requests with an ID that are in flight.
+	proposedRequests map[state.RequestDigest]state.Proposal
 
 	// Guarded by pipelineCache.mutex. A request holds a reference until its proposal is resolved.
 	referenceCount int
@@ -67,6 +70,34 @@ func (p *pipeline) propose(store *state.Store, base *state.Repo, command *state.
 	}
 	p.latest = store.Propose(command)
 	return p.latest
+}
+
+// trackRequests adds the parts of proposal to proposedRequests, and returns it. It requires p.mutex.
+func (p *pipeline) trackRequests(proposal state.Proposal, parts []Request) state.Proposal {
+	for _, part := range parts {
+		if part.Origin.ID == "" {
+			continue
+		}
+		if p.proposedRequests == nil {
+			p.proposedRequests = make(map[state.RequestDigest]state.Proposal)
+		}
+		p.proposedRequests[part.digest] = proposal
+	}
+	return proposal
+}
+
+// forgetRequests undoes trackRequests for a proposal that is resolved.
+func (p *pipeline) forgetRequests(proposal state.Proposal, parts []Request) {
+	if !slices.ContainsFunc(parts, func(part Request) bool { return part.Origin.ID != "" }) {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, part := range parts {
+		if p.proposedRequests[part.digest] == proposal {
+			delete(p.proposedRequests, part.digest)
+		}
+	}
 }
 
 // loadRepo returns the stored state. For a new account, only its DID is set.
@@ -124,7 +155,7 @@ func (c *pipelineCache) release(p *pipeline) {
 	if p.referenceCount--; p.referenceCount > 0 {
 		return
 	}
-	p.proposed, p.latest, p.idleBytes = nil, state.Proposal{}, pipelineOverheadBytes
+	p.proposed, p.proposedRequests, p.latest, p.idleBytes = nil, nil, state.Proposal{}, pipelineOverheadBytes
 	if p.tree != nil {
 		p.idleBytes += p.tree.SizeBytes()
 	}

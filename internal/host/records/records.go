@@ -45,7 +45,7 @@ func Register(b *backend.Backend) {
 		"com.atproto.repo.deleteRecord": s.deleteRecord,
 		"com.atproto.repo.applyWrites":  s.applyWrites,
 	} {
-		b.Router.FrequentProcedure(nsid, b.Store.ServeWrite(b.Authenticate(s.budgets.reserveMemory(handler))))
+		b.Router.FrequentProcedure(nsid, b.Store.ServeWrite(s.confirmRejection(b.Authenticate(s.budgets.reserveMemory(handler)))))
 	}
 	b.Router.Query("com.atproto.repo.getRecord", b.Store.ServeRead(s.getRecord))
 	b.Router.Query("com.atproto.repo.listRecords", b.ScheduleRead(s.listRecords))

@@ -3,6 +3,7 @@ package records
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 
 	"mumble.social/mumble/internal/atproto/cid"
@@ -27,11 +28,15 @@ type batch struct {
 }
 
 func (s service) readBatch(r *http.Request, account *state.Repo) (*batch, error) {
+	origin, err := s.readOrigin(r)
+	if err != nil {
+		return nil, err
+	}
 	input, err := s.readWriteInput(r, account)
 	if err != nil {
 		return nil, err
 	}
-	return &batch{service: s, account: account, input: input, request: commit.Request{SwapCommit: input.swapCommit}}, nil
+	return &batch{service: s, account: account, input: input, request: commit.Request{SwapCommit: input.swapCommit, Origin: origin}}, nil
 }
 
 func (b *batch) addWrite(action repo.Action, input writeInput) error {
@@ -129,7 +134,7 @@ func (s service) writeRecord(w http.ResponseWriter, r *http.Request, account *st
 	if err := b.addWrite(action, b.input); err != nil {
 		return err
 	}
-	b.request.SkipIfUnchanged = true
+	b.request.IsShareable = true
 	result, err := b.commit(r)
 	if err != nil {
 		return err
@@ -140,11 +145,7 @@ func (s service) writeRecord(w http.ResponseWriter, r *http.Request, account *st
 	if action != repo.ActionDelete {
 		body = b.appendResultFields(body, 0)
 	}
-	headName := "commit"
-	if result.IsUnchanged && action != repo.ActionCreate {
-		headName = "head" // Standard clients tell a put or a delete without effect by the absence of commit.
-	}
-	xrpc.WriteEncodedJSON(w, append(appendHeadFields(body, headName, result), '}'))
+	xrpc.WriteEncodedJSON(w, append(b.appendHeadFields(body, result), '}'))
 	return nil
 }
 
@@ -170,7 +171,7 @@ func (s service) applyWrites(w http.ResponseWriter, r *http.Request, account *st
 		}
 		body = append(body, '}')
 	}
-	xrpc.WriteEncodedJSON(w, append(appendHeadFields(append(body, ']'), "commit", result), '}'))
+	xrpc.WriteEncodedJSON(w, append(b.appendHeadFields(append(body, ']'), result), '}'))
 	return nil
 }
 
@@ -194,8 +195,12 @@ func (b *batch) appendResultFields(body []byte, index int) []byte {
 	return append(body, '"')
 }
 
-func appendHeadFields(body []byte, headName string, result commit.Result) []byte {
+func (b *batch) appendHeadFields(body []byte, result commit.Result) []byte {
+	headName := "commit"
 	if result.IsUnchanged {
+		if !slices.ContainsFunc(b.request.Writes, func(write repo.Write) bool { return write.Action == repo.ActionCreate }) {
+			headName = "head" // Standard clients tell a put or a delete without effect by the absence of commit.
+		}
 		body = append(appendSeparator(body), `"unchanged":true`...)
 	}
 	head := result.Head

@@ -72,11 +72,16 @@ func (s *Store) ReadEvent(ctx context.Context, seq int64) (eventlog.Event, error
 
 // TrimCommitLinks deletes the links of events that retention has removed.
 func (s *Store) TrimCommitLinks(ctx context.Context) error {
-	bounds := store.PrefixBounds([]byte{tableCommitLink})
-	bounds.UpperBound = buildIntegerKey(tableCommitLink, uint64(s.Group.Events().TrimmedSeq())+1, 0)
+	return s.trimTable(ctx, buildIntegerKey(tableCommitLink, uint64(s.Group.Events().TrimmedSeq())+1, 0))
+}
+
+// trimTable deletes the rows that precede end in its table.
+func (s *Store) trimTable(ctx context.Context, end []byte) error {
+	bounds := store.PrefixBounds(end[:1])
+	bounds.UpperBound = end
 	var command Command
 	err := store.Scan(s.Group.Reader(), bounds, func(firstKey, _ []byte) error {
-		command.Rows = []Row{{Key: slices.Clone(firstKey), End: bounds.UpperBound}}
+		command.Rows = []Row{{Key: slices.Clone(firstKey), End: end}}
 		return store.ErrStopScan
 	})
 	if err != nil || command.Rows == nil {

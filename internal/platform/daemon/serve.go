@@ -37,8 +37,10 @@ func serve(ctx context.Context, node *Node, service Service, listener *countingL
 	unused := new(unusedConnections)
 	adopter := fastconn.NewServer(fastconn.Config{SendTimeout: sendTimeout})
 	server := &http.Server{
-		Handler:           adopter.AdoptConnections(handler, node.Router.ListFrequentPaths()),
-		ConnContext:       fastconn.AddRequestCounter,
+		Handler: adopter.AdoptConnections(handler, node.Router.ListFrequentPaths()),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return addSocket(fastconn.AddRequestCounter(ctx, conn), conn)
+		},
 		ConnState:         unused.track,
 		BaseContext:       func(net.Listener) context.Context { return serviceCtx },
 		ReadHeaderTimeout: 10 * time.Second,

@@ -34,10 +34,10 @@ func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 		}
 		body := forward.RecordBody(r.Body)
 		var retryCtx context.Context // Starts at the first refusal.
-		for delay := minForwardDelay; ; delay = min(2*delay, maxForwardDelay) {
+		for attemptIndex, delay := 0, minForwardDelay; ; attemptIndex, delay = attemptIndex+1, min(2*delay, maxForwardDelay) {
 			attempt := r.WithContext(r.Context())
 			attempt.Body = body.NewReader()
-			err := g.runOnLeader(handler, window, w, attempt)
+			err := g.runOnLeader(handler, window, w, attempt, attemptIndex)
 			if !errors.Is(err, ErrNotLeader) || !body.CanReplay() {
 				return err
 			}
@@ -55,7 +55,7 @@ func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 }
 
 // runOnLeader makes one attempt. It returns ErrNotLeader if the request may be repeated.
-func (g *Group) runOnLeader(handler xrpc.HandlerFunc, window *forward.Window, w http.ResponseWriter, r *http.Request) error {
+func (g *Group) runOnLeader(handler xrpc.HandlerFunc, window *forward.Window, w http.ResponseWriter, r *http.Request, attemptIndex int) error {
 	var route *leaderRoute
 	isRoutable := func() bool {
 		route = g.route.Load()
@@ -65,6 +65,9 @@ func (g *Group) runOnLeader(handler xrpc.HandlerFunc, window *forward.Window, w 
 		if err := g.waitForLeader(r.Context(), isRoutable); err != nil {
 			return err
 		}
+	}
+	if err := g.confirmClient(r, attemptIndex); err != nil {
+		return err
 	}
 	if route == nil {
 		return handler(w, r)

@@ -102,7 +102,7 @@ func (e *execution) confirmDamage(ctx context.Context, accounts []population.ID)
 	return evidence, err
 }
 
-// writePattern returns whether every commit of the pattern was sent and acknowledged.
+// writePattern returns whether every commit was acknowledged.
 func (e *execution) writePattern(id population.ID, pattern damagePattern) bool {
 	account := e.Population.Account(id)
 	account.SetDamaged()
@@ -110,10 +110,7 @@ func (e *execution) writePattern(id population.ID, pattern damagePattern) bool {
 		return e.Commit("write_damage", time.Now(), id, operation) != 0
 	}
 	post := account.BeginWithheldPost(pattern.withholding)
-	if !commit(post) {
-		return false
-	}
-	if post.Key.IsWithheld(true) && (!account.IsDeletable(post.Key) || !commit(account.BeginDelete(post.Key))) {
+	if !commit(post) || post.Key.IsWithheld(true) && !commit(account.BeginDelete(post.Key)) {
 		return false
 	}
 	return !pattern.hasSuccessor || commit(account.BeginWithheldPost(0))

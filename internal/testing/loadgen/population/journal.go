@@ -58,7 +58,7 @@ func (e entry) getPresence(rev ids.TID) Presence {
 type journal struct {
 	mutex     sync.Mutex
 	entries   map[Key]entry
-	deletable []Key // Deletable, and not yet chosen for deletion.
+	deletable []Key // Acknowledged, and not yet chosen for deletion.
 	lastKey   Key
 }
 
@@ -116,14 +116,6 @@ func (a *Account) beginCreate(kind Kind, subject Subject, withholding Withholdin
 	return Operation{Key: key, Subject: subject}
 }
 
-// IsDeletable reports whether a record was created by a request that was sent only once. An abandoned attempt may
-// still wait in a paused node, and would create the record again after its deletion.
-func (a *Account) IsDeletable(key Key) bool {
-	journal := a.lockJournal()
-	defer journal.mutex.Unlock()
-	return journal.entries[key].creation.state == appliedAt
-}
-
 // BeginDelete marks the deletion of an existing record as in flight. Finish must follow.
 func (a *Account) BeginDelete(key Key) Operation {
 	journal := a.lockJournal()
@@ -177,7 +169,7 @@ func (a *Account) Finish(operations []Operation, outcome history.Outcome, rev id
 			entry.creation = result
 		}
 		journal.entries[operation.Key] = entry
-		if !operation.Delete && !operation.Retained && result.state == appliedAt {
+		if !operation.Delete && !operation.Retained && outcome == history.Acknowledged {
 			journal.deletable = append(journal.deletable, operation.Key)
 		}
 	}

@@ -80,15 +80,12 @@ func TestPresenceFollowsOutcomes(t *testing.T) {
 	}
 }
 
-func TestRecordWithARepeatedCreationIsNeverDeleted(t *testing.T) {
-	for _, retried := range []bool{false, true} {
-		account := populationtest.New(t, population.WholeShare).Account(0)
-		creation := account.BeginCreate(population.Post, population.Subject{})
-		account.Finish([]population.Operation{creation}, history.Acknowledged, 1, retried)
-		isDeletable := account.IsDeletable(creation.Key)
-		if _, isDrawn := account.BeginRandomDelete(population.NewRandom(1)); isDeletable == retried || isDrawn == retried {
-			t.Errorf("retried=%t: deletable=%t and drawn=%t, expected %t", retried, isDeletable, isDrawn, !retried)
-		}
+func TestRecordWithARepeatedCreationIsDeletedToo(t *testing.T) {
+	account := populationtest.New(t, population.WholeShare).Account(0)
+	creation := account.BeginCreate(population.Post, population.Subject{})
+	account.Finish([]population.Operation{creation}, history.Acknowledged, 1, true)
+	if deletion, isDrawn := account.BeginRandomDelete(population.NewRandom(1)); !isDrawn || deletion.Key != creation.Key {
+		t.Errorf("BeginRandomDelete = %v, %t; expected the key %v", deletion.Key, isDrawn, creation.Key)
 	}
 }
 

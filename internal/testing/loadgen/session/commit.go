@@ -3,9 +3,12 @@ package session
 import (
 	"bytes"
 	"encoding/base64"
+	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/testing/history"
 	"mumble.social/mumble/internal/testing/loadgen/population"
@@ -25,6 +28,7 @@ func (s *Session) NewCommit(id population.ID, operations []population.Operation)
 		}
 	}
 	exchange := transport.Procedure(nsid).Authorize(s.Population.Account(id).Token())
+	exchange.SetHeader(hostapi.RequestIDHeader, strconv.FormatUint(rand.Uint64(), 36))
 	payload := append(s.Population.AppendDID(append(exchange.Payload, `{"repo":"`...), id), `",`...)
 	if len(operations) == 1 {
 		exchange.Payload = s.appendOperation(payload, id, operations[0], `,"record":`)

@@ -46,7 +46,7 @@ func (g *Generator) sendProbe(ctx context.Context, next schedule.Arrival) {
 	category := categorySequence[next.Index%len(categorySequence)]
 	author := g.probes[category][next.Random.IntN(len(g.probes[category]))].author
 	key, visible, _ := g.ProbePost(ctx, probeMetrics[category], next.Scheduled, author)
-	if !visible || next.Index%deleteProbeInterval != 0 || !g.Population.Account(author).IsDeletable(key) {
+	if !visible || next.Index%deleteProbeInterval != 0 {
 		return
 	}
 	scheduled := time.Now()
