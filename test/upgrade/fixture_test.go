@@ -48,6 +48,9 @@ type fixtureManifest struct {
 	// Responses holds what the earlier release answered, by URL.
 	Responses map[string]any
 	Handle    string
+	// PrivateResponses holds what it answered to the account Handle, by NSID. Format 2 has none, and no AppPassword.
+	PrivateResponses map[string]any
+	AppPassword      string
 }
 
 // lockFixturePorts serializes the test processes that use fixtureBasePort.
@@ -113,6 +116,15 @@ func checkNetwork(n *network, manifest fixtureManifest) {
 	input := map[string]any{"identifier": manifest.Handle, "password": password}
 	requireNoError(n.t, account.Client.Procedure(n.t.Context(), "com.atproto.server.createSession", input, account))
 	account.Client.Token = account.AccessToken
+	for nsid, expected := range manifest.PrivateResponses {
+		var actual any
+		if err := account.Client.Query(n.t.Context(), nsid, nil, &actual); err != nil || !containsJSON(actual, expected) {
+			n.t.Errorf("%s returned %v, error %v, expected at least %v", nsid, actual, err, expected)
+		}
+	}
+	if input["password"] = manifest.AppPassword; manifest.AppPassword != "" {
+		requireNoError(n.t, account.Client.Procedure(n.t.Context(), "com.atproto.server.createSession", input, nil))
+	}
 	n.createRecord(account, postCollection, map[string]any{"text": "after the upgrade"})
 }
 

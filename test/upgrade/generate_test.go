@@ -17,6 +17,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/host/hosttest"
 )
 
 func TestWriteFixture(t *testing.T) {
@@ -76,7 +77,23 @@ func populateNetwork(n *network) fixtureManifest {
 
 	replacer := strings.NewReplacer("ALICE", string(alice.DID), "CAROL", string(carol.DID), "POST", fmt.Sprint(post["uri"]),
 		"BLOB", fmt.Sprint(upload.Blob["ref"].(map[string]any)["$link"]))
-	return fixtureManifest{Handle: alice.Handle, Responses: recordResponses(n, replacer)}
+	manifest := fixtureManifest{Handle: alice.Handle, Responses: recordResponses(n, replacer)}
+	recordPrivateState(n, alice, &manifest)
+	return manifest
+}
+
+func recordPrivateState(n *network, account *hosttest.Account, manifest *fixtureManifest) {
+	ctx, draft := n.t.Context(), map[string]any{"draft": map[string]any{"posts": []any{map[string]any{"text": "a draft"}}}}
+	var created struct{ Password string }
+	requireNoError(n.t, errors.Join(
+		account.Client.Procedure(ctx, "app.bsky.draft.createDraft", draft, nil),
+		account.Client.Procedure(ctx, "com.atproto.server.createAppPassword", map[string]any{"name": "bot"}, &created)))
+	manifest.AppPassword, manifest.PrivateResponses = created.Password, make(map[string]any)
+	for _, nsid := range []string{"app.bsky.draft.getDrafts", "app.bsky.actor.getPreferences", "com.atproto.server.listAppPasswords"} {
+		var response any
+		requireNoError(n.t, account.Client.Query(ctx, nsid, nil, &response))
+		manifest.PrivateResponses[nsid] = response
+	}
 }
 
 const streamPath = "/xrpc/com.atproto.sync.subscribeRepos?cursor=0"
