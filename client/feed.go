@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/url"
 	"strconv"
@@ -17,8 +18,10 @@ type Profile struct {
 	FollowersCount int64  `json:"followersCount,omitempty"`
 	FollowsCount   int64  `json:"followsCount,omitempty"`
 	PostsCount     int64  `json:"postsCount,omitempty"`
-	RepoRev        string `json:"repoRev,omitempty"` // The revision of the account's repository that this reflects.
-	Viewer         struct {
+	// LacksCounts is set by GetProfile if the view has omitted a count, as it does while a partition is unavailable.
+	LacksCounts bool   `json:"-"`
+	RepoRev     string `json:"repoRev,omitempty"` // The revision of the account's repository that this reflects.
+	Viewer      struct {
 		Following  string `json:"following,omitempty"` // The URI of the reader's follow record.
 		FollowedBy string `json:"followedBy,omitempty"`
 	} `json:"viewer,omitzero"`
@@ -54,11 +57,24 @@ type Post struct {
 	ReplyCount  int64           `json:"replyCount"`
 	RepostCount int64           `json:"repostCount"`
 	LikeCount   int64           `json:"likeCount"`
-	RepoRev     string          `json:"repoRev,omitempty"` // The revision of the author's repository that this reflects.
+	// LacksCounts is set if the view has omitted the counts, as it does while a partition is unavailable.
+	LacksCounts bool   `json:"-"`
+	RepoRev     string `json:"repoRev,omitempty"` // The revision of the author's repository that this reflects.
 	Viewer      struct {
 		Like   string `json:"like,omitempty"` // The URI of the reader's like record.
 		Repost string `json:"repost,omitempty"`
 	} `json:"viewer,omitzero"`
+}
+
+// UnmarshalJSON sets LacksCounts.
+func (p *Post) UnmarshalJSON(text []byte) error {
+	type plainPost Post
+	var counts struct{ ReplyCount, RepostCount, LikeCount *int64 }
+	if err := errors.Join(json.Unmarshal(text, (*plainPost)(p)), json.Unmarshal(text, &counts)); err != nil {
+		return err
+	}
+	p.LacksCounts = counts.ReplyCount == nil || counts.RepostCount == nil || counts.LikeCount == nil
+	return nil
 }
 
 // FeedItem is a post in a feed.
@@ -125,6 +141,14 @@ func (c *Client) GetPost(ctx context.Context, uri string) (Post, error) {
 
 // GetProfile returns the account with the given handle or DID.
 func (c *Client) GetProfile(ctx context.Context, actor string) (profile Profile, err error) {
-	err = c.QueryView(ctx, "app.bsky.actor.getProfile", url.Values{"actor": {normalizeActor(actor)}}, &profile)
-	return profile, err
+	var text json.RawMessage
+	if err := c.QueryView(ctx, "app.bsky.actor.getProfile", url.Values{"actor": {normalizeActor(actor)}}, &text); err != nil {
+		return profile, err
+	}
+	var counts struct{ FollowersCount, FollowsCount, PostsCount *int64 }
+	if err := errors.Join(json.Unmarshal(text, &profile), json.Unmarshal(text, &counts)); err != nil {
+		return Profile{}, fmt.Errorf("decode the profile of %s: %w", actor, err)
+	}
+	profile.LacksCounts = counts.FollowersCount == nil || counts.FollowsCount == nil || counts.PostsCount == nil
+	return profile, nil
 }

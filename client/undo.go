@@ -2,22 +2,30 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"net/url"
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 // Unfollow deletes every follow of the account with the given handle or DID.
 func (c *Client) Unfollow(ctx context.Context, actor string) (WriteResult, error) {
-	return c.deleteDuplicates(ctx, "app.bsky.graph.follow", func(ctx context.Context) (string, error) {
-		profile, err := c.GetProfile(ctx, actor)
+	did, err := c.ResolveActor(ctx, actor)
+	if err != nil {
+		return WriteResult{}, err
+	}
+	return c.deleteDuplicates(ctx, "app.bsky.graph.follow", did, func(ctx context.Context) (string, error) {
+		profile, err := c.GetProfile(ctx, did)
 		return profile.Viewer.Following, err
 	})
 }
 
 // Unlike deletes every like of the post with the given AT URI, including those made on other devices.
 func (c *Client) Unlike(ctx context.Context, postURI string) (WriteResult, error) {
-	return c.deleteDuplicates(ctx, "app.bsky.feed.like", func(ctx context.Context) (string, error) {
+	return c.deleteDuplicates(ctx, "app.bsky.feed.like", postURI, func(ctx context.Context) (string, error) {
 		post, err := c.GetPost(ctx, postURI)
 		return post.Viewer.Like, err
 	})
@@ -25,22 +33,31 @@ func (c *Client) Unlike(ctx context.Context, postURI string) (WriteResult, error
 
 // Unrepost deletes every repost of the post with the given AT URI.
 func (c *Client) Unrepost(ctx context.Context, postURI string) (WriteResult, error) {
-	return c.deleteDuplicates(ctx, "app.bsky.feed.repost", func(ctx context.Context) (string, error) {
+	return c.deleteDuplicates(ctx, "app.bsky.feed.repost", postURI, func(ctx context.Context) (string, error) {
 		post, err := c.GetPost(ctx, postURI)
 		return post.Viewer.Repost, err
 	})
 }
 
-// waitsForWritesKey marks a context whose reads send a minimum revision despite Options.AllowStaleReads.
+// waitsForWritesKey marks a context whose reads must include the last write despite Options.AllowStaleReads.
 type waitsForWritesKey struct{}
 
-// deleteDuplicates deletes the record that findRecord reads from the view, until it finds none.
-func (c *Client) deleteDuplicates(ctx context.Context, collection string, findRecord func(context.Context) (uri string, err error)) (result WriteResult, err error) {
-	ctx = context.WithValue(ctx, waitsForWritesKey{}, true)
+// deleteDuplicates deletes the record that findRecord reads from the view, until a view that has the host's head
+// finds none. If the view lags or hides the subject, it reads the whole collection from the host instead.
+func (c *Client) deleteDuplicates(
+	ctx context.Context, collection, subject string, findRecord func(context.Context) (uri string, err error),
+) (result WriteResult, err error) {
+	if err := c.requireHostHead(ctx); err != nil {
+		return result, err
+	}
+	viewCtx := context.WithValue(ctx, waitsForWritesKey{}, true)
 	for deletedURI := ""; ; {
-		uri, err := findRecord(ctx)
-		if err != nil || uri == "" || uri == deletedURI {
-			return result, err
+		uri, err := findRecord(viewCtx)
+		if err != nil || uri != "" && uri == deletedURI {
+			return c.deleteListedRecords(ctx, collection, subject, result)
+		}
+		if uri == "" {
+			return result, nil
 		}
 		if syntax.ATURI(uri).Collection().String() != collection {
 			return result, fmt.Errorf("the view names %.300q, expected a record of %s", uri, collection)
@@ -50,4 +67,45 @@ func (c *Client) deleteDuplicates(ctx context.Context, collection string, findRe
 		}
 		deletedURI = uri
 	}
+}
+
+// deleteListedRecords deletes the records about subject, a DID or an AT URI. It returns result if there is none.
+func (c *Client) deleteListedRecords(ctx context.Context, collection, subject string, result WriteResult) (WriteResult, error) {
+	params := url.Values{"repo": {c.Session().DID}, "collection": {collection}, "limit": {"100"}}
+	for {
+		var page struct {
+			Cursor  string
+			Records []struct {
+				URI   string
+				Value json.RawMessage
+			}
+		}
+		if err := c.Query(ctx, "com.atproto.repo.listRecords", params, xrpc.RequireFields(&page, "records")); err != nil {
+			return result, err
+		}
+		for _, record := range page.Records {
+			if readSubject(record.Value) != subject {
+				continue
+			}
+			var err error
+			if result, err = c.DeleteRecord(ctx, record.URI); err != nil {
+				return result, err
+			}
+		}
+		if page.Cursor == "" || page.Cursor == params.Get("cursor") {
+			return result, nil
+		}
+		params.Set("cursor", page.Cursor)
+	}
+}
+
+// readSubject returns "" for a record that names no subject.
+func readSubject(record json.RawMessage) string {
+	var follow struct{ Subject string }
+	if json.Unmarshal(record, &follow) == nil {
+		return follow.Subject
+	}
+	var reaction struct{ Subject Ref }
+	_ = json.Unmarshal(record, &reaction)
+	return reaction.Subject.URI
 }

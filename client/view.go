@@ -33,8 +33,9 @@ type serviceToken struct {
 func (c *Client) QueryView(ctx context.Context, nsid string, params url.Values, output any) error {
 	session := c.Session()
 	request := Request{NSID: nsid, Params: params, Header: http.Header{}}
-	needsRevision := session.Rev != "" && !c.options.AllowStaleReads
-	if !c.options.AllowStaleReads || ctx.Value(waitsForWritesKey{}) != nil {
+	waitsForWrites := !c.options.AllowStaleReads || ctx.Value(waitsForWritesKey{}) != nil
+	needsRevision := session.Rev != "" && waitsForWrites
+	if waitsForWrites {
 		c.addMinimumState(request.Header)
 	}
 	response, err := c.sendToView(ctx, request)
@@ -49,6 +50,20 @@ func (c *Client) QueryView(ctx context.Context, nsid string, params url.Values, 
 		return fmt.Errorf("%s: %w", nsid, ErrUnconfirmedRevision)
 	}
 	return xrpc.DecodeResponse(response, output)
+}
+
+// requireHostHead makes later reads include the host's latest commit, whichever device wrote it.
+func (c *Client) requireHostHead(ctx context.Context) error {
+	var head Commit
+	err := c.Query(ctx, "com.atproto.sync.getLatestCommit", url.Values{"did": {c.Session().DID}}, xrpc.RequireFields(&head, "rev"))
+	c.requireRevision(head.Rev)
+	return err
+}
+
+func (c *Client) requireRevision(rev string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.session.Rev = max(c.session.Rev, rev) // Revisions sort as text.
 }
 
 // addMinimumState asks for a state that includes the last write, and is no older than that of the last read.

@@ -125,6 +125,10 @@ func addAccountNodes(command *cli.Command, manifest *cluster.Manifest, actor str
 }
 
 func printAudit(output io.Writer, result audit.Result) {
+	if slices.Contains(result.TakenDown, result.DID) && len(result.Differences) == 0 {
+		fmt.Fprintf(output, "%s has taken down %s, so nothing was compared\n", result.View, result.DID)
+		return
+	}
 	verdict := "matches"
 	if len(result.Differences) > 0 {
 		verdict = "DIFFERS from"
@@ -133,5 +137,11 @@ func printAudit(output io.Writer, result audit.Result) {
 		result.View, verdict, result.DID, result.Rev, result.RecordCount, result.FeedItemCount, result.SignedRoot, result.ComputedRoot)
 	for _, difference := range result.Differences {
 		fmt.Fprintf(output, "  %s\n", difference)
+	}
+	for _, path := range result.TakenDown {
+		fmt.Fprintf(output, "  the view has taken down %q\n", path)
+	}
+	for _, uri := range result.Unverified {
+		fmt.Fprintf(output, "  not verified: %q is not the version that was reposted; audit its author\n", uri)
 	}
 }

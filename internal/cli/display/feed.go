@@ -29,7 +29,11 @@ func WriteFeed(output io.Writer, feed client.Feed) error {
 		for line := range strings.SplitSeq(post.Record.Text, "\n") {
 			fmt.Fprintln(&text, "  |", terminal.Escape(strings.TrimSuffix(line, "\r")))
 		}
-		fmt.Fprintf(&text, "  replies %d, reposts %d, likes %d  %s\n\n", post.ReplyCount, post.RepostCount, post.LikeCount, terminal.EscapeLine(post.URI))
+		counts := fmt.Sprintf("replies %d, reposts %d, likes %d", post.ReplyCount, post.RepostCount, post.LikeCount)
+		if post.LacksCounts {
+			counts = "counts unavailable"
+		}
+		fmt.Fprintf(&text, "  %s  %s\n\n", counts, terminal.EscapeLine(post.URI))
 	}
 	_, err := io.WriteString(output, text.String())
 	return err

@@ -46,6 +46,9 @@ type Result struct {
 	Differences   []string `json:"differences"` // The first 20; empty if the view is faithful.
 	// TakenDown has the paths, or the DID, that the view reports as taken down. They are no difference.
 	TakenDown []string `json:"takenDown,omitempty"`
+	// Unverified has the URIs of other accounts' posts that the feed shows in another version than the one reposted.
+	// Their authors may have edited them, which only an audit of those accounts can tell.
+	Unverified []string `json:"unverified,omitempty"`
 }
 
 var errRevisionChanged = errors.New("the view is at another revision than the export")

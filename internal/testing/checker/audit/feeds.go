@@ -33,9 +33,13 @@ func (a *auditor) listCollection(ctx context.Context, collection string) iter.Se
 type feedItem struct {
 	Post struct {
 		URI, CID string
+		Author   struct{ DID string }
 		Record   json.RawMessage
 	}
-	Reason *struct{ URI string }
+	Reason *struct {
+		URI string
+		By  struct{ DID string }
+	}
 }
 
 // compareAuthorFeed does not require every repost, because a view rightly hides those of deleted posts.
@@ -50,15 +54,22 @@ func (a *auditor) compareAuthorFeed(ctx context.Context) error {
 		if computed, _ := independent.HashRecord(item.Post.Record); computed != item.Post.CID {
 			a.addDifference("the feed shows %q with a record that does not hash to its CID", item.Post.URI)
 		}
-		path := strings.TrimPrefix(item.Post.URI, uriPrefix)
+		if !strings.HasPrefix(item.Post.URI, "at://"+item.Post.Author.DID+"/") {
+			a.addDifference("the feed shows %q with the author %q", item.Post.URI, item.Post.Author.DID)
+		}
+		path, isOwnPost := strings.CutPrefix(item.Post.URI, uriPrefix)
+		if isOwnPost && a.export.Records[path] != item.Post.CID || !isOwnPost && item.Reason == nil {
+			a.addDifference("the feed shows %q with CID %q; the repository has %q", item.Post.URI, item.Post.CID, a.export.Records[path])
+		}
 		if item.Reason != nil {
 			path = strings.TrimPrefix(item.Reason.URI, uriPrefix)
 			repost, _ := a.export.DecodeRecord(ctx, path)
-			if subject, _ := repost["subject"].(map[string]any); subject["uri"] != item.Post.URI {
-				a.addDifference("the feed shows a repost of %q that the repository lacks", item.Post.URI)
+			subject, _ := repost["subject"].(map[string]any)
+			if subject["uri"] != item.Post.URI || item.Reason.By.DID != a.result.DID || !strings.HasPrefix(item.Reason.URI, uriPrefix+"app.bsky.feed.repost/") {
+				a.addDifference("the feed shows a repost of %q by %q that the repository lacks", item.Post.URI, item.Reason.By.DID)
+			} else if !isOwnPost && subject["cid"] != item.Post.CID {
+				a.result.Unverified = append(a.result.Unverified, item.Post.URI)
 			}
-		} else if a.export.Records[path] != item.Post.CID {
-			a.addDifference("the feed shows %q with CID %q; the repository has %q", item.Post.URI, item.Post.CID, a.export.Records[path])
 		}
 		if shown[path] {
 			a.addDifference("the feed repeats %q", path)

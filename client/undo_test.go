@@ -1,0 +1,60 @@
+package client_test
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"mumble.social/mumble/client"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/sync/identity/identitytest"
+)
+
+func TestUndoReadsTheRepositoryIfTheViewCannotAnswer(t *testing.T) {
+	const subject, otherSubject = "did:plc:aaaaaaaaaaaaaaaaaaaaaaaa", "did:plc:bbbbbbbbbbbbbbbbbbbbbbbb"
+	directoryURL := identitytest.Start(t).URL
+	for name, serveView := range map[string]http.HandlerFunc{
+		"hidden subject": func(w http.ResponseWriter, _ *http.Request) {
+			xrpc.WriteError(w, xrpc.NewError(http.StatusBadRequest, "AccountDeactivated", "the account is deactivated"))
+		},
+		"lagging view": func(w http.ResponseWriter, r *http.Request) {
+			if r.Header.Get("Mumble-Min-Rev") != "" {
+				xrpc.WriteError(w, xrpc.NewError(http.StatusServiceUnavailable, "NotYet", "the view lacks the revision"))
+				return
+			}
+			_, _ = io.WriteString(w, `{"posts":[{}]}`)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			view := httptest.NewServer(serveView)
+			defer view.Close()
+			alice := signUp(t, hosttest.Start(t, directoryURL), client.Options{ViewURL: view.URL})
+			otherDevice, err := client.Resume(alice.Session(), client.Options{})
+			for _, did := range []string{subject, otherSubject, subject} {
+				post := client.Ref{URI: "at://" + did + "/app.bsky.feed.post/3jzfcijpj2z2a", CID: "bafyreie5737gdxlw5i64vzichcalba3z2v5n6icifvx5xytvske7mr3hpm"}
+				_, followErr := otherDevice.CreateRecord(t.Context(), "app.bsky.graph.follow", map[string]string{"subject": did, "createdAt": "2026-01-02T03:04:05Z"})
+				_, likeErr := otherDevice.Like(t.Context(), post)
+				err = errors.Join(err, followErr, likeErr)
+			}
+			_, followErr := alice.Unfollow(t.Context(), subject)
+			_, likeErr := alice.Unlike(t.Context(), "at://"+subject+"/app.bsky.feed.post/3jzfcijpj2z2a")
+			if err := errors.Join(err, followErr, likeErr); err != nil {
+				t.Fatal(err)
+			}
+			expectRecordCount(t, alice, "app.bsky.graph.follow", 1)
+			expectRecordCount(t, alice, "app.bsky.feed.like", 1)
+		})
+	}
+}
+
+func TestOmittedCountsAreNotZero(t *testing.T) {
+	var feed client.Feed
+	err := json.Unmarshal([]byte(`{"feed":[{"post":{"uri":"a","replyCount":0,"repostCount":0,"likeCount":0}},{"post":{"uri":"b"}}]}`), &feed)
+	if err != nil || feed.Items[0].Post.LacksCounts || !feed.Items[1].Post.LacksCounts || feed.Items[1].Post.URI != "b" {
+		t.Errorf("feed = %+v, error %v, expected that only the second post lacks counts", feed, err)
+	}
+}
