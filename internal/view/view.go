@@ -107,7 +107,7 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 		return nil, errors.Join(err, view.Close())
 	}
 	view.services = append(view.services, server)
-	changestream.Register(node, view.routing)
+	changestream.Register(node, view.routing, server.WaitForFeed)
 	inspection.RegisterEndpoints(node, view)
 	view.registerAdminEndpoints(node)
 	return view, nil

@@ -55,7 +55,7 @@ func newFixture(t *testing.T) *fixture {
 	f.routing, _ = viewstate.NewRouting()
 	f.replacePartitions(ids.SlotRange{First: 0, Last: 511}, ids.SlotRange{First: 512, Last: 1023})
 	f.node = daemontest.Start(t, "view", func(node *daemon.Node) (idleService, error) {
-		Register(node, f.routing)
+		Register(node, f.routing, func(context.Context, viewstate.Partition, viewstate.FeedPosition) error { return nil })
 		return idleService{}, nil
 	})
 	return f

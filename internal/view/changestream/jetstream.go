@@ -54,6 +54,7 @@ type jetstream struct {
 	isCompressed bool
 	cursor       int64 // Earlier events are numbered and not sent.
 	lastTime     int64
+	eventTime    int64 // Of the event that is being sent.
 }
 
 func (s *server) serveJetstream(w http.ResponseWriter, r *http.Request) error {
@@ -74,9 +75,16 @@ func (s *server) serveJetstream(w http.ResponseWriter, r *http.Request) error {
 	}
 	startTime := max(1, stream.cursor-renumberingInterval.Microseconds())
 	if stream.cursor > s.node.Now().UnixMicro() {
-		startTime, stream.cursor = 0, 0
+		startTime, stream.cursor = math.MaxInt64, 0
 	}
-	return s.serveWebSocket(w, r, stream.receiveMessage, func(ctx context.Context, connection *connection) error {
+	// The start of every feed is fixed before the handshake, after which the client may expect each change.
+	table := s.routing.Table()
+	var positions []viewstate.FeedPosition
+	seek := func() (err error) {
+		positions, err = seekFeeds(r.Context(), table, startTime)
+		return err
+	}
+	return s.serveWebSocket(w, r, seek, stream.receiveMessage, func(ctx context.Context, connection *connection) error {
 		select {
 		case <-hello:
 		case <-ctx.Done():
@@ -84,7 +92,7 @@ func (s *server) serveJetstream(w http.ResponseWriter, r *http.Request) error {
 		}
 		stream.connection = connection
 		pings := rate.Sometimes{Interval: idlePingInterval}
-		return mergeFeeds(ctx, s.routing.Table(), startTime, stream.sendChange, func() error {
+		return mergeFeeds(ctx, table, positions, s.barrier, stream.sendChange, func() error {
 			var frame []byte
 			pings.Do(func() { frame = ws.CompiledPing })
 			_, err := connection.Write(frame)
@@ -125,12 +133,18 @@ func (j *jetstream) sendChange(change *viewstate.Change) {
 	defer j.mutex.Unlock()
 	account, options := &change.Account, j.options.Load()
 	sendEvent := func(kind string, isSelected bool, encodeFields func(*jsonEncoder)) {
-		if j.lastTime = max(j.lastTime+1, change.Time); !isSelected || j.lastTime < j.cursor || !options.filter.matchesDID(account.DID) {
+		// A change from format 2 has no time. It may follow the cursor, and must not delay the numbering of the others.
+		eventTime := max(j.lastTime, j.cursor)
+		if change.Time != 0 {
+			j.lastTime = max(j.lastTime+1, change.Time)
+			eventTime = j.lastTime
+		}
+		if j.eventTime = eventTime; !isSelected || eventTime < j.cursor || !options.filter.matchesDID(account.DID) {
 			return
 		}
 		j.sendEvent(options, func(e *jsonEncoder) {
 			e.putString(`{"did":`, string(account.DID))
-			e.putInt(`,"time_us":`, j.lastTime)
+			e.putInt(`,"time_us":`, j.eventTime)
 			e.putString(`,"kind":`, kind)
 			e.putString(",", kind)
 			e.putSyntax(":{")
@@ -152,9 +166,11 @@ func (j *jetstream) sendChange(change *viewstate.Change) {
 			}
 		})
 	}
-	for index := 0; index < len(change.Records) && account.Active; index++ {
-		record := &change.Records[index]
-		sendEvent("commit", options.filter.matchesPath(record.Path), func(e *jsonEncoder) { encodeCommitFields(e, account, record) })
+	// The partition repeats the other writes of an inactive account once it is active.
+	for index := range change.Records {
+		if record := &change.Records[index]; account.Active || record.Deleted && account.Status != "deleted" {
+			sendEvent("commit", options.filter.matchesPath(record.Path), func(e *jsonEncoder) { encodeCommitFields(e, account, record) })
+		}
 	}
 }
 
@@ -171,8 +187,8 @@ func (j *jetstream) sendEvent(options *jetstreamOptions, encode func(*jsonEncode
 // encodeAccountFields uses the event's time as its seq, because a view has no single relay.
 func (j *jetstream) encodeAccountFields(e *jsonEncoder, account *viewstate.Account) {
 	e.putString(`"did":`, string(account.DID))
-	e.putInt(`,"seq":`, j.lastTime)
-	e.putString(`,"time":`, time.UnixMicro(j.lastTime).UTC().Format(syntax.AtprotoDatetimeLayout))
+	e.putInt(`,"seq":`, j.eventTime)
+	e.putString(`,"time":`, time.UnixMicro(j.eventTime).UTC().Format(syntax.AtprotoDatetimeLayout))
 }
 
 func encodeCommitFields(e *jsonEncoder, account *viewstate.Account, record *viewstate.RecordChange) {

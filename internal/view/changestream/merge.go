@@ -8,6 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -17,26 +21,39 @@ type feedSeeker interface {
 	SeekFeed(ctx context.Context, unixMicroseconds int64) (viewstate.FeedPosition, error)
 }
 
+// seekTimeout covers an election in a partition.
+const seekTimeout = 3 * time.Second
+
 var errPartitionsReplaced = errors.New("the view's partitions were replaced")
 
-// followFromTime yields the batches of a partition from startTime on, or from the current state if
-// that is zero. It retries until the feed is reset, table is replaced or ctx ends.
-func followFromTime(ctx context.Context, table *viewstate.Table, partition viewstate.Partition, startTime int64) iter.Seq2[viewstate.ChangeBatch, error] {
+// seekFeeds returns the position of each partition of table at startTime, or the current one for math.MaxInt64.
+func seekFeeds(ctx context.Context, table *viewstate.Table, startTime int64) ([]viewstate.FeedPosition, error) {
+	ctx, cancel := activetime.WithTimeout(ctx, seekTimeout)
+	defer cancel()
+	positions := make([]viewstate.FeedPosition, len(table.Partitions()))
+	var seeks errgroup.Group
+	for index, partition := range table.Partitions() {
+		seeks.Go(func() (err error) {
+			if positions[index], err = partition.(feedSeeker).SeekFeed(ctx, startTime); err != nil {
+				return xrpc.Unavailable("this stream needs the partition of slots %s, which is unavailable or is being upgraded", partition.Slots())
+			}
+			return nil
+		})
+	}
+	return positions, seeks.Wait()
+}
+
+// followWithRetries yields the batches of a partition after position. It retries until the feed is
+// reset, table is replaced or ctx ends.
+func followWithRetries(ctx context.Context, table *viewstate.Table, partition viewstate.Partition, position viewstate.FeedPosition) iter.Seq2[viewstate.ChangeBatch, error] {
 	return func(yield func(viewstate.ChangeBatch, error) bool) {
-		var position viewstate.FeedPosition
 		for isStopped := false; ; {
-			var err error
-			if position.IsZero() && startTime != 0 {
-				position, err = partition.(feedSeeker).SeekFeed(ctx, startTime)
-			}
-			if err == nil {
-				err = partition.Follow(ctx, position, func(batch viewstate.ChangeBatch) error {
-					if position, isStopped = batch.Position, !yield(batch, nil); isStopped {
-						return context.Canceled
-					}
-					return nil
-				})
-			}
+			err := partition.Follow(ctx, position, func(batch viewstate.ChangeBatch) error {
+				if position, isStopped = batch.Position, !yield(batch, nil); isStopped {
+					return context.Canceled
+				}
+				return nil
+			})
 			if isStopped {
 				return
 			}
@@ -69,13 +86,13 @@ func (f *mergedFeed) getNextTime() int64 {
 
 // mergeFeeds visits the changes of all partitions by time and then by slot, which is the same order
 // on every node. It calls flush before it may wait, and never returns nil.
-func mergeFeeds(ctx context.Context, table *viewstate.Table, startTime int64, visit func(*viewstate.Change), flush func() error) error {
+func mergeFeeds(ctx context.Context, table *viewstate.Table, positions []viewstate.FeedPosition, barrier CacheBarrier, visit func(*viewstate.Change), flush func() error) error {
 	if err := table.CheckComplete(); err != nil {
 		return err
 	}
 	var feeds []*mergedFeed
-	for _, partition := range table.Partitions() {
-		readBatch, stop := iter.Pull2(followFromTime(ctx, table, partition, startTime))
+	for index, partition := range table.Partitions() {
+		readBatch, stop := iter.Pull2(followWithRetries(ctx, table, delayedPartition{partition, barrier}, positions[index]))
 		defer stop()
 		feeds = append(feeds, &mergedFeed{readBatch: readBatch})
 	}

@@ -45,14 +45,15 @@ const (
 type server struct {
 	node                          *daemon.Node
 	routing                       *viewstate.Routing
+	barrier                       CacheBarrier
 	subscribers, localSubscribers *scheduler.Budget
 	recordRate                    *rate.Limiter
 }
 
 // Register serves the partitions of routing on node.Router.
-func Register(node *daemon.Node, routing *viewstate.Routing) {
+func Register(node *daemon.Node, routing *viewstate.Routing, barrier CacheBarrier) {
 	s := &server{
-		node: node, routing: routing, subscribers: scheduler.NewBudget(MaxSubscribers), localSubscribers: scheduler.NewBudget(MaxSubscribers),
+		node: node, routing: routing, barrier: barrier, subscribers: scheduler.NewBudget(MaxSubscribers), localSubscribers: scheduler.NewBudget(MaxSubscribers),
 		recordRate: rate.NewLimiter(snapshotRecordsPerSecond, snapshotRecordsPerSecond),
 	}
 	promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "view_change_subscribers", Help: "Open subscriptions to " + NSID + " and " + JetstreamPath + "."},
@@ -70,16 +71,16 @@ func (s *server) serve(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.serveWebSocket(w, r, rejectMessage, func(ctx context.Context, connection *connection) error {
-		subscription := &subscription{connection: connection, filter: filter, recordRate: s.recordRate, cursors: cursors}
+	return s.serveWebSocket(w, r, func() error { return nil }, rejectMessage, func(ctx context.Context, connection *connection) error {
+		subscription := &subscription{connection: connection, filter: filter, barrier: s.barrier, recordRate: s.recordRate, cursors: cursors}
 		return readPartitions(ctx, s.routing, subscription.readPartition)
 	})
 }
 
 func rejectMessage([]byte) error { return errors.New(NSID + " accepts no messages") }
 
-// serveWebSocket calls send with a context that ends when the subscriber disconnects, receive fails or the node stops.
-func (s *server) serveWebSocket(w http.ResponseWriter, r *http.Request, receive func([]byte) error, send func(context.Context, *connection) error) error {
+// serveWebSocket calls prepare before the handshake, and then send with a context that ends when the subscriber disconnects, receive fails or the node stops.
+func (s *server) serveWebSocket(w http.ResponseWriter, r *http.Request, prepare func() error, receive func([]byte) error, send func(context.Context, *connection) error) error {
 	if !strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
 		return xrpc.NewError(http.StatusUpgradeRequired, "UpgradeRequired", "%s is a WebSocket endpoint", r.URL.Path)
 	}
@@ -94,6 +95,9 @@ func (s *server) serveWebSocket(w http.ResponseWriter, r *http.Request, receive 
 		return xrpc.Unavailable("this node has %d of %d subscribers, and a client may have no more than remain", subscribers.Used(), MaxSubscribers)
 	}
 	defer subscribers.Release(client, 1)
+	if err := prepare(); err != nil {
+		return err
+	}
 	conn, _, _, err := ws.UpgradeHTTP(r, w)
 	if conn != nil {
 		defer conn.Close()

@@ -2,8 +2,12 @@ package indexer
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"net/http"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/sync/reposync"
@@ -12,23 +16,37 @@ import (
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
+// requireActiveSession returns the session of the leader of an active partition.
+func (x *Indexer) requireActiveSession() (*session, error) {
+	if session := x.session.Load(); session != nil && session.engine.Load() != nil {
+		return session, nil
+	}
+	return nil, x.newUnavailableError("is not ingesting on this member")
+}
+
 // UpdateTakedown implements remote.Administration on the leader.
 func (x *Indexer) UpdateTakedown(ctx context.Context, takedown repostore.Takedown) error {
-	session := x.session.Load()
-	switch {
-	case session == nil || session.engine.Load() == nil:
-		return x.newUnavailableError("is not ingesting on this member")
-	case !x.hasFormat3():
+	session, err := x.requireActiveSession()
+	if err != nil {
+		return err
+	}
+	return session.updateTakedown(ctx, takedown)
+}
+
+func (s *session) updateTakedown(ctx context.Context, takedown repostore.Takedown) error {
+	x := s.indexer
+	if !x.hasFormat3() {
 		return x.newUnavailableError("has a member of an earlier release, which knows no takedowns")
 	}
-	err := session.executeControl(ctx, repostore.Control{Takedown: &takedown})
+	// The feed's watermark must not pass the command while it may still be applied.
+	err := s.executeControl(context.WithoutCancel(ctx), repostore.Control{Takedown: &takedown})
 	if errors.Is(err, repostore.ErrUnknownAccount) {
 		return xrpc.NewError(http.StatusBadRequest, "RepoNotFound", "this view has no repository for %s", takedown.DID)
 	}
 	if err != nil || takedown.IsApplied || takedown.Path != "" {
 		return err
 	}
-	// A partition that imported the account during its takedown has stored that as the host's status.
+	// A partition that imported the account during its takedown may have stored that as the host's status.
 	if head, err := x.machine.LoadHead(x.group.Reader(), takedown.DID); err != nil || head.Active() {
 		return err
 	}
@@ -52,4 +70,52 @@ func (x *Indexer) UpdateHost(ctx context.Context, update reposync.HostUpdate) (r
 		return reposync.HostPolicy{}, err
 	}
 	return engine.UpdateHost(ctx, update)
+}
+
+// subjectVersions holds the version of the last update of each subject in this member's session. Subjects
+// that share an element only cause each other a retry.
+type subjectVersions [256]struct {
+	mutex     sync.Mutex // Held during an update.
+	sessionID uint64
+	version   string
+}
+
+// serveConditionally returns the handler of an update that has the headers of remote.VersionConflict.
+func serveConditionally[Input any](s *server, getSubject func(Input) string, update func(context.Context, *session, Input) (any, error)) xrpc.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		expectedVersion, version := r.Header.Get(remote.ExpectedVersionHeader), r.Header.Get(remote.VersionHeader)
+		if version == "" {
+			return s.newUnavailableError("needs the version of an update, which a query node of an earlier release does not send")
+		}
+		return serveProcedure(func(ctx context.Context, input Input) (any, error) {
+			subject := &s.versions[xxhash.Sum64String(getSubject(input))%uint64(len(s.versions))]
+			subject.mutex.Lock()
+			defer subject.mutex.Unlock()
+			session, err := s.requireActiveSession()
+			if err != nil {
+				return nil, err
+			}
+			if subject.sessionID != session.id {
+				subject.sessionID, subject.version = session.id, rand.Text()
+			}
+			if subject.version != expectedVersion && subject.version != version {
+				return remote.VersionConflict{CurrentVersion: subject.version}, nil
+			}
+			subject.version = version
+			return update(ctx, session, input)
+		})(w, r)
+	}
+}
+
+func (s *server) newTakedownHandler() xrpc.HandlerFunc {
+	return serveConditionally(s, repostore.Takedown.Cursor, func(ctx context.Context, session *session, takedown repostore.Takedown) (any, error) {
+		return struct{}{}, session.updateTakedown(ctx, takedown)
+	})
+}
+
+// newHostUpdateHandler treats all hosts as one subject, because a hostname has several spellings.
+func (s *server) newHostUpdateHandler() xrpc.HandlerFunc {
+	return serveConditionally(s, func(reposync.HostUpdate) string { return "" }, func(ctx context.Context, session *session, update reposync.HostUpdate) (any, error) {
+		return session.engine.Load().UpdateHost(ctx, update)
+	})
 }

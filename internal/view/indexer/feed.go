@@ -30,6 +30,7 @@ func (x *Indexer) Follow(ctx context.Context, after viewstate.FeedPosition, appl
 		if err != nil {
 			return err
 		}
+		batch.IdentityAge += time.Since(encoded.BuildTime)
 		return apply(batch)
 	})
 }
@@ -63,7 +64,8 @@ type feedReader struct {
 	watermark    int64
 	pending      *progress
 	openTime     time.Time
-
+	// advanceTime is when the feed last had events.
+	advanceTime time.Time
 	// storedIDs are those of the reader's indexes. The feed ends if they change.
 	storedIDs []repostore.StoredID
 	// checkIndexes reports whether storedIDs hold for a state. They do for checkedMetadata.
@@ -76,7 +78,7 @@ type mapIndexesFunc func(metadata *repostore.Metadata, afterOffset int64) []repo
 
 func (x *Indexer) openFeed(ctx context.Context, after viewstate.FeedPosition, mapIndexes mapIndexesFunc) (*feedReader, error) {
 	// The report is taken first, so that the state after the read barrier includes its offset.
-	report := x.getProgress()
+	openTime, report := time.Now(), x.getProgress()
 	if err := x.catchUpWithLeader(ctx); err != nil {
 		return nil, err
 	}
@@ -101,7 +103,7 @@ func (x *Indexer) openFeed(ctx context.Context, after viewstate.FeedPosition, ma
 	}
 	storedIDs := mapIndexes(metadata, after.Offset)
 	return &feedReader{
-		indexer: x, cursor: events.NewCursor(after.Offset), position: after, pending: report, openTime: time.Now(), storedIDs: storedIDs,
+		indexer: x, cursor: events.NewCursor(after.Offset), position: after, pending: report, openTime: openTime, advanceTime: time.Now(), storedIDs: storedIDs,
 		checkIndexes: func(metadata *repostore.Metadata) bool {
 			return slices.Equal(storedIDs, mapIndexes(metadata, after.Offset))
 		},
@@ -121,17 +123,21 @@ func (r *feedReader) waitForEvents(ctx context.Context) ([]eventlog.Event, error
 	case errors.Is(err, context.DeadlineExceeded):
 		return nil, r.checkIdleFeed()
 	}
+	r.advanceTime = time.Now()
 	return events, err
 }
 
-// checkIdleFeed ends a feed that may be idle only because this member is cut off or retired.
+// checkIdleFeed ends a feed that may be idle only because this member is cut off, stalled, removed or retired.
 func (r *feedReader) checkIdleFeed() error {
 	x := r.indexer
-	if x.getEngine() != nil || time.Since(r.openTime) < maxLeaderSilence {
+	if time.Since(r.openTime) < maxLeaderSilence || x.getMemberURL() == "" && x.getEngine() != nil {
 		return nil
 	}
 	if report := x.leaderProgress.Load(); report == nil || time.Since(report.requestTime) > maxLeaderSilence {
 		return x.newUnavailableError("has no serving leader that this member can reach")
+	}
+	if r.pending != nil && min(time.Since(r.pending.requestTime), time.Since(r.advanceTime)) > maxLeaderSilence && r.pending.offset > x.group.Events().LastSeq() {
+		return x.newUnavailableError("has changes that this member does not apply")
 	}
 	return nil
 }
@@ -158,7 +164,8 @@ func (r *feedReader) buildBatch(events []eventlog.Event) (remote.FeedBatch, erro
 		r.pending = x.getProgress()
 		r.confirmPending()
 	}
-	return remote.FeedBatch{Position: r.position, IdentityAge: measureIdentityAge(r.identityTime), Watermark: r.watermark, Events: events}, nil
+	buildTime := time.Now()
+	return remote.FeedBatch{Position: r.position, BuildTime: buildTime, IdentityAge: measureIdentityAge(r.identityTime), Watermark: r.watermark, Events: events}, nil
 }
 
 func (r *feedReader) confirmPending() {

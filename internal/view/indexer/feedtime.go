@@ -3,10 +3,12 @@ package indexer
 import (
 	"context"
 	"errors"
+	"math"
 	"sort"
 	"sync"
 
 	"mumble.social/mumble/internal/storage/eventlog"
+	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -16,6 +18,8 @@ type commandClock struct {
 	mutex        sync.Mutex
 	pendingCount int
 	watermark    int64
+	// issuedTime is the last watermark that came from the clock.
+	issuedTime int64
 }
 
 // beginCommand returns the time of a command. The caller passes its Outcome.FeedTime to endCommand.
@@ -23,6 +27,9 @@ func (c *commandClock) beginCommand(now int64) int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.pendingCount++
+	if c.issuedTime <= now+repostore.MaxFeedTimeLead.Microseconds() {
+		now = max(now, c.issuedTime)
+	}
 	return max(1, now)
 }
 
@@ -37,32 +44,45 @@ func (c *commandClock) getWatermark(now int64) int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.pendingCount == 0 {
+		c.issuedTime = now
 		return now
 	}
 	return c.watermark
 }
 
-// SeekFeed returns the last retained position before any change whose Time is at least unixMicroseconds.
+// SeekFeed returns the last retained position before any change whose Time is at least unixMicroseconds,
+// or the current one for math.MaxInt64. A change from format 2 has no Time, and so may be later.
 func (x *Indexer) SeekFeed(ctx context.Context, unixMicroseconds int64) (position viewstate.FeedPosition, err error) {
-	if position, err = x.loadServedPosition(); err != nil {
+	if !x.hasFormat3() {
+		return position, x.newUnavailableError("has a member of an earlier release, whose changes have no time")
+	}
+	if err := x.catchUpWithLeader(ctx); err != nil {
+		return position, err
+	}
+	if position, err = x.loadServedPosition(); err != nil || unixMicroseconds == math.MaxInt64 {
 		return position, err
 	}
 	events := x.group.Events()
 	firstOffset := events.TrimmedSeq()
-	position.Offset = firstOffset + int64(sort.Search(int(position.Offset-firstOffset), func(index int) bool {
+	readNextTime := func(index int) int64 {
 		next, readErr := events.NewCursor(firstOffset+int64(index)).Next(ctx, 1)
 		if readErr != nil {
 			if !errors.Is(readErr, eventlog.ErrTrimmed) {
 				err = readErr
 			}
-			return false
+			return -1
 		}
 		change, decodeErr := wire.DecodeChange(next[0].Seq, next[0].Payload)
 		err = errors.Join(err, decodeErr)
-		return change.Time >= unixMicroseconds
-	}))
+		return change.Time
+	}
+	skippedCount := sort.Search(int(position.Offset-firstOffset), func(index int) bool { return readNextTime(index) >= unixMicroseconds })
+	if skippedCount > 0 && readNextTime(skippedCount-1) == 0 {
+		skippedCount = 0
+	}
 	if err != nil {
 		return viewstate.FeedPosition{}, err
 	}
+	position.Offset = firstOffset + int64(skippedCount)
 	return position, nil
 }

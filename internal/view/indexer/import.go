@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/remote"
 	"mumble.social/mumble/internal/view/indexer/repostore"
@@ -29,6 +31,7 @@ type importer struct {
 	metadata *repostore.Metadata
 	cursor   scan.Cursor
 	status   remote.ImportStatus
+	history  *historyCopier
 }
 
 func (s *session) runImporting(ctx context.Context, metadata *repostore.Metadata) error {
@@ -42,6 +45,8 @@ func (s *session) runImporting(ctx context.Context, metadata *repostore.Metadata
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return s.runJobs(ctx) })
+	i.history = &historyCopier{session: s, metadata: metadata, done: make(chan struct{})}
+	tasks.Go(func() error { return i.history.run(ctx) })
 	tasks.Go(func() error { return i.run(ctx) })
 	return tasks.Wait()
 }
@@ -93,6 +98,9 @@ func (i *importer) followSource(ctx context.Context) error {
 }
 
 func (i *importer) applySteps(ctx context.Context, steps []scan.Step) error {
+	if err := i.awaitClaimedHandles(ctx, steps); err != nil {
+		return err
+	}
 	var updates []repostore.Update
 	cost := 0
 	for index, step := range steps {
@@ -118,9 +126,30 @@ func (i *importer) applySteps(ctx context.Context, steps []scan.Step) error {
 			return err
 		}
 	}
-	i.status.IsCopied, i.status.SourceOffset, i.status.LastError = !i.cursor.IsCopying, i.cursor.Position.Offset, ""
+	i.status.IsCopied, i.status.SourceOffset, i.status.LastError = !i.cursor.IsCopying, min(i.cursor.Position.Offset, i.history.offset.Load()), ""
 	i.importStatus.Store(new(i.status))
 	return nil
+}
+
+// awaitClaimedHandles makes the mirror current for the accounts without a verified handle, because the
+// source does not send the handles that they claim.
+func (i *importer) awaitClaimedHandles(ctx context.Context, steps []scan.Step) error {
+	var dids []ids.DID
+	for _, step := range steps {
+		if step.Page != nil && step.Page.Account.Handle == "" {
+			dids = append(dids, step.Page.Account.DID)
+		} else if step.Change != nil && step.Change.Account.Handle == "" {
+			dids = append(dids, step.Change.Account.DID)
+		}
+	}
+	if len(dids) == 0 {
+		return nil
+	}
+	err := i.indexer.mirror.StartBarrier().Wait(ctx, dids...)
+	if _, isUnconfirmed := errors.AsType[*identity.UnconfirmedError](err); isUnconfirmed {
+		return nil // The server of one did:web must not block the partition.
+	}
+	return err
 }
 
 func (i *importer) convertStep(step scan.Step) repostore.Update {
@@ -154,11 +183,19 @@ func (i *importer) newUpdate(account *viewstate.Account, writes []repostore.Writ
 		Rev: account.Rev, Commit: account.Commit, Data: account.Data, Epoch: account.Epoch, Host: reposync.NewHostID(account.Host),
 		Status: reposync.ParseAccountStatus(account.Active, account.Status), State: reposync.SyncState(account.SyncState),
 	}
+	if account.IsActiveOnHost { // activate copies the takedown.
+		head.Status = reposync.ParseAccountStatus(true, "")
+	}
 	return repostore.Update{DID: account.DID, Head: head, Identity: identity, Writes: writes}
 }
 
 // activate takes the retired source's takedowns and cursors, so that ingestion continues where it stopped.
 func (i *importer) activate(ctx context.Context, source remote.Member) error {
+	select {
+	case <-i.history.done:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	for start := ""; ; {
 		pageCtx, cancel := context.WithTimeout(ctx, describeTimeout)
 		checkpoint, err := source.GetCheckpoint(pageCtx, start)

@@ -87,7 +87,7 @@ type Indexer struct {
 	// isCurrent is set, for the life of the process, once the state is known not to come from an
 	// old disk: this member's engine has caught up, or it has caught up with a leader that knows.
 	isCurrent atomic.Bool
-	// leaderProgress is a follower's latest report from its leader.
+	// leaderProgress is the latest confirmed report of the group's leader, which may be this member.
 	leaderProgress atomic.Pointer[progress]
 }
 
@@ -125,6 +125,14 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	groupConfig.Migrations = []replication.Migration{
 		func(tx *replication.Transaction) (isDone bool, _ error) {
 			return true, repostore.ReclaimFormat2Deletions(tx)
+		},
+		func(tx *replication.Transaction) (isDone bool, _ error) {
+			tx.AfterCommit(func() {
+				if session := indexer.session.Load(); session != nil {
+					signal(session.jobSignal)
+				}
+			})
+			return indexer.machine.MigrateToFormat4(tx)
 		},
 	}
 	// Each member derives its catalog by itself, before that. An earlier release must then refuse its store.
@@ -211,6 +219,9 @@ func (x *Indexer) isCaughtUp() bool {
 
 // hasFormat3 reports whether every member applies the commands that format 3 added.
 func (x *Indexer) hasFormat3() bool { return x.group.FormatVersion() >= 3 }
+
+// hasFormat4 is the same for format 4.
+func (x *Indexer) hasFormat4() bool { return x.group.FormatVersion() >= 4 }
 
 // openSnapshot returns the current state, and whether the member had caught up before it.
 func (x *Indexer) openSnapshot() (snapshot replication.Snapshot, isCurrent bool, err error) {

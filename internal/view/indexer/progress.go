@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/view/indexer/remote"
+	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -34,14 +36,44 @@ func measureIdentityAge(identityTime time.Time) time.Duration {
 
 // getProgress returns the latest statement that this member knows, or nil.
 func (x *Indexer) getProgress() *progress {
-	if session, engine := x.session.Load(), x.getEngine(); session != nil && engine != nil {
+	if engine := x.getEngine(); engine != nil {
 		// The times are read first: the changes that they cover were published before them.
 		if identityTime := engine.IdentityTime(); !identityTime.IsZero() {
-			watermark := session.clock.getWatermark(x.node.Now().UnixMicro())
-			return &progress{offset: x.group.Events().LastSeq(), identityTime: identityTime, watermark: watermark}
+			watermark := x.getWatermark()
+			return &progress{offset: x.group.Events().LastSeq(), identityTime: identityTime, requestTime: time.Now(), watermark: watermark}
 		}
 	}
 	return x.leaderProgress.Load()
+}
+
+// getWatermark returns that of a leader. In a group, its own clock proves nothing until confirmProgress has passed.
+func (x *Indexer) getWatermark() int64 {
+	if session := x.session.Load(); session != nil && x.getMemberURL() == "" {
+		return session.clock.getWatermark(x.node.Now().UnixMicro())
+	}
+	if report := x.leaderProgress.Load(); report != nil && report.offset <= x.group.Events().LastSeq() {
+		return report.watermark
+	}
+	return 0
+}
+
+// confirmProgress stores this leader's own report, once a majority has confirmed that no later session had
+// begun when it was sampled.
+func (x *Indexer) confirmProgress(ctx context.Context) error {
+	session, err := x.requireActiveSession()
+	if err != nil {
+		return err
+	}
+	report := &progress{identityTime: session.engine.Load().IdentityTime(), watermark: session.clock.getWatermark(x.node.Now().UnixMicro())}
+	if err := x.group.ReadBarrier(ctx); err != nil {
+		return err
+	}
+	if sessionID, err := repostore.LoadSessionID(x.group.Reader()); err != nil || sessionID != session.id {
+		return cmp.Or(err, replication.ErrNotLeader)
+	}
+	report.offset, report.requestTime = x.group.Events().LastSeq(), time.Now()
+	x.leaderProgress.Store(report)
+	return nil
 }
 
 // serveProgress runs on the leader, and fails unless the leader serves reads.
@@ -54,15 +86,18 @@ func (x *Indexer) serveProgress(w http.ResponseWriter, _ *http.Request) error {
 	return xrpc.WriteJSON(w, remote.Progress{Position: position, IdentityAge: measureIdentityAge(report.identityTime), Watermark: report.watermark})
 }
 
-// pollLeaderProgress asks the leader through this member's own URL, which forwards the request.
+// pollLeaderProgress keeps leaderProgress current. A follower asks the leader through its own URL, which forwards the request.
 // The age in the answer is counted from the start of the request, so no clocks are compared.
 func (x *Indexer) pollLeaderProgress(ctx context.Context) error {
 	self := x.newConnector().Connect(x.getMemberURL())
 	for sleep(ctx, viewstate.HeartbeatInterval/2) == nil {
+		var err error
 		if x.group.IsLeader() {
-			continue
+			err = x.confirmProgress(ctx)
+		} else {
+			err = x.refreshLeaderProgress(ctx, self)
 		}
-		if err := x.refreshLeaderProgress(ctx, self); err != nil {
+		if err != nil {
 			x.node.Logger.Debug("no progress report from the leader", "error", err)
 		}
 	}

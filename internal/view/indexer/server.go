@@ -32,6 +32,7 @@ type server struct {
 	authorization []byte
 	admittedFills chan struct{}
 	feedStreams   chan struct{}
+	versions      subjectVersions
 }
 
 func (x *Indexer) newConnector() remote.Connector {
@@ -60,8 +61,8 @@ func (x *Indexer) registerRoutes() {
 		return x.Barrier(ctx, input.Awaited)
 	})))
 	router.Procedure(remote.SeekFeedNSID, onLeader(serveProcedure(x.SeekFeed)))
-	router.Procedure(remote.UpdateTakedownNSID, onLeader(serveCommand(x.UpdateTakedown)))
-	router.Procedure(remote.UpdateHostNSID, onLeader(serveProcedure(x.UpdateHost)))
+	router.Procedure(remote.UpdateTakedownNSID, onLeader(s.newTakedownHandler()))
+	router.Procedure(remote.UpdateHostNSID, onLeader(s.newHostUpdateHandler()))
 	router.Procedure(remote.ListTakedownsNSID, onLeader(serveProcedure(x.ListTakedowns)))
 	router.Query(remote.GetStatusNSID, onLeader(s.serveStatus))
 	router.Procedure(remote.RequestRepairNSID, onLeader(serveCommand(func(ctx context.Context, input remote.RepairInput) error {
@@ -184,7 +185,7 @@ func (s *server) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	}
 	w.Header().Set(remote.StoredIDsHeader, remote.FormatStoredIDs(reader.storedIDs))
 	controller := http.NewResponseController(w)
-	isBrief := r.URL.Query().Get(remote.BriefParam) == "true"
+	isBrief, isTimed := r.URL.Query().Get(remote.BriefParam) == "true", r.URL.Query().Get(remote.TimedParam) == "true"
 	var buffer []byte
 	err = reader.deliverBatches(r.Context(), func(batch remote.FeedBatch) error {
 		select {
@@ -192,7 +193,9 @@ func (s *server) serveFeed(w http.ResponseWriter, r *http.Request) error {
 			return xrpc.Unavailable("the indexer is stopping")
 		default:
 		}
-		batch.IsBrief = isBrief
+		if batch.IsBrief = isBrief; isTimed {
+			batch.Elapsed = max(1, batch.BuildTime.Sub(reader.openTime))
+		}
 		buffer = batch.AppendFrame(buffer[:0])
 		deadline := time.Now().Add(feedWriteTimeout)
 		// A read deadline that passes would cancel the request, although nothing more is read.

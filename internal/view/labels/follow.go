@@ -25,18 +25,22 @@ import (
 
 const (
 	resolveTimeout = 5 * time.Second
+	// maxKeyAge bounds how long a superseded key stays in use.
+	maxKeyAge = time.Second
 	// minResolveInterval bounds the requests that forged labels can cause.
 	minResolveInterval = 200 * time.Millisecond
-	// connectionLifetime bounds how long a superseded key or URL stays in use.
+	// connectionLifetime bounds how long a superseded URL stays in use.
 	connectionLifetime = 10 * time.Minute
 	// The protocol does not mark the end of the history. A stream is taken to have reached it once it has
-	// been silent, for longer in the first backfill, or has delivered a label that was created during the connection.
+	// delivered a label that was created during the connection, or has been silent, for longer in a backfill, and passes isAtEnd.
 	backfillSilence, resumeSilence = 5 * time.Second, time.Second
 	maxClockSkew                   = 5 * time.Minute
 	minRetryDelay, maxRetryDelay   = 100 * time.Millisecond, 10 * time.Second
 	// labelsPerTurn take about a millisecond to verify.
 	labelsPerTurn = 32
 )
+
+const subscribeMethod = "com.atproto.label.subscribeLabels"
 
 // labeler follows one label stream into its table.
 type labeler struct {
@@ -54,14 +58,12 @@ type labeler struct {
 
 	// Only run uses these fields.
 	service     identity.Service
+	resolvedAt  time.Time // When the request for service began.
 	resolutions *rate.Limiter
 }
 
 // isComplete reports whether the node has every label up to its cursor, and can receive more.
-func (l *labeler) isComplete() bool {
-	stored := l.progress.Load()
-	return stored.HasCaughtUp && !stored.HasGap && !l.isFull.Load()
-}
+func (l *labeler) isComplete() bool { return l.progress.Load().HasCaughtUp }
 
 // run reconnects until ctx is canceled.
 func (l *labeler) run(ctx context.Context) {
@@ -93,6 +95,7 @@ func (l *labeler) resolveService(ctx context.Context) error {
 	}
 	ctx, cancel := activetime.WithTimeout(ctx, resolveTimeout)
 	defer cancel()
+	l.resolvedAt = time.Now()
 	service, err := l.resolver.ResolveService(ctx, l.did, "atproto_labeler")
 	if l.service = service; err == nil && !service.LabelKey.Defined() {
 		return fmt.Errorf("the DID document of %s has no supported key #atproto_label", l.did)
@@ -118,7 +121,7 @@ func (l *labeler) followStream(ctx context.Context) error {
 		return ctx.Err()
 	}
 	request := stream.Request{
-		URL: l.service.URL, NSID: "com.atproto.label.subscribeLabels", Cursor: &l.progress.Load().Cursor,
+		URL: l.service.URL, NSID: subscribeMethod, Cursor: &l.progress.Load().Cursor,
 		OnConnect: func(*stream.Window) { _ = sendBatch(nil) }, // The next read reports a cancellation.
 	}
 	reader.Go(func() { ended <- stream.Subscribe(ctx, l.node.Network, request, sendBatch) })
@@ -140,6 +143,10 @@ func (l *labeler) followStream(ctx context.Context) error {
 				continue
 			}
 		case <-silence:
+			if stopSilence(); !l.isAtEnd(ctx) {
+				silence, stopSilence = l.startSilenceTimer()
+				continue
+			}
 		}
 		if state := l.progress.Load().streamState; !state.HasCaughtUp {
 			state.HasCaughtUp = true
@@ -148,6 +155,7 @@ func (l *labeler) followStream(ctx context.Context) error {
 			}
 		}
 		silence, hasCaughtUp = nil, true
+		l.isFull.Store(false)
 		l.isStarting.Store(false)
 	}
 }
@@ -165,34 +173,46 @@ func (l *labeler) startSilenceTimer() (elapsed <-chan struct{}, stop context.Can
 func (l *labeler) applyFrames(ctx context.Context, frames [][]byte) (lastCreatedAt int64, err error) {
 	next := l.progress.Load().streamState
 	encoded, streamErr := l.decodeFrames(frames, &next)
+	var valid []label
+	if len(encoded) > 0 {
+		if valid, err = l.selectValidLabels(ctx, encoded); err != nil {
+			return 0, err
+		}
+	}
+	if len(valid) > 0 {
+		lastCreatedAt = valid[len(valid)-1].getTime("cts")
+	}
+	return lastCreatedAt, errors.Join(l.applyLabels(valid, next), streamErr)
+}
+
+// selectValidLabels returns the labels that the labeler's current key has signed.
+func (l *labeler) selectValidLabels(ctx context.Context, encoded []dagcbor.Value) (selected []label, err error) {
+	isKeyCurrent := time.Since(l.resolvedAt) > maxKeyAge
+	if isKeyCurrent {
+		if err := l.resolveService(ctx); err != nil {
+			return nil, err
+		}
+	}
 	// Frames that span a rotation have signatures by the key before it and the key after it.
 	keys := []signing.PublicKey{l.service.LabelKey}
 	for chunk := range slices.Chunk(encoded, labelsPerTurn) {
 		valid, forgedCount, err := l.verifyLabels(ctx, chunk, keys)
 		// A signature is refused only under a document that was fetched after the label arrived.
-		if err == nil && forgedCount > 0 && len(keys) == 1 {
+		if err == nil && forgedCount > 0 && !isKeyCurrent {
 			if err = l.resolveService(ctx); err == nil {
-				keys = append(keys, l.service.LabelKey)
+				keys, isKeyCurrent = append(keys, l.service.LabelKey), true
 				valid, forgedCount, err = l.verifyLabels(ctx, chunk, keys)
 			}
 		}
-		if err == nil {
-			err = l.applyLabels(valid, l.progress.Load().streamState)
-		}
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
-		if len(valid) > 0 {
-			lastCreatedAt = valid[len(valid)-1].getTime("cts")
-		}
+		selected = append(selected, valid...)
 		l.results.WithLabelValues("valid").Add(float64(len(valid)))
 		l.results.WithLabelValues("bad_signature").Add(float64(forgedCount))
 		l.results.WithLabelValues("malformed").Add(float64(len(chunk) - len(valid) - forgedCount))
 	}
-	if len(encoded) > 0 {
-		l.isFull.Store(false)
-	}
-	return lastCreatedAt, errors.Join(l.applyLabels(nil, next), streamErr)
+	return selected, nil
 }
 
 // decodeFrames returns the labels in frames, and advances state past them. It does both also if it returns the stream's error.
@@ -211,8 +231,9 @@ func (l *labeler) decodeFrames(frames [][]byte, state *streamState) (labels []da
 		case header.Get("t").Text() == "#labels":
 			labels, state.Cursor = slices.AppendSeq(labels, body.Get("labels").Items()), max(body.Get("seq").Int(), 0)
 		case body.Get("name").Text() == "OutdatedCursor" && state.Cursor > 0:
-			state.HasGap = true
-			l.logger.Warn("labels are missing, because the labeler no longer has the cursor", "cursor", state.Cursor)
+			err := fmt.Errorf("the labeler no longer has cursor=%d, so its stream is read again from the start", state.Cursor)
+			*state = streamState{}
+			return labels, err
 		}
 	}
 	return labels, nil

@@ -73,6 +73,11 @@ func (l label) getTime(name string) int64 {
 // isActive reports whether the label is neither a negation nor expired at now, in Unix microseconds.
 func (l label) isActive(now int64) bool { return !l.Get("neg").Bool() && now < l.getTime("exp") }
 
+// takedownValues are the values of the labels that redact their subject.
+var takedownValues = []string{"!suspend", "!takedown"}
+
+func (l label) isTakedown() bool { return slices.Contains(takedownValues, l.Get("val").Text()) }
+
 // getSubject returns the DID or record URI whose view shows the labels of uri.
 func getSubject(uri string) string {
 	if strings.HasSuffix(uri, "/"+bsky.ProfilePath) {
@@ -93,6 +98,5 @@ type renderedLabel struct {
 
 func (l label) render() renderedLabel {
 	json, _ := dagcbor.AppendJSON(nil, l.encodeUnsigned()) // The kinds in fieldKinds have a JSON form.
-	value := l.Get("val").Text()
-	return renderedLabel{json: json, expiresAt: l.getTime("exp"), isTakedown: value == "!takedown" || value == "!suspend"}
+	return renderedLabel{json: json, expiresAt: l.getTime("exp"), isTakedown: l.isTakedown()}
 }

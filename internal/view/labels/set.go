@@ -78,7 +78,7 @@ func (l *labeler) registerMetrics() {
 	factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"labeler": string(l.did)}, l.node.Metrics))
 	l.connected = factory.NewGauge(prometheus.GaugeOpts{Name: "labels_connected", Help: "1 while the labeler's stream is open."})
 	l.results = factory.NewCounterVec(prometheus.CounterOpts{Name: "labels_received_total", Help: "Labels received, by the result of their verification."}, []string{"result"})
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "labels_incomplete", Help: "1 before the first backfill has ended, at the size limit, and after a gap in the stream."}, func() float64 {
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "labels_incomplete", Help: "1 before the first backfill has ended, at the size limit, and while a stream with a gap is read again."}, func() float64 {
 		if l.isComplete() {
 			return 0
 		}
@@ -107,11 +107,13 @@ func (s *Set) Run(ctx context.Context) error {
 }
 
 // Ready keeps readers from a node that is still receiving the labels that it missed. A node that
-// has never had those of a default labeler stays unready, because it would show what the others hide.
+// lacks labels of a default labeler stays unready, because it would show what the others hide.
 func (s *Set) Ready() error {
 	for _, chosen := range s.defaults {
-		if !chosen.progress.Load().HasCaughtUp {
-			return fmt.Errorf("this node has never received all labels of the default labeler %s", chosen.did)
+		if chosen.isFull.Load() {
+			return fmt.Errorf("the labels of the default labeler %s have reached --labeler-bytes; raise that limit", chosen.did)
+		} else if !chosen.isComplete() {
+			return fmt.Errorf("this node has not received all labels of the default labeler %s", chosen.did)
 		}
 	}
 	for _, l := range s.labelers {

@@ -31,7 +31,7 @@ const (
 	minFilterBytes    = 16 << 10
 	// maxShownLabels bounds the labels of one labeler in one view, apart from takedowns.
 	maxShownLabels = 50
-	// maxValuesPerURI bounds the rows that a read examines. Values that start with "!" sort before words.
+	// maxValuesPerURI bounds the rows that a read examines, apart from takedowns.
 	maxValuesPerURI = 500
 )
 
@@ -46,10 +46,10 @@ type progress struct {
 // streamState says how much of the labeler's stream a table holds.
 type streamState struct {
 	Cursor int64
-	// HasCaughtUp means that the table has held the labeler's whole history at some time.
+	// HasCaughtUp means that the table has held the labeler's whole history, and has neither missed nor refused a label since.
 	HasCaughtUp bool
-	// HasGap means that the labeler has discarded events before this node received them.
-	HasGap bool
+	// HasGap is set only by format 3, where the labeler had discarded events before this node received them.
+	HasGap bool `json:",omitempty"`
 }
 
 // table holds the latest label of one labeler for each URI and value. It keeps negations and expired
@@ -89,6 +89,9 @@ func openTable(options store.Options, maxBytes int64) (*table, error) {
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
+	if stored.HasGap {
+		stored.streamState = streamState{}
+	}
 	return t, nil
 }
 
@@ -107,11 +110,15 @@ func (t *table) buildFilter() error {
 	return err
 }
 
-// applyLabels stores verified labels and the state that follows them. Of two labels with the same
-// creation time, the later one in the stream holds. Nothing is synced: after a crash, the stream
-// delivers the lost labels again.
-func (t *table) applyLabels(labels []label, state streamState) error {
-	batch, next, filter := t.db.NewIndexedBatch(), *t.progress.Load(), *t.filter.Load()
+// applyLabels durably stores verified labels and the state that follows them. Of two labels with the same
+// creation time, the later one in the stream holds. At the size limit it stores the labels that fit,
+// keeps the cursor, and returns errTableFull.
+func (t *table) applyLabels(labels []label, state streamState) (limitErr error) {
+	previous := t.progress.Load()
+	if len(labels) == 0 && state == previous.streamState {
+		return nil
+	}
+	batch, next, filter := t.db.NewIndexedBatch(), *previous, *t.filter.Load()
 	defer batch.Close()
 	next.streamState = state
 	for _, received := range labels {
@@ -120,21 +127,24 @@ func (t *table) applyLabels(labels []label, state streamState) error {
 		if err != nil {
 			return err
 		}
+		addedRowCount, addedBytes := int64(0), int64(len(received.Value)-len(stored))
 		if !isFound {
-			next.RowCount, next.ByteCount = next.RowCount+1, next.ByteCount+int64(len(key))
+			addedRowCount, addedBytes = 1, addedBytes+int64(len(key))
 		} else if received.getTime("cts") < (label{stored}).getTime("cts") {
 			continue
 		}
-		if next.ByteCount += int64(len(received.Value) - len(stored)); next.ByteCount > t.maxBytes {
-			return errTableFull
+		if next.ByteCount+addedBytes > t.maxBytes {
+			next.streamState, limitErr = streamState{Cursor: previous.Cursor}, errTableFull
+			break
 		}
+		next.RowCount, next.ByteCount = next.RowCount+addedRowCount, next.ByteCount+addedBytes
 		filter.Add(xxhash.Sum64String(getSubject(received.getURI())))
 		if err := batch.Set(key, received.Value, nil); err != nil {
 			return err
 		}
 	}
 	encoded, _ := json.Marshal(next) // It has only integers and a boolean.
-	if err := errors.Join(batch.Set([]byte(progressKey), encoded, nil), batch.Commit(pebble.NoSync)); err != nil {
+	if err := errors.Join(batch.Set([]byte(progressKey), encoded, nil), batch.Commit(pebble.Sync)); err != nil {
 		return err
 	}
 	t.cacheMu.Lock()
@@ -143,9 +153,9 @@ func (t *table) applyLabels(labels []label, state streamState) error {
 	}
 	t.cacheMu.Unlock()
 	if t.progress.Store(&next); next.RowCount*filterBytesPerRow > int64(len(filter))*8 {
-		return t.buildFilter()
+		return errors.Join(limitErr, t.buildFilter())
 	}
-	return nil
+	return limitErr
 }
 
 // loadSubject reads and caches the labels of a DID or a record URI that are active at now.
@@ -157,17 +167,25 @@ func (t *table) loadSubject(subject string, now int64) (labels []renderedLabel, 
 	t.cacheMu.RLock()
 	defer t.cacheMu.RUnlock()
 	for _, uri := range uris {
+		addLabel := func(stored label) {
+			if stored.isActive(now) {
+				rendered := stored.render()
+				rendered.isOfProfile = uri != subject
+				labels = append(labels, rendered)
+			}
+		}
+		for _, value := range takedownValues {
+			if _, err := store.View(t.db, formatKey(uri, value), func(stored []byte) error { addLabel(label{stored}); return nil }); err != nil {
+				return nil, err
+			}
+		}
 		rowCount := 0
 		err := store.Scan(t.db, store.PrefixBounds(formatKey(uri, "")), func(_, value []byte) error {
-			if rowCount++; rowCount > maxValuesPerURI {
+			if rowCount++; rowCount > maxValuesPerURI || len(labels) >= maxShownLabels {
 				return store.ErrStopScan
 			}
-			if stored := (label{value}); stored.isActive(now) {
-				rendered := stored.render()
-				if len(labels) < maxShownLabels || rendered.isTakedown {
-					rendered.isOfProfile = uri != subject
-					labels = append(labels, rendered)
-				}
+			if stored := (label{value}); !stored.isTakedown() {
+				addLabel(stored)
 			}
 			return nil
 		})

@@ -206,7 +206,7 @@ func TestLabelsFollowTheStreamThroughFaults(t *testing.T) {
 	labeler.Publish(labeler.SignLabel(post, "d"))
 	labeler.SetDown(false)
 	waitForLabels(client, post, "a", "b", "c", "d", "expiring")
-	expectEqual(t, "cursors", slices.Compact(labeler.ListCursors()), []int{0, 11, 12, 0})
+	expectEqual(t, "cursors", slices.Compact(labeler.ListCursors()), []int{0, 11, 0})
 
 	labeler.Publish(labeler.SignLabel(post, "expiring", formatExpiry(2*time.Second)))
 	waitForLabels(client, post, "a", "b", "c", "d")

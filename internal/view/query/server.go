@@ -128,5 +128,10 @@ func (s *Server) Ready() error {
 	return errors.New("the cache is being warmed")
 }
 
+// WaitForFeed returns nil once every later read reflects position of partition.
+func (s *Server) WaitForFeed(ctx context.Context, partition viewstate.Partition, position viewstate.FeedPosition) error {
+	return s.cache.WaitForFeed(ctx, partition, position)
+}
+
 // Close implements daemon.Service.
 func (s *Server) Close() error { return nil }

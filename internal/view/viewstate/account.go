@@ -36,8 +36,8 @@ func (s SyncState) String() string {
 
 // Account is the identity, head and status of one repository.
 //
-// The entries of an inactive account leave all lists and counts, as removals in the change feed,
-// and return when it is active again. A partition answers queries about accounts that are not
+// The entries of an account that is inactive or AwaitingHost leave all lists and counts, as removals in
+// the change feed, and return afterwards. A partition answers queries about accounts that are not
 // Visible like any other; hiding their records and entries is the reader's job.
 type Account struct {
 	DID        ids.DID
@@ -50,7 +50,9 @@ type Account struct {
 	Data       cid.CID // MST root.
 	Active     bool
 	Status     string // Why the account is inactive: "deactivated", "takendown", "deleted", ...
-	SyncState  SyncState
+	// IsActiveOnHost means that the account is inactive only because the view's operator has taken it down.
+	IsActiveOnHost bool
+	SyncState      SyncState
 	// Withheld means that the stored records and entries must not be shown, and that Rev satisfies
 	// no minimum revision. It is set while SyncState is AwaitingHost, and while a change that is
 	// too large for one batch (a large snapshot, a reactivation) is applied in several.

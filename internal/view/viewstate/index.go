@@ -49,6 +49,12 @@ type Index struct {
 	// Distinct keeps at most one entry per (source, key): that of the record with the smallest
 	// path. When that record is deleted, the next one takes over. It also enables QueryLookup.
 	Distinct bool
+	// DistinctByValue modifies Distinct to keep one entry per (source, key, value), without QueryLookup.
+	DistinctByValue bool
+	// IncludesHidden keeps the entries of accounts that are inactive or withheld. Such an index has no QuerySourceEntries.
+	IncludesHidden bool
+	// ReadsSortTime lets Extract use Record.SortTime.
+	ReadsSortTime bool
 	// Local declares that every key starts with the source's DID, so that only the partition of
 	// that DID holds the list.
 	Local bool
@@ -63,7 +69,7 @@ type Index struct {
 	ExtractHandle func(did ids.DID, handle string, emit func(term string))
 	// Extract emits the entries of record. It must be pure and safe for concurrent use, and must
 	// accept any bytes as the record's value. emit copies value. If a key is emitted twice, the first
-	// value is kept. record.SortTime is zero, because extraction precedes its assignment.
+	// value is kept. record.SortTime is arbitrary, unless the index ReadsSortTime.
 	Extract func(record Record, emit func(key string, value []byte))
 }
 

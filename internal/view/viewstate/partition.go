@@ -73,6 +73,8 @@ type Change struct {
 	IsRevealed bool
 	// HasNewStatus means that the account is new, or that its Active or Status changed.
 	HasNewStatus bool
+	// LacksEntries means that Entries is empty because it was too large. A reader discards the entries that it has.
+	LacksEntries bool
 	// Time is when the partition accepted the change, in Unix microseconds. It never decreases in a feed.
 	Time    int64
 	Records []RecordChange

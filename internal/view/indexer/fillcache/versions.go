@@ -16,6 +16,8 @@ import (
 
 const readBatchBytes = 256 << 10
 
+var errLacksEntries = errors.New("a change lacks its entries")
+
 // subject names the part of the state that a query reads. Subjects that share a slot of the table
 // only invalidate each other.
 type subject struct {
@@ -81,15 +83,15 @@ func (t *versionTable) advance(ctx context.Context, position viewstate.FeedPosit
 	}
 	for t.covered.last < position.Offset {
 		events, err := t.cursor.Next(ctx, readBatchBytes)
-		if errors.Is(err, eventlog.ErrTrimmed) {
+		if err == nil {
+			err = t.recordEvents(events)
+		}
+		if err != nil && !errors.Is(err, ctx.Err()) {
 			t.restartAt(position)
+		}
+		if errors.Is(err, eventlog.ErrTrimmed) || errors.Is(err, errLacksEntries) {
 			break
-		}
-		if err != nil {
-			return coverage{}, err
-		}
-		if err := t.recordEvents(events); err != nil {
-			t.restartAt(position)
+		} else if err != nil {
 			return coverage{}, err
 		}
 		t.covered.last = t.cursor.Seq()
@@ -116,6 +118,9 @@ func (t *versionTable) recordEvents(events []eventlog.Event) error {
 		change, err := wire.DecodeChange(event.Seq, event.Payload)
 		if err != nil {
 			return err
+		}
+		if change.LacksEntries {
+			return errLacksEntries
 		}
 		t.recordChange(&change)
 	}

@@ -2,7 +2,11 @@ package remote
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
 
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 )
@@ -25,7 +29,7 @@ type TakedownPage struct {
 
 // UpdateTakedown implements Administration.
 func (p *Partition) UpdateTakedown(ctx context.Context, takedown repostore.Takedown) error {
-	_, err := callProcedure[struct{}](ctx, p, UpdateTakedownNSID, takedown)
+	_, err := callConditionally[struct{}](ctx, p, UpdateTakedownNSID, takedown)
 	return err
 }
 
@@ -36,5 +40,38 @@ func (p *Partition) ListTakedowns(ctx context.Context, page TakedownPage) ([]rep
 
 // UpdateHost implements Administration.
 func (p *Partition) UpdateHost(ctx context.Context, update reposync.HostUpdate) (reposync.HostPolicy, error) {
-	return callProcedure[reposync.HostPolicy](ctx, p, UpdateHostNSID, update)
+	return callConditionally[reposync.HostPolicy](ctx, p, UpdateHostNSID, update)
+}
+
+// A copy of an update can reach the leader after its caller has returned, for example through a paused
+// member. So each update names the version of its subject that it replaces, and its own random version.
+const (
+	ExpectedVersionHeader = "Mumble-Indexer-Expected-Version"
+	VersionHeader         = "Mumble-Indexer-Version"
+)
+
+// VersionConflict is the output of an update that was not executed, because its subject has neither of its versions.
+type VersionConflict struct {
+	CurrentVersion string `json:"currentVersion"`
+}
+
+// callConditionally is callProcedure for an update whose delayed copies must not undo a later update.
+// Its first call only learns the current version.
+func callConditionally[T any](ctx context.Context, p *Partition, nsid string, input any) (output T, err error) {
+	for expectedVersion := ""; ; {
+		version := rand.Text()
+		body, err := callLeader[json.RawMessage](ctx, p, func(ctx context.Context, client xrpc.Client, output any) error {
+			client.Header = client.Header.Clone()
+			client.Header.Set(ExpectedVersionHeader, expectedVersion)
+			client.Header.Set(VersionHeader, version)
+			return client.Procedure(ctx, nsid, input, output)
+		})
+		var conflict VersionConflict
+		if err == nil {
+			err = errors.Join(json.Unmarshal(body, &conflict), json.Unmarshal(body, &output))
+		}
+		if expectedVersion = conflict.CurrentVersion; err != nil || expectedVersion == "" {
+			return output, err
+		}
+	}
 }

@@ -33,10 +33,9 @@ type Discovery struct {
 	startTime time.Time
 	probes    sync.WaitGroup
 
-	mutex      sync.Mutex
-	members    map[string]*probedMember
-	retiredIDs map[uint64]bool
-	published  map[uint64]*Partition // By partition ID.
+	mutex     sync.Mutex
+	members   map[string]*probedMember
+	published map[uint64]*Partition // By partition ID. Nil before the first publication.
 }
 
 type probedMember struct {
@@ -45,6 +44,7 @@ type probedMember struct {
 	// These fields are guarded by Discovery.mutex. A failed probe keeps the last description.
 	description Description
 	isReachable bool
+	isProbed    bool
 	// currentTime is when the partition was current, according to the member's last Staleness.
 	currentTime time.Time
 }
@@ -54,7 +54,7 @@ func NewDiscovery(connector Connector, seedURLs []string, logger *slog.Logger) *
 	routing, _ := viewstate.NewRouting() // An empty table is valid.
 	return &Discovery{
 		connector: connector, logger: logger, seedURLs: seedURLs, routing: routing, startTime: time.Now(),
-		members: make(map[string]*probedMember), retiredIDs: make(map[uint64]bool),
+		members: make(map[string]*probedMember),
 	}
 }
 
@@ -111,17 +111,19 @@ func (d *Discovery) recordProbe(ctx context.Context, member *probedMember, descr
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	previous := member.getRole()
+	member.isProbed = true
 	if member.isReachable = isReachable; isReachable {
 		if member.description = description; description.Staleness != nil {
 			member.currentTime = time.Now().Add(-description.Staleness.Age)
 		}
 		d.addMembers(ctx, description.Members)
 		for _, successor := range description.Successors {
-			d.retiredIDs[description.ID] = true
+
 			d.addMembers(ctx, successor.Members)
 		}
 	}
-	if member.getRole() != previous {
+	// The first table waits for a probe of each member, so that the first feed can come from one that has every index.
+	if d.published == nil && !d.hasUnprobedMember() || d.published != nil && member.getRole() != previous {
 		d.publishPartitions()
 	}
 	if description.Phase == repostore.PhaseImporting && d.routing.Table().CheckComplete() != nil {
@@ -130,15 +132,20 @@ func (d *Discovery) recordProbe(ctx context.Context, member *probedMember, descr
 	return probeInterval
 }
 
+func (d *Discovery) hasUnprobedMember() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(d.members)), func(member *probedMember) bool { return !member.isProbed })
+}
+
 // memberRole is the part of a member's state that the routing table depends on.
 type memberRole struct {
-	id      uint64
-	phase   repostore.Phase
-	isReady bool
+	id          uint64
+	phase       repostore.Phase
+	isReady     bool
+	isReachable bool
 }
 
 func (m *probedMember) getRole() memberRole {
-	return memberRole{m.description.ID, m.description.Phase, m.isReachable && m.description.NotReady == ""}
+	return memberRole{m.description.ID, m.description.Phase, m.isReachable && m.description.NotReady == "", m.isReachable}
 }
 
 // candidate is an active partition.
@@ -151,11 +158,25 @@ type candidate struct {
 	priority int
 }
 
+// listRetiredMembers returns the members whose last description is that of a retired partition.
+func (d *Discovery) listRetiredMembers() []*probedMember {
+	return slices.DeleteFunc(slices.Collect(maps.Values(d.members)), func(member *probedMember) bool { return member.description.Phase != repostore.PhaseRetired })
+}
+
+// hasMissedRetirement reports whether another member of its group knows that member's partition is retired.
+// A partition that is restored from before its retirement has the same ID, and counts once it is ready.
+func (m *probedMember) hasMissedRetirement(retired []*probedMember) bool {
+	return slices.ContainsFunc(retired, func(other *probedMember) bool {
+		return other.description.ID == m.description.ID && (!m.getRole().isReady || other.isReachable && slices.Contains(other.description.Members, m.URL()))
+	})
+}
+
 func (d *Discovery) listCandidates() []*candidate {
+	retired := d.listRetiredMembers()
 	byID := make(map[uint64]*candidate)
 	for _, member := range d.members {
 		role := member.getRole()
-		if role.phase != repostore.PhaseActive || d.retiredIDs[role.id] {
+		if role.phase != repostore.PhaseActive || member.hasMissedRetirement(retired) {
 			continue
 		}
 		if byID[role.id] == nil {
@@ -168,6 +189,12 @@ func (d *Discovery) listCandidates() []*candidate {
 		}
 		if d.published[role.id] != nil {
 			group.priority |= 1
+		}
+	}
+	// A partition whose members have lost their disks stays until another is ready, so that caches keep serving.
+	for id, partition := range d.published {
+		if byID[id] == nil && !slices.ContainsFunc(retired, func(member *probedMember) bool { return member.description.ID == id }) {
+			byID[id] = &candidate{id: id, slots: partition.slots, priority: 1}
 		}
 	}
 	return slices.SortedFunc(maps.Values(byID), func(a, b *candidate) int {
@@ -183,21 +210,25 @@ func (d *Discovery) publishPartitions() {
 		if slices.ContainsFunc(partitions, overlaps) {
 			continue
 		}
-		partition := d.published[group.id]
-		if partition == nil {
-			partition = d.connector.newEmptyPartition(group.slots)
+		// A replacement with the same slots only resets the feed, and the other partitions' cached data stays.
+		partition := d.connector.newEmptyPartition(group.slots)
+		for _, existing := range d.published {
+			if existing.slots == group.slots {
+				partition = existing
+			}
 		}
 		partition.members.Store(&group.members)
 		selected[group.id], partitions = partition, append(partitions, partition)
 	}
-	if maps.Equal(selected, d.published) {
+	previous := d.routing.Table().Partitions()
+	isDropped := func(partition viewstate.Partition) bool { return !slices.Contains(partitions, partition) }
+	if d.published = selected; len(previous) == len(partitions) && !slices.ContainsFunc(previous, isDropped) {
 		return
 	}
-	for id, partition := range d.published {
-		if selected[id] == nil {
-			partition.members.Store(new([]groupMember))
+	for _, partition := range previous {
+		if isDropped(partition) {
+			partition.(*Partition).members.Store(new([]groupMember))
 		}
 	}
-	d.published = selected
 	_ = d.routing.Publish(partitions...) // The selected slot ranges do not overlap.
 }

@@ -27,6 +27,10 @@ type FeedBatch struct {
 	IdentityAge time.Duration
 	Watermark   int64
 	Events      []eventlog.Event
+	// BuildTime is when IdentityAge held. It is not sent.
+	BuildTime time.Time
+	// Elapsed is the time from the arrival of the feed's request to BuildTime. It is sent unless it is zero.
+	Elapsed time.Duration
 	// IsBrief makes AppendFrame omit what viewstate.BriefFollower allows.
 	IsBrief bool
 }
@@ -57,6 +61,9 @@ func (b FeedBatch) AppendFrame(dst []byte) []byte {
 			e.PutBytes(event.Payload)
 		}
 	})
+	if b.Elapsed != 0 {
+		encoder.PutInt(int64(b.Elapsed))
+	}
 	frame := encoder.Buffer[len(dst):]
 	binary.BigEndian.PutUint32(frame, uint32(len(frame)-frameHeaderBytes))
 	return encoder.Buffer
@@ -81,15 +88,21 @@ func readFrame(reader io.Reader, buffer *bytes.Buffer) (FeedBatch, error) {
 	batch.Events = wire.ReadList(decoder, func(d *wire.Decoder, event *eventlog.Event) {
 		event.Seq, event.Payload = batch.Position.Offset-d.ReadInt(), d.ViewBytes()
 	})
+	if !decoder.IsAtEnd() {
+		batch.Elapsed = time.Duration(decoder.ReadInt())
+	}
 	return batch, decoder.Finish()
 }
 
 // BriefParam is the parameter of FollowNSID that is "true" for viewstate.BriefFollower.
 const BriefParam = "brief"
 
+// TimedParam is the parameter of FollowNSID that is "true" if the reader accepts FeedBatch.Elapsed.
+const TimedParam = "timed"
+
 func formatFollowParams(after viewstate.FeedPosition, isBrief bool) url.Values {
 	return url.Values{
-		"feed": {strconv.FormatUint(after.FeedID, 10)}, "offset": {strconv.FormatInt(after.Offset, 10)}, BriefParam: {strconv.FormatBool(isBrief)},
+		"feed": {strconv.FormatUint(after.FeedID, 10)}, "offset": {strconv.FormatInt(after.Offset, 10)}, BriefParam: {strconv.FormatBool(isBrief)}, TimedParam: {"true"},
 	}
 }
 
@@ -100,4 +113,26 @@ func ParseFollowParams(params url.Values) (after viewstate.FeedPosition, err err
 	}
 	after.Offset, err = xrpc.ParseInteger("offset", params.Get("offset"), 0, 0, 1<<62)
 	return after, err
+}
+
+// maxDriftDivisor bounds the difference between the rates of two clocks, at 0.05%.
+const maxDriftDivisor = 2000
+
+// transitMeter measures how long batches were in transit or in buffers, without comparing clocks.
+type transitMeter struct {
+	// origin is a lower bound of the time, on this node's clock, from which FeedBatch.Elapsed counts.
+	origin      time.Time
+	lastElapsed time.Duration
+}
+
+// measureTransit returns the time since a batch was built, or zero for a member of an earlier release.
+func (m *transitMeter) measureTransit(elapsed time.Duration, now time.Time) time.Duration {
+	if elapsed == 0 {
+		return 0
+	}
+	// The origin follows the fastest batches as quickly as a clock can drift.
+	transit := max(0, now.Sub(m.origin)-elapsed-(elapsed-m.lastElapsed)/maxDriftDivisor)
+	allowedDrift := now.Sub(m.origin) - elapsed - transit
+	m.origin, m.lastElapsed = m.origin.Add(allowedDrift), elapsed
+	return transit
 }

@@ -12,7 +12,13 @@ import (
 // incompleteFeedDuration is how long a feed that lacks some index is read before the members are asked again.
 const incompleteFeedDuration = time.Second
 
-var errIncompleteFeed = errors.New("the feed lacks an index")
+// maxFeedTransit is the delay of a cache's feed at which another member is tried.
+const maxFeedTransit = 2 * time.Second
+
+var (
+	errIncompleteFeed = errors.New("the feed lacks an index")
+	errSlowFeed       = errors.New("the connection is slower than the feed")
+)
 
 // feedCoverage says which results a cache can keep coherent: the feed that it reads has the changes
 // of all indexes but the missing ones, after start.
@@ -67,7 +73,10 @@ func (f *follower) followFirstMember(ctx context.Context, maxMissingCount int) (
 	for _, member := range f.rankMembers(false) {
 		var applyErr error
 		openTime := time.Now()
-		err := member.follow(ctx, f.after, f.isBrief, func(batch viewstate.ChangeBatch, missing []viewstate.IndexID) error {
+		err := member.follow(ctx, f.after, f.isBrief, func(batch viewstate.ChangeBatch, transit time.Duration, missing []viewstate.IndexID) error {
+			if f.isBrief && hasDelivered && transit > maxFeedTransit && len(*f.members.Load()) > 1 {
+				return errSlowFeed
+			}
 			if len(missing) > maxMissingCount || hasDelivered && len(missing) > 0 && time.Since(openTime) > incompleteFeedDuration {
 				fewestMissingCount = min(fewestMissingCount, len(missing))
 				return errIncompleteFeed

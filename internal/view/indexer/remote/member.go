@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -141,7 +142,8 @@ func (m Member) fill(ctx context.Context, request []byte, queries []viewstate.Qu
 }
 
 // follow reads the feed over one connection. The time spent in apply does not count as idle.
-func (m Member) follow(ctx context.Context, after viewstate.FeedPosition, isBrief bool, apply func(batch viewstate.ChangeBatch, missing []viewstate.IndexID) error) error {
+func (m Member) follow(ctx context.Context, after viewstate.FeedPosition, isBrief bool, apply func(batch viewstate.ChangeBatch, transit time.Duration, missing []viewstate.IndexID) error) error {
+	meter := transitMeter{origin: time.Now()}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := activetime.NewTimer(func() { cancel(errFeedIdle) })
@@ -166,7 +168,9 @@ func (m Member) follow(ctx context.Context, after viewstate.FeedPosition, isBrie
 		if err != nil {
 			return err
 		}
-		if err := apply(batch, translator.missing); err != nil {
+		transit := meter.measureTransit(encoded.Elapsed, time.Now())
+		batch.IdentityAge += transit
+		if err := apply(batch, transit, translator.missing); err != nil {
 			return err
 		}
 	}

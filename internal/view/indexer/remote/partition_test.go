@@ -107,7 +107,7 @@ func TestFeedOutlastsAPauseOfTheMachine(t *testing.T) {
 	var err error
 	// On a slow machine, starting the pause can itself take the whole timeout.
 	for attempt := 0; attempt < 10 && !errors.Is(err, errDone); attempt++ {
-		err = partition.rankMembers(false)[0].follow(t.Context(), viewstate.FeedPosition{}, true, func(viewstate.ChangeBatch, []viewstate.IndexID) error { return errDone })
+		err = partition.rankMembers(false)[0].follow(t.Context(), viewstate.FeedPosition{}, true, func(viewstate.ChangeBatch, time.Duration, []viewstate.IndexID) error { return errDone })
 	}
 	if !errors.Is(err, errDone) {
 		t.Errorf("follow error = %v, expected a batch", err)

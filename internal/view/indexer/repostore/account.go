@@ -33,6 +33,9 @@ type account struct {
 	isTakenDown        bool // By the operator of this view.
 	hasRecordTakedowns bool // It is never cleared.
 	isUnconfirmed      bool // The account has a row in tableWithheld.
+	// These two are set from format 4 on.
+	isSuperseded   bool // Its head isHeadSuperseded.
+	hasUnannounced bool // It may have rows in tableUnannounced.
 
 	claimedHandle    string
 	isHandleVerified bool
@@ -40,7 +43,7 @@ type account struct {
 	handleFailures   int64 // Consecutive verifications that did not succeed.
 
 	// Invariant: exactly the records whose encoded path is at least indexedFrom have entries. A
-	// job moves it to indexedFromStart for an active account, and to indexedFromEnd for any other.
+	// job moves it to indexedFromStart for an account that isListed, and to indexedFromEnd for any other.
 	indexedFrom    []byte
 	entryCounts    []int64 // By StoredID; trailing zeros may be absent.
 	duplicateCount int64   // Rows in tableDuplicate.
@@ -53,8 +56,18 @@ type account struct {
 
 func (a *account) isActive() bool { return a.head.Active() && !a.isTakenDown }
 
+// isHeadSuperseded reports whether only a former key or host has vouched for the stored records.
+func isHeadSuperseded(head reposync.Head) bool {
+	return head.State == reposync.AwaitingHost && head.Rev != 0
+}
+
+// isListed reports whether the account's entries belong in lists and counts.
+func (a *account) isListed() bool { return a.isActive() && !a.isSuperseded }
+
+func (a *account) isAnnouncing() bool { return a.hasUnannounced && a.isActive() }
+
 func (a *account) getIndexTarget() []byte {
-	if a.isActive() {
+	if a.isListed() {
 		return indexedFromStart
 	}
 	return indexedFromEnd
@@ -62,7 +75,7 @@ func (a *account) getIndexTarget() []byte {
 
 func (a *account) isSweeping() bool { return !bytes.Equal(a.indexedFrom, a.getIndexTarget()) }
 
-func (a *account) hasJob() bool { return a.isDraining || a.isSweeping() }
+func (a *account) hasJob() bool { return a.isDraining || a.isSweeping() || a.isAnnouncing() }
 
 func (a *account) isIndexed(encodedPath []byte) bool {
 	return bytes.Compare(encodedPath, a.indexedFrom) >= 0
@@ -101,7 +114,7 @@ func (a *account) toPublic() viewstate.Account {
 	return viewstate.Account{
 		DID: a.did, Handle: a.getVerifiedHandle(), Host: a.host, SigningKey: a.signingKey,
 		Epoch: head.Epoch, Rev: head.Rev, Commit: head.Commit, Data: head.Data,
-		Active: a.isActive(), Status: status.String(),
+		Active: a.isActive(), Status: status.String(), IsActiveOnHost: a.isTakenDown && head.Active(),
 		SyncState: viewstate.SyncState(head.State), // The two types have the same values.
 		Withheld:  head.State == reposync.AwaitingHost || a.isUnconfirmed || a.isDraining || a.isActive() && a.isSweeping(),
 	}
@@ -112,7 +125,7 @@ func (a *account) encode(dst []byte) []byte {
 	encoder.PutString(a.host)
 	encoder.PutKey(a.signingKey)
 	encoder.PutByte(byte(a.alias))
-	encoder.PutFlags(a.isHandleVerified, a.isDraining, a.isTakenDown, a.hasRecordTakedowns, a.isUnconfirmed)
+	encoder.PutFlags(a.isHandleVerified, a.isDraining, a.isTakenDown, a.hasRecordTakedowns, a.isUnconfirmed, a.isSuperseded, a.hasUnannounced)
 	encoder.PutString(a.claimedHandle)
 	encoder.PutInt(a.handleDueTime)
 	encoder.PutInt(a.handleFailures)
@@ -131,7 +144,7 @@ func (a *account) decode(value []byte) error {
 	decoder := wire.NewDecoder(value)
 	a.head = wire.ReadWith(decoder, reposync.DecodeHead)
 	a.host, a.signingKey, a.alias = decoder.ReadString(), decoder.ReadKey(), aliasKind(decoder.ReadUint8())
-	decoder.ReadFlags(&a.isHandleVerified, &a.isDraining, &a.isTakenDown, &a.hasRecordTakedowns, &a.isUnconfirmed)
+	decoder.ReadFlags(&a.isHandleVerified, &a.isDraining, &a.isTakenDown, &a.hasRecordTakedowns, &a.isUnconfirmed, &a.isSuperseded, &a.hasUnannounced)
 	a.claimedHandle, a.handleDueTime, a.handleFailures = decoder.ReadString(), decoder.ReadInt(), decoder.ReadInt()
 	_, a.indexedFrom = decoder.ReadInt(), decoder.ReadBytes()
 	a.entryCounts = make([]int64, decoder.ReadLength())

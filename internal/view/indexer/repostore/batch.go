@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/view/indexer/compact"
 	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -105,7 +106,21 @@ type bufferedEvent struct {
 	payload     []byte
 }
 
+// maxEventEntryBytes leaves the rest of an event to the records, which the size of a command bounds.
+const maxEventEntryBytes = eventlog.MaxPayloadBytes / 2
+
+// add omits entries that would exceed the size of an event. Members can have different indexes, and must
+// agree on the offsets, so the change cannot be divided.
 func (b *eventBuffer) add(change *viewstate.Change) {
+	const entryOverheadBytes = 24
+	entryBytes := 0
+	for index := range change.Entries {
+		entry := &change.Entries[index]
+		entryBytes += entryOverheadBytes + len(entry.Key) + len(entry.Path) + len(entry.Value)
+	}
+	if change.LacksEntries = entryBytes > maxEventEntryBytes; change.LacksEntries {
+		change.Entries = nil
+	}
 	start := len(b.payloads)
 	b.payloads = wire.AppendChange(b.payloads, change)
 	b.events = append(b.events, bufferedEvent{b.updateIndex, uint16(change.Account.DID.Slot()), b.payloads[start:]})

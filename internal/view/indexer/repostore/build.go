@@ -166,8 +166,11 @@ func (w *repoWriter) buildEntries(indexes []*indexSchema, did ids.DID, encodedPa
 	})
 	entries := w.schema.extractFrom(indexes, record)
 	for index := range entries {
-		if err := w.switchAccount(did); err != nil || !w.account.isIndexed(encodedPath) {
+		if err := w.switchAccount(did); err != nil {
 			return err
+		}
+		if !w.account.isIndexed(encodedPath) && !entries[index].index.IncludesHidden {
+			continue
 		}
 		if entries[index].index.Text {
 			w.budget -= measurePostings(entries[index].value)

@@ -1,9 +1,13 @@
 package repostore
 
 import (
+	"bytes"
 	"encoding/json"
+	"strings"
 
+	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/view/indexer/compact"
 )
 
 // format2Definitions are the indexes with which every schema of format 2 starts, as formatDefinition
@@ -37,9 +41,20 @@ func deriveFormat2Catalog(reader store.Iterable, encodedMetadata []byte, memberU
 	if metadata.IsReindexing || metadata.Schema == "invalid" {
 		state = IndexDropped
 	}
+	hasInvalidPost := false
+	if memberURL != "" {
+		var err error
+		if hasInvalidPost, err = findInvalidPost(reader); err != nil {
+			return nil, err
+		}
+	}
 	catalog := &Catalog{Member: memberURL}
 	for _, index := range format2Definitions {
-		catalog.Entries = append(catalog.Entries, CatalogEntry{Name: index.name, Fingerprint: hashDefinition(index.name, index.definition), State: state})
+		entry := CatalogEntry{Name: index.name, Fingerprint: hashDefinition(index.name, index.definition), State: state}
+		if hasInvalidPost && strings.Contains(index.definition, format2PostPrefix) {
+			entry.State = IndexDropped
+		}
+		catalog.Entries = append(catalog.Entries, entry)
 	}
 	// An account has a count for every index in which it has had an entry.
 	return catalog, store.Scan(reader, store.PrefixBounds([]byte{tableAccount}), func(_, value []byte) error {
@@ -50,4 +65,24 @@ func deriveFormat2Catalog(reader store.Iterable, encodedMetadata []byte, memberU
 		}
 		return err
 	})
+}
+
+const format2PostPrefix = "app.bsky.feed.post/"
+
+// findInvalidPost reports whether a stored post is outside the data model. A member of format 2 receives one
+// only from an upgraded leader, and gives it entries that the current indexes would never remove.
+func findInvalidPost(reader store.Iterable) (found bool, err error) {
+	checkRow := func(key, value []byte) error {
+		did, encodedPath, err := compact.DecodeDID(key[1:])
+		if err != nil || !bytes.HasPrefix(encodedPath, []byte(format2PostPrefix)) {
+			return err
+		}
+		record, err := decodeRecord(did, encodedPath, value)
+		if found = err == nil && dagcbor.Validate(record.Value) != nil; found {
+			return store.ErrStopScan
+		}
+		return err
+	}
+	err = store.Scan(reader, store.PrefixBounds([]byte{tableRecord}), checkRow)
+	return found, err
 }

@@ -25,6 +25,7 @@ type Command struct {
 	Advance *Advance
 	Handles *HandleResults
 	Control *Control
+	History *History
 }
 
 // Batch changes repositories together with the cursors of the inputs that caused the changes.
@@ -128,6 +129,7 @@ const (
 	kindAdvance
 	kindHandles
 	kindControl
+	kindHistory
 )
 
 // estimateBytes is usually a little above the size of the encoding.
@@ -168,6 +170,10 @@ func (c *Command) Encode() ([]byte, error) {
 	case c.Handles != nil:
 		e.PutByte(kindHandles)
 		wire.PutList(e, c.Handles.Results, putHandleResult)
+	case c.History != nil:
+		e.PutByte(kindHistory)
+		wire.PutList(e, c.History.Changes, func(e *wire.Encoder, change *[]byte) { e.PutBytes(*change) })
+		e.PutBytes(c.History.Progress)
 	default:
 		control, err := json.Marshal(c.Control)
 		if err != nil {
@@ -197,6 +203,8 @@ func DecodeCommand(data []byte) (*Command, error) {
 		command.Advance = &Advance{After: d.ReadDID()}
 	case kindHandles:
 		command.Handles = &HandleResults{Results: wire.ReadList(d, readHandleResult)}
+	case kindHistory:
+		command.History = &History{Changes: wire.ReadList(d, func(d *wire.Decoder, change *[]byte) { *change = d.ViewBytes() }), Progress: d.ViewBytes()}
 	case kindControl:
 		command.Control = new(Control)
 		d.Fail(json.Unmarshal(d.ViewBytes(), command.Control))

@@ -2,6 +2,7 @@ package repostore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,7 @@ type harness struct {
 	jobCursor   ids.DID
 	// isFollower passes each command through its encoding.
 	isFollower        bool
+	formatVersion     int // The default is the latest.
 	lastSeq           int64
 	reclaimedPrefixes []string
 	onChange          func(viewstate.Change)
@@ -104,6 +106,8 @@ type testTransaction struct {
 	harness  *harness
 	branches []testBatch
 }
+
+func (tx *testTransaction) FormatVersion() int { return cmp.Or(tx.harness.formatVersion, 4) }
 
 func (tx *testTransaction) NextSeq() int64 { return tx.harness.lastSeq + 1 }
 

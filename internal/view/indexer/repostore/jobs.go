@@ -110,7 +110,12 @@ func (w *repoWriter) runJob() error {
 		}
 	}
 	if w.account.isSweeping() && w.budget > 0 {
-		return w.sweepEntries()
+		if err := w.sweepEntries(); err != nil {
+			return err
+		}
+	}
+	if w.account.isAnnouncing() && w.budget > 0 {
+		return w.announceRecords()
 	}
 	return nil
 }
@@ -178,10 +183,10 @@ func (w *repoWriter) drainStaged() error {
 	return nil
 }
 
-// sweepEntries moves indexedFrom toward its target: down for an active account, else up.
+// sweepEntries moves indexedFrom toward its target: down for an account that isListed, else up.
 func (w *repoWriter) sweepEntries() error {
 	account := w.account
-	isAdding := account.isActive()
+	isAdding := account.isListed()
 	rows, isComplete, err := w.takeRows(tableRecord, account.indexedFrom, isAdding)
 	if err != nil {
 		return err
@@ -197,7 +202,7 @@ func (w *repoWriter) sweepEntries() error {
 	records, entries := make([]viewstate.Record, len(rows)), make([][]extractedEntry, len(rows))
 	err = runInParallel(w.workers, len(rows), writesPerWorker, func(index int) (err error) {
 		records[index], err = decodeRecord(account.did, rows[index].encodedPath, rows[index].value)
-		entries[index] = w.schema.extractEntries(records[index])
+		entries[index] = slices.DeleteFunc(w.schema.extractEntries(records[index]), func(entry extractedEntry) bool { return entry.index.IncludesHidden })
 		return err
 	})
 	for index := 0; index < len(rows) && err == nil; index++ {

@@ -23,6 +23,7 @@
 //	u DID index fingerprint            -> locator of the record that holds a distinct entry
 //	v due-time DID                     -> host and handle of a scheduled verification
 //	w DID                              -> head of an account that is withheld until it is confirmed
+//	x DID path                         -> a record that was written while its account was inactive
 package repostore
 
 import (
@@ -53,13 +54,16 @@ const (
 	tableDistinct    = 'u'
 	tableHandleQueue = 'v'
 	tableWithheld    = 'w'
+	tableUnannounced = 'x'
 )
 
 var (
-	metadataKey       = []byte{tableMetadata, 'm'}
-	sessionKey        = []byte{tableMetadata, 's'}
-	importProgressKey = []byte{tableMetadata, 'i'}
-	checkpointPrefix  = []byte{tableCheckpoint}
+	metadataKey        = []byte{tableMetadata, 'm'}
+	sessionKey         = []byte{tableMetadata, 's'}
+	importProgressKey  = []byte{tableMetadata, 'i'}
+	historyProgressKey = []byte{tableMetadata, 'h'}
+	migrationCursorKey = []byte{tableMetadata, 'c'}
+	checkpointPrefix   = []byte{tableCheckpoint}
 )
 
 // keyCapacity holds any key of a did:plc with a usual path, so that building one allocates once.

@@ -25,13 +25,14 @@ type Transaction interface {
 	NewBranch() store.ReadWriter
 	IngestTable(replaced *pebble.KeyRange, write func(table store.Writer) error) error
 	Reclaim(start, end []byte)
+	FormatVersion() int
 	NextSeq() int64
 	Emit(tag uint16, payload []byte) int64
 }
 
-// maxFeedTimeLead bounds how long the time of the feed waits for a leader whose clock is earlier than
+// MaxFeedTimeLead bounds how long the time of the feed waits for a leader whose clock is earlier than
 // that of its predecessor. Beyond it, that clock was wrong, and the time steps back.
-const maxFeedTimeLead = time.Minute
+const MaxFeedTimeLead = time.Minute
 
 // ErrRejected is wrapped by the reason for which a command was refused.
 var ErrRejected = errors.New("indexer command was rejected")
@@ -190,7 +191,7 @@ func (m *Machine) Apply(tx Transaction, command *Command) (Outcome, error) {
 	if err := m.beginTransaction(tx); err != nil {
 		return Outcome{}, err
 	}
-	if m.feedTime < command.Time || m.feedTime > command.Time+maxFeedTimeLead.Microseconds() {
+	if m.feedTime < command.Time || m.feedTime > command.Time+MaxFeedTimeLead.Microseconds() {
 		m.feedTime = command.Time
 	}
 	outcome := Outcome{FeedTime: m.feedTime}
@@ -215,6 +216,8 @@ func (m *Machine) dispatch(tx Transaction, command *Command, outcome *Outcome) e
 		return m.buildLists(tx)
 	case command.Control != nil && command.Control.Takedown == nil && command.Control.Withholding == nil:
 		return m.applyControl(tx, command.Control)
+	case command.History != nil:
+		return m.applyHistory(tx, command.History)
 	case command.Stage != nil:
 		applyStage(tx, command.Stage)
 		if !isBucketDeferred(command.Stage.DID, m.metadata.DeferredBuckets) {
@@ -262,7 +265,8 @@ func (m *Machine) addWriter(tx Transaction, commandTime int64) *repoWriter {
 	}
 	w.tx, w.branch.ReadWriter, w.branch.accounts = &w.branch, tx.NewBranch(), m.accounts.Load()
 	w.time, w.feedTime, w.outcome, w.budget = commandTime, m.feedTime, Outcome{}, m.limits.budget
-	w.isPublished, w.catalog, w.storedIDs = m.metadata.IsPublished, &m.metadata.Catalog, m.storedIDs
+	w.hasFormat4 = tx.FormatVersion() >= 4
+	w.isPublished, w.catalog, w.storedIDs = m.metadata.IsPublished || m.metadata.HasHistory && m.metadata.Phase == PhaseActive, &m.metadata.Catalog, m.storedIDs
 	w.deferredBuckets, w.versions = m.metadata.DeferredBuckets, m.versions.Load()
 	w.events = eventBuffer{events: w.events.events[:0], payloads: w.events.payloads[:0]}
 	if !w.isPublished {
@@ -273,6 +277,15 @@ func (m *Machine) addWriter(tx Transaction, commandTime int64) *repoWriter {
 
 func (m *Machine) newExpander() bundleExpander {
 	return bundleExpander{m.filter}
+}
+
+// LoadSessionID returns the Session of the latest BeginTerm.
+func LoadSessionID(reader store.Getter) (sessionID uint64, err error) {
+	_, err = store.View(reader, sessionKey, func(value []byte) error {
+		sessionID = wire.NewDecoder(value).ReadUint64()
+		return nil
+	})
+	return sessionID, err
 }
 
 func (m *Machine) saveSession(tx Transaction) {

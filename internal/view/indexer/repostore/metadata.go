@@ -48,6 +48,9 @@ type Metadata struct {
 	// IsPublished means that the first backfill or import has ended. Until then there
 	// are no readers, so no change is written to the feed.
 	IsPublished bool `json:"published"`
+	// HasHistory means that the feed starts with the changes of the source partition. It then continues
+	// from the activation on, so that it has no gap.
+	HasHistory bool `json:"history,omitempty"`
 	// FeedID is renewed whenever the whole group restarts, because its disks might be old, and
 	// then offsets would be reused for other changes. Ancestors holds the last position of each
 	// earlier feed that the current one continues.

@@ -153,7 +153,9 @@ func parseCreatedAt(record []byte) int64 {
 	return createdAt.UnixMicro()
 }
 
+// attachRecord extracts the entries for the sort time that a new record usually gets.
 func (s *Schema) attachRecord(write *Write, record viewstate.Record) {
+	record.SortTime = write.assignSortTime(compact.MaxTime)
 	write.record, write.entries, write.isPrepared = record, s.extractEntries(record), true
 }
 

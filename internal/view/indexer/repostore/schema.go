@@ -82,6 +82,9 @@ func (index *indexSchema) formatDefinition() string {
 	if index.Text {
 		definition += " text"
 	}
+	if index.DistinctByValue || index.IncludesHidden || index.ReadsSortTime {
+		definition += fmt.Sprintf(" %t %t %t", index.DistinctByValue, index.IncludesHidden, index.ReadsSortTime)
+	}
 	return definition
 }
 
@@ -158,12 +161,19 @@ func (e *extractedEntry) equals(other extractedEntry) bool {
 }
 
 func (e *extractedEntry) getGroup(source ids.DID, index StoredID) groupID {
+	if e.index.DistinctByValue {
+		return groupID{index, fingerprintList(source, hashListKey(string(e.list[:])+string(e.value)))}
+	}
 	return groupID{index, fingerprintList(source, e.list)}
 }
 
 func (e *extractedEntry) toEntry(record *viewstate.Record) viewstate.Entry {
 	position := viewstate.Position{SortTime: record.SortTime, Source: record.DID, Path: record.Path}
 	return viewstate.Entry{Index: e.index.id, Key: e.key, Position: position, Value: e.value}
+}
+
+func (s *Schema) readsSortTime(collection string) bool {
+	return slices.ContainsFunc(s.byCollection[collection], func(index *indexSchema) bool { return index.ReadsSortTime })
 }
 
 // extractEntries returns the entries of record in all indexes.
@@ -178,7 +188,7 @@ func (s *Schema) extractFrom(indexes []*indexSchema, record viewstate.Record) []
 	}
 	collector := collectorPool.Get().(*entryCollector)
 	defer collectorPool.Put(collector)
-	collector.entries, record.SortTime = collector.entries[:0], 0
+	collector.entries = collector.entries[:0]
 	collector.memo.Value, record.Memo = nil, &collector.memo
 	for _, index := range indexes {
 		s.collectEntries(collector, index, &record)

@@ -26,6 +26,7 @@ type repoWriter struct {
 	catalog         *Catalog
 	storedIDs       []StoredID
 	isPublished     bool
+	hasFormat4      bool
 	deferredBuckets int
 	lists           listBuffer
 	staleRows       []wire.Encoder // For tableStaleTerms.
@@ -116,6 +117,7 @@ func (w *repoWriter) applyUpdate(update *Update) error {
 	}
 	wasActive := account.head.Active()
 	account.head = update.Head
+	account.isSuperseded = w.hasFormat4 && isHeadSuperseded(account.head)
 	if !found {
 		if err := w.initializeAccount(); err != nil {
 			return err
@@ -216,6 +218,11 @@ func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
 			return err
 		} else if record.IsTakenDown {
 			entries = nil
+		} else if record.SortTime != write.record.SortTime && w.schema.readsSortTime(record.Collection()) {
+			if record.Value, err = write.row.unpackValue(did, write.path); err != nil {
+				return err
+			}
+			entries = w.schema.extractEntries(record)
 		}
 		row := write.row
 		row.sortTime, row.isTakenDown = record.SortTime, record.IsTakenDown
@@ -229,10 +236,15 @@ func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
 				return err
 			}
 		}
-		w.change.Records = append(w.change.Records, viewstate.RecordChange{Record: record, Deleted: write.isDeleted || record.IsTakenDown, IsUpdate: replaced.exists && !replaced.isTakenDown})
+		change := viewstate.RecordChange{Record: record, Deleted: write.isDeleted || record.IsTakenDown, IsUpdate: replaced.exists && !replaced.isTakenDown}
+		if err := w.trackAnnouncement(&change); err != nil {
+			return err
+		}
+		w.change.Records = append(w.change.Records, change)
 	}
 	if !w.account.isIndexed(key[pathStart:]) {
-		return nil
+		isOmitted := func(entry extractedEntry) bool { return !entry.index.IncludesHidden }
+		replaced.entries, entries = slices.DeleteFunc(slices.Clone(replaced.entries), isOmitted), slices.DeleteFunc(slices.Clone(entries), isOmitted)
 	}
 	return w.replaceEntries(&viewstate.Record{DID: did, Path: write.path, SortTime: replaced.sortTime}, replaced.entries, &record, entries)
 }

@@ -18,7 +18,7 @@ func AppendChange(dst []byte, change *viewstate.Change) []byte {
 	putIdentity(&encoder, &change.Account)
 	putHead(&encoder, &change.Account)
 	encoder.PutString(change.PreviousHandle)
-	encoder.PutFlags(change.IsRevealed, change.HasNewStatus, true)
+	encoder.PutFlags(change.IsRevealed, change.HasNewStatus, true, change.LacksEntries)
 	encoder.PutInt(change.Time)
 	previousPath := ""
 	PutList(&encoder, change.Records, func(e *Encoder, record *viewstate.RecordChange) {
@@ -124,7 +124,7 @@ func DecodeChange(offset int64, payload []byte) (viewstate.Change, error) {
 	readHead(decoder, &change.Account)
 	change.PreviousHandle = decoder.ReadString()
 	var hasTime bool // Events of format 2 have none.
-	if decoder.ReadFlags(&change.IsRevealed, &change.HasNewStatus, &hasTime); hasTime {
+	if decoder.ReadFlags(&change.IsRevealed, &change.HasNewStatus, &hasTime, &change.LacksEntries); hasTime {
 		change.Time = decoder.ReadInt()
 	}
 	path := ""
@@ -156,7 +156,7 @@ func putHead(e *Encoder, account *viewstate.Account) {
 	e.PutUint64(uint64(account.Rev))
 	e.PutCID(account.Commit)
 	e.PutCID(account.Data)
-	e.PutFlags(account.Active, account.Withheld)
+	e.PutFlags(account.Active, account.Withheld, account.IsActiveOnHost)
 	e.PutString(account.Status)
 	e.PutByte(byte(account.SyncState))
 }
@@ -178,7 +178,7 @@ func readHead(d *Decoder, account *viewstate.Account) {
 	account.Rev = ids.TID(d.ReadUint64())
 	account.Commit = d.ReadCID()
 	account.Data = d.ReadCID()
-	d.ReadFlags(&account.Active, &account.Withheld)
+	d.ReadFlags(&account.Active, &account.Withheld, &account.IsActiveOnHost)
 	account.Status = d.ReadString()
 	account.SyncState = viewstate.SyncState(d.ReadUint8())
 }

@@ -37,6 +37,7 @@ type Labeler struct {
 	connections []net.Conn
 	cursors     []int
 	isDown      bool
+	isStalled   bool
 }
 
 // Start returns a labeler without labels.
@@ -63,10 +64,17 @@ func (l *Labeler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		})
 	} else if connection, _, _, err := ws.UpgradeHTTP(r, w); err == nil {
 		cursor, _ := strconv.Atoi(r.URL.Query().Get("cursor"))
-		l.connections, l.cursors = append(l.connections, connection), append(l.cursors, cursor)
+
 		frames := [][]byte{l.encode(object{"op": -1}, object{"error": "FutureCursor"})}
 		if cursor <= len(l.frames) {
+			l.connections, l.cursors = append(l.connections, connection), append(l.cursors, cursor)
 			frames = l.frames[cursor:]
+			if l.isStalled {
+				frames = nil
+			}
+		}
+		if cursor > len(l.frames) {
+			defer connection.Close()
 		}
 		for _, frame := range frames {
 			_ = wsutil.WriteServerBinary(connection, frame) // The subscriber may have left.
@@ -147,7 +155,14 @@ func (l *Labeler) SetDown(isDown bool) {
 	l.connections, l.isDown = nil, isDown
 }
 
-// ListCursors returns the cursor of each subscription so far.
+// SetStalled sets whether new subscriptions receive none of the stored events.
+func (l *Labeler) SetStalled(isStalled bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.isStalled = isStalled
+}
+
+// ListCursors returns the cursor of each accepted subscription so far.
 func (l *Labeler) ListCursors() []int {
 	l.mu.Lock()
 	defer l.mu.Unlock()

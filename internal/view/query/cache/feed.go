@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -78,6 +79,9 @@ func (f *feed) follow(ctx context.Context) error {
 		previous := f.state.Load()
 		err := followPartition(ctx, previous.position, func(batch viewstate.ChangeBatch) error {
 			if applied := f.state.Load().position; !applied.IsZero() && applied.FeedID != batch.Position.FeedID {
+				return viewstate.ErrFeedReset
+			}
+			if slices.ContainsFunc(batch.Changes, func(change viewstate.Change) bool { return change.LacksEntries }) {
 				return viewstate.ErrFeedReset
 			}
 			f.generation.applyBatch(f, batch)

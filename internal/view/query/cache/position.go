@@ -5,8 +5,11 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"slices"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -89,6 +92,23 @@ func (c *Cache) WaitForPosition(ctx context.Context, position Position) error {
 		}
 		return nil
 	})
+}
+
+// WaitForFeed returns nil once every later read sees position of partition, or a later state.
+func (c *Cache) WaitForFeed(ctx context.Context, partition viewstate.Partition, position viewstate.FeedPosition) error {
+	current := c.current.Load()
+	index := slices.Index(current.table.Partitions(), partition)
+	if index < 0 {
+		return fmt.Errorf("%w: the cache does not follow the partition of slots %s", viewstate.ErrUnavailable, partition.Slots())
+	}
+	feed := current.feeds[index]
+	if applied := feed.state.Load().position; applied.FeedID == position.FeedID && applied.Offset >= position.Offset {
+		return nil
+	}
+	ctx, cancel := activetime.WithTimeout(ctx, reconnectTimeout) // position may be from a feed that has ended.
+	defer cancel()
+	_, err := feed.waitForPosition(ctx, position, nil)
+	return err
 }
 
 // catchUp waits for every change of the partition that any reader could have seen before the call.

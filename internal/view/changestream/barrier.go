@@ -1,0 +1,26 @@
+package changestream
+
+import (
+	"context"
+
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// CacheBarrier returns nil once the node's reads reflect position of partition.
+type CacheBarrier func(ctx context.Context, partition viewstate.Partition, position viewstate.FeedPosition) error
+
+// delayedPartition delivers no change before the node's reads reflect it, so that a subscriber's next
+// read is not older than its stream. A scan delivers a page only once its feed has reached that page.
+type delayedPartition struct {
+	viewstate.Partition
+	barrier CacheBarrier
+}
+
+func (p delayedPartition) Follow(ctx context.Context, after viewstate.FeedPosition, apply func(viewstate.ChangeBatch) error) error {
+	return p.Partition.Follow(ctx, after, func(batch viewstate.ChangeBatch) error {
+		if err := p.barrier(ctx, p.Partition, batch.Position); err != nil {
+			return err
+		}
+		return apply(batch)
+	})
+}

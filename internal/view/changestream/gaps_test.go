@@ -1,0 +1,55 @@
+package changestream
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/gobwas/ws"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/view/indexer"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// hookedPartition is an indexer whose seeks can fail.
+type hookedPartition struct {
+	*indexer.Indexer
+	seekErr error
+}
+
+func (p hookedPartition) SeekFeed(context.Context, int64) (viewstate.FeedPosition, error) {
+	return viewstate.FeedPosition{}, p.seekErr
+}
+
+func TestJetstreamIsRefusedWhileAPartitionIsUnavailable(t *testing.T) {
+	f := startFixture(t)
+	if err := f.routing.Publish(hookedPartition{f.indexers[0].Service, viewstate.ErrUnavailable}, f.indexers[1].Service); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := f.dialJetstream(nil); !errors.Is(err, ws.StatusError(http.StatusServiceUnavailable)) {
+		t.Errorf("error = %v, expected status 503", err)
+	}
+}
+
+func TestJetstreamSendsDeletionsOfAnInactiveAccountAndChangesWithoutATime(t *testing.T) {
+	var sent bytes.Buffer
+	stream := &jetstream{connection: &connection{writer: bufio.NewWriter(&sent)}, cursor: 1000}
+	stream.options.Store(new(jetstreamOptions))
+	newChange := func(time int64, isActive bool, records ...viewstate.RecordChange) *viewstate.Change {
+		return &viewstate.Change{Account: viewstate.Account{Active: isActive}, HasSameIdentity: true, Time: time, Records: records}
+	}
+	newRecord := func(key string, isDeleted bool) viewstate.RecordChange {
+		return viewstate.RecordChange{Record: viewstate.Record{Path: "test.mumble.note/" + key, CID: cid.SumCBOR(nil)}, Deleted: isDeleted}
+	}
+	stream.sendChange(newChange(0, true, newRecord("untimed", false)))
+	stream.sendChange(newChange(2000, false, newRecord("removed", true), newRecord("hidden", false)))
+	stream.writer.Flush()
+	if text := sent.String(); !strings.Contains(text, "untimed") || !strings.Contains(text, "removed") || strings.Contains(text, "hidden") {
+		t.Errorf("events = %q, expected those of the records untimed and removed", text)
+	}
+}

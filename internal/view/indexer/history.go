@@ -1,0 +1,106 @@
+package indexer
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math"
+	"sync/atomic"
+
+	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/indexer/wire"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// historyCopier appends the retained changes of the source partition to the feed of an importing one, so
+// that a Jetstream cursor survives a split or a move.
+type historyCopier struct {
+	*session
+	metadata *repostore.Metadata
+	progress historyProgress
+	// offset is that of the source's feed which has been copied.
+	offset atomic.Int64
+	// done is closed once nothing remains to be copied.
+	done chan struct{}
+}
+
+type historyProgress struct {
+	Position viewstate.FeedPosition
+	// Time is that of the last change. The copies get distinct times, which keeps their order across the successors.
+	Time int64
+}
+
+func (c *historyCopier) run(ctx context.Context) error {
+	stored, err := repostore.LoadHistoryProgress(c.indexer.group.Reader())
+	if err == nil && stored != nil {
+		err = json.Unmarshal(stored, &c.progress)
+	}
+	if err != nil {
+		return err
+	}
+	for c.indexer.hasFormat4() {
+		err := c.followSource(ctx)
+		if local, isLocal := errors.AsType[localError](err); isLocal {
+			return local.error
+		} else if err == nil {
+			break
+		} else if errors.Is(err, viewstate.ErrFeedReset) { // The oldest changes were trimmed meanwhile.
+			c.progress.Position = viewstate.FeedPosition{}
+		}
+		if err := sleep(ctx, importRetryDelay); err != nil {
+			return err
+		}
+	}
+	c.offset.Store(math.MaxInt64)
+	close(c.done)
+	return nil
+}
+
+// followSource makes one attempt, and returns nil at the end of a retired source's feed.
+func (c *historyCopier) followSource(ctx context.Context) error {
+	connector, position := c.indexer.newConnector(), c.progress.Position
+	callCtx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	_, source, err := connector.DescribeAny(callCtx, c.metadata.Source)
+	if err != nil || source.Phase == repostore.PhaseRetired && (position.IsZero() || position.Offset >= source.FinalOffset) {
+		return err
+	}
+	partition := connector.NewPartition(source.Slots, c.metadata.Source)
+	if position.IsZero() {
+		if position, err = partition.SeekFeed(callCtx, c.progress.Time+1); err != nil {
+			return err
+		}
+	}
+	return partition.Follow(ctx, position, func(batch viewstate.ChangeBatch) error {
+		if err := c.copyBatch(ctx, batch); err != nil {
+			return localError{err}
+		}
+		return nil
+	})
+}
+
+func (c *historyCopier) copyBatch(ctx context.Context, batch viewstate.ChangeBatch) (err error) {
+	if batch.Position == c.progress.Position {
+		c.offset.Store(batch.Position.Offset)
+		return nil
+	}
+	history, next := new(repostore.History), historyProgress{batch.Position, c.progress.Time}
+	for _, change := range batch.Changes {
+		if change.Time != 0 {
+			next.Time = max(next.Time+1, change.Time)
+			change.Time = next.Time
+		}
+		if change.Entries, change.LacksEntries = nil, false; c.metadata.Slots.Contains(change.Account.DID.Slot()) {
+			history.Changes = append(history.Changes, wire.AppendChange(nil, &change))
+		}
+	}
+	if history.Progress, err = json.Marshal(next); err != nil {
+		return err
+	}
+	if _, err := c.propose(&repostore.Command{History: history})(ctx); err != nil {
+		return err
+	}
+	c.progress = next
+	c.offset.Store(next.Position.Offset)
+	return nil
+}

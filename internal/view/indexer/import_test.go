@@ -1,0 +1,120 @@
+package indexer
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/storage/replication/replicationtest"
+	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/indexer/scan"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+func movePartition(t *testing.T, source *testGroup, targetURLs ...string) {
+	t.Helper()
+	if err := source.Members[0].Service.newConnector().HandOver(t.Context(), source.URL, targetURLs, func(string) {}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// listRetainedWrites returns the accounts, revisions and paths in a partition's whole feed.
+func listRetainedWrites(t *testing.T, partition *Indexer) (writes []string) {
+	start, startErr := partition.SeekFeed(t.Context(), 1)
+	end, endErr := partition.SeekFeed(t.Context(), math.MaxInt64)
+	err := partition.Follow(t.Context(), start, func(batch viewstate.ChangeBatch) error {
+		for _, change := range batch.Changes {
+			for _, record := range change.Records {
+				writes = append(writes, fmt.Sprint(change.Account.DID, change.Account.Rev, record.Path))
+			}
+		}
+		if batch.Position.Offset >= end.Offset {
+			return errConditionHolds
+		}
+		return nil
+	})
+	if startErr != nil || endErr != nil || !errors.Is(err, errConditionHolds) {
+		t.Fatal(startErr, endErr, err)
+	}
+	return writes
+}
+
+func TestSuccessorsRetainTheChangesOfTheirSource(t *testing.T) {
+	view := newTestView(t)
+	source := view.startGroup(ids.AllSlots, 1, false)
+	view.CreateAccounts(8)
+	view.WriteCommits(30)
+	view.waitUntilMatching(source.Members[0].Service)
+	expected := listRetainedWrites(t, source.Members[0].Service)
+	low, high := view.startGroup(lowSlots, 1, true), view.startGroup(highSlots, 1, true)
+	for _, group := range []*testGroup{low, high} {
+		daemontest.WaitUntil(t, "the new partition has the latest format", func() error {
+			if version := group.Members[0].Service.group.FormatVersion(); version < 4 {
+				return fmt.Errorf("it has format %d", version)
+			}
+			return nil
+		})
+	}
+	movePartition(t, source, low.URL, high.URL)
+	actual := slices.Concat(listRetainedWrites(t, low.Members[0].Service), listRetainedWrites(t, high.Members[0].Service))
+	if slices.Sort(expected); len(expected) == 0 || !slices.Equal(slices.Sorted(slices.Values(actual)), expected) {
+		t.Errorf("the successors retain %d writes, which differ from the %d of the source", len(actual), len(expected))
+	}
+}
+
+func waitForAccount(t *testing.T, partition viewstate.Partition, did ids.DID, description string, isExpected func(viewstate.Account) bool) {
+	t.Helper()
+	daemontest.WaitUntil(t, description, func() error {
+		if account, err := readAccount(t, partition, viewstate.FeedPosition{}, did); err != nil || !isExpected(account) {
+			return fmt.Errorf("account = %+v, error = %v", account, err)
+		}
+		return nil
+	})
+}
+
+func TestReinstatementAfterAMoveNeedsNoHost(t *testing.T) {
+	view := newTestView(t)
+	source, target := view.startGroup(ids.AllSlots, 1, false), view.startGroup(ids.AllSlots, 1, true)
+	view.CreateAccounts(1)
+	view.waitUntilMatching(source.Members[0].Service)
+	did, moved := view.Accounts[0].DID, target.Members[0].Service
+	if err := source.Members[0].Service.UpdateTakedown(t.Context(), repostore.Takedown{DID: did, IsApplied: true}); err != nil {
+		t.Fatal(err)
+	}
+	movePartition(t, source, target.URL)
+	waitForAccount(t, moved, did, "the account is taken down", func(account viewstate.Account) bool { return account.Status == "takendown" })
+	if err := errors.Join(view.Host.Stop(), moved.UpdateTakedown(t.Context(), repostore.Takedown{DID: did})); err != nil {
+		t.Fatal(err)
+	}
+	waitForAccount(t, moved, did, "the account is active", func(account viewstate.Account) bool { return account.Active })
+}
+
+func TestImportWaitsForTheClaimOfAnUnverifiedHandle(t *testing.T) {
+	view := newTestView(t)
+	view.CreateAccounts(1)
+	directoryOpened := make(chan struct{})
+	proxy := startProxy(t, view.Directory.URL, func(*http.Request) { <-directoryOpened })
+	target := replicationtest.New(t, "indexer", 1, func(node *daemon.Node, members replication.Config) (*Indexer, error) {
+		config := view.newConfig(ids.AllSlots)
+		config.Replication, config.Standby, config.DirectoryURL = members, true, proxy.URL
+		return Open(node, config)
+	}).Members[0]
+	time.AfterFunc(time.Second, func() { close(directoryOpened) })
+	target.Start()
+	copier := importer{session: waitForSession(t, target), history: new(historyCopier), cursor: scan.Cursor{IsCopying: true}}
+	page := &scan.Page{Account: viewstate.Account{DID: view.Accounts[0].DID, Active: true, Host: view.Host.URL}}
+	if err := copier.applySteps(t.Context(), []scan.Step{{Page: page, Cursor: copier.cursor}}); err != nil {
+		t.Fatal(err)
+	}
+	if tasks, err := repostore.ListHandleTasks(target.Service.group.Reader(), 0, "", math.MaxInt64-1, 10); err != nil || len(tasks) != 1 {
+		t.Errorf("tasks = %v, error = %v; expected the verification of the claimed handle", tasks, err)
+	}
+}

@@ -1,0 +1,52 @@
+package repostore
+
+import (
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/sync/reposync"
+)
+
+// migratedAccountsPerStep take about 20 ms.
+const migratedAccountsPerStep = 50_000
+
+// MigrateToFormat4 is one step of a replication.Migration. It starts the jobs that remove the entries of
+// the accounts that are already superseded.
+func (m *Machine) MigrateToFormat4(tx Transaction) (isDone bool, err error) {
+	cursor, _, err := store.Get(tx, migrationCursorKey)
+	if err != nil {
+		return false, err
+	}
+	var superseded []ids.DID
+	accountCount, bounds := 0, store.PrefixBounds([]byte{tableAccount})
+	bounds.LowerBound = newSuccessorKey(newDIDKey(tableAccount, ids.DID(cursor)))
+	err = scanHeads(tx, bounds, func(did ids.DID, head reposync.Head) error {
+		if isHeadSuperseded(head) {
+			superseded = append(superseded, did)
+		}
+		if accountCount++; accountCount < migratedAccountsPerStep {
+			return nil
+		}
+		cursor = []byte(did)
+		return store.ErrStopScan
+	})
+	if isDone = accountCount < migratedAccountsPerStep; isDone {
+		tx.Delete(migrationCursorKey)
+	} else {
+		tx.Set(migrationCursorKey, cursor)
+	}
+	if err != nil || len(superseded) == 0 || m.metadata.Phase == PhaseRetired {
+		return isDone, err
+	}
+	if err := m.beginTransaction(tx); err != nil {
+		return false, err
+	}
+	w := m.addWriter(tx, 0)
+	for _, did := range superseded {
+		if _, err := w.openAccount(did); err != nil {
+			return false, err
+		}
+		w.account.isSuperseded = true
+		w.closeAccount(false)
+	}
+	return isDone, nil
+}

@@ -1,0 +1,141 @@
+package indexer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/view/indexer/remote"
+	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// startProxy forwards requests to targetURL, each after observe has returned.
+func startProxy(t *testing.T, targetURL string, observe func(*http.Request)) *httptest.Server {
+	target, _ := url.Parse(targetURL)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		observe(r)
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	return server
+}
+
+func TestDelayedCopyOfAnUpdateDoesNotUndoALaterOne(t *testing.T) {
+	view := newTestView(t)
+	member := view.startGroup(ids.AllSlots, 1, false).Members[0]
+	view.CreateAccounts(1)
+	view.waitUntilMatching(member.Service)
+	copies := make(chan *http.Request, 1000)
+	proxy := startProxy(t, member.URL, func(r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		delayed, _ := http.NewRequest(r.Method, member.URL+r.URL.Path, bytes.NewReader(body))
+		r.Body, delayed.Header = io.NopCloser(bytes.NewReader(body)), r.Header.Clone()
+		copies <- delayed
+	})
+	update := func(memberURL string, isApplied bool) {
+		partition := member.Service.newConnector().NewPartition(ids.AllSlots, []string{memberURL})
+		_, err := partition.UpdateHost(t.Context(), reposync.HostUpdate{Hostname: "spam.test", Banned: &isApplied})
+		if err := errors.Join(err, partition.UpdateTakedown(t.Context(), repostore.Takedown{DID: view.Accounts[0].DID, IsApplied: isApplied})); err != nil {
+			t.Fatal(err)
+		}
+	}
+	update(proxy.URL, false)
+	update(member.URL, true)
+	for len(copies) > 0 {
+		response, err := http.DefaultClient.Do(<-copies)
+		if err != nil {
+			t.Fatal(err)
+		}
+		response.Body.Close()
+	}
+	takedowns, listErr := member.Service.ListTakedowns(t.Context(), remote.TakedownPage{Limit: 10})
+	policy, err := member.Service.UpdateHost(t.Context(), reposync.HostUpdate{Hostname: "spam.test"})
+	if err := errors.Join(listErr, err); err != nil || len(takedowns) != 1 || !policy.Banned {
+		t.Errorf("takedowns = %v, policy = %+v, error = %v; expected the takedown and the ban", takedowns, policy, err)
+	}
+}
+
+func TestFeedOfAStalledMemberEnds(t *testing.T) {
+	view := newTestView(t)
+	group := view.startGroup(ids.AllSlots, 3, false)
+	_, followers := group.WaitForLeader()
+	stalled, isStalled, release := followers[0].Service, make(chan struct{}), make(chan struct{})
+	defer close(release)
+	ctx, cancel := context.WithTimeout(t.Context(), daemontest.Timeout)
+	defer cancel()
+	stall := sync.OnceFunc(func() {
+		runUntilCleanup(t, func(ctx context.Context) {
+			_ = stalled.group.ApplyLocally(ctx, func(*replication.Transaction) error { close(isStalled); <-release; return nil })
+		})
+		<-isStalled
+		view.CreateAccounts(1)
+	})
+	for hasStalled := false; !hasStalled; {
+		err := stalled.Follow(ctx, viewstate.FeedPosition{}, func(viewstate.ChangeBatch) error { stall(); hasStalled = true; return nil })
+		if !errors.Is(err, viewstate.ErrUnavailable) {
+			t.Fatalf("Follow error = %v, expected ErrUnavailable", err)
+		}
+	}
+}
+
+func TestWatermarkOfALeaderWithoutAMajorityStops(t *testing.T) {
+	view := newTestView(t)
+	leader, followers := view.startGroup(ids.AllSlots, 3, false).WaitForLeader()
+	daemontest.WaitUntil(t, "the leader has a watermark", func() error {
+		if report := leader.Service.getProgress(); report == nil || report.watermark == 0 {
+			return errors.New("it has none")
+		}
+		return nil
+	})
+	if err := errors.Join(followers[0].Stop(), followers[1].Stop()); err != nil {
+		t.Fatal(err)
+	}
+	stopTime := time.Now().UnixMicro()
+	time.Sleep(viewstate.HeartbeatInterval)
+	if report := leader.Service.getProgress(); report != nil && report.watermark > stopTime {
+		t.Errorf("watermark=%d is after %d, when other members could have begun to accept changes", report.watermark, stopTime)
+	}
+}
+
+func TestCommandIsNotOlderThanAnIssuedWatermark(t *testing.T) {
+	var clock commandClock
+	if watermark, commandTime := clock.getWatermark(200), clock.beginCommand(100); commandTime < watermark {
+		t.Errorf("commandTime=%d is below watermark=%d", commandTime, watermark)
+	}
+}
+
+func TestIdentityAgeIncludesTheTimeInBuffers(t *testing.T) {
+	view := newTestView(t)
+	member := view.startGroup(ids.AllSlots, 1, false).Members[0]
+	var stopTime time.Time
+	partition := member.Service.newConnector().NewPartition(ids.AllSlots, []string{member.URL})
+	_ = partition.Follow(t.Context(), viewstate.FeedPosition{}, func(batch viewstate.ChangeBatch) error {
+		if !stopTime.IsZero() {
+			if batch.IdentityAge < 900*time.Millisecond {
+				t.Errorf("IdentityAge = %s, although the indexer stopped %s ago", batch.IdentityAge, time.Since(stopTime))
+			}
+			return errConditionHolds
+		}
+		time.Sleep(3 * viewstate.HeartbeatInterval)
+		err := member.Stop()
+		stopTime = time.Now()
+		time.Sleep(time.Second)
+		return err
+	})
+}

@@ -1,0 +1,58 @@
+package labels
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/platform/activetime"
+	"mumble.social/mumble/internal/sync/stream"
+)
+
+const (
+	// probeSilence is how long a labeler has to answer a probe's cursor, once it has accepted the connection.
+	probeSilence = time.Second
+	// maxCursor is the largest integer of the data model.
+	maxCursor = 1<<53 - 1
+)
+
+var (
+	errFutureCursor = errors.New("the cursor is beyond the end of the stream")
+	errProbeSilent  = errors.New("the labeler did not answer the cursor")
+)
+
+// isAtEnd tells a silent stream that has delivered its history from one that has stalled. A labeler
+// must refuse a cursor beyond its last event. Silence is the only evidence for one that refuses no cursor.
+func (l *labeler) isAtEnd(ctx context.Context) bool {
+	var maxErr error
+	var probes sync.WaitGroup
+	probes.Go(func() { maxErr = l.probeCursor(ctx, maxCursor) })
+	nextErr := l.probeCursor(ctx, l.progress.Load().Cursor+1)
+	probes.Wait()
+	return errors.Is(nextErr, errFutureCursor) || errors.Is(nextErr, errProbeSilent) && errors.Is(maxErr, errProbeSilent)
+}
+
+// probeCursor returns errFutureCursor or errProbeSilent, or any other error if the labeler has sent
+// another frame or is unreachable.
+func (l *labeler) probeCursor(ctx context.Context, cursor int64) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := activetime.NewTimer(func() { cancel(errProbeSilent) })
+	defer timer.Stop()
+	request := stream.Request{URL: l.service.URL, NSID: subscribeMethod, Cursor: &cursor, OnConnect: func(*stream.Window) { timer.Reset(probeSilence) }}
+	return stream.Subscribe(ctx, l.node.Network, request, func(frames [][]byte) error {
+		for _, frame := range frames {
+			reader := dagcbor.NewReader(frame)
+			switch header, body := reader.ReadValue(), reader.ReadValue(); {
+			case body.Get("error").Text() == "FutureCursor":
+				return errFutureCursor
+			case header.Get("t").Text() != "#info":
+				return fmt.Errorf("the stream continues after cursor=%d", cursor)
+			}
+		}
+		return nil
+	})
+}
