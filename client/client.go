@@ -40,6 +40,9 @@ type Options struct {
 	// OnRefresh is called with the new tokens after each refresh, so that they
 	// can be stored. Its error fails the call that caused the refresh.
 	OnRefresh func(Session) error
+	// UpdateUnconfirmedWrites, if set, keeps Session.UnconfirmedWrites in storage that outlives a killed process. It
+	// must replace the stored text with the result of update, atomically and durably, and must not call the Client.
+	UpdateUnconfirmedWrites func(update func(stored string) string) error
 }
 
 // Client acts as one account.
@@ -47,6 +50,8 @@ type Client struct {
 	options Options
 	// refreshSlot is held during a refresh, so that concurrent calls spend a refresh token once.
 	refreshSlot chan struct{}
+	// keysInFlight holds the record keys, as syntax.TID, of the creations in progress.
+	keysInFlight sync.Map
 
 	mutex         sync.Mutex // Protects the fields below.
 	session       Session
@@ -127,11 +132,21 @@ func (c *Client) call(ctx context.Context, request Request, output any) error {
 	if err != nil {
 		return err
 	}
-	return xrpc.DecodeResponse(response, output)
+	if !slices.Contains(recordWriteMethods, request.NSID) {
+		return xrpc.DecodeResponse(response, output)
+	}
+	var body json.RawMessage
+	if err := xrpc.DecodeResponse(response, &body); err != nil {
+		return err
+	}
+	if err := c.requireWrite(ctx, body); err != nil || output == nil {
+		return err
+	}
+	return json.Unmarshal(body, output)
 }
 
 // Send calls the host, and refreshes the session if it has expired. It returns
-// a successful response, whose body the caller closes.
+// a successful response, whose body the caller closes. Unlike with Procedure, later reads do not wait for its write.
 func (c *Client) Send(ctx context.Context, request Request) (*http.Response, error) {
 	session := c.Session()
 	response, err := c.sendTo(ctx, session.Host, session.AccessToken, request)

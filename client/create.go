@@ -23,40 +23,68 @@ const (
 var recordKeyClock = syntax.NewTIDClock(rand.UintN(clockIDCount))
 
 // createRecord writes buildRecord(the time of its key) under a new key, or under the key of an unconfirmed write
-// with the same content.
+// with the same content. The key counts as unconfirmed before it is sent, because the process may be killed.
 func (c *Client) createRecord(ctx context.Context, collection string, content any, buildRecord func(time.Time) any) (WriteResult, error) {
 	encoded, err := json.Marshal([]any{collection, content})
 	if err != nil {
 		return WriteResult{}, fmt.Errorf("encode the %s record: %w", collection, err)
 	}
-	digest, nsid := fmt.Sprintf("%.12x:", sha256.Sum256(encoded)), methodPutRecord
-	key, isRepeated := c.takeUnconfirmedKey(digest)
-	if !isRepeated {
-		key, nsid = recordKeyClock.Next(), methodCreateRecord
+	key, isRepeated, err := c.reserveKey(fmt.Sprintf("%.12x:", sha256.Sum256(encoded)))
+	defer c.keysInFlight.Delete(key)
+	if err != nil {
+		return WriteResult{}, err
+	}
+	nsid := methodCreateRecord
+	if isRepeated {
+		nsid = methodPutRecord
 	}
 	result, err := c.write(ctx, nsid, key.String(), map[string]any{"collection": collection, "rkey": key, "record": buildRecord(key.Time())})
 	if errors.Is(err, ErrOutcomeUnknown) || err != nil && isRepeated {
-		c.addUnconfirmedKey(digest, key)
+		return result, err
 	}
-	return result, err
+	result.WasSavedEarlier = isRepeated && result.Commit.Rev == ""
+	return result, errors.Join(err, c.forgetKey(key.String()))
 }
 
-func (c *Client) takeUnconfirmedKey(digest string) (key syntax.TID, found bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	entries := strings.Fields(c.session.UnconfirmedWrites)
-	for index, entry := range entries {
-		if text, matches := strings.CutPrefix(entry, digest); matches && time.Since(syntax.TID(text).Time()) < unconfirmedLifetime {
-			c.session.UnconfirmedWrites = strings.Join(slices.Delete(entries, index, index+1), " ")
-			return syntax.TID(text), true
+// reserveKey returns the key of an unconfirmed write with digest that no other call is using, or else a new one.
+func (c *Client) reserveKey(digest string) (key syntax.TID, isRepeated bool, err error) {
+	err = c.updateUnconfirmedWrites(func(entries []string) []string {
+		entries = slices.DeleteFunc(entries, func(entry string) bool {
+			_, text, _ := strings.Cut(entry, ":")
+			return time.Since(syntax.TID(text).Time()) >= unconfirmedLifetime
+		})
+		for _, entry := range entries {
+			if text, matches := strings.CutPrefix(entry, digest); matches {
+				if _, isInFlight := c.keysInFlight.LoadOrStore(syntax.TID(text), true); !isInFlight {
+					key, isRepeated = syntax.TID(text), true
+					return entries
+				}
+			}
 		}
-	}
-	return "", false
+		key = recordKeyClock.Next()
+		c.keysInFlight.Store(key, true)
+		return append(entries[max(0, len(entries)+1-maxUnconfirmedCount):], digest+key.String())
+	})
+	return key, isRepeated, err
 }
 
-func (c *Client) addUnconfirmedKey(digest string, key syntax.TID) {
+// forgetKey makes a later write with the same content a new record.
+func (c *Client) forgetKey(recordKey string) error {
+	return c.updateUnconfirmedWrites(func(entries []string) []string {
+		return slices.DeleteFunc(entries, func(entry string) bool { return strings.HasSuffix(entry, ":"+recordKey) })
+	})
+}
+
+func (c *Client) updateUnconfirmedWrites(change func(entries []string) []string) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	entries := append(strings.Fields(c.session.UnconfirmedWrites), digest+key.String())
-	c.session.UnconfirmedWrites = strings.Join(entries[max(0, len(entries)-maxUnconfirmedCount):], " ")
+	update := func(stored string) string {
+		c.session.UnconfirmedWrites = strings.Join(change(strings.Fields(stored)), " ")
+		return c.session.UnconfirmedWrites
+	}
+	if c.options.UpdateUnconfirmedWrites != nil {
+		return c.options.UpdateUnconfirmedWrites(update)
+	}
+	update(c.session.UnconfirmedWrites)
+	return nil
 }

@@ -15,8 +15,11 @@ func (c *Client) Follow(ctx context.Context, actor string) (WriteResult, error) 
 	if err != nil {
 		return WriteResult{}, err
 	}
-	// A duplicate follow counts once, so an unavailable view does not prevent the write.
-	if profile, err := c.GetProfile(ctx, did); err == nil && profile.Viewer.Following != "" {
+	if err := c.requireHostHead(ctx); err != nil {
+		return WriteResult{}, err
+	}
+	// A duplicate follow counts once, so an unavailable or lagging view does not prevent the write.
+	if profile, err := c.GetProfile(context.WithValue(ctx, waitsForWritesKey{}, true), did); err == nil && profile.Viewer.Following != "" {
 		return WriteResult{Ref: Ref{URI: profile.Viewer.Following}}, nil
 	}
 	return c.createDatedRecord(ctx, "app.bsky.graph.follow", map[string]any{"subject": did})

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/url"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
@@ -20,11 +19,14 @@ var ErrOutcomeUnknown = errors.New("the host did not confirm the write, which ma
 const (
 	methodCreateRecord = "com.atproto.repo.createRecord"
 	methodPutRecord    = "com.atproto.repo.putRecord"
+	methodDeleteRecord = "com.atproto.repo.deleteRecord"
 
 	// The delays double, and add up to about 3 s, in which a replicated host elects a leader.
 	firstRetryDelay = 100 * time.Millisecond
 	maxRetryCount   = 5
 )
+
+var recordWriteMethods = []string{methodCreateRecord, methodPutRecord, methodDeleteRecord, "com.atproto.repo.applyWrites"}
 
 // write repeats a call whose outcome is unknown. input names its record key, so the write happens once. A Mumble host
 // recognizes a repetition by requestID even after the record has changed again.
@@ -61,15 +63,20 @@ func (c *Client) sendWrite(ctx context.Context, nsid, requestID string, input ma
 	}
 	header := http.Header{hostapi.RequestIDHeader: {requestID}}
 	err = c.call(ctx, Request{NSID: nsid, Header: header, IsProcedure: true, ContentType: "application/json", encodedJSON: body}, &result)
-	head := result.Commit
-	if err == nil && head.Rev == "" {
-		// The write was in effect already, and later reads must include whichever commit did that.
-		err = c.Query(ctx, "com.atproto.sync.getLatestCommit", url.Values{"did": {c.Session().DID}}, &head)
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.session.Rev = max(c.session.Rev, head.Rev) // Revisions sort as text.
 	return result, err
+}
+
+// requireWrite makes later reads include the write that a host answered with response.
+func (c *Client) requireWrite(ctx context.Context, response json.RawMessage) error {
+	var result WriteResult
+	if err := json.Unmarshal(response, &result); err != nil {
+		return err
+	}
+	if result.Commit.Rev == "" { // The write was in effect already, through an unknown commit.
+		return c.requireHostHead(ctx)
+	}
+	c.requireRevision(result.Commit.Rev)
+	return nil
 }
 
 func classifyFailure(err error) (isTransient, mayHaveArrived bool) {

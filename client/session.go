@@ -21,7 +21,7 @@ type Session struct {
 	RefreshToken string `json:"refreshJwt"`
 	// Rev is the revision of the last write, which later reads must reflect.
 	Rev string `json:"rev,omitempty"`
-	// UnconfirmedWrites holds, in an opaque form, the record keys of the writes that failed with ErrOutcomeUnknown.
+	// UnconfirmedWrites holds, in an opaque form, the record keys of the writes that are in progress or failed with ErrOutcomeUnknown.
 	UnconfirmedWrites string `json:"unconfirmedWrites,omitempty"`
 }
 

@@ -58,3 +58,25 @@ func TestOmittedCountsAreNotZero(t *testing.T) {
 		t.Errorf("feed = %+v, error %v, expected that only the second post lacks counts", feed, err)
 	}
 }
+
+func TestReadsWaitForAWriteThroughProcedure(t *testing.T) {
+	alice := signUp(t, hosttest.Start(t, identitytest.Start(t).URL), client.Options{})
+	write := map[string]any{"$type": "com.atproto.repo.applyWrites#create", "collection": "test.example.note", "value": map[string]any{"$type": "test.example.note"}}
+	var output client.WriteResult
+	err := alice.Procedure(t.Context(), "com.atproto.repo.applyWrites", map[string]any{"repo": alice.Session().DID, "writes": []any{write}}, &output)
+	if rev := alice.Session().Rev; err != nil || rev == "" || rev != output.Commit.Rev {
+		t.Errorf("the session has revision %q, error %v, expected %q", rev, err, output.Commit.Rev)
+	}
+}
+
+func TestFollowDoesNotTrustAStaleView(t *testing.T) {
+	view := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, `{"viewer":{"following":"at://did:plc:aaaaaaaaaaaaaaaaaaaaaaaa/app.bsky.graph.follow/deleted"}}`)
+	}))
+	defer view.Close()
+	alice := signUp(t, hosttest.Start(t, identitytest.Start(t).URL), client.Options{ViewURL: view.URL, AllowStaleReads: true})
+	if _, err := alice.Follow(t.Context(), "did:plc:bbbbbbbbbbbbbbbbbbbbbbbb"); err != nil {
+		t.Fatal(err)
+	}
+	expectRecordCount(t, alice, "app.bsky.graph.follow", 1)
+}

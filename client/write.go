@@ -27,6 +27,8 @@ type Commit struct {
 type WriteResult struct {
 	Ref           // Zero for a deletion.
 	Commit Commit `json:"commit,omitzero"` // Zero if the write changed nothing, as a repeated one does.
+	// WasSavedEarlier is set if the record is that of an earlier call with the same content, whose outcome was unknown.
+	WasSavedEarlier bool `json:"savedEarlier,omitempty"`
 }
 
 // CreateRecord adds a record, which must encode to a JSON object with a $type, under a new key.
@@ -45,7 +47,10 @@ func (c *Client) DeleteRecord(ctx context.Context, uri string) (WriteResult, err
 	if did := c.Session().DID; err != nil || parsed.RecordKey() == "" || parsed.Authority().String() != did {
 		return WriteResult{}, fmt.Errorf("%.300q is not a URI of the form at://%s/COLLECTION/KEY", uri, did)
 	}
-	return c.write(ctx, "com.atproto.repo.deleteRecord", rand.Text(), map[string]any{"collection": parsed.Collection(), "rkey": parsed.RecordKey()})
+	if err := c.forgetKey(parsed.RecordKey().String()); err != nil {
+		return WriteResult{}, err
+	}
+	return c.write(ctx, methodDeleteRecord, rand.Text(), map[string]any{"collection": parsed.Collection(), "rkey": parsed.RecordKey()})
 }
 
 // UploadBlob stores media, and returns the blob object to embed in a record.

@@ -85,7 +85,7 @@ func (n *network) migrateUnderLoad(user *client.Client, hostURL string, rotation
 	t := n.t
 	config := migration.Config{
 		DID: ids.DID(user.Session().DID), Directory: plc.Client{HTTP: http.DefaultClient, BaseURL: n.directory.URL}, HTTP: http.DefaultClient,
-		Source: user, BackupDirectory: t.TempDir(), RotationKey: rotationKey, Account: client.SignUpInput{Password: password, Email: "mover@mumble.test"},
+		Source: user, BackupDirectory: t.TempDir(), OtherCopyDirectory: t.TempDir(), RotationKey: rotationKey, Account: client.SignUpInput{Password: password, Email: "mover@mumble.test"},
 	}
 	_, expected := fetchRecords(t, user)
 	var isMoved atomic.Bool
@@ -102,6 +102,10 @@ func (n *network) migrateUnderLoad(user *client.Client, hostURL string, rotation
 	state, err := migration.Run(t.Context(), config, migration.NewState(hostURL))
 	if errors.Is(err, migration.ErrTokenRequired) {
 		config.PLCToken = readToken()
+		state, err = migration.Run(t.Context(), config, state)
+	}
+	if errors.Is(err, migration.ErrLateWrites) {
+		config.LateWrites = migration.LateWritesKeep
 		state, err = migration.Run(t.Context(), config, state)
 	}
 	isMoved.Store(true)

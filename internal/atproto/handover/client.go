@@ -25,7 +25,7 @@ const (
 	ActionChooseMove     Action = "choose move"      // Durably replace Client.Move by one that follows the observed head.
 	ActionFence          Action = "fence"            // Sign Client.Move, and Hosting.Fence on the old host.
 	ActionPublish        Action = "publish"          // Submit Client.Move to the directory.
-	ActionCopyLateWrites Action = "copy late writes" // Deactivate the old host's copy, and repeat ActionCopy.
+	ActionCopyLateWrites Action = "copy late writes" // Deactivate the old host's copy, and repeat ActionCopy if the owner agrees.
 	ActionActivate       Action = "activate"         // Hosting.Activate on the new host.
 	ActionRetire         Action = "retire"           // Hosting.Retire on the old host.
 	ActionCancelMove     Action = "cancel move"      // Publish the operation of Client.Move that keeps the host.

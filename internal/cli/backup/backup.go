@@ -12,7 +12,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -72,11 +71,7 @@ func (b Backup) Update(ctx context.Context, host *client.Client) (summary Summar
 			return summary, err
 		}
 		summary.Repository = repository
-		var preferences json.RawMessage
-		if err := host.Query(ctx, "app.bsky.actor.getPreferences", nil, xrpc.RequireFields(&preferences, "preferences")); err != nil {
-			return summary, err
-		}
-		if err := renameio.WriteFile(filepath.Join(b.Directory, preferencesFileName), preferences, 0o600); err != nil {
+		if err := b.UpdatePreferences(ctx, host); err != nil {
 			return summary, err
 		}
 		summary.BlobCount, summary.MissingBlobs, err = b.transferBlobs("Downloading", repository.listBlobs(), func(blob cid.CID) error {
@@ -128,21 +123,6 @@ func (b Backup) updateRepository(ctx context.Context, host *client.Client) (Repo
 	return DownloadRepository(ctx, host, b.locateRepository(), b.Keys, b.ReportProgress)
 }
 
-// ImportRepository uploads the repository to an inactive account.
-func (b Backup) ImportRepository(ctx context.Context, host *client.Client) error {
-	b.ReportProgress("Uploading the repository")
-	return uploadFile(ctx, host, "com.atproto.repo.importRepo", "application/vnd.ipld.car", b.locateRepository())
-}
-
-// RestorePreferences uploads the preferences, if the backup has them.
-func (b Backup) RestorePreferences(ctx context.Context, host *client.Client) error {
-	err := uploadFile(ctx, host, "app.bsky.actor.putPreferences", "application/json", filepath.Join(b.Directory, preferencesFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
-}
-
 // RestoreBlobs uploads the blobs that the host's records refer to and the host lacks. It returns those that the
 // backup lacks too, or that are skipped.
 func (b Backup) RestoreBlobs(ctx context.Context, host *client.Client, skippedBlobs ...cid.CID) (missingBlobs []cid.CID, err error) {
@@ -186,9 +166,16 @@ func uploadFile(ctx context.Context, host *client.Client, nsid, contentType, pat
 	if err != nil {
 		return err
 	}
-	response, err := host.Send(ctx, client.Request{NSID: nsid, IsProcedure: true, ContentType: contentType, Body: io.NewSectionReader(file, 0, info.Size())})
-	if err != nil {
+	if err := uploadBody(ctx, host, nsid, contentType, io.NewSectionReader(file, 0, info.Size())); err != nil {
 		return fmt.Errorf("upload %s: %w", path, err)
+	}
+	return nil
+}
+
+func uploadBody(ctx context.Context, host *client.Client, nsid, contentType string, body *io.SectionReader) error {
+	response, err := host.Send(ctx, client.Request{NSID: nsid, IsProcedure: true, ContentType: contentType, Body: body})
+	if err != nil {
+		return err
 	}
 	return response.Body.Close()
 }

@@ -51,12 +51,12 @@ func FetchLatestCommit(ctx context.Context, host *client.Client) (latest hostapi
 // be complete and signed by one of keys.
 func DownloadRepository(ctx context.Context, host *client.Client, path string, keys []signing.PublicKey, reportProgress func(string)) (repository Repository, err error) {
 	session := host.Session()
-	response, err := host.Send(ctx, client.Request{NSID: "com.atproto.sync.getRepo", Params: url.Values{"did": {session.DID}}})
+	export, err := openExport(ctx, host)
 	if err != nil {
 		return repository, err
 	}
-	defer response.Body.Close()
-	body := io.TeeReader(http.MaxBytesReader(nil, response.Body, maxRepositoryBytes), &progressWriter{report: reportProgress})
+	defer export.Close()
+	body := io.TeeReader(export, &progressWriter{report: reportProgress})
 	err = downloadFile(path, body, func(archive io.Reader) (err error) {
 		if repository, err = verifyRepository(archive, keys); err == nil && string(repository.DID) != session.DID {
 			err = fmt.Errorf("it belongs to %s", repository.DID)
@@ -67,6 +67,14 @@ func DownloadRepository(ctx context.Context, host *client.Client, path string, k
 		return repository, fmt.Errorf("download the repository of %s from %s: %w", session.DID, session.Host, err)
 	}
 	return repository, nil
+}
+
+func openExport(ctx context.Context, host *client.Client) (io.ReadCloser, error) {
+	response, err := host.Send(ctx, client.Request{NSID: "com.atproto.sync.getRepo", Params: url.Values{"did": {host.Session().DID}}})
+	if err != nil {
+		return nil, err
+	}
+	return http.MaxBytesReader(nil, response.Body, maxRepositoryBytes), nil
 }
 
 // ReadHead returns the commit of the backup in directory, unverified.

@@ -5,6 +5,9 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 )
@@ -66,4 +69,47 @@ func TestRotationKeyChangeKeepsAConcurrentChangeOfTheHost(t *testing.T) {
 		t.Fatalf("identity = %+v, expected the signing key %s and the rotation key %s", identity, rotated.SigningKey, output["rotationKey"])
 	}
 	u.expect(0, "at://", "post", "second")
+}
+
+func TestCommandsDoNotActOnTheCopyOfAFormerHost(t *testing.T) {
+	u := startMovingUser(t)
+	otherDevice := u.signInOnNewDevice()
+	u.expect(0, "is now", "account", "migrate", "--to", u.hosts[1].URL)
+	for _, args := range [][]string{{"change-password", "--new-password", "another password"}, {"delete", u.did}, {"apps", "list"}} {
+		otherDevice.expect(exitFailure, "has moved from", append([]string{"account"}, args...)...)
+	}
+}
+
+func TestPublishedMoveEndsWithoutASessionOnTheOldHost(t *testing.T) {
+	u := startMovingUser(t)
+	u.interruptMigration("Activating the account", "--to", u.hosts[1].URL)
+	u.expect(0, "Signed out", "account", "logout")
+	u.expect(0, "is now", "account", "migrate")
+	u.expect(0, "at://", "post", "second")
+	u.expectPosts(1, "first", "second")
+}
+
+func TestKeyOfAPostOutlivesAKillALoginAndAMove(t *testing.T) {
+	u := startMovingUser(t)
+	hostURL, _ := url.Parse(u.hosts[0].URL)
+	forwarder, killedDirectory := httputil.NewSingleHostReverseProxy(hostURL), filepath.Join(t.TempDir(), "mumble")
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "createRecord") { // What a kill during the request leaves.
+			if err := os.CopyFS(killedDirectory, os.DirFS(u.configDirectory)); err != nil {
+				t.Error(err)
+			}
+		}
+		forwarder.ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	u.expect(0, "Signed in", "account", "login", u.did, "--host", proxy.URL)
+	u.expect(0, "at://", "post", "second")
+
+	restarted := userShell{t, killedDirectory}
+	restarted.expect(0, "Signed in", "account", "login", u.did)
+	restarted.expect(0, "is now", "account", "migrate", "--to", u.hosts[1].URL)
+	restarted.expect(0, "nothing was added", "post", "second")
+	u.expectPosts(1, "first", "second")
+	restarted.expect(0, "at://", "post", "second")
+	u.expectPosts(1, "first", "second", "second")
 }

@@ -27,7 +27,7 @@ func newAppsCommand() *cli.Command {
 
 func withSession(action func(context.Context, *cli.Command, *client.Client) error) userAction {
 	return withRequestTimeout(func(ctx context.Context, command *cli.Command, manager *useraccount.Manager) error {
-		return manager.Use(func(session *client.Client) error { return action(ctx, command, session) })
+		return manager.UseCurrentHost(ctx, func(session *client.Client) error { return action(ctx, command, session) })
 	})
 }
 

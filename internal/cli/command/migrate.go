@@ -2,12 +2,14 @@ package command
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/urfave/cli/v3"
 
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/cli/credentials"
+	"mumble.social/mumble/internal/cli/migration"
 	"mumble.social/mumble/internal/cli/useraccount"
 )
 
@@ -24,6 +26,7 @@ func newMigrateCommand() *cli.Command {
 			&cli.StringSliceFlag{Name: "keep-rotation-key", Usage: "another `DID-KEY` of yours that stays a rotation key"},
 			&cli.BoolFlag{Name: "abort", Usage: "abandon an unfinished move, and stay on the old host"},
 			&cli.BoolFlag{Name: "skip-oversized-blobs", Usage: "move without the blobs that exceed the new host's limit"},
+			&cli.StringFlag{Name: "late-writes", Usage: "`keep` or discard the writes that a standard host has signed since the last copy"},
 			newPLCTokenFlag(),
 		}, newSignUpFlags()...),
 	}, 0, migrateAccount)
@@ -44,10 +47,14 @@ func migrateAccount(ctx context.Context, command *cli.Command, manager *useracco
 	}
 	request := useraccount.MigrationRequest{
 		DestinationURL: getURL(command, "to"), InviteCode: command.String("invite-code"), PLCToken: command.String("plc-token"),
+		LateWrites: migration.LateWritePolicy(command.String("late-writes")),
 		MigrationOptions: credentials.MigrationOptions{
 			BackupDirectory: command.String("from-backup"), Handle: command.String("handle"), Email: command.String("email"),
 			KeptRotationKeys: command.StringSlice("keep-rotation-key"), SkipOversizedBlobs: command.Bool("skip-oversized-blobs"),
 		},
+	}
+	if policy := request.LateWrites; policy != "" && policy != migration.LateWritesKeep && policy != migration.LateWritesDiscard {
+		return newUsageError("--late-writes is %.100q, expected keep or discard", policy)
 	}
 	for _, text := range request.KeptRotationKeys {
 		if _, err := signing.ParseDIDKey(text); err != nil {
@@ -71,5 +78,11 @@ func migrateAccount(ctx context.Context, command *cli.Command, manager *useracco
 	for _, warning := range result.Warnings {
 		text += "\nWarning: " + warning
 	}
-	return printResult(command, result, "%s", text)
+	if result.UnmovedCopy != "" {
+		text += "\nWarning: the old host signed writes after the last copy. They were not moved, and are saved in " + result.UnmovedCopy + "."
+	}
+	if err := printResult(command, result, "%s", text); err != nil || result.UnmovedCopy == "" || request.LateWrites == migration.LateWritesDiscard {
+		return err
+	}
+	return errors.New("the account has moved, but without its last writes")
 }

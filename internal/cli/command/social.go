@@ -2,6 +2,7 @@ package command
 
 import (
 	"context"
+	"fmt"
 	"strings"
 
 	"github.com/urfave/cli/v3"
@@ -67,6 +68,9 @@ func publishPost(ctx context.Context, command *cli.Command, session *client.Clie
 	}
 	if err != nil {
 		return err
+	}
+	if result.WasSavedEarlier {
+		fmt.Fprintln(command.Root().ErrWriter, "An earlier, unconfirmed command had published this already, so nothing was added. Repeat this one to post the text again.")
 	}
 	return printResult(command, result, "%s", result.URI)
 }

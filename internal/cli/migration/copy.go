@@ -27,20 +27,12 @@ func (m *migration) copyData(ctx context.Context) error {
 	return m.uploadData(ctx, skippedBlobs)
 }
 
-// copyLateWrites collects the writes that a host without a fence has acknowledged since the last copy.
-func (m *migration) copyLateWrites(ctx context.Context) error {
-	if m.Source == nil {
-		return nil
-	}
-	if err := retireAccount(ctx, m.Source); err != nil {
-		return err
-	}
-	return m.copyData(ctx)
-}
-
 // downloadData updates the backup, and returns the blobs in it that are to be left out.
 func (m *migration) downloadData(ctx context.Context) (skippedBlobs []cid.CID, err error) {
 	if m.Source != nil {
+		if err := m.checkSourceIsComplete(ctx); err != nil {
+			return nil, err
+		}
 		if _, err := m.openBackup().Update(ctx, m.Source); err != nil {
 			return nil, err
 		}
@@ -71,16 +63,29 @@ func (m *migration) uploadData(ctx context.Context, skippedBlobs []cid.CID) erro
 	if err != nil {
 		return err
 	}
+	isMumble, err := isMumbleHost(ctx, m.HTTP, m.state.Destination)
+	if err != nil {
+		return err
+	}
 	// If the old host is lost midway, the user's backup may be older than what was already copied.
 	if head.CID != m.state.ImportedCommit && head.Commit.Rev >= m.state.ImportedRev {
-		if err := data.ImportRepository(ctx, m.destination); err != nil {
+		if isMumble {
+			err = data.ImportRepository(ctx, m.destination)
+		} else {
+			err = data.ImportAndVerifyRepository(ctx, m.destination, m.deriveInterimKey())
+		}
+		if err != nil {
 			return err
 		}
 		m.state.ImportedCommit, m.state.ImportedRev = head.CID, head.Commit.Rev
 	}
 	if !m.state.HasLaterPreferences {
-		if err := data.RestorePreferences(ctx, m.destination); err != nil {
+		omittedTypes, err := data.RestorePreferences(ctx, m.destination, !isMumble)
+		if err != nil {
 			return err
+		}
+		if len(omittedTypes) > 0 {
+			m.addWarning("the new host accepts only preferences of app.bsky, so those of the types %.300q were not moved", omittedTypes)
 		}
 	}
 	missingBlobs, err := data.RestoreBlobs(ctx, m.destination, skippedBlobs...)

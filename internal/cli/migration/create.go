@@ -80,13 +80,13 @@ func (m *migration) checkPreconditions(ctx context.Context, history plc.History)
 			return cmp.Or(err, ErrAlreadyThere)
 		}
 	}
-	if m.Source != nil {
-		if sourceURL := m.Source.Session().Host; !isHost(head, sourceURL) {
-			return fmt.Errorf("the session is with %s, but the directory names the host %q", sourceURL, head.Host())
-		}
-		return m.checkSourceIsComplete(ctx)
+	if m.Source == nil {
+		return m.checkRecovery()
 	}
-	return m.checkRecovery()
+	if sourceURL := m.Source.Session().Host; !isHost(head, sourceURL) {
+		return fmt.Errorf("the session is with %s, but the directory names the host %q", sourceURL, head.Host())
+	}
+	return nil
 }
 
 func hasAccount(ctx context.Context, httpClient *http.Client, hostURL string, did ids.DID) (bool, error) {
@@ -97,28 +97,6 @@ func hasAccount(ctx context.Context, httpClient *http.Client, hostURL string, di
 	return err == nil && status.Status != hostapi.StatusDeleted, err
 }
 
-func (m *migration) checkSourceIsComplete(ctx context.Context) error {
-	status, err := m.fetchSourceStatus(ctx)
-	if status.LacksCommits {
-		return errors.New("the old host lost the account's last commits in a restore; use a backup that has them, or give them up with activateAccount there")
-	}
-	return err
-}
-
-type accountStatus struct {
-	Activated, LacksCommits bool
-	RepoRev                 ids.TID
-	IndexedRecords          int64
-}
-
-func (m *migration) fetchSourceStatus(ctx context.Context) (status accountStatus, err error) {
-	err = m.Source.Query(ctx, checkAccountStatusNSID, nil, xrpc.RequireFields(&status, "activated"))
-	if client.HasErrorName(err, "InvalidToken", "AccountTakedown") { // A standard host refuses this method after a takedown.
-		return accountStatus{Activated: true}, nil
-	}
-	return status, err
-}
-
 func (m *migration) checkRecovery() error {
 	if didKey := m.getOwnerKey(); findRecoveryBase(m.observation, didKey) == nil {
 		return fmt.Errorf("%s is not a rotation key of %s and cannot undo its removal, so only the old host can move it", didKey, m.DID)
@@ -126,6 +104,9 @@ func (m *migration) checkRecovery() error {
 	repository, err := m.openBackup().Inspect()
 	if err == nil && repository.DID != m.DID {
 		err = fmt.Errorf("it belongs to %s, not to %s", repository.DID, m.DID)
+	}
+	if err == nil {
+		_, err = m.openBackup().ReadPreferences()
 	}
 	if err != nil {
 		return fmt.Errorf("backup in %s: %w", m.BackupDirectory, err)

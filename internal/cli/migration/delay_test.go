@@ -78,6 +78,11 @@ func TestWritesAfterReactivationOnAStandardHostFollowTheAccount(t *testing.T) {
 	requireNoError(t, u.writeRecordWithBlob(t.Context()))
 	deliver()
 	state, err := migration.Run(t.Context(), u.config, state)
+	if !errors.Is(err, migration.ErrLateWrites) {
+		t.Fatalf("Run error = %v, expected %v", err, migration.ErrLateWrites)
+	}
+	u.config.LateWrites = migration.LateWritesKeep
+	state, err = migration.Run(t.Context(), u.config, state)
 	requireNoError(t, err)
 	u.checkMoved(state)
 }

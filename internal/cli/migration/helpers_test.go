@@ -77,7 +77,7 @@ func (n *network) createUser(t testing.TB, name string, hasRotationKey bool) *us
 	requireNoError(t, err)
 	u := &user{t: t, session: session, textByURI: make(map[string]string), config: migration.Config{
 		DID: ids.DID(session.Session().DID), Directory: plc.Client{HTTP: n.http, BaseURL: n.directory.URL}, HTTP: n.http,
-		Source: session, BackupDirectory: t.TempDir(), RotationKey: rotationKey, Account: client.SignUpInput{Password: password},
+		Source: session, BackupDirectory: t.TempDir(), OtherCopyDirectory: t.TempDir(), RotationKey: rotationKey, Account: client.SignUpInput{Password: password},
 		ReadSourcePassword: func() (string, error) { return password, nil },
 	}}
 	requireNoError(t, session.Procedure(t.Context(), "app.bsky.actor.putPreferences", json.RawMessage(preferences), nil))

@@ -21,7 +21,6 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
-	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/cli/backup"
 )
 
@@ -52,6 +51,8 @@ type State struct {
 	MissingBlobs        []cid.CID `json:"missingBlobs,omitempty"`        // Referenced by records, but not obtainable.
 	RemovedRotationKeys []string  `json:"removedRotationKeys,omitempty"` // The old host's, and any other that was not kept.
 	Warnings            []string  `json:"warnings,omitempty"`
+	// UnmovedRev, if set, is the revision of the old host's later writes, which are only in Config.OtherCopyDirectory.
+	UnmovedRev ids.TID `json:"unmovedRev,omitzero"`
 }
 
 // NewState returns the state of a migration to a normalized URL that has not begun.
@@ -70,8 +71,11 @@ type Config struct {
 	Source *client.Client
 	// BackupDirectory holds a backup or, with a Source, receives one.
 	BackupDirectory string
-	// RetainedCopyDirectory receives the new host's copy from an earlier stay, if that is newer than the backup.
-	RetainedCopyDirectory string
+	// OtherCopyDirectory receives a copy that is newer than the one being moved: that of the new host from an
+	// earlier stay, or that of a standard old host after the move.
+	OtherCopyDirectory string
+	// LateWrites is the owner's choice after ErrLateWrites.
+	LateWrites LateWritePolicy
 	// RotationKey is the user's own, and ranks first afterwards. If the identity
 	// does not list it yet, the old host must sign the move.
 	RotationKey signing.PrivateKey
@@ -235,8 +239,8 @@ func (m *migration) activateAccount(ctx context.Context) error {
 
 // completeAndActivate first uploads what the new host lacks, which it may have lost in a restore.
 func (m *migration) completeAndActivate(ctx context.Context) error {
-	var status struct{ Activated bool }
-	if err := m.destination.Query(ctx, checkAccountStatusNSID, nil, xrpc.RequireFields(&status, "activated")); err != nil {
+	status, err := fetchStatus(ctx, m.destination)
+	if err != nil {
 		return err
 	}
 	if !status.Activated {
@@ -289,6 +293,8 @@ func (m *migration) retireSource(ctx context.Context) error {
 	defer cancel()
 	if err := retireAccount(retireCtx, m.Source); err != nil && ctx.Err() == nil {
 		m.addWarning("the old host did not deactivate its copy of the account: %v", err)
+	} else if err := m.checkForLateWrites(ctx); err != nil && ctx.Err() == nil {
+		m.addWarning("the old host may have acknowledged a write that was not moved: %v", err)
 	}
 	return ctx.Err()
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/cli/backup"
 )
 
@@ -22,23 +21,31 @@ func (m *migration) checkRetainedCopy(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var status accountStatus
-	if err := m.destination.Query(ctx, checkAccountStatusNSID, nil, xrpc.RequireFields(&status, "activated")); err != nil {
+	status, err := fetchStatus(ctx, m.destination)
+	if err != nil || status.IndexedRecords == 0 { // A new account has an empty commit, or none.
 		return err
 	}
-	if status.RepoRev == head.Commit.Rev {
+	latest, err := backup.FetchLatestCommit(ctx, m.destination)
+	if err != nil {
+		return err
+	}
+	if latest.CID == head.CID {
 		var stored struct{ Preferences []json.RawMessage }
 		err := m.destination.Query(ctx, "app.bsky.actor.getPreferences", nil, &stored)
 		m.state.HasLaterPreferences = len(stored.Preferences) > 0
 		return err
 	}
-	if status.RepoRev < head.Commit.Rev || status.IndexedRecords == 0 { // A new account has an empty commit.
+	if latest.Rev <= head.Commit.Rev {
 		return nil
 	}
 	retained := m.openBackup()
-	retained.Directory = m.RetainedCopyDirectory
-	if _, err := retained.Update(ctx, m.destination); err != nil {
-		return fmt.Errorf("the new host has the newer revision %s, which could not be saved: %w", status.RepoRev, err)
+	retained.Directory = m.OtherCopyDirectory
+	summary, err := retained.Update(ctx, m.destination)
+	if err != nil {
+		return fmt.Errorf("the new host has the newer revision %s, which could not be saved: %w", latest.Rev, err)
 	}
-	return fmt.Errorf("%w: revision %s against %s", ErrNewerCopy, status.RepoRev, head.Commit.Rev)
+	if summary.Rev <= head.Commit.Rev { // The reference PDS reports the time of an import as its revision.
+		return nil
+	}
+	return fmt.Errorf("%w: revision %s against %s", ErrNewerCopy, summary.Rev, head.Commit.Rev)
 }

@@ -66,14 +66,6 @@ func (m *migration) chooseMove(ctx context.Context) error {
 	return m.SaveState(m.state)
 }
 
-func (m *migration) recordSourceStatus(ctx context.Context) error {
-	status, err := m.fetchSourceStatus(ctx)
-	if err == nil {
-		m.state.IsDeactivated = !status.Activated
-	}
-	return err
-}
-
 // signMove returns the operation of the chosen move, and its predecessor.
 func (m *migration) signMove() (operation, base *plc.Operation, err error) {
 	if base = m.observation.History.FindOperation(m.state.Move.Prev); base == nil {
@@ -118,6 +110,9 @@ func (m *migration) fenceSource(ctx context.Context) error {
 func (m *migration) publishMove(ctx context.Context) error {
 	operation, base, err := m.signMove()
 	if err != nil {
+		return err
+	}
+	if err := m.copyUntilUnchanged(ctx); err != nil {
 		return err
 	}
 	m.ReportProgress("Publishing the move in the directory")

@@ -13,7 +13,7 @@ import (
 
 // ChangePassword replaces the password, and ends the account's other sessions.
 func (m *Manager) ChangePassword(ctx context.Context, readNewPassword func() (string, error)) error {
-	return m.Use(func(session *client.Client) error {
+	return m.UseCurrentHost(ctx, func(session *client.Client) error {
 		password, err := m.ReadPassword("Current password: ")
 		if err != nil {
 			return err
@@ -35,7 +35,12 @@ func (m *Manager) Delete(ctx context.Context, hostURL, emailCode string) (string
 	if err != nil || account == nil {
 		return "", cmp.Or(err, newUnknownNameError(m.AccountName))
 	}
-	hostURL = cmp.Or(hostURL, account.Host)
+	if hostURL == "" {
+		if err := m.checkHostIsCurrent(ctx, account); err != nil {
+			return "", fmt.Errorf("%w, or name the former host with --host", err)
+		}
+		hostURL = account.Host
+	}
 	password, err := m.ReadPassword("Password at " + hostURL + ", to delete " + account.DID + " there permanently: ")
 	if err != nil {
 		return "", err

@@ -27,6 +27,7 @@ type MigrationRequest struct {
 	// BackupDirectory, if set, also selects the account.
 	credentials.MigrationOptions
 	InviteCode, PLCToken string
+	LateWrites           migration.LateWritePolicy
 }
 
 // mergeOptions returns saved with the options that the request sets.
@@ -47,6 +48,8 @@ type MigrationResult struct {
 	MissingBlobs        []cid.CID `json:"missingBlobs,omitempty"`
 	RemovedRotationKeys []string  `json:"removedRotationKeys,omitempty"`
 	Warnings            []string  `json:"warnings,omitempty"`
+	// UnmovedCopy is the directory of a backup with writes that the old host signed too late to be moved.
+	UnmovedCopy string `json:"unmovedCopy,omitempty"`
 }
 
 // Migrate starts or resumes the move of an account. An account that is already
@@ -89,7 +92,7 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 	}
 	var source *client.Client
 	if request.BackupDirectory == "" {
-		if source, err = m.resumeSession(account); err != nil {
+		if source, err = m.resumeSession(account); err != nil && !m.isPublished(ctx, account) {
 			return MigrationResult{}, err
 		}
 	}
@@ -101,7 +104,7 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 			return result, m.checkNothingToRecover(ctx, account)
 		}
 	}
-	if source == nil {
+	if request.BackupDirectory != "" {
 		if request.BackupDirectory, err = m.selectNewerBackup(account, request.BackupDirectory); err != nil {
 			return MigrationResult{}, err
 		}
@@ -113,10 +116,15 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 	if state, err = migration.Run(ctx, config, state); err != nil {
 		return MigrationResult{}, addMigrationAdvice(err, state, config)
 	}
-	if source == nil {
+	if request.BackupDirectory != "" {
 		state.Warnings = append(state.Warnings, fmt.Sprintf("the account was recovered at revision %s; any later write on the old host is lost", state.ImportedRev))
+	} else if source == nil {
+		state.Warnings = append(state.Warnings, "you are signed out of the old host, so its copy was neither compared nor deactivated")
 	}
 	result := MigrationResult{FormerHost: account.Host, MissingBlobs: state.MissingBlobs, RemovedRotationKeys: state.RemovedRotationKeys, Warnings: state.Warnings}
+	if state.UnmovedRev != 0 {
+		result.UnmovedCopy = config.OtherCopyDirectory
+	}
 	err = m.Store.Update(func(file *credentials.File) {
 		moved := file.EnsureAccount(account.DID)
 		state.Destination.UnconfirmedWrites = moved.UnconfirmedWrites
@@ -128,6 +136,12 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 		return result, err
 	}
 	return result, os.RemoveAll(m.locateMigrationData(account))
+}
+
+// isPublished reports whether an unfinished migration has changed the directory, and so can end without the old host.
+func (m *Manager) isPublished(ctx context.Context, account *credentials.Account) bool {
+	hostURL, _, err := m.locateAccount(ctx, account, account.DID)
+	return err == nil && account.Migration != nil && account.Migration.Move.Prev.Defined() && hostURL == account.Migration.Destination.Host
 }
 
 func (m *Manager) findMigratingAccount(backupDirectory string) (*credentials.Account, error) {
@@ -205,9 +219,9 @@ func (m *Manager) configureMigration(
 ) (config migration.Config, err error) {
 	config = migration.Config{
 		DID: ids.DID(account.DID), Directory: m.getDirectory(account), HTTP: m.Network.HTTP(), Source: source,
-		BackupDirectory:       cmp.Or(request.BackupDirectory, m.locateMigrationData(account)),
-		RetainedCopyDirectory: m.locateMigrationData(account) + "-retained",
-		PLCToken:              request.PLCToken, SkipOversizedBlobs: request.SkipOversizedBlobs, ReportProgress: m.ReportProgress,
+		BackupDirectory:    cmp.Or(request.BackupDirectory, m.locateMigrationData(account)),
+		OtherCopyDirectory: m.locateOtherCopy(account), LateWrites: request.LateWrites,
+		PLCToken: request.PLCToken, SkipOversizedBlobs: request.SkipOversizedBlobs, ReportProgress: m.ReportProgress,
 		Account: client.SignUpInput{Handle: request.Handle, Email: request.Email, InviteCode: request.InviteCode},
 		SaveState: func(state migration.State) error {
 			return m.Store.Update(func(file *credentials.File) {
@@ -265,31 +279,7 @@ func (m *Manager) locateMigrationData(account *credentials.Account) string {
 	return filepath.Join(m.Store.Directory, "migrations", url.QueryEscape(account.DID)+".backup")
 }
 
-func addMigrationAdvice(err error, state migration.State, config migration.Config) error {
-	hasSource := config.Source != nil
-	switch {
-	case errors.Is(err, migration.ErrTokenRequired):
-		return addTokenAdvice(err)
-	case errors.Is(err, migration.ErrAlreadyThere):
-		return fmt.Errorf("%w; sign in with `mumble account login`", err)
-	case errors.Is(err, migration.ErrOversizedBlob):
-		return fmt.Errorf("%w\nchoose another host, delete those records, or save the blobs with `mumble account backup` and add --skip-oversized-blobs", err)
-	case errors.Is(err, migration.ErrHandleTaken):
-		return fmt.Errorf("%w; choose another with --handle", err)
-	case errors.Is(err, migration.ErrNewerCopy):
-		return fmt.Errorf("%w\nto keep it, use --from-backup %s, where it is saved now; to use your backup, first run `mumble account delete %s --host %s`",
-			err, config.RetainedCopyDirectory, config.DID, state.Destination.Host)
-	case client.HasErrorName(err, "InvalidHandle", "UnsupportedDomain"):
-		return fmt.Errorf("%w\nrun the same command with --handle to choose another", err)
-	case errors.Is(err, migration.ErrSuperseded):
-		return fmt.Errorf("%w\ndiscard the migration with `mumble account migrate --abort`, and run `mumble account login %s`", err, config.DID)
-	case errors.Is(err, migration.ErrSourceRevoked):
-		return fmt.Errorf("%w\nif this is a recovery, add its --from-backup; otherwise run `mumble account migrate --abort`, and `mumble account login %s`", err, config.DID)
-	case (state.Step == handover.StepCreate || state.Step == handover.StepCopy) && hasSource:
-		return fmt.Errorf("%w\nthe account has not moved; run the same command to continue, or add --from-backup if its host is gone", err)
-	case state.Step == handover.StepSwitch && hasSource:
-		return fmt.Errorf("%w\nwrites may be stopped; run the same command to continue, or add --abort to stay\n"+
-			"only if the old host is gone for good, add --from-backup %s, which loses its writes since the last copy", err, config.BackupDirectory)
-	}
-	return fmt.Errorf("%w\nrun the same command again to continue or, if the new host has lost the account, with --from-backup %s", err, config.BackupDirectory)
+// locateOtherCopy returns a directory that no command deletes.
+func (m *Manager) locateOtherCopy(account *credentials.Account) string {
+	return m.locateMigrationData(account) + "-retained"
 }

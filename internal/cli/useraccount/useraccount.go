@@ -144,6 +144,7 @@ func (m *Manager) selectSession(session client.Session) (description Description
 		if account.Migration != nil && account.Migration.Destination.Host == session.Host {
 			account.Migration.Destination = session // The old host's session is still needed.
 		} else {
+			session.UnconfirmedWrites = account.UnconfirmedWrites
 			account.Session = session
 		}
 		account.DirectoryURL, file.CurrentDID = m.getDirectory(account).BaseURL, session.DID
@@ -200,10 +201,8 @@ func (m *Manager) Use(action func(*client.Client) error) error {
 	if err != nil && account.Migration != nil {
 		err = fmt.Errorf("%w; a move to %s is unfinished, so run `mumble account migrate`", err, account.Migration.Destination.Host)
 	}
-	if latest := session.Session(); latest.Rev != account.Rev || latest.UnconfirmedWrites != account.UnconfirmedWrites {
-		err = errors.Join(err, m.updateSession(latest, func(stored *client.Session) {
-			stored.Rev, stored.UnconfirmedWrites = max(stored.Rev, latest.Rev), latest.UnconfirmedWrites
-		}))
+	if latest := session.Session(); latest.Rev != account.Rev {
+		err = errors.Join(err, m.updateSession(latest, func(stored *client.Session) { stored.Rev = max(stored.Rev, latest.Rev) }))
 	}
 	return err
 }
@@ -244,6 +243,12 @@ func (m *Manager) resumeSession(account *credentials.Account) (*client.Client, e
 	}
 	return client.Resume(account.Session, client.Options{
 		HTTPClient: m.Network.HTTP(), ViewURL: m.ViewURL, AllowStaleReads: m.AllowStaleReads,
+		UpdateUnconfirmedWrites: func(update func(string) string) error {
+			return m.Store.Update(func(file *credentials.File) {
+				stored := file.EnsureAccount(account.DID)
+				stored.UnconfirmedWrites = update(stored.UnconfirmedWrites)
+			})
+		},
 		OnRefresh: func(refreshed client.Session) error {
 			return m.updateSession(refreshed, func(stored *client.Session) {
 				stored.Handle, stored.AccessToken, stored.RefreshToken = refreshed.Handle, refreshed.AccessToken, refreshed.RefreshToken

@@ -1,0 +1,44 @@
+package migration
+
+import (
+	"context"
+	"errors"
+
+	"mumble.social/mumble/client"
+	"mumble.social/mumble/internal/atproto/xrpc"
+)
+
+// accountStatus is the output of checkAccountStatus.
+type accountStatus struct {
+	Activated, LacksCommits bool
+	IndexedRecords          int64
+}
+
+func fetchStatus(ctx context.Context, host *client.Client) (status accountStatus, err error) {
+	err = host.Query(ctx, checkAccountStatusNSID, nil, xrpc.RequireFields(&status, "activated"))
+	return status, err
+}
+
+func (m *migration) fetchSourceStatus(ctx context.Context) (accountStatus, error) {
+	status, err := fetchStatus(ctx, m.Source)
+	if client.HasErrorName(err, "InvalidToken", "AccountTakedown") { // A standard host refuses this method after a takedown.
+		return accountStatus{Activated: true}, nil
+	}
+	return status, err
+}
+
+func (m *migration) checkSourceIsComplete(ctx context.Context) error {
+	status, err := m.fetchSourceStatus(ctx)
+	if status.LacksCommits {
+		return errors.New("the old host lost the account's last commits in a restore; use a backup that has them, or give them up with activateAccount there")
+	}
+	return err
+}
+
+func (m *migration) recordSourceStatus(ctx context.Context) error {
+	status, err := m.fetchSourceStatus(ctx)
+	if err == nil {
+		m.state.IsDeactivated = !status.Activated
+	}
+	return err
+}

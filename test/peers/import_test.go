@@ -1,0 +1,48 @@
+package peers
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"mumble.social/mumble/client"
+	"mumble.social/mumble/internal/atproto/handover"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/cli/migration"
+)
+
+func TestMoveToReferenceHostKeepsASharedBlockAndReportsAForeignPreference(t *testing.T) {
+	const collection, foreignType = "test.example.setting", "test.example.defs#themePref"
+	n := startNetwork(t)
+	reference, mover := startReferenceHost(t, n), n.signUp(n.hosts[0].URL, "mover")
+	record := map[string]any{"$type": collection, "enabled": true}
+	_, keptErr := mover.PutRecord(t.Context(), collection, "kept", record)
+	duplicate, duplicateErr := mover.PutRecord(t.Context(), collection, "deleted", record)
+	preferences := map[string]any{"preferences": []any{map[string]any{"$type": foreignType}}}
+	requireNoError(t, errors.Join(keptErr, duplicateErr, mover.Procedure(t.Context(), "app.bsky.actor.putPreferences", preferences, nil)))
+	deleteDuplicate := sync.OnceValue(func() error {
+		_, err := mover.DeleteRecord(t.Context(), duplicate.URI)
+		return err
+	})
+	state, err := migration.Run(t.Context(), migration.Config{
+		DID: ids.DID(mover.Session().DID), Directory: plc.Client{HTTP: http.DefaultClient, BaseURL: n.directory.URL}, HTTP: http.DefaultClient,
+		Source: mover, BackupDirectory: t.TempDir(), RotationKey: signing.GenerateK256(), PLCToken: password,
+		Account: client.SignUpInput{Password: password, Email: "mover@mumble.test"},
+		SaveState: func(state migration.State) error {
+			if state.Step == handover.StepSwitch {
+				return deleteDuplicate()
+			}
+			return nil
+		},
+	}, migration.NewState(reference.url))
+	requireNoError(t, err)
+	moved, err := client.Resume(state.Destination, client.Options{})
+	requireNoError(t, err)
+	if _, records := fetchRecords(t, moved); len(records) != 1 || records[collection+"/kept"] == "" || !strings.Contains(strings.Join(state.Warnings, " "), foreignType) {
+		t.Errorf("the new host has %v, with the warnings %q; expected the kept record and %s", records, state.Warnings, foreignType)
+	}
+}
