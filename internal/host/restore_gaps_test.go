@@ -46,7 +46,7 @@ func TestRestoreRecoversWritesWhoseKeyChangedBeforeTheRelayVerifiedThem(t *testi
 		}
 		heads = append(heads, f.post(account))
 	}
-	f.check(f.call(deactivated.Client, deactivateAccount, object{})) // No relay can export it.
+	f.check(f.call(deactivated.Client, deactivateAccount, object{}))
 	f.relayInstance.Start()
 	f.restore()
 	f.expectStatus(deactivated.DID, hostapi.StatusDeactivated)
@@ -160,7 +160,14 @@ func TestActivationOfAnInactiveAccountDoesNotGiveUpLostCommitsSilently(t *testin
 	f.post(away)
 	f.post(f.moveAccount(away, returning))
 	archive := f.export(returning)
-	f.check(f.call(returning.Client, deactivateAccount, object{})) // No relay can export it.
+	f.check(f.call(returning.Client, deactivateAccount, object{}))
+	f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		isWithheld := strings.HasSuffix(r.URL.Path, hostapi.MethodGetRecoveryData)
+		if isWithheld {
+			xrpc.WriteError(w, xrpc.NotImplemented(r.URL.Path))
+		}
+		return isWithheld
+	}))
 	f.relayInstance.Start()
 	f.restore()
 	if status := f.query(returning.Client, "com.atproto.server.checkAccountStatus", nil); status["lacksCommits"] != true {

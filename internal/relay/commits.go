@@ -58,9 +58,9 @@ func (r *Relay) handleGetCommits(w http.ResponseWriter, request *http.Request) e
 }
 
 func (r *Relay) startRun(requested hostapi.CommitRange) (*commitRun, error) {
-	head, err := r.storage.LoadHead(requested.DID)
+	head, block, err := r.storage.loadSignedHead(requested.DID)
 	run := &commitRun{lastRev: requested.Since}
-	run.header.Head = hostapi.Head{DID: requested.DID, Rev: head.Rev, Commit: head.Commit}
+	run.header.Head, run.header.Block = hostapi.Head{DID: requested.DID, Rev: head.Rev, Commit: head.Commit}, block
 	run.header.Active, run.header.Status = describeStatus(head)
 	if !head.Exists() {
 		run.header.Active, run.header.Status = false, hostapi.StatusNotFound

@@ -1,13 +1,6 @@
 package relay
 
 import (
-	"cmp"
-	"context"
-	"fmt"
-	"maps"
-	"net/http"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -15,20 +8,14 @@ import (
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/atproto/servicetoken"
-	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/sync/reposync"
 )
 
 const (
-	// gapPrefix is followed by the DID of an account that needs an export.
-	gapPrefix = "g"
-	// exportTimeout bounds the requests for one batch of gaps. A host gets one request at a time.
-	exportTimeout       = time.Hour
-	minExportRetryDelay = 100 * time.Millisecond
-	maxExportRetryDelay = 5 * time.Second
+	// gapPrefix is followed by the DID of an account that has a gap. The value is sealOnlyGap, or empty if it needs an export.
+	gapPrefix   = "g"
+	sealOnlyGap = "s"
 )
 
 // gap is a change of an account that the relay may have learned of without the host's stream. It needs the account's seal.
@@ -36,31 +23,38 @@ type gap struct {
 	head reposync.Head
 	// needsExport says that the host's commits in the relay's stream do not lead to head.
 	needsExport bool
+	number      uint64 // It differs between any two gaps, and is not zero.
 }
+
+// hasExport reports whether the gap is closed by an export.
+func (g gap) hasExport() bool { return g.needsExport && g.head.Status != reposync.StatusDeleted }
 
 // gapQueue holds the gaps until the relay has stored what a restored host needs to pass them. It is safe for concurrent use.
 type gapQueue struct {
-	db *pebble.DB
+	db    *pebble.DB
+	seals *sealStore
 	// createdAt is when the relay started with an empty store, or zero. Earlier heads are not gaps in its stream.
 	createdAt time.Time
 	wake      chan struct{}
 
-	mutex sync.Mutex
-	gaps  map[ids.DID]gap
-	// due holds the gaps of the accounts that await no host. Each key is in newHosts or has one goroutine, which removes it.
-	due      map[reposync.HostID]map[ids.DID]struct{}
-	newHosts []reposync.HostID
+	mutex      sync.Mutex
+	gaps       map[ids.DID]gap
+	lastNumber uint64
+	// pending holds the gaps whose data has not been copied, and due those of them that can be copied now.
+	// Each key of due is in newHosts or has one goroutine, which removes it.
+	pending, due map[reposync.HostID]map[ids.DID]struct{}
+	newHosts     []reposync.HostID
 }
 
 func (s *storage) loadGapQueue(createdAt time.Time) error {
 	s.gaps = &gapQueue{
-		db: s.db, createdAt: createdAt, wake: make(chan struct{}, 1),
-		gaps: make(map[ids.DID]gap), due: make(map[reposync.HostID]map[ids.DID]struct{}),
+		db: s.db, seals: s.seals, createdAt: createdAt, wake: make(chan struct{}, 1), gaps: make(map[ids.DID]gap),
+		pending: make(map[reposync.HostID]map[ids.DID]struct{}), due: make(map[reposync.HostID]map[ids.DID]struct{}),
 	}
-	return store.Scan(s.db, store.PrefixBounds([]byte(gapPrefix)), func(key, _ []byte) error {
+	return store.Scan(s.db, store.PrefixBounds([]byte(gapPrefix)), func(key, value []byte) error {
 		did := ids.DID(key[len(gapPrefix):])
 		head, err := s.LoadHead(did)
-		s.gaps.setGap(did, gap{head: head, needsExport: true})
+		s.gaps.setGap(did, gap{head: head, needsExport: string(value) != sealOnlyGap})
 		return err
 	})
 }
@@ -69,34 +63,72 @@ func (s *storage) loadGapQueue(createdAt time.Time) error {
 func (q *gapQueue) breaksChain(change *reposync.Change) bool {
 	previous, head := &change.Previous, &change.Head
 	if !previous.Exists() {
-		return change.Identity != nil && change.Identity.Rotated && (head.Rev == 0 || head.Rev.Time().After(q.createdAt))
+		hasMoved := change.Identity != nil && change.Identity.Rotated && (head.Rev == 0 || head.Rev.Time().After(q.createdAt))
+		return hasMoved || !change.IsBackfill && (change.SkipsCommits || !head.Active())
 	}
-	return previous.Host != head.Host || change.SkipsCommits && previous.Data != head.Data
+	// An account that is inactive in a new epoch may have left its host and returned.
+	isUnverifiable := head.State == reposync.AwaitingHost && !head.Active() && (previous.Epoch != head.Epoch || previous.Active())
+	return previous.Host != head.Host || isUnverifiable || change.SkipsCommits && previous.Data != head.Data
 }
 
-// observeChanges queues the gaps of changes, and adds those that need an export to update.
-func (q *gapQueue) observeChanges(changes []reposync.Change, update *pebble.Batch) (err error) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for index := 0; index < len(changes) && err == nil; index++ {
-		change := &changes[index]
-		previous, head, breaksChain := &change.Previous, &change.Head, q.breaksChain(change)
+// mayLackSeal reports whether the host may have a seal for the account that its stream has not delivered, or that was not admitted.
+func (q *gapQueue) mayLackSeal(change *reposync.Change) (bool, error) {
+	previous, head := &change.Previous, &change.Head
+	if previous.Exists() || change.Identity == nil {
 		hasArrived := previous.State == reposync.AwaitingHost && head.State != reposync.AwaitingHost
-		if breaksChain || hasArrived || previous.Exists() && previous.Status != head.Status {
-			q.setGap(change.DID, gap{head: *head, needsExport: breaksChain || q.gaps[change.DID].needsExport})
+		return hasArrived || previous.Epoch != head.Epoch || previous.Status != head.Status, nil
+	}
+	hasSeal, err := q.seals.hasStreamedSeal(change.Identity.Host, change.DID)
+	return !hasSeal, err
+}
+
+// observeChanges queues the gaps of changes, and adds them to update.
+func (q *gapQueue) observeChanges(changes []reposync.Change, update *pebble.Batch) error {
+	for index := range changes {
+		change := &changes[index]
+		mayLackSeal, err := q.mayLackSeal(change)
+		if breaksChain := q.breaksChain(change); err == nil && (breaksChain || mayLackSeal) {
+			value := []byte(sealOnlyGap)
+			if q.addGap(change.DID, change.Head, breaksChain) {
+				value = nil
+			}
+			err = update.Set([]byte(gapPrefix+change.DID), value, nil)
 		}
-		if breaksChain {
-			err = update.Set([]byte(gapPrefix+change.DID), nil, nil)
+		if err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
+}
+
+// addGap replaces the account's gap, and reports whether the new one needs an export.
+func (q *gapQueue) addGap(did ids.DID, head reposync.Head, breaksChain bool) (needsExport bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	needsExport = breaksChain || q.gaps[did].needsExport
+	q.setGap(did, gap{head: head, needsExport: needsExport})
+	return needsExport
+}
+
+// reopenGap copies an account that awaits its host again. It may have been active, and written, since the last copy.
+func (q *gapQueue) reopenGap(hostURL string, did ids.DID) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if open := q.gaps[did]; open.head.State == reposync.AwaitingHost && open.head.Host == reposync.NewHostID(hostURL) {
+		q.setGap(did, open)
+	}
 }
 
 func (q *gapQueue) setGap(did ids.DID, added gap) {
 	q.removeGap(did)
+	q.lastNumber++
+	added.number = q.lastNumber
 	head := &added.head
-	if q.gaps[did] = added; head.State == reposync.AwaitingHost {
-		return
+	if q.gaps[did] = added; q.pending[head.Host] == nil {
+		q.pending[head.Host] = make(map[ids.DID]struct{})
+	}
+	if q.pending[head.Host][did] = struct{}{}; head.State == reposync.AwaitingHost && head.Active() {
+		return // The host's answer will change the head.
 	}
 	if q.due[head.Host] == nil {
 		q.due[head.Host], q.newHosts = make(map[ids.DID]struct{}), append(q.newHosts, head.Host)
@@ -109,25 +141,35 @@ func (q *gapQueue) setGap(did ids.DID, added gap) {
 }
 
 func (q *gapQueue) removeGap(did ids.DID) {
-	delete(q.due[q.gaps[did].head.Host], did)
+	host := q.gaps[did].head.Host
+	delete(q.due[host], did)
+	if delete(q.pending[host], did); len(q.pending[host]) == 0 {
+		delete(q.pending, host)
+	}
 	delete(q.gaps, did)
 }
 
-// closeGap does nothing if the account has had another gap since. An inactive account's export waits for its activation.
+// closeGap does nothing if the account has had another gap since. An account that awaits its host keeps its gap for the arrival.
 func (q *gapQueue) closeGap(did ids.DID, closed gap) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	switch head := &closed.head; {
-	case q.gaps[did] != closed:
-	case !closed.needsExport:
-		q.removeGap(did)
-	case head.Active() || head.Status == reposync.StatusDeleted:
-		q.removeGap(did)
-		return q.db.Delete([]byte(gapPrefix+did), pebble.NoSync)
-	default:
-		delete(q.due[head.Host], did)
+	if q.gaps[did] != closed {
+		return nil
 	}
-	return nil
+	if q.removeGap(did); closed.head.State == reposync.AwaitingHost {
+		q.gaps[did] = closed
+		return nil
+	}
+	return q.db.Delete([]byte(gapPrefix+did), pebble.NoSync)
+}
+
+// postponeGap leaves a gap pending until the account changes again.
+func (q *gapQueue) postponeGap(did ids.DID, postponed gap) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.gaps[did] == postponed {
+		delete(q.due[postponed.head.Host], did)
+	}
 }
 
 // selectBatch returns some of a host's due gaps. After an empty result, the host's goroutine must exit.
@@ -146,150 +188,8 @@ func (q *gapQueue) selectBatch(host reposync.HostID) map[ids.DID]gap {
 	return batch
 }
 
-func (q *gapQueue) countDue(hostURL string) int {
+func (q *gapQueue) countPending(hostURL string) int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.due[reposync.NewHostID(hostURL)])
-}
-
-// runGapFills returns once ctx is canceled and its goroutines have exited.
-func (r *Relay) runGapFills(ctx context.Context) error {
-	var hosts sync.WaitGroup
-	defer hosts.Wait()
-	for q := r.storage.gaps; ; {
-		select {
-		case <-q.wake:
-		case <-ctx.Done():
-			return nil
-		}
-		q.mutex.Lock()
-		for _, host := range q.newHosts {
-			hosts.Go(func() { r.fillHostGaps(ctx, host) })
-		}
-		q.newHosts = nil
-		q.mutex.Unlock()
-	}
-}
-
-func (r *Relay) fillHostGaps(ctx context.Context, host reposync.HostID) {
-	for retryDelay := time.Duration(0); ; {
-		select {
-		case <-time.After(retryDelay):
-		case <-ctx.Done():
-			return
-		}
-		batch := r.storage.gaps.selectBatch(host)
-		if len(batch) == 0 {
-			return
-		}
-		err := r.fillGaps(ctx, host, batch)
-		if retryDelay = min(max(2*retryDelay, minExportRetryDelay), maxExportRetryDelay); err == nil {
-			retryDelay = 0
-		} else if retryDelay == minExportRetryDelay && ctx.Err() == nil {
-			r.node.Logger.Warn("copying repositories for a host's recovery failed and will be retried", "error", err)
-		}
-	}
-}
-
-func (r *Relay) fillGaps(ctx context.Context, host reposync.HostID, gaps map[ids.DID]gap) error {
-	sources := r.engine.ListSources()
-	index := slices.IndexFunc(sources, func(source reposync.SourceStatus) bool { return reposync.NewHostID(source.URL) == host })
-	if index < 0 || sources[index].Banned {
-		return fmt.Errorf("the host with ID %x is banned or not crawled", host)
-	}
-	ctx, cancel := context.WithTimeout(ctx, exportTimeout)
-	defer cancel()
-	client := hostapi.NewClient(r.node.Network.HTTP(), sources[index].URL)
-	err := r.copySeals(ctx, client, gaps)
-	if err == nil {
-		err = r.copyExports(ctx, client, gaps)
-	}
-	if err != nil && !hostapi.IsUnsupported(err) { // A host without seals does not read recovery data.
-		return err
-	}
-	for did, closed := range gaps {
-		if err := r.storage.gaps.closeGap(did, closed); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (r *Relay) copySeals(ctx context.Context, host hostapi.Client, gaps map[ids.DID]gap) error {
-	seals, err := host.GetSeals(ctx, netclient.Hostname(host.XRPC.BaseURL), slices.Collect(maps.Keys(gaps)))
-	if err != nil {
-		return err
-	}
-	seals = slices.DeleteFunc(seals, func(listed hostapi.ListedSeal) bool { return gaps[listed.DID] == gap{} })
-	return r.storeListedSeals(host.XRPC.BaseURL, seals, new(int64))
-}
-
-func (r *Relay) copyExports(ctx context.Context, host hostapi.Client, gaps map[ids.DID]gap) error {
-	var batch hostapi.RepoBatch
-	for did, open := range gaps {
-		if open.needsExport && open.head.Active() {
-			batch.DIDs = append(batch.DIDs, did)
-		}
-	}
-	if len(batch.DIDs) == 0 {
-		return nil
-	}
-	var unavailable error
-	err := host.GetRepos(ctx, batch, func(header hostapi.SectionHeader, archive *hostapi.SectionReader) error {
-		if header.Error != "" {
-			unavailable = fmt.Errorf("%s reported %.40q for %s", host.XRPC.BaseURL, header.Error, header.DID)
-			return nil
-		}
-		// A host that has lost commits must not replace an export that may have them.
-		if header.Rev >= gaps[header.DID].head.Rev {
-			if err := r.storage.recovery.storeExport(header.DID, header.Rev, archive); err != nil {
-				return err
-			}
-		}
-		return r.storage.gaps.closeGap(header.DID, gaps[header.DID])
-	})
-	return cmp.Or(err, unavailable)
-}
-
-func (r *Relay) handleGetRecoveryData(w http.ResponseWriter, request *http.Request) error {
-	var selected hostapi.RecoveryRange
-	if err := xrpc.ReadJSON(request, maxInputBytes, &selected); err != nil {
-		return err
-	}
-	if _, err := ids.ParseDID(string(selected.DID)); err != nil {
-		return xrpc.InvalidRequest("did: %v", err)
-	}
-	head, err := r.storage.LoadHead(selected.DID)
-	if err != nil {
-		return err
-	}
-	export, frameSeqs, err := r.storage.recovery.findData(selected)
-	if err != nil {
-		return err
-	}
-	var framesHeader hostapi.SectionHeader
-	framesHeader.DID = selected.DID
-	framesHeader.Active, framesHeader.Status = describeStatus(head)
-	exportHeader := framesHeader
-	switch exportHeader.Rev = export.Rev; {
-	case export.Seqs == nil:
-		exportHeader.Error = hostapi.ErrorNotRetained
-	case !exportHeader.Active && !r.isSignedByAccount(request, selected.DID):
-		exportHeader.Error, export.Seqs = hostapi.ErrorInactive, nil
-	}
-	w.Header().Set("Content-Type", hostapi.SectionsContentType)
-	output := hostapi.NewSectionWriter(w)
-	if r.storage.recovery.writeSection(output, exportHeader, export.Seqs) != nil || r.storage.recovery.writeSection(output, framesHeader, frameSeqs) != nil {
-		xrpc.AbortResponse()
-	}
-	return nil
-}
-
-// isSignedByAccount reports whether request has a service token of did. Its audience is did too, because a host does
-// not know its relays' DIDs.
-func (r *Relay) isSignedByAccount(request *http.Request, did ids.DID) bool {
-	token, err := servicetoken.Parse(strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer "))
-	resolved, isKnown := r.identities.Lookup(did)
-	return err == nil && isKnown && resolved.SigningKey.Defined() && token.Issuer == did &&
-		token.Check(r.node.Now(), hostapi.MethodGetRecoveryData, string(did)) == nil && token.VerifySignature(resolved.SigningKey) == nil
+	return len(q.pending[reposync.NewHostID(hostURL)])
 }

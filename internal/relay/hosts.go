@@ -35,6 +35,7 @@ type HostStatus struct {
 	// PendingBytes is the size of the events up to Seq that the stored heads do not reflect yet. A restored host waits for 0.
 	PendingBytes int `json:"pendingBytes,omitempty"`
 	// PendingGaps counts the accounts whose seal or export the relay has yet to copy for a restore of the host.
+	// An outstanding copy of all of its seals counts as one.
 	PendingGaps int `json:"pendingGaps,omitempty"`
 }
 
@@ -164,7 +165,10 @@ func (r *Relay) describeHost(source reposync.SourceStatus) HostStatus {
 	policy, _ := r.hosts.getPolicy(source.URL)
 	status := HostStatus{
 		Hostname: netclient.Hostname(source.URL), Seq: source.Seq, AccountCount: source.AccountCount,
-		Status: "active", AccountLimit: policy.AccountLimit, PendingBytes: source.PendingBytes, PendingGaps: r.storage.gaps.countDue(source.URL),
+		Status: "active", AccountLimit: policy.AccountLimit, PendingBytes: source.PendingBytes, PendingGaps: r.storage.gaps.countPending(source.URL),
+	}
+	if r.storage.backfills.isPending(source.URL) {
+		status.PendingGaps++
 	}
 	switch {
 	case policy.Banned:

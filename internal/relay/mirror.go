@@ -140,7 +140,7 @@ func (m *Mirror) adoptWindow(window *stream.Window) error {
 func (m *Mirror) appendFrame(frame []byte) error {
 	summary, err := firehose.Peek(frame)
 	if err != nil || summary.Seq == 0 {
-		return err // An #info or error frame has no sequence number, and concerns this connection only.
+		return nil // An #info or error frame concerns this connection only, and a malformed one would arrive again.
 	}
 	return m.log.Append(eventlog.Event{Seq: summary.Seq, Tag: uint16(summary.DID.Slot()), Payload: frame})
 }

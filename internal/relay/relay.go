@@ -62,7 +62,7 @@ func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
 	}
 	r.engine, err = reposync.NewEngine(node, reposync.Config{
 		Mirror: r.identities, Metrics: reposync.NewMetrics(node), Slots: ids.AllSlots, CacheBytes: config.CacheBytes / 8 * 3,
-		OnSeal: r.storage.seals.addSeal, OnSkippedFrame: r.storage.recovery.addFrame, IsSinkCurrent: r.storage.isCurrent,
+		OnSeal: r.storage.addSeal, OnLostEvents: r.storage.backfills.noteLostEvents, OnSkippedFrame: r.storage.recovery.addFrame, IsSinkCurrent: r.storage.isCurrent,
 	}, r.storage)
 	if err == nil {
 		r.hosts, err = loadHostTable(r.storage.db, r.engine, config)
@@ -70,7 +70,7 @@ func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
-	r.stream = stream.NewServer(node, stream.Config{Log: r.storage.log, ExtractFrame: extractFrame, AnnouncesFrames: true})
+	r.stream = stream.NewServer(node, stream.Config{Log: r.storage.log, ExtractFrame: extractFrame, AnnouncesFrames: true, MaxIssuedSeq: r.storage.nextSeq - 1})
 	r.registerEndpoints()
 	hostmembers.ServeOnRelay(node)
 	return r, nil

@@ -25,11 +25,13 @@ func buildSealKey(hostURL string, did ids.DID) string {
 	return sealPrefix + hostURL + " " + string(did)
 }
 
-// sealBuffer holds received seals until the next batch, which is no later than the one that moves the host's cursor
-// past their events. The zero value is ready, and it is safe for concurrent use.
-type sealBuffer struct {
-	mutex sync.Mutex
-	seals map[string]receivedSeal // By key.
+// sealStore buffers received seals, and writes them to the store in order. It is safe for concurrent use.
+type sealStore struct {
+	db *pebble.DB
+
+	writeMutex sync.Mutex // Held from the comparison with a stored seal until its replacement is durable.
+	mutex      sync.Mutex
+	buffered   map[string]receivedSeal // By key.
 }
 
 type receivedSeal struct {
@@ -38,47 +40,61 @@ type receivedSeal struct {
 }
 
 // addSeal implements reposync.Config.OnSeal.
-func (b *sealBuffer) addSeal(hostURL string, did ids.DID, seal []byte, isAdmitted bool) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.seals == nil {
-		b.seals = make(map[string]receivedSeal)
+func (s *sealStore) addSeal(hostURL string, did ids.DID, seal []byte, isAdmitted bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.buffered == nil {
+		s.buffered = make(map[string]receivedSeal)
 	}
 	key := buildSealKey(hostURL, did)
-	b.seals[key] = receivedSeal{data: seal, isAdmitted: isAdmitted || b.seals[key].isAdmitted}
+	previous := s.buffered[key]
+	if bytes.Compare(seal, previous.data) > 0 {
+		previous.data = bytes.Clone(seal)
+	}
+	s.buffered[key] = receivedSeal{data: previous.data, isAdmitted: isAdmitted || previous.isAdmitted}
 }
 
-// moveToBatch adds the seals that are later than the stored ones to update. Only an account that counts towards its
-// host's quota gets a new row. A former host can replace its row, since it deletes its copy after the move.
-func (b *sealBuffer) moveToBatch(db *pebble.DB, update *pebble.Batch) error {
-	b.mutex.Lock()
-	seals := b.seals
-	b.seals = nil
-	b.mutex.Unlock()
-	for key, seal := range seals {
-		if err := addLaterSeal(db, update, key, seal); err != nil {
-			return err
+// flush makes the seals durable that were added before the call.
+func (s *sealStore) flush() error { return s.storeSeals(nil) }
+
+// storeSeals makes those of the buffered seals and of copied durable that are later than the stored ones. Only an admitted
+// seal gets a new row. A former host can replace its row, since it deletes its copy after the move.
+func (s *sealStore) storeSeals(copied map[string]receivedSeal) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.mutex.Lock()
+	buffered := s.buffered
+	s.buffered = nil
+	s.mutex.Unlock()
+	update := s.db.NewBatch()
+	defer update.Close()
+	for _, seals := range []map[string]receivedSeal{buffered, copied} {
+		for key, seal := range seals {
+			if err := s.addLaterSeal(update, key, seal); err != nil {
+				return err
+			}
 		}
 	}
-	return nil
+	if update.Empty() {
+		return nil
+	}
+	return update.Commit(pebble.Sync)
 }
 
-func addLaterSeal(db *pebble.DB, update *pebble.Batch, key string, seal receivedSeal) error {
-	stored, isStored, err := store.Get(db, []byte(key))
+func (s *sealStore) addLaterSeal(update *pebble.Batch, key string, seal receivedSeal) error {
+	stored, isStored, err := store.Get(s.db, []byte(key))
+	if err == nil && !isStored && !seal.isAdmitted {
+		stored, isStored, err = store.Get(s.db, []byte(key+backfilledSuffix))
+	}
 	if err == nil && (isStored || seal.isAdmitted) && bytes.Compare(seal.data, stored) > 0 {
 		err = update.Set([]byte(key), seal.data, nil)
 	}
 	return err
 }
 
-// flush stores the seals without waiting for a batch of the engine.
-func (b *sealBuffer) flush(db *pebble.DB) error {
-	update := db.NewBatch()
-	defer update.Close()
-	if err := b.moveToBatch(db, update); err != nil || update.Empty() {
-		return err
-	}
-	return update.Commit(pebble.Sync)
+// hasStreamedSeal reports whether the account has a row that every later seal of the host's stream replaces.
+func (s *sealStore) hasStreamedSeal(hostURL string, did ids.DID) (bool, error) {
+	return store.View(s.db, []byte(buildSealKey(hostURL, did)), func([]byte) error { return nil })
 }
 
 func (r *Relay) handleListSeals(w http.ResponseWriter, request *http.Request) error {
@@ -91,7 +107,7 @@ func (r *Relay) handleListSeals(w http.ResponseWriter, request *http.Request) er
 	if err != nil && query.Get("cursor") != "" {
 		return xrpc.InvalidRequest("cursor=%.100q is not a cursor of listSeals", query.Get("cursor"))
 	}
-	if err := r.storage.seals.flush(r.storage.db); err != nil {
+	if err := r.storage.seals.flush(); err != nil {
 		return err
 	}
 	prefix := buildSealKey(hostURL, "")

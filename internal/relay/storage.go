@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
@@ -25,6 +26,7 @@ const (
 	appliedSeqKey    = "a" // The last event whose update the store includes.
 	checkpointPrefix = "c"
 	headPrefix       = "h" // Followed by the DID.
+	commitPrefix     = "k" // Followed by the DID. The value is the signed commit of its head.
 	hostPrefix       = "s" // Followed by the host's URL.
 )
 
@@ -33,19 +35,23 @@ const scanBatchBytes = 1 << 20
 // storage is the relay's reposync.Sink: an event log of frames, and a store of
 // heads and cursors that never gets ahead of the log.
 type storage struct {
-	log      *eventlog.Log
-	db       *pebble.DB
-	failures chan error // Receives the store's first background error.
-	seals    sealBuffer
-	recovery *recoveryStore
-	gaps     *gapQueue
-	witness  *witness.Witness
+	log       *eventlog.Log
+	db        *pebble.DB
+	failures  chan error // Receives the store's first background error.
+	seals     *sealStore
+	backfills *backfillTable
+	recovery  *recoveryStore
+	gaps      *gapQueue
+	witness   *witness.Witness
 	// isCurrent says that the state is not from an old disk, or has caught up since. After Open it belongs to the wait functions.
 	isCurrent bool
 
 	// The remaining fields belong to the goroutine that calls Submit.
 	nextSeq int64
 	payload []byte
+	orphans orphanSet
+	// unloggedCommit, if not nil, is closed once the last batch without frames is durable.
+	unloggedCommit chan struct{}
 }
 
 func openStorage(node *daemon.Node, config Config) (*storage, error) {
@@ -84,7 +90,9 @@ func openStorage(node *daemon.Node, config Config) (*storage, error) {
 	if err := s.recover(node.Now().UnixMicro()); err != nil {
 		return nil, errors.Join(err, s.close())
 	}
-	if err := s.loadGapQueue(createdAt); err != nil {
+	s.seals = &sealStore{db: s.db}
+	s.backfills, err = loadBackfillTable(s.db)
+	if err := errors.Join(err, s.loadGapQueue(createdAt)); err != nil {
 		return nil, errors.Join(err, s.close())
 	}
 	return s, nil
@@ -114,11 +122,15 @@ func (s *storage) recover(nowMicroseconds int64) error {
 		s.isCurrent = false
 		return nil // The store is consistent but old, and the engine catches it up from the hosts.
 	}
-	return s.scanLog(context.Background(), appliedSeq, func(event eventlog.Event) error {
-		update, _, err := splitPayload(event.Payload)
+	var orphans []firehose.Summary
+	err := s.scanLog(context.Background(), appliedSeq, func(event eventlog.Event) error {
+		update, frame, err := splitPayload(event.Payload)
 		if err != nil || len(update) == 0 {
+			summary, _ := firehose.Peek(frame)
+			orphans = append(orphans, summary)
 			return err
 		}
+		orphans = orphans[:0]
 		batch := s.db.NewBatch()
 		defer batch.Close()
 		if err := batch.SetRepr(bytes.Clone(update)); err != nil {
@@ -126,6 +138,10 @@ func (s *storage) recover(nowMicroseconds int64) error {
 		}
 		return batch.Commit(pebble.NoSync)
 	})
+	if err != nil {
+		return err
+	}
+	return s.loadOrphans(orphans)
 }
 
 // scanLog visits the events after afterSeq that were published before the call.
@@ -149,12 +165,33 @@ func (s *storage) close() error {
 }
 
 // LoadHead implements reposync.Sink.
-func (s *storage) LoadHead(did ids.DID) (head reposync.Head, err error) {
-	_, err = store.View(s.db, []byte(headPrefix+did), func(value []byte) (err error) {
+func (s *storage) LoadHead(did ids.DID) (reposync.Head, error) { return readHead(s.db, did) }
+
+func readHead(reader pebble.Reader, did ids.DID) (head reposync.Head, err error) {
+	_, err = store.View(reader, []byte(headPrefix+did), func(value []byte) (err error) {
 		head, _, err = reposync.DecodeHead(value)
 		return err
 	})
 	return head, err
+}
+
+// loadSignedHead returns the head together with its signed commit, which is nil if that is not stored.
+func (s *storage) loadSignedHead(did ids.DID) (head reposync.Head, block []byte, err error) {
+	snapshot := s.db.NewSnapshot()
+	defer snapshot.Close()
+	if head, err = readHead(snapshot, did); err != nil {
+		return head, nil, err
+	}
+	if block, _, err = store.Get(snapshot, []byte(commitPrefix+did)); cid.SumCBOR(block) != head.Commit {
+		block = nil
+	}
+	return head, block, err
+}
+
+// addSeal implements reposync.Config.OnSeal.
+func (s *storage) addSeal(hostURL string, did ids.DID, seal []byte, isAdmitted bool) {
+	s.seals.addSeal(hostURL, did, seal, isAdmitted)
+	s.gaps.reopenGap(hostURL, did)
 }
 
 // ScanCheckpoint implements reposync.Sink.
@@ -164,16 +201,39 @@ func (s *storage) ScanCheckpoint(start, end string, limit int) (reposync.Checkpo
 
 // Submit implements reposync.Sink. It does not compare Change.Previous,
 // because the lock on the data directory rules out a second writer.
-func (s *storage) Submit(_ context.Context, batch *reposync.Batch) (wait func(context.Context) error, err error) {
+func (s *storage) Submit(ctx context.Context, batch *reposync.Batch) (wait func(context.Context) error, err error) {
+	// What the batch's cursors pass must be durable before them.
+	if err = s.seals.flush(); err == nil && len(batch.Checkpoint) > 0 {
+		err = s.recovery.flushFrames()
+	}
+	if err != nil {
+		return nil, err
+	}
+	batch = s.orphans.removePublished(batch)
 	update, frameCount, err := s.buildUpdate(batch)
 	if err != nil {
 		return nil, err
 	}
 	if frameCount == 0 {
+		committed := make(chan struct{})
+		s.unloggedCommit = committed
 		return func(context.Context) error {
 			defer update.Close()
-			return s.commitUpdate(batch, update, pebble.Sync)
+			err := s.commitUpdate(batch, update, pebble.Sync)
+			if err == nil {
+				close(committed)
+			}
+			return err
 		}, nil
+	}
+	// The log must not hold this batch while a crash can still lose an earlier one that is not in the log.
+	if s.unloggedCommit != nil {
+		select {
+		case <-s.unloggedCommit:
+			s.unloggedCommit = nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
 	lastSeq := s.nextSeq + int64(frameCount) - 1
 	if err := update.Set([]byte(appliedSeqKey), binary.AppendVarint(nil, lastSeq), nil); err != nil {
@@ -208,14 +268,20 @@ func (s *storage) commitUpdate(batch *reposync.Batch, update *pebble.Batch, opti
 
 func (s *storage) buildUpdate(batch *reposync.Batch) (update *pebble.Batch, frameCount int, err error) {
 	update = s.db.NewBatch()
-	if err := errors.Join(s.seals.moveToBatch(s.db, update), s.gaps.observeChanges(batch.Changes, update)); err != nil {
+	if err := errors.Join(s.backfills.addLosses(update), s.gaps.observeChanges(batch.Changes, update)); err != nil {
 		return nil, 0, err
 	}
 	var key, value []byte
 	for index := range batch.Changes {
 		change := &batch.Changes[index]
 		key, value = append(append(key[:0], headPrefix...), change.DID...), change.Head.Append(value[:0])
-		if err := update.Set(key, value, nil); err != nil {
+		err := update.Set(key, value, nil)
+		if key = append(append(key[:0], commitPrefix...), change.DID...); change.Block != nil {
+			err = errors.Join(err, update.Set(key, change.Block, nil))
+		} else if change.Previous.Commit != change.Head.Commit {
+			err = errors.Join(err, update.Delete(key, nil))
+		}
+		if err != nil {
 			return nil, 0, err
 		}
 		frameCount += len(change.Frames)

@@ -55,7 +55,8 @@ type Head struct {
 	Status string  `json:"status,omitempty"`
 }
 
-// SignedHead is a Head with the signed commit object, which is present only if Active is true.
+// SignedHead is a Head with the signed commit object, which a host sends only if Active is true.
+// A relay sends it whenever it has it.
 type SignedHead struct {
 	Head
 	Block Bytes `json:"block,omitempty"`
@@ -90,6 +91,8 @@ type RepoBatch struct {
 	// MaxRecords, if positive, omits each repository with more records (ErrorTooLarge), so that
 	// a large repository does not delay the rest of the batch.
 	MaxRecords int64 `json:"maxRecords,omitempty"`
+	// SealsInactive asks for an inactive repository too, encrypted so that only its host can read it after a restore.
+	SealsInactive bool `json:"sealsInactive,omitempty"`
 }
 
 // CommitRange selects the commits of a repository with a revision above Since, up to its head.

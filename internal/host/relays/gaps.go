@@ -11,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/commit"
@@ -70,12 +71,22 @@ func (c *comparison) fillGap(ctx context.Context, relay hostapi.Client, did ids.
 
 // importExport ignores a completely received export that is invalid, or that is not a later head of this host.
 func (c *comparison) importExport(ctx context.Context, did ids.DID, archive io.Reader, replayer *commit.Replayer) error {
-	err := transfer.RestoreArchive(ctx, c.Backend, did, archive, replayer.Accept)
+	opened, isSealed, err := c.Store.GetSecrets().OpenExport(archive, did)
+	if err != nil {
+		return err
+	}
+	err = transfer.RestoreArchive(ctx, c.Backend, did, opened, func(change *commit.Change, checked repo.Checked) error {
+		// An inactive account's head must not count as a commit after its seal, which would prove an activation.
+		if seal := c.seals[did]; isSealed && (seal == nil || checked.Commit.Rev > seal.Rev) {
+			return errForeignCommit
+		}
+		return replayer.Accept(change, checked)
+	})
 	switch {
 	case err == nil:
 		c.noteRecovered(did, c.Store.GetRepo(did).Rev)
 		return nil
-	case errors.Is(err, commit.ErrNotReplayable) || xrpc.HasErrorName(err, "InvalidRequest"):
+	case errors.Is(err, commit.ErrNotReplayable) || errors.Is(err, state.ErrInvalidSealedExport) || xrpc.HasErrorName(err, "InvalidRequest"):
 		c.Logger.Warn("ignoring a relay's export", "did", did, "error", err)
 		_, err = io.Copy(io.Discard, archive)
 		return err

@@ -194,11 +194,18 @@ func (s service) getRepos(w http.ResponseWriter, r *http.Request) error {
 				return err
 			}
 			header := describeRepo(input.DIDs[index], repo)
+			isSealed := input.SealsInactive && !header.Active && header.Commit.Defined()
+			if isSealed {
+				header.Error = ""
+			}
 			if input.MaxRecords > 0 && header.RecordCount > input.MaxRecords {
 				header.Error = hostapi.ErrorTooLarge
 			}
 			if err := output.BeginSection(header); err != nil || header.Error != "" {
 				return err
+			}
+			if isSealed {
+				return s.Store.GetSecrets().WriteSealedExport(output, repo.DID, func(sealed io.Writer) error { return reader.WriteExport(sealed, repo.Head) })
 			}
 			return reader.WriteExport(output, repo.Head)
 		})

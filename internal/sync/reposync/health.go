@@ -20,6 +20,7 @@ type sourceHealth struct {
 	isConnected    bool
 	hasAttempted   bool // A connection has succeeded or failed.
 	isRefusing     bool // The last attempt failed before a connection, and not by a timeout.
+	hasExtensions  bool // Its last connection reported a window.
 	lastError      error
 	connectedAt    time.Time
 	disconnectedAt time.Time // When its last connection ended.

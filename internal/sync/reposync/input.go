@@ -240,19 +240,19 @@ func (entry *repoEntry) holdSpan(r *receipt) {
 // verified against the identity that holds after its barrier, and so must be verified again.
 func (g *ingestion) deliver(in *input, now time.Time) bool {
 	entry, src, result := in.entry, in.source, &in.verification
+	isKnown := in.barrierError == nil && g.refreshIdentity(entry, now)
+	if event, isAccount := result.hint.(*firehose.Account); isAccount && event.Seal != nil && src.host != nil && g.config.OnSeal != nil {
+		isStored := entry.head.Exists() && entry.head.Host == src.host.id
+		isAdmitted := isKnown && getHostURL(&entry.identity) == src.url && g.hosts.hasAccountCapacity(src.host)
+		g.config.OnSeal(src.url, entry.did, event.Seal, isStored || isAdmitted)
+	}
 	switch {
 	case in.barrierError != nil:
 		g.reject(entry.did, src.url, reasonUnconfirmedIdentity, in.barrierError.Error())
 		return true
-	case !g.refreshIdentity(entry, now):
+	case !isKnown:
 		g.reject(entry.did, src.url, reasonUnknownDID, "the directory does not have this DID")
 		return true
-	}
-	if event, isAccount := result.hint.(*firehose.Account); isAccount && event.Seal != nil && src.host != nil && g.config.OnSeal != nil {
-		isAdmitted := getHostURL(&entry.identity) == src.url && (entry.head.Exists() || g.hosts.hasAccountCapacity(src.host))
-		g.config.OnSeal(src.url, entry.did, event.Seal, isAdmitted)
-	}
-	switch {
 	case src.host != nil && getHostURL(&entry.identity) != src.url:
 		g.reject(entry.did, src.url, reasonWrongHost, fmt.Sprintf("the account's current host is %q", entry.identity.Host))
 		return true

@@ -121,6 +121,11 @@ func (out *writer) queueTransition(entry *repoEntry, step *transition) {
 	}
 	if !out.policy.storesRecords {
 		item.change.Frames, item.change.SkipsCommits = buildFrames(step, out.wallClock), step.cause == causeAdoption
+		if item.change.Block = step.block; step.commit != nil {
+			item.change.Block = step.commit.block
+		}
+		h := out.hosts.byID[step.Head.Host]
+		item.change.IsBackfill = h == nil || !h.confirmation.isListed
 	}
 	if out.policy.subscribesToHosts {
 		out.hosts.countAccounts(&item.change, func(quota *accountQuota, delta int64) { quota.count += delta })

@@ -86,4 +86,8 @@ type Change struct {
 	Frames [][]byte
 	// SkipsCommits says that Frames announce Head with a #sync, without the commits that lead to it.
 	SkipsCommits bool
+	// Block is the signed commit of Head, for a plain Sink, if the change has moved to that commit.
+	Block []byte
+	// IsBackfill says, for a plain Sink, that the first listing of the account's host is not stored completely yet.
+	IsBackfill bool
 }

@@ -165,7 +165,7 @@ func (g *ingestion) noteConnection(src *source, window *stream.Window) {
 		src.delayedAt = now
 	}
 	health.isConnected, health.hasAttempted, health.isRefusing = true, true, false
-	health.lastError, health.connectedAt = nil, now
+	health.lastError, health.connectedAt, health.hasExtensions = nil, now, window != nil
 	if src.host != nil {
 		// A host that was away may have been restored, which its stream need not show.
 		src.host.audit.wake.notify()
@@ -201,6 +201,9 @@ func (g *ingestion) noteLostEvents(src *source, name string) {
 	g.logger.Warn("source cannot resume at our cursor; the head audit repairs the difference", "source", src.url, "reason", name)
 	g.metrics.cursorLosses.WithLabelValues(name).Inc()
 	src.health.eventsLostAt, src.resumedSeq = time.Now(), nil
+	if g.config.OnLostEvents != nil {
+		g.config.OnLostEvents(src.url)
+	}
 	for _, h := range g.hosts.byURL {
 		if src.host == nil || src.host == h {
 			h.audit.wake.notify()

@@ -64,6 +64,8 @@ type SourceStatus struct {
 	AccountCount int64 `json:"accountCount,omitempty"`
 	Throttled    bool  `json:"throttled,omitempty"` // Accounts were refused because of HostPolicy.AccountLimit.
 	Banned       bool  `json:"banned,omitempty"`
+	// IsStandard says that neither the host's stream nor its listing has the extensions.
+	IsStandard bool `json:"-"`
 }
 
 // rejectionLog keeps the last rejection of the repositories that had one recently.
@@ -206,6 +208,7 @@ func (e *core) describeSource(src *source) SourceStatus {
 	if h := src.host; h != nil {
 		quota := e.hosts.findQuota(h.id)
 		status.AccountCount, status.Throttled, status.Banned = quota.count, quota.isThrottled, h.policy.Banned
+		status.IsStandard = h.isStandard && !health.hasExtensions
 	}
 	return status
 }

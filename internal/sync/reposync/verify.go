@@ -33,6 +33,7 @@ const (
 	reasonAccountLimit        = "account_limit"
 	reasonAccountBacklog      = "account_backlog"
 	reasonRepeatedRecords     = "repeated_records"
+	reasonFrameSize           = "frame_size"
 	reasonHostFailure         = "host_failure"
 )
 
@@ -87,6 +88,8 @@ func (e *core) checkFrame(frame []byte, wallTime time.Time) verification {
 			result.proofError, err = toRejection(err), nil
 		} else if e.policy.storesRecords {
 			result.proofError = checkRecordBytes(checked.Ops)
+		} else {
+			result.proofError = checkRepublishedSize(frame)
 		}
 		result.commit = &provenCommit{frame: frame, sizeBytes: len(frame), since: event.Since, prevData: checked.PrevData, ops: checked.Ops}
 	case *firehose.Sync:
@@ -133,6 +136,19 @@ func checkRecordBytes(ops []repo.Op) *rejection {
 	}
 	if byteCount > maxCommitRecordBytes {
 		return &rejection{reasonRepeatedRecords, fmt.Sprintf("%d operations write %d bytes of records, more than the limit of %d", len(ops), byteCount, maxCommitRecordBytes)}
+	}
+	return nil
+}
+
+// checkRepublishedSize refuses a commit whose frame may exceed the limit once it has a relay's sequence number.
+// The relay then publishes a #sync in its place.
+func checkRepublishedSize(frame []byte) *rejection {
+	const maxSeqGrowth = 8
+	if len(frame)+maxSeqGrowth <= firehose.MaxFrameSize {
+		return nil
+	}
+	if renumbered, _ := firehose.AppendWithSeq(nil, frame, firehose.MaxSeq); len(renumbered) > firehose.MaxFrameSize {
+		return &rejection{reasonFrameSize, fmt.Sprintf("the frame has %d bytes with this relay's seq, more than the limit of %d", len(renumbered), firehose.MaxFrameSize)}
 	}
 	return nil
 }

@@ -28,6 +28,8 @@ import (
 const (
 	readBufferBytes = 128 << 10
 	maxBatchFrames  = 256
+	// oversizedPrefixBytes of a frame above the limit are kept. They normally include its sequence number.
+	oversizedPrefixBytes = 256 << 10
 	// A standard peer may be silent while it has no events, so it is pinged
 	// once per standardIdleTimeout/3. A Server sends keepalives itself, and a
 	// member of a replicated service is abandoned quickly for another.
@@ -61,7 +63,8 @@ type Request struct {
 // Subscribe opens one connection and calls handle with each batch of frames
 // that has arrived, until ctx is canceled, handle fails or the connection
 // ends. It never returns nil. handle may keep the frames but not the slice of
-// them, and applies backpressure by blocking.
+// them, and applies backpressure by blocking. A frame above firehose.MaxFrameSize
+// arrives truncated, and so is malformed.
 func Subscribe(ctx context.Context, network *netclient.Client, request Request, handle func(frames [][]byte) error) error {
 	member, _ := network.SelectMember(request.URL)
 	subscription, err := connect(ctx, network, request, member)
@@ -165,11 +168,7 @@ func newSubscription(conn net.Conn, early *bufio.Reader, idleTimeout time.Durati
 		source = io.MultiReader(io.LimitReader(early, int64(early.Buffered())), source)
 	}
 	s.buffered = bufio.NewReaderSize(source, readBufferBytes)
-	s.messages = &wsutil.Reader{
-		Source: s.buffered, State: ws.StateClientSide,
-		MaxFrameSize: firehose.MaxFrameSize, MaxMessageSize: firehose.MaxFrameSize,
-		OnIntermediate: s.handleControlFrame,
-	}
+	s.messages = &wsutil.Reader{Source: s.buffered, State: ws.StateClientSide, OnIntermediate: s.handleControlFrame}
 	return s
 }
 
@@ -225,14 +224,20 @@ func (s *subscription) readFrame() ([]byte, error) {
 		return nil, errors.New("received a text message; the stream must be binary")
 	}
 	var frame []byte
-	if header.Fin {
+	if header.Fin && header.Length <= firehose.MaxFrameSize {
 		frame = AllocateFrame(int(header.Length))
 		_, err = io.ReadFull(s.messages, frame)
 	} else {
-		frame, err = io.ReadAll(s.messages)
+		frame, err = io.ReadAll(io.LimitReader(s.messages, firehose.MaxFrameSize+1))
 	}
 	if err != nil {
 		return nil, err
+	}
+	if len(frame) > firehose.MaxFrameSize {
+		if err := s.messages.Discard(); err != nil {
+			return nil, err
+		}
+		return bytes.Clone(frame[:oversizedPrefixBytes]), nil
 	}
 	if s.acceptsCompression {
 		return decompress(frame)

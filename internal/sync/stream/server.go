@@ -45,6 +45,9 @@ type Config struct {
 	// Barrier returns once Log has every event that the service has published
 	// anywhere. It runs before a cursor is judged to be in the future.
 	Barrier func(context.Context) error
+	// MaxIssuedSeq, if it is above the end of Log, is the highest sequence number that a later copy of Log may have had.
+	// A cursor up to it is outdated, not in the future.
+	MaxIssuedSeq int64
 	// AnnouncesFrames lets subscribers ask for bulk and late commits separately. NewServer then routes MethodGetFrames.
 	AnnouncesFrames bool
 	// ExtractFrame returns the frame within an event's payload. Default: the whole payload.

@@ -75,6 +75,8 @@ func (s *session) sendEvents(ctx context.Context, window Window) (errorFrame []b
 	switch {
 	case afterSeq == noCursor:
 		afterSeq = lastSeq
+	case afterSeq > lastSeq && afterSeq <= s.server.config.MaxIssuedSeq:
+		s.appendFrame((&firehose.Info{Name: "OutdatedCursor", Message: fmt.Sprintf("the events after %d up to cursor=%d are lost", lastSeq, afterSeq)}).Append(nil))
 	case afterSeq > lastSeq:
 		return newErrorFrame("FutureCursor", "cursor=%d is above the last sequence number, %d", afterSeq, lastSeq)
 	case afterSeq > 0 && afterSeq < trimmedSeq:
@@ -108,6 +110,9 @@ func (s *session) appendEvents(events []eventlog.Event) {
 	for _, event := range events {
 		if s.slots.Contains(int(event.Tag)) {
 			frame := s.server.config.ExtractFrame(event.Payload)
+			if len(frame) > firehose.MaxFrameSize {
+				continue // No subscriber accepts it, and some would reconnect before it without end.
+			}
 			if s.isAnnouncing {
 				frame = Announce(frame, s.server.node.Now())
 			}

@@ -206,8 +206,9 @@ func TestFrameSizeLimit(t *testing.T) {
 	s := subscribe(t, stream.Request{URL: p.url})
 	p.publish(t, 1, firehose.MaxFrameSize)
 	p.publish(t, 1, firehose.MaxFrameSize+1)
+	p.publish(t, 1, 100)
 	s.expectRange(1, 1)
-	s.expectEnd()
+	s.expectRange(3, 3)
 }
 
 func TestMemberThatIsCutOffEndsItsStreams(t *testing.T) {

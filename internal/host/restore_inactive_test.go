@@ -1,0 +1,51 @@
+package host_test
+
+import (
+	"fmt"
+	"testing"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/relay"
+)
+
+func TestRestoreRecoversAccountsThatMovedHereAndWereDeactivatedAtOnce(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	otherHost := hosttest.Start(t, f.directory.URL)
+	incoming, err := otherHost.OpenSession(t.Context(), createAccount, "", object{"handle": otherHost.FormatHandle("bob"), "password": testPassword})
+	f.check(err)
+	returning, err := f.signUp(object{"handle": f.host.FormatHandle("carol"), "password": testPassword})
+	f.check(err)
+	f.post(incoming)
+	f.waitForRelay(f.relay, returning.DID, f.post(returning).Commit.CID)
+	f.saveBackup()
+	f.check(f.relayInstance.Stop())
+	away := f.moveAccount(returning, f.createIncomingAccount(returning, otherHost))
+	f.post(away)
+	accounts := []*hosttest.Account{f.moveAccount(away, returning), f.moveAccount(incoming, f.createIncomingAccount(incoming, f.host))}
+	var heads []hosttest.WriteResult
+	for _, account := range accounts {
+		f.createItems(account, 0, 1000) // The export has several chunks.
+		heads = append(heads, f.post(account))
+		f.check(f.call(account.Client, deactivateAccount, object{}))
+	}
+	f.relayInstance.Start()
+	for _, account := range accounts {
+		daemontest.WaitUntil(t, "the relay has the export, and does not give it to others", func() error {
+			return f.relay.GetRecoveryData(t.Context(), hostapi.RecoveryRange{DID: account.DID}, func(header hostapi.SectionHeader, _ *hostapi.SectionReader) error {
+				if header.Error != hostapi.ErrorInactive {
+					return fmt.Errorf("header = %+v", header)
+				}
+				return nil
+			}, func(hostapi.SectionHeader, *hostapi.SectionReader) error { return nil })
+		})
+	}
+	f.waitForRelayStatus(func(status relay.HostStatus) bool { return status.PendingGaps == 0 })
+	f.restore()
+	for index, account := range accounts {
+		f.expectStatus(account.DID, hostapi.StatusDeactivated)
+		f.check(f.call(account.Client, activateAccount, nil))
+		f.expectHead(account, heads[index])
+	}
+}

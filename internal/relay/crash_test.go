@@ -1,0 +1,106 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/storage/eventlog"
+	"mumble.social/mumble/internal/sync/reposync"
+)
+
+func TestLogHoldsNoBatchThatFollowsOneWhichACrashCanLose(t *testing.T) {
+	filesystem := vfs.NewCrashableMem()
+	s := openTestStorage(t, filesystem, time.Now())
+	s.addSeal("https://host.test", testDID, []byte("seal"), true)
+	if _, err := s.Submit(t.Context(), &reposync.Batch{Checkpoint: reposync.Checkpoint{{Key: "marker", Value: []byte{1}}}}); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, _ = s.Submit(ctx, buildSyncBatch(1))
+	if err := s.log.Sync(); err != nil {
+		t.Fatal(err)
+	}
+
+	s = openTestStorage(t, filesystem.CrashClone(vfs.CrashCloneCfg{}), time.Now())
+	head, _ := s.LoadHead(testDID)
+	if markers, _ := s.ScanCheckpoint("", "z", 1); head.Exists() && len(markers) == 0 {
+		t.Error("the crash kept the second batch and lost the first")
+	}
+	if hasSeal, err := s.seals.hasStreamedSeal("https://host.test", testDID); !hasSeal {
+		t.Errorf("the seal is lost; error = %v", err)
+	}
+}
+
+func buildSyncBatch(revs ...ids.TID) *reposync.Batch {
+	batch := &reposync.Batch{}
+	for _, rev := range revs {
+		frame := (&firehose.Sync{Seq: 1, DID: testDID, Rev: rev, Time: time.Unix(0, 0)}).Append(nil)
+		batch.Changes = append(batch.Changes, reposync.Change{DID: testDID, Head: reposync.Head{Rev: rev, Epoch: cid.SumCBOR(nil)}, Frames: [][]byte{frame}})
+	}
+	return batch
+}
+
+func submitBatch(t *testing.T, s *storage, batch *reposync.Batch) {
+	t.Helper()
+	wait, err := s.Submit(t.Context(), batch)
+	if err == nil {
+		err = wait(t.Context())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestFramesOfATornBatchAreNotPublishedTwice(t *testing.T) {
+	filesystem := vfs.NewCrashableMem()
+	s := openTestStorage(t, filesystem, time.Now())
+	if err := errors.Join(s.appendFrames(buildSyncBatch(1, 2), s.nextSeq+2, nil), s.log.Sync()); err != nil {
+		t.Fatal(err)
+	}
+	otherAccount := buildSyncBatch(9)
+	otherAccount.Changes[0].DID = "did:web:other.test"
+	for _, batch := range []*reposync.Batch{otherAccount, buildSyncBatch(1, 2, 3)} {
+		filesystem = filesystem.CrashClone(vfs.CrashCloneCfg{})
+		s = openTestStorage(t, filesystem, time.Now())
+		submitBatch(t, s, batch)
+	}
+	var revs []ids.TID
+	err := s.scanLog(t.Context(), s.log.TrimmedSeq(), func(event eventlog.Event) error {
+		summary, err := firehose.Peek(extractFrame(event.Payload))
+		revs = append(revs, summary.Rev)
+		return err
+	})
+	if expected := []ids.TID{1, 2, 9, 3}; err != nil || !slices.Equal(revs, expected) {
+		t.Errorf("the log has the revisions %d, error = %v; expected %d", revs, err, expected)
+	}
+}
+
+func TestLostEventsRequireASealBackfillAcrossACrash(t *testing.T) {
+	const hostURL = "https://host.test"
+	filesystem := vfs.NewCrashableMem()
+	s := openTestStorage(t, filesystem, time.Now())
+	for _, losesEventsMeanwhile := range []bool{true, false} {
+		s.backfills.findState(hostURL).retryAt = time.Time{}
+		finish, isDue := s.backfills.beginBackfill(hostURL)
+		if losesEventsMeanwhile {
+			s.backfills.noteLostEvents(hostURL)
+		}
+		if !isDue || finish(nil) != nil || s.backfills.isPending(hostURL) != losesEventsMeanwhile {
+			t.Fatalf("isDue = %t, isPending = %t after a backfill with losesEventsMeanwhile=%t", isDue, s.backfills.isPending(hostURL), losesEventsMeanwhile)
+		}
+	}
+	s.backfills.noteLostEvents(hostURL)
+	submitBatch(t, s, &reposync.Batch{Checkpoint: reposync.Checkpoint{{Key: "cursor", Value: []byte{1}}}})
+	if s = openTestStorage(t, filesystem.CrashClone(vfs.CrashCloneCfg{}), time.Now()); !s.backfills.isPending(hostURL) {
+		t.Error("no backfill is pending after the crash")
+	}
+}

@@ -1,0 +1,82 @@
+package relay_test
+
+import (
+	"fmt"
+	"io"
+	"net/url"
+	"slices"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/relay"
+	"mumble.social/mumble/internal/sync/stream"
+)
+
+func (n *network) waitForSeal(did ids.DID) {
+	n.t.Helper()
+	daemontest.WaitUntil(n.t, "the relay has the seal", func() error {
+		page, err := n.getAPI().ListSeals(n.t.Context(), netclient.Hostname(n.host.URL), "")
+		if err == nil && !slices.ContainsFunc(page.Seals, func(listed hostapi.ListedSeal) bool { return listed.DID == did }) {
+			return fmt.Errorf("none of %d seals is of %s", len(page.Seals), did)
+		}
+		return err
+	})
+}
+
+func TestSealThatAQuotaRefusedIsCopiedOnceItIsLifted(t *testing.T) {
+	n := startNetwork(t, 1)
+	alice := n.host.CreateAccount("alice")
+	n.waitForHead(alice.DID, n.post(alice))
+	daemontest.WaitUntil(t, "the first copy of the seals has ended", func() error {
+		var status relay.HostStatus
+		err := n.relay.Client().Query(t.Context(), "com.atproto.sync.getHostStatus", url.Values{"hostname": {netclient.Hostname(n.host.URL)}}, &status)
+		if err == nil && status.PendingGaps > 0 {
+			return fmt.Errorf("status = %+v", status)
+		}
+		return err
+	})
+	bob := n.host.CreateAccount("bob")
+	n.waitForHead(alice.DID, n.post(alice))
+	n.waitForHostStatus("throttled")
+	n.updateHost(relay.HostUpdate{AccountLimit: new(int64(0))})
+	n.waitForSeal(bob.DID)
+}
+
+func TestGetCommitsReturnsTheSignedHead(t *testing.T) {
+	n := startNetwork(t, 0)
+	alice := n.host.CreateAccount("alice")
+	rev := n.post(alice)
+	n.waitForHead(alice.DID, rev)
+	if err := alice.Client.Procedure(t.Context(), "com.atproto.server.deactivateAccount", struct{}{}, nil); err != nil {
+		t.Fatal(err)
+	}
+	batch := hostapi.CommitBatch{Repos: []hostapi.CommitRange{{DID: alice.DID, HeadOnly: true}}}
+	daemontest.WaitUntil(t, "the relay has the signed head of the inactive account", func() error {
+		return n.getAPI().GetCommits(t.Context(), batch, func(header hostapi.SectionHeader, _ *hostapi.SectionReader) error {
+			if head, err := repo.DecodeHead(header.Block); err != nil || head.Commit.Rev != rev || header.Active {
+				return fmt.Errorf("header = %+v, error = %v", header, err)
+			}
+			return nil
+		})
+	})
+}
+
+func TestRelayWithAnOldDiskAcceptsACursorThatItMayHaveIssued(t *testing.T) {
+	n := startNetwork(t, 0)
+	cursor := time.Now().UnixMicro()
+	n.relay.Restart()
+	var event firehose.Event
+	_ = stream.Subscribe(t.Context(), netclient.NewUnguarded(), stream.Request{URL: n.relay.URL, Cursor: &cursor}, func(frames [][]byte) error {
+		event, _ = firehose.Decode(frames[0])
+		return io.EOF
+	})
+	if info, isInfo := event.(*firehose.Info); !isInfo || info.Name != "OutdatedCursor" {
+		t.Errorf("the first event is %+v, expected OutdatedCursor", event)
+	}
+}
