@@ -124,7 +124,11 @@ func connect(ctx context.Context, network *netclient.Client, request Request, me
 	limited := &handshakeLimiter{}
 	dialer.WrapConn = limited.wrap
 	conn, early, _, err := dialer.Dial(ctx, formatStreamURL(member, request))
-	network.ObserveHeaders(request.URL, header)
+	if memberErr := network.ObserveMemberHeaders(request.URL, member, header); memberErr != nil && (err == nil || refusal != nil) {
+		if refusal = memberErr; err == nil {
+			_ = conn.Close()
+		}
+	}
 	if refusal != nil {
 		err = refusal
 	}
