@@ -1,0 +1,26 @@
+# A recovery discarded the newer download of an interrupted move
+
+## Found by
+
+An independent, model-run test of the clients.
+
+## How it showed
+
+The old host failed during a move, and the owner passed an older backup. That replaced newer drafts, and the command then deleted
+its download with the only copy of a blob.
+
+## Cause
+
+Only the repository was compared. Preferences and blobs always came from the named directory.
+
+## Fix
+
+A recovery uses the download if its revision is no lower, and first adds the files that it lacks from the backup.
+
+## Cost
+
+None. `--abort` discards the download for an owner who wants the older state.
+
+## Tests
+
+`TestRecoveryPrefersTheDownloadOfAnInterruptedMove`.
