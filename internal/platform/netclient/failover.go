@@ -8,7 +8,12 @@ import (
 	"strings"
 )
 
-const idempotencyHeader = "Idempotency-Key"
+const (
+	idempotencyHeader = "Idempotency-Key"
+	// requestIDHeader marks a write that its caller can safely repeat. It does not wait for an unresponsive member either,
+	// but fails, so that the caller knows that it may have taken effect.
+	requestIDHeader = "Mumble-Request-Id"
+)
 
 // dialError marks a failure that occurred before any byte of the request reached the service.
 type dialError struct{ cause error }
@@ -53,7 +58,7 @@ func (c *Client) sendWithFailover(request *http.Request, selectMember memberSele
 			return nil, err
 		}
 		var response *http.Response
-		if attempt < memberCount && isRepeatable(request) {
+		if attempt < memberCount && (isRepeatable(request) || request.Header[requestIDHeader] != nil) {
 			response, err = c.sendWithProbes(memberRequest, member)
 		} else {
 			response, err = c.sendDirectly(memberRequest)

@@ -1,6 +1,7 @@
 package netclient_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/netclient"
 )
@@ -221,4 +223,20 @@ func TestUnrequestedUpgradeIsAnError(t *testing.T) {
 			t.Errorf("status = %d, expected an error", response.StatusCode)
 		}
 	}
+}
+
+func TestWriteWithARequestIDLeavesAPausedMember(t *testing.T) {
+	client, first, leader := startService(t, netclient.Config{})
+	leader.setHandler(func(_ http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body)
+		<-r.Context().Done()
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), daemontest.Timeout)
+	defer cancel()
+	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, first.URL, strings.NewReader("body"))
+	request.Header.Set(hostapi.RequestIDHeader, "id")
+	if _, err := client.HTTP().Do(request); err == nil || netclient.IsDialError(err) || ctx.Err() != nil {
+		t.Fatalf("error = %v, expected an unknown outcome before the timeout", err)
+	}
+	expectResponse(t, client, http.MethodPost, first.URL, "first:body")
 }
