@@ -44,9 +44,10 @@ func TestIrreversibleOperationsNeedThePasswordOrARotationKey(t *testing.T) {
 		call := func(proof string) error {
 			return f.call(bob.Client, method, object{"did": bob.DID, "token": proof, "password": proof, "newPassword": "other"})
 		}
-		serviceToken := f.query(bob.Client, getServiceAuth, url.Values{"aud": {f.host.Node.DID}, "lxm": {strings.Replace(method, signOperation, createAccount, 1)}})
+		// A session cannot get such a token of the signing key, which must not pass either.
+		serviceToken := signToken(f.host.Service.GetBackend().Store.GetRepo(bob.DID).SigningKey, method)
 		for index, proof := range []string{
-			"", "wrong", bob.AccessToken, bob.RefreshToken, serviceToken["token"].(string), signToken(signing.GenerateK256(), method), signToken(rotationKey, createAccount),
+			"", "wrong", bob.AccessToken, bob.RefreshToken, serviceToken, signToken(signing.GenerateK256(), method), signToken(rotationKey, createAccount),
 		} {
 			if call(proof) == nil {
 				t.Fatalf("%s accepted proof %d", method, index)

@@ -21,6 +21,7 @@ func TestPutPreferencesReplacesDraftsOnlyInAnImport(t *testing.T) {
 	f.check(f.call(f.alice.Client, put, object{"preferences": []object{}}))
 	expectDraftCount(2)
 	f.check(f.call(f.alice.Client, "com.atproto.server.deactivateAccount", object{}))
+	f.check(f.importArchive(f.alice, f.export(f.alice)))
 	putDrafts(object{"id": "a"})
 	expectDraftCount(1)
 }

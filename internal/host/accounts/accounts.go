@@ -92,7 +92,7 @@ func (s *Service) getServiceAuth(w http.ResponseWriter, r *http.Request) error {
 	if _, err := syntax.ParseNSID(claims.Method); err != nil && claims.Method != "" {
 		return xrpc.InvalidRequest("lxm=%.200q is not an NSID", claims.Method)
 	}
-	if err := s.Auth.AuthorizeServiceToken(account, sessionClaims, claims.Audience, claims.Method); err != nil {
+	if err := s.Auth.AuthorizeServiceToken(account, sessionClaims, claims.Audience, claims.Method, s.DID); err != nil {
 		return err
 	}
 	maxLifetime := MaxServiceTokenLifetime
@@ -120,20 +120,27 @@ func (s *Service) deleteAccount(_ http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	// A takedown preserves the account for the operator, until it has moved away.
-	if err := account.CheckNotTakendown(); err != nil && account.OtherHost == "" {
+	if err := checkDeletable(account); err != nil {
 		return err
 	}
-	if err := s.ConfirmOwner(r, account, cmp.Or(input.Password, input.Token)); err != nil {
+	confirmation, err := s.CheckOwner(r, account, cmp.Or(input.Password, input.Token))
+	if err != nil {
 		return err
 	}
-	return s.eraseAccount(account.DID)
+	return s.eraseAccount(confirmation)
 }
 
-func (s *Service) eraseAccount(did ids.DID) error {
-	_, err := s.UpdateAccount(did, func(change *commit.Change) error {
-		backend.EraseAccount(change)
+// checkDeletable lets a takedown preserve the account for the operator, until it has moved away.
+func checkDeletable(account *state.Repo) error {
+	if account.OtherHost != "" {
 		return nil
+	}
+	return account.CheckNotTakendown()
+}
+
+func (s *Service) eraseAccount(confirmation backend.Confirmation) error {
+	_, err := s.UpdateAccount(confirmation.Account.DID, func(change *commit.Change) error {
+		return cmp.Or(checkDeletable(change.Current), s.Redeem(change, confirmation), s.DeleteAccount(change))
 	})
 	return err
 }
@@ -163,8 +170,5 @@ func (s *Service) putPreferences(_ http.ResponseWriter, r *http.Request, account
 			return xrpc.InvalidRequest("preferences[%d] has no $type", index)
 		}
 	}
-	return s.UpdatePreferences(account.DID, func(preferences *backend.Preferences) error {
-		*preferences = input
-		return nil
-	})
+	return s.ReplacePreferences(r, account, input)
 }

@@ -64,7 +64,7 @@ func (s *Service) updateAccountPassword(_ http.ResponseWriter, r *http.Request) 
 	if err != nil {
 		return err
 	}
-	return s.replacePassword(r, account, input.Password, noSessionID)
+	return s.replacePassword(r, backend.Confirmation{Account: account}, input.Password, noSessionID)
 }
 
 func (s *Service) deleteAccountAsAdministrator(_ http.ResponseWriter, r *http.Request) error {
@@ -76,5 +76,6 @@ func (s *Service) deleteAccountAsAdministrator(_ http.ResponseWriter, r *http.Re
 	if err != nil {
 		return err
 	}
-	return s.eraseAccount(account.DID)
+	_, err = s.UpdateAccount(account.DID, s.DeleteAccount)
+	return err
 }

@@ -2,7 +2,6 @@ package accounts
 
 import (
 	"net/http"
-	"slices"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -48,19 +47,22 @@ func (s *Service) revokeAuthorization(_ http.ResponseWriter, r *http.Request, ac
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
-	return s.endClientSessions(account, input.ClientID)
+	return s.endClientSessions(r, account, input.ClientID)
 }
 
-// endClientSessions rewrites the details so that the change is sealed, and a restore cannot undo it.
-func (s *Service) endClientSessions(account *state.Repo, clientID string) error {
-	_, err := s.UpdateDetails(account.DID, func(change *commit.Change, _ *state.Details) error {
-		views, err := s.readAuthorizations(change.Current)
-		if err != nil {
-			return err
+// endClientSessions also ends those whose authorization code has not been redeemed. It rewrites the details so that
+// the change is sealed, and a restore cannot undo it.
+func (s *Service) endClientSessions(r *http.Request, account *state.Repo, clientID string) error {
+	_, err := s.UpdateDetailsAsOwner(r, account, func(change *commit.Change, _ *state.Details) error {
+		for _, session := range change.Current.Sessions {
+			sessionClientID, err := s.Auth.ReadClientID(account.DID, session.ID)
+			if err != nil {
+				return err
+			}
+			if sessionClientID == clientID && clientID != "" {
+				change.Account.EndSessions(func(id int64) bool { return id == session.ID })
+			}
 		}
-		change.Account.EndSessions(func(id int64) bool {
-			return slices.ContainsFunc(views, func(view authorizationView) bool { return view.sessionID == id && view.ClientID == clientID })
-		})
 		if len(change.Account.Sessions) == len(change.Current.Sessions) {
 			return xrpc.NewError(http.StatusBadRequest, "AuthorizationNotFound", "clientId=%.300q has no session", clientID)
 		}

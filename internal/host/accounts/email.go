@@ -27,12 +27,13 @@ func (s *Service) confirmEmail(_ http.ResponseWriter, r *http.Request, account *
 }
 
 func (s *Service) redeemConfirmation(r *http.Request, account *state.Repo, code string) error {
-	if _, err := s.RedeemCode(r, account, code, confirmEmailMethod); err != nil {
+	confirmation, err := s.CheckCode(r, account, code, confirmEmailMethod)
+	if err != nil {
 		return err
 	}
-	_, err := s.UpdateDetails(account.DID, func(change *commit.Change, details *state.Details) error {
+	_, err = s.UpdateDetailsAsOwner(r, account, func(change *commit.Change, details *state.Details) error {
 		details.EmailConfirmed = true
-		return CheckCredentialsUnchanged(change, account)
+		return s.Redeem(change, confirmation)
 	})
 	return err
 }
@@ -59,15 +60,16 @@ func (s *Service) updateEmail(_ http.ResponseWriter, r *http.Request, account *s
 	if input.Token == "" {
 		return xrpc.NewError(http.StatusBadRequest, "TokenRequired", "token must be the account's password, or the code that requestEmailUpdate sends")
 	}
-	if err := s.ConfirmOwner(r, account, input.Token); err != nil {
+	confirmation, err := s.CheckOwner(r, account, input.Token)
+	if err != nil {
 		return err
 	}
-	return s.replaceEmail(account, input.Email)
+	return s.replaceEmail(r, confirmation, input.Email)
 }
 
-func (s *Service) replaceEmail(account *state.Repo, text string) error {
-	if normalizeEmail(text) == account.Email {
-		return nil
+func (s *Service) replaceEmail(r *http.Request, confirmation backend.Confirmation, text string) error {
+	if normalizeEmail(text) == confirmation.Account.Email {
+		return s.RedeemAlone(r, confirmation)
 	}
 	email, err := s.checkNewEmail(text)
 	if err != nil {
@@ -76,9 +78,9 @@ func (s *Service) replaceEmail(account *state.Repo, text string) error {
 	if email == "" {
 		return xrpc.InvalidRequest("email is required")
 	}
-	_, err = s.UpdateDetails(account.DID, func(change *commit.Change, details *state.Details) error {
+	_, err = s.UpdateDetailsAsOwner(r, confirmation.Account, func(change *commit.Change, details *state.Details) error {
 		change.Account.Email, details.EmailConfirmed = email, false
-		return CheckCredentialsUnchanged(change, account)
+		return s.Redeem(change, confirmation)
 	})
 	return err
 }

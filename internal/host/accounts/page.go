@@ -42,7 +42,7 @@ func (s *Service) servePage(w http.ResponseWriter, r *http.Request) error {
 	if r.Method == http.MethodPost {
 		failure = s.submitPage(r, &page)
 	}
-	status, err := pages.DescribeFailure(failure, &page.Error)
+	status, err := pages.DescribeFailure(w, failure, &page.Error)
 	if err != nil {
 		return err
 	}
@@ -106,23 +106,27 @@ func (s *Service) applyPageAction(r *http.Request, account *state.Repo, page *ac
 	if err := account.CheckNotTakendown(); err != nil && action != "issue-code" {
 		return err
 	}
+	confirmation := backend.Confirmation{Account: account} // The page is shown only after the password.
 	switch action {
 	case "change-password":
-		page.Notice, err = "Your password has been changed, and every app has been signed out.", s.replacePassword(r, account, value, noSessionID)
+		if err := pages.CheckNewPassword(value); err != nil {
+			return err
+		}
+		page.Notice, err = "Your password has been changed, and every app has been signed out.", s.replacePassword(r, confirmation, value, noSessionID)
 	case "change-email":
-		page.Notice, err = "Your email address has been changed.", s.replaceEmail(account, value)
+		page.Notice, err = "Your email address has been changed.", s.replaceEmail(r, confirmation, value)
 	case "request-confirmation":
 		page.Notice, err = "A code has been sent to your email address.", s.SendCode(r.Context(), account, confirmEmailMethod)
 	case "confirm-email":
 		page.Notice, err = "Your email address is confirmed.", s.redeemConfirmation(r, account, value)
 	case "add-app-password":
 		view := appPasswordView{Name: value}
-		err = s.addAppPassword(account, &view)
+		err = s.addAppPassword(r, account, &view)
 		page.Notice, page.Secret = "Copy the app password now. It is not shown again.", view.Password
 	case "revoke-app-password":
-		page.Notice, err = "The app password has been revoked.", s.removeAppPassword(account, value)
+		page.Notice, err = "The app password has been revoked.", s.removeAppPassword(r, account, value)
 	case "revoke-authorization":
-		page.Notice, err = "The app has been signed out.", s.endClientSessions(account, value)
+		page.Notice, err = "The app has been signed out.", s.endClientSessions(r, account, value)
 	case "issue-code":
 		page.Notice = "This code lets an app change your keys or your host once, in the next 15 minutes."
 		page.Secret, err = s.IssueCode(r.Context(), account, "com.atproto.identity.signPlcOperation")
@@ -130,7 +134,7 @@ func (s *Service) applyPageAction(r *http.Request, account *state.Repo, page *ac
 		if handle, err := identity.NormalizeHandle(value); err != nil || handle != account.Handle {
 			return xrpc.InvalidRequest("Nothing was deleted. Type %s to confirm.", account.Handle)
 		}
-		page.Notice, err = "Your account has been deleted.", s.eraseAccount(account.DID)
+		page.Notice, err = "Your account has been deleted.", s.eraseAccount(confirmation)
 	default:
 		return xrpc.InvalidRequest("action=%.100q is unknown", action)
 	}

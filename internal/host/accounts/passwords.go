@@ -1,7 +1,6 @@
 package accounts
 
 import (
-	"bytes"
 	"net/http"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -15,25 +14,17 @@ const (
 	noSessionID         = -1
 )
 
-// CheckCredentialsUnchanged fails if the password or the email address has changed since the owner was confirmed.
-func CheckCredentialsUnchanged(change *commit.Change, confirmed *state.Repo) error {
-	if !bytes.Equal(change.Current.PasswordHash, confirmed.PasswordHash) || change.Current.Email != confirmed.Email {
-		return errWrongPassword
-	}
-	return nil
-}
-
 // replacePassword ends all access that the old password may have given someone: app passwords, and every
 // session other than keptSessionID.
-func (s *Service) replacePassword(r *http.Request, account *state.Repo, newPassword string, keptSessionID int64) error {
+func (s *Service) replacePassword(r *http.Request, confirmation backend.Confirmation, newPassword string, keptSessionID int64) error {
 	hash, err := s.Passwords.Hash(r.Context(), newPassword)
 	if err != nil {
 		return err
 	}
-	_, err = s.UpdateDetails(account.DID, func(change *commit.Change, details *state.Details) error {
+	_, err = s.UpdateDetailsAsOwner(r, confirmation.Account, func(change *commit.Change, details *state.Details) error {
 		change.Account.PasswordHash, details.AppPasswords = hash, nil
 		change.Account.EndSessions(func(id int64) bool { return id != keptSessionID })
-		return CheckCredentialsUnchanged(change, account)
+		return s.Redeem(change, confirmation)
 	})
 	return err
 }
@@ -47,10 +38,11 @@ func (s *Service) changePassword(_ http.ResponseWriter, r *http.Request) error {
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
-	if err := s.ConfirmOwner(r, account, input.Password); err != nil {
+	confirmation, err := s.CheckOwner(r, account, input.Password)
+	if err != nil {
 		return err
 	}
-	return s.replacePassword(r, account, input.NewPassword, claims.SessionID)
+	return s.replacePassword(r, confirmation, input.NewPassword, claims.SessionID)
 }
 
 func (s *Service) requestPasswordReset(_ http.ResponseWriter, r *http.Request) error {
@@ -86,10 +78,9 @@ func (s *Service) resetPassword(_ http.ResponseWriter, r *http.Request) error {
 
 // ResetPassword replaces the password of the account that code was sent to.
 func (s *Service) ResetPassword(r *http.Request, code, newPassword string) error {
-	// The new password invalidates the code, so a request that fails earlier can be repeated, on a new leader too.
-	account, _, err := s.CheckCode(r, nil, code, resetPasswordMethod)
+	confirmation, err := s.CheckCode(r, nil, code, resetPasswordMethod)
 	if err != nil {
 		return err
 	}
-	return s.replacePassword(r, account, newPassword, noSessionID)
+	return s.replacePassword(r, confirmation, newPassword, noSessionID)
 }

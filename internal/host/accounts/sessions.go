@@ -14,8 +14,6 @@ import (
 	"mumble.social/mumble/internal/host/state"
 )
 
-var errWrongPassword error = xrpc.NewError(http.StatusUnauthorized, "AuthenticationRequired", "Invalid identifier or password")
-
 // writeSession describes an account. tokens may be zero.
 func (s *Service) writeSession(w http.ResponseWriter, account *state.Repo, tokens auth.Tokens, includesEmail bool) error {
 	output := struct {
@@ -81,13 +79,13 @@ func (s *Service) checkCredentials(r *http.Request, identifier, password string)
 		err = s.CountAttempt(r, account)
 	}
 	if err != nil || account == nil {
-		return nil, nil, cmp.Or(err, errWrongPassword)
+		return nil, nil, cmp.Or(err, backend.ErrWrongPassword)
 	}
 	if appPassword, err := s.findAppPassword(account.DID, password); err != nil || appPassword != nil {
 		return account, appPassword, err
 	}
 	if matches, err := s.Passwords.Verify(r.Context(), account.PasswordHash, password); err != nil || !matches {
-		return nil, nil, cmp.Or(err, errWrongPassword)
+		return nil, nil, cmp.Or(err, backend.ErrWrongPassword)
 	}
 	return account, nil, nil
 }
@@ -111,10 +109,10 @@ func (s *Service) createSession(w http.ResponseWriter, r *http.Request) error {
 	updated, err := s.UpdateAccount(account.DID, func(change *commit.Change) error {
 		if appPassword == nil {
 			session = s.Auth.AddSession(change.Account)
-			return CheckCredentialsUnchanged(change, account)
+			return backend.CheckCredentialsUnchanged(change, account)
 		}
 		if current, err := s.findAppPassword(account.DID, input.Password); current == nil { // It has just been revoked.
-			return cmp.Or(err, errWrongPassword)
+			return cmp.Or(err, backend.ErrWrongPassword)
 		}
 		if session, scope = s.Auth.AddAppSession(change.Account, appPassword.ID), auth.ScopeAppPassword; appPassword.Privileged {
 			scope = auth.ScopePrivilegedAppPassword

@@ -4,6 +4,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -130,8 +131,8 @@ func (a *Authenticator) RefreshSession(account *state.Account, claims *Claims) (
 		return state.Session{}, err
 	}
 	session := account.Sessions[index]
-	if claims.Generation == session.Generation {
-		session.Generation++
+	if claims.Generation >= session.Generation {
+		session.Generation = claims.Generation + 1
 		session.RefreshedAt = a.now().Unix()
 	}
 	account.Sessions = append(slices.Delete(account.Sessions, index, index+1), session)
@@ -148,8 +149,9 @@ func (a *Authenticator) IssueTokens(did ids.DID, session state.Session, scope Sc
 		lifetime = OAuthTokenLifetime
 	}
 	access, accessError := a.signToken(did, Claims{Scope: scope, SessionID: session.ID}, lifetime)
-	refresh, refreshError := a.signToken(did, Claims{Scope: refreshScope, SessionID: session.ID, Generation: session.Generation}, RefreshTokenLifetime)
-	return Tokens{Access: access, Refresh: refresh}, errors.Join(accessError, refreshError)
+	restoreID, readError := a.readRestoreID()
+	refresh, refreshError := a.signToken(did, Claims{Scope: refreshScope, SessionID: session.ID, Generation: session.Generation, RestoreID: restoreID}, RefreshTokenLifetime)
+	return Tokens{Access: access, Refresh: refresh}, errors.Join(accessError, readError, refreshError)
 }
 
 func (a *Authenticator) signToken(did ids.DID, claims Claims, lifetime time.Duration) (string, error) {
@@ -196,6 +198,24 @@ func (a *Authenticator) AuthenticateWithClaims(r *http.Request) (account *state.
 		return nil, nil, err
 	}
 	return account, claims, a.authorizeMethod(r, account, claims)
+}
+
+// FindClaims returns the claims of the request's access token, or nil if this host has not issued it. It authorizes nothing.
+func (a *Authenticator) FindClaims(r *http.Request) *Claims {
+	claims, _ := a.tokens.decode(cmp.Or(findToken(r, "Bearer"), findToken(r, proofScheme)))
+	if claims == nil || claims.Scope != claims.Scope.GetAccessScope() {
+		return nil
+	}
+	return claims
+}
+
+// CheckSession repeats, for a later state of the account, the checks of Authenticate that depend on that state.
+func (a *Authenticator) CheckSession(r *http.Request, account *state.Repo, claims *Claims) error {
+	_, err := a.findSession(account.Account, claims)
+	if err != nil && claims.Scope == ScopeOAuth {
+		return newChallenge("invalid_token", xrpc.ToError(err).Message)
+	}
+	return cmp.Or(err, checkTakedown(r, account))
 }
 
 // CheckToken returns the account and the claims of a token that has one of scopes.
@@ -248,7 +268,13 @@ func (a *Authenticator) findSession(account *state.Account, claims *Claims) (int
 		return 0, newTokenError("ExpiredToken", "the session has been revoked; sign in again")
 	}
 	session := account.Sessions[index]
-	if claims.Scope == claims.Scope.GetAccessScope() || claims.Generation == session.Generation {
+	if claims.Scope == claims.Scope.GetAccessScope() {
+		return index, nil
+	}
+	if err := a.checkIssuedSinceRestore(account, claims); err != nil {
+		return 0, err
+	}
+	if claims.Generation >= session.Generation { // It is higher only after a restore.
 		return index, nil
 	}
 	if claims.Generation == session.Generation-1 && a.now().Sub(time.Unix(session.RefreshedAt, 0)) <= RefreshGracePeriod {

@@ -60,6 +60,26 @@ func (a *Authenticator) AddGrant(command *state.Command, sessionID int64, grant 
 	return err
 }
 
+// ApprovalKind is the kind of the expiring rows of authorization codes.
+const ApprovalKind = "approval"
+
+// BuildPendingClientKey returns the key of the client ID of a session whose authorization code may not have been redeemed.
+func BuildPendingClientKey(did ids.DID, sessionID int64) []byte {
+	return state.ExpiringKey("pending client", fmt.Sprint(did, " ", sessionID))
+}
+
+// ReadClientID returns the OAuth client of a session, even one that has no grant yet, or "".
+func (a *Authenticator) ReadClientID(did ids.DID, sessionID int64) (clientID string, err error) {
+	grant, err := a.ReadGrant(did, sessionID)
+	if grant != nil {
+		return grant.ClientID, nil
+	}
+	if err == nil {
+		_, _, err = a.store.ReadExpiring(BuildPendingClientKey(did, sessionID), a.now(), &clientID)
+	}
+	return clientID, err
+}
+
 // ReadGrant returns the grant of a session, or nil if it has none.
 func (a *Authenticator) ReadGrant(did ids.DID, sessionID int64) (*Grant, error) {
 	grant, err := a.grants.Get(context.Background(), string(buildGrantKey(did, sessionID)), otter.LoaderFunc[string, *Grant](a.loadGrant))

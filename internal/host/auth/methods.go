@@ -37,7 +37,11 @@ var protectedMethods = []string{
 	"com.atproto.server.createAppPassword", "com.atproto.server.listAppPasswords", "com.atproto.server.revokeAppPassword",
 	"com.atproto.server.requestEmailConfirmation", "com.atproto.server.confirmEmail",
 	"com.atproto.server.requestEmailUpdate", "com.atproto.server.updateEmail",
+	"com.atproto.server.deleteAccount", "social.mumble.server.changePassword",
 }
+
+// accountNamespaces have the methods that create and manage accounts.
+var accountNamespaces = []string{"com.atproto.server.", "com.atproto.identity.", "social.mumble.server."}
 
 // repositoryMethods are open to every session. AuthorizeWrites and AuthorizeBlob restrict what it can write with them.
 var repositoryMethods = []string{
@@ -96,19 +100,23 @@ func hasNamespace(method string, namespaces ...string) bool {
 	return slices.ContainsFunc(namespaces, func(namespace string) bool { return strings.HasPrefix(strings.ToLower(method), namespace) })
 }
 
-// authorizeMethod returns an error unless the session of claims may call the request's method.
-func (a *Authenticator) authorizeMethod(r *http.Request, account *state.Repo, claims *Claims) error {
+func checkTakedown(r *http.Request, account *state.Repo) error {
 	if account.Takendown && !slices.Contains(departureMethods, GetMethod(r)) {
 		return account.CheckNotTakendown()
 	}
-	if claims.Scope == ScopeAccess {
-		return nil
+	return nil
+}
+
+// authorizeMethod returns an error unless the session of claims may call the request's method.
+func (a *Authenticator) authorizeMethod(r *http.Request, account *state.Repo, claims *Claims) error {
+	if err := checkTakedown(r, account); err != nil || claims.Scope == ScopeAccess {
+		return err
 	}
 	method := GetMethod(r)
 	access, isListed := accessByMethod[method]
 	switch {
 	case isListed:
-	case hasNamespace(method, "com.atproto.server.", "com.atproto.identity.", "social.mumble.server."):
+	case hasNamespace(method, accountNamespaces...):
 		return xrpc.NewError(http.StatusForbidden, "Forbidden", "%s needs a session that was opened with the account's own password", method)
 	case slices.Contains(repositoryMethods, method):
 	case hasNamespace(method, localViewMethods...):
@@ -179,16 +187,30 @@ func (a *Authenticator) authorizeIfOAuth(r *http.Request, accesses ...permission
 	return a.Authorize(claims, accesses...)
 }
 
+// AuthorizeProxiedCall returns an error unless an authenticated request may make the host call the service in its
+// Atproto-Proxy header. Authenticate checks a method that the host serves itself only against the default view.
+func (a *Authenticator) AuthorizeProxiedCall(r *http.Request) error {
+	audience := cmp.Or(r.Header.Get("Atproto-Proxy"), a.DefaultAudience)
+	return a.authorizeIfOAuth(r, permission.Access{Resource: permission.ResourceRPC, Subject: GetMethod(r), Qualifier: audience})
+}
+
 // AuthorizeServiceToken returns an error unless the session of claims may have a token for method, which may be empty.
-func (a *Authenticator) AuthorizeServiceToken(account *state.Repo, claims *Claims, audience, method string) error {
+// hostDID is this host's.
+func (a *Authenticator) AuthorizeServiceToken(account *state.Repo, claims *Claims, audience, method, hostDID string) error {
+	// With such a token, a session could create a deleted account again, or pass for the owner's rotation key.
+	if audienceDID, _, _ := strings.Cut(audience, "#"); audienceDID == hostDID && hasNamespace(method, accountNamespaces...) {
+		return xrpc.InvalidRequest("%s manages an account, so aud cannot be the account's own host", method)
+	}
 	if defaultDID, _, _ := strings.Cut(a.DefaultAudience, "#"); audience == defaultDID {
 		audience = a.DefaultAudience
 	}
-	access := permission.Access{Resource: permission.ResourceRPC, Subject: cmp.Or(method, "*"), Qualifier: audience}
+	accesses := []permission.Access{{Resource: permission.ResourceRPC, Subject: cmp.Or(method, "*"), Qualifier: audience}}
 	if strings.EqualFold(method, createAccountMethod) { // That token is the first step of a move.
-		access = manageIdentity
+		accesses[0] = manageIdentity
+	} else if method == "" && audience != a.DefaultAudience { // The audience may be a chat service.
+		accesses = append(accesses, permission.Access{Resource: permission.ResourceRPC, Subject: "chat.bsky.*", Qualifier: audience})
 	}
-	return cmp.Or(AuthorizeDelegation(account, method), a.Authorize(claims, access))
+	return cmp.Or(AuthorizeDelegation(account, method), a.Authorize(claims, accesses...))
 }
 
 // AuthorizeDelegation returns an error unless the host may sign a service token of account for method, which may be empty.

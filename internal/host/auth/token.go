@@ -23,6 +23,7 @@ type Claims struct {
 	Scope      Scope   `json:"scope"`
 	SessionID  int64   `json:"sid"`
 	Generation int64   `json:"gen,omitempty"`
+	RestoreID  int64   `json:"rst,omitempty"` // Only in a refresh token; see restoreIDKey.
 }
 
 // tokenCodec signs and checks tokens under one key. It is safe for concurrent use.
@@ -90,6 +91,8 @@ func parseClaims(payload string) *Claims {
 			claims.ExpiresAt, _ = strconv.ParseInt(value, 10, 64)
 		case `"sid"`:
 			claims.SessionID, _ = strconv.ParseInt(value, 10, 64)
+		case `"rst"`:
+			claims.RestoreID, _ = strconv.ParseInt(value, 10, 64)
 		case `"gen"`:
 			claims.Generation, _ = strconv.ParseInt(value, 10, 64)
 		}

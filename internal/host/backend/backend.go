@@ -3,6 +3,7 @@
 package backend
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -82,16 +83,32 @@ func (b *Backend) UpdateAccount(did ids.DID, modify func(*commit.Change) error) 
 
 // UpdateDetails is UpdateAccount for a change that also reads and writes the account's Details.
 func (b *Backend) UpdateDetails(did ids.DID, modify func(*commit.Change, *state.Details) error) (*state.Repo, error) {
-	return b.UpdateAccount(did, func(change *commit.Change) error {
-		details, err := b.Store.ReadDetails(did)
+	return b.UpdateAccount(did, b.includeDetails(modify))
+}
+
+func (b *Backend) includeDetails(modify func(*commit.Change, *state.Details) error) func(*commit.Change) error {
+	return func(change *commit.Change) error {
+		details, err := b.Store.ReadDetails(change.DID)
 		if err != nil {
 			return err
 		}
+		previousCount := len(details.AppPasswords) + len(details.Takedowns)
 		if err := modify(change, &details); err != nil {
 			return err
 		}
-		return change.SetDetails(details)
-	})
+		if len(details.AppPasswords)+len(details.Takedowns) > previousCount {
+			err = b.RequireFormat(state.Format3, "an app password, or the takedown of a record or blob,")
+		}
+		return cmp.Or(err, change.SetDetails(details))
+	}
+}
+
+// RequireFormat refuses a feature whose state a member of an earlier format would ignore or erase.
+func (b *Backend) RequireFormat(version int, feature string) error {
+	if b.Store.HasFormat(version) {
+		return nil
+	}
+	return xrpc.Unavailable("%s is available once every member of this host has been upgraded; the request had no effect", feature)
 }
 
 // CheckItemNotTakendown returns an error named errorName if the operator has taken down a record path or a blob CID.
@@ -129,11 +146,13 @@ func (b *Backend) CheckReadable(r *http.Request, repo *state.Repo) error {
 		return err
 	}
 	owner, authError := b.Auth.Authenticate(r)
-	if xrpc.HasErrorName(authError, "ExpiredToken") && !repo.Deleted {
-		return authError
-	}
 	if authError == nil && owner.DID == repo.DID {
 		return nil
+	}
+	// A client recovers from these errors, by a refresh, a new DPoP nonce or a retry.
+	if failure := xrpc.ToError(authError); authError != nil && !repo.Deleted &&
+		(failure.Name == "ExpiredToken" || failure.Challenge != "" || failure.Status >= http.StatusInternalServerError) {
+		return authError
 	}
 	return err
 }
@@ -192,6 +211,15 @@ func EraseAccount(change *commit.Change) {
 	change.DeletePrefix(state.DetailsKey(current.DID))
 	change.Delete(state.PreferencesKey(current.DID))
 	change.Delete(state.SeenAtKey(current.DID))
+}
+
+// DeleteAccount is EraseAccount, but also keeps the takedowns of records and blobs, which apply if the DID is created here again.
+func (b *Backend) DeleteAccount(change *commit.Change) error {
+	details, err := b.Store.ReadDetails(change.DID)
+	if EraseAccount(change); err != nil || len(details.Takedowns) == 0 {
+		return err
+	}
+	return change.SetDetails(state.Details{Takedowns: details.Takedowns})
 }
 
 // SubmitOperation publishes an operation. An error named InvalidRequest means that it had no effect.

@@ -19,6 +19,9 @@ import (
 // CodeLifetime is how long a code of IssueCode is valid.
 const CodeLifetime = 15 * time.Minute
 
+// codeKind is the kind of the expiring rows of codes.
+const codeKind = "email"
+
 // ErrNoMailer refuses a request that only an email can fulfill.
 var ErrNoMailer = xrpc.NewError(http.StatusBadRequest, "EmailUnavailable", "this host sends no email; its operator can set --smtp-url")
 
@@ -45,7 +48,7 @@ func digestCredentials(account *state.Repo) string {
 
 func buildCodeKey(method, code string) []byte {
 	digest := sha256.Sum256([]byte(method + " " + strings.ToUpper(strings.ReplaceAll(strings.TrimSpace(code), "-", ""))))
-	return state.ExpiringKey("email", string(digest[:]))
+	return state.ExpiringKey(codeKind, string(digest[:]))
 }
 
 // IssueCode returns a code that authorizes one call of method for account.
@@ -85,7 +88,7 @@ func (b *Backend) SendCode(ctx context.Context, account *state.Repo, method stri
 	return nil
 }
 
-// OfferCode returns the handler of a request for a code that ConfirmOwner accepts in a call of method.
+// OfferCode returns the handler of a request for a code that CheckOwner accepts in a call of method.
 // It succeeds without an email if none can be sent, because the password then serves as the code.
 func (b *Backend) OfferCode(method string) AccountHandler {
 	return func(_ http.ResponseWriter, r *http.Request, account *state.Repo) error {
@@ -98,31 +101,20 @@ func (b *Backend) OfferCode(method string) AccountHandler {
 
 var errInvalidCode = xrpc.NewError(http.StatusBadRequest, "InvalidToken", "the code is wrong, has expired or has been used; ask for a new one")
 
-// CheckCode returns the account that a code for method was sent to, and the code's row. The account must be expected,
+// CheckCode returns the Confirmation of the account that a code for method was sent to. The account must be expected,
 // unless that is nil.
-func (b *Backend) CheckCode(r *http.Request, expected *state.Repo, code, method string) (*state.Repo, state.Row, error) {
+func (b *Backend) CheckCode(r *http.Request, expected *state.Repo, code, method string) (Confirmation, error) {
 	if err := b.CountAttempt(r, expected); err != nil {
-		return nil, state.Row{}, err
+		return Confirmation{}, err
 	}
 	var stored storedCode
 	row, found, err := b.Store.ReadExpiring(buildCodeKey(method, code), b.Committer.Clock.Now(), &stored)
 	if err != nil {
-		return nil, row, err
+		return Confirmation{}, err
 	}
 	account := b.Store.GetRepo(stored.DID)
 	if !found || expected != nil && expected.DID != stored.DID || digestCredentials(account) != stored.Credentials {
-		return nil, row, errInvalidCode
+		return Confirmation{}, errInvalidCode
 	}
-	return account, row, nil
-}
-
-// RedeemCode is CheckCode, and consumes the code.
-func (b *Backend) RedeemCode(r *http.Request, expected *state.Repo, code, method string) (*state.Repo, error) {
-	account, row, err := b.CheckCode(r, expected, code, method)
-	if err != nil {
-		return nil, err
-	}
-	command := state.Command{Conditions: []state.Row{row}}
-	command.Delete(row.Key)
-	return account, b.Store.Execute(r.Context(), &command)
+	return Confirmation{Account: account, code: row}, nil
 }

@@ -1,6 +1,8 @@
 package backend
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"net/http"
 	"slices"
@@ -10,6 +12,7 @@ import (
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/auth"
+	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/ratelimit"
 )
@@ -33,24 +36,65 @@ func (b *Backend) CountAttempt(r *http.Request, account *state.Repo) error {
 	return b.Limits.SignInPerAccount.Take(string(account.DID), 1)
 }
 
-// ConfirmOwner guards an irreversible operation against a leaked session. proof is the account's password, a code
+// Confirmation shows that a request is from the owner of Account. It holds while the password and the email address
+// are those of Account, and its code, if it has one, is unused.
+type Confirmation struct {
+	Account *state.Repo
+	code    state.Row
+}
+
+// CheckCredentialsUnchanged fails if the password or the email address has changed since the owner was confirmed.
+func CheckCredentialsUnchanged(change *commit.Change, confirmed *state.Repo) error {
+	if !bytes.Equal(change.Current.PasswordHash, confirmed.PasswordHash) || change.Current.Email != confirmed.Email {
+		return ErrWrongPassword
+	}
+	return nil
+}
+
+// Redeem makes change depend on a confirmation, and consume its code. So the code of a request that fails stays valid.
+func (b *Backend) Redeem(change *commit.Change, confirmation Confirmation) error {
+	if code := confirmation.code; code.Key != nil {
+		if row, err := b.Store.ReadRow(code.Key); row == nil {
+			return cmp.Or[error](err, errInvalidCode)
+		}
+		change.Require(code.Key, code.Value)
+		change.Delete(code.Key)
+	}
+	return CheckCredentialsUnchanged(change, confirmation.Account)
+}
+
+// RedeemAlone is Redeem for an operation that changes no state. It must be the last step before the response.
+func (b *Backend) RedeemAlone(r *http.Request, confirmation Confirmation) error {
+	_, err := b.UpdateAsOwner(r, confirmation.Account, func(change *commit.Change) error {
+		change.Account = nil
+		return b.Redeem(change, confirmation)
+	})
+	return err
+}
+
+// CheckOwner guards an irreversible operation against a leaked session. proof is the account's password, a code
 // of IssueCode, or a service token for this host and the request's method that one of the identity's rotation keys has signed.
-func (b *Backend) ConfirmOwner(r *http.Request, account *state.Repo, proof string) (err error) {
+// The operation must redeem the result.
+func (b *Backend) CheckOwner(r *http.Request, account *state.Repo, proof string) (_ Confirmation, err error) {
+	current := b.Store.GetRepo(account.DID)
+	if err := b.CheckStillAuthorized(r, account, current); err != nil {
+		return Confirmation{}, err
+	}
 	if codePattern.MatchString(proof) { // A password can have the same form.
-		if _, err := b.RedeemCode(r, account, proof, auth.GetMethod(r)); !errors.Is(err, errInvalidCode) {
-			return err
+		if confirmation, err := b.CheckCode(r, current, proof, auth.GetMethod(r)); !errors.Is(err, errInvalidCode) {
+			return confirmation, err
 		}
 	}
 	var isOwner bool
 	if token, parseError := servicetoken.Parse(proof); parseError == nil && token.Method != "" {
-		isOwner, err = b.checkOwnerToken(r, account, token)
+		isOwner, err = b.checkOwnerToken(r, current, token)
 	} else {
-		isOwner, err = b.CheckPassword(r, account, proof)
+		isOwner, err = b.CheckPassword(r, current, proof)
 	}
 	if isOwner || err != nil {
-		return err
+		return Confirmation{Account: current}, err
 	}
-	return xrpc.NewError(http.StatusBadRequest, "InvalidToken",
+	return Confirmation{}, xrpc.NewError(http.StatusBadRequest, "InvalidToken",
 		"confirm the operation with the password of %s, with a code from its email or %s/account, or with a token that one of its rotation keys has signed", account.DID, b.PublicURL)
 }
 
@@ -74,4 +118,13 @@ func (b *Backend) checkOwnerToken(r *http.Request, account *state.Repo, token *s
 		// Any session gets tokens from the signing key, which an identity may also list as a rotation key.
 		return err == nil && didKey != last.Data.SigningKey() && token.VerifySignature(key) == nil
 	}), nil
+}
+
+// ConfirmOwner is CheckOwner followed by RedeemAlone.
+func (b *Backend) ConfirmOwner(r *http.Request, account *state.Repo, proof string) error {
+	confirmation, err := b.CheckOwner(r, account, proof)
+	if err != nil {
+		return err
+	}
+	return b.RedeemAlone(r, confirmation)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"net/http"
 	"slices"
 	"strconv"
 
@@ -146,34 +147,74 @@ func (b *Backend) ReadPreference(did ids.DID, itemType string, value any) error 
 	return cmp.Or(b.readJSONRow(state.PreferencesKey(did), &preferences), preferences.readItem(itemType, value))
 }
 
-// UpdatePreference stores what modify makes of an account's preference of itemType.
-func UpdatePreference[Value any](b *Backend, did ids.DID, itemType string, modify func(*Value) error) error {
-	return b.storePreferences(did, func(preferences *Preferences, _ *state.Repo) error {
+var privateStateTypes = [...]string{MutesType, BookmarksType, DraftsType}
+
+// UpdatePreference stores what modify makes of the preference of itemType, for a request that was authenticated as account.
+func UpdatePreference[Value any](b *Backend, r *http.Request, account *state.Repo, itemType string, modify func(*Value) error) error {
+	return b.storePreferences(r, account, func(preferences *Preferences, current *state.Repo) error {
+		isArriving, err := b.isArriving(current)
+		if err != nil || isArriving || isLeaving(current) { // The last copy from the previous host would replace it.
+			return cmp.Or(err, newMovingError(current))
+		}
 		var value Value
-		return cmp.Or(preferences.readItem(itemType, &value), modify(&value), preferences.writeItem(itemType, &value))
+		return cmp.Or(b.requirePrivateState(), preferences.readItem(itemType, &value), modify(&value), preferences.writeItem(itemType, &value))
 	})
 }
 
-// UpdatePreferences stores what modify makes of an account's preferences. Clients write back stale or
-// partial copies, so stored private state is never removed, and replaced only in the import of a deactivated account.
-func (b *Backend) UpdatePreferences(did ids.DID, modify func(*Preferences) error) error {
-	return b.storePreferences(did, func(preferences *Preferences, account *state.Repo) error {
-		stored := Preferences{Items: slices.Clone(preferences.Items)}
-		err := modify(preferences)
-		for _, itemType := range [...]string{MutesType, BookmarksType, DraftsType} {
-			if index := stored.findItem(itemType); index >= 0 && (!account.Deactivated || preferences.findItem(itemType) < 0) {
+// ReplacePreferences stores an account's preferences. Clients write back stale or partial copies, so stored
+// private state is never removed, and is replaced only in a move to this host or after an import.
+func (b *Backend) ReplacePreferences(r *http.Request, account *state.Repo, replacement Preferences) error {
+	return b.storePreferences(r, account, func(preferences *Preferences, current *state.Repo) error {
+		isArriving, err := b.isArriving(current)
+		if err != nil || isLeaving(current) && !isArriving {
+			return cmp.Or(err, newMovingError(current))
+		}
+		stored, isImport := *preferences, isArriving || current.Deactivated && current.RevisionFloor != 0
+		*preferences = replacement
+		for _, itemType := range privateStateTypes {
+			isReplaced := preferences.findItem(itemType) >= 0
+			if index := stored.findItem(itemType); index >= 0 && !(isImport && isReplaced) {
 				err = cmp.Or(err, preferences.writeItem(itemType, stored.Items[index]))
+			} else if isReplaced {
+				err = cmp.Or(err, b.requirePrivateState())
 			}
 		}
 		return err
 	})
 }
 
-func (b *Backend) storePreferences(did ids.DID, modify func(*Preferences, *state.Repo) error) error {
+func (b *Backend) requirePrivateState() error {
+	return b.RequireFormat(state.Format3, "the storage of mutes, bookmarks and drafts")
+}
+
+// isLeaving reports whether another host may already have taken its last copy of the account's preferences.
+func isLeaving(account *state.Repo) bool {
+	return account.Fenced && account.HasSignedMove || HasDeparted(account.Account)
+}
+
+// isArriving reports whether this host is the destination of a move. A return to a former host begins with the import.
+func (b *Backend) isArriving(account *state.Repo) (bool, error) {
+	switch {
+	case !account.Fenced || !account.Deactivated:
+		return false, nil
+	case isLeaving(account):
+		return HasDeparted(account.Account) && account.RevisionFloor != 0, nil
+	}
+	lacksCommits, err := b.Store.LacksCommits(account)
+	return !lacksCommits || account.OtherHost != "", err
+}
+
+func newMovingError(account *state.Repo) error {
+	return xrpc.NewError(http.StatusBadRequest, "AccountMigrated",
+		"account %s has moved or is moving; write to the host in its DID document, call activateAccount to resume here, or call importRepo first to return", account.DID)
+}
+
+func (b *Backend) storePreferences(r *http.Request, account *state.Repo, modify func(*Preferences, *state.Repo) error) error {
+	did := account.DID
 	if err := b.Limits.RecordWrites.Take(string(did), 1); err != nil {
 		return err
 	}
-	_, err := b.UpdateAccount(did, func(change *commit.Change) error {
+	_, err := b.UpdateAsOwner(r, account, func(change *commit.Change) error {
 		preferences := Preferences{Items: []map[string]json.RawMessage{}}
 		if err := b.readJSONRow(state.PreferencesKey(did), &preferences); err != nil {
 			return err

@@ -84,7 +84,7 @@ func (s *server) serveAuthorization(w http.ResponseWriter, r *http.Request) (err
 }
 
 func (s *server) renderPage(w http.ResponseWriter, page authorizationPage, failure error) error {
-	status, err := pages.DescribeFailure(failure, &page.Error)
+	status, err := pages.DescribeFailure(w, failure, &page.Error)
 	if err != nil {
 		return err
 	}
@@ -110,10 +110,16 @@ func (s *server) submitForm(r *http.Request, page *authorizationPage) (response 
 			page.Form, page.Notice = formResetPassword, "If an account has that address, a code has been sent to it."
 		}
 	case page.Form == formResetPassword:
+		if err := pages.CheckNewPassword(password); err != nil {
+			return nil, err
+		}
 		if err = s.ResetPassword(r, values.Get("code"), password); err == nil {
 			page.Form, page.Notice = formSignIn, "Your password has been changed."
 		}
 	case page.Form == formSignUp:
+		if err := pages.CheckNewPassword(password); err != nil {
+			return nil, err
+		}
 		account, err = s.SignUp(r, accounts.SignupInput{
 			Handle: s.CompleteHandle(values.Get("handle")), Email: values.Get("email"), InviteCode: values.Get("inviteCode"), Password: &password,
 			DID: page.MovingDID, ServiceToken: page.ServiceToken,

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/host/accounts"
 	"mumble.social/mumble/internal/host/auth"
+	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/dpop"
 	"mumble.social/mumble/internal/host/state"
@@ -32,7 +32,7 @@ type approval struct {
 }
 
 func (s *server) readApproval(challenge string) (approved approval, condition state.Row, found bool, err error) {
-	condition, found, err = s.Store.ReadExpiring(state.ExpiringKey("approval", challenge), s.Committer.Clock.Now(), &approved)
+	condition, found, err = s.Store.ReadExpiring(state.ExpiringKey(auth.ApprovalKind, challenge), s.Committer.Clock.Now(), &approved)
 	return approved, condition, found, err
 }
 
@@ -46,6 +46,9 @@ func (s *server) requireUnusedChallenge(request pushedRequest) (condition state.
 
 // issueCode starts the session at once, so that a change of the password also invalidates the code.
 func (s *server) issueCode(account *state.Repo, request pushedRequest) (string, error) {
+	if err := s.RequireFormat(state.Format3, "OAuth"); err != nil {
+		return "", err
+	}
 	secret := rand.Text()
 	approved := approval{Grant: request.Grant, DID: account.DID, RedirectURI: request.RedirectURI, SecretHash: dpop.ComputeHash(secret)}
 	approved.CreatedAt = s.Committer.Clock.Now().UTC()
@@ -58,7 +61,11 @@ func (s *server) issueCode(account *state.Repo, request pushedRequest) (string, 
 		if err := change.SetExpiring(condition.Key, approved.CreatedAt.Add(challengeRetention), approved); err != nil {
 			return err
 		}
-		return accounts.CheckCredentialsUnchanged(change, account)
+		pendingKey := auth.BuildPendingClientKey(account.DID, approved.SessionID)
+		if err := change.SetExpiring(pendingKey, approved.CreatedAt.Add(challengeRetention), approved.ClientID); err != nil {
+			return err
+		}
+		return backend.CheckCredentialsUnchanged(change, account)
 	})
 	return request.CodeChallenge + "." + secret, err
 }

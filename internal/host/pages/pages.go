@@ -6,6 +6,7 @@ import (
 	"embed"
 	"html/template"
 	"net/http"
+	"unicode/utf16"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 )
@@ -32,8 +33,8 @@ func Render(w http.ResponseWriter, status int, fileName string, data any) error 
 }
 
 // DescribeFailure sets message to the text that a page shows for failure, which may be nil, and returns the page's
-// status. It returns an internal error instead, for the router to log.
-func DescribeFailure(failure error, message *string) (status int, err error) {
+// status. It sets Retry-After. It returns an internal error instead, for the router to log.
+func DescribeFailure(w http.ResponseWriter, failure error, message *string) (status int, err error) {
 	if failure == nil {
 		return http.StatusOK, nil
 	}
@@ -41,5 +42,20 @@ func DescribeFailure(failure error, message *string) (status int, err error) {
 	if *message = response.Message; response.Status == http.StatusInternalServerError {
 		return 0, failure
 	}
+	if retryAfter := response.RetryAfterHeader(); retryAfter != "" {
+		w.Header().Set("Retry-After", retryAfter)
+	}
 	return response.Status, nil
+}
+
+// MinPasswordLength is the minlength of the pages' fields for a new password, as in the web client. The API leaves
+// this rule to its clients, so that an account can move here with the password that it has.
+const MinPasswordLength = 8
+
+// CheckNewPassword applies MinPasswordLength.
+func CheckNewPassword(password string) error {
+	if length := len(utf16.Encode([]rune(password))); length < MinPasswordLength { // As a browser counts.
+		return xrpc.NewError(http.StatusBadRequest, "InvalidPassword", "The password has %d characters. It must have at least %d.", length, MinPasswordLength)
+	}
+	return nil
 }

@@ -29,7 +29,7 @@ func (x exchange) setBookmarked(ctx context.Context, isBookmarked bool) error {
 	if err != nil {
 		return err
 	}
-	return backend.UpdatePreference(x.Backend, x.account.DID, backend.BookmarksType, func(stored *backend.Bookmarks) error {
+	return backend.UpdatePreference(x.Backend, x.r, x.account, backend.BookmarksType, func(stored *backend.Bookmarks) error {
 		switch index := slices.IndexFunc(stored.Items, func(other backend.Bookmark) bool { return other.URI == uri }); {
 		case index < 0 && isBookmarked:
 			stored.Items = append(stored.Items, backend.Bookmark{ID: issueItemID(x, stored.Items, getBookmarkID), URI: uri, CID: input.CID})

@@ -44,7 +44,7 @@ func (x exchange) createDraft(context.Context) error {
 	if err := xrpc.ReadJSON(x.r, backend.MaxPreferencesBytes, &created); err != nil {
 		return err
 	}
-	err := backend.UpdatePreference(x.Backend, x.account.DID, backend.DraftsType, func(stored *draftsPreference) error {
+	err := backend.UpdatePreference(x.Backend, x.r, x.account, backend.DraftsType, func(stored *draftsPreference) error {
 		if len(stored.Items) >= MaxDrafts {
 			return xrpc.NewError(http.StatusBadRequest, "DraftLimitReached", "the account has %d drafts, which is the limit", MaxDrafts)
 		}
@@ -65,7 +65,7 @@ func (x exchange) updateDraft(context.Context) error {
 	if err := xrpc.ReadJSON(x.r, backend.MaxPreferencesBytes, &input); err != nil {
 		return err
 	}
-	return backend.UpdatePreference(x.Backend, x.account.DID, backend.DraftsType, func(stored *draftsPreference) error {
+	return backend.UpdatePreference(x.Backend, x.r, x.account, backend.DraftsType, func(stored *draftsPreference) error {
 		if index := slices.IndexFunc(stored.Items, func(other draft) bool { return other.ID == input.Draft.ID }); index >= 0 {
 			stored.Items[index].Content, stored.Items[index].UpdatedAt = input.Draft.Content, x.Committer.Clock.Now().UTC()
 		}
@@ -78,7 +78,7 @@ func (x exchange) deleteDraft(context.Context) error {
 	if err := xrpc.ReadJSON(x.r, backend.MaxInputBytes, &deleted); err != nil {
 		return err
 	}
-	return backend.UpdatePreference(x.Backend, x.account.DID, backend.DraftsType, func(stored *draftsPreference) error {
+	return backend.UpdatePreference(x.Backend, x.r, x.account, backend.DraftsType, func(stored *draftsPreference) error {
 		stored.Items = slices.DeleteFunc(stored.Items, func(other draft) bool { return other.ID == deleted.ID })
 		return nil
 	})

@@ -15,6 +15,9 @@ import (
 // authorizeCall returns the account's token for a method of the service. That of getFeed is for the
 // feed's generator, to which the view passes it on.
 func (x exchange) authorizeCall(ctx context.Context, method string, isReusable bool) (string, error) {
+	if err := x.Auth.AuthorizeProxiedCall(x.r); err != nil {
+		return "", err
+	}
 	audience := x.service.did
 	if method == "app.bsky.feed.getFeed" {
 		generator, err := x.findGenerator(ctx)

@@ -23,7 +23,7 @@ func setMembership(set []string, member string, isMember bool) []string {
 }
 
 func (x exchange) updateMutes(modify func(*backend.Mutes)) error {
-	return backend.UpdatePreference(x.Backend, x.account.DID, backend.MutesType, func(mutes *backend.Mutes) error {
+	return backend.UpdatePreference(x.Backend, x.r, x.account, backend.MutesType, func(mutes *backend.Mutes) error {
 		modify(mutes)
 		return nil
 	})

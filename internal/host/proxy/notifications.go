@@ -47,7 +47,7 @@ func (p *proxy) updateSeen(_ http.ResponseWriter, r *http.Request, account *stat
 	// A time in the future would hide notifications that have not arrived yet.
 	seenAt := min(input.SeenAt.UnixMicro(), p.Committer.Clock.Now().UnixMicro())
 	text, key := time.UnixMicro(seenAt).UTC().Format(seenAtLayout), state.SeenAtKey(account.DID)
-	_, err := p.UpdateAccount(account.DID, func(change *commit.Change) error {
+	_, err := p.UpdateAsOwner(r, account, func(change *commit.Change) error {
 		stored, err := p.Store.ReadRow(key)
 		change.Account = nil
 		change.Set(key, []byte(max(text, string(stored))))
