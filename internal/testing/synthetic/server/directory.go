@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -119,6 +120,7 @@ func (d *Directory) serveSubmission(w http.ResponseWriter, r *http.Request) erro
 	if err != nil {
 		return err
 	}
+	w.Header().Set("ETag", strconv.Quote(entry.CID)) // With status 200, it tells the client that the log has the operation.
 	earlier := slices.DeleteFunc(slices.Clone(d.updates), func(update plc.Entry) bool { return update.DID != did })
 	if len(earlier) > 0 && earlier[len(earlier)-1].CID == entry.CID {
 		return nil // A client repeats a submission whose response was lost.
