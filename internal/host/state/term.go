@@ -86,13 +86,17 @@ func (s *Store) Ready() error {
 
 // WaitUntilCurrent returns once this member's state includes every write acknowledged before the call.
 func (s *Store) WaitUntilCurrent(ctx context.Context) error {
-	if err := waitWhile(ctx, s.mayBeOld); err != nil {
-		return err
+	for {
+		if err := waitWhile(ctx, s.mayBeOld); err != nil {
+			return err
+		}
+		if err := s.Group.ReadBarrier(ctx); err != nil {
+			return err
+		}
+		if !s.mayBeOld() { // The members that completed the barrier may have lost their disks.
+			return s.loadSecrets()
+		}
 	}
-	if err := s.Group.ReadBarrier(ctx); err != nil {
-		return err
-	}
-	return s.loadSecrets()
 }
 
 // ServeRead runs handler on this member, once its state is current.

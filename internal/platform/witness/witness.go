@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -50,7 +51,7 @@ type subject struct {
 // Witness records the position of one log or store. The zero value records and proves nothing.
 type Witness struct {
 	file          *os.File
-	isDiskCurrent bool
+	isDiskCurrent atomic.Bool
 }
 
 // GetDefaultDirectory returns this user's directory in Linux's shared memory.
@@ -68,8 +69,9 @@ func Open(options Options, position uint64) (*Witness, error) {
 	}
 	own := subject{TokenPath: tokenPath, Identity: options.Identity, BootID: string(bytes.TrimSpace(bootID))}
 	recordedPosition, recorded, err := readWitness(findWitnessPath(options.Directory, tokenPath))
-	opened := &Witness{isDiskCurrent: err == nil && recorded.BootID == own.BootID && position >= recordedPosition}
-	if !opened.isDiskCurrent {
+	opened := new(Witness)
+	opened.isDiskCurrent.Store(err == nil && recorded.BootID == own.BootID && position >= recordedPosition)
+	if !opened.IsDiskCurrent() {
 		position = unknownPosition
 	}
 	token := rand.Text()
@@ -93,7 +95,13 @@ func Open(options Options, position uint64) (*Witness, error) {
 
 // IsDiskCurrent reports whether the disk had, at Open, everything that the previous process recorded.
 func (w *Witness) IsDiskCurrent() bool {
-	return w.isDiskCurrent
+	return w.isDiskCurrent.Load()
+}
+
+// Revoke withdraws the proof, for this start and the next, because the caller knows of a later run with another disk.
+func (w *Witness) Revoke() error {
+	w.isDiskCurrent.Store(false)
+	return w.Record(unknownPosition)
 }
 
 // Record notes that position is durable, with one write to memory. Call it before anything up to position is

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 
@@ -220,8 +221,10 @@ func (g *Group) changeMembership(ctx context.Context, changeType raftpb.ConfChan
 			return err
 		}
 		index := slices.IndexFunc(members, func(member MemberReport) bool { return member.URL == url })
-		if isDone, err := check(members, index); isDone || err != nil {
+		if isDone, err := check(members, index); err != nil {
 			return err
+		} else if isDone {
+			return g.persistCommitIndex(ctx)
 		}
 		proposal := g.enqueueProposal(&Proposal{entryType: raftpb.EntryConfChange, command: command})
 		if _, err := proposal.Wait(context.WithoutCancel(ctx)); err != nil {
@@ -229,4 +232,14 @@ func (g *Group) changeMembership(ctx context.Context, changeType raftpb.ConfChan
 		}
 	}
 	return ctx.Err()
+}
+
+// persistCommitIndex commits an empty entry. Its fsync stores the present commit index on a majority, which thus knows
+// after a crash that the changes of membership so far are in force.
+func (g *Group) persistCommitIndex(ctx context.Context) error {
+	_, err := g.enqueueValidProposal(&Proposal{entryType: raftpb.EntryNormal, done: make(chan struct{})}).Wait(ctx)
+	if errors.Is(err, ErrNotLeader) { // The change itself was applied.
+		return ErrOutcomeUnknown
+	}
+	return err
 }

@@ -16,10 +16,10 @@ const maxCachedBytes = maxPendingBytes
 // appendMessages writes a batch of MsgStorageAppend messages with one fsync, and then releases the acknowledgements
 // and votes that depended on them.
 func (g *Group) appendMessages(_ context.Context, messages []*raftpb.Message) error {
+	g.appendStartedAt.Store(new(time.Now())) // The disk can also block another holder of the mutex.
+	defer g.appendStartedAt.Store(nil)
 	g.logWriteMutex.Lock()
 	defer g.logWriteMutex.Unlock()
-	g.appendStartedAt.Store(new(time.Now()))
-	defer g.appendStartedAt.Store(nil)
 	// A sole voter can do nothing with a proposal before this fsync ends, and Raft's cost is mostly per message.
 	g.submitsAfterAppend.Store(g.isSoleLeader.Load())
 	needsSync := false

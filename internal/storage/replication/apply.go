@@ -149,12 +149,12 @@ func (g *Group) applyBatch(state storedState, entries []*raftpb.Entry, proposals
 	}
 	for result.entryCount < len(entries) && tx.getSizeBytes() < maxBatchBytes {
 		entry := entries[result.entryCount]
-		var err error
-		if entry.GetType() == raftpb.EntryConfChange {
-			err = result.applyConfChange(tx, entry)
-		} else if entry.GetType() == entryMigration {
+		err := result.updateMembership(tx, entry)
+		switch {
+		case err != nil || entry.GetType() == raftpb.EntryConfChange:
+		case entry.GetType() == entryMigration:
 			err = g.applyMigration(tx, entry.GetData())
-		} else if len(entry.GetData()) > 0 { // A new leader appends an empty entry.
+		case len(entry.GetData()) > 0: // A new leader appends an empty entry.
 			err = g.applyCommand(tx, entry.GetData(), proposals[result.entryCount])
 		}
 		if err != nil {
@@ -179,13 +179,13 @@ func (g *Group) applyCommand(tx *Transaction, command []byte, proposal *Proposal
 	return tx.recordError(err)
 }
 
-func (b *appliedBatch) applyConfChange(tx *Transaction, entry *raftpb.Entry) error {
-	change, err := decodeConfChange(entry)
-	if err != nil {
+func (b *appliedBatch) updateMembership(tx *Transaction, entry *raftpb.Entry) error {
+	next, isChanged, err := b.state.Membership.applyEntry(tx.position.Term, entry)
+	if err != nil || !isChanged {
 		return err
 	}
-	b.state.Membership = b.state.Membership.applyChange(change, entry.GetIndex())
-	return writeMembership(tx.unread, b.state.Membership)
+	b.state.Membership = next
+	return writeMembership(tx.unread, next)
 }
 
 // publishBatch makes a committed batch known to event readers, read barriers and proposers.

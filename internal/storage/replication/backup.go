@@ -86,8 +86,12 @@ func (g *Group) Backup(ctx context.Context, output io.Writer, options BackupOpti
 }
 
 func (g *Group) serveBackup(w http.ResponseWriter, r *http.Request) error {
+	wasCurrent := g.Continuity() == StateCurrent
 	if err := g.ReadBarrier(r.Context()); err != nil {
 		return err
+	}
+	if !wasCurrent || g.Continuity() != StateCurrent {
+		return xrpc.Unavailable("the state may lack acknowledged writes until this node has caught up; /readyz names what it waits for")
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	if err := g.Backup(r.Context(), w, BackupOptions{}); err != nil {

@@ -50,7 +50,8 @@ func (r rollbackRecord) getContinuity() Continuity {
 
 // Continuity returns what this member knows of the group's state, without a lock. Unless it is StateCurrent, a role
 // must not answer from that state, and its Lead function must catch up and call ConfirmCurrent. For a linearizable
-// read, check it before ReadBarrier. A new suspicion ends the leadership, so the Lead function runs again.
+// read, check it before ReadBarrier and again after it, because the members that complete the barrier can bring a new
+// suspicion. That ends the leadership, so the Lead function runs again.
 func (g *Group) Continuity() Continuity {
 	return Continuity(g.continuity.Load())
 }
@@ -99,7 +100,8 @@ func (g *Group) mergeRollbacks(other rollbackRecord) {
 	g.notifyWaiters()
 }
 
-// assessContinuity suspects a rollback unless the answers of the other voters exclude one. It requires mutex.
+// assessContinuity suspects a rollback, and starts a new epoch, unless the answers of the other voters exclude one.
+// It requires mutex.
 func (g *Group) assessContinuity(poll pollResult, voterURLs []string) {
 	if g.witness.IsDiskCurrent() {
 		return // Any member whose disk is not current does this itself.
@@ -120,6 +122,9 @@ func (g *Group) assessContinuity(poll pollResult, voterURLs []string) {
 	hasLeader, isNewHistory := leaderTerm > 0 && leaderTerm == highestTerm, lastIndex <= 1
 	if !hasLeader && !isNewHistory && !meetsEveryMajority(currentCount, len(voterURLs)) {
 		g.mergeRollbacks(rollbackRecord{LastSuspected: g.rollbacks.LastSuspected + 1})
+		if len(voterURLs) > 1 {
+			g.log.HardState.Term = getNextEpochTerm(g.log.HardState.Term)
+		}
 	}
 }
 
@@ -154,18 +159,25 @@ func (g *Group) saveRollbacks() error {
 }
 
 func writeRollbacks(filesystem vfs.FS, directory string, record rollbackRecord) error {
-	encoded, _ := json.Marshal(record) // Integers always encode.
-	return durable.WriteFile(filesystem, filesystem.PathJoin(directory, rollbacksFileName), encoded)
+	return writeJSONFile(filesystem, filesystem.PathJoin(directory, rollbacksFileName), record)
 }
 
-func readRollbacks(filesystem vfs.FS, directory string) (record rollbackRecord, err error) {
-	path := filesystem.PathJoin(directory, rollbacksFileName)
+func writeJSONFile(filesystem vfs.FS, path string, value any) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(filesystem, path, encoded)
+}
+
+// readJSONFile leaves value unchanged if the file is absent.
+func readJSONFile(filesystem vfs.FS, path string, value any) error {
 	encoded, err := durable.ReadFile(filesystem, path)
 	if err == nil {
-		err = json.Unmarshal(encoded, &record)
+		err = json.Unmarshal(encoded, value)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return rollbackRecord{}, fmt.Errorf("read %s: %w", path, err)
+		return fmt.Errorf("read %s: %w", path, err)
 	}
-	return record, nil
+	return nil
 }

@@ -108,7 +108,7 @@ func (g *Group) updateRaft(change func()) {
 	for g.raft.HasReady() {
 		ready := g.raft.Ready()
 		g.reads.recordIndexes(ready.ReadStates)
-		for _, message := range ready.Messages {
+		for _, message := range deferVoteRequests(ready.Messages) {
 			g.dispatchMessage(message)
 		}
 	}
@@ -140,7 +140,9 @@ func (g *Group) dispatchMessage(message *raftpb.Message) {
 	case raft.LocalApplyThread:
 		g.applyQueue.push(applyTask{message: message})
 	case g.id:
-		g.stepRaft(message)
+		if !isVoteResponse(message) || g.canCampaign() { // A sole voter needs no other vote.
+			g.stepRaft(message)
+		}
 	default:
 		g.sendMessage(message)
 	}
@@ -193,7 +195,11 @@ func (g *Group) advertiseMembers() {
 // setAppliedState records the state that the store now reflects.
 func (g *Group) setAppliedState(state storedState) {
 	isChanged := g.membership.Index != state.Membership.Index || g.membership.GroupID == ""
+	hasNewEpoch := len(g.membership.Boundaries) != len(state.Membership.Boundaries)
 	g.applied, g.membership = state.Position, state.Membership
+	if hasNewEpoch {
+		g.broadcastAnnouncement()
+	}
 	g.formatVersion.Store(int64(g.applied.getFormatVersion()))
 	if isChanged && g.id != standaloneID {
 		g.connectMembers()

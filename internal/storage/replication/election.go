@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -16,6 +17,27 @@ const (
 
 func isVoteRequest(message *raftpb.Message) bool {
 	return message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
+}
+
+func isVoteResponse(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgVoteResp || message.GetType() == raftpb.MsgPreVoteResp
+}
+
+// deferVoteRequests makes the vote requests among the messages of one Ready wait for its write of the log. Raft would send
+// them at once, and count the answers. A member could then lead a term that is not on its disk, crash, and lead it again.
+func deferVoteRequests(messages []*raftpb.Message) []*raftpb.Message {
+	isDeferred := func(message *raftpb.Message) bool { return message.GetType() == raftpb.MsgVote }
+	if !slices.ContainsFunc(messages, isDeferred) {
+		return messages
+	}
+	// A new term is always written.
+	write := messages[slices.IndexFunc(messages, func(message *raftpb.Message) bool { return message.GetTo() == raft.LocalAppendThread })]
+	for _, message := range messages {
+		if isDeferred(message) {
+			write.Responses = append(write.Responses, message)
+		}
+	}
+	return slices.DeleteFunc(messages, isDeferred)
 }
 
 // canCampaign requires mutex, as do the other unexported methods in this file.
@@ -34,6 +56,9 @@ func (g *Group) admitsMessage(message *raftpb.Message) bool {
 	case raftpb.MsgTimeoutNow:
 		return g.canCampaign()
 	case raftpb.MsgReadIndex:
+		if _, isMember := g.membership.findMember(message.GetFrom()); !isMember { // It would get no further entry.
+			return false
+		}
 		g.countReadRound()
 		return g.canConfirmReads()
 	case raftpb.MsgHeartbeatResp:
@@ -99,7 +124,8 @@ func (g *Group) resignIfDiskStalled() {
 	startedAt := g.appendStartedAt.Load()
 	// A pause of the whole process is not the disk's, and a new leader would start with cold caches.
 	isStalled := startedAt != nil && min(time.Since(*startedAt), time.Since(g.clock.resumedAt)) > stalledDiskTimeout+g.config.ElectionTimeout
-	if isStalled && g.leadership != nil && g.status.GetCommit() > g.log.GetDurableID().Index && g.transferLeadership() {
+	isLeader := g.status.RaftState == raft.StateLeader && g.status.LeadTransferee == raft.None
+	if isStalled && isLeader && g.status.GetCommit() > g.log.GetDurableID().Index && g.transferLeadership() {
 		g.logger.Warn("handing over leadership, because the disk is stalled", "duration", time.Since(*startedAt))
 	}
 }
@@ -119,15 +145,24 @@ func (g *Group) isResponsive(id uint64) bool {
 }
 
 // transferLeadership starts a handover to the responsive voter with the longest log, and reports whether there is one.
+// It prefers a voter that was not asked before in this term, because one whose disk is stalled never completes it.
 func (g *Group) transferLeadership() bool {
 	var successor, successorIndex uint64
+	var askedAt time.Time
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		isEligible := id != g.id && !progress.IsLearner && progress.State == tracker.StateReplicate && g.isResponsive(id)
-		if isEligible && progress.Match > successorIndex {
-			successor, successorIndex = id, progress.Match
+		if id == g.id || progress.IsLearner || progress.State != tracker.StateReplicate || !g.isResponsive(id) {
+			return
+		}
+		handoverAt := g.peers[id].handoverAt
+		if handoverAt.Before(g.termAt) {
+			handoverAt = time.Time{}
+		}
+		if successor == raft.None || handoverAt.Before(askedAt) || handoverAt.Equal(askedAt) && progress.Match > successorIndex {
+			successor, successorIndex, askedAt = id, progress.Match, handoverAt
 		}
 	})
 	if successor != raft.None {
+		g.peers[successor].handoverAt = time.Now()
 		g.submitProposals()
 		g.raft.TransferLeader(successor)
 	}

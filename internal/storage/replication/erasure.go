@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
@@ -37,70 +38,103 @@ func (tx *Transaction) Reclaim(start, end []byte) {
 	tx.recordError(tx.unread.Set(makeReclaimKey(tx.position.Index, start), end, nil))
 }
 
+// logErasure is a pass whose ranges have left the store. Its marks stay until its commands have left the Raft log too.
+type logErasure struct {
+	markKeys  [][]byte
+	lastIndex uint64    // The last entry when the log's files were sealed. A new leader can replace it.
+	sealedSeq int64     // The last record of those files.
+	deadline  time.Time // Until then, the entries are kept for absent members.
+}
+
 func (g *Group) runErasure(ctx context.Context) error {
-	for delay := g.config.ErasureInterval; ; {
-		if sleep(ctx, delay); ctx.Err() != nil {
+	var pending []logErasure
+	for passAt := time.Now().Add(g.config.ErasureInterval); ; {
+		delay := time.Until(passAt)
+		if len(pending) > 0 {
+			delay = min(delay, maintenanceInterval)
+		}
+		sleep(ctx, delay)
+		var err error
+		if ctx.Err() == nil && !time.Now().Before(passAt) {
+			var compactionTime time.Duration
+			pending, compactionTime, err = g.eraseMarkedRanges(ctx, pending)
+			passAt = time.Now().Add(max(g.config.ErasureInterval, erasurePauseFactor*compactionTime))
+		}
+		for isErased := true; ctx.Err() == nil && err == nil && len(pending) > 0 && isErased; {
+			if isErased, err = g.eraseRaftLog(ctx, pending[0]); isErased {
+				pending = pending[1:]
+			}
+		}
+		if ctx.Err() != nil {
 			return nil
 		}
-		compactionTime, err := g.eraseMarkedRanges(ctx)
-		if err != nil && ctx.Err() == nil {
+		if err != nil {
 			return err
 		}
-		delay = max(g.config.ErasureInterval, erasurePauseFactor*compactionTime)
 	}
 }
 
-func (g *Group) eraseMarkedRanges(ctx context.Context) (compactionTime time.Duration, err error) {
+// eraseMarkedRanges erases the ranges of the marks that pending lacks from the store, and appends that pass to pending.
+func (g *Group) eraseMarkedRanges(ctx context.Context, pending []logErasure) (_ []logErasure, compactionTime time.Duration, err error) {
+	isPending := make(map[string]bool)
+	for _, pass := range pending {
+		for _, key := range pass.markKeys {
+			isPending[string(key)] = true
+		}
+	}
+	var pass logErasure
 	var ranges []pebble.KeyRange
-	removals := g.db.NewBatch()
-	defer removals.Close()
 	err = store.Scan(g.db, store.PrefixBounds(reclaimPrefix), func(key, end []byte) error {
-		ranges = append(ranges, pebble.KeyRange{Start: bytes.Clone(key[reclaimHeaderBytes:]), End: bytes.Clone(end)})
-		return removals.Delete(key, nil)
+		if !isPending[string(key)] {
+			key = bytes.Clone(key)
+			pass.markKeys, ranges = append(pass.markKeys, key), append(ranges, pebble.KeyRange{Start: key[reclaimHeaderBytes:], End: bytes.Clone(end)})
+		}
+		return nil
 	})
 	if err != nil || len(ranges) == 0 {
-		return 0, err
+		return pending, 0, err
 	}
 	if err := store.WaitForOpenSnapshots(ctx, g.db); err != nil {
-		return 0, err
+		return nil, 0, err
 	}
 	startedAt := time.Now()
 	if err := store.RewriteRanges(ctx, g.db, ranges); err != nil {
-		return 0, err
+		return nil, 0, err
 	}
 	compactionTime = time.Since(startedAt)
-	if err := g.eraseRaftLog(ctx); err != nil {
-		return 0, err
-	}
-	if err := g.events.RemoveSpares(); err != nil {
-		return 0, err
-	}
-	g.metrics.erasedRanges.Add(float64(len(ranges)))
-	return compactionTime, removals.Commit(pebble.NoSync)
-}
-
-// eraseRaftLog removes every file that holds one of the present entries, once no member needs them.
-func (g *Group) eraseRaftLog(ctx context.Context) error {
 	if err := g.waitUntil(ctx, func() bool { return g.raft != nil }); err != nil {
-		return err
+		return nil, 0, err
 	}
 	g.logWriteMutex.Lock()
+	defer g.logWriteMutex.Unlock()
 	g.log.Files.SealSegment()
-	index, err := g.log.GetLastID().Index, g.commitLog()
-	g.logWriteMutex.Unlock()
-	if err != nil {
-		return err
-	}
-	for deadline := time.Now().Add(maxErasureDelay); g.findDispensableIndex(time.Now().Before(deadline)) < min(index, g.log.GetLastID().Index); {
-		if sleep(ctx, maintenanceInterval); ctx.Err() != nil {
-			return ctx.Err()
+	pass.lastIndex, pass.sealedSeq, pass.deadline = g.log.GetLastID().Index, g.log.Files.AppendedSeq(), time.Now().Add(maxErasureDelay)
+	return append(pending, pass), compactionTime, errors.Join(g.commitLog(), g.events.RemoveSpares())
+}
+
+// eraseRaftLog completes a pass, unless a member still needs an entry in the files that the pass has sealed.
+func (g *Group) eraseRaftLog(ctx context.Context, pass logErasure) (isErased bool, err error) {
+	if index := min(pass.lastIndex, g.log.GetLastID().Index); g.log.Files.TrimmedSeq() < pass.sealedSeq {
+		if g.findDispensableIndex(time.Now().Before(pass.deadline)) < index {
+			return false, nil
+		}
+		// The entries up to index are applied, so this flush covers them. Later ones may be appended during it.
+		if err := g.flushStore(ctx); err != nil {
+			return false, err
+		}
+		if err := g.log.TrimThrough(index); err != nil || g.log.Files.TrimmedSeq() < pass.sealedSeq {
+			return false, err
 		}
 	}
-	if err := g.flushStore(ctx); err != nil {
-		return err
+	removals := g.db.NewBatch()
+	defer removals.Close()
+	err = g.log.Files.RemoveSpares()
+	for _, key := range pass.markKeys {
+		err = errors.Join(err, removals.Delete(key, nil))
 	}
-	if err := g.log.TrimThrough(index); err != nil {
-		return err
+	if err != nil {
+		return false, err
 	}
-	return g.log.Files.RemoveSpares()
+	g.metrics.erasedRanges.Add(float64(len(pass.markKeys)))
+	return true, removals.Commit(pebble.NoSync)
 }

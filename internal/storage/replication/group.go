@@ -51,6 +51,7 @@ type Group struct {
 	// witnessFloor is the vote floor of a disk that may be old, until the log has reached it. logWriteMutex protects it.
 	witnessFloor entryID
 	groupID      string // Set before Raft starts.
+	generations  generationTable
 
 	// lifetime ends when the member stops. Its cause is errStopped or the failure.
 	lifetime context.Context
@@ -96,10 +97,12 @@ type Group struct {
 	// It is zero once the member's own log has reached it.
 	voteFloor       entryID
 	applied         position
-	membership      membership // As of applied.
-	restoredIndex   uint64     // Raft's own configuration includes the changes up to this index, from a snapshot.
-	replicatedIndex uint64     // Every member has the entries up to this index, as a leader last announced.
+	membership      membership     // As of applied.
+	loggedState     committedState // As of the commit index that the log had at Open.
+	restoredIndex   uint64         // Raft's own configuration includes the changes up to this index, from a snapshot.
+	replicatedIndex uint64         // Every member has the entries up to this index, as a leader last announced.
 
+	callerURLs    map[string]bool // Members that connected before Raft started, and that membership lacks.
 	rollbacks     rollbackRecord
 	announcements map[uint64]announcement // The last one of each other member, by ID.
 
@@ -136,7 +139,8 @@ func Open(node *daemon.Node, config Config, machine StateMachine) (*Group, error
 		driverSignal: newSignal(), eventSignal: newSignal(), maintenanceSignal: newSignal(), rollbacksSignal: newSignal(),
 		appendQueue: newWorkQueue[*raftpb.Message](), applyQueue: newWorkQueue[applyTask](),
 		peers: make(map[uint64]*peer), announcements: make(map[uint64]announcement), startupErr: errors.New("this member is starting"),
-		reads: readQueue{lastID: rand.Uint64() >> 1}, // No response to an earlier process matches a request of this one.
+		callerURLs: make(map[string]bool),
+		reads:      readQueue{lastID: rand.Uint64() >> 1}, // No response to an earlier process matches a request of this one.
 	}
 	g.lifetime, g.stop = context.WithCancelCause(context.Background())
 	var err error
@@ -155,7 +159,8 @@ func (g *Group) initialize() error {
 	g.metrics = registerMetrics(g)
 	err := g.checkMigrationCount(g.applied.MigrationCount)
 	if err == nil {
-		g.rollbacks, err = readRollbacks(g.fs, g.directory)
+		err = errors.Join(g.checkDivergenceFile(), g.loadCommittedState(), g.generations.load(g.fs, g.directory),
+			readJSONFile(g.fs, g.fs.PathJoin(g.directory, rollbacksFileName), &g.rollbacks))
 		g.savedRollbacks = g.rollbacks
 	}
 	g.formatVersion.Store(int64(g.applied.getFormatVersion()))
@@ -211,7 +216,7 @@ func (g *Group) writeInitialState(initial membership) error {
 	}
 	g.applied, g.membership, g.lastID = state.Position, initial, g.log.GetLastID()
 	g.formatVersion.Store(int64(g.applied.getFormatVersion()))
-	return err
+	return errors.Join(err, g.loadCommittedState())
 }
 
 // Run takes part in the group until ctx is canceled, which returns nil, or until storage or the state machine fails.

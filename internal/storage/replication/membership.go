@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"mumble.social/mumble/internal/storage/replication/raftlog"
 )
 
 // standaloneID is the Raft ID of a member that has no peers, whose URL may change between starts.
@@ -31,6 +33,8 @@ type membership struct {
 	GroupID string   `json:"groupId,omitempty"` // Random; tells unrelated histories apart.
 	Index   uint64   `json:"index,omitempty"`   // Log index of the last change.
 	Members []Member `json:"members,omitempty"`
+	// Boundaries lacks those that a release without epochs has applied.
+	Boundaries []epochBoundary `json:"boundaries,omitempty"`
 }
 
 func newMembership(urls []string) membership {
@@ -70,6 +74,22 @@ func (m membership) buildConfState() *raftpb.ConfState {
 		}
 	}
 	return state
+}
+
+// applyEntry returns the membership after a committed entry, which follows one of previousTerm.
+func (m membership) applyEntry(previousTerm uint64, entry *raftpb.Entry) (_ membership, isChanged bool, _ error) {
+	if entry.GetTerm()/termsPerEpoch != previousTerm/termsPerEpoch {
+		boundary := epochBoundary{LastID: entryID{Term: previousTerm, Index: entry.GetIndex() - 1}, FirstID: raftlog.GetEntryID(entry)}
+		m.Boundaries, isChanged = append(slices.Clip(m.Boundaries), boundary), true
+	}
+	if entry.GetType() != raftpb.EntryConfChange {
+		return m, isChanged, nil
+	}
+	change, err := decodeConfChange(entry)
+	if err != nil {
+		return membership{}, false, err
+	}
+	return m.applyChange(change, entry.GetIndex()), true, nil
 }
 
 // applyChange returns the membership after a change, whose context is the member's URL.

@@ -45,7 +45,7 @@ func (g *Group) streamMessages(ctx context.Context, target *peer) error {
 		return err
 	}
 	g.mutex.Lock()
-	hello := streamHello{announcement: g.buildAnnouncement(), URL: g.config.MemberURL, GroupID: g.groupID}
+	hello := streamHello{announcement: g.buildAnnouncement(), URL: g.config.MemberURL, GroupID: g.groupID, MembershipIndex: g.membership.Index}
 	g.mutex.Unlock()
 	monitored := &transport.MonitoredConn{Conn: conn, Timeout: g.getPeerTimeout()}
 	if err := transport.SendJSON(bufio.NewWriter(monitored), hello); err != nil {
@@ -76,6 +76,9 @@ func (g *Group) receiveMessages(ctx context.Context, conn net.Conn) error {
 	reader := bufio.NewReaderSize(acknowledged, transport.StreamBufferBytes)
 	var hello streamHello
 	if err := transport.ReceiveJSON(reader, &hello); err != nil {
+		return err
+	}
+	if err := g.noteCaller(hello.URL, hello.GroupID, hello.MembershipIndex); err != nil {
 		return err
 	}
 	var sender *peer
@@ -124,7 +127,11 @@ func (g *Group) stepPeerMessages(sender *peer, streamNumber uint64, messages []*
 		}
 		err, sender.heardAt = nil, time.Now()
 		for _, message := range messages {
+			if divergence := g.checkAppend(sender.url, message); divergence != nil {
+				g.stop(divergence)
+			}
 			switch {
+			case g.lifetime.Err() != nil:
 			case message.GetTo() != g.id || raft.IsLocalMsg(message.GetType()) || !g.admitsMessage(message):
 			case message.GetType() == messageAnnouncement:
 				g.receiveAnnouncement(sender.url, message)

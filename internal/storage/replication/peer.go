@@ -42,6 +42,7 @@ type peer struct {
 	downloadCount int       // Snapshot downloads in progress.
 	snapshotAt    time.Time // When it was last offered a snapshot or was downloading one.
 	probedAt      time.Time // When a heartbeat response from it was last admitted in StateProbe.
+	handoverAt    time.Time // When it was last asked to take over the leadership.
 }
 
 // streamHello starts a stream of Raft messages.
@@ -49,6 +50,8 @@ type streamHello struct {
 	announcement
 	URL     string `json:"url"`
 	GroupID string `json:"groupId"`
+	// MembershipIndex is the Index of the sender's membership.
+	MembershipIndex uint64 `json:"membershipIndex,omitempty"`
 }
 
 func (g *Group) registerPeerRoutes() (err error) {

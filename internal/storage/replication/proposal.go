@@ -81,6 +81,10 @@ func (g *Group) enqueueProposal(proposal *Proposal) *Proposal {
 		proposal.finish(fmt.Errorf("command of %d bytes is outside the limits of 1 to %d", size, MaxCommandBytes))
 		return proposal
 	}
+	return g.enqueueValidProposal(proposal)
+}
+
+func (g *Group) enqueueValidProposal(proposal *Proposal) *Proposal {
 	isQueued := g.proposals.tryEnqueue(proposal)
 	if !isQueued {
 		_ = g.waitUntil(context.Background(), func() bool { // Fails only when the member stops.

@@ -52,8 +52,11 @@ func (g *Group) quiesceIfIdle() {
 	}
 }
 
+// canQuiesce is false while a read barrier is overdue, because a quiescent member takes any message of its leader as a
+// proof that it is current.
 func (g *Group) canQuiesce() bool {
-	return !g.isDraining && g.applied.Index == g.lastID.Index && g.voteFloor == entryID{}
+	isOverdue := len(g.reads.rounds) > 0 && time.Since(g.reads.rounds[0].startedAt) > g.config.ElectionTimeout
+	return !g.isDraining && !isOverdue && g.applied.Index == g.lastID.Index && g.voteFloor == entryID{}
 }
 
 // followQuiescence handles the announcement of a member, which has a quiescentTerm only if it leads a quiescent group.

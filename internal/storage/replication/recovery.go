@@ -5,49 +5,24 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"slices"
 	"sync"
 	"time"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
-
-	"mumble.social/mumble/internal/platform/activetime"
-	"mumble.social/mumble/internal/storage/replication/transport"
 )
 
 // A member cannot tell whether its disk is current, so at every start it learns from its peers what it may have
 // promised: it never votes in a term that one of them has reached, and it votes as if its log were the longest of
-// theirs (the vote floor) until it is. It starts Raft only then. If too few peers answer, a member whose witness
-// proves that its disk is current starts without them.
+// theirs (the vote floor) until it is. It starts Raft only then. A member whose witness proves that its disk is current
+// needs only a majority to answer, and takes no vote floor: that may be an uncommitted entry of a member that then fails.
 
 const (
 	minRecoveryDelay = 20 * time.Millisecond
 	maxRecoveryDelay = 500 * time.Millisecond
 	// recoveryWarningInterval is how often a member that cannot start says why.
 	recoveryWarningInterval = 10 * time.Second
+	// callerTimeout is how long a sole voter whose disk may be old waits for connections from members that it does not know.
+	callerTimeout = maxRedialDelay + maxRecoveryDelay
 )
-
-// statusRequest asks a member for its memberStatus.
-type statusRequest struct {
-	// RecoveringURL, if set, announces that this member has restarted with a log that ends at LastID.
-	RecoveringURL string  `json:"recoveringUrl,omitempty"`
-	LastID        entryID `json:"lastId"`
-	// DrainingURL, if set, delays the answer until no forwarded request to this member is in progress.
-	DrainingURL string `json:"drainingUrl,omitempty"`
-}
-
-type memberStatus struct {
-	announcement
-	Membership membership `json:"membership"`
-	Term       uint64     `json:"term"`
-	LastID     entryID    `json:"lastId"` // Its last durable or committed entry.
-	IsLeader   bool       `json:"leader"`
-	// IsRecovered is true once its own log has reached its vote floor.
-	IsRecovered   bool `json:"recovered"`
-	IsDiskCurrent bool `json:"diskCurrent,omitempty"`
-}
 
 // conflictError is a recovery failure that waiting cannot resolve.
 type conflictError struct{ error }
@@ -70,17 +45,28 @@ func (g *Group) recoverState(ctx context.Context) error {
 // recoverFromPeers returns once this member may start Raft, or when ctx ends.
 func (g *Group) recoverFromPeers(ctx context.Context) error {
 	startedAt, warnedAt := time.Now(), time.Now()
-	newest := g.membership
+	newest := g.loggedState.membership
+	hasNewGeneration := false
 	for delay := minRecoveryDelay; ctx.Err() == nil; delay = min(delay*5/4, maxRecoveryDelay) {
-		oldVotesExpired := time.Since(startedAt) > g.getVoteLifetime()
+		elapsed := time.Since(startedAt)
 		poll := g.pollMembers(ctx, slices.Concat(g.config.Members, newest.listVoterURLs()))
 		err := g.selectMembership(poll, &newest)
 		if err == nil {
-			err = poll.checkCoverage(g.config.MemberURL, newest.listVoterURLs(), oldVotesExpired)
-			if err == nil || g.config.TrustDisk || g.witness.IsDiskCurrent() {
-				g.adoptRecovery(poll, newest)
-				return nil
+			if err := g.mergeGenerations(poll); err != nil {
+				return err
 			}
+			err = g.checkPoll(poll, newest.listVoterURLs(), elapsed)
+		}
+		if err == nil && (hasNewGeneration || g.witness.IsDiskCurrent()) {
+			g.adoptRecovery(poll, newest)
+			return nil
+		}
+		if err == nil { // The next poll stores the generation on the peers.
+			hasNewGeneration = true
+			if err := g.generations.raise(g.config.MemberURL, g.generations.getAll()[g.config.MemberURL]+1); err != nil {
+				return err
+			}
+			continue
 		}
 		if _, isConflict := errors.AsType[conflictError](err); isConflict {
 			return err
@@ -105,7 +91,14 @@ type pollResult struct {
 
 func (g *Group) pollMembers(ctx context.Context, urls []string) pollResult {
 	result := pollResult{statuses: make(map[string]memberStatus), failures: make(map[string]error)}
-	request := statusRequest{RecoveringURL: g.config.MemberURL, LastID: g.log.GetLastID()}
+	g.mutex.Lock()
+	urls = slices.AppendSeq(urls, maps.Keys(g.callerURLs))
+	own := g.getCommittedState().membership
+	g.mutex.Unlock()
+	request := statusRequest{
+		RecoveringURL: g.config.MemberURL, LastID: g.log.GetLastID(),
+		GroupID: own.GroupID, MembershipIndex: own.Index, Generation: g.generations.getAll()[g.config.MemberURL],
+	}
 	var mutex sync.Mutex
 	var requests sync.WaitGroup
 	for _, url := range slices.Compact(slices.Sorted(slices.Values(urls))) {
@@ -129,6 +122,9 @@ func (g *Group) pollMembers(ctx context.Context, urls []string) pollResult {
 
 // selectMembership advances newest to the latest membership that anyone has. If nobody has one, it may form the group.
 func (g *Group) selectMembership(poll pollResult, newest *membership) error {
+	if err := g.excludeAbandonedDisks(poll); err != nil {
+		return err
+	}
 	for url, status := range poll.statuses {
 		reported := status.Membership
 		switch {
@@ -148,6 +144,26 @@ func (g *Group) selectMembership(poll pollResult, newest *membership) error {
 	}
 	if _, isMember := newest.findMember(g.id); !isMember {
 		return fmt.Errorf("%s is not a member of the group of %v; add it with `mumble member add`", g.config.MemberURL, newest.listVoterURLs())
+	}
+	return nil
+}
+
+// excludeAbandonedDisks counts each member with an abandoned history as failed. It returns an error if this one has one.
+func (g *Group) excludeAbandonedDisks(poll pollResult) error {
+	own := g.loggedState
+	boundaries := slices.Clone(own.membership.Boundaries)
+	for url, status := range poll.statuses {
+		if status.Membership.GroupID == own.membership.GroupID && isAbandoned(own.id, status.Boundaries) {
+			return g.newDivergenceError(url)
+		}
+		boundaries = append(boundaries, status.Boundaries...)
+	}
+	for url, status := range poll.statuses {
+		isRelated := own.membership.GroupID == "" || status.Membership.GroupID == own.membership.GroupID
+		if isRelated && isAbandoned(status.CommittedID, boundaries) {
+			delete(poll.statuses, url)
+			poll.failures[url] = fmt.Errorf("%s holds entries that the group has abandoned, and needs an empty data directory", url)
+		}
 	}
 	return nil
 }
@@ -179,18 +195,48 @@ func (g *Group) formGroup(poll pollResult) error {
 	return nil
 }
 
+// checkPoll returns nil if the answers let this member start Raft. elapsed is the time from its start to the poll.
+func (g *Group) checkPoll(poll pollResult, voterURLs []string, elapsed time.Duration) error {
+	ownURL := g.config.MemberURL
+	switch {
+	case g.config.TrustDisk:
+		return nil
+	case g.witness.IsDiskCurrent():
+		if missing := poll.listMissing(ownURL, voterURLs); 2*len(missing) >= len(voterURLs) {
+			return errors.Join(fmt.Errorf("the group has no leader that this member can reach: too many of %v do not answer", missing), poll.joinFailures())
+		}
+		return nil
+	case !slices.Equal(voterURLs, []string{ownURL}):
+		return poll.checkCoverage(ownURL, voterURLs, elapsed > g.getVoteLifetime())
+	}
+	// The disk may be from before the group grew.
+	if missing := poll.listMissing(ownURL, g.config.Members); len(missing) > 0 {
+		return errors.Join(fmt.Errorf("waiting for %v to confirm that this member is still the only voter; "+
+			"if they were removed, omit them from --member", missing), poll.joinFailures())
+	}
+	if g.initial.Membership.GroupID != "" && elapsed < callerTimeout {
+		return errors.New("this member is the only voter on its disk, and waits briefly for members that joined later")
+	}
+	return nil
+}
+
+// listMissing returns those of urls, other than ownURL, that have not answered.
+func (p pollResult) listMissing(ownURL string, urls []string) []string {
+	return slices.DeleteFunc(slices.Clone(urls), func(url string) bool {
+		_, hasAnswered := p.statuses[url]
+		return hasAnswered || url == ownURL
+	})
+}
+
 // checkCoverage returns nil if the answers reveal every promise that this member can have made. All other voters
 // suffice. So do enough recovered voters to meet every majority, if they include the current leader, and if this
 // member's earlier votes can no longer complete an election.
 func (p pollResult) checkCoverage(ownURL string, voterURLs []string, oldVotesExpired bool) error {
-	var missing []string
+	missing := p.listMissing(ownURL, voterURLs)
 	var highestTerm, leaderTerm uint64
 	recoveredCount := 0
 	for _, url := range voterURLs {
-		status, hasAnswered := p.statuses[url]
-		if !hasAnswered && url != ownURL {
-			missing = append(missing, url)
-		}
+		status := p.statuses[url]
 		highestTerm = max(highestTerm, status.Term)
 		if status.IsLeader {
 			leaderTerm = max(leaderTerm, status.Term)
@@ -221,86 +267,11 @@ func (g *Group) adoptRecovery(poll pollResult, newest membership) {
 	for url, status := range poll.statuses {
 		g.mergeAnnouncement(url, status.announcement)
 		state.Term = max(state.Term, status.Term)
-		if g.lastID.IsBefore(status.LastID) && g.voteFloor.IsBefore(status.LastID) {
+		if !g.witness.IsDiskCurrent() && g.lastID.IsBefore(status.LastID) && g.voteFloor.IsBefore(status.LastID) {
 			g.voteFloor = status.LastID
 		}
 	}
 	state.Vote = g.id // Stands for whichever vote this member may have cast in that term.
-	g.startTerm = state.Term
-	if !g.witness.IsDiskCurrent() {
-		g.witnessFloor = g.voteFloor
-	}
 	g.assessContinuity(poll, newest.listVoterURLs())
-}
-
-func (g *Group) fetchStatus(ctx context.Context, url string, request statusRequest) (memberStatus, error) {
-	ctx, cancel := activetime.WithTimeout(ctx, 2*g.getPeerTimeout())
-	defer cancel()
-	conn, err := g.dialPeer(ctx, url, statusPath)
-	if err != nil {
-		return memberStatus{}, err
-	}
-	reader, writer := transport.BufferConn(conn)
-	var status memberStatus
-	if err = transport.SendJSON(writer, request); err == nil {
-		err = transport.ReceiveJSON(reader, &status)
-	}
-	return status, err
-}
-
-func (g *Group) serveStatus(ctx context.Context, conn net.Conn) error {
-	reader, writer := transport.BufferConn(conn)
-	var request statusRequest
-	if err := transport.ReceiveJSON(reader, &request); err != nil {
-		return err
-	}
-	if request.DrainingURL != "" {
-		g.waitForForwardedRequests(ctx, request.DrainingURL)
-	}
-	g.updateRaft(func() { g.fenceMember(request) })
-	g.mutex.Lock()
-	status := memberStatus{
-		announcement:  g.buildAnnouncement(),
-		IsDiskCurrent: g.witness.IsDiskCurrent(),
-		Membership:    g.membership,
-		Term:          max(g.startTerm, g.status.GetTerm()),
-		LastID:        g.log.GetDurableID(),
-		IsLeader:      g.status.RaftState == raft.StateLeader,
-		IsRecovered:   g.raft != nil && g.voteFloor == entryID{},
-	}
-	if g.committedID.Index > status.LastID.Index { // Followers can commit an entry before their leader has synced it.
-		status.LastID = g.committedID
-	}
-	g.mutex.Unlock()
-	if g.lifetime.Err() != nil {
-		return errStopped // The term was cleared.
-	}
-	return transport.SendJSON(writer, status)
-}
-
-// fenceMember discards the undelivered messages from and to the previous process of a restarted member. If that
-// process acknowledged entries which the member no longer has, the leader starts a new term, because Raft cannot take
-// back an acknowledgement within one. It requires mutex.
-func (g *Group) fenceMember(request statusRequest) {
-	restartedID := deriveMemberID(request.RecoveringURL)
-	if g.peers[restartedID] == nil {
-		return
-	}
-	g.peers[restartedID].streamCount++
-	g.peers[restartedID].outbound.takeAll() // A queued heartbeat can commit entries that the member no longer has.
-	g.suspectMember(restartedID)
-	if g.status.RaftState != raft.StateLeader {
-		return
-	}
-	var acknowledgedIndex uint64
-	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id == restartedID {
-			acknowledgedIndex = progress.Match
-		}
-	})
-	if acknowledgedIndex > 0 && request.LastID.IsBefore(entryID{Term: g.status.GetTerm(), Index: acknowledgedIndex}) {
-		g.logger.Warn("a member restarted with an old or empty disk", "member", request.RecoveringURL,
-			"lastIndex", request.LastID.Index, "acknowledgedIndex", acknowledgedIndex)
-		g.restartTerm()
-	}
+	g.startTerm, g.witnessFloor = state.Term, g.voteFloor
 }

@@ -88,6 +88,12 @@ func (g *Group) downloadSnapshot(ctx context.Context, sourceURL string) (storedS
 		return storedState{}, fmt.Errorf("%w: its index %d is not ahead of this member's, or it is from another group",
 			archive.ErrInvalid, state.Position.Index)
 	}
+	g.mutex.Lock()
+	err = g.checkHistory(sourceURL, state.Membership.Boundaries) // The snapshot would not replace this member's events.
+	g.mutex.Unlock()
+	if err != nil {
+		return storedState{}, err
+	}
 	if err := g.checkMigrationCount(state.Position.MigrationCount); err != nil {
 		return storedState{}, err
 	}

@@ -50,6 +50,7 @@ type logSlot struct {
 	seq       int64
 	endOffset int64         // Total size of the entries stored up to this one, from an arbitrary origin.
 	cached    *raftpb.Entry // Nil once the entry is applied and no longer among the newest.
+	entryType raftpb.EntryType
 }
 
 // Log stores Raft's entries and hard state as records of an event log. One goroutine at a time may write.
@@ -98,7 +99,7 @@ func (l *Log) replayRecords() error {
 			index, term, third := decodeFields(record.Payload)
 			switch record.Tag {
 			case tagEntry:
-				l.addSlot(index, logSlot{term: term, seq: record.Seq}, len(record.Payload))
+				l.addSlot(index, logSlot{term: term, seq: record.Seq, entryType: raftpb.EntryType(third)}, len(record.Payload))
 			case tagHardState:
 				l.HardState, l.hardStateSeq = HardState{Commit: index, Term: term, Vote: third}, record.Seq
 			case tagReset:
@@ -168,7 +169,7 @@ func (l *Log) AppendEntries(entries []*raftpb.Entry) error {
 			return err
 		}
 		l.mutex.Lock()
-		l.addSlot(entry.GetIndex(), logSlot{term: entry.GetTerm(), seq: seq, cached: entry}, recordFieldsBytes+len(entry.GetData()))
+		l.addSlot(entry.GetIndex(), logSlot{term: entry.GetTerm(), seq: seq, cached: entry, entryType: entry.GetType()}, recordFieldsBytes+len(entry.GetData()))
 		l.mutex.Unlock()
 	}
 	return nil

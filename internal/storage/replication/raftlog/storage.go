@@ -64,6 +64,32 @@ func (l *Log) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	return entries, nil
 }
 
+// ListTransitions returns the indexes in (afterIndex, lastIndex] of the entries that change the membership or start a term.
+func (l *Log) ListTransitions(afterIndex, lastIndex uint64) (indexes []uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	previousTerm := l.base.Term
+	for offset, slot := range l.slots {
+		index := l.base.Index + 1 + uint64(offset)
+		if index > afterIndex && index <= lastIndex && (slot.term != previousTerm || slot.entryType == raftpb.EntryConfChange) {
+			indexes = append(indexes, index)
+		}
+		previousTerm = slot.term
+	}
+	return indexes
+}
+
+// ReadEntry reads the entry at index, which must be durable and not trimmed, from its file.
+func (l *Log) ReadEntry(index uint64) (*raftpb.Entry, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	record, err := l.Files.Read(l.getSlot(index).seq)
+	if err != nil {
+		return nil, err
+	}
+	return decodeEntry(record.Payload), nil
+}
+
 // seekRecord returns consecutive records that start with seq, taken from records if it has them.
 func (l *Log) seekRecord(records []eventlog.Event, seq int64) []eventlog.Event {
 	if len(records) > 0 && seq-records[0].Seq < int64(len(records)) {

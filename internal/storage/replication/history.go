@@ -1,0 +1,140 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"mumble.social/mumble/internal/platform/durable"
+)
+
+// A group that has lost a majority of its disks continues from the longest log that remains, and so may abandon
+// committed entries. Raft never compares a follower's committed entries with the leader's, so a disk that still has them
+// must be recognized here. A suspected rollback therefore starts a new epoch, a range of terms that the abandoned history
+// cannot have reached, and the replicated state records where each epoch began.
+
+const termsPerEpoch = 1 << 32
+
+// divergenceFileName is the file in the replica's directory that holds the reason why this disk may not start again.
+const divergenceFileName = "diverged.txt"
+
+// getNextEpochTerm returns the first term of an epoch that is not below term.
+func getNextEpochTerm(term uint64) uint64 {
+	return (term + termsPerEpoch - 1) / termsPerEpoch * termsPerEpoch
+}
+
+// epochBoundary is two consecutive committed entries of different epochs.
+type epochBoundary struct {
+	LastID  entryID `json:"lastId"`
+	FirstID entryID `json:"firstId"`
+}
+
+// areIncompatible reports whether no log can hold both entries, because terms never decrease along a log.
+func areIncompatible(first, second entryID) bool {
+	return first.Index <= second.Index && first.Term > second.Term || second.Index <= first.Index && second.Term > first.Term
+}
+
+// isAbandoned reports whether the history with the given boundaries has continued without a committed entry.
+func isAbandoned(committedID entryID, boundaries []epochBoundary) bool {
+	return slices.ContainsFunc(boundaries, func(boundary epochBoundary) bool {
+		return boundary.FirstID.Term > committedID.Term &&
+			(areIncompatible(committedID, boundary.LastID) || areIncompatible(committedID, boundary.FirstID))
+	})
+}
+
+// committedState is the newest entry that a member knows to be committed, and the membership as of that entry.
+type committedState struct {
+	id         entryID
+	membership membership
+}
+
+// loadCommittedState reads the committed entries that the store lacks. It requires mutex, before Raft starts.
+func (g *Group) loadCommittedState() error {
+	state := committedState{membership: g.membership}
+	for _, index := range g.log.ListTransitions(g.applied.Index, g.log.HardState.Commit) {
+		entry, err := g.log.ReadEntry(index)
+		if err != nil {
+			return err
+		}
+		previousTerm, err := g.log.Term(index - 1)
+		if err != nil {
+			return err
+		}
+		if state.membership, _, err = state.membership.applyEntry(previousTerm, entry); err != nil {
+			return err
+		}
+	}
+	term, err := g.log.Term(g.log.HardState.Commit)
+	state.id = entryID{Term: term, Index: g.log.HardState.Commit}
+	g.loggedState = state
+	return err
+}
+
+// getCommittedState requires mutex.
+func (g *Group) getCommittedState() committedState {
+	if g.loggedState.id.Index > g.applied.Index {
+		return g.loggedState
+	}
+	return committedState{id: entryID{Term: g.applied.Term, Index: g.applied.Index}, membership: g.membership}
+}
+
+func (g *Group) newDivergenceError(otherURL string) error {
+	return conflictError{fmt.Errorf("%s holds committed entries that the group of %s has abandoned, for example in a recovery from "+
+		"a lost majority; move that data directory away, and start this member with an empty one", g.node.DataDir, otherURL)}
+}
+
+// checkHistory returns an error if this member's disk is not from the history with boundaries. It requires mutex.
+func (g *Group) checkHistory(otherURL string, boundaries []epochBoundary) error {
+	if isAbandoned(g.getCommittedState().id, boundaries) {
+		return g.newDivergenceError(otherURL)
+	}
+	return nil
+}
+
+// checkAppend is checkHistory for a MsgApp, whose sender may not have applied the boundary yet. It requires mutex.
+func (g *Group) checkAppend(senderURL string, message *raftpb.Message) error {
+	committedID := g.getCommittedState().id
+	if message.GetType() != raftpb.MsgApp || message.GetTerm() < g.status.GetTerm() || message.GetTerm() <= committedID.Term {
+		return nil
+	}
+	isDivergent := areIncompatible(committedID, entryID{Term: message.GetLogTerm(), Index: message.GetIndex()})
+	for _, entry := range message.GetEntries() {
+		isDivergent = isDivergent || areIncompatible(committedID, entryID{Term: entry.GetTerm(), Index: entry.GetIndex()})
+	}
+	if isDivergent {
+		return g.newDivergenceError(senderURL)
+	}
+	return nil
+}
+
+// noteCaller handles a connection from the member at url, which an old disk may not know. Before Raft starts, that
+// member joins the poll. Afterwards, a sole voter can only learn that it has served beside the real group. Its terms
+// may then equal that group's, so no later comparison would show the difference, and the verdict is stored.
+func (g *Group) noteCaller(url, groupID string, membershipIndex uint64) error {
+	g.mutex.Lock()
+	_, isMember := g.membership.findMember(deriveMemberID(url))
+	isUnknown := !isMember && groupID != "" && groupID == g.membership.GroupID
+	if isUnknown && g.raft == nil {
+		g.callerURLs[url] = true
+	}
+	hasDiverged := isUnknown && g.isSoleLeader.Load() && membershipIndex > g.membership.Index
+	g.mutex.Unlock()
+	if !hasDiverged {
+		return nil
+	}
+	err := g.newDivergenceError(url)
+	g.stop(errors.Join(err, durable.WriteFile(g.fs, g.fs.PathJoin(g.directory, divergenceFileName), []byte(err.Error()))))
+	return err
+}
+
+// checkDivergenceFile returns the verdict that noteCaller has stored, if any.
+func (g *Group) checkDivergenceFile() error {
+	reason, err := durable.ReadFile(g.fs, g.fs.PathJoin(g.directory, divergenceFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return errors.Join(err, errors.New(string(reason)))
+}
