@@ -155,7 +155,7 @@ func (l *Log) findSegment(afterSeq int64) (*segment, error) {
 // findOffset is segment.findOffset for a segment that may not be loaded. Sequential readers never need its index.
 func (l *Log) findOffset(target *segment, afterSeq int64) (int64, error) {
 	needsIndex := afterSeq > target.baseSeq
-	if err := target.load(l.options.FS, needsIndex); err != nil || !needsIndex {
+	if err := l.loadSegment(target, needsIndex); err != nil || !needsIndex {
 		return segmentHeaderBytes, err
 	}
 	l.mutex.Lock()

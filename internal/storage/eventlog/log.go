@@ -73,6 +73,11 @@ type Options struct {
 	// SpareSegments is how many trimmed files are kept to be overwritten, which costs the file system less than
 	// freeing and allocating their blocks. It should cover the files that are trimmed at once. Default: 2.
 	SpareSegments int
+	// SyncedSeq is the number of an event that the caller knows to have been synced. Open never takes it for a torn tail.
+	SyncedSeq int64
+	// ToleratesDamage makes Open succeed although the last file is damaged, for a caller that can reproduce the events
+	// after SyncedSeq. A damaged event up to that number fails only the reads that include it.
+	ToleratesDamage bool
 }
 
 // Log is an open event log. The lock order is trimMutex, syncMutex, appendMutex, mutex.
@@ -130,6 +135,8 @@ func (l *Log) recoverSegments() error {
 			return err
 		}
 		l.publishedSeq = l.segments[len(l.segments)-1].lastSeq
+	} else if l.options.SyncedSeq > 0 {
+		return fmt.Errorf("%w: it has no segment, although %w, up to seq=%d", ErrCorrupt, ErrShortened, l.options.SyncedSeq)
 	}
 	l.active = l.newSegment(l.publishedSeq)
 	l.segments = append(slices.DeleteFunc(l.segments, func(s *segment) bool { return s.baseSeq == l.publishedSeq }), l.active)
@@ -171,14 +178,18 @@ func (l *Log) recoverLastSegment() error {
 		return err
 	}
 	defer file.Close()
-	scan, err := last.scan(file)
+	scan, err := last.scan(file, l.limitResumption(l.options.SyncedSeq))
+	switch {
+	case !l.options.ToleratesDamage && err == nil:
+		err = last.checkTornTail(file, scan, l.options.SyncedSeq)
+	case l.options.ToleratesDamage && errors.Is(err, ErrCorrupt): // Without its header, no event of the file is readable.
+		last.lastSeq = max(last.baseSeq, l.options.SyncedSeq)
+		return nil
+	}
 	if err != nil {
 		return err
 	}
-	if err := last.checkTornTail(file, scan); err != nil {
-		return err
-	}
-	last.salt, last.index, last.lastSeq = scan.salt, scan.index, scan.lastSeq
+	last.salt, last.index, last.lastSeq = scan.salt, scan.index, max(scan.lastSeq, l.options.SyncedSeq)
 	last.hasSalt, last.hasIndex = true, true
 	if scan.flags&flagDiscardsEarlier != 0 {
 		l.sealedSeq = last.baseSeq
@@ -191,7 +202,7 @@ func (l *Log) recoverLastSegment() error {
 		return err
 	}
 	// A killed process leaves events that are readable but not durable.
-	return file.SyncData()
+	return errors.Join(file.SyncData(), l.setFileTime(last.path, last.modifiedAt))
 }
 
 // LastSeq returns the sequence number of the newest published event, even if retention has removed it.

@@ -3,9 +3,12 @@ package eventlog
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"mumble.social/mumble/internal/platform/durable"
 )
@@ -110,4 +113,58 @@ func (l *Log) takeSpare() string {
 // exceedsAge requires mutex.
 func (l *Log) exceedsAge(sealed *segment) bool {
 	return l.options.RetentionAge > 0 && time.Since(sealed.modifiedAt) > l.options.RetentionAge
+}
+
+// SegmentAge says that the events up to LastSeq are at least as old as Age.
+type SegmentAge struct {
+	LastSeq int64         `json:"lastSeq"`
+	Age     time.Duration `json:"age"`
+}
+
+// ListSegmentAges returns what a copy of the log needs for Backdate, oldest first. It is empty without RetentionAge.
+func (l *Log) ListSegmentAges() (ages []SegmentAge) {
+	if l.options.RetentionAge == 0 {
+		return nil
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, sealed := range l.segments[:len(l.segments)-1] {
+		ages = append(ages, SegmentAge{LastSeq: sealed.lastSeq, Age: max(time.Since(sealed.modifiedAt), 0)})
+	}
+	return append(ages, SegmentAge{LastSeq: l.active.lastSeq})
+}
+
+// Backdate makes RetentionAge count from appendedAt at the latest for the events up to lastSeq, and syncs them.
+// Call it before a later event is appended.
+func (l *Log) Backdate(lastSeq int64, appendedAt time.Time) error {
+	if l.AppendedSeq() <= lastSeq {
+		l.SealSegment()
+	}
+	if err := l.Sync(); err != nil {
+		return err
+	}
+	l.trimMutex.Lock()
+	defer l.trimMutex.Unlock()
+	var paths []string
+	l.mutex.Lock()
+	for _, sealed := range l.segments[:len(l.segments)-1] {
+		if sealed.lastSeq <= min(lastSeq, l.sealedSeq) && sealed.modifiedAt.After(appendedAt) {
+			sealed.modifiedAt, paths = appendedAt, append(paths, sealed.path)
+		}
+	}
+	l.mutex.Unlock()
+	for _, path := range paths {
+		if err := l.setFileTime(path, appendedAt); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// setFileTime sets the time from which the next process counts the age of a segment.
+func (l *Log) setFileTime(path string, modifiedAt time.Time) error {
+	if vfs.Root(l.options.FS) != vfs.Default { // vfs has no such operation.
+		return nil
+	}
+	return os.Chtimes(path, time.Time{}, modifiedAt)
 }

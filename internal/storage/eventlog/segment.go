@@ -1,7 +1,6 @@
 package eventlog
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -158,15 +157,21 @@ func (s *segment) readHeader(file vfs.File) (segmentScan, error) {
 	}, nil
 }
 
-func (s *segment) scan(file vfs.File) (segmentScan, error) {
+// scan reads up to the first invalid byte. It continues after damage that precedes the event at resumedThroughSeq.
+func (s *segment) scan(file vfs.File, resumedThroughSeq int64) (segmentScan, error) {
 	result, err := s.readHeader(file)
 	if err != nil {
 		return segmentScan{}, err
 	}
 	for {
 		block, err := readRecords(file, result.salt, result.validBytes, scanBlockBytes)
-		if err != nil || len(block) == 0 {
+		if err != nil {
 			return result, err
+		}
+		if len(block) == 0 {
+			if isFound, err := result.skipDamage(file, resumedThroughSeq); !isFound {
+				return result, err
+			}
 		}
 		for len(block) > 0 {
 			next := record(block)
@@ -178,21 +183,21 @@ func (s *segment) scan(file vfs.File) (segmentScan, error) {
 	}
 }
 
-// load reads the salt, and builds the index if needsIndex is true, unless that has been done.
-func (s *segment) load(fs vfs.FS, needsIndex bool) error {
+// loadSegment reads the salt, and builds the index if needsIndex is true, unless that has been done.
+func (l *Log) loadSegment(s *segment, needsIndex bool) error {
 	s.loadMutex.Lock()
 	defer s.loadMutex.Unlock()
 	if s.hasIndex || s.hasSalt && !needsIndex {
 		return nil
 	}
-	file, err := fs.Open(s.path)
+	file, err := l.options.FS.Open(s.path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	read := s.readHeader
 	if needsIndex {
-		read = s.scan
+		read = func(file vfs.File) (segmentScan, error) { return s.scan(file, l.limitResumption(s.lastSeq)) }
 	}
 	scan, err := read(file)
 	if err != nil {
@@ -203,28 +208,6 @@ func (s *segment) load(fs vfs.FS, needsIndex bool) error {
 	}
 	s.index, s.hasIndex = scan.index, needsIndex
 	return nil
-}
-
-// checkTornTail returns ErrCorrupt if a later record proves that the first invalid byte had been synced.
-// Valid records alone prove nothing, because a power loss can keep any subset of the unsynced blocks.
-func (s *segment) checkTornTail(file vfs.File, scan segmentScan) error {
-	for offset := scan.validBytes; ; offset += scanBlockBytes {
-		block, err := readAt(file, offset, scanBlockBytes+recordHeaderBytes)
-		if err != nil || len(block) < recordHeaderBytes {
-			return err
-		}
-		for start := 0; start+recordHeaderBytes <= len(block); start++ {
-			candidate := record(block[start:])
-			recordOffset := offset + int64(start)
-			if synced := candidate.syncedBytes(); synced <= scan.validBytes || synced > recordOffset || !candidate.hasValidHeader(scan.salt) {
-				continue
-			}
-			// One checksum is too weak for the millions of offsets in the rest of a recycled file.
-			if valid, err := readRecords(file, scan.salt, recordOffset, 0); err != nil || len(valid) > 0 {
-				return cmp.Or(err, s.newCorruptionError(scan.validBytes))
-			}
-		}
-	}
 }
 
 func (s *segment) newCorruptionError(offset int64) error {

@@ -15,14 +15,16 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/durable"
+	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/storage/replication/archive"
 	"mumble.social/mumble/internal/storage/store"
 )
 
 type archiveHeader struct {
-	Format string      `json:"format"`
-	Role   string      `json:"role"`
-	State  storedState `json:"state"`
+	Format    string                `json:"format"`
+	Role      string                `json:"role"`
+	State     storedState           `json:"state"`
+	EventAges []eventlog.SegmentAge `json:"eventAges,omitempty"`
 }
 
 // getArchiveFormat makes the releases that do not read a position's MigrationCount refuse a migrated state.
@@ -55,6 +57,8 @@ type BackupOptions struct {
 	AfterSeq int64
 	// IncludeKey, if set, omits the keys for which it returns false.
 	IncludeKey func(key, value []byte) bool
+	// skipsDamage omits the events up to the last damaged one, instead of failing.
+	skipsDamage bool
 }
 
 // Backup writes a consistent copy of this member's store and retained events to output, in bounded memory, while the
@@ -66,11 +70,12 @@ func (g *Group) Backup(ctx context.Context, output io.Writer, options BackupOpti
 	if err != nil {
 		return err
 	}
-	writer, err := archive.NewWriter(output, archiveHeader{Format: getArchiveFormat(state), Role: g.node.Role, State: state})
+	header := archiveHeader{Format: getArchiveFormat(state), Role: g.node.Role, State: state, EventAges: g.events.ListSegmentAges()}
+	writer, err := archive.NewWriter(output, header)
 	if err != nil {
 		return err
 	}
-	if err := writer.WriteEvents(ctx, g.events, options.AfterSeq, state.Position.EmittedSeq); err != nil {
+	if err := writer.WriteEvents(ctx, g.events, options.AfterSeq, state.Position.EmittedSeq, options.skipsDamage); err != nil {
 		return err
 	}
 	err = store.Scan(snapshot, &pebble.IterOptions{UpperBound: []byte{ReservedPrefix}}, func(key, value []byte) error {

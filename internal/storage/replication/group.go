@@ -67,6 +67,7 @@ type Group struct {
 	applyQueue        *workQueue[applyTask]
 	isLeading         atomic.Bool                 // Whether leadership is set.
 	route             atomic.Pointer[leaderRoute] // Nil unless another member is known to lead.
+	hasDamagedEvents  atomic.Bool                 // A snapshot has failed for that reason.
 	isQuiescent       atomic.Bool                 // Changed under mutex.
 	// isSoleLeader is true while this member leads a group with no other voter, and so can read without a barrier.
 	isSoleLeader    atomic.Bool

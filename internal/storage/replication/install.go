@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -50,8 +51,13 @@ func (r *replica) installArchive(ctx context.Context, source *archiveReader) err
 }
 
 func (r *replica) stageRecords(source *archiveReader, tables *tableStager) error {
+	ages, startedAt := source.header.EventAges, time.Now()
 	for {
 		err := source.ReadRecord()
+		isEvent := source.Kind == archive.RecordEvent || source.Kind == archive.RecordTrimmed
+		for ; err == nil && len(ages) > 0 && (!isEvent || source.GetEvent().Seq > ages[0].LastSeq); ages = ages[1:] {
+			err = r.events.Backdate(ages[0].LastSeq, startedAt.Add(-ages[0].Age))
+		}
 		switch {
 		case err != nil || source.Kind == archive.RecordEnd:
 			return err

@@ -73,7 +73,8 @@ func (g *Group) streamMessages(ctx context.Context, target *peer) error {
 // receiveMessages delivers one peer's messages to Raft, until the stream fails or a newer one replaces it.
 func (g *Group) receiveMessages(ctx context.Context, conn net.Conn) error {
 	acknowledged := transport.NewAcknowledgingConn(conn)
-	reader := bufio.NewReaderSize(acknowledged, transport.StreamBufferBytes)
+	progress := &transport.ProgressReader{Reader: acknowledged, Interval: g.config.ElectionTimeout * ticksPerHeartbeat / ticksPerElection}
+	reader := bufio.NewReaderSize(progress, transport.StreamBufferBytes)
 	var hello streamHello
 	if err := transport.ReceiveJSON(reader, &hello); err != nil {
 		return err
@@ -106,7 +107,12 @@ func (g *Group) receiveMessages(ctx context.Context, conn net.Conn) error {
 		return acknowledged.SendKeepalives(ctx, g.getProbeInterval(), idleInterval)
 	})
 	tasks.Go(func() error {
-		return transport.ReadMessages(reader, func(messages []*raftpb.Message) error { return g.stepPeerMessages(sender, streamNumber, messages) })
+		progress.Reset()
+		progress.OnProgress = func() { g.updateRaft(func() { g.substituteHeartbeat(sender, streamNumber) }) }
+		return transport.ReadMessages(reader, func(messages []*raftpb.Message) error {
+			progress.Reset()
+			return g.stepPeerMessages(sender, streamNumber, messages)
+		})
 	})
 	err := tasks.Wait()
 	g.updateRaft(func() {
@@ -143,6 +149,20 @@ func (g *Group) stepPeerMessages(sender *peer, streamNumber uint64, messages []*
 		}
 	})
 	return err
+}
+
+// substituteHeartbeat stands in for the heartbeats that are queued behind a large message of the leader. Raft treats an
+// empty append below the commit index as a delayed duplicate: it restarts the election timeout, and its answer shows the
+// leader that this member is active. It requires mutex.
+func (g *Group) substituteHeartbeat(sender *peer, streamNumber uint64) {
+	if sender.streamCount != streamNumber || g.status.Lead != deriveMemberID(sender.url) || g.status.GetCommit() == 0 {
+		return
+	}
+	sender.heardAt = time.Now()
+	// Raft would confirm the committed entries without comparing them.
+	if g.applied.Term/termsPerEpoch == g.status.GetTerm()/termsPerEpoch {
+		g.stepRaft(&raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(g.status.Lead), To: &g.id, Term: new(g.status.GetTerm())})
+	}
 }
 
 // sendMessage requires mutex.

@@ -51,13 +51,6 @@ func (r *replica) openFiles(config Config, logger *slog.Logger, onFailure func(e
 	if err := r.fs.RemoveAll(r.fs.PathJoin(r.directory, stagingDirectoryName)); err != nil {
 		return err
 	}
-	r.events, err = eventlog.Open(eventlog.Options{
-		FS: r.fs, Dir: r.fs.PathJoin(r.directory, "events"),
-		RetentionBytes: config.RetentionBytes, RetentionAge: config.RetentionAge, TailBytes: config.TailBytes,
-	})
-	if err != nil {
-		return err
-	}
 	r.storeOptions = store.Options{
 		FS: r.fs, Dir: r.fs.PathJoin(r.directory, "store"), Logger: logger, CacheBytes: config.CacheBytes,
 		DisableWAL: true, BeforeFlush: r.prepareFlush, OnFailure: onFailure, Tune: config.TuneStore, CompactionScheduler: config.CompactionScheduler,
@@ -66,16 +59,19 @@ func (r *replica) openFiles(config Config, logger *slog.Logger, onFailure func(e
 		return err
 	}
 	r.committer = &committer{db: r.db, workers: config.CommitWorkers}
-	if err := redoBranches(r.db); err != nil {
-		return err
-	}
-	if r.initial, err = readStoredState(r.db); err != nil {
+	if r.initial, err = readStoredState(r.db); err != nil { // No branch writes it.
 		return err
 	}
 	applied := r.initial.Position
-	if r.events.LastSeq() < applied.EmittedSeq {
-		return fmt.Errorf("%w: the event log in %s ends at seq=%d, but the store reflects seq=%d",
-			eventlog.ErrCorrupt, r.directory, r.events.LastSeq(), applied.EmittedSeq)
+	r.events, err = eventlog.Open(eventlog.Options{
+		FS: r.fs, Dir: r.fs.PathJoin(r.directory, "events"), SyncedSeq: applied.EmittedSeq, ToleratesDamage: true,
+		RetentionBytes: config.RetentionBytes, RetentionAge: config.RetentionAge, TailBytes: config.TailBytes,
+	})
+	if err != nil {
+		return err
+	}
+	if err := redoBranches(r.db); err != nil { // The first write, and so the first possible flush.
+		return err
 	}
 	r.log, err = raftlog.Open(eventlog.Options{
 		FS: r.fs, Dir: r.fs.PathJoin(r.directory, "raft"),
@@ -114,7 +110,7 @@ func (r *replica) closeFiles() error {
 		err = errors.Join(err, r.events.Close())
 	}
 	if r.log != nil {
-		err = errors.Join(err, r.log.Files.Close())
+		err = errors.Join(err, r.log.Close())
 	}
 	return err
 }

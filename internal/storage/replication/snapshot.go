@@ -119,9 +119,16 @@ func (g *Group) serveSnapshot(ctx context.Context, conn net.Conn) error {
 		return errStopped
 	}
 	defer g.updateRaft(func() { requester.downloadCount-- })
-	err := g.Backup(ctx, transport.IdleTimeoutConn{Conn: conn}, BackupOptions{AfterSeq: request.AfterSeq})
+	err := g.Backup(ctx, transport.IdleTimeoutConn{Conn: conn}, BackupOptions{AfterSeq: request.AfterSeq, skipsDamage: g.hasDamagedEvents.Load()})
 	if errors.Is(err, eventlog.ErrCorrupt) {
-		g.stop(err) // The requester can then get its snapshot from another leader.
+		// Another leader may have every event. If this member is asked again, it sends those after the damage.
+		g.logger.Error("a snapshot failed, because a retained event is damaged", "member", request.URL, "error", err)
+		g.hasDamagedEvents.Store(true)
+		g.updateRaft(func() {
+			if g.leadership != nil {
+				g.transferLeadership()
+			}
+		})
 	}
 	return err
 }

@@ -66,7 +66,8 @@ func (w *Writer) writeEventRecord(kind byte, event eventlog.Event) error {
 const eventNameBytes = 10
 
 // WriteEvents writes the events in (afterSeq, lastSeq] that retention has not removed.
-func (w *Writer) WriteEvents(ctx context.Context, log *eventlog.Log, afterSeq, lastSeq int64) error {
+// With skipsDamage, a damaged event and all earlier ones count as removed.
+func (w *Writer) WriteEvents(ctx context.Context, log *eventlog.Log, afterSeq, lastSeq int64, skipsDamage bool) error {
 	cursor := log.NewCursor(min(afterSeq, lastSeq))
 	// A receiver that has the events up to here ignores this record.
 	if err := w.writeEventRecord(RecordTrimmed, eventlog.Event{Seq: cursor.Seq()}); err != nil {
@@ -75,7 +76,10 @@ func (w *Writer) WriteEvents(ctx context.Context, log *eventlog.Log, afterSeq, l
 	for cursor.Seq() < lastSeq {
 		events, err := cursor.Next(ctx, blockBytes)
 		if errors.Is(err, eventlog.ErrTrimmed) {
-			return w.WriteEvents(ctx, log, log.TrimmedSeq(), lastSeq)
+			return w.WriteEvents(ctx, log, log.TrimmedSeq(), lastSeq, skipsDamage)
+		}
+		if errors.Is(err, eventlog.ErrCorrupt) && skipsDamage {
+			return w.WriteEvents(ctx, log, log.FindSeqAfterDamage(cursor.Seq()), lastSeq, skipsDamage)
 		}
 		for _, event := range events {
 			if err == nil && event.Seq <= lastSeq {

@@ -3,10 +3,12 @@ package raftlog
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -56,6 +58,7 @@ type logSlot struct {
 // Log stores Raft's entries and hard state as records of an event log. One goroutine at a time may write.
 type Log struct {
 	Files     *eventlog.Log
+	syncMark  vfs.File
 	buffer    []byte
 	HardState HardState
 
@@ -70,7 +73,16 @@ type Log struct {
 
 // Open loads the log that continues a store whose last applied entry is applied.
 func Open(options eventlog.Options, applied EntryID) (*Log, error) {
+	markPath := options.FS.PathJoin(options.Dir, syncMarkName)
+	var err error
+	if options.SyncedSeq, err = readSyncMark(options.FS, markPath); err != nil {
+		return nil, err
+	}
 	files, err := eventlog.Open(options)
+	if errors.Is(err, eventlog.ErrShortened) {
+		return nil, fmt.Errorf("%w; a member of a group needs an empty data directory, and a single node "+
+			"gives up those writes, unless other services have them, if you delete %s", err, markPath)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -78,11 +90,19 @@ func Open(options eventlog.Options, applied EntryID) (*Log, error) {
 	if err = log.replayRecords(); err == nil {
 		err = log.AlignWithStore(applied)
 	}
+	if err == nil {
+		log.syncMark, err = options.FS.OpenReadWrite(markPath, vfs.WriteCategoryUnspecified)
+	}
 	if err != nil {
 		files.Close()
 		return nil, fmt.Errorf("load Raft log %s: %w", options.Dir, err)
 	}
 	return log, nil
+}
+
+// Close syncs and closes the files.
+func (l *Log) Close() error {
+	return errors.Join(l.Files.Close(), l.syncMark.Close())
 }
 
 func (l *Log) replayRecords() error {
@@ -192,6 +212,9 @@ func (l *Log) Commit() error {
 		return err
 	}
 	if err := l.Files.Commit(); err != nil {
+		return err
+	}
+	if err := writeSyncMark(l.syncMark, seq); err != nil {
 		return err
 	}
 	last := l.GetLastID()

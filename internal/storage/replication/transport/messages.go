@@ -3,8 +3,10 @@ package transport
 import (
 	"bufio"
 	"encoding/binary"
+	"io"
 	"net"
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -63,4 +65,31 @@ func ReadMessages(reader *bufio.Reader, deliver func([]*raftpb.Message) error) e
 			frame = nil
 		}
 	}
+}
+
+// ProgressReader reports that a message is slow to arrive. It is not safe for concurrent use.
+type ProgressReader struct {
+	io.Reader
+	Interval time.Duration
+	// OnProgress, if set, is called by each Read that ends Interval after the previous call, or after the first Read
+	// since Reset.
+	OnProgress func()
+
+	reportedAt time.Time
+}
+
+func (r *ProgressReader) Read(buffer []byte) (int, error) {
+	count, err := r.Reader.Read(buffer)
+	if r.reportedAt.IsZero() {
+		r.reportedAt = time.Now()
+	} else if count > 0 && r.OnProgress != nil && time.Since(r.reportedAt) >= r.Interval {
+		r.reportedAt = time.Now()
+		r.OnProgress()
+	}
+	return count, err
+}
+
+// Reset marks the end of a message.
+func (r *ProgressReader) Reset() {
+	r.reportedAt = time.Time{}
 }

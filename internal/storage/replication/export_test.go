@@ -1,0 +1,15 @@
+package replication
+
+import "cmp"
+
+// CompareMemberIDs orders URLs as Raft orders their members.
+func CompareMemberIDs(firstURL, secondURL string) int {
+	return cmp.Compare(deriveMemberID(firstURL), deriveMemberID(secondURL))
+}
+
+// GetTerm works while the disk is stalled, unlike the metrics.
+func (g *Group) GetTerm() uint64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.status.GetTerm()
+}

@@ -1,0 +1,222 @@
+package replication_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/durable"
+	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/storage/replication/replicationtest"
+)
+
+func requireExit(t *testing.T, member *listInstance, reason string) {
+	t.Helper()
+	select {
+	case <-member.Exited():
+	case <-time.After(daemontest.Timeout):
+	}
+	if err := member.Stop(); err == nil || !strings.Contains(err.Error(), reason) {
+		t.Fatalf("the member stopped with %v, expected it to mention %q", err, reason)
+	}
+}
+
+// startGrownGroup returns a group of three with the list "12", and a rollback of its first member to when it was alone.
+// While *listsOnlyItself, that member starts with the --member flags of that time.
+func startGrownGroup(t *testing.T, listsOnlyItself *bool) (_ *listCluster, rollBack func()) {
+	var firstURL string
+	cluster := replicationtest.Start(t, "test", 1, func(node *daemon.Node, config replication.Config) (*listService, error) {
+		if config.MemberURL == firstURL && *listsOnlyItself {
+			config.Members = []string{firstURL}
+		}
+		return openListService(node, config)
+	})
+	first := cluster.Members[0]
+	firstURL = first.URL
+	appendValue(t, first, "a=1")
+	stopMembers(t, first)
+	rollBack = copyDisk(t, first)
+	cluster.Start()
+	for range 2 {
+		added := cluster.NewMember()
+		added.Start()
+		requireNoError(t, newAdminClient(t, first).Procedure(t.Context(), replication.AddMemberNSID, replication.MemberRequest{URL: added.URL}, nil))
+	}
+	appendValue(t, first, "a=2")
+	requireSameEvents(t, cluster.Members)
+	return cluster, rollBack
+}
+
+func TestDiskFromAGroupOfOneWaitsForTheListedMembers(t *testing.T) {
+	t.Parallel()
+	cluster, rollBack := startGrownGroup(t, new(false))
+	first := cluster.Members[0]
+	stopMembers(t, cluster.Members...)
+	rollBack()
+	first.Start()
+	waitForUnreadiness(t, first, "still the only voter")
+	cluster.Members[1].Start()
+	cluster.Members[2].Start()
+	requireList(t, first, "a", "12")
+}
+
+func TestDiskFromAGroupOfOneDoesNotElectItselfBesideItsGroup(t *testing.T) {
+	t.Parallel()
+	cluster, rollBack := startGrownGroup(t, new(false))
+	first := cluster.Members[0]
+	stopMembers(t, first)
+	rollBack()
+	appendValue(t, cluster.Members[1], "a=3")
+	first.Start()
+	appendValue(t, first, "a=4")
+	for _, member := range cluster.Members {
+		requireList(t, member, "a", "1234")
+	}
+}
+
+func TestSoleVoterThatLearnsOfLaterMembersNeverStartsAgain(t *testing.T) {
+	t.Parallel()
+	cluster, rollBack := startGrownGroup(t, new(true))
+	first, others := cluster.Members[0], cluster.Members[1:]
+	stopMembers(t, cluster.Members...)
+	rollBack()
+	first.Start()
+	first.WaitUntilReady() // Nothing tells it of the others.
+	for _, member := range others {
+		member.Start()
+	}
+	requireExit(t, first, "abandoned")
+	if err := first.TryStart(); err == nil || !strings.Contains(err.Error(), "abandoned") {
+		t.Fatalf("the next start: error = %v", err)
+	}
+	requireList(t, others[0], "a", "12")
+}
+
+func TestDiskWithAnAbandonedHistoryIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, isGroupRunning := range []bool{true, false} {
+		t.Run(fmt.Sprintf("running=%t", isGroupRunning), func(t *testing.T) {
+			t.Parallel()
+			cluster := replicationtest.Start(t, "test", 3, openListService)
+			lost, returning, survivor := cluster.Members[0], cluster.Members[1], cluster.Members[2]
+			appendValue(t, lost, "a=1")
+			requireSameEvents(t, cluster.Members)
+			stopMembers(t, survivor)
+			for range 20 {
+				appendValue(t, lost, "a=x")
+			}
+			requireSameEvents(t, cluster.Members[:2])
+			stopMembers(t, lost, returning)
+			rollBack := copyDisk(t, returning)
+			requireNoError(t, os.RemoveAll(lost.Config.DataDir))
+			requireNoError(t, os.RemoveAll(returning.Config.DataDir))
+			cluster.Start()
+			appendValue(t, survivor, "a=2")
+			requireSameEvents(t, cluster.Members)
+
+			stopMembers(t, returning)
+			rollBack()
+			if !isGroupRunning {
+				stopMembers(t, lost, survivor)
+				lost.Start()
+				survivor.Start()
+			}
+			returning.Start()
+			requireExit(t, returning, "abandoned")
+			requireNoError(t, os.RemoveAll(returning.Config.DataDir))
+			returning.Start()
+			for _, member := range cluster.Members {
+				requireList(t, member, "a", "12")
+			}
+		})
+	}
+}
+
+func TestOldDiskFromBeforeARebootOfTheGroupCatchesUp(t *testing.T) {
+	t.Parallel()
+	cluster := replicationtest.Start(t, "test", 3, openListService)
+	member := cluster.Members[0]
+	appendValue(t, member, "a=1")
+	stopMembers(t, cluster.Members...)
+	rollBack := copyDisk(t, member)
+	for _, rebooted := range cluster.Members {
+		rebooted.SimulateReboot()
+	}
+	cluster.Start()
+	appendValue(t, member, "a=2")
+	stopMembers(t, member)
+	rollBack()
+	member.Start()
+	requireList(t, member, "a", "12")
+}
+
+func TestPowerLossKeepsAnAcknowledgedRemoval(t *testing.T) {
+	t.Parallel()
+	run := startFaultRun(t, 1, time.Second)
+	leader, followers := run.waitForRoles()
+	admin := leader.Client()
+	token, err := durable.ReadFile(leader.disk, filepath.Join(leader.Config.DataDir, daemon.AdminTokenFileName))
+	requireNoError(t, err)
+	admin.Token = strings.TrimSpace(string(token))
+	requireNoError(t, admin.Procedure(t.Context(), replication.RemoveMemberNSID, replication.MemberRequest{URL: followers[0].URL}, nil))
+	stopMembers(t, followers[0].listInstance)
+	run.cutPower([]*faultMember{leader, followers[1]}, nil)
+	appendValue(t, leader.listInstance, "a=1")
+}
+
+func TestWitnessOfAFormerMachineProvesNothing(t *testing.T) {
+	t.Parallel()
+	cluster := replicationtest.Start(t, "test", 3, openListService)
+	holder, moved, lagging := cluster.Members[0], cluster.Members[1], cluster.Members[2]
+	appendValue(t, holder, "a=1")
+	requireSameEvents(t, cluster.Members)
+	stopMembers(t, moved)
+	formerMachine := moved.Config
+	moved.Config.DataDir, moved.Config.WitnessDir = filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "witness")
+	requireNoError(t, os.CopyFS(moved.Config.DataDir, os.DirFS(formerMachine.DataDir)))
+	moved.Start()
+	moved.WaitUntilReady()
+	stopMembers(t, lagging)
+	appendValue(t, holder, "a=2")
+	stopMembers(t, holder, moved)
+
+	moved.Config = formerMachine
+	lagging.Start()
+	for range 2 { // A restart must not revive the proof.
+		stopMembers(t, moved)
+		moved.Start()
+		waitForUnreadiness(t, moved, "to confirm that this member's disk is current")
+	}
+	holder.Start()
+	requireList(t, moved, "a", "12")
+}
+
+func TestBackupOfAStateThatMayBeOldIsRefused(t *testing.T) {
+	t.Parallel()
+	member := newStandalone(t, replication.Config{})
+	member.Start()
+	appendValue(t, member, "a=1")
+	stopMembers(t, member)
+	member.SimulateReboot()
+	member.Start()
+	requestBackup := func() error {
+		response, err := newAdminClient(t, member).Send(t.Context(), xrpc.Request{NSID: replication.GetBackupNSID})
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		return replication.VerifyBackup(response.Body)
+	}
+	member.WaitUntilReady()
+	if err := requestBackup(); err == nil || !strings.Contains(err.Error(), "caught up") {
+		t.Fatalf("error = %v, expected a refusal", err)
+	}
+	requireNoError(t, member.Service.ConfirmCurrent(t.Context()))
+	requireNoError(t, requestBackup())
+}
