@@ -189,7 +189,7 @@ func (g *Group) refreshStatus() {
 func (g *Group) advertiseMembers() {
 	leader, _ := g.membership.findMember(g.status.Lead)
 	members := strings.Join(g.membership.listVoterURLs(), ",")
-	g.advertised.Store(&responseHeaders{members: []string{members}, leader: []string{leader.URL}})
+	g.advertised.Store(&responseHeaders{members: []string{members}, leader: []string{leader.URL}, service: g.formatServiceNames(g.membership.GroupID)})
 }
 
 // setAppliedState records the state that the store now reflects.

@@ -119,9 +119,9 @@ type Group struct {
 	suspectedTerm      uint64 // The term of that leader.
 }
 
-// responseHeaders holds the values of Mumble-Members and Mumble-Leader, which responses share.
+// responseHeaders holds the values of Mumble-Members, Mumble-Leader and Mumble-Service, which responses share.
 type responseHeaders struct {
-	members, leader []string
+	members, leader, service []string
 }
 
 // Open loads the member's state from node.DataDir, calls machine.Reload and registers the group's routes.

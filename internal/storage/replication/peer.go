@@ -69,12 +69,13 @@ func (g *Group) registerPeerRoutes() (err error) {
 		}))
 	}
 	g.node.Router.AddResponseHeaders(g.setResponseHeaders)
+	g.node.Router.AddGuard(g.checkServiceNames)
 	return nil
 }
 
 func (g *Group) setResponseHeaders(header http.Header) {
 	if current := g.advertised.Load(); current != nil && current.members[0] != "" {
-		header[netclient.MembersHeader] = current.members
+		header[netclient.MembersHeader], header[netclient.ServiceHeader] = current.members, current.service
 		if current.leader[0] != "" {
 			header[netclient.LeaderHeader] = current.leader
 		}
