@@ -1,0 +1,34 @@
+# A witness vouches for a disk after the member ran elsewhere
+
+## Found by
+
+The journal recorded it as a limit, and an independent, model-run test showed the loss.
+
+## Symptom
+
+A member ran on a second machine, and returned to the first. It trusted the old disk there, formed a majority with a lagging
+member, and an acknowledged write was lost.
+
+## Cause
+
+The witness in the first machine's memory knew nothing of the second run.
+
+## Fix
+
+A start without a witness needs enough peers to meet every majority. It now raises the member's generation on their disks before
+it starts Raft. A start with a witness needs the answers of a majority, and revokes the witness if one of them knows a later
+generation.
+
+## Alternatives and mistakes
+
+A number that every start raises fails on paper: two restarts on the former machine, without peers, overtake the other one.
+
+## Cost
+
+A start without a witness takes one more poll and one more fsync on each peer. A member with a witness replays its log only once a
+majority answers. Members of earlier releases store no generations, so the protection is complete once all are upgraded. A single
+node has no peer to tell it.
+
+## Tests
+
+`TestWitnessOfAFormerMachineProvesNothing`
