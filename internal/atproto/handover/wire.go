@@ -21,6 +21,10 @@ type FenceInput struct {
 	Operation *plc.Operation `json:"operation"`
 }
 
+// ExpectedVersionHeader makes importRepo, putPreferences or signPlcOperation fail with InvalidSwap unless it equals the
+// migrationVersion of checkAccountStatus. Each such request and each activation advances that, so a delayed one has no effect.
+const ExpectedVersionHeader = "Mumble-Expected-Version"
+
 // DeactivationInput extends the input of com.atproto.server.deactivateAccount.
 type DeactivationInput struct {
 	// OnlyIfMoved selects Hosting.Retire.

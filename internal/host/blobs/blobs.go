@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/auth"
@@ -79,30 +80,8 @@ func (s service) uploadBlob(w http.ResponseWriter, r *http.Request, account *sta
 	if err != nil {
 		return err
 	}
-	staging := s.Store.BeginStaging()
-	defer staging.Discard()
-	blob, uploaded, err := s.stageChunks(r.Context(), staging, account, body, r.Header.Get("Content-Type"))
-	if err != nil {
-		return err
-	}
-	if err := s.Auth.AuthorizeBlob(r, uploaded.mimeType); err != nil {
-		return err
-	}
-	if err := s.CheckItemNotTakendown(account.DID, blob.String(), errorBlobTakendown); err != nil {
-		return err
-	}
-	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
-		change.Account = nil
-		previous, _, err := readMetadata(s.Store.Group.Reader(), account.DID, blob)
-		if err == nil {
-			uploaded.storage, uploaded.mimeType = previous.storage, previous.mimeType
-		} else if xrpc.HasErrorName(err, errorBlobNotFound) {
-			staging.Publish(change.Command)
-		} else {
-			return err
-		}
-		change.Set(state.BlobKey(account.DID, blob), uploaded.encode())
-		return nil
+	blob, uploaded, err := s.storeBlob(r.Context(), account.DID, body, r.Header.Get("Content-Type"), func(_ cid.CID, mimeType string) error {
+		return s.Auth.AuthorizeBlob(r, mimeType)
 	})
 	if err != nil {
 		return err
@@ -112,8 +91,44 @@ func (s service) uploadBlob(w http.ResponseWriter, r *http.Request, account *sta
 	}})
 }
 
-func (s service) stageChunks(ctx context.Context, staging *state.Staging, account *state.Repo, body io.Reader, declaredType string) (cid.CID, metadata, error) {
-	uploaded, hash := metadata{storage: staging.Storage, uploadedAt: s.Committer.Clock.Now()}, sha256.New()
+// storeBlob stores body if accept allows it.
+func (s service) storeBlob(ctx context.Context, did ids.DID, body io.Reader, declaredType string, accept func(blob cid.CID, mimeType string) error) (cid.CID, metadata, error) {
+	staging := s.Store.BeginStaging()
+	defer staging.Discard()
+	blob, uploaded, err := s.stageChunks(ctx, staging, did, body, declaredType)
+	if err != nil {
+		return blob, uploaded, err
+	}
+	_, err = s.UpdateAccount(did, func(change *commit.Change) error {
+		change.Account = nil
+		reader := s.Store.Group.Reader()
+		// An imported record has the type that another host chose.
+		isReferencedType, err := hasReferenceOfType(reader, change.Current.Storage, blob, declaredType)
+		if isReferencedType {
+			uploaded.mimeType = declaredType
+		}
+		if err := cmp.Or(err, accept(blob, uploaded.mimeType), s.CheckItemNotTakendown(did, blob.String(), errorBlobTakendown)); err != nil {
+			return err
+		}
+		previous, _, err := readMetadata(reader, did, blob)
+		if err == nil {
+			if uploaded.storage = previous.storage; !isReferencedType {
+				uploaded.mimeType = previous.mimeType
+			}
+		} else if xrpc.HasErrorName(err, errorBlobNotFound) {
+			staging.Publish(change.Command)
+		} else {
+			return err
+		}
+		change.Set(state.BlobKey(did, blob), uploaded.encode())
+		return nil
+	})
+	return blob, uploaded, err
+}
+
+func (s service) stageChunks(ctx context.Context, staging *state.Staging, did ids.DID, body io.Reader, declaredType string) (cid.CID, metadata, error) {
+	// Collection uses the earlier of the wall clock and the directory's, so the later one keeps the grace period whole.
+	uploaded, hash := metadata{storage: staging.Storage, uploadedAt: s.Now()}, sha256.New()
 	for index := 0; ; index++ {
 		chunk, err := io.ReadAll(io.LimitReader(body, chunkBytes))
 		if err != nil {
@@ -125,7 +140,7 @@ func (s service) stageChunks(ctx context.Context, staging *state.Staging, accoun
 		if len(chunk) == 0 {
 			return cid.FromRawDigest([sha256.Size]byte(hash.Sum(nil))), uploaded, staging.Flush(ctx)
 		}
-		if err := s.Limits.BlobKiB.Take(string(account.DID), 1+len(chunk)>>10); err != nil {
+		if err := s.Limits.BlobKiB.Take(string(did), 1+len(chunk)>>10); err != nil {
 			return cid.CID{}, uploaded, err
 		}
 		hash.Write(chunk)

@@ -64,13 +64,47 @@ func newBlobNotFound(did ids.DID, blob cid.CID) error {
 
 // CheckReference checks that a new record describes an uploaded blob correctly. It returns the
 // condition that keeps the record from being committed after the blob has been collected.
-func CheckReference(hostStore *state.Store, did ids.DID, reference schema.BlobReference) (state.Row, error) {
-	stored, row, err := readMetadata(hostStore.Group.Reader(), did, reference.CID)
-	if err == nil && (stored.size != reference.Size || stored.mimeType != reference.MimeType) {
+func CheckReference(hostStore *state.Store, account *state.Repo, reference schema.BlobReference) (state.Row, error) {
+	reader := hostStore.Group.Reader()
+	stored, row, err := readMetadata(reader, account.DID, reference.CID)
+	hasType := stored.mimeType == reference.MimeType
+	if err == nil && !hasType {
+		hasType, err = hasReferenceOfType(reader, account.Storage, reference.CID, reference.MimeType)
+	}
+	if err == nil && (stored.size != reference.Size || !hasType) {
 		err = xrpc.InvalidRequest("blob %s has size=%d and mimeType=%q, but the record says %d and %.200q",
 			reference.CID, stored.size, stored.mimeType, reference.Size, reference.MimeType)
 	}
 	return row, err
+}
+
+// ReadSize returns the size of an uploaded blob, or 0 if the account has none with that CID.
+func ReadSize(hostStore *state.Store, did ids.DID, blob cid.CID) (int64, error) {
+	stored, _, err := readMetadata(hostStore.Group.Reader(), did, blob)
+	if xrpc.HasErrorName(err, errorBlobNotFound) {
+		return 0, nil
+	}
+	return stored.size, err
+}
+
+// findReference returns how a current record describes blob. Its CID is undefined if no record refers to blob.
+func findReference(reader pebble.Reader, storage state.StorageID, blob cid.CID) (found schema.BlobReference, err error) {
+	err = scanReferenceRange(reader, storage, store.PrefixBounds(storage.BlobReferenceKey(blob, "")), func(_ cid.CID, path string) (bool, error) {
+		record, err := contents.ReadRecord(reader, storage, path)
+		for _, reference := range schema.FindAllBlobs(record.Value) {
+			if reference.CID == blob {
+				found = reference
+			}
+		}
+		return false, err
+	})
+	return found, err
+}
+
+// hasReferenceOfType reports whether mimeType is well formed, and is the type that a current record gives blob.
+func hasReferenceOfType(reader pebble.Reader, storage state.StorageID, blob cid.CID, mimeType string) (bool, error) {
+	reference, err := findReference(reader, storage, blob)
+	return !reference.IsLegacy && reference.MimeType == mimeType && selectMimeType(mimeType, nil) == mimeType, err
 }
 
 // scanReferences calls visit for each blob above after that a record refers to, in CID order, with

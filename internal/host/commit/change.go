@@ -14,7 +14,7 @@ import (
 
 // maxImportedRevisionLead is how far a revision from another host may be ahead of this host's
 // clock and still be continued from. Consumers reject revisions that are further ahead.
-const maxImportedRevisionLead = 4 * time.Minute
+const maxImportedRevisionLead = 5 * time.Minute
 
 // Change is a command under construction that changes one account, with no other in flight for it.
 // Account starts as a copy of the current account; set it to nil to leave the account as it is.

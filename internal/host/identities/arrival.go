@@ -18,6 +18,7 @@ import (
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/host/transfer"
+	"mumble.social/mumble/internal/platform/netclient"
 )
 
 // selectOfferedKey returns the signing key that the account's next operation should name.
@@ -60,47 +61,67 @@ func (s *Service) submitPLCOperation(_ http.ResponseWriter, r *http.Request, acc
 	if data, key := input.Operation.Data, selectOfferedKey(account).DIDKey(); !s.namesThisHost(data) || data.SigningKey() != key {
 		return xrpc.InvalidRequest("the operation must name the host %s and the signing key %s, as getRecommendedDidCredentials does", s.PublicURL, key)
 	}
-	if err := s.catchUp(r.Context(), account, input.migrationOptions, input.Operation); err != nil {
-		return err
-	}
-	if err := s.SubmitOperation(r.Context(), account.DID, input.Operation); err != nil {
-		return err
-	}
-	_, err := s.UpdateAccount(account.DID, func(change *commit.Change) error {
-		change.Account.OtherHost, change.Account.OtherKey = "", ""
-		change.AnnounceIdentity = true
-		return nil
-	})
-	return err
-}
-
-// catchUp fetches the previous host's last commits. It does not if the identity has changed twice
-// since it named that host, which is how an owner takes an account away from a host that is not trusted.
-// operation is the move that is about to be published, or nil.
-func (s *Service) catchUp(ctx context.Context, account *state.Repo, options migrationOptions, operation *plc.Operation) error {
-	if options.SkipPreviousHost || account.OtherHost == "" {
-		return nil
-	}
-	if !account.DID.IsPLC() {
-		return transfer.FetchRemainingCommits(ctx, s.Backend, account, transfer.Move{IsUnilateral: true})
-	}
-	history, err := s.FetchHistory(ctx, account.DID)
+	isFinal, err := s.catchUp(r.Context(), account, input.migrationOptions, input.Operation)
 	if err != nil {
 		return err
 	}
-	// A move removes the previous host's rotation key, so a signer that stays is the owner.
-	last := history.Head()
-	if operation != nil && operation.CID != last.CID {
-		last = plc.AcceptedOperation{Operation: operation, Signer: history.FindSigner(operation)}
+	if err := s.publishOperation(r.Context(), account.DID, input.Operation); err != nil {
+		return err
 	}
-	move := transfer.Move{Operation: operation, TrustRevisions: options.TrustPreviousHost, IsUnilateral: slices.Contains(last.Data.RotationKeys, last.Signer)}
-	for _, accepted := range slices.Backward(history.Operations[max(len(history.Operations)-2, 0):]) {
-		if accepted.Data.SigningKey() == account.OtherKey {
-			return transfer.FetchRemainingCommits(ctx, s.Backend, account, move)
+	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
+		if isFinal { // Otherwise the activation asks the previous host again.
+			change.Account.OtherHost, change.Account.OtherKey = "", ""
 		}
-		move.Time = accepted.CreatedAt
+		change.AnnounceIdentity = true
+		return nil
+	})
+	return convertErrorAfterEffect(err)
+}
+
+// catchUp fetches the previous host's last commits, or fails. operation is the move that is about to be published, or nil.
+// isFinal is false if that host may still accept writes.
+func (s *Service) catchUp(ctx context.Context, account *state.Repo, options migrationOptions, operation *plc.Operation) (isFinal bool, err error) {
+	if options.SkipPreviousHost || account.OtherHost == "" || account.OtherHost == s.PublicURL {
+		return true, nil
 	}
-	return nil
+	move := transfer.Move{Host: account.OtherHost, Key: account.OtherKey}
+	if account.DID.IsPLC() {
+		history, err := s.FetchHistory(ctx, account.DID)
+		if err != nil {
+			return false, err
+		}
+		move = s.findMove(account, history, operation)
+	}
+	move.TrustRevisions = options.TrustPreviousHost
+	return transfer.FetchRemainingCommits(ctx, s.Backend, account, move)
+}
+
+// findMove returns the last move to this host among operation, which may be nil, and its ancestors. Its Host is empty if
+// there is none.
+func (s *Service) findMove(account *state.Repo, history plc.History, operation *plc.Operation) (move transfer.Move) {
+	next := history.Head().CID
+	if operation != nil && history.FindOperation(operation.CID) == nil {
+		move.Operation = operation
+		if history.FindOperation(operation.Prev) != nil { // Otherwise the previous host or the directory refuses it.
+			next = operation.Prev
+		}
+	}
+	for _, accepted := range slices.Backward(history.Operations) {
+		if accepted.CID != next {
+			continue
+		}
+		hostURL, err := netclient.NormalizeURL(accepted.Data.Host())
+		_, keyErr := signing.ParseDIDKey(accepted.Data.SigningKey())
+		switch {
+		case hostURL != s.PublicURL && err == nil && keyErr == nil:
+			move.Host, move.Key = hostURL, accepted.Data.SigningKey()
+			return move
+		case account.PendingSigningKey.Defined() && findKey(account.Account, accepted.Data.SigningKey()) == account.SigningKey:
+			return transfer.Move{} // A recovery has nullified the departure.
+		}
+		next, move.Operation, move.Time = accepted.Prev, nil, accepted.CreatedAt
+	}
+	return transfer.Move{}
 }
 
 // readOptionalJSON leaves input unchanged if the request has no body.
@@ -137,13 +158,22 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 	if err != nil {
 		return err
 	}
-	// A recovery operation that restores the old key also disowns what the other host has written.
-	if isRecovery := account.PendingSigningKey.Defined() && key != account.PendingSigningKey; o.IsNamed && !isRecovery {
-		if err := s.catchUp(r.Context(), account, input.migrationOptions, nil); err != nil {
+	if history := o.History; !o.IsNamed && account.DID.IsPLC() && s.namesThisHost(history.Head().Data) && !input.Operation.Defined() {
+		if err := s.replaceLostKey(r.Context(), account.DID); err != nil {
+			return err
+		}
+		account = s.Store.GetRepo(account.DID)
+		if o, key, err = s.observeIdentity(r.Context(), account); err != nil {
 			return err
 		}
 	}
-	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
+	// A recovery operation that restores the old key also disowns what the other host has written.
+	if isRecovery := account.PendingSigningKey.Defined() && key != account.PendingSigningKey; o.IsNamed && !isRecovery {
+		if _, err := s.catchUp(r.Context(), account, input.migrationOptions, nil); err != nil {
+			return err
+		}
+	}
+	_, err = s.updateUnchangedKeys(account, func(change *commit.Change) error {
 		if s.isAwaitingImport(change.Current, o.History) && !input.SkipPreviousHost {
 			return xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
 				"this host has none of the records of %s; import an export, or send skipPreviousHost=true to start empty", account.DID)
@@ -154,6 +184,9 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 		} else if lacksCommits && change.Current.Deactivated && !input.SkipPreviousHost {
 			return xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
 				"this host lost the last commits of %s in a restore; import an export, or send skipPreviousHost=true to give them up", account.DID)
+		}
+		if err := s.AdvanceMigrationVersion(change); err != nil {
+			return err
 		}
 		updated := change.Account
 		change.AnnounceIdentity = updated.Fenced
@@ -168,11 +201,17 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 // isAwaitingImport reports whether an account that has moved here, or that a restore has recovered, has only an
 // empty first commit that was never published.
 func (s *Service) isAwaitingImport(account *state.Repo, history plc.History) bool {
-	if !account.Deactivated || !hasNoCopy(account) || len(history.Operations) == 0 || account.CommitSeq != 0 {
+	if !hasPlaceholderHead(account) || len(history.Operations) == 0 {
 		return false
 	}
-	if genesis := history.Operations[0].Data; s.namesThisHost(genesis) && !findKey(account.Account, genesis.SigningKey()).Defined() {
-		return false // The owner has created a new identity for this host.
+	// Otherwise the owner has created a new identity for this host.
+	genesis := history.Operations[0].Data
+	return !s.namesThisHost(genesis) || findKey(account.Account, genesis.SigningKey()).Defined()
+}
+
+func hasPlaceholderHead(account *state.Repo) bool {
+	if !account.Deactivated || !hasNoCopy(account) || account.CommitSeq != 0 {
+		return false
 	}
 	head, err := repo.DecodeHead(account.Block)
 	return err != nil || !head.Commit.Prev.Defined()
@@ -192,7 +231,7 @@ func (s *Service) revokeMoves(ctx context.Context, account *state.Repo) error {
 	if isUnlisted := len(details.Moves) == 0 && o.IsNamed; !isUnlisted && !newHosting(account, details).ShouldRevoke(o) {
 		return nil
 	}
-	err = s.updateDocument(ctx, account.DID, func(data plc.Data) plc.Data { return data })
+	err = s.updateDocument(ctx, account.DID, func(_ *commit.Change, data plc.Data) (plc.Data, error) { return data, nil })
 	if xrpc.HasErrorName(err, errorNotRotationKey) {
 		return nil // The activation reports the move that only the owner can cancel.
 	}
@@ -213,11 +252,15 @@ func (s *Service) checkAccountStatus(w http.ResponseWriter, r *http.Request, acc
 		if err != nil {
 			return err
 		}
+		version, err := s.ReadMigrationVersion(repo.DID)
+		if err != nil {
+			return err
+		}
 		return xrpc.WriteJSON(w, map[string]any{
 			"activated": !repo.Deactivated, "validDid": o.IsNamed, "repoCommit": repo.Commit, "repoRev": repo.Rev,
 			"repoBlocks": 1 + repo.NodeCount + repo.RecordCount, "indexedRecords": repo.RecordCount, "privateStateValues": 0,
 			"expectedBlobs": referencedCount, "importedBlobs": uploadedCount,
-			"lacksCommits": lacksCommits,
+			"lacksCommits": lacksCommits, "migrationVersion": version.String(),
 		})
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
@@ -105,7 +106,8 @@ func (s *Service) resolveOtherHandle(ctx context.Context, handle string) (ids.DI
 	return resolved.DID, nil
 }
 
-// updateHandle changes the DID document first. If the host fails before it stores the handle, the request can be repeated.
+// updateHandle stores the handle as requested, publishes it, and then makes it the account's. After a failure between
+// these steps, reconcile finishes it once the directory has it.
 func (s *Service) updateHandle(_ http.ResponseWriter, r *http.Request, account *state.Repo) error {
 	var input struct{ Handle string }
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
@@ -122,13 +124,62 @@ func (s *Service) updateHandle(_ http.ResponseWriter, r *http.Request, account *
 	defer release()
 	// The document of an account that is moving here gets its handle from the operation that moves it.
 	if resolved.Handle != handle && resolved.Host == s.PublicURL {
-		if err := s.updateDocument(r.Context(), account.DID, func(data plc.Data) plc.Data { return data.WithHandle(handle) }); err != nil {
+		err := s.updateDocument(r.Context(), account.DID, func(change *commit.Change, data plc.Data) (plc.Data, error) {
+			requested, err := s.readRequestedHandles(change.DID)
+			requested = append(requested[max(0, len(requested)-maxRequestedHandles+1):], handle)
+			change.Set(buildRequestedHandlesKey(change.DID), []byte(strings.Join(requested, " ")))
+			return data.WithHandle(handle), err
+		})
+		if err != nil {
 			return err
 		}
+		_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
+			change.Delete(buildRequestedHandlesKey(change.DID)) // No earlier operation can follow this one.
+			return setHandle(change, handle)
+		})
+		return convertErrorAfterEffect(err)
 	}
-	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
-		change.Account.Handle, change.AnnounceIdentity = handle, true
-		return nil
-	})
+	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error { return setHandle(change, handle) })
 	return err
+}
+
+func setHandle(change *commit.Change, handle string) error {
+	change.Account.Handle, change.AnnounceIdentity = handle, true
+	return nil
+}
+
+const maxRequestedHandles = 16
+
+// buildRequestedHandlesKey returns the key of the handles that the host has verified and signed, and that the directory
+// has not confirmed.
+func buildRequestedHandlesKey(did ids.DID) []byte { return append(state.DetailsKey(did), 'H') }
+
+func (s *Service) readRequestedHandles(did ids.DID) ([]string, error) {
+	row, err := s.Store.ReadRow(buildRequestedHandlesKey(did))
+	return strings.Fields(string(row)), err
+}
+
+// completeHandleChange gives the account the published handle if that was requested here. If another account has taken
+// it meanwhile, it publishes the stored one again. It returns the new state.
+func (s *Service) completeHandleChange(ctx context.Context, did ids.DID, published string) (*state.Repo, error) {
+	account := s.Store.GetRepo(did)
+	requested, err := s.readRequestedHandles(did)
+	if err != nil || account.Handle == published || !slices.Contains(requested, published) {
+		return account, err
+	}
+	holder, err := s.Store.ReadRow(state.HandleKey(published))
+	if err != nil {
+		return nil, err
+	}
+	if holder == nil {
+		return s.UpdateAccount(did, func(change *commit.Change) error {
+			if change.Current.Handle != account.Handle {
+				return state.ErrConflict
+			}
+			return setHandle(change, published)
+		})
+	}
+	return account, s.updateDocument(ctx, did, func(change *commit.Change, data plc.Data) (plc.Data, error) {
+		return data.WithHandle(change.Current.Handle), nil
+	})
 }

@@ -2,6 +2,7 @@ package identities
 
 import (
 	"context"
+	"net/http"
 	"slices"
 
 	"mumble.social/mumble/internal/atproto/handover"
@@ -61,8 +62,11 @@ func (s *Service) applyTransition(change *commit.Change, transition func(handove
 }
 
 // recordMove durably refuses writes for as long as move can take effect.
-func (s *Service) recordMove(o handover.Observation, move handover.Move) error {
+func (s *Service) recordMove(r *http.Request, o handover.Observation, move handover.Move) error {
 	_, err := s.UpdateAccount(o.History.DID, func(change *commit.Change) error {
+		if err := s.CheckMigrationVersion(r, change); err != nil {
+			return err
+		}
 		return s.applyTransition(change, func(h handover.Hosting) (handover.Hosting, error) { return h.Fence(o, move) })
 	})
 	return err

@@ -13,7 +13,6 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/platform/ratelimit"
 )
 
 var directoryCursorKey = state.MetadataKey("directory-cursor")
@@ -158,11 +157,11 @@ func (s *Service) refreshIdentity(w http.ResponseWriter, r *http.Request) error 
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
-	if err := s.Limits.IdentityChanges.Take(ratelimit.GetClientKey(r), 1); err != nil {
-		return err
-	}
 	account, err := s.Store.FindRepo(input.Identifier)
 	if err != nil {
+		return err
+	}
+	if err := s.limitCaller(r, account.DID); err != nil {
 		return err
 	}
 	if account.Deleted {

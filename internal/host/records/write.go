@@ -1,6 +1,7 @@
 package records
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
 	"slices"
@@ -54,14 +55,31 @@ func (b *batch) addWrite(action repo.Action, input writeInput) error {
 			return xrpc.InvalidRequest("Invalid %s record: %v", collection, err)
 		}
 	}
+	if status == statusValid {
+		if err := b.checkLegacyBlobs(collection, recordKey, write.Record); err != nil {
+			return err
+		}
+	}
 	for _, reference := range schema.FindBlobs(write.Record) {
-		condition, err := blobs.CheckReference(b.Store, b.account.DID, reference)
+		condition, err := blobs.CheckReference(b.Store, b.account, reference)
 		if err != nil {
 			return err
 		}
 		b.request.Conditions = append(b.request.Conditions, condition)
 	}
 	b.request.Writes, b.statuses = append(b.request.Writes, write), append(b.statuses, status)
+	return nil
+}
+
+// checkLegacyBlobs applies the schema's size limits to the references that state no size.
+func (b *batch) checkLegacyBlobs(collection, recordKey string, record []byte) error {
+	upgraded, err := schema.UpgradeLegacyBlobs(record, func(blob cid.CID) (int64, error) { return blobs.ReadSize(b.Store, b.account.DID, blob) })
+	if err != nil || bytes.Equal(upgraded, record) {
+		return err
+	}
+	if err := schema.Validate(collection, recordKey, upgraded); err != nil {
+		return xrpc.InvalidRequest("Invalid %s record: %v", collection, err)
+	}
 	return nil
 }
 

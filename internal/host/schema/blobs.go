@@ -15,6 +15,8 @@ type BlobReference struct {
 	Size     int64
 	// IsLegacy marks the earlier form {cid, mimeType}, which has no size.
 	IsLegacy bool
+
+	encoded dagcbor.Value // Set by findBlobs.
 }
 
 var encodedMimeTypeKey = dagcbor.AppendText(nil, "mimeType")
@@ -31,6 +33,31 @@ func FindAllBlobs(record dagcbor.Value) []BlobReference {
 // fields of the legacy form may mean something else, so it is not among them.
 func FindBlobs(record dagcbor.Value) []BlobReference {
 	return slices.DeleteFunc(FindAllBlobs(record), func(reference BlobReference) bool { return reference.IsLegacy })
+}
+
+// UpgradeLegacyBlobs returns record with each legacy reference in the current form, so that Validate can check its size.
+func UpgradeLegacyBlobs(record dagcbor.Value, readSize func(cid.CID) (int64, error)) (dagcbor.Value, error) {
+	var upgraded []byte
+	rest := record
+	for _, reference := range FindAllBlobs(record) {
+		offset := cap(rest) - cap(reference.encoded)
+		if !reference.IsLegacy || offset < 0 { // The second contains a reference that is already replaced.
+			continue
+		}
+		size, err := readSize(reference.CID)
+		if err != nil {
+			return nil, err
+		}
+		encoded, err := dagcbor.Marshal(map[string]any{"$type": "blob", "ref": reference.CID, "mimeType": reference.MimeType, "size": size})
+		if err != nil {
+			return nil, err
+		}
+		upgraded, rest = append(append(upgraded, rest[:offset]...), encoded...), rest[offset+len(reference.encoded):]
+	}
+	if upgraded == nil {
+		return record, nil
+	}
+	return append(upgraded, rest...), nil
 }
 
 // findBlobs reads record once, so its cost does not depend on the nesting.
@@ -50,6 +77,7 @@ func findBlobs(record dagcbor.Value) (references []BlobReference) {
 				fields.addField(reader.SkipValue().TextBytes(), visitValue(depth+1))
 			}
 			if reference, isBlob := fields.getReference(); isBlob {
+				reference.encoded = record[start:reader.Offset()]
 				references = append(references, reference)
 			}
 		default:

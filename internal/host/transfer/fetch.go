@@ -17,31 +17,34 @@ import (
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/blobs"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
 )
 
 const (
-	// probeTimeout is how long a previous host has to report its head before it counts as gone.
-	probeTimeout = 5 * time.Second
-	fetchTimeout = 10 * time.Minute
+	// probeTimeout is how long a previous host has to report its head.
+	probeTimeout   = 20 * time.Second
+	listingTimeout = time.Minute
+	fetchTimeout   = 10 * time.Minute
 )
 
 var (
-	errAfterMove    = errors.New("the commit was issued after the identity moved")
+	errAfterMove    = errors.New("a commit is dated after the move; trustPreviousHost=true gives up such commits, and fetches the earlier ones")
 	errUnprovenTime = errors.New("the identity has already moved, and only that host's word dates the commit before the move; " +
 		"trustPreviousHost=true accepts it")
 )
 
-// Move is an operation that ends the previous host's authority.
+// Move is a change of an identity that ends the previous host's authority.
 type Move struct {
-	// Operation is set if this host is about to publish the move, and Time if it has been published.
+	// Host and Key, a did:key, are what the identity named before.
+	Host, Key string
+	// Operation is set if this host is about to publish the move. Otherwise it is published, and Time says when, unless
+	// the identity is a did:web.
 	Operation *plc.Operation
 	Time      time.Time
-	// IsUnilateral is set if the owner has signed the move, as is necessary if the previous host is gone.
-	IsUnilateral bool
-	// TrustRevisions accepts commits whose revision precedes Time. The previous host chooses
-	// revisions, so it could have signed such a commit later.
+	// TrustRevisions accepts the commits whose revision precedes a published move, and gives up the later ones. The
+	// previous host chooses revisions, so it could have signed such a commit later.
 	TrustRevisions bool
 }
 
@@ -70,13 +73,12 @@ type fetcher struct {
 	move   Move
 }
 
-// FetchRemainingCommits brings an incoming account up to the head that its previous host had at
-// move, or has now if move is not published. It fails rather than lose acknowledged writes. Only after an import
-// does it skip a previous host that hides the repository, or that fails to respond to a unilateral move.
-func FetchRemainingCommits(ctx context.Context, b *backend.Backend, account *state.Repo, move Move) error {
-	key, err := signing.ParseDIDKey(account.OtherKey)
-	if err != nil || account.OtherHost == "" || account.OtherHost == b.PublicURL {
-		return nil // There is no previous host whose commits could be verified.
+// FetchRemainingCommits brings an incoming account up to the head of its previous host, with the blobs. It fails rather
+// than lose an acknowledged write. isFinal is false if that host may accept further writes.
+func FetchRemainingCommits(ctx context.Context, b *backend.Backend, account *state.Repo, move Move) (isFinal bool, err error) {
+	key, err := signing.ParseDIDKey(move.Key)
+	if err != nil || move.Host == "" {
+		return true, nil // There is no previous host whose commits could be verified.
 	}
 	// An account that returns may never have been deactivated here.
 	account, err = b.UpdateAccount(account.DID, func(change *commit.Change) error {
@@ -84,71 +86,114 @@ func FetchRemainingCommits(ctx context.Context, b *backend.Backend, account *sta
 		return nil
 	})
 	if err != nil {
-		return err
+		return false, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	f := fetcher{Backend: b, did: account.DID, client: hostapi.NewClient(b.Network.HTTP(), account.OtherHost), key: key, move: move}
-	isImported := account.RevisionFloor != 0
-	latest, err := f.fetchFinalRevision(ctx)
-	if xrpc.HasErrorName(err, handover.ErrorInvalidMove, handover.ErrorMoveInProgress) {
-		return err
+	f := fetcher{Backend: b, did: account.DID, client: hostapi.NewClient(b.Network.HTTP(), move.Host), key: key, move: move}
+	latest, isFinal, err := f.fetchFinalRevision(ctx)
+	switch {
+	case xrpc.HasErrorName(err, handover.ErrorInvalidMove, handover.ErrorMoveInProgress, handover.ErrorRepoBehind):
+		return false, err
+	case xrpc.HasErrorName(err, "RepoNotFound"):
+		b.Logger.Warn("the previous host does not have the account; continuing without it", "did", account.DID, "host", move.Host)
+		return true, ctx.Err()
+	case err != nil:
+		return false, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure",
+			"%s did not report its last revision (%v); try again, or import an export and send skipPreviousHost=true", move.Host, err)
 	}
-	isAbsent, isHidden := xrpc.HasErrorName(err, "RepoNotFound"), xrpc.HasErrorName(err, "RepoDeactivated", "RepoTakendown")
-	if isAbsent || err != nil && isImported && (isHidden || move.IsUnilateral) {
-		b.Logger.Warn("the previous host did not report a head; continuing with the imported repository",
-			"did", account.DID, "host", account.OtherHost, "error", err)
-		return ctx.Err()
+	if err := f.fetchCommits(ctx, account, latest); err != nil {
+		return false, xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
+			"%s has revision %s, which could not be fetched (%v); import a new export, or send skipPreviousHost=true to go on without it",
+			move.Host, latest, err)
 	}
-	if err != nil {
-		return xrpc.NewError(http.StatusBadGateway, "UpstreamFailure",
-			"%s did not report its last revision (%v); try again, or import an export and send skipPreviousHost=true", account.OtherHost, err)
+	if err := blobs.FetchMissingBlobs(ctx, b, account.DID, f.client.XRPC); err != nil {
+		return false, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure",
+			"a blob could not be copied from %s (%v); try again, upload those of listMissingBlobs, or send skipPreviousHost=true", move.Host, err)
 	}
-	if isImported && latest <= account.Rev {
-		return nil
-	}
-	if isImported {
-		err = f.replayCommits(ctx, account.Rev)
-	}
-	if !isImported || err != nil && !errors.Is(err, errAfterMove) && !errors.Is(err, errUnprovenTime) {
-		err = f.importExport(ctx)
-	}
-	if err == nil || isImported && errors.Is(err, errAfterMove) {
-		return nil
-	}
-	return xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
-		"%s has revision %s, which could not be fetched (%v); import a new export, or send skipPreviousHost=true to go on without it",
-		account.OtherHost, latest, err)
+	return isFinal, nil
 }
 
-// fetchFinalRevision first fences the previous host, if the move is not published. It prefers the extension,
+func (f fetcher) fetchCommits(ctx context.Context, account *state.Repo, latest ids.TID) error {
+	if isImported := account.RevisionFloor != 0; !isImported {
+		return f.importExport(ctx)
+	}
+	if latest <= account.Rev {
+		return nil
+	}
+	err := f.replayCommits(ctx, account.Rev)
+	if errors.Is(err, errAfterMove) && f.move.TrustRevisions {
+		return nil
+	}
+	// An export whose head is dated after the move cannot show which of its records precede it.
+	if err != nil && !errors.Is(err, errAfterMove) && !errors.Is(err, errUnprovenTime) || err == nil && f.Store.GetRepo(f.did).Rev < latest {
+		return f.importExport(ctx)
+	}
+	return err
+}
+
+// fetchFinalRevision first stops the previous host's writes, if that host can. It prefers the extension,
 // which also reports the revision of a deactivated repository.
-func (f fetcher) fetchFinalRevision(ctx context.Context) (ids.TID, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+func (f fetcher) fetchFinalRevision(ctx context.Context) (rev ids.TID, isFenced bool, err error) {
+	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
+	if isFenced, err = f.fenceSource(probeContext); err != nil {
+		return 0, false, err
+	}
+	heads, err := f.client.GetHeads(probeContext, []ids.DID{f.did})
+	switch {
+	case hostapi.IsUnsupported(err):
+		latest, err := f.client.GetLatestCommit(probeContext, f.did)
+		if xrpc.HasErrorName(err, "RepoDeactivated", "RepoTakendown", "RepoSuspended") {
+			latest.Rev, err = f.findListedRevision(ctx, err)
+		}
+		return latest.Rev, false, err
+	case err != nil:
+		return 0, false, err
+	case heads[0].Status == hostapi.StatusDesynchronized:
+		return 0, false, xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
+			"%s lost the last commits of %s in a restore; import an export that has them, or give them up, and send skipPreviousHost=true", f.move.Host, f.did)
+	case heads[0].Rev == 0:
+		return 0, false, state.NewRepoNotFound(string(f.did))
+	}
+	return heads[0].Rev, isFenced, nil
+}
+
+// fenceSource announces the move, or has the previous host read a published one at once.
+func (f fetcher) fenceSource(ctx context.Context) (isFenced bool, err error) {
 	if f.move.Operation != nil {
-		if _, err := handover.RequestFence(ctx, f.client.XRPC, handover.FenceInput{DID: f.did, Operation: f.move.Operation}); err != nil {
-			return 0, err
+		return handover.RequestFence(ctx, f.client.XRPC, handover.FenceInput{DID: f.did, Operation: f.move.Operation})
+	}
+	err = f.client.XRPC.Procedure(ctx, "com.atproto.identity.refreshIdentity", map[string]ids.DID{"identifier": f.did}, nil)
+	if hostapi.IsUnsupported(err) {
+		return false, nil
+	}
+	return false, err
+}
+
+// findListedRevision reads listRepos, the one standard method that reports the revision of an inactive repository.
+// It returns refusal if that fails.
+func (f fetcher) findListedRevision(ctx context.Context, refusal error) (ids.TID, error) {
+	const pageSize = 1000
+	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
+	defer cancel()
+	for cursor := ""; ; {
+		page, err := f.client.ListRepos(ctx, cursor, pageSize)
+		for _, listed := range page.Repos {
+			if listed.DID == f.did && listed.Rev != 0 {
+				return listed.Rev, nil
+			}
+		}
+		if cursor = page.Cursor; err != nil || cursor == "" || len(page.Repos) == 0 {
+			return 0, refusal
 		}
 	}
-	heads, err := f.client.GetHeads(ctx, []ids.DID{f.did})
-	if hostapi.IsUnsupported(err) {
-		latest, err := f.client.GetLatestCommit(ctx, f.did)
-		return latest.Rev, err
-	}
-	if err != nil {
-		return 0, err
-	}
-	if heads[0].Rev == 0 {
-		return 0, state.NewRepoNotFound(string(f.did))
-	}
-	return heads[0].Rev, nil
 }
 
 func (f fetcher) acceptHead(head repo.Head) error {
 	switch {
-	case f.move.Time.IsZero():
-	case head.Commit.Rev.Time().After(f.move.Time):
+	case f.move.Operation != nil:
+	case !f.move.Time.IsZero() && head.Commit.Rev.Time().After(f.move.Time):
 		return errAfterMove
 	case !f.move.TrustRevisions:
 		return errUnprovenTime
@@ -178,5 +223,5 @@ func (f fetcher) importExport(ctx context.Context) error {
 		return err
 	}
 	defer archive.Close()
-	return importArchive(ctx, f.Backend, f.did, http.MaxBytesReader(nil, archive, MaxImportBytes), f.acceptHead)
+	return importArchive(ctx, f.Backend, f.did, http.MaxBytesReader(nil, archive, MaxImportBytes), f.acceptHead, nil)
 }

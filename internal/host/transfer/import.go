@@ -12,6 +12,7 @@ import (
 	"net/http"
 
 	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -41,7 +42,9 @@ func Register(b *backend.Backend) {
 			return err
 		}
 		// The owner vouches for the contents, which may be from a backup under a former key. Activation signs them again.
-		return importArchive(r.Context(), b, account.DID, body, acceptAnyHead)
+		return importArchive(r.Context(), b, account.DID, body, acceptAnyHead, func(change *commit.Change, head repo.Head) error {
+			return checkNotDelayed(b, r, change, head)
+		})
 	}
 	limit := backend.LimitConcurrency("imports", MaxConcurrentImports)
 	b.Router.Procedure("com.atproto.repo.importRepo", b.Store.ServeUpdate(limit(b.Authenticate(importRepo))))
@@ -57,11 +60,26 @@ func checkImportable(account *state.Repo) error {
 	return nil
 }
 
-// importArchive replaces the repository of a deactivated account, atomically, if accept allows its head.
-func importArchive(ctx context.Context, b *backend.Backend, did ids.DID, archive io.Reader, accept func(repo.Head) error) error {
-	return replaceRepo(ctx, b, did, archive, accept, func(change *commit.Change, _ repo.Head) error {
+// checkNotDelayed keeps a delayed import from replacing a later one of the same move.
+func checkNotDelayed(b *backend.Backend, r *http.Request, change *commit.Change, head repo.Head) error {
+	current := change.Current
+	if r.Header.Get(handover.ExpectedVersionHeader) == "" && current.Fenced && current.RevisionFloor != 0 && head.Commit.Rev < current.Rev {
+		return xrpc.NewError(http.StatusBadRequest, "InvalidSwap",
+			"the archive has revision %s, and an earlier import has %s; to go back, send the migrationVersion of checkAccountStatus in the header %s",
+			head.Commit.Rev, current.Rev, handover.ExpectedVersionHeader)
+	}
+	return b.CheckMigrationVersion(r, change)
+}
+
+// importArchive replaces the repository of a deactivated account, atomically, if accept allows its head before the
+// transfer, and confirm, unless it is nil, after it.
+func importArchive(ctx context.Context, b *backend.Backend, did ids.DID, archive io.Reader, accept func(repo.Head) error, confirm func(*commit.Change, repo.Head) error) error {
+	return replaceRepo(ctx, b, did, archive, accept, func(change *commit.Change, head repo.Head) error {
 		change.Account.RevisionFloor = cmp.Or(change.Account.RevisionFloor, change.Current.Rev)
-		return checkImportable(change.Current)
+		if err := checkImportable(change.Current); err != nil || confirm == nil {
+			return err
+		}
+		return confirm(change, head)
 	})
 }
 

@@ -1,0 +1,64 @@
+package blobs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/state"
+)
+
+var errDamaged = errors.New("the content has another CID")
+
+// FetchMissingBlobs copies from source the blobs that the account's records refer to and that this host lacks. It leaves
+// out one that source has lost or damaged, or that this host would refuse, and listMissingBlobs goes on naming that.
+func FetchMissingBlobs(ctx context.Context, b *backend.Backend, did ids.DID, source xrpc.Client) error {
+	s, reader, storage := service{b}, b.Store.Group.Reader(), b.Store.GetRepo(did).Storage
+	var missing []cid.CID
+	err := scanReferences(reader, storage, cid.CID{}, func(blob cid.CID, _ string) (bool, error) {
+		uploaded, err := isUploaded(reader, did, blob)
+		if !uploaded {
+			missing = append(missing, blob)
+		}
+		return true, err
+	})
+	if err != nil {
+		return err
+	}
+	for _, blob := range missing {
+		err := s.fetchBlob(ctx, did, storage, blob, source)
+		isHidden := xrpc.HasErrorName(err, "RepoDeactivated", "RepoTakendown", "RepoSuspended")
+		status := xrpc.ToError(err).Status
+		if errors.Is(err, errDamaged) || !isHidden && (status == http.StatusBadRequest || status == http.StatusNotFound || status == http.StatusRequestEntityTooLarge) {
+			b.Logger.Warn("an incoming account's blob is left out", "did", did, "cid", blob, "error", err)
+		} else if err != nil {
+			return fmt.Errorf("blob %s: %w", blob, err)
+		}
+	}
+	return nil
+}
+
+func (s service) fetchBlob(ctx context.Context, did ids.DID, storage state.StorageID, blob cid.CID, source xrpc.Client) error {
+	reference, err := findReference(s.Store.Group.Reader(), storage, blob)
+	if err != nil {
+		return err
+	}
+	response, err := source.Send(ctx, xrpc.Request{NSID: "com.atproto.sync.getBlob", Params: url.Values{"did": {string(did)}, "cid": {blob.String()}}})
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	_, _, err = s.storeBlob(ctx, did, http.MaxBytesReader(nil, response.Body, MaxBlobBytes), reference.MimeType, func(received cid.CID, _ string) error {
+		if received != blob {
+			return errDamaged
+		}
+		return nil
+	})
+	return err
+}

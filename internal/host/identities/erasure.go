@@ -1,0 +1,123 @@
+package identities
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/url"
+	"slices"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/handover"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/netclient"
+)
+
+// AbandonedMoveRetention is how long an account that has begun to move here is kept without a change, a sign-in or a refresh.
+const AbandonedMoveRetention = 30 * 24 * time.Hour
+
+// EraseDepartedAccounts deletes each account that has moved away, once the move can no longer be nullified, and
+// each whose move to this host was abandoned. The current host must show a revision that is at least this host's.
+// It must run on the leader.
+func (s *Service) EraseDepartedAccounts(ctx context.Context, now time.Time) (lastError error) {
+	const pageSize = 1000
+	for after := ""; ctx.Err() == nil; {
+		page, err := s.Store.ListRepos(after, pageSize)
+		if err != nil || len(page) == 0 {
+			return cmp.Or(err, lastError)
+		}
+		for _, account := range page {
+			if after = string(account.DID); account.Fenced && account.DID.IsPLC() {
+				lastError = cmp.Or(s.eraseIfDeparted(ctx, account.DID, now), lastError)
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *Service) eraseIfDeparted(ctx context.Context, did ids.DID, now time.Time) error {
+	release, err := s.Locks.Acquire(ctx, string(did))
+	if err != nil {
+		return err
+	}
+	defer release()
+	account := s.Store.GetRepo(did)
+	o, _, err := s.observeIdentity(ctx, account)
+	if err != nil {
+		return err
+	}
+	ancestors := o.History.ListAncestors()
+	if isExpired, err := s.hasExpired(account, ancestors, now); err != nil || !isExpired {
+		return err
+	}
+	if head := ancestors[0]; !head.IsTombstone() && account.RecordCount > 0 {
+		if err := s.confirmNewerCopy(ctx, account, head.Data.Host()); err != nil {
+			return fmt.Errorf("keeping %s, whose new host %.200q shows no newer copy: %w", account.DID, head.Data.Host(), err)
+		}
+	}
+	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
+		if change.Current.Version != account.Version || change.Current.Commit != account.Commit {
+			return state.ErrConflict
+		}
+		backend.EraseAccount(change)
+		return nil
+	})
+	return err
+}
+
+// hasExpired reports whether the identity has left this host for good, and nobody is moving the account here.
+func (s *Service) hasExpired(account *state.Repo, ancestors []plc.AcceptedOperation, now time.Time) (bool, error) {
+	// Only this host can sign with its keys, whatever URL the identity has for it.
+	index := slices.IndexFunc(ancestors, func(accepted plc.AcceptedOperation) bool {
+		return s.namesThisHost(accepted.Data) || findKey(account.Account, accepted.Data.SigningKey()).Defined()
+	})
+	if index == 0 || index > 0 && now.Sub(ancestors[index-1].CreatedAt) <= plc.RecoveryWindow+handover.MaxClockSkew {
+		return false, nil
+	}
+	changedAt, err := s.Store.ReadSealTime(account.DID)
+	if err != nil {
+		return false, err
+	}
+	if isArriving := index < 0 || account.RevisionFloor != 0 || hasPlaceholderHead(account); isArriving {
+		isRecent := func(session state.Session) bool {
+			return now.Sub(time.Unix(session.RefreshedAt, 0)) <= AbandonedMoveRetention
+		}
+		isKnown := changedAt != 0 || len(account.Sessions) > 0 // Format 2 has no seals.
+		return isKnown && now.Sub(changedAt.Time()) > AbandonedMoveRetention && !slices.ContainsFunc(account.Sessions, isRecent), nil
+	}
+	// A return starts with a sign-in. A refresh says nothing, since apps keep their old sessions.
+	return !slices.ContainsFunc(account.Sessions, func(session state.Session) bool {
+		return session.Generation == 0 && session.RefreshedAt > changedAt.Time().Unix() && now.Sub(time.Unix(session.RefreshedAt, 0)) <= returnTimeout
+	}), nil
+}
+
+// returnTimeout is how long after a sign-in a departed account is kept, for its import.
+const returnTimeout = 24 * time.Hour
+
+func (s *Service) confirmNewerCopy(ctx context.Context, account *state.Repo, host string) error {
+	hostURL, err := netclient.NormalizeURL(host)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, backend.DirectoryTimeout)
+	defer cancel()
+	client := hostapi.NewClient(s.Network.HTTP(), hostURL)
+	status, err := client.GetRepoStatus(ctx, account.DID)
+	if err != nil || status.Status == hostapi.StatusDeleted {
+		return err
+	}
+	if !status.Active || status.Rev < account.Rev {
+		return fmt.Errorf("it has status %.40q and revision %s, expected at least %s", status.Status, status.Rev, account.Rev)
+	}
+	var description struct{ Collections []string }
+	err = client.XRPC.Query(ctx, "com.atproto.repo.describeRepo", url.Values{"repo": {string(account.DID)}}, &description)
+	if err == nil && len(description.Collections) == 0 {
+		err = fmt.Errorf("its repository is empty, and this host's has %d records", account.RecordCount)
+	}
+	return err
+}

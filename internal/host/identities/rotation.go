@@ -1,0 +1,117 @@
+package identities
+
+import (
+	"context"
+	"net/http"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/state"
+)
+
+// rotateSigningKey stores the new key, publishes it, and then signs the head with it. After a failure
+// between these steps, CompleteRotations finishes it.
+func (s *Service) rotateSigningKey(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
+	last, err := s.FetchLastOperation(r.Context(), account.DID)
+	if err != nil {
+		return err
+	}
+	if !s.namesThisHost(last.Data) || account.Fenced {
+		return xrpc.InvalidRequest("%s has moved or is moving; call activateAccount first", account.DID)
+	}
+	if _, err := s.signUpdate(account.DID, last, last.Data); err != nil {
+		return err
+	}
+	if _, err = s.UpdateAccount(account.DID, s.preparePendingKey); err != nil {
+		return err
+	}
+	rotated, err := s.reconcile(context.WithoutCancel(r.Context()), account.DID)
+	if err != nil {
+		return convertErrorAfterEffect(err)
+	}
+	if rotated.Fenced {
+		return rotated.CheckWritable()
+	}
+	return xrpc.WriteJSON(w, hostapi.RotatedKey{
+		SigningKey: rotated.SigningKey.Public().DIDKey(), Commit: hostapi.LatestCommit{CID: rotated.Commit, Rev: rotated.Rev},
+	})
+}
+
+// buildSuspendedKeyKey returns the key of the new signing key of a rotation that the directory has not accepted, but still may.
+func buildSuspendedKeyKey(did ids.DID) []byte { return append(state.DetailsKey(did), 'K') }
+
+func (s *Service) readSuspendedKey(did ids.DID) (signing.PrivateKey, error) {
+	row, err := s.Store.ReadRow(buildSuspendedKeyKey(did))
+	if row == nil {
+		return signing.PrivateKey{}, err
+	}
+	return signing.ParsePrivateKey(row)
+}
+
+// preparePendingKey gives the account a PendingSigningKey if it has none. It prefers the suspended one, so that there
+// is never a second key that the directory may accept.
+func (s *Service) preparePendingKey(change *commit.Change) (err error) {
+	account := change.Account
+	if account.PendingSigningKey.Defined() {
+		return nil
+	}
+	if account.PendingSigningKey, err = s.readSuspendedKey(change.DID); account.PendingSigningKey.Defined() {
+		change.Delete(buildSuspendedKeyKey(change.DID))
+	} else if account.SigningKey.Curve() == signing.P256 {
+		account.PendingSigningKey = signing.GenerateP256()
+	} else {
+		account.PendingSigningKey = signing.GenerateK256()
+	}
+	return err
+}
+
+// completeRotation signs the head with the pending key, which it first publishes unless isPublished.
+func (s *Service) completeRotation(ctx context.Context, account *state.Repo, isPublished bool) (*state.Repo, error) {
+	if !isPublished {
+		err := s.updateDocument(ctx, account.DID, func(change *commit.Change, data plc.Data) (plc.Data, error) {
+			return data.WithSigningKey(account.PendingSigningKey.Public()), checkKeysUnchanged(change, account)
+		})
+		if err != nil {
+			s.suspendRotation(ctx, account)
+			return nil, err
+		}
+	}
+	return s.updateUnchangedKeys(account, func(change *commit.Change) error {
+		change.Account.SigningKey, change.Account.PendingSigningKey = account.PendingSigningKey, signing.PrivateKey{}
+		change.AnnounceIdentity, change.SignHead = true, true
+		return nil
+	})
+}
+
+// suspendRotation lets the account write again if the directory responds, and still names its old key. Should the new
+// key appear after all, reconcile completes the rotation. After a failure here, CompleteRotations tries again.
+func (s *Service) suspendRotation(ctx context.Context, account *state.Repo) {
+	if resolved, err := s.ResolveIdentity(ctx, account.DID); err != nil || s.findNamedKey(account.Account, resolved) != account.SigningKey {
+		return
+	}
+	_, _ = s.updateUnchangedKeys(account, func(change *commit.Change) error {
+		change.Set(buildSuspendedKeyKey(change.DID), account.PendingSigningKey.Bytes())
+		change.Account.PendingSigningKey = signing.PrivateKey{}
+		return nil
+	})
+}
+
+// replaceLostKey publishes a key of the account if its identity names this host with one that the host lacks, as after a
+// restore that has lost a rotation. It does nothing if the host cannot change the identity.
+func (s *Service) replaceLostKey(ctx context.Context, did ids.DID) error {
+	err := s.updateDocument(ctx, did, func(change *commit.Change, data plc.Data) (plc.Data, error) {
+		if err := s.preparePendingKey(change); err != nil {
+			return data, err
+		}
+		change.Account.Fenced = true
+		return data.WithSigningKey(change.Account.PendingSigningKey.Public()), nil
+	})
+	if xrpc.HasErrorName(err, errorNotRotationKey) {
+		return nil
+	}
+	return err
+}
