@@ -258,3 +258,11 @@ func TestChangedPublicURLErasesNoAccount(t *testing.T) {
 	f.check(f.call(f.host.API.XRPC, "com.atproto.identity.refreshIdentity", object{"identifier": f.alice.DID}))
 	f.expectNotErased(f.host, f.alice.DID, time.Now().AddDate(1, 0, 0))
 }
+
+func TestDelayedPreferencesDoNotReplaceTheLastCopy(t *testing.T) {
+	a := startArrival(t)
+	const method = "app.bsky.actor.putPreferences"
+	delayed, input := a.expectCurrentVersion(a.destination), object{"preferences": []object{}}
+	a.check(a.call(a.expectCurrentVersion(a.destination).Client, method, input))
+	a.expectError(a.call(delayed.Client, method, input), "InvalidSwap")
+}

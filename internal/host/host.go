@@ -51,6 +51,11 @@ type Host struct {
 
 // Open opens the host's state and registers its routes.
 func Open(node *daemon.Node, config Config) (*Host, error) {
+	config.Replication.Migrations = []replication.Migration{contents.IndexLegacyBlobs, nil} // To state.Format3 and state.Format4.
+	return open(node, config)
+}
+
+func open(node *daemon.Node, config Config) (*Host, error) {
 	if config.DirectoryURL == "" {
 		return nil, errors.New("a host requires a directory URL")
 	}
@@ -61,7 +66,6 @@ func Open(node *daemon.Node, config Config) (*Host, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.Replication.CacheBytes = config.CacheBytes / 2
 	config.Replication.TuneStore = state.TuneStore
-	config.Replication.Migrations = []replication.Migration{contents.IndexLegacyBlobs, nil} // To state.Format3 and state.Format4.
 	store, err := state.Open(node, config.Replication)
 	if err != nil {
 		return nil, err
@@ -165,6 +169,11 @@ func (h *Host) startTerm(ctx context.Context, watcher *identities.Watcher) error
 		recovery := relays.Recovery{IsRestored: continuity == replication.StateRestored, Timeout: h.config.RecoveryTimeout, FollowDirectory: watcher.Poll}
 		if err := h.relays.Recover(ctx, recovery); err != nil {
 			return err
+		}
+		if recovery.IsRestored {
+			if err := h.backend.RevokeRestoredCredentials(ctx); err != nil {
+				return err
+			}
 		}
 		return store.Group.ConfirmCurrent(ctx)
 	}

@@ -215,6 +215,9 @@ func (b *Backend) storePreferences(r *http.Request, account *state.Repo, modify 
 		return err
 	}
 	_, err := b.UpdateAsOwner(r, account, func(change *commit.Change) error {
+		if err := b.CheckMigrationVersion(r, change); err != nil {
+			return err
+		}
 		preferences := Preferences{Items: []map[string]json.RawMessage{}}
 		if err := b.readJSONRow(state.PreferencesKey(did), &preferences); err != nil {
 			return err

@@ -80,8 +80,8 @@ func (s service) uploadBlob(w http.ResponseWriter, r *http.Request, account *sta
 	if err != nil {
 		return err
 	}
-	blob, uploaded, err := s.storeBlob(r.Context(), account.DID, body, r.Header.Get("Content-Type"), func(_ cid.CID, mimeType string) error {
-		return s.Auth.AuthorizeBlob(r, mimeType)
+	blob, uploaded, err := s.storeBlob(r.Context(), account.DID, body, r.Header.Get("Content-Type"), func(current *state.Repo, _ cid.CID, mimeType string) error {
+		return cmp.Or(s.CheckStillAuthorized(r, account, current), s.Auth.AuthorizeBlob(r, mimeType))
 	})
 	if err != nil {
 		return err
@@ -92,7 +92,7 @@ func (s service) uploadBlob(w http.ResponseWriter, r *http.Request, account *sta
 }
 
 // storeBlob stores body if accept allows it.
-func (s service) storeBlob(ctx context.Context, did ids.DID, body io.Reader, declaredType string, accept func(blob cid.CID, mimeType string) error) (cid.CID, metadata, error) {
+func (s service) storeBlob(ctx context.Context, did ids.DID, body io.Reader, declaredType string, accept func(current *state.Repo, blob cid.CID, mimeType string) error) (cid.CID, metadata, error) {
 	staging := s.Store.BeginStaging()
 	defer staging.Discard()
 	blob, uploaded, err := s.stageChunks(ctx, staging, did, body, declaredType)
@@ -107,7 +107,7 @@ func (s service) storeBlob(ctx context.Context, did ids.DID, body io.Reader, dec
 		if isReferencedType {
 			uploaded.mimeType = declaredType
 		}
-		if err := cmp.Or(err, accept(blob, uploaded.mimeType), s.CheckItemNotTakendown(did, blob.String(), errorBlobTakendown)); err != nil {
+		if err := cmp.Or(err, accept(change.Current, blob, uploaded.mimeType), s.CheckItemNotTakendown(did, blob.String(), errorBlobTakendown)); err != nil {
 			return err
 		}
 		previous, _, err := readMetadata(reader, did, blob)

@@ -54,7 +54,7 @@ func (s service) fetchBlob(ctx context.Context, did ids.DID, storage state.Stora
 		return err
 	}
 	defer response.Body.Close()
-	_, _, err = s.storeBlob(ctx, did, http.MaxBytesReader(nil, response.Body, MaxBlobBytes), reference.MimeType, func(received cid.CID, _ string) error {
+	_, _, err = s.storeBlob(ctx, did, http.MaxBytesReader(nil, response.Body, MaxBlobBytes), reference.MimeType, func(_ *state.Repo, received cid.CID, _ string) error {
 		if received != blob {
 			return errDamaged
 		}

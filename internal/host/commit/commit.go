@@ -177,6 +177,9 @@ func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (_ state.
 	defer c.buffers.Put(buffers)
 	var built *repo.Built
 	if rejection == nil {
+		rejection = authorizeParts(parts, base)
+	}
+	if rejection == nil {
 		built, rejection = c.build(p.tree, base, request, buffers)
 	}
 	if rejection != nil {

@@ -24,6 +24,8 @@ type Origin struct {
 	ArrivalSeq int64
 	// ConfirmedSeq, if not nil, is that of replication.GetConfirmedSeq.
 	ConfirmedSeq *int64
+	// Authorize, if not nil, is called with the state on which the commit is built.
+	Authorize func(*state.Repo) error
 }
 
 // ErrOvertaken means that a request had no effect, because one that arrived after its ConfirmedSeq has changed its records.
@@ -68,6 +70,17 @@ func (c *Committer) checkDuplicates(p *pipeline, parts []Request) error {
 		// What earlier leaders changed is not in changedPaths.
 		if seq := part.Origin.ConfirmedSeq; seq != nil && (*seq < c.store.GetTermStart()-1 || c.changedPaths.hasChangedAfter(p.did, part.Writes, *seq)) {
 			return ErrOvertaken
+		}
+	}
+	return nil
+}
+
+func authorizeParts(parts []Request, base *state.Repo) error {
+	for _, part := range parts {
+		if part.Origin.Authorize != nil {
+			if err := part.Origin.Authorize(base); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -68,6 +68,9 @@ func (s *Service) submitPLCOperation(_ http.ResponseWriter, r *http.Request, acc
 	if err := s.publishOperation(r.Context(), account.DID, input.Operation); err != nil {
 		return err
 	}
+	if err := s.RevokeFormerAccess(r, account); err != nil {
+		return convertErrorAfterEffect(err)
+	}
 	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
 		if isFinal { // Otherwise the activation asks the previous host again.
 			change.Account.OtherHost, change.Account.OtherKey = "", ""
@@ -173,7 +176,15 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 			return err
 		}
 	}
-	_, err = s.updateUnchangedKeys(account, func(change *commit.Change) error {
+	if o.IsNamed {
+		if err := s.RevokeFormerAccess(r, account); err != nil {
+			return err
+		}
+	}
+	_, err = s.UpdateAsOwner(r, account, func(change *commit.Change) error {
+		if err := checkKeysUnchanged(change, account); err != nil {
+			return err
+		}
 		if s.isAwaitingImport(change.Current, o.History) && !input.SkipPreviousHost {
 			return xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
 				"this host has none of the records of %s; import an export, or send skipPreviousHost=true to start empty", account.DID)

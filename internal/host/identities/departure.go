@@ -23,7 +23,8 @@ func (s *Service) signPLCOperation(w http.ResponseWriter, r *http.Request, accou
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
-	if err := s.ConfirmOwner(r, account, input.Token); err != nil {
+	confirmation, err := s.CheckOwner(r, account, input.Token)
+	if err != nil {
 		return err
 	}
 	last, err := s.FetchLastOperation(r.Context(), account.DID)
@@ -36,6 +37,9 @@ func (s *Service) signPLCOperation(w http.ResponseWriter, r *http.Request, accou
 	}
 	if err := s.fenceForOperation(r, account, operation); err != nil {
 		return err
+	}
+	if err := s.RedeemAlone(r, confirmation); err != nil {
+		return convertErrorAfterEffect(err)
 	}
 	return xrpc.WriteJSON(w, map[string]any{"operation": operation})
 }
@@ -112,7 +116,7 @@ func (s *Service) deactivateAccount(w http.ResponseWriter, r *http.Request, acco
 	if input.OnlyIfMoved {
 		return s.withAccountLock(s.retireAccount)(w, r, account)
 	}
-	_, err := s.UpdateAccount(account.DID, func(change *commit.Change) error {
+	_, err := s.UpdateAsOwner(r, account, func(change *commit.Change) error {
 		change.Account.Deactivated = true
 		return nil
 	})

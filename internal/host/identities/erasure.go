@@ -64,8 +64,7 @@ func (s *Service) eraseIfDeparted(ctx context.Context, did ids.DID, now time.Tim
 		if change.Current.Version != account.Version || change.Current.Commit != account.Commit {
 			return state.ErrConflict
 		}
-		backend.EraseAccount(change)
-		return nil
+		return s.DeleteAccount(change)
 	})
 	return err
 }

@@ -58,6 +58,10 @@ func (s *Service) withAccountLock(handler backend.AccountHandler) backend.Accoun
 			return err
 		}
 		defer release()
-		return handler(w, r, s.Store.GetRepo(account.DID))
+		current := s.Store.GetRepo(account.DID)
+		if err := s.CheckStillAuthorized(r, account, current); err != nil {
+			return err
+		}
+		return handler(w, r, current)
 	}
 }

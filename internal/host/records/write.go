@@ -33,6 +33,7 @@ func (s service) readBatch(r *http.Request, account *state.Repo) (*batch, error)
 	if err != nil {
 		return nil, err
 	}
+	origin.Authorize = func(base *state.Repo) error { return s.CheckStillAuthorized(r, account, base) }
 	input, err := s.readWriteInput(r, account)
 	if err != nil {
 		return nil, err

@@ -64,6 +64,7 @@ func (c *comparison) applySeal(change *commit.Change, seal *state.Seal) error {
 	if change.RecoveredSeal = seal; account.Deleted {
 		backend.EraseAccount(change)
 		change.Account = account
+		change.Rows = append(change.Rows, state.Row{Key: state.DetailsKey(change.DID), Value: seal.Details}) // Its takedowns.
 		return nil
 	}
 	change.Account, account.RevisionFloor = account, current.RevisionFloor // An import is in no event.
