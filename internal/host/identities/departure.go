@@ -128,6 +128,11 @@ func (s *Service) retireAccount(_ http.ResponseWriter, r *http.Request, account 
 	if err != nil {
 		return err
 	}
+	if !o.IsNamed { // A return can begin before the Watcher has recorded the departure.
+		if _, err := s.reconcile(r.Context(), account.DID); err != nil {
+			return err
+		}
+	}
 	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
 		return s.applyTransition(change, func(h handover.Hosting) (handover.Hosting, error) { return h.Retire(o), nil })
 	})
