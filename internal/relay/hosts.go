@@ -24,9 +24,10 @@ const (
 )
 
 // HostStatus is an element of listHosts and the output of getHostStatus.
-// AccountLimit, Reason, PendingBytes and PendingGaps are extensions.
+// URL, AccountLimit, Reason, PendingBytes and PendingGaps are extensions.
 type HostStatus struct {
 	Hostname     string `json:"hostname"`
+	URL          string `json:"url,omitempty"`
 	Seq          int64  `json:"seq"`
 	AccountCount int64  `json:"accountCount"`
 	Status       string `json:"status"` // active, offline, throttled or banned.
@@ -164,7 +165,7 @@ func (r *Relay) handleGetHostStatus(w http.ResponseWriter, request *http.Request
 func (r *Relay) describeHost(source reposync.SourceStatus) HostStatus {
 	policy, _ := r.hosts.getPolicy(source.URL)
 	status := HostStatus{
-		Hostname: netclient.Hostname(source.URL), Seq: source.Seq, AccountCount: source.AccountCount,
+		Hostname: netclient.Hostname(source.URL), URL: source.URL, Seq: source.Seq, AccountCount: source.AccountCount,
 		Status: "active", AccountLimit: policy.AccountLimit, PendingBytes: source.PendingBytes, PendingGaps: r.storage.gaps.countPending(source.URL),
 	}
 	if r.storage.backfills.isPending(source.URL) {

@@ -12,9 +12,12 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/relay"
+	"mumble.social/mumble/internal/sync/identity/identitytest"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -78,5 +81,19 @@ func TestRelayWithAnOldDiskAcceptsACursorThatItMayHaveIssued(t *testing.T) {
 	})
 	if info, isInfo := event.(*firehose.Info); !isInfo || info.Name != "OutdatedCursor" {
 		t.Errorf("the first event is %+v, expected OutdatedCursor", event)
+	}
+}
+
+func TestEmptyRelayDoesNotDenyTheAccountsOfAHostThatItDoesNotCrawlYet(t *testing.T) {
+	directory := identitytest.Start(t)
+	account := directory.CreateAccount("alice.test", "http://localhost:1")
+	instance := daemontest.Start(t, "relay", func(node *daemon.Node) (*relay.Relay, error) {
+		return relay.Open(node, relay.Config{DirectoryURL: directory.URL})
+	})
+	for range 2 {
+		if _, err := (hostapi.Client{XRPC: instance.Client()}).GetRepoStatus(t.Context(), account.DID); !xrpc.HasErrorName(err, "ServiceUnavailable") {
+			t.Errorf("getRepoStatus: error = %v, expected ServiceUnavailable", err)
+		}
+		instance.Restart()
 	}
 }

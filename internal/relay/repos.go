@@ -15,7 +15,11 @@ import (
 	"mumble.social/mumble/internal/sync/reposync"
 )
 
-const statusDesynchronized = "desynchronized"
+const (
+	statusDesynchronized = "desynchronized"
+	// crawlWaitTime is how long a relay that has started empty expects the hosts that it had to request a crawl again.
+	crawlWaitTime = 10 * time.Minute
+)
 
 // requireReady keeps a relay with an old disk from reporting old heads.
 func (r *Relay) requireReady(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
@@ -54,7 +58,13 @@ func (r *Relay) isUnconfirmed(unconfirmed reposync.Unconfirmed, did ids.DID, hea
 		return unconfirmed.Contains(did, head.Host, true)
 	}
 	account, isKnown := r.identities.Lookup(did)
-	return isKnown && unconfirmed.Contains(did, reposync.NewHostID(account.Host), false)
+	isNew := r.node.Now().Sub(r.storage.createdAt) < crawlWaitTime
+	if !isKnown {
+		return unconfirmed.ContainsUnknown(did) || isNew && !did.IsPLC() && len(r.engine.ListSources()) == 0
+	}
+	source, isCrawled := r.engine.GetSource(account.Host)
+	isAwaited := isCrawled && !source.IsListed && !source.Banned && !source.Throttled || !isCrawled && isNew && account.Host != "" && !account.Tombstoned
+	return isAwaited || unconfirmed.Contains(did, reposync.NewHostID(account.Host), false)
 }
 
 // describeStatus reports a head from a former host as desynchronized.

@@ -137,7 +137,7 @@ func (r *Relay) runSealBackfills(ctx context.Context) error {
 			return nil
 		}
 		for _, source := range r.engine.ListSources() {
-			if !source.Connected {
+			if source.Banned || !source.Connected && !source.IsListed {
 				continue
 			}
 			finish, isDue := r.storage.backfills.beginBackfill(source.URL)

@@ -25,6 +25,7 @@ import (
 const (
 	appliedSeqKey    = "a" // The last event whose update the store includes.
 	checkpointPrefix = "c"
+	createdAtKey     = "d" // The Unix time of the start with an empty disk.
 	headPrefix       = "h" // Followed by the DID.
 	commitPrefix     = "k" // Followed by the DID. The value is the signed commit of its head.
 	hostPrefix       = "s" // Followed by the host's URL.
@@ -42,6 +43,7 @@ type storage struct {
 	backfills *backfillTable
 	recovery  *recoveryStore
 	gaps      *gapQueue
+	createdAt time.Time // Of the store; zero if an earlier release created it.
 	witness   *witness.Witness
 	// isCurrent says that the state is not from an old disk, or has caught up since. After Open it belongs to the wait functions.
 	isCurrent bool
@@ -87,7 +89,7 @@ func openStorage(node *daemon.Node, config Config) (*storage, error) {
 		createdAt = node.Now()
 	}
 	s.isCurrent = s.witness.IsDiskCurrent()
-	if err := s.recover(node.Now().UnixMicro()); err != nil {
+	if err := errors.Join(s.loadCreationTime(createdAt), s.recover(node.Now().UnixMicro())); err != nil {
 		return nil, errors.Join(err, s.close())
 	}
 	s.seals = &sealStore{db: s.db}
@@ -96,6 +98,19 @@ func openStorage(node *daemon.Node, config Config) (*storage, error) {
 		return nil, errors.Join(err, s.close())
 	}
 	return s, nil
+}
+
+// loadCreationTime stores createdAt, unless that is zero.
+func (s *storage) loadCreationTime(createdAt time.Time) error {
+	if s.createdAt = createdAt; !createdAt.IsZero() {
+		return s.db.Set([]byte(createdAtKey), binary.AppendVarint(nil, createdAt.Unix()), pebble.Sync)
+	}
+	_, err := store.View(s.db, []byte(createdAtKey), func(value []byte) error {
+		seconds, _ := binary.Varint(value)
+		s.createdAt = time.Unix(seconds, 0)
+		return nil
+	})
+	return err
 }
 
 // recover selects the next sequence number and brings the store up to the log.

@@ -134,6 +134,23 @@ type ListedRepo struct {
 	Status string  `json:"status,omitempty"`
 }
 
+// UnmarshalJSON implements json.Unmarshaler. It leaves each malformed field zero, so that one row cannot fail its page.
+func (r *ListedRepo) UnmarshalJSON(data []byte) error {
+	type plainRow ListedRepo
+	if json.Unmarshal(data, (*plainRow)(r)) == nil {
+		return nil
+	}
+	var fields struct{ DID, Head, Rev, Active, Status json.RawMessage }
+	_ = json.Unmarshal(data, &fields)
+	*r = ListedRepo{}
+	_, _ = json.Unmarshal(fields.DID, &r.DID), json.Unmarshal(fields.Status, &r.Status)
+	_, _ = json.Unmarshal(fields.Head, &r.Head), json.Unmarshal(fields.Rev, &r.Rev)
+	if fields.Active != nil && json.Unmarshal(fields.Active, &r.Active) != nil {
+		*r = ListedRepo{DID: r.DID} // Only the host can tell its status.
+	}
+	return nil
+}
+
 // ToHead converts the element to the form of listChangedRepos.
 func (r ListedRepo) ToHead() Head {
 	return Head{DID: r.DID, Rev: r.Rev, Commit: r.Head, Active: r.Active == nil || *r.Active, Status: r.Status}

@@ -116,18 +116,5 @@ func (m *Mirror) refreshWebIdentity(ctx context.Context, did ids.DID) error {
 	if err != nil {
 		return err
 	}
-	if current, _ := m.Lookup(did); current == resolved {
-		return nil
-	}
-	m.mergeMutex.Lock()
-	defer m.mergeMutex.Unlock()
-	stored, err := m.database.getRecord(did)
-	if err == nil {
-		change := &update{record: stored, previous: stored.Identity}
-		change.advance(resolved.Epoch, resolved)
-		change.Identity = resolved
-		err = m.database.write([]*update{change}, nil)
-	}
-	m.reportStorageError(err)
-	return err
+	return m.StoreWebIdentity(resolved)
 }

@@ -81,10 +81,21 @@ func extractState(operation *plc.Operation) Identity {
 
 // normalizeState leaves out a malformed host or handle, which a directory accepts.
 func normalizeState(key signing.PublicKey, hostURL, handle string) Identity {
-	state := Identity{SigningKey: key}
-	state.Host, _ = netclient.NormalizeURL(hostURL)
+	state := Identity{SigningKey: key, Host: NormalizeHostURL(hostURL)}
 	if parsed, err := syntax.ParseHandle(handle); err == nil {
 		state.Handle = parsed.Normalize().String()
 	}
 	return state
+}
+
+// maxHostURLBytes holds a scheme, the longest DNS name and a port.
+const maxHostURLBytes = 300
+
+// NormalizeHostURL returns the normalized form of a host's URL that a peer has named, or "" if it is unusable.
+func NormalizeHostURL(text string) string {
+	hostURL, err := netclient.NormalizeURL(text)
+	if err != nil || len(hostURL) > maxHostURLBytes {
+		return ""
+	}
+	return hostURL
 }

@@ -26,3 +26,18 @@ func (m *Mirror) ListWebIdentities(after ids.DID, limit int) (identities []Ident
 	})
 	return identities, err
 }
+
+// StoreWebIdentity makes resolved the state of its did:web, until a barrier fetches the document.
+func (m *Mirror) StoreWebIdentity(resolved Identity) error {
+	if current, _ := m.Lookup(resolved.DID); current == resolved {
+		return nil
+	}
+	m.mergeMutex.Lock()
+	defer m.mergeMutex.Unlock()
+	stored, err := m.database.getRecord(resolved.DID)
+	if err == nil {
+		err = m.database.write([]*update{{record: record{history: history{Identity: resolved}}, previous: stored.Identity}}, nil)
+	}
+	m.reportStorageError(err)
+	return err
+}

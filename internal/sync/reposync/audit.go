@@ -3,10 +3,11 @@ package reposync
 import (
 	"context"
 	"errors"
+	"net/http"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
-	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/reposync/auditgateway"
@@ -21,7 +22,11 @@ const (
 	// A host that has never answered is probably an obsolete directory entry.
 	maxUnseenHostRetryDelay = time.Minute
 	maxAuditCursorBytes     = 1024
-	maxWebResolveTime       = 10 * time.Second
+	// Only the absence of a cursor ends a sweep, or else this many empty pages in a row.
+	maxEmptySweepPages = 1000
+	// After this many failures in a row, any refusal of an extension may come from a proxy that does not know it.
+	maxExtensionFailures = 2
+	maxRelistingDelay    = 10 * time.Minute
 )
 
 // headAudit runs an auditor for each host, and judges the streams by what those find.
@@ -35,16 +40,23 @@ type headAudit struct {
 
 // auditState is the progress of one host's head audit.
 type auditState struct {
-	cursor        cursorWindow
-	wake          signal
-	hasOmissions  bool // The first listing may have omitted stored accounts, which have not been looked for yet.
-	hasAnswered   bool
-	isComplete    bool      // A listing has reached its end.
-	failedAt      time.Time // The start of a failure that readiness does not wait for, or zero.
-	isBackfilling bool      // The engine started without a cursor for the host, and the host has answered.
-	progressAt    time.Time // When the host's data last changed the sink, or the audit was last deferred.
-	resumedAt     time.Time // When the host last answered after a failure or a long wait.
-	lastError     error
+	cursor       cursorWindow
+	wake         signal
+	hasOmissions bool // The first listing may have omitted stored accounts, which have not been looked for yet.
+	hasAnswered  bool
+	// heldSpans keep the cursor from passing the complete listings that wait for a scan.
+	heldSpans []*cursorSpan
+	// comparedAt is the wall time at which the last complete listing began, if later ones will have only changes.
+	comparedAt time.Time
+	// hasDroppedAccounts says that unresolved accounts were forgotten since then.
+	hasDroppedAccounts bool
+	requestedAt        time.Time // The start of the request in progress, or zero.
+	isComplete         bool      // A listing has reached its end.
+	failedAt           time.Time // The start of a failure that readiness does not wait for, or zero.
+	isBackfilling      bool      // The engine started without a cursor for the host, and the host has answered.
+	progressAt         time.Time // When the host's data last changed the sink, or the audit was last deferred.
+	resumedAt          time.Time // When the host last answered after a failure or a long wait.
+	lastError          error
 	// completedAt is the start of the last request that reached the end of the listing. Heads that are
 	// listed later have changed since about then. Only the auditor writes it.
 	completedAt   time.Time
@@ -56,16 +68,22 @@ type auditState struct {
 // auditor follows one host's heads. It finds the damage that no later commit reveals, backfills an
 // empty sink, and keeps the sink converging when no stream works.
 type auditor struct {
-	engine      *core
-	host        *host
-	lister      auditgateway.Lister
-	cursor      string
-	listed      accountSet // By the complete listing in progress.
-	sweepCursor string     // Of the next page of listRepos. A failed sweep resumes there.
+	engine *core
+	host   *host
+	lister auditgateway.Lister
+	cursor string
+	// storedCursor is where the next engine resumes. It stays before a complete listing, which must be compared as a whole.
+	storedCursor      string
+	isCompleteListing bool
+	listed, swept     accountSet // By the complete listing and by the sweep in progress.
+	sweepCursor       string     // Of the next page of listRepos. A failed sweep resumes there.
+	failureCount      int        // Of consecutive audits.
+	// relistAt is when a complete listing looks for dropped accounts again, or zero.
+	relistAt       time.Time
+	relistingCount int
 	// isBackfill is set until the first listing of all repositories ends. The streams started at
 	// their live end, so nothing is gained by waiting for them.
-	isBackfill      bool
-	mayHaveAccounts bool // The sink had accounts from before this engine, although it may lack the cursor.
+	isBackfill bool
 	// isAfterReset is set until the listing that follows a restore of the host ends.
 	isAfterReset bool
 	hasMore      bool // The last page was not the end of its listing.
@@ -87,12 +105,10 @@ func (u *headAudit) runAudit(ctx context.Context, h *host) error {
 		return err
 	}
 	transport := &meteredTransport{byteCount: u.metrics.fetchedBytes.WithLabelValues("listing")}
-	a := &auditor{engine: u.core, host: h, cursor: cursor, isBackfill: cursor == ""}
+	a := &auditor{engine: u.core, host: h, cursor: cursor, storedCursor: cursor, isBackfill: cursor == ""}
 	a.lister = auditgateway.Lister{Gateway: u.auditGateway, Host: u.repairs.newHostClient(h, transport), Slots: u.config.Slots}
-	u.withLock(func() {
-		h.audit.progressAt, a.mayHaveAccounts = time.Now(), h.confirmation.isStale || h.confirmation.isListed
-	})
-	maxDelay, failureCount := maxHostRetryDelay, 0
+	u.withLock(func() { h.audit.progressAt = time.Now() })
+	maxDelay := maxHostRetryDelay
 	if cursor == "" {
 		maxDelay = maxUnseenHostRetryDelay
 	}
@@ -105,13 +121,13 @@ func (u *headAudit) runAudit(ctx context.Context, h *host) error {
 		case isSinkError(err) || ctx.Err() != nil:
 			return err
 		case err != nil:
-			if failureCount == 0 {
+			if a.failureCount == 0 {
 				u.logger.Warn("head audit failed; retrying", "host", h.url, "error", err)
 			}
-			nextAt = time.Now().Add(max(computeRetryDelay(failureCount+2, maxDelay), getRetryAfter(err)))
-			failureCount++
+			nextAt = time.Now().Add(max(computeRetryDelay(a.failureCount+2, maxDelay), getRetryAfter(err)))
+			a.failureCount++
 		default:
-			maxDelay, failureCount, a.isBackfill, a.isAfterReset = maxHostRetryDelay, 0, false, false
+			maxDelay, a.failureCount, a.isBackfill, a.isAfterReset = maxHostRetryDelay, 0, false, false
 		}
 		// An overloaded host may fail a request of a long listing. Its accounts would be missing from every count.
 		isExcused := !a.isBackfill && !a.hasMore || netclient.IsDialError(err) && !errors.Is(err, context.DeadlineExceeded)
@@ -130,7 +146,7 @@ func (u *headAudit) runAudit(ctx context.Context, h *host) error {
 }
 
 // waitUntilAllowed waits while the host is banned or unused, and restarts the listing if accounts were
-// refused for which there now is room.
+// refused or dropped for which there may now be room.
 func (a *auditor) waitUntilAllowed(ctx context.Context) error {
 	e, h := a.engine, a.host
 	e.mu.Lock()
@@ -139,9 +155,12 @@ func (a *auditor) waitUntilAllowed(ctx context.Context) error {
 		return err
 	}
 	if quota := e.hosts.quotas[h.id]; quota != nil && quota.isThrottled && e.hosts.hasAccountCapacity(h) && h.audit.cursor.spans.len() == 0 {
-		a.cursor, a.isBackfill = "", true
+		a.cursor, a.storedCursor, a.isBackfill = "", "", true
 		e.finish(receipt{span: h.audit.cursor.openSpan("")})
 		e.hosts.setThrottled(quota, false)
+	}
+	if !a.relistAt.IsZero() && time.Now().After(a.relistAt) && !a.hasMore {
+		a.cursor, a.relistAt, h.audit.hasDroppedAccounts = "", time.Time{}, false
 	}
 	return nil
 }
@@ -152,40 +171,43 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 	for {
 		listedAt := time.Now()
 		page, err := requestPage(ctx, a, func() (hostapi.ChangedRepos, error) { return a.lister.List(ctx, a.cursor) })
-		isStandard := hostapi.IsUnsupported(err)
-		if err == nil || isStandard {
-			e.withLock(func() { a.noteAnswer(isStandard, listedAt) })
-		}
 		switch {
-		case isStandard:
-			a.cursor = ""
-			err := a.sweepHost(ctx)
-			if err == nil {
-				e.withLock(func() { a.host.audit.completedAt = listedAt })
-			}
-			return time.Now().Add(max(minSweepIntervals*e.config.AuditInterval, time.Since(listedAt))), err
+		case a.mayBeStandard(err):
+			return a.auditStandardHost(ctx, err, listedAt)
 		case err != nil:
 			return time.Time{}, err
+		}
+		e.withLock(func() { a.noteAnswer(false, listedAt) })
+		switch a.sweepCursor, a.swept = "", nil; {
 		case len(page.Cursor) > maxAuditCursorBytes || page.More && page.Cursor == a.cursor:
 			return time.Time{}, errors.New("listChangedRepos returned a cursor that is too long or does not advance")
 		case page.Reset:
 			e.logger.Warn("host was restored or reinstalled; comparing all of its repositories", "host", a.host.url)
 			e.metrics.hostResets.Inc()
-			a.isAfterReset, a.listed = true, nil
+			a.isAfterReset = true
 		}
-		isCompleteListing := a.isAfterReset || a.isBackfill && a.mayHaveAccounts
-		if isCompleteListing {
-			a.collectListed(page.Repos)
+		if page.Reset || a.cursor == "" {
+			a.isCompleteListing, a.listed = true, nil
+			e.withLock(func() { a.host.audit.comparedAt = e.wallClock().Add(-time.Since(listedAt)) })
+		}
+		if a.isCompleteListing {
+			a.listed = a.collectListed(a.listed, page.Repos)
+		} else if a.relistAt.IsZero() {
+			a.storedCursor = page.Cursor
 		}
 		if len(page.Repos) > 0 || page.Cursor != a.cursor {
-			if err := a.comparePage(ctx, page.Repos, page.Cursor, page.More); err != nil {
+			if err := a.comparePage(ctx, page.Repos, page.More); err != nil {
 				return time.Time{}, err
 			}
 			a.cursor = page.Cursor
 		}
 		if a.hasMore = page.More; !page.More {
-			if isCompleteListing {
-				a.finishListed()
+			if a.isCompleteListing {
+				if a.relistAt.IsZero() {
+					a.storedCursor = a.cursor
+				}
+				a.finishListed(a.listed)
+				a.isCompleteListing, a.listed = false, nil
 			}
 			e.withLock(func() { a.host.audit.completedAt = listedAt })
 			return listedAt.Add(e.config.AuditInterval), nil
@@ -193,10 +215,46 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 	}
 }
 
+// mayLackExtension reports whether err, from an extension that has failed failureCount times before, calls for the
+// standard methods. A host that is unreachable or overloaded would gain nothing from them.
+func mayLackExtension(err error, failureCount int) bool {
+	if err == nil || hostapi.IsUnsupported(err) {
+		return err != nil
+	}
+	response, isResponse := errors.AsType[*xrpc.Error](err)
+	isOverloaded := isResponse && (response.Status == http.StatusServiceUnavailable || response.Status == http.StatusTooManyRequests)
+	return failureCount >= maxExtensionFailures && !isOverloaded && !netclient.IsDialError(err)
+}
+
+func (a *auditor) mayBeStandard(err error) bool {
+	failureCount := a.failureCount
+	a.engine.withLock(func() {
+		if a.host.isStandard {
+			failureCount = maxExtensionFailures
+		}
+	})
+	return mayLackExtension(err, failureCount)
+}
+
+// auditStandardHost sweeps a host whose listChangedRepos, requested at listedAt, has failed with refusal.
+// The cursor is kept unless the host has rejected it, because a proxy may have answered in the host's place.
+func (a *auditor) auditStandardHost(ctx context.Context, refusal error, listedAt time.Time) (nextAt time.Time, err error) {
+	e := a.engine
+	if err := a.sweepHost(ctx); err != nil {
+		return time.Time{}, err
+	}
+	if response, ok := errors.AsType[*xrpc.Error](refusal); ok && response.Status == http.StatusBadRequest {
+		a.cursor, a.storedCursor = "", ""
+	}
+	e.withLock(func() { a.host.audit.completedAt = listedAt })
+	return time.Now().Add(max(minSweepIntervals*e.config.AuditInterval, time.Since(listedAt))), nil
+}
+
 // requestPage calls list once the host's class has a request to spare.
 func requestPage[Page any](ctx context.Context, a *auditor, list func() (Page, error)) (page Page, err error) {
 	var class string
-	a.engine.withLock(func() { class = a.host.getListingClass() })
+	a.engine.withLock(func() { class, a.host.audit.requestedAt = a.host.getListingClass(), time.Now() })
+	defer a.engine.withLock(func() { a.host.audit.requestedAt = time.Time{} })
 	if err := a.engine.audit.listingRequests.Acquire(ctx, class, 1); err != nil {
 		return page, err
 	}
@@ -215,26 +273,31 @@ func (a *auditor) noteAnswer(isStandard bool, requestedAt time.Time) {
 
 // sweepHost compares all heads of a standard host.
 func (a *auditor) sweepHost(ctx context.Context) error {
-	for {
+	for emptyPageCount := 0; ; {
+		requestedAt := time.Now()
 		page, err := requestPage(ctx, a, func() (hostapi.RepoList, error) { return a.lister.Host.ListRepos(ctx, a.sweepCursor, sweepPageSize) })
 		if hostapi.IsUnsupported(err) {
-			a.sweepCursor = "" // The host no longer accepts it.
+			a.sweepCursor, a.swept = "", nil // The host no longer accepts it.
 		}
 		if err != nil {
 			return err
 		}
+		a.engine.withLock(func() { a.noteAnswer(true, requestedAt) })
 		heads := make([]hostapi.Head, len(page.Repos))
 		for i, listed := range page.Repos {
 			heads[i] = listed.ToHead()
 		}
-		a.collectListed(heads)
-		isLast := page.Cursor == "" || page.Cursor == a.sweepCursor || len(heads) == 0
-		if err := a.comparePage(ctx, heads, "", !isLast); err != nil {
+		if emptyPageCount++; len(heads) > 0 {
+			emptyPageCount = 0
+		}
+		a.swept = a.collectListed(a.swept, heads)
+		isLast := page.Cursor == "" || page.Cursor == a.sweepCursor || emptyPageCount == maxEmptySweepPages
+		if err := a.comparePage(ctx, heads, !isLast); err != nil {
 			return err
 		}
 		if a.sweepCursor, a.hasMore = page.Cursor, !isLast; isLast {
-			a.sweepCursor = ""
-			a.finishListed()
+			a.finishListed(a.swept)
+			a.sweepCursor, a.swept = "", nil
 			return nil
 		}
 		if !a.isBackfill && len(heads) == sweepPageSize {
@@ -242,24 +305,5 @@ func (a *auditor) sweepHost(ctx context.Context) error {
 				return err
 			}
 		}
-	}
-}
-
-// resolveWebDIDs fetches the documents of those dids that the mirror cannot know from the directory.
-// A failure leaves the mirror as it is.
-func (u *headAudit) resolveWebDIDs(ctx context.Context, dids []ids.DID) {
-	var webDIDs []ids.DID
-	for _, did := range dids {
-		if !did.IsPLC() {
-			webDIDs = append(webDIDs, did)
-		}
-	}
-	if len(webDIDs) == 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, maxWebResolveTime)
-	defer cancel()
-	if err := u.mirror.StartBarrier().Wait(ctx, webDIDs...); err != nil {
-		u.logger.Warn("did:web resolution failed", "error", err)
 	}
 }

@@ -13,7 +13,7 @@ const comparisonChunkSize = 256 // Bounds how long live commits wait for core.mu
 
 // comparePage starts a repair for each listed head that the streams do not deliver. The
 // cursor is stored once those repairs are in the checkpoint.
-func (a *auditor) comparePage(ctx context.Context, heads []hostapi.Head, cursor string, hasMore bool) error {
+func (a *auditor) comparePage(ctx context.Context, heads []hostapi.Head, hasMore bool) error {
 	e, h := a.engine, a.host
 	e.metrics.auditedHeads.Add(float64(len(heads)))
 	heads = slices.DeleteFunc(heads, func(head hostapi.Head) bool {
@@ -30,7 +30,7 @@ func (a *auditor) comparePage(ctx context.Context, heads []hostapi.Head, cursor 
 		return err
 	}
 	var span *cursorSpan
-	e.withLock(func() { span, h.audit.progressAt = h.audit.cursor.openSpan(cursor), time.Now() })
+	e.withLock(func() { span, h.audit.progressAt = h.audit.cursor.openSpan(a.storedCursor), time.Now() })
 	differing, now := make([]auditedHead, len(heads)), time.Now()
 	for i, head := range heads {
 		differing[i] = auditedHead{Head: head, missing: e.audit.newMissingCommit(head.DID, head.Rev, head.Commit, h.audit.completedAt, now)}
@@ -44,7 +44,10 @@ func (a *auditor) comparePage(ctx context.Context, heads []hostapi.Head, cursor 
 	if err != nil {
 		return err // The engine is stopping, so the span need not be finished.
 	}
-	e.withLock(func() { e.finish(receipt{span: span}) })
+	e.withLock(func() {
+		span.value = a.storedCursor // It is reset if accounts were dropped.
+		e.finish(receipt{span: span})
+	})
 	return nil
 }
 
@@ -83,7 +86,7 @@ func (a *auditor) selectDiffering(heads []hostapi.Head) (differing []hostapi.Hea
 		if err != nil {
 			return nil, sinkError{err}
 		}
-		if a.differs(&stored, &uncached[i]) {
+		if did := uncached[i].DID; a.differs(&stored, &uncached[i]) || !did.IsPLC() && !a.engine.hasIdentity(did) {
 			differing = append(differing, uncached[i])
 		}
 	}
@@ -131,7 +134,8 @@ func (a *auditor) selectDue(heads []auditedHead) (inTransit, due []auditedHead) 
 					continue
 				}
 				// An entry that has reached the head, or is being repaired anyway, only has to keep the cursor.
-				if entry := e.entries[head.DID]; entry != nil && entry.isLoaded && (entry.repair.required || !a.differs(&entry.head, &head.Head)) {
+				// No stream can be expected to deliver a head whose revision is unknown.
+				if entry := e.entries[head.DID]; head.Active && head.Rev == 0 || entry != nil && entry.isLoaded && (entry.repair.required || !a.differs(&entry.head, &head.Head)) {
 					due = append(due, head)
 				} else if head.delivery = e.audit.classifyDelivery(a.host, &head.missing, now); head.delivery != deliveryInTransit {
 					due = append(due, head)
@@ -177,7 +181,9 @@ func (a *auditor) repairChunk(ctx context.Context, heads []auditedHead, span *cu
 	if _, err := waitForBarrier(ctx, e.mirror.StartBarrier()); err != nil {
 		return err
 	}
-	e.audit.resolveWebDIDs(ctx, dids)
+	if err := a.resolveListed(ctx, heads, dids, span); err != nil {
+		return err
+	}
 	// A host that fails keeps its repairs in memory. More are then left to the checkpoint.
 	if err := e.lockAndWaitUntil(ctx, func() bool { return e.repairs.hasRepairCapacity(h) || h.untriedCount == 0 }); err != nil {
 		return err
@@ -196,6 +202,37 @@ func (a *auditor) repairChunk(ctx context.Context, heads []auditedHead, span *cu
 	})
 	if err != nil {
 		return sinkError{err}
+	}
+	return nil
+}
+
+// resolveListed fetches the did:web documents of heads, which have dids, and keeps the accounts whose identity is unavailable.
+func (a *auditor) resolveListed(ctx context.Context, heads []auditedHead, dids []ids.DID, span *cursorSpan) error {
+	e, h := a.engine, a.host
+	failures, err := e.directory.resolveWebDIDs(ctx, dids)
+	if err != nil {
+		return err
+	}
+	for i, did := range dids {
+		id, found := e.mirror.Lookup(did)
+		if found && (failures[did] == nil || id.Host == h.url) {
+			continue
+		}
+		stored, err := e.loadHead(did)
+		if err != nil {
+			return sinkError{err}
+		}
+		if !stored.Exists() && heads[i].Status == hostapi.StatusDeleted {
+			continue
+		}
+		e.withLock(func() {
+			if e.unresolved.addAccount(did, h, stored.Exists(), span) || !a.relistAt.IsZero() {
+				return
+			}
+			const firstDelayExponent = 8 // About 13 s.
+			a.relistAt = time.Now().Add(computeRetryDelay(firstDelayExponent+a.relistingCount, maxRelistingDelay))
+			a.storedCursor, a.relistingCount, h.audit.hasDroppedAccounts = "", a.relistingCount+1, true
+		})
 	}
 	return nil
 }

@@ -33,14 +33,15 @@ type core struct {
 	processorCount int
 	stopped        chan struct{}
 
-	ingestion *ingestion
-	deferral  *deferral
-	repairs   *repairer
-	audit     *headAudit
-	directory *directoryFollower
-	hosts     *hostTable
-	readiness *readiness
-	output    *writer
+	ingestion  *ingestion
+	deferral   *deferral
+	repairs    *repairer
+	audit      *headAudit
+	directory  *directoryFollower
+	hosts      *hostTable
+	readiness  *readiness
+	unresolved *unresolvedTable
+	output     *writer
 
 	mu sync.Mutex
 	// group and ctx are set while Run runs. Until then tasks wait in deferredTasks.
@@ -74,7 +75,8 @@ func newCore(node *daemon.Node, config Config, policy rolePolicy, sink Sink) *co
 		core: e, byURL: make(map[string]*host), byID: make(map[HostID]*host), listedHosts: make(map[string]bool),
 		hostPolicies: make(map[string]HostPolicy), accountUsage: make(map[ids.DID]quotaUsage), quotas: make(map[HostID]*accountQuota),
 	}
-	e.readiness = &readiness{core: e}
+	e.readiness = &readiness{core: e, accounts: make(map[ids.DID]struct{})}
+	e.unresolved = &unresolvedTable{core: e, accounts: make(map[ids.DID]*unresolvedAccount), hostCounts: make(map[HostID]int)}
 	e.output = &writer{core: e, writerWake: newSignal()}
 	e.output.bulkLimit = e.output.getBulkLimit()
 	return e

@@ -13,7 +13,9 @@ import (
 const (
 	directoryCursorKey = "directory" // Decimal sequence number of the last identity change applied.
 	sourcePrefix       = "s/"        // + URL: decimal sequence number of the last finished event.
-	auditPrefix        = "a/"        // + URL: cursor of listChangedRepos.
+	auditPrefix        = "c/"        // + URL: cursor of listChangedRepos, after a complete listing has been compared.
+	webPrefix          = "w/"        // + DID: the identity of a stored did:web account, as JSON.
+	unresolvedPrefix   = "n/"        // + DID: decimal HostID of a host that listed it while its identity was unavailable.
 	listedPrefix       = "l/"        // + URL: present once the host's accounts have been backfilled.
 	markerPrefix       = "r/"        // + HostID + "/" + DID: the repository needs a repair.
 	policyPrefix       = "p/"        // + URL: a view's HostPolicy, as JSON.

@@ -25,6 +25,7 @@ type identitySource interface {
 	FormerKeys(did ids.DID) []signing.PublicKey
 	ChangesSince(afterSeq int64, limit int) ([]identity.Identity, int64, error)
 	ListWebIdentities(after ids.DID, limit int) ([]identity.Identity, error)
+	StoreWebIdentity(resolved identity.Identity) error
 	Seq() int64
 	MayLag() bool
 	LastBarrierStart() time.Time
@@ -102,6 +103,7 @@ func (f *directoryFollower) applyIdentityChanges(ctx context.Context, changed []
 			// Its host may have listed it before the directory named that host.
 			entry.requestCheck(now, false)
 		}
+		f.unresolved.resumeAccount(entry, now)
 		f.flushEffects(entry, now)
 		f.output.finishAfterOutput(entry, span.newReceipt())
 	})

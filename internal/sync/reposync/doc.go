@@ -17,8 +17,10 @@
 //	deferral           deferral, deferredrepo, prefetch         bulk and late commits, at the scheduler's pace
 //	repairer           repair, request, fetch, snapshot         the machine's requests to hosts
 //	headAudit          audit, compare, missing, omissions       commits that no stream delivers
-//	directoryFollower  directory                                identity changes
+//	directoryFollower  directory, webaccounts                   identity changes
+//	unresolvedTable    unresolved                               listed accounts whose identity is unavailable
 //	hostTable          hosttable, hostpolicy, accountlimit      hosts, bans and quotas
+//	                   relayhosts                               hosts that the directory does not name
 //	readiness          readiness, unconfirmed                   which accounts may be served
 //	writer             output, cursor                           from the machine to the sink
 //
@@ -28,6 +30,6 @@
 //
 // The parts share a core, whose one mutex guards all state machines and queues, and is taken once per
 // batch of inputs. No network I/O, no access to the Sink and no signature check happens under it. Run
-// owns every goroutine: two per source, two per host, the verifiers and deferral workers, the repair
+// owns every goroutine: up to three per source, two per host, the verifiers and deferral workers, the repair
 // requests, and two that write to the Sink.
 package reposync

@@ -52,7 +52,7 @@ type Config struct {
 	// AuditGateway, if its BaseURL is set, is the auditgateway.Gateway of another partition.
 	AuditGateway xrpc.Client
 	// IsSinkCurrent says that the sink is known not to come from an old disk. Otherwise its accounts are
-	// Unconfirmed until their host, or a relay in place of an unreachable host, has confirmed them.
+	// Unconfirmed until their host has confirmed them.
 	IsSinkCurrent bool
 	// IsSinkUnread, if set, reports that nobody reads the sink yet, so that throughput matters more than
 	// the delay of live commits. It must not block.
@@ -99,7 +99,7 @@ func NewEngine(node *daemon.Node, config Config, sink Sink) (*Engine, error) {
 		e.audit.auditGateway = auditgateway.NewClient(config.AuditGateway, config.Slots, config.AuditInterval)
 		e.spawn(e.audit.auditGateway.Run)
 	}
-	if err := errors.Join(e.hosts.loadQuotas(), e.hosts.loadHostPolicies(), e.readiness.load()); err != nil {
+	if err := errors.Join(e.hosts.loadQuotas(), e.hosts.loadHostPolicies(), e.readiness.load(), e.unresolved.load()); err != nil {
 		return nil, err
 	}
 	for _, relayURL := range config.Relays {
@@ -116,6 +116,9 @@ func (e *Engine) Run(ctx context.Context) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return e.output.runWriter(groupCtx, group) })
 	group.Go(func() error {
+		if err := e.directory.restoreWebIdentities(); err != nil {
+			return err
+		}
 		directorySeq, err := e.directory.initializeDirectoryCursor(groupCtx)
 		if err != nil {
 			return err
@@ -152,7 +155,8 @@ func (e *core) startTasks(ctx context.Context, group *errgroup.Group, directoryS
 	e.spawn(e.audit.runOmissionScans)
 	e.spawn(e.repairs.runPrioritizer)
 	e.spawn(e.readiness.run)
-	e.spawn(e.readiness.runRelayConfirmation)
+	e.spawn(e.directory.runWebChecks)
+	e.spawn(e.unresolved.runRetries)
 	for _, task := range e.deferredTasks {
 		e.spawn(task)
 	}

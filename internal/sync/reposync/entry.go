@@ -33,7 +33,6 @@ type repoEntry struct {
 	isMarked   bool
 	markedHost HostID
 
-	isUnconfirmed bool // Its head may come from an old disk, and its repair has failed.
 	isPrioritized bool
 	isLarge       bool // The host refused to export it in a batch.
 	usage         quotaUsage
@@ -83,6 +82,11 @@ func (e *core) loadHead(did ids.DID) (Head, error) {
 		return Head{}, fmt.Errorf("load the head of did=%s: %w", did, err)
 	}
 	return head, nil
+}
+
+func (e *core) hasIdentity(did ids.DID) bool {
+	_, found := e.mirror.Lookup(did)
+	return found
 }
 
 // refreshIdentity gives the mirror's identity to a loaded entry, and reports whether there is one.
@@ -184,6 +188,7 @@ func (e *core) flushEffects(entry *repoEntry, now time.Time) {
 	entry.transitions = entry.transitions[:0]
 	if entry.isMarked && !entry.repair.required && !isSuspended && entry.identity.Epoch.Defined() && !entry.hasUnfinishedRepair() {
 		entry.isMarked = false
+		delete(e.readiness.accounts, entry.did)
 		e.output.queueCheckpoint(entry, CheckpointEntry{Key: formatMarkerKey(entry.markedHost, entry.did)})
 	}
 	if isSuspended {

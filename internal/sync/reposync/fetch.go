@@ -58,9 +58,9 @@ func (r *repairRequest) fetchHeads(ctx context.Context) error {
 		case heads[i].Active:
 			answer.commit = &results[i].commit.signedCommit
 		case heads[i].Status == hostapi.StatusNotFound:
-			answer.status, answer.notFound = StatusDeleted, true
+			answer.status, answer.notFound, answer.isStandard = StatusDeleted, true, r.isStandard
 		}
-		job.reportsDeletion = answer.status == StatusDeleted
+		job.reportsInactivity = answer.status != StatusActive
 		job.observe = func(now time.Time) { job.entry.observeHostHead(job.ticket, answer, now) }
 	}
 	r.answeredCount = len(r.jobs)
@@ -79,10 +79,9 @@ func (r *repairRequest) readHeads(ctx context.Context) ([]hostapi.SignedHead, er
 	r.engine.metrics.fetchedRepos.WithLabelValues(stepHead.String()).Add(float64(len(r.jobs)))
 	if !r.isStandard {
 		batch, err := r.client.GetHeads(ctx, r.listDIDs())
-		if !hostapi.IsUnsupported(err) {
+		if !mayLackExtension(err, r.jobs[0].ticket.attempts) {
 			return batch, err
 		}
-		r.engine.withLock(func() { r.host.isStandard = true })
 	}
 	for i, job := range r.jobs {
 		var err error
@@ -90,7 +89,12 @@ func (r *repairRequest) readHeads(ctx context.Context) ([]hostapi.SignedHead, er
 			return nil, err
 		}
 	}
+	r.engine.withLock(func() { r.host.isStandard = true })
 	return heads, nil
+}
+
+var statusByErrorName = map[string]string{
+	"RepoNotFound": hostapi.StatusNotFound, "RepoDeactivated": hostapi.StatusDeactivated, "RepoTakendown": hostapi.StatusTakendown, "RepoSuspended": "suspended",
 }
 
 // readStandardHead assembles the answer of getHeads from standard methods.
@@ -101,6 +105,9 @@ func (r *repairRequest) readStandardHead(ctx context.Context, job *repairJob) (h
 	if xrpc.HasErrorName(err, "RepoNotFound") {
 		status, err = hostapi.RepoStatus{Status: hostapi.StatusNotFound}, nil
 	}
+	if hostapi.IsUnsupported(err) || xrpc.HasErrorName(err, "Forbidden") { // The next request reveals the status too.
+		status, err = hostapi.RepoStatus{Active: true}, nil
+	}
 	head.Active, head.Status = status.Active, status.Status
 	if err != nil || !status.Active {
 		return head, err
@@ -110,6 +117,10 @@ func (r *repairRequest) readStandardHead(ctx context.Context, job *repairJob) (h
 	archive, err := r.client.GetRecordProof(ctx, did, "app.bsky.actor.profile", "self")
 	if xrpc.HasErrorName(err, "RecordNotFound") || hostapi.IsUnsupported(err) {
 		archive, err = r.client.GetRepo(ctx, did)
+	}
+	if response, ok := errors.AsType[*xrpc.Error](err); ok && statusByErrorName[response.Name] != "" {
+		head.Active, head.Status = false, statusByErrorName[response.Name]
+		return head, nil
 	}
 	if err != nil {
 		return head, err

@@ -64,6 +64,7 @@ type hostTable struct {
 	byID             map[HostID]*host
 	meanAccountCount int64
 	listedHosts      map[string]bool        // By URL; see confirmationState.isListed.
+	unindexedHosts   map[string]bool        // Those of listedHosts whose did:web accounts the checkpoint may lack; see webIndexKey.
 	hostPolicies     map[string]HostPolicy  // A view's, by URL.
 	accountUsage     map[ids.DID]quotaUsage // Of the accounts without an entry, while it is above zero.
 	quotas           map[HostID]*accountQuota
@@ -80,11 +81,6 @@ func (t *hostTable) findHost(hostURL string) *host {
 		return nil
 	}
 	return t.addHost(hostURL)
-}
-
-func (t *hostTable) isStale(hostID HostID) bool {
-	h := t.byID[hostID]
-	return h != nil && h.confirmation.isStale || h == nil && t.readiness.mayBeOld && !t.directory.hasHosts
 }
 
 // isEstablished reports whether a host is followed even when the table is full.
@@ -116,10 +112,11 @@ func (t *hostTable) updateHosts(accountCounts map[string]int64) {
 	}
 	t.meanAccountCount = accountTotal / int64(max(1, len(accountCounts)))
 	for _, h := range t.byURL {
-		if h.accountCount = accountCounts[h.url]; h.isUnused && h.accountCount > 0 {
+		wasUnused := h.isUnused
+		h.accountCount = accountCounts[h.url]
+		if h.isUnused = h.accountCount == 0 && h.source == nil && !t.mayHaveWebAccounts(h.url); wasUnused && !h.isUnused {
 			h.audit.wake.notify()
 		}
-		h.isUnused = h.accountCount == 0 && h.source == nil
 		isDead := h.audit.lastError != nil && !h.audit.hasAnswered && !h.confirmation.isStale && !t.isEstablished(h.url, h.accountCount)
 		if (h.isUnused || isDead) && h.repairCount == 0 && !h.isResuming && h.url != "" {
 			replaceable = append(replaceable, h)
@@ -141,6 +138,9 @@ func (t *hostTable) updateHosts(accountCounts map[string]int64) {
 			replaceable = replaceable[1:]
 		}
 		t.addHost(hostURL).accountCount = accountCount
+	}
+	for hostURL := range t.unindexedHosts {
+		t.findHost(hostURL)
 	}
 }
 

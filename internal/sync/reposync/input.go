@@ -209,9 +209,6 @@ func (g *ingestion) deliverInputs(entry *repoEntry, now time.Time) {
 		if g.firstCopies[in.summary.Commit] == in {
 			delete(g.firstCopies, in.summary.Commit)
 		}
-		if entry.repair.isActive() && g.hosts.isStale(entry.head.Host) {
-			entry.repair.required = true // A relay cannot confirm an account that its own events contradict.
-		}
 		g.flushEffects(entry, now)
 		if len(entry.held) > 0 && !entry.isMarked {
 			entry.holdSpan(&in.receipt)
@@ -281,7 +278,8 @@ func (g *ingestion) deliver(in *input, now time.Time) bool {
 
 func (g *ingestion) deliverCommit(in *input, now time.Time) bool {
 	entry, result := in.entry, &in.verification
-	restriction := g.hosts.findHost(getHostURL(&entry.identity)).getRestriction(&entry.usage, now)
+	h := g.hosts.findHost(getHostURL(&entry.identity))
+	restriction := h.getRestriction(&entry.usage, now)
 	switch {
 	case getHostURL(&entry.identity) == "":
 		g.reject(entry.did, in.source.url, reasonOldEpoch, "the account is tombstoned, or has no host or key")
@@ -303,12 +301,23 @@ func (g *ingestion) deliverCommit(in *input, now time.Time) bool {
 	default:
 		commit := result.commit
 		commit.source, commit.isBulk, commit.fromHost = in.source, in.isBulk, in.source.host != nil
+		commit.mayBeOutdated = !entry.head.Commit.Defined() && g.mayBeOutdated(h, entry, commit.rev)
 		entry.observeCommit(commit, g.mayHold(commit), now)
 	}
 	if in.source.host != nil && in.summary.Rev > entry.head.Rev && g.config.OnSkippedFrame != nil {
 		g.config.OnSkippedFrame(entry.did, in.summary.Rev, in.frame)
 	}
 	return true
+}
+
+// mayBeOutdated reports whether an account that is not stored, on h, is older than a listing that should have supplied it.
+// Its host may then have later commits that no stream will deliver, or may have lost it.
+func (g *ingestion) mayBeOutdated(h *host, entry *repoEntry, rev ids.TID) bool {
+	isBeforeStart := g.wallClock().Sub(rev.Time()) > time.Since(g.startedAt)
+	if h == nil {
+		return isBeforeStart
+	}
+	return isBeforeStart && (!h.confirmation.isListed || entry.isMarked || !h.hasTriedRepairs() && h.failureCount > 0) || rev.Time().Before(h.audit.comparedAt)
 }
 
 func (g *ingestion) rejectInput(in *input, cause *rejection, now time.Time) {

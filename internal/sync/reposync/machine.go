@@ -40,8 +40,9 @@ type provenCommit struct {
 	frame     []byte // Nil if no field refers to it.
 	sizeBytes int    // The memory that it retains.
 
-	fromHost   bool   // The account's current host delivered or confirmed it.
-	generation uint64 // repairState.generation when the machine received it.
+	fromHost      bool   // The account's current host delivered or confirmed it.
+	mayBeOutdated bool   // It must not be the account's first without fromHost.
+	generation    uint64 // repairState.generation when the machine received it.
 
 	// The machine only passes these on.
 	source *source // Nil if the commit was fetched for a repair.
@@ -213,6 +214,8 @@ func (m *repoMachine) observeSync(commit *provenCommit, mayHold bool, now time.T
 		commit.generation = m.repair.generation
 		m.hold(commit)
 	}
+	// A relay's #sync says that it will not deliver the commits, so the repair must not wait for them.
+	m.repair.required = m.repair.required || m.storesRecords && commit.rev > m.head.Rev
 	m.observeUnproven(&commit.signedCommit, now)
 }
 
@@ -272,7 +275,7 @@ func (m *repoMachine) canStartWith(commit *provenCommit) bool {
 	if !m.storesRecords {
 		return commit.fromHost
 	}
-	return commit.prevData == mst.EmptyRoot && (commit.fromHost || !m.identity.Rotated)
+	return commit.prevData == mst.EmptyRoot && (commit.fromHost || !m.identity.Rotated && !commit.mayBeOutdated)
 }
 
 // hasWrongRoot reports whether commit follows the head by its signed chain, while its operations

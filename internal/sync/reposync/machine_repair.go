@@ -42,7 +42,7 @@ func (m *repoMachine) observeStatusHint(status AccountStatus, now time.Time) {
 	switch {
 	case !m.head.Exists() && status == StatusActive || m.head.State == AwaitingHost:
 		m.observeRevHint(1, now) // A new account's first commit makes the check unnecessary.
-	case status != m.head.Status || m.repair.inFlight != stepNone:
+	case status != m.head.Status || m.repair.inFlight != stepNone || m.repair.target != nil:
 		m.requestCheck(now, false)
 	}
 }
@@ -67,6 +67,8 @@ func differsFromListing(head *Head, status AccountStatus, rev ids.TID, commitCID
 		return true
 	case status != StatusActive:
 		return status == StatusDeleted && head.Commit.Defined()
+	case rev == 0: // The listing was malformed.
+		return commitCID != head.Commit || !commitCID.Defined() || head.State == AwaitingHost
 	default:
 		return !isDuplicate(head, rev, commitCID)
 	}
@@ -75,6 +77,9 @@ func differsFromListing(head *Head, status AccountStatus, rev ids.TID, commitCID
 // observeListing takes a head that the current host listed at least a grace period ago.
 func (m *repoMachine) observeListing(status AccountStatus, rev ids.TID, commitCID cid.CID, now time.Time) {
 	switch {
+	case status != StatusActive && m.repair.target != nil:
+		m.repair.finishTarget() // Reaching it would store the account as active.
+		m.requestCheck(now, true)
 	case !differsFromListing(&m.head, status, rev, commitCID):
 		if m.repair.inFlight == stepHead {
 			m.repair.abandonStep() // Its answer may be older than the listing, which will not be repeated.
@@ -214,7 +219,8 @@ func (m *repoMachine) observeInactiveHead(ticket repairTicket, answer hostHead, 
 	}
 	next := m.head
 	next.Status = answer.status
-	if answer.status == StatusDeleted && !answer.notFound && next.Commit.Defined() {
+	isErased := !answer.notFound || answer.isStandard && next.State != AwaitingHost
+	if answer.status == StatusDeleted && isErased && next.Commit.Defined() {
 		if m.storesRecords {
 			m.repair.fetchStep, m.repair.required = stepPurge, true
 		} else {

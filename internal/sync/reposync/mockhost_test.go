@@ -48,6 +48,9 @@ type mockHost struct {
 	alterExport   func(export []byte) []byte
 	beforeRequest func(r *http.Request)
 	refuseRequest func(r *http.Request) bool
+	refusalStatus int // Default: 503.
+	// replaceResponse, if set, may return another body in place of a successful one. It runs without the mutex.
+	replaceResponse func(r *http.Request, body []byte) []byte
 	// Requests for content, by repository.
 	commitFetches, exportFetches map[ids.DID]int
 }
@@ -96,21 +99,24 @@ func (h *mockHost) setDown(isDown bool) {
 func (h *mockHost) guard(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) (err error) {
 		var beforeRequest func(*http.Request)
-		if h.update(func() { beforeRequest = h.beforeRequest }); beforeRequest != nil {
+		var replaceResponse func(*http.Request, []byte) []byte
+		if h.update(func() { beforeRequest, replaceResponse = h.beforeRequest, h.replaceResponse }); beforeRequest != nil {
 			beforeRequest(r)
 		}
 		response := httptest.NewRecorder()
 		h.update(func() {
 			switch {
 			case h.isDown || h.refuseRequest != nil && h.refuseRequest(r):
-				err = xrpc.Unavailable("down")
+				err = xrpc.NewError(cmp.Or(h.refusalStatus, http.StatusServiceUnavailable), "Refused", "down")
 			case h.isStandard && strings.Contains(r.URL.Path, "social.mumble"):
 				err = xrpc.NotImplemented(r.URL.Path)
 			default:
 				err = handler(response, r)
 			}
 		})
-		if err == nil {
+		if err == nil && replaceResponse != nil {
+			_, _ = w.Write(replaceResponse(r, response.Body.Bytes()))
+		} else if err == nil {
 			_, _ = w.Write(response.Body.Bytes())
 		}
 		return err
@@ -202,7 +208,7 @@ func (h *mockHost) listRepos(w http.ResponseWriter, r *http.Request) error {
 	listed := h.listByChange()
 	if h.listsOneRepoPerPage {
 		index, _ := strconv.Atoi(r.FormValue("cursor"))
-		listed, page.Cursor = listed[index:min(index+1, len(listed))], strconv.Itoa(index+1)
+		listed, page.Cursor = listed[min(index, len(listed)):min(index+1, len(listed))], strconv.Itoa(index+1)
 	}
 	for _, hosted := range listed {
 		head := h.describeHead(hosted.DID)

@@ -1,6 +1,7 @@
 package reposync
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"hash/maphash"
@@ -30,27 +31,29 @@ func (s accountSet) compact() accountSet {
 	return slices.Compact(s)
 }
 
-// collectListed adds a page of a complete listing, without the accounts that are not the host's.
-func (a *auditor) collectListed(heads []hostapi.Head) {
+// collectListed adds a page of a complete listing to listed, without the accounts that are not the host's.
+func (a *auditor) collectListed(listed accountSet, heads []hostapi.Head) accountSet {
 	for _, head := range heads {
 		if id, _ := a.engine.mirror.Lookup(head.DID); id.Host == a.host.url {
-			if len(a.listed) == cap(a.listed) { // A listing may repeat accounts without end.
-				a.listed = a.listed.compact()
-				a.listed = slices.Grow(a.listed, len(a.listed))
+			if len(listed) == cap(listed) { // A listing may repeat accounts without end.
+				listed = listed.compact()
+				listed = slices.Grow(listed, len(listed))
 			}
-			a.listed = append(a.listed, hashAccount(head.DID))
+			listed = append(listed, hashAccount(head.DID))
 		}
 	}
+	return listed
 }
 
-// finishListed ends a complete listing, and requests a scan if it lacks accounts.
-func (a *auditor) finishListed() {
-	listed, audit := a.listed.compact(), a.engine.audit
-	a.listed = nil
+// finishListed ends a complete listing, and requests a scan if it may lack accounts. The cursor is stored after that.
+func (a *auditor) finishListed(listed accountSet) {
+	listed = listed.compact()
+	audit, state := a.engine.audit, &a.host.audit
 	audit.withLock(func() {
 		// The count may lack the latest sign-ups, so it spares only a listing that will be repeated.
 		if int64(len(listed)) != a.host.accountCount || !a.host.isStandard || a.host.confirmation.isStale {
-			audit.listings[a.host], a.host.audit.hasOmissions = listed, a.host.audit.hasOmissions || !a.host.audit.isComplete
+			audit.listings[a.host], state.hasOmissions = listed, state.hasOmissions || !state.isComplete
+			state.heldSpans = append(state.heldSpans, state.cursor.openSpan(a.storedCursor))
 			audit.listingsWake.notify()
 		}
 	})
@@ -64,19 +67,24 @@ func (u *headAudit) runOmissionScans(ctx context.Context) error {
 			return ctx.Err()
 		}
 		var hosts []*host
+		var spans []*cursorSpan
 		listings, startedAt := make(map[string]accountSet), time.Now()
 		u.withLock(func() {
 			for h, listed := range u.listings {
 				hosts, listings[h.url] = append(hosts, h), listed
+				spans, h.audit.heldSpans = append(spans, h.audit.heldSpans...), nil
 			}
 			clear(u.listings)
 		})
-		if err := u.checkOmitted(listings); err != nil {
+		if err := cmp.Or(u.checkOmitted(listings), ctx.Err()); err != nil {
 			return err
 		}
 		u.withLock(func() {
 			for _, h := range hosts {
 				h.audit.hasOmissions = false
+			}
+			for _, span := range spans {
+				u.output.queueOutput(&outputItem{entry: &repoEntry{}, receipt: receipt{span: span}}, true)
 			}
 		})
 		if err := sleep(ctx, omissionScanPauseFactor*time.Since(startedAt), nil); err != nil {
@@ -120,7 +128,8 @@ func (u *headAudit) checkOmittedIdentities(listings map[string]accountSet, ident
 		}
 	}
 	return u.updateRepos(omitted, func(_ int, entry *repoEntry, now time.Time) {
-		if entry.head.Exists() && entry.head.Active() {
+		h := u.hosts.byID[entry.head.Host]
+		if entry.head.Exists() && (entry.head.Active() || h != nil && h.isStandard && entry.head.State != AwaitingHost && entry.head.Commit.Defined() && entry.head.Status == StatusDeleted) {
 			entry.requestCheck(now, true)
 		}
 	})

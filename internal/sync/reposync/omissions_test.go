@@ -1,9 +1,11 @@
 package reposync
 
 import (
-	"errors"
+	"net/http"
+	"strings"
 	"testing"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 )
 
@@ -16,15 +18,6 @@ func TestWebAccountThatACompleteListingOmitsIsHidden(t *testing.T) {
 			web.current.Store(hosted)
 			n.publish(hosted.commit(newPost()))
 			n.waitUntilSynchronized(&testAccount{hostedRepo: hosted})
-			n.waitUntil("the host's first listing is complete", func() (err error) {
-				e := n.engine()
-				e.withLock(func() {
-					if h := e.hosts.byURL[host.url]; h == nil || !h.audit.isComplete {
-						err = errors.New("it has not ended, so a reset would invalidate no cursor")
-					}
-				})
-				return err
-			})
 			web.isRemoved.Store(index == 1)
 			host.update(func() {
 				delete(host.repos, web.did)
@@ -33,4 +26,68 @@ func TestWebAccountThatACompleteListingOmitsIsHidden(t *testing.T) {
 			n.waitForHead(web.did, "the account is hidden", func(head Head) bool { return head.Status == StatusDeleted })
 		}
 	})
+}
+
+func refuseListings(r *http.Request) bool { return strings.Contains(r.URL.Path, ".list") }
+
+func (n *testNetwork) waitUntilHidden(did ids.DID) {
+	n.t.Helper()
+	n.waitForHead(did, "the account is hidden", func(head Head) bool { return head.Status == StatusDeleted })
+}
+
+func TestAccountLostBeforeTheFirstListingIsHidden(t *testing.T) {
+	n, _ := startWithAccount(t)
+	h := n.hosts[1]
+	h.update(func() { h.refuseRequest = refuseListings })
+	lost := n.createAccount(h)
+	n.publish(lost.log[0])
+	n.waitUntilSynchronized(lost)
+	h.update(func() {
+		delete(h.repos, lost.DID)
+		h.refuseRequest = nil
+	})
+	n.waitUntilHidden(lost.DID)
+}
+
+func TestAccountLostBehindAProxyThatAnswersNotFoundIsHidden(t *testing.T) {
+	n, lost := startWithAccount(t)
+	h, sweepCount := lost.host, 0
+	h.update(func() {
+		h.refusalStatus = http.StatusNotFound
+		h.refuseRequest = func(r *http.Request) bool {
+			if strings.HasSuffix(r.URL.Path, "listRepos") {
+				sweepCount++
+				return true
+			}
+			return sweepCount == 0
+		}
+		delete(h.repos, lost.DID)
+		h.logID++
+	})
+	n.waitUntilHidden(lost.DID)
+}
+
+func TestRestartDuringAListingAfterAResetStillFindsOmissions(t *testing.T) {
+	n, accounts := startWithAccounts(t, 2, func(n *testNetwork) { n.config.IsSinkCurrent = true })
+	h := n.hosts[0]
+	n.publish(accounts[1].commit(newPost()))
+	n.waitUntilConsumed()
+	h.update(func() {
+		delete(h.repos, accounts[0].DID)
+		h.logID, h.isListingEndless = h.logID+1, true
+	})
+	accounts[1].commit(newPost())
+	n.waitUntilSynchronized(accounts[1])
+	n.publish(accounts[1].commit(newPost()))
+	n.waitUntilConsumed() // Every cursor has been stored since the first page.
+	n.stop()
+	h.update(func() { h.isListingEndless = false })
+	n.start()
+	n.waitUntilHidden(accounts[0].DID)
+}
+
+func TestAccountThatAStandardHostHasDeletedIsErased(t *testing.T) {
+	n, deleted := startWithAccount(t, withStandardHosts)
+	deleted.host.update(func() { delete(deleted.host.repos, deleted.DID) })
+	n.waitForHead(deleted.DID, "the records are erased", func(head Head) bool { return head.Status == StatusDeleted && !head.Commit.Defined() })
 }

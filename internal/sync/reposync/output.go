@@ -131,7 +131,12 @@ func (out *writer) queueTransition(entry *repoEntry, step *transition) {
 		out.hosts.countAccounts(&item.change, func(quota *accountQuota, delta int64) { quota.count += delta })
 	}
 	if step.Identity != nil {
-		entry.unackedIdentities++
+		if entry.unackedIdentities++; !entry.did.IsPLC() {
+			item.checkpoint = encodeWebIdentity(step.Identity)
+		}
+		if unresolved := out.unresolved.accounts[entry.did]; unresolved != nil {
+			unresolved.isStored = true
+		}
 	}
 	out.recordTransition(step)
 	// Urgency promotes only light changes. Otherwise any reader could move a purge to the live lane.

@@ -351,13 +351,21 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		s.expectFreshness(freshnessTarget)
 		s.stop()
 		s.sink.update(func() { s.sink.repos, s.sink.checkpoint = repos, checkpoint })
-		s.hosts[s.random.IntN(2)].setDown(true)
+		down := s.hosts[s.random.IntN(2)]
+		down.setDown(true)
 		s.startEngine(false)
 		s.waitUntilReady()
-		if !s.engine.GetUnconfirmed().IsEmpty() {
-			s.t.Error("accounts are unconfirmed, expected the relay to confirm them")
+		for _, account := range s.users {
+			if actual := s.engine.GetUnconfirmed().Contains(account.DID, NewHostID(account.host.url), true); actual != (account.host == down) {
+				s.t.Fatalf("an account of %s has isUnconfirmed=%t while %s is down", account.host.url, actual, down.url)
+			}
 		}
 		s.expectStored(slices.Concat(s.users, s.subjects)...)
+		down.setDown(false)
+		time.Sleep(2 * maxHostRetryDelay)
+		if !s.engine.GetUnconfirmed().IsEmpty() {
+			s.t.Error("accounts are unconfirmed, expected their host to confirm them")
+		}
 		s.expectOnlyFetched()
 	},
 }

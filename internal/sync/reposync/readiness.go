@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/url"
+	"maps"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
-	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/atproto/ids"
 )
 
 // Readiness waits for a host for a base time plus readinessTimePerAccount for each account that the
@@ -24,9 +24,9 @@ const (
 	// unseenHostTime is how long a restart waits for the first answer of a host that has never been listed.
 	unseenHostTime        = 500 * time.Millisecond
 	readinessPollInterval = 10 * time.Millisecond
-	// maxUnconfirmedAccounts is how many of a host's accounts are listed one by one. With more failed
-	// repairs, the whole host is unconfirmed.
-	maxUnconfirmedAccounts = 256
+	// maxUnfetchedAccounts is how many of a host's accounts that are not stored are listed one by one. With more failed
+	// repairs, all such accounts of the host are unconfirmed.
+	maxUnfetchedAccounts = 256
 )
 
 // ReadyKey is the checkpoint key that each Engine stores just before it becomes ready.
@@ -38,7 +38,8 @@ type confirmationState struct {
 	// isListed says that all of its accounts have been stored or found failing, by this engine or an earlier one.
 	isListed   bool
 	isCaughtUp bool // The same, since this engine started.
-	isRelayed  bool // A relay whose backlog is applied carries it.
+	// behindAt is when its audit was last failing, until a later one has found and tried the new accounts. Otherwise it is zero.
+	behindAt time.Time
 }
 
 // readiness decides which accounts are confirmed, and when the engine is ready.
@@ -46,19 +47,21 @@ type readiness struct {
 	*core
 	stored atomic.Pointer[Unconfirmed]
 	// The remaining fields are guarded by core.mu.
-	inherited  Unconfirmed // The set of the previous engine, until this one has caught up.
-	queued     Unconfirmed
-	wasReady   bool      // An earlier engine became ready with this sink.
-	mayBeOld   bool      // The hosts that are added before the catch-up ends are stale.
-	waitStart  time.Time // When readiness last waited for anything but hosts.
-	relayedAt  time.Time // The start of the last attempt to confirm hosts by the relays.
-	isCaughtUp bool      // All that readiness needs is applied, but perhaps not stored.
-	reason     error     // Nil once the engine is ready.
+	inherited Unconfirmed // The set of the previous engine, until this one has caught up.
+	queued    Unconfirmed
+	wasReady  bool      // An earlier engine became ready with this sink.
+	mayBeOld  bool      // The hosts that are added before the catch-up ends are stale.
+	waitStart time.Time // When readiness last waited for anything but hosts.
+	// accounts holds those that stay unconfirmed, whatever their host's state, until their repair marker is removed.
+	accounts        map[ids.DID]struct{}
+	lacksRelayHosts bool  // No relay has listed its hosts for this sink.
+	isCaughtUp      bool  // All that readiness needs is applied, but perhaps not stored.
+	reason          error // Nil once the engine is ready.
 }
 
 func (r *readiness) load() error {
-	var values [3]string
-	for index, key := range []string{UnconfirmedKey, ReadyKey, directoryCursorKey} {
+	var values [4]string
+	for index, key := range []string{UnconfirmedKey, ReadyKey, directoryCursorKey, webIndexKey} {
 		var err error
 		if values[index], err = r.loadValue(key); err != nil {
 			return err
@@ -67,15 +70,33 @@ func (r *readiness) load() error {
 	r.inherited, r.wasReady, r.mayBeOld = Unconfirmed(values[0]), values[1] != "", values[2] != "" && !r.config.IsSinkCurrent
 	r.queued, r.reason = r.inherited, errors.New("waiting for the directory")
 	r.stored.Store(new(r.inherited))
-	return r.scanCheckpoint(listedPrefix, func(hostURL string, _ []byte) error {
+	r.lacksRelayHosts = len(r.config.Relays) > 0 && (!r.wasReady || r.inherited.hasElement(elementRelayHosts))
+	err := r.scanCheckpoint(listedPrefix, func(hostURL string, _ []byte) error {
 		r.hosts.listedHosts[hostURL] = true
+		return nil
+	})
+	if values[3] == "" {
+		r.hosts.unindexedHosts = maps.Clone(r.hosts.listedHosts)
+	}
+	if err != nil || !r.inherited.hasAccounts() {
+		return err
+	}
+	return r.scanCheckpoint(markerPrefix, func(name string, _ []byte) error {
+		_, text, _ := strings.Cut(name, "/")
+		if did := ids.DID(text); r.inherited.hasElement(newAccountElement(did)) && r.config.Slots.Contains(did.Slot()) {
+			r.accounts[did] = struct{}{}
+		}
 		return nil
 	})
 }
 
 func (r *readiness) newConfirmation(h *host) confirmationState {
 	isStale := r.mayBeOld && !r.isCaughtUp || r.inherited.hasElement(newHostElement(h.id, kindStaleHost))
-	return confirmationState{isStale: isStale, isListed: r.hosts.listedHosts[h.url] || h.url == ""}
+	state := confirmationState{isStale: isStale, isListed: r.hosts.listedHosts[h.url] || h.url == ""}
+	if r.inherited.hasElement(newHostElement(h.id, kindUnlistedHost)) {
+		state.behindAt = r.startedAt
+	}
+	return state
 }
 
 // Ready returns nil once the sink has caught up since Run started: the directory and the streams'
@@ -110,6 +131,7 @@ func (r *readiness) run(ctx context.Context) error {
 func (r *readiness) update(now time.Time) {
 	for _, h := range r.hosts.byURL {
 		r.confirmHost(h)
+		h.updateBehindAt(now)
 	}
 	if unconfirmed := r.collectUnconfirmed(); !bytes.Equal(unconfirmed, r.queued) {
 		r.queued = unconfirmed
@@ -120,46 +142,69 @@ func (r *readiness) update(now time.Time) {
 	}
 	if r.reason = r.checkCaughtUp(now); r.reason == nil {
 		r.isCaughtUp, r.inherited, r.reason = true, nil, errors.New("storing the last changes")
+		r.output.queueAfterAll(CheckpointEntry{webIndexKey, []byte{1}}, nil)
 		r.output.queueAfterAll(CheckpointEntry{ReadyKey, []byte{1}}, func() { r.reason = nil })
 	}
 }
 
-// confirmHost confirms h once its listing, or a relay in its place, has revealed all damage, and each
-// repair has been tried.
+// confirmHost confirms h once its listing has revealed all damage, and each repair has been tried.
 func (r *readiness) confirmHost(h *host) {
 	state := &h.confirmation
 	isCompared := h.audit.isComplete && h.audit.deferredCount == 0 && !(h.audit.hasOmissions && state.isStale) && (h.source == nil || h.source.health.hasAttempted)
-	if state.isCaughtUp || !isCompared && !state.isRelayed || !h.hasTriedRepairs() || len(h.failedRepairs) > maxUnconfirmedAccounts {
+	if state.isCaughtUp || !isCompared || !h.hasTriedRepairs() {
 		return
 	}
-	for entry := range h.failedRepairs {
-		entry.isUnconfirmed = entry.isUnconfirmed || state.isStale
+	if state.isStale {
+		for entry := range h.failedRepairs {
+			r.accounts[entry.did] = struct{}{}
+		}
 	}
-	state.isStale, state.isCaughtUp = false, isCompared
-	if isCompared && !state.isListed {
+	state.isStale, state.isCaughtUp = false, true
+	if !state.isListed {
 		state.isListed, r.hosts.listedHosts[h.url] = true, true
 		r.output.queueAfterAll(CheckpointEntry{listedPrefix + h.url, []byte{1}}, nil)
 	}
 }
 
+func (h *host) updateBehindAt(now time.Time) {
+	audit, state := &h.audit, &h.confirmation
+	isSlow := !audit.requestedAt.IsZero() && now.Sub(audit.requestedAt) > freshnessTarget
+	if audit.lastError != nil || isSlow || audit.hasDroppedAccounts {
+		state.behindAt = now
+	} else if audit.completedAt.After(state.behindAt) && h.hasTriedRepairs() {
+		state.behindAt = time.Time{}
+	}
+}
+
 func (r *readiness) collectUnconfirmed() Unconfirmed {
 	var elements []uint64
-	hasUnfetched := r.directory.hasUnfollowedHosts
-	if hasUnfetched {
+	hasUnfetched := r.directory.hasUnfollowedHosts || r.lacksRelayHosts
+	if r.directory.hasUnfollowedHosts {
 		elements = append(elements, elementUnfollowedHosts)
 	}
-	for _, h := range r.hosts.byURL {
-		switch {
-		case h.confirmation.isStale:
-			elements, hasUnfetched = append(elements, newHostElement(h.id, kindStaleHost)), hasUnfetched || !h.isUnused
-		case !h.confirmation.isListed && !h.isUnused || len(h.failedRepairs) > maxUnconfirmedAccounts:
-			elements, hasUnfetched = append(elements, newHostElement(h.id, kindUnlistedHost)), true
+	if r.lacksRelayHosts {
+		elements = append(elements, elementRelayHosts)
+	}
+	for did := range r.accounts {
+		elements = append(elements, newAccountElement(did))
+	}
+	for did, account := range r.unresolved.accounts {
+		if !account.isStored {
+			elements = append(elements, newAccountElement(did))
 		}
-		for entry := range h.failedRepairs {
-			entry.isUnconfirmed = entry.isUnconfirmed || !r.inherited.IsEmpty() && r.inherited.hasElement(newAccountElement(entry.did))
-			isUnfetched := !entry.head.Exists() && len(h.failedRepairs) <= maxUnconfirmedAccounts
-			if entry.isUnconfirmed || isUnfetched {
-				elements, hasUnfetched = append(elements, newAccountElement(entry.did)), hasUnfetched || isUnfetched
+	}
+	for _, h := range r.hosts.byURL {
+		state := &h.confirmation
+		switch {
+		case state.isStale:
+			elements, hasUnfetched = append(elements, newHostElement(h.id, kindStaleHost)), hasUnfetched || !h.isUnused
+		case (!state.isListed || !state.behindAt.IsZero()) && !h.isUnused || len(h.failedRepairs) > maxUnfetchedAccounts:
+			elements, hasUnfetched = append(elements, newHostElement(h.id, kindUnlistedHost)), true
+		default:
+			for entry := range h.failedRepairs {
+				if !entry.head.Exists() {
+					elements, hasUnfetched = append(elements, newAccountElement(entry.did)), true
+				}
 			}
 		}
 	}
@@ -173,6 +218,9 @@ func (r *readiness) checkCaughtUp(now time.Time) error {
 	}
 	if isBehind {
 		return errors.New("reading the backlog of the relays")
+	}
+	if (!r.wasReady || r.mayBeOld) && r.hosts.isDiscoveringHosts() && now.Sub(r.waitStart) < restartBaseTime {
+		return errors.New("reading the hosts of the relays")
 	}
 	var pending []*host
 	for _, h := range r.hosts.byURL {
@@ -204,74 +252,9 @@ func (r *readiness) isAwaited(h *host, now time.Time) bool {
 		return false
 	case now.Sub(r.waitStart) > baseTime+time.Duration(h.accountCount)*readinessTimePerAccount || now.Sub(progressAt) > baseTime:
 		return false
-	case audit.failedAt.IsZero() || audit.isBackfilling:
-		return true
 	default:
-		return state.isStale && len(r.config.Relays) > 0 && (r.relayedAt.Before(selectLatest(audit.failedAt, r.waitStart)) || state.isRelayed && !h.hasTriedRepairs())
+		return audit.failedAt.IsZero() || audit.isBackfilling
 	}
 }
 
 func selectLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
-
-// runRelayConfirmation lets each relay whose backlog is applied confirm the unreachable hosts that it carries.
-func (r *readiness) runRelayConfirmation(ctx context.Context) error {
-	for {
-		var relayURLs []string
-		unreachable, now, interval := make(map[string]*host), time.Now(), r.config.AuditInterval
-		r.withLock(func() {
-			for _, h := range r.hosts.byURL {
-				if h.confirmation.isStale && !h.confirmation.isRelayed && h.audit.lastError != nil {
-					unreachable[netclient.Hostname(h.url)] = h
-				}
-			}
-			for src := range r.audit.listStreams(nil) {
-				if src.hasAppliedBacklog() && len(unreachable) > 0 {
-					relayURLs = append(relayURLs, src.url)
-				}
-			}
-			if !r.isCaughtUp {
-				interval = readinessPollInterval * 10
-			}
-		})
-		for _, relayURL := range relayURLs {
-			if err := r.confirmByRelay(ctx, relayURL, unreachable); err != nil {
-				r.logger.Debug("the relay does not list its hosts", "source", relayURL, "error", err)
-			}
-		}
-		r.withLock(func() { r.relayedAt = now })
-		if err := sleep(ctx, interval, nil); err != nil {
-			return err
-		}
-	}
-}
-
-// confirmByRelay marks those of hosts, which are keyed by hostname, that the relay follows without restriction.
-func (r *readiness) confirmByRelay(ctx context.Context, relayURL string, hosts map[string]*host) error {
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
-	defer cancel()
-	relay := xrpc.Client{HTTP: r.network.HTTP(), BaseURL: relayURL}
-	for params := (url.Values{"limit": {"1000"}}); ; {
-		var page struct {
-			Cursor string `json:"cursor"`
-			Hosts  []struct {
-				Hostname string `json:"hostname"`
-				Status   string `json:"status"`
-				Seq      int64  `json:"seq"`
-			} `json:"hosts"`
-		}
-		if err := relay.Query(ctx, "com.atproto.sync.listHosts", params, &page); err != nil {
-			return err
-		}
-		r.withLock(func() {
-			for _, listed := range page.Hosts {
-				if h := hosts[listed.Hostname]; h != nil && listed.Seq > 0 && listed.Status != "banned" && listed.Status != "throttled" {
-					h.confirmation.isRelayed = true
-				}
-			}
-		})
-		if page.Cursor == "" || len(page.Hosts) == 0 {
-			return nil
-		}
-		params.Set("cursor", page.Cursor)
-	}
-}

@@ -52,8 +52,12 @@ func TestAccountsOfAnUnreachableHostAreUnconfirmedInAnEmptySink(t *testing.T) {
 	n.start()
 	n.expectUnconfirmed(reachable, false)
 	n.expectUnconfirmed(unreachable, true)
-	n.publish(unreachable.log[0])
-	n.waitUntilConfirmed(unreachable)
+	n.publish(unreachable.log[0]) // The host may have later commits.
+	n.waitUntilConsumed()
+	n.expectUnconfirmed(unreachable, true)
+	created := n.createAccount(n.hosts[1])
+	n.publish(created.log[0])
+	n.waitUntilConfirmed(created)
 }
 
 func TestOnlyTheAccountWhoseBackfillFailsIsUnconfirmed(t *testing.T) {
@@ -72,7 +76,7 @@ func TestOnlyTheAccountWhoseBackfillFailsIsUnconfirmed(t *testing.T) {
 	n.waitUntilConfirmed(failing)
 }
 
-func TestSinkThatMayBeOldIsConfirmedByItsHostOrARelay(t *testing.T) {
+func TestSinkThatMayBeOldIsConfirmedOnlyByItsHost(t *testing.T) {
 	listHost := func(n *testNetwork, status string) {
 		relay := n.relays[0]
 		relay.update(func() {
@@ -86,7 +90,7 @@ func TestSinkThatMayBeOldIsConfirmedByItsHostOrARelay(t *testing.T) {
 	}{
 		"no source":                {func(*testNetwork) {}, false},
 		"current disk":             {func(n *testNetwork) { n.config.IsSinkCurrent = true }, true},
-		"relay":                    {func(n *testNetwork) { listHost(n, "offline") }, true},
+		"relay":                    {func(n *testNetwork) { listHost(n, "offline") }, false},
 		"relay without the host":   {func(n *testNetwork) { n.relays[0].setDown(false) }, false},
 		"relay that bans the host": {func(n *testNetwork) { listHost(n, "banned") }, false},
 		"relay with an expired cursor": {func(n *testNetwork) {
@@ -108,8 +112,9 @@ func TestSinkThatMayBeOldIsConfirmedByItsHostOrARelay(t *testing.T) {
 			test.prepare(n)
 			n.startWithoutStreams()
 			n.waitUntilConfirmed(other)
-			if test.isConfirmed && !n.config.IsSinkCurrent {
-				n.waitUntilConfirmed(account)
+			if name == "relay" {
+				n.waitUntilSynchronized(account)
+				n.waitForNextUnconfirmedSet()
 			}
 			n.expectUnconfirmed(account, !test.isConfirmed)
 
@@ -143,7 +148,7 @@ func TestEndlessListingDelaysOnlyItsOwnAccounts(t *testing.T) {
 	n.expectUnconfirmed(endless, true)
 }
 
-func TestRelayDoesNotConfirmAnAccountWhoseStatusItContradicts(t *testing.T) {
+func TestRelayConfirmsNoAccountOfAnUnreachableHost(t *testing.T) {
 	n, accounts := startWithAccounts(t, 2, func(n *testNetwork) {
 		n.relays[0].hasExtensions = true
 		n.relays[0].hosts = []map[string]any{{"hostname": netclient.Hostname(n.hosts[0].url), "seq": 1}}
@@ -154,6 +159,86 @@ func TestRelayDoesNotConfirmAnAccountWhoseStatusItContradicts(t *testing.T) {
 	n.publish(accounts[1].setStatus(hostapi.StatusDeleted))
 	n.hosts[0].setDown(true)
 	n.start()
-	n.waitUntilConfirmed(accounts[0])
+	n.waitUntilConsumed()
+	n.waitForNextUnconfirmedSet()
+	n.expectUnconfirmed(accounts[0], true)
 	n.expectUnconfirmed(accounts[1], true)
+}
+
+// waitForNextUnconfirmedSet returns once the sink has a set that was collected after the call.
+func (n *testNetwork) waitForNextUnconfirmedSet() {
+	n.t.Helper()
+	e, isStored := n.engine(), false
+	e.withLock(func() {
+		e.readiness.update(time.Now())
+		e.output.queueAfterAll(CheckpointEntry{}, func() { isStored = true })
+	})
+	if err := e.lockAndWaitUntil(n.t.Context(), func() bool { return isStored }); err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+func (n *testNetwork) waitUntilUnconfirmed(account *testAccount) {
+	n.t.Helper()
+	n.waitUntil("the account is unconfirmed", func() error {
+		if !n.isUnconfirmed(account) {
+			return fmt.Errorf("%s counts as confirmed", account.DID)
+		}
+		return nil
+	})
+}
+
+func truncateExport(export []byte) []byte { return export[:len(export)-1] }
+
+func TestManyUnverifiableAccountsDoNotHideTheirHost(t *testing.T) {
+	n, accounts := startWithAccounts(t, maxUnfetchedAccounts+2, func(n *testNetwork) { n.config.MaxHostRepairs = 2 * maxUnfetchedAccounts })
+	n.stop()
+	for _, account := range accounts[1:] {
+		account.commit(newPost())
+		account.update(func() { account.log = nil })
+	}
+	n.hosts[0].update(func() { n.hosts[0].alterExport = truncateExport })
+	n.start()
+	n.waitUntilConfirmed(accounts[0])
+	for _, account := range accounts[1:] {
+		n.expectUnconfirmed(account, true)
+	}
+}
+
+func TestUnconfirmedAccountStaysSoAfterARestart(t *testing.T) {
+	n, accounts := startWithAccounts(t, 2)
+	n.stop()
+	h, damaged := n.hosts[0], accounts[1]
+	damaged.commit(newPost())
+	damaged.update(func() { damaged.log, h.alterExport = nil, truncateExport })
+	n.start()
+	n.waitUntilConfirmed(accounts[0])
+	n.stop()
+	release := make(chan struct{})
+	h.update(func() {
+		h.alterExport = nil
+		h.beforeRequest = func(r *http.Request) {
+			select {
+			case <-release:
+			case <-r.Context().Done():
+			}
+		}
+	})
+	n.config.IsSinkCurrent = true
+	n.node.Start()
+	n.waitUntil("the engine is subscribed", n.relays[0].checkSubscribed)
+	n.waitForNextUnconfirmedSet()
+	n.expectUnconfirmed(damaged, true)
+	close(release)
+	n.waitUntilConfirmed(damaged)
+}
+
+func TestNewAccountOfAnUnreachableHostIsUnconfirmed(t *testing.T) {
+	n, stored := startWithAccount(t)
+	stored.host.setDown(true)
+	created := n.createAccount(stored.host)
+	n.waitUntilUnconfirmed(created)
+	n.expectUnconfirmed(stored, false)
+	stored.host.setDown(false)
+	n.waitUntilConfirmed(created)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -116,7 +117,6 @@ func (p *repairer) scheduleRepair(entry *repoEntry, now time.Time) (suspendedAt 
 	}
 	previousDueAt := schedule.dueAt
 	unschedule(entry)
-	entry.isUnconfirmed = entry.isUnconfirmed && entry.repair.required
 	if !entry.repair.isActive() {
 		return nil, false
 	}
@@ -241,10 +241,10 @@ func (p *repairer) dispatchRepairs(h *host, now time.Time) time.Time {
 }
 
 // mayStartRequest reports whether h is within its share of the requests. A host that is not failing also
-// gets one in each queue from a reserve, so that slow hosts cannot keep it waiting.
+// gets one in each queue from a reserve, and one at all times, so that slow hosts cannot keep it waiting.
 func (p *repairer) mayStartRequest(h *host, queue *repairQueue) bool {
 	if queue.requestCount == 0 && h.failureCount == 0 {
-		return p.requestCount < maxRequestCount
+		return p.requestCount < maxRequestCount || h.requestCount == 0
 	}
 	return p.requestCount < sharedRequestCount && h.requestCount*p.requestingHostCount < sharedRequestCount
 }
@@ -306,7 +306,8 @@ func (p *repairer) getRefillThreshold() int { return max(1, p.config.MaxHostRepa
 
 // hasRepairCapacity reports whether the audit or the markers may add repairs for h.
 func (p *repairer) hasRepairCapacity(h *host) bool {
-	return h.repairCount < p.getRefillThreshold() && (h.repairCount == 0 || len(p.entries) < maxEntries/2)
+	unfailedCount := h.repairCount - len(h.failedRepairs) // Accounts that keep failing must not keep the others out.
+	return unfailedCount < p.getRefillThreshold() && h.repairCount < p.config.MaxHostRepairs && (unfailedCount == 0 || len(p.entries) < maxEntries/2)
 }
 
 // resumeRepairs loads the host's markers from the checkpoint, as fast as they are worked off.
@@ -328,7 +329,9 @@ func (p *repairer) resumeRepairs(ctx context.Context, h *host) error {
 		for i, marker := range markers {
 			dids[i] = ids.DID(strings.TrimPrefix(marker.Key, prefix))
 		}
-		p.audit.resolveWebDIDs(ctx, dids)
+		if _, err := p.directory.resolveWebDIDs(ctx, slices.DeleteFunc(slices.Clone(dids), p.hasIdentity)); err != nil {
+			return err
+		}
 		if err := p.updateRepos(dids, func(_ int, entry *repoEntry, now time.Time) { p.resumeRepair(entry, h, now) }); err != nil {
 			return err
 		}

@@ -61,10 +61,11 @@ type repairTicket struct {
 
 // hostHead is the current host's answer to stepHead.
 type hostHead struct {
-	status   AccountStatus
-	notFound bool          // With StatusDeleted: the host may also have lost the account, or not have it yet.
-	commit   *signedCommit // Set if the account is active.
-	rev      ids.TID       // The head's revision at the time of status; 0 if the host does not say.
+	status     AccountStatus
+	notFound   bool          // With StatusDeleted: the host may also have lost the account, or not have it yet.
+	isStandard bool          // With notFound: the host gives the same answer after a deletion.
+	commit     *signedCommit // Set if the account is active.
+	rev        ids.TID       // The head's revision at the time of status; 0 if the host does not say.
 }
 
 func (r *repairState) needsCheck() bool { return r.checkRequested || r.expectedRev != 0 }

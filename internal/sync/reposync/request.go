@@ -32,8 +32,8 @@ type repairJob struct {
 	// set when the request ends, the request's own error is the failure.
 	failure error
 	observe func(now time.Time)
-	// reportsDeletion says that the answer is that the host does not have the account.
-	reportsDeletion bool
+	// reportsInactivity says that the answer is that the host does not serve the account.
+	reportsInactivity bool
 	// snapshot is set from when the sink prepared it until the machine takes it.
 	snapshot *preparedSnapshot
 	export   *io.LimitedReader // Set once its export is being read.
@@ -183,9 +183,9 @@ func (r *repairRequest) deliverAnswers() (err error) {
 		}
 		for _, job := range jobs {
 			e.mirror.Lookup(job.entry.did) // Any disk read happens here, not under core.mu.
-			isDeletion := job.reportsDeletion || job.ticket.step == stepPurge
-			// A deleted did:web may never resolve again. If it does, at another host, the new epoch restores it.
-			if cause := unconfirmed[job.entry.did]; cause != nil && !(isDeletion && !job.entry.did.IsPLC()) {
+			onlyHides := job.reportsInactivity || job.ticket.step == stepPurge
+			// An inactive did:web may never resolve again. If it does, at another host, the new epoch restores it.
+			if cause := unconfirmed[job.entry.did]; cause != nil && !(onlyHides && !job.entry.did.IsPLC()) {
 				job.failure = &rejection{reasonUnconfirmedIdentity, cause.Error()}
 			}
 		}

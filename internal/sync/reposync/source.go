@@ -68,6 +68,8 @@ type source struct {
 	delayedAt                      time.Time // When this node last kept it from delivering.
 	progress                       watermark
 	watermarks                     map[HostID]*watermark
+	hostURLs                       map[string]bool // The hosts that a relay has accounts of.
+	hasRequestedHosts              bool
 }
 
 // hasAppliedBacklog reports whether every event between the stored cursor and the engine's start is finished.
@@ -95,6 +97,9 @@ func (g *ingestion) addSource(sourceURL string, h *host) *source {
 	g.sources[sourceURL] = src
 	if g.policy.readsAhead {
 		src.livePrefetcher, src.bulkPrefetcher = g.deferral.startPrefetcher(src, false), g.deferral.startPrefetcher(src, true)
+	}
+	if h == nil {
+		g.spawn(func(ctx context.Context) error { return g.hosts.runHostDiscovery(ctx, src) })
 	}
 	g.spawn(func(ctx context.Context) error { return g.runSource(ctx, src) })
 	g.spawn(func(ctx context.Context) error { return g.passBarriers(ctx, src) })

@@ -66,6 +66,7 @@ type SourceStatus struct {
 	Banned       bool  `json:"banned,omitempty"`
 	// IsStandard says that neither the host's stream nor its listing has the extensions.
 	IsStandard bool `json:"-"`
+	IsListed   bool `json:"-"` // A complete listing of the host has been stored.
 }
 
 // rejectionLog keeps the last rejection of the repositories that had one recently.
@@ -208,7 +209,7 @@ func (e *core) describeSource(src *source) SourceStatus {
 	if h := src.host; h != nil {
 		quota := e.hosts.findQuota(h.id)
 		status.AccountCount, status.Throttled, status.Banned = quota.count, quota.isThrottled, h.policy.Banned
-		status.IsStandard = h.isStandard && !health.hasExtensions
+		status.IsStandard, status.IsListed = h.isStandard && !health.hasExtensions, h.confirmation.isListed
 	}
 	return status
 }

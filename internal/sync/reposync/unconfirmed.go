@@ -29,6 +29,9 @@ const (
 	elementBytes = 8
 )
 
+// elementRelayHosts stands for the did:web accounts on hosts that only a relay could name.
+var elementRelayHosts = newHostElement(NewHostID("relay hosts"), kindUnlistedHost)
+
 func newHostElement(hostID HostID, kind uint64) uint64 { return uint64(hostID)&^kindMask | kind }
 
 func newAccountElement(did ids.DID) uint64 {
@@ -41,7 +44,7 @@ func encodeUnconfirmed(elements []uint64, hasUnfetched bool) Unconfirmed {
 		encoded[0] = 1
 	}
 	slices.Sort(elements)
-	for _, element := range elements {
+	for _, element := range slices.Compact(elements) {
 		encoded = binary.BigEndian.AppendUint64(encoded, element)
 	}
 	return encoded
@@ -60,6 +63,20 @@ func (u Unconfirmed) Contains(did ids.DID, hostID HostID, isStored bool) bool {
 	return !u.IsEmpty() && (u.hasElement(newHostElement(hostID, kindStaleHost)) ||
 		!isStored && (u.hasElement(newHostElement(hostID, kindUnlistedHost)) || u.hasElement(elementUnfollowedHosts)) ||
 		u.hasElement(newAccountElement(did)))
+}
+
+// ContainsUnknown is Contains for an account that is not stored, and whose identity is not known.
+func (u Unconfirmed) ContainsUnknown(did ids.DID) bool {
+	return !u.IsEmpty() && (u.hasElement(newAccountElement(did)) || !did.IsPLC() && u.HasUnfetched())
+}
+
+func (u Unconfirmed) hasAccounts() bool {
+	for index := elementBytes; index < len(u); index += elementBytes {
+		if u[index]&kindMask == kindAccount {
+			return true
+		}
+	}
+	return false
 }
 
 func (u Unconfirmed) hasElement(element uint64) bool {

@@ -125,6 +125,8 @@ func (d *virtualDirectory) ChangesSince(int64, int) ([]identity.Identity, int64,
 	return nil, 0, nil
 }
 
+func (d *virtualDirectory) StoreWebIdentity(identity.Identity) error { return nil }
+
 func (d *virtualDirectory) ListWebIdentities(ids.DID, int) ([]identity.Identity, error) {
 	return nil, nil
 }

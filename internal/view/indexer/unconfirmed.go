@@ -42,7 +42,7 @@ func (x *Indexer) isUnfetched(unconfirmed reposync.Unconfirmed, did ids.DID) boo
 	if identity, found := x.mirror.Lookup(did); found {
 		return unconfirmed.Contains(did, reposync.NewHostID(identity.Host), false)
 	}
-	return unconfirmed.HasUnfetched() && x.mirror.Ready() != nil
+	return unconfirmed.ContainsUnknown(did) || unconfirmed.HasUnfetched() && x.mirror.Ready() != nil
 }
 
 // withholdUnconfirmed runs before a state is served that may be old, or that is from another partition.

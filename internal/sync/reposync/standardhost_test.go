@@ -1,0 +1,100 @@
+package reposync
+
+import (
+	"fmt"
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/hostapi"
+)
+
+func TestSweepContinuesAfterAnEmptyPageAndAMalformedRow(t *testing.T) {
+	n := newNetwork(t, withStandardHosts)
+	h := n.hosts[0]
+	wellFormed, malformed := n.createAccount(h), n.createAccount(h)
+	h.replaceResponse = func(r *http.Request, body []byte) []byte {
+		switch {
+		case !strings.HasSuffix(r.URL.Path, "listRepos"):
+			return body
+		case r.FormValue("cursor") == "":
+			return []byte(`{"repos": [], "cursor": "next"}`)
+		}
+		row := regexp.MustCompile(`"did":"` + string(malformed.DID) + `"[^}]*`)
+		return row.ReplaceAll(body, []byte(`"did":"`+malformed.DID+`","head":7,"rev":""},null,{"did":1`))
+	}
+	n.start()
+	n.waitUntilSynchronized(wellFormed, malformed)
+	wellFormed.commit(newPost())
+	malformed.commit(newPost())
+	n.waitUntilSynchronized(wellFormed, malformed)
+}
+
+func TestHostWhoseProxyRefusesOtherMethodsIsRepaired(t *testing.T) {
+	for _, test := range []struct {
+		status int
+		method string
+	}{{403, "social.mumble"}, {500, "social.mumble"}, {502, "social.mumble"}, {403, "social.mumble.sync.get"}, {501, "social.mumble|getRepoStatus"}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			n := newNetwork(t)
+			h, refused := n.hosts[0], regexp.MustCompile(test.method)
+			h.refusalStatus, h.refuseRequest = test.status, func(r *http.Request) bool { return refused.MatchString(r.URL.Path) }
+			account := n.createAccount(h)
+			n.start()
+			n.waitUntilSynchronized(account)
+			account.setStatus(hostapi.StatusDeactivated)
+			n.waitForHead(account.DID, "the account is hidden", func(head Head) bool { return head.Status == StatusDeactivated })
+		})
+	}
+}
+
+func TestDeactivationDuringADownloadIsNotLost(t *testing.T) {
+	n := newNetwork(t)
+	account := n.createAccount(n.hosts[0])
+	account.setStatus(hostapi.StatusDeactivated)
+	n.start()
+	n.waitForHead(account.DID, "the account is known", Head.Exists)
+	isDownloading, release := make(chan struct{}), make(chan struct{})
+	account.host.update(func() {
+		account.host.replaceResponse = func(r *http.Request, body []byte) []byte {
+			if strings.HasSuffix(r.URL.Path, hostapi.MethodGetRepos) {
+				close(isDownloading)
+				<-release
+			}
+			return body
+		}
+	})
+	account.setStatus("")
+	<-isDownloading
+	account.setStatus(hostapi.StatusDeactivated)
+	n.waitUntilAudited(account.host)
+	close(release)
+	n.waitUntilIdle()
+	if head, _ := n.sink.LoadHead(account.DID); head.Active() {
+		t.Errorf("head = %+v, expected it to be deactivated", head)
+	}
+}
+
+// waitUntilAudited waits until the stored cursor has passed every change of h.
+func (n *testNetwork) waitUntilAudited(h *mockHost) {
+	n.t.Helper()
+	n.waitUntil("the audit has passed the changes", func() (err error) {
+		cursor, _ := n.engine().loadValue(auditPrefix + h.url)
+		h.update(func() {
+			if expected := fmt.Sprintf("%d-%d", h.logID, h.changeCount); cursor != expected {
+				err = fmt.Errorf("cursor = %q, expected %q", cursor, expected)
+			}
+		})
+		return err
+	})
+}
+
+func TestCommitBehindARelaysSyncIsNotAwaitedFromTheStream(t *testing.T) {
+	n, account := startWithAccount(t, withoutAudit, func(n *testNetwork) { n.config.MaxStreamLag = time.Hour })
+	account.commit(newPost())
+	n.publish(&firehose.Account{Seq: 1, DID: account.DID, Time: account.Now(), Status: hostapi.StatusDeactivated}, account.Head.NewSyncEvent(1, account.Now()))
+	n.waitUntilSynchronized(account)
+}

@@ -1,0 +1,110 @@
+package reposync
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strconv"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
+)
+
+const (
+	// A host whose unresolved accounts exceed a limit is listed completely again instead.
+	maxUnresolvedAccounts     = 64 << 10
+	maxHostUnresolvedAccounts = 4096
+	maxResolutionDelay        = time.Minute
+)
+
+// unresolvedAccount is an account that a host has listed while its identity was unavailable: its did:web document
+// could not be fetched, or the directory did not have its sign-up yet.
+type unresolvedAccount struct {
+	hostID       HostID
+	isStored     bool
+	failureCount int
+	retryAt      time.Time
+}
+
+// unresolvedTable holds those accounts until their identity arrives, because no listing repeats them. core.mu guards it.
+type unresolvedTable struct {
+	*core
+	accounts   map[ids.DID]*unresolvedAccount
+	hostCounts map[HostID]int
+}
+
+func (t *unresolvedTable) load() error {
+	return t.scanCheckpoint(unresolvedPrefix, func(name string, value []byte) error {
+		hostID, err := strconv.ParseUint(string(value), 10, 64)
+		did := ids.DID(name)
+		if err != nil || !t.config.Slots.Contains(did.Slot()) {
+			return err
+		}
+		head, err := t.loadHead(did)
+		t.accounts[did] = &unresolvedAccount{hostID: HostID(hostID), isStored: head.Exists()}
+		t.hostCounts[HostID(hostID)]++
+		return err
+	})
+}
+
+// addAccount stores an account of a listing no later than the cursor of span, and reports whether there is room for it.
+func (t *unresolvedTable) addAccount(did ids.DID, h *host, isStored bool, span *cursorSpan) bool {
+	if t.accounts[did] != nil {
+		return true
+	}
+	if len(t.accounts) >= maxUnresolvedAccounts || t.hostCounts[h.id] >= maxHostUnresolvedAccounts {
+		return false
+	}
+	t.accounts[did] = &unresolvedAccount{hostID: h.id, isStored: isStored}
+	t.hostCounts[h.id]++
+	row := CheckpointEntry{unresolvedPrefix + string(did), strconv.AppendUint(nil, uint64(h.id), 10)}
+	t.output.queueOutput(&outputItem{entry: &repoEntry{}, checkpoint: row, receipt: span.newReceipt()}, true)
+	return true
+}
+
+// resumeAccount replaces the entry's row, if it has one, by a repair. Its identity has just been confirmed.
+func (t *unresolvedTable) resumeAccount(entry *repoEntry, now time.Time) {
+	account := t.accounts[entry.did]
+	if account == nil {
+		return
+	}
+	delete(t.accounts, entry.did)
+	if t.hostCounts[account.hostID]--; t.hostCounts[account.hostID] == 0 {
+		delete(t.hostCounts, account.hostID)
+	}
+	if t.hosts.findHost(getHostURL(&entry.identity)) != nil && !entry.head.Exists() {
+		t.readiness.accounts[entry.did] = struct{}{}
+	}
+	entry.requestCheck(now, true)
+	t.flushEffects(entry, now)
+	t.output.queueAfterAll(CheckpointEntry{Key: unresolvedPrefix + string(entry.did)}, nil)
+}
+
+func (t *unresolvedTable) runRetries(ctx context.Context) error {
+	for {
+		due := t.selectDue(time.Now())
+		failures, err := t.directory.resolveWebDIDs(ctx, due)
+		if err != nil {
+			return err
+		}
+		resolved := slices.DeleteFunc(due, func(did ids.DID) bool { return failures[did] != nil })
+		err = t.updateRepos(resolved, func(_ int, entry *repoEntry, now time.Time) { t.resumeAccount(entry, now) })
+		if err := cmp.Or(err, sleep(ctx, t.config.AuditInterval, nil)); err != nil {
+			return err
+		}
+	}
+}
+
+// selectDue counts the attempts that it returns as failed.
+func (t *unresolvedTable) selectDue(now time.Time) (due []ids.DID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for did, account := range t.accounts {
+		if !now.Before(account.retryAt) && len(due) < markerPageSize {
+			account.retryAt = now.Add(computeRetryDelay(account.failureCount, maxResolutionDelay))
+			account.failureCount++
+			due = append(due, did)
+		}
+	}
+	return due
+}

@@ -1,0 +1,133 @@
+package reposync
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/sync/identity"
+)
+
+// No log announces a change of a did:web, and only the mirror that has fetched its document knows it. So the checkpoint
+// has the identity of each stored did:web account, for any later engine, and the documents are fetched periodically.
+const (
+	// webCheckIntervals audit intervals, and webCheckPause for each account, separate two fetches of a document.
+	webCheckIntervals = 15
+	webCheckPause     = 10 * time.Millisecond
+	// Documents are fetched in chunks, because one barrier makes few requests at a time.
+	webChunkSize = 32
+	maxWebChunks = 8
+	// webIndexKey is present if every stored did:web account should have its key. An earlier release stored none.
+	webIndexKey = "webIndex"
+)
+
+// webIdentityRow is the value of a key with webPrefix.
+type webIdentityRow struct {
+	Epoch      cid.CID `json:"epoch"`
+	SigningKey string  `json:"key,omitempty"`
+	Host       string  `json:"host,omitempty"`
+	Handle     string  `json:"handle,omitempty"`
+}
+
+func encodeWebIdentity(id *identity.Identity) CheckpointEntry {
+	row := webIdentityRow{Epoch: id.Epoch, Host: id.Host, Handle: id.Handle}
+	if id.SigningKey.Defined() {
+		row.SigningKey = id.SigningKey.DIDKey()
+	}
+	value, _ := json.Marshal(row) // A defined CID and strings cannot fail.
+	return CheckpointEntry{webPrefix + string(id.DID), value}
+}
+
+// restoreWebIdentities gives the mirror the identities that the stored heads were verified with. It runs before any input is read.
+func (f *directoryFollower) restoreWebIdentities() error {
+	return f.scanCheckpoint(webPrefix, func(name string, value []byte) error {
+		var row webIdentityRow
+		did := ids.DID(name)
+		if err := json.Unmarshal(value, &row); err != nil || !f.config.Slots.Contains(did.Slot()) {
+			return err
+		}
+		head, err := f.loadHead(did)
+		if _, isKnown := f.mirror.Lookup(did); err != nil || isKnown && head.Epoch != row.Epoch {
+			return err
+		}
+		key, _ := signing.ParseDIDKey(row.SigningKey) // The identity may have no key.
+		return f.mirror.StoreWebIdentity(identity.Identity{DID: did, Epoch: row.Epoch, SigningKey: key, Host: row.Host, Handle: row.Handle, KeyReused: true, Rotated: true})
+	})
+}
+
+// resolveWebDIDs fetches the documents of those dids that the mirror cannot know from the directory, and returns
+// those that have failed. A failure leaves the mirror as it is. It returns an error only if ctx is canceled.
+func (f *directoryFollower) resolveWebDIDs(ctx context.Context, dids []ids.DID) (failures map[ids.DID]error, err error) {
+	var requests errgroup.Group
+	requests.SetLimit(maxWebChunks)
+	var mutex sync.Mutex
+	failures = make(map[ids.DID]error)
+	for chunk := range slices.Chunk(slices.DeleteFunc(slices.Clone(dids), ids.DID.IsPLC), webChunkSize) {
+		requests.Go(func() error {
+			causes, err := waitForBarrier(ctx, f.mirror.StartBarrier(), chunk...)
+			mutex.Lock()
+			defer mutex.Unlock()
+			maps.Copy(failures, causes)
+			return err
+		})
+	}
+	return failures, requests.Wait()
+}
+
+// runWebChecks notices the did:web accounts that have moved without any event.
+func (f *directoryFollower) runWebChecks(ctx context.Context) error {
+	for {
+		for after := ids.DID(""); ; {
+			page, err := f.mirror.ListWebIdentities(after, webChunkSize*maxWebChunks)
+			if err != nil {
+				return fmt.Errorf("read did:web identities after %q: %w", after, err)
+			}
+			if len(page) == 0 {
+				break
+			}
+			if err := f.checkWebAccounts(ctx, page); err != nil {
+				return err
+			}
+			after = page[len(page)-1].DID
+		}
+		if err := sleep(ctx, webCheckIntervals*f.config.AuditInterval, nil); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *directoryFollower) checkWebAccounts(ctx context.Context, identities []identity.Identity) error {
+	var dids []ids.DID
+	hasRow := make(map[ids.DID]bool)
+	for _, id := range identities {
+		head, err := f.loadHead(id.DID)
+		if err != nil {
+			return err
+		}
+		if head.Exists() && f.config.Slots.Contains(id.DID.Slot()) {
+			row, err := f.loadValue(webPrefix + string(id.DID))
+			if dids, hasRow[id.DID] = append(dids, id.DID), row != ""; err != nil {
+				return err
+			}
+		}
+	}
+	if _, err := f.resolveWebDIDs(ctx, dids); err != nil {
+		return err
+	}
+	err := f.updateRepos(dids, func(_ int, entry *repoEntry, _ time.Time) {
+		if !hasRow[entry.did] {
+			f.output.queueCheckpoint(entry, encodeWebIdentity(&entry.identity))
+		}
+	})
+	return cmp.Or(err, sleep(ctx, time.Duration(len(dids))*webCheckPause, nil))
+}

@@ -1,0 +1,74 @@
+package reposync
+
+import (
+	"testing"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/repo/repotest"
+	"mumble.social/mumble/internal/platform/netclient"
+)
+
+// createWebAccount creates a did:web account with one post on h, and publishes nothing.
+func (n *testNetwork) createWebAccount(t *testing.T, h *mockHost) (*testAccount, *webIdentity) {
+	web := startWebIdentity(t)
+	account := &testAccount{hostedRepo: h.addRepo(repotest.New(web.did, n.directory.NewKey()))}
+	web.current.Store(account.hostedRepo)
+	account.commit(newPost())
+	return account, web
+}
+
+// startWithWebAccount starts the engine with a did:web account, which is the only one on the second host.
+func startWithWebAccount(t *testing.T, options ...networkOption) (*testNetwork, *testAccount, *webIdentity) {
+	n := newNetwork(t, options...)
+	n.start()
+	account, web := n.createWebAccount(t, n.hosts[1])
+	n.publish(account.log[0])
+	n.waitUntilSynchronized(account)
+	return n, account, web
+}
+
+func TestEmptyViewFetchesAHostThatOnlyARelayNames(t *testing.T) {
+	n := newNetwork(t)
+	account, _ := n.createWebAccount(t, n.hosts[1])
+	n.relays[1].hosts = []map[string]any{{"hostname": netclient.Hostname(n.hosts[1].url)}}
+	n.start()
+	n.waitUntilSynchronized(account)
+}
+
+func TestEngineWithAnotherMirrorAuditsStoredWebAccounts(t *testing.T) {
+	n, account, web := startWithWebAccount(t)
+	n.stop()
+	n.node.Config.DataDir = t.TempDir()
+	web.isRemoved.Store(true)
+	n.start()
+	account.setStatus(hostapi.StatusTakendown)
+	n.waitForHead(account.DID, "the account is hidden", func(head Head) bool { return head.Status == StatusTakendown })
+}
+
+func TestMoveOfAWebAccountIsNoticedWithoutAnEvent(t *testing.T) {
+	n, account, web := startWithWebAccount(t)
+	account.host.setDown(true)
+	moved := &testAccount{hostedRepo: n.hosts[0].addRepo(repotest.New(web.did, n.directory.NewKey()))}
+	moved.commit(newPost())
+	web.current.Store(moved.hostedRepo)
+	n.waitUntilSynchronized(moved)
+}
+
+func TestListedAccountIsFetchedOnceItsIdentityIsAvailable(t *testing.T) {
+	n, stored := startWithAccount(t, func(n *testNetwork) { n.config.IsSinkCurrent = true })
+	h := stored.host
+	h.setDown(true)
+	account, web := n.createWebAccount(t, h)
+	web.isRemoved.Store(true)
+	h.setDown(false)
+	n.waitUntilAudited(h)
+	n.stop()
+	n.start()
+	n.waitForNextUnconfirmedSet()
+	if !n.engine().GetUnconfirmed().ContainsUnknown(account.DID) {
+		t.Error("the account counts as absent")
+	}
+	web.isRemoved.Store(false)
+	n.waitUntilSynchronized(account)
+	n.waitUntilConfirmed(account)
+}
