@@ -12,6 +12,7 @@ import (
 // mediaKinds maps the type of an embed to its key in the index.
 var mediaKinds = map[string]string{
 	"app.bsky.embed.images":   "images",
+	"app.bsky.embed.gallery":  "images",
 	"app.bsky.embed.video":    "video",
 	"app.bsky.embed.external": "links",
 }
@@ -31,7 +32,7 @@ func newMedia(name string, options app.Options) (app.App, error) {
 	}
 	return app.App{
 		Name:    name,
-		Indexes: []app.Index{{Name: "kinds", Collections: []string{postCollection}, Uncounted: true, Extract: extractMediaKind}},
+		Indexes: []app.Index{{Name: "kinds", Version: 1, Collections: []string{postCollection}, Uncounted: true, Extract: extractMediaKind}},
 		Feeds: []app.Feed{{
 			Name:        name,
 			DisplayName: "Media",

@@ -10,6 +10,7 @@ import (
 	"math/bits"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"mumble.social/mumble/app"
@@ -21,9 +22,10 @@ import (
 // past completely, and older periods ever more sparsely. The ranking is exact as long as no list is
 // longer than that. See journal/trending-by-multilevel-sampling.md.
 const (
-	levelCount      = 10
-	samplesPerLevel = 200
-	repostWeight    = 2
+	levelCount            = 10
+	samplesPerLevel       = 200
+	repostWeight          = 2
+	maxSampledRecordBytes = 1 << 10
 )
 
 const repostCollection = "app.bsky.feed.repost"
@@ -38,7 +40,7 @@ func newTrending(name string, options app.Options) (app.App, error) {
 	return app.App{
 		Name: name,
 		Indexes: []app.Index{{
-			Name: "engagement", Collections: []string{"app.bsky.feed.like", repostCollection}, Uncounted: true, Extract: extractEngagement,
+			Name: "engagement", Version: 1, Collections: []string{"app.bsky.feed.like", repostCollection}, Uncounted: true, Extract: extractEngagement,
 		}},
 		Feeds: []app.Feed{{
 			Name:        name,
@@ -63,12 +65,25 @@ func (e engagement) getWeight() float64 {
 	return 1
 }
 
-// extractEngagement emits no value: few entries are ever sampled, and a ranking reads their records.
+// extractEngagement emits the post only for a large record: few entries are ever sampled, and a ranking reads the others.
 func extractEngagement(record app.Record, emit func(key, value string)) {
 	parsed := parseEngagement(record)
 	hash := sha256.Sum256([]byte(parsed.source + parsed.collection + parsed.post))
 	level := min(bits.TrailingZeros64(binary.BigEndian.Uint64(hash[:]))/2, levelCount-1)
-	emit(strconv.Itoa(level), "")
+	if len(record.Value) <= maxSampledRecordBytes {
+		emit(strconv.Itoa(level), "")
+	} else if parsed.post != "" {
+		emit(strconv.Itoa(level), parsed.post)
+	}
+}
+
+func readEngagement(reader app.Reader, entry app.Entry) (_ engagement, isFound bool) {
+	if entry.Value != "" {
+		collection, _, _ := strings.Cut(strings.TrimPrefix(entry.URI, "at://"+entry.DID+"/"), "/")
+		return engagement{entry.DID, collection, entry.Value}, true
+	}
+	record, isFound := reader.Record(entry.URI)
+	return parseEngagement(record), isFound
 }
 
 func getLevelProbability(level int) float64 {
@@ -106,8 +121,7 @@ func rankPosts(reader app.Reader, asOf time.Time, halfLife time.Duration) []stri
 	scores, isCounted := make(map[string]float64), make(map[engagement]bool)
 	for _, entries := range levels {
 		for _, entry := range entries {
-			record, isFound := reader.Record(entry.URI)
-			if parsed := parseEngagement(record); isFound && !isCounted[parsed] {
+			if parsed, isFound := readEngagement(reader, entry); isFound && !isCounted[parsed] {
 				isCounted[parsed] = true
 				// Decaying from the newest entry gives the same order, and no underflow when idle.
 				decay := math.Exp2(-float64(newest.Sub(entry.Time)) / float64(halfLife))

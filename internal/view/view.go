@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/sync/identity"
@@ -100,6 +101,10 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 		return nil, errors.Join(err, view.Close())
 	}
 	view.services = append(view.services, queryConfig.Labels)
+	queryConfig.FetchHostStatus = func(ctx context.Context, hostURL string, did ids.DID) (bool, error) {
+		status, err := hostapi.NewClient(node.Network.HTTP(), hostURL).GetRepoStatus(ctx, did)
+		return status.Active, err
+	}
 	view.handles = newHandleReconciler(view.routing)
 	queryConfig.Routing, queryConfig.OnHandleVerified = view.routing, view.handles.addHandle
 	server, err := query.Open(node, queryConfig)

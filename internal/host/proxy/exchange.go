@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
@@ -78,18 +77,25 @@ func (x exchange) decodeResponse(ctx context.Context, body io.ReadCloser, output
 }
 
 // queryViews calls a method that takes keys in a repeated parameter, and returns the elements of field.
+// A Mumble view answers for all keys from one state, and any other service ignores "moreKeys".
 func (x exchange) queryViews(ctx context.Context, method, parameter, field string, keys []string) ([]any, error) {
 	views := []any{}
-	for batch := range slices.Chunk(keys, maxViewsPerRequest) {
+	for len(keys) > 0 {
 		var output object
-		if err := x.queryService(ctx, method, url.Values{parameter: batch}, &output); err != nil {
+		keyCount := min(len(keys), maxViewsPerRequest)
+		params := url.Values{parameter: keys[:keyCount], "moreKeys": append([]string{""}, keys[keyCount:]...)}
+		if err := x.queryService(ctx, method, params, &output); err != nil {
 			return nil, err
 		}
 		items, isArray := output[field].([]any)
 		if !isArray {
 			return nil, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure", "the response of %s to %s lacks %q", x.service.did, method, field)
 		}
-		views = append(views, items...)
+		number, _ := output["keyCount"].(json.Number)
+		if covered, err := number.Int64(); err == nil && covered > 0 && covered <= int64(len(keys)) {
+			keyCount = int(covered)
+		}
+		views, keys = append(views, items...), keys[keyCount:]
 	}
 	return views, nil
 }

@@ -41,10 +41,7 @@ func ParseGate(record viewstate.Record, postURI string) (gate Gate, isValid bool
 		return Gate{}, false
 	}
 	// A client that edits a gate renews its createdAt, whereas SortTime is that of the first version.
-	gate.startTime = record.SortTime
-	if createdAt, err := time.Parse(time.RFC3339, value.Get("createdAt").Text()); err == nil {
-		gate.startTime = max(gate.startTime, createdAt.UnixMicro())
-	}
+	gate.startTime = getClaimedTime(&record)
 	if record.Collection() == ThreadgateCollection {
 		gate.excluded = value.Get("hiddenReplies")
 		gate.parseReplyRules(value.Get("allow"))
@@ -75,10 +72,23 @@ func (g *Gate) parseReplyRules(rules dagcbor.Value) {
 	}
 }
 
-// Restricts reports whether the rules apply to a reply or quote with the given sort time. They spare
-// one that precedes the gate, unless it also claims to precede the gated post.
-func (g *Gate) Restricts(sortTime, gatedPostTime int64) bool {
-	return g.IsRestricted && (sortTime >= g.startTime || sortTime <= gatedPostTime)
+// getClaimedTime returns the createdAt of record, which unlike its SortTime is the same in every view.
+func getClaimedTime(record *viewstate.Record) int64 {
+	if createdAt, err := time.Parse(time.RFC3339, dagcbor.Value(record.Value).Get("createdAt").Text()); err == nil {
+		return max(record.SortTime, createdAt.UnixMicro())
+	}
+	return record.SortTime
+}
+
+// Restricts reports whether the rules apply to the reply or quote at path, which has sortTime. They spare one
+// that lies between the gated post and the gate, and whose key is a TID from before the gate.
+func (g *Gate) Restricts(path string, sortTime int64, gated *viewstate.Record) bool {
+	if !g.IsRestricted || sortTime >= g.startTime {
+		return g.IsRestricted
+	}
+	_, recordKey, _ := strings.Cut(path, "/")
+	key, err := ids.ParseTID(recordKey)
+	return err != nil || key.Time().UnixMicro() >= g.startTime || sortTime <= getClaimedTime(gated)
 }
 
 // Excludes reports whether the gate hides the reply, or detaches the quote, at uri.

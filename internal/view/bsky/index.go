@@ -62,25 +62,25 @@ func Indexes() []viewstate.Index {
 		IndexMentions:   {Name: "mentions", Collections: posts, Uncounted: true, Extract: forPosts(extractMentions)},
 		IndexLatest:     {Name: "latest", Collections: posts, Uncounted: true, Extract: forPosts(extractLatest)},
 
-		IndexListItems:   {Name: "listItems", Collections: []string{ListItemCollection}, Local: true, Extract: extractListItem},
-		IndexListMembers: {Name: "listMembers", Collections: []string{ListItemCollection}, Distinct: true, Local: true, Uncounted: true, Extract: extractListMember},
+		IndexListItems:   {Name: "listItems", Collections: []string{ListItemCollection}, Distinct: true, DistinctByValue: true, Local: true, Extract: extractListItem},
+		IndexListMembers: {Name: "listMembers", Collections: []string{ListItemCollection}, Distinct: true, IncludesHidden: true, Local: true, Uncounted: true, Extract: extractListMember},
 		IndexListBlocks:  {Name: "listBlocks", Collections: []string{ListBlockCollection}, Distinct: true, Uncounted: true, Extract: extractBlockedList},
 		IndexGates:       {Name: "gates", Collections: []string{ThreadgateCollection, PostgateCollection}, Local: true, Uncounted: true, Extract: extractGateAuthor},
 
-		IndexPostSearch:    {Name: "postSearch", Collections: posts, Text: true, Digest: fulltext.UnicodeVersions, Extract: forPosts(extractPostTerms)},
-		IndexAccountSearch: {Name: "accountSearch", Collections: []string{ProfileCollection}, Text: true, Digest: fulltext.UnicodeVersions, Extract: extractProfileTerms, ExtractHandle: extractHandleTerms},
-		IndexCatalogSearch: {Name: "catalogSearch", Collections: []string{GeneratorCollection, StarterPackCollection}, Text: true, Digest: fulltext.UnicodeVersions, Extract: extractCatalogTerms},
+		IndexPostSearch:    {Name: "postSearch", Version: 1, Collections: posts, Text: true, Digest: fulltext.UnicodeVersions, Extract: forPosts(extractPostTerms)},
+		IndexAccountSearch: {Name: "accountSearch", Version: 1, Collections: []string{ProfileCollection}, Text: true, Digest: fulltext.UnicodeVersions, Extract: extractProfileTerms, ExtractHandle: extractHandleTerms},
+		IndexCatalogSearch: {Name: "catalogSearch", Version: 1, Collections: []string{GeneratorCollection, StarterPackCollection}, Text: true, Digest: fulltext.UnicodeVersions, Extract: extractCatalogTerms},
 		IndexCreations:     {Name: "creations", Collections: []string{ListCollection, GeneratorCollection, StarterPackCollection, LabelerCollection}, Local: true, Extract: extractCreator},
 		IndexNestedReplies: {Name: "nestedReplies", Collections: posts, Uncounted: true, Extract: forPosts(extractNestedReply)},
 	}
 	for id := range indexes {
-		indexes[id].Extract = forValidPaths(indexes[id].Extract)
+		indexes[id].Extract = ForValidPaths(indexes[id].Extract)
 	}
 	return indexes
 }
 
-// forValidPaths skips a record whose path is valid in a repository's tree, but not in an AT URI.
-func forValidPaths(extract func(viewstate.Record, emitFunc)) func(viewstate.Record, emitFunc) {
+// ForValidPaths skips a record whose path is valid in a repository's tree, but not in an AT URI.
+func ForValidPaths(extract func(viewstate.Record, emitFunc)) func(viewstate.Record, emitFunc) {
 	return func(record viewstate.Record, emit emitFunc) {
 		if ids.ValidatePath(record.Path) == nil {
 			extract(record, emit)

@@ -1,8 +1,11 @@
 package bsky
 
 import (
+	"bytes"
 	"cmp"
 	"net/url"
+	"regexp"
+	"slices"
 	"strings"
 
 	"mumble.social/mumble/internal/atproto/dagcbor"
@@ -132,7 +135,7 @@ func EmitPostAttributes(record viewstate.Record, post Post, emit func(term strin
 	}
 }
 
-// ListTags returns the first hashtags of a post, from its facets and its field "tags".
+// ListTags returns the first hashtags of a post, from its facets, its field "tags" and its text.
 func ListTags(post dagcbor.Value) (tags []string) {
 	const maxTags = 128 // More than its text can have.
 	addTag := func(tag dagcbor.Value) {
@@ -146,8 +149,18 @@ func ListTags(post dagcbor.Value) (tags []string) {
 	for tag := range post.Get("tags").Items() {
 		addTag(tag)
 	}
+	if text := post.Get("text").TextBytes(); bytes.IndexByte(text, '#') >= 0 {
+		for _, match := range hashtagPattern.FindAllSubmatch(text, maxTags-len(tags)) {
+			if tag := string(match[1]); !slices.Contains(tags, tag) {
+				tags = append(tags, tag)
+			}
+		}
+	}
 	return tags
 }
+
+// hashtagPattern matches a word that starts with "#" and has a letter.
+var hashtagPattern = regexp.MustCompile(`(?:^|[^\pL\pM\pN_/&#])#([\pM\pN_]*\pL[\pL\pM\pN_]*)`)
 
 type attributeEmitter func(attribute Attribute, value string)
 

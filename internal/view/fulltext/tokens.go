@@ -58,6 +58,27 @@ func Normalize(text string) string {
 	}, folded))
 }
 
+// isolateSymbols puts spaces around each character that normalization would join to its neighbors: a symbol
+// that stands for several letters, such as ™, and a Korean letter that is not part of a syllable.
+func isolateSymbols(text string) string {
+	isJoined := func(r rune) bool {
+		isJamo := 'ㄱ' <= r && r <= 'ㆎ' || '\uffa1' <= r && r <= '\uffdc'
+		return isJamo || r >= utf8.RuneSelf && unicode.Is(unicode.So, r) && utf8.RuneCountInString(norm.NFKD.String(string(r))) > 1
+	}
+	if !strings.ContainsFunc(text, isJoined) {
+		return text
+	}
+	var isolated strings.Builder
+	for _, r := range text {
+		if isJoined(r) {
+			isolated.WriteString(" " + string(r) + " ")
+		} else {
+			isolated.WriteRune(r)
+		}
+	}
+	return isolated.String()
+}
+
 // replaceJoiner makes a word end at the punctuation that Unicode's rules keep within it, so that
 // "alice" is a word of "alice's" and of "alice.example.com".
 func replaceJoiner(r rune) rune {
@@ -82,7 +103,7 @@ func Tokenize(text string) []string {
 			tokens = append(tokens, word)
 		}
 	}
-	for segments := words.FromString(strings.Map(replaceJoiner, Normalize(text))); segments.Next(); {
+	for segments := words.FromString(strings.Map(replaceJoiner, Normalize(isolateSymbols(text)))); segments.Next(); {
 		segment, start := segments.Value(), 0
 		for offset, r := range segment {
 			if isUnspaced(r) {

@@ -74,6 +74,8 @@ func (x *Indexer) Status(ctx context.Context, did ids.DID) (viewstate.RepoStatus
 	if status.Found {
 		status.Account = *response.Results[0].Account
 	}
+	identity, _ := x.mirror.Lookup(did)
+	status.HasIdentity = identity.SigningKey.Defined()
 	status.Reason = describeIngestion(&ingestion)
 	status.Ingestion, err = json.Marshal(ingestion)
 	return status, err

@@ -104,7 +104,7 @@ func (s *sink) Submit(_ context.Context, batch *reposync.Batch) (func(context.Co
 		writeCount += len(updates[index].Writes)
 		// Before format 3, the repeated identity causes a lookup only if the handle is not verified.
 		if change := &batch.Changes[index]; change.NeedsHandleCheck && s.indexer.hasFormat3() {
-			if handleCheckDIDs = append(handleCheckDIDs, change.DID); change.Head.IdentityVersion == change.Previous.IdentityVersion {
+			if handleCheckDIDs = append(handleCheckDIDs, change.DID); change.Head.IdentityVersion == change.Previous.IdentityVersion && change.Head.Epoch == change.Previous.Epoch {
 				updates[index].Identity = nil
 			}
 		}

@@ -96,9 +96,9 @@ func compareWithModel(t *testing.T, m *model, client querytest.Client) {
 	expectEqual(t, "timeline", describeFeedItems(client.ListAll(getTimeline, "feed", limit)),
 		m.describeFeed(viewer, func(a *querytest.Account) bool { return a == viewer || slices.Contains(followed, string(a.DID)) }))
 	expectEqual(t, "likes", querytest.CollectTexts(client.ListAll(getLikes, "likes", limit, "uri", uri), "actor.did"),
-		m.listVisibleSources(bsky.LikeCollection, uri))
+		m.listVisibleSources(viewer, bsky.LikeCollection, uri))
 	expectEqual(t, "reposts", querytest.CollectTexts(client.ListAll("app.bsky.feed.getRepostedBy", "repostedBy", limit, "uri", uri), "did"),
-		m.listVisibleSources(bsky.RepostCollection, uri))
+		m.listVisibleSources(viewer, bsky.RepostCollection, uri))
 	if m.findVisiblePost(viewer, uri) != nil {
 		var actual, expected []string
 		for _, reply := range client.ListAll(getPostThread, "thread.replies", limit, "uri", uri) {
@@ -120,9 +120,9 @@ func compareWithModel(t *testing.T, m *model, client querytest.Client) {
 	did := string(actor.DID)
 	expectEqual(t, "author feed", describeFeedItems(client.ListAll(getAuthorFeed, "feed", limit, "actor", actor.Handle)),
 		m.describeFeed(viewer, func(a *querytest.Account) bool { return a == actor }))
-	expectEqual(t, "follows", querytest.CollectTexts(client.ListAll(getFollows, "follows", 3, "actor", did), "did"), m.listFollowed(actor))
+	expectEqual(t, "follows", querytest.CollectTexts(client.ListAll(getFollows, "follows", 3, "actor", did), "did"), m.listShownFollows(viewer, actor))
 	expectEqual(t, "followers", querytest.CollectTexts(client.ListAll(getFollowers, "followers", 3, "actor", did), "did"),
-		m.listVisibleSources(bsky.FollowCollection, did))
+		m.listVisibleSources(viewer, bsky.FollowCollection, did))
 	expectFields(t, client.Get(getProfile, "actor", did).JSON, map[string]string{
 		"followersCount": strconv.Itoa(len(m.listEdges(bsky.FollowCollection, did))),
 		"followsCount":   strconv.Itoa(len(m.listFollowed(actor))),

@@ -219,19 +219,29 @@ func (x *exchange) Assemble(reader *cache.Reader) error {
 	isAllMet := x.checkMinRevs(reader)
 	if x.token != nil {
 		if err := x.applyViewer(reader); err != nil {
-			return err
+			return x.waitIfWithheld(err)
 		}
 	}
-	if !isAllMet {
+	if x.withheld = nil; !isAllMet {
 		return errMustWait
 	}
 	x.call.HasMinRevs = len(x.minRevs) > 0
 	err := x.runHandler()
+	if requirementErr := x.call.CheckRequirements(); requirementErr != nil {
+		err = requirementErr
+	}
 	if x.call.IsIncomplete && (x.call.HasMinRevs || x.request.minPosition != "") {
 		reader.FailForPartialCell() // An omitted count does not show the writes that the minimum covers.
 	}
-	x.withheld, _ = errors.AsType[*endpoint.WithheldError](err)
-	if (x.withheld != nil && !x.withheld.IsUnconfirmed) || x.awaitsHandle() {
+	if err = x.waitIfWithheld(err); x.awaitsHandle() {
+		return errMustWait
+	}
+	return err
+}
+
+// waitIfWithheld returns errMustWait in place of an error about an account that is usually withheld only briefly.
+func (x *exchange) waitIfWithheld(err error) error {
+	if x.withheld, _ = errors.AsType[*endpoint.WithheldError](err); x.withheld != nil && !x.withheld.IsUnconfirmed {
 		return errMustWait
 	}
 	return err
@@ -270,6 +280,7 @@ func (x *exchange) applyViewer(reader *cache.Reader) error {
 	}
 	if x.endpoint.Viewer != endpoint.ViewerUnused {
 		x.call.SetViewer(did, viewer)
+		return endpoint.CheckWithheld(viewer) // Its blocks must apply.
 	}
 	return nil
 }

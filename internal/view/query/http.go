@@ -1,6 +1,7 @@
 package query
 
 import (
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -96,6 +97,9 @@ func (x *exchange) sendBody(w http.ResponseWriter, mayCompress bool) error {
 	if x.call.IsIncomplete {
 		setHeader(w, headerIncomplete, "counts")
 	}
+	if x.call.OmitsRecords {
+		w.Header().Add(headerIncomplete, "records")
+	}
 	sendJSON(w, http.StatusOK, x.call.Body)
 	return nil
 }
@@ -145,13 +149,34 @@ func appendRepoRevs(dst []byte, revs []endpoint.RepoRev) []byte {
 // serveDIDDocument lets a host resolve the view's did:web, in order to proxy requests to it.
 func (s *Server) serveDIDDocument(w http.ResponseWriter, _ *http.Request) error {
 	return xrpc.WriteJSON(w, map[string]any{
-		"@context": []string{"https://www.w3.org/ns/did/v1"},
-		"id":       s.node.DID,
+		"@context":    []string{"https://www.w3.org/ns/did/v1"},
+		"id":          s.node.DID,
+		"alsoKnownAs": []string{"at://" + s.handle},
 		"service": []map[string]string{
 			{"id": serviceIDs[0], "type": "BskyAppView", "serviceEndpoint": s.node.PublicURL},
 			{"id": serviceIDs[1], "type": "BskyFeedGenerator", "serviceEndpoint": s.node.PublicURL},
 		},
 	})
+}
+
+// serveOwnDID verifies the view's handle.
+func (s *Server) serveOwnDID(w http.ResponseWriter, _ *http.Request) error {
+	setHeader(w, "Content-Type", "text/plain")
+	_, _ = io.WriteString(w, s.node.DID) // A failure means that the client is gone.
+	return nil
+}
+
+// resolveOwnHandle extends the handler of resolveHandle by the view's handle, unless an account has that.
+func (s *Server) resolveOwnHandle(resolve func(*endpoint.Call) error) func(*endpoint.Call) error {
+	return func(call *endpoint.Call) error {
+		err := resolve(call)
+		if !xrpc.HasErrorName(err, "HandleNotFound") || !strings.EqualFold(call.Params.Get("handle"), s.handle) {
+			return err
+		}
+		call.AppendString(`{"did":`, s.node.DID)
+		call.Append("}")
+		return nil
+	}
 }
 
 // rejectUpdateSeen does not acknowledge what a query node could not keep.

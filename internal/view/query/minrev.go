@@ -39,6 +39,10 @@ type minRev struct {
 	currentRev ids.TID
 	isMet      bool
 	hasHandle  bool
+	// uncheckedHost is set if the revision is met by an inactive account whose host has not been asked yet.
+	uncheckedHost string
+	// hasAskedHost means that isActiveOnHost holds. A change of status has no revision of its own.
+	hasAskedHost, isActiveOnHost bool
 }
 
 // parseMinRevs appends the elements of a Mumble-Min-Rev header to requirements. Of several
@@ -81,11 +85,16 @@ func (x *exchange) checkMinRevs(reader *cache.Reader) bool {
 	isAllMet := true
 	for index := range x.minRevs {
 		requirement := &x.minRevs[index]
-		requirement.currentRev, requirement.isMet = 0, false
+		requirement.currentRev, requirement.isMet, requirement.uncheckedHost = 0, false, ""
 		if actor := reader.Actor(requirement.did); actor != nil && actor.HasRev {
 			x.call.ReportActor(actor)
 			requirement.currentRev, requirement.hasHandle = actor.Account.Rev, actor.Account.Handle != ""
 			requirement.isMet = actor.IsInChain(requirement.rev) || (x.hasPassedBarrier && actor.Account.Rev >= requirement.rev)
+			if account := &actor.Account; requirement.isMet && !account.Active && !account.IsActiveOnHost && x.server.hostStatuses != nil {
+				if requirement.isMet = requirement.hasAskedHost && !requirement.isActiveOnHost; !requirement.hasAskedHost {
+					requirement.uncheckedHost = account.Host
+				}
+			}
 		}
 		isAllMet = isAllMet && requirement.isMet
 	}
@@ -131,6 +140,9 @@ func (x *exchange) waitAndRespond(ctx context.Context) error {
 			return err
 		}
 		x.endTurn()
+		if x.askHostsForStatuses(ctx) {
+			continue
+		}
 		elapsed := time.Since(start)
 		remaining := x.minRevTimeout - elapsed
 		if !hasTriedBarrier && x.needsOnlyBarrier() {
@@ -219,10 +231,14 @@ func (x *exchange) newTimeoutError() error {
 		}
 		return xrpc.Unavailable("the node is stopping")
 	}
-	notYet := newNotYetError("this view has not confirmed revision %s of %s yet", unmet.rev, unmet.did)
-	notYet.Fields = map[string]any{"did": unmet.did, "rev": nil}
-	if unmet.currentRev != 0 {
-		notYet.Fields["rev"] = unmet.currentRev
+	return unmet.newNotYetError()
+}
+
+func (r *minRev) newNotYetError() error {
+	notYet := newNotYetError("this view has not confirmed revision %s of %s yet", r.rev, r.did)
+	notYet.Fields = map[string]any{"did": r.did, "rev": nil}
+	if r.currentRev != 0 {
+		notYet.Fields["rev"] = r.currentRev
 	}
 	return notYet
 }

@@ -132,9 +132,9 @@ func (m *model) listEdges(collection, subject string) []*modelRecord {
 	})
 }
 
-func (m *model) listVisibleSources(collection, subject string) (dids []string) {
+func (m *model) listVisibleSources(viewer *querytest.Account, collection, subject string) (dids []string) {
 	for _, record := range m.listEdges(collection, subject) {
-		if record.author.Visible() {
+		if m.canSee(viewer, record.author) {
 			dids = append(dids, string(record.author.DID))
 		}
 	}
@@ -148,6 +148,14 @@ func (m *model) listFollowed(follower *querytest.Account) (dids []string) {
 		}
 	}
 	return dids
+}
+
+// listShownFollows omits the accounts that a block hides from viewer, unless viewer is the follower.
+func (m *model) listShownFollows(viewer, follower *querytest.Account) []string {
+	return slices.DeleteFunc(m.listFollowed(follower), func(did string) bool {
+		followed := m.accounts[slices.IndexFunc(m.accounts, func(a *querytest.Account) bool { return string(a.DID) == did })]
+		return viewer != follower && (m.findEdge(viewer, bsky.BlockCollection, did) != "" || m.findEdge(followed, bsky.BlockCollection, string(viewer.DID)) != "")
+	})
 }
 
 func (m *model) canSee(viewer, author *querytest.Account) bool {
@@ -167,6 +175,10 @@ func (m *model) findVisiblePost(viewer *querytest.Account, uri string) *modelRec
 // describePost returns what describePostView must return for a visible post.
 func (m *model) describePost(viewer *querytest.Account, post *modelRecord) string {
 	author := post.author
+	quotedURI := post.subject
+	if slices.ContainsFunc(m.accounts, func(a *querytest.Account) bool { return a.Withheld && strings.HasPrefix(quotedURI, a.FormatURI("")) }) {
+		quotedURI = ""
+	}
 	isQuoteVisible := post.subject != "" && m.findVisiblePost(viewer, post.subject) != nil
 	return fmt.Sprint([]any{
 		post.uri, author.Rev, author.Rev,
@@ -175,7 +187,7 @@ func (m *model) describePost(viewer *querytest.Account, post *modelRecord) strin
 		len(m.listNewestFirst(func(r *modelRecord) bool { return r.collection == bsky.PostCollection && r.subject == post.uri })),
 		m.findEdge(viewer, bsky.LikeCollection, post.uri), m.findEdge(viewer, bsky.RepostCollection, post.uri),
 		m.findEdge(viewer, bsky.FollowCollection, string(author.DID)), m.findEdge(author, bsky.FollowCollection, string(viewer.DID)),
-		post.subject, isQuoteVisible,
+		quotedURI, isQuoteVisible,
 	})
 }
 

@@ -109,7 +109,8 @@ func TestHigherRevisionOfFormerHostDoesNotSatisfyMinRev(t *testing.T) {
 	}})
 	waiting := client.WithHeader(headerMinRev, string(alice.DID)+"="+newHostRev.String()).WithHeader(headerTimeout, "200")
 	waiting.ExpectError(412, "NotYet", getAuthorFeed, "actor", alice.Handle)
-	expectFields(t, client.Get(getRepoStatus, "did", string(alice.DID)).JSON, map[string]string{"syncState": "awaitingHost", "rev": ""})
+	status := client.ExpectError(503, "ServiceUnavailable", getRepoStatus, "did", string(alice.DID))
+	expectFields(t, status.JSON, map[string]string{"syncState": "awaitingHost", "rev": "", "lastRev": alice.Rev.String()})
 
 	alice.Partition.SetHooks(querytest.Hooks{})
 	alice.Rev, alice.SyncState, alice.Withheld = newHostRev, viewstate.Synchronized, false

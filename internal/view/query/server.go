@@ -45,6 +45,8 @@ type Config struct {
 	Labels *labels.Set
 	// Resolver finds feed generators. Without it, none is called.
 	Resolver *identity.Resolver
+	// FetchHostStatus lets a minimum revision wait for a reactivation. Without it, the stored status holds.
+	FetchHostStatus HostStatusFunc
 	// CacheBytes bounds the cached data. The default is DefaultCacheBytes.
 	CacheBytes  int64
 	Compression Compression
@@ -55,11 +57,15 @@ type Config struct {
 
 // Server is a query node. It implements daemon.Service.
 type Server struct {
-	node    *daemon.Node
-	cache   *cache.Cache
-	tokens  *tokenCache
-	metrics *metrics
-	limits  limits
+	node *daemon.Node
+	// handle is that of the view as the creator of its own feeds.
+	handle       string
+	routing      *viewstate.Routing
+	hostStatuses *hostStatuses
+	cache        *cache.Cache
+	tokens       *tokenCache
+	metrics      *metrics
+	limits       limits
 
 	labels     *labels.Set
 	generators *feedgen.Client
@@ -82,10 +88,13 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 	}
 	tokenCacheBytes, segmentCacheBytes := config.CacheBytes/tokenCacheDivisor, min(config.CacheBytes/segmentCacheDivisor, maxSegmentCacheBytes)
 	s := &Server{
-		node:        node,
-		compression: config.Compression,
-		labels:      cmp.Or(config.Labels, new(labels.Set)),
-		generators:  feedgen.NewClient(node.Network, config.Resolver),
+		node:         node,
+		routing:      config.Routing,
+		handle:       identity.DeriveHandleDomain(node.PublicURL),
+		hostStatuses: newHostStatuses(config.FetchHostStatus),
+		compression:  config.Compression,
+		labels:       cmp.Or(config.Labels, new(labels.Set)),
+		generators:   feedgen.NewClient(node.Network, config.Resolver),
 		cache: cache.New(cache.Config{
 			Routing:          config.Routing,
 			Indexes:          config.Apps.Indexes(),
@@ -102,12 +111,16 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 	for _, index := range config.Apps.Indexes() {
 		s.indexNames = append(s.indexNames, index.Name)
 	}
-	for _, method := range slices.Concat(endpoint.ListStandard(), endpoint.ListLabelEndpoints(s.labels), config.Apps.ListEndpoints(node.DID, node.Now)) {
+	for _, method := range slices.Concat(endpoint.ListStandard(), endpoint.ListLabelEndpoints(s.labels), config.Apps.ListEndpoints(node.DID, s.handle, node.Now)) {
+		if method.NSID == "com.atproto.identity.resolveHandle" {
+			method.Handle = s.resolveOwnHandle(method.Handle)
+		}
 		s.registerEndpoint(method)
 	}
 	s.registerEndpoint(endpoint.NewGetRecord(node.DID))
 	node.Router.Procedure("app.bsky.notification.updateSeen", rejectUpdateSeen)
 	node.Router.HandleFunc("GET /.well-known/did.json", s.serveDIDDocument)
+	node.Router.HandleFunc("GET /.well-known/atproto-did", s.serveOwnDID)
 	return s, nil
 }
 

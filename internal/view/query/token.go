@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"mumble.social/mumble/internal/view/feedgen"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/endpoint"
+	"mumble.social/mumble/internal/view/viewstate"
 )
 
 const (
@@ -109,7 +111,51 @@ func (x *exchange) verifyAfterBarrier(ctx context.Context, token *servicetoken.T
 	if err := x.server.cache.Barrier(barrierCtx, token.Issuer); err != nil {
 		return signing.PublicKey{}, xrpc.Unavailable("the token does not match the last known key of %s, and the directory cannot be consulted now", token.Issuer)
 	}
-	return x.verifyWithCachedKey(ctx, token)
+	key, err := x.verifyWithCachedKey(ctx, token)
+	if !isUnauthorized(err) || key.Defined() {
+		return key, err
+	}
+	status, statusErr := x.fetchIssuerStatus(barrierCtx, token.Issuer)
+	if statusErr != nil {
+		return key, xrpc.Unavailable("this view has no key of the token's issuer %s, and the directory cannot be consulted now", token.Issuer)
+	} else if !status.HasIdentity && !status.Found {
+		return key, err
+	}
+	return x.verifyOnceFetched(ctx, token)
+}
+
+func (x *exchange) fetchIssuerStatus(ctx context.Context, issuer ids.DID) (viewstate.RepoStatus, error) {
+	if err := x.beginWaiting(); err != nil {
+		return viewstate.RepoStatus{}, err
+	}
+	partition, err := x.server.routing.Table().FindPartition(issuer)
+	if err != nil {
+		return viewstate.RepoStatus{}, err
+	}
+	return partition.Status(ctx, issuer)
+}
+
+// verifyOnceFetched waits for the repository of an issuer that the directory has, until the request's timeout.
+func (x *exchange) verifyOnceFetched(ctx context.Context, token *servicetoken.Token) (signing.PublicKey, error) {
+	watch := x.server.cache.Watch([]ids.DID{token.Issuer})
+	defer watch.Stop()
+	for timeout := time.After(x.minRevTimeout); ; {
+		if key, err := x.verifyWithCachedKey(ctx, token); !isUnauthorized(err) || key.Defined() {
+			return key, err
+		}
+		x.endTurn()
+		select {
+		case <-watch.Changed:
+			continue
+		case <-timeout:
+		case <-x.server.node.Stopping:
+		case <-ctx.Done():
+		}
+		if index := slices.IndexFunc(x.minRevs, func(requirement minRev) bool { return requirement.did == token.Issuer }); index >= 0 {
+			return signing.PublicKey{}, x.minRevs[index].newNotYetError()
+		}
+		return signing.PublicKey{}, &endpoint.WithheldError{DID: token.Issuer}
+	}
 }
 
 func (x *exchange) verifyWithCachedKey(ctx context.Context, token *servicetoken.Token) (signing.PublicKey, error) {

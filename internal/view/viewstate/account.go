@@ -72,6 +72,8 @@ func (a Account) WithIdentityOf(other *Account) Account {
 type RepoStatus struct {
 	Found   bool
 	Account Account
+	// HasIdentity means that the directory has the DID, whether or not its repository is Found.
+	HasIdentity bool
 	// Reason says why the repository is not synchronized, or why its last input was rejected.
 	Reason string
 	// Ingestion is a JSON object with the details: the repair in progress, and the last rejection.

@@ -107,6 +107,9 @@ type Control struct {
 	// These need format 3 on every member.
 	Withholding *Withholding `json:",omitempty"`
 	Takedown    *Takedown    `json:",omitempty"`
+
+	// Correction needs format 4 on every member.
+	Correction *IdentityCorrection `json:",omitempty"`
 }
 
 // BeginTerm starts the command's session, and initializes a new partition.

@@ -1,7 +1,9 @@
 package repostore
 
 import (
+	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/sync/reposync"
 )
@@ -49,4 +51,22 @@ func (m *Machine) MigrateToFormat4(tx Transaction) (isDone bool, err error) {
 		w.closeAccount(false)
 	}
 	return isDone, nil
+}
+
+// IdentityCorrection replaces the host and key of an account that is still in Epoch. Format 3 kept those of
+// the previous epoch of a did:web whose handle stayed the same.
+type IdentityCorrection struct {
+	DID        ids.DID
+	Epoch      cid.CID
+	Host       string
+	SigningKey signing.PublicKey
+}
+
+func (w *repoWriter) applyCorrection(correction *IdentityCorrection) error {
+	if found, err := w.openAccount(correction.DID); err != nil || !found || w.account.head.Epoch != correction.Epoch {
+		return err
+	}
+	w.applyIdentity(&Identity{Host: correction.Host, SigningKey: correction.SigningKey, ClaimedHandle: w.account.claimedHandle})
+	w.closeAccount(true)
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/indexer/indexertest"
@@ -132,5 +133,16 @@ func TestDistinctByValueListsEachValueOnce(t *testing.T) {
 			t.Errorf("count=%d after %d deletions, expected %d", count, index, expected)
 		}
 		h.submit(h.newUpdate(alice, NewDelete(fmt.Sprint("test.mumble.note/", index))))
+	}
+}
+
+func TestCorrectionSurvivesItsEncoding(t *testing.T) {
+	h := newHarness(t, indexertest.Indexes())
+	h.isFollower = true
+	h.submit(h.newUpdate(alice))
+	key := signing.GenerateK256().Public()
+	h.execute(&Command{Control: &Control{Correction: &IdentityCorrection{DID: alice, Epoch: cid.SumCBOR(nil), Host: "https://new.test", SigningKey: key}}})
+	if account := h.query(viewstate.Query{Kind: viewstate.QueryAccount, DID: alice}).Account; account.SigningKey != key || account.Host != "https://new.test" {
+		t.Errorf("account = %+v, expected the corrected key and host", account)
 	}
 }

@@ -8,8 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/bluesky-social/indigo/atproto/syntax"
-
 	"mumble.social/mumble/app"
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -38,8 +36,8 @@ type feedServer struct {
 	feeds []*hostedFeed
 }
 
-// ListEndpoints returns the feed endpoints and the apps' queries for the view that has the given DID.
-func (s *Set) ListEndpoints(did string, now func() time.Time) []endpoint.Endpoint {
+// ListEndpoints returns the feed endpoints and the apps' queries for the view that has the given DID and handle.
+func (s *Set) ListEndpoints(did, handle string, now func() time.Time) []endpoint.Endpoint {
 	server := &feedServer{did: did}
 	endpoints := []endpoint.Endpoint{
 		{NSID: "app.bsky.feed.getFeed", Viewer: endpoint.ViewerOptional, Handle: server.getFeed},
@@ -55,7 +53,7 @@ func (s *Set) ListEndpoints(did string, now func() time.Time) []endpoint.Endpoin
 	}
 	for _, hosted := range s.apps {
 		for _, feed := range hosted.Feeds {
-			server.feeds = append(server.feeds, newHostedFeed(hosted, feed, did, now))
+			server.feeds = append(server.feeds, newHostedFeed(hosted, feed, did, handle, now))
 		}
 		for _, query := range hosted.Queries {
 			endpoints = append(endpoints, newQueryEndpoint(hosted, query))
@@ -75,6 +73,8 @@ func newQueryEndpoint(hosted *hostedApp, query app.Query) endpoint.Endpoint {
 		switch {
 		case source.err != nil || call.Reader.HasMissed():
 			return source.err
+		case source.lastUnknown != nil:
+			return source.lastUnknown
 		case err != nil:
 			return xrpc.InvalidRequest("%v", err)
 		}
@@ -85,17 +85,17 @@ func newQueryEndpoint(hosted *hostedApp, query app.Query) endpoint.Endpoint {
 }
 
 // newHostedFeed describes a feed as if the view had published a generator record for it. The record
-// does not exist, so its CID is the hash of the description, and its time is the Unix epoch.
-func newHostedFeed(hosted *hostedApp, feed app.Feed, did string, now func() time.Time) *hostedFeed {
+// does not exist, so its CID is the hash of the description, and its time is the start of the node.
+func newHostedFeed(hosted *hostedApp, feed app.Feed, did, handle string, now func() time.Time) *hostedFeed {
 	uri := fmt.Sprintf("at://%s/app.bsky.feed.generator/%s", did, feed.Name)
 	view, _ := json.Marshal(map[string]any{ // Strings always have a JSON form.
 		"uri":         uri,
 		"cid":         cid.SumRaw([]byte(uri + feed.DisplayName + feed.Description)).String(),
 		"did":         did,
-		"creator":     map[string]string{"did": did, "handle": string(syntax.HandleInvalid)},
+		"creator":     map[string]string{"did": did, "handle": handle},
 		"displayName": cmp.Or(feed.DisplayName, feed.Name),
 		"description": render.TruncateText(feed.Description, 3000, 300),
-		"indexedAt":   json.RawMessage(render.AppendDatetime(nil, 0)),
+		"indexedAt":   json.RawMessage(render.AppendDatetime(nil, now().UnixMicro())),
 		// This extension lets a client offer only the feeds that it can read.
 		"requiresViewer": feed.RequiresViewer,
 	})
@@ -167,7 +167,7 @@ func (f *hostedFeed) appendChronologicalPage(call *endpoint.Call) error {
 		if uri == ownURI {
 			return call.AppendFeedItem(item)
 		}
-		return bsky.IsPostURI(uri) && source.isShown(item.Source()) && call.AppendFeedPost(uri)
+		return bsky.IsPostURI(uri) && source.isItemShown(item) && call.AppendFeedPost(uri)
 	})
 	return source.err
 }
@@ -199,10 +199,11 @@ func (s *feedServer) getFeedGenerators(call *endpoint.Call) error {
 	}
 	call.Append(`{"feeds":[`)
 	for _, text := range texts {
-		s.appendGeneratorView(call, text)
+		if did, _ := bsky.SplitURI(text); !s.appendGeneratorView(call, text) && bsky.IsURIIn(bsky.GeneratorCollection, text) {
+			call.ReportSubject(did)
+		}
 	}
-	call.Append("]}")
-	return err
+	return cmp.Or(err, call.FinishBatch())
 }
 
 // getSuggestedFeeds lists the view's own feeds in one page.

@@ -40,23 +40,22 @@ func newRankings(now func() time.Time) *rankings {
 	})}
 }
 
-// parseCursor returns the time of a ranking and an offset in it. A first page uses the current
+// parseCursor returns the time of a ranking and the rest of the cursor. A first page uses the current
 // interval's ranking, or a new one if the client has asked to see its own writes.
-func (r *rankings) parseCursor(call *endpoint.Call) (asOf int64, offset int, err error) {
+func (r *rankings) parseCursor(call *endpoint.Call) (asOf int64, rest string, err error) {
 	text := call.Params.Get("cursor")
 	if text == "" && call.HasMinRevs {
-		return r.now().UnixMicro(), 0, nil
+		return r.now().UnixMicro(), "", nil
 	}
 	if text == "" {
-		return r.now().Truncate(rankingInterval).UnixMicro(), 0, nil
+		return r.now().Truncate(rankingInterval).UnixMicro(), "", nil
 	}
-	timeText, offsetText, _ := strings.Cut(text, "~")
-	unixMicroseconds, timeErr := strconv.ParseUint(timeText, 10, 62)
-	position, offsetErr := strconv.ParseUint(offsetText, 10, 16)
-	if timeErr != nil || offsetErr != nil {
-		return 0, 0, endpoint.NewCursorError(text)
+	timeText, rest, _ := strings.Cut(text, "~")
+	unixMicroseconds, err := strconv.ParseUint(timeText, 10, 62)
+	if err != nil || rest == "" {
+		return 0, "", endpoint.NewCursorError(text)
 	}
-	return int64(unixMicroseconds), int(position), nil
+	return int64(unixMicroseconds), rest, nil
 }
 
 func (f *hostedFeed) getRanking(call *endpoint.Call, asOf int64) ([]string, error) {
@@ -86,20 +85,13 @@ func (f *hostedFeed) appendRankedPage(call *endpoint.Call) error {
 	if err != nil {
 		return err
 	}
-	asOf, offset, err := f.rankings.parseCursor(call)
+	asOf, rest, err := f.rankings.parseCursor(call)
 	if err != nil {
 		return err
 	}
 	uris, err := f.getRanking(call, asOf)
-	for acceptedCount := 0; offset < len(uris) && acceptedCount < limit; offset++ {
-		if call.AppendFeedPost(uris[offset]) {
-			acceptedCount++
-		}
+	if err != nil {
+		return err
 	}
-	call.Append("]")
-	if offset < len(uris) {
-		call.AppendIdentifier(`,"cursor":`, fmt.Sprintf("%d~%d", asOf, offset))
-	}
-	call.Append("}")
-	return err
+	return call.FinishPostRanking(uris, limit, fmt.Sprint(asOf, "~"), rest)
 }

@@ -1,6 +1,7 @@
 package apphost
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"time"
@@ -23,6 +24,8 @@ type reader struct {
 	isRanking bool
 	// err fails the request, whatever the app returns.
 	err error
+	// lastUnknown is set if Record could not say whether a record exists. It fails a query, whereas a feed omits the post.
+	lastUnknown error
 }
 
 func (r *reader) Viewer() string {
@@ -80,6 +83,10 @@ func (r *reader) isShown(did ids.DID) bool {
 	return actor == nil || (r.call.IsShown(actor) && !r.call.HasBlock(actor))
 }
 
+func (r *reader) isItemShown(item *cache.Item) bool {
+	return r.isShown(item.Source()) && (r.isRanking || !r.call.Labels.IsRedacted(item.URI()))
+}
+
 func convertItem(item *cache.Item) app.Entry {
 	return app.Entry{
 		URI:      item.URI(),
@@ -102,7 +109,7 @@ func (r *reader) Page(lists ...app.List) (entries []app.Entry, cursor string, er
 	}
 	r.addLists(merger, lists...)
 	last := r.call.VisitItems(merger, limit, func(item *cache.Item) bool {
-		isShown := r.isShown(item.Source())
+		isShown := r.isItemShown(item)
 		if isShown {
 			entries = append(entries, convertItem(item))
 		}
@@ -124,7 +131,7 @@ func (r *reader) Scan(list app.List, asOf time.Time, limit int) []app.Entry {
 	r.addLists(&merger, list)
 	var entries []app.Entry
 	r.call.VisitItems(&merger, limit, func(item *cache.Item) bool {
-		isShown := r.isShown(item.Source())
+		isShown := r.isItemShown(item)
 		if isShown {
 			entries = append(entries, convertItem(item))
 		}
@@ -167,7 +174,7 @@ func (r *reader) Record(uri string) (app.Record, bool) {
 	}
 	did, _ := bsky.SplitURI(uri)
 	if !r.isRanking {
-		r.call.ReportDID(did)
+		r.lastUnknown = cmp.Or(endpoint.CheckWithheld(r.call.ReportDID(did)), r.lastUnknown)
 	}
 	record := r.call.Reader.Record(uri)
 	if !r.isShown(did) || record == nil || !record.Found || (!r.isRanking && r.call.Labels.IsRedacted(uri)) {

@@ -42,7 +42,7 @@ type hostedApp struct {
 func NewSet(apps ...app.App) (*Set, error) {
 	set := &Set{indexes: bsky.Indexes()}
 	isTaken := make(map[string]bool)
-	for _, standard := range append(endpoint.ListStandard(), (*Set)(nil).ListEndpoints("", nil)...) {
+	for _, standard := range append(endpoint.ListStandard(), (*Set)(nil).ListEndpoints("", "", nil)...) {
 		isTaken["query "+standard.NSID] = true
 	}
 	for _, declared := range apps {
@@ -128,13 +128,14 @@ func (s *Set) addApp(declared app.App) error {
 	for _, index := range declared.Indexes {
 		hosted.indexIDs[index.Name] = viewstate.IndexID(len(s.indexes))
 		s.indexes = append(s.indexes, viewstate.Index{
-			Name:        declared.Name + "/" + index.Name,
-			Version:     index.Version,
-			Digest:      hashLexicons(declared.Lexicons),
-			Collections: index.Collections,
-			Distinct:    index.Distinct,
-			Uncounted:   index.Uncounted,
-			Extract:     newExtractor(index, catalog),
+			Name:          declared.Name + "/" + index.Name,
+			Version:       index.Version,
+			Digest:        hashLexicons(declared.Lexicons),
+			Collections:   index.Collections,
+			Distinct:      index.Distinct,
+			Uncounted:     index.Uncounted,
+			ReadsSortTime: true,
+			Extract:       bsky.ForValidPaths(newExtractor(index, catalog)),
 		})
 	}
 	s.apps = append(s.apps, hosted)

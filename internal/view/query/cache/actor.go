@@ -71,12 +71,21 @@ func (r *Reader) Author(post *Post) *Actor {
 // orMissActor returns actor, and records its use, and a miss if it is nil.
 func (r *Reader) orMissActor(actor *Actor, didKey Key, did ids.DID) *Actor {
 	if r.late.isRepeated {
-		r.late.usedSources = append(r.late.usedSources, didKey)
+		used := usedSource{key: didKey}
+		if actor != nil && actor.HasRev {
+			used.rev = actor.Account.Rev
+		}
+		r.late.usedSources = append(r.late.usedSources, used)
 	}
 	if actor == nil {
 		r.addMiss(didKey.derive(roleActor, 0), &Actor{Key: didKey, Account: viewstate.Account{DID: cloneDID(did)}})
 	}
 	return actor
+}
+
+// IsUnknown reports whether the view cannot say now which records the account has.
+func (a *Actor) IsUnknown() bool {
+	return a.IsUnconfirmed || a.Account.Withheld && a.Account.Status == ""
 }
 
 // IsInChain reports whether rev is known to be a revision of the current epoch, at or before the

@@ -80,6 +80,9 @@ type lookupCell struct {
 func (r *Reader) Lookup(index viewstate.IndexID, key string, source ids.DID) string {
 	cellKey := HashDID(source).combine(HashString(key)).derive(roleLookup, index)
 	if cell := find(r, &r.store.lookups, cellKey); cell != nil {
+		if cell.path != "" && len(r.late.laterRecords) > 0 {
+			r.late.noteRecordUse(hashRecordURI(source, cell.path))
+		}
 		return cell.path
 	}
 	r.addMiss(cellKey, &lookupCell{source: cloneDID(source), key: strings.Clone(key), index: index})

@@ -33,6 +33,9 @@ type generation struct {
 
 	// batchCount includes the batch that is being applied.
 	batchCount    atomic.Uint64
+	latestChanges atomic.Pointer[changeLog]
+	// resetCount rises before and after the cells of a feed are discarded.
+	resetCount    atomic.Uint64
 	positionToken atomic.Pointer[string]
 	// omissionCause is why the latest partial cell lacks a result.
 	omissionCause atomic.Pointer[error]
@@ -59,6 +62,7 @@ type mutation struct {
 func newGeneration(cache *Cache) *generation {
 	g := &generation{cache: cache, table: cache.config.Routing.Table(), store: newStore(cache.config.CapacityBytes)}
 	g.tableErr = g.table.CheckComplete()
+	g.latestChanges.Store(new(changeLog))
 	g.ended, g.end = context.WithCancelCause(context.Background())
 	for _, partition := range g.table.Partitions() {
 		g.feeds = append(g.feeds, newFeed(g, partition))
@@ -114,6 +118,7 @@ func (g *generation) applyBatch(feed *feed, batch viewstate.ChangeBatch) {
 		g.updatePositionToken()
 	}
 	batchNumber := g.batchCount.Add(1)
+	g.logBatch(batch.Changes, batchNumber)
 	collect := func(key Key, event event) {
 		event.batchNumber = batchNumber
 		g.store.directory.prefetchEntry(key)

@@ -1,54 +1,195 @@
 package cache
 
-import "slices"
+import (
+	"slices"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/viewstate"
+)
 
 // A list that gains an item during every fill would never be read: each assembly would miss the cells
-// of the newest item. A read therefore omits late items, those that arrived after it began.
+// of the newest item. A read therefore omits late items, those that arrived after it began, if their
+// repository has only added records since. That is a state which the repository had.
 //
-// That is the state of the item's repository before the change. If the response shows that repository
-// anywhere else, at its new revision, it is assembled again with the item. See journal/hot-objects.md.
+// If the response shows that repository anywhere else, it is assembled again with the item. From then on
+// the read pins each repository that it shows: it reports that revision, and omits the posts, reposts and likes
+// of later ones. Any other change of the repository ends the pin. See journal/late-items.md.
 
 // minItemsBeforeLate exempts a list that fits in a page, whose length a client can compare with its count.
 const minItemsBeforeLate = 50
 
+// pinnableCollections have records that a response can show only through a list or by their URI.
+var pinnableCollections = []string{bsky.PostCollection, bsky.RepostCollection, bsky.LikeCollection}
+
 // lateItems is the state of one read. Sources are identified by HashDID.
 type lateItems struct {
-	// startBatchCount is the batchCount of startGeneration at the read's first assembly in it.
+	// The read's first assembly in startGeneration, after resetCount resets, saw startBatchCount batches.
 	startGeneration *generation
+	resetCount      uint64
 	startBatchCount uint64
 	isRepeated      bool
+	// changes has the batches from startBatchCount on, up to the one before unindexed, or else through lastIndexed.
+	changes                map[Key][]loggedChange
+	unindexed, lastIndexed *changeLog
+	// requiredSources have no late items, unless they are pinned.
 	requiredSources []Key
-	// omittedSources and usedSources are those of the current assembly.
-	omittedSources, usedSources []Key
+	pins            map[Key]pin // Nil before the first conflict.
+
+	// The remaining fields are those of the current assembly.
+	batchCount     uint64
+	omittedSources []Key
+	usedSources    []usedSource
+	viewer         Key
+	// laterRecords has the source of each record, by the hash of its URI, that is newer than its pin.
+	laterRecords map[Key]Key
+	hasConflict  bool
+}
+
+type loggedChange struct {
+	*viewstate.Change
+	batchNumber uint64
+}
+
+type usedSource struct {
+	key Key
+	rev ids.TID // Zero if it has none.
+}
+
+// pin is a revision that the cache had while batchCount included the batch that was being applied.
+type pin struct {
+	rev        ids.TID
+	batchCount uint64
+}
+
+// reset keeps only the buffers.
+func (l *lateItems) reset() {
+	*l = lateItems{requiredSources: l.requiredSources[:0], omittedSources: l.omittedSources[:0], usedSources: l.usedSources[:0]}
 }
 
 // beginAssembly must be called under the read lock.
 func (l *lateItems) beginAssembly(current *generation) {
-	l.omittedSources, l.usedSources = l.omittedSources[:0], l.usedSources[:0]
-	if l.isRepeated = l.startGeneration == current; !l.isRepeated {
-		l.startGeneration, l.startBatchCount, l.requiredSources = current, current.batchCount.Load(), l.requiredSources[:0]
+	latest, batchCount, resetCount := current.latestChanges.Load(), current.batchCount.Load(), current.resetCount.Load()
+	if l.isRepeated = l.startGeneration == current && l.resetCount == resetCount; !l.isRepeated {
+		l.reset()
+		l.startGeneration, l.resetCount, l.startBatchCount, l.unindexed = current, resetCount, batchCount, latest
+	}
+	l.batchCount, l.omittedSources, l.usedSources, l.hasConflict = batchCount, l.omittedSources[:0], l.usedSources[:0], false
+	clear(l.laterRecords)
+	for source, pinned := range l.pins {
+		if !l.collectLaterRecords(source, pinned) {
+			delete(l.pins, source)
+		}
 	}
 }
 
-// requireUsedSources returns true if the assembly has omitted an item of a source that it also used.
-func (l *lateItems) requireUsedSources() (hasConflict bool) {
-	for _, source := range l.omittedSources {
-		if slices.Contains(l.usedSources, source) && !slices.Contains(l.requiredSources, source) {
-			l.requiredSources, hasConflict = append(l.requiredSources, source), true
+// listChanges returns every change of source that the cache has applied during the read, and possibly
+// some just before and after those.
+func (l *lateItems) listChanges(source Key) []loggedChange {
+	if l.changes == nil {
+		l.changes = make(map[Key][]loggedChange)
+	} else {
+		l.unindexed = l.lastIndexed.next.Load()
+	}
+	for ; l.unindexed != nil; l.lastIndexed, l.unindexed = l.unindexed, l.unindexed.next.Load() {
+		for index := range l.unindexed.changes {
+			change := &l.unindexed.changes[index]
+			key := HashDID(change.Account.DID)
+			l.changes[key] = append(l.changes[key], loggedChange{change, l.unindexed.batchNumber})
 		}
 	}
-	return hasConflict
+	return l.changes[source]
+}
+
+func (c loggedChange) isAddition() bool {
+	return !slices.ContainsFunc(c.Records, func(record viewstate.RecordChange) bool { return record.Deleted || record.IsUpdate }) &&
+		!slices.ContainsFunc(c.Entries, func(entry viewstate.EntryChange) bool { return entry.Removed })
+}
+
+func (c loggedChange) keepsPin() bool {
+	return c.isAddition() && c.HasSameIdentity && c.Account.Visible() && !c.IsRevealed &&
+		!slices.ContainsFunc(c.Records, func(record viewstate.RecordChange) bool {
+			return !slices.Contains(pinnableCollections, record.Collection())
+		})
+}
+
+// collectLaterRecords returns false if source can no longer be shown at its pin.
+func (l *lateItems) collectLaterRecords(source Key, pinned pin) bool {
+	changes := l.listChanges(source)
+	if slices.ContainsFunc(changes, func(change loggedChange) bool { return change.batchNumber >= pinned.batchCount && !change.keepsPin() }) {
+		return false
+	}
+	for _, change := range changes {
+		if change.batchNumber >= pinned.batchCount && change.Account.Rev > pinned.rev {
+			for _, record := range change.Records {
+				l.laterRecords[hashRecordURI(record.DID, record.Path)] = source
+			}
+		}
+	}
+	return true
+}
+
+// noteRecordUse ends the pin of the source of a record that the assembly reads, if the record is newer.
+func (l *lateItems) noteRecordUse(uri Key) {
+	if len(l.laterRecords) > 0 {
+		if source, isLater := l.laterRecords[uri]; isLater {
+			delete(l.pins, source)
+			l.hasConflict = true
+		}
+	}
+}
+
+// requireUsedSources returns true if the assembly has shown a source at two revisions.
+func (l *lateItems) requireUsedSources() (hasConflict bool) {
+	for _, source := range l.omittedSources {
+		if !slices.Contains(l.requiredSources, source) && slices.ContainsFunc(l.usedSources, func(used usedSource) bool { return used.key == source }) {
+			l.requiredSources, l.hasConflict = append(l.requiredSources, source), true
+		}
+	}
+	if l.hasConflict && l.pins == nil {
+		l.pins, l.laterRecords = make(map[Key]pin), make(map[Key]Key)
+	}
+	for index := 0; index < len(l.usedSources) && l.pins != nil; index++ {
+		used := l.usedSources[index]
+		if _, isPinned := l.pins[used.key]; !isPinned && used.rev != 0 && used.key != l.viewer {
+			l.pins[used.key] = pin{used.rev, l.batchCount}
+		}
+	}
+	return l.hasConflict
+}
+
+// SetViewer exempts the viewer from pins, because the state of each post shows the viewer's likes and reposts.
+func (r *Reader) SetViewer(didKey Key) { r.late.viewer = didKey }
+
+// GetPinnedRev returns the revision at which the response shows actor, or zero if that is the cached one.
+func (r *Reader) GetPinnedRev(actor *Actor) ids.TID {
+	if r.late.pins == nil {
+		return 0
+	}
+	return r.late.pins[actor.Key].rev
 }
 
 // OmitIfLate returns true if the caller should treat item as absent, because it arrived after the read began.
 func (r *Reader) OmitIfLate(item *Item) bool {
-	if item.batchNumber <= r.late.startBatchCount {
+	l := &r.late
+	if len(l.laterRecords) > 0 {
+		uri := HashString(item.URI())
+		source, isLater := l.laterRecords[uri]
+		if pinned, isPinned := l.pins[source]; isLater && isPinned && item.batchNumber >= pinned.batchCount {
+			return true
+		}
+		l.noteRecordUse(uri)
+	}
+	if item.batchNumber <= l.startBatchCount {
 		return false
 	}
 	source := HashDID(item.Source())
-	if slices.Contains(r.late.requiredSources, source) {
+	if _, isPinned := l.pins[source]; isPinned || slices.Contains(l.requiredSources, source) {
 		return false
 	}
-	r.late.omittedSources = append(r.late.omittedSources, source)
+	if slices.ContainsFunc(l.listChanges(source), func(change loggedChange) bool { return change.batchNumber > l.startBatchCount && !change.isAddition() }) {
+		return false
+	}
+	l.omittedSources = append(l.omittedSources, source)
 	return true
 }

@@ -288,7 +288,7 @@ func (l *List) loadResult(query *viewstate.Query, result *viewstate.Result) {
 }
 
 func (l *List) applyEvent(event event) {
-	if event.entry.Source == ids.DID(l.subject) || (l.head.end.IsZero() && len(l.head.items) < minItemsBeforeLate) {
+	if !bsky.IsFeedIndex(l.index) && (event.entry.Source == ids.DID(l.subject) || (l.head.end.IsZero() && len(l.head.items) < minItemsBeforeLate)) {
 		event.batchNumber = 0
 	}
 	l.applyToWindow(&l.head, event)

@@ -50,6 +50,7 @@ func (r *Reader) Post(ref *Ref, uri string) *Post {
 
 // PartialPost is Post for a caller that can do without the counts.
 func (r *Reader) PartialPost(ref *Ref, uri string) *Post {
+	r.late.noteRecordUse(ref.Key)
 	key := ref.Key.derive(rolePost, 0)
 	post := resolve(r, &r.store.posts, key, &ref.hint)
 	if post == nil {
@@ -122,7 +123,9 @@ type Record struct {
 
 // Record returns the record at uri, which must be accepted by bsky.IsRecordURI, or nil on a miss.
 func (r *Reader) Record(uri string) *Record {
-	key := HashString(uri).derive(roleRecord, 0)
+	uriKey := HashString(uri)
+	r.late.noteRecordUse(uriKey)
+	key := uriKey.derive(roleRecord, 0)
 	record := find(r, &r.store.records, key)
 	if record == nil {
 		did, path := bsky.SplitURI(strings.Clone(uri))

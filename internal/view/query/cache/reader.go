@@ -114,7 +114,7 @@ func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) e
 	reader.isLong = false
 	defer func() {
 		reader.release()
-		reader.late.startGeneration = nil
+		reader.late.reset()
 	}()
 	hasTimeout, missCount := false, int64(0)
 	for {

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"iter"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +15,8 @@ import (
 type Candidates struct {
 	Positions []viewstate.Position
 	HasMore   bool
+	// start is a batch that the cache had begun to apply before the search.
+	start *changeLog
 }
 
 // Search sends a QuerySearch to every partition, and fails unless all answer. As with ReadUncached, each
@@ -22,6 +25,7 @@ func (c *Cache) Search(ctx context.Context, query viewstate.Query) (candidates C
 	ctx, cancel := activetime.WithTimeoutCause(ctx, ReadTimeout, errReadTimeout)
 	defer cancel()
 	err = c.retryIfSuperseded(func(current *generation) error {
+		start := current.latestChanges.Load()
 		results := make([]viewstate.Result, len(current.feeds))
 		calls, ctx := errgroup.WithContext(ctx)
 		plan := planner{generation: current, current: new(flight), addQuery: func(partitionIndex int, share viewstate.Query) {
@@ -39,9 +43,25 @@ func (c *Cache) Search(ctx context.Context, query viewstate.Query) (candidates C
 		}
 		err := calls.Wait()
 		candidates = mergeCandidates(results, query.Limit)
+		candidates.start = start
 		return err
 	})
 	return candidates, err
+}
+
+// ListLaterRecords yields the records that were written after the search began, and some from just before.
+func (c *Candidates) ListLaterRecords() iter.Seq[*viewstate.Record] {
+	return func(yield func(*viewstate.Record) bool) {
+		for node := c.start; node != nil; node = node.next.Load() {
+			for changeIndex := range node.changes {
+				for index, records := 0, node.changes[changeIndex].Records; index < len(records); index++ {
+					if !records[index].Deleted && !yield(&records[index].Record) {
+						return
+					}
+				}
+			}
+		}
+	}
 }
 
 // mergeCandidates ends where the first truncated result does.

@@ -42,6 +42,7 @@ func (f *feed) discardCells() {
 	g := f.generation
 	g.cache.config.Logger.Info("discarding the cached cells of a partition whose feed was reset", "slots", f.partition.Slots())
 	g.cache.metrics.resets.Inc()
+	g.resetCount.Add(1)
 	state := feedState{updatedAt: time.Now(), log: &logNode{}, resetCount: f.state.Load().resetCount + 1, isDiscarding: true}
 	g.writeMu.Lock()
 	f.publishState(state)
@@ -49,6 +50,7 @@ func (f *feed) discardCells() {
 	for _, slots := range g.listSlotRanges() {
 		g.removeCells(func() []location { return f.selectDependentCells(slots) })
 	}
+	g.resetCount.Add(1)
 	state.updatedAt, state.isDiscarding = time.Now(), false
 	f.publishState(state)
 	g.cache.watchers.wakeAll()

@@ -1,7 +1,6 @@
 package endpoint
 
 import (
-	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -22,29 +21,21 @@ func getProfile(c *Call) error {
 }
 
 func getProfiles(c *Call) error {
-	texts, err := c.Params.getBatch("actors")
-	if err != nil {
-		return err
-	}
 	var dids []ids.DID
-	c.Append(`{"profiles":[`)
-	for _, text := range texts {
+	return c.serveBatch("actors", `{"profiles":[`, func(text string) error {
 		did, err := c.resolveIdentifier("actors", text)
-		if err != nil && !errors.Is(err, errMissed) {
+		if did == "" || slices.Contains(dids, did) {
 			return err
 		}
-		if did == "" || slices.Contains(dids, did) {
-			continue
-		}
 		dids = append(dids, did)
-		if actor := c.reportSubject(did); actor == nil {
+		if actor := c.ReportSubject(did); actor == nil {
 			c.RequestProfileCounts(did) // The same fill loads them.
 		} else if c.IsShown(actor) {
 			c.AppendSeparator()
 			c.AppendProfileDetailed(actor)
 		}
-	}
-	return c.finishBatch()
+		return nil
+	})
 }
 
 func resolveHandle(c *Call) error {
@@ -59,23 +50,26 @@ func resolveHandle(c *Call) error {
 	if err != nil {
 		return err
 	}
-	if did == "" {
+	var actor *cache.Actor
+	if did != "" {
+		actor = c.ReportDID(did)
+	}
+	if did == "" || actor != nil && actor.Account.Status == "deleted" {
 		return xrpc.NewError(http.StatusBadRequest, "HandleNotFound", "Unable to resolve handle %q", text)
 	}
-	c.ReportDID(did)
 	c.AppendIdentifier(`{"did":`, string(did))
 	c.Append("}")
 	return nil
 }
 
 // listGraph serves a page of a list that belongs to the "actor" parameter, in the array that opening
-// starts. Blocks hide no account from such a list, so its length equals the profile's count.
+// starts.
 func (c *Call) listGraph(opening string, getList func(ids.DID) *cache.List, appendItem func(*cache.Item) bool) error {
 	merger, limit, err := c.StartMerge()
 	if err != nil {
 		return err
 	}
-	subject, err := c.requireActor(func(did ids.DID) { getList(did) })
+	subject, err := c.requireUnblockedActor(func(did ids.DID) { getList(did) })
 	if err != nil {
 		return err
 	}
@@ -89,7 +83,7 @@ func (c *Call) listGraph(opening string, getList func(ids.DID) *cache.List, appe
 
 func getFollows(c *Call) error {
 	getList := func(did ids.DID) *cache.List { return c.Reader.SourceList(bsky.IndexFollows, did) }
-	return c.listGraph(`,"follows":[`, getList, c.appendSubjectProfile)
+	return c.listGraph(`,"follows":[`, getList, func(item *cache.Item) bool { return c.isSubjectListed(item) && c.appendSubjectProfile(item) })
 }
 
 func getFollowers(c *Call) error {
@@ -124,10 +118,22 @@ func getBlocks(c *Call) error {
 	return nil
 }
 
+// isSourceListed reports whether the viewer may see item, which source wrote.
+func (c *Call) isSourceListed(item *cache.Item, source *cache.Actor) bool {
+	return c.IsShown(source) && !c.HasBlock(source) && !c.Labels.IsRedacted(item.URI())
+}
+
+// isSubjectListed reports whether the viewer may see item, whose value is a DID. A block does not hide the
+// viewer's own record, which could otherwise not be found and deleted.
+func (c *Call) isSubjectListed(item *cache.Item) bool {
+	subject := c.Reader.Actor(ids.DID(item.Value()))
+	return !c.Labels.IsRedacted(item.URI()) && (subject == nil || item.Source() == c.Viewer() || !c.HasBlock(subject))
+}
+
 // appendSourceProfile appends the profileView of the account that wrote item, if it is visible.
 func (c *Call) appendSourceProfile(item *cache.Item) bool {
 	actor := c.Reader.Source(item)
-	if actor == nil || !c.IsShown(actor) {
+	if actor == nil || !c.isSourceListed(item, actor) {
 		return actor == nil
 	}
 	c.AppendSeparator()

@@ -1,78 +1,126 @@
 package endpoint
 
 import (
-	"slices"
+	"cmp"
+	"strings"
 
 	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/hydrate"
 )
 
 // A reply is detached if its parent, itself a reply, is gone. No remaining record says where in the
 // thread that parent was, so such replies are listed under the root. See journal/app-methods.md.
 
-// detachedScanLength is the number of a thread's newest nested replies whose parents are checked.
-const detachedScanLength = 100
+const (
+	// detachedScanLength is the number of a thread's nested replies whose parents the first page checks.
+	// Later pages check laterScanLength each.
+	detachedScanLength = 100
+	laterScanLength    = 1000
+	// threadCursorSeparator cannot occur in the cursor of a list.
+	threadCursorSeparator = "|"
+)
 
-// detachedGroup is the replies to one absent post, newest first.
-type detachedGroup struct {
-	parent  hydrate.Post
-	replies []hydrate.Post
+// threadPage is the requested part of two lists: the direct replies, and the nested ones that may be detached.
+type threadPage struct {
+	page
+	nested               page
+	hasDirect, hasNested bool
 }
 
-// listDetached returns nothing unless the response is the first page of a root's thread, with at least two levels.
-func (t *threadWalker) listDetached(anchor *hydrate.Post, depth int) (groups []detachedGroup) {
-	if depth < 2 || anchor.ParentLink() != nil || !t.replyPage.after.IsZero() {
+// parseThreadPage reverses closeThread.
+func (c *Call) parseThreadPage(defaultLimit, maxLimit int64) (parsed threadPage, err error) {
+	text := c.Params.Get("cursor")
+	directText, nestedText, _ := strings.Cut(text, threadCursorSeparator)
+	parsed.hasDirect, parsed.hasNested, parsed.nested.limit = text == "" || directText != "", text == "" || nestedText != "", laterScanLength
+	if text == "" {
+		parsed.nested.limit = detachedScanLength
+	}
+	var directErr, nestedErr error
+	parsed.limit, err = c.Params.getInteger("limit", defaultLimit, 1, maxLimit)
+	parsed.after, directErr = parseCursor(directText)
+	if parsed.nested.after, nestedErr = parseCursor(nestedText); !parsed.hasDirect && !parsed.hasNested {
+		nestedErr = NewCursorError(text)
+	}
+	return parsed, cmp.Or(err, directErr, nestedErr)
+}
+
+// closeThread is closeResponse with the last examined item of each list.
+func (c *Call) closeThread(lastDirect, lastNested *cache.Item) {
+	if lastNested == nil {
+		c.closeResponse(lastDirect)
+		return
+	}
+	if c.Append(`,"cursor":"`); lastDirect != nil {
+		c.Body = AppendCursor(c.Body, lastDirect.Position())
+	}
+	c.Body = append(AppendCursor(append(c.Body, threadCursorSeparator...), lastNested.Position()), `"}`...)
+}
+
+// visitDetached passes one page of the detached replies of a root to visit, newest first, if the response has at
+// least two levels. It returns the last item examined if more follow.
+func (t *threadWalker) visitDetached(anchor *hydrate.Post, depth int, visit func(parent, reply hydrate.Post)) (last *cache.Item) {
+	if depth < 2 || anchor.ParentLink() != nil || !t.replyPage.hasNested {
 		return nil
 	}
-	for _, item := range t.listNewest(t.Reader.List(bsky.IndexNestedReplies, anchor.URI), detachedScanLength) {
-		parent := t.ResolveURI(item.Value())
-		if parent.State != hydrate.PostNotFound {
-			continue
+	var merger cache.Merger
+	merger.Reset(t.Reader, t.replyPage.nested.after)
+	merger.AddList(t.Reader.List(bsky.IndexNestedReplies, anchor.URI))
+	return t.VisitItems(&merger, t.replyPage.nested.limit, func(item *cache.Item) bool {
+		if parent := t.ResolveURI(item.Value()); parent.State == hydrate.PostNotFound || parent.State == hydrate.PostUnavailable {
+			if reply := t.ResolvePost(item.Post()); reply.State == hydrate.PostVisible && !t.isRefused(&reply) && !t.IsHiddenReply(&reply) {
+				visit(parent, reply)
+			}
 		}
-		reply := t.ResolvePost(item.Post())
-		if reply.State != hydrate.PostVisible || t.ViolatesThreadgate(&reply) || t.IsHiddenReply(&reply) {
-			continue
-		}
-		index := slices.IndexFunc(groups, func(group detachedGroup) bool { return group.parent.URI == parent.URI })
-		if index < 0 {
-			index, groups = len(groups), append(groups, detachedGroup{parent: parent})
-		}
-		groups[index].replies = append(groups[index].replies, reply)
-	}
-	return groups
+		return true
+	})
 }
 
 // appendDetached appends the extension "detachedReplies", so that "replies" keeps the length of replyCount.
-func (t *threadWriter) appendDetached(anchor *hydrate.Post, depth int) {
-	groups := t.listDetached(anchor, depth)
-	if len(groups) == 0 {
-		return
-	}
+func (t *threadWriter) appendDetached(anchor *hydrate.Post, depth int) (last *cache.Item) {
+	start, isEmpty := len(t.Body), true
 	t.Append(`,"detachedReplies":[`)
-	for _, group := range groups {
-		for _, reply := range group.replies {
-			t.AppendSeparator()
-			t.openPost(&reply)
+	last = t.visitDetached(anchor, depth, func(parent, reply hydrate.Post) {
+		isEmpty = false
+		t.AppendSeparator()
+		if t.openPost(&reply); parent.State == hydrate.PostNotFound {
 			t.Append(`,"parent":`)
-			t.AppendHiddenPost(&group.parent)
-			t.appendReplies(&reply, depth-2)
-			t.Append("}")
+			t.AppendHiddenPost(&parent)
 		}
+		t.appendReplies(&reply, depth-2)
+		t.Append("}")
+	})
+	if t.Append("]"); isEmpty {
+		t.Body = t.Body[:start]
 	}
-	t.Append("]")
+	return last
 }
 
-func (t *flatThreadWriter) appendDetached(anchor *hydrate.Post) {
+// appendDetached omits the replies to an unavailable post, because this format needs an item for their parent.
+func (t *flatThreadWriter) appendDetached(anchor *hydrate.Post) (last *cache.Item) {
 	if !t.isShown(anchor) {
-		return
+		return nil
 	}
-	for _, group := range t.listDetached(anchor, t.maxDepth) {
-		replies := slices.DeleteFunc(group.replies, func(reply hydrate.Post) bool { return !t.isShown(&reply) })
-		for index, reply := range t.sortReplies(replies, 1) {
+	var parents []hydrate.Post
+	repliesByParent := make(map[string][]hydrate.Post)
+	last = t.visitDetached(anchor, t.maxDepth, func(parent, reply hydrate.Post) {
+		if parent.State == hydrate.PostNotFound && t.isShown(&reply) {
+			if repliesByParent[parent.URI] == nil {
+				parents = append(parents, parent)
+			}
+			repliesByParent[parent.URI] = append(repliesByParent[parent.URI], reply)
+		}
+	})
+	for _, parent := range parents {
+		for index, reply := range t.sortReplies(repliesByParent[parent.URI], 1) {
+			if t.isPageFull() {
+				return last
+			}
 			if index == 0 {
-				t.appendItem(&flatItem{Post: group.parent, depth: 1})
+				t.appendItem(&flatItem{Post: parent, depth: 1})
 			}
 			t.appendSubtree(flatItem{Post: reply, depth: 2})
 		}
 	}
+	return last
 }

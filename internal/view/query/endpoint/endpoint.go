@@ -4,10 +4,12 @@
 package endpoint
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -31,9 +33,9 @@ func (e *WithheldError) Error() string {
 	return fmt.Sprintf("the repository of %s is being fetched from its host", e.DID)
 }
 
-// checkWithheld returns a *WithheldError, unless actor is nil, visible, or known to be inactive or absent.
-func checkWithheld(actor *cache.Actor) error {
-	if actor != nil && (actor.IsUnconfirmed || (actor.Account.Withheld && actor.Account.Status == "")) {
+// CheckWithheld returns a *WithheldError, unless actor is nil, visible, or known to be inactive or absent.
+func CheckWithheld(actor *cache.Actor) error {
+	if actor != nil && actor.IsUnknown() {
 		return &WithheldError{DID: actor.Account.DID, IsUnconfirmed: actor.IsUnconfirmed}
 	}
 	return nil
@@ -112,11 +114,19 @@ func (c *Call) RequireViewer() error {
 	return nil
 }
 
+// CheckRequirements returns an error if the handler's output may be wrong, because it lacked records that it needed.
+func (c *Call) CheckRequirements() error {
+	if c.HasTooManyListBlocks {
+		return xrpc.InvalidRequest("%s blocks more than %d lists, the limit for a viewer", c.Viewer(), hydrate.MaxBlockedLists)
+	}
+	return CheckWithheld(c.MissingAccount)
+}
+
 // ReportActor adds the revision of actor to Revs.
 func (c *Call) ReportActor(actor *cache.Actor) {
 	var rev ids.TID
 	if actor.HasRev {
-		rev = actor.Account.Rev
+		rev = cmp.Or(c.Reader.GetPinnedRev(actor), actor.Account.Rev)
 	}
 	c.reportRev(actor.Account.DID, rev)
 }
@@ -142,22 +152,55 @@ func (c *Call) ReportDID(did ids.DID) *cache.Actor {
 	return actor
 }
 
-// reportSubject is ReportDID for an account that the parameters name.
-func (c *Call) reportSubject(did ids.DID) *cache.Actor {
+// ReportSubject is ReportDID for an account that the parameters name.
+func (c *Call) ReportSubject(did ids.DID) *cache.Actor {
 	actor := c.ReportDID(did)
-	if checkWithheld(actor) != nil && (c.withheldSubject == nil || actor.IsUnconfirmed) {
+	if CheckWithheld(actor) != nil && (c.withheldSubject == nil || actor.IsUnconfirmed) {
 		c.withheldSubject = actor
 	}
 	return actor
 }
 
-// finishBatch closes the array of a read about several subjects. An account that has moved to a dead
+// FinishBatch closes the array of a read about several subjects. An account that has moved to a dead
 // host is withheld for good, so it is left out, unless the empty result would claim that it is absent.
-func (c *Call) finishBatch() error {
+func (c *Call) FinishBatch() error {
 	isEmpty := c.Body[len(c.Body)-1] == '['
 	c.Append("]}")
-	if c.withheldSubject != nil && (c.withheldSubject.IsUnconfirmed || isEmpty) {
-		return checkWithheld(c.withheldSubject)
+	if c.OmitsRecords = c.OmitsRecords || c.withheldSubject != nil; c.withheldSubject != nil && (c.withheldSubject.IsUnconfirmed || isEmpty) {
+		return CheckWithheld(c.withheldSubject)
 	}
+	return nil
+}
+
+// serveBatch appends an array, which opening starts, for the values of the parameter name.
+//
+// A host reads a page of its private lists from one state, with the extension "moreKeys". That continues
+// the parameter, after one empty value. The response then omits each withheld account, ends at the size limit
+// of a page, and says in "keyCount" how many keys it covers.
+func (c *Call) serveBatch(name, opening string, appendKey func(text string) error) error {
+	texts, err := c.Params.getBatch(name)
+	moreKeys := slices.Collect(c.Params.listValues("moreKeys"))
+	if len(moreKeys) > maxPageLength {
+		return xrpc.InvalidRequest("parameter \"moreKeys\" has more than %d values", maxPageLength)
+	} else if err != nil {
+		return err
+	}
+	keyCount, isExtended := 0, len(moreKeys) > 0
+	c.Append(opening)
+	for _, text := range append(texts, moreKeys[min(1, len(moreKeys)):]...) {
+		if isExtended && len(c.Body) > maxPageBytes {
+			break
+		}
+		if err := appendKey(text); err != nil && !errors.Is(err, errMissed) {
+			return err
+		}
+		keyCount++
+	}
+	if !isExtended {
+		return c.FinishBatch()
+	}
+	c.OmitsRecords = c.OmitsRecords || c.withheldSubject != nil
+	c.AppendInt(`],"keyCount":`, int64(keyCount))
+	c.Append("}")
 	return nil
 }

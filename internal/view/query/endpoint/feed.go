@@ -97,12 +97,15 @@ func (c *Call) appendPinnedPost(actor *cache.Actor) string {
 
 func (c *Call) requireUnblockedActor(requestCells func(ids.DID)) (*cache.Actor, error) {
 	actor, err := c.requireActor(requestCells)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
+	}
+	switch isBlockedBy, isKnown := c.IsBlockedBy(actor); {
 	case c.IsBlocking(actor):
 		return nil, xrpc.NewError(http.StatusBadRequest, "BlockedActor", "the viewer blocks %s", actor.Account.DID)
-	case c.IsBlockedBy(actor):
+	case !isKnown:
+		return nil, xrpc.Unavailable("this view cannot evaluate the lists that %s blocks", actor.Account.DID)
+	case isBlockedBy:
 		return nil, xrpc.NewError(http.StatusBadRequest, "BlockedByActor", "%s blocks the viewer", actor.Account.DID)
 	}
 	return actor, nil

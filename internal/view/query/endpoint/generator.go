@@ -112,7 +112,7 @@ func NewGetRecord(viewDID string) Endpoint {
 		if err != nil {
 			return err
 		}
-		if err := checkWithheld(c.withheldSubject); err != nil {
+		if err := CheckWithheld(c.withheldSubject); err != nil {
 			return err
 		}
 		if uri != "" {

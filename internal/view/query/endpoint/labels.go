@@ -38,11 +38,11 @@ func getLabelerServices(c *Call) error {
 			return xrpc.InvalidRequest("parameter \"dids\": %.300v", err)
 		}
 		if !slices.Contains(texts[:index], text) {
-			c.reportSubject(did)
+			c.ReportSubject(did)
 			c.AppendLabelerView(bsky.FormatURI(did, bsky.LabelerCollection+"/self"), isDetailed)
 		}
 	}
-	return c.finishBatch()
+	return c.FinishBatch()
 }
 
 func queryLabels(c *Call, set *labels.Set) (err error) {

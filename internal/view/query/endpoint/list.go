@@ -45,8 +45,11 @@ func getList(c *Call) error {
 	merger.AddList(c.Reader.List(bsky.IndexListItems, bsky.GetListKey(list.URI)))
 	c.Append(`,"items":[`)
 	c.FinishPage(merger, limit, func(item *cache.Item) bool {
-		c.AppendListItem(item.URI(), ids.DID(item.Value()))
-		return true
+		isListed := c.isSubjectListed(item)
+		if isListed {
+			c.AppendListItem(item.URI(), ids.DID(item.Value()))
+		}
+		return isListed
 	})
 	return nil
 }
@@ -87,7 +90,9 @@ func (c *Call) listMembers(uri string) (map[string]bool, error) {
 	items.AddList(list)
 	members := make(map[string]bool, itemCount)
 	for _, item := range items.Take(make([]*cache.Item, itemCount)) {
-		members[item.Value()] = true
+		if !c.Labels.IsRedacted(item.URI()) {
+			members[item.Value()] = true
+		}
 	}
 	if c.Reader.HasMissed() {
 		return nil, errMissed
@@ -105,6 +110,7 @@ func getListBlocks(c *Call) error {
 	c.FinishPage(merger, limit, func(item *cache.Item) bool {
 		return c.AppendRecordViewOf(bsky.ListCollection, item.Value()) || c.Reader.HasMissed()
 	})
+	c.MissingAccount, c.HasTooManyListBlocks = nil, false // The viewer needs this list to end the cause.
 	return nil
 }
 

@@ -71,19 +71,22 @@ func (c *Call) isNotifying(item *cache.Item) bool {
 	return author == nil || (c.IsShown(author) && !c.Labels.IsRedacted(item.URI()) && author.Account.DID != c.Viewer() && !c.HasBlock(author) && !c.isGated(item))
 }
 
-// isGated reports whether item is a reply or a quote that a gate refuses, or that the viewer has hidden.
+// isGated reports whether item is a post that a gate refuses, or that the viewer has hidden.
 func (c *Call) isGated(item *cache.Item) bool {
 	reason := item.Value()
-	if reason != bsky.ReasonReply && reason != bsky.ReasonQuote {
+	if reason != bsky.ReasonReply && reason != bsky.ReasonQuote && reason != bsky.ReasonMention {
 		return false
 	}
 	post := c.ResolvePost(item.Post())
 	if post.State != hydrate.PostVisible {
 		return false
 	}
+	if isRefused := c.ViolatesThreadgate(&post); isRefused || reason == bsky.ReasonMention {
+		return isRefused
+	}
 	if reason == bsky.ReasonReply {
 		rootAuthor, _ := bsky.SplitURI(post.RootURI())
-		return c.ViolatesThreadgate(&post) || (rootAuthor == c.Viewer() && c.IsHiddenReply(&post))
+		return rootAuthor == c.Viewer() && c.IsHiddenReply(&post)
 	}
 	quoted := c.ResolveLink(&post.Content.Links.Quote)
 	return quoted.State == hydrate.PostVisible && c.IsDetached(&post, &quoted)

@@ -8,7 +8,9 @@ import (
 
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/cache"
+	"mumble.social/mumble/internal/view/query/hydrate"
 	"mumble.social/mumble/internal/view/query/render"
+	"mumble.social/mumble/internal/view/viewstate"
 )
 
 // groupKey is equal for the notifications of a page that form one group.
@@ -56,13 +58,17 @@ func getGroupedNotifications(c *Call) error {
 	if err != nil {
 		return err
 	}
-	c.merger.Reset(c.Reader, page.after)
+	return c.fitPage(func(divisor int) error { return c.appendGroupedNotifications(page.after, max(1, page.limit/divisor)) })
+}
+
+func (c *Call) appendGroupedNotifications(after viewstate.Position, limit int) error {
+	c.merger.Reset(c.Reader, after)
 	seenAt, err := c.openNotifications(&c.merger)
 	if err != nil {
 		return err
 	}
 	var groups []notificationGroup
-	last := c.VisitItems(&c.merger, page.limit, func(item *cache.Item) bool {
+	last := c.VisitItems(&c.merger, limit, func(item *cache.Item) bool {
 		author, record := c.Reader.Source(item), c.Reader.Record(item.URI())
 		if isNotifying := c.isNotifying(item); !isNotifying || author == nil || record == nil {
 			return isNotifying
@@ -124,10 +130,13 @@ func (c *Call) appendRelatedViews(groups []notificationGroup) {
 			}
 		}
 		for _, uri := range [...]string{group.post, group.parent} {
-			if !isAppended[uri] {
-				isAppended[uri] = true
+			if isAppended[uri] || c.isPageFull() {
+				continue
+			}
+			isAppended[uri] = true
+			if post := c.HideIfRefused(c.ResolveURI(uri)); post.State != hydrate.PostUnavailable {
 				c.AppendSeparator()
-				c.AppendPostOrPlaceholder(new(c.ResolveURI(uri)))
+				c.AppendPostOrPlaceholder(&post)
 			}
 		}
 	}

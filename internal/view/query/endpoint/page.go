@@ -97,7 +97,7 @@ func (c *Call) VisitItems(merger *cache.Merger, limit int, appendItem func(*cach
 			if scannedCount == longReadItems && !c.Reader.RequireLongRead() {
 				return nil
 			}
-			if acceptedCount == limit || scannedCount == maxScannedItems || (last != nil && len(c.Body) > maxPageBytes) {
+			if acceptedCount == limit || scannedCount == maxScannedItems || (last != nil && c.isPageFull()) {
 				return last
 			}
 			if appendItem(item) {
@@ -106,6 +106,20 @@ func (c *Call) VisitItems(merger *cache.Merger, limit int, appendItem func(*cach
 			last = item
 			scannedCount++
 		}
+	}
+}
+
+// isPageFull reports whether nothing more may be appended to the response.
+func (c *Call) isPageFull() bool { return len(c.Body) > maxPageBytes }
+
+// fitPage serves a response whose items are selected before they are appended. While it is too large,
+// it is assembled again with limits that are divided by twice as much. appendPage may stop once isPageFull.
+func (c *Call) fitPage(appendPage func(divisor int) error) error {
+	for divisor := 1; ; divisor *= 2 {
+		if err := appendPage(divisor); err != nil || !c.isPageFull() || divisor > maxPageLength || !c.Reader.RequireLongRead() {
+			return err
+		}
+		c.Body, c.SegmentEnds = c.Body[:0], c.SegmentEnds[:0]
 	}
 }
 

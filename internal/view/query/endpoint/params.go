@@ -157,7 +157,7 @@ func (c *Call) requireActor(requestCells func(ids.DID)) (*cache.Actor, error) {
 	case actor.Visible:
 		return nil, xrpc.NewError(http.StatusBadRequest, "AccountTakedown", "account %s has been suspended by a labeler", did)
 	default:
-		return nil, cmp.Or(checkWithheld(actor), newHiddenAccountError(&actor.Account))
+		return nil, cmp.Or(CheckWithheld(actor), newHiddenAccountError(&actor.Account))
 	}
 }
 
@@ -186,7 +186,7 @@ func (c *Call) resolveURI(name, text string) (string, error) {
 	if did == "" {
 		return "", err
 	}
-	c.reportSubject(did)
+	c.ReportSubject(did)
 	if did == authority {
 		return text, nil
 	}
@@ -200,7 +200,7 @@ func (c *Call) requireURI(name string) (string, error) {
 		return "", err
 	}
 	uri, err := c.resolveURI(name, text)
-	return uri, cmp.Or(err, checkWithheld(c.withheldSubject))
+	return uri, cmp.Or(err, CheckWithheld(c.withheldSubject))
 }
 
 func newPostNotFoundError(uri string) error {

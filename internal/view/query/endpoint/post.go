@@ -2,7 +2,6 @@ package endpoint
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
@@ -17,23 +16,15 @@ import (
 )
 
 func getPosts(c *Call) error {
-	texts, err := c.Params.getBatch("uris")
-	if err != nil {
-		return err
-	}
 	var uris []string
-	c.Append(`{"posts":[`)
-	for _, text := range texts {
+	return c.serveBatch("uris", `{"posts":[`, func(text string) error {
 		uri, err := c.resolveURI("uris", text)
-		if err != nil && !errors.Is(err, errMissed) {
-			return err
-		}
 		if uri != "" && !slices.Contains(uris, uri) {
 			uris = append(uris, uri)
 			c.appendPostIfVisible(c.ResolveURI(uri))
 		}
-	}
-	return c.finishBatch()
+		return err
+	})
 }
 
 // appendPostIfVisible appends an element of an array of postView. A miss counts as visible.
@@ -94,7 +85,7 @@ func getLikes(c *Call) error {
 		if actor == nil || like == nil {
 			return true
 		}
-		if !c.IsShown(actor) {
+		if !c.isSourceListed(item, actor) {
 			return false
 		}
 		c.AppendSeparator()

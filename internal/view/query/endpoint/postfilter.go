@@ -121,7 +121,7 @@ func (f *postFilter) newCondition(name string, attribute bsky.Attribute, value s
 			did, err = f.call.resolveIdentifier(name, value)
 		}
 		if value = string(did); did != "" && attribute == bsky.AttributeAuthor {
-			err = cmp.Or(err, checkWithheld(f.call.ReportDID(did)))
+			err = cmp.Or(err, CheckWithheld(f.call.ReportDID(did)))
 		}
 	case bsky.AttributeParent, bsky.AttributeRoot, bsky.AttributeEmbed:
 		value, err = f.call.resolveURI(name, value)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -37,6 +38,8 @@ type resultTier struct {
 	isRanked bool
 	// evaluate checks a candidate against the cache's state. A higher score is listed first.
 	evaluate func(viewstate.Position) (score int64, isMatch bool)
+	// matchesRecord, if set, recognizes the candidates that were written after the search.
+	matchesRecord func(viewstate.Record) bool
 }
 
 // rankedCursor follows all results up to after in its tier, and those whose fingerprints are in served.
@@ -91,6 +94,14 @@ type candidateWindow struct {
 	remaining []int
 }
 
+func newCandidateWindow(candidates cache.Candidates) *candidateWindow {
+	window := &candidateWindow{Candidates: candidates}
+	for index := range candidates.Positions {
+		window.remaining = append(window.remaining, index)
+	}
+	return window
+}
+
 // windowKey has the tier, because two tiers can have the same query and reject different candidates.
 type windowKey struct {
 	tier  int
@@ -110,15 +121,43 @@ func (c *Call) findWindow(key windowKey) (_ *candidateWindow, isLoaded bool) {
 				windows = make(loadedWindows)
 			}
 			candidates, err := source.Search(ctx, key.query)
-			loaded := &candidateWindow{Candidates: candidates}
-			for index := range candidates.Positions {
-				loaded.remaining = append(loaded.remaining, index)
-			}
-			windows[key] = loaded
+			windows[key] = newCandidateWindow(candidates)
 			return windows, err
 		}
 	}
 	return window, isLoaded
+}
+
+// addLaterCandidates returns window, or a copy with the matches that the repositories in the response
+// have written since the search. The response shows those at a later revision than the search has seen.
+func (c *Call) addLaterCandidates(window *candidateWindow, after viewstate.Position, tier *resultTier) *candidateWindow {
+	if tier.matchesRecord == nil {
+		return window
+	}
+	var added []viewstate.Position
+	var sources map[ids.DID]bool
+	for record := range window.ListLaterRecords() {
+		if sources == nil {
+			sources = make(map[ids.DID]bool)
+			for _, position := range window.Positions {
+				sources[position.Source] = true
+			}
+			for _, reported := range c.Revs {
+				sources[reported.DID] = true
+			}
+		}
+		position := viewstate.Position{SortTime: record.SortTime, Source: record.DID, Path: record.Path}
+		isInWindow := (after.IsZero() || after.Compare(position) < 0) && (!window.HasMore || position.Compare(window.Positions[len(window.Positions)-1]) <= 0)
+		if sources[record.DID] && isInWindow && ids.ValidatePath(record.Path) == nil && tier.matchesRecord(*record) {
+			added = append(added, position)
+		}
+	}
+	if len(added) == 0 {
+		return window
+	}
+	extended := window.Candidates
+	extended.Positions = slices.Compact(slices.SortedFunc(slices.Values(append(added, window.Positions...)), viewstate.Position.Compare))
+	return newCandidateWindow(extended)
 }
 
 // rankedPage is the state of one page of a search.
@@ -137,7 +176,7 @@ func (c *Call) parseRankedPage(defaultLimit int64, appendResult func(viewstate.P
 // appendRanked appends the results of page to an open array, and reports whether more may follow.
 func (c *Call) appendRanked(page *rankedPage, tiers []resultTier) (hasMore bool) {
 	cursor, unrankedLength := &page.cursor, page.remainingCount+1
-	for windowCount := 0; windowCount < maxWindowsPerPage && page.remainingCount > 0 && cursor.tier < len(tiers) && len(c.Body) < maxPageBytes; windowCount++ {
+	for windowCount := 0; windowCount < maxWindowsPerPage && page.remainingCount > 0 && cursor.tier < len(tiers) && !c.isPageFull(); windowCount++ {
 		tier := &tiers[cursor.tier]
 		query := viewstate.Query{Kind: viewstate.QuerySearch, Index: tier.index, Key: tier.search.FormatKey(), After: cmp.Or(cursor.after, tier.start), Limit: rankedWindowLength}
 		if !tier.isRanked {
@@ -147,6 +186,7 @@ func (c *Call) appendRanked(page *rankedPage, tiers []resultTier) (hasMore bool)
 		if !isLoaded || (len(window.remaining) > defaultPageLength && !c.Reader.RequireLongRead()) {
 			return false
 		}
+		window = c.addLaterCandidates(window, query.After, tier)
 		matches := cursor.findMatches(window, tier)
 		if c.Reader.HasMissed() {
 			return false
@@ -155,7 +195,7 @@ func (c *Call) appendRanked(page *rankedPage, tiers []resultTier) (hasMore bool)
 		for _, match := range matches {
 			window.remaining = append(window.remaining, match.index)
 		}
-		page.serveMatches(window.Candidates, matches)
+		page.serveMatches(window.Candidates, matches, c.isPageFull)
 	}
 	return cursor.tier < len(tiers)
 }
@@ -195,11 +235,11 @@ func (p *rankedPage) serveResult(position viewstate.Position) {
 }
 
 // serveMatches appends the best matches, and moves the cursor to the first one that remains.
-func (p *rankedPage) serveMatches(window cache.Candidates, matches []rankedMatch) {
+func (p *rankedPage) serveMatches(window cache.Candidates, matches []rankedMatch, isPageFull func() bool) {
 	slices.SortStableFunc(matches, func(a, b rankedMatch) int { return cmp.Compare(b.score, a.score) })
 	cursor, finishedCount := &p.cursor, len(window.Positions)
 	for _, match := range matches {
-		if p.remainingCount > 0 {
+		if p.remainingCount > 0 && !isPageFull() {
 			p.serveResult(window.Positions[match.index])
 		} else {
 			finishedCount = min(finishedCount, match.index)
@@ -217,4 +257,31 @@ func (p *rankedPage) serveMatches(window cache.Candidates, matches []rankedMatch
 			cursor.served = slices.Delete(cursor.served, index, index+1)
 		}
 	}
+}
+
+// FinishPostRanking is FinishPage for the posts at uris, in their order. cursorText is empty, or what followed cursorPrefix
+// in the cursor of the previous page. It names the served posts, so uris may differ between pages.
+func (c *Call) FinishPostRanking(uris []string, limit int, cursorPrefix, cursorText string) error {
+	cursor, err := parseRankedCursor(cursorText)
+	if err != nil {
+		return err
+	}
+	hasMore := false
+	for _, uri := range uris {
+		fingerprint := fingerprintPosition(viewstate.Position{Path: uri})
+		if slices.Contains(cursor.served, fingerprint) || len(cursor.served) == maxServedResults {
+			continue
+		}
+		if hasMore = limit == 0 || c.isPageFull(); hasMore {
+			break
+		}
+		if cursor.served = append(cursor.served, fingerprint); c.AppendFeedPost(uri) {
+			limit--
+		}
+	}
+	if c.Append("]"); hasMore {
+		c.AppendIdentifier(`,"cursor":`, cursorPrefix+cursor.String())
+	}
+	c.Append("}")
+	return nil
 }

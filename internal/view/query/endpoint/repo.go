@@ -31,7 +31,7 @@ func (c *Call) requireRepo() (*cache.Actor, error) {
 			return nil, errMissed
 		}
 		if actor.IsUnconfirmed {
-			return nil, checkWithheld(actor)
+			return nil, CheckWithheld(actor)
 		}
 		if actor.Found {
 			return actor, nil
@@ -49,7 +49,17 @@ func getRepoStatus(c *Call) error {
 	if err != nil {
 		return err
 	}
-	account := &actor.Account
+	account, state := &actor.Account, actor.Account.SyncState
+	if account.Withheld {
+		if state == viewstate.Synchronized {
+			state = viewstate.Repairing
+		}
+		unavailable := xrpc.Unavailable("%v", &WithheldError{DID: account.DID})
+		if unavailable.Fields = map[string]any{"syncState": state.String()}; account.Rev != 0 && state == viewstate.AwaitingHost {
+			unavailable.Fields["lastRev"] = account.Rev
+		}
+		return unavailable
+	}
 	c.AppendIdentifier(`{"did":`, string(account.DID))
 	if actor.HasRev {
 		c.AppendIdentifier(`,"rev":`, account.Rev.String())
@@ -63,10 +73,7 @@ func getRepoStatus(c *Call) error {
 	if !account.Active && account.Status != "" {
 		c.AppendString(`,"status":`, account.Status)
 	}
-	state := account.SyncState
-	if account.Withheld && state == viewstate.Synchronized {
-		state = viewstate.Repairing
-	}
+
 	c.AppendIdentifier(`,"syncState":`, state.String())
 	c.Append("}")
 	return nil

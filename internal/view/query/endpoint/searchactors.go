@@ -132,6 +132,11 @@ func searchActorsTypeahead(c *Call) error {
 		tier := c.findAccountTier(query, did)
 		return tier == noTier || tier > prefixTier
 	})
+	followerCounts := make(map[ids.DID]int64, len(followed))
+	for _, did := range followed {
+		followerCounts[did] = c.Reader.Count(bsky.IndexFollows, string(did))
+	}
+	slices.SortStableFunc(followed, func(a, b ids.DID) int { return cmp.Compare(followerCounts[b], followerCounts[a]) })
 	for _, did := range followed[:min(len(followed), page.remainingCount)] {
 		page.serveResult(viewstate.Position{Source: did})
 	}

@@ -91,7 +91,7 @@ func (c *Call) finishPostSearch(filter *postFilter, isFollowedOnly bool) error {
 	if err := cmp.Or(err, filter.err); err != nil {
 		return err
 	}
-	tier := resultTier{index: bsky.IndexPostSearch, search: filter.planSearch(), isRanked: c.Params.Get("sort") == "top"}
+	tier := resultTier{index: bsky.IndexPostSearch, search: filter.planSearch(), isRanked: c.Params.Get("sort") == "top", matchesRecord: filter.matchesPost}
 	if isFollowedOnly {
 		c.addFollowedAuthors(&tier.search)
 	}

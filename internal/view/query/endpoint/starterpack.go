@@ -31,7 +31,7 @@ func getStarterPacks(c *Call) error {
 		}
 		c.AppendRecordViewOf(bsky.StarterPackCollection, uri)
 	}
-	return c.finishBatch()
+	return c.FinishBatch()
 }
 
 func getActorStarterPacks(c *Call) error {

@@ -19,7 +19,7 @@ func getPostThread(c *Call) error {
 	if err != nil {
 		return err
 	}
-	replyPage, err := c.parsePage(defaultPageLength, maxDirectReplies)
+	replyPage, err := c.parseThreadPage(defaultPageLength, maxDirectReplies)
 	if err != nil {
 		return err
 	}
@@ -28,7 +28,7 @@ func getPostThread(c *Call) error {
 		return err
 	}
 	c.Append(`{"thread":`)
-	var last *cache.Item
+	var last, lastNested *cache.Item
 	switch anchor.State {
 	case hydrate.PostNotFound:
 		return newPostNotFoundError(anchor.URI)
@@ -40,11 +40,11 @@ func getPostThread(c *Call) error {
 		if !c.ViolatesThreadgate(&anchor) {
 			thread.appendAncestors(anchor, parentHeight)
 			last = thread.appendReplies(&anchor, depth)
-			thread.appendDetached(&anchor, depth)
+			lastNested = thread.appendDetached(&anchor, depth)
 		}
 		c.Append("}")
 	}
-	c.closeResponse(last)
+	c.closeThread(last, lastNested)
 	return nil
 }
 
@@ -58,7 +58,7 @@ func (t *threadWriter) openPost(post *hydrate.Post) {
 func (t *threadWriter) appendAncestors(anchor hydrate.Post, height int) {
 	openCount := 0
 	for _, ancestor := range t.listAncestors(anchor, height) {
-		if len(t.Body) > maxPageBytes || t.mustStop() {
+		if t.isPageFull() || t.mustStop() {
 			break
 		}
 		t.Append(`,"parent":`)

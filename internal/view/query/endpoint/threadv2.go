@@ -42,7 +42,7 @@ func getPostThreadV2(c *Call) error {
 	maxDepth, depthErr := c.Params.getInteger("below", 6, 0, 20)
 	branchingFactor, branchingErr := c.Params.getInteger("branchingFactor", 10, 0, maxRepliesPerPost)
 	hasAncestors, aboveErr := c.Params.getBoolean("above", true)
-	replyPage, pageErr := c.parsePage(maxFlatReplies, maxFlatReplies)
+	replyPage, pageErr := c.parseThreadPage(maxFlatReplies, maxFlatReplies)
 	if err := cmp.Or(depthErr, branchingErr, aboveErr, pageErr); err != nil {
 		return err
 	}
@@ -50,30 +50,42 @@ func getPostThreadV2(c *Call) error {
 	if err != nil {
 		return err
 	}
-	t := flatThreadWriter{threadWalker: newThreadWalker(c, &anchor, replyPage), maxDepth: maxDepth, branchingFactor: branchingFactor, order: cmp.Or(c.Params.Get("sort"), "oldest")}
+	return c.fitPage(func(divisor int) error {
+		reduced := replyPage
+		reduced.limit, reduced.nested.limit = max(1, replyPage.limit/divisor), max(1, replyPage.nested.limit/divisor/divisor)
+		t := flatThreadWriter{threadWalker: newThreadWalker(c, &anchor, reduced), maxDepth: maxDepth, branchingFactor: branchingFactor, order: cmp.Or(c.Params.Get("sort"), "oldest")}
+		t.nestedReplyBudget /= divisor
+		height := 0
+		if hasAncestors {
+			height = max(1, maxFlatAncestors/divisor)
+		}
+		t.appendThread(anchor, height)
+		return nil
+	})
+}
+
+// appendThread appends the response, with up to height ancestors.
+func (t *flatThreadWriter) appendThread(anchor hydrate.Post, height int) {
 	item := flatItem{Post: anchor}
-	var gate *hydrate.Gate
-	c.Append(`{"thread":[`)
+	t.Append(`{"thread":[`)
 	if anchor.State == hydrate.PostVisible {
 		t.rootAuthor, _ = bsky.SplitURI(anchor.RootURI())
-		gate, item.isAuthorThread = c.FindThreadgate(&anchor), t.isByRootAuthor(&anchor)
-		if c.ViolatesThreadgate(&anchor) {
+		if item.isAuthorThread = t.isByRootAuthor(&anchor); t.ViolatesThreadgate(&anchor) {
 			t.maxDepth = 0
-		} else if hasAncestors {
-			item.isAuthorThread = t.appendAncestors(anchor) && item.isAuthorThread
+		} else if height > 0 {
+			item.isAuthorThread = t.appendAncestors(anchor, height) && item.isAuthorThread
 		}
 	}
 	last := t.appendSubtree(item)
-	t.appendDetached(&anchor)
-	c.AppendBool(`],"hasOtherReplies":`, t.hasHiddenReplies)
-	c.AppendThreadgate(gate)
-	c.closeResponse(last)
-	return nil
+	lastNested := t.appendDetached(&anchor)
+	t.AppendBool(`],"hasOtherReplies":`, t.hasHiddenReplies)
+	t.AppendThreadgate(t.gate)
+	t.closeThread(last, lastNested)
 }
 
 // getPostThreadOtherV2 lists the direct replies that the thread's author has hidden.
 func getPostThreadOtherV2(c *Call) error {
-	replyPage, err := c.parsePage(maxFlatReplies, maxFlatReplies)
+	replyPage, err := c.parseThreadPage(maxFlatReplies, maxFlatReplies)
 	if err != nil {
 		return err
 	}
@@ -112,9 +124,12 @@ func (t *flatThreadWriter) isHidden(reply *hydrate.Post) bool {
 }
 
 // appendAncestors reports whether the root's author wrote all of them.
-func (t *flatThreadWriter) appendAncestors(anchor hydrate.Post) (isAuthorThread bool) {
-	ancestors, isAuthorThread := t.listAncestors(anchor, maxFlatAncestors), true
+func (t *flatThreadWriter) appendAncestors(anchor hydrate.Post, height int) (isAuthorThread bool) {
+	ancestors, isAuthorThread := t.listAncestors(anchor, height), true
 	for index, ancestor := range slices.Backward(ancestors) {
+		if index > 0 && t.isPageFull() {
+			continue
+		}
 		isAuthorThread = isAuthorThread && t.isByRootAuthor(&ancestor)
 		hasMoreParents := index == len(ancestors)-1 && ancestor.State == hydrate.PostVisible && ancestor.ParentLink() != nil
 		t.appendItem(&flatItem{Post: ancestor, depth: -1 - index, shownReplyCount: -1, isAuthorThread: isAuthorThread, hasMoreParents: hasMoreParents})
@@ -132,8 +147,9 @@ func (t *flatThreadWriter) appendSubtree(item flatItem) (last *cache.Item) {
 		item.shownReplyCount = -1
 	}
 	t.appendItem(&item)
-	for _, reply := range replies {
-		if t.mustStop() {
+	for index, reply := range replies {
+		// The cursor covers the first direct reply even of the smallest page.
+		if t.mustStop() || t.isPageFull() && (index > 0 || item.depth > 0) {
 			break
 		}
 		t.separateReply(&item.Post, &reply)

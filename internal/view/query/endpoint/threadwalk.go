@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/hydrate"
@@ -26,14 +27,25 @@ const (
 type threadWalker struct {
 	*Call
 	anchor    *cache.Post
-	replyPage page
+	gate      *hydrate.Gate // Of the anchor's thread, whichever root a reply names.
+	replyPage threadPage
 	postCount int
 	// nestedReplyBudget is the number of deeper replies that may still be examined.
 	nestedReplyBudget int
 }
 
-func newThreadWalker(c *Call, anchor *hydrate.Post, replyPage page) threadWalker {
-	return threadWalker{Call: c, anchor: anchor.Content, replyPage: replyPage, nestedReplyBudget: max(replyPage.limit, minNestedReplies)}
+func newThreadWalker(c *Call, anchor *hydrate.Post, replyPage threadPage) threadWalker {
+	walker := threadWalker{Call: c, anchor: anchor.Content, replyPage: replyPage, nestedReplyBudget: max(replyPage.limit, minNestedReplies)}
+	if anchor.State == hydrate.PostVisible {
+		c.RequireThreadgates(anchor)
+		walker.gate = c.FindThreadgate(anchor)
+	}
+	return walker
+}
+
+// isRefused reports whether a threadgate refuses a visible post below the anchor.
+func (t *threadWalker) isRefused(reply *hydrate.Post) bool {
+	return t.ViolatesGate(t.gate, reply.URI, reply.Content.SortTime) || t.ViolatesThreadgate(reply)
 }
 
 // resolveAnchor returns the post that the parameter name requests, unless it is missed.
@@ -43,6 +55,9 @@ func (c *Call) resolveAnchor(name string, depth int) (hydrate.Post, error) {
 		return hydrate.Post{State: hydrate.PostNotFound, URI: c.Params.Get(name)}, err
 	}
 	anchor := c.ResolveURI(uri)
+	if anchor.State == hydrate.PostUnavailable {
+		return anchor, xrpc.Unavailable("this view cannot evaluate the lists that the author of %s blocks", uri)
+	}
 	if anchor.State != hydrate.PostMissed {
 		return anchor, nil
 	}
@@ -61,11 +76,11 @@ func (t *threadWalker) mustStop() bool {
 }
 
 // listAncestors returns up to height posts, the parent first. Only the last can be other than visible.
-// It stops at a cycle, which updating a post can create.
+// It stops before an unavailable post, and at a cycle, which updating a post can create.
 func (t *threadWalker) listAncestors(post hydrate.Post, height int) (ancestors []hydrate.Post) {
 	for len(ancestors) < height && post.State == hydrate.PostVisible && post.ParentLink() != nil {
-		post = t.ResolveLink(post.ParentLink())
-		if post.Content == t.anchor || slices.ContainsFunc(ancestors, func(other hydrate.Post) bool { return other.Content == post.Content }) {
+		post = t.HideIfRefused(t.ResolveLink(post.ParentLink()))
+		if post.State == hydrate.PostUnavailable || post.Content == t.anchor || slices.ContainsFunc(ancestors, func(other hydrate.Post) bool { return other.Content == post.Content }) {
 			break
 		}
 		if post.State == hydrate.PostMissed {
@@ -80,15 +95,15 @@ func (t *threadWalker) listAncestors(post hydrate.Post, height int) (ancestors [
 // which reports whether the reply counts toward the page. last is the last item examined if more follow.
 // isListed is false if the response has no room for them.
 func (t *threadWalker) visitReplies(post *hydrate.Post, visit func(hydrate.Post) bool) (last *cache.Item, isListed bool) {
-	replyPage, replyCount, isNested := t.replyPage, int(post.Content.Counts[bsky.IndexReplies]), post.Content != t.anchor
+	replyPage, replyCount, isNested := t.replyPage.page, int(post.Content.Counts[bsky.IndexReplies]), post.Content != t.anchor
 	if post.Content.LacksCounts {
 		t.Reader.FailForPartialCell()
 	}
-	if replyCount == 0 {
+	if replyCount == 0 || !isNested && !t.replyPage.hasDirect {
 		return nil, true
 	}
 	if isNested {
-		if replyPage = (page{limit: min(maxRepliesPerPost, t.nestedReplyBudget, replyCount)}); replyPage.limit == 0 || len(t.Body) > maxPageBytes {
+		if replyPage = (page{limit: min(maxRepliesPerPost, t.nestedReplyBudget, replyCount)}); replyPage.limit == 0 || t.isPageFull() {
 			return nil, false
 		}
 		t.nestedReplyBudget -= replyPage.limit
@@ -101,7 +116,7 @@ func (t *threadWalker) visitReplies(post *hydrate.Post, visit func(hydrate.Post)
 			return true
 		}
 		reply := t.ResolvePost(item.Post())
-		isShown := reply.State == hydrate.PostVisible && reply.Content != t.anchor && !t.ViolatesThreadgate(&reply) && visit(reply)
+		isShown := reply.State == hydrate.PostVisible && reply.Content != t.anchor && !t.isRefused(&reply) && visit(reply)
 		// Hidden replies count toward a nested page, which bounds the work of the whole thread.
 		return isShown || reply.State == hydrate.PostMissed || isNested
 	}), true

@@ -1,14 +1,31 @@
 package hydrate
 
 import (
+	"cmp"
+	"slices"
+
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// maxBlockedLists is the number of an account's newest list blocks that apply.
-const maxBlockedLists = 100
+const (
+	// MaxBlockedLists is the number of list blocks of one account that can be evaluated.
+	MaxBlockedLists = 1000
+	// longReadBlockedLists is the number of list blocks above which an assembly is a long read.
+	longReadBlockedLists = 100
+)
+
+// listBlock is the result of looking for an account in the lists that another one blocks.
+type listBlock struct {
+	uri string // Of a list that has the account, or empty.
+	// If uri is empty, either of these makes the result unknown.
+	unconfirmedOwner *cache.Actor
+	exceedsLimit     bool
+}
+
+func (l listBlock) isUnknown() bool { return l.unconfirmedOwner != nil || l.exceedsLimit }
 
 // IsBlocking reports whether the viewer blocks another account, directly or through a list.
 func (b *Builder) IsBlocking(actor *cache.Actor) bool {
@@ -16,42 +33,76 @@ func (b *Builder) IsBlocking(actor *cache.Actor) bool {
 }
 
 // IsBlockedBy reports whether another account blocks the viewer, directly or through a list.
-func (b *Builder) IsBlockedBy(actor *cache.Actor) bool {
+func (b *Builder) IsBlockedBy(actor *cache.Actor) (isBlocked, isKnown bool) {
 	if b.viewer.did == "" || actor.Key == b.viewer.key || !actor.Visible {
-		return false
+		return false, true
 	}
-	return b.findInbound(b.viewer.blockers, actor) != "" || (actor.ListBlockCount > 0 && b.findBlockedList(actor, b.viewer.did) != "")
+	if isBlocked = b.findInbound(b.viewer.blockers, actor) != ""; isBlocked || actor.ListBlockCount == 0 {
+		return isBlocked, true
+	}
+	found := b.findBlockedList(actor, b.viewer.did)
+	return found.uri != "", !found.isUnknown()
 }
 
-// HasBlock reports whether either of the viewer and actor blocks the other.
+// HasBlock reports whether either of the viewer and actor blocks the other, or actor may do so.
 func (b *Builder) HasBlock(actor *cache.Actor) bool {
-	return b.IsBlocking(actor) || b.IsBlockedBy(actor)
+	isBlocked, isKnown := b.checkBlocks(actor)
+	return isBlocked || !isKnown
+}
+
+func (b *Builder) checkBlocks(actor *cache.Actor) (isBlocked, isKnown bool) {
+	if b.IsBlocking(actor) {
+		return true, true
+	}
+	return b.IsBlockedBy(actor)
 }
 
 // findBlockingList returns the URI of a list through which the viewer blocks another account, or "".
+// If that is unknown, it could be so for any account, and the read must fail.
 func (b *Builder) findBlockingList(actor *cache.Actor) string {
-	if viewer := b.viewer.actor; viewer != nil && viewer.ListBlockCount > 0 && viewer != actor {
-		return b.findBlockedList(viewer, actor.Account.DID)
+	viewer := b.viewer.actor
+	if viewer == nil || viewer.ListBlockCount == 0 || viewer == actor {
+		return ""
 	}
-	return ""
+	found := b.findBlockedList(viewer, actor.Account.DID)
+	b.MissingAccount, b.HasTooManyListBlocks = cmp.Or(b.MissingAccount, found.unconfirmedOwner), b.HasTooManyListBlocks || found.exceedsLimit
+	return found.uri
 }
 
-// findBlockedList returns the URI of a moderation list that blocker blocks and that has member, or "".
-func (b *Builder) findBlockedList(blocker *cache.Actor, member ids.DID) string {
+// findBlockedList looks for member in the moderation lists that blocker blocks.
+func (b *Builder) findBlockedList(blocker *cache.Actor, member ids.DID) (found listBlock) {
 	var lists cache.Merger
 	lists.Reset(b.Reader, viewstate.Position{})
 	lists.AddList(b.Reader.SourceList(bsky.IndexListBlocks, blocker.Account.DID))
-	for _, item := range lists.Take(make([]*cache.Item, maxBlockedLists)) {
-		if uri := item.Value(); b.isListMember(uri, member) {
-			if list := b.Reader.Record(uri); list != nil && bsky.IsModerationList(list.Value) {
-				return uri
-			}
+	for listCount, item := 0, lists.Next(); item != nil; listCount, item = listCount+1, lists.Next() {
+		if found.exceedsLimit = listCount == MaxBlockedLists; found.exceedsLimit || listCount == longReadBlockedLists && !b.Reader.RequireLongRead() {
+			break
+		}
+		uri := item.Value()
+		ownerDID, _ := bsky.SplitURI(uri)
+		if owner := b.Reader.Actor(ownerDID); owner != nil && owner.IsUnconfirmed {
+			found.unconfirmedOwner = owner
+		} else if list := b.findListWithMember(uri, member); list != nil && bsky.IsModerationList(list.Value) && !b.Labels.IsRedacted(item.URI()) {
+			return listBlock{uri: uri}
 		}
 	}
-	return ""
+	return found
 }
 
-func (b *Builder) isListMember(listURI string, member ids.DID) bool {
-	owner, _ := bsky.SplitURI(listURI)
-	return b.Reader.Lookup(bsky.IndexListMembers, bsky.GetMemberKey(listURI, member), owner) != ""
+// findListWithMember returns the record of the list at uri if it has member, and otherwise nil. The list of
+// an account that is withheld after a change of its key or host still applies, as it was last verified.
+func (b *Builder) findListWithMember(uri string, member ids.DID) *cache.Record {
+	ownerDID, _ := bsky.SplitURI(uri)
+	path := b.Reader.Lookup(bsky.IndexListMembers, bsky.GetMemberKey(uri, member), ownerDID)
+	if path == "" {
+		return nil
+	}
+	list, owner := b.Reader.Record(uri), b.Reader.Actor(ownerDID)
+	if list == nil || !list.Found || owner == nil || !owner.Account.Active || owner.IsUnconfirmed {
+		return nil
+	}
+	if b.Labels != nil && slices.ContainsFunc([]string{string(ownerDID), uri, bsky.FormatURI(ownerDID, path)}, b.Labels.IsRedacted) {
+		return nil
+	}
+	return list
 }

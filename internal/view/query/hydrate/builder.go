@@ -26,7 +26,13 @@ type Builder struct {
 	MutedLists []string
 	// IsIncomplete reports that counts are omitted, because a partition is unavailable.
 	IsIncomplete bool
-	viewer       viewer
+	// OmitsRecords reports that a post or another record is omitted, although it may exist, because its account IsUnknown.
+	OmitsRecords bool
+	// MissingAccount is an account that IsUnknown, and without whose records the response would be wrong.
+	MissingAccount *cache.Actor
+	// HasTooManyListBlocks reports that the viewer's blocks cannot be evaluated.
+	HasTooManyListBlocks bool
+	viewer               viewer
 	// lastThreadgate spares parsing one record for each post of a thread.
 	lastThreadgate *Gate
 }
@@ -60,9 +66,11 @@ func (b *Builder) PrefetchViewer(did ids.DID) {
 }
 
 // SetViewer makes the views include the viewer's state, and honor the viewer's blocks. actor is the
-// viewer's account, or nil on a miss. If it is withheld, the viewer's own records are not used.
+// viewer's account, or nil on a miss. If it is withheld, the viewer's own records are not used,
+// which is right only for an inactive account.
 func (b *Builder) SetViewer(did ids.DID, actor *cache.Actor) {
 	reader, key := b.Reader, cache.HashDID(did)
+	reader.SetViewer(key)
 	b.viewer = viewer{
 		did:       did,
 		key:       key,

@@ -17,18 +17,23 @@ const maxCheckedReplies = 100
 // result depends only on the repositories, and not on the order in which a view received them.
 type Gate struct {
 	bsky.Gate
-	record  *cache.Record
+	author  *cache.Actor
+	record  *cache.Record // Nil if the author is unconfirmed. The gate then allows no one else.
 	postURI string
 }
 
 // findGate returns the record in collection that gates the post at uri, or nil. author may be nil.
+// The gate of an account that is withheld after a change of its key or host still applies, as it was last verified.
 func (b *Builder) findGate(collection, uri string, author *cache.Actor) *Gate {
-	if author == nil || author.GateCount == 0 || !author.Visible {
+	if author != nil && author.IsUnconfirmed {
+		return &Gate{Gate: bsky.Gate{IsRestricted: true}, author: author, postURI: uri}
+	}
+	if author == nil || !author.Account.Active || author.GateCount == 0 && !author.Account.Withheld {
 		return nil
 	}
 	if record := b.Reader.Record(bsky.GetGateURI(collection, uri)); record != nil {
 		if gate, isValid := bsky.ParseGate(record.Record, uri); isValid {
-			return &Gate{gate, record, uri}
+			return &Gate{gate, author, record, uri}
 		}
 	}
 	return nil
@@ -36,19 +41,51 @@ func (b *Builder) findGate(collection, uri string, author *cache.Actor) *Gate {
 
 // FindThreadgate returns the gate of the thread that a visible post is in, or nil.
 func (b *Builder) FindThreadgate(post *Post) *Gate {
-	if b.lastThreadgate == nil || b.lastThreadgate.postURI != post.RootURI() {
-		author := post.Author
-		if post.ParentLink() != nil {
-			author = b.Reader.LinkAuthor(&post.Content.Links.Root)
-		}
-		b.lastThreadgate = b.findGate(bsky.ThreadgateCollection, post.RootURI(), author)
+	if post.ParentLink() != nil {
+		return b.findRootGate(&post.Content.Links.Root)
+	}
+	return b.findThreadgateOf(post.URI, post.Author)
+}
+
+func (b *Builder) findRootGate(root *cache.Link) *Gate {
+	return b.findThreadgateOf(root.URI, b.Reader.LinkAuthor(root))
+}
+
+func (b *Builder) findThreadgateOf(rootURI string, author *cache.Actor) *Gate {
+	if b.lastThreadgate == nil || b.lastThreadgate.postURI != rootURI {
+		b.lastThreadgate = b.findGate(bsky.ThreadgateCollection, rootURI, author)
 	}
 	return b.lastThreadgate
 }
 
+// findReplyGate returns the gate of the thread in which a visible reply is listed, or nil. That is the
+// thread of its parent, whichever root the reply names.
+func (b *Builder) findReplyGate(reply *Post) *Gate {
+	link := reply.ParentLink()
+	if link == nil {
+		return nil
+	}
+	switch parent := b.Reader.PartialPost(&link.Ref, link.URI); {
+	case parent == nil || !parent.Found:
+		return b.FindThreadgate(reply)
+	case parent.Links != nil && parent.Links.Parent.URI != "":
+		return b.findRootGate(&parent.Links.Root)
+	}
+	return b.findRootGate(link)
+}
+
+// RequireThreadgates fails the read if a gate of a visible post, or of the replies to it, is unknown.
+func (b *Builder) RequireThreadgates(post *Post) {
+	for _, gate := range [...]*Gate{b.findReplyGate(post), b.FindThreadgate(post)} {
+		if gate != nil && gate.record == nil {
+			b.MissingAccount = gate.author
+		}
+	}
+}
+
 // isAllowed reports whether the rules of gate, which may be nil, let did reply or quote now.
 func (b *Builder) isAllowed(gate *Gate, did ids.DID) bool {
-	if gate == nil || !gate.IsRestricted || did == gate.record.DID {
+	if gate == nil || !gate.IsRestricted || did == gate.author.Account.DID {
 		return true
 	}
 	if gate.AllowsMentioned {
@@ -58,34 +95,46 @@ func (b *Builder) isAllowed(gate *Gate, did ids.DID) bool {
 	}
 	return (gate.AllowsFollowers && b.Reader.Lookup(bsky.IndexFollows, string(gate.record.DID), did) != "") ||
 		(gate.AllowsFollowed && b.Reader.Lookup(bsky.IndexFollows, string(did), gate.record.DID) != "") ||
-		slices.ContainsFunc(gate.AllowedLists, func(uri string) bool { return b.isListMember(uri, did) })
+		slices.ContainsFunc(gate.AllowedLists, func(uri string) bool { return b.findListWithMember(uri, did) != nil })
 }
 
-// violatesGate reports whether gate, which may be nil, refuses what author wrote at sortTime.
-func (b *Builder) violatesGate(gate *Gate, author ids.DID, sortTime int64) bool {
-	if b.isAllowed(gate, author) {
+// ViolatesGate reports whether gate, which may be nil, refuses the post at uri, which has sortTime.
+func (b *Builder) ViolatesGate(gate *Gate, uri string, sortTime int64) bool {
+	if gate == nil {
 		return false
+	}
+	author, path := bsky.SplitURI(uri)
+	if isAllowed := b.isAllowed(gate, author); isAllowed || gate.record == nil {
+		return !isAllowed
 	}
 	gated := b.Reader.Record(gate.postURI)
 	// A miss counts as allowed, so that the same fill loads what showing the reply needs.
-	return !b.Reader.HasMissed() && gate.Restricts(sortTime, gated.SortTime)
+	return !b.Reader.HasMissed() && gate.Restricts(path, sortTime, &gated.Record)
 }
 
 // ViolatesThreadgate reports whether a visible post is a reply that its thread's gate refuses.
 func (b *Builder) ViolatesThreadgate(post *Post) bool {
-	return post.ParentLink() != nil && b.violatesGate(b.FindThreadgate(post), post.Author.Account.DID, post.Content.SortTime)
+	return b.ViolatesGate(b.findReplyGate(post), post.URI, post.Content.SortTime)
+}
+
+// HideIfRefused returns post, or a post that is not found in place of a reply that its thread's gate refuses.
+func (b *Builder) HideIfRefused(post Post) Post {
+	if post.State == PostVisible && b.ViolatesThreadgate(&post) {
+		post.State = PostNotFound
+	}
+	return post
 }
 
 // IsHiddenReply reports whether the author of the thread has hidden a visible reply.
 func (b *Builder) IsHiddenReply(post *Post) bool {
-	gate := b.FindThreadgate(post)
+	gate := b.findReplyGate(post)
 	return gate != nil && gate.Excludes(post.URI)
 }
 
 // IsDetached reports whether the postgate of quoted refuses the post that quotes it. Both are visible.
 func (b *Builder) IsDetached(post, quoted *Post) bool {
 	gate := b.findGate(bsky.PostgateCollection, quoted.URI, quoted.Author)
-	return gate != nil && (gate.Excludes(post.URI) || b.violatesGate(gate, post.Author.Account.DID, post.Content.SortTime))
+	return gate != nil && (gate.Excludes(post.URI) || b.ViolatesGate(gate, post.URI, post.Content.SortTime))
 }
 
 // CountReplies returns the number of replies to a visible post, without those that violate a threadgate.
@@ -94,23 +143,29 @@ func (b *Builder) CountReplies(post *Post) (count int64, isKnown bool) {
 		return 0, !post.Content.LacksCounts
 	}
 	gate := b.FindThreadgate(post)
-	if gate == nil || !gate.IsRestricted {
+	if gate == nil || !gate.IsRestricted || gate.record == nil {
 		return count, true
 	}
 	var replies cache.Merger
 	replies.Reset(b.Reader, viewstate.Position{})
 	replies.AddList(b.Reader.List(bsky.IndexReplies, post.URI))
-	for _, item := range replies.Take(make([]*cache.Item, maxCheckedReplies)) {
-		if b.violatesGate(gate, item.Source(), item.SortTime) {
+	for checkedCount := 0; checkedCount < maxCheckedReplies; {
+		item := replies.Next()
+		if item == nil {
+			break
+		}
+		if b.Reader.OmitIfLate(item) {
+			count--
+		} else if checkedCount++; b.ViolatesGate(gate, item.URI(), item.SortTime) {
 			count--
 		}
 	}
 	return count, true
 }
 
-// AppendThreadgate appends the member "threadgate", unless gate is nil.
+// AppendThreadgate appends the member "threadgate", unless gate is nil or its author is withheld.
 func (b *Builder) AppendThreadgate(gate *Gate) {
-	if gate == nil {
+	if gate == nil || !gate.author.Visible {
 		return
 	}
 	b.AppendIdentifier(`,"threadgate":{"uri":`, bsky.FormatURI(gate.record.DID, gate.record.Path))
@@ -128,7 +183,7 @@ func (b *Builder) AppendThreadgate(gate *Gate) {
 
 // appendGateState appends the members of a post's viewerState that say what the viewer may not do.
 func (b *Builder) appendGateState(post *Post) {
-	if gate := b.FindThreadgate(post); gate != nil {
+	if gate := b.FindThreadgate(post); gate != nil && gate.record != nil {
 		b.AppendSeparator()
 		b.AppendBool(`"replyDisabled":`, !b.isAllowed(gate, b.viewer.did) || b.ViolatesThreadgate(post))
 	}

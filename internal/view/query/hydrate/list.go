@@ -61,7 +61,7 @@ func (b *Builder) appendListSample(uri string) {
 	items.Reset(b.Reader, viewstate.Position{})
 	items.AddList(b.Reader.List(bsky.IndexListItems, bsky.GetListKey(uri)))
 	for _, item := range items.Take(make([]*cache.Item, maxPackSample)) {
-		if member := b.Reader.Actor(ids.DID(item.Value())); member != nil && b.IsShown(member) && !b.HasBlock(member) {
+		if member := b.Reader.Actor(ids.DID(item.Value())); member != nil && b.IsShown(member) && !b.HasBlock(member) && !b.Labels.IsRedacted(item.URI()) {
 			b.AppendListItem(item.URI(), member.Account.DID)
 		}
 	}
@@ -70,7 +70,7 @@ func (b *Builder) appendListSample(uri string) {
 // findMutingList returns one of MutedLists that has another account than the viewer, or nil.
 func (b *Builder) findMutingList(actor *cache.Actor) *Record {
 	for _, uri := range b.MutedLists {
-		if actor.Key != b.viewer.key && b.isListMember(uri, actor.Account.DID) {
+		if actor.Key != b.viewer.key && b.findListWithMember(uri, actor.Account.DID) != nil {
 			if list := b.FindRecordOf(bsky.ListCollection, uri); list != nil && bsky.IsModerationList(list.Content.Value) {
 				return list
 			}
@@ -82,7 +82,8 @@ func (b *Builder) findMutingList(actor *cache.Actor) *Record {
 // appendListMute appends the members of a viewerState for a mute through a list, if there is one.
 func (b *Builder) appendListMute(actor *cache.Actor) {
 	if list := b.findMutingList(actor); list != nil {
-		b.Append(`,"muted":true,"mutedByList":`)
+		b.AppendSeparator()
+		b.Append(`"muted":true,"mutedByList":`)
 		b.appendListViewBasic(list)
 	}
 }

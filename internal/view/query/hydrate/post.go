@@ -18,6 +18,9 @@ const (
 	PostMissed PostState = iota
 	// PostNotFound means that the post is absent or invalid, or that its author is not visible.
 	PostNotFound
+	// PostUnavailable means that the view cannot say now whether the post exists, or whether the viewer may see it.
+	// It has no placeholder.
+	PostUnavailable
 	PostBlocked
 	PostVisible
 )
@@ -41,19 +44,39 @@ func (b *Builder) ResolvePost(ref *cache.Ref, uri string) Post {
 		b.Reader.Actor(did)
 		return post
 	case !post.Content.Found:
-		post.State = PostNotFound
+		did, _ := bsky.SplitURI(uri)
+		post.State = b.getAbsentState(b.Reader.Actor(did))
 		return post
 	}
 	switch post.Author = b.Reader.Author(post.Content); {
 	case post.Author == nil:
 	case !b.IsShown(post.Author) || b.Labels.IsRedacted(uri):
-		post.State = PostNotFound
-	case b.HasBlock(post.Author):
-		post.State = PostBlocked
+		post.State = b.getAbsentState(post.Author)
 	default:
-		post.State = PostVisible
+		post.State = b.getBlockState(post.Author)
 	}
 	return post
+}
+
+// getAbsentState returns the state of a record that is not shown. author is nil on a miss.
+func (b *Builder) getAbsentState(author *cache.Actor) PostState {
+	if author == nil || !author.IsUnknown() {
+		return PostNotFound
+	}
+	b.OmitsRecords = true
+	return PostUnavailable
+}
+
+// getBlockState returns the state of a record that is shown unless a block hides it.
+func (b *Builder) getBlockState(author *cache.Actor) PostState {
+	switch isBlocked, isKnown := b.checkBlocks(author); {
+	case isBlocked:
+		return PostBlocked
+	case !isKnown:
+		b.OmitsRecords = true
+		return PostUnavailable
+	}
+	return PostVisible
 }
 
 // ResolveLink is ResolvePost for a link.
@@ -92,10 +115,7 @@ func (b *Builder) appendPostMembers(post *Post) {
 	b.Append(post.Content.Fields)
 	b.MergeLabels(len(b.Body)-len(post.Content.Fields), post.URI)
 	b.appendAuthorAndCounts(post)
-	if hasEmbed(post) {
-		b.Append(`,"embed":`)
-		b.appendEmbed(post, 1)
-	}
+	b.appendEmbed(`,"embed":`, post, 1, "")
 	if post.Author.GateCount > 0 && post.ParentLink() == nil {
 		b.AppendThreadgate(b.FindThreadgate(post))
 	}
@@ -141,27 +161,30 @@ func hasQuote(post *Post) bool {
 	return post.Content.Links != nil && post.Content.Links.Quote.URI != ""
 }
 
-func hasEmbed(post *Post) bool { return post.Content.Media != "" || hasQuote(post) }
-
-// appendEmbed appends the embed view of a post that has one. depth is that of its quote.
-func (b *Builder) appendEmbed(post *Post, depth int) {
-	content := post.Content
-	switch {
-	case !hasQuote(post):
-		b.Body = content.AppendMedia(b.Body, post.Author.Account.Host)
-	case content.Media == "":
-		b.Append(`{"$type":"app.bsky.embed.record#view","record":`)
-		b.appendQuote(post, depth)
-		b.Append("}")
-	default:
-		b.Append(`{"$type":"app.bsky.embed.recordWithMedia#view","media":`)
-		b.Body = content.AppendMedia(b.Body, post.Author.Account.Host)
-		b.Append(`,"record":{"record":`)
-		b.appendQuote(post, depth)
-		b.Append("}}")
+// appendEmbed appends the embed view of a post between prefix and suffix, if it has one. depth is that of its quote.
+func (b *Builder) appendEmbed(prefix string, post *Post, depth int, suffix string) {
+	content, start := post.Content, len(b.Body)
+	if hasQuote(post) {
+		closing := "}"
+		if b.Append(prefix); content.Media == "" {
+			b.Append(`{"$type":"app.bsky.embed.record#view","record":`)
+		} else {
+			b.Append(`{"$type":"app.bsky.embed.recordWithMedia#view","media":`)
+			b.Body, closing = append(content.AppendMedia(b.Body, post.Author.Account.Host), `,"record":{"record":`...), "}}"
+		}
+		quoteStart := len(b.Body)
+		if b.appendQuote(post, depth); len(b.Body) > quoteStart {
+			b.Body = append(append(b.Body, closing...), suffix...)
+			return
+		}
+		b.Body = b.Body[:start]
+	}
+	if content.Media != "" {
+		b.Body = append(content.AppendMedia(append(b.Body, prefix...), post.Author.Account.Host), suffix...)
 	}
 }
 
+// appendQuote appends nothing if the quoted record is unavailable.
 func (b *Builder) appendQuote(post *Post, depth int) {
 	link := &post.Content.Links.Quote
 	if bsky.GetCollection(link.URI) != bsky.PostCollection {
@@ -183,16 +206,16 @@ func (b *Builder) appendQuote(post *Post, depth int) {
 	b.Body = quoted.Content.AppendEmbeddedFields(b.Body)
 	b.MergeLabels(start, quoted.URI)
 	b.appendAuthorAndCounts(&quoted)
-	if depth < maxQuoteDepth && hasEmbed(&quoted) {
-		b.Append(`,"embeds":[`)
-		b.appendEmbed(&quoted, depth+1)
-		b.Append("]")
+	if depth < maxQuoteDepth {
+		b.appendEmbed(`,"embeds":[`, &quoted, depth+1, "]")
 	}
 	b.Append("}")
 }
 
 func (b *Builder) appendHiddenEmbed(post *Post) {
-	b.appendHiddenPost(post, "app.bsky.embed.record#viewNotFound", "app.bsky.embed.record#viewBlocked")
+	if post.State != PostUnavailable {
+		b.appendHiddenPost(post, "app.bsky.embed.record#viewNotFound", "app.bsky.embed.record#viewBlocked")
+	}
 }
 
 // AppendHiddenPost appends the notFoundPost or blockedPost that stands for a post that is not visible.
@@ -264,16 +287,22 @@ func (b *Builder) OpenFeedViewPost(post *Post) {
 	if parentLink == nil || b.ViolatesThreadgate(post) {
 		return
 	}
-	parent := b.ResolveLink(parentLink)
+	parent, rootLink := b.ResolveLink(parentLink), &post.Content.Links.Root
+	root := parent
+	if rootLink.Key != parentLink.Key {
+		root = b.ResolveLink(rootLink)
+	}
+	if parent.State == PostUnavailable || root.State == PostUnavailable {
+		return
+	}
 	b.Append(`,"reply":{"parent":`)
 	parentStart := len(b.Body)
 	b.AppendPostOrPlaceholder(&parent)
 	parentView := b.Body[parentStart:]
 	b.Append(`,"root":`)
-	if rootLink := &post.Content.Links.Root; rootLink.Key == parentLink.Key {
+	if rootLink.Key == parentLink.Key {
 		b.Body = append(b.Body, parentView...)
 	} else {
-		root := b.ResolveLink(rootLink)
 		b.AppendPostOrPlaceholder(&root)
 	}
 	b.appendGrandparentAuthor(&parent)

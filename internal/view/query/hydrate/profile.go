@@ -78,7 +78,9 @@ func (b *Builder) openProfile(actor *cache.Actor, fields string) {
 }
 
 func (b *Builder) appendRepoRev(actor *cache.Actor) {
-	if actor.HasRev {
+	if rev := b.Reader.GetPinnedRev(actor); rev != 0 {
+		b.Body = append(rev.Append(append(b.Body, `,"repoRev":"`...)), '"')
+	} else if actor.HasRev {
 		b.Body = append(append(append(b.Body, `,"repoRev":"`...), actor.RevText[:]...), '"')
 	}
 }
@@ -88,7 +90,11 @@ func (b *Builder) appendActorViewerState(actor *cache.Actor) {
 	if viewer.did == "" {
 		return
 	}
-	b.AppendBool(`,"viewer":{"blockedBy":`, b.IsBlockedBy(actor))
+	if isBlocked, isKnown := b.IsBlockedBy(actor); isKnown {
+		b.AppendBool(`,"viewer":{"blockedBy":`, isBlocked)
+	} else {
+		b.Append(`,"viewer":{`)
+	}
 	b.appendRecordURI(`"blocking":`, viewer.did, bsky.BlockCollection, b.findOutbound(viewer.blocks, actor))
 	if uri := b.findBlockingList(actor); uri != "" {
 		b.appendListBlock(actor, uri)
@@ -102,7 +108,8 @@ func (b *Builder) appendActorViewerState(actor *cache.Actor) {
 // appendListBlock appends the members of a viewerState for the viewer's block through the list at uri.
 func (b *Builder) appendListBlock(actor *cache.Actor, uri string) {
 	if b.findOutbound(b.viewer.blocks, actor) == "" {
-		b.AppendIdentifier(`,"blocking":`, uri)
+		b.AppendSeparator()
+		b.AppendIdentifier(`"blocking":`, uri)
 	}
 	if list, hasView := b.resolveRecord(uri); hasView {
 		b.Append(`,"blockingByList":`)

@@ -111,9 +111,10 @@ func (b *Builder) appendRecordViewerState(prefix string, index viewstate.IndexID
 func (b *Builder) appendEmbeddedRecord(uri string) {
 	hidden := Post{State: PostNotFound, URI: uri}
 	if recordViewTypes[bsky.GetCollection(uri)] != "" {
-		if record, hasView := b.resolveRecord(uri); hasView && b.HasBlock(record.Author) {
-			hidden.State, hidden.Author = PostBlocked, record.Author
-		} else if hasView {
+		record, hasView := b.resolveRecord(uri)
+		if hidden.Author = record.Author; !hasView {
+			hidden.State = b.getAbsentState(record.Author)
+		} else if hidden.State = b.getBlockState(record.Author); hidden.State == PostVisible {
 			b.AppendRecordView(&record)
 			return
 		}

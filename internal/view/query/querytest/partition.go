@@ -59,6 +59,7 @@ type Partition struct {
 	failure      error
 	hooks        Hooks
 	unconfirmed  []ids.DID
+	announced    []ids.DID
 }
 
 // NewPartition returns an empty partition.
@@ -85,6 +86,9 @@ func (p *Partition) SetFailure(err error) { p.update(func() { p.failure = err })
 
 // SetUnconfirmed replaces the set of unconfirmed accounts.
 func (p *Partition) SetUnconfirmed(dids ...ids.DID) { p.update(func() { p.unconfirmed = dids }) }
+
+// SetAnnounced replaces the set of accounts that only the directory has.
+func (p *Partition) SetAnnounced(dids ...ids.DID) { p.update(func() { p.announced = dids }) }
 
 // ResetFeed makes every earlier position invalid.
 func (p *Partition) ResetFeed() { p.update(func() { p.feedID, p.changes = p.feedID+1, nil }) }
@@ -130,23 +134,22 @@ func (r *repository) applyWrite(write Write) viewstate.RecordChange {
 		return viewstate.RecordChange{Record: record, Deleted: true}
 	}
 	record.CID, record.Value, record.SortTime = cid.SumCBOR(write.Value), write.Value, write.SortTime
-	if previous, isUpdate := r.records[write.Path]; isUpdate {
+	previous, isUpdate := r.records[write.Path]
+	if isUpdate {
 		record.SortTime = previous.SortTime
 	}
 	r.records[write.Path] = record
-	return viewstate.RecordChange{Record: record}
+	return viewstate.RecordChange{Record: record, IsUpdate: isUpdate}
 }
 
 func (p *Partition) extractEntries(stored *repository) map[entryID]viewstate.Entry {
 	entries := make(map[entryID]viewstate.Entry)
-	if !stored.account.Active {
-		return entries
-	}
+
 	isTaken := make(map[entryID]bool)
 	for _, path := range slices.Sorted(maps.Keys(stored.records)) {
 		record := stored.records[path]
 		for index, definition := range p.indexes {
-			if definition.Text || !slices.Contains(definition.Collections, record.Collection()) {
+			if definition.Text || !stored.account.Active && !definition.IncludesHidden || !slices.Contains(definition.Collections, record.Collection()) {
 				continue
 			}
 			definition.Extract(record, func(key string, value []byte) {
@@ -154,6 +157,9 @@ func (p *Partition) extractEntries(stored *repository) map[entryID]viewstate.Ent
 				slot := id
 				if definition.Distinct {
 					slot.path = ""
+				}
+				if definition.DistinctByValue {
+					slot.path = string(value)
 				}
 				if !isTaken[slot] {
 					isTaken[slot] = true
@@ -256,7 +262,7 @@ func (p *Partition) Status(_ context.Context, did ids.DID) (viewstate.RepoStatus
 	if stored := p.repositories[did]; stored != nil {
 		return viewstate.RepoStatus{Found: true, Account: stored.account}, p.failure
 	}
-	return viewstate.RepoStatus{}, p.failure
+	return viewstate.RepoStatus{HasIdentity: slices.Contains(p.announced, did)}, p.failure
 }
 
 // RequestRepair implements viewstate.Partition. It fails, because the partition has no hosts.

@@ -1,0 +1,99 @@
+package query_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/querytest"
+)
+
+func TestTokenOfAnAccountThatIsNotFetchedYetWaits(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice, partition := querytest.NewNetwork(t, 1, bsky.Indexes()).CreateAccount("alice"), network.Partitions[0]
+	immediate := client.As(alice).WithHeader("Mumble-Min-Rev-Timeout-Ms", "0")
+	immediate.ExpectError(401, "AuthenticationRequired", getTimeline)
+	partition.SetAnnounced(alice.DID)
+	immediate.ExpectError(503, "ServiceUnavailable", getTimeline)
+	immediate.WithHeader("Mumble-Min-Rev", formatRev(alice)).ExpectError(412, "NotYet", getTimeline)
+	time.AfterFunc(100*time.Millisecond, func() { partition.Apply(alice.Account) })
+	client.As(alice).WithHeader("Mumble-Min-Rev-Timeout-Ms", "5000").Get(getTimeline)
+}
+
+func TestWithheldViewerKeepsItsBlocks(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
+	post := createPost(bob, "blocked")
+	alice.Create(bsky.BlockCollection, object{"subject": string(bob.DID)})
+	alice.Withheld = true
+	alice.Publish()
+	client.Synchronize()
+	client.As(alice).WithHeader("Mumble-Min-Rev-Timeout-Ms", "0").ExpectError(503, "ServiceUnavailable", getPosts, "uris", post)
+}
+
+func blockNewList(blocker, owner *querytest.Account, members ...*querytest.Account) (listURI string) {
+	listURI = owner.Create(bsky.ListCollection, object{"name": "list", "purpose": "app.bsky.graph.defs#modlist"})
+	for _, member := range members {
+		owner.Create(bsky.ListItemCollection, object{"list": listURI, "subject": string(member.DID)})
+	}
+	blocker.Create(bsky.ListBlockCollection, object{"subject": listURI})
+	return listURI
+}
+
+func TestUnconfirmedAccountLiftsNoBlockOrGateAndIsNotAbsent(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	// The owner's records are in another network, so this view has not fetched them.
+	owner := querytest.NewNetwork(t, 1, bsky.Indexes()).CreateAccount("owner")
+	subscriber, member := network.CreateAccount("subscriber"), network.CreateAccount("member")
+	network.Partitions[0].SetUnconfirmed(owner.DID)
+	blockNewList(subscriber, owner, member)
+	root, subscriberPost := createPost(owner, "root"), createPost(subscriber, "hidden")
+	reply, quote := member.Create(bsky.PostCollection, newReply(root, root)), member.Create(bsky.PostCollection, newQuote(root))
+	client.Synchronize()
+
+	client.As(subscriber).ExpectError(503, "ServiceUnavailable", getPosts, "uris", quote)
+	client.As(subscriber).Get("app.bsky.graph.getListBlocks")
+	expectEqual(t, "posts of a possible blocker", len(client.As(member).Get(getPosts, "uris", subscriberPost).Items("posts")), 0)
+	expectEqual(t, "blockedBy", client.As(member).Get(getProfile, "actor", subscriber.Handle).Text("viewer.blockedBy"), "")
+	client.ExpectError(503, "ServiceUnavailable", getPostThread, "uri", reply)
+	client.ExpectError(503, "ServiceUnavailable", "app.bsky.feed.getFeedGenerators", "feeds", owner.FormatURI(bsky.GeneratorCollection+"/a"))
+	feed := client.Get(getAuthorFeed, "actor", member.Handle)
+	expectFields(t, feed.JSON, map[string]string{"feed.0.post.uri": quote, "feed.0.post.embed": "", "feed.1.post.uri": reply, "feed.1.reply": ""})
+	expectEqual(t, "Mumble-Incomplete", feed.Header.Get("Mumble-Incomplete"), "records")
+}
+
+func TestListOfAWithheldOwnerStillBlocks(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	owner, subscriber, member := network.CreateAccount("owner"), network.CreateAccount("subscriber"), network.CreateAccount("member")
+	blockNewList(subscriber, owner, member)
+	post := createPost(member, "blocked")
+	for expectedCount, isActive := range []bool{true, false} {
+		owner.Withheld, owner.Active = isActive, isActive
+		owner.Publish()
+		client.Synchronize()
+		expectEqual(t, "number of posts", len(client.As(subscriber).Get(getPosts, "uris", post).Items("posts")), expectedCount)
+	}
+}
+
+func TestExtendedBatchCoversEveryKeyAndOmitsWithheldAccounts(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
+	params := []string{"uris", createPost(bob, "withheld"), "moreKeys", ""}
+	bob.Withheld = true
+	bob.Publish()
+	client.Synchronize()
+	expectFields(t, client.Get(getPosts, params...).JSON, map[string]string{"posts": "[]", "keyCount": "1"})
+	for range 99 {
+		params = append(params, "moreKeys", createPost(alice, "post"))
+	}
+	client.Synchronize()
+	response := client.Get(getPosts, params...)
+	expectEqual(t, "posts and keyCount", fmt.Sprint(len(response.Items("posts")), " ", response.Text("keyCount")), "99 100")
+	client.ExpectError(400, "InvalidRequest", getPosts, append(params, "moreKeys", params[1])...)
+}

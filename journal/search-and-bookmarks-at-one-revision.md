@@ -1,0 +1,26 @@
+# A search or a page of bookmarks mixed revisions
+
+Found by an earlier entry of this journal, and reproduced by an independent, model-run test of reads.
+
+## Symptom
+
+A search reported a revision and omitted its only match. `getBookmarks` had two revisions of one repository, and failed for good
+if a batch had only a withheld author.
+
+## Cause
+
+A search took its candidates from one state and checked them against a later one. The host joined several reads of 25 posts.
+
+## Fix
+
+A search adds the matching records that the reported repositories and those of its candidates have written since. The host reads a
+page in one request, with the extension `moreKeys` of `getPosts` and `getProfiles`, which also omits withheld accounts.
+
+## Cost
+
+Another service ignores the extension, and is still read in batches. So is the rest of a page above 4 MiB.
+
+## Tests
+
+`TestSearchHasTheMatchesOfTheRevisionThatItReports`, `TestExtendedBatchCoversEveryKeyAndOmitsWithheldAccounts`,
+`TestPageOfViewsTakesOneRequestIfTheServiceCoversIt`.
