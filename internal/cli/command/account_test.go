@@ -1,6 +1,7 @@
 package command
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -112,4 +113,21 @@ func TestKeyOfAPostOutlivesAKillALoginAndAMove(t *testing.T) {
 	u.expectPosts(1, "first", "second")
 	restarted.expect(0, "at://", "post", "second")
 	u.expectPosts(1, "first", "second", "second")
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
+
+func TestFirstRotationKeyDoesNotUndoAChangeDuringThePrompt(t *testing.T) {
+	u := startMovingUser(t)
+	handle, root := u.hosts[0].FormatHandle("alicia"), newRootCommand()
+	t.Setenv("MUMBLE_CONFIG_DIR", u.signInOnNewDevice().configDirectory)
+	root.Writer, root.ErrWriter, root.Reader = io.Discard, io.Discard, readerFunc(func(buffer []byte) (int, error) {
+		return copy(buffer, shellPassword+"\n"), u.openApp(0).Procedure(t.Context(), "com.atproto.identity.updateHandle", map[string]string{"handle": handle}, nil)
+	})
+	status := run(t.Context(), root, []string{"mumble", "account", "rotate-key", "--rotation-key"})
+	if actual := u.fetchIdentity().Handle(); actual != handle || status != exitFailure {
+		t.Errorf("status %d and handle %s, expected a failure and %s", status, actual, handle)
+	}
 }

@@ -21,6 +21,16 @@ type object = map[string]any
 
 // startRewritingView proxies the view, and passes each element of the named array in a response to rewrite.
 func startRewritingView(t *testing.T, arrayName string, rewrite func(element object)) (viewURL string) {
+	return startViewProxy(t, func(_ *http.Request, body object) {
+		elements, _ := body[arrayName].([]any)
+		for _, element := range elements {
+			rewrite(element.(object))
+		}
+	})
+}
+
+// startViewProxy proxies the view, and passes each response to rewrite.
+func startViewProxy(t *testing.T, rewrite func(request *http.Request, body object)) (viewURL string) {
 	target, _ := url.Parse(strings.TrimSuffix(os.Getenv("MUMBLE_VIEW"), "/"))
 	proxy := httptest.NewServer(&httputil.ReverseProxy{
 		Rewrite: func(request *httputil.ProxyRequest) {
@@ -33,10 +43,7 @@ func startRewritingView(t *testing.T, arrayName string, rewrite func(element obj
 			if err := xrpc.DecodeResponse(response, &body); err != nil {
 				return err
 			}
-			elements, _ := body[arrayName].([]any)
-			for _, element := range elements {
-				rewrite(element.(object))
-			}
+			rewrite(response.Request, body)
 			encoded, err := json.Marshal(body)
 			response.Body = io.NopCloser(bytes.NewReader(encoded))
 			response.Header.Del("Content-Length")
@@ -78,6 +85,31 @@ func TestAuditReportsWhatAViewForgesOrHides(t *testing.T) {
 		item["post"].(object)["author"] = object{"did": "did:web:other.test"}
 	}))
 	shell.expect(0, "has taken down", "audit", "alice", "--view", startRewritingView(t, "records", func(record object) { record["takendown"] = true }))
+}
+
+func TestTraceReportsAPostThatAnUpToDateViewHides(t *testing.T) {
+	host, _ := startUserNetwork(t)
+	shell := userShell{t, t.TempDir()}
+	shell.expect(0, "Created", "account", "create", "alice", "--host", host.URL)
+	uri := strings.TrimSpace(shell.expect(0, "at://", "post", "hello"))
+	shell.waitForOutput("hello", "timeline")
+	shell.expect(0, "up to date", "trace", uri)
+	viewURL := startViewProxy(t, func(_ *http.Request, body object) { body["posts"] = []any{} })
+	shell.expect(exitFailure, "hides the post", "trace", uri, "--view", viewURL)
+}
+
+func TestAuditReadsAViewWithoutItsDefaultLabelers(t *testing.T) {
+	host, _ := startUserNetwork(t)
+	shell := userShell{t, t.TempDir()}
+	shell.expect(0, "Created", "account", "create", "alice", "--host", host.URL)
+	shell.expect(0, "at://", "post", "redacted")
+	shell.waitForOutput("matches", "audit", "alice")
+	viewURL := startViewProxy(t, func(request *http.Request, body object) {
+		if request.Header.Values("Atproto-Accept-Labelers") == nil {
+			body["feed"] = []any{}
+		}
+	})
+	shell.expect(0, "matches", "audit", "alice", "--view", viewURL)
 }
 
 func TestTimelineDoesNotPrintAnOmittedCountAsZero(t *testing.T) {

@@ -66,6 +66,9 @@ func (m *migration) cancelMove(ctx context.Context) error {
 func (m *migration) reactivateStandardSource(ctx context.Context) error {
 	if move := m.state.Move; m.observation.CanTakeEffect(move) && move.Signer != m.getOwnerKey() {
 		operation, err := RequestSignature(ctx, m.Source, m.HTTP, m.observation.History.Head().Data, m.PLCToken, nil)
+		if err == nil && operation.Prev != m.observation.History.Head().CID {
+			err = ErrIdentityChanged
+		}
 		if err == nil {
 			err = m.Directory.Submit(ctx, m.DID, operation)
 		}

@@ -24,6 +24,9 @@ const encryptionKeyID = "atproto_kem"
 // ErrTokenRequired means that the old host has sent the user a code, which the next run needs as Config.PLCToken.
 var ErrTokenRequired = errors.New("the host has sent a confirmation code to the account's email address")
 
+// ErrIdentityChanged means that an operation which a host has signed would undo a change since the identity was read.
+var ErrIdentityChanged = errors.New("the identity changed while the command ran, so nothing was published; run it again")
+
 // fetchCredentials completes the observation with what the new host needs the identity to name.
 func (m *migration) fetchCredentials(ctx context.Context) error {
 	if m.recommended.SigningKey() == "" {

@@ -63,9 +63,13 @@ func (r Report) FindProblem() *Hop {
 func Run(ctx context.Context, client *http.Client, account identity.Identity, path string, consumers []cluster.Node) Report {
 	host, hostStatus := inspectHost(ctx, client, account, path)
 	report := Report{DID: account.DID, Path: path, Hops: append([]Hop{host}, make([]Hop, len(consumers))...)}
+	visiblePath := path
+	if host.Problem != "" {
+		visiblePath = ""
+	}
 	var requests sync.WaitGroup
 	for index, node := range consumers {
-		requests.Go(func() { report.Hops[1+index] = inspectConsumer(ctx, client, node, account.Host, hostStatus) })
+		requests.Go(func() { report.Hops[1+index] = inspectConsumer(ctx, client, node, account.Host, hostStatus, visiblePath) })
 	}
 	requests.Wait()
 	return report
@@ -101,7 +105,8 @@ func inspectHost(ctx context.Context, client *http.Client, account identity.Iden
 	return hop, status
 }
 
-func inspectConsumer(ctx context.Context, client *http.Client, node cluster.Node, hostURL string, host hostapi.RepoStatus) Hop {
+// inspectConsumer takes a path only if the host shows that record.
+func inspectConsumer(ctx context.Context, client *http.Client, node cluster.Node, hostURL string, host hostapi.RepoStatus, path string) Hop {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	hop, consumer := Hop{Name: node.Service, Role: node.Role, URL: node.URL}, hostapi.NewClient(client, node.URL)
@@ -125,8 +130,28 @@ func inspectConsumer(ctx context.Context, client *http.Client, node cluster.Node
 			cause = cmp.Or(fetchHostRestriction(ctx, consumer.XRPC, hostURL, state.Found), cause)
 		}
 		hop.Problem = symptom + ": " + cause
+	} else if node.Role == cluster.RoleView && host.Active {
+		hop.Problem = describeRead(ctx, consumer.XRPC, host.DID, path)
 	}
 	return hop
+}
+
+// describeRead says why a reader does not see the account or post in a view that has its revision, or returns "".
+func describeRead(ctx context.Context, view xrpc.Client, did ids.DID, path string) string {
+	if err := view.Query(ctx, "app.bsky.actor.getProfile", url.Values{"actor": {string(did)}}, nil); err != nil {
+		return fmt.Sprintf("it has the revision, but does not serve the account: %v", err)
+	}
+	if !strings.HasPrefix(path, "app.bsky.feed.post/") {
+		return ""
+	}
+	var output struct{ Posts []json.RawMessage }
+	if err := view.Query(ctx, "app.bsky.feed.getPosts", url.Values{"uris": {"at://" + string(did) + "/" + path}}, &output); err != nil {
+		return fmt.Sprintf("it has the revision, but does not serve the post: %v", err)
+	}
+	if len(output.Posts) == 0 {
+		return "it has the revision, but hides the post: its operator or a default labeler has taken it down, or the record is too large or malformed"
+	}
+	return ""
 }
 
 // fetchHostRestriction describes the relay's ban or quota that excludes the repository.
@@ -153,6 +178,8 @@ func describeSymptom(state inspection.RepoState, host hostapi.RepoStatus) string
 		return "it withholds the account until the new host's head is verified"
 	case host.Active && !state.Active:
 		return fmt.Sprintf("it has the account as inactive (status %q)", state.Status)
+	case !host.Active && host.Status != "" && state.Active:
+		return fmt.Sprintf("it has the account as active, and the host as %q", host.Status)
 	case state.Rev < host.Rev:
 		return fmt.Sprintf("it is behind the host's commit of %v ago", time.Since(host.Rev.Time()).Round(time.Millisecond))
 	}

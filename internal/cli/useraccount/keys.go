@@ -116,6 +116,9 @@ func (m *Manager) ReplaceRotationKey(ctx context.Context, plcToken string) (stri
 	if err != nil {
 		return "", addTokenAdvice(err)
 	}
+	if operation.Prev != head.CID {
+		return "", migration.ErrIdentityChanged
+	}
 	if err := directory.Submit(ctx, did, operation); err != nil {
 		return "", err
 	}

@@ -80,6 +80,7 @@ func runOnce(ctx context.Context, client *http.Client, target Target) (Result, e
 	a := &auditor{
 		view: xrpc.Client{HTTP: client, BaseURL: target.ViewURL, Header: http.Header{
 			"Mumble-Min-Rev": {target.DID + "=" + export.Commit.Rev}, "Mumble-Min-Rev-Timeout-Ms": {"5000"},
+			"Atproto-Accept-Labelers": {""}, // A default labeler would redact signed posts.
 		}},
 		export: export,
 		result: Result{View: target.ViewURL, DID: target.DID, Rev: export.Commit.Rev, SignedRoot: export.Commit.Data.String(), Differences: []string{}},
