@@ -207,3 +207,13 @@ test('requires its own writes, and says so when the view is behind', async (t) =
   const { rev } = await callXrpc(account.hostUrl, `com.atproto.sync.getLatestCommit?did=${account.did}`)
   await waitUntil(() => assert.deepEqual(minRevs, [`${account.did}=${rev}`, undefined]))
 })
+
+test('asks for a password if the host refuses a view at localhost as its OAuth client', async (t) => {
+  const account = await createAccount('localuser')
+  const page = await openClient(t, { hostUrl: account.hostUrl, route: '#/sign-in' })
+  await page.route('**/oauth/par', (route) => route.fulfill({ status: 400, json: { error: 'invalid_request' } }))
+  await enterHandle(page, account.handle)
+  await findButton(page, 'Continue to the host').click()
+  await enterPassword(page, account.password)
+  await findButton(page, 'New post').waitFor()
+})

@@ -14,7 +14,7 @@ function checkRequest(request, ownHostUrls, generatorDid) {
   assert.ok([viewUrl, directoryUrl, ...hostUrls].includes(origin), `request to ${origin}`)
   assert.equal(request.method(), 'GET', `${request.method()} ${request.url()}`)
   const { authorization = '', ...otherHeaders } = request.headers()
-  assert.doesNotMatch(request.url() + JSON.stringify(otherHeaders), /secret-password|eyJ/)
+  assert.doesNotMatch(request.url() + JSON.stringify(otherHeaders), /secret-password|eyJ[\w-]*\.eyJ/) // A random code can contain the first letters of a JWT.
   if (!authorization) return
   assert.equal(origin, viewUrl, `token sent to ${request.url()}`)
   const { aud, lxm, scope } = JSON.parse(Buffer.from(authorization.split('.')[1], 'base64url'))

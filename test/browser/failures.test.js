@@ -28,22 +28,29 @@ test('a post whose response is lost is published once', async (t) => {
   await page.route(WRITES, loseResponse)
   await submitFailingDraft(page, 'Retried by the user', 'may have been saved')
   await page.unroute(WRITES)
-  await submitDraft(page, 'Retried by the user, after an edit')
-  assert.deepEqual((await listPosts(account)).map(({ text }) => text), ['Retried by the user, after an edit', 'Retried by the client'])
+  await submitDraft(page, 'Retried by the user')
+  assert.deepEqual((await listPosts(account)).map(({ text }) => text), ['Retried by the user', 'Retried by the client'])
 })
 
-test('an unconfirmed post that is discarded is deleted once the host answers', async (t) => {
+test('a draft that was published neither replaces nor deletes its post', async (t) => {
   const account = await createAccount('discarder')
   const page = await openClient(t, { account })
-  await page.route(WRITES, loseResponse)
-  await page.route('**/com.atproto.repo.deleteRecord', (route) => route.abort())
-  await submitFailingDraft(page, 'Discarded', 'may have been saved')
+  const submitUnconfirmedDraft = async (text) => {
+    await page.route(WRITES, loseResponse)
+    await submitFailingDraft(page, text, 'may have been saved')
+    await page.unrouteAll()
+    await page.reload()
+    await findButton(page, 'New post').click()
+  }
+  await submitUnconfirmedDraft('Discarded')
+  await page.getByLabel('Text', { exact: true }).fill('')
   await findButton(page, 'Cancel').click()
-  await Promise.all([page.waitForRequest('**/com.atproto.repo.deleteRecord'), findButton(page, 'Discard').click()])
-  assert.equal((await listPosts(account)).length, 1)
-  await page.unrouteAll()
-  await page.reload()
-  await waitUntil(async () => assert.deepEqual(await listPosts(account), []))
+  await submitUnconfirmedDraft('Edited')
+  await page.getByLabel('Text', { exact: true }).fill('Another post')
+  await findButton(page, 'Post').click()
+  await waitForText(page, 'An earlier version of this draft was published')
+  await submitDraft(page, 'Another post')
+  assert.deepEqual((await listPosts(account)).map(({ text }) => text), ['Another post', 'Edited', 'Discarded'])
 })
 
 test('an undo removes the duplicates that other devices made', async (t) => {

@@ -3,6 +3,7 @@ import { execFileSync } from 'node:child_process'
 import { mkdtempSync, rmSync } from 'node:fs'
 import { tmpdir } from 'node:os'
 import { test } from 'node:test'
+import { createImageFile } from './chromium.js'
 import { approveAtHost, findButton, findLink, findPost, openClient, signInAtHost, submitDraft, waitForText } from './client.js'
 import { callXrpc, createAccount, createInviteCode, createPost, createRecords, directoryUrl, hostUrls, listRecords } from './network.js'
 
@@ -39,14 +40,21 @@ async function createBlob(account, content) {
   return async (hostUrl) => (await fetch(`${hostUrl}/xrpc/com.atproto.sync.getBlob?did=${account.did}&cid=${blob.ref.$link}`)).text()
 }
 
-// Returns a page whose move is signed, and whose request to publish it has failed.
-async function interruptMove(t, account, writeDuringCopy) {
+// Returns a page that offers to copy the data to the second host.
+async function beginMove(t, account) {
   const page = await signInAtHost(t, account, { destinationUrl: hostUrls[1] })
   await openSettings(page, 'Move to another host')
   await page.getByLabel('Address of the new host').fill(hostUrls[1])
   await findButton(page, 'Continue').click()
   await page.getByLabel('Invite code').fill(await createInviteCode(hostUrls[1]))
   await approveAtHost(page, 'another-secret-password', 'Create account and allow')
+  await findButton(page, 'Copy my data').waitFor()
+  return page
+}
+
+// Returns a page whose move is signed, and whose request to publish it has failed.
+async function interruptMove(t, account, writeDuringCopy) {
+  const page = await beginMove(t, account)
   await findButton(page, 'Copy my data').click()
   await enterCodeFromHost(page, account.password)
   await writeDuringCopy?.()
@@ -135,4 +143,105 @@ test('changes the handle, deactivates, reactivates and deletes', async (t) => {
   assert.equal(await getStatus(), 'deleted')
   await page.reload()
   await findLink(page, 'Sign in').waitFor()
+})
+
+const fetchStatus = async (hostUrl, { did }) => (await callXrpc(hostUrl, `com.atproto.sync.getRepoStatus?did=${did}`)).status
+const deactivateAccount = ({ hostUrl, accessJwt }) => callXrpc(hostUrl, 'com.atproto.server.deactivateAccount', { input: {}, token: accessJwt })
+
+async function signInAtSecondHost({ did }) {
+  const session = await callXrpc(hostUrls[1], 'com.atproto.server.createSession', { input: { identifier: did, password: 'another-secret-password' } })
+  return { ...session, hostUrl: hostUrls[1] }
+}
+
+// Moves the account to its inactive copy on the second host with the command line.
+function moveElsewhere(t, account) {
+  const cwd = mkdtempSync(`${tmpdir()}/mumble-move-`)
+  t.after(() => rmSync(cwd, { recursive: true }))
+  const runCommand = (input, ...args) => execFileSync(process.env.MUMBLE_EXECUTABLE, ['account', ...args, '--directory', directoryUrl, '--config-dir', cwd], { input, stdio: 'pipe' })
+  runCommand(account.password, 'login', account.did)
+  runCommand('another-secret-password', 'migrate', '--to', hostUrls[1], '--plc-token', account.password)
+}
+
+test('a deactivated account stays so after an abandoned move and after a completed one', async (t) => {
+  for (const [name, buttonName, message, hostUrl] of [
+    ['hiddenstayer', 'Stay on the current host', 'Your account stays on its host', hostUrls[0]], ['hiddenmover', 'Move my account', 'Your account is now on', hostUrls[1]],
+  ]) {
+    const account = await createAccount(name)
+    await createPost(account, 'Hidden')
+    await deactivateAccount(account)
+    const page = await beginMove(t, account)
+    await findButton(page, 'Copy my data').click()
+    await enterCodeFromHost(page, account.password)
+    await findButton(page, buttonName).click()
+    await waitForText(page, message)
+    assert.equal(await fetchStatus(hostUrl, account), 'deactivated')
+  }
+})
+
+test('abandons a signed move of which the browser has no record', async (t) => {
+  const account = await createAccount('forgetful')
+  const page = await interruptMove(t, account)
+  await page.evaluate(() => localStorage.setItem('mumble.destination', JSON.stringify({ ...JSON.parse(localStorage['mumble.destination']), copy: undefined, operation: undefined })))
+  await page.reload()
+  await findButton(page, 'Stay on the current host').click()
+  await waitForText(page, 'Your account stays on its host')
+  await createPost(account, 'Accepted again')
+})
+
+test('a move that another device has completed is neither copied over nor changed at the former host', async (t) => {
+  const account = await createAccount('overtaken')
+  const [page, otherBrowser] = [await beginMove(t, account), await openClient(t, { account, route: '#/account/deactivation' })]
+  await findButton(otherBrowser, 'Deactivate').waitFor()
+  await otherBrowser.route(/app\.bsky\.|getServiceAuth/, () => {}) // No other request may reveal the move.
+  moveElsewhere(t, account)
+  await findButton(otherBrowser, 'Deactivate').click()
+  await waitForText(otherBrowser, 'Your account has moved to another host')
+
+  const moved = await signInAtSecondHost(account)
+  await createPost(moved, 'On the new host')
+  await deactivateAccount(moved)
+  await findButton(page, 'Copy my data').click()
+  await page.getByLabel('Address of the new host').waitFor()
+  await callXrpc(moved.hostUrl, 'com.atproto.server.activateAccount', { input: {}, token: moved.accessJwt })
+  assert.equal((await listRecords(moved, 'app.bsky.feed.post')).length, 1)
+})
+
+test('a move whose activation was not confirmed ends without the old host, and keeps newer preferences', async (t) => {
+  const account = await createAccount('unconfirmed')
+  const page = await interruptMove(t, account)
+  await page.route('**/com.atproto.server.activateAccount', async (route) => {
+    const response = await route.fetch()
+    await (response.ok() ? route.abort() : route.fulfill({ response }))
+  })
+  await findButton(page, 'Move my account').click()
+  await page.getByRole('alert').waitFor()
+  await page.unrouteAll()
+  const { accessJwt: token } = await signInAtSecondHost(account)
+  const preferences = [{ $type: 'app.bsky.actor.defs#interestsPref', tags: ['later'] }]
+  await callXrpc(hostUrls[1], 'app.bsky.actor.putPreferences', { input: { preferences }, token })
+  await page.route(`${hostUrls[0]}/**`, (route) => route.abort())
+  await findButton(page, 'Move my account').click()
+  await waitForText(page, 'Your account is now on')
+  assert.match(JSON.stringify(await callXrpc(hostUrls[1], 'app.bsky.actor.getPreferences', { token })), /later/)
+})
+
+test('a move is refused from a host that lacks commits, or that cannot stop its writes', async (t) => {
+  const page = await openClient(t, { account: await createAccount('incomplete'), route: '#/account/move' })
+  await page.getByLabel('Address of the new host').fill(hostUrls[1])
+  for (const [lacksCommits, message] of [[true, 'lost your last changes'], [undefined, 'Your host is not a Mumble host']]) {
+    await page.route('**/com.atproto.server.checkAccountStatus', (route) => route.fulfill({ json: { activated: true, lacksCommits } }))
+    await findButton(page, 'Continue').click()
+    await waitForText(page, message)
+  }
+})
+
+test('a backup has an image that the browser has cached', async (t) => {
+  const page = await openClient(t, { account: await createAccount('cacher') })
+  await findButton(page, 'New post').click()
+  await page.locator('input[type=file]').setInputFiles(await createImageFile(page, 'image.png'))
+  await submitDraft(page, 'Cached')
+  await page.waitForFunction(() => document.querySelector('main .images img')?.naturalWidth > 0)
+  await findLink(page, 'Account').click()
+  await downloadFile(page, 'Download backup')
+  await page.getByText('The backup is ready.', { exact: true }).waitFor()
 })

@@ -101,7 +101,7 @@ interface Session {
   /** Absent if the session was opened with a password. */
   oauth?: OAuthBinding;
   /** At the destination of a move: the last copy, and the operation that the old host has signed. */
-  copy?: { rev: string; missingCount: number };
+  copy?: { rev: string; missingCount: number; isDeactivated?: boolean };
   operation?: object;
 }
 
@@ -109,7 +109,8 @@ interface OAuthBinding { keyId: string; issuer: string; tokenUrl: string; revoca
 type AuthorizationPurpose = 'sign-in' | 'move';
 type ProgressListener = (text: string) => void;
 
-interface Withdrawal { repo: string; collection: string; rkey: string; timeMs: number }
+/** Whether the post at a draft's key has the draft's content, another one, or no longer exists. */
+type PublicationOutcome = 'published' | 'different' | 'deleted';
 interface Identity { did: string; documentUrl: string; hostUrl: string; signingKey: string; handles: string[] }
 interface PreparedImage { blob: Blob; aspectRatio: AspectRatio }
 interface Attachment { name: string; alt: string; blob: Blob; aspectRatio?: AspectRatio }

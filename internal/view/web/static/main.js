@@ -4,7 +4,6 @@ import { clearStoredAnswers } from './api/outage.js';
 import { refreshHandle, watchAccount } from './api/session.js';
 import { posts, profiles } from './api/store.js';
 import { prefetchHostAnswers } from './api/view.js';
-import { startWithdrawals } from './api/writes.js';
 import { loadAccountPage } from './pages/account.js';
 import { loadEditProfilePage } from './pages/edit-profile.js';
 import { loadFeedPage } from './pages/feed.js';
@@ -21,6 +20,7 @@ import { createShell } from './ui/shell.js';
 await resumeAuthorization();
 const shell = createShell();
 watchAccount(() => {
+  for (const dialog of document.querySelectorAll('dialog')) dialog.close(); // It belongs to the previous account.
   clearStoredAnswers();
   prefetchHostAnswers();
   posts.clear();
@@ -30,7 +30,6 @@ watchAccount(() => {
 });
 addEventListener('staleread', () => showToast('Your last change is saved at your host, but this view does not show it yet.'));
 addEventListener('accountmoved', () => showToast('Your account has moved to another host. Sign in again.'));
-startWithdrawals();
 refreshHandle();
 prefetchHostAnswers();
 startRouter(shell.main, new Map(Object.entries({

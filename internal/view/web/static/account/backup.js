@@ -2,14 +2,15 @@
 
 import { config } from '../api/config.js';
 import { resolveDid } from '../api/identity.js';
-import { callHost, requireSession, sendToHost } from '../api/session.js';
-import { XrpcError, hasErrorCode, sendXrpc } from '../api/xrpc.js';
+import { callHost, requireCurrentHost, requireSession, sendToHost } from '../api/session.js';
+import { XrpcError, hasErrorCode, iteratePages, sendXrpc } from '../api/xrpc.js';
 import { computeSha256, formatCid } from '../proof/encoding.js';
 
 export const TRANSFER_TIMEOUT_MS = 10 * 60_000;
 /** CID version 1, the raw codec, and a SHA-256 digest of 32 bytes. */
 const BLOB_CID_PREFIX = [0x01, 0x55, 0x12, 0x20];
 const TAR_BLOCK_BYTES = 512;
+const MAX_BACKUP_ATTEMPTS = 3;
 
 async function findCurrentHost() {
   const { did, hostUrl } = requireSession();
@@ -41,15 +42,6 @@ export async function fetchBlob(cid) {
   }
 }
 
-/** Yields each page of a listing. @param {(cursor: string | undefined) => Promise<any>} fetchPage */
-export async function* iteratePages(fetchPage) {
-  for (let cursor, isLast = false; !isLast; ) {
-    const page = await fetchPage(cursor);
-    yield page;
-    [isLast, cursor] = [!page.cursor || page.cursor === cursor, page.cursor];
-  }
-}
-
 /** Returns a ustar header, the content and its padding. @param {string} name @param {Blob} content @returns {BlobPart[]} */
 function encodeTarEntry(name, content) {
   const header = new Uint8Array(TAR_BLOCK_BYTES);
@@ -67,23 +59,35 @@ function encodeTarEntry(name, content) {
   return [header, content, new Uint8Array(-content.size & (TAR_BLOCK_BYTES - 1))];
 }
 
+/** Returns an export and the CIDs of the blobs at the same revision. */
+async function fetchRepositoryAndBlobList() {
+  const parameters = { did: requireSession().did };
+  const fetchRevision = async () => (await callHost('com.atproto.sync.getLatestCommit', { parameters })).rev;
+  for (let attemptCount = 0; attemptCount < MAX_BACKUP_ATTEMPTS; attemptCount++) {
+    const [rev, repository] = [await fetchRevision(), await fetchRepository()];
+    /** @type {string[]} */
+    const cids = [];
+    for await (const page of iteratePages((cursor) => callHost('com.atproto.sync.listBlobs', { parameters: { ...parameters, cursor } }))) cids.push(...page.cids);
+    if ((await fetchRevision()) === rev) return { repository, cids };
+  }
+  throw new Error('Your account kept changing during the backup. Try again.');
+}
+
 /** @param {ProgressListener} reportProgress */
 export async function createBackup(reportProgress) {
-  const { did, hostUrl } = requireSession();
-  if ((await findCurrentHost()) !== hostUrl) throw new Error('Your account has moved to another host. Sign out, and sign in again.');
+  await requireCurrentHost();
   reportProgress('Downloading the repository');
+  const { repository, cids } = await fetchRepositoryAndBlobList();
   const files = new Map([
-    ['repo.car', await fetchRepository()],
+    ['repo.car', repository],
     ['preferences.json', new Blob([JSON.stringify(await callHost('app.bsky.actor.getPreferences'))])],
   ]);
-  let [blobCount, missingCount] = [0, 0];
-  for await (const { cids } of iteratePages((cursor) => callHost('com.atproto.sync.listBlobs', { parameters: { did, cursor } }))) {
-    for (const cid of cids) {
-      reportProgress(`Downloading file ${++blobCount}`);
-      const blob = await fetchBlob(cid);
-      if (blob) files.set(`blobs/${cid}`, blob).set(`blobs/${cid}.type`, new Blob([blob.type]));
-      else missingCount++;
-    }
+  let missingCount = 0;
+  for (const [index, cid] of cids.entries()) {
+    reportProgress(`Downloading file ${index + 1}`);
+    const blob = await fetchBlob(cid);
+    if (blob) files.set(`blobs/${cid}`, blob).set(`blobs/${cid}.type`, new Blob([blob.type]));
+    else missingCount++;
   }
   const parts = [...files].flatMap(([name, content]) => encodeTarEntry(`mumble-backup/${name}`, content));
   return { archive: new Blob([...parts, new Uint8Array(2 * TAR_BLOCK_BYTES)], { type: 'application/x-tar' }), missingCount };

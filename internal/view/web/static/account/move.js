@@ -3,10 +3,12 @@
 
 import { resolveDid } from '../api/identity.js';
 import { describeAuthorizationServer, startAuthorization } from '../api/oauth.js';
-import { adoptSession, callHost, currentHost, destinationHost, requireSession, sendToHost } from '../api/session.js';
-import { callXrpc, hasErrorCode } from '../api/xrpc.js';
-import { TRANSFER_TIMEOUT_MS, fetchBlob, iteratePages, readRepository } from './backup.js';
+import { adoptSession, callHost, currentHost, destinationHost, requireCurrentHost, requireSession, sendToHost } from '../api/session.js';
+import { callXrpc, hasErrorCode, iteratePages } from '../api/xrpc.js';
+import { TRANSFER_TIMEOUT_MS, fetchBlob, readRepository } from './backup.js';
 import { fetchRotationKeys } from './keys.js';
+/** @import { HostClient } from '../api/host-client.js' */
+/** @import { RequestOptions } from '../api/xrpc.js' */
 
 const SIGN_UP_TOKEN_LIFETIME_SECONDS = 1800;
 
@@ -20,6 +22,8 @@ export function getDestination() {
 /** Leaves for the new host's page, where the user creates an inactive account or signs in to an earlier one. @param {string} hostUrl */
 export async function startMove(hostUrl) {
   const { did, handle, hostUrl: currentUrl } = requireSession();
+  await requireCurrentHost();
+  await checkSource();
   if (hostUrl === currentUrl) throw new Error('Your account is already on that host.');
   if (!(await describeAuthorizationServer(hostUrl)).mumble_service_token_supported) {
     throw new Error(`${hostUrl} is not a Mumble host. Move there with the command "mumble account migrate".`);
@@ -36,19 +40,38 @@ export async function startMove(hostUrl) {
   return startAuthorization(hostUrl, 'move', { prompt: 'create', login_hint: isOwnDomain ? handle : handle.split('.')[0], mumble_service_token: token });
 }
 
+/** @param {HostClient} host */
+const fetchStatus = (host) => host.callMethod('com.atproto.server.checkAccountStatus');
+
+/** Calls a procedure that the host refuses if it is delayed until after a later one. @param {HostClient} host @param {string} nsid @param {RequestOptions} options */
+async function callInOrder(host, nsid, options) {
+  const { migrationVersion } = await fetchStatus(host);
+  return host.callMethod(nsid, { ...options, headers: migrationVersion ? { 'Mumble-Expected-Version': migrationVersion } : {} });
+}
+
+/** Returns the status at the old host, and throws if a move from there would give up writes. */
+async function checkSource() {
+  const status = await fetchStatus(currentHost);
+  // Only a Mumble host reports this field, and only it stops its writes when it signs a move.
+  if (status.lacksCommits === undefined) throw new Error('Your host is not a Mumble host. Move from there with the command "mumble account migrate".');
+  if (status.lacksCommits) throw new Error('Your host lost your last changes in a restore, so a move would give them up. Recover from a backup with "mumble account migrate".');
+  return status;
+}
+
 /** @param {ProgressListener} reportProgress */
 async function copyData(reportProgress) {
   const [parameters, timeoutMs] = [{ did: requireSession().did }, TRANSFER_TIMEOUT_MS];
   reportProgress('Copying the repository');
+  const { activated } = await checkSource();
   const { rev } = await callHost('com.atproto.sync.getLatestCommit', { parameters });
   const repository = await readRepository(await sendToHost('com.atproto.sync.getRepo', { parameters, timeoutMs }));
-  await destinationHost.callMethod('com.atproto.repo.importRepo', { input: repository, timeoutMs });
-  destinationHost.updateSession({ copy: { rev, missingCount: await copyAttachments(reportProgress) } });
+  await callInOrder(destinationHost, 'com.atproto.repo.importRepo', { input: repository, timeoutMs });
+  destinationHost.updateSession({ copy: { rev, missingCount: await copyAttachments(reportProgress), isDeactivated: !activated } });
 }
 
 /** Returns the number of files that the old host could not deliver. @param {ProgressListener} reportProgress */
 async function copyAttachments(reportProgress) {
-  await destinationHost.callMethod('app.bsky.actor.putPreferences', { input: await callHost('app.bsky.actor.getPreferences') });
+  await callInOrder(destinationHost, 'app.bsky.actor.putPreferences', { input: await callHost('app.bsky.actor.getPreferences') });
   let [blobCount, missingCount] = [0, 0];
   for await (const { blobs } of iteratePages((cursor) => destinationHost.callMethod('com.atproto.repo.listMissingBlobs', { parameters: { cursor } }))) {
     for (const { cid, recordUri } of blobs) {
@@ -65,6 +88,7 @@ async function copyAttachments(reportProgress) {
 
 /** @param {string} token */
 async function signMove(token) {
+  await checkSource();
   const [{ identity, ownKeys }, recommended] = await Promise.all([fetchRotationKeys(), destinationHost.callMethod('com.atproto.identity.getRecommendedDidCredentials')]);
   // Entries that belong to neither host are kept.
   const input = {
@@ -74,13 +98,33 @@ async function signMove(token) {
     verificationMethods: { ...identity.verificationMethods, atproto_kem: undefined, ...recommended.verificationMethods },
     services: { ...identity.services, ...recommended.services },
   };
-  destinationHost.updateSession({ operation: (await callHost('com.atproto.identity.signPlcOperation', { input })).operation });
+  destinationHost.updateSession({ operation: (await callInOrder(currentHost, 'com.atproto.identity.signPlcOperation', { input })).operation });
+}
+
+/** Whether the directory names the new host. It throws if that names neither host. */
+async function isPublished() {
+  const { did, hostUrl } = destinationHost.requireSession();
+  if ((await resolveDid(did)).hostUrl === hostUrl) return true;
+  await requireCurrentHost();
+  return false;
 }
 
 /** Copies the data while the old host still accepts writes. @param {ProgressListener} reportProgress */
 export async function prepareMove(reportProgress) {
+  if (await isPublished()) return adoptDestination(); // Another device has moved the account, so this copy would be outdated.
   await destinationHost.callMethod('com.atproto.server.deactivateAccount', { input: { onlyIfMoved: true } });
   await copyData(reportProgress);
+}
+
+async function adoptDestination() {
+  await adoptSession(destinationHost.requireSession());
+  destinationHost.storeSession(undefined);
+}
+
+/** Activates the account, if keepDeactivated allows. A host of format 3 ignores that field. @param {HostClient} host @param {{keepDeactivated?: boolean, minRev?: string, skipPreviousHost?: boolean}} input */
+async function endFence(host, input) {
+  await host.callMethod('com.atproto.server.activateAccount', { input });
+  if (input.keepDeactivated) await host.callMethod('com.atproto.server.deactivateAccount', { input: {} });
 }
 
 /** @param {string} token The old host's confirmation code, unless it has signed already. @param {ProgressListener} reportProgress */
@@ -97,29 +141,37 @@ async function publishMove(token, reportProgress) {
   }
 }
 
-/** Returns the number of files that the old host could not deliver. @param {string} token @param {ProgressListener} reportProgress */
-export async function completeMove(token, reportProgress) {
-  const { did, hostUrl } = destinationHost.requireSession();
-  if ((await resolveDid(did)).hostUrl !== hostUrl) await publishMove(token, reportProgress);
-  else await copyAttachments(reportProgress); // The new host may have been restored since.
-  const activate = () => destinationHost.callMethod('com.atproto.server.activateAccount', { input: { minRev: getDestination()?.copy?.rev, skipPreviousHost: true } });
+/** Does nothing if the account has been in use on the new host, whose state is then newer than the copy. @param {ProgressListener} reportProgress */
+async function activateDestination(reportProgress) {
+  const [{ copy, operation }, status] = [destinationHost.requireSession(), await fetchStatus(destinationHost)];
+  if (!copy || !operation || status.activated || (status.repoRev > copy.rev && status.indexedRecords > 0)) return;
+  // The new host may have been restored since.
+  if (status.expectedBlobs - status.importedBlobs > copy.missingCount) await copyAttachments(reportProgress);
+  const activate = () => endFence(destinationHost, { minRev: getDestination()?.copy?.rev, skipPreviousHost: true, keepDeactivated: copy.isDeactivated });
   await activate().catch(async (error) => {
     if (!hasErrorCode(error, 'RepoBehind')) throw error;
-    await copyData(reportProgress); // A delayed import or a restore has replaced the last import.
+    await copyData(reportProgress); // A restore has replaced the last import.
     await activate();
   });
+}
+
+/** Returns the last copy. @param {string} token @param {ProgressListener} reportProgress */
+export async function completeMove(token, reportProgress) {
+  if (!(await isPublished())) await publishMove(token, reportProgress);
+  await activateDestination(reportProgress);
   // The network no longer listens to the old host, so a failure there does no harm.
   await currentHost.callMethod('com.atproto.server.deactivateAccount', { input: { onlyIfMoved: true } }).catch(() => undefined);
-  const destination = destinationHost.requireSession();
-  await adoptSession(destination);
-  destinationHost.storeSession(undefined);
-  return destination.copy?.missingCount ?? 0;
+  const { copy } = destinationHost.requireSession();
+  await adoptDestination();
+  return copy;
 }
 
 export async function abortMove() {
-  const { did, hostUrl, copy } = destinationHost.requireSession();
-  if ((await resolveDid(did)).hostUrl === hostUrl) throw new Error('The move has been published, so it can only be completed.');
-  // The old host may have signed although its response was lost.
-  if (copy) await callHost('com.atproto.server.activateAccount', { method: 'POST' });
+  if (await isPublished()) throw new Error('The move has been published, so it can only be completed.');
+  const { activated, lacksCommits } = await fetchStatus(currentHost);
+  const isMumbleHost = lacksCommits !== undefined;
+  if (!isMumbleHost && destinationHost.requireSession().operation) throw new Error('Your host has signed the move and cannot cancel it, so it can only be completed.');
+  // The old host may have signed although this browser has no record of that. It signs no move while it lacks commits.
+  if (isMumbleHost && !lacksCommits) await endFence(currentHost, { keepDeactivated: !activated });
   await destinationHost.signOut();
 }

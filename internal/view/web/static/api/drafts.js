@@ -1,61 +1,90 @@
-// A draft outlives the page and the session. It keeps its record key, so it is published at most once.
+// A draft outlives the page and the session. It keeps its record key, so it is published at most once, and it never
+// changes or deletes the post that an earlier attempt has published.
 
 import { deleteValue, readValue, writeValue } from './database.js';
-import { POLL_COLLECTION, savePost } from './records.js';
+import { publishPost } from './publish.js';
 import { requireSession } from './session.js';
-import { POST_COLLECTION, generateTid } from './syntax.js';
-import { NewRecord } from './writes.js';
+import { generateTid } from './syntax.js';
+
+/** A repetition within this time sends the same record, which the host recognizes even after a deletion. */
+const REPETITION_TIMEOUT_MS = 60 * 60_000;
+
+/** @typedef {{text: string, pollText?: string, rkey?: string, createdAt?: string}} DraftFields createdAt is set once a request may have reached the host. */
 
 export class StoredDraft {
+  #did = requireSession().did;
+  #keyPrefix;
   #storageKey;
-  /** @type {{text: string, pollText?: string, rkey?: string}} rkey is set once a request may have reached the host. */
+  /** @type {string | null} What this tab last read or wrote at storageKey. */
+  #storedText;
+  /** @type {Attachment[]} */
+  #attachments = [];
+  /** @type {DraftFields} */
   fields;
-  /** @type {NewRecord[] | undefined} The post and its poll. */
-  #records;
 
   /** @param {DraftReferences} references */
   constructor({ parent, quoted }) {
-    this.#storageKey = `mumble.draft ${requireSession().did} ${parent?.uri} ${quoted?.uri}`;
-    this.fields = JSON.parse(localStorage.getItem(this.#storageKey) ?? '{"text": ""}');
+    this.#keyPrefix = `mumble.draft ${this.#did} ${parent?.uri} ${quoted?.uri}`;
+    const keys = Object.keys(localStorage).filter((key) => key === this.#keyPrefix || key.startsWith(`${this.#keyPrefix} `));
+    this.#storageKey = keys.sort()[0] ?? this.#keyPrefix;
+    this.#storedText = localStorage.getItem(this.#storageKey);
+    this.fields = JSON.parse(this.#storedText ?? '{"text": ""}');
   }
 
-  /** @param {Partial<StoredDraft['fields']>} fields */
+  /** Whether another tab has stored a different text in place of this draft. */
+  #isReplaced() {
+    const storedText = localStorage.getItem(this.#storageKey);
+    if (storedText === null) return false;
+    const [stored, known] = [JSON.parse(storedText), JSON.parse(this.#storedText ?? '{"text": ""}')];
+    return stored.text !== known.text || stored.pollText !== known.pollText;
+  }
+
+  /** Moves the draft to a storage key of its own if another tab has replaced it. */
+  separateIfReplaced() {
+    if (!this.#isReplaced()) return;
+    this.#storageKey = `${this.#keyPrefix} ${generateTid()}`;
+    if (!this.fields.createdAt) this.fields.rkey = undefined;
+    this.saveFields({});
+    this.saveAttachments(this.#attachments);
+  }
+
+  /** @param {Partial<DraftFields>} fields */
   saveFields(fields) {
-    localStorage.setItem(this.#storageKey, JSON.stringify(Object.assign(this.fields, fields)));
+    this.separateIfReplaced();
+    Object.assign(this.fields, fields).rkey ??= generateTid();
+    localStorage.setItem(this.#storageKey, (this.#storedText = JSON.stringify(this.fields)));
   }
 
   /** @returns {Promise<Attachment[]>} */
   async loadAttachments() {
-    return (await readValue(this.#storageKey)) ?? [];
+    return (this.#attachments = (await readValue(this.#storageKey)) ?? []);
   }
 
   /** @param {Attachment[]} attachments */
   saveAttachments(attachments) {
-    return writeValue(this.#storageKey, attachments);
-  }
-
-  #getRecords() {
-    const key = { rkey: this.fields.rkey ?? generateTid(), mayExist: !!this.fields.rkey };
-    this.saveFields({ rkey: key.rkey });
-    return (this.#records ??= [POST_COLLECTION, POLL_COLLECTION].map((collection) => new NewRecord(collection, key)));
-  }
-
-  #deleteStorage() {
-    localStorage.removeItem(this.#storageKey);
-    return deleteValue(this.#storageKey);
+    return writeValue(this.#storageKey, (this.#attachments = attachments));
   }
 
   /** Returns the post's URI. @param {Draft} draft */
   async publish(draft) {
-    const [post, poll] = this.#getRecords();
-    // The poll is first, so that no post refers to a missing one.
-    const uri = await savePost(post, draft, draft.pollOptions && (await poll.save({ post: post.uri, options: draft.pollOptions })));
-    await this.#deleteStorage();
-    return uri;
+    if (requireSession().did !== this.#did) throw new Error('This draft belongs to another account. Sign in to that one to post it.');
+    const isRepetition = Date.now() - Date.parse(this.fields.createdAt ?? '') < REPETITION_TIMEOUT_MS;
+    this.saveFields(isRepetition ? {} : { createdAt: new Date().toISOString() });
+    const { rkey = '', createdAt = '' } = this.fields;
+    const { uri, outcome } = await publishPost(draft, { repo: this.#did, rkey, createdAt });
+    if (outcome === 'published') {
+      await this.discard();
+      return uri;
+    }
+    this.saveFields({ rkey: undefined, createdAt: undefined });
+    throw new Error(outcome === 'deleted'
+      ? 'An earlier attempt published this, and that post has been deleted. Select Post to publish it again.'
+      : 'An earlier version of this draft was published, and stays as it is. Select Post to publish this one as well.');
   }
 
-  discard() {
-    if (this.fields.rkey) for (const record of this.#getRecords()) record.withdraw();
-    return this.#deleteStorage();
+  async discard() {
+    if (this.#isReplaced()) return;
+    localStorage.removeItem(this.#storageKey);
+    await deleteValue(this.#storageKey);
   }
 }

@@ -52,7 +52,8 @@ export async function startAuthorization(hostUrl, purpose, fields) {
   const pushed = await postForm(keyId, server.pushed_authorization_request_endpoint, {
     ...fields, response_type: 'code', redirect_uri: REDIRECT_URI, scope: config.oauth.scope, state, code_challenge: await hashText(verifier), code_challenge_method: 'S256',
   }).catch((cause) => {
-    if (!hasErrorCode(cause, 'invalid_client', 'invalid_client_metadata')) throw cause;
+    const isLocalhostRefused = location.hostname === 'localhost' && hasErrorCode(cause, 'invalid_request'); // By the reference PDS.
+    if (!isLocalhostRefused && !hasErrorCode(cause, 'invalid_client', 'invalid_client_metadata')) throw cause;
     throw new OAuthUnavailableError('This host cannot reach this view, which OAuth requires.', { cause });
   });
   const oauth = { keyId, issuer: server.issuer, tokenUrl: server.token_endpoint, revocationUrl: server.revocation_endpoint };

@@ -9,6 +9,9 @@ const NAMES = ['mumbleMutesPref', 'labelersPref', 'savedFeedsPrefV2'];
 
 /** @type {Map<string, Promise<Preferences>>} By the user's DID. */
 const requests = new Map();
+let [fetchCount, storedFetchIndex] = [0, 0];
+/** @type {Promise<unknown>} */
+let lastUpdate = Promise.resolve();
 
 /** @returns {Promise<{$type: string}[]>} */
 async function fetchEntries() {
@@ -17,8 +20,11 @@ async function fetchEntries() {
 
 /** @param {string} did @returns {Promise<Preferences>} */
 async function fetchPreferences(did) {
+  const fetchIndex = ++fetchCount;
   const entries = await fetchEntries();
   const preferences = Object.fromEntries(NAMES.map((name) => [name, entries.find(({ $type }) => $type === TYPE_PREFIX + name)]));
+  if (fetchIndex < storedFetchIndex) return preferences; // A later request has been answered first.
+  storedFetchIndex = fetchIndex;
   storeAnswer(did, 'preferences', preferences);
   requests.set(did, Promise.resolve(preferences));
   return preferences;
@@ -51,10 +57,15 @@ export async function reloadPreferences() {
 }
 
 /** Replaces fields of one preference, and keeps everything else. @template {keyof Preferences} Name @param {Name} name @param {(current: Preferences[Name]) => Preferences[Name]} computeFields */
-export async function updatePreference(name, computeFields) {
-  const [$type, entries] = [TYPE_PREFIX + name, await fetchEntries()];
-  const current = entries.find((entry) => entry.$type === $type);
-  const preferences = [...entries.filter((entry) => entry !== current), { ...current, ...computeFields(/** @type {any} */ (current)), $type }];
-  await callHost('app.bsky.actor.putPreferences', { input: { preferences } });
-  await reloadPreferences();
+export function updatePreference(name, computeFields) {
+  const update = async () => {
+    const [$type, entries] = [TYPE_PREFIX + name, await fetchEntries()];
+    const current = entries.find((entry) => entry.$type === $type);
+    const preferences = [...entries.filter((entry) => entry !== current), { ...current, ...computeFields(/** @type {any} */ (current)), $type }];
+    await callHost('app.bsky.actor.putPreferences', { input: { preferences } });
+    await reloadPreferences();
+  };
+  // The host replaces the whole list, so updates must not overlap. Only a secure page can also exclude other tabs.
+  const updateExclusively = () => (isSecureContext ? navigator.locks.request('mumble.preferences', update) : update());
+  return (lastUpdate = lastUpdate.then(updateExclusively, updateExclusively));
 }

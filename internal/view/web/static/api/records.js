@@ -3,11 +3,10 @@
 import { detectFacets } from './facets.js';
 import { resolveDid } from './identity.js';
 import { callHost, requireSession } from './session.js';
-import { parseAtUri } from './syntax.js';
+import { POST_COLLECTION, generateTid, parseAtUri } from './syntax.js';
 import { queryView } from './view.js';
 import { retryWrite, writeRecord } from './writes.js';
-import { callXrpc, hasErrorCode } from './xrpc.js';
-/** @import { NewRecord } from './writes.js' */
+import { callXrpc, hasErrorCode, iteratePages } from './xrpc.js';
 
 export const POLL_COLLECTION = 'social.mumble.poll.poll';
 /** @type {Record<Relation, string>} The collection of each. */
@@ -21,7 +20,24 @@ export async function deleteRecord(uri, collection) {
   if (target.did !== requireSession().did || target.collection !== collection) {
     throw new Error(`${uri} is not one of your ${collection} records.`);
   }
-  await retryWrite(() => writeRecord('deleteRecord', { collection, rkey: target.rkey }));
+  const requestId = generateTid();
+  await retryWrite(() => writeRecord('deleteRecord', { collection, rkey: target.rkey }, requestId));
+}
+
+/** The poll is first, so that the post stays for another attempt. @param {Post} post */
+export async function deletePostAndPoll({ uri, record: { pollUri } }) {
+  const { did, rkey } = parseAtUri(uri);
+  if (pollUri === `at://${did}/${POLL_COLLECTION}/${rkey}`) await deleteRecord(pollUri, POLL_COLLECTION);
+  await deleteRecord(uri, POST_COLLECTION);
+}
+
+/** Returns the host's copy of one of the user's records. @param {{collection: string, rkey: string}} key @returns {Promise<{cid: string, value: any} | undefined>} */
+export async function findRecord(key) {
+  try {
+    return await callHost('com.atproto.repo.getRecord', { parameters: { repo: requireSession().did, ...key } });
+  } catch (error) {
+    if (!hasErrorCode(error, 'RecordNotFound')) throw error;
+  }
 }
 
 /** Returns the URI of the user's record about subject. @param {Relation} relation @param {string | StrongRef} subject */
@@ -36,11 +52,17 @@ async function findOwnRecord(relation, subject) {
  */
 export async function deleteDuplicates(deletedUri, relation, subject) {
   const collection = RELATIONS[relation];
-  const getTarget = (/** @type {string | StrongRef} */ value) => (typeof value === 'string' ? value : value.uri);
-  for (let uri; (uri = await findOwnRecord(relation, subject)) && uri !== deletedUri; deletedUri = uri) {
+  const [repo, getTarget] = [requireSession().did, (/** @type {string | StrongRef | undefined} */ value) => (typeof value === 'string' ? value : value?.uri)];
+  for (let uri; (uri = await findOwnRecord(relation, subject).catch(() => deletedUri)); deletedUri = uri) {
+    if (uri === deletedUri) { // The view lags or fails, so only the host knows the others.
+      for await (const { records } of iteratePages((cursor) => callHost('com.atproto.repo.listRecords', { parameters: { repo, collection, cursor, limit: 100 } }))) {
+        for (const record of records) if (getTarget(record.value.subject) === getTarget(subject)) await deleteRecord(record.uri, collection);
+      }
+      return;
+    }
     // The view must not be able to have the records of other subjects deleted.
-    const { value } = await callHost('com.atproto.repo.getRecord', { parameters: { repo: requireSession().did, collection, rkey: parseAtUri(uri).rkey } });
-    if (getTarget(value.subject) !== getTarget(subject)) throw new Error(`The view named ${uri}, which has another subject.`);
+    const record = await findRecord({ collection, rkey: parseAtUri(uri).rkey });
+    if (record && getTarget(record.value.subject) !== getTarget(subject)) throw new Error(`The view named ${uri}, which has another subject.`);
     await deleteRecord(uri, collection);
   }
 }
@@ -70,23 +92,18 @@ async function buildEmbed({ attachments, quoted }) {
   return media && record ? { $type: 'app.bsky.embed.recordWithMedia', media, record } : (media ?? record);
 }
 
-/** @param {NewRecord} post @param {Draft} draft @param {string} [pollUri] */
-export async function savePost(post, draft, pollUri) {
+/** Uploads the attachments. @param {Draft} draft */
+export async function buildPostFields(draft) {
   const { text, parent } = draft;
   const [facets, embed] = await Promise.all([detectFacets(text), buildEmbed(draft)]);
   const reply = parent && { root: getStrongRef(parent.record.reply?.root ?? parent), parent: getStrongRef(parent) };
   const langs = [navigator.language.split(/[-@]/)[0]];
-  return post.save({ text, facets: facets.length > 0 ? facets : undefined, embed, reply, langs, pollUri });
+  return { text, facets: facets.length > 0 ? facets : undefined, embed, reply, langs };
 }
 
 /** Returns the host's copy of the profile. @returns {Promise<{cid: string | null, value: Partial<Profile>}>} */
 export async function getProfileRecord() {
-  try {
-    return await callHost('com.atproto.repo.getRecord', { parameters: { repo: requireSession().did, ...PROFILE_KEY } });
-  } catch (error) {
-    if (!hasErrorCode(error, 'RecordNotFound')) throw error;
-    return { cid: null, value: {} };
-  }
+  return (await findRecord(PROFILE_KEY)) ?? { cid: null, value: {} };
 }
 
 /** Keeps every other field, also one that another device has just changed. @param {Partial<Profile>} texts @param {Blob} [avatar] */

@@ -73,15 +73,28 @@ export async function signOut() {
   await Promise.all([currentHost, destinationHost].filter((host) => host.getSession()).map((host) => host.signOut()));
 }
 
-/** Ends the session, and emits "accountmoved", if the cause of error is that another device has moved the account. @param {unknown} error */
+/** Ends the session, and emits "accountmoved", if another device has moved the account. @param {Session} session @param {string} hostUrl The host that the directory names. */
+function endSessionIfElsewhere(session, hostUrl) {
+  if ([session.hostUrl, destinationHost.getSession()?.hostUrl].includes(hostUrl) || getSession()?.hostUrl !== session.hostUrl) return;
+  currentHost.storeSession(undefined);
+  dispatchEvent(new Event('accountmoved'));
+}
+
+/** Ends the session if the cause of error is that another device has moved the account. @param {unknown} error */
 export async function endSessionIfMoved(error) {
   const session = getSession();
   if (!session || !config.directoryUrl || !hasErrorCode(error, 'AccountMigrated', 'AccountDeactivated', 'BadJwtSignature')) return;
   // Without the directory, the caller reports error itself.
-  const { hostUrl } = await resolveDid(session.did).catch(() => session);
-  if ([session.hostUrl, destinationHost.getSession()?.hostUrl].includes(hostUrl) || getSession()?.hostUrl !== session.hostUrl) return;
-  currentHost.storeSession(undefined);
-  dispatchEvent(new Event('accountmoved'));
+  endSessionIfElsewhere(session, (await resolveDid(session.did).catch(() => session)).hostUrl);
+}
+
+/** Throws unless the directory names the session's host. It precedes a change that a former host would apply to its old copy. */
+export async function requireCurrentHost() {
+  const session = requireSession();
+  const { hostUrl } = config.directoryUrl ? await resolveDid(session.did) : session;
+  if (hostUrl === session.hostUrl) return;
+  endSessionIfElsewhere(session, hostUrl);
+  throw new Error(`Your account has moved to ${hostUrl}, so nothing was changed.`);
 }
 
 /** Sends an authenticated request to the user's host. @param {string} nsid @param {RequestOptions} [options] */

@@ -15,6 +15,9 @@ const POSITION_KEY = 'mumble.position';
 /** @type {Promise<Feed[]> | undefined} */
 let feeds;
 
+/** @type {Map<string, string | undefined>} The URI that each like, repost, follow or block has since the user changed it, until a read confirms the last write. */
+export const unindexedRelations = new Map();
+
 /** Lets the feeds open even if the host stops answering before their first read. */
 export function prefetchHostAnswers() {
   for (const lxm of ['app.bsky.feed.getTimeline', 'app.bsky.feed.getFeed']) prefetchToken({ aud: config.viewDid, lxm });
@@ -30,12 +33,14 @@ async function readMonotonically(send) {
   const { did, lastWrite } = getSession() ?? {};
   const position = sessionStorage.getItem(POSITION_KEY);
   const minRev = lastWrite && Date.now() - lastWrite.timeMs < MIN_REV_LIFETIME_MS ? lastWrite.rev : '';
+  if (!minRev) unindexedRelations.clear();
   try {
     const response = await send({
       ...(position && { 'Mumble-Min-Position': position }),
       ...(minRev && { 'Mumble-Min-Rev': `${did}=${minRev}`, 'Mumble-Min-Rev-Timeout-Ms': String(MIN_REV_TIMEOUT_MS) }),
     });
     sessionStorage.setItem(POSITION_KEY, response.headers.get('Mumble-Position') ?? '');
+    if (minRev && minRev === getSession()?.lastWrite?.rev) unindexedRelations.clear();
     return response;
   } catch (error) {
     if (!(position || minRev) || !hasErrorCode(error, 'NotYet', 'ServiceUnavailable')) throw error;

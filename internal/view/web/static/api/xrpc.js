@@ -83,3 +83,12 @@ export async function readJson(response) {
 export async function callXrpc(serviceUrl, nsid, options) {
   return readJson(await sendXrpc(serviceUrl, nsid, options));
 }
+
+/** Yields each page of a listing. @param {(cursor: string | undefined) => Promise<any>} fetchPage */
+export async function* iteratePages(fetchPage) {
+  for (let cursor, isLast = false; !isLast; ) {
+    const page = await fetchPage(cursor);
+    yield page;
+    [isLast, cursor] = [!page.cursor || page.cursor === cursor, page.cursor];
+  }
+}

@@ -1,7 +1,7 @@
 // The pages for blocks, mutes, the handle, the recovery key and deactivation.
 
 import { fetchRotationKeys, generateRecoveryKey, publishRecoveryKey } from '../account/keys.js';
-import { callHost, currentHost, requireSession } from '../api/session.js';
+import { callHost, currentHost, requireCurrentHost, requireSession } from '../api/session.js';
 import { profiles } from '../api/store.js';
 import { normalizeIdentifier } from '../api/syntax.js';
 import { callThroughHost } from '../api/view.js';
@@ -28,6 +28,7 @@ export async function loadHandlePage() {
   const changeHandle = async () => {
     const name = normalizeIdentifier(handleInput.value);
     const input = { handle: name.includes('.') ? name : name + domain };
+    await requireCurrentHost();
     await callHost('com.atproto.identity.updateHandle', { input });
     currentHost.updateSession(input);
     profiles.findEntity(did)?.updateFields(input);
@@ -48,6 +49,7 @@ export async function loadRecoveryKeyPage() {
   };
   const addKey = async () => {
     if (!isSaved) throw new Error('Download the key first. It is stored nowhere else.');
+    await requireCurrentHost();
     await publishRecoveryKey(publicKey, codeInput.value.trim());
     await returnToAccount('Your recovery key has been added. Keep its file safe.');
   };
@@ -66,6 +68,7 @@ export async function loadRecoveryKeyPage() {
 export async function loadDeactivationPage() {
   const { active = true, status } = await callHost('com.atproto.server.getSession');
   const changeStatus = async () => {
+    await requireCurrentHost();
     await (active ? callHost('com.atproto.server.deactivateAccount', { input: {} }) : callHost('com.atproto.server.activateAccount', { method: 'POST' }));
     await returnToAccount(active ? 'Your account is deactivated.' : 'Your account is active again.');
   };

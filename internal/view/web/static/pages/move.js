@@ -27,8 +27,8 @@ function renderTransferStep({ hostUrl, copy, operation }) {
       renderSubmitButton('Copy my data'), status, abortButton);
   }
   const moveAccount = async () => {
-    const missingCount = await completeMove(codeInput.value.trim(), reportProgress).finally(() => reportProgress(''));
-    await returnToAccount(`Your account is now on ${hostUrl}.${describeMissingFiles(missingCount)}`);
+    const { missingCount = 0, isDeactivated } = (await completeMove(codeInput.value.trim(), reportProgress).finally(() => reportProgress(''))) ?? {};
+    await returnToAccount(`Your account is now on ${hostUrl}.${isDeactivated ? ' It stays deactivated.' : ''}${describeMissingFiles(missingCount)}`);
   };
   return renderForm(moveAccount,
     createElement('p', {}, `${hostUrl} has your data.${describeMissingFiles(copy.missingCount)} You cannot post during the last step. If it is interrupted, return here and repeat it.`),

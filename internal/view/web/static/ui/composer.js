@@ -9,9 +9,12 @@ import { renderExcerpt } from './embed.js';
 import { openDialog, renderButton, requestConfirmation, showToast } from './feedback.js';
 import { renderField, renderForm, renderSubmitButton } from './forms.js';
 import { createIcon } from './icons.js';
-import { formatPostRoute, reloadPage } from './router.js';
+import { discardCachedPages, formatPostRoute, reloadPage } from './router.js';
 
 const MAX_GRAPHEMES = 300;
+const MAX_POLL_OPTION_BYTES = 200;
+/** After this time, the dialog says what a submission is waiting for. */
+const SLOW_SUBMISSION_MS = 5000;
 const [MIN_POLL_OPTIONS, MAX_POLL_OPTIONS] = [2, 10];
 
 /** @param {string} text */
@@ -27,6 +30,8 @@ function validateDraft({ text, attachments, quoted, pollOptions }) {
   if (pollOptions && (pollOptions.length < MIN_POLL_OPTIONS || pollOptions.length > MAX_POLL_OPTIONS)) {
     throw new Error(`A poll needs from ${MIN_POLL_OPTIONS} to ${MAX_POLL_OPTIONS} options, one on each line.`);
   }
+  const longIndex = (pollOptions ?? []).findIndex((option) => new TextEncoder().encode(option).length > MAX_POLL_OPTION_BYTES);
+  if (longIndex >= 0) throw new Error(`Option ${longIndex + 1} of the poll has more than ${MAX_POLL_OPTION_BYTES} bytes. Shorten it.`);
 }
 
 /** @param {HTMLTextAreaElement} textInput */
@@ -52,7 +57,7 @@ function renderPollEditor(draft) {
     input.focus();
   };
   const pollButton = createElement('button', { type: 'button', class: 'action', click: showField }, createIcon('poll'), createElement('span', { class: 'label' }, 'Add poll'));
-  return { pollField, pollButton };
+  return { pollField, pollButton, pollInput: input };
 }
 
 /** @param {string} uri @param {DraftReferences} references */
@@ -61,7 +66,8 @@ async function showPublishedPost(uri, { parent, quoted }) {
   posts.findEntity(quoted?.uri)?.adjustCount('quoteCount', 1);
   profiles.findEntity(requireSession().did)?.adjustCount('postsCount', 1);
   showToast('Posted. ', createElement('a', { href: formatPostRoute(uri) }, 'View post'));
-  // A reply from a list leaves the reader's position in it.
+  // A reply leaves the reader's position in a list.
+  discardCachedPages((route) => !parent || route.startsWith('#/post/'));
   if (!parent || location.hash.startsWith('#/post/')) await reloadPage({ keepsPosition: !!parent });
 }
 
@@ -71,21 +77,31 @@ export function openComposer(references = {}) {
   const textInput = createElement('textarea', { 'aria-label': 'Text', placeholder: 'What is on your mind?', rows: 5, dir: 'auto', autofocus: true });
   textInput.value = draft.fields.text;
   const attachments = new AttachmentList(draft);
-  const { pollField, pollButton } = renderPollEditor(draft);
+  const { pollField, pollButton, pollInput } = renderPollEditor(draft);
+  const status = createElement('p', { class: 'muted', role: 'status' });
+  /** A change during a submission would be neither posted nor kept. @param {boolean} isLocked */
+  const lockInputs = (isLocked) => {
+    textInput.readOnly = pollInput.readOnly = attachments.element.inert = attachments.addButton.inert = isLocked;
+  };
   const publishDraft = async () => {
     const pollOptions = draft.fields.pollText?.match(/\S(.*\S)?/g) ?? undefined;
     const content = { ...references, text: textInput.value.trim(), attachments: await attachments.getAttachments(), pollOptions };
     validateDraft(content);
-    const uri = await draft.publish(content);
-    if (dialog.returnValue === 'discarded') return;
+    lockInputs(true);
+    const timer = setTimeout(() => (status.textContent = 'Your host has not confirmed this yet. The draft is kept until it does.'), SLOW_SUBMISSION_MS);
+    const uri = await draft.publish(content).finally(() => {
+      clearTimeout(timer);
+      status.textContent = '';
+      lockInputs(false);
+    });
     dialog.close();
     await showPublishedPost(uri, references);
   };
   const discardDraft = async () => {
     const isEmpty = !textInput.value.trim() && !draft.fields.pollText && attachments.isEmpty;
-    const explanation = draft.fields.rkey ? 'If your host has saved it, it is deleted as soon as the host answers this browser.' : 'It has not been posted.';
+    const explanation = draft.fields.createdAt ? 'It may have been published. Discarding it deletes no post, so look at your profile.' : 'It has not been posted.';
     if (!isEmpty && !(await requestConfirmation('Discard this draft?', explanation, 'Discard'))) return;
-    dialog.close('discarded');
+    dialog.close();
     await attachments.getAttachments();
     await draft.discard();
   };
@@ -95,6 +111,7 @@ export function openComposer(references = {}) {
     attachments.element,
     pollField,
     quoted && renderExcerpt(quoted),
+    status,
     createElement('div', { class: 'button-row' },
       attachments.addButton, pollButton, renderCounter(textInput), renderButton('Cancel', discardDraft), renderSubmitButton('Post')));
   const dialog = openDialog((parent && 'Reply') ?? (quoted && 'Quote') ?? 'New post', form);
@@ -104,8 +121,11 @@ export function openComposer(references = {}) {
     event.preventDefault();
     discardDraft();
   });
+  const separateDraft = () => draft.separateIfReplaced();
+  addEventListener('storage', separateDraft);
+  dialog.addEventListener('close', () => removeEventListener('storage', separateDraft));
   textInput.addEventListener('input', () => draft.saveFields({ text: textInput.value }));
-  textInput.addEventListener('paste', ({ clipboardData }) => attachments.addFiles([...(clipboardData?.files ?? [])]));
+  textInput.addEventListener('paste', ({ clipboardData }) => textInput.readOnly || attachments.addFiles([...(clipboardData?.files ?? [])]));
   form.addEventListener('keydown', (event) => {
     if (event.key !== 'Enter') return;
     if (event.target instanceof HTMLInputElement) event.preventDefault();

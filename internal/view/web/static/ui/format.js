@@ -27,6 +27,10 @@ export function renderTime(datetime) {
   return createElement('time', { datetime, title: dateTimeFormat.format(date) }, formatAge(date));
 }
 
+export function updateAges() {
+  for (const element of document.querySelectorAll('time')) element.textContent = formatAge(new Date(element.dateTime));
+}
+
 /** @param {Record<string, string>} facts */
 export function renderFacts(facts) {
   return createElement('dl', {}, ...Object.entries(facts).flatMap(([name, value]) => [createElement('dt', {}, name), createElement('dd', {}, value)]));

@@ -1,9 +1,9 @@
 // Renders a post and its actions.
 
-import { deleteRecord, findPollUri, getStrongRef } from '../api/records.js';
+import { deletePostAndPoll, findPollUri, getStrongRef } from '../api/records.js';
 import { getSession } from '../api/session.js';
 import { posts, profiles } from '../api/store.js';
-import { POST_COLLECTION, getQuotedUri } from '../api/syntax.js';
+import { getQuotedUri } from '../api/syntax.js';
 import { getDisplayName, mergeProfile, renderActorLink, renderAvatar } from './actor.js';
 import { openComposer } from './composer.js';
 import { createElement, setChildren } from './dom.js';
@@ -16,7 +16,7 @@ import { applyLabels, openReportDialog } from './moderation.js';
 import { renderPoll } from './poll.js';
 import { renderProvenance } from './provenance.js';
 import { renderRichText } from './rich-text.js';
-import { formatPostRoute } from './router.js';
+import { discardCachedPages, formatPostRoute } from './router.js';
 import { renderToggle, runSignedIn } from './toggle.js';
 /** @import { Entity } from '../api/store.js' */
 /** @import { IconName } from './icons.js' */
@@ -70,7 +70,8 @@ function renderProvenanceAction(post, author, region) {
 /** @param {Post} post @param {HTMLElement} article */
 async function deletePost(post, article) {
   if (!(await requestConfirmation('Delete this post?', 'It is removed from your repository, and then from every view.', 'Delete'))) return;
-  await deleteRecord(post.uri, POST_COLLECTION);
+  await deletePostAndPoll(post);
+  discardCachedPages((route) => route.startsWith('#/notifications'));
   posts.findEntity(post.uri)?.updateFields({ isDeleted: true });
   posts.findEntity(post.record.reply?.parent.uri)?.adjustCount('replyCount', -1);
   posts.findEntity(getQuotedUri(post.record))?.adjustCount('quoteCount', -1);

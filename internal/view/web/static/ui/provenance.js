@@ -52,10 +52,11 @@ function renderDetails(post, identity, result) {
   const [handle = identity.did] = identity.handles;
   const isRenamed = handle !== post.author.handle && identity.handles.includes(post.author.handle);
   return [
-    createElement('p', {}, `The account that calls itself @${handle} signed exactly this post.`, isRenamed && ` It was formerly @${post.author.handle}.`),
+    createElement('p', {}, `The account that calls itself @${handle} signed exactly this post.`, isRenamed && ` It was formerly @${post.author.handle}.`,
+      !!post.record.pollUri && ' Its poll is another record, and is not verified.'),
     createElement('ul', {}, ...checks.map((check) => createElement('li', {}, createIcon('check'), check))),
     renderFacts(facts),
-    createElement('small', {}, 'Not verified: counts, display name, avatar, quoted posts, the bytes of images, and the directory’s operation log. '
+    createElement('small', {}, 'Not verified: counts, display name, avatar, polls, quoted posts, the bytes of images, and the directory’s operation log. '
       + 'This view supplied the code that ran these checks, and the address of the directory.'),
   ];
 }

@@ -7,7 +7,7 @@ import { renderButton, renderError } from './feedback.js';
 /** Browsers keep this many history entries. */
 const MAX_CACHED_PAGES = 50;
 
-/** @typedef {{page: Page, scrollY: number, focusedElement?: Element | null}} CachedPage */
+/** @typedef {{page: Page, route: string, scrollY: number, focusedElement?: Element | null}} CachedPage */
 
 /** @type {Map<number, CachedPage>} By history entry, least recently shown first, so that Back restores a paged list, its position and the focus. */
 const cachedPages = new Map();
@@ -52,7 +52,7 @@ async function showPage({ isReload, keepsPosition } = {}) {
   if (current) Object.assign(current, { scrollY, focusedElement: document.activeElement });
   outlet.setAttribute('aria-busy', 'true');
   const cached = isReload ? undefined : cachedPages.get(entryKey);
-  const next = cached ?? { page: await loadPage(), scrollY: keepsPosition ? scrollY : 0 };
+  const next = cached ?? { route: location.hash, page: await loadPage(), scrollY: keepsPosition ? scrollY : 0 };
   if (navigationIndex !== navigationCount) return;
   cachedPages.delete(entryKey);
   if (!next.page.isVolatile) cachedPages.set(entryKey, next);
@@ -74,6 +74,11 @@ async function showPage({ isReload, keepsPosition } = {}) {
 /** @param {{keepsPosition?: boolean}} [options] */
 export function reloadPage(options) {
   return showPage({ ...options, isReload: true });
+}
+
+/** Makes Back load the pages again that a write has outdated. @param {(route: string) => boolean} [isOutdated] */
+export function discardCachedPages(isOutdated = () => true) {
+  for (const [entryKey, { route }] of cachedPages) if (isOutdated(route)) cachedPages.delete(entryKey);
 }
 
 export function reloadAllPages() {

@@ -1,5 +1,6 @@
 // The navigation and sidebar around every page.
 
+import { refreshMutes } from '../api/mutes.js';
 import { skipHost } from '../api/outage.js';
 import { getSession } from '../api/session.js';
 import { callNotifications, listSuggestions } from '../api/view.js';
@@ -7,6 +8,7 @@ import { renderActorRow } from './actor.js';
 import { openComposer } from './composer.js';
 import { createElement, setChildren } from './dom.js';
 import { renderButton, toastRegion } from './feedback.js';
+import { updateAges } from './format.js';
 import { createIcon } from './icons.js';
 import { formatRoute, reloadAllPages } from './router.js';
 
@@ -94,6 +96,10 @@ export function createShell() {
   document.body.append(renderButton('Skip to content', () => main.focus(), 'skip-link'), navigation, main, sidebar, renderHostNotice(), toastRegion);
   addEventListener('routechange', () => markCurrentLink(navigation));
   setInterval(updateUnreadBadge, UNREAD_POLL_INTERVAL_MS);
+  for (const refresh of [updateAges, refreshMutes]) {
+    addEventListener('routechange', refresh);
+    setInterval(refresh, UNREAD_POLL_INTERVAL_MS);
+  }
   renderAccount();
   return { main, renderAccount };
 }

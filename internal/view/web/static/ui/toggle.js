@@ -2,10 +2,11 @@
 
 import { RELATIONS, deleteDuplicates, deleteRecord } from '../api/records.js';
 import { getSession } from '../api/session.js';
+import { unindexedRelations } from '../api/view.js';
 import { NewRecord } from '../api/writes.js';
 import { createElement } from './dom.js';
 import { runAction } from './feedback.js';
-import { navigateTo } from './router.js';
+import { discardCachedPages, navigateTo, reloadPage } from './router.js';
 /** @import { Entity } from '../api/store.js' */
 
 /** Sends a signed-out visitor to the sign-in page instead. @param {() => unknown} action */
@@ -36,6 +37,14 @@ export function renderToggle({ entity, relation, subject, adjustCounts, renderSt
   const collection = RELATIONS[relation];
   /** expected is the state that a write in progress leads to. A new record is kept until it is confirmed. @returns {{expected?: boolean, newRecord?: NewRecord}} */
   const getWrite = () => entity.value[`${relation}Write`] ?? {};
+  const relationKey = `${getSession()?.did} ${relation} ${typeof subject === 'string' ? subject : subject.uri}`;
+  /** @param {string | undefined} uri */
+  const setRecord = (uri) => entity.updateFields({ [`${relation}Write`]: undefined, viewer: { ...entity.value.viewer, [relation]: uri } });
+  // A view that lags has returned the state before the user's last change.
+  if (unindexedRelations.has(relationKey) && !unindexedRelations.get(relationKey) !== !entity.value.viewer?.[relation] && getWrite().expected === undefined) {
+    adjustCounts?.(unindexedRelations.get(relationKey) ? 1 : -1);
+    setRecord(unindexedRelations.get(relationKey));
+  }
   const toggleRecord = async () => {
     const { newRecord = new NewRecord(collection) } = getWrite();
     const deletedUri = entity.value.viewer?.[relation];
@@ -43,13 +52,17 @@ export function renderToggle({ entity, relation, subject, adjustCounts, renderSt
     adjustCounts?.(deletedUri ? -1 : 1);
     try {
       const uri = await (deletedUri ? deleteRecord(deletedUri, collection) : newRecord.save({ subject }));
-      entity.updateFields({ [`${relation}Write`]: undefined, viewer: { ...entity.value.viewer, [relation]: uri } });
+      unindexedRelations.set(relationKey, uri ?? undefined);
+      setRecord(uri ?? undefined);
     } catch (error) {
       entity.updateFields({ [`${relation}Write`]: { newRecord } });
       adjustCounts?.(deletedUri ? 1 : -1);
       throw error;
     }
+    // Each relation but a like decides which items the other pages have.
+    discardCachedPages((route) => relation !== 'like' || route.startsWith('#/reactions/') || route.endsWith('/likes'));
     if (deletedUri) await deleteDuplicates(deletedUri, relation, subject);
+    if (relation === 'blocking' && location.hash.startsWith('#/profile/')) await reloadPage({ keepsPosition: true });
   };
   /** @type {HTMLButtonElement} */
   const button = createElement('button', { type: 'button', click: () => runSignedIn(() => runAction(button, () => enqueueWrite(entity, toggleRecord))) });

@@ -1,0 +1,104 @@
+import assert from 'node:assert/strict'
+import { test } from 'node:test'
+import { findButton, findLink, findPost, formatThreadRoute, openClient, submitDraft, waitForText } from './client.js'
+import { callXrpc, createAccount, createPost, createRecords, listRecords, viewUrl, waitUntil } from './network.js'
+
+const [LIKES, FOLLOWS] = ['app.bsky.feed.like', 'app.bsky.graph.follow']
+const waitForWrites = (page) => page.locator('button[aria-busy]').waitFor({ state: 'detached' })
+const openRoute = (page, route) => page.evaluate((route) => (location.hash = route), route)
+
+// From now on, the view answers nsid as it did when the page first read it, and refuses a minimum revision.
+async function freezeView(page, nsid, json) {
+  await page.route(`${viewUrl}/xrpc/${nsid}?*`, (route) =>
+    route.fulfill(route.request().headers()['mumble-min-rev'] ? { status: 412, json: { error: 'NotYet' } } : { json }))
+}
+
+test('a like stays while the view lags, and is not made twice', async (t) => {
+  const account = await createAccount('lagliker')
+  await createPost(account, 'Liked once')
+  const page = await openClient(t, { account, route: '#/account' })
+  const [response] = await Promise.all([page.waitForResponse('**/app.bsky.feed.getTimeline?*'), findLink(page, 'Home').click()])
+  await freezeView(page, 'app.bsky.feed.getTimeline', await response.json())
+  await findButton(page, 'Like').click()
+  await waitForWrites(page)
+  await findLink(page, 'Home').click()
+  await waitForText(page, 'this view does not show it yet')
+  await page.locator('main:not([aria-busy])').waitFor()
+  await findButton(page, 'Like (1)').click()
+  await waitUntil(async () => assert.deepEqual(await listRecords(account, LIKES), []))
+})
+
+test('an undo removes every duplicate while the view lags', async (t) => {
+  const [account, author] = await Promise.all([createAccount('lagundoer'), createAccount('lagundone')])
+  await createRecords(account, FOLLOWS, Array(2).fill({ subject: author.did }))
+  const page = await openClient(t, { account, route: '#/account' })
+  const [response] = await Promise.all([page.waitForResponse('**/app.bsky.actor.getProfile?*'), openRoute(page, `#/profile/${author.did}`)])
+  await freezeView(page, 'app.bsky.actor.getProfiles', { profiles: [await response.json()] })
+  await findButton(page.locator('main'), `Unfollow @${author.handle}`).click()
+  await waitUntil(async () => assert.deepEqual(await listRecords(account, FOLLOWS), []))
+})
+
+test('Back shows no item that an unfollow has removed, and a new post', async (t) => {
+  const [account, other] = await Promise.all([createAccount('backer'), createAccount('unfollowed')])
+  await createRecords(account, FOLLOWS, [{ subject: other.did }])
+  await Promise.all([createPost(account, 'Own post'), createPost(other, 'Followed post')])
+  const page = await openClient(t, { account })
+  await findPost(page, 'Followed post').getByRole('link', { name: other.handle }).click()
+  await findButton(page.locator('main'), `Unfollow @${other.handle}`).click()
+  await waitForWrites(page)
+  await page.goBack()
+  await findPost(page, 'Own post').waitFor()
+  assert.equal(await findPost(page, 'Followed post').count(), 0)
+
+  await findLink(page, 'Account').click()
+  await findButton(page, 'New post').click()
+  await submitDraft(page, 'Written elsewhere')
+  await page.goBack()
+  await findPost(page, 'Written elsewhere').waitFor()
+})
+
+test('an unblock removes the notice, and a deleted text leaves the notifications', async (t) => {
+  const [account, other] = await Promise.all([createAccount('unblocker'), createAccount('unblocked')])
+  const [post] = await Promise.all([createPost(account, 'Soon deleted'), createPost(other, 'Shown again')])
+  await createRecords(other, LIKES, [{ subject: post }])
+  await createRecords(account, 'app.bsky.graph.block', [{ subject: other.did }])
+  const page = await openClient(t, { account, route: `#/profile/${other.did}` })
+  await findButton(page, `Unblock @${other.handle}`).click()
+  await findPost(page, 'Shown again').waitFor()
+
+  await page.getByRole('link', { name: /^Notifications/ }).click()
+  await waitForText(page.locator('main'), 'Soon deleted')
+  await openRoute(page, formatThreadRoute(post))
+  await findButton(page, 'Delete post').click()
+  await findButton(page, 'Delete').click()
+  await waitForText(page, 'Post deleted')
+  await page.goBack()
+  await page.getByRole('heading', { name: 'Notifications', level: 1 }).waitFor()
+  assert.equal(await page.getByText('Soon deleted').count(), 0)
+})
+
+test('a mute from another device and the ages of posts reach an open page', async (t) => {
+  const [account, other] = await Promise.all([createAccount('remotemuter'), createAccount('remotelymuted')])
+  await createRecords(account, FOLLOWS, [{ subject: other.did }])
+  await Promise.all([createPost(account, 'Ageing'), createPost(other, 'Muted elsewhere')])
+  const page = await openClient(t, { account })
+  await findPost(page, 'Muted elsewhere').waitFor()
+  await findLink(page, 'Account').click()
+  await callXrpc(account.hostUrl, 'app.bsky.graph.muteActor', { input: { actor: other.did }, token: account.accessJwt })
+  await page.evaluate(() => (Date.now = ((now) => () => now() + 2.5 * 3_600_000)(Date.now)))
+  await page.goBack()
+  await waitForText(findPost(page, 'Ageing'), '2h')
+  await findPost(page, 'Muted elsewhere').waitFor({ state: 'hidden' })
+})
+
+test('two changes of the preferences that overlap are both kept', async (t) => {
+  const account = await createAccount('pinner')
+  const page = await openClient(t, { account })
+  await page.evaluate(async () => {
+    const { updatePreference } = await import(new URL('api/preferences.js', document.querySelector('script[type=module]').src))
+    await Promise.all(['one', 'two'].map((value) =>
+      updatePreference('savedFeedsPrefV2', (saved) => ({ items: [...(saved?.items ?? []), { id: value, type: 'feed', value, pinned: false }] }))))
+  })
+  const { preferences } = await callXrpc(account.hostUrl, 'app.bsky.actor.getPreferences', { token: account.accessJwt })
+  assert.deepEqual(preferences.flatMap(({ items = [] }) => items.map(({ value }) => value)), ['one', 'two'])
+})
