@@ -178,3 +178,8 @@ it is first listed, no cursor is reset, and a first listing is not compared with
 
 **This gap in the product is open**, and listed in the promises. The test is about a listing after a reset, and now waits for the first one. Comparing every first listing would close the gap, at the
 cost of a scan of the directory before each host's accounts are confirmed; that was not measured.
+
+## A random code that looked like a token
+
+The browser tests fail if a request to a view contains `eyJ`, the first letters of a JWT. An OAuth code of 43 random characters in the
+redirect contains them about once in 6,000 sign-ins, and did in one run. The check now looks for a header and a payload.

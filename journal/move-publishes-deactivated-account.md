@@ -1,0 +1,32 @@
+# A move made a deactivated account public
+
+## Found by
+
+An independent, model-run test of the web client in Chromium.
+
+## How it showed
+
+Completing or abandoning the move of a deactivated account activated it, in the browser and with the command line.
+
+## Cause
+
+`activateAccount` was the only way to end a fence, and it also set the status.
+
+## Fix
+
+It takes `keepDeactivated`. Both clients read the status from the old host, and send that field. A standard new host is not
+activated at all.
+
+## Attempts and wrong guesses
+
+Leaving the new copy unactivated was the first idea. Its head would keep the old key's signature, so no backup of it would verify.
+
+## Cost
+
+One new input field. A host of format 3 ignores it, so the clients deactivate the account again at once; there it is public for
+one round trip.
+
+## Tests
+
+`TestDeactivatedAccountStaysSoAfterAnAbortOrAMove`; in `test/browser`, "a deactivated account stays so after an abandoned move and
+after a completed one".
