@@ -69,7 +69,9 @@ func Run(ctx context.Context, client *http.Client, account identity.Identity, pa
 	}
 	var requests sync.WaitGroup
 	for index, node := range consumers {
-		requests.Go(func() { report.Hops[1+index] = inspectConsumer(ctx, client, node, account.Host, hostStatus, visiblePath) })
+		requests.Go(func() {
+			report.Hops[1+index] = inspectConsumer(ctx, client, node, account.Host, hostStatus, visiblePath)
+		})
 	}
 	requests.Wait()
 	return report
