@@ -156,7 +156,8 @@ func (b Backup) locateRepository() string {
 	return filepath.Join(b.Directory, repoFileName)
 }
 
-func uploadFile(ctx context.Context, host *client.Client, nsid, contentType, path string) error {
+// uploadFile passes the content of path to upload.
+func uploadFile(path string, upload func(body *io.SectionReader) error) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -166,18 +167,10 @@ func uploadFile(ctx context.Context, host *client.Client, nsid, contentType, pat
 	if err != nil {
 		return err
 	}
-	if err := uploadBody(ctx, host, nsid, contentType, io.NewSectionReader(file, 0, info.Size())); err != nil {
+	if err := upload(io.NewSectionReader(file, 0, info.Size())); err != nil {
 		return fmt.Errorf("upload %s: %w", path, err)
 	}
 	return nil
-}
-
-func uploadBody(ctx context.Context, host *client.Client, nsid, contentType string, body *io.SectionReader) error {
-	response, err := host.Send(ctx, client.Request{NSID: nsid, IsProcedure: true, ContentType: contentType, Body: body})
-	if err != nil {
-		return err
-	}
-	return response.Body.Close()
 }
 
 // downloadFile replaces path with body, if verify accepts it. verify need not read to the end.

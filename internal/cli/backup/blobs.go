@@ -192,5 +192,8 @@ func (b Backup) uploadBlob(ctx context.Context, host *client.Client, blob cid.CI
 	if err != nil {
 		return err
 	}
-	return uploadFile(ctx, host, "com.atproto.repo.uploadBlob", cmp.Or(mimeType, defaultMimeType), b.locateBlob(blob))
+	return uploadFile(b.locateBlob(blob), func(body *io.SectionReader) error {
+		_, err := host.UploadBlob(ctx, cmp.Or(mimeType, defaultMimeType), body)
+		return err
+	})
 }

@@ -13,15 +13,14 @@ import (
 	"mumble.social/mumble/internal/atproto/signing"
 )
 
-const (
-	importRepoNSID = "com.atproto.repo.importRepo"
-	carContentType = "application/vnd.ipld.car"
-)
-
 // ImportRepository uploads the repository to an inactive account.
 func (b Backup) ImportRepository(ctx context.Context, host *client.Client) error {
 	b.ReportProgress("Uploading the repository")
-	return uploadFile(ctx, host, importRepoNSID, carContentType, b.locateRepository())
+	return uploadFile(b.locateRepository(), func(body *io.SectionReader) error { return importArchive(ctx, host, body) })
+}
+
+func importArchive(ctx context.Context, host *client.Client, body *io.SectionReader) error {
+	return CallInOrder(ctx, host, "com.atproto.repo.importRepo", "application/vnd.ipld.car", body, nil)
 }
 
 // ImportAndVerifyRepository also reads the repository back. The reference PDS applies an import as a difference,
@@ -40,8 +39,7 @@ func (b Backup) ImportAndVerifyRepository(ctx context.Context, host *client.Clie
 	if err := errors.Join(err, repo.WriteExport(&archive, emptyHead, nil, nil)); err != nil {
 		return err
 	}
-	body := io.NewSectionReader(bytes.NewReader(archive.Bytes()), 0, int64(archive.Len()))
-	if err := uploadBody(ctx, host, importRepoNSID, carContentType, body); err != nil {
+	if err := importArchive(ctx, host, NewBody(archive.Bytes())); err != nil {
 		return err
 	}
 	if err := b.ImportRepository(ctx, host); err != nil {

@@ -64,5 +64,9 @@ func (b Backup) RestorePreferences(ctx context.Context, host *client.Client, isS
 		omittedTypes = append(omittedTypes, fields.Type)
 		return true
 	})
-	return omittedTypes, host.Procedure(ctx, "app.bsky.actor.putPreferences", preferences, nil)
+	body, err := json.Marshal(preferences)
+	if err != nil {
+		return nil, err
+	}
+	return omittedTypes, CallInOrder(ctx, host, "app.bsky.actor.putPreferences", "application/json", NewBody(body), nil)
 }

@@ -113,8 +113,8 @@ func TestDelayedImportDoesNotReplaceTheLastCopy(t *testing.T) {
 	state, deliver := n.runUntilDelayed(u, "com.atproto.repo.importRepo")
 	requireNoError(t, u.writeRecordWithBlob(t.Context()))
 	u.config.SaveState = func(state migration.State) error {
-		if state.Step == handover.StepActivate && deliver() != http.StatusOK {
-			t.Error("the delayed import failed")
+		if state.Step == handover.StepActivate && deliver() != http.StatusBadRequest {
+			t.Error("the delayed import was not refused")
 		}
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 
 	"mumble.social/mumble/client"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/cli/backup"
 )
 
 // accountStatus is the output of checkAccountStatus.
@@ -21,7 +22,7 @@ func fetchStatus(ctx context.Context, host *client.Client) (status accountStatus
 
 func (m *migration) fetchSourceStatus(ctx context.Context) (accountStatus, error) {
 	status, err := fetchStatus(ctx, m.Source)
-	if client.HasErrorName(err, "InvalidToken", "AccountTakedown") { // A standard host refuses this method after a takedown.
+	if backup.IsRefusedAfterTakedown(err) {
 		return accountStatus{Activated: true}, nil
 	}
 	return status, err

@@ -3,6 +3,7 @@ package migration
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -16,6 +17,7 @@ import (
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/cli/backup"
 )
 
 // encryptionKeyID names a key that the reference PDS keeps for an account, and that must not outlive its stay.
@@ -186,14 +188,17 @@ func RequestSignature(
 			return nil, err
 		}
 	}
-	input := struct {
+	input, err := json.Marshal(struct {
 		plc.Data
 		Token string `json:"token"`
-	}{data, token}
+	}{data, token})
+	if err != nil {
+		return nil, err
+	}
 	var output struct {
 		Operation *plc.Operation `json:"operation"`
 	}
-	if err := host.Procedure(ctx, "com.atproto.identity.signPlcOperation", input, &output); err != nil {
+	if err := backup.CallInOrder(ctx, host, "com.atproto.identity.signPlcOperation", "application/json", backup.NewBody(input), &output); err != nil {
 		return nil, err
 	}
 	if output.Operation == nil || !reflect.DeepEqual(output.Operation.Data, data) {
