@@ -18,7 +18,9 @@ import (
 
 const (
 	refreshInterval = time.Second
-	chartPointCount = 90
+	// idlePollInterval applies while nobody looks at the page, and bounds the error of an event's time.
+	idlePollInterval = 2 * time.Second
+	chartPointCount  = 90
 )
 
 //go:embed dashboard.html
@@ -29,14 +31,13 @@ var dashboardFiles embed.FS
 
 var dashboardTemplate = template.Must(template.New("dashboard").Parse(dashboardSource))
 
-// Dashboard is a web page that updates itself every second. It polls the nodes
-// only while somebody looks at it.
+// Dashboard is a web page that updates itself every second.
 type Dashboard struct {
 	mutex    sync.Mutex
 	poller   *Poller
 	polledAt time.Time
 	charts   []*chart
-	events   []string
+	events   []event // Oldest first.
 	previous []NodeStatus
 	page     []byte
 }
@@ -67,7 +68,29 @@ func (d *Dashboard) AddEvent(text string) {
 
 func (d *Dashboard) logEvent(eventTime time.Time, text string) {
 	const maxEventCount = 40
-	d.events = append(d.events[max(0, len(d.events)+1-maxEventCount):], eventTime.Local().Format(time.TimeOnly)+"  "+text)
+	d.events = append(d.events[max(0, len(d.events)+1-maxEventCount):], event{eventTime, text})
+	slices.SortStableFunc(d.events, func(first, second event) int { return first.time.Compare(second.time) })
+}
+
+type event struct {
+	time time.Time
+	text string
+}
+
+func (e event) String() string { return e.time.Local().Format(time.TimeOnly) + "  " + e.text }
+
+// pollNodes keeps the log complete until ctx ends.
+func (d *Dashboard) pollNodes(ctx context.Context) {
+	ticker := time.NewTicker(idlePollInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			_, _ = d.render(ctx) // A request for the page reports the error.
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // SetRestartCounter names the source of NodeStatus.RestartCount, which polling would underestimate.

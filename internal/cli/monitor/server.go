@@ -1,10 +1,12 @@
 package monitor
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"mumble.social/mumble/internal/cli/cluster"
@@ -14,9 +16,10 @@ import (
 // Server serves a Dashboard on loopback.
 type Server struct {
 	*Dashboard
-	URL    string
-	server *http.Server
-	exited chan struct{}
+	URL         string
+	server      *http.Server
+	stopPolling context.CancelFunc
+	tasks       sync.WaitGroup
 }
 
 // StartServer serves the dashboard of nodes until Close. Port 0 selects a free port.
@@ -28,21 +31,21 @@ func StartServer(port int, nodes []cluster.Node) (*Server, error) {
 	s := &Server{
 		Dashboard: NewDashboard(NewPoller(netclient.NewUnguarded().DirectHTTP(), nodes)),
 		URL:       fmt.Sprintf("http://localhost:%d", listener.Addr().(*net.TCPAddr).Port),
-		exited:    make(chan struct{}),
 	}
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", s.Dashboard)
 	mux.Handle("GET /dashboard.js", http.FileServerFS(dashboardFiles))
 	s.server = &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
-	go func() {
-		defer close(s.exited)
-		_ = s.server.Serve(listener) // It returns only after Close.
-	}()
+	var ctx context.Context
+	ctx, s.stopPolling = context.WithCancel(context.Background())
+	s.tasks.Go(func() { s.pollNodes(ctx) })
+	s.tasks.Go(func() { _ = s.server.Serve(listener) }) // It returns only after Close.
 	return s, nil
 }
 
 // Close stops the server.
 func (s *Server) Close() {
 	_ = s.server.Close()
-	<-s.exited
+	s.stopPolling()
+	s.tasks.Wait()
 }
