@@ -1,0 +1,63 @@
+package peers
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/client"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/cli/migration"
+	"mumble.social/mumble/internal/testing/knownissue"
+)
+
+// lockRepository holds the write lock of the reference PDS's only repository, as a slow transaction would.
+func (p *program) lockRepository() (unlock func()) {
+	paths, err := filepath.Glob(p.locateFile("actors/*/*/store.sqlite"))
+	requireNoError(p.t, err)
+	const script = `globalThis.database = new (require('better-sqlite3'))(process.argv[1]).exec('BEGIN IMMEDIATE'); console.log(); process.stdin.resume()`
+	command := exec.Command(os.Getenv(nodeVariable), "--input-type=commonjs", "-e", script, paths[0])
+	input, inputErr := command.StdinPipe()
+	output, outputErr := command.StdoutPipe()
+	requireNoError(p.t, errors.Join(inputErr, outputErr, command.Start()))
+	_, err = output.Read(make([]byte, 1))
+	requireNoError(p.t, err)
+	return func() { requireNoError(p.t, errors.Join(input.Close(), command.Wait())) }
+}
+
+func TestKnownIssueWriteThatOutlastsAMoveIsLost(t *testing.T) {
+	n := startNetwork(t)
+	reference, rotationKey := startReferenceHost(t, n), signing.GenerateK256()
+	input := client.SignUpInput{Handle: "mover.reference.test", Password: password, Email: "mover@mumble.test", RecoveryKey: rotationKey.Public().DIDKey()}
+	mover, err := client.SignUp(t.Context(), reference.url, input, client.Options{})
+	requireNoError(t, err)
+	unlock := reference.lockRepository()
+	var writer errgroup.Group
+	writer.Go(func() error {
+		_, err := mover.Post(t.Context(), "late")
+		return err
+	})
+	time.Sleep(300 * time.Millisecond) // The host gives no sign that the write has passed its check of the status.
+	state, err := migration.Run(t.Context(), migration.Config{
+		DID: ids.DID(mover.Session().DID), Directory: plc.Client{HTTP: http.DefaultClient, BaseURL: n.directory.URL}, HTTP: http.DefaultClient,
+		Source: mover, BackupDirectory: t.TempDir(), OtherCopyDirectory: t.TempDir(), RotationKey: rotationKey,
+	}, migration.NewState(n.hosts[0].URL))
+	unlock()
+	requireNoError(t, errors.Join(err, writer.Wait()))
+	moved, err := client.Resume(state.Destination, client.Options{})
+	requireNoError(t, err)
+	var violation error
+	if _, records := fetchRecords(t, moved); len(records) == 0 && state.UnmovedRev == 0 {
+		violation = fmt.Errorf("%s lacks the post that the old host acknowledged, and nothing reported that", state.Destination.Host)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
