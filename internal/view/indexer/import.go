@@ -1,6 +1,7 @@
 package indexer
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,6 +23,8 @@ import (
 const (
 	importRetryDelay = 50 * time.Millisecond
 	describeTimeout  = 2 * time.Second
+	// maxImportBarrierAge is how recently a successor must have read the directory.
+	maxImportBarrierAge = 2 * time.Second
 )
 
 // importer copies this partition's slots from a source partition and follows its changes, until
@@ -47,8 +50,28 @@ func (s *session) runImporting(ctx context.Context, metadata *repostore.Metadata
 	tasks.Go(func() error { return s.runJobs(ctx) })
 	i.history = &historyCopier{session: s, metadata: metadata, done: make(chan struct{})}
 	tasks.Go(func() error { return i.history.run(ctx) })
+	tasks.Go(func() error { return i.pollDirectory(ctx) })
 	tasks.Go(func() error { return i.run(ctx) })
 	return tasks.Wait()
+}
+
+// pollDirectory keeps describeImport's knowledge of the directory current.
+func (i *importer) pollDirectory(ctx context.Context) error {
+	for {
+		if err := cmp.Or(i.indexer.mirror.StartBarrier().Wait(ctx), sleep(ctx, maxImportBarrierAge/4)); err != nil {
+			return err
+		}
+	}
+}
+
+// describeImport reports a copy as complete only while the partition could verify commits, since the source then retires.
+func (s *session) describeImport() *remote.ImportStatus {
+	mirror, status := s.indexer.mirror, *cmp.Or(s.importStatus.Load(), new(remote.ImportStatus))
+	status.IsCopied = status.IsCopied && mirror.Ready() == nil && time.Since(mirror.LastBarrierStart()) < maxImportBarrierAge
+	if err := mirror.GetBarrierError(); err != nil {
+		status.LastError = "the directory cannot be read: " + err.Error()
+	}
+	return &status
 }
 
 // localError is a failure of this partition, as opposed to one of the source, which is retried.
@@ -186,7 +209,11 @@ func (i *importer) newUpdate(account *viewstate.Account, writes []repostore.Writ
 	if account.IsActiveOnHost { // activate copies the takedown.
 		head.Status = reposync.ParseAccountStatus(true, "")
 	}
-	return repostore.Update{DID: account.DID, Head: head, Identity: identity, Writes: writes}
+	update := repostore.Update{DID: account.DID, Head: head, Identity: identity, Writes: writes}
+	if i.indexer.hasFormat4() {
+		update.LostRevs = account.LostRevs
+	}
+	return update
 }
 
 // activate takes the retired source's takedowns and cursors, so that ingestion continues where it stopped.

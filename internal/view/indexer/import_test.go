@@ -1,11 +1,13 @@
 package indexer
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
 	"net/http"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -117,4 +119,27 @@ func TestImportWaitsForTheClaimOfAnUnverifiedHandle(t *testing.T) {
 	if tasks, err := repostore.ListHandleTasks(target.Service.group.Reader(), 0, "", math.MaxInt64-1, 10); err != nil || len(tasks) != 1 {
 		t.Errorf("tasks = %v, error = %v; expected the verification of the claimed handle", tasks, err)
 	}
+}
+
+func TestSourceDoesNotRetireBeforeItsSuccessorHasReadTheDirectory(t *testing.T) {
+	view := newTestView(t)
+	source, directoryOpened := view.startGroup(ids.AllSlots, 1, false), make(chan struct{})
+	proxy := startProxy(t, view.Directory.URL, func(*http.Request) { <-directoryOpened })
+	openDirectory := sync.OnceFunc(func() { close(directoryOpened) })
+	defer openDirectory()
+	target := replicationtest.New(t, "indexer", 1, func(node *daemon.Node, members replication.Config) (*Indexer, error) {
+		config := view.newConfig(ids.AllSlots)
+		config.Replication, config.Standby, config.DirectoryURL, config.Relays = members, true, proxy.URL, nil
+		return Open(node, config)
+	}).Members[0]
+	target.Start()
+	waitForSession(t, target)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_ = source.Members[0].Service.newConnector().HandOver(ctx, source.URL, []string{target.URL}, func(string) {})
+	if _, err := source.Members[0].Service.loadServedPosition(); err != nil {
+		t.Fatalf("the source does not serve: %v", err)
+	}
+	openDirectory()
+	movePartition(t, source, target.URL)
 }

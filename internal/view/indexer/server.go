@@ -136,7 +136,7 @@ func (s *server) serveDescription(w http.ResponseWriter, _ *http.Request) error 
 		description.Staleness = new(engine.GetStaleness())
 	}
 	if session := s.session.Load(); session != nil && metadata.Phase == repostore.PhaseImporting {
-		description.Import = session.importStatus.Load()
+		description.Import = session.describeImport()
 	}
 	return xrpc.WriteJSON(w, description)
 }

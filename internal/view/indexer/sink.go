@@ -83,9 +83,10 @@ func (s *sink) runPrefetchTask(ctx context.Context, prefetch *repostore.Prefetch
 
 // preparedSnapshot is the diff between a snapshot and the stored records.
 type preparedSnapshot struct {
-	isStaged bool
-	writes   []repostore.Write // The whole diff, unless isStaged.
-	cost     int               // Of writes.
+	isStaged  bool
+	writes    []repostore.Write // The whole diff, unless isStaged.
+	cost      int               // Of writes.
+	reversion repostore.Reversion
 }
 
 func (s *sink) LoadHead(did ids.DID) (reposync.Head, error) {
@@ -172,6 +173,9 @@ func (s *sink) convertChange(change *reposync.Change) repostore.Update {
 	}
 	if snapshot, ok := change.Snapshot.(*preparedSnapshot); ok {
 		update.Writes, update.UsesStaged = snapshot.writes, snapshot.isStaged
+		if s.indexer.hasFormat4() && change.Head.Active() {
+			update.LostRevs = snapshot.reversion.FindLostRevs(change.Previous, change.Head.Rev)
+		}
 		return update
 	}
 	update.Writes = make([]repostore.Write, len(change.Ops))
@@ -194,6 +198,7 @@ func (s *sink) PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Se
 				return err
 			}
 		}
+		snapshot.reversion.AddWrite(write)
 		if !snapshot.isStaged {
 			s.indexer.schema.PrepareWrite(write)
 		}
@@ -237,7 +242,7 @@ func (s *sink) stageWrites(ctx context.Context, did ids.DID, snapshot *preparedS
 		return nil
 	}
 	stage := &repostore.Stage{DID: did, Writes: snapshot.writes}
-	*snapshot = preparedSnapshot{isStaged: true}
+	*snapshot = preparedSnapshot{isStaged: true, reversion: snapshot.reversion}
 	if err := s.stagingChunks.Acquire(ctx, 1); err != nil {
 		return err
 	}

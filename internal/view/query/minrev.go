@@ -89,7 +89,7 @@ func (x *exchange) checkMinRevs(reader *cache.Reader) bool {
 		if actor := reader.Actor(requirement.did); actor != nil && actor.HasRev {
 			x.call.ReportActor(actor)
 			requirement.currentRev, requirement.hasHandle = actor.Account.Rev, actor.Account.Handle != ""
-			requirement.isMet = actor.IsInChain(requirement.rev) || (x.hasPassedBarrier && actor.Account.Rev >= requirement.rev)
+			requirement.isMet = actor.IsInChain(requirement.rev) || (x.hasPassedBarrier && actor.Account.Rev >= requirement.rev && !actor.Account.LostRevs.Contains(requirement.rev))
 			if account := &actor.Account; requirement.isMet && !account.Active && !account.IsActiveOnHost && x.server.hostStatuses != nil {
 				if requirement.isMet = requirement.hasAskedHost && !requirement.isActiveOnHost; !requirement.hasAskedHost {
 					requirement.uncheckedHost = account.Host

@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/querytest"
+	"mumble.social/mumble/internal/view/viewstate"
 )
 
 func TestTokenOfAnAccountThatIsNotFetchedYetWaits(t *testing.T) {
@@ -96,4 +98,17 @@ func TestExtendedBatchCoversEveryKeyAndOmitsWithheldAccounts(t *testing.T) {
 	response := client.Get(getPosts, params...)
 	expectEqual(t, "posts and keyCount", fmt.Sprint(len(response.Items("posts")), " ", response.Text("keyCount")), "99 100")
 	client.ExpectError(400, "InvalidRequest", getPosts, append(params, "moreKeys", params[1])...)
+}
+
+func TestMinRevOfALostWriteIsNotMet(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice := network.CreateAccount("alice")
+	kept := formatRev(alice)
+	createPost(alice, "lost")
+	lost := formatRev(alice)
+	alice.Epoch, alice.LostRevs = cid.SumCBOR([]byte("migration")), viewstate.RevRange{First: alice.Rev, Last: alice.Rev}
+	alice.Commit()
+	client.WithHeader("Mumble-Min-Rev", kept).WithHeader("Mumble-Min-Rev-Timeout-Ms", "5000").Get(getAuthorFeed, "actor", alice.Handle)
+	client.WithHeader("Mumble-Min-Rev", lost).WithHeader("Mumble-Min-Rev-Timeout-Ms", "0").ExpectError(412, "NotYet", getAuthorFeed, "actor", alice.Handle)
 }

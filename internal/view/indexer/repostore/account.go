@@ -33,7 +33,8 @@ type account struct {
 	isTakenDown        bool // By the operator of this view.
 	hasRecordTakedowns bool // It is never cleared.
 	isUnconfirmed      bool // The account has a row in tableWithheld.
-	// These two are set from format 4 on.
+	// These three are set from format 4 on.
+	lostRevs       viewstate.RevRange
 	isSuperseded   bool // Its head isHeadSuperseded.
 	hasUnannounced bool // It may have rows in tableUnannounced.
 
@@ -114,7 +115,7 @@ func (a *account) toPublic() viewstate.Account {
 	return viewstate.Account{
 		DID: a.did, Handle: a.getVerifiedHandle(), Host: a.host, SigningKey: a.signingKey,
 		Epoch: head.Epoch, Rev: head.Rev, Commit: head.Commit, Data: head.Data,
-		Active: a.isActive(), Status: status.String(), IsActiveOnHost: a.isTakenDown && head.Active(),
+		Active: a.isActive(), Status: status.String(), IsActiveOnHost: a.isTakenDown && head.Active(), LostRevs: a.lostRevs,
 		SyncState: viewstate.SyncState(head.State), // The two types have the same values.
 		Withheld:  head.State == reposync.AwaitingHost || a.isUnconfirmed || a.isDraining || a.isActive() && a.isSweeping(),
 	}
@@ -137,6 +138,9 @@ func (a *account) encode(dst []byte) []byte {
 	}
 	encoder.PutInt(a.duplicateCount)
 	encoder.PutBytes(a.drainFrom)
+	if a.lostRevs.Last != 0 {
+		encoder.PutRevRange(a.lostRevs)
+	}
 	return encoder.Buffer
 }
 
@@ -152,6 +156,9 @@ func (a *account) decode(value []byte) error {
 		a.entryCounts[index] = decoder.ReadInt()
 	}
 	a.duplicateCount, a.drainFrom = decoder.ReadInt(), decoder.ReadBytes()
+	if !decoder.IsAtEnd() {
+		a.lostRevs = decoder.ReadRevRange()
+	}
 	if err := decoder.Finish(); err != nil {
 		return fmt.Errorf("stored account %s: %w", a.did, err)
 	}

@@ -11,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/wire"
+	"mumble.social/mumble/internal/view/viewstate"
 )
 
 // Command is one entry of the replicated log. Exactly one of its pointer fields is set.
@@ -50,6 +51,8 @@ type Update struct {
 	// UsesStaged makes the staged writes of DID part of this update. The account is withheld until
 	// a job has applied them all.
 	UsesStaged bool
+	// LostRevs, unless it is empty, extends that of the account. It needs format 4 on every member.
+	LostRevs viewstate.RevRange
 }
 
 // Identity is the part of an account's identity that a view serves.
@@ -222,7 +225,10 @@ func putUpdate(e *wire.Encoder, update *Update) {
 	e.PutUint64(update.PreviousHash)
 	e.Buffer = update.Head.Append(e.Buffer)
 	identity := update.Identity
-	e.PutFlags(update.UsesStaged, identity != nil)
+	e.PutFlags(update.UsesStaged, identity != nil, update.LostRevs.Last != 0)
+	if update.LostRevs.Last != 0 {
+		e.PutRevRange(update.LostRevs)
+	}
 	if identity != nil {
 		e.PutString(identity.Host)
 		e.PutKey(identity.SigningKey)
@@ -234,8 +240,10 @@ func putUpdate(e *wire.Encoder, update *Update) {
 
 func readUpdate(d *wire.Decoder, update *Update) {
 	update.DID, update.PreviousHash, update.Head = d.ReadDID(), d.ReadUint64(), wire.ReadWith(d, reposync.DecodeHead)
-	var hasIdentity bool
-	d.ReadFlags(&update.UsesStaged, &hasIdentity)
+	var hasIdentity, hasLostRevs bool
+	if d.ReadFlags(&update.UsesStaged, &hasIdentity, &hasLostRevs); hasLostRevs {
+		update.LostRevs = d.ReadRevRange()
+	}
 	if hasIdentity {
 		update.Identity = &Identity{Host: d.ReadString(), SigningKey: d.ReadKey(), ClaimedHandle: d.ReadString()}
 		d.ReadFlags(&update.Identity.IsHandleVerified)

@@ -156,7 +156,10 @@ func putHead(e *Encoder, account *viewstate.Account) {
 	e.PutUint64(uint64(account.Rev))
 	e.PutCID(account.Commit)
 	e.PutCID(account.Data)
-	e.PutFlags(account.Active, account.Withheld, account.IsActiveOnHost)
+	e.PutFlags(account.Active, account.Withheld, account.IsActiveOnHost, account.LostRevs.Last != 0)
+	if account.LostRevs.Last != 0 {
+		e.PutRevRange(account.LostRevs)
+	}
 	e.PutString(account.Status)
 	e.PutByte(byte(account.SyncState))
 }
@@ -178,9 +181,27 @@ func readHead(d *Decoder, account *viewstate.Account) {
 	account.Rev = ids.TID(d.ReadUint64())
 	account.Commit = d.ReadCID()
 	account.Data = d.ReadCID()
-	d.ReadFlags(&account.Active, &account.Withheld, &account.IsActiveOnHost)
+	var hasLostRevs bool
+	if d.ReadFlags(&account.Active, &account.Withheld, &account.IsActiveOnHost, &hasLostRevs); hasLostRevs {
+		account.LostRevs = d.ReadRevRange()
+	}
 	account.Status = d.ReadString()
 	account.SyncState = viewstate.SyncState(d.ReadUint8())
+}
+
+// PutRevRange appends both ends of revs.
+func (e *Encoder) PutRevRange(revs viewstate.RevRange) {
+	e.PutUint64(uint64(revs.First))
+	e.PutUint64(uint64(revs.Last))
+}
+
+// ReadRevRange reverses PutRevRange.
+func (d *Decoder) ReadRevRange() viewstate.RevRange {
+	revs := viewstate.RevRange{First: ids.TID(d.ReadUint64()), Last: ids.TID(d.ReadUint64())}
+	if revs.Last == 0 {
+		return viewstate.RevRange{}
+	}
+	return revs
 }
 
 // putRecordContent omits the DID, which the enclosing change or the query has.
