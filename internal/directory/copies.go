@@ -2,8 +2,10 @@ package directory
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"slices"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -19,11 +21,10 @@ const (
 )
 
 const (
-	// MaxCopies limits the relays that register themselves.
-	MaxCopies            = 64
-	maxRegistrationBytes = 1 << 10
-	// maxConcurrentRegistrations bounds the memory of the pages that registrations read.
-	maxConcurrentRegistrations = 8
+	// maxListedCopies bounds the signed list. Registrations have only a rate limit, so that nobody can use them up.
+	maxListedCopies      = 1024
+	maxRegistrationBytes = 1 << 9
+	registrationTimeout  = 5 * time.Second
 )
 
 // CopyReport describes one registered copy of the log.
@@ -38,21 +39,39 @@ type CopyReportList struct {
 	Copies []CopyReport `json:"copies"`
 }
 
-// listCopies returns the sorted URLs of the copies that have not been removed. Configured ones replace the registered
-// ones, except in a rebuild, whose operator may not know all of them.
-func (d *Directory) listCopies() ([]string, error) {
-	urls := slices.Clone(d.config.RelayURLs)
-	includesRegistered := len(urls) == 0 || d.machine.isRebuilding.Load()
-	err := store.Scan(d.Reader(), store.PrefixBounds([]byte{prefixCopy}), func(key, value []byte) error {
-		if url := string(key[1:]); len(value) > 0 {
-			urls = slices.DeleteFunc(urls, func(listed string) bool { return listed == url })
-		} else if includesRegistered {
+// listCopies returns the sorted URLs of the copies that have not been removed, with at most maxRegisteredCount of those
+// that are not configured.
+func (d *Directory) listCopies(maxRegisteredCount int) (urls []string, err error) {
+	for _, url := range d.config.RelayURLs {
+		if isListed, err := d.isCopyListed(url); err != nil {
+			return nil, err
+		} else if isListed {
 			urls = append(urls, url)
 		}
-		return nil
-	})
+	}
+	if configuredCount := len(urls); d.includesRegisteredCopies() {
+		err = store.Scan(d.Reader(), store.PrefixBounds([]byte{prefixCopy}), func(key, value []byte) error {
+			if len(urls)-configuredCount == maxRegisteredCount {
+				return store.ErrStopScan
+			}
+			if len(value) == 0 {
+				urls = append(urls, string(key[1:]))
+			}
+			return nil
+		})
+	}
 	slices.Sort(urls)
 	return slices.Compact(urls), err
+}
+
+// includesRegisteredCopies is false if configured copies replace them, except in a rebuild, whose operator may not know all.
+func (d *Directory) includesRegisteredCopies() bool {
+	return len(d.config.RelayURLs) == 0 || d.machine.isRebuilding.Load()
+}
+
+func (d *Directory) isCopyListed(url string) (bool, error) {
+	removalMark, isStored, err := store.Get(d.Reader(), makeCopyKey(url))
+	return len(removalMark) == 0 && (slices.Contains(d.config.RelayURLs, url) || isStored && d.includesRegisteredCopies()), err
 }
 
 func readCopyURL(r *http.Request) (string, error) {
@@ -69,9 +88,6 @@ func readCopyURL(r *http.Request) (string, error) {
 
 // serveRegistration also runs during a recovery, which then waits for the new copy too.
 func (d *Directory) serveRegistration(w http.ResponseWriter, r *http.Request) error {
-	if err := d.submissionLimiter.Take(ratelimit.GetClientKey(r), 1); err != nil {
-		return err
-	}
 	isCurrent, signer := d.isCurrent(), d.machine.signer.Load()
 	if signer == nil {
 		return errUnsigned
@@ -80,18 +96,19 @@ func (d *Directory) serveRegistration(w http.ResponseWriter, r *http.Request) er
 	if err != nil {
 		return err
 	}
-	urls, err := d.listCopies()
+	isListed, err := d.isCopyListed(url)
+	if err == nil && !isListed {
+		err = d.registerCopy(r, url)
+	}
 	if err != nil {
 		return err
 	}
-	if !slices.Contains(urls, url) {
-		if err := d.registerCopy(r.Context(), url, len(urls)); err != nil {
-			return err
-		}
-		urls = append(urls, url)
-	}
 	if !isCurrent { // The copy's stored list may be newer.
 		return xrpc.WriteJSON(w, plc.CopyList{})
+	}
+	urls, err := d.listCopies(maxListedCopies)
+	if err != nil {
+		return err
 	}
 	list, err := signer.SignCopyList(urls)
 	if err != nil {
@@ -100,27 +117,34 @@ func (d *Directory) serveRegistration(w http.ResponseWriter, r *http.Request) er
 	return xrpc.WriteJSON(w, list)
 }
 
-func (d *Directory) registerCopy(ctx context.Context, url string, copyCount int) error {
-	if !slices.Contains(d.config.RelayURLs, url) && (len(d.config.RelayURLs) > 0 || copyCount >= MaxCopies) {
+func (d *Directory) registerCopy(r *http.Request, url string) error {
+	if len(d.config.RelayURLs) > 0 && !slices.Contains(d.config.RelayURLs, url) {
 		return xrpc.NewError(http.StatusForbidden, "RegistrationClosed", "the directory's operator must name %s with --relay", url)
 	}
-	if !d.registrations.TryAcquire(1) {
-		return xrpc.Unavailable("%d registrations are in progress", maxConcurrentRegistrations)
+	if err := d.submissionLimiter.Take(ratelimit.GetClientKey(r), 1); err != nil {
+		return err
 	}
-	defer d.registrations.Release(1)
-	page, err := d.fetchCopyPage(ctx, url)
+	copyKey, err := d.fetchCopyKey(r.Context(), url)
 	if err != nil {
 		return xrpc.InvalidRequest("the directory cannot read the copy at %s: %v", url, err)
 	}
-	if key := d.machine.signer.Load().Key; page.Checkpoint.Key != key {
-		return xrpc.InvalidRequest("the copy at %s has the key %q, expected %s", url, page.Checkpoint.Key, key)
+	if key := d.machine.signer.Load().Key; copyKey != key {
+		return xrpc.InvalidRequest("the copy at %s has the key %q, expected %s", url, copyKey, key)
 	}
-	return d.propose(ctx, &command{AddedCopy: url})
+	return d.propose(r.Context(), &command{AddedCopy: url})
+}
+
+// fetchCopyKey returns the key of a copy's checkpoint, or "" if it has none. It reads no body, so it needs little memory.
+func (d *Directory) fetchCopyKey(ctx context.Context, url string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
+	defer cancel()
+	checkpoint, err := d.newCopyClient(url).FetchCopyCheckpoint(ctx)
+	return checkpoint.Key, err
 }
 
 func (d *Directory) serveCopyList(w http.ResponseWriter, _ *http.Request) error {
 	awaited := d.recovery.listAwaited()
-	urls, err := d.listCopies()
+	urls, err := d.listCopies(math.MaxInt)
 	if err != nil {
 		return err
 	}
@@ -136,14 +160,14 @@ func (d *Directory) serveCopyRemoval(w http.ResponseWriter, r *http.Request) err
 	if err != nil {
 		return err
 	}
-	urls, err := d.listCopies()
+	isListed, err := d.isCopyListed(url)
 	switch {
 	case err != nil:
 		return err
 	case d.machine.signer.Load() == nil:
 		return errUnsigned
-	case !slices.Contains(urls, url):
-		return xrpc.InvalidRequest("%s is not one of the registered copies %v", url, urls)
+	case !isListed:
+		return xrpc.InvalidRequest("%s is not a registered copy; `mumble log-copy list` shows them", url)
 	}
 	if err := d.propose(r.Context(), &command{RemovedCopy: url}); err != nil {
 		return err

@@ -12,13 +12,14 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/ratelimit"
 	"mumble.social/mumble/internal/storage/replication"
@@ -31,6 +32,9 @@ type Config struct {
 	DisableRateLimits bool
 	// RelayURLs are the normalized URLs of relays that keep a copy of the log. If there are any, no other can register.
 	RelayURLs []string
+	// RegisteredCopyTimeout is how long a recovery that follows no restore or rebuild waits, without progress, for the
+	// relays that have registered themselves. Anyone can register one. Default: 30 s.
+	RegisteredCopyTimeout time.Duration
 	// RebuildKey becomes the key of a state that has none, which then catches up from RelayURLs before it answers.
 	RebuildKey *plc.CheckpointSigner
 	// LocalWitnesses lets a barrier ask only the nearest member. Across three sites that lowers freshness p99 from 380 to
@@ -42,19 +46,20 @@ type Config struct {
 // Directory is one member of a directory service.
 type Directory struct {
 	*replication.Group
-	node        *daemon.Node
-	config      Config
-	machine     *machine
-	clock       *clock
-	signers     signerFinder
-	submissions *prometheus.CounterVec
-	subscribers atomic.Int64
+	node         *daemon.Node
+	config       Config
+	machine      *machine
+	clock        *clock
+	timestamps   timestampOrder
+	exportByTime xrpc.HandlerFunc
+	signers      signerFinder
+	submissions  *prometheus.CounterVec
+	subscribers  atomic.Int64
 	// submissionLimiter is nil if rate limits are disabled.
 	submissionLimiter *ratelimit.Limiter
 
 	lastCheckpoint atomic.Pointer[plc.Checkpoint]
 	witnessError   atomic.Pointer[error] // Of this leader's last poll of the witnesses.
-	registrations  *semaphore.Weighted
 	recovery       recoveryProgress
 	restoreMutex   sync.Mutex // Held from the verification of restored entries until they are applied.
 }
@@ -71,7 +76,7 @@ func openMember(node *daemon.Node, config Config) (*Directory, error) {
 	}
 	d := &Directory{
 		node: node, config: config, machine: newMachine(), clock: newClock(node.Now), signers: signerFinder{make(chan signerRequest)},
-		registrations: semaphore.NewWeighted(maxConcurrentRegistrations), recovery: recoveryProgress{awaited: make(map[string]string)},
+		recovery: recoveryProgress{awaited: make(map[string]string)},
 	}
 	node.Network.Trust(config.RelayURLs...)
 	if !config.DisableRateLimits {
@@ -85,6 +90,7 @@ func openMember(node *daemon.Node, config Config) (*Directory, error) {
 		Name: "mumble_directory_submissions_total", Help: "Operations submitted to this member as leader.",
 	}, []string{"result"})
 
+	d.exportByTime = d.ForwardToLeader(d.serveExportByTime)
 	router := node.Router
 	router.HandleFunc("POST /{did}", d.ForwardToLeader(d.serveSubmission))
 	router.HandleFunc("GET /{did}", d.serveDocument)

@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"math"
@@ -21,7 +20,7 @@ import (
 func (d *Directory) serveExport(w http.ResponseWriter, r *http.Request) error {
 	query := r.URL.Query()
 	if after := query.Get("after"); after == "" || strings.Trim(after, "0123456789") != "" {
-		return d.serveExportByTime(w, r, query)
+		return d.exportByTime(w, r)
 	}
 	request, err := plc.ParseExportRequest(query)
 	if err != nil {
@@ -63,8 +62,9 @@ func (d *Directory) readExportPage(current state, request plc.ExportRequest) (pl
 	return page, err
 }
 
-// serveExportByTime serves the legacy format, whose cursor is a timestamp.
-func (d *Directory) serveExportByTime(w http.ResponseWriter, r *http.Request, query url.Values) error {
+// serveExportByTime serves the legacy format, whose cursor is a timestamp. It runs on the leader.
+func (d *Directory) serveExportByTime(w http.ResponseWriter, r *http.Request) error {
+	query := r.URL.Query()
 	var after time.Time
 	if text := query.Get("after"); text != "" {
 		var err error
@@ -76,9 +76,13 @@ func (d *Directory) serveExportByTime(w http.ResponseWriter, r *http.Request, qu
 	if err != nil {
 		return err
 	}
+	closedMs, err := d.closeMillisecond(r.Context())
+	if err != nil {
+		return err
+	}
 	var page plc.ExportPage
-	err = d.readLatest(r.Context(), func(current state) (err error) {
-		page.Lines, err = current.readPageByTime(after.UnixMilli(), request.Count)
+	err = d.readLocal(func(current state) (err error) {
+		page.Lines, err = current.readPageByTime(after.UnixMilli(), closedMs, request.Count)
 		return err
 	})
 	if err == nil {
@@ -87,9 +91,9 @@ func (d *Directory) serveExportByTime(w http.ResponseWriter, r *http.Request, qu
 	return err
 }
 
-// readPageByTime avoids ending a page between two entries of one millisecond,
-// because the next page's cursor would skip the second.
-func (s state) readPageByTime(afterMs int64, count int) ([][]byte, error) {
+// readPageByTime returns whole milliseconds in (afterMs, closedMs], because the next page's cursor would skip the rest of
+// one. The page exceeds count only if its first millisecond does.
+func (s state) readPageByTime(afterMs, closedMs int64, count int) ([][]byte, error) {
 	head, err := s.getHead()
 	if err != nil {
 		return nil, err
@@ -108,8 +112,11 @@ func (s state) readPageByTime(afterMs int64, count int) ([][]byte, error) {
 		if stored.CreatedAtMs != previousMs {
 			millisecondStart, previousMs = len(lines), stored.CreatedAtMs
 		}
-		if len(lines) == count {
-			return lines[:cmp.Or(millisecondStart, count)], nil
+		if stored.CreatedAtMs > closedMs || len(lines) >= count && millisecondStart > 0 {
+			return lines[:millisecondStart], nil
+		}
+		if len(lines) == plc.MaxSlotExportCount { // Only an earlier release whose clock was behind can have written so many.
+			break
 		}
 		entry, err := s.getAuditEntry(stored)
 		if err != nil {

@@ -1,12 +1,18 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -15,14 +21,19 @@ import (
 
 // A directory whose state may be old answers nothing until its leader has read every registered copy of the log to
 // its end. That is the same after a restore, an old disk or a rebuild, for one member or for a group.
+// Only a directory that merely cannot prove its disks current, as after a reboot, gives up on self-registered copies.
 
 const (
 	statePollInterval = 20 * time.Millisecond
 	copyRetryDelay    = 250 * time.Millisecond
 	// recoveryQuietPeriod is how long the log must not have grown before a recovery ends. In that time, the running
 	// mirrors that are ahead of every copy return their newest entries, and unknown relays register.
-	recoveryQuietPeriod     = 2 * time.Second
-	recoveryWarningInterval = 10 * time.Second
+	recoveryQuietPeriod          = 2 * time.Second
+	recoveryWarningInterval      = 10 * time.Second
+	defaultRegisteredCopyTimeout = 30 * time.Second
+	// maxRegisteredCopyReads bounds the memory of the pages from self-registered copies.
+	maxRegisteredCopyReads = 64
+	maxReportedCopies      = 16
 	// A mirror waits only briefly for a recovery, because the refusal tells it to contribute.
 	maxRecoveryWait, maxMirrorRecoveryWait = 5 * time.Second, 50 * time.Millisecond
 )
@@ -31,6 +42,8 @@ const (
 type recoveryProgress struct {
 	mutex   sync.Mutex
 	awaited map[string]string // Why each unfinished copy is, by URL.
+	// keyConflict says why the directory generates no key, or is nil.
+	keyConflict atomic.Pointer[string]
 }
 
 func (p *recoveryProgress) listAwaited() map[string]string {
@@ -75,7 +88,14 @@ func (d *Directory) newRecoveringError() error {
 	failure := xrpc.Unavailable("the directory's state may be old; it is at seq %d, and catches up from the copies of its log", headSeq)
 	failure.Name, failure.Fields = plc.ErrorRecovering, map[string]any{"seq": headSeq}
 	awaited := d.recovery.listAwaited()
-	for _, url := range slices.Sorted(maps.Keys(awaited)) {
+	if conflict := d.recovery.keyConflict.Load(); conflict != nil {
+		failure.Message = *conflict
+	}
+	for index, url := range slices.Sorted(maps.Keys(awaited)) {
+		if index == maxReportedCopies {
+			failure.Message += fmt.Sprintf("; and for %d more, unless --relay names the copies that count", len(awaited)-index)
+			break
+		}
 		failure.Message += fmt.Sprintf("; waiting for %s (%.200s), unless `mumble log-copy remove` gives it up", url, awaited[url])
 	}
 	return failure
@@ -99,10 +119,17 @@ func (d *Directory) pollUntil(ctx context.Context, condition func() bool) error 
 
 // lead runs while this member is the leader. A proposal fails only once that has ended.
 func (d *Directory) lead(ctx context.Context) error {
+	if err := d.startTimestamps(ctx); err != nil {
+		return err
+	}
 	if err := d.establishState(ctx); err != nil {
 		return err
 	}
-	return d.runWitnesses(ctx)
+	if err := d.runWitnesses(ctx); err != nil {
+		return err
+	}
+	<-ctx.Done() // Submissions are accepted while ctx lasts.
+	return nil
 }
 
 // establishState returns once the log has a key and is current.
@@ -116,6 +143,9 @@ func (d *Directory) establishState(ctx context.Context) error {
 			return err
 		}
 		if d.config.RebuildKey == nil {
+			if err := d.waitWhileRelayHasKey(ctx); err != nil {
+				return err
+			}
 			return d.propose(ctx, &command{KeySeed: plc.GenerateCheckpointSeed()})
 		}
 		if err := d.propose(ctx, &command{KeySeed: d.config.RebuildKey.Seed, StartsRebuild: true}); err != nil {
@@ -134,34 +164,76 @@ func (d *Directory) establishState(ctx context.Context) error {
 	return d.ConfirmCurrent(ctx)
 }
 
-// catchUp returns once every copy has been read to its end or has been removed.
+// waitWhileRelayHasKey keeps a directory that has lost its key from starting a second log. It does not wait for a relay
+// that has never answered, because a new network starts its directory first.
+func (d *Directory) waitWhileRelayHasKey(ctx context.Context) error {
+	defer d.recovery.keyConflict.Store(nil)
+	var checks errgroup.Group
+	for _, url := range d.config.RelayURLs {
+		checks.Go(func() error {
+			for hasKey := false; ctx.Err() == nil; sleep(ctx, recoveryQuietPeriod) {
+				if key, err := d.fetchCopyKey(ctx, url); err == nil {
+					hasKey = key != ""
+				}
+				if !hasKey {
+					break
+				}
+				conflict := fmt.Sprintf("the relay %s has a signed log, but this directory has no key; restore a backup that has it, or start with "+
+					"--rebuild-key-file; for a new network, empty that relay's data directory", url)
+				if d.recovery.keyConflict.Swap(&conflict) == nil {
+					d.node.Logger.Error("the directory does not answer", "reason", conflict)
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	return checks.Wait()
+}
+
+// catchUp returns once every copy has been read to its end, has been removed, or has exceeded Config.RegisteredCopyTimeout.
 func (d *Directory) catchUp(ctx context.Context) error {
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var startedURLs []string
+	isStarted, registeredReads := make(map[string]bool), semaphore.NewWeighted(maxRegisteredCopyReads)
+	hasLostState := d.Continuity() == replication.StateRestored || d.machine.isRebuilding.Load()
 	var lastSeq int64
 	for grownAt, warnedAt := time.Now(), time.Now(); sleep(ctx, statePollInterval); {
 		awaited := d.recovery.listAwaited() // Read first: a finished copy has registered the copies that it lists.
-		urls, err := d.listCopies()
+		urls, err := d.listCopies(math.MaxInt)
 		if err != nil {
 			return err
 		}
 		isFinished := true
+		isOverdue := !hasLostState && time.Since(grownAt) > cmp.Or(d.config.RegisteredCopyTimeout, defaultRegisteredCopyTimeout)
+		var skippedURLs []string
 		for _, url := range urls {
-			if !slices.Contains(startedURLs, url) {
-				startedURLs, isFinished = append(startedURLs, url), false
-				d.recovery.setAwaited(url, "no response yet")
-				readers.Go(func() { d.readCopyWithRetries(ctx, url) })
+			isConfigured := slices.Contains(d.config.RelayURLs, url)
+			if !isStarted[url] {
+				isStarted[url], awaited[url] = true, "no response yet"
+				d.recovery.setAwaited(url, awaited[url])
+				reads := registeredReads
+				if isConfigured {
+					reads = semaphore.NewWeighted(1)
+				}
+				readers.Go(func() { d.readCopyWithRetries(ctx, url, reads) })
 			}
-			isFinished = isFinished && awaited[url] == ""
+			if awaited[url] != "" && isOverdue && !isConfigured {
+				skippedURLs = append(skippedURLs, url)
+			} else if awaited[url] != "" {
+				isFinished = false
+			}
 		}
 		headSeq, err := d.getHeadSeq()
 		if headSeq != lastSeq {
 			lastSeq, grownAt = headSeq, time.Now()
 		}
 		if err != nil || isFinished && time.Since(grownAt) > recoveryQuietPeriod {
+			if len(skippedURLs) > 0 {
+				d.node.Logger.Warn("the directory answers without some registered copies; name the relays that count with --relay",
+					"copyCount", len(skippedURLs), "firstCopy", skippedURLs[0])
+			}
 			return err
 		}
 		if time.Since(warnedAt) > recoveryWarningInterval {
@@ -172,8 +244,15 @@ func (d *Directory) catchUp(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (d *Directory) readCopyWithRetries(ctx context.Context, url string) {
-	for err := d.readCopy(ctx, url); err != nil; err = d.readCopy(ctx, url) {
+func (d *Directory) readCopyWithRetries(ctx context.Context, url string, reads *semaphore.Weighted) {
+	read := func() error {
+		if err := reads.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer reads.Release(1)
+		return d.readCopy(ctx, url)
+	}
+	for err := read(); err != nil; err = read() {
 		if d.recovery.setAwaited(url, err.Error()); !sleep(ctx, copyRetryDelay) {
 			break
 		}

@@ -209,7 +209,7 @@ func TestOldStateCatchesUpFromCopiesAndMirrorsResume(t *testing.T) {
 				group.Recover(account, original)
 				beforeRotation := *account
 				group.RotateKey(account)
-				identitytest.CreatePopulation(t, group.URL, hostURL, 1100) // More than a mirror returns by itself.
+				identitytest.CreatePopulation(t, group.URL, hostURL, 1100) // More than one command restores.
 				view := identitytest.StartMirror(t, identity.Config{DirectoryURL: group.URL})
 				requireEpoch(t, account, relay, view)
 				expected := group.fetchCheckpoint()

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,8 +18,9 @@ import (
 )
 
 const (
-	copyPageTimeout  = 30 * time.Second
-	maxReturnedBytes = 4 << 20
+	copyPageTimeout = 30 * time.Second
+	// maxReturnedBytes admits the largest page of a copy, in base64.
+	maxReturnedBytes = 36 << 20
 	// restoredEntriesPerCommand keeps one command's apply time at tens of milliseconds.
 	restoredEntriesPerCommand = 1000
 )
@@ -105,9 +107,14 @@ func (d *Directory) serveReturnedEntries(_ http.ResponseWriter, r *http.Request)
 	if err := d.submissionLimiter.Take(ratelimit.GetClientKey(r), 1); err != nil {
 		return err
 	}
-	var entries plc.SignedEntries
-	if err := xrpc.ReadJSON(r, maxReturnedBytes, &entries); err != nil {
+	body, err := xrpc.ReadBody(r, maxReturnedBytes)
+	if err != nil {
 		return err
+	}
+	var entries plc.SignedEntries
+	// Each decoded line takes memory, even an empty one.
+	if bytes.Count(body, []byte(",")) > 2*plc.MaxSlotExportCount || json.Unmarshal(body, &entries) != nil {
+		return xrpc.InvalidRequest("the body is not a checkpoint with at most %d lines", plc.MaxSlotExportCount)
 	}
 	return d.restoreEntries(r.Context(), entries)
 }

@@ -10,6 +10,7 @@ import (
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/ratelimit"
+	"mumble.social/mumble/internal/storage/replication"
 )
 
 // maxSubmissionBytes leaves room for indentation and escapes around the largest operation.
@@ -89,7 +90,7 @@ func (d *Directory) appendOperation(ctx context.Context, hash plc.DIDHash, propo
 	if proposed.Operation, err = operation.MarshalJSON(); err != nil {
 		return err
 	}
-	return d.propose(ctx, &command{submission: proposed})
+	return d.proposeSubmission(ctx, proposed)
 }
 
 // isRateLimited exempts a genesis, a recovery, and what follows the recovery from a flood of operations: the first few
@@ -157,7 +158,12 @@ func (d *Directory) propose(ctx context.Context, proposed *command) error {
 	if err != nil {
 		return err
 	}
-	result, err := d.Propose(encoded, proposed).Wait(ctx)
+	return waitForCommand(ctx, d.Propose(encoded, proposed))
+}
+
+// waitForCommand returns the error that rejects a command, or the failure of its proposal.
+func waitForCommand(ctx context.Context, proposal *replication.Proposal) error {
+	result, err := proposal.Wait(ctx)
 	if rejection, ok := result.(error); ok {
 		return rejection
 	}

@@ -3,6 +3,8 @@ package plc
 import (
 	"context"
 	"fmt"
+	"math"
+	"net/http"
 	"strings"
 
 	"golang.org/x/mod/sumdb/note"
@@ -63,6 +65,18 @@ func (l CopyList) VerifyURLs(key string) ([]string, error) {
 func (c Client) RegisterCopy(ctx context.Context, relayURL string) (list CopyList, err error) {
 	err = c.callJSON(ctx, "/copies", CopyRegistration{URL: relayURL}, &list)
 	return list, err
+}
+
+// FetchCopyCheckpoint returns a copy's latest checkpoint, which is undefined if it has none. It reads only a header.
+func (c Client) FetchCopyCheckpoint(ctx context.Context) (Checkpoint, error) {
+	response, err := c.openResponse(ctx, http.MethodGet, fmt.Sprintf("/export?after=%d&signed=true", int64(math.MaxInt64-1)), nil)
+	if err != nil {
+		return Checkpoint{}, err
+	}
+	defer response.Body.Close()
+	var page ExportPage
+	err = page.parseHeaders(response.Header, Checkpoint{})
+	return page.Checkpoint, err
 }
 
 // FetchCopyList returns the list that a copy received with its last registration.

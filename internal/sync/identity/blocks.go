@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -16,7 +17,9 @@ import (
 // them, and any other the newest, which it returns to a directory that has lost them.
 
 const (
+	// minRetainedEntries precede the first entry that no relay has, since a relay's newest may not be durable.
 	minRetainedEntries = 1000
+	maxRetainedEntries = 100_000
 	// maxCopyPageBytes ends a page of the copy after the block that reaches it.
 	maxCopyPageBytes = 8 << 20
 )
@@ -79,4 +82,40 @@ func (d *database) readBlocks(afterSeq int64) (page plc.ExportPage, err error) {
 		return page, err
 	}
 	return page, page.Checkpoint.UnmarshalText(checkpointText)
+}
+
+// readNewestBlocks returns the stored lines that lead up to lastSeq without a gap, about maxRetainedEntries at most, and
+// the sequence number before each of their blocks, in descending order.
+func (d *database) readNewestBlocks(lastSeq int64) (lines [][]byte, blockStarts []int64, err error) {
+	iterator, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: makeBlockKey(0), UpperBound: makeBlockKey(lastSeq + 1)})
+	if err != nil {
+		return nil, nil, err
+	}
+	afterSeq := lastSeq
+	for isValid := iterator.Last(); isValid && err == nil && len(lines) < maxRetainedEntries; isValid = iterator.Prev() {
+		var blockLines [][]byte
+		_, blockLines, err = decodeBlock(iterator.Value())
+		endSeq := int64(binary.BigEndian.Uint64(iterator.Key()[1:]))
+		if endSeq < afterSeq {
+			break
+		}
+		if startSeq := endSeq - int64(len(blockLines)); startSeq < afterSeq {
+			slices.Reverse(blockLines[:afterSeq-startSeq])
+			lines, blockStarts, afterSeq = append(lines, blockLines[:afterSeq-startSeq]...), append(blockStarts, startSeq), startSeq
+		}
+	}
+	slices.Reverse(lines)
+	return lines, blockStarts, errors.Join(err, iterator.Close())
+}
+
+// writeBlock durably stores a whole page in place of the blocks that end within it.
+func (d *database) writeBlock(afterSeq int64, page logPage) error {
+	batch := d.pebble.NewBatch()
+	defer batch.Close()
+	key := makeBlockKey(page.checkpoint.N)
+	err := errors.Join(batch.DeleteRange(makeBlockKey(afterSeq+1), key, nil), batch.Set(key, encodeBlock(page.entries, page.checkpoint, len(page.entries)), nil))
+	if err != nil {
+		return err
+	}
+	return batch.Commit(pebble.Sync)
 }

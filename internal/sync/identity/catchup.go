@@ -26,9 +26,10 @@ func (m *Mirror) isBusy() bool {
 	return busyAt != nil && time.Since(*busyAt) < busyPeriod
 }
 
-// selectSlots returns the slots to read in a large page. A gateway needs those of its callers too.
+// selectSlots returns the slots to read in a large page. A gateway needs those of its callers too, and so does
+// a mirror that has entries which no relay has.
 func (m *Mirror) selectSlots() *ids.SlotRange {
-	if m.tail.hasReaders() {
+	if m.tail.hasReaders() || m.replacesRelays() {
 		return new(ids.AllSlots)
 	}
 	return &m.slots

@@ -13,6 +13,7 @@ import (
 
 const (
 	comparisonInterval = 2 * time.Second
+	maxRebaseDelay     = 30 * time.Second
 	maxCheckpointBytes = 1 << 10
 	// maxServedComparisons bounds the work that anonymous callers cause. Each of them also compares by itself.
 	maxServedComparisons = 2
@@ -24,8 +25,11 @@ var errUnproven = errors.New("a peer's checkpoint does not fit this node's")
 // compareWithRelay exchanges checkpoints with one relay until ctx is canceled.
 func (m *Mirror) compareWithRelay(ctx context.Context, relay plc.Client) {
 	unprovenCount := m.alarm.gauge.WithLabelValues(reasonUnproven)
+	var previousSeq int64
 	for wasUnproven := false; m.waitForCheckpoint(ctx) && sleep(ctx, comparisonInterval); {
-		err := m.exchangeCheckpoints(ctx, relay)
+		own := m.database.getTree().Checkpoint
+		err := m.exchangeCheckpoints(ctx, relay, own, previousSeq)
+		previousSeq = own.N
 		if errors.Is(err, errUnproven) && !wasUnproven {
 			wasUnproven = true
 			unprovenCount.Inc()
@@ -37,12 +41,16 @@ func (m *Mirror) compareWithRelay(ctx context.Context, relay plc.Client) {
 	}
 }
 
-func (m *Mirror) exchangeCheckpoints(ctx context.Context, relay plc.Client) error {
+// exchangeCheckpoints sends own. previousSeq is the size of the checkpoint that the previous exchange sent.
+func (m *Mirror) exchangeCheckpoints(ctx context.Context, relay plc.Client, own plc.Checkpoint, previousSeq int64) error {
 	ctx, cancel := context.WithTimeout(ctx, maxBarrierTimeout)
 	defer cancel()
-	peer, err := relay.ExchangeCheckpoints(ctx, m.database.getTree().Checkpoint)
+	peer, err := relay.ExchangeCheckpoints(ctx, own)
 	if err != nil {
 		return err
+	}
+	if peer.Key == own.Key {
+		m.coverage.recordExchange(peer.N, previousSeq)
 	}
 	return m.compareCheckpoint(ctx, peer)
 }
@@ -134,14 +142,23 @@ func (m *Mirror) challengeDirectory(ctx context.Context, known plc.Checkpoint) e
 	return m.requestProof(ctx, known, latest)
 }
 
-// collectOwnEvidence challenges the directory while it contradicts this mirror.
-func (m *Mirror) collectOwnEvidence(ctx context.Context) {
-	for m.waitForCheckpoint(ctx) && sleep(ctx, comparisonInterval) {
+// resolveContradictions challenges the directory while it contradicts this mirror, and then tries to end that.
+func (m *Mirror) resolveContradictions(ctx context.Context) {
+	var rebaseAt time.Time
+	for rebaseDelay := comparisonInterval; m.waitForCheckpoint(ctx) && sleep(ctx, comparisonInterval); {
 		if m.CheckDirectory() == nil {
+			rebaseAt, rebaseDelay = time.Time{}, comparisonInterval
 			continue
 		}
 		if err := m.challengeDirectory(ctx, m.database.getTree().Checkpoint); err != nil {
 			m.logger.Debug("the directory's contradiction has yielded no evidence", "error", err)
+		}
+		if time.Now().Before(rebaseAt) {
+			continue
+		}
+		if err := m.rebase(ctx); err != nil && ctx.Err() == nil {
+			m.logger.Error("this node cannot continue on the directory's log", "error", err)
+			rebaseAt, rebaseDelay = time.Now().Add(rebaseDelay), min(2*rebaseDelay, maxRebaseDelay)
 		}
 	}
 }

@@ -39,6 +39,7 @@ type logAdvance struct {
 	block []byte // The block that ends at anchor, or nil.
 	// trimmedSeq, unless zero, removes the blocks that end before it.
 	trimmedSeq int64
+	branch     *logBranch // If set, its blocks replace those that end within or after it.
 }
 
 // database stores the records of a mirror, behind a coherent cache. Writers
@@ -296,6 +297,12 @@ func (a *logAdvance) addTo(batch *pebble.Batch) error {
 	}
 	if a.block != nil {
 		err = errors.Join(err, batch.Set(makeBlockKey(a.anchor.Seq), a.block, nil))
+	}
+	if a.branch != nil {
+		err = errors.Join(err, batch.DeleteRange(makeBlockKey(a.branch.afterSeq+1), []byte{prefixBlock + 1}, nil))
+		for lastSeq, block := range a.branch.blocks {
+			err = errors.Join(err, batch.Set(makeBlockKey(lastSeq), block, nil))
+		}
 	}
 	if a.trimmedSeq > 0 {
 		err = errors.Join(err, batch.DeleteRange(makeBlockKey(0), makeBlockKey(a.trimmedSeq), nil))

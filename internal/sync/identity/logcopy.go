@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/semaphore"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
@@ -16,26 +18,30 @@ import (
 )
 
 const (
-	registrationInterval = time.Minute
+	// registrationInterval bounds how long this copy's list lacks a relay that has registered.
+	registrationInterval = 5 * time.Second
+	maxRegistrationDelay = time.Minute
 	// copyRetryDelay is well below the time for which a recovering directory waits for mirrors that it does not know.
-	copyRetryDelay = 500 * time.Millisecond
-	// maxCopyReads bounds the processors and the memory that readers of the copy use at once.
+	copyRetryDelay        = 500 * time.Millisecond
+	returnTimeoutPerEntry = 5 * time.Millisecond
+	// maxCopyReads bounds the processors that readers of the copy use at once. The daemon bounds unsent responses.
 	maxCopyReads = 2
 )
+
+var errEndOfLog = errors.New("the directory has no further entry")
 
 // serveCopy registers the routes of a mirror that keeps the log. Those that a recovery reads answer without the directory.
 func (m *Mirror) serveCopy(router *xrpc.Router) {
 	router.HandleFunc("GET "+plc.CopyPathPrefix+"/checkpoint", m.serveChallenge)
 	router.HandleFunc("POST "+plc.CopyPathPrefix+"/checkpoint", m.serveCheckpointExchange)
-	reads := make(chan struct{}, maxCopyReads)
+	reads := semaphore.NewWeighted(maxCopyReads)
 	router.HandleFunc("GET "+plc.CopyPathPrefix+"/export", func(w http.ResponseWriter, r *http.Request) error {
-		select {
-		case reads <- struct{}{}:
-			defer func() { <-reads }()
-			return m.serveCopyPage(w, r)
-		case <-r.Context().Done():
-			return r.Context().Err()
+		if err := reads.Acquire(r.Context(), 1); err != nil {
+			return err
 		}
+		response := &releasingResponse{ResponseWriter: w, release: sync.OnceFunc(func() { reads.Release(1) })}
+		defer response.release()
+		return m.serveCopyPage(response, r)
 	})
 	router.HandleFunc("GET "+plc.CopyPathPrefix+"/copies", func(w http.ResponseWriter, _ *http.Request) error {
 		var list plc.CopyList
@@ -44,6 +50,17 @@ func (m *Mirror) serveCopy(router *xrpc.Router) {
 		}
 		return xrpc.WriteJSON(w, list)
 	})
+}
+
+// releasingResponse calls release before it writes, so that a client that does not read excludes no other.
+type releasingResponse struct {
+	http.ResponseWriter
+	release func()
+}
+
+func (w *releasingResponse) Write(body []byte) (int, error) {
+	w.release()
+	return w.ResponseWriter.Write(body)
 }
 
 func (m *Mirror) serveCopyPage(w http.ResponseWriter, r *http.Request) error {
@@ -56,7 +73,6 @@ func (m *Mirror) serveCopyPage(w http.ResponseWriter, r *http.Request) error {
 		return xrpc.Unavailable("%v", err)
 	}
 	if err == nil {
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(2 * maxBarrierTimeout)) // It fails only on a closed connection.
 		page.Write(w, r)
 	}
 	return err
@@ -82,7 +98,7 @@ func (m *Mirror) registerPeriodically(ctx context.Context) {
 	for delay := time.Duration(0); m.waitForCheckpoint(ctx) && sleep(ctx, delay); {
 		if err := m.registerCopy(ctx); err == nil {
 			delay = registrationInterval
-		} else if delay = min(2*delay+copyRetryDelay, registrationInterval); ctx.Err() == nil {
+		} else if delay = min(2*delay+copyRetryDelay, maxRegistrationDelay); ctx.Err() == nil {
 			m.logger.Warn("the directory has not registered this copy of its log, so a restore may not wait for it", "error", err)
 		}
 	}
@@ -93,6 +109,10 @@ func (m *Mirror) registerCopy(ctx context.Context) error {
 	defer cancel()
 	list, err := m.upstream.client.RegisterCopy(ctx, m.publicURL)
 	if err != nil || list == (plc.CopyList{}) {
+		return err
+	}
+	var stored plc.CopyList
+	if err := m.database.readJSON(prefixCopyList, &stored); err != nil || list == stored {
 		return err
 	}
 	if _, err := list.VerifyURLs(m.database.getTree().Checkpoint.Key); err != nil {
@@ -119,29 +139,39 @@ func (m *Mirror) completeCopy(ctx context.Context) {
 func (m *Mirror) copyOldPage(ctx context.Context, frontier plc.Frontier) (plc.Frontier, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxBacklogTimeout)
 	defer cancel()
-	tree := m.database.getTree()
-	count := int(min(tree.UnsignedCount-frontier.Size, plc.MaxSlotExportCount))
-	request := plc.ExportRequest{After: frontier.Size, Count: count, Slots: new(ids.AllSlots), Signed: true}
-	response, err := m.upstream.backlog.export(ctx, request)
-	if err != nil {
-		return frontier, err
-	}
-	page, err := parsePage(response, request, anchor{})
+	page, err := m.fetchWholePage(ctx, frontier.Size, min(m.database.getTree().UnsignedCount-frontier.Size, plc.MaxSlotExportCount))
 	if err != nil {
 		return frontier, err
 	}
 	next := frontier.Extend(page.leaves)
-	if len(page.entries) == 0 || page.checkpoint.Key != tree.Checkpoint.Key || next.ComputeTree() != page.checkpoint.Tree {
+	if next.ComputeTree() != page.checkpoint.Tree {
 		return frontier, fmt.Errorf("%w: the entries after seq %d do not match their checkpoint", ErrDiverged, frontier.Size)
 	}
 	batch := m.database.pebble.NewBatch()
 	defer batch.Close()
-	err = errors.Join(batch.Set(makeBlockKey(next.Size), encodeBlock(page.entries, page.checkpoint, count), nil), setJSON(batch, prefixBackfill, next))
+	err = errors.Join(batch.Set(makeBlockKey(next.Size), encodeBlock(page.entries, page.checkpoint, len(page.entries)), nil), setJSON(batch, prefixBackfill, next))
 	if err == nil {
 		err = batch.Commit(pebble.Sync)
 	}
 	m.reportStorageError(err)
 	return next, err
+}
+
+// fetchWholePage returns up to count entries of all slots after afterSeq, with a checkpoint under the mirror's key,
+// or errEndOfLog. The caller verifies that the checkpoint covers them.
+func (m *Mirror) fetchWholePage(ctx context.Context, afterSeq, count int64) (logPage, error) {
+	request := plc.ExportRequest{After: afterSeq, Count: int(count), Slots: new(ids.AllSlots), Signed: true}
+	response, err := m.upstream.backlog.export(ctx, request)
+	if err != nil {
+		return logPage{}, err
+	}
+	if len(response.Lines) == 0 {
+		return logPage{}, errEndOfLog
+	}
+	if key := m.database.getTree().Checkpoint.Key; response.Checkpoint.Key != key {
+		return logPage{}, fmt.Errorf("%w: its checkpoint has the key %q, expected %s", ErrDiverged, response.Checkpoint.Key, key)
+	}
+	return parsePage(response, request, anchor{})
 }
 
 // findDirectorySeq returns the end of the directory's log if readErr shows that it may have lost entries.
@@ -176,14 +206,23 @@ func (m *Mirror) assistRecovery(ctx context.Context, directorySeq int64) (err er
 	if m.keepsLog {
 		err = m.registerCopy(ctx)
 	}
-	if missingCount := m.Seq() - directorySeq; missingCount <= 0 || missingCount > minRetainedEntries {
-		return err
+	// The directory reads a longer part from the copies itself.
+	for seq := m.database.getTree().Checkpoint.N; directorySeq < seq && seq-directorySeq <= maxRetainedEntries; {
+		var returnErr error
+		if directorySeq, returnErr = m.returnPage(ctx, directorySeq); returnErr != nil {
+			return errors.Join(err, returnErr)
+		}
 	}
-	page, readErr := m.database.readBlocks(directorySeq)
-	if readErr != nil || len(page.Lines) == 0 {
-		return errors.Join(err, readErr)
+	return err
+}
+
+// returnPage sends the directory stored entries after afterSeq, and returns the sequence number of the last.
+func (m *Mirror) returnPage(ctx context.Context, afterSeq int64) (lastSeq int64, err error) {
+	page, err := m.database.readBlocks(afterSeq)
+	if err != nil {
+		return 0, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxBarrierTimeout)
+	ctx, cancel := context.WithTimeout(ctx, maxBarrierTimeout+time.Duration(len(page.Lines))*returnTimeoutPerEntry)
 	defer cancel()
-	return errors.Join(err, m.upstream.client.ReturnEntries(ctx, plc.SignedEntries{Lines: page.Lines, Checkpoint: page.Checkpoint}))
+	return page.Checkpoint.N, m.upstream.client.ReturnEntries(ctx, plc.SignedEntries{Lines: page.Lines, Checkpoint: page.Checkpoint})
 }

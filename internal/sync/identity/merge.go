@@ -58,7 +58,12 @@ func (m *Mirror) mergePage(ctx context.Context, page logPage) error {
 		return err
 	}
 	if firstNew < len(page.entries) || tree.Checkpoint != m.database.getTree().Checkpoint {
-		if err := m.applyEntries(page.entries[firstNew:], logPosition{page.last, tree}); err != nil {
+		err := m.applyEntries(page.entries[firstNew:], m.buildAdvance(page.entries[firstNew:], logPosition{page.last, tree}))
+		// A restored directory may need these entries from this node, so no barrier passes before they are durable.
+		if err == nil && tree.Checkpoint.Defined() && (m.keepsLog || m.replacesRelays()) {
+			err = m.database.sync()
+		}
+		if err != nil {
 			m.reportStorageError(err)
 			return err
 		}
@@ -102,7 +107,7 @@ func (m *Mirror) prepareEntries(entries []logEntry) (candidates []*candidate) {
 }
 
 // applyEntries fails only if storage does. It skips and counts invalid operations.
-func (m *Mirror) applyEntries(entries []logEntry, position logPosition) error {
+func (m *Mirror) applyEntries(entries []logEntry, advance *logAdvance) error {
 	candidates := m.prepareEntries(entries)
 	if err := forEachChunk(candidates, m.verifyCandidates); err != nil {
 		return err
@@ -124,7 +129,7 @@ func (m *Mirror) applyEntries(entries []logEntry, position logPosition) error {
 			updateByDID[next.entry.DID], updates = target, append(updates, target)
 		}
 	}
-	return m.database.write(updates, m.buildAdvance(entries, position))
+	return m.database.write(updates, advance)
 }
 
 // buildAdvance returns the change of the stored log for the new entries that lead to position.
@@ -135,9 +140,10 @@ func (m *Mirror) buildAdvance(entries []logEntry, position logPosition) *logAdva
 	case m.keepsLog:
 		advance.block = encodeBlock(entries, position.tree.Checkpoint, len(entries))
 	default:
-		advance.block = encodeBlock(entries, position.tree.Checkpoint, minRetainedEntries)
+		dispensableSeq := m.findDispensableSeq(seq)
+		advance.block = encodeBlock(entries, position.tree.Checkpoint, int(seq-dispensableSeq))
 		if seq/minRetainedEntries > m.Seq()/minRetainedEntries {
-			advance.trimmedSeq = seq - minRetainedEntries
+			advance.trimmedSeq = dispensableSeq
 		}
 	}
 	return advance

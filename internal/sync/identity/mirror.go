@@ -74,6 +74,7 @@ type Mirror struct {
 	upstream  *upstream
 	tail      *logTail
 	alarm     *alarm
+	coverage  relayCoverage
 	standard  *standardFollower // nil unless Options.Standard is set.
 
 	servedComparisons, forwardedChallenges *semaphore.Weighted
@@ -105,6 +106,7 @@ func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
 		logger:      node.Logger,
 		resolver:    NewResolver(node.Network, config.DirectoryURL),
 		barrier:     newBarrierState(),
+		coverage:    relayCoverage{currentAt: time.Now()},
 		warnings:    rate.Sometimes{Interval: warningInterval},
 		fatalErrors: make(chan error, 1),
 
@@ -147,7 +149,7 @@ func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
 func (m *Mirror) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	defer m.upstream.quorumReader.stop()
-	tasks := append(m.upstream.listProbes(m.database.getAnchor), m.assistRecoveries, m.collectOwnEvidence)
+	tasks := append(m.upstream.listProbes(m.database.getAnchor), m.assistRecoveries, m.resolveContradictions)
 	if m.standard == nil {
 		tasks = append(tasks, m.scheduleReads)
 	} else {
@@ -158,6 +160,8 @@ func (m *Mirror) Run(ctx context.Context) error {
 	}
 	if m.keepsLog {
 		tasks = append(tasks, m.registerPeriodically, m.completeCopy)
+	} else if len(m.upstream.relayReader.relays) > 0 {
+		tasks = append(tasks, m.fillGaps)
 	}
 	for _, task := range tasks {
 		group.Go(func() error {
@@ -169,7 +173,7 @@ func (m *Mirror) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// syncPeriodically keeps fsync off the barrier's path. Entries that a crash loses are read again.
+// syncPeriodically keeps fsync off the barrier's path for entries that a relay has. Those that a crash loses are read again.
 func (m *Mirror) syncPeriodically(ctx context.Context) error {
 	ticker := time.NewTicker(syncInterval)
 	defer ticker.Stop()

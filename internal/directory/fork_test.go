@@ -1,0 +1,128 @@
+package directory_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/identity/identitytest"
+)
+
+func (g *testGroup) waitForCheckpoint(expected plc.Checkpoint) {
+	g.t.Helper()
+	g.waitUntilReady()
+	daemontest.WaitUntil(g.t, "the directory has every entry again", func() error {
+		if actual := g.fetchCheckpoint(); actual != expected {
+			return fmt.Errorf("the log has %d entries, expected %d", actual.N, expected.N)
+		}
+		return nil
+	})
+}
+
+func TestMirrorReturnsEveryEntryThatItsRelayLacks(t *testing.T) {
+	t.Parallel()
+	group := startGroup(t, 1)
+	account := group.CreateAccount("alice.test", hostURL)
+	relay := identitytest.StartMirror(t, identity.Config{DirectoryURL: group.URL, KeepsLog: true})
+	group.waitUntilListed(relay, relay.URL)
+	view := identitytest.StartMirror(t, identity.Config{DirectoryURL: group.URL, RelayURLs: []string{relay.URL}})
+	backup := group.saveBackup()
+	requireNoError(t, relay.Stop())
+	identitytest.CreatePopulation(t, group.URL, hostURL, 2500)
+	requireEpoch(t, account, view)
+	expected := group.fetchCheckpoint()
+
+	group.restoreBackup(backup)
+	relay.Start()
+	group.waitForCheckpoint(expected)
+	requireEpoch(t, account, relay, view)
+}
+
+// startFork leaves two stopped mirrors with the operations of lose, which a restored directory lacks.
+func startFork(t *testing.T, lose func(*testGroup, *identitytest.Account)) (_ *testGroup, before, after *identitytest.Account, mirrors []*mirrorInstance) {
+	group := startGroup(t, 1)
+	after = group.CreateAccount("alice.test", hostURL)
+	before = new(*after)
+	backup := group.saveBackup()
+	mirrors = []*mirrorInstance{group.startCopy(), identitytest.StartMirror(t, identity.Config{DirectoryURL: group.URL})}
+	lose(group, after)
+	requireEpoch(t, after, mirrors...)
+	for _, mirror := range mirrors {
+		requireNoError(t, mirror.Stop())
+	}
+	group.restoreBackup(backup)
+	group.waitUntilReady()
+	return group, before, after, mirrors
+}
+
+func TestMirrorsSubmitLostOperationsAndContinueAfterAFork(t *testing.T) {
+	for _, newEntryCount := range []int{1, 10} {
+		t.Run(fmt.Sprintf("%d new entries", newEntryCount), func(t *testing.T) {
+			t.Parallel()
+			var lost *identitytest.Account
+			group, _, rotated, mirrors := startFork(t, func(group *testGroup, account *identitytest.Account) {
+				lost = group.CreateAccount("bob.test", hostURL)
+				group.RotateKey(lost)
+				group.RotateKey(account)
+			})
+			formerSeq := mirrors[0].Service.Seq()
+			accounts := []*identitytest.Account{rotated, lost}
+			for index := range newEntryCount {
+				accounts = append(accounts, group.CreateAccount(fmt.Sprintf("carol%d.test", index), hostURL))
+			}
+			for _, mirror := range mirrors {
+				mirror.Start()
+			}
+			for _, account := range accounts {
+				requireEpoch(t, account, mirrors...)
+				if head, err := group.PLC.FetchHead(t.Context(), account.DID); err != nil || head.CID != account.Head {
+					t.Fatalf("the directory's head of %s = %v, error %v, expected %s", account.DID, head, err, account.Head)
+				}
+			}
+			for _, mirror := range mirrors {
+				if changed, _, err := mirror.Service.ChangesSince(formerSeq, 100); err != nil || len(changed) != newEntryCount {
+					t.Fatalf("%d identities changed after the former position, error %v, expected %d", len(changed), err, newEntryCount)
+				}
+			}
+
+			// The relay's copy is now the directory's log.
+			group.RotateKey(lost)
+			requireEpoch(t, lost, mirrors...)
+			expected := group.fetchCheckpoint()
+			requireNoError(t, mirrors[1].Stop())
+			group.config.RebuildKey, group.config.RelayURLs = group.readKeyFile(), []string{mirrors[0].URL}
+			group.eraseDisks()
+			group.startMembers()
+			group.waitForCheckpoint(expected)
+		})
+	}
+}
+
+func TestMirrorStaysStoppedWhileTheDirectoryRefusesAMergedOperation(t *testing.T) {
+	t.Parallel()
+	var lost *identitytest.Account
+	group, before, rotated, mirrors := startFork(t, func(group *testGroup, account *identitytest.Account) {
+		group.RotateKey(account)
+		lost = group.CreateAccount("bob.test", hostURL)
+	})
+	group.Migrate(before, "https://other.example")
+	view := mirrors[1]
+	view.Start()
+	daemontest.WaitUntil(t, "the other lost operation is submitted", func() error {
+		_, err := group.PLC.FetchHead(t.Context(), lost.DID)
+		return err
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err := view.Service.StartBarrier().Wait(ctx); err == nil || !errors.Is(view.Service.CheckDirectory(), identity.ErrDiverged) {
+		t.Fatalf("barrier error = %v and CheckDirectory = %v, expected ErrDiverged", err, view.Service.CheckDirectory())
+	}
+	if current, _ := view.Service.Lookup(rotated.DID); current.Epoch != rotated.Head {
+		t.Fatalf("epoch = %s, expected the merged %s", current.Epoch, rotated.Head)
+	}
+}

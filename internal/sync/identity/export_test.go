@@ -1,0 +1,7 @@
+package identity
+
+// CountRetainedEntries returns how many of its newest entries the mirror can return to a directory.
+func (m *Mirror) CountRetainedEntries() (int, error) {
+	lines, _, err := m.database.readNewestBlocks(m.Seq())
+	return len(lines), err
+}

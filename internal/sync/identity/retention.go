@@ -1,0 +1,98 @@
+package identity
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/plc"
+)
+
+// A mirror that does not keep the log keeps the entries that none of its relays has, because it may be the only node from
+// which a restored directory can get them. While no relay keeps up, it therefore also reads those of other slots.
+
+const (
+	// relayLagTimeout is how long every relay may lag or be silent before this mirror stores whole pages.
+	relayLagTimeout = 3 * comparisonInterval / 2
+	gapFillInterval = 500 * time.Millisecond
+)
+
+// relayCoverage is what the exchanges of checkpoints have shown of the relays' copies.
+type relayCoverage struct {
+	mutex     sync.Mutex
+	seq       int64     // Some relay has the entries up to here.
+	currentAt time.Time // When a relay last had what this mirror had one exchange earlier.
+}
+
+func (c *relayCoverage) recordExchange(relaySeq, previousOwnSeq int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.seq = max(c.seq, relaySeq); relaySeq >= previousOwnSeq {
+		c.currentAt = time.Now()
+	}
+}
+
+func (c *relayCoverage) getStatus() (seq int64, isLagging bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.seq, time.Since(c.currentAt) > relayLagTimeout
+}
+
+// replacesRelays reports whether this mirror stores the entries of every slot, because no relay keeps up.
+func (m *Mirror) replacesRelays() bool {
+	_, isLagging := m.coverage.getStatus()
+	return isLagging && !m.keepsLog && len(m.upstream.relayReader.relays) > 0 && m.barrier.getStatus().completed > 0
+}
+
+// findDispensableSeq returns the last entry that a mirror at seq need not keep.
+func (m *Mirror) findDispensableSeq(seq int64) int64 {
+	coveredSeq, _ := m.coverage.getStatus()
+	if m.barrier.getStatus().completed == 0 { // The first catch-up can be the whole log. fillGaps reads what matters again.
+		coveredSeq = seq
+	}
+	return max(min(coveredSeq, seq)-minRetainedEntries, seq-maxRetainedEntries, 0)
+}
+
+// fillGaps reads the entries that no relay has and that filtered pages have omitted.
+func (m *Mirror) fillGaps(ctx context.Context) {
+	var completeSeq int64
+	for m.waitForCheckpoint(ctx) && sleep(ctx, gapFillInterval) {
+		for m.replacesRelays() && ctx.Err() == nil {
+			own := m.database.getTree().Checkpoint
+			if completeSeq = max(completeSeq, m.findDispensableSeq(own.N)); completeSeq >= own.N {
+				break
+			}
+			page, err := m.database.readBlocks(completeSeq)
+			if errors.Is(err, errBlockMissing) {
+				page.Checkpoint, err = m.fillGap(ctx, completeSeq, own)
+			}
+			if err != nil {
+				m.logger.Debug("entries that no relay has were not stored", "afterSeq", completeSeq, "error", err)
+				break
+			}
+			completeSeq = page.Checkpoint.N
+		}
+	}
+}
+
+// fillGap stores one page after afterSeq, if it belongs to the log of own, and returns its checkpoint.
+func (m *Mirror) fillGap(ctx context.Context, afterSeq int64, own plc.Checkpoint) (plc.Checkpoint, error) {
+	ctx, cancel := context.WithTimeout(ctx, maxBacklogTimeout)
+	defer cancel()
+	page, err := m.fetchWholePage(ctx, afterSeq, min(own.N-afterSeq, plc.MaxExportCount))
+	if err != nil {
+		return plc.Checkpoint{}, err
+	}
+	proof, err := m.upstream.client.FetchPrefixProof(ctx, page.checkpoint.N, own.N)
+	if err != nil {
+		return plc.Checkpoint{}, err
+	}
+	if proof.Hash != page.checkpoint.Hash || proof.Verify(page.checkpoint.N, own.Tree) != nil {
+		return plc.Checkpoint{}, fmt.Errorf("%w: its first %d entries are not those of this mirror", ErrDiverged, page.checkpoint.N)
+	}
+	err = m.database.writeBlock(afterSeq, page)
+	m.reportStorageError(err)
+	return page.checkpoint, err
+}

@@ -1,0 +1,46 @@
+# A restored directory loses identities that other nodes hold
+
+## Found by
+
+The journal recorded the limit of 1,000 entries. Independent, model-run tests of operations and of leads from reading the code
+showed the other cases.
+
+## Symptom
+
+After a restore, acknowledged identities gave 404, and the view or relay that had merged them applied no commit again. That
+happened with more than 1,000 entries that no relay had, with a partitioned view after a burst, with a view that was paused during
+the recovery, and with a relay that had registered within a minute of another one stopping.
+
+## Cause
+
+A view kept only its last 1,000 entries, and a partition only the ends of filtered pages. Relays refreshed their list of copies
+once a minute. And once the directory had accepted one new operation, nothing could join the two logs.
+
+## Fix
+
+A view keeps the entries that none of its relays has shown in an exchange of checkpoints, up to 100,000, and returns them page by
+page. While no relay keeps up, a partition reads whole pages, and fills the gaps that filtered ones left. Relays refresh their
+list every 5 s.
+
+After a fork, a node finds the common prefix with the directory's frontiers, and submits its lost operations as ordinary ones.
+Once the directory's log has every operation that the node had merged, the node merges the others and continues on that log. They
+get positions after its former end in the order of changes, which its readers have already passed.
+
+A directory that refuses one of those operations still stops the node, because continuing would undo an acknowledged change of an
+identity. That happens if the same identity was changed again after the restore, with a key of the same or a higher rank.
+
+## Alternatives and mistakes
+
+Reasoned only. Waiting for views as for relays would let any stopped view block the directory. Emptying a forked mirror would
+accept a rollback of a key rotation, which is what the signed log exists to prevent.
+
+## Cost
+
+While every relay is down, a partition reads the entries of all slots, and stores up to 100,000 (about 64 MB before compression).
+A resubmitted operation gets a new timestamp, so its recovery window starts again. The fork still leaves its evidence and alarm.
+No change of format.
+
+## Tests
+
+`TestMirrorReturnsEveryEntryThatItsRelayLacks`, `TestPartitionStoresEverySlotWhileItsRelayIsDown`,
+`TestMirrorsSubmitLostOperationsAndContinueAfterAFork`, `TestMirrorStaysStoppedWhileTheDirectoryRefusesAMergedOperation`
