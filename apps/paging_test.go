@@ -1,6 +1,7 @@
 package apps_test
 
 import (
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -75,5 +76,24 @@ func TestOwnFeedHasACreatorWhoseHandleResolves(t *testing.T) {
 	feed := client.Get("app.bsky.feed.getFeedGenerators", "feeds", "media").At("feeds.0")
 	if did := client.Get("com.atproto.identity.resolveHandle", "handle", feed.Text("creator.handle")).Text("did"); did != client.DID || strings.HasPrefix(feed.Text("indexedAt"), "1970") {
 		t.Errorf("the creator of %v resolves to %s, expected %s and a real time", feed.Value, did, client.DID)
+	}
+}
+
+func TestOneSampledLikeDoesNotOutrankThreeRecentOnes(t *testing.T) {
+	network, client := startView(t, nil, "trending")
+	alice := network.CreateAccount("alice")
+	var posts, likes []querytest.Write
+	for range 2000 {
+		posts = append(posts, alice.NewWrite(bsky.PostCollection, object{"text": ""}))
+		likes = append(likes, alice.NewWrite(bsky.LikeCollection, newSubject(alice.FormatURI(posts[len(posts)-1].Path))))
+	}
+	alice.Commit(append(posts, likes...)...)
+	popular := alice.Create(bsky.PostCollection, object{"text": ""})
+	for index := range 3 {
+		network.CreateAccount(fmt.Sprint("user", index)).Create(bsky.LikeCollection, newSubject(popular))
+	}
+	client.Synchronize()
+	if first := client.Get(getFeed, "feed", "trending").Text("feed.0.post.uri"); first != popular {
+		t.Errorf("the first post is %s, expected %s", first, popular)
 	}
 }

@@ -108,7 +108,8 @@ func (s *sample) getInclusionProbability(entryTime time.Time) float64 {
 }
 
 // rankPosts weights each sampled entry by the inverse of its inclusion probability, which gives an
-// unbiased estimate of each post's decayed total.
+// unbiased estimate of each post's decayed total. The largest term of a post counts only as the one entry that
+// it proves, because a single like can otherwise stand for thousands.
 func rankPosts(reader app.Reader, asOf time.Time, halfLife time.Duration) []string {
 	var levels sample
 	var newest time.Time
@@ -118,16 +119,21 @@ func rankPosts(reader app.Reader, asOf time.Time, halfLife time.Duration) []stri
 			newest = levels[level][0].Time
 		}
 	}
-	scores, isCounted := make(map[string]float64), make(map[engagement]bool)
+	scores, largestExcess, isCounted := make(map[string]float64), make(map[string]float64), make(map[engagement]bool)
 	for _, entries := range levels {
 		for _, entry := range entries {
 			if parsed, isFound := readEngagement(reader, entry); isFound && !isCounted[parsed] {
 				isCounted[parsed] = true
 				// Decaying from the newest entry gives the same order, and no underflow when idle.
 				decay := math.Exp2(-float64(newest.Sub(entry.Time)) / float64(halfLife))
-				scores[parsed.post] += parsed.getWeight() * decay / levels.getInclusionProbability(entry.Time)
+				weight := parsed.getWeight() * decay
+				estimate := weight / levels.getInclusionProbability(entry.Time)
+				scores[parsed.post], largestExcess[parsed.post] = scores[parsed.post]+estimate, max(largestExcess[parsed.post], estimate-weight)
 			}
 		}
+	}
+	for post, excess := range largestExcess {
+		scores[post] -= excess
 	}
 	return slices.SortedFunc(maps.Keys(scores), func(a, b string) int {
 		return cmp.Or(cmp.Compare(scores[b], scores[a]), cmp.Compare(b, a))

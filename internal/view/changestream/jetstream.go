@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"math"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"sync"
@@ -29,6 +30,8 @@ const (
 	JetstreamPath = "/subscribe"
 	// MaxJetstreamDIDs is that protocol's limit on wantedDids.
 	MaxJetstreamDIDs = 10_000
+	// maxJetstreamHeadBytes holds that many did:plc in the URL, where standard clients put them.
+	maxJetstreamHeadBytes = 640 << 10
 	// renumberingInterval is how long before a cursor the numbering of events is repeated. The result
 	// is the same unless a partition accepted a million events within it.
 	renumberingInterval = time.Second
@@ -58,7 +61,7 @@ type jetstream struct {
 }
 
 func (s *server) serveJetstream(w http.ResponseWriter, r *http.Request) error {
-	params, hello := r.URL.Query(), make(chan struct{})
+	params, hello := parseLongQuery(r.URL.RawQuery), make(chan struct{})
 	stream := &jetstream{
 		noteHello:    sync.OnceFunc(func() { close(hello) }),
 		isCompressed: params.Get("compress") == "true" || strings.Contains(r.Header.Get("Socket-Encoding"), "zstd"),
@@ -75,7 +78,10 @@ func (s *server) serveJetstream(w http.ResponseWriter, r *http.Request) error {
 	}
 	startTime := max(1, stream.cursor-renumberingInterval.Microseconds())
 	if stream.cursor > s.node.Now().UnixMicro() {
-		startTime, stream.cursor = math.MaxInt64, 0
+		stream.cursor = 0 // An indexer's clock may be ahead of this one, so the feeds still start at the cursor.
+	}
+	if params.Get("cursor") == "" {
+		startTime = math.MaxInt64
 	}
 	// The start of every feed is fixed before the handshake, after which the client may expect each change.
 	table := s.routing.Table()
@@ -99,6 +105,18 @@ func (s *server) serveJetstream(w http.ResponseWriter, r *http.Request) error {
 			return err
 		})
 	})
+}
+
+// parseLongQuery is url.URL.Query without its limit on the number of parameters, above which it returns none.
+func parseLongQuery(query string) url.Values {
+	params := make(url.Values)
+	for pair := range strings.SplitSeq(query, "&") {
+		parsed, _ := url.ParseQuery(pair) // As in url.URL.Query, a malformed pair is dropped.
+		for name, values := range parsed {
+			params[name] = append(params[name], values...)
+		}
+	}
+	return params
 }
 
 func (j *jetstream) setOptions(options *jetstreamOptions) (err error) {

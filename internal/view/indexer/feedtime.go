@@ -6,6 +6,7 @@ import (
 	"math"
 	"sort"
 	"sync"
+	"time"
 
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/view/indexer/repostore"
@@ -27,10 +28,22 @@ func (c *commandClock) beginCommand(now int64) int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.pendingCount++
+	return max(1, c.adjustTime(now))
+}
+
+// adjustTime keeps the time from falling below an issued watermark, unless the clock has stepped far back.
+func (c *commandClock) adjustTime(now int64) int64 {
 	if c.issuedTime <= now+repostore.MaxFeedTimeLead.Microseconds() {
-		now = max(now, c.issuedTime)
+		return max(now, c.issuedTime)
 	}
-	return max(1, now)
+	return now
+}
+
+// continueAfter makes a new clock start above the watermarks that the author of report, which may be nil, can have issued.
+func (c *commandClock) continueAfter(report *progress) {
+	if report != nil && report.watermark != 0 {
+		c.issuedTime = report.watermark + (time.Since(report.requestTime) + viewstate.HeartbeatInterval).Microseconds()
+	}
 }
 
 func (c *commandClock) endCommand(feedTime int64) {
@@ -44,8 +57,8 @@ func (c *commandClock) getWatermark(now int64) int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.pendingCount == 0 {
-		c.issuedTime = now
-		return now
+		c.issuedTime = c.adjustTime(now)
+		return c.issuedTime
 	}
 	return c.watermark
 }
