@@ -32,3 +32,5 @@ A reply's check needs its parent in the cache.
 ## Tests
 
 `TestThreadgateCannotBeBypassed`.
+
+`TestKnownIssueReplyWithABackdatedKeyAndTimePassesAThreadgate` shows what remains.

@@ -34,3 +34,5 @@ labels arrive, and two short subscriptions for each silence before the end is pr
 
 `TestStalledBackfillIsNotComplete`, `TestStreamWithAGapIsReadAgain`, `TestFullTableIsIncompleteAfterARestart`,
 `TestTakedownAppliesAfterAnyNumberOfOtherValues`, `TestLabelOfASupersededKeyIsDropped`.
+
+`TestKnownIssueStalledLabelerThatRefusesNoCursorCountsAsComplete` shows what remains.

@@ -29,7 +29,8 @@ reactivation.
 ## Alternatives and limits
 
 Refusing a cursor from before a move would make standard clients reconnect with it for ever. Sending the writes of an inactive
-account would publish what was taken down. A partition that lost all its disks has no changes to replay.
+account would publish what was taken down. A partition that lost all its disks has no changes to replay. The noted writes first had a table of their
+own, which a split or move lost; they are now in the checkpoint, like takedowns.
 
 ## Cost
 
@@ -41,4 +42,5 @@ ms more. A split or move also copies up to `--retention-bytes` of changes, whose
 `TestWatermarkOfALeaderWithoutAMajorityStops`, `TestCommandIsNotOlderThanAnIssuedWatermark`,
 `TestJetstreamIsRefusedWhileAPartitionIsUnavailable`, `TestSuccessorsRetainTheChangesOfTheirSource`,
 `TestWritesOfAnInactiveAccountAreRepeatedAtItsReactivation`,
+`TestWritesDuringATakedownAreRepeatedAfterAMove`,
 `TestJetstreamSendsDeletionsOfAnInactiveAccountAndChangesWithoutATime`.

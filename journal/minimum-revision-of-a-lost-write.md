@@ -28,3 +28,5 @@ cannot tell it from a loss, and refuses those older revisions too.
 ## Tests
 
 `TestSnapshotThatUndoesWritesOfAFormerEpochLosesTheirRevisions`, `TestMinRevOfALostWriteIsNotMet`.
+
+`TestKnownIssueMinRevOfALostWriteThatTheViewNeverReceivedIsMet` shows what remains.

@@ -246,16 +246,24 @@ func (i *importer) activate(ctx context.Context, source remote.Member) error {
 }
 
 func (i *importer) storeCheckpoint(ctx context.Context, checkpoint reposync.Checkpoint) error {
-	var engineEntries reposync.Checkpoint
+	var copied reposync.Checkpoint
+	var unannounced []ids.DID
 	for _, entry := range checkpoint {
-		if takedown, isTakedown := repostore.ParseTakedownKey(entry.Key); !isTakedown {
-			engineEntries = append(engineEntries, entry)
+		if did, isUnannounced := repostore.ParseUnannouncedKey(entry.Key); isUnannounced {
+			if i.metadata.Slots.Contains(did.Slot()) && i.indexer.hasFormat4() {
+				copied, unannounced = append(copied, entry), append(unannounced, did)
+			}
+		} else if takedown, isTakedown := repostore.ParseTakedownKey(entry.Key); !isTakedown {
+			copied = append(copied, entry)
 		} else if i.metadata.Slots.Contains(takedown.DID.Slot()) {
 			if err := i.executeControl(ctx, repostore.Control{Takedown: &takedown}); err != nil {
 				return err
 			}
 		}
 	}
-	_, err := i.proposeBatch(&repostore.Batch{Checkpoint: engineEntries})(ctx)
+	_, err := i.proposeBatch(&repostore.Batch{Checkpoint: copied})(ctx)
+	if err == nil && unannounced != nil {
+		err = i.executeControl(ctx, repostore.Control{Unannounced: slices.Compact(unannounced)})
+	}
 	return err
 }

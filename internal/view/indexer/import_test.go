@@ -49,6 +49,39 @@ func listRetainedWrites(t *testing.T, partition *Indexer) (writes []string) {
 	return writes
 }
 
+func waitForFormat4(t *testing.T, groups ...*testGroup) {
+	for _, group := range groups {
+		daemontest.WaitUntil(t, "the partition has format 4", func() error {
+			if version := group.Members[0].Service.group.FormatVersion(); version < 4 {
+				return fmt.Errorf("it has format %d", version)
+			}
+			return nil
+		})
+	}
+}
+
+func TestWritesDuringATakedownAreRepeatedAfterAMove(t *testing.T) {
+	view := newTestView(t)
+	source, target := view.startGroup(ids.AllSlots, 1, false), view.startGroup(ids.AllSlots, 1, true)
+	waitForFormat4(t, source, target)
+	view.CreateAccounts(1)
+	account, former, moved := view.Accounts[0], source.Members[0].Service, target.Members[0].Service
+	view.waitUntilMatching(former)
+	before, _ := readAccount(t, former, viewstate.FeedPosition{}, account.DID)
+	if err := former.UpdateTakedown(t.Context(), repostore.Takedown{DID: account.DID, IsApplied: true}); err != nil {
+		t.Fatal(err)
+	}
+	view.WriteRecords(account, 1, 16)
+	waitForAccount(t, former, account.DID, "the write is stored", func(stored viewstate.Account) bool { return stored.Rev > before.Rev })
+	movePartition(t, source, target.URL)
+	if err := moved.UpdateTakedown(t.Context(), repostore.Takedown{DID: account.DID}); err != nil {
+		t.Fatal(err)
+	}
+	if writes := listRetainedWrites(t, moved); len(writes) != 2 || writes[0] != writes[1] {
+		t.Errorf("writes = %q, expected one during the takedown and its repetition", writes)
+	}
+}
+
 func TestSuccessorsRetainTheChangesOfTheirSource(t *testing.T) {
 	view := newTestView(t)
 	source := view.startGroup(ids.AllSlots, 1, false)
@@ -57,14 +90,7 @@ func TestSuccessorsRetainTheChangesOfTheirSource(t *testing.T) {
 	view.waitUntilMatching(source.Members[0].Service)
 	expected := listRetainedWrites(t, source.Members[0].Service)
 	low, high := view.startGroup(lowSlots, 1, true), view.startGroup(highSlots, 1, true)
-	for _, group := range []*testGroup{low, high} {
-		daemontest.WaitUntil(t, "the new partition has the latest format", func() error {
-			if version := group.Members[0].Service.group.FormatVersion(); version < 4 {
-				return fmt.Errorf("it has format %d", version)
-			}
-			return nil
-		})
-	}
+	waitForFormat4(t, low, high)
 	movePartition(t, source, low.URL, high.URL)
 	actual := slices.Concat(listRetainedWrites(t, low.Members[0].Service), listRetainedWrites(t, high.Members[0].Service))
 	if slices.Sort(expected); len(expected) == 0 || !slices.Equal(slices.Sorted(slices.Values(actual)), expected) {

@@ -36,7 +36,7 @@ type account struct {
 	// These three are set from format 4 on.
 	lostRevs       viewstate.RevRange
 	isSuperseded   bool // Its head isHeadSuperseded.
-	hasUnannounced bool // It may have rows in tableUnannounced.
+	hasUnannounced bool // It may have keys under unannouncedKeyPrefix.
 
 	claimedHandle    string
 	isHandleVerified bool

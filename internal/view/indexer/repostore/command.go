@@ -111,8 +111,13 @@ type Control struct {
 	Withholding *Withholding `json:",omitempty"`
 	Takedown    *Takedown    `json:",omitempty"`
 
-	// Correction needs format 4 on every member.
-	Correction *IdentityCorrection `json:",omitempty"`
+	// These need format 4 on every member.
+	Unannounced []ids.DID           `json:",omitempty"` // Accounts whose unannounced records the checkpoint has received.
+	Correction  *IdentityCorrection `json:",omitempty"`
+}
+
+func (c *Control) changesAccounts() bool {
+	return c.Takedown != nil || c.Withholding != nil || c.Correction != nil || c.Unannounced != nil
 }
 
 // BeginTerm starts the command's session, and initializes a new partition.

@@ -38,7 +38,7 @@ func TestWritesOfAnInactiveAccountAreRepeatedAtItsReactivation(t *testing.T) {
 			}
 		}
 		h.submitHead(alice, func(head *reposync.Head) { head.Status = reposync.StatusActive })
-		if rowCount := h.countRows(tableUnannounced); !slices.Equal(repeated, expected) || rowCount != 0 {
+		if rowCount := h.countRows(tableCheckpoint); !slices.Equal(repeated, expected) || rowCount != 0 {
 			t.Errorf("format %d: repeated = %q and rowCount=%d, expected %q and 0", formatVersion, repeated, rowCount, expected)
 		}
 	}

@@ -126,10 +126,10 @@ type accountRow struct {
 	value       []byte
 }
 
-// takeRows returns as many of the open account's rows in table as the budget allows: those at or
+// takeRows returns as many of the rows under prefix as the budget allows: those at or
 // above bound in ascending order, or those below it in descending order.
-func (w *repoWriter) takeRows(table byte, bound []byte, isDescending bool) (rows []accountRow, isComplete bool, err error) {
-	prefix := newDIDKey(table, w.account.did)
+func (w *repoWriter) takeRows(prefix, bound []byte, isDescending bool) (rows []accountRow, isComplete bool, err error) {
+
 	bounds := store.PrefixBounds(prefix)
 	first, next := selectDirection(isDescending)
 	if isDescending {
@@ -152,7 +152,7 @@ func (w *repoWriter) takeRows(table byte, bound []byte, isDescending bool) (rows
 
 func (w *repoWriter) drainStaged() error {
 	account := w.account
-	rows, isComplete, err := w.takeRows(tableStaged, account.drainFrom, false)
+	rows, isComplete, err := w.takeRows(newDIDKey(tableStaged, account.did), account.drainFrom, false)
 	if err != nil {
 		return err
 	}
@@ -187,7 +187,7 @@ func (w *repoWriter) drainStaged() error {
 func (w *repoWriter) sweepEntries() error {
 	account := w.account
 	isAdding := account.isListed()
-	rows, isComplete, err := w.takeRows(tableRecord, account.indexedFrom, isAdding)
+	rows, isComplete, err := w.takeRows(newDIDKey(tableRecord, account.did), account.indexedFrom, isAdding)
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@
 //
 //	a DID                              -> account: head, identity, entry counts, job progress
 //	b DID                              -> the rows of a backfilled account in tables r and u
-//	c key                              -> checkpoint entry of the sync engine, or a takedown
+//	c key                              -> checkpoint entry of the sync engine, takedown or unannounced record
 //	d DID index fingerprint locator    -> empty: a record whose entry is a suppressed duplicate
 //	e list-hash index                  -> length of the list, as merge operands
 //	e list-hash index position         -> entry value
@@ -54,7 +54,6 @@ const (
 	tableDistinct    = 'u'
 	tableHandleQueue = 'v'
 	tableWithheld    = 'w'
-	tableUnannounced = 'x'
 )
 
 var (

@@ -214,7 +214,7 @@ func (m *Machine) dispatch(tx Transaction, command *Command, outcome *Outcome) e
 		return fmt.Errorf("%w: the partition is retired", ErrRejected)
 	case command.Control != nil && command.Control.BuildLists:
 		return m.buildLists(tx)
-	case command.Control != nil && command.Control.Takedown == nil && command.Control.Withholding == nil && command.Control.Correction == nil:
+	case command.Control != nil && !command.Control.changesAccounts():
 		return m.applyControl(tx, command.Control)
 	case command.History != nil:
 		return m.applyHistory(tx, command.History)
@@ -235,6 +235,8 @@ func (m *Machine) changeAccounts(tx Transaction, command *Command, outcome *Outc
 		err = m.applyBatch(tx, command.Batch, command.Time)
 	case command.Control != nil && command.Control.Withholding != nil:
 		err = m.addWriter(tx, command.Time).applyWithholding(command.Control.Withholding)
+	case command.Control != nil && command.Control.Unannounced != nil:
+		err = m.addWriter(tx, command.Time).markUnannounced(command.Control.Unannounced)
 	case command.Control != nil && command.Control.Correction != nil:
 		err = m.addWriter(tx, command.Time).applyCorrection(command.Control.Correction)
 	case command.Control != nil:

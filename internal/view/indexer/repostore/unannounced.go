@@ -1,14 +1,44 @@
 package repostore
 
 import (
+	"slices"
+	"strings"
+
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
-	"mumble.social/mumble/internal/view/indexer/compact"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
 // A reader that keeps no copy, such as a Jetstream subscriber, is not told what an inactive account writes.
 // From format 4 on, a job therefore repeats those records in the feed once the account is active.
-// A row of tableUnannounced is 1 if such readers have an earlier version of the record, and otherwise 0.
+//
+// Each is a key of the checkpoint, which the successors of a partition receive. Its value is 1 if such
+// readers have an earlier version of the record, and otherwise 0.
+const unannouncedKeyPrefix = "viewUnannounced/"
+
+func newUnannouncedKey(did ids.DID, path string) []byte {
+	return slices.Concat(checkpointPrefix, []byte(unannouncedKeyPrefix+string(did)+"/"+path))
+}
+
+// ParseUnannouncedKey returns the account of such a key, and false for any other key of the checkpoint.
+func ParseUnannouncedKey(key string) (_ ids.DID, isUnannounced bool) {
+	subject, isUnannounced := strings.CutPrefix(key, unannouncedKeyPrefix)
+	did, _, _ := strings.Cut(subject, "/")
+	return ids.DID(did), isUnannounced
+}
+
+// markUnannounced notes that the accounts have keys that were copied from a source partition.
+func (w *repoWriter) markUnannounced(dids []ids.DID) error {
+	for _, did := range dids {
+		if found, err := w.openAccount(did); err != nil {
+			return err
+		} else if found {
+			w.account.hasUnannounced = true
+			w.closeAccount(false)
+		}
+	}
+	return nil
+}
 
 // trackAnnouncement takes a change that is about to enter the feed.
 func (w *repoWriter) trackAnnouncement(change *viewstate.RecordChange) error {
@@ -16,7 +46,7 @@ func (w *repoWriter) trackAnnouncement(change *viewstate.RecordChange) error {
 	if !w.hasFormat4 || account.isActive() && !account.hasUnannounced {
 		return nil
 	}
-	key := newPathKey(tableUnannounced, account.did, change.Path)
+	key := newUnannouncedKey(account.did, change.Path)
 	value, found, err := store.Get(w.tx, key)
 	if found {
 		change.IsUpdate = value[0] == 1
@@ -36,21 +66,18 @@ func (w *repoWriter) trackAnnouncement(change *viewstate.RecordChange) error {
 
 func (w *repoWriter) announceRecords() error {
 	account := w.account
-	rows, isComplete, err := w.takeRows(tableUnannounced, nil, false)
+	rows, isComplete, err := w.takeRows(newUnannouncedKey(account.did, ""), nil, false)
 	if err != nil {
 		return err
 	}
 	cost := 0
 	for index, row := range rows {
-		path, err := compact.DecodePath(row.encodedPath)
-		if err != nil {
-			return err
-		}
+		path := string(row.encodedPath)
 		record, found, err := loadRecord(w.tx, account.did, path)
 		if err != nil {
 			return err
 		}
-		w.tx.Delete(newPathKey(tableUnannounced, account.did, path))
+		w.tx.Delete(newUnannouncedKey(account.did, path))
 		if found {
 			w.change.Records = append(w.change.Records, viewstate.RecordChange{Record: record, IsUpdate: row.value[0] == 1})
 		}

@@ -31,13 +31,14 @@ type Labeler struct {
 	t      testing.TB
 	server *httptest.Server
 
-	mu          sync.Mutex
-	key         signing.PrivateKey
-	frames      [][]byte // The sequence number is the index plus one.
-	connections []net.Conn
-	cursors     []int
-	isDown      bool
-	isStalled   bool
+	mu                   sync.Mutex
+	key                  signing.PrivateKey
+	frames               [][]byte // The sequence number is the index plus one.
+	connections          []net.Conn
+	cursors              []int
+	isDown               bool
+	isStalled            bool
+	acceptsFutureCursors bool
 }
 
 // Start returns a labeler without labels.
@@ -66,6 +67,9 @@ func (l *Labeler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		cursor, _ := strconv.Atoi(r.URL.Query().Get("cursor"))
 
 		frames := [][]byte{l.encode(object{"op": -1}, object{"error": "FutureCursor"})}
+		if l.acceptsFutureCursors {
+			cursor = min(cursor, len(l.frames))
+		}
 		if cursor <= len(l.frames) {
 			l.connections, l.cursors = append(l.connections, connection), append(l.cursors, cursor)
 			frames = l.frames[cursor:]
@@ -153,6 +157,13 @@ func (l *Labeler) SetDown(isDown bool) {
 		_ = connection.Close()
 	}
 	l.connections, l.isDown = nil, isDown
+}
+
+// AcceptFutureCursors makes the labeler treat such a cursor as the end of its stream, against the specification.
+func (l *Labeler) AcceptFutureCursors() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.acceptsFutureCursors = true
 }
 
 // SetStalled sets whether new subscriptions receive none of the stored events.
