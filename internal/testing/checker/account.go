@@ -20,13 +20,15 @@ const (
 	repostCollection = "app.bsky.feed.repost"
 	followCollection = "app.bsky.graph.follow"
 	blockCollection  = "app.bsky.graph.block"
+	profilePath      = "app.bsky.actor.profile/self"
 )
 
 // record is one value of a path. The zero record means that the path is absent.
 type record struct {
-	cid       string
-	subject   string // The DID or post URI that a follow, block, like or repost names.
-	createdAt time.Time
+	cid         string
+	subject     string // The DID or post URI that a follow, block, like or repost names.
+	createdAt   time.Time
+	displayName string
 }
 
 // anyCID stands for a value that was written before the history began.

@@ -202,6 +202,12 @@ type plantedBug struct {
 }
 
 var plantedBugs = []plantedBug{
+	{"a host returns a forged value", "P2 data that the account never signed", func(r *recording) {
+		r.editResponses("getRecord", func(_ *history.Read, body map[string]any) { body["value"].(map[string]any)["text"] = "forged" })
+	}},
+	{"a view shows a forged display name", "P3 response differs from its revision", func(r *recording) {
+		r.editResponses("getProfile", func(_ *history.Read, body map[string]any) { body["displayName"] = "forged" })
+	}},
 	{"a host loses an acknowledged record", "P1 export differs from the writes", func(r *recording) {
 		write := r.find(func(e history.Event) bool { return e.Write != nil && e.Write.Receipt != nil }).Write
 		write.Operations = append(write.Operations, history.Operation{Action: "create", Path: "test.lost/1", Record: []byte(`{"$type":"test.lost"}`)})

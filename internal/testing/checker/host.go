@@ -117,14 +117,20 @@ func (c *checker) checkSignedRoot(a *account, tree *mst.Tree, writes []*history.
 func (c *checker) checkHostRead(read *history.Read) {
 	method, query := parseRequest(read)
 	a := c.accounts[query.Get("repo")]
-	var body struct{ CID, Error string }
-	_ = json.Unmarshal(read.Body, &body) // A body that is not JSON has neither field.
+	var body struct {
+		CID, Error string
+		Value      json.RawMessage
+	}
+	_ = json.Unmarshal(read.Body, &body) // A body that is not JSON has no field.
 	isAnswered := read.Status == http.StatusOK || body.Error == "RecordNotFound"
 	if a == nil || method != "com.atproto.repo.getRecord" || !isAnswered || c.populationReused && a.export == nil {
 		return
 	}
 	c.report.Checked.HostReads++
 	recordPath := query.Get("collection") + "/" + query.Get("rkey")
+	if computed, _ := independent.HashRecord(body.Value); read.Status == http.StatusOK && computed != body.CID {
+		c.addViolation(ruleUnsignedData, a.did, []any{history.Event{HostRead: read}}, "the value of %s hashes to %q, not to its cid=%s", recordPath, computed, body.CID)
+	}
 	if a.mayHold(recordPath, a.floor.findBefore(read.Sent-c.getTolerance()).Rev, body.CID) {
 		return
 	}

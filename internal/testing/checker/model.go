@@ -83,6 +83,7 @@ func parseRecord(recordJSON []byte) record {
 
 func newRecord(link string, fields map[string]any) record {
 	result := record{cid: link}
+	result.displayName, _ = fields["displayName"].(string)
 	switch subject := fields["subject"].(type) {
 	case string:
 		result.subject = subject

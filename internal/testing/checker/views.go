@@ -3,6 +3,7 @@ package checker
 import (
 	"cmp"
 	"encoding/json"
+	"slices"
 	"strings"
 
 	"mumble.social/mumble/internal/testing/checker/independent"
@@ -126,6 +127,13 @@ func (r *response) checkProfile(profile object) {
 	if a, rev := r.findModel(did); a != nil && !r.mayBeHidden(a) {
 		r.checkCount(a, rev, profile, "postsCount", postCollection)
 		r.checkCount(a, rev, profile, "followsCount", followCollection)
+		r.checkDisplayName(a, rev, profile.getText("displayName"))
+	}
+}
+
+func (r *response) checkDisplayName(a *account, rev, name string) {
+	if name != "" && !slices.ContainsFunc(a.listValues(profilePath, rev), func(value record) bool { return value.displayName == name || value.cid == anyCID }) {
+		r.reportViolation(ruleWrongContent, a.did, a.describePath(profilePath), "the response shows displayName=%q at %s", name, rev)
 	}
 }
 
