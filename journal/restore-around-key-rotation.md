@@ -8,4 +8,7 @@
 
 **Fix.** If the identity names this host, and the host has a rotation key, `activateAccount` publishes a new signing key.
 
-**Test.** `TestActivationReplacesASigningKeyThatTheHostHasLost`.
+A rotation while the account was deactivated gave a false `RepoBehind`, because its head was in no event. Relays now keep an
+encrypted export of an inactive account, which has that head. If the host is lost before that copy, the refusal remains.
+
+**Tests.** `TestActivationReplacesASigningKeyThatTheHostHasLost`, `TestRestoreAfterARotationWhileDeactivatedLacksNothing`.

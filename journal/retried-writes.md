@@ -29,5 +29,6 @@ one request per 100 likes.
 
 ## Left
 
-A retry that arrives after another device has deleted the record creates it again. A command that is killed by SIGKILL during
+A retry after another device's delete is the subject of
+[delayed-duplicate-undoes-later-write.md](delayed-duplicate-undoes-later-write.md). A command that is killed by SIGKILL during
 the request cannot save its key.

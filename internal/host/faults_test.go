@@ -197,7 +197,7 @@ func TestOldDiskRefusesToForkWhenCommitsAreLost(t *testing.T) {
 		for _, did := range slices.Sorted(slices.Values([]ids.DID{f.alice.DID, bob.DID})) {
 			header := hostapi.SectionHeader{Error: hostapi.ErrorNotRetained}
 			if header.DID = did; did == f.alice.DID {
-				header.Rev = lost.Commit.Rev
+				header.Rev, header.Block = lost.Commit.Rev, lost.Commit.Block
 			}
 			_, _ = output.BeginSection(header), output.EndSection() // Flush returns any error.
 		}

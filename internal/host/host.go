@@ -91,14 +91,15 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 	}
 	records.Register(b)
 	blobs.Register(b)
-	syncapi.Register(b, config.DisableRateLimits)
+	relayService := relays.Register(b, config.RelayURLs)
+	syncapi.Register(b, config.DisableRateLimits, relayService.CheckCursor)
 	getRotationKey := func() signing.PrivateKey { return store.GetSecrets().RotationKey }
 	node.Router.Query(hostmembers.NSID, store.ServeRead(hostmembers.NewHostHandler(node.PublicURL, store.Group.ListMemberURLs, getRotationKey)))
 	transfer.Register(b)
 	proxy.Register(b, config.ViewURL)
 	promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "host_accounts", Help: "Accounts, deleted ones included."},
 		func() float64 { return float64(store.CountRepos()) })
-	return &Host{backend: b, config: config, identities: identities.Register(b, config.ViewURL), relays: relays.Register(b, config.RelayURLs)}, nil
+	return &Host{backend: b, config: config, identities: identities.Register(b, config.ViewURL), relays: relayService}, nil
 }
 
 // Ready implements daemon.Service.
@@ -140,7 +141,8 @@ func (h *Host) lead(ctx context.Context) error {
 	}
 	store.AllowWrites(true)
 	defer store.AllowWrites(false)
-	var tasks errgroup.Group
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return h.relays.WatchGeneration(ctx) })
 	for _, task := range []struct {
 		name     string
 		interval time.Duration
@@ -151,6 +153,8 @@ func (h *Host) lead(ctx context.Context) error {
 		{"checking did:web documents", time.Minute, h.identities.CheckWebIdentities},
 		{"requesting a crawl", time.Second, h.relays.NewCrawlRequester()},
 		{"comparing this disk with a relay", time.Second, h.relays.CheckUnconfirmedRelays},
+		{"renewing seals", time.Second, h.relays.NewSealRenewer()},
+		{"superseding lost commits", time.Second, h.relays.SupersedeLostCommits},
 		{"trimming commit links", 10 * time.Minute, store.TrimCommitLinks},
 		{"collecting blobs", time.Hour, h.collectBlobs},
 		{"erasing expired account data", time.Hour, h.eraseExpiredData},
@@ -176,6 +180,9 @@ func (h *Host) startTerm(ctx context.Context, watcher *identities.Watcher) error
 			}
 		}
 		return store.Group.ConfirmCurrent(ctx)
+	}
+	if err := h.relays.CheckNotSuperseded(); err != nil {
+		return err
 	}
 	if err := store.StartTerm(ctx, &state.Command{}); err != nil || store.Group.CountMembers() > 1 {
 		return err

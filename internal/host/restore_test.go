@@ -360,22 +360,6 @@ func TestRestoreRecoversCommitsFromARelayWithoutExtensions(t *testing.T) {
 	f.expectCommits([]cid.CID{lost.Commit.CID, f.post(f.alice).Commit.CID})
 }
 
-func TestRebootedHostNeedsOnlyOneWorkingRelay(t *testing.T) {
-	f := newFixture(t)
-	f.attachRelay()
-	brokenRelay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !strings.HasSuffix(r.URL.Path, "getHostStatus") || xrpc.WriteJSON(w, object{"hostname": "host.test"}) != nil {
-			w.WriteHeader(http.StatusInternalServerError)
-		}
-	}))
-	t.Cleanup(brokenRelay.Close)
-	f.restartWith(func() {
-		f.host.SimulateReboot()
-		f.host.HostConfig.RelayURLs = append(f.host.HostConfig.RelayURLs, brokenRelay.URL)
-	})
-	f.post(f.alice)
-}
-
 func TestRelayThatSubscribedLaterReturnsEarlierStatusesAndSignOuts(t *testing.T) {
 	f := newFixture(t, useCrashableDisk)
 	bob, oldDisk := f.host.CreateAccount("bob"), f.cloneDisk(vfs.CrashCloneCfg{})

@@ -124,9 +124,6 @@ func (p *Preferences) deriveViewerState() (derived ViewerState, err error) {
 	return derived, nil
 }
 
-// buildViewerStateKey returns the key of a ViewerState, which spares each proxied request the decoding of all preferences.
-func buildViewerStateKey(did ids.DID) []byte { return append(state.DetailsKey(did), 'v') }
-
 func (b *Backend) readJSONRow(key []byte, value any) error {
 	row, err := b.Store.ReadRow(key)
 	if row == nil {
@@ -137,7 +134,7 @@ func (b *Backend) readJSONRow(key []byte, value any) error {
 
 // ReadViewerState returns nil if the state of did is empty.
 func (b *Backend) ReadViewerState(did ids.DID) (stored *ViewerState, err error) {
-	err = b.readJSONRow(buildViewerStateKey(did), &stored)
+	err = b.readJSONRow(state.ViewerStateKey(did), &stored)
 	return stored, err
 }
 
@@ -225,7 +222,6 @@ func (b *Backend) storePreferences(r *http.Request, account *state.Repo, modify 
 		if err := modify(&preferences, change.Current); err != nil {
 			return err
 		}
-		change.Account = nil
 		return setPreferences(change.Command, preferences)
 	})
 	return err
@@ -246,9 +242,9 @@ func setPreferences(command *state.Command, preferences Preferences) error {
 	}
 	encodedState, stateErr := json.Marshal(derived)
 	if command.Set(state.PreferencesKey(command.DID), row); string(encodedState) == "{}" {
-		command.Delete(buildViewerStateKey(command.DID))
+		command.Delete(state.ViewerStateKey(command.DID))
 	} else {
-		command.Set(buildViewerStateKey(command.DID), encodedState)
+		command.Set(state.ViewerStateKey(command.DID), encodedState)
 	}
 	return cmp.Or(err, stateErr)
 }

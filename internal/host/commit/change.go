@@ -27,6 +27,8 @@ type Change struct {
 	AnnounceIdentity bool
 	// SignHead adds an empty commit, signed with the changed account's key.
 	SignHead bool
+	// RenewSeal issues a seal even if nothing in it has changed.
+	RenewSeal bool
 	// IsRecovery issues no seal, which would supersede those that other relays hold. RecoveredSeal, if set, is published
 	// again instead.
 	IsRecovery    bool

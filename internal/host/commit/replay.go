@@ -47,7 +47,7 @@ func (c *Committer) Replay(frame []byte, publish bool, accept func(*state.Repo, 
 
 // Add proposes a #commit, or a #sync whose commit changes no record.
 func (r *Replayer) Add(frame []byte) error {
-	checked, isCommit, err := checkFrame(frame)
+	checked, isCommit, err := CheckFrame(frame)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNotReplayable, err)
 	}
@@ -75,7 +75,8 @@ func (r *Replayer) Flush() (err error) {
 	return err
 }
 
-func checkFrame(frame []byte) (checked repo.Checked, isCommit bool, err error) {
+// CheckFrame checks the structure of a #commit or a #sync, but not its signature.
+func CheckFrame(frame []byte) (checked repo.Checked, isCommit bool, err error) {
 	decoded, err := firehose.Decode(frame)
 	switch event := decoded.(type) {
 	case *firehose.Commit:

@@ -22,18 +22,21 @@ func (c *Committer) sealAccount(change *Change) (encrypted []byte, err error) {
 
 // issueSeal returns nil if change needs no seal.
 func (c *Committer) issueSeal(change *Change) (*state.Seal, error) {
-	detailsKey := state.DetailsKey(change.DID)
-	details, hasNewDetails := change.FindRow(detailsKey)
-	if !hasNewDetails && !change.Account.NeedsNewSeal(change.Current.Account) {
+	_, hasNewDetails := change.FindRow(state.DetailsKey(change.DID))
+	_, hasNewPreferences := change.FindRow(state.PreferencesKey(change.DID))
+	if !change.RenewSeal && !hasNewDetails && !(hasNewPreferences && c.store.HasFormat(state.Format4)) && !change.Account.NeedsNewSeal(change.Current.Account) {
 		return nil, nil
 	}
 	previous, err := c.store.ReadSealTime(change.DID)
-	if err == nil && !hasNewDetails {
-		details, err = c.store.ReadRow(detailsKey)
-	}
 	if err != nil {
 		return nil, err
 	}
 	rev := max(cmp.Or(change.Head, &change.Current.Head).Rev, change.Account.RevisionFloor)
-	return &state.Seal{IssuedAt: c.Clock.NewRevision(previous), Rev: rev, Account: change.Account, Details: details}, nil
+	seal := &state.Seal{IssuedAt: c.Clock.NewRevision(previous), Rev: rev, Account: change.Account}
+	return seal, c.store.CompleteSeal(seal, func(key []byte) ([]byte, error) {
+		if row, isWritten := change.FindRow(key); isWritten {
+			return row, nil
+		}
+		return c.store.ReadRow(key)
+	})
 }

@@ -56,7 +56,7 @@ func (v *Verifier) recordProof(r *http.Request, thumbprint string, signed claims
 	}
 	// Forwarded requests are admitted fairly by their Authorization.
 	request.Header = http.Header{proofIDHeader: {id}, attemptHeader: {use.attempt}, nonceHashHeader: {ComputeHash(signed.Nonce)}, "Authorization": r.Header["Authorization"]}
-	response := headerRecorder{}
+	response := xrpc.HeaderRecorder{}
 	if err := v.recordOnLeader(response, request); err != nil {
 		return err
 	}
@@ -94,10 +94,3 @@ func (v *Verifier) setVerdict(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set(verdictHeader, verdict)
 	return nil
 }
-
-// headerRecorder is an http.ResponseWriter that keeps only the headers.
-type headerRecorder http.Header
-
-func (h headerRecorder) Header() http.Header            { return http.Header(h) }
-func (h headerRecorder) WriteHeader(int)                {}
-func (h headerRecorder) Write(body []byte) (int, error) { return len(body), nil }

@@ -199,6 +199,7 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 		if err := s.AdvanceMigrationVersion(change); err != nil {
 			return err
 		}
+		change.ClearIncomplete()
 		updated := change.Account
 		change.AnnounceIdentity = updated.Fenced
 		change.SignHead = updated.Fenced || updated.RevisionFloor != 0

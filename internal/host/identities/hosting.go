@@ -7,6 +7,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
 )
@@ -64,6 +65,13 @@ func (s *Service) applyTransition(change *commit.Change, transition func(handove
 // recordMove durably refuses writes for as long as move can take effect.
 func (s *Service) recordMove(r *http.Request, o handover.Observation, move handover.Move) error {
 	_, err := s.UpdateAccount(o.History.DID, func(change *commit.Change) error {
+		// The new host would take this head for the last one. An account that is taken down can do nothing about that.
+		if lacksCommits, err := s.Store.LacksCommits(change.Current); err != nil {
+			return err
+		} else if lacksCommits && !change.Current.Takendown {
+			return xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
+				"this host lost the last commits of %s in a restore; import an export, or give them up with activateAccount, before the move", change.DID)
+		}
 		if err := s.CheckMigrationVersion(r, change); err != nil {
 			return err
 		}

@@ -1,11 +1,13 @@
 package relays
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/blobs"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
 )
@@ -20,7 +22,7 @@ func (c *comparison) restoreAccounts() error {
 			}
 		}
 	}
-	for did, rev := range c.missingRevs {
+	for did, rev := range c.provenRevs {
 		if err := c.fenceIncompleteRepo(did, rev); err != nil {
 			return err
 		}
@@ -69,6 +71,9 @@ func (c *comparison) applySeal(change *commit.Change, seal *state.Seal) error {
 	}
 	change.Account, account.RevisionFloor = account, current.RevisionFloor // An import is in no event.
 	change.Rows = append(change.Rows, state.Row{Key: state.DetailsKey(change.DID), Value: seal.Details})
+	if err := c.restorePreferences(change, seal.Extension); err != nil {
+		return err
+	}
 	switch {
 	case !current.Commit.Defined():
 		// No relay has the repository's start. Views must not take an empty one in its place.
@@ -79,10 +84,41 @@ func (c *comparison) applySeal(change *commit.Change, seal *state.Seal) error {
 		account.Deactivated, account.Takendown = current.Deactivated, current.Takendown
 	}
 	// The fence is atomic with the seal, whose Rev a later pass would not compare.
-	if c.missingRevs[change.DID] > current.Rev && !hasLeft(account) {
-		change.FenceIncomplete(current.Commit)
+	if c.provenRevs[change.DID] > max(current.Rev, current.RevisionFloor) && !hasLeft(account) {
+		c.Store.FenceIncomplete(change.Command, current.Commit)
 	}
 	return errors.Join(c.dropTakenName(change.DID, state.HandleKey, &account.Handle), c.dropTakenName(change.DID, state.EmailKey, &account.Email))
+}
+
+func (c *comparison) restorePreferences(change *commit.Change, extension *state.SealExtension) error {
+	switch {
+	case extension == nil:
+	case len(extension.PreferencesDigest) == 0:
+		change.Rows = append(change.Rows,
+			state.Row{Key: state.PreferencesKey(change.DID), Value: extension.Preferences}, state.Row{Key: state.ViewerStateKey(change.DID), Value: extension.ViewerState})
+	default:
+		stored, err := c.Store.ReadRow(state.PreferencesKey(change.DID))
+		if err == nil && !bytes.Equal(state.DigestPreferences(stored), extension.PreferencesDigest) {
+			c.Logger.Error("the account's preferences, mutes, bookmarks and drafts exceed a seal, and have lost their last changes", "did", change.DID)
+		}
+		return err
+	}
+	return nil
+}
+
+// reportMissingBlobs names the accounts whose recovered records refer to blobs, of which no relay has a copy.
+func (c *comparison) reportMissingBlobs() error {
+	for did := range c.recoveredDIDs {
+		referencedCount, uploadedCount, err := blobs.CountBlobs(c.Store.Group.Reader(), c.Store.GetRepo(did))
+		if err != nil {
+			return err
+		}
+		if uploadedCount < referencedCount {
+			c.Logger.Error("the account's records refer to blobs that this host lacks; its owner finds them with listMissingBlobs, and can upload them again",
+				"did", did, "blobs", referencedCount-uploadedCount)
+		}
+	}
+	return nil
 }
 
 // hasLeft reports whether the relays' head of account is that of another host.
@@ -102,14 +138,14 @@ func (c *comparison) dropTakenName(did ids.DID, buildKey func(string) []byte, na
 // import an export that has them, or give them up, and then activate the account.
 func (c *comparison) fenceIncompleteRepo(did ids.DID, missingRev ids.TID) error {
 	account := c.Store.GetRepo(did)
-	if account == nil || account.Deleted || account.Rev >= missingRev || hasLeft(account.Account) {
+	if account == nil || account.Deleted || max(account.Rev, account.RevisionFloor) >= missingRev || hasLeft(account.Account) {
 		return nil
 	}
-	c.Logger.Error("no relay supplied the account's last commits; its writes are refused until it is activated",
+	c.Logger.Error("no relay supplied the account's last commits; it is hidden, and refuses writes, until it is activated",
 		"did", did, "rev", account.Rev, "relayRev", missingRev)
 	_, err := c.UpdateAccount(did, func(change *commit.Change) error {
 		change.IsRecovery = true
-		change.FenceIncomplete(change.Current.Commit)
+		c.Store.FenceIncomplete(change.Command, change.Current.Commit)
 		return nil
 	})
 	return err

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"net/http"
 	"slices"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/state"
@@ -25,15 +25,38 @@ const pageTimeout = time.Minute
 // at any point. Its memory is proportional to the accounts that differ.
 type comparison struct {
 	*Service
-	// startedAt separates the revisions of the lost history from those that the host has issued since its start.
-	startedAt time.Time
+	comparisonOptions
 	// seals holds the latest seal of each account that does not reflect it.
 	seals map[ids.DID]*state.Seal
-	// missingRevs holds the highest known revision of each repository whose head is below it.
-	missingRevs map[ids.DID]ids.TID
+	// listedSeals holds, by relay, the time of each seal that it has listed. A relay that keeps none is absent.
+	listedSeals map[string]map[ids.DID]ids.TID
+	// generation is the highest one in any seal.
+	generation ids.TID
+	// missingRevs holds the highest revision that is claimed for each repository whose head is below it. It says what to
+	// look for. Only provenRevs, which come from a seal or a signed commit, can fence an account.
+	missingRevs, provenRevs   map[ids.DID]ids.TID
+	recoveredDIDs, forkedDIDs map[ids.DID]struct{}
 	// ownKeys and directoryKeys cache the keys that may have signed an account's missing commits.
 	ownKeys, directoryKeys map[ids.DID][]signing.PublicKey
 	commitCount            int
+}
+
+type comparisonOptions struct {
+	// startedAt separates the revisions of the lost history from those that the host has issued since its start.
+	startedAt time.Time
+	// isRestored makes this state supersede every other generation.
+	isRestored bool
+	// requiresEverySeal fails for a relay that reports a change of status without its seal.
+	requiresEverySeal bool
+}
+
+func (s *Service) newComparison(options comparisonOptions) *comparison {
+	return &comparison{
+		Service: s, comparisonOptions: options, seals: make(map[ids.DID]*state.Seal), listedSeals: make(map[string]map[ids.DID]ids.TID),
+		missingRevs: make(map[ids.DID]ids.TID), provenRevs: make(map[ids.DID]ids.TID),
+		recoveredDIDs: make(map[ids.DID]struct{}), forkedDIDs: make(map[ids.DID]struct{}),
+		ownKeys: make(map[ids.DID][]signing.PublicKey), directoryKeys: make(map[ids.DID][]signing.PublicKey),
+	}
 }
 
 // relayError is a failure while one relay was read.
@@ -46,20 +69,19 @@ func (e relayError) Error() string { return fmt.Sprintf("relay %s: %v", e.url, e
 
 // catchUp recovers the accounts and commits that the relays have and the host lacks. It fails if any relay's answer
 // is an error or incomplete.
-func (s *Service) catchUp(ctx context.Context, relayURLs []string, startedAt time.Time) error {
-	c := &comparison{
-		Service: s, startedAt: startedAt, seals: make(map[ids.DID]*state.Seal), missingRevs: make(map[ids.DID]ids.TID),
-		ownKeys: make(map[ids.DID][]signing.PublicKey), directoryKeys: make(map[ids.DID][]signing.PublicKey),
-	}
+func (c *comparison) catchUp(ctx context.Context, relayURLs []string) error {
 	visitRelays := func(visit func(context.Context, hostapi.Client) error) error {
 		for _, relayURL := range relayURLs {
-			if err := visit(ctx, hostapi.NewClient(s.Network.HTTP(), relayURL)); err != nil {
+			if err := visit(ctx, hostapi.NewClient(c.Network.HTTP(), relayURL)); err != nil {
 				return relayError{url: relayURL, cause: err}
 			}
 		}
 		return nil
 	}
 	if err := visitRelays(c.readSeals); err != nil {
+		return err
+	}
+	if err := c.checkGeneration(ctx); err != nil {
 		return err
 	}
 	if err := visitRelays(c.readHeads); err != nil {
@@ -75,13 +97,29 @@ func (s *Service) catchUp(ctx context.Context, relayURLs []string, startedAt tim
 			return err
 		}
 	}
+	for did, rev := range c.missingRevs {
+		if rev > c.provenRevs[did] {
+			c.Logger.Warn("a relay claims a revision that neither a seal nor a commit of this host proves", "did", did, "relayRev", rev)
+		}
+	}
+	for did := range c.provenRevs { // An earlier recovery has dealt with these.
+		if account := c.Store.GetRepo(did); account != nil && account.IsDesynchronized && c.seals[did] == nil && c.commitCount == 0 {
+			delete(c.provenRevs, did)
+		}
+	}
+	if c.commitCount == 0 && len(c.seals) == 0 && len(c.provenRevs) == 0 {
+		return nil
+	}
+	if !c.isRestored { // A restore revokes them in any case.
+		if err := c.RevokeRestoredCredentials(ctx); err != nil {
+			return err
+		}
+	}
 	if err := c.restoreAccounts(); err != nil {
 		return err
 	}
-	if c.commitCount > 0 || len(c.seals) > 0 {
-		s.Logger.Warn("recovered what this host's state lacked from its relays", "commits", c.commitCount, "accounts", len(c.seals))
-	}
-	return nil
+	c.Logger.Warn("recovered what this host's state lacked from its relays", "commits", c.commitCount, "accounts", len(c.seals))
+	return c.reportMissingBlobs()
 }
 
 // lacksMethod reports whether err is a relay's response to an extension that it does not have.
@@ -91,6 +129,7 @@ func lacksMethod(err error) bool {
 }
 
 func (c *comparison) readSeals(ctx context.Context, relay hostapi.Client) error {
+	listedSeals := make(map[ids.DID]ids.TID)
 	for cursor := ""; ; {
 		pageContext, cancel := context.WithTimeout(ctx, pageTimeout)
 		page, err := relay.ListSeals(pageContext, netclient.Hostname(c.PublicURL), cursor)
@@ -99,8 +138,9 @@ func (c *comparison) readSeals(ctx context.Context, relay hostapi.Client) error 
 			c.Logger.Warn("the relay keeps no seals, so it can return only commits", "relay", relay.XRPC.BaseURL)
 			return nil
 		}
+		c.listedSeals[relay.XRPC.BaseURL] = listedSeals
 		for index := 0; index < len(page.Seals) && err == nil; index++ {
-			err = c.noteSeal(page.Seals[index])
+			err = c.noteSeal(page.Seals[index], listedSeals)
 		}
 		if err != nil || page.Cursor == "" {
 			return err
@@ -109,20 +149,27 @@ func (c *comparison) readSeals(ctx context.Context, relay hostapi.Client) error 
 	}
 }
 
-func (c *comparison) noteSeal(listed hostapi.ListedSeal) error {
+func (c *comparison) noteSeal(listed hostapi.ListedSeal, listedSeals map[ids.DID]ids.TID) error {
 	seal, err := c.Store.GetSecrets().DecryptSeal(listed.DID, listed.Seal)
 	if err != nil {
 		c.sealLogging.Do(func() { c.Logger.Warn("ignoring a seal that this host did not issue", "did", listed.DID, "error", err) })
 		return nil
 	}
-	latest, err := c.Store.ReadSealTime(listed.DID)
-	if other := c.seals[listed.DID]; other != nil {
-		latest = other.IssuedAt
+	if listedSeals[listed.DID] = seal.IssuedAt; seal.Extension != nil {
+		c.generation = max(c.generation, seal.Extension.Generation)
 	}
+	latest, err := c.getLatestSealTime(listed.DID)
 	if seal.IssuedAt > latest {
 		c.seals[listed.DID] = seal
 	}
 	return err
+}
+
+func (c *comparison) getLatestSealTime(did ids.DID) (ids.TID, error) {
+	if seal := c.seals[did]; seal != nil {
+		return seal.IssuedAt, nil
+	}
+	return c.Store.ReadSealTime(did)
 }
 
 // readHeads compares the relay's head of every account that is stored or sealed.
@@ -157,8 +204,7 @@ func (c *comparison) compareHeads(ctx context.Context, relay hostapi.Client, did
 	pageContext, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
 	err := relay.GetCommits(pageContext, batch, func(header hostapi.SectionHeader, _ *hostapi.SectionReader) error {
-		c.compareHead(header.Head)
-		return nil
+		return c.compareHead(ctx, relay.XRPC.BaseURL, header.SignedHead)
 	})
 	if !hostapi.IsUnsupported(err) {
 		return err
@@ -170,12 +216,14 @@ func (c *comparison) compareHeads(ctx context.Context, relay hostapi.Client, did
 		if err != nil && !xrpc.HasErrorName(err, "RepoNotFound") {
 			return err
 		}
-		c.compareHead(hostapi.Head{DID: did, Rev: status.Rev, Status: status.Status})
+		if err := c.compareHead(ctx, relay.XRPC.BaseURL, hostapi.SignedHead{Head: hostapi.Head{DID: did, Rev: status.Rev, Status: status.Status}}); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-func (c *comparison) compareHead(relayHead hostapi.Head) {
+func (c *comparison) compareHead(ctx context.Context, relayURL string, relayHead hostapi.SignedHead) error {
 	did, expectedRev, storedRev := relayHead.DID, relayHead.Rev, ids.TID(0)
 	account, seal := c.Store.GetRepo(did), c.seals[did]
 	var latest *state.Account
@@ -186,24 +234,41 @@ func (c *comparison) compareHead(relayHead hostapi.Head) {
 	if seal != nil {
 		latest, expectedRev = seal.Account, max(expectedRev, seal.Rev)
 	}
-	if latest.Status() == "" && !latest.Fenced && slices.Contains([]string{hostapi.StatusDeleted, hostapi.StatusTakendown, hostapi.StatusDeactivated}, relayHead.Status) {
-		c.Logger.Warn("a relay reports a status that no seal confirms, so the account stays active", "did", did, "status", relayHead.Status)
+	if err := c.checkStatus(relayURL, latest, relayHead.Head, storedRev); err != nil {
+		return err
 	}
 	switch {
 	case latest.Deleted:
 	case seal == nil && latest.OtherKey != "": // The relay's head is that of another host.
 	case expectedRev > storedRev:
 		c.missingRevs[did] = max(expectedRev, c.missingRevs[did])
+		if seal != nil && seal.Rev > storedRev {
+			c.provenRevs[did] = max(seal.Rev, c.provenRevs[did])
+		}
+		if head, err := repo.DecodeHead(relayHead.Block); err == nil && head.Commit.Rev > storedRev {
+			return c.noteProof(ctx, latest, head)
+		}
 	case account != nil && relayHead.Rev != 0:
 		c.reportFork(account, relayHead.Rev)
 	}
+	return nil
 }
 
-// reportFork logs a relay's revision that the repository's retained history has skipped.
-func (s *Service) reportFork(account *state.Repo, relayRev ids.TID) {
-	if _, err := s.Store.FindCommits(account.Head, relayRev, math.MaxInt); errors.Is(err, state.ErrNotInHistory) {
-		s.forkCount.Inc()
-		s.Logger.Error("the account was written on an old disk, and the commits that the disk lacked are lost",
-			"did", account.DID, "rev", account.Rev, "relayRev", relayRev)
+// checkStatus detects a relay that has lost or withholds the seal of a deactivation, takedown or deletion. That seal also
+// has the account's later passwords.
+func (c *comparison) checkStatus(relayURL string, latest *state.Account, relayHead hostapi.Head, storedRev ids.TID) error {
+	isInactive := slices.Contains([]string{hostapi.StatusDeleted, hostapi.StatusTakendown, hostapi.StatusDeactivated}, relayHead.Status)
+	if !isInactive || latest.Status() != "" || latest.Fenced {
+		return nil
 	}
+	sealedAt, err := c.getLatestSealTime(latest.DID)
+	listedSeals, keepsSeals := c.listedSeals[relayURL]
+	isBehind := listedSeals[latest.DID] < sealedAt || relayHead.Rev != 0 && relayHead.Rev < storedRev
+	if err == nil && c.requiresEverySeal && keepsSeals && !isBehind {
+		return fmt.Errorf("%w: %s is %s", errMissingSeal, latest.DID, relayHead.Status)
+	}
+	c.Logger.Warn("a relay reports a status that no seal confirms, so the account stays active", "did", latest.DID, "status", relayHead.Status)
+	return err
 }
+
+var errMissingSeal = errors.New("it reports a status whose seal no relay has returned, so the account's last changes would be lost")

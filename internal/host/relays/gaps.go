@@ -61,7 +61,7 @@ func (c *comparison) fillGap(ctx context.Context, relay hostapi.Client, did ids.
 		return transfer.ReplayFrames(frames, func(frame []byte) error {
 			// The relay's head may be below these frames, so they do not end at missingRevs.
 			if summary, _ := firehose.Peek(frame); summary.DID == did {
-				return c.replayFrame(replayer, summary, frame)
+				return c.replayFrame(ctx, replayer, summary, frame)
 			}
 			return nil
 		})

@@ -1,13 +1,12 @@
 package relays
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -36,8 +35,8 @@ type Recovery struct {
 }
 
 // Recover starts the term of a leader whose group's state may be old, and catches up from the relays. It must run
-// before the host answers anything. A state that is known to be old waits for every relay, since each may have events
-// that the others lack; any other waits for one. CheckUnconfirmedRelays compares the remaining ones later.
+// before the host answers anything. It waits for every relay, since each may have events that the others
+// lack. CheckUnconfirmedRelays later compares those that Recovery.Timeout has skipped.
 func (s *Service) Recover(ctx context.Context, recovery Recovery) error {
 	startedAt, lastSeq := s.Committer.Clock.Now(), s.Store.Group.Events().LastSeq()
 	isEmpty := !s.Store.HasSecrets()
@@ -45,9 +44,10 @@ func (s *Service) Recover(ctx context.Context, recovery Recovery) error {
 		return err
 	}
 	defer s.recoveryError.Store(nil)
+	subscriptions := make(subscriptionTracker)
 	attempts, logging := rate.NewLimiter(rate.Every(retryInterval), 1), rate.Sometimes{Interval: 10 * time.Second}
 	for deadline := time.Now().Add(recovery.Timeout); attempts.Wait(ctx) == nil; {
-		err := s.attemptRecovery(ctx, recovery, startedAt, lastSeq, recovery.Timeout > 0 && time.Now().After(deadline))
+		err := s.attemptRecovery(ctx, recovery, subscriptions, startedAt, lastSeq, recovery.Timeout > 0 && time.Now().After(deadline))
 		if err == nil {
 			return nil
 		}
@@ -60,7 +60,7 @@ func (s *Service) Recover(ctx context.Context, recovery Recovery) error {
 // GetRecoveryError returns what a running Recover waits for, or nil.
 func (s *Service) GetRecoveryError() error {
 	if err := s.recoveryError.Load(); err != nil {
-		return fmt.Errorf("the state may be old, and is not caught up (--recovery-timeout ends the wait for a peer that cannot help): %w", *err)
+		return fmt.Errorf("the state may be old, and is not caught up (start the peer; or, giving up what only it has, remove its --relay or set --recovery-timeout): %w", *err)
 	}
 	return nil
 }
@@ -80,7 +80,7 @@ func (s *Service) beginRecovery(ctx context.Context, startedAt time.Time) error 
 	return s.Store.StartTerm(ctx, &begin)
 }
 
-func (s *Service) attemptRecovery(ctx context.Context, recovery Recovery, startedAt time.Time, lastSeq int64, hasTimedOut bool) error {
+func (s *Service) attemptRecovery(ctx context.Context, recovery Recovery, subscriptions subscriptionTracker, startedAt time.Time, lastSeq int64, hasTimedOut bool) error {
 	marker, err := s.Store.ReadRow(recoveryKey)
 	if err != nil {
 		return err
@@ -89,8 +89,11 @@ func (s *Service) attemptRecovery(ctx context.Context, recovery Recovery, starte
 	isOld := recovery.IsRestored || marker != nil || slices.ContainsFunc(statuses, func(status RelayStatus) bool { return status.Seq > lastSeq })
 	var readableURLs []string
 	var unreadable error
+	receivedSeq := lastSeq
 	for _, status := range statuses {
-		if err := status.checkReadable(); err != nil {
+		receivedSeq = max(receivedSeq, status.Seq)
+		// After an interrupted recovery, lastSeq says nothing about what the disk has.
+		if err := cmp.Or(status.checkReadable(marker != nil || status.Seq > lastSeq), subscriptions.checkDrained(status)); err != nil {
 			unreadable = errors.Join(unreadable, err)
 		} else {
 			readableURLs = append(readableURLs, status.URL)
@@ -108,10 +111,11 @@ func (s *Service) attemptRecovery(ctx context.Context, recovery Recovery, starte
 		return errors.New("every relay has banned or throttled this host, so none has all of its events; add a --relay that has")
 	}
 	for {
-		if unreadable != nil && !hasTimedOut && (isOld || len(readableURLs) == 0) {
+		if unreadable != nil && !hasTimedOut {
 			return unreadable
 		}
-		err := s.catchUp(ctx, readableURLs, startedAt)
+		options := comparisonOptions{startedAt: startedAt, isRestored: recovery.IsRestored, requiresEverySeal: isOld && !hasTimedOut}
+		err := s.newComparison(options).catchUp(ctx, readableURLs)
 		if err == nil {
 			break
 		}
@@ -127,19 +131,49 @@ func (s *Service) attemptRecovery(ctx context.Context, recovery Recovery, starte
 		return fmt.Errorf("following the directory: %w", err)
 	}
 	if unreadable != nil {
-		s.skippedSeqs.Store(&seqRange{after: lastSeq, before: startedAt.UnixMicro()})
 		s.Logger.Warn("starting without some relays, which will be compared with this host when they respond", "error", unreadable)
+	}
+	if err := s.storeUnreturnedSeqs(ctx, seqRange{After: receivedSeq, Before: startedAt.UnixMicro()}); err != nil {
+		return err
 	}
 	return s.confirmRelays(ctx, readableURLs...)
 }
 
-// checkReadable returns nil if the relay's copy has all that the relay has received.
-func (status RelayStatus) checkReadable() error {
+// checkReadable returns nil if the relay's copy has all that the relay has received and this disk may lack.
+func (status RelayStatus) checkReadable(isAhead bool) error {
 	if status.Error != "" {
 		return errors.New(status.Error)
 	}
-	if status.PendingBytes > 0 {
+	if status.PendingBytes > 0 && isAhead {
 		return fmt.Errorf("relay %s has not verified %d bytes of this host's events yet", status.URL, status.PendingBytes)
+	}
+	return nil
+}
+
+// drainTimeout is how long a relay that still has a subscription must report the same seq.
+const drainTimeout = 2 * time.Second
+
+// subscriptionTracker holds, by URL, the status that a relay has reported since some time. A recovering host refuses
+// subscriptions, so one that is open is to a former process, and the relay may not have read all of it yet.
+type subscriptionTracker map[string]observedSeq
+
+type observedSeq struct {
+	seq     int64
+	firstAt time.Time
+}
+
+// checkDrained returns nil if the relay's subscription has ended, or has been idle for drainTimeout.
+func (t subscriptionTracker) checkDrained(status RelayStatus) error {
+	if status.Status != "active" && status.Status != "throttled" {
+		delete(t, status.URL)
+		return nil
+	}
+	observed, now := t[status.URL], time.Now()
+	if observed.firstAt.IsZero() || observed.seq != status.Seq {
+		observed = observedSeq{seq: status.Seq, firstAt: now}
+	}
+	if t[status.URL] = observed; now.Sub(observed.firstAt) < drainTimeout {
+		return fmt.Errorf("relay %s may still be reading the stream of this host's former process", status.URL)
 	}
 	return nil
 }
@@ -172,24 +206,22 @@ func (s *Service) checkUnconfirmedRelay(ctx context.Context, status RelayStatus,
 	if status.Error != "" {
 		return errors.New(status.Error)
 	}
-	if err := s.catchUp(ctx, []string{status.URL}, startedAt); err != nil {
+	c := s.newComparison(comparisonOptions{startedAt: startedAt})
+	if err := c.catchUp(ctx, []string{status.URL}); err != nil {
+		return err
+	}
+	if err := c.findForks(ctx, status.URL); err != nil {
 		return err
 	}
 	return s.confirmRelays(ctx, status.URL)
 }
 
-// seqRange holds the seqs above after and below before.
-type seqRange struct{ after, before int64 }
-
-// serveStream reports a cursor that this disk never issued, which is the only evidence of a fork
-// if the relay repairs its copy before it is compared. Anyone can send a cursor, so nothing depends on it.
-func (s *Service) serveStream(w http.ResponseWriter, r *http.Request) error {
-	cursor, _ := strconv.ParseInt(r.URL.Query().Get("cursor"), 10, 64) // The server rejects a malformed cursor.
-	if skipped := s.skippedSeqs.Load(); skipped != nil && skipped.after < cursor && cursor < skipped.before {
-		s.cursorLogging.Do(func() {
-			s.Logger.Error("a subscriber's cursor is from events that this disk lacks; the disk may be old",
-				"address", r.RemoteAddr, "cursor", cursor, "seqAtStart", skipped.after)
-		})
+// hasUnconfirmedRelay reports whether a relay may have seals or commits that a new one of this host would supersede.
+func (s *Service) hasUnconfirmedRelay() (bool, error) {
+	for _, relayURL := range s.relayURLs {
+		if row, err := s.Store.ReadRow(getUnconfirmedKey(relayURL)); row != nil || err != nil {
+			return true, err
+		}
 	}
-	return s.server.Serve(w, r)
+	return false, nil
 }

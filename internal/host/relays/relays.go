@@ -34,6 +34,8 @@ const (
 	requestTimeout = 2 * time.Second
 	// crawlRenewalInterval is how often a relay that has accepted a crawl request gets another, in case it lost its state.
 	crawlRenewalInterval = 5 * time.Minute
+	// crawlCheckInterval replaces it for a relay that reports that it does not know the host.
+	crawlCheckInterval = 3 * time.Second
 )
 
 // Service serves the stream and talks to the configured relays.
@@ -42,21 +44,23 @@ type Service struct {
 	relayURLs []string
 	server    *stream.Server
 	forkCount prometheus.Counter
-	// skippedSeqs is set if Recover went on without a relay.
-	skippedSeqs                atomic.Pointer[seqRange]
-	cursorLogging, sealLogging rate.Sometimes
+	// reportCursor runs recordLostCursor on the leader.
+	reportCursor xrpc.HandlerFunc
+	sealLogging  rate.Sometimes
 	// recoveryError is why the latest attempt of Recover did not finish.
 	recoveryError atomic.Pointer[error]
 }
 
 // Register adds the package's routes.
 func Register(b *backend.Backend, relayURLs []string) *Service {
-	s := &Service{Backend: b, relayURLs: relayURLs, cursorLogging: rate.Sometimes{Interval: time.Minute}, sealLogging: rate.Sometimes{Interval: time.Minute}}
+	s := &Service{Backend: b, relayURLs: relayURLs, sealLogging: rate.Sometimes{Interval: time.Minute}}
 	s.forkCount = promauto.With(b.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "host_forks_total", Help: "Repositories found to have been written on an old disk that lacked a relay's commits.",
 	})
 	// Store.Ready fails until recovery has read the relays' cursors, which a subscription could reset.
 	s.server = stream.NewServer(b.Node, stream.Config{Log: b.Store.Group.Events(), Ready: b.Store.Ready, Barrier: b.Store.WaitUntilCurrent})
+	s.reportCursor = b.Store.ServeWrite(s.recordLostCursor)
+	b.Router.HandleFunc("GET "+lostCursorPath, s.reportCursor)
 	b.Router.Query(stream.NSID, s.serveStream)
 	b.Router.Query(hostapi.MethodListSeals, b.ScheduleRead(s.listSeals))
 	b.Router.Query(MethodListSubscribers, b.RequireAdmin(s.listSubscribers))
@@ -107,22 +111,38 @@ func (s *Service) selectSeals(query url.Values) (seals []*state.Seal, err error)
 	return seals, nil
 }
 
-// NewCrawlRequester returns a function that asks each relay to subscribe, unless it has recently agreed to.
+// NewCrawlRequester returns a function that asks each relay to subscribe, unless it has recently agreed to and still
+// knows the host.
 func (s *Service) NewCrawlRequester() func(context.Context) error {
-	acceptedAt := make([]time.Time, len(s.relayURLs))
+	acceptedAt, checkedAt := make([]time.Time, len(s.relayURLs)), make([]time.Time, len(s.relayURLs))
 	return func(ctx context.Context) error {
 		return errors.Join(s.callRelays(ctx, func(ctx context.Context, index int, relay xrpc.Client) error {
 			if time.Since(acceptedAt[index]) < crawlRenewalInterval {
-				return nil
+				if time.Since(checkedAt[index]) < crawlCheckInterval {
+					return nil
+				}
+				checkedAt[index] = time.Now()
+				if status, _ := s.fetchStatus(ctx, relay); status.Status != statusUnknown { // The renewal reports a failure.
+					return nil
+				}
 			}
-			input := map[string]string{"hostname": netclient.Hostname(s.PublicURL)}
+			input := map[string]string{"hostname": formatCrawlName(s.PublicURL)}
 			err := relay.Procedure(ctx, "com.atproto.sync.requestCrawl", input, nil)
 			if err == nil || xrpc.HasErrorName(err, "HostBanned") {
-				acceptedAt[index] = time.Now()
+				acceptedAt[index], checkedAt[index] = time.Now(), time.Now()
 			}
 			return err
 		})...)
 	}
+}
+
+// formatCrawlName returns the bare host name, as the protocol asks, unless a relay would derive another scheme from it.
+func formatCrawlName(publicURL string) string {
+	hostname := netclient.Hostname(publicURL)
+	if derived, _ := netclient.NormalizeURL(hostname); derived != publicURL {
+		return publicURL
+	}
+	return hostname
 }
 
 // callRelays calls every relay at once, and returns each one's error.
@@ -159,22 +179,28 @@ type RelayStatus struct {
 	Error        string `json:"error,omitempty"`
 }
 
+// statusUnknown is the Status of a relay that does not crawl the host.
+const statusUnknown = "unknown"
+
+func (s *Service) fetchStatus(ctx context.Context, relay xrpc.Client) (RelayStatus, error) {
+	var output struct {
+		Hostname string `json:"hostname"`
+		RelayStatus
+	}
+	err := relay.Query(ctx, "com.atproto.sync.getHostStatus", url.Values{"hostname": {netclient.Hostname(s.PublicURL)}}, &output)
+	if err == nil && output.Hostname == "" && output.RelayStatus == (RelayStatus{}) {
+		return RelayStatus{}, errors.New("the response of getHostStatus describes no host")
+	}
+	if xrpc.HasErrorName(err, "HostNotFound") {
+		return RelayStatus{Status: statusUnknown}, nil
+	}
+	return output.RelayStatus, err
+}
+
 func (s *Service) fetchStatuses(ctx context.Context) []RelayStatus {
 	statuses := make([]RelayStatus, len(s.relayURLs))
-	results := s.callRelays(ctx, func(ctx context.Context, index int, relay xrpc.Client) error {
-		var output struct {
-			Hostname string `json:"hostname"`
-			RelayStatus
-		}
-		params := url.Values{"hostname": {netclient.Hostname(s.PublicURL)}}
-		err := relay.Query(ctx, "com.atproto.sync.getHostStatus", params, &output)
-		if statuses[index] = output.RelayStatus; err == nil && output.Hostname == "" && output.RelayStatus == (RelayStatus{}) {
-			return errors.New("the response of getHostStatus describes no host")
-		}
-		if xrpc.HasErrorName(err, "HostNotFound") {
-			statuses[index].Status = "unknown"
-			return nil
-		}
+	results := s.callRelays(ctx, func(ctx context.Context, index int, relay xrpc.Client) (err error) {
+		statuses[index], err = s.fetchStatus(ctx, relay)
 		return err
 	})
 	for index, err := range results {

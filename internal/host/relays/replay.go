@@ -23,7 +23,7 @@ import (
 )
 
 // standardBacklogTimeout is the silence that ends the stream of a standard relay, which does not report its last seq.
-// A repository that is still incomplete then is fenced.
+// A repository that is proven to be incomplete then is fenced.
 const standardBacklogTimeout = 10 * time.Second
 
 var (
@@ -38,7 +38,12 @@ func (c *comparison) replayStream(ctx context.Context, relay hostapi.Client) err
 	var cursor int64
 	for len(c.missingRevs) > 0 {
 		previousCursor := cursor
-		err := c.readBacklog(ctx, relay.XRPC.BaseURL, &cursor, replayer)
+		err := c.readBacklog(ctx, relay.XRPC.BaseURL, &cursor, func() bool { return len(c.missingRevs) == 0 }, func(summary firehose.Summary, frame []byte) error {
+			if _, isMissing := c.missingRevs[summary.DID]; !isMissing {
+				return nil
+			}
+			return c.replayFrame(ctx, replayer, summary, frame)
+		})
 		if flushError := replayer.Flush(); flushError != nil || errors.Is(err, errEndOfBacklog) || xrpc.HasErrorName(err, "MethodNotImplemented") {
 			return flushError // The repositories that no relay completes are fenced.
 		}
@@ -58,8 +63,9 @@ func (c *comparison) newReplayer(ctx context.Context) *commit.Replayer {
 // replayError is a failure of this host, after which missingRevs may lack repositories whose commits were not stored.
 type replayError struct{ error }
 
-// readBacklog reads one connection and advances cursor. It returns errEndOfBacklog, or the connection's failure.
-func (c *comparison) readBacklog(ctx context.Context, relayURL string, cursor *int64, replayer *commit.Replayer) error {
+// readBacklog reads one connection and advances cursor. It passes visit each frame that has a commit, until isDone. It
+// returns errEndOfBacklog, or the connection's failure.
+func (c *comparison) readBacklog(ctx context.Context, relayURL string, cursor *int64, isDone func() bool, visit func(firehose.Summary, []byte) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silence := time.AfterFunc(pageTimeout, func() { cancel(errEndOfBacklog) })
@@ -69,7 +75,7 @@ func (c *comparison) readBacklog(ctx context.Context, relayURL string, cursor *i
 	connectedAt := time.Now()
 	checkEnd := func(latestRev ids.TID) {
 		switch {
-		case len(c.missingRevs) == 0, window != nil && max(*cursor, window.TrimmedSeq) >= window.LastSeq, window == nil && latestRev.Time().After(connectedAt):
+		case isDone(), window != nil && max(*cursor, window.TrimmedSeq) >= window.LastSeq, window == nil && latestRev.Time().After(connectedAt):
 			cancel(errEndOfBacklog)
 		case window == nil:
 			silence.Reset(standardBacklogTimeout)
@@ -85,8 +91,8 @@ func (c *comparison) readBacklog(ctx context.Context, relayURL string, cursor *i
 		var summary firehose.Summary
 		for _, frame := range frames {
 			summary, _ = firehose.Peek(frame) // The replayer rejects a malformed frame.
-			if _, isMissing := c.missingRevs[summary.DID]; isMissing && summary.Rev != 0 {
-				if err := c.replayFrame(replayer, summary, frame); err != nil {
+			if summary.Rev != 0 {
+				if err := visit(summary, frame); err != nil {
 					failure = replayError{err}
 					return failure
 				}
@@ -99,9 +105,9 @@ func (c *comparison) readBacklog(ctx context.Context, relayURL string, cursor *i
 	return cmp.Or(failure, err)
 }
 
-func (c *comparison) replayFrame(replayer *commit.Replayer, summary firehose.Summary, frame []byte) error {
+func (c *comparison) replayFrame(ctx context.Context, replayer *commit.Replayer, summary firehose.Summary, frame []byte) error {
 	if err := replayer.Add(frame); errors.Is(err, commit.ErrNotReplayable) {
-		return nil
+		return c.noteUnreplayable(ctx, summary, frame)
 	} else if err != nil {
 		return err
 	}
@@ -109,7 +115,41 @@ func (c *comparison) replayFrame(replayer *commit.Replayer, summary firehose.Sum
 	return nil
 }
 
+// noteUnreplayable takes a commit of this host that follows a gap as proof of that gap.
+func (c *comparison) noteUnreplayable(ctx context.Context, summary firehose.Summary, frame []byte) error {
+	account := c.Store.GetRepo(summary.DID)
+	if account == nil || summary.Rev <= max(account.Rev, account.RevisionFloor, c.provenRevs[summary.DID]) {
+		return nil
+	}
+	checked, _, err := commit.CheckFrame(frame)
+	if err != nil {
+		return nil
+	}
+	return c.noteProof(ctx, account.Account, checked.Head)
+}
+
+// noteProof adds head to provenRevs if this host has signed it for account.
+func (c *comparison) noteProof(ctx context.Context, account *state.Account, head repo.Head) error {
+	isOwn, err := c.isOwnCommit(ctx, account, head)
+	if isOwn {
+		c.provenRevs[account.DID] = max(c.provenRevs[account.DID], head.Commit.Rev)
+	}
+	return err
+}
+
+func (c *comparison) isOwnCommit(ctx context.Context, account *state.Account, head repo.Head) (bool, error) {
+	if head.Commit.DID != account.DID {
+		return false, nil
+	}
+	err := c.verifyOwnSignature(ctx, account, &head.Commit)
+	if err == errForeignCommit {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 func (c *comparison) noteRecovered(did ids.DID, rev ids.TID) {
+	c.recoveredDIDs[did] = struct{}{}
 	if c.commitCount++; rev >= c.missingRevs[did] {
 		delete(c.missingRevs, did)
 	}
@@ -128,7 +168,7 @@ func (c *comparison) acceptOwnCommit(ctx context.Context, change *commit.Change,
 		change.Account = &state.Account{DID: change.DID, SigningKey: seal.Account.SigningKey, Fenced: true}
 		return nil
 	}
-	if current.Status() == "" && current.RevisionFloor == 0 {
+	if !current.Deactivated && !current.Takendown && current.RevisionFloor == 0 {
 		return nil
 	}
 	// The host publishes commits of active accounts only, so one that follows the stored status proves an activation.

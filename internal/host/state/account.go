@@ -46,8 +46,11 @@ type Account struct {
 	// Deleted accounts keep only their DID, so that audits learn of the deletion.
 	Deleted bool
 	// Fenced refuses writes, because the identity names another host or key or may at any time, or because
-	// the head is known not to be the latest. Reads continue.
+	// the head is known not to be the latest. It does not refuse reads.
 	Fenced bool
+	// IsDesynchronized hides a fenced repository whose head is known not to be the latest, until the next activation.
+	// It requires Format4.
+	IsDesynchronized bool
 	// HasSignedMove is set from when the host learns of a signed move until the next activation. Details.Moves lists them.
 	HasSignedMove bool
 }
@@ -111,6 +114,8 @@ func (a *Account) Status() string {
 		return hostapi.StatusTakendown
 	case a.Deactivated:
 		return hostapi.StatusDeactivated
+	case a.IsDesynchronized:
+		return hostapi.StatusDesynchronized
 	}
 	return ""
 }
@@ -124,6 +129,9 @@ func (a *Account) CheckReadable() error {
 		return xrpc.NewError(http.StatusBadRequest, "RepoTakendown", "repository %s has been taken down", a.DID)
 	case a.Deactivated:
 		return xrpc.NewError(http.StatusBadRequest, "RepoDeactivated", "repository %s is deactivated", a.DID)
+	case a.IsDesynchronized:
+		return xrpc.NewError(http.StatusBadRequest, "RepoDesynchronized",
+			"repository %s lost its last commits in a restore, and is hidden until its owner imports an export or activates it", a.DID)
 	}
 	return nil
 }
@@ -182,6 +190,9 @@ func (a *Account) encode(dst []byte) []byte {
 	for _, flag := range []bool{a.Deactivated, a.Takendown, a.Deleted, a.Fenced, a.HasSignedMove} {
 		dst = dagcbor.AppendBool(dst, flag)
 	}
+	if a.IsDesynchronized { // Every other account is encoded as in format 3.
+		dst = dagcbor.AppendNull(dst)
+	}
 	dst = dagcbor.AppendArrayHeader(dst, len(a.Sessions))
 	for _, session := range a.Sessions {
 		dst = appendIntegers(dst, session.ID, session.Generation, session.RefreshedAt)
@@ -198,7 +209,7 @@ func readAccount(reader *dagcbor.Reader) *Account {
 		PasswordHash: reader.ReadBytes(),
 		SigningKey:   readPrivateKey(reader), PendingSigningKey: readPrivateKey(reader),
 		Deactivated: reader.ReadBool(), Takendown: reader.ReadBool(), Deleted: reader.ReadBool(),
-		Fenced: reader.ReadBool(), HasSignedMove: reader.ReadBool(),
+		Fenced: reader.ReadBool(), HasSignedMove: reader.ReadBool(), IsDesynchronized: reader.ReadNull(),
 	}
 	for range reader.ReadArrayHeader() {
 		account.Sessions = append(account.Sessions, Session{ID: reader.ReadInt(), Generation: reader.ReadInt(), RefreshedAt: reader.ReadInt()})

@@ -75,13 +75,21 @@ func (m *mirror) findTermID(seq int64) int64 {
 
 const cursorFormat = "%x-%d"
 
-// ListChanges returns the heads in slots that changed after cursor, or all heads if it is empty.
-func (s *Store) ListChanges(cursor string, limit int, slots ids.SlotRange) (hostapi.ChangedRepos, error) {
-	var termID, seq int64
+// ParseCursor returns the parts of a cursor of ListChanges, which are zero for an empty one.
+func ParseCursor(cursor string) (termID, seq int64, err error) {
 	if cursor != "" {
 		if _, err := fmt.Sscanf(cursor, cursorFormat, &termID, &seq); err != nil || fmt.Sprintf(cursorFormat, termID, seq) != cursor {
-			return hostapi.ChangedRepos{}, xrpc.InvalidRequest("cursor=%.80q is not a cursor of listChangedRepos", cursor)
+			return 0, 0, xrpc.InvalidRequest("cursor=%.80q is not a cursor of listChangedRepos", cursor)
 		}
+	}
+	return termID, seq, nil
+}
+
+// ListChanges returns the heads in slots that changed after cursor, or all heads if it is empty.
+func (s *Store) ListChanges(cursor string, limit int, slots ids.SlotRange) (hostapi.ChangedRepos, error) {
+	termID, seq, err := ParseCursor(cursor)
+	if err != nil {
+		return hostapi.ChangedRepos{}, err
 	}
 	page, selected := s.machine.selectChanges(termID, seq, limit, slots)
 	page.Repos = make([]hostapi.Head, len(selected))

@@ -3,20 +3,46 @@ package state
 import (
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/storage/store"
 )
 
 // buildIncompleteKey returns the key of the last head at which a restore left an account without its later commits.
 func buildIncompleteKey(did ids.DID) []byte { return MetadataKey("incomplete " + string(did)) }
 
-// FenceIncomplete refuses the writes of the command's account, whose commits after head are lost.
-func (c *Command) FenceIncomplete(head cid.CID) {
-	if c.Account.Fenced = true; head.Defined() {
-		c.Set(buildIncompleteKey(c.DID), []byte(head.String()))
+// noHead replaces that head if the restore recovered no commit at all.
+const noHead = "none"
+
+// FenceIncomplete refuses the writes and public reads of the account of command, whose commits after head are lost.
+func (s *Store) FenceIncomplete(command *Command, head cid.CID) {
+	command.Account.Fenced, command.Account.IsDesynchronized = true, s.HasFormat(Format4)
+	if head.Defined() {
+		command.Set(buildIncompleteKey(command.DID), []byte(head.String()))
+	} else {
+		command.Set(buildIncompleteKey(command.DID), []byte(noHead))
 	}
+}
+
+// ClearIncomplete undoes FenceIncomplete, except for Fenced.
+func (c *Command) ClearIncomplete() {
+	c.Account.IsDesynchronized = false
+	c.Delete(buildIncompleteKey(c.DID))
 }
 
 // LacksCommits reports whether account is still at the head of FenceIncomplete. An import or an activation replaces it.
 func (s *Store) LacksCommits(account *Repo) (bool, error) {
 	row, err := s.ReadRow(buildIncompleteKey(account.DID))
+	if string(row) == noHead {
+		return account.Fenced && account.RevisionFloor == 0 && account.RecordCount == 0, nil
+	}
 	return row != nil && string(row) == account.Commit.String(), err
+}
+
+// ListIncomplete returns the accounts that may lack commits.
+func (s *Store) ListIncomplete() (dids []ids.DID, err error) {
+	prefix := buildIncompleteKey("")
+	err = store.Scan(s.Group.Reader(), store.PrefixBounds(prefix), func(key, _ []byte) error {
+		dids = append(dids, ids.DID(key[len(prefix):]))
+		return nil
+	})
+	return dids, err
 }

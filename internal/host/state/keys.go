@@ -110,6 +110,9 @@ func MetadataKey(name string) []byte { return buildTextKey(tableMetadata, name) 
 // PreferencesKey returns the key of an account's preferences.
 func PreferencesKey(did ids.DID) []byte { return buildTextKey(tablePreferences, did) }
 
+// ViewerStateKey returns the key of what is derived from an account's preferences.
+func ViewerStateKey(did ids.DID) []byte { return append(DetailsKey(did), 'v') }
+
 // SeenAtKey returns the key of the time up to which an account has read its notifications.
 func SeenAtKey(did ids.DID) []byte { return buildTextKey(tableSeenAt, did) }
 

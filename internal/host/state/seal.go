@@ -7,12 +7,14 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
 )
@@ -26,6 +28,57 @@ type Seal struct {
 	Rev     ids.TID
 	Account *Account
 	Details []byte // The row at DetailsKey.
+	// Extension is nil before Format4.
+	Extension *SealExtension
+}
+
+// SealExtension holds the fields that Format4 adds to a Seal.
+type SealExtension struct {
+	// Generation is the result of ReadGeneration.
+	Generation ids.TID
+	// Preferences and ViewerState are rows. If they do not fit in a seal, only PreferencesDigest is set.
+	Preferences, ViewerState []byte
+	PreferencesDigest        []byte
+}
+
+// GenerationKey is the key of the time of the host's last restore, as a TID.
+var GenerationKey = MetadataKey("generation")
+
+// ReadGeneration returns 0 for a host that has never been restored.
+func (s *Store) ReadGeneration() (ids.TID, error) {
+	row, err := s.ReadRow(GenerationKey)
+	if row == nil {
+		return 0, err
+	}
+	return ids.ParseTID(string(row))
+}
+
+// DigestPreferences returns SealExtension.PreferencesDigest for a row.
+func DigestPreferences(row []byte) []byte {
+	digest := sha256.Sum256(row)
+	return digest[:]
+}
+
+// CompleteSeal sets the fields of seal that are rows.
+func (s *Store) CompleteSeal(seal *Seal, readRow func(key []byte) ([]byte, error)) (err error) {
+	did := seal.Account.DID
+	if seal.Details, err = readRow(DetailsKey(did)); err != nil || !s.HasFormat(Format4) {
+		return err
+	}
+	generation, generationErr := s.ReadGeneration()
+	seal.Extension = &SealExtension{Generation: generation}
+	if seal.Account.Deleted {
+		return generationErr
+	}
+	preferences, preferencesErr := readRow(PreferencesKey(did))
+	viewerState, err := readRow(ViewerStateKey(did))
+	const overheadBytes = 256
+	if len(seal.Account.encode(nil))+len(seal.Details)+len(preferences)+len(viewerState)+overheadBytes > firehose.MaxSealSize {
+		seal.Extension.PreferencesDigest = DigestPreferences(preferences)
+	} else {
+		seal.Extension.Preferences, seal.Extension.ViewerState = preferences, viewerState
+	}
+	return errors.Join(generationErr, preferencesErr, err)
 }
 
 const (
@@ -58,6 +111,12 @@ func (s *Secrets) EncryptSeal(seal *Seal) ([]byte, error) {
 		return nil, err
 	}
 	plaintext := dagcbor.AppendBytes(seal.Account.encode(dagcbor.AppendInt(nil, int64(seal.Rev))), seal.Details)
+	if extension := seal.Extension; extension != nil {
+		plaintext = dagcbor.AppendInt(plaintext, int64(extension.Generation))
+		for _, field := range [][]byte{extension.Preferences, extension.ViewerState, extension.PreferencesDigest} {
+			plaintext = dagcbor.AppendBytes(plaintext, field)
+		}
+	}
 	return aead.Seal(encodeSealTime(seal.IssuedAt), nil, plaintext, encodeSealTime(seal.IssuedAt)), nil
 }
 
@@ -79,6 +138,11 @@ func (s *Secrets) DecryptSeal(did ids.DID, encrypted []byte) (*Seal, error) {
 		IssuedAt: ids.TID(binary.BigEndian.Uint64(encrypted)),
 		Rev:      ids.TID(reader.ReadInt()), Account: readAccount(&reader), Details: reader.ReadBytes(),
 	}
+	if reader.Offset() < len(plaintext) {
+		seal.Extension = &SealExtension{
+			Generation: ids.TID(reader.ReadInt()), Preferences: reader.ReadBytes(), ViewerState: reader.ReadBytes(), PreferencesDigest: reader.ReadBytes(),
+		}
+	}
 	return seal, reader.Finish()
 }
 
@@ -91,8 +155,7 @@ func (s *Store) ReadSealTime(did ids.DID) (ids.TID, error) {
 	return ids.TID(binary.BigEndian.Uint64(row)), nil
 }
 
-// ListSeals returns the current seals of up to limit accounts whose DID sorts above after. An account that has not
-// changed since format 2 has none.
+// ListSeals returns the current seals of up to limit accounts whose DID sorts above after.
 func (s *Store) ListSeals(after string, limit int) (seals []*Seal, err error) {
 	bounds := store.PrefixBounds([]byte{tableSeal})
 	bounds.LowerBound = append(buildTextKey(tableSeal, after), 0)
@@ -106,12 +169,26 @@ func (s *Store) ListSeals(after string, limit int) (seals []*Seal, err error) {
 				return err
 			}
 			seal := &Seal{IssuedAt: ids.TID(binary.BigEndian.Uint64(issuedAt)), Rev: max(current.Rev, current.RevisionFloor), Account: current.Account}
-			seal.Details, _, err = store.Get(snapshot, DetailsKey(current.DID))
 			seals = append(seals, seal)
-			return err
+			return s.CompleteSeal(seal, func(key []byte) ([]byte, error) {
+				row, _, err := store.Get(snapshot, key)
+				return row, err
+			})
 		})
 	})
 	return seals, err
+}
+
+// ListUnsealed returns the accounts that have no seal, because they have not changed since format 2.
+func (s *Store) ListUnsealed() (dids []ids.DID, err error) {
+	err = store.Scan(s.Group.Reader(), store.PrefixBounds([]byte{tableAccount}), func(key, _ []byte) error {
+		sealedAt, err := s.ReadSealTime(ids.DID(key[1:]))
+		if sealedAt == 0 {
+			dids = append(dids, ids.DID(key[1:]))
+		}
+		return err
+	})
+	return dids, err
 }
 
 // SetSealTime stores the result of ReadSealTime for the command's account.

@@ -35,6 +35,9 @@ func (s service) listChangedRepos(w http.ResponseWriter, r *http.Request) error 
 	if err != nil {
 		return err
 	}
+	if _, seq, _ := state.ParseCursor(query.Get("cursor")); page.Reset { // The listing has checked it.
+		s.checkCursor(r.Context(), seq)
+	}
 	return xrpc.WriteJSON(w, page)
 }
 

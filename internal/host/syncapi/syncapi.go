@@ -4,6 +4,7 @@
 package syncapi
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"time"
@@ -40,11 +41,12 @@ type service struct {
 	*backend.Backend
 	// searchedRecords limits the work of getBlocks.
 	searchedRecords *ratelimit.Limiter
+	checkCursor     func(ctx context.Context, seq int64)
 }
 
-// Register adds the package's routes.
-func Register(b *backend.Backend, disableRateLimits bool) {
-	s, read := service{Backend: b}, b.Store.ServeRead
+// Register adds the package's routes. checkCursor is told the seq of each cursor that is not from this host's history.
+func Register(b *backend.Backend, disableRateLimits bool, checkCursor func(ctx context.Context, seq int64)) {
+	s, read := service{Backend: b, checkCursor: checkCursor}, b.Store.ServeRead
 	if !disableRateLimits {
 		s.searchedRecords = ratelimit.New(ratelimit.Policy{Name: "records searched by getBlocks for one address", Count: MaxSearchedRecordsPerHour, Interval: time.Hour})
 	}

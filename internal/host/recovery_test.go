@@ -1,0 +1,267 @@
+package host_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/relay"
+)
+
+// startRelayGateway returns the URL of a proxy that fails until isReachable is set.
+func (f *fixture) startRelayGateway(relayClient hostapi.Client, isReachable *atomic.Bool) string {
+	relayURL, err := url.Parse(relayClient.XRPC.BaseURL)
+	f.check(err)
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !isReachable.Load() {
+			xrpc.AbortResponse()
+		}
+		httputil.NewSingleHostReverseProxy(relayURL).ServeHTTP(w, r)
+	}))
+	f.Cleanup(gateway.Close)
+	return gateway.URL
+}
+
+// waitForRecoveryError fails if the host becomes ready first.
+func (f *fixture) waitForRecoveryError(expected string) {
+	f.Helper()
+	daemontest.WaitUntil(f, "the host says what it waits for", func() error {
+		err := f.host.Service.Ready()
+		if err == nil {
+			f.Fatalf("the host is ready, expected that it reports %q", expected)
+		}
+		if strings.Contains(err.Error(), expected) {
+			return nil
+		}
+		return err
+	})
+}
+
+// startMockRelay returns the URL of a standard relay without a stream, which answers the methods in responses.
+func (f *fixture) startMockRelay(responses map[string]func(*http.Request) any) string {
+	router := xrpc.NewRouter(f.host.Node.Logger)
+	for nsid, respond := range responses {
+		router.Query(nsid, func(w http.ResponseWriter, r *http.Request) error { return xrpc.WriteJSON(w, respond(r)) })
+	}
+	server := httptest.NewServer(router)
+	f.Cleanup(server.Close)
+	return server.URL
+}
+
+func (f *fixture) rebootWithRelays(relayURLs ...string) {
+	f.Helper()
+	f.check(f.host.Stop())
+	f.host.SimulateReboot()
+	f.host.HostConfig.RelayURLs = relayURLs
+	f.host.Start()
+}
+
+func TestHostOnAnOldDiskWaitsForEveryRelay(t *testing.T) {
+	f := newFixture(t, useCrashableDisk)
+	completeRelay := f.attachRelay()
+	f.waitForRelay(completeRelay, f.alice.DID, f.post(f.alice).Commit.CID)
+	oldDisk, lost := f.cloneDisk(vfs.CrashCloneCfg{}), f.post(f.alice)
+	f.waitForRelay(completeRelay, f.alice.DID, lost.Commit.CID)
+	var isReachable atomic.Bool
+	gatewayURL := f.startRelayGateway(completeRelay, &isReachable)
+	f.check(f.host.Stop())
+	f.host.Config.FS, f.host.HostConfig.RelayURLs = oldDisk, []string{f.startRelay().XRPC.BaseURL, gatewayURL}
+	f.host.Start()
+	f.waitForRecoveryError(gatewayURL)
+	isReachable.Store(true)
+	f.host.WaitUntilReady()
+	if head, _ := f.verifyExport(f.alice); head.CID != lost.Commit.CID {
+		t.Errorf("the head has revision %s, expected %s", head.Commit.Rev, lost.Commit.Rev)
+	}
+}
+
+func TestForkIsCountedAfterTheRelayHasAdoptedTheNewHistory(t *testing.T) {
+	f := newFixture(t, useCrashableDisk)
+	relayClient := f.attachRelay()
+	f.waitForRelay(relayClient, f.alice.DID, f.post(f.alice).Commit.CID)
+	oldDisk := f.cloneDisk(vfs.CrashCloneCfg{})
+	f.waitForRelay(relayClient, f.alice.DID, f.post(f.alice).Commit.CID)
+	var isReachable atomic.Bool
+	f.restartWith(func() {
+		f.host.Config.FS, f.host.HostConfig.RecoveryTimeout = oldDisk, time.Millisecond
+		f.host.HostConfig.RelayURLs = []string{f.startRelayGateway(relayClient, &isReachable)}
+	})
+	f.waitForRelay(relayClient, f.alice.DID, f.post(f.alice).Commit.CID)
+	isReachable.Store(true)
+	daemontest.WaitUntil(t, "the fork is counted", func() error {
+		response := httptest.NewRecorder()
+		f.host.Node.Router.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+		if !strings.Contains(response.Body.String(), "host_forks_total 1\n") {
+			return errors.New("host_forks_total is not 1")
+		}
+		return nil
+	})
+}
+
+func TestUnsignedClaimOfARelayFencesNoAccount(t *testing.T) {
+	f := newFixture(t)
+	f.rebootWithRelays(f.startMockRelay(map[string]func(*http.Request) any{
+		"com.atproto.sync.getHostStatus": func(*http.Request) any { return object{"seq": time.Now().UnixMicro()} },
+		"com.atproto.sync.getRepoStatus": func(*http.Request) any {
+			return object{"did": f.alice.DID, "active": true, "rev": ids.NewTID(time.Now(), 0)}
+		},
+	}))
+	f.host.WaitUntilReady()
+	f.post(f.alice)
+}
+
+func TestRebootedHostDoesNotWaitForEventsThatItHas(t *testing.T) {
+	f := newFixture(t)
+	lastSeq := f.readLastSeq()
+	f.rebootWithRelays(f.startMockRelay(map[string]func(*http.Request) any{
+		"com.atproto.sync.getHostStatus": func(*http.Request) any { return object{"seq": lastSeq, "pendingBytes": 1000} },
+		"com.atproto.sync.getRepoStatus": func(*http.Request) any { return object{"did": f.alice.DID, "active": true} },
+	}))
+	f.host.WaitUntilReady()
+}
+
+func TestRestoredHostWaitsForARelayThatStillReadsTheFormerStream(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.saveBackup()
+	f.replaceDisks()
+	var seq atomic.Int64
+	f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		return strings.HasSuffix(r.URL.Path, "getHostStatus") && xrpc.WriteJSON(w, object{"status": "active", "seq": seq.Add(1)}) == nil
+	}))
+	f.host.Start()
+	f.waitForRecoveryError("former process")
+	f.intercept.Store(nil)
+	f.host.WaitUntilReady()
+}
+
+func TestRestoredHostRefusesASealThatItsRelayContradicts(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.saveBackup()
+	f.callAsAdministrator("updateAccountPassword", object{"did": f.alice.DID, "password": testPassword})
+	f.waitForRelayCursor()
+	oldSeals, err := f.relay.ListSeals(t.Context(), netclient.Hostname(f.cluster.URL), "")
+	f.check(err)
+	f.callAsAdministrator("updateSubjectStatus", object{"subject": object{"did": f.alice.DID}, "takedown": object{"applied": true}})
+	daemontest.WaitUntil(t, "the relay has the takedown", func() error {
+		if status, err := f.relay.GetRepoStatus(t.Context(), f.alice.DID); status.Status != hostapi.StatusTakendown {
+			return fmt.Errorf("status = %+v, error = %v", status, err)
+		}
+		return nil
+	})
+	f.replaceDisks()
+	f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		return strings.HasSuffix(r.URL.Path, hostapi.MethodListSeals) && xrpc.WriteJSON(w, oldSeals) == nil
+	}))
+	f.host.Start()
+	f.waitForRecoveryError(string(f.alice.DID))
+}
+
+// withholdCommits makes the relay return only seals and heads.
+func (f *restoreFixture) withholdCommits() {
+	f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		isWithheld := strings.HasSuffix(r.URL.Path, hostapi.MethodGetRecoveryData) || strings.HasSuffix(r.URL.Path, "subscribeRepos")
+		if isWithheld {
+			xrpc.WriteError(w, xrpc.NotImplemented(r.URL.Path))
+		}
+		return isWithheld
+	}))
+}
+
+func TestRepositoryThatLacksCommitsIsNeitherServedNorMoved(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	bob, _ := f.signUpWithKey("bob")
+	destination := f.createIncomingAccount(bob, hosttest.Start(t, f.directory.URL))
+	f.saveBackup()
+	carol := f.host.CreateAccount("carol")
+	f.waitForRelay(f.relay, bob.DID, f.post(bob).Commit.CID)
+	f.withholdCommits()
+	f.restore()
+	f.expectStatus(bob.DID, "desynchronized")
+	_, err := f.host.API.GetLatestCommit(t.Context(), bob.DID)
+	f.expectError(err, "RepoDesynchronized")
+	input := f.query(destination.Client, getCredentials, nil)
+	input["token"] = testPassword
+	f.expectError(f.call(bob.Client, "com.atproto.identity.signPlcOperation", input), "RepoBehind")
+	if status := f.query(carol.Client, "com.atproto.server.checkAccountStatus", nil); status["lacksCommits"] != true {
+		t.Errorf("an account of which no commit was recovered has the status %v", status)
+	}
+	f.check(f.call(bob.Client, activateAccount, nil))
+	f.expectStatus(bob.DID, "")
+	f.waitForRelay(f.relay, bob.DID, f.post(bob).Commit.CID)
+}
+
+func TestRestoreRecoversPreferences(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.saveBackup()
+	f.check(f.call(f.alice.Client, "app.bsky.actor.putPreferences", object{"preferences": []object{{"$type": "app.bsky.actor.defs#adultContentPref"}}}))
+	expected := fmt.Sprint(f.query(f.alice.Client, "app.bsky.actor.getPreferences", nil))
+	f.restore()
+	if actual := fmt.Sprint(f.query(f.alice.Client, "app.bsky.actor.getPreferences", nil)); actual != expected {
+		t.Errorf("preferences = %s, expected %s", actual, expected)
+	}
+}
+
+func TestRestoreAfterARotationWhileDeactivatedLacksNothing(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	f.saveBackup()
+	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+	f.check(f.call(f.alice.Client, hostapi.MethodRotateSigningKey, nil))
+	f.waitForRelayCursor()
+	f.waitForRelayStatus(func(status relay.HostStatus) bool { return status.PendingGaps == 0 })
+	f.restore()
+	f.check(f.call(f.alice.Client, activateAccount, nil))
+	f.verifyExport(f.alice)
+}
+
+func TestFormerDiskDoesNotServeAfterARestore(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.saveBackup()
+	formerDirectory := f.host.Config.DataDir
+	f.restore()
+	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+	f.waitForRelayCursor()
+	f.check(f.host.Stop())
+	f.host.Config.DataDir = formerDirectory
+	f.host.SimulateReboot()
+	f.host.Start()
+	f.waitForRecoveryError("restored elsewhere")
+}
+
+func TestHostRenewsItsCrawlRequestWhenTheRelayHasForgottenIt(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.check(f.relayInstance.Stop())
+	f.relayInstance.Config.DataDir = t.TempDir()
+	f.relayInstance.Start()
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+}
+
+func TestHostThatWentBackSignsAboveWhatAConsumerHasSeen(t *testing.T) {
+	f := newFixture(t, useCrashableDisk)
+	oldDisk, lost := f.cloneDisk(vfs.CrashCloneCfg{}), f.post(f.alice)
+	cursor := f.listChanges("", 0, ids.AllSlots).Cursor
+	f.restartWith(func() { f.host.Config.FS = oldDisk })
+	f.listChanges(cursor, 0, ids.AllSlots)
+	daemontest.WaitUntil(t, "the head is above the lost commit", func() error {
+		if head, _ := f.parseExport(bytes.NewReader(f.export(f.alice))); head.Commit.Rev <= lost.Commit.Rev {
+			return fmt.Errorf("the revision is %s", head.Commit.Rev)
+		}
+		return nil
+	})
+}
