@@ -21,6 +21,8 @@ const (
 const (
 	maxInputBytes    = 4 << 10
 	hostCheckTimeout = 5 * time.Second
+	// drainTimeout is how long getHostStatus waits with the parameter drain, which a recovering host sends.
+	drainTimeout = 1500 * time.Millisecond
 )
 
 // HostStatus is an element of listHosts and the output of getHostStatus.
@@ -154,6 +156,13 @@ func (r *Relay) handleGetHostStatus(w http.ResponseWriter, request *http.Request
 	hostURL, err := r.resolveHostname(request.URL.Query().Get("hostname"))
 	if err != nil {
 		return err
+	}
+	if request.URL.Query().Get("drain") == "true" {
+		ctx, cancel := context.WithTimeout(request.Context(), drainTimeout)
+		defer cancel()
+		if r.engine.DrainHost(ctx, hostURL) != nil {
+			return xrpc.Unavailable("this relay is still reading an earlier connection to %s", hostURL)
+		}
 	}
 	source, isKnown := r.engine.GetSource(hostURL)
 	if !isKnown {

@@ -3,8 +3,11 @@ package relay_test
 import (
 	"fmt"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -95,5 +98,15 @@ func TestEmptyRelayDoesNotDenyTheAccountsOfAHostThatItDoesNotCrawlYet(t *testing
 			t.Errorf("getRepoStatus: error = %v, expected ServiceUnavailable", err)
 		}
 		instance.Restart()
+	}
+}
+
+func TestRequestCrawlRefusesALargeDescription(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, `{"availableUserDomains": [""`+strings.Repeat(`,""`, 1<<20)+"]}")
+	}))
+	defer server.Close()
+	if err := startNetwork(t, 0).requestCrawl(server.URL); !xrpc.HasErrorName(err, "InvalidRequest") {
+		t.Errorf("error = %v, expected InvalidRequest", err)
 	}
 }

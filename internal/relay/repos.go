@@ -15,11 +15,8 @@ import (
 	"mumble.social/mumble/internal/sync/reposync"
 )
 
-const (
-	statusDesynchronized = "desynchronized"
-	// crawlWaitTime is how long a relay that has started empty expects the hosts that it had to request a crawl again.
-	crawlWaitTime = 10 * time.Minute
-)
+// crawlWaitTime is how long a relay that has started empty expects the hosts that it had to request a crawl again.
+const crawlWaitTime = 10 * time.Minute
 
 // requireReady keeps a relay with an old disk from reporting old heads.
 func (r *Relay) requireReady(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
@@ -70,7 +67,7 @@ func (r *Relay) isUnconfirmed(unconfirmed reposync.Unconfirmed, did ids.DID, hea
 // describeStatus reports a head from a former host as desynchronized.
 func describeStatus(head reposync.Head) (isActive bool, status string) {
 	if head.State == reposync.AwaitingHost {
-		return false, statusDesynchronized
+		return false, hostapi.StatusDesynchronized
 	}
 	return head.Active(), head.Status.String()
 }
@@ -129,7 +126,7 @@ func (r *Relay) handleListRepos(w http.ResponseWriter, request *http.Request) er
 		isActive, status := describeStatus(head)
 		did := ids.DID(key[len(headPrefix):])
 		if isActive && r.isUnconfirmed(unconfirmed, did, head) {
-			status = statusDesynchronized
+			status = hostapi.StatusDesynchronized
 		}
 		page.Repos = append(page.Repos, hostapi.ListedRepo{
 			DID: did, Head: head.Commit, Rev: head.Rev, Active: &isActive, Status: status,

@@ -152,7 +152,14 @@ func (c Client) GetLatestCommit(ctx context.Context, did ids.DID) (LatestCommit,
 
 // DescribeServer calls com.atproto.server.describeServer.
 func (c Client) DescribeServer(ctx context.Context) (ServerDescription, error) {
-	return query[ServerDescription](ctx, c, "com.atproto.server.describeServer", nil, "availableUserDomains")
+	const maxDescriptionBytes = 32 << 10 // Anyone can make a relay ask any server.
+	var description ServerDescription
+	response, err := c.XRPC.Send(ctx, xrpc.Request{NSID: "com.atproto.server.describeServer"})
+	if err == nil {
+		response.Body = http.MaxBytesReader(nil, response.Body, maxDescriptionBytes)
+		err = xrpc.DecodeResponse(response, xrpc.RequireFields(&description, "availableUserDomains"))
+	}
+	return description, err
 }
 
 // GetRepo returns the CAR export of a repository. The caller closes it.

@@ -269,7 +269,7 @@ func TestWidthLimit(t *testing.T) {
 		var keys []any
 		var addErr error
 		for index := range entryCount {
-			key := mineKey(fmt.Sprintf("%04d/", index), 0)
+			key := mineKey(fmt.Sprintf("%05d/", index), 0)
 			_, err := tree.Put(key, testValue)
 			requireNoError(t, err)
 			keys, addErr = append(keys, key), builder.Add(key, testValue)

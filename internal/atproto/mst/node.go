@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"sort"
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/dagcbor"
@@ -66,12 +67,27 @@ func (n *node) getChildPosition(index int, own position) position {
 
 // findKey returns the index of the first entry whose key is not less than key.
 func (n *node) findKey(key []byte) (index int, found bool) {
+	const maxLinearEntries = 32
+	if len(n.entries) > maxLinearEntries {
+		return sort.Find(len(n.entries), func(index int) int { return bytes.Compare(key, n.entries[index].key) })
+	}
 	for index := range n.entries {
 		if order := bytes.Compare(n.entries[index].key, key); order >= 0 {
 			return index, order == 0
 		}
 	}
 	return len(n.entries), false
+}
+
+func (n *node) isTooWide() bool {
+	if len(n.entries) <= MaxNodeKeyBytes/MaxKeyLength {
+		return false
+	}
+	keyBytes := 0
+	for index := range n.entries {
+		keyBytes += len(n.entries[index].key)
+	}
+	return len(n.entries) > MaxNodeEntries || keyBytes > MaxNodeKeyBytes
 }
 
 func (n *node) isEmpty() bool { return len(n.entries) == 0 && n.left.isAbsent() }
@@ -156,6 +172,7 @@ func decodeNode(block []byte, storage *arena) (*node, error) {
 	n := storage.newNode(0, entryCount)
 	n.block = block
 	var previous []byte
+	keyBytes := 0
 	for index := range n.entries {
 		entry := &n.entries[index]
 		reader.Expect(encodedEntryStart)
@@ -178,6 +195,9 @@ func decodeNode(block []byte, storage *arena) (*node, error) {
 		}
 		if err := checkKeyLength(int(prefixLength) + len(suffix)); err != nil {
 			return nil, err
+		}
+		if keyBytes += int(prefixLength) + len(suffix); keyBytes > MaxNodeKeyBytes {
+			return nil, ErrTooWide
 		}
 		entry.key = storage.keys.allocate(int(prefixLength) + len(suffix))
 		copy(entry.key[copy(entry.key, previous[:prefixLength]):], suffix)

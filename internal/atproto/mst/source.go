@@ -18,9 +18,10 @@ import (
 )
 
 const (
-	// MaxNodeEntries bounds a node's width. Unless keys were chosen by their hash, a node exceeds it with
-	// probability (3/4)^256, about 1e-32. Depth needs no limit: it is at most the root key's height.
-	MaxNodeEntries = 256
+	// MaxNodeEntries and MaxNodeKeyBytes bound a node at about the size of the largest block. Only keys that were chosen
+	// by their hash give more than 256 entries. Depth needs no limit: it is at most the root key's height.
+	MaxNodeEntries  = 16 << 10
+	MaxNodeKeyBytes = 1 << 20
 	// MaxKeyLength bounds a key, in bytes.
 	MaxKeyLength = 1024
 )
@@ -30,8 +31,8 @@ var (
 	ErrMissingBlock = errors.New("missing block")
 	// ErrMalformed reports a node or key that is not part of any canonical tree.
 	ErrMalformed = errors.New("malformed MST")
-	// ErrTooWide reports a node with more than MaxNodeEntries entries.
-	ErrTooWide = fmt.Errorf("%w: a node has more than %d entries", ErrMalformed, MaxNodeEntries)
+	// ErrTooWide reports a node above MaxNodeEntries or MaxNodeKeyBytes.
+	ErrTooWide = fmt.Errorf("%w: a node has more than %d entries, or %d bytes of keys", ErrMalformed, MaxNodeEntries, MaxNodeKeyBytes)
 )
 
 var emptyNode = []byte("\xa2\x61e\x80\x61l\xf6")

@@ -229,7 +229,7 @@ func (t *Tree) encode(l *link) error {
 	if n == nil || l.id.Defined() {
 		return nil
 	}
-	if len(n.entries) > MaxNodeEntries {
+	if n.isTooWide() {
 		return ErrTooWide
 	}
 	for index := range len(n.entries) + 1 {

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/bluesky-social/indigo/atproto/syntax"
+
 	"mumble.social/mumble/internal/atproto/signing"
 )
 
@@ -111,5 +113,7 @@ func (d Data) WithRotationKeys(keys ...signing.PublicKey) Data {
 }
 
 func isHandleURI(alias string) bool {
-	return strings.HasPrefix(alias, handlePrefix)
+	handle, hasPrefix := strings.CutPrefix(alias, handlePrefix)
+	_, err := syntax.ParseHandle(handle)
+	return hasPrefix && err == nil
 }

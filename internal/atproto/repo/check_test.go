@@ -259,8 +259,11 @@ func TestBuildCommitRejectionsChangeNothing(t *testing.T) {
 	if _, err := account.Build(account.Head.Commit.Rev); err == nil || !maps.EqualFunc(account.Nodes, before.Nodes, bytes.Equal) {
 		t.Errorf("with a repeated revision: error = %v, %d nodes, expected %d", err, len(account.Nodes), len(before.Nodes))
 	}
-	account.Apply(narrowKeys[:firehose.MaxOps]...)
-	if _, err := account.Build(account.NextRev(), narrowKeys[firehose.MaxOps:]...); !errors.Is(err, repo.ErrInvalid) || !errors.Is(err, mst.ErrTooWide) {
+	fittingCount := len(narrowKeys) - firehose.MaxOps
+	for writes := range slices.Chunk(narrowKeys[:fittingCount], firehose.MaxOps) {
+		account.Apply(writes...)
+	}
+	if _, err := account.Build(account.NextRev(), narrowKeys[fittingCount:]...); !errors.Is(err, repo.ErrInvalid) || !errors.Is(err, mst.ErrTooWide) {
 		t.Errorf("with mined keys: error = %v, expected ErrTooWide", err)
 	}
 }

@@ -60,6 +60,8 @@ type NodeStatus struct {
 	Repairs        map[string]float64 `json:"repairs,omitempty"`        // By kind.
 	Rejections     map[string]float64 `json:"rejections,omitempty"`     // By reason.
 	DemotedSources map[string]float64 `json:"demotedSources,omitempty"` // By URL.
+
+	hostStaleness map[string]float64 // In seconds, by the URL of each host that the node cannot reach.
 }
 
 // IsHealthy reports whether the node is ready, and is not known to be stale.
@@ -108,6 +110,7 @@ func (p *Poller) Poll(ctx context.Context) []NodeStatus {
 		})
 	}
 	_ = requests.Wait()
+	p.addHostStaleness(ctx, statuses)
 	for _, leader := range statuses {
 		if !leader.Leader || leader.Partition == nil {
 			continue
@@ -164,6 +167,7 @@ func (s *NodeStatus) setLevels(metrics scrape.Metrics) {
 	for cause, seconds := range metrics.SumByLabel("sync_staleness_seconds", "cause") {
 		s.raiseStaleness(1000*seconds, cause)
 	}
+	s.hostStaleness = metrics.SumByLabel("sync_host_staleness_seconds", "host")
 	for reason := range omitZeros(metrics.SumByLabel("mumble_identity_directory_alarm", "reason")) {
 		s.Problem = cmp.Or(s.Problem, "alarm about the directory: "+reason)
 	}

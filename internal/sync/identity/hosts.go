@@ -2,6 +2,7 @@ package identity
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,20 +21,36 @@ type hostTable struct {
 	idByURL       map[string]uint32
 	accountCounts []int64
 	unsavedIDs    map[uint32]bool
+	webCounts     map[string]int64 // The did:web accounts, by URL. They have no part in the other fields.
 }
 
 func loadHostTable(database *pebble.DB) (*hostTable, error) {
-	table := &hostTable{idByURL: map[string]uint32{"": 0}, accountCounts: []int64{0}, unsavedIDs: make(map[uint32]bool)}
-	table.urls.Store(&[]string{""})
+	table := &hostTable{idByURL: map[string]uint32{"": 0}, accountCounts: []int64{0}, unsavedIDs: make(map[uint32]bool), webCounts: make(map[string]int64)}
+	urls := []string{""}
 	err := store.Scan(database, store.PrefixBounds([]byte{prefixHost}), func(_, value []byte) error {
 		if len(value) < 8 {
 			return errCorruptRecord
 		}
-		table.addAccounts(string(value[8:]), int64(binary.BigEndian.Uint64(value)))
+		url, accountCount := "", int64(0)
+		if len(value) > 8 && len(value)-8 <= maxHostURLBytes { // An earlier release stored URLs of any length.
+			url, accountCount = string(value[8:]), int64(binary.BigEndian.Uint64(value))
+			table.idByURL[url] = uint32(len(urls))
+		}
+		urls, table.accountCounts = append(urls, url), append(table.accountCounts, accountCount)
 		return nil
 	})
-	clear(table.unsavedIDs)
-	return table, err
+	if table.urls.Store(&urls); err != nil {
+		return nil, err
+	}
+	return table, table.loadWebRecords(database)
+}
+
+func (t *hostTable) addWebAccounts(url string, delta int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.webCounts[url] += delta; t.webCounts[url] == 0 || url == "" {
+		delete(t.webCounts, url)
+	}
 }
 
 func (t *hostTable) getURL(id uint32) (string, bool) {
@@ -81,15 +98,16 @@ func (t *hostTable) saveChanges(batch *pebble.Batch) error {
 	return nil
 }
 
-func (t *hostTable) listInUse() []string {
+func (t *hostTable) countAccounts() map[string]int64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	var urls []string
+	counts := maps.Clone(t.webCounts)
 	for id, url := range *t.urls.Load() {
 		if t.accountCounts[id] > 0 {
-			urls = append(urls, url)
+			counts[url] += t.accountCounts[id]
 		}
 	}
-	slices.Sort(urls)
-	return urls
+	return counts
 }
+
+func (t *hostTable) listInUse() []string { return slices.Sorted(maps.Keys(t.countAccounts())) }

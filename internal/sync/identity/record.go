@@ -12,16 +12,17 @@ import (
 
 // First bytes of the keys in a mirror's database.
 const (
-	prefixAnchor   = 'a' // -> the last merged entry.
-	prefixBackfill = 'f' // -> the frontier of the old entries that completeCopy has stored.
-	prefixBlock    = 'b' // Sequence number -> the block that ends there.
-	prefixCopyList = 'l' // -> plc.CopyList.
-	prefixTree     = 't' // -> signedTree.
-	prefixChange   = 'c' // Sequence number -> the DID hash whose last operation it is.
-	prefixHost     = 'h' // Host ID -> account count, URL.
-	prefixPLC      = 'p' // DID hash -> record.
-	prefixSlots    = 's' // -> the slot range that the database covers.
-	prefixWeb      = 'w' // did:web -> record.
+	prefixAnchor      = 'a' // -> the last merged entry.
+	prefixBackfill    = 'f' // -> the frontier of the old entries that completeCopy has stored.
+	prefixBlock       = 'b' // Sequence number -> the block that ends there.
+	prefixCopyList    = 'l' // -> plc.CopyList.
+	prefixTree        = 't' // -> signedTree.
+	prefixChange      = 'c' // Sequence number -> the DID hash whose last operation it is.
+	prefixHost        = 'h' // Host ID -> account count, URL.
+	prefixPLC         = 'p' // DID hash -> record.
+	prefixSlots       = 's' // -> the slot range that the database covers.
+	prefixWeb         = 'W' // did:web -> see encodeWebRecord.
+	prefixInternedWeb = 'w' // did:web -> record, in earlier releases.
 )
 
 // Layout of a summary, which encodes an Identity without its DID. It starts a
@@ -42,6 +43,7 @@ const (
 	flagTombstoned = 1 << iota
 	flagKeyReused
 	flagRotated
+	flagInlineHost
 )
 
 var errCorruptRecord = errors.New("identity record is corrupt")
@@ -113,6 +115,9 @@ func decodeSummary(did ids.DID, encoded []byte, hosts *hostTable) (Identity, err
 		return Identity{}, errCorruptRecord
 	}
 	current, err := decodeBinding(summary[offsetKey:], hosts)
+	if summary[offsetFlags]&flagInlineHost != 0 {
+		current.host = string(encoded[len(summary):])
+	}
 	return Identity{
 		DID:        did,
 		Epoch:      cid.FromCBORDigest([32]byte(summary[offsetEpoch:])),
@@ -127,7 +132,7 @@ func decodeSummary(did ids.DID, encoded []byte, hosts *hostTable) (Identity, err
 }
 
 func (r *record) decode(encoded []byte, hosts *hostTable) (err error) {
-	if r.Identity, err = decodeSummary(r.DID, encoded, hosts); err != nil {
+	if r.Identity, err = decodeSummary(r.DID, encoded, hosts); err != nil || encoded[offsetFlags]&flagInlineHost != 0 {
 		return err
 	}
 	encoded = encoded[len(cutSummary(encoded)):]

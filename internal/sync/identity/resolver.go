@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/bluesky-social/indigo/atproto/syntax"
+
 	atidentity "github.com/bluesky-social/indigo/atproto/identity"
 
 	"mumble.social/mumble/internal/atproto/cid"
@@ -94,14 +96,35 @@ func (r *Resolver) fetchWebDocument(ctx context.Context, did ids.DID) ([]byte, *
 	if err != nil {
 		return nil, nil, err
 	}
-	var document atidentity.DIDDocument
-	if err := json.Unmarshal(text, &document); err != nil {
+	var fields struct {
+		ID                                       syntax.DID
+		AlsoKnownAs, VerificationMethod, Service json.RawMessage
+	}
+	if err := json.Unmarshal(text, &fields); err != nil {
 		return nil, nil, fmt.Errorf("decode the document of %s: %w", did, err)
+	}
+	document := atidentity.DIDDocument{
+		DID: fields.ID, AlsoKnownAs: decodeValidItems[string](fields.AlsoKnownAs),
+		VerificationMethod: decodeValidItems[atidentity.DocVerificationMethod](fields.VerificationMethod),
+		Service:            decodeValidItems[atidentity.DocService](fields.Service),
 	}
 	if document.DID.String() != string(did) {
 		return nil, nil, fmt.Errorf("the document of %s has id %.200q", did, document.DID)
 	}
 	return text, &document, nil
+}
+
+// decodeValidItems skips the items of a JSON array that have another form. A DID document may have such entries for other protocols.
+func decodeValidItems[Item any](array json.RawMessage) (items []Item) {
+	var encodedItems []json.RawMessage
+	_ = json.Unmarshal(array, &encodedItems) // Anything else has no items.
+	for _, encoded := range encodedItems {
+		var item Item
+		if json.Unmarshal(encoded, &item) == nil {
+			items = append(items, item)
+		}
+	}
+	return items
 }
 
 // fetchURL returns a response body, or an error that wraps notFound for status 404 or 410.

@@ -75,6 +75,7 @@ func (g *ingestion) admitFrames(src *source, batch *receivedFrames, ticket barri
 	// What no input takes over from this receipt is released at the end.
 	unclaimed := receipt{span: src.cursor.openSpan(cursor), source: src, byteCount: batch.byteCount}
 	unclaimed.span.openedAt, unclaimed.span.ticket, src.inputBytes = now, ticket, src.inputBytes+batch.byteCount
+	unclaimed.span.prefetchDelay = src.prefetch.delay
 	admitted.ticket, admitted.span = ticket, unclaimed.span
 	duplicateCount := 0
 	for i := range batch.events {
@@ -121,7 +122,7 @@ func (g *ingestion) refusesUnread(src *source, entry *repoEntry) bool {
 	} else if !g.deferral.isFull(entry.deferred.findQueue(src)) {
 		return false
 	} else {
-		src.resumedSeq = nil // It can no longer confirm the accounts of an unreachable host.
+		src.resumedSeq = nil // Its backlog is incomplete.
 	}
 	g.reject(entry.did, "", reason, "the commit was not read, and is fetched from the host once that is allowed")
 	return true
@@ -148,7 +149,8 @@ func (g *ingestion) getPacingLimit() int { return 2 * g.processorCount * maxVeri
 
 // isAhead reports whether further frames of src must wait in its own log.
 func (g *ingestion) isAhead(src *source, maxUnverified int) bool {
-	return !g.policy.readsAhead && (src.unverified.len() > maxUnverified || src.residentBytes >= maxResidentBytes)
+	awaitsDocuments := (src.webBarrierCount >= maxPacedWebBarriers || src.webBytes >= maxPacedWebBytes) && time.Since(src.webFailedAt) > demotionPeriod
+	return !g.policy.readsAhead && (src.unverified.len() > maxUnverified || src.residentBytes >= maxResidentBytes || awaitsDocuments)
 }
 
 // resumeIfDrained wakes the reader of a paused source that is no longer ahead.

@@ -65,6 +65,10 @@ type auditState struct {
 	overdueAt     time.Time // When a head was last fetched because no stream had delivered it in time.
 }
 
+func (s *auditState) isFailing(now time.Time) bool {
+	return s.lastError != nil || !s.requestedAt.IsZero() && now.Sub(s.requestedAt) > freshnessTarget
+}
+
 // auditor follows one host's heads. It finds the damage that no later commit reveals, backfills an
 // empty sink, and keeps the sink converging when no stream works.
 type auditor struct {

@@ -181,14 +181,17 @@ func (a *auditor) repairChunk(ctx context.Context, heads []auditedHead, span *cu
 	if _, err := waitForBarrier(ctx, e.mirror.StartBarrier()); err != nil {
 		return err
 	}
-	if err := a.resolveListed(ctx, heads, dids, span); err != nil {
-		return err
-	}
 	// A host that fails keeps its repairs in memory. More are then left to the checkpoint.
 	if err := e.lockAndWaitUntil(ctx, func() bool { return e.repairs.hasRepairCapacity(h) || h.untriedCount == 0 }); err != nil {
 		return err
 	}
-	err := e.updateRepos(dids, func(i int, entry *repoEntry, now time.Time) {
+	failures, err := e.directory.resolveWebDIDs(ctx, dids)
+	if err != nil {
+		return err
+	}
+	isResolved := make([]bool, len(dids))
+	err = e.updateRepos(dids, func(i int, entry *repoEntry, now time.Time) {
+		isResolved[i] = failures[entry.did] == nil || entry.identity.Host == h.url
 		if getHostURL(&entry.identity) != h.url || !e.hosts.admitAccount(h, entry) {
 			return
 		}
@@ -200,39 +203,30 @@ func (a *auditor) repairChunk(ctx context.Context, heads []auditedHead, span *cu
 			e.audit.observeListing(entry, &heads[i].Head, claim, now)
 		}
 	})
+	for i := 0; i < len(heads) && err == nil; i++ {
+		if !isResolved[i] {
+			err = a.keepUnresolved(&heads[i].Head, span)
+		}
+	}
 	if err != nil {
 		return sinkError{err}
 	}
 	return nil
 }
 
-// resolveListed fetches the did:web documents of heads, which have dids, and keeps the accounts whose identity is unavailable.
-func (a *auditor) resolveListed(ctx context.Context, heads []auditedHead, dids []ids.DID, span *cursorSpan) error {
+// keepUnresolved remembers a listed account whose identity is unavailable.
+func (a *auditor) keepUnresolved(listed *hostapi.Head, span *cursorSpan) error {
 	e, h := a.engine, a.host
-	failures, err := e.directory.resolveWebDIDs(ctx, dids)
-	if err != nil {
+	stored, err := e.loadHead(listed.DID)
+	if err != nil || !stored.Exists() && listed.Status == hostapi.StatusDeleted {
 		return err
 	}
-	for i, did := range dids {
-		id, found := e.mirror.Lookup(did)
-		if found && (failures[did] == nil || id.Host == h.url) {
-			continue
-		}
-		stored, err := e.loadHead(did)
-		if err != nil {
-			return sinkError{err}
-		}
-		if !stored.Exists() && heads[i].Status == hostapi.StatusDeleted {
-			continue
-		}
-		e.withLock(func() {
-			if e.unresolved.addAccount(did, h, stored.Exists(), span) || !a.relistAt.IsZero() {
-				return
-			}
-			const firstDelayExponent = 8 // About 13 s.
-			a.relistAt = time.Now().Add(computeRetryDelay(firstDelayExponent+a.relistingCount, maxRelistingDelay))
-			a.storedCursor, a.relistingCount, h.audit.hasDroppedAccounts = "", a.relistingCount+1, true
-		})
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !e.unresolved.addAccount(listed.DID, h, stored.Exists(), span) && a.relistAt.IsZero() {
+		const firstDelayExponent = 8 // About 13 s.
+		a.relistAt = time.Now().Add(computeRetryDelay(firstDelayExponent+a.relistingCount, maxRelistingDelay))
+		a.storedCursor, a.relistingCount, h.audit.hasDroppedAccounts = "", a.relistingCount+1, true
 	}
 	return nil
 }

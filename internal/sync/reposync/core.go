@@ -30,6 +30,8 @@ type core struct {
 	startedAt      time.Time
 	scheduler      *scheduler.Scheduler
 	memory         *scheduler.Budget
+	exportBuffers  *exportBuffers
+	dataDirectory  string
 	processorCount int
 	stopped        chan struct{}
 
@@ -65,8 +67,9 @@ func newCore(node *daemon.Node, config Config, policy rolePolicy, sink Sink) *co
 		scheduler: node.Scheduler, memory: node.Memory.NewShare(), processorCount: runtime.GOMAXPROCS(0),
 		stopped: make(chan struct{}), entries: make(map[ids.DID]*repoEntry), cache: newHeadCache(config.CacheBytes),
 	}
+	e.exportBuffers, e.dataDirectory = &exportBuffers{memory: e.memory, holders: make(map[*exportBuffer]struct{})}, node.DataDir
 	e.recordSink, _ = sink.(RecordSink)
-	e.ingestion = &ingestion{core: e, verifierWake: newSignal(), sources: make(map[string]*source), firstCopies: make(map[cid.CID]*input)}
+	e.ingestion = &ingestion{core: e, verifierWake: newSignal(), webBarriers: scheduler.NewBudget(maxWebBarriers), sources: make(map[string]*source), firstCopies: make(map[cid.CID]*input)}
 	e.deferral = &deferral{core: e, live: deferralLane{wake: newSignal()}, bulk: deferralLane{wake: newSignal()}}
 	e.repairs = &repairer{core: e, prioritized: make(chan ids.DID, maxPrioritizedQueue)}
 	e.audit = &headAudit{core: e, listings: make(map[*host]accountSet), listingsWake: newSignal(), listingRequests: scheduler.NewBudget(maxListingRequests)}

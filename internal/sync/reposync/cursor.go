@@ -89,6 +89,7 @@ type cursorSpan struct {
 	openedAt         time.Time
 	ticket           barrierTicket
 	hasPassedBarrier bool
+	prefetchDelay    time.Duration // prefetchState.delay of the stream at openedAt.
 }
 
 // openSpan appends a span. It counts as one unfinished input until the caller finishes it.

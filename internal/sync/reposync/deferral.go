@@ -273,6 +273,9 @@ func (d *deferral) resumeRepo(entry *repoEntry, now time.Time) {
 			d.dropFrame(pending)
 			d.metrics.duplicates.Inc()
 		}
+		for pending.frames.len() > 0 && d.isObstructive(pending, now) {
+			d.dropFrame(pending)
+		}
 		return pending.frames.len() == 0
 	})
 	state.waiters = slices.DeleteFunc(state.waiters, func(waiter frameWaiter) bool {
@@ -286,5 +289,43 @@ func (d *deferral) resumeRepo(entry *repoEntry, now time.Time) {
 		d.scheduleTurn(entry)
 	} else {
 		entry.deferred = nil
+	}
+}
+
+// isObstructive reports whether the next frame of a queue is given up, because its relay could use it to postpone a repair.
+// Frames that wait only for this node never are.
+func (d *deferral) isObstructive(pending *deferredQueue, now time.Time) bool {
+	src, frame := pending.source, &pending.frames.all()[0]
+	if frame.announcedSeq == 0 {
+		return false
+	}
+	span, isLying := frame.receipt.span, src.health.hasSentInvalidData(now)
+	isOld := now.Sub(span.openedAt) > d.getMaxRelayDelay()
+	return pending.isSuspect && (isLying || isOld) || isLying && isOld || src.prefetch.delay-span.prefetchDelay > d.getMaxRelayDelay()
+}
+
+// getMaxRelayDelay leaves room for a request, and for the audit's own timeout, within maxBacklogPeriods.
+func (d *deferral) getMaxRelayDelay() time.Duration {
+	return maxBacklogPeriods * d.config.MaxStreamLag * 3 / 4
+}
+
+// dropObstructiveFrames applies isObstructive to the repositories that are waiting for a turn.
+func (d *deferral) dropObstructiveFrames(src *source, now time.Time) {
+	if src.deferredCount == 0 || src.host != nil {
+		return
+	}
+	oldest := src.cursor.spans.front()
+	if now.Sub(oldest.openedAt) <= d.getMaxRelayDelay() || !src.health.hasSentInvalidData(now) && src.prefetch.delay == oldest.prefetchDelay {
+		return
+	}
+	for _, entry := range d.entries {
+		if pending := entry.deferred.findQueue(src); pending != nil && !entry.deferred.isRunning && d.isObstructive(pending, now) {
+			if state := entry.deferred; state.turn != nil {
+				state.lane.turns.Remove(state.turn)
+				state.turn = nil
+			}
+			d.resumeRepo(entry, now)
+			d.releaseIfIdle(entry)
+		}
 	}
 }

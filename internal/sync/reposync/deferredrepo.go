@@ -113,6 +113,7 @@ func (d *deferredRepo) selectQueue(now time.Time) *deferredQueue {
 	return slices.MinFunc(d.queues, func(a, b *deferredQueue) int {
 		first, second := &a.frames.all()[0], &b.frames.all()[0]
 		return cmp.Or(compareBools(a.isUnreliable(now), b.isUnreliable(now)), cmp.Compare(first.rev, second.rev),
+			compareBools(first.isAnnounced() && a.source.prefetch.isFailing(now), second.isAnnounced() && b.source.prefetch.isFailing(now)),
 			compareBools(first.isAnnounced(), second.isAnnounced()))
 	})
 }

@@ -26,6 +26,7 @@ type identitySource interface {
 	ChangesSince(afterSeq int64, limit int) ([]identity.Identity, int64, error)
 	ListWebIdentities(after ids.DID, limit int) ([]identity.Identity, error)
 	StoreWebIdentity(resolved identity.Identity) error
+	ForgetWebIdentity(did ids.DID) error
 	Seq() int64
 	MayLag() bool
 	LastBarrierStart() time.Time

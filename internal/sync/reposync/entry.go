@@ -18,6 +18,7 @@ type repoEntry struct {
 
 	inputs        queue[*input] // In order of arrival, which is the order of delivery.
 	hasWebBarrier bool
+	webBytes      int           // The memory budget of a did:web's inputs.
 	deferred      *deferredRepo // Nil if it has no deferred frames.
 	// heldSpans keeps the cursors of held commits from advancing until they are applied or the
 	// repair is in the checkpoint.

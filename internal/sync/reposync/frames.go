@@ -35,3 +35,10 @@ func buildFrames(step *transition, wallClock func() time.Time) [][]byte {
 	}
 	return frames
 }
+
+func measureFrames(frames [][]byte) (byteCount int) {
+	for _, frame := range frames {
+		byteCount += len(frame)
+	}
+	return byteCount
+}

@@ -79,7 +79,7 @@ func (e *Engine) UpdateHost(ctx context.Context, update HostUpdate) (HostPolicy,
 	if plainURL := "http://" + netclient.Hostname(hostURL); e.hosts.byURL[hostURL] == nil && e.hosts.byURL[plainURL] != nil {
 		hostURL = plainURL
 	}
-	policy := e.hosts.hostPolicies[hostURL]
+	policy := e.hosts.getPolicy(hostURL)
 	if update.Banned != nil {
 		policy.Banned = *update.Banned
 	}
@@ -99,6 +99,14 @@ func (e *Engine) UpdateHost(ctx context.Context, update HostUpdate) (HostPolicy,
 	isStored := false
 	e.output.queueAfterAll(CheckpointEntry{policyPrefix + hostURL, value}, func() { isStored = true })
 	return policy, e.waitUntil(ctx, func() bool { return isStored })
+}
+
+// getPolicy returns a view's policy. One that was set by a bare name before the host was known is stored under https.
+func (t *hostTable) getPolicy(hostURL string) HostPolicy {
+	if policy, isSet := t.hostPolicies[hostURL]; isSet {
+		return policy
+	}
+	return t.hostPolicies["https://"+netclient.Hostname(hostURL)]
 }
 
 func (t *hostTable) loadHostPolicies() error {

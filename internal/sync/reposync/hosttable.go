@@ -30,13 +30,15 @@ type host struct {
 	isUnused   bool // No identity names it any longer, so it is not audited.
 	isStandard bool // It does not serve the extensions.
 	// queues[1] is for urgent repairs: accounts that are withheld, or that a reader waits for.
-	queues       [2][laneCount]repairQueue
-	repairCount  int // Entries whose schedule names this host.
-	untriedCount int // Those of them that are required and that readiness waits for.
-	requestCount int
-	failureCount int
-	retryAt      time.Time // Only urgent requests start before it.
-	repairWake   signal
+	queues        [2][laneCount]repairQueue
+	repairCount   int // Entries whose schedule names this host.
+	untriedCount  int // Those of them that are required and that readiness waits for.
+	requestCount  int
+	requests      map[*repairRequest]struct{} // Those in progress.
+	unstoredBytes int                         // Of its accounts' frames that a relay has queued and not stored.
+	failureCount  int
+	retryAt       time.Time // Only urgent requests start before it.
+	repairWake    signal
 	// hasSuspended says that the checkpoint may have markers that are not in memory.
 	hasSuspended bool
 	isResuming   bool
@@ -90,9 +92,10 @@ func (t *hostTable) isEstablished(hostURL string, accountCount int64) bool {
 }
 
 func (t *hostTable) addHost(hostURL string) *host {
-	h := &host{url: hostURL, id: NewHostID(hostURL), policy: t.hostPolicies[hostURL], repairWake: newSignal(), hasSuspended: true}
+	h := &host{url: hostURL, id: NewHostID(hostURL), policy: t.getPolicy(hostURL), repairWake: newSignal(), hasSuspended: true}
 	h.audit = auditState{cursor: cursorWindow{key: auditPrefix + hostURL}, wake: newSignal(), isComplete: hostURL == ""}
 	h.failedRepairs, h.confirmation = make(map[*repoEntry]struct{}), t.readiness.newConfirmation(h)
+	h.requests = make(map[*repairRequest]struct{})
 	t.byURL[hostURL], t.byID[h.id] = h, h
 	var membership context.Context
 	membership, h.remove = context.WithCancel(context.Background())

@@ -11,9 +11,13 @@ import (
 )
 
 const (
-	// A did:web's barrier can hang, so few of its inputs may wait for one.
+	// A did:web's barrier can hang. A view keeps maxWebInputs for one that it has never resolved, and otherwise an
+	// account has its share of the backlog. The sources share maxWebBarriers.
 	maxWebInputs   = 64
-	maxWebBarriers = 256
+	maxWebBarriers = 1024
+	// A relay stops reading a host at these, instead of dropping inputs, unless that host's barriers have been failing.
+	maxPacedWebBarriers = 128
+	maxPacedWebBytes    = 2 << 20
 )
 
 type inputState uint8
@@ -77,7 +81,10 @@ func (g *ingestion) releaseFrame(in *input) {
 func (g *ingestion) admit(in *input) bool {
 	entry := in.entry
 	isWeb := !entry.did.IsPLC()
-	if isWeb && (entry.inputs.len() >= maxWebInputs || !entry.hasWebBarrier && g.webBarriers >= maxWebBarriers) {
+	if isWeb && !g.admitWebInput(in) {
+		if in.summary.Type == firehose.TypeAccount && in.source.host != nil && g.config.OnLostEvents != nil {
+			g.config.OnLostEvents(in.source.url) // It may have a seal.
+		}
 		g.reject(entry.did, in.source.url, reasonUnconfirmedIdentity, "too many inputs wait for a did:web document")
 		g.finish(in.receipt)
 		g.releaseIfIdle(entry)
@@ -91,13 +98,31 @@ func (g *ingestion) admit(in *input) bool {
 		}
 		g.queueVerification(in)
 	}
-	if isWeb && !entry.hasWebBarrier {
-		entry.hasWebBarrier = true
-		entry.pinCount++
-		g.webBarriers++
-		g.spawn(func(ctx context.Context) error { return g.passWebBarriers(ctx, entry) })
-	}
 	return !isWeb
+}
+
+// admitWebInput reports whether an input may wait for its did:web's document. If so, that will be fetched.
+func (g *ingestion) admitWebInput(in *input) bool {
+	entry, src := in.entry, in.source
+	isUnknown := src.host == nil && entry.inputs.len() >= maxWebInputs && !g.hasIdentity(entry.did)
+	if isUnknown || int64(entry.webBytes) > g.memory.Capacity()/accountBacklogDivisor {
+		return false
+	}
+	if !entry.hasWebBarrier {
+		if !g.webBarriers.TryAcquire(src.url, 1) {
+			return false
+		}
+		entry.hasWebBarrier, entry.pinCount, src.webBarrierCount = true, entry.pinCount+1, src.webBarrierCount+1
+		g.spawn(func(ctx context.Context) error { return g.passWebBarriers(ctx, entry, src) })
+	}
+	g.countWebBytes(in, in.receipt.byteCount)
+	return true
+}
+
+// countWebBytes records that an input begins or, with a negative delta, ends to wait for a did:web.
+func (g *ingestion) countWebBytes(in *input, delta int) {
+	in.entry.webBytes, in.source.webBytes = in.entry.webBytes+delta, in.source.webBytes+delta
+	g.resumeIfDrained(in.source)
 }
 
 // countInputs returns the number of the entry's inputs from src, up to maxLiveInputs.
@@ -131,8 +156,8 @@ func (g *ingestion) passBarriers(ctx context.Context, src *source) error {
 	}
 }
 
-// passWebBarriers fetches the document of one did:web, once at a time, while it has inputs.
-func (g *ingestion) passWebBarriers(ctx context.Context, entry *repoEntry) error {
+// passWebBarriers fetches the document of one did:web, once at a time, while it has inputs. src is charged for that.
+func (g *ingestion) passWebBarriers(ctx context.Context, entry *repoEntry, src *source) error {
 	for {
 		var waiting []*input
 		g.withLock(func() {
@@ -144,7 +169,9 @@ func (g *ingestion) passWebBarriers(ctx context.Context, entry *repoEntry) error
 			if len(waiting) == 0 {
 				entry.hasWebBarrier = false
 				entry.pinCount--
-				g.webBarriers--
+				src.webBarrierCount--
+				g.webBarriers.Release(src.url, 1)
+				g.resumeIfDrained(src)
 				g.releaseIfIdle(entry)
 			}
 		})
@@ -202,7 +229,12 @@ func (g *ingestion) deliverInputs(entry *repoEntry, now time.Time) {
 			g.queueVerification(in)
 			return
 		}
-		entry.inputs.pop()
+		if entry.inputs.pop(); !entry.did.IsPLC() {
+			if in.barrierError != nil {
+				in.source.webFailedAt = now
+			}
+			g.countWebBytes(in, -in.receipt.byteCount)
+		}
 		if in.isCommit() && !in.hasPosition && entry.head.Exists() {
 			g.notePosition(in.source, entry.head.Host, in.summary.Rev, now, g.wallClock())
 		}

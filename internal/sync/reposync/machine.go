@@ -347,6 +347,7 @@ func (m *repoMachine) hold(commit *provenCommit) {
 
 // drainHeld applies the held commits that have become applicable, and drops the obsolete ones.
 func (m *repoMachine) drainHeld() {
+	m.confirmHeld()
 	m.dropHeld(func(commit *provenCommit) bool {
 		switch {
 		case m.canApply(commit):

@@ -73,6 +73,7 @@ var (
 	heldBytesGauge       = newGaugeDescription("held_bytes", "Commits in reorder buffers.")
 	deferredGauge        = newGaugeDescription("deferred_frames", "Copies of commits that are waiting for their turn.")
 	stalenessGauge       = newGaugeDescription("staleness_seconds", "How far the stored state may be behind the hosts.", "cause")
+	hostStalenessGauge   = newGaugeDescription("host_staleness_seconds", "Time since a host that is now failing was last listed or delivered a commit.", "host")
 	sourceLagGauge       = newGaugeDescription("source_lag_seconds", "Age on arrival of a source's newest recent commit.", "source")
 	sourceConnectedGauge = newGaugeDescription("source_connected", "Whether the subscription is open.", "source")
 	sourceDemotedGauge   = newGaugeDescription("source_demoted", "Whether the source is demoted.", "source")
@@ -83,7 +84,7 @@ type gaugeCollector struct{ engine atomic.Pointer[Engine] }
 
 // Describe implements prometheus.Collector.
 func (c *gaugeCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{pendingRepairsGauge, inputBytesGauge, heldBytesGauge, deferredGauge, stalenessGauge, sourceLagGauge, sourceConnectedGauge, sourceDemotedGauge} {
+	for _, description := range []*prometheus.Desc{pendingRepairsGauge, inputBytesGauge, heldBytesGauge, deferredGauge, stalenessGauge, hostStalenessGauge, sourceLagGauge, sourceConnectedGauge, sourceDemotedGauge} {
 		descriptions <- description
 	}
 }
@@ -109,6 +110,9 @@ func (c *gaugeCollector) Collect(metrics chan<- prometheus.Metric) {
 	})
 	staleness := e.GetStaleness()
 	report(stalenessGauge, staleness.Age.Seconds(), staleness.Cause)
+	for hostURL, age := range e.measureFailingHosts() {
+		report(hostStalenessGauge, age.Seconds(), hostURL)
+	}
 	report(deferredGauge, float64(deferredCount))
 	report(pendingRepairsGauge, float64(repairCount))
 	report(inputBytesGauge, float64(inputBytes))

@@ -38,7 +38,8 @@ type outputItem struct {
 	entry      *repoEntry
 	order      uint64
 	weight     int
-	isStreamed bool // It is a commit from a stream.
+	host       *host // Of a relay's change, which counts towards its unstoredBytes.
+	isStreamed bool  // It is a commit from a stream.
 	change     Change
 	checkpoint CheckpointEntry
 	receipt    receipt // Finished when the item is put in a batch.
@@ -126,6 +127,9 @@ func (out *writer) queueTransition(entry *repoEntry, step *transition) {
 		}
 		h := out.hosts.byID[step.Head.Host]
 		item.change.IsBackfill = h == nil || !h.confirmation.isListed
+		if item.host = h; h != nil {
+			h.unstoredBytes += measureFrames(item.change.Frames)
+		}
 	}
 	if out.policy.subscribesToHosts {
 		out.hosts.countAccounts(&item.change, func(quota *accountQuota, delta int64) { quota.count += delta })
@@ -312,7 +316,9 @@ func (out *writer) acknowledge(pending *pendingBatch) {
 	hasWaiters := pending.directorySeq >= 0
 	out.directory.storedSeq = max(out.directory.storedSeq, pending.directorySeq)
 	for _, item := range pending.items {
-		item.entry.unackedOutputs--
+		if item.entry.unackedOutputs--; item.host != nil {
+			item.host.unstoredBytes -= measureFrames(item.change.Frames)
+		}
 		if item.change.Identity != nil {
 			item.entry.unackedIdentities--
 		}

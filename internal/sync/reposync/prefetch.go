@@ -2,11 +2,16 @@ package reposync
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/sync/stream"
 )
@@ -19,7 +24,43 @@ const (
 	maxPrefetchRequestBytes = 2 << 20
 	maxPrefetchedBytes      = maxPrefetchRequests * maxPrefetchRequestBytes
 	reasonUnservedFrame     = "unserved_frame"
+	// If a relay sends no byte for silenceTimeout, a request is left to another that has announced the same commits.
+	silenceTimeout     = freshnessTarget / 4
+	prefetchRetryDelay = 200 * time.Millisecond
+	// A request delays its relay's frames by the time that it takes beyond a second and this rate.
+	minPrefetchBytesPerSecond = 1 << 20
 )
+
+var errSilentRelay = errors.New("the relay has sent nothing, and another has the same commits")
+
+// prefetchState is what has been observed of one relay's getFrames. core.mu guards it.
+type prefetchState struct {
+	// The requests from failingSince to failedAt have all failed, in ways that may pass. A success resets both.
+	failingSince, failedAt time.Time
+	// delay is the time, up to delayedUntil, in which some request was overdue.
+	delay        time.Duration
+	delayedUntil time.Time
+	readBytes    atomic.Int64 // Of all requests, which share one link. It needs no lock.
+}
+
+func (s *prefetchState) isFailing(now time.Time) bool { return now.Sub(s.failedAt) < demotionPeriod }
+
+// noteResult reports whether the frames of a failed request are worth another one.
+func (s *prefetchState) noteResult(request *prefetchRequest, err error, now time.Time) (mayRetry bool) {
+	dueAt := request.startedAt.Add(time.Second + time.Duration(request.byteCount)*time.Second/minPrefetchBytesPerSecond)
+	if delay := now.Sub(selectLatest(dueAt, s.delayedUntil)); delay > 0 {
+		s.delay, s.delayedUntil = s.delay+delay, now
+	}
+	if err == nil {
+		s.failingSince, s.failedAt = time.Time{}, time.Time{}
+		return false
+	}
+	if request.startedAt.Sub(s.failedAt) > freshnessTarget {
+		s.failingSince = request.startedAt
+	}
+	s.failedAt = now
+	return !errors.Is(err, stream.ErrFrameNotServed) && !hostapi.IsUnsupported(err) && now.Sub(s.failingSince) < stallTimeout
+}
 
 // prefetcher fetches one relay's announced frames for one lane. core.mu guards it.
 type prefetcher struct {
@@ -44,6 +85,7 @@ type prefetchRequest struct {
 	announced []firehose.Summary
 	sizes     []int
 	byteCount int
+	startedAt time.Time
 }
 
 func (d *deferral) startPrefetcher(src *source, isBulk bool) *prefetcher {
@@ -68,10 +110,16 @@ func (p *prefetcher) release(byteCount int) {
 }
 
 func (p *prefetcher) run(ctx context.Context) error {
-	client := p.newMeteredClient(&meteredTransport{byteCount: p.metrics.prefetchedBytes})
+	client := p.newMeteredClient(&meteredTransport{byteCount: p.metrics.prefetchedBytes, sharedCount: &p.source.prefetch.readBytes})
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for p.waitForSignal(ctx, p.lane.wake, p.canRequest) == nil {
+		if delay := prefetchRetryDelay - time.Since(p.source.prefetch.failedAt); delay > 0 {
+			p.mu.Unlock()
+			_ = sleep(ctx, delay, nil) // The loop's condition checks ctx.
+			p.mu.Lock()
+			continue
+		}
 		request, hasFailed := p.takeRuns(), time.Since(p.source.prefetchFailedAt) < freshnessTarget
 		var frames [][]byte
 		var err error
@@ -79,7 +127,9 @@ func (p *prefetcher) run(ctx context.Context) error {
 		p.lane.wake.notify()
 		p.mu.Unlock()
 		if len(request.runs) > 0 && !hasFailed {
-			frames, err = request.fetchFrames(ctx, client, p.source.url)
+			requestCtx, stop := p.watchRequest(ctx, &request)
+			frames, err = request.fetchFrames(requestCtx, client, p.source.url)
+			stop()
 		}
 		p.mu.Lock()
 		if p.requestCount--; ctx.Err() == nil {
@@ -89,13 +139,50 @@ func (p *prefetcher) run(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// watchRequest returns a context that ends once the relay is silent while another could supply frames of the request.
+func (p *prefetcher) watchRequest(ctx context.Context, request *prefetchRequest) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	readBytes := p.source.prefetch.readBytes.Load()
+	watcher.Go(func() {
+		for sleep(ctx, silenceTimeout, nil) == nil {
+			previousBytes := readBytes
+			if readBytes = p.source.prefetch.readBytes.Load(); readBytes > previousBytes {
+				continue
+			}
+			p.withLock(func() {
+				if slices.ContainsFunc(request.runs, prefetchRun.hasOtherSource) {
+					cancel(errSilentRelay)
+				}
+			})
+		}
+	})
+	return ctx, func() {
+		cancel(nil)
+		watcher.Wait()
+	}
+}
+
+func (run prefetchRun) hasOtherSource() bool {
+	now := time.Now()
+	return slices.ContainsFunc(run.entry.deferred.queues, func(other *deferredQueue) bool {
+		return other != run.queue && !other.isUnreliable(now) && !other.source.prefetch.isFailing(now) && other.frames.front().rev <= run.queue.frames.front().rev
+	})
+}
+
 func (p *prefetcher) takeRuns() (request prefetchRequest) {
 	turns := &p.lane.turns
+	request.startedAt = time.Now()
 	// A repository gets one run per round trip, and a request takes every turn that fits: a busy account's is the last.
 	maxRunBytes := max(maxVerifyBatchBytes, maxPrefetchRequestBytes/turns.Len())
 	for turns.Len() > 0 && request.byteCount < maxPrefetchRequestBytes && len(request.sizes) < stream.MaxRequestedFrames {
 		turn := p.takeTurn(&p.lane)
 		if turn == nil {
+			continue
+		}
+		if state := turn.Value.deferred; p.source.prefetch.isFailing(request.startedAt) && state.selectQueue(request.startedAt) != state.next {
+			p.resumeRepo(turn.Value, request.startedAt)
+			p.releaseIfIdle(turn.Value)
 			continue
 		}
 		run, runBytes := prefetchRun{entry: turn.Value, queue: turn.Value.deferred.next}, 0
@@ -126,29 +213,30 @@ func (r *prefetchRequest) fetchFrames(ctx context.Context, client *http.Client, 
 	frames, err := stream.GetFrames(ctx, client, relayURL, seqs, r.sizes)
 	for index, frame := range frames {
 		if summary, _ := firehose.Peek(frame); summary != r.announced[index] {
-			return nil, fmt.Errorf("the frame with seq=%d is %+v, but was announced as %+v", seqs[index], summary, r.announced[index])
+			return nil, fmt.Errorf("%w: seq=%d is %+v, but was announced as %+v", stream.ErrFrameNotServed, seqs[index], summary, r.announced[index])
 		}
 	}
 	return frames, err
 }
 
-// finishRequest stores the frames of a request. Without frames, they are forgotten like any that a relay
-// does not deliver: the other relay supplies them, or else the host.
+// finishRequest stores the frames of a request. Unless it will be repeated, missing frames are forgotten like any that a
+// relay does not deliver: the other relay supplies them, or else the host.
 func (p *prefetcher) finishRequest(request *prefetchRequest, frames [][]byte, err error, now time.Time) {
-	if err != nil {
+	mayRetry := (frames != nil || err != nil) && p.source.prefetch.noteResult(request, err, now)
+	if err != nil && !mayRetry {
 		p.source.prefetchFailedAt = now
-		p.source.resumedSeq = nil // It can no longer confirm the accounts of an unreachable host.
+		p.source.resumedSeq = nil // Its backlog is incomplete.
 		p.reject(request.runs[0].entry.did, p.source.url, reasonUnservedFrame, err.Error())
 	}
-	isLost := frames == nil
-	if isLost {
+	isLost := frames == nil && !mayRetry
+	if frames == nil {
 		p.release(request.byteCount)
 	}
 	for _, run := range request.runs {
 		for index := range run.frameCount {
 			if isLost {
 				p.dropFrame(run.queue)
-			} else if frame := &run.queue.frames.all()[index]; frame.isAnnounced() {
+			} else if frame := &run.queue.frames.all()[index]; frame.isAnnounced() && frames != nil {
 				frame.data, frame.prefetcher, frames = frames[0], p, frames[1:]
 			}
 		}

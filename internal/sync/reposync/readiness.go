@@ -168,8 +168,7 @@ func (r *readiness) confirmHost(h *host) {
 
 func (h *host) updateBehindAt(now time.Time) {
 	audit, state := &h.audit, &h.confirmation
-	isSlow := !audit.requestedAt.IsZero() && now.Sub(audit.requestedAt) > freshnessTarget
-	if audit.lastError != nil || isSlow || audit.hasDroppedAccounts {
+	if audit.isFailing(now) || audit.hasDroppedAccounts {
 		state.behindAt = now
 	} else if audit.completedAt.After(state.behindAt) && h.hasTriedRepairs() {
 		state.behindAt = time.Time{}

@@ -232,6 +232,7 @@ func (p *repairer) dispatchRepairs(h *host, now time.Time) time.Time {
 				if jobs := p.takeJobs(queue, limits.batchSize, now); len(jobs) > 0 {
 					p.countRequest(h, queue, +1)
 					request := &repairRequest{engine: p.core, host: h, queue: queue, lane: kind, isUrgent: priority == 1, isStandard: h.isStandard, jobs: jobs}
+					h.requests[request] = struct{}{}
 					p.spawn(request.run)
 				}
 			}
@@ -385,7 +386,7 @@ func (p *repairer) runPrioritizer(ctx context.Context) error {
 }
 
 // isWaitingForStream reports whether the entry's next step would fetch commits that are deferred, or that
-// are still in transit and that either only a hint revealed or needsEpochStart applies to.
+// are still in transit and that only a hint revealed, or that awaitsTarget or needsEpochStart applies to.
 func (p *repairer) isWaitingForStream(entry *repoEntry, now time.Time) bool {
 	step, _ := entry.getNextStep()
 	if target := entry.repair.target; target != nil && len(entry.held) == 0 && entry.head.State != AwaitingHost {
@@ -394,7 +395,8 @@ func (p *repairer) isWaitingForStream(entry *repoEntry, now time.Time) bool {
 		}
 	}
 	isHinted := !entry.repair.required && len(entry.held) == 0 && entry.head.Commit.Defined() && entry.head.State == Synchronized
-	if step != stepCommits || !isHinted && !entry.needsEpochStart() {
+	avoidsExport := entry.schedule.host.isStandard && entry.awaitsTarget()
+	if step != stepCommits || !isHinted && !avoidsExport && !entry.needsEpochStart() {
 		return false
 	}
 	target := entry.repair.target

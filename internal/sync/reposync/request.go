@@ -115,6 +115,7 @@ func (r *repairRequest) fetch(ctx context.Context) error {
 func (r *repairRequest) noteResult(err error) {
 	h, now := r.host, time.Now()
 	r.engine.repairs.countRequest(h, r.queue, -1)
+	delete(h.requests, r)
 	h.repairWake.notify()
 	r.engine.notifyProgress() // The audit may wait for repair capacity.
 	retryAfter := getRetryAfter(err)

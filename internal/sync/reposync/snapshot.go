@@ -20,8 +20,6 @@ const (
 	maxExportBytes    = 16 << 30
 )
 
-var errNoExportBuffer = errors.New("the export needs more buffer than its host's share of the memory budget")
-
 var errStoppedByConsumer = errors.New("the sink stopped reading the snapshot")
 
 // preparedSnapshot is a result of RecordSink.PrepareSnapshot.
@@ -77,6 +75,7 @@ func (r *repairRequest) readSnapshot(ctx context.Context, job *repairJob, export
 	r.exportBuffer.Reset(job.export)
 	options, release := r.reserveExportBuffer()
 	defer release()
+	options.SpoolDirectory, options.DisableSpool = r.engine.dataDirectory, job.ticket.attempts == 0 // Few exports need it.
 	snapshot, err := repo.ReadSnapshot(r.exportBuffer, options)
 	if err == nil && snapshot.CID != job.ticket.target.cid {
 		err = r.verifyExportHead(job, &snapshot.Head)
@@ -88,19 +87,6 @@ func (r *repairRequest) readSnapshot(ctx context.Context, job *repairJob, export
 	return r.prepareSnapshot(ctx, job, new(toSignedCommit(&snapshot.Head)), func(visit func(string, cid.CID, []byte) error) error {
 		return snapshot.Walk(repo.SnapshotVisitor{Record: visit})
 	})
-}
-
-// reserveExportBuffer returns options that charge the blocks that an export holds to its host.
-func (r *repairRequest) reserveExportBuffer() (options repo.SnapshotOptions, release func()) {
-	memory, reservedBytes := r.engine.memory, int64(0)
-	options.Reserve = func(byteCount int) error {
-		if !memory.TryAcquire(r.host.url, int64(byteCount)) {
-			return errNoExportBuffer
-		}
-		reservedBytes += int64(byteCount)
-		return nil
-	}
-	return options, func() { memory.Release(r.host.url, reservedBytes) }
 }
 
 func (r *repairRequest) verifyExportHead(job *repairJob, head *repo.Head) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"strconv"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -38,7 +40,7 @@ type ingestion struct {
 	// firstCopies maps the claimed CID of each commit in the pipeline to its first copy.
 	firstCopies map[cid.CID]*input
 	verifyQueue verifyQueue
-	webBarriers int // did:web barriers in progress.
+	webBarriers *scheduler.Budget // did:web barriers in progress, by source.
 }
 
 // source is a subscription: to a relay for a view, or to a host for a relay.
@@ -62,12 +64,16 @@ type source struct {
 	unverified                     queue[*input]           // Inputs that wait for a verifier.
 	health                         sourceHealth
 	livePrefetcher, bulkPrefetcher *prefetcher // Nil for a host.
-	prefetchFailedAt               time.Time
+	prefetchFailedAt               time.Time   // When its announced frames were last given up.
+	prefetch                       prefetchState
 	withholding                    withholdingState
 	load                           readerLoad
 	delayedAt                      time.Time // When this node last kept it from delivering.
 	progress                       watermark
 	watermarks                     map[HostID]*watermark
+	webBarrierCount, webBytes      int
+	webFailedAt                    time.Time       // When a did:web barrier last failed for one of its inputs.
+	attemptCount                   int             // Subscriptions that have begun.
 	hostURLs                       map[string]bool // The hosts that a relay has accounts of.
 	hasRequestedHosts              bool
 }
@@ -136,6 +142,26 @@ func (g *ingestion) runSource(ctx context.Context, src *source) error {
 	}
 }
 
+// DrainHost returns once the subscription and the repair requests that were open to a host have ended. Whatever a former
+// process of that host has sent is then stored, or counted in SourceStatus.PendingBytes. It ends no connection itself.
+func (e *Engine) DrainHost(ctx context.Context, hostURL string) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	h := e.hosts.byURL[hostURL]
+	if h == nil || h.source == nil {
+		return nil
+	}
+	src, attemptCount, requests := h.source, h.source.attemptCount, maps.Clone(h.requests)
+	src.wake.notify()
+	return e.waitUntil(ctx, func() bool {
+		maps.DeleteFunc(requests, func(request *repairRequest, _ struct{}) bool {
+			_, isOpen := h.requests[request]
+			return !isOpen
+		})
+		return len(requests) == 0 && (attemptCount == 0 || src.attemptCount > attemptCount || h.policy.Banned && !src.health.isConnected)
+	})
+}
+
 // subscribe reads one connection until it ends.
 func (g *ingestion) subscribe(ctx context.Context, src *source) error {
 	ctx, disconnect := context.WithCancelCause(ctx)
@@ -144,7 +170,8 @@ func (g *ingestion) subscribe(ctx context.Context, src *source) error {
 	request.AcceptsAnnouncements = g.policy.readsAhead
 	g.mu.Lock()
 	err := g.waitForSignal(ctx, src.wake, func() bool { return src.host == nil || !src.host.policy.Banned })
-	src.disconnect, request.Cursor = disconnect, src.seq
+	src.disconnect, request.Cursor, src.attemptCount = disconnect, src.seq, src.attemptCount+1
+	g.notifyProgress()
 	g.mu.Unlock()
 	if err != nil {
 		return err
@@ -163,6 +190,12 @@ func (g *ingestion) noteConnection(src *source, window *stream.Window) {
 	if src.seq == nil && window != nil {
 		src.seq = new(window.LastSeq)
 		g.finish(receipt{span: src.cursor.openSpan(strconv.FormatInt(window.LastSeq, 10))})
+		// The next batch must have it, or a restart would begin at the live end again and skip what lies between.
+		g.output.cursorsWrittenAt = time.Time{}
+		g.output.writerWake.notify()
+		if g.config.OnLostEvents != nil {
+			g.config.OnLostEvents(src.url)
+		}
 	}
 	health, now := &src.health, time.Now()
 	// Only the first backlog is due to this node. Otherwise a source could postpone the audit for ever by reconnecting.

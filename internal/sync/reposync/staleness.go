@@ -1,6 +1,7 @@
 package reposync
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -77,4 +78,33 @@ func (e *core) measureStreamDelay(now time.Time) Staleness {
 	default:
 		return Staleness{listingAge, CauseStreams}
 	}
+}
+
+// maxReportedHosts bounds the labels of a metric.
+const maxReportedHosts = 100
+
+// measureFailingHosts returns how far the sink may be behind the largest hosts that it can neither list nor follow in a stream.
+// That is not part of Staleness, because only somebody who reaches such a host can tell that it is not simply down.
+func (e *core) measureFailingHosts() map[string]time.Duration {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	var failing []*host
+	for _, h := range e.hosts.byURL {
+		isStreaming := h.source != nil && h.source.health.isConnected
+		if h.audit.isFailing(time.Now()) && !h.isUnused && !h.policy.Banned && !isStreaming {
+			failing = append(failing, h)
+		}
+	}
+	slices.SortFunc(failing, func(a, b *host) int { return cmp.Compare(b.accountCount, a.accountCount) })
+	ages := make(map[string]time.Duration)
+	for _, h := range failing[:min(len(failing), maxReportedHosts)] {
+		contactAt := selectLatest(e.startedAt, h.audit.completedAt)
+		for src := range e.audit.listStreams(h) {
+			if position := src.watermarks[h.id]; position != nil {
+				contactAt = selectLatest(contactAt, position.advancedAt)
+			}
+		}
+		ages[h.url] = time.Since(contactAt)
+	}
+	return ages
 }

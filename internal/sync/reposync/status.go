@@ -57,7 +57,8 @@ type SourceStatus struct {
 	Reason    string `json:"reason,omitempty"` // Of the demotion.
 	LastError string `json:"lastError,omitempty"`
 
-	// PendingBytes is the size of the received events that are not in a batch yet. It excludes those that wait for a repair.
+	// PendingBytes is the size of the received events that are not in a batch yet, or for a host not stored yet.
+	// It excludes those that wait for a repair.
 	PendingBytes int `json:"pendingBytes,omitempty"`
 
 	// For a relay's hosts only.
@@ -209,6 +210,7 @@ func (e *core) describeSource(src *source) SourceStatus {
 	if h := src.host; h != nil {
 		quota := e.hosts.findQuota(h.id)
 		status.AccountCount, status.Throttled, status.Banned = quota.count, quota.isThrottled, h.policy.Banned
+		status.PendingBytes += h.unstoredBytes
 		status.IsStandard, status.IsListed = h.isStandard && !health.hasExtensions, h.confirmation.isListed
 	}
 	return status

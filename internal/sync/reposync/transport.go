@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,8 +27,9 @@ var errStalled = fmt.Errorf("the host sent less than %d bytes/s for %s", minResp
 // meteredTransport ends responses that stall, counts their bytes, and frees the caller's processor
 // while it waits for the network. One goroutine uses it at a time.
 type meteredTransport struct {
-	base      http.RoundTripper
-	byteCount prometheus.Counter
+	base        http.RoundTripper
+	byteCount   prometheus.Counter
+	sharedCount *atomic.Int64 // If set, it counts the bytes too.
 	// acquireProcessor, if set, renews the ticket that the calling goroutine holds.
 	acquireProcessor func() scheduler.Ticket
 	ticket           scheduler.Ticket
@@ -78,6 +80,10 @@ type meteredBody struct {
 }
 
 func (b *meteredBody) Read(buffer []byte) (count int, err error) {
+	const maxCountedBytes = 32 << 10
+	if b.transport.sharedCount != nil { // A read of a chunked body returns only once it has filled the buffer.
+		buffer = buffer[:min(len(buffer), maxCountedBytes)]
+	}
 	b.transport.withoutProcessor(func() {
 		startedAt := time.Now()
 		b.timer.Reset(b.allowance)
@@ -89,6 +95,9 @@ func (b *meteredBody) Read(buffer []byte) (count int, err error) {
 		}
 	})
 	b.transport.byteCount.Add(float64(count))
+	if b.transport.sharedCount != nil {
+		b.transport.sharedCount.Add(int64(count))
+	}
 	return count, err
 }
 

@@ -127,6 +127,8 @@ func (d *virtualDirectory) ChangesSince(int64, int) ([]identity.Identity, int64,
 
 func (d *virtualDirectory) StoreWebIdentity(identity.Identity) error { return nil }
 
+func (d *virtualDirectory) ForgetWebIdentity(ids.DID) error { return nil }
+
 func (d *virtualDirectory) ListWebIdentities(ids.DID, int) ([]identity.Identity, error) {
 	return nil, nil
 }

@@ -106,19 +106,39 @@ func (f *directoryFollower) runWebChecks(ctx context.Context) error {
 	}
 }
 
+// forgetUnlessUsed removes a did:web that has neither a stored account nor work in progress from the mirror.
+func (f *directoryFollower) forgetUnlessUsed(id identity.Identity) (isStored bool, err error) {
+	isUsed := func() (hasEntry bool) {
+		f.withLock(func() { hasEntry = f.entries[id.DID] != nil })
+		var head Head
+		head, err = f.loadHead(id.DID)
+		isStored = head.Exists() && f.config.Slots.Contains(id.DID.Slot())
+		return hasEntry || isStored || err != nil
+	}
+	if isUsed() {
+		return isStored, err
+	}
+	if err := f.mirror.ForgetWebIdentity(id.DID); err != nil {
+		return false, err
+	}
+	if isUsed() && err == nil && !f.hasIdentity(id.DID) { // Work has begun meanwhile.
+		err = f.mirror.StoreWebIdentity(id)
+	}
+	return isStored, err
+}
+
 func (f *directoryFollower) checkWebAccounts(ctx context.Context, identities []identity.Identity) error {
 	var dids []ids.DID
 	hasRow := make(map[ids.DID]bool)
 	for _, id := range identities {
-		head, err := f.loadHead(id.DID)
+		isStored, err := f.forgetUnlessUsed(id)
+		if err == nil && isStored {
+			var row string
+			row, err = f.loadValue(webPrefix + string(id.DID))
+			dids, hasRow[id.DID] = append(dids, id.DID), row != ""
+		}
 		if err != nil {
 			return err
-		}
-		if head.Exists() && f.config.Slots.Contains(id.DID.Slot()) {
-			row, err := f.loadValue(webPrefix + string(id.DID))
-			if dids, hasRow[id.DID] = append(dids, id.DID), row != ""; err != nil {
-				return err
-			}
 		}
 	}
 	if _, err := f.resolveWebDIDs(ctx, dids); err != nil {

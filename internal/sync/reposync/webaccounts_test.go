@@ -1,9 +1,13 @@
 package reposync
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
+	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/platform/netclient"
 )
@@ -71,4 +75,65 @@ func TestListedAccountIsFetchedOnceItsIdentityIsAvailable(t *testing.T) {
 	web.isRemoved.Store(false)
 	n.waitUntilSynchronized(account)
 	n.waitUntilConfirmed(account)
+}
+
+func TestRelayRepublishesTheWholeBacklogOfAWebAccount(t *testing.T) {
+	n := newNetwork(t, asRelay, withStandardHosts, withoutAudit)
+	account, _ := n.createWebAccount(t, n.hosts[0])
+	n.start()
+	n.publish(account.commit(newPost()))
+	n.waitUntilSynchronized(account)
+	n.waitUntilConsumed()
+	n.stop()
+	var backlog []*firehose.Commit
+	for range 8 * maxWebInputs {
+		backlog = append(backlog, account.commit(newPost()))
+		n.publish(backlog[len(backlog)-1])
+	}
+	account.host.update(func() { account.host.refuseRequest = refuseListings })
+	n.start()
+	n.waitUntilSynchronized(account)
+	n.expectAppliedInOrder(backlog...)
+}
+
+func TestQuickCommitsOfAWebAccountNeedNoDownload(t *testing.T) {
+	runWithBothHostKinds(t, func(t *testing.T, hostKind networkOption) {
+		n, account, _ := startWithWebAccount(t, hostKind, withoutAudit, func(n *testNetwork) { n.config.MaxStreamLag = time.Minute })
+		n.waitUntilIdle()
+		commitCount, exportCount := account.getFetchCounts()
+		kept, removed := newPost(), newPost()
+		n.publish(account.commit(kept, removed), account.commit(repotest.Put(kept.Path, map[string]any{})), account.commit(repo.Write{Action: repo.ActionDelete, Path: removed.Path}))
+		n.waitUntilSynchronized(account)
+		if !account.host.isStandard {
+			commitCount, _ = account.getFetchCounts() // Commits that are still in transit may be fetched.
+		}
+		n.expectFetches(account, commitCount, exportCount)
+	})
+}
+
+func TestHangingDocumentsOfOneHostDelayNoOther(t *testing.T) {
+	n := newNetwork(t, asRelay, withoutAudit)
+	account, _ := n.createWebAccount(t, n.hosts[1])
+	n.start()
+	n.waitUntilSynchronized(account)
+	e := n.engine()
+	for e.ingestion.webBarriers.TryAcquire(n.hosts[0].url, 1) { // As many documents as that host can make hang.
+	}
+	n.hosts[1].stream.publish(account.commit(newPost()))
+	n.waitUntilSynchronized(account)
+}
+
+func TestWebIdentityWithoutAnAccountIsForgotten(t *testing.T) {
+	n, _ := startWithAccount(t)
+	web := startWebIdentity(t)
+	web.current.Store(&hostedRepo{Repo: repotest.New(web.did, n.directory.NewKey()), host: &mockHost{url: "http://localhost:1"}})
+	if err := n.engine().Barrier(t.Context(), web.did); err != nil {
+		t.Fatal(err)
+	}
+	n.waitUntil("the mirror has only the stored account's host", func() error {
+		if hostURLs := n.engine().config.Mirror.Hosts(); len(hostURLs) != 1 {
+			return fmt.Errorf("hosts = %q", hostURLs)
+		}
+		return nil
+	})
 }

@@ -26,6 +26,9 @@ const (
 	maxFrameRequestBytes = 32 * MaxRequestedFrames
 )
 
+// ErrFrameNotServed reports a response of getFrames that lacks an announced frame, or has another in its place.
+var ErrFrameNotServed = errors.New("the server does not have the frame that it announced")
+
 // FrameRequest is the input of getFrames.
 type FrameRequest struct {
 	Seqs        []int64 `json:"seqs"`
@@ -105,7 +108,7 @@ func readRequestedFrame(body *bufio.Reader, sizeBytes int) ([]byte, error) {
 		return nil, err
 	}
 	if length == 0 || length > uint64(sizeBytes) {
-		return nil, fmt.Errorf("the server has %d bytes, but announced %d", length, sizeBytes)
+		return nil, fmt.Errorf("%w: it has %d bytes, not %d", ErrFrameNotServed, length, sizeBytes)
 	}
 	message := AllocateFrame(int(length))
 	if _, err := io.ReadFull(body, message); err != nil {
@@ -113,7 +116,7 @@ func readRequestedFrame(body *bufio.Reader, sizeBytes int) ([]byte, error) {
 	}
 	frame, err := decompress(message)
 	if err == nil && len(frame) != sizeBytes {
-		err = fmt.Errorf("the server sent %d bytes, but announced %d", len(frame), sizeBytes)
+		err = fmt.Errorf("%w: it sent %d bytes, not %d", ErrFrameNotServed, len(frame), sizeBytes)
 	}
 	return frame, err
 }

@@ -1,9 +1,11 @@
 package indexer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,10 +37,12 @@ type session struct {
 	end     context.CancelCauseFunc
 	// engine is nil unless the partition is active.
 	engine atomic.Pointer[reposync.Engine]
-	// batchNumber belongs to the one goroutine that submits batches.
+	// batchNumber belongs to the importer, or to the holder of submitMutex.
 	batchNumber int64
 	clock       commandClock
 	jobSignal   chan struct{}
+	// submitMutex is held while a batch of the engine is proposed, and to keep those from starting jobs.
+	submitMutex sync.Mutex
 	handles     *handleVerifier
 	// importStatus is nil unless the partition is importing.
 	importStatus atomic.Pointer[remote.ImportStatus]
@@ -71,6 +75,7 @@ func (x *Indexer) runSession(ctx context.Context) error {
 	defer end(nil)
 	s := &session{indexer: x, id: rand.Uint64() | 1, end: end, jobSignal: make(chan struct{}, 1)}
 	s.handles = newHandleVerifier(s)
+	s.clock.continueAfter(x.leaderProgress.Load())
 	metadata, err := x.loadMetadata(x.group.Reader())
 	if err != nil {
 		return err
@@ -108,7 +113,7 @@ func (s *session) runActive(ctx context.Context) error {
 	config.AuditGateway = xrpc.Client{HTTP: x.node.Network.HTTP(), BaseURL: x.config.GatewayURL, Token: remote.DeriveToken(x.config.Replication.Secret)}
 	config.IsSinkCurrent = x.group.Continuity() == replication.StateCurrent
 	sink := newSink(s)
-	engine, err := reposync.NewEngine(x.node, config, sink)
+	engine, err := reposync.NewEngine(x.node, config, pausableSink{sink, &s.submitMutex})
 	if err != nil {
 		return err
 	}
@@ -118,6 +123,7 @@ func (s *session) runActive(ctx context.Context) error {
 	tasks.Go(func() error { return sink.runPrefetchWorkers(ctx) })
 	tasks.Go(func() error { return s.runJobs(ctx) })
 	tasks.Go(func() error { return s.handles.run(ctx) })
+	tasks.Go(func() error { return s.storeDirectoryMembers(ctx) })
 	tasks.Go(func() error {
 		if err := s.publishWhenCaughtUp(ctx, engine); err != nil {
 			return err
@@ -135,7 +141,9 @@ func (s *session) publishWhenCaughtUp(ctx context.Context, engine *reposync.Engi
 		if err != nil {
 			return err
 		}
-		if x.isCaughtUp() || engine.Ready() == nil {
+		// Without the directory nothing can be applied, so a disk that is known to be current has all that can be served.
+		lacksDirectory := x.mirror.GetBarrierError() != nil && engine.GetStaleness().Cause == reposync.CauseDirectory
+		if x.isCaughtUp() || engine.Ready() == nil || lacksDirectory && metadata.IsPublished && x.group.Continuity() == replication.StateCurrent {
 			if !metadata.IsPublished && metadata.Source != nil || x.group.Continuity() != replication.StateCurrent {
 				err = s.withholdUnconfirmed(ctx)
 			}
@@ -156,29 +164,51 @@ func (s *session) publishWhenCaughtUp(ctx context.Context, engine *reposync.Engi
 	}
 }
 
+// pausableSink is the engine's sink.
+type pausableSink struct {
+	*sink
+	mutex *sync.Mutex
+}
+
+func (p pausableSink) Submit(ctx context.Context, batch *reposync.Batch) (func(context.Context) error, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.sink.Submit(ctx, batch)
+}
+
 func (s *session) publish(ctx context.Context) error {
 	if err := s.buildLists(ctx); err != nil {
 		return err
 	}
-	return s.executeControl(ctx, repostore.Control{Publish: true})
+	return s.executeWithoutJobs(ctx, repostore.Control{Publish: true})
+}
+
+// executeWithoutJobs pauses the engine until every job has finished, because some accounts may start new ones without end.
+func (s *session) executeWithoutJobs(ctx context.Context, control repostore.Control) error {
+	s.submitMutex.Lock()
+	defer s.submitMutex.Unlock()
+	if _, err := s.propose(&repostore.Command{Advance: &repostore.Advance{}})(ctx); err != nil { // It follows every batch.
+		return err
+	}
+	for {
+		hasJobs, err := repostore.HasJobs(s.indexer.group.Reader())
+		if err == nil && !hasJobs {
+			return s.executeControl(ctx, control)
+		}
+		if err := cmp.Or(err, sleep(ctx, publishPollInterval)); err != nil {
+			return err
+		}
+	}
 }
 
 // buildLists waits for the jobs of a bulk load, and applies the changes to lists that it deferred.
 func (s *session) buildLists(ctx context.Context) error {
-	reader := s.indexer.group.Reader()
-	for hasJobs := true; ; {
-		metadata, err := s.indexer.loadMetadata(reader)
+	for execute := s.executeWithoutJobs; ; execute = s.executeControl {
+		metadata, err := s.indexer.loadMetadata(s.indexer.group.Reader())
 		if err != nil || metadata.DeferredBuckets == 0 {
 			return err
 		}
-		if hasJobs {
-			if hasJobs, err = repostore.HasJobs(reader); hasJobs {
-				err = sleep(ctx, publishPollInterval)
-			}
-		} else {
-			err = s.executeControl(ctx, repostore.Control{BuildLists: true})
-		}
-		if err != nil {
+		if err := execute(ctx, repostore.Control{BuildLists: true}); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,69 @@
+package identity
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/storage/store"
+)
+
+func TestWebDocumentWithEntriesOfOtherProtocols(t *testing.T) {
+	key := signing.GenerateK256().Public()
+	var did ids.DID
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, `{"id": %q, "alsoKnownAs": [7, "at://not_a_handle", "at://alice.test"],
+			"verificationMethod": ["#other", {"id": "#atproto", "type": "Multikey", "controller": %[1]q, "publicKeyMultibase": %q}],
+			"service": [{"id": "#domains", "type": ["LinkedDomains"], "serviceEndpoint": {"origins": []}},
+				{"id": "#atproto_pds", "type": "AtprotoPersonalDataServer", "serviceEndpoint": "https://host.test"}]}`, did, key.Multibase())
+	}))
+	defer server.Close()
+	did = ids.DID(netclient.WebDID(strings.Replace(server.URL, "127.0.0.1", "localhost", 1)))
+	resolved, err := NewResolver(netclient.NewUnguarded(), "").Resolve(t.Context(), did)
+	if err != nil || resolved.SigningKey != key || resolved.Host != "https://host.test" || resolved.Handle != "alice.test" {
+		t.Errorf("Resolve() = %+v, %v", resolved, err)
+	}
+}
+
+func TestWebIdentitiesTakeNoPermanentHostID(t *testing.T) {
+	options := store.Options{FS: vfs.NewMem(), Dir: "/mirror", Logger: slog.New(slog.DiscardHandler)}
+	d, err := openDatabase(options, ids.AllSlots, 1<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	earlier := record{history: history{Identity: Identity{DID: "did:web:earlier.test", Epoch: cid.SumCBOR(nil), Host: "https://earlier.test", KeyReused: true, Rotated: true}}}
+	batch := d.pebble.NewBatch()
+	d.hosts.addAccounts("https://"+strings.Repeat("a", 60_000), 1)
+	d.hosts.addAccounts(earlier.Host, 1)
+	err = errors.Join(batch.Set([]byte("w"+earlier.DID), earlier.encode(d.hosts), nil), d.hosts.saveChanges(batch), batch.Commit(pebble.Sync))
+	for index := range 100 {
+		moved := Identity{DID: "did:web:moving.test", Epoch: cid.SumCBOR(nil), Host: fmt.Sprintf("https://%d.test", index)}
+		err = errors.Join(err, (&Mirror{database: d, slots: ids.AllSlots}).StoreWebIdentity(moved))
+	}
+	if err := errors.Join(err, d.close()); err != nil {
+		t.Fatal(err)
+	}
+	if d, err = openDatabase(options, ids.AllSlots, 1<<20); err != nil {
+		t.Fatal(err)
+	}
+	defer d.close()
+	if stored, _, err := d.getIdentity(earlier.DID); err != nil || stored != earlier.Identity {
+		t.Errorf("the identity of an earlier release is %+v, error = %v", stored, err)
+	}
+	expected := map[string]int64{earlier.Host: 1, "https://99.test": 1}
+	if counts, urls := d.hosts.countAccounts(), *d.hosts.urls.Load(); !maps.Equal(counts, expected) || len(strings.Join(urls, "")) > len(earlier.Host) {
+		t.Errorf("%d hosts have accounts and %d have IDs, expected the accounts %v and no long URL", len(counts), len(urls), expected)
+	}
+}

@@ -1,0 +1,72 @@
+package reposync
+
+import (
+	"context"
+	"testing"
+	"time"
+)
+
+func TestPendingBytesIncludeTheBatchThatIsBeingStored(t *testing.T) {
+	n, account := startWithAccount(t, asRelay, withoutAudit)
+	isStoring, release := make(chan struct{}), make(chan struct{})
+	defer close(release)
+	n.sink.update(func() {
+		n.sink.beforeStore = func(_ context.Context, batch *Batch) error {
+			if len(batch.Changes) > 0 {
+				close(isStoring)
+				<-release
+			}
+			return nil
+		}
+	})
+	n.publish(account.commit(newPost()))
+	<-isStoring
+	if status, _ := n.engine().GetSource(account.host.url); status.PendingBytes == 0 {
+		t.Errorf("status = %+v, expected pending bytes", status)
+	}
+}
+
+func TestDrainHostWaitsForTheEndOfTheOpenSubscription(t *testing.T) {
+	n, account := startWithAccount(t, asRelay, withoutAudit)
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	if err := n.engine().DrainHost(ctx, account.host.url); err == nil {
+		t.Error("DrainHost() returned while the subscription was open")
+	}
+	account.host.setDown(true)
+	if err := n.engine().DrainHost(t.Context(), account.host.url); err != nil {
+		t.Errorf("DrainHost() error = %v after the end of the subscription", err)
+	}
+}
+
+func TestBanByNameAppliesToAHostWithoutTLSThatIsFollowedLater(t *testing.T) {
+	n, _ := startWithAccount(t)
+	e := n.engine()
+	if _, err := e.UpdateHost(t.Context(), HostUpdate{Hostname: "host.test:8080", Banned: new(true)}); err != nil {
+		t.Fatal(err)
+	}
+	e.withLock(func() {
+		if h := e.hosts.findHost("http://host.test:8080"); !h.policy.Banned {
+			t.Error("the host is not banned")
+		}
+	})
+}
+
+func TestFirstCursorIsStoredNoLaterThanTheFirstEvent(t *testing.T) {
+	n := newNetwork(t, asRelay, withoutAudit)
+	h := n.hosts[0]
+	h.stream.hasExtensions = true
+	account := n.createAccount(h)
+	h.stream.setDown(true)
+	n.startWithoutStreams()
+	n.waitUntilSynchronized(account)
+	e := n.engine()
+	e.withLock(func() { e.output.cursorsWrittenAt = time.Now().Add(time.Hour) }) // No periodic write is due.
+	h.stream.setDown(false)
+	n.waitUntil("the engine is subscribed", h.stream.checkSubscribed)
+	n.publish(account.commit(newPost()))
+	n.waitUntilSynchronized(account)
+	if cursor, _ := e.loadValue(sourcePrefix + h.url); cursor == "" {
+		t.Error("the commit is stored, but no cursor")
+	}
+}

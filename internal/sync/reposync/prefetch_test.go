@@ -1,0 +1,80 @@
+package reposync
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/sync/stream"
+)
+
+func withAnnouncements(n *testNetwork) {
+	for _, relay := range n.relays {
+		relay.hasExtensions, relay.announces = true, true
+	}
+}
+
+func TestFailedGetFramesIsRepeated(t *testing.T) {
+	n, account := startWithAccount(t, withAnnouncements, withoutAudit)
+	var requestCount atomic.Int64
+	n.relays[0].update(func() {
+		n.relays[0].alterFetched = func(frame []byte) []byte {
+			if requestCount.Add(1) <= 2 {
+				xrpc.AbortResponse()
+			}
+			return frame
+		}
+	})
+	n.relays[0].publish(account.commit(newPosts(2 * stream.MaxLiveOps)...))
+	n.waitUntilSynchronized(account)
+	n.expectFetches(account, 0, 0)
+}
+
+func TestSilentRelayLeavesItsFramesToTheOther(t *testing.T) {
+	n, account := startWithAccount(t, withAnnouncements, withoutAudit)
+	requested, release := make(chan struct{}, 100), make(chan struct{})
+	defer close(release)
+	n.relays[0].update(func() {
+		n.relays[0].alterFetched = func(frame []byte) []byte {
+			requested <- struct{}{}
+			<-release
+			return frame
+		}
+	})
+	event := account.commit(newPosts(2 * stream.MaxLiveOps)...)
+	n.relays[0].publish(event)
+	<-requested
+	n.relays[1].publish(event)
+	n.waitUntilSynchronized(account)
+	if count := readCounter(n.engine().metrics.rejections.WithLabelValues(reasonUnservedFrame)); count > 0 {
+		t.Errorf("%d requests ran into their timeout, expected none", count)
+	}
+}
+
+func TestAnnouncedForgeriesCannotPostponeARepair(t *testing.T) {
+	n, account := startWithAccount(t, withAnnouncements)
+	n.relays[0].update(func() {
+		n.relays[0].alterFetched = func(frame []byte) []byte {
+			select {
+			case <-time.After(300 * time.Millisecond):
+			case <-t.Context().Done():
+			}
+			return frame
+		}
+	})
+	forger := account.clone()
+	forger.Key = n.directory.NewKey()
+	for range 1000 { // Serving them takes 5 minutes.
+		n.relays[0].publish(forger.Apply(newPosts(2 * stream.MaxLiveOps)...))
+	}
+	n.waitUntil("the forgeries are deferred", func() error {
+		if readCounter(n.engine().metrics.deferredCommits) < 1000 {
+			return errors.New("some have not arrived")
+		}
+		return nil
+	})
+	account.commit(newPost())
+	n.waitUntilSynchronized(account)
+}

@@ -1,0 +1,60 @@
+package indexer
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strings"
+	"time"
+
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/view/indexer/repostore"
+)
+
+// The leader stores the directory's members in the checkpoint. A member with an empty disk learns them there while the one
+// at the directory's URL is down.
+const (
+	directoryMembersKey      = "directoryMembers" // The directory's URL, a space and its netclient.MembersHeader.
+	directoryMembersInterval = 500 * time.Millisecond
+)
+
+func (x *Indexer) loadDirectoryMembers() (string, error) {
+	entries, err := repostore.ScanCheckpoint(x.group.Reader(), directoryMembersKey, directoryMembersKey+"\x00", 1)
+	if err != nil || len(entries) == 0 {
+		return "", err
+	}
+	if header, isOfDirectory := strings.CutPrefix(string(entries[0].Value), x.config.DirectoryURL+" "); isOfDirectory {
+		return header, nil
+	}
+	return "", nil
+}
+
+// storeDirectoryMembers keeps the stored members equal to those that the leader knows.
+func (s *session) storeDirectoryMembers(ctx context.Context) error {
+	for x := s.indexer; ; {
+		stored, err := x.loadDirectoryMembers()
+		if known := x.node.Network.GetMembersHeader(x.config.DirectoryURL); err == nil && known != "" && known != stored {
+			s.submitMutex.Lock()
+			wait := s.proposeBatch(&repostore.Batch{Checkpoint: reposync.Checkpoint{{Key: directoryMembersKey, Value: []byte(x.config.DirectoryURL + " " + known)}}})
+			s.submitMutex.Unlock()
+			_, err = wait(ctx)
+		}
+		if err := cmp.Or(err, sleep(ctx, directoryMembersInterval)); err != nil {
+			return err
+		}
+	}
+}
+
+// learnDirectoryMembers returns once this member knows the directory's members, or has reached it.
+func (x *Indexer) learnDirectoryMembers(ctx context.Context) error {
+	network := x.node.Network
+	for sleep(ctx, directoryMembersInterval) == nil && x.mirror.Ready() != nil && network.GetMembersHeader(x.config.DirectoryURL) == "" {
+		header, err := x.loadDirectoryMembers()
+		if err != nil {
+			return err
+		}
+		network.ObserveHeaders(x.config.DirectoryURL, http.Header{netclient.MembersHeader: {header}})
+	}
+	return nil
+}
