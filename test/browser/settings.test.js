@@ -5,7 +5,7 @@ import { tmpdir } from 'node:os'
 import { test } from 'node:test'
 import { createImageFile } from './chromium.js'
 import { approveAtHost, findButton, findLink, findPost, openClient, signInAtHost, submitDraft, waitForText } from './client.js'
-import { callXrpc, createAccount, createInviteCode, createPost, createRecords, directoryUrl, hostUrls, listRecords } from './network.js'
+import { callXrpc, createAccount, createInviteCode, createPost, createRecords, directoryUrl, hostUrls, listRecords, waitUntil } from './network.js'
 
 const fetchIdentity = async ({ did }) => (await fetch(`${directoryUrl}/${did}/data`)).json()
 
@@ -244,4 +244,15 @@ test('a backup has an image that the browser has cached', async (t) => {
   await findLink(page, 'Account').click()
   await downloadFile(page, 'Download backup')
   await page.getByText('The backup is ready.', { exact: true }).waitFor()
+})
+
+test('a move keeps notifications read', async (t) => {
+  const account = await createAccount('wellread')
+  const seenAt = '2026-01-02T03:04:05.000Z'
+  await callXrpc(account.hostUrl, 'app.bsky.notification.updateSeen', { input: { seenAt }, token: account.accessJwt })
+  const page = await interruptMove(t, account)
+  await findButton(page, 'Move my account').click()
+  await waitForText(page, 'Your account is now on')
+  const { accessJwt: token } = await signInAtSecondHost(account)
+  await waitUntil(async () => assert.equal((await callXrpc(hostUrls[1], 'app.bsky.notification.listNotifications', { token })).seenAt, seenAt))
 })

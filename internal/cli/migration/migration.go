@@ -45,6 +45,8 @@ type State struct {
 	ImportedCommit cid.CID `json:"importedCommit,omitzero"`
 	// HasLaterPreferences is set if the backup was taken on the new host, during an earlier stay.
 	HasLaterPreferences bool `json:"hasLaterPreferences,omitempty"`
+	// SeenAt is the time up to which the owner had read notifications on the old host.
+	SeenAt string `json:"seenAt,omitempty"`
 	// Operation is the change that the old host signed, kept because its token is valid only once.
 	Operation *plc.Operation `json:"operation,omitempty"`
 
@@ -230,6 +232,7 @@ func (m *migration) activateAccount(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	m.restoreSeenAt(ctx)
 	latest, err := backup.FetchLatestCommit(ctx, m.destination)
 	if err == nil {
 		m.state.Destination.Rev = latest.Rev.String()

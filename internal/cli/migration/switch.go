@@ -50,6 +50,7 @@ func (m *migration) fetchCredentials(ctx context.Context) error {
 // chooseMove prefers the user's key, because no key of the old host can nullify what a higher key has signed.
 func (m *migration) chooseMove(ctx context.Context) error {
 	if m.Source != nil && !m.state.Move.Prev.Defined() { // Later, this migration may have deactivated the account.
+		m.recordSeenAt(ctx)
 		if err := m.recordSourceStatus(ctx); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@
 import { resolveDid } from '../api/identity.js';
 import { describeAuthorizationServer, startAuthorization } from '../api/oauth.js';
 import { adoptSession, callHost, currentHost, destinationHost, requireCurrentHost, requireSession, sendToHost } from '../api/session.js';
+import { callNotifications } from '../api/view.js';
 import { callXrpc, hasErrorCode, iteratePages } from '../api/xrpc.js';
 import { TRANSFER_TIMEOUT_MS, fetchBlob, readRepository } from './backup.js';
 import { fetchRotationKeys } from './keys.js';
@@ -89,6 +90,8 @@ async function copyAttachments(reportProgress) {
 /** @param {string} token */
 async function signMove(token) {
   await checkSource();
+  // The read state of notifications comes through the view, so a failure to copy it does not stop the move.
+  destinationHost.updateSession({ seenAt: (await callNotifications('listNotifications', { parameters: { limit: 1 } }).catch(() => ({}))).seenAt });
   const [{ identity, ownKeys }, recommended] = await Promise.all([fetchRotationKeys(), destinationHost.callMethod('com.atproto.identity.getRecommendedDidCredentials')]);
   // Entries that belong to neither host are kept.
   const input = {
@@ -159,6 +162,8 @@ async function activateDestination(reportProgress) {
 export async function completeMove(token, reportProgress) {
   if (!(await isPublished())) await publishMove(token, reportProgress);
   await activateDestination(reportProgress);
+  const { seenAt } = destinationHost.requireSession();
+  if (seenAt) await destinationHost.callMethod('app.bsky.notification.updateSeen', { input: { seenAt } }).catch(() => undefined);
   // The network no longer listens to the old host, so a failure there does no harm.
   await currentHost.callMethod('com.atproto.server.deactivateAccount', { input: { onlyIfMoved: true } }).catch(() => undefined);
   const { copy } = destinationHost.requireSession();

@@ -1,0 +1,23 @@
+package migration
+
+import (
+	"context"
+	"net/url"
+)
+
+// The read state of notifications is available only through a host's view, so a failure to copy it does not stop a move.
+
+func (m *migration) recordSeenAt(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, formerHostTimeout)
+	defer cancel()
+	var page struct{ SeenAt string }
+	if m.Source.Query(ctx, "app.bsky.notification.listNotifications", url.Values{"limit": {"1"}}, &page) == nil {
+		m.state.SeenAt = page.SeenAt
+	}
+}
+
+func (m *migration) restoreSeenAt(ctx context.Context) {
+	if m.state.SeenAt != "" {
+		_ = m.destination.Procedure(ctx, "app.bsky.notification.updateSeen", map[string]string{"seenAt": m.state.SeenAt}, nil)
+	}
+}
