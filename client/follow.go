@@ -22,7 +22,7 @@ func (c *Client) Follow(ctx context.Context, actor string) (WriteResult, error) 
 	if profile, err := c.GetProfile(context.WithValue(ctx, waitsForWritesKey{}, true), did); err == nil && profile.Viewer.Following != "" {
 		return WriteResult{Ref: Ref{URI: profile.Viewer.Following}}, nil
 	}
-	return c.createDatedRecord(ctx, "app.bsky.graph.follow", map[string]any{"subject": did})
+	return c.createRelation(ctx, "app.bsky.graph.follow", did)
 }
 
 // ResolveActor returns the DID of a handle, or a DID unchanged. It asks the

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -79,4 +80,21 @@ func TestFollowDoesNotTrustAStaleView(t *testing.T) {
 		t.Fatal(err)
 	}
 	expectRecordCount(t, alice, "app.bsky.graph.follow", 1)
+}
+
+func TestLikeAfterAnUnconfirmedOneThatWasUndoneIsWritten(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	transport := lossyTransport{func() bool { defer cancel(); return ctx.Err() == nil }}
+	alice := signUp(t, hosttest.Start(t, identitytest.Start(t).URL), client.Options{HTTPClient: &http.Client{Transport: transport}})
+	otherDevice, resumeErr := client.Resume(alice.Session(), client.Options{})
+	post := client.Ref{URI: "at://did:plc:aaaaaaaaaaaaaaaaaaaaaaaa/app.bsky.feed.post/3jzfcijpj2z2a", CID: "bafyreie5737gdxlw5i64vzichcalba3z2v5n6icifvx5xytvske7mr3hpm"}
+	if _, err := alice.Like(ctx, post); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Fatalf("error = %v, expected %v", err, client.ErrOutcomeUnknown)
+	}
+	_, undoErr := otherDevice.Unlike(t.Context(), post.URI)
+	if _, err := alice.Like(t.Context(), post); errors.Join(resumeErr, undoErr, err) != nil {
+		t.Fatal(errors.Join(resumeErr, undoErr, err))
+	}
+	expectRecordCount(t, alice, "app.bsky.feed.like", 1)
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net/url"
 	"time"
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
@@ -78,12 +79,26 @@ func (c *Client) Reply(ctx context.Context, parent Post, text string) (WriteResu
 
 // Like likes a post.
 func (c *Client) Like(ctx context.Context, post Ref) (WriteResult, error) {
-	return c.createDatedRecord(ctx, "app.bsky.feed.like", map[string]any{"subject": post})
+	return c.createRelation(ctx, "app.bsky.feed.like", post)
 }
 
 // Repost shows a post to the account's followers.
 func (c *Client) Repost(ctx context.Context, post Ref) (WriteResult, error) {
-	return c.createDatedRecord(ctx, "app.bsky.feed.repost", map[string]any{"subject": post})
+	return c.createRelation(ctx, "app.bsky.feed.repost", post)
+}
+
+// createRelation writes a new record if that of an earlier, unconfirmed call has been deleted since.
+func (c *Client) createRelation(ctx context.Context, collection string, subject any) (WriteResult, error) {
+	for {
+		result, err := c.createDatedRecord(ctx, collection, map[string]any{"subject": subject})
+		if err != nil || !result.WasSavedEarlier {
+			return result, err
+		}
+		params := url.Values{"repo": {c.Session().DID}, "collection": {collection}, "rkey": {syntax.ATURI(result.URI).RecordKey().String()}}
+		if err := c.Query(ctx, "com.atproto.repo.getRecord", params, nil); !HasErrorName(err, "RecordNotFound") {
+			return result, err
+		}
+	}
 }
 
 func (c *Client) createDatedRecord(ctx context.Context, collection string, record map[string]any) (WriteResult, error) {

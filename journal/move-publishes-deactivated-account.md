@@ -21,6 +21,11 @@ activated at all.
 
 Leaving the new copy unactivated was the first idea. Its head would keep the old key's signature, so no backup of it would verify.
 
+**Not fixed:** an independent, model-run test of this fix found exactly that at a standard host, which signs only with a write and
+refuses writes while the account is deactivated. After a reactivation, views hide the account until its next write. The only
+alternative is to make it public for a moment, so the command warns instead
+(`TestKnownIssueReactivatedAccountIsUnsignedAfterAMoveToAStandardHost`).
+
 ## Cost
 
 One new input field. A host of format 3 ignores it, so the clients deactivate the account again at once; there it is public for

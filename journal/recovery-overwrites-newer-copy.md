@@ -22,6 +22,9 @@ are kept, since it stored them no earlier than the backup did.
 Always keeping the newer copy would be wrong if it holds a thief's deletions. `checkAccountStatus` cannot give the revision,
 because the reference PDS reports the time of its last import there.
 
+An independent, model-run test of this fix found that the copy of an aborted move also has the backup's repository, and older
+preferences. They are now kept only if that host signed the commit.
+
 ## Cost
 
 The owner runs the command twice.

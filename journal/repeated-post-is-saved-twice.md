@@ -20,10 +20,17 @@ command line changes the list under the lock of `accounts.json`, through `Option
 keep it. The client cannot tell a repetition from a second post, so it reports `WasSavedEarlier`, and the command says that
 nothing was added.
 
+## Attempts and wrong guesses
+
+An independent, model-run test of this fix found two regressions. Eight concurrent commands with one text made two posts, because
+each took another's stored key for a killed command's; they now take turns under a file lock
+(`TestConcurrentPostsWithOneTextAreAllPublished`). A follow after an unconfirmed one that another device had undone wrote nothing,
+because the host recognized the request; the client now checks that the record exists
+(`TestLikeAfterAnUnconfirmedOneThatWasUndoneIsWritten`).
+
 ## Cost
 
-Two more synchronous writes of `accounts.json` for each created record. Two commands that post the same text at the same moment
-make one post, and one of them says so.
+Two more synchronous writes of `accounts.json` for each created record.
 
 ## Tests
 

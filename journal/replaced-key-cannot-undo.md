@@ -21,6 +21,10 @@ The manual was wrong, and is corrected. A recovery with such a key now fails bef
 The promise could be kept by letting the host sign the replacement. But a key is usually replaced because it has leaked, and its
 thief could then take the account for three more days. It would also make the replacement depend on the host.
 
+An independent, model-run check of this entry found a second way, with two operations: the old key adds the new one below itself,
+and the new key then removes the old. The old key can nullify the second. It has the same flaw for a leaked key, so the promise is
+withdrawn by choice for that form, and is impossible only for a single operation.
+
 ## Cost
 
 None.

@@ -19,6 +19,12 @@ The options are saved with the state, and the state has the host that the migrat
 directory: a third host gives `ErrSuperseded`, and nothing is copied from a host that the directory does not name. The second rule
 needs no saved field, so it also protects a migration that format 3 began.
 
+## Attempts and wrong guesses
+
+An independent, model-run test of this fix found a device that could neither continue nor abort after another had moved the
+account to the same host. An abort is now refused only if this migration has chosen a move or revoked the old host
+(`TestMoveThatAnotherDeviceHasCompletedCanBeDiscarded`).
+
 ## Cost
 
 `accounts.json` has the new fields `migrationOptions` and `sourceHost`, which an earlier release ignores. A superseded migration

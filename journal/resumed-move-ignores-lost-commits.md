@@ -16,6 +16,11 @@ Only the first step read `lacksCommits`.
 
 Every download reads it.
 
+## Attempts and wrong guesses
+
+An independent, model-run test of this fix found that `--abort` then activated the old host, which gave the commits up, and
+deleted the download that had them. It now fails, and names that download.
+
 ## Cost
 
 One request for each copy.

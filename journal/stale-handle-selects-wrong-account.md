@@ -24,6 +24,9 @@ except `account delete`, which asks for the DID.
 Refusing two equal handles is not enough: a single stale entry also matches. The directory alone is not enough either, because the
 document of a deleted account keeps its handle. Among equal handles, the one account that is signed in wins.
 
+An independent, model-run test of this fix found that the signed-in account also won among different handles with one first label,
+so `account delete alice` erased the wrong one. That is ambiguous again (`TestNameOfTwoAccountsSelectsNeither`).
+
 ## Cost
 
 One request to the directory for a command that names an account by handle, and up to 2 s while the directory is down.

@@ -22,6 +22,10 @@ whose stored draft has been replaced moves its own to another key. A change of a
 
 The Web Locks API would give each draft one owner, but a view that is served without HTTPS does not have it.
 
+An independent, model-run test of this fix found that a second tab reused the key of a post that the first had published and
+deleted, so another text inherited its likes. A draft that has been sent, by any tab, now gets a new key when its content changes
+and the post is absent.
+
 ## Cost
 
 None.

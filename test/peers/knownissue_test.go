@@ -16,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/cli/backup"
 	"mumble.social/mumble/internal/cli/migration"
 	"mumble.social/mumble/internal/testing/knownissue"
 )
@@ -60,4 +61,26 @@ func TestKnownIssueWriteThatOutlastsAMoveIsLost(t *testing.T) {
 		violation = fmt.Errorf("%s lacks the post that the old host acknowledged, and nothing reported that", state.Destination.Host)
 	}
 	knownissue.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueReactivatedAccountIsUnsignedAfterAMoveToAStandardHost(t *testing.T) {
+	n := startNetwork(t)
+	reference, mover := startReferenceHost(t, n), n.signUp(n.hosts[0].URL, "mover")
+	requireNoError(t, mover.Procedure(t.Context(), "com.atproto.server.deactivateAccount", struct{}{}, nil))
+	config := migration.Config{
+		DID: ids.DID(mover.Session().DID), Directory: plc.Client{HTTP: http.DefaultClient, BaseURL: n.directory.URL}, HTTP: http.DefaultClient,
+		Source: mover, BackupDirectory: t.TempDir(), RotationKey: signing.GenerateK256(), PLCToken: password,
+		Account: client.SignUpInput{Password: password, Email: "mover@mumble.test"},
+	}
+	state, err := migration.Run(t.Context(), config, migration.NewState(reference.url))
+	requireNoError(t, err)
+	moved, err := client.Resume(state.Destination, client.Options{})
+	requireNoError(t, err)
+	requireNoError(t, moved.Procedure(t.Context(), "com.atproto.server.activateAccount", nil, nil))
+	head, headErr := backup.FetchHead(t.Context(), moved)
+	identity, err := config.Directory.FetchHead(t.Context(), config.DID)
+	requireNoError(t, errors.Join(headErr, err))
+	key, err := signing.ParseDIDKey(identity.Data.SigningKey())
+	requireNoError(t, err)
+	knownissue.ExpectFailure(t, head.Commit.Verify(key))
 }

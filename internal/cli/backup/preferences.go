@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -45,6 +46,13 @@ func (b Backup) ReadPreferences() (preferences Preferences, err error) {
 		return preferences, fmt.Errorf("%s is damaged; repair it, or delete it to do without the preferences: %w", path, err)
 	}
 	return preferences, nil
+}
+
+// HasLaterPreferences compares the times of the files, because preferences have no revision.
+func (b Backup) HasLaterPreferences(other Backup) bool {
+	info, err := os.Stat(filepath.Join(b.Directory, preferencesFileName))
+	otherInfo, otherErr := os.Stat(filepath.Join(other.Directory, preferencesFileName))
+	return err == nil && (otherErr != nil || info.ModTime().After(otherInfo.ModTime()))
 }
 
 // RestorePreferences uploads the preferences, if the backup has them. A standard host refuses those outside

@@ -77,6 +77,24 @@ func openExport(ctx context.Context, host *client.Client) (io.ReadCloser, error)
 	return http.MaxBytesReader(nil, response.Body, maxRepositoryBytes), nil
 }
 
+// FetchHead returns the commit at the start of the host's export, unverified.
+func FetchHead(ctx context.Context, host *client.Client) (repo.Head, error) {
+	export, err := openExport(ctx, host)
+	if err != nil {
+		return repo.Head{}, err
+	}
+	defer export.Close()
+	return readHead(export)
+}
+
+func readHead(archive io.Reader) (repo.Head, error) {
+	snapshot, err := repo.ReadSnapshot(archive, repo.SnapshotOptions{MaxBufferBytes: maxUnorderedBytes})
+	if err != nil {
+		return repo.Head{}, err
+	}
+	return snapshot.Head, nil
+}
+
 // ReadHead returns the commit of the backup in directory, unverified.
 func ReadHead(directory string) (repo.Head, error) {
 	path := Backup{Directory: directory}.locateRepository()
@@ -85,11 +103,11 @@ func ReadHead(directory string) (repo.Head, error) {
 		return repo.Head{}, err
 	}
 	defer file.Close()
-	snapshot, err := repo.ReadSnapshot(file, repo.SnapshotOptions{MaxBufferBytes: maxUnorderedBytes})
+	head, err := readHead(file)
 	if err != nil {
-		return repo.Head{}, fmt.Errorf("read %s: %w", path, err)
+		return head, fmt.Errorf("read %s: %w", path, err)
 	}
-	return snapshot.Head, nil
+	return head, nil
 }
 
 func verifyRepository(archive io.Reader, keys []signing.PublicKey) (Repository, error) {

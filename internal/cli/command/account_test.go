@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -130,4 +131,25 @@ func TestFirstRotationKeyDoesNotUndoAChangeDuringThePrompt(t *testing.T) {
 	if actual := u.fetchIdentity().Handle(); actual != handle || status != exitFailure {
 		t.Errorf("status %d and handle %s, expected a failure and %s", status, actual, handle)
 	}
+}
+
+func TestNameOfTwoAccountsSelectsNeither(t *testing.T) {
+	u := startMovingUser(t)
+	u.expect(0, "Created", "account", "create", "alice", "--host", u.hosts[1].URL)
+	u.expect(0, "Signed out", "account", "logout")
+	u.expect(exitFailure, "exactly one", "account", "delete", "alice")
+	u.expectPosts(0, "first")
+}
+
+func TestConcurrentPostsWithOneTextAreAllPublished(t *testing.T) {
+	const postCount = 8
+	u := startMovingUser(t)
+	var commands sync.WaitGroup
+	for range postCount {
+		root := newRootCommand()
+		root.Writer, root.ErrWriter = io.Discard, io.Discard
+		commands.Go(func() { run(t.Context(), root, []string{"mumble", "post", "first"}) })
+	}
+	commands.Wait()
+	u.expectPosts(0, slices.Repeat([]string{"first"}, postCount+1)...)
 }

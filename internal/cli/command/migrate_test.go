@@ -328,3 +328,56 @@ func TestRecoveryPrefersTheDownloadOfAnInterruptedMove(t *testing.T) {
 	u.expectPosts(1, "first", "later")
 	u.expectInterest(1, "later")
 }
+
+func TestRecoveryTakesThePreferencesOfALaterBackupOfTheSameRevision(t *testing.T) {
+	for name, isAborted := range map[string]bool{"download": false, "copy of an aborted move": true} {
+		t.Run(name, func(t *testing.T) {
+			u := startMovingUser(t)
+			u.putInterest(0, "earlier")
+			if isAborted {
+				u.interruptMigration(beforePublication, "--to", u.hosts[1].URL)
+				u.expect(0, "stays on", "account", "migrate", "--abort")
+			} else {
+				u.interruptMigration("Creating the account", "--to", u.hosts[1].URL)
+			}
+			u.putInterest(0, "later")
+			u.expect(0, "is now", "account", "migrate", "--to", u.hosts[1].URL, "--from-backup", u.takeBackup())
+			u.expectInterest(1, "later")
+		})
+	}
+}
+
+func TestMoveThatAnotherDeviceHasCompletedCanBeDiscarded(t *testing.T) {
+	u := startMovingUser(t)
+	otherDevice := u.copyDevice()
+	u.interruptMigration(beforeImport, "--to", u.hosts[1].URL)
+	otherDevice.expect(0, "is now", "account", "migrate", "--to", u.hosts[1].URL)
+	u.expect(exitFailure, "--abort", "account", "migrate")
+	u.expect(0, "stays on "+u.hosts[1].URL, "account", "migrate", "--abort")
+	u.expect(0, "Signed in", "account", "login", u.did)
+	u.expect(0, "at://", "post", "second")
+}
+
+func TestResumedMoveLeavesAnAccountThatHasBeenInUse(t *testing.T) {
+	u := startMovingUser(t)
+	u.putInterest(0, "earlier")
+	u.interruptMigration("Activating the account", "--to", u.hosts[1].URL)
+	app := u.openApp(1)
+	requireNoError(t, app.Procedure(t.Context(), "com.atproto.server.activateAccount", nil, nil))
+	u.putInterest(1, "later")
+	requireNoError(t, app.Procedure(t.Context(), "com.atproto.server.deactivateAccount", struct{}{}, nil))
+	u.expect(0, "is now", "account", "migrate")
+	u.expectInterest(1, "later")
+	if status, err := u.hosts[1].API.GetRepoStatus(t.Context(), ids.DID(u.did)); err != nil || status.Active {
+		t.Errorf("status = %+v, error %v, expected a deactivated account", status, err)
+	}
+}
+
+func TestRecoveryThatCompletesAMoveKeepsTheAccountDeactivated(t *testing.T) {
+	u := startMovingUser(t)
+	backupDirectory := u.takeBackup()
+	requireNoError(t, u.openApp(0).Procedure(t.Context(), "com.atproto.server.deactivateAccount", struct{}{}, nil))
+	u.signInOnNewDevice().expect(0, "stays on", "account", "migrate", "--abort")
+	u.interruptMigration(beforeImport, "--to", u.hosts[1].URL)
+	u.expect(0, "stays deactivated", "account", "migrate", "--from-backup", backupDirectory)
+}

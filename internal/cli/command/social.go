@@ -57,6 +57,15 @@ func publishPost(ctx context.Context, command *cli.Command, session *client.Clie
 	if strings.TrimSpace(command.Args().First()) == "" {
 		return newUsageError("TEXT is empty, expected the text of the post")
 	}
+	credentialsStore, err := getCredentialsStore(command)
+	if err != nil {
+		return err
+	}
+	lock, err := credentialsStore.LockText(command.Args().First())
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	var result client.WriteResult
 	if uri := command.String("reply-to"); uri == "" {
 		result, err = session.Post(ctx, command.Args().First())

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -164,6 +165,13 @@ func (s Store) LockIdentity() (io.Closer, error) {
 		return nil, errors.New("another migration or key rotation is running; wait for it to end")
 	}
 	return lock, err
+}
+
+// LockText waits until no other command is publishing text. Such a command's record key is stored as unconfirmed,
+// and must not be taken for that of a killed one.
+func (s Store) LockText(text string) (io.Closer, error) {
+	const lockCount = 16
+	return s.lock(fmt.Sprint("text-", crc32.ChecksumIEEE([]byte(text))%lockCount), unix.LOCK_EX)
 }
 
 // lock takes a lock that the operating system releases if the process is killed.

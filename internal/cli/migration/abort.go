@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -39,8 +40,10 @@ func (m *migration) planAbort(ctx context.Context) ([]handover.Action, error) {
 	if err := m.observeDirectory(ctx); err != nil {
 		return nil, err
 	}
-	destinationURL := m.state.Destination.Host
-	m.observation.IsNamed = destinationURL != "" && isHost(m.observation.History.Head().Data, destinationURL)
+	// If another device has moved the account there, this migration has nothing to complete.
+	head := m.observation.History.Head().Data
+	hasPublished := m.state.Move.Prev.Defined() || head.SigningKey() == m.deriveInterimKey().Public().DIDKey()
+	m.observation.IsNamed = hasPublished && isHost(head, m.state.Destination.Host)
 	return m.state.PlanAbort(m.observation, m.getOwnerKey())
 }
 
@@ -95,7 +98,7 @@ func (m *migration) reactivateSource(ctx context.Context) error {
 	if !isMumble {
 		return m.reactivateStandardSource(ctx)
 	}
-	if err := m.recordSourceStatus(ctx); err != nil {
+	if err := cmp.Or(m.checkSourceIsComplete(ctx), m.recordSourceStatus(ctx)); err != nil {
 		return err
 	}
 	if err := m.unfenceSource(ctx); err != nil || !m.state.IsDeactivated {

@@ -88,6 +88,10 @@ func TestResumedMoveIsRefusedOnceTheOldHostLacksCommits(t *testing.T) {
 	if _, err := migration.Run(t.Context(), u.config, state); err == nil || !strings.Contains(err.Error(), "lost the account's last commits") {
 		t.Errorf("Run error = %v, expected a refusal", err)
 	}
+	state.Step = handover.StepSwitch
+	if err := migration.Abort(t.Context(), u.config, state); err == nil || !strings.Contains(err.Error(), "lost the account's last commits") {
+		t.Errorf("Abort error = %v, expected a refusal", err)
+	}
 }
 
 func TestRecoveryChecksThePreferencesBeforeItChangesTheIdentity(t *testing.T) {

@@ -21,7 +21,6 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
-	"mumble.social/mumble/internal/cli/backup"
 )
 
 const (
@@ -219,72 +218,6 @@ func (m *migration) getDestinationOptions() client.Options {
 		m.state.Destination = session
 		return m.SaveState(m.state)
 	}}
-}
-
-// activateAccount also records the new head, so that the user's next read waits for the move.
-func (m *migration) activateAccount(ctx context.Context) error {
-	m.ReportProgress("Activating the account on " + m.state.Destination.Host)
-	err := m.completeAndActivate(ctx)
-	if client.HasErrorName(err, handover.ErrorRepoBehind) { // A delayed import or a restore has replaced the last import.
-		m.state.ImportedCommit = cid.CID{}
-		err = m.completeAndActivate(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	m.restoreSeenAt(ctx)
-	latest, err := backup.FetchLatestCommit(ctx, m.destination)
-	if err == nil {
-		m.state.Destination.Rev = latest.Rev.String()
-	}
-	return err
-}
-
-// completeAndActivate first uploads what the new host lacks, which it may have lost in a restore.
-func (m *migration) completeAndActivate(ctx context.Context) error {
-	status, err := fetchStatus(ctx, m.destination)
-	if err != nil {
-		return err
-	}
-	if !status.Activated {
-		skippedBlobs, err := m.checkBlobSizes(ctx)
-		if err != nil {
-			return err
-		}
-		if err := m.uploadData(ctx, skippedBlobs); err != nil {
-			return err
-		}
-	}
-	return m.requestActivation(ctx)
-}
-
-func (m *migration) requestActivation(ctx context.Context) error {
-	isMumble, err := isMumbleHost(ctx, m.HTTP, m.state.Destination)
-	if err != nil {
-		return err
-	}
-	if isMumble {
-		// The new host has every acknowledged write, so it must take nothing more from the old one.
-		input := struct {
-			handover.Precondition
-			SkipPreviousHost bool `json:"skipPreviousHost"`
-		}{handover.Precondition{Operation: m.observation.History.Head().CID, MinRev: m.state.ImportedRev, KeepDeactivated: m.state.IsDeactivated}, true}
-		if err := m.destination.Procedure(ctx, activateAccountNSID, input, nil); err != nil {
-			return err
-		}
-	}
-	if m.state.IsDeactivated { // A host of format 3 ignores keepDeactivated.
-		m.addWarning("the account stays deactivated until you reactivate it on the new host")
-		return m.destination.Procedure(ctx, deactivateAccountNSID, struct{}{}, nil)
-	}
-	if isMumble {
-		return nil
-	}
-	if err := m.destination.Procedure(ctx, activateAccountNSID, nil, nil); err != nil {
-		return err
-	}
-	// A standard host leaves the old key's signature on the head until its first commit.
-	return m.destination.Procedure(ctx, "com.atproto.repo.applyWrites", map[string]any{"repo": m.DID, "writes": []any{}}, nil)
 }
 
 // retireSource only warns of a failure, because the network no longer listens to the old host.

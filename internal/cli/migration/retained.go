@@ -5,7 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/cli/backup"
 )
 
@@ -29,7 +33,7 @@ func (m *migration) checkRetainedCopy(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if latest.CID == head.CID {
+	if latest.CID == head.CID && m.wasSignedByDestination(head) {
 		var stored struct{ Preferences []json.RawMessage }
 		err := m.destination.Query(ctx, "app.bsky.actor.getPreferences", nil, &stored)
 		m.state.HasLaterPreferences = len(stored.Preferences) > 0
@@ -48,4 +52,12 @@ func (m *migration) checkRetainedCopy(ctx context.Context) error {
 		return nil
 	}
 	return fmt.Errorf("%w: revision %s against %s", ErrNewerCopy, summary.Rev, head.Commit.Rev)
+}
+
+// wasSignedByDestination tells a copy from an earlier stay on the new host from one that an abandoned move has left.
+func (m *migration) wasSignedByDestination(head repo.Head) bool {
+	return slices.ContainsFunc(m.observation.History.Operations, func(operation plc.AcceptedOperation) bool {
+		key, err := signing.ParseDIDKey(operation.Data.SigningKey())
+		return err == nil && isHost(operation.Data, m.state.Destination.Host) && head.Commit.Verify(key) == nil
+	})
 }

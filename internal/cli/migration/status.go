@@ -9,6 +9,9 @@ import (
 	"mumble.social/mumble/internal/cli/backup"
 )
 
+// ErrSourceIncomplete stops a move, and an abort, because the activation of the old host gives up the lost commits.
+var ErrSourceIncomplete = errors.New("the old host lost the account's last commits in a restore; use a backup that has them, or give them up with activateAccount there")
+
 // accountStatus is the output of checkAccountStatus.
 type accountStatus struct {
 	Activated, LacksCommits bool
@@ -31,7 +34,10 @@ func (m *migration) fetchSourceStatus(ctx context.Context) (accountStatus, error
 func (m *migration) checkSourceIsComplete(ctx context.Context) error {
 	status, err := m.fetchSourceStatus(ctx)
 	if status.LacksCommits {
-		return errors.New("the old host lost the account's last commits in a restore; use a backup that has them, or give them up with activateAccount there")
+		return ErrSourceIncomplete
+	}
+	if err == nil && !m.state.Move.Prev.Defined() { // A recovery may have to complete this migration.
+		m.state.IsDeactivated = !status.Activated
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package useraccount
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -32,9 +33,9 @@ func (m *Manager) AbortMigration(ctx context.Context, plcToken string) (string, 
 		return "", err
 	}
 	if account.Migration == nil {
-		// A move that was begun elsewhere may have fenced the account, which then is still active.
+		// A move that was begun elsewhere may have fenced the account, which its status does not show.
 		status, err := hostapi.NewClient(m.Network.HTTP(), account.Host).GetRepoStatus(ctx, config.DID)
-		if err != nil || !status.Active {
+		if err != nil || !status.Active && status.Status != hostapi.StatusDeactivated {
 			return "", cmp.Or(err, fmt.Errorf("%s has no unfinished migration", account.Handle))
 		}
 		account.Migration = &migration.State{Client: handover.Client{Step: handover.StepSwitch}}
@@ -42,7 +43,9 @@ func (m *Manager) AbortMigration(ctx context.Context, plcToken string) (string, 
 	if config.RotationKey, err = m.chooseAbortKey(ctx, account); err != nil {
 		return "", err
 	}
-	if err := migration.Abort(ctx, config, *account.Migration); err != nil {
+	if err := migration.Abort(ctx, config, *account.Migration); errors.Is(err, migration.ErrSourceIncomplete) {
+		return "", fmt.Errorf("%w\nthe move's download may have them: `mumble account migrate --from-backup %s`", err, m.locateMigrationData(account))
+	} else if err != nil {
 		return "", addTokenAdvice(err)
 	}
 	hostURL, _, err := m.locateAccount(ctx, account, account.DID)

@@ -170,6 +170,9 @@ func (m *Manager) selectNewerBackup(account *credentials.Account, backupDirector
 	if err = errors.Join(err, backupErr); err != nil || head.Commit.Rev > downloaded.Commit.Rev {
 		return backupDirectory, err
 	}
+	if head.Commit.Rev == downloaded.Commit.Rev && !download.HasLaterPreferences(backup.Backup{Directory: backupDirectory}) {
+		return backupDirectory, nil
+	}
 	m.ReportProgress("Using the copy that an interrupted move has downloaded, at revision " + downloaded.Commit.Rev.String())
 	return download.Directory, download.AddMissingFiles(backupDirectory)
 }
@@ -264,7 +267,8 @@ func (m *Manager) chooseMigrationKey(ctx context.Context, account *credentials.A
 	case err != nil || found:
 		return key, err
 	case !hasSource:
-		return key, fmt.Errorf("%s has no current rotation key of %s; pass one with --rotation-key-file", m.Store.Path(), account.DID)
+		return key, fmt.Errorf("%s has no current rotation key of %s; pass one with --rotation-key-file. A key that was replaced, "+
+			"or removed over 72 hours ago, cannot move the account", m.Store.Path(), account.DID)
 	case account.PendingRotationKey != "" && account.Migration != nil:
 		return signing.ParsePrivateMultibase(account.PendingRotationKey)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -64,17 +65,16 @@ func (m *Manager) refreshHandle(ctx context.Context, account *credentials.Accoun
 	return m.Store.Update(func(file *credentials.File) { file.EnsureAccount(account.DID).Handle = resolved.Handle })
 }
 
-// selectOnlyAccount returns nil unless matches has one account, or one that is signed in. The DID document of
-// a deleted account keeps its handle.
-func selectOnlyAccount(matches []*credentials.Account) (selected *credentials.Account) {
-	for _, account := range matches {
-		if len(matches) > 1 && account.AccessToken == "" {
-			continue
-		}
-		if selected != nil {
-			return nil
-		}
-		selected = account
+// selectOnlyAccount returns nil unless matches has one account. The DID document of a deleted account keeps its
+// handle, so a signed-out account does not count beside a signed-in one with the same whole handle.
+func selectOnlyAccount(matches []*credentials.Account) *credentials.Account {
+	remaining := slices.DeleteFunc(slices.Clone(matches), func(account *credentials.Account) bool {
+		return account.AccessToken == "" && slices.ContainsFunc(matches, func(other *credentials.Account) bool {
+			return other.AccessToken != "" && other.Handle == account.Handle
+		})
+	})
+	if len(remaining) != 1 {
+		return nil
 	}
-	return selected
+	return remaining[0]
 }

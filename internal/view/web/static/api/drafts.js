@@ -3,13 +3,14 @@
 
 import { deleteValue, readValue, writeValue } from './database.js';
 import { publishPost } from './publish.js';
+import { findRecord } from './records.js';
 import { requireSession } from './session.js';
-import { generateTid } from './syntax.js';
+import { POST_COLLECTION, generateTid } from './syntax.js';
 
 /** A repetition within this time sends the same record, which the host recognizes even after a deletion. */
 const REPETITION_TIMEOUT_MS = 60 * 60_000;
 
-/** @typedef {{text: string, pollText?: string, rkey?: string, createdAt?: string}} DraftFields createdAt is set once a request may have reached the host. */
+/** @typedef {{text: string, pollText?: string, rkey?: string, createdAt?: string, sentContent?: string}} DraftFields The last two are set once a request may have reached the host. */
 
 export class StoredDraft {
   #did = requireSession().did;
@@ -39,8 +40,15 @@ export class StoredDraft {
     return stored.text !== known.text || stored.pollText !== known.pollText;
   }
 
+  /** Follows what another tab does with this draft. @param {StorageEvent} event */
+  observeStorage({ key, newValue }) {
+    const { rkey, createdAt, sentContent } = (key === this.#storageKey && JSON.parse(newValue ?? 'null')) || {};
+    if (createdAt && rkey === this.fields.rkey) Object.assign(this.fields, { createdAt, sentContent });
+    this.#separateIfReplaced();
+  }
+
   /** Moves the draft to a storage key of its own if another tab has replaced it. */
-  separateIfReplaced() {
+  #separateIfReplaced() {
     if (!this.#isReplaced()) return;
     this.#storageKey = `${this.#keyPrefix} ${generateTid()}`;
     if (!this.fields.createdAt) this.fields.rkey = undefined;
@@ -50,7 +58,7 @@ export class StoredDraft {
 
   /** @param {Partial<DraftFields>} fields */
   saveFields(fields) {
-    this.separateIfReplaced();
+    this.#separateIfReplaced();
     Object.assign(this.fields, fields).rkey ??= generateTid();
     localStorage.setItem(this.#storageKey, (this.#storedText = JSON.stringify(this.fields)));
   }
@@ -68,15 +76,19 @@ export class StoredDraft {
   /** Returns the post's URI. @param {Draft} draft */
   async publish(draft) {
     if (requireSession().did !== this.#did) throw new Error('This draft belongs to another account. Sign in to that one to post it.');
+    const sentContent = JSON.stringify([draft.text, draft.pollOptions, draft.attachments.map(({ name, alt, blob }) => [name, alt, blob.size])]);
+    // Another content must not take the URI of a deleted post, with its likes and replies.
+    const isEdited = this.fields.sentContent && this.fields.sentContent !== sentContent;
+    if (isEdited && !(await findRecord({ collection: POST_COLLECTION, rkey: this.fields.rkey ?? '' }))) this.saveFields({ rkey: undefined, createdAt: undefined });
     const isRepetition = Date.now() - Date.parse(this.fields.createdAt ?? '') < REPETITION_TIMEOUT_MS;
-    this.saveFields(isRepetition ? {} : { createdAt: new Date().toISOString() });
+    this.saveFields({ sentContent, createdAt: isRepetition ? this.fields.createdAt : new Date().toISOString() });
     const { rkey = '', createdAt = '' } = this.fields;
     const { uri, outcome } = await publishPost(draft, { repo: this.#did, rkey, createdAt });
     if (outcome === 'published') {
       await this.discard();
       return uri;
     }
-    this.saveFields({ rkey: undefined, createdAt: undefined });
+    this.saveFields({ rkey: undefined, createdAt: undefined, sentContent: undefined });
     throw new Error(outcome === 'deleted'
       ? 'An earlier attempt published this, and that post has been deleted. Select Post to publish it again.'
       : 'An earlier version of this draft was published, and stays as it is. Select Post to publish this one as well.');

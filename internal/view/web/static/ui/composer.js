@@ -121,9 +121,9 @@ export function openComposer(references = {}) {
     event.preventDefault();
     discardDraft();
   });
-  const separateDraft = () => draft.separateIfReplaced();
-  addEventListener('storage', separateDraft);
-  dialog.addEventListener('close', () => removeEventListener('storage', separateDraft));
+  const observeStorage = draft.observeStorage.bind(draft);
+  addEventListener('storage', observeStorage);
+  dialog.addEventListener('close', () => removeEventListener('storage', observeStorage));
   textInput.addEventListener('input', () => draft.saveFields({ text: textInput.value }));
   textInput.addEventListener('paste', ({ clipboardData }) => textInput.readOnly || attachments.addFiles([...(clipboardData?.files ?? [])]));
   form.addEventListener('keydown', (event) => {

@@ -1,0 +1,96 @@
+package migration
+
+import (
+	"context"
+
+	"mumble.social/mumble/client"
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/handover"
+	"mumble.social/mumble/internal/cli/backup"
+)
+
+// activateAccount also records the new head, so that the user's next read waits for the move.
+func (m *migration) activateAccount(ctx context.Context) error {
+	m.ReportProgress("Activating the account on " + m.state.Destination.Host)
+	err := m.completeAndActivate(ctx)
+	if client.HasErrorName(err, handover.ErrorRepoBehind) { // A delayed import or a restore has replaced the last import.
+		m.state.ImportedCommit = cid.CID{}
+		err = m.completeAndActivate(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	m.restoreSeenAt(ctx)
+	latest, err := backup.FetchLatestCommit(ctx, m.destination)
+	if err == nil {
+		m.state.Destination.Rev = latest.Rev.String()
+	}
+	return err
+}
+
+// completeAndActivate first uploads what the new host lacks, which it may have lost in a restore.
+func (m *migration) completeAndActivate(ctx context.Context) error {
+	status, err := fetchStatus(ctx, m.destination)
+	if err != nil {
+		return err
+	}
+	if hasWritten, err := m.hasDestinationWritten(ctx, status); hasWritten || err != nil {
+		return err
+	}
+	if !status.Activated {
+		skippedBlobs, err := m.checkBlobSizes(ctx)
+		if err != nil {
+			return err
+		}
+		if err := m.uploadData(ctx, skippedBlobs); err != nil {
+			return err
+		}
+	}
+	return m.requestActivation(ctx)
+}
+
+func (m *migration) requestActivation(ctx context.Context) error {
+	isMumble, err := isMumbleHost(ctx, m.HTTP, m.state.Destination)
+	if err != nil {
+		return err
+	}
+	if isMumble {
+		// The new host has every acknowledged write, so it must take nothing more from the old one.
+		input := struct {
+			handover.Precondition
+			SkipPreviousHost bool `json:"skipPreviousHost"`
+		}{handover.Precondition{Operation: m.observation.History.Head().CID, MinRev: m.state.ImportedRev, KeepDeactivated: m.state.IsDeactivated}, true}
+		if err := m.destination.Procedure(ctx, activateAccountNSID, input, nil); err != nil {
+			return err
+		}
+	}
+	if m.state.IsDeactivated { // A host of format 3 ignores keepDeactivated.
+		m.addWarning("the account stays deactivated until you reactivate it on the new host")
+		if !isMumble {
+			m.addWarning("views will then show it only after its next write, with which that host signs the repository")
+		}
+		return m.destination.Procedure(ctx, deactivateAccountNSID, struct{}{}, nil)
+	}
+	if isMumble {
+		return nil
+	}
+	if err := m.destination.Procedure(ctx, activateAccountNSID, nil, nil); err != nil {
+		return err
+	}
+	// A standard host leaves the old key's signature on the head until its first commit.
+	return m.destination.Procedure(ctx, "com.atproto.repo.applyWrites", map[string]any{"repo": m.DID, "writes": []any{}}, nil)
+}
+
+// hasDestinationWritten reports whether the new host has signed a commit above the copy. An earlier run has then
+// activated the account, and whatever the owner has changed since must stay.
+func (m *migration) hasDestinationWritten(ctx context.Context, status accountStatus) (bool, error) {
+	if status.IndexedRecords == 0 { // The empty commit of a new account can have any revision.
+		return false, nil
+	}
+	latest, err := backup.FetchLatestCommit(ctx, m.destination)
+	if err != nil || latest.CID == m.state.ImportedCommit {
+		return false, err
+	}
+	head, err := backup.FetchHead(ctx, m.destination) // The reference PDS reports the time of an import as its revision.
+	return err == nil && head.Commit.Rev > m.state.ImportedRev, err
+}
