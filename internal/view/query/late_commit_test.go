@@ -2,8 +2,10 @@ package query_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"mumble.social/mumble/internal/view/bsky"
@@ -105,4 +107,52 @@ func TestSearchHasTheMatchesOfTheRevisionThatItReports(t *testing.T) {
 		}
 	})
 	expectEqual(t, "number of posts", len(client.Get("app.bsky.feed.searchPosts", "q", "coffee").Items("posts")), 1)
+}
+
+// Each author has a few posts, which it adds, deletes and answers during the fills of a timeline.
+func TestTimelineHasExactlyThePostsOfEachReportedRevision(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	random, viewer := rand.New(rand.NewPCG(1, 2)), network.CreateAccount("viewer")
+	var authors []*querytest.Account
+	for index := range 4 {
+		authors = append(authors, network.CreateAccount(fmt.Sprint("author", index)))
+		createFollow(viewer, authors[index])
+	}
+	var urisByRev sync.Map
+	var remainingCount atomic.Int64
+	uris, latest := make(map[*querytest.Account][]string), ""
+	change := func() {
+		for _, author := range authors {
+			if remainingCount.Add(-1) < 0 || random.IntN(4) == 0 {
+				continue
+			}
+			writes := []querytest.Write{author.NewWrite(bsky.PostCollection, object{"text": "post"})}
+			if latest != "" && random.IntN(4) == 0 {
+				writes[0] = author.NewWrite(bsky.PostCollection, newReply(latest, latest))
+			}
+			for ; len(uris[author]) > 20 || len(writes) > 1 && len(uris[author]) > 10; uris[author] = uris[author][1:] {
+				_, path := bsky.SplitURI(uris[author][0])
+				writes = append(writes, querytest.Write{Path: path})
+			}
+			latest = author.FormatURI(writes[0].Path)
+			uris[author] = append(uris[author], latest)
+			author.Rev = network.NextTID()
+			urisByRev.Store(author.Rev.String(), slices.Clone(uris[author]))
+			author.Publish(writes...)
+		}
+	}
+	changeDuringFills(t, client, change)
+	for round := range 40 {
+		remainingCount.Store(40)
+		client.Send(getProfile, "actor", string(querytest.FormatDID(fmt.Sprint("absent", round)))) // Its fill makes the first changes.
+		actual := make(map[string][]string)
+		for _, item := range slices.Backward(client.As(viewer).Get(getTimeline, "limit", "100").Items("feed")) {
+			actual[item.Text("post.repoRev")] = append(actual[item.Text("post.repoRev")], item.Text("post.uri"))
+		}
+		for rev, shown := range actual {
+			expected, _ := urisByRev.Load(rev)
+			expectEqual(t, "posts at "+rev, shown, expected.([]string))
+		}
+	}
 }

@@ -23,7 +23,6 @@
 //	u DID index fingerprint            -> locator of the record that holds a distinct entry
 //	v due-time DID                     -> host and handle of a scheduled verification
 //	w DID                              -> head of an account that is withheld until it is confirmed
-//	x DID path                         -> a record that was written while its account was inactive
 package repostore
 
 import (
