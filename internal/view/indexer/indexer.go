@@ -179,6 +179,7 @@ func (x *Indexer) Run(ctx context.Context) error {
 	tasks.Go(func() error { return x.maintainIndexes(ctx) })
 	tasks.Go(func() error { return x.correctWebIdentities(ctx) })
 	tasks.Go(func() error { return x.trackUnfetchedClaims(ctx) })
+	tasks.Go(func() error { return x.learnDirectoryMembers(ctx) })
 	tasks.Go(func() error { return x.group.Lead(ctx, x.leadTerm) })
 	if x.config.Replication.Secret != "" {
 		tasks.Go(func() error { return x.fillCache.Run(ctx, x.openServedState) })
