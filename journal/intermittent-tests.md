@@ -183,3 +183,8 @@ cost of a scan of the directory before each host's accounts are confirmed; that 
 
 The browser tests fail if a request to a view contains `eyJ`, the first letters of a JWT. An OAuth code of 43 random characters in the
 redirect contains them about once in 6,000 sign-ins, and did in one run. The check now looks for a header and a payload.
+
+## A stopped network lost a port
+
+`TestUpRestartsNodesAndResumesFromItsDataDirectory` failed once: between its two runs of `mumble up`, another test had reserved one of
+its ports. A random reservation now skips a port with a connection in `TIME_WAIT`, which a node that has just stopped leaves for a minute.
