@@ -162,8 +162,8 @@ test('resets a forgotten password with the code in the mailbox', async () => {
   await page.getByRole('status').waitFor()
   const mailbox = await openPage(`${memberUrls[1]}/mailbox`)
   const [code] = (await mailbox.locator('pre').innerText()).split('\n')
-  await submitForm(page, { Code: code, 'New password': 'staple' }, 'Set the password')
-  await submitForm(page, { Password: 'staple' }, 'Sign in and allow')
+  await submitForm(page, { Code: code, 'New password': 'battery staple' }, 'Set the password')
+  await submitForm(page, { Password: 'battery staple' }, 'Sign in and allow')
   assert.equal((await completeAuthorization(client, page)).did, account.did)
 })
 
