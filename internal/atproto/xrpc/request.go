@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync/atomic"
+	"time"
 )
 
 const jsonContentType = "application/json; charset=utf-8"
@@ -16,12 +18,34 @@ const jsonContentType = "application/json; charset=utf-8"
 // alone can reserve.
 const maxPreallocatedBodyBytes = 64 << 10
 
-// ReadBody returns the request body, or a 413 error if it exceeds maxBytes.
+// ReadBody returns the request body, or a 413 error if it exceeds maxBytes. See also Router.TrackBodies.
 func ReadBody(r *http.Request, maxBytes int64) ([]byte, error) {
+	tracker, isTracked := r.Context().Value(bodyTrackerKey{}).(bodyTracker)
+	if !isTracked {
+		return ReadReservedBody(r, maxBytes)
+	}
+	var isAborted atomic.Bool
+	transfer := tracker.begin(func() {
+		isAborted.Store(true)
+		_ = tracker.controller.SetReadDeadline(time.Now()) // If the connection has failed, so does the read.
+	})
+	body, err := readBody(r, maxBytes, transfer.Update)
+	if transfer.End(); isAborted.Load() {
+		return nil, Unavailable("the body arrived too slowly while memory was short; the request had no effect")
+	}
+	return body, err
+}
+
+// ReadReservedBody is ReadBody for a caller that has reserved the memory from a budget of its own.
+func ReadReservedBody(r *http.Request, maxBytes int64) ([]byte, error) {
+	return readBody(r, maxBytes, func(_, _ int64) {})
+}
+
+func readBody(r *http.Request, maxBytes int64, report func(heldBytes, readBytes int64)) ([]byte, error) {
 	if r.ContentLength > maxBytes {
 		return nil, ToError(&http.MaxBytesError{Limit: maxBytes})
 	}
-	body, err := readWholeBody(r, maxBytes)
+	body, err := readWholeBody(r, maxBytes, report)
 	if err == nil {
 		return body, nil
 	}
@@ -31,15 +55,29 @@ func ReadBody(r *http.Request, maxBytes int64) ([]byte, error) {
 	return nil, InvalidRequest("reading the request body: %v", err)
 }
 
-func readWholeBody(r *http.Request, maxBytes int64) ([]byte, error) {
+// readWholeBody doubles its buffer as the bytes arrive, but not beyond what the body can need.
+func readWholeBody(r *http.Request, maxBytes int64, report func(heldBytes, readBytes int64)) ([]byte, error) {
 	if r.ContentLength > 0 && r.ContentLength <= maxPreallocatedBodyBytes {
 		body := make([]byte, r.ContentLength)
 		_, err := io.ReadFull(r.Body, body)
 		return body, err
 	}
-	body := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), maxPreallocatedBodyBytes)+bytes.MinRead))
-	_, err := body.ReadFrom(http.MaxBytesReader(nil, r.Body, maxBytes))
-	return body.Bytes(), err
+	source, maxCapacity := http.MaxBytesReader(nil, r.Body, maxBytes), maxBytes+1
+	if r.ContentLength > 0 {
+		maxCapacity = r.ContentLength + 1
+	}
+	for body := make([]byte, 0, bytes.MinRead); ; {
+		if length := int64(len(body)); len(body) == cap(body) {
+			body = append(make([]byte, 0, max(length+1, min(2*length, maxCapacity))), body...)
+		}
+		count, err := source.Read(body[len(body):cap(body)])
+		if body = body[:len(body)+count]; err == io.EOF {
+			return body, nil
+		} else if err != nil {
+			return nil, err
+		}
+		report(int64(cap(body)), int64(len(body)))
+	}
 }
 
 // ReadJSON decodes a request body of at most maxBytes into value.

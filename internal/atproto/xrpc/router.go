@@ -34,6 +34,7 @@ type Router struct {
 	mux        *http.ServeMux
 	middleware []func(http.Header, *http.Request)
 	guards     []func(*http.Request) error
+	beginBody  func(abort func()) BodyTransfer
 
 	frequentPaths []string
 }
@@ -129,6 +130,7 @@ func (router *Router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
+	r = router.addBodyTracker(w, r)
 	nsid, isXRPC := strings.CutPrefix(r.URL.Path, PathPrefix)
 	if !isXRPC {
 		router.mux.ServeHTTP(w, r)

@@ -177,6 +177,11 @@ func (b *Backend) ResolveIdentity(ctx context.Context, did ids.DID) (identity.Id
 func (b *Backend) FetchDocument(ctx context.Context, did ids.DID) (json.RawMessage, error) {
 	ctx, cancel := limitResolution(ctx, did)
 	defer cancel()
+	release, err := b.ReserveConnection()
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	document, err := b.Resolver.FetchDocument(ctx, did)
 	return document, ConvertDirectoryError(did, err)
 }

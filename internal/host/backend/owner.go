@@ -119,12 +119,3 @@ func (b *Backend) checkOwnerToken(r *http.Request, account *state.Repo, token *s
 		return err == nil && didKey != last.Data.SigningKey() && token.VerifySignature(key) == nil
 	}), nil
 }
-
-// ConfirmOwner is CheckOwner followed by RedeemAlone.
-func (b *Backend) ConfirmOwner(r *http.Request, account *state.Repo, proof string) error {
-	confirmation, err := b.CheckOwner(r, account, proof)
-	if err != nil {
-		return err
-	}
-	return b.RedeemAlone(r, confirmation)
-}

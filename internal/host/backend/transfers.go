@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -8,29 +9,11 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/platform/ratelimit"
-	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/host/state"
 )
 
 // StallTimeout ends a transfer whose peer makes no progress, because it holds a snapshot or staged rows.
 const StallTimeout = time.Minute
-
-// LimitConcurrency returns a wrapper under which at most limit requests of one client address run, across all the
-// handlers that it wraps, and twice as many in all. A client's share shrinks as others take theirs, so a few clients
-// cannot exclude the next. Further requests are refused with Retry-After.
-func LimitConcurrency(name string, limit int) func(xrpc.HandlerFunc) xrpc.HandlerFunc {
-	running := scheduler.NewBudget(2 * int64(limit))
-	return func(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
-		return func(w http.ResponseWriter, r *http.Request) error {
-			client := ratelimit.GetClientKey(r)
-			if !running.TryAcquire(client, 1) {
-				return xrpc.Unavailable("this client has its share of the %s in progress, which is at most %d", name, limit)
-			}
-			defer running.Release(client, 1)
-			return handler(w, r)
-		}
-	}
-}
 
 // StreamResponse sends what write produces. If write fails, the connection is closed, so that the
 // client cannot take a partial body for a whole one.
@@ -79,4 +62,16 @@ func (r stallReader) Read(buffer []byte) (int, error) {
 		err = xrpc.InvalidRequest("reading the request body: %v", err)
 	}
 	return count, err
+}
+
+// ReadBodyFirst reads a body of up to MaxInputBytes before it calls handler, which may then take a lock.
+func ReadBodyFirst(handler AccountHandler) AccountHandler {
+	return func(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
+		body, err := xrpc.ReadBody(r, MaxInputBytes)
+		if err != nil {
+			return err
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		return handler(w, r, account)
+	}
 }

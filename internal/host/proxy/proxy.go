@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
@@ -232,11 +233,28 @@ func (p *proxy) sendRequest(ctx context.Context, r *http.Request, body []byte, s
 	if service == p.view {
 		client = p.Network.HTTP()
 	}
+	release, err := p.ReserveConnection()
+	if err != nil {
+		return nil, err
+	}
 	response, err := netclient.WithoutRedirects(client).Do(request)
 	if err != nil {
+		release()
 		return nil, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure", "the service %s did not respond: %v", service.did, err)
 	}
+	response.Body = reservedBody{response.Body, sync.OnceFunc(release)}
 	return response, nil
+}
+
+// reservedBody releases the reservation of its connection when it is closed.
+type reservedBody struct {
+	io.ReadCloser
+	release func()
+}
+
+func (b reservedBody) Close() error {
+	defer b.release()
+	return b.ReadCloser.Close()
 }
 
 func (p *proxy) forward(ctx context.Context, w http.ResponseWriter, r *http.Request, service target, token string) error {

@@ -18,7 +18,7 @@ import (
 func startServer(t *testing.T, node *Node, listener net.Listener, maxConnections int) {
 	var server sync.WaitGroup
 	t.Cleanup(server.Wait)
-	limited := newCountingListener(listener, new(trafficCounters), maxConnections)
+	limited := newCountingListener(listener, new(trafficCounters), newSocketLimits(maxConnections))
 	server.Go(func() { _ = serve(t.Context(), node, idleService{}, limited, make(chan struct{}), 0) })
 }
 

@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"context"
 	"net"
 	"sync/atomic"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"mumble.social/mumble/internal/platform/activetime"
-	"mumble.social/mumble/internal/platform/netclient"
 )
 
 func registerMetrics(node *Node, traffic *trafficCounters) {
@@ -50,19 +48,6 @@ type trafficCounters struct {
 	receivedBytes, sentBytes atomic.Int64
 }
 
-func (t *trafficCounters) wrapDial(dial netclient.DialFunc) netclient.DialFunc {
-	if dial == nil {
-		dial = new(net.Dialer).DialContext
-	}
-	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dial(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		return t.wrapConn(conn), nil
-	}
-}
-
 // wrapConn counts the bytes of socket, and excludes pauses of this process from its deadlines.
 func (t *trafficCounters) wrapConn(socket net.Conn) *countingConn {
 	return &countingConn{Conn: activetime.WrapConn(socket), socket: socket, traffic: t, onClose: func() {}}
@@ -73,6 +58,7 @@ type countingConn struct {
 	socket  net.Conn
 	traffic *trafficCounters
 	onClose func()
+	guard   responseGuard
 }
 
 func (c *countingConn) Close() error {
@@ -87,6 +73,10 @@ func (c *countingConn) Read(buffer []byte) (int, error) {
 }
 
 func (c *countingConn) Write(buffer []byte) (int, error) {
+	if c.guard.isArmed.Load() {
+		c.guard.timer.Reset(sendTimeout)
+		defer c.guard.timer.Stop()
+	}
 	byteCount, err := c.Conn.Write(buffer)
 	c.traffic.sentBytes.Add(int64(byteCount))
 	return byteCount, err

@@ -79,7 +79,10 @@ type Node struct {
 	// Stopping is closed when shutdown begins. Long polls should return then,
 	// because shutdown waits for requests in progress.
 	Stopping <-chan struct{}
+	// LongRequests may be set while the service is opened.
+	LongRequests LongRequests
 
+	sockets     socketLimits
 	adminTokens []string
 	witnessDir  string
 	identity    string   // What a process that replaces this one has in common with it.

@@ -26,7 +26,7 @@ import (
 // Run operates a service until ctx is canceled, which returns nil, or until
 // the service fails.
 func Run(ctx context.Context, config Config, open OpenFunc) (err error) {
-	maxConnections, err := getConnectionLimit()
+	sockets, err := readSocketLimits()
 	if err != nil {
 		return err
 	}
@@ -50,7 +50,7 @@ func Run(ctx context.Context, config Config, open OpenFunc) (err error) {
 	logWriter := startLogWriter(cmp.Or[io.Writer](config.LogOutput, os.Stderr))
 	defer logWriter.Close()
 	traffic := new(trafficCounters)
-	node, err := newNode(config, address, newLogger(logWriter, config.LogLevel), traffic)
+	node, err := newNode(config, address, newLogger(logWriter, config.LogLevel), traffic, sockets)
 	if err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func Run(ctx context.Context, config Config, open OpenFunc) (err error) {
 			node.Logger.Error("the scheduler continues without measuring the network poller's delay", "error", err)
 		}
 	})
-	err = serve(ctx, node, service, newCountingListener(listener, traffic, maxConnections), stopping, config.ShutdownDelay)
+	err = serve(ctx, node, service, newCountingListener(listener, traffic, sockets), stopping, config.ShutdownDelay)
 	return errors.Join(err, service.Close())
 }
 
@@ -106,7 +106,7 @@ func Listen(address string) (net.Listener, error) {
 	return net.Listen("tcp", address)
 }
 
-func newNode(config Config, address net.Addr, logger *slog.Logger, traffic *trafficCounters) (*Node, error) {
+func newNode(config Config, address net.Addr, logger *slog.Logger, traffic *trafficCounters, sockets socketLimits) (*Node, error) {
 	_, port, _ := net.SplitHostPort(address.String())
 	publicURL, err := netclient.NormalizeURL(cmp.Or(config.PublicURL, "http://localhost:"+port))
 	if err != nil {
@@ -125,15 +125,17 @@ func newNode(config Config, address net.Addr, logger *slog.Logger, traffic *traf
 		Memory:    scheduler.NewBudget(cmp.Or(config.BufferBytes, DefaultBufferBytes)),
 		Now:       config.Now,
 		identity:  publicURL + " " + address.String(),
+		sockets:   sockets,
 	}
+	limitArrivingBodies(node.Router)
 	node.Metrics.MustRegister(node.Scheduler, prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "mumble_buffer_bytes", Help: "The used part of --buffer-bytes."},
 		func() float64 { return float64(node.Memory.Used()) }))
 	if node.Now == nil {
 		node.Now = time.Now
 	}
-	network := netclient.Config{AllowPrivateNetwork: config.AllowPrivateNetwork, Resolver: config.Resolver, Dial: traffic.wrapDial(config.Dial)}
-	network.HonorsRetryAfter = true
+	network := netclient.Config{AllowPrivateNetwork: config.AllowPrivateNetwork, Resolver: config.Resolver, Dial: sockets.limitDial(config.Dial, traffic)}
+	network.HonorsRetryAfter, network.MaxIdleConnections = true, cap(sockets.all)/8
 	if config.FS == nil {
 		node.witnessDir = config.WitnessDir
 		network.MembersFile = filepath.Join(config.DataDir, "known-members.json")

@@ -23,7 +23,7 @@ const (
 	maxDiscardedBodyBytes = 256 << 10
 	// firstRequestTimeout is how long shutdown waits for a new connection's first request.
 	firstRequestTimeout = 500 * time.Millisecond
-	// sendTimeout is how long a client that does not read can delay the response to a frequent method.
+	// sendTimeout is how long a client that does not read can delay a response.
 	sendTimeout = time.Minute
 )
 
@@ -37,7 +37,7 @@ func serve(ctx context.Context, node *Node, service Service, listener *countingL
 	unused := new(unusedConnections)
 	adopter := fastconn.NewServer(fastconn.Config{SendTimeout: sendTimeout})
 	server := &http.Server{
-		Handler: adopter.AdoptConnections(handler, node.Router.ListFrequentPaths()),
+		Handler: guardResponses(node.LongRequests.limitHeadSize(adopter.AdoptConnections(handler, node.Router.ListFrequentPaths()))),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return addSocket(fastconn.AddRequestCounter(ctx, conn), conn)
 		},
@@ -46,7 +46,7 @@ func serve(ctx context.Context, node *Node, service Service, listener *countingL
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       5 * time.Minute,
 		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    64 << 10,
+		MaxHeaderBytes:    max(maxHeadBytes, node.LongRequests.MaxBytes),
 		ErrorLog:          slog.NewLogLogger(node.Logger.Handler(), slog.LevelWarn),
 	}
 	var tasks sync.WaitGroup

@@ -52,3 +52,6 @@ func returnSocket(server *http.Server, socket *returnedSocket) bool {
 	_ = server.Serve(listener) // It always fails, at the second Accept.
 	return listener.isAccepted
 }
+
+// NetConn returns the connection that the listener accepted.
+func (s *returnedSocket) NetConn() net.Conn { return s.Conn }

@@ -49,8 +49,10 @@ type Config struct {
 	MembersFile string
 	// HonorsRetryAfter makes HTTP and SpreadHTTP send a service no anonymous read during the Retry-After of a 429 response.
 	HonorsRetryAfter bool
-	Resolver         Resolver // Defaults to net.DefaultResolver.
-	Dial             DialFunc // Defaults to a net.Dialer.
+	// MaxIdleConnections, if positive, lowers the default limit.
+	MaxIdleConnections int
+	Resolver           Resolver // Defaults to net.DefaultResolver.
+	Dial               DialFunc // Defaults to a net.Dialer.
 }
 
 // Client holds a node's connection pools and what it knows about replicated services.
@@ -83,6 +85,9 @@ func New(config Config) *Client {
 		c.dial = new(net.Dialer).DialContext
 	}
 	c.trustedTransport, c.guardedTransport = newTransport(c.dialAny), newTransport(c.dialPublic)
+	if limit := min(config.MaxIdleConnections, maxIdleConnections); limit > 0 {
+		c.trustedTransport.MaxIdleConns, c.guardedTransport.MaxIdleConns = limit, limit
+	}
 	c.failoverClient, c.spreadClient = c.newFailoverClient(c.SelectMember), c.newFailoverClient(c.selectAnyMember)
 	if config.HonorsRetryAfter {
 		pauses := &pauseTable{resumeAt: make(map[string]time.Time)}

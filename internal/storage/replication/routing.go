@@ -32,9 +32,15 @@ func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 		if forward.IsForwarded(r) {
 			return g.serveForwarded(handler, w, r)
 		}
-		body := forward.RecordBody(r.Body)
+		body := forward.RecordBody(r.Body, g.node.FS, g.node.DataDir)
+		defer body.Close()
 		var retryCtx context.Context // Starts at the first refusal.
 		for attemptIndex, delay := 0, minForwardDelay; ; attemptIndex, delay = attemptIndex+1, min(2*delay, maxForwardDelay) {
+			if !g.IsLeader() {
+				if err := body.Prefetch(r.ContentLength); err != nil {
+					return err
+				}
+			}
 			attempt := r.WithContext(r.Context())
 			attempt.Body = body.NewReader()
 			err := g.runOnLeader(handler, window, w, attempt, attemptIndex)

@@ -18,6 +18,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/activetime"
+	"mumble.social/mumble/internal/platform/ratelimit"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/replication/transport"
 )
@@ -42,9 +43,11 @@ const (
 	NotLeaderHeader = "Mumble-Not-Leader"
 	// maxForwardedStreams exceeds the requests that a service admits at once, so that they queue only on the leader.
 	maxForwardedStreams = 16 << 10
-	// The windows let a dozen uploads that the leader reads slowly leave room for other requests.
-	streamWindowBytes     = 256 << 10
-	connectionWindowBytes = 15 * streamWindowBytes
+	streamWindowBytes   = 256 << 10
+	// connectionWindowBytes exceeds all bodies that the leader can leave unread, so that none delays another request.
+	connectionWindowBytes = 1 << 30
+	// readTimeout is that of a node's own server. The handler of an upload extends it.
+	readTimeout = 5 * time.Minute
 )
 
 // Forwarder carries HTTP requests between members, in a tunnel, because they hold passwords and tokens.
@@ -59,6 +62,7 @@ type Forwarder struct {
 	server      *http.Server
 	listener    tunnelListener
 	buffers     bufferPool
+	uploads     *scheduler.StallPool
 	tunnelCount atomic.Int64 // Inbound tunnels.
 	handlers    sync.RWMutex // Held for reading by each handler, which can outlive its connection.
 }
@@ -75,6 +79,7 @@ func New(lifetime context.Context, handler http.Handler, tunnels *transport.Endp
 	f := &Forwarder{
 		lifetime: lifetime, handler: handler, tunnels: tunnels, peerTimeout: peerTimeout, logger: logger,
 		listener: tunnelListener{conns: make(chan net.Conn), closed: make(chan struct{})},
+		uploads:  scheduler.NewStallPool(maxUploadMemoryBytes),
 	}
 	protocols := new(http.Protocols)
 	protocols.SetUnencryptedHTTP2(true)
@@ -84,8 +89,10 @@ func New(lifetime context.Context, handler http.Handler, tunnels *transport.Endp
 		HTTP2: &http.HTTP2Config{SendPingTimeout: peerTimeout, PingTimeout: math.MaxInt64},
 	}
 	f.server = &http.Server{
-		Handler:   http.HandlerFunc(f.serveRequest),
-		Protocols: protocols,
+		Handler:     http.HandlerFunc(f.serveRequest),
+		Protocols:   protocols,
+		ReadTimeout: readTimeout,
+		IdleTimeout: -1,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxForwardedStreams, MaxReceiveBufferPerStream: streamWindowBytes, MaxReceiveBufferPerConnection: connectionWindowBytes,
 		},
@@ -178,7 +185,10 @@ func (c pingedConn) Read(buffer []byte) (int, error) {
 
 // Forward relays a request to the leader, until routeCtx ends. It returns ErrNotLeader if the request may be repeated.
 func (f *Forwarder) Forward(routeCtx context.Context, w http.ResponseWriter, r *http.Request, leaderURL string, window *Window) (result error) {
-	caller, startedAt, isCompleted := r.Header.Get("Authorization"), time.Now(), false
+	caller, isCompleted := r.Header.Get("Authorization"), false
+	if caller == "" {
+		caller = ratelimit.GetClientKey(r)
+	}
 	if !window.tryAcquire(caller) {
 		select { // As long as the leader takes to refuse, which paces a client that retries at once.
 		case <-time.After(scheduler.RequestTimeout):
@@ -186,9 +196,10 @@ func (f *Forwarder) Forward(routeCtx context.Context, w http.ResponseWriter, r *
 		}
 		return errLeaderOverloaded
 	}
-	defer func() { window.release(caller, time.Since(startedAt), isCompleted) }()
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
+	body := &upload{ReadCloser: r.Body, transfer: f.uploads.Begin(cancel), controller: http.NewResponseController(w), readAt: time.Now()}
+	defer func() { window.release(caller, body.finish(), isCompleted) }()
 	defer context.AfterFunc(routeCtx, cancel)()
 	var wasSent atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { wasSent.Store(true) }})
@@ -215,7 +226,9 @@ func (f *Forwarder) Forward(routeCtx context.Context, w http.ResponseWriter, r *
 			f.logger.Debug("forwarding failed", "member", leaderURL, "error", err)
 		},
 	}
-	proxy.ServeHTTP(w, r.WithContext(ctx))
+	r = r.WithContext(ctx)
+	r.Body = body
+	proxy.ServeHTTP(w, r)
 	return result
 }
 
@@ -229,8 +242,8 @@ func rewriteRequest(request *httputil.ProxyRequest, leaderURL string) {
 	for _, name := range []string{"Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto"} {
 		header[name] = request.In.Header[name]
 	}
-	// The transport repeats a request that has an idempotency key, and this member has answered any expectation.
-	for _, name := range []string{"Idempotency-Key", "X-Idempotency-Key", "Expect"} {
+	// The transport repeats a request that has an idempotency key. An expectation or an offer to upgrade is for this member.
+	for _, name := range []string{"Idempotency-Key", "X-Idempotency-Key", "Expect", "Connection", "Upgrade"} {
 		header.Del(name)
 	}
 }

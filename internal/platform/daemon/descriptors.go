@@ -1,0 +1,75 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"syscall"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/netclient"
+)
+
+// socketLimits leaves an eighth of the process's file descriptors to its files, because a store that cannot open a
+// file stops the node. Each channel has one element per descriptor in use.
+type socketLimits struct {
+	// clients counts accepted connections, and those that ReserveConnection has reserved: three quarters.
+	clients chan struct{}
+	all     chan struct{} // Accepted and dialed connections.
+}
+
+func newSocketLimits(maxClientCount int) socketLimits {
+	return socketLimits{clients: make(chan struct{}, maxClientCount), all: make(chan struct{}, maxClientCount+maxClientCount/6)}
+}
+
+func readSocketLimits() (socketLimits, error) {
+	var fileLimit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit); err != nil {
+		return socketLimits{}, fmt.Errorf("read the limit of open files: %w", err)
+	}
+	return newSocketLimits(int(min(fileLimit.Cur, 1<<30)) / 4 * 3), nil
+}
+
+func tryAcquirePermit(permits chan struct{}) bool {
+	select {
+	case permits <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+// isNearlyFull tells the server to close connections after their responses, so that a peer's new one is accepted soon.
+func (l socketLimits) isNearlyFull() bool {
+	return len(l.clients) > cap(l.clients)*15/16 || len(l.all) > cap(l.all)*15/16
+}
+
+// limitDial returns a function that counts the traffic of dial, and fails instead of exceeding the limit.
+func (l socketLimits) limitDial(dial netclient.DialFunc, traffic *trafficCounters) netclient.DialFunc {
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		if !tryAcquirePermit(l.all) {
+			return nil, fmt.Errorf("%s is not dialed, because the node has %d connections; raise its limit of open files", address, cap(l.all))
+		}
+		socket, err := dial(ctx, network, address)
+		if err != nil {
+			<-l.all
+			return nil, err
+		}
+		conn := traffic.wrapConn(socket)
+		conn.onClose = sync.OnceFunc(func() { <-l.all })
+		return conn, nil
+	}
+}
+
+// ReserveConnection counts a request that the node sends on behalf of a client against the clients' connections, so that
+// a slow service cannot take those that the node needs for its peers. The caller releases it once, after the response.
+func (n *Node) ReserveConnection() (release func(), err error) {
+	if n.sockets.isNearlyFull() || !tryAcquirePermit(n.sockets.clients) {
+		return nil, xrpc.Unavailable("too many requests are waiting for other services")
+	}
+	return func() { <-n.sockets.clients }, nil
+}
