@@ -17,8 +17,8 @@ Only a later record proved that a record had been synced, so the last commit loo
 After each fsync, and before any acknowledgement, the Raft log writes its last sequence number to `synced-seq`. A log that ends
 below that number is reported as corrupt, with the file and the remedy.
 
-That file has no fsync of its own. It survives the process, and the kernel writes it back within about 30 s. Damage to a commit
-from the last 30 s before a power loss therefore still looks like a torn write.
+No commit waits for that file's fsync. It survives the process at once, and is synced half a second later. Damage to a commit from
+the last half second before a power loss therefore still looks like a torn write. A member of a group gets it from the others.
 
 ## Alternatives and mistakes
 
@@ -29,11 +29,12 @@ old copy.
 
 Median of 500 alternating commits of 5 KB, in a Python loop on a shared machine at a load average of 58: 302 µs without the file,
 300 µs with it, and 604 µs with a second fsync. The complete fix would thus double the latency of every commit for a coincidence
-of two faults within 30 s, and was not chosen.
+of two faults within half a second, and was not chosen.
 
 A node with such damage now needs an operator, where a host used to recover from a relay. A copy of a data directory that was
 taken file by file under load can be refused in the same way.
 
 ## Tests
 
-`TestDamageToTheLastCommitIsReported`
+`TestDamageToTheLastCommitIsReported`, `TestMarkOfTheLastCommitSoonSurvivesAPowerLoss`; `TestKnownIssueDamageJustBeforeAPowerLossIsNotReported`
+shows what remains.

@@ -16,7 +16,8 @@ proof that it is current.
 
 ## Fix
 
-A member that is not in its own membership is not ready. A leader drops the read requests of other nodes, and a member with an
+Announcements carry the membership, so a member that was cut off during its removal learns of it when it reconnects. A removed
+member is not ready, and gives no vote as a local witness of a directory. A leader drops the read requests of other nodes, and a member with an
 overdue read barrier is never quiescent.
 
 ## Cost
@@ -25,4 +26,4 @@ None.
 
 ## Tests
 
-`TestRemovedMemberIsNotReady`
+`TestRemovedMemberIsNotReady`, `TestMemberThatWasCutOffDuringItsRemovalLearnsOfIt`

@@ -44,3 +44,5 @@ No change of format.
 
 `TestMirrorReturnsEveryEntryThatItsRelayLacks`, `TestPartitionStoresEverySlotWhileItsRelayIsDown`,
 `TestMirrorsSubmitLostOperationsAndContinueAfterAFork`, `TestMirrorStaysStoppedWhileTheDirectoryRefusesAMergedOperation`
+
+`TestKnownIssueConflictingChangeAfterARestoreStopsANode` shows what remains.

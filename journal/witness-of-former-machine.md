@@ -31,4 +31,4 @@ node has no peer to tell it.
 
 ## Tests
 
-`TestWitnessOfAFormerMachineProvesNothing`
+`TestWitnessOfAFormerMachineProvesNothing`; `TestKnownIssueSingleNodeTrustsTheDiskOfItsFormerMachine` shows what remains.

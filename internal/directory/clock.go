@@ -30,3 +30,13 @@ func (c *clock) readMilliseconds() int64 {
 	}
 	return expected
 }
+
+// readTimestamp returns this member's time, unless that is far ahead of most members'. A restart with a wrong clock would
+// otherwise close every recovery window too.
+func (d *Directory) readTimestamp() int64 {
+	ownMs := d.clock.readMilliseconds()
+	if majority, isKnown := d.ReadMajorityClock(); isKnown && ownMs > majority.Add(maxClockStep).UnixMilli() {
+		return majority.UnixMilli()
+	}
+	return ownMs
+}

@@ -78,7 +78,7 @@ func (d *Directory) appendOperation(ctx context.Context, hash plc.DIDHash, propo
 	if err := d.checkWitnesses(); err != nil && operation.Prev.Defined() {
 		return err
 	}
-	proposed.ReceivedAtMs = d.clock.readMilliseconds()
+	proposed.ReceivedAtMs = d.readTimestamp()
 	if proposed.Signer, err = d.findSigner(ctx, chain, proposed.DID, operation); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"encoding/json"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -19,13 +20,20 @@ type announcement struct {
 	SupportsQuiescence  bool            `json:"supportsQuiescence,omitempty"`
 	QuiescentTerm       uint64          `json:"quiescentTerm,omitempty"`
 	Boundaries          []epochBoundary `json:"boundaries,omitempty"`
+	// Members is the membership as of MembershipIndex. A member that was cut off during its removal learns of it here.
+	Members         []Member `json:"members,omitempty"`
+	MembershipIndex uint64   `json:"membershipIndex,omitempty"`
+	WallClockMs     int64    `json:"wallClockMs,omitempty"`
+
+	receivedAt time.Time
 }
 
 // buildAnnouncement requires mutex, as do the other methods of this file.
 func (g *Group) buildAnnouncement() announcement {
+	committed := g.getCommittedState().membership
 	built := announcement{
 		SupportedMigrations: int64(len(g.config.Migrations)), Rollbacks: g.rollbacks, ReplicatedIndex: g.replicatedIndex, SupportsQuiescence: true,
-		Boundaries: g.getCommittedState().membership.Boundaries,
+		Boundaries: committed.Boundaries, Members: committed.Members, MembershipIndex: committed.Index, WallClockMs: g.node.Now().UnixMilli(),
 	}
 	if g.isQuiescent.Load() && g.leadership != nil {
 		built.QuiescentTerm = g.leadership.term
@@ -54,6 +62,7 @@ func (g *Group) mergeAnnouncement(senderURL string, received announcement) {
 		g.stop(err)
 		return
 	}
+	received.receivedAt = time.Now()
 	g.announcements[deriveMemberID(senderURL)] = received
 	if deriveMemberID(senderURL) == g.status.Lead || g.status.Lead == raft.None {
 		g.replicatedIndex = received.ReplicatedIndex
@@ -63,4 +72,16 @@ func (g *Group) mergeAnnouncement(senderURL string, received announcement) {
 		g.followQuiescence(deriveMemberID(senderURL), received.QuiescentTerm)
 	}
 	g.notifyWaiters()
+}
+
+// isRemoved reports whether the newest membership that this member has applied or heard of lacks it.
+func (g *Group) isRemoved() bool {
+	newest := g.membership
+	for _, announced := range g.announcements {
+		if announced.MembershipIndex > max(newest.Index, g.applied.Index) {
+			newest = membership{Index: announced.MembershipIndex, Members: announced.Members}
+		}
+	}
+	_, isMember := newest.findMember(g.id)
+	return !isMember && g.id != standaloneID
 }

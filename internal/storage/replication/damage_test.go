@@ -138,3 +138,19 @@ func TestSnapshotSucceedsDespiteDamagedEvents(t *testing.T) {
 		})
 	}
 }
+
+func TestMarkOfTheLastCommitSoonSurvivesAPowerLoss(t *testing.T) {
+	t.Parallel()
+	disk, member := vfs.NewCrashableMem(), newStandalone(t, replication.Config{})
+	member.Config.FS, member.Config.DataDir = disk, "/data"
+	member.Start()
+	appendValue(t, member, "a=1")
+	daemontest.WaitUntil(t, "the mark is durable", func() error {
+		const path = "/data/replica/raft/synced-seq"
+		written, _ := durable.ReadFile(disk, path)
+		if synced, err := durable.ReadFile(disk.CrashClone(vfs.CrashCloneCfg{}), path); err != nil || !bytes.Equal(synced, written) {
+			return fmt.Errorf("a power loss leaves %x, error %v, expected %x", synced, err, written)
+		}
+		return nil
+	})
+}

@@ -111,6 +111,26 @@ func TestRemovedMemberIsNotReady(t *testing.T) {
 	}
 }
 
+func TestMemberThatWasCutOffDuringItsRemovalLearnsOfIt(t *testing.T) {
+	t.Parallel()
+	network, cluster := newFaultyNetwork(), replicationtest.New(t, "test", 3, openListService)
+	for _, member := range cluster.Members {
+		member.Config.Dial = network.newDialer(member.Config.Listen)
+	}
+	cluster.Start()
+	leader, followers := cluster.WaitForLeader()
+	removed := followers[0]
+	network.setDisconnected(removed.Config.Listen, true)
+	requireNoError(t, newAdminClient(t, leader).Procedure(t.Context(), replication.RemoveMemberNSID, replication.MemberRequest{URL: removed.URL}, nil))
+	network.setDisconnected(removed.Config.Listen, false)
+	waitForUnreadiness(t, removed, "has been removed")
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	if electorate, err := removed.Service.WaitForElectorate(ctx); err == nil {
+		t.Fatalf("the removed member counts itself in %+v", electorate)
+	}
+}
+
 // throttledConn writes throttledChunkBytes per throttleInterval.
 type throttledConn struct {
 	net.Conn

@@ -5,7 +5,7 @@
 // Three goroutines form a pipeline, each taking all the work that has accumulated: the driver proposes commands and
 // keeps time, the appender writes the Raft log, and the applier runs the state machine. They share the Raft node
 // under Group.mutex, which is never held during a write to disk or to the network. Exported methods are safe for
-// concurrent use. Only the monotonic clock is read.
+// concurrent use. Only the monotonic clock is relied on.
 package replication
 
 import (

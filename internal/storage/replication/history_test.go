@@ -100,32 +100,37 @@ func TestSoleVoterThatLearnsOfLaterMembersNeverStartsAgain(t *testing.T) {
 
 func TestDiskWithAnAbandonedHistoryIsRefused(t *testing.T) {
 	t.Parallel()
-	for _, isGroupRunning := range []bool{true, false} {
-		t.Run(fmt.Sprintf("running=%t", isGroupRunning), func(t *testing.T) {
+	for _, test := range []struct {
+		memberCount    int
+		isGroupRunning bool
+	}{{3, true}, {3, false}, {5, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()
-			cluster := replicationtest.Start(t, "test", 3, openListService)
-			lost, returning, survivor := cluster.Members[0], cluster.Members[1], cluster.Members[2]
-			appendValue(t, lost, "a=1")
+			cluster := replicationtest.Start(t, "test", test.memberCount, openListService)
+			lost, survivors := cluster.Members[:test.memberCount/2+1], cluster.Members[test.memberCount/2+1:]
+			returning, others := cluster.Members[0], cluster.Members[1:]
+			appendValue(t, returning, "a=1")
 			requireSameEvents(t, cluster.Members)
-			stopMembers(t, survivor)
+			stopMembers(t, survivors...)
 			for range 20 {
-				appendValue(t, lost, "a=x")
+				appendValue(t, returning, "a=x")
 			}
-			requireSameEvents(t, cluster.Members[:2])
-			stopMembers(t, lost, returning)
+			stopMembers(t, lost...)
 			rollBack := copyDisk(t, returning)
-			requireNoError(t, os.RemoveAll(lost.Config.DataDir))
-			requireNoError(t, os.RemoveAll(returning.Config.DataDir))
+			for _, member := range lost {
+				requireNoError(t, os.RemoveAll(member.Config.DataDir))
+			}
 			cluster.Start()
-			appendValue(t, survivor, "a=2")
+			appendValue(t, survivors[0], "a=2")
 			requireSameEvents(t, cluster.Members)
 
 			stopMembers(t, returning)
 			rollBack()
-			if !isGroupRunning {
-				stopMembers(t, lost, survivor)
-				lost.Start()
-				survivor.Start()
+			if !test.isGroupRunning {
+				stopMembers(t, others...)
+				for _, member := range others {
+					member.Start()
+				}
 			}
 			returning.Start()
 			requireExit(t, returning, "abandoned")
@@ -170,6 +175,13 @@ func TestPowerLossKeepsAnAcknowledgedRemoval(t *testing.T) {
 	appendValue(t, leader.listInstance, "a=1")
 }
 
+// moveToAnotherMachine gives a stopped member a copy of its data directory, and leaves the original and its witness intact.
+func moveToAnotherMachine(t *testing.T, member *listInstance) {
+	formerDirectory := member.Config.DataDir
+	member.Config.DataDir, member.Config.WitnessDir = filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "witness")
+	requireNoError(t, os.CopyFS(member.Config.DataDir, os.DirFS(formerDirectory)))
+}
+
 func TestWitnessOfAFormerMachineProvesNothing(t *testing.T) {
 	t.Parallel()
 	cluster := replicationtest.Start(t, "test", 3, openListService)
@@ -178,8 +190,7 @@ func TestWitnessOfAFormerMachineProvesNothing(t *testing.T) {
 	requireSameEvents(t, cluster.Members)
 	stopMembers(t, moved)
 	formerMachine := moved.Config
-	moved.Config.DataDir, moved.Config.WitnessDir = filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "witness")
-	requireNoError(t, os.CopyFS(moved.Config.DataDir, os.DirFS(formerMachine.DataDir)))
+	moveToAnotherMachine(t, moved)
 	moved.Start()
 	moved.WaitUntilReady()
 	stopMembers(t, lagging)

@@ -69,6 +69,9 @@ func (g *Group) runMaintenance(ctx context.Context) error {
 		if sleep(ctx, maintenanceInterval); ctx.Err() != nil {
 			return nil
 		}
+		if err := g.log.SyncMark(); err != nil {
+			return err
+		}
 		if time.Duration(g.unflushedApplyTime.Load()) > g.config.MaxReplayTime {
 			if err := g.flushStore(ctx); err != nil {
 				return err

@@ -45,7 +45,7 @@ func (g *Group) streamMessages(ctx context.Context, target *peer) error {
 		return err
 	}
 	g.mutex.Lock()
-	hello := streamHello{announcement: g.buildAnnouncement(), URL: g.config.MemberURL, GroupID: g.groupID, MembershipIndex: g.membership.Index}
+	hello := streamHello{announcement: g.buildAnnouncement(), URL: g.config.MemberURL, GroupID: g.groupID}
 	g.mutex.Unlock()
 	monitored := &transport.MonitoredConn{Conn: conn, Timeout: g.getPeerTimeout()}
 	if err := transport.SendJSON(bufio.NewWriter(monitored), hello); err != nil {

@@ -50,8 +50,6 @@ type streamHello struct {
 	announcement
 	URL     string `json:"url"`
 	GroupID string `json:"groupId"`
-	// MembershipIndex is the Index of the sender's membership.
-	MembershipIndex uint64 `json:"membershipIndex,omitempty"`
 }
 
 func (g *Group) registerPeerRoutes() (err error) {

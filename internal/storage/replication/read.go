@@ -160,7 +160,6 @@ func (g *Group) Ready() error {
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	_, isMember := g.membership.findMember(g.id)
 	switch {
 	case g.lifetime.Err() != nil:
 		return context.Cause(g.lifetime)
@@ -168,8 +167,8 @@ func (g *Group) Ready() error {
 		return g.startupErr
 	case g.voteFloor != entryID{}:
 		return fmt.Errorf("this member is catching up, and has log index %d of %d", g.lastID.Index, g.voteFloor.Index)
-	case !isMember && g.id != standaloneID:
-		return fmt.Errorf("this member is not in the group of %v, as of log index %d", g.membership.listVoterURLs(), g.applied.Index)
+	case g.isRemoved():
+		return errors.New("this member has been removed from its group")
 	case g.status.Lead == raft.None && time.Since(g.statusAt) > g.config.ElectionTimeout/2:
 		return errors.New("the group has no leader that this member can reach")
 	case min(time.Since(g.reads.confirmedAt), time.Since(g.quiescence.heardAt)) > 2*g.getProbeInterval()+3*g.config.ElectionTimeout:

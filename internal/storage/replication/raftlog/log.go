@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"mumble.social/mumble/internal/platform/durable"
 	"mumble.social/mumble/internal/storage/eventlog"
 )
 
@@ -57,10 +59,11 @@ type logSlot struct {
 
 // Log stores Raft's entries and hard state as records of an event log. One goroutine at a time may write.
 type Log struct {
-	Files     *eventlog.Log
-	syncMark  vfs.File
-	buffer    []byte
-	HardState HardState
+	Files           *eventlog.Log
+	syncMark        vfs.File
+	hasUnsyncedMark atomic.Bool
+	buffer          []byte
+	HardState       HardState
 
 	mutex        sync.Mutex
 	base         EntryID   // The entry that precedes slots.
@@ -92,6 +95,9 @@ func Open(options eventlog.Options, applied EntryID) (*Log, error) {
 	}
 	if err == nil {
 		log.syncMark, err = options.FS.OpenReadWrite(markPath, vfs.WriteCategoryUnspecified)
+	}
+	if err == nil {
+		err = durable.SyncDirectory(options.FS, options.Dir)
 	}
 	if err != nil {
 		files.Close()
@@ -217,6 +223,7 @@ func (l *Log) Commit() error {
 	if err := writeSyncMark(l.syncMark, seq); err != nil {
 		return err
 	}
+	l.hasUnsyncedMark.Store(true)
 	last := l.GetLastID()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

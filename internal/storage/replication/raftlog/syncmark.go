@@ -12,8 +12,8 @@ import (
 )
 
 // The records of a log cannot show whether its last commit was damaged or was interrupted by a crash. So each commit
-// writes its last sequence number to another file, after the fsync. That write needs no fsync of its own: it survives the
-// process, and the kernel writes it back within about 30 s. The file holds the number and its complement, big-endian.
+// writes its last sequence number to another file, after the fsync. That write survives the process, and no commit waits
+// for SyncMark to make it survive a power loss. The file holds the number and its complement, big-endian.
 
 const (
 	syncMarkName  = "synced-seq"
@@ -35,6 +35,17 @@ func readSyncMark(filesystem vfs.FS, path string) (int64, error) {
 func writeSyncMark(file vfs.File, seq int64) error {
 	content := binary.BigEndian.AppendUint64(make([]byte, 0, syncMarkBytes), uint64(seq))
 	if _, err := file.WriteAt(binary.BigEndian.AppendUint64(content, ^uint64(seq)), 0); err != nil {
+		return fmt.Errorf("record the length of the Raft log: %w", err)
+	}
+	return nil
+}
+
+// SyncMark makes the last Commit's mark durable. It may run concurrently with the writer.
+func (l *Log) SyncMark() error {
+	if !l.hasUnsyncedMark.Swap(false) {
+		return nil
+	}
+	if err := l.syncMark.SyncData(); err != nil {
 		return fmt.Errorf("record the length of the Raft log: %w", err)
 	}
 	return nil
