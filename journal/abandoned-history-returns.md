@@ -16,12 +16,12 @@ terms, so equal terms and indexes no longer implied equal entries.
 
 ## Fix
 
-A suspected rollback raises the term to the next multiple of 2^32. The replicated membership records the two entries around each
+A suspected rollback raises the term to a new epoch of 2^20 terms, which the wall clock numbers unless it is behind the terms. The replicated membership records the two entries around each
 such boundary. Terms never decrease along a log, so one comparison shows whether a committed entry can be in that history. A
 member checks its own in the poll, in each announcement, append and snapshot, and exits with the remedy. The others ignore its
 answers.
 
-An idle member now stores its commit index before it syncs its events, so that the comparison covers those too.
+A member stores the last committed entry before it writes events, so that the comparison covers those too.
 
 ## Alternatives and mistakes
 
@@ -30,9 +30,14 @@ boundary chosen by the suspecting member can be outdated when it arrives, and wo
 appends deadlocks a follower whose acknowledgement was lost. Replacing the disk automatically would destroy the only copy of the
 abandoned writes.
 
+An independent, model-run check broke the first version twice. It numbered epochs consecutively, so a rollback of all disks to before a
+reboot reused one (`TestRecoveryFromOldDisksReusesNoEpoch`). And only an idle member stored its commit index, so a disk could keep the
+event of one abandoned entry (`TestDiskWithOnlyAnAbandonedEventIsRefused`).
+
 ## Cost
 
-Terms become large, and the membership grows by two entry IDs for each reboot of a majority. Such a reboot can need one more
+Terms become large, and the membership grows by two entry IDs for each reboot of a majority. Each write of the event log in a
+group takes one more small fsync, which no request waits for. Such a reboot can need one more
 election timeout. Earlier releases accept the terms and ignore the new fields; they neither start an epoch nor check one. The
 operator must empty the refused directory.
 

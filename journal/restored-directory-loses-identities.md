@@ -18,8 +18,7 @@ once a minute. And once the directory had accepted one new operation, nothing co
 
 ## Fix
 
-A view keeps the entries that none of its relays has shown in an exchange of checkpoints, up to 100,000, and returns them page by
-page. While no relay keeps up, a partition reads whole pages, and fills the gaps that filtered ones left. Relays refresh their
+A view keeps its last 100,000 entries, or the leaves of those that a filtered page omitted, and returns them page by page. While no relay keeps up, a partition reads whole pages, and fills the gaps that filtered ones left. Relays refresh their
 list every 5 s.
 
 After a fork, a node finds the common prefix with the directory's frontiers, and submits its lost operations as ordinary ones.
@@ -34,9 +33,14 @@ identity. That happens if the same identity was changed again after the restore,
 Reasoned only. Waiting for views as for relays would let any stopped view block the directory. Emptying a forked mirror would
 accept a rollback of a key rotation, which is what the signed log exists to prevent.
 
+An independent, model-run check found two gaps in the first version. A view discarded the entries that a relay had, and so could not find
+the common prefix after that relay had repaired a fork (`TestPartitionContinuesAfterAForkWhoseEntriesOnlyItsRelayHad`). And a new leader
+of an indexer used a replicated cursor from the lost branch, and skipped a key rotation. The sink now stores its last identity change
+too, and repeats the last 200,000 positions unless the mirror has it there (`TestCursorFromAnotherBranchOfTheDirectorySkipsNoChange`).
+
 ## Cost
 
-While every relay is down, a partition reads the entries of all slots, and stores up to 100,000 (about 64 MB before compression).
+A view stores up to 100,000 entries (about 64 MB before compression). While every relay is down, a partition reads those of all slots.
 A resubmitted operation gets a new timestamp, so its recovery window starts again. The fork still leaves its evidence and alarm.
 No change of format.
 

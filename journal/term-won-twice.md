@@ -24,6 +24,10 @@ also waits for a majority's answers before it starts Raft.
 Counting the answers only after the fsync would keep the overlap. It was not built: a blocked candidate would still take the
 others' votes in each term, and a request could name entries that a crash then loses.
 
+The first version of the fix let the election timeout run during the candidate's fsync. An independent, model-run check then showed that
+disks with an fsync of 450 ms elected nobody in 45 s. The timeout and the lifetime of votes now start when the requests leave
+(`TestDisksThatTakeAnElectionTimeoutToSyncElectALeader`).
+
 ## Cost
 
 An election takes one more fsync, because the candidate's and the voters' no longer overlap. No change of format or protocol.

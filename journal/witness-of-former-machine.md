@@ -23,6 +23,9 @@ generation.
 
 A number that every start raises fails on paper: two restarts on the former machine, without peers, overtake the other one.
 
+At first a peer answered only after its fsync. An independent, model-run check showed that one blocked disk then kept a rebooted member
+out. A peer now waits about a second for its disk, and then answers from memory (`TestRebootedMemberRejoinsBesideAStalledDisk`).
+
 ## Cost
 
 A start without a witness takes one more poll and one more fsync on each peer. A member with a witness replays its log only once a

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/sync/identity"
@@ -125,4 +126,25 @@ func TestMirrorStaysStoppedWhileTheDirectoryRefusesAMergedOperation(t *testing.T
 	if current, _ := view.Service.Lookup(rotated.DID); current.Epoch != rotated.Head {
 		t.Fatalf("epoch = %s, expected the merged %s", current.Epoch, rotated.Head)
 	}
+}
+
+func TestPartitionContinuesAfterAForkWhoseEntriesOnlyItsRelayHad(t *testing.T) {
+	t.Parallel()
+	group := startGroup(t, 1)
+	account := group.CreateAccount("alice.test", hostURL)
+	backup, relay := group.saveBackup(), group.startCopy()
+	identitytest.CreatePopulation(t, group.URL, hostURL, 2500) // The partition's catch-up is filtered after the first page.
+	group.RotateKey(account)
+	slots := ids.SlotRange{First: account.DID.Slot(), Last: account.DID.Slot()}
+	partition := identitytest.StartMirror(t, identity.Config{DirectoryURL: group.URL, Slots: slots})
+	requireEpoch(t, account, relay, partition)
+	requireNoError(t, errors.Join(relay.Stop(), partition.Stop()))
+	group.restoreBackup(backup)
+	group.waitUntilReady()
+	group.CreateAccount("bob.test", hostURL)
+	relay.Start()
+	requireEpoch(t, account, relay)
+	group.RotateKey(account)
+	partition.Start()
+	requireEpoch(t, account, partition)
 }

@@ -73,6 +73,8 @@ type Options struct {
 	// SpareSegments is how many trimmed files are kept to be overwritten, which costs the file system less than
 	// freeing and allocating their blocks. It should cover the files that are trimmed at once. Default: 2.
 	SpareSegments int
+	// BeforeWrite, if set, is called after events were appended and before they are written. An error fails the log.
+	BeforeWrite func() error
 	// SyncedSeq is the number of an event that the caller knows to have been synced. Open never takes it for a torn tail.
 	SyncedSeq int64
 	// ToleratesDamage makes Open succeed although the last file is damaged, for a caller that can reproduce the events

@@ -59,6 +59,11 @@ func (l *Log) syncAppended() error {
 		return err
 	}
 	chunks, last := l.listUnwrittenChunks()
+	if l.options.BeforeWrite != nil && l.UnsyncedBytes() > 0 {
+		if err := l.options.BeforeWrite(); err != nil {
+			return l.recordFailure(err)
+		}
+	}
 	for _, next := range chunks {
 		if err := l.writeChunk(next); err != nil {
 			return l.recordFailure(err)

@@ -123,6 +123,9 @@ func (g *Group) applyEntries(ctx context.Context, entries []*raftpb.Entry) error
 	proposals := g.proposals.claim(entries)
 	state := storedState{g.applied, g.membership}
 	g.mutex.Unlock()
+	if len(entries) > 0 && len(state.Membership.Members) > 1 {
+		g.emittingID.Store(new(raftlog.GetEntryID(entries[len(entries)-1])))
+	}
 	defer func() { g.proposals.resolve(proposals, ErrOutcomeUnknown) }() // Any that remain when the member stops.
 	for len(entries) > 0 && ctx.Err() == nil {
 		startedAt := time.Now()

@@ -68,6 +68,8 @@ func (g *Group) advanceClock() {
 	g.expireProposals(time.Duration(tickCount) * clock.interval)
 	if g.status.RaftState == raft.StateLeader {
 		tickCount, stride = clock.stride, ticksPerHeartbeat // Late or not, the heartbeat is due.
+	} else if g.status.RaftState == raft.StateCandidate && g.campaignAt.Before(g.termAt) {
+		tickCount = 0 // The voters get the whole timeout for their own fsync.
 	} else if leader := g.peers[g.status.Lead]; leader != nil {
 		// Raft has restarted its timeout at the last message, so earlier ticks must not count.
 		quietTicks := int(time.Since(leader.heardAt) / clock.interval)

@@ -123,7 +123,7 @@ func (g *Group) assessContinuity(poll pollResult, voterURLs []string) {
 	if !hasLeader && !isNewHistory && !meetsEveryMajority(currentCount, len(voterURLs)) {
 		g.mergeRollbacks(rollbackRecord{LastSuspected: g.rollbacks.LastSuspected + 1})
 		if len(voterURLs) > 1 {
-			g.log.HardState.Term = getNextEpochTerm(g.log.HardState.Term)
+			g.log.HardState.Term = getNextEpochTerm(g.log.HardState.Term, g.node.Now())
 		}
 	}
 }
@@ -133,11 +133,14 @@ func (g *Group) runRollbackWriter(ctx context.Context) error {
 	for {
 		select {
 		case <-ctx.Done():
-			return g.saveRollbacks()
+			return errors.Join(g.saveRollbacks(), g.generations.save())
 		case <-g.rollbacksSignal:
-			if err := g.saveRollbacks(); err != nil {
+			if err := errors.Join(g.saveRollbacks(), g.generations.save()); err != nil {
 				return err
 			}
+			g.mutex.Lock()
+			g.notifyWaiters()
+			g.mutex.Unlock()
 		}
 	}
 }

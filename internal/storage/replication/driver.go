@@ -140,6 +140,9 @@ func (g *Group) dispatchMessage(message *raftpb.Message) {
 	case raft.LocalApplyThread:
 		g.applyQueue.push(applyTask{message: message})
 	case g.id:
+		if message.GetType() == raftpb.MsgVoteResp && message.GetTerm() == g.status.GetTerm() {
+			g.campaignAt = time.Now()
+		}
 		if !isVoteResponse(message) || g.canCampaign() { // A sole voter needs no other vote.
 			g.stepRaft(message)
 		}

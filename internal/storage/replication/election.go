@@ -52,7 +52,7 @@ func (g *Group) admitsMessage(message *raftpb.Message) bool {
 		return !entryID{Term: message.GetLogTerm(), Index: message.GetIndex()}.IsBefore(g.voteFloor)
 	case raftpb.MsgVoteResp:
 		// A candidate that was paused may hold the vote of a member that has since restarted and forgotten it.
-		return time.Since(g.termAt) < g.getVoteLifetime()
+		return time.Since(g.campaignAt) < g.getVoteLifetime()
 	case raftpb.MsgTimeoutNow:
 		return g.canCampaign()
 	case raftpb.MsgReadIndex:

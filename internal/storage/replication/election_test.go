@@ -7,8 +7,12 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
@@ -49,6 +53,29 @@ func TestCandidateRequestsNoVoteBeforeItsTermIsDurable(t *testing.T) {
 	unlockDisk()
 	unlockDisk = func() {}
 	requireList(t, voter.listInstance, "a", "1")
+}
+
+func TestDisksThatTakeAnElectionTimeoutToSyncElectALeader(t *testing.T) {
+	t.Parallel()
+	var isSlow atomic.Bool
+	cluster := replicationtest.New(t, "test", 3, openListService)
+	for _, member := range cluster.Members {
+		member.Config.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if isSlow.Load() && op.Kind == errorfs.OpFileSyncData {
+				time.Sleep(replication.DefaultElectionTimeout * 9 / 8)
+			}
+			return nil
+		}))
+	}
+	cluster.Start()
+	leader, followers := cluster.WaitForLeader()
+	for _, follower := range followers {
+		requireList(t, follower, "a", "")
+	}
+	isSlow.Store(true)
+	defer isSlow.Store(false)
+	stopMembers(t, leader)
+	appendValue(t, followers[0], "a=1")
 }
 
 func TestHandoverPassesOverAFollowerWithAStalledDisk(t *testing.T) {

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"maps"
 	"sync"
 
@@ -19,13 +20,15 @@ type generationTable struct {
 	path       string
 	writeMutex sync.Mutex // Held during a write of the file.
 
-	mutex  sync.Mutex
-	values map[string]uint64 // Durable and immutable.
+	mutex         sync.Mutex
+	values, saved map[string]uint64 // Immutable.
 }
 
 func (t *generationTable) load(filesystem vfs.FS, directory string) error {
 	t.fs, t.path, t.values = filesystem, filesystem.PathJoin(directory, generationsFileName), map[string]uint64{}
-	return readJSONFile(t.fs, t.path, &t.values)
+	err := readJSONFile(t.fs, t.path, &t.values)
+	t.saved = t.values
+	return err
 }
 
 // getAll returns a map that the caller must not modify.
@@ -35,22 +38,50 @@ func (t *generationTable) getAll() map[string]uint64 {
 	return t.values
 }
 
-// raise returns once the generation of url is durably at least generation.
-func (t *generationTable) raise(url string, generation uint64) error {
-	if t.getAll()[url] >= generation {
-		return nil
+// raise makes the generation of url at least generation, in memory, and reports whether that changed it.
+func (t *generationTable) raise(url string, generation uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.values[url] >= generation {
+		return false
 	}
+	t.values = maps.Clone(t.values)
+	t.values[url] = generation
+	return true
+}
+
+func (t *generationTable) isSaved() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return maps.Equal(t.values, t.saved)
+}
+
+func (t *generationTable) save() error {
 	t.writeMutex.Lock()
 	defer t.writeMutex.Unlock()
-	values := maps.Clone(t.getAll())
-	values[url] = max(values[url], generation)
+	if t.isSaved() {
+		return nil
+	}
+	values := t.getAll()
 	if err := writeJSONFile(t.fs, t.path, values); err != nil {
 		return err
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.values = values
+	t.saved = values
 	return nil
+}
+
+// recordGeneration stores the generation of another member. It waits only briefly for the disk, because a member whose
+// disk is stalled must still let the other two of three form a majority.
+func (g *Group) recordGeneration(ctx context.Context, url string, generation uint64) {
+	if !g.generations.raise(url, generation) {
+		return
+	}
+	g.rollbacksSignal.notify()
+	ctx, cancel := context.WithTimeout(ctx, g.getPeerTimeout()/2)
+	defer cancel()
+	_ = g.waitUntil(ctx, g.generations.isSaved)
 }
 
 // mergeGenerations stores the generations that the polled members know, and withdraws every proof of a current disk
@@ -64,9 +95,7 @@ func (g *Group) mergeGenerations(poll pollResult) error {
 					return err
 				}
 			}
-			if err := g.generations.raise(url, generation); err != nil {
-				return err
-			}
+			g.generations.raise(url, generation)
 		}
 	}
 	for url, status := range poll.statuses {
@@ -75,5 +104,5 @@ func (g *Group) mergeGenerations(poll pollResult) error {
 			poll.statuses[url] = status
 		}
 	}
-	return nil
+	return g.generations.save()
 }

@@ -91,6 +91,7 @@ type Group struct {
 	startTerm   uint64        // The term that Raft starts in.
 	status      raft.BasicStatus
 	statusAt    time.Time // When status.Lead or status.RaftState last changed.
+	campaignAt  time.Time // When the term of the last campaign of this member became durable, and its vote requests left.
 	termAt      time.Time // When the term last changed.
 	lastID      entryID   // The last entry of the log, durable or not.
 	committedID entryID   // The last entry that this member committed as leader.

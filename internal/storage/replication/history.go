@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -16,14 +17,25 @@ import (
 // must be recognized here. A suspected rollback therefore starts a new epoch, a range of terms that the abandoned history
 // cannot have reached, and the replicated state records where each epoch began.
 
-const termsPerEpoch = 1 << 32
+const (
+	termsPerEpoch = 1 << 20
+	// Epochs are numbered by the wall clock where possible, because old disks do not know those of the abandoned history.
+	epochsPerSecond = 10
+	epochOriginMs   = 1_767_225_600_000 // The start of 2026, in Unix time.
+	// maxClockEpoch keeps a wrong clock from exhausting the terms.
+	maxClockEpoch = 1 << 36
+)
 
 // divergenceFileName is the file in the replica's directory that holds the reason why this disk may not start again.
 const divergenceFileName = "diverged.txt"
 
 // getNextEpochTerm returns the first term of an epoch that is not below term.
-func getNextEpochTerm(term uint64) uint64 {
-	return (term + termsPerEpoch - 1) / termsPerEpoch * termsPerEpoch
+func getNextEpochTerm(term uint64, now time.Time) uint64 {
+	clockEpoch := uint64(min(max(now.UnixMilli()-epochOriginMs, 0)/(1000/epochsPerSecond), maxClockEpoch))
+	if term%termsPerEpoch == 0 && term > 0 && term/termsPerEpoch+10*epochsPerSecond > clockEpoch {
+		return term // Another member has just started this epoch.
+	}
+	return max(term/termsPerEpoch+1, clockEpoch) * termsPerEpoch
 }
 
 // epochBoundary is two consecutive committed entries of different epochs.

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
@@ -141,6 +143,69 @@ func TestDiskWithAnAbandonedHistoryIsRefused(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRecoveryFromOldDisksReusesNoEpoch(t *testing.T) {
+	t.Parallel()
+	cluster := replicationtest.Start(t, "test", 3, openListService)
+	returning := cluster.Members[0]
+	appendValue(t, returning, "a=1")
+	stopMembers(t, cluster.Members...)
+	var rollbacks []func()
+	for _, member := range cluster.Members {
+		rollbacks = append(rollbacks, copyDisk(t, member))
+		member.SimulateReboot()
+	}
+	cluster.Start()
+	appendValue(t, returning, "a=x")
+	requireSameEvents(t, cluster.Members)
+	stopMembers(t, cluster.Members...)
+	restoreAbandonedDisk := copyDisk(t, returning)
+	for _, rollBack := range rollbacks {
+		rollBack()
+	}
+	cluster.Start()
+	appendValue(t, returning, "a=2")
+	requireSameEvents(t, cluster.Members)
+	stopMembers(t, returning)
+	restoreAbandonedDisk()
+	returning.Start()
+	requireExit(t, returning, "abandoned")
+}
+
+func TestDiskWithOnlyAnAbandonedEventIsRefused(t *testing.T) {
+	t.Parallel()
+	run := startFaultRun(t, 1, time.Second)
+	leader, followers := run.waitForRoles()
+	returning, survivor := followers[0], followers[1]
+	appendValue(t, leader.listInstance, "a=1")
+	requireSameEvents(t, run.cluster.Members)
+	stopMembers(t, survivor.listInstance)
+	appendValue(t, leader.listInstance, "a=x")
+	requireList(t, returning.listInstance, "a", "1x")
+	requireNoError(t, returning.Service.Events().Sync())
+	abandonedDisk := returning.disk.CrashClone(vfs.CrashCloneCfg{})
+	for _, member := range []*faultMember{leader, returning} {
+		stopMembers(t, member.listInstance)
+		member.mountDisk(vfs.NewCrashableMem())
+	}
+	run.cluster.Start()
+	appendValue(t, survivor.listInstance, "a=2")
+	requireSameEvents(t, run.cluster.Members)
+	stopMembers(t, returning.listInstance)
+	returning.mountDisk(abandonedDisk)
+	returning.Start()
+	requireExit(t, returning.listInstance, "abandoned")
+}
+
+func TestRebootedMemberRejoinsBesideAStalledDisk(t *testing.T) {
+	t.Parallel()
+	run := startFaultRun(t, 1, time.Second)
+	_, followers := run.waitForRoles()
+	followers[0].diskMutex.Lock()
+	defer followers[0].diskMutex.Unlock()
+	run.cutPower(followers[1:], nil)
+	appendValue(t, followers[1].listInstance, "a=1")
 }
 
 func TestOldDiskFromBeforeARebootOfTheGroupCatchesUp(t *testing.T) {

@@ -30,9 +30,6 @@ func (g *Group) runEventWriter(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-			if err := g.saveCommitIndex(); err != nil {
-				return err
-			}
 		case <-g.eventSignal:
 			if g.events.UnsyncedBytes() < eventSyncBytes { // The signal was sent during the previous Sync.
 				continue
@@ -42,17 +39,6 @@ func (g *Group) runEventWriter(ctx context.Context) error {
 			return err
 		}
 	}
-}
-
-// saveCommitIndex stores the commit index that covers the unsynced events, which an idle member would not do. If the
-// group later abandons their entries, the events on this disk are then recognized as abandoned too.
-func (g *Group) saveCommitIndex() error {
-	if g.id == standaloneID || g.events.UnsyncedBytes() == 0 {
-		return nil
-	}
-	g.logWriteMutex.Lock()
-	defer g.logWriteMutex.Unlock()
-	return g.commitLog()
 }
 
 // runMaintenance bounds the Raft log and the work of a restart.

@@ -61,11 +61,9 @@ func (g *Group) recoverFromPeers(ctx context.Context) error {
 			g.adoptRecovery(poll, newest)
 			return nil
 		}
-		if err == nil { // The next poll stores the generation on the peers.
+		if err == nil { // The next poll stores the generation, here and on the peers.
 			hasNewGeneration = true
-			if err := g.generations.raise(g.config.MemberURL, g.generations.getAll()[g.config.MemberURL]+1); err != nil {
-				return err
-			}
+			g.generations.raise(g.config.MemberURL, g.generations.getAll()[g.config.MemberURL]+1)
 			continue
 		}
 		if _, isConflict := errors.AsType[conflictError](err); isConflict {
@@ -153,7 +151,9 @@ func (g *Group) excludeAbandonedDisks(poll pollResult) error {
 	own := g.loggedState
 	boundaries := slices.Clone(own.membership.Boundaries)
 	for url, status := range poll.statuses {
-		if status.Membership.GroupID == own.membership.GroupID && isAbandoned(own.id, status.Boundaries) {
+		// A wrong clock can give the abandoned history the later epoch. The one that has a leader then continues.
+		isSuperseded := isAbandoned(own.id, status.Boundaries) || status.IsLeader && isAbandoned(status.CommittedID, own.membership.Boundaries)
+		if status.Membership.GroupID == own.membership.GroupID && isSuperseded {
 			return g.newDivergenceError(url)
 		}
 		boundaries = append(boundaries, status.Boundaries...)

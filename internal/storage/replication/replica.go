@@ -36,7 +36,9 @@ type replica struct {
 	initial      storedState // The store's state when it was opened.
 	// unflushedApplyTime is the time.Duration spent applying commands since the last flush began.
 	unflushedApplyTime atomic.Int64
-	stagedTableCount   atomic.Int64
+	// emittingID is the last committed entry that may have emitted an event. It stays nil in a group of one.
+	emittingID       atomic.Pointer[entryID]
+	stagedTableCount atomic.Int64
 }
 
 func openReplica(fs vfs.FS, directory string, config Config, logger *slog.Logger, onFailure func(error)) (*replica, error) {
@@ -64,7 +66,7 @@ func (r *replica) openFiles(config Config, logger *slog.Logger, onFailure func(e
 	}
 	applied := r.initial.Position
 	r.events, err = eventlog.Open(eventlog.Options{
-		FS: r.fs, Dir: r.fs.PathJoin(r.directory, "events"), SyncedSeq: applied.EmittedSeq, ToleratesDamage: true,
+		FS: r.fs, Dir: r.fs.PathJoin(r.directory, "events"), SyncedSeq: applied.EmittedSeq, ToleratesDamage: true, BeforeWrite: r.saveEmittingID,
 		RetentionBytes: config.RetentionBytes, RetentionAge: config.RetentionAge, TailBytes: config.TailBytes,
 	})
 	if err != nil {
@@ -80,6 +82,15 @@ func (r *replica) openFiles(config Config, logger *slog.Logger, onFailure func(e
 		DisableTail:   true,                  // raftlog.Log caches decoded entries itself.
 	}, entryID{Term: applied.Term, Index: applied.Index})
 	return err
+}
+
+// saveEmittingID keeps the events on this disk within the entries that it knows to be committed. The log itself stores a
+// commit index only with the next entry, and events of an abandoned entry would otherwise go unnoticed.
+func (r *replica) saveEmittingID() error {
+	if id := r.emittingID.Load(); id != nil {
+		return r.log.MarkCommitted(*id)
+	}
+	return nil
 }
 
 func (r *replica) prepareFlush() error {

@@ -64,9 +64,7 @@ func (g *Group) serveStatus(ctx context.Context, conn net.Conn) error {
 	if err := g.noteCaller(request.RecoveringURL, request.GroupID, request.MembershipIndex); err != nil {
 		return err
 	}
-	if err := g.generations.raise(request.RecoveringURL, request.Generation); err != nil {
-		g.stop(err)
-	}
+	g.recordGeneration(ctx, request.RecoveringURL, request.Generation)
 	g.updateRaft(func() { g.fenceMember(request) })
 	g.mutex.Lock()
 	committed := g.getCommittedState()

@@ -3,6 +3,7 @@ package identity
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,12 +15,14 @@ import (
 )
 
 // A block is a stored run of export lines, with the checkpoint at its end. A mirror that keeps the log stores all of
-// them, and any other the newest, which it returns to a directory that has lost them.
+// them, and any other the newest, which it returns to a directory that has lost them. An entry that a filtered page
+// omitted is stored as omittedLinePrefix and its leaf in hexadecimal.
 
 const (
-	// minRetainedEntries precede the first entry that no relay has, since a relay's newest may not be durable.
-	minRetainedEntries = 1000
 	maxRetainedEntries = 100_000
+	// trimInterval is the number of entries after which the oldest blocks are removed.
+	trimInterval      = 1000
+	omittedLinePrefix = "#"
 	// maxCopyPageBytes ends a page of the copy after the block that reaches it.
 	maxCopyPageBytes = 8 << 20
 )
@@ -30,18 +33,44 @@ func makeBlockKey(lastSeq int64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{prefixBlock}, uint64(lastSeq))
 }
 
-// encodeBlock returns the block of the longest suffix of entries that has no gap and at most maxCount entries.
-func encodeBlock(entries []logEntry, checkpoint plc.Checkpoint, maxCount int) []byte {
-	start := max(0, len(entries)-maxCount)
-	for checkpoint.N-entries[start].Seq >= int64(len(entries)-start) {
-		start++
-	}
-	text, _ := checkpoint.MarshalText() // It never fails.
-	content := append(text, 0)
-	for index := range entries[start:] {
-		content = append(append(content, entries[start+index].line...), '\n')
+// encodeBlock returns the block of the last count entries of a signed page, omitted ones included.
+func encodeBlock(page logPage, count int64) []byte {
+	text, _ := page.checkpoint.MarshalText() // It never fails.
+	content, entries := append(text, 0), page.entries
+	for seq := page.checkpoint.N - count + 1; seq <= page.checkpoint.N; seq++ {
+		for entries[0].Seq < seq {
+			entries = entries[1:]
+		}
+		if entries[0].Seq == seq {
+			content = append(content, entries[0].line...)
+		} else {
+			content = hex.AppendEncode(append(content, omittedLinePrefix...), page.leaves[int64(len(page.leaves))-1-(page.checkpoint.N-seq)][:])
+		}
+		content = append(content, '\n')
 	}
 	return plc.Compress(content)
+}
+
+func isOmittedLine(line []byte) bool {
+	return bytes.HasPrefix(line, []byte(omittedLinePrefix))
+}
+
+// decodeStoredLines returns the entries that are not omitted, and the leaves of all.
+func decodeStoredLines(lines [][]byte) (entries []logEntry, leaves []plc.Leaf, err error) {
+	whole := slices.DeleteFunc(slices.Clone(lines), isOmittedLine)
+	entries, leaves = make([]logEntry, len(whole)), make([]plc.Leaf, len(lines))
+	if err := decodeLines(entries, whole); err != nil {
+		return nil, nil, err
+	}
+	remaining := entries
+	for index, line := range lines {
+		if !isOmittedLine(line) {
+			leaves[index], remaining = plc.NewLeaf(remaining[0].DID.Slot(), line), remaining[1:]
+		} else if decoded, err := hex.DecodeString(string(line[len(omittedLinePrefix):])); err != nil || copy(leaves[index][:], decoded) != plc.LeafSize {
+			return nil, nil, fmt.Errorf("stored leaf %.100q is invalid", line)
+		}
+	}
+	return entries, leaves, nil
 }
 
 func decodeBlock(encoded []byte) (checkpointText []byte, lines [][]byte, err error) {
@@ -66,7 +95,8 @@ func (d *database) readBlocks(afterSeq int64) (page plc.ExportPage, err error) {
 			return err
 		}
 		count := int(int64(binary.BigEndian.Uint64(key[1:]))-afterSeq) - len(page.Lines)
-		if count > len(lines) || len(page.Lines)+count > plc.MaxSlotExportCount || pageBytes >= maxCopyPageBytes {
+		if count > len(lines) || len(page.Lines)+count > plc.MaxSlotExportCount || pageBytes >= maxCopyPageBytes ||
+			slices.ContainsFunc(lines[len(lines)-count:], isOmittedLine) {
 			return store.ErrStopScan
 		}
 		for _, line := range lines[len(lines)-count:] {
@@ -108,12 +138,24 @@ func (d *database) readNewestBlocks(lastSeq int64) (lines [][]byte, blockStarts 
 	return lines, blockStarts, errors.Join(err, iterator.Close())
 }
 
+// findBlockStart returns the end of the last block that ends at or before seq, or seq if there is none.
+func (d *database) findBlockStart(seq int64) (int64, error) {
+	iterator, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: makeBlockKey(0), UpperBound: makeBlockKey(seq + 1)})
+	if err != nil {
+		return 0, err
+	}
+	if iterator.Last() {
+		seq = int64(binary.BigEndian.Uint64(iterator.Key()[1:]))
+	}
+	return seq, iterator.Close()
+}
+
 // writeBlock durably stores a whole page in place of the blocks that end within it.
 func (d *database) writeBlock(afterSeq int64, page logPage) error {
 	batch := d.pebble.NewBatch()
 	defer batch.Close()
 	key := makeBlockKey(page.checkpoint.N)
-	err := errors.Join(batch.DeleteRange(makeBlockKey(afterSeq+1), key, nil), batch.Set(key, encodeBlock(page.entries, page.checkpoint, len(page.entries)), nil))
+	err := errors.Join(batch.DeleteRange(makeBlockKey(afterSeq+1), key, nil), batch.Set(key, encodeBlock(page, int64(len(page.entries))), nil))
 	if err != nil {
 		return err
 	}

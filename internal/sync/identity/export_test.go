@@ -1,7 +1,9 @@
 package identity
 
+import "slices"
+
 // CountRetainedEntries returns how many of its newest entries the mirror can return to a directory.
 func (m *Mirror) CountRetainedEntries() (int, error) {
 	lines, _, err := m.database.readNewestBlocks(m.Seq())
-	return len(lines), err
+	return len(slices.DeleteFunc(lines, isOmittedLine)), err
 }

@@ -149,7 +149,7 @@ func (m *Mirror) copyOldPage(ctx context.Context, frontier plc.Frontier) (plc.Fr
 	}
 	batch := m.database.pebble.NewBatch()
 	defer batch.Close()
-	err = errors.Join(batch.Set(makeBlockKey(next.Size), encodeBlock(page.entries, page.checkpoint, len(page.entries)), nil), setJSON(batch, prefixBackfill, next))
+	err = errors.Join(batch.Set(makeBlockKey(next.Size), encodeBlock(page, int64(len(page.entries))), nil), setJSON(batch, prefixBackfill, next))
 	if err == nil {
 		err = batch.Commit(pebble.Sync)
 	}

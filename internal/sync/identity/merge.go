@@ -58,7 +58,7 @@ func (m *Mirror) mergePage(ctx context.Context, page logPage) error {
 		return err
 	}
 	if firstNew < len(page.entries) || tree.Checkpoint != m.database.getTree().Checkpoint {
-		err := m.applyEntries(page.entries[firstNew:], m.buildAdvance(page.entries[firstNew:], logPosition{page.last, tree}))
+		err := m.applyEntries(page.entries[firstNew:], m.buildAdvance(page, tree))
 		// A restored directory may need these entries from this node, so no barrier passes before they are durable.
 		if err == nil && tree.Checkpoint.Defined() && (m.keepsLog || m.replacesRelays()) {
 			err = m.database.sync()
@@ -132,19 +132,18 @@ func (m *Mirror) applyEntries(entries []logEntry, advance *logAdvance) error {
 	return m.database.write(updates, advance)
 }
 
-// buildAdvance returns the change of the stored log for the new entries that lead to position.
-func (m *Mirror) buildAdvance(entries []logEntry, position logPosition) *logAdvance {
-	advance := &logAdvance{logPosition: position}
-	switch seq := position.anchor.Seq; {
-	case len(entries) == 0 || !position.tree.Checkpoint.Defined():
-	case m.keepsLog:
-		advance.block = encodeBlock(entries, position.tree.Checkpoint, len(entries))
-	default:
-		dispensableSeq := m.findDispensableSeq(seq)
-		advance.block = encodeBlock(entries, position.tree.Checkpoint, int(seq-dispensableSeq))
-		if seq/minRetainedEntries > m.Seq()/minRetainedEntries {
-			advance.trimmedSeq = dispensableSeq
+// buildAdvance returns the change of the stored log for a page that leads to tree.
+func (m *Mirror) buildAdvance(page logPage, tree signedTree) *logAdvance {
+	advance, mergedSeq := &logAdvance{logPosition: logPosition{page.last, tree}}, m.Seq()
+	var dispensableSeq int64
+	if !m.keepsLog {
+		dispensableSeq = max(page.last.Seq, page.headSeq) - maxRetainedEntries
+		if page.last.Seq/trimInterval > mergedSeq/trimInterval {
+			advance.trimmedSeq = min(dispensableSeq, page.last.Seq)
 		}
+	}
+	if count := page.last.Seq - max(mergedSeq, dispensableSeq); count > 0 && tree.Checkpoint.Defined() {
+		advance.block = encodeBlock(page, count)
 	}
 	return advance
 }

@@ -1,7 +1,6 @@
 package identity
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +33,7 @@ type logBranch struct {
 	afterSeq int64
 	tree     signedTree
 	entries  []logEntry
+	leaves   []plc.Leaf
 	blocks   map[int64][]byte // By last sequence number.
 }
 
@@ -49,7 +49,7 @@ func (m *Mirror) rebase(ctx context.Context) error {
 	if head.Key != own.Checkpoint.Key {
 		return fmt.Errorf("the directory has the key %s, expected %s", head.Key, own.Checkpoint.Key)
 	}
-	base, ownEntries, err := m.findCommonPrefix(ctx, own.Checkpoint, head.N)
+	base, ownEntries, ownLeaves, err := m.findCommonPrefix(ctx, own.Checkpoint, head.N)
 	if err != nil {
 		return err
 	}
@@ -57,8 +57,7 @@ func (m *Mirror) rebase(ctx context.Context) error {
 	if err := m.extendBranch(ctx, branch); err != nil {
 		return err
 	}
-	sharedCount := min(len(ownEntries), len(branch.entries))
-	if slices.EqualFunc(ownEntries[:sharedCount], branch.entries[:sharedCount], func(a, b logEntry) bool { return bytes.Equal(a.line, b.line) }) {
+	if sharedCount := min(len(ownLeaves), len(branch.leaves)); slices.Equal(ownLeaves[:sharedCount], branch.leaves[:sharedCount]) {
 		return nil // assistRecovery restores a log that is only shorter.
 	}
 	lostEntries := subtractEntries(ownEntries, branch.entries)
@@ -76,19 +75,12 @@ func (m *Mirror) rebase(ctx context.Context) error {
 	return nil
 }
 
-// findCommonPrefix returns the latest start of a stored block up to which the directory has the log of own, and the entries after it.
-func (m *Mirror) findCommonPrefix(ctx context.Context, own plc.Checkpoint, headSeq int64) (base plc.Frontier, entries []logEntry, err error) {
+// findCommonPrefix returns the latest start of a stored block up to which the directory has the log of own, and what the
+// mirror has stored after it.
+func (m *Mirror) findCommonPrefix(ctx context.Context, own plc.Checkpoint, headSeq int64) (base plc.Frontier, entries []logEntry, leaves []plc.Leaf, err error) {
 	lines, blockStarts, err := m.database.readNewestBlocks(own.N)
-	if err != nil {
-		return base, nil, err
-	}
-	entries = make([]logEntry, len(lines))
-	if err := decodeLines(entries, lines); err != nil {
-		return base, nil, err
-	}
-	leaves := make([]plc.Leaf, len(lines))
-	for index, line := range lines {
-		entries[index].line, leaves[index] = line, plc.NewLeaf(entries[index].DID.Slot(), line)
+	if err == nil {
+		entries, leaves, err = decodeStoredLines(lines)
 	}
 	firstSeq := own.N - int64(len(lines)) + 1
 	index := sort.Search(len(blockStarts), func(index int) bool { // They descend.
@@ -103,13 +95,13 @@ func (m *Mirror) findCommonPrefix(ctx context.Context, own plc.Checkpoint, headS
 		base = frontier
 		return true
 	})
+	if err == nil && index == len(blockStarts) {
+		err = fmt.Errorf("the logs differ before seq %d, which is the first entry that this node retains", firstSeq)
+	}
 	if err != nil {
-		return base, nil, err
+		return base, nil, nil, err
 	}
-	if index == len(blockStarts) {
-		return base, nil, fmt.Errorf("the logs differ before seq %d, which is the first entry that this node retains", firstSeq)
-	}
-	return base, entries[base.Size+1-firstSeq:], nil
+	return base, slices.DeleteFunc(entries, func(entry logEntry) bool { return entry.Seq <= base.Size }), leaves[base.Size+1-firstSeq:], nil
 }
 
 // extendBranch reads the directory's log to its end.
@@ -126,8 +118,8 @@ func (m *Mirror) extendBranch(ctx context.Context, branch *logBranch) error {
 		if tree.Frontier, tree.Checkpoint = tree.Frontier.Extend(page.leaves), page.checkpoint; tree.Frontier.ComputeTree() != page.checkpoint.Tree {
 			return fmt.Errorf("the directory's checkpoint at seq %d is not that of the entries that it has sent", page.checkpoint.N)
 		}
-		branch.entries = append(branch.entries, page.entries...)
-		if branch.blocks[page.checkpoint.N] = encodeBlock(page.entries, page.checkpoint, len(page.entries)); page.reachesHead {
+		branch.entries, branch.leaves = append(branch.entries, page.entries...), append(branch.leaves, page.leaves...)
+		if branch.blocks[page.checkpoint.N] = encodeBlock(page, int64(len(page.entries))); page.reachesHead {
 			return nil
 		}
 	}
@@ -161,11 +153,12 @@ func (m *Mirror) submitEntries(ctx context.Context, entries []logEntry) (failure
 func (m *Mirror) adoptBranch(own plc.Checkpoint, ownEntries []logEntry, branch *logBranch) error {
 	m.mergeMutex.Lock()
 	defer m.mergeMutex.Unlock()
-	newEntries := subtractEntries(branch.entries, ownEntries)
-	if m.database.getTree().Checkpoint != own || own.N+int64(len(newEntries)) != branch.tree.Checkpoint.N {
-		return errors.New("the mirror has advanced meanwhile, or a log has one operation twice")
+	entries := slices.DeleteFunc(slices.Clone(branch.entries), func(entry logEntry) bool { return !m.slots.Contains(entry.DID.Slot()) })
+	newEntries := subtractEntries(entries, ownEntries)
+	if m.database.getTree().Checkpoint != own || own.N+int64(len(newEntries)) > branch.tree.Checkpoint.N {
+		return errors.New("the mirror has advanced meanwhile, or the directory still lacks operations of other slots")
 	}
-	resubmitted := subtractEntries(branch.entries, newEntries)
+	resubmitted := subtractEntries(entries, newEntries)
 	for index := range newEntries { // Readers of ChangesSince have passed their positions.
 		newEntries[index].Seq = own.N + 1 + int64(index)
 	}

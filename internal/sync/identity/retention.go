@@ -10,8 +10,8 @@ import (
 	"mumble.social/mumble/internal/atproto/plc"
 )
 
-// A mirror that does not keep the log keeps the entries that none of its relays has, because it may be the only node from
-// which a restored directory can get them. While no relay keeps up, it therefore also reads those of other slots.
+// A mirror may be the only node from which a restored directory can get the entries that none of its relays has. While no
+// relay keeps up, it therefore also reads those of other slots.
 
 const (
 	// relayLagTimeout is how long every relay may lag or be silent before this mirror stores whole pages.
@@ -46,23 +46,19 @@ func (m *Mirror) replacesRelays() bool {
 	return isLagging && !m.keepsLog && len(m.upstream.relayReader.relays) > 0 && m.barrier.getStatus().completed > 0
 }
 
-// findDispensableSeq returns the last entry that a mirror at seq need not keep.
-func (m *Mirror) findDispensableSeq(seq int64) int64 {
-	coveredSeq, _ := m.coverage.getStatus()
-	if m.barrier.getStatus().completed == 0 { // The first catch-up can be the whole log. fillGaps reads what matters again.
-		coveredSeq = seq
-	}
-	return max(min(coveredSeq, seq)-minRetainedEntries, seq-maxRetainedEntries, 0)
-}
-
 // fillGaps reads the entries that no relay has and that filtered pages have omitted.
 func (m *Mirror) fillGaps(ctx context.Context) {
 	var completeSeq int64
 	for m.waitForCheckpoint(ctx) && sleep(ctx, gapFillInterval) {
 		for m.replacesRelays() && ctx.Err() == nil {
 			own := m.database.getTree().Checkpoint
-			if completeSeq = max(completeSeq, m.findDispensableSeq(own.N)); completeSeq >= own.N {
+			coveredSeq, _ := m.coverage.getStatus()
+			if firstSeq := max(coveredSeq, own.N-maxRetainedEntries); firstSeq >= own.N || completeSeq >= own.N {
 				break
+			} else if completeSeq < firstSeq { // A block is replaced as a whole.
+				startSeq, err := m.database.findBlockStart(firstSeq)
+				m.reportStorageError(err)
+				completeSeq = max(completeSeq, startSeq, firstSeq-maxRetainedEntries)
 			}
 			page, err := m.database.readBlocks(completeSeq)
 			if errors.Is(err, errBlockMissing) {

@@ -77,10 +77,11 @@ type Log struct {
 // Open loads the log that continues a store whose last applied entry is applied.
 func Open(options eventlog.Options, applied EntryID) (*Log, error) {
 	markPath := options.FS.PathJoin(options.Dir, syncMarkName)
-	var err error
-	if options.SyncedSeq, err = readSyncMark(options.FS, markPath); err != nil {
+	syncedSeq, committedID, err := readMarks(options.FS, markPath)
+	if err != nil {
 		return nil, err
 	}
+	options.SyncedSeq = syncedSeq
 	files, err := eventlog.Open(options)
 	if errors.Is(err, eventlog.ErrShortened) {
 		return nil, fmt.Errorf("%w; a member of a group needs an empty data directory, and a single node "+
@@ -91,6 +92,9 @@ func Open(options eventlog.Options, applied EntryID) (*Log, error) {
 	}
 	log := &Log{Files: files}
 	if err = log.replayRecords(); err == nil {
+		if term, _ := log.Term(committedID.Index); term == committedID.Term && term > 0 {
+			log.HardState.Commit = max(log.HardState.Commit, committedID.Index)
+		}
 		err = log.AlignWithStore(applied)
 	}
 	if err == nil {
@@ -220,10 +224,9 @@ func (l *Log) Commit() error {
 	if err := l.Files.Commit(); err != nil {
 		return err
 	}
-	if err := writeSyncMark(l.syncMark, seq); err != nil {
+	if err := l.writeMarks(0, uint64(seq)); err != nil {
 		return err
 	}
-	l.hasUnsyncedMark.Store(true)
 	last := l.GetLastID()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -13,40 +13,60 @@ import (
 
 // The records of a log cannot show whether its last commit was damaged or was interrupted by a crash. So each commit
 // writes its last sequence number to another file, after the fsync. That write survives the process, and no commit waits
-// for SyncMark to make it survive a power loss. The file holds the number and its complement, big-endian.
+// for SyncMark to make it survive a power loss. The index and the term of MarkCommitted follow it in that file.
+// Each field is a number and its complement, big-endian.
 
 const (
-	syncMarkName  = "synced-seq"
-	syncMarkBytes = 16
+	syncMarkName = "synced-seq"
+	fieldBytes   = 16
 )
 
-// readSyncMark returns zero if the file is absent or torn.
-func readSyncMark(filesystem vfs.FS, path string) (int64, error) {
+// readMarks returns zero for a field that is absent or torn.
+func readMarks(filesystem vfs.FS, path string) (syncedSeq int64, committedID EntryID, err error) {
 	content, err := durable.ReadFile(filesystem, path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return 0, err
+		return 0, EntryID{}, err
 	}
-	if len(content) != syncMarkBytes || binary.BigEndian.Uint64(content) != ^binary.BigEndian.Uint64(content[8:]) {
-		return 0, nil
+	var fields [3]uint64
+	for index := 0; index < len(fields) && len(content) >= fieldBytes; index, content = index+1, content[fieldBytes:] {
+		if value := binary.BigEndian.Uint64(content); value == ^binary.BigEndian.Uint64(content[8:]) {
+			fields[index] = value
+		}
 	}
-	return int64(binary.BigEndian.Uint64(content)), nil
+	return int64(fields[0]), EntryID{Index: fields[1], Term: fields[2]}, nil
 }
 
-func writeSyncMark(file vfs.File, seq int64) error {
-	content := binary.BigEndian.AppendUint64(make([]byte, 0, syncMarkBytes), uint64(seq))
-	if _, err := file.WriteAt(binary.BigEndian.AppendUint64(content, ^uint64(seq)), 0); err != nil {
-		return fmt.Errorf("record the length of the Raft log: %w", err)
+func (l *Log) writeMarks(firstField int64, values ...uint64) error {
+	content := make([]byte, 0, 2*fieldBytes)
+	for _, value := range values {
+		content = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(content, value), ^value)
 	}
+	if _, err := l.syncMark.WriteAt(content, firstField*fieldBytes); err != nil {
+		return fmt.Errorf("write %s of the Raft log: %w", syncMarkName, err)
+	}
+	l.hasUnsyncedMark.Store(true)
 	return nil
 }
 
-// SyncMark makes the last Commit's mark durable. It may run concurrently with the writer.
+// SyncMark makes the last Commit's mark durable. It may run concurrently with the writer, as may MarkCommitted.
 func (l *Log) SyncMark() error {
 	if !l.hasUnsyncedMark.Swap(false) {
 		return nil
 	}
+	return l.syncMarkFile()
+}
+
+// MarkCommitted makes the commit index of the next Open at least that of a durable entry.
+func (l *Log) MarkCommitted(id EntryID) error {
+	if err := l.writeMarks(1, id.Index, id.Term); err != nil {
+		return err
+	}
+	return l.syncMarkFile()
+}
+
+func (l *Log) syncMarkFile() error {
 	if err := l.syncMark.SyncData(); err != nil {
-		return fmt.Errorf("record the length of the Raft log: %w", err)
+		return fmt.Errorf("sync %s of the Raft log: %w", syncMarkName, err)
 	}
 	return nil
 }
