@@ -5,13 +5,19 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"net/url"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gobwas/ws"
 
 	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/view/indexer"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -52,4 +58,33 @@ func TestJetstreamSendsDeletionsOfAnInactiveAccountAndChangesWithoutATime(t *tes
 	if text := sent.String(); !strings.Contains(text, "untimed") || !strings.Contains(text, "removed") || strings.Contains(text, "hidden") {
 		t.Errorf("events = %q, expected those of the records untimed and removed", text)
 	}
+}
+
+func TestJetstreamAcceptsTenThousandDIDsInItsURL(t *testing.T) {
+	f := startFixture(t)
+	f.WriteRecords(f.Accounts[1], 4, 16)
+	f.WriteRecords(f.Accounts[0], 4, 16)
+	params := url.Values{"cursor": {"1"}, "wantedDids": slices.Repeat([]string{string(f.Accounts[0].DID)}, MaxJetstreamDIDs)}
+	if event := f.readEvents(params, "", func(jetstreamEvent) bool { return true })[0]; event.DID != f.Accounts[0].DID {
+		t.Errorf("event = %+v, expected one of the selected account", event)
+	}
+	params.Add("wantedDids", string(f.Accounts[0].DID))
+	if _, err := f.dialJetstream(params); !errors.Is(err, ws.StatusError(http.StatusBadRequest)) {
+		t.Errorf("error = %v for one more DID, expected status 400", err)
+	}
+}
+
+func TestJetstreamResumesAtACursorThatIsAheadOfTheNodesClock(t *testing.T) {
+	f := startFixture(t)
+	cursor := time.Now().UnixMicro()
+	f.WriteRecords(f.Accounts[0], 4, 16)
+	params := url.Values{"cursor": {fmt.Sprint(cursor)}}
+	isCommit := func(event jetstreamEvent) bool { return event.Kind == "commit" }
+	f.readEvents(params, "", isCommit)
+	f.node = daemontest.Start(t, "view", func(node *daemon.Node) (idleService, error) {
+		node.Now = func() time.Time { return time.Now().Add(-time.Hour) }
+		Register(node, f.routing, func(context.Context, viewstate.Partition, viewstate.FeedPosition) error { return nil })
+		return idleService{}, nil
+	})
+	f.readEvents(params, "", isCommit)
 }

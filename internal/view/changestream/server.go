@@ -60,6 +60,7 @@ func Register(node *daemon.Node, routing *viewstate.Routing, barrier CacheBarrie
 		func() float64 { return float64(s.subscribers.Used() + s.localSubscribers.Used()) })
 	node.Router.Query(NSID, s.serve)
 	node.Router.HandleFunc("GET "+JetstreamPath, s.serveJetstream)
+	node.LongRequests = daemon.LongRequests{Path: JetstreamPath, MaxBytes: maxJetstreamHeadBytes}
 }
 
 func (s *server) serve(w http.ResponseWriter, r *http.Request) error {

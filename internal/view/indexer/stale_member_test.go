@@ -139,3 +139,18 @@ func TestIdentityAgeIncludesTheTimeInBuffers(t *testing.T) {
 		return err
 	})
 }
+
+func TestNewLeaderWhoseClockIsBehindContinuesAfterTheWatermark(t *testing.T) {
+	view := newTestView(t)
+	member := view.startGroup(ids.AllSlots, 1, true).Members[0]
+	former, watermark := waitForSession(t, member), time.Now().Add(repostore.MaxFeedTimeLead/2).UnixMicro()
+	member.Service.leaderProgress.Store(&progress{requestTime: time.Now(), watermark: watermark})
+	former.end(errPhaseChanged)
+	current := former
+	for current == former {
+		current = waitForSession(t, member)
+	}
+	if commandTime := current.clock.beginCommand(time.Now().UnixMicro()); commandTime < watermark {
+		t.Errorf("commandTime=%d is below watermark=%d of the former leader", commandTime, watermark)
+	}
+}
