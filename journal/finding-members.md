@@ -60,4 +60,6 @@ first member returns. The check scans the identity mirror, one scan at a time; i
 provisional: they get no credentials, are not stored, and are dropped when the host's URL answers or an account without the key appears.
 A `did:web` that the view has never seen is noticed only at the next check, 500 ms later.
 
+A view now also uses the list for single accounts; see [foreign-identity-blocks-member-discovery.md](foreign-identity-blocks-member-discovery.md).
+
 A relay with an empty disk has no third party to ask. For a directory, the operator lists the members.

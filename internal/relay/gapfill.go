@@ -152,11 +152,15 @@ func (r *Relay) handleGetRecoveryData(w http.ResponseWriter, request *http.Reque
 	framesHeader.DID = selected.DID
 	framesHeader.Active, framesHeader.Status = describeStatus(head)
 	exportHeader := framesHeader
+	isWithheld := !exportHeader.Active && !r.isSignedByAccount(request, selected.DID)
 	switch exportHeader.Rev = export.Rev; {
 	case export.Seqs == nil:
 		exportHeader.Error = hostapi.ErrorNotRetained
-	case !exportHeader.Active && !r.isSignedByAccount(request, selected.DID):
+	case isWithheld:
 		exportHeader.Error, export.Seqs = hostapi.ErrorInactive, nil
+	}
+	if isWithheld && !head.Active() {
+		framesHeader.Error, frameSeqs = hostapi.ErrorInactive, nil
 	}
 	w.Header().Set("Content-Type", hostapi.SectionsContentType)
 	output := hostapi.NewSectionWriter(w)

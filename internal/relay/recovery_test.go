@@ -110,3 +110,28 @@ func TestRequestCrawlRefusesALargeDescription(t *testing.T) {
 		t.Errorf("error = %v, expected InvalidRequest", err)
 	}
 }
+
+func TestSkippedCommitsOfAnInactiveAccountAreNotPublic(t *testing.T) {
+	n := startNetwork(t, 0)
+	alice := n.host.CreateAccount("alice")
+	n.waitForHead(alice.DID, n.post(alice))
+	if err := n.relay.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	n.post(alice)
+	for _, nsid := range []string{hostapi.MethodRotateSigningKey, "com.atproto.server.deactivateAccount"} {
+		if err := alice.Client.Procedure(t.Context(), nsid, struct{}{}, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	n.relay.Start()
+	daemontest.WaitUntil(t, "the frames are withheld", func() error {
+		skipSection := func(hostapi.SectionHeader, *hostapi.SectionReader) error { return nil }
+		return n.getAPI().GetRecoveryData(t.Context(), hostapi.RecoveryRange{DID: alice.DID}, skipSection, func(header hostapi.SectionHeader, frames *hostapi.SectionReader) error {
+			if _, err := frames.NextChunk(); err != io.EOF || header.Error != hostapi.ErrorInactive {
+				return fmt.Errorf("header = %+v; reading a frame: error = %v", header, err)
+			}
+			return nil
+		})
+	})
+}

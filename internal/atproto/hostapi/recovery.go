@@ -17,7 +17,7 @@ type RecoveryRange struct {
 
 // GetRecoveryData calls visitExport with a CAR file, unless the header has an Error, and then visitFrames with the
 // unverified frames that the relay received from the host and did not republish at once, oldest first.
-// The export of an inactive account requires a service token of that account.
+// The export and the frames of an inactive account require a service token of that account.
 func (c Client) GetRecoveryData(ctx context.Context, selected RecoveryRange, visitExport, visitFrames SectionVisitor) error {
 	visit := visitExport
 	return c.visitSections(ctx, MethodGetRecoveryData, selected, []ids.DID{selected.DID, selected.DID}, func(header SectionHeader, data *SectionReader) error {

@@ -2,11 +2,8 @@ package hostmembers
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
-	"fmt"
 	"log/slog"
-	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,23 +71,19 @@ func (d *discovery) discoverWhileFailing(ctx context.Context, hostURL string, ha
 
 // useListOfRelay sends the host's requests to the listed members, and returns nil once the host's own URL answers.
 func (d *discovery) useListOfRelay(ctx context.Context, relayURL, hostURL string) error {
-	nonce := rand.Text()
-	list, err := fetchList(ctx, d.node, relayURL, url.Values{"host": {hostURL}, "nonce": {nonce}})
-	if err == nil {
-		err = list.Key.Verify(computeDigest(hostURL, nonce, list.Members), list.Signature)
-	}
+	members, key, err := FetchMembers(ctx, d.node.Network, relayURL, hostURL)
 	if err != nil {
-		return fmt.Errorf("member list: %w", err)
+		return err
 	}
 	d.scanMutex.Lock()
-	checkedSeq, err := d.mirror.CheckHostKey(ctx, hostURL, list.Key, 0)
+	checkedSeq, err := d.mirror.CheckHostKey(ctx, hostURL, key, 0)
 	d.scanMutex.Unlock()
 	if err != nil {
 		return err
 	}
-	d.node.Network.SetProvisionalMembers(hostURL, list.Members)
+	d.node.Network.SetProvisionalMembers(hostURL, members)
 	defer d.node.Network.RemoveProvisionalMembers(hostURL)
-	d.node.Logger.Info("learned the members of an unreachable host", "host", hostURL, "relay", relayURL, "members", list.Members)
+	d.node.Logger.Info("learned the members of an unreachable host", "host", hostURL, "relay", relayURL, "members", members)
 	for err == nil {
 		select {
 		case <-ctx.Done():
@@ -99,7 +92,7 @@ func (d *discovery) useListOfRelay(ctx context.Context, relayURL, hostURL string
 		if d.node.Network.ConfirmMembers(ctx, hostURL) == nil {
 			return nil
 		}
-		checkedSeq, err = d.mirror.CheckHostKey(ctx, hostURL, list.Key, checkedSeq)
+		checkedSeq, err = d.mirror.CheckHostKey(ctx, hostURL, key, checkedSeq)
 	}
 	return err
 }

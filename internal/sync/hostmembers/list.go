@@ -5,6 +5,7 @@ package hostmembers
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/netclient"
 )
 
 // NSID is the query that hosts and relays serve. Its parameters are host and nonce, and its output is a signedList.
@@ -62,7 +64,7 @@ func ServeOnRelay(node *daemon.Node) {
 			return xrpc.NewError(http.StatusNotFound, "HostNotFound", "this relay knows no members of host %.300q", hostURL)
 		}
 		// Without the parameter host, the request cannot be passed on again.
-		list, err := fetchList(r.Context(), node, hostURL, url.Values{"nonce": r.URL.Query()["nonce"]})
+		list, err := fetchList(r.Context(), node.Network, hostURL, url.Values{"nonce": r.URL.Query()["nonce"]})
 		if err != nil {
 			return xrpc.NewError(http.StatusBadGateway, "UpstreamFailure", "%s: %v", hostURL, err)
 		}
@@ -70,10 +72,24 @@ func ServeOnRelay(node *daemon.Node) {
 	})
 }
 
-func fetchList(ctx context.Context, node *daemon.Node, serviceURL string, parameters url.Values) (list signedList, err error) {
+// FetchMembers asks a relay for a host's members, and returns them with the key that has just signed them.
+// The caller decides for which accounts that key may speak.
+func FetchMembers(ctx context.Context, network *netclient.Client, relayURL, hostURL string) (members []string, key signing.PublicKey, err error) {
+	nonce := rand.Text()
+	list, err := fetchList(ctx, network, relayURL, url.Values{"host": {hostURL}, "nonce": {nonce}})
+	if err == nil {
+		err = list.Key.Verify(computeDigest(hostURL, nonce, list.Members), list.Signature)
+	}
+	if err != nil {
+		return nil, key, fmt.Errorf("member list: %w", err)
+	}
+	return list.Members, list.Key, nil
+}
+
+func fetchList(ctx context.Context, network *netclient.Client, serviceURL string, parameters url.Values) (list signedList, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	response, err := xrpc.Client{HTTP: node.Network.HTTP(), BaseURL: serviceURL}.Send(ctx, xrpc.Request{NSID: NSID, Params: parameters})
+	response, err := xrpc.Client{HTTP: network.HTTP(), BaseURL: serviceURL}.Send(ctx, xrpc.Request{NSID: NSID, Params: parameters})
 	if err != nil {
 		return signedList{}, err
 	}

@@ -40,6 +40,11 @@ func (m *Mirror) CheckHostKey(ctx context.Context, hostURL string, key signing.P
 	return 0, ctx.Err()
 }
 
+// HasRotationKey reports whether key is a rotation key of did. A storage failure gives false.
+func (m *Mirror) HasRotationKey(did ids.DID, key signing.PublicKey) bool {
+	return m.checkRotationKey(did, key.DIDKey()) == nil
+}
+
 func (m *Mirror) checkRotationKey(did ids.DID, didKey string) error {
 	stored, err := m.database.getRecord(did)
 	if err == nil && (len(stored.chain) == 0 || !slices.Contains(stored.chain[len(stored.chain)-1].RotationKeys, didKey)) {

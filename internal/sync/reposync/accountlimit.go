@@ -1,16 +1,21 @@
 package reposync
 
 import (
+	"errors"
 	"fmt"
+	"strconv"
+
+	"mumble.social/mumble/internal/atproto/ids"
 )
 
 // accountQuota counts the accounts, other than deleted ones, that a relay stores for one host.
 type accountQuota struct {
-	hostID      HostID
-	count       int64 // Including changes that are not in a batch yet.
-	storedCount int64
-	isThrottled bool // An account was refused since the last complete listing began.
-	isDirty     bool
+	hostID       HostID
+	count        int64 // Including changes that are not in a batch yet.
+	storedCount  int64
+	isThrottled  bool // An account was refused since the last complete listing began.
+	isDirty      bool
+	refusedCount int64 // Those of count that have moved here beyond the limit, and are withheld.
 }
 
 func (t *hostTable) findQuota(hostID HostID) *accountQuota {
@@ -27,24 +32,58 @@ const (
 	quotaValueFormat = "%d %t"
 )
 
+func (q *accountQuota) countAdmitted() int64 { return q.count - q.refusedCount }
+
 func (t *hostTable) loadQuotas() error {
-	return t.scanCheckpoint(quotaPrefix, func(name string, value []byte) error {
+	err := t.scanCheckpoint(quotaPrefix, func(name string, value []byte) error {
 		quota := &accountQuota{}
 		_, err := fmt.Sscanf(quotaPrefix+name+" "+string(value), quotaKeyFormat+" "+quotaValueFormat, &quota.hostID, &quota.count, &quota.isThrottled)
 		quota.storedCount = quota.count
 		t.quotas[quota.hostID] = quota
 		return err
 	})
+	return errors.Join(err, t.scanCheckpoint(arrivalPrefix, func(did string, value []byte) error {
+		hostID, err := strconv.ParseUint(string(value), 10, 64)
+		quota := t.findQuota(HostID(hostID))
+		t.refusedArrivals[ids.DID(did)], quota.refusedCount = quota, quota.refusedCount+1
+		return err
+	}))
+}
+
+// noteArrival refuses an account that moves to a host without room for it. It runs before the change is counted.
+func (t *hostTable) noteArrival(entry *repoEntry, change *Change) {
+	previous, head := &change.Previous, &change.Head
+	if !previous.Exists() || previous.Host == head.Host && head.Status != StatusDeleted {
+		return
+	}
+	t.forgetRefusal(entry)
+	if h := t.byID[head.Host]; h != nil && head.Status != StatusDeleted && !t.hasAccountCapacity(h) {
+		quota := t.findQuota(h.id)
+		t.refusedArrivals[entry.did], quota.refusedCount = quota, quota.refusedCount+1
+		t.output.queueCheckpoint(entry, CheckpointEntry{arrivalPrefix + string(entry.did), strconv.AppendUint(nil, uint64(h.id), 10)})
+	}
+}
+
+func (t *hostTable) forgetRefusal(entry *repoEntry) {
+	if quota := t.refusedArrivals[entry.did]; quota != nil {
+		quota.refusedCount--
+		delete(t.refusedArrivals, entry.did)
+		t.output.queueCheckpoint(entry, CheckpointEntry{Key: arrivalPrefix + string(entry.did)})
+	}
 }
 
 // hasAccountCapacity reports whether h may add an account.
 func (t *hostTable) hasAccountCapacity(h *host) bool {
-	return h.policy.AccountLimit == 0 || t.findQuota(h.id).count < h.policy.AccountLimit
+	return h.policy.AccountLimit == 0 || t.findQuota(h.id).countAdmitted() < h.policy.AccountLimit
 }
 
 // admitAccount reports whether inputs for the entry, whose current host is h, may be applied.
 func (t *hostTable) admitAccount(h *host, entry *repoEntry) bool {
-	if entry.head.Exists() || t.hasAccountCapacity(h) {
+	if entry.head.Exists() && t.refusedArrivals[entry.did] == nil {
+		return true
+	}
+	if t.hasAccountCapacity(h) {
+		t.forgetRefusal(entry)
 		return true
 	}
 	t.setThrottled(t.findQuota(h.id), true)

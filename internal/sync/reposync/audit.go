@@ -110,7 +110,7 @@ func (u *headAudit) runAudit(ctx context.Context, h *host) error {
 	}
 	transport := &meteredTransport{byteCount: u.metrics.fetchedBytes.WithLabelValues("listing")}
 	a := &auditor{engine: u.core, host: h, cursor: cursor, storedCursor: cursor, isBackfill: cursor == ""}
-	a.lister = auditgateway.Lister{Gateway: u.auditGateway, Host: u.repairs.newHostClient(h, transport), Slots: u.config.Slots}
+	a.lister = auditgateway.Lister{Gateway: u.auditGateway, Host: u.repairs.newHostClient(h.url, transport), Slots: u.config.Slots}
 	u.withLock(func() { h.audit.progressAt = time.Now() })
 	maxDelay := maxHostRetryDelay
 	if cursor == "" {

@@ -77,6 +77,7 @@ func newCore(node *daemon.Node, config Config, policy rolePolicy, sink Sink) *co
 	e.hosts = &hostTable{
 		core: e, byURL: make(map[string]*host), byID: make(map[HostID]*host), listedHosts: make(map[string]bool),
 		hostPolicies: make(map[string]HostPolicy), accountUsage: make(map[ids.DID]quotaUsage), quotas: make(map[HostID]*accountQuota),
+		refusedArrivals: make(map[ids.DID]*accountQuota),
 	}
 	e.readiness = &readiness{core: e, accounts: make(map[ids.DID]struct{})}
 	e.unresolved = &unresolvedTable{core: e, accounts: make(map[ids.DID]*unresolvedAccount), hostCounts: make(map[HostID]int)}

@@ -20,6 +20,7 @@ const (
 	markerPrefix       = "r/"        // + HostID + "/" + DID: the repository needs a repair.
 	policyPrefix       = "p/"        // + URL: a view's HostPolicy, as JSON.
 	quotaPrefix        = "q/"        // + HostID: account count, and whether accounts were refused.
+	arrivalPrefix      = "m/"        // + DID: decimal HostID of the host that it has moved to beyond the account limit.
 	evidencePrefix     = "e/"        // + DID: the latest Evidence, as JSON.
 )
 

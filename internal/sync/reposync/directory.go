@@ -27,6 +27,7 @@ type identitySource interface {
 	ListWebIdentities(after ids.DID, limit int) ([]identity.Identity, error)
 	StoreWebIdentity(resolved identity.Identity) error
 	ForgetWebIdentity(did ids.DID) error
+	HasRotationKey(did ids.DID, key signing.PublicKey) bool
 	Seq() int64
 	MayLag() bool
 	LastBarrierStart() time.Time

@@ -16,6 +16,7 @@
 //	ingestion          source, admission, input, verifier       from a socket to the machine
 //	deferral           deferral, deferredrepo, prefetch         bulk and late commits, at the scheduler's pace
 //	repairer           repair, request, fetch, snapshot         the machine's requests to hosts
+//	                   exportbuffer, memberroutes               their memory, and members in place of a host's URL
 //	headAudit          audit, compare, missing, omissions       commits that no stream delivers
 //	directoryFollower  directory, webaccounts                   identity changes
 //	unresolvedTable    unresolved                               listed accounts whose identity is unavailable

@@ -70,3 +70,34 @@ func TestFirstCursorIsStoredNoLaterThanTheFirstEvent(t *testing.T) {
 		t.Error("the commit is stored, but no cursor")
 	}
 }
+
+func TestAccountThatMovesBeyondTheLimitWaitsUntilItIsRaised(t *testing.T) {
+	n, _ := startWithAccount(t, asRelay, func(n *testNetwork) { n.policy.AccountLimit = 1 })
+	h, arriving := n.hosts[0], n.createAccount(n.hosts[1])
+	n.waitUntilSynchronized(arriving)
+	moved := &testAccount{h.addRepo(arriving.clone()), arriving.identity}
+	n.directory.Migrate(arriving.identity, h.url)
+	moved.update(func() { moved.Key = arriving.identity.SigningKey })
+	n.publish(moved.commit(newPost()))
+	for range 2 {
+		n.waitForRejections(reasonAccountLimit, 1)
+		head, _ := n.sink.LoadHead(moved.DID)
+		if status, _ := n.engine().GetSource(h.url); head.Commit == moved.Head.CID || status.AccountCount != 1 || !status.Throttled {
+			t.Fatalf("head = %+v, status = %+v; expected the account to be refused", head, status)
+		}
+		n.waitUntilConsumed()
+		n.stop()
+		n.start()
+	}
+	n.engine().SetHost(h.url, HostPolicy{})
+	n.waitUntilSynchronized(moved)
+}
+
+func TestFetchedCommitsStayWithinTheMemoryBudget(t *testing.T) {
+	n, account := startWithAccount(t, func(n *testNetwork) { n.bufferBytes = 12 << 20 })
+	account.commitLargeRecords(10 << 20)
+	n.waitUntilSynchronized(account)
+	if _, exportCount := account.getFetchCounts(); exportCount == 0 {
+		t.Error("10 MiB of commits were held in a budget of 12 MiB, expected an export instead")
+	}
+}

@@ -154,6 +154,7 @@ func (e *core) startTasks(ctx context.Context, group *errgroup.Group, directoryS
 	e.spawn(e.audit.runWithholdingChecks)
 	e.spawn(e.audit.runOmissionScans)
 	e.spawn(e.repairs.runPrioritizer)
+	e.spawn(e.repairs.runRouteDiscovery)
 	e.spawn(e.readiness.run)
 	e.spawn(e.directory.runWebChecks)
 	e.spawn(e.unresolved.runRetries)

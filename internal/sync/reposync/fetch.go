@@ -18,6 +18,10 @@ const (
 	// A repository that lacks more commits or bytes than these is repaired from a snapshot.
 	maxFetchedCommits     = 2000
 	maxFetchedCommitBytes = 64 << 20
+	// A request holds this much of fetched commits without the memory budget, so that small repairs never wait for it.
+	maxUnreservedCommitBytes = 256 << 10
+	// bytesPerFetchedWeight makes a request deliver its commits once it holds a megabyte.
+	bytesPerFetchedWeight = (1 << 20) / maxUndeliveredWeight
 	// maxHistoryCommits is how many commits a relay republishes of a repository that is new to it.
 	// A longer history is announced by #sync.
 	maxHistoryCommits = 64
@@ -89,7 +93,7 @@ func (r *repairRequest) readHeads(ctx context.Context) ([]hostapi.SignedHead, er
 			return nil, err
 		}
 	}
-	r.engine.withLock(func() { r.host.isStandard = true })
+	r.engine.withLock(func() { r.host.isStandard = r.host.isStandard || r.route == nil })
 	return heads, nil
 }
 
@@ -170,6 +174,8 @@ func (r *repairRequest) readCommits(data *hostapi.SectionReader, maxCommits int)
 	wallTime := e.wallClock()
 	var results []*verification
 	var signatures signatureBatch
+	buffer, release := r.reserveExportBuffer()
+	defer release()
 	for byteCount := 0; len(results) < maxCommits && byteCount < maxFetchedCommitBytes; {
 		frame, err := data.NextChunk()
 		if errors.Is(err, io.EOF) {
@@ -178,7 +184,9 @@ func (r *repairRequest) readCommits(data *hostapi.SectionReader, maxCommits int)
 		if err != nil {
 			return err
 		}
-		byteCount += len(frame)
+		if byteCount += len(frame); byteCount > maxUnreservedCommitBytes && buffer.Reserve(len(frame)) != nil {
+			break // An export replaces the rest.
+		}
 		result := e.checkFrame(frame, wallTime)
 		if summary, _ := firehose.Peek(frame); result.rejection == nil && (summary.Type != firehose.TypeCommit || summary.DID != job.entry.did) {
 			result.rejection = &rejection{reasonMalformedFrame, fmt.Sprintf("getCommits returned a %s event of %s", summary.Type, summary.DID)}
@@ -197,7 +205,7 @@ func (r *repairRequest) readCommits(data *hostapi.SectionReader, maxCommits int)
 		if cause = cmp.Or(result.rejection, result.signatureError, result.proofError); cause != nil {
 			break
 		}
-		commits, weight = append(commits, result.commit), weight+1+len(result.commit.ops)
+		commits, weight = append(commits, result.commit), weight+max(1+len(result.commit.ops), result.commit.sizeBytes/bytesPerFetchedWeight)
 	}
 	if len(results) > 0 {
 		e.metrics.fetchedRepos.WithLabelValues(stepCommits.String()).Inc()

@@ -47,6 +47,7 @@ type host struct {
 	failedRepairs map[*repoEntry]struct{}
 	accountCount  int64 // In the directory.
 
+	routes       []*memberRoute
 	audit        auditState
 	confirmation confirmationState
 }
@@ -70,6 +71,7 @@ type hostTable struct {
 	hostPolicies     map[string]HostPolicy  // A view's, by URL.
 	accountUsage     map[ids.DID]quotaUsage // Of the accounts without an entry, while it is above zero.
 	quotas           map[HostID]*accountQuota
+	refusedArrivals  map[ids.DID]*accountQuota
 }
 
 // findHost returns the host at hostURL, or nil. A view follows the hosts that identities name while its

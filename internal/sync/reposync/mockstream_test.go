@@ -17,6 +17,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/sync/hostmembers"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -173,8 +174,9 @@ func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, generation, 
 // mockRelay is a relay that publishes only what the test gives it.
 type mockRelay struct {
 	mockStream
-	url   string
-	hosts []map[string]any // The answer of listHosts.
+	url          string
+	hosts        []map[string]any // The answer of listHosts.
+	serveMembers xrpc.HandlerFunc // Optional.
 }
 
 func newMockRelay() (*mockRelay, http.Handler) {
@@ -183,6 +185,11 @@ func newMockRelay() (*mockRelay, http.Handler) {
 	routes.Handle("/", &relay.mockStream)
 	routes.HandleFunc("/xrpc/com.atproto.sync.listHosts", func(w http.ResponseWriter, _ *http.Request) {
 		relay.update(func() { _ = xrpc.WriteJSON(w, map[string]any{"hosts": relay.hosts}) })
+	})
+	routes.HandleFunc(xrpc.PathPrefix+hostmembers.NSID, func(w http.ResponseWriter, r *http.Request) {
+		if relay.serveMembers == nil || relay.serveMembers(w, r) != nil {
+			http.NotFound(w, r)
+		}
 	})
 	routes.HandleFunc(xrpc.PathPrefix+stream.MethodGetFrames, func(w http.ResponseWriter, r *http.Request) {
 		var input stream.FrameRequest

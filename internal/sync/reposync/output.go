@@ -106,7 +106,7 @@ func (out *writer) queueTransition(entry *repoEntry, step *transition) {
 	switch step.cause {
 	case causeCommit:
 		item.isStreamed = step.commit.source != nil
-		if out.policy.storesRecords {
+		if out.policy.storesRecords || !item.isStreamed {
 			item.weight = max(item.weight, step.commit.sizeBytes/bytesPerWeight)
 		}
 		isBulk = !item.isStreamed || step.commit.isBulk || len(step.Ops) > stream.MaxLiveOps
@@ -132,6 +132,7 @@ func (out *writer) queueTransition(entry *repoEntry, step *transition) {
 		}
 	}
 	if out.policy.subscribesToHosts {
+		out.hosts.noteArrival(entry, &item.change)
 		out.hosts.countAccounts(&item.change, func(quota *accountQuota, delta int64) { quota.count += delta })
 	}
 	if step.Identity != nil {

@@ -231,7 +231,10 @@ func (p *repairer) dispatchRepairs(h *host, now time.Time) time.Time {
 				}
 				if jobs := p.takeJobs(queue, limits.batchSize, now); len(jobs) > 0 {
 					p.countRequest(h, queue, +1)
-					request := &repairRequest{engine: p.core, host: h, queue: queue, lane: kind, isUrgent: priority == 1, isStandard: h.isStandard, jobs: jobs}
+					request := &repairRequest{engine: p.core, host: h, queue: queue, lane: kind, isUrgent: priority == 1, isStandard: h.isStandard, jobs: jobs, baseURL: h.url}
+					if request.route = h.findRoute(jobs[0].entry); request.route != nil {
+						request.baseURL = request.route.memberURLs[request.route.failureCount%len(request.route.memberURLs)]
+					}
 					h.requests[request] = struct{}{}
 					p.spawn(request.run)
 				}
@@ -274,6 +277,9 @@ func (p *repairer) takeJobs(queue *repairQueue, limit int, now time.Time) []*rep
 			entry.schedule.dueAt = now.Add(inputWaitDelay)
 			heap.Fix(queue, 0)
 			continue
+		}
+		if h := entry.schedule.host; len(jobs) > 0 && h.findRoute(entry) != h.findRoute(jobs[0].entry) {
+			break
 		}
 		if !entry.did.IsPLC() || entry.isLarge && step == stepCommits {
 			if len(jobs) > 0 {
@@ -356,9 +362,9 @@ func (p *repairer) resumeRepair(entry *repoEntry, h *host, now time.Time) {
 	}
 }
 
-// newHostClient returns a client of h whose requests go through transport.
-func (p *repairer) newHostClient(h *host, transport *meteredTransport) hostapi.Client {
-	return hostapi.NewClient(p.newMeteredClient(transport), h.url)
+// newHostClient returns a client whose requests go through transport.
+func (p *repairer) newHostClient(baseURL string, transport *meteredTransport) hostapi.Client {
+	return hostapi.NewClient(p.newMeteredClient(transport), baseURL)
 }
 
 func (p *repairer) runPrioritizer(ctx context.Context) error {

@@ -44,6 +44,8 @@ type repairJob struct {
 type repairRequest struct {
 	engine     *core
 	host       *host
+	baseURL    string
+	route      *memberRoute // Set if baseURL is one of its members, not the host's URL.
 	queue      *repairQueue
 	lane       lane
 	isUrgent   bool
@@ -65,7 +67,7 @@ func (r *repairRequest) run(ctx context.Context) error {
 	e := r.engine
 	r.runCtx = ctx
 	r.transport = &meteredTransport{byteCount: e.metrics.fetchedBytes.WithLabelValues(r.jobs[0].ticket.step.String())}
-	r.client = e.repairs.newHostClient(r.host, r.transport)
+	r.client = e.repairs.newHostClient(r.baseURL, r.transport)
 	class := scheduler.Repair
 	if r.isUrgent || r.lane == laneHeads {
 		class = scheduler.Live
@@ -118,6 +120,9 @@ func (r *repairRequest) noteResult(err error) {
 	delete(h.requests, r)
 	h.repairWake.notify()
 	r.engine.notifyProgress() // The audit may wait for repair capacity.
+	if err != nil && r.route != nil {
+		r.route.failureCount++
+	}
 	retryAfter := getRetryAfter(err)
 	switch {
 	case err == nil:
@@ -220,6 +225,9 @@ func (r *repairRequest) deliverAnswer(job *repairJob, now time.Time) {
 		e.hosts.chargeQuotas(r.host, entry, maxExportBytes-job.export.N, now)
 	}
 	e.refreshIdentity(entry, now)
+	if r.route != nil && !r.route.coversEntry(entry) {
+		job.failure = &rejection{reasonUnconfirmedIdentity, "the identity has changed since the key of its host's member list was checked"}
+	}
 	isCurrent := entry.isCurrent(job.ticket)
 	switch {
 	case job.failure != nil && isCurrent:

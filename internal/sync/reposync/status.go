@@ -209,7 +209,7 @@ func (e *core) describeSource(src *source) SourceStatus {
 	}
 	if h := src.host; h != nil {
 		quota := e.hosts.findQuota(h.id)
-		status.AccountCount, status.Throttled, status.Banned = quota.count, quota.isThrottled, h.policy.Banned
+		status.AccountCount, status.Throttled, status.Banned = quota.countAdmitted(), quota.isThrottled, h.policy.Banned
 		status.PendingBytes += h.unstoredBytes
 		status.IsStandard, status.IsListed = h.isStandard && !health.hasExtensions, h.confirmation.isListed
 	}

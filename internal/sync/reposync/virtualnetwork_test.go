@@ -129,6 +129,8 @@ func (d *virtualDirectory) StoreWebIdentity(identity.Identity) error { return ni
 
 func (d *virtualDirectory) ForgetWebIdentity(ids.DID) error { return nil }
 
+func (d *virtualDirectory) HasRotationKey(ids.DID, signing.PublicKey) bool { return false }
+
 func (d *virtualDirectory) ListWebIdentities(ids.DID, int) ([]identity.Identity, error) {
 	return nil, nil
 }

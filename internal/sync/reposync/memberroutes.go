@@ -1,0 +1,135 @@
+package reposync
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/sync/hostmembers"
+	"mumble.social/mumble/internal/sync/identity"
+)
+
+// While the member at a replicated host's URL is down, package hostmembers uses a signed list of the others only if its key
+// speaks for every identity that names the host, and anyone can create such an identity. A view then still fetches each
+// account that has the key as a rotation key from those members. They are not listed, and confirm no other account.
+
+// routeIntervals audit intervals separate two searches for routes.
+const routeIntervals = 2
+
+// memberRoute is a signed list of a host's members, apart from the one at its URL.
+type memberRoute struct {
+	key        signing.PublicKey
+	memberURLs []string
+	// identitySeqs has the accounts with the rotation key, each with the Seq of the identity that had it.
+	identitySeqs map[ids.DID]int64
+	failureCount int // It selects the member. core.mu guards it.
+}
+
+// findRoute returns the route for an entry's requests, or nil for the host's URL.
+func (h *host) findRoute(entry *repoEntry) *memberRoute {
+	for _, route := range h.routes {
+		if route.coversEntry(entry) && h.audit.lastError != nil {
+			return route
+		}
+	}
+	return nil
+}
+
+func (r *memberRoute) coversEntry(entry *repoEntry) bool {
+	seq, found := r.identitySeqs[entry.did]
+	return found && seq == entry.identity.Seq
+}
+
+func (p *repairer) runRouteDiscovery(ctx context.Context) error {
+	for delay := time.Duration(0); sleep(ctx, max(delay, routeIntervals*p.config.AuditInterval), nil) == nil; {
+		routes := p.fetchRoutes(ctx)
+		startedAt := time.Now()
+		if err := p.selectRoutedAccounts(ctx, routes); err != nil {
+			return err
+		}
+		delay = omissionScanPauseFactor * time.Since(startedAt)
+		p.withLock(func() {
+			for _, h := range p.hosts.byURL {
+				h.routes = routes[h.url]
+			}
+		})
+		for _, route := range slices.Concat(slices.Collect(maps.Values(routes))...) {
+			err := p.updateRepos(slices.Collect(maps.Keys(route.identitySeqs)), func(_ int, entry *repoEntry, now time.Time) {
+				if !entry.head.Exists() && !entry.repair.required {
+					entry.requestCheck(now, true)
+				}
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// fetchRoutes asks the relays about each host that fails and whose members are unknown. The result is keyed by host URL.
+func (p *repairer) fetchRoutes(ctx context.Context) map[string][]*memberRoute {
+	var hostURLs []string
+	p.withLock(func() {
+		for _, h := range p.hosts.byURL {
+			if h.audit.lastError != nil && h.accountCount > 0 && !h.policy.Banned && !h.audit.hasAnswered {
+				hostURLs = append(hostURLs, h.url)
+			}
+		}
+	})
+	hostURLs = slices.DeleteFunc(hostURLs, func(hostURL string) bool {
+		_, memberCount := p.network.SelectMember(hostURL)
+		return memberCount > 1
+	})
+	rand.Shuffle(len(hostURLs), func(i, j int) { hostURLs[i], hostURLs[j] = hostURLs[j], hostURLs[i] })
+	routes := make(map[string][]*memberRoute)
+	var requests errgroup.Group
+	requests.SetLimit(maxConcurrentDiscoveries)
+	const maxRoutedHosts = 64
+	for _, hostURL := range hostURLs[:min(len(hostURLs), maxRoutedHosts)] {
+		for _, relayURL := range p.config.Relays {
+			requests.Go(func() error {
+				members, key, err := hostmembers.FetchMembers(ctx, p.network, relayURL, hostURL)
+				route := &memberRoute{key: key, identitySeqs: make(map[ids.DID]int64)}
+				for _, member := range members {
+					if memberURL := identity.NormalizeHostURL(member); memberURL != "" && memberURL != hostURL {
+						route.memberURLs = append(route.memberURLs, memberURL)
+					}
+				}
+				if err == nil && len(route.memberURLs) > 0 {
+					route.failureCount = rand.IntN(len(route.memberURLs))
+					p.withLock(func() { routes[hostURL] = append(routes[hostURL], route) })
+				}
+				return nil
+			})
+		}
+	}
+	_ = requests.Wait() // No request returns an error.
+	return routes
+}
+
+// selectRoutedAccounts fills the identitySeqs of routes that are not in use yet.
+func (p *repairer) selectRoutedAccounts(ctx context.Context, routes map[string][]*memberRoute) error {
+	for seq, hasMore := int64(0), len(routes) > 0; hasMore && ctx.Err() == nil; {
+		identities, nextSeq, err := p.mirror.ChangesSince(seq, identityPageSize)
+		if err != nil {
+			return fmt.Errorf("read identities after seq=%d: %w", seq, err)
+		}
+		seq, hasMore = nextSeq, len(identities) == identityPageSize
+		for _, id := range identities {
+			for _, route := range routes[id.Host] {
+				if p.mirror.HasRotationKey(id.DID, route.key) { // If the identity has changed since the page, its Seq matches no entry.
+					route.identitySeqs[id.DID] = id.Seq
+				}
+			}
+		}
+	}
+	return ctx.Err()
+}
