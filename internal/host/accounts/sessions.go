@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/bluesky-social/indigo/atproto/syntax"
+
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/auth"
@@ -24,7 +26,7 @@ func (s *Service) writeSession(w http.ResponseWriter, account *state.Repo, token
 		EmailConfirmed *bool   `json:"emailConfirmed,omitempty"`
 		Active         bool    `json:"active"`
 		Status         string  `json:"status,omitempty"`
-	}{Tokens: tokens, DID: account.DID, Handle: account.Handle, Active: account.Status() == "", Status: account.Status()}
+	}{Tokens: tokens, DID: account.DID, Handle: cmp.Or(account.Handle, syntax.HandleInvalid.String()), Active: account.Status() == "", Status: account.Status()}
 	if includesEmail && account.Email != "" {
 		details, err := s.Store.ReadDetails(account.DID)
 		if err != nil {
