@@ -3,8 +3,10 @@ package replication_test
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -55,6 +57,31 @@ func TestKnownIssueSingleNodeTrustsTheDiskOfItsFormerMachine(t *testing.T) {
 	var violation error
 	if member.Service.Continuity() == replication.StateCurrent {
 		violation = errors.New("the node lacks an acknowledged write, and does not catch up from other services")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueLostMajorityReusesASequenceNumber(t *testing.T) {
+	t.Parallel()
+	run := startFaultRun(t, 1, time.Second)
+	survivor, lost := run.waitForRoles()
+	run.network.setDisconnected(survivor.Config.Listen, true)
+	survivor.Service.Propose([]byte("a=unacknowledged"), nil)
+	waitForUnreadiness(t, survivor.listInstance, "no leader")
+	appendValue(t, lost[0].listInstance, "a=acknowledged")
+	published := requireSameEvents(t, []*listInstance{lost[0].listInstance, lost[1].listInstance})
+	for _, member := range lost {
+		stopMembers(t, member.listInstance)
+		member.mountDisk(vfs.NewCrashableMem())
+	}
+	run.network.setDisconnected(survivor.Config.Listen, false)
+	for _, member := range lost {
+		member.Start()
+	}
+	appendValue(t, survivor.listInstance, "skip") // The earliest that a role can advance its numbers.
+	var violation error
+	if recovered := requireSameEvents(t, run.cluster.Members); len(recovered) > 0 && recovered[0] != published[0] {
+		violation = fmt.Errorf("event %q was published, and is now %q", published[0], recovered[0])
 	}
 	knownissue.ExpectFailure(t, violation)
 }
