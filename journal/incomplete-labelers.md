@@ -25,6 +25,10 @@ A labeler that never answers `FutureCursor`, against the specification, sends th
 labels. No subscriber can tell those apart, so for it silence still counts as the end. The labeler of the first reproduction was
 of that kind, and that reproduction still fails.
 
+The first version waited for `FutureCursor` without limit. A second independent, model-run test showed that a labeler which has removed its
+newest event then kept every new node unready. That looks like a stall too, so the node now accepts it after a minute of silent subscriptions.
+`TestSequenceNumbersWithoutEventsDelayTheEndOfAStreamOnlyForATime` covers it.
+
 ## Cost
 
 A node is unready while a default labeler is full or is read again. At most one request for the DID document per second while

@@ -16,6 +16,9 @@ A search took its candidates from one state and checked them against a later one
 A search adds the matching records that the reported repositories and those of its candidates have written since. The host reads a
 page in one request, with the extension `moreKeys` of `getPosts` and `getProfiles`, which also omits withheld accounts.
 
+The first version added each later match in every assembly, and an independent, model-run test made it time out with 200 matching posts a second.
+A search now [pins](late-items.md) its authors (`TestSearchWhoseAuthorWritesAMatchDuringEveryFillIsServed`).
+
 ## Cost
 
 Another service ignores the extension, and is still read in batches. So is the rest of a page above 4 MiB.

@@ -24,6 +24,9 @@ reference is omitted, with `Mumble-Incomplete: records`. `getRepoStatus` gives 5
 Treating a withheld owner's list as unknown would fail every read of its subscribers during each key rotation or move of that
 owner.
 
+A later independent, model-run test showed that a withheld author's gate refused the accounts that the author follows, because those entries
+leave the index. Such a thread now gives 503 (`TestThreadIsUnavailableWhileItsGateNeedsTheFollowsOfAWithheldAuthor`).
+
 ## Cost
 
 Those reads are unavailable for as long as the account is. The index of list members is rebuilt once.

@@ -32,7 +32,7 @@ const (
 	// connectionLifetime bounds how long a superseded URL stays in use.
 	connectionLifetime = 10 * time.Minute
 	// The protocol does not mark the end of the history. A stream is taken to have reached it once it has
-	// delivered a label that was created during the connection, or has been silent, for longer in a backfill, and passes isAtEnd.
+	// delivered a label that was created during the connection, or has been silent, for longer in a backfill, and passes checkEnd.
 	backfillSilence, resumeSilence = 5 * time.Second, time.Second
 	maxClockSkew                   = 5 * time.Minute
 	minRetryDelay, maxRetryDelay   = 100 * time.Millisecond, 10 * time.Second
@@ -60,6 +60,9 @@ type labeler struct {
 	service     identity.Service
 	resolvedAt  time.Time // When the request for service began.
 	resolutions *rate.Limiter
+	// Since silentSince, no subscription has delivered an event after silentCursor.
+	silentSince  time.Time
+	silentCursor int64
 }
 
 // isComplete reports whether the node has every label up to its cursor, and can receive more.
@@ -143,7 +146,10 @@ func (l *labeler) followStream(ctx context.Context) error {
 				continue
 			}
 		case <-silence:
-			if stopSilence(); !l.isAtEnd(ctx) {
+			stopSilence()
+			if isAtEnd, err := l.checkEnd(ctx); err != nil {
+				return err
+			} else if !isAtEnd {
 				silence, stopSilence = l.startSilenceTimer()
 				continue
 			}

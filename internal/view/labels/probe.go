@@ -15,6 +15,9 @@ import (
 const (
 	// probeSilence is how long a labeler has to answer a probe's cursor, once it has accepted the connection.
 	probeSilence = time.Second
+	// emptyTailTimeout is how long new subscriptions must deliver nothing before the sequence numbers that the
+	// labeler has issued after the cursor are taken to have no events, as after the removal of an expired label.
+	emptyTailTimeout = time.Minute
 	// maxCursor is the largest integer of the data model.
 	maxCursor = 1<<53 - 1
 )
@@ -24,15 +27,27 @@ var (
 	errProbeSilent  = errors.New("the labeler did not answer the cursor")
 )
 
-// isAtEnd tells a silent stream that has delivered its history from one that has stalled. A labeler
+// checkEnd tells a silent stream that has delivered its history from one that has stalled. A labeler
 // must refuse a cursor beyond its last event. Silence is the only evidence for one that refuses no cursor.
-func (l *labeler) isAtEnd(ctx context.Context) bool {
+// An error means that a new connection gets further than the silent one.
+func (l *labeler) checkEnd(ctx context.Context) (isAtEnd bool, err error) {
+	cursor := l.progress.Load().Cursor
 	var maxErr error
 	var probes sync.WaitGroup
 	probes.Go(func() { maxErr = l.probeCursor(ctx, maxCursor) })
-	nextErr := l.probeCursor(ctx, l.progress.Load().Cursor+1)
+	nextErr := l.probeCursor(ctx, cursor+1)
 	probes.Wait()
-	return errors.Is(nextErr, errFutureCursor) || errors.Is(nextErr, errProbeSilent) && errors.Is(maxErr, errProbeSilent)
+	if errors.Is(nextErr, errFutureCursor) || errors.Is(nextErr, errProbeSilent) && errors.Is(maxErr, errProbeSilent) {
+		return true, nil
+	}
+	if currentErr := l.probeCursor(ctx, cursor); !errors.Is(currentErr, errProbeSilent) {
+		l.silentSince = time.Time{}
+		return false, currentErr
+	}
+	if l.silentSince.IsZero() || l.silentCursor != cursor {
+		l.silentSince, l.silentCursor = time.Now(), cursor
+	}
+	return errors.Is(nextErr, errProbeSilent) && time.Since(l.silentSince) >= emptyTailTimeout, nil
 }
 
 // probeCursor returns errFutureCursor or errProbeSilent, or any other error if the labeler has sent

@@ -156,3 +156,18 @@ func TestTimelineHasExactlyThePostsOfEachReportedRevision(t *testing.T) {
 		}
 	}
 }
+
+func TestSearchWhoseAuthorWritesAMatchDuringEveryFillIsServed(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice, postCount := network.CreateAccount("alice"), 0
+	post := func() {
+		postCount++
+		alice.Rev = network.NextTID()
+		alice.Publish(alice.NewWrite(bsky.PostCollection, object{"text": fmt.Sprint("coffee ", alice.Rev, " ", postCount)}))
+	}
+	post()
+	changeDuringFills(t, client, post)
+	posts := client.Get("app.bsky.feed.searchPosts", "q", "coffee").Items("posts")
+	expectEqual(t, "newest post", posts[0].Text("record.text"), fmt.Sprint("coffee ", posts[0].Text("repoRev"), " ", len(posts)))
+}

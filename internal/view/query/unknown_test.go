@@ -112,3 +112,16 @@ func TestMinRevOfALostWriteIsNotMet(t *testing.T) {
 	client.WithHeader("Mumble-Min-Rev", kept).WithHeader("Mumble-Min-Rev-Timeout-Ms", "5000").Get(getAuthorFeed, "actor", alice.Handle)
 	client.WithHeader("Mumble-Min-Rev", lost).WithHeader("Mumble-Min-Rev-Timeout-Ms", "0").ExpectError(412, "NotYet", getAuthorFeed, "actor", alice.Handle)
 }
+
+func TestThreadIsUnavailableWhileItsGateNeedsTheFollowsOfAWithheldAuthor(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
+	root := createPost(alice, "root")
+	putThreadgate(alice, root, object{"$type": bsky.ThreadgateCollection + "#followingRule"})
+	reply := bob.Create(bsky.PostCollection, newReply(root, root))
+	alice.Withheld = true
+	alice.Publish()
+	client.Synchronize()
+	client.WithHeader("Mumble-Min-Rev-Timeout-Ms", "0").ExpectError(503, "ServiceUnavailable", getPostThread, "uri", reply)
+}

@@ -34,7 +34,7 @@ type lateItems struct {
 	unindexed, lastIndexed *changeLog
 	// requiredSources have no late items, unless they are pinned.
 	requiredSources []Key
-	pins            map[Key]pin // Nil before the first conflict.
+	pins            map[Key]pin // Nil before startPinning.
 
 	// The remaining fields are those of the current assembly.
 	batchCount     uint64
@@ -146,8 +146,8 @@ func (l *lateItems) requireUsedSources() (hasConflict bool) {
 			l.requiredSources, l.hasConflict = append(l.requiredSources, source), true
 		}
 	}
-	if l.hasConflict && l.pins == nil {
-		l.pins, l.laterRecords = make(map[Key]pin), make(map[Key]Key)
+	if l.hasConflict {
+		l.startPinning()
 	}
 	for index := 0; index < len(l.usedSources) && l.pins != nil; index++ {
 		used := l.usedSources[index]
@@ -156,6 +156,20 @@ func (l *lateItems) requireUsedSources() (hasConflict bool) {
 		}
 	}
 	return l.hasConflict
+}
+
+func (l *lateItems) startPinning() {
+	if l.pins == nil {
+		l.pins, l.laterRecords = make(map[Key]pin), make(map[Key]Key)
+	}
+}
+
+// OmitIfAfterPin is OmitIfLate for a result of Candidates.ListLaterRecords. It makes the read pin what it shows.
+func (r *Reader) OmitIfAfterPin(record *viewstate.Record) bool {
+	r.late.startPinning()
+	source, isLater := r.late.laterRecords[hashRecordURI(record.DID, record.Path)]
+	_, isPinned := r.late.pins[source]
+	return isLater && isPinned
 }
 
 // SetViewer exempts the viewer from pins, because the state of each post shows the viewer's likes and reposts.

@@ -148,7 +148,7 @@ func (c *Call) addLaterCandidates(window *candidateWindow, after viewstate.Posit
 		}
 		position := viewstate.Position{SortTime: record.SortTime, Source: record.DID, Path: record.Path}
 		isInWindow := (after.IsZero() || after.Compare(position) < 0) && (!window.HasMore || position.Compare(window.Positions[len(window.Positions)-1]) <= 0)
-		if sources[record.DID] && isInWindow && ids.ValidatePath(record.Path) == nil && tier.matchesRecord(*record) {
+		if sources[record.DID] && isInWindow && ids.ValidatePath(record.Path) == nil && tier.matchesRecord(*record) && !c.Reader.OmitIfAfterPin(record) {
 			added = append(added, position)
 		}
 	}

@@ -22,6 +22,11 @@ type Gate struct {
 	postURI string
 }
 
+// isUnknown reports whether the gate may allow accounts that isAllowed refuses. The follows of a withheld author are in no index.
+func (g *Gate) isUnknown() bool {
+	return g.record == nil || g.AllowsFollowed && g.author.Account.Withheld
+}
+
 // findGate returns the record in collection that gates the post at uri, or nil. author may be nil.
 // The gate of an account that is withheld after a change of its key or host still applies, as it was last verified.
 func (b *Builder) findGate(collection, uri string, author *cache.Actor) *Gate {
@@ -77,7 +82,7 @@ func (b *Builder) findReplyGate(reply *Post) *Gate {
 // RequireThreadgates fails the read if a gate of a visible post, or of the replies to it, is unknown.
 func (b *Builder) RequireThreadgates(post *Post) {
 	for _, gate := range [...]*Gate{b.findReplyGate(post), b.FindThreadgate(post)} {
-		if gate != nil && gate.record == nil {
+		if gate != nil && gate.isUnknown() {
 			b.MissingAccount = gate.author
 		}
 	}
@@ -104,8 +109,11 @@ func (b *Builder) ViolatesGate(gate *Gate, uri string, sortTime int64) bool {
 		return false
 	}
 	author, path := bsky.SplitURI(uri)
-	if isAllowed := b.isAllowed(gate, author); isAllowed || gate.record == nil {
-		return !isAllowed
+	if b.isAllowed(gate, author) {
+		return false
+	}
+	if b.OmitsRecords = b.OmitsRecords || gate.isUnknown(); gate.record == nil {
+		return true
 	}
 	gated := b.Reader.Record(gate.postURI)
 	// A miss counts as allowed, so that the same fill loads what showing the reply needs.
@@ -143,7 +151,7 @@ func (b *Builder) CountReplies(post *Post) (count int64, isKnown bool) {
 		return 0, !post.Content.LacksCounts
 	}
 	gate := b.FindThreadgate(post)
-	if gate == nil || !gate.IsRestricted || gate.record == nil {
+	if gate == nil || !gate.IsRestricted || gate.isUnknown() {
 		return count, true
 	}
 	var replies cache.Merger
@@ -183,7 +191,7 @@ func (b *Builder) AppendThreadgate(gate *Gate) {
 
 // appendGateState appends the members of a post's viewerState that say what the viewer may not do.
 func (b *Builder) appendGateState(post *Post) {
-	if gate := b.FindThreadgate(post); gate != nil && gate.record != nil {
+	if gate := b.FindThreadgate(post); gate != nil && !gate.isUnknown() {
 		b.AppendSeparator()
 		b.AppendBool(`"replyDisabled":`, !b.isAllowed(gate, b.viewer.did) || b.ViolatesThreadgate(post))
 	}
