@@ -14,6 +14,9 @@ checks the password hash. `CheckOwner` verifies the current password, and its `C
 
 **Rejected or failed:** Requiring an unchanged `Account.Version` would fail writes at every refresh of any session.
 
+A later test found that the first fix had missed `updateHandle`, proxied procedures and `createReport`, which read their bodies after the check. They
+now read them first.
+
 **Cost:** One comparison of `Account.Version` for a write. The token is decoded again only if the account has changed.
 
 **Test:** `TestRequestDoesNotOutliveItsSession`.

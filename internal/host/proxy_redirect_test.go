@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/platform/netclient"
 )
 
@@ -33,4 +34,17 @@ func TestProxiedServiceCannotDirectTheHostElsewhere(t *testing.T) {
 			t.Fatalf("error = %v after %d requests to another server, expected status 307 and none", err, requestCount.Load())
 		}
 	}
+}
+
+func TestProxiedRetryAfterPausesNoOtherClient(t *testing.T) {
+	view := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, ".getFeed") {
+			w.Header().Set("Retry-After", "300")
+			w.WriteHeader(http.StatusTooManyRequests)
+		}
+	}))
+	defer view.Close()
+	f := newFixture(t, func(h *hosttest.Host) { h.HostConfig.ViewURL = view.URL })
+	f.expectError(f.host.API.XRPC.Query(t.Context(), "app.bsky.feed.getFeed", nil, nil), "TooManyRequests")
+	f.check(f.host.API.XRPC.Query(t.Context(), "app.bsky.actor.getProfile", nil, nil))
 }

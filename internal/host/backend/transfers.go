@@ -64,14 +64,22 @@ func (r stallReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
+// BufferBody reads the body of r, and replaces it with a copy in memory.
+func BufferBody(r *http.Request, maxBytes int64) error {
+	if r.ContentLength == 0 {
+		return nil
+	}
+	body, err := xrpc.ReadBody(r, maxBytes)
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	return err
+}
+
 // ReadBodyFirst reads a body of up to MaxInputBytes before it calls handler, which may then take a lock.
 func ReadBodyFirst(handler AccountHandler) AccountHandler {
 	return func(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
-		body, err := xrpc.ReadBody(r, MaxInputBytes)
-		if err != nil {
+		if err := BufferBody(r, MaxInputBytes); err != nil {
 			return err
 		}
-		r.Body = io.NopCloser(bytes.NewReader(body))
 		return handler(w, r, account)
 	}
 }

@@ -1,6 +1,7 @@
 package moderation
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -86,7 +87,7 @@ func (s service) createReport(w http.ResponseWriter, r *http.Request, account *s
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &report); err != nil {
 		return err
 	}
-	if err := checkReport(report); err != nil {
+	if err := cmp.Or(s.CheckStillAuthorized(r, account, s.Store.GetRepo(account.DID)), checkReport(report)); err != nil {
 		return err
 	}
 	if err := s.Limits.Reports.Take(string(account.DID), 1); err != nil {

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -15,7 +16,7 @@ import (
 // authorizeCall returns the account's token for a method of the service. That of getFeed is for the
 // feed's generator, to which the view passes it on.
 func (x exchange) authorizeCall(ctx context.Context, method string, isReusable bool) (string, error) {
-	if err := x.Auth.AuthorizeProxiedCall(x.r); err != nil {
+	if err := cmp.Or(x.Auth.AuthorizeProxiedCall(x.r), x.CheckStillAuthorized(x.r, x.account, x.Store.GetRepo(x.account.DID))); err != nil {
 		return "", err
 	}
 	audience := x.service.did

@@ -140,6 +140,10 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request) error {
 	if isDefaultView && r.Header.Get("Authorization") == "" {
 		return p.forward(ctx, w, r, p.view, "")
 	}
+	// The session is checked after the body, which can take as long as the client likes.
+	if err := backend.BufferBody(r, MaxRequestBytes); err != nil {
+		return err
+	}
 	if err := p.Store.WaitUntilCurrent(ctx); err != nil {
 		return err
 	}
@@ -229,15 +233,15 @@ func (p *proxy) sendRequest(ctx context.Context, r *http.Request, body []byte, s
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
 	// An account can name any service, which must not direct the host to another one, by a redirect or a list of members.
-	client := p.Network.DirectHTTP()
+	client := netclient.WithoutRedirects(p.Network.DirectHTTP())
 	if service == p.view {
-		client = p.Network.HTTP()
+		client = p.Network.ProxyHTTP()
 	}
 	release, err := p.ReserveConnection()
 	if err != nil {
 		return nil, err
 	}
-	response, err := netclient.WithoutRedirects(client).Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		release()
 		return nil, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure", "the service %s did not respond: %v", service.did, err)

@@ -65,8 +65,8 @@ type Client struct {
 	unreachable         chan string
 	probes              singleflight.Group // Health checks in progress, by member.
 
-	trustedTransport, guardedTransport         *http.Transport
-	failoverClient, spreadClient, directClient *http.Client
+	trustedTransport, guardedTransport                      *http.Transport
+	failoverClient, spreadClient, directClient, proxyClient *http.Client
 }
 
 // New returns a client.
@@ -89,6 +89,7 @@ func New(config Config) *Client {
 		c.trustedTransport.MaxIdleConns, c.guardedTransport.MaxIdleConns = limit, limit
 	}
 	c.failoverClient, c.spreadClient = c.newFailoverClient(c.SelectMember), c.newFailoverClient(c.selectAnyMember)
+	c.proxyClient = WithoutRedirects(c.failoverClient)
 	if config.HonorsRetryAfter {
 		pauses := &pauseTable{resumeAt: make(map[string]time.Time)}
 		for _, client := range []*http.Client{c.failoverClient, c.spreadClient} {
@@ -136,6 +137,10 @@ func (c *Client) HTTP() *http.Client { return c.failoverClient }
 // SpreadHTTP is HTTP for large reads that any member can answer. Each Client prefers a random
 // member, so that many of them do not all load the leader.
 func (c *Client) SpreadHTTP() *http.Client { return c.spreadClient }
+
+// ProxyHTTP is HTTP for requests that the node only passes on. It follows no redirect, and leaves the Retry-After of a
+// response to the one client that gets it.
+func (c *Client) ProxyHTTP() *http.Client { return c.proxyClient }
 
 // DirectHTTP returns the client for requests that must reach exactly the
 // member in the URL.

@@ -53,6 +53,13 @@ func (c *Client) sendWithFailover(request *http.Request, selectMember memberSele
 		if memberCount > 1 && c.needsOwnURL(request, service) {
 			member, memberCount = service, 1
 		}
+		// A write cannot move on once it is sent, and a paused member or a proxy accepts the connection.
+		if attempt < memberCount && !isRepeatable(request) && !c.members.hasRespondedRecently(service, member) {
+			if requestHealth(request.Context(), c.directClient, member) != nil && request.Context().Err() == nil {
+				c.ReportFailure(service, member)
+				continue
+			}
+		}
 		memberRequest, err := c.redirectToMember(request, service, member, body)
 		if err != nil {
 			return nil, err

@@ -27,6 +27,8 @@ const (
 	failureBackoff = 3 * time.Second
 	// spreadBackoff is how long a member that failed gets no requests merely to spread load.
 	spreadBackoff = time.Minute
+	// responseLifetime is how long a member's response spares a write the health check.
+	responseLifetime = 10 * time.Second
 )
 
 // replicatedService is what the responses of one service said about its members.
@@ -38,6 +40,8 @@ type replicatedService struct {
 	preferred     string
 	spreadMember  string // Drawn at random.
 	failedAt      map[string]time.Time
+	responder     string // The member that responded last, at respondedAt, unless it has failed since.
+	respondedAt   time.Time
 	isProvisional bool
 	usedAt        time.Time
 	validatedAt   time.Time // When the service's own URL last named the members, or was asked for them.
@@ -132,10 +136,20 @@ func (c *Client) ReportFailure(service, member string) {
 	if state == nil || !slices.Contains(state.members, member) {
 		return
 	}
-	state.failedAt[member] = time.Now()
+	if state.failedAt[member] = time.Now(); state.responder == member {
+		state.responder = ""
+	}
 	if state.preferred == member {
 		state.preferred = slices.MinFunc(state.members, func(a, b string) int { return state.failedAt[a].Compare(state.failedAt[b]) })
 	}
+}
+
+// hasRespondedRecently reports whether member is known to be up.
+func (t *memberTable) hasRespondedRecently(service, member string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	state := t.services[service]
+	return state != nil && state.responder == member && time.Since(state.respondedAt) < responseLifetime
 }
 
 // ObserveHeaders learns the service's members and leader from a response of its own URL.
@@ -174,6 +188,7 @@ func (t *memberTable) observeHeaders(service, member string, header http.Header)
 		isChanged = isChanged || state.names != names
 		state.names, state.validatedAt = names, time.Now()
 	}
+	state.responder, state.respondedAt = member, time.Now()
 	leader := header.Get(LeaderHeader)
 	if leader != state.preferred && slices.Contains(state.members, leader) && time.Since(state.failedAt[leader]) > failureBackoff {
 		state.preferred = leader

@@ -117,7 +117,7 @@ func startMembers(t *testing.T) (a, b *httptest.Server) {
 			if name == "a" && r.URL.Path == "/hang" {
 				<-r.Context().Done()
 			}
-			if name == "a" && r.URL.Path != "/" {
+			if name == "a" && r.URL.Path != "/" && r.URL.Path != "/healthz" {
 				panic(http.ErrAbortHandler)
 			}
 			w.Header().Set(netclient.MembersHeader, a.URL+","+b.URL)

@@ -54,6 +54,7 @@ func startService(t *testing.T, config netclient.Config) (client *netclient.Clie
 	client = netclient.New(config)
 	t.Cleanup(client.Close)
 	expectResponse(t, client, http.MethodGet, first.URL, "first:body")
+	expectResponse(t, client, http.MethodGet, first.URL, "leader:body")
 	return client, first, leader
 }
 
@@ -69,17 +70,38 @@ func TestRequestNamesTheMemberInHost(t *testing.T) {
 	expectResponse(t, client, http.MethodPost, first.URL, "leader:body")
 }
 
+// failAsProxy answers with status, as a reverse proxy does for a stopped member.
+func failAsProxy(status int) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(status)
+		io.WriteString(w, "proxy error")
+	}
+}
+
 func TestProxyErrorIsAFailedMember(t *testing.T) {
 	for _, status := range []int{http.StatusBadGateway, http.StatusGatewayTimeout} {
 		for method, expected := range map[string]string{http.MethodGet: "first:body", http.MethodPost: "proxy error"} {
 			client, first, leader := startService(t, netclient.Config{})
-			leader.setHandler(func(w http.ResponseWriter, _ *http.Request) {
-				w.WriteHeader(status)
-				io.WriteString(w, "proxy error")
+			leader.setHandler(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path != "/healthz" {
+					failAsProxy(status)(w, r)
+				}
 			})
 			expectResponse(t, client, method, first.URL, expected)
 			expectResponse(t, client, http.MethodPost, first.URL, "first:body")
 		}
+	}
+}
+
+func TestFirstWriteOfAProcessAvoidsAStoppedOrPausedMember(t *testing.T) {
+	for _, handler := range []http.HandlerFunc{failAsProxy(http.StatusBadGateway), func(_ http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body)
+		<-r.Context().Done()
+	}} {
+		config := netclient.Config{AllowPrivateNetwork: true, MembersFile: filepath.Join(t.TempDir(), "members.json")}
+		_, first, _ := startService(t, config)
+		first.setHandler(handler)
+		expectResponse(t, netclient.New(config), http.MethodPost, first.URL, "leader:body")
 	}
 }
 
