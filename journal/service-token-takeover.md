@@ -12,8 +12,6 @@ was not counted as one for chat.
 **Fix:** No token is issued for account management at the host itself, nor for those two methods anywhere. A token without `lxm` for any service but
 the default view needs the permission for chat.
 
-**Cost:** An owner who wants to delete an account and create the same DID again needs a rotation key. A leaked session can still create the account at
-another host first. That gives no control of the identity unless that host's key is one of its rotation keys, and the owner can delete the copy with a
-rotation key.
+**Cost:** An owner who wants to delete an account and create the same DID again needs a rotation key.
 
 **Test:** `TestServiceTokenCannotManageTheAccount`.

@@ -14,8 +14,7 @@ type authorizationView struct {
 	ClientID  string    `json:"clientId"`
 	Scope     string    `json:"scope"`
 	CreatedAt time.Time `json:"createdAt"`
-
-	sessionID int64
+	SessionID int64     `json:"-"`
 }
 
 // readAuthorizations returns the OAuth sessions of an account.
@@ -47,25 +46,30 @@ func (s *Service) revokeAuthorization(_ http.ResponseWriter, r *http.Request, ac
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
-	return s.endClientSessions(r, account, input.ClientID)
+	return s.endAuthorizations(r, account, func(_ int64, clientID string) bool { return clientID == input.ClientID })
 }
 
-// endClientSessions also ends those whose authorization code has not been redeemed. It rewrites the details so that
-// the change is sealed, and a restore cannot undo it.
-func (s *Service) endClientSessions(r *http.Request, account *state.Repo, clientID string) error {
+// endAuthorizations ends the OAuth sessions that match, and the sessions of the same client whose authorization code has not
+// been redeemed. It rewrites the details so that the change is sealed, and a restore cannot undo it.
+func (s *Service) endAuthorizations(r *http.Request, account *state.Repo, matches func(sessionID int64, clientID string) bool) error {
 	_, err := s.UpdateDetailsAsOwner(r, account, func(change *commit.Change, _ *state.Details) error {
+		pendingClientIDs, endedClientID := make(map[int64]string), ""
 		for _, session := range change.Current.Sessions {
-			sessionClientID, err := s.Auth.ReadClientID(account.DID, session.ID)
+			clientID, isPending, err := s.Auth.ReadClientID(account.DID, session.ID)
 			if err != nil {
 				return err
 			}
-			if sessionClientID == clientID && clientID != "" {
+			if clientID != "" && matches(session.ID, clientID) {
+				endedClientID = clientID
 				change.Account.EndSessions(func(id int64) bool { return id == session.ID })
+			} else if isPending {
+				pendingClientIDs[session.ID] = clientID
 			}
 		}
-		if len(change.Account.Sessions) == len(change.Current.Sessions) {
-			return xrpc.NewError(http.StatusBadRequest, "AuthorizationNotFound", "clientId=%.300q has no session", clientID)
+		if endedClientID == "" {
+			return xrpc.NewError(http.StatusBadRequest, "AuthorizationNotFound", "that app has no session")
 		}
+		change.Account.EndSessions(func(id int64) bool { return pendingClientIDs[id] == endedClientID })
 		return nil
 	})
 	return err

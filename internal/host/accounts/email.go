@@ -54,6 +54,9 @@ func (s *Service) updateEmail(_ http.ResponseWriter, r *http.Request, account *s
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
+	if err := s.CheckNotFormerCopy(account); err != nil {
+		return err
+	}
 	if input.EmailAuthFactor {
 		return xrpc.InvalidRequest("this host does not offer emailAuthFactor")
 	}

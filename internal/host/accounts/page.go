@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -22,6 +23,7 @@ const pageTokenLifetime = 15 * time.Minute
 type accountPage struct {
 	Identifier            string
 	Notice, Secret, Error string
+	Warning               string // Set for the old copy of an account that has moved.
 	SendsEmail            bool
 
 	// The remaining fields are set once the owner has signed in.
@@ -54,6 +56,7 @@ func (s *Service) submitPage(r *http.Request, page *accountPage) error {
 	if err != nil {
 		return err
 	}
+	page.Warning = s.DescribeFormerCopy(account)
 	failure := s.applyPageAction(r, account, page)
 	current := s.Store.GetRepo(account.DID)
 	if page.Identifier = current.Handle; !bytes.Equal(current.PasswordHash, account.PasswordHash) {
@@ -126,7 +129,9 @@ func (s *Service) applyPageAction(r *http.Request, account *state.Repo, page *ac
 	case "revoke-app-password":
 		page.Notice, err = "The app password has been revoked.", s.removeAppPassword(r, account, value)
 	case "revoke-authorization":
-		page.Notice, err = "The app has been signed out.", s.endClientSessions(r, account, value)
+		page.Notice, err = "The app has been signed out.", s.endAuthorizations(r, account, func(sessionID int64, _ string) bool {
+			return strconv.FormatInt(sessionID, 10) == value
+		})
 	case "issue-code":
 		page.Notice = "This code lets an app change your keys or your host once, in the next 15 minutes."
 		page.Secret, err = s.IssueCode(r.Context(), account, "com.atproto.identity.signPlcOperation")

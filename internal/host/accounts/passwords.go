@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"cmp"
 	"net/http"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -35,7 +36,7 @@ func (s *Service) changePassword(_ http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	var input struct{ Password, NewPassword string }
-	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
+	if err := cmp.Or(xrpc.ReadJSON(r, backend.MaxInputBytes, &input), s.CheckNotFormerCopy(account)); err != nil {
 		return err
 	}
 	confirmation, err := s.CheckOwner(r, account, input.Password)
@@ -73,14 +74,15 @@ func (s *Service) resetPassword(_ http.ResponseWriter, r *http.Request) error {
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
-	return s.ResetPassword(r, input.Token, input.Password)
+	_, err := s.ResetPassword(r, input.Token, input.Password)
+	return err
 }
 
-// ResetPassword replaces the password of the account that code was sent to.
-func (s *Service) ResetPassword(r *http.Request, code, newPassword string) error {
+// ResetPassword replaces the password of the account that code was sent to, and returns that account.
+func (s *Service) ResetPassword(r *http.Request, code, newPassword string) (*state.Repo, error) {
 	confirmation, err := s.CheckCode(r, nil, code, resetPasswordMethod)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return s.replacePassword(r, confirmation, newPassword, noSessionID)
+	return confirmation.Account, s.replacePassword(r, confirmation, newPassword, noSessionID)
 }

@@ -68,16 +68,16 @@ func BuildPendingClientKey(did ids.DID, sessionID int64) []byte {
 	return state.ExpiringKey("pending client", fmt.Sprint(did, " ", sessionID))
 }
 
-// ReadClientID returns the OAuth client of a session, even one that has no grant yet, or "".
-func (a *Authenticator) ReadClientID(did ids.DID, sessionID int64) (clientID string, err error) {
+// ReadClientID returns the OAuth client of a session, or "". isPending means that its code has not been redeemed.
+func (a *Authenticator) ReadClientID(did ids.DID, sessionID int64) (clientID string, isPending bool, err error) {
 	grant, err := a.ReadGrant(did, sessionID)
 	if grant != nil {
-		return grant.ClientID, nil
+		return grant.ClientID, false, nil
 	}
 	if err == nil {
-		_, _, err = a.store.ReadExpiring(BuildPendingClientKey(did, sessionID), a.now(), &clientID)
+		_, isPending, err = a.store.ReadExpiring(BuildPendingClientKey(did, sessionID), a.now(), &clientID)
 	}
-	return clientID, err
+	return clientID, isPending, err
 }
 
 // ReadGrant returns the grant of a session, or nil if it has none.

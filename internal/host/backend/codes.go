@@ -27,11 +27,11 @@ var ErrNoMailer = xrpc.NewError(http.StatusBadRequest, "EmailUnavailable", "this
 
 // codePurposes completes "This code ..." for each method that takes a code.
 var codePurposes = map[string]struct{ subject, effect string }{
-	"com.atproto.server.confirmEmail":       {"Confirm your email address", "confirms the email address of"},
-	"com.atproto.server.updateEmail":        {"Change your email address", "changes the email address of"},
-	"com.atproto.server.resetPassword":      {"Reset your password", "sets a new password for"},
-	"com.atproto.server.deleteAccount":      {"Delete your account", "permanently deletes"},
-	"com.atproto.identity.signPlcOperation": {"Change your identity", "changes the keys or the host of"},
+	"com.atproto.server.confirmEmail":  {"Confirm your email address", "confirms the email address of"},
+	"com.atproto.server.updateEmail":   {"Change your email address", "changes the email address of"},
+	"com.atproto.server.resetPassword": {"Reset your password", "sets a new password for"},
+	"com.atproto.server.deleteAccount": {"Delete your account", "permanently deletes"},
+	signOperationMethod:                {"Change your identity", "changes the keys or the host of"},
 }
 
 var codePattern = regexp.MustCompile(`(?i)^\s*[A-Z2-7]{5}-?[A-Z2-7]{5}\s*$`)
@@ -81,6 +81,9 @@ func (b *Backend) SendCode(ctx context.Context, account *state.Repo, method stri
 	purpose := codePurposes[method]
 	body := fmt.Sprintf("%s\n\nThis code %s @%s on %s.\nIt is valid for %.0f minutes. If you did not ask for it, give it to no one.\n",
 		code, purpose.effect, account.Handle, b.PublicURL, CodeLifetime.Minutes())
+	if warning := b.DescribeFormerCopy(account); warning != "" {
+		body += "\n" + warning + "\n"
+	}
 	if err := b.Mailer.Send(ctx, email.Message{To: account.Email, Subject: purpose.subject, Body: body}); err != nil {
 		b.Logger.Warn("sending an email failed", "did", account.DID, "error", err)
 		return xrpc.NewError(http.StatusBadGateway, "UpstreamFailure", "the mail server did not accept the email; try again, or tell the host's operator")

@@ -20,6 +20,8 @@ import (
 // MaxOwnerTokenLifetime bounds how long a token that a rotation key has signed can be replayed.
 const MaxOwnerTokenLifetime = 10 * time.Minute
 
+const signOperationMethod = "com.atproto.identity.signPlcOperation"
+
 // CheckPassword reports whether text is the password of account, within the limits on attempts.
 func (b *Backend) CheckPassword(r *http.Request, account *state.Repo, text string) (bool, error) {
 	if err := b.CountAttempt(r, account); err != nil || account == nil {
@@ -80,13 +82,19 @@ func (b *Backend) CheckOwner(r *http.Request, account *state.Repo, proof string)
 	if err := b.CheckStillAuthorized(r, account, current); err != nil {
 		return Confirmation{}, err
 	}
+	token, parseError := servicetoken.Parse(proof)
+	isToken := parseError == nil && token.Method != ""
+	// Any session at the account's host can create it here with a password of its own, and this host's key may still be a rotation key.
+	if isIncoming := current.OtherHost != "" && current.OtherHost != b.PublicURL && !HasDeparted(current.Account); isIncoming && !isToken && auth.GetMethod(r) == signOperationMethod {
+		return Confirmation{}, xrpc.InvalidRequest("%s is hosted at %.200s; sign the operation there, or confirm it with a rotation key", current.DID, current.OtherHost)
+	}
 	if codePattern.MatchString(proof) { // A password can have the same form.
 		if confirmation, err := b.CheckCode(r, current, proof, auth.GetMethod(r)); !errors.Is(err, errInvalidCode) {
 			return confirmation, err
 		}
 	}
 	var isOwner bool
-	if token, parseError := servicetoken.Parse(proof); parseError == nil && token.Method != "" {
+	if isToken {
 		isOwner, err = b.checkOwnerToken(r, current, token)
 	} else {
 		isOwner, err = b.CheckPassword(r, current, proof)

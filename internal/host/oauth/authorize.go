@@ -2,6 +2,7 @@ package oauth
 
 import (
 	"cmp"
+	"crypto/rand"
 	"net/http"
 	"net/url"
 	"strings"
@@ -29,7 +30,9 @@ var formTitles = map[string]string{
 // authorizationPage is the data of authorize.html.
 type authorizationPage struct {
 	pushedRequest
-	RequestURI, Form           string
+	RequestURI, Form string
+	// FormID is random in each rendered form. A double click submits it twice, and the browser shows only the second response.
+	FormID                     string
 	Values                     url.Values // What the user has submitted.
 	Title, Notice, Error       string
 	MovingDID, HandleDomain    string
@@ -52,9 +55,10 @@ func (p authorizationPage) Permissions() permission.Set { return permission.Pars
 func (s *server) serveAuthorization(w http.ResponseWriter, r *http.Request) (err error) {
 	query := r.URL.Query()
 	page := authorizationPage{
-		RequestURI: query.Get("request_uri"), Form: query.Get("form"), HandleDomain: s.HandleDomain, RequiresInvite: !s.OpenSignup, SendsEmail: s.Mailer != nil,
+		RequestURI: query.Get("request_uri"), Form: query.Get("form"), FormID: query.Get("form_id"),
+		HandleDomain: s.HandleDomain, RequiresInvite: !s.OpenSignup, SendsEmail: s.Mailer != nil,
 	}
-	if page.pushedRequest, err = s.openRequest(page.RequestURI); err == nil && cmp.Or(query.Get("client_id"), page.ClientID) != page.ClientID {
+	if page.pushedRequest, err = s.openRequest(page.RequestURI, page.FormID); err == nil && cmp.Or(query.Get("client_id"), page.ClientID) != page.ClientID {
 		err = newError("invalid_request", "The request belongs to another client_id.")
 	}
 	if err == nil && page.ServiceToken != "" {
@@ -92,7 +96,7 @@ func (s *server) renderPage(w http.ResponseWriter, page authorizationPage, failu
 		page.LoginHint = hinted.Handle
 	}
 	_, hostName, _ := strings.Cut(s.PublicURL, "://")
-	page.Title = formTitles[page.Form] + hostName
+	page.Title, page.FormID = formTitles[page.Form]+hostName, rand.Text()
 	return pages.Render(w, status, "authorize.html", page)
 }
 
@@ -113,25 +117,43 @@ func (s *server) submitForm(r *http.Request, page *authorizationPage) (response 
 		if err := pages.CheckNewPassword(password); err != nil {
 			return nil, err
 		}
-		if err = s.ResetPassword(r, values.Get("code"), password); err == nil {
-			page.Form, page.Notice = formSignIn, "Your password has been changed."
+		reset, err := s.ResetPassword(r, values.Get("code"), password)
+		if err == nil {
+			page.Form, page.Notice = formSignIn, strings.TrimSpace("Your password has been changed. "+s.DescribeFormerCopy(reset))
 		}
+		return nil, err
 	case page.Form == formSignUp:
-		if err := pages.CheckNewPassword(password); err != nil {
-			return nil, err
-		}
-		account, err = s.SignUp(r, accounts.SignupInput{
-			Handle: s.CompleteHandle(values.Get("handle")), Email: values.Get("email"), InviteCode: values.Get("inviteCode"), Password: &password,
-			DID: page.MovingDID, ServiceToken: page.ServiceToken,
-		}, nil)
+		account, err = s.submitSignUp(r, page)
 	default:
 		account, err = s.SignIn(r, values.Get("identifier"), password)
 	}
 	if err != nil || account == nil {
 		return nil, err
 	}
-	code, err := s.issueCode(account, page.pushedRequest)
+	code, err := s.issueCode(account, page.pushedRequest, page.FormID)
 	return url.Values{"code": {code}}, err
+}
+
+// submitSignUp signs in if the account already exists with that password, as after the first of two clicks.
+func (s *server) submitSignUp(r *http.Request, page *authorizationPage) (*state.Repo, error) {
+	values := page.Values
+	handle, password := s.CompleteHandle(values.Get("handle")), values.Get("password")
+	if err := pages.CheckNewPassword(password); err != nil {
+		return nil, err
+	}
+	account, err := s.SignUp(r, accounts.SignupInput{
+		Handle: handle, Email: values.Get("email"), InviteCode: values.Get("inviteCode"), Password: &password,
+		DID: page.MovingDID, ServiceToken: page.ServiceToken,
+	}, nil)
+	if err == nil {
+		return account, nil
+	}
+	if _, findErr := s.Store.FindRepo(handle); findErr == nil {
+		if existing, _ := s.SignIn(r, handle, password); existing != nil && cmp.Or(page.MovingDID, string(existing.DID)) == string(existing.DID) {
+			return existing, nil
+		}
+	}
+	return nil, err
 }
 
 func (s *server) redirectToClient(w http.ResponseWriter, request pushedRequest, response url.Values) error {

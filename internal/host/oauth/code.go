@@ -1,7 +1,11 @@
 package oauth
 
 import (
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
@@ -29,6 +33,7 @@ type approval struct {
 	SessionID               int64
 	RedirectURI, SecretHash string
 	IsRedeemed              bool
+	FormIDHash              string // Of the form that approved it.
 }
 
 func (s *server) readApproval(challenge string) (approved approval, condition state.Row, found bool, err error) {
@@ -36,26 +41,42 @@ func (s *server) readApproval(challenge string) (approved approval, condition st
 	return approved, condition, found, err
 }
 
-func (s *server) requireUnusedChallenge(request pushedRequest) (condition state.Row, err error) {
-	_, condition, isUsed, err := s.readApproval(request.CodeChallenge)
-	if isUsed {
-		return condition, newError("invalid_request", "This request, or its code_challenge, has been used before.")
+var errChallengeUsed = newError("invalid_request", "This request, or its code_challenge, has been used before.")
+
+// requireUnusedChallenge accepts a used one only from the form that used it, and then returns that approval, until it is redeemed.
+func (s *server) requireUnusedChallenge(request pushedRequest, formID string) (earlier approval, condition state.Row, err error) {
+	earlier, condition, isUsed, err := s.readApproval(request.CodeChallenge)
+	if isUsed && (earlier.IsRedeemed || earlier.FormIDHash != dpop.ComputeHash(formID)) {
+		return earlier, condition, errChallengeUsed
 	}
-	return condition, err
+	return earlier, condition, err
 }
 
-// issueCode starts the session at once, so that a change of the password also invalidates the code.
-func (s *server) issueCode(account *state.Repo, request pushedRequest) (string, error) {
+// issueCode starts the session at once, so that a change of the password also invalidates the code. A form that is
+// submitted twice gets the same code, in whichever order its requests run.
+func (s *server) issueCode(account *state.Repo, request pushedRequest, formID string) (string, error) {
 	if err := s.RequireFormat(state.Format3, "OAuth"); err != nil {
 		return "", err
 	}
-	secret := rand.Text()
-	approved := approval{Grant: request.Grant, DID: account.DID, RedirectURI: request.RedirectURI, SecretHash: dpop.ComputeHash(secret)}
+	approved := approval{Grant: request.Grant, DID: account.DID, RedirectURI: request.RedirectURI}
+	if formID == "" {
+		formID = rand.Text()
+	}
+	mac := hmac.New(sha256.New, s.Store.GetSecrets().TokenKey)
+	fmt.Fprintf(mac, "authorization code %q %q %q %q %q", request.CodeChallenge, request.ClientID, request.RedirectURI, account.DID, formID)
+	secret := base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
+	approved.SecretHash, approved.FormIDHash = dpop.ComputeHash(secret), dpop.ComputeHash(formID)
 	approved.CreatedAt = s.Committer.Clock.Now().UTC()
 	_, err := s.UpdateAccount(account.DID, func(change *commit.Change) error {
-		condition, err := s.requireUnusedChallenge(request)
-		if err != nil {
+		earlier, condition, err := s.requireUnusedChallenge(request, formID)
+		switch {
+		case err != nil:
 			return err
+		case earlier.SecretHash == approved.SecretHash:
+			change.Account = nil
+			return nil
+		case earlier.SecretHash != "":
+			return errChallengeUsed
 		}
 		approved.SessionID, change.Conditions = s.Auth.AddSession(change.Account).ID, append(change.Conditions, condition)
 		if err := change.SetExpiring(condition.Key, approved.CreatedAt.Add(challengeRetention), approved); err != nil {

@@ -68,7 +68,7 @@ func (s *server) pushRequest(r *http.Request, form url.Values) (any, error) {
 	if err := request.validate(caller.client, form); err != nil {
 		return nil, err
 	}
-	if _, err := s.requireUnusedChallenge(request); err != nil {
+	if _, _, err := s.requireUnusedChallenge(request, ""); err != nil {
 		return nil, err
 	}
 	if request.Scope, err = s.expandScope(r.Context(), request.Scope); err != nil {
@@ -124,7 +124,7 @@ func (s *server) sealRequest(request pushedRequest) (requestURI string, err erro
 	return requestURIPrefix + sealed, err
 }
 
-func (s *server) openRequest(requestURI string) (request pushedRequest, err error) {
+func (s *server) openRequest(requestURI, formID string) (request pushedRequest, err error) {
 	sealed, err := jwt.ParseEncrypted(strings.TrimPrefix(requestURI, requestURIPrefix), []jose.KeyAlgorithm{jose.DIRECT}, []jose.ContentEncryption{jose.A128CBC_HS256})
 	if err != nil || sealed.Claims(s.deriveSealingKey(), &request) != nil {
 		return request, newError("invalid_request", "This host has not issued the request_uri in this address.")
@@ -132,6 +132,6 @@ func (s *server) openRequest(requestURI string) (request pushedRequest, err erro
 	if s.Committer.Clock.Now().Sub(request.CreatedAt) > requestLifetime {
 		return request, newError("invalid_request", "This request has expired.")
 	}
-	_, err = s.requireUnusedChallenge(request)
+	_, _, err = s.requireUnusedChallenge(request, formID)
 	return request, err
 }
