@@ -19,4 +19,4 @@ now read them first.
 
 **Cost:** One comparison of `Account.Version` for a write. The token is decoded again only if the account has changed.
 
-**Test:** `TestRequestDoesNotOutliveItsSession`.
+**Test:** `TestRequestDoesNotOutliveItsSession`, `TestProxiedCallAndReportDoNotOutliveTheirSession`, `TestWithheldBodyHoldsNoLock`.

@@ -18,7 +18,6 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/platform/netclient"
 )
 
 // delayedBody calls beforeEnd once the server has read all of the body but its last byte.
@@ -38,12 +37,8 @@ func (b delayedBody) Read(buffer []byte) (int, error) {
 func TestRequestDoesNotOutliveItsSession(t *testing.T) {
 	const padding = 200 << 10 // Makes the host authenticate the request before it has the body.
 	for method, buildBody := range map[string]func(*fixture) any{
-		createAppPassword:             func(*fixture) any { return object{"name": "late"} },
-		signOperation:                 func(*fixture) any { return object{"token": testPassword} },
-		"chat.bsky.convo.sendMessage": func(*fixture) any { return object{} },
-		"com.atproto.moderation.createReport": func(f *fixture) any {
-			return object{"reasonType": "spam", "subject": object{"$type": hostapi.RepoSubjectType, "did": f.alice.DID}}
-		},
+		createAppPassword: func(*fixture) any { return object{"name": "late"} },
+		signOperation:     func(*fixture) any { return object{"token": testPassword} },
 		deactivateAccount: func(*fixture) any { return object{} },
 		"app.bsky.actor.putPreferences": func(*fixture) any {
 			return object{"preferences": []object{{"$type": "app.bsky.example", "text": strings.Repeat("a", padding)}}}
@@ -72,9 +67,6 @@ func TestRequestDoesNotOutliveItsSession(t *testing.T) {
 			})
 			request, response := httptest.NewRequest(http.MethodPost, xrpc.PathPrefix+method, delayedBody{bytes.NewReader(content), revoke}), httptest.NewRecorder()
 			request.Header.Set("Authorization", "Bearer "+leaked.AccessToken)
-			if strings.HasPrefix(method, "chat.") {
-				request.Header.Set("Atproto-Proxy", netclient.WebDID(startEchoView(t))+"#bsky_appview")
-			}
 			f.host.Node.Router.ServeHTTP(response, request)
 			if !strings.Contains(response.Body.String(), "ExpiredToken") {
 				t.Errorf("response = %d %.200s, expected ExpiredToken", response.Code, response.Body)
