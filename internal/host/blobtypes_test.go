@@ -2,6 +2,8 @@ package host_test
 
 import (
 	"bytes"
+	"compress/gzip"
+	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -72,4 +74,19 @@ func TestDirectoryClockDoesNotShortenTheGracePeriodOfABlob(t *testing.T) {
 	f.check(f.host.Service.CollectBlobs(t.Context(), time.Now()))
 	_, err := f.alice.Write(t.Context(), "createRecord", object{"collection": testCollection, "record": object{"file": blob}})
 	f.check(err)
+}
+
+func TestCompressedUploadIsStoredDecoded(t *testing.T) {
+	f := newFixture(t)
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, err := writer.Write([]byte("content"))
+	f.check(errors.Join(err, writer.Close()))
+	f.alice.Client.Header = http.Header{"Content-Encoding": {"gzip"}}
+	if blob := f.uploadContent("text/plain", compressed.Bytes()); blob["size"] != 7.0 {
+		t.Errorf("blob = %v, expected the 7 decoded bytes", blob)
+	}
+	f.expectError(f.upload(f.alice.Client, "com.atproto.repo.uploadBlob", "text/plain", bytes.NewReader(compressed.Bytes()[:15]), nil), "InvalidRequest")
+	f.alice.Client.Header.Set("Content-Encoding", "br")
+	f.expectError(f.upload(f.alice.Client, "com.atproto.repo.uploadBlob", "text/plain", &compressed, nil), "InvalidRequest")
 }

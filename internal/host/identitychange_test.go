@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -166,4 +167,15 @@ func TestActivationReplacesASigningKeyThatTheHostHasLost(t *testing.T) {
 	f.check(f.call(bob.Client, activateAccount, nil))
 	f.post(bob)
 	f.verifyExport(bob)
+}
+
+func TestReassignedHandleCanBeClaimed(t *testing.T) {
+	f := newFixture(t)
+	otherHost := hosttest.Start(t, f.directory.URL)
+	former := f.createIncomingAccount(f.alice, otherHost)
+	f.check(f.call(f.alice.Client, updateHandleMethod, object{"handle": f.host.FormatHandle("renamed")}))
+	f.createIncomingAccount(f.host.CreateAccount("alice"), otherHost)
+	if handle := f.query(former.Client, "com.atproto.repo.describeRepo", url.Values{"repo": {string(former.DID)}})["handle"]; handle != "handle.invalid" {
+		t.Errorf("the former holder has the handle %q, expected handle.invalid", handle)
+	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/sync/identity"
 )
@@ -34,7 +35,7 @@ func (b *Backend) ReserveHandle(ctx context.Context, text string, owner identity
 	}
 	holder, err := b.Store.ReadRow(state.HandleKey(handle))
 	if err == nil && holder != nil && ids.DID(holder) != owner.DID {
-		err = xrpc.NewError(http.StatusBadRequest, "HandleNotAvailable", "the handle %s is taken", handle)
+		err = b.releaseReassignedHandle(ctx, handle, ids.DID(holder))
 	}
 	if err == nil && holder == nil && slices.Contains(reservedNames, strings.TrimSuffix(handle, b.HandleDomain)) {
 		err = xrpc.NewError(http.StatusBadRequest, "HandleNotAvailable", "the handle %s is reserved", handle)
@@ -44,6 +45,28 @@ func (b *Backend) ReserveHandle(ctx context.Context, text string, owner identity
 		return "", nil, err
 	}
 	return handle, release, nil
+}
+
+// releaseReassignedHandle takes a handle from an account whose domain now names another one, and otherwise refuses it.
+func (b *Backend) releaseReassignedHandle(ctx context.Context, handle string, holder ids.DID) error {
+	refusal := xrpc.NewError(http.StatusBadRequest, "HandleNotAvailable", "the handle %s is taken", handle)
+	if strings.HasSuffix(handle, b.HandleDomain) {
+		return refusal
+	}
+	claim, err := b.ResolveIdentity(ctx, holder)
+	if err != nil {
+		return err
+	}
+	if claim.Handle = handle; !b.Resolver.VerifyHandle(ctx, claim).IsReassigned {
+		return refusal
+	}
+	_, err = b.UpdateAccount(holder, func(change *commit.Change) error {
+		if change.Account.Handle == handle {
+			change.Account.Handle = ""
+		}
+		return nil
+	})
+	return err
 }
 
 // reservedNames would pass for the operator, or name a service under the host's domain.

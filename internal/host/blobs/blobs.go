@@ -80,6 +80,9 @@ func (s service) uploadBlob(w http.ResponseWriter, r *http.Request, account *sta
 	if err != nil {
 		return err
 	}
+	if body, err = decodeUpload(body, r.Header.Get("Content-Encoding")); err != nil {
+		return err
+	}
 	blob, uploaded, err := s.storeBlob(r.Context(), account.DID, body, r.Header.Get("Content-Type"), func(current *state.Repo, _ cid.CID, mimeType string) error {
 		return cmp.Or(s.CheckStillAuthorized(r, account, current), s.Auth.AuthorizeBlob(r, mimeType))
 	})

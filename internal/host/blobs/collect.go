@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -26,7 +27,7 @@ func CollectGarbage(ctx context.Context, b *backend.Backend, now time.Time) erro
 			return err
 		}
 		if _, isGarbage, err := s.checkGarbage(b.Store.GetRepo(did), blob, now); err != nil || !isGarbage {
-			return err
+			return cmp.Or(err, ctx.Err())
 		}
 		if err := s.deleteGarbage(did, blob, now); err != nil {
 			return err

@@ -4,11 +4,13 @@ package records
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"slices"
 	"strings"
 
+	"github.com/bluesky-social/indigo/atproto/syntax"
 	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/atproto/cid"
@@ -182,7 +184,7 @@ func (s service) describeRepo(w http.ResponseWriter, r *http.Request) error {
 		HandleIsCorrect bool            `json:"handleIsCorrect"`
 	}
 	err := s.ViewReadableRepo(r, r.URL.Query().Get("repo"), func(snapshot pebble.Reader, repo *state.Repo) (err error) {
-		output.DID, output.Handle = repo.DID, repo.Handle
+		output.DID, output.Handle = repo.DID, cmp.Or(repo.Handle, syntax.HandleInvalid.String())
 		output.Collections, err = listCollections(snapshot, repo.Storage)
 		return err
 	})

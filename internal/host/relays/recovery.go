@@ -85,7 +85,7 @@ func (s *Service) attemptRecovery(ctx context.Context, recovery Recovery, subscr
 	if err != nil {
 		return err
 	}
-	statuses := s.fetchStatuses(ctx)
+	statuses := s.fetchStatuses(ctx, true)
 	isOld := recovery.IsRestored || marker != nil || slices.ContainsFunc(statuses, func(status RelayStatus) bool { return status.Seq > lastSeq })
 	var readableURLs []string
 	var unreadable error
@@ -130,6 +130,9 @@ func (s *Service) attemptRecovery(ctx context.Context, recovery Recovery, subscr
 	if err := recovery.FollowDirectory(ctx); err != nil && isOld && !hasTimedOut {
 		return fmt.Errorf("following the directory: %w", err)
 	}
+	if isOld && !slices.ContainsFunc(statuses, func(status RelayStatus) bool { return status.Status != statusUnknown }) {
+		s.Logger.Error("no relay has crawled this host, so nothing after its stored state could be recovered")
+	}
 	if unreadable != nil {
 		s.Logger.Warn("starting without some relays, which will be compared with this host when they respond", "error", unreadable)
 	}
@@ -150,7 +153,7 @@ func (status RelayStatus) checkReadable(isAhead bool) error {
 	return nil
 }
 
-// drainTimeout is how long a relay that still has a subscription must report the same seq.
+// drainTimeout is how long a relay that ignores the parameter drain, and still has a subscription, must report the same seq.
 const drainTimeout = 2 * time.Second
 
 // subscriptionTracker holds, by URL, the status that a relay has reported since some time. A recovering host refuses
@@ -194,7 +197,7 @@ func (s *Service) CheckUnconfirmedRelays(ctx context.Context) error {
 	for index, relayURL := range s.relayURLs {
 		row, err := s.Store.ReadRow(getUnconfirmedKey(relayURL))
 		if row != nil {
-			err = s.checkUnconfirmedRelay(ctx, s.fetchStatuses(ctx)[index], time.UnixMicro(int64(binary.BigEndian.Uint64(row))))
+			err = s.checkUnconfirmedRelay(ctx, s.fetchStatuses(ctx, false)[index], time.UnixMicro(int64(binary.BigEndian.Uint64(row))))
 		}
 		failures = append(failures, err)
 	}

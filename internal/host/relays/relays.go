@@ -122,7 +122,7 @@ func (s *Service) NewCrawlRequester() func(context.Context) error {
 					return nil
 				}
 				checkedAt[index] = time.Now()
-				if status, _ := s.fetchStatus(ctx, relay); status.Status != statusUnknown { // The renewal reports a failure.
+				if status, _ := s.fetchStatus(ctx, relay, false); status.Status != statusUnknown { // The renewal reports a failure.
 					return nil
 				}
 			}
@@ -182,12 +182,17 @@ type RelayStatus struct {
 // statusUnknown is the Status of a relay that does not crawl the host.
 const statusUnknown = "unknown"
 
-func (s *Service) fetchStatus(ctx context.Context, relay xrpc.Client) (RelayStatus, error) {
+// fetchStatus with drains has a Mumble relay first finish its connections to this host, which must be refusing new ones.
+func (s *Service) fetchStatus(ctx context.Context, relay xrpc.Client, drains bool) (RelayStatus, error) {
 	var output struct {
 		Hostname string `json:"hostname"`
 		RelayStatus
 	}
-	err := relay.Query(ctx, "com.atproto.sync.getHostStatus", url.Values{"hostname": {netclient.Hostname(s.PublicURL)}}, &output)
+	params := url.Values{"hostname": {netclient.Hostname(s.PublicURL)}}
+	if drains {
+		params.Set("drain", "true")
+	}
+	err := relay.Query(ctx, "com.atproto.sync.getHostStatus", params, &output)
 	if err == nil && output.Hostname == "" && output.RelayStatus == (RelayStatus{}) {
 		return RelayStatus{}, errors.New("the response of getHostStatus describes no host")
 	}
@@ -197,10 +202,10 @@ func (s *Service) fetchStatus(ctx context.Context, relay xrpc.Client) (RelayStat
 	return output.RelayStatus, err
 }
 
-func (s *Service) fetchStatuses(ctx context.Context) []RelayStatus {
+func (s *Service) fetchStatuses(ctx context.Context, drains bool) []RelayStatus {
 	statuses := make([]RelayStatus, len(s.relayURLs))
 	results := s.callRelays(ctx, func(ctx context.Context, index int, relay xrpc.Client) (err error) {
-		statuses[index], err = s.fetchStatus(ctx, relay)
+		statuses[index], err = s.fetchStatus(ctx, relay, drains)
 		return err
 	})
 	for index, err := range results {
@@ -213,7 +218,7 @@ func (s *Service) fetchStatuses(ctx context.Context) []RelayStatus {
 }
 
 func (s *Service) listSubscribers(w http.ResponseWriter, r *http.Request) error {
-	report := Report{Relays: s.fetchStatuses(r.Context()), Subscribers: s.server.ListSubscribers()}
+	report := Report{Relays: s.fetchStatuses(r.Context(), false), Subscribers: s.server.ListSubscribers()}
 	report.LastSeq = s.Store.Group.Events().LastSeq()
 	return xrpc.WriteJSON(w, report)
 }

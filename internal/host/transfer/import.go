@@ -100,7 +100,7 @@ func acceptAnyHead(repo.Head) error { return nil }
 
 // replaceRepo stages an archive whose head accept allows, and then switches to it with the change that modify completes.
 func replaceRepo(ctx context.Context, b *backend.Backend, did ids.DID, archive io.Reader, accept func(repo.Head) error, modify func(*commit.Change, repo.Head) error) error {
-	snapshot, err := repo.ReadSnapshot(archive, repo.SnapshotOptions{})
+	snapshot, err := repo.ReadSnapshot(archive, repo.SnapshotOptions{SpoolDirectory: b.DataDir})
 	if err != nil {
 		return convertArchiveError(err)
 	}
