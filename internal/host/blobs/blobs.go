@@ -45,12 +45,12 @@ type service struct{ *backend.Backend }
 // Register adds the package's routes.
 func Register(b *backend.Backend) {
 	s := service{b}
-	limitUploads := backend.LimitConcurrency("blob uploads", MaxConcurrentUploads)
+	limitUploads := b.LimitConcurrencyPerAccount("blob uploads", MaxConcurrentUploads)
 	limitDownloads := backend.LimitConcurrency("blob downloads", MaxConcurrentDownloads)
 	b.Router.Procedure("com.atproto.repo.uploadBlob", b.Store.ServeUpdate(limitUploads(s.authenticateUpload(s.uploadBlob))))
-	b.Router.Query("com.atproto.repo.listMissingBlobs", b.Store.ServeRead(b.Authenticate(s.listMissingBlobs)))
+	b.Router.Query("com.atproto.repo.listMissingBlobs", b.ScheduleRead(b.Authenticate(s.listMissingBlobs)))
 	b.Router.Query("com.atproto.sync.getBlob", b.Store.ServeRead(limitDownloads(s.getBlob)))
-	b.Router.Query("com.atproto.sync.listBlobs", b.Store.ServeRead(s.listBlobs))
+	b.Router.Query("com.atproto.sync.listBlobs", b.ScheduleRead(s.listBlobs))
 }
 
 // authenticateUpload also accepts a service token of the account, with which a video service uploads its result.
@@ -224,7 +224,7 @@ func readPage(r *http.Request, snapshot pebble.Reader, repo *state.Repo, selectU
 		return nil, cursor, xrpc.InvalidRequest("cursor: %v", err)
 	}
 	page = []blobReference{}
-	err = scanReferences(snapshot, repo.Storage, after, func(blob cid.CID, path string) (bool, error) {
+	err = scanReferences(r.Context(), snapshot, repo.Storage, after, func(blob cid.CID, path string) (bool, error) {
 		uploaded, err := isUploaded(snapshot, repo.DID, blob)
 		if uploaded == selectUploaded {
 			page = append(page, blobReference{CID: blob, RecordURI: "at://" + string(repo.DID) + "/" + path})

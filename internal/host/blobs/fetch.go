@@ -21,7 +21,7 @@ var errDamaged = errors.New("the content has another CID")
 func FetchMissingBlobs(ctx context.Context, b *backend.Backend, did ids.DID, source xrpc.Client) error {
 	s, reader, storage := service{b}, b.Store.Group.Reader(), b.Store.GetRepo(did).Storage
 	var missing []cid.CID
-	err := scanReferences(reader, storage, cid.CID{}, func(blob cid.CID, _ string) (bool, error) {
+	err := scanReferences(ctx, reader, storage, cid.CID{}, func(blob cid.CID, _ string) (bool, error) {
 		uploaded, err := isUploaded(reader, did, blob)
 		if !uploaded {
 			missing = append(missing, blob)

@@ -2,6 +2,8 @@ package blobs
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"net/http"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/schema"
 	"mumble.social/mumble/internal/host/state"
@@ -89,7 +92,7 @@ func ReadSize(hostStore *state.Store, did ids.DID, blob cid.CID) (int64, error) 
 
 // findReference returns how a current record describes blob. Its CID is undefined if no record refers to blob.
 func findReference(reader pebble.Reader, storage state.StorageID, blob cid.CID) (found schema.BlobReference, err error) {
-	err = scanReferenceRange(reader, storage, store.PrefixBounds(storage.BlobReferenceKey(blob, "")), func(_ cid.CID, path string) (bool, error) {
+	err = scanReferenceRange(context.Background(), reader, storage, store.PrefixBounds(storage.BlobReferenceKey(blob, "")), func(_ cid.CID, path string) (bool, error) {
 		record, err := contents.ReadRecord(reader, storage, path)
 		for _, reference := range schema.FindAllBlobs(record.Value) {
 			if reference.CID == blob {
@@ -109,25 +112,39 @@ func hasReferenceOfType(reader pebble.Reader, storage state.StorageID, blob cid.
 
 // scanReferences calls visit for each blob above after that a record refers to, in CID order, with
 // the path of one such record. It stops when visit returns false.
-func scanReferences(reader pebble.Reader, storage state.StorageID, after cid.CID, visit func(blob cid.CID, path string) (bool, error)) error {
+func scanReferences(ctx context.Context, reader pebble.Reader, storage state.StorageID, after cid.CID, visit func(blob cid.CID, path string) (bool, error)) error {
 	bounds := store.PrefixBounds(storage.BlobReferencePrefix())
 	if after.Defined() {
 		bounds.LowerBound = store.PrefixEnd(storage.BlobReferenceKey(after, ""))
 	}
-	return scanReferenceRange(reader, storage, bounds, visit)
+	return scanReferenceRange(ctx, reader, storage, bounds, visit)
 }
 
-func scanReferenceRange(reader pebble.Reader, storage state.StorageID, bounds *pebble.IterOptions, visit func(cid.CID, string) (bool, error)) error {
+// maxCachedRecordCount bounds the CIDs that a scan keeps, since a large record can have thousands of references.
+const maxCachedRecordCount = 16 << 10
+
+func scanReferenceRange(ctx context.Context, reader pebble.Reader, storage state.StorageID, bounds *pebble.IterOptions, visit func(cid.CID, string) (bool, error)) error {
 	prefixLength := len(storage.BlobReferencePrefix())
 	var visited cid.CID
+	recordCIDs := make(map[string]cid.CID) // By path.
 	return store.Scan(reader, bounds, func(key, recordCID []byte) error {
 		blob, err := cid.FromBytes(key[prefixLength : prefixLength+cid.Size])
-		if err != nil || blob == visited {
+		if err = cmp.Or(err, backend.YieldTurn(ctx)); err != nil || blob == visited {
 			return err
 		}
 		path := string(key[prefixLength+cid.Size:])
-		record, err := contents.ReadRecord(reader, storage, path)
-		if err != nil || !bytes.Equal(record.CID.Bytes(), recordCID) {
+		current, isCached := recordCIDs[path]
+		if !isCached {
+			_, err = store.View(reader, storage.RecordKey(path), func(row []byte) error {
+				record, err := contents.DecodeRecord(row)
+				current = record.CID
+				return err
+			})
+			if len(recordCIDs) < maxCachedRecordCount {
+				recordCIDs[path] = current
+			}
+		}
+		if err != nil || !bytes.Equal(current.Bytes(), recordCID) {
 			return err
 		}
 		visited = blob
@@ -140,7 +157,7 @@ func scanReferenceRange(reader pebble.Reader, storage state.StorageID, bounds *p
 
 // isReferenced reports whether a current record refers to blob.
 func isReferenced(reader pebble.Reader, storage state.StorageID, blob cid.CID) (referenced bool, err error) {
-	err = scanReferenceRange(reader, storage, store.PrefixBounds(storage.BlobReferenceKey(blob, "")), func(cid.CID, string) (bool, error) {
+	err = scanReferenceRange(context.Background(), reader, storage, store.PrefixBounds(storage.BlobReferenceKey(blob, "")), func(cid.CID, string) (bool, error) {
 		referenced = true
 		return false, nil
 	})
@@ -153,8 +170,8 @@ func isUploaded(reader store.Getter, did ids.DID, blob cid.CID) (bool, error) {
 }
 
 // CountBlobs returns how many blobs the repository's records refer to, and how many of those are stored.
-func CountBlobs(snapshot pebble.Reader, repo *state.Repo) (referencedCount, uploadedCount int, err error) {
-	err = scanReferences(snapshot, repo.Storage, cid.CID{}, func(blob cid.CID, _ string) (bool, error) {
+func CountBlobs(ctx context.Context, snapshot pebble.Reader, repo *state.Repo) (referencedCount, uploadedCount int, err error) {
+	err = scanReferences(ctx, snapshot, repo.Storage, cid.CID{}, func(blob cid.CID, _ string) (bool, error) {
 		uploaded, err := isUploaded(snapshot, repo.DID, blob)
 		if referencedCount++; uploaded {
 			uploadedCount++

@@ -256,7 +256,7 @@ func (s *Service) checkAccountStatus(w http.ResponseWriter, r *http.Request, acc
 		return err
 	}
 	return s.ViewReadableRepo(r, string(account.DID), func(snapshot pebble.Reader, repo *state.Repo) error {
-		referencedCount, uploadedCount, err := blobs.CountBlobs(snapshot, repo)
+		referencedCount, uploadedCount, err := blobs.CountBlobs(r.Context(), snapshot, repo)
 		if err != nil {
 			return err
 		}

@@ -125,6 +125,9 @@ func (s *Service) updateHandle(_ http.ResponseWriter, r *http.Request, account *
 	// The document of an account that is moving here gets its handle from the operation that moves it.
 	if resolved.Handle != handle && resolved.Host == s.PublicURL {
 		err := s.updateDocument(r.Context(), account.DID, func(change *commit.Change, data plc.Data) (plc.Data, error) {
+			if err := s.CheckStillAuthorized(r, account, change.Current); err != nil {
+				return data, err
+			}
 			requested, err := s.readRequestedHandles(change.DID)
 			requested = append(requested[max(0, len(requested)-maxRequestedHandles+1):], handle)
 			change.Set(buildRequestedHandlesKey(change.DID), []byte(strings.Join(requested, " ")))
@@ -139,7 +142,7 @@ func (s *Service) updateHandle(_ http.ResponseWriter, r *http.Request, account *
 		})
 		return convertErrorAfterEffect(err)
 	}
-	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error { return setHandle(change, handle) })
+	_, err = s.UpdateAsOwner(r, account, func(change *commit.Change) error { return setHandle(change, handle) })
 	return err
 }
 

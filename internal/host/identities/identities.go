@@ -45,7 +45,7 @@ func Register(b *backend.Backend, viewURL string) *Service {
 
 // serveLocked runs handler on the leader, with the account's lock held.
 func (s *Service) serveLocked(handler backend.AccountHandler) xrpc.HandlerFunc {
-	return s.Store.ServeUpdate(s.Authenticate(s.withAccountLock(handler)))
+	return s.Store.ServeUpdate(s.Authenticate(backend.ReadBodyFirst(s.withAccountLock(handler))))
 }
 
 func (s *Service) withAccountLock(handler backend.AccountHandler) backend.AccountHandler {

@@ -72,7 +72,7 @@ func (a admission) readBody(r *http.Request, account *state.Repo) ([]byte, error
 		return nil, delayRefusal(r.Context(), errTooManyWrites)
 	}
 	defer a.arriving.Release(string(account.DID), 1)
-	return xrpc.ReadBody(r, MaxWriteRequestBytes)
+	return xrpc.ReadReservedBody(r, MaxWriteRequestBytes)
 }
 
 // delayRefusal returns refusal after as long as the scheduler takes to refuse. An immediate one costs a fifth of a

@@ -3,6 +3,7 @@ package relays
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -109,7 +110,7 @@ func (c *comparison) restorePreferences(change *commit.Change, extension *state.
 // reportMissingBlobs names the accounts whose recovered records refer to blobs, of which no relay has a copy.
 func (c *comparison) reportMissingBlobs() error {
 	for did := range c.recoveredDIDs {
-		referencedCount, uploadedCount, err := blobs.CountBlobs(c.Store.Group.Reader(), c.Store.GetRepo(did))
+		referencedCount, uploadedCount, err := blobs.CountBlobs(context.Background(), c.Store.Group.Reader(), c.Store.GetRepo(did))
 		if err != nil {
 			return err
 		}

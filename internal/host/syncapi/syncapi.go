@@ -56,7 +56,7 @@ func Register(b *backend.Backend, disableRateLimits bool, checkCursor func(ctx c
 	b.Router.Query("com.atproto.sync.listRepos", b.ScheduleRead(s.listRepos))
 	b.Router.Query("com.atproto.sync.getRecord", b.ScheduleRead(s.getRecord))
 	b.Router.Query("com.atproto.sync.getRepo", read(limit(s.getRepo)))
-	b.Router.Query("com.atproto.sync.getBlocks", read(backend.LimitConcurrency("block searches", MaxConcurrentBlockSearches)(s.getBlocks)))
+	b.Router.Query("com.atproto.sync.getBlocks", read(backend.LimitConcurrency("block searches", MaxConcurrentBlockSearches)(backend.BufferResponse(s.getBlocks))))
 	b.Router.Query(hostapi.MethodListChangedRepos, read(s.listChangedRepos))
 	b.Router.Procedure(hostapi.MethodGetHeads, read(s.getHeads))
 	b.Router.Procedure(hostapi.MethodGetCommits, read(limit(s.getCommits)))

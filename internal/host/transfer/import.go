@@ -46,7 +46,7 @@ func Register(b *backend.Backend) {
 			return cmp.Or(b.CheckStillAuthorized(r, account, change.Current), checkNotDelayed(b, r, change, head))
 		})
 	}
-	limit := backend.LimitConcurrency("imports", MaxConcurrentImports)
+	limit := b.LimitConcurrencyPerAccount("imports", MaxConcurrentImports)
 	b.Router.Procedure("com.atproto.repo.importRepo", b.Store.ServeUpdate(limit(b.Authenticate(importRepo))))
 }
 
