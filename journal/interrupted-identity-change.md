@@ -16,6 +16,9 @@ group is `OutcomeUnknown`, and one of the directory is a 503 that says that the 
 **Rejected.** Adopting any published handle needs a DNS lookup in the task that fences departed accounts, which a slow domain
 could then delay. Deriving keys from the host's secret would need no storage, but would adopt a rotation that a restore had lost.
 
+**Mistake.** A later request to keep the old handle published nothing, so the delayed operation could still undo it. A model-run test
+of the fix found that (`TestKeepingTheHandleCancelsADelayedChange`).
+
 **Cost.** If a suspended rotation does arrive, commits of up to a second have the old key. Views reject those, and get their records
 with the head that is signed again. While the directory cannot be read at all, a pending rotation still blocks writes.
 

@@ -10,6 +10,9 @@ earlier seal in a restore, which brought back a replaced password and undid a ta
 **Fix.** A claim only says what to look for. An account is fenced for a seal, a signed head, or a signed commit in the stream.
 A host whose state is old does not start while a relay reports an account as inactive and no relay returns that seal.
 
+**Mistake.** A model-run test of the fix found that an account which had left during the outage, and was inactive on its new host,
+kept the restored host from starting. The check now asks the directory first (`TestRestoreIgnoresTheStatusOfAnAccountThatLeftMeanwhile`).
+
 **Still open.** If every relay withholds a seal, and says nothing that contradicts an earlier one, the host cannot know of it: that is
 the same input as if the change had never reached them. One honest relay is enough.
 

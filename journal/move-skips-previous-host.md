@@ -14,8 +14,11 @@ that cannot be fenced is asked again at the activation. Only `skipPreviousHost` 
 
 **Rejected.** Waiting a fixed time for a silent host would only move the loss to longer outages.
 
+**Mistake.** At first any blob that the old host did not deliver failed the move, so an inactive account with one lost blob could
+never leave. A model-run test of the fix found that (`TestBlobThatTheOldHostHidesDoesNotStopAMove`).
+
 **Cost.** A move away from a host that is gone needs `skipPreviousHost`, which `mumble account migrate` sends and standard tools do
-not. Writes stay stopped while the missing blobs are copied. A blob that the old host has lost is still left out, and stays in
+not. Writes stay stopped while the missing blobs are copied. A blob that the old host hides, or fails three times to deliver intact, is still left out, and stays in
 `listMissingBlobs`.
 
 **Tests.** `TestMoveAfterAKeyRotationKeepsTheLastCommitsAndBlobs`, `TestSecondOperationDoesNotSkipThePreviousHost`,

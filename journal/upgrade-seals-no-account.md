@@ -7,8 +7,10 @@ preceded the upgrade.
 
 **Cause.** An account got its first seal only at its next change.
 
-**Fix.** The leader seals every account that has none, once the group has format 4 and no relay remains to be compared.
+**Fix.** The leader seals every account that has no seal, or has preferences, once the group has format 4 and no relay remains to be compared.
+
+**Mistake.** The first fix left out the preferences of accounts with a seal of format 3, which a model-run test of the fix showed.
 
 **Cost.** One `#account` event for each such account, once.
 
-**Test.** `TestAccountOfFormat2GetsASeal`.
+**Test.** `TestUpgradeSealsAccountsOfFormat2AndPreferences`.

@@ -266,3 +266,12 @@ func TestDelayedPreferencesDoNotReplaceTheLastCopy(t *testing.T) {
 	a.check(a.call(a.expectCurrentVersion(a.destination).Client, method, input))
 	a.expectError(a.call(delayed.Client, method, input), "InvalidSwap")
 }
+
+func TestBlobThatTheOldHostHidesDoesNotStopAMove(t *testing.T) {
+	a := startArrival(t)
+	a.referenceBlob(a.source, "key", "text/plain", []byte("content"))
+	a.check(a.call(a.source.Client, deactivateAccount, nil))
+	a.check(a.importArchive(a.destination, a.export(a.source)))
+	a.check(a.submitMove(a.destination, a.signOwnMove()))
+	a.expectActivation(nil, 2)
+}

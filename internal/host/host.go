@@ -153,7 +153,7 @@ func (h *Host) lead(ctx context.Context) error {
 		{"checking did:web documents", time.Minute, h.identities.CheckWebIdentities},
 		{"requesting a crawl", time.Second, h.relays.NewCrawlRequester()},
 		{"comparing this disk with a relay", time.Second, h.relays.CheckUnconfirmedRelays},
-		{"renewing seals", time.Second, h.relays.NewSealRenewer()},
+		{"renewing seals", time.Second, h.relays.RenewSeals},
 		{"superseding lost commits", time.Second, h.relays.SupersedeLostCommits},
 		{"trimming commit links", 10 * time.Minute, store.TrimCommitLinks},
 		{"collecting blobs", time.Hour, h.collectBlobs},

@@ -179,3 +179,15 @@ func TestReassignedHandleCanBeClaimed(t *testing.T) {
 		t.Errorf("the former holder has the handle %q, expected handle.invalid", handle)
 	}
 }
+
+func TestKeepingTheHandleCancelsADelayedChange(t *testing.T) {
+	f := newFixture(t)
+	delayed := f.delayOperations()
+	f.expectUnconfirmed(f.call(f.alice.Client, updateHandleMethod, object{"handle": f.host.FormatHandle("alicia")}))
+	f.restartWith(func() { f.host.HostConfig.DirectoryURL = f.directory.URL })
+	f.check(f.call(f.alice.Client, updateHandleMethod, object{"handle": f.alice.Handle}))
+	delayed()
+	if published := f.resolve(f.alice.DID).Handle; published != f.alice.Handle {
+		t.Errorf("the directory has the handle %s, expected %s", published, f.alice.Handle)
+	}
+}

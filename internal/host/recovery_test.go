@@ -265,3 +265,25 @@ func TestHostThatWentBackSignsAboveWhatAConsumerHasSeen(t *testing.T) {
 		return nil
 	})
 }
+
+func TestRestoreIgnoresTheStatusOfAnAccountThatLeftMeanwhile(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	bob, rotationKey := f.signUpWithKey("bob")
+	otherHost := hosttest.Start(t, f.directory.URL, func(h *hosttest.Host) { h.HostConfig.RelayURLs = []string{f.relayInstance.URL} })
+	moved := f.createIncomingAccount(bob, otherHost)
+	f.check(f.importArchive(moved, f.export(bob)))
+	f.saveBackup()
+	f.replaceDisks()
+	f.moveWithOwnKey(moved, rotationKey)
+	f.check(f.call(moved.Client, activateAccount, object{"skipPreviousHost": true}))
+	f.waitForRelay(f.relay, bob.DID, f.post(moved).Commit.CID)
+	f.check(f.call(moved.Client, deactivateAccount, nil))
+	daemontest.WaitUntil(t, "the relay has the deactivation", func() error {
+		if status, err := f.relay.GetRepoStatus(t.Context(), bob.DID); status.Status != hostapi.StatusDeactivated {
+			return fmt.Errorf("status = %+v, error = %v", status, err)
+		}
+		return nil
+	})
+	f.cluster.Start()
+	f.post(f.alice)
+}

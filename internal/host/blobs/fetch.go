@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
@@ -16,8 +18,19 @@ import (
 
 var errDamaged = errors.New("the content has another CID")
 
+const (
+	maxFetchAttempts = 3
+	fetchRetryDelay  = 200 * time.Millisecond
+)
+
+// mayBeDamaged reports whether a failure that persists means that the source has no intact copy.
+func mayBeDamaged(err error) bool {
+	response, isResponse := errors.AsType[*xrpc.Error](err)
+	return errors.Is(err, errDamaged) || errors.Is(err, io.ErrUnexpectedEOF) || isResponse && response.Status == http.StatusInternalServerError
+}
+
 // FetchMissingBlobs copies from source the blobs that the account's records refer to and that this host lacks. It leaves
-// out one that source has lost or damaged, or that this host would refuse, and listMissingBlobs goes on naming that.
+// out one that source hides, has lost or has damaged, or that this host would refuse, and listMissingBlobs goes on naming that.
 func FetchMissingBlobs(ctx context.Context, b *backend.Backend, did ids.DID, source xrpc.Client) error {
 	s, reader, storage := service{b}, b.Store.Group.Reader(), b.Store.GetRepo(did).Storage
 	var missing []cid.CID
@@ -33,9 +46,12 @@ func FetchMissingBlobs(ctx context.Context, b *backend.Backend, did ids.DID, sou
 	}
 	for _, blob := range missing {
 		err := s.fetchBlob(ctx, did, storage, blob, source)
-		isHidden := xrpc.HasErrorName(err, "RepoDeactivated", "RepoTakendown", "RepoSuspended")
+		for attempt := 1; attempt < maxFetchAttempts && mayBeDamaged(err); attempt++ {
+			time.Sleep(fetchRetryDelay)
+			err = s.fetchBlob(ctx, did, storage, blob, source)
+		}
 		status := xrpc.ToError(err).Status
-		if errors.Is(err, errDamaged) || !isHidden && (status == http.StatusBadRequest || status == http.StatusNotFound || status == http.StatusRequestEntityTooLarge) {
+		if mayBeDamaged(err) || status == http.StatusBadRequest || status == http.StatusNotFound || status == http.StatusRequestEntityTooLarge {
 			b.Logger.Warn("an incoming account's blob is left out", "did", did, "cid", blob, "error", err)
 		} else if err != nil {
 			return fmt.Errorf("blob %s: %w", blob, err)

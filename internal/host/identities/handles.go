@@ -122,8 +122,13 @@ func (s *Service) updateHandle(_ http.ResponseWriter, r *http.Request, account *
 		return err
 	}
 	defer release()
-	// The document of an account that is moving here gets its handle from the operation that moves it.
-	if resolved.Handle != handle && resolved.Host == s.PublicURL {
+	unconfirmed, err := s.readRequestedHandles(account.DID)
+	if err != nil {
+		return err
+	}
+	// Only an operation cancels one that is delayed. The document of an account that is moving here gets its handle from
+	// the operation that moves it.
+	if (resolved.Handle != handle || len(unconfirmed) > 0) && resolved.Host == s.PublicURL {
 		err := s.updateDocument(r.Context(), account.DID, func(change *commit.Change, data plc.Data) (plc.Data, error) {
 			if err := s.CheckStillAuthorized(r, account, change.Current); err != nil {
 				return data, err

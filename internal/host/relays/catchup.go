@@ -234,7 +234,7 @@ func (c *comparison) compareHead(ctx context.Context, relayURL string, relayHead
 	if seal != nil {
 		latest, expectedRev = seal.Account, max(expectedRev, seal.Rev)
 	}
-	if err := c.checkStatus(relayURL, latest, relayHead.Head, storedRev); err != nil {
+	if err := c.checkStatus(ctx, relayURL, latest, relayHead.Head, storedRev); err != nil {
 		return err
 	}
 	switch {
@@ -256,7 +256,7 @@ func (c *comparison) compareHead(ctx context.Context, relayURL string, relayHead
 
 // checkStatus detects a relay that has lost or withholds the seal of a deactivation, takedown or deletion. That seal also
 // has the account's later passwords.
-func (c *comparison) checkStatus(relayURL string, latest *state.Account, relayHead hostapi.Head, storedRev ids.TID) error {
+func (c *comparison) checkStatus(ctx context.Context, relayURL string, latest *state.Account, relayHead hostapi.Head, storedRev ids.TID) error {
 	isInactive := slices.Contains([]string{hostapi.StatusDeleted, hostapi.StatusTakendown, hostapi.StatusDeactivated}, relayHead.Status)
 	if !isInactive || latest.Status() != "" || latest.Fenced {
 		return nil
@@ -265,6 +265,14 @@ func (c *comparison) checkStatus(relayURL string, latest *state.Account, relayHe
 	listedSeals, keepsSeals := c.listedSeals[relayURL]
 	isBehind := listedSeals[latest.DID] < sealedAt || relayHead.Rev != 0 && relayHead.Rev < storedRev
 	if err == nil && c.requiresEverySeal && keepsSeals && !isBehind {
+		// The status may be that of another host, or of an identity that has ended.
+		resolved, err := c.ResolveIdentity(ctx, latest.DID)
+		if err != nil && latest.DID.IsPLC() && !xrpc.HasErrorName(err, "UnresolvableDid") {
+			return err
+		}
+		if err != nil || resolved.Tombstoned || resolved.Host != c.PublicURL {
+			return nil
+		}
 		return fmt.Errorf("%w: %s is %s", errMissingSeal, latest.DID, relayHead.Status)
 	}
 	c.Logger.Warn("a relay reports a status that no seal confirms, so the account stays active", "did", latest.DID, "status", relayHead.Status)

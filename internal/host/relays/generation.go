@@ -85,22 +85,29 @@ func (s *Service) WatchGeneration(ctx context.Context) error {
 	return nil
 }
 
-// NewSealRenewer returns the leader's task that announces a new generation, and that once brings the accounts of
-// earlier formats up to date: it seals those without a seal, and hides those that lack commits.
-func (s *Service) NewSealRenewer() func(context.Context) error {
-	isUpgraded := false
-	return func(ctx context.Context) error {
-		if isUnconfirmed, err := s.hasUnconfirmedRelay(); isUnconfirmed || !s.Store.HasFormat(state.Format4) {
-			return err
-		}
-		if err := s.announceGeneration(ctx); err != nil || isUpgraded {
-			return err
-		}
-		unsealed, err := s.Store.ListUnsealed()
-		err = errors.Join(err, s.hideIncompleteRepos(), s.renewSeals(ctx, unsealed))
-		isUpgraded = err == nil
+// upgradedKey is present once upgradeAccounts has finished.
+var upgradedKey = state.MetadataKey("accounts of format 4")
+
+// RenewSeals is the leader's task that announces a new generation, and brings the accounts of earlier formats up to date.
+func (s *Service) RenewSeals(ctx context.Context) error {
+	if isUnconfirmed, err := s.hasUnconfirmedRelay(); isUnconfirmed || !s.Store.HasFormat(state.Format4) {
 		return err
 	}
+	return errors.Join(s.announceGeneration(ctx), s.upgradeAccounts(ctx))
+}
+
+// upgradeAccounts completes the seals of earlier formats, and hides the repositories that lack commits.
+func (s *Service) upgradeAccounts(ctx context.Context) error {
+	if row, err := s.Store.ReadRow(upgradedKey); row != nil || err != nil {
+		return err
+	}
+	dids, err := s.Store.ListPartlySealed()
+	if err := errors.Join(err, s.hideIncompleteRepos(), s.renewSeals(ctx, dids)); err != nil {
+		return err
+	}
+	var command state.Command
+	command.Set(upgradedKey, []byte{1})
+	return s.Store.Execute(ctx, &command)
 }
 
 func (s *Service) announceGeneration(ctx context.Context) error {

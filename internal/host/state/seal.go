@@ -179,14 +179,16 @@ func (s *Store) ListSeals(after string, limit int) (seals []*Seal, err error) {
 	return seals, err
 }
 
-// ListUnsealed returns the accounts that have no seal, because they have not changed since format 2.
-func (s *Store) ListUnsealed() (dids []ids.DID, err error) {
+// ListPartlySealed returns the accounts whose seal of a format before Format4 is absent, or lacks their preferences.
+func (s *Store) ListPartlySealed() (dids []ids.DID, err error) {
 	err = store.Scan(s.Group.Reader(), store.PrefixBounds([]byte{tableAccount}), func(key, _ []byte) error {
-		sealedAt, err := s.ReadSealTime(ids.DID(key[1:]))
-		if sealedAt == 0 {
-			dids = append(dids, ids.DID(key[1:]))
+		did := ids.DID(key[1:])
+		sealedAt, sealErr := s.ReadSealTime(did)
+		preferences, err := s.ReadRow(PreferencesKey(did))
+		if sealedAt == 0 || preferences != nil {
+			dids = append(dids, did)
 		}
-		return err
+		return errors.Join(sealErr, err)
 	})
 	return dids, err
 }
