@@ -12,21 +12,24 @@ A request names no epoch, and the first revision of the new host was higher.
 
 ## Fix
 
-If the first head of an epoch arrives as a snapshot that deletes, replaces or restores a record, the account keeps a range of lost
-revisions: its last one, and all since the creation of a record that is gone. A minimum revision in that range gets `NotYet`.
+If the first head of an epoch arrives as a snapshot, the view checks whether it undoes the end of the stored history. If the
+newest records are gone, the revisions since their creation are lost. If it changes another stored record, the last revision is
+lost, unless that created a record which is kept. A minimum revision in that range gets `NotYet`.
 
 ## Alternatives and limits
 
-A view that never received the lost write has no evidence of it, and still compares the revision by number. No general fix exists
-without an epoch in the request.
+The first version took any deletion or update in the snapshot for a loss. An independent, model-run test showed that an edit right
+after a complete move then made older revisions fail for good.
+
+A view that never received the lost write has no evidence of it, and still compares the revision by number. So it does for a lost
+update or deletion that was not the last write. No general fix exists without an epoch in the request.
 
 ## Cost
 
-Format 4 of the indexer, and 16 bytes for such an account. A view that missed an intended deletion just before a change of epoch
-cannot tell it from a loss, and refuses those older revisions too.
+Format 4 of the indexer, and 16 bytes for such an account. If an account deletes its newest records on purpose before the view has
+fetched its new host, the view cannot tell that from a loss, and refuses the revisions that created them.
 
 ## Tests
 
 `TestSnapshotThatUndoesWritesOfAFormerEpochLosesTheirRevisions`, `TestMinRevOfALostWriteIsNotMet`.
-
 `TestKnownIssueMinRevOfALostWriteThatTheViewNeverReceivedIsMet` shows what remains.

@@ -86,7 +86,7 @@ type preparedSnapshot struct {
 	isStaged  bool
 	writes    []repostore.Write // The whole diff, unless isStaged.
 	cost      int               // Of writes.
-	reversion repostore.Reversion
+	reversion *repostore.Reversion
 }
 
 func (s *sink) LoadHead(did ids.DID) (reposync.Head, error) {
@@ -174,7 +174,7 @@ func (s *sink) convertChange(change *reposync.Change) repostore.Update {
 	if snapshot, ok := change.Snapshot.(*preparedSnapshot); ok {
 		update.Writes, update.UsesStaged = snapshot.writes, snapshot.isStaged
 		if s.indexer.hasFormat4() && change.Head.Active() {
-			update.LostRevs = snapshot.reversion.FindLostRevs(change.Previous, change.Head.Rev)
+			update.LostRevs = snapshot.reversion.FindLostRevs(change.Head.Rev)
 		}
 		return update
 	}
@@ -191,7 +191,12 @@ func (s *sink) convertChange(change *reposync.Change) repostore.Update {
 }
 
 func (s *sink) PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Seq2[reposync.Record, error]) (any, error) {
-	snapshot := new(preparedSnapshot)
+	previous, err := s.LoadHead(did)
+	if err != nil {
+		return nil, err
+	}
+	snapshot := &preparedSnapshot{reversion: repostore.NewReversion(previous)}
+	records = snapshot.reversion.ObserveRecords(records)
 	addWrite := func(write *repostore.Write, cost int) error {
 		if snapshot.cost+cost > maxInlineCost {
 			if err := s.stageWrites(ctx, did, snapshot); err != nil {
@@ -205,7 +210,7 @@ func (s *sink) PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Se
 		snapshot.writes, snapshot.cost = append(snapshot.writes, *write), snapshot.cost+cost
 		return nil
 	}
-	err := s.diffRecords(did, records, addWrite)
+	err = s.diffRecords(did, records, addWrite)
 	if errors.Is(err, repostore.ErrBundled) {
 		if _, err = s.propose(&repostore.Command{Stage: &repostore.Stage{DID: did}})(ctx); err == nil {
 			err = s.diffRecords(did, records, addWrite)

@@ -201,12 +201,19 @@ func TestLabelsFollowTheStreamThroughFaults(t *testing.T) {
 	labeler.SetDown(false)
 	waitForLabels(client, post, "a", "b", "c", "expiring")
 
+	labeler.SetDown(false) // It closes the subscription.
+	daemontest.WaitUntil(t, "the node has connected again", func() error {
+		if cursors := slices.Compact(labeler.ListCursors()); len(cursors) < 3 {
+			return fmt.Errorf("cursors are %v", cursors)
+		}
+		return nil
+	})
 	labeler.SetDown(true)
 	labeler.ResetStream()
 	labeler.Publish(labeler.SignLabel(post, "d"))
 	labeler.SetDown(false)
 	waitForLabels(client, post, "a", "b", "c", "d", "expiring")
-	expectEqual(t, "cursors", slices.Compact(labeler.ListCursors()), []int{0, 11, 0})
+	expectEqual(t, "cursors", slices.Compact(labeler.ListCursors()), []int{0, 11, 12, 0})
 
 	labeler.Publish(labeler.SignLabel(post, "expiring", formatExpiry(2*time.Second)))
 	waitForLabels(client, post, "a", "b", "c", "d")

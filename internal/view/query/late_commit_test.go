@@ -39,14 +39,12 @@ func TestLongListShowsNoPartOfACommit(t *testing.T) {
 	for range 60 {
 		alice.Create(bsky.PostCollection, newReply(root, root))
 	}
-	current, editCount := bob.NewWrite(bsky.PostCollection, newReply(root, root)), 0
+	current := bob.NewWrite(bsky.PostCollection, newReply(root, root))
 	bob.Commit(current)
 	changeDuringFills(t, client, func() {
-		if editCount++; editCount <= 5 {
-			replaced := querytest.Write{Path: current.Path}
-			current = bob.NewWrite(bsky.PostCollection, newReply(root, root))
-			bob.Commit(replaced, current)
-		}
+		replaced := querytest.Write{Path: current.Path}
+		current = bob.NewWrite(bsky.PostCollection, newReply(root, root))
+		bob.Commit(replaced, current)
 	})
 	expectEqual(t, "number of replies", len(client.Get(getPostThread, "uri", root, "limit", "100").Items("thread.replies")), 61)
 }
@@ -97,14 +95,12 @@ func TestSearchHasTheMatchesOfTheRevisionThatItReports(t *testing.T) {
 	t.Parallel()
 	network, client := startNode(t, 1, 0)
 	alice := network.CreateAccount("alice")
-	current, editCount := alice.NewWrite(bsky.PostCollection, object{"text": "coffee"}), 0
+	current := alice.NewWrite(bsky.PostCollection, object{"text": "coffee"})
 	alice.Commit(current)
 	changeDuringFills(t, client, func() {
-		if editCount++; editCount <= 3 {
-			replaced := querytest.Write{Path: current.Path}
-			current = alice.NewWrite(bsky.PostCollection, object{"text": "coffee"})
-			alice.Commit(replaced, current)
-		}
+		replaced := querytest.Write{Path: current.Path}
+		current = alice.NewWrite(bsky.PostCollection, object{"text": "coffee"})
+		alice.Commit(replaced, current)
 	})
 	expectEqual(t, "number of posts", len(client.Get("app.bsky.feed.searchPosts", "q", "coffee").Items("posts")), 1)
 }

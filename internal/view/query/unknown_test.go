@@ -75,7 +75,7 @@ func TestListOfAWithheldOwnerStillBlocks(t *testing.T) {
 	blockNewList(subscriber, owner, member)
 	post := createPost(member, "blocked")
 	for expectedCount, isActive := range []bool{true, false} {
-		owner.Withheld, owner.Active = isActive, isActive
+		owner.Withheld, owner.Active, owner.SyncState = isActive, isActive, viewstate.AwaitingHost
 		owner.Publish()
 		client.Synchronize()
 		expectEqual(t, "number of posts", len(client.As(subscriber).Get(getPosts, "uris", post).Items("posts")), expectedCount)
@@ -120,7 +120,7 @@ func TestThreadIsUnavailableWhileItsGateNeedsTheFollowsOfAWithheldAuthor(t *test
 	root := createPost(alice, "root")
 	putThreadgate(alice, root, object{"$type": bsky.ThreadgateCollection + "#followingRule"})
 	reply := bob.Create(bsky.PostCollection, newReply(root, root))
-	alice.Withheld = true
+	alice.Withheld, alice.SyncState = true, viewstate.AwaitingHost
 	alice.Publish()
 	client.Synchronize()
 	client.WithHeader("Mumble-Min-Rev-Timeout-Ms", "0").ExpectError(503, "ServiceUnavailable", getPostThread, "uri", reply)

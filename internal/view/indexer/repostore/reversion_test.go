@@ -2,6 +2,7 @@ package repostore
 
 import (
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
@@ -11,27 +12,34 @@ import (
 )
 
 func TestSnapshotThatUndoesWritesOfAFormerEpochLosesTheirRevisions(t *testing.T) {
-	previous := reposync.Head{Rev: 200, Data: cid.SumCBOR(nil), State: reposync.AwaitingHost}
-	newPath := func(key ids.TID) string { return "test.mumble.note/" + key.String() }
+	newTID := func(seconds int64) ids.TID { return ids.NewTID(time.Unix(seconds, 0), 0) }
+	newPath := func(seconds int64) string { return "test.mumble.note/" + newTID(seconds).String() }
+	previous := reposync.Head{Rev: newTID(200), Data: cid.SumCBOR(nil), State: reposync.AwaitingHost}
+	lastRev := viewstate.RevRange{First: previous.Rev, Last: previous.Rev}
 	for _, test := range []struct {
 		write    Write
+		keptPath string
 		rev      ids.TID
 		expected viewstate.RevRange
 	}{
-		{Write{path: newPath(250), isNew: true}, 300, viewstate.RevRange{}},
-		{Write{path: newPath(100), isNew: true}, 300, viewstate.RevRange{First: 200, Last: 200}},
-		{Write{path: "test.mumble.note/self"}, 300, viewstate.RevRange{First: 200, Last: 200}},
-		{NewDelete(newPath(100)), 300, viewstate.RevRange{First: 100, Last: 200}},
-		{NewDelete(newPath(100)), 150, viewstate.RevRange{First: 100, Last: 149}},
+		{Write{path: newPath(250), isNew: true}, newPath(50), newTID(300), viewstate.RevRange{}},
+		{Write{path: newPath(100), isNew: true}, newPath(100), newTID(300), lastRev},
+		{Write{path: "test.mumble.note/self"}, newPath(50), newTID(300), lastRev},
+		{Write{path: "test.mumble.note/self"}, newPath(200), newTID(300), viewstate.RevRange{}},
+		{NewDelete(newPath(100)), newPath(200), newTID(300), viewstate.RevRange{}},
+		{NewDelete(newPath(100)), newPath(50), newTID(300), viewstate.RevRange{First: newTID(100), Last: previous.Rev}},
+		{NewDelete(newPath(100)), newPath(50), newTID(150), viewstate.RevRange{First: newTID(100), Last: newTID(150) - 1}},
 	} {
-		var reversion Reversion
-		reversion.AddWrite(&test.write)
+		reversion := NewReversion(previous)
+		for range reversion.ObserveRecords(yieldRecords([]viewstate.Record{{Path: test.keptPath}})) {
+			reversion.AddWrite(&test.write)
+		}
 		h := newHarness(t, indexertest.Indexes())
 		h.isFollower = true
 		var published viewstate.RevRange
 		h.onChange = func(change viewstate.Change) { published = change.Account.LostRevs }
 		update := h.newUpdate(alice)
-		update.LostRevs = reversion.FindLostRevs(previous, test.rev)
+		update.LostRevs = reversion.FindLostRevs(test.rev)
 		h.submit(update)
 		if h.submit(h.newUpdate(alice)); published != test.expected {
 			t.Errorf("%+v at rev=%d: LostRevs = %+v, expected %+v", test.write, test.rev, published, test.expected)

@@ -29,6 +29,7 @@ type lateItems struct {
 	resetCount      uint64
 	startBatchCount uint64
 	isRepeated      bool
+	fillCount       int
 	// changes has the batches from startBatchCount on, up to the one before unindexed, or else through lastIndexed.
 	changes                map[Key][]loggedChange
 	unindexed, lastIndexed *changeLog
@@ -42,8 +43,9 @@ type lateItems struct {
 	usedSources    []usedSource
 	viewer         Key
 	// laterRecords has the source of each record, by the hash of its URI, that is newer than its pin.
-	laterRecords map[Key]Key
-	hasConflict  bool
+	laterRecords  map[Key]Key
+	replayedPosts map[string]*Post
+	hasConflict   bool
 }
 
 type loggedChange struct {
@@ -76,6 +78,7 @@ func (l *lateItems) beginAssembly(current *generation) {
 	}
 	l.batchCount, l.omittedSources, l.usedSources, l.hasConflict = batchCount, l.omittedSources[:0], l.usedSources[:0], false
 	clear(l.laterRecords)
+	clear(l.replayedPosts)
 	for source, pinned := range l.pins {
 		if !l.collectLaterRecords(source, pinned) {
 			delete(l.pins, source)

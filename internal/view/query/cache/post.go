@@ -54,6 +54,9 @@ func (r *Reader) PartialPost(ref *Ref, uri string) *Post {
 	key := ref.Key.derive(rolePost, 0)
 	post := resolve(r, &r.store.posts, key, &ref.hint)
 	if post == nil {
+		post = r.replayPost(uri)
+	}
+	if post == nil {
 		r.addMiss(key, &Post{URI: strings.Clone(uri)})
 	}
 	return post
@@ -128,6 +131,9 @@ func (r *Reader) Record(uri string) *Record {
 	key := uriKey.derive(roleRecord, 0)
 	record := find(r, &r.store.records, key)
 	if record == nil {
+		if logged := r.findLoggedRecord(uri); logged != nil {
+			return &Record{*logged, logged.Value != nil}
+		}
 		did, path := bsky.SplitURI(strings.Clone(uri))
 		r.addMiss(key, &Record{Record: viewstate.Record{DID: did, Path: path}})
 	}

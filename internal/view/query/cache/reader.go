@@ -149,6 +149,7 @@ func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) e
 			}
 		}
 		c.metrics.waits.Inc()
+		reader.late.fillCount++
 		if err := reader.generation.filler.fillMisses(ctx, reader.misses); err != nil && !errors.Is(err, errSuperseded) {
 			return err
 		}

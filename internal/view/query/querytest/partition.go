@@ -149,7 +149,7 @@ func (p *Partition) extractEntries(stored *repository) map[entryID]viewstate.Ent
 	for _, path := range slices.Sorted(maps.Keys(stored.records)) {
 		record := stored.records[path]
 		for index, definition := range p.indexes {
-			if definition.Text || !stored.account.Active && !definition.IncludesHidden || !slices.Contains(definition.Collections, record.Collection()) {
+			if definition.Text || (!stored.account.Active || stored.account.SyncState == viewstate.AwaitingHost) && !definition.IncludesHidden || !slices.Contains(definition.Collections, record.Collection()) {
 				continue
 			}
 			definition.Extract(record, func(key string, value []byte) {
