@@ -115,6 +115,7 @@ func (f *directoryFollower) applyIdentityChanges(ctx context.Context, changed []
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.finish(receipt{span: span})
+	f.queueAnchor(changed)
 	const maxPagesInFlight = 8
 	return f.waitUntil(ctx, func() bool { return f.cursor.spans.len() < maxPagesInFlight })
 }
@@ -204,6 +205,11 @@ func (f *directoryFollower) initializeDirectoryCursor(ctx context.Context) (int6
 		}
 		f.logger.Error("the directory is behind the stored state; no input is applied", "directorySeq", f.mirror.Seq(), "storedSeq", *stored)
 		if err := sleep(ctx, time.Second, nil); err != nil {
+			return 0, err
+		}
+	}
+	if stored != nil {
+		if *stored, err = f.findResumeSeq(*stored); err != nil {
 			return 0, err
 		}
 	}
