@@ -95,7 +95,9 @@ func TestAccountThatMovesBeyondTheLimitWaitsUntilItIsRaised(t *testing.T) {
 
 func TestFetchedCommitsStayWithinTheMemoryBudget(t *testing.T) {
 	n, account := startWithAccount(t, func(n *testNetwork) { n.bufferBytes = 12 << 20 })
+	n.stop()
 	account.commitLargeRecords(10 << 20)
+	n.start()
 	n.waitUntilSynchronized(account)
 	if _, exportCount := account.getFetchCounts(); exportCount == 0 {
 		t.Error("10 MiB of commits were held in a budget of 12 MiB, expected an export instead")

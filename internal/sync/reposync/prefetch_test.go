@@ -2,10 +2,12 @@ package reposync
 
 import (
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/sync/stream"
 )
@@ -58,7 +60,7 @@ func TestAnnouncedForgeriesCannotPostponeARepair(t *testing.T) {
 	n.relays[0].update(func() {
 		n.relays[0].alterFetched = func(frame []byte) []byte {
 			select {
-			case <-time.After(300 * time.Millisecond):
+			case <-time.After(500 * time.Millisecond):
 			case <-t.Context().Done():
 			}
 			return frame
@@ -66,11 +68,12 @@ func TestAnnouncedForgeriesCannotPostponeARepair(t *testing.T) {
 	})
 	forger := account.clone()
 	forger.Key = n.directory.NewKey()
-	for range 1000 { // Serving them takes 5 minutes.
-		n.relays[0].publish(forger.Apply(newPosts(2 * stream.MaxLiveOps)...))
+	const forgeryCount = 150 // Serving them takes 75 s, in requests that do not time out.
+	for number := range forgeryCount {
+		n.relays[0].publish(forger.Apply(repotest.Put("app.bsky.feed.post/a", map[string]any{"text": strings.Repeat("x", 300<<10), "number": number})))
 	}
 	n.waitUntil("the forgeries are deferred", func() error {
-		if readCounter(n.engine().metrics.deferredCommits) < 1000 {
+		if readCounter(n.engine().metrics.deferredCommits) < forgeryCount {
 			return errors.New("some have not arrived")
 		}
 		return nil

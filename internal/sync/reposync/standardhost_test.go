@@ -95,6 +95,7 @@ func (n *testNetwork) waitUntilAudited(h *mockHost) {
 func TestCommitBehindARelaysSyncIsNotAwaitedFromTheStream(t *testing.T) {
 	n, account := startWithAccount(t, withoutAudit, func(n *testNetwork) { n.config.MaxStreamLag = time.Hour })
 	account.commit(newPost())
-	n.publish(&firehose.Account{Seq: 1, DID: account.DID, Time: account.Now(), Status: hostapi.StatusDeactivated}, account.Head.NewSyncEvent(1, account.Now()))
+	// The second event starts a check before the gap of the first has timed out.
+	n.relays[0].publish(account.Head.NewSyncEvent(1, account.Now()), &firehose.Account{Seq: 1, DID: account.DID, Time: account.Now(), Status: hostapi.StatusDeactivated})
 	n.waitUntilSynchronized(account)
 }

@@ -51,6 +51,8 @@ func TestEngineWithAnotherMirrorAuditsStoredWebAccounts(t *testing.T) {
 
 func TestMoveOfAWebAccountIsNoticedWithoutAnEvent(t *testing.T) {
 	n, account, web := startWithWebAccount(t)
+	n.waitUntilAudited(account.host)
+	n.waitUntilIdle()
 	account.host.setDown(true)
 	moved := &testAccount{hostedRepo: n.hosts[0].addRepo(repotest.New(web.did, n.directory.NewKey()))}
 	moved.commit(newPost())
