@@ -31,7 +31,7 @@ corrected. The outcomes come from reading the code, the tests and this journal; 
 | Writes since a backup are lost; relays restore them | Corrected: lost unless another service holds them. |
 | A retried write happens once; read before repeating | [Fixed](delayed-duplicate-undoes-later-write.md) for writes of records. A host recognizes a retry by its keys and request ID, which Mumble's clients send. |
 | A search includes every match; it is bounded | Corrected: every match of the indexed words, across its pages. |
-| A container needs a mount for its witness; the example has none | The example has it. It was not run, for lack of Docker. |
+| A container needs a mount for its witness; the example has none | The example has it. It was not run. |
 | Query nodes hold only a cache; they store labels | Corrected. |
 | A taken-down account can only export or move; it can report | The manual was right, and the comment of `client.Login` wrong. |
 
