@@ -19,6 +19,10 @@ A relay's commit that is older than the last complete listing cannot bring an ac
 
 A test had been changed to wait for the first listing, and the gap had been added to the promises. Both are undone.
 
+## Options and wrong guesses
+
+An independent, model-run test of this fix found that the listing after an upgrade counted as a backfill, and fetched 200 of 200 repositories whose commits were in the relay's backlog. A host that was listed before now waits for the streams (`TestRepeatedCompleteListingWaitsForTheStreams`).
+
 ## Cost
 
 One scan of the identity mirror after each first listing; scans share a twentieth of one processor. A restart during a complete listing starts it again, without fetching stored accounts.

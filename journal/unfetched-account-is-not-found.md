@@ -19,11 +19,16 @@ While a host's audit fails or takes over 2 s, its accounts that are not stored g
 
 ## Options and wrong guesses
 
+An independent, model-run test of this fix found two outages in its first version. Every unknown `did:web` gave 503 while any host was down, and so did a listed one without a document, for ever. One such owner of a block list then failed a viewer's whole timeline.
+Now the document decides which host matters. A listed account counts as absent if its document is gone (404, 410 or no such domain), or if its host deletes it. `TestOutageOfAHostMakesOnlyItsOwnUnknownWebAccountsUnconfirmed`, `TestListedAccountWithoutADocumentIsAbsent` and `TestUnresolvedAccountThatItsHostDeletesIsAbsent` show that.
+
+Counting an account as absent when its document is merely unavailable was built and dropped: the document is often on the host's machine, so one outage would have lifted the account's block lists.
+
 A check at every sign-up was rejected: it costs each view a request, and is lost if the host is down.
 
 ## Cost
 
-While any host may have unfetched accounts, an unknown `did:web` gives 503, because it may be one of them.
+While any host may have unfetched accounts, a read of an unknown `did:web` looks up its document, and may wait 500 ms for it. The result is used for up to 2 minutes. Without one, the read gives 503.
 
 ## Test
 

@@ -19,6 +19,8 @@ A confirmed head confirms the commits that its signed chain names. On a standard
 
 ## Options and wrong guesses
 
+An independent, model-run test of this fix found that one account with a slow document and large commits paused its host's whole stream. A relay now stops slowing a host down for 30 s once a document has taken 500 ms (`TestSlowWebDocumentDoesNotPauseItsHostsStream`).
+
 Applying an unsigned chain commit by commit was rejected: a former host with the same key and a relay could invent a state in between.
 
 ## Cost

@@ -43,6 +43,8 @@ type Relay struct {
 	hosts      *hostTable
 	stream     *stream.Server
 	scanSlot   chan struct{} // Held by the one getCommits request that is scanning the log.
+
+	unknownAccounts reposync.UnknownAccounts
 }
 
 // Open opens the relay's storage and registers its endpoints.

@@ -57,7 +57,7 @@ func (r *Relay) isUnconfirmed(unconfirmed reposync.Unconfirmed, did ids.DID, hea
 	account, isKnown := r.identities.Lookup(did)
 	isNew := r.node.Now().Sub(r.storage.createdAt) < crawlWaitTime
 	if !isKnown {
-		return unconfirmed.ContainsUnknown(did) || isNew && !did.IsPLC() && len(r.engine.ListSources()) == 0
+		return r.unknownAccounts.IsUnconfirmed(unconfirmed, r.identities.Resolver(), did) || isNew && !did.IsPLC() && len(r.engine.ListSources()) == 0
 	}
 	source, isCrawled := r.engine.GetSource(account.Host)
 	isAwaited := isCrawled && !source.IsListed && !source.Banned && !source.Throttled || !isCrawled && isNew && account.Host != "" && !account.Tombstoned

@@ -149,7 +149,7 @@ func (g *ingestion) getPacingLimit() int { return 2 * g.processorCount * maxVeri
 
 // isAhead reports whether further frames of src must wait in its own log.
 func (g *ingestion) isAhead(src *source, maxUnverified int) bool {
-	awaitsDocuments := (src.webBarrierCount >= maxPacedWebBarriers || src.webBytes >= maxPacedWebBytes) && time.Since(src.webFailedAt) > demotionPeriod
+	awaitsDocuments := (src.webBarrierCount >= maxPacedWebBarriers || src.webBytes >= maxPacedWebBytes) && time.Since(src.webDelayedAt) > demotionPeriod
 	return !g.policy.readsAhead && (src.unverified.len() > maxUnverified || src.residentBytes >= maxResidentBytes || awaitsDocuments)
 }
 

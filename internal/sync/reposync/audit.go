@@ -88,6 +88,8 @@ type auditor struct {
 	// isBackfill is set until the first listing of all repositories ends. The streams started at
 	// their live end, so nothing is gained by waiting for them.
 	isBackfill bool
+	// isResumed says that an earlier engine has listed the host, so the streams have what has changed since.
+	isResumed bool
 	// isAfterReset is set until the listing that follows a restore of the host ends.
 	isAfterReset bool
 	hasMore      bool // The last page was not the end of its listing.
@@ -111,7 +113,7 @@ func (u *headAudit) runAudit(ctx context.Context, h *host) error {
 	transport := &meteredTransport{byteCount: u.metrics.fetchedBytes.WithLabelValues("listing")}
 	a := &auditor{engine: u.core, host: h, cursor: cursor, storedCursor: cursor, isBackfill: cursor == ""}
 	a.lister = auditgateway.Lister{Gateway: u.auditGateway, Host: u.repairs.newHostClient(h.url, transport), Slots: u.config.Slots}
-	u.withLock(func() { h.audit.progressAt = time.Now() })
+	u.withLock(func() { h.audit.progressAt, a.isResumed = time.Now(), h.confirmation.isListed })
 	maxDelay := maxHostRetryDelay
 	if cursor == "" {
 		maxDelay = maxUnseenHostRetryDelay
@@ -159,7 +161,7 @@ func (a *auditor) waitUntilAllowed(ctx context.Context) error {
 		return err
 	}
 	if quota := e.hosts.quotas[h.id]; quota != nil && quota.isThrottled && e.hosts.hasAccountCapacity(h) && h.audit.cursor.spans.len() == 0 {
-		a.cursor, a.storedCursor, a.isBackfill = "", "", true
+		a.cursor, a.storedCursor, a.isBackfill, a.isResumed = "", "", true, false
 		e.finish(receipt{span: h.audit.cursor.openSpan("")})
 		e.hosts.setThrottled(quota, false)
 	}
@@ -181,6 +183,7 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 		case err != nil:
 			return time.Time{}, err
 		}
+		a.isBackfill = a.isBackfill && !a.isResumed
 		e.withLock(func() { a.noteAnswer(false, listedAt) })
 		switch a.sweepCursor, a.swept = "", nil; {
 		case len(page.Cursor) > maxAuditCursorBytes || page.More && page.Cursor == a.cursor:

@@ -205,7 +205,7 @@ func (a *auditor) repairChunk(ctx context.Context, heads []auditedHead, span *cu
 	})
 	for i := 0; i < len(heads) && err == nil; i++ {
 		if !isResolved[i] {
-			err = a.keepUnresolved(&heads[i].Head, span)
+			err = a.keepUnresolved(&heads[i].Head, failures[dids[i]], span)
 		}
 	}
 	if err != nil {
@@ -215,15 +215,17 @@ func (a *auditor) repairChunk(ctx context.Context, heads []auditedHead, span *cu
 }
 
 // keepUnresolved remembers a listed account whose identity is unavailable.
-func (a *auditor) keepUnresolved(listed *hostapi.Head, span *cursorSpan) error {
+func (a *auditor) keepUnresolved(listed *hostapi.Head, cause error, span *cursorSpan) error {
 	e, h := a.engine, a.host
 	stored, err := e.loadHead(listed.DID)
-	if err != nil || !stored.Exists() && listed.Status == hostapi.StatusDeleted {
+	if err != nil {
 		return err
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if !e.unresolved.addAccount(listed.DID, h, stored.Exists(), span) && a.relistAt.IsZero() {
+	if !stored.Exists() && listed.Status == hostapi.StatusDeleted {
+		e.unresolved.forgetDeleted(listed.DID, h)
+	} else if !e.unresolved.addAccount(listed.DID, h, stored.Exists(), cause, span) && a.relistAt.IsZero() {
 		const firstDelayExponent = 8 // About 13 s.
 		a.relistAt = time.Now().Add(computeRetryDelay(firstDelayExponent+a.relistingCount, maxRelistingDelay))
 		a.storedCursor, a.relistingCount, h.audit.hasDroppedAccounts = "", a.relistingCount+1, true

@@ -179,6 +179,9 @@ func (e *core) flushEffects(entry *repoEntry, now time.Time) {
 	if entry.repair.required || isSuspended {
 		e.setMarker(entry, NewHostID(getHostURL(&entry.identity)))
 	}
+	if entry.isErasedAhead && entry.repair.required {
+		e.readiness.accounts[entry.did] = struct{}{}
+	}
 	for i := range entry.transitions {
 		if commit := entry.transitions[i].commit; commit != nil {
 			e.hosts.chargeQuotas(e.hosts.byID[entry.head.Host], entry, int64(commit.sizeBytes), now)

@@ -136,6 +136,7 @@ func TestHandleChangeKeepsTheEpoch(t *testing.T) {
 
 // webIdentity serves the document of a did:web for whichever repository is current.
 type webIdentity struct {
+	isDeleted atomic.Bool // The server answers 404.
 	isRemoved atomic.Bool
 	did       ids.DID
 	current   atomic.Pointer[hostedRepo] // Nil makes requests hang.
@@ -144,6 +145,10 @@ type webIdentity struct {
 func startWebIdentity(t *testing.T) *webIdentity {
 	web := &webIdentity{}
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if web.isDeleted.Load() {
+			w.WriteHeader(http.StatusNotFound)
+			return
+		}
 		if web.isRemoved.Load() {
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return

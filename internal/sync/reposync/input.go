@@ -15,9 +15,11 @@ const (
 	// account has its share of the backlog. The sources share maxWebBarriers.
 	maxWebInputs   = 64
 	maxWebBarriers = 1024
-	// A relay stops reading a host at these, instead of dropping inputs, unless that host's barriers have been failing.
+	// A relay stops reading a host at these, instead of dropping inputs, unless a barrier of that host has recently
+	// taken longer than maxPacedWebTime.
 	maxPacedWebBarriers = 128
-	maxPacedWebBytes    = 2 << 20
+	maxPacedWebBytes    = 4 << 20
+	maxPacedWebTime     = freshnessTarget / 4
 )
 
 type inputState uint8
@@ -178,7 +180,14 @@ func (g *ingestion) passWebBarriers(ctx context.Context, entry *repoEntry, src *
 		if len(waiting) == 0 {
 			return nil
 		}
-		if err := g.passBarrier(ctx, pendingBarrier{ticket: g.mirror.StartBarrier(), inputs: waiting}, []ids.DID{entry.did}); err != nil {
+		timer := time.AfterFunc(maxPacedWebTime, func() {
+			g.withLock(func() {
+				src.webDelayedAt = time.Now()
+				g.resumeIfDrained(src)
+			})
+		})
+		err := g.passBarrier(ctx, pendingBarrier{ticket: g.mirror.StartBarrier(), inputs: waiting}, []ids.DID{entry.did})
+		if timer.Stop(); err != nil {
 			return err
 		}
 	}
@@ -230,9 +239,6 @@ func (g *ingestion) deliverInputs(entry *repoEntry, now time.Time) {
 			return
 		}
 		if entry.inputs.pop(); !entry.did.IsPLC() {
-			if in.barrierError != nil {
-				in.source.webFailedAt = now
-			}
 			g.countWebBytes(in, -in.receipt.byteCount)
 		}
 		if in.isCommit() && !in.hasPosition && entry.head.Exists() {

@@ -104,6 +104,8 @@ type repoMachine struct {
 	repair    repairState
 	// statusRev is a revision that is no later than the host's last report of an inactive status.
 	statusRev ids.TID
+	// isErasedAhead says that the host last served the account below the revision at which it was erased here.
+	isErasedAhead bool
 
 	transitions []transition
 	findings    []finding

@@ -187,6 +187,12 @@ func (m *repoMachine) observeHostHead(ticket repairTicket, answer hostHead, now 
 		m.failStep(ticket, now)
 		return
 	}
+	// Neither the erased revision nor a lower one can be shown, and the account is not deleted either.
+	if m.isErasedAhead = answer.commit != nil && !m.head.Commit.Defined() && m.head.State != AwaitingHost && answer.commit.rev < m.head.Rev; m.isErasedAhead {
+		m.repair.required = true
+		m.failStep(ticket, now)
+		return
+	}
 	m.repair.inFlight, m.repair.retryAt, m.repair.isStatusDisputed = stepNone, time.Time{}, false
 	if answer.status != StatusActive {
 		m.observeInactiveHead(ticket, answer, now)

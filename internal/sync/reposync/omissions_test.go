@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
@@ -90,4 +91,32 @@ func TestAccountThatAStandardHostHasDeletedIsErased(t *testing.T) {
 	n, deleted := startWithAccount(t, withStandardHosts)
 	deleted.host.update(func() { delete(deleted.host.repos, deleted.DID) })
 	n.waitForHead(deleted.DID, "the records are erased", func(head Head) bool { return head.Status == StatusDeleted && !head.Commit.Defined() })
+}
+
+func TestErasedAccountThatReturnsAtALowerRevisionIsUnconfirmed(t *testing.T) {
+	n, account := startWithAccount(t, withStandardHosts)
+	h, backup := account.host, account.clone()
+	n.publish(account.commit(newPost()))
+	n.waitUntilSynchronized(account)
+	h.update(func() { delete(h.repos, account.DID) })
+	n.waitForHead(account.DID, "the records are erased", func(head Head) bool { return !head.Commit.Defined() })
+	restored := &testAccount{hostedRepo: h.addRepo(backup)}
+	n.waitUntilUnconfirmed(restored)
+	restored.commit(newPost())
+	restored.commit(newPost())
+	n.waitUntilSynchronized(restored)
+	n.waitUntilConfirmed(restored)
+}
+
+func TestRepeatedCompleteListingWaitsForTheStreams(t *testing.T) {
+	n, account := startWithAccount(t, func(n *testNetwork) { n.config.MaxStreamLag = time.Hour })
+	n.stop()
+	n.sink.update(func() { delete(n.sink.checkpoint, auditPrefix+account.host.url) })
+	event := account.commit(newPost())
+	n.node.Start()
+	n.waitUntilListed(0, 2*reorderTimeout)
+	n.waitUntil("the engine is subscribed", n.relays[0].checkSubscribed)
+	n.publish(event)
+	n.waitUntilSynchronized(account)
+	n.expectFetches(account, 0, 0)
 }

@@ -188,7 +188,7 @@ func (r *readiness) collectUnconfirmed() Unconfirmed {
 		elements = append(elements, newAccountElement(did))
 	}
 	for did, account := range r.unresolved.accounts {
-		if !account.isStored {
+		if !account.isStored && !account.isAbsent {
 			elements = append(elements, newAccountElement(did))
 		}
 	}

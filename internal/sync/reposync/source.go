@@ -72,7 +72,7 @@ type source struct {
 	progress                       watermark
 	watermarks                     map[HostID]*watermark
 	webBarrierCount, webBytes      int
-	webFailedAt                    time.Time       // When a did:web barrier last failed for one of its inputs.
+	webDelayedAt                   time.Time       // When one of its did:web barriers last exceeded maxPacedWebTime.
 	attemptCount                   int             // Subscriptions that have begun.
 	hostURLs                       map[string]bool // The hosts that a relay has accounts of.
 	hasRequestedHosts              bool

@@ -65,11 +65,6 @@ func (u Unconfirmed) Contains(did ids.DID, hostID HostID, isStored bool) bool {
 		u.hasElement(newAccountElement(did)))
 }
 
-// ContainsUnknown is Contains for an account that is not stored, and whose identity is not known.
-func (u Unconfirmed) ContainsUnknown(did ids.DID) bool {
-	return !u.IsEmpty() && (u.hasElement(newAccountElement(did)) || !did.IsPLC() && u.HasUnfetched())
-}
-
 func (u Unconfirmed) hasAccounts() bool {
 	for index := elementBytes; index < len(u); index += elementBytes {
 		if u[index]&kindMask == kindAccount {

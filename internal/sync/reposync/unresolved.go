@@ -22,6 +22,7 @@ const (
 type unresolvedAccount struct {
 	hostID       HostID
 	isStored     bool
+	isAbsent     bool // The last attempt showed that it has no document.
 	failureCount int
 	retryAt      time.Time
 }
@@ -48,14 +49,14 @@ func (t *unresolvedTable) load() error {
 }
 
 // addAccount stores an account of a listing no later than the cursor of span, and reports whether there is room for it.
-func (t *unresolvedTable) addAccount(did ids.DID, h *host, isStored bool, span *cursorSpan) bool {
+func (t *unresolvedTable) addAccount(did ids.DID, h *host, isStored bool, cause error, span *cursorSpan) bool {
 	if t.accounts[did] != nil {
 		return true
 	}
 	if len(t.accounts) >= maxUnresolvedAccounts || t.hostCounts[h.id] >= maxHostUnresolvedAccounts {
 		return false
 	}
-	t.accounts[did] = &unresolvedAccount{hostID: h.id, isStored: isStored}
+	t.accounts[did] = &unresolvedAccount{hostID: h.id, isStored: isStored, isAbsent: isIdentityAbsent(cause)}
 	t.hostCounts[h.id]++
 	row := CheckpointEntry{unresolvedPrefix + string(did), strconv.AppendUint(nil, uint64(h.id), 10)}
 	t.output.queueOutput(&outputItem{entry: &repoEntry{}, checkpoint: row, receipt: span.newReceipt()}, true)
@@ -64,20 +65,31 @@ func (t *unresolvedTable) addAccount(did ids.DID, h *host, isStored bool, span *
 
 // resumeAccount replaces the entry's row, if it has one, by a repair. Its identity has just been confirmed.
 func (t *unresolvedTable) resumeAccount(entry *repoEntry, now time.Time) {
-	account := t.accounts[entry.did]
-	if account == nil {
+	if t.accounts[entry.did] == nil {
 		return
-	}
-	delete(t.accounts, entry.did)
-	if t.hostCounts[account.hostID]--; t.hostCounts[account.hostID] == 0 {
-		delete(t.hostCounts, account.hostID)
 	}
 	if t.hosts.findHost(getHostURL(&entry.identity)) != nil && !entry.head.Exists() {
 		t.readiness.accounts[entry.did] = struct{}{}
 	}
 	entry.requestCheck(now, true)
 	t.flushEffects(entry, now)
-	t.output.queueAfterAll(CheckpointEntry{Key: unresolvedPrefix + string(entry.did)}, nil)
+	t.removeAccount(entry.did)
+}
+
+// forgetDeleted removes an account that the host which listed it now lists as deleted.
+func (t *unresolvedTable) forgetDeleted(did ids.DID, h *host) {
+	if account := t.accounts[did]; account != nil && account.hostID == h.id {
+		t.removeAccount(did)
+	}
+}
+
+func (t *unresolvedTable) removeAccount(did ids.DID) {
+	hostID := t.accounts[did].hostID
+	delete(t.accounts, did)
+	if t.hostCounts[hostID]--; t.hostCounts[hostID] == 0 {
+		delete(t.hostCounts, hostID)
+	}
+	t.output.queueAfterAll(CheckpointEntry{Key: unresolvedPrefix + string(did)}, nil)
 }
 
 func (t *unresolvedTable) runRetries(ctx context.Context) error {
@@ -87,6 +99,13 @@ func (t *unresolvedTable) runRetries(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		t.withLock(func() {
+			for did, cause := range failures {
+				if account := t.accounts[did]; account != nil {
+					account.isAbsent = isIdentityAbsent(cause)
+				}
+			}
+		})
 		resolved := slices.DeleteFunc(due, func(did ids.DID) bool { return failures[did] != nil })
 		err = t.updateRepos(resolved, func(_ int, entry *repoEntry, now time.Time) { t.resumeAccount(entry, now) })
 		if err := cmp.Or(err, sleep(ctx, t.config.AuditInterval, nil)); err != nil {

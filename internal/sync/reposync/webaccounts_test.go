@@ -7,6 +7,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/platform/netclient"
@@ -71,7 +72,7 @@ func TestListedAccountIsFetchedOnceItsIdentityIsAvailable(t *testing.T) {
 	n.stop()
 	n.start()
 	n.waitForNextUnconfirmedSet()
-	if !n.engine().GetUnconfirmed().ContainsUnknown(account.DID) {
+	if !n.isUnknownUnconfirmed(account.DID) {
 		t.Error("the account counts as absent")
 	}
 	web.isRemoved.Store(false)
@@ -138,4 +139,74 @@ func TestWebIdentityWithoutAnAccountIsForgotten(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func (n *testNetwork) isUnknownUnconfirmed(did ids.DID) bool {
+	var accounts UnknownAccounts
+	resolver := n.engine().config.Mirror.Resolver()
+	accounts.findHost(resolver, did)
+	<-accounts.current[did].done
+	return accounts.IsUnconfirmed(n.engine().GetUnconfirmed(), resolver, did)
+}
+
+func TestOutageOfAHostMakesOnlyItsOwnUnknownWebAccountsUnconfirmed(t *testing.T) {
+	n, stored := startWithAccount(t)
+	stored.host.setDown(true)
+	onDownHost, _ := n.createWebAccount(t, stored.host)
+	elsewhere, _ := n.createWebAccount(t, n.hosts[1])
+	withoutDocument, web := n.createWebAccount(t, stored.host)
+	web.isDeleted.Store(true)
+	unreachable, web := n.createWebAccount(t, stored.host)
+	web.isRemoved.Store(true)
+	n.waitUntilUnconfirmed(onDownHost)
+	n.waitForNextUnconfirmedSet()
+	for account, expected := range map[*testAccount]bool{onDownHost: true, elsewhere: false, withoutDocument: false, unreachable: true} {
+		if actual := n.isUnknownUnconfirmed(account.DID); actual != expected {
+			t.Errorf("%s has isUnconfirmed=%t, expected %t", account.DID, actual, expected)
+		}
+	}
+}
+
+func TestUnresolvedAccountThatItsHostDeletesIsAbsent(t *testing.T) {
+	n, stored := startWithAccount(t)
+	stored.host.setDown(true)
+	account, web := n.createWebAccount(t, stored.host)
+	web.isRemoved.Store(true)
+	stored.host.setDown(false)
+	n.waitUntilAudited(stored.host)
+	account.setStatus(hostapi.StatusDeleted)
+	n.waitUntilAudited(stored.host)
+	if n.waitForNextUnconfirmedSet(); n.isUnknownUnconfirmed(account.DID) {
+		t.Error("the deleted account is unconfirmed")
+	}
+}
+
+func TestListedAccountWithoutADocumentIsAbsent(t *testing.T) {
+	n, stored := startWithAccount(t)
+	stored.host.setDown(true)
+	account, web := n.createWebAccount(t, stored.host)
+	web.isDeleted.Store(true)
+	stored.host.setDown(false)
+	n.waitUntilAudited(stored.host)
+	if n.waitForNextUnconfirmedSet(); n.isUnknownUnconfirmed(account.DID) {
+		t.Error("the account is unconfirmed")
+	}
+	web.isDeleted.Store(false)
+	n.waitUntilSynchronized(account)
+}
+
+func TestSlowWebDocumentDoesNotPauseItsHostsStream(t *testing.T) {
+	n, account := startWithAccount(t, asRelay, withoutAudit)
+	hanging := &hostedRepo{Repo: repotest.New(startWebIdentity(t).did, n.directory.NewKey()), host: account.host}
+	n.publish(hanging.commitLargeRecords(2 * maxPacedWebBytes)...)
+	n.publish(account.commit(newPost()))
+	n.waitUntil("the stream has been read to its end", func() error {
+		if status, _ := n.engine().GetSource(account.host.url); status.Seq < account.host.stream.getLastSeq() {
+			return fmt.Errorf("status = %+v", status)
+		}
+		return nil
+	})
+	if count := readCounter(n.engine().metrics.rejections.WithLabelValues(reasonUnconfirmedIdentity)); count > 0 {
+		t.Error("the stream waited for the timeout of the document")
+	}
 }

@@ -42,7 +42,7 @@ func (x *Indexer) isUnfetched(unconfirmed reposync.Unconfirmed, did ids.DID) boo
 	if identity, found := x.mirror.Lookup(did); found {
 		return unconfirmed.Contains(did, reposync.NewHostID(identity.Host), false)
 	}
-	return unconfirmed.ContainsUnknown(did) || unconfirmed.HasUnfetched() && x.mirror.Ready() != nil
+	return x.unfetchedClaims.unknownAccounts.IsUnconfirmed(unconfirmed, x.mirror.Resolver(), did) || unconfirmed.HasUnfetched() && x.mirror.Ready() != nil
 }
 
 // withholdUnconfirmed runs before a state is served that may be old, or that is from another partition.
@@ -82,6 +82,8 @@ func (s *session) updateWithholding(ctx context.Context, unconfirmed reposync.Un
 
 // unfetchedClaims has the handles that the directory names for accounts that are not stored.
 type unfetchedClaims struct {
+	unknownAccounts reposync.UnknownAccounts // Those that the directory does not name.
+
 	mutex      sync.Mutex
 	claimants  map[string][]ids.DID // Only trackUnfetchedClaims changes it, so that reads it without the mutex.
 	isComplete bool
