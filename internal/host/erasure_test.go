@@ -55,9 +55,7 @@ func TestDeletedAccountLeavesEveryFile(t *testing.T) {
 	daemontest.WaitUntil(t, "only the stream has the account's data", func() error {
 		return errors.Join(checkErased("replica/store"), checkErased("replica/raft"))
 	})
-	daemontest.WaitUntil(t, "no file has the account's data", func() error {
-		f.host.Restart() // A running host applies the stream's retention only twice a minute.
-		return checkErased(".")
-	})
+	// An idle host applies the stream's retention twice a minute.
+	daemontest.WaitUntil(t, "no file has the account's data", func() error { return checkErased(".") })
 	f.post(f.alice)
 }

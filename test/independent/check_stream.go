@@ -9,11 +9,13 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/bluesky-social/indigo/api/atproto"
 	"github.com/bluesky-social/indigo/atproto/atcrypto"
 	"github.com/bluesky-social/indigo/atproto/repo"
 	"github.com/bluesky-social/indigo/atproto/repo/mst"
+	"github.com/bluesky-social/indigo/atproto/syntax"
 	"github.com/ipfs/go-cid"
 )
 
@@ -132,8 +134,8 @@ func (c *checker) checkChain(did string, repository *repository) {
 			c.reportViolation(ruleChain, current.Rev+" is signed by neither the previous commit's key nor a later one", current.frame)
 			current.keyIndex = previous.keyIndex
 		}
-		if current.Rev <= previous.Rev && current.keyIndex == previous.keyIndex {
-			c.reportViolation(ruleChain, fmt.Sprintf("%s follows %s within an epoch", current.Rev, previous.Rev), previous.frame, current.frame)
+		if current.Rev <= previous.Rev && (current.keyIndex == previous.keyIndex || !isFarAhead(previous.Rev, current.Rev)) {
+			c.reportViolation(ruleChain, fmt.Sprintf("%s follows %s", current.Rev, previous.Rev), previous.frame, current.frame)
 		} else if current.Rev <= previous.Rev {
 			c.Counts["epochs that start at a lower revision"]++
 		}
@@ -143,6 +145,12 @@ func (c *checker) checkChain(did string, repository *repository) {
 		c.reportViolation(ruleChain, "the head is not signed by the current key", previous.frame)
 	}
 	c.Counts["commits verified"] += len(repository.chain)
+}
+
+// isFarAhead reports whether importedRev was too far in the future for the new host that signed rev to continue from it.
+func isFarAhead(importedRev, rev string) bool {
+	const maxClockSkew = 5 * time.Minute
+	return syntax.TID(importedRev).Time().Sub(syntax.TID(rev).Time()) >= maxClockSkew
 }
 
 // orderCommits follows the signed prev links. Where they break or fork, it continues with the lowest remaining revision.
@@ -218,10 +226,15 @@ func (c *checker) checkSequenceNumbers() {
 }
 
 // checkSubscribers requires that every frame is a commit of the chain, and that no host skips one.
-// A relay that lost its disk may skip, so its gaps are only counted.
+// A relay must announce a gap with a #sync, unless it has lost its disk.
 func (c *checker) checkSubscribers(byFrame map[string]*commit) {
-	positions := map[[2]string]*commit{}
+	positions, lastFrames := map[[2]string]*commit{}, map[[2]string]*Entry{}
+	lastSeqs, jumpSeqs := map[string]int64{}, map[string]int64{} // By node. A jump is a frame whose predecessor is missing.
 	for _, entry := range c.entries[kindFrame] {
+		if entry.Seq > lastSeqs[entry.Node]+1 {
+			jumpSeqs[entry.Node] = entry.Seq
+		}
+		lastSeqs[entry.Node] = max(lastSeqs[entry.Node], entry.Seq)
 		decoded := byFrame[entry.CID]
 		if decoded == nil {
 			continue
@@ -242,11 +255,25 @@ func (c *checker) checkSubscribers(byFrame map[string]*commit) {
 			continue
 		}
 		if positions[key] = link; last != nil && entry.Method == "#commit" && link.index != last.index+1 {
-			if !isFromHost(entry) {
-				c.Counts["chain gaps from "+entry.Node]++
-			} else if c.repositories[entry.DID].chain[link.index-1].frame.Service == entry.Service { // Otherwise the account has moved here.
-				c.reportViolation(ruleStream, fmt.Sprintf("commit %d follows commit %d", link.index, last.index), entry)
+			hasMovedHere := isFromHost(entry) && c.repositories[entry.DID].chain[link.index-1].frame.Service != entry.Service
+			if !isFromHost(entry) && jumpSeqs[entry.Node] > lastFrames[key].Seq && c.mayHaveLostDisk(entry) {
+				c.Counts["chain gaps after a lost disk of "+entry.Service]++
+			} else if !hasMovedHere {
+				c.reportViolation(ruleStream, fmt.Sprintf("commit %d follows commit %d", link.index, last.index), lastFrames[key], entry)
 			}
 		}
+		lastFrames[key] = entry
 	}
+}
+
+// mayHaveLostDisk reports whether the service that sent frame got an old or empty disk before. Faults that are
+// injected from outside appear only as outages, of unknown kind.
+func (c *checker) mayHaveLostDisk(frame *Entry) bool {
+	if len(c.entries[kindFault]) == 0 {
+		return slices.ContainsFunc(c.entries[kindHealth], func(change *Entry) bool { return change.Node == frame.Service && change.Start < frame.End })
+	}
+	return slices.ContainsFunc(c.entries[kindFault], func(fault *Entry) bool {
+		kind, _, _ := strings.Cut(fault.Method, " ")
+		return (kind == FaultOldDisk || kind == FaultEmptyDisk) && fault.Service == frame.Service && fault.Start < frame.End
+	})
 }

@@ -88,6 +88,8 @@ func (n *network) migrateUnderLoad(user *client.Client, hostURL string, rotation
 		Source: user, BackupDirectory: t.TempDir(), OtherCopyDirectory: t.TempDir(), RotationKey: rotationKey, Account: client.SignUpInput{Password: password, Email: "mover@mumble.test"},
 	}
 	_, expected := fetchRecords(t, user)
+	sourceURL := user.Session().Host
+	isFromReferenceHost := sourceURL != n.hosts[0].URL && sourceURL != n.hosts[1].URL
 	var isMoved atomic.Bool
 	var writer errgroup.Group
 	writer.Go(func() error {
@@ -104,7 +106,7 @@ func (n *network) migrateUnderLoad(user *client.Client, hostURL string, rotation
 		config.PLCToken = readToken()
 		state, err = migration.Run(t.Context(), config, state)
 	}
-	if errors.Is(err, migration.ErrLateWrites) {
+	if errors.Is(err, migration.ErrLateWrites) && isFromReferenceHost { // A Mumble host is fenced.
 		config.LateWrites = migration.LateWritesKeep
 		state, err = migration.Run(t.Context(), config, state)
 	}

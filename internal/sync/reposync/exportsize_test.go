@@ -43,6 +43,7 @@ func TestExportSizeLimit(t *testing.T) {
 		t.Run(fmt.Sprint(totalBytes), func(t *testing.T) {
 			t.Parallel()
 			engine := &core{memory: scheduler.NewBudget(daemon.DefaultBufferBytes).NewShare(), metrics: &Metrics{fetchedRepos: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "fetched"}, []string{"kind"})}}
+			engine.exportBuffers = &exportBuffers{memory: engine.memory, holders: make(map[*exportBuffer]struct{})}
 			request, job := &repairRequest{engine: engine, host: &host{}, transport: &meteredTransport{}}, new(repairJob)
 			if err := request.readSnapshot(t.Context(), job, newPaddedArchive(totalBytes, []byte{0xa0})); err != nil {
 				t.Fatal(err)

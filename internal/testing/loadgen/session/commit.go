@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -143,7 +144,9 @@ func (s *Session) TryCommit(metric string, scheduled time.Time, id population.ID
 		s.Recorder.Add("writes_retried", 1)
 	}
 	// A repetition that finds its record proves that an earlier attempt succeeded, though not at which revision.
-	if exchange.OK() || exchange.Retried && exchange.Err == nil && bytes.Contains(exchange.Body(), []byte("already exists")) {
+	// A host may refuse it only if it mixes creates with deletes.
+	hasDelete := slices.ContainsFunc(operations, func(operation population.Operation) bool { return operation.Delete })
+	if exchange.OK() || hasDelete && exchange.Retried && exchange.Err == nil && bytes.Contains(exchange.Body(), []byte("already exists")) {
 		s.Recorder.Record(metric, scheduled, exchange.Received.Sub(scheduled), len(exchange.Payload))
 	} else {
 		s.Recorder.RecordFailure(metric, scheduled, exchange.Reason())

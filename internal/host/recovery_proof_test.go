@@ -1,0 +1,72 @@
+package host_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+
+	"mumble.social/mumble/internal/sync/stream"
+	"mumble.social/mumble/internal/testing/knownissue"
+)
+
+// simulateStandardRelay hides the relay's extensions, and with them its signed heads, and the events that it has so far.
+func (f *restoreFixture) simulateStandardRelay() {
+	var expiredSeq int64
+	ctx, cancel := context.WithCancel(f.Context())
+	defer cancel()
+	request := stream.Request{URL: f.relayInstance.URL, OnConnect: func(window *stream.Window) {
+		expiredSeq = window.LastSeq
+		cancel()
+	}}
+	if err := stream.Subscribe(ctx, f.host.Node.Network, request, func([][]byte) error { return nil }); expiredSeq == 0 {
+		f.Fatalf("the relay reported no events: %v", err)
+	}
+	f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		if query := r.URL.Query(); strings.HasSuffix(r.URL.Path, stream.NSID) && query.Has("cursor") {
+			cursor, _ := strconv.ParseInt(query.Get("cursor"), 10, 64) // The host sends only numbers.
+			query.Set("cursor", strconv.FormatInt(max(cursor, expiredSeq), 10))
+			r.URL.RawQuery = query.Encode()
+		}
+		isExtension := strings.Contains(r.URL.Path, "social.mumble.")
+		if isExtension {
+			http.NotFound(w, r)
+		}
+		return isExtension
+	}))
+}
+
+func TestCommitAfterAGapInAStandardRelaysStreamPreventsAFork(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	bob := f.host.CreateAccount("bob")
+	f.saveBackup()
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	f.simulateStandardRelay()
+	retained, archive := f.post(f.alice), f.export(f.alice)
+	f.restore()
+	f.post(bob)
+	f.expectError(f.tryPost(f.alice), "AccountMigrated")
+	f.check(errors.Join(f.call(f.alice.Client, deactivateAccount, object{}), f.importArchive(f.alice, archive), f.call(f.alice.Client, activateAccount, nil)))
+	if head, _ := f.verifyExport(f.alice); head.Commit.Prev != retained.Commit.CID {
+		t.Errorf("the head follows %s, expected the imported %s", head.Commit.Prev, retained.Commit.CID)
+	}
+}
+
+// The relay's revision is true, but the host gets the same input as in TestUnsignedClaimOfARelayFencesNoAccount.
+func TestKnownIssueRestoredHostForksBelowAnUnsignedRevision(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	bob := f.host.CreateAccount("bob")
+	f.saveBackup()
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	f.simulateStandardRelay()
+	retained := f.post(bob)
+	f.restore()
+	f.expectHead(bob, retained)
+	var violation error
+	if f.tryPost(f.alice) == nil {
+		violation = errors.New("the host accepted a write, although its relay reports a later revision than the restored head")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
