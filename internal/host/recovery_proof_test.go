@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"strconv"
 	"strings"
 	"testing"
 
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/sync/stream"
 	"mumble.social/mumble/internal/testing/knownissue"
 )
@@ -69,4 +71,17 @@ func TestKnownIssueRestoredHostForksBelowAnUnsignedRevision(t *testing.T) {
 		violation = errors.New("the host accepted a write, although its relay reports a later revision than the restored head")
 	}
 	knownissue.ExpectFailure(t, violation)
+}
+
+func TestRebootedHostWaitsForARelayThatReportsOnlyItsStatus(t *testing.T) {
+	f := newFixture(t)
+	workingRelay := f.attachRelay()
+	brokenRelay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasSuffix(r.URL.Path, "getHostStatus") || xrpc.WriteJSON(w, object{"hostname": "host.test"}) != nil {
+			w.WriteHeader(http.StatusInternalServerError)
+		}
+	}))
+	t.Cleanup(brokenRelay.Close)
+	f.rebootWithRelays(workingRelay.XRPC.BaseURL, brokenRelay.URL)
+	f.waitForRecoveryError(brokenRelay.URL)
 }

@@ -1,0 +1,78 @@
+# A review of changed tests
+
+A test that is changed after it fails can hide a bug. This independent, model-run review asked of each change whether the former
+test was wrong, and whether its replacement is as strict. Verdicts come from reading the changes. Every test that it restored or added was run.
+
+## Changes from e71e2c6 to 7d8e43b
+
+| Test | Was the former wrong? | Outcome |
+|---|---|---|
+| `TestOldDiskRefusesToForkWhenCommitsAreLost` | Yes: an unsigned claim fenced an account. | **Weaker**: it lost the relay without a signed head. Added `TestCommitAfterAGapInAStandardRelaysStreamPreventsAFork`, and [a known issue](restore-forks-below-unsigned-revision.md). |
+| `TestRebootedHostNeedsOnlyOneWorkingRelay`, removed | Yes: it lost commits. | Its replacement has only an unreachable relay. `TestRebootedHostWaitsForARelayThatReportsOnlyItsStatus` has the former input. |
+| `TestMigrationFromReferenceHostAndBack` | Yes, for a move from the reference PDS | **Weaker**: it accepted `ErrLateWrites` from Mumble hosts too. Restored for those. |
+| `TestWritesAfterReactivationOnAStandardHostFollowTheAccount`, `TestDelayedImportDoesNotReplaceTheLastCopy` | Yes: writes were adopted without consent, and a stale import was accepted. | Stricter |
+| Three tests of readiness, and the overload scenario of an old disk | Yes: a relay confirmed accounts. | Stricter |
+| `TestWebAccountThatACompleteListingOmitsIsHidden` | Yes | 92ddc5f is undone, in the promises too. |
+| `TestRecordWithARepeatedCreationIsNeverDeleted`, and the load generator | Yes | 90274a8 is undone. The generator now sends a request ID, so workloads do not cover clients without one. |
+| `TestFrameSizeLimit` | Yes: one frame blocked a stream. | As strict: the frame must still not arrive. |
+| `TestWidthLimit`, `TestBuildCommitRejectionsChangeNothing` | The limit refused valid repositories. | As strict at the new limit |
+| `TestActivationOfAnInactiveAccountDoesNotGiveUpLostCommitsSilently`, `TestIrreversibleOperationsNeedThePasswordOrARotationKey`, `TestPutPreferencesReplacesDraftsOnlyInAnImport` | A fix made their set-up impossible. | The same assertions |
+| The query model, `TestHigherRevisionOfFormerHostDoesNotSatisfyMinRev` | Yes: lists ignored blocks, and a withheld account looked absent. | As strict |
+| Three browser tests of drafts | Yes: a draft replaced or deleted a published post. | As strict |
+| The browser's search for leaked tokens | Yes: a random code can contain `eyJ`. | It still matches a JWT. |
+| `TestLabelsFollowTheStreamThroughFaults` | It assumed a reconnection that it now causes. | The same assertions |
+| `mumble check`, `mumble audit`, upgrade tests | | Stricter |
+| Longer passwords, mocks and changed signatures | | No assertion changed. |
+
+## Earlier changes to checkers
+
+| Commit | Was the former wrong? | Outcome |
+|---|---|---|
+| af05779 | Yes: a large reactivation stays hidden until its last part. | Kept. It excuses no content, and an account that stays hidden fails the final comparison. |
+| 991ac56 | Yes, by reading: it forbade a signed post whose path a forgery reused. The failing history is lost. | Kept. A planted forgery at that path is detected. |
+| 45d92e7 | Only with clocks far apart | **Restored**, unless the imported revision is at least 5 minutes ahead. |
+| 51133e3 | Yes: it required an unacknowledged post. | Kept. A rejected post fails the run. |
+| 4242e54 | At that time. A host now answers a repeated create with `unchanged`. | **Restored** for writes without a delete |
+| 8cf6f7a, f8b1ab4, a4054b2 | Yes: they required feed items that a view does not interpret, and hashed rewritten records. | Kept. Every path and CID is still compared. |
+| ea547d9 | Yes: a takedown is no damage. | Kept. The audit trusts the view's claim, and prints each one. |
+
+## Earlier changes to limits
+
+| Commit | Was the former wrong? | Outcome |
+|---|---|---|
+| 444670e, e88794c | Yes: giving up on an advancing relay after 10 s fetched undamaged repositories. | Kept. e88794c bounds the wait that 444670e introduced. A relay that only replays one commit still gets 10 s. |
+| 9534d2d | Yes: the workload schedules 1,000 + 1,000 + 160 + 180 = 2,340 deletions. | Kept: it allows no failure. |
+| 37c89fe | For tests that do not measure an election | Kept. The tests of handovers have the default timeout. |
+| a1743b5 | Yes: the burst starved members in the same process. | Kept. All 2,000 requests are still concurrent. |
+| edffc9a | **Not shown**: the cause of dials above 5 s was never found. | Not restored, because it failed by chance on a loaded machine. The time counts as latency. |
+| acdb518 | **No**: erasure must need no restart. | **Restored.** It passes, in 30 s. |
+| c9c43ef | **No.** It only shortened `view-restart`, and shrank it by a quarter. | Not restored. It is a benchmark outside CI, and its threshold is unchanged. |
+| 4838f45, 4577a32 | **No**: a cold start at the peak is a real case. | Not restored. These benchmarks, outside CI, now show only the steady state. |
+| 82bdb14 | The limit itself changed. | Kept |
+| 5590411 | Yes: a canceled write may commit later. | Stricter |
+| d771a47 | Yes: the fault could end before it had an effect. | Stricter |
+| 294f26c | Yes: the mock refused a retry. | Kept |
+| 093d3cd | The tests followed a replaced scheduler. | `BenchmarkPurge/single` has 4,096 requests in flight again. |
+| a4a9a3f | Yes: the threshold ignored late reactivations. | Stricter |
+| eb3565d, 085c075 | The pacer and the spool were removed. | Kept. Deferred commits are still tested across a restart. |
+| b5ba1d8 | The limit itself changed. | As strict |
+| df0c073 | **No**: the test of a stall's backlog went with the gate, though the behavior remained. | **Restored** on the scheduler, with today's limit of 1 s in place of 250 ms: `TestBacklogOfAStallIsServedButOverloadIsRefused`. |
+| 5db88c0 | Yes: it demoted relays that only lagged. | Covered by `TestOnlyARelayThatNeverDeliversSkippedCommitsIsDemoted` and `TestCommitQueuedInARelayIsNotFetched` |
+
+## Blind spots
+
+**Restores held back writes until a relay had them.** `TestRestoreDuringWritesKeepsWhatTheRelayPublishes` destroys a single host's disk during writes,
+while its relay runs, is paused or is down. Only unpublished writes at the end of a repository may be lost, and the view must then equal the host.
+It passed 10 of 10 runs on two shared cores, and fails if the host ignores its relay. With the relay down, the host loses writes that the view has already fetched.
+
+**Gaps in a relay's stream were only counted.** A gap without a `#sync` is now a violation, unless the relay has lost its disk and its sequence
+numbers jump there. `TestRelayStreamHasNoUnannouncedGapAfterCrashes` also plants gaps. Two runs of `verify` with six mirrored relays,
+64 faults of those and 8,316 commits had no violation, and 12 gaps after a lost disk.
+
+**Four limit tests never ran.**
+
+```sh
+TEST_LARGE_EXPORT=1 go test -run 'TestBlobRateLimit|TestImportSizeLimit|TestDefaultAccountQuota|TestExportSizeLimit' ./test/limits ./internal/sync/reposync
+```
+
+At 7d8e43b the first three passed, in 36 s, 136 s and 17 s. `TestExportSizeLimit` panicked, because its hand-built engine lacked a new field. With that field it passed in 18 s.
