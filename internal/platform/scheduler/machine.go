@@ -29,6 +29,9 @@ type Grant struct {
 	tick        uint64
 	chargedCost time.Duration
 	usesCredit  bool
+	// blockedTime is the part of the cost that only the tenant pays. Tick has given the processor out again, so the
+	// class keeps its guaranteed share.
+	blockedTime time.Duration
 }
 
 // NewMachine returns an idle Machine. Background work leaves an eighth of the processors, and at least
@@ -69,10 +72,11 @@ func (m *Machine[T]) Finish(grant Grant, cost time.Duration) {
 		m.backgroundCount--
 	}
 	if grant.usesCredit {
-		m.credits[min(grant.key.Class, Bulk)] -= cost
+		m.credits[min(grant.key.Class, Bulk)] -= cost - grant.blockedTime
 	}
 	m.lastCosts[grant.key.Class] = min(cost, Slice)
-	m.Charge(grant.key, int64(cost-grant.chargedCost))
+	remainder := int64(cost - grant.chargedCost)
+	m.chargeLevels(grant.key, [...]int64{remainder - int64(grant.blockedTime), remainder, remainder})
 }
 
 // Tick must be called every TickInterval while work waits. Work that has run for a whole interval is

@@ -97,14 +97,17 @@ func (q *Queue[T]) Expire(entry *Entry[T]) bool {
 
 // Charge adds to the service that key has received. A negative cost corrects an estimate. Service on
 // a level at which no entry waits delayed no one, and is not recorded.
-func (q *Queue[T]) Charge(key Key, cost int64) {
+func (q *Queue[T]) Charge(key Key, cost int64) { q.chargeLevels(key, [...]int64{cost, cost, cost}) }
+
+// chargeLevels is Charge with separate costs for the class, the tenant and the account.
+func (q *Queue[T]) chargeLevels(key Key, costs [3]int64) {
 	current := &q.root
-	for _, step := range key.getPath() {
+	for level, step := range key.getPath() {
 		if current.entryCount == 0 {
 			return
 		}
 		child := current.ensureChild(step)
-		current.chargeChild(child, float64(cost))
+		current.chargeChild(child, float64(costs[level]))
 		current = child
 	}
 }

@@ -22,6 +22,8 @@ const (
 	maxPollDelay = readLatencyTarget / 2
 	// congestionTicks covers the time until the storage has applied the background work that was already started.
 	congestionTicks = 20
+	// stallThreshold exceeds every ordinary turn, and every delay of a tick in a process that runs.
+	stallThreshold = 20 * TickInterval
 	// RequestTimeout is how long Admit waits. The wait also limits each connection to one refusal per
 	// RequestTimeout, which keeps clients that retry at once from consuming the processors.
 	RequestTimeout = freshnessTarget / 2
@@ -44,6 +46,9 @@ type Scheduler struct {
 	probe     pollProbe
 	isTicking bool
 	totals    [classCount]classTotals
+	// lastEventAt is the time of the latest arrival, release or tick, and resumedAt that of the latest one that
+	// followed stallThreshold without any.
+	lastEventAt, resumedAt time.Duration
 }
 
 // New returns an idle Scheduler. A daemon also calls Run.
@@ -73,6 +78,7 @@ func (s *Scheduler) acquire(ctx context.Context, key Key, isRequest bool) (Ticke
 	}
 	arrival := time.Since(s.origin)
 	s.mu.Lock()
+	s.recordEvent(arrival)
 	if grant, ok := s.machine.TryStart(key, s.probe.measureDelay(arrival)); ok {
 		s.mu.Unlock()
 		return Ticket{scheduler: s, grant: grant, arrival: arrival, start: arrival}, nil
@@ -122,6 +128,15 @@ func (s *Scheduler) awaitGrant(ctx context.Context, entry *Entry[chan Grant], ti
 	return <-entry.Value, nil // It was sent while this goroutine waited for the mutex.
 }
 
+// recordEvent requires s.mu. Ticks continue while work waits, so during a long interval without an event either
+// nothing waited or the process was paused. A turn delayed no one then, and is not charged for it.
+func (s *Scheduler) recordEvent(now time.Duration) {
+	if now-s.lastEventAt > stallThreshold {
+		s.resumedAt = now
+	}
+	s.lastEventAt = max(s.lastEventAt, now)
+}
+
 // startWaiters requires s.mu.
 func (s *Scheduler) startWaiters(now time.Duration) {
 	for s.machine.Len() > 0 {
@@ -143,8 +158,10 @@ func (s *Scheduler) scheduleTick() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.isTicking = false
+		now := time.Since(s.origin)
+		s.recordEvent(now)
 		s.machine.Tick()
-		s.startWaiters(time.Since(s.origin))
+		s.startWaiters(now)
 		s.scheduleTick()
 	})
 }
@@ -178,7 +195,10 @@ func (t *Ticket) Release() {
 	if t.grant.key.Class == Read {
 		s.machine.ObserveReadDelay(t.start - t.arrival)
 	}
-	s.machine.Finish(t.grant, now-t.start+t.laterCost)
+	s.recordEvent(now)
+	activeTime := max(now-max(t.start, s.resumedAt), 0)
+	t.grant.blockedTime = max(activeTime-stallThreshold, 0)
+	s.machine.Finish(t.grant, activeTime+t.laterCost)
 	s.startWaiters(now)
 }
 
