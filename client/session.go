@@ -46,7 +46,7 @@ func SignUp(ctx context.Context, hostURL string, input SignUpInput, options Opti
 }
 
 // Login signs in with a handle, a DID or an email address. The session of an account that was taken down can only
-// export or move it.
+// send reports, export the account or move it.
 func Login(ctx context.Context, hostURL, identifier, password string, options Options) (*Client, error) {
 	input := map[string]any{"identifier": normalizeActor(identifier), "password": password, "allowTakendown": true}
 	return startSession(ctx, Session{Host: hostURL}, "com.atproto.server.createSession", input, options)
