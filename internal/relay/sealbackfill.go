@@ -31,6 +31,9 @@ const (
 	backfillTimeout        = 5 * time.Minute
 	backfillPollInterval   = 250 * time.Millisecond
 	maxConcurrentBackfills = 32
+	// A host's timeout grows with its accounts, so that a few hosts that hang do not hold every slot for minutes.
+	minBackfillTimeout     = 10 * time.Second
+	backfillTimePerAccount = 50 * time.Millisecond
 	// foreignSealAllowance, plus a host's number of accounts, bounds its seals of accounts that are not known to be its own.
 	foreignSealAllowance = 1000
 )
@@ -158,7 +161,8 @@ func (r *Relay) runSealBackfills(ctx context.Context) error {
 }
 
 func (r *Relay) backfillSeals(ctx context.Context, hostURL string) error {
-	ctx, cancel := context.WithTimeout(ctx, backfillTimeout)
+	source, _ := r.engine.GetSource(hostURL)
+	ctx, cancel := context.WithTimeout(ctx, min(backfillTimeout, minBackfillTimeout+time.Duration(source.AccountCount)*backfillTimePerAccount))
 	defer cancel()
 	host := hostapi.NewClient(r.node.Network.HTTP(), hostURL)
 	var foreignCount int64

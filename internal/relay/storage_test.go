@@ -16,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 const testDID = ids.DID("did:plc:aaaaaaaaaaaaaaaaaaaaaaaa")
@@ -98,5 +99,27 @@ func TestSequenceNumbersAreNotReusedAfterTheLossOfADisk(t *testing.T) {
 	}
 	if empty := openTestStorage(t, vfs.NewMem(), start.Add(time.Second)); empty.log.TrimmedSeq() <= publishedSeq {
 		t.Errorf("empty disk: TrimmedSeq = %d, expected cursor %d to be outdated", empty.log.TrimmedSeq(), publishedSeq)
+	}
+}
+
+func TestKnownIssueEmptyRelayWhoseClockWentBackLowersItsSequenceNumbers(t *testing.T) {
+	start := time.Now()
+	s := openTestStorage(t, vfs.NewMem(), start)
+	storeRevision(t, s, 1, 1000)
+	var violation error
+	if empty := openTestStorage(t, vfs.NewMem(), start.Add(-time.Second)); empty.nextSeq <= s.log.LastSeq() {
+		violation = fmt.Errorf("nextSeq = %d, expected above %d", empty.nextSeq, s.log.LastSeq())
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestSealsOfOneBatchMayExceedTheSizeOfAnEvent(t *testing.T) {
+	s, seal := openTestStorage(t, vfs.NewMem(), time.Now()), make([]byte, firehose.MaxSealSize)
+	for index := range 130 << 20 / len(seal) {
+		s.addSeal("https://host.test", ids.DID(fmt.Sprintf("did:web:%d.test", index)), seal, true)
+	}
+	storeRevision(t, s, 1, 1)
+	if isStored, err := s.seals.hasStreamedSeal("https://host.test", "did:web:0.test"); !isStored {
+		t.Errorf("hasStreamedSeal() = false, %v", err)
 	}
 }

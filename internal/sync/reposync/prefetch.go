@@ -47,7 +47,8 @@ func (s *prefetchState) isFailing(now time.Time) bool { return now.Sub(s.failedA
 
 // noteResult reports whether the frames of a failed request are worth another one.
 func (s *prefetchState) noteResult(request *prefetchRequest, err error, now time.Time) (mayRetry bool) {
-	dueAt := request.startedAt.Add(time.Second + time.Duration(request.byteCount)*time.Second/minPrefetchBytesPerSecond)
+	startedAt := selectLatest(request.startedAt, now.Add(-time.Duration(request.intervalCount+1)*silenceTimeout))
+	dueAt := startedAt.Add(time.Second + time.Duration(request.byteCount)*time.Second/minPrefetchBytesPerSecond)
 	if delay := now.Sub(selectLatest(dueAt, s.delayedUntil)); delay > 0 {
 		s.delay, s.delayedUntil = s.delay+delay, now
 	}
@@ -55,8 +56,8 @@ func (s *prefetchState) noteResult(request *prefetchRequest, err error, now time
 		s.failingSince, s.failedAt = time.Time{}, time.Time{}
 		return false
 	}
-	if request.startedAt.Sub(s.failedAt) > freshnessTarget {
-		s.failingSince = request.startedAt
+	if startedAt.Sub(s.failedAt) > freshnessTarget {
+		s.failingSince = startedAt
 	}
 	s.failedAt = now
 	return !errors.Is(err, stream.ErrFrameNotServed) && !hostapi.IsUnsupported(err) && now.Sub(s.failingSince) < stallTimeout
@@ -86,6 +87,8 @@ type prefetchRequest struct {
 	sizes     []int
 	byteCount int
 	startedAt time.Time
+	// intervalCount is the number of silenceTimeout intervals that have passed. A pause of this process is only one.
+	intervalCount int
 }
 
 func (d *deferral) startPrefetcher(src *source, isBulk bool) *prefetcher {
@@ -146,6 +149,7 @@ func (p *prefetcher) watchRequest(ctx context.Context, request *prefetchRequest)
 	readBytes := p.source.prefetch.readBytes.Load()
 	watcher.Go(func() {
 		for sleep(ctx, silenceTimeout, nil) == nil {
+			request.intervalCount++
 			previousBytes := readBytes
 			if readBytes = p.source.prefetch.readBytes.Load(); readBytes > previousBytes {
 				continue

@@ -81,3 +81,32 @@ func TestAnnouncedForgeriesCannotPostponeARepair(t *testing.T) {
 	account.commit(newPost())
 	n.waitUntilSynchronized(account)
 }
+
+func TestPauseOfTheViewDoesNotCountAsADelayOfItsRelay(t *testing.T) {
+	n, account := startWithAccount(t, withAnnouncements, withoutAudit)
+	requested, release := make(chan struct{}, 100), make(chan struct{})
+	n.relays[0].update(func() {
+		n.relays[0].alterFetched = func(frame []byte) []byte {
+			requested <- struct{}{}
+			<-release
+			return frame
+		}
+	})
+	const commitCount = 4 // They exceed one request.
+	for number := range commitCount {
+		n.relays[0].publish(account.commit(repotest.Put("app.bsky.feed.post/a", map[string]any{"text": strings.Repeat("x", 900<<10), "number": number})))
+	}
+	<-requested
+	n.waitUntil("the commits are deferred", func() error {
+		if readCounter(n.engine().metrics.deferredCommits) < commitCount {
+			return errors.New("some have not arrived")
+		}
+		return nil
+	})
+	n.engine().withLock(func() {
+		close(release)
+		time.Sleep(n.engine().deferral.getMaxRelayDelay() + 4*time.Second)
+	})
+	n.waitUntilSynchronized(account)
+	n.expectFetches(account, 0, 0)
+}

@@ -247,6 +247,9 @@ func (p *repairer) dispatchRepairs(h *host, now time.Time) time.Time {
 // mayStartRequest reports whether h is within its share of the requests. A host that is not failing also
 // gets one in each queue from a reserve, and one at all times, so that slow hosts cannot keep it waiting.
 func (p *repairer) mayStartRequest(h *host, queue *repairQueue) bool {
+	if h.requestCount == 0 && h.audit.lastError == nil { // Only a request can reset failureCount.
+		return true
+	}
 	if queue.requestCount == 0 && h.failureCount == 0 {
 		return p.requestCount < maxRequestCount || h.requestCount == 0
 	}
