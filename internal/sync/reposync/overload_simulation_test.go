@@ -16,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
+	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/sync/identity"
@@ -98,6 +99,10 @@ func (s *overloadSimulation) startEngine(isSinkCurrent bool) {
 	if err != nil {
 		s.t.Fatal(err)
 	}
+	s.runEngine(node, engine)
+}
+
+func (s *overloadSimulation) runEngine(node *daemon.Node, engine *Engine) {
 	engine.mirror, engine.processorCount = s.directory, virtualProcessorCount
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
