@@ -25,3 +25,7 @@ One field in announcements, which earlier releases ignore. With one of three mem
 ## Tests
 
 `TestLeaderWhoseClockIsAheadClosesNoRecoveryWindow`
+
+Its first version restarted the leader until the member with the wrong clock won an election, which failed by chance. Now all
+members start ahead, and the followers' clocks are corrected. Changing only the leader's clock would not test this fix, because a
+running member ignores a step.
