@@ -1,0 +1,39 @@
+# The cost of the correctness fixes on the main job
+
+`mumble bench --workload workloads/peak-short.yaml`, with release e71e2c6 and a later commit in turn, three times each, on an AMD EPYC
+VM with 32 cores that ran nothing else. Each commit used its own load generator. "Lost" is the time for which the VM's processors waited
+for the machine's, over the whole run of about 250 s. No run had a wrong answer.
+
+## First series: ab6bd2d
+
+| | e71e2c6 | ab6bd2d |
+|---|---|---|
+| Freshness p99, ms | 315, 162, 165 | 3,891, 540, 548 |
+| Read p99, ms | 110, 32, 31 | 3,748, 184, 257 |
+| Write p99, ms | 47, 32, 29 | 147, 51, 57 |
+| Failed reads | 0, 0, 0 | 3,061, 0, 254 |
+| Generator lag p99, ms | 17.8, 9.0, 8.2 | 24.3, 10.7, 12.1 |
+| Host CPU per commit, µs | 863, 849, 856 | 928, 924, 931 |
+| Lost, s | 10.0, 2.8, 2.9 | 12.7, 3.7, 2.4 |
+| Runs that passed | 2 | 0 |
+
+## Second series: 6b28d14, on another VM
+
+The busiest view was profiled for 10 s of each run.
+
+| | e71e2c6 | 6b28d14 |
+|---|---|---|
+| Freshness p99, ms | 351, 102, 85 | 252, 124, 127 |
+| Read p99, ms | 147, 17, 15 | 69, 21, 25 |
+| Write p99, ms | 49, 23, 19 | 42, 39, 40 |
+| Failed reads | 0, 0, 0 | 0, 0, 0 |
+| Generator lag p99, ms | 13.9, 5.1, 4.5 | 7.9, 6.8, 6.3 |
+| Host CPU per commit, µs | 850, 838, 826 | 906, 904, 912 |
+| Cores of the views | 12.4, 12.0, 11.6 | 11.9, 11.9, 11.7 |
+| Assembling responses, CPU s in the profile | 5.0, 5.1, 4.7 | 5.6, 5.2, 5.4 |
+| Lost, s | 36.2, 1.4, 1.3 | 11.8, 1.7, 2.1 |
+| Runs that passed | 2 | 3 |
+
+In both series a host takes 8% more CPU time per commit, and relays and views take the same as before. The workload leaves few processors
+free, so its latencies depend on the machine. The first series' collapse of reads did not repeat, and its cause is not isolated. The guess that
+a read's index of late changes feeds on itself was not confirmed: it is not among the profile's 20 largest entries of the query node.
