@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/view/bsky"
 )
 
 // App is a set of indexes, and of the feeds and queries that read them.
@@ -61,6 +62,9 @@ type Record struct {
 // others are Int, Bool, Bytes, Exists, Len, and the iterators Items and Entries. It can be part of
 // a query's result.
 type Value = dagcbor.Value
+
+// ListTags returns the hashtags of a post record without "#", as the view's search finds them.
+func ListTags(post Value) []string { return bsky.ListTags(post) }
 
 // Entry is one element of a list.
 type Entry struct {

@@ -81,6 +81,13 @@ func TestTopicsAndMedia(t *testing.T) {
 	expectFeed(t, client, "go", keyword)
 }
 
+func TestTopicDoesNotMatchThePrefixOfAHashtag(t *testing.T) {
+	network, client := startView(t, nil, "topics:name=c:tag=c", "topics:name=cpp:tag=c++")
+	post := network.CreateAccount("alice").Create(bsky.PostCollection, object{"text": "#C++"})
+	expectFeed(t, client, "c")
+	expectFeed(t, client, "cpp", post)
+}
+
 func TestTrendingDecaysAndPagesStably(t *testing.T) {
 	network, client := startView(t, nil, "trending:half-life=1h", "trending:name=slow:half-life=1000h")
 	author := network.CreateAccount("author")

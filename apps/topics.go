@@ -34,7 +34,7 @@ func newTopics(name string, options app.Options) (app.App, error) {
 			return []app.List{{Index: indexName, Key: matchesKey}}
 		},
 	}
-	index := app.Index{Name: indexName, Collections: []string{postCollection}, Uncounted: true, Extract: selected.extract}
+	index := app.Index{Name: indexName, Version: 1, Collections: []string{postCollection}, Uncounted: true, Extract: selected.extract}
 	return app.App{Name: name, Indexes: []app.Index{index}, Feeds: []app.Feed{feed}}, nil
 }
 
@@ -67,12 +67,8 @@ func (t topic) extract(post app.Record, emit func(key, value string)) {
 	if len(t.languages) > 0 && !containsAny(listLanguages(post.Value), t.languages) {
 		return
 	}
-	var words []string
-	if text := post.Value.Get("text").Text(); len(t.words) > 0 || strings.Contains(text, "#") {
-		words = splitWords(text)
-	}
-	tags := listTags(post.Value, words)
-	isMatch := containsAny(tags, t.tags) || len(t.words) > 0 && containsAny(normalizeTerms(words), t.words)
+	tags := slices.DeleteFunc(normalizeTerms(app.ListTags(post.Value)), func(tag string) bool { return tag == "" })
+	isMatch := containsAny(tags, t.tags) || len(t.words) > 0 && containsAny(normalizeTerms(splitWords(post.Value.Get("text").Text())), t.words)
 	if len(t.tags)+len(t.words) == 0 {
 		isMatch = len(t.languages) > 0 || len(tags) > 0
 	}
@@ -92,25 +88,6 @@ func splitWords(text string) []string {
 	return strings.FieldsFunc(text, func(r rune) bool {
 		return r != '#' && r != '_' && !unicode.In(r, unicode.Letter, unicode.Mark, unicode.Digit)
 	})
-}
-
-// listTags returns the hashtags in a post's tags field, its facets and its text.
-func listTags(post app.Value, words []string) []string {
-	var tags []string
-	for tag := range post.Get("tags").Items() {
-		tags = append(tags, tag.Text())
-	}
-	for facet := range post.Get("facets").Items() {
-		for feature := range facet.Get("features").Items() {
-			tags = append(tags, feature.Get("tag").Text())
-		}
-	}
-	for _, word := range words {
-		if strings.HasPrefix(word, "#") {
-			tags = append(tags, word)
-		}
-	}
-	return slices.DeleteFunc(normalizeTerms(tags), func(tag string) bool { return tag == "" })
 }
 
 // listLanguages returns each language tag of a post, and its primary subtag: "pt-br" and "pt".

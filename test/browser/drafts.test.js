@@ -116,6 +116,15 @@ test('an emoji ends a domain, and a tag can begin with digits', async (t) => {
   assert.deepEqual(facets.map(({ features: [{ uri, tag }] }) => uri ?? tag), ['https://a.test/', 'https://b.test/', '2024年'])
 })
 
+test('a tag keeps its inner punctuation', async (t) => {
+  const account = await createAccount('punctuator')
+  const page = await openClient(t, { account })
+  await findButton(page, 'New post').click()
+  await submitDraft(page, '#C++, #F# and #anti-war. #-x')
+  const [{ facets }] = await listRecords(account, POSTS)
+  assert.deepEqual(facets.map(({ features: [{ tag }] }) => tag), ['C++', 'F#', 'anti-war'])
+})
+
 test('a draft that another tab has published and deleted gets a new URI for another text', async (t) => {
   const account = await createAccount('keyreuser')
   const listUris = async () => (await callXrpc(account.hostUrl, `com.atproto.repo.listRecords?repo=${account.did}&collection=${POSTS}`)).records.map(({ uri }) => uri)

@@ -57,7 +57,7 @@ func (x exchange) forwardWithMutes(ctx context.Context, method string) error {
 
 // isMuted reports whether the account of a profile view is muted, directly or, as the view says, by a list.
 func (x exchange) isMuted(profile any) bool {
-	return containsSorted(x.mutes.DIDs, getText(profile, "did")) || getField(profile, "viewer", "mutedByList") != nil
+	return containsSorted(x.mutes.DIDs, getText(profile, "did")) || getField(profile, "viewer", "muted") == true
 }
 
 func (x exchange) isFeedItemMuted(item any) bool {

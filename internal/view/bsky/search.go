@@ -135,7 +135,7 @@ func EmitPostAttributes(record viewstate.Record, post Post, emit func(term strin
 	}
 }
 
-// ListTags returns the first hashtags of a post, from its facets, its field "tags" and its text.
+// ListTags returns the first hashtags of a post, from its facets, its field "tags" and the text outside its facets.
 func ListTags(post dagcbor.Value) (tags []string) {
 	const maxTags = 128 // More than its text can have.
 	addTag := func(tag dagcbor.Value) {
@@ -150,8 +150,8 @@ func ListTags(post dagcbor.Value) (tags []string) {
 		addTag(tag)
 	}
 	if text := post.Get("text").TextBytes(); bytes.IndexByte(text, '#') >= 0 {
-		for _, match := range hashtagPattern.FindAllSubmatch(text, maxTags-len(tags)) {
-			if tag := string(match[1]); !slices.Contains(tags, tag) {
+		for _, match := range hashtagPattern.FindAllSubmatchIndex(text, maxTags-len(tags)) {
+			if tag := string(text[match[2]:match[3]]); !slices.Contains(tags, tag) && !isInFacet(post, match[2]) {
 				tags = append(tags, tag)
 			}
 		}
@@ -159,8 +159,18 @@ func ListTags(post dagcbor.Value) (tags []string) {
 	return tags
 }
 
-// hashtagPattern matches a word that starts with "#" and has a letter.
-var hashtagPattern = regexp.MustCompile(`(?:^|[^\pL\pM\pN_/&#])#([\pM\pN_]*\pL[\pL\pM\pN_]*)`)
+// isInFacet reports whether a facet of post covers the byte of its text at offset.
+func isInFacet(post dagcbor.Value, offset int) bool {
+	for facet := range post.Get("facets").Items() {
+		if index := facet.Get("index"); index.Get("byteStart").Int() <= int64(offset) && int64(offset) < index.Get("byteEnd").Int() {
+			return true
+		}
+	}
+	return false
+}
+
+// hashtagPattern matches a word that starts with "#" and has a letter, also in the forms "C++", "F#", "anti-war" and "node.js".
+var hashtagPattern = regexp.MustCompile(`(?:^|[^\pL\pM\pN_/&#])#([\pM\pN_]*\pL(?:[\pL\pM\pN_+]|[-.][\pL\pN_]|\b#\B)*)`)
 
 type attributeEmitter func(attribute Attribute, value string)
 

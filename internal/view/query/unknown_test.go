@@ -82,6 +82,23 @@ func TestListOfAWithheldOwnerStillBlocks(t *testing.T) {
 	}
 }
 
+func TestListOfAnUnknownOwnerStillMutes(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	owner, viewer, member := network.CreateAccount("owner"), network.CreateAccount("viewer"), network.CreateAccount("member")
+	list := blockNewList(owner, owner, member)
+	owner.Withheld, owner.SyncState = true, viewstate.AwaitingHost
+	owner.Publish()
+	client = client.As(viewer)
+	expectFields(t, client.Get(getProfile, "actor", member.Handle, "mutedList", list).JSON, map[string]string{"viewer.muted": "true", "viewer.mutedByList": ""})
+
+	unconfirmed := querytest.NewNetwork(t, 1, bsky.Indexes()).CreateAccount("unconfirmed")
+	network.Partitions[0].SetUnconfirmed(unconfirmed.DID)
+	unconfirmedList := blockNewList(unconfirmed, unconfirmed, member)
+	client.ExpectError(503, "ServiceUnavailable", getProfile, "actor", member.Handle, "mutedList", unconfirmedList)
+	client.Get("app.bsky.graph.getListMutes", "mutedList", unconfirmedList, "mutedList", blockNewList(member, member))
+}
+
 func TestExtendedBatchCoversEveryKeyAndOmitsWithheldAccounts(t *testing.T) {
 	t.Parallel()
 	network, client := startNode(t, 1, 0)

@@ -133,6 +133,7 @@ func getListMutes(c *Call) error {
 		c.AppendIdentifier(`,"cursor":`, uris[start+limit])
 	}
 	c.Append("}")
+	c.MissingAccount = nil // The viewer needs this list to end the cause.
 	return nil
 }
 

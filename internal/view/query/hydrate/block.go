@@ -78,15 +78,23 @@ func (b *Builder) findBlockedList(blocker *cache.Actor, member ids.DID) (found l
 		if found.exceedsLimit = listCount == MaxBlockedLists; found.exceedsLimit || listCount == longReadBlockedLists && !b.Reader.RequireLongRead() {
 			break
 		}
-		uri := item.Value()
-		ownerDID, _ := bsky.SplitURI(uri)
-		if owner := b.Reader.Actor(ownerDID); owner != nil && owner.IsUnconfirmed {
-			found.unconfirmedOwner = owner
-		} else if list := b.findListWithMember(uri, member); list != nil && bsky.IsModerationList(list.Value) && !b.Labels.IsRedacted(item.URI()) {
-			return listBlock{uri: uri}
+		hasMember, unconfirmedOwner := b.checkModerationList(item.Value(), member)
+		if hasMember && !b.Labels.IsRedacted(item.URI()) {
+			return listBlock{uri: item.Value()}
 		}
+		found.unconfirmedOwner = cmp.Or(unconfirmedOwner, found.unconfirmedOwner)
 	}
 	return found
+}
+
+// checkModerationList reports whether uri is a moderation list that has member. If that is unknown, it returns the list's owner.
+func (b *Builder) checkModerationList(uri string, member ids.DID) (hasMember bool, unconfirmedOwner *cache.Actor) {
+	ownerDID, _ := bsky.SplitURI(uri)
+	if owner := b.Reader.Actor(ownerDID); owner != nil && owner.IsUnconfirmed {
+		return false, owner
+	}
+	list := b.findListWithMember(uri, member)
+	return list != nil && bsky.IsModerationList(list.Value), nil
 }
 
 // findListWithMember returns the record of the list at uri if it has member, and otherwise nil. The list of

@@ -1,6 +1,8 @@
 package hydrate
 
 import (
+	"cmp"
+
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
@@ -67,24 +69,36 @@ func (b *Builder) appendListSample(uri string) {
 	}
 }
 
-// findMutingList returns one of MutedLists that has another account than the viewer, or nil.
-func (b *Builder) findMutingList(actor *cache.Actor) *Record {
-	for _, uri := range b.MutedLists {
-		if actor.Key != b.viewer.key && b.findListWithMember(uri, actor.Account.DID) != nil {
-			if list := b.FindRecordOf(bsky.ListCollection, uri); list != nil && bsky.IsModerationList(list.Content.Value) {
-				return list
-			}
-		}
+// findMutingList returns the URI of one of MutedLists that has another account than the viewer, or "".
+// If that is unknown, the read must fail.
+func (b *Builder) findMutingList(actor *cache.Actor) string {
+	if actor.Key == b.viewer.key {
+		return ""
 	}
-	return nil
+	var unconfirmedOwner *cache.Actor
+	for _, uri := range b.MutedLists {
+		hasMember, owner := b.checkModerationList(uri, actor.Account.DID)
+		if hasMember {
+			return uri
+		}
+		unconfirmedOwner = cmp.Or(unconfirmedOwner, owner)
+	}
+	b.MissingAccount = cmp.Or(b.MissingAccount, unconfirmedOwner)
+	return ""
 }
 
 // appendListMute appends the members of a viewerState for a mute through a list, if there is one.
+// The list of a withheld owner mutes, but is not shown.
 func (b *Builder) appendListMute(actor *cache.Actor) {
-	if list := b.findMutingList(actor); list != nil {
-		b.AppendSeparator()
-		b.Append(`"muted":true,"mutedByList":`)
-		b.appendListViewBasic(list)
+	uri := b.findMutingList(actor)
+	if uri == "" {
+		return
+	}
+	b.AppendSeparator()
+	b.Append(`"muted":true`)
+	if list, hasView := b.resolveRecord(uri); hasView {
+		b.Append(`,"mutedByList":`)
+		b.appendListViewBasic(&list)
 	}
 }
 
