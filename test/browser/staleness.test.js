@@ -38,6 +38,26 @@ test('an undo removes every duplicate while the view lags', async (t) => {
   await waitUntil(async () => assert.deepEqual(await listRecords(account, FOLLOWS), []))
 })
 
+test('a delayed notification is new once', async (t) => {
+  const [account, early, late] = await Promise.all(['notified', 'punctual', 'belated'].map((name) => createAccount(name)))
+  const page = await openClient(t, { account, route: '#/account' })
+  const countNew = async (expectedTotal) => {
+    let notifications
+    await waitUntil(async () => {
+      ({ notifications } = await callXrpc(account.hostUrl, 'app.bsky.notification.listNotifications', { token: account.accessJwt }))
+      assert.equal(notifications.length, expectedTotal)
+    })
+    return notifications.filter(({ isRead }) => !isRead).length
+  }
+  for (const [index, follower] of [early, late].entries()) {
+    await createRecords(follower, FOLLOWS, [{ subject: account.did, createdAt: new Date(Date.now() - index * 60_000).toISOString() }])
+    assert.equal(await countNew(index + 1), 1)
+    await Promise.all([page.waitForResponse('**/app.bsky.notification.updateSeen'), page.getByRole('link', { name: /^Notifications/ }).click()])
+    await waitUntil(async () => assert.equal(await countNew(index + 1), 0))
+    await findLink(page, 'Account').click()
+  }
+})
+
 test('Back shows no item that an unfollow has removed, and a new post', async (t) => {
   const [account, other] = await Promise.all([createAccount('backer'), createAccount('unfollowed')])
   await createRecords(account, FOLLOWS, [{ subject: other.did }])

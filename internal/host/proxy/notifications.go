@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"net/url"
+	"strings"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -29,20 +31,35 @@ var (
 	defaultPreference = backend.NotificationPreference{Include: "all", List: true, Push: true}
 )
 
-// seenAtLayout has a fixed width, so text order is time order.
-const seenAtLayout = "2006-01-02T15:04:05.000000Z"
+const (
+	// seenAtLayout has a fixed width, so text order is time order. From state.Format4 on, a space and the seenSet can follow it in its row.
+	seenAtLayout    = "2006-01-02T15:04:05.000000Z"
+	maxSeenSetBytes = 1024
+	seenSetTimeout  = 3 * time.Second
+)
 
-// updateSeen never moves the stored time backward.
-func (p *proxy) updateSeen(_ http.ResponseWriter, r *http.Request, account *state.Repo) error {
-	var input struct{ SeenAt time.Time }
+// updateSeen never moves the stored time backward. It also stores a view's seenSet, by which that view recognizes a delayed notification.
+func (p *proxy) updateSeen(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
+	var input struct {
+		SeenAt  time.Time
+		SeenSet string
+	}
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
 	if input.SeenAt.IsZero() {
 		return xrpc.InvalidRequest("seenAt is required")
 	}
+	if len(input.SeenSet) > maxSeenSetBytes {
+		return xrpc.InvalidRequest("seenSet has %d bytes; the limit is %d", len(input.SeenSet), maxSeenSetBytes)
+	}
 	if err := p.Limits.RecordWrites.Take(string(account.DID), 1); err != nil {
 		return err
+	}
+	if !p.Store.HasFormat(state.Format4) {
+		input.SeenSet = ""
+	} else if input.SeenSet == "" {
+		input.SeenSet = p.fetchSeenSet(w, r, account)
 	}
 	// A time in the future would hide notifications that have not arrived yet.
 	seenAt := min(input.SeenAt.UnixMicro(), p.Committer.Clock.Now().UnixMicro())
@@ -50,20 +67,40 @@ func (p *proxy) updateSeen(_ http.ResponseWriter, r *http.Request, account *stat
 	_, err := p.UpdateAsOwner(r, account, func(change *commit.Change) error {
 		stored, err := p.Store.ReadRow(key)
 		change.Account = nil
-		change.Set(key, []byte(max(text, string(stored))))
+		storedTime, _, _ := strings.Cut(string(stored), " ")
+		change.Set(key, []byte(strings.TrimSpace(max(text, storedTime)+" "+input.SeenSet)))
 		return err
 	})
 	return err
 }
 
-// addSeenAt adds the stored time to a notification query that has none.
+// fetchSeenSet returns the current seenSet of the service that r names. It returns "" if there is none, and the time alone then applies.
+func (p *proxy) fetchSeenSet(w http.ResponseWriter, r *http.Request, account *state.Repo) string {
+	ctx, cancel := context.WithTimeout(r.Context(), seenSetTimeout)
+	defer cancel()
+	service, err := p.selectService(ctx, r, account, listNotificationsMethod)
+	if err != nil || service.url == "" {
+		return ""
+	}
+	var page struct{ SeenSet string }
+	x := exchange{proxy: p, w: w, r: r, account: account, service: service, mutes: &emptyViewerState.Mutes}
+	if x.queryService(ctx, listNotificationsMethod, url.Values{"limit": {"1"}, "includeSeenSet": {"true"}}, &page) != nil || len(page.SeenSet) > maxSeenSetBytes {
+		return ""
+	}
+	return page.SeenSet
+}
+
+// addSeenAt adds the stored read state to a notification query that has none.
 func (p *proxy) addSeenAt(r *http.Request, did ids.DID, method string) error {
 	if method != listNotificationsMethod && method != groupedNotificationsMethod && method != getUnreadCountMethod {
 		return nil
 	}
 	stored, err := p.Store.ReadRow(state.SeenAtKey(did))
 	if query := r.URL.Query(); stored != nil && !query.Has("seenAt") {
-		query.Set("seenAt", string(stored))
+		seenAt, seenSet, hasSet := strings.Cut(string(stored), " ")
+		if query.Set("seenAt", seenAt); hasSet {
+			query.Set("seenSet", seenSet)
+		}
 		r.URL.RawQuery = query.Encode()
 	}
 	return err

@@ -136,8 +136,7 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), Timeout)
 	defer cancel()
-	isDefaultView := reference == "" || reference == p.Auth.DefaultAudience
-	if isDefaultView && r.Header.Get("Authorization") == "" {
+	if p.namesDefaultView(r) && r.Header.Get("Authorization") == "" {
 		return p.forward(ctx, w, r, p.view, "")
 	}
 	// The session is checked after the body, which can take as long as the client likes.
@@ -151,14 +150,9 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := auth.AuthorizeDelegation(account, method); err != nil {
+	service, err := p.selectService(ctx, r, account, method)
+	if err != nil {
 		return err
-	}
-	service := p.view
-	if !isDefaultView {
-		if service, err = p.services.Get(ctx, reference, otter.LoaderFunc[string, target](p.resolveService)); err != nil {
-			return err
-		}
 	}
 	if err := p.addSeenAt(r, account.DID, method); err != nil {
 		return err
@@ -169,6 +163,19 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request) error {
 	}
 	viewer := cmp.Or(stored, &emptyViewerState)
 	return exchange{p, w, r, account, service, &viewer.Mutes, viewer.BookmarkURIs}.serveMethod(ctx, method, stored != nil)
+}
+
+func (p *proxy) namesDefaultView(r *http.Request) bool {
+	reference := r.Header.Get("Atproto-Proxy")
+	return reference == "" || reference == p.Auth.DefaultAudience
+}
+
+// selectService returns the service that r names, if account may call method there.
+func (p *proxy) selectService(ctx context.Context, r *http.Request, account *state.Repo, method string) (target, error) {
+	if err := auth.AuthorizeDelegation(account, method); err != nil || p.namesDefaultView(r) {
+		return p.view, err
+	}
+	return p.services.Get(ctx, r.Header.Get("Atproto-Proxy"), otter.LoaderFunc[string, target](p.resolveService))
 }
 
 func (x exchange) serveMethod(ctx context.Context, method string, hasViewerState bool) error {

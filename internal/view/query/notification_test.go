@@ -45,6 +45,31 @@ func TestNotifications(t *testing.T) {
 	client.ExpectError(http.StatusBadRequest, "InvalidRequest", getUnreadCount, "seenAt", "today")
 }
 
+func TestNotificationOutsideTheSeenSetIsUnread(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 2, 0)
+	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
+	root := createPost(alice, "root")
+	var delayed querytest.Write
+	for index := range 120 {
+		if bob.Create(bsky.PostCollection, newReply(root, root)); index == 115 {
+			delayed = bob.NewWrite(bsky.PostCollection, newReply(root, root))
+		}
+	}
+	client = client.As(alice)
+	page := client.Get(listNotifications, "limit", "1", "includeSeenSet", "true")
+	state := []string{"seenAt", page.Text("notifications.0.indexedAt"), "seenSet", page.Text("seenSet")}
+	expectEqual(t, "unread", client.Get(getUnreadCount, state...).Text("count"), "0")
+	bob.Commit(delayed)
+	client.Synchronize()
+	expectEqual(t, "unread with a delayed reply", client.Get(getUnreadCount, state...).Text("count"), "1")
+	for _, notification := range client.ListAll(listNotifications, "notifications", 100, state...) {
+		expectEqual(t, "isRead", notification.Text("isRead") == "true", notification.Text("uri") != bob.FormatURI(delayed.Path))
+	}
+	grouped, _ := client.TrySend("app.bsky.notification.getGroupedNotifications", querytest.NewParams(state...)) // The catalog lacks its lexicon.
+	expectFields(t, grouped.JSON, map[string]string{"groups.3.isRead": "true", "groups.4.isRead": "false"})
+}
+
 func TestOnlyTheNewestHundredPostsNotifyOfLikes(t *testing.T) {
 	t.Parallel()
 	network, client := startNode(t, 1, 0)

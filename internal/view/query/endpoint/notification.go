@@ -1,9 +1,6 @@
 package endpoint
 
 import (
-	"github.com/bluesky-social/indigo/atproto/syntax"
-
-	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/hydrate"
@@ -37,20 +34,6 @@ func (c *Call) addNotificationLists(merger *cache.Merger) {
 		}
 		return true
 	})
-}
-
-// parseSeenAt returns the "seenAt" parameter as the last sort time that has been seen, or -1.
-func (c *Call) parseSeenAt() (int64, error) {
-	text := c.Params.Get("seenAt")
-	if text == "" {
-		return -1, nil
-	}
-	seenAt, err := syntax.ParseDatetimeTime(text)
-	if err != nil {
-		return 0, xrpc.InvalidRequest("parameter \"seenAt\" is %.64q, expected a datetime", text)
-	}
-	// Clients see times in milliseconds.
-	return seenAt.UnixMilli()*1000 + 999, nil
 }
 
 func getNotificationReason(item *cache.Item) string {
@@ -92,16 +75,19 @@ func (c *Call) isGated(item *cache.Item) bool {
 	return quoted.State == hydrate.PostVisible && c.IsDetached(&post, &quoted)
 }
 
-// openNotifications adds the lists of notifications to merger, and starts the response with "seenAt".
-func (c *Call) openNotifications(merger *cache.Merger) (seenAt int64, err error) {
-	if seenAt, err = c.parseSeenAt(); err != nil {
-		return 0, err
+// openNotifications adds the lists of notifications to merger, and starts the response with "seenAt" and "seenSet".
+func (c *Call) openNotifications(merger *cache.Merger) (state readState, err error) {
+	if state, err = c.parseReadState(); err != nil {
+		return state, err
 	}
 	c.addNotificationLists(merger)
-	if c.Append("{"); seenAt >= 0 {
-		c.Body = append(render.AppendDatetime(append(c.Body, `"seenAt":`...), seenAt), ',')
+	if c.Append("{"); state.seenAt >= 0 {
+		c.Body = append(render.AppendDatetime(append(c.Body, `"seenAt":`...), state.seenAt), ',')
 	}
-	return seenAt, nil
+	if c.Params.Get("includeSeenSet") == "true" {
+		c.appendSeenSet()
+	}
+	return state, nil
 }
 
 func listNotifications(c *Call) error {
@@ -109,7 +95,7 @@ func listNotifications(c *Call) error {
 	if err != nil {
 		return err
 	}
-	seenAt, err := c.openNotifications(merger)
+	state, err := c.openNotifications(merger)
 	if err != nil {
 		return err
 	}
@@ -120,7 +106,7 @@ func listNotifications(c *Call) error {
 	c.Append(`"notifications":[`)
 	c.FinishPage(merger, limit, func(item *cache.Item) bool {
 		reason := getNotificationReason(item)
-		return (len(reasons) == 0 || reasons[reason]) && c.appendNotification(item, reason, item.SortTime <= seenAt)
+		return (len(reasons) == 0 || reasons[reason]) && c.appendNotification(item, reason, state.isRead(item))
 	})
 	return nil
 }
@@ -173,7 +159,7 @@ func getReasonSubject(record viewstate.Record, reason string) string {
 }
 
 func getUnreadCount(c *Call) error {
-	seenAt, err := c.parseSeenAt()
+	state, err := c.parseReadState()
 	if err != nil {
 		return err
 	}
@@ -182,10 +168,10 @@ func getUnreadCount(c *Call) error {
 	unreadCount := int64(0)
 	for scannedCount := 0; scannedCount < maxScannedItems && unreadCount < maxUnreadCount; scannedCount++ {
 		item := c.merger.Next()
-		if item == nil || item.SortTime <= seenAt || (scannedCount == longReadItems && !c.Reader.RequireLongRead()) {
+		if item == nil || item.SortTime <= state.allReadUntil || (scannedCount == longReadItems && !c.Reader.RequireLongRead()) {
 			break
 		}
-		if !c.Reader.OmitIfLate(item) && c.isNotifying(item) {
+		if !c.Reader.OmitIfLate(item) && !state.isRead(item) && c.isNotifying(item) {
 			unreadCount++
 		}
 	}

@@ -63,7 +63,7 @@ func getGroupedNotifications(c *Call) error {
 
 func (c *Call) appendGroupedNotifications(after viewstate.Position, limit int) error {
 	c.merger.Reset(c.Reader, after)
-	seenAt, err := c.openNotifications(&c.merger)
+	state, err := c.openNotifications(&c.merger)
 	if err != nil {
 		return err
 	}
@@ -74,7 +74,7 @@ func (c *Call) appendGroupedNotifications(after viewstate.Position, limit int) e
 			return isNotifying
 		}
 		key, isListed := c.classifyNotification(item, author, record)
-		key.isRead = item.SortTime <= seenAt
+		key.isRead = state.isRead(item)
 		if index := slices.IndexFunc(groups, func(group notificationGroup) bool { return group.groupKey == key }); isListed && index >= 0 {
 			groups[index].actors = append(groups[index].actors, author)
 		} else if isListed {

@@ -44,13 +44,16 @@ function renderNotification(notification, posts) {
 
 /** @param {string} [cursor] */
 async function loadNotifications(cursor) {
-  /** @type {{notifications: AccountNotification[], cursor?: string}} */
-  const { notifications, cursor: nextCursor } = await callNotifications('listNotifications', { parameters: { limit: PAGE_LENGTH, cursor } });
+  /** @type {{notifications: AccountNotification[], cursor?: string, seenSet?: string}} */
+  const { notifications, cursor: nextCursor, seenSet } = await callNotifications('listNotifications', {
+    parameters: { limit: PAGE_LENGTH, cursor, includeSeenSet: String(!cursor) },
+  });
   const uris = [...new Set(notifications.flatMap((notification) => getPostUri(notification) ?? []))];
   const { posts } = uris.length > 0 ? await queryView('app.bsky.feed.getPosts', { uris }) : { posts: [] };
-  if (!cursor && notifications[0]?.isRead === false) {
+  // A delayed notification can be unread on a later page.
+  if (!cursor && notifications.length > 0 && (nextCursor || notifications.some(({ isRead }) => !isRead))) {
     // The newest time shown, not the clock, so that a later arrival stays unread. A failure leaves them all unread.
-    callNotifications('updateSeen', { input: { seenAt: notifications[0].indexedAt } }).then(updateUnreadBadge, () => {});
+    callNotifications('updateSeen', { input: { seenAt: notifications[0].indexedAt, seenSet } }).then(updateUnreadBadge, () => {});
   }
   return { elements: renderItems(notifications, (notification) => renderNotification(notification, posts)), cursor: nextCursor };
 }
