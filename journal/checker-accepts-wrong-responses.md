@@ -18,8 +18,10 @@ No rule read those fields and errors.
 A host's value must hash to its CID, and a display name must be that of a profile that the account may have at the reported
 revision.
 
-**Not fixed:** the two omissions. A view rightly leaves out follows of accounts that the history does not sample, and says "not
-found" until it has heard of a new account. A rule without false reports needs both facts in the history.
+The two omissions were first left open, because a view rightly omits blocked accounts, and says "not found" until it has heard of an
+account. The history has both facts. A page of follows must have every follow between its first and last item, unless a block may
+hide it. A complete list of followers, likes or reposts must have each account whose revision the response reports. "Not found"
+counts as "inactive" if the response, or an earlier one of that node, reports the account.
 
 ## Cost
 
@@ -27,4 +29,4 @@ None for the network.
 
 ## Tests
 
-Two planted bugs of `TestCheckerAcceptsARealHistoryAndCatchesEachPlantedBug`; `TestKnownIssueCheckerAcceptsOmissions`.
+Eight planted bugs of `TestCheckerAcceptsARealHistoryAndCatchesEachPlantedBug`.

@@ -81,7 +81,7 @@ func TestCheckerAcceptsARealHistoryAndCatchesEachPlantedBug(t *testing.T) {
 		report.WriteText(t.Output())
 		t.Error("expected no violation for a signed post whose path a forgery reuses")
 	}
-	expectViolations(t, lines, plantedBugs)
+	expectViolations(t, lines, slices.Concat(plantedBugs, plantedOmissions))
 }
 
 func expectViolations(t *testing.T, lines [][]byte, bugs []plantedBug) {

@@ -17,22 +17,20 @@ func (r *response) checkMethod(method string) {
 		}
 	case "app.bsky.feed.getPosts":
 		r.checkRequestedPosts()
+	case "app.bsky.actor.getProfiles":
+		r.checkRequestedProfiles()
 	case "app.bsky.feed.getLikes":
+		var actors []object
 		for _, like := range r.body.getObjects("likes") {
-			r.checkReference(like.getObject("actor").getText("did"), likeCollection, r.body.getText("uri"))
+			actors = append(actors, like.getObject("actor"))
 		}
+		r.checkSources(listDIDs(actors), likeCollection, r.body.getText("uri"))
 	case "app.bsky.feed.getRepostedBy":
-		for _, profile := range r.body.getObjects("repostedBy") {
-			r.checkReference(profile.getText("did"), repostCollection, r.body.getText("uri"))
-		}
+		r.checkSources(listDIDs(r.body.getObjects("repostedBy")), repostCollection, r.body.getText("uri"))
 	case "app.bsky.graph.getFollowers":
-		for _, profile := range r.body.getObjects("followers") {
-			r.checkReference(profile.getText("did"), followCollection, r.body.getObject("subject").getText("did"))
-		}
+		r.checkSources(listDIDs(r.body.getObjects("followers")), followCollection, r.body.getObject("subject").getText("did"))
 	case "app.bsky.graph.getFollows":
-		for _, profile := range r.body.getObjects("follows") {
-			r.checkReference(r.body.getObject("subject").getText("did"), followCollection, profile.getText("did"))
-		}
+		r.checkFollows(listDIDs(r.body.getObjects("follows")), r.body.getObject("subject").getText("did"))
 	case "social.mumble.view.getRepoStatus":
 		if isActive, isStated := r.body["active"].(bool); isStated {
 			r.checkReportedStatus(r.query.Get("did"), isActive)

@@ -70,10 +70,8 @@ func (c *checker) checkViewRead(read *history.Read) {
 	}
 	c.report.Checked.ViewReads++
 	r.checkMinimumRevisions()
-	if name := r.body.getText("error"); name == "AccountDeactivated" || name == "AccountTakedown" {
-		r.checkReportedStatus(query.Get("actor"), false)
-	}
 	if read.Status != http.StatusOK {
+		r.checkError()
 		return
 	}
 	r.collectRevisions()
