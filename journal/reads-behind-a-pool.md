@@ -1,8 +1,21 @@
-# Reads wait for seconds in a client's connection pool
+# Reads waited for seconds in a client's connection pool
 
 **Found by** a run of `peak.yaml`. After a stall of 2 s, reads took 4 to 8 s until the run ended, although a view promises to refuse after 1 s.
+On one processor, a burst of twice the capacity for 12 s gave latencies of 7 s, which lasted over 13 s beyond it. The view refused 23 reads.
 
-**Cause.** A pool of N connections puts at most N reads into the scheduler's queue. If the node answers N reads within a second, none times out there,
-and the excess waits in the pool, where the node does not see it.
+**Cause.** A pool of N connections puts at most N reads into the scheduler's queue. The load generator has 1,024, which a node answers in 50 to 200 ms, so none timed out
+there. The excess waited in the pool. The node had no way to end that backlog but to answer all of it, with whatever capacity was spare.
 
-**Status.** Open. `TestKnownIssueReadsBehindAConnectionPoolAreNotRefused` shows it in virtual time.
+**Fix.** The queue has an excess while over 128 reads wait and the oldest is 10 ms old. After 2 s of that, unless the queue is shrinking, such reads are refused
+at each tick, so the pool advances at the rate of refusals. Only tenants with at least the mean number of waiting reads are refused. Time without an excess counts back, so refusals end with the overload.
+
+**Failed attempts.** Without the test for a shrinking queue, the backlog of a short stall at 90% of the capacity was refused, which
+`TestBacklogOfAStallIsServedButOverloadIsRefused` forbids. A limit of three refusals per answer never took effect: the guaranteed share of reads already keeps most of the goodput.
+
+**Cost.** A refusal takes about 38 µs, mostly in system calls, against 105 µs for a small compressed page. A node that refuses such reads as fast as it can keeps 60 to 75% of its goodput, where
+it kept all of it at a latency of seconds. Reads that were answered late after a pause are now refused. A closed-loop client with over 128 connections that saturates a node gets refusals too.
+
+**Open.** The node cannot tell a pool from a closed-loop client, so smaller pools are left alone
+(`TestKnownIssueReadsBehindASmallConnectionPoolAreNotRefused`). Answers and refusals of small pages together reach about 1.5 times the capacity, and the rest still waits in the pool.
+
+**Tests.** `TestExcessBehindAConnectionPoolIsRefused` and `TestSheddingSparesOtherTenantsAndEndsWithTheOverload`.

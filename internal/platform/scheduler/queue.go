@@ -25,6 +25,18 @@ type Entry[T any] struct {
 	element *list.Element
 }
 
+func (e *Entry[T]) isQueued() bool { return e.flow != nil }
+
+// getClassLength returns the number of entries in the class of e, which must be queued.
+func (e *Entry[T]) getClassLength() int { return e.flow.parent.parent.entryCount }
+
+// hasLongTenantQueue reports whether the tenant of e, which must be queued, has at least the mean number of entries of
+// the tenants that wait in its class, rounded down.
+func (e *Entry[T]) hasLongTenantQueue() bool {
+	tenant := e.flow.parent
+	return tenant.entryCount >= tenant.parent.entryCount/len(tenant.parent.active)
+}
+
 // Len returns the number of entries.
 func (q *Queue[T]) Len() int { return q.root.entryCount }
 

@@ -44,6 +44,7 @@ type Scheduler struct {
 	mu        sync.Mutex
 	machine   *Machine[chan Grant]
 	probe     pollProbe
+	shedder   shedder
 	isTicking bool
 	totals    [classCount]classTotals
 	// lastEventAt is the time of the latest arrival, release or tick, and resumedAt that of the latest one that
@@ -66,8 +67,8 @@ func (s *Scheduler) Acquire(ctx context.Context, key Key) (Ticket, error) {
 	return s.acquire(ctx, key, false)
 }
 
-// Admit is Acquire for a client's request. It returns ErrOverloaded after RequestTimeout, or at once
-// if key has its share of the waiting requests.
+// Admit is Acquire for a client's request. It returns ErrOverloaded after RequestTimeout, at once if key has its
+// share of the waiting requests, and after maxStandingDelay if it is part of an excess that has lasted for sheddingDelay.
 func (s *Scheduler) Admit(ctx context.Context, key Key) (Ticket, error) {
 	return s.acquire(ctx, key, true)
 }
@@ -99,6 +100,9 @@ func (s *Scheduler) acquire(ctx context.Context, key Key, isRequest bool) (Ticke
 		timeout = expired
 	}
 	entry := s.machine.Enqueue(key, make(chan Grant, 1))
+	if isRequest {
+		s.shedder.addRequest(entry, arrival)
+	}
 	s.scheduleTick()
 	s.mu.Unlock()
 
@@ -111,8 +115,8 @@ func (s *Scheduler) acquire(ctx context.Context, key Key, isRequest bool) (Ticke
 
 func (s *Scheduler) awaitGrant(ctx context.Context, entry *Entry[chan Grant], timeout <-chan struct{}) (Grant, error) {
 	select {
-	case grant := <-entry.Value:
-		return grant, nil
+	case grant, isGranted := <-entry.Value:
+		return checkGrant(grant, isGranted)
 	case <-ctx.Done():
 	case <-timeout:
 	}
@@ -122,10 +126,24 @@ func (s *Scheduler) awaitGrant(ctx context.Context, entry *Entry[chan Grant], ti
 		return Grant{}, err
 	}
 	if s.machine.Expire(entry) {
-		s.totals[entry.Key.Class].refusalCount++
+		s.refuseWaiter(entry)
+	}
+	grant, isGranted := <-entry.Value // A grant may have been sent while this goroutine waited for the mutex.
+	return checkGrant(grant, isGranted)
+}
+
+func checkGrant(grant Grant, isGranted bool) (Grant, error) {
+	if !isGranted {
 		return Grant{}, ErrOverloaded
 	}
-	return <-entry.Value, nil // It was sent while this goroutine waited for the mutex.
+	return grant, nil
+}
+
+// refuseWaiter requires s.mu.
+func (s *Scheduler) refuseWaiter(entry *Entry[chan Grant]) {
+	s.machine.Remove(entry)
+	s.totals[entry.Key.Class].refusalCount++
+	close(entry.Value)
 }
 
 // recordEvent requires s.mu. Ticks continue while work waits, so during a long interval without an event either
@@ -162,6 +180,7 @@ func (s *Scheduler) scheduleTick() {
 		s.recordEvent(now)
 		s.machine.Tick()
 		s.startWaiters(now)
+		s.shedder.shedExcess(now, s.refuseWaiter)
 		s.scheduleTick()
 	})
 }
@@ -177,6 +196,9 @@ type Ticket struct {
 
 // Charge adds the estimated CPU time that this turn's work causes later without a ticket, such as that of storage.
 func (t *Ticket) Charge(cost time.Duration) { t.laterCost += cost }
+
+// WasDelayed reports whether the turn began so late that whoever asked for it may have left.
+func (t *Ticket) WasDelayed() bool { return t.start-t.arrival >= TickInterval }
 
 // Release ends the turn and charges its duration. It does nothing if the ticket is not held.
 func (t *Ticket) Release() {

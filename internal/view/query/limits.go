@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"net/http"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -51,30 +52,45 @@ func newLimits(node *daemon.Node, cacheBytes int64) limits {
 
 var (
 	errOverloaded         = xrpc.Unavailable("this node is overloaded")
+	errClientDisconnected = xrpc.Unavailable("the client closed its connection")
 	errTooManyFills       = xrpc.Unavailable("too many reads are waiting for the indexers")
 	errTooManyWaits       = xrpc.Unavailable("%d reads are already waiting for a revision or an identity", maxWaitingReads)
 	errTooManySlowClients = xrpc.Unavailable("this client's unreceived responses fill its share of the buffers")
 )
 
 // refusalCauses are the values of the label of query_refusals_total.
-var refusalCauses = map[*xrpc.Error]string{errOverloaded: "processors", errTooManyFills: "fills", errTooManyWaits: "waits", errTooManySlowClients: "sending"}
+var refusalCauses = map[*xrpc.Error]string{
+	errOverloaded: "processors", errTooManyFills: "fills", errTooManyWaits: "waits", errTooManySlowClients: "sending", errClientDisconnected: "disconnected",
+}
 
 // permits is what one exchange holds of the limits. A read computes only during a turn on a processor,
 // whose duration is charged to key. It ends the turn before any wait, and before it sends.
 type permits struct {
 	limits                        *limits
 	key                           scheduler.Key
+	httpRequest                   *http.Request
 	turn, filling                 scheduler.Ticket
 	hasTurn, isFilling, isWaiting bool
 	sendingBytes                  int64
 }
 
-func (p *permits) beginFirstTurn(ctx context.Context) (err error) {
-	if p.turn, err = p.limits.processors.Admit(ctx, p.key); err != nil {
-		return errOverloaded
+// admitRead returns refusal if queue has no turn for the read. A turn is not spent on a client that left during the wait.
+func (p *permits) admitRead(ctx context.Context, queue *scheduler.Scheduler, key scheduler.Key, refusal error) (scheduler.Ticket, error) {
+	ticket, err := queue.Admit(ctx, key)
+	if err != nil {
+		return ticket, refusal
 	}
-	p.hasTurn = true
-	return nil
+	if ticket.WasDelayed() && daemon.HasClientDisconnected(p.httpRequest) {
+		ticket.Release()
+		return ticket, errClientDisconnected
+	}
+	return ticket, nil
+}
+
+func (p *permits) beginFirstTurn(ctx context.Context) (err error) {
+	p.turn, err = p.admitRead(ctx, p.limits.processors, p.key, errOverloaded)
+	p.hasTurn = err == nil
+	return err
 }
 
 // beginLaterTurn does nothing during a turn. It is not refused for overload, and does not queue behind
@@ -101,11 +117,9 @@ func (p *permits) beginFilling(ctx context.Context) (err error) {
 		return nil
 	}
 	// Only a turn of a background class keeps counting while its holder is blocked.
-	if p.filling, err = p.limits.fills.Admit(ctx, scheduler.Key{Class: scheduler.Bulk, Tenant: p.key.Tenant, Account: p.key.Account}); err != nil {
-		return errTooManyFills
-	}
-	p.isFilling = true
-	return nil
+	p.filling, err = p.admitRead(ctx, p.limits.fills, scheduler.Key{Class: scheduler.Bulk, Tenant: p.key.Tenant, Account: p.key.Account}, errTooManyFills)
+	p.isFilling = err == nil
+	return err
 }
 
 func (p *permits) endFilling() {

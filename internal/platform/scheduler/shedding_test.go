@@ -1,0 +1,101 @@
+package scheduler
+
+import (
+	"fmt"
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mumble.social/mumble/internal/testing/knownissue"
+)
+
+// pooledClient sends reads that each take a Slice through a bounded connection pool. Its results are valid after reads.Wait.
+type pooledClient struct {
+	scheduler   *Scheduler
+	connections chan struct{}
+	reads       sync.WaitGroup
+
+	mutex                     sync.Mutex
+	answerCount, refusalCount int
+	maxLatency                time.Duration
+}
+
+func newPooledClient(scheduler *Scheduler, connectionCount int) *pooledClient {
+	return &pooledClient{scheduler: scheduler, connections: make(chan struct{}, connectionCount)}
+}
+
+func (c *pooledClient) startRead(t *testing.T, tenant string) {
+	arrival := time.Now()
+	c.reads.Go(func() {
+		c.connections <- struct{}{}
+		ticket, err := c.scheduler.Admit(t.Context(), Key{Class: Read, Tenant: tenant})
+		if err == nil {
+			time.Sleep(Slice)
+			ticket.Release()
+		}
+		<-c.connections
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.maxLatency = max(c.maxLatency, time.Since(arrival)); err == nil {
+			c.answerCount++
+		} else {
+			c.refusalCount++
+		}
+	})
+}
+
+// offerTwiceTheCapacity rotates over tenantCount tenants, and returns when all reads have ended.
+func (c *pooledClient) offerTwiceTheCapacity(t *testing.T, duration time.Duration, tenantCount int) {
+	for index := range int(2 * duration / Slice) {
+		c.startRead(t, strconv.Itoa(index%tenantCount))
+		time.Sleep(Slice / 2)
+	}
+	c.reads.Wait()
+}
+
+func TestExcessBehindAConnectionPoolIsRefused(t *testing.T) {
+	for _, tenantCount := range []int{1, 100, 10_000} {
+		synctest.Test(t, func(t *testing.T) {
+			const duration, maxLatency = 6 * time.Second, RequestTimeout * 5 / 4
+			client := newPooledClient(New(1), 256)
+			client.offerTwiceTheCapacity(t, duration, tenantCount)
+			if expected := int(duration / Slice); client.maxLatency > maxLatency || client.answerCount < expected {
+				t.Errorf("with %d tenants, %d reads were answered and one took %v; expected %d and at most %v",
+					tenantCount, client.answerCount, client.maxLatency, expected, maxLatency)
+			}
+		})
+	}
+}
+
+func TestSheddingSparesOtherTenantsAndEndsWithTheOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := New(1)
+		greedy, other := newPooledClient(scheduler, 256), newPooledClient(scheduler, 500)
+		sendBurst := func(readCount int) {
+			for range readCount {
+				other.startRead(t, "other")
+			}
+		}
+		time.AfterFunc(2*sheddingDelay, func() { sendBurst(40) })
+		greedy.offerTwiceTheCapacity(t, 3*sheddingDelay, 1)
+		time.Sleep(RequestTimeout)
+		sendBurst(500)
+		if other.reads.Wait(); greedy.refusalCount == 0 || other.refusalCount > 0 {
+			t.Errorf("%d reads of the greedy tenant were refused and %d of the other, expected some and none", greedy.refusalCount, other.refusalCount)
+		}
+	})
+}
+
+// The node cannot tell this pool from a client that sends its next read when it has a response, and needs no refusal.
+func TestKnownIssueReadsBehindASmallConnectionPoolAreNotRefused(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		client := newPooledClient(New(1), maxStandingRequests)
+		if client.offerTwiceTheCapacity(t, 4*time.Second, 1); client.maxLatency > 2*RequestTimeout {
+			violation = fmt.Errorf("a read was neither answered nor refused for %v", client.maxLatency)
+		}
+	})
+	knownissue.ExpectFailure(t, violation)
+}
