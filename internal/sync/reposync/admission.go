@@ -77,13 +77,14 @@ func (g *ingestion) admitFrames(src *source, batch *receivedFrames, ticket barri
 	unclaimed.span.openedAt, unclaimed.span.ticket, src.inputBytes = now, ticket, src.inputBytes+batch.byteCount
 	unclaimed.span.prefetchDelay = src.prefetch.delay
 	admitted.ticket, admitted.span = ticket, unclaimed.span
-	duplicateCount := 0
+	duplicateCount, hasReaders := 0, g.hasReaders()
 	for i := range batch.events {
 		event := &batch.events[i]
 		src.withholding.noteEvent(&event.summary, wallTime)
 		head := g.peekHead(event.summary.DID)
-		hasPosition := head != nil && head.Exists() && event.isCommit()
+		hasPosition, position := head != nil && head.Exists() && event.isCommit(), &src.progress
 		if hasPosition {
+			position = src.findWatermark(head.Host)
 			g.notePosition(src, head.Host, event.summary.Rev, now, wallTime)
 			if event.isDuplicate(head) {
 				duplicateCount++
@@ -92,16 +93,17 @@ func (g *ingestion) admitFrames(src *source, batch *receivedFrames, ticket barri
 			}
 		}
 		entry, claim := g.acquireEntry(event.summary.DID), unclaimed.split(len(event.frame)+inputOverheadBytes)
+		isCatchUp := hasReaders && position.isCatchUp(wallTime.Sub(event.summary.Rev.Time()))
 		switch {
 		case event.isCommit() && src.host == nil && g.refusesUnread(src, entry):
 			g.finish(claim)
 			g.releaseIfIdle(entry)
-		case !event.isCommit() || !entry.did.IsPLC() || !g.shouldDefer(src, entry, event):
+		case !event.isCommit() || !entry.did.IsPLC() || !isCatchUp && !g.shouldDefer(src, entry, event):
 			if in := (&input{peekedEvent: *event, source: src, receivedAt: now, entry: entry, receipt: claim, hasPosition: hasPosition}); g.admit(in) {
 				admitted.inputs = append(admitted.inputs, in)
 			}
 		default:
-			g.deferral.add(entry, newDeferredFrame(event, claim))
+			g.deferral.add(entry, newDeferredFrame(event, claim), isCatchUp)
 			admitted.deferred = append(admitted.deferred, entry)
 		}
 	}

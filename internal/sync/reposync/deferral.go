@@ -20,15 +20,22 @@ type deferral struct {
 	// A repository with deferred frames is in one of these lanes or a prefetcher's, unless a worker has a run
 	// of it or its next frame waits for its barrier.
 	live, bulk deferralLane
+	// backgroundWeight is that of the commits that background workers are verifying.
+	backgroundWeight int
+	// isThrottled says that the scheduler last limited background work to its guaranteed share.
+	isThrottled bool
+	// prefersBulk alternates background turns between the lanes.
+	prefersBulk bool
 }
 
-// deferralLane is the repositories of one class, with the signal of the workers that serve them.
+// deferralLane is the repositories whose next frame is small, or bulk. The background workers serve both, and wait for
+// the bulk lane's signal.
 type deferralLane struct {
 	turns scheduler.Queue[*repoEntry]
 	wake  signal
 }
 
-func (d *deferral) add(entry *repoEntry, frame deferredFrame) {
+func (d *deferral) add(entry *repoEntry, frame deferredFrame, isCatchUp bool) {
 	src := frame.receipt.source
 	pending := entry.deferred.findQueue(src)
 	if pending == nil {
@@ -44,6 +51,9 @@ func (d *deferral) add(entry *repoEntry, frame deferredFrame) {
 	pending.frames.push(frame)
 	pending.claimedBytes += frame.receipt.byteCount
 	src.deferredCount, src.residentBytes = src.deferredCount+1, src.residentBytes+len(frame.data)
+	if !isCatchUp && !frame.isBulk() {
+		src.liveCredit++
+	}
 	d.metrics.deferredCommits.Inc()
 	d.scheduleTurn(entry)
 }
@@ -84,7 +94,11 @@ func (d *deferral) scheduleTurn(entry *repoEntry) {
 		key.Tenant = h.url
 	}
 	state.lane, state.turn = lane, lane.turns.Push(key, entry, d.computeCost(entry, frame.sizeBytes))
-	lane.wake.notify()
+	if lane == &d.live || lane == &d.bulk {
+		d.wakeWorkers()
+	} else {
+		lane.wake.notify()
+	}
 }
 
 // computeCost returns what the fair queues charge for frames of the entry. A host with more accounts than the
@@ -105,6 +119,7 @@ func (d *deferral) removeFrame(pending *deferredQueue) deferredFrame {
 	} else {
 		frame.prefetcher.release(frame.sizeBytes)
 	}
+	src.liveCredit = min(src.liveCredit, src.deferredCount)
 	d.ingestion.resumeIfDrained(src)
 	return frame
 }
@@ -122,20 +137,35 @@ func (d *deferral) takeTurn(lane *deferralLane) *scheduler.Entry[*repoEntry] {
 	return turn
 }
 
-// canRun reports whether a lane has work for which the sink has capacity.
-func (d *deferral) canRun(lane *deferralLane) bool {
-	if lane == &d.live {
-		return lane.turns.Len() > 0 && d.output.live.len() < maxLiveQueue && d.output.queuedStreamWeight < d.output.bulkLimit
+// selectLane returns a lane with work of class for which the sink has capacity, or nil.
+func (d *deferral) selectLane(class scheduler.Class) *deferralLane {
+	hasCommits := d.live.turns.Len() > 0
+	isLive := hasCommits && d.hasLiveCredit()
+	if class == scheduler.Live {
+		if isLive && d.output.live.len() < maxLiveQueue && d.output.queuedStreamWeight < d.output.bulkLimit {
+			return &d.live
+		}
+		return nil
 	}
-	return lane.turns.Len() > 0 && d.output.queuedStreamWeight < d.output.bulkLimit/2
+	switch hasBulk := d.bulk.turns.Len() > 0; {
+	case !d.hasBackgroundCapacity():
+		return nil
+	case hasCommits && !isLive && !(hasBulk && d.prefersBulk):
+		return &d.live
+	case hasBulk:
+		return &d.bulk
+	default:
+		return nil
+	}
 }
 
-// wakeWorkers is called when the sink has taken output.
+// wakeWorkers is called when a lane has new work, or the sink has taken or stored output.
 func (d *deferral) wakeWorkers() {
-	for _, lane := range []*deferralLane{&d.live, &d.bulk} {
-		if d.canRun(lane) {
-			lane.wake.notify()
-		}
+	if d.selectLane(scheduler.Live) != nil {
+		d.live.wake.notify()
+	}
+	if d.selectLane(scheduler.Bulk) != nil {
+		d.bulk.wake.notify()
 	}
 }
 
@@ -148,25 +178,26 @@ type deferredRun struct {
 // deferralWorker verifies and delivers one batch of runs at a time.
 type deferralWorker struct {
 	*deferral
-	lane     *deferralLane
+	class    scheduler.Class
 	verifier *verifier
+	weight   int // Its part of backgroundWeight.
 }
 
 func (d *deferral) runWorker(ctx context.Context, class scheduler.Class) error {
-	w := &deferralWorker{deferral: d, lane: &d.bulk, verifier: &verifier{engine: d.core}}
+	w, wake := &deferralWorker{deferral: d, class: class, verifier: &verifier{engine: d.core}}, d.bulk.wake
 	if class == scheduler.Live {
-		w.lane = &d.live
+		wake = d.live.wake
 	}
 	for hasWork := false; ; {
-		if d.withLock(func() { hasWork = d.canRun(w.lane) }); !hasWork {
+		if d.withLock(func() { hasWork = d.selectLane(class) != nil }); !hasWork {
 			select {
-			case <-w.lane.wake:
+			case <-wake:
 				continue
 			case <-ctx.Done():
 				return ctx.Err()
 			}
 		}
-		if err := w.verifyBatch(ctx, class); err != nil {
+		if err := w.verifyBatch(ctx); err != nil {
 			return err
 		}
 		if err := w.deliverBatch(ctx); err != nil {
@@ -176,37 +207,58 @@ func (d *deferral) runWorker(ctx context.Context, class scheduler.Class) error {
 }
 
 // verifyBatch selects its runs only once it has a processor, so that they are the most deserving then.
-func (w *deferralWorker) verifyBatch(ctx context.Context, class scheduler.Class) error {
-	ticket, err := w.acquireProcessor(ctx, class, "deferred")
+func (w *deferralWorker) verifyBatch(ctx context.Context) error {
+	ticket, err := w.acquireProcessor(ctx, w.class, "deferred")
 	if err != nil {
 		return err
 	}
 	defer ticket.Release()
-	w.withLock(w.takeRuns)
+	w.withLock(func() {
+		if w.class.IsBackground() {
+			w.isThrottled = w.hasReaders() && ticket.IsThrottled()
+		}
+		w.takeRuns()
+	})
 	return w.verifier.verifyTasks(&ticket)
 }
 
 func (w *deferralWorker) takeRuns() {
 	v := w.verifier
-	for !v.isFull() && w.canRun(w.lane) {
-		turn := w.takeTurn(w.lane)
+	for lane := w.selectLane(w.class); lane != nil && !v.isFull(); lane = w.selectLane(w.class) {
+		turn := w.takeTurn(lane)
 		if turn == nil {
 			continue
 		}
 		entry, startBytes := turn.Value, v.byteCount
 		pending := entry.deferred.next
 		run := &deferredRun{pending, pending.frames.front().rev}
-		isBulk := w.lane == &w.bulk || entry.unackedOutputs >= maxLiveInputs
-		for pending.frames.len() > 0 && !v.isFull() {
-			if frame := &pending.frames.all()[0]; !frame.isReady() || frame.isBulk() && w.lane == &w.live {
+		isBulk := w.class.IsBackground() || entry.unackedOutputs >= maxLiveInputs
+		for hasCapacity := true; hasCapacity && pending.frames.len() > 0 && !v.isFull(); {
+			frame := &pending.frames.all()[0]
+			if !frame.isReady() || frame.isBulk() && lane == &w.live {
 				break
 			}
+			hasCapacity = w.chargeFrame(frame)
 			w.addInput(entry, w.removeFrame(pending), isBulk)
 		}
 		entry.inputs.back().completedRun = run
-		w.lane.turns.Charge(turn.Key, w.computeCost(entry, v.byteCount-startBytes)-turn.Cost)
+		lane.turns.Charge(turn.Key, w.computeCost(entry, v.byteCount-startBytes)-turn.Cost)
+	}
+	if w.weight > 0 {
+		w.prefersBulk = !w.prefersBulk
 	}
 	w.wakeWorkers()
+}
+
+// chargeFrame accounts for a frame that the worker takes, and reports whether its run may go on.
+func (w *deferralWorker) chargeFrame(frame *deferredFrame) bool {
+	if w.class == scheduler.Live {
+		w.spendLiveCredit()
+		return w.hasLiveCredit()
+	}
+	weight := frame.estimateWeight()
+	w.weight, w.backgroundWeight = w.weight+weight, w.backgroundWeight+weight
+	return w.hasBackgroundCapacity()
 }
 
 func (w *deferralWorker) addInput(entry *repoEntry, frame deferredFrame, isBulk bool) {
@@ -233,6 +285,8 @@ func (w *deferralWorker) deliverBatch(ctx context.Context) error {
 		task.input.hasPassedBarrier, task.input.barrierError = true, unconfirmed[task.input.summary.DID]
 	}
 	w.verifier.deliverTasks(now)
+	w.backgroundWeight, w.weight = w.backgroundWeight-w.weight, 0
+	w.wakeWorkers()
 	return nil
 }
 

@@ -2,92 +2,127 @@ package reposync
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/stream"
 	"mumble.social/mumble/internal/testing/knownissue"
 )
 
-// scheduleSink makes the sink spend its time in turns of the live class, as an indexer's applier does.
+// scheduleSink makes the sink spend its time in turns of the live class, as an indexer's applier does. A record costs
+// twice the engine's estimate.
 func (s *overloadSimulation) scheduleSink() {
 	s.sink.update(func() {
+		s.recordCost = 2 * storedRecordCost
 		s.sink.beforeStore = func(ctx context.Context, batch *Batch) error {
-			for index := range batch.Changes {
-				turn, err := s.engine.scheduler.Acquire(ctx, scheduler.Key{Class: scheduler.Live, Tenant: "apply"})
-				if err != nil {
-					return err
-				}
-				err = s.delayBatch(ctx, &Batch{Changes: batch.Changes[index : index+1]})
-				if turn.Release(); err != nil {
-					return err
-				}
+			turn, err := s.engine.scheduler.Acquire(ctx, scheduler.Key{Class: scheduler.Live, Tenant: "apply"})
+			defer turn.Release()
+			for index := 0; index < len(batch.Changes) && err == nil; index++ {
+				err = errors.Join(s.delayBatch(ctx, &Batch{Changes: batch.Changes[index : index+1]}), turn.Yield(ctx))
 			}
-			return nil
+			return err
 		}
 	})
 }
 
-// startReads offers reads that need a fraction of the processor. stop returns the fraction of them that waited longer than maxDelay.
-func (s *overloadSimulation) startReads(load float64, maxDelay time.Duration) (stop func() float64) {
+// startReads offers reads that need load processors. stop returns the longest time that one of them waited.
+func (s *overloadSimulation) startReads(load float64) (stop func() time.Duration) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var reads sync.WaitGroup
-	var readCount, lateCount atomic.Int64
+	var mutex sync.Mutex
+	var maxDelay time.Duration
 	reads.Go(func() {
 		for sleep(ctx, time.Duration(float64(scheduler.Slice)/load), nil) == nil {
 			reads.Go(func() {
 				arrival := time.Now()
-				turn, err := s.engine.scheduler.Admit(context.Background(), scheduler.Key{Class: scheduler.Read})
-				if readCount.Add(1); time.Since(arrival) > maxDelay {
-					lateCount.Add(1)
-				}
-				if err == nil {
-					time.Sleep(scheduler.Slice)
-					turn.Release()
-				}
+				turn, _ := s.engine.scheduler.Acquire(context.Background(), scheduler.Key{Class: scheduler.Read})
+				defer turn.Release()
+				mutex.Lock()
+				maxDelay = max(maxDelay, time.Since(arrival))
+				mutex.Unlock()
+				time.Sleep(scheduler.Slice)
 			})
 		}
 	})
-	return func() float64 {
+	return func() time.Duration {
 		cancel()
 		reads.Wait()
-		return float64(lateCount.Load()) / float64(readCount.Load())
+		return maxDelay
 	}
 }
 
-// commitSmallRecords returns commitCount commits of one operation, of the accounts in turn.
-func commitSmallRecords(accounts []*hostedRepo, commitCount int) (events []firehose.Event) {
+// commitUpdates returns commitCount commits of opCount operations, of the accounts in turn.
+func commitUpdates(accounts []*hostedRepo, commitCount, opCount int) (events []firehose.Event) {
 	for number := range commitCount {
-		events = append(events, accounts[number%len(accounts)].commit(repotest.Put("app.bsky.feed.post/a", map[string]any{"number": number})))
+		writes := make([]repo.Write, opCount)
+		for index := range writes {
+			writes[index] = repotest.Put(fmt.Sprint("app.bsky.feed.post/", index), map[string]any{"number": nameCounter.Add(1)})
+		}
+		events = append(events, accounts[number%len(accounts)].commit(writes...))
 	}
 	return events
 }
 
-func TestKnownIssueCatchUpTakesTheProcessorsOfReads(t *testing.T) {
+func TestBacklogLeavesTheProcessorToReads(t *testing.T) {
 	t.Parallel()
-	var violation error
+	const recordCount, maxReadDelay = 10_000, 100 * time.Millisecond
+	for _, test := range []struct {
+		name    string
+		seed    uint64
+		opCount int
+	}{{"catch-up from a Mumble relay", 1, stream.MaxLiveOps}, {"catch-up from a standard relay", 0, stream.MaxLiveOps}, {"bulk commits", 1, 40}} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				s := newOverloadSimulation(t, test.seed)
+				s.scheduleSink()
+				backlog := commitUpdates(s.subjects, recordCount/test.opCount, test.opCount)
+				time.Sleep(2 * freshnessTarget)
+				stopReads := s.startReads(0.7)
+				s.publish(backlog...)
+				s.write(6 * time.Second)
+				if delay := stopReads(); delay > maxReadDelay {
+					t.Errorf("a read waited %s, expected at most %s", delay, maxReadDelay)
+				}
+				s.expectStored(s.subjects...)
+				s.expectFreshness(freshnessTarget)
+				s.expectOnlyFetched()
+			})
+		})
+	}
+}
+
+// The commits need more than the background's share.
+func TestViewThatIsSaturatedWithReadsKeepsUpWithALateRelay(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
+		const stepCount, lateStepCount, commitsPerStep = 100, 30, 90
 		s := newOverloadSimulation(t, 1)
 		s.scheduleSink()
-		backlog := commitSmallRecords(s.subjects, 3000)
-		time.Sleep(defaultMaxStreamLag / 2)
-		stopReads := s.startReads(0.6, scheduler.RequestTimeout/2)
-		s.publish(backlog...)
-		s.write(30 * time.Second)
-		if lateFraction := stopReads(); lateFraction > 0 {
-			violation = fmt.Errorf("%.1f%% of the reads waited over %s", 100*lateFraction, scheduler.RequestTimeout/2)
+		defer s.startReads(1)()
+		var steps [][]firehose.Event
+		for number := range stepCount + lateStepCount {
+			if number < stepCount {
+				steps = append(steps, commitUpdates(s.subjects, commitsPerStep, stream.MaxLiveOps))
+			}
+			if number >= lateStepCount {
+				s.publish(steps[number-lateStepCount]...)
+			}
+			time.Sleep(virtualWriteInterval)
 		}
+		time.Sleep(freshnessTarget)
 		s.expectStored(s.subjects...)
 	})
-	knownissue.ExpectFailure(t, violation)
 }
 
 // startRelayEngine replaces the view's engine by a relay's, which follows the first host.

@@ -64,6 +64,7 @@ type writer struct {
 	nextOrder                              uint64
 	queuedStreamWeight, queuedRepairWeight int // Of the bulk items.
 	bulkWeightInSink, bulkLimit            int
+	streamWeightInSink                     int // The part of bulkWeightInSink from streams.
 	batchesInFlight                        int
 	dirtyCursors                           []*cursorWindow
 	dirtyQuotas                            []*accountQuota
@@ -75,6 +76,7 @@ type pendingBatch struct {
 	batch        Batch
 	items        []*outputItem
 	bulkWeight   int
+	streamWeight int   // The part of bulkWeight from streams.
 	directorySeq int64 // Negative if the batch has no directory cursor.
 	wait         func(context.Context) error
 }
@@ -241,6 +243,7 @@ func (out *writer) buildBatch() *pendingBatch {
 	}
 	out.batchesInFlight++
 	out.bulkWeightInSink += pending.bulkWeight
+	out.streamWeightInSink += pending.streamWeight
 	if pending.bulkWeight > 0 {
 		out.notifyProgress()
 	}
@@ -268,6 +271,9 @@ func (out *writer) takeItems(pending *pendingBatch) {
 		item := out.bulk.pop()
 		item.entry.bulkOutputs--
 		*out.getQueuedWeight(item) -= item.weight
+		if item.isStreamed {
+			pending.streamWeight += item.weight
+		}
 		pending.bulkWeight, byteCount = pending.bulkWeight+item.weight, byteCount+item.receipt.byteCount
 		pending.items = append(pending.items, item)
 	}
@@ -314,6 +320,7 @@ func (out *writer) acknowledge(pending *pendingBatch) {
 	defer out.mu.Unlock()
 	out.batchesInFlight--
 	out.bulkWeightInSink -= pending.bulkWeight
+	out.streamWeightInSink -= pending.streamWeight
 	hasWaiters := pending.directorySeq >= 0
 	out.directory.storedSeq = max(out.directory.storedSeq, pending.directorySeq)
 	for _, item := range pending.items {
@@ -332,6 +339,7 @@ func (out *writer) acknowledge(pending *pendingBatch) {
 	if hasWaiters {
 		out.notifyProgress()
 	}
+	out.deferral.wakeWorkers()
 	if out.live.len() > 0 || out.bulk.len() > 0 || out.directory.cursor.isDirty {
 		out.writerWake.notify()
 	}

@@ -35,11 +35,12 @@ const (
 // writers, the damage and the relays that announce large commits; goroutine scheduling is not deterministic.
 type overloadSimulation struct {
 	*testNetwork
-	network   *virtualNetwork
-	directory *virtualDirectory
-	random    *rand.Rand
-	engine    *Engine
-	stop      func()
+	network    *virtualNetwork
+	directory  *virtualDirectory
+	random     *rand.Rand
+	engine     *Engine
+	stop       func()
+	recordCost time.Duration
 	// users write steadily, and subjects only as a scenario directs.
 	users, subjects []*hostedRepo
 	// relay publishes an event. A scenario replaces it to delay or lose events.
@@ -53,7 +54,7 @@ func newOverloadSimulation(t *testing.T, seed uint64) *overloadSimulation {
 	s := &overloadSimulation{
 		testNetwork: &testNetwork{t: t, sink: newMemorySink(true)}, network: &virtualNetwork{},
 		directory: &virtualDirectory{identities: make(map[ids.DID]identity.Identity)},
-		random:    rand.New(rand.NewPCG(seed, 0)), issuedAt: make(map[cid.CID]time.Time),
+		random:    rand.New(rand.NewPCG(seed, 0)), issuedAt: make(map[cid.CID]time.Time), recordCost: virtualRecordCost,
 	}
 	s.relay, s.sink.beforeStore = s.publish, s.delayBatch
 	s.network.bytesPerSecond.Store(20 << 20)
@@ -127,7 +128,7 @@ func (s *overloadSimulation) delayBatch(ctx context.Context, batch *Batch) error
 	for _, change := range batch.Changes {
 		recordCount += 1 + len(change.Ops)
 	}
-	err := sleep(ctx, time.Duration(recordCount)*virtualRecordCost, nil)
+	err := sleep(ctx, time.Duration(recordCount)*s.recordCost, nil)
 	s.sink.update(func() {
 		for _, change := range batch.Changes {
 			if issuedAt, found := s.issuedAt[change.Head.Commit]; found && err == nil {

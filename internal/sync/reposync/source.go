@@ -58,6 +58,7 @@ type source struct {
 	resumedSeq, initialEndSeq      *int64
 	inputBytes                     int // Its part of the memory budget.
 	deferredCount                  int
+	liveCredit                     int                     // The number of deferred commits that may still run as live work.
 	residentBytes                  int                     // Of the deferred frames that are in memory.
 	isPaused                       bool                    // Its reader waits for resumed.
 	disconnect                     context.CancelCauseFunc // Ends the current connection attempt.

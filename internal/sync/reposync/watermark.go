@@ -31,10 +31,13 @@ type watermark struct {
 	overdueCount int
 	// supersededRev is the latest commit that was fetched while the stream was down.
 	supersededRev ids.TID
+	// age is that of the last commit on its arrival, and earlierAges are its last samples, oldest first.
+	age         time.Duration
+	earlierAges [2]time.Duration
 }
 
 func (w *watermark) advance(rev ids.TID, maxLag time.Duration, now, wallTime time.Time) {
-	w.rev = rev
+	w.rev, w.age = rev, wallTime.Sub(rev.Time())
 	rev = min(rev, ids.NewTID(wallTime, 0)) // A revision from the future would hide all later progress.
 	w.highestRev = max(w.highestRev, rev)
 	if rev.Time().Sub(w.advancedRev.Time()) > maxLag/maxSlowdown {
@@ -44,6 +47,7 @@ func (w *watermark) advance(rev ids.TID, maxLag time.Duration, now, wallTime tim
 
 func (w *watermark) takeSample() {
 	w.earlierRevs[copy(w.earlierRevs[:], w.earlierRevs[1:])] = w.highestRev
+	w.earlierAges = [...]time.Duration{w.earlierAges[1], w.age}
 }
 
 // notePosition records that src has reached rev in the commits of a host, whether or not it is deferred.

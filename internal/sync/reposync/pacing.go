@@ -1,0 +1,53 @@
+package reposync
+
+import (
+	"time"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+)
+
+// In a view with readers, small deferred commits are live work at the rate at which new ones arrive, so that their
+// backlog does not grow. Beyond that rate they are background work, like bulk commits. See journal/catch-up-delays-reads.md.
+
+// isCatchUp reports whether a commit that arrives at this age has missed freshnessTarget in an outage that is over: the
+// stream was current at the older sample, or has gained on real time since. One that stays late delivers at the ordinary rate.
+func (w *watermark) isCatchUp(age time.Duration) bool {
+	const tolerance = freshnessTarget / 2
+	earlierAge := w.earlierAges[0]
+	return age > freshnessTarget && (earlierAge <= tolerance || age < earlierAge-tolerance)
+}
+
+// hasLiveCredit reports whether the next commit of the live lane is live work.
+func (d *deferral) hasLiveCredit() bool {
+	if !d.hasReaders() {
+		return true
+	}
+	for _, src := range d.ingestion.sources {
+		if src.liveCredit > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// spendLiveCredit charges every relay for one commit, because each has earned the credit for its copy.
+func (d *deferral) spendLiveCredit() {
+	for src := range d.audit.listStreams(nil) {
+		src.liveCredit = max(0, src.liveCredit-1)
+	}
+}
+
+// hasBackgroundCapacity reports whether a background worker may take another commit. The sink stores it as live work, so
+// only a small amount in progress lets the scheduler's limit take effect. Half of the queue is left to the live lane.
+func (d *deferral) hasBackgroundCapacity() bool {
+	weight := d.backgroundWeight + d.output.queuedStreamWeight
+	if d.isThrottled {
+		return weight+d.output.streamWeightInSink < d.output.bulkLimit/maxBatchesInFlight
+	}
+	return weight < d.output.bulkLimit/2
+}
+
+// estimateWeight returns the weight that the frame's output will have, if its envelope is true.
+func (f *deferredFrame) estimateWeight() int {
+	return max(1+min(f.opCount, firehose.MaxOps), f.sizeBytes/bytesPerWeight)
+}
