@@ -16,20 +16,27 @@ If the first head of an epoch arrives as a snapshot, the view checks whether it 
 newest records are gone, the revisions since their creation are lost. If it changes another stored record, the last revision is
 lost, unless that created a record which is kept. A minimum revision in that range gets `NotYet`.
 
+Signed `prev` links decide first. If the first commit of an epoch names the view's head as its parent, only a former host can have
+issued a revision between the two, so those are lost, also if the view never received them. If the commits from `getCommits` link
+the new head to the view's, nothing is lost, whichever key signed them.
+
 ## Alternatives and limits
 
 The first version took any deletion or update in the snapshot for a loss. An independent, model-run test showed that an edit right
 after a complete move then made older revisions fail for good.
 
-A view that never received the lost write has no evidence of it, and still compares the revision by number. So it does for a lost
-update or deletion that was not the last write. No general fix exists without an epoch in the request.
+A view that never received the lost write has no evidence of it if it also lacks the backup's last commit, or if the new host signs
+no `prev`. It still compares the revision by number. So it does for a lost update or deletion that was not the last write. Refusing
+every revision that a view has not seen would fail the last writes before most complete moves. No general fix exists without an
+epoch in the request.
 
 ## Cost
 
-Format 4 of the indexer, and 16 bytes for such an account. If an account deletes its newest records on purpose before the view has
-fetched its new host, the view cannot tell that from a loss, and refuses the revisions that created them.
+Format 4 of the indexer, and 16 bytes for each change of an account's key or host, up to 32, in its row and in each of its changes.
+If an account deletes its newest records on purpose before the view has fetched its new host, the view cannot tell that from a loss, and refuses the revisions that created them.
 
 ## Tests
 
-`TestSnapshotThatUndoesWritesOfAFormerEpochLosesTheirRevisions`, `TestMinRevOfALostWriteIsNotMet`.
+`TestSnapshotThatUndoesWritesOfAFormerEpochLosesTheirRevisions`, `TestMinRevOfALostWriteIsNotMet`,
+`TestRevisionThatTheFirstCommitOfAnEpochSkipsIsLost`.
 `TestKnownIssueMinRevOfALostWriteThatTheViewNeverReceivedIsMet` shows what remains.

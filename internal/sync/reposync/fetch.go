@@ -210,7 +210,11 @@ func (r *repairRequest) readCommits(data *hostapi.SectionReader, maxCommits int)
 	if len(results) > 0 {
 		e.metrics.fetchedRepos.WithLabelValues(stepCommits.String()).Inc()
 	}
+	isLinked := linksHeadToTarget(job.ticket, results)
 	job.observe = func(now time.Time) {
+		if isLinked {
+			job.entry.repair.linkedTarget = job.ticket.target
+		}
 		// Across an epoch change the host's log also has commits that the former key signed.
 		if cause != nil && job.ticket.head.State != AwaitingHost && job.ticket.head.Exists() {
 			e.reject(job.entry.did, r.host.url, cause.reason, "fetching the commits: "+cause.detail)
@@ -218,4 +222,19 @@ func (r *repairRequest) readCommits(data *hostapi.SectionReader, maxCommits int)
 		job.entry.observeFetchedCommits(job.ticket, commits, now)
 	}
 	return r.finishJob(weight)
+}
+
+// linksHeadToTarget reports whether the prev links of the fetched commits lead from the ticket's target to its head.
+// The target's signature covers them by hash, so a former key may have signed the commits.
+func linksHeadToTarget(ticket repairTicket, results []*verification) bool {
+	last := ticket.head.Commit
+	for _, result := range results {
+		if !last.Defined() || result.commit == nil || result.commit.prev != last {
+			return false
+		}
+		if last = result.commit.cid; last == ticket.target.cid {
+			return true
+		}
+	}
+	return false
 }

@@ -297,6 +297,9 @@ func (m *repoMachine) applyCommit(commit *provenCommit) {
 // advance makes commit the head. If a target is set, the host has reported the account as active.
 func (m *repoMachine) advance(step transition, commit *signedCommit) {
 	next, target := m.head, m.repair.target
+	if commit.prev.Defined() && commit.prev == next.Commit {
+		step.Ancestry = AncestryParent
+	}
 	next.Rev, next.Commit, next.Data = commit.rev, commit.cid, commit.data
 	if target != nil {
 		next.Status = StatusActive

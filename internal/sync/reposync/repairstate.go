@@ -43,6 +43,9 @@ type repairState struct {
 	attempts  int           // Consecutive failures.
 	retryAt   time.Time     // No step starts before it.
 
+	// linkedTarget is the last target whose prev links were seen to reach the head.
+	linkedTarget *signedCommit
+
 	inFlight repairStep
 	// generation identifies the step in flight. An answer with another generation is ignored.
 	generation uint64

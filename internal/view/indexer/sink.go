@@ -171,11 +171,11 @@ func (s *sink) convertChange(change *reposync.Change) repostore.Update {
 	if identity := change.Identity; identity != nil {
 		update.Identity = &repostore.Identity{Host: identity.Host, SigningKey: identity.SigningKey, ClaimedHandle: identity.Handle}
 	}
+	if change.Previous.State == reposync.AwaitingHost && change.Head.Active() && s.indexer.hasFormat4() {
+		update.LostRevs = findLostRevs(change)
+	}
 	if snapshot, ok := change.Snapshot.(*preparedSnapshot); ok {
 		update.Writes, update.UsesStaged = snapshot.writes, snapshot.isStaged
-		if s.indexer.hasFormat4() && change.Head.Active() {
-			update.LostRevs = snapshot.reversion.FindLostRevs(change.Head.Rev)
-		}
 		return update
 	}
 	update.Writes = make([]repostore.Write, len(change.Ops))
@@ -188,6 +188,19 @@ func (s *sink) convertChange(change *reposync.Change) repostore.Update {
 		update.Writes[index] = s.indexer.schema.NewPut(record, op.Action == repo.ActionCreate)
 	}
 	return update
+}
+
+// findLostRevs returns the revisions of the former epoch whose writes the first head of the next one may lack.
+func findLostRevs(change *reposync.Change) viewstate.RevSet {
+	snapshot, isSnapshot := change.Snapshot.(*preparedSnapshot)
+	switch {
+	case change.Ancestry == reposync.AncestryParent: // Only a former host can have issued a revision in between.
+		return viewstate.NewRevSet(viewstate.RevRange{First: change.Previous.Rev + 1, Last: max(change.Head.Rev, 1) - 1})
+	case change.Ancestry == reposync.AncestryUnknown && isSnapshot:
+		return snapshot.reversion.FindLostRevs(change.Head.Rev)
+	default:
+		return viewstate.RevSet{}
+	}
 }
 
 func (s *sink) PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Seq2[reposync.Record, error]) (any, error) {

@@ -124,7 +124,7 @@ func TestMinRevOfALostWriteIsNotMet(t *testing.T) {
 	kept := formatRev(alice)
 	createPost(alice, "lost")
 	lost := formatRev(alice)
-	alice.Epoch, alice.LostRevs = cid.SumCBOR([]byte("migration")), viewstate.RevRange{First: alice.Rev, Last: alice.Rev}
+	alice.Epoch, alice.LostRevs = cid.SumCBOR([]byte("migration")), viewstate.NewRevSet(viewstate.RevRange{First: alice.Rev, Last: alice.Rev})
 	alice.Commit()
 	client.WithHeader("Mumble-Min-Rev", kept).WithHeader("Mumble-Min-Rev-Timeout-Ms", "5000").Get(getAuthorFeed, "actor", alice.Handle)
 	client.WithHeader("Mumble-Min-Rev", lost).WithHeader("Mumble-Min-Rev-Timeout-Ms", "0").ExpectError(412, "NotYet", getAuthorFeed, "actor", alice.Handle)

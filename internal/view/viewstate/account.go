@@ -54,18 +54,12 @@ type Account struct {
 	IsActiveOnHost bool
 	SyncState      SyncState
 	// LostRevs are the revisions of former epochs whose writes the current one may lack.
-	LostRevs RevRange
+	LostRevs RevSet
 	// Withheld means that the stored records and entries must not be shown, and that Rev satisfies
 	// no minimum revision. It is set while SyncState is AwaitingHost, and while a change that is
 	// too large for one batch (a large snapshot, a reactivation) is applied in several.
 	Withheld bool
 }
-
-// RevRange is an inclusive range of revisions. The zero value is empty.
-type RevRange struct{ First, Last ids.TID }
-
-// Contains reports whether rev is in the range.
-func (r RevRange) Contains(rev ids.TID) bool { return rev != 0 && r.First <= rev && rev <= r.Last }
 
 // Visible reports whether the account's records and entries may be shown, at revision Rev.
 func (a *Account) Visible() bool { return a.Active && !a.Withheld }

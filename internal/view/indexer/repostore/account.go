@@ -34,7 +34,7 @@ type account struct {
 	hasRecordTakedowns bool // It is never cleared.
 	isUnconfirmed      bool // The account has a row in tableWithheld.
 	// These three are set from format 4 on.
-	lostRevs       viewstate.RevRange
+	lostRevs       viewstate.RevSet
 	isSuperseded   bool // Its head isHeadSuperseded.
 	hasUnannounced bool // It may have keys under unannouncedKeyPrefix.
 
@@ -138,8 +138,8 @@ func (a *account) encode(dst []byte) []byte {
 	}
 	encoder.PutInt(a.duplicateCount)
 	encoder.PutBytes(a.drainFrom)
-	if a.lostRevs.Last != 0 {
-		encoder.PutRevRange(a.lostRevs)
+	if !a.lostRevs.IsEmpty() {
+		encoder.PutRevSet(a.lostRevs)
 	}
 	return encoder.Buffer
 }
@@ -157,7 +157,7 @@ func (a *account) decode(value []byte) error {
 	}
 	a.duplicateCount, a.drainFrom = decoder.ReadInt(), decoder.ReadBytes()
 	if !decoder.IsAtEnd() {
-		a.lostRevs = decoder.ReadRevRange()
+		a.lostRevs = decoder.ReadRevSet()
 	}
 	if err := decoder.Finish(); err != nil {
 		return fmt.Errorf("stored account %s: %w", a.did, err)

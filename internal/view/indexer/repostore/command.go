@@ -51,8 +51,8 @@ type Update struct {
 	// UsesStaged makes the staged writes of DID part of this update. The account is withheld until
 	// a job has applied them all.
 	UsesStaged bool
-	// LostRevs, unless it is empty, extends that of the account. It needs format 4 on every member.
-	LostRevs viewstate.RevRange
+	// LostRevs is added to that of the account. Unless it is empty, it needs format 4 on every member.
+	LostRevs viewstate.RevSet
 }
 
 // Identity is the part of an account's identity that a view serves.
@@ -230,9 +230,9 @@ func putUpdate(e *wire.Encoder, update *Update) {
 	e.PutUint64(update.PreviousHash)
 	e.Buffer = update.Head.Append(e.Buffer)
 	identity := update.Identity
-	e.PutFlags(update.UsesStaged, identity != nil, update.LostRevs.Last != 0)
-	if update.LostRevs.Last != 0 {
-		e.PutRevRange(update.LostRevs)
+	e.PutFlags(update.UsesStaged, identity != nil, !update.LostRevs.IsEmpty())
+	if !update.LostRevs.IsEmpty() {
+		e.PutRevSet(update.LostRevs)
 	}
 	if identity != nil {
 		e.PutString(identity.Host)
@@ -247,7 +247,7 @@ func readUpdate(d *wire.Decoder, update *Update) {
 	update.DID, update.PreviousHash, update.Head = d.ReadDID(), d.ReadUint64(), wire.ReadWith(d, reposync.DecodeHead)
 	var hasIdentity, hasLostRevs bool
 	if d.ReadFlags(&update.UsesStaged, &hasIdentity, &hasLostRevs); hasLostRevs {
-		update.LostRevs = d.ReadRevRange()
+		update.LostRevs = d.ReadRevSet()
 	}
 	if hasIdentity {
 		update.Identity = &Identity{Host: d.ReadString(), SigningKey: d.ReadKey(), ClaimedHandle: d.ReadString()}

@@ -76,9 +76,9 @@ func (r *Reversion) AddWrite(write *Write) {
 
 // FindLostRevs returns the revisions whose writes the snapshot, which is at rev, may lack: those since the
 // creation of the newest records if they are gone, or else the last one unless it created a record that is kept.
-func (r *Reversion) FindLostRevs(rev ids.TID) viewstate.RevRange {
+func (r *Reversion) FindLostRevs(rev ids.TID) viewstate.RevSet {
 	if r == nil || !r.hasUndone || rev == 0 {
-		return viewstate.RevRange{}
+		return viewstate.RevSet{}
 	}
 	lost := viewstate.RevRange{First: r.previousRev, Last: min(r.previousRev, rev-1)}
 	isLastWriteKept := r.previousRev.Time().Sub(r.lastKeptKey.Time()) <= maxKeyAge
@@ -87,8 +87,8 @@ func (r *Reversion) FindLostRevs(rev ids.TID) viewstate.RevRange {
 			lost.First, isLastWriteKept = min(lost.First, key), false
 		}
 	}
-	if isLastWriteKept || lost.Last < lost.First {
-		return viewstate.RevRange{}
+	if isLastWriteKept {
+		return viewstate.RevSet{}
 	}
-	return lost
+	return viewstate.NewRevSet(lost)
 }

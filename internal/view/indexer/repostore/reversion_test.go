@@ -36,13 +36,28 @@ func TestSnapshotThatUndoesWritesOfAFormerEpochLosesTheirRevisions(t *testing.T)
 		}
 		h := newHarness(t, indexertest.Indexes())
 		h.isFollower = true
-		var published viewstate.RevRange
+		var published viewstate.RevSet
 		h.onChange = func(change viewstate.Change) { published = change.Account.LostRevs }
 		update := h.newUpdate(alice)
 		update.LostRevs = reversion.FindLostRevs(test.rev)
 		h.submit(update)
-		if h.submit(h.newUpdate(alice)); published != test.expected {
-			t.Errorf("%+v at rev=%d: LostRevs = %+v, expected %+v", test.write, test.rev, published, test.expected)
+		if h.submit(h.newUpdate(alice)); published != viewstate.NewRevSet(test.expected) {
+			t.Errorf("%+v at rev=%d: LostRevs = %+v, expected %+v", test.write, test.rev, published.ListRanges(), test.expected)
 		}
+	}
+}
+
+func TestRevisionBetweenTwoLossesIsNotLost(t *testing.T) {
+	h := newHarness(t, indexertest.Indexes())
+	h.isFollower = true
+	var published viewstate.RevSet
+	h.onChange = func(change viewstate.Change) { published = change.Account.LostRevs }
+	for _, rev := range []ids.TID{10, 30} {
+		update := h.newUpdate(alice)
+		update.LostRevs = viewstate.NewRevSet(viewstate.RevRange{First: rev, Last: rev})
+		h.submit(update)
+	}
+	if !published.Contains(10) || published.Contains(20) || !published.Contains(30) {
+		t.Errorf("LostRevs = %v, expected 10 and 30", published.ListRanges())
 	}
 }

@@ -1,7 +1,6 @@
 package repostore
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -119,9 +118,7 @@ func (w *repoWriter) applyUpdate(update *Update) error {
 	wasActive := account.head.Active()
 	account.head = update.Head
 	account.isSuperseded = w.hasFormat4 && isHeadSuperseded(account.head)
-	if lost := update.LostRevs; lost.Last != 0 {
-		account.lostRevs = viewstate.RevRange{First: min(lost.First, cmp.Or(account.lostRevs.First, lost.First)), Last: max(lost.Last, account.lostRevs.Last)}
-	}
+	account.lostRevs = account.lostRevs.Union(update.LostRevs)
 	if !found {
 		if err := w.initializeAccount(); err != nil {
 			return err

@@ -156,9 +156,9 @@ func putHead(e *Encoder, account *viewstate.Account) {
 	e.PutUint64(uint64(account.Rev))
 	e.PutCID(account.Commit)
 	e.PutCID(account.Data)
-	e.PutFlags(account.Active, account.Withheld, account.IsActiveOnHost, account.LostRevs.Last != 0)
-	if account.LostRevs.Last != 0 {
-		e.PutRevRange(account.LostRevs)
+	e.PutFlags(account.Active, account.Withheld, account.IsActiveOnHost, !account.LostRevs.IsEmpty())
+	if !account.LostRevs.IsEmpty() {
+		e.PutRevSet(account.LostRevs)
 	}
 	e.PutString(account.Status)
 	e.PutByte(byte(account.SyncState))
@@ -183,25 +183,25 @@ func readHead(d *Decoder, account *viewstate.Account) {
 	account.Data = d.ReadCID()
 	var hasLostRevs bool
 	if d.ReadFlags(&account.Active, &account.Withheld, &account.IsActiveOnHost, &hasLostRevs); hasLostRevs {
-		account.LostRevs = d.ReadRevRange()
+		account.LostRevs = d.ReadRevSet()
 	}
 	account.Status = d.ReadString()
 	account.SyncState = viewstate.SyncState(d.ReadUint8())
 }
 
-// PutRevRange appends both ends of revs.
-func (e *Encoder) PutRevRange(revs viewstate.RevRange) {
-	e.PutUint64(uint64(revs.First))
-	e.PutUint64(uint64(revs.Last))
+// PutRevSet appends both ends of each range of revs.
+func (e *Encoder) PutRevSet(revs viewstate.RevSet) {
+	PutList(e, revs.ListRanges(), func(e *Encoder, revRange *viewstate.RevRange) {
+		e.PutUint64(uint64(revRange.First))
+		e.PutUint64(uint64(revRange.Last))
+	})
 }
 
-// ReadRevRange reverses PutRevRange.
-func (d *Decoder) ReadRevRange() viewstate.RevRange {
-	revs := viewstate.RevRange{First: ids.TID(d.ReadUint64()), Last: ids.TID(d.ReadUint64())}
-	if revs.Last == 0 {
-		return viewstate.RevRange{}
-	}
-	return revs
+// ReadRevSet reverses PutRevSet.
+func (d *Decoder) ReadRevSet() viewstate.RevSet {
+	return viewstate.NewRevSet(ReadList(d, func(d *Decoder, revRange *viewstate.RevRange) {
+		revRange.First, revRange.Last = ids.TID(d.ReadUint64()), ids.TID(d.ReadUint64())
+	})...)
 }
 
 // putRecordContent omits the DID, which the enclosing change or the query has.
