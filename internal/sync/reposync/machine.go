@@ -104,6 +104,8 @@ type repoMachine struct {
 	repair    repairState
 	// statusRev is a revision that is no later than the host's last report of an inactive status.
 	statusRev ids.TID
+	// isActivated says that the current host is past the account's arrival, so that "deactivated" is its owner's choice.
+	isActivated bool
 	// isErasedAhead says that the host last served the account below the revision at which it was erased here.
 	isErasedAhead bool
 
@@ -149,6 +151,7 @@ func (m *repoMachine) observeIdentity(id identity.Identity, now time.Time) {
 	}
 	next := m.head
 	if next.Epoch != id.Epoch {
+		m.isActivated = next.Host == NewHostID(getHostURL(&id)) && (next.State != AwaitingHost || m.isActivated)
 		next.State = AwaitingHost
 	}
 	m.emit(transition{}, next)

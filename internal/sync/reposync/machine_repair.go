@@ -39,6 +39,10 @@ func (m *repoMachine) observeRevHint(rev ids.TID, now time.Time) {
 
 // observeStatusHint takes an unverified claim about the account's status.
 func (m *repoMachine) observeStatusHint(status AccountStatus, now time.Time) {
+	// A host also announces an arriving account as deactivated. A relay does so only once it has ruled that out.
+	if m.storesRecords && status == StatusDeactivated || !m.storesRecords && status == StatusActive {
+		m.isActivated = true
+	}
 	switch {
 	case !m.head.Exists() && status == StatusActive || m.head.State == AwaitingHost:
 		m.observeRevHint(1, now) // A new account's first commit makes the check unnecessary.
@@ -182,7 +186,7 @@ func (m *repoMachine) observeHostHead(ticket repairTicket, answer hostHead, now 
 	if !m.isCurrent(ticket) {
 		return
 	}
-	isActivating := m.head.State == AwaitingHost && (answer.notFound || answer.status == StatusDeactivated)
+	isActivating := m.head.State == AwaitingHost && (answer.notFound || answer.status == StatusDeactivated && !m.isActivated)
 	if isActivating && m.repair.attempts < maxActivationAttempts {
 		m.failStep(ticket, now)
 		return

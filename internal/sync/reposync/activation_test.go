@@ -1,0 +1,43 @@
+package reposync
+
+import (
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/sync/identity"
+)
+
+func TestDeactivationInANewEpochIsNotTakenForAPendingActivation(t *testing.T) {
+	const formerHost, newHost = "https://former.test", "https://new.test"
+	for _, test := range []struct {
+		name          string
+		storesRecords bool
+		hostURLs      []string // Of the new epochs.
+		hints         []AccountStatus
+		expected      AccountStatus
+	}{
+		{"key rotation", false, []string{formerHost}, nil, StatusDeactivated},
+		{"two key rotations", true, []string{formerHost, formerHost}, nil, StatusDeactivated},
+		{"relay after an activation", false, []string{newHost}, []AccountStatus{StatusActive, StatusDeactivated}, StatusDeactivated},
+		{"view after its relay's event", true, []string{newHost}, []AccountStatus{StatusDeactivated}, StatusDeactivated},
+		{"relay before an activation", false, []string{newHost}, []AccountStatus{StatusDeactivated}, StatusActive},
+		{"view before an activation", true, []string{newHost}, nil, StatusActive},
+		{"key rotation before an activation", true, []string{newHost, newHost}, nil, StatusActive},
+		{"move after a key rotation", true, []string{formerHost, newHost}, nil, StatusActive},
+	} {
+		now := time.Now()
+		head := Head{Rev: 1, Commit: cid.SumCBOR(nil), Data: cid.SumCBOR(nil), Epoch: cid.SumCBOR(nil), Host: NewHostID(formerHost)}
+		machine := repoMachine{storesRecords: test.storesRecords, head: head}
+		for index, hostURL := range test.hostURLs {
+			machine.observeIdentity(identity.Identity{Epoch: cid.SumCBOR([]byte{byte(index)}), Host: hostURL, SigningKey: signing.GenerateK256().Public()}, now)
+		}
+		for _, status := range test.hints {
+			machine.observeStatusHint(status, now)
+		}
+		if machine.observeHostHead(machine.startStep(now), hostHead{status: StatusDeactivated}, now); machine.head.Status != test.expected {
+			t.Errorf("%s: status = %q after the host's first answer, expected %q", test.name, machine.head.Status, test.expected)
+		}
+	}
+}
