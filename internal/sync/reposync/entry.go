@@ -36,6 +36,7 @@ type repoEntry struct {
 
 	isPrioritized bool
 	isLarge       bool // The host refused to export it in a batch.
+	lacksDocument bool // The last barrier of this did:web failed.
 	usage         quotaUsage
 	schedule      scheduleEntry
 	// cancelSnapshot ends the request that has locked the records.

@@ -275,6 +275,7 @@ func (entry *repoEntry) holdSpan(r *receipt) {
 // verified against the identity that holds after its barrier, and so must be verified again.
 func (g *ingestion) deliver(in *input, now time.Time) bool {
 	entry, src, result := in.entry, in.source, &in.verification
+	entry.lacksDocument = in.barrierError != nil
 	isKnown := in.barrierError == nil && g.refreshIdentity(entry, now)
 	if event, isAccount := result.hint.(*firehose.Account); isAccount && event.Seal != nil && src.host != nil && g.config.OnSeal != nil {
 		isStored := entry.head.Exists() && entry.head.Host == src.host.id

@@ -36,7 +36,9 @@ const (
 type lane uint8
 
 const (
-	laneHeads lane = iota
+	laneHeads           lane = iota
+	laneWebHeads             // The check of a did:web also waits for its document.
+	laneUnresolvedHeads      // The same, if that document was unavailable the last time.
 	laneCommits
 	laneHistory   // The commits of a repository that is new to a relay.
 	laneSnapshots // Small repositories, many to a request.
@@ -44,17 +46,23 @@ const (
 	laneCount
 )
 
+func (l lane) fetchesHeads() bool { return l <= laneUnresolvedHeads }
+
+func (l lane) awaitsDocuments() bool { return l == laneWebHeads || l == laneUnresolvedHeads }
+
 // laneLimits gives, for a host with the extensions, the repositories in one request and the
 // requests in progress.
 var laneLimits = [laneCount]struct{ batchSize, requestCount int }{
-	laneHeads:     {512, 4},
-	laneCommits:   {128, 8},
-	laneHistory:   {128, 2},
-	laneSnapshots: {64, 12},
-	laneDownload:  {1, 4},
+	laneHeads:           {512, 4},
+	laneWebHeads:        {1, 16},
+	laneUnresolvedHeads: {1, 16},
+	laneCommits:         {128, 8},
+	laneHistory:         {128, 2},
+	laneSnapshots:       {64, 12},
+	laneDownload:        {1, 4},
 }
 
-// standardRequestCount is the number of requests in progress in each lane of a standard host.
+// standardRequestCount is the number of requests in progress in each lane of a standard host, unless that awaitsDocuments.
 const standardRequestCount = 4
 
 // repairer makes the requests to hosts that the machines ask for.
@@ -175,8 +183,12 @@ func unschedule(entry *repoEntry) {
 
 func (h *host) selectLane(entry *repoEntry, step repairStep) lane {
 	switch {
-	case step == stepHead:
+	case step == stepHead && entry.did.IsPLC():
 		return laneHeads
+	case step == stepHead && entry.lacksDocument:
+		return laneUnresolvedHeads
+	case step == stepHead:
+		return laneWebHeads
 	case step == stepCommits && !entry.head.Commit.Defined():
 		return laneHistory
 	case step == stepCommits:
@@ -212,7 +224,7 @@ func (p *repairer) dispatchRepairs(h *host, now time.Time) time.Time {
 	for priority := range h.queues {
 		for kind := range laneCount {
 			queue, limits := &h.queues[priority][kind], laneLimits[kind]
-			if h.isStandard {
+			if h.isStandard && !kind.awaitsDocuments() {
 				limits.batchSize, limits.requestCount = 1, standardRequestCount
 			}
 			for queue.Len() > 0 && queue.requestCount < limits.requestCount {

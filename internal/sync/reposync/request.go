@@ -11,6 +11,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/scheduler"
@@ -69,7 +70,7 @@ func (r *repairRequest) run(ctx context.Context) error {
 	r.transport = &meteredTransport{byteCount: e.metrics.fetchedBytes.WithLabelValues(r.jobs[0].ticket.step.String())}
 	r.client = e.repairs.newHostClient(r.baseURL, r.transport)
 	class := scheduler.Repair
-	if r.isUrgent || r.lane == laneHeads {
+	if r.isUrgent || r.lane.fetchesHeads() {
 		class = scheduler.Live
 	}
 	r.transport.acquireProcessor = func() scheduler.Ticket {
@@ -102,7 +103,7 @@ func (r *repairRequest) run(ctx context.Context) error {
 
 func (r *repairRequest) fetch(ctx context.Context) error {
 	switch r.lane {
-	case laneHeads:
+	case laneHeads, laneWebHeads, laneUnresolvedHeads:
 		return r.fetchHeads(ctx)
 	case laneCommits, laneHistory:
 		return r.fetchCommits(ctx)
@@ -127,7 +128,8 @@ func (r *repairRequest) noteResult(err error) {
 	switch {
 	case err == nil:
 		h.failureCount = 0
-	case r.lane == laneHeads || retryAfter > 0 || r.isRefused(err):
+	case r.isAccountFailure(err):
+	case r.lane.fetchesHeads() || retryAfter > 0 || r.isRefused(err):
 		if !h.retryAt.After(now) { // Concurrent failures count once.
 			h.retryAt = now.Add(max(retryAfter, computeRetryDelay(h.failureCount, maxHostRetryDelay)))
 			h.failureCount++
@@ -135,11 +137,22 @@ func (r *repairRequest) noteResult(err error) {
 	}
 }
 
+// isAccountFailure reports whether err is the answer of a working host about one repository, which alone backs off.
+func (r *repairRequest) isAccountFailure(err error) bool {
+	if len(r.jobs) > 1 || r.route != nil || r.host.audit.lastError != nil {
+		return false
+	}
+	if response, ok := errors.AsType[*xrpc.Error](err); ok {
+		return response.Status <= http.StatusInternalServerError && response.Status != http.StatusTooManyRequests
+	}
+	return repo.GetReason(err) != ""
+}
+
 // isRefused reports whether err says that the host has no capacity for content now. That is no fault
 // of the repositories, so they keep their queue position and only the host backs off.
 func (r *repairRequest) isRefused(err error) bool {
 	response, ok := errors.AsType[*xrpc.Error](err)
-	return ok && !r.isUrgent && r.lane != laneHeads && (response.Status == http.StatusServiceUnavailable || response.Status == http.StatusTooManyRequests)
+	return ok && !r.isUrgent && !r.lane.fetchesHeads() && (response.Status == http.StatusServiceUnavailable || response.Status == http.StatusTooManyRequests)
 }
 
 // getRetryAfter returns the pause that a rate-limited response asks for, or 0.
@@ -183,6 +196,9 @@ func (r *repairRequest) deliverAnswers() (err error) {
 		return nil
 	}
 	r.transport.withoutProcessor(func() {
+		if r.lane == laneWebHeads {
+			defer time.AfterFunc(maxPacedWebTime, func() { e.withLock(r.moveToUnresolvedLane) }).Stop()
+		}
 		var unconfirmed map[ids.DID]error
 		if unconfirmed, err = waitForBarrier(r.runCtx, e.mirror.StartBarrier(), listDIDs(jobs)...); err != nil {
 			return
@@ -198,11 +214,12 @@ func (r *repairRequest) deliverAnswers() (err error) {
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		err = e.waitUntil(r.runCtx, func() bool {
-			return r.isUrgent && isLight || r.lane == laneHeads || e.output.queuedRepairWeight < maxQueuedRepairWeight
+			return r.isUrgent && isLight || r.lane.fetchesHeads() || e.output.queuedRepairWeight < maxQueuedRepairWeight
 		})
 		if err == nil {
 			now := time.Now()
 			for _, job := range jobs {
+				job.entry.lacksDocument = unconfirmed[job.entry.did] != nil
 				r.deliverAnswer(job, now)
 			}
 		}
@@ -213,6 +230,17 @@ func (r *repairRequest) deliverAnswers() (err error) {
 		}
 	}
 	return err
+}
+
+// moveToUnresolvedLane frees the slot of a request whose document is slow. It is called with core.mu held.
+func (r *repairRequest) moveToUnresolvedLane() {
+	h := r.host
+	if _, isRunning := h.requests[r]; isRunning {
+		r.queue.requestCount--
+		r.queue = &h.queues[0][laneUnresolvedHeads]
+		r.queue.requestCount++
+		h.repairWake.notify()
+	}
 }
 
 // deliverAnswer is called with core.mu held.
