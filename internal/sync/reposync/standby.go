@@ -32,7 +32,7 @@ func LearnSourceMembers(ctx context.Context, network *netclient.Client, mirror *
 	for {
 		var requests errgroup.Group
 		requests.SetLimit(maxConcurrentDiscoveries)
-		for _, service := range slices.Concat(relays, mirror.Hosts()) {
+		for _, service := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(relays, mirror.Hosts())))) { // A host can be a relay too.
 			discovery := discoveries[service]
 			if discovery == nil {
 				discovery = &memberDiscovery{}
