@@ -28,7 +28,7 @@ A check at every sign-up was rejected: it costs each view a request, and is lost
 
 ## Cost
 
-While any host may have unfetched accounts, a read of an unknown `did:web` looks up its document, and may wait 500 ms for it. The result is used for up to 2 minutes. Without one, the read gives 503.
+While any host may have unfetched accounts, a read of an unknown `did:web` looks up its document, and may wait 500 ms for it. A result is renewed after 10 s (it was a minute, for which a new account on a host that was down counted as absent; `TestAbsenceOfAWebDocumentIsLookedUpAgainBeforeItIsUsed`), and is used for up to 2 minutes if that is slow. Without one, the read gives 503.
 
 ## Test
 

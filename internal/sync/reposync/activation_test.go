@@ -41,3 +41,21 @@ func TestDeactivationInANewEpochIsNotTakenForAPendingActivation(t *testing.T) {
 		}
 	}
 }
+
+func TestHintsDoNotShortenTheWaitForAnActivation(t *testing.T) {
+	now := time.Now()
+	machine := repoMachine{head: Head{Rev: 1, Commit: cid.SumCBOR(nil), Epoch: cid.SumCBOR(nil)}}
+	machine.observeIdentity(identity.Identity{Epoch: cid.SumCBOR([]byte{1}), Host: "https://new.test", SigningKey: signing.GenerateK256().Public()}, now)
+	for _, step := range []struct {
+		elapsed  time.Duration
+		expected AccountStatus
+	}{{0, StatusActive}, {30 * time.Second, StatusDeleted}} {
+		for range 2 * maxActivationAttempts {
+			machine.observeRevHint(2, now.Add(step.elapsed))
+			machine.observeHostHead(machine.startStep(now), hostHead{status: StatusDeleted, notFound: true}, now.Add(step.elapsed))
+		}
+		if machine.head.Status != step.expected {
+			t.Errorf("status = %q after %s, expected %q", machine.head.Status, step.elapsed, step.expected)
+		}
+	}
+}

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strconv"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/scheduler"
@@ -27,6 +29,8 @@ const (
 	// After this many failures in a row, any refusal of an extension may come from a proxy that does not know it.
 	maxExtensionFailures = 2
 	maxRelistingDelay    = 10 * time.Minute
+	// sweepStorageInterval keeps the sweeps of idle hosts from writing to the sink all the time.
+	sweepStorageInterval = 10 * time.Minute
 )
 
 // headAudit runs an auditor for each host, and judges the streams by what those find.
@@ -46,8 +50,8 @@ type auditState struct {
 	hasAnswered  bool
 	// heldSpans keep the cursor from passing the complete listings that wait for a scan.
 	heldSpans []*cursorSpan
-	// comparedAt is the wall time at which the last complete listing began, if later ones will have only changes.
-	comparedAt time.Time
+	// checkedOmissions are the inactive accounts that were checked after a sweep omitted them.
+	checkedOmissions map[ids.DID]struct{}
 	// hasDroppedAccounts says that unresolved accounts were forgotten since then.
 	hasDroppedAccounts bool
 	requestedAt        time.Time // The start of the request in progress, or zero.
@@ -77,11 +81,13 @@ type auditor struct {
 	lister auditgateway.Lister
 	cursor string
 	// storedCursor is where the next engine resumes. It stays before a complete listing, which must be compared as a whole.
-	storedCursor      string
-	isCompleteListing bool
-	listed, swept     accountSet // By the complete listing and by the sweep in progress.
-	sweepCursor       string     // Of the next page of listRepos. A failed sweep resumes there.
-	failureCount      int        // Of consecutive audits.
+	storedCursor       string
+	isCompleteListing  bool
+	listed, swept      accountSet // By the complete listing and by the sweep in progress.
+	sweepCursor        string     // Of the next page of listRepos. A failed sweep resumes there.
+	sweptAt            time.Time  // The start of that sweep.
+	comparisonStoredAt time.Time
+	failureCount       int // Of consecutive audits.
 	// relistAt is when a complete listing looks for dropped accounts again, or zero.
 	relistAt       time.Time
 	relistingCount int
@@ -195,7 +201,7 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 		}
 		if page.Reset || a.cursor == "" {
 			a.isCompleteListing, a.listed = true, nil
-			e.withLock(func() { a.host.audit.comparedAt = e.wallClock().Add(-time.Since(listedAt)) })
+			a.noteComparison(listedAt, 0)
 		}
 		if a.isCompleteListing {
 			a.listed = a.collectListed(a.listed, page.Repos)
@@ -219,6 +225,19 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 			e.withLock(func() { a.host.audit.completedAt = listedAt })
 			return listedAt.Add(e.config.AuditInterval), nil
 		}
+	}
+}
+
+// noteComparison records the start of a complete listing, and stores it unless another was stored within storageInterval.
+func (a *auditor) noteComparison(startedAt time.Time, storageInterval time.Duration) {
+	e := a.engine
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	comparedAt := e.wallClock().Add(-time.Since(startedAt))
+	if a.host.confirmation.comparedAt = comparedAt; time.Since(a.comparisonStoredAt) >= storageInterval {
+		a.comparisonStoredAt = time.Now()
+		e.readiness.comparisonTimes[a.host.url] = comparedAt
+		e.output.queueAfterAll(CheckpointEntry{comparedPrefix + a.host.url, strconv.AppendInt(nil, comparedAt.UnixMicro(), 10)}, nil)
 	}
 }
 
@@ -297,12 +316,16 @@ func (a *auditor) sweepHost(ctx context.Context) error {
 		if emptyPageCount++; len(heads) > 0 {
 			emptyPageCount = 0
 		}
+		if a.sweepCursor == "" {
+			a.sweptAt = requestedAt
+		}
 		a.swept = a.collectListed(a.swept, heads)
 		isLast := page.Cursor == "" || page.Cursor == a.sweepCursor || emptyPageCount == maxEmptySweepPages
 		if err := a.comparePage(ctx, heads, !isLast); err != nil {
 			return err
 		}
 		if a.sweepCursor, a.hasMore = page.Cursor, !isLast; isLast {
+			a.noteComparison(a.sweptAt, sweepStorageInterval) // Until now, the streams could deliver its new accounts.
 			a.finishListed(a.swept)
 			a.sweepCursor, a.swept = "", nil
 			return nil

@@ -191,6 +191,9 @@ func (a *auditor) repairChunk(ctx context.Context, heads []auditedHead, span *cu
 	}
 	isResolved := make([]bool, len(dids))
 	err = e.updateRepos(dids, func(i int, entry *repoEntry, now time.Time) {
+		if !entry.did.IsPLC() && failures[entry.did] == nil && entry.identity.Host != h.url && !entry.head.Exists() && heads[i].Active {
+			failures[entry.did] = errOtherHost
+		}
 		isResolved[i] = failures[entry.did] == nil || entry.identity.Host == h.url
 		if getHostURL(&entry.identity) != h.url || !e.hosts.admitAccount(h, entry) {
 			return

@@ -17,6 +17,7 @@ const (
 	webPrefix          = "w/"        // + DID: the identity of a stored did:web account, as JSON.
 	unresolvedPrefix   = "n/"        // + DID: decimal HostID of a host that listed it while its identity was unavailable.
 	listedPrefix       = "l/"        // + URL: present once the host's accounts have been backfilled.
+	comparedPrefix     = "k/"        // + URL: a confirmationState.comparedAt, in decimal Unix microseconds.
 	markerPrefix       = "r/"        // + HostID + "/" + DID: the repository needs a repair.
 	policyPrefix       = "p/"        // + URL: a view's HostPolicy, as JSON.
 	quotaPrefix        = "q/"        // + HostID: account count, and whether accounts were refused.

@@ -356,7 +356,7 @@ func (g *ingestion) mayBeOutdated(h *host, entry *repoEntry, rev ids.TID) bool {
 	if h == nil {
 		return isBeforeStart
 	}
-	return isBeforeStart && (!h.confirmation.isListed || entry.isMarked || !h.hasTriedRepairs() && h.failureCount > 0) || rev.Time().Before(h.audit.comparedAt)
+	return isBeforeStart && (!h.confirmation.isListed || entry.isMarked || !h.hasTriedRepairs() && h.failureCount > 0) || rev.Time().Before(h.confirmation.comparedAt)
 }
 
 func (g *ingestion) rejectInput(in *input, cause *rejection, now time.Time) {

@@ -15,9 +15,10 @@ const (
 	// maxHintAttempts is how often a check is tried when nothing proves that it is needed. The head
 	// audit covers what such a check would have found.
 	maxHintAttempts = 5
-	// maxActivationAttempts is how often a new host is polled while it has not activated the
-	// account, about 13 s in all. After that a hint or the head audit resumes the repair.
+	// maxActivationAttempts is how often a new host is polled while it has not activated the account, about 23 s in
+	// all, and for minActivationTime if hints hasten the attempts. After that a hint or the head audit resumes the repair.
 	maxActivationAttempts = 9
+	minActivationTime     = 20 * time.Second
 )
 
 // requestCheck schedules a comparison with the host.
@@ -47,7 +48,7 @@ func (m *repoMachine) observeStatusHint(status AccountStatus, now time.Time) {
 	case !m.head.Exists() && status == StatusActive || m.head.State == AwaitingHost:
 		m.observeRevHint(1, now) // A new account's first commit makes the check unnecessary.
 	case status != m.head.Status || m.repair.inFlight != stepNone || m.repair.target != nil:
-		m.requestCheck(now, false)
+		m.requestCheck(now, status == StatusDeleted && m.head.Commit.Defined()) // A standard host's listing cannot repeat a deletion.
 	}
 }
 
@@ -187,7 +188,10 @@ func (m *repoMachine) observeHostHead(ticket repairTicket, answer hostHead, now 
 		return
 	}
 	isActivating := m.head.State == AwaitingHost && (answer.notFound || answer.status == StatusDeactivated && !m.isActivated)
-	if isActivating && m.repair.attempts < maxActivationAttempts {
+	if isActivating && m.repair.activationDeadline.IsZero() {
+		m.repair.activationDeadline = now.Add(minActivationTime)
+	}
+	if isActivating && (m.repair.attempts < maxActivationAttempts || now.Before(m.repair.activationDeadline)) {
 		m.failStep(ticket, now)
 		return
 	}

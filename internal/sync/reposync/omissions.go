@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"hash/maphash"
+	"maps"
 	"slices"
 	"time"
 
@@ -31,6 +32,11 @@ func (s accountSet) compact() accountSet {
 	return slices.Compact(s)
 }
 
+func (s accountSet) contains(did ids.DID) bool {
+	_, found := slices.BinarySearch(s, hashAccount(did))
+	return found
+}
+
 // collectListed adds a page of a complete listing to listed, without the accounts that are not the host's.
 func (a *auditor) collectListed(listed accountSet, heads []hostapi.Head) accountSet {
 	for _, head := range heads {
@@ -55,6 +61,8 @@ func (a *auditor) finishListed(listed accountSet) {
 			audit.listings[a.host], state.hasOmissions = listed, state.hasOmissions || !state.isComplete
 			state.heldSpans = append(state.heldSpans, state.cursor.openSpan(a.storedCursor))
 			audit.listingsWake.notify()
+		} else {
+			state.checkedOmissions = nil
 		}
 	})
 }
@@ -72,6 +80,7 @@ func (u *headAudit) runOmissionScans(ctx context.Context) error {
 		u.withLock(func() {
 			for h, listed := range u.listings {
 				hosts, listings[h.url] = append(hosts, h), listed
+				maps.DeleteFunc(h.audit.checkedOmissions, func(did ids.DID, _ struct{}) bool { return listed.contains(did) })
 				spans, h.audit.heldSpans = append(spans, h.audit.heldSpans...), nil
 			}
 			clear(u.listings)
@@ -121,16 +130,33 @@ func (u *headAudit) checkOmitted(listings map[string]accountSet) error {
 func (u *headAudit) checkOmittedIdentities(listings map[string]accountSet, identities []identity.Identity) error {
 	var omitted []ids.DID
 	for _, id := range identities {
-		if listed, hasListing := listings[id.Host]; hasListing {
-			if _, isListed := slices.BinarySearch(listed, hashAccount(id.DID)); !isListed {
-				omitted = append(omitted, id.DID)
-			}
+		if listed, hasListing := listings[id.Host]; hasListing && !listed.contains(id.DID) {
+			omitted = append(omitted, id.DID)
 		}
 	}
 	return u.updateRepos(omitted, func(_ int, entry *repoEntry, now time.Time) {
-		h := u.hosts.byID[entry.head.Host]
-		if entry.head.Exists() && (entry.head.Active() || h != nil && h.isStandard && entry.head.State != AwaitingHost && entry.head.Commit.Defined() && entry.head.Status == StatusDeleted) {
+		if u.noteOmission(entry) {
 			entry.requestCheck(now, true)
 		}
 	})
+}
+
+// noteOmission reports whether the omission of the entry's account calls for a check.
+func (u *headAudit) noteOmission(entry *repoEntry) bool {
+	head, h := &entry.head, u.hosts.byID[entry.head.Host]
+	switch {
+	case !head.Exists() || head.Active():
+		return head.Exists()
+	case h == nil || !h.isStandard || head.State == AwaitingHost:
+		return false
+	case head.Status == StatusDeleted:
+		return head.Commit.Defined()
+	}
+	// Some hosts list no inactive account, so each is checked only once.
+	_, isChecked := h.audit.checkedOmissions[entry.did]
+	if h.audit.checkedOmissions == nil {
+		h.audit.checkedOmissions = make(map[ids.DID]struct{})
+	}
+	h.audit.checkedOmissions[entry.did] = struct{}{}
+	return !isChecked
 }

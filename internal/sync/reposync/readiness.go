@@ -2,11 +2,13 @@ package reposync
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -40,6 +42,8 @@ type confirmationState struct {
 	isCaughtUp bool // The same, since this engine started.
 	// behindAt is when its audit was last failing, until a later one has found and tried the new accounts. Otherwise it is zero.
 	behindAt time.Time
+	// comparedAt is the wall time at which a complete listing began. That had every older account that still existed.
+	comparedAt time.Time
 }
 
 // readiness decides which accounts are confirmed, and when the engine is ready.
@@ -54,9 +58,10 @@ type readiness struct {
 	waitStart time.Time // When readiness last waited for anything but hosts.
 	// accounts holds those that stay unconfirmed, whatever their host's state, until their repair marker is removed.
 	accounts        map[ids.DID]struct{}
-	lacksRelayHosts bool  // No relay has listed its hosts for this sink.
-	isCaughtUp      bool  // All that readiness needs is applied, but perhaps not stored.
-	reason          error // Nil once the engine is ready.
+	comparisonTimes map[string]time.Time // The stored comparedAt of each host URL.
+	lacksRelayHosts bool                 // No relay has listed its hosts for this sink.
+	isCaughtUp      bool                 // All that readiness needs is applied, but perhaps not stored.
+	reason          error                // Nil once the engine is ready.
 }
 
 func (r *readiness) load() error {
@@ -75,6 +80,7 @@ func (r *readiness) load() error {
 		r.hosts.listedHosts[hostURL] = true
 		return nil
 	})
+	err = cmp.Or(err, r.loadComparisonTimes())
 	if values[3] == "" {
 		r.hosts.unindexedHosts = maps.Clone(r.hosts.listedHosts)
 	}
@@ -90,9 +96,18 @@ func (r *readiness) load() error {
 	})
 }
 
+func (r *readiness) loadComparisonTimes() error {
+	r.comparisonTimes = make(map[string]time.Time)
+	return r.scanCheckpoint(comparedPrefix, func(hostURL string, value []byte) error {
+		microseconds, err := strconv.ParseInt(string(value), 10, 64)
+		r.comparisonTimes[hostURL] = time.UnixMicro(min(microseconds, r.wallClock().UnixMicro()))
+		return err
+	})
+}
+
 func (r *readiness) newConfirmation(h *host) confirmationState {
 	isStale := r.mayBeOld && !r.isCaughtUp || r.inherited.hasElement(newHostElement(h.id, kindStaleHost))
-	state := confirmationState{isStale: isStale, isListed: r.hosts.listedHosts[h.url] || h.url == ""}
+	state := confirmationState{isStale: isStale, isListed: r.hosts.listedHosts[h.url] || h.url == "", comparedAt: r.comparisonTimes[h.url]}
 	if r.inherited.hasElement(newHostElement(h.id, kindUnlistedHost)) {
 		state.behindAt = r.startedAt
 	}

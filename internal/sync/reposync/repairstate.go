@@ -43,6 +43,8 @@ type repairState struct {
 	attempts  int           // Consecutive failures.
 	retryAt   time.Time     // No step starts before it.
 
+	// activationDeadline is the earliest end of the wait for a new host.
+	activationDeadline time.Time
 	// linkedTarget is the last target whose prev links were seen to reach the head.
 	linkedTarget *signedCommit
 
@@ -118,7 +120,7 @@ func (r *repairState) restart(now time.Time) {
 	if r.isActive() {
 		r.checkRequested, r.checkAt = true, now
 	}
-	r.expectedRev, r.gapDeadline = 0, time.Time{}
+	r.expectedRev, r.gapDeadline, r.activationDeadline = 0, time.Time{}, time.Time{}
 	r.finishTarget()
 }
 

@@ -19,9 +19,9 @@ const (
 	lookupWaitTime    = 500 * time.Millisecond
 	lookupPauseFactor = 9
 	maxPendingLookups = 256
-	// A result is renewed after lookupLifetime, and a failure after lookupRetryDelay.
+	// A result or a failure is renewed after lookupRetryDelay. If that is slow, a result is used for up to lookupLifetime.
 	// Between rememberedLookups and twice as many are kept.
-	lookupLifetime    = time.Minute
+	lookupLifetime    = 2 * time.Minute
 	lookupRetryDelay  = 2 * maxLookupTime
 	rememberedLookups = 8192
 )
@@ -43,7 +43,7 @@ type webLookup struct {
 	done       chan struct{}
 }
 
-func (l *webLookup) hasResult() bool { return time.Since(l.resolvedAt) < 2*lookupLifetime }
+func (l *webLookup) hasResult() bool { return time.Since(l.resolvedAt) < lookupLifetime }
 
 // IsUnconfirmed reports whether such an account must not be reported as absent.
 func (u *UnknownAccounts) IsUnconfirmed(unconfirmed Unconfirmed, resolver *identity.Resolver, did ids.DID) bool {
@@ -63,7 +63,7 @@ func (u *UnknownAccounts) findHost(resolver *identity.Resolver, did ids.DID) (ho
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	lookup := cmp.Or(u.current[did], u.previous[did], &webLookup{})
-	if time.Since(lookup.resolvedAt) > lookupLifetime && time.Since(lookup.startedAt) > lookupRetryDelay && u.pendingCount < maxPendingLookups {
+	if time.Since(lookup.startedAt) > lookupRetryDelay && u.pendingCount < maxPendingLookups {
 		u.startLookup(resolver, did, lookup)
 	}
 	if lookup.done == nil {
@@ -72,7 +72,7 @@ func (u *UnknownAccounts) findHost(resolver *identity.Resolver, did ids.DID) (ho
 	if u.current[did] == nil && (u.current == nil || len(u.current) >= rememberedLookups) {
 		u.current, u.previous = make(map[ids.DID]*webLookup), u.current
 	}
-	if u.current[did] = lookup; !lookup.hasResult() && time.Now().After(u.nextWaitAt) {
+	if u.current[did] = lookup; lookup.resolvedAt.Before(lookup.startedAt) && time.Now().After(u.nextWaitAt) {
 		done, waitTime, waitStart := lookup.done, lookupWaitTime-time.Since(lookup.startedAt), time.Now()
 		u.mu.Unlock()
 		_ = sleep(context.Background(), waitTime, done) // That context does not end.

@@ -3,6 +3,7 @@ package reposync
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 	"time"
@@ -17,12 +18,16 @@ const (
 	maxResolutionDelay        = time.Minute
 )
 
+// errOtherHost is the cause for a listed did:web whose document, which may come from a cache, names another host.
+var errOtherHost = errors.New("the document names another host")
+
 // unresolvedAccount is an account that a host has listed while its identity was unavailable: its did:web document
 // could not be fetched, or the directory did not have its sign-up yet.
 type unresolvedAccount struct {
 	hostID       HostID
 	isStored     bool
-	isAbsent     bool // The last attempt showed that it has no document.
+	isAbsent     bool   // The last attempt showed that it has no document, or one that names another host.
+	otherHostID  HostID // The last other host that was asked for it.
 	failureCount int
 	retryAt      time.Time
 }
@@ -56,7 +61,7 @@ func (t *unresolvedTable) addAccount(did ids.DID, h *host, isStored bool, cause 
 	if len(t.accounts) >= maxUnresolvedAccounts || t.hostCounts[h.id] >= maxHostUnresolvedAccounts {
 		return false
 	}
-	t.accounts[did] = &unresolvedAccount{hostID: h.id, isStored: isStored, isAbsent: isIdentityAbsent(cause)}
+	t.accounts[did] = &unresolvedAccount{hostID: h.id, isStored: isStored, isAbsent: isIdentityAbsent(cause) || errors.Is(cause, errOtherHost)}
 	t.hostCounts[h.id]++
 	row := CheckpointEntry{unresolvedPrefix + string(did), strconv.AppendUint(nil, uint64(h.id), 10)}
 	t.output.queueOutput(&outputItem{entry: &repoEntry{}, checkpoint: row, receipt: span.newReceipt()}, true)
@@ -65,15 +70,25 @@ func (t *unresolvedTable) addAccount(did ids.DID, h *host, isStored bool, cause 
 
 // resumeAccount replaces the entry's row, if it has one, by a repair. Its identity has just been confirmed.
 func (t *unresolvedTable) resumeAccount(entry *repoEntry, now time.Time) {
-	if t.accounts[entry.did] == nil {
+	account, hostID := t.accounts[entry.did], NewHostID(entry.identity.Host)
+	if account == nil {
 		return
+	}
+	// Only the document of a stored did:web is fetched periodically.
+	isRetained := !entry.did.IsPLC() && !entry.head.Exists() && hostID != account.hostID
+	if isRetained {
+		if account.isAbsent = true; account.otherHostID == hostID {
+			return
+		}
+		account.otherHostID = hostID
 	}
 	if t.hosts.findHost(getHostURL(&entry.identity)) != nil && !entry.head.Exists() {
 		t.readiness.accounts[entry.did] = struct{}{}
 	}
 	entry.requestCheck(now, true)
-	t.flushEffects(entry, now)
-	t.removeAccount(entry.did)
+	if t.flushEffects(entry, now); !isRetained {
+		t.removeAccount(entry.did)
+	}
 }
 
 // forgetDeleted removes an account that the host which listed it now lists as deleted.

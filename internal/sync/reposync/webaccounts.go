@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -27,6 +28,8 @@ const (
 	// Documents are fetched in chunks, because one barrier makes few requests at a time.
 	webChunkSize = 32
 	maxWebChunks = 8
+	// A did:web is deactivated once this many consecutive checks have got 404 or 410. A shorter absence may be a deployment.
+	maxAbsentChecks = 3
 	// webIndexKey is present if every stored did:web account should have its key. An earlier release stored none.
 	webIndexKey = "webIndex"
 )
@@ -86,6 +89,7 @@ func (f *directoryFollower) resolveWebDIDs(ctx context.Context, dids []ids.DID) 
 
 // runWebChecks notices the did:web accounts that have moved without any event.
 func (f *directoryFollower) runWebChecks(ctx context.Context) error {
+	absenceCounts := make(map[ids.DID]int)
 	for {
 		for after := ids.DID(""); ; {
 			page, err := f.mirror.ListWebIdentities(after, webChunkSize*maxWebChunks)
@@ -95,7 +99,7 @@ func (f *directoryFollower) runWebChecks(ctx context.Context) error {
 			if len(page) == 0 {
 				break
 			}
-			if err := f.checkWebAccounts(ctx, page); err != nil {
+			if err := f.checkWebAccounts(ctx, page, absenceCounts); err != nil {
 				return err
 			}
 			after = page[len(page)-1].DID
@@ -127,7 +131,7 @@ func (f *directoryFollower) forgetUnlessUsed(id identity.Identity) (isStored boo
 	return isStored, err
 }
 
-func (f *directoryFollower) checkWebAccounts(ctx context.Context, identities []identity.Identity) error {
+func (f *directoryFollower) checkWebAccounts(ctx context.Context, identities []identity.Identity, absenceCounts map[ids.DID]int) error {
 	var dids []ids.DID
 	hasRow := make(map[ids.DID]bool)
 	for _, id := range identities {
@@ -141,10 +145,21 @@ func (f *directoryFollower) checkWebAccounts(ctx context.Context, identities []i
 			return err
 		}
 	}
-	if _, err := f.resolveWebDIDs(ctx, dids); err != nil {
+	failures, err := f.resolveWebDIDs(ctx, dids)
+	if err != nil {
 		return err
 	}
-	err := f.updateRepos(dids, func(_ int, entry *repoEntry, _ time.Time) {
+	for _, did := range dids {
+		if !errors.Is(failures[did], identity.ErrNotFound) {
+			delete(absenceCounts, did)
+		} else if absenceCounts[did]++; absenceCounts[did] >= maxAbsentChecks {
+			// Like a document without a key and a host, this erases the account until another document starts an epoch.
+			if err := f.mirror.StoreWebIdentity(identity.Identity{DID: did, Epoch: cid.SumCBOR(nil), KeyReused: true, Rotated: true}); err != nil {
+				return err
+			}
+		}
+	}
+	err = f.updateRepos(dids, func(_ int, entry *repoEntry, _ time.Time) {
 		if !hasRow[entry.did] {
 			f.output.queueCheckpoint(entry, encodeWebIdentity(&entry.identity))
 		}

@@ -1,0 +1,18 @@
+# A replay showed an account that its host no longer had
+
+**Found by** an independent, model-run test of identities. It was a gap in [lost-account-stays-visible.md](lost-account-stays-visible.md).
+
+**Symptom.** A host had lost or deleted an account before a view first listed it. When a relay replayed that account's first commits, the
+view showed it: for good if the view had restarted, and on a standard host until the next sweep.
+
+**Cause.** A first commit that is older than the last complete listing needs its host's confirmation. The time of that listing was only
+in memory, and a sweep did not set it.
+
+**Fix.** Both set it, and it is stored in the checkpoint. A sweep does so at its end, so that the streams can first deliver its new accounts.
+
+**Limits.** A sweep's time is stored every 10 minutes, so that idle hosts cause few writes. After a restart, an account that was created
+and deleted within those minutes, and never stored, can be shown until the first sweep ends.
+
+**Cost.** One checkpoint key per host. A new account of a standard host whose clock is behind may be fetched.
+
+**Test.** `TestReplayDoesNotShowAnAccountThatAnEarlierListingOmitted`.
