@@ -18,8 +18,8 @@ of, plus the time since.
 
 ## Alternatives and limits
 
-If a clock was more than a minute ahead, the time still steps back, and a cursor from that period skips changes. Otherwise the
-stream would stop until that time.
+If a clock was more than a minute ahead, the time still steps back. Otherwise the stream would stop until that time. See
+[jetstream-after-a-clock-step-or-a-rebuild.md](jetstream-after-a-clock-step-or-a-rebuild.md).
 
 ## Cost
 

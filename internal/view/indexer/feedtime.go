@@ -75,6 +75,9 @@ func (x *Indexer) SeekFeed(ctx context.Context, unixMicroseconds int64) (positio
 	if position, err = x.loadServedPosition(); err != nil || unixMicroseconds == math.MaxInt64 {
 		return position, err
 	}
+	if unixMicroseconds, err = repostore.AdjustSeekTime(x.group.Reader(), unixMicroseconds); err != nil {
+		return viewstate.FeedPosition{}, err
+	}
 	events := x.group.Events()
 	firstOffset := events.TrimmedSeq()
 	readNextTime := func(index int) int64 {

@@ -191,8 +191,8 @@ func (m *Machine) Apply(tx Transaction, command *Command) (Outcome, error) {
 	if err := m.beginTransaction(tx); err != nil {
 		return Outcome{}, err
 	}
-	if m.feedTime < command.Time || m.feedTime > command.Time+MaxFeedTimeLead.Microseconds() {
-		m.feedTime = command.Time
+	if err := m.advanceFeedTime(tx, command.Time); err != nil {
+		return Outcome{}, err
 	}
 	outcome := Outcome{FeedTime: m.feedTime}
 	err := m.dispatch(tx, command, &outcome)

@@ -13,7 +13,8 @@ import (
 // From format 4 on, a job therefore repeats those records in the feed once the account is active.
 //
 // Each is a key of the checkpoint, which the successors of a partition receive. Its value is 1 if such
-// readers have an earlier version of the record, and otherwise 0.
+// readers have an earlier version of the record, and otherwise 0. The key with an empty path stands for all records
+// from an encoded path on, which follows such a 0.
 const unannouncedKeyPrefix = "viewUnannounced/"
 
 func newUnannouncedKey(did ids.DID, path string) []byte {
@@ -38,6 +39,42 @@ func (w *repoWriter) markUnannounced(dids []ids.DID) error {
 		}
 	}
 	return nil
+}
+
+// markAllUnannounced is for an account that its host had only lost for a while. Readers were told that it was deleted.
+func (w *repoWriter) markAllUnannounced() {
+	if w.hasFormat4 {
+		w.account.hasUnannounced = true
+		w.tx.Set(newUnannouncedKey(w.account.did, ""), []byte{0})
+	}
+}
+
+// announceAllRecords works on the key of markAllUnannounced, and reports whether it is gone.
+func (w *repoWriter) announceAllRecords() (isComplete bool, err error) {
+	did, key := w.account.did, newUnannouncedKey(w.account.did, "")
+	value, found, err := store.Get(w.tx, key)
+	if !found || err != nil {
+		return true, err
+	}
+	rows, isComplete, err := w.takeRows(newDIDKey(tableRecord, did), value[1:], false)
+	if err != nil {
+		return false, err
+	}
+	for _, row := range rows {
+		record, err := decodeRecord(did, row.encodedPath, row.value)
+		if err != nil {
+			return false, err
+		}
+		if w.tx.Delete(newUnannouncedKey(did, record.Path)); !record.IsTakenDown {
+			w.change.Records = append(w.change.Records, viewstate.RecordChange{Record: record})
+		}
+	}
+	if isComplete {
+		w.tx.Delete(key)
+	} else {
+		w.tx.Set(key, append([]byte{0}, newSuccessorKey(rows[len(rows)-1].encodedPath)...))
+	}
+	return isComplete, nil
 }
 
 // trackAnnouncement takes a change that is about to enter the feed.
@@ -66,6 +103,9 @@ func (w *repoWriter) trackAnnouncement(change *viewstate.RecordChange) error {
 
 func (w *repoWriter) announceRecords() error {
 	account := w.account
+	if isComplete, err := w.announceAllRecords(); !isComplete || err != nil {
+		return err
+	}
 	rows, isComplete, err := w.takeRows(newUnannouncedKey(account.did, ""), nil, false)
 	if err != nil {
 		return err

@@ -116,6 +116,9 @@ func (w *repoWriter) applyUpdate(update *Update) error {
 		return fmt.Errorf("%w: %s is at rev=%s, which is not the previous head of rev=%s", ErrRejected, update.DID, account.head.Rev, update.Head.Rev)
 	}
 	wasActive := account.head.Active()
+	if account.head.Status == reposync.StatusDeleted && update.Head.Status != reposync.StatusDeleted && account.head.Commit.Defined() {
+		w.markAllUnannounced()
+	}
 	account.head = update.Head
 	account.isSuperseded = w.hasFormat4 && isHeadSuperseded(account.head)
 	account.lostRevs = account.lostRevs.Union(update.LostRevs)
