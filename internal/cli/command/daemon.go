@@ -34,9 +34,9 @@ func newDaemonFlags(defaultListen string, roleFlags ...cli.Flag) []cli.Flag {
 	}, roleFlags...)
 }
 
-// newBufferFlag returns the flag of a role that uses daemon.Node.Memory.
+// newBufferFlag returns the flag for daemon.Config.BufferBytes.
 func newBufferFlag(defaultSize string) cli.Flag {
-	flag := newByteSizeFlag("buffer-bytes", "total `SIZE` of the frames, exports and responses in memory", defaultSize)
+	flag := newByteSizeFlag("buffer-bytes", "total `SIZE` of the frames, exports and responses in memory; connections can take as much again", defaultSize)
 	flag.Validator = func(text string) error {
 		size, err := humanize.ParseBytes(text)
 		if err == nil && size < daemon.MinBufferBytes {

@@ -20,6 +20,7 @@ func newDirectoryCommand() *cli.Command {
 		Usage:    "run a did:plc directory, which orders the changes of identities",
 		Flags: newDaemonFlags("127.0.0.1:4000", append(newReplicationFlags(),
 			newByteSizeFlag("cache-bytes", "`SIZE` of the memory for caches", "128MiB"),
+			newBufferFlag("1GiB"),
 			newURLListFlag("relay", "`URL` of each relay whose copy of the log a restore waits for (default: those that register)", false),
 			&cli.StringFlag{Name: "rebuild-key-file", Usage: "`FILE` with the checkpoint key of a directory that has lost every disk, to rebuild it from --relay"},
 			&cli.BoolFlag{Name: "local-witnesses", Usage: "let relays and views ask only their nearest member; a change of an identity then needs every member"},

@@ -22,6 +22,7 @@ func newHostCommand() *cli.Command {
 		&cli.StringFlag{Name: "email-from", Usage: "sender `ADDRESS` of the host's email"},
 		&cli.BoolFlag{Name: "no-rate-limits", Usage: "disable the limits on signups, sign-ins, writes and uploads"},
 		newByteSizeFlag("cache-bytes", "`SIZE` of all caches together", "512MiB"),
+		newBufferFlag("1GiB"),
 		newByteSizeFlag("retention-bytes", "`SIZE` of the event stream that is kept", "8GiB"),
 		&cli.DurationFlag{Name: "retention-age", Value: 72 * time.Hour, Usage: "`DURATION` for which events are kept"},
 		&cli.DurationFlag{

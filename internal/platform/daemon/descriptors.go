@@ -11,10 +11,17 @@ import (
 	"mumble.social/mumble/internal/platform/netclient"
 )
 
+const (
+	// connectionBytes is about the resident memory of an accepted connection whose request waits, garbage included.
+	connectionBytes = 64 << 10
+	// minClientCount is twice the limit of a relay's subscribers.
+	minClientCount = 4096
+)
+
 // socketLimits leaves an eighth of the process's file descriptors to its files, because a store that cannot open a
 // file stops the node. Each channel has one element per descriptor in use.
 type socketLimits struct {
-	// clients counts accepted connections, and those that ReserveConnection has reserved: three quarters.
+	// clients counts accepted connections, and those that ReserveConnection has reserved: at most three quarters.
 	clients chan struct{}
 	all     chan struct{} // Accepted and dialed connections.
 }
@@ -23,12 +30,20 @@ func newSocketLimits(maxClientCount int) socketLimits {
 	return socketLimits{clients: make(chan struct{}, maxClientCount), all: make(chan struct{}, maxClientCount+maxClientCount/6)}
 }
 
-func readSocketLimits() (socketLimits, error) {
+// computeSocketLimits lets the accepted connections take bufferBytes. That is in addition to Node.Memory, so that neither
+// can exclude the other.
+func computeSocketLimits(fileLimit uint64, bufferBytes int64) socketLimits {
+	limits := newSocketLimits(int(min(fileLimit, 1<<30)) / 4 * 3)
+	limits.clients = make(chan struct{}, min(int64(cap(limits.clients)), max(bufferBytes/connectionBytes, minClientCount)))
+	return limits
+}
+
+func readSocketLimits(bufferBytes int64) (socketLimits, error) {
 	var fileLimit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit); err != nil {
 		return socketLimits{}, fmt.Errorf("read the limit of open files: %w", err)
 	}
-	return newSocketLimits(int(min(fileLimit.Cur, 1<<30)) / 4 * 3), nil
+	return computeSocketLimits(fileLimit.Cur, bufferBytes), nil
 }
 
 func tryAcquirePermit(permits chan struct{}) bool {

@@ -5,3 +5,5 @@ package daemon
 import "syscall"
 
 func isClosedByPeer(syscall.Conn) bool { return false }
+
+func hasUnreadInput(syscall.Conn) bool { return false }

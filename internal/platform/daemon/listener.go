@@ -15,6 +15,7 @@ type countingListener struct {
 	socketLimits
 	traffic   *trafficCounters
 	responses *scheduler.StallPool
+	idle      idleCloser
 	ctx       context.Context
 	cancel    context.CancelFunc
 }
@@ -27,6 +28,7 @@ func newCountingListener(listener net.Listener, traffic *trafficCounters, limits
 }
 
 func (l *countingListener) Accept() (net.Conn, error) {
+	l.scheduleIdleScan()
 	for _, permits := range [...]chan struct{}{l.clients, l.all} {
 		select {
 		case permits <- struct{}{}:
@@ -41,8 +43,12 @@ func (l *countingListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	conn := l.traffic.wrapConn(socket)
-	conn.onClose = sync.OnceFunc(release)
+	conn.onClose = sync.OnceFunc(func() {
+		l.idle.connections.Delete(conn)
+		release()
+	})
 	conn.guard.pool, conn.guard.timer = l.responses, activetime.NewTimer(conn.abortWrite)
+	l.idle.connections.Store(conn, nil)
 	return conn, nil
 }
 

@@ -55,10 +55,11 @@ func (t *trafficCounters) wrapConn(socket net.Conn) *countingConn {
 
 type countingConn struct {
 	net.Conn
-	socket  net.Conn
-	traffic *trafficCounters
-	onClose func()
-	guard   responseGuard
+	socket   net.Conn
+	traffic  *trafficCounters
+	onClose  func()
+	guard    responseGuard
+	activity requestActivity
 }
 
 func (c *countingConn) Close() error {

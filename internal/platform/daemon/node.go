@@ -44,7 +44,7 @@ type Config struct {
 	// If it is empty, or FS is set, every start is like one after a reboot.
 	WitnessDir string
 	LogLevel   slog.Level
-	// BufferBytes is the capacity of Node.Memory. Default: DefaultBufferBytes.
+	// BufferBytes is the capacity of Node.Memory, and also limits the accepted connections. Default: DefaultBufferBytes.
 	BufferBytes int64
 
 	// The remaining fields replace parts of the environment. All are optional.

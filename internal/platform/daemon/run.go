@@ -26,7 +26,7 @@ import (
 // Run operates a service until ctx is canceled, which returns nil, or until
 // the service fails.
 func Run(ctx context.Context, config Config, open OpenFunc) (err error) {
-	sockets, err := readSocketLimits()
+	sockets, err := readSocketLimits(cmp.Or(config.BufferBytes, DefaultBufferBytes))
 	if err != nil {
 		return err
 	}

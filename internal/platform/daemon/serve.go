@@ -112,6 +112,10 @@ func (h *joinedHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if h.closed {
 		xrpc.AbortResponse()
 	}
+	if conn := findAcceptedConn(r); conn != nil {
+		conn.activity.beginRequest()
+		defer conn.activity.endRequest()
+	}
 	if h.closesConnections.Load() || h.listener.isNearlyFull() {
 		w.Header().Set("Connection", "close")
 	}

@@ -35,14 +35,20 @@ type responseGuard struct {
 	timer   *activetime.Timer
 }
 
+// findAcceptedConn returns the connection of r, or nil if no countingListener accepted it.
+func findAcceptedConn(r *http.Request) *countingConn {
+	conn, _ := r.Context().Value(socketKey{}).(net.Conn)
+	if wrapper, isWrapper := conn.(interface{ NetConn() net.Conn }); isWrapper {
+		conn = wrapper.NetConn()
+	}
+	accepted, _ := conn.(*countingConn)
+	return accepted
+}
+
 // guardResponses arms the responseGuard of each request's connection.
 func guardResponses(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		conn, _ := r.Context().Value(socketKey{}).(net.Conn)
-		if wrapper, isWrapper := conn.(interface{ NetConn() net.Conn }); isWrapper {
-			conn = wrapper.NetConn()
-		}
-		if accepted, isAccepted := conn.(*countingConn); isAccepted {
+		if accepted := findAcceptedConn(r); accepted != nil {
 			accepted.guard.isArmed.Store(true)
 			w = &guardedResponse{w, accepted}
 		}
