@@ -32,6 +32,7 @@ of 25 bytes. A write that is concurrent with another of the same record takes up
 stamp. A client that half-closes its connection after the request gets 503.
 
 **Left.** A proxy that delivers a request without an ID late, on a connection that it keeps open, cannot be told from a client.
+Its bytes are those of a deliberate recreation. `TestKnownIssueDelayedWriteWithoutARequestIDUndoesADelete` is expected to fail.
 
 **Tests.** `TestWriteOfADisconnectedClientHasNoEffect`, `TestRequestThatALaterWriteOvertookIsNotCommitted`,
 `TestRepeatedRequestDoesNotUndoALaterWrite`, `TestRetryDoesNotRepublishAPostThatAnotherDeviceDeleted`,

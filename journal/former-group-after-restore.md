@@ -14,7 +14,10 @@ seals of one that is ahead, and its leaders then exit. A relay cannot forge a se
 directory has no entry for a host.
 
 **Left.** A former group that runs and reaches no Mumble relay cannot learn of the restore. One that does takes about a second.
+Two remedies were considered, and not built. A lease from a relay would stop every host's writes while its relays are down, which is far more
+common. Rotating every key in the restore would make the directory tell the former group, but not one that is cut off from that too.
 
 **Cost.** A field of seals, in format 4. A copy of a disk from before a restore no longer starts with `--relay`.
 
-**Test.** `TestFormerDiskDoesNotServeAfterARestore`.
+**Tests.** `TestFormerDiskDoesNotServeAfterARestore`. Expected to fail:
+`TestKnownIssueFormerGroupWithoutARelayAcknowledgesWritesAfterARestore`.

@@ -188,3 +188,9 @@ redirect contains them about once in 6,000 sign-ins, and did in one run. The che
 
 `TestUpRestartsNodesAndResumesFromItsDataDirectory` failed once: between its two runs of `mumble up`, another test had reserved one of
 its ports. A random reservation now skips a port with a connection in `TIME_WAIT`, which a node that has just stopped leaves for a minute.
+
+## A head that was signed again
+
+`TestOldDiskIsComparedWithRelayThatRespondsLater` failed once under load. It polled for the recovered commit as the head, but the relay's
+cursor rightly makes the host sign that head again, up to a second later. It now finds the commit in the stream, and allows that one
+empty commit.

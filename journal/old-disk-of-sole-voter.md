@@ -35,4 +35,6 @@ A group of one member starts 1.5 s later after a reboot, and waits for removed m
 ## Tests
 
 `TestDiskFromAGroupOfOneWaitsForTheListedMembers`, `TestDiskFromAGroupOfOneDoesNotElectItselfBesideItsGroup`,
-`TestSoleVoterThatLearnsOfLaterMembersNeverStartsAgain`
+`TestSoleVoterThatLearnsOfLaterMembersNeverStartsAgain`. Expected to fail:
+`TestKnownIssueDiskFromAGroupOfOneServesWhileTheOthersAreDown`. That member's disk, flags and network are exactly those of a group of one
+after a reboot, so only a rule that stopped every such group could stop it.

@@ -23,7 +23,8 @@ thief could then take the account for three more days. It would also make the re
 
 An independent, model-run check of this entry found a second way, with two operations: the old key adds the new one below itself,
 and the new key then removes the old. The old key can nullify the second. It has the same flaw for a leaked key, so the promise is
-withdrawn by choice for that form, and is impossible only for a single operation.
+withdrawn by choice for that form, and is impossible only for a single operation. No form gives both: the directory cannot tell the owner
+of the replaced key from its thief.
 
 ## Cost
 
@@ -31,4 +32,4 @@ None.
 
 ## Tests
 
-`TestReplacedRotationKeyIsReportedAndNeverReinstated`.
+`TestReplacedRotationKeyIsReportedAndNeverReinstated`. Expected to fail: `TestKnownIssueReplacedRotationKeyCannotUndoItsReplacement`.

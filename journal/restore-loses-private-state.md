@@ -6,13 +6,14 @@
 
 **Cause.** No other node had them.
 
-**Fix, in part.** A change of preferences issues a seal, which holds them if the whole fits in 32 KiB. Otherwise it holds their
-digest, and a restore logs the accounts that differ. It also logs each account whose recovered records lack blobs.
+**Fix, in part.** A change of preferences issues a seal, which holds them: at first up to 32 KiB, and
+[now all](restore-loses-large-preferences.md). A restore logs each account whose recovered records lack blobs.
 
-**Still open.** Blobs, reports and larger preferences exist only on the host's disks and in its backups. No procedure can recover
+**Still open.** Blobs and reports exist only on the host's disks and in its backups. No procedure can recover
 bytes that have no copy, and a relay that stored them would be a new service. A group of three and frequent backups bound the loss.
+Putting a report in its author's seal was considered, and not built: the time of that public event would identify the reporter.
 
-**Cost.** Each change of a preference, mute, bookmark or draft is an `#account` event of up to 32 KiB. Its content is encrypted, but its
+**Cost.** Each change of a preference, mute, bookmark or draft is an `#account` event of their size. Its content is encrypted, but its
 time and size are public.
 
 **Tests.** `TestRestoreRecoversPreferences`. Expected to fail: `TestKnownIssueRestoreLosesBlobsSinceTheBackup`,

@@ -8,7 +8,7 @@ host became ready without the posts, which the relay then published.
 **Cause.** The relay answered `getHostStatus` before it had read its old subscription, so nothing was pending yet.
 
 **Fix.** A recovering host refuses subscriptions, so a relay that reports one is reading a former process. The host waits until
-that subscription ends, which a Mumble relay confirms for `drain=true`. Any other relay must report the same seq for 2 s.
+that subscription ends, which a Mumble relay confirms for the parameter `drain`. Any other relay must report the same seq for 2 s.
 
 **Rejected.** Waiting only for the end would never finish with a standard relay, which stays `active`.
 

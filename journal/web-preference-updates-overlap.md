@@ -14,7 +14,7 @@ Each update read the whole list, and wrote it back.
 
 ## Fix
 
-Updates run one after another, across tabs too where the page is secure. Between devices, `putPreferences` still has no condition.
+Updates run one after another, across tabs too where the page is secure. Between devices, see `concurrent-preference-changes.md`.
 
 ## Cost
 

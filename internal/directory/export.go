@@ -1,8 +1,10 @@
 package directory
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"math"
 	"net/http"
 	"net/url"
@@ -161,7 +163,7 @@ func (d *Directory) serveUpdates(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 		page.Seq = head.Seq
-		return store.Scan(current.reader, makeBoundsAfter(prefixUpdate, afterSeq), func(key, value []byte) error {
+		err = store.Scan(current.reader, makeBoundsAfter(prefixUpdate, afterSeq), func(key, value []byte) error {
 			var hash plc.DIDHash
 			copy(hash[:], value)
 			if page.DIDs = append(page.DIDs, hash.DID()); len(page.DIDs) == plc.MaxExportCount {
@@ -170,9 +172,25 @@ func (d *Directory) serveUpdates(w http.ResponseWriter, r *http.Request) error {
 			}
 			return nil
 		})
+		if err == nil {
+			page.AfterDigest, err = current.digestEntry(afterSeq, head)
+		}
+		if err == nil {
+			page.Digest, err = current.digestEntry(page.Seq, head)
+		}
+		return err
 	})
 	if err != nil {
 		return err
 	}
 	return xrpc.WriteJSON(w, page)
+}
+
+// digestEntry returns "" if the log has no entry at seq.
+func (s state) digestEntry(seq int64, head logHead) (string, error) {
+	if seq == 0 || seq > head.Seq {
+		return "", nil
+	}
+	entry, err := s.getEntry(seq)
+	return fmt.Sprintf("%.12x", sha256.Sum256(entry.line)), err
 }

@@ -100,3 +100,15 @@ func TestLeaderWithoutAMajorityRejectsNoWrite(t *testing.T) {
 	case <-time.After(500 * time.Millisecond):
 	}
 }
+
+func TestRestoredHostRemembersTheRequestsOfRecoveredCommits(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.saveBackup()
+	f.writeItem(withRequestID(f.alice, "id"), "createRecord", "key", "text")
+	f.writeItem(f.alice, "deleteRecord", "key", "")
+	f.restore()
+	f.writeItem(withRequestID(f.alice, "id"), "createRecord", "key", "text")
+	if _, records := f.verifyExport(f.alice); len(records) != 0 {
+		t.Errorf("records = %v after the retry, expected none", records)
+	}
+}

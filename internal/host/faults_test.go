@@ -328,9 +328,18 @@ func TestOldDiskIsComparedWithRelayThatRespondsLater(t *testing.T) {
 		t.Errorf("the first event on the old disk has seq %d, expected one above %d", seq, lostSeq)
 	}
 	isReachable.Store(true)
-	f.waitForRelay(f.host.API, f.alice.DID, lostCommit)
+	daemontest.WaitUntil(t, "the host has the lost commit", func() error {
+		if !slices.Contains(f.verifyChain(f.readStream(f.host), f.alice.DID), lostCommit) {
+			return errors.New("its stream lacks it")
+		}
+		return nil
+	})
 	next := f.post(f.alice).Commit.CID
-	f.expectCommits([]cid.CID{lostCommit, next})
+	head, records := f.verifyExport(f.alice)
+	// The relay's cursor is from the lost history, so the host may have signed lostCommit's records again.
+	if chain := f.verifyChain(f.readStream(f.host), f.alice.DID); len(chain) > 4 || chain[1] != lostCommit || chain[len(chain)-1] != next || head.CID != next || len(records) != 2 {
+		t.Fatalf("the stream has the commits %v and the head %s has %d posts, expected %s and then %s with 2", chain, head.CID, len(records), lostCommit, next)
+	}
 	f.waitForRelay(relayClient, f.alice.DID, next)
 }
 

@@ -1,14 +1,19 @@
 package host_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/testing/knownissue"
 )
 
@@ -48,6 +53,30 @@ func TestKnownIssueOnlyRelayCanWithholdAPasswordChange(t *testing.T) {
 	var violation error
 	if _, err := f.signIn(f.alice.Handle, testPassword); err == nil {
 		violation = errors.New("the replaced password signs in")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+// A partition separates the former group from the relay, and the operator restores a backup on the relay's side.
+func TestKnownIssueFormerGroupWithoutARelayAcknowledgesWritesAfterARestore(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.waitForRelayCursor()
+	f.saveBackup()
+	f.intercept.Store(new(func(http.ResponseWriter, *http.Request) bool { xrpc.AbortResponse(); return true }))
+	f.beforeHostRequest.Store(new(func(r *http.Request) {
+		if r.Header.Get("Authorization") == "" {
+			xrpc.AbortResponse()
+		}
+	}))
+	f.relayInstance.Restart()
+	hosttest.Start(t, f.directory.URL, func(restored *hosttest.Host) {
+		restored.Config.PublicURL, restored.HostConfig.RelayURLs = f.cluster.URL, []string{f.relayInstance.URL}
+		_, err := replication.Restore(t.Context(), vfs.Default, restored.Config.DataDir, bytes.NewReader(f.backup))
+		f.check(err)
+	})
+	var violation error
+	if f.tryPost(f.alice) == nil {
+		violation = errors.New("the former group acknowledged a post that the restored host lacks")
 	}
 	knownissue.ExpectFailure(t, violation)
 }

@@ -1,11 +1,19 @@
 package host_test
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/storage/replication"
 )
 
 // A request can also wait between members, after its client was last seen.
@@ -29,4 +37,41 @@ func TestRequestThatALaterWriteOvertookIsNotCommitted(t *testing.T) {
 	f.host.Restart()
 	f.writeItem(f.alice, "putRecord", "other", "first")
 	expectDelete("changed", commit.ErrOvertaken)
+}
+
+// Each first request is delayed until the second has succeeded. It may then run only after its client was checked again.
+func TestOvertakenChangeOfAnAccountWaitsForAnotherCheckOfItsClient(t *testing.T) {
+	type call struct {
+		nsid  string
+		input object
+	}
+	const putPreferences, updateStatus = "app.bsky.actor.putPreferences", "com.atproto.admin.updateSubjectStatus"
+	f := newFixtureWithPassword(t)
+	preferences := call{putPreferences, object{"preferences": []object{}}}
+	reinstatement := call{updateStatus, object{"subject": object{"did": f.alice.DID}, "takedown": object{"applied": false}}}
+	activation, deactivation := call{activateAccount, object{}}, call{deactivateAccount, object{}}
+	for index, pair := range [][2]call{
+		{preferences, preferences},
+		{{createAppPassword, object{"name": "phone"}}, preferences},
+		{{"com.atproto.server.revokeAppPassword", object{"name": "phone"}}, preferences},
+		{{"com.atproto.server.updateEmail", object{"email": "alice@example.test", "token": testPassword}}, preferences},
+		{deactivation, activation}, {activation, deactivation}, // Neither of the second requests changes the status.
+		{reinstatement, reinstatement},
+		{{"com.atproto.admin.updateAccountPassword", object{"did": f.alice.DID, "password": testPassword}}, reinstatement},
+	} {
+		client := f.alice.Client
+		if strings.Contains(pair[0].nsid, ".admin.") {
+			client = f.host.NewAdminClient()
+		}
+		body, err := json.Marshal(pair[0].input)
+		f.check(err)
+		firstSeq := f.readLastSeq()
+		sendSecond := sync.OnceFunc(func() { f.check(f.call(client, pair[1].nsid, pair[1].input)) })
+		request, response := httptest.NewRequest(http.MethodPost, xrpc.PathPrefix+pair[0].nsid, delayedBody{bytes.NewReader(body), sendSecond}), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+client.Token)
+		f.host.Node.Router.ServeHTTP(response, request)
+		if confirmedSeq := replication.GetConfirmedSeq(request); response.Code != http.StatusOK || confirmedSeq <= firstSeq {
+			t.Errorf("%d, %s: status %d as of seq %d, expected 200 after %d", index, pair[0].nsid, response.Code, confirmedSeq, firstSeq)
+		}
+	}
 }

@@ -25,3 +25,15 @@ func TestPutPreferencesReplacesDraftsOnlyInAnImport(t *testing.T) {
 	putDrafts(object{"id": "a"})
 	expectDraftCount(1)
 }
+
+func TestPutPreferencesWithAnOutdatedSwapVersionHasNoEffect(t *testing.T) {
+	f := newFixture(t)
+	version := f.query(f.alice.Client, "app.bsky.actor.getPreferences", nil)["version"]
+	putPreference := func(name string) error {
+		return f.call(f.alice.Client, "app.bsky.actor.putPreferences", object{"swapVersion": version, "preferences": []object{{"$type": name}}})
+	}
+	f.check(putPreference("app.bsky.actor.defs#first"))
+	f.expectError(putPreference("app.bsky.actor.defs#second"), "InvalidSwap")
+	version = f.query(f.alice.Client, "app.bsky.actor.getPreferences", nil)["version"]
+	f.check(putPreference("app.bsky.actor.defs#second"))
+}

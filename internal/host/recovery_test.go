@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -18,7 +19,9 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/relay"
@@ -150,6 +153,47 @@ func TestRestoredHostWaitsForARelayThatStillReadsTheFormerStream(t *testing.T) {
 	f.host.WaitUntilReady()
 }
 
+// The relay always has two requests open, and a new one replaces the older at each of its responses.
+func TestRecoveryDoesNotWaitForARequestThatBeganAfterItsStart(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.check(f.host.Stop())
+	f.host.SimulateReboot()
+	var responseCount, drainCount atomic.Int64
+	f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		if !strings.HasSuffix(r.URL.Path, "getHostStatus") {
+			return false
+		}
+		endedCount := responseCount.Add(1)
+		if text := r.URL.Query().Get("drain"); text != "" {
+			if count, err := strconv.ParseInt(text, 10, 64); err != nil || count > endedCount {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return true
+			}
+			drainCount.Add(1)
+		}
+		return xrpc.WriteJSON(w, object{"status": "offline", "exchangeCount": endedCount + 2}) == nil
+	}))
+	if f.cluster.Start(); drainCount.Load() == 0 {
+		t.Error("the host is ready, and the relay has not drained")
+	}
+}
+
+func TestHostOnAnOldDiskDoesNotRelyOnARelayThatIsBehindABan(t *testing.T) {
+	for name, status := range map[string]object{"unknown": {"status": "unknown"}, "empty": {"status": "offline"}, "behind": {"status": "offline", "seq": 1}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			startRelay := func(status object) string {
+				return f.startMockRelay(map[string]func(*http.Request) any{
+					"com.atproto.sync.getHostStatus": func(*http.Request) any { return status },
+					"com.atproto.sync.getRepoStatus": func(*http.Request) any { return object{"did": f.alice.DID, "active": true} },
+				})
+			}
+			f.rebootWithRelays(startRelay(object{"status": "banned", "seq": f.readLastSeq() + 1}), startRelay(status))
+			f.waitForRecoveryError("banned")
+		})
+	}
+}
+
 func TestRestoredHostRefusesASealThatItsRelayContradicts(t *testing.T) {
 	f := newRestoreFixture(t, 1)
 	f.saveBackup()
@@ -170,6 +214,28 @@ func TestRestoredHostRefusesASealThatItsRelayContradicts(t *testing.T) {
 	}))
 	f.host.Start()
 	f.waitForRecoveryError(string(f.alice.DID))
+}
+
+func TestRestoredHostAcceptsAnActivationThatItsRelayHasNotConfirmed(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	f.saveBackup()
+	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+	daemontest.WaitUntil(t, "the relay has the deactivation", func() error {
+		if status, err := f.relay.GetRepoStatus(t.Context(), f.alice.DID); status.Status != hostapi.StatusDeactivated {
+			return fmt.Errorf("status = %+v, error = %v", status, err)
+		}
+		return nil
+	})
+	f.waitForRelayStatus(func(status relay.HostStatus) bool { return status.PendingGaps == 0 })
+	f.beforeHostRequest.Store(new(func(r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, hostapi.MethodGetHeads) {
+			xrpc.AbortResponse()
+		}
+	}))
+	f.check(f.call(f.alice.Client, activateAccount, nil))
+	f.restore()
+	f.post(f.alice)
 }
 
 // withholdCommits makes the relay return only seals and heads.
@@ -214,6 +280,44 @@ func TestRestoreRecoversPreferences(t *testing.T) {
 	f.restore()
 	if actual := fmt.Sprint(f.query(f.alice.Client, "app.bsky.actor.getPreferences", nil)); actual != expected {
 		t.Errorf("preferences = %s, expected %s", actual, expected)
+	}
+}
+
+func TestRestoreRecoversTheLargestPreferences(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.saveBackup()
+	f.check(f.relayInstance.Stop())
+	accounts := []*hosttest.Account{f.alice}
+	for index := range 20 { // Their seals need a second page.
+		accounts = append(accounts, f.host.CreateAccount(fmt.Sprint("user", index)))
+	}
+	var dids []ids.DID
+	for _, account := range accounts {
+		dids = append(dids, account.DID)
+		f.check(f.call(account.Client, "app.bsky.actor.putPreferences", object{"preferences": []object{
+			{"$type": "app.bsky.actor.defs#examplePref", "text": strings.Repeat("x", backend.MaxPreferencesBytes-200)},
+			{"$type": backend.MutesType, "dids": []ids.DID{f.alice.DID}},
+		}}))
+	}
+	selected, err := f.host.API.GetSeals(t.Context(), "", dids)
+	f.check(err)
+	page, err := f.host.API.ListSeals(t.Context(), "", "")
+	if f.check(err); len(selected) != len(dids) || len(page.Seals) == len(dids) || page.Cursor == "" {
+		t.Errorf("%d seals were selected and the first page has %d, expected %d and fewer", len(selected), len(page.Seals), len(dids))
+	}
+	readState := func() (text string) {
+		for _, account := range accounts {
+			row, err := f.host.Service.GetBackend().Store.ReadRow(state.ViewerStateKey(account.DID))
+			f.check(err)
+			text += fmt.Sprint(f.query(account.Client, "app.bsky.actor.getPreferences", nil), row)
+		}
+		return text
+	}
+	expected := readState()
+	f.relayInstance.Start()
+	f.restore()
+	if actual := readState(); actual != expected {
+		t.Errorf("the restored private state has %d bytes, and differs from the %d before", len(actual), len(expected))
 	}
 }
 

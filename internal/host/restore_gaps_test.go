@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
@@ -54,6 +55,36 @@ func TestRestoreRecoversWritesWhoseKeyChangedBeforeTheRelayVerifiedThem(t *testi
 	for index, account := range accounts {
 		f.expectHead(account, heads[index])
 		f.waitForRelay(f.relay, account.DID, f.post(account).Commit.CID)
+	}
+}
+
+func TestRestoreRecoversWritesThatARelayReceivedAfterItAdoptedTheirHead(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.waitForRelayCursor()
+	f.saveBackup()
+	f.check(f.relayInstance.Stop())
+	accounts := []*hosttest.Account{f.alice, f.host.CreateAccount("created")}
+	var heads []hosttest.WriteResult
+	for _, account := range accounts {
+		f.post(account)
+		f.check(f.call(account.Client, hostapi.MethodRotateSigningKey, nil))
+		f.createItems(account, 0, 200) // A bulk commit.
+		heads = append(heads, f.post(account))
+	}
+	var hasAdopted atomic.Bool
+	f.beforeHostRequest.Store(new(func(r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, hostapi.MethodGetRepos) || strings.HasSuffix(r.URL.Path, stream.NSID) && !hasAdopted.Load() {
+			xrpc.AbortResponse()
+		}
+	}))
+	f.relayInstance.Start()
+	for index, account := range accounts {
+		f.waitForRelay(f.relay, account.DID, heads[index].Commit.CID)
+	}
+	hasAdopted.Store(true)
+	f.restore()
+	for index, account := range accounts {
+		f.expectHead(account, heads[index])
 	}
 }
 

@@ -45,6 +45,8 @@ type restoreFixture struct {
 	relayInstance *daemontest.Instance[*relay.Relay]
 	// isStreamStalled makes new subscriptions to the host deliver nothing.
 	isStreamStalled atomic.Bool
+	// beforeHostRequest, if set, runs before the host handles a request.
+	beforeHostRequest atomic.Pointer[func(*http.Request)]
 }
 
 func newRestoreFixture(t *testing.T, memberCount int) *restoreFixture {
@@ -64,6 +66,9 @@ func newRestoreFixture(t *testing.T, memberCount int) *restoreFixture {
 	t.Cleanup(proxy.Close)
 	f.cluster = replicationtest.Start(t, "host", memberCount, func(node *daemon.Node, config replication.Config) (*host.Host, error) {
 		node.Router.AddResponseHeadersByRequest(func(_ http.Header, r *http.Request) {
+			if hook := f.beforeHostRequest.Load(); hook != nil {
+				(*hook)(r)
+			}
 			if f.isStreamStalled.Load() && strings.HasSuffix(r.URL.Path, stream.NSID) {
 				<-node.Stopping
 				xrpc.AbortResponse()

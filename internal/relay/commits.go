@@ -9,6 +9,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/storage/eventlog"
+	"mumble.social/mumble/internal/sync/reposync"
 )
 
 // maxCollectedCommits bounds the memory of one getCommits request.
@@ -71,7 +72,19 @@ func (r *Relay) startRun(requested hostapi.CommitRange) (*commitRun, error) {
 	if !run.header.Active || requested.HeadOnly {
 		run.lastRev = head.Rev
 	}
+	if err == nil && head.Exists() && !head.Active() {
+		run.header.SealedAt, err = r.readStatusSealTime(requested.DID, head.Host)
+	}
 	return run, err
+}
+
+// readStatusSealTime returns SectionHeader.SealedAt for a head that the caller has already read.
+func (r *Relay) readStatusSealTime(did ids.DID, host reposync.HostID) (ids.TID, error) {
+	resolved, _ := r.identities.Lookup(did)
+	if reposync.NewHostID(resolved.Host) != host || r.storage.gaps.lacksSeal(did) || r.storage.backfills.isPending(resolved.Host) {
+		return 0, nil
+	}
+	return r.storage.seals.readSealTime(resolved.Host, did)
 }
 
 func (run *commitRun) isComplete() bool { return run.lastRev >= run.header.Rev }

@@ -76,6 +76,7 @@ func (r *Relay) fillGaps(ctx context.Context, host reposync.HostID, gaps map[ids
 	client := hostapi.NewClient(r.node.Network.HTTP(), sources[index].URL)
 	err := r.copySeals(ctx, client, gaps)
 	if err == nil {
+		r.storage.gaps.markSealed(gaps)
 		err = r.copyExports(ctx, client, gaps)
 	}
 	lacksSeals := r.lacksSeals(sources[index].URL, err) // Such a host does not read recovery data.

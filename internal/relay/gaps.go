@@ -40,6 +40,7 @@ type gapQueue struct {
 	mutex      sync.Mutex
 	gaps       map[ids.DID]gap
 	lastNumber uint64
+	sealed     map[ids.DID]struct{} // The pending gaps that lack only their export.
 	// pending holds the gaps whose data has not been copied, and due those of them that can be copied now.
 	// Each key of due is in newHosts or has one goroutine, which removes it.
 	pending, due map[reposync.HostID]map[ids.DID]struct{}
@@ -48,7 +49,7 @@ type gapQueue struct {
 
 func (s *storage) loadGapQueue(createdAt time.Time) error {
 	s.gaps = &gapQueue{
-		db: s.db, seals: s.seals, createdAt: createdAt, wake: make(chan struct{}, 1), gaps: make(map[ids.DID]gap),
+		db: s.db, seals: s.seals, createdAt: createdAt, wake: make(chan struct{}, 1), gaps: make(map[ids.DID]gap), sealed: make(map[ids.DID]struct{}),
 		pending: make(map[reposync.HostID]map[ids.DID]struct{}), due: make(map[reposync.HostID]map[ids.DID]struct{}),
 	}
 	return store.Scan(s.db, store.PrefixBounds([]byte(gapPrefix)), func(key, value []byte) error {
@@ -147,6 +148,27 @@ func (q *gapQueue) removeGap(did ids.DID) {
 		delete(q.pending, host)
 	}
 	delete(q.gaps, did)
+	delete(q.sealed, did)
+}
+
+// markSealed records that the seals of copied are stored, except for the accounts that have had another gap since.
+func (q *gapQueue) markSealed(copied map[ids.DID]gap) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for did, open := range copied {
+		if q.gaps[did] == open {
+			q.sealed[did] = struct{}{}
+		}
+	}
+}
+
+// lacksSeal reports whether the account's seal has yet to be copied since its last change.
+func (q *gapQueue) lacksSeal(did ids.DID) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	_, isPending := q.pending[q.gaps[did].head.Host][did]
+	_, isSealed := q.sealed[did]
+	return isPending && !isSealed
 }
 
 // closeGap does nothing if the account has had another gap since. An account that awaits its host keeps its gap for the arrival.

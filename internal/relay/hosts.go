@@ -2,8 +2,10 @@ package relay
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
@@ -26,7 +28,7 @@ const (
 )
 
 // HostStatus is an element of listHosts and the output of getHostStatus.
-// URL, AccountLimit, Reason, PendingBytes and PendingGaps are extensions.
+// URL, AccountLimit, Reason, PendingBytes, PendingGaps and ExchangeCount are extensions.
 type HostStatus struct {
 	Hostname     string `json:"hostname"`
 	URL          string `json:"url,omitempty"`
@@ -40,6 +42,8 @@ type HostStatus struct {
 	// PendingGaps counts the accounts whose seal or export the relay has yet to copy for a restore of the host.
 	// An outstanding copy of all of its seals counts as one.
 	PendingGaps int `json:"pendingGaps,omitempty"`
+	// ExchangeCount is a value for the parameter drain: the subscriptions and repair requests that this process has begun.
+	ExchangeCount int64 `json:"exchangeCount,omitempty"`
 }
 
 // HostList is one page of listHosts.
@@ -55,16 +59,21 @@ type HostUpdate struct {
 	AccountLimit *int64 `json:"accountLimit,omitempty"` // Zero is unlimited.
 }
 
-// resolveHostname returns the URL of the host that a request names. A known
-// host without TLS is also found by its bare name.
+// resolveHostname returns the URL of the host that a request names. A bare name means the crawled host of either
+// scheme, and of two the one with more accounts, since anyone can add the other.
 func (r *Relay) resolveHostname(hostname string) (string, error) {
 	hostURL, err := netclient.NormalizeURL(hostname)
 	if err != nil {
 		return "", xrpc.InvalidRequest("hostname: %v", err)
 	}
-	plainURL := "http://" + netclient.Hostname(hostURL)
-	if _, isKnown := r.hosts.getPolicy(plainURL); isKnown {
-		return plainURL, nil
+	if strings.Contains(hostname, "://") {
+		return hostURL, nil
+	}
+	selected, isKnown := r.engine.GetSource(hostURL)
+	for _, scheme := range []string{"https://", "http://"} {
+		if other, exists := r.engine.GetSource(scheme + netclient.Hostname(hostURL)); exists && (!isKnown || other.AccountCount > selected.AccountCount) {
+			return other.URL, nil
+		}
 	}
 	return hostURL, nil
 }
@@ -157,10 +166,14 @@ func (r *Relay) handleGetHostStatus(w http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
-	if request.URL.Query().Get("drain") == "true" {
+	exchangeCount, err := xrpc.ParseInteger("drain", request.URL.Query().Get("drain"), int64(0), 0, math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	if exchangeCount > 0 {
 		ctx, cancel := context.WithTimeout(request.Context(), drainTimeout)
 		defer cancel()
-		if r.engine.DrainHost(ctx, hostURL) != nil {
+		if r.engine.DrainHost(ctx, hostURL, exchangeCount) != nil {
 			return xrpc.Unavailable("this relay is still reading an earlier connection to %s", hostURL)
 		}
 	}
@@ -176,6 +189,7 @@ func (r *Relay) describeHost(source reposync.SourceStatus) HostStatus {
 	status := HostStatus{
 		Hostname: netclient.Hostname(source.URL), URL: source.URL, Seq: source.Seq, AccountCount: source.AccountCount,
 		Status: "active", AccountLimit: policy.AccountLimit, PendingBytes: source.PendingBytes, PendingGaps: r.storage.gaps.countPending(source.URL),
+		ExchangeCount: source.ExchangeCount,
 	}
 	if r.storage.backfills.isPending(source.URL) {
 		status.PendingGaps++

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/firehose"
@@ -278,4 +279,27 @@ func TestRelayAnswersForAnUnreachableHostOnlyFromACurrentDisk(t *testing.T) {
 	}
 	n.host.Start()
 	n.waitForHead(alice.DID, rev)
+}
+
+func TestBareHostnameNamesTheCrawledHostOfEitherScheme(t *testing.T) {
+	n := startNetwork(t, 0)
+	alice := n.host.CreateAccount("alice")
+	n.waitForHead(alice.DID, n.post(alice))
+	admin := n.relay.Client()
+	admin.Token, _ = daemon.ReadSecretFile(filepath.Join(n.relay.Config.DataDir, daemon.AdminTokenFileName))
+	hostname := netclient.Hostname(n.host.URL)
+	secureURL := "https://" + strings.Replace(hostname, "127.0.0.1", "localhost", 1)
+	for _, hostURL := range []string{secureURL, "https://" + hostname} { // The second has no accounts.
+		if err := admin.Procedure(t.Context(), relay.MethodUpdateHost, relay.HostUpdate{Hostname: hostURL, Banned: new(true)}, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for name, expected := range map[string]string{
+		netclient.Hostname(secureURL): secureURL, secureURL: secureURL, hostname: n.host.URL, "https://" + hostname: "https://" + hostname,
+	} {
+		var status relay.HostStatus
+		if err := admin.Query(t.Context(), "com.atproto.sync.getHostStatus", url.Values{"hostname": {name}}, &status); status.URL != expected {
+			t.Errorf("hostname=%s: url = %q, error = %v; expected %s", name, status.URL, err, expected)
+		}
+	}
 }

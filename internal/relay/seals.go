@@ -2,6 +2,8 @@ package relay
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -95,6 +97,20 @@ func (s *sealStore) addLaterSeal(update *pebble.Batch, key string, seal received
 // hasStreamedSeal reports whether the account has a row that every later seal of the host's stream replaces.
 func (s *sealStore) hasStreamedSeal(hostURL string, did ids.DID) (bool, error) {
 	return store.View(s.db, []byte(buildSealKey(hostURL, did)), func([]byte) error { return nil })
+}
+
+// readSealTime returns the time with which the account's latest stored seal begins, or 0.
+func (s *sealStore) readSealTime(hostURL string, did ids.DID) (latest ids.TID, err error) {
+	for _, suffix := range []string{"", backfilledSuffix} {
+		_, viewErr := store.View(s.db, []byte(buildSealKey(hostURL, did)+suffix), func(seal []byte) error {
+			if len(seal) >= 8 {
+				latest = max(latest, ids.TID(binary.BigEndian.Uint64(seal)))
+			}
+			return nil
+		})
+		err = errors.Join(err, viewErr)
+	}
+	return latest, err
 }
 
 func (r *Relay) handleListSeals(w http.ResponseWriter, request *http.Request) error {

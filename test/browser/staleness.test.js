@@ -111,6 +111,22 @@ test('a mute from another device and the ages of posts reach an open page', asyn
   await findPost(page, 'Muted elsewhere').waitFor({ state: 'hidden' })
 })
 
+test('a change of the preferences keeps what another device has changed meanwhile', async (t) => {
+  const account = await createAccount('twodevices')
+  const page = await openClient(t, { account })
+  const other = { $type: 'app.bsky.actor.defs#adultContentPref', enabled: true }
+  await page.route('**/app.bsky.actor.putPreferences', async (route) => {
+    await callXrpc(account.hostUrl, 'app.bsky.actor.putPreferences', { token: account.accessJwt, input: { preferences: [other] } })
+    await route.continue()
+  }, { times: 1 })
+  await page.evaluate(async () => {
+    const { updatePreference } = await import(new URL('api/preferences.js', document.querySelector('script[type=module]').src))
+    await updatePreference('savedFeedsPrefV2', () => ({ items: [] }))
+  })
+  const { preferences } = await callXrpc(account.hostUrl, 'app.bsky.actor.getPreferences', { token: account.accessJwt })
+  assert.deepEqual(preferences.map(({ $type }) => $type), [other.$type, 'app.bsky.actor.defs#savedFeedsPrefV2'])
+})
+
 test('two changes of the preferences that overlap are both kept', async (t) => {
   const account = await createAccount('pinner')
   const page = await openClient(t, { account })

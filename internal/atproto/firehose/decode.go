@@ -98,6 +98,8 @@ func readCommit(reader *dagcbor.Reader) *Commit {
 			event.Commit = reader.ReadLink()
 		case "prevData":
 			event.PrevData = reader.ReadNullableLink()
+		case "requests":
+			event.Requests = reader.ReadValue().Bytes() // Another type is an unknown field.
 		default:
 			reader.ReadValue()
 		}

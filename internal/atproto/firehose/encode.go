@@ -48,8 +48,8 @@ func appendTime(dst []byte, timestamp time.Time) []byte {
 // Append implements Event.
 func (e *Commit) Append(dst []byte) []byte {
 	const envelopeSize, typicalOpSize = 320, 160
-	dst = slices.Grow(dst, envelopeSize+typicalOpSize*len(e.Ops)+len(e.Blocks))
-	dst = appendStart(dst, TypeCommit, 11+countIf(e.PrevData.Defined()))
+	dst = slices.Grow(dst, envelopeSize+typicalOpSize*len(e.Ops)+len(e.Blocks)+len(e.Requests))
+	dst = appendStart(dst, TypeCommit, 11+countIf(e.PrevData.Defined())+countIf(len(e.Requests) > 0))
 	dst = dagcbor.AppendArrayHeader(appendKey(dst, "ops"), len(e.Ops))
 	for index := range e.Ops {
 		dst = e.Ops[index].append(dst)
@@ -70,6 +70,9 @@ func (e *Commit) Append(dst []byte) []byte {
 	dst = dagcbor.AppendBool(appendKey(dst, "tooBig"), false)
 	if e.PrevData.Defined() {
 		dst = dagcbor.AppendLink(appendKey(dst, "prevData"), e.PrevData)
+	}
+	if len(e.Requests) > 0 {
+		dst = dagcbor.AppendBytes(appendKey(dst, "requests"), e.Requests)
 	}
 	return dst
 }

@@ -19,7 +19,8 @@ const (
 )
 
 // MaxSealSize is the length of the longest Account.Seal. Decode ignores a longer one, like any unknown field.
-const MaxSealSize = 32 << 10
+// It leaves 64 KiB beside an account's largest preferences.
+const MaxSealSize = 320 << 10
 
 // Type is the type of a frame.
 type Type uint8
@@ -83,6 +84,8 @@ type Commit struct {
 	PrevData cid.CID // Undefined if omitted.
 	Blocks   []byte  // A CAR archive. After Decode it aliases the frame.
 	Ops      []Op
+	// Requests is an optional, unsigned extension that only the commit's host reads, after a restore. It aliases the frame too.
+	Requests []byte
 }
 
 // Sync is a #sync event.

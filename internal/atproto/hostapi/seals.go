@@ -2,9 +2,11 @@ package hostapi
 
 import (
 	"context"
+	"fmt"
 	"net/url"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 // MethodListSeals is the query by which a restored host reads its accounts' seals from a relay.
@@ -38,6 +40,19 @@ func (c Client) GetSeals(ctx context.Context, hostname string, dids []ids.DID) (
 	for _, did := range dids {
 		params.Add("dids", string(did))
 	}
-	page, err := query[SealList](ctx, c, MethodListSeals, params, "seals")
-	return page.Seals, err
+	var seals []ListedSeal
+	byteCount := 0
+	for {
+		page, err := query[SealList](ctx, c, MethodListSeals, params, "seals")
+		if seals = append(seals, page.Seals...); err != nil || page.Cursor == "" {
+			return seals, err
+		}
+		for _, listed := range page.Seals {
+			byteCount += len(listed.DID) + len(listed.Seal)
+		}
+		if len(page.Seals) == 0 || len(seals) > len(dids) || byteCount > xrpc.MaxResponseBodyBytes {
+			return nil, fmt.Errorf("%s continues after %d seals of %d bytes, for %d dids", MethodListSeals, len(seals), byteCount, len(dids))
+		}
+		params.Set("cursor", page.Cursor)
+	}
 }

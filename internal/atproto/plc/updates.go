@@ -17,6 +17,10 @@ import (
 type UpdatePage struct {
 	DIDs []ids.DID `json:"dids"` // One per operation other than a genesis; unverified hints.
 	Seq  int64     `json:"seq"`  // The cursor of the next page. It equals the request's at the end of the log.
+	// AfterDigest and Digest identify the entries at the request's cursor and at Seq, if they exist. A restored directory can
+	// have another entry at the same sequence number.
+	AfterDigest string `json:"afterDigest,omitempty"`
+	Digest      string `json:"digest,omitempty"`
 }
 
 // ListUpdatedDIDs returns the identities updated after the sequence number

@@ -102,6 +102,15 @@ func WriteJSON(w http.ResponseWriter, value any) error {
 	return nil
 }
 
+// MarshalUnescaped is json.Marshal without the escapes for HTML, which would take a value past a limit that it meets.
+func MarshalUnescaped(value any) ([]byte, error) {
+	var encoded bytes.Buffer
+	encoder := json.NewEncoder(&encoded)
+	encoder.SetEscapeHTML(false)
+	err := encoder.Encode(value)
+	return bytes.TrimSpace(encoded.Bytes()), err
+}
+
 // WriteEncodedJSON sends body, which is already JSON, with status 200.
 func WriteEncodedJSON(w http.ResponseWriter, body []byte) {
 	w.Header().Set("Content-Type", jsonContentType)

@@ -72,7 +72,7 @@ func (b Backup) RestorePreferences(ctx context.Context, host *client.Client, isS
 		omittedTypes = append(omittedTypes, fields.Type)
 		return true
 	})
-	body, err := json.Marshal(preferences)
+	body, err := xrpc.MarshalUnescaped(preferences)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package command
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/url"
 	"os"
@@ -19,6 +20,7 @@ import (
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
+	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 const shellPassword = "correct horse battery"
@@ -232,9 +234,21 @@ func TestReplacedRotationKeyIsReportedAndNeverReinstated(t *testing.T) {
 	}
 }
 
+// The key that can do so could also be a thief's. See journal/replaced-key-cannot-undo.md.
+func TestKnownIssueReplacedRotationKeyCannotUndoItsReplacement(t *testing.T) {
+	u := startMovingUser(t)
+	backupDirectory := u.takeBackup()
+	u.copyDevice().expect(0, "did:key:", "account", "rotate-key", "--rotation-key")
+	var violation error
+	if _, _, stderr := u.runCommand("account", "migrate", "--to", u.hosts[1].URL, "--from-backup", backupDirectory); strings.Contains(stderr, "A key that was replaced") {
+		violation = errors.New(stderr)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
 func TestAbortFailsAfterARecoveryHasChangedTheDirectory(t *testing.T) {
 	u := startMovingUser(t)
-	u.expect(exitFailure, "--handle", "account", "migrate", "--to", u.hosts[1].URL, "--from-backup", u.takeBackup(), "--handle", "alice.unverifiable.test")
+	u.expect(exitFailure, "--handle", "account", "migrate", "--to", u.hosts[1].URL, "--from-backup", u.takeBackup(), "--handle", "admin") // Only createAccount refuses a reserved name.
 	u.expect(exitFailure, "can only be completed", "account", "migrate", "--abort")
 	u.expect(0, "is now", "account", "migrate", "--handle", "alice")
 	u.expectPosts(1, "first")

@@ -8,6 +8,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/cli/backup"
 )
 
@@ -67,6 +68,11 @@ func (m *migration) uploadData(ctx context.Context, skippedBlobs []cid.CID) erro
 	if err != nil {
 		return err
 	}
+	if isMumble && m.state.ImportedCommit.Defined() {
+		if err := m.forgetLostImport(ctx); err != nil {
+			return err
+		}
+	}
 	// If the old host is lost midway, the user's backup may be older than what was already copied.
 	if head.CID != m.state.ImportedCommit && head.Commit.Rev >= m.state.ImportedRev {
 		if isMumble {
@@ -91,6 +97,17 @@ func (m *migration) uploadData(ctx context.Context, skippedBlobs []cid.CID) erro
 	missingBlobs, err := data.RestoreBlobs(ctx, m.destination, skippedBlobs...)
 	if err == nil {
 		m.state.MissingBlobs = missingBlobs
+	}
+	return err
+}
+
+// forgetLostImport clears State.ImportedCommit if a restore has taken the new host back to before that import. Any other
+// head there consists of commits that it has fetched since.
+func (m *migration) forgetLostImport(ctx context.Context) error {
+	status, err := fetchStatus(ctx, m.destination)
+	hasNoImport := status.MigrationVersion == ids.TID(0).String()
+	if err == nil && status.RepoCommit != m.state.ImportedCommit.String() && (hasNoImport || status.LacksCommits || status.RepoRev < m.state.ImportedRev.String()) {
+		m.state.ImportedCommit = cid.CID{}
 	}
 	return err
 }

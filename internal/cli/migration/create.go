@@ -29,8 +29,9 @@ const (
 
 // Reasons why a migration does not begin.
 var (
-	ErrAlreadyThere = errors.New("the account is already on that host")
-	ErrHandleTaken  = errors.New("another account on the new host has the handle")
+	ErrAlreadyThere  = errors.New("the account is already on that host")
+	ErrHandleTaken   = errors.New("another account on the new host has the handle")
+	ErrHandleRefused = errors.New("the new host would refuse the handle")
 )
 
 func (m *migration) createAccount(ctx context.Context) error {
@@ -145,6 +146,11 @@ func (m *migration) signUp(ctx context.Context, history plc.History, server host
 	if err := m.checkHandleIsFree(ctx, input.Handle, server); err != nil {
 		return nil, err
 	}
+	if m.Source == nil {
+		if err := m.checkHandleDomain(ctx, input.Handle, server); err != nil {
+			return nil, err
+		}
+	}
 	if m.Source != nil {
 		input.ServiceToken, err = m.Source.GetServiceToken(ctx, server.DID, createAccountNSID)
 	} else if err = m.revokeOldHost(ctx, history); err == nil {
@@ -201,6 +207,25 @@ func (m *migration) checkHandleIsFree(ctx context.Context, handle string, server
 		return nil
 	}
 	return err
+}
+
+// checkHandleDomain fails for a handle that is neither a name under one of the new host's domains, nor resolves to the DID.
+func (m *migration) checkHandleDomain(ctx context.Context, handle string, server hostapi.ServerDescription) error {
+	hostURL, domains := m.state.Destination.Host, server.AvailableUserDomains
+	if _, domain, _ := strings.Cut(handle, "."); slices.ContainsFunc(domains, func(own string) bool { return strings.TrimPrefix(own, ".") == domain }) {
+		return nil
+	}
+	if hasAnySuffix(handle, domains) {
+		return fmt.Errorf("%w: %s has more than one name before the domain of %s", ErrHandleRefused, handle, hostURL)
+	}
+	if m.Resolver == nil {
+		return nil
+	}
+	result := m.Resolver.VerifyHandle(ctx, identity.Identity{DID: m.DID, Handle: handle, Host: hostURL})
+	if !result.Verified {
+		return errors.Join(fmt.Errorf("%w: %s neither ends in one of %q nor resolves to %s", ErrHandleRefused, handle, domains, m.DID), result.Err)
+	}
+	return nil
 }
 
 func hasAnySuffix(text string, suffixes []string) bool {

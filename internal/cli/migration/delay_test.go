@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"regexp"
 	"strings"
 	"testing"
@@ -182,6 +183,39 @@ func TestRecoveryStartsOverIfTheNewHostHasLostTheAccount(t *testing.T) {
 	expectCanStartOver(n.newHost.URL, true)
 	u.config.Source = nil
 	state, err := migration.Run(t.Context(), u.config, migration.NewState(n.newHost.URL))
+	requireNoError(t, err)
+	u.checkMoved(state)
+}
+
+func TestResumedReturnImportsAgainIfTheNewHostHasLostTheImport(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t)
+	u := n.createUser(t, "bob", true)
+	state, err := migration.Run(t.Context(), u.config, migration.NewState(n.newHost.URL))
+	requireNoError(t, err)
+	u.session, err = client.Resume(state.Destination, client.Options{HTTPClient: n.http})
+	requireNoError(t, err)
+	u.config.Source, n.oldHost, n.newHost = u.session, n.newHost, n.oldHost
+	requireNoError(t, u.writeRecordWithBlob(t.Context()))
+	requireNoError(t, n.newHost.NewAdminClient().Procedure(t.Context(), "com.atproto.admin.updateAccountPassword", map[string]any{"did": u.config.DID, "password": password}, nil))
+
+	var earlierDirectory string
+	u.config.SaveState = func(state migration.State) error {
+		if earlierDirectory == "" && state.Destination.AccessToken != "" { // The copy has the session, and no import.
+			earlierDirectory = t.TempDir()
+			requireNoError(t, n.newHost.Stop())
+			requireNoError(t, os.CopyFS(earlierDirectory, os.DirFS(n.newHost.Config.DataDir)))
+			n.newHost.Start()
+			n.newHost.WaitUntilReady()
+		}
+		return nil
+	}
+	state, _ = n.runUntilDelayed(u, "fenceAccount")
+	requireNoError(t, n.newHost.Stop())
+	n.newHost.Config.DataDir = earlierDirectory
+	n.newHost.Start()
+	n.newHost.WaitUntilReady()
+	state, err = migration.Run(t.Context(), u.config, state)
 	requireNoError(t, err)
 	u.checkMoved(state)
 }

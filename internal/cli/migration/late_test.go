@@ -13,6 +13,8 @@ import (
 	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/cli/backup"
 	"mumble.social/mumble/internal/cli/migration"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/sync/identity"
 )
 
 // useStandardHosts hides the extensions of both hosts, and calls observe before each request to the new one.
@@ -105,4 +107,30 @@ func TestRecoveryChecksThePreferencesBeforeItChangesTheIdentity(t *testing.T) {
 	if head, err := u.config.Directory.FetchHead(t.Context(), u.config.DID); err != nil || runErr == nil || head.Data.Host() != n.oldHost.URL {
 		t.Errorf("Run error = %v, and the identity is %+v (error %v), expected an error and the old host", runErr, head, err)
 	}
+}
+
+func TestRecoveryChecksTheHandleBeforeItChangesTheIdentity(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t)
+	u := n.createUser(t, "bob", true)
+	u.updateBackup()
+	u.config.Source, u.config.Resolver = nil, identity.NewResolver(netclient.NewUnguarded(), n.directory.URL)
+	for _, handle := range []string{"bob.other.test", n.newHost.FormatHandle("a.b")} {
+		u.config.Account.Handle = handle
+		_, runErr := migration.Run(t.Context(), u.config, migration.NewState(n.newHost.URL))
+		if head, err := u.config.Directory.FetchHead(t.Context(), u.config.DID); err != nil || runErr == nil || head.Data.Host() != n.oldHost.URL {
+			t.Fatalf("handle %s: Run error = %v, and the identity names %s (error %v), expected an error and the old host", handle, runErr, head.Data.Host(), err)
+		}
+	}
+}
+
+func TestMoveKeepsPreferencesThatJSONWouldEscape(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t)
+	u := n.createUser(t, "bob", true)
+	text := strings.Repeat("&", 100<<10)
+	body := backup.NewBody([]byte(`{"preferences":[{"$type":"app.bsky.actor.defs#examplePref","text":"` + text + `"}]}`))
+	requireNoError(t, backup.CallInOrder(t.Context(), u.session, "app.bsky.actor.putPreferences", "application/json", body, nil))
+	_, err := migration.Run(t.Context(), u.config, migration.NewState(n.newHost.URL))
+	requireNoError(t, err)
 }

@@ -21,6 +21,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/sync/identity"
 )
 
 const (
@@ -66,6 +67,8 @@ type Config struct {
 	DID       ids.DID
 	Directory plc.Client
 	HTTP      *http.Client
+	// Resolver, if set, checks a recovery's handle outside the new host's domains before the identity changes.
+	Resolver *identity.Resolver
 	// Source is a session on the old host. If it is nil, the old host is never
 	// contacted: the data comes from BackupDirectory, and RotationKey must be
 	// among the identity's keys.

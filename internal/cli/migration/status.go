@@ -14,8 +14,9 @@ var ErrSourceIncomplete = errors.New("the old host lost the account's last commi
 
 // accountStatus is the output of checkAccountStatus.
 type accountStatus struct {
-	Activated, LacksCommits bool
-	IndexedRecords          int64
+	Activated, LacksCommits               bool
+	IndexedRecords                        int64
+	RepoCommit, RepoRev, MigrationVersion string
 }
 
 func fetchStatus(ctx context.Context, host *client.Client) (status accountStatus, err error) {

@@ -19,6 +19,7 @@ import (
 	"mumble.social/mumble/internal/cli/backup"
 	"mumble.social/mumble/internal/cli/credentials"
 	"mumble.social/mumble/internal/cli/migration"
+	"mumble.social/mumble/internal/sync/identity"
 )
 
 // MigrationRequest holds the arguments of one run of a migration. When resuming, each that is empty keeps its value.
@@ -222,6 +223,7 @@ func (m *Manager) configureMigration(
 ) (config migration.Config, err error) {
 	config = migration.Config{
 		DID: ids.DID(account.DID), Directory: m.getDirectory(account), HTTP: m.Network.HTTP(), Source: source,
+		Resolver:           identity.NewResolver(m.Network, m.getDirectory(account).BaseURL),
 		BackupDirectory:    cmp.Or(request.BackupDirectory, m.locateMigrationData(account)),
 		OtherCopyDirectory: m.locateOtherCopy(account), LateWrites: request.LateWrites,
 		PLCToken: request.PLCToken, SkipOversizedBlobs: request.SkipOversizedBlobs, ReportProgress: m.ReportProgress,

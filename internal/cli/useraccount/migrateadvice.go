@@ -26,7 +26,7 @@ func addMigrationAdvice(err error, state migration.State, config migration.Confi
 	case errors.Is(err, migration.ErrNewerCopy):
 		return fmt.Errorf("%w\nto keep it, use --from-backup %s, where it is saved now; to use your backup, first run `mumble account delete %s --host %s`",
 			err, config.OtherCopyDirectory, config.DID, state.Destination.Host)
-	case client.HasErrorName(err, "InvalidHandle", "UnsupportedDomain"):
+	case errors.Is(err, migration.ErrHandleRefused), client.HasErrorName(err, "InvalidHandle", "UnsupportedDomain", "HandleNotAvailable"):
 		return fmt.Errorf("%w\nrun the same command with --handle to choose another", err)
 	case errors.Is(err, migration.ErrSuperseded):
 		return fmt.Errorf("%w\ndiscard the migration with `mumble account migrate --abort`, and run `mumble account login %s`", err, config.DID)

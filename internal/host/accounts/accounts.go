@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/blobs"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/pages"
 	"mumble.social/mumble/internal/host/state"
 )
 
@@ -67,7 +69,7 @@ func Register(b *backend.Backend, openSignup bool) *Service {
 		b.Router.Procedure(nsid, update(b.Authenticate(handler)))
 	}
 	b.Router.HandleFunc("GET /account", s.servePage)
-	b.Router.HandleFunc("POST /account", update(s.servePage))
+	b.Router.HandleFunc("POST /account", update(pages.ReplayDuplicates(backend.MaxInputBytes, s.servePage)))
 	s.registerAdministration()
 	return s
 }
@@ -146,19 +148,19 @@ func (s *Service) eraseAccount(confirmation backend.Confirmation) error {
 }
 
 func (s *Service) getPreferences(w http.ResponseWriter, _ *http.Request, account *state.Repo) error {
-	stored, err := s.Store.ReadRow(state.PreferencesKey(account.DID))
+	encoded, version, err := s.ReadPreferences(account.DID)
 	if err != nil {
 		return err
 	}
-	if stored == nil {
-		stored = []byte(`{"preferences":[]}`)
-	}
-	xrpc.WriteEncodedJSON(w, stored)
+	xrpc.WriteEncodedJSON(w, slices.Concat(bytes.TrimSuffix(encoded, []byte("}")), []byte(`,"version":"`+version+`"}`)))
 	return nil
 }
 
 func (s *Service) putPreferences(_ http.ResponseWriter, r *http.Request, account *state.Repo) error {
-	var input backend.Preferences
+	var input struct {
+		backend.Preferences
+		SwapVersion string
+	}
 	if err := xrpc.ReadJSON(r, backend.MaxPreferencesBytes, &input); err != nil {
 		return err
 	}
@@ -170,5 +172,5 @@ func (s *Service) putPreferences(_ http.ResponseWriter, r *http.Request, account
 			return xrpc.InvalidRequest("preferences[%d] has no $type", index)
 		}
 	}
-	return s.ReplacePreferences(r, account, input)
+	return s.ReplacePreferences(r, account, input.Preferences, input.SwapVersion)
 }

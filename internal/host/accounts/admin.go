@@ -64,6 +64,9 @@ func (s *Service) updateAccountPassword(_ http.ResponseWriter, r *http.Request) 
 	if err != nil {
 		return err
 	}
+	if err := s.CheckNotOvertaken(r, account); err != nil {
+		return err
+	}
 	return s.replacePassword(r, backend.Confirmation{Account: account}, input.Password, noSessionID)
 }
 

@@ -54,6 +54,9 @@ func (s *Service) createAppPassword(w http.ResponseWriter, r *http.Request, acco
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &view); err != nil {
 		return err
 	}
+	if err := s.CheckNotOvertaken(r, s.Store.GetRepo(account.DID)); err != nil {
+		return err
+	}
 	if err := s.addAppPassword(r, account, &view); err != nil {
 		return err
 	}
@@ -106,6 +109,9 @@ func (s *Service) listAppPasswords(w http.ResponseWriter, _ *http.Request, accou
 func (s *Service) revokeAppPassword(_ http.ResponseWriter, r *http.Request, account *state.Repo) error {
 	var input struct{ Name string }
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
+		return err
+	}
+	if err := s.CheckNotOvertaken(r, s.Store.GetRepo(account.DID)); err != nil {
 		return err
 	}
 	return s.removeAppPassword(r, account, input.Name)

@@ -63,6 +63,9 @@ func (s *Service) updateEmail(_ http.ResponseWriter, r *http.Request, account *s
 	if input.Token == "" {
 		return xrpc.NewError(http.StatusBadRequest, "TokenRequired", "token must be the account's password, or the code that requestEmailUpdate sends")
 	}
+	if err := s.CheckNotOvertaken(r, s.Store.GetRepo(account.DID)); err != nil {
+		return err
+	}
 	confirmation, err := s.CheckOwner(r, account, input.Token)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"bytes"
+	"crypto/rand"
 	"net/http"
 	"slices"
 	"strconv"
@@ -22,6 +23,7 @@ const pageTokenLifetime = 15 * time.Minute
 // accountPage is the data of account.html. It offers what needs the password, so that no app has to ask for that.
 type accountPage struct {
 	Identifier            string
+	FormID                string // For pages.ReplayDuplicates.
 	Notice, Secret, Error string
 	Warning               string // Set for the old copy of an account that has moved.
 	SendsEmail            bool
@@ -39,7 +41,7 @@ func (s *Service) servePage(w http.ResponseWriter, r *http.Request) error {
 	if err := r.ParseForm(); err != nil {
 		return xrpc.InvalidRequest("the form is malformed: %v", err)
 	}
-	page := accountPage{Identifier: r.Form.Get("identifier"), SendsEmail: s.Mailer != nil}
+	page := accountPage{Identifier: r.Form.Get("identifier"), FormID: rand.Text(), SendsEmail: s.Mailer != nil}
 	var failure error
 	if r.Method == http.MethodPost {
 		failure = s.submitPage(r, &page)

@@ -1,8 +1,8 @@
 package backend
 
 import (
-	"bytes"
 	"cmp"
+	"encoding/hex"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -80,7 +80,7 @@ func (p *Preferences) findItem(itemType string) int {
 }
 
 func convertJSON(source, destination any) error {
-	encoded, err := json.Marshal(source)
+	encoded, err := xrpc.MarshalUnescaped(source)
 	return cmp.Or(err, json.Unmarshal(encoded, destination))
 }
 
@@ -138,6 +138,15 @@ func (b *Backend) ReadViewerState(did ids.DID) (stored *ViewerState, err error) 
 	return stored, err
 }
 
+// ReadPreferences returns an account's Preferences as JSON, and a digest of them.
+func (b *Backend) ReadPreferences(did ids.DID) (encoded []byte, version string, err error) {
+	if encoded, err = b.Store.ReadRow(state.PreferencesKey(did)); encoded == nil {
+		encoded = []byte(`{"preferences":[]}`)
+	}
+	const versionBytes = 16
+	return encoded, hex.EncodeToString(state.DigestPreferences(encoded)[:versionBytes]), err
+}
+
 // ReadPreference decodes an account's preference of itemType, if it has one, into value.
 func (b *Backend) ReadPreference(did ids.DID, itemType string, value any) error {
 	var preferences Preferences
@@ -159,9 +168,15 @@ func UpdatePreference[Value any](b *Backend, r *http.Request, account *state.Rep
 }
 
 // ReplacePreferences stores an account's preferences. Clients write back stale or partial copies, so stored
-// private state is never removed, and is replaced only in a move to this host or after an import.
-func (b *Backend) ReplacePreferences(r *http.Request, account *state.Repo, replacement Preferences) error {
+// private state is never removed, and is replaced only in a move to this host or after an import. swapVersion, if set,
+// must be the version that ReadPreferences returns.
+func (b *Backend) ReplacePreferences(r *http.Request, account *state.Repo, replacement Preferences, swapVersion string) error {
 	return b.storePreferences(r, account, func(preferences *Preferences, current *state.Repo) error {
+		if swapVersion != "" {
+			if _, version, err := b.ReadPreferences(account.DID); err != nil || version != swapVersion {
+				return cmp.Or[error](err, xrpc.NewError(http.StatusBadRequest, "InvalidSwap", "swapVersion is %.40q, but the preferences now have version %s", swapVersion, version))
+			}
+		}
 		isArriving, err := b.isArriving(current)
 		if err != nil || isLeaving(current) && !isArriving {
 			return cmp.Or(err, newMovingError(current))
@@ -212,7 +227,7 @@ func (b *Backend) storePreferences(r *http.Request, account *state.Repo, modify 
 		return err
 	}
 	_, err := b.UpdateAsOwner(r, account, func(change *commit.Change) error {
-		if err := b.CheckMigrationVersion(r, change); err != nil {
+		if err := cmp.Or(b.CheckNotOvertaken(r, change.Current), b.CheckMigrationVersion(r, change)); err != nil {
 			return err
 		}
 		preferences := Preferences{Items: []map[string]json.RawMessage{}}
@@ -228,23 +243,35 @@ func (b *Backend) storePreferences(r *http.Request, account *state.Repo, modify 
 }
 
 func setPreferences(command *state.Command, preferences Preferences) error {
+	row, err := xrpc.MarshalUnescaped(preferences)
+	if len(row) > MaxPreferencesBytes { // Clients must be able to write back what they read.
+		return xrpc.InvalidRequest("preferences, mutes, bookmarks and drafts would take %d bytes, and the limit is %d", len(row), MaxPreferencesBytes)
+	}
+	command.Set(state.PreferencesKey(command.DID), row)
+	return cmp.Or(err, setViewerState(command, preferences))
+}
+
+// RestorePreferences stores a row of preferences, which may be empty, and what is derived from it.
+func RestorePreferences(command *state.Command, row []byte) error {
+	var preferences Preferences
+	if command.Rows = append(command.Rows, state.Row{Key: state.PreferencesKey(command.DID), Value: row}); len(row) > 0 {
+		if err := json.Unmarshal(row, &preferences); err != nil {
+			return err
+		}
+	}
+	return setViewerState(command, preferences)
+}
+
+func setViewerState(command *state.Command, preferences Preferences) error {
 	derived, err := preferences.deriveViewerState()
 	if err != nil {
 		return err
 	}
-	var encoded bytes.Buffer
-	encoder := json.NewEncoder(&encoded)
-	encoder.SetEscapeHTML(false)
-	err = encoder.Encode(preferences)
-	row := bytes.TrimSpace(encoded.Bytes())
-	if len(row) > MaxPreferencesBytes { // Clients must be able to write back what they read.
-		return xrpc.InvalidRequest("preferences, mutes, bookmarks and drafts would take %d bytes, and the limit is %d", len(row), MaxPreferencesBytes)
-	}
-	encodedState, stateErr := json.Marshal(derived)
-	if command.Set(state.PreferencesKey(command.DID), row); string(encodedState) == "{}" {
+	encoded, err := json.Marshal(derived)
+	if string(encoded) == "{}" {
 		command.Delete(state.ViewerStateKey(command.DID))
 	} else {
-		command.Set(state.ViewerStateKey(command.DID), encodedState)
+		command.Set(state.ViewerStateKey(command.DID), encoded)
 	}
-	return cmp.Or(err, stateErr)
+	return err
 }

@@ -140,7 +140,7 @@ func (c *Committer) signHead(change *Change) error {
 		return nil
 	}
 	if built.Since == change.Current.Rev {
-		change.Events = append(change.Events, c.encodeCommitEvent(nil, built))
+		change.Events = append(change.Events, c.encodeCommitEvent(nil, built, nil))
 	}
 	if !isFirst {
 		change.emit(built.NewSyncEvent(0, c.Clock.Now()))

@@ -193,7 +193,7 @@ func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (_ state.
 	command.Head = newHead(base.Head, built.Head, built.Ops, built.Nodes)
 	command.Rows = p.tree.Advance(buffers.rows[:0], command.Head, built.Ops, built.Nodes, isBusy)
 	c.markExecuted(command, parts)
-	command.Events = []state.Event{c.encodeCommitEvent(buffers.frame[:0], built)}
+	command.Events = []state.Event{c.encodeCommitEvent(buffers.frame[:0], built, parts)}
 	buffers.blocks, buffers.frame, buffers.rows = built.Blocks, command.Events[0].Frame, command.Rows
 	for _, part := range parts {
 		c.changedPaths.add(p.did, part.Writes, part.Origin.ArrivalSeq+1)
@@ -258,8 +258,14 @@ func (c *Committer) sign(tree *contents.Tree, base *state.Repo, writes []repo.Wr
 	})
 }
 
-func (c *Committer) encodeCommitEvent(buffer []byte, built *repo.Built) state.Event {
-	return state.Event{Frame: built.NewEvent(0, c.Clock.Now()).Append(buffer), IsCommit: true}
+func (c *Committer) encodeCommitEvent(buffer []byte, built *repo.Built, parts []Request) state.Event {
+	event := built.NewEvent(0, c.Clock.Now())
+	for _, part := range parts {
+		if part.Origin.ID != "" {
+			event.Requests = append(event.Requests, part.digest[:]...)
+		}
+	}
+	return state.Event{Frame: event.Append(buffer), IsCommit: true}
 }
 
 // newHead returns the head that signed makes of previous, by changing ops and nodes.

@@ -5,9 +5,11 @@ import (
 	"crypto/sha256"
 	"errors"
 	"hash/maphash"
+	"slices"
 	"sync"
 
 	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/host/state"
@@ -91,6 +93,17 @@ func (c *Committer) markExecuted(command *state.Command, parts []Request) {
 	for _, part := range parts {
 		if part.Origin.ID != "" {
 			command.MarkExecuted(part.digest, c.Clock.Now())
+		}
+	}
+}
+
+// markReplayedRequests adds the IDs that the #commit in frame has executed, as of its revision, to command.
+func markReplayedRequests(command *state.Command, frame []byte) {
+	const digestBytes = len(state.RequestDigest{})
+	decoded, _ := firehose.Decode(frame)
+	if event, isCommit := decoded.(*firehose.Commit); isCommit && len(event.Requests)%digestBytes == 0 && len(event.Requests) <= firehose.MaxOps*digestBytes {
+		for digest := range slices.Chunk(event.Requests, digestBytes) {
+			command.MarkExecuted(state.RequestDigest(digest), event.Rev.Time())
 		}
 	}
 }

@@ -200,6 +200,7 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 			return err
 		}
 		change.ClearIncomplete()
+		change.RenewSeal = true // For CheckNotOvertaken.
 		updated := change.Account
 		change.AnnounceIdentity = updated.Fenced
 		change.SignHead = updated.Fenced || updated.RevisionFloor != 0

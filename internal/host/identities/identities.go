@@ -50,6 +50,10 @@ func (s *Service) serveLocked(handler backend.AccountHandler) xrpc.HandlerFunc {
 
 func (s *Service) withAccountLock(handler backend.AccountHandler) backend.AccountHandler {
 	return func(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
+		// The first check keeps most repetitions from counting toward the limit.
+		if err := s.CheckNotOvertaken(r, s.Store.GetRepo(account.DID)); err != nil {
+			return err
+		}
 		if err := s.Limits.IdentityChanges.Take(string(account.DID), 1); err != nil {
 			return err
 		}
@@ -60,6 +64,9 @@ func (s *Service) withAccountLock(handler backend.AccountHandler) backend.Accoun
 		defer release()
 		current := s.Store.GetRepo(account.DID)
 		if err := s.CheckStillAuthorized(r, account, current); err != nil {
+			return err
+		}
+		if err := s.CheckNotOvertaken(r, current); err != nil {
 			return err
 		}
 		return handler(w, r, current)

@@ -15,17 +15,22 @@ import (
 	"mumble.social/mumble/internal/host/state"
 )
 
-var directoryCursorKey = state.MetadataKey("directory-cursor")
+var (
+	directoryCursorKey = state.MetadataKey("directory-cursor")
+	// cursorDigestKey holds plc.UpdatePage.Digest of the stored cursor.
+	cursorDigestKey = state.MetadataKey("directory-cursor-digest")
+)
 
 // cursorSaveInterval bounds both the commands of an idle host and the updates that a new leader reads again.
 const cursorSaveInterval = 30 * time.Second
 
 // Watcher follows the directory's updates during one term. It is not safe for concurrent use.
 type Watcher struct {
-	service          *Service
-	cursor, savedSeq int64
-	isLoaded         bool
-	savedAt          time.Time
+	service             *Service
+	cursor, savedSeq    int64
+	digest, savedDigest string
+	isLoaded            bool
+	savedAt             time.Time
 	// pending holds the accounts whose update the cursor has passed and that are not reconciled yet.
 	pending map[ids.DID]struct{}
 }
@@ -43,20 +48,21 @@ func (w *Watcher) Poll(ctx context.Context) error {
 		}
 	}
 	for {
-		previous := w.cursor
-		if err := w.readPage(ctx); err != nil {
+		hasMore, err := w.readPage(ctx)
+		if err != nil {
 			return err
 		}
-		err := w.reconcilePending(ctx)
-		if err == nil && w.cursor != w.savedSeq && time.Since(w.savedAt) > cursorSaveInterval {
+		err = w.reconcilePending(ctx)
+		if err == nil && (w.cursor != w.savedSeq || w.digest != w.savedDigest) && time.Since(w.savedAt) > cursorSaveInterval {
 			var command state.Command
 			command.Set(directoryCursorKey, strconv.AppendInt(nil, w.cursor, 10))
+			command.Set(cursorDigestKey, []byte(w.digest))
 			if err := w.service.Store.Execute(ctx, &command); err != nil {
 				return err
 			}
-			w.savedSeq, w.savedAt = w.cursor, time.Now()
+			w.savedSeq, w.savedDigest, w.savedAt = w.cursor, w.digest, time.Now()
 		}
-		if w.cursor <= previous {
+		if !hasMore {
 			return err
 		}
 	}
@@ -69,6 +75,11 @@ func (w *Watcher) loadCursor(ctx context.Context) error {
 		return err
 	}
 	if stored != nil {
+		digest, err := store.ReadRow(cursorDigestKey)
+		if err != nil {
+			return err
+		}
+		w.digest, w.savedDigest = string(digest), string(digest)
 		w.cursor, err = strconv.ParseInt(string(stored), 10, 64)
 		w.savedSeq, w.isLoaded = w.cursor, err == nil
 		return err
@@ -82,18 +93,24 @@ func (w *Watcher) loadCursor(ctx context.Context) error {
 	return err
 }
 
-func (w *Watcher) readPage(ctx context.Context) error {
+func (w *Watcher) readPage(ctx context.Context) (hasMore bool, _ error) {
 	pageContext, cancel := context.WithTimeout(ctx, backend.DirectoryTimeout)
 	defer cancel()
 	page, err := w.service.Directory.ListUpdatedDIDs(pageContext, w.cursor)
 	if err != nil {
-		return err
+		return false, err
+	}
+	// The directory has lost the cursor's entry, so any earlier position may have another one too.
+	if w.digest != "" && page.Digest != "" && page.AfterDigest != w.digest {
+		w.service.Logger.Warn("the directory's log has changed at this host's cursor, so its updates are read again", "cursor", w.cursor)
+		w.cursor, w.digest = 0, ""
+		return true, nil
 	}
 	for _, did := range page.DIDs {
 		w.pending[did] = struct{}{}
 	}
-	w.cursor = page.Seq
-	return nil
+	hasMore, w.cursor, w.digest = page.Seq > w.cursor, page.Seq, page.Digest
+	return hasMore, nil
 }
 
 // reconcilePending keeps the accounts whose failure a retry may cure, and returns one such failure.

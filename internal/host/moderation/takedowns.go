@@ -110,6 +110,9 @@ func (s service) updateSubjectStatus(w http.ResponseWriter, r *http.Request) err
 		return err
 	}
 	t.account, err = s.UpdateDetails(t.account.DID, func(change *commit.Change, details *state.Details) error {
+		if err := s.CheckNotOvertaken(r, change.Current); err != nil {
+			return err
+		}
 		if t.item == "" {
 			return updateAccountStatus(change.Account, input)
 		}

@@ -17,6 +17,7 @@ import (
 	"mumble.social/mumble/internal/host/accounts"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/dpop"
+	"mumble.social/mumble/internal/host/pages"
 )
 
 const (
@@ -45,7 +46,7 @@ func Register(service *accounts.Service) {
 	router.HandleFunc("GET /.well-known/oauth-authorization-server", s.describeServer)
 	router.HandleFunc("POST "+pushPath, update(limit(serveForm(http.StatusCreated, s.pushRequest))))
 	router.HandleFunc("GET "+authorizePath, read(s.serveAuthorization))
-	router.HandleFunc("POST "+authorizePath, update(s.serveAuthorization))
+	router.HandleFunc("POST "+authorizePath, update(pages.ReplayDuplicates(backend.MaxInputBytes, s.serveAuthorization)))
 	router.HandleFunc("POST "+tokenPath, update(serveForm(http.StatusOK, s.issueTokens)))
 	router.HandleFunc("POST "+revokePath, update(serveForm(http.StatusOK, s.revokeToken)))
 	router.AddResponseHeadersByRequest(func(header http.Header, r *http.Request) {

@@ -1,6 +1,7 @@
 package oauth_test
 
 import (
+	"cmp"
 	"crypto/rand"
 	"html"
 	"net/http"
@@ -48,4 +49,26 @@ func TestAccountPageSignsOutOneDevice(t *testing.T) {
 	submit(url.Values{"action": {"revoke-authorization"}, "value": {value}})
 	c.expectError(c.refreshTokens(devices[0], nil), "invalid_grant")
 	c.expectError(c.refreshTokens(devices[1], nil), "")
+}
+
+func TestSecondClickOnTheAccountPageGetsTheResponseOfTheFirst(t *testing.T) {
+	t.Parallel()
+	c := newTestClient(t, "atproto")
+	header, currentPassword := http.Header{"Content-Type": {"application/x-www-form-urlencoded"}}, password
+	for _, step := range [][2]string{{"add-app-password", "phone"}, {"change-password", password + "2"}, {"delete", ""}} {
+		page := c.sendRequest(http.MethodPost, "/account", header, url.Values{"identifier": {"alice"}, "password": {currentPassword}}.Encode())
+		findText := func(pattern string) string {
+			return html.UnescapeString(regexp.MustCompile(pattern).FindStringSubmatch(page.body)[1])
+		}
+		form := url.Values{"token": {findText(`name="token" value="(.*?)"`)}, "action": {step[0]}, "value": {cmp.Or(step[1], findText(`(alice\.[\w.-]+test)`))}}
+		submit := func() response {
+			return c.sendRequest(http.MethodPost, findText(`action="(.*?)"`), header, form.Encode())
+		}
+		if first, second := submit(), submit(); first.status != http.StatusOK || second.status != first.status || second.body != first.body {
+			t.Errorf("%s: the responses have status %d and %d, expected the same successful page", step[0], first.status, second.status)
+		}
+		if step[0] == "change-password" {
+			currentPassword = step[1]
+		}
+	}
 }

@@ -95,8 +95,10 @@ func (c *comparison) restorePreferences(change *commit.Change, extension *state.
 	switch {
 	case extension == nil:
 	case len(extension.PreferencesDigest) == 0:
-		change.Rows = append(change.Rows,
-			state.Row{Key: state.PreferencesKey(change.DID), Value: extension.Preferences}, state.Row{Key: state.ViewerStateKey(change.DID), Value: extension.ViewerState})
+		// An earlier format has accepted preferences that this one would refuse, and they must not stop the recovery.
+		if err := backend.RestorePreferences(change.Command, extension.Preferences); err != nil {
+			c.Logger.Error("the account's recovered mutes and bookmarks are invalid, and do not apply", "did", change.DID, "error", err)
+		}
 	default:
 		stored, err := c.Store.ReadRow(state.PreferencesKey(change.DID))
 		if err == nil && !bytes.Equal(state.DigestPreferences(stored), extension.PreferencesDigest) {

@@ -204,7 +204,7 @@ func (c *comparison) compareHeads(ctx context.Context, relay hostapi.Client, did
 	pageContext, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
 	err := relay.GetCommits(pageContext, batch, func(header hostapi.SectionHeader, _ *hostapi.SectionReader) error {
-		return c.compareHead(ctx, relay.XRPC.BaseURL, header.SignedHead)
+		return c.compareHead(ctx, relay.XRPC.BaseURL, header)
 	})
 	if !hostapi.IsUnsupported(err) {
 		return err
@@ -216,14 +216,16 @@ func (c *comparison) compareHeads(ctx context.Context, relay hostapi.Client, did
 		if err != nil && !xrpc.HasErrorName(err, "RepoNotFound") {
 			return err
 		}
-		if err := c.compareHead(ctx, relay.XRPC.BaseURL, hostapi.SignedHead{Head: hostapi.Head{DID: did, Rev: status.Rev, Status: status.Status}}); err != nil {
+		var header hostapi.SectionHeader
+		header.Head = hostapi.Head{DID: did, Rev: status.Rev, Status: status.Status}
+		if err := c.compareHead(ctx, relay.XRPC.BaseURL, header); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *comparison) compareHead(ctx context.Context, relayURL string, relayHead hostapi.SignedHead) error {
+func (c *comparison) compareHead(ctx context.Context, relayURL string, relayHead hostapi.SectionHeader) error {
 	did, expectedRev, storedRev := relayHead.DID, relayHead.Rev, ids.TID(0)
 	account, seal := c.Store.GetRepo(did), c.seals[did]
 	var latest *state.Account
@@ -234,7 +236,7 @@ func (c *comparison) compareHead(ctx context.Context, relayURL string, relayHead
 	if seal != nil {
 		latest, expectedRev = seal.Account, max(expectedRev, seal.Rev)
 	}
-	if err := c.checkStatus(ctx, relayURL, latest, relayHead.Head, storedRev); err != nil {
+	if err := c.checkStatus(ctx, relayURL, latest, relayHead, storedRev); err != nil {
 		return err
 	}
 	switch {
@@ -256,12 +258,15 @@ func (c *comparison) compareHead(ctx context.Context, relayURL string, relayHead
 
 // checkStatus detects a relay that has lost or withholds the seal of a deactivation, takedown or deletion. That seal also
 // has the account's later passwords.
-func (c *comparison) checkStatus(ctx context.Context, relayURL string, latest *state.Account, relayHead hostapi.Head, storedRev ids.TID) error {
+func (c *comparison) checkStatus(ctx context.Context, relayURL string, latest *state.Account, relayHead hostapi.SectionHeader, storedRev ids.TID) error {
 	isInactive := slices.Contains([]string{hostapi.StatusDeleted, hostapi.StatusTakendown, hostapi.StatusDeactivated}, relayHead.Status)
 	if !isInactive || latest.Status() != "" || latest.Fenced {
 		return nil
 	}
 	sealedAt, err := c.getLatestSealTime(latest.DID)
+	if relayHead.SealedAt != 0 && relayHead.SealedAt <= sealedAt { // The relay has not confirmed the activation yet.
+		return err
+	}
 	listedSeals, keepsSeals := c.listedSeals[relayURL]
 	isBehind := listedSeals[latest.DID] < sealedAt || relayHead.Rev != 0 && relayHead.Rev < storedRev
 	if err == nil && c.requiresEverySeal && keepsSeals && !isBehind {

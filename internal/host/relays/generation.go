@@ -66,7 +66,7 @@ func (s *Service) WatchGeneration(ctx context.Context) error {
 	ticker, checkedAt := time.NewTicker(generationCheckInterval), make(map[string]time.Time)
 	defer ticker.Stop()
 	for len(s.relayURLs) > 0 {
-		for _, status := range s.fetchStatuses(ctx, false) {
+		for _, status := range s.fetchStatuses(ctx, nil) {
 			if status.Seq > s.Store.Group.Events().LastSeq() && time.Since(checkedAt[status.URL]) > sealCheckInterval {
 				c := s.newComparison(comparisonOptions{})
 				_ = c.readSeals(ctx, hostapi.NewClient(s.Network.HTTP(), status.URL)) // The seals before a failure count too.

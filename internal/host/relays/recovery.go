@@ -44,7 +44,7 @@ func (s *Service) Recover(ctx context.Context, recovery Recovery) error {
 		return err
 	}
 	defer s.recoveryError.Store(nil)
-	subscriptions := make(subscriptionTracker)
+	subscriptions := subscriptionTracker{observed: make(map[string]observedSeq), drainCounts: make([]int64, len(s.relayURLs))}
 	attempts, logging := rate.NewLimiter(rate.Every(retryInterval), 1), rate.Sometimes{Interval: 10 * time.Second}
 	for deadline := time.Now().Add(recovery.Timeout); attempts.Wait(ctx) == nil; {
 		err := s.attemptRecovery(ctx, recovery, subscriptions, startedAt, lastSeq, recovery.Timeout > 0 && time.Now().After(deadline))
@@ -85,7 +85,7 @@ func (s *Service) attemptRecovery(ctx context.Context, recovery Recovery, subscr
 	if err != nil {
 		return err
 	}
-	statuses := s.fetchStatuses(ctx, true)
+	statuses := s.fetchStatuses(ctx, subscriptions.drainCounts)
 	isOld := recovery.IsRestored || marker != nil || slices.ContainsFunc(statuses, func(status RelayStatus) bool { return status.Seq > lastSeq })
 	var readableURLs []string
 	var unreadable error
@@ -106,9 +106,8 @@ func (s *Service) attemptRecovery(ctx context.Context, recovery Recovery, subscr
 			return err
 		}
 	}
-	followsHost := func(status RelayStatus) bool { return status.Status != "banned" && status.Status != "throttled" }
-	if isOld && !hasTimedOut && len(statuses) > 0 && !slices.ContainsFunc(statuses, followsHost) {
-		return errors.New("every relay has banned or throttled this host, so none has all of its events; add a --relay that has")
+	if isOld && !hasTimedOut && !hasCompleteRelay(statuses) {
+		return errors.Join(unreadable, errors.New("every relay that has followed this host has banned or throttled it, so none has all of its events; add a --relay that has"))
 	}
 	for {
 		if unreadable != nil && !hasTimedOut {
@@ -142,6 +141,20 @@ func (s *Service) attemptRecovery(ctx context.Context, recovery Recovery, subscr
 	return s.confirmRelays(ctx, readableURLs...)
 }
 
+// hasCompleteRelay reports whether the events that a relay has refused, if any has, can be at another. That one must have
+// read the host's stream, at least up to each ban.
+func hasCompleteRelay(statuses []RelayStatus) bool {
+	isRestricted := func(status RelayStatus) bool { return status.Status == "banned" || status.Status == "throttled" }
+	requiredSeq := int64(1)
+	for _, status := range statuses {
+		if status.Status == "banned" {
+			requiredSeq = max(requiredSeq, status.Seq)
+		}
+	}
+	return !slices.ContainsFunc(statuses, isRestricted) ||
+		slices.ContainsFunc(statuses, func(status RelayStatus) bool { return !isRestricted(status) && status.Seq >= requiredSeq })
+}
+
 // checkReadable returns nil if the relay's copy has all that the relay has received and this disk may lack.
 func (status RelayStatus) checkReadable(isAhead bool) error {
 	if status.Error != "" {
@@ -158,7 +171,10 @@ const drainTimeout = 2 * time.Second
 
 // subscriptionTracker holds, by URL, the status that a relay has reported since some time. A recovering host refuses
 // subscriptions, so one that is open is to a former process, and the relay may not have read all of it yet.
-type subscriptionTracker map[string]observedSeq
+type subscriptionTracker struct {
+	observed    map[string]observedSeq
+	drainCounts []int64 // For fetchStatuses.
+}
 
 type observedSeq struct {
 	seq     int64
@@ -168,14 +184,14 @@ type observedSeq struct {
 // checkDrained returns nil if the relay's subscription has ended, or has been idle for drainTimeout.
 func (t subscriptionTracker) checkDrained(status RelayStatus) error {
 	if status.Status != "active" && status.Status != "throttled" {
-		delete(t, status.URL)
+		delete(t.observed, status.URL)
 		return nil
 	}
-	observed, now := t[status.URL], time.Now()
+	observed, now := t.observed[status.URL], time.Now()
 	if observed.firstAt.IsZero() || observed.seq != status.Seq {
 		observed = observedSeq{seq: status.Seq, firstAt: now}
 	}
-	if t[status.URL] = observed; now.Sub(observed.firstAt) < drainTimeout {
+	if t.observed[status.URL] = observed; now.Sub(observed.firstAt) < drainTimeout {
 		return fmt.Errorf("relay %s may still be reading the stream of this host's former process", status.URL)
 	}
 	return nil
@@ -197,7 +213,7 @@ func (s *Service) CheckUnconfirmedRelays(ctx context.Context) error {
 	for index, relayURL := range s.relayURLs {
 		row, err := s.Store.ReadRow(getUnconfirmedKey(relayURL))
 		if row != nil {
-			err = s.checkUnconfirmedRelay(ctx, s.fetchStatuses(ctx, false)[index], time.UnixMicro(int64(binary.BigEndian.Uint64(row))))
+			err = s.checkUnconfirmedRelay(ctx, s.fetchStatuses(ctx, nil)[index], time.UnixMicro(int64(binary.BigEndian.Uint64(row))))
 		}
 		failures = append(failures, err)
 	}

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +25,7 @@ import (
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -30,8 +33,10 @@ import (
 const MethodListSubscribers = "social.mumble.admin.listSubscribers"
 
 const (
-	sealPageSize   = 200
-	requestTimeout = 2 * time.Second
+	sealPageSize = 200
+	// maxSealPageBytes holds hostapi.MaxSealBatchSize seals of format 3, whose relays request no second page of dids.
+	maxSealPageBytes = 4 << 20
+	requestTimeout   = 2 * time.Second
 	// crawlRenewalInterval is how often a relay that has accepted a crawl request gets another, in case it lost its state.
 	crawlRenewalInterval = 5 * time.Minute
 	// crawlCheckInterval replaces it for a relay that reports that it does not know the host.
@@ -69,46 +74,52 @@ func Register(b *backend.Backend, relayURLs []string) *Service {
 
 // listSeals lets a relay copy the seals whose events it has missed.
 func (s *Service) listSeals(w http.ResponseWriter, r *http.Request) error {
-	seals, err := s.selectSeals(r.URL.Query())
+	page, byteCount := hostapi.SealList{Seals: []hostapi.ListedSeal{}}, 0
+	err := s.visitSelectedSeals(r.URL.Query(), func(seal *state.Seal) error {
+		if len(page.Seals) == sealPageSize || byteCount >= maxSealPageBytes {
+			page.Cursor = string(page.Seals[len(page.Seals)-1].DID)
+			return store.ErrStopScan
+		}
+		encrypted, err := s.Store.GetSecrets().EncryptSeal(seal)
+		page.Seals, byteCount = append(page.Seals, hostapi.ListedSeal{DID: seal.Account.DID, Seal: encrypted}), byteCount+len(encrypted)
+		return err
+	})
 	if err != nil {
 		return err
-	}
-	page := hostapi.SealList{Seals: make([]hostapi.ListedSeal, len(seals))}
-	for index, seal := range seals {
-		page.Seals[index].DID = seal.Account.DID
-		if page.Seals[index].Seal, err = s.Store.GetSecrets().EncryptSeal(seal); err != nil {
-			return err
-		}
-	}
-	if len(seals) == sealPageSize {
-		page.Cursor = string(page.Seals[sealPageSize-1].DID)
 	}
 	return xrpc.WriteJSON(w, page)
 }
 
-func (s *Service) selectSeals(query url.Values) (seals []*state.Seal, err error) {
+// visitSelectedSeals is Store.VisitSeals for the parameters cursor and dids.
+func (s *Service) visitSelectedSeals(query url.Values, visit func(*state.Seal) error) error {
 	if !query.Has("dids") {
-		return s.Store.ListSeals(query.Get("cursor"), sealPageSize)
+		return s.Store.VisitSeals(query.Get("cursor"), visit)
 	}
 	if len(query["dids"]) > hostapi.MaxSealBatchSize {
-		return nil, xrpc.InvalidRequest("dids has %d items; the limit is %d", len(query["dids"]), hostapi.MaxSealBatchSize)
+		return xrpc.InvalidRequest("dids has %d items; the limit is %d", len(query["dids"]), hostapi.MaxSealBatchSize)
 	}
-	for _, text := range query["dids"] {
+	for _, text := range slices.Sorted(slices.Values(query["dids"])) {
 		did, err := ids.ParseDID(text)
 		if err != nil {
-			return nil, xrpc.InvalidRequest("dids: %v", err)
+			return xrpc.InvalidRequest("dids: %v", err)
 		}
 		predecessor := append([]byte(text), 0xff) // No other DID sorts between it and did.
 		predecessor[len(text)-1]--
-		found, err := s.Store.ListSeals(string(predecessor), 1)
-		if err != nil {
-			return nil, err
+		var visitErr error
+		err = s.Store.VisitSeals(max(string(predecessor), query.Get("cursor")), func(seal *state.Seal) error {
+			if seal.Account.DID == did {
+				visitErr = visit(seal)
+			}
+			return store.ErrStopScan
+		})
+		if visitErr == store.ErrStopScan {
+			return err
 		}
-		if len(found) == 1 && found[0].Account.DID == did {
-			seals = append(seals, found[0])
+		if err != nil || visitErr != nil {
+			return errors.Join(err, visitErr)
 		}
 	}
-	return seals, nil
+	return nil
 }
 
 // NewCrawlRequester returns a function that asks each relay to subscribe, unless it has recently agreed to and still
@@ -122,7 +133,7 @@ func (s *Service) NewCrawlRequester() func(context.Context) error {
 					return nil
 				}
 				checkedAt[index] = time.Now()
-				if status, _ := s.fetchStatus(ctx, relay, false); status.Status != statusUnknown { // The renewal reports a failure.
+				if status, _ := s.fetchStatus(ctx, relay, nil); status.Status != statusUnknown { // The renewal reports a failure.
 					return nil
 				}
 			}
@@ -175,22 +186,36 @@ type RelayStatus struct {
 	Status string `json:"status,omitempty"`
 	Seq    int64  `json:"seq"`
 	// PendingBytes is the size of the events that a Mumble relay has received and not stored yet.
-	PendingBytes int64  `json:"pendingBytes,omitempty"`
-	Error        string `json:"error,omitempty"`
+	PendingBytes int64 `json:"pendingBytes,omitempty"`
+	// ExchangeCount is the number of subscriptions and requests to this host that a Mumble relay's process has begun.
+	ExchangeCount int64  `json:"exchangeCount,omitempty"`
+	Error         string `json:"error,omitempty"`
 }
 
 // statusUnknown is the Status of a relay that does not crawl the host.
 const statusUnknown = "unknown"
 
-// fetchStatus with drains has a Mumble relay first finish its connections to this host, which must be refusing new ones.
-func (s *Service) fetchStatus(ctx context.Context, relay xrpc.Client, drains bool) (RelayStatus, error) {
+// fetchDrainedStatus has a Mumble relay first finish the exchanges that may be with a former process of this host: those
+// that it had begun at the first call, which sets drainCount. Waiting for later ones, which this process holds, need never end.
+func (s *Service) fetchDrainedStatus(ctx context.Context, relay xrpc.Client, drainCount *int64) (RelayStatus, error) {
+	status, err := s.fetchStatus(ctx, relay, nil)
+	if err != nil || status.ExchangeCount == 0 {
+		return status, err
+	}
+	if *drainCount == 0 || status.ExchangeCount < *drainCount { // A relay that has restarted counts from 1 again.
+		*drainCount = status.ExchangeCount
+	}
+	return s.fetchStatus(ctx, relay, drainCount)
+}
+
+func (s *Service) fetchStatus(ctx context.Context, relay xrpc.Client, drainCount *int64) (RelayStatus, error) {
 	var output struct {
 		Hostname string `json:"hostname"`
 		RelayStatus
 	}
 	params := url.Values{"hostname": {netclient.Hostname(s.PublicURL)}}
-	if drains {
-		params.Set("drain", "true")
+	if drainCount != nil {
+		params.Set("drain", strconv.FormatInt(*drainCount, 10))
 	}
 	err := relay.Query(ctx, "com.atproto.sync.getHostStatus", params, &output)
 	if err == nil && output.Hostname == "" && output.RelayStatus == (RelayStatus{}) {
@@ -202,10 +227,15 @@ func (s *Service) fetchStatus(ctx context.Context, relay xrpc.Client, drains boo
 	return output.RelayStatus, err
 }
 
-func (s *Service) fetchStatuses(ctx context.Context, drains bool) []RelayStatus {
+// fetchStatuses drains the relays if drainCounts, which has an element for each, is not nil.
+func (s *Service) fetchStatuses(ctx context.Context, drainCounts []int64) []RelayStatus {
 	statuses := make([]RelayStatus, len(s.relayURLs))
 	results := s.callRelays(ctx, func(ctx context.Context, index int, relay xrpc.Client) (err error) {
-		statuses[index], err = s.fetchStatus(ctx, relay, drains)
+		if drainCounts == nil {
+			statuses[index], err = s.fetchStatus(ctx, relay, nil)
+		} else {
+			statuses[index], err = s.fetchDrainedStatus(ctx, relay, &drainCounts[index])
+		}
 		return err
 	})
 	for index, err := range results {
@@ -218,7 +248,7 @@ func (s *Service) fetchStatuses(ctx context.Context, drains bool) []RelayStatus 
 }
 
 func (s *Service) listSubscribers(w http.ResponseWriter, r *http.Request) error {
-	report := Report{Relays: s.fetchStatuses(r.Context(), false), Subscribers: s.server.ListSubscribers()}
+	report := Report{Relays: s.fetchStatuses(r.Context(), nil), Subscribers: s.server.ListSubscribers()}
 	report.LastSeq = s.Store.Group.Events().LastSeq()
 	return xrpc.WriteJSON(w, report)
 }

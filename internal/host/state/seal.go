@@ -36,9 +36,8 @@ type Seal struct {
 type SealExtension struct {
 	// Generation is the result of ReadGeneration.
 	Generation ids.TID
-	// Preferences and ViewerState are rows. If they do not fit in a seal, only PreferencesDigest is set.
-	Preferences, ViewerState []byte
-	PreferencesDigest        []byte
+	// Preferences is a row. If it does not fit in a seal, only PreferencesDigest is set.
+	Preferences, PreferencesDigest []byte
 }
 
 // GenerationKey is the key of the time of the host's last restore, as a TID.
@@ -70,15 +69,14 @@ func (s *Store) CompleteSeal(seal *Seal, readRow func(key []byte) ([]byte, error
 	if seal.Account.Deleted {
 		return generationErr
 	}
-	preferences, preferencesErr := readRow(PreferencesKey(did))
-	viewerState, err := readRow(ViewerStateKey(did))
+	preferences, err := readRow(PreferencesKey(did))
 	const overheadBytes = 256
-	if len(seal.Account.encode(nil))+len(seal.Details)+len(preferences)+len(viewerState)+overheadBytes > firehose.MaxSealSize {
+	if len(seal.Account.encode(nil))+len(seal.Details)+len(preferences)+overheadBytes > firehose.MaxSealSize {
 		seal.Extension.PreferencesDigest = DigestPreferences(preferences)
 	} else {
-		seal.Extension.Preferences, seal.Extension.ViewerState = preferences, viewerState
+		seal.Extension.Preferences = preferences
 	}
-	return errors.Join(generationErr, preferencesErr, err)
+	return errors.Join(generationErr, err)
 }
 
 const (
@@ -113,7 +111,7 @@ func (s *Secrets) EncryptSeal(seal *Seal) ([]byte, error) {
 	plaintext := dagcbor.AppendBytes(seal.Account.encode(dagcbor.AppendInt(nil, int64(seal.Rev))), seal.Details)
 	if extension := seal.Extension; extension != nil {
 		plaintext = dagcbor.AppendInt(plaintext, int64(extension.Generation))
-		for _, field := range [][]byte{extension.Preferences, extension.ViewerState, extension.PreferencesDigest} {
+		for _, field := range [][]byte{extension.Preferences, extension.PreferencesDigest} {
 			plaintext = dagcbor.AppendBytes(plaintext, field)
 		}
 	}
@@ -140,7 +138,7 @@ func (s *Secrets) DecryptSeal(did ids.DID, encrypted []byte) (*Seal, error) {
 	}
 	if reader.Offset() < len(plaintext) {
 		seal.Extension = &SealExtension{
-			Generation: ids.TID(reader.ReadInt()), Preferences: reader.ReadBytes(), ViewerState: reader.ReadBytes(), PreferencesDigest: reader.ReadBytes(),
+			Generation: ids.TID(reader.ReadInt()), Preferences: reader.ReadBytes(), PreferencesDigest: reader.ReadBytes(),
 		}
 	}
 	return seal, reader.Finish()
@@ -155,28 +153,27 @@ func (s *Store) ReadSealTime(did ids.DID) (ids.TID, error) {
 	return ids.TID(binary.BigEndian.Uint64(row)), nil
 }
 
-// ListSeals returns the current seals of up to limit accounts whose DID sorts above after.
-func (s *Store) ListSeals(after string, limit int) (seals []*Seal, err error) {
+// VisitSeals passes visit the current seals of the accounts whose DID sorts above after, until it returns store.ErrStopScan.
+func (s *Store) VisitSeals(after string, visit func(*Seal) error) error {
 	bounds := store.PrefixBounds([]byte{tableSeal})
 	bounds.LowerBound = append(buildTextKey(tableSeal, after), 0)
-	err = s.View(func(snapshot pebble.Reader) error {
+	return s.View(func(snapshot pebble.Reader) error {
 		return store.Scan(snapshot, bounds, func(key, issuedAt []byte) error {
-			if len(seals) == limit {
-				return store.ErrStopScan
-			}
 			current, err := ReadRepo(snapshot, ids.DID(key[1:]))
 			if err != nil {
 				return err
 			}
 			seal := &Seal{IssuedAt: ids.TID(binary.BigEndian.Uint64(issuedAt)), Rev: max(current.Rev, current.RevisionFloor), Account: current.Account}
-			seals = append(seals, seal)
-			return s.CompleteSeal(seal, func(key []byte) ([]byte, error) {
+			err = s.CompleteSeal(seal, func(key []byte) ([]byte, error) {
 				row, _, err := store.Get(snapshot, key)
 				return row, err
 			})
+			if err != nil {
+				return err
+			}
+			return visit(seal)
 		})
 	})
-	return seals, err
 }
 
 // ListPartlySealed returns the accounts whose seal of a format before Format4 is absent, or lacks their preferences.

@@ -16,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/platform/durable"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/storage/replication/replicationtest"
+	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 func requireExit(t *testing.T, member *listInstance, reason string) {
@@ -98,6 +99,23 @@ func TestSoleVoterThatLearnsOfLaterMembersNeverStartsAgain(t *testing.T) {
 		t.Fatalf("the next start: error = %v", err)
 	}
 	requireList(t, others[0], "a", "12")
+}
+
+func TestKnownIssueDiskFromAGroupOfOneServesWhileTheOthersAreDown(t *testing.T) {
+	t.Parallel()
+	cluster, rollBack := startGrownGroup(t, new(true))
+	first := cluster.Members[0]
+	stopMembers(t, cluster.Members...)
+	rollBack()
+	first.Start()
+	first.WaitUntilReady()
+	list, err := first.Service.readList(t.Context(), "a")
+	requireNoError(t, err)
+	var violation error
+	if list != "12" {
+		violation = fmt.Errorf("the member serves %q, expected \"12\"", list)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 func TestDiskWithAnAbandonedHistoryIsRefused(t *testing.T) {

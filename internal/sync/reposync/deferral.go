@@ -324,6 +324,7 @@ func (d *deferral) resumeRepo(entry *repoEntry, now time.Time) {
 	state.isRunning = false
 	state.queues = slices.DeleteFunc(state.queues, func(pending *deferredQueue) bool {
 		for pending.frames.len() > 0 && isDuplicate(&entry.head, pending.frames.front().rev, pending.frames.front().commit) {
+			d.ingestion.reportOvertakenFrame(pending.source, &entry.head, entry.did, pending.frames.front().rev, pending.frames.front().data)
 			d.dropFrame(pending)
 			d.metrics.duplicates.Inc()
 		}

@@ -2,8 +2,11 @@ package reposync
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
+
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
 
 func TestPendingBytesIncludeTheBatchThatIsBeingStored(t *testing.T) {
@@ -30,12 +33,32 @@ func TestDrainHostWaitsForTheEndOfTheOpenSubscription(t *testing.T) {
 	n, account := startWithAccount(t, asRelay, withoutAudit)
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
-	if err := n.engine().DrainHost(ctx, account.host.url); err == nil {
+	status, _ := n.engine().GetSource(account.host.url)
+	if err := n.engine().DrainHost(ctx, account.host.url, status.ExchangeCount); err == nil {
 		t.Error("DrainHost() returned while the subscription was open")
 	}
 	account.host.setDown(true)
-	if err := n.engine().DrainHost(t.Context(), account.host.url); err != nil {
+	if err := n.engine().DrainHost(t.Context(), account.host.url, status.ExchangeCount); err != nil {
 		t.Errorf("DrainHost() error = %v after the end of the subscription", err)
+	}
+}
+
+func TestDrainHostIgnoresALaterExchange(t *testing.T) {
+	n, account := startWithAccount(t, asRelay, withoutAudit)
+	status, _ := n.engine().GetSource(account.host.url)
+	account.host.setDown(true)
+	n.waitUntil("the subscription has ended", func() error {
+		if current, _ := n.engine().GetSource(account.host.url); current.Connected {
+			return errors.New("it is connected")
+		}
+		return nil
+	})
+	account.host.setDown(false)
+	n.waitUntil("the engine is subscribed again", account.host.stream.checkSubscribed)
+	ctx, cancel := context.WithTimeout(t.Context(), daemontest.Timeout)
+	defer cancel()
+	if err := n.engine().DrainHost(ctx, account.host.url, status.ExchangeCount); err != nil {
+		t.Errorf("DrainHost() error = %v", err)
 	}
 }
 

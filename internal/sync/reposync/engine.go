@@ -67,7 +67,7 @@ type Config struct {
 	// OnLostEvents, if set, is called before a host's cursor passes events that its stream can no longer deliver. It must not block.
 	OnLostEvents func(hostURL string)
 	// OnSkippedFrame, if set, receives each #commit and #sync of an account's current host that is not applied on
-	// delivery, valid or not. It must not block, or retain frame.
+	// delivery, valid or not, and each that an adopted head may have overtaken. It must not block, or retain frame.
 	OnSkippedFrame func(did ids.DID, rev ids.TID, frame []byte)
 }
 

@@ -35,7 +35,9 @@ type host struct {
 	untriedCount  int // Those of them that are required and that readiness waits for.
 	requestCount  int
 	requests      map[*repairRequest]struct{} // Those in progress.
-	unstoredBytes int                         // Of its accounts' frames that a relay has queued and not stored.
+	exchanges     exchangeTable
+	adoptedRev    ids.TID // The highest head of its accounts that a relay has taken without the commits before it.
+	unstoredBytes int     // Of its accounts' frames that a relay has queued and not stored.
 	failureCount  int
 	retryAt       time.Time // Only urgent requests start before it.
 	repairWake    signal

@@ -229,6 +229,7 @@ func (g *ingestion) deliverInputs(entry *repoEntry, now time.Time) {
 			return
 		case entry.isLoaded && in.isDuplicate(&entry.head):
 			g.metrics.duplicates.Inc()
+			g.reportOvertakenFrame(in.source, &entry.head, entry.did, in.summary.Rev, in.frame)
 		case in.state == inputStandby:
 			g.queueVerification(in)
 			return
@@ -318,7 +319,7 @@ func (g *ingestion) deliver(in *input, now time.Time) bool {
 func (g *ingestion) deliverCommit(in *input, now time.Time) bool {
 	entry, result := in.entry, &in.verification
 	h := g.hosts.findHost(getHostURL(&entry.identity))
-	restriction := h.getRestriction(&entry.usage, now)
+	restriction, isOvertaken := h.getRestriction(&entry.usage, now), in.summary.Rev <= entry.head.Rev
 	switch {
 	case getHostURL(&entry.identity) == "":
 		g.reject(entry.did, in.source.url, reasonOldEpoch, "the account is tombstoned, or has no host or key")
@@ -345,8 +346,17 @@ func (g *ingestion) deliverCommit(in *input, now time.Time) bool {
 	}
 	if in.source.host != nil && in.summary.Rev > entry.head.Rev && g.config.OnSkippedFrame != nil {
 		g.config.OnSkippedFrame(entry.did, in.summary.Rev, in.frame)
+	} else if isOvertaken {
+		g.reportOvertakenFrame(in.source, &entry.head, entry.did, in.summary.Rev, in.frame)
 	}
 	return true
+}
+
+// reportOvertakenFrame takes a frame that is not above head. If that head was adopted, no other copy of the commit exists here.
+func (g *ingestion) reportOvertakenFrame(src *source, head *Head, did ids.DID, rev ids.TID, frame []byte) {
+	if h := src.host; h != nil && head.Host == h.id && rev <= h.adoptedRev && g.config.OnSkippedFrame != nil {
+		g.config.OnSkippedFrame(did, rev, frame)
+	}
 }
 
 // mayBeOutdated reports whether an account that is not stored, on h, is older than a listing that should have supplied it.

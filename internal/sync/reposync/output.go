@@ -130,7 +130,9 @@ func (out *writer) queueTransition(entry *repoEntry, step *transition) {
 		h := out.hosts.byID[step.Head.Host]
 		item.change.IsBackfill = h == nil || !h.confirmation.isListed
 		if item.host = h; h != nil {
-			h.unstoredBytes += measureFrames(item.change.Frames)
+			if h.unstoredBytes += measureFrames(item.change.Frames); item.change.SkipsCommits {
+				h.adoptedRev = max(h.adoptedRev, step.Head.Rev)
+			}
 		}
 	}
 	if out.policy.subscribesToHosts {

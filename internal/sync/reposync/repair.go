@@ -247,7 +247,7 @@ func (p *repairer) dispatchRepairs(h *host, now time.Time) time.Time {
 					if request.route = h.findRoute(jobs[0].entry); request.route != nil {
 						request.baseURL = request.route.memberURLs[request.route.failureCount%len(request.route.memberURLs)]
 					}
-					h.requests[request] = struct{}{}
+					h.requests[request], request.endExchange = struct{}{}, p.beginExchange(h)
 					p.spawn(request.run)
 				}
 			}

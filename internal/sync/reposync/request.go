@@ -59,6 +59,7 @@ type repairRequest struct {
 	client       hostapi.Client
 	transport    *meteredTransport
 	cancel       context.CancelFunc // Ends the exchange with the host, not the delivery of its answers.
+	endExchange  func()
 	runCtx       context.Context
 	exportBuffer *bufio.Reader // Shared by the exports of the request.
 }
@@ -85,6 +86,9 @@ func (r *repairRequest) run(ctx context.Context) error {
 	err := r.fetch(fetchCtx)
 	if isSinkError(err) || ctx.Err() != nil {
 		return errors.Join(err, ctx.Err())
+	}
+	if r.answeredCount == r.deliveredCount { // Only failures remain, and their delivery waits for the directory.
+		e.withLock(r.endExchange)
 	}
 	for _, job := range r.jobs[r.answeredCount:] {
 		if r.isRefused(err) {
@@ -118,6 +122,7 @@ func (r *repairRequest) fetch(ctx context.Context) error {
 func (r *repairRequest) noteResult(err error) {
 	h, now := r.host, time.Now()
 	r.engine.repairs.countRequest(h, r.queue, -1)
+	r.endExchange()
 	delete(h.requests, r)
 	h.repairWake.notify()
 	r.engine.notifyProgress() // The audit may wait for repair capacity.

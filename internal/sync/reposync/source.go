@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
 	"strconv"
 	"time"
@@ -74,7 +73,6 @@ type source struct {
 	watermarks                     map[HostID]*watermark
 	webBarrierCount, webBytes      int
 	webDelayedAt                   time.Time       // When one of its did:web barriers last exceeded maxPacedWebTime.
-	attemptCount                   int             // Subscriptions that have begun.
 	hostURLs                       map[string]bool // The hosts that a relay has accounts of.
 	hasRequestedHosts              bool
 }
@@ -143,26 +141,6 @@ func (g *ingestion) runSource(ctx context.Context, src *source) error {
 	}
 }
 
-// DrainHost returns once the subscription and the repair requests that were open to a host have ended. Whatever a former
-// process of that host has sent is then stored, or counted in SourceStatus.PendingBytes. It ends no connection itself.
-func (e *Engine) DrainHost(ctx context.Context, hostURL string) error {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	h := e.hosts.byURL[hostURL]
-	if h == nil || h.source == nil {
-		return nil
-	}
-	src, attemptCount, requests := h.source, h.source.attemptCount, maps.Clone(h.requests)
-	src.wake.notify()
-	return e.waitUntil(ctx, func() bool {
-		maps.DeleteFunc(requests, func(request *repairRequest, _ struct{}) bool {
-			_, isOpen := h.requests[request]
-			return !isOpen
-		})
-		return len(requests) == 0 && (attemptCount == 0 || src.attemptCount > attemptCount || h.policy.Banned && !src.health.isConnected)
-	})
-}
-
 // subscribe reads one connection until it ends.
 func (g *ingestion) subscribe(ctx context.Context, src *source) error {
 	ctx, disconnect := context.WithCancelCause(ctx)
@@ -171,8 +149,10 @@ func (g *ingestion) subscribe(ctx context.Context, src *source) error {
 	request.AcceptsAnnouncements = g.policy.readsAhead
 	g.mu.Lock()
 	err := g.waitForSignal(ctx, src.wake, func() bool { return src.host == nil || !src.host.policy.Banned })
-	src.disconnect, request.Cursor, src.attemptCount = disconnect, src.seq, src.attemptCount+1
-	g.notifyProgress()
+	src.disconnect, request.Cursor = disconnect, src.seq
+	if src.host != nil {
+		defer g.withLock(g.beginExchange(src.host))
+	}
 	g.mu.Unlock()
 	if err != nil {
 		return err

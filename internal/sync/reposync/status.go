@@ -63,8 +63,10 @@ type SourceStatus struct {
 
 	// For a relay's hosts only.
 	AccountCount int64 `json:"accountCount,omitempty"`
-	Throttled    bool  `json:"throttled,omitempty"` // Accounts were refused because of HostPolicy.AccountLimit.
-	Banned       bool  `json:"banned,omitempty"`
+	// ExchangeCount is the number of subscriptions and repair requests that this engine has begun.
+	ExchangeCount int64 `json:"-"`
+	Throttled     bool  `json:"throttled,omitempty"` // Accounts were refused because of HostPolicy.AccountLimit.
+	Banned        bool  `json:"banned,omitempty"`
 	// IsStandard says that neither the host's stream nor its listing has the extensions.
 	IsStandard bool `json:"-"`
 	IsListed   bool `json:"-"` // A complete listing of the host has been stored.
@@ -210,7 +212,7 @@ func (e *core) describeSource(src *source) SourceStatus {
 	if h := src.host; h != nil {
 		quota := e.hosts.findQuota(h.id)
 		status.AccountCount, status.Throttled, status.Banned = quota.countAdmitted(), quota.isThrottled, h.policy.Banned
-		status.PendingBytes += h.unstoredBytes
+		status.PendingBytes, status.ExchangeCount = status.PendingBytes+h.unstoredBytes, h.exchanges.count
 		status.IsStandard, status.IsListed = h.isStandard && !health.hasExtensions, h.confirmation.isListed
 	}
 	return status

@@ -2,8 +2,10 @@
 
 import { SLOW_HOST_MS, getStoredAnswer, storeAnswer, waitForHost } from './outage.js';
 import { callHost, getSession } from './session.js';
+import { XrpcError } from './xrpc.js';
 
 const TYPE_PREFIX = 'app.bsky.actor.defs#';
+const MAX_UPDATE_ATTEMPTS = 5;
 /** @type {(keyof Preferences)[]} */
 const NAMES = ['mumbleMutesPref', 'labelersPref', 'savedFeedsPrefV2'];
 
@@ -13,15 +15,15 @@ let [fetchCount, storedFetchIndex] = [0, 0];
 /** @type {Promise<unknown>} */
 let lastUpdate = Promise.resolve();
 
-/** @returns {Promise<{$type: string}[]>} */
-async function fetchEntries() {
-  return (await callHost('app.bsky.actor.getPreferences')).preferences;
+/** A standard host has no `version`. @returns {Promise<{preferences: {$type: string}[], version?: string}>} */
+function fetchEntries() {
+  return callHost('app.bsky.actor.getPreferences');
 }
 
 /** @param {string} did @returns {Promise<Preferences>} */
 async function fetchPreferences(did) {
   const fetchIndex = ++fetchCount;
-  const entries = await fetchEntries();
+  const { preferences: entries } = await fetchEntries();
   const preferences = Object.fromEntries(NAMES.map((name) => [name, entries.find(({ $type }) => $type === TYPE_PREFIX + name)]));
   if (fetchIndex < storedFetchIndex) return preferences; // A later request has been answered first.
   storedFetchIndex = fetchIndex;
@@ -58,14 +60,20 @@ export async function reloadPreferences() {
 
 /** Replaces fields of one preference, and keeps everything else. @template {keyof Preferences} Name @param {Name} name @param {(current: Preferences[Name]) => Preferences[Name]} computeFields */
 export function updatePreference(name, computeFields) {
-  const update = async () => {
-    const [$type, entries] = [TYPE_PREFIX + name, await fetchEntries()];
+  /** @returns {Promise<void>} */
+  const update = async (attemptCount = 1) => {
+    const [$type, { preferences: entries, version }] = [TYPE_PREFIX + name, await fetchEntries()];
     const current = entries.find((entry) => entry.$type === $type);
     const preferences = [...entries.filter((entry) => entry !== current), { ...current, ...computeFields(/** @type {any} */ (current)), $type }];
-    await callHost('app.bsky.actor.putPreferences', { input: { preferences } });
+    try {
+      await callHost('app.bsky.actor.putPreferences', { input: { preferences, swapVersion: version } });
+    } catch (error) {
+      if (error instanceof XrpcError && error.code === 'InvalidSwap' && attemptCount < MAX_UPDATE_ATTEMPTS) return update(attemptCount + 1);
+      throw error;
+    }
     await reloadPreferences();
   };
   // The host replaces the whole list, so updates must not overlap. Only a secure page can also exclude other tabs.
-  const updateExclusively = () => (isSecureContext ? navigator.locks.request('mumble.preferences', update) : update());
+  const updateExclusively = () => (isSecureContext ? navigator.locks.request('mumble.preferences', () => update()) : update());
   return (lastUpdate = lastUpdate.then(updateExclusively, updateExclusively));
 }

@@ -1,0 +1,49 @@
+package host_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/testing/knownissue"
+)
+
+// Each app reads the list, and writes it back with its own change and no swapVersion.
+func TestKnownIssueUnconditionalPutPreferencesUndoesAnotherDevicesChange(t *testing.T) {
+	f := newFixture(t)
+	stored, _ := f.query(f.alice.Client, "app.bsky.actor.getPreferences", nil)["preferences"].([]any)
+	for _, name := range []string{"first", "second"} {
+		f.check(f.call(f.alice.Client, "app.bsky.actor.putPreferences", object{"preferences": append(stored, object{"$type": "app.bsky.actor.defs#" + name})}))
+	}
+	var violation error
+	if actual := fmt.Sprint(f.query(f.alice.Client, "app.bsky.actor.getPreferences", nil)); !strings.Contains(actual, "#first") {
+		violation = fmt.Errorf("the preferences %s lack the first change", actual)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+// A proxy has held the client's first attempt. On arrival it equals a deliberate recreation.
+func TestKnownIssueDelayedWriteWithoutARequestIDUndoesADelete(t *testing.T) {
+	f := newFixture(t)
+	for _, method := range []string{"createRecord", "deleteRecord", "createRecord"} {
+		f.writeItem(f.alice, method, "key", "text")
+	}
+	var violation error
+	if _, records := f.verifyExport(f.alice); len(records) != 0 {
+		violation = errors.New("the deleted record exists again")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueOldHostAcknowledgesAWriteBeforeItLearnsOfAMove(t *testing.T) {
+	a := startArrival(t)
+	a.publishOwnMove()
+	var violation error
+	if err := a.tryPost(a.source); !xrpc.HasErrorName(err, "AccountMigrated") {
+		a.check(err)
+		violation = errors.New("the old host acknowledged a post after the publication of the move")
+	}
+	knownissue.ExpectFailure(t, violation)
+}

@@ -1,0 +1,86 @@
+package pages
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"io"
+	"maps"
+	"net/http"
+	"sync"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+)
+
+const (
+	// replayLifetime is how long a form's page is returned to a second submission.
+	replayLifetime     = 10 * time.Second
+	maxSubmissionCount = 1024
+)
+
+// submission records the response to a form. Its fields may be read once done is closed.
+type submission struct {
+	done   chan struct{}
+	header http.Header
+	status int
+	body   bytes.Buffer
+}
+
+func (s *submission) Header() http.Header            { return s.header }
+func (s *submission) WriteHeader(status int)         { s.status = status }
+func (s *submission) Write(data []byte) (int, error) { return s.body.Write(data) }
+
+func (s *submission) writeResponse(w http.ResponseWriter) {
+	if maps.Copy(w.Header(), s.header.Clone()); s.status != 0 {
+		w.WriteHeader(s.status)
+		_, _ = w.Write(s.body.Bytes()) // A failure means that the client has disconnected.
+	}
+}
+
+// ReplayDuplicates answers a form that has just succeeded with the same page again. A double click submits a form twice, and
+// the browser shows only the second response. The query's form_id must be random in each rendered page.
+func ReplayDuplicates(maxBodyBytes int64, handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+	var mutex sync.Mutex
+	submissions := make(map[[sha256.Size]byte]*submission)
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if r.URL.Query().Get("form_id") == "" {
+			return handler(w, r)
+		}
+		body, err := xrpc.ReadBody(r, maxBodyBytes)
+		if err != nil {
+			return err
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		key := sha256.Sum256(append([]byte(r.URL.RawQuery+"\n"), body...))
+		own := &submission{done: make(chan struct{}), header: make(http.Header)}
+		mutex.Lock()
+		first := submissions[key]
+		if first == nil && len(submissions) < maxSubmissionCount {
+			first, submissions[key] = own, own
+		}
+		mutex.Unlock()
+		if first != own {
+			if first != nil {
+				if <-first.done; first.status == http.StatusOK {
+					first.writeResponse(w)
+					return nil
+				}
+			}
+			return handler(w, r)
+		}
+		defer func() {
+			lifetime := time.Duration(0)
+			if close(own.done); own.status == http.StatusOK {
+				lifetime = replayLifetime
+			}
+			time.AfterFunc(lifetime, func() {
+				mutex.Lock()
+				defer mutex.Unlock()
+				delete(submissions, key)
+			})
+		}()
+		err = handler(own, r)
+		own.writeResponse(w)
+		return err
+	}
+}

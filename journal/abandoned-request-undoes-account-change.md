@@ -1,0 +1,22 @@
+# An abandoned request undid a later change of an account
+
+**Found by** an independent, model-run check of a record of requests.
+
+**Symptom.** A follower's link to the leader stalled. Its client timed out, and made the opposite change at the leader. The link
+recovered, and the first request restored an old draft, ended a mute, or made a deactivated or taken-down account public.
+
+**Cause.** The [check of overtaken requests](delayed-duplicate-undoes-later-write.md) covered only records.
+
+**Fix.** These requests are now sent again, after another check of their client, if the account has had an event since the last one:
+preferences and private state, status, takedowns, identity changes, app passwords, the email address and an operator's new password.
+An activation or deactivation emits an event even if it changes nothing, since that too must end an earlier request.
+
+**Rejected.** One check in every change of an account would hash a password, or upload a blob, five times for an account that is
+posting. A limit on the request's age misses a later change that follows at once.
+
+**Left.** The fifth attempt has no condition, as for records. The forms of the host's pages have no check, and a record write that changes nothing
+does not end an earlier one.
+
+**Cost.** Up to four further attempts, about 15 ms in all, while the account has other events.
+
+**Test.** `TestOvertakenChangeOfAnAccountWaitsForAnotherCheckOfItsClient`.

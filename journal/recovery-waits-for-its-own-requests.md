@@ -1,0 +1,21 @@
+# A recovering host waited for requests that it held itself
+
+**Found by** an independent, model-run check of a record of requests, once. Two later tests of that kind reproduced it with
+key rotations just before a reboot.
+
+**Symptom.** Every member of a host rebooted under load. It answered 503 for 15 minutes, and its relays refused `getHostStatus`
+with `drain`.
+
+**Cause.** Each drain waited 1.5 s for the requests that were open when it began. A recovering member holds a request for 5 s, and a
+relay with outstanding repairs sends the next one meanwhile. All relays also had to pass in one attempt.
+
+**Fix.** A relay numbers its exchanges with a host. The host reads the count once, and each drain waits only for those, so a relay that has
+drained stays drained. A request that has failed no longer counts while its outcome waits for the directory.
+
+**Rejected.** Remembering which relays have drained does not help a relay that always has a request open. Sending the recovery's
+duration needs the relay's clock to run while its machine is suspended. A mark stored at the relay could be reset by anyone.
+
+**Cost.** The host still holds the requests that the first drain covers: a last reboot under load took 7 s for one member and 12 s for
+three, on a busy machine. A second request to each relay per attempt. `drain` takes `exchangeCount`, not `true`; no release had it.
+
+**Tests.** `TestRecoveryDoesNotWaitForARequestThatBeganAfterItsStart`, `TestDrainHostIgnoresALaterExchange`.

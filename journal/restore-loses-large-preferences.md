@@ -1,0 +1,18 @@
+# A restore lost preferences above 32 KiB
+
+**Found by** a model's reading of the first fix, in `restore-loses-private-state.md`, and then shown by the test below.
+
+**Symptom.** An account with many mutes, bookmarks or drafts went back to the backup's. Only the log said so.
+
+**Cause.** A seal had at most 32 KiB, and held mutes and bookmarks twice. Preferences may have 256 KiB.
+
+**Fix.** A seal may have 320 KiB. It holds the preferences once, and a restore derives the rest. A host's pages of `listSeals` end at
+4 MiB, also for `dids`.
+
+**Rejected.** Compression gains little on DIDs and CIDs. A small seal that makes the relay fetch a large one leaves a window, and
+needs a second kind of gap.
+
+**Cost.** Each change of such an account is an `#account` event of its full size in the host's stream. A relay of an earlier release
+ignores a seal above 32 KiB, including its password, so upgrade relays first.
+
+**Test.** `TestRestoreRecoversTheLargestPreferences`.

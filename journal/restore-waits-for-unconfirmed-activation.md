@@ -1,0 +1,18 @@
+# A restore never ended after an activation that the relay had not confirmed
+
+**Found by** an independent, model-run test of the operator's tools, with random faults under load.
+
+**Symptom.** A host was lost just after one account's activation or reinstatement. After the restore, every account got 503.
+
+**Cause.** The relay had the activation's seal, and kept the earlier status until the host confirmed the new one. The host took
+that status for proof of a missing seal, and answered no relay until it had one.
+
+**Fix.** With an inactive head, a relay returns `sealedAt`: the time of its latest seal, unless it has yet to copy one since the
+status changed. A host that has that seal knows the status to be the older of the two.
+
+**Rejected.** Marking the seal of an activation would also excuse a later deactivation whose seal is missing.
+
+**Cost.** A field of `getCommits`. A host still waits, until `--recovery-timeout`, for an earlier release's relay in this state, and
+for a relay that had not copied the seal of the deactivation either.
+
+**Test.** `TestRestoredHostAcceptsAnActivationThatItsRelayHasNotConfirmed`.
