@@ -183,7 +183,8 @@ func (x *exchange) assembleResponse(ctx context.Context) error {
 
 // loadUncached reads missed labels first, because they can change what the handler asks for.
 func (x *exchange) loadUncached(ctx context.Context) (err error) {
-	if err := x.PrepareToWait(ctx); err != nil {
+	x.releaseBody()
+	if err := x.beginFilling(ctx); err != nil {
 		return err
 	}
 	defer x.endFilling()
@@ -205,7 +206,7 @@ func (x *exchange) read(ctx context.Context, assembler cache.Assembler) error {
 // PrepareToWait implements cache.Assembler.
 func (x *exchange) PrepareToWait(ctx context.Context) error {
 	x.releaseBody()
-	return x.beginFilling(ctx)
+	return x.beginCacheFill(ctx, x.reader.CountMisses())
 }
 
 // FinishWait implements cache.Assembler.

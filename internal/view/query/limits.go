@@ -19,6 +19,10 @@ const (
 	cacheBytesPerFillingRead = 2 << 20
 	minFillingReads          = 8
 	maxFillingReads          = 512
+	// Most reads miss at most maxSmallFillCells. They have turns of their own, for less of the cache each.
+	maxSmallFillCells        = 128
+	smallFillsPerFillingRead = 8
+	maxSmallFills            = 1024
 	// maxWaitingReads bounds the reads that wait for a revision or an identity barrier.
 	maxWaitingReads = 8192
 	// sendTimeout is how long a slow client can hold a response.
@@ -33,9 +37,9 @@ const (
 // limits bounds the resources that reads use.
 type limits struct {
 	processors *scheduler.Scheduler
-	// fills has a turn for each read that may wait for the indexers.
-	fills   *scheduler.Scheduler
-	waiting *semaphore.Weighted
+	// smallFills and fills have a turn for each read that may wait for the indexers.
+	smallFills, fills *scheduler.Scheduler
+	waiting           *semaphore.Weighted
 	// responses holds the bytes that are being sent, by client.
 	responses *scheduler.Budget
 }
@@ -44,6 +48,7 @@ func newLimits(node *daemon.Node, cacheBytes int64) limits {
 	fillingReads := int(min(max(cacheBytes/cacheBytesPerFillingRead, minFillingReads), maxFillingReads))
 	return limits{
 		processors: node.Scheduler,
+		smallFills: scheduler.New(min(fillingReads*smallFillsPerFillingRead, maxSmallFills)),
 		fills:      scheduler.New(fillingReads),
 		waiting:    semaphore.NewWeighted(maxWaitingReads),
 		responses:  node.Memory.NewShare(),
@@ -66,12 +71,12 @@ var refusalCauses = map[*xrpc.Error]string{
 // permits is what one exchange holds of the limits. A read computes only during a turn on a processor,
 // whose duration is charged to key. It ends the turn before any wait, and before it sends.
 type permits struct {
-	limits                        *limits
-	key                           scheduler.Key
-	httpRequest                   *http.Request
-	turn, filling                 scheduler.Ticket
-	hasTurn, isFilling, isWaiting bool
-	sendingBytes                  int64
+	limits                                      *limits
+	key                                         scheduler.Key
+	httpRequest                                 *http.Request
+	turn, smallFilling, filling                 scheduler.Ticket
+	hasTurn, hasSmallFill, isFilling, isWaiting bool
+	sendingBytes                                int64
 }
 
 // admitRead returns refusal if queue has no turn for the read. A turn is not spent on a client that left during the wait.
@@ -111,18 +116,48 @@ func (p *permits) endTurn() {
 	p.hasTurn = false
 }
 
+// getFillKey has a background class, because only such a turn keeps counting while its holder is blocked.
+func (p *permits) getFillKey() scheduler.Key {
+	return scheduler.Key{Class: scheduler.Bulk, Tenant: p.key.Tenant, Account: p.key.Account}
+}
+
+// beginCacheFill is beginFilling for a read that has missed missCount cells in all.
+func (p *permits) beginCacheFill(ctx context.Context, missCount int64) (err error) {
+	if p.isFilling || missCount > maxSmallFillCells {
+		return p.beginFilling(ctx)
+	}
+	if p.endTurn(); !p.hasSmallFill {
+		p.smallFilling, err = p.admitRead(ctx, p.limits.smallFills, p.getFillKey(), errTooManyFills)
+		p.hasSmallFill = err == nil
+	}
+	return err
+}
+
+// beginFilling does not refuse a read that has outgrown its small turn, which would waste its fills. That read keeps
+// the small turn while it waits, so that new reads are refused instead.
 func (p *permits) beginFilling(ctx context.Context) (err error) {
 	p.endTurn()
-	if p.isFilling {
-		return nil
+	switch {
+	case p.isFilling:
+	case p.hasSmallFill:
+		if p.filling, err = p.limits.fills.Acquire(ctx, p.getFillKey()); err != nil {
+			err = errTooManyFills
+		}
+		p.endSmallFill()
+	default:
+		p.filling, err = p.admitRead(ctx, p.limits.fills, p.getFillKey(), errTooManyFills)
 	}
-	// Only a turn of a background class keeps counting while its holder is blocked.
-	p.filling, err = p.admitRead(ctx, p.limits.fills, scheduler.Key{Class: scheduler.Bulk, Tenant: p.key.Tenant, Account: p.key.Account}, errTooManyFills)
 	p.isFilling = err == nil
 	return err
 }
 
+func (p *permits) endSmallFill() {
+	p.smallFilling.Release()
+	p.hasSmallFill = false
+}
+
 func (p *permits) endFilling() {
+	p.endSmallFill()
 	p.filling.Release()
 	p.isFilling = false
 }

@@ -37,6 +37,7 @@ type Reader struct {
 	generation  *generation
 	store       *store
 	misses      []miss
+	missCount   int64 // Of all rounds of the current read.
 	isLong      bool
 	needsLong   bool
 	prefetching prefetchState
@@ -47,6 +48,9 @@ type Reader struct {
 
 // HasMissed reports whether the assembly will be repeated or has failed, which makes its output irrelevant.
 func (r *Reader) HasMissed() bool { return len(r.misses) > 0 || r.needsLong || r.err != nil }
+
+// CountMisses returns the number of cells that the current read has missed, including those that it is about to wait for.
+func (r *Reader) CountMisses() int64 { return r.missCount }
 
 // FailForPartialCell fails a read that needs what one of its cells lacks, because a partition did not answer.
 func (r *Reader) FailForPartialCell() { r.err = *r.generation.omissionCause.Load() }
@@ -111,12 +115,12 @@ type Assembler interface {
 // and returns the result of that last call. Any other error wraps viewstate.ErrUnavailable or comes
 // from assembler or ctx.
 func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) error {
-	reader.isLong = false
+	reader.isLong, reader.missCount = false, 0
 	defer func() {
 		reader.release()
 		reader.late.reset()
 	}()
-	hasTimeout, missCount := false, int64(0)
+	hasTimeout := false
 	for {
 		err := reader.assemble(c.current.Load(), assembler)
 		if reader.err != nil {
@@ -132,7 +136,7 @@ func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) e
 			}
 			return err
 		}
-		if missCount += int64(len(reader.misses)); missCount > max(c.config.CapacityBytes/minCellBytes, minMissBudget) {
+		if reader.missCount += int64(len(reader.misses)); reader.missCount > max(c.config.CapacityBytes/minCellBytes, minMissBudget) {
 			return errCacheTooSmall
 		}
 		if err := assembler.PrepareToWait(ctx); err != nil {
