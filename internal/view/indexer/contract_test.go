@@ -104,6 +104,13 @@ func checkErrors(view *testView, partition viewstate.Partition, position viewsta
 	if _, err := partition.Fill(ctx, position, slices.Repeat([]viewstate.Query{{Kind: viewstate.QueryAccount, DID: did}}, 20_000)); !errors.Is(err, viewstate.ErrInvalidQuery) {
 		t.Errorf("Fill of 20,000 queries: error = %v, expected ErrInvalidQuery", err)
 	}
+	var paths []viewstate.Query
+	for _, account := range view.Accounts {
+		paths = append(paths, viewstate.Query{Kind: viewstate.QueryPaths, DID: account.DID, Limit: 7, WithValues: true})
+	}
+	if _, err := partition.Fill(viewstate.WithMaxFillBytes(ctx, 1), position, paths); !errors.Is(err, viewstate.ErrResponseTooLarge) {
+		t.Errorf("Fill with a limit of 1 byte: error = %v, expected ErrResponseTooLarge", err)
+	}
 	for count, expected := range map[int]error{viewstate.MaxAwaited: nil, viewstate.MaxAwaited + 1: viewstate.ErrInvalidQuery} {
 		if _, err := partition.Barrier(ctx, slices.Repeat([]ids.DID{did}, count)); !errors.Is(err, expected) {
 			t.Errorf("Barrier for %d repositories: error = %v, expected %v", count, err, expected)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/subtle"
 	"fmt"
+	"math"
 	"net/http"
 	"strings"
 	"time"
@@ -159,7 +160,11 @@ func (s *server) serveFill(w http.ResponseWriter, r *http.Request) error {
 	if err := s.translateQueries(queries, fingerprints); err != nil {
 		return err
 	}
-	response, err := s.fillEncoded(r.Context(), minPosition, queries)
+	maxBytes, err := xrpc.ParseInteger("maxBytes", r.URL.Query().Get("maxBytes"), math.MaxInt64, 0, math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	response, err := s.fillEncoded(viewstate.WithMaxFillBytes(r.Context(), maxBytes), minPosition, queries)
 	if err != nil {
 		return err
 	}

@@ -134,7 +134,8 @@ func WriteBinary(w http.ResponseWriter, body []byte) {
 }
 
 func (m Member) fill(ctx context.Context, request []byte, queries []viewstate.Query) (viewstate.FillResponse, error) {
-	body, err := m.fetchBinary(ctx, xrpc.Request{Method: http.MethodPost, NSID: FillNSID, ContentType: binaryContentType, Body: bytes.NewReader(request)})
+	params := url.Values{"maxBytes": {strconv.FormatInt(viewstate.GetMaxFillBytes(ctx), 10)}}
+	body, err := m.fetchBinary(ctx, xrpc.Request{Method: http.MethodPost, NSID: FillNSID, Params: params, ContentType: binaryContentType, Body: bytes.NewReader(request)})
 	if err != nil {
 		return viewstate.FillResponse{}, err
 	}

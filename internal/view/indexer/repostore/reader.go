@@ -171,6 +171,7 @@ type fill struct {
 }
 
 func (f *fill) answerQueries(ctx context.Context, ticket *scheduler.Ticket, indexes []int) error {
+	maxBytes := min(viewstate.GetMaxFillBytes(ctx), MaxResponseBytes)
 	for _, index := range indexes {
 		if err := cmp.Or(ctx.Err(), ticket.Yield(ctx)); err != nil {
 			return err
@@ -179,7 +180,7 @@ func (f *fill) answerQueries(ctx context.Context, ticket *scheduler.Ticket, inde
 		if err := f.answerQuery(&f.queries[index], result); err != nil {
 			return err
 		}
-		if f.responseBytes.Add(int64(measureResult(result))) > MaxResponseBytes {
+		if f.responseBytes.Add(int64(measureResult(result))) > maxBytes {
 			return viewstate.ErrResponseTooLarge
 		}
 	}

@@ -18,6 +18,10 @@ const (
 	fillTimeout = 5 * time.Second
 	// largeFillTimeout is the same for a cell of many pages.
 	largeFillTimeout = 30 * time.Second
+	// maxBatchBytes bounds the responses to a batch of several cells, of which each partition gets an equal part and
+	// at least minPartitionBatchBytes. A larger batch is halved.
+	maxBatchBytes          = 16 << 20
+	minPartitionBatchBytes = 2 << 20
 	// rowMargin is added to a partition's share of a list.
 	rowMargin = 10
 )
@@ -112,7 +116,11 @@ func (l *loader) loadBatch(ctx context.Context, flights []*flight) {
 	ctx, cancel := activetime.WithTimeout(ctx, fillTimeout)
 	defer cancel()
 	defer l.resetFills()
-	if fits := l.planFills(flights) && l.executeFills(ctx); !fits && len(flights) > 1 {
+	fillCtx := ctx
+	if len(flights) > 1 {
+		fillCtx = viewstate.WithMaxFillBytes(ctx, int64(max(maxBatchBytes/max(len(l.fills), 1), minPartitionBatchBytes)))
+	}
+	if fits := l.planFills(flights) && l.executeFills(fillCtx); !fits && len(flights) > 1 {
 		l.resetFills()
 		l.loadBatch(ctx, flights[:len(flights)/2])
 		l.loadBatch(ctx, flights[len(flights)/2:])

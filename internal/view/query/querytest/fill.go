@@ -11,8 +11,17 @@ import (
 )
 
 // Fill implements viewstate.Partition.
-func (p *Partition) Fill(_ context.Context, minPosition viewstate.FeedPosition, queries []viewstate.Query) (viewstate.FillResponse, error) {
+func (p *Partition) Fill(ctx context.Context, minPosition viewstate.FeedPosition, queries []viewstate.Query) (viewstate.FillResponse, error) {
 	response, hook, err := p.readSnapshot(minPosition, queries)
+	var recordBytes int64
+	for _, result := range response.Results {
+		if result.Record != nil {
+			recordBytes += int64(len(result.Record.Value))
+		}
+	}
+	if recordBytes > viewstate.GetMaxFillBytes(ctx) {
+		return viewstate.FillResponse{}, viewstate.ErrResponseTooLarge
+	}
 	if err == nil && hook != nil {
 		hook(queries)
 	}
