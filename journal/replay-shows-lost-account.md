@@ -10,9 +10,14 @@ in memory, and a sweep did not set it.
 
 **Fix.** Both set it, and it is stored in the checkpoint. A sweep does so at its end, so that the streams can first deliver its new accounts.
 
-**Limits.** A sweep's time is stored every 10 minutes, so that idle hosts cause few writes. After a restart, an account that was created
+The same test then had a relay publish the first commit of a new identity whose host never had it. Nothing ever asked that host. A new
+account that the next listing lacks is now checked, which hid it after 3.8 s. Asking before every first commit would cost each view a
+request per sign-up, and make new accounts depend on their host.
+
+**Limits.** Such an account, whose own key has signed the commit, is shown until then, and stays if the view restarts in those seconds.
+A sweep's time is stored every 10 minutes, so that idle hosts cause few writes. After a restart, an account that was created
 and deleted within those minutes, and never stored, can be shown until the first sweep ends.
 
 **Cost.** One checkpoint key per host. A new account of a standard host whose clock is behind may be fetched.
 
-**Test.** `TestReplayDoesNotShowAnAccountThatAnEarlierListingOmitted`.
+**Tests.** `TestReplayDoesNotShowAnAccountThatAnEarlierListingOmitted`, `TestAccountThatItsHostNeverListsIsHidden`.

@@ -50,6 +50,8 @@ type auditState struct {
 	hasAnswered  bool
 	// heldSpans keep the cursor from passing the complete listings that wait for a scan.
 	heldSpans []*cursorSpan
+	// unlistedAccounts has the time at which each new account was stored on a relay's word, until the host lists it.
+	unlistedAccounts map[ids.DID]time.Time
 	// checkedOmissions are the inactive accounts that were checked after a sweep omitted them.
 	checkedOmissions map[ids.DID]struct{}
 	// hasDroppedAccounts says that unresolved accounts were forgotten since then.
@@ -213,6 +215,7 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 				return time.Time{}, err
 			}
 			a.cursor = page.Cursor
+			a.noteListed(page.Repos)
 		}
 		if a.hasMore = page.More; !page.More {
 			if a.isCompleteListing {
@@ -223,7 +226,7 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 				a.isCompleteListing, a.listed = false, nil
 			}
 			e.withLock(func() { a.host.audit.completedAt = listedAt })
-			return listedAt.Add(e.config.AuditInterval), nil
+			return listedAt.Add(e.config.AuditInterval), a.checkUnlisted(listedAt)
 		}
 	}
 }
@@ -273,7 +276,7 @@ func (a *auditor) auditStandardHost(ctx context.Context, refusal error, listedAt
 		a.cursor, a.storedCursor = "", ""
 	}
 	e.withLock(func() { a.host.audit.completedAt = listedAt })
-	return time.Now().Add(max(minSweepIntervals*e.config.AuditInterval, time.Since(listedAt))), nil
+	return time.Now().Add(max(minSweepIntervals*e.config.AuditInterval, time.Since(listedAt))), a.checkUnlisted(listedAt)
 }
 
 // requestPage calls list once the host's class has a request to spare.
@@ -324,6 +327,7 @@ func (a *auditor) sweepHost(ctx context.Context) error {
 		if err := a.comparePage(ctx, heads, !isLast); err != nil {
 			return err
 		}
+		a.noteListed(heads)
 		if a.sweepCursor, a.hasMore = page.Cursor, !isLast; isLast {
 			a.noteComparison(a.sweptAt, sweepStorageInterval) // Until now, the streams could deliver its new accounts.
 			a.finishListed(a.swept)

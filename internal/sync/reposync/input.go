@@ -342,7 +342,10 @@ func (g *ingestion) deliverCommit(in *input, now time.Time) bool {
 		commit := result.commit
 		commit.source, commit.isBulk, commit.fromHost = in.source, in.isBulk, in.source.host != nil
 		commit.mayBeOutdated = !entry.head.Commit.Defined() && g.mayBeOutdated(h, entry, commit.rev)
-		entry.observeCommit(commit, g.mayHold(commit), now)
+		isNew := !entry.head.Exists()
+		if entry.observeCommit(commit, g.mayHold(commit), now); isNew && entry.head.Exists() && !commit.fromHost && h != nil {
+			h.audit.expectListing(entry.did, now)
+		}
 	}
 	if in.source.host != nil && in.summary.Rev > entry.head.Rev && g.config.OnSkippedFrame != nil {
 		g.config.OnSkippedFrame(entry.did, in.summary.Rev, in.frame)

@@ -160,3 +160,41 @@ func (u *headAudit) noteOmission(entry *repoEntry) bool {
 	h.audit.checkedOmissions[entry.did] = struct{}{}
 	return !isChecked
 }
+
+// expectListing is for an account whose first commit only a relay has delivered. Anyone can name any host in the directory,
+// and a listing of changes does not reveal that the host lacks it. core.mu is held.
+func (s *auditState) expectListing(did ids.DID, now time.Time) {
+	if s.unlistedAccounts == nil {
+		s.unlistedAccounts = make(map[ids.DID]time.Time)
+	}
+	s.unlistedAccounts[did] = now
+}
+
+func (a *auditor) noteListed(heads []hostapi.Head) {
+	a.engine.withLock(func() {
+		for index := range heads {
+			delete(a.host.audit.unlistedAccounts, heads[index].DID)
+		}
+	})
+}
+
+// checkUnlisted asks the host about the new accounts that the listing which ended with a request at listedAt should have had.
+func (a *auditor) checkUnlisted(listedAt time.Time) error {
+	e, audit := a.engine, &a.host.audit
+	var overdue []ids.DID
+	e.withLock(func() {
+		for did, storedAt := range audit.unlistedAccounts {
+			if listedAt.Sub(storedAt) > e.config.AuditInterval { // A gateway's page can be that old.
+				overdue = append(overdue, did)
+				delete(audit.unlistedAccounts, did)
+			}
+		}
+		if len(audit.unlistedAccounts) == 0 {
+			audit.unlistedAccounts = nil // Frees the capacity that a burst of sign-ups has left.
+		}
+	})
+	if err := e.updateRepos(overdue, func(_ int, entry *repoEntry, now time.Time) { entry.requestCheck(now, true) }); err != nil {
+		return sinkError{err}
+	}
+	return nil
+}
