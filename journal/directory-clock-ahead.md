@@ -29,3 +29,7 @@ One field in announcements, which earlier releases ignore. With one of three mem
 Its first version restarted the leader until the member with the wrong clock won an election, which failed by chance. Now all
 members start ahead, and the followers' clocks are corrected. Changing only the leader's clock would not test this fix, because a
 running member ignores a step.
+
+`TestKnownIssueSingleDirectoryWhoseClockIsAheadClosesRecoveryWindows` shows the case of a single node. Distrusting a jump at the start
+would keep windows open after a real outage, which `TestRecoveryWindowSurvivesClockSteps` forbids. Relays could supply their clocks, but
+anyone can register one, and a relay whose clock is behind would then reopen windows. That was not built.

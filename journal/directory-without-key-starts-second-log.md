@@ -25,3 +25,7 @@ A first start waits up to 5 s for a relay that accepts connections and does not 
 ## Tests
 
 `TestDirectoryWithoutItsKeyStartsNoSecondLog`
+
+`TestKnownIssueDirectoryWithoutItsKeyStartsASecondLogWhileItsRelayIsDown` shows what remains. An empty directory with a silent relay has the
+same flags, disk and answers in a new network as after a loss. Waiting would stop every first start that brings up the directory before
+its relays, as `mumble up` and the manual do; a flag for a new network would be an incompatible change. Neither was built.

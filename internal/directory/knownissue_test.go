@@ -2,9 +2,12 @@ package directory_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 	"mumble.social/mumble/internal/testing/knownissue"
 )
@@ -18,4 +21,36 @@ func TestKnownIssueConflictingChangeAfterARestoreStopsANode(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
 	knownissue.ExpectFailure(t, view.Service.StartBarrier().Wait(ctx))
+}
+
+func TestKnownIssueDirectoryWithoutItsKeyStartsASecondLogWhileItsRelayIsDown(t *testing.T) {
+	t.Parallel()
+	group := startGroup(t, 1)
+	account := group.CreateAccount("alice.test", hostURL)
+	relay := group.startCopy()
+	requireNoError(t, relay.Stop())
+	group.eraseDisks()
+	group.config.RelayURLs = []string{relay.URL}
+	group.startMembers()
+	group.waitUntilReady()
+	_, err := group.PLC.FetchHead(t.Context(), account.DID)
+	if !errors.Is(err, identity.ErrNotFound) {
+		t.Fatalf("error = %v, expected that the ready directory denies the identity", err)
+	}
+	knownissue.ExpectFailure(t, err)
+}
+
+func TestKnownIssueSingleDirectoryWhoseClockIsAheadClosesRecoveryWindows(t *testing.T) {
+	t.Parallel()
+	group := startGroup(t, 1)
+	account := group.CreateAccount("alice.test", hostURL)
+	original := *account
+	group.Migrate(account, "https://thief.example")
+	requireNoError(t, group.Stop())
+	group.members[0].Config.Now = func() time.Time { return time.Now().Add(100 * time.Hour) }
+	group.startMembers()
+	group.waitUntilReady()
+	operation, err := plc.NewUpdate(original.Head, original.Data, original.RecoveryKey)
+	requireNoError(t, err)
+	knownissue.ExpectFailure(t, group.PLC.Submit(t.Context(), account.DID, operation))
 }

@@ -84,12 +84,12 @@ func openStorage(node *daemon.Node, config Config) (*storage, error) {
 	if s.recovery, err = openRecoveryStore(node, s.db, config.Retention); err != nil {
 		return nil, errors.Join(err, s.log.Close(), s.db.Close(), s.witness.Close())
 	}
-	var createdAt time.Time
+	createdAt, startTime := time.Time{}, node.Now()
 	if s.log.LastSeq() == 0 {
-		createdAt = node.Now()
+		createdAt, startTime = startTime, readStartTime(node, config.DirectoryURL)
 	}
 	s.isCurrent = s.witness.IsDiskCurrent()
-	if err := errors.Join(s.loadCreationTime(createdAt), s.recover(node.Now().UnixMicro())); err != nil {
+	if err := errors.Join(s.loadCreationTime(createdAt), s.recover(startTime.UnixMicro())); err != nil {
 		return nil, errors.Join(err, s.close())
 	}
 	s.seals = &sealStore{db: s.db}

@@ -134,8 +134,22 @@ func inspectConsumer(ctx context.Context, client *http.Client, node cluster.Node
 		hop.Problem = symptom + ": " + cause
 	} else if node.Role == cluster.RoleView && host.Active {
 		hop.Problem = describeRead(ctx, consumer.XRPC, host.DID, path)
+	} else {
+		hop.Problem = describeRefusal(ctx, consumer.XRPC, node.Role, host.DID)
 	}
 	return hop
+}
+
+// describeRefusal says why a node does not answer for an account that it has stored, such as an unconfirmed one, or returns "".
+func describeRefusal(ctx context.Context, node xrpc.Client, role string, did ids.DID) string {
+	method := "com.atproto.sync.getRepoStatus"
+	if role == cluster.RoleView {
+		method = "social.mumble.view.getRepoStatus"
+	}
+	if err := node.Query(ctx, method, url.Values{"did": {string(did)}}, nil); xrpc.HasErrorName(err, "ServiceUnavailable") {
+		return fmt.Sprintf("it has the revision, but does not answer for the account: %v", err)
+	}
+	return ""
 }
 
 // describeRead says why a reader does not see the account or post in a view that has its revision, or returns "".

@@ -50,12 +50,14 @@ func TestJetstreamSendsDeletionsOfAnInactiveAccountAndChangesWithoutATime(t *tes
 		return &viewstate.Change{Account: viewstate.Account{Active: isActive}, HasSameIdentity: true, Time: time, Records: records}
 	}
 	newRecord := func(key string, isDeleted bool) viewstate.RecordChange {
-		return viewstate.RecordChange{Record: viewstate.Record{Path: "test.mumble.note/" + key, CID: cid.SumCBOR(nil)}, Deleted: isDeleted}
+		return viewstate.RecordChange{Record: viewstate.Record{Path: "test.mumble.note/" + key, CID: cid.SumCBOR(nil)}, Deleted: isDeleted, IsUpdate: isDeleted}
 	}
+	unannounced := newRecord("unannounced", true)
+	unannounced.IsUpdate = false
 	stream.sendChange(newChange(0, true, newRecord("untimed", false)))
-	stream.sendChange(newChange(2000, false, newRecord("removed", true), newRecord("hidden", false)))
+	stream.sendChange(newChange(2000, false, newRecord("removed", true), newRecord("hidden", false), unannounced))
 	stream.writer.Flush()
-	if text := sent.String(); !strings.Contains(text, "untimed") || !strings.Contains(text, "removed") || strings.Contains(text, "hidden") {
+	if text := sent.String(); !strings.Contains(text, "untimed") || !strings.Contains(text, "removed") || strings.Contains(text, "hidden") || strings.Contains(text, "unannounced") {
 		t.Errorf("events = %q, expected those of the records untimed and removed", text)
 	}
 }

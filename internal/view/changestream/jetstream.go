@@ -184,9 +184,10 @@ func (j *jetstream) sendChange(change *viewstate.Change) {
 			}
 		})
 	}
-	// The partition repeats the other writes of an inactive account once it is active.
+	// The partition repeats the other writes of an inactive account once it is active. A record that readers never had
+	// needs no deletion, whose key would be text from a hidden account.
 	for index := range change.Records {
-		if record := &change.Records[index]; account.Active || record.Deleted && account.Status != "deleted" {
+		if record := &change.Records[index]; account.Active || record.Deleted && record.IsUpdate && account.Status != "deleted" {
 			sendEvent("commit", options.filter.matchesPath(record.Path), func(e *jsonEncoder) { encodeCommitFields(e, account, record) })
 		}
 	}

@@ -1,0 +1,32 @@
+package trace
+
+import (
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/sync/inspection"
+)
+
+func TestNodeThatHasNotConfirmedAnAccountIsNotUpToDate(t *testing.T) {
+	router := xrpc.NewRouter(slog.New(slog.DiscardHandler))
+	router.Query(inspection.MethodTraceRepo, func(w http.ResponseWriter, _ *http.Request) error {
+		return xrpc.WriteJSON(w, inspection.RepoState{Found: true, Rev: 1, Status: hostapi.StatusDeactivated})
+	})
+	for _, method := range []string{"com.atproto.sync.getRepoStatus", "social.mumble.view.getRepoStatus"} {
+		router.Query(method, func(http.ResponseWriter, *http.Request) error { return xrpc.Unavailable("unconfirmed") })
+	}
+	server := httptest.NewServer(router)
+	defer server.Close()
+	host := hostapi.RepoStatus{DID: "did:web:alice.test", Rev: 1, Status: hostapi.StatusDeactivated}
+	for _, role := range []string{cluster.RoleRelay, cluster.RoleView} {
+		if hop := inspectConsumer(t.Context(), server.Client(), cluster.Node{Role: role, URL: server.URL}, "", host, ""); !strings.Contains(hop.Problem, "unconfirmed") {
+			t.Errorf("%s: Problem = %q, expected the node's error", role, hop.Problem)
+		}
+	}
+}

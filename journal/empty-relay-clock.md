@@ -1,0 +1,16 @@
+# An empty relay whose clock was behind lowered its sequence numbers
+
+**Found by** a model-run reading of the code.
+
+**Symptom.** A relay that lost its disk, and started with a clock behind its previous start, issued lower or reused sequence numbers.
+
+**Cause.** The first number is the time in microseconds, and an empty relay has nothing to compare its clock with.
+
+**Fix.** It takes the `Date` of a response of the directory, if that is later.
+
+**Still open.** The directory may be down, share the wrong clock, or the relay's previous clock may have been ahead. No other party keeps a
+relay's sequence numbers. `TestKnownIssueEmptyRelayWhoseClockWentBackLowersItsSequenceNumbers` shows the first case.
+
+**Cost.** The first start waits up to 5 s for a directory that accepts connections and does not answer.
+
+**Test.** `TestEmptyRelayWhoseClockIsBehindStartsAtTheDirectorysTime`.
