@@ -16,6 +16,8 @@ const (
 	// gapPrefix is followed by the DID of an account that has a gap. The value is sealOnlyGap, or empty if it needs an export.
 	gapPrefix   = "g"
 	sealOnlyGap = "s"
+
+	postponedGapDelay = time.Minute
 )
 
 // gap is a change of an account that the relay may have learned of without the host's stream. It needs the account's seal.
@@ -185,12 +187,19 @@ func (q *gapQueue) closeGap(did ids.DID, closed gap) error {
 	return q.db.Delete([]byte(gapPrefix+did), pebble.NoSync)
 }
 
-// postponeGap leaves a gap pending until the account changes again.
+// postponeGap leaves a gap pending until the account changes again, or for postponedGapDelay: the host may be upgraded meanwhile.
 func (q *gapQueue) postponeGap(did ids.DID, postponed gap) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.gaps[did] == postponed {
 		delete(q.due[postponed.head.Host], did)
+		time.AfterFunc(postponedGapDelay, func() {
+			q.mutex.Lock()
+			defer q.mutex.Unlock()
+			if q.gaps[did] == postponed {
+				q.setGap(did, postponed)
+			}
+		})
 	}
 }
 
