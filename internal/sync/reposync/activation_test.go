@@ -59,3 +59,14 @@ func TestHintsDoNotShortenTheWaitForAnActivation(t *testing.T) {
 		}
 	}
 }
+
+func TestAnswerThatAnActivationOvertakesIsNoDeactivation(t *testing.T) {
+	now := time.Now()
+	machine := repoMachine{head: Head{Rev: 1, Commit: cid.SumCBOR(nil), Epoch: cid.SumCBOR(nil)}}
+	machine.observeIdentity(identity.Identity{Epoch: cid.SumCBOR([]byte{1}), Host: "https://new.test", SigningKey: signing.GenerateK256().Public()}, now)
+	ticket := machine.startStep(now)
+	machine.observeStatusHint(StatusActive, now)
+	if machine.observeHostHead(ticket, hostHead{status: StatusDeactivated}, now); !machine.head.Active() {
+		t.Errorf("status = %q, expected the answer from before the activation to be ignored", machine.head.Status)
+	}
+}

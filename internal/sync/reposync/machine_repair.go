@@ -140,7 +140,7 @@ func (m *repoMachine) startStep(now time.Time) repairTicket {
 		repair.required = true
 		m.setRepairing()
 	}
-	return repairTicket{step: step, generation: repair.generation, head: m.head, target: repair.target, attempts: repair.attempts}
+	return repairTicket{step: step, generation: repair.generation, head: m.head, target: repair.target, attempts: repair.attempts, isActivated: m.isActivated}
 }
 
 func (m *repoMachine) setRepairing() {
@@ -187,7 +187,7 @@ func (m *repoMachine) observeHostHead(ticket repairTicket, answer hostHead, now 
 	if !m.isCurrent(ticket) {
 		return
 	}
-	isActivating := m.head.State == AwaitingHost && (answer.notFound || answer.status == StatusDeactivated && !m.isActivated)
+	isActivating := m.head.State == AwaitingHost && (answer.notFound || answer.status == StatusDeactivated && !ticket.isActivated)
 	if isActivating && m.repair.activationDeadline.IsZero() {
 		m.repair.activationDeadline = now.Add(minActivationTime)
 	}

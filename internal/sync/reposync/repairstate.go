@@ -57,11 +57,12 @@ type repairState struct {
 
 // repairTicket identifies a started step.
 type repairTicket struct {
-	step       repairStep
-	generation uint64
-	head       Head          // Our head when the step started.
-	target     *signedCommit // Nil for stepHead and stepPurge.
-	attempts   int
+	step        repairStep
+	generation  uint64
+	head        Head          // Our head when the step started.
+	target      *signedCommit // Nil for stepHead and stepPurge.
+	attempts    int
+	isActivated bool // That of the machine when the step started. An answer can be older than a later hint.
 }
 
 // hostHead is the current host's answer to stepHead.
