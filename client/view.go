@@ -43,7 +43,7 @@ func (c *Client) QueryView(ctx context.Context, nsid string, params url.Values, 
 		return err
 	}
 	c.mutex.Lock()
-	c.viewPosition = response.Header.Get("Mumble-Position")
+	c.viewPosition = mergePositions(c.viewPosition, response.Header.Get("Mumble-Position"))
 	c.mutex.Unlock()
 	if needsRevision && !strings.Contains(response.Header.Get("Mumble-Repo-Rev"), session.DID+"=") {
 		xrpc.DiscardBody(response)

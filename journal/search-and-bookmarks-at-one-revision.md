@@ -21,7 +21,7 @@ A search now [pins](late-items.md) its authors (`TestSearchWhoseAuthorWritesAMat
 
 ## Cost
 
-Another service ignores the extension, and is still read in batches. So is the rest of a page above 4 MiB.
+Another service ignores the extension, and is still read in batches.
 
 ## Tests
 

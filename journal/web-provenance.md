@@ -36,7 +36,7 @@ link in `embed`, which the signature does not cover. Instead of comparing that s
 renders from the record, and takes from the view only the origin of the images, which must equal the host
 in the DID document. The author's DID must be the URI's, and the document must claim the handle.
 
-The unsigned commit is the signed block with the `sig` entry cut out, so the client needs no CBOR encoder.
+The unsigned commit is the signed block with the `sig` entry cut out, so it needs no encoding.
 
 A server that does not respond gives "Could not be verified", not "Verification failed": otherwise an
 outage would accuse an honest view.
@@ -44,6 +44,6 @@ outage would accuse an honest view.
 ## What it cannot prove
 
 The view serves the JavaScript and names the directory, so an operator who changes the client can show
-anything. The check protects against wrong data behind an unmodified client. The browser trusts the
-directory's DID document without validating the operation log, and checks the handle in one direction.
+anything. The check protects against wrong data behind an unmodified client. The browser
+[verifies the operation log](web-verification-trusts-directory.md), but cannot tell that it is complete, and checks the handle in one direction.
 Counts, profiles, quoted posts and image bytes are not covered. The panel states these limits.

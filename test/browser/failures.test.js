@@ -128,6 +128,41 @@ test('reads return the position token, and continue without it at a node that is
   assert.deepEqual(hasPositions, [true, false])
 })
 
+test('a late response does not lower the position token', async (t) => {
+  const author = await createAccount('reordered')
+  const post = await createPost(author, 'Read late')
+  const page = await openClient(t, { route: `#/profile/${author.did}` })
+  await findPost(page, 'Read late').waitFor()
+  const readOffset = (token) => Buffer.from(token, 'base64url').readBigUInt64BE(4)
+  const requestedOffsets = []
+  await page.route('**/app.bsky.feed.getPosts?*', (route) => {
+    const token = route.request().headers()['mumble-min-position']
+    requestedOffsets.push(readOffset(token))
+    return route.fulfill({ json: {}, headers: { 'Mumble-Position': Buffer.from(token, 'base64url').fill(0, 4).toString('base64url') } })
+  })
+  await page.evaluate(async () => {
+    const { queryView } = await import(new URL('api/view.js', document.querySelector('script[type=module]').src).href)
+    for (const uris of ['first', 'second']) await queryView('app.bsky.feed.getPosts', { uris })
+  })
+  assert.ok(requestedOffsets[0] > 0n && requestedOffsets[1] >= requestedOffsets[0], String(requestedOffsets))
+})
+
+test('a reactivation gives up lost commits only after a warning', async (t) => {
+  const account = await createAccount('restored')
+  await callXrpc(account.hostUrl, 'com.atproto.server.deactivateAccount', { input: {}, token: account.accessJwt })
+  const page = await openClient(t, { account, route: '#/account/deactivation' })
+  await findButton(page, 'Reactivate').waitFor()
+  let activationCount = 0
+  page.on('request', (request) => (activationCount += request.method() === 'POST' && request.url().endsWith('.activateAccount')))
+  const headers = { 'Access-Control-Allow-Origin': '*' }
+  await page.route('**/com.atproto.server.checkAccountStatus', (route) => route.fulfill({ headers, json: { lacksCommits: true } }))
+  await findButton(page, 'Reactivate').click()
+  await waitForText(page.locator('main'), 'lost your last changes')
+  assert.equal(activationCount, 0)
+  await findButton(page, 'Give up the lost changes').click()
+  await waitForText(page, 'Your account is active again')
+})
+
 test('a count that the view omits is not shown as zero', async (t) => {
   const author = await createAccount('uncounted')
   const page = await openClient(t)

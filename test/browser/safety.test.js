@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict'
 import { test } from 'node:test'
 import { alterResponses, findButton, findPost, formatThreadRoute, openClient, waitForText } from './client.js'
-import { callXrpc, createAccount, createPost, createRecords, directoryUrl, hostUrls } from './network.js'
+import { callXrpc, createAccount, createPost, createRecords, directoryUrl, hostUrls, waitUntilIndexed } from './network.js'
 
 async function verifyAnchor(page) {
   await findButton(page.locator('.anchor'), 'Verify provenance').click()
@@ -53,6 +53,28 @@ test('a handle that has changed since the page loaded is not reported as a forge
   const handle = account.handle.replace('earlier', 'later')
   await callXrpc(account.hostUrl, 'com.atproto.identity.updateHandle', { input: { handle }, token: account.accessJwt })
   assert.match(await verifyAnchor(page), new RegExp(`^Verified in your browser.*@${handle} signed exactly this post`))
+})
+
+test('a directory cannot forge the identity that a post is verified with', async (t) => {
+  const [account, other] = await Promise.all([createAccount('logged'), createAccount('unlogged')])
+  const post = await createPost(account, 'Signed by the owner')
+  for (const name of ['relogged', 'logged']) {
+    await callXrpc(account.hostUrl, 'com.atproto.identity.updateHandle', { input: { handle: account.handle.replace('logged', name) }, token: account.accessJwt })
+  }
+  await waitUntilIndexed(account)
+  const page = await openClient(t, { route: formatThreadRoute(post) })
+  const [[genesis, renaming, head], otherLog] = await Promise.all([account, other].map(async ({ did }) => (await fetch(`${directoryUrl}/${did}/log`)).json()))
+  for (const [json, expected] of [
+    [[genesis, renaming, head], /^Verified in your browser/],
+    [[genesis, renaming, { ...head, rotationKeys: [] }], /^Verification failed.*not signed by a rotation key/],
+    [[genesis, head], /^Verification failed.*does not follow/],
+    [otherLog, /^Verification failed.*belongs to/],
+    [[], /^Verification failed.*empty/],
+  ]) {
+    await page.route(`${directoryUrl}/${account.did}/log`, (route) => route.fulfill({ json, headers: { 'Access-Control-Allow-Origin': '*' } }))
+    await page.reload()
+    assert.match(await verifyAnchor(page), expected)
+  }
 })
 
 test('an unreachable host or an oversized proof is not reported as a forgery', async (t) => {

@@ -30,8 +30,10 @@ func (s NodeStatus) FormatState() string {
 	switch {
 	case !s.Ready || s.Problem != "":
 		return s.Problem
-	case s.isStale():
+	case s.exceedsFreshnessBound():
 		return fmt.Sprintf("stale for %.0f s: %s", s.StalenessMs/1000, cmp.Or(stalenessCauses[s.StalenessCause], s.StalenessCause))
+	case s.wasStale:
+		return "stale at times: " + stalenessCauses[s.StalenessCause]
 	case s.StalenessCause == "streams": // The head audit keeps it nearly current.
 		return "ready; " + stalenessCauses[s.StalenessCause]
 	case s.MetricsError != "":

@@ -62,12 +62,19 @@ type NodeStatus struct {
 	DemotedSources map[string]float64 `json:"demotedSources,omitempty"` // By URL.
 
 	hostStaleness map[string]float64 // In seconds, by the URL of each host that the node cannot reach.
+	// wasStale means that the node has been stale since its streams stopped delivering. Each listing of its
+	// hosts then lowers StalenessMs, which is no recovery.
+	wasStale bool
 }
 
 // IsHealthy reports whether the node is ready, and is not known to be stale.
 func (s NodeStatus) IsHealthy() bool { return s.Ready && s.Problem == "" && !s.isStale() }
 
 func (s NodeStatus) isStale() bool {
+	return s.wasStale || s.exceedsFreshnessBound()
+}
+
+func (s NodeStatus) exceedsFreshnessBound() bool {
 	return s.StalenessMs > float64(maxHealthyStaleness.Milliseconds())
 }
 
@@ -90,12 +97,13 @@ type Poller struct {
 	client        *http.Client
 	nodes         []cluster.Node
 	previous      []reading
+	wasStale      []bool
 	countRestarts func(nodeName string) int // Optional.
 }
 
 // NewPoller returns a poller whose client must not fail over between members.
 func NewPoller(client *http.Client, nodes []cluster.Node) *Poller {
-	return &Poller{client: client, nodes: nodes, previous: make([]reading, len(nodes))}
+	return &Poller{client: client, nodes: nodes, previous: make([]reading, len(nodes)), wasStale: make([]bool, len(nodes))}
 }
 
 // Poll returns the state of each node. The first call has no rates.
@@ -120,6 +128,11 @@ func (p *Poller) Poll(ctx context.Context) []NodeStatus {
 				statuses[index].raiseStaleness(leader.StalenessMs, leader.StalenessCause)
 			}
 		}
+	}
+	for index := range statuses {
+		status := &statuses[index]
+		p.wasStale[index] = status.StalenessCause == "streams" && (p.wasStale[index] || status.isStale())
+		status.wasStale = p.wasStale[index]
 	}
 	return statuses
 }

@@ -54,3 +54,26 @@ func TestDashboardShowsRestartsThatNoPollObserved(t *testing.T) {
 		t.Errorf("the page reloads itself, or lacks %q:\n%s", expected, response.Body)
 	}
 }
+
+func TestViewWithoutStreamsStaysStaleBetweenItsListings(t *testing.T) {
+	samples := make(chan string, 1)
+	mux := http.NewServeMux()
+	mux.HandleFunc("/readyz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"ready":true}`) })
+	mux.HandleFunc("/metrics", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, "# TYPE sync_staleness_seconds gauge\nsync_staleness_seconds%s\n", <-samples)
+	})
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	poller := NewPoller(http.DefaultClient, []cluster.Node{{Role: cluster.RoleView, URL: server.URL}})
+	for _, step := range []struct{ sample, expected string }{
+		{`{cause="streams"} 2.1`, "stale for 2 s: no stream delivers commits"},
+		{`{cause="streams"} 0.3`, "stale at times: no stream delivers commits"},
+		{`{cause="streams"} 1.3`, "stale at times: no stream delivers commits"},
+		{`{cause="none"} 0`, "ready"},
+	} {
+		samples <- step.sample
+		if status := poller.Poll(t.Context())[0]; status.FormatState() != step.expected || status.IsHealthy() != (step.expected == "ready") {
+			t.Errorf("state at %s = %q and isHealthy=%t, expected %q", step.sample, status.FormatState(), status.IsHealthy(), step.expected)
+		}
+	}
+}

@@ -55,15 +55,19 @@ func (x exchange) getBookmarks(ctx context.Context) error {
 	for index, bookmark := range page {
 		uris[index] = bookmark.URI
 	}
-	posts, err := x.queryViews(ctx, "app.bsky.feed.getPosts", "uris", "posts", uris)
+	batch, err := x.queryViews(ctx, "app.bsky.feed.getPosts", "uris", "posts", uris)
 	if err != nil {
 		return err
 	}
+	if batch.keyCount < len(page) {
+		page, output["cursor"] = page[:batch.keyCount], page[batch.keyCount-1].ID
+	}
+	page = slices.DeleteFunc(page, func(bookmark backend.Bookmark) bool { return slices.Contains(batch.unknownKeys, any(bookmark.URI)) })
 	views := make([]any, len(page))
 	for index, bookmark := range page {
 		item := object{"$type": "app.bsky.feed.defs#notFoundPost", "uri": bookmark.URI, "notFound": true}
-		if found := slices.IndexFunc(posts, func(post any) bool { return getField(post, "uri") == any(bookmark.URI) }); found >= 0 {
-			item = posts[found].(object)
+		if found := slices.IndexFunc(batch.views, func(post any) bool { return getField(post, "uri") == any(bookmark.URI) }); found >= 0 {
+			item = batch.views[found].(object)
 			item["$type"] = "app.bsky.feed.defs#postView"
 		}
 		views[index] = object{"subject": object{"uri": bookmark.URI, "cid": bookmark.CID}, "createdAt": bookmark.ID.Time().UTC(), "item": item}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
@@ -19,7 +20,7 @@ const (
 	maxViewsPerRequest = 25
 )
 
-// exchange is an authenticated request for a service.
+// exchange is a request for a service. An anonymous one has no account, and is only forwarded.
 type exchange struct {
 	*proxy
 	w         http.ResponseWriter
@@ -30,16 +31,54 @@ type exchange struct {
 	bookmarks []string // Sorted URIs.
 }
 
+// sendAsAccount sends request with the token of the account, if any, and again if a rotation has superseded that token's key meanwhile.
+func (x exchange) sendAsAccount(ctx context.Context, request *http.Request, body []byte, method string) (*http.Response, error) {
+	if x.account == nil {
+		return x.sendRequest(ctx, request, body, "")
+	}
+	for {
+		token, err := x.authorizeCall(ctx, method, request.Method == http.MethodGet)
+		if err != nil {
+			return nil, err
+		}
+		response, err := x.sendRequest(ctx, request, body, token)
+		if err != nil || response.StatusCode != http.StatusUnauthorized {
+			return response, err
+		}
+		current, err := x.waitForRotation(ctx)
+		if err == nil && (current.SigningKey == x.account.SigningKey || current.Deleted) {
+			return response, nil
+		}
+		if _ = response.Body.Close(); err != nil {
+			return nil, err
+		}
+		if err := x.CheckStillAuthorized(x.r, x.account, current); err != nil {
+			return nil, err
+		}
+		x.account = current
+	}
+}
+
+// waitForRotation returns the account's current state, once no rotation of its key is in progress.
+func (x exchange) waitForRotation(ctx context.Context) (*state.Repo, error) {
+	const timeout, pollInterval = 2 * time.Second, 10 * time.Millisecond
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		if err := x.Store.WaitUntilCurrent(ctx); err != nil {
+			return nil, err
+		}
+		if current := x.Store.GetRepo(x.account.DID); !current.IsRotatingKey() {
+			return current, nil
+		}
+	}
+	return nil, state.ErrRotatingKey
+}
+
 // queryService calls a method with the headers of the client's request, and passes on those of the response.
 func (x exchange) queryService(ctx context.Context, method string, params url.Values, output any) error {
-	token, err := x.authorizeCall(ctx, method, true)
-	if err != nil {
-		return err
-	}
 	params["mutedList"] = x.mutes.Lists // Only a view knows their members.
 	request := &http.Request{Method: http.MethodGet, URL: &url.URL{Path: xrpc.PathPrefix + method, RawQuery: params.Encode()}, Header: x.r.Header.Clone()}
 	request.Header.Set("Accept-Encoding", "identity")
-	response, err := x.sendRequest(ctx, request, nil, x.service, token)
+	response, err := x.sendAsAccount(ctx, request, nil, method)
 	if err != nil {
 		return err
 	}
@@ -76,26 +115,47 @@ func (x exchange) decodeResponse(ctx context.Context, body io.ReadCloser, output
 	return decoder.Decode(output)
 }
 
+// confirmMinimumState asks the service for the minimum revisions and position of a read whose result needs nothing else from it.
+func (x exchange) confirmMinimumState(ctx context.Context) error {
+	if x.r.Header.Get("Mumble-Min-Rev") == "" && x.r.Header.Get("Mumble-Min-Position") == "" {
+		return nil
+	}
+	return x.queryService(ctx, "app.bsky.actor.getProfiles", url.Values{"actors": {string(x.account.DID)}}, new(object))
+}
+
+// viewBatch is the views of the first keyCount keys of a list.
+type viewBatch struct {
+	views       []any
+	keyCount    int
+	unknownKeys []any // Those that have no view now, although their subjects may exist.
+}
+
 // queryViews calls a method that takes keys in a repeated parameter, and returns the elements of field.
-// A Mumble view answers for all keys from one state, and any other service ignores "moreKeys".
-func (x exchange) queryViews(ctx context.Context, method, parameter, field string, keys []string) ([]any, error) {
-	views := []any{}
-	for len(keys) > 0 {
+// A Mumble view answers once, from one state, up to its size limit. Any other service ignores "moreKeys".
+func (x exchange) queryViews(ctx context.Context, method, parameter, field string, keys []string) (viewBatch, error) {
+	batch := viewBatch{views: []any{}}
+	if len(keys) == 0 {
+		return batch, x.confirmMinimumState(ctx)
+	}
+	for batch.keyCount < len(keys) {
 		var output object
-		keyCount := min(len(keys), maxViewsPerRequest)
-		params := url.Values{parameter: keys[:keyCount], "moreKeys": append([]string{""}, keys[keyCount:]...)}
+		end := min(len(keys), batch.keyCount+maxViewsPerRequest)
+		params := url.Values{parameter: keys[batch.keyCount:end], "moreKeys": append([]string{""}, keys[end:]...)}
 		if err := x.queryService(ctx, method, params, &output); err != nil {
-			return nil, err
+			return batch, err
 		}
 		items, isArray := output[field].([]any)
 		if !isArray {
-			return nil, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure", "the response of %s to %s lacks %q", x.service.did, method, field)
+			return batch, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure", "the response of %s to %s lacks %q", x.service.did, method, field)
 		}
+		batch.views = append(batch.views, items...)
 		number, _ := output["keyCount"].(json.Number)
-		if covered, err := number.Int64(); err == nil && covered > 0 && covered <= int64(len(keys)) {
-			keyCount = int(covered)
+		if covered, err := number.Int64(); err == nil && covered > 0 && covered <= int64(len(keys)-batch.keyCount) {
+			batch.keyCount += int(covered)
+			batch.unknownKeys, _ = output["unknownKeys"].([]any)
+			break
 		}
-		views, keys = append(views, items...), keys[keyCount:]
+		batch.keyCount = end
 	}
-	return views, nil
+	return batch, nil
 }

@@ -109,19 +109,24 @@ func (x exchange) getMutes(ctx context.Context) error {
 		return err
 	}
 	start, _ := slices.BinarySearch(x.mutes.DIDs, query.Get("cursor"))
-	page, output := x.mutes.DIDs[start:], object{}
-	if len(page) > limit {
-		page, output["cursor"] = page[:limit], page[limit]
-	}
-	if output["mutes"], err = x.queryViews(ctx, "app.bsky.actor.getProfiles", "actors", "profiles", page); err != nil {
+	dids := x.mutes.DIDs[start:]
+	batch, err := x.queryViews(ctx, "app.bsky.actor.getProfiles", "actors", "profiles", dids[:min(len(dids), limit)])
+	if err != nil {
 		return err
+	}
+	output := object{"mutes": batch.views}
+	if batch.keyCount < len(dids) {
+		output["cursor"] = dids[batch.keyCount]
 	}
 	return x.writeMarked(output)
 }
 
 func (x exchange) getListMutes(ctx context.Context) error {
-	if len(x.mutes.Lists) == 0 {
-		return xrpc.WriteJSON(x.w, object{"lists": []any{}})
+	if len(x.mutes.Lists) > 0 {
+		return x.forwardWithMutes(ctx, "app.bsky.graph.getListMutes")
 	}
-	return x.forwardWithMutes(ctx, "app.bsky.graph.getListMutes")
+	if err := x.confirmMinimumState(ctx); err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(x.w, object{"lists": []any{}})
 }

@@ -137,7 +137,7 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), Timeout)
 	defer cancel()
 	if p.namesDefaultView(r) && r.Header.Get("Authorization") == "" {
-		return p.forward(ctx, w, r, p.view, "")
+		return exchange{proxy: p, w: w, r: r, service: p.view}.forward(ctx, method)
 	}
 	// The session is checked after the body, which can take as long as the client likes.
 	if err := backend.BufferBody(r, MaxRequestBytes); err != nil {
@@ -190,11 +190,7 @@ func (x exchange) serveMethod(ctx context.Context, method string, hasViewerState
 	case isModified && strings.HasPrefix(method, "app.bsky."):
 		return x.forwardWithMutes(ctx, method)
 	}
-	token, err := x.authorizeCall(ctx, method, isQuery)
-	if err != nil {
-		return err
-	}
-	return x.forward(ctx, x.w, x.r, x.service, token)
+	return x.forward(ctx, method)
 }
 
 func (p *proxy) resolveService(ctx context.Context, reference string) (target, error) {
@@ -229,9 +225,9 @@ func (p *proxy) issueToken(account *state.Repo, audience, method string, reusabl
 	return token, err
 }
 
-// sendRequest sends service a request like r.
-func (p *proxy) sendRequest(ctx context.Context, r *http.Request, body []byte, service target, token string) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, r.Method, service.url+r.URL.RequestURI(), bytes.NewReader(body))
+// sendRequest sends the service a request like r.
+func (x exchange) sendRequest(ctx context.Context, r *http.Request, body []byte, token string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, r.Method, x.service.url+r.URL.RequestURI(), bytes.NewReader(body))
 	if err != nil {
 		return nil, xrpc.InvalidRequest("the request cannot be forwarded: %v", err)
 	}
@@ -240,18 +236,18 @@ func (p *proxy) sendRequest(ctx context.Context, r *http.Request, body []byte, s
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
 	// An account can name any service, which must not direct the host to another one, by a redirect or a list of members.
-	client := netclient.WithoutRedirects(p.Network.DirectHTTP())
-	if service == p.view {
-		client = p.Network.ProxyHTTP()
+	client := netclient.WithoutRedirects(x.Network.DirectHTTP())
+	if x.service == x.view {
+		client = x.Network.ProxyHTTP()
 	}
-	release, err := p.ReserveConnection()
+	release, err := x.ReserveConnection()
 	if err != nil {
 		return nil, err
 	}
 	response, err := client.Do(request)
 	if err != nil {
 		release()
-		return nil, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure", "the service %s did not respond: %v", service.did, err)
+		return nil, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure", "the service %s did not respond: %v", x.service.did, err)
 	}
 	response.Body = reservedBody{response.Body, sync.OnceFunc(release)}
 	return response, nil
@@ -268,20 +264,20 @@ func (b reservedBody) Close() error {
 	return b.ReadCloser.Close()
 }
 
-func (p *proxy) forward(ctx context.Context, w http.ResponseWriter, r *http.Request, service target, token string) error {
-	body, err := xrpc.ReadBody(r, MaxRequestBytes)
+func (x exchange) forward(ctx context.Context, method string) error {
+	body, err := xrpc.ReadBody(x.r, MaxRequestBytes)
 	if err != nil {
 		return err
 	}
-	response, err := p.sendRequest(ctx, r, body, service, token)
+	response, err := x.sendAsAccount(ctx, x.r, body, method)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	copyHeaders(w.Header(), response.Header, responseHeaders)
-	w.Header().Set("Content-Security-Policy", "default-src 'none'; sandbox")
-	return p.StreamResponse(w, response.Header.Get("Content-Type"), func(output io.Writer) error {
-		w.WriteHeader(response.StatusCode)
+	copyHeaders(x.w.Header(), response.Header, responseHeaders)
+	x.w.Header().Set("Content-Security-Policy", "default-src 'none'; sandbox")
+	return x.StreamResponse(x.w, response.Header.Get("Content-Type"), func(output io.Writer) error {
+		x.w.WriteHeader(response.StatusCode)
 		_, err := io.Copy(output, http.MaxBytesReader(nil, response.Body, MaxResponseBytes))
 		return err
 	})

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"mumble.social/mumble/internal/view/bsky"
 )
 
 // fieldLimit is an upper bound from a lexicon. format returns JSON whose size, in unit, is its argument.
@@ -145,5 +147,20 @@ func TestFieldLowerBounds(t *testing.T) {
 		videoPrefix + `,"aspectRatio":{"width":1,"height":%s}}`:           1,
 	} {
 		checkBoundary(t, "app.bsky.feed.post", `"text":"",`+template, strconv.Itoa(minimum), strconv.Itoa(minimum-1), fmt.Sprint("at least ", minimum))
+	}
+}
+
+func TestRecordThatAViewWouldNotShowIsRefused(t *testing.T) {
+	const fields = `"text":"","name":"a","purpose":"a","list":"at://did:web:a.test/app.bsky.graph.list/a","padding":"%s"`
+	const usualPadding = 1000 // Its length has as many bytes as that of the final padding.
+	largestPadding := usualPadding + bsky.MaxRecordBytes - len(encodeRecord(t, fmt.Sprintf(fields, strings.Repeat("x", usualPadding))))
+	const tid = "3jzfcijpj2z2a"
+	for collection, recordKey := range map[string]string{bsky.PostCollection: tid, bsky.ProfileCollection: "self", bsky.ListCollection: tid, bsky.StarterPackCollection: tid} {
+		for _, paddingBytes := range []int{largestPadding, largestPadding + 1} {
+			record := encodeRecord(t, fmt.Sprintf(fields, strings.Repeat("x", paddingBytes)))
+			if err := Validate(collection, recordKey, record); (err == nil) != bsky.IsPresentable(record) {
+				t.Errorf("error for a %s of %d bytes = %v, expected one exactly above %d", collection, len(record), err, bsky.MaxRecordBytes)
+			}
+		}
 	}
 }

@@ -74,7 +74,7 @@ var recordSchemas = map[string]recordSchema{
 	"app.bsky.feed.repost":  {checkKey: checkTIDKey, checkValue: reaction},
 	"app.bsky.graph.follow": {checkKey: checkTIDKey, checkValue: relation},
 	"app.bsky.graph.block":  {checkKey: checkTIDKey, checkValue: relation},
-	"app.bsky.feed.post": {checkKey: checkTIDKey, checkValue: checkObject(
+	"app.bsky.feed.post": {checkKey: checkTIDKey, isRendered: true, checkValue: checkObject(
 		required("text", checkText(3000, 300)),
 		createdAt,
 		optional("reply", checkObject(required("root", strongRef), required("parent", strongRef))),
@@ -84,7 +84,7 @@ var recordSchemas = map[string]recordSchema{
 		optional("labels", selfLabels),
 		optional("tags", checkArray(8, hashtag)),
 	)},
-	"app.bsky.actor.profile": {checkKey: checkSelfKey, checkValue: checkObject(
+	"app.bsky.actor.profile": {checkKey: checkSelfKey, isRendered: true, checkValue: checkObject(
 		optional("displayName", checkText(640, 64)),
 		optional("description", checkText(2560, 256)),
 		optional("pronouns", checkText(200, 20)),
@@ -108,7 +108,7 @@ var recordSchemas = map[string]recordSchema{
 		optional("detachedEmbeddingUris", checkArray(50, checkATURI)),
 		optional("embeddingRules", checkArray(5, checkUnion())),
 	)},
-	"app.bsky.graph.list": {checkKey: checkTIDKey, checkValue: checkObject(
+	"app.bsky.graph.list": {checkKey: checkTIDKey, isRendered: true, checkValue: checkObject(
 		required("purpose", anyText),
 		required("name", checkText(64, unlimited)),
 		createdAt,
@@ -119,7 +119,7 @@ var recordSchemas = map[string]recordSchema{
 	)},
 	"app.bsky.graph.listitem":  {checkKey: checkTIDKey, checkValue: checkObject(required("subject", checkDID), required("list", checkATURI), createdAt)},
 	"app.bsky.graph.listblock": {checkKey: checkTIDKey, checkValue: checkObject(required("subject", checkATURI), createdAt)},
-	"app.bsky.graph.starterpack": {checkKey: checkTIDKey, checkValue: checkObject(
+	"app.bsky.graph.starterpack": {checkKey: checkTIDKey, isRendered: true, checkValue: checkObject(
 		required("name", checkText(500, 50)),
 		required("list", checkATURI),
 		createdAt,
@@ -127,7 +127,7 @@ var recordSchemas = map[string]recordSchema{
 		optional("descriptionFacets", facets),
 		optional("feeds", checkArray(3, checkObject(required("uri", checkATURI)))),
 	)},
-	"app.bsky.feed.generator": {checkKey: func(string) error { return nil }, checkValue: checkObject(
+	"app.bsky.feed.generator": {checkKey: func(string) error { return nil }, isRendered: true, checkValue: checkObject(
 		required("did", checkDID),
 		required("displayName", checkText(240, 24)),
 		createdAt,

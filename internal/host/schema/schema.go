@@ -10,7 +10,11 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 )
 
+// maxRenderedBytes is the size of the largest record that a view renders.
+const maxRenderedBytes = 64 << 10
+
 type recordSchema struct {
+	isRendered bool
 	checkKey   func(recordKey string) error
 	checkValue rule
 }
@@ -29,6 +33,9 @@ func Validate(collection, recordKey string, record dagcbor.Value) error {
 	}
 	if err := schema.checkKey(recordKey); err != nil {
 		return err
+	}
+	if schema.isRendered && len(record) > maxRenderedBytes {
+		return fmt.Errorf("has %d bytes; the limit is %d, because views do not show a larger one", len(record), maxRenderedBytes)
 	}
 	return schema.checkValue(record)
 }

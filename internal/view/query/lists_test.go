@@ -69,3 +69,16 @@ func TestThreadListsTheRepliesToADeletedReply(t *testing.T) {
 	expectEqual(t, "flat thread", querytest.CollectTexts(client.Get(getPostThreadV2, "anchor", root).Items("thread"), "uri"), []string{root, first, deleted, detached, last})
 	expectEqual(t, "flat thread with a block", querytest.CollectTexts(client.As(bob).Get(getPostThreadV2, "anchor", root).Items("thread"), "uri"), []string{root, first})
 }
+
+func TestExtendedBatchNamesThePostsOfUnknownAccounts(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
+	withheld, deleted := createPost(bob, "withheld"), createPost(alice, "deleted")
+	quote := alice.Create(bsky.PostCollection, newQuote(withheld))
+	alice.Delete(deleted)
+	bob.Withheld = true
+	bob.Publish()
+	response := client.Get(getPosts, "uris", withheld, "uris", deleted, "uris", quote, "moreKeys", "")
+	expectFields(t, response.JSON, map[string]string{"posts.0.uri": quote, "unknownKeys": "[" + withheld + "]"})
+}

@@ -176,7 +176,7 @@ func (c *Call) FinishBatch() error {
 //
 // A host reads a page of its private lists from one state, with the extension "moreKeys". That continues
 // the parameter, after one empty value. The response then omits each withheld account, ends at the size limit
-// of a page, and says in "keyCount" how many keys it covers.
+// of a page, and says in "keyCount" how many keys it covers. "unknownKeys" has the omitted posts that may exist.
 func (c *Call) serveBatch(name, opening string, appendKey func(text string) error) error {
 	texts, err := c.Params.getBatch(name)
 	moreKeys := slices.Collect(c.Params.listValues("moreKeys"))
@@ -186,20 +186,32 @@ func (c *Call) serveBatch(name, opening string, appendKey func(text string) erro
 		return err
 	}
 	keyCount, isExtended := 0, len(moreKeys) > 0
+	var unknownKeys []string
 	c.Append(opening)
 	for _, text := range append(texts, moreKeys[min(1, len(moreKeys)):]...) {
 		if isExtended && len(c.Body) > maxPageBytes {
 			break
 		}
+		start, omittedEarlier := len(c.Body), c.OmitsRecords
+		c.OmitsRecords = false
 		if err := appendKey(text); err != nil && !errors.Is(err, errMissed) {
 			return err
 		}
+		if c.OmitsRecords && len(c.Body) == start {
+			unknownKeys = append(unknownKeys, text)
+		}
+		c.OmitsRecords = c.OmitsRecords || omittedEarlier
 		keyCount++
 	}
 	if !isExtended {
 		return c.FinishBatch()
 	}
 	c.OmitsRecords = c.OmitsRecords || c.withheldSubject != nil
+	c.Append(`],"unknownKeys":[`)
+	for _, key := range unknownKeys {
+		c.AppendSeparator()
+		c.AppendString("", key)
+	}
 	c.AppendInt(`],"keyCount":`, int64(keyCount))
 	c.Append("}")
 	return nil

@@ -1,5 +1,6 @@
 // Identity resolution. DID documents come from the directory or the DID's own domain, never from the view.
 
+import { verifyOperations } from '../proof/operations.js';
 import { config } from './config.js';
 import { normalizeServerUrl } from './syntax.js';
 import { callXrpc, sendRequest } from './xrpc.js';
@@ -32,11 +33,18 @@ export async function resolveDid(did) {
   return { did, documentUrl, hostUrl: normalizeServerUrl(endpoint), signingKey, handles: listHandles(didDocument) };
 }
 
-/** Returns every handle that a did:plc has claimed. @param {Identity} identity @returns {Promise<string[]>} */
-export async function fetchFormerHandles({ did, documentUrl }) {
-  /** @type {{alsoKnownAs?: string[]}[]} */
-  const operations = did.startsWith('did:plc:') ? await (await sendRequest(`${documentUrl}/log`)).json() : [];
-  return operations.flatMap(listHandles);
+/**
+ * Is resolveDid without trust in the directory. It also returns every handle that a did:plc has claimed.
+ * @param {string} did @returns {Promise<Identity & {formerHandles: string[]}>}
+ */
+export async function resolveVerifiedDid(did) {
+  if (!did.startsWith('did:plc:')) return { ...(await resolveDid(did)), formerHandles: [] };
+  const documentUrl = locateDocument(did);
+  const history = await verifyOperations(did, await (await sendRequest(`${documentUrl}/log`)).json());
+  const head = history[history.length - 1];
+  if (!head.endpoint || !head.signingKey) throw new Error(`${did} lacks a host or a signing key.`);
+  const [hostUrl, signingKey] = [normalizeServerUrl(head.endpoint), head.signingKey.replace('did:key:', '')];
+  return { did, documentUrl, hostUrl, signingKey, handles: listHandles(head), formerHandles: history.flatMap(listHandles) };
 }
 
 /** Returns the DID that the view reports for handle. @param {string} handle @returns {Promise<string>} */

@@ -2,6 +2,7 @@
 
 import { config } from './config.js';
 import { isReadingAsVisitor } from './outage.js';
+import { getPosition, mergePosition } from './position.js';
 import { loadPreferences } from './preferences.js';
 import { callHost, endSessionIfMoved, getSession } from './session.js';
 import { discardToken, getServiceToken, prefetchToken } from './tokens.js';
@@ -10,7 +11,6 @@ import { XrpcError, callXrpc, hasErrorCode, readJson, sendXrpc } from './xrpc.js
 const MIN_REV_TIMEOUT_MS = 3000;
 /** Reads stop requiring a write after this time, so a view that never receives it does not delay each one. */
 const MIN_REV_LIFETIME_MS = 5 * 60_000;
-const POSITION_KEY = 'mumble.position';
 
 /** @type {Promise<Feed[]> | undefined} */
 let feeds;
@@ -31,7 +31,7 @@ export function prefetchHostAnswers() {
  */
 async function readMonotonically(send) {
   const { did, lastWrite } = getSession() ?? {};
-  const position = sessionStorage.getItem(POSITION_KEY);
+  const position = getPosition();
   const minRev = lastWrite && Date.now() - lastWrite.timeMs < MIN_REV_LIFETIME_MS ? lastWrite.rev : '';
   if (!minRev) unindexedRelations.clear();
   try {
@@ -39,7 +39,6 @@ async function readMonotonically(send) {
       ...(position && { 'Mumble-Min-Position': position }),
       ...(minRev && { 'Mumble-Min-Rev': `${did}=${minRev}`, 'Mumble-Min-Rev-Timeout-Ms': String(MIN_REV_TIMEOUT_MS) }),
     });
-    sessionStorage.setItem(POSITION_KEY, response.headers.get('Mumble-Position') ?? '');
     if (minRev && minRev === getSession()?.lastWrite?.rev) unindexedRelations.clear();
     return response;
   } catch (error) {
@@ -62,7 +61,9 @@ export async function queryView(nsid, parameters, generatorDid) {
   const scope = generatorDid ? { aud: generatorDid, lxm: 'app.bsky.feed.getFeedSkeleton' } : { aud: config.viewDid, lxm: nsid };
   const send = async () => {
     const [token, labelerHeader] = await Promise.all([getServiceToken(scope), formatLabelerHeader()]);
-    return readJson(await readMonotonically((headers) => sendXrpc(location.origin, nsid, { parameters, token, headers: { ...headers, ...labelerHeader } })));
+    return readJson(await readMonotonically((headers) => sendXrpc(location.origin, nsid, {
+      parameters, token, headers: { ...headers, ...labelerHeader }, observeHeaders: mergePosition,
+    })));
   };
   try {
     return await send();

@@ -72,9 +72,15 @@ export async function loadDeactivationPage() {
     await (active ? callHost('com.atproto.server.deactivateAccount', { input: {} }) : callHost('com.atproto.server.activateAccount', { method: 'POST' }));
     await returnToAccount(active ? 'Your account is deactivated.' : 'Your account is active again.');
   };
+  const warningRegion = createElement('div', { class: 'stack', 'aria-live': 'polite' });
+  const changeStatusUnlessLossy = async () => {
+    if (active || !(await callHost('com.atproto.server.checkAccountStatus')).lacksCommits) return changeStatus();
+    const warning = 'Your host lost your last changes in a restore. Reactivating gives them up, and views then remove them. To keep them, import a newer export or recover from a backup first.';
+    warningRegion.replaceChildren(createElement('p', { class: 'notice' }, warning), renderButton('Give up the lost changes', changeStatus));
+  };
   const explanation = active ? 'Your profile and posts will be hidden, and you cannot post. Nothing is deleted, and you can reactivate here.' : `Your account is hidden. Its status is "${status}".`;
   const title = active ? 'Deactivate' : 'Reactivate';
-  return { title, content: [renderForm(changeStatus, createElement('p', {}, explanation), renderSubmitButton(title))] };
+  return { title, content: [renderForm(changeStatusUnlessLossy, createElement('p', {}, explanation), renderSubmitButton(title), warningRegion)] };
 }
 
 /** @returns {Promise<Page>} */

@@ -1,6 +1,6 @@
-// Decodes DAG-CBOR. Every input is identified by its hash, so canonical form is not checked.
+// Decodes and encodes DAG-CBOR. Every input is identified by its hash, so canonical form is not checked.
 
-import { ByteReader, decodeInteger, formatBinaryString, formatCid } from './encoding.js';
+import { ByteReader, decodeInteger, encodeInteger, formatBinaryString, formatCid } from './encoding.js';
 
 const [UNSIGNED, NEGATIVE, BYTES, TEXT, ARRAY, MAP, TAG, SIMPLE] = [0, 1, 2, 3, 4, 5, 6, 7];
 const SIMPLE_VALUES = new Map([[20, false], [21, true], [22, null]]);
@@ -66,6 +66,33 @@ export function decodeCbor(bytes) {
   const value = readValue(reader, 0);
   if (reader.remainingCount > 0) throw new Error(`${reader.remainingCount} bytes follow the CBOR value.`);
   return value;
+}
+
+/** @param {number} majorType @param {number} length */
+function encodeHead(majorType, length) {
+  if (length < 24) return [(majorType << 5) | length];
+  const sizeLog = length < 1 << 8 ? 0 : length < 1 << 16 ? 1 : 2;
+  return [(majorType << 5) | (24 + sizeLog), ...encodeInteger(BigInt(length), 1 << sizeLog)];
+}
+
+/** @param {any} value @returns {number[]} */
+function encodeValue(value) {
+  if (value === null) return [0xf6];
+  if (Array.isArray(value)) return [...encodeHead(ARRAY, value.length), ...value.flatMap(encodeValue)];
+  if (typeof value === 'string') {
+    const bytes = new TextEncoder().encode(value);
+    return [...encodeHead(TEXT, bytes.length), ...bytes];
+  }
+  if (typeof value !== 'object') throw new Error(`The value ${value} is not text, null, an array or a map.`);
+  // The order of the encoded keys is that of DAG-CBOR: by length, and then by bytes.
+  const entries = Object.entries(value).map((entry) => entry.flatMap(encodeValue));
+  entries.sort((first, second) => first.map((byte, index) => byte - second[index]).find(Boolean) ?? 0);
+  return [...encodeHead(MAP, entries.length), ...entries.flat()];
+}
+
+/** Encodes the kinds of JSON value that a directory operation has. @param {any} value */
+export function encodeCbor(value) {
+  return Uint8Array.from(encodeValue(value));
 }
 
 /** Returns the encoding of a map of fewer than 24 entries, without the entry of key. @param {Bytes} bytes @param {string} key */

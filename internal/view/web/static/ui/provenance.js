@@ -1,8 +1,9 @@
 // Fetches the proof of a post, and reports exactly what was verified.
 
-import { fetchFormerHandles, resolveDid } from '../api/identity.js';
+import { resolveVerifiedDid } from '../api/identity.js';
 import { parseAtUri } from '../api/syntax.js';
 import { sendXrpc } from '../api/xrpc.js';
+import { InvalidLogError } from '../proof/operations.js';
 import { AbsentRecordError, verifyPost } from '../proof/verify.js';
 import { createElement, setChildren } from './dom.js';
 import { describeError } from './feedback.js';
@@ -31,15 +32,16 @@ async function readProof(response) {
 async function fetchEvidence(post) {
   if (!isSecureContext) throw new Error('Browsers provide WebCrypto only to pages served over HTTPS or from localhost.');
   const parameters = parseAtUri(post.uri);
-  const identity = await resolveDid(parameters.did);
-  if (!identity.handles.includes(post.author.handle)) identity.handles.push(...(await fetchFormerHandles(identity)));
+  const identity = await resolveVerifiedDid(parameters.did);
+  if (!identity.handles.includes(post.author.handle)) identity.handles.push(...identity.formerHandles);
   return { identity, carBytes: await readProof(await sendXrpc(identity.hostUrl, 'com.atproto.sync.getRecord', { parameters })) };
 }
 
 /** @param {Post} post @param {Identity} identity @param {Awaited<ReturnType<typeof verifyPost>>} result */
 function renderDetails(post, identity, result) {
+  const source = identity.did.startsWith('did:plc:') ? 'signed operation log' : 'DID document';
   const checks = [
-    `The key, host and claimed handle came directly from the DID document at ${new URL(identity.documentUrl).origin}, not from this view.`,
+    `The key, host and claimed handle came directly from the ${source} at ${new URL(identity.documentUrl).origin}, not from this view.`,
     `All ${result.blockCount} blocks of the host's proof match their SHA-256 hashes.`,
     `The commit has a valid ${result.curveName} signature by that key.`,
     `A Merkle path of length ${result.nodeCount} leads from the commit to this record.`,
@@ -56,7 +58,7 @@ function renderDetails(post, identity, result) {
       !!post.record.pollUri && ' Its poll is another record, and is not verified.'),
     createElement('ul', {}, ...checks.map((check) => createElement('li', {}, createIcon('check'), check))),
     renderFacts(facts),
-    createElement('small', {}, 'Not verified: counts, display name, avatar, polls, quoted posts, the bytes of images, and the directory’s operation log. '
+    createElement('small', {}, 'Not verified: counts, display name, avatar, polls, quoted posts, the bytes of images, and whether the directory withholds an operation. '
       + 'This view supplied the code that ran these checks, and the address of the directory.'),
   ];
 }
@@ -71,7 +73,7 @@ async function checkProvenance(post) {
   } catch (error) {
     if (error instanceof AbsentRecordError) return { outcome: '', heading: 'Not in the account now', details: [createElement('p', {}, error.message)] };
     // A server that does not respond is no evidence of forgery.
-    const verdict = evidence ? { outcome: 'failure', heading: 'Verification failed' } : { outcome: '', heading: 'Could not be verified' };
+    const verdict = evidence || error instanceof InvalidLogError ? { outcome: 'failure', heading: 'Verification failed' } : { outcome: '', heading: 'Could not be verified' };
     return { ...verdict, details: [createElement('p', {}, describeError(error))] };
   }
 }

@@ -1,0 +1,60 @@
+package repostore
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/testing/knownissue"
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/indexer/indexertest"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+func TestKnownIssueHiddenAccountLeavesCountsInParts(t *testing.T) {
+	h := newHarness(t, indexertest.Indexes())
+	var writes []Write
+	for index := range 2 * commandBudget {
+		writes = append(writes, h.newPut(alice, fmt.Sprint("test.mumble.note/", index), map[string]any{"tags": []any{fmt.Sprint(index)}}))
+	}
+	h.submit(h.newUpdate(alice, writes...))
+	deactivation := h.newUpdate(alice)
+	deactivation.Head.Status = reposync.StatusDeactivated
+	h.submit(deactivation)
+	var violation error
+	if count := h.query(viewstate.Query{Kind: viewstate.QueryCount, Key: "999"}).Count; count != 0 {
+		violation = fmt.Errorf("count=%d, although its only source is inactive", count)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestListedDuplicateIsIndependentOfTheOrderOfArrival(t *testing.T) {
+	list := bsky.FormatURI(alice, bsky.ListCollection+"/list")
+	recordKeys := []string{"3jzfcijpj2z2a", "3kzfcijpj2z2a", "other"}
+	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+		for _, isBackfill := range []bool{false, true} {
+			h := newUnpublishedHarness(t, bsky.Indexes())
+			var writes []Write
+			for _, index := range order {
+				writes = append(writes, h.newPut(alice, bsky.ListItemCollection+"/"+recordKeys[index], map[string]any{"list": list, "subject": string(bob)}))
+			}
+			if isBackfill {
+				h.submit(h.newUpdate(alice, writes...))
+				writes = nil
+			}
+			h.publish()
+			for write := range slices.Chunk(writes, 1) {
+				h.submit(h.newUpdate(alice, write...))
+			}
+			for _, recordKey := range recordKeys {
+				path := bsky.ListItemCollection + "/" + recordKey
+				entries := h.query(viewstate.Query{Kind: viewstate.QueryList, Index: bsky.IndexListItems, Key: bsky.GetListKey(list), Limit: 10}).Entries
+				if len(entries) != 1 || entries[0].Path != path {
+					t.Fatalf("order=%v and isBackfill=%t: entries = %v, expected only %s", order, isBackfill, entries, path)
+				}
+				h.submit(h.newUpdate(alice, NewDelete(path)))
+			}
+		}
+	}
+}

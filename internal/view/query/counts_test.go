@@ -1,0 +1,43 @@
+package query_test
+
+import (
+	"fmt"
+	"strconv"
+	"testing"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/testing/knownissue"
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/labels"
+	"mumble.social/mumble/internal/view/labels/labeltest"
+	"mumble.social/mumble/internal/view/query/querytest"
+)
+
+func compareCount(count string, list []querytest.JSON) error {
+	if count != strconv.Itoa(len(list)) {
+		return fmt.Errorf("the count is %q, and its list has %d items", count, len(list))
+	}
+	return nil
+}
+
+func TestKnownIssueCountIncludesARedactedLike(t *testing.T) {
+	t.Parallel()
+	network, labeler := querytest.NewNetwork(t, 1, bsky.Indexes()), labeltest.Start(t)
+	post := createPost(network.CreateAccount("alice"), "post")
+	labeler.Publish(labeler.SignLabel(network.CreateAccount("bob").Create(bsky.LikeCollection, newSubject(post)), "!takedown"))
+	_, client := startLabelingNode(t, network, &labels.Config{DefaultLabelers: []ids.DID{labeler.DID}})
+	knownissue.ExpectFailure(t, compareCount(client.Get(getPosts, "uris", post).Text("posts.0.likeCount"), client.Get(getLikes, "uri", post).Items("likes")))
+}
+
+func TestKnownIssueCountIncludesARefusedReplyBeyondTheNewestHundred(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
+	root := createPost(alice, "root")
+	putThreadgate(alice, root)
+	for range 101 {
+		bob.Create(bsky.PostCollection, newRefusedReply(root, root))
+	}
+	thread := client.Get(getPostThread, "uri", root).At("thread")
+	knownissue.ExpectFailure(t, compareCount(thread.Text("post.replyCount"), thread.Items("replies")))
+}

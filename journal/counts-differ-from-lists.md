@@ -1,0 +1,44 @@
+# Counts include what lists omit (open)
+
+## Found by
+
+A model-run comparison of the manual with its promise that each count of a converged view is the length of its list.
+
+## How it shows
+
+1. A like, reply or follow that a labeler has redacted stays in counts.
+2. `replyCount` includes refused replies beyond the newest 100.
+3. While a large account is hidden or repaired in parts, its entries leave or enter counts part by part. That view has not converged,
+   and reports no revision of the account, but the count is still that of no state.
+
+## Cause
+
+A count is one stored sum. Labels differ by request, and gates depend on three repositories, so both apply on read, to lists.
+
+## The attempt
+
+For 1 and 2, a read walked the whole list and subtracted what it hides. Both tests then passed. Times are from a busy shared machine,
+with the tests' in-memory partition.
+
+| Read | Stored count | Whole list |
+|---|---|---|
+| 30 posts with 100 likes each and a redacting labeler, cached, 3 runs | 71 to 264 µs | 245 to 335 µs |
+| A gated post with 2,000 replies, cached, 3 runs | 79 to 143 µs | 283 to 297 µs |
+| A feed with one gated post of 30,000 replies, 4 reads | 92 ms, then 1 ms; count wrong | 503 after 10 s, each time |
+
+Anyone could so disable every feed that shows a post, which is worse than a high count, and a profile with 8 million followers could not
+be read at all. The change was undone.
+
+## Rejected by reasoning
+
+| Option | Why not |
+|---|---|
+| Walk only the newest 100 for labels too | Still wrong above 100. Every post would need four lists, and so fail while any partition is down. |
+| Counts per labeler in the indexers | A request can combine any labelers, so their overlaps would need counts too. Indexers follow no labeler. |
+| Omit a count that may be wrong | With a default labeler, that is every count. |
+| Switch a large account's counts at once (3) | One command of unbounded size; see [view-large-changes.md](view-large-changes.md). Not attempted. |
+
+## Tests
+
+`TestKnownIssueCountIncludesARedactedLike`, `TestKnownIssueCountIncludesARefusedReplyBeyondTheNewestHundred`,
+`TestKnownIssueHiddenAccountLeavesCountsInParts`.
