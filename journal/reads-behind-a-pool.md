@@ -10,7 +10,8 @@ there. The excess waited in the pool. The node had no way to end that backlog bu
 at each tick, so the pool advances at the rate of refusals. Only tenants with at least the mean number of waiting reads are refused. Time without an excess counts back, so refusals end with the overload.
 
 **Failed attempts.** Without the test for a shrinking queue, the backlog of a short stall at 90% of the capacity was refused, which
-`TestBacklogOfAStallIsServedButOverloadIsRefused` forbids. A limit of three refusals per answer never took effect: the guaranteed share of reads already keeps most of the goodput.
+`TestBacklogOfAStallIsServedButOverloadIsRefused` forbids. be446a1 had no limit on refusals, because the guaranteed share of reads seemed to keep the goodput. But that share is granted per tick, and
+ticks are late when other processes take the processor. Such a view refused eight reads per answer, and answered a quarter to a half as many as before. There are now at most two early refusals per turn.
 
 **Cost.** A refusal takes about 38 µs, mostly in system calls, against 105 µs for a small compressed page. A node that refuses such reads as fast as it can keeps 60 to 75% of its goodput, where
 it kept all of it at a latency of seconds. Reads that were answered late after a pause are now refused. A closed-loop client with over 128 connections that saturates a node gets refusals too.
@@ -18,4 +19,4 @@ it kept all of it at a latency of seconds. Reads that were answered late after a
 **Open.** The node cannot tell a pool from a closed-loop client, so smaller pools are left alone
 (`TestKnownIssueReadsBehindASmallConnectionPoolAreNotRefused`). Answers and refusals of small pages together reach about 1.5 times the capacity, and the rest still waits in the pool.
 
-**Tests.** `TestExcessBehindAConnectionPoolIsRefused` and `TestSheddingSparesOtherTenantsAndEndsWithTheOverload`.
+**Tests.** `TestExcessBehindAConnectionPoolIsRefused`, `TestClientsThatRetryAtOnceGetFewRefusalsPerAnswer` and `TestSheddingSparesOtherTenantsAndEndsWithTheOverload`.

@@ -82,7 +82,7 @@ func (s *Scheduler) acquire(ctx context.Context, key Key, isRequest bool) (Ticke
 	s.recordEvent(arrival)
 	if grant, ok := s.machine.TryStart(key, s.probe.measureDelay(arrival)); ok {
 		s.mu.Unlock()
-		return Ticket{scheduler: s, grant: grant, arrival: arrival, start: arrival}, nil
+		return Ticket{scheduler: s, grant: grant, arrival: arrival, start: arrival, isRequest: isRequest}, nil
 	}
 	var timeout chan struct{}
 	if isRequest {
@@ -110,7 +110,7 @@ func (s *Scheduler) acquire(ctx context.Context, key Key, isRequest bool) (Ticke
 	if err != nil {
 		return Ticket{}, err
 	}
-	return Ticket{scheduler: s, grant: grant, arrival: arrival, start: time.Since(s.origin)}, nil
+	return Ticket{scheduler: s, grant: grant, arrival: arrival, start: time.Since(s.origin), isRequest: isRequest}, nil
 }
 
 func (s *Scheduler) awaitGrant(ctx context.Context, entry *Entry[chan Grant], timeout <-chan struct{}) (Grant, error) {
@@ -192,6 +192,7 @@ type Ticket struct {
 	grant          Grant
 	arrival, start time.Duration // Since scheduler.origin.
 	laterCost      time.Duration
+	isRequest      bool
 }
 
 // Charge adds the estimated CPU time that this turn's work causes later without a ticket, such as that of storage.
@@ -216,6 +217,9 @@ func (t *Ticket) Release() {
 	totals.runTime += now - t.start
 	if t.grant.key.Class == Read {
 		s.machine.ObserveReadDelay(t.start - t.arrival)
+	}
+	if t.isRequest {
+		s.shedder.recordTurn()
 	}
 	s.recordEvent(now)
 	activeTime := max(now-max(t.start, s.resumedAt), 0)

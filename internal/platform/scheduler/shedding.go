@@ -14,6 +14,9 @@ const (
 	// sheddingDelay is the duration of an excess after which it is refused. At twice the capacity, a request in the
 	// client's queue has waited half as long by then.
 	sheddingDelay = 2 * RequestTimeout
+	// refusalsPerTurn keeps refusals, which are not free, from displacing the answers. Up to maxRefusalCredit accumulate.
+	refusalsPerTurn  = 2
+	maxRefusalCredit = 1024
 )
 
 // shedder selects the requests of Admit that are refused before RequestTimeout.
@@ -23,7 +26,8 @@ type shedder struct {
 	// excessTime is the recent time with an excess minus that without, up to sheddingDelay, as of updatedAt.
 	excessTime, updatedAt time.Duration
 	// peakLengths are the greatest lengths of the queue while excessTime was in each half of its range.
-	peakLengths [2]int
+	peakLengths   [2]int
+	refusalCredit int
 }
 
 type waitingRequest struct {
@@ -40,6 +44,10 @@ func (s *shedder) addRequest(entry *Entry[chan Grant], now time.Duration) {
 		s.recordNoExcess(now)
 	}
 	s.requests = append(s.requests, waitingRequest{entry, now})
+}
+
+func (s *shedder) recordTurn() {
+	s.refusalCredit = min(s.refusalCredit+refusalsPerTurn, maxRefusalCredit)
 }
 
 func (s *shedder) takeElapsedTime(now time.Duration) time.Duration {
@@ -81,7 +89,8 @@ func (s *shedder) shedExcess(now time.Duration, refuse func(*Entry[chan Grant]))
 		return
 	}
 	s.requests = slices.DeleteFunc(s.requests, func(request waitingRequest) bool {
-		if request.isExcess(now) && request.entry.hasLongTenantQueue() {
+		if s.refusalCredit > 0 && request.isExcess(now) && request.entry.hasLongTenantQueue() {
+			s.refusalCredit--
 			refuse(request.entry)
 		}
 		return !request.entry.isQueued()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -84,6 +85,33 @@ func TestSheddingSparesOtherTenantsAndEndsWithTheOverload(t *testing.T) {
 		sendBurst(500)
 		if other.reads.Wait(); greedy.refusalCount == 0 || other.refusalCount > 0 {
 			t.Errorf("%d reads of the greedy tenant were refused and %d of the other, expected some and none", greedy.refusalCount, other.refusalCount)
+		}
+	})
+}
+
+func TestClientsThatRetryAtOnceGetFewRefusalsPerAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const connectionCount, duration = 512, 3 * sheddingDelay
+		scheduler, start := New(1), time.Now()
+		var answerCount, refusalCount atomic.Int64
+		var clients sync.WaitGroup
+		for range connectionCount {
+			clients.Go(func() {
+				for time.Since(start) < duration {
+					ticket, err := scheduler.Admit(t.Context(), Key{Class: Read})
+					if err != nil {
+						refusalCount.Add(1)
+						continue
+					}
+					time.Sleep(Slice)
+					ticket.Release()
+					answerCount.Add(1)
+				}
+			})
+		}
+		clients.Wait()
+		if refusalCount.Load() > 2*answerCount.Load() {
+			t.Errorf("%d refusals for %d answers, expected at most twice as many", refusalCount.Load(), answerCount.Load())
 		}
 	})
 }
