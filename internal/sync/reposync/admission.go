@@ -16,7 +16,7 @@ const (
 	// maxLiveQueue commits may wait for a verifier, and as many for the sink. That is a tenth of
 	// freshnessTarget on one processor.
 	maxLiveQueue = 1024
-	// maxResidentBytes of a host's frames may be deferred in a relay.
+	// maxResidentBytes of a host's frames may be deferred in a relay's memory.
 	maxResidentBytes = 32 << 20
 	// These are charged to the memory budget beside each frame.
 	inputOverheadBytes    = 1 << 10
@@ -34,6 +34,7 @@ func (g *ingestion) receiveFrames(ctx context.Context, src *source, frames [][]b
 	}
 	ticket := g.mirror.StartBarrier()
 	admitted := g.admitFrames(src, &batch, ticket)
+	g.spool.writeFrames(src, admitted.overflow)
 	if len(admitted.inputs)+len(admitted.deferred) > 0 {
 		select {
 		case src.barriers <- &admitted.pendingBarrier:
@@ -58,6 +59,7 @@ func (g *ingestion) receiveFrames(ctx context.Context, src *source, frames [][]b
 // admission is what a source's reader has to do about a batch once it has released core.mu.
 type admission struct {
 	pendingBarrier
+	overflow []overflowFrame
 	isPaused bool
 	penalty  time.Duration
 }
@@ -94,6 +96,9 @@ func (g *ingestion) admitFrames(src *source, batch *receivedFrames, ticket barri
 			}
 		}
 		entry, claim := g.acquireEntry(event.summary.DID), unclaimed.split(len(event.frame)+inputOverheadBytes)
+		if event.isCommit() && src.host == nil {
+			g.audit.noteLaggingAccount(src, position, event, now)
+		}
 		isCatchUp := hasReaders && position.isCatchUp(wallTime.Sub(event.summary.Rev.Time()))
 		switch {
 		case event.isCommit() && src.host == nil && g.refusesUnread(src, entry):
@@ -106,6 +111,9 @@ func (g *ingestion) admitFrames(src *source, batch *receivedFrames, ticket barri
 		default:
 			g.deferral.add(entry, newDeferredFrame(event, claim), isCatchUp)
 			admitted.deferred = append(admitted.deferred, entry)
+			if overflow, found := g.spool.selectOverflow(entry.deferred.findQueue(src)); found {
+				admitted.overflow = append(admitted.overflow, overflow)
+			}
 		}
 	}
 	g.finish(unclaimed)

@@ -100,6 +100,7 @@ type auditor struct {
 	isResumed bool
 	// isAfterReset is set until the listing that follows a restore of the host ends.
 	isAfterReset bool
+	laggingPages []laggingPage
 	hasMore      bool // The last page was not the end of its listing.
 }
 
@@ -128,6 +129,9 @@ func (u *headAudit) runAudit(ctx context.Context, h *host) error {
 	}
 	for {
 		if err := a.waitUntilAllowed(ctx); err != nil {
+			return err
+		}
+		if err := a.checkLagging(ctx); err != nil {
 			return err
 		}
 		nextAt, err := a.auditHost(ctx)

@@ -111,6 +111,7 @@ func (a *auditor) repairUndelivered(ctx context.Context, pending []auditedHead, 
 		}
 		var due []auditedHead
 		pending, due = a.selectDue(pending)
+		pending = a.postponeLagging(pending, span)
 		if err := a.repairDiffering(ctx, due, span); err != nil {
 			return err
 		}
@@ -137,7 +138,7 @@ func (a *auditor) selectDue(heads []auditedHead) (inTransit, due []auditedHead) 
 				// No stream can be expected to deliver a head whose revision is unknown.
 				if entry := e.entries[head.DID]; head.Active && head.Rev == 0 || entry != nil && entry.isLoaded && (entry.repair.required || !a.differs(&entry.head, &head.Head)) {
 					due = append(due, head)
-				} else if head.delivery = e.audit.classifyDelivery(a.host, &head.missing, now); head.delivery != deliveryInTransit {
+				} else if head.delivery = e.audit.classifyDelivery(a.host, &head.missing, now); head.delivery != deliveryInTransit || head.missing.isLagging && !head.Active {
 					due = append(due, head)
 				} else {
 					inTransit, a.host.audit.progressAt = append(inTransit, head), now

@@ -37,6 +37,7 @@ type core struct {
 
 	ingestion  *ingestion
 	deferral   *deferral
+	spool      *spool
 	repairs    *repairer
 	audit      *headAudit
 	directory  *directoryFollower
@@ -71,6 +72,7 @@ func newCore(node *daemon.Node, config Config, policy rolePolicy, sink Sink) *co
 	e.recordSink, _ = sink.(RecordSink)
 	e.ingestion = &ingestion{core: e, verifierWake: newSignal(), webBarriers: scheduler.NewBudget(maxWebBarriers), sources: make(map[string]*source), firstCopies: make(map[cid.CID]*input)}
 	e.deferral = &deferral{core: e, live: deferralLane{wake: newSignal()}, bulk: deferralLane{wake: newSignal()}}
+	e.spool = newSpool(e, node)
 	e.repairs = &repairer{core: e, prioritized: make(chan ids.DID, maxPrioritizedQueue)}
 	e.audit = &headAudit{core: e, listings: make(map[*host]accountSet), listingsWake: newSignal(), listingRequests: scheduler.NewBudget(maxListingRequests)}
 	e.directory = &directoryFollower{core: e, wake: newSignal(), cursor: cursorWindow{key: directoryCursorKey}, storedSeq: -1, confirmedAt: e.startedAt}

@@ -58,6 +58,16 @@ func (d *deferral) add(entry *repoEntry, frame deferredFrame, isCatchUp bool) {
 	d.scheduleTurn(entry)
 }
 
+// replaceData frees the memory of a frame that has been written to the spool.
+func (d *deferral) replaceData(pending *deferredQueue, index int, location spooledFrame) {
+	frame, src := &pending.frames.all()[index], pending.source
+	pending.claimedBytes, src.residentBytes = pending.claimedBytes-frame.receipt.byteCount+deferredOverheadBytes, src.residentBytes-len(frame.data)
+	d.reduceClaim(&frame.receipt, deferredOverheadBytes)
+	stream.RecycleFrame(frame.data)
+	frame.data, frame.spooled = nil, location
+	d.ingestion.resumeIfDrained(src)
+}
+
 // isFull reports whether a queue, which may be nil, has one account's share of the backlog.
 func (d *deferral) isFull(pending *deferredQueue) bool {
 	return pending != nil && int64(pending.claimedBytes) > d.memory.Capacity()/accountBacklogDivisor
@@ -175,12 +185,20 @@ type deferredRun struct {
 	firstRev ids.TID
 }
 
+// spooledInput is an input whose frame a worker has yet to read.
+type spooledInput struct {
+	input     *input
+	location  spooledFrame
+	sizeBytes int
+}
+
 // deferralWorker verifies and delivers one batch of runs at a time.
 type deferralWorker struct {
 	*deferral
-	class    scheduler.Class
-	verifier *verifier
-	weight   int // Its part of backgroundWeight.
+	class         scheduler.Class
+	verifier      *verifier
+	spooledInputs []spooledInput
+	weight        int // Its part of backgroundWeight.
 }
 
 func (d *deferral) runWorker(ctx context.Context, class scheduler.Class) error {
@@ -219,7 +237,25 @@ func (w *deferralWorker) verifyBatch(ctx context.Context) error {
 		}
 		w.takeRuns()
 	})
+	if err := w.readSpooledFrames(); err != nil {
+		return err
+	}
 	return w.verifier.verifyTasks(&ticket)
+}
+
+func (w *deferralWorker) readSpooledFrames() error {
+	for _, spooled := range w.spooledInputs {
+		frame, err := spooled.location.read(spooled.sizeBytes)
+		if err != nil {
+			return err
+		}
+		w.withLock(func() {
+			spooled.input.frame = frame
+			w.spool.release(spooled.location)
+		})
+	}
+	w.spooledInputs = nil
+	return nil
 }
 
 func (w *deferralWorker) takeRuns() {
@@ -268,6 +304,9 @@ func (w *deferralWorker) addInput(entry *repoEntry, frame deferredFrame, isBulk 
 		source:      frame.receipt.source, receivedAt: span.openedAt, entry: entry, receipt: frame.receipt,
 		isBulk: isBulk, hasPosition: true,
 	}
+	if frame.spooled.file != nil {
+		w.spooledInputs = append(w.spooledInputs, spooledInput{in, frame.spooled, frame.sizeBytes})
+	}
 	entry.inputs.push(in)
 	w.verifier.addTask(in, frame.sizeBytes)
 }
@@ -309,7 +348,10 @@ func (w *deferralWorker) confirmIdentities(ctx context.Context) (map[ids.DID]err
 
 func (d *deferral) dropFrame(pending *deferredQueue) {
 	frame := d.removeFrame(pending)
-	stream.RecycleFrame(frame.data)
+	if !frame.isShared {
+		stream.RecycleFrame(frame.data)
+	}
+	d.spool.release(frame.spooled)
 	d.finish(frame.receipt)
 }
 

@@ -66,7 +66,7 @@ func TestDeferredCommitsSurviveARestart(t *testing.T) {
 
 func TestAccountBeyondItsShareOfTheBacklogIsRepaired(t *testing.T) {
 	const shareBytes = 24 << 20
-	n, spammer := startWithAccount(t, func(n *testNetwork) { n.bufferBytes = 2 * accountBacklogDivisor * shareBytes })
+	n, spammer := startWithAccount(t, withFullDisk, func(n *testNetwork) { n.bufferBytes = 2 * accountBacklogDivisor * shareBytes })
 	spammer.host.setDown(true)
 	resume := n.pauseSink()
 	n.relays[0].publish(spammer.commitLargeRecords(getDeferredBacklogBytes() + shareBytes)...)

@@ -12,17 +12,19 @@ import (
 	"mumble.social/mumble/internal/sync/stream"
 )
 
-// One account may fill 1/accountBacklogDivisor of the memory budget, so that it cannot stop a stream. A longer
-// backlog costs more than the export that then replaces it.
+// One account may fill 1/accountBacklogDivisor of the memory budget, so that it cannot stop a stream. Its frames are
+// then in the spool or in its relay's log, and a longer backlog costs more than the export that replaces it.
 const accountBacklogDivisor = 8
 
-// deferredFrame is an unverified commit that waits for its turn, in data or in its relay's log.
+// deferredFrame is an unverified commit that waits for its turn, in data, in the spool or in its relay's log.
 type deferredFrame struct {
 	rev                ids.TID
 	commit             cid.CID
 	data               []byte
 	receipt            receipt
 	sizeBytes, opCount int
+	spooled            spooledFrame
+	isShared           bool        // Its source's reader may be copying data to the spool.
 	announcedSeq       int64       // 0 unless it arrived as an announcement.
 	prefetcher         *prefetcher // The one whose window includes data, if any.
 }
@@ -41,7 +43,7 @@ func (f *deferredFrame) isBulk() bool { return stream.IsBulk(f.opCount, f.sizeBy
 func (f *deferredFrame) isAnnounced() bool { return f.announcedSeq != 0 && f.data == nil }
 
 // isReady reports whether a worker can deliver the frame without waiting.
-func (f *deferredFrame) isReady() bool { return f.data != nil && f.receipt.span.hasPassedBarrier }
+func (f *deferredFrame) isReady() bool { return !f.isAnnounced() && f.receipt.span.hasPassedBarrier }
 
 // deferredQueue holds one source's deferred commits of one repository, in order of arrival.
 type deferredQueue struct {

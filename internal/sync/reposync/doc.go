@@ -15,9 +15,11 @@
 //	repoMachine        machine, machine_*, repairstate          the state machine
 //	ingestion          source, admission, input, verifier       from a socket to the machine
 //	deferral           deferral, deferredrepo, prefetch         bulk and late commits, at the scheduler's pace
+//	                   pacing, spool                            their class of work, and their overflow on disk
 //	repairer           repair, request, fetch, snapshot         the machine's requests to hosts
 //	                   exportbuffer, memberroutes               their memory, and members in place of a host's URL
 //	headAudit          audit, compare, missing, omissions       commits that no stream delivers
+//	                   lagging                                  commits that wait in a relay behind their account
 //	directoryFollower  directory, webaccounts                   identity changes
 //	unresolvedTable    unresolved                               listed accounts whose identity is unavailable
 //	hostTable          hosttable, hostpolicy, accountlimit      hosts, bans and quotas

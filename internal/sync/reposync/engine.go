@@ -113,6 +113,7 @@ func (e *Engine) Run(ctx context.Context) error {
 	e.metrics.attach(e)
 	defer e.metrics.detach(e)
 	defer e.memory.ReleaseAll()
+	defer e.spool.closeFiles()
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return e.output.runWriter(groupCtx, group) })
 	group.Go(func() error {

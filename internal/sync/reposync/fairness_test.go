@@ -10,13 +10,10 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
-	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/platform/scheduler"
-	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/stream"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // scheduleSink makes the sink spend its time in turns of the live class, as an indexer's applier does. A record costs
@@ -123,44 +120,4 @@ func TestViewThatIsSaturatedWithReadsKeepsUpWithALateRelay(t *testing.T) {
 		time.Sleep(freshnessTarget)
 		s.expectStored(s.subjects...)
 	})
-}
-
-// startRelayEngine replaces the view's engine by a relay's, which follows the first host.
-func (s *overloadSimulation) startRelayEngine(bufferBytes int64) {
-	s.stop()
-	node := s.network.newNode()
-	node.Memory, s.sink = scheduler.NewBudget(bufferBytes), newMemorySink(false)
-	engine, err := NewEngine(node, Config{Mirror: &identity.Mirror{}, Metrics: NewMetrics(node), Slots: ids.AllSlots}, s.sink)
-	if err != nil {
-		s.t.Fatal(err)
-	}
-	engine.SetHost(s.hosts[0].url, HostPolicy{})
-	s.runEngine(node, engine)
-	s.waitUntilReady()
-}
-
-func TestKnownIssueRelayDelaysAHostBehindOneAccountsBacklog(t *testing.T) {
-	t.Parallel()
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		const bufferBytes = 24 << 20
-		s := newOverloadSimulation(t, 0)
-		s.startRelayEngine(bufferBytes)
-		s.network.bytesPerSecond.Store(1 << 30)
-		defer s.pauseSink()()
-		spammer, user := s.subjects[0], s.users[0]
-		isVerifiedBehind := func(backlogBytes int) (isVerified bool) {
-			s.hosts[0].stream.publish(append(spammer.commitLargeRecords(backlogBytes), user.commit(newPost()))...)
-			time.Sleep(freshnessTarget)
-			s.engine.withLock(func() { isVerified = s.engine.peekHead(user.DID).Commit == user.Head.CID })
-			return isVerified
-		}
-		if !isVerifiedBehind(bufferBytes / 8) {
-			t.Fatal("a commit waits behind a backlog that fits in the memory budget")
-		}
-		if !isVerifiedBehind(bufferBytes) {
-			violation = fmt.Errorf("a commit waits over %s behind %d bytes of another account", freshnessTarget, bufferBytes)
-		}
-	})
-	knownissue.ExpectFailure(t, violation)
 }

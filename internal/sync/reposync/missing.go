@@ -25,6 +25,8 @@ type missingCommit struct {
 	pageRev ids.TID
 	// createdAt estimates its creation on the monotonic clock.
 	createdAt time.Time
+	// isLagging says that classifyDelivery last found it waiting in a relay, behind earlier commits of its account.
+	isLagging bool
 }
 
 // newMissingCommit describes a commit that was created between notBefore, which may be zero, and now.
@@ -95,7 +97,7 @@ func (u *headAudit) classifyDelivery(h *host, missing *missingCommit, now time.T
 			return deliveryDeferred
 		}
 	}
-	if u.isInPipeline(missing, now) || u.ingestion.isSuspended(now) {
+	if missing.isLagging = u.isBehindItsAccount(missing, now); missing.isLagging || u.isInPipeline(missing, now) || u.ingestion.isSuspended(now) {
 		return deliveryInTransit
 	}
 	state, isExpected := deliveryOverdue, false

@@ -6,9 +6,11 @@ import (
 	"slices"
 	"strconv"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 	"golang.org/x/sync/errgroup"
@@ -50,6 +52,7 @@ type testNetwork struct {
 	hosts       [2]*mockHost
 	relays      [2]*mockRelay
 	sink        *memorySink
+	hasFullDisk bool  // No spool file can be written.
 	bufferBytes int64 // Of the node; 0 for the default.
 	config      Config
 	policy      HostPolicy // Of hosts[0], for a relay's engine.
@@ -66,6 +69,8 @@ func withStandardHosts(n *testNetwork) {
 		h.isStandard = true
 	}
 }
+
+func withFullDisk(n *testNetwork) { n.hasFullDisk = true }
 
 // asRelay makes the engine a relay's, which follows both hosts.
 func asRelay(n *testNetwork) { n.sink.storesRecords = false }
@@ -103,6 +108,15 @@ func (n *testNetwork) open(node *daemon.Node) (*engineService, error) {
 	}
 	if n.bufferBytes > 0 { // It may be below the minimum of daemon.Config.
 		node.Memory = scheduler.NewBudget(n.bufferBytes)
+	}
+	if n.hasFullDisk {
+		node = new(*node)
+		node.FS = errorfs.Wrap(node.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWriteAt {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
 	}
 	config := n.config
 	config.Mirror, config.Metrics = mirror, NewMetrics(node)

@@ -21,6 +21,8 @@ const (
 	bulkWeightPerProcessor = 512
 	maxBulkWeightInSink    = 8192
 	bytesPerWeight         = 2 << 10
+	// relayBulkWeight leaves most of the smallest memory budget to live commits while half of it is queued.
+	relayBulkWeight = 32 << 20 / bytesPerWeight
 	// unreadBulkFactor raises the limit for a sink without readers. See journal/parallel-apply.md.
 	unreadBulkFactor = 8
 	// maxQueuedRepairWeight is where repair requests pause. Streams are bounded by their own budgets.
@@ -108,10 +110,10 @@ func (out *writer) queueTransition(entry *repoEntry, step *transition) {
 	switch step.cause {
 	case causeCommit:
 		item.isStreamed = step.commit.source != nil
-		if out.policy.storesRecords || !item.isStreamed {
+		isBulk = !item.isStreamed || step.commit.isBulk || len(step.Ops) > stream.MaxLiveOps
+		if out.policy.storesRecords || isBulk {
 			item.weight = max(item.weight, step.commit.sizeBytes/bytesPerWeight)
 		}
-		isBulk = !item.isStreamed || step.commit.isBulk || len(step.Ops) > stream.MaxLiveOps
 	case causeSnapshot, causePurge:
 		snapshot := step.Snapshot.(*preparedSnapshot)
 		item.change.Snapshot = snapshot.result
@@ -255,6 +257,9 @@ func (out *writer) buildBatch() *pendingBatch {
 
 // getBulkLimit returns the bulk weight that may be in the sink, and that streams may queue for it.
 func (out *writer) getBulkLimit() int {
+	if !out.policy.storesRecords {
+		return relayBulkWeight
+	}
 	if !out.hasReaders() {
 		return maxBulkWeightInSink * unreadBulkFactor
 	}

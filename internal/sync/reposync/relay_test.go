@@ -172,7 +172,7 @@ func TestBanLosesNothing(t *testing.T) {
 }
 
 func TestFloodingHostStaysWithinItsBudget(t *testing.T) {
-	n, flooder := startWithAccount(t, asRelay, withoutAudit, func(n *testNetwork) { n.bufferBytes = 3 * maxResidentBytes })
+	n, flooder := startWithAccount(t, asRelay, withoutAudit, withFullDisk, func(n *testNetwork) { n.bufferBytes = 3 * maxResidentBytes })
 	other := n.createAccount(n.hosts[1])
 	resume := n.pauseSink()
 	n.fillPausedSink(flooder)

@@ -59,6 +59,7 @@ type source struct {
 	deferredCount                  int
 	liveCredit                     int                     // The number of deferred commits that may still run as live work.
 	residentBytes                  int                     // Of the deferred frames that are in memory.
+	spoolFile                      *spoolFile              // The one that takes its next frames, or nil.
 	isPaused                       bool                    // Its reader waits for resumed.
 	disconnect                     context.CancelCauseFunc // Ends the current connection attempt.
 	unverified                     queue[*input]           // Inputs that wait for a verifier.
@@ -71,6 +72,7 @@ type source struct {
 	delayedAt                      time.Time // When this node last kept it from delivering.
 	progress                       watermark
 	watermarks                     map[HostID]*watermark
+	laggingAccounts                map[ids.DID]time.Time // When a relay last delivered a part of their backlog.
 	webBarrierCount, webBytes      int
 	webDelayedAt                   time.Time       // When one of its did:web barriers last exceeded maxPacedWebTime.
 	hostURLs                       map[string]bool // The hosts that a relay has accounts of.
@@ -104,6 +106,7 @@ func (g *ingestion) addSource(sourceURL string, h *host) *source {
 		src.livePrefetcher, src.bulkPrefetcher = g.deferral.startPrefetcher(src, false), g.deferral.startPrefetcher(src, true)
 	}
 	if h == nil {
+		src.laggingAccounts = make(map[ids.DID]time.Time)
 		g.spawn(func(ctx context.Context) error { return g.hosts.runHostDiscovery(ctx, src) })
 	}
 	g.spawn(func(ctx context.Context) error { return g.runSource(ctx, src) })

@@ -75,6 +75,7 @@ func (g *ingestion) runWatermarkSampling(ctx context.Context) error {
 		g.withLock(func() {
 			for _, src := range g.sources {
 				g.deferral.dropObstructiveFrames(src, time.Now())
+				g.audit.expireLaggingAccounts(src, time.Now())
 				src.progress.takeSample()
 				for _, position := range src.watermarks {
 					position.takeSample()

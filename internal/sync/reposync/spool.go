@@ -1,0 +1,176 @@
+package reposync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/sync/stream"
+)
+
+const (
+	// The spool's files may have spoolFactor times the size of the node's memory budget.
+	spoolFactor   = 8
+	maxSpoolFiles = 64
+)
+
+// spool keeps a backlog that would fill a source's memory in unlinked files, so that the frames behind it are read.
+// The stored cursors stay behind it, so it is never synced. If it is full or fails, frames stay in memory.
+// core.mu guards it. See journal/relay-backlog-delays-host.md.
+type spool struct {
+	*core
+	filesystem vfs.FS
+	space      *scheduler.Budget // Bytes of whole files, by source.
+	files      map[*spoolFile]struct{}
+	failedAt   time.Time
+	nameCount  atomic.Int64
+}
+
+// spoolFile holds frames of one source. It is closed when the last of them is released.
+type spoolFile struct {
+	file       vfs.File
+	source     *source
+	sizeBytes  int64
+	frameCount int
+}
+
+// spooledFrame is the location of a frame. The zero value has none.
+type spooledFrame struct {
+	file   *spoolFile
+	offset int64
+}
+
+// overflowFrame is a deferred frame that its source's reader is about to write. Its barrier keeps it from the workers until then.
+type overflowFrame struct {
+	queue    *deferredQueue
+	position int
+	data     []byte
+}
+
+func newSpool(e *core, node *daemon.Node) *spool {
+	return &spool{core: e, filesystem: node.FS, space: scheduler.NewBudget(spoolFactor * node.Memory.Capacity()), files: make(map[*spoolFile]struct{})}
+}
+
+func (s *spool) getFileCapacity() int64 {
+	return max(s.space.Capacity()/maxSpoolFiles, firehose.MaxFrameSize)
+}
+
+// selectOverflow returns the newest frame of a queue if it belongs in the spool: its account alone, or if it is
+// bulk its source, has half of what would stop the source or the account.
+func (s *spool) selectOverflow(pending *deferredQueue) (overflow overflowFrame, found bool) {
+	limit := int(s.memory.Capacity() / accountBacklogDivisor / 2)
+	if !s.policy.readsAhead {
+		limit = min(limit, maxResidentBytes/2)
+	}
+	index := pending.frames.len() - 1
+	frame := &pending.frames.all()[index]
+	isExcess := pending.claimedBytes > limit || frame.isBulk() && pending.source.residentBytes > limit
+	if !isExcess || frame.data == nil || time.Since(s.failedAt) < demotionPeriod {
+		return overflowFrame{}, false
+	}
+	frame.isShared = true
+	return overflowFrame{pending, pending.removedCount + index, frame.data}, true
+}
+
+// writeFrames moves frames of src out of memory, as far as possible. core.mu is not held.
+func (s *spool) writeFrames(src *source, frames []overflowFrame) {
+	for _, frame := range frames {
+		location, err := s.allocate(src, len(frame.data))
+		if location.file != nil {
+			_, err = location.file.file.WriteAt(frame.data, location.offset)
+		}
+		s.withLock(func() {
+			if err != nil {
+				s.logger.Warn("cannot write deferred commits to a temporary file; they stay in memory", "source", src.url, "error", err)
+				s.failedAt = time.Now()
+			}
+			if index := frame.position - frame.queue.removedCount; err == nil && location.file != nil && index >= 0 {
+				s.deferral.replaceData(frame.queue, index, location)
+			} else {
+				s.release(location)
+			}
+		})
+		if err != nil || location.file == nil {
+			return
+		}
+	}
+}
+
+// allocate returns room for a frame, or the zero value if src has its share. Only the reader of src calls it, without core.mu.
+func (s *spool) allocate(src *source, sizeBytes int) (location spooledFrame, err error) {
+	s.withLock(func() {
+		if current := src.spoolFile; current != nil && current.sizeBytes+int64(sizeBytes) <= s.getFileCapacity() {
+			location = spooledFrame{current, current.sizeBytes}
+			current.sizeBytes, current.frameCount = current.sizeBytes+int64(sizeBytes), current.frameCount+1
+		}
+	})
+	if location.file != nil || !s.space.TryAcquire(src.url, s.getFileCapacity()) {
+		return location, nil
+	}
+	file, err := s.createFile()
+	if err != nil {
+		s.space.Release(src.url, s.getFileCapacity())
+		return location, err
+	}
+	created := &spoolFile{file: file, source: src, sizeBytes: int64(sizeBytes), frameCount: 1}
+	s.withLock(func() { src.spoolFile, s.files[created] = created, struct{}{} })
+	return spooledFrame{file: created}, nil
+}
+
+func (s *spool) createFile() (vfs.File, error) {
+	if usage, err := s.filesystem.GetDiskUsage(s.dataDirectory); err == nil && usage.AvailBytes < uint64(s.space.Capacity()) {
+		return nil, fmt.Errorf("the disk has %d bytes available, expected at least %d", usage.AvailBytes, s.space.Capacity())
+	}
+	path := s.filesystem.PathJoin(s.dataDirectory, fmt.Sprint("deferred-", s.nameCount.Add(1)))
+	file, err := s.filesystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.filesystem.Remove(path); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// read needs no lock.
+func (l spooledFrame) read(sizeBytes int) ([]byte, error) {
+	frame := stream.AllocateFrame(sizeBytes)
+	if byteCount, err := l.file.file.ReadAt(frame, l.offset); byteCount < sizeBytes {
+		return nil, fmt.Errorf("read a deferred commit of source=%s from its temporary file: %w", l.file.source.url, err)
+	}
+	return frame, nil
+}
+
+// release frees the space of a frame, if it has any.
+func (s *spool) release(location spooledFrame) {
+	file := location.file
+	if file == nil {
+		return
+	}
+	if file.frameCount--; file.frameCount > 0 {
+		return
+	}
+	if file.source.spoolFile == file {
+		file.source.spoolFile = nil
+	}
+	s.spawn(func(context.Context) error { // Freeing its blocks can wait for the disk.
+		s.withLock(func() { delete(s.files, file) })
+		_ = file.file.Close()
+		s.space.Release(file.source.url, s.getFileCapacity())
+		return nil
+	})
+}
+
+// closeFiles is called once the engine's goroutines have exited.
+func (s *spool) closeFiles() {
+	for file := range s.files {
+		_ = file.file.Close()
+	}
+}
