@@ -84,8 +84,8 @@ func (m *migration) requestActivation(ctx context.Context) error {
 // hasDestinationWritten reports whether the new host has signed a commit above the copy. An earlier run has then
 // activated the account, and whatever the owner has changed since must stay.
 func (m *migration) hasDestinationWritten(ctx context.Context, status accountStatus) (bool, error) {
-	if status.IndexedRecords == 0 { // The empty commit of a new account can have any revision.
-		return false, nil
+	if hasCopy, err := m.hasDestinationCopy(ctx, status); !hasCopy {
+		return false, err
 	}
 	latest, err := backup.FetchLatestCommit(ctx, m.destination)
 	if err != nil || latest.CID == m.state.ImportedCommit {

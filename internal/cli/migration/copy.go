@@ -77,7 +77,7 @@ func (m *migration) uploadData(ctx context.Context, skippedBlobs []cid.CID) erro
 	if head.CID != m.state.ImportedCommit && head.Commit.Rev >= m.state.ImportedRev {
 		if isMumble {
 			err = data.ImportRepository(ctx, m.destination)
-		} else {
+		} else if err = m.recordInitialRev(ctx); err == nil {
 			err = data.ImportAndVerifyRepository(ctx, m.destination, m.deriveInterimKey())
 		}
 		if err != nil {

@@ -43,6 +43,8 @@ type State struct {
 	// ImportedCommit and ImportedRev are the head that the new host is known to have.
 	ImportedRev    ids.TID `json:"importedRev,omitzero"`
 	ImportedCommit cid.CID `json:"importedCommit,omitzero"`
+	// InitialRev, if set, is the revision that a standard new host had before the first import.
+	InitialRev ids.TID `json:"initialRev,omitzero"`
 	// HasLaterPreferences is set if the backup was taken on the new host, during an earlier stay.
 	HasLaterPreferences bool `json:"hasLaterPreferences,omitempty"`
 	// SeenAt is the time up to which the owner had read notifications on the old host.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/signing"
@@ -26,7 +27,10 @@ func (m *migration) checkRetainedCopy(ctx context.Context) error {
 		return err
 	}
 	status, err := fetchStatus(ctx, m.destination)
-	if err != nil || status.IndexedRecords == 0 { // A new account has an empty commit, or none.
+	if err != nil {
+		return err
+	}
+	if hasCopy, err := m.hasDestinationCopy(ctx, status); !hasCopy {
 		return err
 	}
 	latest, err := backup.FetchLatestCommit(ctx, m.destination)
@@ -52,6 +56,29 @@ func (m *migration) checkRetainedCopy(ctx context.Context) error {
 		return nil
 	}
 	return fmt.Errorf("%w: revision %s against %s", ErrNewerCopy, summary.Rev, head.Commit.Rev)
+}
+
+// hasDestinationCopy tells a repository on the new host, even one whose records have all been deleted, from the empty
+// commit of a new account or of an interrupted import, which can have any revision.
+func (m *migration) hasDestinationCopy(ctx context.Context, status accountStatus) (bool, error) {
+	if status.IndexedRecords > 0 || status.RepoCommit == "" || status.LacksCommits {
+		return status.IndexedRecords > 0, nil
+	}
+	head, err := backup.FetchHead(ctx, m.destination)
+	if err != nil || head.Commit.Verify(m.deriveInterimKey().Public()) == nil {
+		return false, err
+	}
+	return head.Commit.Prev.Defined() || m.state.InitialRev != 0 && head.Commit.Rev > m.state.InitialRev, nil
+}
+
+// recordInitialRev sets State.InitialRev before the first import, unless the new host reports no revision.
+func (m *migration) recordInitialRev(ctx context.Context) error {
+	if m.state.ImportedRev != 0 {
+		return nil
+	}
+	status, err := fetchStatus(ctx, m.destination)
+	m.state.InitialRev, _ = ids.ParseTID(status.RepoRev)
+	return err
 }
 
 // wasSignedByDestination tells a copy from an earlier stay on the new host from one that an abandoned move has left.
