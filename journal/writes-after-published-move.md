@@ -11,7 +11,8 @@ for a `did:web`. The activation succeeded without them.
 `RepoBehind`. The owner imports a new export to keep such commits, or sends an option to give them up.
 
 **Left.** The old host still acknowledges writes between the publication and its poll or the activation. Refusing those would need
-a read of the directory for every write. They are no longer lost silently. A lease from the directory would not do either, because an
+a read of the directory for every write. They are no longer lost silently. A `did:web`
+[now has that read](former-host-acknowledges-web-writes.md). A lease from the directory would not do either, because an
 owner's operation cannot wait for it, and both would stop all writes while the directory is down.
 `TestKnownIssueOldHostAcknowledgesAWriteBeforeItLearnsOfAMove` is expected to fail.
 

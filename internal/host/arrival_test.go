@@ -19,7 +19,6 @@ import (
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
-	"mumble.social/mumble/internal/platform/netclient"
 )
 
 // arrival is an account that has been imported on its new host.
@@ -163,27 +162,18 @@ func (f *fixture) buildEmptyExport(did ids.DID, rev ids.TID) []byte {
 
 func TestWebMoveAdoptsNoCommitOfTheFormerHostUnasked(t *testing.T) {
 	f := newFixture(t)
-	var document atomic.Pointer[plc.Document]
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = xrpc.WriteJSON(w, document.Load()) }))
-	defer server.Close()
-	did, key := ids.DID(netclient.WebDID(strings.Replace(server.URL, "127.0.0.1", "localhost", 1))), signing.GenerateP256()
-	publishDocument := func(account *hosttest.Account) {
-		var data plc.Data
-		f.check(account.Client.Query(t.Context(), getCredentials, nil, &data))
-		document.Store(new(data.FormatDocument(did)))
-	}
-	document.Store(new(plc.NewData(key.Public(), "web.test", f.host.URL).FormatDocument(did)))
-	source := f.createAccountWithToken(f.host, did, key)
-	publishDocument(source)
-	f.check(f.call(source.Client, activateAccount, nil))
+	source := f.createWebAccount()
 	newHost := hosttest.Start(t, f.directory.URL)
 	source.Handle = newHost.FormatHandle("bob")
-	destination := f.createIncomingAccount(source, newHost)
-	f.check(f.importArchive(destination, f.export(source)))
-	publishDocument(destination)
-	f.post(source)
+	destination := f.createIncomingAccount(source.Account, newHost)
+	f.check(f.importArchive(destination, f.export(source.Account)))
+	cached := source.document.Load()
+	f.publishWebDocument(source, destination)
+	source.interceptNextRequest(func(w http.ResponseWriter, _ *http.Request) { _ = xrpc.WriteJSON(w, cached) })
+	f.post(source.Account)
 	f.expectError(f.call(destination.Client, activateAccount, nil), "RepoBehind")
-	f.expectError(f.tryPost(source), "AccountMigrated")
+	source.document.Store(cached) // Only the fence refuses the write now.
+	f.expectError(f.tryPost(source.Account), "AccountMigrated")
 }
 
 // expectCurrentVersion returns a session whose requests fail once the account's migration version has advanced.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
@@ -55,6 +56,8 @@ type Backend struct {
 	// Locks serializes operations that involve the directory, by DID, handle or invite code.
 	// It avoids wasted work; the conditions of commands keep the state right without it.
 	Locks Locks
+
+	webResolutions singleflight.Group
 }
 
 // AccountHandler serves a request of an authenticated account.

@@ -226,6 +226,9 @@ func (b *Backend) storePreferences(r *http.Request, account *state.Repo, modify 
 	if err := b.Limits.RecordWrites.Take(string(did), 1); err != nil {
 		return err
 	}
+	if err := b.CheckWebIdentity(r.Context(), did); err != nil {
+		return err
+	}
 	_, err := b.UpdateAsOwner(r, account, func(change *commit.Change) error {
 		if err := cmp.Or(b.CheckNotOvertaken(r, change.Current), b.CheckMigrationVersion(r, change)); err != nil {
 			return err

@@ -114,6 +114,9 @@ func (b *batch) commit(r *http.Request) (commit.Result, error) {
 	if err := b.Limits.RecordWrites.Take(string(did), max(len(b.request.Writes), 1)); err != nil {
 		return commit.Result{}, err
 	}
+	if err := b.CheckWebIdentity(ctx, did); err != nil {
+		return commit.Result{}, err
+	}
 	result, err := b.Committer.Commit(ctx, did, b.request)
 	if !errors.Is(err, state.ErrRotatingKey) {
 		return result, err
