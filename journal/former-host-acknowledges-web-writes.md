@@ -20,6 +20,7 @@ that has just arrived, until its next activation; the poll still records departu
 
 **Cost.** Each write of a `did:web` takes one more round trip, or two behind a request in progress. It fails while the web server is down,
 when views could not verify it either. Deactivation and deletion need no document. A `did:plc` is unaffected.
+With the web server on loopback of a busy machine, the median of 200 sequential posts rose from 2.3–2.7 ms to 2.7–3.5 ms, in three alternating runs.
 
 **Tests.** `TestWriteOfAWebAccountNeedsADocumentThatNamesTheHost`, `TestWriteOfAWebAccountDoesNotUseADocumentRequestedBeforeIt`.
 `TestWebMoveAdoptsNoCommitOfTheFormerHostUnasked` needs a commit after the move, and now gets it through a cached document.
