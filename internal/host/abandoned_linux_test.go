@@ -1,15 +1,23 @@
 package host_test
 
 import (
+	"bufio"
 	"bytes"
+	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"runtime"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 )
 
@@ -41,5 +49,57 @@ func TestWriteOfADisconnectedClientHasNoEffect(t *testing.T) {
 		if _, records := f.verifyExport(alice); len(records) != 1 {
 			t.Fatalf("the abandoned request deleted the record; response = %s", response)
 		}
+	}
+}
+
+// The context of a request on a connection that fastconn has adopted does not end with the connection.
+func TestQueuedWriteOfADisconnectedClientIsNotCommitted(t *testing.T) {
+	const adoptingWriteCount, queueDuration = 10, 200 * time.Millisecond
+	f := newFixture(t)
+	conn, err := net.Dial("tcp", strings.TrimPrefix(f.host.URL, "http://"))
+	f.check(err)
+	defer conn.Close()
+	responses := bufio.NewReader(conn)
+	sendWrite := func(index int) {
+		body, err := json.Marshal(newItemWrite(f.alice, fmt.Sprint("key", index), "text"))
+		f.check(err)
+		_, err = fmt.Fprintf(conn, "POST /xrpc/com.atproto.repo.putRecord HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n"+
+			"Content-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", f.alice.AccessToken, len(body), body)
+		f.check(err)
+	}
+	receiveResponse := func() {
+		response, err := http.ReadResponse(responses, nil)
+		f.check(err)
+		_, err = io.Copy(io.Discard, response.Body)
+		f.check(err)
+	}
+	for index := range adoptingWriteCount {
+		sendWrite(index)
+		receiveResponse()
+	}
+
+	// The account's earlier turns block, so each holds its processor for two ticks, and all of them for 3 s.
+	var turns sync.WaitGroup
+	defer turns.Wait()
+	ctx, endTurns := context.WithCancel(t.Context())
+	defer endTurns()
+	var started sync.WaitGroup
+	for range 300 * runtime.GOMAXPROCS(0) {
+		started.Add(1)
+		turns.Go(func() {
+			started.Done()
+			ticket, _ := f.host.Node.Scheduler.Acquire(ctx, scheduler.Key{Class: scheduler.Live, Account: string(f.alice.DID)})
+			<-ctx.Done()
+			ticket.Release()
+		})
+	}
+	started.Wait()
+	sendWrite(adoptingWriteCount)
+	time.Sleep(queueDuration)
+	f.check(conn.(*net.TCPConn).CloseWrite())
+	receiveResponse()
+	endTurns()
+	if _, records := f.verifyExport(f.alice); len(records) != adoptingWriteCount {
+		t.Errorf("%d records were committed, expected the %d whose client waited", len(records), adoptingWriteCount)
 	}
 }

@@ -34,7 +34,10 @@ const (
 	AdmissionTimeout = 5 * time.Second
 )
 
-var errOverloaded = xrpc.Unavailable("the host is overloaded, and the request had no effect")
+var (
+	errOverloaded         = xrpc.Unavailable("the host is overloaded, and the request had no effect")
+	errClientDisconnected = xrpc.Unavailable("the client closed its connection while the write waited, and the request had no effect")
+)
 
 // Committer makes every change of an account.
 type Committer struct {
@@ -114,6 +117,11 @@ func (c *Committer) commitAlone(ctx context.Context, p *pipeline, request Reques
 	ticket, err := c.admit(ctx, p, len(request.Writes))
 	if err != nil {
 		return Result{}, err
+	}
+	if ticket.WasDelayed() && daemon.HasClientDisconnected(ctx) {
+		ticket.Release()
+		<-p.pendingCommits
+		return Result{}, errClientDisconnected
 	}
 	result, err := c.execute(p, request, &ticket)
 	if errors.Is(err, errExecuted) {

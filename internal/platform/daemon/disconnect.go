@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"net"
-	"net/http"
 	"syscall"
 )
 
@@ -14,9 +13,9 @@ func addSocket(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, socketKey{}, conn)
 }
 
-// HasClientDisconnected reports whether the client of r has closed its connection. It asks the kernel, because the
-// context of r ends only after the server has read the whole request, and not at all for a frequent method.
-func HasClientDisconnected(r *http.Request) bool {
-	socket, isSocket := r.Context().Value(socketKey{}).(syscall.Conn)
-	return r.Context().Err() != nil || isSocket && isClosedByPeer(socket)
+// HasClientDisconnected reports whether the client of the request with ctx has closed its connection. It asks the
+// kernel, because ctx ends only after the server has read the whole request, and not at all for a frequent method.
+func HasClientDisconnected(ctx context.Context) bool {
+	socket, isSocket := ctx.Value(socketKey{}).(syscall.Conn)
+	return ctx.Err() != nil || isSocket && isClosedByPeer(socket)
 }

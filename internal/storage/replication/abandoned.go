@@ -30,7 +30,7 @@ func (g *Group) confirmClient(r *http.Request, attemptIndex int) error {
 	if attemptIndex < maxConfirmedAttempts {
 		r.Header[confirmedSeqHeader] = []string{strconv.FormatInt(g.Events().LastSeq(), 10)}
 	}
-	if daemon.HasClientDisconnected(r) {
+	if daemon.HasClientDisconnected(r.Context()) {
 		return errAbandoned
 	}
 	r.Body = confirmedBody{r.Body, r}
@@ -45,7 +45,7 @@ type confirmedBody struct {
 
 func (b confirmedBody) Read(buffer []byte) (int, error) {
 	count, err := b.ReadCloser.Read(buffer)
-	if err == io.EOF && daemon.HasClientDisconnected(b.request) {
+	if err == io.EOF && daemon.HasClientDisconnected(b.request.Context()) {
 		return 0, errAbandoned
 	}
 	return count, err

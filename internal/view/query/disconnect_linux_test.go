@@ -36,7 +36,7 @@ func TestQueuedReadOfADisconnectedClientIsNotAssembled(t *testing.T) {
 		}})
 		node.Router.FrequentQuery("com.example.read", func(w http.ResponseWriter, r *http.Request) error {
 			if assemblyCount.Load() == adoptingReadCount {
-				for !daemon.HasClientDisconnected(r) {
+				for !daemon.HasClientDisconnected(r.Context()) {
 					time.Sleep(time.Millisecond)
 				}
 				// The read waits for two ticks, after which this turn counts as blocked.

@@ -27,7 +27,7 @@ type request struct {
 	minRevTimeout string
 	minPosition   string
 	client        string
-	httpRequest   *http.Request
+	header        http.Header
 }
 
 // exchange is one request and its response. Exchanges are pooled.
@@ -64,7 +64,7 @@ var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
 // admitExchange waits for the request's turn. A verified viewer has a share of its own, since a host
 // proxies many. Other requests share that of their address, which is divided among the methods.
 func (s *Server) admitExchange(ctx context.Context, method *endpoint.Endpoint, request request) (*exchange, error) {
-	held := permits{limits: &s.limits, httpRequest: request.httpRequest, key: scheduler.Key{Class: scheduler.Read, Tenant: request.client, Account: method.NSID}}
+	held := permits{limits: &s.limits, key: scheduler.Key{Class: scheduler.Read, Tenant: request.client, Account: method.NSID}}
 	var token *verifiedToken
 	if request.authorization != "" {
 		if token, _ = s.tokens.GetIfPresent(cache.HashString(request.authorization)); token != nil {
@@ -115,7 +115,7 @@ func (x *exchange) parseAndRespond(ctx context.Context) (err error) {
 	if x.minRevTimeout, err = parseMinRevTimeout(x.request.minRevTimeout); err != nil {
 		return err
 	}
-	if x.labels, err = x.server.labels.Select(x.request.httpRequest.Header); err != nil {
+	if x.labels, err = x.server.labels.Select(x.request.header); err != nil {
 		return err
 	}
 	if err = x.awaitMinPosition(ctx); err != nil {

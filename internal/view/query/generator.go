@@ -62,7 +62,7 @@ func (x *exchange) getFeed() error {
 	if x.generator.skeleton != nil {
 		return x.call.AppendSkeleton(x.generator.skeleton)
 	}
-	request := feedgen.Request{Feed: uri, Cursor: x.call.Params.Get("cursor"), Limit: limit, Header: http.Header{"Accept-Language": x.request.httpRequest.Header["Accept-Language"]}}
+	request := feedgen.Request{Feed: uri, Cursor: x.call.Params.Get("cursor"), Limit: limit, Header: http.Header{"Accept-Language": x.request.header["Accept-Language"]}}
 	// A token for this view would let the generator read here as the viewer.
 	if x.token != nil && x.token.claims.Method == feedgen.SkeletonMethod {
 		request.Header.Set("Authorization", x.request.authorization)

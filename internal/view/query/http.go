@@ -56,7 +56,7 @@ func (s *Server) newHandler(method endpoint.Endpoint) http.HandlerFunc {
 		start := time.Now()
 		x, err := s.admitExchange(ctx, &method, request{
 			client:        ratelimit.GetClientKey(r),
-			httpRequest:   r,
+			header:        r.Header,
 			minPosition:   getHeader(r, headerMinPosition),
 			params:        endpoint.Params(r.URL.RawQuery),
 			authorization: getHeader(r, "Authorization"),

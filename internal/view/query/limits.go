@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"net/http"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -73,7 +72,6 @@ var refusalCauses = map[*xrpc.Error]string{
 type permits struct {
 	limits                                      *limits
 	key                                         scheduler.Key
-	httpRequest                                 *http.Request
 	turn, smallFilling, filling                 scheduler.Ticket
 	hasTurn, hasSmallFill, isFilling, isWaiting bool
 	sendingBytes                                int64
@@ -85,7 +83,7 @@ func (p *permits) admitRead(ctx context.Context, queue *scheduler.Scheduler, key
 	if err != nil {
 		return ticket, refusal
 	}
-	if ticket.WasDelayed() && daemon.HasClientDisconnected(p.httpRequest) {
+	if ticket.WasDelayed() && daemon.HasClientDisconnected(ctx) {
 		ticket.Release()
 		return ticket, errClientDisconnected
 	}
