@@ -144,6 +144,50 @@ func TestRestoreRecoversAccountsThatMovedHereOrBack(t *testing.T) {
 	}
 }
 
+// The relay has no export, but its stream has the other host's commits, and this host's commits name them.
+func TestRestoreRecoversAnArrivalFromTheCommitsOfItsPreviousHost(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	otherHost := hosttest.Start(t, f.directory.URL, func(h *hosttest.Host) { h.HostConfig.RelayURLs = []string{f.relayInstance.URL} })
+	f.beforeHostRequest.Store(new(func(r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, hostapi.MethodGetRepos) {
+			xrpc.AbortResponse()
+		}
+	}))
+	writePosts := func(account *hosttest.Account) (last hosttest.WriteResult) {
+		for range 2 {
+			last = f.post(account)
+			f.waitForRelay(f.relay, account.DID, last.Commit.CID)
+		}
+		return last
+	}
+	signUp := func(h *hosttest.Host, name string) *hosttest.Account {
+		account, err := h.OpenSession(t.Context(), createAccount, "", object{"handle": h.FormatHandle(name), "password": testPassword})
+		f.check(err)
+		writePosts(account)
+		return account
+	}
+	returning := signUp(f.host, "carol")
+	f.saveBackup()
+	away := f.moveAccount(returning, f.createIncomingAccount(returning, otherHost))
+	writePosts(away)
+	incoming := signUp(otherHost, "bob")
+	accounts := []*hosttest.Account{f.moveAccount(away, returning), f.moveAccount(incoming, f.createIncomingAccount(incoming, f.host))}
+	heads := []hosttest.WriteResult{writePosts(accounts[0]), writePosts(accounts[1])}
+	f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		isRefused := strings.HasSuffix(r.URL.Path, hostapi.MethodGetRecoveryData)
+		if isRefused {
+			http.NotFound(w, r)
+		}
+		return isRefused
+	}))
+	f.restore()
+	for index, account := range accounts {
+		f.expectStatus(account.DID, "")
+		f.expectHead(account, heads[index])
+		f.waitForRelay(f.relay, account.DID, f.post(account).Commit.CID)
+	}
+}
+
 func TestRestoreFencesAnAccountWhoseExportIsForgedOrIncomplete(t *testing.T) {
 	f := newRestoreFixture(t, 1)
 	bob := f.host.CreateAccount("bob")

@@ -22,7 +22,7 @@ const maxReplayBytesInFlight = 1 << 20
 // to be durable. The caller must call Flush. It is not safe for concurrent use.
 type Replayer struct {
 	Committer *Committer
-	// Publish adds each frame to this host's stream.
+	// Publish adds each frame to this host's stream. Accept may set it for its frame.
 	Publish bool
 	// Accept checks the signature of a commit that extends the head, and the account. It may set change.Account, and
 	// must do so for a new account.

@@ -38,6 +38,7 @@ type comparison struct {
 	recoveredDIDs, forkedDIDs map[ids.DID]struct{}
 	// ownKeys and directoryKeys cache the keys that may have signed an account's missing commits.
 	ownKeys, directoryKeys map[ids.DID][]signing.PublicKey
+	ancestry               ancestry
 	commitCount            int
 }
 
@@ -55,7 +56,7 @@ func (s *Service) newComparison(options comparisonOptions) *comparison {
 		Service: s, comparisonOptions: options, seals: make(map[ids.DID]*state.Seal), listedSeals: make(map[string]map[ids.DID]ids.TID),
 		missingRevs: make(map[ids.DID]ids.TID), provenRevs: make(map[ids.DID]ids.TID),
 		recoveredDIDs: make(map[ids.DID]struct{}), forkedDIDs: make(map[ids.DID]struct{}),
-		ownKeys: make(map[ids.DID][]signing.PublicKey), directoryKeys: make(map[ids.DID][]signing.PublicKey),
+		ownKeys: make(map[ids.DID][]signing.PublicKey), directoryKeys: make(map[ids.DID][]signing.PublicKey), ancestry: newAncestry(),
 	}
 }
 
@@ -88,7 +89,7 @@ func (c *comparison) catchUp(ctx context.Context, relayURLs []string) error {
 		return err
 	}
 	// One relay's commits can fill the gap that precedes another's.
-	for previousCount := -1; c.commitCount != previousCount; {
+	for previousCount := -1; c.ancestry.proveAncestors() || c.commitCount != previousCount; {
 		previousCount = c.commitCount
 		if err := visitRelays(c.replayStream); err != nil {
 			return err

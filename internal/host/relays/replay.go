@@ -55,9 +55,12 @@ func (c *comparison) replayStream(ctx context.Context, relay hostapi.Client) err
 }
 
 func (c *comparison) newReplayer(ctx context.Context) *commit.Replayer {
-	return &commit.Replayer{Committer: c.Committer, Publish: true, Accept: func(change *commit.Change, checked repo.Checked) error {
-		return c.acceptOwnCommit(ctx, change, checked)
-	}}
+	replayer := &commit.Replayer{Committer: c.Committer}
+	replayer.Accept = func(change *commit.Change, checked repo.Checked) (err error) {
+		replayer.Publish, err = c.acceptCommit(ctx, change, checked)
+		return err
+	}
+	return replayer
 }
 
 // replayError is a failure of this host, after which missingRevs may lack repositories whose commits were not stored.
@@ -118,11 +121,14 @@ func (c *comparison) replayFrame(ctx context.Context, replayer *commit.Replayer,
 // noteUnreplayable takes a commit of this host that follows a gap as proof of that gap.
 func (c *comparison) noteUnreplayable(ctx context.Context, summary firehose.Summary, frame []byte) error {
 	account := c.Store.GetRepo(summary.DID)
-	if account == nil || summary.Rev <= max(account.Rev, account.RevisionFloor, c.provenRevs[summary.DID]) {
+	if account != nil && summary.Rev <= max(account.Rev, account.RevisionFloor) {
 		return nil
 	}
 	checked, _, err := commit.CheckFrame(frame)
 	if err != nil {
+		return nil
+	}
+	if c.ancestry.noteCommit(checked.Head, false); account == nil || summary.Rev <= c.provenRevs[summary.DID] {
 		return nil
 	}
 	return c.noteProof(ctx, account.Account, checked.Head)
@@ -132,6 +138,7 @@ func (c *comparison) noteUnreplayable(ctx context.Context, summary firehose.Summ
 func (c *comparison) noteProof(ctx context.Context, account *state.Account, head repo.Head) error {
 	isOwn, err := c.isOwnCommit(ctx, account, head)
 	if isOwn {
+		c.ancestry.noteCommit(head, true)
 		c.provenRevs[account.DID] = max(c.provenRevs[account.DID], head.Commit.Rev)
 	}
 	return err
@@ -155,21 +162,23 @@ func (c *comparison) noteRecovered(did ids.DID, rev ids.TID) {
 	}
 }
 
-func (c *comparison) acceptOwnCommit(ctx context.Context, change *commit.Change, checked repo.Checked) error {
+// acceptCommit accepts this host's commits, and those of a previous host that precede one.
+func (c *comparison) acceptCommit(ctx context.Context, change *commit.Change, checked repo.Checked) (isOwn bool, err error) {
 	current, seal := change.Current, c.seals[change.DID]
 	isNew := !current.Commit.Defined()
 	if isNew && seal == nil || checked.Commit.Rev <= current.RevisionFloor {
-		return errForeignCommit
+		return false, errForeignCommit
 	}
-	if err := c.verifyOwnSignature(ctx, current.Account, &checked.Commit); err != nil {
-		return err
+	err = c.verifyOwnSignature(ctx, current.Account, &checked.Commit)
+	if isOwn = err == nil; !isOwn && !(err == errForeignCommit && c.ancestry.proven[checked.CID]) {
+		return false, err
 	}
 	if isNew { // restoreAccounts adds the rest.
 		change.Account = &state.Account{DID: change.DID, SigningKey: seal.Account.SigningKey, Fenced: true}
-		return nil
+		return isOwn, nil
 	}
-	if !current.Deactivated && !current.Takendown && current.RevisionFloor == 0 {
-		return nil
+	if !isOwn || !current.Deactivated && !current.Takendown && current.RevisionFloor == 0 {
+		return isOwn, nil
 	}
 	// The host publishes commits of active accounts only, so one that follows the stored status proves an activation.
 	sealedAt, err := c.Store.ReadSealTime(change.DID)
@@ -177,7 +186,7 @@ func (c *comparison) acceptOwnCommit(ctx context.Context, change *commit.Change,
 		change.Account.Deactivated, change.Account.Takendown = false, false
 	}
 	change.Account.RevisionFloor = 0
-	return err
+	return true, err
 }
 
 // verifyOwnSignature asks the directory only about a key that was replaced twice since the state was saved.
