@@ -12,7 +12,7 @@ A model-run reading of the code and of this journal listed these.
 | A host without `getRepoStatus` is not repaired | Fixed | [standard-host-is-not-audited.md](standard-host-is-not-audited.md) |
 | 4,096 failing repairs block the others | Fixed up to 32,768 per host | [broken-accounts-hide-host.md](broken-accounts-hide-host.md) |
 | An unread `getCommits` response holds the relay's slot | Refuted by reading | The slot is released before the response is written. A recovering host asks only for heads, which need no slot. |
-| A relay that never heard of a host counts as read | True by reading | It has nothing to wait for; see [host-restore.md](host-restore.md). It must not stand in for a relay that has banned the host. |
+| A relay that never heard of a host counts as read | True by reading | It has nothing to wait for; see [host-restore.md](host-restore.md). It [no longer stands in](empty-relay-beside-a-ban.md) for a relay that has banned the host. |
 | A banned host's accounts give 503 after a view's reboot | Intended | Only the host can confirm a disk that may be old; see [unconfirmed-account-is-served.md](unconfirmed-account-is-served.md). |
 | Quota usage restarts with each leader | A documented limit | |
 | An empty relay whose clock went back reuses sequence numbers | Fixed if the directory's clock is right; otherwise **open** | [empty-relay-clock.md](empty-relay-clock.md) |

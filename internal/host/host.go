@@ -170,7 +170,7 @@ const startRetryInterval = 20 * time.Millisecond
 func (h *Host) startTerm(ctx context.Context, watcher *identities.Watcher) error {
 	store := h.backend.Store
 	if continuity := store.Group.Continuity(); continuity != replication.StateCurrent || !store.HasSecrets() {
-		recovery := relays.Recovery{IsRestored: continuity == replication.StateRestored, Timeout: h.config.RecoveryTimeout, FollowDirectory: watcher.Poll}
+		recovery := relays.Recovery{IsRestored: continuity == replication.StateRestored, Timeout: h.config.RecoveryTimeout, FollowDirectory: watcher.PollInRecovery}
 		if err := h.relays.Recover(ctx, recovery); err != nil {
 			return err
 		}

@@ -391,3 +391,18 @@ func TestRestoreIgnoresTheStatusOfAnAccountThatLeftMeanwhile(t *testing.T) {
 	f.cluster.Start()
 	f.post(f.alice)
 }
+
+func TestRestoredHostTakesAHandleThatOnlyTheDirectoryHas(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.waitForRelayCursor()
+	f.saveBackup()
+	f.check(f.relayInstance.Stop())
+	handle := f.host.FormatHandle("renamed")
+	f.check(f.call(f.alice.Client, "com.atproto.identity.updateHandle", object{"handle": handle}))
+	f.replaceDisksAtOnce()
+	f.relayInstance.Start()
+	f.cluster.Start()
+	if actual := f.query(f.alice.Client, "com.atproto.server.getSession", nil)["handle"]; actual != handle {
+		t.Errorf("the host has the handle %s, and the directory %s", actual, handle)
+	}
+}

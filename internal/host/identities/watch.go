@@ -31,6 +31,7 @@ type Watcher struct {
 	digest, savedDigest string
 	isLoaded            bool
 	savedAt             time.Time
+	isRecovering        bool
 	// pending holds the accounts whose update the cursor has passed and that are not reconciled yet.
 	pending map[ids.DID]struct{}
 }
@@ -66,6 +67,13 @@ func (w *Watcher) Poll(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// PollInRecovery is Poll for a state that may lack changes which the host has published. No request may be in progress.
+func (w *Watcher) PollInRecovery(ctx context.Context) error {
+	w.isRecovering = true
+	defer func() { w.isRecovering = false }()
+	return w.Poll(ctx)
 }
 
 func (w *Watcher) loadCursor(ctx context.Context) error {
@@ -116,7 +124,11 @@ func (w *Watcher) readPage(ctx context.Context) (hasMore bool, _ error) {
 // reconcilePending keeps the accounts whose failure a retry may cure, and returns one such failure.
 func (w *Watcher) reconcilePending(ctx context.Context) (lastError error) {
 	for did := range w.pending {
-		if err := w.service.lockAndReconcile(ctx, did); err != nil && xrpc.ToError(err).Status >= http.StatusInternalServerError {
+		err := w.service.lockAndReconcile(ctx, did)
+		if err == nil && w.isRecovering {
+			err = w.service.adoptPublishedHandle(ctx, did)
+		}
+		if err != nil && xrpc.ToError(err).Status >= http.StatusInternalServerError {
 			lastError = err
 		} else {
 			delete(w.pending, did)

@@ -1,0 +1,18 @@
+# A restore left an account with `handle.invalid`
+
+**Found by** an independent, model-run check of a record of requests.
+
+**Symptom.** A host was lost after a change of a handle, before a relay had the seal. The directory named the new handle, the restored
+host the old one, and neither resolved.
+
+**Cause.** A host completes only the handle changes that its state records as requested.
+
+**Fix.** While it recovers, it also takes the published handle of an updated identity, if `updateHandle` would accept it.
+
+**Rejected.** Publishing the stored handle again would undo an acknowledged change.
+
+**Left.** A signing key that no seal has is gone. That account is fenced until its owner activates it, as before.
+
+**Cost.** One more resolution for each updated identity in a recovery.
+
+**Test.** `TestRestoredHostTakesAHandleThatOnlyTheDirectoryHas`.
