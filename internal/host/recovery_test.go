@@ -406,3 +406,22 @@ func TestRestoredHostTakesAHandleThatOnlyTheDirectoryHas(t *testing.T) {
 		t.Errorf("the host has the handle %s, and the directory %s", actual, handle)
 	}
 }
+
+func TestRelayDoesNotDemoteAHostForTheEventsThatItsRestorePublishesAgain(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.saveBackup()
+	for range 12 {
+		f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+		f.check(f.call(f.alice.Client, hostapi.MethodRotateSigningKey, nil))
+		f.check(f.call(f.alice.Client, activateAccount, nil))
+		f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	}
+	f.restore()
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	f.waitForRelayStatus(func(status relay.HostStatus) bool {
+		if status.Status == "throttled" {
+			t.Fatalf("status = %+v", status)
+		}
+		return true
+	})
+}

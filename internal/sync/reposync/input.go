@@ -375,7 +375,9 @@ func (g *ingestion) mayBeOutdated(h *host, entry *repoEntry, rev ids.TID) bool {
 func (g *ingestion) rejectInput(in *input, cause *rejection, now time.Time) {
 	g.reject(in.entry.did, in.source.url, cause.reason, cause.detail)
 	mayHaveNewerKey := cause.reason == reasonBadSignature && g.mirror.MayLag()
-	if cause.reason != reasonOldEpoch && cause.reason != reasonFutureRev && !mayHaveNewerKey {
+	// A restored host publishes its events again, whose keys may be older than maxFormerKeys.
+	isRepublished := cause.reason == reasonBadSignature && in.source.host != nil && in.summary.Rev < in.entry.head.Rev
+	if cause.reason != reasonOldEpoch && cause.reason != reasonFutureRev && !mayHaveNewerKey && !isRepublished {
 		g.blameSource(in.source, cause.reason, now)
 	}
 	if in.source.host != nil && in.summary.Rev != 0 {
