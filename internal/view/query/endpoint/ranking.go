@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/base64"
@@ -128,27 +129,32 @@ func (c *Call) findWindow(key windowKey) (_ *candidateWindow, isLoaded bool) {
 	return window, isLoaded
 }
 
+// laterSources divides the repositories that have written a match since the search. Those that the page does
+// not show are omitted, because a popular term would otherwise need another fill after each one.
+type laterSources struct {
+	required map[ids.DID]bool
+	omitted  []ids.DID
+}
+
 // addLaterCandidates returns window, or a copy with the matches that the repositories in the response
 // have written since the search. The response shows those at a later revision than the search has seen.
-func (c *Call) addLaterCandidates(window *candidateWindow, after viewstate.Position, tier *resultTier) *candidateWindow {
+func (c *Call) addLaterCandidates(window *candidateWindow, after viewstate.Position, tier *resultTier, sources *laterSources) *candidateWindow {
 	if tier.matchesRecord == nil {
 		return window
 	}
+	isRequired := func(did ids.DID) bool {
+		return did == c.Viewer() || sources.required[did] || slices.ContainsFunc(c.Revs, func(reported RepoRev) bool { return reported.DID == did }) ||
+			slices.ContainsFunc(window.Positions, func(position viewstate.Position) bool { return position.Source == did })
+	}
 	var added []viewstate.Position
-	var sources map[ids.DID]bool
 	for record := range window.ListLaterRecords() {
-		if sources == nil {
-			sources = make(map[ids.DID]bool)
-			for _, position := range window.Positions {
-				sources[position.Source] = true
-			}
-			for _, reported := range c.Revs {
-				sources[reported.DID] = true
-			}
-		}
 		position := viewstate.Position{SortTime: record.SortTime, Source: record.DID, Path: record.Path}
 		isInWindow := (after.IsZero() || after.Compare(position) < 0) && (!window.HasMore || position.Compare(window.Positions[len(window.Positions)-1]) <= 0)
-		if sources[record.DID] && isInWindow && ids.ValidatePath(record.Path) == nil && tier.matchesRecord(*record) && !c.Reader.OmitIfAfterPin(record) {
+		switch {
+		case !isInWindow || ids.ValidatePath(record.Path) != nil || !tier.matchesRecord(*record):
+		case !isRequired(record.DID):
+			sources.omitted = append(sources.omitted, record.DID)
+		case !c.Reader.OmitIfAfterPin(record):
 			added = append(added, position)
 		}
 	}
@@ -175,6 +181,26 @@ func (c *Call) parseRankedPage(defaultLimit int64, appendResult func(viewstate.P
 
 // appendRanked appends the results of page to an open array, and reports whether more may follow.
 func (c *Call) appendRanked(page *rankedPage, tiers []resultTier) (hasMore bool) {
+	start, bodyLength, segmentCount := *page, len(c.Body), len(c.SegmentEnds)
+	sources := laterSources{required: make(map[ids.DID]bool)}
+	for {
+		*page, c.Body, c.SegmentEnds, sources.omitted = start, c.Body[:bodyLength], c.SegmentEnds[:segmentCount], nil
+		page.cursor.served = slices.Clone(start.cursor.served)
+		hasMore = c.appendWindows(page, tiers, &sources)
+		// A page that shows an account anywhere, as in a later window or a quote, reports a revision that has its later matches.
+		requiredCount := len(sources.required)
+		for _, did := range sources.omitted {
+			if bytes.Contains(c.Body[bodyLength:], []byte(did)) {
+				sources.required[did] = true
+			}
+		}
+		if len(sources.required) == requiredCount || c.Load != nil || c.Reader.HasMissed() {
+			return hasMore
+		}
+	}
+}
+
+func (c *Call) appendWindows(page *rankedPage, tiers []resultTier, sources *laterSources) (hasMore bool) {
 	cursor, unrankedLength := &page.cursor, page.remainingCount+1
 	for windowCount := 0; windowCount < maxWindowsPerPage && page.remainingCount > 0 && cursor.tier < len(tiers) && !c.isPageFull(); windowCount++ {
 		tier := &tiers[cursor.tier]
@@ -186,7 +212,7 @@ func (c *Call) appendRanked(page *rankedPage, tiers []resultTier) (hasMore bool)
 		if !isLoaded || (len(window.remaining) > defaultPageLength && !c.Reader.RequireLongRead()) {
 			return false
 		}
-		window = c.addLaterCandidates(window, query.After, tier)
+		window = c.addLaterCandidates(window, query.After, tier, sources)
 		matches := cursor.findMatches(window, tier)
 		if c.Reader.HasMissed() {
 			return false
