@@ -30,13 +30,17 @@ no `prev`. It still compares the revision by number. So it does for a lost updat
 every revision that a view has not seen would fail the last writes before most complete moves. No general fix exists without an
 epoch in the request.
 
+A further independent, model-run test stopped a view until the account had written on its new host. A host announces its first commit
+only by a `#sync`, so the view now also uses a relay's `#sync` that precedes its repair. That gave `NotYet` in four of six runs. In
+one the repair presumably came first, and in one a key rotation had superseded the `#sync`. `getCommits` cannot supply that commit.
+
 ## Cost
 
-Format 4 of the indexer, and 16 bytes for each change of an account's key or host, up to 32, in its row and in each of its changes.
+A query node of release e71e2c6 cannot decode such an account, so query nodes are upgraded before indexers. Format 4 of the indexer, and 16 bytes for each change of an account's key or host, up to 32, in its row and in each of its changes.
 If an account deletes its newest records on purpose before the view has fetched its new host, the view cannot tell that from a loss, and refuses the revisions that created them.
 
 ## Tests
 
 `TestSnapshotThatUndoesWritesOfAFormerEpochLosesTheirRevisions`, `TestMinRevOfALostWriteIsNotMet`,
-`TestRevisionThatTheFirstCommitOfAnEpochSkipsIsLost`.
+`TestRevisionThatTheFirstCommitOfAnEpochSkipsIsLost`, `TestSyncThatFollowsTheHeadIsReportedWithALaterHead`.
 `TestKnownIssueMinRevOfALostWriteThatTheViewNeverReceivedIsMet` shows what remains.

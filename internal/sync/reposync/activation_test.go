@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/sync/identity"
 )
@@ -68,5 +69,22 @@ func TestAnswerThatAnActivationOvertakesIsNoDeactivation(t *testing.T) {
 	machine.observeStatusHint(StatusActive, now)
 	if machine.observeHostHead(ticket, hostHead{status: StatusDeactivated}, now); !machine.head.Active() {
 		t.Errorf("status = %q, expected the answer from before the activation to be ignored", machine.head.Status)
+	}
+}
+
+func TestSyncThatFollowsTheHeadIsReportedWithALaterHead(t *testing.T) {
+	now, root := time.Now(), cid.SumCBOR(nil)
+	newCommit := func(rev ids.TID, prev cid.CID) signedCommit {
+		return signedCommit{cid: cid.SumCBOR([]byte{byte(rev)}), rev: rev, data: root, prev: prev}
+	}
+	for isKeyReused, expected := range map[bool]ids.TID{false: 20, true: 0} {
+		machine := repoMachine{storesRecords: true, head: Head{Rev: 10, Commit: root, Data: root, Epoch: root}}
+		machine.observeIdentity(identity.Identity{Epoch: cid.SumCBOR([]byte{1}), Host: "https://new.test", SigningKey: signing.GenerateK256().Public(), KeyReused: isKeyReused}, now)
+		first := newCommit(20, root)
+		machine.observeSync(&provenCommit{signedCommit: first}, true, now)
+		machine.observeHostHead(machine.startStep(now), hostHead{commit: new(newCommit(30, first.cid))}, now)
+		if last := machine.transitions[len(machine.transitions)-1]; last.Head.Rev != 30 || last.ChildRev != expected {
+			t.Errorf("isKeyReused=%t: rev=%d and ChildRev=%d, expected 30 and %d", isKeyReused, last.Head.Rev, last.ChildRev, expected)
+		}
 	}
 }

@@ -106,6 +106,8 @@ type repoMachine struct {
 	statusRev ids.TID
 	// isActivated says that the current host is past the account's arrival, so that "deactivated" is its owner's choice.
 	isActivated bool
+	// childRev is the revision of a commit of the new epoch whose parent is the head, or zero.
+	childRev ids.TID
 	// isErasedAhead says that the host last served the account below the revision at which it was erased here.
 	isErasedAhead bool
 
@@ -152,7 +154,7 @@ func (m *repoMachine) observeIdentity(id identity.Identity, now time.Time) {
 	next := m.head
 	if next.Epoch != id.Epoch {
 		m.isActivated = next.Host == NewHostID(getHostURL(&id)) && (next.State != AwaitingHost || m.isActivated)
-		next.State = AwaitingHost
+		next.State, m.childRev = AwaitingHost, 0
 	}
 	m.emit(transition{}, next)
 	if endsEpoch && (next.Epoch != id.Epoch || m.hasUnfinishedRepair()) {
@@ -228,6 +230,9 @@ func (m *repoMachine) observeSync(commit *provenCommit, mayHold bool, now time.T
 func (m *repoMachine) observeUnproven(commit *signedCommit, now time.Time) {
 	switch {
 	case m.head.State == AwaitingHost:
+		if commit.prev.Defined() && commit.prev == m.head.Commit && !m.identity.KeyReused {
+			m.childRev = commit.rev // A host announces its first commit after a move only by a #sync.
+		}
 		m.requestCheck(now, true)
 	case commit.rev > m.head.Rev:
 		m.repair.openGap(commit.rev, now.Add(reorderTimeout))
@@ -301,8 +306,10 @@ func (m *repoMachine) applyCommit(commit *provenCommit) {
 func (m *repoMachine) advance(step transition, commit *signedCommit) {
 	next, target := m.head, m.repair.target
 	if commit.prev.Defined() && commit.prev == next.Commit {
-		step.Ancestry = AncestryParent
+		m.childRev = commit.rev
 	}
+	step.ChildRev, m.childRev = m.childRev, 0
+	step.IsDescendant = step.IsDescendant || step.ChildRev != 0
 	next.Rev, next.Commit, next.Data = commit.rev, commit.cid, commit.data
 	if target != nil {
 		next.Status = StatusActive

@@ -377,10 +377,7 @@ func (m *repoMachine) observeSnapshot(ticket repairTicket, commit *signedCommit,
 		m.repair.finishTarget()
 		m.emit(transition{Change: Change{Snapshot: prepared}, cause: causePurge}, next)
 	} else {
-		change := Change{Snapshot: prepared}
-		if m.repair.linkedTarget == ticket.target {
-			change.Ancestry = AncestryAncestor
-		}
+		change := Change{Snapshot: prepared, IsDescendant: m.repair.linkedTarget == ticket.target}
 		m.repair.target = commit // The export is the host's latest word.
 		m.advance(transition{Change: change, cause: causeSnapshot}, commit)
 	}

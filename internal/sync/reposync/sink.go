@@ -61,16 +61,6 @@ type Batch struct {
 	Checkpoint Checkpoint
 }
 
-// Ancestry is what signed prev links prove about the commit of Change.Previous in the history of that of Change.Head.
-type Ancestry uint8
-
-// The values of Ancestry. It is always unknown on a standard host.
-const (
-	AncestryUnknown  Ancestry = iota
-	AncestryParent            // No commit is between the two.
-	AncestryAncestor          // The snapshot's history includes it.
-)
-
 // Change moves one repository from Previous to Head, and is visible as one step. A change that
 // has neither Ops nor a Snapshot leaves the records as they are.
 type Change struct {
@@ -79,7 +69,10 @@ type Change struct {
 	// that another writer exists, and the batch must fail.
 	Previous Head
 	Head     Head
-	Ancestry Ancestry
+	// Signed prev links can show that the history of Head's commit includes that of Previous, and give the revision
+	// of the commit that follows it there. Otherwise these are zero, as they always are on a standard host.
+	IsDescendant bool
+	ChildRev     ids.TID
 
 	// Identity is set on a repository's first change and whenever its identity changed.
 	Identity *identity.Identity

@@ -194,9 +194,9 @@ func (s *sink) convertChange(change *reposync.Change) repostore.Update {
 func findLostRevs(change *reposync.Change) viewstate.RevSet {
 	snapshot, isSnapshot := change.Snapshot.(*preparedSnapshot)
 	switch {
-	case change.Ancestry == reposync.AncestryParent: // Only a former host can have issued a revision in between.
-		return viewstate.NewRevSet(viewstate.RevRange{First: change.Previous.Rev + 1, Last: max(change.Head.Rev, 1) - 1})
-	case change.Ancestry == reposync.AncestryUnknown && isSnapshot:
+	case change.ChildRev != 0: // Only a former host can have issued a revision in between.
+		return viewstate.NewRevSet(viewstate.RevRange{First: change.Previous.Rev + 1, Last: change.ChildRev - 1})
+	case !change.IsDescendant && isSnapshot:
 		return snapshot.reversion.FindLostRevs(change.Head.Rev)
 	default:
 		return viewstate.RevSet{}
