@@ -143,6 +143,7 @@ func parseResolvedDID(handle, text string) (ids.DID, error) {
 type HandleResult struct {
 	Verified     bool  // The handle resolves to the DID that claims it.
 	IsReassigned bool  // It resolves to another DID.
+	IsSkipped    bool  // The context ended before its lookup began. Err is set.
 	Err          error // Set if the answer is unknown, so that the caller should retry later.
 }
 
@@ -163,7 +164,9 @@ func (r *Resolver) VerifyHandles(ctx context.Context, identities []Identity) []H
 			}
 		default:
 			group.Go(func() error {
-				results[index] = r.VerifyHandle(ctx, claim)
+				if results[index] = (HandleResult{IsSkipped: true, Err: ctx.Err()}); results[index].Err == nil {
+					results[index] = r.VerifyHandle(ctx, claim)
+				}
 				return nil
 			})
 		}

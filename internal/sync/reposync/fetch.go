@@ -40,7 +40,7 @@ func (r *repairRequest) fetchHeads(ctx context.Context) error {
 		head, stored := &heads[i], &job.ticket.head
 		switch {
 		case !head.Active:
-		case head.Commit.Defined() && head.Commit == stored.Commit && stored.State != AwaitingHost:
+		case head.Commit.Defined() && head.Commit == stored.Commit && stored.State != AwaitingHost && stored.Status != StatusDeleted:
 			results[i].commit = &provenCommit{signedCommit: signedCommit{cid: stored.Commit, rev: stored.Rev, data: stored.Data}}
 		default:
 			var decoded repo.Head

@@ -247,6 +247,13 @@ func (m *repoMachine) observeInactiveHead(ticket repairTicket, answer hostHead, 
 
 func (m *repoMachine) observeActiveHead(ticket repairTicket, target *signedCommit, now time.Time) {
 	repair := &m.repair
+	// A relay's subscribers may have erased an account that it announced as deleted. Only a #sync makes them fetch it again.
+	hasReturned := !m.storesRecords && m.head.Status == StatusDeleted && m.head.Rev != 0
+	if hasReturned && (target.rev > m.head.Rev || target.cid == m.head.Commit || m.head.State == AwaitingHost) {
+		repair.target = target
+		m.advance(transition{cause: causeAdoption, block: target.block}, target)
+		return
+	}
 	if m.head.State != AwaitingHost {
 		if m.head.Commit.Defined() {
 			next := m.head

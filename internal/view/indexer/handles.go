@@ -128,10 +128,16 @@ func (v *handleVerifier) verifyHandles(ctx context.Context, tasks []repostore.Ha
 	}
 	timeoutCtx, cancel := context.WithTimeout(ctx, handleTimeout)
 	defer cancel()
-	results := make([]repostore.HandleResult, len(tasks))
+	var results []repostore.HandleResult
+	skippedDueTime := int64(math.MaxInt64)
 	for index, result := range v.session.indexer.mirror.Resolver().VerifyHandles(timeoutCtx, identities) {
-		results[index] = tasks[index].NewResult(result)
-		results[index].IsReassigned = result.IsReassigned && v.session.indexer.hasFormat3()
+		if result.IsSkipped { // As a failure, it would be retried behind the same hanging handles.
+			skippedDueTime = min(skippedDueTime, tasks[index].DueTime)
+			continue
+		}
+		stored := tasks[index].NewResult(result)
+		stored.IsReassigned = result.IsReassigned && v.session.indexer.hasFormat3()
+		results = append(results, stored)
 	}
 	if err := ctx.Err(); err != nil {
 		return err
@@ -142,6 +148,7 @@ func (v *handleVerifier) verifyHandles(ctx context.Context, tasks []repostore.Ha
 	for _, task := range tasks {
 		delete(v.inProgress, task)
 	}
+	v.earliestScheduled = min(v.earliestScheduled, skippedDueTime)
 	return err
 }
 
