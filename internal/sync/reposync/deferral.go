@@ -20,8 +20,9 @@ type deferral struct {
 	// A repository with deferred frames is in one of these lanes or a prefetcher's, unless a worker has a run
 	// of it or its next frame waits for its barrier.
 	live, bulk deferralLane
-	// backgroundWeight is that of the commits that background workers are verifying.
-	backgroundWeight int
+	// backgroundWeight is that of the commits that background workers have taken and the sink has not stored, and
+	// verifyingWeight the part that is not delivered yet.
+	backgroundWeight, verifyingWeight int
 	// isThrottled says that the scheduler last limited background work to its guaranteed share.
 	isThrottled bool
 	// prefersBulk alternates background turns between the lanes.
@@ -198,7 +199,7 @@ type deferralWorker struct {
 	class         scheduler.Class
 	verifier      *verifier
 	spooledInputs []spooledInput
-	weight        int // Its part of backgroundWeight.
+	weight        int // Its part of verifyingWeight.
 }
 
 func (d *deferral) runWorker(ctx context.Context, class scheduler.Class) error {
@@ -293,7 +294,7 @@ func (w *deferralWorker) chargeFrame(frame *deferredFrame) bool {
 		return w.hasLiveCredit()
 	}
 	weight := frame.estimateWeight()
-	w.weight, w.backgroundWeight = w.weight+weight, w.backgroundWeight+weight
+	w.weight, w.verifyingWeight, w.backgroundWeight = w.weight+weight, w.verifyingWeight+weight, w.backgroundWeight+weight
 	return w.hasBackgroundCapacity()
 }
 
@@ -324,8 +325,11 @@ func (w *deferralWorker) deliverBatch(ctx context.Context) error {
 		task.input.hasPassedBarrier, task.input.barrierError = true, unconfirmed[task.input.summary.DID]
 	}
 	w.verifier.deliverTasks(now)
-	w.backgroundWeight, w.weight = w.backgroundWeight-w.weight, 0
-	w.wakeWorkers()
+	if weight := w.weight; weight > 0 {
+		w.verifyingWeight, w.weight = w.verifyingWeight-weight, 0
+		w.output.queueAfterAll(CheckpointEntry{}, func() { w.backgroundWeight -= weight })
+		w.wakeWorkers()
+	}
 	return nil
 }
 

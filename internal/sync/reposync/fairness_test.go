@@ -121,3 +121,16 @@ func TestViewThatIsSaturatedWithReadsKeepsUpWithALateRelay(t *testing.T) {
 		s.expectStored(s.subjects...)
 	})
 }
+
+func TestBulkCommitDoesNotWaitForAFloodOfSmallOnes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newOverloadSimulation(t, 0)
+		spammers, user := s.subjects[:5], s.subjects[5]
+		s.publish(commitUpdates(spammers, 2500, stream.MaxLiveOps)...) // The sink needs 12.5 s.
+		s.write(time.Second)
+		s.publish(commitUpdates([]*hostedRepo{user}, 1, stream.MaxLiveOps+1)...)
+		s.write(2 * freshnessTarget)
+		s.expectStored(user)
+	})
+}

@@ -66,7 +66,6 @@ type writer struct {
 	nextOrder                              uint64
 	queuedStreamWeight, queuedRepairWeight int // Of the bulk items.
 	bulkWeightInSink, bulkLimit            int
-	streamWeightInSink                     int // The part of bulkWeightInSink from streams.
 	batchesInFlight                        int
 	dirtyCursors                           []*cursorWindow
 	dirtyQuotas                            []*accountQuota
@@ -78,7 +77,6 @@ type pendingBatch struct {
 	batch        Batch
 	items        []*outputItem
 	bulkWeight   int
-	streamWeight int   // The part of bulkWeight from streams.
 	directorySeq int64 // Negative if the batch has no directory cursor.
 	wait         func(context.Context) error
 }
@@ -247,7 +245,6 @@ func (out *writer) buildBatch() *pendingBatch {
 	}
 	out.batchesInFlight++
 	out.bulkWeightInSink += pending.bulkWeight
-	out.streamWeightInSink += pending.streamWeight
 	if pending.bulkWeight > 0 {
 		out.notifyProgress()
 	}
@@ -278,9 +275,6 @@ func (out *writer) takeItems(pending *pendingBatch) {
 		item := out.bulk.pop()
 		item.entry.bulkOutputs--
 		*out.getQueuedWeight(item) -= item.weight
-		if item.isStreamed {
-			pending.streamWeight += item.weight
-		}
 		pending.bulkWeight, byteCount = pending.bulkWeight+item.weight, byteCount+item.receipt.byteCount
 		pending.items = append(pending.items, item)
 	}
@@ -327,7 +321,6 @@ func (out *writer) acknowledge(pending *pendingBatch) {
 	defer out.mu.Unlock()
 	out.batchesInFlight--
 	out.bulkWeightInSink -= pending.bulkWeight
-	out.streamWeightInSink -= pending.streamWeight
 	hasWaiters := pending.directorySeq >= 0
 	out.directory.storedSeq = max(out.directory.storedSeq, pending.directorySeq)
 	for _, item := range pending.items {

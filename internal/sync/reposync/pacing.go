@@ -38,13 +38,11 @@ func (d *deferral) spendLiveCredit() {
 }
 
 // hasBackgroundCapacity reports whether a background worker may take another commit. The sink stores it as live work, so
-// only a small amount in progress lets the scheduler's limit take effect. Half of the queue is left to the live lane.
+// only a small amount in progress lets the scheduler's limit take effect. That amount is guaranteed, even if the live lane
+// keeps the queue full. Otherwise half of the queue is left to that lane.
 func (d *deferral) hasBackgroundCapacity() bool {
-	weight := d.backgroundWeight + d.output.queuedStreamWeight
-	if d.isThrottled {
-		return weight+d.output.streamWeightInSink < d.output.bulkLimit/maxBatchesInFlight
-	}
-	return weight < d.output.bulkLimit/2
+	limit := d.output.bulkLimit
+	return d.backgroundWeight < limit/maxBatchesInFlight || !d.isThrottled && d.verifyingWeight+d.output.queuedStreamWeight < limit/2
 }
 
 // estimateWeight returns the weight that the frame's output will have, if its envelope is true.
