@@ -15,7 +15,9 @@ the view's head, no revision is lost. An account keeps up to 32 separate ranges;
 **Rejected.** Trusting every new epoch on the same host: an account can be recreated there from a backup.
 
 **Limits.** Without such links the snapshot still decides: after a move, on a standard host, after a rotation while the account was
-inactive, or beyond 2,000 commits. The result is then a refusal, never an older state.
+inactive, or beyond 2,000 commits. The result is then a refusal, never an older state. After a move, no host has the commits in between, and
+the snapshot is the same as that of an older backup. Trusting it would show a lost write as present.
+`TestKnownIssueDeletionBeforeACompleteMoveCountsAsALoss` shows the refusal, which a further independent, model-run test also found.
 
 **Cost.** See the other entry.
 
