@@ -22,7 +22,9 @@ queue's limit. While the scheduler limits background work, the queue and the sin
 | The same: deletes p99, s | 23 | 20 | 36 |
 
 The dropped changes counted live turns toward the background's processors, and limited it for 100 ms after each late poll.
-**The catch-up still misses its threshold of 50 ms.** The slow seconds recur about every 8 s, as the garbage collections do, and also without a backlog.
+**The catch-up still misses its threshold of 50 ms.** A second pair of runs, with a late generator, had a p99 of 422 ms before and 291 after. A third run of the
+fix, in which the disk later filled, had 2 s at about 900 ms. The slow seconds are those of a garbage collection, in which background turns had under 0.1 processors:
+the collection and the streams' readers take no turns, and together with the reads they fill both processors.
 
 **Rejected.** A rule by age alone: in virtual time, a view that was saturated with reads then fell behind a relay that was always 3 s late.
 
