@@ -14,9 +14,10 @@ import clears a standard host never counts, and neither does a head that a resto
 
 **Rejected.** Comparing only with the imported revision would finish a move with an empty account after the new host's restore.
 
-**Left.** A standard host's empty copy from an earlier stay cannot be told from a new account, so `--from-backup` replaces it.
+A standard host's empty copy from an earlier stay was first thought to be indistinguishable from a new account. But its key is in
+the identity's history, and a new account's is not published before the first import.
 
 **Cost.** One request before the first import into a standard host, and one export of an empty repository.
 
 **Tests.** `TestResumedMoveLeavesAnAccountThatItsOwnerHasEmptied`, `TestRecoveryDoesNotOverwriteANewerCopyThatIsEmpty`,
-`TestEmptyCommitOfAnInterruptedImportIsNotTakenForTheOwners`.
+`TestRecoveryDoesNotOverwriteAStandardHostsNewerCopyThatIsEmpty`, `TestEmptyCommitOfAnInterruptedImportIsNotTakenForTheOwners`.

@@ -13,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/mst"
+	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/cli/backup"
@@ -27,7 +28,7 @@ func (u *user) deleteRecords() {
 }
 
 // removePrevOfEmptyExports gives the commit of each empty repository a null prev, as on a standard host.
-func removePrevOfEmptyExports(next http.RoundTripper) roundTripFunc {
+func removePrevOfEmptyExports(next http.RoundTripper, key signing.PrivateKey) roundTripFunc {
 	return func(request *http.Request) (*http.Response, error) {
 		response, err := next.RoundTrip(request)
 		if err != nil || !strings.HasSuffix(request.URL.Path, "sync.getRepo") {
@@ -40,7 +41,7 @@ func removePrevOfEmptyExports(next http.RoundTripper) roundTripFunc {
 		}
 		archive := bytes.NewBuffer(body)
 		if snapshot, err := repo.ReadSnapshot(bytes.NewReader(body), repo.SnapshotOptions{}); err == nil && snapshot.Commit.Data == mst.EmptyRoot {
-			head, err := repo.SignHead(repo.Commit{DID: snapshot.Commit.DID, Rev: snapshot.Commit.Rev, Data: mst.EmptyRoot}, signing.GenerateK256())
+			head, err := repo.SignHead(repo.Commit{DID: snapshot.Commit.DID, Rev: snapshot.Commit.Rev, Data: mst.EmptyRoot}, key)
 			archive = new(bytes.Buffer)
 			if err := errors.Join(err, repo.WriteExport(archive, head, mst.BlockMap{}, nil)); err != nil {
 				return nil, err
@@ -73,7 +74,7 @@ func TestResumedMoveLeavesAnAccountThatItsOwnerHasEmptied(t *testing.T) {
 		u := n.createUser(t, name, true)
 		if name == "standard" {
 			n.useStandardHosts(u, func(*http.Request) {})
-			u.config.HTTP.Transport = removePrevOfEmptyExports(u.config.HTTP.Transport)
+			u.config.HTTP.Transport = removePrevOfEmptyExports(u.config.HTTP.Transport, signing.GenerateK256())
 		}
 		config, state := u.config, n.runUntilStep(u, handover.StepRetire)
 		state.Step = handover.StepActivate // The run was killed before it saved the result of that step.
@@ -109,6 +110,37 @@ func TestRecoveryDoesNotOverwriteANewerCopyThatIsEmpty(t *testing.T) {
 	_, err := migration.Run(t.Context(), u.config, migration.NewState(n.newHost.URL))
 	requireNoError(t, err)
 	recovery.Source = nil
+	if _, err := migration.Run(t.Context(), recovery, migration.NewState(n.oldHost.URL)); !errors.Is(err, migration.ErrNewerCopy) {
+		t.Fatalf("Run error = %v, expected %v", err, migration.ErrNewerCopy)
+	}
+	expectEmptyAndDeactivated(t, returningUser, former)
+}
+
+func TestRecoveryDoesNotOverwriteAStandardHostsNewerCopyThatIsEmpty(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t)
+	u := n.createUser(t, returningUser, true)
+	u.updateBackup()
+	former := u.session
+	n.useStandardHosts(u, func(*http.Request) {})
+	recovery, formerKey := u.config, signing.GenerateK256()
+	u.deleteRecords()
+	earlierStay, err := u.config.Directory.FetchHead(t.Context(), u.config.DID)
+	requireNoError(t, err)
+	u.config.BackupDirectory = t.TempDir()
+	_, err = migration.Run(t.Context(), u.config, migration.NewState(n.newHost.URL))
+	requireNoError(t, err)
+
+	// The identity's history must name formerKey, which signs the exports, as a key of the old host.
+	current, err := u.config.Directory.FetchHead(t.Context(), u.config.DID)
+	requireNoError(t, err)
+	earlierStay.Data.VerificationMethods["atproto"] = formerKey.Public().DIDKey()
+	previous := current
+	for _, data := range []plc.Data{earlierStay.Data, current.Data} {
+		previous, err = plc.NewUpdate(previous.CID, data, u.config.RotationKey)
+		requireNoError(t, errors.Join(err, u.config.Directory.Submit(t.Context(), u.config.DID, previous)))
+	}
+	recovery.Source, recovery.HTTP = nil, &http.Client{Transport: removePrevOfEmptyExports(recovery.HTTP.Transport, formerKey)}
 	if _, err := migration.Run(t.Context(), recovery, migration.NewState(n.oldHost.URL)); !errors.Is(err, migration.ErrNewerCopy) {
 		t.Fatalf("Run error = %v, expected %v", err, migration.ErrNewerCopy)
 	}

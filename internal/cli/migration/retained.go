@@ -68,7 +68,8 @@ func (m *migration) hasDestinationCopy(ctx context.Context, status accountStatus
 	if err != nil || head.Commit.Verify(m.deriveInterimKey().Public()) == nil {
 		return false, err
 	}
-	return head.Commit.Prev.Defined() || m.state.InitialRev != 0 && head.Commit.Rev > m.state.InitialRev, nil
+	isFromEarlierStay := m.state.ImportedRev == 0 && m.wasSignedByDestination(head) // A new account's key is not published yet.
+	return isFromEarlierStay || head.Commit.Prev.Defined() || m.state.InitialRev != 0 && head.Commit.Rev > m.state.InitialRev, nil
 }
 
 // recordInitialRev sets State.InitialRev before the first import, unless the new host reports no revision.
