@@ -20,3 +20,4 @@ or if a view has received its relay's event of the deactivation. The same two ca
 **Cost.** None.
 
 **Tests.** `TestDeactivationInANewEpochIsNotTakenForAPendingActivation`, `TestAnswerThatAnActivationOvertakesIsNoDeactivation`.
+`TestKnownIssueDeactivationAfterAMoveIsDelayedByARestart` is expected to fail.

@@ -21,3 +21,4 @@ and deleted within those minutes, and never stored, can be shown until the first
 **Cost.** One checkpoint key per host. A new account of a standard host whose clock is behind may be fetched.
 
 **Tests.** `TestReplayDoesNotShowAnAccountThatAnEarlierListingOmitted`, `TestAccountThatItsHostNeverListsIsHidden`.
+`TestKnownIssueAccountThatItsHostNeverHadIsShown` is expected to fail.

@@ -16,7 +16,7 @@ A model-run reading of the code and of this journal listed these.
 | A banned host's accounts give 503 after a view's reboot | Intended | Only the host can confirm a disk that may be old; see [unconfirmed-account-is-served.md](unconfirmed-account-is-served.md). |
 | Quota usage restarts with each leader | A documented limit | |
 | An empty relay whose clock went back reuses sequence numbers | Fixed if the directory's clock is right; otherwise **open** | [empty-relay-clock.md](empty-relay-clock.md) |
-| One account's backlog above an eighth of the budget is fetched | **Open** | `TestKnownIssueAccountAboveItsShareOfTheBacklogIsFetched`. Keeping it in memory would stop the stream for all. The spool of [deferral.md](deferral.md) was removed, and no other fix was tried. |
+| One account's backlog above an eighth of the budget is fetched | True; fixed | [overtaken-account-is-fetched.md](overtaken-account-is-fetched.md), [relay-backlog-delays-host.md](relay-backlog-delays-host.md) |
 | A view fetches because of its own load | True after a long pause; fixed | [paused-view-drops-its-backlog.md](paused-view-drops-its-backlog.md). A view that was stopped for 99.5% of 20 s, at 600 commits/s, fetched no content. |
 | A view makes many fetches when both relays are paused | Intended after 10 s, so that it converges without relays | One pause of 20 s at 600 commits/s gave 5,330 fetches, and none after it. Higher rates were not repeated. |
 | A relay's subscribers stay behind | Not repeated | Announcements ended it; see [barrier-candidates.md](barrier-candidates.md). |
