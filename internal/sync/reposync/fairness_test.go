@@ -14,6 +14,7 @@ import (
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/stream"
+	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // scheduleSink makes the sink spend its time in turns of the live class, as an indexer's applier does. A record costs
@@ -133,4 +134,22 @@ func TestBulkCommitDoesNotWaitForAFloodOfSmallOnes(t *testing.T) {
 		s.write(2 * freshnessTarget)
 		s.expectStored(user)
 	})
+}
+
+// A record takes 25 times the engine's estimate, as on a machine whose processors are shared.
+func TestKnownIssuePurgeThatIsSlowToStoreDelaysReads(t *testing.T) {
+	t.Parallel()
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		s := newOverloadSimulation(t, 1)
+		s.scheduleSink()
+		s.sink.update(func() { s.recordCost = virtualRecordCost })
+		stopReads := s.startReads(0.7)
+		s.publish(commitUpdates(s.subjects, 1000, stream.MaxLiveOps+1)...)
+		s.write(10 * time.Second)
+		if delay := stopReads(); delay > scheduler.RequestTimeout {
+			violation = fmt.Errorf("reads that need 70%% of the processor waited up to %s", delay)
+		}
+	})
+	knownissue.ExpectFailure(t, violation)
 }

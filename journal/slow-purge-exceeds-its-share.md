@@ -1,0 +1,14 @@
+# A purge that is slow to store exceeds its share of a view
+
+**Found by** reading the code, after `purge-random` and `purge-contiguous` still failed on one machine with [the first fix](catch-up-delays-reads.md).
+No trace shows that it is the cause of those failures: the nodes and the load generator of `purge-random` also used 26 of the 32 cores.
+
+**Cause.** Storing a bulk commit is live work, and the background is charged a fixed 40 µs per record for it. If a record takes much longer, the purge
+gets that much more than its share. In virtual time, at 1 ms per record, reads that needed 70% of the processor waited 4.6 s.
+
+**Failed attempt.** Charging the time from delivery to storage, beyond the estimate, cut that wait to 0.56 s. But that time includes the wait for
+reads, live commits and the disk. A view that was saturated with reads then failed `TestViewThatIsSaturatedWithReadsKeepsUpWithALateRelay`.
+From 9 processors on, the background's share also exceeds one sink's time, so the charge would limit nothing.
+The indexer would have to report the processor time of its applier, feed and compactions by class.
+
+**Status.** Open. `TestKnownIssuePurgeThatIsSlowToStoreDelaysReads` shows it.
