@@ -16,6 +16,9 @@ One run each, with a query node on its own processors:
 | 16 MiB, 1 ms, 1,000 timelines/s that never fit | 260 to 370 answered per second | All |
 | 8 MiB, 1 ms, 3,000 timelines/s of 200 follows | 200 to 290 answered per second | 250 at first, then 500 to 590 |
 
+**Failed attempt.** ebbb048 allowed 1,024 small turns. With a large cache and too few processors, the whole of a client's pool then waited for resumed turns, which are
+never refused, and [hid the overload](reads-behind-a-pool.md). Both kinds now end at 512.
+
 **Cost.** Under overload a large read can wait up to the 10 s of `ReadTimeout` for its second turn. The run of `cost-read.yaml` was not repeated. It used 12.5 cores and
 a cache of a quarter of its working set, so it probably lacked those too.
 

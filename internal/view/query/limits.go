@@ -21,7 +21,6 @@ const (
 	// Most reads miss at most maxSmallFillCells. They have turns of their own, for less of the cache each.
 	maxSmallFillCells        = 128
 	smallFillsPerFillingRead = 8
-	maxSmallFills            = 1024
 	// maxWaitingReads bounds the reads that wait for a revision or an identity barrier.
 	maxWaitingReads = 8192
 	// sendTimeout is how long a slow client can hold a response.
@@ -47,7 +46,7 @@ func newLimits(node *daemon.Node, cacheBytes int64) limits {
 	fillingReads := int(min(max(cacheBytes/cacheBytesPerFillingRead, minFillingReads), maxFillingReads))
 	return limits{
 		processors: node.Scheduler,
-		smallFills: scheduler.New(min(fillingReads*smallFillsPerFillingRead, maxSmallFills)),
+		smallFills: scheduler.New(min(fillingReads*smallFillsPerFillingRead, maxFillingReads)),
 		fills:      scheduler.New(fillingReads),
 		waiting:    semaphore.NewWeighted(maxWaitingReads),
 		responses:  node.Memory.NewShare(),
