@@ -27,10 +27,6 @@ const (
 	// RequestTimeout is how long Admit waits. The wait also limits each connection to one refusal per
 	// RequestTimeout, which keeps clients that retry at once from consuming the processors.
 	RequestTimeout = freshnessTarget / 2
-
-	// requestsPerProcessor bounds the waiters of Admit. One key can have half, which is what a
-	// processor serves in RequestTimeout at 250 µs each.
-	requestsPerProcessor = 8000
 )
 
 // ErrOverloaded is the refusal of a request by Admit.
@@ -38,8 +34,7 @@ var ErrOverloaded = errors.New("the node is overloaded")
 
 // Scheduler gives goroutines turns on the processors. It is safe for concurrent use.
 type Scheduler struct {
-	requests *Budget
-	origin   time.Time
+	origin time.Time
 
 	mu        sync.Mutex
 	machine   *Machine[chan Grant]
@@ -55,9 +50,8 @@ type Scheduler struct {
 // New returns an idle Scheduler. A daemon also calls Run.
 func New(processorCount int) *Scheduler {
 	return &Scheduler{
-		requests: NewBudget(int64(processorCount) * requestsPerProcessor),
-		origin:   time.Now(),
-		machine:  NewMachine[chan Grant](processorCount),
+		origin:  time.Now(),
+		machine: NewMachine[chan Grant](processorCount),
 	}
 }
 
@@ -67,8 +61,8 @@ func (s *Scheduler) Acquire(ctx context.Context, key Key) (Ticket, error) {
 	return s.acquire(ctx, key, false)
 }
 
-// Admit is Acquire for a client's request. It returns ErrOverloaded after RequestTimeout, at once if key has its
-// share of the waiting requests, and after maxStandingDelay if it is part of an excess that has lasted for sheddingDelay.
+// Admit is Acquire for a client's request. It returns ErrOverloaded after RequestTimeout, or after maxStandingDelay
+// if it is part of an excess that has lasted for sheddingDelay. The node's limit of connections bounds the waiting requests.
 func (s *Scheduler) Admit(ctx context.Context, key Key) (Ticket, error) {
 	return s.acquire(ctx, key, true)
 }
@@ -86,13 +80,6 @@ func (s *Scheduler) acquire(ctx context.Context, key Key, isRequest bool) (Ticke
 	}
 	var timeout chan struct{}
 	if isRequest {
-		owner := key.Tenant + key.Account
-		if !s.requests.TryAcquire(owner, 1) {
-			s.totals[key.Class].refusalCount++
-			s.mu.Unlock()
-			return Ticket{}, ErrOverloaded
-		}
-		defer s.requests.Release(owner, 1)
 		expired := make(chan struct{})
 		timer := activetime.NewTimer(func() { close(expired) })
 		timer.Reset(RequestTimeout)

@@ -66,7 +66,7 @@ func TestNoProcessorIsLostToCancellationsOrYields(t *testing.T) {
 	}
 	scheduler.mu.Lock()
 	defer scheduler.mu.Unlock()
-	if machine := scheduler.machine; machine.Len() != 0 || machine.backgroundCount != 0 || machine.runningCounts != [2]int{} || scheduler.requests.Used() != 0 {
+	if machine := scheduler.machine; machine.Len() != 0 || machine.backgroundCount != 0 || machine.runningCounts != [2]int{} {
 		t.Errorf("the machine is not idle: %+v", machine)
 	}
 }

@@ -116,6 +116,24 @@ func TestClientsThatRetryAtOnceGetFewRefusalsPerAnswer(t *testing.T) {
 	})
 }
 
+// A refusal without a wait lets a client that retries at once take the processor.
+func TestNoRequestIsRefusedOnArrival(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readCount = 5000
+		client := newPooledClient(New(1), readCount)
+		for range readCount {
+			client.startRead(t, "client")
+		}
+		time.Sleep(RequestTimeout / 2)
+		client.mutex.Lock()
+		if client.refusalCount > 0 {
+			t.Errorf("%d of %d reads were refused before their timeout", client.refusalCount, readCount)
+		}
+		client.mutex.Unlock()
+		client.reads.Wait()
+	})
+}
+
 // The node cannot tell this pool from a client that sends its next read when it has a response, and needs no refusal.
 func TestKnownIssueReadsBehindASmallConnectionPoolAreNotRefused(t *testing.T) {
 	var violation error
