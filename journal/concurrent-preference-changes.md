@@ -15,5 +15,5 @@ tabs share a session.
 
 **Cost.** A digest for each read.
 
-**Tests.** `TestPutPreferencesWithAnOutdatedSwapVersionHasNoEffect`; in `test/browser`, "a change of the preferences keeps what another
+**Tests.** `TestPutPreferencesWithAnOutdatedSwapVersionHasNoEffect`, `TestLargestPreferencesCanBeWrittenBackWithTheirVersion`; in `test/browser`, "a change of the preferences keeps what another
 device has changed meanwhile". Expected to fail: `TestKnownIssueUnconditionalPutPreferencesUndoesAnotherDevicesChange`.

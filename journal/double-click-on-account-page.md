@@ -13,6 +13,8 @@ page, and waits for it if necessary.
 
 **Rejected.** Making each action idempotent cannot show an app password again, because only its hash is stored.
 
+**Mistake.** The first fix also repeated the page for a user who went back after a later change. Submitting a form of that page now ends it.
+
 **Cost.** Up to 1,024 pages, and so their secrets, stay in memory for 10 s. A change of leader between the clicks gives the earlier error.
 
-**Test.** `TestSecondClickOnTheAccountPageGetsTheResponseOfTheFirst`.
+**Tests.** `TestSecondClickOnTheAccountPageGetsTheResponseOfTheFirst`, `TestFormRunsAgainOnceItsResponseHasBeenUsed`.

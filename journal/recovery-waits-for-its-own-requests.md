@@ -15,7 +15,12 @@ drained stays drained. A request that has failed no longer counts while its outc
 **Rejected.** Remembering which relays have drained does not help a relay that always has a request open. Sending the recovery's
 duration needs the relay's clock to run while its machine is suspended. A mark stored at the relay could be reset by anyone.
 
+**Mistake.** A request with an answer stayed open until the directory had confirmed that, so a rebooted host waited through an outage
+of the directory. A model-run test of the fix showed it. Now it ends with its response, and the relay reports `pendingRev`. The host waits for
+that only if it is above all of its heads. A response of over 4,096 records still waits for the directory midway.
+
 **Cost.** The host still holds the requests that the first drain covers: a last reboot under load took 7 s for one member and 12 s for
 three, on a busy machine. A second request to each relay per attempt. `drain` takes `exchangeCount`, not `true`; no release had it.
 
-**Tests.** `TestRecoveryDoesNotWaitForARequestThatBeganAfterItsStart`, `TestDrainHostIgnoresALaterExchange`.
+**Tests.** `TestRecoveryDoesNotWaitForARequestThatBeganAfterItsStart`, `TestDrainHostIgnoresALaterExchange`,
+`TestRebootedHostWaitsForARelaysPendingAnswerOnlyIfItsDiskLacksThat`.

@@ -11,9 +11,11 @@ client's retry then created the post again.
 
 **Rejected.** Recognizing a retry by its paths and records alone would silently drop a deliberate return to an earlier value.
 
-**Left.** No event records a request that changed nothing, and an export has no digests. The field is unsigned, so a relay that can
+**Mistake.** The first fix missed the frames that an export replaced, as a model-run test of it showed.
+
+**Left.** No event records a request that changed nothing, or one whose frame no relay has. The field is unsigned, so a relay that can
 predict a request's ID and content could mark it as executed in a recovery. Mumble's clients choose random IDs.
 
 **Cost.** 26 bytes in a commit whose request has an ID, and 16 for each further delete that shares it.
 
-**Test.** `TestRestoredHostRemembersTheRequestsOfRecoveredCommits`.
+**Tests.** `TestRestoredHostRemembersTheRequestsOfRecoveredCommits`, `TestRestoredHostRemembersTheRequestsThatAnExportHasReplaced`.

@@ -11,8 +11,10 @@ host the old one, and neither resolved.
 
 **Rejected.** Publishing the stored handle again would undo an acknowledged change.
 
-**Left.** A signing key that no seal has is gone. That account is fenced until its owner activates it, as before.
+**Mistake.** The first fix visited each account once, and so missed a handle that a later one released. A model-run test showed that.
+
+**Left.** Accounts that have exchanged their handles keep the old ones until they call `updateHandle`. A signing key that no seal has is gone. That account is fenced until its owner activates it, as before.
 
 **Cost.** One more resolution for each updated identity in a recovery.
 
-**Test.** `TestRestoredHostTakesAHandleThatOnlyTheDirectoryHas`.
+**Tests.** `TestRestoredHostTakesAHandleThatOnlyTheDirectoryHas`, `TestRestoredHostTakesPublishedHandlesThatOtherAccountsHaveReleased`.

@@ -12,7 +12,10 @@
 **Rejected.** Compression gains little on DIDs and CIDs. A small seal that makes the relay fetch a large one leaves a window, and
 needs a second kind of gap.
 
-**Cost.** Each change of such an account is an `#account` event of its full size in the host's stream. A relay of an earlier release
-ignores a seal above 32 KiB, including its password, so upgrade relays first.
+**Mistake.** A relay of an earlier release ignores a seal above 32 KiB, so the first fix lost such an account's password changes and
+takedowns there. A model-run test of it showed that. A small seal with a digest now precedes each large one, and `listSeals` returns the large
+form only for `large=true`.
 
-**Test.** `TestRestoreRecoversTheLargestPreferences`.
+**Cost.** Each change of such an account is two `#account` events in the host's stream, one of its full size.
+
+**Tests.** `TestRestoreRecoversTheLargestPreferences`, `TestAccountWithLargePreferencesAlsoHasASealForEarlierRelays`.

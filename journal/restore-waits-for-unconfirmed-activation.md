@@ -12,7 +12,11 @@ status changed. A host that has that seal knows the status to be the older of th
 
 **Rejected.** Marking the seal of an activation would also excuse a later deactivation whose seal is missing.
 
-**Cost.** A field of `getCommits`. A host still waits, until `--recovery-timeout`, for an earlier release's relay in this state, and
-for a relay that had not copied the seal of the deactivation either.
+**Mistake.** The first fix still waited if the relay had not copied the deactivation's seal either, as a model-run test showed. The host now
+sends `sealedAt` with the status, and the relay remembers up to 1,024 of those for each host.
 
-**Test.** `TestRestoredHostAcceptsAnActivationThatItsRelayHasNotConfirmed`.
+**Cost.** A field of `getHeads` and `getCommits`. A host still waits, until `--recovery-timeout`, for an earlier release's relay in this state, and
+for one that has restarted between the status and that copy.
+
+**Tests.** `TestRestoredHostAcceptsAnActivationThatItsRelayHasNotConfirmed`,
+`TestRestoredHostAcceptsAnActivationAfterADeactivationWhoseSealWasOnlyStreamed`.

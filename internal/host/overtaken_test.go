@@ -55,6 +55,8 @@ func TestOvertakenChangeOfAnAccountWaitsForAnotherCheckOfItsClient(t *testing.T)
 		{{createAppPassword, object{"name": "phone"}}, preferences},
 		{{"com.atproto.server.revokeAppPassword", object{"name": "phone"}}, preferences},
 		{{"com.atproto.server.updateEmail", object{"email": "alice@example.test", "token": testPassword}}, preferences},
+		{{"com.atproto.server.updateEmail", object{"email": "other@example.test", "token": testPassword}},
+			{"com.atproto.server.updateEmail", object{"email": "alice@example.test", "token": testPassword}}},
 		{deactivation, activation}, {activation, deactivation}, // Neither of the second requests changes the status.
 		{reinstatement, reinstatement},
 		{{"com.atproto.admin.updateAccountPassword", object{"did": f.alice.DID, "password": testPassword}}, reinstatement},
@@ -73,5 +75,30 @@ func TestOvertakenChangeOfAnAccountWaitsForAnotherCheckOfItsClient(t *testing.T)
 		if confirmedSeq := replication.GetConfirmedSeq(request); response.Code != http.StatusOK || confirmedSeq <= firstSeq {
 			t.Errorf("%d, %s: status %d as of seq %d, expected 200 after %d", index, pair[0].nsid, response.Code, confirmedSeq, firstSeq)
 		}
+	}
+}
+
+func TestDeleteOfAnAbsentRecordOvertakesItsDelayedCreation(t *testing.T) {
+	f := newFixture(t)
+	confirmedSeq := f.readLastSeq()
+	f.writeItem(f.alice, "deleteRecord", "key", "")
+	_, err := f.host.Service.GetBackend().Committer.Commit(t.Context(), f.alice.DID, commit.Request{
+		Writes: []repo.Write{{Action: repo.ActionCreate, Path: testCollection + "/key", Record: []byte{0xa0}}}, Origin: commit.Origin{ConfirmedSeq: &confirmedSeq},
+	})
+	if !errors.Is(err, commit.ErrOvertaken) {
+		t.Errorf("error = %v, expected %v", err, commit.ErrOvertaken)
+	}
+	f.writeItem(f.alice, "createRecord", "key", "on purpose")
+}
+
+// Otherwise an account that is posting would use up the attempts that have a condition.
+func TestPostDoesNotOvertakeAChangeOfItsAccount(t *testing.T) {
+	f := newFixture(t)
+	firstSeq := f.readLastSeq()
+	body := delayedBody{bytes.NewReader([]byte(`{"preferences":[]}`)), sync.OnceFunc(func() { f.post(f.alice) })}
+	request := httptest.NewRequest(http.MethodPost, xrpc.PathPrefix+"app.bsky.actor.putPreferences", body)
+	request.Header.Set("Authorization", "Bearer "+f.alice.AccessToken)
+	if f.host.Node.Router.ServeHTTP(httptest.NewRecorder(), request); replication.GetConfirmedSeq(request) != firstSeq {
+		t.Error("the request was sent again")
 	}
 }

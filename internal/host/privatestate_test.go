@@ -1,6 +1,11 @@
 package host_test
 
-import "testing"
+import (
+	"strings"
+	"testing"
+
+	"mumble.social/mumble/internal/host/backend"
+)
 
 func TestPutPreferencesReplacesDraftsOnlyInAnImport(t *testing.T) {
 	f := newFixture(t)
@@ -36,4 +41,13 @@ func TestPutPreferencesWithAnOutdatedSwapVersionHasNoEffect(t *testing.T) {
 	f.expectError(putPreference("app.bsky.actor.defs#second"), "InvalidSwap")
 	version = f.query(f.alice.Client, "app.bsky.actor.getPreferences", nil)["version"]
 	f.check(putPreference("app.bsky.actor.defs#second"))
+}
+
+func TestLargestPreferencesCanBeWrittenBackWithTheirVersion(t *testing.T) {
+	f := newFixture(t)
+	const overheadBytes = len(`{"preferences":[{"$type":"a","text":""}]}`)
+	f.check(f.call(f.alice.Client, "app.bsky.actor.putPreferences", object{"preferences": []object{{"$type": "a", "text": strings.Repeat("x", backend.MaxPreferencesBytes-overheadBytes)}}}))
+	stored := f.query(f.alice.Client, "app.bsky.actor.getPreferences", nil)
+	f.check(f.call(f.alice.Client, "app.bsky.actor.putPreferences", stored))
+	f.check(f.call(f.alice.Client, "app.bsky.actor.putPreferences", object{"preferences": stored["preferences"], "swapVersion": stored["version"]}))
 }

@@ -8,14 +8,17 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -424,4 +427,102 @@ func TestRelayDoesNotDemoteAHostForTheEventsThatItsRestorePublishesAgain(t *test
 		}
 		return true
 	})
+}
+
+// A relay of format 3 ignores a seal above 32 KiB, whether it is streamed or listed.
+func TestAccountWithLargePreferencesAlsoHasASealForEarlierRelays(t *testing.T) {
+	f := newFixture(t)
+	f.check(f.call(f.alice.Client, "app.bsky.actor.putPreferences", object{"preferences": []object{{"$type": "app.bsky.example", "text": strings.Repeat("x", 40<<10)}}}))
+	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+	var streamed []byte
+	for _, event := range f.readStream(f.host) {
+		if account, isAccount := event.(*firehose.Account); isAccount && len(account.Seal) <= 32<<10 {
+			streamed = account.Seal
+		}
+	}
+	var page hostapi.SealList
+	f.check(f.host.API.XRPC.Query(t.Context(), hostapi.MethodListSeals, nil, &page))
+	for _, encrypted := range [][]byte{streamed, page.Seals[0].Seal} {
+		seal, err := f.host.Service.GetBackend().Store.GetSecrets().DecryptSeal(f.alice.DID, encrypted)
+		if f.check(err); len(encrypted) > 32<<10 || !seal.Account.Deactivated {
+			t.Errorf("a seal has %d bytes and Deactivated = %t, expected a small one with the deactivation", len(encrypted), seal.Account.Deactivated)
+		}
+	}
+}
+
+func TestRestoredHostAcceptsAnActivationAfterADeactivationWhoseSealWasOnlyStreamed(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	f.saveBackup()
+	var isActivating atomic.Bool
+	f.beforeHostRequest.Store(new(func(r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, hostapi.MethodListSeals) || strings.HasSuffix(r.URL.Path, hostapi.MethodGetHeads) && isActivating.Load() {
+			xrpc.AbortResponse()
+		}
+	}))
+	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+	daemontest.WaitUntil(t, "the relay has the deactivation", func() error {
+		if status, err := f.relay.GetRepoStatus(t.Context(), f.alice.DID); status.Status != hostapi.StatusDeactivated {
+			return fmt.Errorf("status = %+v, error = %v", status, err)
+		}
+		return nil
+	})
+	isActivating.Store(true)
+	f.check(f.call(f.alice.Client, activateAccount, nil))
+	f.restore()
+	f.post(f.alice)
+}
+
+func TestRebootedHostWaitsForARelaysPendingAnswerOnlyIfItsDiskLacksThat(t *testing.T) {
+	for name, isDiskOld := range map[string]bool{"current": false, "old": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newRestoreFixture(t, 1)
+			f.waitForRelayCursor()
+			f.check(f.relayInstance.Stop())
+			oldDirectory := t.TempDir()
+			f.restartWith(func() { f.check(os.CopyFS(oldDirectory, os.DirFS(f.host.Config.DataDir))) })
+			f.post(f.alice)
+			stopDirectory := sync.OnceFunc(func() { _ = f.directory.Stop() })
+			f.beforeHostRequest.Store(new(func(r *http.Request) {
+				if strings.HasSuffix(r.URL.Path, "subscribeRepos") {
+					xrpc.AbortResponse()
+				} else if strings.HasSuffix(r.URL.Path, hostapi.MethodGetHeads) || strings.HasSuffix(r.URL.Path, hostapi.MethodGetCommits) {
+					stopDirectory()
+				}
+			}))
+			f.relayInstance.Start()
+			f.waitForRelayStatus(func(status relay.HostStatus) bool { return status.PendingRev != 0 })
+			f.check(f.host.Stop())
+			if f.host.SimulateReboot(); !isDiskOld {
+				f.cluster.Start()
+				return
+			}
+			f.host.Config.DataDir = oldDirectory
+			f.host.Start()
+			f.waitForRecoveryError("has not verified")
+		})
+	}
+}
+
+func TestRestoredHostTakesPublishedHandlesThatOtherAccountsHaveReleased(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	var accounts []*hosttest.Account
+	for index := range 12 {
+		accounts = append(accounts, f.host.CreateAccount(fmt.Sprint("user", index+1)))
+	}
+	f.waitForRelayCursor()
+	f.saveBackup()
+	f.check(f.relayInstance.Stop())
+	for index, account := range accounts { // Each takes the handle of the one before.
+		account.Handle = f.host.FormatHandle(fmt.Sprint("user", index))
+		f.check(f.call(account.Client, "com.atproto.identity.updateHandle", object{"handle": account.Handle}))
+	}
+	f.replaceDisksAtOnce()
+	f.relayInstance.Start()
+	f.cluster.Start()
+	for _, account := range accounts {
+		if actual := f.query(account.Client, "com.atproto.server.getSession", nil)["handle"]; actual != account.Handle {
+			t.Errorf("the host has the handle %s, and the directory %s", actual, account.Handle)
+		}
+	}
 }

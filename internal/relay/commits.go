@@ -78,11 +78,14 @@ func (r *Relay) startRun(requested hostapi.CommitRange) (*commitRun, error) {
 	return run, err
 }
 
-// readStatusSealTime returns SectionHeader.SealedAt for a head that the caller has already read.
+// readStatusSealTime returns SignedHead.SealedAt for a head that the caller has already read.
 func (r *Relay) readStatusSealTime(did ids.DID, host reposync.HostID) (ids.TID, error) {
 	resolved, _ := r.identities.Lookup(did)
-	if reposync.NewHostID(resolved.Host) != host || r.storage.gaps.lacksSeal(did) || r.storage.backfills.isPending(resolved.Host) {
+	if reposync.NewHostID(resolved.Host) != host {
 		return 0, nil
+	}
+	if r.storage.gaps.lacksSeal(did) || r.storage.backfills.isPending(resolved.Host) {
+		return r.engine.GetAnsweredSealTime(resolved.Host, did), nil
 	}
 	return r.storage.seals.readSealTime(resolved.Host, did)
 }

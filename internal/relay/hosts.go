@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/sync/reposync"
@@ -28,7 +29,7 @@ const (
 )
 
 // HostStatus is an element of listHosts and the output of getHostStatus.
-// URL, AccountLimit, Reason, PendingBytes, PendingGaps and ExchangeCount are extensions.
+// URL, AccountLimit, Reason, PendingBytes, PendingGaps, ExchangeCount and PendingRev are extensions.
 type HostStatus struct {
 	Hostname     string `json:"hostname"`
 	URL          string `json:"url,omitempty"`
@@ -44,6 +45,8 @@ type HostStatus struct {
 	PendingGaps int `json:"pendingGaps,omitempty"`
 	// ExchangeCount is a value for the parameter drain: the subscriptions and repair requests that this process has begun.
 	ExchangeCount int64 `json:"exchangeCount,omitempty"`
+	// PendingRev, in getHostStatus, is the highest revision that the relay has fetched from the host and not verified yet.
+	PendingRev ids.TID `json:"pendingRev,omitzero"`
 }
 
 // HostList is one page of listHosts.
@@ -177,11 +180,14 @@ func (r *Relay) handleGetHostStatus(w http.ResponseWriter, request *http.Request
 			return xrpc.Unavailable("this relay is still reading an earlier connection to %s", hostURL)
 		}
 	}
+	pendingRev := r.engine.GetPendingRev(hostURL) // Before PendingBytes, which those answers enter next.
 	source, isKnown := r.engine.GetSource(hostURL)
 	if !isKnown {
 		return xrpc.NewError(http.StatusNotFound, "HostNotFound", "this relay does not crawl %s", hostURL)
 	}
-	return xrpc.WriteJSON(w, r.describeHost(source))
+	status := r.describeHost(source)
+	status.PendingRev = pendingRev
+	return xrpc.WriteJSON(w, status)
 }
 
 func (r *Relay) describeHost(source reposync.SourceStatus) HostStatus {

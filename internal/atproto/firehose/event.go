@@ -22,6 +22,9 @@ const (
 // It leaves 64 KiB beside an account's largest preferences.
 const MaxSealSize = 320 << 10
 
+// MaxSmallSealSize is MaxSealSize in the releases of format 3.
+const MaxSmallSealSize = 32 << 10
+
 // Type is the type of a frame.
 type Type uint8
 

@@ -28,6 +28,7 @@ type SealList struct {
 func (c Client) ListSeals(ctx context.Context, hostname, cursor string) (SealList, error) {
 	params := buildPageParams(cursor, 0)
 	params.Set("hostname", hostname)
+	params.Set("large", "true")
 	return query[SealList](ctx, c, MethodListSeals, params, "seals")
 }
 
@@ -36,7 +37,7 @@ const MaxSealBatchSize = 100
 
 // GetSeals returns the current seals that the host at hostname has for dids.
 func (c Client) GetSeals(ctx context.Context, hostname string, dids []ids.DID) ([]ListedSeal, error) {
-	params := url.Values{"hostname": {hostname}}
+	params := url.Values{"hostname": {hostname}, "large": {"true"}}
 	for _, did := range dids {
 		params.Add("dids", string(did))
 	}

@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"io"
 
-	"mumble.social/mumble/internal/atproto/ids"
-
 	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
@@ -45,9 +43,6 @@ type SectionHeader struct {
 	SignedHead
 	// RecordCount is the number of records at Head, if the server knows it.
 	RecordCount int64 `json:"recordCount,omitempty"`
-	// SealedAt, from a relay for an inactive account, is the time of a seal that is no older than Status. It is absent
-	// while the relay may lack such a seal.
-	SealedAt ids.TID `json:"sealedAt,omitzero"`
 	// Error is empty if the section has all of the requested data, and otherwise it has none.
 	Error string `json:"error,omitempty"`
 }

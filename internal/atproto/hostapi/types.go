@@ -60,6 +60,9 @@ type Head struct {
 type SignedHead struct {
 	Head
 	Block Bytes `json:"block,omitempty"`
+	// SealedAt, for an inactive account, is the time of a seal that is no older than Status. A host sends it in getHeads,
+	// and a relay in getCommits, if it knows one.
+	SealedAt ids.TID `json:"sealedAt,omitzero"`
 }
 
 // ChangedRepos is one page of listChangedRepos.

@@ -5,6 +5,7 @@ package accounts
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"net/http"
 	"slices"
 	"strings"
@@ -159,10 +160,18 @@ func (s *Service) getPreferences(w http.ResponseWriter, _ *http.Request, account
 func (s *Service) putPreferences(_ http.ResponseWriter, r *http.Request, account *state.Repo) error {
 	var input struct {
 		backend.Preferences
-		SwapVersion string
+		SwapVersion, Version string
 	}
-	if err := xrpc.ReadJSON(r, backend.MaxPreferencesBytes, &input); err != nil {
+	const versionFieldBytes = 64 // Either field may come on top of the limit.
+	body, err := xrpc.ReadBody(r, backend.MaxPreferencesBytes+versionFieldBytes)
+	if err != nil {
 		return err
+	}
+	if err := json.Unmarshal(body, &input); err != nil {
+		return xrpc.InvalidRequest("request body is not the expected JSON: %v", err)
+	}
+	if len(body) > backend.MaxPreferencesBytes && input.SwapVersion+input.Version == "" {
+		return xrpc.ToError(&http.MaxBytesError{Limit: backend.MaxPreferencesBytes})
 	}
 	if input.Items == nil {
 		return xrpc.InvalidRequest("preferences is required")

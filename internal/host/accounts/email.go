@@ -75,7 +75,11 @@ func (s *Service) updateEmail(_ http.ResponseWriter, r *http.Request, account *s
 
 func (s *Service) replaceEmail(r *http.Request, confirmation backend.Confirmation, text string) error {
 	if normalizeEmail(text) == confirmation.Account.Email {
-		return s.RedeemAlone(r, confirmation)
+		_, err := s.UpdateAsOwner(r, confirmation.Account, func(change *commit.Change) error {
+			change.RenewSeal = true // For CheckNotOvertaken.
+			return s.Redeem(change, confirmation)
+		})
+		return err
 	}
 	email, err := s.checkNewEmail(text)
 	if err != nil {

@@ -52,6 +52,9 @@ func (c *Committer) Update(did ids.DID, modify func(*Change) error) (*state.Repo
 	if err := c.completeChange(change); err != nil {
 		return nil, err
 	}
+	if len(change.Events) > 0 {
+		c.changedPaths.add(did, accountWrites, c.store.Group.Events().LastSeq()+1)
+	}
 	if err := c.store.Execute(context.Background(), change.Command); err != nil {
 		return nil, err
 	}
@@ -84,10 +87,14 @@ func (c *Committer) completeChange(change *Change) error {
 		}
 		change.emit(head.NewSyncEvent(0, now))
 	}
-	seal, err := c.sealAccount(change)
-	if status := after.Status(); seal != nil || before.Version == 0 || status != before.Status() {
+	seals, err := c.sealAccount(change)
+	status := after.Status()
+	if len(seals) == 0 && (before.Version == 0 || status != before.Status()) {
+		seals = [][]byte{nil}
+	}
+	for index, seal := range seals {
 		event := firehose.Account{DID: after.DID, Time: now, Active: status == "", Status: status, Rev: change.Current.Rev, Seal: seal}
-		change.Events = slices.Insert(change.Events, statusIndex, state.Event{Frame: event.Append(nil)})
+		change.Events = slices.Insert(change.Events, statusIndex+index, state.Event{Frame: event.Append(nil)})
 	}
 	return err
 }

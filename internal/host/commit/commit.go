@@ -4,6 +4,7 @@
 package commit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -188,10 +189,16 @@ func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (_ state.
 		rejection = authorizeParts(parts, base)
 	}
 	if rejection == nil {
-		built, rejection = c.build(p.tree, base, request, buffers)
+		// A request that changes nothing undoes nothing.
+		if built, rejection = c.build(p.tree, base, request, buffers); built != nil || rejection != nil {
+			rejection = cmp.Or(c.checkOvertaken(p, parts), rejection)
+		}
 	}
 	if rejection != nil {
 		return c.store.Propose(command), unchanged, rejection
+	}
+	for _, part := range parts { // Also a write that changes nothing must end an earlier one.
+		c.changedPaths.add(p.did, part.Writes, part.Origin.ArrivalSeq+1)
 	}
 	if built == nil {
 		c.markExecuted(command, parts)
@@ -203,9 +210,6 @@ func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (_ state.
 	c.markExecuted(command, parts)
 	command.Events = []state.Event{c.encodeCommitEvent(buffers.frame[:0], built, parts)}
 	buffers.blocks, buffers.frame, buffers.rows = built.Blocks, command.Events[0].Frame, command.Rows
-	for _, part := range parts {
-		c.changedPaths.add(p.did, part.Writes, part.Origin.ArrivalSeq+1)
-	}
 	return p.trackRequests(p.propose(c.store, base, command), parts), Result{Head: command.Head, ops: built.Ops}, nil
 }
 

@@ -56,7 +56,7 @@ func (r *Request) listParts() []Request {
 	return []Request{*r}
 }
 
-// checkDuplicates returns errExecuted or ErrOvertaken if that is true of a part. It requires p.mutex.
+// checkDuplicates returns errExecuted if that is true of a part. It requires p.mutex.
 func (c *Committer) checkDuplicates(p *pipeline, parts []Request) error {
 	for _, part := range parts {
 		if part.Origin.ID != "" {
@@ -69,12 +69,27 @@ func (c *Committer) checkDuplicates(p *pipeline, parts []Request) error {
 				return errExecuted
 			}
 		}
+	}
+	return nil
+}
+
+// checkOvertaken returns ErrOvertaken if that is true of a part. It requires p.mutex.
+func (c *Committer) checkOvertaken(p *pipeline, parts []Request) error {
+	for _, part := range parts {
 		// What earlier leaders changed is not in changedPaths.
 		if seq := part.Origin.ConfirmedSeq; seq != nil && (*seq < c.store.GetTermStart()-1 || c.changedPaths.hasChangedAfter(p.did, part.Writes, *seq)) {
 			return ErrOvertaken
 		}
 	}
 	return nil
+}
+
+// accountWrites stands for an account's own state in changedPaths.
+var accountWrites = []repo.Write{{}}
+
+// HasAccountChangedAfter reports whether an Update of current may have emitted an event after seq.
+func (c *Committer) HasAccountChangedAfter(current *state.Repo, seq int64) bool {
+	return current.ChangeSeq > seq && (seq < c.store.GetTermStart()-1 || c.changedPaths.hasChangedAfter(current.DID, accountWrites, seq))
 }
 
 func authorizeParts(parts []Request, base *state.Repo) error {
@@ -97,8 +112,8 @@ func (c *Committer) markExecuted(command *state.Command, parts []Request) {
 	}
 }
 
-// markReplayedRequests adds the IDs that the #commit in frame has executed, as of its revision, to command.
-func markReplayedRequests(command *state.Command, frame []byte) {
+// MarkReplayedRequests adds the IDs that the #commit in frame has executed, as of its revision, to command.
+func MarkReplayedRequests(command *state.Command, frame []byte) {
 	const digestBytes = len(state.RequestDigest{})
 	decoded, _ := firehose.Decode(frame)
 	if event, isCommit := decoded.(*firehose.Commit); isCommit && len(event.Requests)%digestBytes == 0 && len(event.Requests) <= firehose.MaxOps*digestBytes {

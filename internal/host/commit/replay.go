@@ -116,7 +116,7 @@ func (r *Replayer) propose(p *pipeline, checked repo.Checked, event state.Event)
 	change.Rows = p.tree.Advance(change.Rows, change.Head, checked.Ops, nodes, false)
 	if r.Publish {
 		change.Events = append(change.Events, event)
-		markReplayedRequests(change.Command, event.Frame)
+		MarkReplayedRequests(change.Command, event.Frame)
 	}
 	return p.propose(c.store, base, change.Command), nil
 }

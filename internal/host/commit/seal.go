@@ -6,18 +6,24 @@ import (
 	"mumble.social/mumble/internal/host/state"
 )
 
-// sealAccount returns the encrypted seal that change must publish, or nil if the latest one is still right.
-func (c *Committer) sealAccount(change *Change) (encrypted []byte, err error) {
+// sealAccount returns the encrypted seals that change must publish in order, or none if the latest one is still right.
+func (c *Committer) sealAccount(change *Change) (encrypted [][]byte, err error) {
 	seal := change.RecoveredSeal
 	if !change.IsRecovery {
 		seal, err = c.issueSeal(change)
 	}
-	if seal == nil {
+	if seal == nil || err != nil {
 		return nil, err
 	}
 	change.SetSealTime(seal.IssuedAt)
 	// Relays ignore a seal above firehose.MaxSealSize. Failing instead would let an account prevent its takedown.
-	return c.store.GetSecrets().EncryptSeal(seal)
+	for _, form := range []*state.Seal{seal.DeriveSmallSeal(), seal} {
+		if form != nil {
+			data, encryptionErr := c.store.GetSecrets().EncryptSeal(form)
+			encrypted, err = append(encrypted, data), cmp.Or(err, encryptionErr)
+		}
+	}
+	return encrypted, err
 }
 
 // issueSeal returns nil if change needs no seal.
@@ -32,7 +38,7 @@ func (c *Committer) issueSeal(change *Change) (*state.Seal, error) {
 		return nil, err
 	}
 	rev := max(cmp.Or(change.Head, &change.Current.Head).Rev, change.Account.RevisionFloor)
-	seal := &state.Seal{IssuedAt: c.Clock.NewRevision(previous), Rev: rev, Account: change.Account}
+	seal := &state.Seal{IssuedAt: c.Clock.NewRevision(previous + 1), Rev: rev, Account: change.Account} // See DeriveSmallSeal.
 	return seal, c.store.CompleteSeal(seal, func(key []byte) ([]byte, error) {
 		if row, isWritten := change.FindRow(key); isWritten {
 			return row, nil

@@ -192,22 +192,23 @@ func (s *Service) completeHandleChange(ctx context.Context, did ids.DID, publish
 	})
 }
 
-// adoptPublishedHandle gives an account the handle that its identity names, if updateHandle would.
-func (s *Service) adoptPublishedHandle(ctx context.Context, did ids.DID) error {
+// adoptPublishedHandle gives an account the handle that its identity names, if updateHandle would. isSettled is false
+// while that handle is taken.
+func (s *Service) adoptPublishedHandle(ctx context.Context, did ids.DID) (isSettled bool, err error) {
 	account := s.Store.GetRepo(did)
-	if account == nil || account.Deleted || account.OtherHost != "" {
-		return nil
+	if account.Deleted || account.OtherHost != "" {
+		return true, nil
 	}
 	resolved, err := s.ResolveIdentity(ctx, did)
 	if err != nil || resolved.Host != s.PublicURL || resolved.Handle == account.Handle {
-		return err
+		return true, err
 	}
 	handle, release, err := s.ReserveHandle(ctx, resolved.Handle, resolved)
 	if err != nil { // Another domain's failure must not stop the recovery.
-		s.Logger.Warn("the account keeps its handle, although its identity names another", "did", did, "error", err)
-		return nil
+		s.Logger.Warn("the account cannot take the handle that its identity names", "did", did, "error", err)
+		return !xrpc.HasErrorName(err, "HandleNotAvailable"), nil
 	}
 	defer release()
 	_, err = s.UpdateAccount(did, func(change *commit.Change) error { return setHandle(change, handle) })
-	return err
+	return true, err
 }

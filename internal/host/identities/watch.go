@@ -31,7 +31,8 @@ type Watcher struct {
 	digest, savedDigest string
 	isLoaded            bool
 	savedAt             time.Time
-	isRecovering        bool
+	// updatedInRecovery, unless it is nil, collects the accounts whose handle PollInRecovery has yet to compare.
+	updatedInRecovery map[ids.DID]struct{}
 	// pending holds the accounts whose update the cursor has passed and that are not reconciled yet.
 	pending map[ids.DID]struct{}
 }
@@ -71,9 +72,25 @@ func (w *Watcher) Poll(ctx context.Context) error {
 
 // PollInRecovery is Poll for a state that may lack changes which the host has published. No request may be in progress.
 func (w *Watcher) PollInRecovery(ctx context.Context) error {
-	w.isRecovering = true
-	defer func() { w.isRecovering = false }()
-	return w.Poll(ctx)
+	if w.updatedInRecovery == nil {
+		w.updatedInRecovery = make(map[ids.DID]struct{})
+	}
+	if err := w.Poll(ctx); err != nil {
+		return err
+	}
+	// One account's adoption can release the handle of another.
+	for previousCount := -1; len(w.updatedInRecovery) != previousCount; {
+		previousCount = len(w.updatedInRecovery)
+		for did := range w.updatedInRecovery {
+			if isSettled, err := w.service.adoptPublishedHandle(ctx, did); err != nil && xrpc.ToError(err).Status >= http.StatusInternalServerError {
+				return err
+			} else if isSettled || err != nil {
+				delete(w.updatedInRecovery, did)
+			}
+		}
+	}
+	w.updatedInRecovery = nil
+	return nil
 }
 
 func (w *Watcher) loadCursor(ctx context.Context) error {
@@ -124,11 +141,10 @@ func (w *Watcher) readPage(ctx context.Context) (hasMore bool, _ error) {
 // reconcilePending keeps the accounts whose failure a retry may cure, and returns one such failure.
 func (w *Watcher) reconcilePending(ctx context.Context) (lastError error) {
 	for did := range w.pending {
-		err := w.service.lockAndReconcile(ctx, did)
-		if err == nil && w.isRecovering {
-			err = w.service.adoptPublishedHandle(ctx, did)
+		if w.updatedInRecovery != nil && w.service.Store.GetRepo(did) != nil {
+			w.updatedInRecovery[did] = struct{}{}
 		}
-		if err != nil && xrpc.ToError(err).Status >= http.StatusInternalServerError {
+		if err := w.service.lockAndReconcile(ctx, did); err != nil && xrpc.ToError(err).Status >= http.StatusInternalServerError {
 			lastError = err
 		} else {
 			delete(w.pending, did)

@@ -72,3 +72,20 @@ func TestSecondClickOnTheAccountPageGetsTheResponseOfTheFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestFormRunsAgainOnceItsResponseHasBeenUsed(t *testing.T) {
+	t.Parallel()
+	c := newTestClient(t, "atproto")
+	header := http.Header{"Content-Type": {"application/x-www-form-urlencoded"}}
+	changeEmail := func(page response, address string) response {
+		findText := func(pattern string) string { return regexp.MustCompile(pattern).FindStringSubmatch(page.body)[1] }
+		form := url.Values{"token": {findText(`name="token" value="(.*?)"`)}, "action": {"change-email"}, "value": {address}}
+		return c.sendRequest(http.MethodPost, findText(`action="(.*?)"`), header, form.Encode())
+	}
+	start := c.sendRequest(http.MethodPost, "/account", header, url.Values{"identifier": {"alice"}, "password": {password}}.Encode())
+	first := changeEmail(start, "first@example.test")
+	changeEmail(first, "second@example.test")
+	if changeEmail(start, "first@example.test").body == first.body {
+		t.Error("a form that was submitted again after a later one got its earlier page")
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"regexp"
 	"sync"
 	"time"
 
@@ -20,11 +21,14 @@ const (
 
 // submission records the response to a form. Its fields may be read once done is closed.
 type submission struct {
-	done   chan struct{}
-	header http.Header
-	status int
-	body   bytes.Buffer
+	done       chan struct{}
+	header     http.Header
+	status     int
+	body       bytes.Buffer
+	nextFormID string // That of the forms in body.
 }
+
+var formIDPattern = regexp.MustCompile(`action="[^"]*form_id=(\w+)`)
 
 func (s *submission) Header() http.Header            { return s.header }
 func (s *submission) WriteHeader(status int)         { s.status = status }
@@ -43,7 +47,8 @@ func ReplayDuplicates(maxBodyBytes int64, handler xrpc.HandlerFunc) xrpc.Handler
 	var mutex sync.Mutex
 	submissions := make(map[[sha256.Size]byte]*submission)
 	return func(w http.ResponseWriter, r *http.Request) error {
-		if r.URL.Query().Get("form_id") == "" {
+		formID := r.URL.Query().Get("form_id")
+		if formID == "" {
 			return handler(w, r)
 		}
 		body, err := xrpc.ReadBody(r, maxBodyBytes)
@@ -54,6 +59,8 @@ func ReplayDuplicates(maxBodyBytes int64, handler xrpc.HandlerFunc) xrpc.Handler
 		key := sha256.Sum256(append([]byte(r.URL.RawQuery+"\n"), body...))
 		own := &submission{done: make(chan struct{}), header: make(http.Header)}
 		mutex.Lock()
+		// Whoever submits a form of a response has seen that response, and repeats its request only on purpose.
+		maps.DeleteFunc(submissions, func(_ [sha256.Size]byte, earlier *submission) bool { return earlier.nextFormID == formID })
 		first := submissions[key]
 		if first == nil && len(submissions) < maxSubmissionCount {
 			first, submissions[key] = own, own
@@ -69,6 +76,11 @@ func ReplayDuplicates(maxBodyBytes int64, handler xrpc.HandlerFunc) xrpc.Handler
 			return handler(w, r)
 		}
 		defer func() {
+			if match := formIDPattern.FindSubmatch(own.body.Bytes()); match != nil {
+				mutex.Lock()
+				own.nextFormID = string(match[1])
+				mutex.Unlock()
+			}
 			lifetime := time.Duration(0)
 			if close(own.done); own.status == http.StatusOK {
 				lifetime = replayLifetime
@@ -76,7 +88,9 @@ func ReplayDuplicates(maxBodyBytes int64, handler xrpc.HandlerFunc) xrpc.Handler
 			time.AfterFunc(lifetime, func() {
 				mutex.Lock()
 				defer mutex.Unlock()
-				delete(submissions, key)
+				if submissions[key] == own {
+					delete(submissions, key)
+				}
 			})
 		}()
 		err = handler(own, r)

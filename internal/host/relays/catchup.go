@@ -38,8 +38,11 @@ type comparison struct {
 	recoveredDIDs, forkedDIDs map[ids.DID]struct{}
 	// ownKeys and directoryKeys cache the keys that may have signed an account's missing commits.
 	ownKeys, directoryKeys map[ids.DID][]signing.PublicKey
-	ancestry               ancestry
-	commitCount            int
+	// storedRevs holds the revision before this pass of each repository that has been in missingRevs.
+	storedRevs      map[ids.DID]ids.TID
+	skippedRequests map[commitKey][]state.Row
+	ancestry        ancestry
+	commitCount     int
 }
 
 type comparisonOptions struct {
@@ -57,6 +60,7 @@ func (s *Service) newComparison(options comparisonOptions) *comparison {
 		missingRevs: make(map[ids.DID]ids.TID), provenRevs: make(map[ids.DID]ids.TID),
 		recoveredDIDs: make(map[ids.DID]struct{}), forkedDIDs: make(map[ids.DID]struct{}),
 		ownKeys: make(map[ids.DID][]signing.PublicKey), directoryKeys: make(map[ids.DID][]signing.PublicKey), ancestry: newAncestry(),
+		storedRevs: make(map[ids.DID]ids.TID), skippedRequests: make(map[commitKey][]state.Row),
 	}
 }
 
@@ -97,6 +101,9 @@ func (c *comparison) catchUp(ctx context.Context, relayURLs []string) error {
 		if err := visitRelays(c.fillGaps); err != nil {
 			return err
 		}
+	}
+	if err := c.storeSkippedRequests(ctx); err != nil {
+		return err
 	}
 	for did, rev := range c.missingRevs {
 		if rev > c.provenRevs[did] {
@@ -244,7 +251,7 @@ func (c *comparison) compareHead(ctx context.Context, relayURL string, relayHead
 	case latest.Deleted:
 	case seal == nil && latest.OtherKey != "": // The relay's head is that of another host.
 	case expectedRev > storedRev:
-		c.missingRevs[did] = max(expectedRev, c.missingRevs[did])
+		c.missingRevs[did], c.storedRevs[did] = max(expectedRev, c.missingRevs[did]), storedRev
 		if seal != nil && seal.Rev > storedRev {
 			c.provenRevs[did] = max(seal.Rev, c.provenRevs[did])
 		}
@@ -265,7 +272,8 @@ func (c *comparison) checkStatus(ctx context.Context, relayURL string, latest *s
 		return nil
 	}
 	sealedAt, err := c.getLatestSealTime(latest.DID)
-	if relayHead.SealedAt != 0 && relayHead.SealedAt <= sealedAt { // The relay has not confirmed the activation yet.
+	// The relay has not confirmed the activation yet. The small form of a seal directly precedes it.
+	if relayHead.SealedAt != 0 && relayHead.SealedAt <= sealedAt+1 {
 		return err
 	}
 	listedSeals, keepsSeals := c.listedSeals[relayURL]

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/host/state"
 )
 
@@ -92,8 +93,9 @@ func (s *Service) attemptRecovery(ctx context.Context, recovery Recovery, subscr
 	receivedSeq := lastSeq
 	for _, status := range statuses {
 		receivedSeq = max(receivedSeq, status.Seq)
+		lacksRev, err := s.lacksRevision(status.PendingRev)
 		// After an interrupted recovery, lastSeq says nothing about what the disk has.
-		if err := cmp.Or(status.checkReadable(marker != nil || status.Seq > lastSeq), subscriptions.checkDrained(status)); err != nil {
+		if err := cmp.Or(err, status.checkReadable(marker != nil || status.Seq > lastSeq || lacksRev), subscriptions.checkDrained(status)); err != nil {
 			unreadable = errors.Join(unreadable, err)
 		} else {
 			readableURLs = append(readableURLs, status.URL)
@@ -163,7 +165,26 @@ func (status RelayStatus) checkReadable(isAhead bool) error {
 	if status.PendingBytes > 0 && isAhead {
 		return fmt.Errorf("relay %s has not verified %d bytes of this host's events yet", status.URL, status.PendingBytes)
 	}
+	if status.PendingRev != 0 && isAhead {
+		return fmt.Errorf("relay %s has not verified this host's answers up to revision %s yet", status.URL, status.PendingRev)
+	}
 	return nil
+}
+
+// lacksRevision reports whether rev, unless it is 0, is later than every stored head.
+func (s *Service) lacksRevision(rev ids.TID) (bool, error) {
+	const pageSize = 1000
+	for after := ""; rev != 0; {
+		accounts, err := s.Store.ListRepos(after, pageSize)
+		if len(accounts) == 0 {
+			return true, err
+		}
+		if slices.ContainsFunc(accounts, func(account *state.Repo) bool { return max(account.Rev, account.RevisionFloor) >= rev }) {
+			break
+		}
+		after = string(accounts[len(accounts)-1].DID)
+	}
+	return false, nil
 }
 
 // drainTimeout is how long a relay that ignores the parameter drain, and still has a subscription, must report the same seq.

@@ -4,6 +4,7 @@
 package relays
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,10 +76,14 @@ func Register(b *backend.Backend, relayURLs []string) *Service {
 // listSeals lets a relay copy the seals whose events it has missed.
 func (s *Service) listSeals(w http.ResponseWriter, r *http.Request) error {
 	page, byteCount := hostapi.SealList{Seals: []hostapi.ListedSeal{}}, 0
+	acceptsLarge := r.URL.Query().Get("large") == "true"
 	err := s.visitSelectedSeals(r.URL.Query(), func(seal *state.Seal) error {
 		if len(page.Seals) == sealPageSize || byteCount >= maxSealPageBytes {
 			page.Cursor = string(page.Seals[len(page.Seals)-1].DID)
 			return store.ErrStopScan
+		}
+		if !acceptsLarge {
+			seal = cmp.Or(seal.DeriveSmallSeal(), seal)
 		}
 		encrypted, err := s.Store.GetSecrets().EncryptSeal(seal)
 		page.Seals, byteCount = append(page.Seals, hostapi.ListedSeal{DID: seal.Account.DID, Seal: encrypted}), byteCount+len(encrypted)
@@ -188,8 +193,10 @@ type RelayStatus struct {
 	// PendingBytes is the size of the events that a Mumble relay has received and not stored yet.
 	PendingBytes int64 `json:"pendingBytes,omitempty"`
 	// ExchangeCount is the number of subscriptions and requests to this host that a Mumble relay's process has begun.
-	ExchangeCount int64  `json:"exchangeCount,omitempty"`
-	Error         string `json:"error,omitempty"`
+	ExchangeCount int64 `json:"exchangeCount,omitempty"`
+	// PendingRev is the highest revision that it has fetched and not verified yet.
+	PendingRev ids.TID `json:"pendingRev,omitzero"`
+	Error      string  `json:"error,omitempty"`
 }
 
 // statusUnknown is the Status of a relay that does not crawl the host.

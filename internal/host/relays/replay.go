@@ -110,6 +110,7 @@ func (c *comparison) readBacklog(ctx context.Context, relayURL string, cursor *i
 
 func (c *comparison) replayFrame(ctx context.Context, replayer *commit.Replayer, summary firehose.Summary, frame []byte) error {
 	if err := replayer.Add(frame); errors.Is(err, commit.ErrNotReplayable) {
+		c.noteSkippedRequests(summary, frame)
 		return c.noteUnreplayable(ctx, summary, frame)
 	} else if err != nil {
 		return err

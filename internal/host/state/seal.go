@@ -70,13 +70,31 @@ func (s *Store) CompleteSeal(seal *Seal, readRow func(key []byte) ([]byte, error
 		return generationErr
 	}
 	preferences, err := readRow(PreferencesKey(did))
-	const overheadBytes = 256
-	if len(seal.Account.encode(nil))+len(seal.Details)+len(preferences)+overheadBytes > firehose.MaxSealSize {
-		seal.Extension.PreferencesDigest = DigestPreferences(preferences)
-	} else {
-		seal.Extension.Preferences = preferences
+	if seal.Extension.Preferences = preferences; seal.estimateSize() > firehose.MaxSealSize {
+		seal.Extension = seal.Extension.replacePreferencesByDigest()
 	}
 	return errors.Join(generationErr, err)
+}
+
+// estimateSize returns an upper bound of the encrypted size of a seal with an Extension.
+func (s *Seal) estimateSize() int {
+	const overheadBytes = 256
+	return len(s.Account.encode(nil)) + len(s.Details) + len(s.Extension.Preferences) + overheadBytes
+}
+
+func (e *SealExtension) replacePreferencesByDigest() *SealExtension {
+	return &SealExtension{Generation: e.Generation, PreferencesDigest: DigestPreferences(e.Preferences)}
+}
+
+// DeriveSmallSeal returns the seal that a relay of format 3 keeps in the place of s, or nil if s will do. It directly
+// precedes s, so that any other relay keeps s.
+func (s *Seal) DeriveSmallSeal() *Seal {
+	if s.Extension == nil || len(s.Extension.Preferences) == 0 || s.estimateSize() <= firehose.MaxSmallSealSize {
+		return nil
+	}
+	small := *s
+	small.IssuedAt, small.Extension = s.IssuedAt-1, s.Extension.replacePreferencesByDigest()
+	return &small
 }
 
 const (
@@ -151,6 +169,22 @@ func (s *Store) ReadSealTime(did ids.DID) (ids.TID, error) {
 		return 0, err
 	}
 	return ids.TID(binary.BigEndian.Uint64(row)), nil
+}
+
+// ReadInactiveSealTime is ReadSealTime for an account that is inactive in the same snapshot, and otherwise returns 0.
+func (s *Store) ReadInactiveSealTime(did ids.DID) (sealedAt ids.TID, err error) {
+	err = s.View(func(snapshot pebble.Reader) error {
+		row, _, err := store.Get(snapshot, buildTextKey(tableSeal, did))
+		if row == nil {
+			return err
+		}
+		current, err := ReadRepo(snapshot, did)
+		if err == nil && current.Status() != "" {
+			sealedAt = ids.TID(binary.BigEndian.Uint64(row))
+		}
+		return err
+	})
+	return sealedAt, err
 }
 
 // VisitSeals passes visit the current seals of the accounts whose DID sorts above after, until it returns store.ErrStopScan.

@@ -109,7 +109,13 @@ func (s service) getHeads(w http.ResponseWriter, r *http.Request) error {
 	}
 	output := hostapi.SignedHeads{Heads: make([]hostapi.SignedHead, len(input.DIDs))}
 	for index, did := range input.DIDs {
-		output.Heads[index] = describeRepo(did, s.Store.GetRepo(did)).SignedHead
+		head := &output.Heads[index]
+		if *head = describeRepo(did, s.Store.GetRepo(did)).SignedHead; !head.Active && head.Status != hostapi.StatusNotFound {
+			var err error
+			if head.SealedAt, err = s.Store.ReadInactiveSealTime(did); err != nil {
+				return err
+			}
+		}
 	}
 	return xrpc.WriteJSON(w, output)
 }

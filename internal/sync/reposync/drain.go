@@ -1,18 +1,31 @@
 package reposync
 
-import "context"
+import (
+	"context"
+	"maps"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+)
+
+// maxAnsweredSealTimes bounds exchangeTable.sealTimes, which is needed only until the relay has copied those seals.
+const maxAnsweredSealTimes = 1024
 
 // exchangeTable numbers the subscriptions and repair requests to one host, from 1. core.mu guards it.
 type exchangeTable struct {
 	count int64
 	open  map[int64]struct{}
+	// answeredRevs holds the highest revision in the answers of a request. They are pending while it is in host.requests.
+	answeredRevs map[*repairRequest]ids.TID
+	// sealTimes holds hostapi.SignedHead.SealedAt of recent answers that an account is inactive.
+	sealTimes map[ids.DID]ids.TID
 }
 
 // beginExchange returns the function that ends the exchange, which may be called again. Both require core.mu.
 func (e *core) beginExchange(h *host) (end func()) {
 	table := &h.exchanges
 	if table.open == nil {
-		table.open = make(map[int64]struct{})
+		table.open, table.answeredRevs, table.sealTimes = make(map[int64]struct{}), make(map[*repairRequest]ids.TID), make(map[ids.DID]ids.TID)
 	}
 	table.count++
 	number := table.count
@@ -23,8 +36,62 @@ func (e *core) beginExchange(h *host) (end func()) {
 	}
 }
 
+// noteAnswers records what a relay's request has received: commits up to rev, or a head for each job. isLast ends its
+// exchange, since the delivery waits for the directory.
+func (r *repairRequest) noteAnswers(rev ids.TID, heads []hostapi.SignedHead, isLast bool) {
+	h, table := r.host, &r.host.exchanges
+	r.engine.mu.Lock()
+	defer r.engine.mu.Unlock()
+	if h.source == nil {
+		return
+	}
+	for index, head := range heads {
+		if rev = max(rev, head.Rev, 1); !head.Active {
+			if len(table.sealTimes) >= maxAnsweredSealTimes {
+				clear(table.sealTimes)
+			}
+			table.sealTimes[r.jobs[index].entry.did] = head.SealedAt
+		}
+	}
+	if table.answeredRevs[r] = max(rev, table.answeredRevs[r]); isLast {
+		r.endExchange()
+		h.pruneAnswers()
+	}
+}
+
+func (h *host) pruneAnswers() {
+	maps.DeleteFunc(h.exchanges.answeredRevs, func(request *repairRequest, _ ids.TID) bool {
+		_, isPending := h.requests[request]
+		return !isPending
+	})
+}
+
+// GetAnsweredSealTime returns hostapi.SignedHead.SealedAt of a host's last answer that did is inactive, or 0 if it is forgotten.
+func (e *Engine) GetAnsweredSealTime(hostURL string, did ids.DID) (sealedAt ids.TID) {
+	e.withLock(func() {
+		if h := e.hosts.byURL[hostURL]; h != nil {
+			sealedAt = h.exchanges.sealTimes[did]
+		}
+	})
+	return sealedAt
+}
+
+// GetPendingRev returns the highest revision in a host's answers that have not passed their barrier, or 0 if there are none.
+func (e *Engine) GetPendingRev(hostURL string) (pendingRev ids.TID) {
+	e.withLock(func() {
+		if h := e.hosts.byURL[hostURL]; h != nil {
+			h.pruneAnswers()
+			for _, rev := range h.exchanges.answeredRevs {
+				pendingRev = max(pendingRev, rev)
+			}
+		}
+	})
+	return pendingRev
+}
+
 // DrainHost returns once the first exchangeCount exchanges with a host have ended; see SourceStatus.ExchangeCount. Whatever
-// the host has sent in them is then stored, or counted in SourceStatus.PendingBytes. It ends no connection itself.
+// the host has sent in them is then stored, or counted in GetPendingRev or, after that, in SourceStatus.PendingBytes.
+// It ends no connection itself.
 func (e *Engine) DrainHost(ctx context.Context, hostURL string, exchangeCount int64) error {
 	return e.lockAndWaitUntil(ctx, func() bool {
 		if h := e.hosts.byURL[hostURL]; h != nil {

@@ -68,6 +68,7 @@ func (r *repairRequest) fetchHeads(ctx context.Context) error {
 		job.observe = func(now time.Time) { job.entry.observeHostHead(job.ticket, answer, now) }
 	}
 	r.answeredCount = len(r.jobs)
+	r.noteAnswers(0, heads, true)
 	return nil
 }
 
@@ -155,7 +156,7 @@ func (r *repairRequest) fetchCommits(ctx context.Context) error {
 			return r.readCommits(data, batch.MaxCommits)
 		})
 	}
-	if r.isStandard || hostapi.IsUnsupported(err) {
+	if r.noteAnswers(0, nil, true); r.isStandard || hostapi.IsUnsupported(err) {
 		err = nil
 	}
 	for _, job := range r.jobs[r.answeredCount:] {
@@ -209,6 +210,9 @@ func (r *repairRequest) readCommits(data *hostapi.SectionReader, maxCommits int)
 	}
 	if len(results) > 0 {
 		e.metrics.fetchedRepos.WithLabelValues(stepCommits.String()).Inc()
+	}
+	if len(commits) > 0 {
+		r.noteAnswers(commits[len(commits)-1].rev, nil, false)
 	}
 	isLinked := linksHeadToTarget(job.ticket, results)
 	job.observe = func(now time.Time) {
