@@ -16,6 +16,9 @@ ticks are late when other processes take the processor. Such a view refused eigh
 **Cost.** A refusal takes about 38 µs, mostly in system calls, against 105 µs for a small compressed page. A node that refuses such reads as fast as it can keeps 60 to 75% of its goodput, where
 it kept all of it at a latency of seconds. Reads that were answered late after a pause are now refused. A closed-loop client with over 128 connections that saturates a node gets refusals too.
 
+[small-overload-runs.md](small-overload-runs.md) has the measurements. A full-size run of `peak.yaml` at about b510b0a had no lasting collapse, but failed with 4,524 reads (0.07%) refused in one
+burst, at the limit of fills. Some of those might have been answered within 1 s: the node cannot see how long a pool's queue is.
+
 **Open.** The node cannot tell a pool from a closed-loop client, so smaller pools are left alone
 (`TestKnownIssueReadsBehindASmallConnectionPoolAreNotRefused`). Answers and refusals of small pages together reach about 1.5 times the capacity, and the rest still waits in the pool.
 
