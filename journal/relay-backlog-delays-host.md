@@ -22,4 +22,4 @@ This one is unused until a backlog has formed.
 [to wait for an overtaken account](overtaken-account-is-fetched.md). With a full spool or disk, or beyond 131,072 commits of one account in a view, the former behavior remains.
 
 **Tests.** `TestBacklogBeyondTheMemoryBudgetDelaysOnlyItsAccount`, `TestSpooledCopiesOfTwoRelaysAreAppliedOnceAndSurviveARestart`.
-`TestFloodingHostStaysWithinItsBudget` and `TestAccountBeyondItsShareOfTheBacklogIsRepaired` now run with a full disk, with unchanged limits.
+`TestAccountBeyondItsShareOfTheBacklogIsRepaired` now runs with a full disk, and `TestFloodingHostStaysWithinItsBudget` with and without one. Their limits are unchanged.

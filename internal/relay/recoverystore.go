@@ -17,6 +17,7 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/sync/reposync"
 )
 
 const (
@@ -24,8 +25,10 @@ const (
 	recoveryPrefix = "r"
 	// recoveryRetentionDivisor makes the default retention of the recovery log that of the largest importable repository.
 	recoveryRetentionDivisor = 4
-	// maxBufferedFrameBytes bounds the skipped frames that wait for the disk. An export replaces those that are dropped.
-	maxBufferedFrameBytes = 2 * hostapi.MaxChunkBytes
+	// At flushThresholdBytes of skipped frames, a deferred backlog waits for the disk. maxBufferedFrameBytes leaves room for
+	// what the engine has in memory of one host, and skips at once. An export replaces the frames beyond it.
+	flushThresholdBytes   = 2 * hostapi.MaxChunkBytes
+	maxBufferedFrameBytes = 64 << 20
 )
 
 // recoveryStore holds what a restored host needs to pass a gap in the relay's stream: the host's frames that the relay
@@ -83,6 +86,19 @@ func (s *recoveryStore) addFrame(did ids.DID, rev ids.TID, frame []byte) {
 		s.frames = append(s.frames, skippedFrame{did: did, rev: rev, data: bytes.Clone(frame)})
 		s.bufferedBytes += len(frame)
 	}
+}
+
+var _ reposync.SkippedFrameSink = (*storage)(nil)
+
+// FlushSkippedFrames implements reposync.SkippedFrameSink.
+func (s *storage) FlushSkippedFrames() error {
+	s.recovery.bufferMutex.Lock()
+	bufferedBytes := s.recovery.bufferedBytes
+	s.recovery.bufferMutex.Unlock()
+	if bufferedBytes < flushThresholdBytes {
+		return nil
+	}
+	return s.recovery.flushFrames()
 }
 
 // flushFrames stores the frames that were added before the call.

@@ -2,6 +2,7 @@ package reposync
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -27,6 +28,12 @@ type deferral struct {
 	isThrottled bool
 	// prefersBulk alternates background turns between the lanes.
 	prefersBulk bool
+}
+
+// SkippedFrameSink is a Sink that buffers what Config.OnSkippedFrame receives. A backlog can be skipped faster than it is stored.
+type SkippedFrameSink interface {
+	// FlushSkippedFrames is called after each batch of deferred commits, and blocks until the buffer has room for another.
+	FlushSkippedFrames() error
 }
 
 // deferralLane is the repositories whose next frame is small, or bulk. The background workers serve both, and wait for
@@ -140,7 +147,7 @@ func (d *deferral) takeTurn(lane *deferralLane) *scheduler.Entry[*repoEntry] {
 	turn := lane.turns.Pop()
 	entry := turn.Value
 	entry.deferred.turn, entry.deferred.isRunning = nil, true
-	if frame := &entry.deferred.next.frames.all()[0]; isDuplicate(&entry.head, frame.rev, frame.commit) {
+	if entry.deferred.next.canDropFront(&entry.head) {
 		d.resumeRepo(entry, time.Now())
 		d.releaseIfIdle(entry)
 		return nil
@@ -178,6 +185,13 @@ func (d *deferral) wakeWorkers() {
 	if d.selectLane(scheduler.Bulk) != nil {
 		d.bulk.wake.notify()
 	}
+}
+
+// canDropFront reports whether the next frame is a duplicate that need not be read. A worker reads one that a relay has
+// spooled, because Config.OnSkippedFrame may need its content.
+func (q *deferredQueue) canDropFront(head *Head) bool {
+	frame := &q.frames.all()[0]
+	return isDuplicate(head, frame.rev, frame.commit) && (q.source.host == nil || frame.spooled.file == nil)
 }
 
 // deferredRun is consecutive frames of one queue, which one worker verifies together.
@@ -221,6 +235,11 @@ func (d *deferral) runWorker(ctx context.Context, class scheduler.Class) error {
 		}
 		if err := w.deliverBatch(ctx); err != nil {
 			return err
+		}
+		if sink, ok := d.sink.(SkippedFrameSink); ok {
+			if err := sink.FlushSkippedFrames(); err != nil {
+				return fmt.Errorf("store the skipped frames: %w", err)
+			}
 		}
 	}
 }
@@ -369,7 +388,7 @@ func (d *deferral) resumeRepo(entry *repoEntry, now time.Time) {
 	state := entry.deferred
 	state.isRunning = false
 	state.queues = slices.DeleteFunc(state.queues, func(pending *deferredQueue) bool {
-		for pending.frames.len() > 0 && isDuplicate(&entry.head, pending.frames.front().rev, pending.frames.front().commit) {
+		for pending.frames.len() > 0 && pending.canDropFront(&entry.head) {
 			d.ingestion.reportOvertakenFrame(pending.source, &entry.head, entry.did, pending.frames.front().rev, pending.frames.front().data)
 			d.dropFrame(pending)
 			d.metrics.duplicates.Inc()

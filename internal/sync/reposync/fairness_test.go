@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -150,6 +151,53 @@ func TestKnownIssuePurgeThatIsSlowToStoreDelaysReads(t *testing.T) {
 		if delay := stopReads(); delay > scheduler.RequestTimeout {
 			violation = fmt.Errorf("reads that need 70%% of the processor waited up to %s", delay)
 		}
+	})
+	knownissue.ExpectFailure(t, violation)
+}
+
+// startRequests offers reads that need a fraction of the processor. stop returns the fraction of them that waited longer than maxDelay.
+func (s *overloadSimulation) startRequests(load float64, maxDelay time.Duration) (stop func() float64) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var reads sync.WaitGroup
+	var readCount, lateCount atomic.Int64
+	reads.Go(func() {
+		for sleep(ctx, time.Duration(float64(scheduler.Slice)/load), nil) == nil {
+			reads.Go(func() {
+				arrival := time.Now()
+				turn, err := s.engine.scheduler.Admit(context.Background(), scheduler.Key{Class: scheduler.Read})
+				if readCount.Add(1); time.Since(arrival) > maxDelay {
+					lateCount.Add(1)
+				}
+				if err == nil {
+					time.Sleep(scheduler.Slice)
+					turn.Release()
+				}
+			})
+		}
+	})
+	return func() float64 {
+		cancel()
+		reads.Wait()
+		return float64(lateCount.Load()) / float64(readCount.Load())
+	}
+}
+
+func TestKnownIssueCatchUpTakesTheProcessorsOfReads(t *testing.T) {
+	t.Parallel()
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		s := newOverloadSimulation(t, 1)
+		s.scheduleSink()
+		s.sink.update(func() { s.recordCost = virtualRecordCost })
+		backlog := commitUpdates(s.subjects, 3000, 1)
+		time.Sleep(defaultMaxStreamLag / 2)
+		stopReads := s.startRequests(0.6, scheduler.RequestTimeout/2)
+		s.publish(backlog...)
+		s.write(30 * time.Second)
+		if lateFraction := stopReads(); lateFraction > 0 {
+			violation = fmt.Errorf("%.1f%% of the reads waited over %s", 100*lateFraction, scheduler.RequestTimeout/2)
+		}
+		s.expectStored(s.subjects...)
 	})
 	knownissue.ExpectFailure(t, violation)
 }

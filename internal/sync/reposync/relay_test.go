@@ -172,7 +172,14 @@ func TestBanLosesNothing(t *testing.T) {
 }
 
 func TestFloodingHostStaysWithinItsBudget(t *testing.T) {
-	n, flooder := startWithAccount(t, asRelay, withoutAudit, withFullDisk, func(n *testNetwork) { n.bufferBytes = 3 * maxResidentBytes })
+	t.Parallel()
+	for _, hasFullDisk := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasFullDisk=", hasFullDisk), func(t *testing.T) { testFloodingHost(t, hasFullDisk) })
+	}
+}
+
+func testFloodingHost(t *testing.T, hasFullDisk bool) {
+	n, flooder := startWithAccount(t, asRelay, withoutAudit, func(n *testNetwork) { n.bufferBytes, n.hasFullDisk = 3*maxResidentBytes, hasFullDisk })
 	other := n.createAccount(n.hosts[1])
 	resume := n.pauseSink()
 	n.fillPausedSink(flooder)
@@ -182,7 +189,11 @@ func TestFloodingHostStaysWithinItsBudget(t *testing.T) {
 	e := n.engine()
 	n.waitUntil("the flooding host is blocked and the other is verified", func() (err error) {
 		e.withLock(func() {
-			if head := e.peekHead(other.DID); e.ingestion.sources[flooder.host.url].inputBytes < maxResidentBytes-2*repo.MaxRecordSize || head == nil || !head.Exists() {
+			hasBacklog := e.ingestion.sources[flooder.host.url].inputBytes >= maxResidentBytes-2*repo.MaxRecordSize
+			if !hasFullDisk {
+				hasBacklog = e.spool.space.Used() >= maxResidentBytes
+			}
+			if head := e.peekHead(other.DID); !hasBacklog || head == nil || !head.Exists() {
 				err = fmt.Errorf("inputBytes = %d, other head = %+v", int(e.memory.Used()), head)
 			}
 			if limit := maxResidentBytes + firehose.MaxFrameSize; int(e.memory.Used()) > limit {
