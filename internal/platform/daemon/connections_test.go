@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -81,6 +82,38 @@ func TestIdleConnectionsOfAFullNodeMakeRoom(t *testing.T) {
 				t.Errorf("after %d requests per connection, new ones waited %v, expected at most %v", requestCount, delay, maxDelay)
 			}
 			<-slowDone
+		})
+	}
+}
+
+func TestStalledConnectionsAreClosedBeforeTheNodeIsFull(t *testing.T) {
+	const incompleteWrite = "POST /xrpc/test.example.write HTTP/1.1\r\nHost: node.test\r\nContent-Length: 5\r\n\r\n"
+	for _, input := range []string{"", incompleteWrite} {
+		synctest.Test(t, func(t *testing.T) {
+			const maxConnections = 64
+			logger := slog.New(slog.DiscardHandler)
+			node, listener := &Node{Logger: logger, Router: xrpc.NewRouter(logger)}, pipetest.NewListener()
+			node.Router.Procedure("test.example.write", func(_ http.ResponseWriter, r *http.Request) error {
+				_, err := xrpc.ReadBody(r, 1024)
+				return err
+			})
+			startServer(t, node, listener, maxConnections)
+			var openCount atomic.Int64
+			for range maxConnections * 7 / 8 {
+				conn := listener.Dial()
+				defer conn.Close()
+				openCount.Add(1)
+				go func() {
+					defer openCount.Add(-1)
+					_, _ = io.WriteString(conn, input)
+					_, _ = io.Copy(io.Discard, conn)
+				}()
+				synctest.Wait()
+			}
+			time.Sleep(3 * idleScanInterval)
+			if count := openCount.Load(); count > maxConnections/2 {
+				t.Errorf("%d of %d connections are open after the input %q, expected at most half", count, maxConnections, input)
+			}
 		})
 	}
 }

@@ -57,8 +57,15 @@ func tryAcquirePermit(permits chan struct{}) bool {
 
 // isNearlyFull tells the server to close connections after their responses, so that a peer's new one is accepted soon.
 func (l socketLimits) isNearlyFull() bool {
-	return len(l.clients) > cap(l.clients)*15/16 || len(l.all) > cap(l.all)*15/16
+	return l.isFullerThan(15, 16)
 }
+
+func (l socketLimits) isFullerThan(numerator, denominator int) bool {
+	return len(l.clients) > cap(l.clients)*numerator/denominator || len(l.all) > cap(l.all)*numerator/denominator
+}
+
+// LacksConnections reports whether a request that waits may keep a peer from connecting.
+func (n *Node) LacksConnections() bool { return n.sockets.isNearlyFull() }
 
 // limitDial returns a function that counts the traffic of dial, and fails instead of exceeding the limit.
 func (l socketLimits) limitDial(dial netclient.DialFunc, traffic *trafficCounters) netclient.DialFunc {

@@ -115,6 +115,10 @@ func (h *joinedHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if conn := findAcceptedConn(r); conn != nil {
 		conn.activity.beginRequest()
 		defer conn.activity.endRequest()
+		// The bodies that began earlier hold at most half of the connections.
+		if r.ContentLength != 0 && h.listener.isFullerThan(1, 2) {
+			r = conn.activity.trackBody(r)
+		}
 	}
 	if h.closesConnections.Load() || h.listener.isNearlyFull() {
 		w.Header().Set("Connection", "close")

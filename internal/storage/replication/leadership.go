@@ -53,9 +53,14 @@ func (g *Group) endLeadership() {
 	g.notifyWaiters()
 }
 
-// withLeaderTimeout returns a context that ends with the cause ErrNoLeader after Config.LeaderTimeout.
+// withLeaderTimeout returns a context that ends with the cause ErrNoLeader after Config.LeaderTimeout. Without a leader
+// it ends at once on a node that lacks connections, whose waiting clients would keep the other members from connecting.
 func (g *Group) withLeaderTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
-	return activetime.WithTimeoutCause(ctx, g.config.LeaderTimeout, ErrNoLeader)
+	timeout := g.config.LeaderTimeout
+	if g.node.LacksConnections() && g.route.Load() == nil && !g.IsLeader() {
+		timeout = 0
+	}
+	return activetime.WithTimeoutCause(ctx, timeout, ErrNoLeader)
 }
 
 // IsLeader reports whether this member accepts proposals. A paused or isolated member can be mistaken for a moment,
