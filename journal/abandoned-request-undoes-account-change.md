@@ -17,7 +17,10 @@ posting. A limit on the request's age misses a later change that follows at once
 **Mistakes.** A model-run test of the first fix showed that an unchanged email address, or the delete of an absent record, did not end an
 earlier request. That fix also counted posts as changes, so a busy account used up its attempts.
 
-**Left.** The fifth attempt has no condition, as for records. The forms of the host's pages have no check.
+**Left.** The fifth attempt has no condition, as for records. With one, an idle host would refuse every change of a record after a write
+that changed nothing, because no event advances the seq. The forms of the host's pages have no check: they render a refusal as a page, and
+each further attempt would count as a sign-in. `TestKnownIssueFifthAttemptOfAnOvertakenRequestUndoesALaterWrite` and
+`TestKnownIssueOvertakenFormUndoesALaterChange` are expected to fail.
 
 **Cost.** Up to four further attempts, about 15 ms in all, beside other changes of the account. On an idle host, so does a change of a record
 after a write that changed nothing. Each counts toward the rate limit.

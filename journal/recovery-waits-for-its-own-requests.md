@@ -17,7 +17,9 @@ duration needs the relay's clock to run while its machine is suspended. A mark s
 
 **Mistake.** A request with an answer stayed open until the directory had confirmed that, so a rebooted host waited through an outage
 of the directory. A model-run test of the fix showed it. Now it ends with its response, and the relay reports `pendingRev`. The host waits for
-that only if it is above all of its heads. A response of over 4,096 records still waits for the directory midway.
+that only if it is above all of its heads. A response of over 4,096 records still waits for the directory midway: its unread rest
+may hold commits that the host lacks, and reading it first would need unbounded memory.
+`TestKnownIssueRebootedHostWaitsForTheDirectoryBehindALargeRepair` is expected to fail.
 
 **Cost.** The host still holds the requests that the first drain covers: a last reboot under load took 7 s for one member and 12 s for
 three, on a busy machine. A second request to each relay per attempt. `drain` takes `exchangeCount`, not `true`; no release had it.

@@ -12,9 +12,13 @@ host the old one, and neither resolved.
 **Rejected.** Publishing the stored handle again would undo an acknowledged change.
 
 **Mistake.** The first fix visited each account once, and so missed a handle that a later one released. A model-run test showed that.
+The second missed accounts that had exchanged their handles. One account of each such cycle now releases its handle first.
 
-**Left.** Accounts that have exchanged their handles keep the old ones until they call `updateHandle`. A signing key that no seal has is gone. That account is fenced until its owner activates it, as before.
+**Left.** A signing key that no seal has is gone. That account is fenced until its owner activates it, as before. The host cannot replace
+the key by itself, because an owner who has begun a move also publishes a key that the host lacks.
+`TestKnownIssueRestoreFencesAnAccountWhoseSigningKeyNoSealHas` is expected to fail.
 
 **Cost.** One more resolution for each updated identity in a recovery.
 
-**Tests.** `TestRestoredHostTakesAHandleThatOnlyTheDirectoryHas`, `TestRestoredHostTakesPublishedHandlesThatOtherAccountsHaveReleased`.
+**Tests.** `TestRestoredHostTakesAHandleThatOnlyTheDirectoryHas`, `TestRestoredHostTakesPublishedHandlesThatOtherAccountsHaveReleased`,
+`TestRestoredHostTakesPublishedHandlesThatAccountsHaveExchanged`.

@@ -16,7 +16,9 @@ status changed. A host that has that seal knows the status to be the older of th
 sends `sealedAt` with the status, and the relay remembers up to 1,024 of those for each host.
 
 **Cost.** A field of `getHeads` and `getCommits`. A host still waits, until `--recovery-timeout`, for an earlier release's relay in this state, and
-for one that has restarted between the status and that copy.
+for one that has restarted between the status and that copy. Without the time, the host cannot tell this state from a withheld
+deactivation. A fix for the restart would store the time with the relay's status, and none was tried.
+`TestKnownIssueRestoreWaitsForASealAfterARelayForgotItsTime` is expected to fail.
 
 **Tests.** `TestRestoredHostAcceptsAnActivationThatItsRelayHasNotConfirmed`,
 `TestRestoredHostAcceptsAnActivationAfterADeactivationWhoseSealWasOnlyStreamed`.

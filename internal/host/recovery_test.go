@@ -526,3 +526,34 @@ func TestRestoredHostTakesPublishedHandlesThatOtherAccountsHaveReleased(t *testi
 		}
 	}
 }
+
+func TestRestoredHostTakesPublishedHandlesThatAccountsHaveExchanged(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	var cycles [2][]*hosttest.Account
+	for index := range 5 {
+		cycles[index%2] = append(cycles[index%2], f.host.CreateAccount(fmt.Sprint("user", index)))
+	}
+	f.waitForRelayCursor()
+	f.saveBackup()
+	f.check(f.relayInstance.Stop())
+	updateHandle := func(account *hosttest.Account, handle string) (released string) {
+		f.check(f.call(account.Client, "com.atproto.identity.updateHandle", object{"handle": handle}))
+		released, account.Handle = account.Handle, handle
+		return released
+	}
+	for _, cycle := range cycles {
+		handle := f.host.FormatHandle("temporary")
+		for _, account := range cycle {
+			handle = updateHandle(account, handle)
+		}
+		updateHandle(cycle[0], handle)
+	}
+	f.replaceDisksAtOnce()
+	f.relayInstance.Start()
+	f.cluster.Start()
+	for _, account := range append(cycles[0], cycles[1]...) {
+		if actual := f.query(account.Client, "com.atproto.server.getSession", nil)["handle"]; actual != account.Handle {
+			t.Errorf("the host has the handle %s, and the directory %s", actual, account.Handle)
+		}
+	}
+}

@@ -212,3 +212,33 @@ func (s *Service) adoptPublishedHandle(ctx context.Context, did ids.DID) (isSett
 	_, err = s.UpdateAccount(did, func(change *commit.Change) error { return setHandle(change, handle) })
 	return true, err
 }
+
+// releaseHandleInCycle clears the handle of one of dids if they contain a cycle, in which each identity names the stored
+// handle of the next account. adoptPublishedHandle can then settle all of that cycle.
+func (s *Service) releaseHandleInCycle(ctx context.Context, dids map[ids.DID]struct{}) (isReleased bool, _ error) {
+	holders := make(map[ids.DID]ids.DID)
+	for did := range dids {
+		resolved, err := s.ResolveIdentity(ctx, did)
+		if err != nil && xrpc.ToError(err).Status >= http.StatusInternalServerError {
+			return false, err
+		}
+		if err == nil && resolved.Host == s.PublicURL {
+			if holders[did], err = s.findHandle(resolved.Handle); err != nil {
+				return false, err
+			}
+		}
+	}
+	for did := range holders {
+		for range len(holders) { // A path of this length has ended, or is inside a cycle.
+			did = holders[did]
+		}
+		if did != "" && holders[did] != "" && holders[did] != did {
+			_, err := s.UpdateAccount(did, func(change *commit.Change) error {
+				change.Account.Handle = ""
+				return nil
+			})
+			return err == nil, err
+		}
+	}
+	return false, nil
+}

@@ -88,6 +88,13 @@ func (w *Watcher) PollInRecovery(ctx context.Context) error {
 				delete(w.updatedInRecovery, did)
 			}
 		}
+		if len(w.updatedInRecovery) == previousCount {
+			if isReleased, err := w.service.releaseHandleInCycle(ctx, w.updatedInRecovery); err != nil {
+				return err
+			} else if isReleased {
+				previousCount = -1
+			}
+		}
 	}
 	w.updatedInRecovery = nil
 	return nil
