@@ -13,9 +13,11 @@
 needs a second kind of gap.
 
 **Mistake.** A relay of an earlier release ignores a seal above 32 KiB, so the first fix lost such an account's password changes and
-takedowns there. A model-run test of it showed that. A small seal with a digest now precedes each large one, and `listSeals` returns the large
-form only for `large=true`.
+takedowns there. A model-run test of it showed that. A small seal with a digest now accompanies each large one, and `listSeals` returns the large
+form only for `large=true`. The small one came first in the stream, and so replaced the previous large one while the new one was in transit.
+Another model-run test lost a host at that moment, and with it all preferences since the backup. The large one is now first.
 
 **Cost.** Each change of such an account is two `#account` events in the host's stream, one of its full size.
 
-**Tests.** `TestRestoreRecoversTheLargestPreferences`, `TestAccountWithLargePreferencesAlsoHasASealForEarlierRelays`.
+**Tests.** `TestRestoreRecoversTheLargestPreferences`, `TestAccountWithLargePreferencesAlsoHasASealForEarlierRelays`,
+`TestSealWithOnlyADigestIsNeverTheLatestOfAStream`.

@@ -187,3 +187,26 @@ func TestKnownIssueRebootedHostWaitsForTheDirectoryBehindALargeRepair(t *testing
 	f.host.Start()
 	knownissue.ExpectFailure(t, f.waitForRecoveryOutcome("still reading an earlier connection"))
 }
+
+// The host fences the account, whose key it lacks, with a seal that is later than the relay's.
+func TestKnownIssueFenceSupersedesTheSealOfALateRelay(t *testing.T) {
+	f := newFixture(t)
+	f.restartWithoutRelay(func() { f.check(f.call(f.alice.Client, hostapi.MethodRotateSigningKey, nil)) }, func() {})
+	_, violation := f.signIn(f.alice.Handle, testPassword)
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueSealOfALateRelayUndoesAnAdoptedHandle(t *testing.T) {
+	f := newFixture(t)
+	f.restartWithoutRelay(func() {}, func() {
+		session, err := f.signIn(f.alice.Handle, testPassword)
+		f.check(err)
+		f.alice = session
+		f.renameAlice()
+	})
+	var violation error
+	if actual := f.host.Service.GetBackend().Store.GetRepo(f.alice.DID).Handle; actual != f.alice.Handle {
+		violation = fmt.Errorf("the host has the handle %s, and the directory %s", actual, f.alice.Handle)
+	}
+	knownissue.ExpectFailure(t, violation)
+}

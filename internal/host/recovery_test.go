@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/http"
@@ -25,6 +26,7 @@ import (
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/relay"
@@ -556,4 +558,75 @@ func TestRestoredHostTakesPublishedHandlesThatAccountsHaveExchanged(t *testing.T
 			t.Errorf("the host has the handle %s, and the directory %s", actual, account.Handle)
 		}
 	}
+}
+
+// A stream can end after any event, and a relay keeps the latest seal that it has received.
+func TestSealWithOnlyADigestIsNeverTheLatestOfAStream(t *testing.T) {
+	f := newFixture(t)
+	f.check(f.call(f.alice.Client, "app.bsky.actor.putPreferences", object{"preferences": []object{{"$type": "app.bsky.example", "text": strings.Repeat("x", 40<<10)}}}))
+	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+	var latest []byte
+	for _, event := range f.readStream(f.host) {
+		if account, isAccount := event.(*firehose.Account); isAccount && bytes.Compare(account.Seal, latest) > 0 {
+			latest = account.Seal
+			seal, err := f.host.Service.GetBackend().Store.GetSecrets().DecryptSeal(f.alice.DID, latest)
+			if f.check(err); len(seal.Extension.PreferencesDigest) > 0 {
+				t.Errorf("after seq %d, a relay has only a digest of the preferences", account.Seq)
+			}
+		}
+	}
+}
+
+// restartWithoutRelay starts an old disk under a recovery timeout, and then lets the host compare itself with its relay.
+// The relay has seen a new password and changeWithRelay, and has missed changeWithoutRelay.
+func (f *fixture) restartWithoutRelay(changeWithRelay, changeWithoutRelay func()) {
+	f.Helper()
+	relayInstance := daemontest.Start(f, "relay", func(node *daemon.Node) (*relay.Relay, error) {
+		return relay.Open(node, relay.Config{DirectoryURL: f.directory.URL})
+	})
+	relayClient := hostapi.NewClient(&http.Client{}, relayInstance.URL)
+	oldDirectory := f.TempDir()
+	f.restartWith(func() {
+		f.host.HostConfig.RelayURLs = []string{relayInstance.URL}
+		f.check(os.CopyFS(oldDirectory, os.DirFS(f.host.Config.DataDir)))
+	})
+	f.waitForRelay(relayClient, f.alice.DID, f.post(f.alice).Commit.CID)
+	changeWithRelay()
+	f.check(f.call(f.host.NewAdminClient(), "com.atproto.admin.updateAccountPassword", object{"did": f.alice.DID, "password": testPassword}))
+	sealedAt, err := f.host.Service.GetBackend().Store.ReadSealTime(f.alice.DID)
+	f.check(err)
+	daemontest.WaitUntil(f, "the relay has the password's seal", func() error {
+		page, err := relayClient.ListSeals(f.Context(), netclient.Hostname(f.host.URL), "")
+		if err == nil && (len(page.Seals) == 0 || ids.TID(binary.BigEndian.Uint64(page.Seals[0].Seal)) < sealedAt) {
+			return errors.New("it has no such seal")
+		}
+		return err
+	})
+	f.check(relayInstance.Stop())
+	changeWithoutRelay()
+	f.restartWith(func() {
+		f.host.SimulateReboot()
+		f.host.Config.DataDir, f.host.HostConfig.RecoveryTimeout = oldDirectory, time.Millisecond
+	})
+	relayInstance.Start()
+	daemontest.WaitUntil(f, "the host has compared itself with the relay", func() error {
+		row, err := f.host.Service.GetBackend().Store.ReadRow(state.MetadataKey("unconfirmed " + relayInstance.URL))
+		if row != nil {
+			return errors.New("the relay is unconfirmed")
+		}
+		return err
+	})
+}
+
+func (f *fixture) renameAlice() {
+	f.Helper()
+	f.alice.Handle = f.host.FormatHandle("renamed")
+	f.check(f.call(f.alice.Client, "com.atproto.identity.updateHandle", object{"handle": f.alice.Handle}))
+}
+
+func TestAdoptedHandleDoesNotSupersedeTheSealOfALateRelay(t *testing.T) {
+	f := newFixture(t)
+	f.restartWithoutRelay(f.renameAlice, func() {})
+	_, err := f.signIn(f.alice.Handle, testPassword)
+	f.check(err)
 }

@@ -17,7 +17,8 @@ func (c *Committer) sealAccount(change *Change) (encrypted [][]byte, err error) 
 	}
 	change.SetSealTime(seal.IssuedAt)
 	// Relays ignore a seal above firehose.MaxSealSize. Failing instead would let an account prevent its takedown.
-	for _, form := range []*state.Seal{seal.DeriveSmallSeal(), seal} {
+	// The small form is last, because alone it would replace a relay's previous seal, which has preferences.
+	for _, form := range []*state.Seal{seal, seal.DeriveSmallSeal()} {
 		if form != nil {
 			data, encryptionErr := c.store.GetSecrets().EncryptSeal(form)
 			encrypted, err = append(encrypted, data), cmp.Or(err, encryptionErr)

@@ -209,7 +209,10 @@ func (s *Service) adoptPublishedHandle(ctx context.Context, did ids.DID) (isSett
 		return !xrpc.HasErrorName(err, "HandleNotAvailable"), nil
 	}
 	defer release()
-	_, err = s.UpdateAccount(did, func(change *commit.Change) error { return setHandle(change, handle) })
+	_, err = s.UpdateAccount(did, func(change *commit.Change) error {
+		change.IsRecovery = true
+		return setHandle(change, handle)
+	})
 	return true, err
 }
 
@@ -234,7 +237,7 @@ func (s *Service) releaseHandleInCycle(ctx context.Context, dids map[ids.DID]str
 		}
 		if did != "" && holders[did] != "" && holders[did] != did {
 			_, err := s.UpdateAccount(did, func(change *commit.Change) error {
-				change.Account.Handle = ""
+				change.Account.Handle, change.IsRecovery = "", true
 				return nil
 			})
 			return err == nil, err

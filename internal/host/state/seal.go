@@ -86,8 +86,8 @@ func (e *SealExtension) replacePreferencesByDigest() *SealExtension {
 	return &SealExtension{Generation: e.Generation, PreferencesDigest: DigestPreferences(e.Preferences)}
 }
 
-// DeriveSmallSeal returns the seal that a relay of format 3 keeps in the place of s, or nil if s will do. It directly
-// precedes s, so that any other relay keeps s.
+// DeriveSmallSeal returns the seal that a relay of format 3 keeps in the place of s, or nil if s will do. Its time directly
+// precedes that of s, so that any other relay keeps s.
 func (s *Seal) DeriveSmallSeal() *Seal {
 	if s.Extension == nil || len(s.Extension.Preferences) == 0 || s.estimateSize() <= firehose.MaxSmallSealSize {
 		return nil
