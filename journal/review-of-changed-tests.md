@@ -24,6 +24,26 @@ test was wrong, and whether its replacement is as strict. Verdicts come from rea
 | `mumble check`, `mumble audit`, upgrade tests | | Stricter |
 | Longer passwords, mocks and changed signatures | | No assertion changed. |
 
+## Changes from 9f68c22 to 43a754f
+
+A second independent, model-run review read these, and ran several former tests on the new code.
+
+| Test | Was the former wrong? | Outcome |
+|---|---|---|
+| `TestKnownIssueCatchUpTakesTheProcessorsOfReads`, removed in 5ecc90c | **No.** 1.2% of its reads were late before that fix, and 1.5% after it. | **Weaker**: `TestBacklogLeavesTheProcessorToReads` fails without the fix, but its records cost 80 µs, not 1 ms. The expected failure is **restored**. |
+| `TestFloodingHostStaysWithinItsBudget` | The spool changed its premise. | **Weaker**: it ran only with a full disk. It now also runs with a spool. |
+| `TestDelayedNotificationArrivesAsUnread` | Its input changed: the fix needs `updateSeen` or a `seenSet`. | Stricter behind a Mumble host. **Narrower**: the former input, only `seenAt`, [still arrives as read](notification-read-state.md), and has no test. |
+| `TestOldDiskIsComparedWithRelayThatRespondsLater` | Yes, by reading: the host may sign the recovered head again. The former passed 21 of 21 runs. | It allows one more commit, and now also checks the export. |
+| `TestLeaderWhoseClockIsAheadClosesNoRecoveryWindow` | Yes: it depended on who won an election. | As strict. It failed 3 of 3 runs without the fix. |
+| `TestWebMoveAdoptsNoCommitOfTheFormerHostUnasked`, `TestAbortFailsAfterARecoveryHasChangedTheDirectory` | A fix made their set-up impossible. | The same assertions |
+| `TestAccountBeyondItsShareOfTheBacklogIsRepaired` | The spool changed its premise. | The same assertions, with a full disk |
+| Expected failures of the checker's omissions, a cold cache, a relay's backlog and an account's share of it | Fixed | As strict or stricter. The former inputs no longer show the bugs. |
+| The expected failure of reads behind a pool | Fixed above 128 connections | Stricter. A smaller pool remains an expected failure. |
+| The expected failure of connections outside the memory budget | Yes: it required a rejected design. | Replaced by tests of the limit of connections, which measure no memory |
+| `TestNoProcessorIsLostToCancellationsOrYields` | The budget that it also checked is gone. | Otherwise unchanged |
+| `TestRollingUpgradeUnderLoad`, unchanged | It has only the manual's order for format 2. | With the query nodes first, as the manual says for format 3, one run from e71e2c6 passed. |
+| 491ff6c, 593ee26, Jetstream's deletions, mocks and changed signatures | | As strict or stricter |
+
 ## Earlier changes to checkers
 
 | Commit | Was the former wrong? | Outcome |
