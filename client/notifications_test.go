@@ -73,4 +73,7 @@ func TestDelayedNotificationArrivesAsUnread(t *testing.T) {
 	expectRead(true, true, false)
 	updateSeen("")
 	expectRead(true, true, true)
+	// A second device sends the set of an earlier page.
+	updateSeen(seenSet)
+	expectRead(true, true, true)
 }

@@ -18,6 +18,8 @@ copy of that mistake, and the web client made a facet of the prefix.
 Text inside a facet is skipped. Outside, and in the web client, a tag includes `+`, a final `#`, and `-` or `.` between letters.
 `topics` calls the same function, as `app.ListTags`.
 
+The first pattern let any ASCII word end in `#`, so `#AI#人工智能` was one tag, as an independent, model-run test showed. Only a single letter may now.
+
 ## Cost
 
 The indexes of post search and `topics` are rebuilt once, as the upgrade does anyway. `topics` no longer takes `#1` for a tag.

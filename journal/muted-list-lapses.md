@@ -15,14 +15,19 @@ and the host recognized it by that list's view.
 
 ## Fix
 
-Blocks and mutes share one check. A withheld owner's list mutes as last verified, with `viewer.muted` alone, which the host now reads.
-With an unconfirmed owner the read gives 503, except `getListMutes`.
+A withheld owner's list mutes as last verified, with `viewer.muted` alone, which the host now reads.
+An unconfirmed owner's list applies as it is stored, and the response has `Mumble-Incomplete: records`.
+
+The first attempt gave 503 for an unconfirmed owner, as blocks do. An independent, model-run test of it rebooted a view while the owner's
+host was down: the viewer could read nothing, and `getListMutes` omitted the list without a sign, so no app could unmute it. That method
+and `getListBlocks` now report the omission.
 
 ## Cost
 
-A viewer who mutes a list of an unconfirmed account gets 503 for that time, or until the list is unmuted. A host of an earlier
+Members that the view has not stored are not muted while the owner is unconfirmed. A host of an earlier
 release still shows the members while the owner is withheld.
 
 ## Tests
 
-`TestListOfAnUnknownOwnerStillMutes`, `TestHostAppliesAListMuteWhoseListIsNotShown`.
+`TestListOfAnUnknownOwnerStillMutes`, `TestStoredListOfAnUnconfirmedOwnerMutesWithoutFailingReads`,
+`TestHostAppliesAListMuteWhoseListIsNotShown`.

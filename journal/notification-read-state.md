@@ -19,9 +19,12 @@ move did not copy it.
 Both clients read `seenAt` through the old host, and send it to the new one. A failure of either call does not stop the move.
 
 For delays, the host also stores a `seenSet`: 6-byte hashes of the newest 100 notifications when the viewer read them, and the time of
-the oldest. A later notification that is not in the set is unread, whatever `seenAt` says. The view makes and reads the set, and the
-host only repeats it. The web client sends the set of the page that it showed. For other clients the host fetches the current one in
+the oldest. A later notification that is not in the set is unread, whatever `seenAt` says. The view makes and reads the set. The web client sends the set of the page that it showed. For other clients the host fetches the current one in
 `updateSeen`, so what arrives between their page and that call counts as read.
+
+At first the host replaced its set by each new one, and a move copied only the time. An independent, model-run test of that made read
+notifications unread with a smaller set: from a second tab, from a view in its backfill, or after the deletion of one of 101 posts. The
+host now keeps the union, and a move copies it.
 
 ## Alternatives
 
@@ -30,11 +33,10 @@ rebuild, and is still wrong when one partition's feed reaches a query node later
 
 ## Cost
 
-Two requests for each move, one read of the view for an `updateSeen` without a set, and up to 811 bytes for each account and each
-proxied read of notifications. The set is stored from format 4 on. A notification that leaves the lists and returns, as in a
-reactivation, can be new a second time. A client that passes only `seenAt`, as behind a standard host, is judged by time alone.
+Two requests for each move, one read of the view for an `updateSeen` without a set, and up to 1,611 bytes for each account and each
+proxied read of notifications. The set is stored from format 4 on. A client that passes only `seenAt`, as behind a standard host, is judged by time alone.
 
 ## Tests
 
-`TestMoveKeepsNotificationsRead`, `TestDelayedNotificationArrivesAsUnread`, `TestNotificationOutsideTheSeenSetIsUnread`; in `test/browser`,
+`TestMoveKeepsNotificationsRead`, `TestMoveKeepsADelayedNotificationUnread`, `TestDelayedNotificationArrivesAsUnread`, `TestNotificationOutsideTheSeenSetIsUnread`; in `test/browser`,
 "a move keeps notifications read" and "a delayed notification is new once".

@@ -120,9 +120,9 @@ test('a tag keeps its inner punctuation', async (t) => {
   const account = await createAccount('punctuator')
   const page = await openClient(t, { account })
   await findButton(page, 'New post').click()
-  await submitDraft(page, '#C++, #F# and #anti-war. #-x')
+  await submitDraft(page, '#C++, #F# and #anti-war. #-x #AI#人工智能')
   const [{ facets }] = await listRecords(account, POSTS)
-  assert.deepEqual(facets.map(({ features: [{ tag }] }) => tag), ['C++', 'F#', 'anti-war'])
+  assert.deepEqual(facets.map(({ features: [{ tag }] }) => tag), ['C++', 'F#', 'anti-war', 'AI'])
 })
 
 test('a draft that another tab has published and deleted gets a new URI for another text', async (t) => {

@@ -49,6 +49,8 @@ type State struct {
 	HasLaterPreferences bool `json:"hasLaterPreferences,omitempty"`
 	// SeenAt is the time up to which the owner had read notifications on the old host.
 	SeenAt string `json:"seenAt,omitempty"`
+	// SeenSet tells delayed notifications from those that were read up to SeenAt.
+	SeenSet string `json:"seenSet,omitempty"`
 	// Operation is the change that the old host signed, kept because its token is valid only once.
 	Operation *plc.Operation `json:"operation,omitempty"`
 

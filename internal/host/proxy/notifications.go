@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/seenset"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
@@ -34,7 +35,7 @@ var (
 const (
 	// seenAtLayout has a fixed width, so text order is time order. From state.Format4 on, a space and the seenSet can follow it in its row.
 	seenAtLayout    = "2006-01-02T15:04:05.000000Z"
-	maxSeenSetBytes = 1024
+	maxSeenSetBytes = 2048
 	seenSetTimeout  = 3 * time.Second
 )
 
@@ -62,16 +63,29 @@ func (p *proxy) updateSeen(w http.ResponseWriter, r *http.Request, account *stat
 		input.SeenSet = p.fetchSeenSet(w, r, account)
 	}
 	// A time in the future would hide notifications that have not arrived yet.
-	seenAt := min(input.SeenAt.UnixMicro(), p.Committer.Clock.Now().UnixMicro())
-	text, key := time.UnixMicro(seenAt).UTC().Format(seenAtLayout), state.SeenAtKey(account.DID)
+	seenAt := time.UnixMicro(min(input.SeenAt.UnixMicro(), p.Committer.Clock.Now().UnixMicro()))
+	key := state.SeenAtKey(account.DID)
 	_, err := p.UpdateAsOwner(r, account, func(change *commit.Change) error {
 		stored, err := p.Store.ReadRow(key)
 		change.Account = nil
-		storedTime, _, _ := strings.Cut(string(stored), " ")
-		change.Set(key, []byte(strings.TrimSpace(max(text, storedTime)+" "+input.SeenSet)))
+		change.Set(key, []byte(mergeReadState(string(stored), seenAt, input.SeenSet)))
 		return err
 	})
 	return err
+}
+
+// mergeReadState returns a row in which every notification is read that either the stored row or seenAt and seenSet mark as read.
+func mergeReadState(stored string, seenAt time.Time, seenSet string) string {
+	storedTime, storedSet, _ := strings.Cut(stored, " ")
+	row := max(seenAt.UTC().Format(seenAtLayout), storedTime)
+	if seenSet == "" && storedSet == "" {
+		return row
+	}
+	merged := seenset.Parse(seenSet, seenset.GetLastSortTime(seenAt))
+	if storedAt, err := time.Parse(seenAtLayout, storedTime); err == nil {
+		merged = merged.Merge(seenset.Parse(storedSet, seenset.GetLastSortTime(storedAt)))
+	}
+	return row + " " + merged.String()
 }
 
 // fetchSeenSet returns the current seenSet of the service that r names. It returns "" if there is none, and the time alone then applies.

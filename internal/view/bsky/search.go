@@ -170,7 +170,7 @@ func isInFacet(post dagcbor.Value, offset int) bool {
 }
 
 // hashtagPattern matches a word that starts with "#" and has a letter, also in the forms "C++", "F#", "anti-war" and "node.js".
-var hashtagPattern = regexp.MustCompile(`(?:^|[^\pL\pM\pN_/&#])#([\pM\pN_]*\pL(?:[\pL\pM\pN_+]|[-.][\pL\pN_]|\b#\B)*)`)
+var hashtagPattern = regexp.MustCompile(`(?:^|[^\pL\pM\pN_/&#])#([A-Za-z]#\B|[\pM\pN_]*\pL(?:[\pL\pM\pN_+]|[-.][\pL\pN_])*)`)
 
 type attributeEmitter func(attribute Attribute, value string)
 

@@ -66,6 +66,7 @@ func TestNotificationOutsideTheSeenSetIsUnread(t *testing.T) {
 	for _, notification := range client.ListAll(listNotifications, "notifications", 100, state...) {
 		expectEqual(t, "isRead", notification.Text("isRead") == "true", notification.Text("uri") != bob.FormatURI(delayed.Path))
 	}
+	expectEqual(t, "stored set", client.Get(listNotifications, append(state, "includeSeenSet", "stored")...).Text("seenSet"), page.Text("seenSet"))
 	grouped, _ := client.TrySend("app.bsky.notification.getGroupedNotifications", querytest.NewParams(state...)) // The catalog lacks its lexicon.
 	expectFields(t, grouped.JSON, map[string]string{"groups.3.isRead": "true", "groups.4.isRead": "false"})
 }

@@ -104,10 +104,11 @@ func TestHashtagWithPunctuationDoesNotMatchItsPrefix(t *testing.T) {
 	alice := network.CreateAccount("alice")
 	facet := object{"index": object{"byteStart": 3, "byteEnd": 13}, "features": []any{object{"$type": "app.bsky.richtext.facet#tag", "tag": "rock&roll"}}}
 	withFacet := alice.Create(bsky.PostCollection, object{"text": "é #rock&roll #live", "facets": []any{facet}})
-	withoutFacet := createPost(alice, "#C++, #F# and #anti-war. #end- #话题#")
+	withoutFacet := createPost(alice, "#C++, #F# and #anti-war. #end- #话题# #AI#人工智能 #ML# x")
 	for tag, expected := range map[string][]string{
 		"#rock&roll": {withFacet}, "#live": {withFacet}, "#rock": nil, "#c": nil, "#f": nil, "#anti": nil,
 		"#c++": {withoutFacet}, "#f#": {withoutFacet}, "#anti-war": {withoutFacet}, "#end": {withoutFacet}, "#话题": {withoutFacet},
+		"#ai": {withoutFacet}, "#ml": {withoutFacet},
 	} {
 		expectEqual(t, tag, querytest.CollectTexts(client.Get("app.bsky.feed.searchPosts", "q", tag).Items("posts"), "uri"), expected)
 	}

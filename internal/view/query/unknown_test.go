@@ -95,8 +95,22 @@ func TestListOfAnUnknownOwnerStillMutes(t *testing.T) {
 	unconfirmed := querytest.NewNetwork(t, 1, bsky.Indexes()).CreateAccount("unconfirmed")
 	network.Partitions[0].SetUnconfirmed(unconfirmed.DID)
 	unconfirmedList := blockNewList(unconfirmed, unconfirmed, member)
-	client.ExpectError(503, "ServiceUnavailable", getProfile, "actor", member.Handle, "mutedList", unconfirmedList)
-	client.Get("app.bsky.graph.getListMutes", "mutedList", unconfirmedList, "mutedList", blockNewList(member, member))
+	expectEqual(t, "profile", client.Get(getProfile, "actor", member.Handle, "mutedList", unconfirmedList).Header.Get("Mumble-Incomplete"), "records")
+	expectEqual(t, "muted lists", client.Get("app.bsky.graph.getListMutes", "mutedList", unconfirmedList).Header.Get("Mumble-Incomplete"), "records")
+}
+
+func TestStoredListOfAnUnconfirmedOwnerMutesWithoutFailingReads(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	owner, viewer, blocker, member := network.CreateAccount("owner"), network.CreateAccount("viewer"), network.CreateAccount("blocker"), network.CreateAccount("member")
+	list := blockNewList(blocker, owner, member)
+	client.Synchronize()
+	network.Partitions[0].SetUnconfirmed(owner.DID)
+	waitForStatus(t, client, 503, getProfile, "actor", string(owner.DID))
+	profile := client.As(viewer).Get(getProfile, "actor", member.Handle, "mutedList", list)
+	expectFields(t, profile.JSON, map[string]string{"viewer.muted": "true", "viewer.mutedByList": ""})
+	expectEqual(t, "profile", profile.Header.Get("Mumble-Incomplete"), "records")
+	expectEqual(t, "blocked lists", client.As(blocker).Get("app.bsky.graph.getListBlocks").Header.Get("Mumble-Incomplete"), "records")
 }
 
 func TestExtendedBatchCoversEveryKeyAndOmitsWithheldAccounts(t *testing.T) {

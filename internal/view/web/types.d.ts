@@ -105,6 +105,7 @@ interface Session {
   operation?: object;
   /** The time up to which the user had read notifications on the old host. */
   seenAt?: string;
+  seenSet?: string;
 }
 
 interface OAuthBinding { keyId: string; issuer: string; tokenUrl: string; revocationUrl?: string }

@@ -108,7 +108,7 @@ func getListBlocks(c *Call) error {
 	merger.AddList(c.Reader.SourceList(bsky.IndexListBlocks, c.Viewer()))
 	c.Append(`{"lists":[`)
 	c.FinishPage(merger, limit, func(item *cache.Item) bool {
-		return c.AppendRecordViewOf(bsky.ListCollection, item.Value()) || c.Reader.HasMissed()
+		return c.AppendListViewOf(item.Value()) || c.Reader.HasMissed()
 	})
 	c.MissingAccount, c.HasTooManyListBlocks = nil, false // The viewer needs this list to end the cause.
 	return nil
@@ -127,7 +127,7 @@ func getListMutes(c *Call) error {
 	start, _ := slices.BinarySearch(uris, c.Params.Get("cursor"))
 	c.Append(`{"lists":[`)
 	for _, uri := range uris[start:min(start+limit, len(uris))] {
-		c.AppendRecordViewOf(bsky.ListCollection, uri)
+		c.AppendListViewOf(uri)
 	}
 	if c.Append("]"); start+limit < len(uris) {
 		c.AppendIdentifier(`,"cursor":`, uris[start+limit])

@@ -84,9 +84,7 @@ func (c *Call) openNotifications(merger *cache.Merger) (state readState, err err
 	if c.Append("{"); state.seenAt >= 0 {
 		c.Body = append(render.AppendDatetime(append(c.Body, `"seenAt":`...), state.seenAt), ',')
 	}
-	if c.Params.Get("includeSeenSet") == "true" {
-		c.appendSeenSet()
-	}
+	c.appendSeenSet(state)
 	return state, nil
 }
 
@@ -168,7 +166,7 @@ func getUnreadCount(c *Call) error {
 	unreadCount := int64(0)
 	for scannedCount := 0; scannedCount < maxScannedItems && unreadCount < maxUnreadCount; scannedCount++ {
 		item := c.merger.Next()
-		if item == nil || item.SortTime <= state.allReadUntil || (scannedCount == longReadItems && !c.Reader.RequireLongRead()) {
+		if item == nil || item.SortTime <= state.seen.AllSeenUntil || (scannedCount == longReadItems && !c.Reader.RequireLongRead()) {
 			break
 		}
 		if !c.Reader.OmitIfLate(item) && !state.isRead(item) && c.isNotifying(item) {

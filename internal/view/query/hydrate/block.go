@@ -89,8 +89,7 @@ func (b *Builder) findBlockedList(blocker *cache.Actor, member ids.DID) (found l
 
 // checkModerationList reports whether uri is a moderation list that has member. If that is unknown, it returns the list's owner.
 func (b *Builder) checkModerationList(uri string, member ids.DID) (hasMember bool, unconfirmedOwner *cache.Actor) {
-	ownerDID, _ := bsky.SplitURI(uri)
-	if owner := b.Reader.Actor(ownerDID); owner != nil && owner.IsUnconfirmed {
+	if owner := b.findUnconfirmedOwner(uri); owner != nil {
 		return false, owner
 	}
 	list := b.findListWithMember(uri, member)
@@ -100,13 +99,31 @@ func (b *Builder) checkModerationList(uri string, member ids.DID) (hasMember boo
 // findListWithMember returns the record of the list at uri if it has member, and otherwise nil. The list of
 // an account that is withheld after a change of its key or host still applies, as it was last verified.
 func (b *Builder) findListWithMember(uri string, member ids.DID) *cache.Record {
+	list := b.findStoredListWithMember(uri, member)
+	if list != nil && b.findUnconfirmedOwner(uri) != nil {
+		return nil
+	}
+	return list
+}
+
+// findUnconfirmedOwner returns the account that has the record at uri, if it is unconfirmed.
+func (b *Builder) findUnconfirmedOwner(uri string) *cache.Actor {
+	ownerDID, _ := bsky.SplitURI(uri)
+	if owner := b.Reader.Actor(ownerDID); owner != nil && owner.IsUnconfirmed {
+		return owner
+	}
+	return nil
+}
+
+// findStoredListWithMember is findListWithMember that also accepts the stored list of an unconfirmed owner.
+func (b *Builder) findStoredListWithMember(uri string, member ids.DID) *cache.Record {
 	ownerDID, _ := bsky.SplitURI(uri)
 	path := b.Reader.Lookup(bsky.IndexListMembers, bsky.GetMemberKey(uri, member), ownerDID)
 	if path == "" {
 		return nil
 	}
 	list, owner := b.Reader.Record(uri), b.Reader.Actor(ownerDID)
-	if list == nil || !list.Found || owner == nil || !owner.Account.Active || owner.IsUnconfirmed {
+	if list == nil || !list.Found || owner == nil || !owner.Account.Active {
 		return nil
 	}
 	if b.Labels != nil && slices.ContainsFunc([]string{string(ownerDID), uri, bsky.FormatURI(ownerDID, path)}, b.Labels.IsRedacted) {

@@ -1,8 +1,6 @@
 package hydrate
 
 import (
-	"cmp"
-
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
@@ -70,21 +68,29 @@ func (b *Builder) appendListSample(uri string) {
 }
 
 // findMutingList returns the URI of one of MutedLists that has another account than the viewer, or "".
-// If that is unknown, the read must fail.
+// The list of an unconfirmed owner applies as it is stored, and the response is marked as incomplete.
 func (b *Builder) findMutingList(actor *cache.Actor) string {
 	if actor.Key == b.viewer.key {
 		return ""
 	}
-	var unconfirmedOwner *cache.Actor
 	for _, uri := range b.MutedLists {
-		hasMember, owner := b.checkModerationList(uri, actor.Account.DID)
-		if hasMember {
+		b.OmitsRecords = b.OmitsRecords || b.findUnconfirmedOwner(uri) != nil
+		if list := b.findStoredListWithMember(uri, actor.Account.DID); list != nil && bsky.IsModerationList(list.Value) {
 			return uri
 		}
-		unconfirmedOwner = cmp.Or(unconfirmedOwner, owner)
 	}
-	b.MissingAccount = cmp.Or(b.MissingAccount, unconfirmedOwner)
 	return ""
+}
+
+// AppendListViewOf is AppendRecordViewOf for a list that the viewer mutes or blocks. It notes the omission of an unknown owner's list.
+func (b *Builder) AppendListViewOf(uri string) bool {
+	isShown := b.AppendRecordViewOf(bsky.ListCollection, uri)
+	if !isShown && bsky.IsURIIn(bsky.ListCollection, uri) {
+		ownerDID, _ := bsky.SplitURI(uri)
+		owner := b.Reader.Actor(ownerDID)
+		b.OmitsRecords = b.OmitsRecords || owner != nil && owner.IsUnknown()
+	}
+	return isShown
 }
 
 // appendListMute appends the members of a viewerState for a mute through a list, if there is one.

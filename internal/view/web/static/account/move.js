@@ -91,7 +91,8 @@ async function copyAttachments(reportProgress) {
 async function signMove(token) {
   await checkSource();
   // The read state of notifications comes through the view, so a failure to copy it does not stop the move.
-  destinationHost.updateSession({ seenAt: (await callNotifications('listNotifications', { parameters: { limit: 1 } }).catch(() => ({}))).seenAt });
+  const { seenAt, seenSet } = await callNotifications('listNotifications', { parameters: { limit: 1, includeSeenSet: 'stored' } }).catch(() => ({}));
+  destinationHost.updateSession({ seenAt, seenSet });
   const [{ identity, ownKeys }, recommended] = await Promise.all([fetchRotationKeys(), destinationHost.callMethod('com.atproto.identity.getRecommendedDidCredentials')]);
   // Entries that belong to neither host are kept.
   const input = {
@@ -162,8 +163,8 @@ async function activateDestination(reportProgress) {
 export async function completeMove(token, reportProgress) {
   if (!(await isPublished())) await publishMove(token, reportProgress);
   await activateDestination(reportProgress);
-  const { seenAt } = destinationHost.requireSession();
-  if (seenAt) await destinationHost.callMethod('app.bsky.notification.updateSeen', { input: { seenAt } }).catch(() => undefined);
+  const { seenAt, seenSet } = destinationHost.requireSession();
+  if (seenAt) await destinationHost.callMethod('app.bsky.notification.updateSeen', { input: { seenAt, seenSet } }).catch(() => undefined);
   // The network no longer listens to the old host, so a failure there does no harm.
   await currentHost.callMethod('com.atproto.server.deactivateAccount', { input: { onlyIfMoved: true } }).catch(() => undefined);
   const { copy } = destinationHost.requireSession();
