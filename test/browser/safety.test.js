@@ -26,6 +26,8 @@ test('provenance fails when the view alters a post', async (t) => {
   const [author, other] = await Promise.all([createAccount('author'), createAccount('bystander')])
   const [signed, sibling] = [await createPost(author, 'I agree'), await createPost(author, 'Another signed post')]
   const page = await openClient(t, { route: formatThreadRoute(signed) })
+  // A suggestion of the author would replace a forged handle on the page with the true one.
+  await alterResponses(page, 'app.bsky.actor.getSuggestions', (output) => (output.actors = []))
   const alterations = [
     ['text', (post) => (post.record.text = 'I disagree'), /differs from the record signed/],
     ['added field', (post) => (post.record.facets = []), /differs from the record signed/],
