@@ -13,6 +13,8 @@ host the old one, and neither resolved.
 
 **Mistake.** The first fix visited each account once, and so missed a handle that a later one released. A model-run test showed that.
 The second missed accounts that had exchanged their handles. One account of each such cycle now releases its handle first.
+It also saved the directory's cursor before the adoptions, so a restore that was killed between them skipped the rest, as a further
+model-run test showed. A recovery no longer saves the cursor.
 
 **Left.** A signing key that no seal has is gone. That account is fenced until its owner activates it, as before. The host cannot replace
 the key by itself, because an owner who has begun a move also publishes a key that the host lacks.
@@ -21,4 +23,4 @@ the key by itself, because an owner who has begun a move also publishes a key th
 **Cost.** One more resolution for each updated identity in a recovery.
 
 **Tests.** `TestRestoredHostTakesAHandleThatOnlyTheDirectoryHas`, `TestRestoredHostTakesPublishedHandlesThatOtherAccountsHaveReleased`,
-`TestRestoredHostTakesPublishedHandlesThatAccountsHaveExchanged`.
+`TestRestoredHostTakesPublishedHandlesThatAccountsHaveExchanged`, `TestInterruptedRecoveryStillTakesAPublishedHandle`.

@@ -30,6 +30,7 @@ import (
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/relay"
+	"mumble.social/mumble/internal/storage/replication"
 )
 
 // startRelayGateway returns the URL of a proxy that fails until isReachable is set.
@@ -629,4 +630,32 @@ func TestAdoptedHandleDoesNotSupersedeTheSealOfALateRelay(t *testing.T) {
 	f.restartWithoutRelay(f.renameAlice, func() {})
 	_, err := f.signIn(f.alice.Handle, testPassword)
 	f.check(err)
+}
+
+// The directory fails after the account's reconciliation, which precedes the adoption of its handle.
+func TestInterruptedRecoveryStillTakesAPublishedHandle(t *testing.T) {
+	f := newFixture(t)
+	directoryURL, err := url.Parse(f.directory.URL)
+	f.check(err)
+	var resolutionCount atomic.Int64
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, string(f.alice.DID)) && resolutionCount.Add(1) > 1 {
+			xrpc.AbortResponse()
+		}
+		httputil.NewSingleHostReverseProxy(directoryURL).ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	backup, err := f.download(f.host.NewAdminClient(), replication.GetBackupNSID, nil)
+	f.check(err)
+	f.renameAlice()
+	f.check(f.host.Stop())
+	f.host.Config.DataDir, f.host.HostConfig.DirectoryURL = t.TempDir(), proxy.URL
+	_, err = replication.Restore(t.Context(), vfs.Default, f.host.Config.DataDir, bytes.NewReader(backup))
+	f.check(err)
+	f.host.Start()
+	f.waitForRecoveryError("following the directory")
+	f.restartWith(func() { f.host.HostConfig.DirectoryURL = f.directory.URL })
+	if actual := f.host.Service.GetBackend().Store.GetRepo(f.alice.DID).Handle; actual != f.alice.Handle {
+		t.Errorf("the host has the handle %s, and the directory %s", actual, f.alice.Handle)
+	}
 }

@@ -11,6 +11,9 @@ import (
 
 func addMigrationAdvice(err error, state migration.State, config migration.Config) error {
 	hasSource := config.Source != nil
+	if errors.Is(err, client.ErrSessionEnded) {
+		err = fmt.Errorf("%w\nif the session at the new host has ended, first run `mumble account login %s --host %s`", err, config.DID, state.Destination.Host)
+	}
 	switch {
 	case errors.Is(err, migration.ErrTokenRequired):
 		return addTokenAdvice(err)

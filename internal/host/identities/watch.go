@@ -43,7 +43,9 @@ func (s *Service) NewWatcher() *Watcher {
 }
 
 // Poll reconciles each account whose identity has been updated since the last call.
-func (w *Watcher) Poll(ctx context.Context) error {
+func (w *Watcher) Poll(ctx context.Context) error { return w.readUpdates(ctx, true) }
+
+func (w *Watcher) readUpdates(ctx context.Context, savesCursor bool) error {
 	if !w.isLoaded {
 		if err := w.loadCursor(ctx); err != nil {
 			return err
@@ -55,7 +57,7 @@ func (w *Watcher) Poll(ctx context.Context) error {
 			return err
 		}
 		err = w.reconcilePending(ctx)
-		if err == nil && (w.cursor != w.savedSeq || w.digest != w.savedDigest) && time.Since(w.savedAt) > cursorSaveInterval {
+		if err == nil && savesCursor && (w.cursor != w.savedSeq || w.digest != w.savedDigest) && time.Since(w.savedAt) > cursorSaveInterval {
 			var command state.Command
 			command.Set(directoryCursorKey, strconv.AppendInt(nil, w.cursor, 10))
 			command.Set(cursorDigestKey, []byte(w.digest))
@@ -75,7 +77,8 @@ func (w *Watcher) PollInRecovery(ctx context.Context) error {
 	if w.updatedInRecovery == nil {
 		w.updatedInRecovery = make(map[ids.DID]struct{})
 	}
-	if err := w.Poll(ctx); err != nil {
+	// A recovery that is interrupted before the adoptions must read the same updates again.
+	if err := w.readUpdates(ctx, false); err != nil {
 		return err
 	}
 	// One account's adoption can release the handle of another.

@@ -1,0 +1,17 @@
+package useraccount
+
+import (
+	"strings"
+	"testing"
+
+	"mumble.social/mumble/client"
+	"mumble.social/mumble/internal/cli/migration"
+)
+
+func TestAdviceForAnEndedSessionNamesTheNewHost(t *testing.T) {
+	state := migration.State{Destination: client.Session{Host: "http://new.test"}}
+	err := addMigrationAdvice(client.ErrSessionEnded, state, migration.Config{DID: "did:web:alice.test"})
+	if expected := "`mumble account login did:web:alice.test --host http://new.test`"; !strings.Contains(err.Error(), expected) {
+		t.Errorf("error = %v, expected that it names %s", err, expected)
+	}
+}
