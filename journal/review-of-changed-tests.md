@@ -24,7 +24,7 @@ test was wrong, and whether its replacement is as strict. Verdicts come from rea
 | `mumble check`, `mumble audit`, upgrade tests | | Stricter |
 | Longer passwords, mocks and changed signatures | | No assertion changed. |
 
-## Changes from 9f68c22 to 43a754f
+## Changes from 9f68c22 to 1e420be
 
 A second independent, model-run review read these, and ran several former tests on the new code.
 
@@ -42,6 +42,8 @@ A second independent, model-run review read these, and ran several former tests 
 | The expected failure of connections outside the memory budget | Yes: it required a rejected design. | Replaced by tests of the limit of connections, which measure no memory |
 | `TestNoProcessorIsLostToCancellationsOrYields` | The budget that it also checked is gone. | Otherwise unchanged |
 | `TestRollingUpgradeUnderLoad`, unchanged | It has only the manual's order for format 2. | With the query nodes first, as the manual says for format 3, one run from e71e2c6 passed. |
+| `TestListOfAnUnknownOwnerStillMutes` | The behavior changed from 503 to `Mumble-Incomplete`. | As strict for the new behavior |
+| The browser's test of an altered post | Yes: a suggestion could correct the forged handle. | The same assertions |
 | 491ff6c, 593ee26, Jetstream's deletions, mocks and changed signatures | | As strict or stricter |
 
 ## Earlier changes to checkers
