@@ -40,3 +40,4 @@ proxied read of notifications. The set is stored from format 4 on. A client that
 
 `TestMoveKeepsNotificationsRead`, `TestMoveKeepsADelayedNotificationUnread`, `TestDelayedNotificationArrivesAsUnread`, `TestNotificationOutsideTheSeenSetIsUnread`; in `test/browser`,
 "a move keeps notifications read" and "a delayed notification is new once".
+`TestKnownIssueDelayedNotificationArrivesAsReadWithoutASeenSet` is expected to fail.
