@@ -22,7 +22,8 @@ may hold commits that the host lacks, and reading it first would need unbounded 
 `TestKnownIssueRebootedHostWaitsForTheDirectoryBehindALargeRepair` is expected to fail.
 
 **Cost.** The host still holds the requests that the first drain covers: a last reboot under load took 7 s for one member and 12 s for
-three, on a busy machine. In a later model-run test, four reboots or restores of five members took about 21 s each. A second request to each relay per attempt. `drain` takes `exchangeCount`, not `true`; no release had it.
+three, on a busy machine. In a later model-run test, reboots of three or five members under load usually took about 21 s, because a request fails over
+from member to member. No fix was tried. `TestKnownIssueRecoveringMemberHoldsARelaysRequest` is expected to fail. A second request to each relay per attempt. `drain` takes `exchangeCount`, not `true`; no release had it.
 
 **Tests.** `TestRecoveryDoesNotWaitForARequestThatBeganAfterItsStart`, `TestDrainHostIgnoresALaterExchange`,
 `TestRebootedHostWaitsForARelaysPendingAnswerOnlyIfItsDiskLacksThat`.

@@ -9,10 +9,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
@@ -207,6 +210,41 @@ func TestKnownIssueSealOfALateRelayUndoesAnAdoptedHandle(t *testing.T) {
 	var violation error
 	if actual := f.host.Service.GetBackend().Store.GetRepo(f.alice.DID).Handle; actual != f.alice.Handle {
 		violation = fmt.Errorf("the host has the handle %s, and the directory %s", actual, f.alice.Handle)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+// The replayed post proves an activation, and the seal of the later deactivation applies only after all commits.
+func TestKnownIssueRestoreAnnouncesAnInactiveAccountAsActive(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+	f.saveBackup()
+	f.check(f.call(f.alice.Client, activateAccount, nil))
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+	lostSeq := f.waitForRelayCursor()
+	f.restore()
+	f.expectStatus(f.alice.DID, hostapi.StatusDeactivated)
+	var violation error
+	for _, event := range f.readStream(f.host) {
+		if account, isAccount := event.(*firehose.Account); isAccount && account.Seq > lostSeq && account.Active {
+			violation = fmt.Errorf("seq %d announces the deactivated account as active at revision %s", account.Seq, account.Rev)
+		}
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+// A recovery waits for a relay's open request, which the relay sends to one member after another.
+func TestKnownIssueRecoveringMemberHoldsARelaysRequest(t *testing.T) {
+	f := newFixture(t)
+	f.rebootWithRelays(f.startRelayGateway(f.startRelay(), new(atomic.Bool)))
+	f.waitForRecoveryError("relay")
+	startedAt := time.Now()
+	_, err := f.host.API.GetHeads(t.Context(), []ids.DID{f.alice.DID})
+	var violation error
+	if duration := time.Since(startedAt); duration > 4*time.Second {
+		violation = fmt.Errorf("getHeads ended after %s with the error %v, expected an immediate refusal", duration, err)
 	}
 	knownissue.ExpectFailure(t, violation)
 }
