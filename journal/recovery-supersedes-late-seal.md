@@ -9,11 +9,22 @@ worked again, a takedown was undone and a deletion too, even after the relay's r
 
 **Fix.** It issues none. Another restore adopts the handle again.
 
-**Left.** A late seal from before the change of the handle undoes the adoption, until the owner calls `updateHandle`. The fence of an account
-whose key the host lacks still issues a seal, with the symptom above.
+**Mistake.** That left two bugs. The fence of an account whose key the host lacked still issued a seal, with the symptom above. And a late
+seal from before the change of a handle undid the adoption.
 
-**Rejected.** A fence without a seal: a late seal from before a move would lift it, and the host would acknowledge writes of an account that
-has left. A fix must compare each late seal with the directory before it applies, and was not tried.
+**Second fix.** Until every relay is compared, each change that follows from an identity defers its seal: a fence, the completion of a
+rotation or of a change of handle, and the release of a reassigned handle. No former copy is erased either. A late seal that differs in its
+fence, keys or handle is compared with the identity before it applies, and keeps a fence or a handle that the identity confirms. The host then
+reconciles those accounts as in a recovery, and issues the deferred seals.
 
-**Tests.** `TestAdoptedHandleDoesNotSupersedeTheSealOfALateRelay`. `TestKnownIssueSealOfALateRelayUndoesAnAdoptedHandle` and
-`TestKnownIssueFenceSupersedesTheSealOfALateRelay` are expected to fail.
+**Rejected.** Only omitting the fence's seal: a late seal from before a move would lift the fence, and the host would acknowledge writes of an
+account that has left. Only reconciling afterwards has the same effect for a moment, or for as long as the directory is down.
+
+**Cost.** Up to three resolutions for each such account. If there is one, all seals of that relay wait for the directory. A fenced `did:web` whose
+document is unreachable then stays fenced until `activateAccount`.
+
+**Left.** A change by the owner or an administrator before the relay's return still supersedes its seal, as a write supersedes its commits.
+Applying the seal would undo an acknowledged change.
+
+**Tests.** `TestAdoptedHandleDoesNotSupersedeTheSealOfALateRelay`, `TestFenceDoesNotSupersedeTheSealOfALateRelay`,
+`TestSealOfALateRelayKeepsAnAdoptedHandle`, `TestHandleIsAdoptedAfterALateSealLiftsTheFence`, `TestSealOfALateRelayDoesNotLiftTheFenceOfALaterKey`.

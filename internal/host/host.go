@@ -152,7 +152,7 @@ func (h *Host) lead(ctx context.Context) error {
 		{"completing key rotations", time.Second, h.identities.CompleteRotations},
 		{"checking did:web documents", time.Minute, h.identities.CheckWebIdentities},
 		{"requesting a crawl", time.Second, h.relays.NewCrawlRequester()},
-		{"comparing this disk with a relay", time.Second, h.relays.CheckUnconfirmedRelays},
+		{"comparing this disk with a relay", time.Second, h.checkUnconfirmedRelays},
 		{"renewing seals", time.Second, h.relays.RenewSeals},
 		{"superseding lost commits", time.Second, h.relays.SupersedeLostCommits},
 		{"trimming commit links", 10 * time.Minute, store.TrimCommitLinks},
@@ -192,6 +192,10 @@ func (h *Host) startTerm(ctx context.Context, watcher *identities.Watcher) error
 	defer cancel()
 	_ = watcher.Poll(pollContext)
 	return nil
+}
+
+func (h *Host) checkUnconfirmedRelays(ctx context.Context) error {
+	return h.relays.CheckUnconfirmedRelays(ctx, h.identities.FollowIdentities)
 }
 
 func (h *Host) collectBlobs(ctx context.Context) error {

@@ -191,29 +191,6 @@ func TestKnownIssueRebootedHostWaitsForTheDirectoryBehindALargeRepair(t *testing
 	knownissue.ExpectFailure(t, f.waitForRecoveryOutcome("still reading an earlier connection"))
 }
 
-// The host fences the account, whose key it lacks, with a seal that is later than the relay's.
-func TestKnownIssueFenceSupersedesTheSealOfALateRelay(t *testing.T) {
-	f := newFixture(t)
-	f.restartWithoutRelay(func() { f.check(f.call(f.alice.Client, hostapi.MethodRotateSigningKey, nil)) }, func() {})
-	_, violation := f.signIn(f.alice.Handle, testPassword)
-	knownissue.ExpectFailure(t, violation)
-}
-
-func TestKnownIssueSealOfALateRelayUndoesAnAdoptedHandle(t *testing.T) {
-	f := newFixture(t)
-	f.restartWithoutRelay(func() {}, func() {
-		session, err := f.signIn(f.alice.Handle, testPassword)
-		f.check(err)
-		f.alice = session
-		f.renameAlice()
-	})
-	var violation error
-	if actual := f.host.Service.GetBackend().Store.GetRepo(f.alice.DID).Handle; actual != f.alice.Handle {
-		violation = fmt.Errorf("the host has the handle %s, and the directory %s", actual, f.alice.Handle)
-	}
-	knownissue.ExpectFailure(t, violation)
-}
-
 // The replayed post proves an activation, and the seal of the later deactivation applies only after all commits.
 func TestKnownIssueRestoreAnnouncesAnInactiveAccountAsActive(t *testing.T) {
 	f := newRestoreFixture(t, 1)

@@ -29,6 +29,8 @@ type Change struct {
 	SignHead bool
 	// RenewSeal issues a seal even if nothing in it has changed.
 	RenewSeal bool
+	// IsDerived marks a change that follows from an identity. Its seal is deferred while state.Store.MayLackSeal.
+	IsDerived bool
 	// IsRecovery issues no seal, which would supersede those that other relays hold. RecoveredSeal, if set, is published
 	// again instead.
 	IsRecovery    bool

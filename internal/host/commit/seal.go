@@ -27,12 +27,18 @@ func (c *Committer) sealAccount(change *Change) (encrypted [][]byte, err error) 
 	return encrypted, err
 }
 
-// issueSeal returns nil if change needs no seal.
+// issueSeal returns nil if change needs no seal, or defers it.
 func (c *Committer) issueSeal(change *Change) (*state.Seal, error) {
 	_, hasNewDetails := change.FindRow(state.DetailsKey(change.DID))
 	_, hasNewPreferences := change.FindRow(state.PreferencesKey(change.DID))
 	if !change.RenewSeal && !hasNewDetails && !(hasNewPreferences && c.store.HasFormat(state.Format4)) && !change.Account.NeedsNewSeal(change.Current.Account) {
 		return nil, nil
+	}
+	if change.IsDerived {
+		if mayLackSeal, err := c.store.MayLackSeal(change.DID); mayLackSeal || err != nil {
+			change.DeferSeal()
+			return nil, err
+		}
 	}
 	previous, err := c.store.ReadSealTime(change.DID)
 	if err != nil {

@@ -46,6 +46,9 @@ func (s *Service) eraseIfDeparted(ctx context.Context, did ids.DID, now time.Tim
 		return err
 	}
 	defer release()
+	if mayLackSeal, err := s.Store.MayLackSeal(did); mayLackSeal || err != nil { // That seal may show a move to this host.
+		return err
+	}
 	account := s.Store.GetRepo(did)
 	o, _, err := s.observeIdentity(ctx, account)
 	if err != nil {

@@ -184,6 +184,7 @@ func (s *Service) completeHandleChange(ctx context.Context, did ids.DID, publish
 			if change.Current.Handle != account.Handle {
 				return state.ErrConflict
 			}
+			change.IsDerived = true
 			return setHandle(change, published)
 		})
 	}
@@ -195,6 +196,11 @@ func (s *Service) completeHandleChange(ctx context.Context, did ids.DID, publish
 // adoptPublishedHandle gives an account the handle that its identity names, if updateHandle would. isSettled is false
 // while that handle is taken.
 func (s *Service) adoptPublishedHandle(ctx context.Context, did ids.DID) (isSettled bool, err error) {
+	releaseAccount, err := s.Locks.Acquire(ctx, string(did))
+	if err != nil {
+		return false, err
+	}
+	defer releaseAccount()
 	account := s.Store.GetRepo(did)
 	if account.Deleted || account.OtherHost != "" {
 		return true, nil

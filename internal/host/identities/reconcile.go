@@ -68,12 +68,13 @@ func checkKeysUnchanged(change *commit.Change, observed *state.Repo) error {
 	return nil
 }
 
-// updateUnchangedKeys is UpdateAccount for a change that was decided from observed.
+// updateUnchangedKeys is UpdateAccount for a change that was decided from observed and its identity.
 func (s *Service) updateUnchangedKeys(observed *state.Repo, modify func(*commit.Change) error) (*state.Repo, error) {
 	return s.UpdateAccount(observed.DID, func(change *commit.Change) error {
 		if err := checkKeysUnchanged(change, observed); err != nil {
 			return err
 		}
+		change.IsDerived = true
 		return modify(change)
 	})
 }

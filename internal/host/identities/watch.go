@@ -81,6 +81,27 @@ func (w *Watcher) PollInRecovery(ctx context.Context) error {
 	if err := w.readUpdates(ctx, false); err != nil {
 		return err
 	}
+	return w.adoptHandles(ctx)
+}
+
+// FollowIdentities does for dids what PollInRecovery does for updated accounts. It ignores each did:web, which
+// CheckWebIdentities covers.
+func (s *Service) FollowIdentities(ctx context.Context, dids []ids.DID) error {
+	w := s.NewWatcher()
+	w.updatedInRecovery = make(map[ids.DID]struct{})
+	for _, did := range dids {
+		if did.IsPLC() {
+			w.pending[did] = struct{}{}
+		}
+	}
+	if err := w.reconcilePending(ctx); err != nil {
+		return err
+	}
+	return w.adoptHandles(ctx)
+}
+
+// adoptHandles gives each account in updatedInRecovery its published handle.
+func (w *Watcher) adoptHandles(ctx context.Context) error {
 	// One account's adoption can release the handle of another.
 	for previousCount := -1; len(w.updatedInRecovery) != previousCount; {
 		previousCount = len(w.updatedInRecovery)

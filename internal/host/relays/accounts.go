@@ -16,7 +16,7 @@ import (
 // restoreAccounts applies the seals, after the commits, and fences the repositories that remain incomplete.
 func (c *comparison) restoreAccounts() error {
 	// Accounts may have exchanged handles or email addresses, so all are released before any is claimed.
-	for _, step := range []func(*commit.Change, *state.Seal) error{releaseNames, c.applySeal} {
+	for _, step := range []func(*commit.Change, *state.Seal) error{c.releaseNames, c.applySeal} {
 		for did, seal := range c.seals {
 			if err := c.updateFromSeal(did, seal, step); err != nil {
 				return err
@@ -48,12 +48,16 @@ func (c *comparison) updateFromSeal(did ids.DID, seal *state.Seal, modify func(*
 
 var errUnchanged = errors.New("the account needs no change")
 
-func releaseNames(change *commit.Change, seal *state.Seal) error {
+func (c *comparison) releaseNames(change *commit.Change, seal *state.Seal) error {
+	sealed, err := c.mergeIdentity(change, seal)
+	if err != nil {
+		return err
+	}
 	account := change.Account
-	if account.Handle != seal.Account.Handle {
+	if account.Handle != sealed.Handle {
 		account.Handle = ""
 	}
-	if account.Email != seal.Account.Email {
+	if account.Email != sealed.Email {
 		account.Email = ""
 	}
 	if !account.NeedsNewSeal(change.Current.Account) {
@@ -63,7 +67,11 @@ func releaseNames(change *commit.Change, seal *state.Seal) error {
 }
 
 func (c *comparison) applySeal(change *commit.Change, seal *state.Seal) error {
-	current, account := change.Current, seal.Account.Clone()
+	current := change.Current
+	account, err := c.mergeIdentity(change, seal)
+	if err != nil {
+		return err
+	}
 	if change.RecoveredSeal = seal; account.Deleted {
 		backend.EraseAccount(change)
 		change.Account = account

@@ -28,6 +28,8 @@ type comparison struct {
 	comparisonOptions
 	// seals holds the latest seal of each account that does not reflect it.
 	seals map[ids.DID]*state.Seal
+	// identityChecks is empty unless isLate.
+	identityChecks map[ids.DID]identityCheck
 	// listedSeals holds, by relay, the time of each seal that it has listed. A relay that keeps none is absent.
 	listedSeals map[string]map[ids.DID]ids.TID
 	// generation is the highest one in any seal.
@@ -50,6 +52,8 @@ type comparisonOptions struct {
 	startedAt time.Time
 	// isRestored makes this state supersede every other generation.
 	isRestored bool
+	// isLate means that the host already serves, and follows the directory.
+	isLate bool
 	// requiresEverySeal fails for a relay that reports a change of status without its seal.
 	requiresEverySeal bool
 }
@@ -60,7 +64,7 @@ func (s *Service) newComparison(options comparisonOptions) *comparison {
 		missingRevs: make(map[ids.DID]ids.TID), provenRevs: make(map[ids.DID]ids.TID),
 		recoveredDIDs: make(map[ids.DID]struct{}), forkedDIDs: make(map[ids.DID]struct{}),
 		ownKeys: make(map[ids.DID][]signing.PublicKey), directoryKeys: make(map[ids.DID][]signing.PublicKey), ancestry: newAncestry(),
-		storedRevs: make(map[ids.DID]ids.TID), skippedRequests: make(map[commitKey][]state.Row),
+		storedRevs: make(map[ids.DID]ids.TID), skippedRequests: make(map[commitKey][]state.Row), identityChecks: make(map[ids.DID]identityCheck),
 	}
 }
 
@@ -117,6 +121,11 @@ func (c *comparison) catchUp(ctx context.Context, relayURLs []string) error {
 	}
 	if c.commitCount == 0 && len(c.seals) == 0 && len(c.provenRevs) == 0 {
 		return nil
+	}
+	if c.isLate {
+		if err := c.checkIdentities(ctx); err != nil {
+			return err
+		}
 	}
 	if !c.isRestored { // A restore revokes them in any case.
 		if err := c.RevokeRestoredCredentials(ctx); err != nil {

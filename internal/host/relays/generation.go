@@ -88,9 +88,13 @@ func (s *Service) WatchGeneration(ctx context.Context) error {
 // upgradedKey is present once upgradeAccounts has finished.
 var upgradedKey = state.MetadataKey("accounts of format 4")
 
-// RenewSeals is the leader's task that announces a new generation, and brings the accounts of earlier formats up to date.
+// RenewSeals is the leader's task that issues deferred seals, announces a new generation, and brings the accounts of
+// earlier formats up to date.
 func (s *Service) RenewSeals(ctx context.Context) error {
-	if isUnconfirmed, err := s.hasUnconfirmedRelay(); isUnconfirmed || !s.Store.HasFormat(state.Format4) {
+	if isUnconfirmed, err := s.hasUnconfirmedRelay(); isUnconfirmed {
+		return err
+	}
+	if err := s.issueDeferredSeals(ctx); err != nil || !s.Store.HasFormat(state.Format4) {
 		return err
 	}
 	return errors.Join(s.announceGeneration(ctx), s.upgradeAccounts(ctx))

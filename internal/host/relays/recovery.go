@@ -127,6 +127,13 @@ func (s *Service) attemptRecovery(ctx context.Context, recovery Recovery, subscr
 		unreadable = errors.Join(unreadable, err)
 		readableURLs = slices.DeleteFunc(readableURLs, func(relayURL string) bool { return relayURL == failure.url })
 	}
+	if unreadable != nil {
+		var command state.Command
+		command.BeginSealDeferral(startedAt)
+		if err := s.Store.Execute(ctx, &command); err != nil {
+			return err
+		}
+	}
 	// A current host also writes while the directory is down.
 	if err := recovery.FollowDirectory(ctx); err != nil && isOld && !hasTimedOut {
 		return fmt.Errorf("following the directory: %w", err)
@@ -229,12 +236,13 @@ func (s *Service) confirmRelays(ctx context.Context, relayURLs ...string) error 
 
 // CheckUnconfirmedRelays completes Recover for the relays that it did not wait for, while the host
 // accepts writes. A repository that has been written since then cannot be recovered, and is reported.
-func (s *Service) CheckUnconfirmedRelays(ctx context.Context) error {
+// followIdentities brings accounts whose seals it has applied up to the directory.
+func (s *Service) CheckUnconfirmedRelays(ctx context.Context, followIdentities func(context.Context, []ids.DID) error) error {
 	var failures []error
 	for index, relayURL := range s.relayURLs {
 		row, err := s.Store.ReadRow(getUnconfirmedKey(relayURL))
 		if row != nil {
-			err = s.checkUnconfirmedRelay(ctx, s.fetchStatuses(ctx, nil)[index], time.UnixMicro(int64(binary.BigEndian.Uint64(row))))
+			err = s.checkUnconfirmedRelay(ctx, s.fetchStatuses(ctx, nil)[index], time.UnixMicro(int64(binary.BigEndian.Uint64(row))), followIdentities)
 		}
 		failures = append(failures, err)
 	}
@@ -242,12 +250,16 @@ func (s *Service) CheckUnconfirmedRelays(ctx context.Context) error {
 }
 
 // checkUnconfirmedRelay ignores the relay's cursor and backlog, which by now may be those of new events.
-func (s *Service) checkUnconfirmedRelay(ctx context.Context, status RelayStatus, startedAt time.Time) error {
+func (s *Service) checkUnconfirmedRelay(ctx context.Context, status RelayStatus, startedAt time.Time, followIdentities func(context.Context, []ids.DID) error) error {
 	if status.Error != "" {
 		return errors.New(status.Error)
 	}
-	c := s.newComparison(comparisonOptions{startedAt: startedAt})
+	c := s.newComparison(comparisonOptions{startedAt: startedAt, isLate: true})
 	if err := c.catchUp(ctx, []string{status.URL}); err != nil {
+		return err
+	}
+	dids, err := s.Store.ListDeferredSeals()
+	if err := errors.Join(err, followIdentities(ctx, dids)); err != nil {
 		return err
 	}
 	if err := c.findForks(ctx, status.URL); err != nil {

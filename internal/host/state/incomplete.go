@@ -38,8 +38,10 @@ func (s *Store) LacksCommits(account *Repo) (bool, error) {
 }
 
 // ListIncomplete returns the accounts that may lack commits.
-func (s *Store) ListIncomplete() (dids []ids.DID, err error) {
-	prefix := buildIncompleteKey("")
+func (s *Store) ListIncomplete() ([]ids.DID, error) { return s.listDIDs(buildIncompleteKey("")) }
+
+// listDIDs returns the DID that follows prefix in each key.
+func (s *Store) listDIDs(prefix []byte) (dids []ids.DID, err error) {
 	err = store.Scan(s.Group.Reader(), store.PrefixBounds(prefix), func(key, _ []byte) error {
 		dids = append(dids, ids.DID(key[len(prefix):]))
 		return nil
