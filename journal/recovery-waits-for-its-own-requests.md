@@ -21,9 +21,13 @@ that only if it is above all of its heads. A response of over 4,096 records stil
 may hold commits that the host lacks, and reading it first would need unbounded memory.
 `TestKnownIssueRebootedHostWaitsForTheDirectoryBehindALargeRepair` is expected to fail.
 
-**Cost.** The host still holds the requests that the first drain covers: a last reboot under load took 7 s for one member and 12 s for
-three, on a busy machine. In a later model-run test, reboots of three or five members under load usually took about 21 s, because a request fails over
-from member to member. No fix was tried. `TestKnownIssueRecoveringMemberHoldsARelaysRequest` is expected to fail. A second request to each relay per attempt. `drain` takes `exchangeCount`, not `true`; no release had it.
+**Second fix.** The host still held the requests that the first drain covers. In a later model-run test, reboots of three or five members under
+load usually took about 21 s, because a request fails over from member to member. A member whose state may be old now refuses `getHeads`,
+`getCommits` and `getRepos` after 100 ms. That made the test of the large repair pass: it had rebooted the host before the relay's `getCommits`,
+and had shown a held request instead. It now waits for that call, and fails as expected again.
+
+**Cost.** Callers of those methods retry a 503 where they used to wait through a short recovery.
+A second request to each relay per attempt. `drain` takes `exchangeCount`, not `true`; no release had it.
 
 **Tests.** `TestRecoveryDoesNotWaitForARequestThatBeganAfterItsStart`, `TestDrainHostIgnoresALaterExchange`,
-`TestRebootedHostWaitsForARelaysPendingAnswerOnlyIfItsDiskLacksThat`.
+`TestRebootedHostWaitsForARelaysPendingAnswerOnlyIfItsDiskLacksThat`, `TestRecoveringMemberRefusesARelaysRequest`.

@@ -1,4 +1,4 @@
-# A restore announces an inactive account as active
+# A restore announced an inactive account as active
 
 **Found by** an independent, model-run check of a record of requests, three times.
 
@@ -7,7 +7,12 @@ the same recovery corrected it.
 
 **Cause.** A replayed commit proves an activation, which is published before that commit. Seals apply only after all commits.
 
-**Open.** No fix was tried, for lack of time. Omitting the event would put commits into the stream of an inactive account, so a fix must also
-stop publishing those.
+**Fix.** A commit that precedes a seal of a deactivation or takedown activates nothing, and is stored without an event. Its request IDs are
+still stored. An account that signed up after the backup had the same bug, and now starts with its seal's status.
 
-**Test.** `TestKnownIssueRestoreAnnouncesAnInactiveAccountAsActive` is expected to fail.
+**Exception.** An empty first commit is still published. Without an event it counts as a placeholder, and `activateAccount` would ask for an import.
+
+**Cost.** A relay that lacked those commits gets them only at the next activation, by a repair. If a second restore of the same backup has only
+that relay, the account is reported as lacking commits.
+
+**Tests.** `TestRestoreDoesNotAnnounceAnInactiveAccountAsActive`, `TestRestoreDoesNotAnnounceAnInactiveSignUpAsActive`.

@@ -9,13 +9,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
-	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
@@ -175,7 +172,11 @@ func TestKnownIssueRebootedHostWaitsForTheDirectoryBehindALargeRepair(t *testing
 	f.check(f.relayInstance.Stop())
 	f.createItems(f.alice, 0, 4200)
 	last := f.post(f.alice)
-	stopDirectory := sync.OnceFunc(func() { _ = f.directory.Stop() })
+	var isDirectoryStopped atomic.Bool
+	stopDirectory := sync.OnceFunc(func() {
+		_ = f.directory.Stop()
+		isDirectoryStopped.Store(true)
+	})
 	f.beforeHostRequest.Store(new(func(r *http.Request) {
 		if strings.HasSuffix(r.URL.Path, stream.NSID) {
 			xrpc.AbortResponse()
@@ -184,44 +185,10 @@ func TestKnownIssueRebootedHostWaitsForTheDirectoryBehindALargeRepair(t *testing
 		}
 	}))
 	f.relayInstance.Start()
+	f.waitForRelayStatus(func(relay.HostStatus) bool { return isDirectoryStopped.Load() }) // An answer of getHeads sets PendingRev too.
 	f.waitForRelayStatus(func(status relay.HostStatus) bool { return status.PendingRev == last.Commit.Rev })
 	f.check(f.host.Stop())
 	f.host.SimulateReboot()
 	f.host.Start()
 	knownissue.ExpectFailure(t, f.waitForRecoveryOutcome("still reading an earlier connection"))
-}
-
-// The replayed post proves an activation, and the seal of the later deactivation applies only after all commits.
-func TestKnownIssueRestoreAnnouncesAnInactiveAccountAsActive(t *testing.T) {
-	f := newRestoreFixture(t, 1)
-	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
-	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
-	f.saveBackup()
-	f.check(f.call(f.alice.Client, activateAccount, nil))
-	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
-	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
-	lostSeq := f.waitForRelayCursor()
-	f.restore()
-	f.expectStatus(f.alice.DID, hostapi.StatusDeactivated)
-	var violation error
-	for _, event := range f.readStream(f.host) {
-		if account, isAccount := event.(*firehose.Account); isAccount && account.Seq > lostSeq && account.Active {
-			violation = fmt.Errorf("seq %d announces the deactivated account as active at revision %s", account.Seq, account.Rev)
-		}
-	}
-	knownissue.ExpectFailure(t, violation)
-}
-
-// A recovery waits for a relay's open request, which the relay sends to one member after another.
-func TestKnownIssueRecoveringMemberHoldsARelaysRequest(t *testing.T) {
-	f := newFixture(t)
-	f.rebootWithRelays(f.startRelayGateway(f.startRelay(), new(atomic.Bool)))
-	f.waitForRecoveryError("relay")
-	startedAt := time.Now()
-	_, err := f.host.API.GetHeads(t.Context(), []ids.DID{f.alice.DID})
-	var violation error
-	if duration := time.Since(startedAt); duration > 4*time.Second {
-		violation = fmt.Errorf("getHeads ended after %s with the error %v, expected an immediate refusal", duration, err)
-	}
-	knownissue.ExpectFailure(t, violation)
 }

@@ -24,6 +24,8 @@ type Replayer struct {
 	Committer *Committer
 	// Publish adds each frame to this host's stream. Accept may set it for its frame.
 	Publish bool
+	// MarksRequests stores the request IDs of a frame even without Publish. Accept may set it too.
+	MarksRequests bool
 	// Accept checks the signature of a commit that extends the head, and the account. It may set change.Account, and
 	// must do so for a new account.
 	Accept func(change *Change, checked repo.Checked) error
@@ -116,6 +118,8 @@ func (r *Replayer) propose(p *pipeline, checked repo.Checked, event state.Event)
 	change.Rows = p.tree.Advance(change.Rows, change.Head, checked.Ops, nodes, false)
 	if r.Publish {
 		change.Events = append(change.Events, event)
+	}
+	if r.Publish || r.MarksRequests {
 		MarkReplayedRequests(change.Command, event.Frame)
 	}
 	return p.propose(c.store, base, change.Command), nil

@@ -11,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/mst"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/signing"
@@ -57,7 +58,10 @@ func (c *comparison) replayStream(ctx context.Context, relay hostapi.Client) err
 func (c *comparison) newReplayer(ctx context.Context) *commit.Replayer {
 	replayer := &commit.Replayer{Committer: c.Committer}
 	replayer.Accept = func(change *commit.Change, checked repo.Checked) (err error) {
-		replayer.Publish, err = c.acceptCommit(ctx, change, checked)
+		replayer.MarksRequests, err = c.acceptCommit(ctx, change, checked)
+		// An empty first commit without an event means that the account awaits an import.
+		isEmptyFirst := !checked.Commit.Prev.Defined() && checked.Commit.Data == mst.EmptyRoot
+		replayer.Publish = replayer.MarksRequests && (isEmptyFirst || !c.staysInactive(change.Current, checked.Commit.Rev))
 		return err
 	}
 	return replayer
@@ -163,6 +167,13 @@ func (c *comparison) noteRecovered(did ids.DID, rev ids.TID) {
 	}
 }
 
+// staysInactive reports whether an account that is not active yet has a seal that makes it inactive after the commit of rev.
+func (c *comparison) staysInactive(current *state.Repo, rev ids.TID) bool {
+	seal := c.seals[current.DID]
+	return (current.Deactivated || current.Takendown || !current.Commit.Defined()) &&
+		seal != nil && rev <= seal.Rev && (seal.Account.Deactivated || seal.Account.Takendown)
+}
+
 // acceptCommit accepts this host's commits, and those of a previous host that precede one.
 func (c *comparison) acceptCommit(ctx context.Context, change *commit.Change, checked repo.Checked) (isOwn bool, err error) {
 	current, seal := change.Current, c.seals[change.DID]
@@ -176,6 +187,9 @@ func (c *comparison) acceptCommit(ctx context.Context, change *commit.Change, ch
 	}
 	if isNew { // restoreAccounts adds the rest.
 		change.Account = &state.Account{DID: change.DID, SigningKey: seal.Account.SigningKey, Fenced: true}
+		if c.staysInactive(current, checked.Commit.Rev) {
+			change.Account.Deactivated, change.Account.Takendown = seal.Account.Deactivated, seal.Account.Takendown
+		}
 		return isOwn, nil
 	}
 	if !isOwn || !current.Deactivated && !current.Takendown && current.RevisionFloor == 0 {
@@ -183,7 +197,7 @@ func (c *comparison) acceptCommit(ctx context.Context, change *commit.Change, ch
 	}
 	// The host publishes commits of active accounts only, so one that follows the stored status proves an activation.
 	sealedAt, err := c.Store.ReadSealTime(change.DID)
-	if change.Account = current.Clone(); checked.Commit.Rev > sealedAt {
+	if change.Account = current.Clone(); checked.Commit.Rev > sealedAt && !c.staysInactive(current, checked.Commit.Rev) {
 		change.Account.Deactivated, change.Account.Takendown = false, false
 	}
 	change.Account.RevisionFloor = 0

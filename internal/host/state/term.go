@@ -16,6 +16,9 @@ import (
 // startTimeout is how long a request waits for this member to start serving.
 const startTimeout = 5 * time.Second
 
+// repairStartTimeout replaces it in ServeRepair. A request can pass all members of a group within one drain of its relay.
+const repairStartTimeout = 100 * time.Millisecond
+
 // Secrets are the keys of the whole host. The first leader generates them.
 type Secrets struct {
 	TokenKey []byte
@@ -86,8 +89,13 @@ func (s *Store) Ready() error {
 
 // WaitUntilCurrent returns once this member's state includes every write acknowledged before the call.
 func (s *Store) WaitUntilCurrent(ctx context.Context) error {
+	return s.waitUntilCurrent(ctx, startTimeout)
+}
+
+// waitUntilCurrent fails if the state may still be old after recoveryTimeout.
+func (s *Store) waitUntilCurrent(ctx context.Context, recoveryTimeout time.Duration) error {
 	for {
-		if err := waitWhile(ctx, s.mayBeOld); err != nil {
+		if err := waitWhile(ctx, recoveryTimeout, s.mayBeOld); err != nil {
 			return err
 		}
 		if err := s.Group.ReadBarrier(ctx); err != nil {
@@ -109,6 +117,17 @@ func (s *Store) ServeRead(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 	}
 }
 
+// ServeRepair is ServeRead for the methods by which a relay repairs repositories. A recovery waits for the relay's open
+// requests, so a member whose state may be old refuses them instead of holding them.
+func (s *Store) ServeRepair(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if err := s.waitUntilCurrent(r.Context(), repairStartTimeout); err != nil {
+			return err
+		}
+		return handler(w, r)
+	}
+}
+
 // ServeWrite runs handler on the leader. The leader may have been deposed without knowing it, so
 // handler must base its response on the result of a command, or call WaitUntilCurrent.
 func (s *Store) ServeWrite(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
@@ -117,7 +136,7 @@ func (s *Store) ServeWrite(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 
 func (s *Store) requireTerm(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		if err := waitWhile(r.Context(), func() bool { return !s.writable.Load() && s.Group.IsLeader() }); err != nil {
+		if err := waitWhile(r.Context(), startTimeout, func() bool { return !s.writable.Load() && s.Group.IsLeader() }); err != nil {
 			return err
 		}
 		if !s.writable.Load() {
@@ -140,10 +159,10 @@ func (s *Store) ServeAdminUpdate(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 var errStarting = xrpc.Unavailable("the host is starting, or is recovering commits from its relays")
 
 // waitWhile polls isPending, which is true only briefly after a start or an election.
-func waitWhile(ctx context.Context, isPending func() bool) error {
+func waitWhile(ctx context.Context, timeout time.Duration, isPending func() bool) error {
 	const pollInterval = 2 * time.Millisecond
 	for waited := time.Duration(0); isPending(); waited += pollInterval {
-		if waited >= startTimeout || ctx.Err() != nil {
+		if waited >= timeout || ctx.Err() != nil {
 			return errStarting
 		}
 		time.Sleep(pollInterval)

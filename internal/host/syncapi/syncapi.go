@@ -58,9 +58,9 @@ func Register(b *backend.Backend, disableRateLimits bool, checkCursor func(ctx c
 	b.Router.Query("com.atproto.sync.getRepo", read(limit(s.getRepo)))
 	b.Router.Query("com.atproto.sync.getBlocks", read(backend.LimitConcurrency("block searches", MaxConcurrentBlockSearches)(backend.BufferResponse(s.getBlocks))))
 	b.Router.Query(hostapi.MethodListChangedRepos, read(s.listChangedRepos))
-	b.Router.Procedure(hostapi.MethodGetHeads, read(s.getHeads))
-	b.Router.Procedure(hostapi.MethodGetCommits, read(limit(s.getCommits)))
-	b.Router.Procedure(hostapi.MethodGetRepos, read(limit(s.getRepos)))
+	b.Router.Procedure(hostapi.MethodGetHeads, b.Store.ServeRepair(s.getHeads))
+	b.Router.Procedure(hostapi.MethodGetCommits, b.Store.ServeRepair(limit(s.getCommits)))
+	b.Router.Procedure(hostapi.MethodGetRepos, b.Store.ServeRepair(limit(s.getRepos)))
 }
 
 func (s service) getLatestCommit(w http.ResponseWriter, r *http.Request) error {
