@@ -17,15 +17,30 @@ partition's events, until the wrong time is reached or those changes are no long
 
 **Test.** `TestJetstreamCursorFromAClockThatWasAheadSkipsNoEvent`.
 
-## A partition that lost all its disks: open
+## A partition that lost all its disks: the gap is reported
 
-The view no longer has those changes, and the protocol has no message for a gap. These were considered, and none was built:
+**Symptom.** A subscriber resumed after the rebuild, and missed the changes up to the end of the backfill without any error.
+
+**Cause.** A backfill writes nothing to the feed, and a cursor from before it was treated as one that is too old.
+
+**Fix.** A partition stores the time at which its backfill ended, unless no account existed, and its successors inherit that. A stream with an earlier
+cursor that `--retention-age` would cover is closed before any event. The reason names the first cursor without a gap. It is in a close frame, because
+a JavaScript client cannot read a refused handshake. `subscribeChanges` sends `#reset` in this case.
+
+The refusal had first been rejected, because standard clients reconnect with the same cursor and because a new partition cannot tell it from an expired one.
+The retention age answers the second objection and bounds the first. The events themselves cannot be supplied:
 
 | Option | Why it is no fix |
 |---|---|
 | Repeat every record after the rebuild | The view does not know what was deleted, so a copy would still be wrong. |
-| Refuse the cursor | Standard clients reconnect with it for ever. A new partition also cannot tell it from a cursor that is merely too old. |
+| Announce each account as deleted first | Subscribers would erase their own data of those users. |
 | Send an event of a new kind | No standard client acts on it. |
 | Replay the relays' logs | They lack the partition's times and the order of its repairs, and may have expired. |
 
-`subscribeChanges` sends `#reset` in this case. `TestKnownIssueJetstreamSkipsTheChangesBeforeARebuild` shows the gap.
+**Cost.** Availability: a client that ignores the reason receives nothing until its cursor is changed or expires, by default after 24 hours. A new view of an
+existing network also refuses such a cursor, since it cannot know that it replaces no other. With several URLs, `@atcute/jetstream` subtracts 10 s from its cursor,
+and so needs one that is that much later. One checkpoint key in format 4.
+
+**Limit.** The gap is missed if the new leader's clock is behind the former one by more than the duration of the outage.
+
+**Tests.** `TestJetstreamReportsTheGapBeforeARebuild`, `TestJetstreamGapEndsAtTheCorrectionOfAClockThatWasAhead`, `TestSuccessorKeepsTheFeedStartOfItsSource`.

@@ -9,10 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gobwas/ws/wsutil"
+
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
-	"mumble.social/mumble/internal/testing/knownissue"
 	"mumble.social/mumble/internal/view/indexer"
 )
 
@@ -35,17 +36,22 @@ func (f *fixture) readUntilPost(cursor int64, lastKey string) map[string]int64 {
 	return times
 }
 
-func TestJetstreamCursorFromAClockThatWasAheadSkipsNoEvent(t *testing.T) {
-	f := startFixture(t)
-	var offset atomic.Int64
-	member := daemontest.Start(t, "indexer", func(node *daemon.Node) (*indexer.Indexer, error) {
+// rebuildWithClockOffset replaces the partitions with one whose clock is ahead by offset, in nanoseconds.
+func (f *fixture) rebuildWithClockOffset(offset *atomic.Int64) {
+	member := daemontest.Start(f.t, "indexer", func(node *daemon.Node) (*indexer.Indexer, error) {
 		node.Now = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
 		return indexer.Open(node, indexer.Config{DirectoryURL: f.Directory.URL, Relays: []string{f.Host.URL}, Indexes: f.Indexes, Slots: ids.AllSlots, CacheBytes: 32 << 20})
 	})
-	t.Cleanup(func() { _ = f.node.Stop() })
+	f.t.Cleanup(func() { _ = f.node.Stop() })
 	if err := f.routing.Publish(member.Service); err != nil {
-		t.Fatal(err)
+		f.t.Fatal(err)
 	}
+}
+
+func TestJetstreamCursorFromAClockThatWasAheadSkipsNoEvent(t *testing.T) {
+	f := startFixture(t)
+	var offset atomic.Int64
+	f.rebuildWithClockOffset(&offset)
 	createAndRead := func() (key string, eventTime int64) {
 		key = f.createPost()
 		return key, f.readUntilPost(1, key)[key]
@@ -69,15 +75,43 @@ func TestJetstreamCursorFromAClockThatWasAheadSkipsNoEvent(t *testing.T) {
 	}
 }
 
-func TestKnownIssueJetstreamSkipsTheChangesBeforeARebuild(t *testing.T) {
+// expectGap checks that a subscription at cursor is closed before any event, and returns the cursor in the reason.
+func (f *fixture) expectGap(cursor int64) (gapEnd int64) {
+	f.t.Helper()
+	c, err := f.dialJetstream(url.Values{"cursor": {fmt.Sprint(cursor)}})
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	defer c.conn.Close()
+	event, err := wsutil.ReadServerText(c.reader)
+	closure, _ := errors.AsType[wsutil.ClosedError](err)
+	if _, scanErr := fmt.Sscanf(closure.Reason, "OutdatedCursor: events before cursor=%d", &gapEnd); scanErr != nil {
+		f.t.Fatalf("event = %s and error = %v at cursor=%d, expected a close frame that reports the gap", event, err, cursor)
+	}
+	return gapEnd
+}
+
+func TestJetstreamReportsTheGapBeforeARebuild(t *testing.T) {
 	f := startFixture(t)
 	firstKey := f.createPost()
 	cursor := f.readUntilPost(1, firstKey)[firstKey]
-	missedKey := f.createPost()
+	f.createPost()
 	f.replacePartitions(ids.AllSlots)
-	var violation error
-	if f.readUntilPost(cursor, f.createPost())[missedKey] == 0 {
-		violation = errors.New("a subscription resumed after the rebuild, without an earlier post and without an error")
-	}
-	knownissue.ExpectFailure(t, violation)
+	laterKey := f.createPost()
+	laterCursor := f.readUntilPost(f.expectGap(cursor), laterKey)[laterKey]
+	f.readUntilPost(laterCursor, laterKey)
+	f.readUntilPost(cursor-indexer.DefaultRetentionAge.Microseconds(), laterKey) // An expired cursor starts at the oldest change.
+}
+
+func TestJetstreamGapEndsAtTheCorrectionOfAClockThatWasAhead(t *testing.T) {
+	f := startFixture(t)
+	cursor := time.Now().UnixMicro()
+	f.createPost()
+	var offset atomic.Int64
+	offset.Store(int64(2 * time.Minute))
+	f.rebuildWithClockOffset(&offset)
+	offset.Store(0)
+	key := f.createPost()
+	f.readUntilPost(f.readUntilPost(1, key)[key], key)
+	f.expectGap(cursor)
 }

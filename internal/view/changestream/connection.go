@@ -196,3 +196,8 @@ func (e *jsonEncoder) putChunks(prefix string, data []byte, suffix string, appen
 	}
 	e.putSyntax(suffix)
 }
+
+// sendClose tells the subscriber why its stream ends. A failed write is ignored, because the connection is closed next.
+func (c *connection) sendClose(reason error) {
+	_, _ = c.Write(ws.MustCompileFrame(ws.NewCloseFrame(ws.NewCloseFrameBody(ws.StatusPolicyViolation, reason.Error()))))
+}

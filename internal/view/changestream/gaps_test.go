@@ -28,8 +28,8 @@ type hookedPartition struct {
 	seekErr error
 }
 
-func (p hookedPartition) SeekFeed(context.Context, int64) (viewstate.FeedPosition, error) {
-	return viewstate.FeedPosition{}, p.seekErr
+func (p hookedPartition) SeekFeed(context.Context, int64) (viewstate.SeekResult, error) {
+	return viewstate.SeekResult{}, p.seekErr
 }
 
 func TestJetstreamIsRefusedWhileAPartitionIsUnavailable(t *testing.T) {

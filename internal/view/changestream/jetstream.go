@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"math"
 	"net/http"
 	"net/url"
@@ -37,6 +38,8 @@ const (
 	renumberingInterval = time.Second
 	// idlePingInterval keeps a proxy from closing a stream that has no events.
 	idlePingInterval = 30 * time.Second
+	// closeTimeout is how long a client has to answer a close frame.
+	closeTimeout = time.Second
 )
 
 // jetstreamOptions are the parameters of a subscription, and the payload of an options_update message.
@@ -85,12 +88,20 @@ func (s *server) serveJetstream(w http.ResponseWriter, r *http.Request) error {
 	}
 	// The start of every feed is fixed before the handshake, after which the client may expect each change.
 	table := s.routing.Table()
-	var positions []viewstate.FeedPosition
+	var positions []viewstate.SeekResult
 	seek := func() (err error) {
 		positions, err = seekFeeds(r.Context(), table, startTime)
 		return err
 	}
 	return s.serveWebSocket(w, r, seek, stream.receiveMessage, func(ctx context.Context, connection *connection) error {
+		if err := checkGap(stream.cursor, positions); err != nil {
+			connection.sendClose(err) // Unlike the body of a refused handshake, its reason reaches a JavaScript client.
+			select {                  // Closing the socket with unread input would reset the connection, which can discard that frame.
+			case <-ctx.Done():
+			case <-time.After(closeTimeout):
+			}
+			return err
+		}
 		select {
 		case <-hello:
 		case <-ctx.Done():
@@ -105,6 +116,18 @@ func (s *server) serveJetstream(w http.ResponseWriter, r *http.Request) error {
 			return err
 		})
 	})
+}
+
+// checkGap fails if a partition lacks events from cursor on. The protocol has no event that could report that.
+func checkGap(cursor int64, positions []viewstate.SeekResult) error {
+	var gapEnd int64
+	for _, position := range positions {
+		gapEnd = max(gapEnd, position.GapEnd)
+	}
+	if cursor == 0 || cursor >= gapEnd {
+		return nil
+	}
+	return fmt.Errorf("OutdatedCursor: events before cursor=%d are missing; resume there and fetch the repositories again", gapEnd)
 }
 
 // parseLongQuery is url.URL.Query without its limit on the number of parameters, above which it returns none.

@@ -18,7 +18,7 @@ import (
 // feedSeeker is implemented by every partition of a view.
 type feedSeeker interface {
 	// SeekFeed returns the last retained position before any change whose Time is at least unixMicroseconds.
-	SeekFeed(ctx context.Context, unixMicroseconds int64) (viewstate.FeedPosition, error)
+	SeekFeed(ctx context.Context, unixMicroseconds int64) (viewstate.SeekResult, error)
 }
 
 // seekTimeout covers an election in a partition.
@@ -27,10 +27,10 @@ const seekTimeout = 3 * time.Second
 var errPartitionsReplaced = errors.New("the view's partitions were replaced")
 
 // seekFeeds returns the position of each partition of table at startTime, or the current one for math.MaxInt64.
-func seekFeeds(ctx context.Context, table *viewstate.Table, startTime int64) ([]viewstate.FeedPosition, error) {
+func seekFeeds(ctx context.Context, table *viewstate.Table, startTime int64) ([]viewstate.SeekResult, error) {
 	ctx, cancel := activetime.WithTimeout(ctx, seekTimeout)
 	defer cancel()
-	positions := make([]viewstate.FeedPosition, len(table.Partitions()))
+	positions := make([]viewstate.SeekResult, len(table.Partitions()))
 	var seeks errgroup.Group
 	for index, partition := range table.Partitions() {
 		seeks.Go(func() (err error) {
@@ -86,13 +86,13 @@ func (f *mergedFeed) getNextTime() int64 {
 
 // mergeFeeds visits the changes of all partitions by time and then by slot, which is the same order
 // on every node. It calls flush before it may wait, and never returns nil.
-func mergeFeeds(ctx context.Context, table *viewstate.Table, positions []viewstate.FeedPosition, barrier CacheBarrier, visit func(*viewstate.Change), flush func() error) error {
+func mergeFeeds(ctx context.Context, table *viewstate.Table, positions []viewstate.SeekResult, barrier CacheBarrier, visit func(*viewstate.Change), flush func() error) error {
 	if err := table.CheckComplete(); err != nil {
 		return err
 	}
 	var feeds []*mergedFeed
 	for index, partition := range table.Partitions() {
-		readBatch, stop := iter.Pull2(followWithRetries(ctx, table, delayedPartition{partition, barrier}, positions[index]))
+		readBatch, stop := iter.Pull2(followWithRetries(ctx, table, delayedPartition{partition, barrier}, positions[index].FeedPosition))
 		defer stop()
 		feeds = append(feeds, &mergedFeed{readBatch: readBatch})
 	}

@@ -129,7 +129,7 @@ func runConnection(ctx context.Context, conn net.Conn, receive func([]byte) erro
 				return
 			}
 			if err := receive(message); err != nil {
-				_, _ = connection.Write(ws.MustCompileFrame(ws.NewCloseFrame(ws.NewCloseFrameBody(ws.StatusPolicyViolation, err.Error()))))
+				connection.sendClose(err)
 				return
 			}
 		}

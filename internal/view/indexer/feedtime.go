@@ -1,6 +1,7 @@
 package indexer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -65,7 +66,15 @@ func (c *commandClock) getWatermark(now int64) int64 {
 
 // SeekFeed returns the last retained position before any change whose Time is at least unixMicroseconds,
 // or the current one for math.MaxInt64. A change from format 2 has no Time, and so may be later.
-func (x *Indexer) SeekFeed(ctx context.Context, unixMicroseconds int64) (position viewstate.FeedPosition, err error) {
+func (x *Indexer) SeekFeed(ctx context.Context, unixMicroseconds int64) (result viewstate.SeekResult, err error) {
+	result.FeedPosition, err = x.findFeedPosition(ctx, unixMicroseconds)
+	if retentionStart := x.node.Now().Add(-cmp.Or(x.config.RetentionAge, DefaultRetentionAge)); err == nil && unixMicroseconds >= retentionStart.UnixMicro() {
+		result.GapEnd, err = repostore.LoadFeedStart(x.group.Reader())
+	}
+	return result, err
+}
+
+func (x *Indexer) findFeedPosition(ctx context.Context, unixMicroseconds int64) (position viewstate.FeedPosition, err error) {
 	if !x.hasFormat3() {
 		return position, x.newUnavailableError("has a member of an earlier release, whose changes have no time")
 	}

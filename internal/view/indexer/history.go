@@ -67,9 +67,11 @@ func (c *historyCopier) followSource(ctx context.Context) error {
 	}
 	partition := connector.NewPartition(source.Slots, c.metadata.Source)
 	if position.IsZero() {
-		if position, err = partition.SeekFeed(callCtx, c.progress.Time+1); err != nil {
+		start, err := partition.SeekFeed(callCtx, c.progress.Time+1)
+		if err != nil {
 			return err
 		}
+		position = start.FeedPosition
 	}
 	return partition.Follow(ctx, position, func(batch viewstate.ChangeBatch) error {
 		if err := c.copyBatch(ctx, batch); err != nil {

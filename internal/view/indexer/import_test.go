@@ -32,7 +32,7 @@ func movePartition(t *testing.T, source *testGroup, targetURLs ...string) {
 func listRetainedWrites(t *testing.T, partition *Indexer) (writes []string) {
 	start, startErr := partition.SeekFeed(t.Context(), 1)
 	end, endErr := partition.SeekFeed(t.Context(), math.MaxInt64)
-	err := partition.Follow(t.Context(), start, func(batch viewstate.ChangeBatch) error {
+	err := partition.Follow(t.Context(), start.FeedPosition, func(batch viewstate.ChangeBatch) error {
 		for _, change := range batch.Changes {
 			for _, record := range change.Records {
 				writes = append(writes, fmt.Sprint(change.Account.DID, change.Account.Rev, record.Path))
@@ -95,6 +95,33 @@ func TestSuccessorsRetainTheChangesOfTheirSource(t *testing.T) {
 	actual := slices.Concat(listRetainedWrites(t, low.Members[0].Service), listRetainedWrites(t, high.Members[0].Service))
 	if slices.Sort(expected); len(expected) == 0 || !slices.Equal(slices.Sorted(slices.Values(actual)), expected) {
 		t.Errorf("the successors retain %d writes, which differ from the %d of the source", len(actual), len(expected))
+	}
+}
+
+func TestSuccessorKeepsTheFeedStartOfItsSource(t *testing.T) {
+	for _, accountCount := range []int{0, 1} { // Before the source's backfill.
+		t.Run(fmt.Sprint(accountCount), func(t *testing.T) {
+			view := newTestView(t)
+			cursor := time.Now().UnixMicro()
+			loadGapEnd := func(group *testGroup) int64 {
+				var result viewstate.SeekResult
+				daemontest.WaitUntil(t, "the partition serves its feed", func() (err error) {
+					result, err = group.Members[0].Service.SeekFeed(t.Context(), cursor)
+					return err
+				})
+				return result.GapEnd
+			}
+			view.CreateAccounts(accountCount)
+			source, target := view.startGroup(ids.AllSlots, 1, false), view.startGroup(ids.AllSlots, 1, true)
+			expected := loadGapEnd(source)
+			view.CreateAccounts(1)
+			view.waitUntilMatching(source.Members[0].Service)
+			waitForFormat4(t, target)
+			movePartition(t, source, target.URL)
+			if actual := loadGapEnd(target); actual != expected || (actual > cursor) != (accountCount > 0) {
+				t.Errorf("GapEnd = %d at the source and %d at its successor, for cursor=%d", expected, actual, cursor)
+			}
+		})
 	}
 }
 

@@ -38,6 +38,14 @@ type FeedPosition struct {
 // IsZero reports whether p names no state.
 func (p FeedPosition) IsZero() bool { return p.FeedID == 0 }
 
+// SeekResult is where a reader of a feed resumes at a time.
+type SeekResult struct {
+	FeedPosition
+	// GapEnd, if it is above that time, is when the feed began, in Unix microseconds. The changes in between would
+	// still be retained, but the partition was rebuilt, or did not exist.
+	GapEnd int64 `json:",omitempty"`
+}
+
 // RecordChange is the new state of one path. For a deletion, only DID and Path are set. A record
 // that IsTakenDown is Deleted for readers, and has all its fields.
 type RecordChange struct {

@@ -166,8 +166,8 @@ func (p *Partition) Barrier(ctx context.Context, awaited []ids.DID) (viewstate.F
 }
 
 // SeekFeed returns the last retained position before any change whose Time is at least unixMicroseconds.
-func (p *Partition) SeekFeed(ctx context.Context, unixMicroseconds int64) (viewstate.FeedPosition, error) {
-	return callProcedure[viewstate.FeedPosition](ctx, p, SeekFeedNSID, unixMicroseconds)
+func (p *Partition) SeekFeed(ctx context.Context, unixMicroseconds int64) (viewstate.SeekResult, error) {
+	return callProcedure[viewstate.SeekResult](ctx, p, SeekFeedNSID, unixMicroseconds)
 }
 
 // Status implements viewstate.Partition.

@@ -352,6 +352,9 @@ func (m *Machine) applyControl(tx Transaction, control *Control) error {
 	}
 	switch {
 	case control.Publish:
+		if err := m.saveFeedStart(tx); err != nil {
+			return err
+		}
 		metadata.IsPublished = true
 		signal(m.publishSignal)
 	case control.ImportFrom != nil:
