@@ -40,6 +40,9 @@ type headAudit struct {
 	listings        map[*host]accountSet // Complete ones that wait for a scan. core.mu guards it.
 	listingsWake    signal
 	listingRequests *scheduler.Budget
+	// unlistedAccounts has, by host URL, the time at which each new account was stored on a relay's word, until the host
+	// lists it. core.mu guards it.
+	unlistedAccounts map[string]map[ids.DID]time.Time
 }
 
 // auditState is the progress of one host's head audit.
@@ -50,8 +53,6 @@ type auditState struct {
 	hasAnswered  bool
 	// heldSpans keep the cursor from passing the complete listings that wait for a scan.
 	heldSpans []*cursorSpan
-	// unlistedAccounts has the time at which each new account was stored on a relay's word, until the host lists it.
-	unlistedAccounts map[ids.DID]time.Time
 	// checkedOmissions are the inactive accounts that were checked after a sweep omitted them.
 	checkedOmissions map[ids.DID]struct{}
 	// hasDroppedAccounts says that unresolved accounts were forgotten since then.

@@ -16,6 +16,7 @@ const (
 	auditPrefix        = "c/"        // + URL: cursor of listChangedRepos, after a complete listing has been compared.
 	webPrefix          = "w/"        // + DID: the identity of a stored did:web account, as JSON.
 	unresolvedPrefix   = "n/"        // + DID: decimal HostID of a host that listed it while its identity was unavailable.
+	unlistedPrefix     = "u/"        // + DID: URL of the host that has yet to list an account whose first commit came from a relay.
 	listedPrefix       = "l/"        // + URL: present once the host's accounts have been backfilled.
 	comparedPrefix     = "k/"        // + URL: a confirmationState.comparedAt, in decimal Unix microseconds.
 	markerPrefix       = "r/"        // + HostID + "/" + DID: the repository needs a repair.

@@ -344,7 +344,7 @@ func (g *ingestion) deliverCommit(in *input, now time.Time) bool {
 		commit.mayBeOutdated = !entry.head.Commit.Defined() && g.mayBeOutdated(h, entry, commit.rev)
 		isNew := !entry.head.Exists()
 		if entry.observeCommit(commit, g.mayHold(commit), now); isNew && entry.head.Exists() && !commit.fromHost && h != nil {
-			h.audit.expectListing(entry.did, now)
+			g.audit.expectListing(h, entry, now)
 		}
 	}
 	if in.source.host != nil && in.summary.Rev > entry.head.Rev && g.config.OnSkippedFrame != nil {

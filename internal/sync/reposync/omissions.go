@@ -162,38 +162,67 @@ func (u *headAudit) noteOmission(entry *repoEntry) bool {
 }
 
 // expectListing is for an account whose first commit only a relay has delivered. Anyone can name any host in the directory,
-// and a listing of changes does not reveal that the host lacks it. core.mu is held.
-func (s *auditState) expectListing(did ids.DID, now time.Time) {
-	if s.unlistedAccounts == nil {
-		s.unlistedAccounts = make(map[ids.DID]time.Time)
+// and a listing of changes does not reveal that the host lacks it. core.mu is held, and the commit is not queued yet.
+func (u *headAudit) expectListing(h *host, entry *repoEntry, now time.Time) {
+	u.addUnlisted(h.url, entry.did, now)
+	u.output.queueCheckpoint(entry, CheckpointEntry{unlistedPrefix + string(entry.did), []byte(h.url)})
+}
+
+func (u *headAudit) addUnlisted(hostURL string, did ids.DID, now time.Time) {
+	if u.unlistedAccounts[hostURL] == nil {
+		u.unlistedAccounts[hostURL] = make(map[ids.DID]time.Time)
 	}
-	s.unlistedAccounts[did] = now
+	u.unlistedAccounts[hostURL][did] = now
+}
+
+// removeUnlisted deletes the checkpoint key after all output so far, which includes any repair marker of did.
+func (u *headAudit) removeUnlisted(hostURL string, did ids.DID) {
+	accounts := u.unlistedAccounts[hostURL]
+	if _, found := accounts[did]; !found {
+		return
+	}
+	if delete(accounts, did); len(accounts) == 0 {
+		delete(u.unlistedAccounts, hostURL) // Frees the capacity that a burst of sign-ups has left.
+	}
+	u.output.queueAfterAll(CheckpointEntry{Key: unlistedPrefix + string(did)}, nil)
+}
+
+func (u *headAudit) loadUnlisted() error {
+	u.unlistedAccounts = make(map[string]map[ids.DID]time.Time)
+	return u.scanCheckpoint(unlistedPrefix, func(name string, value []byte) error {
+		did, hostURL := ids.DID(name), string(value)
+		if u.addUnlisted(hostURL, did, time.Now()); !u.config.Slots.Contains(did.Slot()) {
+			u.removeUnlisted(hostURL, did) // A split has copied the key.
+		}
+		return nil
+	})
 }
 
 func (a *auditor) noteListed(heads []hostapi.Head) {
 	a.engine.withLock(func() {
 		for index := range heads {
-			delete(a.host.audit.unlistedAccounts, heads[index].DID)
+			a.engine.audit.removeUnlisted(a.host.url, heads[index].DID)
 		}
 	})
 }
 
 // checkUnlisted asks the host about the new accounts that the listing which ended with a request at listedAt should have had.
 func (a *auditor) checkUnlisted(listedAt time.Time) error {
-	e, audit := a.engine, &a.host.audit
+	e := a.engine
 	var overdue []ids.DID
 	e.withLock(func() {
-		for did, storedAt := range audit.unlistedAccounts {
+		for did, storedAt := range e.audit.unlistedAccounts[a.host.url] {
 			if listedAt.Sub(storedAt) > e.config.AuditInterval { // A gateway's page can be that old.
 				overdue = append(overdue, did)
-				delete(audit.unlistedAccounts, did)
 			}
 		}
-		if len(audit.unlistedAccounts) == 0 {
-			audit.unlistedAccounts = nil // Frees the capacity that a burst of sign-ups has left.
-		}
 	})
-	if err := e.updateRepos(overdue, func(_ int, entry *repoEntry, now time.Time) { entry.requestCheck(now, true) }); err != nil {
+	err := e.updateRepos(overdue, func(_ int, entry *repoEntry, now time.Time) {
+		entry.requestCheck(now, true)
+		e.flushEffects(entry, now)
+		e.audit.removeUnlisted(a.host.url, entry.did)
+	})
+	if err != nil {
 		return sinkError{err}
 	}
 	return nil

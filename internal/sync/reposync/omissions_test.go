@@ -1,6 +1,7 @@
 package reposync
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -119,4 +120,35 @@ func TestRepeatedCompleteListingWaitsForTheStreams(t *testing.T) {
 	n.publish(event)
 	n.waitUntilSynchronized(account)
 	n.expectFetches(account, 0, 0)
+}
+
+// publishForeignAccount stores an account whose identity names h, which never had it.
+func (n *testNetwork) publishForeignAccount(h *mockHost) ids.DID {
+	id := n.directory.CreateAccount("foreign.test", h.url)
+	n.publish(repotest.New(id.DID, id.SigningKey).Apply(newPost()))
+	n.waitForHead(id.DID, "the commit is stored", Head.Exists)
+	n.waitUntilConsumed()
+	return id.DID
+}
+
+func TestAccountThatItsHostNeverHadIsHiddenAfterARestart(t *testing.T) {
+	n, stored := startWithAccount(t, withMaxStreamLag(time.Hour))
+	h := stored.host
+	n.waitUntilAudited(h)
+	h.update(func() { h.refuseRequest = refuseListings })
+	hosted := n.createAccount(h)
+	n.publish(hosted.log[0])
+	foreign := n.publishForeignAccount(h)
+	n.stop()
+	h.update(func() { h.refuseRequest = nil })
+	n.start()
+	n.waitUntilHidden(foreign)
+	n.waitUntil("the checkpoint has no unlisted account", func() error {
+		if entries, _ := n.sink.ScanCheckpoint(unlistedPrefix, computePrefixEnd(unlistedPrefix), 1); len(entries) > 0 {
+			return fmt.Errorf("it has key %q", entries[0].Key)
+		}
+		return nil
+	})
+	n.waitUntilSynchronized(hosted)
+	n.expectFetches(hosted, 0, 0)
 }
