@@ -49,5 +49,5 @@ Model-run checks of the fixes listed these.
 | A stalled labeler that never sends `FutureCursor` counts as complete | **Open**; no fix exists | [incomplete-labelers.md](incomplete-labelers.md) |
 | A relay calls a deactivated account that rotated its key `desynchronized` | True by reading; not changed | It is inactive either way. No head of the new epoch can be verified, and the stored status may be from the former one. |
 | A relay sends no `#sync` after an account returns | True; fixed | [relay-omits-sync-after-return.md](relay-omits-sync-after-return.md) |
-| One failing page of `listRepos` stops a host's sweep | True by reading; no fix was tried | The cursor is opaque, so no later page can be requested. The audit counts as failing, so the host's unfetched accounts give 503. |
+| One failing page of `listRepos` stops a host's sweep | True; fixed | [failing-page-stops-sweep.md](failing-page-stops-sweep.md) |
 | Hanging handles use up the timeout of their batch | True; fixed | [hanging-handles-fail-their-batch.md](hanging-handles-fail-their-batch.md) |

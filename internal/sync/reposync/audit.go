@@ -31,6 +31,10 @@ const (
 	maxRelistingDelay    = 10 * time.Minute
 	// sweepStorageInterval keeps the sweeps of idle hosts from writing to the sink all the time.
 	sweepStorageInterval = 10 * time.Minute
+	// A sweep ends at a page that has failed for failingPageIntervals audit intervals. The accounts that it lacks are then
+	// checked one by one, and the next such sweep ends no sooner than after accountCheckInterval for each of them.
+	failingPageIntervals = 30
+	accountCheckInterval = 100 * time.Millisecond
 )
 
 // headAudit runs an auditor for each host, and judges the streams by what those find.
@@ -47,10 +51,11 @@ type headAudit struct {
 
 // auditState is the progress of one host's head audit.
 type auditState struct {
-	cursor       cursorWindow
-	wake         signal
-	hasOmissions bool // The first listing may have omitted stored accounts, which have not been looked for yet.
-	hasAnswered  bool
+	cursor          cursorWindow
+	wake            signal
+	hasOmissions    bool // The first listing may have omitted stored accounts, which have not been looked for yet.
+	hasAnswered     bool
+	hasPartialSweep bool // The last sweep ended at a failing page, so it may have omitted any account.
 	// heldSpans keep the cursor from passing the complete listings that wait for a scan.
 	heldSpans []*cursorSpan
 	// checkedOmissions are the inactive accounts that were checked after a sweep omitted them.
@@ -89,6 +94,7 @@ type auditor struct {
 	listed, swept      accountSet // By the complete listing and by the sweep in progress.
 	sweepCursor        string     // Of the next page of listRepos. A failed sweep resumes there.
 	sweptAt            time.Time  // The start of that sweep.
+	sweepDeadline      time.Time  // When a sweep ends at a failing page. It is zero until one fails.
 	comparisonStoredAt time.Time
 	failureCount       int // Of consecutive audits.
 	// relistAt is when a complete listing looks for dropped accounts again, or zero.
@@ -198,7 +204,8 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 		}
 		a.isBackfill = a.isBackfill && !a.isResumed
 		e.withLock(func() { a.noteAnswer(false, listedAt) })
-		switch a.sweepCursor, a.swept = "", nil; {
+		a.sweepCursor, a.swept, a.sweepDeadline = "", nil, time.Time{}
+		switch {
 		case len(page.Cursor) > maxAuditCursorBytes || page.More && page.Cursor == a.cursor:
 			return time.Time{}, errors.New("listChangedRepos returned a cursor that is too long or does not advance")
 		case page.Reset:
@@ -227,7 +234,7 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 				if a.relistAt.IsZero() {
 					a.storedCursor = a.cursor
 				}
-				a.finishListed(a.listed)
+				a.finishListed(a.listed, false)
 				a.isCompleteListing, a.listed = false, nil
 			}
 			e.withLock(func() { a.host.audit.completedAt = listedAt })
@@ -274,7 +281,7 @@ func (a *auditor) mayBeStandard(err error) bool {
 // The cursor is kept unless the host has rejected it, because a proxy may have answered in the host's place.
 func (a *auditor) auditStandardHost(ctx context.Context, refusal error, listedAt time.Time) (nextAt time.Time, err error) {
 	e := a.engine
-	if err := a.sweepHost(ctx); err != nil {
+	if err := a.sweepHost(ctx, refusal); err != nil {
 		return time.Time{}, err
 	}
 	if response, ok := errors.AsType[*xrpc.Error](refusal); ok && response.Status == http.StatusBadRequest {
@@ -305,11 +312,14 @@ func (a *auditor) noteAnswer(isStandard bool, requestedAt time.Time) {
 	}
 }
 
-// sweepHost compares all heads of a standard host.
-func (a *auditor) sweepHost(ctx context.Context) error {
+// sweepHost compares all heads of a standard host, whose listChangedRepos has just failed with refusal.
+func (a *auditor) sweepHost(ctx context.Context, refusal error) error {
 	for emptyPageCount := 0; ; {
 		requestedAt := time.Now()
 		page, err := requestPage(ctx, a, func() (hostapi.RepoList, error) { return a.lister.Host.ListRepos(ctx, a.sweepCursor, sweepPageSize) })
+		if err != nil && a.isPageFailure(err, refusal) {
+			a.endSweepIfOverdue(requestedAt)
+		}
 		if hostapi.IsUnsupported(err) {
 			a.sweepCursor, a.swept = "", nil // The host no longer accepts it.
 		}
@@ -335,8 +345,8 @@ func (a *auditor) sweepHost(ctx context.Context) error {
 		a.noteListed(heads)
 		if a.sweepCursor, a.hasMore = page.Cursor, !isLast; isLast {
 			a.noteComparison(a.sweptAt, sweepStorageInterval) // Until now, the streams could deliver its new accounts.
-			a.finishListed(a.swept)
-			a.sweepCursor, a.swept = "", nil
+			a.finishListed(a.swept, false)
+			a.sweepCursor, a.swept, a.sweepDeadline = "", nil, time.Time{}
 			return nil
 		}
 		if !a.isBackfill && len(heads) == sweepPageSize {
@@ -345,4 +355,30 @@ func (a *auditor) sweepHost(ctx context.Context) error {
 			}
 		}
 	}
+}
+
+// isPageFailure reports whether err concerns the requested page of listRepos, as opposed to the whole host or its proxy.
+func (a *auditor) isPageFailure(err, refusal error) bool {
+	refused, isAnswering := errors.AsType[*xrpc.Error](refusal)
+	if !isAnswering || !mayLackExtension(err, maxExtensionFailures) {
+		return false
+	}
+	response, isResponse := errors.AsType[*xrpc.Error](err)
+	return !isResponse || response.Status != refused.Status || hostapi.IsUnsupported(err) && a.sweepCursor != ""
+}
+
+// endSweepIfOverdue gives up on a page that keeps failing. The cursor is opaque, so only the directory can name the later accounts.
+func (a *auditor) endSweepIfOverdue(now time.Time) {
+	delay := failingPageIntervals * a.engine.config.AuditInterval
+	if !a.sweepDeadline.IsZero() {
+		if now.Before(a.sweepDeadline) {
+			return
+		}
+		a.engine.withLock(func() {
+			delay = max(delay, time.Duration(a.host.accountCount-int64(len(a.swept)))*accountCheckInterval)
+		})
+		a.finishListed(a.swept, true)
+		a.sweepCursor, a.swept = "", nil
+	}
+	a.sweepDeadline = now.Add(delay)
 }

@@ -51,13 +51,13 @@ func (a *auditor) collectListed(listed accountSet, heads []hostapi.Head) account
 	return listed
 }
 
-// finishListed ends a complete listing, and requests a scan if it may lack accounts. The cursor is stored after that.
-func (a *auditor) finishListed(listed accountSet) {
+// finishListed ends a complete listing or a partial sweep, and requests a scan if it may lack accounts. The cursor is stored after that.
+func (a *auditor) finishListed(listed accountSet, isPartial bool) {
 	listed = listed.compact()
 	audit, state := a.engine.audit, &a.host.audit
 	audit.withLock(func() {
 		// The count may lack the latest sign-ups, so it spares only a listing that will be repeated.
-		if int64(len(listed)) != a.host.accountCount || !a.host.isStandard || a.host.confirmation.isStale {
+		if state.hasPartialSweep = isPartial; isPartial || int64(len(listed)) != a.host.accountCount || !a.host.isStandard || a.host.confirmation.isStale {
 			audit.listings[a.host], state.hasOmissions = listed, state.hasOmissions || !state.isComplete
 			state.heldSpans = append(state.heldSpans, state.cursor.openSpan(a.storedCursor))
 			audit.listingsWake.notify()
@@ -143,6 +143,9 @@ func (u *headAudit) checkOmittedIdentities(listings map[string]accountSet, ident
 
 // noteOmission reports whether the omission of the entry's account calls for a check.
 func (u *headAudit) noteOmission(entry *repoEntry) bool {
+	if h := u.hosts.byURL[getHostURL(&entry.identity)]; h != nil && h.audit.hasPartialSweep {
+		return u.hosts.admitAccount(h, entry)
+	}
 	head, h := &entry.head, u.hosts.byID[entry.head.Host]
 	switch {
 	case !head.Exists() || head.Active():

@@ -99,3 +99,29 @@ func TestCommitBehindARelaysSyncIsNotAwaitedFromTheStream(t *testing.T) {
 	n.relays[0].publish(account.Head.NewSyncEvent(1, account.Now()), &firehose.Account{Seq: 1, DID: account.DID, Time: account.Now(), Status: hostapi.StatusDeactivated})
 	n.waitUntilSynchronized(account)
 }
+
+func TestAccountsAroundAFailingPageOfASweepAreRepaired(t *testing.T) {
+	for _, test := range []struct {
+		status int
+		cursor string
+	}{{500, ""}, {500, "1"}, {400, "1"}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			n, accounts := startWithAccounts(t, 3, withStandardHosts)
+			h := n.hosts[0]
+			accounts[2].setStatus(hostapi.StatusDeactivated)
+			n.waitForHead(accounts[2].DID, "the account is hidden", func(head Head) bool { return !head.Active() })
+			h.update(func() {
+				h.listsOneRepoPerPage, h.refusalStatus = true, test.status
+				h.refuseRequest = func(r *http.Request) bool {
+					return strings.HasSuffix(r.URL.Path, "listRepos") && r.FormValue("cursor") == test.cursor
+				}
+			})
+			accounts[0].commit(newPost())
+			accounts[1].commit(newPost())
+			accounts[2].setStatus("")
+			n.waitUntilSynchronized(append(accounts, n.createAccount(h))...)
+			h.update(func() { accounts[0].status = hostapi.StatusDeactivated }) // It stays on the first page.
+			n.waitForHead(accounts[0].DID, "the account is hidden", func(head Head) bool { return !head.Active() })
+		})
+	}
+}
