@@ -24,7 +24,7 @@ type Gate struct {
 
 	// excluded is the array of the hidden replies, or of the detached quotes.
 	excluded dagcbor.Value
-	// startTime is the sort time from which the rules apply.
+	// startTime is the createdAt from which the rules apply.
 	startTime int64
 }
 
@@ -72,23 +72,35 @@ func (g *Gate) parseReplyRules(rules dagcbor.Value) {
 	}
 }
 
-// getClaimedTime returns the createdAt of record, which unlike its SortTime is the same in every view.
+// getClaimedTime returns the createdAt of record, or else the time of its key, or zero. Unlike its SortTime, that is the same in every view.
 func getClaimedTime(record *viewstate.Record) int64 {
 	if createdAt, err := time.Parse(time.RFC3339, dagcbor.Value(record.Value).Get("createdAt").Text()); err == nil {
-		return max(record.SortTime, createdAt.UnixMicro())
+		return createdAt.UnixMicro()
 	}
-	return record.SortTime
+	keyTime, _ := parseKeyTime(record.Path)
+	return keyTime
 }
 
-// Restricts reports whether the rules apply to the reply or quote at path, which has sortTime. They spare one
-// that lies between the gated post and the gate, and whose key is a TID from before the gate.
-func (g *Gate) Restricts(path string, sortTime int64, gated *viewstate.Record) bool {
-	if !g.IsRestricted || sortTime >= g.startTime {
-		return g.IsRestricted
-	}
+func parseKeyTime(path string) (unixMicroseconds int64, isTID bool) {
 	_, recordKey, _ := strings.Cut(path, "/")
 	key, err := ids.ParseTID(recordKey)
-	return err != nil || key.Time().UnixMicro() >= g.startTime || sortTime <= getClaimedTime(gated)
+	if err != nil {
+		return 0, false
+	}
+	return key.Time().UnixMicro(), true
+}
+
+// RestrictsKey reports whether the rules apply to any record at path, because its key is no TID from before the gate.
+func (g *Gate) RestrictsKey(path string) bool {
+	keyTime, isTID := parseKeyTime(path)
+	return g.IsRestricted && (!isTID || keyTime >= g.startTime)
+}
+
+// Restricts reports whether the rules apply to record, a reply or a quote. They spare one that was created between
+// the gated post and the gate, and whose key is a TID from before the gate.
+func (g *Gate) Restricts(record, gated *viewstate.Record) bool {
+	claimedTime := getClaimedTime(record)
+	return g.RestrictsKey(record.Path) || g.IsRestricted && (claimedTime >= g.startTime || claimedTime <= getClaimedTime(gated))
 }
 
 // Excludes reports whether the gate hides the reply, or detaches the quote, at uri.

@@ -90,6 +90,70 @@ func TestThreadgateCannotBeBypassed(t *testing.T) {
 	}
 }
 
+// A sort time depends on when a view received the record, and on which version it received first.
+func TestThreadgateDoesNotDependOnSortTimes(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
+	for _, test := range []struct {
+		name                             string
+		postShift, replyShift, gateShift time.Duration // Of the sort time, from the record's key.
+		hasLaterReply, hasEarlierGate    bool          // By createdAt.
+		expectedCount                    int
+	}{
+		{name: "reply from a clock that is ahead, or edited", hasLaterReply: true},
+		{name: "gate updated to an earlier time", hasEarlierGate: true},
+		{name: "post updated to an earlier time", postShift: time.Hour, expectedCount: 1},
+		{name: "reply updated to an earlier time", replyShift: time.Hour, expectedCount: 1},
+		{name: "gate updated to a later time", gateShift: -time.Hour, expectedCount: 1},
+	} {
+		post := alice.NewWrite(bsky.PostCollection, object{"text": "root"})
+		root := alice.FormatURI(post.Path)
+		replyRecord, gateRecord := newReply(root, root), object{"post": root, "allow": []any{}}
+		if test.hasLaterReply {
+			replyRecord["createdAt"] = time.UnixMicro(post.SortTime).Add(time.Hour).Format(time.RFC3339Nano)
+		}
+		if test.hasEarlierGate {
+			gateRecord["createdAt"] = time.UnixMicro(post.SortTime).Format(time.RFC3339Nano)
+		}
+		reply, gate := bob.NewWrite(bsky.PostCollection, replyRecord), alice.NewWrite(bsky.ThreadgateCollection, gateRecord)
+		_, gate.Path = bsky.SplitURI(bsky.GetGateURI(bsky.ThreadgateCollection, root))
+		post.SortTime += test.postShift.Microseconds()
+		reply.SortTime += test.replyShift.Microseconds()
+		gate.SortTime += test.gateShift.Microseconds()
+		alice.Commit(post, gate)
+		bob.Commit(reply)
+		client.Synchronize()
+		thread := client.Get(getPostThread, "uri", root).At("thread")
+		if replies, count := thread.Items("replies"), thread.Text("post.replyCount"); len(replies) != test.expectedCount || count != fmt.Sprint(test.expectedCount) {
+			t.Errorf("%s: %d replies and replyCount=%s, expected %d", test.name, len(replies), count, test.expectedCount)
+		}
+	}
+}
+
+func TestFeedCountsTheSparedRepliesOfManyGatedPosts(t *testing.T) {
+	t.Parallel()
+	const postCount, replyCount = 10, 100
+	network, client := startNode(t, 1, 0)
+	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
+	for range postCount {
+		root := createPost(alice, "root")
+		var replies []querytest.Write
+		for range replyCount {
+			replies = append(replies, bob.NewWrite(bsky.PostCollection, newReply(root, root)))
+		}
+		bob.Commit(replies...)
+		putThreadgate(alice, root)
+	}
+	client.Synchronize()
+	feed := client.Get(getAuthorFeed, "actor", alice.Handle, "limit", fmt.Sprint(postCount))
+	for index := range postCount {
+		if count := feed.Text(fmt.Sprintf("feed.%d.post.replyCount", index)); count != fmt.Sprint(replyCount) {
+			t.Fatalf("post %d has replyCount=%s, expected %d", index, count, replyCount)
+		}
+	}
+}
+
 func TestRedactedRecordsLeaveListsAndBlocks(t *testing.T) {
 	t.Parallel()
 	network, labeler := querytest.NewNetwork(t, 1, bsky.Indexes()), labeltest.Start(t)

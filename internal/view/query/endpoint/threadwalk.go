@@ -45,7 +45,7 @@ func newThreadWalker(c *Call, anchor *hydrate.Post, replyPage threadPage) thread
 
 // isRefused reports whether a threadgate refuses a visible post below the anchor.
 func (t *threadWalker) isRefused(reply *hydrate.Post) bool {
-	return t.ViolatesGate(t.gate, reply.URI, reply.Content.SortTime) || t.ViolatesThreadgate(reply)
+	return t.ViolatesGate(t.gate, reply.URI) || t.ViolatesThreadgate(reply)
 }
 
 // resolveAnchor returns the post that the parameter name requests, unless it is missed.

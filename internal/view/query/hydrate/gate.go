@@ -103,8 +103,8 @@ func (b *Builder) isAllowed(gate *Gate, did ids.DID) bool {
 		slices.ContainsFunc(gate.AllowedLists, func(uri string) bool { return b.findListWithMember(uri, did) != nil })
 }
 
-// ViolatesGate reports whether gate, which may be nil, refuses the post at uri, which has sortTime.
-func (b *Builder) ViolatesGate(gate *Gate, uri string, sortTime int64) bool {
+// ViolatesGate reports whether gate, which may be nil, refuses the post at uri.
+func (b *Builder) ViolatesGate(gate *Gate, uri string) bool {
 	if gate == nil {
 		return false
 	}
@@ -115,14 +115,17 @@ func (b *Builder) ViolatesGate(gate *Gate, uri string, sortTime int64) bool {
 	if b.OmitsRecords = b.OmitsRecords || gate.isUnknown(); gate.record == nil {
 		return true
 	}
-	gated := b.Reader.Record(gate.postURI)
 	// A miss counts as allowed, so that the same fill loads what showing the reply needs.
-	return !b.Reader.HasMissed() && gate.Restricts(path, sortTime, &gated.Record)
+	if gate.RestrictsKey(path) {
+		return !b.Reader.HasMissed()
+	}
+	record, gated := b.Reader.Record(uri), b.Reader.Record(gate.postURI)
+	return !b.Reader.HasMissed() && gate.Restricts(&record.Record, &gated.Record)
 }
 
 // ViolatesThreadgate reports whether a visible post is a reply that its thread's gate refuses.
 func (b *Builder) ViolatesThreadgate(post *Post) bool {
-	return b.ViolatesGate(b.findReplyGate(post), post.URI, post.Content.SortTime)
+	return b.ViolatesGate(b.findReplyGate(post), post.URI)
 }
 
 // HideIfRefused returns post, or a post that is not found in place of a reply that its thread's gate refuses.
@@ -142,7 +145,7 @@ func (b *Builder) IsHiddenReply(post *Post) bool {
 // IsDetached reports whether the postgate of quoted refuses the post that quotes it. Both are visible.
 func (b *Builder) IsDetached(post, quoted *Post) bool {
 	gate := b.findGate(bsky.PostgateCollection, quoted.URI, quoted.Author)
-	return gate != nil && (gate.Excludes(post.URI) || b.ViolatesGate(gate, post.URI, post.Content.SortTime))
+	return gate != nil && (gate.Excludes(post.URI) || b.ViolatesGate(gate, post.URI))
 }
 
 // CountReplies returns the number of replies to a visible post, without those that violate a threadgate.
@@ -164,7 +167,7 @@ func (b *Builder) CountReplies(post *Post) (count int64, isKnown bool) {
 		}
 		if b.Reader.OmitIfLate(item) {
 			count--
-		} else if checkedCount++; b.ViolatesGate(gate, item.URI(), item.SortTime) {
+		} else if checkedCount++; b.ViolatesGate(gate, item.URI()) {
 			count--
 		}
 	}
