@@ -14,11 +14,15 @@ The same test then had a relay publish the first commit of a new identity whose 
 account that the next listing lacks is now checked, which hid it after 3.8 s. Asking before every first commit would cost each view a
 request per sign-up, and make new accounts depend on their host.
 
-**Limits.** Such an account, whose own key has signed the commit, is shown until then, and stays if the view restarts in those seconds.
+The accounts that waited for a listing were at first only in memory, so a restart or failover in those seconds left one visible for good.
+Each is now a checkpoint key, which is stored no later than its first commit, and deleted after its listing or its repair marker.
+
+**Limits.** Such an account, whose own key has signed the commit, is shown until then.
 A sweep's time is stored every 10 minutes, so that idle hosts cause few writes. After a restart, an account that was created
 and deleted within those minutes, and never stored, can be shown until the first sweep ends.
 
-**Cost.** One checkpoint key per host. A new account of a standard host whose clock is behind may be fetched.
+**Cost.** One checkpoint key per host, and a short-lived one per sign-up. A new account of a standard host whose clock is behind may be fetched.
 
-**Tests.** `TestReplayDoesNotShowAnAccountThatAnEarlierListingOmitted`, `TestAccountThatItsHostNeverListsIsHidden`.
+**Tests.** `TestReplayDoesNotShowAnAccountThatAnEarlierListingOmitted`, `TestAccountThatItsHostNeverListsIsHidden`,
+`TestAccountThatItsHostNeverHadIsHiddenAfterARestart`.
 `TestKnownIssueAccountThatItsHostNeverHadIsShown` is expected to fail.
