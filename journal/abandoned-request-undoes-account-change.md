@@ -19,8 +19,7 @@ earlier request. That fix also counted posts as changes, so a busy account used 
 
 **Left.** The fifth attempt has no condition, as for records. With one, an idle host would refuse every change of a record after a write
 that changed nothing, because no event advances the seq. The forms of the host's pages have no check: they render a refusal as a page, and
-each further attempt would count as a sign-in. `TestKnownIssueFifthAttemptOfAnOvertakenRequestUndoesALaterWrite` and
-`TestKnownIssueOvertakenFormUndoesALaterChange` are expected to fail.
+each further attempt would count as a sign-in. [Both were fixed later](fifth-attempt-undoes-later-write.md).
 
 **Cost.** Up to four further attempts, about 15 ms in all, beside other changes of the account. On an idle host, so does a change of a record
 after a write that changed nothing. Each counts toward the rate limit.

@@ -28,8 +28,8 @@ write of a busy account twice. A time stamp needs the members' clocks to agree.
 A request that is sent again carries the same DPoP proof, so the leader must release the proof first.
 
 **Cost.** Two `poll` calls and a map entry per write, in at most about 10 MB. A write with an ID adds two point reads and a row
-of 25 bytes. A write that is concurrent with another of the same record takes up to four further attempts, and the fifth has no
-stamp. A client that half-closes its connection after the request gets 503.
+of 25 bytes. A write that is concurrent with another of the same record takes up to four further attempts, and the fifth had no
+stamp until [a later fix](fifth-attempt-undoes-later-write.md). A client that half-closes its connection after the request gets 503.
 
 **Left.** A proxy that delivers a request without an ID late, on a connection that it keeps open, cannot be told from a client.
 Its bytes are those of a deliberate recreation. `TestKnownIssueDelayedWriteWithoutARequestIDUndoesADelete` is expected to fail.

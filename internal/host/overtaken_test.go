@@ -2,18 +2,28 @@ package host_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/sync/identity/identitytest"
 )
 
 // A request can also wait between members, after its client was last seen.
@@ -101,4 +111,158 @@ func TestPostDoesNotOvertakeAChangeOfItsAccount(t *testing.T) {
 	if f.host.Node.Router.ServeHTTP(httptest.NewRecorder(), request); replication.GetConfirmedSeq(request) != firstSeq {
 		t.Error("the request was sent again")
 	}
+}
+
+// Each attempt is delayed after the check of its client, until a later write of the record has succeeded.
+func TestFifthAttemptOfAnOvertakenRequestDoesNotUndoALaterWrite(t *testing.T) {
+	f := newFixture(t)
+	attemptCount := 0
+	deleteItem := f.host.Service.GetGroup().ForwardToLeader(func(_ http.ResponseWriter, r *http.Request) error {
+		attemptCount++
+		f.writeItem(f.alice, "putRecord", "key", fmt.Sprint(attemptCount))
+		_, err := f.host.Service.GetBackend().Committer.Commit(t.Context(), f.alice.DID, commit.Request{
+			Writes: []repo.Write{{Action: repo.ActionDelete, Path: testCollection + "/key"}},
+			Origin: commit.Origin{ConfirmedSeq: new(replication.GetConfirmedSeq(r))},
+		})
+		if errors.Is(err, commit.ErrOvertaken) {
+			return f.host.Service.GetBackend().RefuseOvertaken(r)
+		}
+		return err
+	})
+	if deleteItem(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", nil)) == nil {
+		t.Errorf("attempt %d deleted the record that a later request had written", attemptCount)
+	}
+}
+
+// The form is delayed after the check of its client, until a later change of the address has succeeded.
+func TestOvertakenFormDoesNotUndoALaterChange(t *testing.T) {
+	f := newFixtureWithPassword(t)
+	form := url.Values{"identifier": {f.alice.Handle}, "password": {testPassword}, "action": {"change-email"}, "value": {"first@example.test"}}
+	firstSeq := f.readLastSeq()
+	request := httptest.NewRequest(http.MethodPost, "/account", delayedBody{bytes.NewReader([]byte(form.Encode())), sync.OnceFunc(func() {
+		f.check(f.call(f.alice.Client, "com.atproto.server.updateEmail", object{"email": "later@example.test", "token": testPassword}))
+	})})
+	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	f.host.Node.Router.ServeHTTP(httptest.NewRecorder(), request)
+	if email := f.query(f.alice.Client, "com.atproto.server.getSession", nil)["email"]; email != "later@example.test" && replication.GetConfirmedSeq(request) <= firstSeq {
+		t.Errorf("the address became %s without another check of the form's client", email)
+	}
+}
+
+func TestEachOvertakenFormSucceedsAfterAnotherCheckOfItsClient(t *testing.T) {
+	for action, value := range map[string]string{
+		"change-email": "first@example.test", "change-password": "another password", "add-app-password": "phone", "revoke-app-password": "phone", "delete": "",
+	} {
+		t.Run(action, func(t *testing.T) {
+			f := newFixtureWithPassword(t)
+			form := url.Values{"identifier": {f.alice.Handle}, "password": {testPassword}, "action": {action}, "value": {cmp.Or(value, f.alice.Handle)}}
+			firstSeq := f.readLastSeq()
+			overtake := sync.OnceFunc(func() { f.check(f.putEmptyPreferences(f.alice)) })
+			var pages [2]string
+			for index := range pages { // A double click.
+				request := httptest.NewRequest(http.MethodPost, "/account?form_id=a", delayedBody{bytes.NewReader([]byte(form.Encode())), overtake})
+				request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+				response := httptest.NewRecorder()
+				f.host.Node.Router.ServeHTTP(response, request)
+				if confirmedSeq := replication.GetConfirmedSeq(request); response.Code != http.StatusOK || confirmedSeq <= firstSeq {
+					t.Errorf("status %d as of seq %d, expected 200 after %d", response.Code, confirmedSeq, firstSeq)
+				}
+				pages[index] = response.Body.String()
+			}
+			if pages[0] != pages[1] {
+				t.Error("the second submission was executed again")
+			}
+		})
+	}
+}
+
+func (f *fixture) putEmptyPreferences(account *hosttest.Account) error {
+	return f.call(account.Client, "app.bsky.actor.putPreferences", object{"preferences": []object{}})
+}
+
+// ArrivalSeq is below confirmedSeq if the leader applies its log later than a follower.
+func TestWriteAtALaggingLeaderOvertakesAnEarlierRequest(t *testing.T) {
+	f := newFixture(t)
+	confirmedSeq, committer := f.readLastSeq(), f.host.Service.GetBackend().Committer
+	_, err := committer.Commit(t.Context(), f.alice.DID, commit.Request{
+		Writes: []repo.Write{{Action: repo.ActionCreate, Path: testCollection + "/key", Record: []byte{0xa0}}}, Origin: commit.Origin{ArrivalSeq: confirmedSeq - 1},
+	})
+	f.check(err)
+	_, err = committer.Commit(t.Context(), f.alice.DID, commit.Request{
+		Writes: []repo.Write{{Action: repo.ActionDelete, Path: testCollection + "/key"}}, Origin: commit.Origin{ConfirmedSeq: &confirmedSeq},
+	})
+	if !errors.Is(err, commit.ErrOvertaken) {
+		t.Errorf("error = %v, expected %v", err, commit.ErrOvertaken)
+	}
+}
+
+func TestDeactivationOvertakesAnActivationThatWaitsForTheDirectory(t *testing.T) {
+	f := newFixture(t)
+	target, err := url.Parse(f.directory.URL)
+	f.check(err)
+	var isArmed atomic.Bool
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, string(f.alice.DID)) && isArmed.Swap(false) {
+			if err := f.call(f.alice.Client, deactivateAccount, object{}); err != nil {
+				t.Error(err)
+			}
+		}
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	f.host = hosttest.Start(t, proxy.URL)
+	f.alice = f.host.CreateAccount("bob")
+	firstSeq := f.readLastSeq()
+	body := delayedBody{bytes.NewReader([]byte("{}")), sync.OnceFunc(func() { isArmed.Store(true) })}
+	request, response := httptest.NewRequest(http.MethodPost, xrpc.PathPrefix+activateAccount, body), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+f.alice.AccessToken)
+	f.host.Node.Router.ServeHTTP(response, request)
+	if confirmedSeq := replication.GetConfirmedSeq(request); response.Code != http.StatusOK || confirmedSeq <= firstSeq {
+		t.Errorf("status %d as of seq %d, expected 200 after %d", response.Code, confirmedSeq, firstSeq)
+	}
+}
+
+// Each attempt lasts until a session has changed the account, or has been held for 100 ms.
+func TestContinuousChangesDoNotStarveARequest(t *testing.T) {
+	f := newFixture(t)
+	b := f.host.Service.GetBackend()
+	var changes sync.WaitGroup
+	defer changes.Wait()
+	takeDown := f.host.Service.GetGroup().ForwardToLeader(func(_ http.ResponseWriter, r *http.Request) error {
+		done := make(chan struct{})
+		changes.Go(func() {
+			defer close(done)
+			_ = f.putEmptyPreferences(f.alice) // It fails after the takedown.
+		})
+		select {
+		case <-done:
+		case <-time.After(100 * time.Millisecond):
+		}
+		_, err := b.UpdateDetailsAsAdministrator(r, f.alice.DID, func(change *commit.Change, _ *state.Details) error {
+			change.Account.Takendown = true
+			return nil
+		})
+		return err
+	})
+	f.check(takeDown(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", nil)))
+}
+
+func TestConflictingRequestsAtEveryMemberAllSucceed(t *testing.T) {
+	t.Parallel()
+	f := &fixture{TB: t, directory: identitytest.Start(t)}
+	_, members := startReplicatedHost(t, f.directory.URL)
+	alice := members[0].CreateAccount("alice")
+	var writers sync.WaitGroup
+	for writerIndex, member := range slices.Repeat(members, 8) {
+		account := redirect(alice, member)
+		writers.Go(func() {
+			for index := range 10 {
+				write := newItemWrite(account, "key", fmt.Sprint(writerIndex, index))
+				if err := errors.Join(f.call(account.Client, "com.atproto.repo.putRecord", write), f.putEmptyPreferences(account)); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	writers.Wait()
 }

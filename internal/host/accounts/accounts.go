@@ -130,7 +130,7 @@ func (s *Service) deleteAccount(_ http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.eraseAccount(confirmation)
+	return s.eraseAccount(r, confirmation)
 }
 
 // checkDeletable lets a takedown preserve the account for the operator, until it has moved away.
@@ -141,8 +141,11 @@ func checkDeletable(account *state.Repo) error {
 	return account.CheckNotTakendown()
 }
 
-func (s *Service) eraseAccount(confirmation backend.Confirmation) error {
-	_, err := s.UpdateAccount(confirmation.Account.DID, func(change *commit.Change) error {
+func (s *Service) eraseAccount(r *http.Request, confirmation backend.Confirmation) error {
+	_, err := s.UpdateAsOwner(r, confirmation.Account, func(change *commit.Change) error {
+		if err := s.CheckNotOvertaken(r, change.Current); err != nil {
+			return err
+		}
 		return cmp.Or(checkDeletable(change.Current), s.Redeem(change, confirmation), s.DeleteAccount(change))
 	})
 	return err

@@ -54,9 +54,6 @@ func (s *Service) createAppPassword(w http.ResponseWriter, r *http.Request, acco
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &view); err != nil {
 		return err
 	}
-	if err := s.CheckNotOvertaken(r, s.Store.GetRepo(account.DID)); err != nil {
-		return err
-	}
 	if err := s.addAppPassword(r, account, &view); err != nil {
 		return err
 	}
@@ -74,7 +71,7 @@ func (s *Service) addAppPassword(r *http.Request, account *state.Repo, view *app
 	text := strings.ToLower(rand.Text())
 	view.Password = strings.Join([]string{text[:4], text[4:8], text[8:12], text[12:16]}, "-")
 	view.CreatedAt = s.Committer.Clock.Now().UTC().Truncate(time.Millisecond)
-	_, err := s.UpdateDetailsAsOwner(r, account, func(_ *commit.Change, details *state.Details) error {
+	_, err := s.UpdateDetailsUnlessOvertaken(r, account, func(_ *commit.Change, details *state.Details) error {
 		created := state.AppPassword{ID: 1, Name: view.Name, Hash: hashAppPassword(account.DID, view.Password), CreatedAt: view.CreatedAt, Privileged: view.Privileged}
 		for _, existing := range details.AppPasswords {
 			if existing.Name == view.Name {
@@ -111,14 +108,11 @@ func (s *Service) revokeAppPassword(_ http.ResponseWriter, r *http.Request, acco
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
-	if err := s.CheckNotOvertaken(r, s.Store.GetRepo(account.DID)); err != nil {
-		return err
-	}
 	return s.removeAppPassword(r, account, input.Name)
 }
 
 func (s *Service) removeAppPassword(r *http.Request, account *state.Repo, name string) error {
-	_, err := s.UpdateDetailsAsOwner(r, account, func(change *commit.Change, details *state.Details) error {
+	_, err := s.UpdateDetailsUnlessOvertaken(r, account, func(change *commit.Change, details *state.Details) error {
 		if index := slices.IndexFunc(details.AppPasswords, func(stored state.AppPassword) bool { return stored.Name == name }); index >= 0 {
 			change.Account.EndSessions(func(id int64) bool { return auth.GetAppPasswordID(id) == details.AppPasswords[index].ID })
 			details.AppPasswords = slices.Delete(details.AppPasswords, index, index+1)

@@ -88,7 +88,7 @@ func (s *Service) replaceEmail(r *http.Request, confirmation backend.Confirmatio
 	if email == "" {
 		return xrpc.InvalidRequest("email is required")
 	}
-	_, err = s.UpdateDetailsAsOwner(r, confirmation.Account, func(change *commit.Change, details *state.Details) error {
+	_, err = s.UpdateDetailsUnlessOvertaken(r, confirmation.Account, func(change *commit.Change, details *state.Details) error {
 		change.Account.Email, details.EmailConfirmed = email, false
 		return s.Redeem(change, confirmation)
 	})

@@ -141,7 +141,7 @@ func (s *Service) applyPageAction(r *http.Request, account *state.Repo, page *ac
 		if handle, err := identity.NormalizeHandle(value); err != nil || handle != account.Handle {
 			return xrpc.InvalidRequest("Nothing was deleted. Type %s to confirm.", account.Handle)
 		}
-		page.Notice, err = "Your account has been deleted.", s.eraseAccount(confirmation)
+		page.Notice, err = "Your account has been deleted.", s.eraseAccount(r, confirmation)
 	default:
 		return xrpc.InvalidRequest("action=%.100q is unknown", action)
 	}

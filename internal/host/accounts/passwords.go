@@ -22,7 +22,7 @@ func (s *Service) replacePassword(r *http.Request, confirmation backend.Confirma
 	if err != nil {
 		return err
 	}
-	_, err = s.UpdateDetailsAsOwner(r, confirmation.Account, func(change *commit.Change, details *state.Details) error {
+	_, err = s.UpdateDetailsUnlessOvertaken(r, confirmation.Account, func(change *commit.Change, details *state.Details) error {
 		change.Account.PasswordHash, details.AppPasswords = hash, nil
 		change.Account.EndSessions(func(id int64) bool { return id != keptSessionID })
 		return s.Redeem(change, confirmation)

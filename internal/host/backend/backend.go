@@ -76,12 +76,16 @@ func (b *Backend) Authenticate(handler AccountHandler) xrpc.HandlerFunc {
 
 // UpdateAccount is Committer.Update for an account that must exist and not be deleted.
 func (b *Backend) UpdateAccount(did ids.DID, modify func(*commit.Change) error) (*state.Repo, error) {
-	return b.Committer.Update(did, func(change *commit.Change) error {
+	return b.Committer.Update(did, requireAccount(modify))
+}
+
+func requireAccount(modify func(*commit.Change) error) func(*commit.Change) error {
+	return func(change *commit.Change) error {
 		if change.Current.Version == 0 || change.Current.Deleted {
-			return state.NewRepoNotFound(string(did))
+			return state.NewRepoNotFound(string(change.Current.DID))
 		}
 		return modify(change)
-	})
+	}
 }
 
 // UpdateDetails is UpdateAccount for a change that also reads and writes the account's Details.

@@ -3,6 +3,8 @@ package backend
 import (
 	"net/http"
 
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/storage/replication"
 )
@@ -11,9 +13,38 @@ import (
 // check: the client may have abandoned r and made that change. r must have been read, and have had no effect yet.
 // A change that r could undo must emit an event even if it changes nothing. See journal/abandoned-request-undoes-account-change.md.
 func (b *Backend) CheckNotOvertaken(r *http.Request, current *state.Repo) error {
-	if r.Method == http.MethodGet || !b.Committer.HasAccountChangedAfter(current, replication.GetConfirmedSeq(r)) {
+	if r.Method == http.MethodGet || b.Committer.CheckAccountOvertaken(current, replication.GetConfirmedSeq(r), ReadTicket(r)) == nil {
 		return nil
 	}
+	return b.RefuseOvertaken(r)
+}
+
+// RefuseOvertaken returns the error that has r sent again after another check of its client.
+func (b *Backend) RefuseOvertaken(r *http.Request) error {
 	b.Auth.Proofs.ReleaseProof(r)
-	return replication.ErrNotLeader
+	return &replication.OvertakenError{Ticket: b.Committer.IssueTicket(ReadTicket(r)).String()}
+}
+
+// ReadTicket returns the ticket of the last RefuseOvertaken of r.
+func ReadTicket(r *http.Request) commit.Ticket {
+	return commit.ParseTicket(replication.GetTicket(r))
+}
+
+// UpdateDetailsUnlessOvertaken is UpdateDetailsAsOwner with CheckNotOvertaken.
+func (b *Backend) UpdateDetailsUnlessOvertaken(r *http.Request, account *state.Repo, modify func(*commit.Change, *state.Details) error) (*state.Repo, error) {
+	return b.UpdateDetailsAsOwner(r, account, b.requireNotOvertaken(r, modify))
+}
+
+// UpdateDetailsAsAdministrator is UpdateDetails with CheckNotOvertaken.
+func (b *Backend) UpdateDetailsAsAdministrator(r *http.Request, did ids.DID, modify func(*commit.Change, *state.Details) error) (*state.Repo, error) {
+	return b.Committer.UpdateWithTicket(did, ReadTicket(r), requireAccount(b.includeDetails(b.requireNotOvertaken(r, modify))))
+}
+
+func (b *Backend) requireNotOvertaken(r *http.Request, modify func(*commit.Change, *state.Details) error) func(*commit.Change, *state.Details) error {
+	return func(change *commit.Change, details *state.Details) error {
+		if err := b.CheckNotOvertaken(r, change.Current); err != nil {
+			return err
+		}
+		return modify(change, details)
+	}
 }

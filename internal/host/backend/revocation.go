@@ -32,12 +32,12 @@ func (b *Backend) CheckStillAuthorized(r *http.Request, account, current *state.
 
 // UpdateAsOwner is UpdateAccount for a request that was authenticated as account. See CheckStillAuthorized.
 func (b *Backend) UpdateAsOwner(r *http.Request, account *state.Repo, modify func(*commit.Change) error) (*state.Repo, error) {
-	return b.UpdateAccount(account.DID, func(change *commit.Change) error {
+	return b.Committer.UpdateWithTicket(account.DID, ReadTicket(r), requireAccount(func(change *commit.Change) error {
 		if err := b.CheckStillAuthorized(r, account, change.Current); err != nil {
 			return err
 		}
 		return modify(change)
-	})
+	}))
 }
 
 // UpdateDetailsAsOwner is UpdateDetails with the check of UpdateAsOwner.

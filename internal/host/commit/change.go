@@ -10,6 +10,7 @@ import (
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/storage/replication"
 )
 
 // maxImportedRevisionLead is how far a revision from another host may be ahead of this host's
@@ -31,6 +32,8 @@ type Change struct {
 	RenewSeal bool
 	// IsDerived marks a change that follows from an identity. Its seal is deferred while state.Store.MayLackSeal.
 	IsDerived bool
+	// IsDeactivation overtakes an earlier activation, even if the status stays the same.
+	IsDeactivation bool
 	// IsRecovery issues no seal, which would supersede those that other relays hold. RecoveredSeal, if set, is published
 	// again instead.
 	IsRecovery    bool
@@ -42,6 +45,22 @@ type Change struct {
 func (c *Committer) Update(did ids.DID, modify func(*Change) error) (*state.Repo, error) {
 	p := c.cache.acquire(did)
 	defer c.cache.release(p)
+	return c.applyChange(p, Ticket{}, modify)
+}
+
+// UpdateWithTicket is Update for a client's request, which first waits for an earlier request's reservation of the account.
+func (c *Committer) UpdateWithTicket(did ids.DID, ticket Ticket, modify func(*Change) error) (*state.Repo, error) {
+	p := c.cache.acquire(did)
+	defer c.cache.release(p)
+	c.waitForReservation(p, ticket)
+	updated, err := c.applyChange(p, ticket, modify)
+	if !replication.IsOvertaken(err) {
+		c.releaseReservation(p, ticket)
+	}
+	return updated, err
+}
+
+func (c *Committer) applyChange(p *pipeline, ticket Ticket, modify func(*Change) error) (*state.Repo, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.drain()
@@ -55,12 +74,15 @@ func (c *Committer) Update(did ids.DID, modify func(*Change) error) (*state.Repo
 		return nil, err
 	}
 	if len(change.Events) > 0 {
-		c.changedPaths.add(did, accountWrites, c.store.Group.Events().LastSeq()+1)
+		c.changedPaths.add(p.did, accountWrites, c.store.Group.Events().LastSeq()+1, c.getFirstTime(ticket))
+	}
+	if change.IsDeactivation {
+		c.changedPaths.add(p.did, deactivationWrites, c.store.Group.Events().LastSeq()+1, c.getFirstTime(ticket))
 	}
 	if err := c.store.Execute(context.Background(), change.Command); err != nil {
 		return nil, err
 	}
-	return c.store.GetRepo(did), nil
+	return c.store.GetRepo(p.did), nil
 }
 
 // completeChange adds the index rows and the events that follow from the new account.

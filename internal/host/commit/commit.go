@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net/http"
 	"sync"
 	"time"
@@ -45,6 +46,7 @@ type Committer struct {
 	Clock *Clock
 
 	store            *state.Store
+	instanceID       int64 // Random.
 	cache            pipelineCache
 	changedPaths     changedPaths
 	scheduler        *scheduler.Scheduler
@@ -64,11 +66,12 @@ type commitBuffers struct {
 // New returns a Committer that caches up to cacheBytes of MST nodes.
 func New(node *daemon.Node, store *state.Store, cacheBytes int64) *Committer {
 	return &Committer{
-		Clock:     NewClock(node.Now),
-		store:     store,
-		cache:     pipelineCache{maxIdleBytes: cacheBytes, pipelines: make(map[ids.DID]*pipeline)},
-		scheduler: node.Scheduler,
-		buffers:   sync.Pool{New: func() any { return new(commitBuffers) }},
+		Clock:      NewClock(node.Now),
+		store:      store,
+		instanceID: rand.Int64(),
+		cache:      pipelineCache{maxIdleBytes: cacheBytes, pipelines: make(map[ids.DID]*pipeline)},
+		scheduler:  node.Scheduler,
+		buffers:    sync.Pool{New: func() any { return new(commitBuffers) }},
 		commitCount: promauto.With(node.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "host_commits_total", Help: "Commits with record writes that this member has acknowledged.",
 		}),
@@ -105,9 +108,15 @@ type Result struct {
 
 // Commit applies request atomically to an account that exists. Writes that change nothing make no commit, but a request
 // without writes does. ctx ends only the wait for a processor.
-func (c *Committer) Commit(ctx context.Context, did ids.DID, request Request) (Result, error) {
+func (c *Committer) Commit(ctx context.Context, did ids.DID, request Request) (_ Result, err error) {
 	p := c.cache.acquire(did)
 	defer c.cache.release(p)
+	c.waitForReservation(p, request.Origin.Ticket)
+	defer func() {
+		if err != ErrOvertaken {
+			c.releaseReservation(p, request.Origin.Ticket)
+		}
+	}()
 	if request.digest = request.computeDigest(did); request.isMergeable() {
 		return c.commitDelete(ctx, p, request)
 	}
@@ -162,6 +171,9 @@ func (c *Committer) execute(p *pipeline, request Request, ticket *scheduler.Tick
 		err := p.waitForProposal(proposal)
 		p.forgetRequests(proposal, request.listParts())
 		if err == nil {
+			if rejection == nil {
+				c.restampParts(p.did, request.listParts(), result.IsUnchanged)
+			}
 			if rejection == nil && !result.IsUnchanged {
 				c.commitCount.Inc()
 			}
@@ -198,7 +210,7 @@ func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (_ state.
 		return c.store.Propose(command), unchanged, rejection
 	}
 	for _, part := range parts { // Also a write that changes nothing must end an earlier one.
-		c.changedPaths.add(p.did, part.Writes, part.Origin.ArrivalSeq+1)
+		c.changedPaths.add(p.did, part.Writes, part.Origin.ArrivalSeq+1, c.getFirstTime(part.Origin.Ticket))
 	}
 	if built == nil {
 		c.markExecuted(command, parts)

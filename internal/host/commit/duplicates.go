@@ -26,6 +26,8 @@ type Origin struct {
 	ArrivalSeq int64
 	// ConfirmedSeq, if not nil, is that of replication.GetConfirmedSeq.
 	ConfirmedSeq *int64
+	// Ticket replaces ConfirmedSeq if this leader has issued it.
+	Ticket Ticket
 	// Authorize, if not nil, is called with the state on which the commit is built.
 	Authorize func(*state.Repo) error
 }
@@ -76,20 +78,58 @@ func (c *Committer) checkDuplicates(p *pipeline, parts []Request) error {
 // checkOvertaken returns ErrOvertaken if that is true of a part. It requires p.mutex.
 func (c *Committer) checkOvertaken(p *pipeline, parts []Request) error {
 	for _, part := range parts {
-		// What earlier leaders changed is not in changedPaths.
-		if seq := part.Origin.ConfirmedSeq; seq != nil && (*seq < c.store.GetTermStart()-1 || c.changedPaths.hasChangedAfter(p.did, part.Writes, *seq)) {
+		if seq := part.Origin.ConfirmedSeq; seq != nil && c.isOvertaken(p.did, part.Writes, *seq, part.Origin.Ticket) {
+			c.reserveAccount(p, part.Origin.Ticket)
 			return ErrOvertaken
 		}
 	}
 	return nil
 }
 
+// restampParts raises the seqs of parts once they are applied. On their arrival this leader may have applied fewer events
+// than the member that confirmed an earlier request.
+func (c *Committer) restampParts(did ids.DID, parts []Request, isUnchanged bool) {
+	seq := c.store.Group.Events().LastSeq()
+	if isUnchanged {
+		seq++
+	}
+	for _, part := range parts {
+		if seq > part.Origin.ArrivalSeq+1 {
+			c.changedPaths.add(did, part.Writes, seq, 0)
+		}
+	}
+}
+
+func (c *Committer) isOvertaken(did ids.DID, writes []repo.Write, confirmedSeq int64, ticket Ticket) bool {
+	latest := c.changedPaths.findLatest(did, writes)
+	if c.isTicketValid(ticket) {
+		return latest.logicalTime > ticket.latestTime
+	}
+	// What earlier leaders changed is not in changedPaths.
+	return confirmedSeq < c.store.GetTermStart()-1 || latest.seq > confirmedSeq
+}
+
 // accountWrites stands for an account's own state in changedPaths.
 var accountWrites = []repo.Write{{}}
 
-// HasAccountChangedAfter reports whether an Update of current may have emitted an event after seq.
-func (c *Committer) HasAccountChangedAfter(current *state.Repo, seq int64) bool {
-	return current.ChangeSeq > seq && (seq < c.store.GetTermStart()-1 || c.changedPaths.hasChangedAfter(current.DID, accountWrites, seq))
+// deactivationWrites stands for a Change with IsDeactivation. Its path is not that of a record.
+var deactivationWrites = []repo.Write{{Path: "deactivation"}}
+
+// HasLaterDeactivation reports whether a later request may have deactivated current. confirmedSeq and ticket are as in Origin.
+func (c *Committer) HasLaterDeactivation(current *state.Repo, confirmedSeq int64, ticket Ticket) bool {
+	return current.Deactivated && current.ChangeSeq > confirmedSeq && c.isOvertaken(current.DID, deactivationWrites, confirmedSeq, ticket)
+}
+
+// CheckAccountOvertaken returns ErrOvertaken if a later request's Update of current may have emitted an event.
+// confirmedSeq and ticket are as in Origin.
+func (c *Committer) CheckAccountOvertaken(current *state.Repo, confirmedSeq int64, ticket Ticket) error {
+	if current.ChangeSeq <= confirmedSeq || !c.isOvertaken(current.DID, accountWrites, confirmedSeq, ticket) {
+		return nil
+	}
+	p := c.cache.acquire(current.DID)
+	defer c.cache.release(p)
+	c.reserveAccount(p, ticket)
+	return ErrOvertaken
 }
 
 func authorizeParts(parts []Request, base *state.Repo) error {
@@ -123,20 +163,31 @@ func MarkReplayedRequests(command *state.Command, frame []byte) {
 	}
 }
 
-// maxChangedPaths is the size of one generation of changedPaths: half a minute of a host's peak rate, in 5 MB.
+// maxChangedPaths is the size of one generation of changedPaths: half a minute of a host's peak rate, in 7 MB.
 const maxChangedPaths = 200_000
 
-// changedPaths remembers for each recently changed record the lowest seq that the change can have. The zero value is
+// changedPaths remembers a changeStamp for each recently changed record. The zero value is
 // ready for concurrent use.
 type changedPaths struct {
 	mutex             sync.Mutex
 	current, previous pathGeneration
-	forgottenSeq      int64 // The highest seq of the discarded generations.
+	forgotten         changeStamp // The maximum of the discarded generations.
+	logicalTime       int64
+}
+
+// changeStamp is a moment after a change's request was sent.
+type changeStamp struct {
+	seq         int64 // Exceeds every seq that a member had applied before then.
+	logicalTime int64 // See Ticket.
+}
+
+func mergeStamps(a, b changeStamp) changeStamp {
+	return changeStamp{max(a.seq, b.seq), max(a.logicalTime, b.logicalTime)}
 }
 
 type pathGeneration struct {
-	seqs   map[uint64]int64
-	maxSeq int64
+	stamps map[uint64]changeStamp
+	latest changeStamp
 }
 
 var pathSeed = maphash.MakeSeed()
@@ -145,27 +196,37 @@ func hashPath(did ids.DID, path string) uint64 {
 	return maphash.Comparable(pathSeed, [2]string{string(did), path})
 }
 
-func (c *changedPaths) add(did ids.DID, writes []repo.Write, seq int64) {
+func (c *changedPaths) advanceClock() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.current.seqs == nil || len(c.current.seqs) >= maxChangedPaths {
-		c.forgottenSeq = max(c.forgottenSeq, c.previous.maxSeq)
-		c.previous, c.current = c.current, pathGeneration{seqs: make(map[uint64]int64)}
+	c.logicalTime++
+	return c.logicalTime
+}
+
+// add stamps a repeated request with its firstTime, so that the retries of concurrent requests do not overtake each other.
+func (c *changedPaths) add(did ids.DID, writes []repo.Write, seq, firstTime int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.current.stamps == nil || len(c.current.stamps) >= maxChangedPaths {
+		c.forgotten = mergeStamps(c.forgotten, c.previous.latest)
+		c.previous, c.current = c.current, pathGeneration{stamps: make(map[uint64]changeStamp)}
 	}
-	c.current.maxSeq = max(c.current.maxSeq, seq)
+	c.logicalTime++
+	stamp := changeStamp{seq, min(firstTime, c.logicalTime)}
+	c.current.latest = mergeStamps(c.current.latest, stamp)
 	for _, write := range writes {
 		key := hashPath(did, write.Path)
-		c.current.seqs[key] = max(c.current.seqs[key], seq)
+		c.current.stamps[key] = mergeStamps(c.current.stamps[key], stamp)
 	}
 }
 
-func (c *changedPaths) hasChangedAfter(did ids.DID, writes []repo.Write, seq int64) bool {
+func (c *changedPaths) findLatest(did ids.DID, writes []repo.Write) changeStamp {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	latestSeq := c.forgottenSeq
+	latest := c.forgotten
 	for _, write := range writes {
 		key := hashPath(did, write.Path)
-		latestSeq = max(latestSeq, c.current.seqs[key], c.previous.seqs[key])
+		latest = mergeStamps(latest, mergeStamps(c.current.stamps[key], c.previous.stamps[key]))
 	}
-	return latestSeq > seq
+	return latest
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/host/contents"
@@ -28,6 +29,7 @@ type pipeline struct {
 	load           writeLoad
 	deletes        deleteQueue
 	pendingCommits chan struct{} // A semaphore.
+	reservation    atomic.Pointer[reservation]
 
 	mutex    sync.Mutex
 	tree     *contents.Tree

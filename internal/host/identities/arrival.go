@@ -19,6 +19,7 @@ import (
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/host/transfer"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/storage/replication"
 )
 
 // selectOfferedKey returns the signing key that the account's next operation should name.
@@ -184,6 +185,10 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 	_, err = s.UpdateAsOwner(r, account, func(change *commit.Change) error {
 		if err := checkKeysUnchanged(change, account); err != nil {
 			return err
+		}
+		// A deactivation does not wait for the account's lock. The preceding steps are safe to repeat.
+		if s.Committer.HasLaterDeactivation(change.Current, replication.GetConfirmedSeq(r), backend.ReadTicket(r)) {
+			return s.RefuseOvertaken(r)
 		}
 		if s.isAwaitingImport(change.Current, o.History) && !input.SkipPreviousHost {
 			return xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,

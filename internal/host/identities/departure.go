@@ -117,7 +117,7 @@ func (s *Service) deactivateAccount(w http.ResponseWriter, r *http.Request, acco
 		return s.withAccountLock(s.retireAccount)(w, r, account)
 	}
 	_, err := s.UpdateAsOwner(r, account, func(change *commit.Change) error {
-		change.Account.Deactivated, change.RenewSeal = true, true
+		change.Account.Deactivated, change.RenewSeal, change.IsDeactivation = true, true, true
 		return s.CheckNotOvertaken(r, change.Current)
 	})
 	return err

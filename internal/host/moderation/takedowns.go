@@ -109,11 +109,9 @@ func (s service) updateSubjectStatus(w http.ResponseWriter, r *http.Request) err
 	if err != nil {
 		return err
 	}
-	t.account, err = s.UpdateDetails(t.account.DID, func(change *commit.Change, details *state.Details) error {
-		if err := s.CheckNotOvertaken(r, change.Current); err != nil {
-			return err
-		}
+	t.account, err = s.UpdateDetailsAsAdministrator(r, t.account.DID, func(change *commit.Change, details *state.Details) error {
 		if t.item == "" {
+			change.IsDeactivation = input.Deactivated != nil && input.Deactivated.Applied
 			return updateAccountStatus(change.Account, input)
 		}
 		if input.Takedown == nil || input.Deactivated != nil {

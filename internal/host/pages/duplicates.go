@@ -61,19 +61,26 @@ func ReplayDuplicates(maxBodyBytes int64, handler xrpc.HandlerFunc) xrpc.Handler
 		mutex.Lock()
 		// Whoever submits a form of a response has seen that response, and repeats its request only on purpose.
 		maps.DeleteFunc(submissions, func(_ [sha256.Size]byte, earlier *submission) bool { return earlier.nextFormID == formID })
-		first := submissions[key]
-		if first == nil && len(submissions) < maxSubmissionCount {
-			first, submissions[key] = own, own
-		}
-		mutex.Unlock()
-		if first != own {
-			if first != nil {
-				if <-first.done; first.status == http.StatusOK {
-					first.writeResponse(w)
-					return nil
-				}
+		for first := submissions[key]; first != nil; first = submissions[key] {
+			mutex.Unlock()
+			if <-first.done; first.status == http.StatusOK {
+				first.writeResponse(w)
+				return nil
 			}
+			mutex.Lock()
+		}
+		if len(submissions) >= maxSubmissionCount {
+			mutex.Unlock()
 			return handler(w, r)
+		}
+		submissions[key] = own
+		mutex.Unlock()
+		removeSubmission := func() {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if submissions[key] == own {
+				delete(submissions, key)
+			}
 		}
 		defer func() {
 			if match := formIDPattern.FindSubmatch(own.body.Bytes()); match != nil {
@@ -81,17 +88,12 @@ func ReplayDuplicates(maxBodyBytes int64, handler xrpc.HandlerFunc) xrpc.Handler
 				own.nextFormID = string(match[1])
 				mutex.Unlock()
 			}
-			lifetime := time.Duration(0)
-			if close(own.done); own.status == http.StatusOK {
-				lifetime = replayLifetime
+			if own.status == http.StatusOK {
+				time.AfterFunc(replayLifetime, removeSubmission)
+			} else {
+				removeSubmission() // The next attempt of an overtaken form must be recorded too.
 			}
-			time.AfterFunc(lifetime, func() {
-				mutex.Lock()
-				defer mutex.Unlock()
-				if submissions[key] == own {
-					delete(submissions, key)
-				}
-			})
+			close(own.done)
 		}()
 		err = handler(own, r)
 		own.writeResponse(w)

@@ -35,7 +35,8 @@ func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 		body := forward.RecordBody(r.Body, g.node.FS, g.node.DataDir)
 		defer body.Close()
 		var retryCtx context.Context // Starts at the first refusal.
-		for attemptIndex, delay := 0, minForwardDelay; ; attemptIndex, delay = attemptIndex+1, min(2*delay, maxForwardDelay) {
+		ticket, overtakenCount, delay := "", 0, minForwardDelay
+		for {
 			if !g.IsLeader() {
 				if err := body.Prefetch(r.ContentLength); err != nil {
 					return err
@@ -43,9 +44,16 @@ func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 			}
 			attempt := r.WithContext(r.Context())
 			attempt.Body = body.NewReader()
-			err := g.runOnLeader(handler, window, w, attempt, attemptIndex)
+			err := g.runOnLeader(handler, window, w, attempt, ticket)
 			if !errors.Is(err, ErrNotLeader) || !body.CanReplay() {
 				return err
+			}
+			if overtaken, isOvertaken := errors.AsType[*OvertakenError](err); isOvertaken {
+				if overtakenCount++; overtakenCount == maxOvertakenAttempts || r.Context().Err() != nil {
+					return err
+				}
+				ticket = overtaken.Ticket
+				continue // A delay would let further requests overtake this one.
 			}
 			if retryCtx == nil {
 				var cancel context.CancelFunc
@@ -53,6 +61,7 @@ func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 				defer cancel()
 			}
 			sleep(retryCtx, delay)
+			delay = min(2*delay, maxForwardDelay)
 			if err := context.Cause(retryCtx); err != nil {
 				return err
 			}
@@ -61,7 +70,7 @@ func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 }
 
 // runOnLeader makes one attempt. It returns ErrNotLeader if the request may be repeated.
-func (g *Group) runOnLeader(handler xrpc.HandlerFunc, window *forward.Window, w http.ResponseWriter, r *http.Request, attemptIndex int) error {
+func (g *Group) runOnLeader(handler xrpc.HandlerFunc, window *forward.Window, w http.ResponseWriter, r *http.Request, ticket string) error {
 	var route *leaderRoute
 	isRoutable := func() bool {
 		route = g.route.Load()
@@ -72,7 +81,7 @@ func (g *Group) runOnLeader(handler xrpc.HandlerFunc, window *forward.Window, w 
 			return err
 		}
 	}
-	if err := g.confirmClient(r, attemptIndex); err != nil {
+	if err := g.confirmClient(r, ticket); err != nil {
 		return err
 	}
 	if route == nil {
@@ -106,6 +115,9 @@ func (g *Group) serveForwarded(handler xrpc.HandlerFunc, w http.ResponseWriter, 
 	}
 	if errors.Is(err, ErrNotLeader) {
 		w.Header().Set(forward.NotLeaderHeader, "true")
+	}
+	if overtaken, isOvertaken := errors.AsType[*OvertakenError](err); isOvertaken {
+		w.Header().Set(forward.TicketHeader, overtaken.Ticket)
 	}
 	return err
 }

@@ -32,6 +32,14 @@ var ErrOutcomeUnknown error = &xrpc.Error{
 	Message: "the leader failed during the request, which may or may not have taken effect",
 }
 
+// OvertakenError is an ErrNotLeader for a request that could undo a later one. Its next attempt carries Ticket to the leader.
+type OvertakenError struct{ Ticket string }
+
+var errOvertaken = xrpc.Unavailable("concurrent requests have changed the same data; the request had no effect")
+
+func (*OvertakenError) Error() string   { return errOvertaken.Error() }
+func (*OvertakenError) Unwrap() []error { return []error{errOvertaken, ErrNotLeader} }
+
 var errLeaderOverloaded = xrpc.Unavailable("the leader is overloaded; the request had no effect")
 
 const (
@@ -41,6 +49,8 @@ const (
 	clientAddressHeader = "Mumble-Client-Address"
 	// NotLeaderHeader marks the response to a forwarded request that had no effect.
 	NotLeaderHeader = "Mumble-Not-Leader"
+	// TicketHeader carries OvertakenError.Ticket in such a response, and in the next attempt.
+	TicketHeader = "Mumble-Retry-Ticket"
 	// maxForwardedStreams exceeds the requests that a service admits at once, so that they queue only on the leader.
 	maxForwardedStreams = 16 << 10
 	streamWindowBytes   = 256 << 10
@@ -210,6 +220,9 @@ func (f *Forwarder) Forward(routeCtx context.Context, w http.ResponseWriter, r *
 		Rewrite:    func(request *httputil.ProxyRequest) { rewriteRequest(request, leaderURL) },
 		ModifyResponse: func(response *http.Response) error {
 			if response.Header.Get(NotLeaderHeader) != "" {
+				if ticket := response.Header.Get(TicketHeader); ticket != "" {
+					return &OvertakenError{ticket}
+				}
 				return ErrNotLeader
 			}
 			isCompleted = response.StatusCode != http.StatusServiceUnavailable
@@ -220,7 +233,9 @@ func (f *Forwarder) Forward(routeCtx context.Context, w http.ResponseWriter, r *
 		},
 		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, err error) {
 			result = ErrOutcomeUnknown
-			if errors.Is(err, ErrNotLeader) || !wasSent.Load() || r.Method == http.MethodGet {
+			if overtaken, isOvertaken := errors.AsType[*OvertakenError](err); isOvertaken {
+				result = overtaken
+			} else if errors.Is(err, ErrNotLeader) || !wasSent.Load() || r.Method == http.MethodGet {
 				result = ErrNotLeader
 			}
 			f.logger.Debug("forwarding failed", "member", leaderURL, "error", err)

@@ -1,0 +1,111 @@
+package commit
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+)
+
+const (
+	// minReservingRefusals is how often a request is refused as overtaken before a further refusal reserves its account.
+	minReservingRefusals = 2
+	// reservationTimeout ends the reservation of a request that is not sent again.
+	reservationTimeout = time.Second
+	ticketFormat       = "%d.%d.%d.%d"
+)
+
+// Ticket holds the readings of the leader's logical clock at which a request was refused as overtaken. Unlike a seq, that
+// clock also orders writes that change nothing. The zero value belongs to a first attempt.
+type Ticket struct {
+	epoch int64 // Identifies the process and its term.
+	// firstTime follows the sending of the request, and latestTime precedes the last check of its client.
+	firstTime, latestTime int64
+	refusalCount          int
+}
+
+// ParseTicket returns the zero Ticket unless text is a result of String.
+func ParseTicket(text string) Ticket {
+	if text == "" {
+		return Ticket{}
+	}
+	var t Ticket
+	if _, err := fmt.Sscanf(text, ticketFormat, &t.epoch, &t.firstTime, &t.latestTime, &t.refusalCount); err != nil {
+		return Ticket{}
+	}
+	return t
+}
+
+func (t Ticket) String() string {
+	return fmt.Sprintf(ticketFormat, t.epoch, t.firstTime, t.latestTime, t.refusalCount)
+}
+
+// IssueTicket returns the Ticket for the next attempt of a request whose attempt with previous was overtaken.
+func (c *Committer) IssueTicket(previous Ticket) Ticket {
+	epoch, now := c.getEpoch(), c.changedPaths.advanceClock()
+	return Ticket{epoch: epoch, firstTime: min(now, c.getFirstTime(previous)), latestTime: now, refusalCount: previous.refusalCount + 1}
+}
+
+func (c *Committer) getEpoch() int64 { return c.instanceID ^ c.store.GetTermID() }
+
+func (c *Committer) isTicketValid(t Ticket) bool {
+	return t.refusalCount > 0 && t.epoch == c.getEpoch()
+}
+
+// getFirstTime returns math.MaxInt64 for a request that this leader has not refused.
+func (c *Committer) getFirstTime(t Ticket) int64 {
+	if c.isTicketValid(t) {
+		return t.firstTime
+	}
+	return math.MaxInt64
+}
+
+// reservation holds an account's later requests until one that was repeatedly overtaken has run. Without it, a session
+// could prevent its own revocation, or a takedown, by changing the account continuously.
+type reservation struct {
+	firstTime int64
+	ctx       context.Context
+	cancel    context.CancelFunc
+}
+
+// reserveAccount is called for an overtaken request. The earliest such request has priority.
+func (c *Committer) reserveAccount(p *pipeline, ticket Ticket) {
+	if ticket.refusalCount < minReservingRefusals || !c.isTicketValid(ticket) {
+		return
+	}
+	own := &reservation{firstTime: ticket.firstTime}
+	own.ctx, own.cancel = context.WithTimeout(context.Background(), reservationTimeout)
+	for {
+		current := p.reservation.Load()
+		if current != nil && current.ctx.Err() == nil && current.firstTime <= own.firstTime {
+			own.cancel()
+			return
+		}
+		if p.reservation.CompareAndSwap(current, own) {
+			if current != nil {
+				current.cancel()
+			}
+			return
+		}
+	}
+}
+
+// waitForReservation returns once no request that is earlier than ticket has reserved the account.
+func (c *Committer) waitForReservation(p *pipeline, ticket Ticket) {
+	current := p.reservation.Load()
+	if current == nil {
+		return
+	}
+	firstTime := min(c.getFirstTime(ticket), c.changedPaths.advanceClock())
+	for ; current != nil && current.firstTime < firstTime; current = p.reservation.Load() {
+		<-current.ctx.Done()
+		p.reservation.CompareAndSwap(current, nil)
+	}
+}
+
+// releaseReservation ends the reservation of ticket, if it has one.
+func (c *Committer) releaseReservation(p *pipeline, ticket Ticket) {
+	if current := p.reservation.Load(); current != nil && current.firstTime == c.getFirstTime(ticket) {
+		current.cancel()
+	}
+}
