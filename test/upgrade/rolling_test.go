@@ -3,6 +3,7 @@ package upgrade_test
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -21,15 +22,20 @@ import (
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
 
+var previousFormat = flag.Int("previous-format", 3, "format version of the indexers of -previous-binary")
+
 // TestRollingUpgradeUnderLoad replaces the processes of a replicated network one at a time. No write may fail, and
 // after each write every view must come to show exactly the account's posts.
 func TestRollingUpgradeUnderLoad(t *testing.T) {
 	if *previousBinary == "" {
 		t.Skip("requires -previous-binary")
 	}
-	for _, order := range []string{"directory first", "views first"} {
+	for _, order := range []string{"directory first", "views first", "query nodes before indexers"} {
 		t.Run(order, func(t *testing.T) {
 			t.Parallel()
+			if order == "query nodes before indexers" && *previousFormat == 2 {
+				t.Skip("from format 2, one member of each partition must precede the query nodes")
+			}
 			newBinary, link := clustertest.BuildBinary(t), filepath.Join(t.TempDir(), "mumble")
 			requireNoError(t, os.Symlink(*previousBinary, link))
 			n := startNetwork(t, link, t.TempDir(), cluster.Topology{
@@ -38,16 +44,27 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 			})
 			requireNoError(t, errors.Join(os.Remove(link), os.Symlink(newBinary, link)))
 			stages := listUpgradeStages(n.Manifest())
-			if order == "views first" {
+			switch order {
+			case "views first":
 				slices.Reverse(stages)
+			case "query nodes before indexers":
+				stages = listChangelogStages(n.Manifest())
 			}
 			upgradeUnderLoad(n, slices.Concat(stages...))
 		})
 	}
 }
 
-// listUpgradeStages returns groups of nodes that can be upgraded in any order. A query node reads only the indexers of
-// its own release, so the query nodes follow the first member of each partition.
+// listChangelogStages returns the order of CHANGELOG.md, in which every query node precedes the first indexer.
+func listChangelogStages(manifest cluster.Manifest) (stages [][]cluster.Node) {
+	for _, role := range []string{cluster.RoleRelay, cluster.RoleMirror, cluster.RoleDirectory, cluster.RoleView, cluster.RoleIndexer, cluster.RoleHost} {
+		stages = append(stages, manifest.SelectRole(role))
+	}
+	return stages
+}
+
+// listUpgradeStages returns groups of nodes that can be upgraded in any order. An upgraded query node cannot read an
+// indexer of format 2, so the query nodes follow the first member of each partition.
 func listUpgradeStages(manifest cluster.Manifest) (stages [][]cluster.Node) {
 	for _, role := range []string{cluster.RoleDirectory, cluster.RoleHost, cluster.RoleRelay, cluster.RoleMirror} {
 		stages = append(stages, manifest.SelectRole(role))
