@@ -53,6 +53,20 @@ test('a draft that was published neither replaces nor deletes its post', async (
   assert.deepEqual((await listPosts(account)).map(({ text }) => text), ['Another post', 'Edited', 'Discarded'])
 })
 
+test('a repeated follow is saved although another device has undone its unconfirmed attempt', async (t) => {
+  const [account, author] = await Promise.all([createAccount('refollower'), createAccount('refollowed')])
+  const page = await openClient(t, { account, route: `#/profile/${author.did}` })
+  const followButton = findButton(page.locator('main'), `Follow @${author.handle}`)
+  await page.route(WRITES, loseResponse)
+  const [request] = await Promise.all([page.waitForRequest(WRITES), followButton.click()])
+  await waitForText(page, 'may have been saved')
+  await page.unroute(WRITES)
+  const { repo, collection, rkey } = request.postDataJSON()
+  await callXrpc(account.hostUrl, 'com.atproto.repo.deleteRecord', { input: { repo, collection, rkey }, token: account.accessJwt })
+  await followButton.click()
+  await waitUntil(async () => assert.equal((await listRecords(account, collection)).length, 1))
+})
+
 test('an undo removes the duplicates that other devices made', async (t) => {
   const [account, author] = await Promise.all([createAccount('undoer'), createAccount('undone')])
   const post = await createPost(author, 'Liked three times')

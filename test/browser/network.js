@@ -25,6 +25,11 @@ export async function createInviteCode(hostUrl) {
   return (await callXrpc(hostUrl, 'com.atproto.server.createInviteCode', { input: { useCount: 1 }, token })).code
 }
 
+export async function takeDownAccount({ hostUrl, did }) {
+  const token = readFileSync(adminTokenFile, 'utf8').trim()
+  await callXrpc(hostUrl, 'com.atproto.admin.updateSubjectStatus', { input: { subject: { did }, takedown: { applied: true } }, token })
+}
+
 // Returns once the view has the account's current revision.
 export async function waitUntilIndexed({ hostUrl, did }) {
   const { rev } = await callXrpc(hostUrl, `com.atproto.sync.getLatestCommit?did=${did}`)

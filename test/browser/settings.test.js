@@ -5,7 +5,7 @@ import { tmpdir } from 'node:os'
 import { test } from 'node:test'
 import { createImageFile } from './chromium.js'
 import { approveAtHost, findButton, findLink, findPost, openClient, signInAtHost, submitDraft, waitForText } from './client.js'
-import { callXrpc, createAccount, createInviteCode, createPost, createRecords, directoryUrl, hostUrls, listRecords, waitUntil } from './network.js'
+import { callXrpc, createAccount, createInviteCode, createPost, createRecords, directoryUrl, hostUrls, listRecords, takeDownAccount, waitUntil } from './network.js'
 
 const fetchIdentity = async ({ did }) => (await fetch(`${directoryUrl}/${did}/data`)).json()
 
@@ -41,8 +41,9 @@ async function createBlob(account, content) {
 }
 
 // Returns a page that offers to copy the data to the second host.
-async function beginMove(t, account) {
+async function beginMove(t, account, afterSignIn) {
   const page = await signInAtHost(t, account, { destinationUrl: hostUrls[1] })
+  await afterSignIn?.()
   await openSettings(page, 'Move to another host')
   await page.getByLabel('Address of the new host').fill(hostUrls[1])
   await findButton(page, 'Continue').click()
@@ -86,6 +87,26 @@ test('moves with every write, although interrupted, and tells other browsers', a
   const otherBrowser = await openClient(t, { account })
   await waitForText(otherBrowser, 'Your account has moved to another host')
   await findLink(otherBrowser, 'Sign in').waitFor()
+})
+
+test('an account that is taken down moves', async (t) => {
+  const account = await createAccount('bannedmover')
+  await createPost(account, 'Before the takedown')
+  const readBlob = await createBlob(account, 'content')
+  const page = await beginMove(t, account, () => takeDownAccount(account))
+  await findButton(page, 'Copy my data').click()
+  await enterCodeFromHost(page, account.password)
+  await findButton(page, 'Move my account').click()
+  await waitForText(page, `Your account is now on ${hostUrls[1]}`)
+  assert.equal((await listRecords({ ...account, hostUrl: hostUrls[1] }, 'app.bsky.feed.post')).length, 1)
+  assert.equal(await readBlob(hostUrls[1]), 'content')
+})
+
+test('an account that is taken down abandons an unsigned move', async (t) => {
+  const account = await createAccount('bannedstayer')
+  const page = await beginMove(t, account, () => takeDownAccount(account))
+  await findButton(page, 'Stay on the current host').click()
+  await waitForText(page, 'Your account stays on its host')
 })
 
 test('abandons a signed move', async (t) => {

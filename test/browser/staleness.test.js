@@ -38,6 +38,18 @@ test('an undo removes every duplicate while the view lags', async (t) => {
   await waitUntil(async () => assert.deepEqual(await listRecords(account, FOLLOWS), []))
 })
 
+for (const [name, description, omitsSubject] of [['unseen', 'has indexed none', false], ['omitted', 'omits their subject', true]]) {
+  test(`an undo removes every duplicate if the view ${description}`, async (t) => {
+    const [account, author] = await Promise.all([createAccount(`${name}undoer`), createAccount(`${name}undone`)])
+    await createRecords(account, FOLLOWS, Array(2).fill({ subject: author.did }))
+    const page = await openClient(t, { account, route: `#/profile/${author.did}` })
+    if (omitsSubject) await page.route('**/app.bsky.actor.getProfiles?*', (route) => route.fulfill({ json: { profiles: [] } }))
+    else await freezeView(page, 'app.bsky.actor.getProfiles', { profiles: [{ did: author.did, handle: author.handle, viewer: {} }] })
+    await findButton(page.locator('main'), `Unfollow @${author.handle}`).click()
+    await waitUntil(async () => assert.deepEqual(await listRecords(account, FOLLOWS), []))
+  })
+}
+
 test('a delayed notification is new once', async (t) => {
   const [account, early, late] = await Promise.all(['notified', 'punctual', 'belated'].map((name) => createAccount(name)))
   const page = await openClient(t, { account, route: '#/account' })

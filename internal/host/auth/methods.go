@@ -22,9 +22,9 @@ const (
 // departureMethods are those with which the owner of an account that is taken down appeals, exports it and moves it.
 var departureMethods = []string{
 	"app.bsky.actor.getPreferences",
-	"com.atproto.identity.requestPlcOperationSignature", "com.atproto.identity.signPlcOperation",
+	"com.atproto.identity.getRecommendedDidCredentials", "com.atproto.identity.requestPlcOperationSignature", "com.atproto.identity.signPlcOperation",
 	createReportMethod,
-	"com.atproto.server.deactivateAccount", "com.atproto.server.getServiceAuth", "com.atproto.server.getSession",
+	"com.atproto.server.checkAccountStatus", "com.atproto.server.deactivateAccount", "com.atproto.server.getServiceAuth", "com.atproto.server.getSession",
 	"com.atproto.sync.getBlob", "com.atproto.sync.getLatestCommit", "com.atproto.sync.getRepo", "com.atproto.sync.listBlobs",
 }
 

@@ -178,6 +178,11 @@ export async function abortMove() {
   const isMumbleHost = lacksCommits !== undefined;
   if (!isMumbleHost && destinationHost.requireSession().operation) throw new Error('Your host has signed the move and cannot cancel it, so it can only be completed.');
   // The old host may have signed although this browser has no record of that. It signs no move while it lacks commits.
-  if (isMumbleHost && !lacksCommits) await endFence(currentHost, { keepDeactivated: !activated });
+  if (isMumbleHost && !lacksCommits) {
+    await endFence(currentHost, { keepDeactivated: !activated }).catch((cause) => {
+      if (!hasErrorCode(cause, 'AccountTakedown')) throw cause;
+      if (getDestination()?.operation) throw new Error('Your host has signed the move and cannot cancel it while your account is taken down, so it can only be completed.', { cause });
+    });
+  }
   await destinationHost.signOut();
 }

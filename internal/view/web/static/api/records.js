@@ -40,10 +40,13 @@ export async function findRecord(key) {
   }
 }
 
-/** Returns the URI of the user's record about subject. @param {Relation} relation @param {string | StrongRef} subject */
+/** Returns the URI of the user's record about subject, and throws if the view cannot tell. @param {Relation} relation @param {string | StrongRef} subject */
 async function findOwnRecord(relation, subject) {
-  const output = await (typeof subject === 'string' ? queryView('app.bsky.actor.getProfiles', { actors: subject }) : queryView('app.bsky.feed.getPosts', { uris: subject.uri }));
-  return (output.profiles ?? output.posts)[0]?.viewer?.[relation];
+  const [nsid, parameters] = typeof subject === 'string' ? ['app.bsky.actor.getProfiles', { actors: subject }] : ['app.bsky.feed.getPosts', { uris: subject.uri }];
+  const output = await queryView(nsid, parameters, undefined, { allowsStaleRead: false });
+  const [item] = output.profiles ?? output.posts;
+  if (!item) throw new Error(`${nsid} omitted the subject.`);
+  return item.viewer?.[relation];
 }
 
 /**

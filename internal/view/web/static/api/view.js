@@ -28,8 +28,9 @@ export function prefetchHostAnswers() {
  * Sends a read that reflects the user's last write and is not older than this tab's last response.
  * If the view cannot promise that, it reads what the view has, and emits "staleread" unless that includes the write.
  * @param {(headers: Record<string, string>) => Promise<Response>} send
+ * @param {boolean} [allowsStaleRead] If false, it throws instead.
  */
-async function readMonotonically(send) {
+async function readMonotonically(send, allowsStaleRead = true) {
   const { did, lastWrite } = getSession() ?? {};
   const position = getPosition();
   const minRev = lastWrite && Date.now() - lastWrite.timeMs < MIN_REV_LIFETIME_MS ? lastWrite.rev : '';
@@ -42,7 +43,7 @@ async function readMonotonically(send) {
     if (minRev && minRev === getSession()?.lastWrite?.rev) unindexedRelations.clear();
     return response;
   } catch (error) {
-    if (!(position || minRev) || !hasErrorCode(error, 'NotYet', 'ServiceUnavailable')) throw error;
+    if (!allowsStaleRead || !(position || minRev) || !hasErrorCode(error, 'NotYet', 'ServiceUnavailable')) throw error;
   }
   const response = await send({});
   if ((response.headers.get('Atproto-Repo-Rev') ?? '') < minRev) dispatchEvent(new Event('staleread'));
@@ -56,14 +57,17 @@ async function formatLabelerHeader() {
   return { 'atproto-accept-labelers': [...(config.defaultLabelers ?? []).map((did) => `${did};redact`), ...subscriptions.map(({ did }) => did)].join() };
 }
 
-/** @param {string} nsid @param {QueryParameters} [parameters] @param {string} [generatorDid] The service of a custom feed, which the view passes the token to. */
-export async function queryView(nsid, parameters, generatorDid) {
+/**
+ * @param {string} nsid @param {QueryParameters} [parameters] @param {string} [generatorDid] The service of a custom feed, which the view passes the token to.
+ * @param {{allowsStaleRead?: boolean}} [options] See readMonotonically.
+ */
+export async function queryView(nsid, parameters, generatorDid, { allowsStaleRead } = {}) {
   const scope = generatorDid ? { aud: generatorDid, lxm: 'app.bsky.feed.getFeedSkeleton' } : { aud: config.viewDid, lxm: nsid };
   const send = async () => {
     const [token, labelerHeader] = await Promise.all([getServiceToken(scope), formatLabelerHeader()]);
     return readJson(await readMonotonically((headers) => sendXrpc(location.origin, nsid, {
       parameters, token, headers: { ...headers, ...labelerHeader }, observeHeaders: mergePosition,
-    })));
+    }), allowsStaleRead));
   };
   try {
     return await send();

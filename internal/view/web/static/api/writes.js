@@ -2,7 +2,7 @@
 
 import { callHost, recordWrite, requireSession } from './session.js';
 import { generateTid } from './syntax.js';
-import { isServiceFailure } from './xrpc.js';
+import { hasErrorCode, isServiceFailure } from './xrpc.js';
 
 const RETRY_DELAYS_MS = [200, 800, 2000];
 
@@ -49,14 +49,29 @@ export class NewRecord {
   }
 
   /** Returns the record's URI. @param {object} fields @returns {Promise<string>} */
-  save(fields) {
+  async save(fields) {
+    const isRepeated = this.#mayExist;
+    const { uri, unchanged } = await this.#sendRecord(fields);
+    if (!isRepeated || !unchanged) return uri;
+    try {
+      await callHost('com.atproto.repo.getRecord', { parameters: this.#key });
+      return uri;
+    } catch (error) {
+      if (!hasErrorCode(error, 'RecordNotFound')) describeUnknownOutcome(error);
+    }
+    // Another device has deleted the record of the earlier call, and the host executes its request ID only once.
+    [this.#key.rkey, this.#createdAt, this.#mayExist] = [generateTid(), new Date().toISOString(), false];
+    return this.save(fields);
+  }
+
+  /** @param {object} fields @returns {Promise<{uri: string, unchanged?: boolean}>} */
+  #sendRecord(fields) {
     const record = { $type: this.#key.collection, createdAt: this.#createdAt, ...fields };
     return retryWrite(async () => {
       const mayHaveExisted = this.#mayExist;
       this.#mayExist = true;
       try {
-        const { uri } = await writeRecord(mayHaveExisted ? 'putRecord' : 'createRecord', { ...this.#key, record }, this.#key.rkey);
-        return uri;
+        return await writeRecord(mayHaveExisted ? 'putRecord' : 'createRecord', { ...this.#key, record }, this.#key.rkey);
       } catch (error) {
         this.#mayExist = mayHaveExisted || isServiceFailure(error);
         throw error;
