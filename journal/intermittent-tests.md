@@ -194,3 +194,10 @@ its ports. A random reservation now skips a port with a connection in `TIME_WAIT
 `TestOldDiskIsComparedWithRelayThatRespondsLater` failed once under load. It polled for the recovered commit as the head, but the relay's
 cursor rightly makes the host sign that head again, up to a second later. It now finds the commit in the stream, and allows that one
 empty commit.
+
+## A read before an account's first commit
+
+`TestNetworkResumesAfterEveryMachineRebootsUnderLoad` failed once on a loaded machine, before its reboot: two empty `getRepostedBy` responses
+had no revision of their subject. The recorder reads as soon as an account exists on its host, and the same record has a `RepoNotFound`, so the view
+had not verified that account yet and had no revision to report. The checker allowed this state only after a change of key. It now also allows it for likes and
+reposts until the node's first response with a revision of the account, which `TestCheckerRequiresARevisionOnceANodeHasReportedOne` bounds.
