@@ -53,6 +53,8 @@ type backfillState struct {
 	failureCount int
 	retryAt      time.Time
 	isRunning    bool
+	// streamAllowance is how many more streamed seals of foreign accounts are kept until the next backfill.
+	streamAllowance int64
 }
 
 func loadBackfillTable(db *pebble.DB) (*backfillTable, error) {
@@ -66,7 +68,7 @@ func loadBackfillTable(db *pebble.DB) (*backfillTable, error) {
 
 func (t *backfillTable) findState(hostURL string) *backfillState {
 	if t.hosts[hostURL] == nil {
-		t.hosts[hostURL] = &backfillState{}
+		t.hosts[hostURL] = &backfillState{streamAllowance: foreignSealAllowance}
 	}
 	return t.hosts[hostURL]
 }
@@ -91,6 +93,23 @@ func (t *backfillTable) addLosses(update *pebble.Batch) (err error) {
 	}
 	t.invalidURLs = nil
 	return err
+}
+
+// resetAllowance lets a host's stream add as many foreign seals as a backfill may. A former copy gets its first seal at
+// its host's upgrade from format 2, which can follow the backfill.
+func (t *backfillTable) resetAllowance(source reposync.SourceStatus) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.findState(source.URL).streamAllowance = foreignSealAllowance + source.AccountCount
+}
+
+// takeAllowance reports whether to keep a streamed seal that is not admitted.
+func (t *backfillTable) takeAllowance(hostURL string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	state := t.findState(hostURL)
+	state.streamAllowance--
+	return state.streamAllowance >= 0
 }
 
 // isPending reports whether the relay may lack seals of the host.
@@ -152,7 +171,12 @@ func (r *Relay) runSealBackfills(ctx context.Context) error {
 			}
 			backfills.Go(func() {
 				defer slots.Release(1)
-				if err := finish(r.backfillSeals(ctx, source.URL)); err != nil && ctx.Err() == nil {
+				r.storage.backfills.resetAllowance(source)
+				err := r.backfillSeals(ctx, source.URL)
+				if err == nil {
+					err = r.backfillSignedHeads(ctx, source.URL)
+				}
+				if err := finish(err); err != nil && ctx.Err() == nil {
 					r.node.Logger.Warn("copying a host's seals failed and will be retried", "host", source.URL, "error", err)
 				}
 			})
@@ -160,9 +184,13 @@ func (r *Relay) runSealBackfills(ctx context.Context) error {
 	}
 }
 
+func computeBackfillTimeout(source reposync.SourceStatus) time.Duration {
+	return min(backfillTimeout, minBackfillTimeout+time.Duration(source.AccountCount)*backfillTimePerAccount)
+}
+
 func (r *Relay) backfillSeals(ctx context.Context, hostURL string) error {
 	source, _ := r.engine.GetSource(hostURL)
-	ctx, cancel := context.WithTimeout(ctx, min(backfillTimeout, minBackfillTimeout+time.Duration(source.AccountCount)*backfillTimePerAccount))
+	ctx, cancel := context.WithTimeout(ctx, computeBackfillTimeout(source))
 	defer cancel()
 	host := hostapi.NewClient(r.node.Network.HTTP(), hostURL)
 	var foreignCount int64

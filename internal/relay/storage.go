@@ -29,6 +29,8 @@ const (
 	headPrefix       = "h" // Followed by the DID.
 	commitPrefix     = "k" // Followed by the DID. The value is the signed commit of its head.
 	hostPrefix       = "s" // Followed by the host's URL.
+	// copiedCommitPrefix is commitPrefix for backfillSignedHeads, which must not overwrite the commit of a later head.
+	copiedCommitPrefix = "K"
 )
 
 const scanBatchBytes = 1 << 20
@@ -197,15 +199,17 @@ func (s *storage) loadSignedHead(did ids.DID) (head reposync.Head, block []byte,
 	if head, err = readHead(snapshot, did); err != nil {
 		return head, nil, err
 	}
-	if block, _, err = store.Get(snapshot, []byte(commitPrefix+did)); cid.SumCBOR(block) != head.Commit {
-		block = nil
+	for _, prefix := range []string{commitPrefix, copiedCommitPrefix} {
+		if block, _, err = store.Get(snapshot, []byte(prefix+string(did))); err != nil || cid.SumCBOR(block) == head.Commit {
+			return head, block, err
+		}
 	}
-	return head, block, err
+	return head, nil, nil
 }
 
 // addSeal implements reposync.Config.OnSeal.
 func (s *storage) addSeal(hostURL string, did ids.DID, seal []byte, isAdmitted bool) {
-	s.seals.addSeal(hostURL, did, seal, isAdmitted)
+	s.seals.addSeal(hostURL, did, seal, isAdmitted || s.backfills.takeAllowance(hostURL))
 	s.gaps.reopenGap(hostURL, did)
 }
 
