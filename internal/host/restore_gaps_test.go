@@ -254,3 +254,22 @@ func TestActivationOfAnInactiveAccountDoesNotGiveUpLostCommitsSilently(t *testin
 		t.Errorf("the repository has %d records, expected 3", len(records))
 	}
 }
+
+// The identity changes before the relay verifies the commit, and the host is lost before its next seal.
+func TestRestoreRecoversSkippedCommitsAboveTheRelaysHead(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	bob, rotationKey := f.signUpWithKey("bob")
+	f.waitForRelay(f.relay, bob.DID, f.post(bob).Commit.CID)
+	f.saveBackup()
+	f.check(f.relayInstance.Stop())
+	last := f.post(bob)
+	f.publishSigningKey(bob.DID, signing.GenerateK256(), rotationKey)
+	f.relayInstance.Start()
+	f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		return strings.HasSuffix(r.URL.Path, hostapi.MethodListSeals) && xrpc.WriteJSON(w, hostapi.SealList{Seals: []hostapi.ListedSeal{}}) == nil
+	}))
+	f.restore()
+	if actual := f.host.Service.GetBackend().Store.GetRepo(bob.DID).Rev; actual != last.Commit.Rev {
+		t.Fatalf("rev = %s, expected %s", actual, last.Commit.Rev)
+	}
+}

@@ -34,6 +34,9 @@ func (r *Relay) handleGetCommits(w http.ResponseWriter, request *http.Request) e
 	if len(batch.Repos) > hostapi.MaxBatchSize {
 		return xrpc.InvalidRequest("repos has %d elements; the limit is %d", len(batch.Repos), hostapi.MaxBatchSize)
 	}
+	if err := r.storage.recovery.flushFrames(); err != nil {
+		return err
+	}
 	runs, incomplete := make([]*commitRun, len(batch.Repos)), make(map[ids.DID]*commitRun)
 	for index, requested := range batch.Repos {
 		run, err := r.startRun(requested)
@@ -71,6 +74,9 @@ func (r *Relay) startRun(requested hostapi.CommitRange) (*commitRun, error) {
 	}
 	if !run.header.Active || requested.HeadOnly {
 		run.lastRev = head.Rev
+	}
+	if err == nil {
+		run.header.SkippedRev, err = r.storage.recovery.findSkippedRev(requested.DID, head.Rev)
 	}
 	if err == nil && head.Exists() && !head.Active() {
 		run.header.SealedAt, err = r.readStatusSealTime(requested.DID, head.Host)

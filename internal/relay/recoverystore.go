@@ -199,6 +199,20 @@ func (s *recoveryStore) findData(selected hostapi.RecoveryRange) (export recover
 	return export, frameSeqs, err
 }
 
+// findSkippedRev returns the highest revision above headRev of the account's flushed frames, or 0.
+func (s *recoveryStore) findSkippedRev(did ids.DID, headRev ids.TID) (skippedRev ids.TID, err error) {
+	bounds := store.PrefixBounds(buildExportKey(did))
+	bounds.LowerBound = buildFrameKey(did, headRev+1)
+	iterator, err := s.db.NewIter(bounds)
+	if err != nil {
+		return 0, err
+	}
+	if iterator.Last() {
+		skippedRev, err = ids.ParseTID(string(iterator.Key()[len(buildExportKey(did)):]))
+	}
+	return skippedRev, errors.Join(err, iterator.Close())
+}
+
 func (s *recoveryStore) writeSection(output *hostapi.SectionWriter, header hostapi.SectionHeader, seqs []int64) error {
 	_ = output.BeginSection(header) // A SectionWriter repeats its first error.
 	for _, seq := range seqs {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
@@ -43,6 +44,8 @@ type SectionHeader struct {
 	SignedHead
 	// RecordCount is the number of records at Head, if the server knows it.
 	RecordCount int64 `json:"recordCount,omitempty"`
+	// SkippedRev, in a relay's getCommits, is the highest revision above Head for which getRecoveryData has an unverified frame.
+	SkippedRev ids.TID `json:"skippedRev,omitzero"`
 	// Error is empty if the section has all of the requested data, and otherwise it has none.
 	Error string `json:"error,omitempty"`
 }

@@ -38,6 +38,9 @@ type comparison struct {
 	// look for. Only provenRevs, which come from a seal or a signed commit, can fence an account.
 	missingRevs, provenRevs   map[ids.DID]ids.TID
 	recoveredDIDs, forkedDIDs map[ids.DID]struct{}
+	// skippedRevs holds the highest hostapi.SectionHeader.SkippedRev of each repository whose head was below it. Any host can
+	// make a relay skip a frame, so these do not cause a read of the stream.
+	skippedRevs map[ids.DID]ids.TID
 	// ownKeys and directoryKeys cache the keys that may have signed an account's missing commits.
 	ownKeys, directoryKeys map[ids.DID][]signing.PublicKey
 	// storedRevs holds the revision before this pass of each repository that has been in missingRevs.
@@ -61,7 +64,7 @@ type comparisonOptions struct {
 func (s *Service) newComparison(options comparisonOptions) *comparison {
 	return &comparison{
 		Service: s, comparisonOptions: options, seals: make(map[ids.DID]*state.Seal), listedSeals: make(map[string]map[ids.DID]ids.TID),
-		missingRevs: make(map[ids.DID]ids.TID), provenRevs: make(map[ids.DID]ids.TID),
+		missingRevs: make(map[ids.DID]ids.TID), provenRevs: make(map[ids.DID]ids.TID), skippedRevs: make(map[ids.DID]ids.TID),
 		recoveredDIDs: make(map[ids.DID]struct{}), forkedDIDs: make(map[ids.DID]struct{}),
 		ownKeys: make(map[ids.DID][]signing.PublicKey), directoryKeys: make(map[ids.DID][]signing.PublicKey), ancestry: newAncestry(),
 		storedRevs: make(map[ids.DID]ids.TID), skippedRequests: make(map[commitKey][]state.Row), identityChecks: make(map[ids.DID]identityCheck),
@@ -256,9 +259,14 @@ func (c *comparison) compareHead(ctx context.Context, relayURL string, relayHead
 	if err := c.checkStatus(ctx, relayURL, latest, relayHead, storedRev); err != nil {
 		return err
 	}
+	// After a move, the relay's head is that of another host. A late relay is also asked for an account whose key is lost.
+	if latest.Deleted || seal == nil && latest.OtherKey != "" && !(c.isLate && latest.OtherHost == c.PublicURL) {
+		return nil
+	}
+	if relayHead.SkippedRev > storedRev {
+		c.skippedRevs[did], c.storedRevs[did] = max(relayHead.SkippedRev, c.skippedRevs[did]), storedRev
+	}
 	switch {
-	case latest.Deleted:
-	case seal == nil && latest.OtherKey != "": // The relay's head is that of another host.
 	case expectedRev > storedRev:
 		c.missingRevs[did], c.storedRevs[did] = max(expectedRev, c.missingRevs[did]), storedRev
 		if seal != nil && seal.Rev > storedRev {

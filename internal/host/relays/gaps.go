@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
@@ -13,6 +15,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/servicetoken"
+	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
@@ -24,7 +27,13 @@ const gapTimeout = time.Hour
 
 // fillGaps reads what a relay has besides its stream, for each repository that the streams have left incomplete.
 func (c *comparison) fillGaps(ctx context.Context, relay hostapi.Client) error {
-	for did := range c.missingRevs {
+	expectedRevs := maps.Clone(c.missingRevs)
+	for did, rev := range c.skippedRevs {
+		if account := c.Store.GetRepo(did); account == nil || account.Rev < rev {
+			expectedRevs[did] = rev
+		}
+	}
+	for did := range expectedRevs {
 		if err := c.fillGap(ctx, relay, did); lacksMethod(err) {
 			return nil // The repositories that no relay completes are fenced.
 		} else if err != nil {
@@ -39,11 +48,15 @@ func (c *comparison) fillGap(ctx context.Context, relay hostapi.Client, did ids.
 	defer cancel()
 	selected := hostapi.RecoveryRange{DID: did}
 	var account *state.Account
+	var heldKeys []signing.PublicKey
 	if stored := c.Store.GetRepo(did); stored != nil {
 		account, selected.Since = stored.Account, max(stored.Rev, stored.RevisionFloor)
+		if account.SigningKey.Defined() {
+			heldKeys = append(heldKeys, account.SigningKey.Public())
+		}
 	}
 	if seal := c.seals[did]; seal != nil {
-		account = seal.Account
+		account, heldKeys = seal.Account, append(heldKeys, seal.Account.SigningKey.Public())
 	}
 	now := c.Committer.Clock.Now()
 	claims := servicetoken.Claims{Issuer: did, Audience: string(did), Method: hostapi.MethodGetRecoveryData, IssuedAt: now.Unix(), ExpiresAt: now.Add(pageTimeout).Unix()}
@@ -59,14 +72,20 @@ func (c *comparison) fillGap(ctx context.Context, relay hostapi.Client, did ids.
 	}
 	replayFrames := func(_ hostapi.SectionHeader, frames *hostapi.SectionReader) error {
 		return transfer.ReplayFrames(frames, func(frame []byte) error {
-			// The relay's head may be below these frames, so they do not end at missingRevs.
-			if summary, _ := firehose.Peek(frame); summary.DID == did {
+			// The relay's head may be below these frames, so they do not end at missingRevs. Above that, a key that only
+			// the directory names may be the owner's, who could send frames through another host to end a takedown.
+			if summary, _ := firehose.Peek(frame); summary.DID == did && (summary.Rev <= c.missingRevs[did] || isSignedByAny(frame, heldKeys)) {
 				return c.replayFrame(ctx, replayer, summary, frame)
 			}
 			return nil
 		})
 	}
 	return cmp.Or(relay.GetRecoveryData(ctx, selected, importExport, replayFrames), replayer.Flush())
+}
+
+func isSignedByAny(frame []byte, keys []signing.PublicKey) bool {
+	checked, _, err := commit.CheckFrame(frame)
+	return err == nil && slices.ContainsFunc(keys, func(key signing.PublicKey) bool { return checked.Commit.Verify(key) == nil })
 }
 
 // importExport ignores a completely received export that is invalid, or that is not a later head of this host.
