@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
 
 // expectNoActivity fails if an event after lostSeq announces an active account or has a record.
@@ -78,4 +80,26 @@ func TestRecoveringMemberRefusesARelaysRequest(t *testing.T) {
 			t.Errorf("%s ended after %s with the error %v, expected an immediate 503", method, duration, err)
 		}
 	}
+}
+
+// The first restore lacks a commit, and renews the seal with a revision below that.
+func TestSecondRestoreKeepsATakedownAfterACommitThatTheFirstLacked(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	f.saveBackup()
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	f.callAsAdministrator("updateSubjectStatus", hostapi.SubjectStatus{Subject: hostapi.Subject{DID: f.alice.Handle}, Takedown: &hostapi.StatusFlag{Applied: true}})
+	takenDownAt, err := f.host.Service.GetBackend().Store.ReadSealTime(f.alice.DID)
+	f.check(err)
+	f.withholdCommits()
+	f.restore()
+	daemontest.WaitUntil(t, "the seal is renewed", func() error {
+		if sealedAt, err := f.host.Service.GetBackend().Store.ReadSealTime(f.alice.DID); sealedAt <= takenDownAt {
+			return fmt.Errorf("seal time = %s, error = %v", sealedAt, err)
+		}
+		return nil
+	})
+	f.intercept.Store(nil)
+	f.restore()
+	f.expectStatus(f.alice.DID, hostapi.StatusTakendown)
 }

@@ -171,7 +171,7 @@ func (c *comparison) noteRecovered(did ids.DID, rev ids.TID) {
 func (c *comparison) staysInactive(current *state.Repo, rev ids.TID) bool {
 	seal := c.seals[current.DID]
 	return (current.Deactivated || current.Takendown || !current.Commit.Defined()) &&
-		seal != nil && rev <= seal.Rev && (seal.Account.Deactivated || seal.Account.Takendown)
+		seal != nil && !seal.Precedes(rev) && (seal.Account.Deactivated || seal.Account.Takendown)
 }
 
 // acceptCommit accepts this host's commits, and those of a previous host that precede one.

@@ -32,6 +32,10 @@ type Seal struct {
 	Extension *SealExtension
 }
 
+// Precedes reports whether the commit of rev is later than s. Rev alone does not show that, because a restored host that
+// lacked commits issues seals with a lower one.
+func (s *Seal) Precedes(rev ids.TID) bool { return rev > max(s.Rev, s.IssuedAt) }
+
 // SealExtension holds the fields that Format4 adds to a Seal.
 type SealExtension struct {
 	// Generation is the result of ReadGeneration.
