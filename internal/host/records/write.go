@@ -117,16 +117,19 @@ func (b *batch) commit(r *http.Request) (commit.Result, error) {
 	if err := b.CheckWebIdentity(ctx, did); err != nil {
 		return commit.Result{}, err
 	}
-	result, err := b.Committer.Commit(ctx, did, b.request)
-	if !errors.Is(err, state.ErrRotatingKey) {
-		return result, err
+	const maxRotationWaits = 8
+	for range maxRotationWaits {
+		result, err := b.Committer.Commit(ctx, did, b.request)
+		if !errors.Is(err, state.ErrRotatingKey) {
+			return result, err
+		}
+		// A rotation holds the account's lock, so waiting for it hides the rotation from the client.
+		release, err := b.Locks.Acquire(ctx, string(did))
+		if err != nil {
+			return commit.Result{}, err
+		}
+		release() // The writes that have waited must be able to share commits.
 	}
-	// A rotation holds the account's lock, so waiting for it hides the rotation from the client.
-	release, err := b.Locks.Acquire(ctx, string(did))
-	if err != nil {
-		return commit.Result{}, err
-	}
-	defer release()
 	return b.Committer.Commit(ctx, did, b.request)
 }
 
