@@ -70,7 +70,7 @@ func (b *Backend) Authenticate(handler AccountHandler) xrpc.HandlerFunc {
 		if err != nil {
 			return err
 		}
-		return handler(w, r, account)
+		return b.ReleaseProofForRetry(r, handler(w, r, account))
 	}
 }
 

@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"errors"
 	"net/http"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -23,6 +24,14 @@ func (b *Backend) CheckNotOvertaken(r *http.Request, current *state.Repo) error 
 func (b *Backend) RefuseOvertaken(r *http.Request) error {
 	b.Auth.Proofs.ReleaseProof(r)
 	return &replication.OvertakenError{Ticket: b.Committer.IssueTicket(ReadTicket(r)).String()}
+}
+
+// ReleaseProofForRetry returns err. If that has r sent again, the next attempt can use the same DPoP proof.
+func (b *Backend) ReleaseProofForRetry(r *http.Request, err error) error {
+	if errors.Is(err, replication.ErrNotLeader) {
+		b.Auth.Proofs.ReleaseProof(r)
+	}
+	return err
 }
 
 // ReadTicket returns the ticket of the last RefuseOvertaken of r.

@@ -1,14 +1,17 @@
 package oauth
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"time"
 
 	"github.com/go-jose/go-jose/v4/jwt"
 
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/dpop"
 	"mumble.social/mumble/internal/host/state"
 )
@@ -25,6 +28,7 @@ type authenticatedClient struct {
 	key, assertionID string
 }
 
+// authenticateClient does not consume the assertion.
 func (s *server) authenticateClient(ctx context.Context, form url.Values) (caller authenticatedClient, err error) {
 	if caller.client, err = s.getClient(ctx, form.Get("client_id")); err != nil || caller.AuthenticationMethod != authenticationByKey {
 		return caller, err
@@ -32,7 +36,7 @@ func (s *server) authenticateClient(ctx context.Context, form url.Values) (calle
 	if err := s.verifyAssertion(&caller, form); err != nil {
 		return caller, newError("invalid_client", "client_assertion: %v", err)
 	}
-	return caller, s.consumeAssertion(ctx, caller)
+	return caller, s.addAssertionUse(new(state.Command), caller)
 }
 
 func (s *server) verifyAssertion(caller *authenticatedClient, form url.Values) error {
@@ -64,6 +68,18 @@ func (s *server) verifyAssertion(caller *authenticatedClient, form url.Values) e
 
 // consumeAssertion fails if the caller's assertion has been used, and otherwise records its use.
 func (s *server) consumeAssertion(ctx context.Context, caller authenticatedClient) error {
+	var command state.Command
+	if err := s.addAssertionUse(&command, caller); err != nil || caller.assertionID == "" {
+		return err
+	}
+	return s.Store.Execute(ctx, &command)
+}
+
+// addAssertionUse is consumeAssertion as a part of command.
+func (s *server) addAssertionUse(command *state.Command, caller authenticatedClient) error {
+	if caller.assertionID == "" {
+		return nil
+	}
 	now := s.Committer.Clock.Now()
 	row, isUsed, err := s.Store.ReadExpiring(state.ExpiringKey("assertion", dpop.ComputeHash(caller.key+caller.assertionID)), now, new(any))
 	if err != nil {
@@ -72,9 +88,14 @@ func (s *server) consumeAssertion(ctx context.Context, caller authenticatedClien
 	if isUsed {
 		return newError("invalid_client", "the client_assertion with jti=%.100q has been used", caller.assertionID)
 	}
-	command := state.Command{Conditions: []state.Row{row}}
-	if err := command.SetExpiring(row.Key, now.Add(maxAssertionAge+2*jwt.DefaultLeeway), nil); err != nil {
-		return err
+	command.Conditions = append(command.Conditions, row)
+	return command.SetExpiring(row.Key, now.Add(maxAssertionAge+2*jwt.DefaultLeeway), nil)
+}
+
+// consumeAfterRefusal consumes the assertion of a token request if failure is a 4xx error. It returns the request's error.
+func (s *server) consumeAfterRefusal(ctx context.Context, caller authenticatedClient, failure error) error {
+	if failure == nil || xrpc.ToError(failure).Status >= http.StatusInternalServerError {
+		return failure
 	}
-	return s.Store.Execute(ctx, &command)
+	return cmp.Or(s.consumeAssertion(ctx, caller), failure)
 }

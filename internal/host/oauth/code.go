@@ -91,7 +91,7 @@ func (s *server) issueCode(account *state.Repo, request pushedRequest, formID st
 	return request.CodeChallenge + "." + secret, err
 }
 
-func (s *server) redeemCode(r *http.Request, form url.Values) (any, error) {
+func (s *server) redeemCode(r *http.Request, form url.Values) (_ any, err error) {
 	challenge, secret, _ := strings.Cut(form.Get("code"), ".")
 	approved, condition, found, err := s.readApproval(challenge)
 	switch verifier := form.Get("code_verifier"); {
@@ -108,6 +108,7 @@ func (s *server) redeemCode(r *http.Request, form url.Values) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer func() { err = s.consumeAfterRefusal(r.Context(), caller, err) }()
 	if approved.IsRedeemed || s.Committer.Clock.Now().Sub(approved.CreatedAt) > codeLifetime {
 		if err := s.EndSession(approved.DID, approved.SessionID); err != nil {
 			return nil, err

@@ -18,6 +18,7 @@ import (
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/dpop"
 	"mumble.social/mumble/internal/host/pages"
+	"mumble.social/mumble/internal/storage/replication"
 )
 
 const (
@@ -44,11 +45,11 @@ func Register(service *accounts.Service) {
 	limit := backend.LimitConcurrency("OAuth requests", maxConcurrentRequests)
 	router.HandleFunc("GET /.well-known/oauth-protected-resource", s.describeResource)
 	router.HandleFunc("GET /.well-known/oauth-authorization-server", s.describeServer)
-	router.HandleFunc("POST "+pushPath, update(limit(serveForm(http.StatusCreated, s.pushRequest))))
+	router.HandleFunc("POST "+pushPath, update(limit(s.serveForm(http.StatusCreated, s.pushRequest))))
 	router.HandleFunc("GET "+authorizePath, read(s.serveAuthorization))
 	router.HandleFunc("POST "+authorizePath, update(pages.ReplayDuplicates(backend.MaxInputBytes, s.serveAuthorization)))
-	router.HandleFunc("POST "+tokenPath, update(serveForm(http.StatusOK, s.issueTokens)))
-	router.HandleFunc("POST "+revokePath, update(serveForm(http.StatusOK, s.revokeToken)))
+	router.HandleFunc("POST "+tokenPath, update(s.serveForm(http.StatusOK, s.issueTokens)))
+	router.HandleFunc("POST "+revokePath, update(s.serveForm(http.StatusOK, s.revokeToken)))
 	router.AddResponseHeadersByRequest(func(header http.Header, r *http.Request) {
 		if r.Header[dpop.ProofHeader] != nil && s.Store.GetSecrets() != nil {
 			header.Set(dpop.NonceHeader, s.Auth.Proofs.GetNonce())
@@ -112,13 +113,16 @@ func readForm(r *http.Request) (url.Values, error) {
 }
 
 // serveForm adapts an endpoint that takes a form and returns JSON, with errors as in RFC 6749.
-func serveForm(successStatus int, handler func(*http.Request, url.Values) (any, error)) xrpc.HandlerFunc {
+func (s *server) serveForm(successStatus int, handler func(*http.Request, url.Values) (any, error)) xrpc.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		w.Header().Set("Cache-Control", "no-store")
 		var output any
 		form, err := readForm(r)
 		if err == nil {
 			output, err = handler(r, form)
+		}
+		if errors.Is(err, replication.ErrNotLeader) {
+			return s.ReleaseProofForRetry(r, err)
 		}
 		if failure, isResponse := errors.AsType[*xrpc.Error](err); isResponse {
 			described := *failure

@@ -56,6 +56,9 @@ func (s *server) pushRequest(r *http.Request, form url.Values) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := s.consumeAssertion(r.Context(), caller); err != nil {
+		return nil, err
+	}
 	request := pushedRequest{
 		Grant:       auth.Grant{ClientID: caller.ID, Scope: form.Get("scope"), ProofKey: proofKey, ClientKey: caller.key, CreatedAt: s.Committer.Clock.Now()},
 		RedirectURI: form.Get("redirect_uri"), ResponseMode: cmp.Or(form.Get("response_mode"), responseModes[0]),

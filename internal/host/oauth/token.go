@@ -50,7 +50,7 @@ func (s *server) authenticateGrantee(r *http.Request, form url.Values, grant *au
 	return caller, err
 }
 
-func (s *server) refreshTokens(r *http.Request, form url.Values) (any, error) {
+func (s *server) refreshTokens(r *http.Request, form url.Values) (_ any, err error) {
 	account, claims, err := s.Auth.CheckToken(r.Context(), form.Get("refresh_token"), auth.ScopeOAuthRefresh)
 	if xrpc.HasErrorName(err, "ExpiredToken", "InvalidToken", "AccountTakedown") {
 		return nil, newError("invalid_grant", "%s", xrpc.ToError(err).Message)
@@ -70,6 +70,7 @@ func (s *server) refreshTokens(r *http.Request, form url.Values) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer func() { err = s.consumeAfterRefusal(r.Context(), caller, err) }()
 	if err := s.Limits.Refreshes.Take(string(account.DID), 1); err != nil {
 		return nil, err
 	}
@@ -82,8 +83,10 @@ func (s *server) refreshTokens(r *http.Request, form url.Values) (any, error) {
 func (s *server) updateSession(did ids.DID, caller authenticatedClient, grant auth.Grant, modify func(*commit.Change) (state.Session, error)) (any, error) {
 	var session state.Session
 	_, err := s.UpdateAccount(did, func(change *commit.Change) (err error) {
-		session, err = modify(change)
-		return err
+		if session, err = modify(change); err != nil {
+			return err
+		}
+		return s.addAssertionUse(change.Command, caller) // A request that loses its leader must have no effect.
 	})
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ package pages
 import (
 	"bytes"
 	"embed"
+	"errors"
 	"html/template"
 	"net/http"
 	"unicode/utf16"
@@ -34,14 +35,14 @@ func Render(w http.ResponseWriter, status int, fileName string, data any) error 
 }
 
 // DescribeFailure sets message to the text that a page shows for failure, which may be nil, and returns the page's
-// status. It sets Retry-After. It returns an internal error instead, for the router to log, and a
-// replication.OvertakenError, so that the form is sent again.
+// status. It sets Retry-After. It returns an internal error instead, for the router to log, and
+// replication.ErrNotLeader, so that the form is sent again.
 func DescribeFailure(w http.ResponseWriter, failure error, message *string) (status int, err error) {
 	if failure == nil {
 		return http.StatusOK, nil
 	}
 	response := xrpc.ToError(failure)
-	if *message = response.Message; response.Status == http.StatusInternalServerError || replication.IsOvertaken(failure) {
+	if *message = response.Message; response.Status == http.StatusInternalServerError || errors.Is(failure, replication.ErrNotLeader) {
 		return 0, failure
 	}
 	if retryAfter := response.RetryAfterHeader(); retryAfter != "" {
