@@ -25,17 +25,28 @@ func (c *Client) Unfollow(ctx context.Context, actor string) (WriteResult, error
 
 // Unlike deletes every like of the post with the given AT URI, including those made on other devices.
 func (c *Client) Unlike(ctx context.Context, postURI string) (WriteResult, error) {
-	return c.deleteDuplicates(ctx, "app.bsky.feed.like", postURI, func(ctx context.Context) (string, error) {
-		post, err := c.GetPost(ctx, postURI)
-		return post.Viewer.Like, err
-	})
+	return c.deleteReactions(ctx, "app.bsky.feed.like", postURI, func(post Post) string { return post.Viewer.Like })
 }
 
 // Unrepost deletes every repost of the post with the given AT URI.
 func (c *Client) Unrepost(ctx context.Context, postURI string) (WriteResult, error) {
-	return c.deleteDuplicates(ctx, "app.bsky.feed.repost", postURI, func(ctx context.Context) (string, error) {
+	return c.deleteReactions(ctx, "app.bsky.feed.repost", postURI, func(post Post) string { return post.Viewer.Repost })
+}
+
+// deleteReactions resolves a handle in postURI, because a record names its subject by DID.
+func (c *Client) deleteReactions(ctx context.Context, collection, postURI string, getReaction func(Post) string) (WriteResult, error) {
+	parsed, err := syntax.ParseATURI(postURI)
+	if err != nil {
+		return WriteResult{}, fmt.Errorf("postURI=%.300q: %w", postURI, err)
+	}
+	did, err := c.ResolveActor(ctx, parsed.Authority().String())
+	if err != nil {
+		return WriteResult{}, err
+	}
+	postURI = "at://" + did + "/" + parsed.Path()
+	return c.deleteDuplicates(ctx, collection, postURI, func(ctx context.Context) (string, error) {
 		post, err := c.GetPost(ctx, postURI)
-		return post.Viewer.Repost, err
+		return getReaction(post), err
 	})
 }
 
@@ -43,7 +54,7 @@ func (c *Client) Unrepost(ctx context.Context, postURI string) (WriteResult, err
 type waitsForWritesKey struct{}
 
 // deleteDuplicates deletes the record that findRecord reads from the view, until a view that has the host's head
-// finds none. If the view lags or hides the subject, it reads the whole collection from the host instead.
+// finds none. If the view lags, hides the subject or names no record at all, it reads the whole collection from the host instead.
 func (c *Client) deleteDuplicates(
 	ctx context.Context, collection, subject string, findRecord func(context.Context) (uri string, err error),
 ) (result WriteResult, err error) {
@@ -53,7 +64,7 @@ func (c *Client) deleteDuplicates(
 	viewCtx := context.WithValue(ctx, waitsForWritesKey{}, true)
 	for deletedURI := ""; ; {
 		uri, err := findRecord(viewCtx)
-		if err != nil || uri != "" && uri == deletedURI {
+		if err != nil || uri == deletedURI {
 			return c.deleteListedRecords(ctx, collection, subject, result)
 		}
 		if uri == "" {

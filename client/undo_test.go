@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"mumble.social/mumble/client"
@@ -97,4 +98,22 @@ func TestLikeAfterAnUnconfirmedOneThatWasUndoneIsWritten(t *testing.T) {
 		t.Fatal(errors.Join(resumeErr, undoErr, err))
 	}
 	expectRecordCount(t, alice, "app.bsky.feed.like", 1)
+}
+
+func TestUnlikeDeletesALikeThatTheViewDoesNotName(t *testing.T) {
+	for _, status := range []int{http.StatusOK, http.StatusBadRequest} {
+		view := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(status)
+			_, _ = io.WriteString(w, `{"posts":[{}]}`)
+		}))
+		defer view.Close()
+		alice := signUp(t, hosttest.Start(t, identitytest.Start(t).URL), client.Options{ViewURL: view.URL})
+		posted, postErr := alice.Post(t.Context(), "hello")
+		_, likeErr := alice.Like(t.Context(), posted.Ref)
+		_, undoErr := alice.Unlike(t.Context(), strings.Replace(posted.URI, alice.Session().DID, alice.Session().Handle, 1))
+		if err := errors.Join(postErr, likeErr, undoErr); err != nil {
+			t.Fatal(err)
+		}
+		expectRecordCount(t, alice, "app.bsky.feed.like", 0)
+	}
 }

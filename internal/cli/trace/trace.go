@@ -100,8 +100,10 @@ func inspectHost(ctx context.Context, client *http.Client, account identity.Iden
 	case path != "":
 		collection, recordKey, _ := strings.Cut(path, "/")
 		params := url.Values{"repo": {string(account.DID)}, "collection": {collection}, "rkey": {recordKey}}
-		if err := host.XRPC.Query(ctx, "com.atproto.repo.getRecord", params, nil); err != nil {
+		if err := host.XRPC.Query(ctx, "com.atproto.repo.getRecord", params, nil); xrpc.HasErrorName(err, "RecordNotFound") {
 			hop.Problem = fmt.Sprintf("the record was deleted or never written: %v", err)
+		} else if err != nil {
+			hop.Problem = fmt.Sprintf("the host does not serve the record: %v", err)
 		}
 	}
 	return hop, status
@@ -223,6 +225,8 @@ func describeCause(state inspection.RepoState, ingestion reposync.RepoStatus) st
 		return fmt.Sprintf("%d events wait for verification or for the directory", ingestion.PendingInputs)
 	case ingestion.HostError != "":
 		return "it cannot read from the host: " + ingestion.HostError
+	case state.Status == hostapi.StatusTakendown:
+		return "its operator has taken the account down, or a reinstatement at the host has not arrived"
 	}
 	return "the commit has not arrived; the head audit will fetch it from the host"
 }

@@ -10,6 +10,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/inspection"
 )
 
@@ -27,6 +28,26 @@ func TestNodeThatHasNotConfirmedAnAccountIsNotUpToDate(t *testing.T) {
 	for _, role := range []string{cluster.RoleRelay, cluster.RoleView} {
 		if hop := inspectConsumer(t.Context(), server.Client(), cluster.Node{Role: role, URL: server.URL}, "", host, ""); !strings.Contains(hop.Problem, "unconfirmed") {
 			t.Errorf("%s: Problem = %q, expected the node's error", role, hop.Problem)
+		}
+	}
+}
+
+func TestTakedownIsNotReportedAsAMissingCommitOrRecord(t *testing.T) {
+	host := hostapi.RepoStatus{DID: "did:web:alice.test", Rev: 1, Active: true}
+	router := xrpc.NewRouter(slog.New(slog.DiscardHandler))
+	router.Query(inspection.MethodTraceRepo, func(w http.ResponseWriter, _ *http.Request) error {
+		return xrpc.WriteJSON(w, inspection.RepoState{Found: true, Rev: 1, Status: hostapi.StatusTakendown})
+	})
+	router.Query("com.atproto.sync.getRepoStatus", func(w http.ResponseWriter, _ *http.Request) error { return xrpc.WriteJSON(w, host) })
+	router.Query("com.atproto.repo.getRecord", func(http.ResponseWriter, *http.Request) error {
+		return xrpc.NewError(http.StatusBadRequest, "RecordTakendown", "taken down")
+	})
+	server := httptest.NewServer(router)
+	defer server.Close()
+	report := Run(t.Context(), server.Client(), identity.Identity{DID: host.DID, Host: server.URL}, "app.bsky.feed.post/key", []cluster.Node{{Role: cluster.RoleView, URL: server.URL}})
+	for index, expected := range []string{"the host does not serve the record", "its operator has taken the account down"} {
+		if problem := report.Hops[index].Problem; !strings.Contains(problem, expected) {
+			t.Errorf("Problem = %q, expected %q", problem, expected)
 		}
 	}
 }
