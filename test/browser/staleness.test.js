@@ -109,6 +109,49 @@ test('an unblock removes the notice, and a deleted text leaves the notifications
   assert.equal(await page.getByText('Soon deleted').count(), 0)
 })
 
+test('a mute in another tab reaches the next timeline', async (t) => {
+  const [account, other] = await Promise.all([createAccount('tabmuter'), createAccount('tabmuted')])
+  await createRecords(account, FOLLOWS, [{ subject: other.did }])
+  await Promise.all([createPost(account, 'Own post'), createPost(other, 'Muted in a tab')])
+  const page = await openClient(t, { account, route: '#/account' })
+  await page.waitForLoadState('networkidle')
+  const otherTab = await page.context().newPage()
+  await otherTab.goto(`${viewUrl}/#/profile/${other.did}`)
+  await otherTab.getByRole('button', { name: /^Mute/ }).click()
+  await otherTab.getByRole('button', { name: /^Unmute/ }).waitFor()
+  await findLink(page, 'Home').click()
+  await findPost(page, 'Own post').waitFor()
+  await findPost(page, 'Muted in a tab').waitFor({ state: 'hidden' })
+})
+
+test('a notification behind a page of muted ones is marked as read', async (t) => {
+  const [account, follower, muted] = await Promise.all(['pagereader', 'pagefollower', 'pagemuted'].map((name) => createAccount(name)))
+  const token = account.accessJwt
+  const posts = await createRecords(account, 'app.bsky.feed.post', Array(25).fill({ text: 'Liked' }))
+  await createRecords(follower, FOLLOWS, [{ subject: account.did }])
+  await createRecords(muted, LIKES, posts.map((subject) => ({ subject })))
+  await callXrpc(account.hostUrl, 'app.bsky.graph.muteActor', { input: { actor: muted.did }, token })
+  const expectUnread = (count) => waitUntil(async () => assert.deepEqual(await callXrpc(account.hostUrl, 'app.bsky.notification.getUnreadCount', { token }), { count }))
+  await expectUnread(1)
+  const page = await openClient(t, { account, route: '#/notifications' })
+  await expectUnread(0)
+  await waitForText(page, 'New · Followed you')
+})
+
+test('notifications stay unread if the user leaves before they are shown', async (t) => {
+  const [account, follower] = await Promise.all([createAccount('pageleaver'), createAccount('unshown')])
+  await createRecords(follower, FOLLOWS, [{ subject: account.did }])
+  const page = await openClient(t, { account, route: '#/account' })
+  const { promise: heldRoute, resolve: holdRoute } = Promise.withResolvers()
+  await page.route('**/app.bsky.notification.listNotifications?*', holdRoute)
+  await page.getByRole('link', { name: /^Notifications/ }).click()
+  const route = await heldRoute
+  await findLink(page, 'Home').click()
+  await page.locator('main:not([aria-busy])').waitFor()
+  const update = page.waitForRequest('**/app.bsky.notification.updateSeen', { timeout: 2000 })
+  await Promise.all([route.continue(), assert.rejects(update, /Timeout/)])
+})
+
 test('a mute from another device and the ages of posts reach an open page', async (t) => {
   const [account, other] = await Promise.all([createAccount('remotemuter'), createAccount('remotelymuted')])
   await createRecords(account, FOLLOWS, [{ subject: other.did }])

@@ -1,8 +1,10 @@
 package migration_test
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/seenset"
@@ -57,5 +59,27 @@ func TestMoveKeepsADelayedNotificationUnread(t *testing.T) {
 	requireNoError(t, u.resumeOnNewHost(state).Query(t.Context(), "app.bsky.notification.listNotifications", nil, &page))
 	if page.ReceivedSet != seen.String() {
 		t.Errorf("the new host sends seenSet=%q, expected %q", page.ReceivedSet, seen)
+	}
+}
+
+func TestMoveOfAnInactiveAccountKeepsNotificationsRead(t *testing.T) {
+	t.Parallel()
+	const seenAt = "2026-01-02T03:04:05.000000Z"
+	view := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		xrpc.WriteError(w, xrpc.NewError(http.StatusBadRequest, "AccountDeactivated", "seenAt=%s", r.URL.Query().Get("seenAt")))
+	}))
+	defer view.Close()
+	n, useView := startNetwork(t), func(host *hosttest.Host) { host.HostConfig.ViewURL = view.URL }
+	n.oldHost, n.newHost = hosttest.Start(t, n.directory.URL, useView), hosttest.Start(t, n.directory.URL, useView)
+	for _, status := range []string{"deactivated", "takedown"} {
+		u := n.createUser(t, status, true)
+		requireNoError(t, u.session.Procedure(t.Context(), "app.bsky.notification.updateSeen", map[string]string{"seenAt": seenAt}, nil))
+		input := map[string]any{"subject": map[string]any{"did": u.config.DID}, status: map[string]bool{"applied": true}}
+		requireNoError(t, n.oldHost.NewAdminClient().Procedure(t.Context(), "com.atproto.admin.updateSubjectStatus", input, nil))
+		state, err := migration.Run(t.Context(), u.config, migration.NewState(n.newHost.URL))
+		requireNoError(t, err)
+		if err := u.resumeOnNewHost(state).Query(t.Context(), "app.bsky.notification.listNotifications", nil, nil); !strings.Contains(fmt.Sprint(err), seenAt) {
+			t.Errorf("%s: the view answered %v, expected it to receive seenAt=%s", status, err, seenAt)
+		}
 	}
 }

@@ -21,7 +21,7 @@ const (
 
 // departureMethods are those with which the owner of an account that is taken down appeals, exports it and moves it.
 var departureMethods = []string{
-	"app.bsky.actor.getPreferences",
+	"app.bsky.actor.getPreferences", "app.bsky.notification.listNotifications", // AuthorizeDelegation leaves only the read state.
 	"com.atproto.identity.getRecommendedDidCredentials", "com.atproto.identity.requestPlcOperationSignature", "com.atproto.identity.signPlcOperation",
 	createReportMethod,
 	"com.atproto.server.checkAccountStatus", "com.atproto.server.deactivateAccount", "com.atproto.server.getServiceAuth", "com.atproto.server.getSession",

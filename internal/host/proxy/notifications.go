@@ -104,6 +104,19 @@ func (p *proxy) fetchSeenSet(w http.ResponseWriter, r *http.Request, account *st
 	return page.SeenSet
 }
 
+// writeReadState answers includeSeenSet=stored for an inactive account, which a view refuses.
+func (p *proxy) writeReadState(w http.ResponseWriter, did ids.DID) error {
+	stored, err := p.Store.ReadRow(state.SeenAtKey(did))
+	if err != nil {
+		return err
+	}
+	page := object{"notifications": []any{}}
+	if stored != nil {
+		page["seenAt"], page["seenSet"], _ = strings.Cut(string(stored), " ")
+	}
+	return xrpc.WriteJSON(w, page)
+}
+
 // addSeenAt adds the stored read state to a notification query that has none.
 func (p *proxy) addSeenAt(r *http.Request, did ids.DID, method string) error {
 	if method != listNotificationsMethod && method != groupedNotificationsMethod && method != getUnreadCountMethod {

@@ -117,7 +117,9 @@ func Register(b *backend.Backend, viewURL string) {
 		b.Auth.DefaultAudience = p.view.did + "#bsky_appview"
 	}
 	b.Router.Procedure("app.bsky.notification.updateSeen", b.Store.ServeUpdate(b.Authenticate(p.updateSeen)))
-	b.Proxy = backend.LimitConcurrency("proxied requests", MaxConcurrentRequests)(p.serve)
+	b.Proxy = backend.LimitConcurrency("proxied requests", MaxConcurrentRequests)(func(w http.ResponseWriter, r *http.Request) error {
+		return b.ReleaseProofForRetry(r, p.serve(w, r))
+	})
 	for method := range localProcedures {
 		b.Router.Procedure(method, b.Store.ServeWrite(b.Proxy))
 	}
@@ -149,6 +151,9 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request) error {
 	account, err := p.Auth.Authenticate(r)
 	if err != nil {
 		return err
+	}
+	if method == listNotificationsMethod && account.Status() != "" && r.URL.Query().Get("includeSeenSet") == "stored" && p.namesDefaultView(r) {
+		return p.writeReadState(w, account.DID)
 	}
 	service, err := p.selectService(ctx, r, account, method)
 	if err != nil {

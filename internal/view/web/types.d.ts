@@ -123,6 +123,6 @@ interface Draft extends DraftReferences { text: string; attachments: Attachment[
 type Relation = 'like' | 'repost' | 'following' | 'blocking';
 
 /** Back loads a volatile page again. */
-interface Page { title: string; content: Child[]; focusTarget?: HTMLElement; isVolatile?: boolean }
+interface Page { title: string; content: Child[]; focusTarget?: HTMLElement; isVolatile?: boolean; onShow?: () => void }
 /** segments is the decoded path after the page's name. */
 type PageLoader = (segments: string[], query: URLSearchParams) => Page | Promise<Page>;

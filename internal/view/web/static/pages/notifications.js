@@ -10,6 +10,9 @@ import { renderPost } from '../ui/post.js';
 import { formatPostRoute } from '../ui/router.js';
 import { updateUnreadBadge } from '../ui/shell.js';
 
+/** The badge counts within the newest 100 notifications. */
+const MAX_EMPTY_PAGES = 4;
+
 /** @type {Record<string, string>} */
 const DESCRIPTIONS = {
   like: 'Liked your post', repost: 'Reposted your post', follow: 'Followed you',
@@ -42,23 +45,37 @@ function renderNotification(notification, posts) {
       post && createElement('a', { class: 'text muted', dir: 'auto', href: formatPostRoute(post.uri) }, (!hasWarning(post.labels) && post.record.text) || 'Open the post')));
 }
 
-/** @param {string} [cursor] */
-async function loadNotifications(cursor) {
-  /** @type {{notifications: AccountNotification[], cursor?: string, seenSet?: string}} */
-  const { notifications, cursor: nextCursor, seenSet } = await callNotifications('listNotifications', {
-    parameters: { limit: PAGE_LENGTH, cursor, includeSeenSet: String(!cursor) },
-  });
-  const uris = [...new Set(notifications.flatMap((notification) => getPostUri(notification) ?? []))];
-  const { posts } = uris.length > 0 ? await queryView('app.bsky.feed.getPosts', { uris }) : { posts: [] };
-  // A delayed notification can be unread on a later page.
-  if (!cursor && notifications.length > 0 && (nextCursor || notifications.some(({ isRead }) => !isRead))) {
-    // The newest time shown, not the clock, so that a later arrival stays unread. A failure leaves them all unread.
-    callNotifications('updateSeen', { input: { seenAt: notifications[0].indexedAt, seenSet } }).then(updateUnreadBadge, () => {});
-  }
-  return { elements: renderItems(notifications, (notification) => renderNotification(notification, posts)), cursor: nextCursor };
+/** @typedef {{notifications: AccountNotification[], cursor?: string, seenSet?: string}} NotificationPage */
+
+/** Skips pages that have only muted notifications. @param {string} [cursor] @returns {Promise<NotificationPage>} */
+async function fetchNotifications(cursor, pageCount = 1) {
+  /** @type {NotificationPage} */
+  const page = await callNotifications('listNotifications', { parameters: { limit: PAGE_LENGTH, cursor, includeSeenSet: String(!cursor) } });
+  if (page.notifications.length > 0 || !page.cursor || pageCount === MAX_EMPTY_PAGES) return page;
+  return { ...(await fetchNotifications(page.cursor, pageCount + 1)), seenSet: page.seenSet };
 }
 
 /** @type {PageLoader} */
 export async function loadNotificationsPage() {
-  return { title: 'Notifications', content: [await loadList(loadNotifications, 'No notifications yet.')] };
+  /** @type {{seenAt?: string, seenSet?: string}} */
+  const readState = {};
+  let onShow = () => {};
+  /** @type {Promise<void>} */
+  const shown = new Promise((resolve) => (onShow = resolve));
+  const list = await loadList(async (cursor) => {
+    const { notifications, cursor: nextCursor, seenSet } = await fetchNotifications(cursor);
+    const uris = [...new Set(notifications.flatMap((notification) => getPostUri(notification) ?? []))];
+    const { posts } = uris.length > 0 ? await queryView('app.bsky.feed.getPosts', { uris }) : { posts: [] };
+    readState.seenSet ??= seenSet;
+    if (!readState.seenAt && notifications.length > 0) {
+      // The newest time shown, not the clock, so that a later arrival stays unread. A failure leaves them all unread.
+      readState.seenAt = notifications[0].indexedAt;
+      // A delayed notification can be unread on a later page.
+      if (nextCursor || notifications.some(({ isRead }) => !isRead)) {
+        shown.then(() => callNotifications('updateSeen', { input: readState })).then(updateUnreadBadge, () => {});
+      }
+    }
+    return { elements: renderItems(notifications, (notification) => renderNotification(notification, posts)), cursor: nextCursor };
+  }, 'No notifications yet.');
+  return { title: 'Notifications', content: [list], onShow };
 }

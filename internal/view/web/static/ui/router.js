@@ -68,6 +68,7 @@ async function showPage({ isReload, keepsPosition } = {}) {
   // The first page leaves the focus at the start of the document, as any page load does.
   (restoredFocus ?? focusTarget ?? (current && heading))?.focus({ preventScroll: !!cached || keepsPosition });
   current = next;
+  next.page.onShow?.();
   dispatchEvent(new Event('routechange'));
 }
 

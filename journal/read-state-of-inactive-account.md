@@ -1,0 +1,14 @@
+# The move of an inactive account made every notification unread
+
+**Found by** an independent, model-run test of the clients.
+
+**Symptom.** As in the title. The same test showed that a restore returns the read state to that of the backup.
+
+**Cause.** A move reads that state through the view, which refuses an inactive viewer. No seal has it.
+
+**Fix.** The host itself answers `includeSeenSet=stored` for a deactivated or taken-down account. The restore is not fixed, and no fix
+was built: a seal travels in a public `#account` event, so one for each `updateSeen` would publish when every user reads notifications.
+
+**Cost.** None.
+
+**Tests.** `TestMoveOfAnInactiveAccountKeepsNotificationsRead`. `TestKnownIssueRestoreMakesNotificationsUnread` is expected to fail.
