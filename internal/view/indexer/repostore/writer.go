@@ -119,6 +119,11 @@ func (w *repoWriter) applyUpdate(update *Update) error {
 	if account.head.Status == reposync.StatusDeleted && update.Head.Status != reposync.StatusDeleted && account.head.Commit.Defined() {
 		w.markAllUnannounced()
 	}
+	if update.Head.Status == reposync.StatusDeleted && account.head.Commit.Defined() && !update.Head.Commit.Defined() {
+		// Even if the purge finds no record, the files can have the records and entries that the owner deleted earlier.
+		w.hasErasedRecords = true
+		w.erasedEntryCount++
+	}
 	account.head = update.Head
 	account.isSuperseded = w.hasFormat4 && isHeadSuperseded(account.head)
 	account.lostRevs = account.lostRevs.Union(update.LostRevs)
