@@ -14,6 +14,9 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/storage/replication/replicationtest"
+	"mumble.social/mumble/internal/view/viewstate"
 )
 
 // listFilesContaining ignores a file that is removed meanwhile.
@@ -61,4 +64,42 @@ func TestTextOfADeletedAccountLeavesEveryFile(t *testing.T) {
 		return nil
 	})
 	view.waitUntilMatching(member.Service)
+}
+
+// startErasingStandby starts a standby that erases marked ranges without delay.
+func (v *testView) startErasingStandby() *testGroup {
+	group := replicationtest.New(v.t, "indexer", 1, func(node *daemon.Node, members replication.Config) (*Indexer, error) {
+		config := v.newConfig(ids.AllSlots)
+		config.Replication, config.Standby = members, true
+		config.Replication.ErasureInterval = 50 * time.Millisecond
+		return Open(node, config)
+	})
+	group.Members[0].Start()
+	waitForSession(v.t, group.Members[0])
+	return group
+}
+
+func TestMoveLeavesNoDeletedAccountInTheSuccessorsRaftLog(t *testing.T) {
+	view := newTestView(t)
+	source, target := view.startGroup(ids.AllSlots, 1, false), view.startErasingStandby()
+	waitForFormat4(t, source, target)
+	view.CreateAccounts(1)
+	account, former, text := view.Accounts[0], source.Members[0].Service, rand.Text()
+	view.waitUntilMatching(former)
+	before, _ := readAccount(t, former, viewstate.FeedPosition{}, account.DID)
+	record := map[string]any{"$type": "test.mumble.vote", "label": text}
+	if _, err := account.Write(t.Context(), "createRecord", map[string]any{"collection": record["$type"], "record": record}); err != nil {
+		t.Fatal(err)
+	}
+	waitForAccount(t, former, account.DID, "the write is stored", func(stored viewstate.Account) bool { return stored.Rev > before.Rev })
+	view.DeleteAccount(account)
+	waitForAccount(t, former, account.DID, "the account is purged", func(stored viewstate.Account) bool { return !stored.Commit.Defined() })
+	movePartition(t, source, target.URL)
+	daemontest.WaitUntil(t, "only the feed has the text", func() error {
+		err := target.Members[0].Service.group.Events().Sync()
+		if paths := listFilesContaining(target.Members[0].Node.DataDir, text); len(paths) != 1 || filepath.Base(filepath.Dir(paths[0])) != "events" {
+			return fmt.Errorf("paths = %q, error = %v", paths, err)
+		}
+		return nil
+	})
 }

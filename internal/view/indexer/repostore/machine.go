@@ -361,6 +361,9 @@ func (m *Machine) applyControl(tx Transaction, control *Control) error {
 		metadata.Phase, metadata.Source = PhaseImporting, control.ImportFrom
 	case control.Activate:
 		metadata.Phase = PhaseActive
+		if metadata.HasHistory { // The History commands in the Raft log can have records of deleted accounts.
+			tx.Reclaim(historyProgressKey, store.PrefixEnd(historyProgressKey))
+		}
 	case control.Retire != nil:
 		metadata.Phase, metadata.Successors, metadata.FinalOffset = PhaseRetired, control.Retire, tx.NextSeq()-1
 	}
