@@ -41,9 +41,13 @@ func (m *migration) planAbort(ctx context.Context) ([]handover.Action, error) {
 		return nil, err
 	}
 	// If another device has moved the account there, this migration has nothing to complete.
-	head := m.observation.History.Head().Data
-	hasPublished := m.state.Move.Prev.Defined() || head.SigningKey() == m.deriveInterimKey().Public().DIDKey()
-	m.observation.IsNamed = hasPublished && isHost(head, m.state.Destination.Host)
+	if head := m.observation.History.Head().Data; isHost(head, m.state.Destination.Host) {
+		hasPublished, err := m.state.HasPublished(ctx, m.HTTP, m.DID)
+		if err != nil {
+			return nil, err
+		}
+		m.observation.IsNamed = hasPublished || head.SigningKey() == m.deriveInterimKey().Public().DIDKey()
+	}
 	return m.state.PlanAbort(m.observation, m.getOwnerKey())
 }
 

@@ -152,7 +152,7 @@ func (m *migration) runStep(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := m.checkSourceHasAuthority(); err != nil {
+	if err := m.checkSourceHasAuthority(ctx); err != nil {
 		return err
 	}
 	actions, nextStep := m.state.Plan(m.observation)

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 
 	"mumble.social/mumble/client"
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/handover"
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 // Reasons why a migration does not continue.
@@ -30,14 +33,36 @@ func (s State) IsSuperseded(history plc.History) bool {
 	return s.Step != handover.StepCreate && s.SourceHost != "" && head.Host() != s.SourceHost
 }
 
-// checkSourceHasAuthority refuses a step that would copy from a host which the directory does not name.
-func (m *migration) checkSourceHasAuthority() error {
-	isCopying := m.state.Step == handover.StepCopy || m.state.Step == handover.StepSwitch
-	isPublished := m.observation.IsNamed && m.state.Move.Prev.Defined()
-	if head := m.observation.History.Head().Data; m.Source != nil && isCopying && !isPublished && !isHost(head, m.Source.Session().Host) {
-		return fmt.Errorf("%w: the directory names %q", ErrSourceRevoked, head.Host())
+// HasPublished reports whether this migration, and not another device, has made the directory name the new host.
+// The caller has checked that the directory names it.
+func (s State) HasPublished(ctx context.Context, httpClient *http.Client, did ids.DID) (bool, error) {
+	if s.Move.Prev.Defined() || s.SourceHost != "" || s.Destination.Host == "" {
+		return s.Move.Prev.Defined(), nil
 	}
-	return nil
+	// The state of format 2 has no Move.
+	if s.Step != handover.StepSwitch {
+		return s.Step == handover.StepActivate || s.Step == handover.StepRetire, nil
+	}
+	status, err := hostapi.NewClient(httpClient, s.Destination.Host).GetRepoStatus(ctx, did)
+	if xrpc.HasErrorName(err, "RepoNotFound") {
+		return false, nil
+	}
+	return err == nil && status.Status == hostapi.StatusDeactivated, err
+}
+
+// checkSourceHasAuthority refuses a step that would copy from a host which the directory does not name.
+func (m *migration) checkSourceHasAuthority(ctx context.Context) error {
+	isCopying := m.state.Step == handover.StepCopy || m.state.Step == handover.StepSwitch
+	head := m.observation.History.Head().Data
+	if m.Source == nil || !isCopying || isHost(head, m.Source.Session().Host) {
+		return nil
+	}
+	if m.observation.IsNamed {
+		if isPublished, err := m.state.HasPublished(ctx, m.HTTP, m.DID); isPublished || err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: the directory names %q", ErrSourceRevoked, head.Host())
 }
 
 // replaceLostAccount creates the account again if the new host has lost it while the old host still has authority.

@@ -142,7 +142,11 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 // isPublished reports whether an unfinished migration has changed the directory, and so can end without the old host.
 func (m *Manager) isPublished(ctx context.Context, account *credentials.Account) bool {
 	hostURL, _, err := m.locateAccount(ctx, account, account.DID)
-	return err == nil && account.Migration != nil && account.Migration.Move.Prev.Defined() && hostURL == account.Migration.Destination.Host
+	if err != nil || account.Migration == nil || hostURL != account.Migration.Destination.Host {
+		return false
+	}
+	hasPublished, err := account.Migration.HasPublished(ctx, m.Network.HTTP(), ids.DID(account.DID))
+	return err == nil && hasPublished
 }
 
 func (m *Manager) findMigratingAccount(backupDirectory string) (*credentials.Account, error) {

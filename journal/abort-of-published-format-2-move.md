@@ -1,0 +1,28 @@
+# `migrate --abort` discarded a published move of the first release
+
+## Who found it
+
+An independent, model-run test of upgrades.
+
+## How it showed
+
+bbd5010 was interrupted after it had published a move. After the upgrade, `--abort` succeeded and left the account deactivated on
+the new host. If the saved step was still `switch`, a resumed move was refused too, with the advice to abort.
+
+## Cause
+
+Three checks told the client's own move from another device's by `State.Move`, which that release did not store.
+
+## Fix
+
+They share `State.HasPublished`. A state of an earlier release without a move counts as published from step `activate` on. At step
+`switch` it does while the account is deactivated on the new host; an active one was moved by another device.
+
+## Cost
+
+One `getRepoStatus` in that last case, so that abort needs the new host. If another device completed the move and the owner then
+deactivated the account, such a state still counts as published, and completing it activates the account.
+
+## Test
+
+`TestPublishedMoveOfFormat2CanOnlyBeCompleted` in `internal/cli/migration`.
