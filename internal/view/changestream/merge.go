@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -84,6 +85,26 @@ func (f *mergedFeed) getNextTime() int64 {
 	return f.watermark
 }
 
+// getSplitOrder is lowest for a feed whose next change is unread, and highest if no split has copied that change.
+func (f *mergedFeed) getSplitOrder() int64 {
+	if len(f.changes) == 0 {
+		return 0
+	}
+	return cmp.Or(f.changes[0].SplitOrder, math.MaxInt64)
+}
+
+// selectNextFeed returns the feed that has the next change, or that must be read first. feeds is in slot order.
+// Changes from before a split keep the order that they had in their source.
+func selectNextFeed(feeds []*mergedFeed) *mergedFeed {
+	compareTimes := func(a, b *mergedFeed) int { return cmp.Compare(a.getNextTime(), b.getNextTime()) }
+	if feed := slices.MinFunc(feeds, compareTimes); len(feed.changes) == 0 || feed.changes[0].SplitOrder == 0 {
+		return feed
+	}
+	return slices.MinFunc(feeds, func(a, b *mergedFeed) int {
+		return cmp.Or(compareTimes(a, b), cmp.Compare(a.getSplitOrder(), b.getSplitOrder()))
+	})
+}
+
 // mergeFeeds visits the changes of all partitions by time and then by slot, which is the same order
 // on every node. It calls flush before it may wait, and never returns nil.
 func mergeFeeds(ctx context.Context, table *viewstate.Table, positions []viewstate.SeekResult, barrier CacheBarrier, visit func(*viewstate.Change), flush func() error) error {
@@ -97,7 +118,7 @@ func mergeFeeds(ctx context.Context, table *viewstate.Table, positions []viewsta
 		feeds = append(feeds, &mergedFeed{readBatch: readBatch})
 	}
 	for {
-		feed := slices.MinFunc(feeds, func(a, b *mergedFeed) int { return cmp.Compare(a.getNextTime(), b.getNextTime()) })
+		feed := selectNextFeed(feeds)
 		if len(feed.changes) > 0 {
 			visit(&feed.changes[0])
 			feed.watermark, feed.changes = max(feed.watermark, feed.changes[0].Time), feed.changes[1:]

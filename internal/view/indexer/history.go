@@ -7,6 +7,7 @@ import (
 	"math"
 	"sync/atomic"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -26,7 +27,7 @@ type historyCopier struct {
 
 type historyProgress struct {
 	Position viewstate.FeedPosition
-	// Time is that of the last change. The copies get distinct times, which keeps their order across the successors.
+	// Time is that of the last change. The times of the copies do not decrease, even if the source's clock has stepped back.
 	Time int64
 }
 
@@ -74,14 +75,14 @@ func (c *historyCopier) followSource(ctx context.Context) error {
 		position = start.FeedPosition
 	}
 	return partition.Follow(ctx, position, func(batch viewstate.ChangeBatch) error {
-		if err := c.copyBatch(ctx, batch); err != nil {
+		if err := c.copyBatch(ctx, batch, source.Slots); err != nil {
 			return localError{err}
 		}
 		return nil
 	})
 }
 
-func (c *historyCopier) copyBatch(ctx context.Context, batch viewstate.ChangeBatch) (err error) {
+func (c *historyCopier) copyBatch(ctx context.Context, batch viewstate.ChangeBatch, sourceSlots ids.SlotRange) (err error) {
 	if batch.Position == c.progress.Position {
 		c.offset.Store(batch.Position.Offset)
 		return nil
@@ -89,8 +90,11 @@ func (c *historyCopier) copyBatch(ctx context.Context, batch viewstate.ChangeBat
 	history, next := new(repostore.History), historyProgress{batch.Position, c.progress.Time}
 	for _, change := range batch.Changes {
 		if change.Time != 0 {
-			next.Time = max(next.Time+1, change.Time)
+			next.Time = max(next.Time, change.Time)
 			change.Time = next.Time
+			if change.SplitOrder == 0 && sourceSlots != c.metadata.Slots {
+				change.SplitOrder = int64(sourceSlots.First)<<48 | change.Offset
+			}
 		}
 		if change.Entries, change.LacksEntries = nil, false; c.metadata.Slots.Contains(change.Account.DID.Slot()) {
 			history.Changes = append(history.Changes, wire.AppendChange(nil, &change))

@@ -84,9 +84,12 @@ type Change struct {
 	// LacksEntries means that Entries is empty because it was too large. A reader discards the entries that it has.
 	LacksEntries bool
 	// Time is when the partition accepted the change, in Unix microseconds. It never decreases in a feed.
-	Time    int64
-	Records []RecordChange
-	Entries []EntryChange
+	Time int64
+	// SplitOrder is set if a split has copied the change. It is the first slot of the source partition, followed by
+	// 48 bits of the offset there, and orders the changes with the same Time across the successors.
+	SplitOrder int64
+	Records    []RecordChange
+	Entries    []EntryChange
 }
 
 // ChangeBatch is a run of consecutive changes. A heartbeat has none.

@@ -18,8 +18,11 @@ func AppendChange(dst []byte, change *viewstate.Change) []byte {
 	putIdentity(&encoder, &change.Account)
 	putHead(&encoder, &change.Account)
 	encoder.PutString(change.PreviousHandle)
-	encoder.PutFlags(change.IsRevealed, change.HasNewStatus, true, change.LacksEntries)
+	encoder.PutFlags(change.IsRevealed, change.HasNewStatus, true, change.LacksEntries, change.SplitOrder != 0)
 	encoder.PutInt(change.Time)
+	if change.SplitOrder != 0 {
+		encoder.PutInt(change.SplitOrder)
+	}
 	previousPath := ""
 	PutList(&encoder, change.Records, func(e *Encoder, record *viewstate.RecordChange) {
 		e.PutFlags(record.Deleted, record.IsUpdate, record.IsTakenDown)
@@ -124,8 +127,12 @@ func DecodeChange(offset int64, payload []byte) (viewstate.Change, error) {
 	readHead(decoder, &change.Account)
 	change.PreviousHandle = decoder.ReadString()
 	var hasTime bool // Events of format 2 have none.
-	if decoder.ReadFlags(&change.IsRevealed, &change.HasNewStatus, &hasTime, &change.LacksEntries); hasTime {
+	var hasSplitOrder bool
+	if decoder.ReadFlags(&change.IsRevealed, &change.HasNewStatus, &hasTime, &change.LacksEntries, &hasSplitOrder); hasTime {
 		change.Time = decoder.ReadInt()
+	}
+	if hasSplitOrder {
+		change.SplitOrder = decoder.ReadInt()
 	}
 	path := ""
 	change.Records = ReadList(decoder, func(d *Decoder, record *viewstate.RecordChange) {
