@@ -15,15 +15,15 @@ import (
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
 
-// expectNoActivity fails if an event after lostSeq announces an active account or has a record.
+// expectNoActivity fails if an event after lostSeq announces an active account or has a commit.
 func (f *restoreFixture) expectNoActivity(lostSeq int64) {
 	f.Helper()
 	for _, event := range f.readStream(f.host) {
 		if account, isAccount := event.(*firehose.Account); isAccount && account.Seq > lostSeq && account.Active {
 			f.Errorf("seq %d announces the deactivated account as active at revision %s", account.Seq, account.Rev)
 		}
-		if commit, isCommit := event.(*firehose.Commit); isCommit && commit.Seq > lostSeq && len(commit.Ops) > 0 {
-			f.Errorf("seq %d publishes a record of the deactivated account", commit.Seq)
+		if commit, isCommit := event.(*firehose.Commit); isCommit && commit.Seq > lostSeq {
+			f.Errorf("seq %d publishes a commit of the deactivated account", commit.Seq)
 		}
 	}
 }
@@ -102,4 +102,39 @@ func TestSecondRestoreKeepsATakedownAfterACommitThatTheFirstLacked(t *testing.T)
 	f.intercept.Store(nil)
 	f.restore()
 	f.expectStatus(f.alice.DID, hostapi.StatusTakendown)
+}
+
+func TestRestorePublishesAnExportsHeadAfterItsStatusAndOnlyIfActive(t *testing.T) {
+	t.Run("active", func(t *testing.T) { checkStreamOfRestoredExport(t, false) })
+	t.Run("deactivated", func(t *testing.T) { checkStreamOfRestoredExport(t, true) })
+}
+
+func checkStreamOfRestoredExport(t *testing.T, isDeactivated bool) {
+	f := newRestoreFixture(t, 1)
+	otherHost := hosttest.Start(t, f.directory.URL)
+	f.saveBackup()
+	source, err := otherHost.OpenSession(t.Context(), createAccount, "", object{"handle": otherHost.FormatHandle("bob"), "password": testPassword})
+	f.check(err)
+	f.post(source)
+	account := f.moveAccount(source, f.createIncomingAccount(source, f.host))
+	f.waitForExport(account, f.post(account))
+	if isDeactivated {
+		f.check(f.call(account.Client, deactivateAccount, object{}))
+	}
+	lostSeq := f.waitForRelayCursor()
+	f.restore()
+	isActive, syncCount := make(map[ids.DID]bool), 0
+	for _, event := range f.readStream(f.host) {
+		if account, isAccount := event.(*firehose.Account); isAccount {
+			isActive[account.DID] = account.Active
+		}
+		if head, isSync := event.(*firehose.Sync); isSync && head.Seq > lostSeq {
+			if syncCount++; !isActive[head.DID] {
+				t.Errorf("seq %d has the head of an account that is not announced as active", head.Seq)
+			}
+		}
+	}
+	if syncCount == 0 && !isDeactivated {
+		t.Error("the stream lacks the active account's head")
+	}
 }

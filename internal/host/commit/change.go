@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -28,6 +29,8 @@ type Change struct {
 	AnnounceIdentity bool
 	// SignHead adds an empty commit, signed with the changed account's key.
 	SignHead bool
+	// PublishHead emits a #sync event for Head, after the account's status.
+	PublishHead bool
 	// RenewSeal issues a seal even if nothing in it has changed.
 	RenewSeal bool
 	// IsDerived marks a change that follows from an identity. Its seal is deferred while state.Store.MayLackSeal.
@@ -104,8 +107,8 @@ func (c *Committer) completeChange(change *Change) error {
 		if err := c.signHead(change); err != nil {
 			return err
 		}
-	} else if change.activatesUnpublishedHead() {
-		head, err := repo.DecodeHead(change.Current.Block)
+	} else if change.PublishHead || change.activatesUnpublishedHead() {
+		head, err := repo.DecodeHead(cmp.Or(change.Head, &change.Current.Head).Block)
 		if err != nil {
 			return err
 		}

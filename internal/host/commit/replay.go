@@ -24,8 +24,8 @@ type Replayer struct {
 	Committer *Committer
 	// Publish adds each frame to this host's stream. Accept may set it for its frame.
 	Publish bool
-	// MarksRequests stores the request IDs of a frame even without Publish. Accept may set it too.
-	MarksRequests bool
+	// IsOwn says that this host has published the frame earlier, so its request IDs are stored. Accept may set it too.
+	IsOwn bool
 	// Accept checks the signature of a commit that extends the head, and the account. It may set change.Account, and
 	// must do so for a new account.
 	Accept func(change *Change, checked repo.Checked) error
@@ -118,8 +118,10 @@ func (r *Replayer) propose(p *pipeline, checked repo.Checked, event state.Event)
 	change.Rows = p.tree.Advance(change.Rows, change.Head, checked.Ops, nodes, false)
 	if r.Publish {
 		change.Events = append(change.Events, event)
+	} else if r.IsOwn && !base.Commit.Defined() {
+		change.Set(state.BuildFirstCommitKey(change.DID), []byte(checked.CID.String()))
 	}
-	if r.Publish || r.MarksRequests {
+	if r.Publish || r.IsOwn {
 		MarkReplayedRequests(change.Command, event.Frame)
 	}
 	return p.propose(c.store, base, change.Command), nil

@@ -219,7 +219,7 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 // isAwaitingImport reports whether an account that has moved here, or that a restore has recovered, has only an
 // empty first commit that was never published.
 func (s *Service) isAwaitingImport(account *state.Repo, history plc.History) bool {
-	if !hasPlaceholderHead(account) || len(history.Operations) == 0 {
+	if !s.hasPlaceholderHead(account) || len(history.Operations) == 0 {
 		return false
 	}
 	// Otherwise the owner has created a new identity for this host.
@@ -227,8 +227,11 @@ func (s *Service) isAwaitingImport(account *state.Repo, history plc.History) boo
 	return !s.namesThisHost(genesis) || findKey(account.Account, genesis.SigningKey()).Defined()
 }
 
-func hasPlaceholderHead(account *state.Repo) bool {
+func (s *Service) hasPlaceholderHead(account *state.Repo) bool {
 	if !account.Deactivated || !hasNoCopy(account) || account.CommitSeq != 0 {
+		return false
+	}
+	if row, err := s.Store.ReadRow(state.BuildFirstCommitKey(account.DID)); err == nil && row != nil && string(row) == account.Commit.String() {
 		return false
 	}
 	head, err := repo.DecodeHead(account.Block)

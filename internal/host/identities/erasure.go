@@ -85,7 +85,7 @@ func (s *Service) hasExpired(account *state.Repo, ancestors []plc.AcceptedOperat
 	if err != nil {
 		return false, err
 	}
-	if isArriving := index < 0 || account.RevisionFloor != 0 || hasPlaceholderHead(account); isArriving {
+	if isArriving := index < 0 || account.RevisionFloor != 0 || s.hasPlaceholderHead(account); isArriving {
 		isRecent := func(session state.Session) bool {
 			return now.Sub(time.Unix(session.RefreshedAt, 0)) <= AbandonedMoveRetention
 		}

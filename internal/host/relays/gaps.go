@@ -99,6 +99,7 @@ func (c *comparison) importExport(ctx context.Context, did ids.DID, archive io.R
 		if seal := c.seals[did]; isSealed && (seal == nil || checked.Commit.Rev > seal.Rev) {
 			return errForeignCommit
 		}
+		change.PublishHead = !c.staysInactive(change.Current, checked.Commit.Rev)
 		return replayer.Accept(change, checked)
 	})
 	switch {

@@ -11,7 +11,6 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/atproto/mst"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/signing"
@@ -58,10 +57,8 @@ func (c *comparison) replayStream(ctx context.Context, relay hostapi.Client) err
 func (c *comparison) newReplayer(ctx context.Context) *commit.Replayer {
 	replayer := &commit.Replayer{Committer: c.Committer}
 	replayer.Accept = func(change *commit.Change, checked repo.Checked) (err error) {
-		replayer.MarksRequests, err = c.acceptCommit(ctx, change, checked)
-		// An empty first commit without an event means that the account awaits an import.
-		isEmptyFirst := !checked.Commit.Prev.Defined() && checked.Commit.Data == mst.EmptyRoot
-		replayer.Publish = replayer.MarksRequests && (isEmptyFirst || !c.staysInactive(change.Current, checked.Commit.Rev))
+		replayer.IsOwn, err = c.acceptCommit(ctx, change, checked)
+		replayer.Publish = replayer.IsOwn && !c.staysInactive(change.Current, checked.Commit.Rev)
 		return err
 	}
 	return replayer

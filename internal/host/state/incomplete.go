@@ -48,3 +48,7 @@ func (s *Store) listDIDs(prefix []byte) (dids []ids.DID, err error) {
 	})
 	return dids, err
 }
+
+// BuildFirstCommitKey returns the key of the CID of a first commit that a restore has recovered without an event, and that
+// is therefore no placeholder.
+func BuildFirstCommitKey(did ids.DID) []byte { return append(DetailsKey(did), 'F') }

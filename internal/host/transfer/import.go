@@ -83,7 +83,7 @@ func importArchive(ctx context.Context, b *backend.Backend, did ids.DID, archive
 	})
 }
 
-// RestoreArchive replaces a repository with a later export of this host, atomically, and publishes its head.
+// RestoreArchive replaces a repository with a later export of this host, atomically.
 // accept is that of a commit.Replayer. The error for an invalid archive is InvalidRequest.
 func RestoreArchive(ctx context.Context, b *backend.Backend, did ids.DID, archive io.Reader, accept func(*commit.Change, repo.Checked) error) error {
 	return replaceRepo(ctx, b, did, archive, acceptAnyHead, func(change *commit.Change, head repo.Head) error {
@@ -91,7 +91,6 @@ func RestoreArchive(ctx context.Context, b *backend.Backend, did ids.DID, archiv
 			return fmt.Errorf("%w: the export has rev=%s, expected above %s", commit.ErrNotReplayable, head.Commit.Rev, change.Current.Rev)
 		}
 		change.IsRecovery = true
-		change.Events = append(change.Events, state.Event{Frame: head.NewSyncEvent(0, b.Committer.Clock.Now()).Append(nil)})
 		return accept(change, repo.Checked{Head: head})
 	})
 }
