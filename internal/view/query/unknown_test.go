@@ -154,3 +154,19 @@ func TestThreadIsUnavailableWhileItsGateNeedsTheFollowsOfAWithheldAuthor(t *test
 	client.Synchronize()
 	client.WithHeader("Mumble-Min-Rev-Timeout-Ms", "0").ExpectError(503, "ServiceUnavailable", getPostThread, "uri", reply)
 }
+
+func TestListThatOmitsAPossibleBlockerIsIncomplete(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	owner := querytest.NewNetwork(t, 1, bsky.Indexes()).CreateAccount("owner")
+	subscriber, viewer := network.CreateAccount("subscriber"), network.CreateAccount("viewer")
+	network.Partitions[0].SetUnconfirmed(owner.DID)
+	blockNewList(subscriber, owner)
+	post := createPost(viewer, "post")
+	subscriber.Create(bsky.LikeCollection, newSubject(post))
+	createFollow(subscriber, viewer)
+	client.Synchronize()
+	for method, params := range map[string][]string{getFollowers: {"actor", viewer.Handle}, getLikes: {"uri", post}, notificationsMethod: nil} {
+		expectEqual(t, "Mumble-Incomplete of "+method, client.As(viewer).Get(method, params...).Header.Get("Mumble-Incomplete"), "records")
+	}
+}

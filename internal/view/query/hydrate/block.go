@@ -44,9 +44,11 @@ func (b *Builder) IsBlockedBy(actor *cache.Actor) (isBlocked, isKnown bool) {
 	return found.uri != "", !found.isUnknown()
 }
 
-// HasBlock reports whether either of the viewer and actor blocks the other, or actor may do so.
+// HasBlock reports whether either of the viewer and actor blocks the other, or actor may do so. In the last case,
+// it marks the response as incomplete, because the caller omits actor.
 func (b *Builder) HasBlock(actor *cache.Actor) bool {
 	isBlocked, isKnown := b.checkBlocks(actor)
+	b.OmitsRecords = b.OmitsRecords || !isKnown
 	return isBlocked || !isKnown
 }
 
