@@ -134,6 +134,11 @@ func (a *auditor) selectDue(heads []auditedHead) (inTransit, due []auditedHead) 
 				if mayDiffer, _ := a.compareInMemory(&head.Head); !mayDiffer {
 					continue
 				}
+				// No stream delivers a host's copy of an account that is elsewhere. repairChunk finds out whether it has arrived since.
+				if stored := e.peekHead(head.DID); stored != nil && stored.Exists() && stored.Host != a.host.id {
+					due = append(due, head)
+					continue
+				}
 				// An entry that has reached the head, or is being repaired anyway, only has to keep the cursor.
 				// No stream can be expected to deliver a head whose revision is unknown.
 				if entry := e.entries[head.DID]; head.Active && head.Rev == 0 || entry != nil && entry.isLoaded && (entry.repair.required || !a.differs(&entry.head, &head.Head)) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 )
 
@@ -222,4 +223,14 @@ func TestSilentRelayCannotPostponeARepairWhileBatchesAreDelayed(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAuditDoesNotWaitForAnAccountOfAnotherHost(t *testing.T) {
+	n, account := startWithAccount(t, withMaxStreamLag(time.Hour))
+	n.publish(n.createAccount(n.hosts[1]).log[0])
+	n.waitUntilAudited(n.hosts[1])
+	n.publish(account.commit(newPost()))
+	n.waitUntilConsumed()
+	n.hosts[1].addRepo(account.clone()).setStatus(hostapi.StatusDeactivated) // As after a move from there.
+	n.waitUntilAudited(n.hosts[1])
 }
