@@ -21,6 +21,7 @@ import (
 	"mumble.social/mumble/internal/cli/cluster/clustertest"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/freeport"
+	"mumble.social/mumble/internal/view/changestream"
 )
 
 // startProxy runs nginx with deploy/nginx.conf in front of nodes, and returns a client of it.
@@ -106,4 +107,19 @@ func TestRollingRestartBehindTheSuppliedProxyFailsNoRequest(t *testing.T) {
 	duration := time.Since(startedAt)
 	load.stopAndCheck(members[0].URL, members[1].URL, members[2].URL)
 	t.Logf("%d posts in %v", len(load.uris), duration)
+}
+
+func TestSuppliedProxyPassesTheLongestJetstreamURL(t *testing.T) {
+	if _, err := exec.LookPath("nginx"); err != nil {
+		t.Skip(err)
+	}
+	upstream := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	t.Cleanup(upstream.Close)
+	proxy := startProxy(t, []cluster.Node{{URL: strings.Replace(upstream.URL, "127.0.0.1", "localhost", 1)}})
+	parameters := url.Values{"wantedDids": slices.Repeat([]string{"did:plc:" + strings.Repeat("a", 24)}, changestream.MaxJetstreamDIDs)}
+	response, err := proxy.HTTP.Get(proxy.BaseURL + changestream.JetstreamPath + "?" + parameters.Encode())
+	requireNoError(t, errors.Unwrap(err)) // The url.Error would print the whole URL.
+	if response.Body.Close(); response.StatusCode != http.StatusOK {
+		t.Errorf("status = %d, expected the upstream's 200", response.StatusCode)
+	}
 }
