@@ -12,7 +12,8 @@ in memory, and a sweep did not set it.
 
 The same test then had a relay publish the first commit of a new identity whose host never had it. Nothing ever asked that host. A new
 account that the next listing lacks is now checked, which hid it after 3.8 s. Asking before every first commit would cost each view a
-request per sign-up, and make new accounts depend on their host.
+request per sign-up, and make new accounts depend on their host. That was tried later. It passed the known issue's test, but
+an undamaged new account with several commits was exported and skipped its revisions, and no account of an unreachable host was shown. It was dropped.
 
 The accounts that waited for a listing were at first only in memory, so a restart or failover in those seconds left one visible for good.
 Each is now a checkpoint key, which is stored no later than its first commit, and deleted after its listing or its repair marker.
