@@ -37,7 +37,7 @@ Model-run checks of the fixes listed these.
 | Jetstream sends deletions of a taken-down account | Intended for announced records; fixed for the others | [jetstream-names-records-of-hidden-account.md](jetstream-names-records-of-hidden-account.md) |
 | `subscribeChanges` shows what is taken down | Refuted for records; for accounts only by reading | `TestSnapshotOmitsARecordThatIsTakenDown`. A hidden account's messages have no operations. A replay from an earlier cursor, on either stream, repeats a record and then its removal. |
 | A new view reports no revision of a deactivated account | True by reading; documented | Its host serves no signed head, and a view reports only verified revisions. |
-| `StallPool` aborts transfers that make progress | True by reading, above its capacity; a documented limit; no fix was tried | With 128 MiB of unsent responses, the one with the oldest progress is aborted, even if that is recent. |
+| `StallPool` aborts transfers that make progress | True; fixed up to half of its capacity | [stalled-clients-displace-a-slow-one.md](stalled-clients-displace-a-slow-one.md) |
 | A relay throttles a host for 30 s after a restore | Not reproduced with up to two key rotations | Four restores of a real host each left the status `active`. Other work found that it takes four rotations, after which a restore publishes a `#sync` of a key that the relay no longer knows. |
 | `mumble trace` misses an unconfirmed account | True; fixed | [trace-misses-unconfirmed-account.md](trace-misses-unconfirmed-account.md) |
 | A single directory's clock closes recovery windows | True; **open** | [directory-clock-ahead.md](directory-clock-ahead.md) |

@@ -121,3 +121,37 @@ func TestDialsAndReservationsLeaveDescriptorsForFiles(t *testing.T) {
 		t.Errorf("after a close: %v", err)
 	}
 }
+
+func TestSlowResponseSurvivesABurstOfUnreadOnes(t *testing.T) {
+	for pause, isKept := range map[time.Duration]bool{2 * time.Second: true, 30 * time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			body := make([]byte, maxUnsentResponseBytes/8)
+			dial, runningCount := startCountingServer(t, func(w http.ResponseWriter, _ *http.Request) error {
+				xrpc.WriteEncodedJSON(w, body)
+				return nil
+			})
+			// A socket's buffers take the first steps of any response.
+			readSteps := func(conn net.Conn) {
+				io.CopyN(io.Discard, conn, 2*responseStepBytes)
+				synctest.Wait()
+			}
+			startResponse := func() net.Conn {
+				conn := dial()
+				io.WriteString(conn, "GET / HTTP/1.1\r\nHost: node.test\r\n\r\n")
+				readSteps(conn)
+				return conn
+			}
+			slow := startResponse()
+			time.Sleep(2 * time.Second)
+			readSteps(slow)
+			time.Sleep(pause)
+			for range 20 {
+				startResponse()
+			}
+			heldCount := runningCount.Load()
+			if _, err := io.CopyN(io.Discard, slow, int64(len(body)-4*responseStepBytes)); (err == nil) != isKept || heldCount > 8 {
+				t.Errorf("pause=%s: error = %v with %d responses in memory, expected isKept=%t and at most 8", pause, err, heldCount, isKept)
+			}
+		})
+	}
+}

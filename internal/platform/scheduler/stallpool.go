@@ -3,21 +3,33 @@ package scheduler
 import (
 	"container/list"
 	"sync"
+	"time"
 )
 
-// progressStepBytes is the amount that a transfer must move to count as progressing, so that a trickle does not.
-const progressStepBytes = 64 << 10
+const (
+	// progressStepBytes is the amount that a transfer must move to count as progressing, so that a trickle does not.
+	progressStepBytes = 64 << 10
+	// A transfer is protected if it progresses after minProtectedAge, by when the socket's buffers are full. That holds for protectionTimeout.
+	minProtectedAge   = time.Second
+	protectionTimeout = 10 * time.Second
+)
 
 // StallPool bounds the memory of transfers whose pace a client controls. It refuses none: beyond its capacity, it aborts
-// those that have gone longest without progress. So no number of stalled clients can exclude one that sends or reads.
-// A StallPool is safe for concurrent use.
+// those that have gone longest without progress. It spares protected ones, which can hold half of the capacity. So stalled
+// clients do not displace a slow one, and slow ones do not exclude a new one. A StallPool is safe for concurrent use.
 type StallPool struct {
 	capacity int64
 
-	mutex     sync.Mutex
-	used      int64
-	transfers list.List // Of *Transfer, from the least recent progress.
+	mutex                  sync.Mutex
+	protected, unprotected transferList
 }
+
+type transferList struct {
+	list.List // Of *Transfer, from the least recent progress.
+	heldBytes int64
+}
+
+func (l *transferList) getOldest() *Transfer { return l.Front().Value.(*Transfer) }
 
 // NewStallPool returns an empty pool of capacity bytes.
 func NewStallPool(capacity int64) *StallPool {
@@ -29,7 +41,9 @@ type Transfer struct {
 	pool  *StallPool
 	abort func()
 
+	owner                 *transferList
 	element               *list.Element
+	startedAt, progressAt time.Time
 	heldBytes, movedBytes int64
 	hasEnded              bool
 }
@@ -48,16 +62,43 @@ func (t *Transfer) Update(heldBytes, movedBytes int64) {
 	case t.hasEnded:
 		return
 	case t.element == nil:
-		t.element = p.transfers.PushBack(t)
+		t.startedAt = time.Now()
+		t.moveTo(&p.unprotected)
 	case movedBytes-t.movedBytes >= progressStepBytes:
-		t.movedBytes = movedBytes
-		p.transfers.MoveToBack(t.element)
+		if t.movedBytes, t.progressAt = movedBytes, time.Now(); t.progressAt.Sub(t.startedAt) >= minProtectedAge {
+			t.moveTo(&p.protected)
+		} else {
+			t.moveTo(&p.unprotected)
+		}
 	}
-	p.used, t.heldBytes = p.used+heldBytes-t.heldBytes, heldBytes
-	for p.used > p.capacity && p.transfers.Len() > 1 {
-		stalled := p.transfers.Front().Value.(*Transfer)
+	t.owner.heldBytes += heldBytes - t.heldBytes
+	t.heldBytes = heldBytes
+	for p.protected.heldBytes+p.unprotected.heldBytes > p.capacity && p.protected.Len()+p.unprotected.Len() > 1 {
+		stalled := p.selectStalled()
 		stalled.remove()
 		stalled.abort()
+	}
+}
+
+func (p *StallPool) selectStalled() *Transfer {
+	if p.protected.Len() > 0 {
+		oldest := p.protected.getOldest()
+		if p.protected.heldBytes > p.capacity/2 || p.unprotected.Len() <= 1 || time.Since(oldest.progressAt) > protectionTimeout {
+			return oldest
+		}
+	}
+	return p.unprotected.getOldest()
+}
+
+// moveTo makes the transfer the last of target, or only removes it from its list if target is nil.
+func (t *Transfer) moveTo(target *transferList) {
+	if t.owner != nil {
+		t.owner.Remove(t.element)
+		t.owner.heldBytes -= t.heldBytes
+	}
+	if t.owner = target; target != nil {
+		t.element = target.PushBack(t)
+		target.heldBytes += t.heldBytes
 	}
 }
 
@@ -69,9 +110,6 @@ func (t *Transfer) End() {
 }
 
 func (t *Transfer) remove() {
-	if t.element != nil && !t.hasEnded {
-		t.pool.transfers.Remove(t.element)
-		t.pool.used -= t.heldBytes
-	}
+	t.moveTo(nil)
 	t.hasEnded = true
 }
