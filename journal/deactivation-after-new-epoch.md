@@ -15,9 +15,14 @@ or if a view has received its relay's event of the deactivation. The same two ca
 
 **Rejected.** Believing every first answer would publish a deactivation in the middle of ordinary moves.
 
-**Limits.** A node that missed those events, for example in a restart, still polls for 23 s.
+**A relay could forge that event.** An independent, model-run check of a recorded history found it. During a move, one unsigned `#account` made a view store the arriving
+account as deactivated, so that its moderation lists stopped blocking. A view now ignores the event for this purpose. Instead the host says in `getHeads`, with
+`hasArrived`, that no move is pending. That also ends the wait of a node that has missed the events, for example in a restart.
 
-**Cost.** None.
+**Limits.** A standard host, or one of an earlier release, does not say so. A view, or a relay that missed the events, still polls it for 23 s.
 
-**Tests.** `TestDeactivationInANewEpochIsNotTakenForAPendingActivation`, `TestAnswerThatAnActivationOvertakesIsNoDeactivation`.
+**Cost.** One more field in `getHeads`. With such a host, a view that has not seen the account active now waits for those 23 s even without a restart.
+
+**Tests.** `TestDeactivationInANewEpochIsNotTakenForAPendingActivation`, `TestAnswerThatAnActivationOvertakesIsNoDeactivation`,
+`TestDeactivationAfterACompleteMoveNeedsNoEvent`, `TestHeadSaysWhetherADeactivatedAccountHasArrived`.
 `TestKnownIssueDeactivationAfterAMoveIsDelayedByARestart` is expected to fail.

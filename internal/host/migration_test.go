@@ -111,6 +111,24 @@ func TestMigrationWithoutImportFetchesTheExport(t *testing.T) {
 	}
 }
 
+func TestHeadSaysWhetherADeactivatedAccountHasArrived(t *testing.T) {
+	f := newFixtureWithPassword(t)
+	newHost := hosttest.Start(t, f.directory.URL)
+	destination := f.createIncomingAccount(f.alice, newHost)
+	expectArrival := func(expected bool) {
+		t.Helper()
+		heads, err := newHost.API.GetHeads(t.Context(), []ids.DID{destination.DID})
+		if f.check(err); heads[0].Active || heads[0].HasArrived != expected {
+			t.Errorf("head = %+v, expected an inactive one with HasArrived=%t", heads[0], expected)
+		}
+	}
+	f.check(f.submitMove(destination, f.signMove(f.alice, destination)))
+	expectArrival(false)
+	f.check(f.call(destination.Client, activateAccount, nil))
+	f.check(f.call(destination.Client, "com.atproto.server.deactivateAccount", object{}))
+	expectArrival(true)
+}
+
 func TestMigrationRefusesToDropWritesThatItCannotFetch(t *testing.T) {
 	f := newFixtureWithPassword(t)
 	destination := f.createIncomingAccount(f.alice, hosttest.Start(t, f.directory.URL))

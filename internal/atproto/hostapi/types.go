@@ -63,6 +63,8 @@ type SignedHead struct {
 	// SealedAt, for an inactive account, is the time of a seal that is no older than Status. A host sends it in getHeads,
 	// and a relay in getCommits, if it knows one.
 	SealedAt ids.TID `json:"sealedAt,omitzero"`
+	// HasArrived, which a host sends in getHeads for an inactive account, says that no move to this host is pending.
+	HasArrived bool `json:"hasArrived,omitempty"`
 }
 
 // ChangedRepos is one page of listChangedRepos.

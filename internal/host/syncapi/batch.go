@@ -109,8 +109,9 @@ func (s service) getHeads(w http.ResponseWriter, r *http.Request) error {
 	}
 	output := hostapi.SignedHeads{Heads: make([]hostapi.SignedHead, len(input.DIDs))}
 	for index, did := range input.DIDs {
-		head := &output.Heads[index]
-		if *head = describeRepo(did, s.Store.GetRepo(did)).SignedHead; !head.Active && head.Status != hostapi.StatusNotFound {
+		head, repo := &output.Heads[index], s.Store.GetRepo(did)
+		if *head = describeRepo(did, repo).SignedHead; !head.Active && head.Status != hostapi.StatusNotFound {
+			head.HasArrived = !repo.Fenced
 			var err error
 			if head.SealedAt, err = s.Store.ReadInactiveSealTime(did); err != nil {
 				return err

@@ -22,7 +22,7 @@ func TestDeactivationInANewEpochIsNotTakenForAPendingActivation(t *testing.T) {
 		{"key rotation", false, []string{formerHost}, nil, StatusDeactivated},
 		{"two key rotations", true, []string{formerHost, formerHost}, nil, StatusDeactivated},
 		{"relay after an activation", false, []string{newHost}, []AccountStatus{StatusActive, StatusDeactivated}, StatusDeactivated},
-		{"view after its relay's event", true, []string{newHost}, []AccountStatus{StatusDeactivated}, StatusDeactivated},
+		{"view after an event that a relay may have forged", true, []string{newHost}, []AccountStatus{StatusActive, StatusDeactivated}, StatusActive},
 		{"relay before an activation", false, []string{newHost}, []AccountStatus{StatusDeactivated}, StatusActive},
 		{"view before an activation", true, []string{newHost}, nil, StatusActive},
 		{"key rotation before an activation", true, []string{newHost, newHost}, nil, StatusActive},
@@ -39,6 +39,17 @@ func TestDeactivationInANewEpochIsNotTakenForAPendingActivation(t *testing.T) {
 		}
 		if machine.observeHostHead(machine.startStep(now), hostHead{status: StatusDeactivated}, now); machine.head.Status != test.expected {
 			t.Errorf("%s: status = %q after the host's first answer, expected %q", test.name, machine.head.Status, test.expected)
+		}
+	}
+}
+
+func TestDeactivationAfterACompleteMoveNeedsNoEvent(t *testing.T) {
+	for _, storesRecords := range []bool{false, true} {
+		now, link := time.Now(), cid.SumCBOR(nil)
+		restarted := repoMachine{storesRecords: storesRecords, head: Head{Rev: 1, Commit: link, Data: link, Epoch: link, State: AwaitingHost}}
+		restarted.requestCheck(now, true)
+		if restarted.observeHostHead(restarted.startStep(now), hostHead{status: StatusDeactivated, hasArrived: true}, now); restarted.head.Status != StatusDeactivated {
+			t.Errorf("storesRecords=%t: status = %q, expected the host's first answer", storesRecords, restarted.head.Status)
 		}
 	}
 }

@@ -40,8 +40,8 @@ func (m *repoMachine) observeRevHint(rev ids.TID, now time.Time) {
 
 // observeStatusHint takes an unverified claim about the account's status.
 func (m *repoMachine) observeStatusHint(status AccountStatus, now time.Time) {
-	// A host also announces an arriving account as deactivated. A relay does so only once it has ruled that out.
-	if m.storesRecords && status == StatusDeactivated || !m.storesRecords && status == StatusActive {
+	// A host also announces an arriving account as deactivated. A view's hints come from relays, which can forge them.
+	if !m.storesRecords && status == StatusActive {
 		m.isActivated = true
 	}
 	switch {
@@ -187,7 +187,7 @@ func (m *repoMachine) observeHostHead(ticket repairTicket, answer hostHead, now 
 	if !m.isCurrent(ticket) {
 		return
 	}
-	isActivating := m.head.State == AwaitingHost && (answer.notFound || answer.status == StatusDeactivated && !ticket.isActivated)
+	isActivating := m.head.State == AwaitingHost && (answer.notFound || answer.status == StatusDeactivated && !ticket.isActivated && !answer.hasArrived)
 	if isActivating && m.repair.activationDeadline.IsZero() {
 		m.repair.activationDeadline = now.Add(minActivationTime)
 	}

@@ -70,6 +70,7 @@ type hostHead struct {
 	status     AccountStatus
 	notFound   bool          // With StatusDeleted: the host may also have lost the account, or not have it yet.
 	isStandard bool          // With notFound: the host gives the same answer after a deletion.
+	hasArrived bool          // With StatusDeactivated: the host says that no activation is pending.
 	commit     *signedCommit // Set if the account is active.
 	rev        ids.TID       // The head's revision at the time of status; 0 if the host does not say.
 }
