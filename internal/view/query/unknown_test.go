@@ -170,3 +170,21 @@ func TestListThatOmitsAPossibleBlockerIsIncomplete(t *testing.T) {
 		expectEqual(t, "Mumble-Incomplete of "+method, client.As(viewer).Get(method, params...).Header.Get("Mumble-Incomplete"), "records")
 	}
 }
+
+func TestListThatOmitsAnUnconfirmedAccountIsIncomplete(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	unconfirmed, viewer := network.CreateAccount("unconfirmed"), network.CreateAccount("viewer")
+	post := createPost(viewer, "post")
+	unconfirmed.Create(bsky.LikeCollection, newSubject(post))
+	unconfirmed.Create(bsky.RepostCollection, newSubject(post))
+	createFollow(unconfirmed, viewer)
+	network.Partitions[0].SetUnconfirmed(unconfirmed.DID)
+	createFollow(viewer, unconfirmed)
+	client = client.As(viewer).WithHeader("Mumble-Min-Rev", formatRev(viewer)).WithHeader("Mumble-Min-Rev-Timeout-Ms", "5000")
+	for method, params := range map[string][]string{
+		getFollowers: {"actor", viewer.Handle}, getLikes: {"uri", post}, "app.bsky.feed.getRepostedBy": {"uri", post}, getTimeline: nil, notificationsMethod: nil,
+	} {
+		expectEqual(t, "Mumble-Incomplete of "+method, client.Get(method, params...).Header.Get("Mumble-Incomplete"), "records")
+	}
+}

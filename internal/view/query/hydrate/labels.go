@@ -11,8 +11,13 @@ import (
 )
 
 // IsShown reports whether an account is visible, and not redacted by a labeler of the request.
+// If the account IsUnknown, it marks the response as incomplete.
 func (b *Builder) IsShown(actor *cache.Actor) bool {
-	return actor.Visible && (b.Labels == nil || !b.Labels.IsRedacted(string(actor.Account.DID)))
+	if !actor.Visible {
+		b.OmitsRecords = b.OmitsRecords || actor.IsUnknown()
+		return false
+	}
+	return b.Labels == nil || !b.Labels.IsRedacted(string(actor.Account.DID))
 }
 
 // FindRecord finds the record at uri, which must be accepted by bsky.IsRecordURI. isShown is false on
