@@ -37,3 +37,23 @@ The busiest view was profiled for 10 s of each run.
 In both series a host takes 8% more CPU time per commit, and relays and views take the same as before. The workload leaves few processors
 free, so its latencies depend on the machine. The first series' collapse of reads did not repeat, and its cause is not isolated. The guess that
 a read's index of late changes feeds on itself was not confirmed: it is not among the profile's 20 largest entries of the query node.
+
+## Third series: 5cdfee9, on a third VM
+
+Two pairs of `peak.yaml`, of about 500 s each, and after the semicolon one pair of `peak-short.yaml`.
+
+| | e71e2c6 | 5cdfee9 |
+|---|---|---|
+| Freshness p50, ms | 81, 40; 44 | 53, 43; 38 |
+| Freshness p99, ms | 1,536, 193; 153 | 911, 279; 165 |
+| Read p99, ms | 4,485, 45; 21 | 1,101, 114; 44 |
+| Write p99, ms | 686, 32; 41 | 69, 44; 33 |
+| Failed reads | 11,248, 0; 0 | 22,448, 79; 0 |
+| Generator lag p99, ms | 211, 8.2; 6.4 | 13.9, 9.1; 6.9 |
+| Host CPU per commit, µs | 848, 862; 824 | 951, 930; 904 |
+| Cores of the views | 12.2, 11.9; 12.0 | 11.8, 11.6; 11.6 |
+| Lost, s | 894, 13.2; 2.6 | 23.2, 13.8; 1.7 |
+| Passed | No, yes; yes | No, yes; yes |
+
+A host takes 8 to 12% more CPU time per commit. In the two pairs that lost equal time, read p99 is about twice the release's. The release's failure coincides
+with a machine that lost much time. That of 5cdfee9 does not, and no trace shows its cause.

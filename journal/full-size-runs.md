@@ -155,3 +155,27 @@ One run each, at 2008577, at the same time on 30 cores. None had a wrong answer,
 | `relays-down` | Views converged without relays, with a median freshness of 2.4 s. **It failed its threshold** after the relays returned: freshness p99 was 2,867, and the views demoted both. |
 
 At 1cba03f, after the changes in [head-audit.md](head-audit.md), `relays-down` passed: freshness p99 was 968 without relays, and 29 after they returned.
+
+## After the fixes of admission and scheduling
+
+One run each, on two VMs with 32 cores that ran nothing else. "Lag" is the generator's at p99, and "lost" is the time for which the VM's processors
+waited for the machine's. No run had a wrong answer. `directory-outage` and `distant-bulk` give a view four processors, during a catch-up and during a purge 70 ms away.
+`host-retry-storm` is described in [host-fairness.md](host-fairness.md).
+
+| Workload | Commit | Result | Lag | Lost, s |
+|---|---|---|---|---|
+| `directory-outage` | b510b0a | Failed: read p99 in the catch-up 51.8 against 50. No read failed. | 2.7 | 1.2 |
+| | c84ed16 | Passed: 66, after 40 before the outage | Not kept | 44 |
+| `distant-bulk` | 60700da | Passed: freshness p99 245 | 2.2 | 0.9 |
+| | 0c69ad0 | Passed: 320 | Not kept | Not kept |
+| `host-retry-storm` | b510b0a | Failed: normal after 22 s against 10, write p99 1,567, 70 failures | 2.7 | 0.4 |
+| | c84ed16 | Failed: 27 s, 2,970, 152 failures | Not kept | 0.3 |
+| `purge-random` | b510b0a | Failed: deletes p99 83 s, freshness p99 7.2 s, 1.9% of reads refused | 17.8 | 6.8 |
+| | c84ed16 | Failed: freshness p99 76 s, 52% of reads failed | 28 | 63 |
+| `purge-contiguous` | 60700da | Failed: deletes p99 3.3 s, read p99 937, 371 reads failed | 335 | 44 |
+| | 0c69ad0 | Failed: deletes p99 37 s, freshness p99 23 s, 21.5% of reads failed | 366 | 78 |
+| `peak` | 60700da | Failed: 0.072% of reads refused; freshness p99 479, read p99 234 | 10.5 | 8.1 |
+| | 0c69ad0 | Failed: 33% of reads failed, and freshness probes timed out | 32 | 72 |
+
+The second run of each workload was on the VM that lost more time. Its commits also precede d4e7310 and b84e5d9, which correct the admission of fills and reads,
+so the two causes are not separated. [Later runs of `peak`](cost-of-the-correctness-fixes.md) did not collapse.

@@ -1,0 +1,15 @@
+# Independent checks of recorded requests after the correctness fixes
+
+Three independent, model-run tests recorded clients' requests to real processes under load and faults. Each checked its record with its own extension of
+one checker. Each bug that they found has its own file.
+
+| Commits | Runs | Faults | Commits recorded | View responses | Emphasis |
+|---|---|---|---|---|---|
+| 6b28d14 | 7 | About 1,050 | 73,000 | 73,000 | Groups of five members, sign-in, private state, labels and 612,000 stream events |
+| f7aecfd, 8d60390, 43a754f, 1e420be | 4 | 1,019 | 75,767 | 64,864 | The same, after its fixes. All 7 planted errors were detected. |
+| 5cdfee9, 2c5d8c0, 0536b70 | 13 | 1,307 | 88,666 | 106,915 | A replay, a move and a purge together, 80,956 lies of relays, gates, lists and 364 erasures. All planted errors were detected. |
+
+The first found six bugs. The second lost no write, and found a slow recovery and an inactive account that a restore announced as active. Its checker needed two
+exemptions for responses with `Mumble-Incomplete: records`. The third found eight bugs, and lost acknowledged commits only in restores in which no relay had them.
+
+None covered `did:web`, standard peers, feed generators, OAuth scopes, email, stated limits, full disks, the minimality of repair, peak rates or the web client.
