@@ -63,6 +63,7 @@ func (t *Transfer) Update(heldBytes, movedBytes int64) {
 		return
 	case t.element == nil:
 		t.startedAt = time.Now()
+		t.progressAt = t.startedAt
 		t.moveTo(&p.unprotected)
 	case movedBytes-t.movedBytes >= progressStepBytes:
 		if t.movedBytes, t.progressAt = movedBytes, time.Now(); t.progressAt.Sub(t.startedAt) >= minProtectedAge {
@@ -83,6 +84,12 @@ func (t *Transfer) Update(heldBytes, movedBytes int64) {
 func (p *StallPool) selectStalled() *Transfer {
 	if p.protected.Len() > 0 {
 		oldest := p.protected.getOldest()
+		if p.unprotected.Len() > 0 {
+			// The unprotected half is for new transfers, not for those that stalled before minProtectedAge.
+			if stalled := p.unprotected.getOldest(); time.Since(stalled.progressAt) >= minProtectedAge && stalled.progressAt.Before(oldest.progressAt) {
+				return stalled
+			}
+		}
 		if p.protected.heldBytes > p.capacity/2 || p.unprotected.Len() <= 1 || time.Since(oldest.progressAt) > protectionTimeout {
 			return oldest
 		}

@@ -24,3 +24,21 @@ func TestSlowTransfersLeaveHalfOfAStallPoolToNewOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestStallPoolAbortsStalledTransfersBeforeProgressingOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity, stalledCount = 8, 3
+		pool, abortedCount := NewStallPool(capacity), 0
+		for range stalledCount {
+			pool.Begin(func() { abortedCount++ }).Update(1, 0)
+		}
+		progressing := pool.Begin(func() { t.Error("the progressing transfer was aborted") })
+		for step := range int64(capacity) {
+			progressing.Update(step+1, step*progressStepBytes)
+			time.Sleep(minProtectedAge)
+		}
+		if abortedCount != stalledCount {
+			t.Errorf("%d stalled transfers were aborted, expected %d", abortedCount, stalledCount)
+		}
+	})
+}
