@@ -15,13 +15,14 @@ compaction of the lists.
 
 ## Fix
 
-The purge of a head does both, whatever it removes.
+The purge of a head does both, whatever it removes. The migration to format 4 marks the ranges of all deleted accounts, and the lists,
+because it cannot tell which of them were purged without records.
 
 ## Cost
 
 Such an account now causes the compactions that any other deleted account does. The number of its former entries is unknown, so
-they count as one and usually wait the full 24 h. An emptied account that was purged before this fix is left to ordinary compactions.
+they count as one and usually wait the full 24 h. A partition with any deleted account compacts its lists after the upgrade.
 
 ## Test
 
-`TestPurgeOfAnEmptiedAccountReclaimsItsRecordsAndEntries` in `internal/view/indexer/repostore`.
+`TestPurgeOfAnEmptiedAccountReclaimsItsRecordsAndEntries` and `TestMigrationToFormat4ReclaimsDeletedAccounts` in `internal/view/indexer/repostore`.

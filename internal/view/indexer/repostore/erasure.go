@@ -72,11 +72,15 @@ func ReclaimFormat2Deletions(tx Transaction) error {
 		}
 		return nil
 	})
+	reclaimAccountsAndEntries(tx, deletedDIDs)
+	return err
+}
+
+func reclaimAccountsAndEntries(tx Transaction, deletedDIDs []ids.DID) {
 	for _, did := range deletedDIDs {
 		reclaimAccount(tx, did)
 	}
 	if len(deletedDIDs) > 0 {
 		tx.Reclaim(EntryRange())
 	}
-	return err
 }

@@ -36,3 +36,25 @@ func TestPurgeOfAnEmptiedAccountReclaimsItsRecordsAndEntries(t *testing.T) {
 		t.Errorf("reclaimed prefixes = %q for an update after the purge, expected none", h.reclaimedPrefixes)
 	}
 }
+
+func TestMigrationToFormat4ReclaimsDeletedAccounts(t *testing.T) {
+	h := newHarness(t, indexertest.Indexes())
+	runMigration := func(tx Transaction) error {
+		_, err := h.machine.MigrateToFormat4(tx)
+		return err
+	}
+	h.submit(h.newUpdate(bob))
+	if h.runTransaction(runMigration); h.reclaimedPrefixes != nil {
+		t.Errorf("reclaimed prefixes = %q without a deleted account, expected none", h.reclaimedPrefixes)
+	}
+	deletion := h.newUpdate(alice)
+	deletion.Head.Status = reposync.StatusDeleted
+	h.submit(deletion)
+	h.reclaimedPrefixes = nil
+	h.runTransaction(runMigration)
+	for prefix, expected := range map[string]bool{string(newDIDKey(tableRecord, alice)): true, string([]byte{tableEntry}): true, string(newDIDKey(tableRecord, bob)): false} {
+		if isReclaimed := slices.Contains(h.reclaimedPrefixes, prefix); isReclaimed != expected {
+			t.Errorf("prefix %q has isReclaimed=%t, expected %t", prefix, isReclaimed, expected)
+		}
+	}
+}

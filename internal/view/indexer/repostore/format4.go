@@ -12,18 +12,22 @@ import (
 const migratedAccountsPerStep = 50_000
 
 // MigrateToFormat4 is one step of a replication.Migration. It starts the jobs that remove the entries of
-// the accounts that are already superseded.
+// the accounts that are already superseded, and marks the rows of deleted accounts, which format 3 left in the files
+// if the account had no record left.
 func (m *Machine) MigrateToFormat4(tx Transaction) (isDone bool, err error) {
 	cursor, _, err := store.Get(tx, migrationCursorKey)
 	if err != nil {
 		return false, err
 	}
-	var superseded []ids.DID
+	var superseded, deletedDIDs []ids.DID
 	accountCount, bounds := 0, store.PrefixBounds([]byte{tableAccount})
 	bounds.LowerBound = newSuccessorKey(newDIDKey(tableAccount, ids.DID(cursor)))
 	err = scanHeads(tx, bounds, func(did ids.DID, head reposync.Head) error {
 		if isHeadSuperseded(head) {
 			superseded = append(superseded, did)
+		}
+		if head.Status == reposync.StatusDeleted {
+			deletedDIDs = append(deletedDIDs, did)
 		}
 		if accountCount++; accountCount < migratedAccountsPerStep {
 			return nil
@@ -31,6 +35,7 @@ func (m *Machine) MigrateToFormat4(tx Transaction) (isDone bool, err error) {
 		cursor = []byte(did)
 		return store.ErrStopScan
 	})
+	reclaimAccountsAndEntries(tx, deletedDIDs)
 	if isDone = accountCount < migratedAccountsPerStep; isDone {
 		tx.Delete(migrationCursorKey)
 	} else {
