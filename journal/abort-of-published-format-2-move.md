@@ -16,13 +16,20 @@ Three checks told the client's own move from another device's by `State.Move`, w
 ## Fix
 
 They share `State.HasPublished`. A state of an earlier release without a move counts as published from step `activate` on. At step
-`switch` it does while the account is deactivated on the new host; an active one was moved by another device.
+`switch` it does while the account is deactivated on the new host; an active one was moved by another device. So was one
+for which `getHeads` reports `hasArrived`. The first fix missed that case, which a model-run reading found.
 
 ## Cost
 
-One `getRepoStatus` in that last case, so that abort needs the new host. If another device completed the move and the owner then
-deactivated the account, such a state still counts as published, and completing it activates the account.
+Up to two requests at step `switch`, so that abort needs the new host.
+
+## Open
+
+A standard host, or one of an earlier release, sends no `hasArrived`, and the state does not show whether it was published.
+There, if another device completed the move and the owner then
+deactivated the account, such a state still counts as published, and completing it can activate the account.
 
 ## Test
 
-`TestPublishedMoveOfFormat2CanOnlyBeCompleted` in `internal/cli/migration`.
+`TestPublishedMoveOfFormat2CanOnlyBeCompleted`, `TestUnsignedStateOfAnEarlierReleaseLeavesAMovedAccountDeactivated` and
+`TestKnownIssueUnsignedStateCannotBeAbortedIfTheNewHostReportsNoArrival` in `internal/cli/migration`.

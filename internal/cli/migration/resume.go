@@ -43,11 +43,20 @@ func (s State) HasPublished(ctx context.Context, httpClient *http.Client, did id
 	if s.Step != handover.StepSwitch {
 		return s.Step == handover.StepActivate || s.Step == handover.StepRetire, nil
 	}
-	status, err := hostapi.NewClient(httpClient, s.Destination.Host).GetRepoStatus(ctx, did)
+	destination := hostapi.NewClient(httpClient, s.Destination.Host)
+	status, err := destination.GetRepoStatus(ctx, did)
 	if xrpc.HasErrorName(err, "RepoNotFound") {
 		return false, nil
 	}
-	return err == nil && status.Status == hostapi.StatusDeactivated, err
+	if err != nil || status.Status != hostapi.StatusDeactivated {
+		return false, err
+	}
+	// If the account has arrived, another device activated it, and the owner has deactivated it since.
+	heads, err := destination.GetHeads(ctx, []ids.DID{did})
+	if hostapi.IsUnsupported(err) {
+		return true, nil
+	}
+	return err == nil && !heads[0].HasArrived, err
 }
 
 // checkSourceHasAuthority refuses a step that would copy from a host which the directory does not name.
