@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/testing/knownissue"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/querytest"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -187,4 +188,34 @@ func TestListThatOmitsAnUnconfirmedAccountIsIncomplete(t *testing.T) {
 	} {
 		expectEqual(t, "Mumble-Incomplete of "+method, client.Get(method, params...).Header.Get("Mumble-Incomplete"), "records")
 	}
+}
+
+func TestTimelineIsIncompleteWithoutTheEntriesOfAnUnknownAccount(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	unfetched := querytest.NewNetwork(t, 1, bsky.Indexes()).CreateAccount("unfetched")
+	network.Partitions[0].SetUnconfirmed(unfetched.DID)
+	withheld, known := network.CreateAccount("withheld"), network.CreateAccount("known")
+	withheld.Withheld = true
+	withheld.Publish()
+	for index, followed := range []*querytest.Account{unfetched, withheld, known} {
+		viewer := network.CreateAccount(fmt.Sprint("viewer", index))
+		createFollow(viewer, followed)
+		response := client.As(viewer).WithHeader("Mumble-Min-Rev", formatRev(viewer)).WithHeader("Mumble-Min-Rev-Timeout-Ms", "5000").Get(getTimeline)
+		expectEqual(t, "the timeline is incomplete without "+followed.Handle, response.Header.Get("Mumble-Incomplete") == "records", followed != known)
+	}
+}
+
+func TestKnownIssueInboundListOmitsAnUnfetchedAccountWithoutAHeader(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	unfetched, viewer := querytest.NewNetwork(t, 1, bsky.Indexes()).CreateAccount("unfetched"), network.CreateAccount("viewer")
+	network.Partitions[0].SetUnconfirmed(unfetched.DID)
+	createFollow(unfetched, viewer)
+	response := client.As(viewer).WithHeader("Mumble-Min-Rev", formatRev(viewer)).WithHeader("Mumble-Min-Rev-Timeout-Ms", "5000").Get(getFollowers, "actor", viewer.Handle)
+	var violation error
+	if len(response.Items("followers")) == 0 && response.Header.Get("Mumble-Incomplete") == "" {
+		violation = fmt.Errorf("getFollowers omits %s without Mumble-Incomplete", unfetched.Handle)
+	}
+	knownissue.ExpectFailure(t, violation)
 }

@@ -73,6 +73,8 @@ type Merger struct {
 	isHeap bool
 	// deferred holds the followed feeds that are not in heap yet.
 	deferred deferredLists
+	// OmitsUnknownFeed reports that a followed account IsUnknown and has no entries, so that no item reveals the omission.
+	OmitsUnknownFeed bool
 }
 
 // Reset empties the merger, which will return the items that follow the cursor after.
@@ -126,7 +128,9 @@ func (m *Merger) AddFollowedFeeds(follows Relation) error {
 				continue
 			}
 			switch list := m.resolveFeed(set, &edges[index]); {
-			case list == nil || list.newestTime == emptyListTime:
+			case list == nil:
+			case list.newestTime == emptyListTime:
+				m.OmitsUnknownFeed = m.OmitsUnknownFeed || m.isFollowedUnknown(set, &edges[index])
 			case m.startsBeforeCursor(list):
 				prefetchHead(list)
 				lists = append(lists, list)
@@ -142,6 +146,14 @@ func (m *Merger) AddFollowedFeeds(follows Relation) error {
 		}
 	}
 	return nil
+}
+
+func (m *Merger) isFollowedUnknown(follows *edgeSet, edge *edge) bool {
+	actor := find(m.reader, &m.reader.store.actors, edge.key.derive(roleActor, 0))
+	if actor == nil {
+		actor = m.reader.Actor(ids.DID(follows.getDID(edge)))
+	}
+	return actor != nil && actor.IsUnknown()
 }
 
 func (m *Merger) resolveFeed(follows *edgeSet, edge *edge) *List {

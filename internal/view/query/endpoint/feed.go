@@ -31,6 +31,7 @@ func (c *Call) AddTimeline(merger *cache.Merger) error {
 	if err := merger.AddFollowedFeeds(c.ViewerFollows()); err != nil {
 		return xrpc.InvalidRequest("%s follows more than %d accounts, the limit for a timeline", c.Viewer(), cache.MaxFollows)
 	}
+	c.OmitsRecords = c.OmitsRecords || merger.OmitsUnknownFeed
 	return nil
 }
 
