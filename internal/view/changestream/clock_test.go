@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/url"
 	"path"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/testing/knownissue"
 	"mumble.social/mumble/internal/view/indexer"
 )
 
@@ -114,4 +116,31 @@ func TestJetstreamGapEndsAtTheCorrectionOfAClockThatWasAhead(t *testing.T) {
 	key := f.createPost()
 	f.readUntilPost(f.readUntilPost(1, key)[key], key)
 	f.expectGap(cursor)
+}
+
+func TestKnownIssueJetstreamRefusesADeliveredCursorAfterARebuild(t *testing.T) {
+	f := startFixture(t)
+	key := f.createPost()
+	f.readUntilPost(1, key)
+	intact, lost := f.indexers[0].Service, f.indexers[1].Service
+	if lost.Slots().Contains(f.Accounts[0].DID.Slot()) {
+		intact, lost = lost, intact
+	}
+	f.replacePartitions(ids.SlotRange{First: 0, Last: 511}, ids.SlotRange{First: 512, Last: 1023})
+	rebuilt := f.indexers[2].Service
+	if rebuilt.Slots() != lost.Slots() {
+		rebuilt = f.indexers[3].Service
+	}
+	if err := f.routing.Publish(intact, rebuilt); err != nil {
+		t.Fatal(err)
+	}
+	c, err := f.dialJetstream(url.Values{"cursor": {fmt.Sprint(f.readUntilPost(1, key)[key])}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.conn.Close()
+	if _, err = wsutil.ReadServerText(c.reader); err != nil && !strings.Contains(err.Error(), "resume there or at 1, and fetch the repositories again") {
+		t.Fatalf("error = %v, expected an event or a close reason that names cursor 1", err)
+	}
+	knownissue.ExpectFailure(t, err)
 }

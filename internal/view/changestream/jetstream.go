@@ -127,7 +127,7 @@ func checkGap(cursor int64, positions []viewstate.SeekResult) error {
 	if cursor == 0 || cursor >= gapEnd {
 		return nil
 	}
-	return fmt.Errorf("OutdatedCursor: events before cursor=%d are missing; resume there and fetch the repositories again", gapEnd)
+	return fmt.Errorf("OutdatedCursor: events before cursor=%d are missing; resume there or at 1, and fetch the repositories again", gapEnd)
 }
 
 // parseLongQuery is url.URL.Query without its limit on the number of parameters, above which it returns none.
