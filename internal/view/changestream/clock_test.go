@@ -126,6 +126,9 @@ func TestKnownIssueJetstreamRefusesADeliveredCursorAfterARebuild(t *testing.T) {
 	if lost.Slots().Contains(f.Accounts[0].DID.Slot()) {
 		intact, lost = lost, intact
 	}
+	for !lost.Slots().Contains(f.Accounts[len(f.Accounts)-1].DID.Slot()) { // A partition without accounts has no gap.
+		f.CreateAccounts(1)
+	}
 	f.replacePartitions(ids.SlotRange{First: 0, Last: 511}, ids.SlotRange{First: 512, Last: 1023})
 	rebuilt := f.indexers[2].Service
 	if rebuilt.Slots() != lost.Slots() {
