@@ -7,7 +7,8 @@ lacked the account, with status 200 and no `Mumble-Incomplete`.
 
 **Cause.** Only a hidden entry set the header, and such an account has no entries.
 
-**Fix, for timelines.** They check the account of each followed feed that is empty.
+**Fix, for timelines.** They check the account of each followed feed that is empty, up to 2,000. The first attempt had no bound, and failed
+`TestTimelineFollowLimit` because the accounts exceeded the cache. Above the bound the bug is open.
 
 **Cost.** One more cache lookup for each such feed, and its account in the cache.
 
@@ -18,4 +19,5 @@ lacked the account, with status 200 and no `Mumble-Incomplete`.
 | Mark every list while any account is unknown | One move to a dead host would mark all responses permanently. |
 | Keep a withheld account's entries | They are removed so that it leaves the counts. An account that was never fetched has none. |
 
-**Tests.** `TestTimelineIsIncompleteWithoutTheEntriesOfAnUnknownAccount`, `TestKnownIssueInboundListOmitsAnUnfetchedAccountWithoutAHeader`.
+**Tests.** `TestTimelineIsIncompleteWithoutTheEntriesOfAnUnknownAccount`, `TestKnownIssueTimelineWithManyEmptyFeedsOmitsAnUnknownAccountWithoutAHeader`,
+`TestKnownIssueInboundListOmitsAnUnfetchedAccountWithoutAHeader`.

@@ -2,10 +2,13 @@ package query
 
 import (
 	"context"
+	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 
+	"mumble.social/mumble/internal/testing/knownissue"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/querytest"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -77,4 +80,32 @@ func TestTimelineFollowLimit(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownIssueTimelineWithManyEmptyFeedsOmitsAnUnknownAccountWithoutAHeader(t *testing.T) {
+	const getTimeline = "app.bsky.feed.getTimeline"
+	var violation error
+	// Follows are ordered by a randomly seeded hash, so one author in 20 is among those that are checked.
+	for index := 0; index < 10 && violation == nil; index++ {
+		synctest.Test(t, func(t *testing.T) {
+			network := querytest.NewNetwork(t, 1, bsky.Indexes())
+			viewer, author := network.CreateAccount("viewer"), network.CreateAccount(fmt.Sprint("author", index))
+			author.Withheld = true
+			author.Publish()
+			routing, err := viewstate.NewRouting(&followingPartition{Partition: viewer.Partition, followCount: 40_000, author: string(author.DID)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			server := startBubbleServer(t, Config{Routing: routing, CacheBytes: DefaultCacheBytes})
+			request, response := newRequest(""), httptest.NewRecorder()
+			request.Header.Set("Authorization", "Bearer "+viewer.SignToken(server.node.DID, getTimeline))
+			if newStandardHandler(t, server, getTimeline).ServeHTTP(response, &request); response.Code != http.StatusOK {
+				t.Fatalf("status = %d, expected 200", response.Code)
+			}
+			if response.Header().Get(headerIncomplete) == "" {
+				violation = fmt.Errorf("the timeline omits the withheld %s without %s", author.Handle, headerIncomplete)
+			}
+		})
+	}
+	knownissue.ExpectFailure(t, violation)
 }

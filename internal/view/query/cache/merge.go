@@ -16,6 +16,8 @@ const (
 	followBatchLength = 64
 	// minPromotedLists is enough lists for the usual page.
 	minPromotedLists = 32
+	// maxCheckedEmptyFeeds bounds the accounts that a merge loads for OmitsUnknownFeed. MaxFollows of them would exceed a cache.
+	maxCheckedEmptyFeeds = 2000
 )
 
 // ErrTooManyFollows means that an account follows more than MaxFollows others.
@@ -113,7 +115,7 @@ func (m *Merger) AddFollowedFeeds(follows Relation) error {
 	case len(set.edges) > longMergeLists && !reader.RequireLongRead():
 		return nil
 	}
-	follower := HashDID(set.owner)
+	follower, emptyFeedCount := HashDID(set.owner), 0
 	var buffer [followBatchLength]*List
 	for edges := range slices.Chunk(set.edges, followBatchLength) {
 		if len(reader.misses) >= maxMissesPerRound {
@@ -130,7 +132,9 @@ func (m *Merger) AddFollowedFeeds(follows Relation) error {
 			switch list := m.resolveFeed(set, &edges[index]); {
 			case list == nil:
 			case list.newestTime == emptyListTime:
-				m.OmitsUnknownFeed = m.OmitsUnknownFeed || m.isFollowedUnknown(set, &edges[index])
+				if emptyFeedCount++; emptyFeedCount <= maxCheckedEmptyFeeds && !m.OmitsUnknownFeed {
+					m.OmitsUnknownFeed = m.isFollowedUnknown(set, &edges[index])
+				}
 			case m.startsBeforeCursor(list):
 				prefetchHead(list)
 				lists = append(lists, list)
