@@ -13,7 +13,10 @@ lacks. It keeps one only if its hash is the verified head's, in a row that a con
 **Rejected.** Reading them from the retained events misses heads that have already expired. A new seal for every account at the host's upgrade
 sends an event for each to every consumer, and does not help a relay that is upgraded later.
 
-**Cost.** One `listRepos` of each Mumble host a day for such a relay, and one row for each earlier head, which is never deleted. A host that is
-lost before the upgraded relay has reached it still has the symptom.
+**Cost.** One `listRepos` of each Mumble host a day for such a relay, and one row for each earlier head, which is never deleted.
+
+**Left.** A host that is lost before the upgraded relay has reached it still has the symptom. Neither has the signed commit then, and
+believing the unsigned revision would let any relay fence any account (`TestUnsignedClaimOfARelayFencesNoAccount`), so no fix was attempted.
+`TestKnownIssueHostLostBeforeAnUpgradedRelayReachesItForks` shows the bug.
 
 **Test.** `TestUpgradedRelayProvesAHeadThatItStoredEarlier`.

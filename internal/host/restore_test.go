@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -41,6 +42,8 @@ type restoreFixture struct {
 	// intercept, if set, reports whether it has answered a request in the relay's place.
 	intercept atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
 	backup    []byte
+	// recoveryTimeout applies from the next start of the host.
+	recoveryTimeout time.Duration
 
 	relayInstance *daemontest.Instance[*relay.Relay]
 	// isStreamStalled makes new subscriptions to the host deliver nothing.
@@ -76,6 +79,7 @@ func newRestoreFixture(t *testing.T, memberCount int) *restoreFixture {
 		})
 		return host.Open(node, host.Config{
 			DirectoryURL: f.directory.URL, RelayURLs: []string{proxy.URL}, OpenSignup: true, DisableRateLimits: true, CacheBytes: 32 << 20, Replication: config,
+			RecoveryTimeout: f.recoveryTimeout,
 		})
 	})
 	f.host = hosttest.Wrap(t, f.cluster.Members[memberCount-1])

@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"errors"
 	"log/slog"
 	"net/http"
 	"path/filepath"
@@ -14,10 +15,17 @@ import (
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/relay"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // simulateRelayUpgrade restarts the relay without the keys that an earlier release lacks, given as one byte for each prefix.
 func (f *restoreFixture) simulateRelayUpgrade(prefixes string) {
+	f.Helper()
+	f.restartRelayWithoutKeys(prefixes)
+	f.waitForRelayStatus(func(status relay.HostStatus) bool { return status.Status == "active" && status.PendingGaps == 0 })
+}
+
+func (f *restoreFixture) restartRelayWithoutKeys(prefixes string) {
 	f.Helper()
 	f.check(f.relayInstance.Stop())
 	db, err := store.Open(store.Options{FS: vfs.Default, Dir: filepath.Join(f.relayInstance.Config.DataDir, "store"), Logger: slog.Default(), CacheBytes: 1 << 20})
@@ -27,7 +35,6 @@ func (f *restoreFixture) simulateRelayUpgrade(prefixes string) {
 	}
 	f.check(db.Close())
 	f.relayInstance.Start()
-	f.waitForRelayStatus(func(status relay.HostStatus) bool { return status.Status == "active" && status.PendingGaps == 0 })
 }
 
 func TestUpgradedRelayProvesAHeadThatItStoredEarlier(t *testing.T) {
@@ -62,4 +69,21 @@ func TestRelayKeepsTheFirstSealOfAFormerCopy(t *testing.T) {
 	f.waitForRelayCursor()
 	f.restore()
 	f.expectStatus(f.alice.DID, hostapi.StatusDeactivated)
+}
+
+// Only the lost host had the signed commit of the relay's head.
+func TestKnownIssueHostLostBeforeAnUpgradedRelayReachesItForks(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.waitForExport(f.alice, f.post(f.alice))
+	f.saveBackup()
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	f.replaceDisks()
+	f.restartRelayWithoutKeys("kdB")
+	f.withholdCommits()
+	f.cluster.Start()
+	var violation error
+	if f.tryPost(f.alice) == nil {
+		violation = errors.New("the host accepted a write, although its relay reports a later revision than the restored head")
+	}
+	knownissue.ExpectFailure(t, violation)
 }

@@ -24,6 +24,8 @@ const (
 	exportTimeout       = time.Hour
 	minExportRetryDelay = 100 * time.Millisecond
 	maxExportRetryDelay = 5 * time.Second
+	// maxExportRevisionLead is the clock skew that does not set recoveryRow.IsFuture.
+	maxExportRevisionLead = time.Minute
 )
 
 // runGapFills returns once ctx is canceled and its goroutines have exited.
@@ -123,8 +125,9 @@ func (r *Relay) copyExports(ctx context.Context, host hostapi.Client, gaps map[i
 			return nil
 		}
 		// A host that has lost commits must not replace an export that may have them.
-		if header.Rev >= gaps[header.DID].head.Rev {
-			if err := r.storage.recovery.storeExport(header.DID, header.Rev, archive); err != nil {
+		if head := gaps[header.DID].head; header.Rev >= head.Rev {
+			row := recoveryRow{Rev: header.Rev, Host: head.Host, IsFuture: header.Rev.Time().After(r.node.Now().Add(maxExportRevisionLead))}
+			if err := r.storage.recovery.storeExport(header.DID, row, archive); err != nil {
 				return err
 			}
 		}

@@ -47,6 +47,8 @@ type HostStatus struct {
 	ExchangeCount int64 `json:"exchangeCount,omitempty"`
 	// PendingRev, in getHostStatus, is the highest revision that the relay has fetched from the host and not verified yet.
 	PendingRev ids.TID `json:"pendingRev,omitzero"`
+	// SubscribedSeq, in getHostStatus, is the highest cursor that this process has subscribed with.
+	SubscribedSeq int64 `json:"subscribedSeq,omitempty"`
 }
 
 // HostList is one page of listHosts.
@@ -186,7 +188,7 @@ func (r *Relay) handleGetHostStatus(w http.ResponseWriter, request *http.Request
 		return xrpc.NewError(http.StatusNotFound, "HostNotFound", "this relay does not crawl %s", hostURL)
 	}
 	status := r.describeHost(source)
-	status.PendingRev = pendingRev
+	status.PendingRev, status.SubscribedSeq = pendingRev, source.SubscribedSeq
 	return xrpc.WriteJSON(w, status)
 }
 

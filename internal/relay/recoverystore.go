@@ -52,6 +52,10 @@ type recoveryStore struct {
 type recoveryRow struct {
 	Rev  ids.TID `json:"rev"`
 	Seqs []int64 `json:"seqs"` // Ascending, and not empty.
+	// Host is the source of an export. It is zero in the rows of earlier releases.
+	Host reposync.HostID `json:"host,omitempty"`
+	// IsFuture means that Rev was ahead of the clock, as an import's can be. Its host may continue below it.
+	IsFuture bool `json:"isFuture,omitempty"`
 }
 
 type skippedFrame struct {
@@ -120,10 +124,18 @@ func (s *recoveryStore) flushFrames() error {
 	return s.commitRows(rows)
 }
 
-// storeExport replaces the account's export with the current section of archive.
-func (s *recoveryStore) storeExport(did ids.DID, rev ids.TID, archive *hostapi.SectionReader) error {
+// storeExport replaces the account's export with the current section of archive, unless the retained one is from
+// row.Host and above row.Rev. The export of an inactive account can be above the relay's head.
+func (s *recoveryStore) storeExport(did ids.DID, row recoveryRow, archive *hostapi.SectionReader) error {
 	const chunkBytes = 256 << 10
-	row := recoveryRow{Rev: rev}
+	later, _, err := s.findData(hostapi.RecoveryRange{DID: did, Since: row.Rev})
+	if err != nil {
+		return err
+	}
+	if later.Seqs != nil && later.Host == row.Host && !later.IsFuture {
+		_, err := io.Copy(io.Discard, archive)
+		return err
+	}
 	for {
 		chunk, err := io.ReadAll(io.LimitReader(archive, chunkBytes))
 		switch {

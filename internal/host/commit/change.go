@@ -102,6 +102,9 @@ func (c *Committer) completeChange(change *Change) error {
 	if change.AnnounceIdentity || before.Handle != after.Handle && !after.Deleted {
 		change.emit(&firehose.Identity{DID: after.DID, Time: now, Handle: after.Handle})
 	}
+	if err := c.resumeDeferredSignature(change); err != nil {
+		return err
+	}
 	statusIndex := len(change.Events) // The status precedes the commits that it allows.
 	if change.SignHead {
 		if err := c.signHead(change); err != nil {

@@ -61,6 +61,8 @@ type seqRange struct {
 	After, Before int64
 	// IsSeen is set once a consumer has sent one of them.
 	IsSeen bool
+	// PendingCursor is the highest one that was sent while a relay, which may return it, had not been compared.
+	PendingCursor int64 `json:",omitempty"`
 }
 
 // unreturnedKey holds the seqRange that the last recovery found neither on the disk nor at a relay, until every head is later.
@@ -76,12 +78,36 @@ func (s *Service) readUnreturnedSeqs() (seqs seqRange, err error) {
 	return seqs, json.Unmarshal(row, &seqs)
 }
 
-// storeUnreturnedSeqs keeps IsSeen if it is set.
+// storeUnreturnedSeqs keeps the evidence that an earlier recovery has lost commits.
 func (s *Service) storeUnreturnedSeqs(ctx context.Context, seqs seqRange) error {
+	return s.updateUnreturnedSeqs(ctx, func(stored *seqRange) {
+		seqs.IsSeen = stored.IsSeen || stored.isFirstEvidence(stored.PendingCursor)
+		*stored = seqs
+	})
+}
+
+// excludeReturnedSeqs removes the seqs that a late relay had received before the recovery, unless it may not have stored them.
+func (s *Service) excludeReturnedSeqs(ctx context.Context, status RelayStatus) error {
+	return s.updateUnreturnedSeqs(ctx, func(seqs *seqRange) {
+		for _, seq := range []int64{status.Seq, status.SubscribedSeq} {
+			if seq < seqs.Before && status.PendingBytes == 0 {
+				seqs.After = max(seqs.After, seq)
+			}
+		}
+	})
+}
+
+func (s *Service) updateUnreturnedSeqs(ctx context.Context, modify func(*seqRange)) error {
+	s.unreturnedMutex.Lock()
+	defer s.unreturnedMutex.Unlock()
 	stored, err := s.readUnreturnedSeqs()
-	seqs.IsSeen = seqs.IsSeen || stored.IsSeen
-	row, encodingErr := json.Marshal(seqs)
-	if err := errors.Join(err, encodingErr); err != nil {
+	if err != nil {
+		return err
+	}
+	seqs := stored
+	modify(&seqs)
+	row, err := json.Marshal(seqs)
+	if err != nil || seqs == stored {
 		return err
 	}
 	var command state.Command
@@ -116,20 +142,34 @@ func (s *Service) CheckCursor(ctx context.Context, seq int64) {
 
 func (s *Service) recordLostCursor(_ http.ResponseWriter, r *http.Request) error {
 	seq, _ := strconv.ParseInt(r.URL.Query().Get("seq"), 10, 64) // No range contains 0.
-	seqs, err := s.readUnreturnedSeqs()
-	if err != nil || !seqs.isFirstEvidence(seq) {
+	return s.recordCursor(r.Context(), seq)
+}
+
+func (s *Service) recordCursor(ctx context.Context, seq int64) error {
+	isUnconfirmed, err := s.hasUnconfirmedRelay()
+	if err != nil {
 		return err
 	}
-	s.Logger.Error("a consumer's cursor is from events that neither this disk nor a relay has, so acknowledged writes may be lost; "+
-		"every repository will be signed again", "cursor", seq, "lastKnownSeq", seqs.After)
-	seqs.IsSeen = true
-	return s.storeUnreturnedSeqs(r.Context(), seqs)
+	return s.updateUnreturnedSeqs(ctx, func(seqs *seqRange) {
+		switch {
+		case !seqs.isFirstEvidence(seq):
+		case isUnconfirmed:
+			seqs.PendingCursor = max(seqs.PendingCursor, seq)
+		default:
+			s.Logger.Error("a consumer's cursor is from events that neither this disk nor a relay has, so acknowledged writes may be lost; "+
+				"every repository will be signed again", "cursor", seq, "lastKnownSeq", seqs.After)
+			seqs.IsSeen = true
+		}
+	})
 }
 
 // SupersedeLostCommits signs each head from before the last recovery again, if a consumer has seen more than that returned.
 func (s *Service) SupersedeLostCommits(ctx context.Context) error {
 	const pageSize, commitsPerSecond = 1000, 500
 	seqs, err := s.readUnreturnedSeqs()
+	if seqs.isFirstEvidence(seqs.PendingCursor) {
+		return s.recordCursor(ctx, seqs.PendingCursor)
+	}
 	if !seqs.IsSeen {
 		return err
 	}
@@ -159,6 +199,9 @@ func (s *Service) SupersedeLostCommits(ctx context.Context) error {
 			}
 			_, err := s.Committer.Update(account.DID, func(change *commit.Change) error {
 				change.SignHead = !change.Current.Deleted && isOutdated(change.Current)
+				if change.SignHead && change.Current.Status() != "" {
+					change.DeferSignature()
+				}
 				return nil
 			})
 			if err != nil {

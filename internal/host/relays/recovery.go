@@ -249,7 +249,7 @@ func (s *Service) CheckUnconfirmedRelays(ctx context.Context, followIdentities f
 	return errors.Join(failures...)
 }
 
-// checkUnconfirmedRelay ignores the relay's cursor and backlog, which by now may be those of new events.
+// checkUnconfirmedRelay does not wait for the relay's backlog, which by now may be that of new events.
 func (s *Service) checkUnconfirmedRelay(ctx context.Context, status RelayStatus, startedAt time.Time, followIdentities func(context.Context, []ids.DID) error) error {
 	if status.Error != "" {
 		return errors.New(status.Error)
@@ -263,6 +263,9 @@ func (s *Service) checkUnconfirmedRelay(ctx context.Context, status RelayStatus,
 		return err
 	}
 	if err := c.findForks(ctx, status.URL); err != nil {
+		return err
+	}
+	if err := s.excludeReturnedSeqs(ctx, status); err != nil {
 		return err
 	}
 	return s.confirmRelays(ctx, status.URL)

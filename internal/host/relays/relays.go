@@ -53,6 +53,8 @@ type Service struct {
 	// reportCursor runs recordLostCursor on the leader.
 	reportCursor xrpc.HandlerFunc
 	sealLogging  rate.Sometimes
+	// unreturnedMutex serializes updateUnreturnedSeqs.
+	unreturnedMutex sync.Mutex
 	// recoveryError is why the latest attempt of Recover did not finish.
 	recoveryError atomic.Pointer[error]
 }
@@ -194,6 +196,8 @@ type RelayStatus struct {
 	PendingBytes int64 `json:"pendingBytes,omitempty"`
 	// ExchangeCount is the number of subscriptions and requests to this host that a Mumble relay's process has begun.
 	ExchangeCount int64 `json:"exchangeCount,omitempty"`
+	// SubscribedSeq is the highest cursor that it has subscribed with.
+	SubscribedSeq int64 `json:"subscribedSeq,omitempty"`
 	// PendingRev is the highest revision that it has fetched and not verified yet.
 	PendingRev ids.TID `json:"pendingRev,omitzero"`
 	Error      string  `json:"error,omitempty"`

@@ -52,6 +52,8 @@ type source struct {
 
 	cursor cursorWindow
 	seq    *int64 // The last event received, or nil to subscribe at the live end.
+	// subscribedSeq is the highest cursor of any subscription, which FutureCursor does not reset.
+	subscribedSeq int64
 	// resumedSeq is the stored cursor at the start, or nil if there was none or events have been lost since.
 	// initialEndSeq is the source's last event at the start, once that is known.
 	resumedSeq, initialEndSeq      *int64
@@ -153,6 +155,9 @@ func (g *ingestion) subscribe(ctx context.Context, src *source) error {
 	g.mu.Lock()
 	err := g.waitForSignal(ctx, src.wake, func() bool { return src.host == nil || !src.host.policy.Banned })
 	src.disconnect, request.Cursor = disconnect, src.seq
+	if src.seq != nil {
+		src.subscribedSeq = max(src.subscribedSeq, *src.seq)
+	}
 	if src.host != nil {
 		defer g.withLock(g.beginExchange(src.host))
 	}

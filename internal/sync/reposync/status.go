@@ -63,6 +63,8 @@ type SourceStatus struct {
 
 	// For a relay's hosts only.
 	AccountCount int64 `json:"accountCount,omitempty"`
+	// SubscribedSeq is the highest cursor that this engine has subscribed with.
+	SubscribedSeq int64 `json:"-"`
 	// ExchangeCount is the number of subscriptions and repair requests that this engine has begun.
 	ExchangeCount int64 `json:"-"`
 	Throttled     bool  `json:"throttled,omitempty"` // Accounts were refused because of HostPolicy.AccountLimit.
@@ -196,7 +198,7 @@ func (e *Engine) GetSource(sourceURL string) (SourceStatus, bool) {
 func (e *core) describeSource(src *source) SourceStatus {
 	health, now := &src.health, time.Now()
 	status := SourceStatus{URL: src.url, Connected: health.isConnected, Demoted: health.isDemoted(now)}
-	status.PendingBytes = src.inputBytes
+	status.PendingBytes, status.SubscribedSeq = src.inputBytes, src.subscribedSeq
 	if src.seq != nil {
 		status.Seq = *src.seq
 	}
