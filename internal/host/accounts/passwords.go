@@ -18,7 +18,9 @@ const (
 // replacePassword ends all access that the old password may have given someone: app passwords, and every
 // session other than keptSessionID.
 func (s *Service) replacePassword(r *http.Request, confirmation backend.Confirmation, newPassword string, keptSessionID int64) error {
+	resumeExpiry := s.ExtendReservation(r, confirmation.Account.DID)
 	hash, err := s.Passwords.Hash(r.Context(), newPassword)
+	resumeExpiry()
 	if err != nil {
 		return err
 	}

@@ -86,6 +86,7 @@ func (s *Service) checkCredentials(r *http.Request, identifier, password string)
 	if appPassword, err := s.findAppPassword(account.DID, password); err != nil || appPassword != nil {
 		return account, appPassword, err
 	}
+	defer s.ExtendReservation(r, account.DID)()
 	if matches, err := s.Passwords.Verify(r.Context(), account.PasswordHash, password); err != nil || !matches {
 		return nil, nil, cmp.Or(err, backend.ErrWrongPassword)
 	}

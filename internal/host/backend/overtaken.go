@@ -39,6 +39,11 @@ func ReadTicket(r *http.Request) commit.Ticket {
 	return commit.ParseTicket(replication.GetTicket(r))
 }
 
+// ExtendReservation is Committer.ExtendReservation for a slow step of r that precedes CheckNotOvertaken.
+func (b *Backend) ExtendReservation(r *http.Request, did ids.DID) (resume func()) {
+	return b.Committer.ExtendReservation(did, ReadTicket(r))
+}
+
 // UpdateDetailsUnlessOvertaken is UpdateDetailsAsOwner with CheckNotOvertaken.
 func (b *Backend) UpdateDetailsUnlessOvertaken(r *http.Request, account *state.Repo, modify func(*commit.Change, *state.Details) error) (*state.Repo, error) {
 	return b.UpdateDetailsAsOwner(r, account, b.requireNotOvertaken(r, modify))

@@ -27,6 +27,7 @@ func (b *Backend) CheckPassword(r *http.Request, account *state.Repo, text strin
 	if err := b.CountAttempt(r, account); err != nil || account == nil {
 		return false, err
 	}
+	defer b.ExtendReservation(r, account.DID)()
 	return b.Passwords.Verify(r.Context(), account.PasswordHash, text)
 }
 
@@ -117,6 +118,7 @@ func (b *Backend) checkOwnerToken(r *http.Request, account *state.Repo, token *s
 	if err := b.CountAttempt(r, account); err != nil {
 		return false, err
 	}
+	defer b.ExtendReservation(r, account.DID)()
 	last, err := b.FetchLastOperation(r.Context(), account.DID)
 	if err != nil {
 		return false, err

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
 )
 
 const (
@@ -12,7 +14,9 @@ const (
 	minReservingRefusals = 2
 	// reservationTimeout ends the reservation of a request that is not sent again.
 	reservationTimeout = time.Second
-	ticketFormat       = "%d.%d.%d.%d"
+	// maxReservationExtension bounds one ExtendReservation.
+	maxReservationExtension = 30 * time.Second
+	ticketFormat            = "%d.%d.%d.%d"
 )
 
 // Ticket holds the readings of the leader's logical clock at which a request was refused as overtaken. Unlike a seq, that
@@ -66,6 +70,7 @@ type reservation struct {
 	firstTime int64
 	ctx       context.Context
 	cancel    context.CancelFunc
+	expiry    *time.Timer // Calls cancel.
 }
 
 // reserveAccount is called for an overtaken request. The earliest such request has priority.
@@ -74,7 +79,8 @@ func (c *Committer) reserveAccount(p *pipeline, ticket Ticket) {
 		return
 	}
 	own := &reservation{firstTime: ticket.firstTime}
-	own.ctx, own.cancel = context.WithTimeout(context.Background(), reservationTimeout)
+	own.ctx, own.cancel = context.WithCancel(context.Background())
+	own.expiry = time.AfterFunc(reservationTimeout, own.cancel)
 	for {
 		current := p.reservation.Load()
 		if current != nil && current.ctx.Err() == nil && current.firstTime <= own.firstTime {
@@ -87,6 +93,25 @@ func (c *Committer) reserveAccount(p *pipeline, ticket Ticket) {
 			}
 			return
 		}
+	}
+}
+
+// ExtendReservation keeps the reservation of ticket, if it has one, from expiring until resume is called. Meanwhile the
+// caller must not wait for a lock or a budget that a request can hold while it waits for the reservation.
+func (c *Committer) ExtendReservation(did ids.DID, ticket Ticket) (resume func()) {
+	if !c.isTicketValid(ticket) {
+		return func() {}
+	}
+	p := c.cache.acquire(did)
+	current := p.reservation.Load()
+	if current == nil || current.firstTime != ticket.firstTime {
+		c.cache.release(p)
+		return func() {}
+	}
+	current.expiry.Reset(maxReservationExtension)
+	return func() {
+		current.expiry.Reset(reservationTimeout)
+		c.cache.release(p)
 	}
 }
 
