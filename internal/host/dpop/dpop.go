@@ -65,7 +65,7 @@ func NewVerifier(router *xrpc.Router, origin string, store *state.Store, now fun
 	v := &Verifier{origin: origin, store: store, now: now, firstUses: otter.Must(&otter.Options[string, firstUse]{
 		MaximumSize: maxRecordedProofs, ExpiryCalculator: otter.ExpiryCreating[string, firstUse](nonceLifetime),
 	})}
-	v.recordOnLeader = store.ServeWrite(v.setVerdict)
+	v.recordOnLeader = store.ServeProofWrite(v.setVerdict)
 	router.HandleFunc("GET "+recordPath, v.serveFollower)
 	return v
 }

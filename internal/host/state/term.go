@@ -142,7 +142,27 @@ func (s *Store) requireTerm(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 		if !s.writable.Load() {
 			return replication.ErrNotLeader
 		}
+		if r.Header["Dpop"] != nil { // Other requests are spared the allocations.
+			r = r.WithContext(context.WithValue(r.Context(), leaderAttemptKey{}, true))
+		}
 		return handler(w, r)
+	}
+}
+
+type leaderAttemptKey struct{}
+
+// ServeProofWrite is ServeWrite for the request that records a DPoP proof. If its context is that of another handler of
+// ServeWrite, it is not forwarded: it fails with replication.ErrNotLeader, so that the outer request is sent again.
+func (s *Store) ServeProofWrite(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+	serveOnLeader, serveLocally := s.ServeWrite(handler), s.requireTerm(handler)
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if r.Context().Value(leaderAttemptKey{}) == nil {
+			return serveOnLeader(w, r)
+		}
+		if !s.Group.IsLeader() {
+			return replication.ErrNotLeader
+		}
+		return serveLocally(w, r)
 	}
 }
 
