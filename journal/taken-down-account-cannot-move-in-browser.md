@@ -9,6 +9,6 @@
 **Fix.** Both are allowed during a takedown. `activateAccount` stays refused, so such an account can abandon a move only until it is
 signed, and the page says so.
 
-**Cost.** If the response to the signature was lost and the move is abandoned, the account needs an activation after its reinstatement.
+**Cost.** It caused [another bug](taken-down-abort-leaves-fence.md) if the response to the signature was lost.
 
 **Tests.** The two "an account that is taken down …" in `TestWebClient`.

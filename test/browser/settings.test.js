@@ -109,6 +109,19 @@ test('an account that is taken down abandons an unsigned move', async (t) => {
   await waitForText(page, 'Your account stays on its host')
 })
 
+test('an account that is taken down cannot abandon a move whose signature was lost', async (t) => {
+  const account = await createAccount('bannedsigner')
+  const page = await beginMove(t, account, () => takeDownAccount(account))
+  await findButton(page, 'Copy my data').click()
+  await enterCodeFromHost(page, account.password)
+  await page.route('**/com.atproto.identity.signPlcOperation', (route) => route.fetch().then(() => route.abort()))
+  await findButton(page, 'Move my account').click()
+  await page.getByRole('alert').waitFor()
+  await page.reload()
+  await findButton(page, 'Stay on the current host').click()
+  await waitForText(page, 'Your host may have signed the move')
+})
+
 test('abandons a signed move', async (t) => {
   const account = await createAccount('stayer')
   const page = await interruptMove(t, account)

@@ -102,6 +102,7 @@ async function signMove(token) {
     verificationMethods: { ...identity.verificationMethods, atproto_kem: undefined, ...recommended.verificationMethods },
     services: { ...identity.services, ...recommended.services },
   };
+  destinationHost.updateSession({ isSignatureRequested: true });
   destinationHost.updateSession({ operation: (await callInOrder(currentHost, 'com.atproto.identity.signPlcOperation', { input })).operation });
 }
 
@@ -182,6 +183,7 @@ export async function abortMove() {
     await endFence(currentHost, { keepDeactivated: !activated }).catch((cause) => {
       if (!hasErrorCode(cause, 'AccountTakedown')) throw cause;
       if (getDestination()?.operation) throw new Error('Your host has signed the move and cannot cancel it while your account is taken down, so it can only be completed.', { cause });
+      if (getDestination()?.isSignatureRequested) throw new Error('Your host may have signed the move and cannot cancel it while your account is taken down. Complete the move, or try again after the takedown.', { cause });
     });
   }
   await destinationHost.signOut();
