@@ -1,10 +1,16 @@
 package host_test
 
 import (
+	"bytes"
+	"context"
+	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/host/commit"
@@ -51,5 +57,54 @@ func TestDeletesThatWaitedForAKeyRotationShareCommits(t *testing.T) {
 	deletes.Wait()
 	if commitCount := f.readLastSeq() - firstSeq; commitCount > deleteCount/2 {
 		t.Errorf("%d deletes took %d commits", deleteCount, commitCount)
+	}
+}
+
+// A pending key whose lock is free belongs to a failed rotation. A wait for the lock separates any two commit attempts.
+func TestWriteWaitsOnceForAFailedKeyRotation(t *testing.T) {
+	f := newFixture(t)
+	f.writeItem(f.alice, "createRecord", "key", "text")
+	f.directory.Stop()
+	_, err := f.host.Service.GetBackend().UpdateAccount(f.alice.DID, func(change *commit.Change) error {
+		change.Account.PendingSigningKey = signing.GenerateK256()
+		return nil
+	})
+	f.check(err)
+	err = f.call(f.alice.Client, "com.atproto.repo.deleteRecord", newItemWrite(f.alice, "key", ""))
+	if err == nil || !strings.Contains(err.Error(), "is being rotated") {
+		t.Fatalf("error = %v, expected ErrRotatingKey", err)
+	}
+	families, err := f.host.Node.Metrics.Gather()
+	f.check(err)
+	var attemptCount float64
+	for _, family := range families {
+		if strings.HasSuffix(family.GetName(), "host_deletes_per_commit") {
+			attemptCount = family.Metric[0].Summary.GetSampleSum()
+		}
+	}
+	if attemptCount != 2 {
+		t.Errorf("the delete made %v commit attempts, expected 2", attemptCount)
+	}
+}
+
+func TestWriteTimesOutBehindAStalledKeyRotation(t *testing.T) {
+	f := newFixture(t)
+	b := f.host.Service.GetBackend()
+	release, err := b.Locks.Acquire(t.Context(), string(f.alice.DID))
+	f.check(err)
+	defer release()
+	_, err = b.UpdateAccount(f.alice.DID, func(change *commit.Change) error {
+		change.Account.PendingSigningKey = signing.GenerateK256()
+		return nil
+	})
+	f.check(err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	body, err := json.Marshal(newItemWrite(f.alice, "key", "text"))
+	f.check(err)
+	request, response := httptest.NewRequestWithContext(ctx, http.MethodPost, "/xrpc/com.atproto.repo.createRecord", bytes.NewReader(body)), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+f.alice.AccessToken)
+	if f.host.Node.Router.ServeHTTP(response, request); !strings.Contains(response.Body.String(), "is being rotated") || ctx.Err() != nil {
+		t.Errorf("response %q with context error %v, expected ErrRotatingKey before the client's timeout", response.Body, ctx.Err())
 	}
 }

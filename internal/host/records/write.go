@@ -2,10 +2,12 @@ package records
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/dagcbor"
@@ -117,18 +119,25 @@ func (b *batch) commit(r *http.Request) (commit.Result, error) {
 	if err := b.CheckWebIdentity(ctx, did); err != nil {
 		return commit.Result{}, err
 	}
-	const maxRotationWaits = 8
+	const maxRotationWaits, rotationTimeout = 8, 20 * time.Second
+	deadline := time.Now().Add(rotationTimeout)
 	for range maxRotationWaits {
 		result, err := b.Committer.Commit(ctx, did, b.request)
 		if !errors.Is(err, state.ErrRotatingKey) {
 			return result, err
 		}
 		// A rotation holds the account's lock, so waiting for it hides the rotation from the client.
-		release, err := b.Locks.Acquire(ctx, string(did))
+		lockCtx, cancel := context.WithDeadline(ctx, deadline)
+		release, err := b.Locks.Acquire(lockCtx, string(did))
+		cancel()
 		if err != nil {
-			return commit.Result{}, err
+			return commit.Result{}, state.ErrRotatingKey
 		}
+		current := b.Store.GetRepo(did)
 		release() // The writes that have waited must be able to share commits.
+		if current == nil || current.PendingSigningKey.Defined() {
+			break // The rotation has failed, and each of its retries can hold the lock as long.
+		}
 	}
 	return b.Committer.Commit(ctx, did, b.request)
 }
