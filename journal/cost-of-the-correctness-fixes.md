@@ -57,3 +57,19 @@ Two pairs of `peak.yaml`, of about 500 s each, and after the semicolon one pair 
 
 A host takes 8 to 12% more CPU time per commit. In the two pairs that lost equal time, read p99 is about twice the release's. The release's failure coincides
 with a machine that lost much time. That of 5cdfee9 does not, and no trace shows its cause.
+
+## Fourth series: 1e78991, on a fourth VM
+
+| `peak-short.yaml` | e71e2c6 | 1e78991 |
+|---|---|---|
+| Freshness p99, ms | 471, 125, 107 | 183, 250, 152 |
+| Read p99, ms | 248, 29, 20 | 36, 90, 37 |
+| Write p99, ms | 91, 31, 24 | 45, 61, 47 |
+| Failed reads | 0, 0, 0 | 0, 0, 0 |
+| Generator lag p99, ms | 16.9, 7.7, 5.7 | 9.0, 11.9, 9.3 |
+| Host CPU per commit, µs | 823, 857, 839 | 930, 927, 916 |
+| Cores of the views | 12.6, 12.2, 12.0 | 11.9, 12.2, 12.0 |
+| Lost, s; the first two include a purge's run | 113, 11.1, 1.4 | 3.5, 5.2, 1.5 |
+| Runs that passed | 2 | 2 |
+
+Both failures are only the generator's lag. [The purges](full-size-runs.md#the-purges-beside-release-e71e2c6) that ran between them cost more.

@@ -179,3 +179,17 @@ waited for the machine's. No run had a wrong answer. `directory-outage` and `dis
 
 The second run of each workload was on the VM that lost more time. Its commits also precede d4e7310 and b84e5d9, which correct the admission of fills and reads,
 so the two causes are not separated. [Later runs of `peak`](cost-of-the-correctness-fixes.md) did not collapse.
+
+### The purges beside release e71e2c6
+
+One pair each, in turn on one VM. All four fail, and none had a wrong answer. The figures are of the whole run, and "lost" includes a run of `peak-short.yaml`.
+
+| Workload | Commit | Deletes p50 / p99 | Freshness p99 | Read p99 | Failed reads | Write p99 | Views' input, MB/s | Lag | Lost, s |
+|---|---|---|---|---|---|---|---|---|---|
+| `purge-contiguous` | e71e2c6 | 61 / 266 | 197 | 20 | 0 | 44 | 111 | 5.6 | 11.1 |
+| | 1e78991 | 90 / 381 | 202 | 28 | 0 | 63 | 112 | 7.6 | 5.2 |
+| `purge-random` | e71e2c6 | 14,746 / 47,841 | 8,069 | 117 | 1,276 | 538 | 211 | 13.9 | 113 |
+| | 1e78991 | 119,276 / 46% timed out | 49,807 | never | 99,380 | 4,588 | 153 | 27.7 | 3.5 |
+
+**`purge-random` is worse than in the release**, although its machine lost less time, and the two runs above agree. The cause is not isolated. The views received
+less per second, and hosts took 17% more CPU time per commit, so the hosts and relays need a trace as much as the views do.
