@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
@@ -32,7 +33,7 @@ func (c *hashHookContext) Done() <-chan struct{} {
 // Each hash lasts until a session has changed the account, or has been held for longer than reservationTimeout.
 func TestContinuousChangesDoNotPreventASlowPasswordChange(t *testing.T) {
 	t.Parallel()
-	for _, caller := range []string{"owner", "administrator", "form"} {
+	for _, caller := range []string{"owner", "administrator", "form", "owner beside rotations"} {
 		t.Run(caller, func(t *testing.T) {
 			f := newFixtureWithPassword(t)
 			var changes sync.WaitGroup
@@ -43,7 +44,14 @@ func TestContinuousChangesDoNotPreventASlowPasswordChange(t *testing.T) {
 				done := make(chan struct{})
 				changes.Go(func() {
 					defer close(done)
-					_ = f.putEmptyPreferences(f.alice) // It fails after the revocation.
+					// Either fails after the revocation.
+					if caller == "owner beside rotations" {
+						rotation := httptest.NewRequest(http.MethodPost, xrpc.PathPrefix+hostapi.MethodRotateSigningKey, nil)
+						rotation.Header.Set("Authorization", "Bearer "+f.alice.AccessToken)
+						f.host.Node.Router.ServeHTTP(httptest.NewRecorder(), rotation)
+					} else {
+						_ = f.putEmptyPreferences(f.alice)
+					}
 				})
 				select {
 				case <-done:

@@ -11,7 +11,6 @@ import (
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/storage/replication"
 )
 
 // maxImportedRevisionLead is how far a revision from another host may be ahead of this host's
@@ -52,14 +51,13 @@ func (c *Committer) Update(did ids.DID, modify func(*Change) error) (*state.Repo
 }
 
 // UpdateWithTicket is Update for a client's request, which first waits for an earlier request's reservation of the account.
-func (c *Committer) UpdateWithTicket(did ids.DID, ticket Ticket, modify func(*Change) error) (*state.Repo, error) {
+func (c *Committer) UpdateWithTicket(did ids.DID, ticket Ticket, modify func(*Change) error) (updated *state.Repo, err error) {
 	p := c.cache.acquire(did)
 	defer c.cache.release(p)
-	c.waitForReservation(p, ticket)
-	updated, err := c.applyChange(p, ticket, modify)
-	if !replication.IsOvertaken(err) {
-		c.releaseReservation(p, ticket)
-	}
+	err = c.RunWithTicket(did, ticket, func() error {
+		updated, err = c.applyChange(p, ticket, modify)
+		return err
+	})
 	return updated, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/storage/replication"
 )
 
 const (
@@ -113,6 +114,27 @@ func (c *Committer) ExtendReservation(did ids.DID, ticket Ticket) (resume func()
 		current.expiry.Reset(reservationTimeout)
 		c.cache.release(p)
 	}
+}
+
+// RunWithTicket calls attempt once no request that is earlier than ticket has reserved the account. Unless attempt is
+// overtaken, it then ends the reservation of ticket.
+func (c *Committer) RunWithTicket(did ids.DID, ticket Ticket, attempt func() error) error {
+	p := c.cache.acquire(did)
+	defer c.cache.release(p)
+	c.waitForReservation(p, ticket)
+	err := attempt()
+	if !replication.IsOvertaken(err) {
+		c.releaseReservation(p, ticket)
+	}
+	return err
+}
+
+// IsReserved reports whether a request that is earlier than ticket has reserved the account.
+func (c *Committer) IsReserved(did ids.DID, ticket Ticket) bool {
+	p := c.cache.acquire(did)
+	defer c.cache.release(p)
+	current := p.reservation.Load()
+	return current != nil && current.ctx.Err() == nil && current.firstTime < c.getFirstTime(ticket)
 }
 
 // waitForReservation returns once no request that is earlier than ticket has reserved the account.

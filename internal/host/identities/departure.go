@@ -114,7 +114,7 @@ func (s *Service) deactivateAccount(w http.ResponseWriter, r *http.Request, acco
 		return err
 	}
 	if input.OnlyIfMoved {
-		return s.withAccountLock(s.retireAccount)(w, r, account)
+		return s.withTicket(s.withAccountLock(s.retireAccount))(w, r, account)
 	}
 	_, err := s.UpdateAsOwner(r, account, func(change *commit.Change) error {
 		change.Account.Deactivated, change.RenewSeal, change.IsDeactivation = true, true, true

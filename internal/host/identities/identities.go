@@ -45,7 +45,14 @@ func Register(b *backend.Backend, viewURL string) *Service {
 
 // serveLocked runs handler on the leader, with the account's lock held.
 func (s *Service) serveLocked(handler backend.AccountHandler) xrpc.HandlerFunc {
-	return s.Store.ServeUpdate(s.Authenticate(backend.ReadBodyFirst(s.withAccountLock(handler))))
+	return s.Store.ServeUpdate(s.Authenticate(backend.ReadBodyFirst(s.withTicket(s.withAccountLock(handler)))))
+}
+
+// withTicket waits for a reservation of the account without its lock, which the reserving request may need.
+func (s *Service) withTicket(handler backend.AccountHandler) backend.AccountHandler {
+	return func(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
+		return s.Committer.RunWithTicket(account.DID, backend.ReadTicket(r), func() error { return handler(w, r, account) })
+	}
 }
 
 func (s *Service) withAccountLock(handler backend.AccountHandler) backend.AccountHandler {
@@ -68,6 +75,9 @@ func (s *Service) withAccountLock(handler backend.AccountHandler) backend.Accoun
 		}
 		if err := s.CheckNotOvertaken(r, current); err != nil {
 			return err
+		}
+		if r.Method != http.MethodGet && s.Committer.IsReserved(account.DID, backend.ReadTicket(r)) {
+			return s.RefuseOvertaken(r)
 		}
 		return handler(w, r, current)
 	}
