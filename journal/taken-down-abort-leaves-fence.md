@@ -9,7 +9,9 @@ reinstatement, every write got `AccountMigrated`.
 
 **Fix.** It records the request for the signature before sending it. After that, it reports the refusal and keeps the move.
 
-**Cost.** A taken-down account also cannot abandon a move after a refused request, such as one with a wrong code. A browser does not
-know of a request from another device.
+A further independent, model-run test found that one wrong code then kept a taken-down account from abandoning its move. The browser now forgets a
+request that got `InvalidToken`, if the account's migration version is unchanged. The error alone is no proof, because a request can be sent twice.
 
-**Tests.** "an account that is taken down cannot abandon a move whose signature was lost" in `TestWebClient`.
+**Cost.** One or two more requests for the account's status. A browser does not know of a request from another device.
+
+**Tests.** "an account that is taken down cannot abandon a move whose signature was lost" and "… abandons a move after a wrong code" in `TestWebClient`.

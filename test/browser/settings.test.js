@@ -122,6 +122,19 @@ test('an account that is taken down cannot abandon a move whose signature was lo
   await waitForText(page, 'Your host may have signed the move')
 })
 
+test('an account that is taken down abandons a move after a wrong code', async (t) => {
+  const account = await createAccount('bannedtypist')
+  const page = await beginMove(t, account, () => takeDownAccount(account))
+  await findButton(page, 'Copy my data').click()
+  await enterCodeFromHost(page, account.password)
+  await page.route('**/com.atproto.identity.signPlcOperation', (route) => route.continue({ postData: { ...route.request().postDataJSON(), token: 'wrong code' } }))
+  await findButton(page, 'Move my account').click()
+  await page.getByRole('alert').waitFor()
+  await page.reload()
+  await findButton(page, 'Stay on the current host').click()
+  await waitForText(page, 'Your account stays on its host')
+})
+
 test('abandons a signed move', async (t) => {
   const account = await createAccount('stayer')
   const page = await interruptMove(t, account)

@@ -102,8 +102,18 @@ async function signMove(token) {
     verificationMethods: { ...identity.verificationMethods, atproto_kem: undefined, ...recommended.verificationMethods },
     services: { ...identity.services, ...recommended.services },
   };
+  const wasRequested = getDestination()?.isSignatureRequested;
+  const { migrationVersion } = await fetchStatus(currentHost);
   destinationHost.updateSession({ isSignatureRequested: true });
-  destinationHost.updateSession({ operation: (await callInOrder(currentHost, 'com.atproto.identity.signPlcOperation', { input })).operation });
+  try {
+    destinationHost.updateSession({ operation: (await callInOrder(currentHost, 'com.atproto.identity.signPlcOperation', { input })).operation });
+  } catch (error) {
+    // The refusal may be that of a request that was sent twice, but a signature advances migrationVersion.
+    if (hasErrorCode(error, 'InvalidToken') && (await fetchStatus(currentHost)).migrationVersion === migrationVersion) {
+      destinationHost.updateSession({ isSignatureRequested: wasRequested });
+    }
+    throw error;
+  }
 }
 
 /** Whether the directory names the new host. It throws if that names neither host. */
