@@ -174,3 +174,30 @@ func TestKnownIssueAccountChangeSupersedesTheSealOfALateRelay(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, violation)
 }
+
+func TestKnownIssueSecondRestoreForgetsADeferredSignature(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.callAsAdministrator("updateAccountPassword", object{"did": f.alice.DID, "password": testPassword})
+	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+	f.saveBackup()
+	f.waitForRelayCursor()
+	f.check(f.relayInstance.Stop())
+	f.check(f.call(f.alice.Client, activateAccount, nil))
+	lost := f.post(f.alice)
+	cursor := f.listChanges("", 0, ids.AllSlots).Cursor
+	f.replaceDisksAtOnce()
+	f.relayInstance.Start()
+	f.cluster.Start()
+	f.listChanges(cursor, 0, ids.AllSlots)
+	f.waitForMetadataDeletion("unreturned seqs")
+	f.replaceDisks()
+	f.cluster.Start()
+	account, err := f.signIn(f.alice.Handle, testPassword)
+	f.check(err)
+	f.check(f.call(account.Client, activateAccount, nil))
+	var violation error
+	if rev := f.host.Service.GetBackend().Store.GetRepo(f.alice.DID).Rev; rev <= lost.Commit.Rev {
+		violation = fmt.Errorf("rev = %s, expected one above %s", rev, lost.Commit.Rev)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
