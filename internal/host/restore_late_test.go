@@ -177,13 +177,14 @@ func TestKnownIssueAccountChangeSupersedesTheSealOfALateRelay(t *testing.T) {
 
 func TestKnownIssueSecondRestoreForgetsADeferredSignature(t *testing.T) {
 	f := newRestoreFixture(t, 1)
-	f.callAsAdministrator("updateAccountPassword", object{"did": f.alice.DID, "password": testPassword})
-	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+	account, err := f.signUp(object{"handle": f.host.FormatHandle("carol"), "password": testPassword})
+	f.check(err)
+	f.check(f.call(account.Client, deactivateAccount, object{}))
 	f.saveBackup()
 	f.waitForRelayCursor()
 	f.check(f.relayInstance.Stop())
-	f.check(f.call(f.alice.Client, activateAccount, nil))
-	lost := f.post(f.alice)
+	f.check(f.call(account.Client, activateAccount, nil))
+	lost := f.post(account)
 	cursor := f.listChanges("", 0, ids.AllSlots).Cursor
 	f.replaceDisksAtOnce()
 	f.relayInstance.Start()
@@ -192,11 +193,11 @@ func TestKnownIssueSecondRestoreForgetsADeferredSignature(t *testing.T) {
 	f.waitForMetadataDeletion("unreturned seqs")
 	f.replaceDisks()
 	f.cluster.Start()
-	account, err := f.signIn(f.alice.Handle, testPassword)
+	account, err = f.signIn(account.Handle, testPassword)
 	f.check(err)
 	f.check(f.call(account.Client, activateAccount, nil))
 	var violation error
-	if rev := f.host.Service.GetBackend().Store.GetRepo(f.alice.DID).Rev; rev <= lost.Commit.Rev {
+	if rev := f.host.Service.GetBackend().Store.GetRepo(account.DID).Rev; rev <= lost.Commit.Rev {
 		violation = fmt.Errorf("rev = %s, expected one above %s", rev, lost.Commit.Rev)
 	}
 	knownissue.ExpectFailure(t, violation)
