@@ -33,7 +33,7 @@ func (c *hashHookContext) Done() <-chan struct{} {
 // Each hash lasts until a session has changed the account, or has been held for longer than reservationTimeout.
 func TestContinuousChangesDoNotPreventASlowPasswordChange(t *testing.T) {
 	t.Parallel()
-	for _, caller := range []string{"owner", "administrator", "form", "owner beside rotations"} {
+	for _, caller := range []string{"owner", "administrator", "form", "owner beside rotations", "owner beside sign-outs"} {
 		t.Run(caller, func(t *testing.T) {
 			f := newFixtureWithPassword(t)
 			var changes sync.WaitGroup
@@ -44,12 +44,18 @@ func TestContinuousChangesDoNotPreventASlowPasswordChange(t *testing.T) {
 				done := make(chan struct{})
 				changes.Go(func() {
 					defer close(done)
-					// Either fails after the revocation.
-					if caller == "owner beside rotations" {
+					// Each fails after the revocation.
+					switch caller {
+					case "owner beside rotations":
 						rotation := httptest.NewRequest(http.MethodPost, xrpc.PathPrefix+hostapi.MethodRotateSigningKey, nil)
 						rotation.Header.Set("Authorization", "Bearer "+f.alice.AccessToken)
 						f.host.Node.Router.ServeHTTP(httptest.NewRecorder(), rotation)
-					} else {
+					case "owner beside sign-outs":
+						if session, err := f.signIn(f.alice.Handle, testPassword); err == nil {
+							session.Client.Token = session.RefreshToken
+							_ = f.call(session.Client, "com.atproto.server.deleteSession", nil)
+						}
+					default:
 						_ = f.putEmptyPreferences(f.alice)
 					}
 				})

@@ -169,9 +169,11 @@ func (s *Service) EndSession(did ids.DID, sessionID int64) error {
 	if account := s.Store.GetRepo(did); account == nil || account.FindSession(sessionID) < 0 {
 		return nil
 	}
-	_, err := s.UpdateAccount(did, func(change *commit.Change) error {
-		change.Account.EndSessions(func(id int64) bool { return id == sessionID })
-		return nil
+	return s.Committer.RunWithTicket(did, commit.Ticket{}, func() error {
+		_, err := s.UpdateAccount(did, func(change *commit.Change) error {
+			change.Account.EndSessions(func(id int64) bool { return id == sessionID })
+			return nil
+		})
+		return err
 	})
-	return err
 }
