@@ -11,7 +11,8 @@ reinstatement, every write got `AccountMigrated`.
 
 A further independent, model-run test found that one wrong code then kept a taken-down account from abandoning its move. The browser now forgets a
 request that got `InvalidToken`, if the account's migration version is unchanged. The error alone is no proof, because a request can be sent twice.
+The first version restored a flag, and so also forgot another tab's request; it counts them now.
 
 **Cost.** One or two more requests for the account's status. A browser does not know of a request from another device.
 
-**Tests.** "an account that is taken down cannot abandon a move whose signature was lost" and "… abandons a move after a wrong code" in `TestWebClient`.
+**Tests.** "an account that is taken down cannot abandon a move whose signature was lost", "… lost in another tab" and "… abandons a move after a wrong code" in `TestWebClient`.

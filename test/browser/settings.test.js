@@ -135,6 +135,36 @@ test('an account that is taken down abandons a move after a wrong code', async (
   await waitForText(page, 'Your account stays on its host')
 })
 
+test('a wrong code does not hide a signature that was lost in another tab', async (t) => {
+  const account = await createAccount('bannedtabs')
+  const page = await beginMove(t, account, () => takeDownAccount(account))
+  /** Returns a function that passes the held request to handleRoute, and waits for the error. */
+  async function holdSignatureRequest(tab, handleRoute) {
+    await enterCodeFromHost(tab, account.password)
+    const [arrival, release] = [Promise.withResolvers(), Promise.withResolvers()]
+    await tab.route('**/com.atproto.identity.signPlcOperation', (route) => {
+      arrival.resolve()
+      return release.promise.then(() => handleRoute(route))
+    })
+    await findButton(tab, 'Move my account').click()
+    await arrival.promise
+    return () => {
+      release.resolve()
+      return tab.getByRole('alert').waitFor()
+    }
+  }
+  await findButton(page, 'Copy my data').click()
+  const sendWrongCode = await holdSignatureRequest(page, (route) => route.continue({ postData: { ...route.request().postDataJSON(), token: 'wrong code' } }))
+  const otherPage = await page.context().newPage()
+  await otherPage.goto(page.url())
+  const loseSignature = await holdSignatureRequest(otherPage, (route) => route.fetch().then(() => route.abort()))
+  await sendWrongCode()
+  await loseSignature()
+  await page.reload()
+  await findButton(page, 'Stay on the current host').click()
+  await waitForText(page, 'Your host may have signed the move')
+})
+
 test('abandons a signed move', async (t) => {
   const account = await createAccount('stayer')
   const page = await interruptMove(t, account)

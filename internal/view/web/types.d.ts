@@ -103,8 +103,8 @@ interface Session {
   /** At the destination of a move: the last copy, and the operation that the old host has signed. */
   copy?: { rev: string; missingCount: number; isDeactivated?: boolean };
   operation?: object;
-  /** The old host may have signed, even if operation is absent. */
-  isSignatureRequested?: boolean;
+  /** The number of requests, from all tabs, that the old host may have signed even if operation is absent. */
+  signatureRequestCount?: number;
   /** The time up to which the user had read notifications on the old host. */
   seenAt?: string;
   seenSet?: string;

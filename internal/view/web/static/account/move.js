@@ -50,6 +50,11 @@ async function callInOrder(host, nsid, options) {
   return host.callMethod(nsid, { ...options, headers: migrationVersion ? { 'Mumble-Expected-Version': migrationVersion } : {} });
 }
 
+/** @param {number} delta */
+function addSignatureRequests(delta) {
+  destinationHost.updateSession({ signatureRequestCount: (getDestination()?.signatureRequestCount ?? 0) + delta });
+}
+
 /** Returns the status at the old host, and throws if a move from there would give up writes. */
 async function checkSource() {
   const status = await fetchStatus(currentHost);
@@ -102,15 +107,14 @@ async function signMove(token) {
     verificationMethods: { ...identity.verificationMethods, atproto_kem: undefined, ...recommended.verificationMethods },
     services: { ...identity.services, ...recommended.services },
   };
-  const wasRequested = getDestination()?.isSignatureRequested;
   const { migrationVersion } = await fetchStatus(currentHost);
-  destinationHost.updateSession({ isSignatureRequested: true });
+  addSignatureRequests(1);
   try {
     destinationHost.updateSession({ operation: (await callInOrder(currentHost, 'com.atproto.identity.signPlcOperation', { input })).operation });
   } catch (error) {
     // The refusal may be that of a request that was sent twice, but a signature advances migrationVersion.
     if (hasErrorCode(error, 'InvalidToken') && (await fetchStatus(currentHost)).migrationVersion === migrationVersion) {
-      destinationHost.updateSession({ isSignatureRequested: wasRequested });
+      addSignatureRequests(-1);
     }
     throw error;
   }
@@ -193,7 +197,7 @@ export async function abortMove() {
     await endFence(currentHost, { keepDeactivated: !activated }).catch((cause) => {
       if (!hasErrorCode(cause, 'AccountTakedown')) throw cause;
       if (getDestination()?.operation) throw new Error('Your host has signed the move and cannot cancel it while your account is taken down, so it can only be completed.', { cause });
-      if (getDestination()?.isSignatureRequested) throw new Error('Your host may have signed the move and cannot cancel it while your account is taken down. Complete the move, or try again after the takedown.', { cause });
+      if (getDestination()?.signatureRequestCount) throw new Error('Your host may have signed the move and cannot cancel it while your account is taken down. Complete the move, or try again after the takedown.', { cause });
     });
   }
   await destinationHost.signOut();
