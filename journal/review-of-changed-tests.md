@@ -98,3 +98,15 @@ TEST_LARGE_EXPORT=1 go test -run 'TestBlobRateLimit|TestImportSizeLimit|TestDefa
 ```
 
 At 7d8e43b the first three passed, in 36 s, 136 s and 17 s. `TestExportSizeLimit` panicked, because its hand-built engine lacked a new field. With that field it passed in 18 s.
+
+## The changes from 5cdfee9 to bc2ff6a
+
+An independent, model-run review read these and ran most of them once, without mutations.
+
+| Test | Verdict |
+|---|---|
+| The checker's [rule on revision headers](intermittent-tests.md#a-read-before-an-accounts-first-commit) | Looser, and accepted: no revision exists before a view's first verified commit, which `docs/api.md` now says. The failed run supports that cause without proving it. Revisions in pages, probes and bodies do not end the exemption. |
+| `TestDeactivationInANewEpochIsNotTakenForAPendingActivation` | One expectation is reversed, and accepted: it trusted an event that a relay can forge. |
+| The test of Jetstream after a rebuild, and six tests of hosts that were expected to fail | As strict or stricter |
+| `TestKnownIssueRebootedHostWaitsForTheDirectoryBehindALargeRepair` | As strict; its set-up had a race. |
+| `TestRollingUpgradeUnderLoad`, `TestContinuousChangesDoNotPreventASlowPasswordChange` | Stricter: they only gain cases. |

@@ -48,15 +48,15 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 			case "views first":
 				slices.Reverse(stages)
 			case "query nodes before indexers":
-				stages = listChangelogStages(n.Manifest())
+				stages = listQueryFirstStages(n.Manifest())
 			}
 			upgradeUnderLoad(n, slices.Concat(stages...))
 		})
 	}
 }
 
-// listChangelogStages returns the order of CHANGELOG.md, in which every query node precedes the first indexer.
-func listChangelogStages(manifest cluster.Manifest) (stages [][]cluster.Node) {
+// listQueryFirstStages returns the order for partitions of one member, in which every query node precedes the first indexer.
+func listQueryFirstStages(manifest cluster.Manifest) (stages [][]cluster.Node) {
 	for _, role := range []string{cluster.RoleRelay, cluster.RoleMirror, cluster.RoleDirectory, cluster.RoleView, cluster.RoleIndexer, cluster.RoleHost} {
 		stages = append(stages, manifest.SelectRole(role))
 	}
