@@ -199,5 +199,4 @@ empty commit.
 
 `TestNetworkResumesAfterEveryMachineRebootsUnderLoad` failed once on a loaded machine, before its reboot: two empty `getRepostedBy` responses
 had no revision of their subject. The recorder reads as soon as an account exists on its host, and the same record has a `RepoNotFound`, so the view
-had not verified that account yet and had no revision to report. The checker allowed this state only after a change of key. It now also allows it for likes and
-reposts, and for the status `awaitingHost`, until the node's first response with a revision of the account, which `TestCheckerRequiresARevisionOnceANodeHasReportedOne` bounds.
+had not verified that account yet and had no revision to report. The checker was first changed to allow that. It is restored, and [the view is fixed](likes-without-a-revision.md).

@@ -105,7 +105,7 @@ An independent, model-run review read these and ran most of them once, without m
 
 | Test | Verdict |
 |---|---|
-| The checker's [rule on revision headers](intermittent-tests.md#a-read-before-an-accounts-first-commit) | Looser, and accepted: no revision exists before a view's first verified commit, which `docs/api.md` now says. The failed run supports that cause without proving it. Revisions in pages, probes and bodies do not end the exemption. |
+| The checker's [rule on revision headers](intermittent-tests.md#a-read-before-an-accounts-first-commit) | Looser, and accepted: no revision exists before a view's first verified commit, which `docs/api.md` now says. The failed run supports that cause without proving it. Revisions in pages, probes and bodies do not end the exemption. It has since been [restored](likes-without-a-revision.md). |
 | `TestDeactivationInANewEpochIsNotTakenForAPendingActivation` | One expectation is reversed, and accepted: it trusted an event that a relay can forge. |
 | The test of Jetstream after a rebuild, and six tests of hosts that were expected to fail | As strict or stricter |
 | `TestKnownIssueRebootedHostWaitsForTheDirectoryBehindALargeRepair` | As strict; its set-up had a race. |

@@ -16,7 +16,7 @@ func (c *checker) checkTraversals() {
 			finalPages[[3]string{entry.Node, entry.Method, entry.DID}] = page
 		}
 		if entry.Status == http.StatusOK {
-			c.collectRevisions(page, false)
+			c.collectRevisions(page)
 			traversals[entry.Traversal] = append(traversals[entry.Traversal], page)
 		}
 	}

@@ -25,7 +25,6 @@ type viewResponse struct {
 
 func (c *checker) checkViewReads() {
 	finalReads := map[[3]string]viewResponse{}
-	firstRevisionTimes := c.findFirstRevisionTimes()
 	for _, entry := range c.entries[kindViewRead] {
 		response := viewResponse{entry, decodeObject(entry.Body), map[string]*commit{}}
 		if entry.Final {
@@ -35,7 +34,7 @@ func (c *checker) checkViewReads() {
 		if entry.Status == http.StatusPreconditionFailed {
 			c.checkNotYet(response)
 		} else if entry.Status == http.StatusOK || isNotFound {
-			c.collectRevisions(response, entry.Start < firstRevisionTimes[[2]string{entry.Node, entry.DID}])
+			c.collectRevisions(response)
 			c.checkContent(response)
 		}
 	}
@@ -51,43 +50,21 @@ func (c *checker) checkNotYet(response viewResponse) {
 	}
 }
 
-// parseRevisions returns the revisions in the Mumble-Repo-Rev header of entry, by DID.
-func parseRevisions(entry *Entry) map[string]string {
-	revisions := map[string]string{}
-	for pair := range strings.SplitSeq(entry.Headers["Mumble-Repo-Rev"], ",") {
+func (c *checker) collectRevisions(response viewResponse) {
+	reported := map[string]string{}
+	for pair := range strings.SplitSeq(response.Headers["Mumble-Repo-Rev"], ",") {
 		if did, rev, isPair := strings.Cut(strings.TrimSpace(pair), "="); isPair {
-			revisions[did] = rev
+			reported[did] = rev
+			c.addRevision(response, did, rev)
 		}
-	}
-	return revisions
-}
-
-// findFirstRevisionTimes returns, by node and DID, when the first response with a revision of that repository ended.
-func (c *checker) findFirstRevisionTimes() map[[2]string]int64 {
-	times := map[[2]string]int64{}
-	for _, entry := range c.entries[kindViewRead] {
-		for did := range parseRevisions(entry) {
-			key := [2]string{entry.Node, did}
-			if first, exists := times[key]; !exists || entry.End < first {
-				times[key] = entry.End
-			}
-		}
-	}
-	return times
-}
-
-func (c *checker) collectRevisions(response viewResponse, precedesFirstRevision bool) {
-	reported := parseRevisions(response.Entry)
-	for did, rev := range reported {
-		c.addRevision(response, did, rev)
 	}
 	if rev := response.Headers["Atproto-Repo-Rev"]; rev != "" {
 		c.addRevision(response, response.DID, rev)
 	}
-	// Until its first verified head, after its creation or an epoch change, a repository has no revision.
+	// Between an epoch change and its first verified head, a repository has no revision.
 	// Only its status, and other accounts' likes and reposts of its posts, can be read then.
 	hasNoContent := response.Method == methodLikes || response.Method == methodRepostedBy || (response.body["syncState"] == "awaitingHost" && response.body["rev"] == nil)
-	isAwaitingHead := hasNoContent && !response.Final && (precedesFirstRevision || c.mayBeWithheld(response.DID))
+	isAwaitingHead := hasNoContent && !response.Final && c.mayBeWithheld(response.DID)
 	needsRevision := response.Status == http.StatusOK && response.Method != methodPosts && !isAwaitingHead
 	if response.Headers["Mumble-Identity-Age-Ms"] == "" || (needsRevision && reported[response.DID] == "") {
 		c.reportViolation(ruleHeaders, "a header is missing", response.Entry)

@@ -165,7 +165,10 @@ func (r *feedReader) buildBatch(events []eventlog.Event) (remote.FeedBatch, erro
 		r.confirmPending()
 	}
 	buildTime := time.Now()
-	return remote.FeedBatch{Position: r.position, BuildTime: buildTime, IdentityAge: measureIdentityAge(r.identityTime), Watermark: r.watermark, Events: events}, nil
+	return remote.FeedBatch{
+		Position: r.position, BuildTime: buildTime, IdentityAge: measureIdentityAge(r.identityTime), Watermark: r.watermark, Events: events,
+		HasUnknownAccounts: x.machine.HasUnknownAccounts(r.position.Offset),
+	}, nil
 }
 
 func (r *feedReader) confirmPending() {

@@ -191,6 +191,7 @@ func (s *server) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set(remote.StoredIDsHeader, remote.FormatStoredIDs(reader.storedIDs))
 	controller := http.NewResponseController(w)
 	isBrief, isTimed := r.URL.Query().Get(remote.BriefParam) == "true", r.URL.Query().Get(remote.TimedParam) == "true"
+	acceptsUnknown := isTimed && r.URL.Query().Get(remote.UnknownParam) == "true"
 	var buffer []byte
 	err = reader.deliverBatches(r.Context(), func(batch remote.FeedBatch) error {
 		select {
@@ -201,6 +202,7 @@ func (s *server) serveFeed(w http.ResponseWriter, r *http.Request) error {
 		if batch.IsBrief = isBrief; isTimed {
 			batch.Elapsed = max(1, batch.BuildTime.Sub(reader.openTime))
 		}
+		batch.HasUnknownAccounts = batch.HasUnknownAccounts && acceptsUnknown
 		buffer = batch.AppendFrame(buffer[:0])
 		deadline := time.Now().Add(feedWriteTimeout)
 		// A read deadline that passes would cancel the request, although nothing more is read.

@@ -2,6 +2,7 @@ package indexer
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 
@@ -50,6 +51,17 @@ func TestAccountsOfAnUnreachableHostAreUnconfirmedAfterALostDisk(t *testing.T) {
 						}
 						if !slices.EqualFunc(response.Results, expected[:len(queries)], func(result viewstate.Result, expected bool) bool { return result.IsUnconfirmed == expected }) {
 							return fmt.Errorf("results = %+v, error = %v", response.Results, err)
+						}
+						return nil
+					})
+					daemontest.WaitUntil(t, "the feed reports whether an account is unknown", func() error {
+						var last viewstate.ChangeBatch
+						err := partition.Follow(t.Context(), viewstate.FeedPosition{}, func(batch viewstate.ChangeBatch) error {
+							last = batch
+							return io.EOF
+						})
+						if last.Position.IsZero() || last.HasUnknownAccounts != expected[0] {
+							return fmt.Errorf("batch = %+v, error = %v", last, err)
 						}
 						return nil
 					})

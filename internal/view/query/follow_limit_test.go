@@ -8,7 +8,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"mumble.social/mumble/internal/testing/knownissue"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/querytest"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -82,11 +81,10 @@ func TestTimelineFollowLimit(t *testing.T) {
 	}
 }
 
-func TestKnownIssueTimelineWithManyEmptyFeedsOmitsAnUnknownAccountWithoutAHeader(t *testing.T) {
+func TestTimelineWithManyEmptyFeedsIsIncompleteWithoutAnUnknownAccount(t *testing.T) {
 	const getTimeline = "app.bsky.feed.getTimeline"
-	var violation error
 	// Follows are ordered by a randomly seeded hash, so one author in 20 is among those that are checked.
-	for index := 0; index < 10 && violation == nil; index++ {
+	for index := range 10 {
 		synctest.Test(t, func(t *testing.T) {
 			network := querytest.NewNetwork(t, 1, bsky.Indexes())
 			viewer, author := network.CreateAccount("viewer"), network.CreateAccount(fmt.Sprint("author", index))
@@ -103,9 +101,8 @@ func TestKnownIssueTimelineWithManyEmptyFeedsOmitsAnUnknownAccountWithoutAHeader
 				t.Fatalf("status = %d, expected 200", response.Code)
 			}
 			if response.Header().Get(headerIncomplete) == "" {
-				violation = fmt.Errorf("the timeline omits the withheld %s without %s", author.Handle, headerIncomplete)
+				t.Errorf("the timeline omits the withheld %s without %s", author.Handle, headerIncomplete)
 			}
 		})
 	}
-	knownissue.ExpectFailure(t, violation)
 }

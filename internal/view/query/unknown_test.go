@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/cid"
-	"mumble.social/mumble/internal/testing/knownissue"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/querytest"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -206,16 +205,49 @@ func TestTimelineIsIncompleteWithoutTheEntriesOfAnUnknownAccount(t *testing.T) {
 	}
 }
 
-func TestKnownIssueInboundListOmitsAnUnfetchedAccountWithoutAHeader(t *testing.T) {
+func TestInboundListsAreIncompleteWhileAnAccountWithoutEntriesIsUnknown(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 2, 0)
+	unfetched := querytest.NewNetwork(t, 1, bsky.Indexes()).CreateAccount("unfetched")
+	viewer, moving := network.CreateAccount("viewer"), network.CreateAccount("moving")
+	post, list := createPost(viewer, "post"), blockNewList(unfetched, viewer, moving)
+	createFollow(moving, viewer)
+	moving.Create(bsky.PostCollection, newReply(post, post))
+	expectHeader := func(state, expected string) {
+		t.Helper()
+		moving.Commit() // The feed reports the unconfirmed set no later than this change.
+		client.Synchronize()
+		for method, params := range map[string][]string{
+			getFollowers: {"actor", viewer.Handle}, getLikes: {"uri", post}, "app.bsky.feed.getRepostedBy": {"uri", post}, "app.bsky.feed.getQuotes": {"uri", post},
+			getPostThread: {"uri", post, "depth", "1"}, "app.bsky.unspecced.getPostThreadV2": {"anchor", post}, notificationsMethod: nil,
+			"app.bsky.feed.searchPosts": {"q", "reply"}, "app.bsky.feed.getListFeed": {"list", list},
+		} {
+			expectEqual(t, method+" with an account that is "+state, client.As(viewer).Get(method, params...).Header.Get("Mumble-Incomplete"), expected)
+		}
+		expectEqual(t, "author feed", client.As(viewer).Get(getAuthorFeed, "actor", viewer.Handle).Header.Get("Mumble-Incomplete"), "")
+	}
+	moving.Partition.SetUnconfirmed(unfetched.DID)
+	expectHeader("unfetched", "records")
+	moving.Partition.SetUnconfirmed()
+	expectHeader("confirmed", "")
+	moving.Withheld, moving.SyncState = true, viewstate.AwaitingHost
+	expectHeader("withheld", "records")
+	moving.Withheld, moving.SyncState = false, viewstate.Synchronized
+	expectHeader("synchronized", "")
+}
+
+func TestBacklinksOfARepositoryWithoutARevisionAreNotFound(t *testing.T) {
 	t.Parallel()
 	network, client := startNode(t, 1, 0)
-	unfetched, viewer := querytest.NewNetwork(t, 1, bsky.Indexes()).CreateAccount("unfetched"), network.CreateAccount("viewer")
-	network.Partitions[0].SetUnconfirmed(unfetched.DID)
-	createFollow(unfetched, viewer)
-	response := client.As(viewer).WithHeader("Mumble-Min-Rev", formatRev(viewer)).WithHeader("Mumble-Min-Rev-Timeout-Ms", "5000").Get(getFollowers, "actor", viewer.Handle)
-	var violation error
-	if len(response.Items("followers")) == 0 && response.Header.Get("Mumble-Incomplete") == "" {
-		violation = fmt.Errorf("getFollowers omits %s without Mumble-Incomplete", unfetched.Handle)
+	author := querytest.NewNetwork(t, 1, bsky.Indexes()).CreateAccount("author")
+	post := createPost(author, "post")
+	reads := [][]string{{getLikes, "uri", post}, {"app.bsky.feed.getRepostedBy", "uri", post}, {"app.bsky.feed.getQuotes", "uri", post}, {"app.bsky.feed.getQuotes", "uri", post, "sort", "top"}}
+	for _, read := range reads {
+		client.ExpectError(400, "NotFound", read[0], read[1:]...)
 	}
-	knownissue.ExpectFailure(t, violation)
+	network.Partitions[0].Apply(author.Account)
+	client.Synchronize()
+	for _, read := range reads {
+		expectEqual(t, "Mumble-Repo-Rev of "+read[0], client.Get(read[0], read[1:]...).Header.Get("Mumble-Repo-Rev"), formatRev(author))
+	}
 }

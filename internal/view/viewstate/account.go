@@ -64,6 +64,9 @@ type Account struct {
 // Visible reports whether the account's records and entries may be shown, at revision Rev.
 func (a *Account) Visible() bool { return a.Active && !a.Withheld }
 
+// IsUnknown reports whether the account is hidden although it may be active, and have any records.
+func (a *Account) IsUnknown() bool { return a.Withheld && a.Status == "" }
+
 // WithIdentityOf returns the account with the Handle, Host, SigningKey and Epoch of other.
 func (a Account) WithIdentityOf(other *Account) Account {
 	a.Handle, a.Host, a.SigningKey, a.Epoch = other.Handle, other.Host, other.SigningKey, other.Epoch

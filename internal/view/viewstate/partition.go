@@ -101,7 +101,9 @@ type ChangeBatch struct {
 	IdentityAge time.Duration
 	// Watermark is a lower bound of the Time of all later changes, unless a new leader has an earlier clock.
 	Watermark int64
-	Changes   []Change
+	// HasUnknownAccounts means that an account may be unconfirmed or IsUnknown at Position, so that any list may lack its entries.
+	HasUnknownAccounts bool
+	Changes            []Change
 }
 
 // Partition is the state of the repositories in one slot range. The indexer implements it in

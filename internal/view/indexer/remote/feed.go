@@ -31,13 +31,15 @@ type FeedBatch struct {
 	BuildTime time.Time
 	// Elapsed is the time from the arrival of the feed's request to BuildTime. It is sent unless it is zero.
 	Elapsed time.Duration
+	// HasUnknownAccounts is sent only if it is true, and only after Elapsed.
+	HasUnknownAccounts bool
 	// IsBrief makes AppendFrame omit what viewstate.BriefFollower allows.
 	IsBrief bool
 }
 
 // Decode returns the changes. The result does not alias the events.
 func (b FeedBatch) Decode(translator *EntryTranslator) (batch viewstate.ChangeBatch, err error) {
-	batch = viewstate.ChangeBatch{Position: b.Position, IdentityAge: b.IdentityAge, Watermark: b.Watermark, Changes: make([]viewstate.Change, len(b.Events))}
+	batch = viewstate.ChangeBatch{Position: b.Position, IdentityAge: b.IdentityAge, Watermark: b.Watermark, HasUnknownAccounts: b.HasUnknownAccounts, Changes: make([]viewstate.Change, len(b.Events))}
 	for index, event := range b.Events {
 		if batch.Changes[index], err = wire.DecodeChange(event.Seq, event.Payload); err != nil {
 			return viewstate.ChangeBatch{}, fmt.Errorf("change at offset %d: %w", event.Seq, err)
@@ -63,6 +65,9 @@ func (b FeedBatch) AppendFrame(dst []byte) []byte {
 	})
 	if b.Elapsed != 0 {
 		encoder.PutInt(int64(b.Elapsed))
+		if b.HasUnknownAccounts {
+			encoder.PutFlags(true)
+		}
 	}
 	frame := encoder.Buffer[len(dst):]
 	binary.BigEndian.PutUint32(frame, uint32(len(frame)-frameHeaderBytes))
@@ -91,6 +96,9 @@ func readFrame(reader io.Reader, buffer *bytes.Buffer) (FeedBatch, error) {
 	if !decoder.IsAtEnd() {
 		batch.Elapsed = time.Duration(decoder.ReadInt())
 	}
+	if !decoder.IsAtEnd() {
+		decoder.ReadFlags(&batch.HasUnknownAccounts)
+	}
 	return batch, decoder.Finish()
 }
 
@@ -100,9 +108,13 @@ const BriefParam = "brief"
 // TimedParam is the parameter of FollowNSID that is "true" if the reader accepts FeedBatch.Elapsed.
 const TimedParam = "timed"
 
+// UnknownParam is the parameter of FollowNSID that is "true" if the reader accepts FeedBatch.HasUnknownAccounts.
+const UnknownParam = "unknown"
+
 func formatFollowParams(after viewstate.FeedPosition, isBrief bool) url.Values {
 	return url.Values{
 		"feed": {strconv.FormatUint(after.FeedID, 10)}, "offset": {strconv.FormatInt(after.Offset, 10)}, BriefParam: {strconv.FormatBool(isBrief)}, TimedParam: {"true"},
+		UnknownParam: {"true"},
 	}
 }
 

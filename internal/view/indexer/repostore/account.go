@@ -117,9 +117,15 @@ func (a *account) toPublic() viewstate.Account {
 		Epoch: head.Epoch, Rev: head.Rev, Commit: head.Commit, Data: head.Data,
 		Active: a.isActive(), Status: status.String(), IsActiveOnHost: a.isTakenDown && head.Active(), LostRevs: a.lostRevs,
 		SyncState: viewstate.SyncState(head.State), // The two types have the same values.
-		Withheld:  head.State == reposync.AwaitingHost || a.isUnconfirmed || a.isDraining || a.isActive() && a.isSweeping(),
+		Withheld:  a.isWithheld(),
 	}
 }
+
+func (a *account) isWithheld() bool {
+	return a.head.State == reposync.AwaitingHost || a.isUnconfirmed || a.isDraining || a.isActive() && a.isSweeping()
+}
+
+func (a *account) isUnknown() bool { return a.isWithheld() && new(a.toPublic()).IsUnknown() }
 
 func (a *account) encode(dst []byte) []byte {
 	encoder := wire.Encoder{Buffer: a.head.Append(dst)}

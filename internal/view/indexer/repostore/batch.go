@@ -54,6 +54,7 @@ func (m *Machine) applyBatch(tx Transaction, batch *Batch, commandTime int64) er
 	if len(batch.ImportProgress) > 0 {
 		tx.Set(importProgressKey, batch.ImportProgress)
 	}
+	m.unknown.applyCheckpoint(batch.Checkpoint)
 	return batch.Checkpoint.Store(checkpointPrefix, tx.Set, tx.Delete)
 }
 

@@ -80,6 +80,7 @@ type Machine struct {
 	accounts      atomic.Pointer[accountCache]   // Replaced by Reload.
 	versions      atomic.Pointer[recordVersions] // Replaced by Reload.
 	filter        *keyFilter
+	unknown       unknownAccounts
 	publishSignal chan struct{}
 	// staleCursor is at or below every key of tableStaleTerms. It spares stepping over deleted rows.
 	staleCursor   []byte
@@ -134,7 +135,7 @@ func (m *Machine) Reload(reader pebble.Reader) error {
 		return err
 	}
 	m.metadata, m.session, m.batchNumber, m.commandNumber, m.feedTime = *metadata, 0, 0, 0, 0
-	if err := cmp.Or(m.reconcileCatalog(reader, value), m.reloadStaleTerms(reader)); err != nil {
+	if err := cmp.Or(m.reconcileCatalog(reader, value), m.reloadStaleTerms(reader), m.unknown.reload(reader)); err != nil {
 		return err
 	}
 	versionBytes := m.options.CacheBytes / 64
@@ -197,6 +198,7 @@ func (m *Machine) Apply(tx Transaction, command *Command) (Outcome, error) {
 	outcome := Outcome{FeedTime: m.feedTime}
 	err := m.dispatch(tx, command, &outcome)
 	m.saveSession(tx)
+	m.unknown.finishCommand(tx.NextSeq() - 1)
 	if errors.Is(err, ErrRejected) {
 		return Outcome{Rejection: err}, nil
 	}
@@ -264,7 +266,7 @@ func (m *Machine) addWriter(tx Transaction, commandTime int64) *repoWriter {
 	m.writers = slices.Grow(m.writers, 1)[:len(m.writers)+1]
 	w := m.writers[len(m.writers)-1]
 	if w == nil {
-		w = &repoWriter{schema: m.schema, workers: m.options.Workers, branch: cachingBranch{filter: m.filter}}
+		w = &repoWriter{schema: m.schema, workers: m.options.Workers, unknown: &m.unknown, branch: cachingBranch{filter: m.filter}}
 		m.writers[len(m.writers)-1] = w
 	}
 	w.tx, w.branch.ReadWriter, w.branch.accounts = &w.branch, tx.NewBranch(), m.accounts.Load()

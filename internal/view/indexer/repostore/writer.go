@@ -22,6 +22,7 @@ type repoWriter struct {
 	schema          *Schema
 	workers         parallel.Workers
 	versions        *recordVersions
+	unknown         *unknownAccounts
 	time, feedTime  int64
 	catalog         *Catalog
 	storedIDs       []StoredID
@@ -77,6 +78,7 @@ func (w *repoWriter) openLoadedAccount(account *account, found bool) {
 func (w *repoWriter) closeAccount(isVisibleChange bool) {
 	account := w.account
 	w.holders.flush()
+	w.unknown.countChange(w.previous.IsUnknown(), account.isUnknown())
 	w.buffer = account.encode(w.buffer[:0])
 	w.tx.Set(newDIDKey(tableAccount, account.did), w.buffer)
 	if account.isUnconfirmed {

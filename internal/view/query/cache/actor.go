@@ -85,7 +85,7 @@ func (r *Reader) orMissActor(actor *Actor, didKey Key, did ids.DID) *Actor {
 
 // IsUnknown reports whether the view cannot say now which records the account has.
 func (a *Actor) IsUnknown() bool {
-	return a.IsUnconfirmed || a.Account.Withheld && a.Account.Status == ""
+	return a.IsUnconfirmed || a.Account.IsUnknown()
 }
 
 // IsInChain reports whether rev is known to be a revision of the current epoch, at or before the

@@ -34,6 +34,8 @@ type feed struct {
 	// visiblePosition is the end of the last batch that readers may have seen a part of. It is guarded
 	// by generation.writeMu.
 	visiblePosition viewstate.FeedPosition
+	// hasUnknownAccounts is guarded by generation.writeMu.
+	hasUnknownAccounts bool
 }
 
 // feedState is an immutable description of a feed after one batch or error.

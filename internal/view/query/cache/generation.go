@@ -39,6 +39,8 @@ type generation struct {
 	positionToken atomic.Pointer[string]
 	// omissionCause is why the latest partial cell lacks a result.
 	omissionCause atomic.Pointer[error]
+	// unknownFeedCount is the number of feeds with hasUnknownAccounts.
+	unknownFeedCount atomic.Int32
 
 	// ended is canceled when the generation stops, with the error for those that wait on it.
 	ended context.Context
@@ -117,6 +119,7 @@ func (g *generation) applyBatch(feed *feed, batch viewstate.ChangeBatch) {
 		feed.visiblePosition = batch.Position
 		g.updatePositionToken()
 	}
+	feed.prepareUnknownAccounts(batch)
 	batchNumber := g.batchCount.Add(1)
 	g.logBatch(batch.Changes, batchNumber)
 	collect := func(key Key, event event) {
@@ -133,6 +136,7 @@ func (g *generation) applyBatch(feed *feed, batch viewstate.ChangeBatch) {
 		}
 	}
 	g.applyMutations()
+	feed.setUnknownAccounts(batch.HasUnknownAccounts)
 	g.schedulePreloads(batch.Changes)
 	feed.advance(batch, receivedAt)
 	g.writeMu.Unlock()

@@ -132,6 +132,9 @@ type List struct {
 // List returns the list of key in index, or nil on a miss. A list is never partial: the read fails if a
 // partition that can hold its entries does not answer.
 func (r *Reader) List(index viewstate.IndexID, key string) *List {
+	if !r.generation.cache.config.Indexes[index].Local {
+		r.NoteUseOfAllAccounts()
+	}
 	return r.getList(index, key, false)
 }
 

@@ -132,7 +132,9 @@ func (m *Merger) AddFollowedFeeds(follows Relation) error {
 			switch list := m.resolveFeed(set, &edges[index]); {
 			case list == nil:
 			case list.newestTime == emptyListTime:
-				if emptyFeedCount++; emptyFeedCount <= maxCheckedEmptyFeeds && !m.OmitsUnknownFeed {
+				if emptyFeedCount++; emptyFeedCount > maxCheckedEmptyFeeds {
+					reader.NoteUseOfAllAccounts()
+				} else if !m.OmitsUnknownFeed {
 					m.OmitsUnknownFeed = m.isFollowedUnknown(set, &edges[index])
 				}
 			case m.startsBeforeCursor(list):

@@ -42,6 +42,8 @@ type Reader struct {
 	needsLong   bool
 	prefetching prefetchState
 	late        lateItems
+	// hadUnknownAccounts covers every assembly of the read, because the items of an account that returns can be omitted as late.
+	hadUnknownAccounts, mayOmitAccounts bool
 	// err fails the read, whatever the assembly returns.
 	err error
 }
@@ -115,7 +117,7 @@ type Assembler interface {
 // and returns the result of that last call. Any other error wraps viewstate.ErrUnavailable or comes
 // from assembler or ctx.
 func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) error {
-	reader.isLong, reader.missCount = false, 0
+	reader.isLong, reader.missCount, reader.hadUnknownAccounts, reader.mayOmitAccounts = false, 0, false, false
 	defer func() {
 		reader.release()
 		reader.late.reset()
@@ -172,6 +174,7 @@ func (r *Reader) assemble(generation *generation, assembler Assembler) error {
 	}
 	lock.RLock()
 	defer lock.RUnlock()
+	r.hadUnknownAccounts = r.hadUnknownAccounts || generation.unknownFeedCount.Load() > 0
 	r.late.beginAssembly(generation)
 	return assembler.Assemble(r)
 }

@@ -67,6 +67,7 @@ func getListFeed(c *Call) error {
 	if err != nil {
 		return err
 	}
+	c.Reader.NoteUseOfAllAccounts()
 	for member := range members {
 		merger.AddList(c.Reader.List(bsky.IndexAuthorFeed, member))
 	}

@@ -2,6 +2,7 @@ package endpoint
 
 import (
 	"cmp"
+	"net/http"
 	"slices"
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
@@ -37,6 +38,19 @@ func (c *Call) appendPostIfVisible(post hydrate.Post) bool {
 	return true
 }
 
+// requireBacklinkURI is requireURI for "uri". It fails if the view lacks that repository, because a page must have its revision.
+func (c *Call) requireBacklinkURI() (string, error) {
+	uri, err := c.requireURI("uri")
+	if err != nil || uri == "" {
+		return uri, err
+	}
+	did, _ := bsky.SplitURI(uri)
+	if author := c.Reader.Actor(did); author != nil && !author.Found {
+		return "", xrpc.NewError(http.StatusBadRequest, "NotFound", "this view has no repository for %s", did)
+	}
+	return uri, nil
+}
+
 // listBacklinks serves a page of the records in index that refer to the "uri" parameter, in the
 // array that opening starts.
 func (c *Call) listBacklinks(index viewstate.IndexID, opening string, appendItem func(*cache.Item) bool) error {
@@ -44,7 +58,7 @@ func (c *Call) listBacklinks(index viewstate.IndexID, opening string, appendItem
 	if err != nil {
 		return err
 	}
-	uri, err := c.requireURI("uri")
+	uri, err := c.requireBacklinkURI()
 	if err != nil {
 		return err
 	}

@@ -114,6 +114,7 @@ type loadedWindows map[windowKey]*candidateWindow
 
 // findWindow returns false, and has the handler run again, if the window is not loaded yet.
 func (c *Call) findWindow(key windowKey) (_ *candidateWindow, isLoaded bool) {
+	c.Reader.NoteUseOfAllAccounts()
 	windows, _ := c.Loaded.(loadedWindows)
 	window, isLoaded := windows[key]
 	if !isLoaded {

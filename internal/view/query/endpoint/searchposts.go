@@ -72,7 +72,7 @@ func searchPostsV2(c *Call) error {
 
 // searchQuotes serves getQuotes by likes.
 func searchQuotes(c *Call) error {
-	uri, err := c.requireURI("uri")
+	uri, err := c.requireBacklinkURI()
 	if err != nil {
 		return err
 	}

@@ -99,6 +99,7 @@ func (t *threadWalker) visitReplies(post *hydrate.Post, visit func(hydrate.Post)
 	if post.Content.LacksCounts {
 		t.Reader.FailForPartialCell()
 	}
+	t.Reader.NoteUseOfAllAccounts()
 	if replyCount == 0 || !isNested && !t.replyPage.hasDirect {
 		return nil, true
 	}

@@ -59,6 +59,7 @@ type Partition struct {
 	failure      error
 	hooks        Hooks
 	unconfirmed  []ids.DID
+	withheld     []ids.DID // The accounts that are stored and IsUnknown.
 	announced    []ids.DID
 }
 
@@ -107,6 +108,9 @@ func (p *Partition) Apply(account viewstate.Account, writes ...Write) {
 		}
 		change.HasSameIdentity = stored.account.DID != "" && account.WithIdentityOf(&stored.account) == account
 		stored.account = account
+		if p.withheld = slices.DeleteFunc(p.withheld, func(did ids.DID) bool { return did == account.DID }); account.IsUnknown() {
+			p.withheld = append(p.withheld, account.DID)
+		}
 		for _, write := range writes {
 			change.Records = append(change.Records, stored.applyWrite(write))
 		}
@@ -226,6 +230,7 @@ func (p *Partition) readBatch(after viewstate.FeedPosition) (viewstate.ChangeBat
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	batch := viewstate.ChangeBatch{Position: p.getPosition(), IdentityAge: time.Millisecond}
+	batch.HasUnknownAccounts = len(p.unconfirmed) > 0 || len(p.withheld) > 0
 	switch {
 	case p.failure != nil:
 		return batch, nil, p.failure
