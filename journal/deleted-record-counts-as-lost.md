@@ -19,6 +19,8 @@ inactive, or beyond 2,000 commits. The result is then a refusal, never an older 
 the snapshot is the same as that of an older backup. Trusting it would show a lost write as present.
 `TestKnownIssueDeletionBeforeACompleteMoveCountsAsALoss` shows the refusal, which a further independent, model-run test also found.
 
+A [report from the new host](view-guesses-what-a-move-lost.md) has since settled most moves.
+
 **Cost.** See the other entry.
 
 **Tests.** `TestDeletionBeforeAKeyRotationLosesNoRevision`, `TestRevisionBetweenTwoLossesIsNotLost`.

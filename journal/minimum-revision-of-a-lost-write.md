@@ -34,6 +34,8 @@ A further independent, model-run test stopped a view until the account had writt
 only by a `#sync`, so the view now also uses a relay's `#sync` that precedes its repair. That gave `NotYet` in four of six runs. In
 one the repair presumably came first, and in one a key rotation had superseded the `#sync`. `getCommits` cannot supply that commit.
 
+A [report from the new host](view-guesses-what-a-move-lost.md) has since settled most moves.
+
 ## Cost
 
 A query node of release e71e2c6 cannot decode such an account, so query nodes are upgraded before indexers. Format 4 of the indexer, and 16 bytes for each change of an account's key or host, up to 32, in its row and in each of its changes.

@@ -65,6 +65,16 @@ type SignedHead struct {
 	SealedAt ids.TID `json:"sealedAt,omitzero"`
 	// HasArrived, which a host sends in getHeads for an inactive account, says that no move to this host is pending.
 	HasArrived bool `json:"hasArrived,omitempty"`
+	// LastImport is sent by a host in getHeads, for an active account.
+	LastImport Import `json:"lastImport,omitzero"`
+}
+
+// Import is the point at which a host continued an imported repository. Its history has no revision between Rev and NextRev.
+type Import struct {
+	Rev     ids.TID `json:"rev"`     // Of the imported head.
+	NextRev ids.TID `json:"nextRev"` // Of the host's first commit after it.
+	// SourceStart, if it is known, is the time from which all revisions below NextRev belong to the epoch that the account left.
+	SourceStart ids.TID `json:"sourceStart,omitzero"`
 }
 
 // ChangedRepos is one page of listChangedRepos.

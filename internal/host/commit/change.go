@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/host/contents"
@@ -28,6 +29,8 @@ type Change struct {
 	AnnounceIdentity bool
 	// SignHead adds an empty commit, signed with the changed account's key.
 	SignHead bool
+	// SourceStart is stored as that of hostapi.Import if SignHead continues an import.
+	SourceStart ids.TID
 	// PublishHead emits a #sync event for Head, after the account's status.
 	PublishHead bool
 	// RenewSeal issues a seal even if nothing in it has changed.
@@ -171,6 +174,11 @@ func (c *Committer) signHead(change *Change) error {
 		return err
 	}
 	change.Head = newHead(base.Head, built.Head, nil, built.Nodes)
+	if !isFirst && change.Current.RevisionFloor != 0 {
+		if err := c.recordImport(change); err != nil {
+			return err
+		}
+	}
 	if change.Account.Status() != "" {
 		return nil
 	}
@@ -181,4 +189,15 @@ func (c *Committer) signHead(change *Change) error {
 		change.emit(built.NewSyncEvent(0, c.Clock.Now()))
 	}
 	return nil
+}
+
+// recordImport stores that change.Head continues the imported head of change.Current.
+func (c *Committer) recordImport(change *Change) error {
+	lastImport := hostapi.Import{Rev: change.Current.Rev, NextRev: change.Head.Rev}
+	previous, err := c.store.ReadLastImport(change.DID)
+	if previous.NextRev < change.SourceStart { // Otherwise the previous import was that of the move.
+		lastImport.SourceStart = change.SourceStart
+	}
+	change.SetLastImport(lastImport)
+	return err
 }

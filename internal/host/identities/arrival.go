@@ -208,6 +208,7 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 		change.RenewSeal = true // For CheckNotOvertaken.
 		updated := change.Account
 		change.AnnounceIdentity = updated.Fenced
+		change.SourceStart = s.findSourceStart(o.History)
 		change.SignHead = updated.Fenced || updated.RevisionFloor != 0
 		updated.SigningKey, updated.PendingSigningKey = key, signing.PrivateKey{}
 		updated.OtherHost, updated.OtherKey, updated.HasSignedMove = "", "", false

@@ -116,6 +116,11 @@ func (s service) getHeads(w http.ResponseWriter, r *http.Request) error {
 			if head.SealedAt, err = s.Store.ReadInactiveSealTime(did); err != nil {
 				return err
 			}
+		} else if head.Active {
+			var err error
+			if head.LastImport, err = s.Store.ReadLastImport(did); err != nil {
+				return err
+			}
 		}
 	}
 	return xrpc.WriteJSON(w, output)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/mst"
 	"mumble.social/mumble/internal/atproto/repo"
@@ -108,6 +109,8 @@ type repoMachine struct {
 	isActivated bool
 	// childRev is the revision of a commit of the new epoch whose parent is the head, or zero.
 	childRev ids.TID
+	// lastImport is the host's report, until the first head of the epoch.
+	lastImport *hostapi.Import
 	// isErasedAhead says that the host last served the account below the revision at which it was erased here.
 	isErasedAhead bool
 
@@ -309,6 +312,7 @@ func (m *repoMachine) advance(step transition, commit *signedCommit) {
 		m.childRev = commit.rev
 	}
 	step.ChildRev, m.childRev = m.childRev, 0
+	step.LastImport, m.lastImport = m.lastImport, nil
 	step.IsDescendant = step.IsDescendant || step.ChildRev != 0
 	next.Rev, next.Commit, next.Data = commit.rev, commit.cid, commit.data
 	if target != nil {

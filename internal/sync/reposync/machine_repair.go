@@ -210,6 +210,9 @@ func (m *repoMachine) observeHostHead(ticket repairTicket, answer hostHead, now 
 		return commit.generation < ticket.generation && (answer.commit == nil || commit.rev > answer.commit.rev)
 	})
 	if answer.status == StatusActive {
+		if m.lastImport = nil; answer.lastImport.NextRev != 0 && (m.head.State == AwaitingHost || m.head.Rev == 0) {
+			m.lastImport = new(answer.lastImport)
+		}
 		m.observeActiveHead(ticket, answer.commit, now)
 	}
 	m.settle(now)

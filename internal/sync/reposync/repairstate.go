@@ -3,6 +3,7 @@ package reposync
 import (
 	"time"
 
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 )
 
@@ -73,6 +74,7 @@ type hostHead struct {
 	hasArrived bool          // With StatusDeactivated: the host says that no activation is pending.
 	commit     *signedCommit // Set if the account is active.
 	rev        ids.TID       // The head's revision at the time of status; 0 if the host does not say.
+	lastImport hostapi.Import
 }
 
 func (r *repairState) needsCheck() bool { return r.checkRequested || r.expectedRev != 0 }

@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/sync/identity"
@@ -73,6 +74,8 @@ type Change struct {
 	// of the commit that follows it there. Otherwise these are zero, as they always are on a standard host.
 	IsDescendant bool
 	ChildRev     ids.TID
+	// LastImport is set for the first head of an epoch, if its host reports one.
+	LastImport *hostapi.Import
 
 	// Identity is set on a repository's first change and whenever its identity changed.
 	Identity *identity.Identity

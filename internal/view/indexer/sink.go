@@ -171,7 +171,7 @@ func (s *sink) convertChange(change *reposync.Change) repostore.Update {
 	if identity := change.Identity; identity != nil {
 		update.Identity = &repostore.Identity{Host: identity.Host, SigningKey: identity.SigningKey, ClaimedHandle: identity.Handle}
 	}
-	if change.Previous.State == reposync.AwaitingHost && change.Head.Active() && s.indexer.hasFormat4() {
+	if (change.Previous.State == reposync.AwaitingHost || change.LastImport != nil) && change.Head.Active() && s.indexer.hasFormat4() {
 		update.LostRevs = findLostRevs(change)
 	}
 	if snapshot, ok := change.Snapshot.(*preparedSnapshot); ok {
@@ -192,6 +192,19 @@ func (s *sink) convertChange(change *reposync.Change) repostore.Update {
 
 // findLostRevs returns the revisions of the former epoch whose writes the first head of the next one may lack.
 func findLostRevs(change *reposync.Change) viewstate.RevSet {
+	lastImport, previousRev := change.LastImport, change.Previous.Rev
+	if lastImport == nil {
+		return inferLostRevs(change)
+	}
+	skipped := viewstate.NewRevSet(viewstate.RevRange{First: lastImport.Rev + 1, Last: lastImport.NextRev - 1})
+	if lastImport.SourceStart != 0 && lastImport.SourceStart <= previousRev && previousRev < lastImport.NextRev {
+		return skipped // No other move lies between the two heads.
+	}
+	return skipped.Union(inferLostRevs(change))
+}
+
+// inferLostRevs is findLostRevs without a report from the host.
+func inferLostRevs(change *reposync.Change) viewstate.RevSet {
 	snapshot, isSnapshot := change.Snapshot.(*preparedSnapshot)
 	switch {
 	case change.ChildRev != 0: // Only a former host can have issued a revision in between.
