@@ -23,7 +23,8 @@ every ancestor is checked.
 
 An author who backdates both `createdAt` and the record key is still spared. A repository does not prove when a record was
 written, so a view that backfills cannot tell that reply from an honest one. Using the time of arrival would make views disagree;
-applying gates to earlier replies would hide honest ones.
+applying gates to earlier replies would hide honest ones, which the manual promises to spare. No fix is possible: after "reply, gate, any later
+commit" and after "gate, backdated reply, the same commit", both repositories have the same records, and no host has to retain the commits in between.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# Counts include what lists omit (open)
+# Counts include what lists omit (open for long lists)
 
 ## Found by
 
@@ -15,7 +15,7 @@ A model-run comparison of the manual with its promise that each count of a conve
 
 A count is one stored sum. Labels differ by request, and gates depend on three repositories, so both apply on read, to lists.
 
-## The attempt
+## The failed attempt
 
 For 1 and 2, a read walked the whole list and subtracted what it hides. Both tests then passed. Times are from a busy shared machine,
 with the tests' in-memory partition.
@@ -29,16 +29,25 @@ with the tests' in-memory partition.
 Anyone could so disable every feed that shows a post, which is worse than a high count, and a profile with 8 million followers could not
 be read at all. The change was undone.
 
+## The fix for short lists
+
+The walk is now bounded: a whole list of up to 1,000 items, 5,000 such items in a response, and otherwise the newest 100. It runs only for a restricting
+gate, or if a redacting labeler of the request has issued a takedown. A count whose list needs an unavailable partition is omitted.
+`postsCount`, `followsCount`, and the counts that apps and rankings read, still ignore labels.
+
+Such a request loads up to four lists for each post, so a view with a default labeler needs more fills and more cache. A cached author feed of 30 posts with
+100 likes each took 1.85 ms instead of 1.60 ms (medians of 301 reads, with the test client's time, on a busy machine).
+
 ## Rejected by reasoning
 
 | Option | Why not |
 |---|---|
-| Walk only the newest 100 for labels too | Still wrong above 100. Every post would need four lists, and so fail while any partition is down. |
 | Counts per labeler in the indexers | A request can combine any labelers, so their overlaps would need counts too. Indexers follow no labeler. |
 | Omit a count that may be wrong | With a default labeler, that is every count. |
 | Switch a large account's counts at once (3) | One command of unbounded size; see [view-large-changes.md](view-large-changes.md). Not attempted. |
 
 ## Tests
 
-`TestKnownIssueCountIncludesARedactedLike`, `TestKnownIssueCountIncludesARefusedReplyBeyondTheNewestHundred`,
+`TestCountsExcludeRedactedRecordsAndAccounts`, `TestCountExcludesRefusedRepliesBeyondTheNewestHundred`,
+`TestCountWhoseListNeedsAFailedPartitionIsOmitted`, `TestKnownIssueCountOfALongListIncludesHiddenItems`,
 `TestKnownIssueHiddenAccountLeavesCountsInParts`.

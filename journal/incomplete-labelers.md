@@ -23,7 +23,8 @@ proves that it has the last event. Takedowns are point reads. A key is used for 
 
 A labeler that never answers `FutureCursor`, against the specification, sends the same bytes when it stalls as when it has no more
 labels. No subscriber can tell those apart, so for it silence still counts as the end. The labeler of the first reproduction was
-of that kind, and that reproduction still fails.
+of that kind, and that reproduction still fails. A further attempt made such a labeler wait for a minute of silence too. The reproduction, which
+observes 20 s, then passed, but a longer stall is still accepted, and a new node with a healthy labeler of that kind was not ready after 45 s. It was undone.
 
 The first version waited for `FutureCursor` without limit. A second independent, model-run test showed that a labeler which has removed its
 newest event then kept every new node unready. That looks like a stall too, so the node now accepts it after a minute of silent subscriptions.

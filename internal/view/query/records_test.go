@@ -226,3 +226,17 @@ func TestTakedownRemovesCachedRecords(t *testing.T) {
 		expectEqual(t, uri+" after its takedown", getPostView(client, quote).Text(field), "")
 	}
 }
+
+func TestRefusedQuoteOfADeletedPostDoesNotNotify(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
+	post := createPost(alice, "post")
+	kept, detached := bob.Create(bsky.PostCollection, newQuote(post)), bob.Create(bsky.PostCollection, newQuote(post))
+	putGate(alice, bsky.PostgateCollection, post, object{
+		"detachedEmbeddingUris": []any{detached}, "embeddingRules": []any{object{"$type": "app.bsky.feed.postgate#disableRule"}},
+	})
+	bob.Create(bsky.PostCollection, newQuote(post))
+	alice.Delete(post)
+	expectEqual(t, "notifications", querytest.CollectTexts(client.As(alice).Get(listNotifications).Items("notifications"), "uri"), []string{kept})
+}

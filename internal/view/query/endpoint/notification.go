@@ -71,8 +71,8 @@ func (c *Call) isGated(item *cache.Item) bool {
 		rootAuthor, _ := bsky.SplitURI(post.RootURI())
 		return rootAuthor == c.Viewer() && c.IsHiddenReply(&post)
 	}
-	quoted := c.ResolveLink(&post.Content.Links.Quote)
-	return quoted.State == hydrate.PostVisible && c.IsDetached(&post, &quoted)
+	quote := &post.Content.Links.Quote
+	return bsky.IsPostURI(quote.URI) && c.IsDetached(&post, &hydrate.Post{URI: quote.URI, Author: c.Reader.LinkAuthor(quote)})
 }
 
 // openNotifications adds the lists of notifications to merger, and starts the response with "seenAt" and "seenSet".

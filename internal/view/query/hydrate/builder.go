@@ -35,6 +35,8 @@ type Builder struct {
 	viewer               viewer
 	// lastThreadgate spares parsing one record for each post of a thread.
 	lastThreadgate *Gate
+	// deepItemCount is bounded by maxDeepItems.
+	deepItemCount int64
 }
 
 // viewer holds the relations of the account on whose behalf the response is built.
@@ -112,11 +114,11 @@ func (b *Builder) AppendInt(prefix string, value int64) {
 
 // appendCount appends prefix, and then the length of the list of key in index, if that is known.
 func (b *Builder) appendCount(prefix string, index viewstate.IndexID, key string) {
-	if count, isKnown := b.Reader.OptionalCount(index, key); isKnown {
-		b.AppendInt(prefix, count)
-	} else {
-		b.IsIncomplete = true
+	count, isKnown := b.Reader.OptionalCount(index, key)
+	if isKnown {
+		count, isKnown = b.subtractHidden(index, key, count, nil)
 	}
+	b.appendKnownCount(prefix, count, isKnown)
 }
 
 // AppendBool appends prefix, and then value.
