@@ -23,3 +23,5 @@ was more than a minute ahead, the next leader steps back, since the stream would
 I expected clients to drop an event whose time does not increase. `@atcute/jetstream` 2.0.0 only keeps its cursor then. Unique times are still what makes a cursor exact.
 
 Compressed frames use no dictionary, because Jetstream's is not ours to copy. Version 2 of the protocol is not served.
+
+From format 5 on, times advance by 2 µs; see [jetstream-refuses-a-delivered-cursor.md](jetstream-refuses-a-delivered-cursor.md).

@@ -1,4 +1,4 @@
-# Jetstream refuses a cursor that it delivered: open
+# Jetstream refused a cursor that it had delivered
 
 **Found by** an independent, model-run test of the gap report in [jetstream-after-a-clock-step-or-a-rebuild.md](jetstream-after-a-clock-step-or-a-rebuild.md), which caused it.
 
@@ -15,6 +15,14 @@ These options were considered, and not built:
 | Send an expired `time_us` during the replay | Events get a wrong time, and each reconnect repeats the replay. |
 | A parameter that acknowledges the gap | It extends the protocol, and standard clients do not send it. |
 
-**Mitigation.** The close reason now also names cursor 1, which skips no retained event.
+**Fix.** Events have even times, and those before a gap are replayed 1 µs later. A cursor before a gap is accepted only if it is exactly such an odd time.
+Renumbering stored changes would make a cursor skip events on a node of an earlier release, so a change says whether it has even times, from the indexer's format 5 on.
+The first version missed the cursor's own event after a clock correction had shortened the gap, which `TestJetstreamGapEndsAtTheCorrectionOfAClockThatWasAhead` showed.
 
-**Test.** `TestKnownIssueJetstreamRefusesADeliveredCursorAfterARebuild`.
+**Open.** One bit cannot say which of two gaps a replay began after, so a cursor before both is still refused, as is one from a change of format 4.
+
+**Cost.** Format 5, and a second read of one second of changes for such a cursor. A cursor that a client takes from a microsecond clock gets no `OutdatedCursor` if it
+happens to equal such an odd time.
+
+**Tests.** `TestJetstreamResumesAReplayThatBeganAfterARebuild`, `TestChangesOfEarlierFormatsKeepTheirEventTimes`,
+`TestKnownIssueJetstreamRefusesADeliveredCursorAfterTwoRebuilds`.

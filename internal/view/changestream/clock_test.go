@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/testing/knownissue"
 	"mumble.social/mumble/internal/view/indexer"
+	"mumble.social/mumble/internal/view/viewstate"
 )
 
 // createPost returns the record key of a new post.
@@ -118,25 +120,73 @@ func TestJetstreamGapEndsAtTheCorrectionOfAClockThatWasAhead(t *testing.T) {
 	f.expectGap(cursor)
 }
 
-func TestKnownIssueJetstreamRefusesADeliveredCursorAfterARebuild(t *testing.T) {
-	f := startFixture(t)
-	key := f.createPost()
-	f.readUntilPost(1, key)
+// rebuildOtherSlots keeps the partition of the first account, and replaces the other with partitionCount empty ones.
+func (f *fixture) rebuildOtherSlots(partitionCount int) {
 	intact, lost := f.indexers[0].Service, f.indexers[1].Service
 	if lost.Slots().Contains(f.Accounts[0].DID.Slot()) {
 		intact, lost = lost, intact
 	}
-	for !lost.Slots().Contains(f.Accounts[len(f.Accounts)-1].DID.Slot()) { // A partition without accounts has no gap.
-		f.CreateAccounts(1)
+	ranges, slotCount := []ids.SlotRange{intact.Slots()}, ids.SlotCount/2/partitionCount
+	for first := lost.Slots().First; first < lost.Slots().Last; first += slotCount {
+		slots := ids.SlotRange{First: first, Last: first + slotCount - 1}
+		for !slots.Contains(f.Accounts[len(f.Accounts)-1].DID.Slot()) { // A partition without accounts has no gap.
+			f.CreateAccounts(1)
+		}
+		ranges = append(ranges, slots)
 	}
-	f.replacePartitions(ids.SlotRange{First: 0, Last: 511}, ids.SlotRange{First: 512, Last: 1023})
-	rebuilt := f.indexers[2].Service
-	if rebuilt.Slots() != lost.Slots() {
-		rebuilt = f.indexers[3].Service
+	f.replacePartitions(ranges...)
+	partitions := []viewstate.Partition{intact}
+	for _, rebuilt := range f.indexers[3:] {
+		partitions = append(partitions, rebuilt.Service)
 	}
-	if err := f.routing.Publish(intact, rebuilt); err != nil {
-		t.Fatal(err)
+	if err := f.routing.Publish(partitions...); err != nil {
+		f.t.Fatal(err)
 	}
+}
+
+func TestJetstreamResumesAReplayThatBeganAfterARebuild(t *testing.T) {
+	f := startFixture(t)
+	key := f.createPost()
+	f.readUntilPost(1, key)
+	f.WriteRecords(f.Accounts[0], 8, 100) // The events of one change have adjacent times.
+	key = f.createPost()
+	readTimes := func(cursor int64) (times []int64) {
+		f.readEvents(url.Values{"cursor": {fmt.Sprint(cursor)}}, "", func(event jetstreamEvent) bool {
+			times = append(times, event.Time)
+			return event.Commit.RKey == key
+		})
+		return times
+	}
+	earlierTimes := readTimes(1)
+	f.rebuildOtherSlots(1)
+	replayedTimes := readTimes(1)
+	for index, cursor := range replayedTimes {
+		if resumed := readTimes(cursor); !slices.Equal(resumed, replayedTimes[index:]) {
+			t.Errorf("times from cursor=%d = %v, expected %v", cursor, resumed, replayedTimes[index:])
+		}
+	}
+	unusedOddTime := replayedTimes[len(replayedTimes)-1] + 2
+	for _, cursor := range append(earlierTimes, unusedOddTime) {
+		f.expectGap(cursor)
+	}
+}
+
+func TestChangesOfEarlierFormatsKeepTheirEventTimes(t *testing.T) {
+	numbering := eventNumbering{gapEnd: 108}
+	var times []int64
+	for _, hasEvenTimes := range []bool{false, false, true, true, true, false} {
+		times = append(times, numbering.assignTime(&viewstate.Change{Time: 101, HasEvenTimes: hasEvenTimes}, 1))
+	}
+	if expected := []int64{101, 102, 105, 107, 108, 110}; !slices.Equal(times, expected) {
+		t.Errorf("times = %v, expected %v", times, expected)
+	}
+}
+
+func TestKnownIssueJetstreamRefusesADeliveredCursorAfterTwoRebuilds(t *testing.T) {
+	f := startFixture(t)
+	key := f.createPost()
+	f.readUntilPost(1, key)
+	f.rebuildOtherSlots(2)
 	c, err := f.dialJetstream(url.Values{"cursor": {fmt.Sprint(f.readUntilPost(1, key)[key])}})
 	if err != nil {
 		t.Fatal(err)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
 	"math"
 	"net/http"
 	"net/url"
@@ -23,7 +22,7 @@ import (
 )
 
 // A Jetstream cursor is the time_us of an event, and clients expect that to increase. Each event of
-// the merged feeds therefore gets the time of its change, or 1 µs more than its predecessor, before
+// the merged feeds therefore gets the time of its change, or the next free one after its predecessor, before
 // any filter applies. See journal/jetstream-cursors.md.
 
 const (
@@ -34,7 +33,7 @@ const (
 	// maxJetstreamHeadBytes holds that many did:plc in the URL, where standard clients put them.
 	maxJetstreamHeadBytes = 640 << 10
 	// renumberingInterval is how long before a cursor the numbering of events is repeated. The result
-	// is the same unless a partition accepted a million events within it.
+	// is the same unless a partition accepted half a million events within it.
 	renumberingInterval = time.Second
 	// idlePingInterval keeps a proxy from closing a stream that has no events.
 	idlePingInterval = 30 * time.Second
@@ -59,7 +58,7 @@ type jetstream struct {
 	noteHello    func()
 	isCompressed bool
 	cursor       int64 // Earlier events are numbered and not sent.
-	lastTime     int64
+	numbering    eventNumbering
 	eventTime    int64 // Of the event that is being sent.
 }
 
@@ -94,7 +93,7 @@ func (s *server) serveJetstream(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return s.serveWebSocket(w, r, seek, stream.receiveMessage, func(ctx context.Context, connection *connection) error {
-		if err := checkGap(stream.cursor, positions); err != nil {
+		if err := s.checkGap(ctx, stream, table, positions); err != nil {
 			connection.sendClose(err) // Unlike the body of a refused handshake, its reason reaches a JavaScript client.
 			select {                  // Closing the socket with unread input would reset the connection, which can discard that frame.
 			case <-ctx.Done():
@@ -109,25 +108,13 @@ func (s *server) serveJetstream(w http.ResponseWriter, r *http.Request) error {
 		}
 		stream.connection = connection
 		pings := rate.Sometimes{Interval: idlePingInterval}
-		return mergeFeeds(ctx, table, positions, s.barrier, stream.sendChange, func() error {
+		return mergeFeeds(ctx, table, positions, math.MaxInt64, s.barrier, stream.sendChange, func() error {
 			var frame []byte
 			pings.Do(func() { frame = ws.CompiledPing })
 			_, err := connection.Write(frame)
 			return err
 		})
 	})
-}
-
-// checkGap fails if a partition lacks events from cursor on. The protocol has no event that could report that.
-func checkGap(cursor int64, positions []viewstate.SeekResult) error {
-	var gapEnd int64
-	for _, position := range positions {
-		gapEnd = max(gapEnd, position.GapEnd)
-	}
-	if cursor == 0 || cursor >= gapEnd {
-		return nil
-	}
-	return fmt.Errorf("OutdatedCursor: events before cursor=%d are missing; resume there or at 1, and fetch the repositories again", gapEnd)
 }
 
 // parseLongQuery is url.URL.Query without its limit on the number of parameters, above which it returns none.
@@ -173,14 +160,8 @@ func (j *jetstream) sendChange(change *viewstate.Change) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	account, options := &change.Account, j.options.Load()
-	sendEvent := func(kind string, isSelected bool, encodeFields func(*jsonEncoder)) {
-		// A change from format 2 has no time. It may follow the cursor, and must not delay the numbering of the others.
-		eventTime := max(j.lastTime, j.cursor)
-		if change.Time != 0 {
-			j.lastTime = max(j.lastTime+1, change.Time)
-			eventTime = j.lastTime
-		}
-		if j.eventTime = eventTime; !isSelected || eventTime < j.cursor || !options.filter.matchesDID(account.DID) {
+	j.visitEvents(change, options, func(kind string, isSelected bool, encodeFields func(*jsonEncoder)) {
+		if j.eventTime = j.numbering.assignTime(change, j.cursor); !isSelected || j.eventTime < j.cursor || !options.filter.matchesDID(account.DID) {
 			return
 		}
 		j.sendEvent(options, func(e *jsonEncoder) {
@@ -192,7 +173,12 @@ func (j *jetstream) sendChange(change *viewstate.Change) {
 			encodeFields(e)
 			e.putSyntax("}}")
 		})
-	}
+	})
+}
+
+// visitEvents calls sendEvent for each event of change, whether or not options select it.
+func (j *jetstream) visitEvents(change *viewstate.Change, options *jetstreamOptions, sendEvent func(kind string, isSelected bool, encodeFields func(*jsonEncoder))) {
+	account := &change.Account
 	if !change.HasSameIdentity {
 		sendEvent("identity", true, func(e *jsonEncoder) {
 			j.encodeAccountFields(e, account)

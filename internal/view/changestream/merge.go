@@ -106,8 +106,8 @@ func selectNextFeed(feeds []*mergedFeed) *mergedFeed {
 }
 
 // mergeFeeds visits the changes of all partitions by time and then by slot, which is the same order
-// on every node. It calls flush before it may wait, and never returns nil.
-func mergeFeeds(ctx context.Context, table *viewstate.Table, positions []viewstate.SeekResult, barrier CacheBarrier, visit func(*viewstate.Change), flush func() error) error {
+// on every node. It calls flush before it may wait, and returns nil once no change up to endTime remains.
+func mergeFeeds(ctx context.Context, table *viewstate.Table, positions []viewstate.SeekResult, endTime int64, barrier CacheBarrier, visit func(*viewstate.Change), flush func() error) error {
 	if err := table.CheckComplete(); err != nil {
 		return err
 	}
@@ -119,6 +119,9 @@ func mergeFeeds(ctx context.Context, table *viewstate.Table, positions []viewsta
 	}
 	for {
 		feed := selectNextFeed(feeds)
+		if feed.getNextTime() > endTime {
+			return nil
+		}
 		if len(feed.changes) > 0 {
 			visit(&feed.changes[0])
 			feed.watermark, feed.changes = max(feed.watermark, feed.changes[0].Time), feed.changes[1:]

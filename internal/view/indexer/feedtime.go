@@ -67,9 +67,11 @@ func (c *commandClock) getWatermark(now int64) int64 {
 // SeekFeed returns the last retained position before any change whose Time is at least unixMicroseconds,
 // or the current one for math.MaxInt64. A change from format 2 has no Time, and so may be later.
 func (x *Indexer) SeekFeed(ctx context.Context, unixMicroseconds int64) (result viewstate.SeekResult, err error) {
-	result.FeedPosition, err = x.findFeedPosition(ctx, unixMicroseconds)
-	if retentionStart := x.node.Now().Add(-cmp.Or(x.config.RetentionAge, DefaultRetentionAge)); err == nil && unixMicroseconds >= retentionStart.UnixMicro() {
-		result.GapEnd, err = repostore.LoadFeedStart(x.group.Reader())
+	if result.FeedPosition, err = x.findFeedPosition(ctx, unixMicroseconds); err == nil {
+		result.FeedStart, err = repostore.LoadFeedStart(x.group.Reader())
+	}
+	if retentionStart := x.node.Now().Add(-cmp.Or(x.config.RetentionAge, DefaultRetentionAge)); unixMicroseconds >= retentionStart.UnixMicro() {
+		result.GapEnd = result.FeedStart
 	}
 	return result, err
 }

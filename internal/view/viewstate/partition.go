@@ -44,6 +44,8 @@ type SeekResult struct {
 	// GapEnd, if it is above that time, is when the feed began, in Unix microseconds. The changes in between would
 	// still be retained, but the partition was rebuilt, or did not exist.
 	GapEnd int64 `json:",omitempty"`
+	// FeedStart is GapEnd, also for a time whose changes would no longer be retained.
+	FeedStart int64 `json:",omitempty"`
 }
 
 // RecordChange is the new state of one path. For a deletion, only DID and Path are set. A record
@@ -85,6 +87,8 @@ type Change struct {
 	LacksEntries bool
 	// Time is when the partition accepted the change, in Unix microseconds. It never decreases in a feed.
 	Time int64
+	// HasEvenTimes means that the Jetstream events of the change have even times. It is set from format 5 on.
+	HasEvenTimes bool
 	// SplitOrder is set if a split has copied the change. It is the first slot of the source partition, followed by
 	// 48 bits of the offset there, and orders the changes with the same Time across the successors.
 	SplitOrder int64

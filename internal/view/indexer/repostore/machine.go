@@ -271,7 +271,7 @@ func (m *Machine) addWriter(tx Transaction, commandTime int64) *repoWriter {
 	}
 	w.tx, w.branch.ReadWriter, w.branch.accounts = &w.branch, tx.NewBranch(), m.accounts.Load()
 	w.time, w.feedTime, w.outcome, w.budget = commandTime, m.feedTime, Outcome{}, m.limits.budget
-	w.hasFormat4 = tx.FormatVersion() >= 4
+	w.hasFormat4, w.hasFormat5 = tx.FormatVersion() >= 4, tx.FormatVersion() >= 5
 	w.isPublished, w.catalog, w.storedIDs = m.metadata.IsPublished || m.metadata.HasHistory && m.metadata.Phase == PhaseActive, &m.metadata.Catalog, m.storedIDs
 	w.deferredBuckets, w.versions = m.metadata.DeferredBuckets, m.versions.Load()
 	w.events = eventBuffer{events: w.events.events[:0], payloads: w.events.payloads[:0]}
