@@ -23,11 +23,7 @@ account that has left. Only reconciling afterwards has the same effect for a mom
 **Cost.** Up to three resolutions for each such account. If there is one, all seals of that relay wait for the directory. A fenced `did:web` whose
 document is unreachable then stays fenced until `activateAccount`.
 
-**Left.** A change by the owner or an administrator before the relay's return still supersedes its seal, as a write supersedes its commits.
-Applying the seal would undo an acknowledged change. Two other designs were considered, and not implemented. Refusing such changes would block
-takedowns and password changes for as long as the relay is away. A merge by field needs the relay's seal to survive, but a relay keeps only the
-latest, and can read the new one before the host has compared it; deferring the new one would lose that change in another restore.
-`TestKnownIssueAccountChangeSupersedesTheSealOfALateRelay` shows the bug.
+**Left.** A change by the owner or an administrator still superseded that seal, until [a later fix](account-change-supersedes-late-seal.md).
 
 **Tests.** `TestAdoptedHandleDoesNotSupersedeTheSealOfALateRelay`, `TestFenceDoesNotSupersedeTheSealOfALateRelay`,
 `TestSealOfALateRelayKeepsAnAdoptedHandle`, `TestHandleIsAdoptedAfterALateSealLiftsTheFence`, `TestSealOfALateRelayDoesNotLiftTheFenceOfALaterKey`.

@@ -3,7 +3,6 @@ package host_test
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"testing"
@@ -157,7 +156,7 @@ func TestInactiveHeadSupersedesLostCommitsOnlyAtItsActivation(t *testing.T) {
 }
 
 // A seal holds the whole account, so that of the takedown also has the backup's password.
-func TestKnownIssueAccountChangeSupersedesTheSealOfALateRelay(t *testing.T) {
+func TestAccountChangeDoesNotSupersedeTheSealOfALateRelay(t *testing.T) {
 	f := newRestoreFixture(t, 1)
 	f.callAsAdministrator("updateAccountPassword", object{"did": f.alice.DID, "password": testPassword})
 	f.saveBackup()
@@ -168,11 +167,7 @@ func TestKnownIssueAccountChangeSupersedesTheSealOfALateRelay(t *testing.T) {
 			f.callAsAdministrator("updateSubjectStatus", hostapi.SubjectStatus{Subject: hostapi.Subject{DID: string(f.alice.DID)}, Takedown: &hostapi.StatusFlag{Applied: isApplied}})
 		}
 	})
-	var violation error
-	if _, err := f.signIn(f.alice.Handle, testPassword); err == nil {
-		violation = errors.New("the replaced password signs in")
-	}
-	knownissue.ExpectFailure(t, violation)
+	f.expectPassword(testPassword+" later", testPassword)
 }
 
 func TestKnownIssueSecondRestoreForgetsADeferredSignature(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 
 // Limits of preferences.
 const (
-	MaxPreferencesBytes = 256 << 10
+	MaxPreferencesBytes = state.MaxPreferencesBytes
 	// MaxMutes covers accounts and threads.
 	MaxMutes = 2000
 	// MaxMutedLists is low, because each proxied request names them.

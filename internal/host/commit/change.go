@@ -39,6 +39,8 @@ type Change struct {
 	IsDerived bool
 	// IsDeactivation overtakes an earlier activation, even if the status stays the same.
 	IsDeactivation bool
+	// PasswordReset is state.FieldResetByEmail, state.FieldResetByAdministrator or empty.
+	PasswordReset state.Field
 	// IsRecovery issues no seal, which would supersede those that other relays hold. RecoveredSeal, if set, is published
 	// again instead.
 	IsRecovery    bool

@@ -34,22 +34,51 @@ func (c *Committer) issueSeal(change *Change) (*state.Seal, error) {
 	if !change.RenewSeal && !hasNewDetails && !(hasNewPreferences && c.store.HasFormat(state.Format4)) && !change.Account.NeedsNewSeal(change.Current.Account) {
 		return nil, nil
 	}
-	if change.IsDerived {
-		if mayLackSeal, err := c.store.MayLackSeal(change.DID); mayLackSeal || err != nil {
-			change.DeferSeal()
-			return nil, err
-		}
-	}
-	previous, err := c.store.ReadSealTime(change.DID)
-	if err != nil {
+	mayLackSeal, err := c.store.MayLackSeal(change.DID)
+	previous, readErr := c.store.ReadSeal(change.Current.Account)
+	if err := cmp.Or(err, readErr); err != nil {
 		return nil, err
 	}
-	rev := max(cmp.Or(change.Head, &change.Current.Head).Rev, change.Account.RevisionFloor)
-	seal := &state.Seal{IssuedAt: c.Clock.NewRevision(previous + 1), Rev: rev, Account: change.Account} // See DeriveSmallSeal.
-	return seal, c.store.CompleteSeal(seal, func(key []byte) ([]byte, error) {
-		if row, isWritten := change.FindRow(key); isWritten {
-			return row, nil
+	isInterim := mayLackSeal && change.Current.Version != 0 && !change.Current.Deleted && !change.Account.Deleted
+	if isInterim {
+		if change.DeferSeal(); change.IsDerived && previous.GetInterim() == nil {
+			return nil, nil
 		}
-		return c.store.ReadRow(key)
-	})
+	}
+	rev := max(cmp.Or(change.Head, &change.Current.Head).Rev, change.Account.RevisionFloor)
+	issuedAt := c.Clock.NewRevision(max(previous.IssuedAt, previous.GetTime()) + state.SealTimeStep - 1)
+	seal := &state.Seal{IssuedAt: issuedAt, Rev: rev, Account: change.Account}
+	if err := c.store.CompleteSeal(seal, func(key []byte) ([]byte, error) { return c.readChangedRow(change, key) }); err != nil {
+		return nil, err
+	}
+	if !isInterim && seal.GetInterim() == nil {
+		return seal, nil
+	}
+	details, err := state.DecodeDetails(seal.Details)
+	if details.Interim = nil; isInterim {
+		details.Interim, seal.IssuedAt = state.NewInterim(previous, issuedAt), previous.IssuedAt+state.SealTimeStep
+		err = cmp.Or(err, change.recordFields(details.Interim, previous, seal))
+	}
+	err = cmp.Or(err, change.SetDetails(details))
+	seal.Details, _ = change.FindRow(state.DetailsKey(change.DID))
+	return seal, err
+}
+
+// recordFields adds what an owner or an administrator changes with c to interim.
+func (c *Change) recordFields(interim *state.Interim, before, after *state.Seal) error {
+	if c.IsDerived {
+		return nil
+	}
+	if interim.AddField(c.PasswordReset); c.IsDeactivation {
+		interim.AddField(state.FieldDeactivated)
+	}
+	return interim.AddDifferences(before, after)
+}
+
+// readChangedRow returns the value that key has after change.
+func (c *Committer) readChangedRow(change *Change, key []byte) ([]byte, error) {
+	if row, isWritten := change.FindRow(key); isWritten {
+		return row, nil
+	}
+	return c.store.ReadRow(key)
 }

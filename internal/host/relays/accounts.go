@@ -31,19 +31,28 @@ func (c *comparison) restoreAccounts() error {
 	return nil
 }
 
-// updateFromSeal does nothing if the account has changed since the seal was read.
+// updateFromSeal does nothing if a later seal of the account supersedes seal.
 func (c *comparison) updateFromSeal(did ids.DID, seal *state.Seal, modify func(*commit.Change, *state.Seal) error) error {
 	_, err := c.Committer.Update(did, func(change *commit.Change) error {
-		sealedAt, err := c.Store.ReadSealTime(did)
-		if change.IsRecovery = true; err != nil || sealedAt >= seal.IssuedAt {
+		combined, err := c.combineWithStored(change.Current.Account, seal)
+		if change.IsRecovery = true; err != nil || combined == nil {
 			return cmp.Or(err, errUnchanged)
 		}
-		return modify(change, seal)
+		return modify(change, combined)
 	})
 	if errors.Is(err, errUnchanged) {
 		return nil
 	}
 	return err
+}
+
+// combineWithStored returns nil if account reflects seal.
+func (c *comparison) combineWithStored(account *state.Account, seal *state.Seal) (*state.Seal, error) {
+	stored, err := c.Store.ReadSeal(account)
+	if err != nil || stored.Reflects(seal) {
+		return nil, err
+	}
+	return state.CombineSeals(stored, seal)
 }
 
 var errUnchanged = errors.New("the account needs no change")
@@ -71,6 +80,9 @@ func (c *comparison) applySeal(change *commit.Change, seal *state.Seal) error {
 	account, err := c.mergeIdentity(change, seal)
 	if err != nil {
 		return err
+	}
+	if seal.GetInterim() != nil {
+		change.DeferSeal()
 	}
 	if change.RecoveredSeal = seal; account.Deleted {
 		backend.EraseAccount(change)

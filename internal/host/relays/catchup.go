@@ -1,6 +1,7 @@
 package relays
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -178,10 +179,11 @@ func (c *comparison) noteSeal(listed hostapi.ListedSeal, listedSeals map[ids.DID
 	if listedSeals[listed.DID] = seal.IssuedAt; seal.Extension != nil {
 		c.generation = max(c.generation, seal.Extension.Generation)
 	}
-	latest, err := c.getLatestSealTime(listed.DID)
-	if seal.IssuedAt > latest {
-		c.seals[listed.DID] = seal
+	stored, err := c.Store.ReadSeal(&state.Account{DID: listed.DID})
+	if err != nil || stored.Reflects(seal) {
+		return err
 	}
+	c.seals[listed.DID], err = state.CombineSeals(seal, cmp.Or(c.seals[listed.DID], seal))
 	return err
 }
 

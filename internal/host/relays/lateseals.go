@@ -31,7 +31,11 @@ func (c *comparison) checkIdentities(ctx context.Context) error {
 		if account := c.Store.GetRepo(did); account != nil {
 			stored = account.Account
 		}
-		if seal.Account.Deleted || hasSameIdentity(stored, seal.Account) {
+		seal, err := c.combineWithStored(stored, seal)
+		if err != nil {
+			return err
+		}
+		if seal == nil || seal.Account.Deleted || hasSameIdentity(stored, seal.Account) {
 			continue
 		}
 		check := identityCheck{stored: stored, needsFence: hasLeft(stored)}

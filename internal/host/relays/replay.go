@@ -193,8 +193,8 @@ func (c *comparison) acceptCommit(ctx context.Context, change *commit.Change, ch
 		return isOwn, nil
 	}
 	// The host publishes commits of active accounts only, so one that follows the stored status proves an activation.
-	sealedAt, err := c.Store.ReadSealTime(change.DID)
-	if change.Account = current.Clone(); checked.Commit.Rev > sealedAt && !c.staysInactive(current, checked.Commit.Rev) {
+	stored, err := c.Store.ReadSeal(current.Account)
+	if change.Account = current.Clone(); checked.Commit.Rev > stored.GetTime() && !c.staysInactive(current, checked.Commit.Rev) {
 		change.Account.Deactivated, change.Account.Takendown = false, false
 	}
 	change.Account.RevisionFloor = 0

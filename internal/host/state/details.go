@@ -20,6 +20,8 @@ type Details struct {
 	EmailConfirmed bool          `json:"emailConfirmed,omitempty"`
 	// Takedowns are the sorted paths of the records, and CIDs of the blobs, that the operator has taken down.
 	Takedowns []string `json:"takedowns,omitempty"`
+	// Interim is nil unless the latest seal was issued while MayLackSeal.
+	Interim *Interim `json:"interim,omitempty"`
 }
 
 // AppPassword opens sessions that cannot manage the account.
@@ -47,6 +49,14 @@ func (s *Store) ReadDetails(did ids.DID) (details Details, err error) {
 		return details, fmt.Errorf("decoding the stored details of %s: %w", did, err)
 	}
 	return details, nil
+}
+
+// DecodeDetails returns the zero value for an empty row.
+func DecodeDetails(row []byte) (details Details, err error) {
+	if len(row) > 0 {
+		err = json.Unmarshal(row, &details)
+	}
+	return details, err
 }
 
 // SetDetails replaces the Details of the command's account.

@@ -34,7 +34,10 @@ type Seal struct {
 
 // Precedes reports whether the commit of rev is later than s. Rev alone does not show that, because a restored host that
 // lacked commits issues seals with a lower one.
-func (s *Seal) Precedes(rev ids.TID) bool { return rev > max(s.Rev, s.IssuedAt) }
+func (s *Seal) Precedes(rev ids.TID) bool { return rev > max(s.Rev, s.GetTime()) }
+
+// SealTimeStep is the minimum difference between the IssuedAt of two seals. See DeriveSmallSeal.
+const SealTimeStep = 2
 
 // SealExtension holds the fields that Format4 adds to a Seal.
 type SealExtension struct {
@@ -173,6 +176,13 @@ func (s *Store) ReadSealTime(did ids.DID) (ids.TID, error) {
 		return 0, err
 	}
 	return ids.TID(binary.BigEndian.Uint64(row)), nil
+}
+
+// ReadSeal returns the stored state of account as a seal without Rev.
+func (s *Store) ReadSeal(account *Account) (*Seal, error) {
+	issuedAt, err := s.ReadSealTime(account.DID)
+	seal := &Seal{IssuedAt: issuedAt, Account: account}
+	return seal, errors.Join(err, s.CompleteSeal(seal, s.ReadRow))
 }
 
 // ReadInactiveSealTime is ReadSealTime for an account that is inactive in the same snapshot, and otherwise returns 0.
