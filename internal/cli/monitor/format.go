@@ -23,6 +23,7 @@ var stalenessCauses = map[string]string{
 	"backlog":   "it is reading a backlog",
 	"deferred":  "bulk commits are deferred",
 	"partition": "a partition has no leader that answers",
+	"feed":      "the change feed of a partition lags",
 }
 
 // FormatState returns "ready", "leader" or the node's problem.

@@ -115,6 +115,9 @@ func (d *Discovery) recordProbe(ctx context.Context, member *probedMember, descr
 	if member.isReachable = isReachable; isReachable {
 		if member.description = description; description.Staleness != nil {
 			member.currentTime = time.Now().Add(-description.Staleness.Age)
+			if partition := d.published[description.ID]; partition != nil {
+				partition.feedLag.recordLeaderOffset(description.Offset)
+			}
 		}
 		d.addMembers(ctx, description.Members)
 		for _, successor := range description.Successors {

@@ -85,6 +85,9 @@ func (f *follower) followFirstMember(ctx context.Context, maxMissingCount int) (
 				return viewstate.ErrFeedReset
 			}
 			f.after, hasDelivered, applyErr = batch.Position, true, f.apply(batch)
+			if f.isBrief && applyErr == nil {
+				f.feedLag.appliedOffset.Store(batch.Position.Offset)
+			}
 			return applyErr
 		})
 		if applyErr != nil || ctx.Err() != nil || isFinal(err) {

@@ -41,6 +41,7 @@ type Partition struct {
 	hedges   *rate.Limiter
 	// latency is that of the attempts that answered.
 	latency movingMean
+	feedLag feedLag
 }
 
 func (p *Partition) computeHedgeDelay() time.Duration {

@@ -12,7 +12,8 @@ import (
 // stalenessGauge has the name of an indexer's own gauge, so that one alert covers both tiers.
 var stalenessGauge = prometheus.NewDesc("sync_staleness_seconds", "How far the stalest partition is behind, and why.", []string{"cause"}, nil)
 
-// getStaleness returns that of the stalest partition. Its cause is "partition" if no leader answers.
+// getStaleness returns that of the stalest partition. Its cause is "partition" if no leader answers, and
+// "feed" if this node is behind the leader.
 func (d *Discovery) getStaleness() reposync.Staleness {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -27,10 +28,13 @@ func (d *Discovery) getStaleness() reposync.Staleness {
 		}
 	}
 	highest := reposync.Staleness{Cause: "none"}
-	for id := range d.published {
+	for id, partition := range d.published {
 		staleness := cmp.Or(reported[id], &reposync.Staleness{Age: time.Since(cmp.Or(currentTimes[id], d.startTime)), Cause: "partition"})
 		if staleness.Cause != "none" && staleness.Age > highest.Age {
 			highest = *staleness
+		}
+		if age := partition.feedLag.measureAge(); reported[id] != nil && age > max(highest.Age, minReportedFeedLag) {
+			highest = reposync.Staleness{Age: age, Cause: "feed"}
 		}
 	}
 	return highest

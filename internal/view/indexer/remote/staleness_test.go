@@ -1,0 +1,40 @@
+package remote
+
+import (
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mumble.social/mumble/internal/sync/reposync"
+)
+
+func TestStalenessIncludesTheLagOfTheFeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		discovery, partition := NewDiscovery(Connector{}, nil, slog.New(slog.DiscardHandler)), new(Partition)
+		discovery.published = map[uint64]*Partition{1: partition}
+		current := reposync.Staleness{Cause: reposync.CauseNone}
+		leader := &probedMember{description: Description{ID: 1}, isReachable: true}
+		discovery.members["leader"] = leader
+		reportOffset := func(offset int64) {
+			discovery.recordProbe(t.Context(), leader, Description{ID: 1, Offset: offset, Staleness: &current}, true)
+			time.Sleep(time.Second)
+		}
+		expectStaleness := func(appliedOffset int64, expected reposync.Staleness) {
+			t.Helper()
+			partition.feedLag.appliedOffset.Store(appliedOffset)
+			if staleness := discovery.getStaleness(); staleness != expected {
+				t.Errorf("staleness = %+v at offset=%d, expected %+v", staleness, appliedOffset, expected)
+			}
+		}
+		for offset := range int64(2000) {
+			reportOffset(offset + 1)
+		}
+		expectStaleness(0, reposync.Staleness{Age: 2000 * time.Second, Cause: "feed"})
+		expectStaleness(1990, reposync.Staleness{Age: 10 * time.Second, Cause: "feed"})
+		expectStaleness(2000, current)
+		partition.feedLag.appliedOffset.Store(5)
+		reportOffset(5) // The partition was restored.
+		expectStaleness(5, current)
+	})
+}
