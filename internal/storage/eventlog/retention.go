@@ -29,15 +29,18 @@ func (l *Log) TrimThrough(seq int64) error {
 }
 
 func (l *Log) applyRetention() error {
-	if seq := l.findExpiredSeq(); seq > 0 {
+	if seq := l.findExpiredSeq(l.options.RetentionBytes); seq > 0 {
 		return l.TrimThrough(seq)
 	}
 	return nil
 }
 
-// findExpiredSeq returns the last sequence number of the newest published segment outside retention, or zero.
-func (l *Log) findExpiredSeq() int64 {
-	if l.options.RetentionBytes == 0 && l.options.RetentionAge == 0 {
+// GetExpiringSeq returns the sequence number through which the log would be trimmed with half of RetentionBytes, or zero.
+func (l *Log) GetExpiringSeq() int64 { return l.findExpiredSeq(l.options.RetentionBytes / 2) }
+
+// findExpiredSeq returns the last sequence number of the newest published segment outside retentionBytes or RetentionAge, or zero.
+func (l *Log) findExpiredSeq(retentionBytes int64) int64 {
+	if retentionBytes == 0 && l.options.RetentionAge == 0 {
 		return 0
 	}
 	l.mutex.Lock()
@@ -46,7 +49,7 @@ func (l *Log) findExpiredSeq() int64 {
 	newerBytes := l.sumSegmentBytes()
 	for _, sealed := range l.segments[:len(l.segments)-1] {
 		newerBytes -= sealed.size
-		exceedsBytes := l.options.RetentionBytes > 0 && newerBytes >= l.options.RetentionBytes
+		exceedsBytes := retentionBytes > 0 && newerBytes >= retentionBytes
 		if sealed.lastSeq > min(l.publishedSeq, l.sealedSeq) || !exceedsBytes && !l.exceedsAge(sealed) {
 			break
 		}

@@ -25,6 +25,7 @@ type deferredFrame struct {
 	sizeBytes, opCount int
 	spooled            spooledFrame
 	isShared           bool        // Its source's reader may be copying data to the spool.
+	isRequested        bool        // A prefetcher is fetching it.
 	announcedSeq       int64       // 0 unless it arrived as an announcement.
 	prefetcher         *prefetcher // The one whose window includes data, if any.
 }
@@ -40,7 +41,9 @@ func newDeferredFrame(event *peekedEvent, claim receipt) deferredFrame {
 func (f *deferredFrame) isBulk() bool { return stream.IsBulk(f.opCount, f.sizeBytes) }
 
 // isAnnounced reports whether the frame has yet to be fetched from its relay.
-func (f *deferredFrame) isAnnounced() bool { return f.announcedSeq != 0 && f.data == nil }
+func (f *deferredFrame) isAnnounced() bool {
+	return f.announcedSeq != 0 && f.data == nil && f.spooled.file == nil
+}
 
 // isReady reports whether a worker can deliver the frame without waiting.
 func (f *deferredFrame) isReady() bool { return !f.isAnnounced() && f.receipt.span.hasPassedBarrier }
@@ -90,16 +93,20 @@ func (d *deferredRepo) findQueue(src *source) *deferredQueue {
 // findCommit returns the position of a frame that claims to be the commit, from a source that has not lied recently.
 func (d *deferredRepo) findCommit(rev ids.TID, commit cid.CID, now time.Time) (waiter frameWaiter, found bool) {
 	for _, candidate := range d.listQueues() {
-		if candidate.source.health.hasSentInvalidData(now) || candidate.isUnreliable(now) {
-			continue
-		}
-		frames := candidate.frames.all()
-		index := sort.Search(len(frames), func(index int) bool { return frames[index].rev >= rev })
-		if index < len(frames) && frames[index].commit == commit {
+		if index, found := candidate.findReliableCommit(rev, commit, now); found {
 			return frameWaiter{queue: candidate, position: candidate.removedCount + index}, true
 		}
 	}
 	return frameWaiter{}, false
+}
+
+func (q *deferredQueue) findReliableCommit(rev ids.TID, commit cid.CID, now time.Time) (index int, found bool) {
+	if q.source.health.hasSentInvalidData(now) || q.isUnreliable(now) {
+		return 0, false
+	}
+	frames := q.frames.all()
+	index = sort.Search(len(frames), func(index int) bool { return frames[index].rev >= rev })
+	return index, index < len(frames) && frames[index].commit == commit
 }
 
 // hasFrameBefore reports whether a queue continues with a commit below rev that arrived before receivedAt.

@@ -26,6 +26,7 @@ type mockStream struct {
 	mu            sync.Mutex
 	frames        [][]byte // frames[i] has the sequence number i+1.
 	trimmedSeq    int64
+	expiringSeq   int64
 	hasExtensions bool
 	announces     bool // It sends announcements.
 	// alterFetched, if set, replaces each frame that getFrames returns. It runs without the mutex.
@@ -195,11 +196,15 @@ func newMockRelay() (*mockRelay, http.Handler) {
 		var input stream.FrameRequest
 		_ = xrpc.ReadJSON(r, 1<<20, &input)
 		relay.mu.Lock()
-		frames, alter := relay.frames, relay.alterFetched
+		frames, alter, trimmedSeq := relay.frames, relay.alterFetched, relay.trimmedSeq
+		w.Header().Set(stream.ExpiringSeqHeader, strconv.FormatInt(relay.expiringSeq, 10))
 		relay.mu.Unlock()
 		for _, seq := range input.Seqs {
-			frame := frames[seq-1]
-			if alter != nil {
+			var frame []byte
+			if seq > trimmedSeq {
+				frame = frames[seq-1]
+			}
+			if frame != nil && alter != nil {
 				frame = alter(frame)
 			}
 			relay.sentBytes.Add(int64(len(frame)))

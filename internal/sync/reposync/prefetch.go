@@ -91,6 +91,11 @@ type prefetchRequest struct {
 	intervalCount int
 }
 
+func (r *prefetchRequest) addFrame(entry *repoEntry, frame *deferredFrame) {
+	summary := firehose.Summary{Type: firehose.TypeCommit, Seq: frame.announcedSeq, DID: entry.did, Rev: frame.rev, Commit: frame.commit, OpCount: frame.opCount}
+	r.announced, r.sizes, r.byteCount = append(r.announced, summary), append(r.sizes, frame.sizeBytes), r.byteCount+frame.sizeBytes
+}
+
 func (d *deferral) startPrefetcher(src *source, isBulk bool) *prefetcher {
 	p := &prefetcher{deferral: d, source: src, isBulk: isBulk, lane: deferralLane{wake: newSignal()}}
 	for range maxPrefetchRequests {
@@ -190,14 +195,14 @@ func (p *prefetcher) takeRuns() (request prefetchRequest) {
 			continue
 		}
 		run, runBytes := prefetchRun{entry: turn.Value, queue: turn.Value.deferred.next}, 0
-		for _, frame := range run.queue.frames.all() {
+		for index := range run.queue.frames.len() {
+			frame := &run.queue.frames.all()[index]
 			if runBytes >= maxRunBytes || len(request.sizes) == stream.MaxRequestedFrames || frame.isBulk() && !p.isBulk {
 				break
 			}
 			if run.frameCount, runBytes = run.frameCount+1, runBytes+frame.sizeBytes; frame.isAnnounced() {
-				summary := firehose.Summary{Type: firehose.TypeCommit, Seq: frame.announcedSeq, DID: run.entry.did, Rev: frame.rev, Commit: frame.commit, OpCount: frame.opCount}
-				request.announced, request.sizes = append(request.announced, summary), append(request.sizes, frame.sizeBytes)
-				request.byteCount += frame.sizeBytes
+				frame.isRequested = true
+				request.addFrame(run.entry, frame)
 			}
 		}
 		turns.Charge(turn.Key, p.computeCost(run.entry, runBytes)-turn.Cost)
@@ -240,8 +245,10 @@ func (p *prefetcher) finishRequest(request *prefetchRequest, frames [][]byte, er
 		for index := range run.frameCount {
 			if isLost {
 				p.dropFrame(run.queue)
-			} else if frame := &run.queue.frames.all()[index]; frame.isAnnounced() && frames != nil {
-				frame.data, frame.prefetcher, frames = frames[0], p, frames[1:]
+			} else if frame := &run.queue.frames.all()[index]; frame.isRequested {
+				if frame.isRequested = false; frames != nil {
+					frame.data, frame.prefetcher, frames = frames[0], p, frames[1:]
+				}
 			}
 		}
 		p.resumeRepo(run.entry, now)

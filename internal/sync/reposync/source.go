@@ -66,8 +66,9 @@ type source struct {
 	disconnect                     context.CancelCauseFunc // Ends the current connection attempt.
 	unverified                     queue[*input]           // Inputs that wait for a verifier.
 	health                         sourceHealth
-	livePrefetcher, bulkPrefetcher *prefetcher // Nil for a host.
-	prefetchFailedAt               time.Time   // When its announced frames were last given up.
+	livePrefetcher, bulkPrefetcher *prefetcher    // Nil for a host.
+	backlogCopier                  *backlogCopier // Nil for a host.
+	prefetchFailedAt               time.Time      // When its announced frames were last given up.
 	prefetch                       prefetchState
 	withholding                    withholdingState
 	load                           readerLoad
@@ -106,6 +107,8 @@ func (g *ingestion) addSource(sourceURL string, h *host) *source {
 	g.sources[sourceURL] = src
 	if g.policy.readsAhead {
 		src.livePrefetcher, src.bulkPrefetcher = g.deferral.startPrefetcher(src, false), g.deferral.startPrefetcher(src, true)
+		src.backlogCopier = &backlogCopier{core: g.core, source: src}
+		g.spawn(src.backlogCopier.run)
 	}
 	if h == nil {
 		src.laggingAccounts = make(map[ids.DID]time.Time)

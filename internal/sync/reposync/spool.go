@@ -82,28 +82,38 @@ func (s *spool) selectOverflow(pending *deferredQueue) (overflow overflowFrame, 
 // writeFrames moves frames of src out of memory, as far as possible. core.mu is not held.
 func (s *spool) writeFrames(src *source, frames []overflowFrame) {
 	for _, frame := range frames {
-		location, err := s.allocate(src, len(frame.data))
-		if location.file != nil {
-			_, err = location.file.file.WriteAt(frame.data, location.offset)
+		location := s.writeFrame(src, frame.data)
+		if location.file == nil {
+			return
 		}
 		s.withLock(func() {
-			if err != nil {
-				s.logger.Warn("cannot write deferred commits to a temporary file; they stay in memory", "source", src.url, "error", err)
-				s.failedAt = time.Now()
-			}
-			if index := frame.position - frame.queue.removedCount; err == nil && location.file != nil && index >= 0 {
+			if index := frame.position - frame.queue.removedCount; index >= 0 {
 				s.deferral.replaceData(frame.queue, index, location)
 			} else {
 				s.release(location)
 			}
 		})
-		if err != nil || location.file == nil {
-			return
-		}
 	}
 }
 
-// allocate returns room for a frame, or the zero value if src has its share. Only the reader of src calls it, without core.mu.
+// writeFrame returns the zero value if the spool is full or fails. core.mu is not held.
+func (s *spool) writeFrame(src *source, data []byte) spooledFrame {
+	location, err := s.allocate(src, len(data))
+	if location.file != nil {
+		_, err = location.file.file.WriteAt(data, location.offset)
+	}
+	if err == nil {
+		return location
+	}
+	s.logger.Warn("cannot write deferred commits to a temporary file; they stay in memory or in the relay's log", "source", src.url, "error", err)
+	s.withLock(func() {
+		s.failedAt = time.Now()
+		s.release(location)
+	})
+	return spooledFrame{}
+}
+
+// allocate returns room for a frame, or the zero value if src has its share. core.mu is not held.
 func (s *spool) allocate(src *source, sizeBytes int) (location spooledFrame, err error) {
 	s.withLock(func() {
 		if current := src.spoolFile; current != nil && current.sizeBytes+int64(sizeBytes) <= s.getFileCapacity() {

@@ -83,3 +83,15 @@ func TestOnlyBulkAndLateCommitsAreAnnounced(t *testing.T) {
 		}
 	}
 }
+
+func TestGetFramesReportsWhatHasPassedHalfOfTheRetention(t *testing.T) {
+	const retainedCount, frameBytes = 64, 64 << 10
+	p := startPublisher(t, retainedCount*frameBytes)
+	for lastSeq := int64(1); lastSeq <= 2*retainedCount; lastSeq++ {
+		p.publish(t, 1, frameBytes)
+		expiringSeq, err := stream.GetExpiringSeq(t.Context(), http.DefaultClient, p.url)
+		if expected := max(0, lastSeq-retainedCount/2); err != nil || expiringSeq > expected || expiringSeq < expected-retainedCount/8 {
+			t.Fatalf("GetExpiringSeq() = %d, %v at lastSeq=%d, expected at most one segment below %d", expiringSeq, err, lastSeq, expected)
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/netclient"
@@ -24,6 +25,8 @@ const (
 	// MaxRequestedFrames bounds FrameRequest.Seqs.
 	MaxRequestedFrames   = 1024
 	maxFrameRequestBytes = 32 * MaxRequestedFrames
+	// ExpiringSeqHeader, in a response of getFrames, is the last sequence number that has passed half of the retention in bytes.
+	ExpiringSeqHeader = "Mumble-Expiring-Seq"
 )
 
 // ErrFrameNotServed reports a response of getFrames that lacks an announced frame, or has another in its place.
@@ -49,6 +52,7 @@ func (s *Server) serveFrames(w http.ResponseWriter, r *http.Request) error {
 	}
 	defer release()
 	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set(ExpiringSeqHeader, strconv.FormatInt(s.config.Log.GetExpiringSeq(), 10))
 	var encoder compressor
 	output := bufio.NewWriterSize(w, readBufferBytes)
 	defer output.Flush()
@@ -74,6 +78,34 @@ func (s *Server) serveFrames(w http.ResponseWriter, r *http.Request) error {
 
 // GetFrames returns the frames that a server has announced with these sequence numbers and sizes.
 func GetFrames(ctx context.Context, client *http.Client, serverURL string, seqs []int64, sizes []int) ([][]byte, error) {
+	response, err := requestFrames(ctx, client, serverURL, seqs)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	frames, body := make([][]byte, len(seqs)), bufio.NewReaderSize(response.Body, readBufferBytes)
+	for index, seq := range seqs {
+		if frames[index], err = readRequestedFrame(body, sizes[index]); err != nil {
+			return nil, fmt.Errorf("the frame with seq=%d: %w", seq, err)
+		}
+	}
+	_, _ = body.Peek(1) // Reaching the end lets the connection be reused.
+	return frames, nil
+}
+
+// GetExpiringSeq returns a server's ExpiringSeqHeader, or 0 without one.
+func GetExpiringSeq(ctx context.Context, client *http.Client, serverURL string) (int64, error) {
+	response, err := requestFrames(ctx, client, serverURL, []int64{0}) // No frame has that number.
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, binary.MaxVarintLen64)
+	expiringSeq, _ := strconv.ParseInt(response.Header.Get(ExpiringSeqHeader), 10, 64)
+	return expiringSeq, nil
+}
+
+func requestFrames(ctx context.Context, client *http.Client, serverURL string, seqs []int64) (*http.Response, error) {
 	input := FrameRequest{Seqs: seqs}
 	if !netclient.IsLoopbackURL(serverURL) {
 		input.Compression = compressionS2
@@ -88,18 +120,11 @@ func GetFrames(ctx context.Context, client *http.Client, serverURL string, seqs 
 	if err != nil {
 		return nil, err
 	}
-	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
 		return nil, xrpc.ReadError(response)
 	}
-	frames, body := make([][]byte, len(seqs)), bufio.NewReaderSize(response.Body, readBufferBytes)
-	for index, seq := range seqs {
-		if frames[index], err = readRequestedFrame(body, sizes[index]); err != nil {
-			return nil, fmt.Errorf("the frame with seq=%d: %w", seq, err)
-		}
-	}
-	_, _ = body.Peek(1) // Reaching the end lets the connection be reused.
-	return frames, nil
+	return response, nil
 }
 
 func readRequestedFrame(body *bufio.Reader, sizeBytes int) ([]byte, error) {

@@ -1,0 +1,73 @@
+package reposync
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/repo/repotest"
+)
+
+// expireFrames makes the relays report their present frames as expiring, and trim them after delay.
+func (s *overloadSimulation) expireFrames(delay time.Duration) {
+	for _, relay := range s.relays {
+		relay.update(func() { relay.expiringSeq = int64(len(relay.frames)) })
+	}
+	s.write(delay)
+	for _, relay := range s.relays {
+		relay.update(func() { relay.trimmedSeq = relay.expiringSeq })
+	}
+}
+
+func TestBacklogOutlastsTheRetentionOfTheRelays(t *testing.T) {
+	t.Parallel()
+	for name, alterFetched := range map[string]func(*testing.T, []byte) []byte{
+		"honest relays": nil,
+		"one relay is silent": func(t *testing.T, _ []byte) []byte {
+			<-t.Context().Done()
+			return nil
+		},
+		"one relay serves other bytes": func(_ *testing.T, frame []byte) []byte { return bytes.Repeat([]byte{0xa0}, len(frame)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				s := newOverloadSimulation(t, 1)
+				spammers := s.subjects[:4]
+				byteCount, drainTime := s.publishBeyondThePrefetchWindow(spammers)
+				s.write(2 * freshnessTarget)
+				if usedBytes := s.engine.spool.space.Used(); usedBytes > 0 {
+					t.Errorf("the spool has %d bytes, although no frame expires", usedBytes)
+				}
+				if alterFetched != nil {
+					s.relays[1].update(func() { s.relays[1].alterFetched = func(frame []byte) []byte { return alterFetched(t, frame) } })
+				}
+				s.expireFrames(3 * freshnessTarget)
+				s.write(drainTime)
+				s.expectStored(spammers...)
+				s.expectOnlyFetched()
+				s.expectFreshness(freshnessTarget)
+				if fetchedBytes := int(readCounter(s.engine.metrics.prefetchedBytes)); alterFetched == nil && fetchedBytes > byteCount*5/4 {
+					t.Errorf("%d bytes were fetched for frames of %d bytes", fetchedBytes, byteCount)
+				}
+				if usedBytes := s.engine.spool.space.Used() + s.engine.memory.Used(); usedBytes > 0 {
+					t.Errorf("%d bytes of the spool and the memory budget are still used", usedBytes)
+				}
+			})
+		})
+	}
+}
+
+// publishBeyondThePrefetchWindow returns the size of its frames, and the time that the sink needs for them.
+func (s *overloadSimulation) publishBeyondThePrefetchWindow(accounts []*hostedRepo) (byteCount int, drainTime time.Duration) {
+	const recordBytes, commitCount = 512 << 10, 4 * maxPrefetchedBytes / (512 << 10)
+	for number := range commitCount {
+		writes := newBulkWrites(number)
+		writes[0] = repotest.Put("app.bsky.feed.post/large", map[string]any{"text": strings.Repeat("x", recordBytes), "number": number})
+		s.publish(accounts[number%len(accounts)].commit(writes...))
+	}
+	return commitCount * recordBytes, commitCount * (1 + firehose.MaxOps) * virtualRecordCost
+}
