@@ -10,12 +10,29 @@ for a `did:web`. The activation succeeded without them.
 **Fix.** The activation calls `refreshIdentity` on the old host, which fences it, and then compares heads. Any further commit gives
 `RepoBehind`. The owner imports a new export to keep such commits, or sends an option to give them up.
 
-**Left.** The old host still acknowledges writes between the publication and its poll or the activation. Refusing those would need
-a read of the directory for every write. They are no longer lost silently. A `did:web`
-[now has that read](former-host-acknowledges-web-writes.md). A lease from the directory would not do either, because an
-owner's operation cannot wait for it, and both would stop all writes while the directory is down.
-`TestKnownIssueOldHostAcknowledgesAWriteBeforeItLearnsOfAMove` is expected to fail.
-
 **Cost.** A former host that keeps signing commits forces the owner to send `skipPreviousHost` or `trustPreviousHost`.
 
 **Test.** `TestActivationStopsThePreviousHostAndReportsItsLaterWrites`.
+
+## A lease closes the remaining interval
+
+That fix reported the lost writes, but the old host still acknowledged them. A `did:web` got
+[a read per write](former-host-acknowledges-web-writes.md). A lease was dismissed, on the grounds that an owner's operation cannot wait for it.
+It can, if the lease is short and the directory need not know who holds one.
+
+**Fix.** The directory acknowledges a change of host 500 ms after committing it, also to a repeated submission. A write needs a complete read
+of `/export/updates` that began less than 475 ms before its arrival. If the account is listed and not yet reconciled, the write resolves its identity.
+Only durations are compared, never the times of two machines.
+
+**Rejected.** A read for each write adds a round trip to all of them. A call from the directory to the old host lets anyone choose a URL for the
+directory to request. Waiting for the periodic poll itself would hold every write behind the reconciliation of one locked account.
+
+**Cost.** A move takes 500 ms longer. A host with writes reads the directory five times a second, instead of once. About half of the first writes
+of an idle host wait for one round trip, and others wait only if that exceeds 240 ms. When the directory hangs, writes stall once, for at most 1 s.
+
+**Left.** A host that gets no response cannot tell an outage of the directory, in which no move is possible, from a partition that hides one.
+Refusing in both would stop every write of the network during an outage, and `TestViewWithoutTheDirectoryServesItsLastStateAndReportsItsAge` requires those writes.
+`TestKnownIssueOldHostWithoutTheDirectoryAcknowledgesAWriteAfterAMove` shows it; under its earlier name that test had the same partition.
+A standard directory, or one of an earlier release, does not wait. A write that arrives before the acknowledgement can complete after it, and the activation reports it.
+
+**Tests.** `TestOldHostRefusesWritesOnceTheDirectoryHasAcknowledgedAMove`, `TestWritesContinueWhileTheDirectoryHangs`.

@@ -64,6 +64,9 @@ func (d *Directory) submit(w http.ResponseWriter, r *http.Request) error {
 	if err := d.waitUntilAcknowledgeable(r.Context(), hash, operation); err != nil {
 		return err
 	}
+	if err := d.waitForFormerHost(r.Context(), hash, operation); err != nil {
+		return err
+	}
 	w.Header().Set("ETag", formatETag(operation.CID))
 	return nil
 }

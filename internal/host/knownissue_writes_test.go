@@ -37,7 +37,8 @@ func TestKnownIssueDelayedWriteWithoutARequestIDUndoesADelete(t *testing.T) {
 	knownissue.ExpectFailure(t, violation)
 }
 
-func TestKnownIssueOldHostAcknowledgesAWriteBeforeItLearnsOfAMove(t *testing.T) {
+// startArrival cuts the old host off from the updates, which it cannot tell from an outage of the directory.
+func TestKnownIssueOldHostWithoutTheDirectoryAcknowledgesAWriteAfterAMove(t *testing.T) {
 	a := startArrival(t)
 	a.publishOwnMove()
 	var violation error

@@ -7,10 +7,15 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 )
+
+// MoveDelay is how long a Mumble directory waits between committing a change of an identity's host and acknowledging it.
+// So a complete read of the updates has every move that is acknowledged within MoveDelay of its start.
+const MoveDelay = 500 * time.Millisecond
 
 // UpdatePage is the response of /export/updates, an extension that lets a host
 // notice changes to its accounts without reading every new identity.
@@ -21,6 +26,8 @@ type UpdatePage struct {
 	// have another entry at the same sequence number.
 	AfterDigest string `json:"afterDigest,omitempty"`
 	Digest      string `json:"digest,omitempty"`
+	// IsFromExport is set if the directory lacks the extension.
+	IsFromExport bool `json:"-"`
 }
 
 // ListUpdatedDIDs returns the identities updated after the sequence number
@@ -34,7 +41,7 @@ func (c Client) ListUpdatedDIDs(ctx context.Context, afterSeq int64) (UpdatePage
 	if err != nil {
 		return UpdatePage{}, err
 	}
-	page = UpdatePage{Seq: afterSeq}
+	page = UpdatePage{Seq: afterSeq, IsFromExport: true}
 	for _, line := range export.Lines {
 		var entry Entry
 		if err := json.Unmarshal(line, &entry); err != nil {

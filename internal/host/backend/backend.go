@@ -58,6 +58,7 @@ type Backend struct {
 	Locks Locks
 
 	webResolutions singleflight.Group
+	lease          updateLease
 }
 
 // AccountHandler serves a request of an authenticated account.

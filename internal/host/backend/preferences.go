@@ -226,7 +226,7 @@ func (b *Backend) storePreferences(r *http.Request, account *state.Repo, modify 
 	if err := b.Limits.RecordWrites.Take(string(did), 1); err != nil {
 		return err
 	}
-	if err := b.CheckWebIdentity(r.Context(), did); err != nil {
+	if err := b.CheckStillHosted(r, did); err != nil {
 		return err
 	}
 	_, err := b.UpdateAsOwner(r, account, func(change *commit.Change) error {

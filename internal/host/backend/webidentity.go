@@ -12,6 +12,30 @@ import (
 	"mumble.social/mumble/internal/sync/identity"
 )
 
+// CheckStillHosted refuses r, a write of did, if the account has moved and is not fenced yet.
+func (b *Backend) CheckStillHosted(r *http.Request, did ids.DID) error {
+	defer b.ExtendReservation(r, did)()
+	if !did.IsPLC() {
+		return b.CheckWebIdentity(r.Context(), did)
+	}
+	if isUpdated, err := b.hasUncheckedUpdate(r.Context(), did); !isUpdated {
+		return err
+	}
+	if account := b.Store.GetRepo(did); account == nil || account.Deleted || account.Fenced {
+		return nil
+	}
+	checkedAt := time.Now()
+	resolved, err := b.resolveAfter(r.Context(), did, checkedAt)
+	if err != nil { // Writes continue without the directory.
+		return r.Context().Err()
+	}
+	if resolved.Host != b.PublicURL {
+		return xrpc.NewError(http.StatusBadRequest, "AccountMigrated", "the DID document of %s names the host %q; write to that host", did, resolved.Host)
+	}
+	b.ForgetUpdates(did, checkedAt)
+	return nil
+}
+
 // CheckWebIdentity refuses a write of a did:web account unless a document that was requested after the call names this
 // host and its key. No log announces a change of that document, and a write after a move would be lost. It does not fence
 // the account, since a web cache can return an earlier document. A fenced account is left to the write's own checks.

@@ -152,7 +152,7 @@ func (w *Watcher) loadCursor(ctx context.Context) error {
 func (w *Watcher) readPage(ctx context.Context) (hasMore bool, _ error) {
 	pageContext, cancel := context.WithTimeout(ctx, backend.DirectoryTimeout)
 	defer cancel()
-	page, err := w.service.Directory.ListUpdatedDIDs(pageContext, w.cursor)
+	page, err := w.service.ListUpdatedDIDs(pageContext, w.cursor)
 	if err != nil {
 		return false, err
 	}
@@ -199,7 +199,10 @@ func (s *Service) lockAndReconcile(ctx context.Context, did ids.DID) error {
 		return err
 	}
 	defer release()
-	_, err = s.reconcile(ctx, did)
+	checkedAt := time.Now()
+	if _, err = s.reconcile(ctx, did); err == nil {
+		s.ForgetUpdates(did, checkedAt)
+	}
 	return err
 }
 

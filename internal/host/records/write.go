@@ -116,7 +116,7 @@ func (b *batch) commit(r *http.Request) (commit.Result, error) {
 	if err := b.Limits.RecordWrites.Take(string(did), max(len(b.request.Writes), 1)); err != nil {
 		return commit.Result{}, err
 	}
-	if err := b.CheckWebIdentity(ctx, did); err != nil {
+	if err := b.CheckStillHosted(r, did); err != nil {
 		return commit.Result{}, err
 	}
 	const maxRotationWaits, rotationTimeout = 8, 20 * time.Second

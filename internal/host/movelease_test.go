@@ -1,0 +1,51 @@
+package host_test
+
+import (
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/plc"
+)
+
+func moveToOtherHost(data plc.Data) plc.Data { return data.WithHost("https://other.test") }
+
+func TestOldHostRefusesWritesOnceTheDirectoryHasAcknowledgedAMove(t *testing.T) {
+	f := newFixture(t)
+	for index := range 3 {
+		account, rotationKey := f.signUpWithKey(fmt.Sprint("bob", index))
+		// The lock keeps the periodic poll from fencing the account.
+		release, err := f.host.Service.GetBackend().Locks.Acquire(t.Context(), string(account.DID))
+		f.check(err)
+		f.publishUpdate(account, rotationKey, func(data plc.Data) plc.Data { return data.WithHandle("renamed.test") })
+		time.Sleep(plc.MoveDelay) // The next write begins a lease.
+		f.post(account)
+		f.publishUpdate(account, rotationKey, moveToOtherHost)
+		f.expectError(f.tryPost(account), "AccountMigrated")
+		f.expectError(f.putEmptyPreferences(account), "AccountMigrated")
+		f.post(f.alice)
+		release()
+	}
+}
+
+func TestWritesContinueWhileTheDirectoryHangs(t *testing.T) {
+	f := newFixture(t)
+	var isHanging atomic.Bool
+	gatewayURL := f.startDirectoryGateway(func(_ http.ResponseWriter, r *http.Request) bool {
+		if isHanging.Load() {
+			select {
+			case <-r.Context().Done():
+			case <-t.Context().Done():
+			}
+		}
+		return false
+	})
+	f.restartWith(func() { f.host.HostConfig.DirectoryURL = gatewayURL })
+	isHanging.Store(true)
+	time.Sleep(plc.MoveDelay)
+	f.post(f.alice)
+	f.restartWith(func() {})
+	f.post(f.alice)
+}
