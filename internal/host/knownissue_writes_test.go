@@ -10,8 +10,8 @@ import (
 	"mumble.social/mumble/internal/testing/knownissue"
 )
 
-// Each app reads the list, and writes it back with its own change and no swapVersion.
-func TestKnownIssueUnconditionalPutPreferencesUndoesAnotherDevicesChange(t *testing.T) {
+// Two tabs of one session write the list back without a swapVersion. One tab that replaces its own change sends the same bytes.
+func TestKnownIssueUnconditionalPutPreferencesUndoesAChangeOfTheSameSession(t *testing.T) {
 	f := newFixture(t)
 	stored, _ := f.query(f.alice.Client, "app.bsky.actor.getPreferences", nil)["preferences"].([]any)
 	for _, name := range []string{"first", "second"} {

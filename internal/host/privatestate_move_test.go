@@ -62,3 +62,23 @@ func TestStalePreferencesKeepThePrivateStateOfADeactivatedAccount(t *testing.T) 
 	f.check(f.writeAllPreferences(f.alice, stale))
 	f.expectDraftText(f.alice, "second")
 }
+
+func TestFormerHostRefusesUpdateSeen(t *testing.T) {
+	f := newFixtureWithPassword(t)
+	updateSeen := func(account *hosttest.Account) error {
+		return f.call(account.Client, "app.bsky.notification.updateSeen", object{"seenAt": "2020-01-01T00:00:00Z"})
+	}
+	source, destination := f.alice, f.createIncomingAccount(f.alice, hosttest.Start(t, f.directory.URL))
+	for range 2 {
+		f.check(f.importArchive(destination, f.export(source)))
+		f.check(updateSeen(source))
+		signed := f.signMove(source, destination)
+		f.expectError(updateSeen(source), "AccountMigrated")
+		f.check(updateSeen(destination))
+		f.check(f.submitMove(destination, signed))
+		f.check(f.call(destination.Client, activateAccount, nil))
+		f.check(f.call(source.Client, deactivateAccount, object{}))
+		f.expectError(updateSeen(source), "AccountMigrated")
+		source, destination = destination, source
+	}
+}

@@ -51,7 +51,7 @@ func Register(b *backend.Backend, openSignup bool) *Service {
 	b.Router.Query("com.atproto.server.getServiceAuth", read(s.getServiceAuth))
 	b.Router.Procedure("social.mumble.server.changePassword", update(s.changePassword))
 	b.Router.Procedure("com.atproto.server.deleteAccount", update(s.deleteAccount))
-	b.Router.Query("app.bsky.actor.getPreferences", read(b.Authenticate(s.getPreferences)))
+	b.Router.Query("app.bsky.actor.getPreferences", update(b.Authenticate(s.getPreferences)))
 	b.Router.Procedure("com.atproto.server.requestPasswordReset", update(s.requestPasswordReset))
 	b.Router.Procedure(resetPasswordMethod, update(s.resetPassword))
 	b.Router.Query("com.atproto.server.listAppPasswords", read(b.Authenticate(s.listAppPasswords)))
@@ -151,9 +151,12 @@ func (s *Service) eraseAccount(r *http.Request, confirmation backend.Confirmatio
 	return err
 }
 
-func (s *Service) getPreferences(w http.ResponseWriter, _ *http.Request, account *state.Repo) error {
+func (s *Service) getPreferences(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
 	encoded, version, err := s.ReadPreferences(account.DID)
 	if err != nil {
+		return err
+	}
+	if err := s.RecordPreferenceRead(r, encoded); err != nil {
 		return err
 	}
 	xrpc.WriteEncodedJSON(w, slices.Concat(bytes.TrimSuffix(encoded, []byte("}")), []byte(`,"version":"`+version+`"}`)))

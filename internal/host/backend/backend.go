@@ -57,8 +57,9 @@ type Backend struct {
 	// It avoids wasted work; the conditions of commands keep the state right without it.
 	Locks Locks
 
-	webResolutions singleflight.Group
-	lease          updateLease
+	webResolutions  singleflight.Group
+	lease           updateLease
+	preferenceReads preferenceReads
 }
 
 // AccountHandler serves a request of an authenticated account.

@@ -7,6 +7,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/ratelimit"
 	"mumble.social/mumble/internal/storage/replication"
 )
 
@@ -32,6 +33,15 @@ func (b *Backend) ReleaseProofForRetry(r *http.Request, err error) error {
 		b.Auth.Proofs.ReleaseProof(r)
 	}
 	return err
+}
+
+// CountRequest takes count units of the limit of did, unless this attempt of r repeats an overtaken one. It must precede
+// every check that can refuse r as overtaken.
+func CountRequest(r *http.Request, limiter *ratelimit.Limiter, did ids.DID, count int) error {
+	if replication.GetTicket(r) != "" {
+		return nil
+	}
+	return limiter.Take(string(did), count)
 }
 
 // ReadTicket returns the ticket of the last RefuseOvertaken of r.

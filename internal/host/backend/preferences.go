@@ -182,6 +182,11 @@ func (b *Backend) ReplacePreferences(r *http.Request, account *state.Repo, repla
 			return cmp.Or(err, newMovingError(current))
 		}
 		stored, isImport := *preferences, isArriving || current.Deactivated && current.RevisionFloor != 0
+		if !isImport {
+			if err := b.checkPreferencesWereRead(r, &stored, &replacement, swapVersion != ""); err != nil {
+				return err
+			}
+		}
 		*preferences = replacement
 		for _, itemType := range privateStateTypes {
 			isReplaced := preferences.findItem(itemType) >= 0
@@ -216,6 +221,15 @@ func (b *Backend) isArriving(account *state.Repo) (bool, error) {
 	return !lacksCommits || account.OtherHost != "", err
 }
 
+// CheckNotLeaving refuses a write that the account's next host would not get.
+func (b *Backend) CheckNotLeaving(account *state.Repo) error {
+	isArriving, err := b.isArriving(account)
+	if err == nil && isLeaving(account) && !isArriving {
+		return newMovingError(account)
+	}
+	return err
+}
+
 func newMovingError(account *state.Repo) error {
 	return xrpc.NewError(http.StatusBadRequest, "AccountMigrated",
 		"account %s has moved or is moving; write to the host in its DID document, call activateAccount to resume here, or call importRepo first to return", account.DID)
@@ -223,7 +237,7 @@ func newMovingError(account *state.Repo) error {
 
 func (b *Backend) storePreferences(r *http.Request, account *state.Repo, modify func(*Preferences, *state.Repo) error) error {
 	did := account.DID
-	if err := b.Limits.RecordWrites.Take(string(did), 1); err != nil {
+	if err := CountRequest(r, b.Limits.RecordWrites, did, 1); err != nil {
 		return err
 	}
 	if err := b.CheckStillHosted(r, did); err != nil {

@@ -66,6 +66,9 @@ func (p *proxy) updateSeen(w http.ResponseWriter, r *http.Request, account *stat
 	seenAt := time.UnixMicro(min(input.SeenAt.UnixMicro(), p.Committer.Clock.Now().UnixMicro()))
 	key := state.SeenAtKey(account.DID)
 	_, err := p.UpdateAsOwner(r, account, func(change *commit.Change) error {
+		if err := p.CheckNotLeaving(change.Current); err != nil {
+			return err
+		}
 		stored, err := p.Store.ReadRow(key)
 		change.Account = nil
 		change.Set(key, []byte(mergeReadState(string(stored), seenAt, input.SeenSet)))
