@@ -23,8 +23,8 @@ a follower's: it is now stamped again once applied. An activation was checked on
 deactivation during that read.
 
 **Cost.** Under load, a second map update per write, and up to 4 MB more. With 24 closed-loop writers of one record and of one account's
-preferences at three members, 2,400 requests took 2.9 attempts on average and at most 8. Each attempt counts toward the rate
-limit. The 32nd refusal is a 503.
+preferences at three members, 2,400 requests took 2.9 attempts on average and at most 8. Each attempt
+[counted toward the rate limit](attempts-consume-rate-limit.md). The 32nd refusal is a 503.
 
 **Tests.** `TestFifthAttemptOfAnOvertakenRequestDoesNotUndoALaterWrite`, `TestContinuousChangesDoNotStarveARequest`,
 `TestWriteAtALaggingLeaderOvertakesAnEarlierRequest`, `TestDeactivationOvertakesAnActivationThatWaitsForTheDirectory`.

@@ -8,11 +8,11 @@ then failed with 503, so the session stayed valid.
 **Cause.** A reservation of the account expired after 1 s, while the request waited for the hasher. All 32 attempts were overtaken.
 
 **Fix.** The reservation is extended during each slow step before a revocation: hashing a new password, verifying one (also for a form),
-and reading the directory for an owner's token. The last has no test of its own.
+and reading the directory for an owner's token.
 
 **Rejected.** Extending it for the whole attempt blocks a request that needs a lock whose holder waits for the reservation.
 
 **Cost.** The account's other writes wait for those steps, at most 30 s each. In the case above, the change takes four attempts and 15 s.
-A wait for the account's lock or for a `did:web` document still does not extend a reservation.
+A wait for the account's lock or for a `did:web` document [now extends it too](lock-wait-outlasts-reservation.md).
 
-**Tests.** `TestContinuousChangesDoNotPreventASlowPasswordChange`.
+**Tests.** `TestContinuousChangesDoNotPreventASlowPasswordChange`, `TestContinuousChangesDoNotStarveARequestWithAnOwnerToken`.

@@ -109,7 +109,12 @@ func (h *Host) Ready() error { return cmp.Or(h.relays.GetRecoveryError(), h.back
 func (h *Host) IsLeader() bool { return h.backend.Store.Group.IsLeader() }
 
 // Drain implements daemon.Drainer.
-func (h *Host) Drain(ctx context.Context) { h.backend.Store.Group.Drain(ctx) }
+func (h *Host) Drain(ctx context.Context) {
+	if group := h.backend.Store.Group; group.IsLeader() && group.CountMembers() > 1 {
+		defer h.identities.PauseOperations(ctx)()
+	}
+	h.backend.Store.Group.Drain(ctx)
+}
 
 // Close implements daemon.Service.
 func (h *Host) Close() error { return h.backend.Store.Group.Close() }

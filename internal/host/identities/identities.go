@@ -6,6 +6,8 @@ package identities
 import (
 	"net/http"
 
+	"golang.org/x/sync/semaphore"
+
 	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -20,11 +22,13 @@ const signOperationMethod = "com.atproto.identity.signPlcOperation"
 type Service struct {
 	*backend.Backend
 	viewURL string
+	// operations has one unit acquired by each request that holds or waits for an account's lock.
+	operations *semaphore.Weighted
 }
 
 // Register adds the package's routes. viewURL, if not empty, resolves the handles of other hosts.
 func Register(b *backend.Backend, viewURL string) *Service {
-	s, read := &Service{b, viewURL}, b.Store.ServeRead
+	s, read := &Service{b, viewURL, semaphore.NewWeighted(operationUnits)}, b.Store.ServeRead
 	b.Router.HandleFunc("GET /.well-known/atproto-did", read(s.serveHandleDID))
 	b.Router.Query("com.atproto.identity.resolveHandle", read(s.resolveHandle))
 	b.Router.Procedure(identity.ResolveHandlesNSID, read(s.resolveHandles))
@@ -45,7 +49,7 @@ func Register(b *backend.Backend, viewURL string) *Service {
 
 // serveLocked runs handler on the leader, with the account's lock held.
 func (s *Service) serveLocked(handler backend.AccountHandler) xrpc.HandlerFunc {
-	return s.Store.ServeUpdate(s.Authenticate(backend.ReadBodyFirst(s.withTicket(s.withAccountLock(handler)))))
+	return s.Store.ServeUpdate(s.Authenticate(backend.ReadBodyFirst(s.withTicket(s.trackOperation(s.withAccountLock(handler))))))
 }
 
 // withTicket waits for a reservation of the account without its lock, which the reserving request may need.
@@ -57,14 +61,13 @@ func (s *Service) withTicket(handler backend.AccountHandler) backend.AccountHand
 
 func (s *Service) withAccountLock(handler backend.AccountHandler) backend.AccountHandler {
 	return func(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
-		// The first check keeps most repetitions from counting toward the limit.
-		if err := s.CheckNotOvertaken(r, s.Store.GetRepo(account.DID)); err != nil {
+		if err := backend.CountRequest(r, s.Limits.IdentityChanges, account.DID, 1); err != nil {
 			return err
 		}
-		if err := s.Limits.IdentityChanges.Take(string(account.DID), 1); err != nil {
-			return err
-		}
+		// No holder of the lock waits for this reservation: r made it with the lock held, and later holders check IsReserved.
+		resumeExpiry := s.ExtendReservation(r, account.DID)
 		release, err := s.Locks.Acquire(r.Context(), string(account.DID))
+		resumeExpiry()
 		if err != nil {
 			return err
 		}

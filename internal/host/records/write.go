@@ -15,6 +15,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/blobs"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/schema"
@@ -113,7 +114,7 @@ func (b *batch) commit(r *http.Request) (commit.Result, error) {
 	if err := b.Auth.AuthorizeWrites(r, b.request.Writes); err != nil {
 		return commit.Result{}, err
 	}
-	if err := b.Limits.RecordWrites.Take(string(did), max(len(b.request.Writes), 1)); err != nil {
+	if err := backend.CountRequest(r, b.Limits.RecordWrites, did, max(len(b.request.Writes), 1)); err != nil {
 		return commit.Result{}, err
 	}
 	if err := b.CheckStillHosted(r, did); err != nil {
