@@ -46,6 +46,12 @@ type Backup struct {
 	// TruncatedBlobs, if set, collects the CIDs of the blobs that the host delivers only in part, so that a later
 	// Update does not wait for them again.
 	TruncatedBlobs *sync.Map
+	// ConfirmedBlobs, if set, makes RestoreBlobs request every blob that the host does not list as missing. It
+	// collects the CIDs of those that the host serves, so that a later call does not request them again.
+	ConfirmedBlobs *sync.Map
+	// CheckUpload, if set, can refuse an upload of the repository or the preferences. It is called after the host's
+	// migrationVersion has been read, so a Mumble host refuses the upload if an import or activation follows the check.
+	CheckUpload func() error
 }
 
 // Summary describes a backup.
@@ -142,6 +148,11 @@ func (b Backup) RestoreBlobs(ctx context.Context, host *client.Client, skippedBl
 	blobs, err := listAllBlobs(listPage)
 	if err != nil {
 		return nil, err
+	}
+	if b.ConfirmedBlobs != nil {
+		if blobs, err = b.appendUnservedBlobs(ctx, host, blobs); err != nil {
+			return nil, err
+		}
 	}
 	_, missingBlobs, err = b.transferBlobs("Uploading", blobs, func(blob cid.CID) error {
 		if slices.Contains(skippedBlobs, blob) {

@@ -116,11 +116,7 @@ func (b Backup) downloadBlob(ctx context.Context, host *client.Client, blob cid.
 func (b Backup) fetchBlob(parent context.Context, host *client.Client, blob cid.CID) (length int64, err error) {
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
-	params := url.Values{"did": {host.Session().DID}, "cid": {blob.String()}}
-	response, err := host.Send(ctx, client.Request{NSID: "com.atproto.sync.getBlob", Params: params})
-	if isBlobNotFound(err) {
-		return 0, errBlobUnavailable
-	}
+	response, err := requestBlob(ctx, host, blob)
 	if err != nil {
 		return 0, err
 	}
@@ -133,6 +129,39 @@ func (b Backup) fetchBlob(parent context.Context, host *client.Client, blob cid.
 	defer body.idleTimer.Stop()
 	err = downloadFile(path, body, func(content io.Reader) error { return verifyBlob(blob, content) })
 	return body.length, cmp.Or(parent.Err(), err)
+}
+
+func requestBlob(ctx context.Context, host *client.Client, blob cid.CID) (*http.Response, error) {
+	params := url.Values{"did": {host.Session().DID}, "cid": {blob.String()}}
+	response, err := host.Send(ctx, client.Request{NSID: "com.atproto.sync.getBlob", Params: params})
+	if isBlobNotFound(err) {
+		return nil, errBlobUnavailable
+	}
+	return response, err
+}
+
+// appendUnservedBlobs appends to missingBlobs the repository's other blobs that the host does not serve. The reference
+// PDS neither serves nor lists as missing a blob that was uploaded while no record referred to it.
+func (b Backup) appendUnservedBlobs(ctx context.Context, host *client.Client, missingBlobs []cid.CID) ([]cid.CID, error) {
+	repository, err := b.Inspect()
+	if err != nil {
+		return nil, err
+	}
+	for _, blob := range missingBlobs {
+		delete(repository.recordPathByBlob, blob)
+	}
+	_, unservedBlobs, err := b.transferBlobs("Checking", repository.listBlobs(), func(blob cid.CID) error {
+		if _, isConfirmed := b.ConfirmedBlobs.Load(blob); isConfirmed {
+			return nil
+		}
+		response, err := requestBlob(ctx, host, blob)
+		if err != nil {
+			return err
+		}
+		b.ConfirmedBlobs.Store(blob, true)
+		return response.Body.Close()
+	})
+	return append(missingBlobs, unservedBlobs...), err
 }
 
 // blobReader counts the bytes of a response, restarts idleTimer with each, and marks its failure as errBlobIncomplete.
@@ -194,6 +223,9 @@ func (b Backup) uploadBlob(ctx context.Context, host *client.Client, blob cid.CI
 	}
 	return uploadFile(b.locateBlob(blob), func(body *io.SectionReader) error {
 		_, err := host.UploadBlob(ctx, cmp.Or(mimeType, defaultMimeType), body)
+		if failure, ok := errors.AsType[*client.Error](err); ok && failure.Message == "Blob has been takendown, cannot re-upload" {
+			return errBlobUnavailable // The reference PDS has no error name for the case.
+		}
 		return err
 	})
 }

@@ -16,11 +16,11 @@ import (
 // ImportRepository uploads the repository to an inactive account.
 func (b Backup) ImportRepository(ctx context.Context, host *client.Client) error {
 	b.ReportProgress("Uploading the repository")
-	return uploadFile(b.locateRepository(), func(body *io.SectionReader) error { return importArchive(ctx, host, body) })
+	return uploadFile(b.locateRepository(), func(body *io.SectionReader) error { return b.importArchive(ctx, host, body) })
 }
 
-func importArchive(ctx context.Context, host *client.Client, body *io.SectionReader) error {
-	return CallInOrder(ctx, host, "com.atproto.repo.importRepo", "application/vnd.ipld.car", body, nil)
+func (b Backup) importArchive(ctx context.Context, host *client.Client, body *io.SectionReader) error {
+	return b.callInOrder(ctx, host, "com.atproto.repo.importRepo", "application/vnd.ipld.car", body, nil)
 }
 
 // ImportAndVerifyRepository also reads the repository back. The reference PDS applies an import as a difference,
@@ -39,7 +39,7 @@ func (b Backup) ImportAndVerifyRepository(ctx context.Context, host *client.Clie
 	if err := errors.Join(err, repo.WriteExport(&archive, emptyHead, nil, nil)); err != nil {
 		return err
 	}
-	if err := importArchive(ctx, host, NewBody(archive.Bytes())); err != nil {
+	if err := b.importArchive(ctx, host, NewBody(archive.Bytes())); err != nil {
 		return err
 	}
 	if err := b.ImportRepository(ctx, host); err != nil {

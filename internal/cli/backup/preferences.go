@@ -76,5 +76,5 @@ func (b Backup) RestorePreferences(ctx context.Context, host *client.Client, isS
 	if err != nil {
 		return nil, err
 	}
-	return omittedTypes, CallInOrder(ctx, host, "app.bsky.actor.putPreferences", "application/json", NewBody(body), nil)
+	return omittedTypes, b.callInOrder(ctx, host, "app.bsky.actor.putPreferences", "application/json", NewBody(body), nil)
 }

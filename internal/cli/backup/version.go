@@ -13,12 +13,21 @@ import (
 
 // CallInOrder calls a procedure that a Mumble host refuses if it arrives after a later one, or after an activation.
 // It repeats the call once if an earlier, delayed one has overtaken it.
-func CallInOrder(ctx context.Context, host *client.Client, nsid, contentType string, body *io.SectionReader, output any) (err error) {
+func CallInOrder(ctx context.Context, host *client.Client, nsid, contentType string, body *io.SectionReader, output any) error {
+	return Backup{}.callInOrder(ctx, host, nsid, contentType, body, output)
+}
+
+func (b Backup) callInOrder(ctx context.Context, host *client.Client, nsid, contentType string, body *io.SectionReader, output any) (err error) {
 	for range 2 {
 		var status struct{ MigrationVersion string }
 		err = host.Query(ctx, "com.atproto.server.checkAccountStatus", nil, &status)
 		if err != nil && !IsRefusedAfterTakedown(err) {
 			return err
+		}
+		if b.CheckUpload != nil {
+			if err := b.CheckUpload(); err != nil {
+				return err
+			}
 		}
 		request := client.Request{NSID: nsid, IsProcedure: true, ContentType: contentType, Body: body}
 		if status.MigrationVersion != "" {

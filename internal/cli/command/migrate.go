@@ -39,7 +39,9 @@ func migrateAccount(ctx context.Context, command *cli.Command, manager *useracco
 		}
 	}
 	if command.Bool("abort") {
-		hostURL, err := manager.AbortMigration(ctx, command.String("plc-token"))
+		hostURL, err := manager.AbortMigration(ctx, command.String("plc-token"), func(warning string) {
+			fmt.Fprintln(command.Root().ErrWriter, "Warning: "+warning)
+		})
 		if err != nil {
 			return err
 		}

@@ -55,9 +55,10 @@ func (m *migration) planAbort(ctx context.Context) ([]handover.Action, error) {
 func (m *migration) cancelMove(ctx context.Context) error {
 	history := m.observation.History
 	data := history.Head().Data
-	// The owner's signature must not confirm a removal of the owner's key that the move would have nullified.
-	if base := history.FindOperation(m.state.Move.Prev); base != nil && slices.Index(data.RotationKeys, m.getOwnerKey()) != 0 {
-		data.RotationKeys = base.Data.RotationKeys
+	currentKeys := data.RotationKeys
+	// The owner's signature must not confirm a removal or demotion of the owner's key that the move would have nullified.
+	if base := history.FindOperation(m.state.Move.Prev); base != nil && slices.Contains(base.Data.RotationKeys, m.getOwnerKey()) {
+		data.RotationKeys = restoreKeyRank(currentKeys, base, m.getOwnerKey())
 	}
 	operation, err := plc.NewUpdate(m.state.Move.Prev, data, m.RotationKey)
 	if err == nil {
@@ -66,7 +67,24 @@ func (m *migration) cancelMove(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("canceling the signed move: %w", err)
 	}
+	if m.ReportAbortWarning != nil && !slices.Equal(data.RotationKeys, currentKeys) {
+		m.ReportAbortWarning(fmt.Sprintf("the rotation keys had changed to %v since the move was signed; your key has its rank again, so they are now %v", currentKeys, data.RotationKeys))
+	}
 	return nil
+}
+
+// restoreKeyRank returns currentKeys with didKey before every key that did not outrank it in base.
+func restoreKeyRank(currentKeys []string, base *plc.Operation, didKey string) []string {
+	var higherKeys, lowerKeys []string
+	for index, key := range currentKeys {
+		if slices.Contains(listHigherKeys(base, didKey), key) && !slices.Contains(currentKeys[:index], didKey) {
+			higherKeys = append(higherKeys, key)
+		} else if key != didKey {
+			lowerKeys = append(lowerKeys, key)
+		}
+	}
+	keys := slices.Concat(higherKeys, []string{didKey}, lowerKeys)
+	return keys[:min(len(keys), plc.MaxRotationKeys)]
 }
 
 // reactivateStandardSource first has the host cancel a move that it signed, which its activateAccount does not.

@@ -38,6 +38,10 @@ func (m *migration) completeAndActivate(ctx context.Context) error {
 		return err
 	}
 	if !status.Activated {
+		// The network no longer listens to the old host, so its failure must not stop the move.
+		statusCtx, cancel := context.WithTimeout(ctx, formerHostTimeout)
+		_ = m.recordLateDeactivation(statusCtx)
+		cancel()
 		skippedBlobs, err := m.checkBlobSizes(ctx)
 		if err != nil {
 			return err
@@ -84,6 +88,9 @@ func (m *migration) requestActivation(ctx context.Context) error {
 // hasDestinationWritten reports whether the new host has signed a commit above the copy. An earlier run has then
 // activated the account, and whatever the owner has changed since must stay.
 func (m *migration) hasDestinationWritten(ctx context.Context, status accountStatus) (bool, error) {
+	if hasArrived, err := m.hasArrived(ctx, status); hasArrived && !status.Activated || err != nil {
+		return hasArrived, err
+	}
 	if hasCopy, err := m.hasDestinationCopy(ctx, status); !hasCopy {
 		return false, err
 	}
@@ -92,5 +99,6 @@ func (m *migration) hasDestinationWritten(ctx context.Context, status accountSta
 		return false, err
 	}
 	head, err := backup.FetchHead(ctx, m.destination) // The reference PDS reports the time of an import as its revision.
-	return err == nil && head.Commit.Rev > m.state.ImportedRev, err
+	// Another device's import can have a later revision too.
+	return err == nil && head.Commit.Rev > m.state.ImportedRev && (status.Activated || !m.wasSignedByOtherHost(head)), err
 }

@@ -68,7 +68,10 @@ func (m *migration) uploadData(ctx context.Context, skippedBlobs []cid.CID) erro
 	if err != nil {
 		return err
 	}
-	if isMumble && m.state.ImportedCommit.Defined() {
+	data.CheckUpload = func() error { return m.checkUploadIsCurrent(ctx, head) }
+	if !isMumble {
+		data.ConfirmedBlobs = &m.confirmedBlobs
+	} else if m.state.ImportedCommit.Defined() {
 		if err := m.forgetLostImport(ctx); err != nil {
 			return err
 		}

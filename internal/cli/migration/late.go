@@ -56,6 +56,17 @@ func (m *migration) copyLateWrites(ctx context.Context) error {
 	if err := retireAccount(ctx, m.Source); err != nil {
 		return err
 	}
+	status, err := fetchStatus(ctx, m.destination)
+	if err != nil {
+		return err
+	}
+	if hasArrived, err := m.hasArrived(ctx, status); err != nil {
+		return err
+	} else if hasArrived {
+		// Another device has completed the move, and has fenced a Mumble host. checkForLateWrites compares any other.
+		m.state.IsFenced, err = isMumbleHost(ctx, m.HTTP, m.Source.Session())
+		return err
+	}
 	if m.LateWrites == LateWritesKeep {
 		m.state.UnmovedRev = 0
 		return m.copyData(ctx)

@@ -105,6 +105,8 @@ type Config struct {
 
 	SaveState      func(State) error   // Optional. It must make State durable.
 	ReportProgress func(status string) // Optional.
+	// ReportAbortWarning, if set, is called if Abort has had to change the identity's rotation keys.
+	ReportAbortWarning func(warning string)
 	// OnPublished, if set, is called once the directory has an operation that
 	// was sent at sentAt. The first one ends the old host's epoch.
 	OnPublished func(operation *plc.Operation, sentAt time.Time)
@@ -117,7 +119,7 @@ type migration struct {
 	observation handover.Observation // Read at the start of the step.
 	recommended plc.Data             // The new host's credentials, in StepSwitch.
 
-	truncatedBlobs sync.Map
+	truncatedBlobs, confirmedBlobs sync.Map
 }
 
 // Run continues a migration to its end. It returns the latest state, also with an error.

@@ -46,11 +46,16 @@ func (m *migration) checkRetainedCopy(ctx context.Context) error {
 	if latest.Rev <= head.Commit.Rev {
 		return nil
 	}
+	return m.saveNewerCopy(ctx, head)
+}
+
+// saveNewerCopy downloads the new host's copy, and returns ErrNewerCopy if its revision is above that of head.
+func (m *migration) saveNewerCopy(ctx context.Context, head repo.Head) error {
 	retained := m.openBackup()
 	retained.Directory = m.OtherCopyDirectory
 	summary, err := retained.Update(ctx, m.destination)
 	if err != nil {
-		return fmt.Errorf("the new host has the newer revision %s, which could not be saved: %w", latest.Rev, err)
+		return fmt.Errorf("the new host has a revision above %s, which could not be saved: %w", head.Commit.Rev, err)
 	}
 	if summary.Rev <= head.Commit.Rev { // The reference PDS reports the time of an import as its revision.
 		return nil
@@ -84,8 +89,17 @@ func (m *migration) recordInitialRev(ctx context.Context) error {
 
 // wasSignedByDestination tells a copy from an earlier stay on the new host from one that an abandoned move has left.
 func (m *migration) wasSignedByDestination(head repo.Head) bool {
+	return m.wasSignedUnder(head, func(data plc.Data) bool { return isHost(data, m.state.Destination.Host) })
+}
+
+func (m *migration) wasSignedByOtherHost(head repo.Head) bool {
+	return m.wasSignedUnder(head, func(data plc.Data) bool { return !isHost(data, m.state.Destination.Host) })
+}
+
+// wasSignedUnder reports whether head has the signing key of an operation that isSelected accepts.
+func (m *migration) wasSignedUnder(head repo.Head, isSelected func(plc.Data) bool) bool {
 	return slices.ContainsFunc(m.observation.History.Operations, func(operation plc.AcceptedOperation) bool {
 		key, err := signing.ParseDIDKey(operation.Data.SigningKey())
-		return err == nil && isHost(operation.Data, m.state.Destination.Host) && head.Commit.Verify(key) == nil
+		return err == nil && isSelected(operation.Data) && head.Commit.Verify(key) == nil
 	})
 }

@@ -43,6 +43,14 @@ func (m *migration) checkSourceIsComplete(ctx context.Context) error {
 	return err
 }
 
+// recordLateDeactivation notices a deactivation since the fence, which does not prevent one.
+func (m *migration) recordLateDeactivation(ctx context.Context) error {
+	if m.Source == nil || !m.state.IsFenced || m.state.IsDeactivated {
+		return nil
+	}
+	return m.recordSourceStatus(ctx)
+}
+
 func (m *migration) recordSourceStatus(ctx context.Context) error {
 	status, err := m.fetchSourceStatus(ctx)
 	if err == nil {

@@ -121,6 +121,9 @@ func (m *migration) publishMove(ctx context.Context) error {
 	if err := m.copyUntilUnchanged(ctx); err != nil {
 		return err
 	}
+	if err := m.recordLateDeactivation(ctx); err != nil {
+		return err
+	}
 	m.ReportProgress("Publishing the move in the directory")
 	if err := m.recordRemovedKeys(base.Data, operation.Data, m.state.Move.Signer); err != nil {
 		return err
@@ -161,7 +164,8 @@ func (m *migration) listUserKeys() []signing.PublicKey {
 
 // recordRemovedKeys saves the state, because the keys are unknown once the operation is published.
 func (m *migration) recordRemovedKeys(before, after plc.Data, signer string) error {
-	for _, key := range before.RotationKeys {
+	// The operation nullifies any that follows before.
+	for _, key := range slices.Concat(before.RotationKeys, m.observation.History.Head().Data.RotationKeys) {
 		if !slices.Contains(after.RotationKeys, key) && !slices.Contains(m.state.RemovedRotationKeys, key) {
 			m.state.RemovedRotationKeys = append(m.state.RemovedRotationKeys, key)
 		}

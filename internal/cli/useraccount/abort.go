@@ -17,7 +17,7 @@ import (
 
 // AbortMigration abandons a migration that has not changed the directory, and lets the old host accept writes.
 // A standard host needs plcToken to cancel a move that it has signed. It returns the URL of the account's host.
-func (m *Manager) AbortMigration(ctx context.Context, plcToken string) (string, error) {
+func (m *Manager) AbortMigration(ctx context.Context, plcToken string, reportWarning func(warning string)) (string, error) {
 	lock, err := m.Store.LockIdentity()
 	if err != nil {
 		return "", err
@@ -27,7 +27,7 @@ func (m *Manager) AbortMigration(ctx context.Context, plcToken string) (string, 
 	if err != nil {
 		return "", err
 	}
-	config := migration.Config{DID: ids.DID(account.DID), Directory: m.getDirectory(account), HTTP: m.Network.HTTP(), PLCToken: plcToken}
+	config := migration.Config{DID: ids.DID(account.DID), Directory: m.getDirectory(account), HTTP: m.Network.HTTP(), PLCToken: plcToken, ReportAbortWarning: reportWarning}
 	// A recovery needs no session.
 	if config.Source, err = m.resumeSession(account); err != nil && account.MigrationOptions.BackupDirectory == "" {
 		return "", err

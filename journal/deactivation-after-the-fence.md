@@ -1,0 +1,25 @@
+# A move undid a deactivation during its last copy
+
+## Found by
+
+An independent, model-run test of the clients.
+
+## How it showed
+
+The old host acknowledged `deactivateAccount` after the fence, and the account was public on the new host.
+
+## Cause
+
+The command last read the status at the fence. A fenced host must accept a deactivation, because standard tools send one during a move.
+
+## Fix
+
+It reads the status again before it publishes the move, and once more before the activation, if the old host answers.
+
+## Cost
+
+Two more requests. An old host that stops answering after the publication delays the activation by 10 s.
+
+## Tests
+
+`TestDeactivationAfterTheFenceFollowsTheAccount`.
