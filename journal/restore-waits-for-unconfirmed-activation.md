@@ -15,10 +15,10 @@ status changed. A host that has that seal knows the status to be the older of th
 **Mistake.** The first fix still waited if the relay had not copied the deactivation's seal either, as a model-run test showed. The host now
 sends `sealedAt` with the status, and the relay remembers up to 1,024 of those for each host.
 
-**Cost.** A field of `getHeads` and `getCommits`. A host still waits, until `--recovery-timeout`, for an earlier release's relay in this state, and
-for one that has restarted between the status and that copy. Without the time, the host cannot tell this state from a withheld
-deactivation. A fix for the restart would store the time with the relay's status, and none was tried.
-`TestKnownIssueRestoreWaitsForASealAfterARelayForgotItsTime` is expected to fail.
+**Third fix.** A restart of the relay forgot those times. It now stores each in the batch that stores the status.
 
-**Tests.** `TestRestoredHostAcceptsAnActivationThatItsRelayHasNotConfirmed`,
+**Cost.** A field of `getHeads` and `getCommits`, and a row in the relay for each inactive account. A host still waits, until `--recovery-timeout`,
+for an earlier release's relay in this state, so relays are upgraded first. Without the time, the host cannot tell this state from a withheld deactivation.
+
+**Tests.** `TestRestartedRelayRemembersTheSealTimeOfAStatus`, `TestRestoredHostAcceptsAnActivationThatItsRelayHasNotConfirmed`,
 `TestRestoredHostAcceptsAnActivationAfterADeactivationWhoseSealWasOnlyStreamed`.

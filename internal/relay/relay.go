@@ -67,6 +67,7 @@ func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
 		OnSeal: r.storage.addSeal, OnLostEvents: r.storage.backfills.noteLostEvents, OnSkippedFrame: r.storage.recovery.addFrame, IsSinkCurrent: r.storage.isCurrent,
 	}, r.storage)
 	if err == nil {
+		r.storage.getAnsweredSealTime = r.engine.GetAnsweredSealTime
 		r.hosts, err = loadHostTable(r.storage.db, r.engine, config)
 	}
 	if err != nil {

@@ -31,6 +31,8 @@ const (
 	hostPrefix       = "s" // Followed by the host's URL.
 	// copiedCommitPrefix is commitPrefix for backfillSignedHeads, which must not overwrite the commit of a later head.
 	copiedCommitPrefix = "K"
+	// sealTimePrefix is followed by the DID of an inactive account. The value is the hostapi.SignedHead.SealedAt of its status.
+	sealTimePrefix = "T"
 )
 
 const scanBatchBytes = 1 << 20
@@ -47,6 +49,8 @@ type storage struct {
 	gaps      *gapQueue
 	createdAt time.Time // Of the store; zero if an earlier release created it.
 	witness   *witness.Witness
+	// getAnsweredSealTime is reposync.Engine.GetAnsweredSealTime, or nil without an engine.
+	getAnsweredSealTime func(reposync.HostID, ids.DID) ids.TID
 	// isCurrent says that the state is not from an old disk, or has caught up since. After Open it belongs to the wait functions.
 	isCurrent bool
 
@@ -287,7 +291,7 @@ func (s *storage) commitUpdate(batch *reposync.Batch, update *pebble.Batch, opti
 
 func (s *storage) buildUpdate(batch *reposync.Batch) (update *pebble.Batch, frameCount int, err error) {
 	update = s.db.NewBatch()
-	if err := errors.Join(s.backfills.addLosses(update), s.gaps.observeChanges(batch.Changes, update)); err != nil {
+	if err := errors.Join(s.backfills.addLosses(update), s.gaps.observeChanges(batch.Changes, update), s.addSealTimes(batch.Changes, update)); err != nil {
 		return nil, 0, err
 	}
 	var key, value []byte

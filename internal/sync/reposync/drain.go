@@ -3,6 +3,7 @@ package reposync
 import (
 	"context"
 	"maps"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
@@ -15,6 +16,8 @@ const maxAnsweredSealTimes = 1024
 type exchangeTable struct {
 	count int64
 	open  map[int64]struct{}
+	// drainCount is the number of calls of DrainHost in progress.
+	drainCount int
 	// answeredRevs holds the highest revision in the answers of a request. They are pending while it is in host.requests.
 	answeredRevs map[*repairRequest]ids.TID
 	// sealTimes holds hostapi.SignedHead.SealedAt of recent answers that an account is inactive.
@@ -59,6 +62,44 @@ func (r *repairRequest) noteAnswers(rev ids.TID, heads []hostapi.SignedHead, isL
 	}
 }
 
+const (
+	// maxReadAheadBytes exceeds what the buffers of a connection hold after its host has stopped.
+	maxReadAheadBytes  = 16 << 20
+	drainCheckInterval = 250 * time.Millisecond
+)
+
+// finishCommitsJob is finishJob for a section of byteCount bytes. A delivery waits for the directory, so while that does
+// not respond and DrainHost waits, it lets the request read the remaining sections first.
+func (r *repairRequest) finishCommitsJob(weight, byteCount int) error {
+	if r.undeliveredWeight >= maxUndeliveredWeight {
+		r.readAheadBytes += byteCount
+	} else if r.undeliveredWeight+weight < maxUndeliveredWeight || !r.waitForBarrierOrDrain() {
+		return r.finishJob(weight)
+	}
+	if r.readAheadBytes > maxReadAheadBytes {
+		return r.finishJob(weight)
+	}
+	r.answeredCount, r.undeliveredWeight = r.answeredCount+1, r.undeliveredWeight+weight
+	return nil
+}
+
+// waitForBarrierOrDrain returns false at once, except in a relay.
+func (r *repairRequest) waitForBarrierOrDrain() (isDraining bool) {
+	e, isCrawled := r.engine, false
+	if e.withLock(func() { isCrawled = r.host.source != nil }); !isCrawled {
+		return false
+	}
+	r.transport.withoutProcessor(func() {
+		for ticket, isBlocked := e.mirror.StartBarrier(), true; isBlocked && !isDraining; {
+			ctx, cancel := context.WithTimeout(r.runCtx, drainCheckInterval)
+			isBlocked = ticket.Wait(ctx) != nil && ctx.Err() != nil && r.runCtx.Err() == nil
+			cancel()
+			e.withLock(func() { isDraining = isBlocked && r.host.exchanges.drainCount > 0 })
+		}
+	})
+	return isDraining
+}
+
 func (h *host) pruneAnswers() {
 	maps.DeleteFunc(h.exchanges.answeredRevs, func(request *repairRequest, _ ids.TID) bool {
 		_, isPending := h.requests[request]
@@ -67,9 +108,9 @@ func (h *host) pruneAnswers() {
 }
 
 // GetAnsweredSealTime returns hostapi.SignedHead.SealedAt of a host's last answer that did is inactive, or 0 if it is forgotten.
-func (e *Engine) GetAnsweredSealTime(hostURL string, did ids.DID) (sealedAt ids.TID) {
+func (e *Engine) GetAnsweredSealTime(hostID HostID, did ids.DID) (sealedAt ids.TID) {
 	e.withLock(func() {
-		if h := e.hosts.byURL[hostURL]; h != nil {
+		if h := e.hosts.byID[hostID]; h != nil {
 			sealedAt = h.exchanges.sealTimes[did]
 		}
 	})
@@ -93,6 +134,15 @@ func (e *Engine) GetPendingRev(hostURL string) (pendingRev ids.TID) {
 // the host has sent in them is then stored, or counted in GetPendingRev or, after that, in SourceStatus.PendingBytes.
 // It ends no connection itself.
 func (e *Engine) DrainHost(ctx context.Context, hostURL string, exchangeCount int64) error {
+	var drained *host
+	e.withLock(func() {
+		if drained = e.hosts.byURL[hostURL]; drained != nil {
+			drained.exchanges.drainCount++
+		}
+	})
+	if drained != nil {
+		defer e.withLock(func() { drained.exchanges.drainCount-- })
+	}
 	return e.lockAndWaitUntil(ctx, func() bool {
 		if h := e.hosts.byURL[hostURL]; h != nil {
 			for number := range h.exchanges.open {

@@ -177,7 +177,8 @@ func (r *repairRequest) readCommits(data *hostapi.SectionReader, maxCommits int)
 	var signatures signatureBatch
 	buffer, release := r.reserveExportBuffer()
 	defer release()
-	for byteCount := 0; len(results) < maxCommits && byteCount < maxFetchedCommitBytes; {
+	byteCount := 0
+	for len(results) < maxCommits && byteCount < maxFetchedCommitBytes {
 		frame, err := data.NextChunk()
 		if errors.Is(err, io.EOF) {
 			break
@@ -225,7 +226,7 @@ func (r *repairRequest) readCommits(data *hostapi.SectionReader, maxCommits int)
 		}
 		job.entry.observeFetchedCommits(job.ticket, commits, now)
 	}
-	return r.finishJob(weight)
+	return r.finishCommitsJob(weight, byteCount)
 }
 
 // linksHeadToTarget reports whether the prev links of the fetched commits lead from the ticket's target to its head.

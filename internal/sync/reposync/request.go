@@ -55,6 +55,7 @@ type repairRequest struct {
 	jobs                          []*repairJob
 	deliveredCount, answeredCount int
 	undeliveredWeight             int
+	readAheadBytes                int // See finishCommitsJob.
 
 	client       hostapi.Client
 	transport    *meteredTransport
