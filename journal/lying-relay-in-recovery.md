@@ -17,6 +17,7 @@ kept the restored host from starting. The check now asks the directory first (`T
 the same input as if the change had never reached them. One honest relay is enough.
 
 **Cost.** Commits that only a standard relay knew of, and no longer retains, no longer fence the account, and are only logged.
+[They do again after a restore](restore-forks-below-unsigned-revision.md).
 
 **Tests.** `TestUnsignedClaimOfARelayFencesNoAccount`, `TestRestoredHostRefusesASealThatItsRelayContradicts`. Expected to fail:
 `TestKnownIssueOnlyRelayCanWithholdAPasswordChange`.

@@ -11,4 +11,13 @@
 A rotation while the account was deactivated gave a false `RepoBehind`, because its head was in no event. Relays now keep an
 encrypted export of an inactive account, which has that head. If the host is lost before that copy, the refusal remains.
 
-**Tests.** `TestActivationReplacesASigningKeyThatTheHostHasLost`, `TestRestoreAfterARotationWhileDeactivatedLacksNothing`.
+**Second fix.** The account still refused writes until that call, and exported a head that its former key had signed. A rotation now derives its
+key from the previous one and the host's secret, so a restored host repeats up to 32 lost rotations. Whoever has that secret could already
+read the new key in its seal.
+
+**Rejected.** Publishing another key unasked would override an owner who has named a key of their own.
+
+**Open.** A random key of an earlier release has no copy. A host that starts without a relay fences the account too, since a new head would supersede that
+relay's commits. Lifting that fence after the comparison was not tried; `TestKnownIssueLateRelayLeavesTheFenceOfALostRotation` shows it.
+
+**Tests.** `TestRestoreDerivesASigningKeyThatNoSealHas`, `TestActivationReplacesASigningKeyThatTheHostHasLost`, `TestRestoreAfterARotationWhileDeactivatedLacksNothing`.

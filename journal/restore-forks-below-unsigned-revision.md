@@ -1,13 +1,20 @@
-# A restored host forks below a revision that a relay cannot prove
+# A restored host forked below a revision that a relay could not prove
 
 **Found by** an independent, model-run [review of changed tests](review-of-changed-tests.md).
 
-**Symptom.** A host is restored. Its only relay is a standard one, which reports an account's later revision but retains none of
-the later commits. The host logs a warning, and accepts writes on the backup's head. It used to refuse them.
+**Symptom.** A host was restored. Its only relay, a standard or a just upgraded one, reported an account's later revision but retained none of
+the later commits. The host logged a warning, and accepted writes on the backup's head.
 
-**Cause.** Since [the fix for lying relays](lying-relay-in-recovery.md), only a seal, a signed head or a signed commit fences an account.
+**Cause.** Since [the fix for lying relays](lying-relay-in-recovery.md), only a seal, a signed head or a signed commit fenced an account.
 
-**Open.** The host gets the same input from a relay that lies. Obeying it would let one relay hide every account, so no fix was attempted.
+**Fix.** After `mumble restore` the host knows by itself that its state is old, so it believes a configured relay's bare revision, also that of
+a late relay, if the identity still names this host. A revision that comes with another host's signed commit does not count.
 
-**Tests.** `TestCommitAfterAGapInAStandardRelaysStreamPreventsAFork` shows that one retained commit is enough. Expected to fail:
-`TestKnownIssueRestoredHostForksBelowAnUnsignedRevision`.
+**Cost.** After a restore, a lying relay can hide accounts until their owners activate them.
+
+**Open.** A reboot with an old disk still forks. Its input is that of a current disk and a lying relay
+(`TestUnsignedClaimOfARelayFencesNoAccount`), and refusing both would let a relay hide every account at any reboot.
+`TestKnownIssueOldDiskForksBelowAnUnsignedRevision` is expected to fail.
+
+**Tests.** `TestRestoredHostDoesNotForkBelowAnUnsignedRevision`, `TestHostLostBeforeAnUpgradedRelayReachesItDoesNotFork`,
+`TestUnsignedRevisionOfALateRelayFencesOnlyAHostedAccount`, `TestCommitAfterAGapInAStandardRelaysStreamPreventsAFork`.

@@ -15,8 +15,6 @@ sends an event for each to every consumer, and does not help a relay that is upg
 
 **Cost.** One `listRepos` of each Mumble host a day for such a relay, and one row for each earlier head, which is never deleted.
 
-**Left.** A host that is lost before the upgraded relay has reached it still has the symptom. Neither has the signed commit then, and
-believing the unsigned revision would let any relay fence any account (`TestUnsignedClaimOfARelayFencesNoAccount`), so no fix was attempted.
-`TestKnownIssueHostLostBeforeAnUpgradedRelayReachesItForks` shows the bug.
+**Left.** A host that was lost before the upgraded relay had reached it still had the symptom, until [a later fix](restore-forks-below-unsigned-revision.md).
 
 **Test.** `TestUpgradedRelayProvesAHeadThatItStoredEarlier`.

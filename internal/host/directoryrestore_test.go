@@ -42,3 +42,29 @@ func TestHostNoticesAMoveBelowItsCursorInARestoredDirectory(t *testing.T) {
 		return nil
 	})
 }
+
+func TestReturnOfALostOperationLiftsItsFence(t *testing.T) {
+	f := newFixture(t)
+	refreshIdentity := func() {
+		f.check(f.call(f.alice.Client, "com.atproto.identity.refreshIdentity", object{"identifier": f.alice.DID}))
+	}
+	earlierDirectory := t.TempDir()
+	f.check(f.directory.Stop())
+	f.check(os.CopyFS(earlierDirectory, os.DirFS(f.directory.Config.DataDir)))
+	f.directory.Start()
+	f.directory.WaitUntilReady()
+	f.rotateAlicesKey()
+	rotation, err := f.host.Service.GetBackend().FetchLastOperation(t.Context(), f.alice.DID)
+	f.check(err)
+	f.check(f.directory.Stop())
+	f.directory.Config.DataDir = earlierDirectory
+	f.directory.Start()
+	f.directory.WaitUntilReady()
+	refreshIdentity()
+	f.expectError(f.tryPost(f.alice), "AccountMigrated")
+	f.check(f.host.Service.GetBackend().SubmitOperation(t.Context(), f.alice.DID, rotation))
+	refreshIdentity()
+	f.post(f.alice)
+	f.rotateAlicesKey()
+	f.verifyExport(f.alice)
+}

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,10 +13,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
-	"mumble.social/mumble/internal/platform/daemon/daemontest"
-	"mumble.social/mumble/internal/relay"
 	"mumble.social/mumble/internal/storage/replication"
-	"mumble.social/mumble/internal/sync/stream"
 	"mumble.social/mumble/internal/testing/knownissue"
 )
 
@@ -86,22 +81,6 @@ func TestKnownIssueFormerGroupWithoutARelayAcknowledgesWritesAfterARestore(t *te
 	knownissue.ExpectFailure(t, violation)
 }
 
-// The relay was down during the rotation, so no seal has the key that the directory names.
-func TestKnownIssueRestoreFencesAnAccountWhoseSigningKeyNoSealHas(t *testing.T) {
-	f := newRestoreFixture(t, 1)
-	f.waitForRelayCursor()
-	f.saveBackup()
-	f.check(f.relayInstance.Stop())
-	f.check(f.call(f.alice.Client, hostapi.MethodRotateSigningKey, nil))
-	f.replaceDisksAtOnce()
-	f.relayInstance.Start()
-	f.cluster.Start()
-	violation := f.tryPost(f.alice)
-	f.check(f.call(f.alice.Client, activateAccount, nil)) // The workaround.
-	f.post(f.alice)
-	knownissue.ExpectFailure(t, violation)
-}
-
 // The relay never received the frame with the request's digest, and an export has none.
 func TestKnownIssueRestoreFromAnExportExecutesARequestIDAgain(t *testing.T) {
 	f := newRestoreFixture(t, 1)
@@ -126,69 +105,16 @@ func TestKnownIssueRestoreFromAnExportExecutesARequestIDAgain(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, violation)
 }
-
-// waitForRecoveryOutcome returns nil once the host is ready, or its error once that contains text.
-func (f *fixture) waitForRecoveryOutcome(text string) (outcome error) {
-	f.Helper()
-	daemontest.WaitUntil(f, "the host is ready, or says what it waits for", func() error {
-		if outcome = f.host.Service.Ready(); outcome == nil || strings.Contains(outcome.Error(), text) {
-			return nil
-		}
-		return outcome
+func TestKnownIssueLateRelayLeavesTheFenceOfALostRotation(t *testing.T) {
+	f := newFixture(t)
+	f.restartWithoutRelay(func() {}, func() {
+		f.signInAlice()
+		f.rotateAlicesKey()
 	})
-	return outcome
-}
-
-// After its restart the relay returns no sealedAt, which a relay of an earlier release never does.
-func TestKnownIssueRestoreWaitsForASealAfterARelayForgotItsTime(t *testing.T) {
-	f := newRestoreFixture(t, 1)
-	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
-	f.saveBackup()
-	var isActivating atomic.Bool
-	f.beforeHostRequest.Store(new(func(r *http.Request) {
-		if strings.HasSuffix(r.URL.Path, hostapi.MethodListSeals) || strings.HasSuffix(r.URL.Path, hostapi.MethodGetHeads) && isActivating.Load() {
-			xrpc.AbortResponse()
-		}
-	}))
-	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
-	daemontest.WaitUntil(t, "the relay has the deactivation", func() error {
-		if status, err := f.relay.GetRepoStatus(t.Context(), f.alice.DID); status.Status != hostapi.StatusDeactivated {
-			return fmt.Errorf("status = %+v, error = %v", status, err)
-		}
-		return nil
-	})
-	isActivating.Store(true)
-	f.relayInstance.Restart()
-	f.check(f.call(f.alice.Client, activateAccount, nil))
-	f.replaceDisks()
-	f.host.Start()
-	knownissue.ExpectFailure(t, f.waitForRecoveryOutcome("whose seal no relay has returned"))
-}
-
-// The relay's request stays open while it delivers the first 4,096 records, which needs the directory.
-func TestKnownIssueRebootedHostWaitsForTheDirectoryBehindALargeRepair(t *testing.T) {
-	f := newRestoreFixture(t, 1)
-	f.waitForRelayCursor()
-	f.check(f.relayInstance.Stop())
-	f.createItems(f.alice, 0, 4200)
-	last := f.post(f.alice)
-	var isDirectoryStopped atomic.Bool
-	stopDirectory := sync.OnceFunc(func() {
-		_ = f.directory.Stop()
-		isDirectoryStopped.Store(true)
-	})
-	f.beforeHostRequest.Store(new(func(r *http.Request) {
-		if strings.HasSuffix(r.URL.Path, stream.NSID) {
-			xrpc.AbortResponse()
-		} else if strings.HasSuffix(r.URL.Path, hostapi.MethodGetCommits) {
-			stopDirectory()
-		}
-	}))
-	f.relayInstance.Start()
-	f.waitForRelayStatus(func(relay.HostStatus) bool { return isDirectoryStopped.Load() }) // An answer of getHeads sets PendingRev too.
-	f.waitForRelayStatus(func(status relay.HostStatus) bool { return status.PendingRev == last.Commit.Rev })
-	f.check(f.host.Stop())
-	f.host.SimulateReboot()
-	f.host.Start()
-	knownissue.ExpectFailure(t, f.waitForRecoveryOutcome("still reading an earlier connection"))
+	f.signInAlice()
+	f.waitForMetadataDeletion("seal deferral")
+	violation := f.tryPost(f.alice)
+	f.check(f.call(f.alice.Client, activateAccount, nil)) // The workaround.
+	f.post(f.alice)
+	knownissue.ExpectFailure(t, violation)
 }

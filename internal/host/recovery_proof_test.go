@@ -5,11 +5,15 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/sync/stream"
 	"mumble.social/mumble/internal/testing/knownissue"
 )
@@ -56,8 +60,7 @@ func TestCommitAfterAGapInAStandardRelaysStreamPreventsAFork(t *testing.T) {
 	}
 }
 
-// The relay's revision is true, but the host gets the same input as in TestUnsignedClaimOfARelayFencesNoAccount.
-func TestKnownIssueRestoredHostForksBelowAnUnsignedRevision(t *testing.T) {
+func TestRestoredHostDoesNotForkBelowAnUnsignedRevision(t *testing.T) {
 	f := newRestoreFixture(t, 1)
 	bob := f.host.CreateAccount("bob")
 	f.saveBackup()
@@ -66,9 +69,47 @@ func TestKnownIssueRestoredHostForksBelowAnUnsignedRevision(t *testing.T) {
 	retained := f.post(bob)
 	f.restore()
 	f.expectHead(bob, retained)
+	f.expectError(f.tryPost(f.alice), "AccountMigrated")
+	f.check(f.call(f.alice.Client, activateAccount, nil))
+	f.post(f.alice)
+}
+
+func TestUnsignedRevisionOfALateRelayFencesOnlyAHostedAccount(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	bob, _ := f.signUpWithKey("bob")
+	f.saveBackup()
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	otherHost := hosttest.Start(t, f.directory.URL, func(other *hosttest.Host) { other.HostConfig.RelayURLs = []string{f.relayInstance.URL} })
+	moved := f.moveAccount(bob, f.createIncomingAccount(bob, otherHost))
+	f.waitForRelay(f.relay, bob.DID, f.post(moved).Commit.CID)
+	f.replaceDisks()
+	f.restartRelayWithoutKeys("ke")
+	f.intercept.Store(new(func(http.ResponseWriter, *http.Request) bool { xrpc.AbortResponse(); return true }))
+	f.recoveryTimeout = time.Millisecond
+	f.cluster.Start()
+	f.withholdCommits()
+	f.waitForMetadataDeletion("seal deferral")
+	f.expectStatus(f.alice.DID, hostapi.StatusDesynchronized)
+	f.expectStatus(bob.DID, "")
+}
+
+// The relay's revision is true, but the host gets the same input as in TestUnsignedClaimOfARelayFencesNoAccount.
+func TestKnownIssueOldDiskForksBelowAnUnsignedRevision(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.check(f.host.Stop())
+	oldDirectory := f.TempDir()
+	f.check(os.CopyFS(oldDirectory, os.DirFS(f.host.Config.DataDir)))
+	f.cluster.Start()
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	f.check(f.host.Stop())
+	f.host.SimulateReboot()
+	f.host.Config.DataDir = oldDirectory
+	f.restartRelayWithoutKeys("k")
+	f.withholdCommits()
+	f.cluster.Start()
 	var violation error
 	if f.tryPost(f.alice) == nil {
-		violation = errors.New("the host accepted a write, although its relay reports a later revision than the restored head")
+		violation = errors.New("the host accepted a write, although its relay reports a later revision than the stored head")
 	}
 	knownissue.ExpectFailure(t, violation)
 }

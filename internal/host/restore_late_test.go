@@ -17,7 +17,6 @@ import (
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/relay"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // waitForMetadataDeletion waits until the host has no row at state.MetadataKey(name).
@@ -170,7 +169,7 @@ func TestAccountChangeDoesNotSupersedeTheSealOfALateRelay(t *testing.T) {
 	f.expectPassword(testPassword+" later", testPassword)
 }
 
-func TestKnownIssueSecondRestoreForgetsADeferredSignature(t *testing.T) {
+func TestSecondRestoreKeepsADeferredSignature(t *testing.T) {
 	f := newRestoreFixture(t, 1)
 	account, err := f.signUp(object{"handle": f.host.FormatHandle("carol"), "password": testPassword})
 	f.check(err)
@@ -191,9 +190,7 @@ func TestKnownIssueSecondRestoreForgetsADeferredSignature(t *testing.T) {
 	account, err = f.signIn(account.Handle, testPassword)
 	f.check(err)
 	f.check(f.call(account.Client, activateAccount, nil))
-	var violation error
 	if rev := f.host.Service.GetBackend().Store.GetRepo(account.DID).Rev; rev <= lost.Commit.Rev {
-		violation = fmt.Errorf("rev = %s, expected one above %s", rev, lost.Commit.Rev)
+		t.Errorf("rev = %s, expected one above %s", rev, lost.Commit.Rev)
 	}
-	knownissue.ExpectFailure(t, violation)
 }

@@ -1,7 +1,6 @@
 package host_test
 
 import (
-	"errors"
 	"log/slog"
 	"net/http"
 	"path/filepath"
@@ -15,7 +14,6 @@ import (
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/relay"
 	"mumble.social/mumble/internal/storage/store"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // simulateRelayUpgrade restarts the relay without the keys that an earlier release lacks, given as one byte for each prefix.
@@ -72,7 +70,7 @@ func TestRelayKeepsTheFirstSealOfAFormerCopy(t *testing.T) {
 }
 
 // Only the lost host had the signed commit of the relay's head.
-func TestKnownIssueHostLostBeforeAnUpgradedRelayReachesItForks(t *testing.T) {
+func TestHostLostBeforeAnUpgradedRelayReachesItDoesNotFork(t *testing.T) {
 	f := newRestoreFixture(t, 1)
 	f.waitForExport(f.alice, f.post(f.alice))
 	f.saveBackup()
@@ -81,9 +79,6 @@ func TestKnownIssueHostLostBeforeAnUpgradedRelayReachesItForks(t *testing.T) {
 	f.restartRelayWithoutKeys("kdB")
 	f.withholdCommits()
 	f.cluster.Start()
-	var violation error
-	if f.tryPost(f.alice) == nil {
-		violation = errors.New("the host accepted a write, although its relay reports a later revision than the restored head")
-	}
-	knownissue.ExpectFailure(t, violation)
+	f.expectError(f.tryPost(f.alice), "AccountMigrated")
+	f.expectStatus(f.alice.DID, hostapi.StatusDesynchronized)
 }

@@ -1,6 +1,8 @@
 package commit
 
 import (
+	"cmp"
+
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/host/state"
 )
@@ -10,9 +12,11 @@ func buildDeferredSignatureKey(did ids.DID) []byte {
 }
 
 // DeferSignature moves SignHead to the account's next activation, because no relay receives an inactive account's head.
-func (c *Change) DeferSignature() {
-	c.SignHead = false
+// The mark in details is sealed. Earlier builds read only the row.
+func (c *Change) DeferSignature(details state.Details) error {
+	c.SignHead, details.OutdatedRev = false, c.Current.Rev
 	c.Set(buildDeferredSignatureKey(c.DID), []byte(c.Current.Rev.String()))
+	return c.SetDetails(details)
 }
 
 // resumeDeferredSignature sets SignHead if change activates an account whose head is the same as at DeferSignature.
@@ -23,12 +27,14 @@ func (c *Committer) resumeDeferredSignature(change *Change) error {
 	}
 	key := buildDeferredSignatureKey(change.DID)
 	rev, err := c.store.ReadRow(key)
-	if rev == nil {
+	details, detailsErr := c.store.ReadDetails(change.DID)
+	if err := cmp.Or(err, detailsErr); err != nil || rev == nil && details.OutdatedRev == 0 {
 		return err
 	}
 	change.Delete(key)
+	isOutdated := string(rev) == change.Current.Rev.String() || details.OutdatedRev == change.Current.Rev
 	// The end of a fence, an import or a rotation signs the head too.
-	if string(rev) == change.Current.Rev.String() && !account.Fenced && account.RevisionFloor == 0 && !account.PendingSigningKey.Defined() {
+	if isOutdated && !account.Fenced && account.RevisionFloor == 0 && !account.PendingSigningKey.Defined() {
 		change.SignHead = true
 	}
 	return nil

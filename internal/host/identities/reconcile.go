@@ -36,6 +36,9 @@ func findKey(account *state.Account, didKey string) signing.PrivateKey {
 func (s *Service) reconcile(ctx context.Context, did ids.DID) (*state.Repo, error) {
 	account := s.Store.GetRepo(did) // Before the identity, which then has every key that account has finished with.
 	resolved, err := s.ResolveIdentity(ctx, did)
+	if err == nil {
+		account, err = s.resumeLostRotation(account, resolved)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -45,11 +48,18 @@ func (s *Service) reconcile(ctx context.Context, did ids.DID) (*state.Repo, erro
 			return nil, err
 		}
 		if !s.findNamedKey(&state.Account{SigningKey: suspendedKey}, resolved).Defined() {
-			return s.recordDeparture(account, resolved)
+			departed, err := s.recordDeparture(account, resolved)
+			if err == nil && !account.Fenced && did.IsPLC() {
+				s.markRollback(ctx, departed)
+			}
+			return departed, err
 		}
 		if account, err = s.updateUnchangedKeys(account, s.preparePendingKey); err != nil {
 			return nil, err
 		}
+	}
+	if account, err = s.liftRollbackFence(ctx, account); err != nil {
+		return nil, err
 	}
 	if account.IsRotatingKey() {
 		if _, err := s.completeRotation(ctx, account, s.findNamedKey(account.Account, resolved) == account.PendingSigningKey); err != nil {

@@ -26,7 +26,7 @@ func (s *Service) rotateSigningKey(w http.ResponseWriter, r *http.Request, accou
 	if _, err := s.signUpdate(account.DID, last, last.Data); err != nil {
 		return err
 	}
-	if _, err = s.UpdateAccount(account.DID, s.preparePendingKey); err != nil {
+	if _, err = s.UpdateAccount(account.DID, func(change *commit.Change) error { return s.setPendingKey(change, s.deriveNextKey) }); err != nil {
 		return err
 	}
 	rotated, err := s.reconcile(context.WithoutCancel(r.Context()), account.DID)
@@ -52,19 +52,27 @@ func (s *Service) readSuspendedKey(did ids.DID) (signing.PrivateKey, error) {
 	return signing.ParsePrivateKey(row)
 }
 
-// preparePendingKey gives the account a PendingSigningKey if it has none. It prefers the suspended one, so that there
+// preparePendingKey is setPendingKey with a random key.
+func (s *Service) preparePendingKey(change *commit.Change) error {
+	return s.setPendingKey(change, func(current signing.PrivateKey) signing.PrivateKey {
+		if current.Curve() == signing.P256 {
+			return signing.GenerateP256()
+		}
+		return signing.GenerateK256()
+	})
+}
+
+// setPendingKey gives the account a PendingSigningKey if it has none. It prefers the suspended one, so that there
 // is never a second key that the directory may accept.
-func (s *Service) preparePendingKey(change *commit.Change) (err error) {
+func (s *Service) setPendingKey(change *commit.Change, createKey func(current signing.PrivateKey) signing.PrivateKey) (err error) {
 	account := change.Account
 	if account.PendingSigningKey.Defined() {
 		return nil
 	}
 	if account.PendingSigningKey, err = s.readSuspendedKey(change.DID); account.PendingSigningKey.Defined() {
 		change.Delete(buildSuspendedKeyKey(change.DID))
-	} else if account.SigningKey.Curve() == signing.P256 {
-		account.PendingSigningKey = signing.GenerateP256()
 	} else {
-		account.PendingSigningKey = signing.GenerateK256()
+		account.PendingSigningKey = createKey(account.SigningKey)
 	}
 	return err
 }

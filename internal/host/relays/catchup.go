@@ -39,6 +39,8 @@ type comparison struct {
 	// look for. Only provenRevs, which come from a seal or a signed commit, can fence an account.
 	missingRevs, provenRevs   map[ids.DID]ids.TID
 	recoveredDIDs, forkedDIDs map[ids.DID]struct{}
+	// unsignedRevs holds those of the claims in missingRevs that came without a signed commit. See acceptUnsignedRevs.
+	unsignedRevs map[ids.DID]ids.TID
 	// skippedRevs holds the highest hostapi.SectionHeader.SkippedRev of each repository whose head was below it. Any host can
 	// make a relay skip a frame, so these do not cause a read of the stream.
 	skippedRevs map[ids.DID]ids.TID
@@ -66,7 +68,7 @@ func (s *Service) newComparison(options comparisonOptions) *comparison {
 	return &comparison{
 		Service: s, comparisonOptions: options, seals: make(map[ids.DID]*state.Seal), listedSeals: make(map[string]map[ids.DID]ids.TID),
 		missingRevs: make(map[ids.DID]ids.TID), provenRevs: make(map[ids.DID]ids.TID), skippedRevs: make(map[ids.DID]ids.TID),
-		recoveredDIDs: make(map[ids.DID]struct{}), forkedDIDs: make(map[ids.DID]struct{}),
+		recoveredDIDs: make(map[ids.DID]struct{}), forkedDIDs: make(map[ids.DID]struct{}), unsignedRevs: make(map[ids.DID]ids.TID),
 		ownKeys: make(map[ids.DID][]signing.PublicKey), directoryKeys: make(map[ids.DID][]signing.PublicKey), ancestry: newAncestry(),
 		storedRevs: make(map[ids.DID]ids.TID), skippedRequests: make(map[commitKey][]state.Row), identityChecks: make(map[ids.DID]identityCheck),
 	}
@@ -117,6 +119,9 @@ func (c *comparison) catchUp(ctx context.Context, relayURLs []string) error {
 		if rev > c.provenRevs[did] {
 			c.Logger.Warn("a relay claims a revision that neither a seal nor a commit of this host proves", "did", did, "relayRev", rev)
 		}
+	}
+	if err := c.acceptUnsignedRevs(ctx); err != nil {
+		return err
 	}
 	for did := range c.provenRevs { // An earlier recovery has dealt with these.
 		if account := c.Store.GetRepo(did); account != nil && account.IsDesynchronized && c.seals[did] == nil && c.commitCount == 0 {
@@ -274,6 +279,9 @@ func (c *comparison) compareHead(ctx context.Context, relayURL string, relayHead
 		if seal != nil && seal.Rev > storedRev {
 			c.provenRevs[did] = max(seal.Rev, c.provenRevs[did])
 		}
+		if len(relayHead.Block) == 0 && relayHead.Rev > storedRev {
+			c.unsignedRevs[did] = max(relayHead.Rev, c.unsignedRevs[did])
+		}
 		if head, err := repo.DecodeHead(relayHead.Block); err == nil && head.Commit.Rev > storedRev {
 			return c.noteProof(ctx, latest, head)
 		}
@@ -298,13 +306,8 @@ func (c *comparison) checkStatus(ctx context.Context, relayURL string, latest *s
 	listedSeals, keepsSeals := c.listedSeals[relayURL]
 	isBehind := listedSeals[latest.DID] < sealedAt || relayHead.Rev != 0 && relayHead.Rev < storedRev
 	if err == nil && c.requiresEverySeal && keepsSeals && !isBehind {
-		// The status may be that of another host, or of an identity that has ended.
-		resolved, err := c.ResolveIdentity(ctx, latest.DID)
-		if err != nil && latest.DID.IsPLC() && !xrpc.HasErrorName(err, "UnresolvableDid") {
+		if isHosted, err := c.isHostedHere(ctx, latest.DID); !isHosted {
 			return err
-		}
-		if err != nil || resolved.Tombstoned || resolved.Host != c.PublicURL {
-			return nil
 		}
 		return fmt.Errorf("%w: %s is %s", errMissingSeal, latest.DID, relayHead.Status)
 	}

@@ -200,7 +200,8 @@ func (s *Service) SupersedeLostCommits(ctx context.Context) error {
 			_, err := s.Committer.Update(account.DID, func(change *commit.Change) error {
 				change.SignHead = !change.Current.Deleted && isOutdated(change.Current)
 				if change.SignHead && change.Current.Status() != "" {
-					change.DeferSignature()
+					details, err := s.Store.ReadDetails(change.DID)
+					return errors.Join(err, change.DeferSignature(details))
 				}
 				return nil
 			})

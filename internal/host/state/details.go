@@ -20,6 +20,8 @@ type Details struct {
 	EmailConfirmed bool          `json:"emailConfirmed,omitempty"`
 	// Takedowns are the sorted paths of the records, and CIDs of the blobs, that the operator has taken down.
 	Takedowns []string `json:"takedowns,omitempty"`
+	// OutdatedRev is the revision of a head that an activation must sign again, because consumers may have lost commits above it.
+	OutdatedRev ids.TID `json:"outdatedRev,omitzero"`
 	// Interim is nil unless the latest seal was issued while MayLackSeal.
 	Interim *Interim `json:"interim,omitempty"`
 }
