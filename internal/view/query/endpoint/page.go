@@ -21,6 +21,8 @@ const (
 	longReadItems = 300
 	// itemBatchLength is the number of items whose cells are prefetched together.
 	itemBatchLength = 32
+	// maxReadAheadItems bounds the items beyond a page whose cells one fill loads.
+	maxReadAheadItems = 200
 	// cursorSeparator cannot occur in a number or a DID.
 	cursorSeparator = "~"
 )
@@ -83,6 +85,7 @@ func (c *Call) StartMerge() (merger *cache.Merger, limit int, err error) {
 // item examined if more follow, and otherwise nil.
 func (c *Call) VisitItems(merger *cache.Merger, limit int, appendItem func(*cache.Item) bool) (last *cache.Item) {
 	var buffer [itemBatchLength]*cache.Item
+	pageLimit := limit
 	for acceptedCount, scannedCount := 0, 0; ; {
 		// One item beyond the page tells whether more follow.
 		items := merger.Take(buffer[:min(limit-acceptedCount+1, len(buffer))])
@@ -105,6 +108,10 @@ func (c *Call) VisitItems(merger *cache.Merger, limit int, appendItem func(*cach
 			}
 			last = item
 			scannedCount++
+			// An assembly that will be repeated reads ahead of hidden items, or each fill would advance by only pageLimit.
+			if hiddenCount := scannedCount - acceptedCount; hiddenCount > pageLimit && c.Reader.HasMissed() {
+				limit = pageLimit + min(hiddenCount, maxReadAheadItems)
+			}
 		}
 	}
 }

@@ -15,7 +15,14 @@ const (
 	MaxBlockedLists = 1000
 	// longReadBlockedLists is the number of list blocks above which an assembly is a long read.
 	longReadBlockedLists = 100
+	// minMemoizedListBlocks is the number of list blocks from which a scan costs more than an entry of a map.
+	minMemoizedListBlocks = 4
 )
+
+type listBlockKey struct {
+	blocker cache.Key
+	member  ids.DID
+}
 
 // listBlock is the result of looking for an account in the lists that another one blocks.
 type listBlock struct {
@@ -72,7 +79,23 @@ func (b *Builder) findBlockingList(actor *cache.Actor) string {
 }
 
 // findBlockedList looks for member in the moderation lists that blocker blocks.
-func (b *Builder) findBlockedList(blocker *cache.Actor, member ids.DID) (found listBlock) {
+func (b *Builder) findBlockedList(blocker *cache.Actor, member ids.DID) listBlock {
+	if blocker.ListBlockCount < minMemoizedListBlocks {
+		return b.scanBlockedLists(blocker, member)
+	}
+	key := listBlockKey{blocker.Key, member}
+	found, isMemoized := b.listBlocks[key]
+	if !isMemoized {
+		if b.listBlocks == nil {
+			b.listBlocks = make(map[listBlockKey]listBlock)
+		}
+		found = b.scanBlockedLists(blocker, member)
+		b.listBlocks[key] = found
+	}
+	return found
+}
+
+func (b *Builder) scanBlockedLists(blocker *cache.Actor, member ids.DID) (found listBlock) {
 	var lists cache.Merger
 	lists.Reset(b.Reader, viewstate.Position{})
 	lists.AddList(b.Reader.SourceList(bsky.IndexListBlocks, blocker.Account.DID))

@@ -35,6 +35,8 @@ type Builder struct {
 	viewer               viewer
 	// lastThreadgate spares parsing one record for each post of a thread.
 	lastThreadgate *Gate
+	// listBlocks has the results of findBlockedList in this assembly.
+	listBlocks map[listBlockKey]listBlock
 	// deepItemCount is bounded by maxDeepItems.
 	deepItemCount int64
 }
