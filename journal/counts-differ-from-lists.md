@@ -38,13 +38,13 @@ gate, or if a redacting labeler of the request has issued a takedown. A count wh
 Such a request loads up to four lists for each post, so a view with a default labeler needs more fills and more cache. A cached author feed of 30 posts with
 100 likes each took 1.85 ms instead of 1.60 ms (medians of 301 reads, with the test client's time, on a busy machine).
 
-## Rejected by reasoning
+## Rejected
 
 | Option | Why not |
 |---|---|
 | Counts per labeler in the indexers | A request can combine any labelers, so their overlaps would need counts too. Indexers follow no labeler. |
 | Omit a count that may be wrong | With a default labeler, that is every count. |
-| Switch a large account's counts at once (3) | One command of unbounded size; see [view-large-changes.md](view-large-changes.md). Not attempted. |
+| Switch a large account's counts at once (3) | One command of unbounded size; see [view-large-changes.md](view-large-changes.md). Tried by lifting the budget in a test: the count was right, but 500,000 records held all commits of the partition for 6.1 s. |
 
 ## Tests
 

@@ -31,6 +31,9 @@ host now keeps the union, and a move copies it.
 Ordering by arrival was rejected by reasoning. It adds a time to every stored like, differs between views, makes everything new after a
 rebuild, and is still wrong when one partition's feed reaches a query node later than another's.
 
+With only `seenAt`, no fix is possible. A client may send the `indexedAt` of the newest notification that it has shown. That request is the same
+whether it read before or after an older one arrived, and treating both as unread would leave it no way to mark that one as read.
+
 ## Cost
 
 Two requests for each move, one read of the view for an `updateSeen` without a set, and up to 1,611 bytes for each account and each

@@ -33,11 +33,21 @@ func (n *eventNumbering) assignTime(change *viewstate.Change, cursor int64) int6
 // checkGap sets the gapEnd of stream. It fails if a partition lacks events from the stream's cursor on, unless it
 // already did when that cursor was delivered. The protocol has no event that could report a gap.
 func (s *server) checkGap(ctx context.Context, stream *jetstream, table *viewstate.Table, positions []viewstate.SeekResult) error {
-	var gapEnds []int64
+	var gapEnds, restoreEnds []int64
 	for _, position := range positions {
 		stream.numbering.gapEnd = max(stream.numbering.gapEnd, min(position.FeedStart, s.node.Now().UnixMicro())) // A live event must have an even time.
 		if stream.cursor != 0 && stream.cursor < position.GapEnd {
 			gapEnds = append(gapEnds, position.GapEnd)
+		}
+		for _, rollback := range position.Rollbacks {
+			if rollback.IsRestore && stream.cursor < rollback.End {
+				restoreEnds = append(restoreEnds, rollback.End)
+			}
+			if isRolledBack, err := s.isCursorRolledBack(ctx, stream, table, positions, rollback); err != nil {
+				return err
+			} else if isRolledBack {
+				gapEnds = append(gapEnds, rollback.End)
+			}
 		}
 	}
 	if len(gapEnds) == 0 {
@@ -45,7 +55,7 @@ func (s *server) checkGap(ctx context.Context, stream *jetstream, table *viewsta
 	}
 	// The successors of a partition share its gap. Of two different gaps, one may be newer than the cursor.
 	gapEnd := slices.Max(gapEnds)
-	if stream.cursor%2 == 1 && slices.Min(gapEnds) == gapEnd {
+	if stream.cursor%2 == 1 && len(slices.Compact(append(gapEnds, restoreEnds...))) == 1 {
 		if isReplayed, err := s.isReplayedCursor(ctx, stream, table, positions); isReplayed || err != nil {
 			return err
 		}

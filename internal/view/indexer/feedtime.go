@@ -70,8 +70,21 @@ func (x *Indexer) SeekFeed(ctx context.Context, unixMicroseconds int64) (result 
 	if result.FeedPosition, err = x.findFeedPosition(ctx, unixMicroseconds); err == nil {
 		result.FeedStart, err = repostore.LoadFeedStart(x.group.Reader())
 	}
-	if retentionStart := x.node.Now().Add(-cmp.Or(x.config.RetentionAge, DefaultRetentionAge)); unixMicroseconds >= retentionStart.UnixMicro() {
+	if err != nil {
+		return result, err
+	}
+	isRetained := unixMicroseconds >= x.node.Now().Add(-cmp.Or(x.config.RetentionAge, DefaultRetentionAge)).UnixMicro()
+	if isRetained {
 		result.GapEnd = result.FeedStart
+	}
+	rollbacks, err := repostore.LoadRollbacks(x.group.Reader())
+	for _, rollback := range rollbacks {
+		if rollback.IsRestore {
+			result.FeedStart = max(result.FeedStart, rollback.End)
+		}
+		if isRetained && rollback.End > unixMicroseconds {
+			result.Rollbacks = append(result.Rollbacks, rollback)
+		}
 	}
 	return result, err
 }

@@ -17,6 +17,7 @@ import (
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/remote"
 	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/viewstate"
 )
 
 const (
@@ -83,6 +84,12 @@ func (x *Indexer) runSession(ctx context.Context) error {
 	term := &repostore.BeginTerm{Slots: x.config.Slots, Phase: repostore.PhaseActive, Schema: metadata.Schema, IsRestart: !x.isCaughtUp()}
 	if x.config.Standby {
 		term.Phase = repostore.PhaseStandby
+	}
+	if continuity := x.group.Continuity(); continuity != replication.StateCurrent && metadata.ID != 0 {
+		term.Rollback = &viewstate.Rollback{End: x.node.Now().UnixMicro(), IsRestore: continuity == replication.StateRestored}
+		if term.Rollback.Start, err = repostore.LoadFeedTime(x.group.Reader()); err != nil {
+			return err
+		}
 	}
 	if err := s.executeControl(ctx, repostore.Control{BeginTerm: term}); err != nil {
 		return err

@@ -44,8 +44,17 @@ type SeekResult struct {
 	// GapEnd, if it is above that time, is when the feed began, in Unix microseconds. The changes in between would
 	// still be retained, but the partition was rebuilt, or did not exist.
 	GapEnd int64 `json:",omitempty"`
-	// FeedStart is GapEnd, also for a time whose changes would no longer be retained.
+	// FeedStart is GapEnd or the End of a later restore, also for a time whose changes would no longer be retained.
 	FeedStart int64 `json:",omitempty"`
+	// Rollbacks are those that ended after that time, unless its changes would no longer be retained.
+	Rollbacks []Rollback `json:",omitempty"`
+}
+
+// Rollback is the time, in Unix microseconds, from the last command on a disk that may be old until a partition
+// started on that disk. Readers may have received changes in between that the feed now lacks.
+type Rollback struct {
+	Start, End int64
+	IsRestore  bool `json:",omitempty"` // The disk is from a backup. Otherwise its machine may only have rebooted.
 }
 
 // RecordChange is the new state of one path. For a deletion, only DID and Path are set. A record

@@ -126,6 +126,8 @@ type BeginTerm struct {
 	Phase     Phase         // Of a new partition.
 	Schema    string        // Metadata.Schema.
 	IsRestart bool          // No running member has confirmed that the state is current.
+	// Rollback is stored from format 5 on.
+	Rollback *viewstate.Rollback `json:",omitempty"`
 }
 
 // HashHead returns the value of Update.PreviousHash for head.

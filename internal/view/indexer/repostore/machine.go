@@ -331,7 +331,7 @@ func (m *Machine) beginTerm(tx Transaction, session uint64, term *BeginTerm) err
 		ancestors := append(metadata.Ancestors, viewstate.FeedPosition{FeedID: metadata.FeedID, Offset: tx.NextSeq() - 1})
 		metadata.FeedID, metadata.Ancestors = session, ancestors[max(0, len(ancestors)-maxFeedAncestors):]
 	}
-	return errors.Join(discardUnusedStaging(tx), m.saveMetadata(tx))
+	return errors.Join(discardUnusedStaging(tx), saveRollback(tx, term.Rollback), m.saveMetadata(tx))
 }
 
 func (m *Machine) applyControl(tx Transaction, control *Control) error {
