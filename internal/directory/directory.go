@@ -78,6 +78,7 @@ func openMember(node *daemon.Node, config Config) (*Directory, error) {
 		node: node, config: config, machine: newMachine(), clock: newClock(node.Now), signers: signerFinder{make(chan signerRequest)},
 		recovery: recoveryProgress{awaited: make(map[string]string)},
 	}
+	config.Replication.GetBackupOrigin = d.getBackupOrigin
 	node.Network.Trust(config.RelayURLs...)
 	if !config.DisableRateLimits {
 		d.submissionLimiter = ratelimit.New(submissionPolicy)
@@ -131,6 +132,17 @@ func (d *Directory) Run(ctx context.Context) error {
 		return d.Group.Run(ctx)
 	})
 	return tasks.Wait()
+}
+
+// getBackupOrigin implements replication.Config.GetBackupOrigin. An unsigned log has no origin.
+func (d *Directory) getBackupOrigin() (string, error) {
+	if !d.isCurrent() {
+		return "", d.newRecoveringError()
+	}
+	if signer := d.machine.signer.Load(); signer != nil {
+		return "directory " + string(signer.Key), nil
+	}
+	return "", nil
 }
 
 // readLatest calls read with a state that includes every operation acknowledged before the call.

@@ -66,8 +66,14 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.Replication.CacheBytes = config.CacheBytes / 2
 	config.Replication.TuneStore = state.TuneStore
-	store, err := state.Open(node, config.Replication)
-	if err != nil {
+	var store *state.Store
+	config.Replication.GetBackupOrigin = func() (string, error) {
+		if !store.HasSecrets() {
+			return "", errors.New("the host's data directory is empty")
+		}
+		return "host " + store.GetSecrets().PublicRotationKey.DIDKey(), nil
+	}
+	if store, err = state.Open(node, config.Replication); err != nil {
 		return nil, err
 	}
 	node.Network.Trust(config.RelayURLs...)

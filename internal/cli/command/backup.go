@@ -2,6 +2,7 @@ package command
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -53,11 +54,33 @@ func writeBackup(ctx context.Context, command *cli.Command) error {
 	if err != nil {
 		return err
 	}
+	if err := checkSameOrigin(path, io.NewSectionReader(file, 0, size)); err != nil {
+		return fmt.Errorf("%s was not changed: %w", path, err)
+	}
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
 	fmt.Fprintf(command.Root().Writer, "Wrote and verified %s (%s).\n", path, humanize.IBytes(uint64(size)))
 	return nil
+}
+
+// checkSameOrigin keeps a node that has started on an empty disk from replacing the backup of its lost state.
+func checkSameOrigin(path string, replacement io.Reader) error {
+	existing, err := os.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer existing.Close()
+	existingOrigin, _ := replication.ReadBackupOrigin(existing) // A file without a valid header cannot be restored.
+	origin, err := replication.ReadBackupOrigin(replacement)
+	if err == nil && existingOrigin != "" && existingOrigin != origin {
+		return fmt.Errorf("it is the backup of an unrelated state (%q, and the node has %q); "+
+			"restore it if the node has lost its disk, or else move it away or choose another FILE", existingOrigin, origin)
+	}
+	return err
 }
 
 func newRestoreCommand() *cli.Command {

@@ -25,6 +25,7 @@ type archiveHeader struct {
 	Role      string                `json:"role"`
 	State     storedState           `json:"state"`
 	EventAges []eventlog.SegmentAge `json:"eventAges,omitempty"`
+	Origin    string                `json:"origin,omitempty"` // From Config.GetBackupOrigin.
 }
 
 // getArchiveFormat makes the releases that do not read a position's MigrationCount refuse a migrated state.
@@ -59,6 +60,7 @@ type BackupOptions struct {
 	IncludeKey func(key, value []byte) bool
 	// skipsDamage omits the events up to the last damaged one, instead of failing.
 	skipsDamage bool
+	origin      string
 }
 
 // Backup writes a consistent copy of this member's store and retained events to output, in bounded memory, while the
@@ -70,7 +72,7 @@ func (g *Group) Backup(ctx context.Context, output io.Writer, options BackupOpti
 	if err != nil {
 		return err
 	}
-	header := archiveHeader{Format: getArchiveFormat(state), Role: g.node.Role, State: state, EventAges: g.events.ListSegmentAges()}
+	header := archiveHeader{Format: getArchiveFormat(state), Role: g.node.Role, State: state, EventAges: g.events.ListSegmentAges(), Origin: options.origin}
 	writer, err := archive.NewWriter(output, header)
 	if err != nil {
 		return err
@@ -98,12 +100,28 @@ func (g *Group) serveBackup(w http.ResponseWriter, r *http.Request) error {
 	if !wasCurrent || g.Continuity() != StateCurrent {
 		return xrpc.Unavailable("the state may lack acknowledged writes until this node has caught up; /readyz names what it waits for")
 	}
+	var options BackupOptions
+	if g.config.GetBackupOrigin != nil {
+		var err error
+		if options.origin, err = g.config.GetBackupOrigin(); err != nil {
+			return xrpc.Unavailable("this node has no complete state to back up: %v", err)
+		}
+	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	if err := g.Backup(r.Context(), w, BackupOptions{}); err != nil {
+	if err := g.Backup(r.Context(), w, options); err != nil {
 		g.logger.Warn("backup failed", "error", err)
 		xrpc.AbortResponse()
 	}
 	return nil
+}
+
+// ReadBackupOrigin returns the result of Config.GetBackupOrigin from a backup's header. Earlier releases wrote none.
+func ReadBackupOrigin(input io.Reader) (string, error) {
+	reader, err := newArchiveReader(input)
+	if err != nil {
+		return "", err
+	}
+	return reader.header.Origin, nil
 }
 
 // VerifyBackup reads a whole backup and returns an error if it is truncated or damaged.

@@ -51,6 +51,10 @@ type Config struct {
 	// Migrations[i] leads from format version daemon.FormatVersion+i to the next. A new group starts at the last version.
 	Migrations []Migration
 
+	// GetBackupOrigin returns a public name that the state keeps through restarts and restores, and that a start from
+	// empty disks changes. It fails while the state is incomplete. It is called after a read barrier.
+	GetBackupOrigin func() (string, error)
+
 	// CommitWorkers commits the branches of a large transaction.
 	CommitWorkers parallel.Workers
 	// CompactionScheduler is store.Options.CompactionScheduler.

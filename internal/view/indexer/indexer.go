@@ -107,6 +107,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	}
 	indexer.workers.AcquireTurn = indexer.acquireWorkerTurn
 	groupConfig := config.Replication
+	groupConfig.GetBackupOrigin = indexer.getBackupOrigin
 	groupConfig.CommitWorkers, groupConfig.CompactionScheduler = indexer.workers, node.Scheduler
 	machineCacheBytes := config.CacheBytes / 8
 	indexer.machine = repostore.NewMachine(schema, repostore.Options{
@@ -213,6 +214,18 @@ func (x *Indexer) checkServing() (*repostore.Metadata, error) {
 		return nil, err
 	}
 	return x.loadServedMetadata(x.group.Reader(), x.isCaughtUp())
+}
+
+// getBackupOrigin implements replication.Config.GetBackupOrigin.
+func (x *Indexer) getBackupOrigin() (string, error) {
+	metadata, err := x.loadMetadata(x.group.Reader())
+	if err != nil {
+		return "", err
+	}
+	if !metadata.IsPublished {
+		return "", x.newUnavailableError("is not built yet")
+	}
+	return fmt.Sprintf("partition %d", metadata.ID), nil
 }
 
 // isCaughtUp reports whether the state is known to lack nothing that an earlier one had.
