@@ -13,7 +13,7 @@ import (
 // maxCachedBytes bounds the entries in memory on a follower that applies them more slowly than it receives them.
 const maxCachedBytes = maxPendingBytes
 
-// appendMessages writes a batch of MsgStorageAppend messages with one fsync, and then releases the acknowledgements
+// appendMessages writes a batch of MsgStorageAppend messages as one commit, and then releases the acknowledgements
 // and votes that depended on them.
 func (g *Group) appendMessages(_ context.Context, messages []*raftpb.Message) error {
 	g.appendStartedAt.Store(new(time.Now())) // The disk can also block another holder of the mutex.
@@ -46,6 +46,11 @@ func (g *Group) appendMessages(_ context.Context, messages []*raftpb.Message) er
 		if err := g.commitLog(); err != nil {
 			return err
 		}
+		if g.holdsOnlyCopy() { // Nothing else would report damage to this commit after a power loss.
+			if err := g.log.SyncMark(); err != nil {
+				return err
+			}
+		}
 		g.metrics.syncDuration.Observe(time.Since(startedAt).Seconds())
 		g.log.EvictCache(math.MaxUint64, maxCachedBytes)
 	}
@@ -63,6 +68,16 @@ func (g *Group) appendMessages(_ context.Context, messages []*raftpb.Message) er
 		}
 	})
 	return nil
+}
+
+// holdsOnlyCopy reports whether neither another voter nor a recomputation can replace a lost entry.
+func (g *Group) holdsOnlyCopy() bool {
+	if g.config.IsRecomputable {
+		return false
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.isSoleVoter()
 }
 
 // commitLog makes the Raft log durable, and tells the witness if the log has every entry that this member may have

@@ -47,6 +47,9 @@ type Config struct {
 	// when a restarted member is needed for a majority and another member is lost for good. It is off because an old
 	// disk would then lose acknowledged writes. See journal/recovery-from-an-old-disk.md.
 	TrustDisk bool
+	// IsRecomputable means that the role derives its whole state from other services. A sole voter then saves the second
+	// fsync of each commit, without which damage to the last one before a power loss looks like an interrupted write.
+	IsRecomputable bool
 
 	// Migrations[i] leads from format version daemon.FormatVersion+i to the next. A new group starts at the last version.
 	Migrations []Migration

@@ -8,8 +8,10 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
@@ -153,4 +155,25 @@ func TestMarkOfTheLastCommitSoonSurvivesAPowerLoss(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestDamageJustBeforeAPowerLossIsReported(t *testing.T) {
+	t.Parallel()
+	disk, member, text := vfs.NewCrashableMem(), newStandalone(t, replication.Config{}), rand.Text()
+	member.Config.DataDir = "/data"
+	member.Config.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, "synced-seq") {
+			time.Sleep(200 * time.Millisecond) // The power loss precedes any fsync that the write does not wait for.
+		}
+		return nil
+	}))
+	member.Start()
+	appendValue(t, member, "a="+text)
+	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+	stopMembers(t, member)
+	damageText(t, crashed, "/data/replica/raft", text)
+	member.Config.FS = crashed
+	if err := member.TryStart(); !errors.Is(err, eventlog.ErrShortened) {
+		t.Errorf("TryStart() = %v, expected ErrShortened", err)
+	}
 }

@@ -1,5 +1,5 @@
 // Package replication runs a deterministic state machine on a group of 1, 3 or 5 members, with etcd's Raft over
-// Pebble. A command is applied once a majority has it on disk. The Raft log is the only fsync on the write path: the
+// Pebble. A command is applied once a majority has it on disk. Only the Raft log is synced on the write path: the
 // store and the emitted event log are written lazily, and a restart reproduces their lost tail from the Raft log.
 //
 // Three goroutines form a pipeline, each taking all the work that has accumulated: the driver proposes commands and

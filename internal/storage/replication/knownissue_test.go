@@ -1,44 +1,16 @@
 package replication_test
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/testing/knownissue"
 )
-
-func TestKnownIssueDamageJustBeforeAPowerLossIsNotReported(t *testing.T) {
-	t.Parallel()
-	disk, powerLost := vfs.NewCrashableMem(), make(chan struct{})
-	member, text := newStandalone(t, replication.Config{}), rand.Text()
-	member.Config.DataDir = "/data"
-	member.Config.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, "synced-seq") {
-			<-powerLost
-		}
-		return nil
-	}))
-	member.Start()
-	appendValue(t, member, "a="+text)
-	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
-	close(powerLost)
-	stopMembers(t, member)
-	damageText(t, crashed, "/data/replica/raft", text)
-	member.Config.FS = crashed
-	var violation error
-	if member.TryStart() == nil {
-		violation = errors.New("the node started without its damaged last commit, and reported nothing")
-	}
-	knownissue.ExpectFailure(t, violation)
-}
 
 func TestKnownIssueSingleNodeTrustsTheDiskOfItsFormerMachine(t *testing.T) {
 	t.Parallel()

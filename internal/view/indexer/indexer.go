@@ -141,6 +141,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	if err := node.MigrateFormat("indexes", nil); err != nil {
 		return nil, err
 	}
+	groupConfig.IsRecomputable = true
 	if indexer.group, err = replication.Open(node, groupConfig, stateMachine{indexer.machine, indexer}); err != nil {
 		return nil, err
 	}

@@ -62,6 +62,7 @@ type Log struct {
 	Files           *eventlog.Log
 	syncMark        vfs.File
 	hasUnsyncedMark atomic.Bool
+	markSyncMutex   sync.Mutex
 	buffer          []byte
 	HardState       HardState
 

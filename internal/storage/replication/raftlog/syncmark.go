@@ -9,11 +9,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"mumble.social/mumble/internal/platform/durable"
+	"mumble.social/mumble/internal/storage/store"
 )
 
 // The records of a log cannot show whether its last commit was damaged or was interrupted by a crash. So each commit
-// writes its last sequence number to another file, after the fsync. That write survives the process, and no commit waits
-// for SyncMark to make it survive a power loss. The index and the term of MarkCommitted follow it in that file.
+// writes its last sequence number to another file, after the fsync. That write survives the process, and
+// SyncMark makes it survive a power loss. The index and the term of MarkCommitted follow it in that file.
 // Each field is a number and its complement, big-endian.
 
 const (
@@ -50,6 +51,8 @@ func (l *Log) writeMarks(firstField int64, values ...uint64) error {
 
 // SyncMark makes the last Commit's mark durable. It may run concurrently with the writer, as may MarkCommitted.
 func (l *Log) SyncMark() error {
+	l.markSyncMutex.Lock() // A concurrent call may have cleared the flag, and still be in its fsync.
+	defer l.markSyncMutex.Unlock()
 	if !l.hasUnsyncedMark.Swap(false) {
 		return nil
 	}
@@ -65,7 +68,7 @@ func (l *Log) MarkCommitted(id EntryID) error {
 }
 
 func (l *Log) syncMarkFile() error {
-	if err := l.syncMark.SyncData(); err != nil {
+	if err := store.SyncData(l.syncMark); err != nil {
 		return fmt.Errorf("sync %s of the Raft log: %w", syncMarkName, err)
 	}
 	return nil
