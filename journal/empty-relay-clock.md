@@ -6,11 +6,13 @@
 
 **Cause.** The first number is the time in microseconds, and an empty relay has nothing to compare its clock with.
 
-**Fix.** It takes the `Date` of a response of the directory, if that is later.
+**Fix.** It takes the `Date` of a response of the directory, if that is later. If the directory is down, it stores that the first number is
+provisional, and repeats the request before it publishes anything. That delays no event, since each needs the directory anyway.
 
-**Still open.** The directory may be down, share the wrong clock, or the relay's previous clock may have been ahead. No other party keeps a
-relay's sequence numbers. `TestKnownIssueEmptyRelayWhoseClockWentBackLowersItsSequenceNumbers` shows the first case.
+**Still open.** The directory may share the wrong clock, or the relay's previous clock may have been ahead. No other party keeps a
+relay's sequence numbers, so it has the same inputs as at a first start.
+`TestKnownIssueEmptyRelayWhoseClockWentBackLowersItsSequenceNumbers` shows that.
 
 **Cost.** The first start waits up to 5 s for a directory that accepts connections and does not answer.
 
-**Test.** `TestEmptyRelayWhoseClockIsBehindStartsAtTheDirectorysTime`.
+**Test.** `TestEmptyRelayWhoseClockIsBehindStartsAtTheDirectorysTime`, `TestEmptyRelayWhoseClockIsBehindWaitsForTheDirectorysTime`.

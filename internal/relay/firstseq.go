@@ -5,33 +5,61 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/storage/store"
 )
 
 const (
-	directoryTimeTimeout = 5 * time.Second
+	directoryTimeTimeout    = 5 * time.Second
+	directoryTimeRetryDelay = 100 * time.Millisecond
 	// maxDirectoryTimeLead keeps a wrong date from using up the sequence numbers.
 	maxDirectoryTimeLead = 100 * 365 * 24 * time.Hour
 )
 
 // readStartTime returns the time at which the sequence numbers of an empty relay start. Such a relay cannot compare its
-// clock with its previous start, so it takes the directory's if that is later.
-func readStartTime(node *daemon.Node, directoryURL string) time.Time {
-	ctx, cancel := context.WithTimeout(context.Background(), directoryTimeTimeout)
+// clock with its previous start, so it takes the directory's if that is later. isFinal is false without a response.
+func readStartTime(ctx context.Context, node *daemon.Node, directoryURL string) (startTime time.Time, isFinal bool) {
+	ctx, cancel := context.WithTimeout(ctx, directoryTimeTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, directoryURL+xrpc.PathPrefix+"_health", nil)
 	if err != nil || directoryURL == "" {
-		return node.Now()
+		return node.Now(), true
 	}
 	response, err := node.Network.HTTP().Do(request)
 	if err != nil {
-		return node.Now()
+		return node.Now(), false
 	}
 	defer response.Body.Close()
 	now := node.Now()
 	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil && date.After(now) && date.Sub(now) < maxDirectoryTimeLead {
-		return date
+		return date, true
 	}
-	return now
+	return now, true
+}
+
+// confirmFirstSeq waits for the directory's time if the log was created without it. It must precede the first Submit.
+func (s *storage) confirmFirstSeq(ctx context.Context, node *daemon.Node, directoryURL string) error {
+	if _, isProvisional, err := store.Get(s.db, []byte(provisionalSeqKey)); !isProvisional {
+		return err
+	}
+	for {
+		startTime, isFinal := readStartTime(ctx, node, directoryURL)
+		if isFinal {
+			if startTime.After(node.Now()) && startTime.UnixMicro() > s.nextSeq {
+				s.nextSeq = startTime.UnixMicro()
+				if err := s.resetLog(); err != nil {
+					return err
+				}
+			}
+			return s.db.Delete([]byte(provisionalSeqKey), pebble.Sync)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(directoryTimeRetryDelay):
+		}
+	}
 }

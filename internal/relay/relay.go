@@ -44,6 +44,7 @@ type Relay struct {
 	stream     *stream.Server
 	scanSlot   chan struct{} // Held by the one getCommits request that is scanning the log.
 
+	directoryURL    string
 	unknownAccounts reposync.UnknownAccounts
 }
 
@@ -51,7 +52,7 @@ type Relay struct {
 func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
 	node.Network.Trust(config.DirectoryURL)
 	node.Network.Trust(config.HostURLs...)
-	r := &Relay{node: node, scanSlot: make(chan struct{}, 1)}
+	r := &Relay{node: node, scanSlot: make(chan struct{}, 1), directoryURL: config.DirectoryURL}
 	if r.storage, err = openStorage(node, config); err != nil {
 		return nil, err
 	}
@@ -83,7 +84,12 @@ func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
 func (r *Relay) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return r.identities.Run(ctx) })
-	tasks.Go(func() error { return r.engine.Run(ctx) })
+	tasks.Go(func() error {
+		if err := r.storage.confirmFirstSeq(ctx, r.node, r.directoryURL); err != nil || ctx.Err() != nil {
+			return err
+		}
+		return r.engine.Run(ctx)
+	})
 	tasks.Go(func() error { return r.runSealBackfills(ctx) })
 	tasks.Go(func() error { return r.runGapFills(ctx) })
 	tasks.Go(func() error { return r.storage.recovery.run(ctx) })

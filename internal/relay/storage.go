@@ -33,6 +33,8 @@ const (
 	copiedCommitPrefix = "K"
 	// sealTimePrefix is followed by the DID of an inactive account. The value is the hostapi.SignedHead.SealedAt of its status.
 	sealTimePrefix = "T"
+	// provisionalSeqKey is present until the first sequence number has been compared with the directory's time.
+	provisionalSeqKey = "F"
 )
 
 const scanBatchBytes = 1 << 20
@@ -92,7 +94,13 @@ func openStorage(node *daemon.Node, config Config) (*storage, error) {
 	}
 	createdAt, startTime := time.Time{}, node.Now()
 	if s.log.LastSeq() == 0 {
-		createdAt, startTime = startTime, readStartTime(node, config.DirectoryURL)
+		var isFinal bool
+		createdAt = startTime
+		if startTime, isFinal = readStartTime(context.Background(), node, config.DirectoryURL); !isFinal {
+			if err := s.db.Set([]byte(provisionalSeqKey), nil, pebble.Sync); err != nil {
+				return nil, errors.Join(err, s.close())
+			}
+		}
 	}
 	s.isCurrent = s.witness.IsDiskCurrent()
 	if err := errors.Join(s.loadCreationTime(createdAt), s.recover(startTime.UnixMicro())); err != nil {
@@ -132,12 +140,7 @@ func (s *storage) recover(nowMicroseconds int64) error {
 	}
 	s.nextSeq = max(s.log.LastSeq()+1, appliedSeq+1, nowMicroseconds)
 	if s.log.LastSeq() == 0 {
-		// A cursor from before the loss of a disk must get OutdatedCursor.
-		if err := s.log.Reset(s.nextSeq); err != nil {
-			return err
-		}
-		s.nextSeq++
-		return s.db.Set([]byte(appliedSeqKey), binary.AppendVarint(nil, s.log.LastSeq()), pebble.Sync)
+		return s.resetLog()
 	}
 	if appliedSeq < s.log.TrimmedSeq() {
 		s.isCurrent = false
@@ -163,6 +166,15 @@ func (s *storage) recover(nowMicroseconds int64) error {
 		return err
 	}
 	return s.loadOrphans(orphans)
+}
+
+// resetLog starts the log after nextSeq, so that a cursor from before the loss of a disk gets OutdatedCursor.
+func (s *storage) resetLog() error {
+	if err := s.log.Reset(s.nextSeq); err != nil {
+		return err
+	}
+	s.nextSeq++
+	return s.db.Set([]byte(appliedSeqKey), binary.AppendVarint(nil, s.log.LastSeq()), pebble.Sync)
 }
 
 // scanLog visits the events after afterSeq that were published before the call.
