@@ -15,17 +15,17 @@ It generated a key without asking any copy.
 
 ## Fix
 
-It first asks each `--relay` for its checkpoint. If one has a signed log, it answers nothing and names the remedies. A relay that
-does not answer is not awaited here, because a new network starts its directory first.
+It first asks each `--relay` for its checkpoint. If one has a signed log, it answers nothing and names the remedies.
+
+The first fix did not wait for a relay that was down, because a new network starts its directory first, and the two cases look the
+same. The directory now waits in both. So that scripts which start the relays after `/readyz` still work, an empty directory
+passes that check until a relay shows it a signed log.
 
 ## Cost
 
-A first start waits up to 5 s for a relay that accepts connections and does not answer.
+A new network accepts no sign-up until each `--relay` of its directory has started. Requests wait for 5 s, and then get a 503
+that names the relay. An upgrade from an unsigned log does not wait.
 
 ## Tests
 
-`TestDirectoryWithoutItsKeyStartsNoSecondLog`
-
-`TestKnownIssueDirectoryWithoutItsKeyStartsASecondLogWhileItsRelayIsDown` shows what remains. An empty directory with a silent relay has the
-same flags, disk and answers in a new network as after a loss. Waiting would stop every first start that brings up the directory before
-its relays, as `mumble up` and the manual do; a flag for a new network would be an incompatible change. Neither was built.
+`TestDirectoryWithoutItsKeyStartsNoSecondLog`, `TestDirectoryWithoutItsKeyAnswersNothingWhileItsRelayIsDown`

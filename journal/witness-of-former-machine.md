@@ -19,6 +19,9 @@ A start without a witness needs enough peers to meet every majority. It now rais
 it starts Raft. A start with a witness needs the answers of a majority, and revokes the witness if one of them knows a later
 generation.
 
+A single node has no peer to tell it. After a restart, a single host therefore asks its relays for their cursors, and a single
+directory for their checkpoints, before it answers. If one is ahead, the node recovers as after a reboot.
+
 ## Alternatives and mistakes
 
 A number that every start raises fails on paper: two restarts on the former machine, without peers, overtake the other one.
@@ -29,9 +32,17 @@ out. A peer now waits about a second for its disk, and then answers from memory 
 ## Cost
 
 A start without a witness takes one more poll and one more fsync on each peer. A member with a witness replays its log only once a
-majority answers. Members of earlier releases store no generations, so the protection is complete once all are upgraded. A single
-node has no peer to tell it.
+majority answers. Members of earlier releases store no generations, so the protection is complete once all are upgraded.
+
+A single host or directory restarts up to 2 s later if a relay accepts connections and does not answer. A configured relay that
+reports a false cursor makes a host's restart wait for every relay, as a reboot does.
+
+## What remains
+
+While its relays are down, a returning node has the same disk, witness and answers as one that merely restarted. Refusing both
+would make each restart of a process depend on every relay. A view has no check, since no other node stores its position.
 
 ## Tests
 
-`TestWitnessOfAFormerMachineProvesNothing`; `TestKnownIssueSingleNodeTrustsTheDiskOfItsFormerMachine` shows what remains.
+`TestWitnessOfAFormerMachineProvesNothing`, `TestSingleHostOnItsFormerMachineCatchesUp`, `TestSingleDirectoryOnItsFormerMachineCatchesUp`.
+`TestKnownIssueSingleNodeTrustsTheDiskOfItsFormerMachine` shows what remains.

@@ -5,6 +5,8 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/plc"
@@ -140,6 +142,27 @@ func (d *Directory) fetchCopyKey(ctx context.Context, url string) (string, error
 	defer cancel()
 	checkpoint, err := d.newCopyClient(url).FetchCopyCheckpoint(ctx)
 	return checkpoint.Key, err
+}
+
+// hasLongerCopy reports whether a copy has a checkpoint that this directory has signed beyond its stored log.
+func (d *Directory) hasLongerCopy(ctx context.Context) bool {
+	signer := d.machine.signer.Load()
+	urls, listErr := d.listCopies(maxRegisteredCopyReads)
+	headSeq, err := d.getHeadSeq()
+	if signer == nil || listErr != nil || err != nil {
+		return signer != nil // The recovery reports the error.
+	}
+	var isLonger atomic.Bool
+	var requests sync.WaitGroup
+	for _, url := range urls {
+		requests.Go(func() {
+			if checkpoint, err := d.newCopyClient(url).FetchCopyCheckpoint(ctx); err == nil && checkpoint.Key == signer.Key && checkpoint.N > headSeq {
+				isLonger.Store(true)
+			}
+		})
+	}
+	requests.Wait()
+	return isLonger.Load()
 }
 
 func (d *Directory) serveCopyList(w http.ResponseWriter, _ *http.Request) error {

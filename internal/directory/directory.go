@@ -87,6 +87,7 @@ func openMember(node *daemon.Node, config Config) (*Directory, error) {
 	if d.Group, err = replication.Open(node, config.Replication, d.machine); err != nil {
 		return nil, err
 	}
+	d.SetDiskCheck(d.hasLongerCopy)
 	d.submissions = promauto.With(node.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "mumble_directory_submissions_total", Help: "Operations submitted to this member as leader.",
 	}, []string{"result"})
@@ -114,7 +115,7 @@ func openMember(node *daemon.Node, config Config) (*Directory, error) {
 
 // Ready implements daemon.Service.
 func (d *Directory) Ready() error {
-	if err := d.Group.Ready(); err != nil || d.isCurrent() {
+	if err := d.Group.Ready(); err != nil || d.mayBeNew() || d.isCurrent() {
 		return err
 	}
 	return d.newRecoveringError()
@@ -125,6 +126,7 @@ func (d *Directory) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return d.Lead(ctx, d.lead) })
+	tasks.Go(func() error { return d.watchRelayKeys(ctx) })
 	tasks.Go(func() error { return d.exportKey(ctx) })
 	tasks.Go(func() error { return d.signers.run(ctx) })
 	tasks.Go(func() error {

@@ -2,12 +2,10 @@ package directory_test
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/plc"
-	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 	"mumble.social/mumble/internal/testing/knownissue"
 )
@@ -21,23 +19,6 @@ func TestKnownIssueConflictingChangeAfterARestoreStopsANode(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
 	knownissue.ExpectFailure(t, view.Service.StartBarrier().Wait(ctx))
-}
-
-func TestKnownIssueDirectoryWithoutItsKeyStartsASecondLogWhileItsRelayIsDown(t *testing.T) {
-	t.Parallel()
-	group := startGroup(t, 1)
-	account := group.CreateAccount("alice.test", hostURL)
-	relay := group.startCopy()
-	requireNoError(t, relay.Stop())
-	group.eraseDisks()
-	group.config.RelayURLs = []string{relay.URL}
-	group.startMembers()
-	group.waitUntilReady()
-	_, err := group.PLC.FetchHead(t.Context(), account.DID)
-	if !errors.Is(err, identity.ErrNotFound) {
-		t.Fatalf("error = %v, expected that the ready directory denies the identity", err)
-	}
-	knownissue.ExpectFailure(t, err)
 }
 
 func TestKnownIssueSingleDirectoryWhoseClockIsAheadClosesRecoveryWindows(t *testing.T) {

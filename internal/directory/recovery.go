@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"mumble.social/mumble/internal/atproto/plc"
@@ -42,8 +41,8 @@ const (
 type recoveryProgress struct {
 	mutex   sync.Mutex
 	awaited map[string]string // Why each unfinished copy is, by URL.
-	// keyConflict says why the directory generates no key, or is nil.
-	keyConflict atomic.Pointer[string]
+	// keyConflict and silentRelay say why the directory generates no key, or are nil.
+	keyConflict, silentRelay atomic.Pointer[string]
 }
 
 func (p *recoveryProgress) listAwaited() map[string]string {
@@ -88,7 +87,7 @@ func (d *Directory) newRecoveringError() error {
 	failure := xrpc.Unavailable("the directory's state may be old; it is at seq %d, and catches up from the copies of its log", headSeq)
 	failure.Name, failure.Fields = plc.ErrorRecovering, map[string]any{"seq": headSeq}
 	awaited := d.recovery.listAwaited()
-	if conflict := d.recovery.keyConflict.Load(); conflict != nil {
+	if conflict := cmp.Or(d.recovery.keyConflict.Load(), d.recovery.silentRelay.Load()); conflict != nil {
 		failure.Message = *conflict
 	}
 	for index, url := range slices.Sorted(maps.Keys(awaited)) {
@@ -136,17 +135,16 @@ func (d *Directory) lead(ctx context.Context) error {
 func (d *Directory) establishState(ctx context.Context) error {
 	if d.machine.signer.Load() == nil {
 		// An unsigned log has no copies. It is signed once every member has been upgraded.
-		if err := d.ConfirmCurrent(ctx); err != nil {
-			return err
+		if d.FormatVersion() < signedLogVersion {
+			if err := d.ConfirmCurrent(ctx); err != nil {
+				return err
+			}
 		}
 		if err := d.pollUntil(ctx, func() bool { return d.FormatVersion() >= signedLogVersion }); err != nil {
 			return err
 		}
 		if d.config.RebuildKey == nil {
-			if err := d.waitWhileRelayHasKey(ctx); err != nil {
-				return err
-			}
-			return d.propose(ctx, &command{KeySeed: plc.GenerateCheckpointSeed()})
+			return d.generateKey(ctx)
 		}
 		if err := d.propose(ctx, &command{KeySeed: d.config.RebuildKey.Seed, StartsRebuild: true}); err != nil {
 			return err
@@ -162,32 +160,6 @@ func (d *Directory) establishState(ctx context.Context) error {
 		return err
 	}
 	return d.ConfirmCurrent(ctx)
-}
-
-// waitWhileRelayHasKey keeps a directory that has lost its key from starting a second log. It does not wait for a relay
-// that has never answered, because a new network starts its directory first.
-func (d *Directory) waitWhileRelayHasKey(ctx context.Context) error {
-	defer d.recovery.keyConflict.Store(nil)
-	var checks errgroup.Group
-	for _, url := range d.config.RelayURLs {
-		checks.Go(func() error {
-			for hasKey := false; ctx.Err() == nil; sleep(ctx, recoveryQuietPeriod) {
-				if key, err := d.fetchCopyKey(ctx, url); err == nil {
-					hasKey = key != ""
-				}
-				if !hasKey {
-					break
-				}
-				conflict := fmt.Sprintf("the relay %s has a signed log, but this directory has no key; restore a backup that has it, or start with "+
-					"--rebuild-key-file; for a new network, empty that relay's data directory", url)
-				if d.recovery.keyConflict.Swap(&conflict) == nil {
-					d.node.Logger.Error("the directory does not answer", "reason", conflict)
-				}
-			}
-			return ctx.Err()
-		})
-	}
-	return checks.Wait()
 }
 
 // catchUp returns once every copy has been read to its end, has been removed, or has exceeded Config.RegisteredCopyTimeout.

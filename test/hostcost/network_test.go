@@ -67,6 +67,7 @@ func startNetwork(b *testing.B) *network {
 		if index := slices.Index(node.Args, "--relay"); index >= 0 {
 			node.Args = slices.Delete(node.Args, index, index+2)
 		}
+		node.Env = slices.DeleteFunc(node.Env, func(variable string) bool { return strings.HasPrefix(variable, "MUMBLE_RELAY=") })
 		node.Env = append(node.Env, fmt.Sprint("GOMAXPROCS=", *processorCount))
 	}
 	n.supervisor, err = cluster.StartSupervisor(plan, cluster.SupervisorConfig{Binary: *binaryPath})

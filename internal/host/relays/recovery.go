@@ -58,6 +58,12 @@ func (s *Service) Recover(ctx context.Context, recovery Recovery) error {
 	return ctx.Err()
 }
 
+// hasLaterRelay reports whether a relay has received an event that this state has not issued.
+func (s *Service) hasLaterRelay(ctx context.Context) bool {
+	nextSeq := s.Store.Group.GetNextSeq()
+	return slices.ContainsFunc(s.fetchStatuses(ctx, nil), func(status RelayStatus) bool { return status.Seq >= nextSeq })
+}
+
 // GetRecoveryError returns what a running Recover waits for, or nil.
 func (s *Service) GetRecoveryError() error {
 	if err := s.recoveryError.Load(); err != nil {

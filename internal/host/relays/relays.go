@@ -67,6 +67,7 @@ func Register(b *backend.Backend, relayURLs []string) *Service {
 	})
 	// Store.Ready fails until recovery has read the relays' cursors, which a subscription could reset.
 	s.server = stream.NewServer(b.Node, stream.Config{Log: b.Store.Group.Events(), Ready: b.Store.Ready, Barrier: b.Store.WaitUntilCurrent})
+	b.Store.Group.SetDiskCheck(s.hasLaterRelay)
 	s.reportCursor = b.Store.ServeWrite(s.recordLostCursor)
 	b.Router.HandleFunc("GET "+lostCursorPath, s.reportCursor)
 	b.Router.Query(stream.NSID, s.serveStream)

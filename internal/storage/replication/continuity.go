@@ -91,12 +91,21 @@ func (g *Group) mergeRollbacks(other rollbackRecord) {
 	if g.rollbacks == previous || g.raft == nil {
 		return
 	}
-	g.continuity.Store(int32(g.rollbacks.getContinuity()))
+	g.publishContinuity()
 	if g.leadership != nil && g.rollbacks.LastSuspected > previous.LastSuspected {
 		g.endLeadership()
 	}
 	g.broadcastAnnouncement()
 	g.rollbacksSignal.notify()
+}
+
+// publishContinuity requires mutex.
+func (g *Group) publishContinuity() {
+	continuity := g.rollbacks.getContinuity()
+	if continuity == StateCurrent && g.pendingDiskCheck != nil {
+		continuity = StateUnverified
+	}
+	g.continuity.Store(int32(continuity))
 	g.notifyWaiters()
 }
 

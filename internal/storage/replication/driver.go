@@ -78,8 +78,10 @@ func (g *Group) startRaft() error {
 		return err
 	}
 	g.raft = node
-	g.continuity.Store(int32(g.rollbacks.getContinuity()))
-	g.notifyWaiters()
+	if !g.isSoleVoter() || g.rollbacks.getContinuity() != StateCurrent || !g.witness.IsDiskCurrent() {
+		g.pendingDiskCheck = nil
+	}
+	g.publishContinuity()
 	g.connectMembers()
 	if g.isSoleVoter() {
 		return node.Campaign()
@@ -200,6 +202,10 @@ func (g *Group) setAppliedState(state storedState) {
 	isChanged := g.membership.Index != state.Membership.Index || g.membership.GroupID == ""
 	hasNewEpoch := len(g.membership.Boundaries) != len(state.Membership.Boundaries)
 	g.applied, g.membership = state.Position, state.Membership
+	if g.pendingDiskCheck != nil && !g.isSoleVoter() { // The store was behind the log, and this member may never lead.
+		g.pendingDiskCheck = nil
+		g.publishContinuity()
+	}
 	if hasNewEpoch {
 		g.broadcastAnnouncement()
 	}

@@ -104,9 +104,10 @@ type Group struct {
 	restoredIndex   uint64         // Raft's own configuration includes the changes up to this index, from a snapshot.
 	replicatedIndex uint64         // Every member has the entries up to this index, as a leader last announced.
 
-	callerURLs    map[string]bool // Members that connected before Raft started, and that membership lacks.
-	rollbacks     rollbackRecord
-	announcements map[uint64]announcement // The last one of each other member, by ID.
+	callerURLs       map[string]bool // Members that connected before Raft started, and that membership lacks.
+	rollbacks        rollbackRecord
+	pendingDiskCheck func(context.Context) bool // See SetDiskCheck. Nil once it has run or is unnecessary.
+	announcements    map[uint64]announcement    // The last one of each other member, by ID.
 
 	leadership         *leadership // Nil unless this member accepts proposals.
 	clock              *raftClock

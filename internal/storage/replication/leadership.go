@@ -98,7 +98,10 @@ func (g *Group) runWhileLeader(ctx context.Context, current *leadership, run fun
 	termCtx, cancel := context.WithCancel(current.ctx)
 	defer cancel()
 	defer context.AfterFunc(ctx, cancel)()
-	err := run(termCtx)
+	err := g.runDiskCheck(termCtx)
+	if err == nil {
+		err = run(termCtx)
+	}
 	if termCtx.Err() != nil || ctx.Err() != nil || g.lifetime.Err() != nil {
 		return nil
 	}
