@@ -1,4 +1,4 @@
-# A survivor's uncommitted entries reuse sequence numbers (open)
+# A survivor's uncommitted entries reuse sequence numbers
 
 ## Found by
 
@@ -16,9 +16,29 @@ A new leader commits its whole log before its role can advance the numbers or re
 
 ## Fix
 
-None. Dropping the entries after the survivor's commit index would lose acknowledged writes, because that index lags. Renumbering
-them is not deterministic, because after an ordinary reboot each member knows another commit index. Both were reasoned only.
+Before a leader applies entries of its own term, it writes the last one's index to `synced-seq`, without an fsync. An empty member
+that finds exactly one voter with a log tells that voter so, before it votes. If the voter led the term of its last entry, it
+replaces the entries after that mark with one empty entry of a new term, through an ordinary Raft append. The role then
+recovers the majority's writes from the relays.
+
+On real processes, the account was desynchronized without its acknowledged post before the fix, and has the post after it.
+
+## Alternatives and mistakes
+
+Dropping the entries after the stored commit index would lose acknowledged writes, because that index lags. Renumbering them is not
+deterministic, because after an ordinary reboot each member knows another commit index. Both were reasoned only.
+
+## Cost
+
+One write to the page cache per applied batch on a leader, and one field in status requests, which earlier releases ignore. If the
+lost majority did commit a discarded entry, it comes back only from a relay, like its other writes.
+
+## What remains
+
+A reboot can lose the mark's last values, and a follower never knows what its leader has acknowledged. Their logs are then the same
+whether the tail was acknowledged or replaced, so they keep it. So does a survivor beside another disk, which might commit the tail.
 
 ## Tests
 
-`TestKnownIssueLostMajorityReusesASequenceNumber`
+`TestLostMajorityReusesNoSequenceNumber`, `TestRestartedSurvivorReusesNoSequenceNumber`.
+`TestKnownIssueLostMajorityReusesASequenceNumber` shows the reboot.

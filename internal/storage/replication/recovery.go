@@ -39,6 +39,11 @@ func (g *Group) recoverState(ctx context.Context) error {
 	if err := g.saveRollbacks(); err != nil {
 		return err
 	}
+	if !g.witness.IsDiskCurrent() { // The mark may lack the last acknowledgements.
+		if err := g.log.MarkAcknowledged(entryID{}); err != nil {
+			return err
+		}
+	}
 	return g.commitLog()
 }
 
@@ -47,9 +52,10 @@ func (g *Group) recoverFromPeers(ctx context.Context) error {
 	startedAt, warnedAt := time.Now(), time.Now()
 	newest := g.loggedState.membership
 	hasNewGeneration := false
+	var onlyLogID entryID
 	for delay := minRecoveryDelay; ctx.Err() == nil; delay = min(delay*5/4, maxRecoveryDelay) {
 		elapsed := time.Since(startedAt)
-		poll := g.pollMembers(ctx, slices.Concat(g.config.Members, newest.listVoterURLs()))
+		poll := g.pollMembers(ctx, slices.Concat(g.config.Members, newest.listVoterURLs()), onlyLogID)
 		err := g.selectMembership(poll, &newest)
 		if err == nil {
 			if err := g.mergeGenerations(poll); err != nil {
@@ -62,7 +68,7 @@ func (g *Group) recoverFromPeers(ctx context.Context) error {
 			return nil
 		}
 		if err == nil { // The next poll stores the generation, here and on the peers.
-			hasNewGeneration = true
+			hasNewGeneration, onlyLogID = true, g.findOnlyLog(poll, newest.listVoterURLs())
 			g.generations.raise(g.config.MemberURL, g.generations.getAll()[g.config.MemberURL]+1)
 			continue
 		}
@@ -87,14 +93,14 @@ type pollResult struct {
 	failures map[string]error
 }
 
-func (g *Group) pollMembers(ctx context.Context, urls []string) pollResult {
+func (g *Group) pollMembers(ctx context.Context, urls []string, onlyLogID entryID) pollResult {
 	result := pollResult{statuses: make(map[string]memberStatus), failures: make(map[string]error)}
 	g.mutex.Lock()
 	urls = slices.AppendSeq(urls, maps.Keys(g.callerURLs))
 	own := g.getCommittedState().membership
 	g.mutex.Unlock()
 	request := statusRequest{
-		RecoveringURL: g.config.MemberURL, LastID: g.log.GetLastID(),
+		RecoveringURL: g.config.MemberURL, LastID: g.log.GetLastID(), OnlyLogID: onlyLogID,
 		GroupID: own.GroupID, MembershipIndex: own.Index, Generation: g.generations.getAll()[g.config.MemberURL],
 	}
 	var mutex sync.Mutex
