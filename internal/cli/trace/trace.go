@@ -139,6 +139,9 @@ func inspectConsumer(ctx context.Context, client *http.Client, node cluster.Node
 	} else {
 		hop.Problem = describeRefusal(ctx, consumer.XRPC, node.Role, host.DID)
 	}
+	if hop.Problem == "" && state.Active && !host.Active && host.Status == "" {
+		hop.Problem = "it may be behind: the host has reported no revision to compare with"
+	}
 	return hop
 }
 

@@ -51,3 +51,19 @@ func TestTakedownIsNotReportedAsAMissingCommitOrRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeIsNotUpToDateWhileTheHostIsUnreachable(t *testing.T) {
+	router := xrpc.NewRouter(slog.New(slog.DiscardHandler))
+	router.Query(inspection.MethodTraceRepo, func(w http.ResponseWriter, _ *http.Request) error {
+		return xrpc.WriteJSON(w, inspection.RepoState{Found: true, Rev: 1, Active: true})
+	})
+	relay := httptest.NewServer(router)
+	defer relay.Close()
+	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
+	defer host.Close()
+	account := identity.Identity{DID: "did:web:alice.test", Host: host.URL}
+	report := Run(t.Context(), relay.Client(), account, "", []cluster.Node{{Role: cluster.RoleRelay, URL: relay.URL}})
+	if problem := report.Hops[1].Problem; !strings.Contains(problem, "may be behind") {
+		t.Errorf("Problem = %q, expected that the relay may be behind", problem)
+	}
+}
