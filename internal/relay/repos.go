@@ -72,13 +72,22 @@ func describeStatus(head reposync.Head) (isActive bool, status string) {
 	return head.Active(), head.Status.String()
 }
 
+// describePublicStatus keeps the status that the stream has announced for an inactive account, which awaits its host until
+// a reactivation. A recovering host gets describeStatus, because that status may not be its own.
+func describePublicStatus(head reposync.Head) (isActive bool, status string) {
+	if !head.Active() {
+		return false, head.Status.String()
+	}
+	return describeStatus(head)
+}
+
 func (r *Relay) handleGetRepoStatus(w http.ResponseWriter, request *http.Request) error {
 	did, head, err := r.loadRequestedHead(request)
 	if err != nil {
 		return err
 	}
 	output := hostapi.RepoStatus{DID: did}
-	if output.Active, output.Status = describeStatus(head); output.Active {
+	if output.Active, output.Status = describePublicStatus(head); output.Active {
 		output.Rev = head.Rev
 	}
 	return xrpc.WriteJSON(w, output)
@@ -91,9 +100,12 @@ func (r *Relay) handleGetLatestCommit(w http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
-	isActive, status := describeStatus(head)
+	isActive, status := describePublicStatus(head)
 	if name := inactiveErrorNames[status]; name != "" {
 		return xrpc.NewError(http.StatusBadRequest, name, "the repository of %s is %s", did, status)
+	}
+	if status == hostapi.StatusDesynchronized {
+		return xrpc.Unavailable("this relay has not verified the head of %s since its key or host changed", did)
 	}
 	if !isActive || !head.Commit.Defined() {
 		return newRepoNotFoundError(did)
@@ -123,7 +135,7 @@ func (r *Relay) handleListRepos(w http.ResponseWriter, request *http.Request) er
 			page.Cursor = string(page.Repos[limit-1].DID)
 			return store.ErrStopScan
 		}
-		isActive, status := describeStatus(head)
+		isActive, status := describePublicStatus(head)
 		did := ids.DID(key[len(headPrefix):])
 		if isActive && r.isUnconfirmed(unconfirmed, did, head) {
 			status = hostapi.StatusDesynchronized

@@ -1,0 +1,44 @@
+package relay
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/sync/identity/identitytest"
+	"mumble.social/mumble/internal/sync/reposync"
+)
+
+func TestStatusOfAnAccountInANewEpoch(t *testing.T) {
+	directory := identitytest.Start(t)
+	instance := daemontest.Start(t, "relay", func(node *daemon.Node) (*Relay, error) {
+		return Open(node, Config{DirectoryURL: directory.URL})
+	})
+	client := hostapi.Client{XRPC: instance.Client()}
+	for _, test := range []struct {
+		stored                        reposync.AccountStatus
+		expectedStatus, expectedError string
+	}{
+		{reposync.StatusActive, hostapi.StatusDesynchronized, "ServiceUnavailable"},
+		{reposync.StatusDeactivated, hostapi.StatusDeactivated, "RepoDeactivated"},
+		{reposync.StatusTakendown, hostapi.StatusTakendown, "RepoTakendown"},
+		{reposync.StatusDeleted, hostapi.StatusDeleted, "RepoNotFound"},
+	} {
+		link := cid.SumCBOR(nil)
+		head := reposync.Head{Rev: 1, Commit: link, Data: link, Epoch: link, Status: test.stored, State: reposync.AwaitingHost}
+		if err := instance.Service.storage.db.Set([]byte(headPrefix+testDID), head.Append(nil), pebble.NoSync); err != nil {
+			t.Fatal(err)
+		}
+		if status, err := client.GetRepoStatus(t.Context(), testDID); err != nil || status.Active || status.Status != test.expectedStatus {
+			t.Errorf("GetRepoStatus() = %+v, %v, expected status %q", status, err, test.expectedStatus)
+		}
+		if _, err := client.GetLatestCommit(t.Context(), testDID); !xrpc.HasErrorName(err, test.expectedError) {
+			t.Errorf("GetLatestCommit() = %v, expected %s", err, test.expectedError)
+		}
+	}
+}
