@@ -58,6 +58,8 @@ type Directory struct {
 	// submissionLimiter is nil if rate limits are disabled.
 	submissionLimiter *ratelimit.Limiter
 
+	isClockConfirmed atomic.Bool // By a relay.
+
 	lastCheckpoint atomic.Pointer[plc.Checkpoint]
 	witnessError   atomic.Pointer[error] // Of this leader's last poll of the witnesses.
 	recovery       recoveryProgress

@@ -7,7 +7,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/sync/identity"
 )
 
@@ -50,4 +52,26 @@ func TestDirectoryWithoutItsKeyAnswersNothingWhileItsRelayIsDown(t *testing.T) {
 	relay.Config.DataDir = t.TempDir() // As in a new network.
 	relay.Start()
 	requireEpoch(t, group.CreateAccount("bob.test", hostURL), relay)
+}
+
+func TestSingleDirectoryWhoseClockIsAheadOfItsRelayClosesNoRecoveryWindow(t *testing.T) {
+	t.Parallel()
+	group := startGroup(t, 1)
+	account := group.CreateAccount("alice.test", hostURL)
+	original := *account
+	group.Migrate(account, "https://thief.example")
+	group.config.RelayURLs = []string{group.startCopy().URL}
+	operation, err := plc.NewUpdate(original.Head, original.Data, original.RecoveryKey)
+	requireNoError(t, err)
+	submitWithOffset := func(offset time.Duration) error {
+		requireNoError(t, group.Stop())
+		group.members[0].Config.Now = func() time.Time { return time.Now().Add(offset) }
+		group.startMembers()
+		group.waitUntilReady()
+		return group.PLC.Submit(t.Context(), account.DID, operation)
+	}
+	if err := submitWithOffset(100 * time.Hour); !strings.Contains(fmt.Sprint(err), "clock") {
+		t.Errorf("error = %v, expected one that names the clock", err)
+	}
+	requireNoError(t, submitWithOffset(0))
 }

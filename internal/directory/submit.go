@@ -82,6 +82,9 @@ func (d *Directory) appendOperation(ctx context.Context, hash plc.DIDHash, propo
 		return err
 	}
 	proposed.ReceivedAtMs = d.readTimestamp()
+	if err := d.checkClockWithRelays(ctx, proposed.ReceivedAtMs); err != nil {
+		return err
+	}
 	if proposed.Signer, err = d.findSigner(ctx, chain, proposed.DID, operation); err != nil {
 		return err
 	}
