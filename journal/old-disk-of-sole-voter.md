@@ -19,7 +19,8 @@ stored one. The vote floor was enforced by dropping vote requests, and a sole vo
 A member's vote for itself now obeys the vote floor. A sole voter without a witness waits for every `--member`, and for 1.5 s for
 connections from members that its disk and its flags do not know, which it then polls too.
 
-If those are all down and the flags name only the member itself, nothing can tell it. It serves, stops when one of them connects,
+A member whose flags name only itself also keeps the membership in its witness directory, and waits for the voters of a later one.
+If it has rebooted too, and those are all down, nothing can tell it. It serves, stops when one of them connects,
 and stores that verdict in `diverged.txt`, because its terms may by then equal the group's.
 
 ## Alternatives and mistakes
@@ -35,6 +36,6 @@ A group of one member starts 1.5 s later after a reboot, and waits for removed m
 ## Tests
 
 `TestDiskFromAGroupOfOneWaitsForTheListedMembers`, `TestDiskFromAGroupOfOneDoesNotElectItselfBesideItsGroup`,
-`TestSoleVoterThatLearnsOfLaterMembersNeverStartsAgain`. Expected to fail:
+`TestDiskFromAGroupOfOneWaitsForTheMembersThatItsMachineKnows`, `TestSoleVoterThatLearnsOfLaterMembersNeverStartsAgain`. Expected to fail:
 `TestKnownIssueDiskFromAGroupOfOneServesWhileTheOthersAreDown`. That member's disk, flags and network are exactly those of a group of one
 after a reboot, so only a rule that stopped every such group could stop it.

@@ -22,3 +22,19 @@ func (n *Node) OpenWitness(part string, position uint64) (*witness.Witness, erro
 	// An earlier witness does not learn of this process's writes.
 	return new(witness.Witness), errors.Join(n.FS.RemoveAll(tokenPath), durable.SyncDirectory(n.FS, n.DataDir))
 }
+
+// WriteWitnessNote keeps content for this node's later processes, until a reboot. It does nothing without Config.WitnessDir.
+func (n *Node) WriteWitnessNote(name string, content []byte) error {
+	if n.witnessDir == "" {
+		return nil
+	}
+	return witness.WriteNote(n.witnessDir, n.identity+" "+name, content)
+}
+
+// ReadWitnessNote returns the last content of WriteWitnessNote, or nil.
+func (n *Node) ReadWitnessNote(name string) []byte {
+	if n.witnessDir == "" {
+		return nil
+	}
+	return witness.ReadNote(n.witnessDir, n.identity+" "+name)
+}

@@ -212,6 +212,7 @@ func (g *Group) setAppliedState(state storedState) {
 	}
 	g.formatVersion.Store(int64(g.applied.getFormatVersion()))
 	if isChanged && g.id != standaloneID {
+		g.saveMembershipNote(state.Membership) // A write to memory.
 		g.connectMembers()
 		g.advertiseMembers()
 		g.driverSignal.notify() // The clock of a group of one is stopped.

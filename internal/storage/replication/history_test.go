@@ -89,6 +89,7 @@ func TestSoleVoterThatLearnsOfLaterMembersNeverStartsAgain(t *testing.T) {
 	first, others := cluster.Members[0], cluster.Members[1:]
 	stopMembers(t, cluster.Members...)
 	rollBack()
+	first.SimulateReboot()
 	first.Start()
 	first.WaitUntilReady() // Nothing tells it of the others.
 	for _, member := range others {
@@ -101,12 +102,26 @@ func TestSoleVoterThatLearnsOfLaterMembersNeverStartsAgain(t *testing.T) {
 	requireList(t, others[0], "a", "12")
 }
 
+func TestDiskFromAGroupOfOneWaitsForTheMembersThatItsMachineKnows(t *testing.T) {
+	t.Parallel()
+	cluster, rollBack := startGrownGroup(t, new(true))
+	first := cluster.Members[0]
+	stopMembers(t, cluster.Members...)
+	rollBack()
+	first.Start()
+	waitForUnreadiness(t, first, "still the only voter")
+	cluster.Members[1].Start()
+	cluster.Members[2].Start()
+	requireList(t, first, "a", "12")
+}
+
 func TestKnownIssueDiskFromAGroupOfOneServesWhileTheOthersAreDown(t *testing.T) {
 	t.Parallel()
 	cluster, rollBack := startGrownGroup(t, new(true))
 	first := cluster.Members[0]
 	stopMembers(t, cluster.Members...)
 	rollBack()
+	first.SimulateReboot()
 	first.Start()
 	first.WaitUntilReady()
 	list, err := first.Service.readList(t.Context(), "a")

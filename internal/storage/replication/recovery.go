@@ -54,14 +54,14 @@ func (g *Group) recoverFromPeers(ctx context.Context) error {
 	hasNewGeneration := false
 	var onlyLogID entryID
 	for delay := minRecoveryDelay; ctx.Err() == nil; delay = min(delay*5/4, maxRecoveryDelay) {
-		elapsed := time.Since(startedAt)
-		poll := g.pollMembers(ctx, slices.Concat(g.config.Members, newest.listVoterURLs()), onlyLogID)
+		elapsed, knownURLs := time.Since(startedAt), slices.Concat(g.config.Members, g.listLaterVoterURLs(newest))
+		poll := g.pollMembers(ctx, slices.Concat(knownURLs, newest.listVoterURLs()), onlyLogID)
 		err := g.selectMembership(poll, &newest)
 		if err == nil {
 			if err := g.mergeGenerations(poll); err != nil {
 				return err
 			}
-			err = g.checkPoll(poll, newest.listVoterURLs(), elapsed)
+			err = g.checkPoll(poll, newest.listVoterURLs(), knownURLs, elapsed)
 		}
 		if err == nil && (hasNewGeneration || g.witness.IsDiskCurrent()) {
 			g.adoptRecovery(poll, newest)
@@ -202,7 +202,7 @@ func (g *Group) formGroup(poll pollResult) error {
 }
 
 // checkPoll returns nil if the answers let this member start Raft. elapsed is the time from its start to the poll.
-func (g *Group) checkPoll(poll pollResult, voterURLs []string, elapsed time.Duration) error {
+func (g *Group) checkPoll(poll pollResult, voterURLs, knownURLs []string, elapsed time.Duration) error {
 	ownURL := g.config.MemberURL
 	switch {
 	case g.config.TrustDisk:
@@ -216,7 +216,7 @@ func (g *Group) checkPoll(poll pollResult, voterURLs []string, elapsed time.Dura
 		return poll.checkCoverage(ownURL, voterURLs, elapsed > g.getVoteLifetime())
 	}
 	// The disk may be from before the group grew.
-	if missing := poll.listMissing(ownURL, g.config.Members); len(missing) > 0 {
+	if missing := poll.listMissing(ownURL, knownURLs); len(missing) > 0 {
 		return errors.Join(fmt.Errorf("waiting for %v to confirm that this member is still the only voter; "+
 			"if they were removed, omit them from --member", missing), poll.joinFailures())
 	}
