@@ -17,7 +17,9 @@ A relay passes on the host's signed list of members, and a view used it only if 
 A view now also uses the list for each account that has its key as a rotation key, and for no other. It fetches those accounts from the members, and its relays deliver their commits.
 The members are not listed, so the host's other accounts stay unavailable, as does every account on a disk that may be old.
 
-**The empty relay is still open.** Its configuration and the directory name only the member that is down, and a relay has no peer to ask. The other members do not know of a relay that crawls them through `--host`. A fix needs a new source of that list, such as a flag for the members or for another relay. Until then it answers 503.
+An empty relay gets the URLs of the other relays from the directory's signed list of copies. It asks them for the members of each `--host` that has not answered, and uses a list whose key is a rotation key of every identity there.
+
+**Still open.** Without another registered relay, nothing that an empty relay can reach names the members. It also has no routes for single accounts, so a foreign identity still hides the host from it. It then answers 503.
 
 ## Options and wrong guesses
 
@@ -29,4 +31,4 @@ While such a host fails, one scan of the identity mirror at a time, at a twentie
 
 ## Test
 
-`TestListedMembersAnswerOnlyForAccountsWithTheirKey` in `internal/sync/reposync`. `TestKnownIssueEmptyRelayKnowsOnlyTheHostMemberThatIsDown` in `internal/host` shows the open part.
+`TestListedMembersAnswerOnlyForAccountsWithTheirKey` in `internal/sync/reposync`, and `TestEmptyRelayLearnsTheMembersOfAHostFromAnotherRelay`. `TestKnownIssueEmptyRelayKnowsOnlyTheHostMemberThatIsDown` in `internal/host` shows the open part.

@@ -13,16 +13,27 @@ import (
 
 func TestKnownIssueEmptyRelayKnowsOnlyTheHostMemberThatIsDown(t *testing.T) {
 	f := newRestoreFixture(t, 3)
+	f.check(f.relayInstance.Stop())
+	knownissue.ExpectFailure(t, readFromEmptyRelay(t, f, 3*time.Second))
+}
+
+func TestEmptyRelayLearnsTheMembersOfAHostFromAnotherRelay(t *testing.T) {
+	f := newRestoreFixture(t, 3)
+	f.check(readFromEmptyRelay(t, f, 30*time.Second))
+}
+
+// readFromEmptyRelay stops the member at the host's URL, starts a relay, and returns its last error for the account.
+func readFromEmptyRelay(t *testing.T, f *restoreFixture, timeout time.Duration) error {
 	f.check(f.cluster.Members[0].Stop())
 	f.cluster.WaitForLeader()
 	emptyRelay := daemontest.Start(t, "relay", func(node *daemon.Node) (*relay.Relay, error) {
 		return relay.Open(node, relay.Config{DirectoryURL: f.directory.URL, HostURLs: []string{f.cluster.URL}})
 	})
 	var err error
-	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		if _, err = (hostapi.Client{XRPC: emptyRelay.Client()}).GetLatestCommit(t.Context(), f.alice.DID); err == nil {
 			break
 		}
 	}
-	knownissue.ExpectFailure(t, err)
+	return err
 }

@@ -44,7 +44,7 @@ type Relay struct {
 	stream     *stream.Server
 	scanSlot   chan struct{} // Held by the one getCommits request that is scanning the log.
 
-	directoryURL    string
+	config          Config
 	unknownAccounts reposync.UnknownAccounts
 }
 
@@ -52,7 +52,7 @@ type Relay struct {
 func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
 	node.Network.Trust(config.DirectoryURL)
 	node.Network.Trust(config.HostURLs...)
-	r := &Relay{node: node, scanSlot: make(chan struct{}, 1), directoryURL: config.DirectoryURL}
+	r := &Relay{node: node, scanSlot: make(chan struct{}, 1), config: config}
 	if r.storage, err = openStorage(node, config); err != nil {
 		return nil, err
 	}
@@ -85,10 +85,16 @@ func (r *Relay) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return r.identities.Run(ctx) })
 	tasks.Go(func() error {
-		if err := r.storage.confirmFirstSeq(ctx, r.node, r.directoryURL); err != nil || ctx.Err() != nil {
+		if err := r.storage.confirmFirstSeq(ctx, r.node, r.config.DirectoryURL); err != nil || ctx.Err() != nil {
 			return err
 		}
 		return r.engine.Run(ctx)
+	})
+	tasks.Go(func() error {
+		return hostmembers.DiscoverConfiguredHosts(ctx, r.node, r.identities, r.config.HostURLs, func(hostURL string) bool {
+			source, _ := r.engine.GetSource(hostURL)
+			return !source.IsListed && !source.Banned
+		})
 	})
 	tasks.Go(func() error { return r.runSealBackfills(ctx) })
 	tasks.Go(func() error { return r.runGapFills(ctx) })

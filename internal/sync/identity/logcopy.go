@@ -121,6 +121,14 @@ func (m *Mirror) registerCopy(ctx context.Context) error {
 	return setJSON(m.database.pebble, prefixCopyList, list)
 }
 
+// ListCopyURLs returns the relays that the directory listed at this copy's last registration, or nil.
+func (m *Mirror) ListCopyURLs() []string {
+	var list plc.CopyList
+	m.reportStorageError(m.database.readJSON(prefixCopyList, &list))
+	urls, _ := list.VerifyURLs(m.database.getTree().Checkpoint.Key) // It fails before the first registration.
+	return urls
+}
+
 // completeCopy reads the entries that the mirror had merged before it kept the log, or before the directory signed it.
 func (m *Mirror) completeCopy(ctx context.Context) {
 	var frontier plc.Frontier
