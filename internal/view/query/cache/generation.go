@@ -34,6 +34,7 @@ type generation struct {
 	// batchCount includes the batch that is being applied.
 	batchCount    atomic.Uint64
 	latestChanges atomic.Pointer[changeLog]
+	sourceIndex   sourceIndex
 	// resetCount rises before and after the cells of a feed are discarded.
 	resetCount    atomic.Uint64
 	positionToken atomic.Pointer[string]

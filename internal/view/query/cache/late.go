@@ -30,9 +30,9 @@ type lateItems struct {
 	startBatchCount uint64
 	isRepeated      bool
 	fillCount       int
-	// changes has the batches from startBatchCount on, up to the one before unindexed, or else through lastIndexed.
-	changes                map[Key][]loggedChange
-	unindexed, lastIndexed *changeLog
+	// firstBatch was the latest at startBatchCount. batches is the last result of listBatches.
+	firstBatch *changeLog
+	batches    []*changeLog
 	// requiredSources have no late items, unless they are pinned.
 	requiredSources []Key
 	pins            map[Key]pin // Nil before startPinning.
@@ -74,7 +74,7 @@ func (l *lateItems) beginAssembly(current *generation) {
 	latest, batchCount, resetCount := current.latestChanges.Load(), current.batchCount.Load(), current.resetCount.Load()
 	if l.isRepeated = l.startGeneration == current && l.resetCount == resetCount; !l.isRepeated {
 		l.reset()
-		l.startGeneration, l.resetCount, l.startBatchCount, l.unindexed = current, resetCount, batchCount, latest
+		l.startGeneration, l.resetCount, l.startBatchCount, l.firstBatch = current, resetCount, batchCount, latest
 	}
 	l.batchCount, l.omittedSources, l.usedSources, l.hasConflict = batchCount, l.omittedSources[:0], l.usedSources[:0], false
 	clear(l.laterRecords)
@@ -84,24 +84,6 @@ func (l *lateItems) beginAssembly(current *generation) {
 			delete(l.pins, source)
 		}
 	}
-}
-
-// listChanges returns every change of source that the cache has applied during the read, and possibly
-// some just before and after those.
-func (l *lateItems) listChanges(source Key) []loggedChange {
-	if l.changes == nil {
-		l.changes = make(map[Key][]loggedChange)
-	} else {
-		l.unindexed = l.lastIndexed.next.Load()
-	}
-	for ; l.unindexed != nil; l.lastIndexed, l.unindexed = l.unindexed, l.unindexed.next.Load() {
-		for index := range l.unindexed.changes {
-			change := &l.unindexed.changes[index]
-			key := HashDID(change.Account.DID)
-			l.changes[key] = append(l.changes[key], loggedChange{change, l.unindexed.batchNumber})
-		}
-	}
-	return l.changes[source]
 }
 
 func (c loggedChange) isAddition() bool {

@@ -51,8 +51,9 @@ func (r *Reader) replayPost(uri string) *Post {
 	}
 	post := &Post{URI: uri}
 	post.setRecord(record)
-	for _, changes := range r.late.changes {
-		for _, change := range changes {
+	for _, batch := range r.late.listBatches() {
+		for changeIndex := range batch.changes {
+			change := &batch.changes[changeIndex]
 			for index := range change.Entries {
 				if entry := &change.Entries[index]; int(entry.Index) < len(post.Counts) && entry.Key == uri {
 					post.Counts[entry.Index] = max(0, post.Counts[entry.Index]+int32(getCountDelta(entry)))
