@@ -30,7 +30,7 @@ the collection and the streams' readers take no turns, and together with the rea
 
 **Cost.** Beside reads that use every processor, a catch-up gets only the background's share.
 
-**Partly open.** The first test of this bug has a sink that takes 1 ms per record, 25 times the estimate. It still fails, for [another cause](slow-purge-exceeds-its-share.md), and remains as
-`TestKnownIssueCatchUpTakesTheProcessorsOfReads`. The fix had replaced it by a test with twice the estimate; a model-run review noticed that.
+**A second cause.** The first test of this bug has a sink that takes 1 ms per record, 25 times the estimate. It failed until [another cause](slow-purge-exceeds-its-share.md) was fixed, and is now
+`TestCatchUpThatIsSlowToStoreLeavesTheProcessorToReads`. The fix had replaced it by a test with twice the estimate; a model-run review noticed that.
 
 **Tests.** `TestBacklogLeavesTheProcessorToReads`, and `TestViewThatIsSaturatedWithReadsKeepsUpWithALateRelay` for what must not change.

@@ -11,4 +11,14 @@ reads, live commits and the disk. A view that was saturated with reads then fail
 From 9 processors on, the background's share also exceeds one sink's time, so the charge would limit nothing.
 The indexer would have to report the processor time of its applier, feed and compactions by class.
 
-**Status.** Open. `TestKnownIssuePurgeThatIsSlowToStoreDelaysReads` shows it.
+**Fix.** Two changes of the window of background work.
+
+- If a read or a fill has just waited over 20 ms when a background batch is stored, the view takes no more until that ends, or for twice the time that the batch
+  took, up to 1 s. Unlike a charge, a pause costs nothing while reads are on time, and it works with any number of processors.
+- The throttled window stopped growing at 16 processors, at 2,048 records. That is 20,000 deletes/s at a round trip of 100 ms, so a large view on a shared machine
+  lagged until [its relays trimmed the backlog](purge-outlasts-the-relays-retention.md). It now grows up to 32.
+
+**Cost.** Beside reads that stay late, as when one client saturates a view, bulk commits and a catch-up get as little as a third of their former rate.
+
+**Tests.** `TestPurgeThatIsSlowToStoreLeavesTheProcessorToReads` and `TestCatchUpThatIsSlowToStoreLeavesTheProcessorToReads`, which were expected failures with the
+same limits; `TestThrottledBackgroundWindowGrowsWithTheProcessors`.

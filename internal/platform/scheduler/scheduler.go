@@ -45,6 +45,7 @@ type Scheduler struct {
 	// lastEventAt is the time of the latest arrival, release or tick, and resumedAt that of the latest one that
 	// followed stallThreshold without any.
 	lastEventAt, resumedAt time.Duration
+	lateReadsUntil         time.Duration
 }
 
 // New returns an idle Scheduler. A daemon also calls Run.
@@ -130,6 +131,7 @@ func checkGrant(grant Grant, isGranted bool) (Grant, error) {
 func (s *Scheduler) refuseWaiter(entry *Entry[chan Grant]) {
 	s.machine.Remove(entry)
 	s.totals[entry.Key.Class].refusalCount++
+	s.observeWait(entry.Key.Class, RequestTimeout, time.Since(s.origin))
 	close(entry.Value)
 }
 
@@ -205,6 +207,7 @@ func (t *Ticket) Release() {
 	if t.grant.key.Class == Read {
 		s.machine.ObserveReadDelay(t.start - t.arrival)
 	}
+	s.observeWait(t.grant.key.Class, t.start-t.arrival, now)
 	if t.isRequest {
 		s.shedder.recordTurn()
 	}

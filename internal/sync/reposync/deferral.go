@@ -26,6 +26,8 @@ type deferral struct {
 	backgroundWeight, verifyingWeight int
 	// isThrottled says that the scheduler last limited background work to its guaranteed share.
 	isThrottled bool
+	// isPaused says that background work waits for late reads.
+	isPaused bool
 	// prefersBulk alternates background turns between the lanes.
 	prefersBulk bool
 }
@@ -215,7 +217,8 @@ type deferralWorker struct {
 	class         scheduler.Class
 	verifier      *verifier
 	spooledInputs []spooledInput
-	weight        int // Its part of verifyingWeight.
+	weight        int       // Its part of verifyingWeight.
+	takenAt       time.Time // When it took its runs.
 }
 
 func (d *deferral) runWorker(ctx context.Context, class scheduler.Class) error {
@@ -257,6 +260,7 @@ func (w *deferralWorker) verifyBatch(ctx context.Context) error {
 		if w.class.IsBackground() {
 			w.isThrottled = w.hasReaders() && ticket.IsThrottled()
 		}
+		w.takenAt = time.Now()
 		w.takeRuns()
 	})
 	if err := w.readSpooledFrames(); err != nil {
@@ -346,9 +350,9 @@ func (w *deferralWorker) deliverBatch(ctx context.Context) error {
 		task.input.hasPassedBarrier, task.input.barrierError = true, unconfirmed[task.input.summary.DID]
 	}
 	w.verifier.deliverTasks(now)
-	if weight := w.weight; weight > 0 {
+	if weight, takenAt := w.weight, w.takenAt; weight > 0 {
 		w.verifyingWeight, w.weight = w.verifyingWeight-weight, 0
-		w.output.queueAfterAll(CheckpointEntry{}, func() { w.backgroundWeight -= weight })
+		w.output.queueAfterAll(CheckpointEntry{}, func() { w.finishBackgroundBatch(weight, takenAt) })
 		w.wakeWorkers()
 	}
 	return nil

@@ -15,7 +15,6 @@ import (
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/stream"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // scheduleSink makes the sink spend its time in turns of the live class, as an indexer's applier does. A record costs
@@ -138,9 +137,8 @@ func TestBulkCommitDoesNotWaitForAFloodOfSmallOnes(t *testing.T) {
 }
 
 // A record takes 25 times the engine's estimate, as on a machine whose processors are shared.
-func TestKnownIssuePurgeThatIsSlowToStoreDelaysReads(t *testing.T) {
+func TestPurgeThatIsSlowToStoreLeavesTheProcessorToReads(t *testing.T) {
 	t.Parallel()
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		s := newOverloadSimulation(t, 1)
 		s.scheduleSink()
@@ -149,10 +147,9 @@ func TestKnownIssuePurgeThatIsSlowToStoreDelaysReads(t *testing.T) {
 		s.publish(commitUpdates(s.subjects, 1000, stream.MaxLiveOps+1)...)
 		s.write(10 * time.Second)
 		if delay := stopReads(); delay > scheduler.RequestTimeout {
-			violation = fmt.Errorf("reads that need 70%% of the processor waited up to %s", delay)
+			t.Errorf("reads that need 70%% of the processor waited up to %s", delay)
 		}
 	})
-	knownissue.ExpectFailure(t, violation)
 }
 
 // startRequests offers reads that need a fraction of the processor. stop returns the fraction of them that waited longer than maxDelay.
@@ -182,9 +179,8 @@ func (s *overloadSimulation) startRequests(load float64, maxDelay time.Duration)
 	}
 }
 
-func TestKnownIssueCatchUpTakesTheProcessorsOfReads(t *testing.T) {
+func TestCatchUpThatIsSlowToStoreLeavesTheProcessorToReads(t *testing.T) {
 	t.Parallel()
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		s := newOverloadSimulation(t, 1)
 		s.scheduleSink()
@@ -195,9 +191,25 @@ func TestKnownIssueCatchUpTakesTheProcessorsOfReads(t *testing.T) {
 		s.publish(backlog...)
 		s.write(30 * time.Second)
 		if lateFraction := stopReads(); lateFraction > 0 {
-			violation = fmt.Errorf("%.1f%% of the reads waited over %s", 100*lateFraction, scheduler.RequestTimeout/2)
+			t.Errorf("%.1f%% of the reads waited over %s", 100*lateFraction, scheduler.RequestTimeout/2)
 		}
 		s.expectStored(s.subjects...)
 	})
-	knownissue.ExpectFailure(t, violation)
+}
+
+// Each bulk commit is in progress for a whole round trip to the sink, so the window bounds a purge's rate.
+func TestThrottledBackgroundWindowGrowsWithTheProcessors(t *testing.T) {
+	measureWindow := func(processorCount int) int {
+		d := &deferral{core: &core{processorCount: processorCount, policy: viewPolicy}, isThrottled: true}
+		d.output = &writer{core: d.core}
+		for d.output.bulkLimit = d.output.getBulkLimit(); d.hasBackgroundCapacity(); {
+			d.backgroundWeight++
+		}
+		return d.backgroundWeight
+	}
+	for _, processorCount := range []int{2, 16, 32} {
+		if actual, expected := measureWindow(processorCount), processorCount*measureWindow(1); actual != expected {
+			t.Errorf("the window of %d processors is %d, expected %d", processorCount, actual, expected)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package reposync
 
 import (
+	"context"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
@@ -41,8 +42,30 @@ func (d *deferral) spendLiveCredit() {
 // only a small amount in progress lets the scheduler's limit take effect. That amount is guaranteed, even if the live lane
 // keeps the queue full. Otherwise half of the queue is left to that lane.
 func (d *deferral) hasBackgroundCapacity() bool {
+	if d.isPaused {
+		return false
+	}
 	limit := d.output.bulkLimit
-	return d.backgroundWeight < limit/maxBatchesInFlight || !d.isThrottled && d.verifyingWeight+d.output.queuedStreamWeight < limit/2
+	guaranteedWeight := min(max(limit, d.processorCount*bulkWeightPerProcessor)/maxBatchesInFlight, limit/2)
+	return d.backgroundWeight < guaranteedWeight || !d.isThrottled && d.verifyingWeight+d.output.queuedStreamWeight < limit/2
+}
+
+// finishBackgroundBatch is called when the sink has stored what a background worker took at takenAt. The scheduler has
+// charged only an estimate for that, so late reads get time in proportion to the actual duration.
+// See journal/slow-purge-exceeds-its-share.md.
+func (d *deferral) finishBackgroundBatch(weight int, takenAt time.Time) {
+	if d.backgroundWeight -= weight; d.isPaused || !d.hasReaders() || !d.scheduler.HasLateReads() {
+		return
+	}
+	d.isPaused = true
+	d.spawn(func(ctx context.Context) error {
+		d.scheduler.PauseForLateReads(ctx, time.Since(takenAt))
+		d.withLock(func() {
+			d.isPaused = false
+			d.wakeWorkers()
+		})
+		return nil
+	})
 }
 
 // estimateWeight returns the weight that the frame's output will have, if its envelope is true.
