@@ -122,3 +122,18 @@ func TestCompleteMoveDoesNotHideTheLossInAnEarlierMove(t *testing.T) {
 	account.group.Start()
 	account.expectLostRevs(map[ids.TID]bool{lostRev: true})
 }
+
+func TestWriteAfterTheBackupIsLostAlthoughTheFormerHostDeletedTheAccount(t *testing.T) {
+	account := startMovingAccount(t)
+	_, keptRev := account.createRecord()
+	account.updateBackup()
+	_, lostRev := account.createRecord()
+	account.expectLostRevs(nil)
+	did := account.config.DID
+	requireNoError(t, account.host.NewAdminClient().Procedure(t.Context(), "com.atproto.admin.deleteAccount", map[string]any{"did": did}, nil))
+	waitForAccount(t, account.group.Members[0].Service, did, "the view has purged the account", func(stored viewstate.Account) bool {
+		return stored.Status == "deleted" && !stored.Commit.Defined()
+	})
+	account.moveFromBackup()
+	account.expectLostRevs(map[ids.TID]bool{keptRev: false, lostRev: true})
+}
