@@ -13,10 +13,12 @@ client's retry then created the post again.
 
 **Mistake.** The first fix missed the frames that an export replaced, as a model-run test of it showed.
 
-**Left.** No event records a request that changed nothing, or one whose frame no relay has. The field is unsigned, so a relay that can
-predict a request's ID and content could mark it as executed in a recovery. Mumble's clients choose random IDs. An export has no
-digests, so a fix needs a new method that copies them. `TestKnownIssueRestoreFromAnExportExecutesARequestIDAgain` is expected to fail.
+**Second fix.** A write that only an export recovered had no digest. The host now also indexes digests by account, and sends them with the export that a relay copies.
 
-**Cost.** 26 bytes in a commit whose request has an ID, and 16 for each further delete that shares it.
+**Left.** No event records a request that changed nothing. The field is unsigned, so a relay that can
+predict a request's ID and content could mark it as executed in a recovery. Mumble's clients choose random IDs.
 
-**Tests.** `TestRestoredHostRemembersTheRequestsOfRecoveredCommits`, `TestRestoredHostRemembersTheRequestsThatAnExportHasReplaced`.
+**Cost.** 26 bytes in a commit whose request has an ID, and 16 for each further delete that shares it. The index adds a key of 33 bytes for each
+such request; its effect on throughput was not measured.
+
+**Tests.** `TestRestoreFromAnExportRemembersRequestIDs`, `TestRestoredHostRemembersTheRequestsOfRecoveredCommits`, `TestRestoredHostRemembersTheRequestsThatAnExportHasReplaced`.

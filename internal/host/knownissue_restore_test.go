@@ -81,30 +81,6 @@ func TestKnownIssueFormerGroupWithoutARelayAcknowledgesWritesAfterARestore(t *te
 	knownissue.ExpectFailure(t, violation)
 }
 
-// The relay never received the frame with the request's digest, and an export has none.
-func TestKnownIssueRestoreFromAnExportExecutesARequestIDAgain(t *testing.T) {
-	f := newRestoreFixture(t, 1)
-	f.waitForRelayCursor()
-	f.saveBackup()
-	f.isStreamStalled.Store(true)
-	f.check(f.relayInstance.Stop())
-	f.writeItem(withRequestID(f.alice, "id"), "createRecord", "key", "text")
-	f.writeItem(f.alice, "deleteRecord", "key", "")
-	f.check(f.call(f.alice.Client, hostapi.MethodRotateSigningKey, nil))
-	last := f.post(f.alice)
-	f.relayInstance.Start()
-	f.waitForExport(f.alice, last)
-	f.replaceDisksAtOnce()
-	f.isStreamStalled.Store(false)
-	f.cluster.Start()
-	f.expectHead(f.alice, last)
-	f.writeItem(withRequestID(f.alice, "id"), "createRecord", "key", "text")
-	var violation error
-	if head, _ := f.verifyExport(f.alice); head.CID != last.Commit.CID {
-		violation = errors.New("the retry created the deleted record again")
-	}
-	knownissue.ExpectFailure(t, violation)
-}
 func TestKnownIssueLateRelayLeavesTheFenceOfALostRotation(t *testing.T) {
 	f := newFixture(t)
 	f.restartWithoutRelay(func() {}, func() {

@@ -55,3 +55,26 @@ func TestSkippedCommitUnderTheOwnersKeyEndsNoTakedown(t *testing.T) {
 	f.cluster.Start()
 	f.expectStatus(bob.DID, hostapi.StatusTakendown)
 }
+
+// The relay never received the frame with the request's digest.
+func TestRestoreFromAnExportRemembersRequestIDs(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.waitForRelayCursor()
+	f.saveBackup()
+	f.isStreamStalled.Store(true)
+	f.check(f.relayInstance.Stop())
+	f.writeItem(withRequestID(f.alice, "id"), "createRecord", "key", "text")
+	f.writeItem(f.alice, "deleteRecord", "key", "")
+	f.check(f.call(f.alice.Client, hostapi.MethodRotateSigningKey, nil))
+	last := f.post(f.alice)
+	f.relayInstance.Start()
+	f.waitForExport(f.alice, last)
+	f.replaceDisksAtOnce()
+	f.isStreamStalled.Store(false)
+	f.cluster.Start()
+	f.expectHead(f.alice, last)
+	f.writeItem(withRequestID(f.alice, "id"), "createRecord", "key", "text")
+	if head, _ := f.verifyExport(f.alice); head.CID != last.Commit.CID {
+		t.Error("the retry created the deleted record again")
+	}
+}

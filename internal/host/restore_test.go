@@ -42,8 +42,9 @@ type restoreFixture struct {
 	// intercept, if set, reports whether it has answered a request in the relay's place.
 	intercept atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
 	backup    []byte
-	// recoveryTimeout applies from the next start of the host.
+	// recoveryTimeout and otherRelayURLs apply from the next start of the host.
 	recoveryTimeout time.Duration
+	otherRelayURLs  []string
 
 	relayInstance *daemontest.Instance[*relay.Relay]
 	// isStreamStalled makes new subscriptions to the host deliver nothing.
@@ -78,7 +79,7 @@ func newRestoreFixture(t *testing.T, memberCount int) *restoreFixture {
 			}
 		})
 		return host.Open(node, host.Config{
-			DirectoryURL: f.directory.URL, RelayURLs: []string{proxy.URL}, OpenSignup: true, DisableRateLimits: true, CacheBytes: 32 << 20, Replication: config,
+			DirectoryURL: f.directory.URL, RelayURLs: append([]string{proxy.URL}, f.otherRelayURLs...), OpenSignup: true, DisableRateLimits: true, CacheBytes: 32 << 20, Replication: config,
 			RecoveryTimeout: f.recoveryTimeout,
 		})
 	})

@@ -127,7 +127,7 @@ func (r *Relay) copyExports(ctx context.Context, host hostapi.Client, gaps map[i
 		// A host that has lost commits must not replace an export that may have them.
 		if head := gaps[header.DID].head; header.Rev >= head.Rev {
 			row := recoveryRow{Rev: header.Rev, Host: head.Host, IsFuture: header.Rev.Time().After(r.node.Now().Add(maxExportRevisionLead))}
-			if err := r.storage.recovery.storeExport(header.DID, row, archive); err != nil {
+			if err := r.storage.recovery.storeExport(header.DID, row, header.Requests, archive); err != nil {
 				return err
 			}
 		}
@@ -162,6 +162,12 @@ func (r *Relay) handleGetRecoveryData(w http.ResponseWriter, request *http.Reque
 		exportHeader.Error = hostapi.ErrorNotRetained
 	case isWithheld:
 		exportHeader.Error, export.Seqs = hostapi.ErrorInactive, nil
+	case export.RequestsSeq != 0:
+		event, err := r.storage.recovery.log.Read(export.RequestsSeq)
+		if err != nil {
+			return err
+		}
+		exportHeader.Requests = event.Payload
 	}
 	if isWithheld && !head.Active() {
 		framesHeader.Error, frameSeqs = hostapi.ErrorInactive, nil

@@ -56,6 +56,8 @@ type recoveryRow struct {
 	Host reposync.HostID `json:"host,omitempty"`
 	// IsFuture means that Rev was ahead of the clock, as an import's can be. Its host may continue below it.
 	IsFuture bool `json:"isFuture,omitempty"`
+	// RequestsSeq locates an export's hostapi.SectionHeader.Requests, after its chunks, or is 0.
+	RequestsSeq int64 `json:"requestsSeq,omitempty"`
 }
 
 type skippedFrame struct {
@@ -126,7 +128,7 @@ func (s *recoveryStore) flushFrames() error {
 
 // storeExport replaces the account's export with the current section of archive, unless the retained one is from
 // row.Host and above row.Rev. The export of an inactive account can be above the relay's head.
-func (s *recoveryStore) storeExport(did ids.DID, row recoveryRow, archive *hostapi.SectionReader) error {
+func (s *recoveryStore) storeExport(did ids.DID, row recoveryRow, requests []byte, archive *hostapi.SectionReader) error {
 	const chunkBytes = 256 << 10
 	later, _, err := s.findData(hostapi.RecoveryRange{DID: did, Since: row.Rev})
 	if err != nil {
@@ -144,6 +146,11 @@ func (s *recoveryStore) storeExport(did ids.DID, row recoveryRow, archive *hosta
 		case len(chunk) == 0 && len(row.Seqs) == 0:
 			return fmt.Errorf("the export of %s is empty", did)
 		case len(chunk) == 0:
+			if len(requests) > 0 && len(requests) <= hostapi.MaxChunkBytes/2 { // They must fit in a header again.
+				if row.RequestsSeq, err = s.appendChunk(requests); err != nil {
+					return err
+				}
+			}
 			return s.commitRows(map[string]recoveryRow{string(buildExportKey(did)): row})
 		}
 		seq, err := s.appendChunk(chunk)

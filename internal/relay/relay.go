@@ -116,7 +116,7 @@ func (r *Relay) Ready() error { return errors.Join(r.identities.CheckDirectory()
 
 // Close implements daemon.Service.
 func (r *Relay) Close() error {
-	return errors.Join(r.identities.Close(), r.storage.close())
+	return errors.Join(r.identities.Close(), r.storage.seals.flush(), r.storage.recovery.flushFrames(), r.storage.close())
 }
 
 func (r *Relay) registerEndpoints() {

@@ -46,6 +46,8 @@ type SectionHeader struct {
 	RecordCount int64 `json:"recordCount,omitempty"`
 	// SkippedRev, in a relay's getCommits, is the highest revision above Head for which getRecoveryData has an unverified frame.
 	SkippedRev ids.TID `json:"skippedRev,omitzero"`
+	// Requests, with an export for a recovery, holds the digests of the account's recent request IDs, as in a #commit.
+	Requests []byte `json:"requests,omitempty"`
 	// Error is empty if the section has all of the requested data, and otherwise it has none.
 	Error string `json:"error,omitempty"`
 }

@@ -171,7 +171,11 @@ func (c *Committer) signHead(change *Change) error {
 		}
 		change.Account.RevisionFloor = 0
 	}
-	built, err := c.sign(contents.NewTree(base.Head), base, nil, new(commitBuffers))
+	rev := c.Clock.NewRevision(base.Rev)
+	if isFirst && change.IsRecovery {
+		base.Rev, rev = 0, max(state.PlaceholderRev, base.Rev) // The commits of a deleted account must not return.
+	}
+	built, err := c.sign(contents.NewTree(base.Head), base, rev, nil, new(commitBuffers))
 	if err != nil {
 		return err
 	}

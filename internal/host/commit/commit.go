@@ -233,7 +233,7 @@ func (c *Committer) build(tree *contents.Tree, base *state.Repo, request Request
 	if request.SwapCommit.Defined() && request.SwapCommit != base.Commit {
 		return nil, xrpc.NewError(http.StatusBadRequest, "InvalidSwap", "the head is %s, but swapCommit is %s", base.Commit, request.SwapCommit)
 	}
-	built, err := c.sign(tree, base, request.Writes, buffers)
+	built, err := c.sign(tree, base, c.Clock.NewRevision(base.Rev), request.Writes, buffers)
 	if errors.Is(err, repo.ErrRecordExists) || errors.Is(err, repo.ErrRecordNotFound) {
 		if isRetry, err := c.isInEffect(tree, base.Head, request.Writes); isRetry || err != nil {
 			return nil, err
@@ -272,12 +272,12 @@ func (c *Committer) isInEffect(cached *contents.Tree, head state.Head, writes []
 	return true, nil
 }
 
-func (c *Committer) sign(tree *contents.Tree, base *state.Repo, writes []repo.Write, buffers *commitBuffers) (*repo.Built, error) {
+func (c *Committer) sign(tree *contents.Tree, base *state.Repo, rev ids.TID, writes []repo.Write, buffers *commitBuffers) (*repo.Built, error) {
 	reader := contents.NewReader(c.store.Group.Reader())
 	defer reader.Close()
 	buffers.nodes.Reset(tree, reader)
 	return repo.BuildCommit(repo.CommitRequest{
-		DID: base.DID, Rev: c.Clock.NewRevision(base.Rev), Key: base.SigningKey, Writes: writes,
+		DID: base.DID, Rev: rev, Key: base.SigningKey, Writes: writes,
 		Prev: base.Commit, Since: base.Rev, PrevData: base.Data, Nodes: &buffers.nodes, Buffer: buffers.blocks,
 	})
 }

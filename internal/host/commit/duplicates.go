@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"hash/maphash"
-	"slices"
 	"sync"
 
 	"mumble.social/mumble/internal/atproto/dagcbor"
@@ -147,7 +146,7 @@ func authorizeParts(parts []Request, base *state.Repo) error {
 func (c *Committer) markExecuted(command *state.Command, parts []Request) {
 	for _, part := range parts {
 		if part.Origin.ID != "" {
-			command.MarkExecuted(part.digest, c.Clock.Now())
+			command.MarkExecuted(command.DID, part.digest, c.Clock.Now())
 		}
 	}
 }
@@ -156,10 +155,8 @@ func (c *Committer) markExecuted(command *state.Command, parts []Request) {
 func MarkReplayedRequests(command *state.Command, frame []byte) {
 	const digestBytes = len(state.RequestDigest{})
 	decoded, _ := firehose.Decode(frame)
-	if event, isCommit := decoded.(*firehose.Commit); isCommit && len(event.Requests)%digestBytes == 0 && len(event.Requests) <= firehose.MaxOps*digestBytes {
-		for digest := range slices.Chunk(event.Requests, digestBytes) {
-			command.MarkExecuted(state.RequestDigest(digest), event.Rev.Time())
-		}
+	if event, isCommit := decoded.(*firehose.Commit); isCommit && len(event.Requests) <= firehose.MaxOps*digestBytes {
+		command.MarkAllExecuted(event.DID, event.Requests, event.Rev.Time())
 	}
 }
 

@@ -118,7 +118,7 @@ func (r *Replayer) propose(p *pipeline, checked repo.Checked, event state.Event)
 	change.Rows = p.tree.Advance(change.Rows, change.Head, checked.Ops, nodes, false)
 	if r.Publish {
 		change.Events = append(change.Events, event)
-	} else if r.IsOwn && !base.Commit.Defined() {
+	} else if r.IsOwn && base.Rev <= state.PlaceholderRev {
 		change.Set(state.BuildFirstCommitKey(change.DID), []byte(checked.CID.String()))
 	}
 	if r.Publish || r.IsOwn {

@@ -96,9 +96,9 @@ func (c *comparison) applySeal(change *commit.Change, seal *state.Seal) error {
 		return err
 	}
 	switch {
-	case !current.Commit.Defined():
+	case current.Rev <= state.PlaceholderRev:
 		// No relay has the repository's start. Views must not take an empty one in its place.
-		account.Deactivated, change.SignHead = true, true
+		account.Deactivated, change.SignHead = true, !current.Commit.Defined()
 		c.Logger.Error("no relay supplied the account's repository; it is deactivated until its owner imports one", "did", change.DID)
 	case seal.Precedes(current.Rev) && current.Rev.Time().Before(c.startedAt):
 		// Later commits show that the relays lack, or withhold, the seal of an activation.
@@ -108,6 +108,7 @@ func (c *comparison) applySeal(change *commit.Change, seal *state.Seal) error {
 	if c.provenRevs[change.DID] > max(current.Rev, current.RevisionFloor) && !hasLeft(account) {
 		c.Store.FenceIncomplete(change.Command, current.Commit)
 	}
+	change.PublishHead = current.Status() != "" && account.Status() == "" && current.CommitSeq == 0
 	return errors.Join(c.dropTakenName(change.DID, state.HandleKey, &account.Handle), c.dropTakenName(change.DID, state.EmailKey, &account.Email))
 }
 

@@ -68,7 +68,7 @@ func (c *comparison) fillGap(ctx context.Context, relay hostapi.Client, did ids.
 		if header.Error != "" || account.OtherKey != "" { // The export of an account that has left is its new host's.
 			return nil
 		}
-		return c.importExport(ctx, did, archive, replayer)
+		return c.importExport(ctx, did, archive, header.Requests, replayer)
 	}
 	replayFrames := func(_ hostapi.SectionHeader, frames *hostapi.SectionReader) error {
 		return transfer.ReplayFrames(frames, func(frame []byte) error {
@@ -89,18 +89,24 @@ func isSignedByAny(frame []byte, keys []signing.PublicKey) bool {
 }
 
 // importExport ignores a completely received export that is invalid, or that is not a later head of this host.
-func (c *comparison) importExport(ctx context.Context, did ids.DID, archive io.Reader, replayer *commit.Replayer) error {
+func (c *comparison) importExport(ctx context.Context, did ids.DID, archive io.Reader, requests []byte, replayer *commit.Replayer) error {
 	opened, isSealed, err := c.Store.GetSecrets().OpenExport(archive, did)
 	if err != nil {
 		return err
 	}
 	err = transfer.RestoreArchive(ctx, c.Backend, did, opened, func(change *commit.Change, checked repo.Checked) error {
 		// An inactive account's head must not count as a commit after its seal, which would prove an activation.
-		if seal := c.seals[did]; isSealed && (seal == nil || checked.Commit.Rev > seal.Rev) {
-			return errForeignCommit
+		maxRev, err := c.Store.ReadSealTime(did)
+		if seal := c.seals[did]; seal != nil {
+			maxRev = seal.Rev
 		}
-		change.PublishHead = !c.staysInactive(change.Current, checked.Commit.Rev)
-		return replayer.Accept(change, checked)
+		if err != nil || isSealed && checked.Commit.Rev > maxRev {
+			return cmp.Or(err, errForeignCommit)
+		}
+		err = replayer.Accept(change, checked)
+		change.PublishHead = isActiveAfter(change)
+		change.MarkAllExecuted(did, requests, c.Committer.Clock.Now())
+		return err
 	})
 	switch {
 	case err == nil:

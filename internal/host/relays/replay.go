@@ -58,10 +58,14 @@ func (c *comparison) newReplayer(ctx context.Context) *commit.Replayer {
 	replayer := &commit.Replayer{Committer: c.Committer}
 	replayer.Accept = func(change *commit.Change, checked repo.Checked) (err error) {
 		replayer.IsOwn, err = c.acceptCommit(ctx, change, checked)
-		replayer.Publish = replayer.IsOwn && !c.staysInactive(change.Current, checked.Commit.Rev)
+		replayer.Publish = replayer.IsOwn && isActiveAfter(change)
 		return err
 	}
 	return replayer
+}
+
+func isActiveAfter(change *commit.Change) bool {
+	return cmp.Or(change.Account, change.Current.Account).Status() == ""
 }
 
 // replayError is a failure of this host, after which missingRevs may lack repositories whose commits were not stored.
@@ -189,13 +193,17 @@ func (c *comparison) acceptCommit(ctx context.Context, change *commit.Change, ch
 		}
 		return isOwn, nil
 	}
-	if !isOwn || !current.Deactivated && !current.Takendown && current.RevisionFloor == 0 {
+	if !isOwn || !current.Deactivated && !current.Takendown && !current.IsDesynchronized && current.RevisionFloor == 0 {
 		return isOwn, nil
 	}
 	// The host publishes commits of active accounts only, so one that follows the stored status proves an activation.
 	stored, err := c.Store.ReadSeal(current.Account)
 	if change.Account = current.Clone(); checked.Commit.Rev > stored.GetTime() && !c.staysInactive(current, checked.Commit.Rev) {
 		change.Account.Deactivated, change.Account.Takendown = false, false
+	}
+	// applySeal hides the account again if it stays incomplete, and only a late comparison has readers until then.
+	if seal != nil && !seal.Account.IsDesynchronized && !c.isLate {
+		change.Account.IsDesynchronized = false
 	}
 	change.Account.RevisionFloor = 0
 	return true, err

@@ -12,6 +12,9 @@ func buildIncompleteKey(did ids.DID) []byte { return MetadataKey("incomplete " +
 // noHead replaces that head if the restore recovered no commit at all.
 const noHead = "none"
 
+// PlaceholderRev is the revision of the empty head of such an account. Any commit that a relay returns later supersedes it.
+const PlaceholderRev ids.TID = 1
+
 // FenceIncomplete refuses the writes and public reads of the account of command, whose commits after head are lost.
 func (s *Store) FenceIncomplete(command *Command, head cid.CID) {
 	command.Account.Fenced, command.Account.IsDesynchronized = true, s.HasFormat(Format4)

@@ -216,6 +216,11 @@ func (s service) getRepos(w http.ResponseWriter, r *http.Request) error {
 			if input.MaxRecords > 0 && header.RecordCount > input.MaxRecords {
 				header.Error = hostapi.ErrorTooLarge
 			}
+			if input.SealsInactive && header.Error == "" {
+				if header.Requests, err = state.ListExecuted(snapshot, repo.DID, s.Committer.Clock.Now()); err != nil {
+					return err
+				}
+			}
 			if err := output.BeginSection(header); err != nil || header.Error != "" {
 				return err
 			}
