@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -53,6 +54,30 @@ func (c *Client) write(ctx context.Context, nsid, requestID string, input map[st
 		case <-ctx.Done():
 			return WriteResult{}, err
 		}
+	}
+}
+
+// writeAtKey puts or deletes a record. It reuses the request ID of an unconfirmed call with the same input, so that
+// a delayed request of that call has no effect afterwards.
+func (c *Client) writeAtKey(ctx context.Context, nsid string, input map[string]any) (WriteResult, error) {
+	encoded, err := json.Marshal([]any{nsid, input})
+	if err != nil {
+		return WriteResult{}, fmt.Errorf("encode the input of %s: %w", nsid, err)
+	}
+	for {
+		requestID, isRepeated, err := c.reserveKey(fmt.Sprintf("%.12x:", sha256.Sum256(encoded)))
+		var result WriteResult
+		if err == nil {
+			result, err = c.write(ctx, nsid, requestID.String(), input)
+		}
+		if err == nil || !isRepeated && !errors.Is(err, ErrOutcomeUnknown) {
+			err = errors.Join(err, c.forgetKey(requestID.String()))
+		}
+		c.keysInFlight.Delete(requestID)
+		if err != nil || !isRepeated || result.Commit.Rev != "" {
+			return result, err
+		}
+		// The host had executed the earlier call, and the record may have changed since.
 	}
 }
 

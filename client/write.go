@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -39,7 +38,7 @@ func (c *Client) CreateRecord(ctx context.Context, collection string, record any
 
 // PutRecord creates or replaces the record with the given key.
 func (c *Client) PutRecord(ctx context.Context, collection, recordKey string, record any) (WriteResult, error) {
-	return c.write(ctx, methodPutRecord, rand.Text(), map[string]any{"collection": collection, "rkey": recordKey, "record": record})
+	return c.writeAtKey(ctx, methodPutRecord, map[string]any{"collection": collection, "rkey": recordKey, "record": record})
 }
 
 // DeleteRecord deletes one of the account's records, such as a post, a like or a follow, by its AT URI.
@@ -51,7 +50,7 @@ func (c *Client) DeleteRecord(ctx context.Context, uri string) (WriteResult, err
 	if err := c.forgetKey(parsed.RecordKey().String()); err != nil {
 		return WriteResult{}, err
 	}
-	return c.write(ctx, methodDeleteRecord, rand.Text(), map[string]any{"collection": parsed.Collection(), "rkey": parsed.RecordKey()})
+	return c.writeAtKey(ctx, methodDeleteRecord, map[string]any{"collection": parsed.Collection(), "rkey": parsed.RecordKey()})
 }
 
 // UploadBlob stores media, and returns the blob object to embed in a record.
