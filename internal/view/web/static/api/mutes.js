@@ -3,6 +3,7 @@
 import { loadPreferences, reloadPreferences } from './preferences.js';
 import { getSession } from './session.js';
 import { profiles } from './store.js';
+import { writeInOrder } from './version.js';
 import { callThroughHost } from './view.js';
 
 /** @type {Set<string>} Every DID that this tab may show as muted. */
@@ -17,7 +18,7 @@ export async function loadMutes() {
 
 /** @param {string} actor @param {boolean} isMuted */
 export async function setMuted(actor, isMuted) {
-  await callThroughHost(`app.bsky.graph.${isMuted ? 'muteActor' : 'unmuteActor'}`, { input: { actor } });
+  await writeInOrder((headers) => callThroughHost(`app.bsky.graph.${isMuted ? 'muteActor' : 'unmuteActor'}`, { input: { actor }, headers }));
   knownDids.add(actor);
   await reloadPreferences();
 }

@@ -2,10 +2,9 @@
 
 import { SLOW_HOST_MS, getStoredAnswer, storeAnswer, waitForHost } from './outage.js';
 import { callHost, getSession } from './session.js';
-import { XrpcError } from './xrpc.js';
+import { writeInOrder } from './version.js';
 
 const TYPE_PREFIX = 'app.bsky.actor.defs#';
-const MAX_UPDATE_ATTEMPTS = 5;
 /** @type {(keyof Preferences)[]} */
 const NAMES = ['mumbleMutesPref', 'labelersPref', 'savedFeedsPrefV2'];
 
@@ -60,19 +59,12 @@ export async function reloadPreferences() {
 
 /** Replaces fields of one preference, and keeps everything else. @template {keyof Preferences} Name @param {Name} name @param {(current: Preferences[Name]) => Preferences[Name]} computeFields */
 export function updatePreference(name, computeFields) {
-  /** @returns {Promise<void>} */
-  const update = async (attemptCount = 1) => {
+  const update = () => writeInOrder(async (headers) => {
     const [$type, { preferences: entries, version }] = [TYPE_PREFIX + name, await fetchEntries()];
     const current = entries.find((entry) => entry.$type === $type);
     const preferences = [...entries.filter((entry) => entry !== current), { ...current, ...computeFields(/** @type {any} */ (current)), $type }];
-    try {
-      await callHost('app.bsky.actor.putPreferences', { input: { preferences, swapVersion: version } });
-    } catch (error) {
-      if (error instanceof XrpcError && error.code === 'InvalidSwap' && attemptCount < MAX_UPDATE_ATTEMPTS) return update(attemptCount + 1);
-      throw error;
-    }
-    await reloadPreferences();
-  };
+    await callHost('app.bsky.actor.putPreferences', { input: { preferences, swapVersion: version }, headers });
+  }).then(reloadPreferences);
   // The host replaces the whole list, so updates must not overlap. Only a secure page can also exclude other tabs.
   const updateExclusively = () => (isSecureContext ? navigator.locks.request('mumble.preferences', () => update()) : update());
   return (lastUpdate = lastUpdate.then(updateExclusively, updateExclusively));

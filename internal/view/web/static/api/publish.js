@@ -5,6 +5,9 @@ import { POST_COLLECTION } from './syntax.js';
 import { describeUnknownOutcome, retryWrite, writeRecord } from './writes.js';
 import { XrpcError } from './xrpc.js';
 
+/** The CID of an empty tree, which no commit has. */
+const UNMATCHABLE_COMMIT = 'bafyreie5737gdxlw5i64vzichcalba3z2v5n6icifvx5xytvske7mr3hpm';
+
 /** Returns the JSON of record without its time, and with sorted keys. @param {object | undefined} record */
 function formatContent(record) {
   const sortKeys = (/** @type {string} */ _, /** @type {any} */ value) =>
@@ -19,13 +22,33 @@ async function compareWithHost(records, rkey) {
   return records.every((record, index) => formatContent(record) === formatContent(stored[index])) ? 'published' : 'different';
 }
 
+/** @param {{$type: string}[]} records @param {string} repo @param {string} rkey @param {string} [swapCommit] */
+function sendRecords(records, repo, rkey, swapCommit) {
+  const writes = records.map((value) => ({ $type: 'com.atproto.repo.applyWrites#create', collection: value.$type, rkey, value }));
+  return records.length > 1
+    ? writeRecord('applyWrites', { repo, writes, swapCommit }, rkey)
+    : writeRecord('createRecord', { repo, collection: POST_COLLECTION, rkey, record: records[0], swapCommit }, rkey);
+}
+
+/**
+ * Whether a Mumble host has created records, even if they have been deleted since. It repeats the request with a
+ * condition that always fails, which the host skips for an executed request ID.
+ * @param {{$type: string}[]} records @param {string} repo @param {string} rkey
+ */
+export async function hasCreatedRecords(records, repo, rkey) {
+  try {
+    await retryWrite(() => sendRecords(records, repo, rkey, UNMATCHABLE_COMMIT));
+    return true;
+  } catch (error) {
+    if (!(error instanceof XrpcError && [400, 413].includes(error.status))) throw error;
+    return error.code === 'BlobNotFound'; // The deletion of a post deletes its blobs.
+  }
+}
+
 /** @param {{$type: string}[]} records @param {string} repo @param {string} rkey @returns {Promise<PublicationOutcome>} */
 async function createRecords(records, repo, rkey) {
-  const writes = records.map((value) => ({ $type: 'com.atproto.repo.applyWrites#create', collection: value.$type, rkey, value }));
   try {
-    const { commit, unchanged } = await (records.length > 1
-      ? writeRecord('applyWrites', { repo, writes }, rkey)
-      : writeRecord('createRecord', { repo, collection: POST_COLLECTION, rkey, record: records[0] }, rkey));
+    const { commit, unchanged } = await sendRecords(records, repo, rkey);
     if (commit && !unchanged) return 'published';
   } catch (error) {
     // Hosts have no common error for a key that is taken.
@@ -36,10 +59,14 @@ async function createRecords(records, repo, rkey) {
   return compareWithHost(records, rkey);
 }
 
-/** @param {Draft} draft @param {{repo: string, rkey: string, createdAt: string}} attempt Equal for the repetitions of a draft. */
-export async function publishPost(draft, { repo, rkey, createdAt }) {
+/**
+ * @param {Draft} draft @param {{repo: string, rkey: string, createdAt: string}} attempt Equal for the repetitions of a draft.
+ * @param {(records: {$type: string}[]) => void} observeRecords Called before they are sent.
+ */
+export async function publishPost(draft, { repo, rkey, createdAt }, observeRecords) {
   const [uri, pollUri] = [POST_COLLECTION, POLL_COLLECTION].map((collection) => `at://${repo}/${collection}/${rkey}`);
   const post = { $type: POST_COLLECTION, createdAt, ...(await buildPostFields(draft)), pollUri: draft.pollOptions && pollUri };
   const polls = draft.pollOptions ? [{ $type: POLL_COLLECTION, createdAt, post: uri, options: draft.pollOptions }] : [];
+  observeRecords([post, ...polls]);
   return { uri, outcome: await retryWrite(() => createRecords([post, ...polls], repo, rkey)).catch(describeUnknownOutcome) };
 }

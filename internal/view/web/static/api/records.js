@@ -12,6 +12,10 @@ export const POLL_COLLECTION = 'social.mumble.poll.poll';
 /** @type {Record<Relation, string>} The collection of each. */
 export const RELATIONS = { like: 'app.bsky.feed.like', repost: 'app.bsky.feed.repost', following: 'app.bsky.graph.follow', blocking: 'app.bsky.graph.block' };
 const PROFILE_KEY = { collection: 'app.bsky.actor.profile', rkey: 'self' };
+const MAX_PROFILE_ATTEMPTS = 5;
+
+/** @type {string | undefined} A repeated save reuses it, which invalidates the delayed requests of the failed one. */
+let unconfirmedProfileRequestId;
 
 /** @param {string} uri @param {string} collection */
 export async function deleteRecord(uri, collection) {
@@ -49,19 +53,24 @@ async function findOwnRecord(relation, subject) {
   return item.viewer?.[relation];
 }
 
+/** Reads the whole collection from the host. @param {string} collection @param {(value: any) => boolean} isMatch */
+export async function deleteMatchingRecords(collection, isMatch) {
+  const repo = requireSession().did;
+  for await (const { records } of iteratePages((cursor) => callHost('com.atproto.repo.listRecords', { parameters: { repo, collection, cursor, limit: 100 } }))) {
+    for (const record of records) if (isMatch(record.value)) await deleteRecord(record.uri, collection);
+  }
+}
+
 /**
  * Deletes the records that other devices made for the same subject as the one at deletedUri.
  * @param {string} deletedUri @param {Relation} relation @param {string | StrongRef} subject
  */
 export async function deleteDuplicates(deletedUri, relation, subject) {
   const collection = RELATIONS[relation];
-  const [repo, getTarget] = [requireSession().did, (/** @type {string | StrongRef | undefined} */ value) => (typeof value === 'string' ? value : value?.uri)];
+  const getTarget = (/** @type {string | StrongRef | undefined} */ value) => (typeof value === 'string' ? value : value?.uri);
   for (let uri; (uri = await findOwnRecord(relation, subject).catch(() => deletedUri)); deletedUri = uri) {
     if (uri === deletedUri) { // The view lags or fails, so only the host knows the others.
-      for await (const { records } of iteratePages((cursor) => callHost('com.atproto.repo.listRecords', { parameters: { repo, collection, cursor, limit: 100 } }))) {
-        for (const record of records) if (getTarget(record.value.subject) === getTarget(subject)) await deleteRecord(record.uri, collection);
-      }
-      return;
+      return deleteMatchingRecords(collection, (value) => getTarget(value.subject) === getTarget(subject));
     }
     // The view must not be able to have the records of other subjects deleted.
     const record = await findRecord({ collection, rkey: parseAtUri(uri).rkey });
@@ -112,10 +121,22 @@ export async function getProfileRecord() {
 /** Keeps every other field, also one that another device has just changed. @param {Partial<Profile>} texts @param {Blob} [avatar] */
 export async function updateProfile(texts, avatar) {
   const changes = { ...texts, ...(avatar && { avatar: await uploadBlob(avatar) }) };
-  await retryWrite(async () => {
-    const { cid, value } = await getProfileRecord();
-    await writeRecord('putRecord', { ...PROFILE_KEY, record: { ...value, $type: PROFILE_KEY.collection, ...changes }, swapRecord: cid });
-  });
+  for (let attemptCount = 0; attemptCount < MAX_PROFILE_ATTEMPTS; attemptCount++) {
+    const { cid, value } = await retryWrite(getProfileRecord);
+    // The host recognizes a retry only if its record is the same too.
+    const input = { ...PROFILE_KEY, record: { ...value, $type: PROFILE_KEY.collection, ...changes }, swapRecord: cid };
+    const isReused = unconfirmedProfileRequestId !== undefined;
+    const requestId = (unconfirmedProfileRequestId ??= generateTid());
+    try {
+      const { unchanged } = await retryWrite(() => writeRecord('putRecord', input, requestId));
+      unconfirmedProfileRequestId = undefined;
+      // Otherwise the host may have executed the failed save, and another device may have replaced it since.
+      if (!isReused || !unchanged) return;
+    } catch (error) {
+      if (!hasErrorCode(error, 'InvalidSwap')) throw error;
+    }
+  }
+  throw new Error('Your profile kept changing on another device. Try again.');
 }
 
 /** Searches the author's latest polls, for a post that does not name its own. @param {Post} post @returns {Promise<string>} */

@@ -82,7 +82,7 @@ export async function queryView(nsid, parameters, generatorDid, { allowsStaleRea
 
 /** Calls this view through the host's proxy. @param {string} nsid @param {import('./xrpc.js').RequestOptions} [options] */
 export async function callThroughHost(nsid, options) {
-  return callHost(nsid, { ...options, headers: { 'atproto-proxy': `${config.viewDid}#bsky_appview`, ...(await formatLabelerHeader()) } });
+  return callHost(nsid, { ...options, headers: { ...options?.headers, 'atproto-proxy': `${config.viewDid}#bsky_appview`, ...(await formatLabelerHeader()) } });
 }
 
 /** The host stores the read state of notifications. @param {string} method @param {import('./xrpc.js').RequestOptions} [options] */

@@ -1,7 +1,8 @@
 // The options of a poll, each a button that casts or withdraws the user's vote.
 
-import { deleteRecord } from '../api/records.js';
-import { queryView } from '../api/view.js';
+import { deleteMatchingRecords, deleteRecord } from '../api/records.js';
+import { getSession } from '../api/session.js';
+import { queryView, unindexedRelations } from '../api/view.js';
 import { NewRecord } from '../api/writes.js';
 import { hasErrorCode } from '../api/xrpc.js';
 import { createElement, setChildren } from './dom.js';
@@ -12,9 +13,22 @@ import { runSignedIn } from './toggle.js';
 
 const VOTE_COLLECTION = 'social.mumble.poll.vote';
 
+/** @param {string} uri @param {number} option */
+const formatVoteKey = (uri, option) => `${getSession()?.did} vote ${uri} ${option}`;
+
+/** Shows options with the user's changes that a lagging view lacks. @param {Entity<Post>} post @param {string} uri @param {Post['pollOptions']} options */
+function showResults(post, uri, options = []) {
+  const pollOptions = options.map((result, option) => {
+    const key = formatVoteKey(uri, option);
+    const viewerVote = unindexedRelations.has(key) ? unindexedRelations.get(key) : result.viewerVote;
+    return { ...result, viewerVote, voteCount: result.voteCount + Number(!!viewerVote) - Number(!!result.viewerVote) };
+  });
+  post.updateFields({ pollOptions });
+}
+
 /** @param {Entity<Post>} post @param {string} uri */
 async function loadResults(post, uri) {
-  post.updateFields({ pollOptions: (await queryView('social.mumble.poll.getResults', { uri })).options });
+  showResults(post, uri, (await queryView('social.mumble.poll.getResults', { uri })).options);
 }
 
 /** @param {Entity<Post>} post @param {string} uri @param {number} option */
@@ -23,9 +37,14 @@ function renderOption(post, uri, option) {
   let newVote;
   const toggleVote = async () => {
     const voteUri = post.value.pollOptions?.[option].viewerVote;
-    await (voteUri ? deleteRecord(voteUri, VOTE_COLLECTION) : (newVote ??= new NewRecord(VOTE_COLLECTION)).save({ poll: uri, option }));
+    const savedUri = await (voteUri ? deleteRecord(voteUri, VOTE_COLLECTION) : (newVote ??= new NewRecord(VOTE_COLLECTION)).save({ poll: uri, option }));
     newVote = undefined;
-    await loadResults(post, uri);
+    unindexedRelations.set(formatVoteKey(uri, option), savedUri ?? undefined);
+    if (voteUri) await deleteMatchingRecords(VOTE_COLLECTION, (vote) => vote.poll === uri && vote.option === option);
+    await loadResults(post, uri).catch((error) => {
+      showResults(post, uri, post.value.pollOptions);
+      throw error;
+    });
   };
   /** @type {HTMLButtonElement} */
   const button = createElement('button', { type: 'button', class: 'poll-option', click: () => runSignedIn(() => runAction(button, toggleVote)) });

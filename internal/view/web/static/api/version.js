@@ -1,0 +1,25 @@
+// Orders the requests that have no request ID. Each one advances migrationVersion, which invalidates every earlier one.
+
+import { callHost } from './session.js';
+import { hasErrorCode } from './xrpc.js';
+
+const MAX_ATTEMPTS = 5;
+const STATUS_TIMEOUT_MS = 3000;
+
+/** A standard host has no migrationVersion. @param {string} [migrationVersion] @returns {Record<string, string>} */
+export function formatVersionHeader(migrationVersion) {
+  return migrationVersion ? { 'Mumble-Expected-Version': migrationVersion } : {};
+}
+
+/** Calls write with the header of the current version, and again after InvalidSwap. @param {(headers: Record<string, string>) => Promise<unknown>} write */
+export async function writeInOrder(write) {
+  for (let attemptCount = 1; ; attemptCount++) {
+    // checkAccountStatus needs the directory, whose outage must not stop the write.
+    const { migrationVersion } = await callHost('com.atproto.server.checkAccountStatus', { timeoutMs: STATUS_TIMEOUT_MS }).catch(() => ({}));
+    try {
+      return await write(formatVersionHeader(migrationVersion));
+    } catch (error) {
+      if (!hasErrorCode(error, 'InvalidSwap') || attemptCount === MAX_ATTEMPTS) throw error;
+    }
+  }
+}

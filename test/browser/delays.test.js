@@ -1,0 +1,121 @@
+import assert from 'node:assert/strict'
+import { test } from 'node:test'
+import { findButton, findPost, openClient, submitDraft, waitForText } from './client.js'
+import { callXrpc, createAccount, createRecords, listRecords, viewUrl, waitUntil } from './network.js'
+
+const [POSTS, PROFILE, VOTES] = ['app.bsky.feed.post', 'app.bsky.actor.profile', 'social.mumble.poll.vote']
+
+// Fails the requests that match pattern, as a proxy would that forwards them later. Returns the function that forwards them.
+async function delayRequests(page, pattern, options) {
+  const requests = []
+  await page.route(pattern, (route) => {
+    requests.push(route.request())
+    return route.abort()
+  }, options)
+  return async () => {
+    assert.notEqual(requests.length, 0)
+    for (const request of requests) await (await fetch(request.url(), { method: 'POST', headers: request.headers(), body: request.postData() })).text()
+  }
+}
+
+async function clickAndWait(page, button) {
+  await button.click()
+  await waitUntil(async () => assert.equal(await page.locator('[aria-busy]').count(), 0))
+}
+
+async function submitUnconfirmedDraft(page, text) {
+  await findButton(page, 'New post').click()
+  await page.getByLabel('Text', { exact: true }).fill(text)
+  await findButton(page, 'Post').click()
+  await waitForText(page, 'may have been saved')
+  await page.unrouteAll()
+}
+
+test('a draft that is edited while its request is delayed is published once', async (t) => {
+  const account = await createAccount('corrector')
+  const page = await openClient(t, { account })
+  const forwardRequests = await delayRequests(page, /repo\.createRecord/)
+  await submitUnconfirmedDraft(page, 'helo')
+  await submitDraft(page, 'hello')
+  await forwardRequests()
+  assert.deepEqual((await listRecords(account, POSTS)).map(({ text }) => text), ['hello'])
+})
+
+test('an edited draft does not take the URI of its unconfirmed post that was deleted', async (t) => {
+  const account = await createAccount('rewriter')
+  const listUris = async () => (await callXrpc(account.hostUrl, `com.atproto.repo.listRecords?repo=${account.did}&collection=${POSTS}`)).records.map(({ uri }) => uri)
+  const page = await openClient(t, { account })
+  const forwardRequests = await delayRequests(page, /repo\.createRecord/)
+  await submitUnconfirmedDraft(page, 'Deleted')
+  await forwardRequests()
+  const [uri] = await listUris()
+  await callXrpc(account.hostUrl, 'com.atproto.repo.deleteRecord', { input: { repo: account.did, collection: POSTS, rkey: uri.split('/').at(-1) }, token: account.accessJwt })
+  await submitDraft(page, 'Another text')
+  assert.deepEqual((await listUris()).map((newUri) => newUri === uri), [false])
+})
+
+for (const [name, retrier, routeOptions] of [['autoretrier', 'client', { times: 1 }], ['manualretrier', 'user']]) {
+  test(`a delayed profile write that the ${retrier} has repeated does not undo a later edit`, async (t) => {
+    const account = await createAccount(name)
+    await createRecords(account, PROFILE, [{ displayName: 'Alice' }], 'self')
+    const page = await openClient(t, { account })
+    const submitName = async (displayName) => {
+      await page.goto(`${viewUrl}/#/edit-profile`)
+      await page.getByLabel('Display name').fill(displayName)
+      await findButton(page, 'Save').click()
+    }
+    const waitForName = (displayName) => page.getByRole('heading', { name: displayName }).first().waitFor()
+    const forwardRequests = await delayRequests(page, /repo\.putRecord/, routeOptions)
+    await submitName('Mistake')
+    if (retrier === 'user') {
+      await waitForText(page, 'did not respond')
+      await page.unrouteAll()
+      await findButton(page, 'Save').click()
+    }
+    await waitForName('Mistake')
+    await submitName('Alice')
+    await waitForName('Alice')
+    await forwardRequests()
+    assert.equal((await listRecords(account, PROFILE))[0].displayName, 'Alice')
+  })
+}
+
+for (const [name, kind] of [['delayedmuter', 'mute'], ['delayedpinner', 'preference']]) {
+  test(`a delayed ${kind} does not undo a later change`, async (t) => {
+    const [account, did] = [await createAccount(name), `did:plc:${'a'.repeat(24)}`]
+    const page = await openClient(t, { account })
+    const setEnabled = (isEnabled) => page.evaluate(async ([kind, did, isEnabled]) => {
+      const importModule = (path) => import(new URL(path, document.querySelector('script[type=module]').src))
+      if (kind === 'mute') return (await importModule('api/mutes.js')).setMuted(did, isEnabled)
+      return (await importModule('api/preferences.js')).updatePreference('labelersPref', () => ({ labelers: isEnabled ? [{ did }] : [] }))
+    }, [kind, did, isEnabled])
+    await setEnabled(false)
+    const forwardRequests = await delayRequests(page, /muteActor|putPreferences/, { times: 1 })
+    await assert.rejects(setEnabled(true), /did not respond/)
+    await setEnabled(true)
+    await setEnabled(false)
+    await forwardRequests()
+    assert.doesNotMatch(JSON.stringify(await callXrpc(account.hostUrl, 'app.bsky.actor.getPreferences', { token: account.accessJwt })), new RegExp(did))
+  })
+}
+
+test('a vote is withdrawn with its duplicates, although the view lags', async (t) => {
+  const account = await createAccount('laggingvoter')
+  const page = await openClient(t, { account })
+  await findButton(page, 'New post').click()
+  await findButton(page, 'Add poll').click()
+  await page.getByLabel('Poll options').fill('Tea\nCoffee')
+  await submitDraft(page, 'Lagging poll')
+  const button = findPost(page, 'Lagging poll').getByRole('button', { name: 'Tea' })
+  await button.waitFor()
+  const options = ['Tea', 'Coffee'].map((text) => ({ text, voteCount: 0 }))
+  await page.route(/\/xrpc\/(app\.bsky|social\.mumble)\./, (route) => {
+    if (route.request().headers()['mumble-min-rev']) return route.fulfill({ status: 503, json: { error: 'NotYet' } })
+    return route.request().url().includes('poll.getResults') ? route.fulfill({ json: { options } }) : route.continue()
+  })
+  await clickAndWait(page, button)
+  assert.deepEqual([await button.getAttribute('aria-pressed'), await button.textContent()], ['true', 'Tea 1 vote'])
+  await createRecords(account, VOTES, await listRecords(account, VOTES))
+  await clickAndWait(page, button)
+  assert.deepEqual([await listRecords(account, VOTES), await button.textContent()], [[], 'Tea 0 votes'])
+})
