@@ -5,7 +5,7 @@ import { tmpdir } from 'node:os'
 import { test } from 'node:test'
 import { createImageFile } from './chromium.js'
 import { approveAtHost, findButton, findLink, findPost, openClient, signInAtHost, submitDraft, waitForText } from './client.js'
-import { callXrpc, createAccount, createInviteCode, createPost, createRecords, directoryUrl, hostUrls, listRecords, takeDownAccount, waitUntil } from './network.js'
+import { callXrpc, createAccount, createInviteCode, createPost, createRecords, directoryUrl, hostUrls, listRecords, takeDownAccount, viewUrl, waitUntil } from './network.js'
 
 const fetchIdentity = async ({ did }) => (await fetch(`${directoryUrl}/${did}/data`)).json()
 
@@ -230,13 +230,14 @@ async function signInAtSecondHost({ did }) {
   return { ...session, hostUrl: hostUrls[1] }
 }
 
-// Moves the account to its inactive copy on the second host with the command line.
+// Moves the account to its inactive copy on the second host with the command line. Returns a function that moves it back.
 function moveElsewhere(t, account) {
   const cwd = mkdtempSync(`${tmpdir()}/mumble-move-`)
   t.after(() => rmSync(cwd, { recursive: true }))
   const runCommand = (input, ...args) => execFileSync(process.env.MUMBLE_EXECUTABLE, ['account', ...args, '--directory', directoryUrl, '--config-dir', cwd], { input, stdio: 'pipe' })
   runCommand(account.password, 'login', account.did)
   runCommand('another-secret-password', 'migrate', '--to', hostUrls[1], '--plc-token', account.password)
+  return () => runCommand(account.password, 'migrate', '--to', hostUrls[0], '--plc-token', 'another-secret-password')
 }
 
 test('a deactivated account stays so after an abandoned move and after a completed one', async (t) => {
@@ -332,4 +333,135 @@ test('a move keeps notifications read', async (t) => {
   await waitForText(page, 'Your account is now on')
   const { accessJwt: token } = await signInAtSecondHost(account)
   await waitUntil(async () => assert.equal((await callXrpc(hostUrls[1], 'app.bsky.notification.listNotifications', { token })).seenAt, seenAt))
+})
+
+// Delays the next response to a request that matches pattern. Resolves once the host has sent it, with the function that delivers it.
+async function clickAndDelayResponse(page, buttonName, pattern) {
+  const { promise, resolve } = Promise.withResolvers()
+  let isDelayed = false
+  await page.route(pattern, async (route) => {
+    const response = await route.fetch()
+    if (isDelayed || !response.ok()) return route.fulfill({ response })
+    isDelayed = true
+    resolve(() => route.fulfill({ response }))
+  })
+  await findButton(page, buttonName).click()
+  return promise
+}
+
+const waitUntilIdle = (page) => waitUntil(async () => assert.equal(await page.locator('[aria-busy]').count(), 0))
+
+for (const [name, slowMethod] of [['slowrepo', 'getRepo'], ['slowblob', 'getBlob']]) {
+  test(`a slow ${slowMethod} in another tab does not replace the last copy`, async (t) => {
+    const account = await createAccount(name)
+    await createBlob(account, 'content')
+    const slowTab = await beginMove(t, account)
+    const deliverDownload = await clickAndDelayResponse(slowTab, 'Copy my data', `**/com.atproto.sync.${slowMethod}?*`)
+    await createPost(account, 'During the download')
+    const page = await slowTab.context().newPage()
+    await page.goto(slowTab.url())
+    await findButton(page, 'Copy my data').click()
+    await enterCodeFromHost(page, account.password)
+    const deliverPublication = await clickAndDelayResponse(page, 'Move my account', /submitPlcOperation/)
+    await deliverDownload()
+    await waitUntilIdle(slowTab)
+    await deliverPublication()
+    await waitForText(page, 'Your account is now on')
+    assert.equal((await listRecords({ ...account, hostUrl: hostUrls[1] }, 'app.bsky.feed.post')).length, 1)
+  })
+}
+
+for (const [name, slowMethod] of [['latecommit', 'getLatestCommit'], ['laterepo', 'getRepo'], ['lateimport', 'importRepo']]) {
+  test(`a slow ${slowMethod} does not overwrite an account that the command line has moved`, async (t) => {
+    const account = await createAccount(name)
+    const page = await beginMove(t, account)
+    const deliverResponse = await clickAndDelayResponse(page, 'Copy my data', new RegExp(`\\.${slowMethod}\\b`))
+    moveElsewhere(t, account)
+    const moved = await signInAtSecondHost(account)
+    const [token, preferences] = [moved.accessJwt, [{ $type: 'app.bsky.actor.defs#interestsPref', tags: ['later'] }]]
+    await createPost(moved, 'On the new host')
+    await callXrpc(moved.hostUrl, 'app.bsky.actor.putPreferences', { input: { preferences }, token })
+    await deactivateAccount(moved)
+    await deliverResponse()
+    await waitUntilIdle(page)
+    await callXrpc(moved.hostUrl, 'com.atproto.server.activateAccount', { input: {}, token })
+    assert.equal((await listRecords(moved, 'app.bsky.feed.post')).length, 1)
+    assert.deepEqual((await callXrpc(moved.hostUrl, 'app.bsky.actor.getPreferences', { token })).preferences, preferences)
+  })
+}
+
+for (const [name, slowMethod] of [['hiddenincopy', 'importRepo'], ['hiddeninswitch', 'submitPlcOperation']]) {
+  test(`a deactivation during the last ${slowMethod} of a move stays`, async (t) => {
+    const account = await createAccount(name)
+    const page = await beginMove(t, account)
+    await findButton(page, 'Copy my data').click()
+    await enterCodeFromHost(page, account.password)
+    await page.route(`**/*.${slowMethod}`, (route) => deactivateAccount(account).then(() => route.continue()))
+    await findButton(page, 'Move my account').click()
+    await waitForText(page, 'Your account is now on')
+    assert.equal(await fetchStatus(hostUrls[1], account), 'deactivated')
+  })
+}
+
+test('an account that is taken down cannot abandon a signed move of which the browser has no record', async (t) => {
+  const account = await createAccount('bannedforgetful')
+  const page = await interruptMove(t, account)
+  await takeDownAccount(account)
+  await page.evaluate(() => localStorage.setItem('mumble.destination', JSON.stringify({ ...JSON.parse(localStorage['mumble.destination']), signatureRequestCount: undefined, operation: undefined })))
+  await findButton(page, 'Stay on the current host').click()
+  await waitUntilIdle(page)
+  assert.match(await page.innerText('body'), /Your host may have signed the move/)
+})
+
+test('a second sign-in at the new host keeps the record of a delayed request for a signature', async (t) => {
+  const account = await createAccount('bannedtwice')
+  const page = await beginMove(t, account, () => takeDownAccount(account))
+  await findButton(page, 'Copy my data').click()
+  await enterCodeFromHost(page, account.password)
+  await page.route('**/com.atproto.identity.signPlcOperation', (route) => route.abort())
+  await findButton(page, 'Move my account').click()
+  await page.getByRole('alert').waitFor()
+  // This is what a tab does that still shows the first step.
+  await page.evaluate((hostUrl) => void import(new URL('account/move.js', document.querySelector('script[type=module]').src)).then(({ startMove }) => startMove(hostUrl)), hostUrls[1])
+  await page.waitForURL(`${hostUrls[1]}/oauth/authorize?**`)
+  await approveAtHost(page, 'another-secret-password')
+  await findButton(page, 'Stay on the current host').click()
+  await waitUntilIdle(page)
+  assert.match(await page.innerText('body'), /Your host may have signed the move/)
+})
+
+test('a backup reports a file that the host lacks', async (t) => {
+  const account = await createAccount('blobless')
+  await createBlob(account, 'lost content')
+  const page = await beginMove(t, account)
+  await page.route(/sync\.getBlob/, (route) => route.fulfill({ status: 400, json: { error: 'BlobNotFound' } }))
+  await page.route(/submitPlcOperation/, (route) => route.continue({ postData: { ...route.request().postDataJSON(), skipPreviousHost: true } }))
+  await findButton(page, 'Copy my data').click()
+  await enterCodeFromHost(page, account.password)
+  await findButton(page, 'Move my account').click()
+  await waitForText(page, 'Your account is now on')
+  await page.unrouteAll()
+  await page.reload()
+  await downloadFile(page, 'Download backup')
+  assert.match(await page.getByText('The backup is ready.').innerText(), /could not deliver 1 of/)
+})
+
+test('a browser whose move was completed and reversed elsewhere moves again', async (t) => {
+  const account = await createAccount('returner')
+  const page = await interruptMove(t, account)
+  await page.goto('about:blank')
+  moveElsewhere(t, account)()
+  const returned = { ...account, ...(await callXrpc(account.hostUrl, 'com.atproto.server.createSession', { input: { identifier: account.did, password: account.password } })) }
+  await createPost(returned, 'After the return')
+  const { hostUrl, did, handle, accessJwt, refreshJwt } = returned
+  await page.goto(`${viewUrl}/readyz`)
+  await page.evaluate((session) => localStorage.setItem('mumble.session', JSON.stringify(session)), { hostUrl, did, handle, accessJwt, refreshJwt })
+  await page.goto(`${viewUrl}/#/account/move`)
+  await findButton(page, 'Move my account').click()
+  assert.match(await page.getByRole('alert').innerText(), /Reload this page to sign it again/)
+  await page.reload()
+  await page.getByLabel('Confirmation code').fill(account.password)
+  await findButton(page, 'Move my account').click()
+  await waitForText(page, 'Your account is now on')
+  assert.equal((await listRecords({ ...account, hostUrl: hostUrls[1] }, 'app.bsky.feed.post')).length, 1)
 })

@@ -282,7 +282,7 @@ func (s *Service) checkAccountStatus(w http.ResponseWriter, r *http.Request, acc
 			"activated": !repo.Deactivated, "validDid": o.IsNamed, "repoCommit": repo.Commit, "repoRev": repo.Rev,
 			"repoBlocks": 1 + repo.NodeCount + repo.RecordCount, "indexedRecords": repo.RecordCount, "privateStateValues": 0,
 			"expectedBlobs": referencedCount, "importedBlobs": uploadedCount,
-			"lacksCommits": lacksCommits, "migrationVersion": version.String(),
+			"lacksCommits": lacksCommits, "migrationVersion": version.String(), "hasSignedMove": repo.HasSignedMove,
 		})
 	})
 }

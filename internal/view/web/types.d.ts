@@ -102,7 +102,7 @@ interface Session {
   oauth?: OAuthBinding;
   /** At the destination of a move: the last copy, and the operation that the old host has signed. */
   copy?: { rev: string; missingCount: number; isDeactivated?: boolean };
-  operation?: object;
+  operation?: { verificationMethods: { atproto: string } };
   /** The number of requests, from all tabs, that the old host may have signed even if operation is absent. */
   signatureRequestCount?: number;
   /** The time up to which the user had read notifications on the old host. */

@@ -59,16 +59,30 @@ function encodeTarEntry(name, content) {
   return [header, content, new Uint8Array(-content.size & (TAR_BLOCK_BYTES - 1))];
 }
 
+/** Returns the CIDs that records name and the host lacks, which a Mumble host omits from listBlobs. */
+async function listMissingBlobs() {
+  /** @type {string[]} */
+  const cids = [];
+  try {
+    for await (const { blobs } of iteratePages((cursor) => callHost('com.atproto.repo.listMissingBlobs', { parameters: { cursor } }))) {
+      for (const { cid } of blobs) cids.push(cid);
+    }
+  } catch (error) {
+    // The reference host refuses this after a takedown, but its listBlobs includes the missing ones.
+    if (!hasErrorCode(error, 'AccountTakedown', 'InvalidToken', 'MethodNotImplemented')) throw error;
+  }
+  return cids;
+}
+
 /** Returns an export and the CIDs of the blobs at the same revision. */
 async function fetchRepositoryAndBlobList() {
   const parameters = { did: requireSession().did };
   const fetchRevision = async () => (await callHost('com.atproto.sync.getLatestCommit', { parameters })).rev;
   for (let attemptCount = 0; attemptCount < MAX_BACKUP_ATTEMPTS; attemptCount++) {
     const [rev, repository] = [await fetchRevision(), await fetchRepository()];
-    /** @type {string[]} */
-    const cids = [];
+    const cids = await listMissingBlobs();
     for await (const page of iteratePages((cursor) => callHost('com.atproto.sync.listBlobs', { parameters: { ...parameters, cursor } }))) cids.push(...page.cids);
-    if ((await fetchRevision()) === rev) return { repository, cids };
+    if ((await fetchRevision()) === rev) return { repository, cids: [...new Set(cids)] };
   }
   throw new Error('Your account kept changing during the backup. Try again.');
 }

@@ -4,6 +4,7 @@
 import { resolveDid } from '../api/identity.js';
 import { describeAuthorizationServer, startAuthorization } from '../api/oauth.js';
 import { adoptSession, callHost, currentHost, destinationHost, requireCurrentHost, requireSession, sendToHost } from '../api/session.js';
+import { formatVersionHeader } from '../api/version.js';
 import { callNotifications } from '../api/view.js';
 import { callXrpc, hasErrorCode, iteratePages } from '../api/xrpc.js';
 import { TRANSFER_TIMEOUT_MS, fetchBlob, readRepository } from './backup.js';
@@ -12,12 +13,19 @@ import { fetchRotationKeys } from './keys.js';
 /** @import { RequestOptions } from '../api/xrpc.js' */
 
 const SIGN_UP_TOKEN_LIFETIME_SECONDS = 1800;
+const FORMER_HOST_TIMEOUT_MS = 5000;
 
 /** Returns the session at the new host, if the user's account has begun to move. */
 export function getDestination() {
   const destination = destinationHost.getSession();
   const { did, hostUrl } = requireSession();
   return destination?.did === did && destination.hostUrl !== hostUrl ? destination : undefined;
+}
+
+/** Stores a new session at the new host, and keeps what other tabs have recorded about the move. @param {Session} session */
+export function storeDestination(session) {
+  const previous = getDestination();
+  destinationHost.storeSession({ ...(previous?.hostUrl === session.hostUrl && previous), signatureRequestCount: previous?.signatureRequestCount, ...session });
 }
 
 /** Leaves for the new host's page, where the user creates an inactive account or signs in to an earlier one. @param {string} hostUrl */
@@ -47,7 +55,29 @@ const fetchStatus = (host) => host.callMethod('com.atproto.server.checkAccountSt
 /** Calls a procedure that the host refuses if it is delayed until after a later one. @param {HostClient} host @param {string} nsid @param {RequestOptions} options */
 async function callInOrder(host, nsid, options) {
   const { migrationVersion } = await fetchStatus(host);
-  return host.callMethod(nsid, { ...options, headers: migrationVersion ? { 'Mumble-Expected-Version': migrationVersion } : {} });
+  return host.callMethod(nsid, { ...options, headers: formatVersionHeader(migrationVersion) });
+}
+
+/** Whether the new host has completed the move, even if the account is deactivated now. */
+async function hasArrived() {
+  const input = { dids: [destinationHost.requireSession().did] };
+  const { heads: [head] } = await callXrpc(destinationHost.requireSession().hostUrl, 'social.mumble.sync.getHeads', { input });
+  return Boolean(head.active || head.hasArrived);
+}
+
+/**
+ * Sends the result of download to the new host. It reads migrationVersion before the download, so the host refuses the
+ * upload if any tab or device has uploaded or activated since. isSuperseded detects a move that ended before that read.
+ * @param {string} nsid @param {() => Promise<object>} download @param {() => Promise<boolean>} isSuperseded
+ */
+async function transferInOrder(nsid, download, isSuperseded) {
+  const message = 'Another tab or device has continued this move. Reload this page, and try again.';
+  const { migrationVersion } = await fetchStatus(destinationHost);
+  const input = await download();
+  if (await isSuperseded()) throw new Error(message);
+  await destinationHost.callMethod(nsid, { input, headers: formatVersionHeader(migrationVersion), timeoutMs: TRANSFER_TIMEOUT_MS }).catch((cause) => {
+    throw hasErrorCode(cause, 'InvalidSwap') ? new Error(message, { cause }) : cause;
+  });
 }
 
 /** @param {number} delta */
@@ -64,20 +94,24 @@ async function checkSource() {
   return status;
 }
 
-/** @param {ProgressListener} reportProgress */
-async function copyData(reportProgress) {
+/** @param {ProgressListener} reportProgress @param {() => Promise<boolean>} isSuperseded See transferInOrder. */
+async function copyData(reportProgress, isSuperseded) {
   const [parameters, timeoutMs] = [{ did: requireSession().did }, TRANSFER_TIMEOUT_MS];
+  const previousRev = getDestination()?.copy?.rev;
   reportProgress('Copying the repository');
-  const { activated } = await checkSource();
+  await checkSource();
   const { rev } = await callHost('com.atproto.sync.getLatestCommit', { parameters });
-  const repository = await readRepository(await sendToHost('com.atproto.sync.getRepo', { parameters, timeoutMs }));
-  await callInOrder(destinationHost, 'com.atproto.repo.importRepo', { input: repository, timeoutMs });
-  destinationHost.updateSession({ copy: { rev, missingCount: await copyAttachments(reportProgress), isDeactivated: !activated } });
+  await transferInOrder('com.atproto.repo.importRepo', () => sendToHost('com.atproto.sync.getRepo', { parameters, timeoutMs }).then(readRepository), isSuperseded);
+  const missingCount = await copyAttachments(reportProgress, isSuperseded);
+  const { activated } = await fetchStatus(currentHost); // A fence does not prevent a deactivation.
+  const storedRev = getDestination()?.copy?.rev ?? '';
+  if (storedRev !== previousRev && storedRev > rev) return; // Another tab has completed a later copy meanwhile.
+  destinationHost.updateSession({ copy: { rev, missingCount, isDeactivated: !activated } });
 }
 
-/** Returns the number of files that the old host could not deliver. @param {ProgressListener} reportProgress */
-async function copyAttachments(reportProgress) {
-  await callInOrder(destinationHost, 'app.bsky.actor.putPreferences', { input: await callHost('app.bsky.actor.getPreferences') });
+/** Returns the number of files that the old host could not deliver. @param {ProgressListener} reportProgress @param {() => Promise<boolean>} isSuperseded */
+async function copyAttachments(reportProgress, isSuperseded) {
+  await transferInOrder('app.bsky.actor.putPreferences', () => callHost('app.bsky.actor.getPreferences'), isSuperseded);
   let [blobCount, missingCount] = [0, 0];
   for await (const { blobs } of iteratePages((cursor) => destinationHost.callMethod('com.atproto.repo.listMissingBlobs', { parameters: { cursor } }))) {
     for (const { cid, recordUri } of blobs) {
@@ -132,7 +166,7 @@ async function isPublished() {
 export async function prepareMove(reportProgress) {
   if (await isPublished()) return adoptDestination(); // Another device has moved the account, so this copy would be outdated.
   await destinationHost.callMethod('com.atproto.server.deactivateAccount', { input: { onlyIfMoved: true } });
-  await copyData(reportProgress);
+  await copyData(reportProgress, isPublished);
 }
 
 async function adoptDestination() {
@@ -146,15 +180,21 @@ async function endFence(host, input) {
   if (input.keepDeactivated) await host.callMethod('com.atproto.server.deactivateAccount', { input: {} });
 }
 
+/** Whether the new host offers another signing key than the operation names, as it does once the account has arrived and left. */
+async function isOperationOutdated() {
+  const { verificationMethods } = await destinationHost.callMethod('com.atproto.identity.getRecommendedDidCredentials');
+  return destinationHost.requireSession().operation?.verificationMethods.atproto !== verificationMethods.atproto;
+}
+
 /** @param {string} token The old host's confirmation code, unless it has signed already. @param {ProgressListener} reportProgress */
 async function publishMove(token, reportProgress) {
   if (!destinationHost.requireSession().operation) await signMove(token);
-  await copyData(reportProgress);
+  await copyData(reportProgress, isPublished);
   reportProgress('Publishing the move');
   try {
     await destinationHost.callMethod('com.atproto.identity.submitPlcOperation', { input: { operation: destinationHost.requireSession().operation } });
   } catch (cause) {
-    if (!hasErrorCode(cause, 'InvalidMove')) throw cause;
+    if (!hasErrorCode(cause, 'InvalidMove') && !(hasErrorCode(cause, 'InvalidRequest') && (await isOperationOutdated()))) throw cause;
     destinationHost.updateSession({ operation: undefined });
     throw new Error('The move was canceled in the meantime. Reload this page to sign it again.', { cause });
   }
@@ -163,33 +203,40 @@ async function publishMove(token, reportProgress) {
 /** Does nothing if the account has been in use on the new host, whose state is then newer than the copy. @param {ProgressListener} reportProgress */
 async function activateDestination(reportProgress) {
   const [{ copy, operation }, status] = [destinationHost.requireSession(), await fetchStatus(destinationHost)];
-  if (!copy || !operation || status.activated || (status.repoRev > copy.rev && status.indexedRecords > 0)) return;
+  if (!copy || !operation || status.activated) return;
+  // The old host may be gone, which must not stop a published move.
+  const source = await currentHost.callMethod('com.atproto.server.checkAccountStatus', { timeoutMs: FORMER_HOST_TIMEOUT_MS }).catch(() => ({}));
+  // Another device's import can have a later revision too.
+  const hasOwnCommit = status.repoRev > copy.rev && status.indexedRecords > 0 && status.repoCommit !== source.repoCommit;
+  if (hasOwnCommit || (await hasArrived())) return;
+  if (source.activated === false) destinationHost.updateSession({ copy: Object.assign(copy, { isDeactivated: true }) });
   // The new host may have been restored since.
-  if (status.expectedBlobs - status.importedBlobs > copy.missingCount) await copyAttachments(reportProgress);
+  if (status.expectedBlobs - status.importedBlobs > copy.missingCount) await copyAttachments(reportProgress, hasArrived);
   const activate = () => endFence(destinationHost, { minRev: getDestination()?.copy?.rev, skipPreviousHost: true, keepDeactivated: copy.isDeactivated });
   await activate().catch(async (error) => {
     if (!hasErrorCode(error, 'RepoBehind')) throw error;
-    await copyData(reportProgress); // A restore has replaced the last import.
+    await copyData(reportProgress, hasArrived); // A restore has replaced the last import.
     await activate();
   });
 }
 
-/** Returns the last copy. @param {string} token @param {ProgressListener} reportProgress */
+/** Returns the number of missing files, and the status on the new host. @param {string} token @param {ProgressListener} reportProgress */
 export async function completeMove(token, reportProgress) {
   if (!(await isPublished())) await publishMove(token, reportProgress);
   await activateDestination(reportProgress);
   const { seenAt, seenSet } = destinationHost.requireSession();
   if (seenAt) await destinationHost.callMethod('app.bsky.notification.updateSeen', { input: { seenAt, seenSet } }).catch(() => undefined);
-  // The network no longer listens to the old host, so a failure there does no harm.
-  await currentHost.callMethod('com.atproto.server.deactivateAccount', { input: { onlyIfMoved: true } }).catch(() => undefined);
-  const { copy } = destinationHost.requireSession();
+  // The network no longer listens to the old host, so a failure there does no harm. A device that has yet to activate
+  // the account would take this deactivation for the owner's.
+  if (await hasArrived()) await currentHost.callMethod('com.atproto.server.deactivateAccount', { input: { onlyIfMoved: true } }).catch(() => undefined);
+  const [{ copy }, { activated }] = [destinationHost.requireSession(), await fetchStatus(destinationHost)];
   await adoptDestination();
-  return copy;
+  return { missingCount: copy?.missingCount ?? 0, isDeactivated: !activated };
 }
 
 export async function abortMove() {
   if (await isPublished()) throw new Error('The move has been published, so it can only be completed.');
-  const { activated, lacksCommits } = await fetchStatus(currentHost);
+  const { activated, lacksCommits, hasSignedMove } = await fetchStatus(currentHost);
   const isMumbleHost = lacksCommits !== undefined;
   if (!isMumbleHost && destinationHost.requireSession().operation) throw new Error('Your host has signed the move and cannot cancel it, so it can only be completed.');
   // The old host may have signed although this browser has no record of that. It signs no move while it lacks commits.
@@ -197,7 +244,7 @@ export async function abortMove() {
     await endFence(currentHost, { keepDeactivated: !activated }).catch((cause) => {
       if (!hasErrorCode(cause, 'AccountTakedown')) throw cause;
       if (getDestination()?.operation) throw new Error('Your host has signed the move and cannot cancel it while your account is taken down, so it can only be completed.', { cause });
-      if (getDestination()?.signatureRequestCount) throw new Error('Your host may have signed the move and cannot cancel it while your account is taken down. Complete the move, or try again after the takedown.', { cause });
+      if (hasSignedMove || getDestination()?.signatureRequestCount) throw new Error('Your host may have signed the move and cannot cancel it while your account is taken down. Complete the move, or try again after the takedown.', { cause });
     });
   }
   await destinationHost.signOut();

@@ -27,7 +27,7 @@ function renderTransferStep({ hostUrl, copy, operation }) {
       renderSubmitButton('Copy my data'), status, abortButton);
   }
   const moveAccount = async () => {
-    const { missingCount = 0, isDeactivated } = (await completeMove(codeInput.value.trim(), reportProgress).finally(() => reportProgress(''))) ?? {};
+    const { missingCount, isDeactivated } = await completeMove(codeInput.value.trim(), reportProgress).finally(() => reportProgress(''));
     await returnToAccount(`Your account is now on ${hostUrl}.${isDeactivated ? ' It stays deactivated.' : ''}${describeMissingFiles(missingCount)}`);
   };
   return renderForm(moveAccount,

@@ -1,8 +1,9 @@
 // Sign-in has two steps, so that the user sees the host before going to its page.
 
+import { storeDestination } from '../account/move.js';
 import { resolveHost } from '../api/identity.js';
 import { OAuthUnavailableError, completeAuthorization, startAuthorization } from '../api/oauth.js';
-import { adoptAuthorizedSession, destinationHost, getSession, signIn } from '../api/session.js';
+import { adoptAuthorizedSession, getSession, signIn } from '../api/session.js';
 import { normalizeIdentifier, normalizeServerUrl } from '../api/syntax.js';
 import { listKnownHosts } from '../api/view.js';
 import { createElement } from '../ui/dom.js';
@@ -24,7 +25,7 @@ export async function resumeAuthorization() {
     if (purpose === 'sign-in') return await adoptAuthorizedSession(session);
     history.replaceState(null, '', '#/account/move');
     if (session.did !== getSession()?.did) throw new Error('You signed in to another account at the new host. Start the move again.');
-    destinationHost.storeSession(session);
+    storeDestination(session);
   } catch (error) {
     showToast(describeError(error));
   }
