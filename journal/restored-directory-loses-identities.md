@@ -49,4 +49,6 @@ No change of format.
 `TestMirrorReturnsEveryEntryThatItsRelayLacks`, `TestPartitionStoresEverySlotWhileItsRelayIsDown`,
 `TestMirrorsSubmitLostOperationsAndContinueAfterAFork`, `TestMirrorStaysStoppedWhileTheDirectoryRefusesAMergedOperation`
 
-`TestKnownIssueConflictingChangeAfterARestoreStopsANode` shows what remains.
+`TestKnownIssueConflictingChangeAfterARestoreStopsANode` shows what remains. Failing only that identity's barriers was considered, and
+not built. A ready node would then show that account without its later deletions, indefinitely. And if the directory lacks more
+operations than it has added, the mirror has no free positions for its changes.

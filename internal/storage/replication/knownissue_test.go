@@ -33,6 +33,6 @@ func TestKnownIssueLostMajorityReusesASequenceNumber(t *testing.T) {
 	t.Parallel()
 	knownissue.ExpectFailure(t, checkRecoveryFromFormerLeader(t, func(survivor *listInstance) {
 		stopMembers(t, survivor)
-		moveToAnotherMachine(t, survivor) // Like a reboot, this loses the witness.
+		survivor.SimulateReboot()
 	}))
 }
