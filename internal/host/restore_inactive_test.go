@@ -49,3 +49,24 @@ func TestRestoreRecoversAccountsThatMovedHereAndWereDeactivatedAtOnce(t *testing
 		f.expectHead(account, heads[index])
 	}
 }
+
+// No relay has the import, and its revision does not show that it is missing.
+func TestRestoreReportsTheLostImportOfAnOlderExport(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.post(f.alice)
+	archive := f.export(f.alice)
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	f.saveBackup()
+	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+	f.check(f.importArchive(f.alice, archive))
+	for range 2 {
+		f.restore()
+		f.waitForMetadataDeletion("unannounced generation")
+		f.expectError(f.call(f.alice.Client, activateAccount, nil), "RepoBehind")
+	}
+	f.check(f.importArchive(f.alice, archive))
+	f.check(f.call(f.alice.Client, activateAccount, nil))
+	if _, records := f.verifyExport(f.alice); len(records) != 1 {
+		t.Errorf("the repository has %d records, expected 1", len(records))
+	}
+}

@@ -2,7 +2,9 @@ package host_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -119,4 +121,35 @@ func TestRestoredStreamHasNoCommitOfADesynchronizedAccount(t *testing.T) {
 	f.restore()
 	f.expectHead(f.alice, last)
 	f.expectNoCommitWhileInactive(f.alice.DID)
+}
+
+func TestFirstCommitFromAnExportIsNoPlaceholder(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.saveBackup()
+	bob := f.host.CreateAccount("bob")
+	f.check(f.call(bob.Client, deactivateAccount, object{}))
+	var recoveryData strings.Builder
+	output := hostapi.NewSectionWriter(&recoveryData)
+	f.check(f.host.API.GetRepos(t.Context(), hostapi.RepoBatch{DIDs: []ids.DID{bob.DID}, SealsInactive: true}, func(header hostapi.SectionHeader, archive *hostapi.SectionReader) error {
+		for _, section := range []io.Reader{archive, http.NoBody} { // The export, and no frames.
+			f.check(output.BeginSection(header))
+			_, err := io.Copy(output, section)
+			f.check(err)
+			f.check(output.EndSection())
+		}
+		return output.Flush()
+	}))
+	f.withholdCommits()
+	withhold := *f.intercept.Load()
+	f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		if !strings.HasSuffix(r.URL.Path, hostapi.MethodGetRecoveryData) {
+			return withhold(w, r)
+		}
+		w.Header().Set("Content-Type", hostapi.SectionsContentType)
+		_, _ = io.WriteString(w, recoveryData.String())
+		return true
+	}))
+	f.restore()
+	f.check(f.call(bob.Client, activateAccount, nil))
+	f.post(bob)
 }

@@ -105,11 +105,19 @@ func (c *comparison) applySeal(change *commit.Change, seal *state.Seal) error {
 		account.Deactivated, account.Takendown = current.Deactivated, current.Takendown
 	}
 	// The fence is atomic with the seal, whose Rev a later pass would not compare.
-	if c.provenRevs[change.DID] > max(current.Rev, current.RevisionFloor) && !hasLeft(account) {
+	if (c.provenRevs[change.DID] > max(current.Rev, current.RevisionFloor) || lacksImport(current, seal)) && !hasLeft(account) {
 		c.Store.FenceIncomplete(change.Command, current.Commit)
 	}
 	change.PublishHead = current.Status() != "" && account.Status() == "" && current.CommitSeq == 0
 	return errors.Join(c.dropTakenName(change.DID, state.HandleKey, &account.Handle), c.dropTakenName(change.DID, state.EmailKey, &account.Email))
+}
+
+// lacksImport detects the import of an export that is not above the head, or a loss that an earlier restore has found.
+// seal.Rev shows neither.
+func lacksImport(current *state.Repo, seal *state.Seal) bool {
+	floor := seal.Account.RevisionFloor
+	return floor > current.RevisionFloor && floor >= current.Rev ||
+		seal.Account.IsDesynchronized && floor == 0 && current.Rev <= seal.Rev
 }
 
 func (c *comparison) restorePreferences(change *commit.Change, extension *state.SealExtension) error {

@@ -105,6 +105,9 @@ func (c *comparison) importExport(ctx context.Context, did ids.DID, archive io.R
 		}
 		err = replayer.Accept(change, checked)
 		change.PublishHead = isActiveAfter(change)
+		if seal := c.seals[did]; seal != nil && !seal.Account.Fenced && !checked.Commit.Prev.Defined() && checked.Commit.Rev > state.PlaceholderRev {
+			change.Set(state.BuildFirstCommitKey(did), []byte(checked.CID.String()))
+		}
 		change.MarkAllExecuted(did, requests, c.Committer.Clock.Now())
 		return err
 	})
