@@ -67,7 +67,7 @@ func (s *Service) WatchGeneration(ctx context.Context) error {
 	defer ticker.Stop()
 	for len(s.relayURLs) > 0 {
 		for _, status := range s.fetchStatuses(ctx, nil) {
-			if status.Seq > s.Store.Group.Events().LastSeq() && time.Since(checkedAt[status.URL]) > sealCheckInterval {
+			if time.Since(checkedAt[status.URL]) > sealCheckInterval && !hasIssuedSeq(ctx, status.Seq, s.Store.Group.Events().LastSeq, s.Store.Group.ReadBarrier) {
 				c := s.newComparison(comparisonOptions{})
 				_ = c.readSeals(ctx, hostapi.NewClient(s.Network.HTTP(), status.URL)) // The seals before a failure count too.
 				_, checkedAt[status.URL] = c.checkGeneration(ctx), time.Now()
@@ -83,6 +83,14 @@ func (s *Service) WatchGeneration(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// hasIssuedSeq allows for a busy leader, which can apply an event after a follower has sent it to a relay.
+func hasIssuedSeq(ctx context.Context, seq int64, getLastSeq func() int64, readBarrier func(context.Context) error) bool {
+	if seq > getLastSeq() {
+		_ = readBarrier(ctx) // After a failure, the seals decide.
+	}
+	return seq <= getLastSeq()
 }
 
 // upgradedKey is present once upgradeAccounts has finished.
