@@ -51,6 +51,7 @@ type Committer struct {
 	changedPaths     changedPaths
 	scheduler        *scheduler.Scheduler
 	admissionTimeout sharedTimeout
+	shedder          shedder
 	buffers          sync.Pool // Of *commitBuffers.
 	commitCount      prometheus.Counter
 	deletesPerCommit prometheus.Summary
@@ -112,7 +113,11 @@ func (c *Committer) Commit(ctx context.Context, did ids.DID, request Request) (_
 	p := c.cache.acquire(did)
 	defer c.cache.release(p)
 	c.waitForReservation(p, request.Origin.Ticket)
+	c.shedder.recordArrival(did, &request)
 	defer func() {
+		if err == errOverloaded {
+			c.shedder.recordRefusal(did, &request)
+		}
 		if err != ErrOvertaken {
 			c.releaseReservation(p, request.Origin.Ticket)
 		}
@@ -146,6 +151,10 @@ func (c *Committer) admit(ctx context.Context, p *pipeline, writeCount int) (sch
 	key := scheduler.Key{Class: scheduler.Live, Account: string(p.did)}
 	if writeCount > maxLiveWrites {
 		key.Class = scheduler.Bulk
+	} else if c.shedder.tryBeginWait(p.did, p.load.getValue(time.Now()) > maxQuietLoad) {
+		defer c.shedder.endWait(p.did)
+	} else {
+		return scheduler.Ticket{}, errOverloaded
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

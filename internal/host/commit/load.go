@@ -31,3 +31,9 @@ func (l *writeLoad) add(recordCount int, now time.Time) float64 {
 	l.value += float64(max(recordCount, 1))
 	return l.value
 }
+
+func (l *writeLoad) getValue(now time.Time) float64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.value * math.Exp(-now.Sub(l.updatedAt).Seconds()/loadTimeConstant.Seconds())
+}
