@@ -35,4 +35,4 @@ I had taken 3,000 for 70% of the capacity, from the first row's machine. It was 
 The excess waits in the clients' pools, as a view's did, and the host commits all of it with its spare capacity. After a pause the clients also spread over the followers: 58% as many
 requests as commits were forwarded in one of the three runs, which costs the leader more. I did not refuse the excess as a view does. A refused write returns at once and through a
 follower, and with refusals after 1 s a host never recovered ([host-fairness.md](host-fairness.md)). What was fixed here is [the memory of connections](connections-outside-budget.md)
-and [writes of clients that have left](reads-of-disconnected-clients.md). `TestKnownIssueWritesBehindAConnectionPoolAreNotRefused` shows the rest.
+and [writes of clients that have left](reads-of-disconnected-clients.md). [writes-behind-a-pool.md](writes-behind-a-pool.md) has the rest.

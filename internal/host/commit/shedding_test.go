@@ -10,6 +10,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 const commitDuration = 2 * time.Millisecond
@@ -125,4 +126,13 @@ func TestRefusalsEndWithTheOverload(t *testing.T) {
 			t.Errorf("%d writes were refused after the overload, expected none", count)
 		}
 	})
+}
+
+func TestKnownIssueBacklogOfRetriedWritesDelaysLaterOnes(t *testing.T) {
+	var violation error
+	overload := poolOverload{duration: 2 * AdmissionTimeout, retries: true}
+	if synctest.Test(t, overload.sendWrites); overload.lateCount.Load() > 0 {
+		violation = fmt.Errorf("%d writes took longer than %v", overload.lateCount.Load(), AdmissionTimeout+time.Second)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
