@@ -21,9 +21,11 @@ and the host's capacity varied by a third between them. None had a wrong answer.
 | Both at 8, which would refuse ordinary bursts | 5.1 | 47,040; 0 | 8 | 538 |
 | Starting above 128, and refusing above 8 | 5.2 | 23,862; 0 | 6 | 7 |
 | **Starting above 64, and refusing above 8** | **Over 10** | **0; 64,166** | **Over 18** | 125 |
+| The same, which is kept, at about twice the capacity | 8.5 | 82,724; 15,670 | 12 | 11 |
+| Before, at the same time as that | 11.8 | 170; 50,445 | Over 18 | 11 |
 
 In the third and fourth rows, the 10 s counted from half that number. The workload's window was set to 12 s after the fourth. The fifth began to refuse
-only after 29 s, hence the 64. The last run failed: its host first committed 6,000 writes/s with 55 to 140 waiting on average, and then fsyncs took
+only after 29 s, hence the 64. The sixth failed: its host first committed 6,000 writes/s with 55 to 140 waiting on average, and then fsyncs took
 0.5 to 1 s for 17 s. The pool's writes waited for the log, which is not counted, because a distant group or merged deletes keep as many there without any overload.
 
 | `host-overload.yaml`, whose clients retry | Normal after the pause; the overload, s | Failed writes | Generator's lag p99, ms |
@@ -33,7 +35,7 @@ only after 29 s, hence the 64. The last run failed: its host first committed 6,0
 | The third row above | 17; 17 | 137 | 278 |
 | As kept; such slow fsyncs made it fail | 15, and slow again with the disk; 9 | 6 | 64 |
 
-**Cost.** A mutex and a hash per write. While it refuses, a host commits up to a fifth less. A closed-loop client that saturates a host
+**Cost.** A mutex and a hash per write. While it refuses, a host commits up to 37% less, so more writes fail in all. A closed-loop client that saturates a host
 from over 64 accounts gets refusals.
 
 ## Open: a backlog of clients that retry
