@@ -82,3 +82,21 @@ func TestFormerHostRefusesUpdateSeen(t *testing.T) {
 		source, destination = destination, source
 	}
 }
+
+func TestReturnDoesNotRevivePrivateStateThatTheMovedPreferencesLack(t *testing.T) {
+	f := newDraftFixture(t)
+	f.check(f.saveDraft(f.alice, "obsolete"))
+	source, destination := f.alice, f.createIncomingAccount(f.alice, hosttest.Start(t, f.directory.URL))
+	for range 2 {
+		f.check(f.importArchive(destination, f.export(source)))
+		signed := f.signMove(source, destination)
+		f.check(f.writeAllPreferences(destination, object{"preferences": []object{}}))
+		f.check(f.submitMove(destination, signed))
+		f.check(f.call(destination.Client, activateAccount, nil))
+		f.check(f.call(source.Client, deactivateAccount, object{"onlyIfMoved": true}))
+		source, destination = destination, source
+	}
+	if stored := f.readAllPreferences(f.alice)["preferences"].([]any); len(stored) != 0 {
+		t.Errorf("preferences = %v, expected none", stored)
+	}
+}

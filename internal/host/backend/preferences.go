@@ -168,7 +168,7 @@ func UpdatePreference[Value any](b *Backend, r *http.Request, account *state.Rep
 }
 
 // ReplacePreferences stores an account's preferences. Clients write back stale or partial copies, so stored
-// private state is never removed, and is replaced only in a move to this host or after an import. swapVersion, if set,
+// private state is removed only in a move to this host, and replaced only then or after an import. swapVersion, if set,
 // must be the version that ReadPreferences returns.
 func (b *Backend) ReplacePreferences(r *http.Request, account *state.Repo, replacement Preferences, swapVersion string) error {
 	return b.storePreferences(r, account, func(preferences *Preferences, current *state.Repo) error {
@@ -188,9 +188,10 @@ func (b *Backend) ReplacePreferences(r *http.Request, account *state.Repo, repla
 			}
 		}
 		*preferences = replacement
+		isFromOtherHost := isArriving && current.OtherHost != "" && current.OtherHost != b.PublicURL
 		for _, itemType := range privateStateTypes {
 			isReplaced := preferences.findItem(itemType) >= 0
-			if index := stored.findItem(itemType); index >= 0 && !(isImport && isReplaced) {
+			if index := stored.findItem(itemType); index >= 0 && !(isImport && isReplaced) && !isFromOtherHost {
 				err = cmp.Or(err, preferences.writeItem(itemType, stored.Items[index]))
 			} else if isReplaced {
 				err = cmp.Or(err, b.requirePrivateState())
