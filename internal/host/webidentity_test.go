@@ -21,6 +21,8 @@ type webAccount struct {
 	*hosttest.Account
 	document    atomic.Pointer[plc.Document]
 	interceptor atomic.Pointer[http.HandlerFunc]
+	// firstDocument is the one with which the account was created.
+	firstDocument *plc.Document
 }
 
 func (a *webAccount) interceptNextRequest(handler http.HandlerFunc) { a.interceptor.Store(&handler) }
@@ -38,6 +40,7 @@ func (f *fixture) createWebAccount() *webAccount {
 	f.Cleanup(server.Close)
 	did, key := ids.DID(netclient.WebDID(strings.Replace(server.URL, "127.0.0.1", "localhost", 1))), signing.GenerateP256()
 	account.document.Store(new(plc.NewData(key.Public(), "web.test", f.host.URL).FormatDocument(did)))
+	account.firstDocument = account.document.Load()
 	account.Account = f.createAccountWithToken(f.host, did, key)
 	f.publishWebDocument(account, account.Account)
 	f.check(f.call(account.Client, activateAccount, nil))
@@ -97,4 +100,20 @@ func TestWriteOfAWebAccountDoesNotUseADocumentRequestedBeforeIt(t *testing.T) {
 		t.Fatal("the host did not request the document")
 	}
 	f.expectError(<-laterResult, "AccountMigrated")
+}
+
+func TestCachedDocumentFromBeforeAnArrivalDoesNotFence(t *testing.T) {
+	f := newFixture(t)
+	account := f.createWebAccount()
+	refreshIdentity := func(document *plc.Document) {
+		current := account.document.Swap(document)
+		f.check(f.call(f.host.API.XRPC, "com.atproto.identity.refreshIdentity", object{"identifier": account.DID}))
+		account.document.Store(current)
+	}
+	refreshIdentity(account.firstDocument)
+	f.check(f.tryPost(account.Account))
+
+	moved := f.publishWebDocument(account, account.Account).WithHost("https://other.test").WithSigningKey(signing.GenerateP256().Public())
+	refreshIdentity(new(moved.FormatDocument(account.DID)))
+	f.expectError(f.tryPost(account.Account), "AccountMigrated") // Now the document that names this host may be the cached one.
 }
