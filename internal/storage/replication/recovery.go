@@ -273,11 +273,17 @@ func (g *Group) adoptRecovery(poll pollResult, newest membership) {
 	for url, status := range poll.statuses {
 		g.mergeAnnouncement(url, status.announcement)
 		state.Term = max(state.Term, status.Term)
-		if !g.witness.IsDiskCurrent() && g.lastID.IsBefore(status.LastID) && g.voteFloor.IsBefore(status.LastID) {
+	}
+	state.Vote = g.id // Stands for whichever vote this member may have cast in that term.
+	voterURLs, lastSuspected := newest.listVoterURLs(), g.rollbacks.LastSuspected
+	g.assessContinuity(poll, voterURLs)
+	// Only a voter can lead, so no log would reach a floor beyond all of theirs. The role recovers such entries from its copies.
+	skipsNonVoters := g.rollbacks.LastSuspected > lastSuspected && len(poll.listMissing(g.config.MemberURL, voterURLs)) == 0
+	for url, status := range poll.statuses {
+		isSkipped := g.witness.IsDiskCurrent() || skipsNonVoters && !slices.Contains(voterURLs, url)
+		if !isSkipped && g.lastID.IsBefore(status.LastID) && g.voteFloor.IsBefore(status.LastID) {
 			g.voteFloor = status.LastID
 		}
 	}
-	state.Vote = g.id // Stands for whichever vote this member may have cast in that term.
-	g.assessContinuity(poll, newest.listVoterURLs())
 	g.startTerm, g.witnessFloor = state.Term, g.voteFloor
 }
