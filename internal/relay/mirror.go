@@ -41,6 +41,7 @@ type Mirror struct {
 	log      *eventlog.Log
 	// window is the relay's at the start of the current connection; nil without one.
 	window atomic.Pointer[stream.Window]
+	lag    mirrorLag
 }
 
 // OpenMirror opens the mirror's log and registers its endpoints.
@@ -51,6 +52,7 @@ func OpenMirror(node *daemon.Node, config MirrorConfig) (*Mirror, error) {
 		return nil, err
 	}
 	m := &Mirror{node: node, relayURL: config.RelayURL, log: log}
+	m.lag.registerMetric(node.Metrics)
 	members := []string{strings.Join(append(config.PeerURLs, config.RelayURL), ",")}
 	node.Router.AddResponseHeaders(func(header http.Header) { header[netclient.MembersHeader] = members })
 	node.Router.Query(stream.NSID, stream.NewServer(node, stream.Config{Log: log, Ready: m.Ready, Barrier: m.waitForRelay, AnnouncesFrames: true}).Serve)
@@ -67,6 +69,7 @@ func (m *Mirror) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	// A failed write to the log also fails the next Sync in expireEvents, which ends Run.
 	tasks.Go(func() error { return expireEvents(ctx, m.log) })
+	tasks.Go(func() error { return m.probeLag(ctx) })
 	tasks.Go(func() error {
 		for {
 			err := m.copyStream(ctx)
@@ -146,8 +149,19 @@ func (m *Mirror) appendFrame(frame []byte) error {
 }
 
 // waitForRelay returns once the log has every event that the relay had
-// published at the call. It reads that position from a new handshake.
+// published at the call.
 func (m *Mirror) waitForRelay(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, mirrorBarrierTimeout)
+	defer cancel()
+	lastSeq, err := m.fetchRelaySeq(ctx)
+	if err != nil {
+		return err
+	}
+	return m.log.WaitForEvent(ctx, lastSeq-1)
+}
+
+// fetchRelaySeq reads the relay's last published seq from a new handshake.
+func (m *Mirror) fetchRelaySeq(ctx context.Context) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, mirrorBarrierTimeout)
 	defer cancel()
 	handshakeCtx, endHandshake := context.WithCancel(ctx)
@@ -155,7 +169,7 @@ func (m *Mirror) waitForRelay(ctx context.Context) error {
 	var relayWindow *stream.Window
 	request := stream.Request{URL: m.relayURL, OnConnect: func(window *stream.Window) { relayWindow = window; endHandshake() }}
 	if err := stream.Subscribe(handshakeCtx, m.node.Network, request, func([][]byte) error { return nil }); relayWindow == nil {
-		return xrpc.Unavailable("the relay did not report its position: %v", err)
+		return 0, xrpc.Unavailable("the relay did not report its position: %v", err)
 	}
-	return m.log.WaitForEvent(ctx, relayWindow.LastSeq-1)
+	return relayWindow.LastSeq, nil
 }
