@@ -1,0 +1,10 @@
+# The supplied proxy keeps a client on a paused host member
+
+**Found by** an independent, model-run test of replication and the operator's tools, as a lead that was then reproduced on real processes.
+
+**Symptom.** With one of three members paused, each write of one client address timed out. None was acknowledged, or executed after the pause.
+
+**Cause.** The kernel accepts connections for a paused process, nginx has no active health check, and the configuration hashes the client's address, as a view needs.
+
+**Remedy.** Hosts and directories need no such affinity. With `least_conn`, only one of three writes timed out, whichever member was paused. The configuration and the manual
+now say so. The default is unchanged, because one file serves all roles, and without the hash a view's reads could go backwards.
