@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/relay"
@@ -40,10 +42,10 @@ func TestMirrorReportsHowFarItIsBehindItsRelay(t *testing.T) {
 		deliversEvents.Store(!expectsLag)
 		daemontest.WaitUntil(t, fmt.Sprint("staleness above 0.5 s is ", expectsLag), func() error {
 			response := httptest.NewRecorder()
-			mirror.Node.Router.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+			promhttp.HandlerFor(mirror.Node.Metrics, promhttp.HandlerOpts{}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 			match := pattern.FindStringSubmatch(response.Body.String())
 			if match == nil {
-				t.Fatal("the mirror exports no sync_staleness_seconds")
+				t.Fatalf("the mirror exports no sync_staleness_seconds: %d %.300s", response.Code, response.Body)
 			}
 			if seconds, _ := strconv.ParseFloat(match[1], 64); (seconds > 0.5) != expectsLag {
 				return fmt.Errorf("staleness = %v s", seconds)

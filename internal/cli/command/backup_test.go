@@ -2,10 +2,12 @@ package command
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -56,7 +58,19 @@ func TestBackupOfANodeThatIsBeingRebuiltIsRefused(t *testing.T) {
 		"directory": startBackupDirectory(t, false, directory.Config{RebuildKey: key, RelayURLs: []string{failingPeer.URL}}),
 		"indexer":   startBackupIndexer(t, false, failingPeer.URL),
 	} {
-		t.Run(role, func(t *testing.T) { node.expectBackup(t, filepath.Join(t.TempDir(), "backup"), 1, "no complete state") })
+		t.Run(role, func(t *testing.T) {
+			shell, path := userShell{t, t.TempDir()}, filepath.Join(t.TempDir(), "backup")
+			daemontest.WaitUntil(t, "the group has started, and the role refuses", func() error {
+				status, _, stderr := shell.runCommand("backup", path, "--node", node.url, "--admin-token-file", node.tokenPath)
+				if status != 1 {
+					t.Fatalf("status = %d, expected 1", status)
+				}
+				if !strings.Contains(stderr, "no complete state") {
+					return errors.New(stderr)
+				}
+				return nil
+			})
+		})
 	}
 }
 
