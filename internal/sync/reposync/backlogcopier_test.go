@@ -9,6 +9,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
+	"mumble.social/mumble/internal/sync/stream"
 )
 
 // expireFrames makes the relays report their present frames as expiring, and trim them after delay.
@@ -70,4 +71,30 @@ func (s *overloadSimulation) publishBeyondThePrefetchWindow(accounts []*hostedRe
 		s.publish(accounts[number%len(accounts)].commit(writes...))
 	}
 	return commitCount * recordBytes, commitCount * (1 + firehose.MaxOps) * virtualRecordCost
+}
+
+func TestTrimmedBulkFramesCostNoOtherAccountItsCommits(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newOverloadSimulation(t, 1)
+		spammers := s.subjects[:4]
+		_, drainTime := s.publishBeyondThePrefetchWindow(spammers)
+		s.expireFrames(0)
+		var delayed []firehose.Event // They become late enough to be announced.
+		s.relay = func(events ...firehose.Event) {
+			if delayed = append(delayed, events...); len(delayed) > int(stream.MaxLiveAge/virtualWriteInterval)+2 {
+				s.publish(delayed[0])
+				delayed = delayed[1:]
+			}
+		}
+		s.write(2 * drainTime)
+		s.publish(delayed...)
+		s.expectFreshness(freshnessTarget)
+		s.expectStored(spammers...)
+		for _, user := range s.users {
+			if commitCount, exportCount := user.getFetchCounts(); commitCount+exportCount > 0 {
+				t.Fatalf("%d fetches of commits and %d of exports for a repository whose frames were retained", commitCount, exportCount)
+			}
+		}
+	})
 }

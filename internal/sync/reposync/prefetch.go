@@ -71,6 +71,8 @@ type prefetcher struct {
 	lane         deferralLane // The repositories whose next frame it has to fetch.
 	requestCount int
 	byteCount    int // Of the frames that are being fetched or wait in memory.
+	// lostFramesAt is when this lane last gave up on a request. A relay that has trimmed bulk frames still has the live ones.
+	lostFramesAt time.Time
 }
 
 // prefetchRun is the frames at the front of a queue that one request covers. They stay there until it ends.
@@ -128,7 +130,7 @@ func (p *prefetcher) run(ctx context.Context) error {
 			p.mu.Lock()
 			continue
 		}
-		request, hasFailed := p.takeRuns(), time.Since(p.source.prefetchFailedAt) < freshnessTarget
+		request, hasFailed := p.takeRuns(), time.Since(p.lostFramesAt) < freshnessTarget
 		var frames [][]byte
 		var err error
 		p.requestCount++
@@ -233,7 +235,7 @@ func (r *prefetchRequest) fetchFrames(ctx context.Context, client *http.Client, 
 func (p *prefetcher) finishRequest(request *prefetchRequest, frames [][]byte, err error, now time.Time) {
 	mayRetry := (frames != nil || err != nil) && p.source.prefetch.noteResult(request, err, now)
 	if err != nil && !mayRetry {
-		p.source.prefetchFailedAt = now
+		p.source.prefetchFailedAt, p.lostFramesAt = now, now
 		p.source.resumedSeq = nil // Its backlog is incomplete.
 		p.reject(request.runs[0].entry.did, p.source.url, reasonUnservedFrame, err.Error())
 	}
