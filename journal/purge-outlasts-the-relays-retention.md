@@ -16,14 +16,26 @@ while the host had them, and otherwise exports, whose staging and jobs no pacing
 [the spool](relay-backlog-delays-host.md), each from one relay. A rule by age would need no header, but would write every long backlog to disk, although
 the default retention holds minutes of such a purge.
 
-| One run each | e71e2c6 | 65ec557 | With the fix |
+| One run each | e71e2c6 | 65ec557 | With the first version of the fix |
 |---|---|---|---|
 | Deletes p50, s | 6.8 | 37 | 15 |
 | Other accounts' freshness p99, ms | 430 | 8,274 | 581 |
 | Failed reads | 0 | 3,123 | 0 |
 | Content fetched from hosts | No | Yes | No |
 
-**Cost.** Disk space up to the spool's limit, and four empty requests per second to each relay during a backlog. A backlog beyond the spool and the
-retention together, or from a relay of an earlier release, is still fetched from the hosts.
+The views had `GOMAXPROCS=6`, to scale their bulk window. `--buffer-bytes` was 192 MiB in the first two runs, and 384 MiB, which is 3/8 of the default, in the third.
 
-**Tests.** `TestBacklogOutlastsTheRetentionOfTheRelays`, `TestGetFramesReportsWhatHasPassedHalfOfTheRetention`.
+**Cost.** Disk space up to the spool's limit, and four empty requests per second to each relay during a backlog.
+
+**A second cause.** A failed request for bulk frames also dropped the relay's announced small commits for 2 s. Those accounts were then repaired behind the
+purge, which took 32 s in virtual time. Each lane now gives up only its own frames.
+
+**What remains.** A backlog beyond the spool and the retention together, or beyond the retention of a relay of an earlier release, exists only on the hosts.
+Its exports still delay reads and commits on a saturated machine. Two attempts ran in one of two views each, on 8 processors with relays of 65ec557, and were dropped:
+
+- Making the applier's additional goroutines live work after a batch of over 500 ms. The backlog was no shorter, and up to 920 reads/s were refused against 60.
+- Extending [the pause for late reads](slow-purge-exceeds-its-share.md) to fetched records. Both views collapsed, in a run that was overloaded before the purge.
+  A test in virtual time passed without the change too.
+
+**Tests.** `TestBacklogOutlastsTheRetentionOfTheRelays`, `TestGetFramesReportsWhatHasPassedHalfOfTheRetention`, `TestTrimmedBulkFramesCostNoOtherAccountItsCommits`,
+`TestKnownIssueBacklogBeyondTheSpoolAndTheRetentionIsFetched`.

@@ -18,7 +18,12 @@ The indexer would have to report the processor time of its applier, feed and com
 - The throttled window stopped growing at 16 processors, at 2,048 records. That is 20,000 deletes/s at a round trip of 100 ms, so a large view on a shared machine
   lagged until [its relays trimmed the backlog](purge-outlasts-the-relays-retention.md). It now grows up to 32.
 
+| A view with 2 processors, one run per cell | 65ec557 | With this fix and [the reads' shared index](slow-reads-index-all-commits.md) |
+|---|---|---|
+| `catch-up-small-view`: read p99 before; in the catch-up, ms | 18; 124 | 23; **62, against a threshold of 50** |
+| `purge-small-view`: read p99 before; in the purge, ms | 15; 113 | 27; 50 |
+
 **Cost.** Beside reads that stay late, as when one client saturates a view, bulk commits and a catch-up get as little as a third of their former rate.
 
 **Tests.** `TestPurgeThatIsSlowToStoreLeavesTheProcessorToReads` and `TestCatchUpThatIsSlowToStoreLeavesTheProcessorToReads`, which were expected failures with the
-same limits; `TestThrottledBackgroundWindowGrowsWithTheProcessors`.
+same limits; `TestThrottledBackgroundWindowGrowsWithTheProcessors`; `TestPurgeAndRepairFinishBesideReadsThatStayLate` for what must not change.

@@ -2,6 +2,7 @@ package reposync
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/sync/stream"
+	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // expireFrames makes the relays report their present frames as expiring, and trim them after delay.
@@ -97,4 +99,21 @@ func TestTrimmedBulkFramesCostNoOtherAccountItsCommits(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestKnownIssueBacklogBeyondTheSpoolAndTheRetentionIsFetched(t *testing.T) {
+	t.Parallel()
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		s := newOverloadSimulation(t, 1)
+		s.engine.withLock(func() { s.engine.spool.failedAt = time.Now() })
+		_, drainTime := s.publishBeyondThePrefetchWindow(s.subjects[:4])
+		s.expireFrames(3 * freshnessTarget)
+		s.write(2 * drainTime)
+		s.expectStored(s.subjects...)
+		if commitCount, exportCount := s.subjects[0].getFetchCounts(); commitCount+exportCount > 0 {
+			violation = fmt.Errorf("%d fetches of commits and %d of exports for an undamaged repository", commitCount, exportCount)
+		}
+	})
+	knownissue.ExpectFailure(t, violation)
 }

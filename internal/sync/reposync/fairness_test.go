@@ -213,3 +213,19 @@ func TestThrottledBackgroundWindowGrowsWithTheProcessors(t *testing.T) {
 		}
 	}
 }
+
+func TestPurgeAndRepairFinishBesideReadsThatStayLate(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newOverloadSimulation(t, 1)
+		s.scheduleSink()
+		defer s.startRequests(2, scheduler.RequestTimeout)()
+		s.write(freshnessTarget)
+		commitUpdates(s.subjects[:2], 100, 50)
+		s.publish(commitUpdates(s.subjects[2:4], 100, 50)...)
+		s.write(20 * time.Second)
+		s.expectStored(s.subjects...)
+		s.expectFreshness(freshnessTarget)
+		s.expectOnlyFetched(s.subjects[:2]...)
+	})
+}
