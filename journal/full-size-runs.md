@@ -193,3 +193,4 @@ One pair each, in turn on one VM. All four fail, and none had a wrong answer. Th
 
 **`purge-random` is worse than in the release**, although its machine lost less time, and the two runs above agree. The cause is not isolated. The views received
 less per second, and hosts took 17% more CPU time per commit, so the hosts and relays need a trace as much as the views do.
+[Later traces](purges-at-a-smaller-scale.md) found the causes in the views.
