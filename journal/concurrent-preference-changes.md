@@ -24,3 +24,6 @@ A new leader, or one that has over 50,000 readers, does not know every earlier r
 **Tests.** `TestPutPreferencesWithAnOutdatedSwapVersionHasNoEffect`, `TestLargestPreferencesCanBeWrittenBackWithTheirVersion`; in `test/browser`, "a change of the preferences keeps what another
 device has changed meanwhile". `TestPutPreferencesDoesNotUndoAChangeThatItsSessionHasNotRead`, `TestDraftOfAnotherSessionDoesNotConflictWithPutPreferences`.
 Expected to fail: `TestKnownIssueUnconditionalPutPreferencesUndoesAChangeOfTheSameSession`.
+
+**A mistake**, found by an independent, model-run test of this fix. The list before a session's write stayed known after that write had succeeded, so the session
+could undo another's return to it. Test: `TestPutPreferencesDoesNotUndoAnotherSessionsRevert`.

@@ -28,7 +28,8 @@ Only durations are compared, never the times of two machines.
 directory to request. Waiting for the periodic poll itself would hold every write behind the reconciliation of one locked account.
 
 **Cost.** A move takes 500 ms longer. A host with writes reads the directory five times a second, instead of once. About half of the first writes
-of an idle host wait for one round trip, and others wait only if that exceeds 240 ms. When the directory hangs, writes stall once, for at most 1 s.
+of an idle host wait for one round trip, and others wait only if that exceeds 240 ms. When the directory hangs, writes stall once, for at most 1 s. With 0.6 to 0.9 s of latency,
+the median write takes 350 to 700 ms, and with more the stalls recur.
 
 **Left.** A host that gets no response cannot tell an outage of the directory, in which no move is possible, from a partition that hides one.
 Refusing in both would stop every write of the network during an outage, and `TestViewWithoutTheDirectoryServesItsLastStateAndReportsItsAge` requires those writes.
@@ -36,3 +37,7 @@ Refusing in both would stop every write of the network during an outage, and `Te
 A standard directory, or one of an earlier release, does not wait. A write that arrives before the acknowledgement can complete after it, and the activation reports it.
 
 **Tests.** `TestOldHostRefusesWritesOnceTheDirectoryHasAcknowledgedAMove`, `TestWritesContinueWhileTheDirectoryHangs`.
+
+**A mistake**, found by an independent, model-run test of this fix. After any failed read, writes skipped the check until the next success, and so missed a move
+just after a restart of the directory. Only a timeout does that now; another failure lasts as long as a lease. A move in the first second after a partition heals can
+still be missed. Test: `TestFailedReadOfTheDirectoryDoesNotHideALaterMove`.

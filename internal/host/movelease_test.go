@@ -49,3 +49,25 @@ func TestWritesContinueWhileTheDirectoryHangs(t *testing.T) {
 	f.restartWith(func() {})
 	f.post(f.alice)
 }
+
+func TestFailedReadOfTheDirectoryDoesNotHideALaterMove(t *testing.T) {
+	f := newFixture(t)
+	var isDown atomic.Bool
+	failed := make(chan struct{}, 100)
+	gatewayURL := f.startDirectoryGateway(func(w http.ResponseWriter, r *http.Request) bool {
+		if !isDown.Load() || r.URL.Path != "/export/updates" {
+			return false
+		}
+		w.WriteHeader(http.StatusBadGateway)
+		failed <- struct{}{}
+		return true
+	})
+	f.restartWith(func() { f.host.HostConfig.DirectoryURL = gatewayURL })
+	account, rotationKey := f.signUpWithKey("bob")
+	isDown.Store(true)
+	<-failed // The next periodic poll is a second away.
+	f.post(account)
+	isDown.Store(false)
+	f.publishUpdate(account, rotationKey, moveToOtherHost)
+	f.expectError(f.tryPost(account), "AccountMigrated")
+}

@@ -51,3 +51,14 @@ func TestDraftOfAnotherSessionDoesNotConflictWithPutPreferences(t *testing.T) {
 	f.check(f.writeAllPreferences(f.alice, object{"preferences": []object{{"$type": "app.bsky.actor.defs#first"}}}))
 	f.expectDraftText(f.alice, "draft")
 }
+
+func TestPutPreferencesDoesNotUndoAnotherSessionsRevert(t *testing.T) {
+	f := newFixtureWithPassword(t)
+	other, err := f.signIn(f.alice.Handle, testPassword)
+	f.check(err)
+	changed := object{"preferences": []object{{"$type": "app.bsky.actor.defs#first"}}}
+	f.readAllPreferences(f.alice)
+	f.check(f.writeAllPreferences(f.alice, changed))
+	f.check(f.putEmptyPreferences(other))
+	f.expectError(f.writeAllPreferences(f.alice, changed), "InvalidSwap")
+}

@@ -93,3 +93,16 @@ func (b *Backend) checkPreferencesWereRead(r *http.Request, stored, replacement 
 	b.preferenceReads.getCache().Set(reader, [2]settingsDigest{before, after})
 	return nil
 }
+
+// confirmPreferenceWrite forgets the list that r has replaced, unless a later request of its session is recorded.
+func (b *Backend) confirmPreferenceWrite(r *http.Request, replacement *Preferences) {
+	if reader, isFound := b.findPreferenceReader(r); isFound {
+		written := replacement.digestSettings()
+		b.preferenceReads.getCache().ComputeIfPresent(reader, func(known [2]settingsDigest) ([2]settingsDigest, otter.ComputeOp) {
+			if known[1] == written {
+				known[0] = written
+			}
+			return known, otter.WriteOp
+		})
+	}
+}

@@ -171,7 +171,7 @@ func UpdatePreference[Value any](b *Backend, r *http.Request, account *state.Rep
 // private state is removed only in a move to this host, and replaced only then or after an import. swapVersion, if set,
 // must be the version that ReadPreferences returns.
 func (b *Backend) ReplacePreferences(r *http.Request, account *state.Repo, replacement Preferences, swapVersion string) error {
-	return b.storePreferences(r, account, func(preferences *Preferences, current *state.Repo) error {
+	err := b.storePreferences(r, account, func(preferences *Preferences, current *state.Repo) error {
 		if swapVersion != "" {
 			if _, version, err := b.ReadPreferences(account.DID); err != nil || version != swapVersion {
 				return cmp.Or[error](err, xrpc.NewError(http.StatusBadRequest, "InvalidSwap", "swapVersion is %.40q, but the preferences now have version %s", swapVersion, version))
@@ -199,6 +199,10 @@ func (b *Backend) ReplacePreferences(r *http.Request, account *state.Repo, repla
 		}
 		return err
 	})
+	if err == nil {
+		b.confirmPreferenceWrite(r, &replacement)
+	}
+	return err
 }
 
 func (b *Backend) requirePrivateState() error {

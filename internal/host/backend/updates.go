@@ -28,7 +28,7 @@ type updateLease struct {
 	hasCursor bool
 	// updatedAt has, for each account whose identity has not been checked since an update, when that was learned.
 	updatedAt            map[ids.DID]time.Time
-	startedAt, renewedAt time.Time // The starts of the latest complete read, and of the latest renewal.
+	startedAt, renewedAt time.Time // The starts of the latest complete or failed read, and of the latest renewal.
 	isRenewing           bool
 	isUnreachable        bool
 	isStandardDirectory  bool
@@ -128,6 +128,10 @@ func (b *Backend) renewLease(cursor int64, hasCursor bool, changed <-chan struct
 	}
 	b.lease.mutex.Lock()
 	defer b.lease.mutex.Unlock()
-	b.lease.isRenewing, b.lease.isUnreachable = false, err != nil
+	b.lease.isRenewing, b.lease.isUnreachable = false, err != nil && ctx.Err() != nil
+	// A directory that is down acknowledges no move within plc.MoveDelay either.
+	if err != nil && b.lease.renewedAt.After(b.lease.startedAt) {
+		b.lease.startedAt = b.lease.renewedAt
+	}
 	b.lease.notifyWaiters()
 }
