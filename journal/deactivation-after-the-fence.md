@@ -23,3 +23,8 @@ Two more requests. An old host that stops answering after the publication delays
 ## Tests
 
 `TestDeactivationAfterTheFenceFollowsTheAccount`.
+
+## Limit
+
+If the old host acknowledges a deactivation after the last read and then stops answering, the client sees the same responses as without one.
+Leaving the account inactive in both cases would let a failed host stop a published move. `TestKnownIssueDeactivationDuringThePublicationIsMissedIfTheOldHostFails` shows it.

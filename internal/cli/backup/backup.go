@@ -158,7 +158,11 @@ func (b Backup) RestoreBlobs(ctx context.Context, host *client.Client, skippedBl
 		if slices.Contains(skippedBlobs, blob) {
 			return errBlobUnavailable
 		}
-		return b.uploadBlob(ctx, host, blob)
+		err := b.uploadBlob(ctx, host, blob)
+		if err == nil && b.ConfirmedBlobs != nil { // A record refers to the blob, so the host stores it permanently.
+			b.ConfirmedBlobs.Store(blob, true)
+		}
+		return err
 	})
 	return missingBlobs, err
 }

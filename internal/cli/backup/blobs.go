@@ -29,6 +29,8 @@ const (
 	blobPageSize           = "1000"
 	defaultMimeType        = "application/octet-stream"
 	blobIdleTimeout        = 30 * time.Second
+	maxRateLimitDelay      = 15 * time.Second
+	rateLimitTimeout       = 6 * time.Minute // The reference PDS counts requests in windows of 5 minutes.
 )
 
 // errBlobUnavailable marks a blob that a retry would not deliver, and that therefore does not fail a transfer.
@@ -140,6 +142,22 @@ func requestBlob(ctx context.Context, host *client.Client, blob cid.CID) (*http.
 	return response, err
 }
 
+// requestBlobWithBackoff retries after status 429, for at most rateLimitTimeout.
+func requestBlobWithBackoff(ctx context.Context, host *client.Client, blob cid.CID) (*http.Response, error) {
+	deadline := time.Now().Add(rateLimitTimeout)
+	for delay := time.Second; ; delay = min(2*delay, maxRateLimitDelay) {
+		response, err := requestBlob(ctx, host, blob)
+		if failure, ok := errors.AsType[*client.Error](err); !ok || failure.Status != http.StatusTooManyRequests || time.Now().After(deadline) {
+			return response, err
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
 // appendUnservedBlobs appends to missingBlobs the repository's other blobs that the host does not serve. The reference
 // PDS neither serves nor lists as missing a blob that was uploaded while no record referred to it.
 func (b Backup) appendUnservedBlobs(ctx context.Context, host *client.Client, missingBlobs []cid.CID) ([]cid.CID, error) {
@@ -154,7 +172,7 @@ func (b Backup) appendUnservedBlobs(ctx context.Context, host *client.Client, mi
 		if _, isConfirmed := b.ConfirmedBlobs.Load(blob); isConfirmed {
 			return nil
 		}
-		response, err := requestBlob(ctx, host, blob)
+		response, err := requestBlobWithBackoff(ctx, host, blob)
 		if err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -29,7 +30,18 @@ func (b Backup) UpdatePreferences(ctx context.Context, host *client.Client) erro
 	if err := host.Query(ctx, "app.bsky.actor.getPreferences", nil, xrpc.RequireFields(&preferences, "preferences")); err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(b.Directory, preferencesFileName), preferences, 0o600)
+	path := filepath.Join(b.Directory, preferencesFileName)
+	if err := renameio.WriteFile(path, preferences, 0o600); err != nil {
+		return err
+	}
+	_ = os.Chtimes(path, time.Time{}, time.Now()) // Only refines the file system's coarser timestamp.
+	return nil
+}
+
+// HasPreferencesSince reports whether the file of preferences was written at or after instant.
+func (b Backup) HasPreferencesSince(instant time.Time) bool {
+	info, err := os.Stat(filepath.Join(b.Directory, preferencesFileName))
+	return err == nil && !info.ModTime().Before(instant)
 }
 
 // ReadPreferences returns nil Items if the backup has no file of preferences.

@@ -395,3 +395,11 @@ func TestRecoveryThatCompletesAMoveKeepsTheAccountDeactivated(t *testing.T) {
 	u.interruptMigration(beforeImport, "--to", u.hosts[1].URL)
 	u.expect(0, "stays deactivated", "account", "migrate", "--from-backup", backupDirectory)
 }
+
+func TestRecoveryToAnotherHostKeepsTheAccountDeactivated(t *testing.T) {
+	u := startMovingUser(t)
+	backupDirectory := u.takeBackup()
+	requireNoError(t, u.openApp(0).Procedure(t.Context(), "com.atproto.server.deactivateAccount", struct{}{}, nil))
+	u.interruptMigration("Creating the account", "--to", u.hosts[1].URL)
+	u.expect(0, "stays deactivated", "account", "migrate", "--to", u.hosts[2].URL, "--from-backup", backupDirectory)
+}

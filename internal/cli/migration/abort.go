@@ -70,6 +70,12 @@ func (m *migration) cancelMove(ctx context.Context) error {
 	if m.ReportAbortWarning != nil && !slices.Equal(data.RotationKeys, currentKeys) {
 		m.ReportAbortWarning(fmt.Sprintf("the rotation keys had changed to %v since the move was signed; your key has its rank again, so they are now %v", currentKeys, data.RotationKeys))
 	}
+	if base := history.FindOperation(m.state.Move.Prev); base != nil && m.ReportAbortWarning != nil {
+		removedKeys := slices.DeleteFunc(slices.Clone(base.Data.RotationKeys), func(key string) bool { return slices.Contains(data.RotationKeys, key) })
+		if len(removedKeys) > 0 {
+			m.ReportAbortWarning(fmt.Sprintf("the rotation keys %v were removed since the move was signed, and the abort has confirmed that; add again any that you need", removedKeys))
+		}
+	}
 	return nil
 }
 

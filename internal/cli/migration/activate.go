@@ -9,6 +9,8 @@ import (
 	"mumble.social/mumble/internal/cli/backup"
 )
 
+const deactivationWarning = "the account stays deactivated until you reactivate it on the new host"
+
 // activateAccount also records the new head, so that the user's next read waits for the move.
 func (m *migration) activateAccount(ctx context.Context) error {
 	m.ReportProgress("Activating the account on " + m.state.Destination.Host)
@@ -34,8 +36,10 @@ func (m *migration) completeAndActivate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if hasWritten, err := m.hasDestinationWritten(ctx, status); hasWritten || err != nil {
+	if hasWritten, err := m.hasDestinationWritten(ctx, status); err != nil {
 		return err
+	} else if hasWritten {
+		return m.completeDeactivation(ctx, status)
 	}
 	if !status.Activated {
 		// The network no longer listens to the old host, so its failure must not stop the move.
@@ -53,10 +57,30 @@ func (m *migration) completeAndActivate(ctx context.Context) error {
 	return m.requestActivation(ctx)
 }
 
+// completeDeactivation sends the deactivateAccount that an interrupted requestActivation omitted. A host that reports
+// migrationVersion obeys keepDeactivated, so only the owner can have activated the account there.
+func (m *migration) completeDeactivation(ctx context.Context, status accountStatus) error {
+	if !m.state.IsDeactivated || !status.Activated {
+		return nil
+	}
+	if !m.state.IsDeactivationPending || status.MigrationVersion != "" {
+		m.addWarning("the account was deactivated on the old host, and has been activated on the new one")
+		return nil
+	}
+	m.addWarning(deactivationWarning)
+	return m.destination.Procedure(ctx, deactivateAccountNSID, struct{}{}, nil)
+}
+
 func (m *migration) requestActivation(ctx context.Context) error {
 	isMumble, err := isMumbleHost(ctx, m.HTTP, m.state.Destination)
 	if err != nil {
 		return err
+	}
+	if isMumble && m.state.IsDeactivated {
+		m.state.IsDeactivationPending = true
+		if err := m.SaveState(m.state); err != nil {
+			return err
+		}
 	}
 	if isMumble {
 		// The new host has every acknowledged write, so it must take nothing more from the old one.
@@ -69,7 +93,7 @@ func (m *migration) requestActivation(ctx context.Context) error {
 		}
 	}
 	if m.state.IsDeactivated { // A host of format 3 ignores keepDeactivated.
-		m.addWarning("the account stays deactivated until you reactivate it on the new host")
+		m.addWarning(deactivationWarning)
 		if !isMumble {
 			m.addWarning("views will then show it only after its next write, with which that host signs the repository")
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/hostapi"
@@ -31,8 +32,14 @@ func (m *migration) copyData(ctx context.Context) error {
 // downloadData updates the backup, and returns the blobs in it that are to be left out.
 func (m *migration) downloadData(ctx context.Context) (skippedBlobs []cid.CID, err error) {
 	if m.Source != nil {
+		wasDeactivated := m.state.IsDeactivated
 		if err := m.checkSourceIsComplete(ctx); err != nil {
 			return nil, err
+		}
+		if m.state.IsDeactivated != wasDeactivated { // A recovery needs the status even if this step fails.
+			if err := m.SaveState(m.state); err != nil {
+				return nil, err
+			}
 		}
 		if _, err := m.openBackup().Update(ctx, m.Source); err != nil {
 			return nil, err
@@ -69,9 +76,7 @@ func (m *migration) uploadData(ctx context.Context, skippedBlobs []cid.CID) erro
 		return err
 	}
 	data.CheckUpload = func() error { return m.checkUploadIsCurrent(ctx, head) }
-	if !isMumble {
-		data.ConfirmedBlobs = &m.confirmedBlobs
-	} else if m.state.ImportedCommit.Defined() {
+	if isMumble && m.state.ImportedCommit.Defined() {
 		if err := m.forgetLostImport(ctx); err != nil {
 			return err
 		}
@@ -89,6 +94,12 @@ func (m *migration) uploadData(ctx context.Context, skippedBlobs []cid.CID) erro
 		m.state.ImportedCommit, m.state.ImportedRev = head.CID, head.Commit.Rev
 	}
 	if !m.state.HasLaterPreferences {
+		data.CheckUpload = func() error {
+			if err := m.checkUploadIsCurrent(ctx, head); err != nil || m.Source != nil {
+				return err
+			}
+			return m.saveReplacedPreferences(ctx)
+		}
 		omittedTypes, err := data.RestorePreferences(ctx, m.destination, !isMumble)
 		if err != nil {
 			return err
@@ -97,9 +108,28 @@ func (m *migration) uploadData(ctx context.Context, skippedBlobs []cid.CID) erro
 			m.addWarning("the new host accepts only preferences of app.bsky, so those of the types %.300q were not moved", omittedTypes)
 		}
 	}
+	return m.uploadBlobs(ctx, isMumble, skippedBlobs)
+}
+
+// uploadBlobs saves State.ConfirmedBlobs after a failure too, so that the next run does not request them again.
+func (m *migration) uploadBlobs(ctx context.Context, isMumble bool, skippedBlobs []cid.CID) error {
+	var confirmedBlobs sync.Map
+	for _, blob := range m.state.ConfirmedBlobs {
+		confirmedBlobs.Store(blob, true)
+	}
+	data := m.openBackup()
+	if !isMumble {
+		data.ConfirmedBlobs = &confirmedBlobs
+	}
 	missingBlobs, err := data.RestoreBlobs(ctx, m.destination, skippedBlobs...)
+	m.state.ConfirmedBlobs = nil
+	for blob := range confirmedBlobs.Range {
+		m.state.ConfirmedBlobs = append(m.state.ConfirmedBlobs, blob.(cid.CID))
+	}
 	if err == nil {
 		m.state.MissingBlobs = missingBlobs
+	} else if len(m.state.ConfirmedBlobs) > 0 {
+		err = errors.Join(err, m.SaveState(m.state))
 	}
 	return err
 }

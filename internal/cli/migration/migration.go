@@ -40,12 +40,17 @@ type State struct {
 	SourceHost string `json:"sourceHost,omitempty"`
 	// IsDeactivated is set if the owner had deactivated the account, which then stays so.
 	IsDeactivated bool `json:"deactivated,omitempty"`
+	// IsDeactivationPending is set before an activateAccount with keepDeactivated, which a host of format 3 ignores.
+	IsDeactivationPending bool `json:"deactivationPending,omitempty"`
+	// ConfirmedBlobs are those that a standard new host has served, or has received after the import.
+	ConfirmedBlobs []cid.CID `json:"confirmedBlobs,omitempty"`
 	// ImportedCommit and ImportedRev are the head that the new host is known to have.
 	ImportedRev    ids.TID `json:"importedRev,omitzero"`
 	ImportedCommit cid.CID `json:"importedCommit,omitzero"`
 	// InitialRev, if set, is the revision that a standard new host had before the first import.
 	InitialRev ids.TID `json:"initialRev,omitzero"`
-	// HasLaterPreferences is set if the backup was taken on the new host, during an earlier stay.
+	// HasLaterPreferences is set if the backup was taken on the new host, during an earlier stay, or before another
+	// device copied the preferences there.
 	HasLaterPreferences bool `json:"hasLaterPreferences,omitempty"`
 	// SeenAt is the time up to which the owner had read notifications on the old host.
 	SeenAt string `json:"seenAt,omitempty"`
@@ -105,7 +110,7 @@ type Config struct {
 
 	SaveState      func(State) error   // Optional. It must make State durable.
 	ReportProgress func(status string) // Optional.
-	// ReportAbortWarning, if set, is called if Abort has had to change the identity's rotation keys.
+	// ReportAbortWarning, if set, is called if Abort has had to change the identity's rotation keys, or has confirmed a removal.
 	ReportAbortWarning func(warning string)
 	// OnPublished, if set, is called once the directory has an operation that
 	// was sent at sentAt. The first one ends the old host's epoch.
@@ -119,7 +124,7 @@ type migration struct {
 	observation handover.Observation // Read at the start of the step.
 	recommended plc.Data             // The new host's credentials, in StepSwitch.
 
-	truncatedBlobs, confirmedBlobs sync.Map
+	truncatedBlobs sync.Map
 }
 
 // Run continues a migration to its end. It returns the latest state, also with an error.

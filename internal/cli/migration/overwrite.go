@@ -6,6 +6,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/cli/backup"
 )
@@ -42,20 +43,41 @@ func (m *migration) checkUploadIsCurrent(ctx context.Context, head repo.Head) er
 	}
 	// The old host's current head replaces even a later revision, which remains of an earlier stay.
 	latest, err := backup.FetchLatestCommit(ctx, m.Source)
-	if err == nil && latest.CID != head.CID {
-		err = fmt.Errorf("the new host has the later revision %s, which another device may have copied; run the command again", status.RepoRev)
+	if err != nil || latest.CID == head.CID {
+		return err
+	}
+	stored, err := backup.FetchHead(ctx, m.destination) // The reference PDS reports the time of an import as its revision.
+	if err == nil && stored.Commit.Rev > head.Commit.Rev {
+		err = fmt.Errorf("the new host has the later revision %s, which another device may have copied; run the command again", stored.Commit.Rev)
 	}
 	return err
 }
 
-// hasArrived reports whether the new host has completed a move. A standard host shows that only while the account is active.
+// hasArrived reports whether the new host has completed a move.
 func (m *migration) hasArrived(ctx context.Context, status accountStatus) (bool, error) {
 	if isNamed := isHost(m.observation.History.Head().Data, m.state.Destination.Host); !isNamed || status.Activated {
 		return isNamed, nil
 	}
 	heads, err := hostapi.NewClient(m.HTTP, m.state.Destination.Host).GetHeads(ctx, []ids.DID{m.DID})
-	if hostapi.IsUnsupported(err) {
+	if !hostapi.IsUnsupported(err) && (err != nil || heads[0].HasArrived) {
+		return err == nil, err
+	}
+	return m.hasSignedSinceImport(ctx, status)
+}
+
+// hasSignedSinceImport detects an arrival on a standard host or one of format 3, which do not report it. The
+// directory must name the new host. Its key can also have signed an earlier stay's head, or a new account's.
+func (m *migration) hasSignedSinceImport(ctx context.Context, status accountStatus) (bool, error) {
+	if status.RepoCommit == m.state.ImportedCommit.String() {
 		return false, nil
 	}
-	return err == nil && heads[0].HasArrived, err
+	if hasCopy, err := m.hasDestinationCopy(ctx, status); !hasCopy {
+		return false, err
+	}
+	head, err := backup.FetchHead(ctx, m.destination)
+	if err != nil || head.Commit.Rev <= m.state.ImportedRev {
+		return false, err
+	}
+	currentKey := m.observation.History.Head().Data.SigningKey()
+	return m.wasSignedUnder(head, func(data plc.Data) bool { return data.SigningKey() == currentKey }), nil
 }

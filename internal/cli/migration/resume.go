@@ -74,9 +74,14 @@ func (m *migration) checkSourceHasAuthority(ctx context.Context) error {
 	return fmt.Errorf("%w: the directory names %q", ErrSourceRevoked, head.Host())
 }
 
-// replaceLostAccount creates the account again if the new host has lost it while the old host still has authority.
+// replaceLostAccount creates the account again if the new host has lost it before the move is published.
 func (m *migration) replaceLostAccount(ctx context.Context) error {
-	if m.Source == nil || m.state.Step == handover.StepCreate || !isHost(m.observation.History.Head().Data, m.Source.Session().Host) {
+	head := m.observation.History.Head().Data
+	isUnpublished := !isHost(head, m.state.Destination.Host) || head.SigningKey() == m.deriveInterimKey().Public().DIDKey()
+	if m.Source != nil {
+		isUnpublished = isHost(head, m.Source.Session().Host)
+	}
+	if m.state.Step == handover.StepCreate || !isUnpublished {
 		return nil
 	}
 	// Without a session, an earlier run was killed here.
@@ -85,13 +90,17 @@ func (m *migration) replaceLostAccount(ctx context.Context) error {
 	}
 	m.state.Destination = client.Session{Host: m.state.Destination.Host}
 	m.state.ImportedCommit, m.state.ImportedRev, m.recommended = cid.CID{}, 0, plc.Data{}
+	m.state.ConfirmedBlobs, m.state.InitialRev, m.state.HasLaterPreferences = nil, 0, false
 	if err := m.SaveState(m.state); err != nil {
 		return err
 	}
 	if err := m.createAccount(ctx); err != nil {
 		return err
 	}
-	return m.SaveState(m.state)
+	if err := m.SaveState(m.state); err != nil || m.Source != nil {
+		return err
+	}
+	return m.observeDirectory(ctx) // A recovery has published its interim key.
 }
 
 // CanStartOver reports whether a recovery to destinationURL may replace an unfinished migration. The signed move

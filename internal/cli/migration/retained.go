@@ -43,6 +43,9 @@ func (m *migration) checkRetainedCopy(ctx context.Context) error {
 		m.state.HasLaterPreferences = len(stored.Preferences) > 0
 		return err
 	}
+	if latest.CID == head.CID {
+		return m.keepLaterPreferences(ctx, status)
+	}
 	if latest.Rev <= head.Commit.Rev {
 		return nil
 	}

@@ -73,7 +73,15 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 	if saved := account.Migration; saved != nil {
 		request.DestinationURL = cmp.Or(request.DestinationURL, saved.Destination.Host)
 	}
+	isDeactivated := false // A recovery that starts over keeps the status, unless the account has moved elsewhere.
 	if saved := account.Migration; saved != nil && request.BackupDirectory != "" {
+		if saved.IsDeactivated {
+			head, err := m.getDirectory(account).FetchHead(ctx, ids.DID(account.DID))
+			if err != nil {
+				return MigrationResult{}, err
+			}
+			isDeactivated = head.Data.Host() == saved.SourceHost || head.Data.Host() == saved.Destination.Host
+		}
 		canStartOver, err := migration.CanStartOver(ctx, m.getDirectory(account), ids.DID(account.DID), *saved, request.DestinationURL)
 		if err != nil {
 			return MigrationResult{}, err
@@ -88,6 +96,7 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 	if err != nil {
 		return MigrationResult{}, err
 	}
+	state.IsDeactivated = state.IsDeactivated || isDeactivated
 	if account.Migration != nil && account.Migration.Destination.Host == request.DestinationURL {
 		request.MigrationOptions = request.mergeOptions(account.MigrationOptions)
 	}
