@@ -119,3 +119,61 @@ test('a vote is withdrawn with its duplicates, although the view lags', async (t
   await clickAndWait(page, button)
   assert.deepEqual([await listRecords(account, VOTES), await button.textContent()], [[], 'Tea 0 votes'])
 })
+
+const listPostKeys = async ({ hostUrl, did }) => (await callXrpc(hostUrl, `com.atproto.repo.listRecords?repo=${did}&collection=${POSTS}`)).records.map(({ uri }) => uri.split('/').at(-1))
+const deletePost = ({ hostUrl, did, accessJwt }, rkey) => callXrpc(hostUrl, 'com.atproto.repo.deleteRecord', { input: { repo: did, collection: POSTS, rkey }, token: accessJwt })
+
+test('a delayed version of a draft does not appear after the edited post is deleted', async (t) => {
+  const account = await createAccount('retractor')
+  const page = await openClient(t, { account })
+  const forwardRequests = await delayRequests(page, /repo\.createRecord/)
+  await submitUnconfirmedDraft(page, 'helo')
+  await submitDraft(page, 'hello')
+  await deletePost(account, (await listPostKeys(account))[0])
+  await forwardRequests()
+  assert.deepEqual(await listRecords(account, POSTS), [])
+})
+
+test('an edited draft does not take the URI of its deleted post on a host without request IDs', async (t) => {
+  const account = await createAccount('standardwriter')
+  const page = await openClient(t, { account })
+  let input
+  await page.route(/repo\.createRecord/, (route) => {
+    input = route.request().postDataJSON()
+    return route.abort()
+  })
+  await submitUnconfirmedDraft(page, 'Deleted')
+  await callXrpc(account.hostUrl, 'com.atproto.repo.createRecord', { input, token: account.accessJwt })
+  await deletePost(account, input.rkey)
+  await submitDraft(page, 'Another text')
+  assert.deepEqual((await listPostKeys(account)).map((rkey) => rkey === input.rkey), [false])
+})
+
+test('a delayed version that overtakes the edited draft is the only one published', async (t) => {
+  const account = await createAccount('overtakenwriter')
+  const page = await openClient(t, { account })
+  const forwardRequests = await delayRequests(page, /repo\.createRecord/)
+  await submitUnconfirmedDraft(page, 'helo')
+  await page.route(/repo\.createRecord/, (route) => (route.request().postData().includes('hello') ? forwardRequests().then(() => route.continue()) : route.continue()))
+  await page.getByLabel('Text', { exact: true }).fill('hello')
+  await findButton(page, 'Post').click()
+  await waitForText(page, 'An earlier version of this draft was published')
+  assert.deepEqual((await listRecords(account, POSTS)).map(({ text }) => text), ['helo'])
+})
+
+test('a post is published although another write precedes its request', async (t) => {
+  const account = await createAccount('contendedwriter')
+  const page = await openClient(t, { account })
+  await page.route(/repo\.createRecord/, (route) => createRecords(account, PROFILE, [{}], 'self').then(() => route.continue()), { times: 1 })
+  await findButton(page, 'New post').click()
+  await submitDraft(page, 'Contended')
+  assert.equal((await listPostKeys(account)).length, 1)
+})
+
+test('a mute is not sent if its version cannot be read', async (t) => {
+  const [account, did] = [await createAccount('unorderedmuter'), `did:plc:${'a'.repeat(24)}`]
+  const page = await openClient(t, { account })
+  await page.route(/checkAccountStatus/, (route) => route.abort())
+  await assert.rejects(page.evaluate(async (did) => (await import(new URL('api/mutes.js', document.querySelector('script[type=module]').src))).setMuted(did, true), did), /did not respond/)
+  assert.doesNotMatch(JSON.stringify(await callXrpc(account.hostUrl, 'app.bsky.actor.getPreferences', { token: account.accessJwt })), new RegExp(did))
+})

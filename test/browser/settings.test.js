@@ -403,6 +403,28 @@ for (const [name, slowMethod] of [['hiddenincopy', 'importRepo'], ['hiddeninswit
   })
 }
 
+test('a resumed move deactivates the account on a host that ignored keepDeactivated', async (t) => {
+  const account = await createAccount('hiddenonformat3')
+  const page = await beginMove(t, account)
+  await findButton(page, 'Copy my data').click()
+  await enterCodeFromHost(page, account.password)
+  await deactivateAccount(account)
+  await page.route(`${hostUrls[1]}/xrpc/*.checkAccountStatus*`, async (route) => {
+    const response = await route.fetch()
+    await route.fulfill({ response, json: { ...(await response.json()), migrationVersion: undefined } })
+  })
+  await page.route('**/*.activateAccount', async (route) => {
+    const response = await route.fetch({ postData: { ...route.request().postDataJSON(), keepDeactivated: undefined } })
+    await (response.ok() ? route.abort() : route.fulfill({ response }))
+  })
+  await findButton(page, 'Move my account').click()
+  await waitForText(page, 'did not respond')
+  await findButton(page, 'Move my account').click()
+  await waitForText(page, 'Your account is now on')
+  assert.equal(await fetchStatus(hostUrls[1], account), 'deactivated')
+  await page.unrouteAll({ behavior: 'ignoreErrors' })
+})
+
 test('an account that is taken down cannot abandon a signed move of which the browser has no record', async (t) => {
   const account = await createAccount('bannedforgetful')
   const page = await interruptMove(t, account)

@@ -264,6 +264,15 @@ func (s *Service) revokeMoves(ctx context.Context, account *state.Repo) error {
 }
 
 func (s *Service) checkAccountStatus(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
+	if r.URL.Query().Get("versionOnly") == "true" { // It needs no answer from the directory.
+		return s.ViewReadableRepo(r, string(account.DID), func(_ pebble.Reader, repo *state.Repo) error {
+			version, err := s.ReadMigrationVersion(repo.DID)
+			if err != nil {
+				return err
+			}
+			return xrpc.WriteJSON(w, map[string]any{"migrationVersion": version.String()})
+		})
+	}
 	o, _, err := s.observeIdentity(r.Context(), account)
 	if err != nil && !xrpc.HasErrorName(err, "UnresolvableDid") {
 		return err

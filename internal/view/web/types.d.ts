@@ -101,6 +101,8 @@ interface Session {
   /** Absent if the session was opened with a password. */
   oauth?: OAuthBinding;
   /** At the destination of a move: the last copy, and the operation that the old host has signed. */
+  /** Set before an activateAccount with keepDeactivated. */
+  isDeactivationPending?: boolean;
   copy?: { rev: string; missingCount: number; isDeactivated?: boolean };
   operation?: { verificationMethods: { atproto: string } };
   /** The number of requests, from all tabs, that the old host may have signed even if operation is absent. */

@@ -202,7 +202,9 @@ async function publishMove(token, reportProgress) {
 
 /** Does nothing if the account has been in use on the new host, whose state is then newer than the copy. @param {ProgressListener} reportProgress */
 async function activateDestination(reportProgress) {
-  const [{ copy, operation }, status] = [destinationHost.requireSession(), await fetchStatus(destinationHost)];
+  const [{ copy, operation, isDeactivationPending }, status] = [destinationHost.requireSession(), await fetchStatus(destinationHost)];
+  // A host of format 3, which has no migrationVersion, ignored keepDeactivated in an interrupted endFence.
+  if (isDeactivationPending && status.activated && !status.migrationVersion) await destinationHost.callMethod('com.atproto.server.deactivateAccount', { input: {} });
   if (!copy || !operation || status.activated) return;
   // The old host may be gone, which must not stop a published move.
   const source = await currentHost.callMethod('com.atproto.server.checkAccountStatus', { timeoutMs: FORMER_HOST_TIMEOUT_MS }).catch(() => ({}));
@@ -212,6 +214,7 @@ async function activateDestination(reportProgress) {
   if (source.activated === false) destinationHost.updateSession({ copy: Object.assign(copy, { isDeactivated: true }) });
   // The new host may have been restored since.
   if (status.expectedBlobs - status.importedBlobs > copy.missingCount) await copyAttachments(reportProgress, hasArrived);
+  destinationHost.updateSession({ isDeactivationPending: copy.isDeactivated });
   const activate = () => endFence(destinationHost, { minRev: getDestination()?.copy?.rev, skipPreviousHost: true, keepDeactivated: copy.isDeactivated });
   await activate().catch(async (error) => {
     if (!hasErrorCode(error, 'RepoBehind')) throw error;

@@ -2,7 +2,7 @@
 // changes or deletes the post that an earlier attempt has published.
 
 import { deleteValue, readValue, writeValue } from './database.js';
-import { hasCreatedRecords, publishPost } from './publish.js';
+import { publishPost } from './publish.js';
 import { findRecord } from './records.js';
 import { requireSession } from './session.js';
 import { POST_COLLECTION, generateTid } from './syntax.js';
@@ -11,8 +11,8 @@ import { POST_COLLECTION, generateTid } from './syntax.js';
 const REPETITION_TIMEOUT_MS = 60 * 60_000;
 
 /**
- * The last three fields are set once a request may have reached the host. unconfirmedVersions has the JSON of each version's records.
- * @typedef {{text: string, pollText?: string, rkey?: string, createdAt?: string, sentContent?: string, unconfirmedVersions?: string[]}} DraftFields
+ * The last three fields are set once a request may have reached the host. formerKeys are the record keys of earlier, unconfirmed versions.
+ * @typedef {{text: string, pollText?: string, rkey?: string, createdAt?: string, sentContent?: string, formerKeys?: string[]}} DraftFields
  */
 
 export class StoredDraft {
@@ -45,8 +45,8 @@ export class StoredDraft {
 
   /** Follows what another tab does with this draft. @param {StorageEvent} event */
   observeStorage({ key, newValue }) {
-    const { rkey, createdAt, sentContent, unconfirmedVersions } = (key === this.#storageKey && JSON.parse(newValue ?? 'null')) || {};
-    if (createdAt && rkey === this.fields.rkey) Object.assign(this.fields, { createdAt, sentContent, unconfirmedVersions });
+    const { rkey, createdAt, sentContent, formerKeys } = (key === this.#storageKey && JSON.parse(newValue ?? 'null')) || {};
+    if (createdAt && rkey === this.fields.rkey) Object.assign(this.fields, { createdAt, sentContent, formerKeys });
     this.#separateIfReplaced();
   }
 
@@ -76,35 +76,25 @@ export class StoredDraft {
     return writeValue(this.#storageKey, (this.#attachments = attachments));
   }
 
-  /** Whether another content needs a new record key. While an earlier request can still arrive, the shared key lets only one succeed. */
-  async #needsNewKey() {
-    const { rkey = '', createdAt = '', unconfirmedVersions } = this.fields;
-    if (unconfirmedVersions && Date.now() - Date.parse(createdAt) < REPETITION_TIMEOUT_MS) {
-      const results = await Promise.all(unconfirmedVersions.map((version) => hasCreatedRecords(JSON.parse(version), this.#did, rkey)));
-      if (!results.includes(true)) return false;
-    }
-    return !(await findRecord({ collection: POST_COLLECTION, rkey }));
-  }
-
   /** Returns the post's URI. @param {Draft} draft */
   async publish(draft) {
     if (requireSession().did !== this.#did) throw new Error('This draft belongs to another account. Sign in to that one to post it.');
     const sentContent = JSON.stringify([draft.text, draft.pollOptions, draft.attachments.map(({ name, alt, blob }) => [name, alt, blob.size])]);
     // Another content must not take the URI of a deleted post, with its likes and replies.
     const isEdited = this.fields.sentContent && this.fields.sentContent !== sentContent;
-    if (isEdited && (await this.#needsNewKey())) this.saveFields({ rkey: undefined, createdAt: undefined, unconfirmedVersions: undefined });
+    const { rkey: sentKey = '', formerKeys: earlierKeys = [] } = this.fields;
+    if (isEdited && !(await findRecord({ collection: POST_COLLECTION, rkey: sentKey }))) {
+      this.saveFields({ rkey: undefined, createdAt: undefined, formerKeys: [...earlierKeys, sentKey] });
+    }
     const isRepetition = Date.now() - Date.parse(this.fields.createdAt ?? '') < REPETITION_TIMEOUT_MS;
     this.saveFields({ sentContent, createdAt: isRepetition ? this.fields.createdAt : new Date().toISOString() });
-    const { rkey = '', createdAt = '' } = this.fields;
-    const { uri, outcome } = await publishPost(draft, { repo: this.#did, rkey, createdAt }, (records) => {
-      this.saveFields({ unconfirmedVersions: [...new Set(this.fields.unconfirmedVersions).add(JSON.stringify(records))] });
-    });
-    this.saveFields({ unconfirmedVersions: undefined }); // Other tabs observe this.
+    const { rkey = '', createdAt = '', formerKeys = [] } = this.fields;
+    const { uri, outcome } = await publishPost(draft, { repo: this.#did, rkey, createdAt, formerKeys });
     if (outcome === 'published') {
       await this.discard();
       return uri;
     }
-    this.saveFields({ rkey: undefined, createdAt: undefined, sentContent: undefined });
+    this.saveFields({ rkey: undefined, createdAt: undefined, sentContent: undefined, formerKeys: undefined });
     throw new Error(outcome === 'deleted'
       ? 'An earlier attempt published this, and that post has been deleted. Select Post to publish it again.'
       : 'An earlier version of this draft was published, and stays as it is. Select Post to publish this one as well.');

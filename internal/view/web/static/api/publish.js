@@ -1,12 +1,13 @@
 // Creates a post, and its poll in the same commit. It only creates, so it cannot replace a post that has the key.
+// Each request has a swapCommit, so any later commit invalidates a delayed one.
 
 import { POLL_COLLECTION, buildPostFields, findRecord } from './records.js';
+import { callHost } from './session.js';
 import { POST_COLLECTION } from './syntax.js';
 import { describeUnknownOutcome, retryWrite, writeRecord } from './writes.js';
-import { XrpcError } from './xrpc.js';
+import { XrpcError, hasErrorCode } from './xrpc.js';
 
-/** The CID of an empty tree, which no commit has. */
-const UNMATCHABLE_COMMIT = 'bafyreie5737gdxlw5i64vzichcalba3z2v5n6icifvx5xytvske7mr3hpm';
+const MAX_SWAP_ATTEMPTS = 20;
 
 /** Returns the JSON of record without its time, and with sorted keys. @param {object | undefined} record */
 function formatContent(record) {
@@ -22,7 +23,7 @@ async function compareWithHost(records, rkey) {
   return records.every((record, index) => formatContent(record) === formatContent(stored[index])) ? 'published' : 'different';
 }
 
-/** @param {{$type: string}[]} records @param {string} repo @param {string} rkey @param {string} [swapCommit] */
+/** @param {{$type: string}[]} records @param {string} repo @param {string} rkey @param {string} swapCommit */
 function sendRecords(records, repo, rkey, swapCommit) {
   const writes = records.map((value) => ({ $type: 'com.atproto.repo.applyWrites#create', collection: value.$type, rkey, value }));
   return records.length > 1
@@ -30,25 +31,27 @@ function sendRecords(records, repo, rkey, swapCommit) {
     : writeRecord('createRecord', { repo, collection: POST_COLLECTION, rkey, record: records[0], swapCommit }, rkey);
 }
 
-/**
- * Whether a Mumble host has created records, even if they have been deleted since. It repeats the request with a
- * condition that always fails, which the host skips for an executed request ID.
- * @param {{$type: string}[]} records @param {string} repo @param {string} rkey
- */
-export async function hasCreatedRecords(records, repo, rkey) {
-  try {
-    await retryWrite(() => sendRecords(records, repo, rkey, UNMATCHABLE_COMMIT));
-    return true;
-  } catch (error) {
-    if (!(error instanceof XrpcError && [400, 413].includes(error.status))) throw error;
-    return error.code === 'BlobNotFound'; // The deletion of a post deletes its blobs.
+/** @typedef {{repo: string, rkey: string, createdAt: string, formerKeys: string[]}} Attempt formerKeys are those of the draft's earlier versions. */
+
+/** @param {{$type: string}[]} records @param {Attempt} attempt @returns {Promise<PublicationOutcome>} */
+async function createRecordsInOrder(records, { repo, rkey, formerKeys }) {
+  for (let attemptCount = 0; attemptCount < MAX_SWAP_ATTEMPTS; attemptCount++) {
+    const { cid } = await callHost('com.atproto.sync.getLatestCommit', { parameters: { did: repo } });
+    const formerPosts = await Promise.all(formerKeys.map((formerKey) => findRecord({ collection: POST_COLLECTION, rkey: formerKey })));
+    if (formerPosts.some(Boolean)) return 'different';
+    try {
+      return await createRecords(records, repo, rkey, cid);
+    } catch (error) {
+      if (!hasErrorCode(error, 'InvalidSwap')) throw error;
+    }
   }
+  throw new Error('Another app kept writing to your account. Try again.');
 }
 
-/** @param {{$type: string}[]} records @param {string} repo @param {string} rkey @returns {Promise<PublicationOutcome>} */
-async function createRecords(records, repo, rkey) {
+/** @param {{$type: string}[]} records @param {string} repo @param {string} rkey @param {string} swapCommit @returns {Promise<PublicationOutcome>} */
+async function createRecords(records, repo, rkey, swapCommit) {
   try {
-    const { commit, unchanged } = await sendRecords(records, repo, rkey);
+    const { commit, unchanged } = await sendRecords(records, repo, rkey, swapCommit);
     if (commit && !unchanged) return 'published';
   } catch (error) {
     // Hosts have no common error for a key that is taken.
@@ -59,14 +62,11 @@ async function createRecords(records, repo, rkey) {
   return compareWithHost(records, rkey);
 }
 
-/**
- * @param {Draft} draft @param {{repo: string, rkey: string, createdAt: string}} attempt Equal for the repetitions of a draft.
- * @param {(records: {$type: string}[]) => void} observeRecords Called before they are sent.
- */
-export async function publishPost(draft, { repo, rkey, createdAt }, observeRecords) {
+/** @param {Draft} draft @param {Attempt} attempt Equal for the repetitions of a draft. */
+export async function publishPost(draft, attempt) {
+  const { repo, rkey, createdAt } = attempt;
   const [uri, pollUri] = [POST_COLLECTION, POLL_COLLECTION].map((collection) => `at://${repo}/${collection}/${rkey}`);
   const post = { $type: POST_COLLECTION, createdAt, ...(await buildPostFields(draft)), pollUri: draft.pollOptions && pollUri };
   const polls = draft.pollOptions ? [{ $type: POLL_COLLECTION, createdAt, post: uri, options: draft.pollOptions }] : [];
-  observeRecords([post, ...polls]);
-  return { uri, outcome: await retryWrite(() => createRecords([post, ...polls], repo, rkey)).catch(describeUnknownOutcome) };
+  return { uri, outcome: await retryWrite(() => createRecordsInOrder([post, ...polls], attempt)).catch(describeUnknownOutcome) };
 }

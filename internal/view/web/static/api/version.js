@@ -4,7 +4,8 @@ import { callHost } from './session.js';
 import { hasErrorCode } from './xrpc.js';
 
 const MAX_ATTEMPTS = 5;
-const STATUS_TIMEOUT_MS = 3000;
+/** With these, a host refuses checkAccountStatus to this session, or lacks the method. */
+const REFUSAL_STATUSES = [400, 403, 404, 501];
 
 /** A standard host has no migrationVersion. @param {string} [migrationVersion] @returns {Record<string, string>} */
 export function formatVersionHeader(migrationVersion) {
@@ -14,8 +15,11 @@ export function formatVersionHeader(migrationVersion) {
 /** Calls write with the header of the current version, and again after InvalidSwap. @param {(headers: Record<string, string>) => Promise<unknown>} write */
 export async function writeInOrder(write) {
   for (let attemptCount = 1; ; attemptCount++) {
-    // checkAccountStatus needs the directory, whose outage must not stop the write.
-    const { migrationVersion } = await callHost('com.atproto.server.checkAccountStatus', { timeoutMs: STATUS_TIMEOUT_MS }).catch(() => ({}));
+    // With versionOnly, a Mumble host answers without the directory.
+    const { migrationVersion } = await callHost('com.atproto.server.checkAccountStatus', { parameters: { versionOnly: 'true' } }).catch((error) => {
+      if (!REFUSAL_STATUSES.includes(error.status)) throw error;
+      return {};
+    });
     try {
       return await write(formatVersionHeader(migrationVersion));
     } catch (error) {
