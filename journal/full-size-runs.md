@@ -194,3 +194,15 @@ One pair each, in turn on one VM. All four fail, and none had a wrong answer. Th
 **`purge-random` is worse than in the release**, although its machine lost less time, and the two runs above agree. The cause is not isolated. The views received
 less per second, and hosts took 17% more CPU time per commit, so the hosts and relays need a trace as much as the views do.
 [Later traces](purges-at-a-smaller-scale.md) found the causes in the views.
+
+Three more pairs of `purge-random` ran in turn on an otherwise idle VM. 6324247 has [the spooled backlog](purge-outlasts-the-relays-retention.md), but neither
+[the reads' shared index](slow-reads-index-all-commits.md) nor [the pause for late reads](slow-purge-exceeds-its-share.md). All six failed, without a wrong answer, and with 13% of the processors idle.
+
+| | e71e2c6 | 6324247 |
+|---|---|---|
+| Deletes p50, s | 50, 11, 19 | 36, 31, 31 |
+| Freshness p99 in the purge, s | 57, 5.3, 20 | 15, 15, 22 |
+| Failed reads | 24,900, 366, 1,927 | 120,500, 126,200, 166,900 |
+| Commits that views fetched from hosts | 6.7, 4.2, 3.9 GB | 23, 0, 3 KB |
+| Lag | 52, 16, 24 | 356, 22, 47 |
+| Lost, s | 400, 13, 17 | 230, 26, 14 |

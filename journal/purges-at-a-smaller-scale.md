@@ -23,7 +23,8 @@ Only the fixed contiguous run passed, by its limit of 20 ms. A random run of e71
 ## What remains is a lack of processors
 
 - In the fixed random run on 12 processors, 0.8 were idle. Hosts and relays took 4.3 for the work that took 3.8 in the row above it, and the views got 5.5 instead of 6.2.
-  The purge has only what the rest leaves, so its rate varies much more than the machine's speed.
+  The purge has only what the rest leaves, so its rate varies much more than the machine's speed. In a further run, a fixed view and one with only the spooled backlog
+  both had a deletes p50 of 16 s, so the pause does not explain the difference.
 - In the fixed run on 8, 0.1 to 0.2 were idle. A view used 1.9 CPU seconds per second, while its turns lasted 7 to 8: for three quarters of a turn, its thread did not run.
   Its profile had no dominant entry: requests 21%, fills 16%, reading deleted records 16%, compaction 14% and verification 8%.
 - Hosts take 10 to 25% more CPU time than in e71e2c6, each with its own load generator. The largest new entry of their profile is the lookup of request IDs, with 4%.
