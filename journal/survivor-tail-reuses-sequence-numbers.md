@@ -1,4 +1,4 @@
-# A survivor's uncommitted entries reuse sequence numbers
+# A survivor's uncommitted entries reuse sequence numbers (open)
 
 ## Found by
 
@@ -16,29 +16,20 @@ A new leader commits its whole log before its role can advance the numbers or re
 
 ## Fix
 
-Before a leader applies entries of its own term, it writes the last one's index to `synced-seq`, without an fsync. An empty member
-that finds exactly one voter with a log tells that voter so, before it votes. If the voter led the term of its last entry, it
-replaces the entries after that mark with one empty entry of a new term, through an ordinary Raft append. The role then
-recovers the majority's writes from the relays.
+None. Dropping the entries after the survivor's commit index would lose acknowledged writes, because that index lags. Renumbering
+them is not deterministic, because after an ordinary reboot each member knows another commit index. Both were reasoned only.
 
-On real processes, the account was desynchronized without its acknowledged post before the fix, and has the post after it.
+## A failed attempt
 
-## Alternatives and mistakes
+A leader recorded the last entry that it had applied. Empty members that found only one voter with a log had it discard the entries
+after that one. This fixed the first reproduction. An independent, model-run test of the fixes of replication then found two faults on real processes:
 
-Dropping the entries after the stored commit index would lose acknowledged writes, because that index lags. Renumbering them is not
-deterministic, because after an ordinary reboot each member knows another commit index. Both were reasoned only.
+- The others can commit such an entry, and acknowledge it to a client's retry. If no relay had it yet, the survivor deleted the last copy of an acknowledged write.
+- A paused leader that resumed beside the empty members appended further entries first, and kept its tail (10 of 10 runs on a slow disk).
 
-## Cost
-
-One write to the page cache per applied batch on a leader, and one field in status requests, which earlier releases ignore. If the
-lost majority did commit a discarded entry, it comes back only from a relay, like its other writes.
-
-## What remains
-
-A reboot can lose the mark's last values, and a follower never knows what its leader has acknowledged. Their logs are then the same
-whether the tail was acknowledged or replaced, so they keep it. So does a survivor beside another disk, which might commit the tail.
+The change was reverted, because it destroyed data, while a relay or an export can still have the write that the old bug displaces. The survivor's disk is the
+same whether the others committed its tail or replaced it. A fix must therefore compare the tail with the relays' copies before Raft commits it. That was not tried.
 
 ## Tests
 
-`TestLostMajorityReusesNoSequenceNumber`, `TestRestartedSurvivorReusesNoSequenceNumber`.
-`TestKnownIssueLostMajorityReusesASequenceNumber` shows the reboot.
+`TestKnownIssueLostMajorityReusesASequenceNumber`. `TestSurvivorKeepsAnEntryThatTheLostMajorityMayHaveCommitted` fails with the reverted change.

@@ -121,20 +121,12 @@ func decodeConfChange(entry *raftpb.Entry) (*raftpb.ConfChange, error) {
 func (g *Group) applyEntries(ctx context.Context, entries []*raftpb.Entry) error {
 	g.mutex.Lock()
 	proposals := g.proposals.claim(entries)
-	state, ledTerm := storedState{g.applied, g.membership}, g.committedID.Term
+	state := storedState{g.applied, g.membership}
 	g.mutex.Unlock()
-	defer func() { g.proposals.resolve(proposals, ErrOutcomeUnknown) }() // Any that remain when the member stops.
-	if len(entries) > 0 && g.id != standaloneID {
-		lastID := raftlog.GetEntryID(entries[len(entries)-1])
-		if len(state.Membership.Members) > 1 {
-			g.emittingID.Store(&lastID)
-		}
-		if lastID.Term == ledTerm {
-			if err := g.log.MarkAcknowledged(lastID); err != nil {
-				return err
-			}
-		}
+	if len(entries) > 0 && len(state.Membership.Members) > 1 {
+		g.emittingID.Store(new(raftlog.GetEntryID(entries[len(entries)-1])))
 	}
+	defer func() { g.proposals.resolve(proposals, ErrOutcomeUnknown) }() // Any that remain when the member stops.
 	for len(entries) > 0 && ctx.Err() == nil {
 		startedAt := time.Now()
 		batch, err := g.applyBatch(state, entries, proposals)

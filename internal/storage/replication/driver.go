@@ -32,7 +32,6 @@ func (g *Group) runDriver(ctx context.Context) error {
 	if err := g.startRaft(); err != nil {
 		return err
 	}
-	g.updateRaft(g.discardUnacknowledgedTail)
 	for {
 		ticks := clock.ticker.C
 		g.updateRaft(func() {

@@ -95,7 +95,6 @@ type Group struct {
 	termAt      time.Time // When the term last changed.
 	lastID      entryID   // The last entry of the log, durable or not.
 	committedID entryID   // The last entry that this member committed as leader.
-	onlyLogID   entryID   // The end of this member's log when another found every other voter empty.
 	// voteFloor is the last entry that this member may have acknowledged before it restarted.
 	// It is zero once the member's own log has reached it.
 	voteFloor       entryID

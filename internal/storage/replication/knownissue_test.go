@@ -2,7 +2,11 @@ package replication_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/testing/knownissue"
@@ -31,8 +35,25 @@ func TestKnownIssueSingleNodeTrustsTheDiskOfItsFormerMachine(t *testing.T) {
 
 func TestKnownIssueLostMajorityReusesASequenceNumber(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, checkRecoveryFromFormerLeader(t, func(survivor *listInstance) {
-		stopMembers(t, survivor)
-		survivor.SimulateReboot()
-	}))
+	run := startFaultRun(t, 1, time.Second)
+	survivor, lost := run.waitForRoles()
+	run.network.setDisconnected(survivor.Config.Listen, true)
+	survivor.Service.Propose([]byte("a=unacknowledged"), nil)
+	waitForUnreadiness(t, survivor.listInstance, "no leader")
+	appendValue(t, lost[0].listInstance, "a=acknowledged")
+	published := requireSameEvents(t, []*listInstance{lost[0].listInstance, lost[1].listInstance})
+	for _, member := range lost {
+		stopMembers(t, member.listInstance)
+		member.mountDisk(vfs.NewCrashableMem())
+	}
+	run.network.setDisconnected(survivor.Config.Listen, false)
+	for _, member := range lost {
+		member.Start()
+	}
+	appendValue(t, survivor.listInstance, "skip") // The earliest that a role can advance its numbers.
+	var violation error
+	if recovered := requireSameEvents(t, run.cluster.Members); len(recovered) > 0 && recovered[0] != published[0] {
+		violation = fmt.Errorf("event %q was published, and is now %q", published[0], recovered[0])
+	}
+	knownissue.ExpectFailure(t, violation)
 }

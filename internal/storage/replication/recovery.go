@@ -39,11 +39,6 @@ func (g *Group) recoverState(ctx context.Context) error {
 	if err := g.saveRollbacks(); err != nil {
 		return err
 	}
-	if !g.witness.IsDiskCurrent() { // The mark may lack the last acknowledgements.
-		if err := g.log.MarkAcknowledged(entryID{}); err != nil {
-			return err
-		}
-	}
 	return g.commitLog()
 }
 
@@ -52,10 +47,9 @@ func (g *Group) recoverFromPeers(ctx context.Context) error {
 	startedAt, warnedAt := time.Now(), time.Now()
 	newest := g.loggedState.membership
 	hasNewGeneration := false
-	var onlyLogID entryID
 	for delay := minRecoveryDelay; ctx.Err() == nil; delay = min(delay*5/4, maxRecoveryDelay) {
 		elapsed, knownURLs := time.Since(startedAt), slices.Concat(g.config.Members, g.listLaterVoterURLs(newest))
-		poll := g.pollMembers(ctx, slices.Concat(knownURLs, newest.listVoterURLs()), onlyLogID)
+		poll := g.pollMembers(ctx, slices.Concat(knownURLs, newest.listVoterURLs()))
 		err := g.selectMembership(poll, &newest)
 		if err == nil {
 			if err := g.mergeGenerations(poll); err != nil {
@@ -68,7 +62,7 @@ func (g *Group) recoverFromPeers(ctx context.Context) error {
 			return nil
 		}
 		if err == nil { // The next poll stores the generation, here and on the peers.
-			hasNewGeneration, onlyLogID = true, g.findOnlyLog(poll, newest.listVoterURLs())
+			hasNewGeneration = true
 			g.generations.raise(g.config.MemberURL, g.generations.getAll()[g.config.MemberURL]+1)
 			continue
 		}
@@ -93,14 +87,14 @@ type pollResult struct {
 	failures map[string]error
 }
 
-func (g *Group) pollMembers(ctx context.Context, urls []string, onlyLogID entryID) pollResult {
+func (g *Group) pollMembers(ctx context.Context, urls []string) pollResult {
 	result := pollResult{statuses: make(map[string]memberStatus), failures: make(map[string]error)}
 	g.mutex.Lock()
 	urls = slices.AppendSeq(urls, maps.Keys(g.callerURLs))
 	own := g.getCommittedState().membership
 	g.mutex.Unlock()
 	request := statusRequest{
-		RecoveringURL: g.config.MemberURL, LastID: g.log.GetLastID(), OnlyLogID: onlyLogID,
+		RecoveringURL: g.config.MemberURL, LastID: g.log.GetLastID(),
 		GroupID: own.GroupID, MembershipIndex: own.Index, Generation: g.generations.getAll()[g.config.MemberURL],
 	}
 	var mutex sync.Mutex

@@ -20,8 +20,6 @@ type statusRequest struct {
 	GroupID         string `json:"groupId,omitempty"`
 	MembershipIndex uint64 `json:"membershipIndex,omitempty"`
 	Generation      uint64 `json:"generation,omitempty"`
-	// OnlyLogID is that member's result of findOnlyLog, from an earlier poll.
-	OnlyLogID entryID `json:"onlyLogId,omitzero"`
 	// DrainingURL, if set, delays the answer until no forwarded request to this member is in progress.
 	DrainingURL string `json:"drainingUrl,omitempty"`
 }
@@ -68,7 +66,6 @@ func (g *Group) serveStatus(ctx context.Context, conn net.Conn) error {
 	}
 	g.recordGeneration(ctx, request.RecoveringURL, request.Generation)
 	g.updateRaft(func() { g.fenceMember(request) })
-	g.noteOnlyLog(request.OnlyLogID)
 	g.mutex.Lock()
 	committed := g.getCommittedState()
 	status := memberStatus{

@@ -63,7 +63,6 @@ type Log struct {
 	syncMark        vfs.File
 	hasUnsyncedMark atomic.Bool
 	markSyncMutex   sync.Mutex
-	acknowledgedID  atomic.Pointer[EntryID]
 	buffer          []byte
 	HardState       HardState
 
@@ -79,7 +78,7 @@ type Log struct {
 // Open loads the log that continues a store whose last applied entry is applied.
 func Open(options eventlog.Options, applied EntryID) (*Log, error) {
 	markPath := options.FS.PathJoin(options.Dir, syncMarkName)
-	syncedSeq, committedID, acknowledgedID, err := readMarks(options.FS, markPath)
+	syncedSeq, committedID, err := readMarks(options.FS, markPath)
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +92,6 @@ func Open(options eventlog.Options, applied EntryID) (*Log, error) {
 		return nil, err
 	}
 	log := &Log{Files: files}
-	log.acknowledgedID.Store(&acknowledgedID)
 	if err = log.replayRecords(); err == nil {
 		if term, _ := log.Term(committedID.Index); term == committedID.Term && term > 0 {
 			log.HardState.Commit = max(log.HardState.Commit, committedID.Index)

@@ -14,8 +14,7 @@ import (
 
 // The records of a log cannot show whether its last commit was damaged or was interrupted by a crash. So each commit
 // writes its last sequence number to another file, after the fsync. That write survives the process, and
-// SyncMark makes it survive a power loss. The index and the term of MarkCommitted follow it in that file, and then
-// those of MarkAcknowledged.
+// SyncMark makes it survive a power loss. The index and the term of MarkCommitted follow it in that file.
 // Each field is a number and its complement, big-endian.
 
 const (
@@ -24,18 +23,18 @@ const (
 )
 
 // readMarks returns zero for a field that is absent or torn.
-func readMarks(filesystem vfs.FS, path string) (syncedSeq int64, committedID, acknowledgedID EntryID, err error) {
+func readMarks(filesystem vfs.FS, path string) (syncedSeq int64, committedID EntryID, err error) {
 	content, err := durable.ReadFile(filesystem, path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return 0, EntryID{}, EntryID{}, err
+		return 0, EntryID{}, err
 	}
-	var fields [5]uint64
+	var fields [3]uint64
 	for index := 0; index < len(fields) && len(content) >= fieldBytes; index, content = index+1, content[fieldBytes:] {
 		if value := binary.BigEndian.Uint64(content); value == ^binary.BigEndian.Uint64(content[8:]) {
 			fields[index] = value
 		}
 	}
-	return int64(fields[0]), EntryID{Index: fields[1], Term: fields[2]}, EntryID{Index: fields[3], Term: fields[4]}, nil
+	return int64(fields[0]), EntryID{Index: fields[1], Term: fields[2]}, nil
 }
 
 func (l *Log) writeMarks(firstField int64, values ...uint64) error {
@@ -66,18 +65,6 @@ func (l *Log) MarkCommitted(id EntryID) error {
 		return err
 	}
 	return l.syncMarkFile()
-}
-
-// MarkAcknowledged records that this member led id.Term, and has acknowledged no entry after id. It survives the process,
-// but not a power loss.
-func (l *Log) MarkAcknowledged(id EntryID) error {
-	l.acknowledgedID.Store(&id)
-	return l.writeMarks(3, id.Index, id.Term)
-}
-
-// GetAcknowledgedID returns the last argument of MarkAcknowledged.
-func (l *Log) GetAcknowledgedID() EntryID {
-	return *l.acknowledgedID.Load()
 }
 
 func (l *Log) syncMarkFile() error {
