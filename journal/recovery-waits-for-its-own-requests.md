@@ -19,7 +19,7 @@ duration needs the relay's clock to run while its machine is suspended. A mark s
 of the directory. A model-run test of the fix showed it. Now it ends with its response, and the relay reports `pendingRev`. The host waits for
 that only if it is above all of its heads. A response of over 4,096 records still waits for the directory midway: its unread rest
 may hold commits that the host lacks, and reading it first would need unbounded memory.
-`TestKnownIssueRebootedHostWaitsForTheDirectoryBehindALargeRepair` is expected to fail.
+That has [since been fixed](reboot-during-directory-outage.md).
 
 **Second fix.** The host still held the requests that the first drain covers. In a later model-run test, reboots of three or five members under
 load usually took about 21 s, because a request fails over from member to member. A member whose state may be old now refuses `getHeads`,

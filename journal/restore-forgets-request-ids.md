@@ -15,7 +15,8 @@ client's retry then created the post again.
 
 **Second fix.** A write that only an export recovered had no digest. The host now also indexes digests by account, and sends them with the export that a relay copies.
 
-**Left.** No event records a request that changed nothing. The field is unsigned, so a relay that can
+**Left.** No event records a request that changed nothing; see `TestKnownIssueRestoreForgetsTheRequestIDOfAWriteThatChangedNothing`.
+The field is unsigned, so a relay that can
 predict a request's ID and content could mark it as executed in a recovery. Mumble's clients choose random IDs.
 
 **Cost.** 26 bytes in a commit whose request has an ID, and 16 for each further delete that shares it. The index adds a key of 33 bytes for each

@@ -18,7 +18,7 @@ model-run test showed. A recovery no longer saves the cursor.
 
 **Left.** A signing key that no seal has is gone. That account is fenced until its owner activates it, as before. The host cannot replace
 the key by itself, because an owner who has begun a move also publishes a key that the host lacks.
-`TestKnownIssueRestoreFencesAnAccountWhoseSigningKeyNoSealHas` is expected to fail.
+A [later fix](restore-around-key-rotation.md) derives most such keys.
 
 **Cost.** One more resolution for each updated identity in a recovery.
 

@@ -19,6 +19,7 @@ sends `sealedAt` with the status, and the relay remembers up to 1,024 of those f
 
 **Cost.** A field of `getHeads` and `getCommits`, and a row in the relay for each inactive account. A host still waits, until `--recovery-timeout`,
 for an earlier release's relay in this state, so relays are upgraded first. Without the time, the host cannot tell this state from a withheld deactivation.
+`TestKnownIssueRestoreWaitsForASealWhoseTimeAnEarlierRelayLacks` shows that.
 
 **Tests.** `TestRestartedRelayRemembersTheSealTimeOfAStatus`, `TestRestoredHostAcceptsAnActivationThatItsRelayHasNotConfirmed`,
 `TestRestoredHostAcceptsAnActivationAfterADeactivationWhoseSealWasOnlyStreamed`.

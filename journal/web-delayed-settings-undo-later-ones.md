@@ -11,7 +11,7 @@ Preferences and mutes did the same after the user repeated them.
 Preferences and mutes send `Mumble-Expected-Version`, which the host already checks for each of their writes.
 
 **Limit.** The version comes from `checkAccountStatus`, which needs the directory. If it does not answer within 3 s, the write is sent
-without the header.
+without the header. That has [since been fixed](web-settings-without-a-version.md).
 
 **Cost.** One more request for each preference or mute.
 

@@ -12,7 +12,7 @@ post.
 succeeds then. If none does, the draft keeps its key, so only one version can be created.
 
 **Limits.** A standard host gives one answer for a deleted post and a delayed one, so the draft keeps its key in both cases. A delayed
-version can still appear after the edited one has been deleted.
+version can still appear after the edited one has been deleted. Both have [since been fixed](web-delayed-draft-version.md).
 
 **Cost.** One request for each unconfirmed version.
 

@@ -94,3 +94,24 @@ func TestKnownIssueLateRelayLeavesTheFenceOfALostRotation(t *testing.T) {
 	f.post(f.alice)
 	knownissue.ExpectFailure(t, violation)
 }
+
+// A request that changes nothing has no commit, so no relay has its digest.
+func TestKnownIssueRestoreForgetsTheRequestIDOfAWriteThatChangedNothing(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.saveBackup()
+	repeatDelete := func() { f.writeItem(withRequestID(f.alice, "id"), "deleteRecord", "key", "") }
+	repeatDelete()
+	f.writeItem(f.alice, "createRecord", "key", "text")
+	last := f.post(f.alice)
+	repeatDelete()
+	f.expectHead(f.alice, last)
+	f.waitForRelay(f.relay, f.alice.DID, last.Commit.CID)
+	f.restore()
+	f.expectHead(f.alice, last)
+	repeatDelete()
+	var violation error
+	if head, _ := f.verifyExport(f.alice); head.CID != last.Commit.CID {
+		violation = errors.New("the retry deleted a record that was created after its first execution")
+	}
+	knownissue.ExpectFailure(t, violation)
+}

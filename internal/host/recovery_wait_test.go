@@ -13,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/relay"
 	"mumble.social/mumble/internal/sync/stream"
+	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // waitForRecoveryOutcome returns nil once the host is ready, or its error once that contains text.
@@ -29,6 +30,18 @@ func (f *fixture) waitForRecoveryOutcome(text string) (outcome error) {
 
 func TestRestartedRelayRemembersTheSealTimeOfAStatus(t *testing.T) {
 	f := newRestoreFixture(t, 1)
+	f.check(restoreAfterUnconfirmedActivation(t, f, f.relayInstance.Restart))
+}
+
+// The prefix T has the seal times, which an earlier release does not store.
+func TestKnownIssueRestoreWaitsForASealWhoseTimeAnEarlierRelayLacks(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	knownissue.ExpectFailure(t, restoreAfterUnconfirmedActivation(t, f, func() { f.restartRelayWithoutKeys("T") }))
+}
+
+// restoreAfterUnconfirmedActivation calls restartRelay between a deactivation and an activation, whose seals the relay
+// cannot copy. It returns an error if the restored host waits for a seal.
+func restoreAfterUnconfirmedActivation(t *testing.T, f *restoreFixture, restartRelay func()) error {
 	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
 	f.saveBackup()
 	var isActivating atomic.Bool
@@ -45,11 +58,11 @@ func TestRestartedRelayRemembersTheSealTimeOfAStatus(t *testing.T) {
 		return nil
 	})
 	isActivating.Store(true)
-	f.relayInstance.Restart()
+	restartRelay()
 	f.check(f.call(f.alice.Client, activateAccount, nil))
 	f.replaceDisks()
 	f.host.Start()
-	f.check(f.waitForRecoveryOutcome("whose seal no relay has returned"))
+	return f.waitForRecoveryOutcome("whose seal no relay has returned")
 }
 
 // The relay delivers the first 4,096 records before the end of its request, which needs the directory.

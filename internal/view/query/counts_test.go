@@ -22,6 +22,17 @@ func compareCount(count string, list []querytest.JSON) error {
 	return nil
 }
 
+func TestCountExcludesALikeThatADefaultLabelerRedacts(t *testing.T) {
+	t.Parallel()
+	network, labeler := querytest.NewNetwork(t, 1, bsky.Indexes()), labeltest.Start(t)
+	post := createPost(network.CreateAccount("alice"), "post")
+	labeler.Publish(labeler.SignLabel(network.CreateAccount("bob").Create(bsky.LikeCollection, newSubject(post)), "!takedown"))
+	_, client := startLabelingNode(t, network, &labels.Config{DefaultLabelers: []ids.DID{labeler.DID}})
+	if err := compareCount(client.Get(getPosts, "uris", post).Text("posts.0.likeCount"), client.Get(getLikes, "uri", post).Items("likes")); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestCountsExcludeRedactedRecordsAndAccounts(t *testing.T) {
 	t.Parallel()
 	network, labeler := querytest.NewNetwork(t, 2, bsky.Indexes()), labeltest.Start(t)
