@@ -43,12 +43,15 @@ type HostUpdate struct {
 // SetHost makes a relay's engine follow a host, or changes its policy. It also ends any delay before
 // the next connection attempt. It may be called before Run. The caller stores hosts and policies.
 func (e *Engine) SetHost(hostURL string, policy HostPolicy) {
+	// Hosts compare their state with this cursor, even while Run waits for the directory.
+	storedSeq, _ := e.loadSeq(sourcePrefix + hostURL) // runSource repeats the read, and returns its error.
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	h := e.hosts.byURL[hostURL]
 	if h == nil {
 		h = e.hosts.addHost(hostURL)
 		h.source = e.ingestion.addSource(hostURL, h)
+		h.source.seq = storedSeq
 	}
 	if policy.Banned && h.source.disconnect != nil {
 		h.source.disconnect(errBanned)
