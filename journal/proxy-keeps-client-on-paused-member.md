@@ -6,5 +6,9 @@
 
 **Cause.** The kernel accepts connections for a paused process, nginx has no active health check, and the configuration hashes the client's address, as a view needs.
 
-**Remedy.** Hosts and directories need no such affinity. With `least_conn`, only one of three writes timed out, whichever member was paused. The configuration and the manual
-now say so. The default is unchanged, because one file serves all roles, and without the hash a view's reads could go backwards.
+**Fix.** Hosts and directories need no such affinity. With `least_conn`, only one of three writes timed out, whichever member was paused. The configuration now uses
+it, and has a second upstream with the hash for views. At first the manual only advised that edit.
+
+**Cost.** A view's operator must select that upstream. A request that reaches the paused member still waits for its client's timeout.
+
+**Test.** `TestSuppliedProxySendsARetryToAnotherHostMember`.

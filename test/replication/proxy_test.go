@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"context"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,8 +39,11 @@ func startProxy(t *testing.T, nodes []cluster.Node) xrpc.Client {
 	for _, node := range nodes {
 		servers += strings.Replace(node.URL, "http://localhost", "server 127.0.0.1", 1) + "${1}\n"
 	}
-	site := regexp.MustCompile(`server 127\.0\.0\.1:4100(.*)`).ReplaceAllString(string(supplied), servers)
+	site := regexp.MustCompile(`server 127\.0\.0\.1:4[13]00(.*)`).ReplaceAllString(string(supplied), servers)
 	site = strings.NewReplacer("listen 443", "listen "+address, "/etc/mumble/tls", directory).Replace(site)
+	if nodes[0].Role == cluster.RoleView {
+		site = strings.Replace(site, "http://mumble_host", "http://mumble_view", 1)
+	}
 	for _, module := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		site += module + "_temp_path temporary;\n"
 	}
@@ -122,4 +127,31 @@ func TestSuppliedProxyPassesTheLongestJetstreamURL(t *testing.T) {
 	if response.Body.Close(); response.StatusCode != http.StatusOK {
 		t.Errorf("status = %d, expected the upstream's 200", response.StatusCode)
 	}
+}
+
+func TestSuppliedProxySendsARetryToAnotherHostMember(t *testing.T) {
+	if _, err := exec.LookPath("nginx"); err != nil {
+		t.Skip(err)
+	}
+	firstCtx, cancelFirst := context.WithCancel(t.Context())
+	defer cancelFirst()
+	var pausedNumber atomic.Int32 // That of the member which receives the first write.
+	var members []cluster.Node
+	for _, number := range []int32{1, 2, 3} {
+		member := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodPost && (pausedNumber.CompareAndSwap(0, number) || pausedNumber.Load() == number) {
+				cancelFirst()
+				<-t.Context().Done()
+			}
+		}))
+		t.Cleanup(member.Close)
+		members = append(members, cluster.Node{URL: strings.Replace(member.URL, "127.0.0.1", "localhost", 1)})
+	}
+	proxy := startProxy(t, members)
+	if err := proxy.Procedure(firstCtx, "com.atproto.repo.createRecord", nil, nil); err == nil {
+		t.Fatal("the paused member answered")
+	}
+	retryCtx, cancelRetry := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancelRetry()
+	requireNoError(t, proxy.Procedure(retryCtx, "com.atproto.repo.createRecord", nil, nil))
 }
