@@ -1,6 +1,11 @@
 package replication
 
-import "encoding/json"
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+)
 
 // A group of one can grow without a change of its first member's flags. An old copy of that member's disk then names no
 // other member either, so the witness directory keeps the membership too, until the machine reboots.
@@ -20,8 +25,34 @@ func (g *Group) saveMembershipNote(current membership) {
 // listLaterVoterURLs returns the voters of the witness directory's membership, if that is later than stored.
 func (g *Group) listLaterVoterURLs(stored membership) []string {
 	var noted membership
-	if json.Unmarshal(g.node.ReadWitnessNote(membershipNoteName), &noted) != nil || noted.GroupID != stored.GroupID || noted.Index <= stored.Index {
+	if json.Unmarshal(g.node.ReadWitnessNote(membershipNoteName), &noted) != nil {
 		return nil
 	}
-	return noted.listVoterURLs()
+	_, isMember := noted.findMember(g.id)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if noted.GroupID == stored.GroupID && noted.Index > stored.Index || stored.GroupID == "" && isMember && g.mayHaveLostGroup() {
+		return noted.listVoterURLs()
+	}
+	return nil
+}
+
+// mayHaveLostGroup reports whether neither the disk nor the flags could name a group that this member is already in.
+// A restore and TrustDisk both ask for a new group. It requires mutex.
+func (g *Group) mayHaveLostGroup() bool {
+	return g.membership.GroupID == "" && len(g.config.Members) == 1 && !g.config.TrustDisk && g.rollbacks.getContinuity() != StateRestored
+}
+
+// checkSoleFounder returns nil unless a new group of one might run beside the grown group of this member.
+func (g *Group) checkSoleFounder(poll pollResult, elapsed time.Duration) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	switch {
+	case !g.mayHaveLostGroup():
+	case len(poll.failures) > 0:
+		return fmt.Errorf("waiting for the group that this member was in; to form a new one, start once with --trust-disk: %w", poll.joinFailures())
+	case elapsed < callerTimeout && !g.config.IsRecomputable:
+		return errors.New("this member waits briefly for members of an existing group, before it forms a new one")
+	}
+	return nil
 }

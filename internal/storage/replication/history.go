@@ -129,7 +129,7 @@ func (g *Group) noteCaller(url, groupID string, membershipIndex uint64) error {
 	g.mutex.Lock()
 	_, isMember := g.membership.findMember(deriveMemberID(url))
 	isUnknown := !isMember && groupID != "" && groupID == g.membership.GroupID
-	if isUnknown && g.raft == nil {
+	if g.raft == nil && (isUnknown || groupID != "" && g.mayHaveLostGroup()) {
 		g.callerURLs[url] = true
 	}
 	hasDiverged := isUnknown && g.isSoleLeader.Load() && membershipIndex > g.membership.Index

@@ -50,7 +50,7 @@ func (g *Group) recoverFromPeers(ctx context.Context) error {
 	for delay := minRecoveryDelay; ctx.Err() == nil; delay = min(delay*5/4, maxRecoveryDelay) {
 		elapsed, knownURLs := time.Since(startedAt), slices.Concat(g.config.Members, g.listLaterVoterURLs(newest))
 		poll := g.pollMembers(ctx, slices.Concat(knownURLs, newest.listVoterURLs()))
-		err := g.selectMembership(poll, &newest)
+		err := g.selectMembership(poll, &newest, elapsed)
 		if err == nil {
 			if err := g.mergeGenerations(poll); err != nil {
 				return err
@@ -119,7 +119,7 @@ func (g *Group) pollMembers(ctx context.Context, urls []string) pollResult {
 }
 
 // selectMembership advances newest to the latest membership that anyone has. If nobody has one, it may form the group.
-func (g *Group) selectMembership(poll pollResult, newest *membership) error {
+func (g *Group) selectMembership(poll pollResult, newest *membership, elapsed time.Duration) error {
 	if err := g.excludeAbandonedDisks(poll); err != nil {
 		return err
 	}
@@ -135,6 +135,9 @@ func (g *Group) selectMembership(poll pollResult, newest *membership) error {
 		}
 	}
 	if newest.GroupID == "" {
+		if err := g.checkSoleFounder(poll, elapsed); err != nil {
+			return err
+		}
 		if err := g.formGroup(poll); err != nil {
 			return err
 		}
