@@ -18,4 +18,4 @@ and no recovery would follow its loss.
 **Not changed.** If the removed member is gone, the group waits for it, and `/readyz` names it. No remaining disk records the removal, so it cannot be told from
 a voter that is cut off and holds acknowledged writes. An empty node at its URL ended the wait on real processes.
 
-**Test.** `TestRemovedMemberDoesNotBlockTheRecoveryOfALostMajority`.
+**Test.** `TestRemovedMemberDoesNotBlockTheRecoveryOfALostMajority`. `TestKnownIssueLostMajorityWaitsForARemovedMember` shows the wait.

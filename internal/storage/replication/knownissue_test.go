@@ -3,12 +3,14 @@ package replication_test
 import (
 	"errors"
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/storage/replication/replicationtest"
 	"mumble.social/mumble/internal/testing/knownissue"
 )
 
@@ -55,5 +57,30 @@ func TestKnownIssueLostMajorityReusesASequenceNumber(t *testing.T) {
 	if recovered := requireSameEvents(t, run.cluster.Members); len(recovered) > 0 && recovered[0] != published[0] {
 		violation = fmt.Errorf("event %q was published, and is now %q", published[0], recovered[0])
 	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueLostMajorityWaitsForARemovedMember(t *testing.T) {
+	t.Parallel()
+	cluster := replicationtest.Start(t, "test", 4, openListService)
+	lost, survivor, removed := cluster.Members[:2], cluster.Members[2], cluster.Members[3]
+	appendValue(t, survivor, "a=1")
+	requireSameEvents(t, cluster.Members)
+	stopMembers(t, survivor)
+	appendValue(t, lost[0], "b=1")
+	requireNoError(t, newAdminClient(t, lost[0]).Procedure(t.Context(), replication.RemoveMemberNSID, replication.MemberRequest{URL: removed.URL}, nil))
+	waitForUnreadiness(t, removed, "removed")
+	for _, member := range []*listInstance{removed, lost[0], lost[1]} {
+		stopMembers(t, member)
+		requireNoError(t, os.RemoveAll(member.Config.DataDir))
+	}
+	for _, member := range cluster.Members[:3] {
+		member.Start()
+	}
+	time.Sleep(5 * time.Second)
+	violation := lost[0].Service.Ready()
+	removed.Start() // The documented remedy.
+	survivor.WaitUntilReady()
+	requireList(t, survivor, "a", "1")
 	knownissue.ExpectFailure(t, violation)
 }
