@@ -93,7 +93,7 @@ func (r *Relay) Run(ctx context.Context) error {
 	tasks.Go(func() error {
 		return hostmembers.DiscoverConfiguredHosts(ctx, r.node, r.identities, r.config.HostURLs, func(hostURL string) bool {
 			source, _ := r.engine.GetSource(hostURL)
-			return !source.IsListed && !source.Banned
+			return !source.Banned // A stored listing does not suffice, because provisional members are not stored.
 		})
 	})
 	tasks.Go(func() error { return r.runSealBackfills(ctx) })
