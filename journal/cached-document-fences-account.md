@@ -7,12 +7,13 @@ the app passwords.
 
 **Cause.** The periodic check and `refreshIdentity` took any other document for a departure.
 
-**Fix.** An activation stores the host and key that it replaces. For 24 hours, that document does not fence an active account. Each write that
-fetches it is still refused.
+**Failed.** For 24 hours after an activation, the replaced document did not fence an active account. An independent, model-run test of the fixes
+of restores showed a silent loss: the owner really published that document again, wrote on the former host, and moved back. The new host had recorded no
+departure, so it continued from its old head. That change is reverted.
 
 **Rejected.** Lifting the fence when the document names this host again: after a real move that document is the cached one, and the writes would be lost.
 
-**Cost.** An account that really returns to the same host and key within that time is fenced only once it is deactivated, or the time has passed.
-An even earlier document still fences, as does the former one if the account is deactivated, or the host is restored from a backup that precedes the move.
+**Open.** The host reads the same documents in both histories. Asking the former host for its revision could distinguish them, and was not tried.
 
-**Test.** `TestCachedDocumentFromBeforeAnArrivalDoesNotFence`.
+**Tests.** `TestReturnToTheFormerDocumentFences`, `TestCachedDocumentFromBeforeADepartureLiftsNoFence`.
+`TestKnownIssueCachedDocumentFencesAnAccount` is expected to fail.

@@ -204,9 +204,6 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 		if err := s.AdvanceMigrationVersion(change); err != nil {
 			return err
 		}
-		if err := s.recordFormerDocument(change); err != nil {
-			return err
-		}
 		change.ClearIncomplete()
 		change.RenewSeal = true // For CheckNotOvertaken.
 		updated := change.Account

@@ -48,9 +48,6 @@ func (s *Service) reconcile(ctx context.Context, did ids.DID) (*state.Repo, erro
 			return nil, err
 		}
 		if !s.findNamedKey(&state.Account{SigningKey: suspendedKey}, resolved).Defined() {
-			if mayBeCached, err := s.mayBeCached(account, resolved); mayBeCached || err != nil {
-				return account, err
-			}
 			departed, err := s.recordDeparture(account, resolved)
 			if err == nil && !account.Fenced && did.IsPLC() {
 				s.markRollback(ctx, departed)
