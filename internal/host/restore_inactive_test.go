@@ -70,3 +70,48 @@ func TestRestoreReportsTheLostImportOfAnOlderExport(t *testing.T) {
 		t.Errorf("the repository has %d records, expected 1", len(records))
 	}
 }
+
+func TestRestoreReportsALostSecondImport(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.post(f.alice)
+	firstArchive := f.export(f.alice)
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	secondArchive := f.export(f.alice)
+	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+	f.check(f.importArchive(f.alice, firstArchive))
+	f.saveBackup()
+	f.check(f.importArchive(f.alice, secondArchive))
+	f.restore()
+	f.expectError(f.call(f.alice.Client, activateAccount, nil), "RepoBehind")
+	f.check(f.importArchive(f.alice, secondArchive))
+	f.check(f.call(f.alice.Client, activateAccount, nil))
+}
+
+func TestRestoreReportsLostFetchedCommitsOfAMove(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	sourceHost := hosttest.Start(t, f.directory.URL)
+	var sources, destinations [2]*hosttest.Account
+	var archives [2][]byte
+	for index, name := range []string{"bob", "carol"} {
+		source, err := sourceHost.OpenSession(t.Context(), createAccount, "", object{"handle": sourceHost.FormatHandle(name), "password": testPassword})
+		f.check(err)
+		f.post(source)
+		sources[index], destinations[index], archives[index] = source, f.createIncomingAccount(source, f.host), f.export(source)
+		if index == 1 { // The backup has only the first import.
+			f.saveBackup()
+		}
+		f.check(f.importArchive(destinations[index], archives[index]))
+	}
+	for index, source := range sources {
+		f.post(source)
+		f.check(f.submitMove(destinations[index], f.signMove(source, destinations[index])))
+	}
+	f.restore()
+	for index, destination := range destinations {
+		f.expectError(f.call(destination.Client, activateAccount, nil), "RepoBehind")
+		f.check(f.importArchive(destination, archives[index]))
+		f.expectError(f.call(destination.Client, activateAccount, nil), "RepoBehind")
+		f.check(f.importArchive(destination, f.export(sources[index])))
+		f.check(f.call(destination.Client, activateAccount, nil))
+	}
+}

@@ -113,6 +113,7 @@ func (s *Service) revokeAppPassword(_ http.ResponseWriter, r *http.Request, acco
 
 func (s *Service) removeAppPassword(r *http.Request, account *state.Repo, name string) error {
 	_, err := s.UpdateDetailsUnlessOvertaken(r, account, func(change *commit.Change, details *state.Details) error {
+		change.AssignedFields = append(change.AssignedFields, state.FormatAppPasswordField(name))
 		if index := slices.IndexFunc(details.AppPasswords, func(stored state.AppPassword) bool { return stored.Name == name }); index >= 0 {
 			change.Account.EndSessions(func(id int64) bool { return auth.GetAppPasswordID(id) == details.AppPasswords[index].ID })
 			details.AppPasswords = slices.Delete(details.AppPasswords, index, index+1)

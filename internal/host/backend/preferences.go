@@ -156,8 +156,9 @@ func (b *Backend) ReadPreference(did ids.DID, itemType string, value any) error 
 var privateStateTypes = [...]string{MutesType, BookmarksType, DraftsType}
 
 // UpdatePreference stores what modify makes of the preference of itemType, for a request that was authenticated as account.
-func UpdatePreference[Value any](b *Backend, r *http.Request, account *state.Repo, itemType string, modify func(*Value) error) error {
-	return b.storePreferences(r, account, func(preferences *Preferences, current *state.Repo) error {
+// assignedFields is commit.Change.AssignedFields.
+func UpdatePreference[Value any](b *Backend, r *http.Request, account *state.Repo, itemType string, modify func(*Value) error, assignedFields ...state.Field) error {
+	return b.storePreferences(r, account, assignedFields, func(preferences *Preferences, current *state.Repo) error {
 		isArriving, err := b.isArriving(current)
 		if err != nil || isArriving || isLeaving(current) { // The last copy from the previous host would replace it.
 			return cmp.Or(err, newMovingError(current))
@@ -171,7 +172,7 @@ func UpdatePreference[Value any](b *Backend, r *http.Request, account *state.Rep
 // private state is removed only in a move to this host, and replaced only then or after an import. swapVersion, if set,
 // must be the version that ReadPreferences returns.
 func (b *Backend) ReplacePreferences(r *http.Request, account *state.Repo, replacement Preferences, swapVersion string) error {
-	err := b.storePreferences(r, account, func(preferences *Preferences, current *state.Repo) error {
+	err := b.storePreferences(r, account, nil, func(preferences *Preferences, current *state.Repo) error {
 		if swapVersion != "" {
 			if _, version, err := b.ReadPreferences(account.DID); err != nil || version != swapVersion {
 				return cmp.Or[error](err, xrpc.NewError(http.StatusBadRequest, "InvalidSwap", "swapVersion is %.40q, but the preferences now have version %s", swapVersion, version))
@@ -240,7 +241,7 @@ func newMovingError(account *state.Repo) error {
 		"account %s has moved or is moving; write to the host in its DID document, call activateAccount to resume here, or call importRepo first to return", account.DID)
 }
 
-func (b *Backend) storePreferences(r *http.Request, account *state.Repo, modify func(*Preferences, *state.Repo) error) error {
+func (b *Backend) storePreferences(r *http.Request, account *state.Repo, assignedFields []state.Field, modify func(*Preferences, *state.Repo) error) error {
 	did := account.DID
 	if err := CountRequest(r, b.Limits.RecordWrites, did, 1); err != nil {
 		return err
@@ -259,6 +260,7 @@ func (b *Backend) storePreferences(r *http.Request, account *state.Repo, modify 
 		if err := modify(&preferences, change.Current); err != nil {
 			return err
 		}
+		change.AssignedFields = assignedFields
 		return setPreferences(change.Command, preferences)
 	})
 	return err

@@ -41,10 +41,19 @@ type Change struct {
 	IsDeactivation bool
 	// PasswordReset is state.FieldResetByEmail, state.FieldResetByAdministrator or empty.
 	PasswordReset state.Field
+	// AssignedFields are set by the request even if their stored value stays the same, since a missing seal can have another.
+	AssignedFields []state.Field
 	// IsRecovery issues no seal, which would supersede those that other relays hold. RecoveredSeal, if set, is published
 	// again instead.
 	IsRecovery    bool
 	RecoveredSeal *state.Seal
+}
+
+// MarkArrival assigns state.FieldArrival if the account comes from a host other than publicURL.
+func (c *Change) MarkArrival(publicURL string) {
+	if c.Current.OtherHost != "" && c.Current.OtherHost != publicURL {
+		c.AssignedFields = append(c.AssignedFields, state.FieldArrival)
+	}
 }
 
 // Update applies the change that modify makes, unless modify fails, and returns the new state.
@@ -181,7 +190,7 @@ func (c *Committer) signHead(change *Change) error {
 	}
 	change.Head = newHead(base.Head, built.Head, nil, built.Nodes)
 	if !isFirst && change.Current.RevisionFloor != 0 {
-		if err := c.recordImport(change); err != nil {
+		if err := cmp.Or(c.recordImport(change), c.clearPendingImport(change)); err != nil {
 			return err
 		}
 	}
@@ -195,6 +204,16 @@ func (c *Committer) signHead(change *Change) error {
 		change.emit(built.NewSyncEvent(0, c.Clock.Now()))
 	}
 	return nil
+}
+
+func (c *Committer) clearPendingImport(change *Change) error {
+	row, readErr := c.readChangedRow(change, state.DetailsKey(change.DID))
+	details, err := state.DecodeDetails(row)
+	if err := cmp.Or(readErr, err); err != nil || details.PendingImport == (state.PendingImport{}) {
+		return err
+	}
+	details.PendingImport = state.PendingImport{}
+	return change.SetDetails(details)
 }
 
 // recordImport stores that change.Head continues the imported head of change.Current.

@@ -56,8 +56,10 @@ func (c *Committer) issueSeal(change *Change) (*state.Seal, error) {
 	}
 	details, err := state.DecodeDetails(seal.Details)
 	if details.Interim = nil; isInterim {
-		details.Interim, seal.IssuedAt = state.NewInterim(previous, issuedAt), previous.IssuedAt+state.SealTimeStep
-		err = cmp.Or(err, change.recordFields(details.Interim, previous, seal))
+		startTime, readErr := c.store.ReadDeferralStart()
+		details.Interim = state.NewInterim(previous, startTime, issuedAt)
+		seal.IssuedAt = previous.IssuedAt + details.Interim.GetSealTimeStep()
+		err = cmp.Or(err, readErr, change.recordFields(details.Interim, previous, seal))
 	}
 	err = cmp.Or(err, change.SetDetails(details))
 	seal.Details, _ = change.FindRow(state.DetailsKey(change.DID))
@@ -69,7 +71,10 @@ func (c *Change) recordFields(interim *state.Interim, before, after *state.Seal)
 	if c.IsDerived {
 		return nil
 	}
-	if interim.AddField(c.PasswordReset); c.IsDeactivation {
+	for _, field := range c.AssignedFields {
+		interim.AddAssignedField(field)
+	}
+	if interim.AddPasswordReset(c.PasswordReset, before.Account.Email); c.IsDeactivation {
 		interim.AddField(state.FieldDeactivated)
 	}
 	return interim.AddDifferences(before, after)

@@ -77,6 +77,7 @@ func (s *Service) submitPLCOperation(_ http.ResponseWriter, r *http.Request, acc
 			change.Account.OtherHost, change.Account.OtherKey = "", ""
 		}
 		change.AnnounceIdentity = true
+		change.MarkArrival(s.PublicURL)
 		return nil
 	})
 	return convertErrorAfterEffect(err)
@@ -205,6 +206,8 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 			return err
 		}
 		change.ClearIncomplete()
+		change.MarkArrival(s.PublicURL)
+		change.AssignedFields = append(change.AssignedFields, state.FieldDeactivated)
 		change.RenewSeal = true // For CheckNotOvertaken.
 		updated := change.Account
 		change.AnnounceIdentity = updated.Fenced

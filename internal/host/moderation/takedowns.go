@@ -110,6 +110,7 @@ func (s service) updateSubjectStatus(w http.ResponseWriter, r *http.Request) err
 		return err
 	}
 	t.account, err = s.UpdateDetailsAsAdministrator(r, t.account.DID, func(change *commit.Change, details *state.Details) error {
+		change.AssignedFields = listAssignedFields(t, input)
 		if t.item == "" {
 			change.IsDeactivation = input.Deactivated != nil && input.Deactivated.Applied
 			return updateAccountStatus(change.Account, input)
@@ -123,6 +124,19 @@ func (s service) updateSubjectStatus(w http.ResponseWriter, r *http.Request) err
 		return err
 	}
 	return s.writeStatus(w, t)
+}
+
+func listAssignedFields(t target, input hostapi.SubjectStatus) (fields []state.Field) {
+	if t.item != "" {
+		return []state.Field{state.FormatTakedownField(t.item)}
+	}
+	if input.Takedown != nil {
+		fields = append(fields, state.FieldTakendown)
+	}
+	if input.Deactivated != nil {
+		fields = append(fields, state.FieldDeactivated)
+	}
+	return fields
 }
 
 func updateAccountStatus(account *state.Account, input hostapi.SubjectStatus) error {

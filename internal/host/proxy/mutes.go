@@ -4,12 +4,14 @@ import (
 	"context"
 	"net/url"
 	"slices"
+	"strconv"
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/state"
 )
 
 // Mutes are private, so the host keeps them and applies them to the responses of views.
@@ -22,11 +24,16 @@ func setMembership(set []string, member string, isMember bool) []string {
 	return set
 }
 
-func (x exchange) updateMutes(modify func(*backend.Mutes)) error {
+// updateMutes requires that modify sets the membership of subject in the arrays with the JSON names arrayNames.
+func (x exchange) updateMutes(subject string, arrayNames []string, modify func(*backend.Mutes)) error {
+	var fields []state.Field
+	for _, name := range arrayNames {
+		fields = append(fields, state.FormatPreferenceField(backend.MutesType, name, strconv.Quote(subject)))
+	}
 	return backend.UpdatePreference(x.Backend, x.r, x.account, backend.MutesType, func(mutes *backend.Mutes) error {
 		modify(mutes)
 		return nil
-	})
+	}, fields...)
 }
 
 // resolveActor returns the DID of a DID or a handle.
@@ -64,7 +71,7 @@ func (x exchange) setActorMuted(ctx context.Context, isMuted bool) error {
 	if err != nil {
 		return err
 	}
-	return x.updateMutes(func(mutes *backend.Mutes) {
+	return x.updateMutes(did, []string{"dids", "repostDids", "quoteDids"}, func(mutes *backend.Mutes) {
 		mutes.DIDs = setMembership(mutes.DIDs, did, isMuted && !input.OnlyReposts && !input.OnlyQuoteposts)
 		mutes.RepostDIDs = setMembership(mutes.RepostDIDs, did, isMuted && input.OnlyReposts)
 		mutes.QuoteDIDs = setMembership(mutes.QuoteDIDs, did, isMuted && input.OnlyQuoteposts)
@@ -75,7 +82,7 @@ func (x exchange) muteList(ctx context.Context) error   { return x.setListMuted(
 func (x exchange) unmuteList(ctx context.Context) error { return x.setListMuted(ctx, false) }
 
 func (x exchange) setListMuted(ctx context.Context, isMuted bool) error {
-	return x.setRecordMuted(ctx, "list", "app.bsky.graph.list", func(mutes *backend.Mutes, uri string) {
+	return x.setRecordMuted(ctx, "list", "app.bsky.graph.list", "lists", func(mutes *backend.Mutes, uri string) {
 		mutes.Lists = setMembership(mutes.Lists, uri, isMuted)
 	})
 }
@@ -84,13 +91,13 @@ func (x exchange) muteThread(ctx context.Context) error   { return x.setThreadMu
 func (x exchange) unmuteThread(ctx context.Context) error { return x.setThreadMuted(ctx, false) }
 
 func (x exchange) setThreadMuted(ctx context.Context, isMuted bool) error {
-	return x.setRecordMuted(ctx, "root", postCollection, func(mutes *backend.Mutes, uri string) {
+	return x.setRecordMuted(ctx, "root", postCollection, "threads", func(mutes *backend.Mutes, uri string) {
 		mutes.Threads = setMembership(mutes.Threads, uri, isMuted)
 	})
 }
 
 // setRecordMuted passes the URI in a field of the request to modify.
-func (x exchange) setRecordMuted(ctx context.Context, field, collection string, modify func(mutes *backend.Mutes, uri string)) error {
+func (x exchange) setRecordMuted(ctx context.Context, field, collection, arrayName string, modify func(mutes *backend.Mutes, uri string)) error {
 	var input object
 	if err := xrpc.ReadJSON(x.r, backend.MaxInputBytes, &input); err != nil {
 		return err
@@ -99,7 +106,7 @@ func (x exchange) setRecordMuted(ctx context.Context, field, collection string, 
 	if err != nil {
 		return err
 	}
-	return x.updateMutes(func(mutes *backend.Mutes) { modify(mutes, uri) })
+	return x.updateMutes(uri, []string{arrayName}, func(mutes *backend.Mutes) { modify(mutes, uri) })
 }
 
 func (x exchange) getMutes(ctx context.Context) error {

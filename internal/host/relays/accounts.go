@@ -104,8 +104,12 @@ func (c *comparison) applySeal(change *commit.Change, seal *state.Seal) error {
 		// Later commits show that the relays lack, or withhold, the seal of an activation.
 		account.Deactivated, account.Takendown = current.Deactivated, current.Takendown
 	}
+	lacksLaterImport, err := c.lacksLaterImport(current, seal)
+	if err != nil {
+		return err
+	}
 	// The fence is atomic with the seal, whose Rev a later pass would not compare.
-	if (c.provenRevs[change.DID] > max(current.Rev, current.RevisionFloor) || lacksImport(current, seal)) && !hasLeft(account) {
+	if (c.provenRevs[change.DID] > max(current.Rev, current.RevisionFloor) || lacksImport(current, seal) || lacksLaterImport) && !hasLeft(account) {
 		c.Store.FenceIncomplete(change.Command, current.Commit)
 	}
 	change.PublishHead = current.Status() != "" && account.Status() == "" && current.CommitSeq == 0
@@ -118,6 +122,17 @@ func lacksImport(current *state.Repo, seal *state.Seal) bool {
 	floor := seal.Account.RevisionFloor
 	return floor > current.RevisionFloor && floor >= current.Rev ||
 		seal.Account.IsDesynchronized && floor == 0 && current.Rev <= seal.Rev
+}
+
+// lacksLaterImport detects that the stored import was replaced or continued, which leaves RevisionFloor unchanged.
+func (c *comparison) lacksLaterImport(current *state.Repo, seal *state.Seal) (bool, error) {
+	if current.RevisionFloor == 0 || seal.Account.RevisionFloor == 0 {
+		return false, nil
+	}
+	stored, readErr := c.Store.ReadDetails(current.DID)
+	sealed, err := state.DecodeDetails(seal.Details)
+	head := sealed.PendingImport.Commit
+	return head != "" && head != stored.PendingImport.Commit && head != current.Commit.String(), errors.Join(readErr, err)
 }
 
 func (c *comparison) restorePreferences(change *commit.Change, extension *state.SealExtension) error {

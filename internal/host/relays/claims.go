@@ -16,7 +16,8 @@ func (c *comparison) acceptUnsignedRevs(ctx context.Context) error {
 		return err
 	}
 	for did, rev := range c.unsignedRevs {
-		if account := c.Store.GetRepo(did); rev <= c.provenRevs[did] || account != nil && rev <= account.Rev {
+		// A head that was signed since the restore has already given up any lost commits.
+		if account := c.Store.GetRepo(did); rev <= c.provenRevs[did] || account != nil && (rev <= account.Rev || c.isLate && account.Rev > generation) {
 			continue
 		}
 		isHosted, err := c.isHostedHere(ctx, did)

@@ -26,12 +26,21 @@ func (c *Command) DeferSeal() { c.Set(BuildDeferredSealKey(c.DID), []byte{1}) }
 
 // MayLackSeal reports whether a relay that has not been compared can have a later seal of the account.
 func (s *Store) MayLackSeal(did ids.DID) (bool, error) {
-	row, err := s.ReadRow(SealDeferralKey)
-	if row == nil {
+	startTime, err := s.ReadDeferralStart()
+	if startTime == 0 {
 		return false, err
 	}
 	sealedAt, err := s.ReadSealTime(did)
-	return sealedAt.Time().Before(time.UnixMicro(int64(binary.BigEndian.Uint64(row)))), err
+	return sealedAt < startTime, err
+}
+
+// ReadDeferralStart returns the time at SealDeferralKey, or 0.
+func (s *Store) ReadDeferralStart() (ids.TID, error) {
+	row, err := s.ReadRow(SealDeferralKey)
+	if row == nil {
+		return 0, err
+	}
+	return ids.NewTID(time.UnixMicro(int64(binary.BigEndian.Uint64(row))), 0), nil
 }
 
 // ListDeferredSeals returns the accounts that need a new seal once every relay has been compared.

@@ -22,8 +22,18 @@ type Details struct {
 	Takedowns []string `json:"takedowns,omitempty"`
 	// OutdatedRev is the revision of a head that an activation must sign again, because consumers may have lost commits above it.
 	OutdatedRev ids.TID `json:"outdatedRev,omitzero"`
+	// PendingImport is zero unless the head is an import that has not been signed again.
+	PendingImport PendingImport `json:"pendingImport,omitzero"`
 	// Interim is nil unless the latest seal was issued while MayLackSeal.
 	Interim *Interim `json:"interim,omitempty"`
+}
+
+// PendingImport shows a restored host that it lacks an import, which is in no event.
+type PendingImport struct {
+	// Commit is the CID of the imported head.
+	Commit string `json:"commit"`
+	// FetchedRev is the revision that the head had once the previous host's last commits were fetched.
+	FetchedRev ids.TID `json:"fetchedRev,omitzero"`
 }
 
 // AppPassword opens sessions that cannot manage the account.

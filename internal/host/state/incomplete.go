@@ -31,13 +31,20 @@ func (c *Command) ClearIncomplete() {
 	c.Delete(buildIncompleteKey(c.DID))
 }
 
-// LacksCommits reports whether account is still at the head of FenceIncomplete. An import or an activation replaces it.
+// LacksCommits reports whether account is still at the head of FenceIncomplete. An import or an activation replaces it,
+// but an import below PendingImport.FetchedRev lacks commits too.
 func (s *Store) LacksCommits(account *Repo) (bool, error) {
 	row, err := s.ReadRow(buildIncompleteKey(account.DID))
+	if row == nil {
+		return false, err
+	}
+	if details, err := s.ReadDetails(account.DID); err != nil || account.Rev < details.PendingImport.FetchedRev {
+		return err == nil, err
+	}
 	if string(row) == noHead {
 		return account.Fenced && account.RevisionFloor == 0 && account.RecordCount == 0, nil
 	}
-	return row != nil && string(row) == account.Commit.String(), err
+	return string(row) == account.Commit.String(), nil
 }
 
 // ListIncomplete returns the accounts that may lack commits.

@@ -21,37 +21,29 @@ func CombineSeals(earlier, later *Seal) (*Seal, error) {
 	if err := errors.Join(earlierErr, laterErr); err != nil {
 		return nil, err
 	}
-	interim := laterDetails.Interim
-	mergedInterim := mergeInterims(earlier, *interim)
+	interim := laterDetails.Interim.flattenAfter(earlier.GetTime())
+	laterDetails.Interim = interim
 	merged := &Seal{IssuedAt: max(earlier.IssuedAt, later.IssuedAt) + SealTimeStep, Rev: max(earlier.Rev, later.Rev), Account: earlier.Account.Clone()}
 	switch {
 	case !earlier.Account.Deleted:
 		mergeHosting(merged.Account, &details, later.Account, laterDetails)
 		mergeCredentials(merged.Account, &details, later.Account, laterDetails)
 		merged.Extension = mergeExtensions(interim, earlier.Extension, later.Extension)
-	case interim.hasField(fieldHosting): // The account may have returned to a copy that the lost history had erased.
+	case interim.hasField(FieldArrival): // The account has returned to a copy that the lost history had erased.
 		merged.Account, merged.Extension, details = later.Account.Clone(), later.Extension, laterDetails
 	case later.Extension != nil:
 		merged.Extension = &SealExtension{Generation: later.Extension.Generation}
 	}
-	if interim.hasField(fieldTakendown) {
+	if interim.hasField(FieldTakendown) {
 		merged.Account.Takendown = later.Account.Takendown
 	}
 	details.Takedowns = mergeItems(interim, fieldTakedowns, details.Takedowns, laterDetails.Takedowns, getTakedownKey)
 	slices.Sort(details.Takedowns)
-	details.Interim = mergedInterim
+	interim.BaseTime, interim.PasswordDigest, interim.Previous = earlier.GetTime(), computeShortDigest(earlier.Account.PasswordHash), earlier.GetInterim()
+	details.Interim = interim
 	var err error
 	merged.Details, err = json.Marshal(details)
 	return merged, err
-}
-
-func mergeInterims(earlier *Seal, merged Interim) *Interim {
-	previous := NewInterim(earlier, merged.FirstChangeTime)
-	if merged.FirstChangeTime = previous.FirstChangeTime; previous.BaseTime > merged.BaseTime {
-		merged.BaseTime, merged.PasswordDigest = previous.BaseTime, previous.PasswordDigest
-	}
-	merged.Fields = slices.Compact(slices.Sorted(slices.Values(slices.Concat(merged.Fields, previous.Fields))))
-	return &merged
 }
 
 func mergeHosting(account *Account, details *Details, later *Account, laterDetails Details) {
@@ -63,7 +55,7 @@ func mergeHosting(account *Account, details *Details, later *Account, laterDetai
 	}
 	if laterDetails.Interim.hasField(fieldHosting) {
 		copyHosting(account, later)
-		details.Moves = laterDetails.Moves
+		details.Moves, details.PendingImport = laterDetails.Moves, laterDetails.PendingImport
 		account.Deactivated = account.Deactivated || later.RevisionFloor != 0 // Only an activation signs an import.
 	}
 }
@@ -72,7 +64,7 @@ func mergeHosting(account *Account, details *Details, later *Account, laterDetai
 func mergeCredentials(account *Account, details *Details, later *Account, laterDetails Details) {
 	interim := laterDetails.Interim
 	isAuthorized := computeShortDigest(account.PasswordHash) == interim.PasswordDigest
-	if isAuthorized && interim.hasField(fieldEmail) {
+	if isAuthorized && interim.hasField(fieldEmail) || interim.hasEmailAfterReset(account.Email) {
 		account.Email, details.EmailConfirmed = later.Email, laterDetails.EmailConfirmed
 	}
 	if interim.hasField(FieldResetByEmail) {
@@ -80,6 +72,7 @@ func mergeCredentials(account *Account, details *Details, later *Account, laterD
 	}
 	isAuthorized = isAuthorized || interim.hasField(FieldResetByAdministrator)
 	account.Sessions = slices.DeleteFunc(slices.Clone(later.Sessions), func(session Session) bool { return account.FindSession(session.ID) < 0 })
+	details.AppPasswords = slices.DeleteFunc(details.AppPasswords, func(password AppPassword) bool { return interim.hasField(FormatAppPasswordField(password.Name)) })
 	switch {
 	case !isAuthorized:
 		details.AppPasswords = mergeItems(interim, fieldAppPasswords, details.AppPasswords, nil, getAppPasswordKey)

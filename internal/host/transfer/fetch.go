@@ -107,6 +107,12 @@ func FetchRemainingCommits(ctx context.Context, b *backend.Backend, account *sta
 			"%s has revision %s, which could not be fetched (%v); import a new export, or send skipPreviousHost=true to go on without it",
 			move.Host, latest, err)
 	}
+	_, err = b.UpdateAccount(account.DID, func(change *commit.Change) error {
+		return recordPendingImport(b, change, change.Current.Commit, min(latest, change.Current.Rev))
+	})
+	if err != nil {
+		return false, err
+	}
 	if err := blobs.FetchMissingBlobs(ctx, b, account.DID, f.client.XRPC); err != nil {
 		return false, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure",
 			"a blob could not be copied from %s (%v); try again, upload those of listMissingBlobs, or send skipPreviousHost=true", move.Host, err)

@@ -76,11 +76,23 @@ func checkNotDelayed(b *backend.Backend, r *http.Request, change *commit.Change,
 func importArchive(ctx context.Context, b *backend.Backend, did ids.DID, archive io.Reader, accept func(repo.Head) error, confirm func(*commit.Change, repo.Head) error) error {
 	return replaceRepo(ctx, b, did, archive, accept, func(change *commit.Change, head repo.Head) error {
 		change.Account.RevisionFloor = cmp.Or(change.Account.RevisionFloor, change.Current.Rev)
-		if err := checkImportable(change.Current); err != nil || confirm == nil {
+		change.MarkArrival(b.PublicURL)
+		if err := cmp.Or(checkImportable(change.Current), recordPendingImport(b, change, head.CID, 0)); err != nil || confirm == nil {
 			return err
 		}
 		return confirm(change, head)
 	})
+}
+
+// recordPendingImport keeps the stored FetchedRev if fetchedRev is 0.
+func recordPendingImport(b *backend.Backend, change *commit.Change, head cid.CID, fetchedRev ids.TID) error {
+	details, err := b.Store.ReadDetails(change.DID)
+	pending := state.PendingImport{Commit: head.String(), FetchedRev: cmp.Or(fetchedRev, details.PendingImport.FetchedRev)}
+	if err != nil || pending == details.PendingImport || change.Account.RevisionFloor == 0 || !b.Store.HasFormat(state.Format4) {
+		return err
+	}
+	details.PendingImport = pending
+	return change.SetDetails(details)
 }
 
 // RestoreArchive replaces a repository with a later export of this host, atomically.
