@@ -24,4 +24,4 @@ I expected clients to drop an event whose time does not increase. `@atcute/jetst
 
 Compressed frames use no dictionary, because Jetstream's is not ours to copy. Version 2 of the protocol is not served.
 
-From format 5 on, times advance by 2 µs; see [jetstream-refuses-a-delivered-cursor.md](jetstream-refuses-a-delivered-cursor.md).
+From format 5 on, times advance by 5 µs; see [jetstream-refuses-a-delivered-cursor.md](jetstream-refuses-a-delivered-cursor.md).

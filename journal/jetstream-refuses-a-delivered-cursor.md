@@ -18,6 +18,7 @@ These options were considered, and not built:
 **Fix.** Events have even times, and those before a gap are replayed 1 µs later. A cursor before a gap is accepted only if it is exactly such an odd time.
 Renumbering stored changes would make a cursor skip events on a node of an earlier release, so a change says whether it has even times, from the indexer's format 5 on.
 The first version missed the cursor's own event after a clock correction had shortened the gap, which `TestJetstreamGapEndsAtTheCorrectionOfAClockThatWasAhead` showed.
+Even and odd times were later replaced by a stride of 5; see [jetstream-cursor-plus-one.md](jetstream-cursor-plus-one.md).
 
 **Open.** One bit cannot say which of two gaps a replay began after, so a cursor before both is still refused, as is one from a change of format 4.
 

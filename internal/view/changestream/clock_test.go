@@ -157,28 +157,45 @@ func TestJetstreamResumesAReplayThatBeganAfterARebuild(t *testing.T) {
 		})
 		return times
 	}
-	earlierTimes := readTimes(1)
-	f.rebuildOtherSlots(1)
-	replayedTimes := readTimes(1)
-	for index, cursor := range replayedTimes {
-		if resumed := readTimes(cursor); !slices.Equal(resumed, replayedTimes[index:]) {
-			t.Errorf("times from cursor=%d = %v, expected %v", cursor, resumed, replayedTimes[index:])
+	expectResumption := func(times []int64) {
+		for index, eventTime := range times[:len(times)-1] {
+			for increment := range 2 {
+				if resumed := readTimes(eventTime + int64(increment)); !slices.Equal(resumed, times[index+increment:]) {
+					t.Errorf("times from cursor=%d+%d = %v, expected %v", eventTime, increment, resumed, times[index+increment:])
+				}
+			}
+		}
+		if last := times[len(times)-1:]; !slices.Equal(readTimes(last[0]), last) {
+			t.Errorf("times from cursor=%d differ from %v", last[0], last)
 		}
 	}
-	unusedOddTime := replayedTimes[len(replayedTimes)-1] + 2
-	for _, cursor := range append(earlierTimes, unusedOddTime) {
+	earlierTimes := readTimes(1)
+	expectResumption(earlierTimes)
+	f.rebuildOtherSlots(1)
+	replayedTimes := readTimes(1)
+	expectResumption(replayedTimes)
+	unusedReplayTime := replayedTimes[len(replayedTimes)-1] + eventTimeStride
+	for _, cursor := range append(earlierTimes, unusedReplayTime) {
+		f.expectGap(cursor - 1)
 		f.expectGap(cursor)
+		f.expectGap(cursor + 1)
 	}
 }
 
 func TestChangesOfEarlierFormatsKeepTheirEventTimes(t *testing.T) {
-	numbering := eventNumbering{gapEnd: 108}
+	numbering := eventNumbering{gapEnd: 115}
 	var times []int64
-	for _, hasEvenTimes := range []bool{false, false, true, true, true, false} {
-		times = append(times, numbering.assignTime(&viewstate.Change{Time: 101, HasEvenTimes: hasEvenTimes}, 1))
+	for _, hasSpacedTimes := range []bool{false, false, true, true, true, false} {
+		times = append(times, numbering.assignTime(&viewstate.Change{Time: 101, HasSpacedTimes: hasSpacedTimes}, 1))
 	}
-	if expected := []int64{101, 102, 105, 107, 108, 110}; !slices.Equal(times, expected) {
+	if expected := []int64{101, 102, 107, 112, 115, 120}; !slices.Equal(times, expected) {
 		t.Errorf("times = %v, expected %v", times, expected)
+	}
+}
+
+func TestEventTimeIsNotAWholeMillisecond(t *testing.T) {
+	if eventTime := new(eventNumbering).assignTime(&viewstate.Change{Time: 999, HasSpacedTimes: true}, 1); eventTime != 1005 {
+		t.Errorf("time = %d, expected 1005", eventTime)
 	}
 }
 

@@ -8,8 +8,21 @@ import (
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// eventNumbering assigns the time_us of the events of one stream. A time is even, unless it precedes the start of
-// a partition's feed. An odd cursor is thus from a replay that began after that partition was rebuilt.
+// A live event's time is a multiple of eventTimeStride. An event that precedes the start of a partition's feed is replayed
+// replayTimeOffset later, which shows that its replay began after that partition was rebuilt. Clients add 1 to their last time,
+// or subtract 1 or whole milliseconds. None of that turns a live time into a replayed time or its successor.
+const (
+	eventTimeStride  = 5
+	replayTimeOffset = 2
+)
+
+// findEventTime returns cursor or cursor-1, whichever is offset above a multiple of eventTimeStride.
+func findEventTime(cursor, offset int64) (eventTime int64, isFound bool) {
+	eventTime = cursor - cursor%eventTimeStride + offset
+	return eventTime, cursor == eventTime || cursor == eventTime+1
+}
+
+// eventNumbering assigns the time_us of the events of one stream.
 type eventNumbering struct {
 	lastTime int64
 	gapEnd   int64 // The latest start of a feed.
@@ -20,14 +33,19 @@ func (n *eventNumbering) assignTime(change *viewstate.Change, cursor int64) int6
 	if change.Time == 0 { // A change from format 2 may follow cursor, and must not delay the numbering of the others.
 		return max(n.lastTime, cursor)
 	}
-	if n.lastTime = max(n.lastTime+1, change.Time); !change.HasEvenTimes {
+	if n.lastTime = max(n.lastTime+1, change.Time); !change.HasSpacedTimes {
 		return n.lastTime
 	}
-	evenTime := n.lastTime + n.lastTime%2
-	if n.lastTime = evenTime + 1; n.lastTime < n.gapEnd || n.lastTime == cursor {
-		return n.lastTime
+	liveTime := (n.lastTime + eventTimeStride - 1) / eventTimeStride * eventTimeStride
+	if liveTime%1000 == 0 { // isCursorRolledBack attributes a whole millisecond to a client's clock.
+		liveTime += eventTimeStride
 	}
-	return evenTime
+	n.lastTime = liveTime + eventTimeStride - 1
+	// The cursor liveTime+1 excludes this event, which its replayed time would repeat.
+	if replayTime := liveTime + replayTimeOffset; cursor == replayTime || replayTime+1 < n.gapEnd && cursor != liveTime+1 {
+		return replayTime
+	}
+	return liveTime
 }
 
 // checkGap sets the gapEnd of stream. It fails if a partition lacks events from the stream's cursor on, unless it
@@ -35,7 +53,7 @@ func (n *eventNumbering) assignTime(change *viewstate.Change, cursor int64) int6
 func (s *server) checkGap(ctx context.Context, stream *jetstream, table *viewstate.Table, positions []viewstate.SeekResult) error {
 	var gapEnds, restoreEnds []int64
 	for _, position := range positions {
-		stream.numbering.gapEnd = max(stream.numbering.gapEnd, min(position.FeedStart, s.node.Now().UnixMicro())) // A live event must have an even time.
+		stream.numbering.gapEnd = max(stream.numbering.gapEnd, min(position.FeedStart, s.node.Now().UnixMicro())) // A live event must not have a replayed time.
 		if stream.cursor != 0 && stream.cursor < position.GapEnd {
 			gapEnds = append(gapEnds, position.GapEnd)
 		}
@@ -55,21 +73,21 @@ func (s *server) checkGap(ctx context.Context, stream *jetstream, table *viewsta
 	}
 	// The successors of a partition share its gap. Of two different gaps, one may be newer than the cursor.
 	gapEnd := slices.Max(gapEnds)
-	if stream.cursor%2 == 1 && len(slices.Compact(append(gapEnds, restoreEnds...))) == 1 {
-		if isReplayed, err := s.isReplayedCursor(ctx, stream, table, positions); isReplayed || err != nil {
+	if replayTime, isFound := findEventTime(stream.cursor, replayTimeOffset); isFound && len(slices.Compact(append(gapEnds, restoreEnds...))) == 1 {
+		if isReplayed, err := s.isReplayedCursor(ctx, stream, table, positions, replayTime); isReplayed || err != nil {
 			return err
 		}
 	}
 	return fmt.Errorf("OutdatedCursor: events before cursor=%d are missing; resume there or at 1, and fetch the repositories again", gapEnd)
 }
 
-// isReplayedCursor reports whether the odd cursor of stream is the time of an event that had an even one before the gap.
-// A cursor from a clock, or from a change of an earlier format, can be odd too.
-func (s *server) isReplayedCursor(ctx context.Context, stream *jetstream, table *viewstate.Table, positions []viewstate.SeekResult) (isReplayed bool, err error) {
+// isReplayedCursor reports whether replayTime is the time of an event that had a live one before the gap.
+// A cursor from a clock, or from a change of an earlier format, can have the same remainder.
+func (s *server) isReplayedCursor(ctx context.Context, stream *jetstream, table *viewstate.Table, positions []viewstate.SeekResult, replayTime int64) (isReplayed bool, err error) {
 	numbering, options := stream.numbering, stream.options.Load()
 	err = mergeFeeds(ctx, table, positions, stream.cursor, s.barrier, func(change *viewstate.Change) {
 		stream.visitEvents(change, options, func(string, bool, func(*jsonEncoder)) {
-			if numbering.assignTime(change, stream.cursor) == stream.cursor && change.HasEvenTimes {
+			if numbering.assignTime(change, replayTime) == replayTime && change.HasSpacedTimes {
 				isReplayed = true
 			}
 		})

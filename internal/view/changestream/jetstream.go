@@ -33,7 +33,7 @@ const (
 	// maxJetstreamHeadBytes holds that many did:plc in the URL, where standard clients put them.
 	maxJetstreamHeadBytes = 640 << 10
 	// renumberingInterval is how long before a cursor the numbering of events is repeated. The result
-	// is the same unless a partition accepted half a million events within it.
+	// is the same unless the partitions accepted 200,000 events within it.
 	renumberingInterval = time.Second
 	// idlePingInterval keeps a proxy from closing a stream that has no events.
 	idlePingInterval = 30 * time.Second

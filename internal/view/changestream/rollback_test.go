@@ -59,7 +59,9 @@ func TestJetstreamReportsTheGapOfAnOldDiskButNotOfAReboot(t *testing.T) {
 	f.rebootOnlyIndexer(func(string) string { return oldDirectory })
 	key = f.createPost()
 	f.readUntilPost(f.expectGap(lostCursor), key)
+	f.expectGap(lostCursor + 1)
 	f.readUntilPost(keptCursor, key)
+	f.readUntilPost(keptCursor+1, key)
 }
 
 func TestJetstreamReportsTheGapOfARestore(t *testing.T) {
@@ -85,7 +87,9 @@ func TestJetstreamReportsTheGapOfARestore(t *testing.T) {
 	key := f.createPost()
 	f.readUntilPost(f.expectGap(lostCursor), key)
 	f.expectGap((lostCursor/1000 + 1) * 1000)
+	f.expectGap(lostCursor + 1)
 	f.readUntilPost(keptCursor, key)
+	f.readUntilPost(keptCursor+1, key)
 }
 
 func TestKnownIssueJetstreamAcceptsARoundedCursorThatAnOldDiskLacks(t *testing.T) {

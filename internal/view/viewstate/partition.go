@@ -96,8 +96,8 @@ type Change struct {
 	LacksEntries bool
 	// Time is when the partition accepted the change, in Unix microseconds. It never decreases in a feed.
 	Time int64
-	// HasEvenTimes means that the Jetstream events of the change have even times. It is set from format 5 on.
-	HasEvenTimes bool
+	// HasSpacedTimes means that the Jetstream events of the change have evenly spaced times. It is set from format 5 on.
+	HasSpacedTimes bool
 	// SplitOrder is set if a split has copied the change. It is the first slot of the source partition, followed by
 	// 48 bits of the offset there, and orders the changes with the same Time across the successors.
 	SplitOrder int64
