@@ -1,4 +1,4 @@
-# Counts include what lists omit (open for long lists)
+# Counts include what lists omit (open)
 
 ## Found by
 
@@ -15,7 +15,7 @@ A model-run comparison of the manual with its promise that each count of a conve
 
 A count is one stored sum. Labels differ by request, and gates depend on three repositories, so both apply on read, to lists.
 
-## The failed attempt
+## The first failed attempt
 
 For 1 and 2, a read walked the whole list and subtracted what it hides. Both tests then passed. Times are from a busy shared machine,
 with the tests' in-memory partition.
@@ -29,14 +29,21 @@ with the tests' in-memory partition.
 Anyone could so disable every feed that shows a post, which is worse than a high count, and a profile with 8 million followers could not
 be read at all. The change was undone.
 
-## The fix for short lists
+## The second failed attempt
 
-The walk is now bounded: a whole list of up to 1,000 items, 5,000 such items in a response, and otherwise the newest 100. It runs only for a restricting
-gate, or if a redacting labeler of the request has issued a takedown. A count whose list needs an unavailable partition is omitted.
-`postsCount`, `followsCount`, and the counts that apps and rankings read, still ignore labels.
+The walk was bounded: a whole list of up to 1,000 items, 5,000 such items in a response, and otherwise the newest 100. It ran only for a restricting
+gate, or if a redacting labeler of the request had issued a takedown. Both tests passed. An independent, model-run test of the fixes of views then
+found four regressions on separate processes, with one takedown label of a default labeler:
 
-Such a request loads up to four lists for each post, so a view with a default labeler needs more fills and more cache. A cached author feed of 30 posts with
-100 likes each took 1.85 ms instead of 1.60 ms (medians of 301 reads, with the test client's time, on a busy machine).
+| Read | Without the walk | With it |
+|---|---|---|
+| A cached page of 50 posts with 100 likes, reposts and replies each | 116 µs of CPU | 1,320 and 1,478 µs |
+| A cached feed after two deleted replies, with another partition down | 200 | 503 for the whole outage |
+| A cached post with `Mumble-Min-Rev`, with another partition down | A response | A panic, and a closed connection |
+| A post with 201 visible and 300 redacted replies | Always 501 | 201, and 501 without `Mumble-Incomplete` with a partition down |
+
+A paused partition also delayed a cached feed by 5 s, and then failed it. The panic could be fixed, but the CPU time and the dependence on every
+partition come from walking lists on each read, and a default labeler usually has a takedown. That is worse than a high count, so this change was undone too.
 
 ## Rejected
 
@@ -48,6 +55,6 @@ Such a request loads up to four lists for each post, so a view with a default la
 
 ## Tests
 
-`TestCountsExcludeRedactedRecordsAndAccounts`, `TestCountExcludesRefusedRepliesBeyondTheNewestHundred`,
-`TestCountWhoseListNeedsAFailedPartitionIsOmitted`, `TestKnownIssueCountOfALongListIncludesHiddenItems`,
+`TestKnownIssueCountIncludesARedactedLike`, `TestKnownIssueCountIncludesARefusedReplyBeyondTheNewestHundred`,
 `TestKnownIssueHiddenAccountLeavesCountsInParts`.
+`TestTakedownLabelKeepsCachedCountsAvailableWithAFailedPartition` fails with the second attempt.

@@ -118,7 +118,7 @@ The limit on a write's wait gained an earlier refusal.
 
 | Test | Verdict |
 |---|---|
-| `TestCountsExcludeRedactedRecordsAndAccounts` | **Another input**: it names the labeler in a header. The former is **restored** as `TestCountExcludesALikeThatADefaultLabelerRedacts`, and passes. |
+| `TestKnownIssueCountIncludesARedactedLike` | Its replacement had **another input**. The fix was later [undone](counts-differ-from-lists.md), and this test is **restored** unchanged. |
 | `TestEmptyRelayLearnsTheMembersOfAHostFromAnotherRelay` | It waits 30 s, where the expected failure gave up after 3 s. Kept, since no time is promised. It passed 3 of 3 runs with 3 s. |
 | `TestInboundListsAreIncompleteWhileAnAccountWithoutEntriesIsUnknown` | It checks more lists, but first waits for the feed. The former passed 3 of 3 runs. |
 | `TestDamageJustBeforeAPowerLossIsReported` | The fsync is delayed, not blocked, because the write now waits for it. It requires a specific error. |

@@ -142,11 +142,6 @@ func (s *Selection) LoadMisses() (err error) {
 	return nil
 }
 
-// MayRedact reports whether IsRedacted can be true for any URI.
-func (s *Selection) MayRedact() bool {
-	return s != nil && slices.ContainsFunc(s.choices, func(chosen choice) bool { return chosen.redacts && chosen.hasTakedowns.Load() })
-}
-
 // IsRedacted reports whether a DID or a record URI has a takedown that the request asks the view to apply.
 func (s *Selection) IsRedacted(uri string) bool { return s != nil && s.hasRedaction(uri, false) }
 

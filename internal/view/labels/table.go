@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -61,8 +60,6 @@ type table struct {
 	progress atomic.Pointer[progress]
 	// filter has the subject of every row.
 	filter atomic.Pointer[bloom.Filter]
-	// hasTakedowns means that some row has one of takedownValues.
-	hasTakedowns atomic.Bool
 	// cacheMu is read-locked from reading a subject until it is cached, so that no invalidation falls in between.
 	cacheMu sync.RWMutex
 	cache   *otter.Cache[string, []renderedLabel]
@@ -103,8 +100,7 @@ func formatKey(uri, value string) []byte { return []byte(labelPrefix + uri + "\x
 func (t *table) buildFilter() error {
 	filter := bloom.New(max(minFilterBytes, 2*filterBytesPerRow*t.progress.Load().RowCount))
 	err := store.Scan(t.db, store.PrefixBounds([]byte(labelPrefix)), func(key, _ []byte) error {
-		uri, value, _ := bytes.Cut(key[len(labelPrefix):], []byte{0})
-		t.hasTakedowns.CompareAndSwap(false, slices.Contains(takedownValues, string(value)))
+		uri, _, _ := bytes.Cut(key[len(labelPrefix):], []byte{0})
 		filter.Add(xxhash.Sum64String(getSubject(string(uri))))
 		return nil
 	})
@@ -143,7 +139,6 @@ func (t *table) applyLabels(labels []label, state streamState) (limitErr error) 
 		}
 		next.RowCount, next.ByteCount = next.RowCount+addedRowCount, next.ByteCount+addedBytes
 		filter.Add(xxhash.Sum64String(getSubject(received.getURI())))
-		t.hasTakedowns.CompareAndSwap(false, received.isTakedown())
 		if err := batch.Set(key, received.Value, nil); err != nil {
 			return err
 		}

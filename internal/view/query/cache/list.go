@@ -138,14 +138,6 @@ func (r *Reader) List(index viewstate.IndexID, key string) *List {
 	return r.getList(index, key, false)
 }
 
-// OptionalList is List for a caller that only corrects a count, and can do without it.
-func (r *Reader) OptionalList(index viewstate.IndexID, key string) (list *List, isKnown bool) {
-	if list = find(r, &r.store.lists, getListKey(index, key, false)); list != nil || !r.CanFill() {
-		return list, list != nil
-	}
-	return r.getList(index, key, false), true
-}
-
 // SourceList returns the entries of source in a Distinct index that has at most one entry per
 // record, or nil on a miss.
 func (r *Reader) SourceList(index viewstate.IndexID, source ids.DID) *List {

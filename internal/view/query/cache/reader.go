@@ -3,7 +3,6 @@ package cache
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -57,11 +56,6 @@ func (r *Reader) CountMisses() int64 { return r.missCount }
 
 // FailForPartialCell fails a read that needs what one of its cells lacks, because a partition did not answer.
 func (r *Reader) FailForPartialCell() { r.err = *r.generation.omissionCause.Load() }
-
-// CanFill reports whether the feed of every partition is connected, so that a miss is likely to be filled.
-func (r *Reader) CanFill() bool {
-	return r.generation.tableErr == nil && !slices.ContainsFunc(r.generation.feeds, func(f *feed) bool { return f.checkHealth(f.state.Load()) != nil })
-}
 
 // RequireLongRead declares that the assembly can take a millisecond or more. If it returns false,
 // the assembly should return at once; it is repeated under a lock that delays no other read.

@@ -37,8 +37,6 @@ type Builder struct {
 	lastThreadgate *Gate
 	// listBlocks has the results of findBlockedList in this assembly.
 	listBlocks map[listBlockKey]listBlock
-	// deepItemCount is bounded by maxDeepItems.
-	deepItemCount int64
 }
 
 // viewer holds the relations of the account on whose behalf the response is built.
@@ -116,11 +114,11 @@ func (b *Builder) AppendInt(prefix string, value int64) {
 
 // appendCount appends prefix, and then the length of the list of key in index, if that is known.
 func (b *Builder) appendCount(prefix string, index viewstate.IndexID, key string) {
-	count, isKnown := b.Reader.OptionalCount(index, key)
-	if isKnown {
-		count, isKnown = b.subtractHidden(index, key, count, nil)
+	if count, isKnown := b.Reader.OptionalCount(index, key); isKnown {
+		b.AppendInt(prefix, count)
+	} else {
+		b.IsIncomplete = true
 	}
-	b.appendKnownCount(prefix, count, isKnown)
 }
 
 // AppendBool appends prefix, and then value.

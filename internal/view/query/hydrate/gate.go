@@ -7,7 +7,11 @@ import (
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/render"
+	"mumble.social/mumble/internal/view/viewstate"
 )
+
+// maxCheckedReplies is the number of a post's newest replies that its count checks against a threadgate.
+const maxCheckedReplies = 100
 
 // Gate is the threadgate or postgate of one post. Its rules are evaluated on each read, so that the
 // result depends only on the repositories, and not on the order in which a view received them.
@@ -144,16 +148,30 @@ func (b *Builder) IsDetached(post, quoted *Post) bool {
 	return gate != nil && (gate.Excludes(post.URI) || b.ViolatesGate(gate, post.URI))
 }
 
-// CountReplies returns the number of replies to a visible post, without those that are redacted or violate a threadgate.
+// CountReplies returns the number of replies to a visible post, without those that violate a threadgate.
 func (b *Builder) CountReplies(post *Post) (count int64, isKnown bool) {
 	if count = int64(post.Content.Counts[bsky.IndexReplies]); count == 0 || post.Content.LacksCounts {
 		return 0, !post.Content.LacksCounts
 	}
 	gate := b.FindThreadgate(post)
-	if gate != nil && (!gate.IsRestricted || gate.isUnknown()) {
-		gate = nil
+	if gate == nil || !gate.IsRestricted || gate.isUnknown() {
+		return count, true
 	}
-	return b.subtractHidden(bsky.IndexReplies, post.URI, count, gate)
+	var replies cache.Merger
+	replies.Reset(b.Reader, viewstate.Position{})
+	replies.AddList(b.Reader.List(bsky.IndexReplies, post.URI))
+	for checkedCount := 0; checkedCount < maxCheckedReplies; {
+		item := replies.Next()
+		if item == nil {
+			break
+		}
+		if b.Reader.OmitIfLate(item) {
+			count--
+		} else if checkedCount++; b.ViolatesGate(gate, item.URI()) {
+			count--
+		}
+	}
+	return count, true
 }
 
 // AppendThreadgate appends the member "threadgate", unless gate is nil or its author is withheld.

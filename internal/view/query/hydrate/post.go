@@ -140,17 +140,21 @@ func (b *Builder) appendPostMembers(post *Post) {
 }
 
 func (b *Builder) appendAuthorAndCounts(post *Post) {
+	counts := &post.Content.Counts
 	b.Append(`,"author":`)
 	b.AppendProfileBasic(post.Author)
 	b.appendRepoRev(post.Author)
-	replyCount, isKnown := b.CountReplies(post)
-	b.appendKnownCount(`,"replyCount":`, replyCount, isKnown)
+	if replyCount, isKnown := b.CountReplies(post); isKnown {
+		b.AppendInt(`,"replyCount":`, replyCount)
+	} else {
+		b.IsIncomplete = true
+	}
 	if post.Content.LacksCounts {
 		return
 	}
-	b.appendEngagementCount(`,"repostCount":`, bsky.IndexReposts, post)
-	b.appendEngagementCount(`,"likeCount":`, bsky.IndexLikes, post)
-	b.appendEngagementCount(`,"quoteCount":`, bsky.IndexQuotes, post)
+	b.AppendInt(`,"repostCount":`, int64(counts[bsky.IndexReposts]))
+	b.AppendInt(`,"likeCount":`, int64(counts[bsky.IndexLikes]))
+	b.AppendInt(`,"quoteCount":`, int64(counts[bsky.IndexQuotes]))
 }
 
 func hasQuote(post *Post) bool {
