@@ -111,7 +111,7 @@ An independent, model-run review read these and ran most of them once, without m
 | `TestKnownIssueRebootedHostWaitsForTheDirectoryBehindALargeRepair` | As strict; its set-up had a race. |
 | `TestRollingUpgradeUnderLoad`, `TestContinuousChangesDoNotPreventASlowPasswordChange` | Stricter: they only gain cases. |
 
-## The changes from 65ec557 to b50fbf9
+## The changes from 65ec557 to d298b1e
 
 An independent, model-run review read these, and ran three former tests on the new code. It made no mutations. No workload changed, and no promise was weakened.
 The limit on a write's wait gained an earlier refusal.
@@ -122,9 +122,12 @@ The limit on a write's wait gained an earlier refusal.
 | `TestEmptyRelayLearnsTheMembersOfAHostFromAnotherRelay` | It waits 30 s, where the expected failure gave up after 3 s. Kept, since no time is promised. It passed 3 of 3 runs with 3 s. |
 | `TestInboundListsAreIncompleteWhileAnAccountWithoutEntriesIsUnknown` | It checks more lists, but first waits for the feed. The former passed 3 of 3 runs. |
 | `TestDamageJustBeforeAPowerLossIsReported` | The fsync is delayed, not blocked, because the write now waits for it. It requires a specific error. |
-| `TestSoleVoterThatLearnsOfLaterMembersNeverStartsAgain`, and the expected failures of a grown group and of a lost majority | They gained a reboot. `TestDiskFromAGroupOfOneWaitsForTheMembersThatItsMachineKnows` and `TestLostMajorityReusesNoSequenceNumber` have the former inputs. |
+| `TestSoleVoterThatLearnsOfLaterMembersNeverStartsAgain`, and the expected failure of a grown group | They gained a reboot. `TestDiskFromAGroupOfOneWaitsForTheMembersThatItsMachineKnows` has the former input. |
+| The expected failures of a lost majority, of refused replies and of a cached `did:web` document | Their fixes were undone. Each has its original input again, and a row in the README. |
+| Jetstream's tests of rebuilds, restores and old disks | Stricter: they also resume at a time plus 1. The expected times follow the new stride. |
+| The tests of the supplied proxy | The same assertions. A view uses the new upstream, as the manual says. |
 | The expected failures of `putPreferences` and of a write after a move | Only renamed: their inputs **still fail**. The fixes cover other inputs. |
-| Former expected failures of eight restores and reboots, a directory without its key, a pool of writes, a purge, a catch-up, Jetstream, refused replies and a timeline | The same inputs, and as strict or stricter |
+| Former expected failures of eight restores and reboots, a directory without its key, a pool of writes, a purge, a catch-up, Jetstream and a timeline | The same inputs, and as strict or stricter |
 | The independent checker, and `TestCheckerRequiresARevisionOnceANodeHasReportedOne`, removed | Stricter: the checker is that of 5cdfee9 again, and the test covered only its exemption. |
 | Mocks, fixtures and the set-up of `test/hostcost` | No assertion changed. |
 
