@@ -1,15 +1,17 @@
-# A host that restarted on an empty disk denied its accounts
+# A host that restarts on an empty disk denies its accounts
 
 **Found by** an independent, model-run test of replication and the operator's tools, as a lead that was then reproduced on real processes.
 
-**Symptom.** The host was ready, answered `RepoNotFound`, and gave an existing handle to a new sign-up. Views dropped its accounts
+**Symptom.** The host is ready, answers `RepoNotFound`, and gives an existing handle to a new sign-up. Views drop its accounts
 until a restore.
 
-**Cause.** A host without secrets generated new ones, and asked nobody whether it had existed.
+**Cause.** A host without secrets generates new ones, and asks nobody whether it has existed.
 
-**Fix.** It first asks every `--relay`, and waits while one is silent or has a cursor in its stream. Views keep the accounts meanwhile.
+**Failed attempt.** 52195ea made an empty host wait while a `--relay` was silent or had a cursor in its stream. It was reverted, for three reasons:
 
-**Cost.** A new host's first start waits for its relays, or for `--recovery-timeout`. To give up a lost host's accounts, start it once without
-`--relay`. A host without a relay cannot tell a lost disk from a first start.
+- A cursor is an unsigned claim. One lying relay kept a new host from ever starting, even with `--recovery-timeout`.
+- A deliberate reinstallation at the same URL, with the same flags, never became ready. It has the same disk, flags and peers as an accident,
+  so only a new flag could tell them apart.
+- Every first start depended on every relay.
 
-**Test.** `TestHostOnAnEmptyDiskDoesNotDenyTheAccountsThatItsRelayHas`.
+**Open.** `TestKnownIssueHostOnAnEmptyDiskDeniesTheAccountsThatItsRelayHas`.

@@ -39,13 +39,8 @@ type Recovery struct {
 // before the host answers anything. It waits for every relay, since each may have events that the others
 // lack. CheckUnconfirmedRelays later compares those that Recovery.Timeout has skipped.
 func (s *Service) Recover(ctx context.Context, recovery Recovery) error {
-	isEmpty := !s.Store.HasSecrets()
-	if isEmpty {
-		if err := s.waitUntilKnownNew(ctx, recovery.Timeout); err != nil {
-			return err
-		}
-	}
 	startedAt, lastSeq := s.Committer.Clock.Now(), s.Store.Group.Events().LastSeq()
+	isEmpty := !s.Store.HasSecrets()
 	if err := s.beginRecovery(ctx, startedAt); err != nil || isEmpty { // New secrets can verify nothing.
 		return err
 	}
