@@ -206,3 +206,17 @@ Three more pairs of `purge-random` ran in turn on an otherwise idle VM. 6324247 
 | Commits that views fetched from hosts | 6.7, 4.2, 3.9 GB | 23, 0, 3 KB |
 | Lag | 52, 16, 24 | 356, 22, 47 |
 | Lost, s | 400, 13, 17 | 230, 26, 14 |
+
+b50fbf9 has all of those fixes. One pair of each workload ran in turn on another VM. All six fail, without a wrong answer.
+
+| Workload | Commit | Deletes p50 / p99 | Freshness p99 in the purge | Read p99 before / during | Failed reads | Write p99 | Hosts' cores before | Lag | Lost, s |
+|---|---|---|---|---|---|---|---|---|---|
+| `purge-random` | e71e2c6 | 34,410 / 81,590 | 31,950 | 9.6 / 1,772 | 1,664 | 1,147 | 4.5 | 440 | 40 |
+| | b50fbf9 | 21,140 / 40,630 | 3,420 | 9.0 / 584 | 154 | 1,485 | 5.5 | 46 | 31 |
+| `purge-contiguous` | e71e2c6 | 93 / 1,070 | 520 | 8.8 / 108 | 0 | 61 | 4.6 | 11.6 | 36 |
+| | b50fbf9 | 107 / 829 | 310 | 14 / 121 | 0 | 125 | 5.5 | 12.6 | 11 |
+| `directory-outage` | e71e2c6 | | | 6.0 / 402 | 0 | 19 | 2.4 | 5.2 | 1.2 |
+| | b50fbf9 | | | 7.0 / 53 | 0 | 40 | 3.2 | 3.0 | 2.9 |
+
+In `purge-random` the release's views fetched 5.4 GB of commits from hosts, and those of b50fbf9 none. The processors were 13% idle, and 5% waiting for the disk.
+Hosts now take 20 to 35% more processor time than the release's at the same load. [The second fsync](damaged-last-commit.md) is the likely addition, which was not isolated.
