@@ -8,6 +8,6 @@
 
 **Fix.** Each post is sent with `swapCommit`, so any later commit invalidates a delayed request. An edited draft takes a new key, and checks its former keys after it has read the commit.
 
-**Cost.** One more request for each post. A post fails, and stays a draft, if other writes overtake 20 attempts.
+**Cost.** One more request for each post. Other writes could [starve a post](web-post-starved-by-other-writes.md).
 
 **Tests.** In `test/browser`: "a delayed version of a draft does not appear after the edited post is deleted", "an edited draft does not take the URI of its deleted post on a host without request IDs".

@@ -8,6 +8,6 @@
 
 **Fix.** With `versionOnly`, the host answers without the directory. If the read fails, the write is not sent, unless the host refuses the method.
 
-**Cost.** A host of an earlier release needs the directory for these writes of the browser.
+**Cost.** None, after [a correction](web-settings-on-an-earlier-host-need-the-directory.md) for hosts of earlier releases.
 
 **Tests.** `TestMigrationVersionIsReadableWithoutTheDirectory`, and in `test/browser`: "a mute is not sent if its version cannot be read".

@@ -177,3 +177,79 @@ test('a mute is not sent if its version cannot be read', async (t) => {
   await assert.rejects(page.evaluate(async (did) => (await import(new URL('api/mutes.js', document.querySelector('script[type=module]').src))).setMuted(did, true), did), /did not respond/)
   assert.doesNotMatch(JSON.stringify(await callXrpc(account.hostUrl, 'app.bsky.actor.getPreferences', { token: account.accessJwt })), new RegExp(did))
 })
+
+test('a post is published although another write precedes each of its requests', async (t) => {
+  const account = await createAccount('busywriter')
+  const page = await openClient(t, { account })
+  await page.route(/repo\.createRecord/, (route) => createRecords(account, 'test.mumble.item', [{}]).then(() => route.continue()))
+  await findButton(page, 'New post').click()
+  await submitDraft(page, 'Contended')
+  assert.equal((await listPostKeys(account)).length, 1)
+})
+
+for (const [name, state] of [['opentabwriter', 'open'], ['closedtabwriter', 'closed']]) {
+  test(`a draft that another tab has corrected is not published again by the tab that was ${state}`, async (t) => {
+    const account = await createAccount(name)
+    const page = await openClient(t, { account })
+    await delayRequests(page, /repo\.createRecord/)
+    await submitUnconfirmedDraft(page, 'helo')
+    const tab = await page.context().newPage()
+    await tab.goto(viewUrl)
+    await findButton(tab, 'New post').click()
+    await tab.getByLabel('Text', { exact: true }).fill('hello')
+    await waitUntil(async () => assert.match(await tab.evaluate(() => Object.values(localStorage).join()), /"text":"helo"/))
+    if (state === 'closed') await page.reload()
+    await submitDraft(tab, 'hello')
+    if (state === 'closed') await findButton(page, 'New post').click()
+    await findButton(page, 'Post').click()
+    await waitForText(page, 'An earlier version of this draft was published')
+    assert.deepEqual((await listRecords(account, POSTS)).map(({ text }) => text), ['hello'])
+  })
+}
+
+async function submitDisplayName(page, displayName) {
+  await page.getByLabel('Display name').fill(displayName)
+  await findButton(page, 'Save').click()
+}
+
+test('the former name is saved again after an unconfirmed profile write', async (t) => {
+  const account = await createAccount('namerestorer')
+  await createRecords(account, PROFILE, [{ displayName: 'Alice' }], 'self')
+  const page = await openClient(t, { account })
+  await page.goto(`${viewUrl}/#/edit-profile`)
+  await page.route(/repo\.putRecord/, (route) => route.fetch().then(() => route.abort()))
+  await submitDisplayName(page, 'Mistake')
+  await waitForText(page, 'did not respond')
+  await page.unrouteAll()
+  await submitDisplayName(page, 'Alice')
+  await page.waitForURL(/#\/profile/)
+  assert.equal((await listRecords(account, PROFILE))[0].displayName, 'Alice')
+})
+
+test('an unconfirmed profile write that is repeated after a reload does not undo a later edit', async (t) => {
+  const account = await createAccount('profilereloader')
+  await createRecords(account, PROFILE, [{ displayName: 'Alice' }], 'self')
+  const page = await openClient(t, { account })
+  await page.goto(`${viewUrl}/#/edit-profile`)
+  const forwardRequests = await delayRequests(page, /repo\.putRecord/)
+  await submitDisplayName(page, 'Mistake')
+  await waitForText(page, 'did not respond')
+  await page.unrouteAll()
+  await page.reload()
+  for (const displayName of ['Mistake', 'Alice']) {
+    await submitDisplayName(page, displayName)
+    await page.getByRole('heading', { name: displayName }).first().waitFor()
+    await page.goto(`${viewUrl}/#/edit-profile`)
+  }
+  await forwardRequests()
+  assert.equal((await listRecords(account, PROFILE))[0].displayName, 'Alice')
+})
+
+test('a mute is sent to a host of an earlier release while the directory is down', async (t) => {
+  const [account, did] = [await createAccount('format3muter'), `did:plc:${'a'.repeat(24)}`]
+  const page = await openClient(t, { account })
+  const json = { error: 'ServiceUnavailable', message: `the identity of ${account.did} is unavailable: connection refused` }
+  await page.route(/checkAccountStatus/, async (route) => route.fulfill({ response: await route.fetch(), status: 503, json }))
+  await page.evaluate(async (did) => (await import(new URL('api/mutes.js', document.querySelector('script[type=module]').src))).setMuted(did, true), did)
+  assert.match(JSON.stringify(await callXrpc(account.hostUrl, 'app.bsky.actor.getPreferences', { token: account.accessJwt })), new RegExp(did))
+})

@@ -20,19 +20,27 @@ import (
 // derivedPreferenceType is computed by the reference PDS, and not stored.
 const derivedPreferenceType = "app.bsky.actor.defs#declaredAgePref"
 
-// keepLaterPreferences sets State.HasLaterPreferences if the new host received other preferences after the backup's
-// were downloaded. status.MigrationVersion is the time of the last upload.
+// keepLaterPreferences sets State.HasLaterPreferences if the new host may have received other preferences after the
+// backup's were downloaded. status.MigrationVersion is the time of the last putPreferences or importRepo, so the
+// backup's may still be later, and are saved.
 func (m *migration) keepLaterPreferences(ctx context.Context, status accountStatus) error {
 	version, err := ids.ParseTID(status.MigrationVersion)
 	if err != nil || m.openBackup().HasPreferencesSince(version.Time()) {
 		return nil // saveReplacedPreferences applies.
 	}
 	stored, local, err := m.readBothPreferences(ctx)
-	if err == nil && len(stored.Items) > 0 && !maps.Equal(buildPreferenceSet(stored), buildPreferenceSet(local)) {
-		m.state.HasLaterPreferences = true
-		m.addWarning("the new host keeps the preferences and drafts that were copied to it after the backup; those in %s were not uploaded", m.BackupDirectory)
+	if err != nil || len(stored.Items) == 0 || maps.Equal(buildPreferenceSet(stored), buildPreferenceSet(local)) {
+		return err
 	}
-	return err
+	if local.Items != nil {
+		path, err := m.writePreferencesCopy(local)
+		if err != nil {
+			return err
+		}
+		m.addWarning("the new host keeps its preferences and drafts, because a move to it ran after the backup; to use the backup's, which may be later, send %s to putPreferences", path)
+	}
+	m.state.HasLaterPreferences = true
+	return nil
 }
 
 // saveReplacedPreferences writes the new host's preferences to Config.OtherCopyDirectory if the backup lacks any of them.
@@ -45,16 +53,22 @@ func (m *migration) saveReplacedPreferences(ctx context.Context) error {
 	if maps.DeleteFunc(replacedItems, func(item string, _ bool) bool { return localItems[item] }); len(replacedItems) == 0 {
 		return nil
 	}
-	content, err := xrpc.MarshalUnescaped(stored)
-	if err := errors.Join(err, os.MkdirAll(m.OtherCopyDirectory, 0o700)); err != nil {
-		return err
-	}
-	path := filepath.Join(m.OtherCopyDirectory, fmt.Sprintf("preferences-%.8x.json", sha256.Sum256(content)))
-	if err := renameio.WriteFile(path, content, 0o600); err != nil {
+	path, err := m.writePreferencesCopy(stored)
+	if err != nil {
 		return err
 	}
 	m.addWarning("the backup replaced other preferences and drafts on the new host, which may be later; to restore them, send %s to putPreferences", path)
 	return m.SaveState(m.state)
+}
+
+// writePreferencesCopy writes preferences to a file in Config.OtherCopyDirectory, and returns its path.
+func (m *migration) writePreferencesCopy(preferences backup.Preferences) (string, error) {
+	content, err := xrpc.MarshalUnescaped(preferences)
+	if err := errors.Join(err, os.MkdirAll(m.OtherCopyDirectory, 0o700)); err != nil {
+		return "", err
+	}
+	path := filepath.Join(m.OtherCopyDirectory, fmt.Sprintf("preferences-%.8x.json", sha256.Sum256(content)))
+	return path, renameio.WriteFile(path, content, 0o600)
 }
 
 // readBothPreferences returns the preferences of the new host and those of the backup.

@@ -11,9 +11,16 @@ import { POST_COLLECTION, generateTid } from './syntax.js';
 const REPETITION_TIMEOUT_MS = 60 * 60_000;
 
 /**
- * The last three fields are set once a request may have reached the host. formerKeys are the record keys of earlier, unconfirmed versions.
+ * The last three fields are set once a request may have reached the host. formerKeys are the record keys of its other unconfirmed versions.
  * @typedef {{text: string, pollText?: string, rkey?: string, createdAt?: string, sentContent?: string, formerKeys?: string[]}} DraftFields
  */
+
+/** Adds the record keys of edited to fields.formerKeys, if it is another version of that draft. Returns whether it is. @param {DraftFields} fields @param {DraftFields} edited */
+function mergeVersionKeys(fields, { rkey = '', formerKeys = [] }) {
+  if (!formerKeys.some((key) => key === fields.rkey || fields.formerKeys?.includes(key))) return false;
+  fields.formerKeys = [...new Set([...(fields.formerKeys ?? []), ...formerKeys, rkey])].filter((key) => key !== fields.rkey);
+  return true;
+}
 
 export class StoredDraft {
   #did = requireSession().did;
@@ -47,7 +54,17 @@ export class StoredDraft {
   observeStorage({ key, newValue }) {
     const { rkey, createdAt, sentContent, formerKeys } = (key === this.#storageKey && JSON.parse(newValue ?? 'null')) || {};
     if (createdAt && rkey === this.fields.rkey) Object.assign(this.fields, { createdAt, sentContent, formerKeys });
+    if (newValue && key?.startsWith(this.#keyPrefix)) mergeVersionKeys(this.fields, JSON.parse(newValue));
     this.#separateIfReplaced();
+  }
+
+  /** Adds the new record key to the versions that other tabs have stored, because a closed tab observes nothing. */
+  #updateStoredVersions() {
+    for (const [key, text] of Object.entries(localStorage)) {
+      if (key === this.#storageKey || !key.startsWith(this.#keyPrefix)) continue;
+      const fields = JSON.parse(text);
+      if (mergeVersionKeys(fields, this.fields)) localStorage.setItem(key, JSON.stringify(fields));
+    }
   }
 
   /** Moves the draft to a storage key of its own if another tab has replaced it. */
@@ -85,6 +102,7 @@ export class StoredDraft {
     const { rkey: sentKey = '', formerKeys: earlierKeys = [] } = this.fields;
     if (isEdited && !(await findRecord({ collection: POST_COLLECTION, rkey: sentKey }))) {
       this.saveFields({ rkey: undefined, createdAt: undefined, formerKeys: [...earlierKeys, sentKey] });
+      this.#updateStoredVersions();
     }
     const isRepetition = Date.now() - Date.parse(this.fields.createdAt ?? '') < REPETITION_TIMEOUT_MS;
     this.saveFields({ sentContent, createdAt: isRepetition ? this.fields.createdAt : new Date().toISOString() });

@@ -1,5 +1,5 @@
 // Creates a post, and its poll in the same commit. It only creates, so it cannot replace a post that has the key.
-// Each request has a swapCommit, so any later commit invalidates a delayed one.
+// A request has a swapCommit, so any later commit invalidates a delayed one.
 
 import { POLL_COLLECTION, buildPostFields, findRecord } from './records.js';
 import { callHost } from './session.js';
@@ -7,7 +7,8 @@ import { POST_COLLECTION } from './syntax.js';
 import { describeUnknownOutcome, retryWrite, writeRecord } from './writes.js';
 import { XrpcError, hasErrorCode } from './xrpc.js';
 
-const MAX_SWAP_ATTEMPTS = 20;
+/** After this many conflicts swapCommit is omitted, so that another app's writes cannot starve a post. */
+const MAX_SWAP_ATTEMPTS = 3;
 
 /** Returns the JSON of record without its time, and with sorted keys. @param {object | undefined} record */
 function formatContent(record) {
@@ -23,7 +24,7 @@ async function compareWithHost(records, rkey) {
   return records.every((record, index) => formatContent(record) === formatContent(stored[index])) ? 'published' : 'different';
 }
 
-/** @param {{$type: string}[]} records @param {string} repo @param {string} rkey @param {string} swapCommit */
+/** @param {{$type: string}[]} records @param {string} repo @param {string} rkey @param {string} [swapCommit] */
 function sendRecords(records, repo, rkey, swapCommit) {
   const writes = records.map((value) => ({ $type: 'com.atproto.repo.applyWrites#create', collection: value.$type, rkey, value }));
   return records.length > 1
@@ -35,20 +36,19 @@ function sendRecords(records, repo, rkey, swapCommit) {
 
 /** @param {{$type: string}[]} records @param {Attempt} attempt @returns {Promise<PublicationOutcome>} */
 async function createRecordsInOrder(records, { repo, rkey, formerKeys }) {
-  for (let attemptCount = 0; attemptCount < MAX_SWAP_ATTEMPTS; attemptCount++) {
-    const { cid } = await callHost('com.atproto.sync.getLatestCommit', { parameters: { did: repo } });
+  for (let attemptCount = 0; ; attemptCount++) {
+    const { cid } = attemptCount < MAX_SWAP_ATTEMPTS ? await callHost('com.atproto.sync.getLatestCommit', { parameters: { did: repo } }) : { cid: undefined };
     const formerPosts = await Promise.all(formerKeys.map((formerKey) => findRecord({ collection: POST_COLLECTION, rkey: formerKey })));
     if (formerPosts.some(Boolean)) return 'different';
     try {
       return await createRecords(records, repo, rkey, cid);
     } catch (error) {
-      if (!hasErrorCode(error, 'InvalidSwap')) throw error;
+      if (!cid || !hasErrorCode(error, 'InvalidSwap')) throw error;
     }
   }
-  throw new Error('Another app kept writing to your account. Try again.');
 }
 
-/** @param {{$type: string}[]} records @param {string} repo @param {string} rkey @param {string} swapCommit @returns {Promise<PublicationOutcome>} */
+/** @param {{$type: string}[]} records @param {string} repo @param {string} rkey @param {string} [swapCommit] @returns {Promise<PublicationOutcome>} */
 async function createRecords(records, repo, rkey, swapCommit) {
   try {
     const { commit, unchanged } = await sendRecords(records, repo, rkey, swapCommit);

@@ -121,15 +121,19 @@ export async function getProfileRecord() {
 /** Keeps every other field, also one that another device has just changed. @param {Partial<Profile>} texts @param {Blob} [avatar] */
 export async function updateProfile(texts, avatar) {
   const changes = { ...texts, ...(avatar && { avatar: await uploadBlob(avatar) }) };
+  const storageKey = `mumble.profileRequestId ${requireSession().did}`; // The ID must outlive a reload.
+  unconfirmedProfileRequestId ??= localStorage.getItem(storageKey) ?? undefined;
   for (let attemptCount = 0; attemptCount < MAX_PROFILE_ATTEMPTS; attemptCount++) {
     const { cid, value } = await retryWrite(getProfileRecord);
     // The host recognizes a retry only if its record is the same too.
     const input = { ...PROFILE_KEY, record: { ...value, $type: PROFILE_KEY.collection, ...changes }, swapRecord: cid };
     const isReused = unconfirmedProfileRequestId !== undefined;
     const requestId = (unconfirmedProfileRequestId ??= generateTid());
+    localStorage.setItem(storageKey, requestId);
     try {
       const { unchanged } = await retryWrite(() => writeRecord('putRecord', input, requestId));
       unconfirmedProfileRequestId = undefined;
+      localStorage.removeItem(storageKey);
       // Otherwise the host may have executed the failed save, and another device may have replaced it since.
       if (!isReused || !unchanged) return;
     } catch (error) {

@@ -6,6 +6,8 @@ import { hasErrorCode } from './xrpc.js';
 const MAX_ATTEMPTS = 5;
 /** With these, a host refuses checkAccountStatus to this session, or lacks the method. */
 const REFUSAL_STATUSES = [400, 403, 404, 501];
+/** A host of format 2 or 3 ignores versionOnly, and has no migrationVersion. Only this message identifies its directory error. */
+const DIRECTORY_ERROR_PATTERN = /^the identity of \S+ is unavailable/;
 
 /** A standard host has no migrationVersion. @param {string} [migrationVersion] @returns {Record<string, string>} */
 export function formatVersionHeader(migrationVersion) {
@@ -17,7 +19,7 @@ export async function writeInOrder(write) {
   for (let attemptCount = 1; ; attemptCount++) {
     // With versionOnly, a Mumble host answers without the directory.
     const { migrationVersion } = await callHost('com.atproto.server.checkAccountStatus', { parameters: { versionOnly: 'true' } }).catch((error) => {
-      if (!REFUSAL_STATUSES.includes(error.status)) throw error;
+      if (!REFUSAL_STATUSES.includes(error.status) && !DIRECTORY_ERROR_PATTERN.test(error.message)) throw error;
       return {};
     });
     try {

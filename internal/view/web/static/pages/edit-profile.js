@@ -15,10 +15,14 @@ export async function loadEditProfilePage() {
   const nameInput = createElement('input', { value: previous.value.displayName, dir: 'auto' });
   const descriptionInput = createElement('textarea', { rows: 4, dir: 'auto' }, previous.value.description);
   const avatarInput = createElement('input', { type: 'file', accept: 'image/*' });
+  /** @type {Set<string>} A failed save may have changed these fields on the host. */
+  const sentNames = new Set();
   const saveProfile = async () => {
     const file = avatarInput.files?.[0];
     const avatar = file && (await prepareImage(file, MAX_AVATAR_SIDE_PIXELS)).blob;
-    const changedInputs = Object.entries({ displayName: nameInput, description: descriptionInput }).filter(([, input]) => input.value !== input.defaultValue);
+    const changedInputs = Object.entries({ displayName: nameInput, description: descriptionInput })
+      .filter(([name, input]) => sentNames.has(name) || input.value !== input.defaultValue);
+    for (const [name] of changedInputs) sentNames.add(name);
     await updateProfile(Object.fromEntries(changedInputs.map(([name, input]) => [name, input.value.trim()])), avatar);
     await navigateTo(formatRoute('profile', requireSession().did));
   };
