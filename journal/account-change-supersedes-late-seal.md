@@ -23,7 +23,11 @@ before the host reads it. Numbering the later restore lower needs a range that i
 `TestKnownIssueSecondRestoreWithoutARelaySupersedesAChangeAfterTheFirst` shows that.
 
 **Cost.** Three more row reads for each seal, and one more seal for each such account. The backup's password still works until the relay
-returns. After over 256 changes of one list, or if the merged preferences exceed their limit, the later list replaces the relay's.
+returns. After over 256 changes of one list, or if the merged preferences exceed their limit, the later list replaces the relay's
+(`TestKnownIssueMergeReplacesAListAfterOver256Changes`).
+
+**Open.** Someone with the replaced password sets the address, the administrator resets the password, and a reset through that address follows. The merge discards the address
+but keeps the last password, because the list does not record which reset came last. No fix was attempted. `TestKnownIssueMergeKeepsAResetThroughAnAddressThatItDiscards` shows it.
 
 **Tests.** `TestAccountChangeDoesNotSupersedeTheSealOfALateRelay`, `TestLateSealIsMergedWithALaterPassword`,
 `TestLateSealRevokesCredentialsThatAReplacedPasswordHasSet`, `TestLateSealIsMergedWithLaterItems`, `TestChangeWithoutARelaySurvivesAnotherRestore`.

@@ -12,6 +12,7 @@ An empty one then rejoins. One with standalone data exits. A restore and `--trus
 
 **Cost.** The first start of a group of one takes 1.5 s longer. Indexers do not wait, because each unreplicated partition starts this way, and its state is derived.
 
-**What remains.** After a reboot, with the others down, the member has the disk, flags and network of a first start. See [old-disk-of-sole-voter.md](old-disk-of-sole-voter.md).
+**What remains.** After a reboot, with the others down, the member has the disk, flags and network of a first start. See [old-disk-of-sole-voter.md](old-disk-of-sole-voter.md)
+and `TestKnownIssueEmptyFirstMemberFormsASecondGroupWhileTheOthersAreDown`.
 
 **Tests.** `TestEmptyFirstMemberRejoinsItsGrownGroup`, `TestEmptyFirstMemberWaitsForTheMembersThatItsMachineKnows`.

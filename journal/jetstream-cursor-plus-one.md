@@ -11,6 +11,7 @@ The check for an old disk ignored every odd cursor for the same reason.
 **Fix.** Live times are multiples of 5, and replayed times are 2 higher. Both checks recognize a time and its successor, and a live time minus 1 is neither.
 No live time is a whole millisecond, which the check for an old disk ignores.
 
-**Cost.** Times run ahead of the clock above 200,000 events a second, instead of 500,000. A cursor from a burst that exceeds that rate for over a second can skip events.
+**Cost.** Times run ahead of the clock above 200,000 events a second, instead of 500,000. A cursor from a burst that exceeds that rate for over a second can skip events
+(`TestKnownIssueJetstreamCursorFromABurstSkipsEvents`).
 
 **Tests.** `TestJetstreamResumesAReplayThatBeganAfterARebuild`, `TestJetstreamReportsTheGapOfAnOldDiskButNotOfAReboot`, `TestEventTimeIsNotAWholeMillisecond`.

@@ -12,6 +12,7 @@ with another host or key follows it, or the account has signed a move, imported 
 
 **Rejected.** Deciding without the mark would also lift the fence of a real move whose operation the directory has lost.
 
-**Cost.** One read of the audit log after each such fence. If that read fails, or the operation returns before it, the owner must call `activateAccount`.
+**Cost.** One read of the audit log after each such fence. If that read fails, or the operation returns before it, the owner must call `activateAccount`
+(`TestKnownIssueFailedAuditLogReadLeavesTheFenceOfALostOperation`).
 
 **Test.** `TestReturnOfALostOperationLiftsItsFence`.
