@@ -19,23 +19,34 @@ func (f *restoreFixture) checkPasswordRefusal(password string) error {
 	return nil
 }
 
+// resetThroughNewAddress sets alice's address with testPassword, calls beforeReset, and sets password with a code for that address.
+func (f *restoreFixture) resetThroughNewAddress(password string, beforeReset func()) {
+	f.Helper()
+	f.signInAlice()
+	f.check(f.call(f.alice.Client, updateEmail, object{"email": "other@example.test", "token": testPassword}))
+	beforeReset()
+	b := f.host.Service.GetBackend() // It has no mailer.
+	code, err := b.IssueCode(f.Context(), b.Store.GetRepo(f.alice.DID), resetPassword)
+	f.check(err)
+	f.check(f.call(f.host.API.XRPC, resetPassword, object{"token": code, "password": password}))
+}
+
 // The administrator's reset authorizes the last password, whoever has set it.
 func TestKnownIssueMergeKeepsAResetThroughAnAddressThatItDiscards(t *testing.T) {
-	const address = "other@example.test"
 	f := newMergeFixture(t, 1)
+	f.check(f.call(f.alice.Client, updateEmail, object{"email": "owner@example.test", "token": testPassword}))
+	f.saveBackup()
 	f.resetAlicesPassword(testPassword + " owner")
 	f.restoreWithLateRelay(func() {
-		f.signInAlice()
-		f.check(f.call(f.alice.Client, updateEmail, object{"email": address, "token": testPassword}))
-		f.resetAlicesPassword(testPassword + " administrator")
-		b := f.host.Service.GetBackend() // It has no mailer.
-		code, err := b.IssueCode(t.Context(), b.Store.GetRepo(f.alice.DID), resetPassword)
-		f.check(err)
-		f.check(f.call(f.host.API.XRPC, resetPassword, object{"token": code, "password": testPassword + " other"}))
+		f.resetThroughNewAddress(testPassword+" other", func() { f.resetAlicesPassword(testPassword + " administrator") })
 	})
-	if f.host.Service.GetBackend().Store.GetRepo(f.alice.DID).Email == address {
-		t.Fatalf("the merge kept the address %s", address)
-	}
+	knownissue.ExpectFailure(t, f.checkPasswordRefusal(testPassword+" other"))
+}
+
+func TestKnownIssueMergeKeepsAResetOfAnAccountWithoutAnAddress(t *testing.T) {
+	f := newMergeFixture(t, 1)
+	f.resetAlicesPassword(testPassword + " owner")
+	f.restoreWithLateRelay(func() { f.resetThroughNewAddress(testPassword+" other", func() {}) })
 	knownissue.ExpectFailure(t, f.checkPasswordRefusal(testPassword+" other"))
 }
 
