@@ -200,6 +200,20 @@ func TestRetentionByAgeKeepsLastSeq(t *testing.T) {
 	})
 }
 
+func TestEventsAreExpiringAfterHalfOfTheRetentionAge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := openLog(t, Options{FS: vfs.NewMem(), Dir: "log", RetentionAge: time.Hour})
+		requireNoError(t, commitEvents(log, 10))
+		for minute := 1; minute <= 60; minute++ {
+			time.Sleep(time.Minute)
+			requireNoError(t, log.Sync())
+			if seq := log.GetExpiringSeq(); minute <= 30 && seq != 0 || minute >= 40 && seq != 10*seqStep || log.TrimmedSeq() != 0 {
+				t.Fatalf("GetExpiringSeq() = %d, TrimmedSeq() = %d after %d minutes", seq, log.TrimmedSeq(), minute)
+			}
+		}
+	})
+}
+
 func TestFilesAreOwnerOnly(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "log")
 	requireNoError(t, commitEvents(openLog(t, Options{Dir: directory}), 1))

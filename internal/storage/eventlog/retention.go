@@ -29,18 +29,20 @@ func (l *Log) TrimThrough(seq int64) error {
 }
 
 func (l *Log) applyRetention() error {
-	if seq := l.findExpiredSeq(l.options.RetentionBytes); seq > 0 {
+	if seq := l.findExpiredSeq(l.options.RetentionBytes, l.options.RetentionAge); seq > 0 {
 		return l.TrimThrough(seq)
 	}
 	return nil
 }
 
-// GetExpiringSeq returns the sequence number through which the log would be trimmed with half of RetentionBytes, or zero.
-func (l *Log) GetExpiringSeq() int64 { return l.findExpiredSeq(l.options.RetentionBytes / 2) }
+// GetExpiringSeq returns the sequence number through which the log would be trimmed with half of RetentionBytes and RetentionAge, or zero.
+func (l *Log) GetExpiringSeq() int64 {
+	return l.findExpiredSeq(l.options.RetentionBytes/2, l.options.RetentionAge/2)
+}
 
-// findExpiredSeq returns the last sequence number of the newest published segment outside retentionBytes or RetentionAge, or zero.
-func (l *Log) findExpiredSeq(retentionBytes int64) int64 {
-	if retentionBytes == 0 && l.options.RetentionAge == 0 {
+// findExpiredSeq returns the last sequence number of the newest published segment outside retentionBytes or retentionAge, or zero.
+func (l *Log) findExpiredSeq(retentionBytes int64, retentionAge time.Duration) int64 {
+	if retentionBytes == 0 && retentionAge == 0 {
 		return 0
 	}
 	l.mutex.Lock()
@@ -50,7 +52,7 @@ func (l *Log) findExpiredSeq(retentionBytes int64) int64 {
 	for _, sealed := range l.segments[:len(l.segments)-1] {
 		newerBytes -= sealed.size
 		exceedsBytes := retentionBytes > 0 && newerBytes >= retentionBytes
-		if sealed.lastSeq > min(l.publishedSeq, l.sealedSeq) || !exceedsBytes && !l.exceedsAge(sealed) {
+		if sealed.lastSeq > min(l.publishedSeq, l.sealedSeq) || !exceedsBytes && !l.exceedsAge(sealed, retentionAge) {
 			break
 		}
 		expiredSeq = sealed.lastSeq
@@ -73,7 +75,7 @@ func (l *Log) removeFiles(segments []*segment) error {
 func (l *Log) removeFile(obsolete *segment) error {
 	fs := l.options.FS
 	l.mutex.Lock()
-	isExpired := l.exceedsAge(obsolete)
+	isExpired := l.exceedsAge(obsolete, l.options.RetentionAge)
 	isKept := len(l.sparePaths) < l.options.SpareSegments && obsolete.size >= l.options.SegmentBytes && !isExpired
 	l.mutex.Unlock()
 	if !isKept {
@@ -114,8 +116,8 @@ func (l *Log) takeSpare() string {
 }
 
 // exceedsAge requires mutex.
-func (l *Log) exceedsAge(sealed *segment) bool {
-	return l.options.RetentionAge > 0 && time.Since(sealed.modifiedAt) > l.options.RetentionAge
+func (l *Log) exceedsAge(sealed *segment, retentionAge time.Duration) bool {
+	return retentionAge > 0 && time.Since(sealed.modifiedAt) > retentionAge
 }
 
 // SegmentAge says that the events up to LastSeq are at least as old as Age.

@@ -25,7 +25,7 @@ const (
 	// MaxRequestedFrames bounds FrameRequest.Seqs.
 	MaxRequestedFrames   = 1024
 	maxFrameRequestBytes = 32 * MaxRequestedFrames
-	// ExpiringSeqHeader, in a response of getFrames, is the last sequence number that has passed half of the retention in bytes.
+	// ExpiringSeqHeader, in a response of getFrames, is the last sequence number that has passed half of the retention in bytes or age.
 	ExpiringSeqHeader = "Mumble-Expiring-Seq"
 )
 
