@@ -14,7 +14,7 @@ const lagProbeInterval = time.Second
 // mirrorLag is how long a mirror takes to copy what its relay had published at the start of a probe.
 type mirrorLag struct {
 	mutex        sync.Mutex
-	probedAt     time.Time // Zero between probes.
+	probedAt     time.Time // The start of the oldest probe that is waiting or has failed since the last success, or zero.
 	lastDuration time.Duration
 }
 
@@ -31,14 +31,22 @@ func (l *mirrorLag) registerMetric(registerer prometheus.Registerer) {
 	})
 }
 
-func (l *mirrorLag) measureWait(wait func()) {
+// markPending makes the metric count from startedAt, or an earlier pending probe, until measureWait returns.
+func (l *mirrorLag) markPending(startedAt time.Time) {
 	l.mutex.Lock()
-	l.probedAt = time.Now()
-	l.mutex.Unlock()
+	defer l.mutex.Unlock()
+	if l.probedAt.IsZero() {
+		l.probedAt = startedAt
+	}
+}
+
+func (l *mirrorLag) measureWait(wait func()) {
+	startedAt := time.Now()
+	l.markPending(startedAt)
 	wait()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.lastDuration, l.probedAt = time.Since(l.probedAt), time.Time{}
+	l.lastDuration, l.probedAt = time.Since(startedAt), time.Time{}
 }
 
 // probeLag runs until ctx ends. It leaves an unreachable relay to Ready.
@@ -49,8 +57,11 @@ func (m *Mirror) probeLag(ctx context.Context) error {
 			return nil
 		case <-time.After(lagProbeInterval):
 		}
+		startedAt := time.Now()
 		if lastSeq, err := m.fetchRelaySeq(ctx); err == nil {
 			m.lag.measureWait(func() { _ = m.log.WaitForEvent(ctx, lastSeq-1) }) // expireEvents reports a failure of the log.
+		} else if m.window.Load() != nil {
+			m.lag.markPending(startedAt) // A congested link delays the handshake as well as the stream.
 		}
 	}
 }

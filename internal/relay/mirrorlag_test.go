@@ -19,6 +19,15 @@ import (
 )
 
 func TestMirrorReportsHowFarItIsBehindItsRelay(t *testing.T) {
+	checkMirrorStaleness(t, func(r *http.Request) bool { return r.URL.Query().Has("cursor") })
+}
+
+func TestMirrorWhoseProbesFailReportsStaleness(t *testing.T) {
+	checkMirrorStaleness(t, func(r *http.Request) bool { return !r.URL.Query().Has("cursor") })
+}
+
+// checkMirrorStaleness expects staleness only while a proxy drops the requests for which isDropped is true.
+func checkMirrorStaleness(t *testing.T, isDropped func(*http.Request) bool) {
 	n := startNetwork(t, 0)
 	alice := n.host.CreateAccount("alice")
 	n.waitForHead(alice.DID, n.post(alice))
@@ -28,7 +37,7 @@ func TestMirrorReportsHowFarItIsBehindItsRelay(t *testing.T) {
 	}
 	var deliversEvents atomic.Bool
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if deliversEvents.Load() || !r.URL.Query().Has("cursor") {
+		if deliversEvents.Load() || !isDropped(r) {
 			httputil.NewSingleHostReverseProxy(relayURL).ServeHTTP(w, r)
 		}
 	}))
