@@ -117,3 +117,55 @@ func TestKnownIssueBacklogBeyondTheSpoolAndTheRetentionIsFetched(t *testing.T) {
 	})
 	knownissue.ExpectFailure(t, violation)
 }
+
+// findBacklogFetch queues a backlog, calls trimBacklog, and returns an error if a repository is then fetched from its host.
+func findBacklogFetch(t *testing.T, trimBacklog func(*overloadSimulation)) (violation error) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newOverloadSimulation(t, 1)
+		s.network.bytesPerSecond.Store(1 << 30)
+		spammers := s.subjects[:4]
+		_, drainTime := s.publishBeyondThePrefetchWindow(spammers)
+		s.write(2 * freshnessTarget)
+		trimBacklog(s)
+		s.write(2 * drainTime)
+		s.expectStored(spammers...)
+		for _, account := range spammers {
+			if commitCount, exportCount := account.getFetchCounts(); commitCount+exportCount > 0 {
+				violation = fmt.Errorf("%d fetches of commits and %d of exports for an undamaged repository", commitCount, exportCount)
+			}
+		}
+	})
+	return violation
+}
+
+func TestKnownIssueBacklogOfADistantRelayIsTrimmedBeforeItIsCopied(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, findBacklogFetch(t, func(s *overloadSimulation) {
+		for _, relay := range s.relays {
+			relay.fetchDelay.Store(int64(400 * time.Millisecond))
+		}
+		s.expireFrames(3 * freshnessTarget)
+	}))
+}
+
+func TestKnownIssueRestartDiscardsASpooledBacklog(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, findBacklogFetch(t, func(s *overloadSimulation) {
+		s.expireFrames(3 * freshnessTarget)
+		s.stop()
+		s.startEngine(false)
+	}))
+}
+
+func TestKnownIssueCorruptSpooledFrameDisplacesTheOtherRelaysCopy(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, findBacklogFetch(t, func(s *overloadSimulation) {
+		corrupt := s.relays[0]
+		corrupt.update(func() {
+			corrupt.expiringSeq = int64(len(corrupt.frames))
+			corrupt.alterFetched = func(frame []byte) []byte { return bytes.Replace(frame, []byte("xxxxxxxx"), []byte("yyyyyyyy"), 1) }
+		})
+		s.write(3 * freshnessTarget)
+		s.expireFrames(3 * freshnessTarget)
+	}))
+}

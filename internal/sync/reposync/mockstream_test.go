@@ -178,6 +178,7 @@ type mockRelay struct {
 	url          string
 	hosts        []map[string]any // The answer of listHosts.
 	serveMembers xrpc.HandlerFunc // Optional.
+	fetchDelay   atomic.Int64     // The time.Duration that each getFrames waits.
 }
 
 func newMockRelay() (*mockRelay, http.Handler) {
@@ -195,6 +196,7 @@ func newMockRelay() (*mockRelay, http.Handler) {
 	routes.HandleFunc(xrpc.PathPrefix+stream.MethodGetFrames, func(w http.ResponseWriter, r *http.Request) {
 		var input stream.FrameRequest
 		_ = xrpc.ReadJSON(r, 1<<20, &input)
+		time.Sleep(time.Duration(relay.fetchDelay.Load()))
 		relay.mu.Lock()
 		frames, alter, trimmedSeq := relay.frames, relay.alterFetched, relay.trimmedSeq
 		w.Header().Set(stream.ExpiringSeqHeader, strconv.FormatInt(relay.expiringSeq, 10))
