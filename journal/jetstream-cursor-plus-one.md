@@ -11,7 +11,9 @@ The check for an old disk ignored every odd cursor for the same reason.
 **Fix.** Live times are multiples of 5, and replayed times are 2 higher. Both checks recognize a time and its successor, and a live time minus 1 is neither.
 No live time is a whole millisecond, which the check for an old disk ignores.
 
-**Cost.** Times run ahead of the clock above 200,000 events a second, instead of 500,000. A cursor from a burst that exceeds that rate for over a second can skip events
-(`TestKnownIssueJetstreamCursorFromABurstSkipsEvents`).
+**Cost.** Times run ahead of the clock above 200,000 events a second, instead of 500,000. A cursor that is further ahead than the interval that a resumption
+renumbers skips events. An independent, model-run test of this fix showed that after an ordinary catch-up with 800,000 deletions. The interval is therefore 5 s instead of 1 s
+(`TestJetstreamResumesAfterABurstOf200000Events`), so each resumption reads five times as many changes. That tolerates a million events at once, as the releases did,
+and does not remove the limit (`TestKnownIssueJetstreamCursorFromABurstSkipsEvents`). Advancing the indexer's stored time by each change's events is untried.
 
 **Tests.** `TestJetstreamResumesAReplayThatBeganAfterARebuild`, `TestJetstreamReportsTheGapOfAnOldDiskButNotOfAReboot`, `TestEventTimeIsNotAWholeMillisecond`.

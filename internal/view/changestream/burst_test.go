@@ -14,8 +14,19 @@ import (
 	"mumble.social/mumble/internal/view/indexer"
 )
 
-// The indexer's clock is stopped during the burst, so the event rate does not depend on the machine.
+func TestJetstreamResumesAfterABurstOf200000Events(t *testing.T) {
+	if err := resumeAfterBurst(t, 200_000); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestKnownIssueJetstreamCursorFromABurstSkipsEvents(t *testing.T) {
+	knownissue.ExpectFailure(t, resumeAfterBurst(t, renumberingInterval.Microseconds()/eventTimeStride))
+}
+
+// resumeAfterBurst returns an error if a cursor that follows over eventCount events skips one. The indexer's clock is
+// stopped during the burst, so the event rate does not depend on the machine.
+func resumeAfterBurst(t *testing.T, eventCount int64) error {
 	const writesPerCommit = 200
 	f := startFixture(t)
 	var stoppedTime atomic.Pointer[time.Time]
@@ -43,7 +54,7 @@ func TestKnownIssueJetstreamCursorFromABurstSkipsEvents(t *testing.T) {
 	readPostTimes(1, f.createPost())
 	burstTime := time.Now()
 	stoppedTime.Store(&burstTime)
-	for commitIndex := range renumberingInterval.Microseconds()/eventTimeStride/writesPerCommit + 10 {
+	for commitIndex := range eventCount/writesPerCommit + 10 {
 		var writes []any
 		for index := range writesPerCommit {
 			write := map[string]any{"$type": "com.atproto.repo.applyWrites#delete", "collection": "test.example.item", "rkey": fmt.Sprint(index)}
@@ -67,5 +78,5 @@ func TestKnownIssueJetstreamCursorFromABurstSkipsEvents(t *testing.T) {
 	if readPostTimes(times[cursorKey], f.createPost())[nextKey] == 0 {
 		violation = fmt.Errorf("cursor=%d skips the event with time_us=%d", times[cursorKey], times[nextKey])
 	}
-	knownissue.ExpectFailure(t, violation)
+	return violation
 }

@@ -33,8 +33,8 @@ const (
 	// maxJetstreamHeadBytes holds that many did:plc in the URL, where standard clients put them.
 	maxJetstreamHeadBytes = 640 << 10
 	// renumberingInterval is how long before a cursor the numbering of events is repeated. The result
-	// is the same unless the partitions accepted 200,000 events within it.
-	renumberingInterval = time.Second
+	// is the same unless the partitions accepted a million events within it.
+	renumberingInterval = 5 * time.Second
 	// idlePingInterval keeps a proxy from closing a stream that has no events.
 	idlePingInterval = 30 * time.Second
 	// closeTimeout is how long a client has to answer a close frame.
