@@ -200,3 +200,9 @@ empty commit.
 `TestNetworkResumesAfterEveryMachineRebootsUnderLoad` failed once on a loaded machine, before its reboot: two empty `getRepostedBy` responses
 had no revision of their subject. The recorder reads as soon as an account exists on its host, and the same record has a `RepoNotFound`, so the view
 had not verified that account yet and had no revision to report. The checker was first changed to allow that. It is restored, and [the view is fixed](likes-without-a-revision.md).
+
+## A directory that answered after SIGSTOP
+
+`TestInspectionCommandsFindProblems` failed once on a loaded machine: the relay had verified a post that followed the directory's SIGSTOP, and the view had not.
+A process runs until one of its threads takes the signal, so we infer that the directory still answered the relay's barrier. That was not reproduced.
+The test now waits for the stopped state before it posts. Its assertions are unchanged.

@@ -176,6 +176,13 @@ func TestInspectionCommandsFindProblems(t *testing.T) {
 	directory := l.manifest.SelectRole(cluster.RoleDirectory)[0]
 	directoryCopy := startStaticCopy(t, directory.URL+"/"+alice.DID+"/log/audit")
 	syscall.Kill(directory.PID, syscall.SIGSTOP)
+	daemontest.WaitUntil(t, "the directory has stopped", func() error { // Its threads run until one of them takes the signal.
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", directory.PID))
+		if err == nil && !strings.Contains(string(status), "T (stopped)") {
+			err = fmt.Errorf("process %d is still running", directory.PID)
+		}
+		return err
+	})
 	alice.post(t, "not visible yet")
 	l.waitForOutput(1, "the first hop that is behind is relay-0", "trace", alice.DID, "--directory", directoryCopy, "--cluster", filepath.Join(l.dataDir, cluster.ManifestFileName))
 	l.waitForOutput(1, "a repair needs the directory", "trace", alice.DID, "--directory", directoryCopy, "--cluster", filepath.Join(l.dataDir, cluster.ManifestFileName), "--repair")
