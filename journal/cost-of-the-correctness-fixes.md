@@ -73,3 +73,23 @@ with a machine that lost much time. That of 5cdfee9 does not, and no trace shows
 | Runs that passed | 2 | 2 |
 
 Both failures are only the generator's lag. [The purges](full-size-runs.md#the-purges-beside-release-e71e2c6) that ran between them cost more.
+
+## Fifth series: e021a00, on a fifth VM
+
+`distant-bulk` leaves processors spare. All six runs passed, without a failed request.
+
+| | e71e2c6 | e021a00 |
+|---|---|---|
+| Freshness p99, ms | 233, 156, 181 | 159, 160, 157 |
+| Read p99, ms | 14, 12, 14 | 13, 14, 11 |
+| Write p50, ms | 6.4, 6.0, 6.3 | 7.0, 7.0, 6.9 |
+| Cores of the hosts | 3.3, 3.1, 3.3 | 3.8, 3.9, 3.7 |
+| Cores of the relays | 2.0, 1.8, 2.0 | 1.9, 2.0, 1.9 |
+| Cores of the views | 5.8, 5.3, 5.7 | 5.7, 6.0, 5.2 |
+| Generator lag p99, ms | 2.5, 2.2, 2.3 | 2.3, 2.3, 2.3 |
+| Lost, s | 9.2, 1.5, 2.6 | 1.3, 4.7, 1.4 |
+
+Hosts take 16% more processor time at the median, and a write takes 0.7 ms longer.
+
+One pair of `host-retry-storm` followed, and both commits passed it, with a lag of 2.0 and 2.5 ms, and 0.5 and 1.4 s lost. So on this VM it does not show the fixes' effect.
+Its replicated host took 2.1 cores before the pause in the release, and 2.9 in e021a00. A group has no second fsync, so that is not the only cause of the hosts' cost.

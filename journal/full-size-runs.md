@@ -219,4 +219,4 @@ b50fbf9 has all of those fixes. One pair of each workload ran in turn on another
 | | b50fbf9 | | | 7.0 / 53 | 0 | 40 | 3.2 | 3.0 | 2.9 |
 
 In `purge-random` the release's views fetched 5.4 GB of commits from hosts, and those of b50fbf9 none. The processors were 13% idle, and 5% waiting for the disk.
-Hosts now take 20 to 35% more processor time than the release's at the same load. [The second fsync](damaged-last-commit.md) is the likely addition, which was not isolated.
+Hosts now take 20 to 35% more processor time than the release's at the same load. [The second fsync](damaged-last-commit.md) is one addition; the causes were not isolated.
