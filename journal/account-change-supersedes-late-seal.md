@@ -28,8 +28,7 @@ returns. After over 256 changes of one list, or if the merged preferences exceed
 
 **Open.** Someone with the replaced password sets the address, the administrator resets the password, and a reset through that address follows. The merge discards the address
 but keeps the last password, because the list does not record which reset came last. No fix was attempted. `TestKnownIssueMergeKeepsAResetThroughAnAddressThatItDiscards` shows it.
-The control of that test found that an account without an address needs no administrator: `releaseNames` clears the discarded address, and the next step
-merges again and finds both addresses equal (`TestKnownIssueMergeKeepsAResetOfAnAccountWithoutAnAddress`).
+The control of that test found that an account without an address needed no administrator, which is [fixed](reset-without-an-address-survives-merge.md).
 
 **Tests.** `TestAccountChangeDoesNotSupersedeTheSealOfALateRelay`, `TestLateSealIsMergedWithALaterPassword`,
 `TestLateSealRevokesCredentialsThatAReplacedPasswordHasSet`, `TestLateSealIsMergedWithLaterItems`, `TestChangeWithoutARelaySurvivesAnotherRestore`.

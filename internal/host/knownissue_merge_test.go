@@ -43,13 +43,6 @@ func TestKnownIssueMergeKeepsAResetThroughAnAddressThatItDiscards(t *testing.T) 
 	knownissue.ExpectFailure(t, f.checkPasswordRefusal(testPassword+" other"))
 }
 
-func TestKnownIssueMergeKeepsAResetOfAnAccountWithoutAnAddress(t *testing.T) {
-	f := newMergeFixture(t, 1)
-	f.resetAlicesPassword(testPassword + " owner")
-	f.restoreWithLateRelay(func() { f.resetThroughNewAddress(testPassword+" other", func() {}) })
-	knownissue.ExpectFailure(t, f.checkPasswordRefusal(testPassword+" other"))
-}
-
 func TestKnownIssueMergeReplacesAListAfterOver256Changes(t *testing.T) {
 	f := newMergeFixture(t, 1)
 	revokeAppPassword := func(name string) {

@@ -91,6 +91,30 @@ func TestLateSealRevokesCredentialsThatAReplacedPasswordHasSet(t *testing.T) {
 	f.expectError(f.tryPost(f.alice), "ExpiredToken")
 }
 
+func TestMergeDiscardsAResetOfAnAccountWithoutAnAddress(t *testing.T) {
+	f := newMergeFixture(t, 1)
+	f.resetAlicesPassword(testPassword + " owner")
+	f.restoreWithLateRelay(func() { f.resetThroughNewAddress(testPassword+" other", func() {}) })
+	f.check(f.checkPasswordRefusal(testPassword+" other"))
+}
+
+func TestMergeKeepsAnActivationOnlyWithAValidPassword(t *testing.T) {
+	for isPasswordReplaced, expectedStatus := range map[bool]string{false: "", true: hostapi.StatusDeactivated} {
+		t.Run(fmt.Sprint("isPasswordReplaced=", isPasswordReplaced), func(t *testing.T) {
+			f := newMergeFixture(t, 1)
+			f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+			if isPasswordReplaced {
+				f.resetAlicesPassword(testPassword + " owner")
+			}
+			f.restoreWithLateRelay(func() {
+				f.signInAlice()
+				f.check(f.call(f.alice.Client, activateAccount, nil))
+			})
+			f.expectStatus(f.alice.DID, expectedStatus)
+		})
+	}
+}
+
 func TestLateSealIsMergedWithLaterItems(t *testing.T) {
 	f := newMergeFixture(t, 1)
 	setMute := func(method, name string) { // The methods need a view.

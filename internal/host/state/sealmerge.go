@@ -26,8 +26,8 @@ func CombineSeals(earlier, later *Seal) (*Seal, error) {
 	merged := &Seal{IssuedAt: max(earlier.IssuedAt, later.IssuedAt) + SealTimeStep, Rev: max(earlier.Rev, later.Rev), Account: earlier.Account.Clone()}
 	switch {
 	case !earlier.Account.Deleted:
-		mergeHosting(merged.Account, &details, later.Account, laterDetails)
-		mergeCredentials(merged.Account, &details, later.Account, laterDetails)
+		isAuthorized := mergeCredentials(merged.Account, &details, later.Account, laterDetails)
+		mergeHosting(merged.Account, &details, later.Account, laterDetails, isAuthorized)
 		merged.Extension = mergeExtensions(interim, earlier.Extension, later.Extension)
 	case interim.hasField(FieldArrival): // The account has returned to a copy that the lost history had erased.
 		merged.Account, merged.Extension, details = later.Account.Clone(), later.Extension, laterDetails
@@ -46,8 +46,9 @@ func CombineSeals(earlier, later *Seal) (*Seal, error) {
 	return merged, err
 }
 
-func mergeHosting(account *Account, details *Details, later *Account, laterDetails Details) {
-	if laterDetails.Interim.hasField(FieldDeactivated) {
+// mergeHosting applies a later activation only if isAuthorized.
+func mergeHosting(account *Account, details *Details, later *Account, laterDetails Details, isAuthorized bool) {
+	if laterDetails.Interim.hasField(FieldDeactivated) && (isAuthorized || later.Deactivated) {
 		account.Deactivated = later.Deactivated
 	}
 	if laterDetails.Interim.hasField(fieldHandle) {
@@ -61,14 +62,17 @@ func mergeHosting(account *Account, details *Details, later *Account, laterDetai
 }
 
 // mergeCredentials discards the later credentials that were set with a password which the earlier seal had replaced.
-func mergeCredentials(account *Account, details *Details, later *Account, laterDetails Details) {
+// It reports whether the later password is authorized.
+func mergeCredentials(account *Account, details *Details, later *Account, laterDetails Details) bool {
 	interim := laterDetails.Interim
 	isAuthorized := computeShortDigest(account.PasswordHash) == interim.PasswordDigest
-	if isAuthorized && interim.hasField(fieldEmail) || interim.hasEmailAfterReset(account.Email) {
+	keepsLaterEmail := isAuthorized && interim.hasField(fieldEmail) || interim.hasEmailAfterReset(account.Email)
+	if keepsLaterEmail {
 		account.Email, details.EmailConfirmed = later.Email, laterDetails.EmailConfirmed
 	}
 	if interim.hasField(FieldResetByEmail) {
-		isAuthorized = account.Email == later.Email
+		// Recovery clears a discarded later.Email and merges again, so two empty addresses authorize nothing.
+		isAuthorized = keepsLaterEmail || account.Email != "" && account.Email == later.Email
 	}
 	isAuthorized = isAuthorized || interim.hasField(FieldResetByAdministrator)
 	account.Sessions = slices.DeleteFunc(slices.Clone(later.Sessions), func(session Session) bool { return account.FindSession(session.ID) < 0 })
@@ -81,6 +85,7 @@ func mergeCredentials(account *Account, details *Details, later *Account, laterD
 	default:
 		details.AppPasswords = resolveAppPasswordConflicts(mergeItems(interim, fieldAppPasswords, details.AppPasswords, laterDetails.AppPasswords, getAppPasswordKey))
 	}
+	return isAuthorized
 }
 
 // resolveAppPasswordConflicts changes each ID and name that a preceding element has.
