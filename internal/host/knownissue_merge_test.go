@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/testing/knownissue"
 )
 
@@ -75,4 +76,38 @@ func TestKnownIssueRelayDiscardsALostSealAfter128Changes(t *testing.T) {
 		}
 	})
 	knownissue.ExpectFailure(t, f.checkPasswordRefusal(testPassword+" replaced"))
+}
+
+// Both histories advance IssuedAt by the same step from the backup's seal, so the relay keeps the longer one.
+func TestKnownIssueRestoreSupersedesAChangeAfterARebootWithoutARelay(t *testing.T) {
+	f := newMergeFixture(t, 1)
+	f.check(f.host.Stop())
+	f.host.SimulateReboot()
+	f.intercept.Store(new(func(http.ResponseWriter, *http.Request) bool { xrpc.AbortResponse(); return true }))
+	f.recoveryTimeout = time.Millisecond
+	f.cluster.Start()
+	f.resetAlicesPassword(testPassword + " lost")
+	f.restoreWithLateRelay(func() {
+		f.setAlicesTakedown(true)
+		f.setAlicesTakedown(false)
+	})
+	knownissue.ExpectFailure(t, f.checkPasswordRefusal(testPassword))
+}
+
+func TestKnownIssueActivationAfterABackupDuringAMoveUndoesADeletion(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	sourceHost := hosttest.Start(t, f.directory.URL)
+	source, err := sourceHost.OpenSession(f.Context(), createAccount, "", object{"handle": sourceHost.FormatHandle("carol"), "password": testPassword})
+	f.check(err)
+	f.alice = f.createIncomingAccount(source, f.host)
+	f.check(f.importArchive(f.alice, f.export(source)))
+	f.saveBackup()
+	f.moveAccount(source, f.alice)
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	f.check(f.call(f.alice.Client, deleteAccount, object{"did": f.alice.DID, "password": testPassword}))
+	f.restoreWithLateRelay(func() {
+		f.signInAlice()
+		f.check(f.call(f.alice.Client, activateAccount, nil))
+	})
+	knownissue.ExpectFailure(t, f.checkPasswordRefusal(testPassword))
 }

@@ -95,7 +95,7 @@ func TestMergeDiscardsAResetOfAnAccountWithoutAnAddress(t *testing.T) {
 	f := newMergeFixture(t, 1)
 	f.resetAlicesPassword(testPassword + " owner")
 	f.restoreWithLateRelay(func() { f.resetThroughNewAddress(testPassword+" other", func() {}) })
-	f.check(f.checkPasswordRefusal(testPassword+" other"))
+	f.check(f.checkPasswordRefusal(testPassword + " other"))
 }
 
 func TestMergeKeepsAnActivationOnlyWithAValidPassword(t *testing.T) {
