@@ -12,4 +12,9 @@ one checker. Each bug that they found has its own file.
 The first found six bugs. The second lost no write, and found a slow recovery and an inactive account that a restore announced as active. Its checker needed two
 exemptions for responses with `Mumble-Incomplete: records`. The third found eight bugs, and lost acknowledged commits only in restores in which no relay had them.
 
-None covered `did:web`, standard peers, feed generators, OAuth scopes, email, stated limits, full disks, the minimality of repair, peak rates or the web client.
+None of those covered `did:web`, standard peers, feed generators, OAuth scopes, email, stated limits, full disks, the minimality of repair, peak rates or the web client.
+
+A fourth check, of 65ec557, found five bugs and no loss. It added `did:web`, lying standard hosts, OAuth, app passwords, email, a feed generator, six limits, full disks,
+and the minimality of a repair among 50 repositories. At b66a00b its two histories and its search for hidden content had no violation, with no rule ignored. Of its five
+cases, one still fails: `TestKnownIssueCachedDocumentFencesAnAccount`. It restores a host only after both relays have everything, and does not cover peak rates,
+clients, upgrades, rate limits, forks of the directory or the checking tools.

@@ -133,3 +133,11 @@ The limit on a write's wait gained an earlier refusal.
 
 Three bugs that the journal calls open had no test. They are now `TestKnownIssueRestoreWaitsForASealWhoseTimeAnEarlierRelayLacks`,
 `TestKnownIssueRestoreForgetsTheRequestIDOfAWriteThatChangedNothing` and `TestKnownIssuePurgeThatFillsTheProcessorDelaysReads`.
+
+Another independent, model-run review read the changes from d298b1e to b66a00b.
+
+| Test | Outcome |
+|---|---|
+| `TestInspectionCommandsFindProblems` | As strict. With the directory stopped, a real relay applied none of 100 commits, so the failure was no missing barrier. |
+| The tests of Jetstream bursts, a mirror's lag and a reset without an address | Stricter. The expected failure needs a burst five times as large. |
+| The test of a host on an empty disk | Weaker, because its fix was reverted. It is an expected failure. |

@@ -44,6 +44,29 @@ func TestKnownIssueMergeKeepsAResetThroughAnAddressThatItDiscards(t *testing.T) 
 	knownissue.ExpectFailure(t, f.checkPasswordRefusal(testPassword+" other"))
 }
 
+func TestKnownIssueMergeDiscardsAnActivationBeforeAResetThroughAFormerAddress(t *testing.T) {
+	f := newMergeFixture(t, 1)
+	f.check(f.call(f.alice.Client, updateEmail, object{"email": "former@example.test", "token": testPassword}))
+	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+	f.saveBackup()
+	f.check(f.call(f.alice.Client, updateEmail, object{"email": "owner@example.test", "token": testPassword}))
+	f.restoreWithLateRelay(func() {
+		f.signInAlice()
+		f.check(f.call(f.alice.Client, activateAccount, nil))
+		b := f.host.Service.GetBackend() // It has no mailer.
+		code, err := b.IssueCode(f.Context(), b.Store.GetRepo(f.alice.DID), resetPassword)
+		f.check(err)
+		f.check(f.call(f.host.API.XRPC, resetPassword, object{"token": code, "password": testPassword + " other"}))
+	})
+	status, err := f.host.API.GetRepoStatus(t.Context(), f.alice.DID)
+	f.check(err)
+	var violation error
+	if !status.Active {
+		violation = fmt.Errorf("status is %q after an activation with the valid password", status.Status)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
 func TestKnownIssueMergeReplacesAListAfterOver256Changes(t *testing.T) {
 	f := newMergeFixture(t, 1)
 	revokeAppPassword := func(name string) {
