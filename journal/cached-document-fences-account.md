@@ -13,7 +13,15 @@ departure, so it continued from its old head. That change is reverted.
 
 **Rejected.** Lifting the fence when the document names this host again: after a real move that document is the cached one, and the writes would be lost.
 
-**Open.** The host reads the same documents in both histories. Asking the former host for its revision could distinguish them, and was not tried.
+**Fix.** The host reads the same documents in both histories, so it asks the former host. An arrival stores the replaced document's host and key, and the
+imported revision. That document still fences. The fence ends when the document names this host and its key again, no third document was read
+in between, and the former host reports no later revision, or no account.
 
-**Tests.** `TestReturnToTheFormerDocumentFences`, `TestCachedDocumentFromBeforeADepartureLiftsNoFence`.
-`TestKnownIssueCachedDocumentFencesAnAccount` is expected to fail.
+**Cost.** One row for each `did:web` account, and a request a minute to the former host while it is fenced in this way. Writes resume at the next periodic check.
+
+**Open.** A former host that does not answer may have acknowledged writes, which resuming would lose. The host's input is the same if it has not, so the
+fence stays. It also stays if that host has commits that the move gave up, or if an earlier release activated the account and stored no document.
+
+**Tests.** `TestCurrentDocumentEndsTheFenceOfACachedOne`, `TestUnchangedFormerHostEndsTheFenceOfACachedDocument`,
+`TestCommitOfTheFormerHostKeepsTheFenceOfItsDocument`, `TestCachedDocumentsDoNotEndTheFenceOfAReturn`, `TestReturnToTheFormerDocumentFences`,
+`TestCachedDocumentFromBeforeADepartureLiftsNoFence`. `TestKnownIssueCachedDocumentFencesAnAccountWhoseFormerHostIsDown` is expected to fail.

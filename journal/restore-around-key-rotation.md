@@ -17,7 +17,13 @@ read the new key in its seal.
 
 **Rejected.** Publishing another key unasked would override an owner who has named a key of their own.
 
-**Open.** A random key of an earlier release has no copy. A host that starts without a relay fences the account too, since a new head would supersede that
-relay's commits. Lifting that fence after the comparison was not tried; `TestKnownIssueLateRelayLeavesTheFenceOfALostRotation` shows it.
+**Third fix.** A host that starts without a relay still fences the account, since a new head would supersede that relay's commits, and nothing
+reconsidered that fence. The command that sets it now stores a mark. Once every relay has been compared, also after another reboot, the host repeats the
+rotation, unless the account has signed a move, imported or lost commits. The comparisons took such a fence for a move, and so
+ignored the relay's export and its proof of missing commits. They no longer do for a marked account.
 
-**Tests.** `TestRestoreDerivesASigningKeyThatNoSealHas`, `TestActivationReplacesASigningKeyThatTheHostHasLost`, `TestRestoreAfterARotationWhileDeactivatedLacksNothing`.
+**Open.** A random key of an earlier release has no copy, so no fix can recover it. The identity is the same as if the owner had named a key of their
+own, so the host may not replace it unasked. `TestKnownIssueRestoreLosesARandomSigningKey` is expected to fail.
+
+**Tests.** `TestRestoreDerivesASigningKeyThatNoSealHas`, `TestActivationReplacesASigningKeyThatTheHostHasLost`, `TestRestoreAfterARotationWhileDeactivatedLacksNothing`,
+`TestLateSealEndsTheFenceOfALostRotation`, `TestLostRotationIsRepeatedOnlyAfterALateRelaysCommits`.

@@ -12,7 +12,9 @@ with another host or key follows it, or the account has signed a move, imported 
 
 **Rejected.** Deciding without the mark would also lift the fence of a real move whose operation the directory has lost.
 
-**Cost.** One read of the audit log after each such fence. If that read fails, or the operation returns before it, the owner must call `activateAccount`
-(`TestKnownIssueFailedAuditLogReadLeavesTheFenceOfALostOperation`).
+**Mistake.** The first fix read the audit log again after the fence, to decide on the mark. The fence
+then stayed if that read failed, or if the operation returned before it. The fence and its mark now follow from one response, and are one command.
 
-**Test.** `TestReturnOfALostOperationLiftsItsFence`.
+**Cost.** None: the host makes two requests fewer.
+
+**Tests.** `TestReturnOfALostOperationLiftsItsFence`, `TestFenceOfALostOperationDependsOnNoLaterAuditLog`.

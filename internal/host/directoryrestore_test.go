@@ -2,11 +2,15 @@ package host_test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
 
@@ -67,4 +71,52 @@ func TestReturnOfALostOperationLiftsItsFence(t *testing.T) {
 	f.post(f.alice)
 	f.rotateAlicesKey()
 	f.verifyExport(f.alice)
+}
+
+func TestFenceOfALostOperationDependsOnNoLaterAuditLog(t *testing.T) {
+	for _, returnsEarly := range []bool{false, true} {
+		t.Run(fmt.Sprintf("returnsEarly=%t", returnsEarly), func(t *testing.T) {
+			f := newFixture(t)
+			refreshIdentity := func() error {
+				return f.call(f.alice.Client, "com.atproto.identity.refreshIdentity", object{"identifier": f.alice.DID})
+			}
+			earlierDirectory := t.TempDir()
+			f.check(f.directory.Stop())
+			f.check(os.CopyFS(earlierDirectory, os.DirFS(f.directory.Config.DataDir)))
+			f.directory.Start()
+			f.directory.WaitUntilReady()
+			f.rotateAlicesKey()
+			rotation, err := f.host.Service.GetBackend().FetchLastOperation(t.Context(), f.alice.DID)
+			f.check(err)
+			var store atomic.Pointer[state.Store] // While it is set, the reads that follow the fence fail, or have the operation.
+			gatewayURL := f.startDirectoryGateway(func(w http.ResponseWriter, r *http.Request) bool {
+				if current := store.Load(); current == nil || !strings.HasSuffix(r.URL.Path, "/log/audit") || !current.GetRepo(f.alice.DID).Fenced {
+					return false
+				}
+				if returnsEarly && f.directory.PLC.Submit(r.Context(), f.alice.DID, rotation) == nil {
+					return false
+				}
+				xrpc.WriteError(w, xrpc.Unavailable("injected failure"))
+				return true
+			})
+			f.restartWith(func() { f.host.HostConfig.DirectoryURL = gatewayURL })
+			store.Store(f.host.Service.GetBackend().Store)
+			version := store.Load().GetRepo(f.alice.DID).Version
+			f.check(f.directory.Stop())
+			f.directory.Config.DataDir = earlierDirectory
+			f.directory.Start()
+			f.directory.WaitUntilReady()
+			_ = refreshIdentity() // The injected failure can reach it.
+			if !returnsEarly {
+				f.expectError(f.tryPost(f.alice), "AccountMigrated")
+			} else if store.Load().GetRepo(f.alice.DID).Version == version {
+				t.Fatal("the account was never fenced")
+			}
+			f.restartWith(func() { store.Store(nil) }) // No background read is then in progress.
+			f.check(refreshIdentity())
+			f.check(f.host.Service.GetBackend().SubmitOperation(t.Context(), f.alice.DID, rotation))
+			f.check(refreshIdentity())
+			f.post(f.alice)
+		})
+	}
 }

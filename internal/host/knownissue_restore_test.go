@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/storage/replication"
@@ -81,20 +83,6 @@ func TestKnownIssueFormerGroupWithoutARelayAcknowledgesWritesAfterARestore(t *te
 	knownissue.ExpectFailure(t, violation)
 }
 
-func TestKnownIssueLateRelayLeavesTheFenceOfALostRotation(t *testing.T) {
-	f := newFixture(t)
-	f.restartWithoutRelay(func() {}, func() {
-		f.signInAlice()
-		f.rotateAlicesKey()
-	})
-	f.signInAlice()
-	f.waitForMetadataDeletion("seal deferral")
-	violation := f.tryPost(f.alice)
-	f.check(f.call(f.alice.Client, activateAccount, nil)) // The workaround.
-	f.post(f.alice)
-	knownissue.ExpectFailure(t, violation)
-}
-
 // A request that changes nothing has no commit, so no relay has its digest.
 func TestKnownIssueRestoreForgetsTheRequestIDOfAWriteThatChangedNothing(t *testing.T) {
 	f := newRestoreFixture(t, 1)
@@ -113,5 +101,20 @@ func TestKnownIssueRestoreForgetsTheRequestIDOfAWriteThatChangedNothing(t *testi
 	if head, _ := f.verifyExport(f.alice); head.CID != last.Commit.CID {
 		violation = errors.New("the retry deleted a record that was created after its first execution")
 	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+// The published key stands for the result of a lost rotation by an earlier release.
+func TestKnownIssueRestoreLosesARandomSigningKey(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.waitForRelayCursor()
+	f.saveBackup()
+	hostKey := f.host.Service.GetBackend().Store.GetSecrets().RotationKey
+	f.replaceDisksAtOnce()
+	f.publishUpdate(f.alice, hostKey, func(data plc.Data) plc.Data { return data.WithSigningKey(signing.GenerateK256().Public()) })
+	f.cluster.Start()
+	violation := f.tryPost(f.alice)
+	f.check(f.call(f.alice.Client, activateAccount, nil)) // The workaround.
+	f.post(f.alice)
 	knownissue.ExpectFailure(t, violation)
 }

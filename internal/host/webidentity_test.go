@@ -14,7 +14,6 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/platform/netclient"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // webAccount is an active did:web account, and the server of its document.
@@ -111,12 +110,14 @@ func (f *fixture) refreshIdentityWith(account *webAccount, document *plc.Documen
 	account.document.Store(current)
 }
 
-// The host reads the same documents as in TestReturnToTheFormerDocumentFences.
-func TestKnownIssueCachedDocumentFencesAnAccount(t *testing.T) {
+func TestCurrentDocumentEndsTheFenceOfACachedOne(t *testing.T) {
 	f := newFixture(t)
 	account := f.createWebAccount()
-	f.refreshIdentityWith(account, account.firstDocument)
-	knownissue.ExpectFailure(t, f.tryPost(account.Account))
+	for range 2 {
+		f.refreshIdentityWith(account, account.firstDocument)
+		f.refreshIdentityWith(account, account.document.Load())
+		f.post(account.Account)
+	}
 }
 
 // The former document's host may have acknowledged writes while that document was published again.

@@ -176,9 +176,14 @@ func limitResolution(ctx context.Context, did ids.DID) (context.Context, context
 
 // ResolveIdentity returns the validated identity of did.
 func (b *Backend) ResolveIdentity(ctx context.Context, did ids.DID) (identity.Identity, error) {
+	return b.ResolveIdentityWithVisitor(ctx, did, func(plc.Data) {})
+}
+
+// ResolveIdentityWithVisitor is ResolveIdentity with identity.Resolver.ResolveWithVisitor.
+func (b *Backend) ResolveIdentityWithVisitor(ctx context.Context, did ids.DID, visit func(plc.Data)) (identity.Identity, error) {
 	ctx, cancel := limitResolution(ctx, did)
 	defer cancel()
-	resolved, err := b.Resolver.Resolve(ctx, did)
+	resolved, err := b.Resolver.ResolveWithVisitor(ctx, did, visit)
 	return resolved, ConvertDirectoryError(did, err)
 }
 

@@ -205,6 +205,9 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 		if err := s.AdvanceMigrationVersion(change); err != nil {
 			return err
 		}
+		if err := recordWebOrigin(change); err != nil {
+			return err
+		}
 		change.ClearIncomplete()
 		change.MarkArrival(s.PublicURL)
 		change.AssignedFields = append(change.AssignedFields, state.FieldDeactivated)

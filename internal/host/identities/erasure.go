@@ -32,7 +32,7 @@ func (s *Service) EraseDepartedAccounts(ctx context.Context, now time.Time) (las
 			return cmp.Or(err, lastError)
 		}
 		for _, account := range page {
-			if after = string(account.DID); account.Fenced && account.DID.IsPLC() {
+			if after = string(account.DID); account.Fenced {
 				lastError = cmp.Or(s.eraseIfDeparted(ctx, account.DID, now), lastError)
 			}
 		}
@@ -50,18 +50,12 @@ func (s *Service) eraseIfDeparted(ctx context.Context, did ids.DID, now time.Tim
 		return err
 	}
 	account := s.Store.GetRepo(did)
-	o, _, err := s.observeIdentity(ctx, account)
-	if err != nil {
-		return err
+	isErasable := s.isPLCCopyErasable
+	if !did.IsPLC() {
+		isErasable = s.isWebCopyErasable
 	}
-	ancestors := o.History.ListAncestors()
-	if isExpired, err := s.hasExpired(account, ancestors, now); err != nil || !isExpired {
+	if mayErase, err := isErasable(ctx, account, now); err != nil || !mayErase {
 		return err
-	}
-	if head := ancestors[0]; !head.IsTombstone() && account.RecordCount > 0 {
-		if err := s.confirmNewerCopy(ctx, account, head.Data.Host()); err != nil {
-			return fmt.Errorf("keeping %s, whose new host %.200q shows no newer copy: %w", account.DID, head.Data.Host(), err)
-		}
 	}
 	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
 		if change.Current.Version != account.Version || change.Current.Commit != account.Commit {
@@ -72,8 +66,12 @@ func (s *Service) eraseIfDeparted(ctx context.Context, did ids.DID, now time.Tim
 	return err
 }
 
-// hasExpired reports whether the identity has left this host for good, and nobody is moving the account here.
-func (s *Service) hasExpired(account *state.Repo, ancestors []plc.AcceptedOperation, now time.Time) (bool, error) {
+func (s *Service) isPLCCopyErasable(ctx context.Context, account *state.Repo, now time.Time) (bool, error) {
+	history, err := s.FetchHistory(ctx, account.DID)
+	if err != nil {
+		return false, err
+	}
+	ancestors := history.ListAncestors()
 	// Only this host can sign with its keys, whatever URL the identity has for it.
 	index := slices.IndexFunc(ancestors, func(accepted plc.AcceptedOperation) bool {
 		return s.namesThisHost(accepted.Data) || findKey(account.Account, accepted.Data.SigningKey()).Defined()
@@ -81,11 +79,40 @@ func (s *Service) hasExpired(account *state.Repo, ancestors []plc.AcceptedOperat
 	if index == 0 || index > 0 && now.Sub(ancestors[index-1].CreatedAt) <= plc.RecoveryWindow+handover.MaxClockSkew {
 		return false, nil
 	}
+	isExpired, err := s.hasExpired(account, index > 0, now)
+	if head := ancestors[0]; isExpired && !head.IsTombstone() && account.RecordCount > 0 {
+		err = s.confirmNewerCopy(ctx, account, head.Data.Host())
+	}
+	return isExpired, err
+}
+
+// isWebCopyErasable dates the move by the account's seal, which recordDeparture renews. No change of a did:web is final,
+// so the copy is kept for AbandonedMoveRetention.
+func (s *Service) isWebCopyErasable(ctx context.Context, account *state.Repo, now time.Time) (bool, error) {
+	changedAt, err := s.Store.ReadSealTime(account.DID)
+	if err != nil || changedAt == 0 || now.Sub(changedAt.Time()) <= AbandonedMoveRetention || account.OtherHost == "" || account.OtherHost == s.PublicURL {
+		return false, err
+	}
+	if isExpired, err := s.hasExpired(account, backend.HasDeparted(account.Account), now); !isExpired {
+		return false, err
+	}
+	resolved, err := s.ResolveIdentity(ctx, account.DID)
+	if err != nil || resolved.Host != account.OtherHost || findKey(account.Account, resolved.SigningKey.DIDKey()).Defined() {
+		return false, err
+	}
+	if s.hasPlaceholderHead(account) {
+		return true, nil
+	}
+	return true, s.confirmNewerCopy(ctx, account, resolved.Host)
+}
+
+// hasExpired reports whether nobody is moving the account here. wasHosted means that its identity once named this host.
+func (s *Service) hasExpired(account *state.Repo, wasHosted bool, now time.Time) (bool, error) {
 	changedAt, err := s.Store.ReadSealTime(account.DID)
 	if err != nil {
 		return false, err
 	}
-	if isArriving := index < 0 || account.RevisionFloor != 0 || s.hasPlaceholderHead(account); isArriving {
+	if isArriving := !wasHosted || account.RevisionFloor != 0 || s.hasPlaceholderHead(account); isArriving {
 		isRecent := func(session state.Session) bool {
 			return now.Sub(time.Unix(session.RefreshedAt, 0)) <= AbandonedMoveRetention
 		}
@@ -101,7 +128,12 @@ func (s *Service) hasExpired(account *state.Repo, ancestors []plc.AcceptedOperat
 // returnTimeout is how long after a sign-in a departed account is kept, for its import.
 const returnTimeout = 24 * time.Hour
 
-func (s *Service) confirmNewerCopy(ctx context.Context, account *state.Repo, host string) error {
+func (s *Service) confirmNewerCopy(ctx context.Context, account *state.Repo, host string) (err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("keeping %s, whose new host %.200q shows no newer copy: %w", account.DID, host, err)
+		}
+	}()
 	hostURL, err := netclient.NormalizeURL(host)
 	if err != nil {
 		return err
@@ -110,7 +142,8 @@ func (s *Service) confirmNewerCopy(ctx context.Context, account *state.Repo, hos
 	defer cancel()
 	client := hostapi.NewClient(s.Network.HTTP(), hostURL)
 	status, err := client.GetRepoStatus(ctx, account.DID)
-	if err != nil || status.Status == hostapi.StatusDeleted {
+	// An outdated did:web document can name a former host, which has erased its own copy.
+	if err != nil || status.Status == hostapi.StatusDeleted && account.DID.IsPLC() {
 		return err
 	}
 	if !status.Active || status.Rev < account.Rev {

@@ -2,6 +2,7 @@ package identities
 
 import (
 	"context"
+	"errors"
 
 	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/ids"
@@ -35,7 +36,7 @@ func findKey(account *state.Account, didKey string) signing.PrivateKey {
 // that has begun. It requires the account's lock, and returns the new state.
 func (s *Service) reconcile(ctx context.Context, did ids.DID) (*state.Repo, error) {
 	account := s.Store.GetRepo(did) // Before the identity, which then has every key that account has finished with.
-	resolved, err := s.ResolveIdentity(ctx, did)
+	resolved, history, err := s.resolveWithKeyHistory(ctx, account)
 	if err == nil {
 		account, err = s.resumeLostRotation(account, resolved)
 	}
@@ -48,17 +49,13 @@ func (s *Service) reconcile(ctx context.Context, did ids.DID) (*state.Repo, erro
 			return nil, err
 		}
 		if !s.findNamedKey(&state.Account{SigningKey: suspendedKey}, resolved).Defined() {
-			departed, err := s.recordDeparture(account, resolved)
-			if err == nil && !account.Fenced && did.IsPLC() {
-				s.markRollback(ctx, departed)
-			}
-			return departed, err
+			return s.recordDeparture(account, resolved, history)
 		}
 		if account, err = s.updateUnchangedKeys(account, s.preparePendingKey); err != nil {
 			return nil, err
 		}
 	}
-	if account, err = s.liftRollbackFence(ctx, account); err != nil {
+	if account, err = s.liftRollbackFence(ctx, account, resolved, history); err != nil {
 		return nil, err
 	}
 	if account.IsRotatingKey() {
@@ -89,8 +86,9 @@ func (s *Service) updateUnchangedKeys(observed *state.Repo, modify func(*commit.
 	})
 }
 
-// recordDeparture leaves the repository readable, so that the new host can fetch its last commits.
-func (s *Service) recordDeparture(account *state.Repo, resolved identity.Identity) (*state.Repo, error) {
+// recordDeparture leaves the repository readable, so that the new host can fetch its last commits. The same command
+// records whether the fence can end without an activation.
+func (s *Service) recordDeparture(account *state.Repo, resolved identity.Identity, history keyHistory) (*state.Repo, error) {
 	otherHost, otherKey := resolved.Host, resolved.SigningKey.DIDKey()
 	if (otherHost == s.PublicURL || otherHost == "") && account.OtherHost != "" { // The previous host may still have commits.
 		otherHost, otherKey = account.OtherHost, account.OtherKey
@@ -106,6 +104,9 @@ func (s *Service) recordDeparture(account *state.Repo, resolved identity.Identit
 			if err := s.preparePendingKey(change); err != nil {
 				return err
 			}
+		}
+		if err := errors.Join(s.markLostRotation(change, resolved), s.markRollback(change, history)); err != nil {
+			return err
 		}
 		return s.applyTransition(change, func(h handover.Hosting) (handover.Hosting, error) {
 			return h.Observe(handover.Observation{IsNamed: false}), nil

@@ -2,13 +2,13 @@ package identities
 
 import (
 	"context"
-	"slices"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/sync/identity"
 )
 
 // A restored directory can lack the operation that names an account's key, until a node submits it again.
@@ -17,45 +17,67 @@ import (
 // buildRollbackKey returns the key that marks a fence with that cause. Its value is the did:key of that fence's PendingSigningKey.
 func buildRollbackKey(did ids.DID) []byte { return append(state.DetailsKey(did), 'R') }
 
-// countOperationsWithKey returns how many operations, nullified ones included, name this host with the account's SigningKey,
-// and whether no other follows the first.
-func (s *Service) countOperationsWithKey(ctx context.Context, account *state.Repo) (count int, isUninterrupted bool, err error) {
-	history, err := s.FetchHistory(ctx, account.DID)
-	didKey := account.SigningKey.Public().DIDKey()
-	isForeign := func(operation plc.AcceptedOperation) bool {
-		return !s.namesThisHost(operation.Data) || operation.Data.SigningKey() != didKey
-	}
-	count = len(slices.DeleteFunc(slices.Clone(history.Operations), isForeign))
-	return count, count > 0 && !slices.ContainsFunc(history.Operations[len(history.Operations)-count:], isForeign), err
+// keyHistory describes the operations, nullified ones included, that name this host with an account's SigningKey.
+type keyHistory struct {
+	hasOperation bool
+	// isInterrupted means that an operation with another host or key follows the first.
+	isInterrupted bool
 }
 
-// markRollback follows the first fence of a did:plc. After a failure, only activateAccount lifts that fence.
-func (s *Service) markRollback(ctx context.Context, account *state.Repo) {
-	if count, _, err := s.countOperationsWithKey(ctx, account); err == nil && count == 0 && account.PendingSigningKey.Defined() {
-		_, _ = s.updateUnchangedKeys(account, func(change *commit.Change) error {
-			change.Account = nil
-			change.Set(buildRollbackKey(change.DID), []byte(account.PendingSigningKey.Public().DIDKey()))
-			return nil
-		})
+// resolveWithKeyHistory derives both results from one response, because the audit log can change between two.
+func (s *Service) resolveWithKeyHistory(ctx context.Context, account *state.Repo) (resolved identity.Identity, history keyHistory, err error) {
+	var didKey string
+	if !account.Deleted {
+		didKey = account.SigningKey.Public().DIDKey()
 	}
+	resolved, err = s.ResolveIdentityWithVisitor(ctx, account.DID, func(data plc.Data) {
+		if s.namesThisHost(data) && data.SigningKey() == didKey {
+			history.hasOperation = true
+		} else if history.hasOperation {
+			history.isInterrupted = true
+		}
+	})
+	return resolved, history, err
 }
 
-// liftRollbackFence undoes a marked fence once the operation is back, unless the account has had another reason for one since.
-func (s *Service) liftRollbackFence(ctx context.Context, account *state.Repo) (*state.Repo, error) {
-	hasOtherReason := func(account *state.Repo) bool {
-		return account.HasSignedMove || account.IsDesynchronized || account.RevisionFloor != 0
+// markRollback completes a change that records a departure.
+func (s *Service) markRollback(change *commit.Change, history keyHistory) error {
+	if !change.DID.IsPLC() {
+		return s.deleteOutdatedWebOrigin(change)
 	}
-	if !account.Fenced || !account.PendingSigningKey.Defined() || hasOtherReason(account) {
+	if pendingKey := change.Account.PendingSigningKey; !change.Current.Fenced && !history.hasOperation && pendingKey.Defined() {
+		change.Set(buildRollbackKey(change.DID), []byte(pendingKey.Public().DIDKey()))
+	}
+	return nil
+}
+
+// needsActivation reports whether the account's fence has a reason besides its identity.
+func needsActivation(account *state.Repo) bool {
+	return account.HasSignedMove || account.IsDesynchronized || account.RevisionFloor != 0
+}
+
+// hasRollbackEnded requires that resolved names this host, and a key of the fenced account.
+func (s *Service) hasRollbackEnded(ctx context.Context, account *state.Repo, resolved identity.Identity, history keyHistory) (bool, error) {
+	if s.findNamedKey(account.Account, resolved) != account.SigningKey {
+		return false, nil
+	}
+	if !account.DID.IsPLC() {
+		return s.isWebOriginUnchanged(ctx, account)
+	}
+	mark, err := s.Store.ReadRow(buildRollbackKey(account.DID))
+	return string(mark) == account.PendingSigningKey.Public().DIDKey() && !history.isInterrupted, err
+}
+
+// liftRollbackFence undoes the fence of an outdated identity once the current one is back, unless the account has had another reason for one since.
+func (s *Service) liftRollbackFence(ctx context.Context, account *state.Repo, resolved identity.Identity, history keyHistory) (*state.Repo, error) {
+	if !account.Fenced || !account.PendingSigningKey.Defined() || needsActivation(account) {
 		return account, nil
 	}
-	if mark, err := s.Store.ReadRow(buildRollbackKey(account.DID)); string(mark) != account.PendingSigningKey.Public().DIDKey() {
-		return account, err
-	}
-	if _, isUninterrupted, err := s.countOperationsWithKey(ctx, account); err != nil || !isUninterrupted {
+	if hasEnded, err := s.hasRollbackEnded(ctx, account, resolved, history); err != nil || !hasEnded {
 		return account, err
 	}
 	return s.updateUnchangedKeys(account, func(change *commit.Change) error {
-		if hasOtherReason(change.Current) {
+		if needsActivation(change.Current) || change.Current.OtherHost != account.OtherHost {
 			return state.ErrConflict
 		}
 		change.Delete(buildRollbackKey(change.DID))

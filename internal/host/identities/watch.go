@@ -206,13 +206,17 @@ func (s *Service) lockAndReconcile(ctx context.Context, did ids.DID) error {
 	return err
 }
 
-// CompleteRotations finishes the key rotations that a crash or a directory failure interrupted.
+// CompleteRotations finishes the key rotations that a crash or a directory failure interrupted, or that a restore lost.
 func (s *Service) CompleteRotations(ctx context.Context) error {
 	dids, err := s.Store.ListRotations()
 	for _, did := range dids {
 		err = errors.Join(err, s.lockAndReconcile(ctx, did))
 	}
-	return err
+	dids, listErr := s.Store.ListLostRotations()
+	for _, did := range dids {
+		err = errors.Join(err, s.completeLostRotation(ctx, did))
+	}
+	return errors.Join(err, listErr)
 }
 
 // CheckWebIdentities reconciles every did:web account, since those have no feed of updates.

@@ -171,6 +171,15 @@ func (c *comparison) reportMissingBlobs() error {
 // hasLeft reports whether the relays' head of account is that of another host.
 func hasLeft(account *state.Account) bool { return account.Fenced && account.OtherKey != "" }
 
+// hasLostRotation reports whether account's OtherKey is one that this host will derive, so that it has not left.
+func (c *comparison) hasLostRotation(account *state.Account) bool {
+	if account.OtherHost != c.PublicURL {
+		return false
+	}
+	row, err := c.Store.ReadRow(state.BuildLostRotationKey(account.DID))
+	return row != nil || err != nil
+}
+
 // dropTakenName clears a handle or an email address that another account has.
 func (c *comparison) dropTakenName(did ids.DID, buildKey func(string) []byte, name *string) error {
 	holder, err := c.Store.ReadRow(buildKey(*name))
@@ -185,7 +194,7 @@ func (c *comparison) dropTakenName(did ids.DID, buildKey func(string) []byte, na
 // import an export that has them, or give them up, and then activate the account.
 func (c *comparison) fenceIncompleteRepo(did ids.DID, missingRev ids.TID) error {
 	account := c.Store.GetRepo(did)
-	if account == nil || account.Deleted || max(account.Rev, account.RevisionFloor) >= missingRev || hasLeft(account.Account) {
+	if account == nil || account.Deleted || max(account.Rev, account.RevisionFloor) >= missingRev || hasLeft(account.Account) && !c.hasLostRotation(account.Account) {
 		return nil
 	}
 	c.Logger.Error("no relay supplied the account's last commits; it is hidden, and refuses writes, until it is activated",

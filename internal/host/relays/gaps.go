@@ -65,7 +65,7 @@ func (c *comparison) fillGap(ctx context.Context, relay hostapi.Client, did ids.
 	}
 	replayer := c.newReplayer(ctx)
 	importExport := func(header hostapi.SectionHeader, archive *hostapi.SectionReader) error {
-		if header.Error != "" || account.OtherKey != "" { // The export of an account that has left is its new host's.
+		if header.Error != "" || account.OtherKey != "" && !c.hasLostRotation(account) { // The export of an account that has left is its new host's.
 			return nil
 		}
 		return c.importExport(ctx, did, archive, header.Requests, replayer)

@@ -50,6 +50,12 @@ func (s *Store) LacksCommits(account *Repo) (bool, error) {
 // ListIncomplete returns the accounts that may lack commits.
 func (s *Store) ListIncomplete() ([]ids.DID, error) { return s.listDIDs(buildIncompleteKey("")) }
 
+// BuildLostRotationKey returns the key that is present while the repetition of a key rotation waits for a relay.
+func BuildLostRotationKey(did ids.DID) []byte { return MetadataKey("lost rotation " + string(did)) }
+
+// ListLostRotations returns the accounts that have a BuildLostRotationKey.
+func (s *Store) ListLostRotations() ([]ids.DID, error) { return s.listDIDs(BuildLostRotationKey("")) }
+
 // listDIDs returns the DID that follows prefix in each key.
 func (s *Store) listDIDs(prefix []byte) (dids []ids.DID, err error) {
 	err = store.Scan(s.Group.Reader(), store.PrefixBounds(prefix), func(key, _ []byte) error {

@@ -138,14 +138,31 @@ func (f fetcher) fetchCommits(ctx context.Context, account *state.Repo, latest i
 	return err
 }
 
-// fetchFinalRevision first stops the previous host's writes, if that host can. It prefers the extension,
-// which also reports the revision of a deactivated repository.
+// fetchFinalRevision first stops the previous host's writes, if that host can.
 func (f fetcher) fetchFinalRevision(ctx context.Context) (rev ids.TID, isFenced bool, err error) {
 	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	if isFenced, err = f.fenceSource(probeContext); err != nil {
 		return 0, false, err
 	}
+	rev, err = f.fetchRevision(ctx)
+	return rev, isFenced, err
+}
+
+// FetchRevision returns the revision of did on the host at hostURL, whatever the account's status there.
+func FetchRevision(ctx context.Context, b *backend.Backend, did ids.DID, hostURL string) (ids.TID, error) {
+	release, err := b.ReserveConnection()
+	if err != nil {
+		return 0, err
+	}
+	defer release()
+	return fetcher{Backend: b, did: did, client: hostapi.NewClient(b.Network.HTTP(), hostURL), move: Move{Host: hostURL}}.fetchRevision(ctx)
+}
+
+// fetchRevision prefers the extension, which also reports the revision of a deactivated repository.
+func (f fetcher) fetchRevision(ctx context.Context) (ids.TID, error) {
+	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
 	heads, err := f.client.GetHeads(probeContext, []ids.DID{f.did})
 	switch {
 	case hostapi.IsUnsupported(err):
@@ -153,16 +170,16 @@ func (f fetcher) fetchFinalRevision(ctx context.Context) (rev ids.TID, isFenced 
 		if xrpc.HasErrorName(err, "RepoDeactivated", "RepoTakendown", "RepoSuspended") {
 			latest.Rev, err = f.findListedRevision(ctx, err)
 		}
-		return latest.Rev, false, err
+		return latest.Rev, err
 	case err != nil:
-		return 0, false, err
+		return 0, err
 	case heads[0].Status == hostapi.StatusDesynchronized:
-		return 0, false, xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
+		return 0, xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
 			"%s lost the last commits of %s in a restore; import an export that has them, or give them up, and send skipPreviousHost=true", f.move.Host, f.did)
 	case heads[0].Rev == 0:
-		return 0, false, state.NewRepoNotFound(string(f.did))
+		return 0, state.NewRepoNotFound(string(f.did))
 	}
-	return heads[0].Rev, isFenced, nil
+	return heads[0].Rev, nil
 }
 
 // fenceSource announces the move, or has the previous host read a published one at once.

@@ -38,12 +38,18 @@ func NewResolver(network *netclient.Client, directoryURL string) *Resolver {
 // Resolve returns the current identity of a did:plc, after validating its
 // whole history, or of a did:web. An unknown DID gives ErrNotFound.
 func (r *Resolver) Resolve(ctx context.Context, did ids.DID) (Identity, error) {
+	return r.ResolveWithVisitor(ctx, did, func(plc.Data) {})
+}
+
+// ResolveWithVisitor is Resolve, but also passes visit the data of each operation of a did:plc, nullified ones included.
+func (r *Resolver) ResolveWithVisitor(ctx context.Context, did ids.DID, visit func(plc.Data)) (Identity, error) {
 	if !did.IsPLC() {
 		return r.resolveWeb(ctx, did)
 	}
 	resolved := history{Identity: Identity{DID: did}}
 	_, err := r.directory.VisitOperations(ctx, did, func(accepted plc.AcceptedOperation) {
 		resolved.advance(accepted.CID, extractState(accepted.Operation))
+		visit(accepted.Data)
 	})
 	if err != nil {
 		return Identity{}, err
