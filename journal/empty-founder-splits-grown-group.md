@@ -10,9 +10,11 @@ or one from a standalone node, has none.
 **Fix.** Before it forms a group of one, such a member polls the voters in its witness directory, and waits 1.5 s for connections from members of any group.
 An empty one then rejoins. One with standalone data exits. A restore and `--trust-disk` still form a new group at once.
 
-**Cost.** The first start of a group of one takes 1.5 s longer. Indexers do not wait, because each unreplicated partition starts this way, and its state is derived.
+**Cost.** The first start of a group of one takes 1.5 s longer. Indexers were at first exempt, and so still formed a second group. They now wait too.
+A node without `--member` is not affected.
 
-**What remains.** After a reboot, with the others down, the member has the disk, flags and network of a first start. See [old-disk-of-sole-voter.md](old-disk-of-sole-voter.md)
+**What remains.** After a reboot, with the others down, the member has the disk, flags and network of a first start, so no rule
+can stop it that lets a group of one start. See [old-disk-of-sole-voter.md](old-disk-of-sole-voter.md)
 and `TestKnownIssueEmptyFirstMemberFormsASecondGroupWhileTheOthersAreDown`.
 
-**Tests.** `TestEmptyFirstMemberRejoinsItsGrownGroup`, `TestEmptyFirstMemberWaitsForTheMembersThatItsMachineKnows`.
+**Tests.** `TestEmptyFirstMemberOfARecomputableGroupRejoinsIt`, `TestEmptyFirstMemberRejoinsItsGrownGroup`, `TestEmptyFirstMemberWaitsForTheMembersThatItsMachineKnows`.

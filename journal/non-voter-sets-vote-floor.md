@@ -16,6 +16,7 @@ and no recovery would follow its loss.
 **Cost.** Writes that only a non-voter has are lost, like others that the survivor missed.
 
 **Not changed.** If the removed member is gone, the group waits for it, and `/readyz` names it. No remaining disk records the removal, so it cannot be told from
-a voter that is cut off and holds acknowledged writes. An empty node at its URL ended the wait on real processes.
+a voter that is cut off and holds acknowledged writes. `TestLostMajorityWaitsForAVoterWithAcknowledgedWrites` builds that second history, with the same
+disks and flags; any rule that ends the wait loses its write. An empty node at its URL ended the wait on real processes.
 
 **Test.** `TestRemovedMemberDoesNotBlockTheRecoveryOfALostMajority`. `TestKnownIssueLostMajorityWaitsForARemovedMember` shows the wait.

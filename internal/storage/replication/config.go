@@ -49,7 +49,6 @@ type Config struct {
 	TrustDisk bool
 	// IsRecomputable means that the role derives its whole state from other services. A sole voter then saves the second
 	// fsync of each commit, without which damage to the last one before a power loss looks like an interrupted write.
-	// It also forms a group of one without waiting for callerTimeout.
 	IsRecomputable bool
 
 	// Migrations[i] leads from format version daemon.FormatVersion+i to the next. A new group starts at the last version.

@@ -51,7 +51,7 @@ func (g *Group) checkSoleFounder(poll pollResult, elapsed time.Duration) error {
 	case !g.mayHaveLostGroup():
 	case len(poll.failures) > 0:
 		return fmt.Errorf("waiting for the group that this member was in; to form a new one, start once with --trust-disk: %w", poll.joinFailures())
-	case elapsed < callerTimeout && !g.config.IsRecomputable:
+	case elapsed < callerTimeout:
 		return errors.New("this member waits briefly for members of an existing group, before it forms a new one")
 	}
 	return nil

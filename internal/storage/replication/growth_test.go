@@ -5,12 +5,26 @@ import (
 	"os"
 	"testing"
 
+	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 func TestEmptyFirstMemberRejoinsItsGrownGroup(t *testing.T) {
 	t.Parallel()
 	cluster, _ := startGrownGroup(t, new(true))
+	first := cluster.Members[0]
+	stopMembers(t, first)
+	requireNoError(t, os.RemoveAll(first.Config.DataDir))
+	first.SimulateReboot()
+	appendValue(t, cluster.Members[1], "a=3")
+	first.Start()
+	first.WaitUntilReady()
+	requireList(t, first, "a", "123")
+}
+
+func TestEmptyFirstMemberOfARecomputableGroupRejoinsIt(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startGrownGroup(t, new(true), func(config *replication.Config) { config.IsRecomputable = true })
 	first := cluster.Members[0]
 	stopMembers(t, first)
 	requireNoError(t, os.RemoveAll(first.Config.DataDir))

@@ -32,11 +32,14 @@ func requireExit(t *testing.T, member *listInstance, reason string) {
 
 // startGrownGroup returns a group of three with the list "12", and a rollback of its first member to when it was alone.
 // While *listsOnlyItself, that member starts with the --member flags of that time.
-func startGrownGroup(t *testing.T, listsOnlyItself *bool) (_ *listCluster, rollBack func()) {
+func startGrownGroup(t *testing.T, listsOnlyItself *bool, options ...func(*replication.Config)) (_ *listCluster, rollBack func()) {
 	var firstURL string
 	cluster := replicationtest.Start(t, "test", 1, func(node *daemon.Node, config replication.Config) (*listService, error) {
 		if config.MemberURL == firstURL && *listsOnlyItself {
 			config.Members = []string{firstURL}
+		}
+		for _, applyOption := range options {
+			applyOption(&config)
 		}
 		return openListService(node, config)
 	})

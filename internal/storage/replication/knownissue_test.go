@@ -60,6 +60,7 @@ func TestKnownIssueLostMajorityReusesASequenceNumber(t *testing.T) {
 	knownissue.ExpectFailure(t, violation)
 }
 
+// The three members have the same disks and flags as in TestLostMajorityWaitsForAVoterWithAcknowledgedWrites.
 func TestKnownIssueLostMajorityWaitsForARemovedMember(t *testing.T) {
 	t.Parallel()
 	cluster := replicationtest.Start(t, "test", 4, openListService)

@@ -4,6 +4,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/storage/replication/replicationtest"
@@ -38,4 +39,26 @@ func TestRemovedMemberDoesNotBlockTheRecoveryOfALostMajority(t *testing.T) {
 	if err := removed.Stop(); err != nil && !strings.Contains(err.Error(), "abandoned") {
 		t.Errorf("the removed member stopped with %v", err)
 	}
+}
+
+func TestLostMajorityWaitsForAVoterWithAcknowledgedWrites(t *testing.T) {
+	t.Parallel()
+	cluster := replicationtest.Start(t, "test", 4, openListService)
+	lost, survivor, absent := cluster.Members[:2], cluster.Members[2], cluster.Members[3]
+	appendValue(t, survivor, "a=1")
+	requireSameEvents(t, cluster.Members)
+	stopMembers(t, survivor)
+	appendValue(t, lost[0], "b=1")
+	stopMembers(t, absent, lost[0], lost[1])
+	for _, member := range lost {
+		requireNoError(t, os.RemoveAll(member.Config.DataDir))
+	}
+	for _, member := range cluster.Members[:3] {
+		member.Start()
+	}
+	time.Sleep(5 * time.Second)
+	waitForUnreadiness(t, lost[0], absent.URL)
+	absent.Start()
+	survivor.WaitUntilReady()
+	requireList(t, survivor, "b", "1")
 }
