@@ -10,11 +10,15 @@ the later commits. The host logged a warning, and accepted writes on the backup'
 **Fix.** After `mumble restore` the host knows by itself that its state is old, so it believes a configured relay's bare revision, also that of
 a late relay, if the identity still names this host. A revision that comes with another host's signed commit does not count.
 
-**Cost.** After a restore, a lying relay can hide accounts until their owners activate them.
+**Second fix.** A reboot on an old disk still forked. One seal, or one commit under a key that the host holds, now proves that the disk is old, if the
+disk lacks it. No relay can forge either. The host stores that fact before it applies the proof, and then believes bare revisions as after a restore.
 
-**Open.** A reboot with an old disk still forks. Its input is that of a current disk and a lying relay
+**Cost.** After a restore, or on a disk that really is old, a lying relay can hide accounts until their owners activate them.
+
+**Open.** The host still forks if the relay has no such proof for any account. No fix is possible there: its input is that of a current disk and a lying relay
 (`TestUnsignedClaimOfARelayFencesNoAccount`), and refusing both would let a relay hide every account at any reboot.
 `TestKnownIssueOldDiskForksBelowAnUnsignedRevision` is expected to fail.
 
-**Tests.** `TestRestoredHostDoesNotForkBelowAnUnsignedRevision`, `TestHostLostBeforeAnUpgradedRelayReachesItDoesNotFork`,
+**Tests.** `TestDiskThatIsProvenOldDoesNotForkBelowAnUnsignedRevision`,
+`TestRestoredHostDoesNotForkBelowAnUnsignedRevision`, `TestHostLostBeforeAnUpgradedRelayReachesItDoesNotFork`,
 `TestUnsignedRevisionOfALateRelayFencesOnlyAHostedAccount`, `TestCommitAfterAGapInAStandardRelaysStreamPreventsAFork`.

@@ -22,6 +22,9 @@ generation.
 A single node has no peer to tell it. After a restart, a single host therefore asks its relays for their cursors, and a single
 directory for their checkpoints, before it answers. If one is ahead, the node recovers as after a reboot.
 
+A host at first never asked a silent relay again, so that relay's later commits and passwords stayed lost. It now asks until each has
+answered once. If one is ahead, or has subscribed with a cursor that is, the host compares itself with its relays as after `--recovery-timeout`.
+
 ## Alternatives and mistakes
 
 A number that every start raises fails on paper: two restarts on the former machine, without peers, overtake the other one.
@@ -40,9 +43,10 @@ reports a false cursor makes a host's restart wait for every relay, as a reboot 
 ## What remains
 
 While its relays are down, a returning node has the same disk, witness and answers as one that merely restarted. Refusing both
-would make each restart of a process depend on every relay. A view has no check, since no other node stores its position.
+would make each restart of a process depend on every relay. An account that is changed in that time loses what only the relay had. A view has no check, since no other node stores its position.
 
 ## Tests
 
-`TestWitnessOfAFormerMachineProvesNothing`, `TestSingleHostOnItsFormerMachineCatchesUp`, `TestSingleDirectoryOnItsFormerMachineCatchesUp`.
+`TestWitnessOfAFormerMachineProvesNothing`, `TestSingleHostOnItsFormerMachineCatchesUp`,
+`TestSingleHostOnItsFormerMachineCatchesUpFromALateRelay`, `TestSingleDirectoryOnItsFormerMachineCatchesUp`.
 `TestKnownIssueSingleNodeTrustsTheDiskOfItsFormerMachine` shows what remains.

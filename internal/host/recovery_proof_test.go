@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/sync/stream"
@@ -91,6 +92,52 @@ func TestUnsignedRevisionOfALateRelayFencesOnlyAHostedAccount(t *testing.T) {
 	f.waitForMetadataDeletion("seal deferral")
 	f.expectStatus(f.alice.DID, hostapi.StatusDesynchronized)
 	f.expectStatus(bob.DID, "")
+}
+
+func TestDiskThatIsProvenOldDoesNotForkBelowAnUnsignedRevision(t *testing.T) {
+	for _, proof := range []string{"commit", "seal"} {
+		t.Run(proof, func(t *testing.T) {
+			f := newRestoreFixture(t, 1)
+			bob := f.host.CreateAccount("bob")
+			f.check(f.host.Stop())
+			oldDirectory := f.TempDir()
+			f.check(os.CopyFS(oldDirectory, os.DirFS(f.host.Config.DataDir)))
+			f.cluster.Start()
+			f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+			if proof == "commit" {
+				f.simulateStandardRelay()
+				f.post(bob)
+			} else {
+				f.callAsAdministrator("updateAccountPassword", object{"did": bob.DID, "password": testPassword})
+			}
+			f.waitForRelayCursor()
+			f.check(f.host.Stop())
+			f.host.SimulateReboot()
+			if f.host.Config.DataDir = oldDirectory; proof == "seal" {
+				f.restartRelayWithoutKeys("k")
+				f.withholdCommits()
+			}
+			f.cluster.Start()
+			f.expectStatus(f.alice.DID, hostapi.StatusDesynchronized)
+			f.expectStatus(bob.DID, "")
+
+			f.check(f.host.Stop())
+			f.host.SimulateReboot() // The disk is now current, so a false revision has no effect.
+			f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+				switch {
+				case strings.HasSuffix(r.URL.Path, "getRepoStatus"):
+					_ = xrpc.WriteJSON(w, object{"did": r.URL.Query().Get("did"), "active": true, "rev": ids.NewTID(time.Now(), 0)})
+				case strings.Contains(r.URL.Path, "social.mumble."), strings.HasSuffix(r.URL.Path, stream.NSID):
+					xrpc.WriteError(w, xrpc.NotImplemented(r.URL.Path))
+				default:
+					return false
+				}
+				return true
+			}))
+			f.cluster.Start()
+			f.expectStatus(bob.DID, "")
+		})
+	}
 }
 
 // The relay's revision is true, but the host gets the same input as in TestUnsignedClaimOfARelayFencesNoAccount.

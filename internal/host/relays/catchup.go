@@ -51,6 +51,8 @@ type comparison struct {
 	skippedRequests map[commitKey][]state.Row
 	ancestry        ancestry
 	commitCount     int
+	// hasRollbackProof means that this pass has stored rollbackProofKey.
+	hasRollbackProof bool
 }
 
 type comparisonOptions struct {
@@ -98,6 +100,11 @@ func (c *comparison) catchUp(ctx context.Context, relayURLs []string) error {
 	}
 	if err := c.checkGeneration(ctx); err != nil {
 		return err
+	}
+	if len(c.seals) > 0 {
+		if err := c.recordRollbackProof(ctx); err != nil {
+			return err
+		}
 	}
 	if err := visitRelays(c.readHeads); err != nil {
 		return err

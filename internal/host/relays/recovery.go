@@ -58,12 +58,6 @@ func (s *Service) Recover(ctx context.Context, recovery Recovery) error {
 	return ctx.Err()
 }
 
-// hasLaterRelay reports whether a relay has received an event that this state has not issued.
-func (s *Service) hasLaterRelay(ctx context.Context) bool {
-	nextSeq := s.Store.Group.GetNextSeq()
-	return slices.ContainsFunc(s.fetchStatuses(ctx, nil), func(status RelayStatus) bool { return status.Seq >= nextSeq })
-}
-
 // GetRecoveryError returns what a running Recover waits for, or nil.
 func (s *Service) GetRecoveryError() error {
 	if err := s.recoveryError.Load(); err != nil {
@@ -75,16 +69,29 @@ func (s *Service) GetRecoveryError() error {
 func (s *Service) beginRecovery(ctx context.Context, startedAt time.Time) error {
 	// No seq that any subscriber has seen may name a second event. Microseconds outrun every earlier seq.
 	begin := state.Command{MinSeq: startedAt.UnixMicro()}
+	if err := s.markUnconfirmed(&begin, startedAt); err != nil {
+		return err
+	}
+	return s.Store.StartTerm(ctx, &begin)
+}
+
+// markUnconfirmed makes command set each getUnconfirmedKey that is absent.
+func (s *Service) markUnconfirmed(command *state.Command, startedAt time.Time) error {
+	if isUnconfirmed, err := s.hasUnconfirmedRelay(); err != nil {
+		return err
+	} else if !isUnconfirmed {
+		command.Delete(rollbackProofKey)
+	}
 	for _, relayURL := range s.relayURLs {
 		row, err := s.Store.ReadRow(getUnconfirmedKey(relayURL))
 		if err != nil {
 			return err
 		}
 		if row == nil {
-			begin.Set(getUnconfirmedKey(relayURL), binary.BigEndian.AppendUint64(nil, uint64(startedAt.UnixMicro())))
+			command.Set(getUnconfirmedKey(relayURL), binary.BigEndian.AppendUint64(nil, uint64(startedAt.UnixMicro())))
 		}
 	}
-	return s.Store.StartTerm(ctx, &begin)
+	return nil
 }
 
 func (s *Service) attemptRecovery(ctx context.Context, recovery Recovery, subscriptions subscriptionTracker, startedAt time.Time, lastSeq int64, hasTimedOut bool) error {
@@ -244,7 +251,7 @@ func (s *Service) confirmRelays(ctx context.Context, relayURLs ...string) error 
 // accepts writes. A repository that has been written since then cannot be recovered, and is reported.
 // followIdentities brings accounts whose seals it has applied up to the directory.
 func (s *Service) CheckUnconfirmedRelays(ctx context.Context, followIdentities func(context.Context, []ids.DID) error) error {
-	var failures []error
+	failures := []error{s.repeatDiskCheck(ctx)}
 	for index, relayURL := range s.relayURLs {
 		row, err := s.Store.ReadRow(getUnconfirmedKey(relayURL))
 		if row != nil {

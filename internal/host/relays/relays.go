@@ -57,6 +57,8 @@ type Service struct {
 	unreturnedMutex sync.Mutex
 	// recoveryError is why the latest attempt of Recover did not finish.
 	recoveryError atomic.Pointer[error]
+	// incompleteDiskCheck is nil unless a relay has yet to respond to hasLaterRelay or repeatDiskCheck.
+	incompleteDiskCheck atomic.Pointer[diskCheck]
 }
 
 // Register adds the package's routes.

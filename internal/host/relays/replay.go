@@ -221,7 +221,7 @@ func (c *comparison) verifyOwnSignature(ctx context.Context, account *state.Acco
 		}
 	}
 	if slices.ContainsFunc(c.ownKeys[did], hasSigned) {
-		return nil
+		return c.noteOwnSignature(ctx, account, signed.Rev)
 	}
 	if _, isFetched := c.directoryKeys[did]; !isFetched && did.IsPLC() {
 		keys, err := c.fetchDirectoryKeys(ctx, did)

@@ -1,0 +1,62 @@
+package relays
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"mumble.social/mumble/internal/host/state"
+)
+
+// A single host that restarts may have run on another machine since. See journal/witness-of-former-machine.md.
+
+// diskCheck holds the relays that have not reported their cursor since the start at startedAt.
+type diskCheck struct {
+	startedAt   time.Time
+	pendingURLs []string
+}
+
+// hasLaterRelay reports whether a relay has received an event that this state has not issued.
+func (s *Service) hasLaterRelay(ctx context.Context) bool {
+	return s.runDiskCheck(ctx, diskCheck{startedAt: s.Committer.Clock.Now(), pendingURLs: s.relayURLs})
+}
+
+// runDiskCheck is hasLaterRelay for check.pendingURLs. If the result is false, it updates incompleteDiskCheck.
+func (s *Service) runDiskCheck(ctx context.Context, check diskCheck) bool {
+	remaining := &diskCheck{startedAt: check.startedAt}
+	statuses := s.fetchStatuses(ctx, nil)
+	lastSeq := max(s.Store.Group.GetNextSeq()-1, s.Store.Group.Events().LastSeq()) // An event is published before GetNextSeq passes it.
+	for _, status := range statuses {
+		switch {
+		case !slices.Contains(check.pendingURLs, status.URL):
+		case status.Error != "":
+			remaining.pendingURLs = append(remaining.pendingURLs, status.URL)
+		case max(status.Seq, status.SubscribedSeq) > lastSeq: // FutureCursor resets Seq.
+			return true
+		}
+	}
+	if len(remaining.pendingURLs) == 0 {
+		remaining = nil
+	}
+	s.incompleteDiskCheck.Store(remaining)
+	return false
+}
+
+// repeatDiskCheck makes every relay unconfirmed, as after Recovery.Timeout, if one that hasLaterRelay did not reach is ahead.
+func (s *Service) repeatDiskCheck(ctx context.Context) error {
+	check := s.incompleteDiskCheck.Load()
+	if check == nil || !s.runDiskCheck(ctx, *check) {
+		return nil
+	}
+	s.Logger.Error("a relay that did not respond at the start has later events than this disk, and will be compared with it")
+	var command state.Command
+	command.BeginSealDeferral(check.startedAt)
+	if err := s.markUnconfirmed(&command, check.startedAt); err != nil {
+		return err
+	}
+	err := s.Store.Execute(ctx, &command)
+	if err == nil {
+		s.incompleteDiskCheck.Store(nil)
+	}
+	return err
+}
